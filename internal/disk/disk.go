@@ -1,0 +1,91 @@
+// Package disk is the part of a file system that Lockbox relies on. The
+// simulator supplies another implementation, which loses and tears whatever
+// was not synced.
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+)
+
+// FS is a directory tree. Names are relative to its root and use slashes.
+// Errors match fs.ErrNotExist and syscall.ENOSPC where those apply. All
+// methods are safe for concurrent use.
+type FS interface {
+	// Create opens a new, empty file in place of any of that name.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	// List returns the sorted names in a directory.
+	List(dir string) ([]string, error)
+	// Mkdir makes a directory whose parent exists, unless it is there already.
+	Mkdir(dir string) error
+	Rename(from, to string) error
+	// Remove removes a file or an empty directory.
+	Remove(name string) error
+	// SyncDir makes the names in a directory durable.
+	SyncDir(dir string) error
+	// Sync makes the contents of all the files durable, in no given order.
+	// After an error, what they hold is unknown and no retry may be trusted.
+	Sync(files ...File) error
+}
+
+// File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// WriteBack starts writing a range out, and promises nothing.
+	WriteBack(off, n int64)
+}
+
+// TempSuffix ends the name of a file that WriteFile has not finished.
+const TempSuffix = ".tmp"
+
+// ReadFile returns the whole of a file.
+func ReadFile(fsys FS, name string) ([]byte, error) {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), data)
+	return data, err
+}
+
+// WriteFile durably replaces a file: after a crash it holds the old bytes or
+// the new ones. Callers do not write one name concurrently.
+func WriteFile(fsys FS, name string, data []byte) error {
+	temp := name + TempSuffix
+	f, err := fsys.Create(temp)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = fsys.Sync(f)
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fsys.Rename(temp, name)
+	}
+	if err != nil {
+		return errors.Join(err, Discard(fsys, temp))
+	}
+	return fsys.SyncDir(path.Dir(name))
+}
+
+// Discard removes a file that may be absent.
+func Discard(fsys FS, name string) error {
+	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

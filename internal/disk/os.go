@@ -1,0 +1,82 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// Dir is the real file system below one directory. Only the user can read
+// what it creates.
+type Dir string
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), filepath.FromSlash(name)) }
+
+func (d Dir) open(name string, flag int) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+// Create implements FS.
+func (d Dir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+
+// Open implements FS.
+func (d Dir) Open(name string) (File, error) { return d.open(name, 0) }
+
+// List implements FS.
+func (d Dir) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(d.path(dir))
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+// Mkdir implements FS.
+func (d Dir) Mkdir(dir string) error {
+	if err := os.Mkdir(d.path(dir), 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// Rename implements FS.
+func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+// Remove implements FS.
+func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
+
+// SyncDir implements FS.
+func (d Dir) SyncDir(dir string) error { return syncDir(d.path(dir)) }
+
+// Sync implements FS. The files are synced side by side, so that several cost
+// little more than one.
+func (Dir) Sync(files ...File) error {
+	if len(files) == 0 {
+		return nil
+	}
+	errs := make([]error, len(files))
+	var wg sync.WaitGroup
+	for i := 1; i < len(files); i++ {
+		wg.Go(func() { errs[i] = files[i].(osFile).sync() })
+	}
+	errs[0] = files[0].(osFile).sync()
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,29 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// errUnlinked reports a sync that proves nothing, because no name leads to
+// the file any more.
+var errUnlinked = errors.New("the file was removed while in use")
+
+func (f osFile) sync() error {
+	fd := int(f.Fd())
+	var stat unix.Stat_t
+	err := errors.Join(unix.Fdatasync(fd), unix.Fstat(fd, &stat))
+	if err == nil && stat.Nlink == 0 {
+		err = errUnlinked
+	}
+	if err != nil {
+		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+func (f osFile) WriteBack(off, n int64) {
+	_ = unix.SyncFileRange(int(f.Fd()), off, n, unix.SYNC_FILE_RANGE_WRITE) // a later sync reports any failure
+}

@@ -1,0 +1,99 @@
+package folder
+
+import (
+	"encoding/hex"
+	"unique"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+)
+
+// VersionID is the hash of a version's header, which covers its ciphertext
+// but not its wraps.
+type VersionID [32]byte
+
+func (id VersionID) String() string { return hex.EncodeToString(id[:]) }
+
+// DirID is a directory's random, lasting name. The zero DirID is the root.
+type DirID [16]byte
+
+// LineID is the random name of a line: a chain of versions, each replacing the
+// one before, written by one device in one run. A restored or cloned disk
+// starts a new run, so it can never continue a line.
+type LineID [16]byte
+
+// Place is a version's position on its line. A version replaces all that
+// stand before it on the line, so those can be forgotten without a trace.
+type Place struct {
+	Line LineID
+	N    uint32 // from 1
+}
+
+// Kind says what a version puts in the folder.
+type Kind uint8
+
+// The kinds of version.
+const (
+	// Stub marks a version of which only the header is held.
+	Stub Kind = iota
+	File
+	Symlink
+	Dir
+	// Deleted puts nothing in place of the files or links that it replaces.
+	Deleted
+	// DeletedDir keeps a directory's id, name and parent, so that a live
+	// child can revive it.
+	DeletedDir
+)
+
+// Header is the signed part of a version that is not secret.
+type Header struct {
+	ID     VersionID
+	Author unique.Handle[circle.DeviceID]
+	// Run and Seq give the order in which the author made its versions.
+	Run uint64
+	Seq uint64
+	// Time is the author's clock, in Unix nanoseconds. It decides no causality.
+	Time  int64
+	Place Place
+	// Replaces names versions on other lines, each with all before it there.
+	// A header with any is kept for good.
+	Replaces []Place
+}
+
+// Meta is the sealed part of a version.
+type Meta struct {
+	Kind   Kind
+	Mode   uint32 // permission bits
+	MTime  int64  // Unix nanoseconds
+	Parent DirID
+	Name   string
+	Dir    DirID // the directory's own id, for Dir and DeletedDir
+	// Content is a File's bytes.
+	Content content.Ref
+	// Extra is nil for most versions, and is never changed once set.
+	Extra *Extra
+}
+
+// Extra is the part of Meta that few versions have.
+type Extra struct {
+	Target string // a Symlink's
+	Xattrs map[string][]byte
+}
+
+// Version is one change to the folder.
+type Version struct {
+	Header
+	Meta
+}
+
+// Draft is a change that has not been given a header yet.
+type Draft struct {
+	Meta
+	// Replaces lists the versions that the writer saw and means to replace.
+	// The new version continues the first one's line if it can.
+	Replaces []Place
+	// Key is the content key that new chunks were written under. If it is
+	// zero, the version gets a fresh one.
+	Key content.Key
+}
