@@ -1,0 +1,33 @@
+// Command lockbox-lab puts Lockbox under load and faults, and measures it.
+// Fault hooks and seeded keys live here and never in the product.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands is the root of the command tree. A command's Run method may take a
+// context.Context, which ends on an interrupt.
+type commands struct {
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parser := kong.Must(&commands{},
+		kong.Name("lockbox-lab"),
+		kong.Description("Load, faults and benchmarks for Lockbox."),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command, err := parser.Parse(os.Args[1:])
+	if err != nil {
+		parser.Errorf("%v; see lockbox-lab --help", err)
+		parser.Exit(2)
+	}
+	parser.FatalIfErrorf(command.Run())
+}
