@@ -1,0 +1,93 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The protocols, by their ALPN names. The number is the protocol's version.
+const (
+	ProtoSync   = "lockbox-sync/1"
+	ProtoInvite = "lockbox-invite/1"
+	ProtoHub    = "lockbox-hub/1"
+)
+
+// ErrProtocol means that the two ends share no protocol and version.
+var ErrProtocol = errors.New("the other end speaks another protocol or version; check the address, and upgrade the older Lockbox")
+
+// handshakeTimeout bounds a handshake whose context has no earlier deadline.
+const handshakeTimeout = 10 * time.Second
+
+// Client runs the dialling side of the handshake on raw, and returns the key
+// that the other end proved it holds. The caller decides what that key may do.
+// On an error raw is closed. ctx covers the handshake only.
+func Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, proto string) (*tls.Conn, [32]byte, error) {
+	return handshake(ctx, tls.Client(raw, config(key, proto)))
+}
+
+// Server is the accepting side of Client. The protocol that the client chose
+// is in the connection's ConnectionState().NegotiatedProtocol.
+func Server(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, protos ...string) (*tls.Conn, [32]byte, error) {
+	return handshake(ctx, tls.Server(raw, config(key, protos...)))
+}
+
+func handshake(ctx context.Context, c *tls.Conn) (*tls.Conn, [32]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := c.HandshakeContext(ctx); err != nil {
+		_ = c.NetConn().Close()
+		// crypto/tls has no error value for either side of an ALPN mismatch.
+		if strings.Contains(err.Error(), "application protocol") {
+			err = ErrProtocol
+		}
+		return nil, [32]byte{}, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return c, [32]byte(c.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)), nil
+}
+
+// config trusts no authority and reads no clock: a certificate is only the
+// carrier of a key, and TLS itself checks that the peer holds that key.
+func config(key ed25519.PrivateKey, protos ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
+		NextProtos:                  protos,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection and the caller check the key
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(key) },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate(key) },
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if !slices.Contains(protos, s.NegotiatedProtocol) {
+				return ErrProtocol
+			}
+			if len(s.PeerCertificates) != 1 {
+				return errors.New("the peer must show exactly one certificate")
+			}
+			if _, ok := s.PeerCertificates[0].PublicKey.(ed25519.PublicKey); !ok {
+				return errors.New("the peer's key is not Ed25519")
+			}
+			return nil
+		},
+	}
+}
+
+// certificate names nothing but the key. Ed25519 signs without randomness.
+func certificate(key ed25519.PrivateKey) (*tls.Certificate, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("make certificate: %w", err)
+	}
+	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
+}
