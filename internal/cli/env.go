@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"text/tabwriter"
+
+	"lockbox/internal/text"
+)
+
+// env is what a command knows of the process that runs it.
+type env struct {
+	stdin          *os.File
+	stdout, stderr io.Writer
+	interrupted    <-chan struct{}
+	homeFlag       string
+	json           bool
+}
+
+// A role is the kind of home that a command works on.
+type role string
+
+const (
+	deviceRole role = "device"
+	hubRole    role = "hub"
+	adminRole  role = "admin"
+)
+
+// home returns the absolute path of the home, which may not exist yet. Each
+// role has its own default, so that an admin can also run a device.
+func (e *env) home(r role) (string, error) {
+	if e.homeFlag != "" {
+		return e.homeFlag, nil
+	}
+	user, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("%w: name a home with --home", err)
+	}
+	data := os.Getenv("XDG_DATA_HOME")
+	switch {
+	case runtime.GOOS == "windows":
+		data = os.Getenv("LocalAppData")
+	case runtime.GOOS == "darwin":
+		data = filepath.Join(user, "Library", "Application Support")
+	case !filepath.IsAbs(data):
+		data = filepath.Join(user, ".local", "share")
+	}
+	return filepath.Join(data, "lockbox", string(r)), nil
+}
+
+// result prints a command's outcome: value under --json, and otherwise whatever
+// forPeople prints.
+func (e *env) result(value any, forPeople func()) error {
+	if !e.json {
+		forPeople()
+		return nil
+	}
+	out := json.NewEncoder(e.stdout)
+	out.SetIndent("", "  ")
+	return out.Encode(value)
+}
+
+// printf prints a line of a result. Text in args cannot control the terminal.
+func (e *env) printf(format string, args ...any) {
+	_, _ = fmt.Fprintf(e.stdout, format+"\n", safeArgs(args)...)
+}
+
+// notef is printf for warnings and progress, which go to standard error.
+func (e *env) notef(format string, args ...any) {
+	_, _ = fmt.Fprintf(e.stderr, format+"\n", safeArgs(args)...)
+}
+
+// table prints rows in aligned columns. Cells cannot control the terminal.
+func (e *env) table(header []string, rows [][]string) {
+	var out strings.Builder
+	columns := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
+	for _, row := range append([][]string{header}, rows...) {
+		cells := make([]string, len(row))
+		for i, cell := range row {
+			cells[i] = text.Safe(cell)
+		}
+		if len(cells) > 0 {
+			_, _ = fmt.Fprintln(columns, strings.TrimRight(strings.Join(cells, "\t"), "\t"))
+		}
+	}
+	_ = columns.Flush() // A Builder takes every write.
+	_, _ = io.WriteString(e.stdout, out.String())
+}
+
+// logger returns the log of a command that runs until it is stopped.
+func (e *env) logger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(e.stderr, nil))
+}
+
+func safeArgs(args []any) []any {
+	safe := make([]any, len(args))
+	for i, arg := range args {
+		switch arg := arg.(type) {
+		case string:
+			safe[i] = text.Safe(arg)
+		case error:
+			safe[i] = text.Safe(arg.Error())
+		default:
+			safe[i] = arg
+		}
+	}
+	return safe
+}
