@@ -39,12 +39,13 @@ func (e *env) ask(question string, read func() (string, error)) (string, error) 
 }
 
 // askHidden asks for a secret without showing it.
-func (e *env) askHidden(question string) (string, error) {
-	return e.ask(question, func() (string, error) {
+func (e *env) askHidden(question string) ([]byte, error) {
+	answer, err := e.ask(question, func() (string, error) {
 		answer, err := term.ReadPassword(int(e.stdin.Fd()))
 		e.notef("")
 		return string(answer), err
 	})
+	return []byte(answer), err
 }
 
 // confirm returns nil if yes is set or the user agrees to the question.
