@@ -1,0 +1,184 @@
+// Package sheet reads named columns from CSV files as spreadsheets save them,
+// and writes CSV that a spreadsheet will not run.
+package sheet
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	xunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+)
+
+const (
+	maxFile = 64 << 20
+	// maxPreamble is how many rows of titles and notes may precede the header.
+	maxPreamble = 50
+	separators  = ",;\t|"
+)
+
+// A Row is one row below the header that is not blank.
+type Row struct {
+	Line  int      // in the file, from 1
+	Cells []string // one for each column asked for
+	Err   error    // why the row cannot be used
+}
+
+// Read returns the named columns. The header is the first row that has all the
+// names, in any case, and it settles the separator.
+func Read(r io.Reader, columns ...string) ([]Row, error) {
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, xunicode.BOMOverride(transform.Nop)), maxFile+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxFile {
+		return nil, fmt.Errorf("the file is over %d MiB: split it", maxFile>>20)
+	}
+	data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	for _, separator := range separators {
+		t := table{Reader: csv.NewReader(bytes.NewReader(data))}
+		t.Comma, t.FieldsPerRecord, t.TrimLeadingSpace = separator, -1, separator != '\t'
+		if found, err := t.findHeader(columns); err != nil {
+			return nil, err
+		} else if found {
+			return t.rows(columns)
+		}
+	}
+	return nil, fmt.Errorf("no row has the headings %q: add them above the data, and save the file as CSV UTF-8", columns)
+}
+
+type table struct {
+	*csv.Reader
+	width   int
+	indexes []int
+}
+
+func (t *table) findHeader(columns []string) (bool, error) {
+	for range maxPreamble {
+		record, err := t.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		for i, cell := range record {
+			record[i] = strings.ToLower(clean(cell))
+		}
+		if err != nil || slices.ContainsFunc(columns, func(c string) bool { return !slices.Contains(record, c) }) {
+			continue
+		}
+		for _, column := range columns {
+			i := slices.Index(record, column)
+			if slices.Contains(record[i+1:], column) {
+				line, _ := t.FieldPos(0)
+				return false, fmt.Errorf("line %d has two columns headed %q: rename one", line, column)
+			}
+			t.indexes = append(t.indexes, i)
+		}
+		t.width = len(record)
+		return true, nil
+	}
+	return false, nil
+}
+
+func (t *table) rows(columns []string) ([]Row, error) {
+	var rows []Row
+	for {
+		record, err := t.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		}
+		row := Row{Cells: make([]string, len(columns))}
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			if bad.Line > bad.StartLine { // The quote swallowed other rows.
+				return nil, fmt.Errorf("line %d opens a quotation mark that does not close: fix that line", bad.StartLine)
+			}
+			row.Line, row.Err = bad.Line, errors.New("a quotation mark is out of place: quote the whole cell, and double any mark inside it")
+			rows = append(rows, row)
+			continue
+		}
+		row.Line, _ = t.FieldPos(0)
+		for i, cell := range record {
+			record[i] = clean(cell)
+		}
+		for i, at := range t.indexes {
+			if at < len(record) {
+				row.Cells[i] = record[at]
+			}
+		}
+		if blank(record) || slices.EqualFunc(row.Cells, columns, strings.EqualFold) {
+			continue // Pasting two lists together repeats the header.
+		}
+		row.Err = check(row.Cells, columns)
+		if len(record) > t.width && !blank(record[t.width:]) {
+			row.Err = fmt.Errorf("it has %d cells under %d headings: quote any cell that contains %q", len(record), t.width, t.Comma)
+		}
+		rows = append(rows, row)
+	}
+}
+
+func blank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(c string) bool { return c != "" })
+}
+
+var (
+	// forcedText is how exports keep a spreadsheet from reading a number.
+	forcedText = regexp.MustCompile(`^="(.*)"$`)
+	// mangled is what a spreadsheet leaves of a long number or a failed formula.
+	mangled = regexp.MustCompile(`^(\d([.,]\d+)?E\+\d+|#[A-Z/0]+[!?]|#N/A|#+)$`)
+)
+
+func clean(cell string) string {
+	cell = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || r == '\x1a' })
+	cell = strings.ReplaceAll(forcedText.ReplaceAllString(cell, "$1"), "\u00a0", " ")
+	if rest, ok := strings.CutPrefix(cell, "'"); ok && runs(rest) {
+		cell = rest
+	}
+	return norm.NFC.String(cell)
+}
+
+func check(cells, columns []string) error {
+	for i, cell := range cells {
+		switch {
+		case cell == "":
+			return fmt.Errorf("its %s is empty", columns[i])
+		case !utf8.ValidString(cell) || strings.ContainsRune(cell, utf8.RuneError):
+			return fmt.Errorf("its %s %q is not UTF-8: save the file as CSV UTF-8", columns[i], cell)
+		case mangled.MatchString(cell):
+			return fmt.Errorf("its %s %q was mangled by a spreadsheet: format the column as text and enter it again", columns[i], cell)
+		}
+	}
+	return nil
+}
+
+// runs reports whether a spreadsheet would take cell for a formula.
+func runs(cell string) bool {
+	cell = strings.TrimLeft(cell, "'")
+	return cell != "" && strings.ContainsRune("=+-@\t\r", rune(cell[0]))
+}
+
+// Write writes rows as CSV. A cell that would run as a formula gets a leading
+// apostrophe, which Read removes.
+func Write(w io.Writer, rows [][]string) error {
+	out := csv.NewWriter(w)
+	for _, row := range rows {
+		row = slices.Clone(row)
+		for i, cell := range row {
+			if runs(cell) {
+				row[i] = "'" + cell
+			}
+		}
+		if err := out.Write(row); err != nil {
+			return err
+		}
+	}
+	out.Flush()
+	return out.Error()
+}
