@@ -1,0 +1,155 @@
+package circle
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// ErrFlood means that Hear left records out because of MaxStanding.
+var ErrFlood = errors.New("too many membership records: evict the device that is signing them")
+
+// Hear is Merge for records that a device offers, and takes only what that
+// device has the standing to tell:
+//
+//   - everything, if it is live once its records and ours are put together;
+//   - its records up to the one that removes it, if it is live only in ours;
+//   - otherwise nothing, which is no error.
+//
+// An evicted thief can still sign valid records on old parents. This keeps
+// them out of every log that knows of the eviction.
+func (l *Log) Hear(peer DeviceID, records [][]byte) (*Log, error) {
+	g, err := l.union(records, false)
+	if g == nil {
+		return l, err
+	}
+	take := g.prefix(len(g.nodes))
+	if g.within(take).standing(device(peer)) == nil {
+		if !l.Live(peer) {
+			return l, err
+		}
+		take = g.prefix(g.removalOf(peer, l.Len()) + 1)
+	}
+	if f := g.within(take); f.flooded() {
+		if needed := f.essential(l); !slices.Equal(needed, take) {
+			take, err = needed, cmp.Or(err, ErrFlood)
+		}
+	}
+	taken := g.records(take, g.prefix(l.Len()))
+	if l.Len()+len(taken) == len(g.nodes) {
+		return g.log(), err
+	}
+	part, _ := l.merge(taken, true) // union has just accepted every one of them
+	return part, err
+}
+
+// prefix returns the first n records, in a set with room for all.
+func (g *graph) prefix(n int) set {
+	s := newSet(len(g.nodes))
+	for i := range n {
+		s.add(i)
+	}
+	return s
+}
+
+// removalOf returns the first record, from a position on, after which a device
+// is not live. The caller knows that there is one.
+func (g *graph) removalOf(id DeviceID, from int) int {
+	for i := from; ; i++ {
+		if g.nodes[i].Kind != Join && g.within(g.prefix(i+1)).standing(device(id)) == nil {
+			return i
+		}
+	}
+}
+
+func (f *fold) signedByMember(i int) bool {
+	n := f.nodes[i]
+	return n.hasMember() && f.standing(device(n.Member)) != nil
+}
+
+func (f *fold) flooded() bool {
+	standing := 0
+	for i := range f.nodes {
+		if len(f.nodes) > MaxStanding && f.in.has(i) && f.signedByMember(i) {
+			standing++
+		}
+	}
+	return standing > MaxStanding
+}
+
+// essential returns what even a flooded log takes, with its past: whatever
+// removes a device or replaces a phrase that still counts in ours, and
+// whatever no member signed, so that logs meet again after the eviction.
+func (f *fold) essential(ours *Log) set {
+	var keep []int
+	spent := map[holder]bool{} // one revocation of a key is enough
+	for i, n := range f.nodes {
+		if !f.in.has(i) {
+			continue
+		}
+		target, counts := device(n.Subject), false
+		if n.Kind == Phrase {
+			target, counts = ownerKey(n.Owner), ours.IsOwner(n.Owner) || n.Cert != nil
+		} else if d, known := ours.Device(n.Subject); n.Kind == Evict {
+			counts = known && d.State != Evicted
+		}
+		if i < ours.Len() || !f.signedByMember(i) {
+			keep = append(keep, i)
+		} else if counts && !spent[target] {
+			keep, spent[target] = append(keep, i), true
+		}
+	}
+	s := newSet(len(f.nodes))
+	copy(s, f.closure(keep))
+	return s
+}
+
+// records returns the bytes of the records in want but not in have.
+func (g *graph) records(want, have set) (records [][]byte) {
+	for i, n := range g.nodes {
+		if want.has(i) && !have.has(i) {
+			records = append(records, n.raw)
+		}
+	}
+	return records
+}
+
+// covered returns what a holder of the heads is known to have.
+func (g *graph) covered(heads []RecordID) set {
+	var known []int
+	for _, id := range heads {
+		if i, ok := g.position[id]; ok {
+			known = append(known, i)
+		}
+	}
+	return g.closure(known)
+}
+
+// Since returns the records that a holder of the heads may lack, each after
+// its parents. Heads that this log does not know cover nothing.
+func (l *Log) Since(heads []RecordID) [][]byte {
+	if slices.Equal(heads, l.heads) {
+		return nil
+	}
+	g := l.graph()
+	return g.records(g.whole().in, g.covered(heads))
+}
+
+// Tell is Since for a peer that may not be a member. A removed or held device
+// gets the records that put it out, with the past it needs to check them. A
+// stranger gets nothing.
+func (l *Log) Tell(peer DeviceID, heads []RecordID) [][]byte {
+	d, known := l.Device(peer)
+	if !known {
+		return nil
+	}
+	if d.State == Member {
+		return l.Since(heads)
+	}
+	f := l.graph().whole()
+	proof := f.revocations(device(peer))
+	for _, grant := range f.fresh(device(peer)) {
+		proof = append(append(proof, grant), f.voiders(grant)...)
+	}
+	return f.records(f.closure(proof), f.covered(heads))
+}

@@ -1,0 +1,17 @@
+package circle
+
+// No limit here can refuse an eviction. The first two bound one record, and a
+// writer can always meet them by citing fewer heads. The others restrain joins
+// and floods only.
+const (
+	// MaxRecordSize bounds the bytes of a record.
+	MaxRecordSize = 8 << 10
+	// MaxParents bounds the records that one record cites.
+	MaxParents = 64
+	// MaxMembers is where Log.Join stops. It is no rule of validity, since
+	// concurrent joins could pass it without any one of them being at fault.
+	MaxMembers = 32
+	// MaxStanding bounds the records signed by live members that Log.Hear lets
+	// a peer bring the log to. Evicting the signer of a flood lifts the bound.
+	MaxStanding = 1024
+)

@@ -1,0 +1,78 @@
+package circle
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+)
+
+// A phrase is 128 random bits and a 16-bit checksum, spelt as nine words that
+// can be read aloud. Each word alternates consonants of four bits with vowels
+// of two, as proquints do.
+const (
+	phraseSecret = 16
+	phraseWords  = phraseSecret/2 + 1
+	wordLetters  = 5
+)
+
+var alphabets = [2]string{"bdfghjklmnprstvz", "aiou"}
+
+// ErrMistyped means that the text is not a phrase of any circle.
+var ErrMistyped = errors.New("the owner phrase is mistyped: it has nine words of five letters; check each and try again")
+
+// NewPhrase generates an owner phrase.
+func NewPhrase(rand io.Reader) (string, error) {
+	secret := make([]byte, phraseSecret)
+	if _, err := io.ReadFull(rand, secret); err != nil {
+		return "", fmt.Errorf("making an owner phrase: %w", err)
+	}
+	data := append(secret, phraseChecksum(secret)...)
+	words := make([]string, phraseWords)
+	for w := range words {
+		n := int(data[2*w])<<8 | int(data[2*w+1])
+		var word [wordLetters]byte
+		for i := wordLetters - 1; i >= 0; i-- {
+			letters := alphabets[i%2]
+			word[i], n = letters[n%len(letters)], n/len(letters)
+		}
+		words[w] = string(word[:])
+	}
+	return strings.Join(words, " "), nil
+}
+
+// OwnerKey derives the owner key from a phrase. Case, spacing and punctuation
+// do not matter. The phrase is random enough to need no stretching.
+func OwnerKey(phrase string) (ed25519.PrivateKey, error) {
+	text := strings.Join(strings.FieldsFunc(strings.ToLower(phrase), func(r rune) bool { return !unicode.IsLetter(r) }), "")
+	if len(text) != phraseWords*wordLetters {
+		return nil, ErrMistyped
+	}
+	var data []byte
+	for ; text != ""; text = text[wordLetters:] {
+		n := 0
+		for i := range wordLetters {
+			digit := strings.IndexByte(alphabets[i%2], text[i])
+			if digit < 0 {
+				return nil, ErrMistyped
+			}
+			n = n*len(alphabets[i%2]) + digit
+		}
+		data = append(data, byte(n>>8), byte(n))
+	}
+	secret := data[:phraseSecret]
+	if !bytes.Equal(data[phraseSecret:], phraseChecksum(secret)) {
+		return nil, ErrMistyped
+	}
+	seed := sha256.Sum256(append([]byte("lockbox owner key\x00"), secret...))
+	return ed25519.NewKeyFromSeed(seed[:]), nil
+}
+
+func phraseChecksum(secret []byte) []byte {
+	sum := sha256.Sum256(append([]byte("lockbox phrase checksum\x00"), secret...))
+	return sum[:2]
+}

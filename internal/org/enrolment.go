@@ -1,0 +1,81 @@
+package org
+
+import (
+	"crypto/ed25519"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+const enrolmentLabel = "LOCKBOX ENROLMENT"
+
+// An Enrolment lets its holder found a circle in one user's name. Key signs
+// the first record and only Cert goes into the log, so reading a log does not
+// let anyone enrol as its user.
+type Enrolment struct {
+	Cert *Cert // Cert.Name is the user, and Cert.Root the organisation
+	Key  ed25519.PrivateKey
+	Hubs *HubList
+}
+
+// Enrol makes an enrolment on the authority of an admin's certificate and key.
+func Enrol(rand io.Reader, admin *Cert, adminKey ed25519.PrivateKey, user string, hubs *HubList) (*Enrolment, error) {
+	seed := make([]byte, ed25519.SeedSize)
+	if _, err := io.ReadFull(rand, seed); err != nil {
+		return nil, fmt.Errorf("making an enrolment key: %w", err)
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	cert, err := issue(adminKey, &Cert{Role: User, Name: user, Key: KeyOf(key), Root: admin.Root, Issuer: admin})
+	if err != nil {
+		return nil, err
+	}
+	return &Enrolment{Cert: cert, Key: key, Hubs: hubs}, nil
+}
+
+// Marshal returns the enrolment file. It is PEM text, so it survives e-mail.
+func (e *Enrolment) Marshal() []byte {
+	var b cryptobyte.Builder
+	b.AddUint8(formatVersion)
+	b.AddBytes(e.Key.Seed())
+	addNested(&b, e.Cert.Marshal())
+	b.AddBytes(e.Hubs.Marshal())
+	return pem.EncodeToMemory(&pem.Block{Type: enrolmentLabel, Bytes: b.BytesOrPanic()})
+}
+
+// ParseEnrolment reads an enrolment file and verifies it.
+func ParseEnrolment(data []byte) (*Enrolment, error) {
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != enrolmentLabel {
+		return nil, errors.New("not an enrolment file: ask an admin for the file from `lockbox admin enrol`")
+	}
+	e, err := decodeEnrolment(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("enrolment: %w", err)
+	}
+	return e, nil
+}
+
+func decodeEnrolment(s cryptobyte.String) (e *Enrolment, err error) {
+	if err := readVersion(&s); err != nil {
+		return nil, err
+	}
+	var seed []byte
+	var cert cryptobyte.String
+	if !s.ReadBytes(&seed, ed25519.SeedSize) || !s.ReadUint16LengthPrefixed(&cert) {
+		return nil, errMalformed
+	}
+	e = &Enrolment{Key: ed25519.NewKeyFromSeed(seed)}
+	if e.Cert, err = ParseCert(cert); err != nil {
+		return nil, err
+	}
+	if e.Hubs, err = ParseHubList(s); err != nil {
+		return nil, err
+	}
+	if e.Cert.Role != User || e.Cert.Key != KeyOf(e.Key) || e.Cert.Root != e.Hubs.Root {
+		return nil, errors.New("its key, certificate and hub list do not belong together")
+	}
+	return e, nil
+}

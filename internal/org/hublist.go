@@ -1,0 +1,122 @@
+package org
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+const hubListDomain = "lockbox hub list\x00"
+
+// Limits on a hub list.
+const (
+	MaxHubs    = 64
+	MaxRevoked = 1024
+)
+
+// Hub is where a hub listens and the key that it proves there.
+type Hub struct {
+	Addr string
+	Key  Key
+}
+
+// A HubList is the root key's current word on who serves the organisation.
+// Being listed is a hub's certificate, so dropping a hub also revokes it. A
+// list replaces any with a lower serial number. Once signed it is immutable.
+type HubList struct {
+	Root    Key
+	Org     string // the organisation's name
+	Serial  uint64
+	Hubs    []Hub
+	Revoked []Key // admins from whom hubs take nothing new
+
+	raw []byte
+}
+
+// Sign returns a signed copy of l, with Root set.
+func (l HubList) Sign(root ed25519.PrivateKey) (*HubList, error) {
+	if len(l.Hubs) > MaxHubs || len(l.Revoked) > MaxRevoked {
+		return nil, fmt.Errorf("a hub list holds at most %d hubs and %d revoked admins", MaxHubs, MaxRevoked)
+	}
+	if err := CheckName(l.Org); err != nil {
+		return nil, fmt.Errorf("organisation: %w", err)
+	}
+	l.Root = KeyOf(root)
+	var b cryptobyte.Builder
+	b.AddUint8(formatVersion)
+	b.AddBytes(l.Root[:])
+	b.AddUint64(l.Serial)
+	addName(&b, l.Org)
+	b.AddUint8(uint8(len(l.Hubs)))
+	for _, h := range l.Hubs {
+		if err := CheckName(h.Addr); err != nil {
+			return nil, fmt.Errorf("hub address: %w", err)
+		}
+		addName(&b, h.Addr)
+		b.AddBytes(h.Key[:])
+	}
+	b.AddUint16(uint16(len(l.Revoked)))
+	for _, k := range l.Revoked {
+		b.AddBytes(k[:])
+	}
+	return ParseHubList(sign(root, hubListDomain, b.BytesOrPanic()))
+}
+
+// Marshal returns the signed bytes, which the caller must not change.
+func (l *HubList) Marshal() []byte { return l.raw }
+
+// ParseHubList decodes a hub list and verifies it.
+func ParseHubList(data []byte) (*HubList, error) {
+	l := &HubList{raw: bytes.Clone(data)}
+	err := l.decode(data)
+	if err == nil {
+		err = verify(l.Root, hubListDomain, data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("hub list: %w", err)
+	}
+	return l, nil
+}
+
+func (l *HubList) decode(s cryptobyte.String) error {
+	if err := readVersion(&s); err != nil {
+		return err
+	}
+	var hubs uint8
+	if !s.CopyBytes(l.Root[:]) || !s.ReadUint64(&l.Serial) || !readName(&s, &l.Org) ||
+		!s.ReadUint8(&hubs) || hubs > MaxHubs {
+		return errMalformed
+	}
+	l.Hubs = make([]Hub, hubs)
+	for i := range l.Hubs {
+		if !readName(&s, &l.Hubs[i].Addr) || !s.CopyBytes(l.Hubs[i].Key[:]) {
+			return errMalformed
+		}
+	}
+	var revoked uint16
+	if !s.ReadUint16(&revoked) || revoked > MaxRevoked || len(s) != int(revoked)*len(Key{})+ed25519.SignatureSize {
+		return errMalformed
+	}
+	l.Revoked = make([]Key, revoked)
+	for i := range l.Revoked {
+		s.CopyBytes(l.Revoked[i][:])
+	}
+	return nil
+}
+
+// Replaces reports whether l is a later list of the same organisation.
+func (l *HubList) Replaces(old *HubList) bool { return l.Root == old.Root && l.Serial > old.Serial }
+
+// IsHub reports whether key belongs to a listed hub.
+func (l *HubList) IsHub(key Key) bool {
+	return slices.ContainsFunc(l.Hubs, func(h Hub) bool { return h.Key == key })
+}
+
+// IsAdmin reports whether a verified certificate names an admin of this
+// organisation who has not been revoked.
+func (l *HubList) IsAdmin(c *Cert) bool {
+	return c.Role == Admin && c.Root == l.Root && !slices.Contains(l.Revoked, c.Key)
+}
