@@ -1,5 +1,13 @@
 package content
 
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// MaxSize is the size of the largest file.
+const MaxSize = 1 << 60
+
 // ChunkID is the hash of a chunk's ciphertext.
 type ChunkID [32]byte
 
@@ -23,3 +31,57 @@ type Ref struct {
 
 // Stored reports whether r names a chunk.
 func (r Ref) Stored() bool { return r.ID != ChunkID{} }
+
+const (
+	// maxLevel bounds recursion. Lists of minList Refs reach any int64 size
+	// well below it.
+	maxLevel = 24
+	// holeTag stands in an encoded Ref where a chunk has its level.
+	holeTag = 0xff
+)
+
+// AppendRef appends r's encoding to b.
+func AppendRef(b []byte, r Ref) []byte {
+	b = binary.AppendUvarint(b, uint64(r.Size))
+	if r.Size == 0 {
+		return b
+	}
+	b = append(b, r.Sum[:]...)
+	if !r.Stored() {
+		return append(b, holeTag)
+	}
+	b = append(b, r.Level)
+	b = append(b, r.ID[:]...)
+	return append(b, r.Key[:]...)
+}
+
+// ReadRef decodes the Ref at the start of b, which is untrusted. It accepts
+// only what AppendRef writes.
+func ReadRef(b []byte) (r Ref, rest []byte, err error) {
+	size, n := binary.Uvarint(b)
+	if n <= 0 || (n > 1 && b[n-1] == 0) || size > MaxSize {
+		return Ref{}, nil, fmt.Errorf("%w: bad size in a reference", ErrMalformed)
+	}
+	r.Size, b = int64(size), b[n:]
+	if size == 0 {
+		return r, b, nil
+	}
+	if len(b) <= len(r.Sum) {
+		return Ref{}, nil, fmt.Errorf("%w: short reference", ErrMalformed)
+	}
+	b = b[copy(r.Sum[:], b):]
+	tag, b := b[0], b[1:]
+	if tag == holeTag {
+		return r, b, nil
+	}
+	if len(b) < len(r.ID)+len(r.Key) {
+		return Ref{}, nil, fmt.Errorf("%w: short reference", ErrMalformed)
+	}
+	r.Level = tag
+	b = b[copy(r.ID[:], b):]
+	b = b[copy(r.Key[:], b):]
+	if !r.Stored() || r.Level > maxLevel || (r.Level == 0 && r.Size > maxData) {
+		return Ref{}, nil, fmt.Errorf("%w: impossible reference", ErrMalformed)
+	}
+	return r, b, nil
+}

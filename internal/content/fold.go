@@ -1,0 +1,115 @@
+package content
+
+import (
+	"maps"
+	"slices"
+)
+
+// A fold makes the tree for an overlay on a stored base. It gives the same
+// shape and sums as writing the whole file would, but takes over each subtree
+// that the changes cannot have affected without opening it.
+type fold struct {
+	writer
+	edits *overlay
+	base  *Reader
+	old   cursor
+	// pages holds the numbers of the dirty pages not yet passed, in order.
+	pages []int64
+	// steady is where the base's nodes stop being usable because the end of
+	// the file has moved, which changes how the last bytes are cut.
+	steady int64
+}
+
+func foldEdits(w writer, edits *overlay, base *Reader) (Ref, error) {
+	f := fold{
+		writer: w, edits: edits, base: base, old: cursor{store: w.store, root: base.root},
+		pages: slices.Sorted(maps.Keys(edits.dirty)), steady: base.Size(),
+	}
+	if edits.size != base.Size() || edits.floor != base.Size() {
+		f.steady = edits.floor - wholeTail - 1
+	}
+	defer f.abandon()
+	for f.cutTo < edits.size {
+		for len(f.pages) > 0 && (f.pages[0]+1)*pageSize <= f.cutTo {
+			f.pages = f.pages[1:]
+		}
+		took, err := f.takeSubtree()
+		if err == nil && !took {
+			took, err = f.takeZeros()
+		}
+		if err == nil && !took {
+			err = f.takeBytes()
+		}
+		if err != nil {
+			return Ref{}, err
+		}
+	}
+	return f.finish()
+}
+
+// cleanTo returns where the next dirty page starts, which may be behind cutTo.
+func (f *fold) cleanTo() int64 {
+	if len(f.pages) == 0 {
+		return MaxSize + 1
+	}
+	return f.pages[0] * pageSize
+}
+
+// takeSubtree adds the largest usable node of the base that starts here.
+func (f *fold) takeSubtree() (bool, error) {
+	// Where a hole ends depends on the byte after it, hence the strict bound.
+	usable := func(n node) bool { return n.at == f.cutTo && n.end() < f.cleanTo() && n.end() <= f.steady }
+	if f.zeros > 0 || f.cutTo >= min(f.steady, f.cleanTo()) {
+		return false, nil
+	}
+	if n, err := f.old.descend(f.cutTo, nil); err != nil || !usable(n) {
+		return false, err
+	}
+	if err := f.join(0); err != nil {
+		return false, err
+	}
+	n, err := f.old.descend(f.cutTo, func(n node) bool { return n.Level <= f.openLevel() && usable(n) })
+	if err != nil {
+		return false, err
+	}
+	f.cutTo = n.end()
+	return true, f.add(n.Ref)
+}
+
+// takeZeros passes over a hole without reading it.
+func (f *fold) takeZeros() (bool, error) {
+	end := min(f.cleanTo(), f.edits.size)
+	if f.cutTo < min(end, f.edits.floor) {
+		zeros, err := f.base.zerosAt(f.cutTo)
+		if err != nil {
+			return false, err
+		}
+		end = min(end, f.cutTo+zeros)
+	}
+	n := end - f.cutTo
+	if n <= 0 || (f.zeros == 0 && n < minData) {
+		return false, nil
+	}
+	f.skipZeros(n)
+	return true, nil
+}
+
+// takeBytes cuts at least one chunk, and more while the pages are dirty.
+func (f *fold) takeBytes() error {
+	end := f.cutTo + maxData
+	for _, number := range f.pages {
+		if number*pageSize > end || end >= f.cutTo+blockSize {
+			break
+		}
+		end = max(end, number*pageSize+maxData)
+	}
+	end = min(end, f.cutTo+blockSize, f.edits.size)
+	n := int(end - f.cutTo)
+	buf := newBuffer(n)
+	if _, err := f.edits.ReadAt(buf.bytes[:n], f.cutTo); err != nil {
+		buf.free()
+		return err
+	}
+	last := end == f.edits.size
+	return f.submit(f.cut(buf, n, last), last)
+}

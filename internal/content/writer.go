@@ -1,0 +1,222 @@
+package content
+
+import (
+	"encoding/binary"
+	"runtime"
+)
+
+// maxBatches bounds the blocks that one writer has in memory.
+const maxBatches = 8
+
+// A writer builds a tree from left to right. Its caller cuts plaintext into
+// batches, which are sealed in parallel and joined to the tree in order.
+type writer struct {
+	codec *Codec
+	store Store
+	keys  *keys
+	bases *bases
+
+	cutTo   int64    // bytes cut so far, an open hole included
+	zeros   int64    // the size of the hole that is still open
+	sealing []*batch // oldest first
+
+	joined int64   // bytes in the tree so far
+	open   [][]Ref // by level, the Refs that no list holds yet
+}
+
+// A batch is the leaves that were cut from one buffer.
+type batch struct {
+	buf    buffer
+	used   int // bytes of buf
+	leaves []leaf
+	done   chan struct{}
+	err    error
+}
+
+type leaf struct {
+	ref   Ref
+	at    int64
+	plain []byte // nil for a hole
+}
+
+// cut takes buf, whose first n bytes come next in the file. Unless they are
+// the last, it leaves some for the caller to offer again.
+func (w *writer) cut(buf buffer, n int, last bool) *batch {
+	b := &batch{buf: buf}
+	for p := buf.bytes[:n]; len(p) > 0; p = buf.bytes[b.used:n] {
+		size := leadingZeros(p)
+		if size > 0 && (w.zeros > 0 || size >= minData) {
+			w.skipZeros(int64(size))
+			b.used += size
+			continue
+		}
+		if w.zeros > 0 {
+			b.leaves = append(b.leaves, w.closeHole())
+		}
+		if len(p) < maxData && !last {
+			break
+		}
+		size = w.codec.gear.cut(p)
+		b.leaves = append(b.leaves, leaf{Ref{Size: int64(size), Key: w.keys.next()}, w.cutTo, p[:size]})
+		b.used += size
+		w.cutTo += int64(size)
+	}
+	return b
+}
+
+// skipZeros opens or extends a hole.
+func (w *writer) skipZeros(n int64) {
+	w.zeros += n
+	w.cutTo += n
+}
+
+func (w *writer) closeHole() leaf {
+	var size [8]byte
+	binary.LittleEndian.PutUint64(size[:], uint64(w.zeros))
+	hole := leaf{ref: Ref{Size: w.zeros, Sum: w.codec.holeSum.sum(size[:])}}
+	w.zeros = 0
+	return hole
+}
+
+// submit seals b. A caller with nothing else to do says wait, and saves a goroutine.
+func (w *writer) submit(b *batch, wait bool) error {
+	if wait || len(b.leaves) <= 2 {
+		b.seal(w.codec, w.store, w.bases)
+	} else {
+		b.done = make(chan struct{})
+		go func(c *Codec, s Store, old *bases) {
+			defer close(b.done)
+			b.seal(c, s, old)
+		}(w.codec, w.store, w.bases)
+	}
+	w.sealing = append(w.sealing, b)
+	if len(w.sealing) == 1 {
+		return nil
+	}
+	return w.join(min(runtime.GOMAXPROCS(0), maxBatches))
+}
+
+func (b *batch) seal(c *Codec, s Store, old *bases) {
+	defer b.buf.free()
+	for i := range b.leaves {
+		l := &b.leaves[i]
+		if l.plain == nil {
+			continue
+		}
+		l.ref.Sum = c.dataSum.sum(l.plain)
+		if !old.reuse(&l.ref, l.at, l.plain) {
+			if b.err = put(s, &l.ref, l.plain); b.err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (b *batch) wait() error {
+	if b.done != nil {
+		<-b.done
+	}
+	return b.err
+}
+
+// join adds the oldest batches to the tree until at most keep are left.
+func (w *writer) join(keep int) error {
+	for len(w.sealing) > keep {
+		b := w.sealing[0]
+		w.sealing = w.sealing[1:]
+		if err := b.wait(); err != nil {
+			return err
+		}
+		for _, l := range b.leaves {
+			if err := w.add(l.ref); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// abandon waits for the goroutines that an error left running.
+func (w *writer) abandon() {
+	for _, b := range w.sealing {
+		_ = b.wait() // the first error has been reported
+	}
+}
+
+// add appends a subtree. No lower level may have Refs open.
+func (w *writer) add(r Ref) error {
+	w.joined += r.Size
+	return w.push(r)
+}
+
+// openLevel returns the highest level at which add can be called.
+func (w *writer) openLevel() uint8 {
+	for level, refs := range w.open {
+		if len(refs) > 0 {
+			return uint8(level)
+		}
+	}
+	return maxLevel - 1
+}
+
+func (w *writer) push(r Ref) error {
+	for len(w.open) <= int(r.Level) {
+		w.open = append(w.open, nil)
+	}
+	w.open[r.Level] = append(w.open[r.Level], r)
+	if endsList(w.open[r.Level]) {
+		return w.closeList(r.Level)
+	}
+	return nil
+}
+
+func (w *writer) closeList(level uint8) error {
+	if level == maxLevel {
+		return errTooDeep
+	}
+	refs := w.open[level]
+	w.open[level] = refs[:0]
+	buf := newChunkBuffer()
+	defer buf.free()
+
+	list := Ref{Level: level + 1, Key: w.keys.next()}
+	sums := buf[:0]
+	for _, r := range refs {
+		list.Size += r.Size
+		sums = append(sums, r.Sum[:]...)
+	}
+	list.Sum = w.codec.listSum.sum(sums)
+	plain := buf[:0]
+	for _, r := range refs {
+		plain = AppendRef(plain, r)
+	}
+	if !w.bases.reuse(&list, w.joined-list.Size, plain) {
+		if err := put(w.store, &list, plain); err != nil {
+			return err
+		}
+	}
+	return w.push(list)
+}
+
+// finish closes what is open and returns the root.
+func (w *writer) finish() (Ref, error) {
+	if err := w.join(0); err != nil {
+		return Ref{}, err
+	}
+	if w.zeros > 0 {
+		if err := w.add(w.closeHole().ref); err != nil {
+			return Ref{}, err
+		}
+	}
+	for level := 0; level < len(w.open); level++ {
+		switch refs := w.open[level]; {
+		case len(refs) == 1 && level == len(w.open)-1:
+			return refs[0], nil
+		case len(refs) > 0:
+			if err := w.closeList(uint8(level)); err != nil {
+				return Ref{}, err
+			}
+		}
+	}
+	return Ref{}, nil
+}
