@@ -1,0 +1,114 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+)
+
+// ErrNotRunning reports that nothing listens on a home's API socket.
+var ErrNotRunning = errors.New("the device is not running")
+
+// Client calls one device's API. It is safe for concurrent use.
+type Client struct {
+	transport *http.Transport
+}
+
+// NewClient returns a client for the device in home. It connects when used.
+func NewClient(home string) *Client {
+	return &Client{&http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := dial(ctx, home)
+			if err != nil {
+				return nil, notRunning(home, err)
+			}
+			return conn, nil
+		},
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 16,
+	}}
+}
+
+func notRunning(home string, err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return fmt.Errorf("%w in %s: start it with `lockbox up`, or name another home with --home", ErrNotRunning, home)
+}
+
+// Close drops the connections that the client keeps between calls.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// RoundTrip sends any request to the device, whatever its URL's host.
+func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
+	return c.transport.RoundTrip(req)
+}
+
+func request(ctx context.Context, method, path string, query url.Values, body io.Reader) *http.Request {
+	req := (&http.Request{
+		Method: method,
+		URL:    &url.URL{Scheme: "http", Host: "lockbox", Path: "/v1/" + path, RawQuery: query.Encode()},
+		Header: http.Header{},
+	}).WithContext(ctx)
+	if body != nil {
+		req.Body = io.NopCloser(body)
+	}
+	return req
+}
+
+// send returns a successful response, whose body the caller closes.
+func (c *Client) send(req *http.Request) (*http.Response, error) {
+	resp, err := c.RoundTrip(req)
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil, errors.New("the device stopped before it answered: see its log, and start it with `lockbox up`")
+	case err != nil:
+		return nil, err
+	case resp.StatusCode < http.StatusMultipleChoices:
+		return resp, nil
+	}
+	defer resp.Body.Close()
+	failure := new(Error)
+	if json.NewDecoder(resp.Body).Decode(failure) != nil || failure.Message == "" {
+		failure.Message = "the device answered " + resp.Status + ": restart it if it runs another version of lockbox"
+	}
+	return nil, failure
+}
+
+// call sends a request and decodes its answer.
+func call[T any](c *Client, req *http.Request) (answer T, err error) {
+	resp, err := c.send(req)
+	if err != nil {
+		return answer, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return answer, fmt.Errorf("read the device's answer: %w", err)
+	}
+	return answer, json.Unmarshal(body, &answer)
+}
+
+func get[T any](ctx context.Context, c *Client, path string, query url.Values) (T, error) {
+	return call[T](c, request(ctx, http.MethodGet, path, query, nil))
+}
+
+func post[T any](ctx context.Context, c *Client, path string, body any) (answer T, err error) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return answer, err
+	}
+	return call[T](c, request(ctx, http.MethodPost, path, nil, bytes.NewReader(encoded)))
+}
+
+// Status returns the device's status.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, "status", nil)
+}

@@ -1,0 +1,144 @@
+package proctest
+
+import (
+	"bufio"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// freeAddr returns an unused loopback address, below the ports that the system
+// hands out by itself.
+func (w *World) freeAddr() string {
+	var err error
+	for range 100 {
+		addr := net.JoinHostPort(loopbackHost(), strconv.Itoa(20000+rand.IntN(12000)))
+		var l net.Listener
+		if l, err = net.Listen("tcp", addr); err == nil {
+			w.check(l.Close())
+			return addr
+		}
+	}
+	w.t.Fatalf("no free port: %v", err)
+	return ""
+}
+
+// NewIsolated is New with each node in a network namespace of its own, on a
+// private switch that can be partitioned. It needs Linux, iproute2, util-linux,
+// and either root or user namespaces.
+func NewIsolated(t T) *World {
+	t.Helper()
+	w := New(t)
+	w.network = &network{world: w, macs: map[*Node]string{}}
+	create := []string{"unshare", "--net"}
+	if os.Geteuid() != 0 {
+		create = append(create, "--map-root-user")
+	}
+	_, w.network.enter = w.network.hold(create)
+	w.network.ip(w.network.enter, "link add switch type bridge", "link set switch up")
+	return w
+}
+
+// A network is a switch in a namespace of its own. Each namespace is kept by a
+// process that ends with ours, so nothing outlives even a killed test.
+type network struct {
+	world *World
+	enter []string
+	macs  map[*Node]string
+	hosts int
+	cuts  [][2]*Node
+}
+
+// hold makes a namespace, and returns its holder's pid and how to enter it.
+func (nw *network) hold(create []string) (pid string, enter []string) {
+	w := nw.world
+	w.t.Helper()
+	cmd := exec.Command(create[0], append(create[1:], "sh", "-c", "echo; exec cat")...)
+	cmd.Stderr = os.Stderr
+	stdin, err := cmd.StdinPipe()
+	w.check(err)
+	stdout, err := cmd.StdoutPipe()
+	w.check(err)
+	w.check(cmd.Start())
+	w.t.Cleanup(func() { _, _ = stdin.Close(), cmd.Wait() })
+	if _, err := bufio.NewReader(stdout).ReadByte(); err != nil {
+		w.t.Fatalf("cannot make a network namespace: %v", err)
+	}
+	pid = strconv.Itoa(cmd.Process.Pid)
+	enter = []string{"nsenter", "--target", pid, "--net"}
+	if os.Geteuid() != 0 {
+		enter = append(enter, "--user", "--preserve-credentials")
+	}
+	return pid, enter
+}
+
+func (nw *network) ip(enter []string, commands ...string) {
+	nw.world.t.Helper()
+	cmd := exec.Command(enter[0], slices.Concat(enter[1:], []string{"ip", "-batch", "-"})...)
+	cmd.Stdin = strings.NewReader(strings.Join(commands, "\n") + "\n")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		nw.world.t.Fatalf("ip %q: %v: %s", commands, err, out)
+	}
+}
+
+func (nw *network) attach(n *Node) {
+	var pid string
+	pid, n.enter = nw.hold(slices.Concat(nw.enter, []string{"unshare", "--net"}))
+	port := fmt.Sprint("port", len(nw.macs))
+	nw.macs[n] = fmt.Sprintf("02:00:00:00:01:%02x", len(nw.macs))
+	nw.ip(nw.enter,
+		fmt.Sprintf("link add %s type veth peer name eth0 address %s netns %s", port, nw.macs[n], pid),
+		fmt.Sprintf("link set %s master switch up", port))
+	nw.ip(n.enter, "link set lo up", "link set eth0 addrgenmode none", "link set eth0 up")
+	n.Move()
+}
+
+func (n *Node) host() string {
+	host, _, _ := strings.Cut(n.Addr, ":")
+	return host
+}
+
+// Move gives a node of an isolated world a new address in place of its last.
+func (n *Node) Move() {
+	nw := n.world.network
+	nw.hosts++
+	n.Addr = fmt.Sprintf("10.77.0.%d:7700", nw.hosts)
+	nw.ip(n.enter, "address flush dev eth0", "address add "+n.host()+"/24 dev eth0")
+}
+
+// Drop silently loses all that one node of an isolated world sends to another.
+func (w *World) Drop(from, to *Node) {
+	w.network.cuts = append(w.network.cuts, [2]*Node{from, to})
+	w.network.route(from, to, "02:00:00:00:00:00") // Nobody has this address.
+}
+
+// Pass undoes Drop.
+func (w *World) Pass(from, to *Node) { w.network.route(from, to, w.network.macs[to]) }
+
+func (nw *network) route(from, to *Node, mac string) {
+	nw.ip(from.enter, fmt.Sprintf("neighbour replace %s lladdr %s dev eth0", to.host(), mac))
+}
+
+// Partition silently loses all traffic between nodes on different sides.
+func (w *World) Partition(sides ...[]*Node) {
+	for i, side := range sides {
+		for _, to := range slices.Concat(slices.Concat(sides[:i]...), slices.Concat(sides[i+1:]...)) {
+			for _, from := range side {
+				w.Drop(from, to)
+			}
+		}
+	}
+}
+
+// Heal ends every Drop and Partition.
+func (w *World) Heal() {
+	for _, cut := range w.network.cuts {
+		w.Pass(cut[0], cut[1])
+	}
+	w.network.cuts = nil
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package proctest
+
+import "os/exec"
+
+func dieWithParent(*exec.Cmd) {}
+
+func loopbackHost() string { return "127.0.0.1" }

@@ -1,0 +1,10 @@
+//go:build unix
+
+package proctest
+
+import "syscall"
+
+const (
+	pauseSignal  = syscall.SIGSTOP
+	resumeSignal = syscall.SIGCONT
+)
