@@ -1,0 +1,161 @@
+package faultnet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"lockbox/internal/lab/plan"
+)
+
+// TCP's first waits before it sends a lost SYN or segment again. Each doubles.
+const (
+	synRetry     = time.Second
+	segmentRetry = 200 * time.Millisecond
+	longestRetry = 2 * time.Minute
+)
+
+// Host is one party's network, from its start until it is killed. It
+// implements link.Network.
+type Host struct {
+	sw       *Switch
+	party    Party
+	up, down pacer
+	frozen   atomic.Pointer[chan struct{}]
+
+	mu     sync.Mutex
+	conns  map[*conn]struct{}
+	allows func(peer Party, inbound bool) bool
+}
+
+// Host attaches a party.
+func (s *Switch) Host(p Party) *Host { return &Host{sw: s, party: p, conns: map[*conn]struct{}{}} }
+
+// Listen listens at the party's own address, whatever address is asked for.
+func (h *Host) Listen(string) (net.Listener, error) {
+	l := &listener{host: h, backlog: make(chan net.Conn), closed: make(chan struct{})}
+	h.sw.listeners.Store(h.party, l)
+	return l, nil
+}
+
+// Dial connects to a party's address. Across a partition it hangs.
+func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	peer, ok := parseAddr(addr)
+	address := h.sw.Locate(peer)
+	if !ok || address == "" || !h.allowed(peer, false) {
+		return nil, fmt.Errorf("dial %s: %w", addr, syscall.EHOSTUNREACH)
+	}
+	for retry := synRetry; h.sw.cut(h.party, peer); retry = min(2*retry, longestRetry) {
+		if !plan.Sleep(ctx, retry) {
+			return nil, ctx.Err()
+		}
+	}
+	if !plan.Sleep(ctx, h.sw.link().RTT()) {
+		return nil, ctx.Err()
+	}
+	h.waitThaw()
+	raw, err := dialReal(ctx, address, preamble{h.party, peer})
+	if err != nil {
+		return nil, err
+	}
+	c, err := h.adopt(raw, peer, false)
+	if err != nil {
+		abort(raw)
+		return nil, err
+	}
+	return c, nil
+}
+
+func (h *Host) allowed(peer Party, inbound bool) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.allows == nil || h.allows(peer, inbound)
+}
+
+func (h *Host) adopt(raw net.Conn, peer Party, inbound bool) (*conn, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.allows != nil && !h.allows(peer, inbound) {
+		return nil, syscall.ECONNREFUSED
+	}
+	c := &conn{raw: raw, host: h, peer: peer, inbound: inbound}
+	h.conns[c] = struct{}{}
+	return c, nil
+}
+
+func (h *Host) forget(c *conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.conns, c)
+}
+
+// Firewall resets and refuses every connection that allows turns down. A nil
+// function allows all.
+func (h *Host) Firewall(allows func(peer Party, inbound bool) bool) {
+	h.mu.Lock()
+	h.allows = allows
+	conns := slices.Collect(maps.Keys(h.conns))
+	h.mu.Unlock()
+	for _, c := range conns {
+		if allows != nil && !allows(c.peer, c.inbound) {
+			c.reset()
+		}
+	}
+}
+
+// Kill drops all that the party has not sent, and lets it send nothing more.
+func (h *Host) Kill() {
+	h.Firewall(func(Party, bool) bool { return false })
+	h.Thaw()
+}
+
+// Freeze makes the party's reads, writes and dials hang until Thaw. Its
+// sockets stay open, as those of a stopped process do.
+func (h *Host) Freeze() {
+	thawed := make(chan struct{})
+	h.frozen.CompareAndSwap(nil, &thawed)
+}
+
+// Thaw ends a Freeze.
+func (h *Host) Thaw() {
+	if thawed := h.frozen.Swap(nil); thawed != nil {
+		close(*thawed)
+	}
+}
+
+func (h *Host) waitThaw() {
+	if thawed := h.frozen.Load(); thawed != nil {
+		<-*thawed
+	}
+}
+
+// transfer is how long n bytes occupy the party's link. Only devices are capped.
+func (h *Host) transfer(n int) time.Duration {
+	if !h.party.IsDevice() {
+		return 0
+	}
+	return h.sw.link().Transfer(n)
+}
+
+// pacer is one direction of a link, shared by all of a party's connections.
+type pacer struct {
+	mu   sync.Mutex
+	free time.Time
+}
+
+// reserve takes the link's next turn of length d, and returns when it ends.
+func (p *pacer) reserve(d time.Duration) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := time.Now(); p.free.Before(now) {
+		p.free = now
+	}
+	p.free = p.free.Add(d)
+	return p.free
+}
