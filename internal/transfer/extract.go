@@ -1,0 +1,220 @@
+package transfer
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Progress counts what has been moved so far. It is safe for concurrent use.
+type Progress struct {
+	Files, Bytes atomic.Int64
+}
+
+// An Extraction writes one tree to a local disk.
+//
+// Nothing is written outside the target, and no link is followed. An existing
+// file is replaced only if it was there before under exactly the item's name,
+// and only once its replacement is whole. So where a disk folds names, two
+// items never share a file: the later one gets a number.
+type Extraction struct {
+	Progress
+	// Warn is told, possibly concurrently, of what was written differently.
+	Warn func(message string)
+
+	root     *os.Root
+	failures Failures
+}
+
+// A directory is one that the extraction has made or checked.
+type directory struct {
+	path   string          // below the root
+	before map[string]bool // the names that it held already
+	item   *Item           // nil if its attributes are not ours to set
+}
+
+// A leaf is a file or link, and where it goes.
+type leaf struct {
+	dir  *directory
+	name string
+	item *Item
+}
+
+// Run writes the tree out as target. A file goes inside a target that is a
+// directory, under fallbackName. What can be written is, whatever else fails.
+func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
+	var (
+		dirs    = map[string]*directory{}
+		made    []*directory
+		leaves  = make(chan leaf, 64)
+		writers sync.WaitGroup
+	)
+	for range workers() {
+		writers.Go(func() { x.writeLeaves(leaves) })
+	}
+	for it, err := range tree {
+		if err == nil && x.root == nil {
+			var top leaf
+			if top, err = x.openTarget(it, target, fallbackName); err == nil && it.Mode.IsDir() {
+				dirs["."], made = top.dir, append(made, top.dir)
+				continue
+			} else if err == nil {
+				leaves <- top
+				continue
+			}
+		}
+		if err != nil {
+			x.failures.Add(err)
+			break
+		}
+		parent, name := dirs[path.Dir(it.Path)], path.Base(it.Path)
+		switch {
+		case parent == nil:
+			x.failures.Add(fmt.Errorf("%s: its directory was not written", it.Path))
+		case name == "." || !filepath.IsLocal(name) || filepath.Base(name) != name:
+			x.failures.Add(fmt.Errorf("%s: this system does not allow the name", it.Path))
+		case !it.Mode.IsDir():
+			leaves <- leaf{parent, name, it}
+		default:
+			dir, err := x.makeDirectory(leaf{parent, name, it})
+			if err != nil {
+				x.failures.Add(err)
+				continue
+			}
+			dirs[it.Path], made = dir, append(made, dir)
+		}
+	}
+	close(leaves)
+	writers.Wait()
+	if x.root != nil {
+		x.finishDirectories(made)
+		_ = x.root.Close() // It was only a handle.
+	}
+	return x.failures.Err()
+}
+
+// openTarget opens the root below which everything is written, and says where
+// the tree's top goes.
+func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, error) {
+	info, err := os.Stat(target)
+	existed, isDir := err == nil, err == nil && info.IsDir()
+	rootPath, name := target, fallbackName
+	switch {
+	case top.Path != ".":
+		return leaf{}, fmt.Errorf("the tree starts at %s, not at its top", top.Path)
+	case existed && !isDir && !info.Mode().IsRegular():
+		return leaf{}, fmt.Errorf("%s is not a file or directory: use `lockbox cat` to write to it", target)
+	case !top.Mode.IsDir() && !isDir && !os.IsPathSeparator(target[len(target)-1]):
+		rootPath, name = filepath.Dir(target), filepath.Base(target)
+	}
+	if err := os.MkdirAll(rootPath, 0o777); err != nil { //nolint:gosec // The umask decides, as for mkdir.
+		return leaf{}, err
+	}
+	if x.root, err = os.OpenRoot(rootPath); err != nil {
+		return leaf{}, err
+	}
+	dir := &directory{path: "."}
+	switch {
+	case rootPath != target:
+		dir.before = map[string]bool{name: true} // The user chose this name.
+	case existed:
+		dir.before, err = x.names(".")
+	case top.Mode.IsDir():
+		dir.item = top
+	}
+	return leaf{dir, name, top}, err
+}
+
+func (x *Extraction) names(dir string) (map[string]bool, error) {
+	f, err := x.root.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	names, err := f.Readdirnames(-1)
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set, err
+}
+
+func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
+	dir := &directory{path: filepath.Join(l.dir.path, l.name), item: l.item}
+	if l.dir.before[l.name] {
+		info, err := x.root.Lstat(dir.path)
+		if err != nil {
+			return nil, err
+		}
+		if !info.IsDir() {
+			return nil, fmt.Errorf("%s is in the way of a directory: move it, or choose an empty target", dir.path)
+		}
+		if err := x.root.Chmod(dir.path, info.Mode()|0o700); err != nil {
+			return nil, err
+		}
+		dir.before, err = x.names(dir.path)
+		return dir, err
+	}
+	err := x.claim(l, func(name string) error {
+		dir.path = filepath.Join(l.dir.path, name)
+		return x.root.Mkdir(dir.path, 0o700)
+	})
+	return dir, err
+}
+
+// finishDirectories sets attributes last, and children's first, since writing
+// in a directory changes its time and its mode may forbid writing.
+func (x *Extraction) finishDirectories(dirs []*directory) {
+	for _, dir := range slices.Backward(dirs) {
+		if dir.item == nil {
+			continue
+		}
+		f, err := x.root.OpenFile(dir.path, os.O_RDONLY|neverBlock, 0)
+		if err == nil {
+			err = x.finish(x.root, dir.path, f, dir.item)
+		}
+		if err != nil {
+			x.failures.Add(err)
+		}
+	}
+}
+
+func (x *Extraction) writeLeaves(leaves <-chan leaf) {
+	// Leaves come in runs from one directory, and opening it once spares the
+	// root a walk down to it for each call.
+	var current *directory
+	var open *os.Root
+	closeCurrent := func() {
+		if open != nil {
+			_ = open.Close() // It was only a handle.
+		}
+	}
+	defer closeCurrent()
+	for l := range leaves {
+		var err error
+		if l.dir != current || open == nil {
+			closeCurrent()
+			current = l.dir
+			open, err = x.root.OpenRoot(l.dir.path)
+		}
+		if err == nil {
+			err = x.writeLeaf(open, l)
+		}
+		if err != nil {
+			x.failures.Add(fmt.Errorf("%s: %w", filepath.Join(l.dir.path, l.name), pathless(err)))
+		}
+	}
+}
+
+// pathless drops the name from an error, which may be a temporary one.
+func pathless(err error) error {
+	if inner, ok := err.(*fs.PathError); ok { //nolint:errorlint // Only the outermost is meant.
+		return inner.Err
+	}
+	return err
+}

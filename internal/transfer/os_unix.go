@@ -1,0 +1,54 @@
+//go:build linux || darwin
+
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// neverBlock keeps open from waiting on a file that has just become a pipe. It
+// also spares the runtime four calls to fcntl for each file.
+const neverBlock = unix.O_NONBLOCK
+
+// getXattrs returns a file's attributes in the user namespace.
+func getXattrs(f *os.File) (map[string][]byte, error) {
+	fd := int(f.Fd())
+	names, err := sized(func(buf []byte) (int, error) { return unix.Flistxattr(fd, buf) })
+	if errors.Is(err, unix.ENOTSUP) || err == nil && len(names) == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("list attributes: %w", err)
+	}
+	attrs := map[string][]byte{}
+	for name := range strings.SplitSeq(string(names), "\x00") {
+		if strings.HasPrefix(name, userXattr) {
+			attrs[name], err = sized(func(buf []byte) (int, error) { return unix.Fgetxattr(fd, name, buf) })
+			if err != nil {
+				return nil, fmt.Errorf("read attribute %s: %w", name, err)
+			}
+		}
+	}
+	return attrs, nil
+}
+
+// sized runs a call that gives its result's size when passed no buffer.
+func sized(call func([]byte) (int, error)) ([]byte, error) {
+	n, err := call(nil)
+	if err != nil || n == 0 {
+		return []byte{}, err
+	}
+	buf := make([]byte, n)
+	if n, err = call(buf); err != nil {
+		return nil, err
+	}
+	return buf[:n], nil
+}
+
+func setXattr(f *os.File, name string, value []byte) error {
+	return unix.Fsetxattr(int(f.Fd()), name, value, 0)
+}

@@ -1,0 +1,129 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+)
+
+var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
+
+// Scan returns the file or tree at a local path. It follows a link at the top,
+// and none below.
+func Scan(local string) Tree {
+	return readAhead(func(now func(*Item) error, later func(func() *Item) error) error {
+		info, err := os.Stat(local)
+		if err != nil {
+			return err
+		}
+		var visit func(local, name string, kind fs.FileMode) error
+		visit = func(local, name string, kind fs.FileMode) error {
+			if !kind.IsDir() {
+				return later(func() *Item { return scanLeaf(local, name, kind) })
+			}
+			it, children := scanDir(local, name)
+			err := now(it)
+			for _, child := range children {
+				if err != nil {
+					break
+				}
+				err = visit(filepath.Join(local, child.Name()), path.Join(name, child.Name()), child.Type())
+			}
+			return err
+		}
+		return visit(local, ".", info.Mode().Type())
+	})
+}
+
+func scanDir(local, name string) (*Item, []fs.DirEntry) {
+	it := &Item{Path: name}
+	f, err := it.describe(local)
+	if err != nil {
+		it.Err = err
+		return it, nil
+	}
+	defer f.Close()
+	children, err := f.ReadDir(-1)
+	if err != nil {
+		it.Err = err
+		return it, nil
+	}
+	return it, children
+}
+
+func scanLeaf(local, name string, kind fs.FileMode) *Item {
+	it := &Item{Path: name}
+	switch kind {
+	case 0:
+		it.Err = it.readFile(local)
+	case fs.ModeSymlink:
+		it.Err = it.readLink(local)
+	default:
+		it.Err = fmt.Errorf("%s: %w", local, errUnsupported)
+	}
+	return it
+}
+
+// describe opens a file or directory and fills in its attributes.
+func (it *Item) describe(local string) (*os.File, error) {
+	f, err := os.OpenFile(local, os.O_RDONLY|neverBlock, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil {
+		it.Mode, it.MTime = info.Mode()&(fs.ModeType|fs.ModePerm), info.ModTime()
+		if it.Mode.IsRegular() {
+			it.Size = info.Size()
+		}
+		it.Xattrs, err = getXattrs(f)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", local, err), f.Close())
+	}
+	return f, nil
+}
+
+func (it *Item) readFile(local string) error {
+	f, err := it.describe(local)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	switch {
+	case !it.Mode.IsRegular():
+		return fmt.Errorf("%s: %w", local, errUnsupported)
+	case it.Size > smallFile:
+		it.Open = func() (io.ReadCloser, error) { return os.Open(local) }
+		return nil
+	}
+	// The spare byte shows a file that is longer than it claims, as in /proc.
+	data := make([]byte, it.Size+1)
+	n, err := f.Read(data)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	if it.Data = data[:n]; int64(n) != it.Size {
+		rest, err := io.ReadAll(f)
+		if err != nil {
+			return err
+		}
+		it.Data = append(it.Data, rest...)
+		it.Size = int64(len(it.Data))
+	}
+	return nil
+}
+
+func (it *Item) readLink(local string) error {
+	info, err := os.Lstat(local)
+	if err != nil {
+		return err
+	}
+	it.Mode, it.MTime = fs.ModeSymlink|fs.ModePerm, info.ModTime()
+	it.Target, err = os.Readlink(local)
+	return err
+}

@@ -1,0 +1,218 @@
+//go:build linux
+
+package transfer
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func dir(path string) *Item { return &Item{Path: path, Mode: fs.ModeDir | 0o755} }
+
+func file(path, data string) *Item {
+	return &Item{Path: path, Mode: 0o644, Size: int64(len(data)), Data: []byte(data)}
+}
+
+func link(path, target string) *Item {
+	return &Item{Path: path, Mode: fs.ModeSymlink | 0o777, Target: target}
+}
+
+func extract(target string, items ...*Item) (warnings []string, err error) {
+	var mu sync.Mutex
+	x := Extraction{Warn: func(message string) {
+		mu.Lock()
+		defer mu.Unlock()
+		warnings = append(warnings, message)
+	}}
+	err = x.Run(func(yield func(*Item, error) bool) {
+		for _, it := range items {
+			if !yield(it, nil) {
+				return
+			}
+		}
+	}, target, "fallback")
+	return warnings, err
+}
+
+// contents maps each file and link below root to its bytes or target.
+func contents(t *testing.T, root string) map[string]string {
+	t.Helper()
+	found := map[string]string{}
+	must(t, filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
+		if err != nil || d.IsDir() {
+			return err
+		}
+		name := strings.TrimPrefix(path, root+"/")
+		if d.Type() == fs.ModeSymlink {
+			found[name], err = os.Readlink(path)
+			return err
+		}
+		data, err := os.ReadFile(path)
+		found[name] = string(data)
+		return err
+	}))
+	return found
+}
+
+func TestTreeSurvivesDiskAndTar(t *testing.T) {
+	when := time.Unix(1e9, 123456789)
+	want := []*Item{
+		dir("."), dir("empty"), dir("a"), file("a/\xff\n-x", "odd"), file("a/"+strings.Repeat("я", 127), ""),
+		file("large", strings.Repeat("x", smallFile+1)), link("a/out", "../../elsewhere"),
+	}
+	want[2].Mode, want[3].Mode = fs.ModeDir|0o750, 0o755
+	for _, it := range want {
+		it.MTime = when
+	}
+	source := filepath.Join(t.TempDir(), "source")
+	if unix.Setxattr(filepath.Dir(source), "user.probe", nil, 0) == nil {
+		want[3].Xattrs = map[string][]byte{"user.a=b%3D": {0, 0xff}, "user.empty": {}}
+	}
+	_, err := extract(source, want...)
+	must(t, err)
+
+	var stream bytes.Buffer
+	w := tar.NewWriter(&stream)
+	for it, err := range Scan(source) {
+		must(t, errors.Join(err, it.Err, WriteItem(w, it)))
+	}
+	must(t, w.Close())
+
+	describe := func(it *Item) string {
+		if it.Target != "" {
+			it.MTime = when
+		}
+		return fmt.Sprint(it.Mode, it.MTime.UnixNano(), it.Xattrs, it.Target, it.Size, string(it.Data))
+	}
+	got := map[string]string{}
+	for r := tar.NewReader(&stream); ; {
+		it, err := ReadItem(r)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		must(t, err)
+		it.Data, err = io.ReadAll(r)
+		must(t, err)
+		got[it.Path] = describe(it)
+	}
+	for _, it := range want {
+		if got[it.Path] != describe(it) {
+			t.Errorf("%q is %.200s, want %.200s", it.Path, got[it.Path], describe(it))
+		}
+	}
+	if len(got) != len(want) {
+		t.Errorf("got %q", slices.Sorted(maps.Keys(got)))
+	}
+}
+
+func TestScanReportsAPipeAndCarriesOn(t *testing.T) {
+	source := t.TempDir()
+	must(t, errors.Join(unix.Mkfifo(source+"/pipe", 0o600), os.WriteFile(source+"/file", nil, 0o600)))
+	failed := map[string]bool{}
+	for it, err := range Scan(source) {
+		must(t, err)
+		failed[it.Path] = errors.Is(it.Err, errUnsupported)
+	}
+	if want := map[string]bool{".": false, "file": false, "pipe": true}; !maps.Equal(failed, want) {
+		t.Errorf("got %v, want %v", failed, want)
+	}
+}
+
+// A disk that folds names answers a second spelling just as any disk answers
+// the same name twice.
+func TestNamesThatCollideOverwriteNothing(t *testing.T) {
+	target, long := t.TempDir(), strings.Repeat("я", 125)+".txt"
+	warnings, err := extract(target,
+		dir("."), file("x.txt", "1"), file("x.txt", "2"), file(long, "3"), file(long, "4"),
+		dir("d"), file("d/f", "5"), dir("d"), file("d/f", "6"))
+	must(t, err)
+	got := contents(t, target)
+	if values := strings.Join(slices.Sorted(maps.Values(got)), ""); values != "123456" || len(warnings) != 3 {
+		t.Errorf("wrote %q and warned %q", got, warnings)
+	}
+	if got["x (2).txt"] == "" {
+		t.Errorf("the copy lost its extension: %q", got)
+	}
+}
+
+func TestNothingIsWrittenOutsideTheTarget(t *testing.T) {
+	for name, items := range map[string][]*Item{
+		"dots":           {file("../evil", "x"), dir(".."), file("../evil", "x")},
+		"absolute":       {file("/evil", "x")},
+		"through a link": {link("l", "../outside"), file("l/evil", "x")},
+		"link then dir":  {link("l", "../outside"), dir("l"), file("l/evil", "x")},
+		"onto a link":    {link("l", "../outside/evil"), file("l", "x")},
+		"old link, dir":  {dir("old"), file("old/evil", "x")},
+		"old link, file": {file("old", "x")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top := t.TempDir()
+			must(t, errors.Join(os.Mkdir(top+"/outside", 0o700), os.Mkdir(top+"/target", 0o700),
+				os.Symlink("../outside", top+"/target/old")))
+			_, err := extract(top+"/target", append([]*Item{dir(".")}, items...)...)
+			for path := range contents(t, top) {
+				if !strings.HasPrefix(path, "target/") {
+					t.Errorf("wrote %s (error: %v)", path, err)
+				}
+			}
+		})
+	}
+}
+
+func TestOnlyAWholeFileReplacesAnOldOne(t *testing.T) {
+	target := t.TempDir()
+	_, err := extract(target, dir("."), file("a", "old"), file("b", "old"))
+	must(t, err)
+	broken := file("a", "")
+	broken.Open = func() (io.ReadCloser, error) {
+		return io.NopCloser(io.MultiReader(strings.NewReader("half"), iotest.ErrReader(io.ErrUnexpectedEOF))), nil
+	}
+	if _, err = extract(target, dir("."), broken, file("b", "new")); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("got %v, want the reader's error", err)
+	}
+	_, err = extract(target, file(".", "inside"))
+	must(t, err)
+	if got, want := contents(t, target), map[string]string{"a": "old", "b": "new", "fallback": "inside"}; !maps.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func FuzzReadItem(f *testing.F) {
+	var stream bytes.Buffer
+	w := tar.NewWriter(&stream)
+	stub := file("a/stub", "")
+	stub.Version, stub.Xattrs = "01", map[string][]byte{"user.x": {1}}
+	if err := errors.Join(WriteItem(w, dir("a")), WriteStub(w, stub), WriteItem(w, file("b", "x")), w.Close()); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(stream.Bytes())
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		for it, err := range FromTar(bytes.NewReader(stream), nil) {
+			if err == nil && !filepath.IsLocal(it.Path) {
+				t.Fatalf("accepted %q", it.Path)
+			}
+		}
+	})
+}
