@@ -1,0 +1,81 @@
+package circle
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestJoinIsSignedOnTwoMachines(t *testing.T) {
+	l := must(New(key("A"), "A", testKEM, key("phrase1"), nil))
+	d := must(l.Join(id("B"), "B", testKEM, id("A"), pub("phrase1")))
+	if _, err := l.Add(d, key("A"), key("phrase1")); err == nil {
+		t.Fatal("a join was taken without the newcomer's signature")
+	}
+	if l = must(l.Add(must(ParseDraft(d.Marshal())), key("B"))); memberNames(l) != "A B" {
+		t.Fatalf("members: %s", memberNames(l))
+	}
+	if _, err := l.AdminEvict(id("B"), admins["admin"]); err == nil {
+		t.Error("an admin could evict from a circle that has no organisation")
+	}
+	if _, err := l.Evict(id("B"), id("A"), pub("phrase2")); !errors.Is(err, ErrWrongPhrase) {
+		t.Errorf("evicting with another phrase: %v", err)
+	}
+	l = must(l.Add(must(l.Leave(id("B"))), key("B")))
+	if _, err := l.Phrase(pub("phrase2"), id("B"), pub("phrase1")); !errors.Is(err, ErrNotMember) {
+		t.Errorf("signing after leaving: %v", err)
+	}
+}
+
+func TestForgottenPhrase(t *testing.T) {
+	h := baseHistory("x evict L after r4 by admin")
+	l := h.log()
+	d := must(l.ForgottenPhrase(pub("phrase2"), id("L")))
+	if l.CheckRequest(d) == nil {
+		t.Error("an unsigned request passed")
+	}
+	if _, err := l.Add(d, key("phrase2"), key("L")); err == nil {
+		t.Error("a request was taken without an admin")
+	}
+	d = must(ParseDraft(d.Marshal()))
+	if h.log("x").CheckRequest(d) == nil {
+		t.Error("an evicted device's request passed")
+	}
+	if err := errors.Join(l.CheckRequest(d), d.Approve(admins["admin"], key("admin"))); err != nil {
+		t.Fatal(err)
+	}
+	if l = must(l.Add(d)); l.IsOwner(pub("phrase1")) || !l.IsOwner(pub("phrase2")) {
+		t.Error("the phrase was not replaced")
+	}
+}
+
+func TestPhraseToleratesFormButNotTypos(t *testing.T) {
+	phrase := must(NewPhrase(strings.NewReader("0123456789abcdef")))
+	want := must(OwnerKey(phrase))
+	for _, form := range []string{strings.ToUpper(phrase), "\ufeff " + phrase + "\r\n", strings.ReplaceAll(phrase, " ", "-"), strings.ReplaceAll(phrase, " ", "")} {
+		if got, err := OwnerKey(form); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%q: %v", form, err)
+		}
+	}
+	for i := range phrase {
+		for c := 'a'; c <= 'z'; c++ {
+			typo := phrase[:i] + string(c) + phrase[i+1:]
+			if _, err := OwnerKey(typo); typo != phrase && !errors.Is(err, ErrMistyped) {
+				t.Errorf("%q passed", typo)
+			}
+		}
+	}
+}
+
+func FuzzPhrase(f *testing.F) {
+	f.Add([]byte("0123456789abcdef"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = OwnerKey(string(data))
+		if phrase, err := NewPhrase(bytes.NewReader(data)); err == nil {
+			if _, err := OwnerKey(phrase); err != nil {
+				t.Fatalf("%q: %v", phrase, err)
+			}
+		}
+	})
+}
