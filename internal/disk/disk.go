@@ -39,6 +39,8 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Allocate grows the file to size with zeros that take real space.
+	Allocate(size int64) error
 	// WriteBack starts writing a range out, and promises nothing.
 	WriteBack(off, n int64)
 }

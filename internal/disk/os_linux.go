@@ -27,3 +27,5 @@ func (f osFile) sync() error {
 func (f osFile) WriteBack(off, n int64) {
 	_ = unix.SyncFileRange(int(f.Fd()), off, n, unix.SYNC_FILE_RANGE_WRITE) // a later sync reports any failure
 }
+
+func (f osFile) Allocate(size int64) error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }
