@@ -63,7 +63,10 @@ type Header struct {
 
 // Meta is the sealed part of a version.
 type Meta struct {
-	Kind   Kind
+	Kind Kind
+	// Rank orders concurrent versions of one name: the highest keeps it. A
+	// deletion with a positive Rank keeps the name empty against lower ones.
+	Rank   int16
 	Mode   uint32 // permission bits
 	MTime  int64  // Unix nanoseconds
 	Parent DirID
@@ -81,11 +84,53 @@ type Extra struct {
 	Xattrs map[string][]byte
 }
 
-// Version is one change to the folder.
+// Target is where a symbolic link points.
+func (m *Meta) Target() string {
+	if m.Extra == nil {
+		return ""
+	}
+	return m.Extra.Target
+}
+
+// Xattrs returns the extended attributes, which the caller must not change.
+func (m *Meta) Xattrs() map[string][]byte {
+	if m.Extra == nil {
+		return nil
+	}
+	return m.Extra.Xattrs
+}
+
+// Version is one change to the folder. It belongs to one Tree, and must not be
+// copied once added.
 type Version struct {
 	Header
 	Meta
+
+	left, right *Version // in its line's search tree
+	prev, next  *Version // in a chain of its directory
+	at          int64    // local time of showing, and then of being replaced
+	state       state
 }
+
+type state uint8
+
+const (
+	onLine    state = 1 << iota // in its line's search tree
+	shown                       // its content is here
+	effective                   // what it replaces has been replaced
+	retired                     // replaced, and kept as history
+	settled                     // was current for a long while before that
+	shared                      // its replacement has the same content
+	scratch                     // was renamed moments after it was written
+)
+
+func (v *Version) is(s state) bool { return v.state&s != 0 }
+
+// head reports whether v is shown and not replaced.
+func (v *Version) head() bool { return v.state&(shown|retired|onLine) == shown|onLine }
+
+func (k Kind) ofDir() bool   { return k == Dir || k == DeletedDir }
+func (k Kind) hasBody() bool { return k == File || k == Symlink }
 
 // Draft is a change that has not been given a header yet.
 type Draft struct {

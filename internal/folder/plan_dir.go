@@ -1,0 +1,82 @@
+package folder
+
+import (
+	"fmt"
+	"io"
+	"syscall"
+)
+
+// Mkdir makes a directory. With parents it makes those too, and a directory
+// that is already there is no error, and is left as it is.
+func (p *Plan) Mkdir(path string, attrs Attrs, parents bool) error {
+	enter := p.t.enterDir
+	if parents {
+		enter = p.makeParent
+	}
+	n, err := p.resolve(path, enter)
+	if err != nil {
+		return err
+	}
+	p.Subject = -1
+	if n.sub != nil || p.made[slot{n.in[0], n.name}] != nil {
+		if parents {
+			return nil
+		}
+		return syscall.EEXIST
+	}
+	if _, ok := p.written[slot{n.in[0], n.name}]; ok || n.isFile() {
+		return syscall.EEXIST
+	}
+	_, err = p.makeDir(n.in, n.name, attrs, n.in.deletedDir(n.name))
+	p.Subject = len(p.Drafts) - 1
+	return err
+}
+
+// makeParent is the step that makes missing directories.
+func (p *Plan) makeParent(g group, name string) (group, error) {
+	if d := p.made[slot{g[0], name}]; d != nil {
+		return d.self[:], nil
+	}
+	if _, ok := p.written[slot{g[0], name}]; ok {
+		return nil, syscall.ENOTDIR
+	}
+	if sub := g.sub(name); sub != nil {
+		return sub, nil
+	}
+	if n := p.t.child(g, name); n.isFile() {
+		return nil, syscall.ENOTDIR
+	}
+	return p.makeDir(g, name, Attrs{}, g.deletedDir(name))
+}
+
+// deletedDir returns a deleted directory called name, if there is one. Making
+// it again, in place of a new one, keeps a name that comes and goes from leaving
+// a deletion behind each time.
+func (g group) deletedDir(name string) *dir {
+	for _, parent := range g {
+		for _, d := range parent.gone[name] {
+			if len(d.heads) > 0 {
+				return d
+			}
+		}
+	}
+	return nil
+}
+
+// makeDir makes d, or a new directory if d is nil.
+func (p *Plan) makeDir(g group, name string, attrs Attrs, d *dir) (group, error) {
+	if d == nil {
+		d = newDir(DirID{})
+		if _, err := io.ReadFull(p.rand, d.id[:]); err != nil {
+			return nil, fmt.Errorf("choosing a directory id: %w", err)
+		}
+	}
+	m := Meta{Kind: Dir, Mode: defaultDirMode, MTime: p.now, Parent: g.home().id, Name: name, Dir: d.id}
+	attrs.apply(&m)
+	p.draft(m, d.heads)
+	if p.made == nil {
+		p.made = map[slot]*dir{}
+	}
+	p.made[slot{g[0], name}] = d
+	return d.self[:], m.Validate()
+}

@@ -1,0 +1,173 @@
+package folder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/content"
+)
+
+// Retention says how much history to keep. A zero field takes its default.
+type Retention struct {
+	// Age is how long a version is kept after it was replaced.
+	Age time.Duration
+	// Bytes bounds the history, leaving aside versions that another device
+	// replaced: those stay for the whole Age.
+	Bytes int64
+}
+
+// The default Retention.
+const (
+	DefaultAge   = 30 * day
+	DefaultBytes = 4 << 30
+)
+
+const (
+	day         = 24 * time.Hour
+	keepNewest  = 10          // versions of each name that are never thinned
+	settleTime  = time.Hour   // a version current for this long is never thinned
+	scratchTime = time.Minute // a file renamed sooner than this was a temporary one
+	versionCost = 1 << 10     // what a version counts for, apart from its content
+)
+
+// describeReplacement returns what retention needs to know of how v, which was
+// current for the given time, came to be replaced.
+func describeReplacement(v, by *Version, stood int64) (s state) {
+	if stood >= int64(settleTime) {
+		s |= settled
+	}
+	if by != nil && v.Kind == File && by.Kind == File && by.Content == v.Content {
+		s |= shared
+		if stood < int64(scratchTime) && by.Name != v.Name {
+			s |= scratch
+		}
+	}
+	return s
+}
+
+// Past returns the number of replaced versions that have not been forgotten.
+func (t *Tree) Past() int { return t.pastCount }
+
+// Expired returns the replaced versions that r no longer keeps, for the caller
+// to Forget. It sorts the whole history, so call it now and then, not on each
+// save.
+func (t *Tree) Expired(now int64, r Retention) []*Version {
+	t.past = slices.DeleteFunc(t.past, func(v *Version) bool { return !v.is(retired) })
+	for _, v := range t.past {
+		if v.at == 0 || v.at > now {
+			v.at = now
+		}
+	}
+	slices.SortFunc(t.past, ageOrder)
+	t.past = slices.Compact(t.past) // a version forgotten and then held again is there twice
+
+	var expired, optional []*Version
+	for _, v := range t.past {
+		switch age := time.Duration(now - v.at); {
+		case age > cmp.Or(r.Age, DefaultAge):
+			expired = append(expired, v)
+		case t.protected(v):
+		case v.is(scratch) && age > scratchTime:
+			expired = append(expired, v)
+		default:
+			optional = append(optional, v)
+		}
+	}
+	optional, expired = thin(optional, expired, now)
+	return bound(optional, expired, cmp.Or(r.Bytes, DefaultBytes))
+}
+
+// protected reports whether v is the last that is held of a file before another
+// device replaced it. No amount of writing by that device can push it out.
+func (t *Tree) protected(v *Version) bool {
+	l := t.lines[v.Place.Line]
+	if l.rare == nil {
+		return false
+	}
+	if l.rare.mixed {
+		return true
+	}
+	return slices.ContainsFunc(l.rare.marks, func(m mark) bool {
+		return m.by != v.Author && l.lastShown(m.n) == v.Place.N
+	})
+}
+
+// lastShown returns the last place up to n whose content is here, or 0.
+func (l *line) lastShown(n uint32) uint32 {
+	for n = l.floor(n); n > 0; n = l.floor(n - 1) {
+		if slices.ContainsFunc(l.nearest(nil, n), func(v *Version) bool { return v.is(shown) }) {
+			break
+		}
+	}
+	return n
+}
+
+// thin keeps the first version of each name in each period, which is what the
+// file was before a burst of saves, and the newest few. history is oldest first.
+func thin(history, expired []*Version, now int64) (kept, _ []*Version) {
+	type name struct {
+		dir  DirID
+		name string
+	}
+	type progress struct {
+		left   int
+		period int64
+	}
+	of := make(map[name]progress, len(history))
+	for _, v := range history {
+		k := name{v.Parent, v.Name}
+		of[k] = progress{left: of[k].left + 1}
+	}
+	for _, v := range history {
+		k := name{v.Parent, v.Name}
+		p, period := of[k], v.at-v.at%int64(spacing(time.Duration(now-v.at)))
+		if p.left <= keepNewest || period != p.period || v.is(settled) {
+			kept = append(kept, v)
+		} else {
+			expired = append(expired, v)
+		}
+		of[k] = progress{p.left - 1, period}
+	}
+	return kept, expired
+}
+
+func spacing(age time.Duration) time.Duration {
+	switch {
+	case age < time.Hour:
+		return time.Minute
+	case age < day:
+		return time.Hour
+	}
+	return day
+}
+
+// bound keeps what fits in room: settled versions before fleeting ones, and the
+// newest first. Versions are counted at full size, though they may share chunks.
+func bound(history, expired []*Version, room int64) []*Version {
+	kept := map[content.ChunkID]bool{}
+	for _, v := range expired {
+		kept[v.Content.ID] = false
+	}
+	for _, class := range []state{settled, 0, shared | settled, shared} {
+		for _, v := range slices.Backward(history) {
+			if v.state&(shared|settled) != class {
+				continue
+			}
+			// A shared version is free unless history has let its content go.
+			paid, met := kept[v.Content.ID]
+			size := v.Content.Size
+			if paid || !v.Content.Stored() || v.is(shared) && !met {
+				size = 0
+			}
+			fits := size <= room-versionCost
+			if fits {
+				room -= size + versionCost
+			} else {
+				expired = append(expired, v)
+			}
+			kept[v.Content.ID] = paid || fits
+		}
+	}
+	return expired
+}

@@ -1,0 +1,143 @@
+package folder
+
+import (
+	"cmp"
+	"slices"
+	"unique"
+
+	"lockbox/internal/circle"
+)
+
+// Undo takes back what a device has done since a time by its own clock: what it
+// replaced returns, and what it made is deleted. Anything that another device
+// has changed afterwards is left alone. Undo covers the whole folder, and reads
+// every head.
+//
+// It returns the paths that it had to leave as they are, because history no
+// longer has what was there before.
+func (p *Plan) Undo(device circle.DeviceID, since int64) (beyond []string) {
+	u := undo{t: p.t, author: unique.Make(device), since: since}
+	var heads []*Version
+	for v := range p.t.Heads() {
+		if u.covers(v) {
+			heads = append(heads, v)
+		}
+	}
+	slices.SortFunc(heads, func(a, b *Version) int { return cmp.Or(cmp.Compare(b.Time, a.Time), lineOrder(a, b)) })
+	back := map[*Version]bool{}
+	for _, head := range heads {
+		origins, whole := u.origins(head)
+		if !whole {
+			beyond = append(beyond, p.t.Path(head))
+		}
+		old := []*Version{head}
+		for _, v := range origins {
+			if !back[v] {
+				back[v] = true
+				p.draft(u.restored(v), old)
+				old = nil
+			}
+		}
+		if old != nil && whole {
+			p.unmake(head)
+		}
+	}
+	return beyond
+}
+
+// unmake cancels a head that has nothing to return to.
+func (p *Plan) unmake(head *Version) {
+	switch {
+	case head.Kind == Dir:
+		m := head.Meta
+		m.Kind = DeletedDir
+		p.draft(m, []*Version{head})
+	case head.Kind.hasBody(), head.Kind == Deleted && head.Rank > 0:
+		p.deleteFile([]*Version{head})
+	}
+}
+
+type undo struct {
+	t      *Tree
+	author author
+	since  int64
+}
+
+func (u *undo) covers(v *Version) bool { return v.Author == u.author && v.Time >= u.since }
+
+// restored returns v's Meta, ranked under any file that has taken its name since.
+func (u *undo) restored(v *Version) Meta {
+	m := v.Meta
+	if m.Kind.hasBody() {
+		g := u.t.group(u.t.dirs[m.Parent])
+		going := slices.DeleteFunc(g.versions(filesOf, m.Name), func(h *Version) bool { return !u.covers(h) })
+		m.Rank = g.underrank(m.Name, going, m.Rank)
+	}
+	return m
+}
+
+// origins walks back from head, through the versions being undone, to the files
+// and directories that they replaced. whole is false if some are forgotten.
+func (u *undo) origins(head *Version) (found []*Version, whole bool) {
+	whole = true
+	seen := map[Place]bool{}
+	for todo := slices.Clone(head.behind()); len(todo) > 0; todo = todo[1:] {
+		at := todo[0]
+		if seen[at] {
+			continue
+		}
+		seen[at] = true
+		l := u.t.lines[at.Line]
+		if l == nil {
+			whole = false
+			continue
+		}
+		origins, links, ok := u.rewind(l, at.N)
+		todo, whole = append(todo, links...), whole && ok
+		for _, v := range origins {
+			switch {
+			case v.Kind == Deleted || v.Kind == DeletedDir:
+			case v.is(shown):
+				found = append(found, v)
+			default:
+				whole = false
+			}
+		}
+	}
+	return found, whole
+}
+
+// rewind goes down a line from n to the first versions that are not being
+// undone. It also returns the places on other lines that were replaced on the
+// way, and whether the line's part of the story is known.
+func (u *undo) rewind(l *line, n uint32) (origins []*Version, links []Place, known bool) {
+	floor := n
+	for {
+		here := l.nearest(nil, floor)
+		if here == nil {
+			known, floor = floor == 0, 0
+			break
+		}
+		floor = here[0].Place.N
+		for _, v := range here {
+			if u.covers(v) {
+				links = append(links, v.Replaces...)
+			} else {
+				origins = append(origins, v)
+			}
+		}
+		if origins != nil {
+			known = true
+			break
+		}
+		floor--
+	}
+	if l.rare != nil {
+		for _, v := range l.rare.stubs {
+			if v.Place.N > floor && v.Place.N <= n && u.covers(v) {
+				links, known = append(links, v.Replaces...), known || v.Place.N == 1
+			}
+		}
+	}
+	return origins, links, known
+}
