@@ -8,14 +8,28 @@ import (
 	"lockbox/internal/circle"
 )
 
+// An Action is what Undo does to a path.
+type Action string
+
+// The actions of Undo.
+const (
+	Restored Action = "restore"
+	Removed  Action = "remove"
+	// Beyond means that history no longer has all that was there before.
+	Beyond Action = "beyond-history"
+)
+
+// Undone reports one effect of Undo.
+type Undone struct {
+	Path   string
+	Action Action
+}
+
 // Undo takes back what a device has done since a time by its own clock: what it
 // replaced returns, and what it made is deleted. Anything that another device
 // has changed afterwards is left alone. Undo covers the whole folder, and reads
-// every head.
-//
-// It returns the paths that it had to leave as they are, because history no
-// longer has what was there before.
-func (p *Plan) Undo(device circle.DeviceID, since int64) (beyond []string) {
+// every head. The report is sorted by path.
+func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
 	u := undo{t: p.t, author: unique.Make(device), since: since}
 	var heads []*Version
 	for v := range p.t.Heads() {
@@ -28,21 +42,25 @@ func (p *Plan) Undo(device circle.DeviceID, since int64) (beyond []string) {
 	for _, head := range heads {
 		origins, whole := u.origins(head)
 		if !whole {
-			beyond = append(beyond, p.t.Path(head))
+			report = append(report, Undone{p.t.Path(head), Beyond})
 		}
 		old := []*Version{head}
 		for _, v := range origins {
 			if !back[v] {
 				back[v] = true
 				p.draft(u.restored(v), old)
-				old = nil
+				report, old = append(report, Undone{p.t.Path(v), Restored}), nil
 			}
 		}
 		if old != nil && whole {
 			p.unmake(head)
+			if head.Kind == Dir || head.Kind.hasBody() {
+				report = append(report, Undone{p.t.Path(head), Removed})
+			}
 		}
 	}
-	return beyond
+	slices.SortStableFunc(report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
+	return report
 }
 
 // unmake cancels a head that has nothing to return to.
