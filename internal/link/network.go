@@ -33,30 +33,20 @@ func (TCP) Listen(addr string) (net.Listener, error) {
 
 // Reset closes c and discards what it has not sent yet. It reaches the socket
 // through any wrapper that has a NetConn or SetLinger method, as *tls.Conn has.
-func Reset(c net.Conn) {
-	if l, ok := unwrap[interface{ SetLinger(int) error }](c); ok {
-		_ = l.SetLinger(0) // fails only if c is closed already
-	}
-	for { // a TLS Close would first try to write an alert, and could block
-		w, ok := c.(wrapper)
-		if _, lingers := c.(interface{ SetLinger(int) error }); !ok || lingers {
-			break
-		}
-		c = w.NetConn()
-	}
-	_ = c.Close()
-}
+func Reset(c net.Conn) { _ = discardOnClose(c).Close() }
 
-type wrapper interface{ NetConn() net.Conn }
-
-// unwrap returns the outermost layer of c that is a T.
-func unwrap[T any](c net.Conn) (T, bool) {
+// discardOnClose returns the layer of c to close. That is never TLS, whose
+// Close writes an alert and so can block.
+func discardOnClose(c net.Conn) net.Conn {
 	for {
-		t, ok := c.(T)
-		w, wraps := c.(wrapper)
-		if ok || !wraps {
-			return t, ok
+		switch layer := c.(type) {
+		case interface{ SetLinger(int) error }:
+			_ = layer.SetLinger(0) // fails only if c is closed already
+			return c
+		case interface{ NetConn() net.Conn }:
+			c = layer.NetConn()
+		default:
+			return c
 		}
-		c = w.NetConn()
 	}
 }

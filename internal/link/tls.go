@@ -31,12 +31,18 @@ const handshakeTimeout = 10 * time.Second
 // that the other end proved it holds. The caller decides what that key may do.
 // On an error raw is closed. ctx covers the handshake only.
 func Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, proto string) (*tls.Conn, [32]byte, error) {
+	if proto == ProtoSync {
+		raw = &socket{Conn: raw}
+	}
 	return handshake(ctx, tls.Client(raw, config(key, proto)))
 }
 
 // Server is the accepting side of Client. The protocol that the client chose
 // is in the connection's ConnectionState().NegotiatedProtocol.
 func Server(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, protos ...string) (*tls.Conn, [32]byte, error) {
+	if slices.Contains(protos, ProtoSync) {
+		raw = &socket{Conn: raw}
+	}
 	return handshake(ctx, tls.Server(raw, config(key, protos...)))
 }
 

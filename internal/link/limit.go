@@ -1,0 +1,53 @@
+package link
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lockbox/internal/lane"
+)
+
+// urgentLead is how far urgent traffic may run ahead of a limit. Bulk traffic
+// then waits until the debt is paid.
+const urgentLead = 500 * time.Millisecond
+
+// A Limit caps the bytes a second of all the connections that share it, in one
+// direction. A nil *Limit is no limit.
+type Limit struct{ bucket *rate.Limiter }
+
+// NewLimit returns a limit, or nil if bytesPerSecond is not positive.
+func NewLimit(bytesPerSecond int64) *Limit {
+	if bytesPerSecond <= 0 {
+		return nil
+	}
+	burst := min(max(bytesPerSecond/20, 256), credit)
+	return &Limit{rate.NewLimiter(rate.Limit(bytesPerSecond), int(burst))}
+}
+
+// step returns how many of n bytes to pay for at once.
+func (l *Limit) step(n int) int {
+	if l == nil {
+		return n
+	}
+	return min(n, l.bucket.Burst())
+}
+
+// pay waits until n more bytes are within the limit, or ctx ends.
+func (l *Limit) pay(ctx context.Context, on lane.Lane, n int) {
+	for l != nil && n > 0 && ctx.Err() == nil {
+		step := l.step(n)
+		n -= step
+		wait := l.bucket.ReserveN(time.Now(), step).Delay()
+		if on == lane.Urgent {
+			wait -= urgentLead
+		}
+		if wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+			}
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package link
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"lockbox/internal/lane"
+)
+
+// An inbox holds the bulk frames that the session has yet to take, and the
+// running totals of piece costs that acks report.
+type inbox struct {
+	frames                 []*[]byte
+	arrived, freed         int64
+	toldArrived, toldFreed int64
+	due                    bool // send an ack even if there is no news
+}
+
+// A partial is a frame whose pieces are still arriving.
+type partial struct {
+	buf  *[]byte
+	rest int
+}
+
+func (c *Conn) receive(note func([]byte) error) error {
+	var (
+		raw    [pieceHeaderLen]byte
+		frames [kindNote + 1]partial
+	)
+	for {
+		if _, err := io.ReadFull(c.tls, raw[:]); err != nil {
+			return err
+		}
+		h, err := parseHeader(&raw)
+		if err != nil {
+			return err
+		}
+		whole, err := c.readPiece(h, &frames[h.kind])
+		if err != nil {
+			return err
+		}
+		switch h.kind {
+		case kindUrgent:
+			err = c.takeUrgent(h, whole)
+		case kindBulk:
+			err = c.takeBulk(h, whole)
+		case kindAck:
+			err = c.takeAck(*whole)
+			giveBack(whole)
+		case kindNote:
+			err = note(*whole)
+			giveBack(whole)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readPiece adds a piece to its frame, and returns the frame once it is whole.
+func (c *Conn) readPiece(h header, p *partial) (*[]byte, error) {
+	if p.buf == nil {
+		p.buf = borrow(h.size + h.rest)
+	} else if h.size+h.rest != p.rest {
+		return nil, fmt.Errorf("%w: a frame changed its length", errMalformed)
+	}
+	buf, have := p.buf, len(*p.buf)
+	*buf = (*buf)[:have+h.size]
+	c.sock.expected = h.size
+	_, err := io.ReadFull(c.tls, (*buf)[have:])
+	c.sock.expected = 0
+	if p.rest = h.rest; err != nil || h.rest > 0 {
+		return nil, err
+	}
+	p.buf = nil
+	return buf, nil
+}
+
+var errUnattached = fmt.Errorf("%w: a frame came before the greeting", errMalformed)
+
+// takeUrgent delivers on the reading goroutine, which saves a hand-over.
+func (c *Conn) takeUrgent(h header, frame *[]byte) error {
+	c.mu.Lock()
+	session, closing := c.session, c.closing != nil
+	c.pulse.busy = true
+	c.mu.Unlock()
+	if session == nil && !closing {
+		return errUnattached
+	}
+	if frame != nil {
+		if !closing {
+			c.hand(session, lane.Urgent, *frame)
+		}
+		giveBack(frame)
+	}
+	c.down.pay(c.ctx, lane.Urgent, h.size)
+	c.mu.Lock()
+	c.pulse.busy = false
+	c.mu.Unlock()
+	return nil
+}
+
+func (c *Conn) takeBulk(h header, frame *[]byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	in := &c.inbox
+	switch in.arrived += h.cost(); {
+	case c.closing != nil:
+		return nil
+	case c.session == nil:
+		return errUnattached
+	case in.arrived-in.freed > credit:
+		return fmt.Errorf("%w: more bulk data than its credit", errMalformed)
+	}
+	c.start(&c.confirm)
+	if frame != nil {
+		in.frames = append(in.frames, frame)
+		c.start(&c.deliver)
+	}
+	return nil
+}
+
+func (c *Conn) deliverBulk() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	in, session := &c.inbox, c.session
+	for len(in.frames) > 0 && c.closing == nil && c.ctx.Err() == nil {
+		frame := in.frames[0]
+		in.frames = in.frames[1:]
+		c.mu.Unlock()
+		cost := header{size: len(*frame)}.cost()
+		c.hand(session, lane.Bulk, *frame)
+		giveBack(frame)
+		c.mu.Lock()
+		// Freed space usually rides on the ack of the next piece. A sender that
+		// has run out of credit has more than this much to hear about.
+		if in.freed += cost; in.freed-in.toldFreed >= credit/8 {
+			c.start(&c.confirm)
+		}
+	}
+	in.frames = nil
+}
+
+func (c *Conn) hand(s Session, l lane.Lane, frame []byte) {
+	if err := s.Receive(l, frame); err != nil {
+		c.closeFor(err)
+	}
+}
+
+func (c *Conn) takeAck(b []byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.window.ack(int64(binary.BigEndian.Uint64(b)), int64(binary.BigEndian.Uint64(b[8:])), time.Now()) {
+		return fmt.Errorf("%w: an ack for bytes that were not sent", errMalformed)
+	}
+	select {
+	case c.acked <- struct{}{}:
+	default:
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package link
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"lockbox/internal/lane"
+)
+
+// frameBuffers lends each lane's sender a buffer that Next has already grown.
+var frameBuffers [lane.Count]sync.Pool
+
+// drain sends the lane's frames until the session has none, or send fails.
+func drain(s Session, l lane.Lane, send func(frame []byte) bool) {
+	buf, ok := frameBuffers[l].Get().(*[]byte)
+	if !ok {
+		buf = new([]byte)
+	}
+	defer frameBuffers[l].Put(buf)
+	for {
+		frame := s.Next(l, (*buf)[:0])
+		if frame == nil {
+			return
+		}
+		if *buf = frame; !send(frame) {
+			return
+		}
+	}
+}
+
+func (c *Conn) sendUrgent() {
+	c.mu.Lock()
+	session, closing := c.session, c.closing != nil
+	c.mu.Unlock()
+	if session != nil {
+		drain(session, lane.Urgent, c.sendUrgentFrame)
+	}
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	c.writeNotes()
+	if closing {
+		_ = c.tls.CloseWrite() // if this fails, so does the reader
+	}
+}
+
+func (c *Conn) sendUrgentFrame(frame []byte) bool {
+	for len(frame) > 0 {
+		n := c.up.step(min(len(frame), maxPiece))
+		c.up.pay(c.ctx, lane.Urgent, n)
+		if !c.write(header{kindUrgent, n, len(frame) - n}, frame[:n]) {
+			return false
+		}
+		frame = frame[n:]
+	}
+	return true
+}
+
+// sendBulk asks for a frame only when there is room to begin it.
+func (c *Conn) sendBulk() {
+	c.mu.Lock()
+	session := c.session
+	c.mu.Unlock()
+	if session != nil && c.awaitRoom() > 0 {
+		drain(session, lane.Bulk, func(frame []byte) bool { return c.sendBulkFrame(frame) && c.awaitRoom() > 0 })
+	}
+}
+
+func (c *Conn) sendBulkFrame(frame []byte) bool {
+	for len(frame) > 0 {
+		n := c.up.step(min(len(frame), c.awaitRoom()))
+		if n == 0 {
+			return false
+		}
+		c.up.pay(c.ctx, lane.Bulk, n)
+		h := header{kindBulk, n, len(frame) - n}
+		c.mu.Lock()
+		c.window.send(h.cost(), time.Now())
+		c.mu.Unlock()
+		if !c.write(h, frame[:n]) {
+			return false
+		}
+		frame = frame[n:]
+	}
+	return true
+}
+
+// awaitRoom returns the size of the next bulk piece, or 0 if none may follow.
+func (c *Conn) awaitRoom() int {
+	for c.ctx.Err() == nil {
+		c.mu.Lock()
+		n, closing := c.window.room(time.Now()), c.closing != nil
+		c.mu.Unlock()
+		if closing {
+			break
+		}
+		if n > 0 {
+			return n
+		}
+		select {
+		case <-c.acked:
+		case <-c.ctx.Done():
+		}
+	}
+	return 0
+}
+
+// sendAcks reports the bulk lane's progress. It also enforces the download
+// limit, by confirming bytes no faster than that: the sender's window then
+// slows down, and the reader stays free for urgent frames.
+func (c *Conn) sendAcks() {
+	for more := true; more; {
+		c.mu.Lock()
+		in := &c.inbox
+		fresh := c.down.step(int(in.arrived - in.toldArrived))
+		c.mu.Unlock()
+		c.down.pay(c.ctx, lane.Bulk, fresh)
+
+		c.mu.Lock()
+		due := in.due || fresh > 0 || in.freed > in.toldFreed
+		in.toldArrived, in.toldFreed, in.due = in.toldArrived+int64(fresh), in.freed, false
+		var ack [ackLen]byte
+		binary.BigEndian.PutUint64(ack[:], uint64(in.toldArrived))
+		binary.BigEndian.PutUint64(ack[8:], uint64(in.toldFreed))
+		more = in.arrived > in.toldArrived
+		c.mu.Unlock()
+		if !due || !c.write(header{kind: kindAck, size: ackLen}, ack[:]) {
+			return
+		}
+	}
+}
+
+// write sends one piece, after any notes that wait.
+func (c *Conn) write(h header, body []byte) bool {
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	c.writeNotes()
+	return c.writePiece(h, body)
+}
+
+func (c *Conn) writeNotes() {
+	c.mu.Lock()
+	notes := c.notes
+	c.notes = nil
+	c.mu.Unlock()
+	for _, note := range notes {
+		c.writePiece(header{kind: kindNote, size: len(note)}, note)
+	}
+}
+
+// writePiece needs the turn. It leaves a failure for the reader to find, which
+// first delivers whatever the peer sent before hanging up.
+func (c *Conn) writePiece(h header, body []byte) bool {
+	if c.ctx.Err() != nil {
+		return false
+	}
+	h.put(&c.header)
+	c.sock.hold(pieceHeaderLen + len(body))
+	_, err := c.tls.Write(c.header[:])
+	if err == nil {
+		_, err = c.tls.Write(body)
+	}
+	return c.sock.flush() == nil && err == nil
+}

@@ -1,0 +1,82 @@
+package link
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// A socket lies under TLS and turns its system call for every 16 KiB record
+// into one for a whole piece. Until a Conn directs it, it passes calls through.
+type socket struct {
+	net.Conn
+	reads atomic.Uint32 // counts reads that brought bytes, as a sign of life
+
+	// The reading goroutine owns these.
+	expected int     // bytes known to be on their way
+	ahead    *[]byte // read from the network, not yet by TLS
+	offset   int
+
+	mu    sync.Mutex // TLS also writes from its Read, to answer a key update
+	batch *[]byte
+}
+
+// NetConn returns the connection underneath.
+func (s *socket) NetConn() net.Conn { return s.Conn }
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.ahead == nil {
+		if s.expected <= len(p) {
+			return s.read(p)
+		}
+		b := borrow(maxPiece)
+		n, err := s.read((*b)[:cap(*b)])
+		if n == 0 {
+			giveBack(b)
+			return 0, err
+		}
+		*b = (*b)[:n]
+		s.ahead, s.offset = b, 0
+	}
+	n := copy(p, (*s.ahead)[s.offset:])
+	if s.offset += n; s.offset == len(*s.ahead) {
+		giveBack(s.ahead)
+		s.ahead = nil
+	}
+	return n, nil
+}
+
+func (s *socket) read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if n > 0 {
+		s.reads.Add(1)
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch == nil {
+		return s.Conn.Write(p)
+	}
+	*s.batch = append(*s.batch, p...)
+	return len(p), nil
+}
+
+// hold collects the records of n bytes of plaintext, until flush.
+func (s *socket) hold(n int) {
+	const recordOverhead = 22
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batch = borrow(n + (n/recordLen+2)*recordOverhead)
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.Conn.Write(*s.batch)
+	giveBack(s.batch)
+	s.batch = nil
+	return err
+}

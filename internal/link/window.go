@@ -1,0 +1,124 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	firstWindow = 256 << 10
+	minWindow   = 4 * minPiece
+	// baseLife is how long a measurement of the empty path is trusted.
+	baseLife = 10 * time.Second
+)
+
+// A window limits the bulk bytes on their way to a little more than the path
+// can carry in one round trip. Whatever is sent beyond that only waits in a
+// queue (the kernel's, a router's, a relay's), and the next urgent frame would
+// wait behind it. So the window is steered by round-trip time: it aims for the
+// empty path's time plus a quarter.
+type window struct {
+	size                 int64
+	sent, arrived, freed int64 // running totals of piece costs
+	flights              []flight
+
+	base      time.Duration // the round trip with no queue of ours
+	baseUntil time.Time     // after this, the path is emptied to measure base again
+
+	// These describe the time since size last changed.
+	mark    int64 // pieces that end after this were sent under the new size
+	since   time.Time
+	least   time.Duration // their shortest round trip
+	limited bool          // the sender had to wait for the window
+
+	trend int // how many changes in a row found no queue (> 0) or too long a one (< 0)
+}
+
+// A flight is a piece that the peer has not confirmed.
+type flight struct {
+	end   int64
+	at    time.Time
+	probe bool // sent into an empty path, to measure it
+}
+
+// room returns the size of the next piece, or 0 if it must wait for an ack.
+func (w *window) room(now time.Time) int {
+	if w.size == 0 {
+		w.size, w.trend = firstWindow, 1
+	}
+	piece := min(max(w.size/16, minPiece), maxPiece)
+	switch {
+	case w.sent+piece+frameCost-w.freed > credit:
+		return 0
+	case now.After(w.baseUntil) && w.sent > w.arrived:
+		return 0
+	case w.sent+piece-w.arrived > w.size:
+		w.limited = true
+		return 0
+	}
+	return int(piece)
+}
+
+func (w *window) send(cost int64, now time.Time) {
+	probe := now.After(w.baseUntil) && w.sent == w.arrived
+	if probe {
+		w.baseUntil = now.Add(baseLife)
+	}
+	w.sent += cost
+	w.flights = append(w.flights, flight{w.sent, now, probe})
+}
+
+// ack takes the peer's totals, and reports whether they are possible.
+func (w *window) ack(arrived, freed int64, now time.Time) bool {
+	if arrived < w.arrived || arrived > w.sent || freed < w.freed || freed > w.sent {
+		return false
+	}
+	w.arrived, w.freed = arrived, freed
+	n := 0
+	for ; n < len(w.flights) && w.flights[n].end <= arrived; n++ {
+		w.sample(w.flights[n], now)
+	}
+	if w.flights = slices.Delete(w.flights, 0, n); len(w.flights) == 0 {
+		w.flights = nil
+	}
+	return true
+}
+
+// sample grows the window on one short round trip, but shrinks it only after
+// four round trips without a short one: loss and jitter delay some pieces,
+// while a standing queue delays them all.
+func (w *window) sample(f flight, now time.Time) {
+	rtt := max(now.Sub(f.at), time.Microsecond)
+	if f.probe || rtt < w.base {
+		w.base = rtt
+	}
+	if f.end <= w.mark {
+		return
+	}
+	if w.least == 0 {
+		w.least, w.since = rtt, now
+	}
+	w.least = min(w.least, rtt)
+	slack := w.base/4 + time.Millisecond
+	target := w.base + slack
+	factor := float64(target) / float64(w.least)
+	switch {
+	case w.least > target && now.Sub(w.since) < 4*target:
+		return
+	case w.least > target:
+		// A queue that outlasts three cuts is someone else's, or the route changed.
+		if w.trend = min(w.trend, 0) - 1; w.trend <= -3 {
+			w.trend, w.baseUntil = 0, time.Time{}
+		}
+	case !w.limited:
+		factor = 1
+	case w.least < w.base+slack/2:
+		if w.trend = max(w.trend, 0) + 1; w.trend >= 2 {
+			factor = 2
+		}
+	default:
+		w.trend = 0
+	}
+	w.size = min(max(int64(float64(w.size)*min(max(factor, 0.5), 2)), minWindow), credit)
+	w.mark, w.least, w.limited = w.sent+w.size/2, 0, false
+}

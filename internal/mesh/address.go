@@ -1,0 +1,187 @@
+package mesh
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/lan"
+)
+
+const (
+	maxAddrs   = 8 // in one list
+	maxAddrLen = 64
+)
+
+// addresses are where a peer may be found. Hearsay is kept apart, so that a
+// flood of it cannot push out what the peer said itself.
+type addresses struct {
+	best  string   // where its last direct session ran
+	own   []string // from the peer
+	heard []string // from other members, a hub or the LAN; newest first
+}
+
+func (a *addresses) candidates() []string {
+	var all []string
+	for _, addr := range slices.Concat([]string{a.best}, a.own, a.heard) {
+		if addr != "" && !slices.Contains(all, addr) {
+			all = append(all, addr)
+		}
+	}
+	return all
+}
+
+// hear adds hearsay, and reports whether any of it was new.
+func (a *addresses) hear(addrs []string) bool {
+	known := a.candidates()
+	fresh := slices.DeleteFunc(usable(addrs), func(addr string) bool { return slices.Contains(known, addr) })
+	a.heard = usable(slices.Concat(fresh, a.heard))
+	return len(fresh) > 0
+}
+
+// usable returns the first few of addrs that are safe to dial and to print.
+func usable(addrs []string) []string {
+	var kept []string
+	for _, addr := range addrs {
+		host, port, err := net.SplitHostPort(addr)
+		if err != nil || host == "" || len(addr) > maxAddrLen || slices.Contains(kept, addr) ||
+			strings.ContainsFunc(addr, func(r rune) bool { return r <= ' ' || r > '~' }) {
+			continue
+		}
+		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+			continue
+		}
+		if ip, err := netip.ParseAddr(host); err == nil && (ip.IsUnspecified() || ip.IsMulticast()) {
+			continue
+		}
+		if kept = append(kept, addr); len(kept) == maxAddrs {
+			break
+		}
+	}
+	return kept
+}
+
+func (m *Mesh) listen(lastPort uint16) (err error) {
+	addr := m.cfg.Listen
+	if addr == "" {
+		addr = ":0"
+	}
+	if host, port, _ := net.SplitHostPort(addr); port == "0" && lastPort != 0 {
+		m.listener, _ = m.cfg.Network.Listen(net.JoinHostPort(host, strconv.Itoa(int(lastPort)))) // if it is taken, any will do
+	}
+	if m.listener == nil {
+		if m.listener, err = m.cfg.Network.Listen(addr); err != nil {
+			return fmt.Errorf("%w; choose another address with --listen", err)
+		}
+	}
+	if m.bound, err = netip.ParseAddrPort(m.listener.Addr().String()); err != nil {
+		_ = m.listener.Close()
+		return fmt.Errorf("read the listener's address: %w", err)
+	}
+	m.addrs = []string{m.bound.String()}
+	if m.bound.Addr().IsUnspecified() {
+		m.local = localAddrs()
+		m.addrs = announced(m.local, m.bound.Port())
+	}
+	return nil
+}
+
+// Addr returns the address that the listener is bound to.
+func (m *Mesh) Addr() string { return m.bound.String() }
+
+// Addrs returns the addresses at which others can dial this device.
+func (m *Mesh) Addrs() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.addrs)
+}
+
+// localAddrs returns the machine's addresses, IPv4 first, or nil if it cannot tell.
+func localAddrs() []netip.Addr {
+	nets, _ := net.InterfaceAddrs()
+	var ips []netip.Addr
+	for _, n := range nets {
+		if prefix, err := netip.ParsePrefix(n.String()); err == nil {
+			ips = append(ips, prefix.Addr().Unmap())
+		}
+	}
+	slices.SortFunc(ips, netip.Addr.Compare)
+	return ips
+}
+
+// announced picks the addresses that mean something on another machine. Each
+// family gets half the places, since either can have many.
+func announced(local []netip.Addr, port uint16) []string {
+	var addrs []string
+	count := map[bool]int{}
+	for _, ip := range local {
+		if ip.IsGlobalUnicast() && count[ip.Is4()] < maxAddrs/2 {
+			count[ip.Is4()]++
+			addrs = append(addrs, netip.AddrPortFrom(ip, port).String())
+		}
+	}
+	if len(addrs) == 0 {
+		return []string{net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port)))}
+	}
+	return addrs
+}
+
+// followAddresses reacts to a change of network. Sessions from an address that
+// is still ours are left alone: a new VPN or container bridge breaks nothing.
+func (m *Mesh) followAddresses() {
+	if !m.bound.Addr().IsUnspecified() {
+		return
+	}
+	local := localAddrs()
+	if local == nil || slices.Equal(local, m.local) {
+		return
+	}
+	lost := slices.ContainsFunc(m.local, func(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !slices.Contains(local, ip) })
+	m.local, m.addrs = local, announced(local, m.bound.Port())
+	m.cfg.Logger.Info("the network changed", "addrs", m.addrs)
+	for _, p := range m.peers {
+		if s := p.session; s != nil {
+			from, err := netip.ParseAddrPort(s.conn.LocalAddr().String())
+			if err == nil && !slices.Contains(local, from.Addr().Unmap().WithZone("")) && !from.Addr().IsLoopback() {
+				m.drop(p, errMoved)
+			}
+		}
+	}
+	if m.hub != nil {
+		if m.hub.Changed(); lost {
+			m.hub.Redial()
+		}
+	}
+	if m.beacon != nil {
+		m.beacon.Announce(m.addrs)
+	}
+	m.gossip()
+	m.hurryAll()
+}
+
+func (m *Mesh) startBeacon() {
+	if !m.cfg.LAN || m.bound.Addr().IsLoopback() {
+		return
+	}
+	beacon, err := lan.Start(m.log.ID(), m.self, m.addrs, m.sighted)
+	if err != nil {
+		m.cfg.Logger.Warn("LAN discovery is off", "err", err)
+	}
+	m.beacon = beacon
+}
+
+// sighted takes an announcement from the LAN. Anyone there can replay one, so
+// it speeds up a dial only when it brings a new address.
+func (m *Mesh) sighted(is func(circle.DeviceID) bool, addrs []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.peers {
+		if p.needsDial() && is(p.id) && p.hear(addrs) {
+			m.hurry(p)
+		}
+	}
+}

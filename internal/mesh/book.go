@@ -1,0 +1,160 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+)
+
+const (
+	// bookName is at the top of the home, so it outlives a lost log or store.
+	bookName    = "peers.json"
+	bookVersion = 1
+)
+
+// A Book says where devices were last found.
+type Book = map[circle.DeviceID][]string
+
+type bookFile struct {
+	Version int                 `json:"version"`
+	Circle  string              `json:"circle,omitempty"` // empty until the first run after a join
+	Port    uint16              `json:"port,omitempty"`
+	Peers   map[string][]string `json:"peers"`
+}
+
+func readBook(fsys disk.FS) (bookFile, error) {
+	data, err := disk.ReadFile(fsys, bookName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return bookFile{}, fmt.Errorf("read remembered addresses: %w", err)
+	}
+	return parseBook(data)
+}
+
+// parseBook takes a damaged book for an empty one: it holds only hints, and a
+// device that starts without them is still found by its peers.
+func parseBook(data []byte) (bookFile, error) {
+	var f bookFile
+	err := json.Unmarshal(data, &f)
+	if f.Version > bookVersion {
+		return bookFile{}, fmt.Errorf("%s is in format %d, from a newer Lockbox; upgrade this one", bookName, f.Version)
+	}
+	if err != nil {
+		f = bookFile{}
+	}
+	return f, nil
+}
+
+func (f bookFile) marshal() []byte {
+	f.Version = bookVersion
+	data, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		panic(err) // strings and numbers only
+	}
+	return append(data, '\n')
+}
+
+func (f bookFile) book() Book {
+	book := Book{}
+	for name, addrs := range f.Peers {
+		if id, err := hex.DecodeString(name); err == nil && len(id) == len(circle.DeviceID{}) {
+			book[circle.DeviceID(id)] = usable(addrs)
+		}
+	}
+	return book
+}
+
+func (f *bookFile) setBook(book Book) {
+	f.Peers = map[string][]string{}
+	for id, addrs := range book {
+		if len(addrs) > 0 {
+			f.Peers[id.String()] = addrs
+		}
+	}
+}
+
+// Remember replaces the remembered addresses of a home that is not running. A
+// newcomer calls it with its sponsor's Book.
+func Remember(fsys disk.FS, book Book) error {
+	f, err := readBook(fsys)
+	if err != nil {
+		return err
+	}
+	f.Circle = ""
+	f.setBook(book)
+	return disk.WriteFile(fsys, bookName, f.marshal())
+}
+
+// Remembered returns the addresses that a home has on disk.
+func Remembered(fsys disk.FS) (Book, error) {
+	f, err := readBook(fsys)
+	return f.book(), err
+}
+
+// Book returns where the members are, this device included.
+func (m *Mesh) Book() Book {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	book := m.book()
+	book[m.self] = m.addrs
+	return book
+}
+
+func (m *Mesh) book() Book {
+	book := Book{}
+	for _, p := range m.peers {
+		if p.wanted {
+			book[p.id] = p.candidates()
+		}
+	}
+	return book
+}
+
+// recall makes peers of the book's devices, unless the home has since founded
+// another circle.
+func (m *Mesh) recall(id circle.ID) {
+	f, _ := parseBook(m.saved) // Listen wrote these bytes
+	if f.Circle != "" && f.Circle != id.String() {
+		return
+	}
+	for id, addrs := range f.book() {
+		if id != m.self && len(addrs) > 0 {
+			p := m.peer(id)
+			p.wanted, p.best, p.own = true, addrs[0], addrs
+		}
+	}
+}
+
+// save writes the book in the background, if it has changed.
+func (m *Mesh) save() {
+	if m.saving || m.ctx.Err() != nil {
+		return
+	}
+	m.saving = true
+	m.work.Go(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for {
+			f := bookFile{Circle: m.log.ID().String(), Port: m.bound.Port()}
+			f.setBook(m.book())
+			data := f.marshal()
+			if bytes.Equal(data, m.saved) {
+				break
+			}
+			m.mu.Unlock()
+			err := disk.WriteFile(m.cfg.Disk, bookName, data)
+			m.mu.Lock()
+			if err != nil {
+				m.cfg.Logger.Warn("cannot save the peers' addresses", "err", err)
+				break
+			}
+			m.saved = data
+		}
+		m.saving = false
+	})
+}

@@ -1,0 +1,211 @@
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/link"
+)
+
+const (
+	// A member that went missing lately is dialled every eagerPace, which bounds
+	// the time to reconnect after a heal. One that stays away is most likely
+	// switched off, and will dial us when it returns.
+	eagerPace = 3 * time.Second
+	eagerFor  = 10 * time.Minute
+	idlePace  = 30 * time.Second
+	// firstDelay starts the back-off after a failure that came quickly.
+	firstDelay = 100 * time.Millisecond
+
+	// connectTimeout is longer than eagerPace: rounds overlap, so that a slow
+	// link can finish one while a healed link gets a fresh one.
+	connectTimeout = 5 * time.Second
+	stagger        = 25 * time.Millisecond  // between the addresses of a round
+	directLead     = 250 * time.Millisecond // before the relay is tried too
+)
+
+// ErrNoAddress means that there was nowhere to dial a member.
+var ErrNoAddress = errors.New("no address is known")
+
+// ErrOtherDevice means that another key answered at a member's address.
+var ErrOtherDevice = errors.New("another device answers there")
+
+// A schedule says when a peer is dialled next.
+type schedule struct {
+	due     time.Time
+	delay   time.Duration // the next back-off
+	missing time.Time     // since when we have been dialling in vain
+	began   time.Time     // when the latest round did
+	round   int           // the latest round's number
+	pending bool          // the latest round has not ended
+	dials   context.Context
+	stop    context.CancelFunc
+	err     error
+}
+
+func (s *schedule) pace(now time.Time) time.Duration {
+	pace := eagerPace
+	if now.Sub(s.missing) >= eagerFor {
+		pace = idlePace
+	}
+	return pace - rand.N(pace/10) // so that a fleet does not dial in step
+}
+
+func (s *schedule) backOff(now time.Time) {
+	s.due = now.Add(min(s.delay, s.pace(now)))
+	s.delay = min(max(2*s.delay, firstDelay), idlePace)
+}
+
+// justDialled reports whether a new round would only repeat one under way.
+func (s *schedule) justDialled(now time.Time) bool {
+	return s.pending && now.Sub(s.began) < directLead
+}
+
+func (s *schedule) stopDials() {
+	if s.stop != nil {
+		s.stop()
+	}
+	s.dials, s.stop, s.pending = nil, nil, false
+}
+
+// needsDial reports whether a new connection could be better than what p has.
+func (p *peer) needsDial() bool { return p.wanted && !p.session.direct() }
+
+func (m *Mesh) hurry(p *peer) {
+	p.due, p.delay, p.missing = time.Time{}, firstDelay, time.Now()
+	m.wakeLoop()
+}
+
+func (m *Mesh) hurryAll() {
+	for _, p := range m.peers {
+		if p.needsDial() {
+			m.hurry(p)
+		}
+	}
+}
+
+// dialDue starts the rounds that are due, and returns when the next one is.
+func (m *Mesh) dialDue(now time.Time) (next time.Time) {
+	for _, p := range m.peers {
+		if !p.needsDial() || m.ctx.Err() != nil {
+			continue
+		}
+		if !p.due.After(now) {
+			m.startRound(p, now)
+		}
+		next = earlier(next, p.due)
+	}
+	return next
+}
+
+func (m *Mesh) startRound(p *peer, now time.Time) {
+	if p.dials == nil {
+		p.dials, p.stop = context.WithCancel(m.ctx)
+	}
+	if p.missing.IsZero() {
+		p.missing = now
+	}
+	p.round++
+	p.pending, p.began, p.due = true, now, now.Add(p.pace(now))
+	ctx, round, addrs, hub := p.dials, p.round, p.candidates(), m.hub
+	if p.session.working() {
+		hub = nil // only a direct path would be better
+	}
+	m.work.Go(func() {
+		err := m.dialRound(ctx, p, addrs, hub)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if ctx.Err() != nil {
+			return // connected, or no longer wanted
+		}
+		if errors.Is(err, link.ErrProtocol) && !errors.Is(p.err, link.ErrProtocol) {
+			m.cfg.Logger.Warn("cannot sync with a member", "peer", p.id, "err", err)
+		}
+		if p.err = err; round == p.round {
+			due := p.due
+			p.backOff(time.Now())
+			if p.pending = false; due.Before(p.due) {
+				p.due = due
+			}
+			m.settle()
+			m.wakeLoop()
+		}
+	})
+}
+
+// dialRound tries every way to p, the likeliest first, without waiting for one
+// to fail before it starts the next.
+func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub) error {
+	errs := make([]error, len(addrs))
+	var direct sync.WaitGroup
+	failed, allFailed := context.WithTimeout(ctx, directLead)
+	defer allFailed()
+	var relay sync.WaitGroup
+	var relayErr error
+	if hub != nil {
+		relay.Go(func() {
+			if <-failed.Done(); ctx.Err() == nil {
+				relayErr = m.dial(ctx, p, "", func(ctx context.Context) (net.Conn, error) { return hub.DialRelay(ctx, p.id) })
+			}
+		})
+	}
+	for i, addr := range addrs {
+		direct.Go(func() {
+			select {
+			case <-time.After(time.Duration(i) * stagger):
+				errs[i] = m.dial(ctx, p, addr, func(ctx context.Context) (net.Conn, error) { return m.cfg.Network.Dial(ctx, addr) })
+			case <-ctx.Done():
+			}
+		})
+	}
+	direct.Wait()
+	allFailed()
+	relay.Wait()
+	if len(addrs) == 0 {
+		return errors.Join(ErrNoAddress, relayErr)
+	}
+	return errors.Join(append(errs, relayErr)...)
+}
+
+// dial makes one attempt, at addr or, if that is empty, through the relay.
+func (m *Mesh) dial(ctx context.Context, p *peer, addr string, connect func(context.Context) (net.Conn, error)) error {
+	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	raw, err := connect(connectCtx)
+	cancel()
+	if err != nil {
+		return err
+	}
+	t, err := handshake(ctx, raw, m.cfg.Key, p.id)
+	if err != nil {
+		return fmt.Errorf("%s: %w", raw.RemoteAddr(), err)
+	}
+	m.offer(p, t, addr)
+	return nil
+}
+
+func handshake(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, want circle.DeviceID) (*tls.Conn, error) {
+	t, id, err := link.Client(ctx, raw, key, link.ProtoSync)
+	if err == nil && id != want {
+		link.Reset(t)
+		return nil, ErrOtherDevice
+	}
+	return t, err
+}
+
+// settle reports that no dial is outstanding, if that is so.
+func (m *Mesh) settle() {
+	for _, p := range m.peers {
+		if p.wanted && p.session == nil && (p.pending || p.due.IsZero()) {
+			return
+		}
+	}
+	m.cfg.DialsSettled()
+}

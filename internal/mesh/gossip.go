@@ -1,0 +1,104 @@
+package mesh
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/circle"
+)
+
+// maxOthers keeps a note within link.MaxNote, however far concurrent joins have
+// taken a circle past its limit.
+const maxOthers = 40
+
+// A note says where its sender and the other members listen. The first on a
+// connection is the greeting. Only members are told any address.
+type note struct {
+	_      struct{} `cbor:",toarray"`
+	Run    uint64
+	Number uint64
+	Port   uint16 // set if the sender listens on all its addresses
+	Addrs  []string
+	Others []sighting
+}
+
+type sighting struct {
+	_     struct{} `cbor:",toarray"`
+	ID    circle.DeviceID
+	Addrs []string
+}
+
+func parseNote(b []byte) (*note, error) {
+	n := new(note)
+	if err := cbor.Unmarshal(b, n); err != nil {
+		return nil, fmt.Errorf("read the peer's note: %w", err)
+	}
+	n.Addrs = usable(n.Addrs)
+	n.Others = slices.Clone(n.Others[:min(len(n.Others), maxOthers)])
+	for i := range n.Others {
+		n.Others[i].Addrs = usable(n.Others[i].Addrs)
+	}
+	return n, nil
+}
+
+func (m *Mesh) tell(p *peer) {
+	n := note{Run: m.run, Number: p.session.greeting}
+	if p.wanted {
+		n.Addrs = m.addrs
+		if m.bound.Addr().IsUnspecified() {
+			n.Port = m.bound.Port()
+		}
+	}
+	for _, other := range m.peers {
+		if other != p && len(other.own) > 0 && len(n.Others) < maxOthers && m.log.Live(p.id) && m.log.Live(other.id) {
+			n.Others = append(n.Others, sighting{ID: other.id, Addrs: other.own})
+		}
+	}
+	b, err := cbor.Marshal(n)
+	if err != nil {
+		panic(err) // a note holds nothing that CBOR cannot encode
+	}
+	p.session.conn.Note(b)
+}
+
+func (m *Mesh) gossip() {
+	for _, p := range m.peers {
+		if p.wanted && p.session != nil {
+			m.tell(p)
+		}
+	}
+}
+
+// learn takes the addresses in p's last note, and reports whether p's own have
+// changed. Only those are passed on, so gossip cannot loop.
+func (m *Mesh) learn(p *peer) bool {
+	s := p.session
+	if !p.wanted {
+		return false
+	}
+	for _, seen := range s.last.Others {
+		if other := m.peers[seen.ID]; other != nil && other.needsDial() && other.hear(seen.Addrs) {
+			m.hurry(other)
+		}
+	}
+	if !s.relayed {
+		// A NAT with a forwarded port shows an address that the peer cannot know.
+		from, err := netip.ParseAddrPort(s.conn.RemoteAddr().String())
+		if s.dialled != "" {
+			p.best = s.dialled
+		} else if err == nil && s.last.Port != 0 {
+			p.best = netip.AddrPortFrom(from.Addr().Unmap(), s.last.Port).String()
+		}
+		p.heard = nil
+	}
+	if len(s.last.Addrs) == 0 || slices.Equal(p.own, s.last.Addrs) {
+		return false
+	}
+	if p.own = s.last.Addrs; s.relayed {
+		m.hurry(p)
+	}
+	return true
+}

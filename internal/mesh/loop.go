@@ -1,0 +1,97 @@
+package mesh
+
+import (
+	"time"
+)
+
+const (
+	// tick paces heartbeats, and the checks for a wake-up or a new address.
+	tick = 2 * time.Second
+	// suspectAfter is the silence, a little over a heartbeat, after which a new
+	// connection is tried beside the old. After a heal TCP would go on waiting
+	// for as long again as the outage lasted.
+	suspectAfter = 11 * time.Second
+	// deadAfter is the silence that ends a session.
+	deadAfter = 20 * time.Second
+	// sleepGap is the time between two ticks that means the machine was asleep.
+	sleepGap = 12 * time.Second
+	// strangerTime is how long a non-member has to prove that it joined, or to
+	// learn that it was removed.
+	strangerTime = 10 * time.Second
+)
+
+// loop is the Mesh's one timer.
+func (m *Mesh) loop(changed <-chan struct{}) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	lastTick := time.Now()
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-changed:
+			changed = m.cfg.Changed()
+		case <-m.poke:
+		case <-timer.C:
+		}
+		m.mu.Lock()
+		now := time.Now()
+		m.followLog(m.cfg.Log())
+		// The monotonic clock stands still during a suspend, and the wall clock does not.
+		if gap := max(now.Sub(lastTick), now.Round(0).Sub(lastTick)); gap >= tick {
+			lastTick = now
+			if gap >= sleepGap {
+				m.wakeUp()
+			}
+			m.followAddresses()
+			m.checkSessions(now)
+		}
+		next := earlier(m.dialDue(now), lastTick.Add(tick))
+		m.mu.Unlock()
+		timer.Reset(next.Sub(now))
+	}
+}
+
+func (m *Mesh) wakeLoop() {
+	select {
+	case m.poke <- struct{}{}:
+	default:
+	}
+}
+
+// wakeUp starts afresh. The peers gave up on our sessions while we slept, and
+// the log may have changed, so none of them may carry another byte.
+func (m *Mesh) wakeUp() {
+	m.cfg.Logger.Info("woke from sleep; reconnecting")
+	if m.hub != nil {
+		m.hub.Redial()
+	}
+	for _, p := range m.peers {
+		p.stopDials()
+		m.drop(p, errSlept)
+	}
+	m.hurryAll()
+	if m.beacon != nil {
+		m.beacon.Ask()
+	}
+}
+
+func (m *Mesh) checkSessions(now time.Time) {
+	for _, p := range m.peers {
+		switch s := p.session; {
+		case s == nil:
+		case s.check(now) >= deadAfter:
+			m.drop(p, errSilent)
+		case !p.wanted && now.Sub(s.began) >= strangerTime:
+			s.conn.Close()
+		}
+	}
+}
+
+// earlier returns the earlier of two times, of which the first may be unset.
+func earlier(a, b time.Time) time.Time {
+	if !a.IsZero() && a.Before(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,209 @@
+package mesh
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/link"
+)
+
+// Which connection is a pair's session
+//
+// A dialler that finishes its handshake sends a greeting only if it has nothing
+// as good, and its frames follow at once. So a greeting means "I have given up
+// any earlier session", and the acceptor replaces its own and greets back. Two
+// cases remain, both from greetings that cross:
+//
+//   - Our own greeting is still unanswered. The lower key's connection wins.
+//   - It has been answered, and the crossing one comes late. Each run numbers
+//     its greetings, so the late one has the lower number and is refused.
+//
+// The loser of a crossing has never delivered a frame, so no work is lost.
+
+const (
+	maxStrangers = 16
+	// answerTime is how long an unanswered greeting still counts as on its way.
+	answerTime = 3 * time.Second
+	// soundAfter is the age at which a session's end is not a sign of a fault
+	// that would recur, and so needs no back-off.
+	soundAfter = time.Second
+)
+
+var (
+	errSuperseded = errors.New("a newer connection is in use")
+	errSilent     = errors.New("it stopped answering")
+	errSlept      = errors.New("this device was asleep")
+	errMoved      = errors.New("this device's address changed")
+	errCrowded    = errors.New("too many connections from non-members")
+)
+
+type session struct {
+	conn     *link.Conn
+	relayed  bool
+	dialled  string // the address, if we dialled it directly
+	began    time.Time
+	greeting uint64 // the number of ours
+	last     *note  // the peer's latest, or nil before its greeting
+	suspect  bool
+}
+
+func (s *session) confirmed() bool { return s != nil && s.last != nil }
+func (s *session) working() bool   { return s != nil && !s.suspect }
+func (s *session) direct() bool    { return s.working() && !s.relayed }
+
+// check keeps the heartbeat going, and returns how long the peer has been silent.
+func (s *session) check(now time.Time) time.Duration {
+	silence := s.conn.Beat(now)
+	s.suspect = silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime
+	return silence
+}
+
+// offer makes a connection that we dialled the session, if it is still needed.
+func (m *Mesh) offer(p *peer, t *tls.Conn, addr string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p.session != nil {
+		p.session.check(time.Now())
+	}
+	if m.ctx.Err() != nil || !p.needsDial() || addr == "" && p.session.working() {
+		link.Reset(t)
+		return
+	}
+	s := &session{conn: link.NewConn(t, m.up, m.down), relayed: addr == "", dialled: addr}
+	m.adopt(p, s)
+	m.work.Go(func() { m.serve(p.id, s, func() {}) })
+}
+
+// admit decides on a connection whose dialler has sent the greeting n.
+func (m *Mesh) admit(id circle.DeviceID, s *session, n *note) error {
+	if err := m.ctx.Err(); err != nil {
+		return err
+	}
+	m.followLog(m.cfg.Log())
+	p := m.peer(id)
+	if old := p.session; old != nil {
+		old.check(time.Now())
+		late := old.confirmed() && old.last.Run == n.Run && old.last.Number > n.Number
+		crossed := !old.confirmed() && !old.suspect && bytes.Compare(m.self[:], id[:]) < 0
+		if late || crossed {
+			return errSuperseded
+		}
+	} else if !p.wanted {
+		m.makeRoomForStranger()
+	}
+	m.adopt(p, s)
+	return nil
+}
+
+// makeRoomForStranger drops the oldest, so that idle strangers cannot lock out
+// a member who joined while we were away.
+func (m *Mesh) makeRoomForStranger() {
+	var oldest *peer
+	count := 0
+	for _, p := range m.peers {
+		if !p.wanted && p.session != nil {
+			if count++; oldest == nil || p.session.began.Before(oldest.session.began) {
+				oldest = p
+			}
+		}
+	}
+	if count >= maxStrangers {
+		m.drop(oldest, errCrowded)
+	}
+}
+
+func (m *Mesh) adopt(p *peer, s *session) {
+	alone := true
+	for _, other := range m.peers {
+		alone = alone && !(other.wanted && other.session.working())
+	}
+	if p.session != nil {
+		p.session.conn.Reset()
+	}
+	m.greetings++
+	p.session, s.began, s.greeting = s, time.Now(), m.greetings
+	if !s.relayed {
+		p.stopDials()
+		p.due, p.missing = time.Time{}, time.Time{}
+	}
+	m.tell(p)
+	s.conn.Attach(m.cfg.Connect(p.id, s.conn))
+	// The one device that we reach may be a thief whose eviction the others know
+	// of. A stranger gets no file data, and must not set the pace of our dials.
+	if alone && p.wanted {
+		for _, other := range m.peers {
+			if other.wanted && other != p && !other.session.working() && !other.justDialled(s.began) {
+				m.hurry(other)
+			}
+		}
+	}
+	m.settle()
+	m.wakeLoop()
+}
+
+// serve runs a connection to its end. It calls greeted at the peer's first note.
+func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
+	err := s.conn.Serve(func(b []byte) error {
+		n, err := parseNote(b)
+		if err != nil {
+			return err
+		}
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		first := s.last == nil
+		if s.began.IsZero() {
+			if err := m.admit(id, s, n); err != nil {
+				return err
+			}
+		}
+		p := m.peers[id]
+		if p == nil || p.session != s {
+			return errSuperseded
+		}
+		if s.last = n; first {
+			greeted()
+			s.suspect = false
+			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed)
+		}
+		if m.learn(p) {
+			m.gossip()
+		}
+		m.save()
+		return nil
+	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers[id]; p != nil && p.session == s {
+		m.drop(p, err)
+	}
+}
+
+// drop ends p's session, if it has one, and schedules the next dial.
+func (m *Mesh) drop(p *peer, why error) {
+	s, now := p.session, time.Now()
+	if s == nil {
+		return
+	}
+	s.conn.Reset()
+	if s.confirmed() {
+		m.report(p, "disconnected", "why", why)
+	}
+	p.session, p.err, p.missing = nil, why, now
+	if s.confirmed() && m.removed(m.self) {
+		p.missing = now.Add(-eagerFor) // it has heard us out, and will hang up again
+	} else if now.Sub(s.began) >= soundAfter {
+		p.delay = 0
+	}
+	p.backOff(now)
+	m.forget(p)
+	m.wakeLoop()
+}
+
+func (m *Mesh) report(p *peer, event string, args ...any) {
+	if p.wanted && m.ctx.Err() == nil {
+		m.cfg.Logger.Info(event, append([]any{"peer", p.id}, args...)...)
+	}
+}
