@@ -10,7 +10,7 @@ import (
 const phraseFileVar = "LOCKBOX_PHRASE_FILE"
 
 // secret returns what seals and unlocks the home's keys.
-func (e *env) secret() identity.Secret { return identity.Unlock() }
+func (e *env) secret() identity.Secret { return identity.Unlock(e.askHidden) }
 
 // ownerPhrase returns the phrase that authorises a change of membership.
 func (e *env) ownerPhrase() (string, error) {

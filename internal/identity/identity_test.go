@@ -35,7 +35,7 @@ func mustOpen(t *testing.T, s Secret, sealed []byte) {
 func typing(answers ...string) Secret {
 	return &secret{source: user{ask: func(string) ([]byte, error) {
 		if len(answers) == 0 {
-			return nil, ErrNoTerminal
+			return nil, errors.New("no terminal")
 		}
 		a := answers[0]
 		answers = answers[1:]
@@ -84,7 +84,7 @@ func TestUnlockPrefersFileThenKeyringThenPrompt(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Setenv(UnlockFileVar, file)
-	mustOpen(t, typing("typed"), mustSeal(t, Unlock()))
+	mustOpen(t, typing("typed"), mustSeal(t, Unlock(nil)))
 
 	inKeyring := mustSeal(t, typing())
 	mustOpen(t, typing(), inKeyring)
@@ -95,7 +95,7 @@ func TestUnlockPrefersFileThenKeyringThenPrompt(t *testing.T) {
 	}
 	asked := typing("typed", "typed")
 	mustSeal(t, asked)
-	mustOpen(t, Unlock(), mustSeal(t, asked))
+	mustOpen(t, Unlock(nil), mustSeal(t, asked))
 	for _, answers := range [][]string{{}, {""}, {"a", "b"}} {
 		if _, err := Seal(typing(answers...), nil); err == nil {
 			t.Errorf("sealed with answers %q", answers)
@@ -136,7 +136,7 @@ func TestMissingUnlockFileIsNotAnEmptyHome(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Setenv(UnlockFileVar, filepath.Join(t.TempDir(), "absent"))
-	if _, err := Load(home, KeysFile, Unlock()); err == nil || errors.Is(err, fs.ErrNotExist) {
+	if _, err := Load(home, KeysFile, Unlock(nil)); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("Load = %v", err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 
 	"github.com/zalando/go-keyring"
-	"golang.org/x/term"
 )
 
 // UnlockFileVar is the environment variable that names a file with the secret.
@@ -19,23 +18,11 @@ const UnlockFileVar = "LOCKBOX_UNLOCK_FILE"
 // sealed file's salt, so a home can be moved or renamed.
 const keyringService = "lockbox"
 
-// ErrNoTerminal reports that there is nobody to ask.
-var ErrNoTerminal = errors.New("standard input is not a terminal")
-
 // Unlock returns the user's secret: the file that UnlockFileVar names, else a
-// key in the system keyring, else a passphrase typed at a prompt. Nothing is
-// read or asked until the first Seal or Open.
-func Unlock() Secret { return &secret{source: user{file: os.Getenv(UnlockFileVar), ask: Prompt}} }
-
-// Prompt reads one line from the terminal without showing it.
-func Prompt(question string) ([]byte, error) {
-	fd := int(os.Stdin.Fd())
-	if !term.IsTerminal(fd) {
-		return nil, ErrNoTerminal
-	}
-	fmt.Fprint(os.Stderr, question)
-	defer fmt.Fprintln(os.Stderr)
-	return term.ReadPassword(fd)
+// key in the system keyring, else a passphrase that ask gets from the user.
+// Nothing is read or asked until the first Seal or Open.
+func Unlock(ask func(question string) ([]byte, error)) Secret {
+	return &secret{source: user{file: os.Getenv(UnlockFileVar), ask: ask}}
 }
 
 type user struct {
