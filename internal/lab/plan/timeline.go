@@ -63,14 +63,14 @@ func (c *Circle) Running(slot int, t time.Duration) bool {
 	return !c.has(Kill, slot, t) && !c.has(Pause, slot, t)
 }
 
-// Cut reports whether the network drops what a and b send each other.
+// Cut reports whether the lab's network drops what a and b send each other.
 func (c *Circle) Cut(a, b int, t time.Duration) bool {
 	return a != b && (c.has(Offline, a, t) || c.has(Offline, b, t) || c.has(Partition, a, t) != c.has(Partition, b, t))
 }
 
 // Reach reports whether a and b are both running and not cut apart.
 func (c *Circle) Reach(a, b int, t time.Duration) bool {
-	return c.Running(a, t) && c.Running(b, t) && !c.Cut(a, b, t)
+	return c.Running(a, t) && c.Running(b, t) && !c.Cut(a, b, t) && c.has(SiteCut, a, t) == c.has(SiteCut, b, t)
 }
 
 // Moments returns from, and then each time up to and including to at which a

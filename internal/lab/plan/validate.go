@@ -42,7 +42,8 @@ func (p *problems) draw(where string, d Draw, least, most float64) {
 
 func within[T ~float64 | ~int](v, low, high T) bool { return low <= v && v <= high }
 
-func (w *Workload) validate() error {
+// Validate reports everything that keeps a workload from being run.
+func (w *Workload) Validate() error {
 	var p problems
 	p.need(within(w.Duration, 0, maxSeconds) && within(w.Settle, 0, maxSeconds), "duration_s and settle_s must be from 0 to %.0f", maxSeconds)
 	p.need(w.Link.RTTMillis >= 0 && w.Link.Mbit >= 0, "link: rtt_ms and mbit_s cannot be negative")

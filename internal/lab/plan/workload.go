@@ -126,6 +126,8 @@ const (
 	Partition Action = "partition"
 	Pause     Action = "pause"
 	Kill      Action = "kill"
+	// SiteCut is in no workload. It is a partition made from outside the run.
+	SiteCut Action = "site cut"
 )
 
 // Disk is what a killed party finds when it starts again.
@@ -171,7 +173,7 @@ func Parse(data []byte) (*Workload, error) {
 	if err := checkShape("workload", tree, reflect.TypeFor[Workload]()); err != nil {
 		return nil, err
 	}
-	return w, w.validate()
+	return w, w.Validate()
 }
 
 // checkShape finds what encoding/json lets pass: fields that are unknown,
