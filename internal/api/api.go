@@ -3,9 +3,7 @@
 // routes.
 package api
 
-import (
-	"time"
-)
+import "time"
 
 // Status answers "is it safe to close the lid?".
 type Status struct {
@@ -45,13 +43,123 @@ type Record struct {
 	ID      string   `json:"id"`
 	Kind    string   `json:"kind"`
 	Subject string   `json:"subject"`
-	Name    string   `json:"name,omitempty"`
+	Name    string   `json:"name,omitempty"` // the subject's
+	By      string   `json:"by,omitempty"`   // the name of the member or admin who signed
 	Parents []string `json:"parents"`
 }
 
-// Path is a path in the folder. JSON strings hold only UTF-8, so Raw carries
-// the exact bytes of any other path.
-type Path struct {
-	Text string `json:"path"`
-	Raw  []byte `json:"raw_path,omitempty"`
+// Invitation is a one-time code with which a device can join.
+type Invitation struct {
+	Code string `json:"code"`
+}
+
+// EvictionPlan says what evicting a device would cost.
+type EvictionPlan struct {
+	Target    Device    `json:"target"`
+	Warnings  []string  `json:"warnings"`
+	LastWrite time.Time `json:"last_write,omitzero"`
+}
+
+// MembershipChange is a new record in the log, and who else has it on disk.
+type MembershipChange struct {
+	Epoch   string   `json:"epoch"`
+	Holders []string `json:"holders"`
+	Hub     bool     `json:"hub"`
+	// Phrase is the new owner phrase, if that is what changed.
+	Phrase string `json:"phrase,omitempty"`
+}
+
+// ownerRequest is the body of a call that needs the owner phrase.
+type ownerRequest struct {
+	Phrase    string `json:"phrase"`
+	Device    string `json:"device,omitempty"`
+	Forgotten bool   `json:"forgotten,omitempty"`
+}
+
+// Entry is one version of a file, directory or link.
+type Entry struct {
+	Path string `json:"path"`
+	// RawPath has the exact bytes of a path that is not UTF-8, which a JSON
+	// string cannot hold.
+	RawPath []byte `json:"raw_path,omitempty"`
+	// Type is "file", "dir" or "symlink", or in a history "deleted".
+	Type       string    `json:"type"`
+	Size       int64     `json:"size"`
+	Copies     int       `json:"copies"`
+	ConflictOf string    `json:"conflict_of"`
+	Mode       uint32    `json:"mode"`
+	MTime      time.Time `json:"mtime"`
+	Target     string    `json:"target,omitempty"`
+	Version    string    `json:"version"`
+	// Device names the version's author.
+	Device string `json:"device"`
+}
+
+// ExactPath returns the path byte for byte.
+func (e *Entry) ExactPath() string {
+	if e.RawPath != nil {
+		return string(e.RawPath)
+	}
+	return e.Path
+}
+
+// Revision is an entry in a path's history.
+type Revision struct {
+	Entry
+	Time    time.Time `json:"time"`
+	Current bool      `json:"current"`
+}
+
+// Change is what a write did.
+type Change struct {
+	Files int   `json:"files"`
+	Bytes int64 `json:"bytes"`
+	// Version is the one that now stands at a single path.
+	Version string `json:"version,omitempty"`
+	// Level is the level that was reached.
+	Level string `json:"level"`
+	// Undone lists what an undo did, or would do.
+	Undone []Undone `json:"undone,omitempty"`
+}
+
+// Undone is one step of undoing a device's changes.
+type Undone struct {
+	Path   string `json:"path"`
+	Action string `json:"action"`
+}
+
+// Inspection is what a version's stored envelope says.
+type Inspection struct {
+	Path       string            `json:"path"`
+	Version    string            `json:"version"`
+	Epoch      string            `json:"epoch"`
+	Recipients []string          `json:"recipients"`
+	Holders    []string          `json:"holders"`
+	Wraps      map[string]string `json:"wraps"`
+}
+
+// Verification is the outcome of checking the whole store.
+type Verification struct {
+	Checked        int `json:"checked"`
+	Damaged        int `json:"damaged"`
+	Repaired       int `json:"repaired"`
+	StaleEnvelopes int `json:"stale_envelopes"`
+	// Unreadable names the files that are still damaged.
+	Unreadable []string `json:"unreadable"`
+}
+
+// The levels of safety that a write can wait for.
+const (
+	Saved  = "saved"  // on this disk
+	Synced = "synced" // on two members
+	All    = "all"    // on every online member, and at least two
+)
+
+// Wait says how long a write waits, and for what.
+type Wait struct {
+	// Level is Synced if empty.
+	Level string
+	// Timeout bounds the time without progress. If it is nil
+	// the bound is 30 s, and the wait ends early when no member is reachable.
+	Timeout *time.Duration
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"syscall"
 )
 
 // ErrNotRunning reports that nothing listens on a home's API socket.
@@ -67,7 +68,7 @@ func request(ctx context.Context, method, path string, query url.Values, body io
 func (c *Client) send(req *http.Request) (*http.Response, error) {
 	resp, err := c.RoundTrip(req)
 	switch {
-	case errors.Is(err, io.EOF):
+	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET), errors.Is(err, syscall.EPIPE):
 		return nil, errors.New("the device stopped before it answered: see its log, and start it with `lockbox up`")
 	case err != nil:
 		return nil, err
@@ -106,9 +107,4 @@ func post[T any](ctx context.Context, c *Client, path string, body any) (answer 
 		return answer, err
 	}
 	return call[T](c, request(ctx, http.MethodPost, path, nil, bytes.NewReader(encoded)))
-}
-
-// Status returns the device's status.
-func (c *Client) Status(ctx context.Context) (Status, error) {
-	return get[Status](ctx, c, "status", nil)
 }

@@ -1,9 +1,13 @@
 package api
 
+import "errors"
+
 // Error is the body of every failed response.
 type Error struct {
 	Message string `json:"error"`
 	Code    string `json:"code"`
+	// Saved is the change that is safe here, if Code is CodeWaiting.
+	Saved *Change `json:"saved,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -16,3 +20,9 @@ const (
 	CodeBadRequest = "bad-request"
 	CodeNotFound   = "not-found"
 )
+
+// HasCode reports whether err is the device's answer with that code.
+func HasCode(err error, code string) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.Code == code
+}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"lockbox/internal/api"
 	"lockbox/internal/text"
 )
 
@@ -36,7 +37,7 @@ const (
 // role has its own default, so that an admin can also run a device.
 func (e *env) home(r role) (string, error) {
 	if e.homeFlag != "" {
-		return e.homeFlag, nil
+		return filepath.Abs(e.homeFlag)
 	}
 	user, err := os.UserHomeDir()
 	if err != nil {
@@ -52,6 +53,12 @@ func (e *env) home(r role) (string, error) {
 		data = filepath.Join(user, ".local", "share")
 	}
 	return filepath.Join(data, "lockbox", string(r)), nil
+}
+
+// client returns a client for the device in the home.
+func (e *env) client() (*api.Client, error) {
+	home, err := e.home(deviceRole)
+	return api.NewClient(home), err
 }
 
 // result prints a command's outcome: value under --json, and otherwise whatever

@@ -1,7 +1,8 @@
 // Package cli is the lockbox command line.
 //
 // A command is a struct with kong tags and a method Run(*env) error, which may
-// also ask for a context.Context that ends on SIGINT or SIGTERM.
+// also ask for a context.Context that ends on SIGINT or SIGTERM, and for the
+// *api.Client of the device in the home.
 package cli
 
 import (
@@ -10,17 +11,43 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"lockbox/internal/api"
 )
 
 // root is the tree of commands.
 type root struct {
-	Home string `help:"The device's, hub's or admin's home." env:"LOCKBOX_HOME" type:"path" placeholder:"DIR"`
+	Home string `help:"The device's, hub's or admin's home." env:"LOCKBOX_HOME" placeholder:"DIR"`
 	JSON bool   `help:"Print one JSON value on standard output."`
 
-	Version versionCmd `cmd:"" group:"Setting up" help:"Print this program's version."`
+	Invite inviteCmd `cmd:"" group:"Setting up" help:"Print a one-time code with which another device can join."`
+
+	Put       putCmd       `cmd:"" group:"Files" help:"Save a file or a tree in the folder."`
+	Get       getCmd       `cmd:"" group:"Files" help:"Write a file or a tree out to the local disk."`
+	Cat       catCmd       `cmd:"" group:"Files" help:"Print a file."`
+	Ls        lsCmd        `cmd:"" group:"Files" help:"List files."`
+	Mv        mvCmd        `cmd:"" group:"Files" help:"Move or rename."`
+	Rm        rmCmd        `cmd:"" group:"Files" help:"Delete."`
+	Mkdir     mkdirCmd     `cmd:"" group:"Files" help:"Make a directory."`
+	History   historyCmd   `cmd:"" group:"Files" help:"List a path's versions."`
+	Restore   restoreCmd   `cmd:"" group:"Files" help:"Bring back a version, or undo what a device changed."`
+	Conflicts conflictsCmd `cmd:"" group:"Files" help:"List the conflict copies."`
+
+	Status  statusCmd  `cmd:"" group:"Checking" help:"Say whether it is safe to close the lid."`
+	Sync    syncCmd    `cmd:"" group:"Checking" help:"Wait until this device and those online hold the same files."`
+	Inspect inspectCmd `cmd:"" group:"Checking" help:"Show who can read a file and who holds it."`
+	Verify  verifyCmd  `cmd:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
+
+	Devices devicesCmd `cmd:"" group:"Devices" help:"List the circle's devices."`
+	Leave   leaveCmd   `cmd:"" group:"Devices" help:"Take this device out of its circle."`
+	Phrase  phraseCmd  `cmd:"" group:"Devices" help:"Replace the owner phrase."`
+	Log     logCmd     `cmd:"" group:"Devices" help:"Show the membership history."`
+
+	Version versionCmd `cmd:"" group:"Tools" help:"Print this program's version."`
 
 	// Organisations.
 
@@ -53,8 +80,17 @@ func newParser(commands *root, options ...kong.Option) *kong.Kong {
 	return kong.Must(commands, append(options,
 		kong.Name("lockbox"),
 		kong.Description("Keeps one folder encrypted and in step on all your machines."),
+		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)...)
+}
+
+// exactString stands in for kong's own decoder, which passes arguments through
+// JSON and so alters file names that are not UTF-8.
+func exactString(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("string")
+	target.SetString(token.String())
+	return err
 }
 
 // Main runs one command and returns the exit status.
@@ -77,12 +113,18 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 	e.interrupted = ctx.Done()
 	parsed.BindTo(ctx, (*context.Context)(nil))
 
-	if err := parsed.Run(e); err != nil {
-		e.notef("lockbox: %v", err)
-		if exit, ok := errors.AsType[exitError](err); ok {
-			return exit.status
-		}
-		return exitFailed
+	if err = parsed.BindSingletonProvider(e.client); err == nil {
+		err = parsed.Run(e)
 	}
-	return 0
+	if err == nil {
+		return 0
+	}
+	e.notef("lockbox: %v", err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.status
+	}
+	if api.HasCode(err, api.CodeWaiting) {
+		return exitWaiting
+	}
+	return exitFailed
 }

@@ -8,13 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
-
-// Progress counts what has been moved so far. It is safe for concurrent use.
-type Progress struct {
-	Files, Bytes atomic.Int64
-}
 
 // An Extraction writes one tree to a local disk.
 //

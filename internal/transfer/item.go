@@ -16,6 +16,7 @@ import (
 	"iter"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,12 +46,36 @@ type Item struct {
 // A Tree yields items. An error, unlike an Item.Err, ends it.
 type Tree = iter.Seq2[*Item, error]
 
-// Content opens a file's bytes, wherever they are.
-func (it *Item) Content() (io.ReadCloser, error) {
-	if it.Open != nil {
-		return it.Open()
+var copyBuffers = sync.Pool{New: func() any { return new([1 << 20]byte) }}
+
+// copyTo writes a file's content, in pieces large enough to keep a socket busy.
+func (it *Item) copyTo(w io.Writer) (int64, error) {
+	if it.Open == nil {
+		return bytes.NewReader(it.Data).WriteTo(w)
 	}
-	return io.NopCloser(bytes.NewReader(it.Data)), nil
+	content, err := it.Open()
+	if err != nil {
+		return 0, err
+	}
+	defer content.Close()
+	var r io.Reader = content
+	if _, ok := r.(fs.File); ok {
+		r = struct{ io.Reader }{r} // Its own WriteTo would use small pieces.
+	}
+	buf := copyBuffers.Get().(*[1 << 20]byte)
+	defer copyBuffers.Put(buf)
+	return io.CopyBuffer(w, r, buf[:])
+}
+
+// Progress counts what has been moved so far. It is safe for concurrent use.
+type Progress struct {
+	Files, Bytes atomic.Int64
+}
+
+// Write counts bytes.
+func (p *Progress) Write(b []byte) (int, error) {
+	p.Bytes.Add(int64(len(b)))
+	return len(b), nil
 }
 
 // Failures collects the items that could not be moved. It is safe for

@@ -76,12 +76,7 @@ func (x *Extraction) writeFile(dir *os.Root, name string, it *Item) error {
 	if err != nil {
 		return err
 	}
-	content, err := it.Content()
-	if err == nil {
-		_, err = copyContent(counter{f, &x.Progress}, content)
-		_ = content.Close() // It was only read.
-	}
-	if err == nil {
+	if _, err = it.copyTo(io.MultiWriter(f, &x.Progress)); err == nil {
 		err = x.finish(dir, name, f, it)
 	}
 	if err != nil {
@@ -107,16 +102,4 @@ func (x *Extraction) finish(dir *os.Root, name string, f *os.File, it *Item) err
 		return err
 	}
 	return dir.Chmod(name, it.Mode.Perm())
-}
-
-// counter adds what is written to a Progress.
-type counter struct {
-	io.Writer
-	progress *Progress
-}
-
-func (c counter) Write(p []byte) (int, error) {
-	n, err := c.Writer.Write(p)
-	c.progress.Bytes.Add(int64(n))
-	return n, err
 }

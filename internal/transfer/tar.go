@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"archive/tar"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -9,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 )
 
 // PAX records beyond the standard ones.
@@ -29,18 +29,6 @@ var (
 	escapeXattr   = strings.NewReplacer("%", "%25", "=", "%3D")
 	unescapeXattr = strings.NewReplacer("%25", "%", "%3D", "=")
 )
-
-var copyBuffers = sync.Pool{New: func() any { return new([1 << 20]byte) }}
-
-// copyContent is io.Copy in pieces large enough to keep a socket busy.
-func copyContent(w io.Writer, r io.Reader) (int64, error) {
-	buf := copyBuffers.Get().(*[1 << 20]byte)
-	defer copyBuffers.Put(buf)
-	if f, ok := r.(fs.File); ok {
-		r = struct{ io.Reader }{f} // Its own WriteTo would use small pieces.
-	}
-	return io.CopyBuffer(struct{ io.Writer }{w}, r, buf[:])
-}
 
 func (it *Item) header() *tar.Header {
 	h := &tar.Header{
@@ -66,23 +54,18 @@ func (it *Item) header() *tar.Header {
 }
 
 // WriteItem adds an item to a tar stream, which is useless after an error.
-func WriteItem(w *tar.Writer, it *Item) error {
+func WriteItem(w *tar.Writer, it *Item, progress *Progress) error {
 	if err := w.WriteHeader(it.header()); err != nil {
 		return fmt.Errorf("%s: %w", it.Path, err)
 	}
-	if it.Open == nil {
-		_, err := w.Write(it.Data)
-		return err
+	if it.Mode.IsDir() {
+		return nil
 	}
-	content, err := it.Open()
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	n, err := copyContent(w, content)
-	if err == tar.ErrWriteTooLong || err == nil && n != it.Size { //nolint:errorlint // Only the writer's own error is meant.
+	n, err := it.copyTo(io.MultiWriter(w, progress))
+	if errors.Is(err, tar.ErrWriteTooLong) || err == nil && n != it.Size {
 		return fmt.Errorf("%s changed size while it was read: try again once nothing writes to it", it.Path)
 	}
+	progress.Files.Add(1)
 	return err
 }
 

@@ -96,7 +96,7 @@ func TestTreeSurvivesDiskAndTar(t *testing.T) {
 	var stream bytes.Buffer
 	w := tar.NewWriter(&stream)
 	for it, err := range Scan(source) {
-		must(t, errors.Join(err, it.Err, WriteItem(w, it)))
+		must(t, errors.Join(err, it.Err, WriteItem(w, it, new(Progress))))
 	}
 	must(t, w.Close())
 
@@ -204,7 +204,7 @@ func FuzzReadItem(f *testing.F) {
 	w := tar.NewWriter(&stream)
 	stub := file("a/stub", "")
 	stub.Version, stub.Xattrs = "01", map[string][]byte{"user.x": {1}}
-	if err := errors.Join(WriteItem(w, dir("a")), WriteStub(w, stub), WriteItem(w, file("b", "x")), w.Close()); err != nil {
+	if err := errors.Join(WriteItem(w, dir("a"), new(Progress)), WriteStub(w, stub), WriteItem(w, file("b", "x"), new(Progress)), w.Close()); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(stream.Bytes())

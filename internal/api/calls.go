@@ -1,0 +1,184 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Status returns the device's status.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, "status", nil)
+}
+
+// Devices lists every device that the log knows.
+func (c *Client) Devices(ctx context.Context) ([]Device, error) {
+	return get[[]Device](ctx, c, "devices", nil)
+}
+
+// Log returns the membership log, each record after its parents.
+func (c *Client) Log(ctx context.Context) ([]Record, error) {
+	return get[[]Record](ctx, c, "log", nil)
+}
+
+// Invite makes a one-time code.
+func (c *Client) Invite(ctx context.Context, phrase string) (Invitation, error) {
+	return post[Invitation](ctx, c, "invite", ownerRequest{Phrase: phrase})
+}
+
+// PlanEviction changes nothing. A device is a name, an id or the start of one.
+func (c *Client) PlanEviction(ctx context.Context, device string) (EvictionPlan, error) {
+	return get[EvictionPlan](ctx, c, "evict", url.Values{"device": {device}})
+}
+
+// Evict removes a device from the circle.
+func (c *Client) Evict(ctx context.Context, device, phrase string) (MembershipChange, error) {
+	return post[MembershipChange](ctx, c, "evict", ownerRequest{Phrase: phrase, Device: device})
+}
+
+// WaitRewrapped returns when every online member has rewrapped.
+func (c *Client) WaitRewrapped(ctx context.Context) error {
+	_, err := get[struct{}](ctx, c, "rewrapped", nil)
+	return err
+}
+
+// Leave takes this device out of its circle, once others hold all that it does.
+func (c *Client) Leave(ctx context.Context) (MembershipChange, error) {
+	return post[MembershipChange](ctx, c, "leave", nil)
+}
+
+// ReplacePhrase makes a new owner phrase.
+func (c *Client) ReplacePhrase(ctx context.Context, old string) (MembershipChange, error) {
+	return post[MembershipChange](ctx, c, "phrase", ownerRequest{Phrase: old})
+}
+
+// ForgotPhrase makes a new owner phrase, which works once an admin approves it.
+func (c *Client) ForgotPhrase(ctx context.Context) (MembershipChange, error) {
+	return post[MembershipChange](ctx, c, "phrase", ownerRequest{Forgotten: true})
+}
+
+// at returns the route for a path in the folder.
+func at(route, path string) string { return route + "/" + strings.TrimLeft(path, "/") }
+
+// List returns what is in a directory, or a file itself.
+func (c *Client) List(ctx context.Context, path string, recursive bool) ([]Entry, error) {
+	return get[[]Entry](ctx, c, at("list", path), url.Values{"recursive": {strconv.FormatBool(recursive)}})
+}
+
+// History returns a path's versions, newest first.
+func (c *Client) History(ctx context.Context, path string) ([]Revision, error) {
+	return get[[]Revision](ctx, c, at("history", path), nil)
+}
+
+// Conflicts lists the conflict copies.
+func (c *Client) Conflicts(ctx context.Context) ([]Entry, error) {
+	return get[[]Entry](ctx, c, "conflicts", nil)
+}
+
+// Inspect reads a file's stored envelope.
+func (c *Client) Inspect(ctx context.Context, path string) (Inspection, error) {
+	return get[Inspection](ctx, c, at("inspect", path), nil)
+}
+
+// Verify checks the whole store, and repairs it from peers.
+func (c *Client) Verify(ctx context.Context) (Verification, error) {
+	return post[Verification](ctx, c, "verify", nil)
+}
+
+// write makes a change. With an error of CodeWaiting it still returns the change.
+func (c *Client) write(ctx context.Context, method, route string, query url.Values, wait Wait, body io.Reader) (Change, error) {
+	if query == nil {
+		query = url.Values{}
+	}
+	if wait.Level != "" {
+		query.Set("wait", wait.Level)
+	}
+	if wait.Timeout != nil {
+		query.Set("timeout", wait.Timeout.String())
+	}
+	change, err := call[Change](c, request(ctx, method, route, query, body))
+	if failure, ok := errors.AsType[*Error](err); ok && failure.Saved != nil {
+		change = *failure.Saved
+	}
+	return change, err
+}
+
+// Put saves a file, making its parents.
+func (c *Client) Put(ctx context.Context, path string, content io.Reader, wait Wait) (Change, error) {
+	return c.write(ctx, http.MethodPut, at("files", path), nil, wait, content)
+}
+
+// Remove deletes a file or link, or if recursive a whole directory.
+func (c *Client) Remove(ctx context.Context, path string, recursive bool, wait Wait) (Change, error) {
+	return c.write(ctx, http.MethodDelete, at("files", path), url.Values{"recursive": {strconv.FormatBool(recursive)}}, wait, nil)
+}
+
+// Mkdir makes a directory.
+func (c *Client) Mkdir(ctx context.Context, path string, parents bool, wait Wait) (Change, error) {
+	return c.write(ctx, http.MethodPost, at("mkdir", path), url.Values{"parents": {strconv.FormatBool(parents)}}, wait, nil)
+}
+
+// Move renames from, or moves it into to if that is a directory.
+func (c *Client) Move(ctx context.Context, from, to string, wait Wait) (Change, error) {
+	return c.write(ctx, http.MethodPost, at("move", from), url.Values{"to": {to}}, wait, nil)
+}
+
+// Restore brings back a version. With none it undeletes the path, or else
+// brings back the version before the current one.
+func (c *Client) Restore(ctx context.Context, path, version string, wait Wait) (Change, error) {
+	return c.write(ctx, http.MethodPost, at("restore", path), url.Values{"version": {version}}, wait, nil)
+}
+
+// Undo puts back everything that a device has changed since a time.
+func (c *Client) Undo(ctx context.Context, device string, since time.Time, dryRun bool, wait Wait) (Change, error) {
+	query := url.Values{"device": {device}, "since": {since.Format(time.RFC3339Nano)}, "dry_run": {strconv.FormatBool(dryRun)}}
+	return c.write(ctx, http.MethodPost, "undo", query, wait, nil)
+}
+
+// Sync waits until all that is here has reached a level, and all that online
+// members hold is here.
+func (c *Client) Sync(ctx context.Context, wait Wait) (Change, error) {
+	return c.write(ctx, http.MethodPost, "sync", nil, wait, nil)
+}
+
+// Open reads a file: the given version, or the current one if that is empty.
+func (c *Client) Open(ctx context.Context, path, version string) (io.ReadCloser, error) {
+	d := &download{version: version}
+	d.resume = func() error {
+		req := request(ctx, http.MethodGet, at("files", path), url.Values{"version": {d.version}}, nil)
+		if d.offset > 0 {
+			req.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
+		}
+		resp, err := c.send(req) //nolint:bodyclose // The download closes it.
+		if err == nil {
+			d.ReadCloser, d.start, d.version = resp.Body, d.offset, strings.Trim(resp.Header.Get("ETag"), `"`)
+		}
+		return err
+	}
+	return d, d.resume()
+}
+
+// A download asks again for the rest of a body that is cut short. The device
+// can only cut a body that it has begun, and the second answer says why.
+type download struct {
+	io.ReadCloser
+	resume        func() error
+	version       string
+	start, offset int64
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	n, err := d.ReadCloser.Read(p)
+	d.offset += int64(n)
+	if errors.Is(err, io.ErrUnexpectedEOF) && d.offset > d.start {
+		_ = d.Close() // It has failed already.
+		err = d.resume()
+	}
+	return n, err
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockbox/internal/api"
+	"lockbox/internal/text"
+)
+
+type historyCmd struct {
+	Path string `arg:"" help:"A path in the folder, even a deleted one."`
+}
+
+func (c *historyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	revisions, err := client.History(ctx, c.Path)
+	if err != nil {
+		return err
+	}
+	return e.result(revisions, func() {
+		rows := make([][]string, len(revisions))
+		for i, r := range revisions {
+			rows[i] = []string{short(r.Version), localTime(r.Time), r.Device, sizeOf(r.Entry), r.ExactPath()}
+			if r.Current {
+				rows[i] = append(rows[i], "(current)")
+			}
+		}
+		e.table([]string{"VERSION", "SAVED", "ON", "SIZE", "PATH"}, rows)
+	})
+}
+
+type conflictsCmd struct{}
+
+func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	copies, err := client.Conflicts(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(copies, func() {
+		if len(copies) == 0 {
+			e.printf("No conflicts.")
+			return
+		}
+		rows := make([][]string, len(copies))
+		for i, c := range copies {
+			rows[i] = []string{c.ConflictOf, c.ExactPath(), c.Device, localTime(c.MTime)}
+		}
+		e.table([]string{"FILE", "CONFLICT COPY", "WRITTEN ON", "MODIFIED"}, rows)
+		e.printf("\nTo keep a copy, `lockbox mv` it over the file. To drop it, `lockbox rm` it.")
+	})
+}
+
+type restoreCmd struct {
+	Path    string `arg:"" optional:"" help:"A deleted file or directory to bring back, or a file to take back one version."`
+	Version string `placeholder:"ID" help:"Bring back this version from the path's history."`
+	Device  string `placeholder:"NAME_OR_ID" help:"In place of a path: undo everything that this device changed."`
+	Since   string `placeholder:"TIME" help:"With --device: from when, such as 3h, 2d, 2027-01-05 or '2027-01-05 14:30'."`
+	DryRun  bool   `short:"n" help:"With --device: list what would change, and change nothing."`
+	waitFlags
+}
+
+func (c *restoreCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	switch {
+	case c.Path != "" && c.Device == "" && c.Since == "" && !c.DryRun:
+		change, err := client.Restore(ctx, c.Path, c.Version, c.wait())
+		return e.changed(change, err, func() { e.printf("Restored %s: %s.", c.Path, levelInWords[change.Level]) })
+	case c.Path == "" && c.Version == "" && c.Device != "" && c.Since != "":
+		return c.undo(ctx, e, client)
+	}
+	return usageError(errors.New("use either `restore PATH [--version ID]` or `restore --device NAME --since TIME [--dry-run]`"))
+}
+
+func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error {
+	since, err := parseTime(c.Since, time.Now())
+	if err != nil {
+		return usageError(err)
+	}
+	stop := e.showProgress(ctx, syncGauge(client))
+	change, err := client.Undo(ctx, c.Device, since, c.DryRun, c.wait())
+	stop()
+	return e.changed(change, err, func() {
+		rows := make([][]string, len(change.Undone))
+		for i, step := range change.Undone {
+			rows[i] = []string{step.Action, step.Path}
+		}
+		e.table(nil, rows)
+		switch count := text.Count(len(rows), "change"); {
+		case len(rows) == 0:
+			e.printf("Nothing that %s changed since %s is left to undo.", c.Device, localTime(since))
+		case c.DryRun:
+			e.printf("That would undo %s. Run it again without --dry-run to do so.", count)
+		default:
+			e.printf("Undid %s: %s.", count, levelInWords[change.Level])
+		}
+	})
+}
+
+// parseTime reads a moment in now's time zone, or a span of time before now.
+func parseTime(s string, now time.Time) (time.Time, error) {
+	if ago, err := time.ParseDuration(s); err == nil && ago >= 0 {
+		return now.Add(-ago), nil
+	}
+	if count, ok := strings.CutSuffix(s, "d"); ok {
+		if days, err := strconv.ParseUint(count, 10, 16); err == nil {
+			return now.AddDate(0, 0, -int(days)), nil
+		}
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if t, err := time.ParseInLocation(layout, strings.Replace(s, " ", "T", 1), now.Location()); err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%q is not a time: write it as 3h, 2d, 2027-01-05 or '2027-01-05 14:30'", s)
+}

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lockbox/internal/api"
+	"lockbox/internal/text"
+)
+
+type inviteCmd struct{}
+
+func (inviteCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if _, err := client.Status(ctx); err != nil {
+		return err // Before the user types the phrase for nothing.
+	}
+	phrase, err := e.ownerPhrase()
+	if err != nil {
+		return err
+	}
+	invitation, err := client.Invite(ctx, phrase)
+	if err != nil {
+		return err
+	}
+	return e.result(invitation, func() {
+		e.notef("Within ten minutes, and with this device still up, run `lockbox join CODE --name NAME` on the new one. The code:\n")
+		e.printf("%s", invitation.Code)
+	})
+}
+
+type evictCmd struct {
+	Device string `arg:"" name:"name-or-id" help:"The device to evict."`
+	Yes    bool   `short:"y" help:"Do not ask for confirmation."`
+	Wait   bool   `help:"Return once every online member has rewrapped its files."`
+}
+
+func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error {
+	plan, err := client.PlanEviction(ctx, c.Device)
+	if err != nil {
+		return err
+	}
+	target := plan.Target
+	for _, warning := range plan.Warnings {
+		e.notef("Warning: %s", warning)
+	}
+	question := fmt.Sprintf("Evict %s (%s)? It keeps what it holds, and gets nothing new.", target.Name, short(target.ID))
+	if err := e.confirm(c.Yes, question); err != nil {
+		return err
+	}
+	phrase, err := e.ownerPhrase()
+	if err != nil {
+		return err
+	}
+	change, err := client.Evict(ctx, target.ID, phrase)
+	if err != nil {
+		return err
+	}
+	var waitErr error
+	if c.Wait {
+		stop := e.showProgress(ctx, timeGauge("waiting for online members to rewrap"))
+		waitErr = client.WaitRewrapped(ctx)
+		stop()
+	}
+	err = e.result(change, func() {
+		e.printf("Evicted %s. %s", target.Name, whoKnows(change))
+		if c.Wait && waitErr == nil {
+			e.printf("Every online member has rewrapped its files.")
+		}
+	})
+	if time.Since(plan.LastWrite) < 30*24*time.Hour {
+		e.notef("%s last changed a file %s. To see what undoing its changes would do, give the time that it was lost to:\n"+
+			"  lockbox restore --device %s --since TIME --dry-run", target.Name, text.Ago(plan.LastWrite, time.Now()), short(target.ID))
+	}
+	if waitErr != nil {
+		return waitError(fmt.Errorf("the eviction stands, but the wait for rewrapping ended: %w", waitErr))
+	}
+	return err
+}
+
+// whoKnows says who else has a change of membership on disk.
+func whoKnows(change api.MembershipChange) string {
+	others := text.Count(len(change.Holders), "other device")
+	switch {
+	case len(change.Holders) > 0 && change.Hub:
+		return "That is recorded on " + others + " and a hub."
+	case len(change.Holders) > 0:
+		return "That is recorded on " + others + "."
+	case change.Hub:
+		return "That is recorded on a hub."
+	}
+	return "Only this device knows so far: keep it up, and it tells the others when they come online."
+}
+
+type leaveCmd struct {
+	Yes bool `short:"y" help:"Do not ask for confirmation."`
+}
+
+func (c *leaveCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	s, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if err := e.confirm(c.Yes, "Take "+s.Name+" out of its circle? It needs a new invite to return."); err != nil {
+		return err
+	}
+	stop := e.showProgress(ctx, syncGauge(client))
+	change, err := client.Leave(ctx)
+	stop()
+	if err != nil {
+		return err
+	}
+	return e.result(change, func() { e.printf("%s has left its circle. %s", s.Name, whoKnows(change)) })
+}
+
+type phraseCmd struct {
+	Forgotten bool `help:"Ask an admin of your organisation to approve the new phrase, in place of the old one."`
+}
+
+func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	change, err := c.replace(ctx, e, client)
+	if err != nil {
+		return err
+	}
+	return e.result(change, func() {
+		e.showPhrase(change.Phrase)
+		if c.Forgotten {
+			e.printf("It works once an admin has run `lockbox admin approve-phrase` for you.")
+		} else {
+			e.printf("The old phrase no longer works. %s", whoKnows(change))
+		}
+	})
+}
+
+func (c *phraseCmd) replace(ctx context.Context, e *env, client *api.Client) (change api.MembershipChange, err error) {
+	if c.Forgotten {
+		return client.ForgotPhrase(ctx)
+	}
+	if _, err := client.Status(ctx); err != nil {
+		return change, err
+	}
+	old, err := e.ownerPhrase()
+	if err != nil {
+		return change, err
+	}
+	return client.ReplacePhrase(ctx, old)
+}
+
+func (e *env) showPhrase(phrase string) {
+	e.printf("Your owner phrase:\n\n    %s\n", phrase)
+	e.printf("Write it down, and keep it away from your devices. You need it to add or evict one,\nand it is not stored or shown again.")
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockbox/internal/api"
+	"lockbox/internal/text"
+)
+
+type statusCmd struct{}
+
+func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	s, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(s, func() {
+		e.printf("%s\n", verdict(s))
+		peers := fmt.Sprintf("%d, with %d of the others online", len(s.Members), s.PeersOnline)
+		if s.PeersOnline == 0 && len(s.Members) > 1 {
+			peers += "; last heard from one " + text.Ago(s.LastHeard, time.Now())
+		}
+		rows := [][]string{
+			{"Device", fmt.Sprintf("%s (%s), %s", s.Name, short(s.Device), s.State)},
+			{"Members", peers},
+			{"Files", fmt.Sprintf("%d, with %d on fewer than two devices", s.Files, s.Unsynced)},
+			{"Traffic", fmt.Sprintf("%s sent, %s received", text.Bytes(s.BytesSent), text.Bytes(s.BytesReceived))},
+			{"Epoch", s.Epoch},
+		}
+		if s.HubConnected {
+			rows = append(rows, []string{"Hub", "connected"})
+		}
+		if s.StaleEnvelopes > 0 {
+			rows = append(rows, []string{"Rewrapping", text.Count(s.StaleEnvelopes, "version") + " to go"})
+		}
+		if s.Conflicts > 0 {
+			rows = append(rows, []string{"Conflicts", strconv.Itoa(s.Conflicts) + ": see `lockbox conflicts`"})
+		}
+		e.table(nil, rows)
+	})
+}
+
+// verdict answers "is it safe to close the lid?".
+func verdict(s api.Status) string {
+	unsynced := "Not synced: " + text.Count(s.Unsynced, "file") + " only on this device."
+	switch {
+	case s.State == "catching-up":
+		return "Catching up: this device does not have the whole folder yet."
+	case s.State != "member":
+		return "This device is out of its circle (" + s.State + "). Its files are kept: see `lockbox join` and `lockbox export`."
+	case s.Unsynced == 0:
+		return "Safe to close the lid: every file is on at least two devices."
+	case len(s.Members) == 1:
+		return unsynced + " Add a second with `lockbox invite`."
+	case s.PeersOnline == 0:
+		return unsynced + " No other is reachable: `lockbox doctor` says why."
+	}
+	return unsynced + " `lockbox sync` waits until that is done."
+}
+
+type devicesCmd struct{}
+
+func (devicesCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	devices, err := client.Devices(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(devices, func() {
+		rows := make([][]string, len(devices))
+		for i, d := range devices {
+			note := d.Reason
+			switch {
+			case d.Self:
+				note = "this device"
+			case d.Online:
+				note = "online"
+			case d.State == "member":
+				note = "offline"
+			}
+			rows[i] = []string{d.Name, short(d.ID), d.State, note}
+		}
+		e.table([]string{"NAME", "ID", "STATE"}, rows)
+	})
+}
+
+// namesOf lists the devices with the given ids.
+func namesOf(ids []string, devices []api.Device) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = short(id)
+		if at := slices.IndexFunc(devices, func(d api.Device) bool { return d.ID == id }); at >= 0 {
+			names[i] = devices[at].Name
+		}
+	}
+	slices.Sort(names)
+	return strings.Join(names, ", ")
+}
+
+type logCmd struct{}
+
+func (logCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	records, err := client.Log(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(records, func() {
+		rows := make([][]string, len(records))
+		for i, r := range records {
+			rows[i] = []string{short(r.ID), r.Kind, r.Name, r.By, namesOf(r.Parents, nil)}
+		}
+		e.table([]string{"RECORD", "KIND", "DEVICE", "BY", "AFTER"}, rows)
+	})
+}
