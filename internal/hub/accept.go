@@ -1,0 +1,140 @@
+package hub
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/link"
+	"lockbox/internal/org"
+)
+
+// In a reconnect storm, a bounded number of handshakes run at once, so that
+// evictions and heartbeats do not queue for a core behind thousands of them.
+// Whoever cannot have a turn soon is dropped before any work is done for it.
+const (
+	maxHandshakes = 512
+	turnWait      = 2 * time.Second
+	helloTimeout  = 5 * time.Second
+	acceptPause   = 100 * time.Millisecond
+
+	backlog = 2 * wire.MaxFrame
+)
+
+// accept serves connections until ctx ends, and waits for them.
+func (s *server) accept(ctx context.Context, listener net.Listener) {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	turns := make(chan struct{}, maxHandshakes)
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil {
+				return
+			}
+			s.log.Warn("cannot accept a connection", "err", err)
+			sleep(ctx, acceptPause)
+			continue
+		}
+		conns.Go(func() {
+			c, key, hello := s.handshake(ctx, raw, turns)
+			if hello == nil {
+				_ = raw.Close()
+				return
+			}
+			// A new goroutine leaves behind the deep stack of the handshake.
+			conns.Go(func() {
+				defer context.AfterFunc(ctx, c.Close)()
+				if err := s.serve(ctx, c, key, hello); err != nil {
+					s.metrics.refused(err)
+					s.log.Debug("refused", "from", c.RemoteAddr().String(), "reason", err.Reason)
+					c.Finish(err)
+					return
+				}
+				c.Close()
+			})
+		})
+	}
+}
+
+// handshake returns the caller's key and hello, or a nil hello.
+func (s *server) handshake(ctx context.Context, raw net.Conn, turns chan struct{}) (*wire.Conn, [32]byte, wire.Message) {
+	select {
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
+	case <-time.After(turnWait):
+		s.metrics.shed.Inc()
+		return nil, [32]byte{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	secure, key, err := link.Server(ctx, raw, s.key, link.ProtoHub)
+	if err != nil {
+		return nil, key, nil
+	}
+	c := wire.NewConn(secure, backlog)
+	c.ReadLimit = wire.MaxHello
+	_, hello, _ := c.Read()
+	c.ReadLimit = wire.MaxFrame
+	return c, key, hello
+}
+
+// serve runs one connection to its end, and returns its last word, if any.
+func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) *wire.Refusal {
+	switch hello := hello.(type) {
+	case *wire.Attach:
+		s.exchangeLists(c, hello.Hubs)
+		return s.serveDevice(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Peer:
+		s.exchangeLists(c, hello.Hubs)
+		return s.peers.serve(c, org.Key(key))
+	case *wire.Admin:
+		s.exchangeLists(c, hello.Hubs)
+		return s.desk.serve(ctx, c, org.Key(key), hello.Cert)
+	case *wire.Dial:
+		return s.relay.dial(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Knock:
+		return s.relay.knock(ctx, c, hello.Ticket)
+	case *wire.Answer:
+		return s.relay.answer(c, circle.DeviceID(key), hello.Token)
+	case *wire.Probe:
+		c.Write(0, &wire.Health{Hubs: s.list.get().Marshal(), Ready: s.unready() == nil})
+		return nil
+	}
+	return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
+}
+
+// exchangeLists leaves both ends with the newer of their hub lists.
+func (s *server) exchangeLists(c *wire.Conn, theirs []byte) {
+	s.list.learn(theirs)
+	if ours := s.list.get().Marshal(); !bytes.Equal(ours, theirs) {
+		c.Write(0, &wire.Hubs{List: ours})
+	}
+}
+
+// unready says why the hub takes no devices or admins, or returns nil.
+func (s *server) unready() *wire.Refusal {
+	if !s.ready.Load() {
+		return wire.Refuse(wire.Refilling, "it is refilling from the other hubs")
+	}
+	if !s.list.get().IsHub(org.KeyOf(s.key)) {
+		return wire.Refuse(wire.Full, "it has been removed from the hub list")
+	}
+	return nil
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

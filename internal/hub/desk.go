@@ -1,0 +1,209 @@
+package hub
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/org"
+)
+
+const (
+	callsAtOnce = 256
+	maxSearch   = 1000
+	// pageCircles is the number of circles at which a page stops growing.
+	pageCircles = 4000
+	// disagreeAfter is far longer than a member takes to merge a change.
+	disagreeAfter = 10 * time.Second
+)
+
+// desk answers admins.
+type desk struct {
+	*server
+
+	mu         sync.Mutex
+	allowances map[org.Key]*rate.Limiter
+}
+
+func newDesk(s *server) *desk { return &desk{server: s, allowances: map[org.Key]*rate.Limiter{}} }
+
+func (d *desk) allowance(admin org.Key) *rate.Limiter {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.allowances[admin] == nil {
+		d.allowances[admin] = rate.NewLimiter(rate.Limit(d.limits.AdminPerMinute)/60, d.limits.AdminPerMinute)
+	}
+	return d.allowances[admin]
+}
+
+func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes []byte) *wire.Refusal {
+	notAdmin := wire.Refuse(wire.Denied, "this admin has been revoked, or belongs to another organisation")
+	cert, err := org.ParseCert(certBytes)
+	if err != nil || cert.Key != key || !d.list.get().IsAdmin(cert) {
+		return notAdmin
+	}
+	if refusal := d.unready(); refusal != nil {
+		return refusal
+	}
+	c.Patience = devicePatience
+	c.Write(0, &wire.Done{})
+	ctx, cancel := context.WithCancel(ctx)
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
+	defer func() { cancel(); _ = calls.Wait() }()
+	for told := d.list.get(); ; {
+		call, m, err := c.Read()
+		if err != nil {
+			return nil
+		}
+		if hubs, ok := m.(*wire.Hubs); ok {
+			d.list.learn(hubs.List)
+		}
+		if list := d.list.get(); list != told {
+			c.Send(&wire.Hubs{List: list.Marshal()})
+			told = list
+		}
+		if !told.IsAdmin(cert) {
+			return notAdmin
+		}
+		if _, ok := m.(*wire.Ping); ok {
+			c.Send(m)
+			continue
+		}
+		calls.Go(func() error {
+			c.Write(call, answer(d.handle(ctx, cert, m)))
+			return nil
+		})
+	}
+}
+
+func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wire.Message, error) {
+	switch m := m.(type) {
+	case *wire.Hubs:
+		return &wire.Done{}, nil
+	case *wire.Submit:
+		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
+	case *wire.Find:
+		return d.find(m), d.store.wal.Wait(ctx)
+	case *wire.Fetch:
+		return differences(func(yield func(*dossier.Dossier) bool) {
+			for _, h := range m.Have {
+				if !yield(d.store.dossier(h.Circle)) {
+					return
+				}
+			}
+		}, circle.ID{}, m.Have), nil
+	case *wire.Check:
+		held := func(ref wire.Ref) bool { return d.store.dossier(ref.Circle).Log.Has(ref.Record) }
+		return &wire.Missing{Records: slices.DeleteFunc(m.Records, held)}, nil
+	case *wire.Search:
+		return &wire.Users{Users: d.store.users.search(m.Text, min(int(m.Limit), maxSearch))}, nil
+	case *wire.List:
+		return d.listings(m.From), nil
+	case *wire.Survey:
+		return d.survey(), nil
+	case *wire.Probe:
+		return &wire.Health{
+			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil,
+			Devices: int(d.devices.Load()), Circles: int(d.store.circles.Load()), Peers: d.peers.connected(),
+		}, nil
+	}
+	return nil, wire.ErrUnexpected
+}
+
+// submit returns nil once every record is durable here.
+func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Update) error {
+	for _, u := range updates {
+		if err := d.allowance(admin.Key).Wait(ctx); err != nil {
+			return err
+		}
+		if !d.list.get().IsAdmin(admin) {
+			return fmt.Errorf("the admin %q has been revoked", admin.Name)
+		}
+		r := d.store.room(u.Circle)
+		if err := r.merge(dossier.Update{Records: u.Records}, true); err != nil {
+			return err
+		}
+		d.metrics.submissions.Inc()
+		d.log.Info("admin submitted records", "admin", admin.Name, "user", r.dossier().User(),
+			"circle", r.id.String(), "epoch", r.dossier().Log.EpochString())
+	}
+	return d.store.wal.Wait(ctx)
+}
+
+// page visits whole buckets until visit has counted enough circles, and returns
+// the bucket to go on from, or 0.
+func (d *desk) page(from uint16, visit func(*room) bool) uint16 {
+	for bucket, count := int(from), 0; bucket < wire.Buckets; bucket++ {
+		if count >= pageCircles {
+			return uint16(bucket)
+		}
+		for _, r := range d.store.rooms(bucket) {
+			if r.dossier().Log.Len() > 0 && visit(r) {
+				count++
+			}
+		}
+	}
+	return 0
+}
+
+func (d *desk) find(m *wire.Find) *wire.Index {
+	index := &wire.Index{}
+	add := func(r *room) {
+		// Taking the room's lock afterwards means that all in this dossier has
+		// been queued for the disk.
+		current := r.dossier()
+		index.Entries = append(index.Entries, wire.Entry{
+			Circle: r.id, Digest: current.Digest, Evictions: current.Evictions, Online: r.onlineMembers(),
+		})
+	}
+	if m.User != "" {
+		for _, r := range d.store.users.circlesOf(m.User) {
+			add(r)
+		}
+		return index
+	}
+	index.Next = d.page(m.From, func(r *room) bool {
+		wanted := len(r.dossier().Evictions) > 0
+		if wanted {
+			add(r)
+		}
+		return wanted
+	})
+	return index
+}
+
+func (d *desk) listings(from uint16) *wire.Listings {
+	page := &wire.Listings{}
+	page.Next = d.page(from, func(r *room) bool {
+		page.Circles = append(page.Circles, r.dossier().Listing(r.onlineMembers()))
+		return true
+	})
+	return page
+}
+
+func (d *desk) survey() *wire.Fleet {
+	fleet := &wire.Fleet{Users: len(d.store.users.all()), Circles: int(d.store.circles.Load())}
+	then := time.Now().Add(-disagreeAfter)
+	for r := range d.store.all {
+		current := r.dossier()
+		members := len(current.Log.Members())
+		fleet.Devices += members
+		fleet.Online += len(r.onlineMembers())
+		if members == 1 {
+			fleet.Alone = append(fleet.Alone, wire.Named{Circle: r.id, User: current.User()})
+		}
+		if r.disagrees(then) {
+			fleet.Disagreeing = append(fleet.Disagreeing, wire.Named{Circle: r.id, User: current.User()})
+		}
+	}
+	return fleet
+}

@@ -1,0 +1,46 @@
+package dossier
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"lockbox/internal/circle"
+)
+
+// A Listing is a circle's devices as an admin sees them, without the evidence.
+type Listing struct {
+	_       struct{} `cbor:",toarray"`
+	Circle  circle.ID
+	User    string
+	Devices []Listed
+}
+
+// Listed is one device of a Listing.
+type Listed struct {
+	_           struct{} `cbor:",toarray"`
+	ID          circle.DeviceID
+	Name        string
+	State       circle.State
+	Sponsor     circle.DeviceID
+	Reason      string
+	Online      bool
+	LastContact int64
+}
+
+// Listing summarises the dossier, given who is connected to a hub.
+func (d *Dossier) Listing(online []circle.DeviceID) Listing {
+	l := Listing{Circle: d.Log.ID(), User: d.User()}
+	for _, dev := range d.Log.Devices() {
+		l.Devices = append(l.Devices, Listed{
+			ID: dev.ID, Name: dev.Name, State: dev.State, Sponsor: dev.Sponsor, Reason: dev.Reason,
+			Online: slices.Contains(online, dev.ID), LastContact: d.LastContact(dev.ID),
+		})
+	}
+	return l
+}
+
+// Fold returns the form in which names are compared. Names that differ only in
+// case, or in how an accent is encoded, are one name.
+func Fold(name string) string { return strings.ToLower(norm.NFC.String(name)) }

@@ -1,0 +1,270 @@
+package hub
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/org"
+)
+
+const (
+	// refillGrace is how long a starting hub waits for others that refuse its
+	// connections, in case they are starting too.
+	refillGrace = 2 * time.Second
+	// A peer's heartbeat queues behind the records that it has to verify.
+	peerPatience = 2 * wire.Silence
+
+	firstRedial = 50 * time.Millisecond
+	lastRedial  = time.Second
+)
+
+// peers is a hub's links with the others. There are two connections between
+// each pair: a hub pushes and pulls on the one that it dialled.
+type peers struct {
+	*server
+	running sync.WaitGroup
+	moved   chan struct{} // a link's state has changed
+
+	mu    sync.RWMutex
+	links map[org.Hub]*peerLink // nil until the list is first followed
+}
+
+// A peerLink dials one other hub. The peers' lock guards its fields.
+type peerLink struct {
+	stop   context.CancelFunc
+	nudge  chan struct{}
+	conn   *wire.Conn // nil while it is down
+	failed bool       // its last connection or attempt did
+	pulled bool       // all that it held has been taken, at least once
+}
+
+func newPeers(s *server) *peers { return &peers{server: s, moved: make(chan struct{}, 1)} }
+
+// follow keeps a link to each other hub of a list.
+func (p *peers) follow(ctx context.Context, list *org.HubList) {
+	p.change(func() {
+		if p.links == nil {
+			p.links = map[org.Hub]*peerLink{}
+		}
+		for hub, l := range p.links {
+			if l.conn != nil {
+				l.conn.Send(&wire.Hubs{List: list.Marshal()})
+			}
+			if !slices.Contains(list.Hubs, hub) {
+				l.stop()
+				delete(p.links, hub)
+			}
+		}
+		for _, hub := range list.Hubs {
+			if p.links[hub] == nil && hub.Key != org.KeyOf(p.key) {
+				ctx, stop := context.WithCancel(ctx)
+				l := &peerLink{stop: stop, nudge: make(chan struct{}, 1)}
+				p.links[hub] = l
+				p.running.Go(func() { p.keep(ctx, hub, l) })
+			}
+		}
+	})
+}
+
+// stop waits for the links, whose context has ended.
+func (p *peers) stop() { p.running.Wait() }
+
+func (p *peers) change(f func()) {
+	p.mu.Lock()
+	f()
+	p.mu.Unlock()
+	poke(p.moved)
+}
+
+// poke wakes whoever waits on a channel of capacity one.
+func poke(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (p *peers) broadcast(frame []byte) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, l := range p.links {
+		if l.conn != nil {
+			l.conn.SendFrame(frame)
+		}
+	}
+}
+
+func (p *peers) connected() (n int) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, l := range p.links {
+		if l.conn != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// refilled waits until every other hub has been pulled from or has failed, and
+// returns how many were pulled from. A hub serves pulls while it waits here,
+// so hubs that start together do not wait for each other.
+func (p *peers) refilled(ctx context.Context) (pulled int, err error) {
+	grace := time.After(refillGrace)
+	for {
+		select {
+		case <-p.moved:
+		case <-grace:
+			grace = nil
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+		p.mu.RLock()
+		settled := p.links != nil
+		pulled = 0
+		for _, l := range p.links {
+			if l.pulled {
+				pulled++
+			} else if !l.failed || grace != nil {
+				settled = false
+			}
+		}
+		p.mu.RUnlock()
+		if settled {
+			return pulled, nil
+		}
+	}
+}
+
+// keep holds a connection to another hub until ctx ends.
+func (p *peers) keep(ctx context.Context, hub org.Hub, l *peerLink) {
+	for pause, warned := firstRedial, false; ; pause = min(2*pause, lastRedial) {
+		c, _, err := wire.Open[wire.Done](ctx, p.network, p.key, hub, nil, &wire.Peer{Hubs: p.list.get().Marshal()}, p.list.learn)
+		if err == nil {
+			p.log.Info("connected to a hub", "hub", hub.Addr)
+			err = p.replicate(ctx, c, l)
+			pause, warned = firstRedial, false
+		}
+		p.change(func() { l.conn, l.failed = nil, true })
+		if ctx.Err() != nil {
+			return
+		}
+		if !warned {
+			p.log.Warn("cannot reach a hub", "hub", hub.Addr, "err", err)
+			warned = true
+		}
+		select {
+		case <-time.After(pause):
+		case <-l.nudge:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error {
+	c.Patience = peerPatience
+	caller := wire.NewCaller(c, p.notice)
+	defer caller.Stop()
+	p.change(func() { l.conn, l.failed = c, false })
+	c.Send(&wire.Hubs{List: p.list.get().Marshal()}) // It may have changed since the hello.
+	for r := range p.store.all {
+		r.describeTo(c)
+	}
+	for round := 1; ; round++ {
+		if err := p.store.pull(ctx, caller); err != nil {
+			return err
+		}
+		// The first round can be long, and a push that came before the
+		// records that it builds on was dropped. The second catches those.
+		if round == 1 {
+			continue
+		}
+		if round == 2 {
+			p.change(func() { l.pulled = true })
+		}
+		select {
+		case <-time.After(compareEvery):
+		case <-caller.Done():
+			return caller.Err()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// notice takes what a hub sends back on the connection that this one dialled.
+func (p *peers) notice(m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Hubs:
+		p.list.learn(m.List)
+	case *wire.Ring:
+		if r := p.store.find(m.Circle); r != nil {
+			r.ringHere(m)
+		}
+	default:
+		return wire.ErrUnexpected
+	}
+	return nil
+}
+
+// serve answers another hub.
+func (p *peers) serve(c *wire.Conn, key org.Key) *wire.Refusal {
+	unlisted := wire.Refuse(wire.Denied, "this hub is not in the newest hub list")
+	if !p.list.get().IsHub(key) {
+		return unlisted
+	}
+	c.Patience = peerPatience
+	c.Write(0, &wire.Done{})
+	p.mu.RLock()
+	for hub, l := range p.links {
+		if hub.Key == key && l.conn == nil {
+			poke(l.nudge)
+		}
+	}
+	p.mu.RUnlock()
+	defer func() {
+		for r := range p.store.all {
+			r.forget(c)
+		}
+	}()
+	for {
+		call, m, err := c.Read()
+		if err != nil {
+			return nil
+		}
+		if list := p.list.get(); !list.IsHub(key) {
+			c.Write(0, &wire.Hubs{List: list.Marshal()})
+			return unlisted
+		}
+		if !p.handle(c, call, m) {
+			return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
+		}
+	}
+}
+
+func (p *peers) handle(c *wire.Conn, call uint64, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Ping:
+		c.Send(m)
+	case *wire.Hubs:
+		p.list.learn(m.List)
+	case *wire.Push:
+		_ = p.store.room(m.Update.Circle).merge(m.Update, false) // What came too early is pulled later.
+	case *wire.Presence:
+		p.store.room(m.Circle).visit(c, m.Introduction)
+	case *wire.Compare:
+		sums, root := p.store.sums()
+		if root == m.Root {
+			sums = []dossier.Digest{}
+		}
+		c.SendFrame(wire.Encode(call, &wire.Sums{Buckets: sums}))
+	case *wire.Pull:
+		c.SendFrame(wire.Encode(call, differences(p.store.dossiers(int(m.Bucket)%wire.Buckets), m.After, m.Have)))
+	default:
+		return false
+	}
+	return true
+}

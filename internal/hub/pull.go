@@ -1,0 +1,64 @@
+package hub
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+)
+
+const (
+	compareEvery = time.Second
+	// pullsAtOnce hides the round trips, and spreads verifying over the cores.
+	pullsAtOnce = 8
+)
+
+// pull takes whatever another hub holds and this one lacks.
+func (s *store) pull(ctx context.Context, peer *wire.Caller) error {
+	_, root := s.sums()
+	theirs, err := wire.Call[wire.Sums](ctx, peer, &wire.Compare{Root: root})
+	if err != nil || len(theirs.Buckets) == 0 {
+		return err
+	}
+	if len(theirs.Buckets) != wire.Buckets {
+		return wire.ErrUnexpected
+	}
+	pulls, ctx := errgroup.WithContext(ctx)
+	pulls.SetLimit(pullsAtOnce)
+	// Each peer is asked in its own order, and not for a bucket that another has
+	// filled meanwhile, so an emptied hub fetches most logs once.
+	for _, bucket := range rand.Perm(wire.Buckets) {
+		if sum := theirs.Buckets[bucket]; sum != (dossier.Digest{}) && sum != s.sum(bucket) {
+			pulls.Go(func() error { return s.pullBucket(ctx, peer, bucket) })
+		}
+	}
+	return pulls.Wait()
+}
+
+func (s *store) pullBucket(ctx context.Context, peer *wire.Caller, bucket int) error {
+	request := &wire.Pull{Bucket: uint16(bucket)}
+	for d := range s.dossiers(bucket) {
+		request.Have = append(request.Have, wire.HaveOf(d))
+	}
+	for {
+		page, err := wire.Call[wire.Updates](ctx, peer, request)
+		if err != nil {
+			return err
+		}
+		s.metrics.pulled.Add(float64(len(page.Updates)))
+		for _, u := range page.Updates {
+			if err := s.room(u.Circle).merge(u, false); err != nil {
+				s.metrics.rejected.Inc()
+				s.log.Warn("left out part of what a hub sent", "circle", u.Circle.String(), "err", err)
+			}
+			request.After = u.Circle
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}

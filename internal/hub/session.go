@@ -1,0 +1,242 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+)
+
+const (
+	devicePatience = 5 * wire.Heartbeat
+	// deviceFrame holds circle.MaxStanding records of the usual size twice over.
+	deviceFrame = 4 << 20
+	// contactEvery bounds how old a last contact is after a hub has crashed.
+	contactEvery = time.Hour
+
+	// A device that talks faster is made to wait. The allowance is each
+	// device's own, or a thief could use up its owner's.
+	messagesPerSecond = 20
+	messageBurst      = 100
+)
+
+var errNotMember = wire.Refuse(wire.Denied, "this device is not a member of a circle that the hub knows")
+
+// A session is one device's connection.
+type session struct {
+	conn   *wire.Conn
+	device circle.DeviceID
+	room   *room       // nil while the circle is unknown
+	seated atomic.Bool // it has a place in the room
+
+	// The room's lock guards these.
+	heads    []circle.RecordID // what it has, or has been sent
+	reported []circle.RecordID
+	differs  time.Time // since when its log has not been ours, or zero
+	addrs    []string
+	stamp    int64
+
+	tickets []wire.Token // the relay's lock guards these
+}
+
+// tell sends what the device may know of a log, and reports whether it is a member.
+func (s *session) tell(log *circle.Log) bool {
+	m := &wire.Log{Records: log.Tell(s.device, s.heads), Member: log.Live(s.device)}
+	if m.Member {
+		s.heads = log.Heads()
+	} else {
+		s.heads = slices.DeleteFunc(slices.Clone(s.heads), func(id circle.RecordID) bool { return !log.Has(id) })
+	}
+	m.Heads = s.heads
+	s.conn.Send(m)
+	s.compare(log)
+	return m.Member
+}
+
+// report notes the heads that the device says it has.
+func (s *session) report(log *circle.Log, heads []circle.RecordID) {
+	for _, id := range heads {
+		if log.Has(id) && !slices.Contains(s.heads, id) {
+			s.heads = append(s.heads, id)
+		}
+	}
+	s.reported = heads
+	s.compare(log)
+}
+
+func (s *session) compare(log *circle.Log) {
+	if slices.Equal(s.reported, log.Heads()) {
+		s.differs = time.Time{}
+	} else if s.differs.IsZero() {
+		s.differs = time.Now()
+	}
+}
+
+func (s *session) welcome(d *dossier.Dossier) {
+	m := &wire.Welcome{}
+	for _, eviction := range d.Evictions {
+		if c := d.Confirmation(eviction, s.device); c.Stage != 0 {
+			m.Confirmed = append(m.Confirmed, c)
+		}
+	}
+	s.conn.Send(m)
+}
+
+func (s *session) presence() *wire.Presence {
+	return &wire.Presence{Circle: s.room.id, Introduction: wire.Introduction{Device: s.device, Stamp: s.stamp, Addrs: s.addrs}}
+}
+
+// reachable returns the announced addresses that are well formed, and the
+// first one's port at the address that the hub sees.
+func reachable(announced []string, seen net.Addr) (addrs []string) {
+	for _, addr := range announced {
+		if _, _, err := net.SplitHostPort(addr); err == nil && len(addr) <= wire.MaxAddr && len(addrs) < wire.MaxAddrs {
+			addrs = append(addrs, addr)
+		}
+	}
+	if from, err := netip.ParseAddrPort(seen.String()); err == nil && addrs != nil {
+		_, port, _ := net.SplitHostPort(addrs[0])
+		if public := net.JoinHostPort(from.Addr().Unmap().String(), port); !slices.Contains(addrs, public) {
+			addrs = append(addrs, public)
+		}
+	}
+	return addrs
+}
+
+func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.DeviceID, hello *wire.Attach) *wire.Refusal {
+	if refusal := s.unready(); refusal != nil {
+		return refusal
+	}
+	defer s.devices.Add(-1)
+	if s.devices.Add(1) > int64(s.limits.Devices) {
+		return wire.Refuse(wire.Full, "it has all the devices that it can hold")
+	}
+	c.ReadLimit = deviceFrame
+	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
+	if refusal := s.admit(ctx, d, hello.Circle); refusal != nil {
+		return refusal
+	}
+	defer d.room.touch(device)
+	defer d.room.leave(d)
+	defer s.relay.closeInvites(d)
+	c.Patience = devicePatience
+	pace := rate.NewLimiter(messagesPerSecond, messageBurst)
+	for touched := time.Now(); ; {
+		call, m, err := c.Read()
+		if err != nil || pace.Wait(ctx) != nil {
+			return nil
+		}
+		if refusal := s.handle(ctx, d, call, m); refusal != nil {
+			return refusal
+		}
+		if !d.seated.Load() {
+			return errNotMember
+		}
+		if time.Since(touched) > contactEvery {
+			d.room.touch(device)
+			touched = time.Now()
+		}
+	}
+}
+
+// admit seats a device. One that is no member in the hub's log gets a single
+// chance to show records that make it one.
+func (s *server) admit(ctx context.Context, d *session, id circle.ID) *wire.Refusal {
+	if d.room = s.store.find(id); d.room == nil {
+		d.tell(circle.Empty(id))
+	} else if d.room.enter(d) {
+		d.room.touch(d.device)
+		return nil
+	}
+	_, m, err := d.conn.Read()
+	offer, err := wire.As[wire.Log](m, err)
+	if err != nil {
+		return errNotMember
+	}
+	if s.store.dossier(id).Log.Len() == 0 {
+		if refusal := s.found(d, id, offer.Records); refusal != nil {
+			return refusal
+		}
+	}
+	d.room = s.store.room(id)
+	refusal := s.handle(ctx, d, 0, offer)
+	d.room.touch(d.device)
+	if refusal == nil && !d.room.enter(d) {
+		return errNotMember
+	}
+	return refusal
+}
+
+// found checks that a circle which is new to the hub may have a room.
+func (s *server) found(d *session, id circle.ID, records [][]byte) *wire.Refusal {
+	first, _, err := dossier.New(id).Merge(s.store.root, dossier.Update{Records: records[:min(len(records), 1)]})
+	switch {
+	case errors.Is(err, dossier.ErrForeign):
+		return wire.Refuse(wire.Denied, err.Error())
+	case first.Log.Len() == 0:
+		return errNotMember
+	case len(s.store.users.circlesOf(first.User())) >= s.limits.CirclesPerUser:
+		s.log.Warn("a user has too many circles", "user", first.User(), "device", d.device.String())
+		return wire.Refuse(wire.Denied, fmt.Sprintf("the user has %d circles already: ask an admin", s.limits.CirclesPerUser))
+	}
+	return nil
+}
+
+func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Message) *wire.Refusal {
+	var err error
+	switch m := m.(type) {
+	case *wire.Ping:
+		d.conn.Write(0, m)
+	case *wire.Log:
+		err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records})
+		if s.store.holds(ctx, d.room, m.Heads) {
+			d.conn.Write(0, &wire.Stored{Heads: m.Heads})
+		}
+	case *wire.Confirm:
+		own := slices.DeleteFunc(m.Confirmations, func(c dossier.Confirmation) bool { return c.Device != d.device })
+		err = d.room.hear(d, nil, dossier.Update{Confirmations: own})
+	case *wire.Request:
+		d.conn.Write(call, answer(&wire.Done{}, s.request(ctx, d, m.Draft)))
+	case *wire.Announce:
+		d.room.announce(d, reachable(m.Addrs, d.conn.RemoteAddr()))
+	case *wire.Hubs:
+		s.list.learn(m.List)
+	case *wire.Invite:
+		s.relay.openInvite(d, m)
+	default:
+		return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
+	}
+	if err != nil {
+		s.metrics.rejected.Inc()
+		s.log.Warn("left out part of what a device sent", "circle", d.room.id.String(), "device", d.device.String(), "err", err)
+	}
+	return nil
+}
+
+func (s *server) request(ctx context.Context, d *session, draft []byte) error {
+	if err := d.room.hear(d, nil, dossier.Update{Requests: [][]byte{draft}}); err != nil {
+		return err
+	}
+	if err := d.room.dossier().CheckHeld(draft); err != nil {
+		return err
+	}
+	return s.store.wal.Wait(ctx)
+}
+
+// answer returns m, or a refusal if there is an error.
+func answer(m wire.Message, err error) wire.Message {
+	if err != nil {
+		return wire.Refuse(wire.Denied, err.Error())
+	}
+	return m
+}

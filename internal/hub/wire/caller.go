@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// calls matches answers to calls on one connection. The zero value is ready,
+// and it is safe for concurrent use.
+type calls struct {
+	mu      sync.Mutex
+	last    uint64
+	waiting map[uint64]chan Message
+}
+
+// deliver hands an answer to the call that waits for it, if any.
+func (c *calls) deliver(call uint64, m Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if answer, ok := c.waiting[call]; ok {
+		answer <- m
+		delete(c.waiting, call)
+	}
+}
+
+func (c *calls) start() (uint64, chan Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting = map[uint64]chan Message{}
+	}
+	c.last++
+	c.waiting[c.last] = make(chan Message, 1)
+	return c.last, c.waiting[c.last]
+}
+
+// A Caller is the dialling end of a connection. It keeps up the heartbeat.
+type Caller struct {
+	*Conn
+	calls calls
+	done  chan struct{}
+	err   error // set before done is closed
+}
+
+// NewCaller takes over the reading of c until it fails or is closed. notice
+// gets every message that answers no call, and ends the connection by failing.
+func NewCaller(c *Conn, notice func(Message) error) *Caller {
+	caller := &Caller{Conn: c, done: make(chan struct{})}
+	go func() {
+		beat := time.AfterFunc(Heartbeat, func() { c.Write(0, &Ping{}) })
+		for caller.err == nil {
+			caller.err = caller.read(beat, notice)
+		}
+		beat.Stop()
+		c.Close()
+		close(caller.done)
+	}()
+	return caller
+}
+
+func (c *Caller) read(beat *time.Timer, notice func(Message) error) error {
+	call, m, err := c.Read()
+	if err != nil {
+		return err
+	}
+	if call != 0 {
+		c.calls.deliver(call, m)
+		return nil
+	}
+	switch m := m.(type) {
+	case *Ping:
+		beat.Reset(Heartbeat)
+		return nil
+	case *Refusal:
+		return m
+	}
+	return notice(m)
+}
+
+// Done is closed once the connection has ended and notice has returned.
+func (c *Caller) Done() <-chan struct{} { return c.done }
+
+// Err says why the connection ended, once Done is closed.
+func (c *Caller) Err() error { return c.err }
+
+// Stop closes the connection and waits for Done.
+func (c *Caller) Stop() {
+	c.Close()
+	<-c.done
+}
+
+// Call sends a request and waits for an answer of type T.
+func Call[T any](ctx context.Context, c *Caller, request Message) (*T, error) {
+	call, answer := c.calls.start()
+	defer c.calls.deliver(call, nil)
+	c.SendFrame(Encode(call, request))
+	select {
+	case m := <-answer:
+		return As[T](m, nil)
+	case <-c.done:
+		return nil, c.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

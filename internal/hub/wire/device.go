@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
+)
+
+// Limits on what a device announces.
+const (
+	MaxAddrs   = 16
+	MaxAddr    = 255
+	MaxInvites = 8
+)
+
+// A Token names an invite or a relayed stream. It cannot be guessed.
+type Token = [16]byte
+
+// Attach is a device's hello. The hub answers with Log.
+type Attach struct {
+	_      struct{} `cbor:",toarray"`
+	Hubs   []byte
+	Circle circle.ID
+	Heads  []circle.RecordID
+	Addrs  []string
+}
+
+// Log goes both ways, whenever the sender's log has changed.
+type Log struct {
+	_       struct{} `cbor:",toarray"`
+	Heads   []circle.RecordID
+	Records [][]byte
+	Member  bool // from a hub: false asks for the device's records, once
+}
+
+// Welcome follows the first Log that calls the device a member.
+type Welcome struct {
+	_         struct{}               `cbor:",toarray"`
+	Confirmed []dossier.Confirmation // what it need not confirm again
+}
+
+// Stored tells a device that the records up to these heads are durable.
+type Stored struct {
+	_     struct{} `cbor:",toarray"`
+	Heads []circle.RecordID
+}
+
+// Announce replaces the addresses that a device listens on.
+type Announce struct {
+	_     struct{} `cbor:",toarray"`
+	Addrs []string
+}
+
+// Members lists the members that are connected to any hub.
+type Members struct {
+	_      struct{} `cbor:",toarray"`
+	Online []Introduction
+}
+
+// An Introduction says where to find a device.
+type Introduction struct {
+	_      struct{} `cbor:",toarray"`
+	Device circle.DeviceID
+	Stamp  int64 // changes when it reconnects or moves; 0 if it has gone
+	Addrs  []string
+}
+
+// Confirm reports a device's progress with evictions.
+type Confirm struct {
+	_             struct{} `cbor:",toarray"`
+	Confirmations []dossier.Confirmation
+}
+
+// Request is a call that leaves a new phrase for an admin to approve. Done
+// means that it is durable.
+type Request struct {
+	_     struct{} `cbor:",toarray"`
+	Draft []byte
+}
+
+// Invite lets whoever knows the ticket reach the device for a while.
+type Invite struct {
+	_       struct{} `cbor:",toarray"`
+	Ticket  Token
+	Seconds uint16
+}
+
+// Dial is the hello of a stream to be relayed to another member. After Done
+// the connection carries the stream's bytes.
+type Dial struct {
+	_      struct{} `cbor:",toarray"`
+	Circle circle.ID
+	Peer   circle.DeviceID
+}
+
+// Knock is Dial for a newcomer with an invite.
+type Knock struct {
+	_      struct{} `cbor:",toarray"`
+	Ticket Token
+}
+
+// Ring asks a device to pick up a stream at a hub. Hubs pass it to each other.
+type Ring struct {
+	_      struct{} `cbor:",toarray"`
+	Circle circle.ID
+	Device circle.DeviceID
+	Hub    string
+	Token  Token
+}
+
+// Answer is the hello that picks a stream up.
+type Answer struct {
+	_     struct{} `cbor:",toarray"`
+	Token Token
+}
