@@ -6,8 +6,7 @@ type node struct {
 	at int64
 }
 
-func (n node) end() int64           { return n.at + n.Size }
-func (n node) holds(off int64) bool { return n.at <= off && off < n.end() }
+func (n node) end() int64 { return n.at + n.Size }
 
 // A cursor finds nodes by offset. It keeps the lists that it has opened lately,
 // and is not safe for concurrent use.

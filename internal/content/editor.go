@@ -98,6 +98,25 @@ func (e *Editor) Truncate(size int64) error {
 	return e.edits.truncate(size)
 }
 
+// Zero clears up to n bytes from off, without changing the size.
+func (e *Editor) Zero(off, n int64) error {
+	if err := checkSize(off, 0); err != nil {
+		return err
+	}
+	if size := e.Size(); n >= size-off {
+		if err := e.Truncate(min(off, size)); err != nil {
+			return err
+		}
+		return e.Truncate(size)
+	}
+	for end := off + n; off < end; off += int64(len(zeroChunk)) {
+		if _, err := e.WriteAt(zeroChunk[:min(end-off, int64(len(zeroChunk)))], off); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func checkSize(off, n int64) error {
 	switch {
 	case off < 0:

@@ -76,7 +76,12 @@ func (w *twin) step(rng *rand.Rand) {
 	switch rng.IntN(10) {
 	case 0, 1, 2:
 		w.write(randomBytes(rng.Uint64(), n), off)
-	case 3, 4:
+	case 3:
+		if err := w.editor.Zero(int64(off), int64(n)); err != nil {
+			w.t.Fatal(err)
+		}
+		clear(w.want[min(off, len(w.want)):min(off+n, len(w.want))])
+	case 4:
 		w.write(make([]byte, n), off)
 	case 5:
 		w.truncate(off)
