@@ -14,6 +14,7 @@ import (
 // commands is the root of the command tree. A command's Run method may take a
 // context.Context, which ends on an interrupt.
 type commands struct {
+	Bench benchCommand `cmd:"" help:"Time the lockbox program beside Syncthing and the bare machine."`
 }
 
 func main() {

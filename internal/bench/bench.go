@@ -1,0 +1,233 @@
+// Package bench times the lockbox program from outside: separate processes on
+// their default settings, driven through the command line and the local API.
+// Syncthing and the bare machine do the same work in the same run. A figure is
+// reported only after the bytes that arrived have been compared with the bytes
+// that were sent.
+//
+// A row is one scenario. It owns a scratch directory and every process that it
+// starts, and records figures. Rows need Linux.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Options says what to time and under which conditions.
+type Options struct {
+	Lockbox        string // the program under test
+	Syncthing      string // empty to leave Syncthing out
+	SyncthingLarge string // for the rows with large files; empty for the same one
+	Dir            string // where homes and data go
+	MemoryDir      string // the same for large files, which one disk would throttle
+	Rows           []string
+	Seed           uint64
+	Scale          float64       // multiplies counts and sizes; goals hold only at 1
+	Cores          int           // confines every timed program to this many cores; 0 for all
+	FsyncDelay     time.Duration // added to every fsync of every timed program
+	ProfileDir     string        // if set, receives a CPU profile of each device in each timed part
+	Progress       io.Writer
+}
+
+type row struct {
+	name  string
+	run   func(*session) error
+	extra bool // too long or too large to run unless named
+}
+
+var rows = []row{
+	{name: "save", run: singleSave},
+	{name: "save-import", run: saveDuringImport},
+	{name: "save-transfer", run: saveDuringTransfer},
+	{name: "save-rewrap", run: saveDuringRewrap},
+	{name: "save-join", run: saveDuringJoin},
+	{name: "save-frozen", run: saveWithFrozenPeer},
+	{name: "save-death", run: saveAsPeerDies},
+	{name: "small", run: smallFiles},
+	{name: "small-four", run: smallFilesOnFour},
+	{name: "mixed", run: mixedFiles},
+	{name: "large", run: largeFiles},
+	{name: "edit", run: oneByteEdit},
+	{name: "rewrap", run: func(s *session) error { return rewrap(s, usualFolder, 1) }},
+	{name: "rewrap-heavy", run: func(s *session) error { return rewrap(s, heavyFolder, 6) }},
+	{name: "catch-up", run: catchUp},
+	{name: "link", run: newDeviceOverLink},
+	{name: "idle", run: idle},
+	{name: "wide", run: func(s *session) error { return everyCommand(s, usualFolder) }, extra: true},
+	{name: "wide-heavy", run: func(s *session) error { return everyCommand(s, heavyFolder) }, extra: true},
+	{name: "full", run: fullFolder, extra: true},
+}
+
+// The number of files in a usual folder and in a heavy one.
+const (
+	usualFolder = 20_000
+	heavyFolder = 200_000
+)
+
+// Rows returns the names of the rows that run by default, and of the others.
+func Rows() (usual, extra []string) {
+	for _, r := range rows {
+		if r.extra {
+			extra = append(extra, r.name)
+		} else {
+			usual = append(usual, r.name)
+		}
+	}
+	return usual, extra
+}
+
+// Run runs the chosen rows. A row that fails is listed in the report, with
+// none of its figures, and the rest still run.
+func Run(ctx context.Context, o Options) (*Report, error) {
+	usual, extra := Rows()
+	if len(o.Rows) == 0 {
+		o.Rows = usual
+	}
+	if err := o.check(append(usual, extra...)); err != nil {
+		return nil, err
+	}
+	report := newReport(o)
+	for _, r := range rows {
+		if !slices.Contains(o.Rows, r.name) {
+			continue
+		}
+		fmt.Fprintf(o.Progress, "%s...\n", r.name)
+		s := &session{Options: o, row: r.name}
+		err := s.run(ctx, r.run)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		report.add(r.name, s.figures, err)
+	}
+	return report, nil
+}
+
+func (o *Options) check(known []string) error {
+	if runtime.GOOS != "linux" {
+		return errors.New("the benchmarks need Linux")
+	}
+	if o.Scale <= 0 {
+		return errors.New("the scale must be above zero")
+	}
+	for _, name := range o.Rows {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("no row is called %q: choose from %s", name, strings.Join(known, ", "))
+		}
+	}
+	if o.SyncthingLarge == "" {
+		o.SyncthingLarge = o.Syncthing
+	}
+	for _, program := range []string{o.Lockbox, o.Syncthing, o.SyncthingLarge} {
+		if _, err := exec.LookPath(program); program != "" && err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rowTimeout ends a row whose system has stopped making progress.
+const rowTimeout = 20 * time.Minute
+
+// A session is one run of one row.
+type session struct {
+	Options
+	row      string
+	ctx      context.Context
+	dir      string
+	figures  []*Figure
+	streams  uint64 // how many seeded contents have been handed out
+	names    int    // how many directories have
+	mu       sync.Mutex
+	cleanups []func()
+}
+
+func (s *session) run(ctx context.Context, row func(*session) error) error {
+	var cancel context.CancelFunc
+	s.ctx, cancel = context.WithTimeout(ctx, rowTimeout)
+	defer cancel()
+	defer func() {
+		for _, f := range slices.Backward(s.cleanups) {
+			f()
+		}
+	}()
+	if err := s.workIn(s.Dir); err != nil {
+		return err
+	}
+	return row(s)
+}
+
+// atEnd runs f when the row ends, before anything registered earlier.
+func (s *session) atEnd(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cleanups = append(s.cleanups, f)
+}
+
+// workIn puts all that the row makes from now on below parent.
+func (s *session) workIn(parent string) error {
+	dir, err := os.MkdirTemp(parent, "lb-bench-")
+	if err != nil {
+		return err
+	}
+	s.atEnd(func() { _ = os.RemoveAll(dir) }) // scratch: nothing depends on its removal
+	s.dir, err = filepath.Abs(dir)
+	return err
+}
+
+// path returns a name in the scratch directory that nothing has used.
+func (s *session) path(prefix string) string {
+	s.names++
+	return filepath.Join(s.dir, fmt.Sprint(prefix, s.names))
+}
+
+// scaled applies the scale to a count or size.
+func (s *session) scaled(n int) int { return max(int(float64(n)*s.Scale), 4) }
+
+// pause waits for d, or until the row is cancelled.
+func (s *session) pause(d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+}
+
+// until polls another process until done returns true or an error.
+func (s *session) until(every time.Duration, done func() (bool, error)) error {
+	for {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		if err := s.pause(every); err != nil {
+			return err
+		}
+	}
+}
+
+// timed returns how long f took.
+func timed(f func() error) (time.Duration, error) {
+	start := time.Now()
+	err := f()
+	return time.Since(start), err
+}
+
+// inOrder runs steps until one fails.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
