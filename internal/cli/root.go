@@ -52,6 +52,10 @@ type root struct {
 	// Organisations.
 
 	// Tools.
+	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a lost laptop and a stale writer on real processes, and check the outcome."`
+	Completion completionCmd `cmd:"" group:"Tools" help:"Print a shell's completion script."`
+	Complete   completeCmd   `cmd:"" hidden:""`
+	Manual     manualCmd     `cmd:"" hidden:""`
 }
 
 // Exit statuses.

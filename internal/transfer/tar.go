@@ -12,6 +12,9 @@ import (
 	"strings"
 )
 
+// ErrBadStream reports input that is not a tar stream of a tree.
+var ErrBadStream = errors.New("bad tar stream")
+
 // PAX records beyond the standard ones.
 const (
 	xattrRecord = "SCHILY.xattr."
@@ -86,11 +89,13 @@ func ReadItem(r *tar.Reader) (*Item, error) {
 	for err == nil && h.Typeflag == tar.TypeXGlobalHeader {
 		h, err = r.Next()
 	}
-	if err != nil {
+	if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncation.
 		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadStream, err)
 	}
 	if slices.Contains(strings.Split(h.Name, "/"), "..") || path.IsAbs(h.Name) {
-		return nil, fmt.Errorf("%s leads outside the tree", h.Name)
+		return nil, fmt.Errorf("%w: %s leads outside the tree", ErrBadStream, h.Name)
 	}
 	it := &Item{Path: path.Clean(h.Name), Mode: fs.FileMode(h.Mode).Perm(), MTime: h.ModTime} //nolint:gosec // Perm keeps nine bits.
 	switch h.Typeflag {
@@ -101,11 +106,11 @@ func ReadItem(r *tar.Reader) (*Item, error) {
 	case tar.TypeReg:
 		it.Size, it.Version = h.Size, h.PAXRecords[versionRecord]
 	default:
-		return nil, fmt.Errorf("%s: %w", h.Name, errUnsupported)
+		return nil, fmt.Errorf("%w: %s: %w", ErrBadStream, h.Name, errUnsupported)
 	}
 	if it.Version != "" {
 		if it.Size, err = strconv.ParseInt(h.PAXRecords[sizeRecord], 10, 64); err != nil {
-			return nil, fmt.Errorf("%s: bad stub: %w", h.Name, err)
+			return nil, fmt.Errorf("%w: %s: %w", ErrBadStream, h.Name, err)
 		}
 	}
 	for record, value := range h.PAXRecords {

@@ -1,0 +1,25 @@
+# Sources are relative to the directory that main.go stages for one platform.
+name: lockbox
+version: ${VERSION}
+arch: ${ARCH}
+section: net
+license: Apache-2.0
+maintainer: The Lockbox authors
+description: |
+  One folder, encrypted and in step on all your machines
+  Devices sync directly with each other, and store only ciphertext.
+  You or your helpdesk can evict one that is lost.
+recommends:
+  - fuse3
+contents:
+  - {src: lockbox, dst: /usr/bin/lockbox}
+  - {src: man/lockbox.1, dst: /usr/share/man/man1/lockbox.1}
+  - {src: completions/lockbox.bash, dst: /usr/share/bash-completion/completions/lockbox}
+  - {src: completions/lockbox.fish, dst: /usr/share/fish/vendor_completions.d/lockbox.fish}
+  - {src: completions/_lockbox, dst: /usr/share/zsh/vendor-completions/_lockbox, packager: deb}
+  - {src: completions/_lockbox, dst: /usr/share/zsh/site-functions/_lockbox, packager: rpm}
+  - {src: systemd/, dst: /usr/lib/systemd/system/}
+  - {src: docs, dst: /usr/share/doc/lockbox/docs, type: tree}
+  - {src: README.md, dst: /usr/share/doc/lockbox/README.md}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/lockbox/CHANGELOG.md}
+  - {src: LICENSE, dst: /usr/share/doc/lockbox/copyright}
