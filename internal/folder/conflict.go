@@ -88,7 +88,7 @@ func (t *Tree) named(g group, name string) []file {
 		if taken == nil {
 			taken = map[string]bool{}
 		}
-		for attempt := 1; f.name == name || taken[f.name] || g.uses(f.name); attempt++ {
+		for attempt := 1; f.name == name || taken[f.name] || g.reserves(f.name); attempt++ {
 			f.name = t.copyName(f.heads[0], attempt)
 		}
 		taken[f.name] = true
@@ -96,8 +96,12 @@ func (t *Tree) named(g group, name string) []file {
 	return files
 }
 
-func (g group) uses(name string) bool {
-	return slices.ContainsFunc(g, func(d *dir) bool { return d.files[name] != nil || d.subs[name] != nil })
+// reserves reports whether a copy must avoid name. A deletion counts, or the
+// copy would slip into the place of a file that was just removed.
+func (g group) reserves(name string) bool {
+	return slices.ContainsFunc(g, func(d *dir) bool {
+		return d.files[name] != nil || d.subs[name] != nil || d.graves[name] != nil
+	})
 }
 
 const (

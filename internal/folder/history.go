@@ -106,8 +106,8 @@ func (t *Tree) forebears(v *Version) []*Version {
 
 // ageOrder sorts history, oldest first.
 func ageOrder(a, b *Version) int {
-	if a.at != b.at {
-		return cmp.Compare(a.at, b.at)
+	if a.went != b.went {
+		return cmp.Compare(a.went, b.went)
 	}
 	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Seq, b.Seq), lineOrder(a, b))
 }
@@ -200,7 +200,7 @@ func (p *Plan) undelete(g group) {
 	dirs := slices.Concat(names(g, subsOf), names(g, goneOf))
 	slices.Sort(dirs)
 	for _, name := range slices.Compact(dirs) {
-		if g.sub(name) != nil || !g.uses(name) {
+		if g.sub(name) != nil || g.files(name) == nil {
 			p.undelete(g.everSub(name))
 		}
 	}

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"io"
 	"maps"
 	"math"
@@ -11,7 +12,7 @@ import (
 )
 
 // A Plan works out the drafts for a change, without altering the Tree. Any
-// number of Put and Mkdir calls may share a Plan; every other operation needs
+// number of Put, Mkdir and MergeDir calls may share a Plan; every other operation needs
 // its own. After an error the Plan is of no further use.
 type Plan struct {
 	// Drafts are in the order in which they should be shown.
@@ -55,6 +56,12 @@ func (a Attrs) apply(m *Meta) {
 	}
 }
 
+// Describe reports whether m already has the attributes that a sets.
+func (a Attrs) Describe(m *Meta) bool {
+	return (a.Mode == nil || *a.Mode&modeBits == m.Mode) && (a.MTime == nil || *a.MTime == m.MTime) &&
+		(a.Xattrs == nil || maps.EqualFunc(a.Xattrs, m.Xattrs(), bytes.Equal))
+}
+
 // Write is a new file or, if Target is set, a new link.
 type Write struct {
 	Content content.Ref
@@ -96,7 +103,9 @@ func (p *Plan) Put(path string, w Write) error {
 		m.Kind, m.Mode, m.Extra = Symlink, linkMode, &Extra{Target: w.Target}
 	case old != nil && old[0].Kind == File:
 		m.Mode, m.Extra = old[0].Mode, old[0].Extra
-	case opened && w.Base.Kind == File:
+	case n.isFile() && n.file.heads[0].Kind == File:
+		m.Mode, m.Extra = n.file.heads[0].Mode, n.file.heads[0].Extra
+	case opened && w.Base.Kind == File && w.Base.Mode != 0:
 		m.Mode, m.Extra = w.Base.Mode, w.Base.Extra
 	}
 	w.apply(&m)
@@ -120,15 +129,22 @@ func (p *Plan) Put(path string, w Write) error {
 
 // replacedBy returns the heads that a write to n replaces, if its writer saw base.
 func (n *node) replacedBy(base *Entry) []*Version {
-	if base == nil || n.isFile() && n.file.heads[0].body() == base.body() {
+	if base == nil || n.isFile() && n.file.is(base) {
 		return n.file.heads
 	}
 	for _, f := range n.in.files(n.name) {
-		if f.heads[0].body() == base.body() {
+		if f.is(base) {
 			return f.heads
 		}
 	}
 	return nil
+}
+
+// is reports whether f has base's bytes. The sum covers the size, so a caller
+// need not remember that.
+func (f file) is(base *Entry) bool {
+	v := f.heads[0]
+	return v.Kind == base.Kind && v.Content.Sum == base.Content.Sum && v.Target() == base.Target()
 }
 
 // alsoReplace makes the subject replace a base that is no longer a head here.

@@ -32,6 +32,15 @@ func (p *Plan) Mkdir(path string, attrs Attrs, parents bool) error {
 	return err
 }
 
+// MergeDir is Mkdir with parents, but gives attrs to a directory that is already
+// there too.
+func (p *Plan) MergeDir(path string, attrs Attrs) error {
+	if e, err := p.Lookup(path); err == nil && e.IsDir() && !attrs.Describe(&e.Meta) {
+		return p.SetAttrs(path, attrs)
+	}
+	return p.Mkdir(path, attrs, true)
+}
+
 // makeParent is the step that makes missing directories.
 func (p *Plan) makeParent(g group, name string) (group, error) {
 	if d := p.made[slot{g[0], name}]; d != nil {

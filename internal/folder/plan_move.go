@@ -2,6 +2,7 @@ package folder
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -135,15 +136,19 @@ func (p *Plan) deleteDir(g group) {
 // holdName keeps n's name empty when n leaves it. Otherwise a conflict copy
 // would slip in, and a file that was just removed would seem to be there still.
 func (p *Plan) holdName(n *node, old []*Version) {
-	if rank, rivals := n.in.outrank(n.name, old); rivals {
+	rank, rivals := n.in.outrank(n.name, old)
+	if rivals || !n.file.copy && strings.Contains(n.name, copyMarker) {
 		p.draft(Meta{Kind: Deleted, Rank: rank, MTime: p.now, Parent: n.in.home().id, Name: n.name}, nil)
 	}
 }
 
 // keepParent makes n's directory stand in its own right if only its children
-// keep it alive, so that it does not vanish when the last of them leaves.
+// keep it alive, so that it does not vanish when the last of them leaves. That
+// goes for each member of a merged directory, since any may be holding a name.
 func (p *Plan) keepParent(n *node) {
-	if d := n.in.home(); !d.exists() && len(d.heads) > 0 {
-		p.draft(d.meta(), d.heads)
+	for _, d := range n.in {
+		if !d.exists() && len(d.heads) > 0 {
+			p.draft(d.meta(), d.heads)
+		}
 	}
 }

@@ -55,8 +55,8 @@ func (t *Tree) Past() int { return t.pastCount }
 func (t *Tree) Expired(now int64, r Retention) []*Version {
 	t.past = slices.DeleteFunc(t.past, func(v *Version) bool { return !v.is(retired) })
 	for _, v := range t.past {
-		if v.at == 0 || v.at > now {
-			v.at = now
+		if v.went == 0 || v.went > now {
+			v.went = now
 		}
 	}
 	slices.SortFunc(t.past, ageOrder)
@@ -64,7 +64,7 @@ func (t *Tree) Expired(now int64, r Retention) []*Version {
 
 	var expired, optional []*Version
 	for _, v := range t.past {
-		switch age := time.Duration(now - v.at); {
+		switch age := time.Duration(now - v.went); {
 		case age > cmp.Or(r.Age, DefaultAge):
 			expired = append(expired, v)
 		case t.protected(v):
@@ -121,7 +121,7 @@ func thin(history, expired []*Version, now int64) (kept, _ []*Version) {
 	}
 	for _, v := range history {
 		k := name{v.Parent, v.Name}
-		p, period := of[k], v.at-v.at%int64(spacing(time.Duration(now-v.at)))
+		p, period := of[k], v.went-v.went%int64(spacing(time.Duration(now-v.went)))
 		if p.left <= keepNewest || period != p.period || v.is(settled) {
 			kept = append(kept, v)
 		} else {

@@ -55,6 +55,7 @@ func (t *Tree) Add(v *Version) {
 	}
 	l.tip = max(l.tip, v.Place.N)
 	l.insert(v)
+	v.came = t.now
 	if v.Place.N <= l.cut {
 		t.retire(l, v, nil)
 		t.takeEffect(v)
@@ -75,7 +76,7 @@ func (t *Tree) Show(v *Version) {
 	if v.is(retired) {
 		return
 	}
-	v.at = t.now
+	v.came = t.now
 	t.enter(v)
 	t.takeEffect(v)
 }
@@ -122,10 +123,10 @@ func (t *Tree) retire(l *line, v, by *Version) {
 	}
 	if v.head() {
 		t.leave(v)
-		v.state |= describeReplacement(v, by, t.now-v.at)
+		v.state |= describeReplacement(v, by, t.now-v.came)
 	}
 	v.state |= retired
-	v.at = t.now
+	v.went = t.now
 	if !v.Kind.ofDir() {
 		t.dir(v.Parent).past.add(v)
 	}

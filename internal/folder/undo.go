@@ -25,12 +25,13 @@ type Undone struct {
 	Action Action
 }
 
-// Undo takes back what a device has done since a time by its own clock: what it
+// Undo takes back what a device has done since a time: what it
 // replaced returns, and what it made is deleted. Anything that another device
 // has changed afterwards is left alone. Undo covers the whole folder, and reads
 // every head. The report is sorted by path.
 func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
 	u := undo{t: p.t, author: unique.Make(device), since: since}
+	u.findHorizon()
 	var heads []*Version
 	for v := range p.t.Heads() {
 		if u.covers(v) {
@@ -79,9 +80,30 @@ type undo struct {
 	t      *Tree
 	author author
 	since  int64
+	// horizon is the author's newest version of those that came before since.
+	horizon *Version
 }
 
-func (u *undo) covers(v *Version) bool { return v.Author == u.author && v.Time >= u.since }
+func (u *undo) findHorizon() {
+	for _, v := range slices.AppendSeq(slices.Clip(u.t.past), u.t.Heads()) {
+		if v.Author == u.author && v.came < u.since && v.Time < u.since && (u.horizon == nil || v.Time > u.horizon.Time) {
+			u.horizon = v
+		}
+	}
+}
+
+// covers goes by the author's clock, unless that has plainly been turned back.
+// The time of arrival alone would not do: on a device that has just joined or
+// been away, honest work arrives late too.
+func (u *undo) covers(v *Version) bool {
+	if v.Author != u.author {
+		return false
+	}
+	if h := u.horizon; h != nil && v.came >= u.since && v.Time <= h.Time {
+		return v.Run != h.Run || v.Seq > h.Seq
+	}
+	return v.Time >= u.since
+}
 
 // restored returns v's Meta, ranked under any file that has taken its name since.
 func (u *undo) restored(v *Version) Meta {

@@ -108,7 +108,7 @@ type Version struct {
 
 	left, right *Version // in its line's search tree
 	prev, next  *Version // in a chain of its directory
-	at          int64    // local time of showing, and then of being replaced
+	came, went  int64    // local times of arriving and of being replaced
 	state       state
 }
 

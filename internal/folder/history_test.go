@@ -1,0 +1,213 @@
+package folder
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestHistoryFollowsTheFile(t *testing.T) {
+	a, b := pair(t, "f")
+	b.put("f.tmp", "saved")
+	b.move("f.tmp", "f")
+	meet(a, b)
+	a.want("f=saved")
+	a.wantHistory("f", "saved", "old")
+
+	a.move("f", "g")
+	a.put("g", "edited")
+	a.remove("g")
+	a.wantHistory("g", "deleted", "edited", "saved", "saved", "old")
+}
+
+func TestRestore(t *testing.T) {
+	a, b := pair(t, "d/e/f", "d/g")
+	first := a.stat("d/g").ID.String()
+	a.put("d/g", "2")
+	a.put("d/g", "3")
+	a.mkdir("d/empty")
+	a.restore("d/g", "")
+	a.want("d/", "d/e/", "d/e/f=old", "d/empty/", "d/g=2")
+
+	a.remove("d")
+	a.restore("d/g", first[:8])
+	a.want("d/", "d/g=old")
+	a.remove("d")
+	meet(a, b)
+	b.restore("d", "")
+	meet(a, b)
+	a.want("d/", "d/e/", "d/e/f=old", "d/empty/", "d/g=old")
+
+	for _, c := range [][2]string{{"none", ""}, {"d/g", "zz"}, {"d/e/f", ""}, {"d", ""}} {
+		if a.try(func(p *Plan) error { return p.Restore(c[0], c[1]) }) == nil {
+			t.Errorf("restored %q", c)
+		}
+	}
+}
+
+func (d *device) undo(who *device, since int64) (report []Undone) {
+	d.do(func(p *Plan) error { report = p.Undo(who.id, since); return nil })
+	return report
+}
+
+func TestUndoAThief(t *testing.T) {
+	a, thief := pair(t, "overwritten", "deleted", "moved", "dir/f", "tree/sub/f", "since", "swapped")
+	thief.put("its own", "honest")
+	thief.wait(2 * time.Hour)
+	meet(a, thief)
+	since := thief.clock
+
+	for i := range 300 {
+		thief.put("overwritten", fmt.Sprint(i))
+		thief.put("its own", fmt.Sprint(i))
+		thief.put("tmp", fmt.Sprint(i))
+		thief.move("tmp", "swapped")
+	}
+	thief.remove("deleted")
+	thief.move("moved", "moved.locked")
+	thief.put("moved.locked", "junk")
+	thief.move("dir", "elsewhere")
+	thief.remove("tree")
+	thief.put("ransom/note", "pay")
+	thief.put("since", "junk")
+	meet(a, thief)
+	a.put("since", "mine")
+	a.wait(2 * time.Hour)
+	a.sweep(Retention{})
+
+	report := a.undo(thief, since)
+	want := []string{
+		"overwritten=old", "deleted=old", "moved=old", "dir/", "dir/f=old", "tree/", "tree/sub/", "tree/sub/f=old",
+		"since=mine", "swapped=old", "its own=honest",
+	}
+	a.want(want...)
+	if !slices.Contains(report, Undone{"ransom/note", Removed}) || !slices.Contains(report, Undone{"tree/sub/f", Restored}) {
+		t.Errorf("report: %v", report)
+	}
+	a.undo(thief, since)
+	a.want(want...)
+}
+
+func TestUndoSeesThroughAClockTurnedBack(t *testing.T) {
+	a, thief := pair(t, "f")
+	thief.put("early", "honest")
+	meet(a, thief)
+	thief.put("late", "honest") // reaches the others only after the theft
+	thief.wait(time.Hour)
+	since := thief.clock
+	thief.skew = -int64(365 * day)
+	thief.put("f", "junk")
+	thief.put("early", "junk")
+	meet(a, thief)
+	a.undo(thief, since)
+	a.want("f=old", "early=honest", "late=honest")
+}
+
+func TestUndoBeyondHistoryDeletesNothing(t *testing.T) {
+	a, b := pair(t, "f")
+	since := b.clock
+	b.put("f", "b")
+	meet(a, b)
+	a.wait(31 * day)
+	a.sweep(Retention{})
+	if report := a.undo(b, since); !slices.Equal(report, []Undone{{"f", Beyond}}) {
+		t.Errorf("report: %v", report)
+	}
+	a.want("f=b")
+}
+
+func TestThiefCannotFlushHistory(t *testing.T) {
+	for name, attack := range map[string]func(thief *device){
+		"plainly":           func(*device) {},
+		"with an old clock": func(thief *device) { thief.skew = -int64(365 * day) },
+		"on the owner's line": func(thief *device) {
+			thief.own[thief.stat("f").Place.Line] = true
+		},
+		"naming a later place": func(thief *device) {
+			e := thief.stat("f")
+			thief.commit([]Draft{{Meta: e.Meta, Replaces: []Place{{e.Place.Line, 1000}}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, thief := pair(t, "f")
+			id := a.stat("f").ID.String()
+			attack(thief)
+			for i := range 200 {
+				thief.put("f", fmt.Sprint(i))
+			}
+			meet(a, thief)
+			a.wait(29 * day)
+			a.sweep(Retention{Bytes: 1})
+			a.restore("f", id)
+			a.want("f=old")
+		})
+	}
+}
+
+func TestHistoryIsThinnedAndEnds(t *testing.T) {
+	a, _ := pair(t, "f")
+	for i := range 100_000 {
+		a.wait(time.Second)
+		if a.put("f", fmt.Sprint(i)); i%5000 == 0 {
+			a.sweep(Retention{})
+		}
+	}
+	a.sweep(Retention{})
+	if n := a.Past(); n < 60 || n > keepNewest+61+25+2 {
+		t.Errorf("%d versions kept", n)
+	}
+	a.sweep(Retention{Bytes: 3*versionCost + 100})
+	a.wantHistory("f", "99999", "99998", "99997", "99996")
+	a.wait(DefaultAge + time.Second)
+	a.sweep(Retention{})
+	a.wantHistory("f", "99999")
+}
+
+func TestTemporaryFilesLeaveNoHistory(t *testing.T) {
+	a, _ := pair(t, "f")
+	for i := range 1000 {
+		tmp := fmt.Sprint(".f.", i)
+		a.put(tmp, fmt.Sprint(i))
+		a.move(tmp, "f")
+	}
+	a.wait(2 * time.Minute)
+	if a.sweep(Retention{}); a.Past() != keepNewest+1 {
+		t.Errorf("%d versions kept", a.Past())
+	}
+}
+
+func TestOneHugeVersionDoesNotEmptyHistory(t *testing.T) {
+	a, _ := pair(t, "small")
+	a.put("small", "new")
+	huge := ref("huge")
+	huge.Size = 2 * DefaultBytes
+	a.do(func(p *Plan) error { return p.Put("huge", Write{Content: huge}) })
+	a.move("huge", "renamed")
+	a.remove("renamed")
+	a.sweep(Retention{})
+	a.wantHistory("small", "new", "old")
+	a.wantHistory("renamed", "deleted")
+}
+
+func TestDeletionHoldsAfterHistoryIsGone(t *testing.T) {
+	a, b := pair(t, "gone", "kept")
+	a.own = map[LineID]bool{} // a new run
+	a.put("gone", "2")
+	a.remove("gone")
+	b.put("kept", "unsynced")
+	a.wait(2 * 365 * day)
+	a.sweep(Retention{})
+
+	restarted := newDevice(t, "A2")
+	for _, v := range a.log {
+		switch {
+		case !a.Replaced(v.Place):
+			restarted.receive(v)
+		case len(v.Replaces) > 0:
+			restarted.receive(Version{Header: v.Header})
+		}
+	}
+	meet(restarted, b)
+	b.want("kept=unsynced")
+}
