@@ -26,7 +26,7 @@ const (
 
 	pieceHeaderLen = 8
 	ackLen         = 16
-	maxPiece       = 256 << 10
+	maxPiece       = 1 << 20
 	minPiece       = 8 << 10
 
 	// credit is how much bulk data a receiver must be able to hold, so that it

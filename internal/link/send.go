@@ -46,7 +46,7 @@ func (c *Conn) sendUrgent() {
 
 func (c *Conn) sendUrgentFrame(frame []byte) bool {
 	for len(frame) > 0 {
-		n := c.up.step(min(len(frame), maxPiece))
+		n := c.up.step(min(len(frame), maxPiece/4))
 		c.up.pay(c.ctx, lane.Urgent, n)
 		if !c.write(header{kindUrgent, n, len(frame) - n}, frame[:n]) {
 			return false

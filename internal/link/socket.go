@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 )
 
+// readAhead is the most that is read at once. It fits a core's own cache.
+const readAhead = 256 << 10
+
 // A socket lies under TLS and turns its system call for every 16 KiB record
 // into one for a whole piece. Until a Conn directs it, it passes calls through.
 type socket struct {
@@ -29,7 +32,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		if s.expected <= len(p) {
 			return s.read(p)
 		}
-		b := borrow(maxPiece)
+		b := borrow(min(s.expected+recordLen, readAhead))
 		n, err := s.read((*b)[:cap(*b)])
 		if n == 0 {
 			giveBack(b)

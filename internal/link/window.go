@@ -41,17 +41,25 @@ type flight struct {
 	probe bool // sent into an empty path, to measure it
 }
 
+// target is the round trip to steer for. The millisecond covers scheduling.
+func (w *window) target() time.Duration { return w.base + w.base/4 + time.Millisecond }
+
 // room returns the size of the next piece, or 0 if it must wait for an ack.
 func (w *window) room(now time.Time) int {
 	if w.size == 0 {
-		w.size, w.trend = firstWindow, 1
+		w.size, w.trend = firstWindow, 3
 	}
-	piece := min(max(w.size/16, minPiece), maxPiece)
+	// A piece takes a sixteenth of the round trip to send, or 250 µs if that is
+	// longer: smaller ones would only cost system calls.
+	parts := min(int64(w.target()/(250*time.Microsecond)), 16)
+	piece := min(max(w.size/parts, minPiece), maxPiece)
 	switch {
 	case w.sent+piece+frameCost-w.freed > credit:
 		return 0
 	case now.After(w.baseUntil) && w.sent > w.arrived:
 		return 0
+	case now.After(w.baseUntil) || w.base == 0 && w.sent+minPiece-w.arrived <= w.size:
+		return minPiece // or its own sending time would pass for the path's
 	case w.sent+piece-w.arrived > w.size:
 		w.limited = true
 		return 0
@@ -99,8 +107,7 @@ func (w *window) sample(f flight, now time.Time) {
 		w.least, w.since = rtt, now
 	}
 	w.least = min(w.least, rtt)
-	slack := w.base/4 + time.Millisecond
-	target := w.base + slack
+	target := w.target()
 	factor := float64(target) / float64(w.least)
 	switch {
 	case w.least > target && now.Sub(w.since) < 4*target:
@@ -112,10 +119,9 @@ func (w *window) sample(f flight, now time.Time) {
 		}
 	case !w.limited:
 		factor = 1
-	case w.least < w.base+slack/2:
-		if w.trend = max(w.trend, 0) + 1; w.trend >= 2 {
-			factor = 2
-		}
+	case w.least < (w.base+target)/2:
+		w.trend = max(w.trend, 0) + 1
+		factor = max(factor, float64(w.trend)/2)
 	default:
 		w.trend = 0
 	}
