@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// ErrFlood means that Hear left records out because of MaxStanding.
+// ErrFlood means that Hear left records out because of MaxHeard or MaxStanding.
 var ErrFlood = errors.New("too many membership records: evict the device that is signing them")
 
 // Hear is Merge for records that a device offers, and takes only what that
@@ -68,13 +68,21 @@ func (f *fold) signedByMember(i int) bool {
 }
 
 func (f *fold) flooded() bool {
-	standing := 0
+	if len(f.nodes) <= MaxHeard {
+		return false
+	}
+	standing, members := 0, 0
 	for i := range f.nodes {
-		if len(f.nodes) > MaxStanding && f.in.has(i) && f.signedByMember(i) {
+		if f.in.has(i) && f.signedByMember(i) {
 			standing++
 		}
 	}
-	return standing > MaxStanding
+	for h := range f.grants {
+		if !h.owner && f.standing(h) != nil {
+			members++
+		}
+	}
+	return standing > MaxStanding || members > MaxHeard
 }
 
 // essential returns what even a flooded log takes, with its past: whatever

@@ -106,3 +106,19 @@ func TestFullCircleRefusesJoinsOnly(t *testing.T) {
 		t.Fatal("L is still a member")
 	}
 }
+
+func TestFloodOfJoinsIsNotHeard(t *testing.T) {
+	h := baseHistory()
+	l := h.log()
+	for i := range MaxHeard {
+		h.write(fmt.Sprintf("j join T%d after r4 by L,phrase1", i))
+		l, _ = l.Hear(id("L"), h.records("j"))
+	}
+	if len(l.Members()) != MaxHeard {
+		t.Fatalf("%d members", len(l.Members()))
+	}
+	h.write("x evict L after r4 by admin")
+	if l = must(l.Hear(id("A"), h.records("x"))); memberNames(l) != "A B C" {
+		t.Fatalf("members after the eviction: %s", memberNames(l))
+	}
+}

@@ -11,7 +11,9 @@ const (
 	// MaxMembers is where Log.Join stops. It is no rule of validity, since
 	// concurrent joins could pass it without any one of them being at fault.
 	MaxMembers = 32
-	// MaxStanding bounds the records signed by live members that Log.Hear lets
-	// a peer bring the log to. Evicting the signer of a flood lifts the bound.
+	// MaxHeard bounds the members that Log.Hear lets a peer bring the circle to.
+	MaxHeard = 2 * MaxMembers
+	// MaxStanding does the same for the records that live members have signed.
+	// Evicting the signer of a flood takes its records out of the count.
 	MaxStanding = 1024
 )

@@ -1,0 +1,112 @@
+package simdisk
+
+import (
+	"io"
+	"slices"
+	"syscall"
+)
+
+// sector is the unit in which a write tears. It is smaller than any real one,
+// so that the short records of a simulation tear as long ones would.
+const sector = 128
+
+type inode struct {
+	dir     bool
+	data    []byte
+	synced  []byte
+	pending []change // from synced to data, oldest first
+	serial  int      // of the newest change
+}
+
+// A change with no data is a truncation.
+type change struct {
+	serial int
+	offset int
+	data   []byte
+}
+
+func resize(b []byte, size int) []byte {
+	if size <= len(b) {
+		return b[:size]
+	}
+	return append(b, make([]byte, size-len(b))...)
+}
+
+// apply makes the parts of a change that keep chooses. A sector that is lost
+// before one that is kept reads as it did before, or as zeros.
+func (c change) apply(b []byte, keep func() bool) []byte {
+	if c.data == nil && keep() {
+		return resize(b, c.offset)
+	}
+	for at, end := c.offset, c.offset+len(c.data); at < end; {
+		next := min(end, (at/sector+1)*sector)
+		if keep() {
+			b = resize(b, max(len(b), next))
+			copy(b[at:next], c.data[at-c.offset:])
+		}
+		at = next
+	}
+	return b
+}
+
+func (n *inode) change(offset int, data []byte) {
+	n.serial++
+	c := change{n.serial, offset, slices.Clone(data)}
+	n.data, n.pending = c.apply(n.data, func() bool { return true }), append(n.pending, c)
+}
+
+// flush ends the pending changes up to a serial number.
+func (n *inode) flush(serial int, keep func() bool) {
+	for ; len(n.pending) > 0 && n.pending[0].serial <= serial; n.pending = n.pending[1:] {
+		n.synced = n.pending[0].apply(n.synced, keep)
+	}
+}
+
+func (n *inode) settle(keep func() bool) { n.flush(n.serial, keep) }
+
+type file struct {
+	mount *mount
+	name  string
+	*inode
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.mount.alive(f.name); err != nil {
+		return 0, err
+	}
+	n := copy(p, f.data[min(int(offset), len(f.data)):])
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	m := f.mount
+	err := m.begin(Write, f.name)
+	if err != nil {
+		return 0, err
+	}
+	if m.Full > 0 {
+		room := max(0, m.Full-m.Used()) + int64(len(f.data)) - offset
+		if room < int64(len(p)) {
+			p, err = p[:max(0, room)], failure(f.name, syscall.ENOSPC)
+		}
+	}
+	if len(p) > 0 {
+		f.change(int(offset), p)
+	}
+	return len(p), err
+}
+
+func (f *file) Truncate(size int64) error {
+	if err := f.mount.begin(Write, f.name); err != nil {
+		return err
+	}
+	f.change(int(size), nil)
+	return nil
+}
+
+func (f *file) Size() (int64, error) { return int64(len(f.data)), f.mount.alive(f.name) }
+func (f *file) WriteBack(_, _ int64) {}
+func (f *file) Close() error         { return nil }
