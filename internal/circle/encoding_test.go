@@ -83,7 +83,7 @@ func BenchmarkParse(b *testing.B) {
 
 func BenchmarkFlood(b *testing.B) {
 	h := baseHistory("x evict L after r4 by admin")
-	l := must(h.log().merge(h.records(h.flood("a", MaxStanding)...), true))
+	l := must(h.log().Restore(h.records(h.flood("a", MaxStanding)...)))
 	for b.Loop() {
 		must(l.Hear(id("A"), h.records("x")))
 	}

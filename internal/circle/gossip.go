@@ -39,7 +39,7 @@ func (l *Log) Hear(peer DeviceID, records [][]byte) (*Log, error) {
 	if l.Len()+len(taken) == len(g.nodes) {
 		return g.log(), err
 	}
-	part, _ := l.merge(taken, true) // union has just accepted every one of them
+	part, _ := l.Restore(taken) // union has just accepted every one of them
 	return part, err
 }
 

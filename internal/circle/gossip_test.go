@@ -58,7 +58,7 @@ func (h *history) flood(prefix string, n int) (ids []string) {
 func TestFloodNeverBlocksAnEviction(t *testing.T) {
 	h := baseHistory("t join T after r4 by L,phrase1")
 	fill := func(prefix string) *Log {
-		return must(h.log().merge(h.records(h.flood(prefix, MaxStanding-3)...), true))
+		return must(h.log().Restore(h.records(h.flood(prefix, MaxStanding-3)...)))
 	}
 	a, b := fill("a"), fill("b")
 	if more, err := a.Hear(id("L"), h.records("t")); more != a || !errors.Is(err, ErrFlood) {
@@ -82,7 +82,7 @@ func TestFloodNeverBlocksAnEviction(t *testing.T) {
 
 func TestOverfullLogStillHearsRevocations(t *testing.T) {
 	h := baseHistory("t join T after r4 by L,phrase1", "x evict B after r4 by A,phrase1", "p phrase phrase2 after r4 by A,phrase1")
-	full := must(h.log().merge(h.records(h.flood("a", MaxStanding)...), true))
+	full := must(h.log().Restore(h.records(h.flood("a", MaxStanding)...)))
 	l, err := full.Hear(id("A"), h.records("t", "x", "p"))
 	if !errors.Is(err, ErrFlood) || memberNames(l) != "A L" || !l.IsOwner(pub("phrase2")) || l.Has(h.ids["t"]) {
 		t.Fatalf("members %s, error %v", memberNames(l), err)

@@ -17,6 +17,10 @@ var ErrMissingParent = errors.New("a membership record cites one that is not her
 // error describes the first record refused; the others are taken all the same.
 func (l *Log) Merge(records [][]byte) (*Log, error) { return l.merge(records, false) }
 
+// Restore is Merge without the signature checks, for records that this machine
+// verified before it stored them.
+func (l *Log) Restore(records [][]byte) (*Log, error) { return l.merge(records, true) }
+
 func (l *Log) merge(records [][]byte, trusted bool) (*Log, error) {
 	g, err := l.union(records, trusted)
 	if g == nil {

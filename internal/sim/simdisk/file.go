@@ -82,21 +82,35 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	m := f.mount
-	err := m.begin(Write, f.name)
-	if err != nil {
+	if err := f.mount.begin(Write, f.name); err != nil {
 		return 0, err
 	}
-	if m.Full > 0 {
-		room := max(0, m.Full-m.Used()) + int64(len(f.data)) - offset
-		if room < int64(len(p)) {
-			p, err = p[:max(0, room)], failure(f.name, syscall.ENOSPC)
-		}
-	}
-	if len(p) > 0 {
+	end, err := f.fit(offset + int64(len(p)))
+	if p = p[:max(0, end-offset)]; len(p) > 0 {
 		f.change(int(offset), p)
 	}
 	return len(p), err
+}
+
+func (f *file) Allocate(size int64) error {
+	if err := f.mount.begin(Write, f.name); err != nil {
+		return err
+	}
+	size, err := f.fit(size)
+	if size > int64(len(f.data)) {
+		f.change(int(size), nil)
+	}
+	return err
+}
+
+// fit returns how far towards a size the file can grow.
+func (f *file) fit(size int64) (int64, error) {
+	if m := f.mount; m.Full > 0 {
+		if limit := int64(len(f.data)) + max(0, m.Full-m.Used()); size > limit {
+			return limit, failure(f.name, syscall.ENOSPC)
+		}
+	}
+	return size, nil
 }
 
 func (f *file) Truncate(size int64) error {
