@@ -85,7 +85,7 @@ func (d design) carry(b *testing.B, dialled, accepted []net.Conn, sender, receiv
 		s.wake = func(l lane.Lane) { own[int(l)%len(own)].Wake(l) }
 		for i, c := range own {
 			if !d.steered {
-				c.window = window{size: credit, mark: math.MaxInt64, baseUntil: time.Now().Add(time.Hour)}
+				c.window = window{size: credit, mark: math.MaxInt64, base: time.Second, baseUntil: time.Now().Add(time.Hour)}
 			}
 			if len(own) == 1 {
 				c.Attach(s)

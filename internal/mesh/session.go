@@ -118,7 +118,9 @@ func (m *Mesh) makeRoomForStranger() {
 func (m *Mesh) adopt(p *peer, s *session) {
 	alone := true
 	for _, other := range m.peers {
-		alone = alone && !(other.wanted && other.session.working())
+		if other.wanted && other.session.working() {
+			alone = false
+		}
 	}
 	if p.session != nil {
 		p.session.conn.Reset()
