@@ -14,7 +14,8 @@ import (
 // commands is the root of the command tree. A command's Run method may take a
 // context.Context, which ends on an interrupt.
 type commands struct {
-	Bench benchCommand `cmd:"" help:"Time the lockbox program beside Syncthing and the bare machine."`
+	Bench      benchCommand      `cmd:"" help:"Time the lockbox program beside Syncthing and the bare machine."`
+	BenchMount benchMountCommand `cmd:"" help:"Time the mount beside gocryptfs."`
 }
 
 func main() {

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+
+	"lockbox/internal/bench"
+)
+
+type benchMountCommand struct {
+	Lockbox string  `default:"lockbox" placeholder:"PROGRAM" help:"The lockbox to time. Default: the one on the PATH."`
+	Dir     string  `type:"existingdir" help:"Where homes and data go. Default: the temporary directory."`
+	Cores   int     `placeholder:"N" help:"Confine all the timed programs to N cores (needs taskset)."`
+	Scale   float64 `default:"1" help:"Multiply the 20,000 files and the 1 GiB by this."`
+	Profile string  `placeholder:"DIR" help:"Save CPU profiles of the devices here. This slows them a little."`
+	JSON    bool    `help:"Print JSON in place of the table."`
+}
+
+func (c benchMountCommand) Run(ctx context.Context) error {
+	report, err := bench.RunMount(ctx, bench.Options{
+		Lockbox: c.Lockbox, Dir: c.Dir, Cores: c.Cores, Scale: c.Scale, ProfileDir: c.Profile, Progress: os.Stderr,
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return json.NewEncoder(os.Stdout).Encode(report)
+	}
+	return report.WriteTable(os.Stdout)
+}
