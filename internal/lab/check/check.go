@@ -108,7 +108,7 @@ func Judge(shards []*record.Shard, outside Outside) (*Verdict, error) {
 // deal hands each event to its device.
 func (v *Verdict) deal(shard *record.Shard, stories []*story) error {
 	for _, e := range shard.Events {
-		if e.Kind == record.Ticked || e.Kind == record.Closed {
+		if e.Kind == record.Ticked || e.Kind == record.Serving || e.Kind == record.Closed {
 			if e.Err != "" {
 				v.Errors = append(v.Errors, fmt.Sprintf("shard %d at %v: %s", shard.Shard, e.At, e.Err))
 			}

@@ -30,7 +30,7 @@ func (s *story) checkSealed() {
 // checkBans replays one device's events. A ban outlives a restart, so a device
 // that forgets an eviction is caught too.
 func (s *story) checkBans(slot int) {
-	banned := map[record.Hash]int{}
+	banned, bannedAt := map[record.Hash]int{}, map[int][]int{}
 	for _, e := range s.devices[slot].events {
 		switch e.Kind {
 		case record.Down:
@@ -48,8 +48,10 @@ func (s *story) checkBans(slot int) {
 					s.fail(Sealed, "%s %s an envelope for %s at %v, after seeing its eviction", s.Name(slot), e.Way, s.Name(evicted), e.At)
 				}
 			}
+		case record.Began:
+			bannedAt[e.Op] = slots(banned)
 		case record.Keyed:
-			for _, evicted := range banned {
+			for _, evicted := range bannedAt[e.Op] {
 				if s.opens(evicted, e.Keys) {
 					s.fail(Sealed, "the keys and disk of the evicted %s open what %s wrote", s.Name(evicted), s.describe(s.op(e)))
 				}

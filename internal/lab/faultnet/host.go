@@ -95,6 +95,13 @@ func (h *Host) forget(c *conn) {
 	delete(h.conns, c)
 }
 
+// Conns counts the party's open connections.
+func (h *Host) Conns() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.conns)
+}
+
 // Firewall resets and refuses every connection that allows turns down. A nil
 // function allows all.
 func (h *Host) Firewall(allows func(peer Party, inbound bool) bool) {

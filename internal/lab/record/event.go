@@ -6,6 +6,7 @@ package record
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"strconv"
 	"time"
 
@@ -41,9 +42,10 @@ type Kind string
 
 // Events of a shard.
 const (
-	Opened Kind = "opened" // Run
-	Ticked Kind = "ticked" // Usage, Err; the shard was alive
-	Closed Kind = "closed" // the record is whole
+	Opened  Kind = "opened"  // Run
+	Ticked  Kind = "ticked"  // Usage, Err; the shard was alive
+	Serving Kind = "serving" // Usage; a hub has started, and refilled if it had to
+	Closed  Kind = "closed"  // the record is whole
 )
 
 // Events of a device, or of the admin in a circle.
@@ -148,3 +150,12 @@ type Usage struct {
 
 // HubProcess begins the name of every process that is a hub.
 const HubProcess = "hub"
+
+// Line returns the event as a line of a record.
+func (e *Event) Line() []byte {
+	line, err := json.Marshal(e)
+	if err != nil {
+		panic(err) // every field can be encoded
+	}
+	return append(line, '\n')
+}
