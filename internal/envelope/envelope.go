@@ -1,0 +1,168 @@
+package envelope
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"unique"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/wire"
+)
+
+const (
+	format = 1
+	// MaxReplaces bounds the places that one version may name.
+	MaxReplaces = 4096
+
+	commitmentSize = 32
+	nonceSize      = 12
+	tagSize        = 16
+	// Sealed Meta is padded to a multiple of this, to blur the length of names.
+	metaPadding = 32
+)
+
+// ErrNewerFormat reports data written by a later release.
+var ErrNewerFormat = errors.New("written by a newer Lockbox: upgrade this one")
+
+var errWrongKey = errors.New("the version does not open with its key")
+
+// Envelope is a version as it is stored and sent. Its fields alias the bytes
+// that it was parsed from. A stub has no Body and no Wraps.
+type Envelope struct {
+	Header []byte
+	Proof  []byte
+	Body   []byte
+	Wraps  []byte
+}
+
+// Append encodes e.
+func (e Envelope) Append(b []byte) []byte {
+	for _, field := range [...][]byte{e.Header, e.Proof, e.Body, e.Wraps} {
+		b = wire.AppendBytes(b, field)
+	}
+	return b
+}
+
+// Parse splits an encoded envelope. It checks nothing inside the parts.
+func Parse(b []byte) (Envelope, error) {
+	r := wire.NewReader(b)
+	e := Envelope{Header: r.Bytes(), Proof: r.Bytes(), Body: r.Bytes(), Wraps: r.Bytes()}
+	if err := r.Finish(); err != nil {
+		return Envelope{}, fmt.Errorf("envelope: %w", err)
+	}
+	return e, nil
+}
+
+// IsStub reports whether only the signed header is left of e.
+func (e Envelope) IsStub() bool { return len(e.Body) == 0 }
+
+// Stub returns e without its sealed part.
+func (e Envelope) Stub() Envelope { return Envelope{Header: e.Header, Proof: e.Proof} }
+
+// Seal makes the header and body of v, and sets its ID. The caller goes on to
+// Sign and Wrap the result, and encrypts nothing more under key.
+func Seal(id circle.ID, v *folder.Version, key content.Key, rand io.Reader) (Envelope, error) {
+	if len(v.Replaces) > MaxReplaces {
+		return Envelope{}, fmt.Errorf("a version may replace at most %d others", MaxReplaces)
+	}
+	aead, commitment := bodyKeys(key)
+	plain := append(folder.AppendMeta(make([]byte, 0, 256), &v.Meta), 0x80)
+	plain = append(plain, make([]byte, -len(plain)&(metaPadding-1))...)
+
+	body := make([]byte, commitmentSize+nonceSize, commitmentSize+nonceSize+len(plain)+tagSize)
+	copy(body, commitment)
+	nonce := body[commitmentSize:]
+	if _, err := io.ReadFull(rand, nonce); err != nil {
+		return Envelope{}, fmt.Errorf("draw a nonce: %w", err)
+	}
+	body = aead.Seal(body, nonce, plain, nil)
+
+	author, bodyHash := v.Author.Value(), sha256.Sum256(body)
+	h := append(append(make([]byte, 0, 160), format), author[:]...)
+	h = binary.BigEndian.AppendUint64(h, v.Run)
+	h = binary.AppendUvarint(h, v.Seq)
+	h = binary.BigEndian.AppendUint64(h, uint64(v.Time))
+	h = AppendPlaces(AppendPlace(h, v.Place), v.Replaces)
+	h = append(h, bodyHash[:]...)
+	v.ID = versionID(id, h)
+	return Envelope{Header: h, Body: body}, nil
+}
+
+// ReadHeader fills h from e, and checks that any body is the one it names. It
+// does not check the signature: see Verifier.
+func (e Envelope) ReadHeader(id circle.ID, h *folder.Header) error {
+	r := wire.NewReader(e.Header)
+	if r.Byte() > format {
+		return ErrNewerFormat
+	}
+	h.Author = unique.Make(circle.DeviceID(r.Fixed(len(circle.DeviceID{}))))
+	h.Run, h.Seq, h.Time = r.Uint64(), r.Uvarint(), int64(r.Uint64())
+	h.Place, h.Replaces = ReadPlace(r), ReadPlaces(r)
+	bodyHash := [sha256.Size]byte(r.Fixed(sha256.Size))
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("version header: %w", err)
+	}
+	if e.Header[0] != format {
+		return errors.New("version header: unknown format")
+	}
+	if !e.IsStub() && sha256.Sum256(e.Body) != bodyHash {
+		return errors.New("the version's body does not match its header")
+	}
+	h.ID = versionID(id, e.Header)
+	return nil
+}
+
+// Open unseals e's body into m, which is valid if there is no error.
+func (e Envelope) Open(key content.Key, m *folder.Meta) error {
+	aead, commitment := bodyKeys(key)
+	if len(e.Body) < commitmentSize+nonceSize || subtle.ConstantTimeCompare(commitment, e.Body[:commitmentSize]) != 1 {
+		return errWrongKey
+	}
+	sealed := e.Body[commitmentSize:]
+	plain, err := aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], nil)
+	if err != nil {
+		return errWrongKey
+	}
+	end := len(plain) - 1
+	for end >= 0 && plain[end] == 0 {
+		end--
+	}
+	if end < 0 || plain[end] != 0x80 {
+		return errors.New("the version's body is badly padded")
+	}
+	if err := folder.ParseMeta(plain[:end], m); err != nil {
+		return err
+	}
+	return m.Validate()
+}
+
+func versionID(id circle.ID, header []byte) folder.VersionID {
+	b := append(make([]byte, 0, 256), "lockbox version 1\x00"...)
+	return sha256.Sum256(append(append(b, id[:]...), header...))
+}
+
+// bodyKeys derives the body's cipher, and a commitment that stops a hostile
+// author from giving two recipients two keys that both open the body.
+func bodyKeys(key content.Key) (cipher.AEAD, []byte) {
+	keys := must(hkdf.Expand(sha256.New, key[:], "lockbox body 1", 32+commitmentSize))
+	return newAEAD(keys[:32]), keys[32:]
+}
+
+func newAEAD(key []byte) cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(key)))) }
+
+// must is for calls that fail only on sizes that this package fixes.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

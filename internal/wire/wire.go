@@ -1,0 +1,95 @@
+// Package wire reads the compact binary encoding that the hot paths use.
+// Every value has one encoding, so accepted bytes re-encode identically.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that is cut short, too long or out of range.
+var ErrMalformed = errors.New("malformed data")
+
+// AppendBytes appends data after its length.
+func AppendBytes(b, data []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(data))), data...)
+}
+
+// Reader consumes a byte string. After the first failure every read gives a
+// zero value, so callers check once, with Finish. Slices alias the input.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader reads from b.
+func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// OK reports whether every read so far succeeded.
+func (r *Reader) OK() bool { return !r.failed }
+
+// More reports whether input is left.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Finish reports whether the input was read whole and without failure.
+func (r *Reader) Finish() error {
+	if r.failed || r.More() {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fixed reads n bytes. The result has that length even on failure, so n must
+// not come from the input.
+func (r *Reader) Fixed(n int) []byte {
+	if len(r.rest) < n {
+		r.Fail()
+		return make([]byte, n)
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// Rest reads all that is left.
+func (r *Reader) Rest() []byte { return r.Fixed(len(r.rest)) }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte { return r.Fixed(1)[0] }
+
+// Uint64 reads eight big-endian bytes.
+func (r *Reader) Uint64() uint64 { return binary.BigEndian.Uint64(r.Fixed(8)) }
+
+// Uvarint reads an unsigned LEB128 number in its shortest form.
+func (r *Reader) Uvarint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 || n > 1 && r.rest[n-1] == 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// UpTo reads a Uvarint that may not exceed limit.
+func (r *Reader) UpTo(limit uint64) uint64 {
+	v := r.Uvarint()
+	if v > limit {
+		r.Fail()
+		return 0
+	}
+	return v
+}
+
+// Bytes reads what AppendBytes wrote.
+func (r *Reader) Bytes() []byte {
+	n := r.Uvarint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return nil
+	}
+	return r.Fixed(int(n))
+}
