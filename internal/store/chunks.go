@@ -1,0 +1,202 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"lockbox/internal/content"
+	"lockbox/internal/lane"
+)
+
+const (
+	chunkDir   = root + "/chunks"
+	packSuffix = ".pack"
+	packSize   = 64 << 20
+	// Bulk data is sent on to the disk in steps of this size, so that no
+	// commit meets a deep queue of it.
+	writeBackStep = 2 << 20
+)
+
+// ErrAbsent reports a chunk that the store does not have.
+var ErrAbsent = errors.New("the chunk is not on this disk")
+
+// Chunks holds sealed chunks by their hash, in packs.
+type Chunks struct {
+	store    *Store
+	finished func()
+	series   series
+	tails    [lane.Count]tail
+
+	mu    sync.Mutex
+	slots map[chunkKey]slot
+	holds map[*Hold]struct{}
+	// listed has the packs whose listing is on disk.
+	listed map[uint32]bool
+	cycle  uint8 // counts collections
+}
+
+// chunkKey is the start of a chunk's id, which is all that memory keeps.
+type chunkKey [16]byte
+
+func keyOf(id content.ChunkID) chunkKey { return chunkKey(id[:]) }
+
+type slot struct {
+	Loc
+	touched uint8 // the last cycle in which the chunk was asked about
+	bulk    bool
+}
+
+// Hold keeps the chunks put through it from being collected, until Release.
+// The zero Hold is ready to use.
+type Hold struct{ packs []uint32 }
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Put stores a chunk whose id the caller has computed. hold may be nil.
+func (c *Chunks) Put(l lane.Lane, id content.ChunkID, sealed []byte, hold *Hold) error {
+	c.mu.Lock()
+	s, ok := c.slots[keyOf(id)]
+	if ok {
+		c.keep(keyOf(id), s, hold)
+	}
+	c.mu.Unlock()
+	if ok {
+		return nil
+	}
+	if err := c.store.Reserve.Check(); err != nil {
+		return err
+	}
+	buf := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buf)
+	*buf = AppendRecord((*buf)[:0], kindChunk, func(b []byte) []byte { return append(append(b, id[:]...), sealed...) })
+	return c.append(l, keyOf(id), *buf, hold)
+}
+
+func (c *Chunks) append(l lane.Lane, key chunkKey, record []byte, hold *Hold) error {
+	t := &c.tails[l]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.active == nil || t.active.size >= packSize {
+		full := t.active != nil
+		if err := t.start(); err != nil {
+			return err
+		}
+		if full {
+			c.finished()
+		}
+	}
+	off, err := c.series.append(t.active, record)
+	if err != nil {
+		return err
+	}
+	if step := t.active.size / writeBackStep; l == lane.Bulk && step > int64(off)/writeBackStep {
+		t.active.handle.WriteBack((step-1)*writeBackStep, writeBackStep)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// If two writers raced, the first copy stands: a commit may rely on it.
+	s, ok := c.slots[key]
+	if !ok || hold == moving {
+		s = slot{Loc: Loc{t.active.num, off, uint32(len(record))}, bulk: l == lane.Bulk}
+	}
+	c.keep(key, s, hold)
+	return nil
+}
+
+// keep records a chunk as being in use. The caller holds c.mu.
+func (c *Chunks) keep(key chunkKey, s slot, hold *Hold) {
+	s.touched = c.cycle
+	c.slots[key] = s
+	if hold == nil || hold == moving {
+		return
+	}
+	if n := len(hold.packs); n == 0 || hold.packs[n-1] != s.File {
+		hold.packs = append(hold.packs, s.File)
+		c.holds[hold] = struct{}{}
+	}
+}
+
+// Release ends a hold.
+func (c *Chunks) Release(hold *Hold) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.holds, hold)
+	hold.packs = nil
+}
+
+// Has reports whether a chunk is stored, and which commit makes it durable.
+// Asking keeps the chunk through a collection that is under way.
+func (c *Chunks) Has(id content.ChunkID) (commit lane.Lane, ok bool) {
+	c.mu.Lock()
+	s, ok := c.slots[keyOf(id)]
+	if ok && s.touched != c.cycle {
+		c.keep(keyOf(id), s, nil)
+	}
+	c.mu.Unlock()
+	if !ok || !s.bulk {
+		return lane.Urgent, ok
+	}
+	c.series.mu.Lock()
+	defer c.series.mu.Unlock()
+	if f := c.series.files[s.File]; f != nil && f.synced >= int64(s.Off+s.Len) {
+		return lane.Urgent, true
+	}
+	return lane.Bulk, true
+}
+
+// Append appends a chunk to buf. A chunk that fails its check is dropped from
+// the store, and the error is ErrDamaged.
+func (c *Chunks) Append(buf []byte, id content.ChunkID) ([]byte, error) {
+	for {
+		c.mu.Lock()
+		s, ok := c.slots[keyOf(id)]
+		c.mu.Unlock()
+		if !ok {
+			return buf, ErrAbsent
+		}
+		grown, r, err := c.series.read(s.Loc, buf)
+		if got, sealed, ok := splitChunk(r); ok && got == id {
+			return append(grown[:len(buf)], sealed...), nil
+		} else if ok && keyOf(got) == keyOf(id) {
+			return buf, ErrAbsent
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return buf, err
+		}
+		if c.drop(keyOf(id), s.Loc) {
+			return buf, ErrDamaged
+		}
+		// A collection moved it meanwhile.
+	}
+}
+
+func splitChunk(r Record) (id content.ChunkID, sealed []byte, ok bool) {
+	if r.Kind != kindChunk || len(r.Payload) < len(id) {
+		return id, nil, false
+	}
+	return content.ChunkID(r.Payload), r.Payload[len(id):], true
+}
+
+// drop forgets a damaged chunk, unless it no longer lies at loc.
+func (c *Chunks) drop(key chunkKey, loc Loc) bool {
+	c.mu.Lock()
+	s, ok := c.slots[key]
+	if ok = ok && s.Loc == loc; ok {
+		delete(c.slots, key)
+	}
+	c.mu.Unlock()
+	if ok {
+		// The next run must not trust the listing, and must find the repair
+		// in a later pack than the damage.
+		c.unlist(loc.File)
+		c.FinishPacks()
+	}
+	return ok
+}
+
+// FinishPacks ends the packs being written, so that a collection covers them.
+func (c *Chunks) FinishPacks() {
+	for l := range c.tails {
+		c.tails[l].finish()
+	}
+}

@@ -1,0 +1,14 @@
+// Package store keeps a device's ciphertext. It holds no keys.
+//
+//	store/chunks/N.pack        chunks, appended; N.idx lists a finished pack
+//	store/index-TENURE/N.seg   a wrap table, then envelopes, appended
+//	store/reserve              space held back for a full disk
+//
+// Chunks and envelopes are kept apart so that rewrapping replaces the small
+// segments and never touches a file's body.
+//
+// Every file is a series of checksummed records, and is appended to only by
+// the run that made it. Nothing is durable until Commit returns. A crash may
+// tear or drop any later record, and reading skips what is broken and carries
+// on, so one bad record costs only itself.
+package store

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"lockbox/internal/disk"
+)
+
+const (
+	reserveName = root + "/reserve"
+	// logRoom is enough to rewrite the membership log and start a segment.
+	logRoom = 64 << 10
+)
+
+var errFull = fmt.Errorf("this device's disk is full: delete files or free some space: %w", syscall.ENOSPC)
+
+// IsFull reports whether err means that the disk or a quota is full.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Reserve is space held back so that a full disk can still record an eviction,
+// rewrap, and delete files. Once any of it is spent, the store takes no new
+// content until Refill succeeds.
+type Reserve struct {
+	fs    disk.FS
+	short atomic.Bool
+
+	mu   sync.Mutex
+	size int64
+	// floor is the part that deletes leave for evictions.
+	floor int64
+}
+
+func (r *Reserve) open(fsys disk.FS) error {
+	r.fs = fsys
+	f, err := fsys.Open(reserveName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	r.size, err = f.Size()
+	r.floor = min(r.size, logRoom+2*SegmentSize, r.size/2+logRoom)
+	return err
+}
+
+// Check fails while the reserve is short.
+func (r *Reserve) Check() error {
+	if r.short.Load() {
+		return errFull
+	}
+	return nil
+}
+
+// MarkShort stops new content until Refill finds room.
+func (r *Reserve) MarkShort() { r.short.Store(true) }
+
+// Refill sizes the reserve for an index of the given size: room to rewrite a
+// segment, and to delete every file. If the reserve was short, the disk must
+// have some room beyond it as well.
+func (r *Reserve) Refill(indexBytes int64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.floor = logRoom + 2*min(indexBytes, SegmentSize)
+	want := r.floor + indexBytes
+	if r.short.Load() {
+		if err := r.resize(want + logRoom); err != nil {
+			return errors.Join(err, r.resize(r.size), r.holdFloor())
+		}
+	} else if r.size >= want {
+		return nil
+	}
+	if err := r.resize(want); err != nil {
+		r.short.Store(IsFull(err))
+		return errors.Join(err, r.resize(r.size))
+	}
+	r.short.Store(false)
+	return nil
+}
+
+// holdFloor takes back the evictions' part, so that other programs do not.
+func (r *Reserve) holdFloor() error {
+	if r.size >= r.floor {
+		return nil
+	}
+	if err := r.resize(r.floor); err != nil {
+		return errors.Join(err, r.resize(r.size))
+	}
+	return nil
+}
+
+// ForEviction runs write, and if the disk is full, again with the whole
+// reserve given up.
+func (r *Reserve) ForEviction(write func() error) error { return r.spend(true, write) }
+
+// ForDeletion is like ForEviction, but leaves enough for one.
+func (r *Reserve) ForDeletion(write func() error) error { return r.spend(false, write) }
+
+func (r *Reserve) spend(all bool, write func() error) error {
+	err := write()
+	if !IsFull(err) {
+		return err
+	}
+	r.short.Store(true)
+	r.mu.Lock()
+	keep := min(r.size, r.floor)
+	if all {
+		keep = 0
+	}
+	err = r.resize(keep)
+	r.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return write()
+}
+
+func (r *Reserve) resize(size int64) error {
+	f, err := r.fs.Open(reserveName)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = r.fs.Create(reserveName)
+	}
+	if err != nil {
+		return err
+	}
+	if size > r.size {
+		err = f.Allocate(size)
+	} else {
+		err = f.Truncate(size)
+	}
+	if err == nil {
+		r.size = size
+	}
+	return errors.Join(err, f.Close())
+}
