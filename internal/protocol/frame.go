@@ -1,0 +1,111 @@
+// Package protocol encodes the frames that two devices exchange in a session.
+// It decides nothing: see package replica. docs/formats/sync.md has the bytes.
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/lane"
+	"lockbox/internal/wire"
+)
+
+const (
+	// Version is the protocol that this release speaks.
+	Version = 1
+	// MaxFrame bounds a frame.
+	MaxFrame = 2 << 20
+
+	kindHello = 1
+	kindData  = 2
+)
+
+// Counts opens every frame.
+type Counts struct {
+	// Seq numbers the frames of one lane, from 1.
+	Seq uint32
+	// Got says how many frames the sender has received on each lane.
+	Got [lane.Count]uint32
+}
+
+const countsSize = 4 + 4*int(lane.Count)
+
+// Stamp writes c into a frame begun by AppendHello or BeginData.
+func (c Counts) Stamp(frame []byte) {
+	binary.BigEndian.PutUint32(frame, c.Seq)
+	for l, got := range c.Got {
+		binary.BigEndian.PutUint32(frame[4+4*l:], got)
+	}
+}
+
+// Hello states the sender's membership log. It is sent first, and again
+// whenever a field changes. It is the only frame that crosses epochs.
+type Hello struct {
+	_       struct{} `cbor:",toarray"`
+	Epoch   circle.Epoch
+	Heads   []circle.RecordID
+	Records [][]byte
+	// Ack is the receiver's last stated epoch, if the sender's disk has every
+	// record of it.
+	Ack circle.Epoch
+	// Ready says that the sender has asked around for a newer log.
+	Ready bool
+	// Filled says that the sender's store is not known to be old or empty.
+	Filled bool
+	// Rewrapped says that the sender keeps no wrap from before Epoch.
+	Rewrapped bool
+	// Refused says that the sender dropped data from another epoch.
+	Refused bool
+}
+
+// AppendHello appends a whole frame, which still needs its Counts.
+func AppendHello(b []byte, h *Hello) []byte {
+	body, err := cbor.Marshal(h)
+	if err != nil {
+		panic(err) // a Hello holds nothing that cannot be encoded
+	}
+	return append(begin(b, kindHello), body...)
+}
+
+func begin(b []byte, kind byte) []byte {
+	return append(append(b, make([]byte, countsSize)...), Version, kind)
+}
+
+// Frame is a parsed frame: a Hello or Data. It aliases its bytes.
+type Frame struct {
+	Counts
+	Hello *Hello
+	Data  *Data
+}
+
+// Parse decodes a frame.
+func Parse(b []byte) (Frame, error) {
+	var f Frame
+	r := wire.NewReader(b)
+	f.Seq = binary.BigEndian.Uint32(r.Fixed(4))
+	for l := range f.Got {
+		f.Got[l] = binary.BigEndian.Uint32(r.Fixed(4))
+	}
+	version, kind := r.Byte(), r.Byte()
+	var err error
+	switch {
+	case version > Version:
+		return f, fmt.Errorf("the peer speaks sync protocol %d and this device speaks %d: upgrade this device", version, Version)
+	case len(b) > MaxFrame || version != Version:
+		err = wire.ErrMalformed
+	case kind == kindHello:
+		f.Hello = new(Hello)
+		err = cbor.Unmarshal(r.Rest(), f.Hello)
+	case kind == kindData:
+		f.Data, err = parseData(r)
+	default:
+		err = wire.ErrMalformed
+	}
+	if err != nil {
+		return Frame{}, fmt.Errorf("sync frame: %w", err)
+	}
+	return f, nil
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/protocol"
+	"lockbox/internal/store"
+)
+
+// smallFile is the largest content that travels along with its version.
+const smallFile = 1 << 20
+
+// mask is a set of peers, by slot.
+type mask uint64
+
+// entry is a version, and what this device knows of its copies.
+type entry struct {
+	folder.Version
+	loc store.Loc // zero if the stored record was lost
+	// holders are the peers that say they durably hold it or a replacement.
+	holders mask
+	// next is a version that replaced it. A save is as safe as its successor.
+	next    *entry
+	shownAt uint32 // Unix seconds
+
+	whole bool // all its content is on this disk
+	shown bool
+	// durable means that this device vouches for it: a commit has followed its
+	// becoming whole, or its being replaced.
+	durable bool
+	queued  bool // for that commit
+	thin    bool // listed in catalog.thin
+	pushed  bool // sent unasked by its author
+}
+
+func (e *entry) key() protocol.Key { return protocol.KeyOf(e.ID) }
+
+func (e *entry) copies() int {
+	n := bits.OnesCount64(uint64(e.holders))
+	if e.durable {
+		n++
+	}
+	return n
+}
+
+// cost estimates the bytes that sending e takes.
+func (e *entry) cost() int {
+	if e.Content.Size > smallFile {
+		return int(e.loc.Len)
+	}
+	return int(e.loc.Len) + int(e.Content.Size)
+}
+
+func (e *entry) have(offer bool) protocol.Have {
+	return protocol.Have{Key: e.key(), Place: e.Place, Cost: uint32(e.cost()), Replaces: len(e.Replaces) > 0, Offer: offer}
+}
+
+// byAge orders each run's versions as they were made, and different runs'
+// about so.
+func byAge(a, b *entry) int {
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Run, b.Run), cmp.Compare(a.Seq, b.Seq))
+}
+
+// catalog is every version that the device knows, and the folder they make.
+type catalog struct {
+	tree    *folder.Tree
+	entries map[protocol.Key]*entry
+	// thin has every shown version with no successor and fewer than two
+	// copies, among others that are weeded out as it grows.
+	thin     []*entry
+	thinKept int
+}
+
+func (c *catalog) of(v *folder.Version) *entry { return c.entries[protocol.KeyOf(v.ID)] }
+
+func (c *catalog) add(e *entry) {
+	c.entries[e.key()] = e
+	c.tree.Add(&e.Version)
+}
+
+func (c *catalog) replaced(e *entry) bool { return c.tree.Replaced(e.Place) }
+
+// essential reports whether every member must come to hold e: it is current,
+// or it is the proof that others were replaced. History is not essential.
+func (c *catalog) essential(e *entry) bool { return len(e.Replaces) > 0 || !c.replaced(e) }
+
+func (e *entry) isThin() bool { return e.shown && e.next == nil && e.copies() < 2 }
+
+// recount notes that e may have become thin.
+func (c *catalog) recount(e *entry) {
+	if e.thin || !e.isThin() {
+		return
+	}
+	if len(c.thin) > 2*c.thinKept+64 {
+		c.thinEntries()
+	}
+	e.thin = true
+	c.thin = append(c.thin, e)
+}
+
+// thinEntries returns the versions that still need another copy.
+func (c *catalog) thinEntries() []*entry {
+	c.thin = slices.DeleteFunc(c.thin, func(e *entry) bool {
+		e.thin = e.isThin() && c.entries[e.key()] == e
+		return !e.thin
+	})
+	if c.thinKept = len(c.thin); c.thinKept == 0 {
+		c.thin = nil
+	}
+	return c.thin
+}
+
+// dropHolder records that a peer has no copy of e.
+func (c *catalog) dropHolder(e *entry, peer mask) {
+	if e.holders&peer != 0 {
+		e.holders &^= peer
+		if !c.replaced(e) {
+			c.recount(e)
+		}
+	}
+}
+
+// withHistory returns the entries and the kept versions behind them, oldest
+// first. It looks no further back than a version that is to be skipped.
+func (c *catalog) withHistory(entries []*entry, skip func(*entry) bool) []*entry {
+	if c.tree.Past() > 0 {
+		listed := make(map[*entry]bool, len(entries))
+		for _, e := range entries {
+			listed[e] = true
+		}
+		for i := 0; i < len(entries); i++ {
+			for _, v := range c.tree.Prior(&entries[i].Version) {
+				if p := c.of(v); p != nil && p.whole && !listed[p] && !skip(p) {
+					listed[p] = true
+					entries = append(entries, p)
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(entries, byAge)
+	return entries
+}
+
+// forget drops the content and name of a replaced version.
+func (r *Replica) forget(e *entry) {
+	r.upkeep.garbage += e.Content.Size
+	r.catalog.tree.Forget(&e.Version)
+	e.whole = false
+	if len(e.Replaces) == 0 {
+		delete(r.catalog.entries, e.key())
+		r.journal.discard(e)
+	} else {
+		r.journal.shrink(e)
+	}
+}

@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"context"
+	"path"
+	"slices"
+	"time"
+
+	"lockbox/internal/disk"
+	"lockbox/internal/folder"
+	"lockbox/internal/protocol"
+	"lockbox/internal/store"
+)
+
+// silenceTime is how long a starting device waits on a peer that says nothing.
+const silenceTime = 2 * time.Second
+
+// catchUp decides when the device may answer. It cannot tell an old disk from
+// a current one, so every start compares with whoever can be reached.
+type catchUp struct {
+	starting  bool
+	startedAt time.Time
+	// filled is false while the store is known to be empty, old or damaged.
+	// It outlasts a restart, as the absence of a file.
+	filled, filledOnDisk bool
+	awaited              []protocol.Key
+}
+
+func filledName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure), "filled") }
+
+func (r *Replica) beginCatchUp() error {
+	_, err := disk.ReadFile(r.cfg.Disk, filledName(r.cfg.Tenure))
+	if err != nil && !missing(err) {
+		return err
+	}
+	damaged := slices.ContainsFunc(r.journal.segments, func(s *segment) bool { return len(s.lost) > 0 })
+	r.upkeep.lostMarks = damaged
+	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged, filledOnDisk: err == nil}
+	r.catalog.tree.ShowOrphans(false)
+	r.checkCaughtUp()
+	return nil
+}
+
+func (c *catchUp) behind() bool { return c.starting || !c.filled }
+
+// noteRollback is called when a peer brings a version that this device wrote.
+func (r *Replica) noteRollback() {
+	if r.catchUp.starting && r.catchUp.filled {
+		r.setFilled(false)
+	}
+}
+
+func (r *Replica) setFilled(filled bool) {
+	r.catchUp.filled = filled
+	r.sayHello()
+	r.cfg.Wake(Upkeep)
+	r.signal(Membership)
+}
+
+// awaitIncoming makes catching up include all that peers have offered so far.
+func (r *Replica) awaitIncoming() {
+	if r.catchUp.behind() {
+		r.catchUp.awaited = r.incoming()
+		r.checkCaughtUp()
+	}
+}
+
+// probing reports whether a peer may yet say that this device lacks something.
+func (r *Replica) probing() bool {
+	c, p := &r.catchUp, &r.peers
+	// A lone founder has nobody to ask. If its log is old, peers will call.
+	everyone := p.online() == p.members() && r.log.Len() > 0
+	if c.starting && !everyone && p.settledAt.IsZero() && !r.passed(c.startedAt.Add(askTime)) {
+		return true
+	}
+	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
+		mayBeMember := s.slot != 0 || !r.log.Live(r.self)
+		return mayBeMember && (s.flow == nil || !s.flow.gotOffers) && !r.passed(s.heard.Add(silenceTime))
+	})
+}
+
+func (r *Replica) checkCaughtUp() {
+	c := &r.catchUp
+	if !c.behind() || r.probing() || !r.arrived(&c.awaited) {
+		return
+	}
+	if c.starting {
+		c.starting = false
+		r.cfg.Wake(Upkeep)
+		r.signal(Membership)
+	}
+	var compared mask
+	witness := false
+	for f := range r.peers.flows() {
+		if f.gotOffers {
+			compared |= f.slot
+			witness = witness || f.session.theirs != nil && f.session.theirs.Filled
+		}
+	}
+	if !c.filled && r.usable() == nil && (witness || compared == r.peers.members()) {
+		r.setFilled(true)
+		for _, s := range r.journal.segments {
+			if len(s.lost) > 0 && compared != 0 {
+				s.lost, s.dead = nil, s.size
+				r.cfg.Wake(Rewrap)
+			}
+		}
+	}
+	r.catalog.tree.ShowOrphans(c.filled)
+}
+
+// saveFilled brings the disk's record of filled up to date.
+func (r *Replica) saveFilled() error {
+	r.mu.Lock()
+	filled, onDisk := r.catchUp.filled, r.catchUp.filledOnDisk
+	r.mu.Unlock()
+	name := filledName(r.cfg.Tenure)
+	var err error
+	if filled && !onDisk {
+		err = store.Touch(r.cfg.Disk, name)
+	} else if !filled && onDisk {
+		err = disk.Discard(r.cfg.Disk, name)
+	}
+	if err == nil {
+		r.locked(func() { r.catchUp.filledOnDisk = filled })
+	}
+	return err
+}
+
+// Ready waits while the device is getting what it missed. An intact device
+// does not wait for large files, nor any device for peers that it cannot reach:
+// Doubt covers what is left.
+func (r *Replica) Ready(ctx context.Context) error {
+	return r.await(ctx, func() (bool, error) {
+		if r.err == nil && r.catchUp.behind() && r.gettingMissed() {
+			return false, nil
+		}
+		return true, r.usable()
+	})
+}
+
+func (r *Replica) gettingMissed() bool {
+	c := &r.catchUp
+	if r.probing() {
+		return true
+	}
+	if r.arrived(&c.awaited) || r.store.Reserve.Check() != nil {
+		return false
+	}
+	return !c.filled || slices.ContainsFunc(c.awaited, func(key protocol.Key) bool {
+		e := r.catalog.entries[key]
+		return r.onItsWay(key) && (e == nil || e.Content.Size <= smallFile)
+	})
+}
+
+// Doubt says why an answer from the tree cannot be trusted, if it cannot. Call
+// it inside View: with the version found, or else with the name that was not
+// found, or with neither before a listing.
+func (r *Replica) Doubt(v *folder.Version, name string) error {
+	if v == nil && !r.catchUp.filled {
+		return ErrCatchingUp
+	}
+	if r.catchUp.behind() {
+		for _, t := range r.fetcher.fetches {
+			e := t.entry
+			if t.sources != 0 && !t.done && !e.shown && (v == nil && name != "" && e.Name == name || v != nil && supersedes(e.Place, e.Replaces, v.Place)) {
+				return ErrCatchingUp
+			}
+		}
+	}
+	if v == nil || !r.upkeep.lostMarks {
+		return nil
+	}
+	for _, s := range r.journal.segments {
+		for _, m := range s.lost {
+			if supersedes(m.place, m.replaces, v.Place) && !r.catalog.tree.Replaced(v.Place) {
+				return ErrDamaged
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"unique"
+
+	"lockbox/internal/content"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+)
+
+// author numbers the versions of this run. The run's id is random, so a
+// restored or cloned disk reuses nothing.
+type author struct {
+	run  uint64
+	seq  uint64
+	time int64
+}
+
+// Change makes versions from the drafts that plan returns, all or none. plan
+// runs under the lock, so what it saw is what they replace. They show at once,
+// and are on their way to the disk and the peers when Change returns. The
+// chunks that they add must be held by a Lease until then.
+func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.usable(); err != nil {
+		return nil, err
+	}
+	drafts, err := plan(r.catalog.tree)
+	if err != nil || len(drafts) == 0 {
+		return new(Receipt), err
+	}
+	before := r.author
+	made, err := r.seal(drafts)
+	if err == nil {
+		err = r.storeEnvelopes(made)
+	}
+	if err != nil {
+		r.author = before
+		return nil, err
+	}
+	receipt := &Receipt{Versions: make([]*folder.Version, len(made)), entries: make([]*entry, len(made))}
+	for i, o := range made {
+		e := o.entry
+		receipt.Versions[i], receipt.entries[i] = &e.Version, e
+		r.catalog.add(e)
+		r.show(e)
+		commit := lane.Bulk
+		if e.whole = true; e.Content.Size <= smallFile && l == lane.Urgent {
+			w := r.newWalker(nil)
+			e.whole, commit = w.whole(e.Content), w.commit
+		}
+		if !e.whole || r.builtOnDamage(e) {
+			e.whole = false
+			r.startFetch(e, r.peers.flowing())
+			continue
+		}
+		r.queueCommit(commit, e)
+		if l == lane.Urgent {
+			r.push(e)
+		}
+	}
+	r.signal(Progress)
+	return receipt, nil
+}
+
+// builtOnDamage reports whether e reuses chunks that this disk has lost, as
+// when a damaged file is renamed. It must then not count as a copy.
+func (r *Replica) builtOnDamage(e *entry) bool {
+	return r.upkeep.everDamaged.Load() && !r.newWalker(nil).whole(e.Content)
+}
+
+// seal turns drafts into signed envelopes that have no wraps yet.
+func (r *Replica) seal(drafts []folder.Draft) ([]opened, error) {
+	made := make([]opened, len(drafts))
+	ids := make([]folder.VersionID, len(drafts))
+	envelopes := make([]envelope.Envelope, len(drafts))
+	continued := map[folder.LineID]bool{}
+	self, now := unique.Make(r.self), r.cfg.Now().UnixNano()
+	for i := range drafts {
+		d := &drafts[i]
+		if err := d.Validate(); err != nil {
+			return nil, err
+		}
+		r.author.seq++
+		r.author.time = max(r.author.time+1, now)
+		e := &entry{Version: folder.Version{Meta: d.Meta}}
+		e.Author, e.Run, e.Seq, e.Time = self, r.author.run, r.author.seq, r.author.time
+
+		var random [8 + len(content.Key{})]byte
+		if _, err := io.ReadFull(r.cfg.Rand, random[:]); err != nil {
+			return nil, fmt.Errorf("draw a content key: %w", err)
+		}
+		replaces := d.Replaces
+		if len(replaces) > 0 && !continued[replaces[0].Line] && r.mayContinue(replaces[0]) {
+			e.Place = folder.Place{Line: replaces[0].Line, N: replaces[0].N + 1}
+			continued[e.Place.Line], replaces = true, replaces[1:]
+		} else {
+			e.Place.N = 1
+			binary.BigEndian.PutUint64(e.Place.Line[:], r.author.run)
+			copy(e.Place.Line[8:], random[:8])
+		}
+		if len(replaces) > 0 {
+			e.Replaces = slices.Clone(replaces)
+		}
+		key := d.Key
+		if key == (content.Key{}) {
+			key = content.Key(random[8:])
+		}
+		var err error
+		if envelopes[i], err = envelope.Seal(r.cfg.Circle, &e.Version, key, r.cfg.Rand); err != nil {
+			return nil, err
+		}
+		made[i], ids[i] = opened{entry: e, key: key}, e.ID
+	}
+	envelope.Sign(r.cfg.Sign, ids, envelopes)
+	for i := range made {
+		made[i].envelope = envelopes[i]
+	}
+	return made, nil
+}
+
+// mayContinue reports whether p is the live end of a line that this run began.
+func (r *Replica) mayContinue(p folder.Place) bool {
+	return binary.BigEndian.Uint64(p.Line[:]) == r.author.run && p.N < math.MaxUint32 &&
+		r.catalog.tree.Tip(p.Line) == p.N && !r.catalog.tree.Replaced(p)
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+)
+
+// commitQueue is what the next commit on a lane lets this device vouch for.
+type commitQueue struct {
+	entries []*entry
+	// answers are offers of versions that something here has replaced.
+	answers []answer
+}
+
+type answer struct {
+	flow *flow
+	have protocol.Have
+}
+
+// queueCommit vouches for e after the next commit. e is whole or replaced, and
+// its envelope has been appended.
+func (r *Replica) queueCommit(l lane.Lane, e *entry) {
+	if !e.queued {
+		e.queued = true
+		r.queues[l].entries = append(r.queues[l].entries, e)
+		r.cfg.Wake(commitJob(l))
+	}
+}
+
+// commit makes one group durable, and only then tells the peers. Whatever is
+// queued during the fsync forms the next group.
+func (r *Replica) commit(l lane.Lane) {
+	r.mu.Lock()
+	group := r.queues[l]
+	r.queues[l] = commitQueue{}
+	for _, e := range group.entries {
+		e.queued = false
+	}
+	r.mu.Unlock()
+	if l == lane.Urgent && len(group.entries) == 0 {
+		return
+	}
+
+	err := r.store.Commit(l)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.diskError(err); r.err != nil {
+		return
+	}
+	var marks []mark
+	for _, e := range group.entries {
+		// Damage may have been found meanwhile, and even been repaired.
+		if e.durable || e.queued || e.loc.File == 0 || !e.whole && !r.catalog.replaced(e) {
+			continue
+		}
+		e.durable = true
+		r.announce(e)
+		if e.whole {
+			marks = append(marks, e.mark())
+		}
+	}
+	for _, a := range group.answers {
+		a.flow.tell(a.have)
+	}
+	if len(marks) > 0 && r.journal.active != nil {
+		_, _, _ = r.journal.append(r.journal.wrapper, appendMarks(nil, marks)) // marks only sharpen recovery
+	}
+	if len(group.entries) > 0 {
+		r.moved.Add(1)
+		r.noteHolders()
+		r.checkCaughtUp()
+		r.signal(Progress)
+	}
+}
+
+// announce tells every peer that e is durable here.
+func (r *Replica) announce(e *entry) {
+	for f := range r.peers.flows() {
+		if e.pushed {
+			// It must not overtake the push, or the peer would ask for a second copy.
+			f.enqueue(outgoing{entry: e, haveOnly: true})
+		} else {
+			f.tell(e.have(e.Run == r.author.run && e.holders&f.slot == 0))
+		}
+	}
+}

@@ -1,0 +1,25 @@
+// Package replica is one device's copy of a circle: its membership log, its
+// store, the folder that they describe, and its half of each sync session.
+//
+// It decides, and a shell acts. Clock, randomness and disk are passed in.
+// Frames are pulled out with Session.Next and handed in with Session.Receive,
+// and background work is asked for with Config.Wake and done by Do. So the
+// simulator drives the same code as a real device.
+//
+// A save goes:
+//
+//	change.go   plan, seal, sign, append, show, queue for each peer
+//	send.go     the gate out: wrap for today's members, at the last moment
+//	receive.go  the gate in: check the epoch, verify, rewrap, append
+//	commit.go   fsync, then tell every peer
+//	receipt.go  two members have said so: synced
+//
+// An eviction goes:
+//
+//	membership.go  write the log, end every flow, reset links with unsent data
+//	session.go     tell the peers; a new flow starts once both ends agree
+//	rewrap.go      rewrite each segment of an older epoch
+//
+// One mutex guards all state. It is never held over an fsync, nor while the
+// bodies of files are hashed or copied.
+package replica

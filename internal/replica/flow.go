@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+)
+
+const (
+	// tinySave is the largest content that goes to all peers at once. A larger
+	// one goes to the quickest first, so that the copies do not share an uplink
+	// while someone waits.
+	tinySave = 16 << 10
+	// The others' turn comes when the first acknowledges, or should have, on a
+	// link of this many bytes a second.
+	hedgeRate = 8 << 20
+	// assumedLag stands in until a peer's lag is measured.
+	assumedLag = 25 * time.Millisecond
+	// maxRepush bounds the unsynced versions that a new flow pushes without
+	// waiting to learn what the peer holds.
+	maxRepush = 64
+)
+
+// flow is the exchange of file data with one peer within one epoch. Nothing
+// carries over to the next, which begins by comparing what both ends hold.
+type flow struct {
+	session *Session
+	slot    mask
+	epoch   circle.Epoch
+
+	// The urgent lane.
+	outbox  []outgoing
+	haves   []protocol.Have
+	dirs    map[*entry]bool // directories pushed
+	pingDue bool
+	pong    uint64
+
+	// lag is the usual wait for an acknowledgement, and probe a push whose
+	// acknowledgement is being timed.
+	lag      time.Duration
+	probe    *entry
+	probedAt time.Time
+
+	// The bulk lane.
+	requested []protocol.Request // by the peer
+	reconciler
+	source
+
+	// Each lane's table is used by that lane's one reader or writer.
+	tableSent [lane.Count]bool
+	inbound   [lane.Count]inbound
+}
+
+type inbound struct {
+	table    *envelope.Table
+	opener   *envelope.Opener
+	verifier envelope.Verifier
+}
+
+// outgoing is a push, the Have that follows it, or a pong. They keep their
+// order, so a link cut at any point leaves a state that once existed.
+type outgoing struct {
+	entry     *entry
+	haveOnly  bool
+	notBefore time.Time // unless another peer acknowledges first
+	pong      uint64
+}
+
+func newFlow(s *Session) *flow {
+	r := s.r
+	f := &flow{session: s, slot: s.slot, epoch: r.log.Epoch(), pong: r.peers.pings}
+	f.begin(r)
+	r.addSource(f)
+
+	lacks := func(e *entry) bool { return e.whole && e.holders&f.slot == 0 && e.Author.Value() == r.self }
+	if thin := r.catalog.thinEntries(); len(thin) <= maxRepush {
+		backlog := slices.DeleteFunc(slices.Clone(thin), func(e *entry) bool { return !lacks(e) })
+		if backlog = r.catalog.withHistory(backlog, func(e *entry) bool { return !lacks(e) }); len(backlog) <= maxRepush {
+			for _, e := range backlog {
+				f.push(e, time.Time{})
+			}
+		}
+	}
+	f.wake(lane.Urgent)
+	f.wake(lane.Bulk)
+	return f
+}
+
+func (f *flow) wake(l lane.Lane) {
+	if f.session.flow == f || f.session.flow == nil && !f.session.closed {
+		f.session.link.Wake(l)
+	}
+}
+
+func (f *flow) tell(h protocol.Have) {
+	f.haves = append(f.haves, h)
+	f.wake(lane.Urgent)
+}
+
+func (f *flow) enqueue(o outgoing) {
+	f.outbox = append(f.outbox, o)
+	f.nudge()
+}
+
+// nudge wakes the urgent lane if the first of the outbox may go.
+func (f *flow) nudge() {
+	if len(f.outbox) > 0 && f.due(f.outbox[0]) {
+		f.wake(lane.Urgent)
+	}
+}
+
+func (f *flow) due(o outgoing) bool {
+	return o.notBefore.IsZero() || o.entry.holders != 0 || f.session.r.passed(o.notBefore)
+}
+
+// push queues a version, after any directory above it that the peer lacks: a
+// file is not safe on a device that cannot say where it belongs.
+func (f *flow) push(e *entry, notBefore time.Time) {
+	c := &f.session.r.catalog
+	for _, v := range c.tree.Ancestors(&e.Version) {
+		if dir := c.of(v); dir != nil && dir.holders&f.slot == 0 && !f.dirs[dir] {
+			f.pushOne(dir, time.Time{})
+		}
+	}
+	if !f.dirs[e] {
+		f.pushOne(e, notBefore)
+	}
+}
+
+func (f *flow) pushOne(e *entry, notBefore time.Time) {
+	if e.Kind == folder.Dir || e.Kind == folder.DeletedDir {
+		if f.dirs == nil {
+			f.dirs = map[*entry]bool{}
+		}
+		f.dirs[e] = true
+	}
+	f.enqueue(outgoing{entry: e, notBefore: notBefore})
+}
+
+// push sends a new save to every peer, without waiting for the local commit.
+func (r *Replica) push(e *entry) {
+	e.pushed = true
+	var first *flow
+	var notBefore time.Time
+	if e.cost() > tinySave {
+		now := r.cfg.Now()
+		for f := range r.peers.flows() {
+			if first == nil || f.expectedLag(now) < first.expectedLag(now) {
+				first = f
+			}
+		}
+		if first != nil {
+			notBefore = now.Add(2*first.expectedLag(now) + time.Duration(e.cost())*time.Second/hedgeRate)
+		}
+	}
+	for f := range r.peers.flows() {
+		if f == first {
+			f.push(e, time.Time{})
+		} else {
+			f.push(e, notBefore)
+		}
+	}
+}
+
+func (f *flow) expectedLag(now time.Time) time.Duration {
+	lag := f.lag
+	if lag == 0 {
+		lag = assumedLag
+	}
+	if f.probe != nil {
+		return max(lag, now.Sub(f.probedAt))
+	}
+	return lag
+}
+
+// acknowledged records that the peer durably holds e.
+func (f *flow) acknowledged(e *entry) {
+	r := f.session.r
+	if e == f.probe {
+		f.probe = nil
+		sample := max(time.Microsecond, r.cfg.Now().Sub(f.probedAt)-time.Duration(e.cost())*time.Second/(2*hedgeRate))
+		if f.lag == 0 || sample < f.lag {
+			f.lag = (f.lag + sample) / 2
+		} else {
+			f.lag += (sample - f.lag) / 8
+		}
+		f.lag = max(f.lag, sample/2, time.Microsecond)
+	}
+	if e.holders&f.slot != 0 {
+		return
+	}
+	e.holders |= f.slot
+	delete(f.dirs, e)
+	r.moved.Add(1)
+	if e.pushed && e.holders == f.slot {
+		for other := range r.peers.flows() {
+			other.nudge()
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/protocol"
+	"lockbox/internal/store"
+)
+
+// load builds the catalog from the store.
+func (r *Replica) load() error {
+	r.journal.index = &r.store.Index
+	r.order.runs = map[uint64]*runOrder{}
+	r.fetcher.init()
+	r.peers.assignSlots(r.log, r.self)
+	r.catalog.tree = folder.NewTree(func(id circle.DeviceID) string {
+		device, _ := r.log.Device(id)
+		return device.Name
+	})
+	marks, err := r.readSegments()
+	if err != nil {
+		return err
+	}
+	r.dropDuplicates()
+	r.showLoaded(marks)
+	r.loadHolders()
+	for e := range r.journal.all() {
+		if !r.catalog.replaced(e) {
+			r.catalog.recount(e)
+		}
+	}
+	if r.upkeep.attic, err = r.findAttic(); err != nil {
+		return err
+	}
+	return r.beginCatchUp()
+}
+
+// readSegments reads the files in order and decodes them side by side. It
+// returns each segment's marks.
+func (r *Replica) readSegments() ([][]mark, error) {
+	nums := r.store.Index.Segments()
+	r.journal.segments = make([]*segment, len(nums))
+	marks := make([][]mark, len(nums))
+	var decoders errgroup.Group
+	decoders.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	for i, num := range nums {
+		data, err := r.store.Index.ReadSegment(num, nil)
+		if err != nil {
+			return nil, errors.Join(err, decoders.Wait())
+		}
+		s := &segment{num: num, size: int64(len(data))}
+		r.journal.segments[i] = s
+		decoders.Go(func() (err error) {
+			if marks[i], err = r.decodeSegment(s, data); err != nil {
+				return fmt.Errorf("read segment %d of the store: %w", num, err)
+			}
+			return nil
+		})
+	}
+	return marks, decoders.Wait()
+}
+
+// decodeSegment checks no version's signature: only this device can make a
+// wrap that opens under its own signed table, and the wrap covers the id.
+func (r *Replica) decodeSegment(s *segment, data []byte) (marks []mark, err error) {
+	if s.table, err = segmentTable(data); err != nil {
+		return nil, err
+	}
+	if s.table != nil {
+		if s.table.Sender != r.self || s.table.Circle != r.cfg.Circle {
+			return nil, errors.New("it belongs to another device: move store/ away, and this device refills from its peers")
+		}
+		if s.opener, err = s.table.Opener(r.self, r.cfg.KEM[0]); err != nil {
+			return nil, err
+		}
+	}
+	for record := range store.Records(data) {
+		switch record.Kind {
+		case store.KindMark:
+			marks = parseMarks(marks, record.Payload)
+		case store.KindEnvelope:
+			e := new(entry)
+			if _, err := openEnvelope(r.cfg.Circle, record.Payload, s.opener, e); err == nil {
+				s.place(e, record.Off, record.Len)
+			} else if errors.Is(err, envelope.ErrNewerFormat) {
+				return nil, err
+			}
+		}
+	}
+	return marks, nil
+}
+
+// openEnvelope fills e's version from an encoded envelope.
+func openEnvelope(id circle.ID, encoded []byte, opener *envelope.Opener, e *entry) (o opened, err error) {
+	o.entry = e
+	if o.envelope, err = envelope.Parse(encoded); err != nil {
+		return o, err
+	}
+	if err = o.envelope.ReadHeader(id, &e.Header); err != nil {
+		return o, err
+	}
+	if o.envelope.IsStub() {
+		o.envelope = o.envelope.Stub()
+		return o, nil
+	}
+	if opener == nil {
+		return o, errors.New("an envelope has no wrap table")
+	}
+	if o.key, err = opener.Unwrap(e.ID, o.envelope.Wraps); err != nil {
+		return o, err
+	}
+	if err = o.envelope.Open(o.key, &e.Meta); err == nil && e.Kind == folder.Stub {
+		err = errors.New("a version has no kind")
+	}
+	return o, err
+}
+
+// dropDuplicates keeps one record of each version: the newest that is not a
+// stub. A crash in the middle of a rewrite leaves two.
+func (r *Replica) dropDuplicates() {
+	count := 0
+	for _, s := range r.journal.segments {
+		count += s.live
+	}
+	r.catalog.entries = make(map[protocol.Key]*entry, count)
+	for e := range r.journal.all() {
+		old := r.catalog.entries[e.key()]
+		if old != nil && e.Kind == folder.Stub && old.Kind != folder.Stub {
+			r.journal.discard(e)
+			continue
+		} else if old != nil {
+			r.journal.discard(old)
+		}
+		r.catalog.entries[e.key()] = e
+	}
+}
+
+// showLoaded shows what is whole, and what once was. The second kind is damage:
+// hiding it would pass an older version off as the current one.
+func (r *Replica) showLoaded(marks [][]mark) {
+	shownAt := make(map[[8]byte]uint32, len(r.catalog.entries))
+	for _, list := range marks {
+		for _, m := range list {
+			shownAt[m.id] = m.shownAt
+		}
+	}
+	tree, now := r.catalog.tree, uint32(r.cfg.Now().Unix())
+	walker := r.newWalker(nil)
+	var partial []*entry
+	for e := range r.journal.all() {
+		tree.Add(&e.Version)
+		at, marked := shownAt[[8]byte(e.ID[:])]
+		delete(shownAt, [8]byte(e.ID[:]))
+		e.whole = e.Kind != folder.Stub && walker.whole(e.Content)
+		if e.durable = e.whole; !e.whole {
+			partial = append(partial, e)
+		}
+		if e.whole || marked && e.Kind != folder.Stub {
+			if e.shown, e.shownAt = true, at; at == 0 {
+				e.shownAt = now
+			}
+			tree.SetNow(int64(e.shownAt) * 1e9)
+			tree.Show(&e.Version)
+		}
+		run := r.order.run(e.Run)
+		run.reached = max(run.reached, e.Seq)
+	}
+	for _, e := range partial {
+		if e.durable = r.catalog.replaced(e); !e.durable {
+			r.startFetch(e, 0)
+		} else if e.Kind != folder.Stub {
+			r.forget(e)
+		}
+	}
+	for i, list := range marks {
+		r.journal.segments[i].lost = slices.Clone(slices.DeleteFunc(list, func(m mark) bool {
+			_, unmatched := shownAt[m.id]
+			return !unmatched || tree.Replaced(m.place)
+		}))
+	}
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"fmt"
+	"path"
+	"slices"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/store"
+)
+
+const logName = "identity/log"
+
+// The store has a copy of the log. Otherwise an old identity/ beside a newer
+// store would have it rewrapped for a device evicted since.
+func logCopyName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure), "log") }
+
+// WriteLog durably replaces the log of a home that is not running.
+func WriteLog(fsys disk.FS, log *circle.Log) error {
+	if err := fsys.Mkdir(path.Dir(logName)); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(fsys, logName, log.Marshal()); err != nil {
+		return fmt.Errorf("write the membership log: %w", err)
+	}
+	return fsys.SyncDir(".")
+}
+
+// ReadLog reads a home's log. It is empty if the home has none for the circle.
+func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) { return readLog(fsys, logName, id) }
+
+func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
+	data, err := disk.ReadFile(fsys, name)
+	if missing(err) {
+		return circle.Empty(id), nil
+	}
+	var log *circle.Log
+	if err == nil {
+		log, err = circle.Load(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the membership log (if it is damaged, remove %s and it is fetched again): %w", name, err)
+	}
+	if log.ID() != id {
+		return circle.Empty(id), nil
+	}
+	return log, nil
+}
+
+// recoverLog returns the union of the two copies. One that is damaged is made
+// good from the other, which is as new but for a crash between their writes.
+func recoverLog(cfg Config) (*circle.Log, error) {
+	if err := cfg.Disk.Mkdir(path.Dir(logName)); err != nil {
+		return nil, err
+	}
+	// A killed run may have renamed a log into place and no more.
+	for _, dir := range []string{path.Dir(logName), "."} {
+		if err := cfg.Disk.SyncDir(dir); err != nil {
+			return nil, err
+		}
+	}
+	log, err := ReadLog(cfg.Disk, cfg.Circle)
+	copied, copyErr := readLog(cfg.Disk, logCopyName(cfg.Tenure), cfg.Circle)
+	switch {
+	case copyErr != nil || copied.Len() == 0:
+		return log, err
+	case err != nil:
+		return copied, nil
+	}
+	return log.Merge(copied.Since(log.Heads()))
+}
+
+// Log returns the log as this device has seen it.
+func (r *Replica) Log() *circle.Log {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.log
+}
+
+// Merge adds records that were made here or came from a hub. When it returns,
+// the valid ones are seen: on disk, with nothing queued under the old epoch
+// able to leave. It never waits for a peer.
+func (r *Replica) Merge(records [][]byte) error {
+	return r.extendLog(func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
+}
+
+func (r *Replica) extendLog(extend func(*circle.Log) (*circle.Log, error)) error {
+	r.gate.Lock()
+	defer r.gate.Unlock()
+	if err := r.Err(); err != nil {
+		return err
+	}
+	old := r.Log()
+	log, refused := extend(old)
+	if log == old {
+		return refused
+	}
+	data := log.Marshal()
+	var err error
+	for _, name := range []string{logName, logCopyName(r.cfg.Tenure)} {
+		if err == nil {
+			err = r.store.Reserve.ForEviction(func() error { return disk.WriteFile(r.cfg.Disk, name, data) })
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		// Carrying on would mean sealing for a device known to be evicted.
+		r.stop(fmt.Errorf("write the membership log: %w", err))
+		return r.err
+	}
+	r.adopt(log)
+	return refused
+}
+
+// adopt moves to a new epoch.
+func (r *Replica) adopt(log *circle.Log) {
+	shrank := slices.ContainsFunc(r.log.Members(), func(d circle.Device) bool { return !log.Live(d.ID) })
+	r.log = log
+	r.journal.finish()
+	r.journal.wrapper = nil
+	for _, s := range slices.Clone(r.peers.sessions) {
+		s.endFlow()
+		if shrank && s.unconfirmed.wraps() || !log.Live(s.peer) && s.unconfirmed.data() {
+			s.reset()
+		}
+	}
+	if freed := r.peers.assignSlots(log, r.self); freed != 0 {
+		for _, e := range r.catalog.entries {
+			e.holders &^= freed
+		}
+		for e := range r.journal.all() {
+			if e.isThin() && !r.catalog.replaced(e) {
+				r.catalog.recount(e)
+			}
+		}
+	}
+	for _, s := range r.peers.sessions {
+		s.logChanged()
+	}
+	r.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
+	r.cfg.Wake(Rewrap)
+	r.cfg.Wake(Timers)
+	r.signal(Membership)
+}

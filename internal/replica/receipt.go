@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"context"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+)
+
+// Level is how safe a change is.
+type Level uint8
+
+// The levels. A version also has any level that one which replaced it has.
+const (
+	// Saved is durable on this disk.
+	Saved Level = iota
+	// Synced is durable on two members.
+	Synced
+	// All is durable on every online member, and on at least two.
+	All
+	levelCount
+)
+
+// Receipt stands for some versions on their way to being safe.
+type Receipt struct {
+	// Versions may be looked into only inside View.
+	Versions []*folder.Version
+
+	entries []*entry
+	reached [levelCount]int // how many entries are known to have each level
+	holders mask
+	onDisk  bool
+	barrier *barrier
+}
+
+// ReceiptFor returns a receipt for versions made earlier. Call it inside View.
+func (r *Replica) ReceiptFor(versions ...*folder.Version) *Receipt {
+	receipt := &Receipt{Versions: versions}
+	for _, v := range versions {
+		if e := r.catalog.of(v); e != nil {
+			receipt.entries = append(receipt.entries, e)
+		}
+	}
+	return receipt
+}
+
+// Wait blocks until all of a receipt has reached a level. It returns the
+// members that hold its last version.
+func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (holders []circle.DeviceID, err error) {
+	err = r.await(ctx, func() (ok bool, err error) {
+		if holders, ok = r.reached(receipt, level); !ok {
+			err = r.usable()
+		}
+		return ok, err
+	})
+	return holders, err
+}
+
+// Reached is Wait without the waiting.
+func (r *Replica) Reached(receipt *Receipt, level Level) ([]circle.DeviceID, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.reached(receipt, level)
+}
+
+func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, bool) {
+	// A removed device's peers may be removed too, for all that it knows.
+	if level > Saved && !r.log.Live(r.self) {
+		return nil, false
+	}
+	if receipt.barrier != nil && level > Saved && !r.crossed(receipt.barrier) {
+		return nil, false
+	}
+	online := r.peers.online()
+	for i := &receipt.reached[level]; *i < len(receipt.entries); *i++ {
+		e := r.atLevel(receipt.entries[*i], level, online)
+		if e == nil {
+			return nil, false
+		}
+		receipt.holders, receipt.onDisk = e.holders, e.durable
+	}
+	return r.holderIDs(receipt.holders, receipt.onDisk), true
+}
+
+// atLevel returns e, or a successor, that has the level.
+func (r *Replica) atLevel(e *entry, level Level, online mask) *entry {
+	for ; e != nil; e = e.next {
+		switch {
+		case level == Saved:
+			if e.durable {
+				return e
+			}
+		case e.copies() < 2:
+		case level == Synced, e.durable && e.holders&online == online, e.next == nil && r.catalog.replaced(e):
+			return e
+		}
+	}
+	return nil
+}
+
+// barrier marks the point up to which a caller wants what the peers hold.
+type barrier struct {
+	ping uint64
+	// awaited is what was on its way when the last peer answered the ping.
+	awaited  []protocol.Key
+	answered bool
+}
+
+// Barrier returns a receipt for all that is here now. Above Saved, it also
+// waits until all that online members hold now is here.
+func (r *Replica) Barrier() *Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.peers.pings++
+	for f := range r.peers.flows() {
+		f.pingDue = true
+		f.wake(lane.Urgent)
+	}
+	return &Receipt{entries: r.below(All), barrier: &barrier{ping: r.peers.pings}}
+}
+
+// below returns the current versions that lack a level.
+func (r *Replica) below(level Level) (entries []*entry) {
+	online := r.peers.online()
+	for e := range r.journal.all() {
+		if e.whole && e.next == nil && r.atLevel(e, level, online) == nil && !r.catalog.replaced(e) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// Settled reports whether all that is here has reached a level.
+func (r *Replica) Settled(level Level) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.below(level)) == 0
+}
+
+func (r *Replica) crossed(b *barrier) bool {
+	if !b.answered {
+		if r.catchUp.starting || !r.catchUp.filled {
+			return false
+		}
+		for _, s := range r.peers.sessions {
+			if s.slot != 0 && (s.flow == nil || !s.flow.gotOffers || s.flow.pong < b.ping) {
+				return false
+			}
+		}
+		b.answered, b.awaited = true, r.incoming()
+	}
+	return r.arrived(&b.awaited)
+}

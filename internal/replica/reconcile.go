@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+)
+
+// reconciler finds which of our essential versions the peer lacks, and offers
+// them. Each end sums its keys by range and asks about the ranges that differ,
+// so the traffic follows the differences. It trusts nothing from before the
+// flow, which is why an old, empty or cloned disk needs no special case.
+type reconciler struct {
+	// items is what was essential and durable when the flow began. Later
+	// versions are announced as they come.
+	items  []item
+	sorted sync.Once
+
+	answers []protocol.Range // to summarise for the peer
+	asks    []protocol.Range // to send
+	open    int              // summaries that the peer still owes
+	lacking []*entry
+	// lost is set if the peer lacks something that it once said it held.
+	lost bool
+
+	offers     []protocol.Have
+	offersDue  bool // the offers are complete, and their end is unsent
+	madeOffers bool
+	gotOffers  bool
+}
+
+type item struct {
+	key   protocol.Key
+	entry *entry
+}
+
+// maxAsks bounds the summaries that a peer may have waiting here.
+const maxAsks = 1 << 20
+
+func (f *flow) begin(r *Replica) {
+	f.items = make([]item, 0, len(r.catalog.entries))
+	for e := range r.journal.all() {
+		if !e.durable {
+			r.catalog.dropHolder(e, f.slot)
+		} else if r.catalog.essential(e) {
+			f.items = append(f.items, item{e.key(), e})
+		}
+	}
+	// The whole range is summarised unasked.
+	f.answers, f.open = []protocol.Range{{}}, 1
+}
+
+// sortOnce does not need the lock. Nothing reads or frees items before it.
+func (c *reconciler) sortOnce() {
+	c.sorted.Do(func() {
+		slices.SortFunc(c.items, func(a, b item) int { return bytes.Compare(a.key[:], b.key[:]) })
+	})
+}
+
+func within(items []item, g protocol.Range) []item {
+	items = items[sort.Search(len(items), func(i int) bool { return g.Compare(items[i].key) >= 0 }):]
+	return items[:sort.Search(len(items), func(i int) bool { return g.Compare(items[i].key) > 0 })]
+}
+
+func sumOf(items []item) protocol.Sum {
+	if len(items) == 0 {
+		return protocol.Sum{}
+	}
+	h := sha256.New()
+	buf := make([]byte, 0, min(len(items), 256)*len(protocol.Key{}))
+	for part := range slices.Chunk(items, 256) {
+		buf = buf[:0]
+		for i := range part {
+			buf = append(buf, part[i].key[:]...)
+		}
+		h.Write(buf)
+	}
+	return protocol.Sum(h.Sum(buf[:0]))
+}
+
+func summarise(items []item, g protocol.Range) protocol.Summary {
+	s := protocol.Summary{Range: g}
+	if items = within(items, g); len(items) <= protocol.MaxListed || g.Depth == protocol.MaxDepth {
+		for _, it := range items[:min(len(items), protocol.MaxListed)] {
+			s.Keys = append(s.Keys, it.key)
+		}
+		return s
+	}
+	s.Sums = new([protocol.Fanout]protocol.Sum)
+	for i := range s.Sums {
+		s.Sums[i] = sumOf(within(items, g.Part(i)))
+	}
+	return s
+}
+
+// appendReconciliation may let go of the lock for a while.
+func (f *flow) appendReconciliation(frame []byte) []byte {
+	for len(f.asks) > 0 && len(frame) < frameTarget {
+		frame = protocol.AppendAsk(frame, pop(&f.asks))
+	}
+	if n := min(len(f.answers), 1024); n > 0 {
+		r, answers, items := f.session.r, f.answers[:n], f.items
+		f.answers = f.answers[n:]
+		r.mu.Unlock()
+		f.sortOnce()
+		for _, g := range answers {
+			frame = protocol.AppendSummary(frame, summarise(items, g))
+		}
+		r.mu.Lock()
+	}
+	for n := 0; n < 4*maxHaves && len(f.offers) > 0; n++ {
+		frame = protocol.AppendHave(frame, pop(&f.offers))
+	}
+	if f.offersDue && len(f.offers) == 0 {
+		frame, f.offersDue = protocol.AppendOffered(frame), false
+	}
+	return frame
+}
+
+// reconcile takes the peer's part in the comparison. The caller has called
+// sortOnce if d has summaries.
+func (f *flow) reconcile(d *protocol.Data) error {
+	r := f.session.r
+	if f.answers = append(f.answers, d.Asks...); len(f.answers) > maxAsks {
+		return errors.New("the peer has asked about too many ranges")
+	}
+	for _, s := range d.Summaries {
+		if f.open--; f.open < 0 {
+			return errors.New("the peer sent a summary that was not asked for")
+		}
+		f.compare(s)
+	}
+	if f.open == 0 && !f.madeOffers {
+		f.makeOffers()
+		r.noteHolders()
+	}
+	if d.Offered && !f.gotOffers {
+		f.gotOffers = true
+		r.awaitIncoming()
+	}
+	if f.madeOffers && f.gotOffers && len(f.answers) == 0 {
+		f.items = nil
+	}
+	if len(f.asks)+len(f.answers) > 0 || f.offersDue {
+		f.wake(lane.Bulk)
+	}
+	return nil
+}
+
+func (f *flow) compare(s protocol.Summary) {
+	items := within(f.items, s.Range)
+	if s.Sums == nil {
+		for _, it := range items {
+			f.learn(it.entry, slices.Contains(s.Keys, it.key))
+		}
+		return
+	}
+	for i, theirs := range s.Sums {
+		g := s.Range.Part(i)
+		part := within(items, g)
+		if same := sumOf(part) == theirs; same || theirs == (protocol.Sum{}) {
+			for _, it := range part {
+				f.learn(it.entry, same)
+			}
+		} else if len(part) > 0 {
+			f.asks = append(f.asks, g)
+			f.open++
+		}
+	}
+}
+
+// learn replaces whatever the peer said of e before.
+func (f *flow) learn(e *entry, held bool) {
+	if held {
+		e.holders |= f.slot
+		return
+	}
+	f.lost = f.lost || e.holders&f.slot != 0
+	f.session.r.catalog.dropHolder(e, f.slot)
+	f.lacking = append(f.lacking, e)
+}
+
+// makeOffers offers what the peer lacks along with its history, oldest first.
+func (f *flow) makeOffers() {
+	c := &f.session.r.catalog
+	// A save that was replaced in its absence still needs an answer.
+	for _, e := range c.thinEntries() {
+		if e.durable && e.holders&f.slot == 0 && !c.essential(e) {
+			f.lacking = append(f.lacking, e)
+		}
+	}
+	held := func(e *entry) bool { return e.holders&f.slot != 0 && !f.lost }
+	for _, e := range c.withHistory(f.lacking, held) {
+		if e.durable {
+			f.offers = append(f.offers, e.have(true))
+		}
+	}
+	f.lacking, f.madeOffers, f.offersDue = nil, true, true
+	if f.lost {
+		f.session.r.saveHoldersSoon()
+	}
+}

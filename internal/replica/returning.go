@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+	"lockbox/internal/store"
+)
+
+// A device that joins again, or founds a new circle, starts an empty index and
+// leaves its old one as an attic. A thief may have written anything there, so
+// none of it is offered as it is. Once the device has caught up, the files that
+// only the attic has are saved anew, replacing nothing, and the attic is deleted.
+// Chunks are shared, so no content is copied.
+
+func (r *Replica) findAttic() ([]string, error) {
+	dirs, err := store.IndexDirs(r.cfg.Disk)
+	return slices.DeleteFunc(dirs, func(dir string) bool { return dir == store.IndexDir(r.cfg.Tenure) }), err
+}
+
+func (r *Replica) bringBack() error {
+	r.mu.Lock()
+	attic, ready := r.upkeep.attic, !r.catchUp.behind() && r.usable() == nil
+	r.mu.Unlock()
+	if len(attic) == 0 || !ready {
+		return nil
+	}
+	for _, dir := range attic {
+		old, err := r.readAttic(dir)
+		if err != nil {
+			return err
+		}
+		for _, v := range old {
+			if _, err := r.Change(lane.Bulk, v.plan(r)); store.IsFull(err) {
+				return err
+			} else if err != nil {
+				return nil // removed again, or stopped: the attic stays
+			}
+		}
+		if err := r.store.Commit(lane.Bulk); err != nil {
+			return err
+		}
+		if err := store.RemoveIndex(r.cfg.Disk, dir); err != nil {
+			return err
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.upkeep.attic = nil
+	r.upkeep.garbage++
+	r.sayHello()
+	r.signal(Membership)
+	return nil
+}
+
+// atticFile is a version that was current when its tenure ended.
+type atticFile struct {
+	path string
+	*folder.Version
+}
+
+func (a atticFile) plan(r *Replica) func(*folder.Tree) ([]folder.Draft, error) {
+	return func(tree *folder.Tree) ([]folder.Draft, error) {
+		if e := r.catalog.of(a.Version); e != nil && e.shown || tree.Replaced(a.Place) {
+			return nil, nil
+		}
+		return tree.PlanBeside(r.cfg.Rand, a.path, a.Meta)
+	}
+}
+
+// readAttic returns an attic's current files, links and directories, parents
+// first.
+func (r *Replica) readAttic(dir string) ([]atticFile, error) {
+	tree := folder.NewTree(func(id circle.DeviceID) string { return id.String()[:8] })
+	tree.ShowOrphans(true)
+	var table *envelope.Table
+	var openers []*envelope.Opener
+	versions := map[protocol.Key]*folder.Version{}
+	var order []protocol.Key
+	err := scanIndex(r.cfg.Disk, dir, func(s StoredEnvelope) {
+		if s.Table != table {
+			table, openers = s.Table, nil
+			for _, kem := range r.cfg.KEM {
+				if opener, err := table.Opener(table.Sender, kem); err == nil {
+					openers = append(openers, opener)
+				}
+			}
+		}
+		v := &folder.Version{Header: s.Header}
+		for _, opener := range openers {
+			if key, err := opener.Unwrap(v.ID, s.Envelope.Wraps); err == nil && s.Envelope.Open(key, &v.Meta) != nil {
+				v.Meta = folder.Meta{}
+			}
+		}
+		key := protocol.KeyOf(v.ID)
+		if versions[key] == nil {
+			order = append(order, key)
+		}
+		if versions[key] == nil || v.Kind != folder.Stub {
+			versions[key] = v
+		}
+	})
+	walker := r.newWalker(nil)
+	for _, key := range order {
+		v := versions[key]
+		if tree.Add(v); v.Kind != folder.Stub && walker.whole(v.Content) {
+			tree.Show(v)
+		}
+	}
+	if err == nil {
+		err = walker.err
+	}
+	var files []atticFile
+	for _, key := range order {
+		v := versions[key]
+		if (v.Kind == folder.File || v.Kind == folder.Symlink || v.Kind == folder.Dir) && !tree.Replaced(v.Place) && walker.whole(v.Content) {
+			files = append(files, atticFile{tree.Path(v), v})
+		}
+	}
+	slices.SortStableFunc(files, func(a, b atticFile) int { return len(a.path) - len(b.path) })
+	return files, err
+}

@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+)
+
+const (
+	// MaxFrame bounds the frames of a session.
+	MaxFrame = protocol.MaxFrame
+	// outsiderTime is how long a session with no member at one end lasts: long
+	// enough to show a join, or to be shown a removal.
+	outsiderTime = 2 * time.Second
+	// maxOutsiders bounds such sessions.
+	maxOutsiders = 64
+)
+
+// Link is the connection under a session. Its methods are called under the
+// replica's lock, so they neither block nor call back.
+type Link interface {
+	// Wake says that Next may have a frame for the lane.
+	Wake(lane.Lane)
+	// Reset ends the connection. No byte still unsent may leave afterwards.
+	Reset()
+}
+
+// Session is the conversation with one peer over one connection. It exchanges
+// logs with anyone, and has a flow only while both ends are members in the same
+// epoch.
+type Session struct {
+	r    *Replica
+	peer circle.DeviceID
+	link Link
+
+	closed  bool
+	cleared bool // the device has asked around since it was last out of contact
+	slot    mask // zero unless the peer is a member
+	dropAt  time.Time
+	heard   time.Time
+
+	sent, got   [lane.Count]uint32
+	unconfirmed unconfirmed
+
+	helloDue, refuse bool
+	said             circle.Epoch    // in our last hello
+	theirs           *protocol.Hello // their last, without its records
+	// told is the pair of epochs, ours and theirs, that records were sent for.
+	told [2]circle.Epoch
+
+	flow *flow
+}
+
+// unconfirmed tracks frames that may still be in a buffer on this machine.
+type unconfirmed [lane.Count]struct {
+	confirmed, lastData, lastWraps uint32
+}
+
+func (u *unconfirmed) data() bool {
+	return u[lane.Urgent].lastData > u[lane.Urgent].confirmed || u[lane.Bulk].lastData > u[lane.Bulk].confirmed
+}
+
+func (u *unconfirmed) wraps() bool {
+	return u[lane.Urgent].lastWraps > u[lane.Urgent].confirmed || u[lane.Bulk].lastWraps > u[lane.Bulk].confirmed
+}
+
+// Connect starts a session with whoever has proved that they hold peer's key.
+// It replaces any earlier session with them.
+func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p, now := &r.peers, r.cfg.Now()
+	s := &Session{r: r, peer: peer, link: link, heard: now}
+	if i := slices.IndexFunc(p.sessions, func(old *Session) bool { return old.peer == peer }); i >= 0 {
+		p.sessions[i].reset()
+	}
+	if r.err != nil || peer == r.self || !r.log.Live(peer) && len(p.sessions) >= len(p.slots)+maxOutsiders {
+		s.closed = true
+		link.Reset()
+		return s
+	}
+	if !now.Before(p.askUntil) {
+		p.askUntil = now.Add(askTime)
+	}
+	p.sessions = append(p.sessions, s)
+	s.logChanged()
+	r.clearSessions()
+	r.signal(Membership)
+	return s
+}
+
+// Close says that the connection has ended.
+func (s *Session) Close() {
+	s.r.locked(s.close)
+}
+
+func (s *Session) close() {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	s.endFlow()
+	s.r.peers.sessions = slices.DeleteFunc(s.r.peers.sessions, func(other *Session) bool { return other == s })
+	s.r.cfg.Wake(Timers)
+	s.r.signal(Membership)
+}
+
+func (s *Session) reset() {
+	s.link.Reset()
+	s.close()
+}
+
+func (s *Session) sayHello() {
+	s.helloDue = true
+	s.link.Wake(lane.Urgent)
+}
+
+func (r *Replica) sayHello() {
+	for _, s := range r.peers.sessions {
+		s.sayHello()
+	}
+}
+
+func (s *Session) logChanged() {
+	r := s.r
+	s.slot = r.peers.slot(s.peer)
+	if s.slot != 0 && !errors.Is(r.usable(), ErrRemoved) {
+		s.dropAt = time.Time{}
+	} else if s.dropAt.IsZero() {
+		s.dropAt = r.cfg.Now().Add(outsiderTime)
+		r.wakeAt(s.dropAt)
+	}
+	s.sayHello()
+	s.startFlow()
+}
+
+// holdTheirs reports whether our log has all that the peer last said it has.
+func (s *Session) holdTheirs() bool {
+	return s.theirs != nil && s.theirs.Epoch != circle.Epoch{} &&
+		!slices.ContainsFunc(s.theirs.Heads, func(id circle.RecordID) bool { return !s.r.log.Has(id) })
+}
+
+// hello says what the peer may know. An outsider learns only of its own
+// removal, and that its leave has been stored.
+func (s *Session) hello() *protocol.Hello {
+	r := s.r
+	h := &protocol.Hello{Refused: s.refuse}
+	s.helloDue, s.refuse = false, false
+	if s.slot != 0 {
+		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
+		h.Ready, h.Filled, h.Rewrapped = s.cleared, r.catchUp.filled, r.rewrapped()
+	}
+	s.said = h.Epoch
+	if s.theirs == nil && !h.Refused {
+		return h
+	}
+	var theirs protocol.Hello
+	if s.theirs != nil {
+		theirs = *s.theirs
+	}
+	if _, known := r.log.Device(s.peer); known && s.holdTheirs() {
+		h.Ack = theirs.Epoch
+	}
+	if pair := [2]circle.Epoch{r.log.Epoch(), theirs.Epoch}; pair != s.told && pair[0] != pair[1] {
+		s.told = pair
+		size := 0
+		for _, record := range r.log.Tell(s.peer, theirs.Heads) {
+			if size += len(record); size > MaxFrame*3/4 {
+				break // the peer's next hello brings the rest
+			}
+			h.Records = append(h.Records, record)
+		}
+	}
+	return h
+}
+
+// hear takes a peer's hello. It is called without the lock.
+func (s *Session) hear(h *protocol.Hello) error {
+	r := s.r
+	if len(h.Records) > 0 {
+		// Records that do not count are no reason to hang up: the ones that we
+		// have for the peer may be what settles the matter.
+		_ = r.extendLog(func(log *circle.Log) (*circle.Log, error) { return log.Hear(s.peer, h.Records) })
+		h.Records = nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s.closed {
+		return ErrClosed
+	}
+	news := s.theirs == nil || s.theirs.Epoch != h.Epoch
+	if s.theirs = h; news && h.Epoch != r.log.Epoch() {
+		s.sayHello()
+	}
+	r.clearSessions()
+	s.startFlow()
+	r.awaitIncoming()
+	r.signal(Membership)
+	return nil
+}
+
+// startFlow starts a flow if both ends have agreed to one.
+func (s *Session) startFlow() {
+	if s.flow == nil && s.theirs != nil && s.theirs.Ready {
+		s.flowIn(s.theirs.Epoch)
+	}
+}
+
+// flowIn returns the flow, which it starts if need be, or nil if no file data
+// may pass in that epoch. Both gates rest on this, and on adopt ending flows.
+func (s *Session) flowIn(epoch circle.Epoch) *flow {
+	r := s.r
+	if s.closed || !s.cleared || s.slot == 0 || epoch != r.log.Epoch() || r.usable() != nil {
+		return nil
+	}
+	if s.flow == nil {
+		s.flow = newFlow(s)
+	}
+	return s.flow
+}
+
+func (s *Session) endFlow() {
+	if f := s.flow; f != nil {
+		s.flow = nil
+		s.r.dropSource(f)
+	}
+}

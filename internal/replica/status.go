@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/store"
+)
+
+// CatchingUp is the State of a member that may not have everything yet.
+const CatchingUp = "catching-up"
+
+// Status is a summary of the replica at one instant.
+type Status struct {
+	// State is CatchingUp, or what the log says of this device.
+	State string
+	Epoch circle.Epoch
+	Files int
+	// Unsynced counts files with fewer than two copies. UnsyncedChanges counts
+	// deletions and directories too.
+	Unsynced, UnsyncedChanges int
+	// Incoming counts versions that online peers have and that are not here yet.
+	Incoming       int
+	StaleEnvelopes int
+	Conflicts      int
+	// Returning is set while the keys of an earlier tenure are still needed.
+	Returning bool
+	DiskFull  bool
+	// LastHeard is when a member last sent a frame in this run.
+	LastHeard                time.Time
+	BytesSent, BytesReceived int64
+	// Refused counts pushes turned away for naming another epoch.
+	Refused int64
+	// Peers has the members that are connected.
+	Peers []PeerStatus
+}
+
+// PeerStatus is what a connected member has said of itself.
+type PeerStatus struct {
+	ID circle.DeviceID
+	// Epoch equals ours if the peer's disk has every record of our log.
+	Epoch circle.Epoch
+	// Rewrapped says that the peer keeps no wrap from before that epoch.
+	Rewrapped bool
+}
+
+// Status is cheap, however large the folder.
+func (r *Replica) Status() Status {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := Status{
+		State: CatchingUp, Epoch: r.log.Epoch(),
+		Files: r.catalog.tree.Files(), Conflicts: r.catalog.tree.Conflicts(),
+		Incoming: len(r.fetcher.wants), StaleEnvelopes: r.staleEnvelopes(),
+		Returning: len(r.upkeep.attic) > 0, DiskFull: r.upkeep.full,
+		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
+		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
+	}
+	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning) {
+		s.State = device.State.String()
+	}
+	for _, e := range r.catalog.thinEntries() {
+		if !r.catalog.replaced(e) {
+			if s.UnsyncedChanges++; e.Kind == folder.File || e.Kind == folder.Symlink {
+				s.Unsynced++
+			}
+		}
+	}
+	for _, t := range r.fetcher.fetches {
+		if !t.done && !t.hopeless && t.sources != 0 {
+			s.Incoming++
+		}
+	}
+	for _, session := range r.peers.sessions {
+		if session.slot == 0 {
+			continue
+		}
+		peer := PeerStatus{ID: session.peer}
+		if h := session.theirs; h != nil {
+			if peer.Epoch, peer.Rewrapped = h.Epoch, h.Rewrapped; h.Ack == s.Epoch {
+				peer.Epoch = s.Epoch
+			}
+		}
+		s.Peers = append(s.Peers, peer)
+	}
+	return s
+}
+
+func (r *Replica) staleEnvelopes() int {
+	return r.journal.staleEnvelopes(r.log.Epoch()) + len(r.upkeep.attic)
+}
+
+// Reachable reports whether any member is connected, or may be about to be
+// because the device has only just started.
+func (r *Replica) Reachable() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.peers.online() != 0 || r.catchUp.starting
+}
+
+// Holders returns the members with a durable copy of v. Call it inside View.
+func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
+	if e := r.catalog.of(v); e != nil {
+		return r.holderIDs(e.holders, e.durable)
+	}
+	return nil
+}
+
+// OnlyOn counts the versions that, as far as this device knows, no member but
+// the given one holds.
+func (r *Replica) OnlyOn(id circle.DeviceID) (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slot := r.peers.slot(id)
+	for _, e := range r.catalog.entries {
+		if e.holders == slot && e.whole == (id == r.self) && (slot != 0 || id == r.self) && e.Kind != folder.Stub && !r.catalog.replaced(e) {
+			n++
+		}
+	}
+	for _, w := range r.fetcher.wants {
+		if w.holders == slot {
+			n++
+		}
+	}
+	return n
+}
+
+// Inspection is what a version's stored envelope says.
+type Inspection struct {
+	Epoch      circle.Epoch
+	Recipients []circle.DeviceID
+	Holders    []circle.DeviceID
+	// Wraps has the stored bytes for each recipient.
+	Wraps map[circle.DeviceID][]byte
+}
+
+// Inspect reads v's envelope from the disk.
+func (r *Replica) Inspect(v *folder.Version) (Inspection, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := r.catalog.of(v)
+	if e == nil || e.Kind == folder.Stub {
+		return Inspection{}, errors.New("that version is no longer kept")
+	}
+	o, err := r.journal.read(e)
+	if errors.Is(err, store.ErrDamaged) {
+		if e.loc.File != 0 {
+			r.loseEnvelopes(e)
+		}
+		return Inspection{}, ErrDamaged
+	} else if err != nil {
+		return Inspection{}, err
+	}
+	table := r.journal.segment(e.loc.File).table
+	in := Inspection{
+		Epoch: table.Epoch, Recipients: slices.Clone(table.Recipients),
+		Holders: r.holderIDs(e.holders, e.durable), Wraps: map[circle.DeviceID][]byte{},
+	}
+	for i, id := range table.Recipients {
+		in.Wraps[id] = o.envelope.Wraps[i*envelope.WrapSize:][:envelope.WrapSize]
+	}
+	return in, nil
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/store"
+)
+
+// EventKind says what an Event reports.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	// EpochSeen reports the Log at start, and each later one once it is seen.
+	EpochSeen EventKind = 1 + iota
+	// EnvelopeSent reports an envelope put in a frame for Peer.
+	EnvelopeSent
+	// EnvelopeAccepted reports an envelope from Peer that passed the gate in.
+	EnvelopeAccepted
+	// EnvelopeStored reports an envelope written to disk, first or anew.
+	EnvelopeStored
+	// PushRefused reports envelopes from Peer that named another Epoch.
+	PushRefused
+	// VersionShown reports a version taking its place in the folder.
+	VersionShown
+)
+
+// Event is one step that bears on a promise. Its pointers and slices are valid
+// only during the call. Events may come from several goroutines at once.
+type Event struct {
+	Kind  EventKind
+	Epoch circle.Epoch
+	Log   *circle.Log
+	Peer  circle.DeviceID
+	ID    folder.VersionID
+	// Version is set for VersionShown.
+	Version *folder.Version
+	// Envelope holds the very bytes, and Table the one that its wraps are under.
+	Envelope envelope.Envelope
+	Table    *envelope.Table
+}
+
+func (r *Replica) tap(e Event) {
+	if r.cfg.Tap != nil {
+		r.cfg.Tap(e)
+	}
+}
+
+func (r *Replica) tapEnvelope(kind EventKind, peer circle.DeviceID, id folder.VersionID, e envelope.Envelope, t *envelope.Table) {
+	if !e.IsStub() {
+		r.tap(Event{Kind: kind, Epoch: t.Epoch, Peer: peer, ID: id, Envelope: e, Table: t})
+	}
+}
+
+// StoredEnvelope is an envelope found on a disk.
+type StoredEnvelope struct {
+	File     string
+	Header   folder.Header
+	Envelope envelope.Envelope
+	Table    *envelope.Table
+}
+
+// Scan reads every envelope with wraps in a home, of any tenure, whether or not
+// the device still uses it. It needs no keys and changes nothing. A running
+// device may remove a file meanwhile, which is an fs.ErrNotExist.
+func Scan(fsys disk.FS, visit func(StoredEnvelope)) error {
+	dirs, err := store.IndexDirs(fsys)
+	for _, dir := range dirs {
+		err = errors.Join(err, scanIndex(fsys, dir, func(s StoredEnvelope) {
+			if !s.Envelope.IsStub() {
+				visit(s)
+			}
+		}))
+	}
+	return err
+}
+
+func scanIndex(fsys disk.FS, dir string, visit func(StoredEnvelope)) error {
+	return store.EachSegment(fsys, dir, func(name string, data []byte) error {
+		table, err := segmentTable(data)
+		if table == nil {
+			return err
+		}
+		for record := range store.Records(data) {
+			if record.Kind != store.KindEnvelope {
+				continue
+			}
+			s := StoredEnvelope{File: name, Table: table}
+			if s.Envelope, err = envelope.Parse(record.Payload); err == nil && s.Envelope.ReadHeader(table.Circle, &s.Header) == nil {
+				visit(s)
+			}
+		}
+		return nil
+	})
+}
+
+func missing(err error) bool { return errors.Is(err, fs.ErrNotExist) }

@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/content"
+	"lockbox/internal/store"
+)
+
+const (
+	// History is thinned at least this often, and the store scrubbed a little.
+	upkeepPeriod = time.Hour
+	// A collection walks the whole store, so it waits for this much that may
+	// be garbage.
+	minGarbage = 16 << 20
+	minWritten = 256 << 20
+)
+
+// upkeep is the state of the work that nobody waits for.
+type upkeep struct {
+	// These are used without the lock.
+	written     atomic.Int64 // chunk bytes since the last collection
+	damaged     atomic.Bool  // a chunk was dropped, and its versions are not yet found
+	everDamaged atomic.Bool
+
+	lostMarks bool     // the store had marks without envelopes at start
+	attic     []string // index directories of earlier tenures
+	full      bool     // something was refused for want of space
+
+	reserved    int64 // the index size that the reserve was made for
+	newPast     int   // versions replaced since the last thinning
+	newPastSize int64
+	garbage     int64 // content forgotten since the last collection
+	kept        int64 // content kept by it
+	periodAt    time.Time
+	scrubbed    int
+	verifying   map[*verification]bool
+
+	holdersAt time.Time // when to save the holders; zero if they are saved
+}
+
+func (r *Replica) noteFull() {
+	if r.store.Reserve.MarkShort(); !r.upkeep.full {
+		r.upkeep.full = true
+		r.cfg.Wake(Upkeep)
+		r.signal(Membership)
+	}
+}
+
+// noteGrowth is called after the index has grown.
+func (r *Replica) noteGrowth() {
+	if u := &r.upkeep; r.store.Reserve.Check() != nil {
+		r.noteFull()
+	} else if r.journal.size() > u.reserved || u.collectionDue() {
+		r.cfg.Wake(Upkeep)
+	}
+}
+
+// noteHistory is called when e is replaced.
+func (r *Replica) noteHistory(e *entry) {
+	u := &r.upkeep
+	u.newPast++
+	if u.newPastSize += e.Content.Size; r.thinningDue() {
+		r.cfg.Wake(Upkeep)
+	}
+}
+
+// thinningDue keeps the cost of thinning in step with the saves.
+func (r *Replica) thinningDue() bool {
+	u := &r.upkeep
+	return u.newPast > max(256, r.catalog.tree.Past()/4) || u.newPastSize > max(minWritten, u.kept/4) || u.full && u.newPast > 0
+}
+
+func (u *upkeep) collectionDue() bool {
+	return u.garbage > max(minGarbage, u.kept/8) || u.written.Load() > max(minWritten, u.kept)
+}
+
+func (r *Replica) keepUp() time.Time {
+	r.mu.Lock()
+	u, now := &r.upkeep, r.cfg.Now()
+	first, periodic := u.periodAt.IsZero(), !now.Before(u.periodAt)
+	if periodic {
+		u.periodAt = now.Add(upkeepPeriod)
+	}
+	if periodic || r.thinningDue() {
+		r.thinHistory()
+	}
+	unused := u.garbage+u.written.Load() > 0
+	collect := u.collectionDue() || unused && (u.full || periodic && !first)
+	holders := !u.holdersAt.IsZero() && !now.Before(u.holdersAt)
+	r.mu.Unlock()
+
+	errs := []error{r.findDamage(), r.saveFilled(), r.bringBack()}
+	if collect || periodic && r.store.Chunks.Crowded() {
+		errs = append(errs, r.collect())
+	}
+	errs = append(errs, r.refillReserve())
+	if holders {
+		errs = append(errs, r.saveHolders(), r.store.Chunks.WriteListings(false))
+		r.store.Rest()
+	}
+	if periodic && !first {
+		errs = append(errs, r.scrub())
+		r.store.Rest()
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, err := range errs {
+		r.diskError(err)
+	}
+	again := u.periodAt
+	if u.full {
+		again = now.Add(retryTime)
+	}
+	if !u.holdersAt.IsZero() && u.holdersAt.Before(again) {
+		again = u.holdersAt
+	}
+	return again
+}
+
+// thinHistory forgets the replaced versions that have had their time.
+func (r *Replica) thinHistory() {
+	u, retention := &r.upkeep, r.cfg.Retention
+	u.newPast, u.newPastSize = 0, 0
+	if r.usable() != nil {
+		return // a removed device erases nothing
+	}
+	if u.full {
+		retention.Bytes = 1
+	}
+	now := r.cfg.Now()
+	forgot := false
+	for _, v := range r.catalog.tree.Expired(now.UnixNano(), retention) {
+		// A save that someone may be waiting on stays until a peer answers.
+		if e := r.catalog.of(v); e != nil && e.whole && !(e.thin && e.isThin()) {
+			r.forget(e)
+			forgot = true
+		}
+	}
+	if forgot {
+		r.cfg.Wake(Rewrap)
+	}
+}
+
+// refillReserve sizes the reserve, and ends a spell of being full.
+func (r *Replica) refillReserve() error {
+	r.mu.Lock()
+	size := r.journal.size()
+	due := r.upkeep.full || size >= r.upkeep.reserved
+	size += size/4 + 32<<10
+	r.mu.Unlock()
+	if !due {
+		return nil
+	}
+	err := r.store.Reserve.Refill(size)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.upkeep.reserved = size; err == nil && r.upkeep.full && r.store.Reserve.Check() == nil {
+		// Pushes were dropped meanwhile. New sessions find out which.
+		r.upkeep.full = false
+		r.resetSessions()
+		r.cfg.Wake(Rewrap)
+		r.signal(Membership)
+	}
+	return err
+}
+
+// collect frees the chunks that no version, reader or writer uses.
+func (r *Replica) collect() error {
+	r.store.Chunks.FinishPacks()
+	r.mu.Lock()
+	u := &r.upkeep
+	if len(u.attic) > 0 || r.usable() != nil || r.catchUp.behind() {
+		r.mu.Unlock()
+		return nil // chunks may be here ahead of their versions
+	}
+	collection := r.store.Chunks.BeginCollection()
+	roots := r.leases.pinned()
+	for _, e := range r.catalog.entries {
+		if e.Content.Stored() {
+			roots = append(roots, e.Content)
+		}
+	}
+	u.garbage = 0
+	u.written.Store(0)
+	r.mu.Unlock()
+
+	var kept int64
+	marker := r.newWalker(func(ref content.Ref) {
+		if ref.Level == 0 {
+			kept += ref.Size
+		}
+	})
+	for _, root := range roots {
+		marker.whole(root)
+	}
+	r.locked(func() { u.kept = kept })
+	if marker.err != nil {
+		return marker.err
+	}
+	if err := collection.Sweep(); !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	r.noteDamage()
+	return nil
+}
