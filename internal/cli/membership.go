@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"lockbox/internal/api"
 	"lockbox/internal/text"
@@ -68,10 +67,6 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 			e.printf("Every online member has rewrapped its files.")
 		}
 	})
-	if time.Since(plan.LastWrite) < 30*24*time.Hour {
-		e.notef("%s last changed a file %s. To see what undoing its changes would do, give the time that it was lost to:\n"+
-			"  lockbox restore --device %s --since TIME --dry-run", target.Name, text.Ago(plan.LastWrite, time.Now()), short(target.ID))
-	}
 	if waitErr != nil {
 		return waitError(fmt.Errorf("the eviction stands, but the wait for rewrapping ended: %w", waitErr))
 	}

@@ -82,7 +82,7 @@ func (n *Node) Tree(path string) map[string]string {
 	w := n.world
 	w.t.Helper()
 	local := w.Path("got-" + rand.Text())
-	defer os.RemoveAll(local)
+	defer w.remove(local)
 	n.Run("get", "--", "/"+path, local)
 	return w.ReadTree(local)
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"lockbox/internal/api"
 )
 
 // freeAddr returns an unused loopback address, below the ports that the system
@@ -96,6 +98,29 @@ func (nw *network) attach(n *Node) {
 		fmt.Sprintf("link set %s master switch up", port))
 	nw.ip(n.enter, "link set lo up", "link set eth0 addrgenmode none", "link set eth0 up")
 	n.Move()
+}
+
+// LimitDisk gives a new node of an isolated world a home on a disk of its own,
+// of the given size. Only the node's own processes see it at Home.
+func (n *Node) LimitDisk(size int) {
+	w := n.world
+	w.t.Helper()
+	w.check(os.Mkdir(n.Home, 0o700))
+	pid, enter := w.network.hold(slices.Concat(n.enter, []string{"unshare", "--mount"}))
+	n.enter = slices.Concat(enter, []string{"--mount"})
+	n.API = api.NewClient("/proc/" + pid + "/root" + n.Home)
+	n.Exec("mount", "-t", "tmpfs", "-o", fmt.Sprint("mode=700,size=", size), "tmpfs", n.Home)
+}
+
+// Exec runs another program as if on the node, and returns its output.
+func (n *Node) Exec(command ...string) string {
+	n.world.t.Helper()
+	line := slices.Concat(n.enter, command)
+	out, err := exec.Command(line[0], line[1:]...).CombinedOutput()
+	if err != nil {
+		n.world.t.Fatalf("%s: %q: %v: %s", n.Name, command, err, out)
+	}
+	return string(out)
 }
 
 func (n *Node) host() string {

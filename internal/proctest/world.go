@@ -3,6 +3,7 @@ package proctest
 import (
 	"crypto/rand"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -50,7 +51,21 @@ func (w *World) close() {
 			w.t.Logf("%s logged:\n%s", n.Name, log[max(0, len(log)-4096):])
 		}
 	}
-	w.check(os.RemoveAll(w.Dir))
+	w.remove(w.Dir)
+}
+
+// remove deletes a tree, read-only directories and all.
+func (w *World) remove(root string) {
+	if os.RemoveAll(root) == nil {
+		return
+	}
+	w.check(filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.IsDir() {
+			err = os.Chmod(path, 0o700) //nolint:gosec // A directory needs its x bit.
+		}
+		return err
+	}))
+	w.check(os.RemoveAll(root))
 }
 
 func (w *World) check(err error) {
