@@ -12,6 +12,8 @@ type RenameOptions struct {
 	NoReplace bool
 	// Base is the version of the target that the caller saw, as in Write.
 	Base *Entry
+	// To, if set, is the directory that the target's path starts from.
+	To *DirID
 }
 
 // Rename moves a file, link or directory, by the rules of rename(2).
@@ -20,7 +22,11 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 	if err != nil {
 		return err
 	}
-	dst, err := p.resolve(to, p.t.enterDir)
+	target := p.View
+	if opts.To != nil {
+		target = p.t.At(*opts.To)
+	}
+	dst, err := target.resolve(to, p.t.enterDir)
 	switch {
 	case err != nil:
 		return err
@@ -28,7 +34,7 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 		return syscall.EBUSY
 	case opts.NoReplace && dst.found():
 		return syscall.EEXIST
-	case src.path() == dst.path():
+	case src.in[0] == dst.in[0] && src.name == dst.name:
 		return nil
 	case src.sub != nil:
 		return p.renameDir(&src, &dst)

@@ -66,6 +66,17 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+func TestRenameBetweenDirectoriesByID(t *testing.T) {
+	a, _ := pair(t, "from/f", "to/f")
+	a.put("from/f", "moved")
+	p := a.At(a.stat("from").Dir).Plan(a.rand, a.clock)
+	if err := p.Rename("f", "f", RenameOptions{To: &a.stat("to").Dir}); err != nil {
+		t.Fatal(err)
+	}
+	a.commit(p.Drafts)
+	a.want("from/", "to/", "to/f=moved")
+}
+
 func TestOnePlanForManyFiles(t *testing.T) {
 	a, _ := pair(t, "f")
 	before := len(a.log)

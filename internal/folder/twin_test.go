@@ -269,7 +269,11 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 }
 
 func TestHonestDevicesInAnyOrder(t *testing.T) {
+	all := []uint64{1143, 2390, 13004, 16244} // these once found a bug
 	for seed := range uint64(*seeds) {
+		all = append(all, seed)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 1))
 			devices := []*device{newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")}
