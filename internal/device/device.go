@@ -1,0 +1,165 @@
+package device
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/files"
+	"lockbox/internal/identity"
+	"lockbox/internal/replica"
+)
+
+// A Device is a running home. It is safe for concurrent use. One that has been
+// removed from its circle keeps running, so that it can say so.
+type Device struct {
+	home    *home
+	id      circle.DeviceID
+	name    string
+	keys    atomic.Pointer[identity.Keys] // only watch replaces them
+	replica *replica.Replica
+	runner  *replica.Runner
+	files   *files.Folder
+	// net is nil for a device that is offline or has no signing key.
+	net atomic.Pointer[network]
+
+	ctx     context.Context // ends when the device must stop
+	stop    context.CancelCauseFunc
+	watcher sync.WaitGroup
+	close   func() error
+	// keyDestroyed is closed once a device that left has erased its signing key.
+	// From then on, leave says who had its leave.
+	keyDestroyed chan struct{}
+	leave        Change
+}
+
+// errClosed is the cause of an orderly stop.
+var errClosed = errors.New("the device has stopped")
+
+// Start unlocks a home and runs it until Close.
+func Start(cfg Config) (*Device, error) { return start(cfg, true) }
+
+// OpenOffline is Start with no network.
+func OpenOffline(cfg Config) (*Device, error) { return start(cfg, false) }
+
+func start(cfg Config, online bool) (*Device, error) {
+	h, err := lockHome(cfg)
+	if err != nil {
+		return nil, err
+	}
+	d := &Device{home: h, keyDestroyed: make(chan struct{})}
+	d.ctx, d.stop = context.WithCancelCause(context.Background())
+	d.close = sync.OnceValue(d.shutDown)
+	if err := d.open(online); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (d *Device) open(online bool) error {
+	h := d.home
+	keys, err := h.keys(identity.KeysFile)
+	if err != nil {
+		return err
+	}
+	if keys == nil {
+		return fmt.Errorf("%s: %w", h.Home, ErrNoDevice)
+	}
+	d.id, d.name = keys.ID, keys.Name
+	d.keys.Store(keys)
+	sign := keys.Sign
+	if sign == nil {
+		// The replica reads its id from the key's public half, and signs
+		// nothing, since it is no member.
+		sign = append(make(ed25519.PrivateKey, ed25519.SeedSize), keys.ID[:]...)
+		close(d.keyDestroyed)
+	}
+	runner := replica.NewRunner()
+	d.replica, err = replica.Open(replica.Config{
+		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
+		Now: h.Now, Rand: h.Rand, Retention: h.Retention, Wake: runner.Wake, Tap: h.Tap,
+	})
+	if err != nil {
+		return err
+	}
+	d.runner = runner
+	runner.Start(d.replica)
+	d.files = files.New(d.replica, content.NewCodec(keys.ChunkSecret, h.Rand))
+	guard, err := h.guard()
+	if err != nil {
+		return err
+	}
+	if online && keys.Sign != nil {
+		if err := d.connect(keys); err != nil {
+			return err
+		}
+	} else {
+		d.replica.DialsSettled()
+	}
+	d.watcher.Go(func() { d.stop(d.watch(guard)) })
+	return nil
+}
+
+// Close stops the device and releases its home. It may be called again.
+func (d *Device) Close() error { return d.close() }
+
+func (d *Device) shutDown() (err error) {
+	defer d.home.unlock()
+	d.stop(errClosed)
+	d.watcher.Wait()
+	err = d.disconnect()
+	if d.runner != nil {
+		d.runner.Stop()
+		err = errors.Join(err, d.replica.Close())
+	}
+	return err
+}
+
+// Done is closed when the device has been closed, or has failed and should be.
+func (d *Device) Done() <-chan struct{} { return d.ctx.Done() }
+
+// Err returns the failure that closed Done, or nil if there was none.
+func (d *Device) Err() error {
+	if err := context.Cause(d.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// ID returns the device's id.
+func (d *Device) ID() circle.DeviceID { return d.id }
+
+// Name returns the device's name.
+func (d *Device) Name() string { return d.name }
+
+// Files returns the device's folder.
+func (d *Device) Files() *files.Folder { return d.files }
+
+// Replica returns the device's deciding core.
+func (d *Device) Replica() *replica.Replica { return d.replica }
+
+// Log returns the membership log as it is on disk.
+func (d *Device) Log() *circle.Log { return d.replica.Log() }
+
+// await returns once done is true. It asks again at each change of membership,
+// of the peers or of their progress in rewrapping.
+func (d *Device) await(ctx context.Context, done func() bool) error {
+	for {
+		changed := d.replica.Changed(replica.Membership)
+		if done() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.ctx.Done():
+			return context.Cause(d.ctx)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package device
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub"
+	"lockbox/internal/identity"
+	"lockbox/internal/invite"
+	"lockbox/internal/link"
+	"lockbox/internal/mesh"
+	"lockbox/internal/org"
+	"lockbox/internal/replica"
+)
+
+var errOffline = errors.New("this device is not on the network: start it with `lockbox up`")
+
+// network is all that holds a device's connections.
+type network struct {
+	mesh    *mesh.Mesh
+	desk    *invite.Desk
+	hub     *hub.Client // nil outside an organisation
+	stopHub context.CancelFunc
+	hubRun  sync.WaitGroup
+}
+
+func (d *Device) connect(keys *identity.Keys) error {
+	h, r, n := d.home, d.replica, &network{}
+	hubs, err := Hubs(h.Disk)
+	if err == nil {
+		err = checkHubs(hubs, r.Log())
+	}
+	if err != nil {
+		// Without its hubs a device would not hear of an admin's evictions.
+		return fmt.Errorf("%w; copy the file %q from another member's home", err, hubsFile)
+	}
+	n.desk = &invite.Desk{Key: keys.Sign, Rand: h.Rand, Now: h.Now, Log: r.Log, Merge: r.Merge, Welcome: func() invite.Welcome {
+		w := invite.Welcome{ChunkSecret: keys.ChunkSecret, Addrs: n.mesh.Book()}
+		if n.hub != nil {
+			w.Hubs = n.hub.Hubs().Marshal()
+		}
+		return w
+	}}
+	n.mesh, err = mesh.Listen(mesh.Config{
+		Key: keys.Sign, Listen: h.Listen, Network: h.Network, Disk: h.Disk, LAN: h.LAN, Logger: h.Logger,
+		Upload: h.UploadLimit, Download: h.DownloadLimit,
+		Log:     r.Log,
+		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
+		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session { return r.Connect(peer, c) },
+		DialsSettled: func() {
+			// While the hub may yet answer, its log is the one to wait for.
+			if n.hub == nil || n.hub.Status().Err != nil {
+				r.DialsSettled()
+			}
+		},
+		Invite: func(ctx context.Context, c *tls.Conn, peer circle.DeviceID) {
+			if err := n.desk.Serve(ctx, c, peer); err != nil {
+				h.Logger.Info("a join did not go through", "error", err)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	if hubs == nil {
+		n.mesh.Start(nil)
+	} else {
+		n.hub = d.newHubClient(n.mesh, keys, hubs)
+		n.mesh.Start(n.hub)
+		var ctx context.Context
+		ctx, n.stopHub = context.WithCancel(context.Background())
+		n.hubRun.Go(func() { n.hub.Run(ctx) })
+	}
+	d.net.Store(n)
+	return nil
+}
+
+func (d *Device) newHubClient(m *mesh.Mesh, keys *identity.Keys, hubs *org.HubList) *hub.Client {
+	h, r := d.home, d.replica
+	return hub.NewClient(hub.ClientConfig{
+		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
+		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered,
+		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
+		SaveHubs: func(newer *org.HubList) {
+			if err := h.saveHubs(newer); err != nil {
+				h.Logger.Warn("cannot save the new list of hubs", "error", err)
+			}
+		},
+		Addrs: m.Addrs, Introduce: m.Introduce, Relayed: m.Accept,
+	})
+}
+
+func rewrapped(s replica.Status, epoch circle.Epoch) bool {
+	return s.Epoch == epoch && s.StaleEnvelopes == 0
+}
+
+// disconnect ends every connection and invite, for good.
+func (d *Device) disconnect() error {
+	n := d.net.Swap(nil)
+	if n == nil {
+		return nil
+	}
+	if n.hub != nil {
+		n.stopHub()
+		n.hubRun.Wait()
+	}
+	n.desk.Close()
+	return n.mesh.Close()
+}
+
+// Addr returns the address that the device listens on, if it does.
+func (d *Device) Addr() string {
+	if n := d.net.Load(); n != nil {
+		return n.mesh.Addr()
+	}
+	return ""
+}
+
+// Peers returns what is known of the way to each other member.
+func (d *Device) Peers() []mesh.Peer {
+	if n := d.net.Load(); n != nil {
+		return n.mesh.Peers()
+	}
+	return nil
+}
+
+// Hub returns the device's connection to its organisation, or nil if it has none.
+func (d *Device) Hub() *hub.Client {
+	if n := d.net.Load(); n != nil {
+		return n.hub
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package device
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/invite"
+	"lockbox/internal/org"
+)
+
+// ErrWrongPhrase reports a well-formed phrase that is not the owner's.
+var ErrWrongPhrase = circle.ErrWrongPhrase
+
+const (
+	// spreadWait bounds how long a change of membership waits to learn who else
+	// has it. The change stands either way.
+	spreadWait = 2 * time.Second
+	// stragglerWait is what is left of that once one other member has it.
+	stragglerWait = 200 * time.Millisecond
+)
+
+// A Change is a change of membership that is durable on this device.
+type Change struct {
+	Epoch string
+	// Holders are the other members known to have it on disk.
+	Holders []circle.DeviceID
+	// Hub says that a hub has it on disk.
+	Hub bool
+}
+
+// signingKey returns the device's key, if it may sign as a member.
+func (d *Device) signingKey(log *circle.Log) (ed25519.PrivateKey, error) {
+	key := d.keys.Load().Sign
+	switch _, known := log.Device(d.id); {
+	case !known:
+		return nil, errors.New("this device has lost its membership log: let it reach another member, and try again")
+	case key == nil || !log.Live(d.id):
+		return nil, fmt.Errorf("%w: run this on a member, or return with `lockbox join`", circle.ErrNotMember)
+	}
+	return key, nil
+}
+
+// authority returns the two keys behind an owner's record. The caller erases
+// the owner key.
+func (d *Device) authority(log *circle.Log, phrase string) (member, owner ed25519.PrivateKey, err error) {
+	if member, err = d.signingKey(log); err != nil {
+		return nil, nil, err
+	}
+	if owner, err = circle.OwnerKey(phrase); err != nil {
+		return nil, nil, err
+	}
+	if !log.IsOwner(org.KeyOf(owner)) {
+		return nil, nil, ErrWrongPhrase
+	}
+	return member, owner, nil
+}
+
+// Invite returns a code that admits one device within invite.Lifetime.
+func (d *Device) Invite(phrase string) (string, error) {
+	log := d.Log()
+	_, owner, err := d.authority(log, phrase)
+	if err != nil {
+		return "", err
+	}
+	n := d.net.Load()
+	switch {
+	case n == nil:
+		return "", errOffline
+	case len(log.Members()) >= circle.MaxMembers:
+		return "", circle.ErrFull
+	}
+	code, err := n.desk.Open(owner)
+	if err != nil {
+		return "", err
+	}
+	code.Addrs = n.mesh.Addrs()
+	if n.hub != nil {
+		// The circle's devices fail over in this order, so three cover two hubs down.
+		code.Hubs = n.hub.HubAddrs()
+		code.Hubs = code.Hubs[:min(len(code.Hubs), 3)]
+		n.hub.Invite(code.Ticket(), time.Now().Add(invite.Lifetime))
+	}
+	return code.String(), nil
+}
+
+// ReplacePhrase revokes the owner phrase, and returns a new one.
+func (d *Device) ReplacePhrase(ctx context.Context, old string) (string, Change, error) {
+	log := d.Log()
+	member, owner, err := d.authority(log, old)
+	if err != nil {
+		return "", Change{}, err
+	}
+	defer clear(owner)
+	phrase, next, err := newOwner(d.home.Rand)
+	if err != nil {
+		return "", Change{}, err
+	}
+	defer clear(next)
+	draft, err := log.Phrase(org.KeyOf(next), d.id, org.KeyOf(owner))
+	if err == nil {
+		err = d.record(draft, next, member, owner)
+	}
+	if err != nil {
+		return "", Change{}, err
+	}
+	return phrase, d.spread(ctx), nil
+}
+
+// ForgotPhrase leaves a request with a hub, and returns the phrase that will be
+// the owner's once an admin approves it.
+func (d *Device) ForgotPhrase(ctx context.Context) (string, error) {
+	log := d.Log()
+	member, err := d.signingKey(log)
+	if err != nil {
+		return "", err
+	}
+	client := d.Hub()
+	if client == nil {
+		return "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
+	}
+	phrase, next, err := newOwner(d.home.Rand)
+	if err != nil {
+		return "", err
+	}
+	defer clear(next)
+	draft, err := log.ForgottenPhrase(org.KeyOf(next), d.id)
+	if err != nil {
+		return "", err
+	}
+	draft.Time = d.home.Now().Unix()
+	if err := draft.Sign(next, member); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if err := client.RequestPhrase(ctx, draft.Marshal()); err != nil {
+		return "", fmt.Errorf("no hub took the request (`lockbox doctor` says why): %w", err)
+	}
+	return phrase, nil
+}
+
+func newOwner(rand io.Reader) (phrase string, key ed25519.PrivateKey, err error) {
+	if phrase, err = circle.NewPhrase(rand); err == nil {
+		key, err = circle.OwnerKey(phrase)
+	}
+	return phrase, key, err
+}
+
+// record signs a draft, and returns once this device has seen it.
+func (d *Device) record(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
+	draft.Time = d.home.Now().Unix()
+	if err := draft.Sign(keys...); err != nil {
+		return err
+	}
+	return d.replica.Merge([][]byte{draft.Marshal()})
+}
+
+// spread waits a moment for the log to reach those who are online, and reports
+// who has it.
+func (d *Device) spread(ctx context.Context) Change {
+	c := Change{Epoch: d.Log().EpochString()}
+	ctx, cancel := context.WithTimeout(ctx, spreadWait)
+	defer cancel()
+	onHub := make(chan bool)
+	go func() {
+		client := d.Hub()
+		onHub <- client != nil && client.Connected() && client.Flush(ctx) == nil
+	}()
+	_ = d.await(ctx, func() bool { // running out of time only shortens the list
+		s, waiting := d.Status(), false
+		for _, p := range s.Peers {
+			switch {
+			case !s.Log.Live(p.ID) || slices.Contains(c.Holders, p.ID):
+			case p.Epoch != s.Epoch:
+				waiting = true
+			default:
+				if c.Holders = append(c.Holders, p.ID); len(c.Holders) == 1 {
+					time.AfterFunc(stragglerWait, cancel)
+				}
+			}
+		}
+		return !waiting
+	})
+	c.Hub = <-onHub
+	return c
+}

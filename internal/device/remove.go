@@ -1,0 +1,200 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/folder"
+	"lockbox/internal/org"
+	"lockbox/internal/replica"
+	"lockbox/internal/text"
+)
+
+// gatherWait bounds the search for a newer log, which must never hold up an
+// eviction for long.
+const gatherWait = time.Second
+
+// recentWrite is how lately a device must have written for its eviction to
+// suggest undoing that.
+const recentWrite = 7 * 24 * time.Hour
+
+// An EvictionPlan is what the owner should know before evicting a device.
+type EvictionPlan struct {
+	Target circle.Device
+	// Sponsored are the members that the target admitted. They stay members.
+	Sponsored []circle.Device
+	// OnlyThere counts versions that only the target is known to hold.
+	OnlyThere int
+	// LastWrite is when the target last changed the folder, by its own clock.
+	LastWrite time.Time
+	// Reached counts the members online, other than this one and the target.
+	Reached int
+	Hub     bool
+	// Warnings put the above in sentences, safe to print.
+	Warnings []string
+}
+
+// PlanEviction gathers the newest log in reach, and describes an eviction.
+func (d *Device) PlanEviction(ctx context.Context, target circle.DeviceID) (EvictionPlan, error) {
+	if _, err := d.signingKey(d.Log()); err != nil {
+		return EvictionPlan{}, err
+	}
+	d.gather(ctx)
+	s := d.Status()
+	p := EvictionPlan{Hub: s.HubConnected, OnlyThere: d.replica.OnlyOn(target), LastWrite: d.lastWrite(target)}
+	var known bool
+	if p.Target, known = s.Log.Device(target); !known {
+		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
+	}
+	p.Reached = len(slices.DeleteFunc(d.online(s.Log), func(id circle.DeviceID) bool { return id == target }))
+	remaining := 0
+	for _, m := range s.Log.Members() {
+		if m.ID == target {
+			continue
+		}
+		if remaining++; m.Sponsor == target && m.ID != d.id {
+			p.Sponsored = append(p.Sponsored, m)
+		}
+	}
+	if s.State == replica.CatchingUp && target != d.id {
+		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
+	}
+	p.warn(d.id, remaining, d.home.Now())
+	return p, nil
+}
+
+// gather gives absent members and the hub a moment to report records. Those in
+// session have already sent theirs.
+func (d *Device) gather(ctx context.Context) {
+	n := d.net.Load()
+	if n == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, gatherWait)
+	defer cancel()
+	n.mesh.Redial()
+	// An eviction stands on whatever log there is, so failures here do not matter.
+	if n.hub != nil && n.hub.Connected() {
+		_ = n.hub.Flush(ctx)
+	}
+	_ = d.replica.Ready(ctx)
+}
+
+// lastWrite returns the time of the newest current version by a device.
+func (d *Device) lastWrite(by circle.DeviceID) (last time.Time) {
+	_ = d.replica.View(func(tree *folder.Tree) { // a device that cannot look gives no warning
+		for v := range tree.Heads() {
+			if t := time.Unix(0, v.Time); v.Author.Value() == by && t.After(last) {
+				last = t
+			}
+		}
+	})
+	return last
+}
+
+func (p *EvictionPlan) add(format string, args ...any) {
+	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
+}
+
+func (p *EvictionPlan) warn(self circle.DeviceID, remaining int, now time.Time) {
+	name := text.Safe(p.Target.Name)
+	if p.Target.ID == self {
+		p.add("%s is this device. It will stop serving the folder.", name)
+	}
+	for _, m := range p.Sponsored {
+		p.add("%s admitted %s (%.8s), which stays a member. Evict it too if it is not yours.", name, text.Safe(m.Name), m.ID)
+	}
+	if p.OnlyThere > 0 {
+		p.add("Only %s is known to hold %s.", name, text.Count(p.OnlyThere, "file"))
+	}
+	if now.Sub(p.LastWrite) < recentWrite {
+		p.add("%s changed the folder %s. If that was not you, `lockbox restore --device %.8s --since TIME` undoes it.",
+			name, text.Ago(p.LastWrite, now), p.Target.ID)
+	}
+	switch {
+	case remaining == 0:
+		p.add("No member will be left. `lockbox init` on this home then starts a new circle with the same files.")
+	case remaining == 1:
+		p.add("One member will be left, so no file has a second copy until you add a device.")
+	case p.Reached == 0 && !p.Hub:
+		p.add("No other member or hub is in reach. Until they hear of this, they go on syncing with %s.", name)
+	}
+}
+
+// Evict removes a device, and returns once this one has seen that. It needs no
+// network. Evicting a device again changes nothing.
+func (d *Device) Evict(ctx context.Context, target circle.DeviceID, phrase string) (Change, error) {
+	log := d.Log()
+	member, owner, err := d.authority(log, phrase)
+	if err != nil {
+		return Change{}, err
+	}
+	defer clear(owner)
+	if dev, _ := log.Device(target); dev.State != circle.Evicted {
+		draft, err := log.Evict(target, d.id, org.KeyOf(owner))
+		if err == nil {
+			err = d.record(draft, member, owner)
+		}
+		if err != nil {
+			return Change{}, err
+		}
+	}
+	return d.spread(ctx), nil
+}
+
+// WaitRewrapped returns once this device and every member online hold nothing
+// from an earlier epoch.
+func (d *Device) WaitRewrapped(ctx context.Context) error {
+	return d.await(ctx, func() bool {
+		s := d.Status()
+		behind := func(p replica.PeerStatus) bool { return s.Log.Live(p.ID) && (p.Epoch != s.Epoch || !p.Rewrapped) }
+		return !s.Log.Live(d.id) || rewrapped(s.Status, s.Epoch) && !slices.ContainsFunc(s.Peers, behind)
+	})
+}
+
+// ErrAlone reports that a device cannot hand over its files.
+var ErrAlone = errors.New("no other member is online to take over this device's files: start one, and try again")
+
+// Leave removes this device once other members hold all that it does. When one
+// of them or a hub has the leave, now or later, the signing key is destroyed.
+func (d *Device) Leave(ctx context.Context) (Change, error) {
+	key, err := d.signingKey(d.Log())
+	if err != nil {
+		return Change{}, err
+	}
+	if err := d.handOver(ctx); err != nil {
+		return Change{}, err
+	}
+	draft, err := d.Log().Leave(d.id)
+	if err == nil {
+		err = d.record(draft, key)
+	}
+	if err != nil {
+		return Change{}, err
+	}
+	select {
+	case <-d.keyDestroyed:
+		return d.leave, nil
+	case <-time.After(2 * spreadWait):
+		return Change{Epoch: d.Log().EpochString()}, nil
+	}
+}
+
+// handOver returns once nothing is on this device alone.
+func (d *Device) handOver(ctx context.Context) error {
+	const stall = 30 * time.Second
+	d.gather(ctx)
+	for !d.replica.Settled(replica.Synced) {
+		if len(d.online(d.Log())) == 0 {
+			return ErrAlone
+		}
+		if err := d.files.Sync(ctx, replica.Synced, stall); err != nil {
+			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)
+		}
+	}
+	return nil
+}

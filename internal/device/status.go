@@ -1,0 +1,95 @@
+package device
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/replica"
+)
+
+// Status is the replica's status, and what the shell adds to it.
+type Status struct {
+	replica.Status
+	Device circle.DeviceID
+	Name   string
+	// Log is the log whose epoch Status has.
+	Log          *circle.Log
+	PeersOnline  int
+	HubConnected bool
+	// Addrs is where other devices can dial this one.
+	Addrs []string
+}
+
+// Status returns how the device stands. It is cheap.
+func (d *Device) Status() Status {
+	s := Status{Device: d.id, Name: d.name}
+	for s.Log == nil || s.Log != d.Log() {
+		s.Log, s.Status = d.Log(), d.replica.Status()
+	}
+	if n := d.net.Load(); n != nil {
+		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()
+		s.PeersOnline = len(d.online(s.Log))
+	}
+	return s
+}
+
+// online returns the other members that this device has a session with.
+func (d *Device) online(log *circle.Log) (ids []circle.DeviceID) {
+	for _, p := range d.replica.Status().Peers {
+		if log.Live(p.ID) {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// Info is a device as the log and the network know it.
+type Info struct {
+	circle.Device
+	Online, Self bool
+}
+
+// Devices returns every device in the log, members first and then by name.
+func (d *Device) Devices() []Info {
+	log := d.Log()
+	online := d.online(log)
+	var all []Info
+	for _, dev := range log.Devices() {
+		all = append(all, Info{dev, dev.ID == d.id || slices.Contains(online, dev.ID), dev.ID == d.id})
+	}
+	slices.SortStableFunc(all, func(a, b Info) int { return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Name, b.Name)) })
+	return all
+}
+
+// minIDPrefix keeps a mistyped name from being taken for the start of an id.
+const minIDPrefix = 6
+
+// Find returns the device that has this name, or whose id starts this way. A
+// name that a member shares with removed devices means the member.
+func (d *Device) Find(nameOrID string) (circle.Device, error) {
+	var found []circle.Device
+	for _, dev := range d.Log().Devices() {
+		id := dev.ID.String()
+		if id == nameOrID { // a name cannot pose as another device's whole id
+			return dev, nil
+		}
+		if dev.Name == nameOrID || len(nameOrID) >= minIDPrefix && strings.HasPrefix(id, nameOrID) {
+			found = append(found, dev)
+		}
+	}
+	if removed := func(dev circle.Device) bool { return dev.State != circle.Member }; len(found) > 1 {
+		if members := slices.DeleteFunc(slices.Clone(found), removed); len(members) > 0 {
+			found = members
+		}
+	}
+	switch len(found) {
+	case 0:
+		return circle.Device{}, fmt.Errorf("no device is called %q: `lockbox devices` lists them", nameOrID)
+	case 1:
+		return found[0], nil
+	}
+	return circle.Device{}, fmt.Errorf("%d devices match %q: give an id from `lockbox devices`", len(found), nameOrID)
+}

@@ -1,0 +1,80 @@
+package device
+
+import (
+	"errors"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/identity"
+	"lockbox/internal/replica"
+)
+
+// watchEvery is how soon an idle device notices that its disk has gone. A busy
+// one notices at its next fsync, before it acknowledges anything.
+const watchEvery = 5 * time.Second
+
+// watch follows the replica until the device must stop, and returns why.
+func (d *Device) watch(guard func() error) error {
+	tick := time.NewTicker(watchEvery)
+	defer tick.Stop()
+	var logged replica.Status
+	for {
+		changed := d.replica.Changed(replica.Membership)
+		if err := d.replica.Err(); err != nil {
+			return errors.Join(err, guard(), d.disconnect())
+		}
+		status := d.replica.Status()
+		if status.State != logged.State || status.Epoch != logged.Epoch {
+			d.home.Logger.Info("membership", "state", status.State, "epoch", d.Log().EpochString(), "members", len(d.Log().Members()))
+			logged = status
+		}
+		if err := d.retireKeys(status); err != nil {
+			d.home.Logger.Warn("cannot erase old keys yet", "error", err)
+		}
+		select {
+		case <-changed:
+			if n := d.net.Load(); n != nil && n.hub != nil {
+				n.hub.Changed()
+			}
+		case <-tick.C:
+			if err := guard(); err != nil {
+				return errors.Join(err, d.disconnect())
+			}
+		case <-d.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// retireKeys erases each key that has done its last job: a returning device's
+// old ones once its store is rewrapped, and the signing key of one that has
+// left once the leave is durable elsewhere.
+func (d *Device) retireKeys(status replica.Status) error {
+	keys := *d.keys.Load()
+	switch self, _ := d.Log().Device(d.id); {
+	case len(keys.OldKEM) > 0 && self.State == circle.Member && !status.Returning:
+		keys.OldKEM = nil
+	case keys.Sign != nil && self.State == circle.Left && d.leaveIsKnown():
+		keys.Sign = nil
+	default:
+		return nil
+	}
+	h := d.home
+	if err := errors.Join(disk.Discard(h.Disk, identity.JoiningFile), keys.Save(h.Disk, identity.KeysFile, h.Secret)); err != nil {
+		return err
+	}
+	d.keys.Store(&keys)
+	if keys.Sign != nil {
+		return nil
+	}
+	defer close(d.keyDestroyed)
+	return d.disconnect()
+}
+
+// leaveIsKnown reports whether another member or a hub has this device's leave
+// on disk, or there is nobody to tell.
+func (d *Device) leaveIsKnown() bool {
+	d.leave = d.spread(d.ctx)
+	return d.leave.Hub || len(d.leave.Holders) > 0 || len(d.Log().Members()) == 0 && d.Log().Enrolment() == nil
+}

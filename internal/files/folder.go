@@ -1,0 +1,155 @@
+// Package files is the folder as programs use it: blocking operations on paths,
+// built from a replica, the planners of package folder and a content codec.
+//
+// Errors about a path are *fs.PathError, and wrap a syscall.Errno or one of the
+// replica's errors. A device that is still catching up never says that a file
+// is missing.
+package files
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/replica"
+)
+
+type (
+	// Entry describes a file, link or directory.
+	Entry = folder.Entry
+	// Attrs are changes to attributes.
+	Attrs = folder.Attrs
+	// RenameOptions qualify a rename.
+	RenameOptions = folder.RenameOptions
+)
+
+// writePatience is how long a write waits for the device to catch up. Going
+// ahead loses nothing: at worst the write becomes a conflict.
+const writePatience = 2 * time.Second
+
+// Folder is safe for concurrent use.
+type Folder struct {
+	r     *replica.Replica
+	codec *content.Codec
+	dir   folder.DirID
+}
+
+// New returns r's folder. codec must be that of r's circle.
+func New(r *replica.Replica, codec *content.Codec) *Folder { return &Folder{r: r, codec: codec} }
+
+// In returns the same folder with paths relative to a directory, wherever that
+// has moved. Writing there revives the directory if it has been deleted.
+func (f *Folder) In(dir folder.DirID) *Folder { return &Folder{r: f.r, codec: f.codec, dir: dir} }
+
+// Replica returns the replica under the folder.
+func (f *Folder) Replica() *replica.Replica { return f.r }
+
+// Codec returns the codec that writes the folder's content.
+func (f *Folder) Codec() *content.Codec { return f.codec }
+
+// Lease returns a store for content that will be passed to Commit.
+func (f *Folder) Lease() *replica.Lease { return f.r.Lease(lane.Urgent) }
+
+// Watch has fn called with each entry that may have changed, until stop is. It
+// runs under the replica's lock, so it must do no more than take a note.
+func (f *Folder) Watch(fn func(dir folder.DirID, name string)) (stop func(), err error) {
+	var unwatch func()
+	if err := f.r.View(func(t *folder.Tree) { unwatch = t.OnChange(fn) }); err != nil {
+		return nil, err
+	}
+	// View fails only for a replica whose folder no longer changes.
+	return func() { _ = f.r.View(func(*folder.Tree) { unwatch() }) }, nil
+}
+
+// Result says what a change did. The change is visible here at once; Wait says
+// when it is safe.
+type Result struct {
+	// Entry is what the change left at its path, if it wrote a single one.
+	Entry    Entry
+	Replaced []folder.VersionID
+	Receipts []*replica.Receipt
+	// Files and Bytes count the files and links written.
+	Files int
+	Bytes int64
+	// Undone is the report of Undo.
+	Undone []folder.Undone
+}
+
+// read runs fn under the replica's lock, once the device has caught up as far
+// as it can.
+func (f *Folder) read(ctx context.Context, op, path string, fn func(*folder.Tree) error) error {
+	err := f.r.Ready(ctx)
+	if err == nil || errors.Is(err, replica.ErrCatchingUp) {
+		err = f.view(fn)
+	}
+	return pathError(op, path, err)
+}
+
+func (f *Folder) view(fn func(*folder.Tree) error) (err error) {
+	if viewErr := f.r.View(func(t *folder.Tree) { err = fn(t) }); viewErr != nil {
+		return viewErr
+	}
+	return err
+}
+
+// settle gives the device a moment to catch up before a write.
+func (f *Folder) settle(ctx context.Context) error {
+	brief, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	_ = f.r.Ready(brief) // whatever else is wrong, the write itself reports
+	return ctx.Err()
+}
+
+// change settles, and then makes the change that fn plans.
+func (f *Folder) change(ctx context.Context, op, path string, fn func(*folder.Plan) error) (Result, error) {
+	if err := f.settle(ctx); err != nil {
+		return Result{}, pathError(op, path, err)
+	}
+	res, err := f.apply(lane.Urgent, path, fn)
+	return res, pathError(op, path, err)
+}
+
+// apply plans and makes a change in one step, whose subject will be at path.
+func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (Result, error) {
+	var plan *folder.Plan
+	var res Result
+	receipt, err := f.r.Change(l, func(t *folder.Tree) ([]folder.Draft, error) {
+		plan = t.At(f.dir).Plan(f.r.Rand(), f.r.Now().UnixNano())
+		if err := fn(plan); err != nil {
+			return nil, f.doubt(path, err)
+		}
+		if len(plan.Drafts) == 0 {
+			res.Entry, _ = plan.Lookup(path)
+		}
+		return plan.Drafts, nil
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	res.Replaced = plan.Replaced
+	if len(plan.Drafts) > 0 {
+		res.Receipts = []*replica.Receipt{receipt}
+	}
+	for i := range plan.Drafts {
+		if d := &plan.Drafts[i]; d.Kind == folder.File || d.Kind == folder.Symlink {
+			res.Files++
+			res.Bytes += d.Content.Size
+		}
+	}
+	if i := plan.Subject; i >= 0 {
+		path, _ = folder.CleanPath(path)
+		res.Entry = folder.NewEntry(receipt.Versions[i], plan.Drafts[i].Meta, path)
+	}
+	return res, nil
+}
+
+func pathError(op, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: op, Path: path, Err: err}
+}

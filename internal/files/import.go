@@ -1,0 +1,199 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"syscall"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/replica"
+)
+
+// An Item is one file, link or directory of an import.
+type Item struct {
+	Path string
+	Kind folder.Kind
+	Attrs
+	Target string    // a link's
+	Body   io.Reader // a file's; read to its end before the next item
+}
+
+// An import holds at most importDepth batches, each under batchBytes+smallFile.
+const (
+	importDepth = 6
+	batchItems  = 256
+	batchBytes  = 2 << 20
+	smallFile   = 1 << 20
+)
+
+// Import saves items in order, making parents, and merging with directories
+// that exist. Small files are sealed in parallel and committed in batches. After
+// an error, the Result tells of what was saved before it.
+func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Result, error) {
+	if err := f.settle(ctx); err != nil {
+		return Result{}, err
+	}
+	im := importer{f: f, free: make(chan *bytes.Buffer, importDepth), turn: make(chan struct{})}
+	im.ctx, im.cancel = context.WithCancel(ctx)
+	defer im.cancel()
+	for range importDepth {
+		im.free <- new(bytes.Buffer)
+	}
+	close(im.turn)
+
+	var readErr error
+	for item, err := range items {
+		if readErr = cmp.Or(err, im.ctx.Err()); readErr == nil {
+			readErr = pathError("save", item.Path, im.add(item))
+		}
+		if readErr != nil {
+			break
+		}
+	}
+	im.flush()
+	<-im.turn
+	return im.res, cmp.Or(im.err, readErr)
+}
+
+type importer struct {
+	f      *Folder
+	ctx    context.Context
+	cancel func()
+	free   chan *bytes.Buffer // taking one is the right to start a batch
+	open   *batch
+	turn   chan struct{} // closed when every flushed batch has ended
+
+	// These belong to the batch whose turn it is.
+	res Result
+	err error
+}
+
+type batch struct {
+	lease  *replica.Lease
+	bodies *bytes.Buffer // of the small files
+	items  []pending
+}
+
+type pending struct {
+	path     string
+	dir      bool
+	write    folder.Write
+	old      Entry
+	small    bool
+	from, to int // in bodies
+}
+
+func (im *importer) add(item Item) error {
+	if im.open == nil {
+		im.open = &batch{bodies: <-im.free, lease: im.f.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
+	}
+	b := im.open
+	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs}, small: true}
+	switch {
+	case item.Kind == folder.File:
+		if err := im.readBody(&p, item.Body); err != nil {
+			return err
+		}
+	case item.Kind == folder.Symlink && item.Target != "":
+		p.write.Target = item.Target
+	case !p.dir:
+		return syscall.EINVAL
+	}
+	b.items = append(b.items, p)
+	if !p.small || len(b.items) == batchItems || b.bodies.Len() >= batchBytes {
+		im.flush()
+	}
+	return nil
+}
+
+// readBody keeps a small file for later, and stores a large one as it comes.
+func (im *importer) readBody(p *pending, body io.Reader) error {
+	if body == nil {
+		return nil
+	}
+	b := im.open
+	p.from = b.bodies.Len()
+	n, err := b.bodies.ReadFrom(io.LimitReader(body, smallFile))
+	if p.to = b.bodies.Len(); err != nil || n < smallFile {
+		return err
+	}
+	p.small = false
+	err = im.f.view(func(t *folder.Tree) (err error) {
+		p.old, err = im.f.pinExisting(t, b.lease, p.path)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	whole := io.MultiReader(bytes.NewReader(b.bodies.Bytes()[p.from:]), contextReader{im.ctx, body})
+	p.write.Content, p.write.Key, err = im.f.codec.Write(b.lease, whole, p.old.Content)
+	return err
+}
+
+// flush seals the open batch in the background, and commits it in its turn.
+func (im *importer) flush() {
+	b, before, done := im.open, im.turn, make(chan struct{})
+	if b == nil {
+		return
+	}
+	im.open, im.turn = nil, done
+	go func() {
+		defer close(done)
+		err := im.f.seal(b)
+		<-before
+		if im.err = cmp.Or(im.err, err); im.err == nil {
+			im.err = im.commit(b)
+		}
+		if im.err != nil {
+			im.cancel()
+		}
+		b.lease.Release()
+		b.bodies.Reset()
+		im.free <- b.bodies
+	}()
+}
+
+func (f *Folder) seal(b *batch) error {
+	err := f.r.View(func(t *folder.Tree) {
+		for i := range b.items {
+			if p := &b.items[i]; p.small {
+				p.old, _ = f.pinExisting(t, b.lease, p.path) // the plan reports a bad path
+			}
+		}
+	})
+	var body bytes.Reader
+	for i := 0; i < len(b.items) && err == nil; i++ {
+		if p := &b.items[i]; p.small && p.to > p.from {
+			body.Reset(b.bodies.Bytes()[p.from:p.to])
+			p.write.Content, p.write.Key, err = f.codec.Write(b.lease, &body, p.old.Content)
+			err = pathError("save", p.path, err)
+		}
+	}
+	return err
+}
+
+func (im *importer) commit(b *batch) error {
+	res, err := im.f.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
+		for i := range b.items {
+			p := &b.items[i]
+			if p.dir {
+				err = plan.MergeDir(p.path, p.write.Attrs)
+			} else {
+				err = im.f.put(plan, p.path, p.write, &p.old)
+			}
+			if err != nil {
+				return pathError("save", p.path, err)
+			}
+		}
+		return nil
+	})
+	im.res.Replaced = append(im.res.Replaced, res.Replaced...)
+	im.res.Receipts = append(im.res.Receipts, res.Receipts...)
+	im.res.Files += res.Files
+	im.res.Bytes += res.Bytes
+	return err
+}

@@ -1,0 +1,64 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/replica"
+)
+
+// ErrStalled means that a wait ended because nothing was moving. The device goes
+// on trying.
+var ErrStalled = errors.New("timed out waiting for other devices")
+
+// Wait returns once all of a change has reached level, with the devices that
+// hold all of it. If idle is not zero, it gives up with ErrStalled after that
+// long without progress, but never before the change is on this disk.
+func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle time.Duration) (holders []circle.DeviceID, err error) {
+	for i, receipt := range res.Receipts {
+		these, err := f.wait(ctx, receipt, level, idle)
+		if errors.Is(err, ErrStalled) {
+			if _, err := f.Wait(ctx, res, replica.Saved, 0); err != nil {
+				return nil, err
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if i == 0 {
+			holders = slices.Clone(these)
+		}
+		holders = slices.DeleteFunc(holders, func(id circle.DeviceID) bool { return !slices.Contains(these, id) })
+	}
+	return holders, nil
+}
+
+// Sync waits, as Wait does, until all that is here has reached level, and all
+// that online members hold is here.
+func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
+	_, err := f.wait(ctx, f.r.Barrier(), level, idle)
+	return err
+}
+
+func (f *Folder) wait(ctx context.Context, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
+	if idle <= 0 {
+		return f.r.Wait(ctx, receipt, level)
+	}
+	const checks = 8
+	progress := f.r.Progress()
+	for still := 0; still < checks; still++ {
+		slice, cancel := context.WithTimeout(ctx, idle/checks)
+		holders, err := f.r.Wait(slice, receipt, level)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return holders, err
+		}
+		if now := f.r.Progress(); now != progress {
+			progress, still = now, -1
+		}
+	}
+	return nil, ErrStalled
+}

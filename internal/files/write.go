@@ -1,0 +1,170 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io"
+	"syscall"
+
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/replica"
+)
+
+// PutOptions qualify a write.
+type PutOptions struct {
+	Attrs
+	// Base is the version that the writer opened. Any other survives, as a
+	// conflict copy. The zero Entry means that the writer saw no file. If Base
+	// is nil, the write replaces what is there when it starts.
+	Base *Entry
+	// Exclusive refuses a name that is taken.
+	Exclusive bool
+}
+
+func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
+	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Exclusive: o.Exclusive}
+}
+
+// Put saves all that r yields as path, making its parents.
+func (f *Folder) Put(ctx context.Context, path string, r io.Reader, opts PutOptions) (Result, error) {
+	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
+		return f.codec.Write(lease, contextReader{ctx, r}, old.Content)
+	})
+}
+
+// Edit saves path as edit leaves it, at a cost in step with the edit. The editor
+// starts with opts.Base's bytes, or else with those at path, which may be
+// missing. Of two concurrent edits, one becomes a conflict copy.
+func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit func(e *content.Editor, size int64) error) (Result, error) {
+	base := new(Entry)
+	given := opts.Base
+	opts.Base = base
+	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
+		if *base = *old; given != nil {
+			*base = *given
+			if err := f.view(func(*folder.Tree) error { return pinBase(lease, base) }); err != nil {
+				return content.Ref{}, content.Key{}, err
+			}
+		}
+		e := f.codec.NewEditor(lease, base.Content)
+		defer e.Close()
+		if err := edit(e, e.Size()); err != nil {
+			return content.Ref{}, content.Key{}, err
+		}
+		return e.Commit()
+	})
+}
+
+var errBaseGone = errors.New("the version to edit is no longer in history; start from the current one")
+
+func pinBase(lease *replica.Lease, base *Entry) error {
+	if base.Version != nil && base.Version.Kind == folder.Stub {
+		return errBaseGone
+	}
+	lease.Pin(base.Content)
+	return nil
+}
+
+// save has encode store content while the file at path is pinned, and commits it.
+func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode func(*replica.Lease, *Entry) (content.Ref, content.Key, error)) (res Result, err error) {
+	defer func() { err = pathError("save", path, err) }()
+	if err := f.settle(ctx); err != nil {
+		return Result{}, err
+	}
+	lease := f.Lease()
+	defer lease.Release()
+	var old Entry
+	err = f.view(func(t *folder.Tree) (err error) {
+		old, err = f.pinExisting(t, lease, path)
+		if old.IsDir() && opts.Base == nil && !opts.Exclusive {
+			return syscall.EISDIR
+		}
+		return err
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	ref, key, err := encode(lease, &old)
+	if err != nil {
+		return Result{}, err
+	}
+	return f.apply(lane.Urgent, path, func(p *folder.Plan) error { return f.put(p, path, opts.write(ref, key), &old) })
+}
+
+// pinExisting returns what is at path, or the zero Entry.
+func (f *Folder) pinExisting(t *folder.Tree, lease *replica.Lease, path string) (Entry, error) {
+	e, err := t.At(f.dir).Lookup(path)
+	if errors.Is(err, syscall.ENOENT) {
+		return Entry{}, nil
+	}
+	if e.Content.Stored() {
+		lease.Pin(e.Content)
+	}
+	return e, err
+}
+
+// put plans a write that began when old was at path. With no Base, it replaces
+// this device's own later writes, as a local disk would, but not a version that
+// came from another device meanwhile, which nobody here has seen.
+func (f *Folder) put(p *folder.Plan, path string, w folder.Write, old *Entry) error {
+	if w.Base == nil {
+		if now, err := p.Lookup(path); err == nil && now.ID != old.ID && now.Author != f.r.Self() {
+			w.Base = old
+		}
+	}
+	return p.Put(path, w)
+}
+
+// Commit saves content that was written through a Lease, which the caller must
+// hold until Commit returns. A nil opts.Base replaces whatever is there.
+func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
+	return f.change(ctx, "save", path, func(p *folder.Plan) error { return p.Put(path, opts.write(ref, key)) })
+}
+
+// Symlink saves a link at path, making its parents.
+func (f *Folder) Symlink(ctx context.Context, path, target string, opts PutOptions) (Result, error) {
+	if target == "" {
+		return Result{}, pathError("link", path, syscall.EINVAL)
+	}
+	w := opts.write(content.Ref{}, content.Key{})
+	w.Target = target
+	return f.change(ctx, "link", path, func(p *folder.Plan) error { return p.Put(path, w) })
+}
+
+// Mkdir makes a directory. With parents it behaves as mkdir -p.
+func (f *Folder) Mkdir(ctx context.Context, path string, attrs Attrs, parents bool) (Result, error) {
+	return f.change(ctx, "make directory", path, func(p *folder.Plan) error { return p.Mkdir(path, attrs, parents) })
+}
+
+// Rename moves a file, link or directory, by the rules of rename(2).
+func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions) (Result, error) {
+	return f.change(ctx, "move "+from+" to", to, func(p *folder.Plan) error {
+		return f.doubt(from, p.Rename(from, to, opts))
+	})
+}
+
+// Remove deletes a file, a link or an empty directory, or with recursive a
+// directory and all that is in it.
+func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Result, error) {
+	return f.change(ctx, "remove", path, func(p *folder.Plan) error { return p.Remove(path, recursive) })
+}
+
+// SetAttrs changes attributes.
+func (f *Folder) SetAttrs(ctx context.Context, path string, attrs Attrs) (Result, error) {
+	return f.change(ctx, "set attributes of", path, func(p *folder.Plan) error { return p.SetAttrs(path, attrs) })
+}
+
+// contextReader stops a long copy when its context ends.
+type contextReader struct {
+	ctx context.Context
+	r   io.Reader
+}
+
+func (c contextReader) Read(p []byte) (int, error) {
+	if err := c.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return c.r.Read(p)
+}
