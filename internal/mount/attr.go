@@ -1,0 +1,250 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"lockbox/internal/folder"
+)
+
+// blockSize is the size of read and write that programs are advised to use.
+const blockSize = 256 << 10
+
+func (n *node) fileType() uint32 {
+	switch n.kind {
+	case folder.Dir:
+		return syscall.S_IFDIR
+	case folder.Symlink:
+		return syscall.S_IFLNK
+	default:
+		return syscall.S_IFREG
+	}
+}
+
+func (fs *fileSystem) describe(n *node, out *fuse.Attr) {
+	// One link tells find and its kin not to count subdirectories by it.
+	*out = fuse.Attr{
+		Ino: n.ino, Mode: n.fileType() | n.mode, Owner: fs.owner, Nlink: 1,
+		Size: uint64(n.size), Blocks: uint64(n.size+511) / 512,
+	}
+	if n.size > blockSize {
+		out.Blksize = blockSize
+	}
+	if n.unlinked {
+		out.Nlink = 0
+	}
+	mtime, ctime := time.Unix(0, n.mtime), time.Unix(0, n.ctime)
+	out.SetTimes(&mtime, &mtime, &ctime)
+}
+
+// permits checks the owner's mode bits, since the kernel lets nobody else in.
+// Leaving it to the kernel would cost a request after each change to a directory.
+func (n *node) permits(in *fuse.InHeader, access uint32) bool {
+	if in.Uid == 0 {
+		return access&fuse.X_OK == 0 || n.dir != nil || n.mode&0o111 != 0
+	}
+	return access&^(n.mode>>6)&7 == 0
+}
+
+func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	n, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.mu.Unlock()
+	if !n.permits(&in.InHeader, in.Mask) {
+		return fuse.EACCES
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return fs.answerAttr(in.NodeId, out, func(*node) error { return nil })
+}
+
+func (fs *fileSystem) answerAttr(id uint64, out *fuse.AttrOut, change func(*node) error) fuse.Status {
+	n, status := fs.enter(id)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.mu.Unlock()
+	err := change(n)
+	out.SetTimeout(cacheTime)
+	fs.describe(n, &out.Attr)
+	return fs.status(err)
+}
+
+func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	// Owners are not stored. Root's tar and rsync set them all the same.
+	if uid, ok := in.GetUID(); ok && uid != fs.owner.Uid && fs.owner.Uid != 0 {
+		return fuse.EPERM
+	}
+	if _, ok := in.GetSize(); ok {
+		if status := fs.truncate(in); !status.Ok() {
+			return status
+		}
+	}
+	return fs.answerAttr(in.NodeId, out, func(n *node) error {
+		var attrs folder.Attrs
+		if mode, ok := in.GetMode(); ok && mode != n.mode {
+			attrs.Mode = &mode
+		}
+		const truncation = fuse.FATTR_SIZE | fuse.FATTR_MTIME_NOW // which has set the time already
+		if t, ok := in.GetMTime(); ok && in.Valid&truncation != truncation {
+			if mtime := clampTime(t); mtime != n.mtime || n.dir != nil {
+				attrs.MTime = &mtime
+			}
+		}
+		return fs.setAttrs(&in.InHeader, n, attrs)
+	})
+}
+
+// clampTime returns the nearest time that a version can hold.
+func clampTime(t time.Time) int64 {
+	switch {
+	case t.Before(time.Unix(0, math.MinInt64)):
+		return math.MinInt64
+	case t.After(time.Unix(0, math.MaxInt64)):
+		return math.MaxInt64
+	}
+	return t.UnixNano()
+}
+
+// setAttrs makes a version at once, unless one is coming anyway or n has no name.
+func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) error {
+	if attrs.Mode == nil && attrs.MTime == nil && attrs.Xattrs == nil {
+		return nil
+	}
+	if n.attached() {
+		if _, _, err := fs.refresh(n.parent, n.name); err != nil {
+			return err
+		}
+	}
+	switch {
+	case n.dirty() || n.unlinked || n.parent == nil:
+	case n.attached():
+		defer fs.own(n.parent, n.name)()
+		e, err := fs.made(n.parent.dir.view.SetAttrs(fs.ctx, n.name, attrs))
+		if err != nil {
+			return err
+		}
+		if n.is(e) { // or else new bytes have just slipped in
+			n.stored = versionOf(e)
+		}
+	case n.file == nil || fs.firstRetry(in):
+		return syscall.ESTALE
+	}
+	if attrs.Mode != nil {
+		n.mode = *attrs.Mode
+	}
+	if attrs.MTime != nil {
+		n.mtime = *attrs.MTime
+	}
+	if attrs.Xattrs != nil {
+		n.extra = &folder.Extra{Xattrs: attrs.Xattrs} // the kernel allows none on links
+	}
+	n.ctime = fs.now()
+	return nil
+}
+
+const userXattr = "user."
+
+func (n *node) xattrs() map[string][]byte {
+	if n.extra == nil {
+		return nil
+	}
+	return n.extra.Xattrs
+}
+
+// answerBytes follows the convention of getxattr(2) and listxattr(2).
+func answerBytes(value, dest []byte) (uint32, fuse.Status) {
+	if copy(dest, value) < len(value) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(len(value)), fuse.OK
+}
+
+func (fs *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if !strings.HasPrefix(name, userXattr) {
+		return 0, fuse.ENOTSUP // ls then stops asking about each file
+	}
+	n, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return 0, status
+	}
+	defer fs.mu.Unlock()
+	value, ok := n.xattrs()[name]
+	if !ok {
+		return 0, fuse.ENOATTR
+	}
+	return answerBytes(value, dest)
+}
+
+func (fs *fileSystem) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	n, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return 0, status
+	}
+	defer fs.mu.Unlock()
+	var names []byte
+	for _, name := range slices.Sorted(maps.Keys(n.xattrs())) {
+		if strings.HasPrefix(name, userXattr) {
+			names = append(append(names, name...), 0)
+		}
+	}
+	return answerBytes(names, dest)
+}
+
+func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return fs.editXattrs(&in.InHeader, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
+		switch {
+		case exists && in.Flags&unix.XATTR_CREATE != 0:
+			return fuse.Status(syscall.EEXIST)
+		case !exists && in.Flags&unix.XATTR_REPLACE != 0:
+			return fuse.ENOATTR
+		}
+		xattrs[name] = slices.Clone(value)
+		return fuse.OK
+	})
+}
+
+func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.editXattrs(in, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
+		if delete(xattrs, name); !exists {
+			return fuse.ENOATTR
+		}
+		return fuse.OK
+	})
+}
+
+func (fs *fileSystem) editXattrs(in *fuse.InHeader, name string, edit func(xattrs map[string][]byte, exists bool) fuse.Status) fuse.Status {
+	n, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.mu.Unlock()
+	if !strings.HasPrefix(name, userXattr) || n.parent == nil {
+		return fuse.ENOTSUP
+	}
+	xattrs := map[string][]byte{}
+	maps.Copy(xattrs, n.xattrs())
+	_, exists := xattrs[name]
+	if status := edit(xattrs, exists); !status.Ok() {
+		return status
+	}
+	// Checked now, or a file that is being written could never be saved.
+	probe := folder.Meta{Kind: folder.File, Name: n.name, Extra: &folder.Extra{Xattrs: xattrs}}
+	if err := probe.Validate(); err != nil {
+		return fs.status(err)
+	}
+	return fs.status(fs.setAttrs(in, n, folder.Attrs{Xattrs: xattrs}))
+}

@@ -1,0 +1,193 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+)
+
+// cacheTime is how long the kernel may trust a name or attributes. Changes are
+// pushed to it, so this is only a backstop. Missing names are never cached.
+const cacheTime = time.Minute
+
+// fileSystem answers the kernel. go-fuse's raw interface is used because its
+// tree of inodes would double the memory per file, and cannot keep a replaced
+// file's name for the save that may still come.
+type fileSystem struct {
+	fuse.RawFileSystem // ENOSYS for the rest
+
+	folder  *files.Folder
+	home    string
+	log     *slog.Logger
+	owner   fuse.Owner
+	notices *notices
+	// ctx ends when the mount stops.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	coherentDirectIO bool // the kernel drops cached pages under a direct write
+	unmounted        chan struct{}
+	closing          atomic.Bool
+	unsavedCount     atomic.Int64
+
+	// mu guards the nodes and all below. It is held across changes to the
+	// folder, which are quick, but never across a file's bytes or an fsync. An
+	// openFile's lock is taken first.
+	mu       sync.Mutex
+	nodes    map[uint64]*node
+	dirs     map[folder.DirID]*node
+	handles  map[uint64]*handle
+	listings map[uint64]*listing
+	lastID   uint64
+	unsaved  map[*node]struct{}
+	seen     seen
+	// retrying holds the threads that were just told to look a name up again.
+	retrying map[uint32]time.Time
+	// latest is the last change to a name, which an fsync must cover too.
+	latest []*replica.Receipt
+}
+
+func newFileSystem(f *files.Folder, opts Options) *fileSystem {
+	fs := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		folder:        f, home: opts.Home, log: opts.Logger,
+		owner:   fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
+		notices: newNotices(), unmounted: make(chan struct{}),
+		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{},
+		handles: map[uint64]*handle{}, listings: map[uint64]*listing{},
+		unsaved: map[*node]struct{}{}, seen: newSeen(), retrying: map[uint32]time.Time{},
+	}
+	fs.ctx, fs.cancel = context.WithCancel(context.Background())
+	root := fs.newNode(&folder.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: 0o700, MTime: fs.now()}})
+	root.ino, root.lookups = fuse.FUSE_ROOT_ID, 1 // the first id given out
+	return fs
+}
+
+func (fs *fileSystem) String() string { return "lockbox" }
+
+func (fs *fileSystem) Init(server *fuse.Server) {
+	fs.coherentDirectIO = server.KernelSettings().SupportsVersion(7, 39)
+}
+
+func (fs *fileSystem) OnUnmount() { close(fs.unmounted) }
+
+func (fs *fileSystem) now() int64 { return fs.folder.Replica().Now().UnixNano() }
+
+// stop ends all use of the folder, and empties the kernel's copies of the files
+// that are still open.
+func (fs *fileSystem) stop(server *fuse.Server) {
+	fs.cancel()
+	fs.mu.Lock()
+	open := map[uint64]*openFile{}
+	for _, h := range fs.handles {
+		open[h.file.node.id] = h.file
+	}
+	fs.mu.Unlock()
+	for id, f := range open {
+		f.mu.Lock()
+		f.close()
+		f.mu.Unlock()
+		server.InodeNotify(id, 0, 0)
+	}
+	fs.unsavedCount.Store(0)
+}
+
+// enter locks the file system and returns a node. Unless the status is OK, the
+// lock is not held.
+func (fs *fileSystem) enter(id uint64) (*node, fuse.Status) {
+	fs.mu.Lock()
+	n, status := fs.nodes[id], fuse.OK
+	switch {
+	case fs.closing.Load():
+		status = errStopped
+	case n == nil:
+		status = errStale
+	default:
+		return n, fuse.OK
+	}
+	fs.mu.Unlock()
+	return nil, status
+}
+
+const (
+	errStopped = fuse.Status(syscall.ENOTCONN)
+	// errStale makes the kernel look the path up afresh and try once more.
+	errStale = fuse.Status(syscall.ESTALE)
+)
+
+// status is what a program is told of err.
+func (fs *fileSystem) status(err error) fuse.Status {
+	var errno syscall.Errno
+	switch {
+	case err == nil:
+		return fuse.OK
+	case errors.Is(err, replica.ErrCatchingUp):
+		return fuse.EAGAIN
+	case errors.Is(err, replica.ErrRemoved), fs.ctx.Err() != nil:
+		return errStopped
+	case errors.Is(err, context.Canceled):
+		return fuse.EINTR
+	case errors.As(err, &errno):
+		return fuse.Status(errno)
+	}
+	fs.log.Error("a request on the mount failed", "error", withoutName(err))
+	return fuse.EIO
+}
+
+// withoutName keeps file names out of the log.
+func withoutName(err error) error {
+	if named, ok := errors.AsType[*os.PathError](err); ok {
+		return named.Err
+	}
+	return err
+}
+
+// request is a context that ends when the kernel interrupts a request.
+type request struct {
+	context.Context
+	interrupted <-chan struct{}
+}
+
+func (r request) Done() <-chan struct{} { return r.interrupted }
+
+func (r request) Err() error {
+	select {
+	case <-r.interrupted:
+		return context.Canceled
+	default:
+		return nil
+	}
+}
+
+// awaitReady waits while the device catches up. It does so outside the lock, so
+// that the waiting program can be interrupted.
+func (fs *fileSystem) awaitReady(interrupted <-chan struct{}) fuse.Status {
+	err := fs.folder.Replica().Ready(request{context.Background(), interrupted})
+	if errors.Is(err, replica.ErrCatchingUp) {
+		return fuse.OK // what is here can be read
+	}
+	return fs.status(err)
+}
+
+func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	var space syscall.Statfs_t
+	if err := syscall.Statfs(fs.home, &space); err != nil {
+		return fs.status(err)
+	}
+	out.FromStatfsT(&space)
+	out.NameLen = folder.MaxName
+	return fuse.OK
+}

@@ -1,0 +1,116 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// A listing is the names in an open directory when reading it began. Offsets
+// are indexes, so they hold while entries come and go. The kernel sends one
+// request at a time for each open directory.
+type listing struct {
+	dir   *node
+	names []string // nil until read
+}
+
+func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	n, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.mu.Unlock()
+	if !n.permits(&in.InHeader, fuse.R_OK) {
+		return fuse.EACCES
+	}
+	out.Fh = fs.newID()
+	fs.listings[out.Fh] = &listing{dir: n}
+	return fuse.OK
+}
+
+func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	delete(fs.listings, in.Fh)
+}
+
+func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return fs.list(interrupted, in, func(_ *node, e fuse.DirEntry) bool { return out.AddDirEntry(e) })
+}
+
+func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return fs.list(interrupted, in, func(n *node, e fuse.DirEntry) bool {
+		entry := out.AddDirLookupEntry(e)
+		if entry != nil && n != nil {
+			fs.reveal(n, entry)
+		}
+		return entry != nil
+	})
+}
+
+// list offers entries until add refuses one. The node is nil for "." and "..".
+func (fs *fileSystem) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*node, fuse.DirEntry) bool) fuse.Status {
+	if status := fs.awaitReady(interrupted); !status.Ok() {
+		return status
+	}
+	dir, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.mu.Unlock()
+	l := fs.listings[in.Fh]
+	if in.Offset == 0 || l.names == nil {
+		if err := fs.snapshot(l); err != nil {
+			return fs.status(err)
+		}
+	}
+	for i := in.Offset; i < uint64(len(l.names)); i++ {
+		e := fuse.DirEntry{Name: l.names[i], Off: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}
+		if i < 2 {
+			if i == 1 && dir.parent != nil {
+				e.Ino = dir.parent.ino
+			}
+			if !add(nil, e) {
+				break
+			}
+			continue
+		}
+		n, err := fs.child(dir, e.Name)
+		if errors.Is(err, syscall.ENOENT) {
+			continue
+		} else if err != nil {
+			if i > in.Offset {
+				break // the kernel must get the references already counted
+			}
+			return fs.status(err)
+		}
+		e.Mode, e.Ino = n.fileType(), n.ino
+		added := add(n, e)
+		if fs.forget(n, 0); !added {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) snapshot(l *listing) error {
+	entries, err := l.dir.dir.view.List(fs.ctx, "")
+	if err != nil {
+		return err
+	}
+	l.names = append(make([]string, 0, 2+len(entries)), ".", "..")
+	for i := range entries {
+		if n := l.dir.dir.children[entries[i].Name]; n == nil || !n.dirty() {
+			l.names = append(l.names, entries[i].Name)
+		}
+	}
+	for n := range fs.unsaved {
+		if n.parent == l.dir && n.attached() {
+			l.names = append(l.names, n.name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/content"
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+)
+
+// changeIn runs a change to one of a directory's entries under the lock.
+func (fs *fileSystem) changeIn(in *fuse.InHeader, name string, change func(parent *node) error) fuse.Status {
+	parent, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.mu.Unlock()
+	if !parent.permits(in, fuse.W_OK|fuse.X_OK) {
+		return fuse.EACCES
+	}
+	defer fs.own(parent, name)()
+	err := change(parent)
+	if err == nil {
+		parent.touch(fs.now())
+	}
+	return fs.status(err)
+}
+
+func (n *node) touch(now int64) { n.mtime, n.ctime = now, now }
+
+// made notes a change that succeeded, and passes its outcome on.
+func (fs *fileSystem) made(r files.Result, err error) (*folder.Entry, error) {
+	if err == nil && len(r.Receipts) > 0 {
+		fs.latest = r.Receipts
+	}
+	return &r.Entry, err
+}
+
+// create answers a request that makes one new entry.
+func (fs *fileSystem) create(in *fuse.InHeader, name string, out *fuse.EntryOut, add func(*files.Folder) (files.Result, error)) fuse.Status {
+	return fs.changeIn(in, name, func(parent *node) error {
+		e, err := fs.made(add(parent.dir.view))
+		if err == nil {
+			fs.reveal(fs.place(parent, name, e), out)
+		}
+		return err
+	})
+}
+
+func (fs *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.create(&in.InHeader, name, out, func(dir *files.Folder) (files.Result, error) {
+		return dir.Mkdir(fs.ctx, name, folder.Attrs{Mode: &in.Mode}, false)
+	})
+}
+
+func (fs *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.create(in, name, out, func(dir *files.Folder) (files.Result, error) {
+		return dir.Symlink(fs.ctx, name, target, files.PutOptions{Exclusive: true})
+	})
+}
+
+// Mknod makes regular files only. EPERM is the system's word for a kind of file
+// that a file system lacks, here and in Link.
+func (fs *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if in.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return fuse.EPERM
+	}
+	return fs.create(&in.InHeader, name, out, func(dir *files.Folder) (files.Result, error) {
+		return dir.Commit(fs.ctx, name, content.Ref{}, content.Key{}, files.PutOptions{Attrs: folder.Attrs{Mode: &in.Mode}, Exclusive: true})
+	})
+}
+
+func (fs *fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
+	return fuse.EPERM
+}
+
+func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	n, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return nil, status
+	}
+	defer fs.mu.Unlock()
+	return []byte(n.extra.Target), fuse.OK
+}
+
+// named returns the node that the kernel means by a name that it has looked up.
+func (fs *fileSystem) named(parent *node, name string) (*node, folder.Entry, error) {
+	n, e, err := fs.refresh(parent, name)
+	if n == nil && err == nil {
+		err = syscall.ESTALE
+	}
+	return n, e, err
+}
+
+func (fs *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name) })
+}
+
+func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name) })
+}
+
+func (fs *fileSystem) remove(parent *node, name string) error {
+	n, e, err := fs.named(parent, name)
+	if err != nil {
+		return err
+	}
+	if fs.holdsUnsaved(n) {
+		return syscall.ENOTEMPTY
+	}
+	// A file that is being written may have no version yet, or hide another's.
+	if !n.dirty() || (n.stored.exists() && n.is(&e)) {
+		if _, err := fs.made(parent.dir.view.Remove(fs.ctx, name, false)); err != nil {
+			return err
+		}
+		fs.seen.leave(n, &e, fs.now())
+	}
+	fs.unlink(n)
+	return nil
+}
+
+// holdsUnsaved reports whether n is a directory with a file that the folder may not know of.
+func (fs *fileSystem) holdsUnsaved(n *node) bool {
+	if n == nil || n.dir == nil {
+		return false
+	}
+	for file := range fs.unsaved {
+		if file.parent == n && file.attached() {
+			return true
+		}
+	}
+	return false
+}
+
+const renameNoReplace = 1
+
+func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	if in.Flags&^renameNoReplace != 0 {
+		return fuse.EINVAL
+	}
+	// Other devices must get the new name with the bytes written so far.
+	parent, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	source := parent.dir.children[from]
+	if source != nil && source.dirty() {
+		f := source.file
+		fs.mu.Unlock()
+		if err := fs.save(f); err != nil {
+			return fs.status(err)
+		}
+	} else {
+		fs.mu.Unlock()
+	}
+	return fs.changeIn(&in.InHeader, from, func(parent *node) error {
+		newParent := fs.nodes[in.Newdir]
+		if !newParent.permits(&in.InHeader, fuse.W_OK|fuse.X_OK) {
+			return syscall.EACCES
+		}
+		defer fs.own(newParent, to)()
+		return fs.rename(parent, from, newParent, to, in.Flags == renameNoReplace)
+	})
+}
+
+func (fs *fileSystem) rename(parent *node, from string, newParent *node, to string, noReplace bool) error {
+	n, e, err := fs.named(parent, from)
+	if err != nil {
+		return err
+	}
+	target, old, err := fs.refresh(newParent, to)
+	if err != nil {
+		return err
+	}
+	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
+	switch earlier, stale := fs.seen.behind(target); {
+	case fs.holdsUnsaved(target):
+		return syscall.ENOTEMPTY
+	case target == nil && old.Kind != folder.Stub:
+		return syscall.ESTALE // the kernel does not know what it would replace
+	case target == nil && n.kind == folder.File:
+		if err := fs.rescue(newParent, to); err != nil {
+			return err
+		}
+		opts.NoReplace = false
+	case stale:
+		opts.Base = earlier.base()
+	case target != nil && target.dirty():
+		opts.Base = target.stored.base()
+	}
+	moved, err := fs.made(parent.dir.view.Rename(fs.ctx, from, to, opts))
+	if err != nil {
+		return err
+	}
+	_, unseen := fs.seen.behind(n)
+	fs.seen.leave(n, &e, fs.now())
+	fs.unlink(target)
+	fs.attach(n, newParent, to)
+	if n.ctime = fs.now(); n.is(moved) {
+		n.stored = versionOf(moved)
+	}
+	if delete(fs.seen.last, n.slot()); n.kind == folder.File && !unseen {
+		fs.seen.saw(n)
+	}
+	newParent.touch(fs.now())
+	return nil
+}

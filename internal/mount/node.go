@@ -1,0 +1,269 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/content"
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+)
+
+// A node is an inode that the kernel knows. It is in one of three states:
+//
+//	attached    its name leads to it
+//	superseded  another version took the name; a save still goes there
+//	unlinked    a program here removed it; it is never saved again
+type node struct {
+	id, ino uint64
+	lookups uint64
+	parent  *node
+	name    string
+
+	kind     folder.Kind
+	unlinked bool
+	foreign  bool // its bytes were written on another device
+	mode     uint32
+	size     int64
+	mtime    int64
+	ctime    int64
+	extra    *folder.Extra
+	stored   version // zero until a new file is first saved
+
+	// receipts are those of its last save, which a later fsync waits for.
+	receipts []*replica.Receipt
+
+	dir  *directory
+	file *openFile // while it is open
+}
+
+type directory struct {
+	id       folder.DirID
+	view     *files.Folder
+	children map[string]*node
+}
+
+// A version is as much of an Entry as says what a save replaces.
+type version struct {
+	place folder.Place
+	sum   [16]byte
+	size  int64
+}
+
+func versionOf(e *folder.Entry) version { return version{e.Place, e.Content.Sum, e.Content.Size} }
+
+func (v version) exists() bool { return v.place.N != 0 }
+
+func (v version) sameBytes(e *folder.Entry) bool {
+	return v.sum == e.Content.Sum && v.size == e.Content.Size
+}
+
+// base describes v as the file that a writer saw.
+func (v version) base() *folder.Entry {
+	if !v.exists() {
+		return &folder.Entry{}
+	}
+	return &folder.Entry{Place: v.place, Meta: folder.Meta{Kind: folder.File, Content: content.Ref{Sum: v.sum, Size: v.size}}}
+}
+
+// inoOf gives an unchanged file the same inode number on every mount.
+func inoOf(e *folder.Entry) uint64 {
+	id := e.ID[:]
+	if e.IsDir() {
+		id = e.Dir[:]
+	}
+	return binary.LittleEndian.Uint64(id)>>1 | 2
+}
+
+func (fs *fileSystem) newID() uint64 {
+	fs.lastID++
+	return fs.lastID
+}
+
+func (fs *fileSystem) newNode(e *folder.Entry) *node {
+	n := &node{id: fs.newID(), ino: inoOf(e), kind: e.Kind}
+	n.adopt(e)
+	fs.nodes[n.id] = n
+	switch {
+	case e.IsDir():
+		// Its entries may have changed since the kernel last knew it.
+		n.ctime = fs.now()
+		n.dir = &directory{id: e.Dir, view: fs.folder.In(e.Dir), children: map[string]*node{}}
+		fs.dirs[e.Dir] = n
+	case n.stored.exists():
+		n.foreign = e.Author != fs.folder.Replica().Self()
+	default:
+		n.ino = rand.Uint64()>>1 | 2
+	}
+	return n
+}
+
+// adopt takes e's attributes.
+func (n *node) adopt(e *folder.Entry) {
+	n.stored = versionOf(e)
+	n.mode, n.size, n.mtime, n.ctime, n.extra = e.Mode, e.Size(), e.MTime, max(n.ctime, e.Time), e.Extra
+}
+
+// is reports whether e differs from n in attributes at most.
+func (n *node) is(e *folder.Entry) bool {
+	switch {
+	case n.kind != e.Kind:
+		return false
+	case n.kind == folder.Dir:
+		return n.dir.id == e.Dir
+	case n.kind == folder.Symlink:
+		return n.extra.Target == e.Target()
+	}
+	return n.stored.sameBytes(e)
+}
+
+func (n *node) attached() bool { return n.parent != nil && n.parent.dir.children[n.name] == n }
+
+// dirty reports whether n has changes that are in no version yet.
+func (n *node) dirty() bool { return n.file != nil && n.file.dirty }
+
+func (n *node) detach() {
+	if n.attached() {
+		delete(n.parent.dir.children, n.name)
+	}
+}
+
+func (fs *fileSystem) attach(n, parent *node, name string) {
+	if old := parent.dir.children[name]; old != nil && old != n {
+		fs.supersede(old)
+	}
+	n.detach()
+	n.parent, n.name = parent, name
+	parent.dir.children[name] = n
+}
+
+func (fs *fileSystem) supersede(n *node) {
+	n.detach()
+	fs.notices.add(notice{parent: n.parent.id, name: n.name})
+}
+
+// unlink records that a program here has removed or replaced n.
+func (fs *fileSystem) unlink(n *node) {
+	if n == nil {
+		return
+	}
+	n.detach()
+	n.unlinked, n.ctime = true, fs.now()
+	if n.file != nil {
+		fs.setDirty(n.file, false)
+	}
+	if n.dir != nil && fs.dirs[n.dir.id] == n {
+		delete(fs.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead
+	}
+}
+
+// refresh brings the node at a name, if there is one, into line with the folder.
+// It returns that node if it still stands, and the folder's entry, which is zero
+// if there is none. A file that is being written keeps its name regardless.
+func (fs *fileSystem) refresh(parent *node, name string) (*node, folder.Entry, error) {
+	n := parent.dir.children[name]
+	e, err := parent.dir.view.Stat(fs.ctx, name)
+	switch {
+	case n != nil && n.dirty():
+		return n, e, nil
+	case err != nil && !errors.Is(err, syscall.ENOENT):
+		return nil, e, err
+	case n != nil && !fs.reconcile(n, &e):
+		n = nil
+	}
+	return n, e, nil
+}
+
+// reconcile reports whether the clean, attached n is still e, which stands at its name.
+func (fs *fileSystem) reconcile(n *node, e *folder.Entry) bool {
+	if !n.is(e) {
+		fs.supersede(n)
+		return false
+	}
+	if n.stored.place != e.Place {
+		n.adopt(e)
+		fs.notices.add(notice{inode: n.id, parent: n.parent.id, name: n.name})
+	}
+	return true
+}
+
+// child returns the node at a name, making it if need be.
+func (fs *fileSystem) child(parent *node, name string) (*node, error) {
+	n, e, err := fs.refresh(parent, name)
+	switch {
+	case n != nil || err != nil:
+		return n, err
+	case e.Kind == folder.Stub:
+		return nil, syscall.ENOENT
+	}
+	return fs.place(parent, name, &e), nil
+}
+
+// place attaches a node for e. A directory that has moved keeps its node.
+func (fs *fileSystem) place(parent *node, name string, e *folder.Entry) *node {
+	n := fs.dirs[e.Dir]
+	if !e.IsDir() || n == nil {
+		n = fs.newNode(e)
+	} else if n.stored.place != e.Place {
+		n.adopt(e)
+	}
+	if n.attached() {
+		fs.supersede(n)
+	}
+	fs.attach(n, parent, name)
+	return n
+}
+
+// reveal gives the kernel a reference to n.
+func (fs *fileSystem) reveal(n *node, out *fuse.EntryOut) {
+	n.lookups++
+	out.NodeId = n.id
+	out.SetEntryTimeout(cacheTime)
+	out.SetAttrTimeout(cacheTime)
+	fs.describe(n, &out.Attr)
+}
+
+func (fs *fileSystem) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if status := fs.awaitReady(interrupted); !status.Ok() {
+		return status
+	}
+	parent, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.mu.Unlock()
+	if !parent.permits(in, fuse.X_OK) {
+		return fuse.EACCES
+	}
+	n, err := fs.child(parent, name)
+	if err == nil {
+		fs.reveal(n, out)
+	}
+	return fs.status(err)
+}
+
+func (fs *fileSystem) Forget(id, lookups uint64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if n := fs.nodes[id]; n != nil {
+		fs.forget(n, lookups)
+	}
+}
+
+func (fs *fileSystem) forget(n *node, lookups uint64) {
+	if n.lookups -= lookups; n.lookups > 0 {
+		return
+	}
+	n.detach()
+	delete(fs.nodes, n.id)
+	if n.dir != nil && fs.dirs[n.dir.id] == n {
+		delete(fs.dirs, n.dir.id)
+	}
+}

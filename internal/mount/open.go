@@ -1,0 +1,235 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"maps"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/folder"
+)
+
+// A handle is one open(2) of a file.
+type handle struct {
+	file    *openFile
+	writes  bool
+	direct  bool
+	written bool // since its last close or fsync; under the file's lock
+}
+
+func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return fs.changeIn(&in.InHeader, name, func(parent *node) error {
+		if n, e, err := fs.refresh(parent, name); err != nil {
+			return err
+		} else if n != nil || e.Kind != folder.Stub {
+			return syscall.ESTALE // it arrived after the kernel looked
+		}
+		if err := fs.rescue(parent, name); err != nil {
+			return err
+		}
+		now := fs.now()
+		n := fs.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
+		n.file = &openFile{node: n}
+		fs.setDirty(n.file, true)
+		fs.reveal(n, &out.EntryOut)
+		fs.addHandle(n.file, in.Flags, &out.OpenOut)
+		return nil
+	})
+}
+
+func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	h, status := fs.open(&in.InHeader, in.Flags, out)
+	if status.Ok() && in.Flags&syscall.O_TRUNC != 0 {
+		if status = fs.resize(h, 0); !status.Ok() {
+			_ = fs.release(out.Fh) // nothing was changed, so nothing is saved
+		}
+	}
+	return status
+}
+
+func (fs *fileSystem) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (*handle, fuse.Status) {
+	n, status := fs.enter(in.NodeId)
+	if !status.Ok() {
+		return nil, status
+	}
+	defer fs.mu.Unlock()
+	if !n.permits(in, accessFor(flags)) {
+		return nil, fuse.EACCES
+	}
+	if err := fs.openNode(in, n); err != nil {
+		return nil, fs.status(err)
+	}
+	if accessFor(flags)&fuse.W_OK == 0 {
+		fs.look(n.file)
+	} else if earlier, ok := fs.seen.behind(n); ok && !n.dirty() {
+		n.file.earlier = &earlier
+	} else {
+		fs.seen.saw(n)
+	}
+	return fs.addHandle(n.file, flags, out), fuse.OK
+}
+
+func accessFor(flags uint32) (access uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access |= fuse.R_OK
+	}
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
+		access |= fuse.W_OK
+	}
+	return access
+}
+
+// look records that a program here can see f's bytes.
+func (fs *fileSystem) look(f *openFile) {
+	f.earlier = nil
+	fs.seen.saw(f.node)
+}
+
+// openNode gives n an openFile. It checks n against the folder, so that an open
+// never gets an old version just because a notice is still on its way.
+func (fs *fileSystem) openNode(in *fuse.InHeader, n *node) error {
+	if n.file != nil && (n.dirty() || n.unlinked) {
+		return nil
+	}
+	source, err := n.parent.dir.view.Open(fs.ctx, n.name)
+	gone := errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.ELOOP)
+	if err != nil && !gone {
+		return err
+	}
+	entry := &folder.Entry{}
+	if !gone {
+		entry = &source.Entry
+	}
+	current := n.attached() && fs.reconcile(n, entry)
+	if current && n.file == nil {
+		n.file = &openFile{node: n, source: source}
+		return nil
+	}
+	if !gone {
+		_ = source.Close() // nothing was read
+	}
+	switch {
+	case current:
+	case n.unlinked || fs.firstRetry(in):
+		return syscall.ESTALE
+	case n.file == nil:
+		// The file changes faster than it can be opened. What the kernel looked
+		// up during this very call is as good an answer as any.
+		return fs.openPast(n)
+	}
+	return nil
+}
+
+func (fs *fileSystem) openPast(n *node) error {
+	history, err := n.parent.dir.view.History(fs.ctx, n.name)
+	for i := range history {
+		if e := &history[i].Entry; n.is(e) {
+			source, err := n.parent.dir.view.OpenVersion(fs.ctx, n.name, e.ID.String())
+			if err == nil {
+				n.file = &openFile{node: n, source: source}
+			}
+			return err
+		}
+	}
+	return errors.Join(err, syscall.ESTALE)
+}
+
+// firstRetry reports whether the calling thread may be told ESTALE, which the
+// kernel hides from it once in a system call.
+func (fs *fileSystem) firstRetry(in *fuse.InHeader) bool {
+	now := time.Now()
+	maps.DeleteFunc(fs.retrying, func(_ uint32, since time.Time) bool { return now.Sub(since) > time.Second })
+	if _, again := fs.retrying[in.Pid]; again {
+		delete(fs.retrying, in.Pid)
+		return false
+	}
+	fs.retrying[in.Pid] = now
+	return true
+}
+
+func (fs *fileSystem) addHandle(f *openFile, flags uint32, out *fuse.OpenOut) *handle {
+	h := &handle{file: f, writes: accessFor(flags)&fuse.W_OK != 0}
+	// Bytes that are only being written need no copy in the page cache.
+	h.direct = fs.coherentDirectIO && flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.handles == 0 &&
+		(f.node.size == 0 || flags&syscall.O_TRUNC != 0)
+	out.Fh, out.OpenFlags = fs.newID(), fuse.FOPEN_KEEP_CACHE
+	if h.direct {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if f.handles++; h.writes {
+		f.writers++
+	} else {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	fs.handles[out.Fh] = h
+	return h
+}
+
+func (fs *fileSystem) handle(fh uint64) *handle {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.handles[fh]
+}
+
+// Flush is close(2), of one of the descriptors that may share a handle. A shell
+// closes one between emptying a file and writing it, so a file that has only
+// been made or emptied waits for Release: other devices must not see that state.
+func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	h := fs.handle(in.Fh)
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	if !h.written {
+		return fuse.OK
+	}
+	err := fs.saveLocked(h.file)
+	h.written = err != nil
+	return fs.status(err)
+}
+
+func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if err := fs.release(in.Fh); err != nil {
+		fs.log.Error("a closed file could not be saved, and keeps its previous version", "error", withoutName(err))
+	}
+}
+
+// release ends a handle. The last writer's end saves what no close has, such as
+// writes through a mapping.
+func (fs *fileSystem) release(fh uint64) error {
+	h := fs.handle(fh)
+	f, n := h.file, h.file.node
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	fs.mu.Lock()
+	if h.writes {
+		f.writers--
+	}
+	last := f.writers == 0 && f.dirty
+	fs.mu.Unlock()
+	var err error
+	if last {
+		err = fs.saveLocked(f)
+	}
+
+	fs.mu.Lock()
+	if err != nil && f.writers == 0 {
+		// The kernel's pages hold bytes that the folder does not.
+		if n.attached() {
+			fs.supersede(n)
+		}
+		fs.unlink(n)
+	}
+	delete(fs.handles, fh)
+	f.handles--
+	if last = f.handles == 0; last {
+		n.file = nil
+	}
+	fs.mu.Unlock()
+	if last {
+		f.close()
+	}
+	return err
+}
