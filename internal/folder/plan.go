@@ -22,6 +22,8 @@ type Plan struct {
 	Subject int
 	// Replaced lists the versions that the drafts replace.
 	Replaced []VersionID
+	// Kept lists the versions that made a write needless.
+	Kept []*Version
 
 	View
 	rand    io.Reader
@@ -74,6 +76,13 @@ type Write struct {
 	Base *Entry
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
+	// UnlessSame makes no version if that content and modification time, and
+	// the other attributes given, are there already.
+	UnlessSame bool
+}
+
+func (w *Write) repeats(m *Meta) bool {
+	return w.Content == m.Content && w.Target == m.Target() && w.MTime != nil && w.Describe(m)
 }
 
 // Put writes at path, making its parents. The new version takes the name, even
@@ -94,6 +103,9 @@ func (p *Plan) Put(path string, w Write) error {
 		return syscall.EEXIST
 	case p.made[at] != nil, n.sub != nil && !opened: // an open file is saved even so, as a copy
 		return syscall.EISDIR
+	case w.UnlessSame && !again && n.isFile() && w.repeats(&n.file.heads[0].Meta):
+		p.Kept, p.Subject = append(p.Kept, n.file.heads[0]), -1
+		return nil
 	}
 
 	m := Meta{Kind: File, Mode: defaultFileMode, MTime: p.now, Content: w.Content}
