@@ -18,6 +18,9 @@ type Status struct {
 	HubConnected    bool      `json:"hub_connected"`
 	Files           int       `json:"files"`
 	Unsynced        int       `json:"unsynced"`
+	UnsyncedChanges int       `json:"unsynced_changes"` // deletions and directories too
+	Incoming        int       `json:"incoming"`
+	DiskFull        bool      `json:"disk_full"`
 	StaleEnvelopes  int       `json:"stale_envelopes"`
 	Conflicts       int       `json:"conflicts"`
 	BytesSent       int64     `json:"bytes_sent"`
@@ -34,6 +37,7 @@ type Device struct {
 	State   string `json:"state"`
 	Online  bool   `json:"online"`
 	Self    bool   `json:"self"`
+	Relayed bool   `json:"relayed"`
 	Sponsor string `json:"sponsor,omitempty"`
 	Reason  string `json:"reason,omitempty"`
 }
@@ -83,14 +87,16 @@ type Entry struct {
 	// string cannot hold.
 	RawPath []byte `json:"raw_path,omitempty"`
 	// Type is "file", "dir" or "symlink", or in a history "deleted".
-	Type       string    `json:"type"`
-	Size       int64     `json:"size"`
-	Copies     int       `json:"copies"`
-	ConflictOf string    `json:"conflict_of"`
-	Mode       uint32    `json:"mode"`
-	MTime      time.Time `json:"mtime"`
-	Target     string    `json:"target,omitempty"`
-	Version    string    `json:"version"`
+	Type       string `json:"type"`
+	Size       int64  `json:"size"`
+	Copies     int    `json:"copies"`
+	ConflictOf string `json:"conflict_of"`
+	// RawConflictOf is to ConflictOf as RawPath is to Path.
+	RawConflictOf []byte    `json:"raw_conflict_of,omitempty"`
+	Mode          uint32    `json:"mode"`
+	MTime         time.Time `json:"mtime"`
+	Target        string    `json:"target,omitempty"`
+	Version       string    `json:"version"`
 	// Device names the version's author.
 	Device string `json:"device"`
 }
@@ -101,6 +107,14 @@ func (e *Entry) ExactPath() string {
 		return string(e.RawPath)
 	}
 	return e.Path
+}
+
+// ExactConflictOf returns ConflictOf byte for byte.
+func (e *Entry) ExactConflictOf() string {
+	if e.RawConflictOf != nil {
+		return string(e.RawConflictOf)
+	}
+	return e.ConflictOf
 }
 
 // Revision is an entry in a path's history.

@@ -47,7 +47,7 @@ func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		}
 		rows := make([][]string, len(copies))
 		for i, c := range copies {
-			rows[i] = []string{c.ConflictOf, c.ExactPath(), c.Device, localTime(c.MTime)}
+			rows[i] = []string{c.ExactConflictOf(), c.ExactPath(), c.Device, localTime(c.MTime)}
 		}
 		e.table([]string{"FILE", "CONFLICT COPY", "WRITTEN ON", "MODIFIED"}, rows)
 		e.printf("\nTo keep a copy, `lockbox mv` it over the file. To drop it, `lockbox rm` it.")

@@ -24,7 +24,11 @@ type root struct {
 	Home string `help:"The device's, hub's or admin's home." env:"LOCKBOX_HOME" placeholder:"DIR"`
 	JSON bool   `help:"Print one JSON value on standard output."`
 
-	Invite inviteCmd `cmd:"" group:"Setting up" help:"Print a one-time code with which another device can join."`
+	Init    initCmd    `cmd:"" group:"Setting up" help:"Found a circle, with this as its first device."`
+	Up      upCmd      `cmd:"" group:"Setting up" help:"Run the device until it is told to stop."`
+	Invite  inviteCmd  `cmd:"" group:"Setting up" help:"Print a one-time code with which another device can join."`
+	Join    joinCmd    `cmd:"" group:"Setting up" help:"Join a circle with an invite code."`
+	Service serviceCmd `cmd:"" group:"Setting up" help:"Start the device at login."`
 
 	Put       putCmd       `cmd:"" group:"Files" help:"Save a file or a tree in the folder."`
 	Get       getCmd       `cmd:"" group:"Files" help:"Write a file or a tree out to the local disk."`
@@ -36,6 +40,7 @@ type root struct {
 	History   historyCmd   `cmd:"" group:"Files" help:"List a path's versions."`
 	Restore   restoreCmd   `cmd:"" group:"Files" help:"Bring back a version, or undo what a device changed."`
 	Conflicts conflictsCmd `cmd:"" group:"Files" help:"List the conflict copies."`
+	Export    exportCmd    `cmd:"" group:"Files" help:"Write the files out of a home, with no daemon and no network."`
 
 	Status  statusCmd  `cmd:"" group:"Checking" help:"Say whether it is safe to close the lid."`
 	Sync    syncCmd    `cmd:"" group:"Checking" help:"Wait until this device and those online hold the same files."`
@@ -43,6 +48,7 @@ type root struct {
 	Verify  verifyCmd  `cmd:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
 
 	Devices devicesCmd `cmd:"" group:"Devices" help:"List the circle's devices."`
+	Evict   evictCmd   `cmd:"" group:"Devices" help:"Remove a lost device."`
 	Leave   leaveCmd   `cmd:"" group:"Devices" help:"Take this device out of its circle."`
 	Phrase  phraseCmd  `cmd:"" group:"Devices" help:"Replace the owner phrase."`
 	Log     logCmd     `cmd:"" group:"Devices" help:"Show the membership history."`

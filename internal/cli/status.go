@@ -35,6 +35,12 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		if s.HubConnected {
 			rows = append(rows, []string{"Hub", "connected"})
 		}
+		if s.Incoming > 0 {
+			rows = append(rows, []string{"Fetching", text.Count(s.Incoming, "version")})
+		}
+		if s.DiskFull {
+			rows = append(rows, []string{"Disk", "full: nothing new is saved or fetched until you free some space"})
+		}
 		if s.StaleEnvelopes > 0 {
 			rows = append(rows, []string{"Rewrapping", text.Count(s.StaleEnvelopes, "version") + " to go"})
 		}
@@ -48,12 +54,15 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 // verdict answers "is it safe to close the lid?".
 func verdict(s api.Status) string {
 	unsynced := "Not synced: " + text.Count(s.Unsynced, "file") + " only on this device."
+	if s.Unsynced == 0 {
+		unsynced = "Not synced: " + text.Count(s.UnsyncedChanges, "change") + " only on this device."
+	}
 	switch {
 	case s.State == "catching-up":
 		return "Catching up: this device does not have the whole folder yet."
 	case s.State != "member":
 		return "This device is out of its circle (" + s.State + "). Its files are kept: see `lockbox join` and `lockbox export`."
-	case s.Unsynced == 0:
+	case s.Unsynced == 0 && s.UnsyncedChanges == 0:
 		return "Safe to close the lid: every file is on at least two devices."
 	case len(s.Members) == 1:
 		return unsynced + " Add a second with `lockbox invite`."
@@ -77,6 +86,8 @@ func (devicesCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			switch {
 			case d.Self:
 				note = "this device"
+			case d.Relayed:
+				note = "online, through a hub"
 			case d.Online:
 				note = "online"
 			case d.State == "member":

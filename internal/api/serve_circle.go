@@ -1,0 +1,149 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/device"
+)
+
+func (s *server) status(*http.Request) (Status, error) {
+	now := s.device.Status()
+	digest := now.Log.RecipientDigest()
+	status := Status{
+		Device: now.Device.String(), Name: now.Name, Circle: now.Log.ID().String(), State: now.State,
+		Epoch: now.Log.EpochString(), RecipientDigest: hex.EncodeToString(digest[:]), Members: []string{},
+		PeersOnline: now.PeersOnline, HubConnected: now.HubConnected,
+		Files: now.Files, Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
+		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
+		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,
+		LastHeard: now.LastHeard, Addresses: append([]string{}, now.Addrs...),
+	}
+	for _, member := range now.Log.Members() {
+		status.Members = append(status.Members, member.ID.String())
+	}
+	if s.mount != nil {
+		status.Unsynced += s.mount.Unsaved()
+	}
+	return status, nil
+}
+
+func describeDevice(d circle.Device) Device {
+	described := Device{ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason}
+	if d.Sponsor != (circle.DeviceID{}) {
+		described.Sponsor = d.Sponsor.String()
+	}
+	return described
+}
+
+func (s *server) devices(*http.Request) ([]Device, error) {
+	devices, relayed := []Device{}, map[circle.DeviceID]bool{}
+	for _, peer := range s.device.Peers() {
+		relayed[peer.ID] = peer.Online && peer.Relayed
+	}
+	for _, info := range s.device.Devices() {
+		d := describeDevice(info.Device)
+		d.Online, d.Self, d.Relayed = info.Online, info.Self, relayed[info.ID]
+		devices = append(devices, d)
+	}
+	return devices, nil
+}
+
+func (s *server) log(*http.Request) ([]Record, error) {
+	records, log := []Record{}, s.device.Log()
+	for _, r := range log.Records() {
+		record := Record{
+			ID: r.ID.String(), Kind: r.Kind.String(), Subject: r.Subject.String(), Parents: spell(r.Parents),
+			Name: nameOf(r.Subject, log), By: nameOf(r.Member, log),
+		}
+		if r.Cert != nil && r.Kind != circle.Found {
+			record.By = "admin " + r.Cert.Name
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func (s *server) find(nameOrID string) (circle.Device, error) {
+	d, err := s.device.Find(nameOrID)
+	if err != nil {
+		return d, badRequest("%v", err)
+	}
+	return d, nil
+}
+
+func readOwnerRequest(r *http.Request) (req ownerRequest, err error) {
+	const limit = 64 << 10
+	if err := json.NewDecoder(io.LimitReader(r.Body, limit)).Decode(&req); err != nil {
+		return req, badRequest("the body must be a JSON object of under 64 KiB: %v", err)
+	}
+	return req, nil
+}
+
+func describeChange(change device.Change) MembershipChange {
+	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub}
+}
+
+func (s *server) invite(r *http.Request) (Invitation, error) {
+	req, err := readOwnerRequest(r)
+	if err != nil {
+		return Invitation{}, err
+	}
+	code, err := s.device.Invite(req.Phrase)
+	return Invitation{Code: code}, err
+}
+
+func (s *server) planEviction(r *http.Request) (EvictionPlan, error) {
+	target, err := s.find(r.URL.Query().Get("device"))
+	if err != nil {
+		return EvictionPlan{}, err
+	}
+	plan, err := s.device.PlanEviction(r.Context(), target.ID)
+	return EvictionPlan{
+		Target: describeDevice(plan.Target), Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
+	}, err
+}
+
+func (s *server) evict(r *http.Request) (MembershipChange, error) {
+	req, err := readOwnerRequest(r)
+	if err != nil {
+		return MembershipChange{}, err
+	}
+	target, err := s.find(req.Device)
+	if err != nil {
+		return MembershipChange{}, err
+	}
+	change, err := s.device.Evict(r.Context(), target.ID, req.Phrase)
+	return describeChange(change), err
+}
+
+func (s *server) rewrapped(r *http.Request) (struct{}, error) {
+	return struct{}{}, s.device.WaitRewrapped(r.Context())
+}
+
+func (s *server) leave(r *http.Request) (MembershipChange, error) {
+	if err := s.flushMount(r.Context()); err != nil {
+		return MembershipChange{}, err
+	}
+	s.awaitCompany(r.Context())
+	change, err := s.device.Leave(r.Context())
+	return describeChange(change), err
+}
+
+func (s *server) phrase(r *http.Request) (MembershipChange, error) {
+	req, err := readOwnerRequest(r)
+	if err != nil {
+		return MembershipChange{}, err
+	}
+	if req.Forgotten {
+		phrase, err := s.device.ForgotPhrase(r.Context())
+		return MembershipChange{Epoch: s.device.Log().EpochString(), Holders: []string{}, Phrase: phrase}, err
+	}
+	phrase, change, err := s.device.ReplacePhrase(r.Context(), req.Phrase)
+	described := describeChange(change)
+	described.Phrase = phrase
+	return described, err
+}

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"lockbox/internal/files"
+	"lockbox/internal/replica"
+)
+
+const (
+	defaultTimeout = 30 * time.Second
+	// dialGrace is how long a member that is not connected may take to appear
+	// before it counts as unreachable. Either device may have only just started.
+	dialGrace = 1500 * time.Millisecond
+	// peerCheck is how often a wait looks at whether anyone is connected.
+	peerCheck = 20 * time.Millisecond
+)
+
+var levels = map[string]replica.Level{Saved: replica.Saved, Synced: replica.Synced, All: replica.All}
+
+var (
+	errOnlyMember  = errors.New("its circle has no other device: add one with `lockbox invite`")
+	errUnreachable = errors.New("no other member is reachable: syncing goes on by itself when one is")
+)
+
+func parseWait(r *http.Request) (Wait, error) {
+	query := r.URL.Query()
+	wait := Wait{Level: cmp.Or(query.Get("wait"), Synced)}
+	if _, ok := levels[wait.Level]; !ok {
+		return wait, badRequest("wait must be saved, synced or all")
+	}
+	if query.Has("timeout") {
+		timeout, err := time.ParseDuration(query.Get("timeout"))
+		if err != nil || timeout < 0 {
+			return wait, badRequest("timeout must be a duration such as 30s")
+		}
+		wait.Timeout = &timeout
+	}
+	return wait, nil
+}
+
+// await waits for a write. It reports CodeWaiting only for one that is saved.
+func (s *server) await(ctx context.Context, result files.Result, done Change, wait Wait) (Change, error) {
+	done, err := s.awaitPeers(ctx, done, wait, func(ctx context.Context, idle time.Duration) error {
+		_, err := s.files.Wait(ctx, result, levels[wait.Level], idle)
+		return err
+	})
+	if !HasCode(err, CodeWaiting) {
+		return done, err
+	}
+	if _, saveErr := s.files.Wait(ctx, result, replica.Saved, 0); saveErr != nil || wait.Level == Saved {
+		return done, saveErr
+	}
+	return done, err
+}
+
+// awaitPeers runs a wait under the request's bounds, and words its failure.
+func (s *server) awaitPeers(ctx context.Context, done Change, wait Wait, run func(context.Context, time.Duration) error) (Change, error) {
+	idle := defaultTimeout
+	if wait.Timeout != nil {
+		idle = max(*wait.Timeout, time.Nanosecond)
+	} else {
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		// Most waits are over before the timer fires, and so cost no goroutine.
+		defer time.AfterFunc(peerCheck, func() { cancel(s.untilAlone(ctx)) }).Stop()
+	}
+	err := run(ctx, idle)
+	switch cause := context.Cause(ctx); {
+	case err == nil:
+		done.Level = wait.Level
+		return done, nil
+	case errors.Is(cause, errOnlyMember), errors.Is(cause, errUnreachable):
+		err = cause
+	case errors.Is(err, files.ErrStalled):
+		err = fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it", idle.Round(time.Millisecond))
+	default:
+		return done, err
+	}
+	done.Level = Saved
+	return done, &Error{Code: CodeWaiting, Message: "saved on this device, but " + err.Error(), Saved: &done}
+}
+
+// untilAlone returns why a wait for others is hopeless, once it is.
+func (s *server) untilAlone(ctx context.Context) error {
+	tick := time.NewTicker(peerCheck)
+	defer tick.Stop()
+	for connected := time.Now(); ; {
+		switch status := s.device.Status(); {
+		case status.PeersOnline > 0:
+			connected = time.Now()
+		case len(status.Log.Members()) == 1:
+			return errOnlyMember
+		case time.Since(connected) > dialGrace:
+			return errUnreachable
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-tick.C:
+		}
+	}
+}
+
+// awaitCompany gives members a moment to connect. Without it, a sync just after
+// a start would find nobody online, and so nothing to fetch.
+func (s *server) awaitCompany(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, dialGrace)
+	defer cancel()
+	for {
+		changed := s.device.Replica().Changed(replica.Membership)
+		if status := s.device.Status(); status.PeersOnline > 0 || len(status.Log.Members()) == 1 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func (s *server) sync(r *http.Request) (Change, error) {
+	ctx := r.Context()
+	wait, err := parseWait(r)
+	if err == nil {
+		err = s.flushMount(ctx)
+	}
+	if err != nil {
+		return Change{}, err
+	}
+	s.awaitCompany(ctx)
+	done, err := s.awaitPeers(ctx, Change{}, wait, func(ctx context.Context, idle time.Duration) error {
+		return s.files.Sync(ctx, levels[wait.Level], idle)
+	})
+	if err == nil && s.mount != nil {
+		err = s.mount.Settle(ctx)
+	}
+	return done, err
+}
+
+func (s *server) flushMount(ctx context.Context) error {
+	if s.mount == nil {
+		return nil
+	}
+	return s.mount.Flush(ctx)
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"lockbox/internal/api"
+	"lockbox/internal/device"
+	"lockbox/internal/folder"
+)
+
+// upFlags say how a device runs.
+type upFlags struct {
+	Listen        string   `placeholder:"ADDR" help:"Where to listen for other devices. By default, the port used last time."`
+	Mount         string   `placeholder:"DIR" help:"Show the folder in this directory."`
+	NoLAN         bool     `name:"no-lan" help:"Do not look for other devices on the local network."`
+	UploadLimit   byteSize `placeholder:"RATE" help:"Send at most this many bytes a second, such as 2MB."`
+	DownloadLimit byteSize `placeholder:"RATE" help:"Receive at most this many bytes a second."`
+	HistoryDays   uint16   `placeholder:"30" help:"How many days old versions stay restorable."`
+	HistorySize   byteSize `placeholder:"SIZE" help:"The space that old versions may take, such as 20GB."`
+}
+
+// A byteSize is a number of bytes that is written with a unit.
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(strings.TrimSuffix(string(text), "/s"))
+	if err != nil || n > 1<<62 {
+		return fmt.Errorf("%q is not a size such as 500kB, 2MB or 1GiB", text)
+	}
+	*b = byteSize(n)
+	return nil
+}
+
+type upCmd struct {
+	upFlags
+}
+
+func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, e.logger()
+	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
+	cfg.Retention = folder.Retention{Age: time.Duration(c.HistoryDays) * 24 * time.Hour, Bytes: int64(c.HistorySize)}
+	d, err := device.Start(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+
+	var mounted api.Mount
+	l, err := api.Listen(cfg.Home)
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // Stretching a passphrase and reading the store leave tens of MiB.
+	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	served := make(chan error, 1)
+	go func() { served <- api.Serve(ctx, l, d, mounted, cfg.Logger) }()
+	select {
+	case err := <-served:
+		return err
+	case <-d.Done():
+		stop()
+		return errors.Join(d.Err(), <-served)
+	}
+}
+
+// Run evicts through the running device, or else opens the home itself: a lost
+// laptop should never have to wait for a daemon.
+func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if _, err := client.Status(ctx); !errors.Is(err, api.ErrNotRunning) {
+		return c.evict(ctx, e, client)
+	}
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	d, err := device.OpenOffline(cfg)
+	if err != nil {
+		return err
+	}
+	l, err := api.Listen(cfg.Home)
+	if err != nil {
+		return errors.Join(err, d.Close())
+	}
+	e.notef("This device is not running, so the others will hear of this only after `lockbox up`.")
+	serving, stop := context.WithCancel(ctx)
+	served := make(chan error, 1)
+	go func() { served <- api.Serve(serving, l, d, nil, cfg.Logger) }()
+	err = c.evict(ctx, e, client)
+	stop()
+	return errors.Join(err, <-served, d.Close())
+}
