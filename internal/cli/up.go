@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/api"
 	"lockbox/internal/device"
 	"lockbox/internal/folder"
+	"lockbox/internal/mount"
 )
 
 // upFlags say how a device runs.
@@ -57,6 +58,14 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 	defer func() { err = errors.Join(err, d.Close()) }()
 
 	var mounted api.Mount
+	if c.Mount != "" {
+		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{Home: cfg.Home, Logger: cfg.Logger})
+		if startErr != nil {
+			return startErr
+		}
+		defer func() { err = errors.Join(err, m.Close()) }()
+		mounted = m
+	}
 	l, err := api.Listen(cfg.Home)
 	if err != nil {
 		return err
