@@ -8,7 +8,6 @@ package files
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"time"
 
@@ -36,6 +35,8 @@ type Folder struct {
 	r     *replica.Replica
 	codec *content.Codec
 	dir   folder.DirID
+
+	impatient bool
 }
 
 // New returns r's folder. codec must be that of r's circle.
@@ -43,7 +44,19 @@ func New(r *replica.Replica, codec *content.Codec) *Folder { return &Folder{r: r
 
 // In returns the same folder with paths relative to a directory, wherever that
 // has moved. Writing there revives the directory if it has been deleted.
-func (f *Folder) In(dir folder.DirID) *Folder { return &Folder{r: f.r, codec: f.codec, dir: dir} }
+func (f *Folder) In(dir folder.DirID) *Folder {
+	in := *f
+	in.dir = dir
+	return &in
+}
+
+// Impatient returns the same folder, but never waiting for the device to catch
+// up. It still refuses to give an answer that the device doubts.
+func (f *Folder) Impatient() *Folder {
+	hasty := *f
+	hasty.impatient = true
+	return &hasty
+}
 
 // Replica returns the replica under the folder.
 func (f *Folder) Replica() *replica.Replica { return f.r }
@@ -79,11 +92,21 @@ type Result struct {
 	Undone []folder.Undone
 }
 
+func (res *Result) count(m *folder.Meta) {
+	if m.Kind == folder.File || m.Kind == folder.Symlink {
+		res.Files++
+		res.Bytes += m.Content.Size
+	}
+}
+
 // read runs fn under the replica's lock, once the device has caught up as far
 // as it can.
 func (f *Folder) read(ctx context.Context, op, path string, fn func(*folder.Tree) error) error {
-	err := f.r.Ready(ctx)
-	if err == nil || errors.Is(err, replica.ErrCatchingUp) {
+	var err error
+	if !f.impatient {
+		err = f.r.Ready(ctx)
+	}
+	if err == nil {
 		err = f.view(fn)
 	}
 	return pathError(op, path, err)
@@ -98,6 +121,9 @@ func (f *Folder) view(fn func(*folder.Tree) error) (err error) {
 
 // settle gives the device a moment to catch up before a write.
 func (f *Folder) settle(ctx context.Context) error {
+	if f.impatient {
+		return nil
+	}
 	brief, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	_ = f.r.Ready(brief) // whatever else is wrong, the write itself reports
@@ -106,10 +132,14 @@ func (f *Folder) settle(ctx context.Context) error {
 
 // change settles, and then makes the change that fn plans.
 func (f *Folder) change(ctx context.Context, op, path string, fn func(*folder.Plan) error) (Result, error) {
+	return f.changeOn(ctx, lane.Urgent, op, path, fn)
+}
+
+func (f *Folder) changeOn(ctx context.Context, l lane.Lane, op, path string, fn func(*folder.Plan) error) (Result, error) {
 	if err := f.settle(ctx); err != nil {
 		return Result{}, pathError(op, path, err)
 	}
-	res, err := f.apply(lane.Urgent, path, fn)
+	res, err := f.apply(l, path, fn)
 	return res, pathError(op, path, err)
 }
 
@@ -122,6 +152,12 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 		if err := fn(plan); err != nil {
 			return nil, f.doubt(path, err)
 		}
+		if plan.Kept != nil {
+			res.Receipts = append(res.Receipts, f.r.ReceiptFor(plan.Kept...))
+		}
+		for _, v := range plan.Kept {
+			res.count(&v.Meta)
+		}
 		if len(plan.Drafts) == 0 {
 			res.Entry, _ = plan.Lookup(path)
 		}
@@ -132,13 +168,10 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 	}
 	res.Replaced = plan.Replaced
 	if len(plan.Drafts) > 0 {
-		res.Receipts = []*replica.Receipt{receipt}
+		res.Receipts = append(res.Receipts, receipt)
 	}
 	for i := range plan.Drafts {
-		if d := &plan.Drafts[i]; d.Kind == folder.File || d.Kind == folder.Symlink {
-			res.Files++
-			res.Bytes += d.Content.Size
-		}
+		res.count(&plan.Drafts[i].Meta)
 	}
 	if i := plan.Subject; i >= 0 {
 		path, _ = folder.CleanPath(path)

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
+	"lockbox/internal/lane"
 )
 
 // History returns the versions of path that this device holds, newest first.
@@ -43,7 +44,7 @@ func (f *Folder) Restore(ctx context.Context, path, id string) (Result, error) {
 // by its own clock. The zero time means all that it has ever done.
 func (f *Folder) Undo(ctx context.Context, device circle.DeviceID, since time.Time) (Result, error) {
 	var report []folder.Undone
-	res, err := f.change(ctx, "undo changes in", "/", func(p *folder.Plan) (err error) {
+	res, err := f.changeOn(ctx, lane.Bulk, "undo changes in", "/", func(p *folder.Plan) (err error) {
 		report, err = f.planUndo(p, device, since)
 		return err
 	})

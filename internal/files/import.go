@@ -32,7 +32,9 @@ const (
 
 // Import saves items in order, making parents, and merging with directories
 // that exist. Small files are sealed in parallel and committed in batches. After
-// an error, the Result tells of what was saved before it.
+// an error, the Result tells of what was saved before it. A file that is there
+// already, with the same time and attributes, gets no new version, so repeating
+// an import stores and sends only what is missing.
 func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Result, error) {
 	if err := f.settle(ctx); err != nil {
 		return Result{}, err
@@ -92,7 +94,7 @@ func (im *importer) add(item Item) error {
 		im.open = &batch{bodies: <-im.free, lease: im.f.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
 	}
 	b := im.open
-	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs}, small: true}
+	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
 	switch {
 	case item.Kind == folder.File:
 		if err := im.readBody(&p, item.Body); err != nil {

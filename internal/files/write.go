@@ -148,7 +148,11 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 // Remove deletes a file, a link or an empty directory, or with recursive a
 // directory and all that is in it.
 func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Result, error) {
-	return f.change(ctx, "remove", path, func(p *folder.Plan) error { return p.Remove(path, recursive) })
+	l := lane.Urgent
+	if recursive {
+		l = lane.Bulk
+	}
+	return f.changeOn(ctx, l, "remove", path, func(p *folder.Plan) error { return p.Remove(path, recursive) })
 }
 
 // SetAttrs changes attributes.

@@ -145,6 +145,20 @@ func TestThiefCannotFlushHistory(t *testing.T) {
 	}
 }
 
+func TestAgeDoesNotDependOnLoadOrder(t *testing.T) {
+	a, b := pair(t, "f")
+	times := []int64{a.clock, a.clock + int64(100*day)}
+	b.put("f", "new")
+	restarted := newDevice(t, "A")
+	for _, i := range []int{1, 0} {
+		restarted.clock = times[i]
+		restarted.receive(b.log[i])
+	}
+	restarted.clock = times[1] + int64(day)
+	restarted.sweep(Retention{})
+	restarted.wantHistory("f", "new", "old")
+}
+
 func TestHistoryIsThinnedAndEnds(t *testing.T) {
 	a, _ := pair(t, "f")
 	for i := range 100_000 {

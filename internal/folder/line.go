@@ -18,6 +18,7 @@ type line struct {
 	author author // of the first version added
 	cut    uint32 // every place up to this one is replaced
 	tip    uint32
+	cutAt  int64 // local time of the latest cut
 	rare   *lineRare
 }
 

@@ -73,10 +73,13 @@ func (t *Tree) Show(v *Version) {
 		}
 	}
 	v.state |= shown
+	v.came = t.now
 	if v.is(retired) {
+		if v.Place.N == t.lines[v.Place.Line].cut {
+			v.state |= describeReplacement(v, nil, v.went-v.came)
+		}
 		return
 	}
-	v.came = t.now
 	t.enter(v)
 	t.takeEffect(v)
 }
@@ -109,7 +112,7 @@ func (t *Tree) cut(l *line, n uint32, by *Version) {
 	}
 	first := len(t.work)
 	t.work = between(t.work, l.root, l.cut, n)
-	l.cut = n
+	l.cut, l.cutAt = n, max(t.now, by.went)
 	for _, v := range t.work[first:] {
 		t.retire(l, v, by)
 	}
@@ -117,16 +120,19 @@ func (t *Tree) cut(l *line, n uint32, by *Version) {
 
 // retire moves v into history. by is what replaced it, if that is known.
 func (t *Tree) retire(l *line, v, by *Version) {
+	// Versions load in no set order, so t.now may be from before the cut.
+	if v.went = l.cutAt; by == nil {
+		v.went = max(v.went, t.now)
+	}
 	if v.Kind == Stub {
 		l.dropToStub(v)
 		return
 	}
 	if v.head() {
 		t.leave(v)
-		v.state |= describeReplacement(v, by, t.now-v.came)
+		v.state |= describeReplacement(v, by, v.went-v.came)
 	}
 	v.state |= retired
-	v.went = t.now
 	if !v.Kind.ofDir() {
 		t.dir(v.Parent).past.add(v)
 	}
