@@ -50,6 +50,7 @@ type Conn struct {
 	cancel   context.CancelCauseFunc
 
 	turn   chan struct{} // held for one piece; a channel, because its waiters go in order
+	gate   chan struct{} // held while there are urgent frames to send
 	header [pieceHeaderLen]byte
 	acked  chan struct{} // tells the bulk sender to look at its window again
 	tasks  sync.WaitGroup
@@ -70,7 +71,8 @@ type Conn struct {
 // NewConn takes over a connection that Client or Server made for ProtoSync.
 // The caller must call Serve.
 func NewConn(t *tls.Conn, up, down *Limit) *Conn {
-	c := &Conn{tls: t, sock: t.NetConn().(*socket), up: up, down: down, turn: make(chan struct{}, 1), acked: make(chan struct{}, 1)}
+	c := &Conn{tls: t, sock: t.NetConn().(*socket), up: up, down: down}
+	c.turn, c.gate, c.acked = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.send[lane.Urgent].run, c.send[lane.Bulk].run = c.sendUrgent, c.sendBulk
 	c.confirm.run, c.deliver.run = c.sendAcks, c.deliverBulk

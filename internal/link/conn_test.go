@@ -159,6 +159,24 @@ func TestUrgentPassesBulkThatTheReceiverCannotTake(t *testing.T) {
 	})
 }
 
+func TestBulkYieldsToAWholeBurstOfUrgentFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := overPipe(t, nil, nil)
+		a.push(lane.Urgent, frames(100, 10)...)
+		synctest.Wait() // the reader is stuck on the first, and the writer on the next
+		a.push(lane.Bulk, frames(100, 10)...)
+		for i := range 90 {
+			synctest.Wait()
+			select {
+			case <-b.got[lane.Bulk]:
+				t.Fatalf("a bulk frame went ahead of urgent frame %d", i)
+			default:
+				<-b.got[lane.Urgent]
+			}
+		}
+	})
+}
+
 func TestLimits(t *testing.T) {
 	const rate, size, count = 1 << 20, 512 << 10, 40
 	for _, direction := range []string{"upload", "download"} {

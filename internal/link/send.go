@@ -34,7 +34,9 @@ func (c *Conn) sendUrgent() {
 	session, closing := c.session, c.closing != nil
 	c.mu.Unlock()
 	if session != nil {
+		c.gate <- struct{}{}
 		drain(session, lane.Urgent, c.sendUrgentFrame)
+		<-c.gate
 	}
 	c.turn <- struct{}{}
 	defer func() { <-c.turn }()
@@ -73,6 +75,8 @@ func (c *Conn) sendBulkFrame(frame []byte) bool {
 			return false
 		}
 		c.up.pay(c.ctx, lane.Bulk, n)
+		c.gate <- struct{}{}
+		<-c.gate
 		h := header{kindBulk, n, len(frame) - n}
 		c.mu.Lock()
 		c.window.send(h.cost(), time.Now())

@@ -20,14 +20,15 @@ const (
 // addresses are where a peer may be found. Hearsay is kept apart, so that a
 // flood of it cannot push out what the peer said itself.
 type addresses struct {
-	best  string   // where its last direct session ran
-	own   []string // from the peer
-	heard []string // from other members, a hub or the LAN; newest first
+	best       string   // where its last direct session ran
+	own        []string // from the peer
+	introduced []string // from a hub
+	heard      []string // from other members or the LAN; newest first
 }
 
 func (a *addresses) candidates() []string {
 	var all []string
-	for _, addr := range slices.Concat([]string{a.best}, a.own, a.heard) {
+	for _, addr := range slices.Concat([]string{a.best}, a.own, a.introduced, a.heard) {
 		if addr != "" && !slices.Contains(all, addr) {
 			all = append(all, addr)
 		}

@@ -219,7 +219,7 @@ func Probe(ctx context.Context, network link.Network, addr string, id circle.Dev
 // settle reports that no dial is outstanding, if that is so.
 func (m *Mesh) settle() {
 	for _, p := range m.peers {
-		if p.wanted && p.session == nil && (p.pending || p.due.IsZero()) {
+		if p.wanted && !p.session.working() && (p.pending || p.due.IsZero()) {
 			return
 		}
 	}

@@ -91,6 +91,8 @@ func (m *Mesh) learn(p *peer) bool {
 			p.best = s.dialled
 		} else if err == nil && s.last.Port != 0 {
 			p.best = netip.AddrPortFrom(from.Addr().Unmap(), s.last.Port).String()
+		} else if len(s.last.Addrs) > 0 && !slices.Equal(p.own, s.last.Addrs) {
+			p.best = ""
 		}
 		p.heard = nil
 	}

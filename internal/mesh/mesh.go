@@ -85,7 +85,8 @@ type Mesh struct {
 	local     []netip.Addr // the machine's addresses, if we listen on them all
 	addrs     []string
 	greetings uint64
-	saved     []byte // the book, as last read or written
+	asked     time.Time // when a session last ended a time alone
+	saved     []byte    // the book, as last read or written
 	saving    bool
 }
 
@@ -208,9 +209,10 @@ func (m *Mesh) Introduce(id circle.DeviceID, addrs []string) {
 		return
 	}
 	m.followLog(m.cfg.Log()) // a hub sends a join and its introduction together
-	if p := m.peers[id]; p != nil && p.wanted && !p.session.direct() {
-		p.hear(addrs)
-		m.hurry(p)
+	if p := m.peers[id]; p != nil && p.wanted {
+		if p.introduced = usable(addrs); p.needsDial() {
+			m.hurry(p)
+		}
 		m.save()
 	}
 }

@@ -203,6 +203,28 @@ func TestRemovedDeviceDialsButIsNotDialled(t *testing.T) {
 	})
 }
 
+func TestRebuffedDeviceDoesNotSpin(t *testing.T) {
+	for _, evicted := range []bool{true, false} {
+		inWorld(t, 3, func(w *world, d []*node) {
+			if evicted {
+				w.evict(d[2])
+			}
+			for _, n := range d {
+				n.log, n.refuse, n.nat = w.log, d[2].id, n == d[2]
+				n.say("hello")
+			}
+			d[2].remember(d...)
+			d[0].start(nil)
+			d[1].start(nil)
+			d[2].start(nil)
+			time.Sleep(2 * time.Minute)
+			if _, sessions := d[0].count(d[2]); sessions > 120 || evicted && sessions > 15 {
+				t.Errorf("evicted %v: %d sessions in two minutes", evicted, sessions)
+			}
+		})
+	}
+}
+
 func TestStrangersCannotCrowdOutMembers(t *testing.T) {
 	inWorld(t, 2, func(w *world, d []*node) {
 		startAll(w, d)
@@ -226,7 +248,6 @@ func TestRelayThenDirect(t *testing.T) {
 		for _, n := range d {
 			n.nat = true
 			n.start(relay{n})
-			time.Sleep(time.Millisecond)
 		}
 		relayed := func() bool { return d[0].mesh.Peers()[0].Relayed || d[1].mesh.Peers()[0].Relayed }
 		w.converse(time.Second, d[0], d[1])
@@ -241,19 +262,33 @@ func TestRelayThenDirect(t *testing.T) {
 }
 
 func TestDialsSettleOnlyAfterEveryMemberWasTried(t *testing.T) {
-	inWorld(t, 3, func(w *world, d []*node) {
-		d[0].remember(d...)
-		d[0].start(nil)
-		time.Sleep(time.Hour) // d[0] now dials seldom
-		d[2].start(nil)       // knows of an eviction, say, but not where d[0] is
-		d[1].remember(d[0])
-		before := locked(d[0], func() int { return d[0].settled })
-		d[1].start(nil)
-		w.within(2*connectTime, "the dials settle", func() bool { return locked(d[0], func() int { return d[0].settled }) > before })
-		if open, _ := d[0].count(d[2]); open != 1 {
-			t.Error("they settled without asking a member that could be reached")
-		}
-	})
+	for _, caller := range []string{"a member", "a device that it admitted"} {
+		inWorld(t, 3, func(w *world, d []*node) {
+			d[0].remember(d...)
+			d[0].start(nil)
+			time.Sleep(time.Hour) // d[0] now dials seldom
+			d[2].start(nil)       // knows of an eviction, say, but not where d[0] is
+			time.Sleep(time.Second)
+			thief := d[1]
+			if caller != "a member" {
+				thief = w.join()
+			}
+			thief.remember(d[0])
+			thief.start(nil)
+			var first map[circle.DeviceID][]*talk
+			w.within(2*connectTime, "the dials settle", func() bool {
+				for _, sessions := range locked(d[0], func() []map[circle.DeviceID][]*talk { return d[0].settled }) {
+					if first == nil && sessions[thief.id] != nil {
+						first = sessions
+					}
+				}
+				return first != nil
+			})
+			if first[d[2].id] == nil {
+				t.Errorf("called by %s, it did not ask a member that it could reach", caller)
+			}
+		})
+	}
 }
 
 func TestAnotherKeyAtTheAddressIsNoSession(t *testing.T) {

@@ -116,12 +116,7 @@ func (m *Mesh) makeRoomForStranger() {
 }
 
 func (m *Mesh) adopt(p *peer, s *session) {
-	alone := true
-	for _, other := range m.peers {
-		if other.wanted && other.session.working() {
-			alone = false
-		}
-	}
+	m.askAround(p)
 	if p.session != nil {
 		p.session.conn.Reset()
 	}
@@ -133,17 +128,29 @@ func (m *Mesh) adopt(p *peer, s *session) {
 	}
 	m.tell(p)
 	s.conn.Attach(m.cfg.Connect(p.id, s.conn))
-	// The one device that we reach may be a thief whose eviction the others know
-	// of. A stranger gets no file data, and must not set the pace of our dials.
-	if alone && p.wanted {
-		for _, other := range m.peers {
-			if other.wanted && other != p && !other.session.working() && !other.justDialled(s.began) {
-				m.hurry(other)
-			}
-		}
-	}
 	m.settle()
 	m.wakeLoop()
+}
+
+// askAround dials every other member if first is about to end a time alone:
+// first may be a thief, whose eviction they know of. The back-offs are left as
+// they are, or two peers that keep hanging up would set each other off.
+func (m *Mesh) askAround(first *peer) {
+	now := time.Now()
+	if m.removed(first.id) || m.removed(m.self) || now.Sub(m.asked) < eagerPace {
+		return
+	}
+	for _, p := range m.peers {
+		if p.wanted && p.session.working() {
+			return
+		}
+	}
+	m.asked = now
+	for _, p := range m.peers {
+		if !p.justDialled(now) {
+			p.due = time.Time{}
+		}
+	}
 }
 
 // serve runs a connection to its end. It calls greeted at the peer's first note.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -155,6 +156,8 @@ type node struct {
 	addr string
 	home disk.FS
 	mesh *Mesh
+	// refuse is a peer whose first frame ends its session.
+	refuse circle.DeviceID
 
 	mu       sync.Mutex
 	nat      bool // refuses incoming connections
@@ -162,7 +165,7 @@ type node struct {
 	changed  chan struct{}
 	word     string
 	sessions map[circle.DeviceID][]*talk
-	settled  int
+	settled  []map[circle.DeviceID][]*talk // the sessions at each DialsSettled
 }
 
 func locked[T any](d *node, get func() T) T {
@@ -180,20 +183,20 @@ func (d *node) remember(others ...*node) {
 }
 
 func (d *node) start(hub Hub) {
-	var err error
-	d.mesh, err = Listen(Config{
+	m, err := Listen(Config{
 		Key: d.key, Listen: d.addr, Network: d, Disk: d.home,
 		Log:          func() *circle.Log { return locked(d, func() *circle.Log { return d.log }) },
 		Changed:      func() <-chan struct{} { return locked(d, func() chan struct{} { return d.changed }) },
-		DialsSettled: func() { locked(d, func() int { d.settled++; return 0 }) },
+		DialsSettled: func() { locked(d, func() int { d.settled = append(d.settled, maps.Clone(d.sessions)); return 0 }) },
 		Invite:       func(_ context.Context, c *tls.Conn, _ circle.DeviceID) { _, _ = io.WriteString(c, "welcome") },
 		Connect: func(id circle.DeviceID, c *link.Conn) link.Session {
-			s := &talk{node: d, conn: c}
+			s := &talk{node: d, peer: id, conn: c}
 			return locked(d, func() *talk { d.sessions[id] = append(d.sessions[id], s); return s })
 		},
 	})
 	d.w.check(err)
-	d.mesh.Start(hub)
+	m.Start(hub)
+	locked(d, func() bool { d.mesh = m; return true })
 }
 
 func (d *node) stop() {
@@ -245,6 +248,7 @@ func (d *node) count(other *node) (open, used int) {
 
 type talk struct {
 	*node
+	peer      circle.DeviceID
 	conn      *link.Conn
 	sent, got string
 	closed    bool
@@ -261,7 +265,12 @@ func (s *talk) Next(l lane.Lane, buf []byte) []byte {
 }
 
 func (s *talk) Receive(_ lane.Lane, frame []byte) error {
-	return locked(s.node, func() error { s.got = string(frame); return nil })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.got = string(frame); s.peer == s.refuse {
+		return errors.New("refused")
+	}
+	return nil
 }
 
 func (s *talk) Close() { locked(s.node, func() bool { s.closed = true; return true }) }
@@ -271,9 +280,9 @@ type relay struct{ from *node }
 
 func (r relay) DialRelay(_ context.Context, id circle.DeviceID) (net.Conn, error) {
 	for _, to := range r.from.w.nodes {
-		if to.id == id && to.mesh != nil {
+		if m := locked(to, func() *Mesh { return to.mesh }); to.id == id && m != nil {
 			near, far := r.from.w.pipe(r.from, to)
-			to.mesh.Accept(far)
+			m.Accept(far)
 			return near, nil
 		}
 	}

@@ -57,3 +57,9 @@ func (n *Node) BehindNAT() (router *Node) {
 func (n *Node) Forward(to *Node) {
 	n.Shell("nft add rule ip router inward iifname eth0 tcp dport 7700 dnat to " + to.Addr)
 }
+
+// RunHub starts a node as the hub that a configuration file describes.
+func (n *Node) RunHub(config string) {
+	n.command = []string{"hub", "--config", config}
+	n.Up()
+}
