@@ -36,7 +36,7 @@ func (r *Replica) beginCatchUp() error {
 	damaged := slices.ContainsFunc(r.journal.segments, func(s *segment) bool { return len(s.lost) > 0 })
 	r.upkeep.lostMarks = damaged
 	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged, filledOnDisk: err == nil}
-	r.catalog.tree.ShowOrphans(false)
+	r.catalog.tree.ShowOrphans(r.cfg.Salvage)
 	r.checkCaughtUp()
 	return nil
 }
@@ -106,7 +106,7 @@ func (r *Replica) checkCaughtUp() {
 			}
 		}
 	}
-	r.catalog.tree.ShowOrphans(c.filled)
+	r.catalog.tree.ShowOrphans(c.filled || r.cfg.Salvage)
 }
 
 // saveFilled brings the disk's record of filled up to date.
@@ -132,10 +132,10 @@ func (r *Replica) saveFilled() error {
 // Doubt covers what is left.
 func (r *Replica) Ready(ctx context.Context) error {
 	return r.await(ctx, func() (bool, error) {
-		if r.err == nil && r.catchUp.behind() && r.gettingMissed() {
+		if r.err == nil && !r.cfg.Salvage && r.catchUp.behind() && r.gettingMissed() {
 			return false, nil
 		}
-		return true, r.usable()
+		return true, r.readable()
 	})
 }
 
@@ -157,7 +157,7 @@ func (r *Replica) gettingMissed() bool {
 // it inside View: with the version found, or else with the name that was not
 // found, or with neither before a listing.
 func (r *Replica) Doubt(v *folder.Version, name string) error {
-	if v == nil && !r.catchUp.filled {
+	if v == nil && !r.catchUp.filled && !r.cfg.Salvage {
 		return ErrCatchingUp
 	}
 	if r.catchUp.behind() {

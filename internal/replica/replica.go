@@ -41,6 +41,9 @@ type Config struct {
 	// Rand must be safe for concurrent use.
 	Rand      io.Reader
 	Retention folder.Retention
+	// Salvage lets whatever is on the disk be read, though the device is
+	// removed or has not caught up. It is for a home with no network.
+	Salvage bool
 	// Wake asks for a call of Do. It must not block or call back.
 	Wake func(Job)
 	// Tap, if set, observes events. It must not block or call back.
@@ -187,6 +190,13 @@ func (r *Replica) usable() error {
 	return nil
 }
 
+func (r *Replica) readable() error {
+	if r.cfg.Salvage {
+		return r.err
+	}
+	return r.usable()
+}
+
 // Self returns the device's id.
 func (r *Replica) Self() circle.DeviceID { return r.self }
 
@@ -200,7 +210,7 @@ func (r *Replica) Rand() io.Reader { return r.cfg.Rand }
 func (r *Replica) View(f func(*folder.Tree)) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.usable(); err != nil {
+	if err := r.readable(); err != nil {
 		return err
 	}
 	f(r.catalog.tree)

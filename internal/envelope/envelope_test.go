@@ -1,0 +1,199 @@
+package envelope
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+	"unique"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+)
+
+type device struct {
+	sign ed25519.PrivateKey
+	kem  hpke.PrivateKey
+	id   circle.DeviceID
+}
+
+func seededDevice(seed byte) device {
+	sign := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, 32))
+	return device{sign, must(hpke.MLKEM768X25519().NewPrivateKey(bytes.Repeat([]byte{seed + 100}, 32))), circle.IDOf(sign)}
+}
+
+func seededCircle(n byte) (*circle.Log, []device) {
+	owner, devices := seededDevice(0), []device{seededDevice(1)}
+	first := devices[0]
+	log := must(circle.New(first.sign, "first", first.kem.PublicKey().Bytes(), owner.sign, nil))
+	for i := byte(2); i <= n; i++ {
+		d := seededDevice(i)
+		join := must(log.Join(d.id, string('a'+rune(i)), d.kem.PublicKey().Bytes(), first.id, [32]byte(owner.id)))
+		log, devices = must(log.Add(join, d.sign, first.sign, owner.sign)), append(devices, d)
+	}
+	return log, devices
+}
+
+func sample(author device, seq uint64) *folder.Version {
+	return &folder.Version{
+		Header: folder.Header{
+			Author: unique.Make(author.id), Run: 7, Seq: seq, Time: 1_800_000_000e9,
+			Place: folder.Place{Line: folder.LineID{1}, N: 2}, Replaces: []folder.Place{{Line: folder.LineID{2}, N: 300}},
+		},
+		Meta: folder.Meta{Kind: folder.File, Mode: 0o644, Name: "notes.txt"},
+	}
+}
+
+func sealBatch(log *circle.Log, author device, key content.Key, n int) []Envelope {
+	ids, envelopes := make([]folder.VersionID, n), make([]Envelope, n)
+	for i := range n {
+		v := sample(author, uint64(i+1))
+		envelopes[i] = must(Seal(log.ID(), v, key, rand.Reader))
+		ids[i] = v.ID
+	}
+	Sign(author.sign, ids, envelopes)
+	return envelopes
+}
+
+// receive is all that a recipient does with an envelope.
+func receive(id circle.ID, opener *Opener, encoded []byte) (*folder.Version, error) {
+	v := new(folder.Version)
+	e, err := Parse(encoded)
+	if err == nil {
+		err = e.ReadHeader(id, &v.Header)
+	}
+	if err == nil {
+		err = new(Verifier).Verify(e, &v.Header)
+	}
+	if err != nil {
+		return nil, err
+	}
+	key, err := opener.Unwrap(v.ID, e.Wraps)
+	if err != nil {
+		return nil, err
+	}
+	return v, e.Open(key, &v.Meta)
+}
+
+func wrapped(log *circle.Log, author device) (*Wrapper, Envelope) {
+	w, key := must(NewWrapper(log, author.sign)), content.Key{9}
+	e := sealBatch(log, author, key, 3)[0]
+	var h folder.Header
+	must(0, e.ReadHeader(log.ID(), &h))
+	e.Wraps = must(w.Wrap(h.ID, key, rand.Reader))
+	return w, e
+}
+
+func TestExactlyTheMembersOpenAVersion(t *testing.T) {
+	log, devices := seededCircle(3)
+	w, e := wrapped(log, devices[0])
+	table := must(ParseTable(w.Signed))
+	if !table.Matches(log) {
+		t.Fatal("the table does not match its log")
+	}
+	for _, d := range devices {
+		got, err := receive(log.ID(), must(table.Opener(d.id, d.kem)), e.Append(nil))
+		want := sample(devices[0], 1)
+		if want.ID = versionID(log.ID(), e.Header); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("a member got %+v and %v", got, err)
+		}
+		// An outsider may try its key in any member's place.
+		if _, err := receive(log.ID(), must(table.Opener(d.id, seededDevice(9).kem)), e.Append(nil)); !errors.Is(err, ErrNotRecipient) {
+			t.Errorf("an outsider got %v", err)
+		}
+	}
+	if _, err := receive(circle.ID{1}, w.Own, e.Append(nil)); err == nil {
+		t.Error("the version passed in another circle")
+	}
+	if _, err := receive(log.ID(), must(NewWrapper(log, devices[0].sign)).Own, e.Append(nil)); err == nil {
+		t.Error("a wrap opened under another table")
+	}
+}
+
+func TestEveryFlippedBitIsCaught(t *testing.T) {
+	log, devices := seededCircle(1)
+	w, e := wrapped(log, devices[0])
+	for name, c := range map[string]struct {
+		data  []byte
+		parse func([]byte) error
+	}{
+		"envelope": {e.Append(nil), func(b []byte) error { _, err := receive(log.ID(), w.Own, b); return err }},
+		"table":    {w.Signed, func(b []byte) error { _, err := ParseTable(b); return err }},
+	} {
+		for i := range c.data {
+			spoiled := slices.Clone(c.data)
+			if spoiled[i] ^= 1 << (i % 8); c.parse(spoiled) == nil {
+				t.Errorf("%s: a flip in byte %d passed", name, i)
+			}
+		}
+	}
+}
+
+func TestEachVersionOfABatchVerifiesAlone(t *testing.T) {
+	log, devices := seededCircle(2)
+	for n := 1; n <= 2*batchSize+1; n++ {
+		var shared Verifier
+		for i, e := range sealBatch(log, devices[0], content.Key{1}, n) {
+			var h folder.Header
+			if err := errors.Join(e.ReadHeader(log.ID(), &h), new(Verifier).Verify(e, &h), shared.Verify(e, &h)); err != nil {
+				t.Fatalf("version %d of %d: %v", i, n, err)
+			}
+			if h.ID[0]++; shared.Verify(e, &h) == nil {
+				t.Fatalf("version %d of %d lent its proof to another", i, n)
+			}
+		}
+	}
+}
+
+func TestNewerFormatIsNamed(t *testing.T) {
+	_, tableErr := ParseTable([]byte{format + 1})
+	headerErr := Envelope{Header: []byte{format + 1}}.ReadHeader(circle.ID{}, new(folder.Header))
+	if !errors.Is(tableErr, ErrNewerFormat) || !errors.Is(headerErr, ErrNewerFormat) {
+		t.Errorf("got %v and %v", tableErr, headerErr)
+	}
+}
+
+func FuzzEnvelope(f *testing.F) {
+	log, devices := seededCircle(2)
+	w, e := wrapped(log, devices[0])
+	f.Add(e.Append(nil))
+	f.Add(e.Stub().Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if e, err := Parse(data); err == nil && !bytes.Equal(e.Append(nil), data) {
+			t.Error("accepted bytes do not encode the same")
+		}
+		if v, err := receive(log.ID(), w.Own, data); err == nil && v.Name != "notes.txt" {
+			t.Errorf("a forged version passed: %+v", v)
+		}
+	})
+}
+
+func FuzzTable(f *testing.F) {
+	log, devices := seededCircle(2)
+	f.Add(must(NewWrapper(log, devices[0].sign)).Signed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if table, err := ParseTable(data); err == nil && table.Sender == devices[0].id && !table.Matches(log) {
+			t.Errorf("a forged table passed: %+v", table)
+		}
+	})
+}
+
+func BenchmarkWrapForFive(b *testing.B) {
+	log, devices := seededCircle(5)
+	w := must(NewWrapper(log, devices[0].sign))
+	for b.Loop() {
+		must(w.Own.Unwrap(folder.VersionID{}, must(w.Wrap(folder.VersionID{}, content.Key{}, rand.Reader))))
+	}
+}
+
+func BenchmarkTableForFive(b *testing.B) {
+	log, devices := seededCircle(5)
+	for b.Loop() {
+		must(NewWrapper(log, devices[0].sign))
+	}
+}

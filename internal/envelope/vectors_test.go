@@ -1,0 +1,83 @@
+package envelope
+
+import (
+	"crypto/hpke"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"slices"
+	"testing"
+
+	"lockbox/internal/circle"
+)
+
+var update = flag.Bool("update", false, "write testdata/vectors.json anew, for a new format")
+
+type hexBytes []byte
+
+func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+type vectors struct {
+	Circle    hexBytes `json:"circle"`
+	Recipient hexBytes `json:"recipient"`
+	KEMSeed   hexBytes `json:"recipient_kem_seed"`
+	Table     hexBytes `json:"table"`
+	Cases     []vector `json:"cases"`
+}
+
+// vector is an envelope. An invalid one has no id.
+type vector struct {
+	About    string   `json:"about"`
+	Envelope hexBytes `json:"envelope"`
+	ID       hexBytes `json:"id,omitempty"`
+	Name     string   `json:"name,omitempty"`
+}
+
+const vectorFile = "testdata/vectors.json"
+
+func makeVectors() vectors {
+	log, devices := seededCircle(2)
+	w, e := wrapped(log, devices[0])
+	circleID, id := log.ID(), versionID(log.ID(), e.Header)
+	all := vectors{Circle: circleID[:], Recipient: devices[1].id[:], KEMSeed: must(devices[1].kem.Bytes()), Table: w.Signed}
+	all.Cases = []vector{{"one version of a batch of three", e.Append(nil), id[:], "notes.txt"}}
+	spoil := func(about string, change func(*Envelope)) {
+		spoiled := must(Parse(e.Append(nil)))
+		change(&spoiled)
+		all.Cases = append(all.Cases, vector{About: about, Envelope: spoiled.Append(nil)})
+	}
+	spoil("a newer format", func(e *Envelope) { e.Header[0]++ })
+	spoil("a changed header", func(e *Envelope) { e.Header[40]++ })
+	spoil("a changed body", func(e *Envelope) { e.Body[50]++ })
+	spoil("a path cut short", func(e *Envelope) { e.Proof = e.Proof[:len(e.Proof)-32] })
+	spoil("a wrap too many", func(e *Envelope) { e.Wraps = slices.Concat(e.Wraps, e.Wraps[:WrapSize]) })
+	spoil("wraps in the wrong order", func(e *Envelope) { e.Wraps = slices.Concat(e.Wraps[WrapSize:], e.Wraps[:WrapSize]) })
+	spoil("a wrap of another key", func(e *Envelope) { e.Wraps = must(w.Wrap(id, [32]byte{1}, zeros{})) })
+	return all
+}
+
+type zeros struct{}
+
+func (zeros) Read(b []byte) (int, error) { clear(b); return len(b), nil }
+
+func TestVectors(t *testing.T) {
+	if *update {
+		must(0, os.WriteFile(vectorFile, append(must(json.MarshalIndent(makeVectors(), "", "  ")), '\n'), 0o644))
+	}
+	var all vectors
+	must(0, json.Unmarshal(must(os.ReadFile(vectorFile)), &all))
+	kem := must(hpke.MLKEM768X25519().NewPrivateKey(all.KEMSeed))
+	opener := must(must(ParseTable(all.Table)).Opener(circle.DeviceID(all.Recipient), kem))
+	for _, c := range all.Cases {
+		v, err := receive(circle.ID(all.Circle), opener, c.Envelope)
+		if valid := c.ID != nil; valid != (err == nil) || valid && (!slices.Equal(v.ID[:], c.ID) || v.Name != c.Name) {
+			t.Errorf("%s: got %+v and %v", c.About, v, err)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockbox/internal/lane"
+)
+
+func TestSaveOfAnySizeReachesEveryoneOnce(t *testing.T) {
+	for _, size := range []int{0, 100, 300 << 10, 5 << 20} {
+		w, n := newWorld(t, "a", "b", "c")
+		data := random(size)
+		receipt := n[0].put("dir/file", data)
+		n[0].wantLevel(receipt, Saved, false)
+		w.run(time.Second)
+		n[0].wantLevel(receipt, All, true)
+		for _, node := range n {
+			node.wantFile("dir/file", data)
+			if s := node.Status(); s.Unsynced != 0 || s.State != "member" || s.BytesReceived > int64(size+size/50+30_000) {
+				t.Errorf("%d bytes: status %+v", size, s)
+			}
+		}
+	}
+}
+
+func TestSyncedWaitsForThePeersCommit(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	receipt := n[0].put("file", random(100))
+	n[0].Do(CommitUrgent)
+	n[0].wantLevel(receipt, Saved, true)
+	ends := w.pipes[0].ends
+	for range 3 {
+		for i := range ends {
+			if frame := ends[i].Next(lane.Urgent, nil); frame != nil {
+				must(0, ends[1-i].Receive(lane.Urgent, frame))
+			}
+		}
+	}
+	n[1].wantFile("file", must(n[0].read("file")))
+	n[0].wantLevel(receipt, Synced, false)
+	w.settle()
+	n[0].wantLevel(receipt, Synced, true)
+}
+
+func TestFrozenPeerDelaysNothing(t *testing.T) {
+	for frozen := 1; frozen <= 2; frozen++ {
+		w, n := newWorld(t, "a", "b", "c")
+		w.between(n[0], n[frozen]).frozen = true
+		tiny := n[0].put("tiny", random(100))
+		w.settle()
+		n[0].wantLevel(tiny, Synced, true)
+		hedged := n[0].put("hedged", random(200<<10))
+		w.run(200 * time.Millisecond)
+		n[0].wantLevel(hedged, Synced, true)
+		n[0].wantLevel(hedged, All, false)
+		// The other peer passes both on.
+		w.run(time.Second)
+		n[frozen].wantFile("hedged", must(n[0].read("hedged")))
+	}
+}
+
+func TestCatchingUpCostsWhatChanged(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	for i := range 3000 {
+		n[0].put(fmt.Sprint("f", i), random(20))
+	}
+	w.run(time.Second)
+	w.isolate(n[1])
+	for i := range 5 {
+		n[0].put(fmt.Sprint("f", i), []byte("new"))
+	}
+	n[1].restart(func() {})
+	p := w.connect(n[0], n[1])
+	w.run(time.Second)
+	n[1].wantFile("f4", []byte("new"))
+	if p.bytes > 25_000 {
+		t.Errorf("five changes took %d bytes", p.bytes)
+	}
+}
+
+func TestEmptiedStoreRefillsAndCountsAsNoCopy(t *testing.T) {
+	for _, erased := range []string{"store", "store/chunks"} {
+		w, n := newWorld(t, "a", "b")
+		small, large := random(100), random(3<<20)
+		n[0].put("small", small)
+		n[0].put("large", large)
+		w.run(time.Second)
+		n[1].restart(func() { must(0, os.RemoveAll(filepath.Join(n[1].home, erased))) })
+		w.run(time.Second)
+		if _, err := n[1].read("small"); !errors.Is(err, ErrCatchingUp) && !errors.Is(err, ErrDamaged) {
+			t.Fatalf("without %s, a read gave %v", erased, err)
+		}
+
+		w.connect(n[0], n[1])
+		for n[0].Status().Unsynced != 2 {
+			if !w.step() {
+				t.Fatalf("without %s, the peer was never dropped as a copy", erased)
+			}
+		}
+		w.run(time.Second)
+		n[1].wantFile("small", small)
+		n[1].wantFile("large", large)
+		if a, b := n[0].Status(), n[1].Status(); a.Unsynced != 0 || b.State != "member" {
+			t.Errorf("without %s: statuses %+v and %+v", erased, a, b)
+		}
+	}
+}
+
+func TestCopiesAreRememberedAcrossARestart(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	n[0].put("synced", random(10))
+	w.run(time.Second)
+	w.isolate(n[1])
+	n[0].put("alone", random(10))
+	n[0].restart(func() {})
+	if s := n[0].Status(); s.Files != 2 || s.Unsynced != 1 {
+		t.Errorf("status %+v, want one of two files unsynced", s)
+	}
+}
+
+func TestBarrierWaitsForWhatPeersHold(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	data := random(4 << 20)
+	n[1].put("file", data)
+	n[1].Do(CommitBulk)
+	barrier := n[0].Barrier()
+	for _, ok := n[0].Reached(barrier, Synced); !ok; _, ok = n[0].Reached(barrier, Synced) {
+		if !w.step() {
+			t.Fatal("the barrier was never crossed")
+		}
+	}
+	n[0].wantFile("file", data)
+}
+
+func TestManySavesOfOneFileStayBounded(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	var data []byte
+	for range 6000 {
+		data = random(8 << 10)
+		n[0].put("file", data)
+		w.settle()
+	}
+	w.run(time.Second)
+	for _, node := range n {
+		node.wantFile("file", data)
+		var size int64
+		for _, name := range node.storeFiles("*/*") {
+			size += must(os.Stat(name)).Size()
+		}
+		if len(node.catalog.entries) > 600 || size > 30<<20 {
+			t.Errorf("%d versions and %d bytes are kept", len(node.catalog.entries), size)
+		}
+	}
+}
+
+func (n *node) storeFiles(pattern string) []string {
+	return must(filepath.Glob(filepath.Join(n.home, "store", pattern)))
+}

@@ -1,0 +1,267 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/hpke"
+	"crypto/rand"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/disk"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+)
+
+// world runs replicas on real directories, with a fake clock, and moves their
+// frames by hand.
+type world struct {
+	t     testing.TB
+	now   time.Time
+	owner ed25519.PrivateKey
+	codec *content.Codec
+	nodes []*node
+	pipes []*pipe
+}
+
+type node struct {
+	*Replica
+	w    *world
+	home string
+	cfg  Config
+
+	mu     sync.Mutex
+	due    [JobCount]bool
+	again  [JobCount]time.Time
+	events map[EventKind]int
+}
+
+// pipe is a connection. Frames pass only while it is not frozen.
+type pipe struct {
+	ends          [2]*Session
+	reset, frozen bool
+	bytes         int
+}
+
+func (*pipe) Wake(lane.Lane) {}
+func (p *pipe) Reset()       { p.reset = true }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil)
+	return key
+}
+
+// newWorld returns a circle whose devices are all connected and caught up.
+func newWorld(t testing.TB, names ...string) (*world, []*node) {
+	w := &world{t: t, now: time.Unix(1_800_000_000, 0), owner: newKey(), codec: content.NewCodec([32]byte{1}, rand.Reader)}
+	var log *circle.Log
+	for _, name := range names {
+		n := w.newNode()
+		kem := n.cfg.KEM[0].PublicKey().Bytes()
+		if log == nil {
+			log = must(circle.New(n.cfg.Sign, name, kem, w.owner, nil))
+			continue
+		}
+		first := w.nodes[0].cfg.Sign
+		log = must(log.Add(must(log.Join(circle.IDOf(n.cfg.Sign), name, kem, circle.IDOf(first), w.ownerKey())), n.cfg.Sign, first, w.owner))
+	}
+	for _, n := range w.nodes {
+		n.cfg.Circle = log.ID()
+		if err := Create(n.cfg.Disk, n.cfg.Tenure, log); err != nil {
+			t.Fatal(err)
+		}
+		n.open()
+	}
+	w.connectAll()
+	return w, w.nodes
+}
+
+func (w *world) ownerKey() [32]byte { return circle.IDOf(w.owner) }
+
+func (w *world) newNode() *node {
+	n := &node{w: w, home: w.t.TempDir(), events: map[EventKind]int{}}
+	n.cfg = Config{
+		Disk: disk.Dir(n.home), Sign: newKey(), KEM: []hpke.PrivateKey{must(hpke.MLKEM768X25519().GenerateKey())},
+		Now: func() time.Time { return w.now }, Rand: rand.Reader,
+		Wake: func(job Job) {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.due[job] = true
+		},
+		Tap: func(e Event) { n.events[e.Kind]++ },
+	}
+	w.nodes = append(w.nodes, n)
+	w.t.Cleanup(func() { _ = n.Close() })
+	return n
+}
+
+func (n *node) open() { n.Replica = must(Open(n.cfg)) }
+
+// restart closes the device, lets meddle at its home, and opens it unconnected.
+func (n *node) restart(meddle func()) {
+	if err := n.Close(); err != nil {
+		n.w.t.Fatal(err)
+	}
+	n.w.step()
+	meddle()
+	n.open()
+}
+
+func (w *world) connect(a, b *node) *pipe {
+	p := new(pipe)
+	p.ends = [2]*Session{a.Connect(b.self, p), b.Connect(a.self, p)}
+	w.pipes = append(w.pipes, p)
+	return p
+}
+
+func (w *world) between(a, b *node) *pipe {
+	for _, p := range w.pipes {
+		if x, y := p.ends[0].r, p.ends[1].r; !p.reset && (x == a.Replica && y == b.Replica || x == b.Replica && y == a.Replica) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (w *world) connectAll() {
+	for i, a := range w.nodes {
+		for _, b := range w.nodes[:i] {
+			if w.between(a, b) == nil {
+				w.connect(a, b)
+			}
+		}
+	}
+	w.run(time.Second)
+}
+
+func (w *world) isolate(n *node) {
+	n.locked(n.resetSessions)
+	w.step()
+}
+
+// step moves one frame on each lane and does the jobs that are due. It reports
+// whether anything happened.
+func (w *world) step() (busy bool) {
+	for _, p := range w.pipes {
+		for i, from := range p.ends {
+			for l := range lane.Count {
+				if p.reset {
+					from.Close()
+				} else if p.frozen {
+					break
+				} else if frame := from.Next(l, nil); frame != nil {
+					busy, p.bytes = true, p.bytes+len(frame)
+					if err := p.ends[1-i].Receive(l, frame); err != nil && !p.reset {
+						w.t.Fatalf("receive: %v", err)
+					}
+				}
+			}
+		}
+	}
+	for _, n := range w.nodes {
+		for job := range JobCount {
+			if n.due[job] || !n.again[job].IsZero() && !w.now.Before(n.again[job]) {
+				n.due[job], busy = false, true
+				n.again[job] = n.Do(job)
+			}
+		}
+	}
+	return busy
+}
+
+// settle runs until nothing is left to do at this instant.
+func (w *world) settle() {
+	for steps := 0; w.step(); steps++ {
+		if steps > 100_000 {
+			w.t.Fatal("the devices never go quiet")
+		}
+	}
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
+		w.settle()
+	}
+}
+
+func (n *node) evict(target *node) {
+	log := n.Log()
+	d := must(log.Evict(target.self, n.self, n.w.ownerKey()))
+	if err := d.Sign(n.cfg.Sign, n.w.owner); err != nil {
+		n.w.t.Fatal(err)
+	}
+	if err := n.Merge([][]byte{d.Marshal()}); err != nil {
+		n.w.t.Fatal(err)
+	}
+}
+
+func (n *node) tryPut(path string, data []byte) (*Receipt, error) {
+	lease := n.Lease(lane.Urgent)
+	defer lease.Release()
+	var bases []content.Ref
+	_ = n.View(func(t *folder.Tree) { // Change reports the same error
+		if e, err := t.At(folder.DirID{}).Lookup(path); err == nil {
+			bases = append(bases, e.Content)
+		}
+	})
+	ref, key, err := n.w.codec.Write(lease, bytes.NewReader(data), bases...)
+	if err != nil {
+		return nil, err
+	}
+	return n.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
+		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
+		err := plan.Put(path, folder.Write{Content: ref, Key: key})
+		return plan.Drafts, err
+	})
+}
+
+func (n *node) put(path string, data []byte) *Receipt { return must(n.tryPut(path, data)) }
+
+func (n *node) read(path string) (data []byte, err error) {
+	var e folder.Entry
+	if viewErr := n.View(func(t *folder.Tree) {
+		if e, err = t.At(folder.DirID{}).Lookup(path); err == nil {
+			err = n.Doubt(e.Version, "")
+		} else if doubt := n.Doubt(nil, path); doubt != nil {
+			err = doubt
+		}
+	}); viewErr != nil {
+		return nil, viewErr
+	} else if err != nil {
+		return nil, err
+	}
+	reader := content.NewReader(n.Lease(lane.Urgent), e.Content)
+	defer reader.Close()
+	return io.ReadAll(io.NewSectionReader(reader, 0, e.Content.Size))
+}
+
+func (n *node) wantFile(path string, want []byte) {
+	n.w.t.Helper()
+	if got, err := n.read(path); err != nil || !bytes.Equal(got, want) {
+		n.w.t.Fatalf("%s: read %d bytes and %v, want the %d that were saved", path, len(got), err, len(want))
+	}
+}
+
+func (n *node) wantLevel(receipt *Receipt, level Level, want bool) {
+	n.w.t.Helper()
+	if _, got := n.Reached(receipt, level); got != want {
+		n.w.t.Fatalf("reached level %d: %v, want %v", level, got, want)
+	}
+}
+
+func random(n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.Read(b)
+	return b
+}
