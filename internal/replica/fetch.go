@@ -235,5 +235,5 @@ func (r *Replica) onItsWay(key protocol.Key) bool {
 	if t := r.fetcher.byEntry[e]; t != nil {
 		return t.sources != 0 && !t.hopeless
 	}
-	return e.whole && e.loc.File != 0 && !(e.shown && e.durable)
+	return e.whole && e.loc.File != 0 && (!e.shown || !e.durable)
 }

@@ -88,7 +88,7 @@ func (c *Chunks) eachSlot(visit func(chunkKey, slot)) {
 		visit(key, s)
 		if steps++; steps%4096 == 0 {
 			c.mu.Unlock()
-			c.mu.Lock() //nolint:staticcheck // the gap is the point
+			c.mu.Lock()
 		}
 	}
 }
