@@ -46,6 +46,7 @@ type root struct {
 	Sync    syncCmd    `cmd:"" group:"Checking" help:"Wait until this device and those online hold the same files."`
 	Inspect inspectCmd `cmd:"" group:"Checking" help:"Show who can read a file and who holds it."`
 	Verify  verifyCmd  `cmd:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
+	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached."`
 
 	Devices devicesCmd `cmd:"" group:"Devices" help:"List the circle's devices."`
 	Evict   evictCmd   `cmd:"" group:"Devices" help:"Remove a lost device."`
