@@ -138,10 +138,15 @@ var (
 func clean(cell string) string {
 	cell = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || r == '\x1a' })
 	cell = strings.ReplaceAll(forcedText.ReplaceAllString(cell, "$1"), "\u00a0", " ")
+	return norm.NFC.String(unguard(cell))
+}
+
+// unguard removes the apostrophe that Write adds.
+func unguard(cell string) string {
 	if rest, ok := strings.CutPrefix(cell, "'"); ok && runs(rest) {
-		cell = rest
+		return rest
 	}
-	return norm.NFC.String(cell)
+	return cell
 }
 
 func check(cells, columns []string) error {
@@ -181,4 +186,15 @@ func Write(w io.Writer, rows [][]string) error {
 	}
 	out.Flush()
 	return out.Error()
+}
+
+// ReadExact reverses Write, and forgives nothing.
+func ReadExact(r io.Reader) ([][]string, error) {
+	rows, err := csv.NewReader(r).ReadAll()
+	for _, row := range rows {
+		for i, cell := range row {
+			row[i] = unguard(cell)
+		}
+	}
+	return rows, err
 }

@@ -47,6 +47,22 @@ func (c *Confirmation) message() []byte {
 	return binary.BigEndian.AppendUint64(m, uint64(c.Time))
 }
 
+// Proof returns the stage, the time and the signature, as bytes.
+func (c *Confirmation) Proof() []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{byte(c.Stage)}, uint64(c.Time)), c.Signature[:]...)
+}
+
+// FromProof reverses Proof. It does not check the signature.
+func FromProof(eviction circle.RecordID, device circle.DeviceID, proof []byte) (Confirmation, error) {
+	c := Confirmation{Eviction: eviction, Device: device}
+	if len(proof) != 1+8+len(c.Signature) {
+		return c, errors.New("malformed confirmation")
+	}
+	c.Stage, c.Time = Stage(proof[0]), int64(binary.BigEndian.Uint64(proof[1:]))
+	copy(c.Signature[:], proof[9:])
+	return c, nil
+}
+
 func compareConfirmations(a, b Confirmation) int {
 	return cmp.Or(bytes.Compare(a.Eviction[:], b.Eviction[:]), bytes.Compare(a.Device[:], b.Device[:]))
 }

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+)
+
+// A Preview says what evicting a device would do.
+type Preview struct {
+	Target    Device   `json:"target"`
+	Sponsored []Device `json:"sponsored"` // members that it admitted, which stay
+	Remaining []Device `json:"remaining"`
+	Warnings  []string `json:"warnings"`
+}
+
+// Preview changes nothing. Evict Target.ID afterwards, so as to get that device.
+func (a *Admin) Preview(ctx context.Context, user, nameOrID string) (*Preview, error) {
+	t, err := a.find(ctx, user, nameOrID)
+	if err != nil {
+		return nil, err
+	}
+	p := &Preview{Sponsored: []Device{}, Remaining: []Device{}, Warnings: []string{}}
+	warn := func(format string, args ...any) { p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...)) }
+	id := t.device.ID.String()
+	for _, d := range t.devices() {
+		if d.ID == id {
+			p.Target = d
+		} else if d.State == circle.Member.String() {
+			p.Remaining = append(p.Remaining, d)
+			if d.Sponsor == id {
+				p.Sponsored = append(p.Sponsored, d)
+				warn("It admitted %s, which stays a member. Evict that too if its owner does not know it.", d.Name)
+			}
+		}
+	}
+	switch {
+	case t.device.State == circle.Evicted:
+		p.Warnings = []string{"It has been evicted already."}
+	case len(p.Remaining) == 0:
+		warn("No member would be left, and no other device has the files.")
+	case len(p.Remaining) == 1:
+		warn("One member would be left, so files would have a single copy until another joins.")
+	}
+	if t.device.State == circle.Member && len(p.Remaining) > 0 && !slices.ContainsFunc(p.Remaining, func(d Device) bool { return d.Online }) {
+		warn("No other member is online. Each learns of the eviction when it returns.")
+	}
+	return p, nil
+}
+
+// Evict signs an eviction on the newest log that the hubs hold, and returns
+// once it is accepted. If too few hubs answer it returns it as pending, and it
+// reaches the others when they are back. Evicting a device again signs nothing.
+func (a *Admin) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
+	t, err := a.find(ctx, user, nameOrID)
+	if err != nil {
+		return Eviction{}, err
+	}
+	return a.evict(ctx, t)
+}
+
+func (a *Admin) evict(ctx context.Context, t target) (Eviction, error) {
+	log, id := t.Log, t.lastEviction()
+	if t.device.State != circle.Evicted {
+		draft, err := log.AdminEvict(t.device.ID, a.cert)
+		if err != nil {
+			return Eviction{}, err
+		}
+		draft.Time = time.Now().Unix()
+		if log, err = log.Add(draft, a.key); err != nil {
+			return Eviction{}, err
+		}
+		id = draft.ID()
+	}
+	hubs, err := a.submit(ctx, log, id)
+	if err != nil {
+		return Eviction{}, err
+	}
+	v := *t.view
+	v.Dossier, v.holders = a.dossier(log.ID()), map[circle.RecordID]int{id: hubs}
+	evictions := a.evictions(&v)
+	return evictions[slices.IndexFunc(evictions, func(e Eviction) bool { return e.ID == id.String() })], nil
+}
+
+// lastEviction returns the newest record that evicts the target, or zero.
+func (t target) lastEviction() (id circle.RecordID) {
+	for _, r := range t.Log.Records() {
+		if r.Kind == circle.Evict && r.Subject == t.device.ID {
+			id = r.ID
+		}
+	}
+	return id
+}
+
+// submit enters a record in the ledger, sends its log to every hub, and returns
+// how many have made it durable. Once it is in the ledger it will be delivered,
+// so only a refusal is an error.
+func (a *Admin) submit(ctx context.Context, log *circle.Log, id circle.RecordID) (hubs int, err error) {
+	if err := a.ledger.add(log, id); err != nil {
+		return 0, fmt.Errorf("write the ledger: %w", err)
+	}
+	u := dossier.Update{Circle: log.ID(), Records: log.Since(nil)}
+	replies, err := ask[wire.Done](ctx, a, &wire.Submit{Updates: []dossier.Update{u}}, acceptors)
+	if wire.Refused(err, wire.Denied) {
+		return 0, err
+	}
+	a.merge(u)
+	if len(replies) >= quorum(a.Hubs()) {
+		a.ledger.markAccepted(wire.Ref{Circle: log.ID(), Record: id})
+	}
+	return len(replies), nil
+}

@@ -1,0 +1,155 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+)
+
+const (
+	fetchBatch    = 64
+	fetchesAtOnce = 16
+)
+
+// ErrNoUser means that no hub has a circle of that user.
+var ErrNoUser = errors.New("no device of that user has reached a hub")
+
+// A view is one circle as all the hubs that answered know it.
+type view struct {
+	*dossier.Dossier
+	online  []circle.DeviceID
+	holders map[circle.RecordID]int // hubs on which each eviction is durable
+	silent  int                     // hubs that did not answer
+}
+
+// gather returns a user's circles or, with no user, all that have evictions.
+func (a *Admin) gather(ctx context.Context, user string) ([]*view, error) {
+	replies, err := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+		return readIndex(ctx, hub, user)
+	})
+	if err != nil {
+		return nil, err
+	}
+	views := map[circle.ID]*view{}
+	sources := map[dossier.Digest]bool{}
+	fetches, fetching := errgroup.WithContext(ctx)
+	fetches.SetLimit(fetchesAtOnce)
+	for _, r := range replies {
+		var wanted []wire.Have
+		for _, entry := range r.value.Entries {
+			v := views[entry.Circle]
+			if v == nil {
+				v = &view{holders: map[circle.RecordID]int{}, silent: len(a.Hubs().Hubs) - len(replies)}
+				views[entry.Circle] = v
+			}
+			v.online = append(v.online, entry.Online...)
+			for _, id := range entry.Evictions {
+				v.holders[id]++
+			}
+			have := wire.HaveOf(a.dossier(entry.Circle))
+			if user != "" { // The digest covers last contacts only roughly.
+				have.Digest = dossier.Digest{}
+			}
+			if !sources[entry.Digest] && have.Digest != entry.Digest {
+				wanted, sources[entry.Digest] = append(wanted, have), true
+			}
+		}
+		for batch := range slices.Chunk(wanted, fetchBatch) {
+			fetches.Go(func() error { return a.fetch(fetching, r.caller, batch) })
+		}
+	}
+	if err := fetches.Wait(); err != nil {
+		return nil, fmt.Errorf("a hub failed while answering; try again: %w", err)
+	}
+	for id, v := range views {
+		if v.Dossier = a.dossier(id); v.User() == "" || user != "" && dossier.Fold(v.User()) != dossier.Fold(user) {
+			delete(views, id)
+		}
+	}
+	if len(views) == 0 && user != "" {
+		return nil, fmt.Errorf("user %q: %w; check the name", user, ErrNoUser)
+	}
+	return slices.SortedFunc(maps.Values(views), func(x, y *view) int { return compareIDs(x.Log.ID(), y.Log.ID()) }), nil
+}
+
+func compareIDs[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }
+
+// readIndex returns all the pages of an index, in order of circle.
+func readIndex(ctx context.Context, hub *wire.Caller, user string) (*wire.Index, error) {
+	index := &wire.Index{}
+	for from := uint16(0); ; {
+		page, err := wire.Call[wire.Index](ctx, hub, &wire.Find{User: user, From: from})
+		if err != nil {
+			return nil, err
+		}
+		if index.Entries = append(index.Entries, page.Entries...); page.Next <= from {
+			break
+		}
+		from = page.Next
+	}
+	// One hub counts once, however often it lists a circle or an eviction.
+	slices.SortFunc(index.Entries, func(a, b wire.Entry) int { return compareIDs(a.Circle, b.Circle) })
+	index.Entries = slices.CompactFunc(index.Entries, func(a, b wire.Entry) bool { return a.Circle == b.Circle })
+	for i, e := range index.Entries {
+		slices.SortFunc(e.Evictions, compareIDs)
+		index.Entries[i].Evictions = slices.Compact(e.Evictions)
+	}
+	return index, nil
+}
+
+func (a *Admin) fetch(ctx context.Context, hub *wire.Caller, have []wire.Have) error {
+	for len(have) > 0 {
+		page, err := wire.Call[wire.Updates](ctx, hub, &wire.Fetch{Have: have})
+		if err != nil {
+			return err
+		}
+		last := len(have)
+		for _, u := range page.Updates {
+			if last = slices.IndexFunc(have, func(h wire.Have) bool { return h.Circle == u.Circle }); last < 0 {
+				return wire.ErrUnexpected
+			}
+			a.merge(u)
+		}
+		if !page.More {
+			break
+		}
+		have = have[min(last+1, len(have)):]
+	}
+	return nil
+}
+
+func (a *Admin) dossier(id circle.ID) *dossier.Dossier {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if d := a.dossiers[id]; d != nil {
+		return d
+	}
+	return dossier.New(id)
+}
+
+// merge verifies an update outside the lock. What fails is left out, so one
+// bad hub cannot keep an admin from using the others.
+func (a *Admin) merge(u dossier.Update) *dossier.Dossier {
+	for {
+		old := a.dossier(u.Circle)
+		next, _, _ := old.Merge(a.cert.Root, u)
+		a.mu.Lock()
+		current := a.dossiers[u.Circle]
+		if current == nil || current == old {
+			a.dossiers[u.Circle] = next
+		}
+		a.mu.Unlock()
+		if current == nil || current == old {
+			return next
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+)
+
+const (
+	ledgerDir      = "ledger"
+	acceptedSuffix = ".accepted"
+	checkBatch     = 10_000
+	refillBatch    = 32
+)
+
+// A ledger keeps each record that the admin has signed, in a file of its own
+// with the whole log, so that even an empty hub can take it. Files never
+// change, and their names say what they hold, so processes need no lock and
+// comparing with a hub reads none of them.
+type ledger struct{ fsys disk.FS }
+
+func entryName(ref wire.Ref) string { return fmt.Sprintf("%s/%v-%v", ledgerDir, ref.Circle, ref.Record) }
+
+func (l ledger) add(log *circle.Log, record circle.RecordID) error {
+	// Two processes may sign the same record in the same second.
+	temp := ledgerDir + "/" + rand.Text()
+	f, err := l.fsys.Create(temp)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(log.Marshal(), 0); err == nil {
+		err = l.fsys.Sync(f)
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = l.fsys.Rename(temp, entryName(wire.Ref{Circle: log.ID(), Record: record}))
+	}
+	if err != nil {
+		return errors.Join(err, disk.Discard(l.fsys, temp))
+	}
+	return l.fsys.SyncDir(ledgerDir)
+}
+
+// markAccepted remembers that enough hubs stored a record, for when they are
+// out of reach. Without the mark the record merely looks pending then.
+func (l ledger) markAccepted(ref wire.Ref) {
+	if f, err := l.fsys.Create(entryName(ref) + acceptedSuffix); err == nil {
+		_ = f.Close()
+	}
+}
+
+func (l ledger) wasAccepted(ref wire.Ref) bool {
+	_, err := disk.ReadFile(l.fsys, entryName(ref)+acceptedSuffix)
+	return err == nil
+}
+
+func (l ledger) refs() (refs []wire.Ref, err error) {
+	names, err := l.fsys.List(ledgerDir)
+	for _, name := range names {
+		if ids, err := hex.DecodeString(strings.Replace(name, "-", "", 1)); err == nil && len(ids) == 64 {
+			refs = append(refs, wire.Ref{Circle: circle.ID(ids[:32]), Record: circle.RecordID(ids[32:])})
+		}
+	}
+	return refs, err
+}
+
+// refill gives a hub the entries that it lacks. A damaged
+// entry does not hold up the others.
+func (l ledger) refill(ctx context.Context, hub *wire.Caller) (damaged error) {
+	refs, err := l.refs()
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(refs, checkBatch) {
+		missing, err := wire.Call[wire.Missing](ctx, hub, &wire.Check{Records: batch})
+		if err != nil {
+			return err
+		}
+		for part := range slices.Chunk(missing.Records, refillBatch) {
+			submit := &wire.Submit{}
+			for _, ref := range part {
+				if u, err := l.read(ref); err != nil {
+					damaged = errors.Join(damaged, fmt.Errorf("%s: %w", entryName(ref), err))
+				} else {
+					submit.Updates = append(submit.Updates, u)
+				}
+			}
+			if _, err := wire.Call[wire.Done](ctx, hub, submit); err != nil {
+				return err
+			}
+		}
+	}
+	return damaged
+}
+
+func (l ledger) read(ref wire.Ref) (dossier.Update, error) {
+	data, err := disk.ReadFile(l.fsys, entryName(ref))
+	if err != nil {
+		return dossier.Update{}, err
+	}
+	log, err := circle.Load(data)
+	if err != nil {
+		return dossier.Update{}, err
+	}
+	return dossier.Update{Circle: log.ID(), Records: log.Since(nil)}, nil
+}
+
+// Refill waits until every hub that can be reached holds the whole ledger, and
+// returns how many those are. Any other call starts the same work, but does not
+// wait for much of it.
+func (a *Admin) Refill(ctx context.Context) (hubs int, err error) {
+	var errs []error
+	for _, l := range a.connect() {
+		caller, err := l.get(ctx)
+		if err == nil {
+			err = a.ledger.refill(ctx, caller)
+		}
+		if errs = append(errs, err); err == nil {
+			hubs++
+		}
+	}
+	return hubs, errors.Join(errs...)
+}

@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+)
+
+const pollEvery = 50 * time.Millisecond
+
+// The states of an eviction.
+const (
+	Pending  = "pending"  // not yet known to be on two hubs
+	Accepted = "accepted" // durable on two hubs, or the only one
+	Complete = "complete" // every member has signed that it has rewrapped
+)
+
+// An Eviction is one evict record, by an admin or an owner, and its progress.
+type Eviction struct {
+	ID         string     `json:"id"`
+	User       string     `json:"user"`
+	Circle     string     `json:"circle"`
+	Device     string     `json:"device"`
+	DeviceID   string     `json:"device_id"`
+	By         string     `json:"by"`
+	Time       time.Time  `json:"time,omitzero"` // by its signer's clock
+	Epoch      string     `json:"epoch"`         // of the circle now
+	State      string     `json:"state"`
+	Hubs       int        `json:"hubs"` // known to hold it
+	Seen       bool       `json:"seen"` // by every member
+	Members    []Progress `json:"members"`
+	WaitingFor []string   `json:"waiting_for"` // names of the members that have not rewrapped
+}
+
+// Progress is what one member has confirmed. A hub keeps only its furthest
+// confirmation, so once it has rewrapped, Seen is that time too.
+type Progress struct {
+	ID          string    `json:"id"`
+	Name        string    `json:"name"`
+	Stage       string    `json:"stage"` // waiting, seen or rewrapped
+	Online      bool      `json:"online"`
+	LastContact time.Time `json:"last_contact,omitzero"`
+	Seen        time.Time `json:"seen,omitzero"`
+	Rewrapped   time.Time `json:"rewrapped,omitzero"`
+}
+
+// Evictions lists a user's evictions or, with no user, everyone's, oldest first.
+func (a *Admin) Evictions(ctx context.Context, user string) ([]Eviction, error) {
+	views, err := a.gather(ctx, user)
+	if err != nil {
+		return nil, err
+	}
+	evictions := []Eviction{}
+	for _, v := range views {
+		evictions = append(evictions, a.evictions(v)...)
+	}
+	slices.SortStableFunc(evictions, func(a, b Eviction) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.User, b.User)) })
+	return evictions, nil
+}
+
+func (a *Admin) evictions(v *view) (evictions []Eviction) {
+	need := quorum(a.Hubs())
+	for _, r := range v.Log.Records() {
+		if r.Kind != circle.Evict {
+			continue
+		}
+		e := v.eviction(r)
+		accepted := e.Hubs >= need || e.Hubs+v.silent >= need && a.ledger.wasAccepted(wire.Ref{Circle: v.Log.ID(), Record: r.ID})
+		if len(e.WaitingFor) == 0 && (accepted || len(e.Members) > 0) {
+			e.State = Complete
+		} else if accepted {
+			e.State = Accepted
+		}
+		evictions = append(evictions, e)
+	}
+	return evictions
+}
+
+// eviction describes a record as pending.
+func (v *view) eviction(r *circle.Record) Eviction {
+	subject, _ := v.Log.Device(r.Subject)
+	e := Eviction{
+		ID: r.ID.String(), User: v.User(), Circle: v.Log.ID().String(), Device: subject.Name, DeviceID: r.Subject.String(),
+		By: signer(v.Log, r), Time: when(r.Time), Epoch: v.Log.EpochString(), State: Pending, Hubs: v.holders[r.ID],
+		Seen: true, Members: []Progress{}, WaitingFor: []string{},
+	}
+	for _, m := range dossier.Awaited(v.Log, r.ID) {
+		c, online := v.Confirmation(r.ID, m.ID), slices.Contains(v.online, m.ID)
+		p := Progress{
+			ID: m.ID.String(), Name: m.Name, Stage: c.Stage.String(), Seen: when(c.Time),
+			Online: online, LastContact: lastContact(online, v.LastContact(m.ID)),
+		}
+		if c.Stage == dossier.Rewrapped {
+			p.Rewrapped = p.Seen
+		} else {
+			e.WaitingFor = append(e.WaitingFor, m.Name)
+		}
+		e.Seen = e.Seen && c.Stage >= dossier.Seen
+		e.Members = append(e.Members, p)
+	}
+	slices.Sort(e.WaitingFor)
+	slices.SortStableFunc(e.Members, func(a, b Progress) int { return cmp.Compare(a.Name, b.Name) })
+	return e
+}
+
+// signer says who made an eviction, in a form that no device's name can imitate.
+func signer(log *circle.Log, r *circle.Record) string {
+	if r.Cert != nil {
+		return "admin " + r.Cert.Name
+	}
+	member, _ := log.Device(r.Member)
+	return "owner, on " + member.Name
+}
+
+// Settled reports whether the eviction is accepted, and every member that is
+// online has rewrapped.
+func (e Eviction) Settled() bool {
+	return e.State != Pending && !slices.ContainsFunc(e.Members, func(p Progress) bool {
+		return p.Online && p.Stage != dossier.Rewrapped.String()
+	})
+}
+
+// Wait returns once an eviction is settled. With an error it still returns the
+// newest that it knows.
+func (a *Admin) Wait(ctx context.Context, e Eviction) (Eviction, error) {
+	for pause := pollEvery; !e.Settled(); pause = min(pause+pollEvery, time.Second) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return e, fmt.Errorf("the eviction is %s, and waits for %q: %w", e.State, e.WaitingFor, ctx.Err())
+		}
+		evictions, err := a.Evictions(ctx, e.User)
+		if wire.Refused(err, wire.Denied) {
+			return e, err
+		}
+		if i := slices.IndexFunc(evictions, func(other Eviction) bool { return other.ID == e.ID }); i >= 0 {
+			e = evictions[i]
+		}
+	}
+	return e, nil
+}

@@ -1,0 +1,176 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/text"
+)
+
+var errPending = waitError(errors.New("signed, but not yet on two hubs; the next admin command that reaches them passes it on"))
+
+type adminEvictCmd struct {
+	User    string        `arg:"" optional:"" help:"The device's owner."`
+	Device  string        `arg:"" optional:"" help:"The device's name, or its id."`
+	From    string        `placeholder:"CSV" help:"Evict every row of this file, by its 'user' and 'device' columns."`
+	Yes     bool          `help:"Do not ask for confirmation."`
+	DryRun  bool          `help:"Say what would happen, and sign nothing."`
+	Wait    bool          `help:"Return when every online member has rewrapped."`
+	Timeout time.Duration `default:"10m" help:"How long --wait waits."`
+}
+
+func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
+	if c.From == "" && c.Device == "" || c.From != "" && c.User != "" {
+		return usageError(errors.New("give either a user and a device, or a list with --from"))
+	}
+	return e.asAdmin(func(a *admin.Admin) error {
+		if c.From != "" {
+			return c.evictAll(ctx, e, a)
+		}
+		return c.evictOne(ctx, e, a)
+	})
+}
+
+func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) error {
+	preview, err := a.Preview(ctx, c.User, c.Device)
+	if err != nil {
+		return err
+	}
+	d := preview.Target
+	about := fmt.Sprintf("%s's %s (%.16s, last contact: %s)", d.User, d.Name, d.ID, hubContact(d.Online, d.LastContact))
+	for _, warning := range preview.Warnings {
+		e.notef("%s", warning)
+	}
+	if c.DryRun {
+		return e.result(preview, func() { e.printf("This would evict %s.", about) })
+	}
+	if err := e.confirm(c.Yes, "Evict "+about+"? It keeps what it holds, and gets nothing new."); err != nil {
+		return err
+	}
+	eviction, err := a.Evict(ctx, c.User, d.ID)
+	if err != nil {
+		return err
+	}
+	waitErr := c.settle(ctx, a, []*admin.Eviction{&eviction})
+	return errors.Join(waitErr, e.result(eviction, func() {
+		e.printf("The eviction of %s's %s is %s.", d.User, d.Name, eviction.State)
+		if len(eviction.WaitingFor) > 0 {
+			e.printf("Still to rewrap: %s. `lockbox admin evictions` follows it.", awaited(eviction))
+		}
+	}))
+}
+
+// settle waits if asked to, and fails if an eviction is not as far on as asked.
+func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []*admin.Eviction) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	for _, eviction := range evictions {
+		if c.Wait {
+			if *eviction, err = a.Wait(ctx, *eviction); err != nil {
+				return waitError(err)
+			}
+		}
+		if eviction.State == admin.Pending {
+			return errPending
+		}
+	}
+	return nil
+}
+
+func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
+	list, err := os.Open(c.From)
+	if err != nil {
+		return err
+	}
+	defer list.Close()
+	plan, err := a.PlanEvictions(ctx, list)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.From, err)
+	}
+	if !c.DryRun {
+		if !c.Yes && slices.ContainsFunc(plan.Outcomes, func(o admin.Outcome) bool { return o.Result == admin.Planned }) {
+			_ = badRows(e, c.From, plan.Outcomes) // Shown before the question, and returned at the end.
+			if err := e.confirm(false, tally(plan.Outcomes, "evicted")+". Go ahead?"); err != nil {
+				return err
+			}
+		}
+		if err = a.EvictAll(ctx, plan); err == nil {
+			err = c.settleAll(ctx, a, plan.Outcomes)
+		}
+	}
+	printErr := e.result(plan.Outcomes, func() {
+		var rows [][]string
+		for _, o := range plan.Outcomes {
+			rows = append(rows, []string{fmt.Sprint(o.Line), o.User, o.Device, fmt.Sprintf("%.16s", o.DeviceID), o.Result, o.State})
+		}
+		e.table([]string{"LINE", "USER", "DEVICE", "ID", "RESULT", "STATE"}, rows)
+		e.printf("%s.", tally(plan.Outcomes, "evicted"))
+	})
+	return cmp.Or(printErr, badRows(e, c.From, plan.Outcomes), err)
+}
+
+func (c *adminEvictCmd) settleAll(ctx context.Context, a *admin.Admin, outcomes []admin.Outcome) error {
+	var evictions []*admin.Eviction
+	for _, o := range outcomes {
+		if o.Eviction != nil {
+			evictions = append(evictions, o.Eviction)
+		}
+	}
+	err := c.settle(ctx, a, evictions)
+	for i, o := range outcomes {
+		if o.Eviction != nil {
+			outcomes[i].State = o.Eviction.State
+		}
+	}
+	return err
+}
+
+// awaited names the members that have not rewrapped.
+func awaited(eviction admin.Eviction) string {
+	var names []string
+	for _, m := range eviction.Members {
+		switch {
+		case m.Stage == "rewrapped":
+		case !m.Online:
+			names = append(names, fmt.Sprintf("%s (offline; last contact: %s)", m.Name, hubContact(false, m.LastContact)))
+		case m.Stage == "seen":
+			names = append(names, m.Name+" (seen)")
+		default:
+			names = append(names, m.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+type adminEvictionsCmd struct {
+	User string `arg:"" optional:"" help:"Only this user's."`
+	Open bool   `help:"Only those that are not complete."`
+}
+
+func (c *adminEvictionsCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		evictions, err := a.Evictions(ctx, c.User)
+		if err != nil {
+			return err
+		}
+		evictions = slices.DeleteFunc(evictions, func(v admin.Eviction) bool { return c.Open && v.State == admin.Complete })
+		return e.result(evictions, func() {
+			var rows [][]string
+			for _, v := range evictions {
+				made := ""
+				if !v.Time.IsZero() {
+					made = text.Ago(v.Time, time.Now())
+				}
+				rows = append(rows, []string{v.User, v.Device, v.By, made, v.State, awaited(v)})
+			}
+			e.table([]string{"USER", "DEVICE", "BY", "WHEN", "STATE", "WAITING FOR"}, rows)
+		})
+	})
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/text"
+)
+
+type adminHubConfigCmd struct {
+	Addr string `arg:"" help:"The hub's address, as listed."`
+	Out  string `required:"" placeholder:"FILE" help:"Where to write it. It holds the hub's key."`
+}
+
+func (c *adminHubConfigCmd) Run(e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		file, err := a.HubConfig(c.Addr)
+		if err != nil {
+			return err
+		}
+		if err := writePrivate(c.Out, file); err != nil {
+			return err
+		}
+		return e.result(map[string]string{"hub": c.Addr, "file": c.Out}, func() {
+			e.printf("Copy %s to that machine, and run `lockbox hub --config FILE` there.", c.Out)
+		})
+	})
+}
+
+type adminHubsCmd struct {
+	List    hubsListCmd    `cmd:"" default:"1" help:"Show each hub's health."`
+	Add     hubsAddCmd     `cmd:"" help:"Add a hub to the list."`
+	Remove  hubsRemoveCmd  `cmd:"" help:"Take a hub off the list, which revokes its key."`
+	Replace hubsReplaceCmd `cmd:"" help:"Swap one hub for another, or give it a new key."`
+}
+
+type hubsListCmd struct{}
+
+func (hubsListCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		hubs := a.Health(ctx)
+		return e.result(hubs, func() { printHubs(e, hubs) })
+	})
+}
+
+func printHubs(e *env, hubs []admin.HubHealth) {
+	var rows [][]string
+	for _, h := range hubs {
+		rows = append(rows, []string{h.Addr, h.State, fmt.Sprint(h.Devices), fmt.Sprint(h.Circles), fmt.Sprint(h.Peers), h.Error})
+	}
+	e.table([]string{"HUB", "STATE", "DEVICES", "CIRCLES", "PEERS"}, rows)
+}
+
+type hubsAddCmd struct {
+	Addr []string `arg:"" help:"The new hub's host and port."`
+}
+
+func (c *hubsAddCmd) Run(ctx context.Context, e *env) error { return changeHubs(ctx, e, nil, c.Addr) }
+
+type hubsRemoveCmd struct {
+	Addr []string `arg:"" help:"The hub's address, as listed."`
+}
+
+func (c *hubsRemoveCmd) Run(ctx context.Context, e *env) error { return changeHubs(ctx, e, c.Addr, nil) }
+
+type hubsReplaceCmd struct {
+	Old string `arg:"" help:"The hub's address, as listed."`
+	New string `arg:"" help:"The new hub's address, which may be the same."`
+}
+
+func (c *hubsReplaceCmd) Run(ctx context.Context, e *env) error {
+	return changeHubs(ctx, e, []string{c.Old}, []string{c.New})
+}
+
+func changeHubs(ctx context.Context, e *env, remove, add []string) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		if err := a.ChangeHubs(ctx, remove, add); err != nil {
+			return err
+		}
+		var addrs []string
+		for _, hub := range a.Hubs().Hubs {
+			addrs = append(addrs, hub.Addr)
+		}
+		return e.result(map[string]any{"serial": a.Hubs().Serial, "hubs": addrs}, func() {
+			e.printf("List %d has %s, and is on its way to the devices.", a.Hubs().Serial, text.Count(len(addrs), "hub"))
+			for _, addr := range add {
+				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
+			}
+			for _, addr := range remove {
+				if !slices.Contains(add, addr) {
+					e.printf("Stop %s once its devices have left, which takes a few seconds.", addr)
+				}
+			}
+		})
+	})
+}
+
+type adminStatusCmd struct{}
+
+func (adminStatusCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		o, err := a.Overview(ctx)
+		if err != nil {
+			return err
+		}
+		list := a.Hubs()
+		if !slices.ContainsFunc(o.Hubs, func(h admin.HubHealth) bool { return h.State == "ready" }) {
+			return fmt.Errorf("%w: `lockbox admin hubs` says why", admin.ErrNoHub)
+		}
+		return e.result(struct {
+			Organisation string `json:"organisation"`
+			Root         string `json:"root"`
+			*admin.Overview
+		}{list.Org, list.Root.String(), o}, func() {
+			e.table(nil, [][]string{
+				{"Organisation", list.Org},
+				{"Root key", list.Root.String()},
+				{"Users", fmt.Sprint(o.Users)},
+				{"Devices", fmt.Sprintf("%d, of which %d online", o.Devices, o.Online)},
+				{"Open evictions", fmt.Sprint(len(o.Open))},
+				{"Circles that disagree", someUsers(o.Disagreeing)},
+				{"Circles of one device", someUsers(o.Alone)},
+			})
+			e.printf("")
+			printHubs(e, o.Hubs)
+		})
+	})
+}
+
+// someUsers counts circles, and names the first few.
+func someUsers(circles []admin.CircleRef) string {
+	const few = 5
+	out, separator := fmt.Sprint(len(circles)), ": "
+	for _, c := range circles[:min(len(circles), few)] {
+		out, separator = out+separator+c.User, ", "
+	}
+	if len(circles) > few {
+		out += " and more (see --json)"
+	}
+	return out
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/gofrs/flock"
+
+	"lockbox/internal/disk"
+	"lockbox/internal/hub"
+	"lockbox/internal/link"
+)
+
+// hubGCPercent suits a heap that is large and long-lived. Go's default would
+// let it double.
+const hubGCPercent = 40
+
+type hubCmd struct {
+	Config  string `required:"" placeholder:"FILE" help:"The file that 'admin hub-config' wrote."`
+	Listen  string `placeholder:"ADDR" help:"Where to listen. Default: the port of the hub's listed address."`
+	Metrics string `placeholder:"ADDR" help:"Serve /metrics and /healthz over HTTP here."`
+	Verbose bool   `help:"Also log each refused connection."`
+
+	MaxDevices     uint32 `placeholder:"N" help:"Send further devices to other hubs. Default: 60000, or 90% of the limit on open files."`
+	CirclesPerUser uint16 `placeholder:"N" help:"How many circles one user may found. Default: 64."`
+	AdminPerMinute uint32 `placeholder:"N" help:"Slow down an admin who evicts more in a minute. Default: 3000."`
+	RelayMbit      uint16 `placeholder:"N" help:"The most to relay, in Mbit/s, shared equally among circles. Default: 1000."`
+}
+
+func (c *hubCmd) Run(ctx context.Context, e *env) error {
+	file, err := os.ReadFile(c.Config)
+	if err != nil {
+		return err
+	}
+	if _, _, err := hub.ParseFile(file); err != nil {
+		return fmt.Errorf("%s: %w", c.Config, err)
+	}
+	home, err := e.home(hubRole)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(home, 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(home, "lock"))
+	if locked, err := lock.TryLock(); err != nil {
+		return err
+	} else if !locked {
+		return fmt.Errorf("another process is running in %s: stop it, or choose another --home", home)
+	}
+	defer lock.Close()
+	debug.SetGCPercent(hubGCPercent)
+	return hub.Run(ctx, hub.Config{
+		File: file, Disk: disk.Dir(home), Listen: c.Listen, Metrics: c.Metrics, Network: link.TCP{}, Logger: c.logger(e),
+		Limits: hub.Limits{
+			Devices: int(c.MaxDevices), CirclesPerUser: int(c.CirclesPerUser),
+			AdminPerMinute: int(c.AdminPerMinute), RelayMbit: int(c.RelayMbit),
+		},
+	})
+}
+
+func (c *hubCmd) logger(e *env) *slog.Logger {
+	options := &slog.HandlerOptions{}
+	if c.Verbose {
+		options.Level = slog.LevelDebug
+	}
+	if e.json {
+		return slog.New(slog.NewJSONHandler(e.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(e.stderr, options))
+}
