@@ -28,7 +28,9 @@ const (
 // comparing with a hub reads none of them.
 type ledger struct{ fsys disk.FS }
 
-func entryName(ref wire.Ref) string { return fmt.Sprintf("%s/%v-%v", ledgerDir, ref.Circle, ref.Record) }
+func entryName(ref wire.Ref) string {
+	return fmt.Sprintf("%s/%v-%v", ledgerDir, ref.Circle, ref.Record)
+}
 
 func (l ledger) add(log *circle.Log, record circle.RecordID) error {
 	// Two processes may sign the same record in the same second.

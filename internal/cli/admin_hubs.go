@@ -63,7 +63,9 @@ type hubsRemoveCmd struct {
 	Addr []string `arg:"" help:"The hub's address, as listed."`
 }
 
-func (c *hubsRemoveCmd) Run(ctx context.Context, e *env) error { return changeHubs(ctx, e, c.Addr, nil) }
+func (c *hubsRemoveCmd) Run(ctx context.Context, e *env) error {
+	return changeHubs(ctx, e, c.Addr, nil)
+}
 
 type hubsReplaceCmd struct {
 	Old string `arg:"" help:"The hub's address, as listed."`

@@ -56,7 +56,8 @@ type root struct {
 
 	Version versionCmd `cmd:"" group:"Tools" help:"Print this program's version."`
 
-	// Organisations.
+	Hub   hubCmd   `cmd:"" group:"Organisations" help:"Run a hub in the foreground."`
+	Admin adminCmd `cmd:"" group:"Organisations" help:"Enrol users, evict lost devices and run the hubs."`
 
 	// Tools.
 	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a lost laptop and a stale writer on real processes, and check the outcome."`

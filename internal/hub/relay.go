@@ -177,9 +177,9 @@ func (r *relay) copy(ctx context.Context, room *room, dst, src wire.Stream) {
 	for {
 		n, err := src.Read(buf)
 		if n > 0 {
-			room.turn.Lock()
+			room.turn <- struct{}{}
 			waitErr := r.bandwidth.WaitN(ctx, n)
-			room.turn.Unlock()
+			<-room.turn
 			if waitErr != nil {
 				return
 			}
@@ -209,6 +209,9 @@ func (r *room) ring(st *stream, m *wire.Ring) *wire.Refusal {
 	}
 	if open >= streamsPerDevice {
 		return wire.Refuse(wire.Full, "this device has too many relayed streams")
+	}
+	if r.turn == nil {
+		r.turn = make(chan struct{}, 1)
 	}
 	r.streams = append(r.streams, st)
 	_, conn := r.locate(st.to)

@@ -23,8 +23,7 @@ type room struct {
 	visitors []visitor
 	online   []wire.Introduction // as last sent to the sessions
 	streams  []*stream
-
-	turn sync.Mutex // held by the stream that is waiting for relay bandwidth
+	turn     chan struct{} // full while a stream waits for bandwidth; made with the first
 }
 
 // A visitor is a device that is connected to another hub.

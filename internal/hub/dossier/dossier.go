@@ -98,7 +98,7 @@ func (d *Dossier) Hear(root org.Key, device circle.DeviceID, u Update) (*Dossier
 
 // Restore is Merge without the signature checks, for this machine's own disk.
 func (d *Dossier) Restore(root org.Key, u Update) (*Dossier, Update, error) {
-	log, err := d.Log.Merge(u.Records)
+	log, err := d.Log.Restore(u.Records)
 	return d.with(root, log, err, u, true)
 }
 
