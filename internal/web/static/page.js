@@ -21,7 +21,8 @@ function swap(old, fresh) {
 
 async function refresh() {
   latest.abort();
-  const { signal } = (latest = new AbortController());
+  latest = new AbortController();
+  const { signal } = latest;
   let stale = true;
   try {
     const response = await fetch(location.href, {
