@@ -24,6 +24,7 @@ type adminCmd struct {
 	Evictions     adminEvictionsCmd `cmd:"" help:"Show each eviction's progress."`
 	ApprovePhrase adminApproveCmd   `cmd:"" help:"Co-sign a user's request for a new owner phrase."`
 	Status        adminStatusCmd    `cmd:"" help:"Show the fleet at a glance."`
+	Console       adminConsoleCmd   `cmd:"" help:"Serve the helpdesk's web page."`
 
 	Audit      adminAuditCmd      `cmd:"" help:"Write a report of every eviction, with signed evidence."`
 	CheckAudit adminCheckAuditCmd `cmd:"" help:"Check an audit report, offline."`

@@ -60,6 +60,7 @@ type root struct {
 	Admin adminCmd `cmd:"" group:"Organisations" help:"Enrol users, evict lost devices and run the hubs."`
 
 	// Tools.
+	UI         uiCmd         `cmd:"" name:"ui" group:"Tools" help:"Serve a web page for this device: its status, devices, conflicts and history."`
 	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a lost laptop and a stale writer on real processes, and check the outcome."`
 	Completion completionCmd `cmd:"" group:"Tools" help:"Print a shell's completion script."`
 	Complete   completeCmd   `cmd:"" hidden:""`
