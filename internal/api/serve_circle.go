@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/device"
@@ -54,6 +56,7 @@ func (s *server) devices(*http.Request) ([]Device, error) {
 
 func (s *server) log(*http.Request) ([]Record, error) {
 	records, log := []Record{}, s.device.Log()
+	depth := map[string]int{}
 	for _, r := range log.Records() {
 		record := Record{
 			ID: r.ID.String(), Kind: r.Kind.String(), Subject: r.Subject.String(), Parents: spell(r.Parents),
@@ -62,8 +65,15 @@ func (s *server) log(*http.Request) ([]Record, error) {
 		if r.Cert != nil && r.Kind != circle.Found {
 			record.By = "admin " + r.Cert.Name
 		}
+		for _, parent := range record.Parents {
+			depth[record.ID] = max(depth[record.ID], depth[parent]+1)
+		}
 		records = append(records, record)
 	}
+	// The log keeps the order of arrival, but equal logs should read the same.
+	slices.SortFunc(records, func(a, b Record) int {
+		return cmp.Or(cmp.Compare(depth[a.ID], depth[b.ID]), cmp.Compare(a.ID, b.ID))
+	})
 	return records, nil
 }
 

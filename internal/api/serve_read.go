@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -62,18 +64,32 @@ func (l *lazyResponse) finish(err error) error {
 	return err
 }
 
-// watchedReader remembers an error that http.ServeContent would swallow.
+// watchedReader remembers an error that http.ServeContent would swallow. Several
+// ranges are read on a goroutine that can outlive that call, hence the lock.
 type watchedReader struct {
 	io.ReadSeeker
+	mu  sync.Mutex
 	err error
 }
 
-func (w *watchedReader) Read(p []byte) (int, error) {
-	n, err := w.ReadSeeker.Read(p)
-	if err != nil && !errors.Is(err, io.EOF) {
+func (w *watchedReader) Read(p []byte) (n int, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err != nil {
+		return 0, w.err
+	}
+	if n, err = w.ReadSeeker.Read(p); !errors.Is(err, io.EOF) {
 		w.err = err
 	}
 	return n, err
+}
+
+// finish ends all reading, and returns the error that any read met.
+func (w *watchedReader) finish() (err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	err, w.err = w.err, fs.ErrClosed
+	return err
 }
 
 func (s *server) getFile(w http.ResponseWriter, r *http.Request) error {
@@ -95,12 +111,15 @@ func (s *server) getFile(w http.ResponseWriter, r *http.Request) error {
 		// WriteTo decrypts on several cores, which ServeContent's reads cannot.
 		out.header.Set("Content-Length", strconv.FormatInt(file.Size(), 10))
 		_, err = file.WriteTo(out)
-		return out.finish(err)
+	} else {
+		content := &watchedReader{ReadSeeker: io.NewSectionReader(file, 0, file.Size())}
+		http.ServeContent(out, r, "", time.Time{}, content)
+		err = content.finish()
 	}
-	// Several ranges are read on a goroutine that may outlive ServeContent.
-	content := &watchedReader{ReadSeeker: io.NewSectionReader(file, 0, file.Size())}
-	http.ServeContent(out, r, "", time.Time{}, content)
-	return out.finish(content.err)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", file.Path, err)
+	}
+	return out.finish(err)
 }
 
 // getTree sends a tar stream. With stubs, it leaves out the content of large and

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"lockbox/internal/device"
 	"lockbox/internal/files"
 	"lockbox/internal/replica"
+	"lockbox/internal/text"
 	"lockbox/internal/transfer"
 )
 
@@ -119,6 +121,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := h(w, r); err != nil {
 		status, failure := explain(err)
+		failure.Message = text.Safe(failure.Message) // JSON would lose the bytes of a name that is not UTF-8.
 		writeJSON(w, status, failure)
 	}
 }
@@ -164,7 +167,9 @@ var causes = []struct {
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
 	{transfer.ErrBadStream, http.StatusBadRequest, CodeBadRequest, ""},
-	{syscall.ENOSPC, http.StatusInsufficientStorage, "no-space", "free some space on this device's disk, and try again"},
+	{io.ErrUnexpectedEOF, http.StatusBadRequest, CodeBadRequest, "the request was cut short"},
+	{syscall.ELOOP, http.StatusConflict, "is-link", "it is a link, and `lockbox ls -l` shows where to"},
+	{syscall.ENOSPC, http.StatusInsufficientStorage, "no-space", ""},
 	{syscall.ENOTEMPTY, http.StatusConflict, "not-empty", ""},
 	{syscall.EISDIR, http.StatusConflict, "is-directory", ""},
 	{syscall.ENOTDIR, http.StatusConflict, "not-directory", ""},
