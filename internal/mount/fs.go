@@ -109,17 +109,11 @@ func (fs *fileSystem) stop(server *fuse.Server) {
 // lock is not held.
 func (fs *fileSystem) enter(id uint64) (*node, fuse.Status) {
 	fs.mu.Lock()
-	n, status := fs.nodes[id], fuse.OK
-	switch {
-	case fs.closing.Load():
-		status = errStopped
-	case n == nil:
-		status = errStale
-	default:
+	if n := fs.nodes[id]; n != nil && !fs.closing.Load() {
 		return n, fuse.OK
 	}
 	fs.mu.Unlock()
-	return nil, status
+	return nil, errStopped
 }
 
 const (
