@@ -14,6 +14,9 @@ import (
 // commands is the root of the command tree. A command's Run method may take a
 // context.Context, which ends on an interrupt.
 type commands struct {
+	Run        runCommand        `cmd:"" help:"Run a workload with its faults, and check every promise."`
+	Judge      judgeCommand      `cmd:"" help:"Check the records of a run again."`
+	Play       playCommand       `cmd:"" hidden:""`
 	Bench      benchCommand      `cmd:"" help:"Time the lockbox program beside Syncthing and the bare machine."`
 	BenchMount benchMountCommand `cmd:"" help:"Time the mount beside gocryptfs."`
 }

@@ -59,6 +59,8 @@ type Verdict struct {
 	// Late is from when an operation was due until the generator began it.
 	Late        []Wait
 	Ops, Misses int
+	// Refusals counts the pushes that were turned down for their epoch.
+	Refusals int
 	// Errors are failed operations of members, and stops outside the plan.
 	Errors []string
 	// Lost has the time at which each destroyed machine was last heard from.
@@ -138,6 +140,7 @@ func (v *Verdict) add(part *Verdict) {
 	v.Late = append(v.Late, part.Late...)
 	v.Errors = append(v.Errors, part.Errors...)
 	v.Ops += part.Ops
+	v.Refusals += part.Refusals
 	v.Misses += part.Misses
 }
 

@@ -130,6 +130,8 @@ func (s *story) file(e *record.Event) error {
 	switch e.Kind {
 	case record.Seeded:
 		s.setup = e.Contents
+	case record.Refused:
+		s.Refusals++
 	case record.Crashed:
 		s.Errors = append(s.Errors, fmt.Sprintf("circle %d: %s stopped at %v: %s", s.Index, s.Name(e.Slot), e.At, e.Err))
 	case record.Stepped:

@@ -68,6 +68,7 @@ const (
 	// Rewrapped is the device's claim to have no stale envelope, with Log, and
 	// the Recipients that a scan of its disk then found.
 	Rewrapped Kind = "rewrapped"
+	Refused   Kind = "refused" // the device turned down a push
 	Keyed     Kind = "keyed"   // Op, and the Keys of what that save added
 	Down      Kind = "down"    // killed or paused; a kill has Disk
 	Up        Kind = "up"      // started or resumed

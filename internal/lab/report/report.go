@@ -44,6 +44,7 @@ type Report struct {
 
 	Operations   int               `json:"operations"`
 	Misses       int               `json:"misses"`
+	Refusals     int               `json:"pushes_refused"`
 	Errors       int               `json:"errors"`
 	Violations   int               `json:"violations"`
 	SomeErrors   []string          `json:"first_errors"`
@@ -80,7 +81,7 @@ func New(v *check.Verdict, shards []*record.Shard, outside check.Outside) *Repor
 		Workload: v.Plan.Name, Seed: v.Plan.Seed, Circles: len(v.Plan.Circles), Machines: len(shards), Checks: map[string]bool{},
 		Synced: spread(v.Synced), Floor: spread(v.Floor), Readable: spread(v.Readable), Other: spread(v.Other),
 		Seen: spread(v.Seen), Rewrapped: spread(v.Rewrapped), Healed: spread(v.Healed), Late: spread(v.Late),
-		Operations: v.Ops, Misses: v.Misses, Errors: len(v.Errors), Violations: len(v.Violations),
+		Operations: v.Ops, Misses: v.Misses, Refusals: v.Refusals, Errors: len(v.Errors), Violations: len(v.Violations),
 		SomeErrors: first(v.Errors), Slowest: slowest(v), Approximated: approximations(v, shards[0].Run),
 		Usage: usage(shards, v.Plan.Duration.Time()), verdict: v, outside: outside,
 	}

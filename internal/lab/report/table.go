@@ -24,7 +24,7 @@ func (r *Report) Table() string {
 	} {
 		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P99), figure(line.Max), line.Never)
 	}
-	fmt.Fprintf(&b, "\n%d operations, %d misses, %d errors\n", r.Operations, r.Misses, r.Errors)
+	fmt.Fprintf(&b, "\n%d operations, %d misses, %d pushes refused, %d errors\n", r.Operations, r.Misses, r.Refusals, r.Errors)
 	for _, e := range r.SomeErrors {
 		fmt.Fprintf(&b, "  %s\n", text.Safe(e))
 	}

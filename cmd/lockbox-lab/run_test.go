@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"lockbox/internal/lab/check"
+	"lockbox/internal/lab/report"
+	"lockbox/internal/lab/stage"
+)
+
+// asProgram makes the test binary act as lockbox-lab, which a run needs in
+// order to start its processes.
+const asProgram = "LOCKBOX_LAB_AS_PROGRAM"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+const smoke = "../../workloads/smoke.json"
+
+func command(t *testing.T, args ...string) *exec.Cmd {
+	if runtime.GOOS != "linux" {
+		t.Skip("the lab runs on Linux")
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
+	cmd.Env = append(os.Environ(), asProgram+"=1")
+	return cmd
+}
+
+func lab(t *testing.T, args ...string) *report.Report {
+	t.Helper()
+	cmd := command(t, append(args, "--json")...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	r := new(report.Report)
+	if err != nil || json.Unmarshal(out, r) != nil || bytes.Contains(stderr.Bytes(), []byte("DATA RACE")) {
+		t.Fatalf("%v: %v\n%s\n%s", args, err, &stderr, out)
+	}
+	return r
+}
+
+func checkSmoke(t *testing.T, r *report.Report) {
+	t.Helper()
+	for _, name := range check.Names {
+		if !r.Checks[name] {
+			t.Errorf("%s failed: %v", name, r.SomeFailures)
+		}
+	}
+	if r.Synced.Count < 100 || r.Synced.Never+r.Readable.Never > 0 || r.Rewrapped.Count != 3 || r.Errors > 0 {
+		t.Errorf("the run fell short:\n%s", r.Table())
+	}
+}
+
+func TestSmoke(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"shared": nil, "processes": {"--processes"}, "mount": {"--mount"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if _, err := os.Stat("/dev/fuse"); err != nil && name == "mount" {
+				t.Skip("this machine has no FUSE")
+			}
+			checkSmoke(t, lab(t, append([]string{"run", smoke, "--dir", t.TempDir()}, flags...)...))
+		})
+	}
+}
+
+func TestSmokeInShards(t *testing.T) {
+	t.Parallel()
+	// Each shard has a loopback address made from this process's id, so that no
+	// other test wants its ports.
+	var hosts []string
+	for shard := range 3 {
+		pid := os.Getpid()
+		hosts = append(hosts, fmt.Sprintf("127.%d.%d.%d:9000", 1+shard<<6+pid>>16, pid>>8&255, pid&255))
+	}
+	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	args := func(shard int) []string {
+		return []string{"run", smoke, "--hosts", strings.Join(hosts, ","), "--shard", fmt.Sprint(shard), "--dir", dirs[shard]}
+	}
+	var others sync.WaitGroup
+	t.Cleanup(others.Wait)
+	for shard := 1; shard < len(hosts); shard++ {
+		cmd := command(t, args(shard)...)
+		others.Go(func() {
+			if out, err := cmd.CombinedOutput(); err != nil {
+				t.Errorf("shard %d: %v\n%s", shard, err, out)
+			}
+		})
+	}
+	r := lab(t, args(0)...)
+	others.Wait()
+	checkSmoke(t, r)
+
+	judge := []string{"judge"}
+	for shard, dir := range dirs {
+		judge = append(judge, stage.Dir(dir).Record(shard))
+	}
+	if again := lab(t, judge...); again.Table() != r.Table() {
+		t.Errorf("the shards' own records give\n%s\nand their copies\n%s", again.Table(), r.Table())
+	}
+}

@@ -1,0 +1,5 @@
+package player
+
+import "time"
+
+func cpuTime() time.Duration { return 0 }

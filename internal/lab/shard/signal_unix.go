@@ -1,0 +1,7 @@
+//go:build unix
+
+package shard
+
+import "syscall"
+
+const stopSignal, continueSignal = syscall.SIGSTOP, syscall.SIGCONT
