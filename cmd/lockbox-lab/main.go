@@ -14,6 +14,7 @@ import (
 // commands is the root of the command tree. A command's Run method may take a
 // context.Context, which ends on an interrupt.
 type commands struct {
+	Sim        simCommand        `cmd:"" help:"Check the promises on a fake clock, network and disk."`
 	Run        runCommand        `cmd:"" help:"Run a workload with its faults, and check every promise."`
 	Judge      judgeCommand      `cmd:"" help:"Check the records of a run again."`
 	Play       playCommand       `cmd:"" hidden:""`

@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/replica"
+)
+
+// The promised times, counted from the end of the faults.
+const (
+	agreeWithin  = time.Minute
+	settleWithin = 10 * time.Minute
+)
+
+// A problem is a check that does not hold yet.
+type problem struct {
+	check  Check
+	detail string
+}
+
+func problemf(check Check, format string, args ...any) *problem {
+	return &problem{check, fmt.Sprintf(format, args...)}
+}
+
+// settle ends every fault, and waits for the promises to come true.
+func (w *world) settle() {
+	w.climate.stall, w.climate.garble, w.climate.downtime = 0, 0, time.Second
+	w.heal()
+	for _, d := range w.devices {
+		d.fuse, d.disk.Full = fuse{blown: d.fuse.blown || d.disk.Full > 0}, 0
+		w.start(d)
+	}
+	healed := w.now
+	await := func(limit time.Duration, check func() *problem) {
+		for wait := 2 * time.Second; w.failure == nil; wait += wait / 2 {
+			w.run(min(wait, healed+limit-w.now))
+			if p := check(); p == nil {
+				return
+			} else if w.now >= healed+limit {
+				w.fail(p.check, "%s", p.detail)
+			}
+		}
+	}
+	await(agreeWithin, w.checkAgreed)
+	await(settleWithin, w.checkSettled)
+	for _, d := range w.devices {
+		w.checkOpaque(d)
+	}
+}
+
+// survivors returns the devices that the anchor counts as members.
+func (w *world) survivors() []*device {
+	return slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return d.stolen != nil || !w.anchor.seen.Live(d.id()) })
+}
+
+// checkAgreed also plays the owner, who evicts each member that is not one of
+// their devices: a thief whose eviction was lost, or a key that nobody has.
+func (w *world) checkAgreed() *problem {
+	if d := w.any(func(d *device) bool { return d.proc == nil }); d != nil {
+		return problemf(Running, "%v does not stay up", d)
+	}
+	log, survivors := w.anchor.seen, w.survivors()
+	var stranger *problem
+	for _, m := range log.Members() {
+		if !slices.ContainsFunc(survivors, func(d *device) bool { return d.id() == m.ID }) && w.anchor.working() {
+			stranger = problemf(Agreed, "%s cannot be evicted", m.Name)
+			w.evictBy(w.anchor, m.ID)
+		}
+	}
+	if stranger != nil {
+		return stranger
+	}
+	for _, d := range w.devices {
+		_, known := log.Device(d.id())
+		switch {
+		case slices.Contains(survivors, d):
+			if d.seen.Epoch() != log.Epoch() || d.seen.RecipientDigest() != log.RecipientDigest() {
+				return problemf(Agreed, "%v is in epoch %s and %v in %s", d, d.seen.EpochString(), w.anchor, log.EpochString())
+			}
+		case known && d.honest():
+			return problemf(Agreed, "%v has not learnt that it is no member", d)
+		}
+	}
+	if w.hub != nil && w.hub.log.Epoch() != log.Epoch() {
+		return problemf(Agreed, "the hub is in epoch %s and %v in %s", w.hub.log.EpochString(), w.anchor, log.EpochString())
+	}
+	return nil
+}
+
+func (w *world) checkSettled() *problem {
+	if p := w.checkAgreed(); p != nil {
+		return p
+	}
+	survivors := w.survivors()
+	for _, d := range survivors {
+		if p := checkStatus(d, len(survivors) == 1); p != nil {
+			return p
+		}
+	}
+	final := w.anchor.listing()
+	for _, d := range survivors {
+		if theirs := d.listing(); !slices.EqualFunc(theirs, final, sameEntry) {
+			return problemf(Same, "%v shows %v and %v shows %v", d, names(theirs), w.anchor, names(final))
+		}
+	}
+	final = files(final)
+	if p := w.checkLedger(final, survivors); p != nil {
+		return p
+	}
+	for _, d := range survivors {
+		if p := w.checkStore(d, final); p != nil {
+			return p
+		}
+	}
+	return nil
+}
+
+// checkStatus takes a device's word that it is not done, but never that it is.
+func checkStatus(d *device, alone bool) *problem {
+	switch s := d.proc.replica.Status(); {
+	case s.State != circle.Member.String() || s.DiskFull || s.Incoming > 0:
+		return problemf(Same, "%v is still %s, with %d incoming and disk full %t", d, s.State, s.Incoming, s.DiskFull)
+	case s.StaleEnvelopes > 0:
+		return problemf(Rewrapped, "%v has %d stale envelopes", d, s.StaleEnvelopes)
+	case alone:
+	case len(d.proc.waiting) > 0:
+		return problemf(Durable, "%v is never called synced", d.proc.waiting[0])
+	case s.UnsyncedChanges > 0:
+		return problemf(Durable, "%v has %d changes with one copy", d, s.UnsyncedChanges)
+	}
+	return nil
+}
+
+func (d *device) listing() (entries []folder.Entry) {
+	must(0, d.proc.replica.View(func(t *folder.Tree) { entries = list(t, "") }))
+	return entries
+}
+
+func sameEntry(a, b folder.Entry) bool {
+	return a.Path == b.Path && a.ID == b.ID && a.Content == b.Content
+}
+
+func names(entries []folder.Entry) (names []string) {
+	for _, e := range entries {
+		names = append(names, fmt.Sprintf("%s=%.6s", e.Path, e.ID))
+	}
+	return names
+}
+
+// checkStore reads every file back, and looks through the disk for old wraps.
+func (w *world) checkStore(d *device, final []folder.Entry) (p *problem) {
+	lease := d.proc.replica.Lease(lane.Urgent)
+	defer lease.Release()
+	for _, e := range final {
+		if err := w.checkContent(lease, e.Content); err != nil {
+			return problemf(Honest, "%v reading %s: %v", d, e.Path, err)
+		}
+	}
+	// Only what is synced counts: a power cut must not bring old wraps back.
+	synced, wrapped := d.disk.Synced(), map[folder.VersionID]bool{}
+	must(0, replica.Scan(synced.Mount(), func(s replica.StoredEnvelope) {
+		if wrapped[s.Header.ID] = true; !wrappedForMembers(s.Envelope, s.Table, d.seen) {
+			p = problemf(Rewrapped, "%v keeps %.6s under an old epoch in %s", d, s.Header.ID, s.File)
+		}
+	}))
+	for _, e := range final {
+		if !wrapped[e.ID] {
+			return problemf(Durable, "%v shows %s but has no durable envelope for it", d, e.Path)
+		}
+	}
+	for name, data := range synced.Files() {
+		for _, wrap := range w.watch.wraps {
+			if wrap.on == d && wrap.epoch != d.seen.Epoch() && bytes.Contains(data, wrap.bytes) {
+				return problemf(Rewrapped, "%v keeps the bytes of an old wrap in %s", d, name)
+			}
+		}
+	}
+	return p
+}

@@ -1,0 +1,55 @@
+package sim
+
+import "lockbox/internal/circle"
+
+// A hub is the part of a real one that bears on the promises: it keeps the
+// circle's log, listens to devices by the same rule, and passes records on.
+type hub struct{ log *circle.Log }
+
+// dialHub reports whether the process has no more need to dial a hub.
+func (p *process) dialHub() bool {
+	if p.w.hub == nil || p.stolen != nil {
+		return true
+	}
+	if p.side == 0 && !p.hubUp {
+		p.callHub()
+	} else if p.side != 0 && p.hubUp {
+		p.hubUp = false
+		p.replica.HubAnswered(false)
+	}
+	return p.hubUp
+}
+
+// callHub exchanges logs after a moment, if the hub can be reached then.
+func (p *process) callHub() {
+	w, h := p.w, p.w.hub
+	if h == nil {
+		return
+	}
+	w.after(w.upTo(8*w.climate.latency), func() {
+		if !p.alive() || p.side != 0 {
+			return
+		}
+		log, _ := h.log.Hear(p.id(), p.seen.Since(h.log.Heads())) // a thief's records may be refused
+		w.setHubLog(log)
+		if p.stolen != nil {
+			return
+		}
+		p.merge(log.Tell(p.id(), p.seen.Heads()), func() {
+			p.hubUp = true
+			p.replica.HubAnswered(true)
+		})
+	})
+}
+
+func (w *world) setHubLog(log *circle.Log) {
+	if log == w.hub.log {
+		return
+	}
+	w.hub.log = log
+	for _, d := range w.devices {
+		if d.proc != nil && d.proc.hubUp {
+			d.proc.callHub()
+		}
+	}
+}

@@ -1,0 +1,279 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/replica"
+)
+
+// secret is in every name and every content, and must never be seen in the clear.
+const secret = "TOPSECRET"
+
+// path draws from few enough names that devices often collide.
+func (w *world) path() string {
+	return pick(w, []string{"", "", secret + "-a/", secret + "-b/", secret + "-a/" + secret + "-c/"}) + fmt.Sprint(secret, w.rng.IntN(3))
+}
+
+// onWriter runs a call on a device that thinks itself a member, thief or not.
+func (w *world) onWriter(call func(*process)) {
+	if d := w.any((*device).working); d != nil {
+		p := d.proc
+		p.do(0, 0, func() { call(p) })
+	}
+}
+
+// list returns all that is under a directory, parents first.
+func list(t *folder.Tree, dir string) (entries []folder.Entry) {
+	children, _ := t.List(dir) // a file has none
+	for _, e := range children {
+		if entries = append(entries, e); e.IsDir() {
+			entries = append(entries, list(t, e.Path)...)
+		}
+	}
+	return entries
+}
+
+func files(entries []folder.Entry) []folder.Entry {
+	return slices.DeleteFunc(entries, func(e folder.Entry) bool { return e.IsDir() })
+}
+
+// fileAt returns the file at a path, if there is one.
+func fileAt(t *folder.Tree, path string) []folder.Entry {
+	if e, err := t.Lookup(path); err == nil && !e.IsDir() {
+		return []folder.Entry{e}
+	}
+	return nil
+}
+
+func (w *world) put() {
+	w.onWriter(func(p *process) {
+		path := w.path()
+		if e, ok := p.pickFile(nil); ok && w.oneIn(2) {
+			path = e.Path
+		}
+		p.put(lane.Urgent, path, nil)
+	})
+}
+
+// putTwice saves one path on two devices at once.
+func (w *world) putTwice() {
+	path := w.path()
+	for range 2 {
+		w.onWriter(func(p *process) { p.put(lane.Urgent, path, nil) })
+	}
+}
+
+// putStale saves over a version that was opened a while ago.
+func (w *world) putStale() {
+	w.onWriter(func(p *process) {
+		if base := pick(w, p.opened); base.Path != "" {
+			p.put(lane.Urgent, base.Path, &base)
+		}
+	})
+}
+
+// putMany is an import. Now and then it passes the size at which peers stop
+// listing their versions and compare sums.
+func (w *world) putMany() {
+	w.onWriter(func(p *process) {
+		for i := range pick(w, []int{2, 2, 3, 3, 4, 5, 6, 36}) {
+			p.put(lane.Bulk, fmt.Sprint(secret, "-b/", secret, i), nil)
+		}
+	})
+}
+
+func (p *process) pickFile(lease *replica.Lease) (e folder.Entry, ok bool) {
+	_ = p.replica.View(func(t *folder.Tree) { // a removed device has no files
+		if e = pick(p.w, files(list(t, ""))); lease != nil {
+			lease.Pin(e.Content)
+		}
+	})
+	return e, e.Path != ""
+}
+
+// put writes new bytes. The version may follow its chunks only after a while.
+func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
+	w, lease := p.w, p.replica.Lease(l)
+	var old content.Ref
+	_ = p.replica.View(func(t *folder.Tree) { // Change reports the same error
+		for _, e := range fileAt(t, path) {
+			old = e.Content
+			lease.Pin(old)
+		}
+	})
+	write, text, err := w.compose(lease, old)
+	if write.Base = base; err != nil {
+		p.refused(err)
+		lease.Release()
+		return
+	}
+	finish := func() {
+		defer lease.Release()
+		p.change(l, &save{what: "put", path: path, text: text}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+			if s.replaces = fileAt(t, path); base != nil {
+				s.replaces = slices.DeleteFunc(s.replaces, func(e folder.Entry) bool { return e.ID != base.ID })
+				s.mayReplace = []folder.Entry{*base}
+			}
+			return plan.Put(path, write)
+		})
+	}
+	if w.oneIn(6) {
+		w.after(w.upTo(time.Second), func() { p.do(0, 0, finish) })
+	} else {
+		finish()
+	}
+}
+
+// compose makes up a content that is like no other, and stores its chunks.
+// It is a small edit of old if that is large.
+func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Write, t *text, err error) {
+	var data []byte
+	if before := w.ledger.texts[old.Sum]; old.Size > 100<<10 && before != nil && !w.oneIn(3) {
+		data = bytes.Clone(before.data)
+	} else {
+		size, hole := 30+w.rng.IntN(300), 0
+		if w.climate.large && w.oneIn(4) {
+			// A hole makes a file large, to the protocol, at little cost.
+			size, hole = pick(w, []int{20 << 10, 20 << 10, 130 << 10}), pick(w, []int{0, 0, 1 << 20})
+		}
+		data = make([]byte, size+hole)
+		_, _ = w.bytes.Read(data[:size])
+	}
+	copy(data, fmt.Sprintf("%s %08d", secret, w.ledger.tick()))
+	stage := &staging{lease: lease, chunks: map[content.ChunkID][]byte{}}
+	if write.Content, write.Key, err = w.codec.Write(stage, bytes.NewReader(data), old); err == nil {
+		err = stage.flush(write.Content)
+	}
+	t = &text{data: data}
+	w.ledger.texts[write.Content.Sum] = t
+	return write, t, err
+}
+
+// staging collects the chunks of a write, which the codec may seal on several
+// goroutines, so that they reach the disk in an order that replays.
+type staging struct {
+	lease  *replica.Lease
+	mu     sync.Mutex
+	chunks map[content.ChunkID][]byte
+}
+
+func (s *staging) Get(id content.ChunkID, buf []byte) ([]byte, error) { return s.lease.Get(id, buf) }
+
+func (s *staging) Put(id content.ChunkID, sealed []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chunks[id] = bytes.Clone(sealed)
+	return nil
+}
+
+func (s *staging) flush(ref content.Ref) error {
+	sealed, ok := s.chunks[ref.ID]
+	if !ok {
+		return nil
+	}
+	if ref.Level > 0 {
+		for _, child := range must(content.Children(ref, bytes.Clone(sealed))) {
+			if err := s.flush(child); err != nil {
+				return err
+			}
+		}
+	}
+	return s.lease.Put(ref.ID, sealed)
+}
+
+func (w *world) remove() {
+	w.onWriter(func(p *process) {
+		p.change(lane.Urgent, &save{what: "remove"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+			s.path = pick(w, list(t, "")).Path
+			s.replaces = append(fileAt(t, s.path), files(list(t, s.path))...)
+			return plan.Remove(s.path, true)
+		})
+	})
+}
+
+// rename moves a file, perhaps over another, or a directory.
+func (w *world) rename() {
+	w.onWriter(func(p *process) {
+		p.change(lane.Urgent, &save{what: "rename", path: w.path()}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+			from := pick(w, list(t, ""))
+			if from.IsDir() {
+				s.path = pick(w, []string{secret + "-a", secret + "-b", secret + "-a/" + secret + "-c", secret + "-b/" + secret + "-a"})
+			} else if s.text = w.ledger.texts[from.Content.Sum]; from.Path != s.path {
+				s.replaces = append(fileAt(t, s.path), from)
+			}
+			w.tracef("%v renames %s", p.device, from.Path)
+			return plan.Rename(from.Path, s.path, folder.RenameOptions{})
+		})
+	})
+}
+
+// change makes a save, and enters it in the ledger unless it is refused.
+func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.Plan, *save) error) {
+	if !p.alive() {
+		return
+	}
+	now, planned := p.replica.Now().UnixNano(), false
+	receipt, err := p.replica.Change(l, func(t *folder.Tree) ([]folder.Draft, error) {
+		plan := t.At(folder.DirID{}).Plan(p.w.bytes, now)
+		if fill(t, plan, s) != nil {
+			return nil, nil // a random path is often no place for this operation
+		}
+		planned = len(plan.Drafts) > 0
+		return plan.Drafts, nil
+	})
+	// A save that failed in a crash may have reached the disk all the same.
+	if planned && (err == nil || !p.alive()) {
+		p.w.enter(p, s, receipt)
+	}
+	if err != nil {
+		p.refused(err)
+	}
+}
+
+func (p *process) refused(err error) {
+	p.w.note(p.device, "save refused", err)
+	if p.alive() && p.working() && !p.fuse.blown && p.disk.Full == 0 && !p.replica.Status().DiskFull {
+		p.w.fail(Running, "%v refused a save: %v", p.device, err)
+	}
+}
+
+func (w *world) read() {
+	w.onWriter(func(p *process) {
+		lease := p.replica.Lease(lane.Urgent)
+		defer lease.Release()
+		if e, ok := p.pickFile(lease); ok {
+			w.note(p.device, "read", e.Path)
+			p.opened = append(p.opened, e)
+			if err := w.checkContent(lease, e.Content); err != nil {
+				w.fail(Honest, "%v reading %s: %v", p.device, e.Path, err)
+			}
+		}
+	})
+}
+
+// checkContent reads a file, which must be exactly something that was written.
+func (w *world) checkContent(store content.Store, ref content.Ref) error {
+	want := w.ledger.texts[ref.Sum]
+	if want == nil {
+		return errors.New("nobody wrote that content")
+	}
+	r := content.NewReader(store, ref)
+	defer r.Close()
+	got := make([]byte, ref.Size)
+	if _, err := r.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if !bytes.Equal(got, want.data) {
+		return errors.New("the bytes are not those that were written")
+	}
+	return nil
+}

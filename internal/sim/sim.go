@@ -1,0 +1,93 @@
+// Package sim runs a circle of real replicas on a fake clock, network and disk,
+// in one goroutine, and checks the six promises as it goes. Every choice comes
+// from the seed, so a failure replays exactly.
+//
+// A schedule founds a circle, plays a random script of saves, membership
+// changes and faults, then ends every fault and lets the circle settle.
+//
+//	world.go, process.go            the event queue, and a device's shell
+//	network.go, hub.go              links, dialling and a hub
+//	script.go                       what happens, with saves.go, members.go,
+//	                                faults.go and thief.go
+//	watch.go, ledger.go, final.go   the checks, during the run and at its end
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+)
+
+// Check names what a Failure broke.
+type Check string
+
+// The promises, and three things that they take for granted.
+const (
+	Durable   Check = "durable"
+	Sealed    Check = "sealed"
+	Agreed    Check = "agreed"
+	Rewrapped Check = "rewrapped"
+	Kept      Check = "kept"
+	Opaque    Check = "opaque"
+	Same      Check = "same"    // members end with one folder, and no replaced file returns
+	Honest    Check = "honest"  // a read gives a whole content that someone wrote
+	Running   Check = "running" // no panic, endless loop, or error that no fault explains
+)
+
+// A Schedule is all that decides a run.
+type Schedule struct {
+	Seed uint64 `json:"seed"`
+	// CrashAt, unless zero, cuts the power of the device that makes that
+	// change to a disk, counting all devices' changes from 1.
+	CrashAt int `json:"crash_at,omitempty"`
+}
+
+// A Failure is the first check that a schedule broke.
+type Failure struct {
+	Schedule
+	Check  Check  `json:"check"`
+	Detail string `json:"detail"`
+}
+
+func (f *Failure) Error() string {
+	if f.CrashAt > 0 {
+		return fmt.Sprintf("seed %d, crash at %d: %s: %s", f.Seed, f.CrashAt, f.Check, f.Detail)
+	}
+	return fmt.Sprintf("seed %d: %s: %s", f.Seed, f.Check, f.Detail)
+}
+
+// Result is the outcome of one schedule.
+type Result struct {
+	Failure *Failure // nil if every check held
+	// Digest covers the time and length of every frame and the time and target
+	// of every disk change. Replays have equal digests.
+	Digest uint64
+	// DiskChanges is the highest CrashAt that has any effect.
+	DiskChanges int
+	// Counts says how often each kind of thing happened.
+	Counts map[string]int
+}
+
+// Run plays one schedule. It tells the story to trace, unless that is nil.
+func Run(s Schedule, trace io.Writer) Result {
+	w := newWorld(s, trace)
+	func() {
+		defer func() {
+			if p := recover(); p != nil {
+				w.fail(Running, "panic: %v\n%s", p, debug.Stack())
+			}
+		}()
+		w.found()
+		w.play()
+		w.settle()
+	}()
+	return Result{w.failure, w.digest, w.diskChanges, w.counts}
+}
+
+// must is for steps of the simulator itself that cannot fail.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"io"
+	"runtime"
+	"testing"
+)
+
+func sweep(t *testing.T, s Sweep) Report {
+	s.Workers = runtime.GOMAXPROCS(0)
+	report := s.Run(t.Context())
+	for _, f := range report.Failures {
+		t.Errorf("%v\nreplay: go run ./cmd/lockbox-lab sim --trace --seed %d --crash-at %d", f, f.Seed, f.CrashAt)
+	}
+	return report
+}
+
+func TestFixedSeeds(t *testing.T) {
+	report := sweep(t, Sweep{First: 1, Seeds: 120})
+	// Passing means little unless the schedules got into trouble.
+	for _, what := range []string{
+		"synced", "save owed", "check of a disk", "rename", "remove", "join", "rejoin", "evict", "admin evict", "leave",
+		"stolen", "thief admits", "refuse push", "kill", "power cut", "failed fsync", "fill disk", "old disk",
+		"empty disk", "partition", "drop frame", "duplicate frame", "reorder frames",
+	} {
+		if report.Counts[what] == 0 {
+			t.Errorf("no schedule had a %q", what)
+		}
+	}
+}
+
+func TestReplayIsExact(t *testing.T) {
+	for seed := range uint64(12) {
+		first, again := Run(Schedule{Seed: seed}, nil), Run(Schedule{Seed: seed}, io.Discard)
+		if first.Digest != again.Digest {
+			t.Errorf("seed %d ran two ways", seed)
+		}
+		if crashed := Run(Schedule{seed, first.DiskChanges / 2}, nil); crashed.Digest == first.Digest {
+			t.Errorf("seed %d: a power cut left the digest as it was", seed)
+		}
+	}
+}

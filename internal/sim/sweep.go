@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// hangTime is how long a schedule may take before it counts as a deadlock. The
+// slowest take well under a second.
+const hangTime = 5 * time.Minute
+
+// A Sweep runs a range of seeds side by side.
+type Sweep struct {
+	First, Seeds uint64
+	Workers      int
+	// EveryWrite runs each seed again for each of its disk changes, cutting the
+	// power at that change.
+	EveryWrite bool
+	// MaxFailures, unless zero, ends the sweep early.
+	MaxFailures int
+}
+
+// A Report sums up a Sweep.
+type Report struct {
+	Schedules int            `json:"schedules"`
+	Failures  []*Failure     `json:"failures"` // by seed
+	Counts    map[string]int `json:"counts"`
+}
+
+// Run returns what has been done so far if ctx ends.
+func (s Sweep) Run(ctx context.Context) Report {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	report := Report{Failures: []*Failure{}, Counts: map[string]int{}}
+	var mu sync.Mutex
+	run := func(schedule Schedule) Result {
+		r := runGuarded(schedule)
+		mu.Lock()
+		defer mu.Unlock()
+		report.Schedules++
+		for what, n := range r.Counts {
+			report.Counts[what] += n
+		}
+		if r.Failure != nil {
+			if report.Failures = append(report.Failures, r.Failure); len(report.Failures) == s.MaxFailures {
+				stop()
+			}
+		}
+		return r
+	}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range max(1, s.Workers) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= s.Seeds && ctx.Err() == nil; n = taken.Add(1) {
+				seed := s.First + n - 1
+				plain := run(Schedule{Seed: seed})
+				for at := 1; s.EveryWrite && plain.Failure == nil && at <= plain.DiskChanges && ctx.Err() == nil; at++ {
+					run(Schedule{seed, at})
+				}
+			}
+		})
+	}
+	workers.Wait()
+	slices.SortFunc(report.Failures, func(a, b *Failure) int { return cmp.Or(cmp.Compare(a.Seed, b.Seed), a.CrashAt-b.CrashAt) })
+	return report
+}
+
+// runGuarded abandons the goroutine of a schedule that is stuck in the replica.
+func runGuarded(s Schedule) Result {
+	done := make(chan Result, 1)
+	go func() { done <- Run(s, nil) }()
+	select {
+	case r := <-done:
+		return r
+	case <-time.After(hangTime):
+		return Result{Failure: &Failure{s, Running, "a call into the replica never returned"}}
+	}
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+)
+
+// watch is what the checks during a run remember.
+type watch struct {
+	wrappedFor  []circle.DeviceID // by the frame being written
+	accomplices []accomplice
+	// commitments and chunkKeys show up a key that is used twice.
+	commitments map[[32]byte]folder.VersionID
+	chunkKeys   map[[32]byte]content.ChunkID
+	wraps       []storedWrap
+}
+
+// An accomplice is a key that a thief admitted after the given eviction was signed.
+type accomplice struct {
+	id       circle.DeviceID
+	eviction circle.RecordID
+}
+
+// A storedWrap is a sample of bytes that must be gone once their epoch is over.
+type storedWrap struct {
+	on    *device
+	epoch circle.Epoch
+	bytes []byte
+}
+
+func newWatch() watch {
+	return watch{commitments: map[[32]byte]folder.VersionID{}, chunkKeys: map[[32]byte]content.ChunkID{}}
+}
+
+// tap hears the replica's events, often under its lock.
+func (p *process) tap(e replica.Event) {
+	if !p.alive() {
+		return // nothing that it does can leave the process
+	}
+	switch e.Kind {
+	case replica.EpochSeen:
+		p.sawLog(e.Log)
+	case replica.EnvelopeSent, replica.EnvelopeAccepted, replica.EnvelopeStored:
+		p.checkEnvelope(e)
+	case replica.PushRefused:
+		p.w.note(p.device, "refuse push")
+	case replica.VersionShown:
+		v := e.Version
+		if p.w.trace != nil {
+			p.w.tracef("%v shows %.6s kind %d %s at %x/%d replacing %x", p.device, v.ID, v.Kind, v.Name, v.Place.Line[12:], v.Place.N, v.Replaces)
+		}
+		if other, used := p.w.watch.chunkKeys[v.Content.Key]; used && other != v.Content.ID {
+			p.w.fail(Opaque, "two chunks are encrypted under one key")
+		}
+		p.w.watch.chunkKeys[v.Content.Key] = v.Content.ID
+	}
+}
+
+func (p *process) sawLog(log *circle.Log) {
+	w := p.w
+	w.note(p.device, "epoch", log.EpochString()[:6], "members", len(log.Members()))
+	if p.seen != nil && slices.ContainsFunc(p.seen.Heads(), func(id circle.RecordID) bool { return !log.Has(id) }) {
+		w.fail(Agreed, "%v has forgotten a record that it had seen", p.device)
+	}
+	p.seen = log
+	for _, a := range w.watch.accomplices {
+		if log.Has(a.eviction) && log.Live(a.id) {
+			w.fail(Agreed, "%v counts a device that a thief admitted", p.device)
+		}
+	}
+	if undone := undoneRevocation(log); undone != nil {
+		w.fail(Agreed, "%v counts a device that has not joined since its %v record", p.device, undone.Kind)
+	}
+	p.redial(0)
+	if p.hubUp || p.stolen != nil {
+		p.callHub()
+	}
+}
+
+// undoneRevocation returns a record whose subject is a member though no join
+// of that key descends from it. It uses none of the product's fold.
+func undoneRevocation(log *circle.Log) *circle.Record {
+	records := log.Records()
+	for i, r := range records {
+		if r.Kind != circle.Evict && r.Kind != circle.Leave || !log.Live(r.Subject) {
+			continue
+		}
+		after, rejoined := map[circle.RecordID]bool{r.ID: true}, false
+		for _, later := range records[i+1:] {
+			after[later.ID] = slices.ContainsFunc(later.Parents, func(id circle.RecordID) bool { return after[id] })
+			rejoined = rejoined || after[later.ID] && later.Kind == circle.Join && later.Subject == r.Subject
+		}
+		if !rejoined {
+			return r
+		}
+	}
+	return nil
+}
+
+// wrappedForMembers reports whether an envelope has one wrap for each of log's
+// members and no other, made in log's epoch.
+func wrappedForMembers(e envelope.Envelope, t *envelope.Table, log *circle.Log) bool {
+	return t.Epoch == log.Epoch() && len(e.Wraps) == len(t.Recipients)*envelope.WrapSize &&
+		slices.EqualFunc(t.Recipients, log.Members(), func(id circle.DeviceID, d circle.Device) bool { return id == d.ID })
+}
+
+func (p *process) checkEnvelope(e replica.Event) {
+	w := p.w
+	verb := "stored"
+	switch e.Kind {
+	case replica.EnvelopeSent:
+		verb, w.watch.wrappedFor = "sent", e.Table.Recipients
+	case replica.EnvelopeAccepted:
+		verb = "accepted"
+	default:
+		if w.oneIn(4) {
+			w.watch.wraps = append(w.watch.wraps, storedWrap{p.device, e.Epoch, bytes.Clone(e.Envelope.Wraps[:envelope.WrapSize])})
+		}
+	}
+	if !p.seen.Live(e.Peer) || !p.seen.Live(p.id()) {
+		w.fail(Sealed, "%v %s %.6s, with a device at one end that it knows to be no member", p.device, verb, e.ID)
+	} else if !wrappedForMembers(e.Envelope, e.Table, p.seen) {
+		w.fail(Sealed, "%v %s %.6s wrapped for other than the members of its epoch", p.device, verb, e.ID)
+	}
+	commitment := [32]byte(e.Envelope.Body)
+	if other, used := w.watch.commitments[commitment]; used && other != e.ID {
+		w.fail(Opaque, "versions %.6s and %.6s have one content key", other, e.ID)
+	}
+	w.watch.commitments[commitment] = e.ID
+}
+
+// checkLeaving judges a frame as it leaves the machine, which may be well after
+// the replica wrote it.
+func (e *end) checkLeaving(f frame) {
+	if bytes.Contains(f.bytes, []byte(secret)) {
+		e.w.fail(Opaque, "%v sent plaintext", e.device)
+	}
+	d := f.parsed.Data
+	if d == nil || len(d.Envelopes)+len(d.Chunks) == 0 {
+		return
+	}
+	if !e.seen.Live(e.peer) {
+		e.w.fail(Sealed, "file data left %v for %v after it had seen that device's removal", e.device, e.other.device)
+	} else if slices.ContainsFunc(f.recipients, func(id circle.DeviceID) bool { return !e.seen.Live(id) }) {
+		e.w.fail(Sealed, "a wrap for a removed device left %v after it had seen the removal", e.device)
+	}
+}
+
+func (w *world) checkOpaque(d *device) {
+	for name, data := range d.disk.Files() {
+		if bytes.Contains(data, []byte(secret)) || bytes.Contains([]byte(name), []byte(secret)) {
+			w.fail(Opaque, "%v has plaintext in %s", d, name)
+		}
+	}
+}
