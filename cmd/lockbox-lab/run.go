@@ -21,6 +21,7 @@ type runCommand struct {
 
 	Seed       *int64     `help:"Use this seed in place of the file's."`
 	Rate       float64    `default:"1" help:"Multiply every group's rate of operations by this."`
+	Scale      float64    `default:"1" help:"Multiply the number of circles by this, in every group and scene, and the rates too."`
 	Processes  bool       `xor:"mode" help:"Give each device a process, and kill and pause it with signals."`
 	Mount      bool       `xor:"mode" help:"Do the file operations through each device's mount."`
 	PerProcess int        `default:"250" help:"The most devices that share a process."`
@@ -43,8 +44,8 @@ func (c *runCommand) Validate() error {
 		}
 	}
 	switch {
-	case c.Rate < 0 || c.PerProcess < 1 || c.Hubs < 1:
-		return errors.New("--rate cannot be negative, and --per-process and --hubs must be 1 or more")
+	case c.Rate < 0 || c.Scale < 0 || c.PerProcess < 1 || c.Hubs < 1:
+		return errors.New("--rate and --scale cannot be negative, and --per-process and --hubs must be 1 or more")
 	case c.Shard < 0 || c.Shard >= max(1, len(c.Hosts)):
 		return errors.New("--shard must be a place in --hosts, counted from 0")
 	case c.HubsApart && len(c.Hosts) <= c.Hubs:
@@ -85,6 +86,7 @@ func (c *runCommand) config() (shard.Config, error) {
 	}
 	w, err := plan.Parse(data)
 	if err == nil {
+		w.ScaleFleet(c.Scale)
 		w.ScaleRate(c.Rate)
 		err = w.Validate()
 	}

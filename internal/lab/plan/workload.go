@@ -229,3 +229,16 @@ func (w *Workload) ScaleRate(factor float64) {
 		}
 	}
 }
+
+// ScaleFleet multiplies the circles of every group and scene, rounding up, and
+// the rates with them. Each circle stays about as busy as it was.
+func (w *Workload) ScaleFleet(factor float64) {
+	scale := func(circles int) int { return int(math.Ceil(float64(circles) * factor)) }
+	for i := range w.Groups {
+		w.Groups[i].Circles = scale(w.Groups[i].Circles)
+	}
+	for i := range w.Scenes {
+		w.Scenes[i].Circles = scale(w.Scenes[i].Circles)
+	}
+	w.ScaleRate(factor)
+}

@@ -129,10 +129,12 @@ func (l *life) describe(log *circle.Log) *record.Log {
 		Members: map[record.Hash]int{}, Evicted: map[record.Hash]int{},
 	}
 	for _, d := range log.Devices() {
-		if d.State == circle.Member {
+		switch d.State {
+		case circle.Member:
 			described.Members[record.Short(d.ID)] = l.circle.Slot(d.Name)
-		} else if d.State == circle.Evicted {
+		case circle.Evicted:
 			described.Evicted[record.Short(d.ID)] = l.circle.Slot(d.Name)
+		default:
 		}
 	}
 	return described
