@@ -54,7 +54,7 @@ func (r *Report) Check(root org.Key) (Verdict, error) {
 		}
 		verdict.count(row)
 	}
-	if len(proven) > len(body) || last != (Row{Kind: rowSignature, Evidence: last.Evidence}) ||
+	if len(proven) > len(body) || last != (Row{Kind: rowSignature, Evidence: encode(decode(last.Evidence))}) ||
 		!ed25519.Verify(admin.Key[:], auditMessage(r.Rows[:len(r.Rows)-1]), decode(last.Evidence)) {
 		return Verdict{}, errors.New("the admin's signature does not fit: rows have been changed or removed")
 	}

@@ -141,7 +141,8 @@ func (a *Admin) publish(ctx context.Context, edit func(*keys, *org.HubList) erro
 		if err != nil {
 			return err
 		}
-		draft := org.HubList{Org: last.Org, Serial: last.Serial + 1, Hubs: slices.Clone(last.Hubs), Revoked: slices.Clone(last.Revoked)}
+		draft := *last
+		draft.Serial, draft.Hubs, draft.Revoked = last.Serial+1, slices.Clone(last.Hubs), slices.Clone(last.Revoked)
 		if err := edit(k, &draft); err != nil {
 			return err
 		}

@@ -18,9 +18,22 @@ const (
 	// or has and is slow to answer.
 	unreachedStagger = 300 * time.Millisecond
 	reachedStagger   = 2500 * time.Millisecond
-	// offlinePace is the time between attempts once every hub has had one.
-	offlinePace = time.Second
+	// After every hub has had an attempt, further rounds take about retryRound.
+	// They slow down once the device has clearly been put away.
+	retryRound   = 1500 * time.Millisecond
+	eagerFor     = 5 * time.Minute
+	patientRound = 15 * time.Second
 )
+
+// retryPace returns the time between attempts for a device that has been
+// trying since start.
+func retryPace(start time.Time, hubs int) time.Duration {
+	round := retryRound
+	if time.Since(start) > eagerFor {
+		round = patientRound
+	}
+	return jitter(round / time.Duration(min(max(hubs, 2), 5)))
+}
 
 // Rank returns the hubs in the order that a circle's devices try them. It is
 // rendezvous hashing: a change in the list moves only the circles that it must.
@@ -53,7 +66,7 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 		redial = nil
 	}
 	outcomes := make(chan outcome)
-	next := time.NewTimer(0)
+	start, next := time.Now(), time.NewTimer(0)
 	defer next.Stop()
 	for started, running, round := 0, 0, len(hubs()); ; {
 		select {
@@ -67,14 +80,14 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 			if started, running = started+1, running+1; started < round {
 				next.Reset(unreachedStagger)
 			} else {
-				next.Reset(jitter(offlinePace))
+				next.Reset(retryPace(start, round))
 			}
 		case o := <-outcomes:
 			latest := o.attempt == started-1
 			switch {
 			case o.attachment != nil:
 				return o.attachment, nil
-			case o.err == nil && latest && started <= round:
+			case o.err == nil && latest:
 				next.Reset(reachedStagger)
 			case o.err != nil:
 				c.update(func() { c.err = o.err })
@@ -83,12 +96,12 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 				}
 				if latest && started < round {
 					next.Reset(0)
-				} else if latest && started == round {
-					next.Reset(jitter(lostPause))
+				} else if latest {
+					next.Reset(retryPace(start, round))
 				}
 			}
 		case <-redial:
-			started, round = 0, len(hubs())
+			start, started, round = time.Now(), 0, len(hubs())
 			next.Reset(0)
 		case <-ctx.Done():
 			return nil, errors.Join(ctx.Err(), ErrNoHub)

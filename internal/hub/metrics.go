@@ -2,7 +2,6 @@ package hub
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -75,7 +74,7 @@ func (s *server) serveStatus(ctx context.Context, listener net.Listener) error {
 	})
 	web := &http.Server{Handler: mux, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = web.Close() })()
-	if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := web.Serve(listener); ctx.Err() == nil {
 		return fmt.Errorf("serve metrics: %w", err)
 	}
 	return nil

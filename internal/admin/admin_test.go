@@ -1,0 +1,222 @@
+package admin_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/hub/hubtest"
+	"lockbox/internal/identity"
+	"lockbox/internal/org"
+)
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Fatalf("got %v, want an error with %q", err, text)
+	}
+}
+
+func TestAnEvictionFromAcceptedToComplete(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "lost", "away")
+		d[0].Rewrapping.Store(true)
+		d[2].Stop()
+		expect := func(state string, seen, settled bool, waiting ...string) {
+			t.Helper()
+			o.Pass(0)
+			if e := o.Eviction("ANN"); e.State != state || e.Seen != seen || e.Settled() != settled || !slices.Equal(e.WaitingFor, waiting) {
+				t.Fatalf("got %+v", e)
+			}
+		}
+		first := o.Evict("ann", "lost")
+		if first.State != admin.Accepted || first.By != "admin Example" || first.Epoch != d[0].Log().EpochString() || d[1].Log().Live(d[1].ID) {
+			t.Fatalf("got %+v", first)
+		}
+		expect(admin.Accepted, false, false, "away", "desk")
+		o.Start(d[2])
+		expect(admin.Accepted, true, false, "desk")
+		d[0].Stop()
+		expect(admin.Accepted, true, true, "desk")
+		d[0].Rewrapping.Store(false)
+		o.Start(d[0])
+		expect(admin.Complete, true, true)
+		if again := o.Evict("ann", "lost"); again.ID != first.ID || again.Epoch != first.Epoch {
+			t.Fatalf("evicting again made %+v", again)
+		}
+	})
+}
+
+func TestOneHubOfThreeEvictsButDoesNotAccept(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "lost", "away")
+		o.Circle("bob", "b1", "b2")[0].Stop()
+		o.Evict("bob", "b2")
+		d[2].Stop()
+		hubs := o.Ranked(d[0])
+		hubs[1].Stop()
+		hubs[2].Stop()
+		if e := o.Evict("ann", "lost"); e.State != admin.Pending || o.Eviction("ann").State != admin.Pending || d[0].Log().Live(d[1].ID) {
+			t.Fatalf("got %+v", e)
+		}
+		if e := o.Eviction("bob"); e.State != admin.Accepted {
+			t.Fatalf("an earlier eviction became %s", e.State)
+		}
+		hubs[1].Start()
+		if o.Pass(5 * time.Second); o.Eviction("ann").State != admin.Accepted {
+			t.Fatalf("got %+v", o.Eviction("ann"))
+		}
+		hubs[0].Stop()
+		hubs[1].Stop()
+		if _, err := o.Admin.Evict(t.Context(), "ann", "away"); !errors.Is(err, admin.ErrNoHub) {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestNamesNeverPickTheWrongDevice(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "twin", "Twin")
+		o.Join(d[1], d[0].ID.String())
+		_, err := o.Admin.Evict(t.Context(), "ann", "twin")
+		wantError(t, err, "fits 2 devices")
+		_, err = o.Admin.Evict(t.Context(), "ann", "des")
+		wantError(t, err, "has no device")
+		if _, err = o.Admin.Evict(t.Context(), "an", "desk"); !errors.Is(err, admin.ErrNoUser) {
+			t.Fatal(err)
+		}
+		p, err := o.Admin.Preview(t.Context(), "ann", d[0].ID.String())
+		if err != nil || p.Target.Name != "desk" || len(p.Sponsored) != 2 || len(p.Remaining) != 3 || len(p.Warnings) != 2 {
+			t.Fatalf("got %+v, %v", p, err)
+		}
+		if e := o.Evict("ann", d[2].ID.String()[:8]); e.Device != "Twin" {
+			t.Fatalf("evicted %s", e.Device)
+		}
+	})
+}
+
+func TestDevicesSearchAndOverview(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("Joanna Lee", "desk", "away", "lost")
+		o.Circle("anna", "only")
+		o.Circle("bob", "b1", "b2")
+		o.Pass(time.Minute)
+		left := time.Now()
+		d[1].Stop()
+		o.Pass(time.Minute)
+		o.Evict("joanna lee", "lost")
+
+		for text, want := range map[string][]admin.User{"ANN": {{"anna", 1}, {"Joanna Lee", 2}}, "lee jo": {{"Joanna Lee", 2}}, "z": {}} {
+			if got, err := o.Admin.Search(t.Context(), text, 5); err != nil || !slices.Equal(got, want) {
+				t.Errorf("%q finds %v, %v", text, got, err)
+			}
+		}
+		all, err := o.Admin.Devices(t.Context(), "")
+		o.Check(err)
+		own, err := o.Admin.Devices(t.Context(), "Joanna Lee")
+		o.Check(err)
+		if away := own[0]; len(all) != 6 || !slices.Equal(all[:3], own) || away.Online || !away.LastContact.Equal(left) ||
+			away.SponsorName != "desk" || !own[1].Online || own[2].State != "evicted" {
+			t.Fatalf("got %+v of %+v", own, all)
+		}
+		o.Ranked(d[0])[1].Stop()
+		o.Pass(2 * time.Second)
+		v, err := o.Admin.Overview(t.Context())
+		if err != nil || v.Users != 3 || v.Devices != 5 || v.Online != 4 || len(v.Open) != 1 || len(v.Disagreeing) != 0 ||
+			len(v.Alone) != 1 || v.Alone[0].User != "anna" || v.Hubs[0].State == v.Hubs[1].State {
+			t.Fatalf("got %+v, %v", v, err)
+		}
+	})
+}
+
+func TestARevokedAdminIsRefusedAndItsEvictionsStand(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "a", "b", "c")
+		var file []byte
+		wantError(t, o.Admin.Add("sam", func([]byte) error { return errors.New("disk full") }), "disk full")
+		o.Check(o.Admin.Add("sam", func(f []byte) error { file = f; return nil }))
+		wantError(t, o.Admin.Add("Sam", nil), "already")
+		sam := o.Keep(admin.Accept(o.Config(t.TempDir()), file))
+		wantError(t, sam.Revoke(t.Context(), "Example"), "needs the root key")
+		wantError(t, o.Admin.Revoke(t.Context(), "Example"), "cannot be revoked")
+		_, err := sam.Evict(t.Context(), "ann", "b")
+		o.Check(err)
+
+		o.Check(o.Admin.Revoke(t.Context(), "sam"))
+		_, err = sam.Evict(t.Context(), "ann", "c")
+		wantError(t, err, "revoked")
+
+		// Hubs that start again from their first configuration learn of it from the devices.
+		o.Check(o.Admin.Close())
+		for _, h := range o.Hubs {
+			h.Stop()
+			h.Empty()
+		}
+		for _, h := range o.Hubs {
+			h.Start()
+		}
+		o.Pass(3 * time.Second)
+		_, err = o.Keep(admin.Accept(o.Config(t.TempDir()), file)).Evict(t.Context(), "ann", "c")
+		wantError(t, err, "revoked")
+		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
+		if e := o.Eviction("ann"); e.By != "admin sam" || !d[0].Log().Live(d[2].ID) {
+			t.Fatalf("got %+v", e)
+		}
+	})
+}
+
+func TestApprovingAForgottenPhrase(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "stolen")
+		ask := func(d *hubtest.Device) org.Key {
+			next := hubtest.NewKey()
+			draft, err := d.Log().ForgottenPhrase(org.KeyOf(next), d.ID)
+			o.Check(err)
+			o.Check(draft.Sign(next, d.Key))
+			o.Check(d.RequestPhrase(t.Context(), draft.Marshal()))
+			return org.KeyOf(next)
+		}
+		owners, thiefs := ask(d[0]), ask(d[1])
+		_, err := o.Admin.FindRequest(t.Context(), "ann", "")
+		wantError(t, err, "several devices")
+		request, err := o.Admin.FindRequest(t.Context(), "ann", "desk")
+		o.Check(err)
+		accepted, err := o.Admin.Approve(t.Context(), request)
+		o.Check(err)
+		o.Pass(0)
+		if log := d[0].Log(); !accepted || !log.IsOwner(owners) || log.IsOwner(thiefs) || log.IsOwner(org.KeyOf(d[0].Owner)) {
+			t.Fatal("the wrong keys are the owner's")
+		}
+		_, err = o.Admin.FindRequest(t.Context(), "ann", "")
+		wantError(t, err, "no such request")
+	})
+}
+
+func TestHomes(t *testing.T) {
+	cfg := admin.Config{Home: filepath.Join(t.TempDir(), "home"), Secret: identity.RawKey([32]byte{1})}
+	_, err := admin.Open(cfg)
+	wantError(t, err, "not an admin's home")
+	for addr, want := range map[string]string{"hub": "host and a port", ":1": "host and a port", "a:1": "already"} {
+		_, err = admin.Init(cfg, "Example", []string{"a:1", addr})
+		wantError(t, err, want)
+	}
+	if _, err := os.Stat(cfg.Home); err == nil {
+		t.Fatal("a failed init made a home")
+	}
+	a, err := admin.Init(cfg, "Example", []string{"a:1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	_, err = admin.Init(cfg, "Other", []string{"a:1"})
+	wantError(t, err, "home already")
+	cfg.Secret = identity.RawKey([32]byte{2})
+	if _, err = admin.Open(cfg); !errors.Is(err, identity.ErrLocked) {
+		t.Fatal(err)
+	}
+}

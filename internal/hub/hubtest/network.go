@@ -1,0 +1,156 @@
+package hubtest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+
+	"lockbox/internal/link"
+)
+
+// window is how many writes a connection holds in flight, each way.
+const window = 32
+
+// Network is an in-memory network of named hosts, which works on the fake
+// clock of testing/synctest.
+type Network struct {
+	ctx context.Context
+
+	mu        sync.Mutex
+	listeners map[string]*listener
+	cut       map[[2]string]bool
+	changed   chan struct{}
+}
+
+// NewNetwork returns a network whose goroutines end with ctx.
+func NewNetwork(ctx context.Context) *Network {
+	return &Network{ctx: ctx, listeners: map[string]*listener{}, cut: map[[2]string]bool{}, changed: make(chan struct{})}
+}
+
+// Cut silently holds up all traffic between a host and some others, or
+// everyone if none is named.
+func (n *Network) Cut(host string, others ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if others == nil {
+		others = []string{""}
+	}
+	for _, other := range others {
+		n.cut[[2]string{host, other}] = true
+	}
+}
+
+// Heal undoes every Cut.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.cut)
+	close(n.changed)
+	n.changed = make(chan struct{})
+}
+
+// apart returns nil if two hosts reach each other, and otherwise a channel
+// that closes at the next heal.
+func (n *Network) apart(a, b string) <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.cut[[2]string{a, b}] || n.cut[[2]string{b, a}] || n.cut[[2]string{a}] || n.cut[[2]string{b}] {
+		return n.changed
+	}
+	return nil
+}
+
+// Host returns the network as one host sees it.
+func (n *Network) Host(name string) link.Network { return host{n, name} }
+
+type host struct {
+	*Network
+	name string
+}
+
+type listener struct {
+	conns  chan net.Conn
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.closed.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error   { l.close(); return nil }
+func (l *listener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (h host) Listen(addr string) (net.Listener, error) {
+	_, port, err := net.SplitHostPort(addr)
+	l := &listener{conns: make(chan net.Conn)}
+	l.closed, l.close = context.WithCancel(context.Background())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.listeners[net.JoinHostPort(h.name, port)] = l
+	return l, err
+}
+
+func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	to, _, _ := net.SplitHostPort(addr)
+	if h.apart(h.name, to) != nil { // The first packet is lost for good.
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	h.mu.Lock()
+	l := h.listeners[addr]
+	h.mu.Unlock()
+	refused := fmt.Errorf("dial %s: %w", addr, syscall.ECONNREFUSED)
+	if l == nil {
+		return nil, refused
+	}
+	client, near := net.Pipe()
+	server, far := net.Pipe()
+	select {
+	case l.conns <- server:
+	case <-l.closed.Done():
+		return nil, refused
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	go h.carry(to, far, near)
+	go h.carry(to, near, far)
+	return client, nil
+}
+
+// carry moves bytes one way, and then the end of the stream.
+func (h host) carry(to string, dst, src net.Conn) {
+	defer dst.Close()
+	flight := make(chan []byte, window)
+	go func() {
+		defer close(flight)
+		for buf := make([]byte, 32<<10); ; {
+			n, err := src.Read(buf)
+			if err != nil {
+				return
+			}
+			flight <- bytes.Clone(buf[:n])
+		}
+	}()
+	for open := true; open; {
+		var data []byte
+		data, open = <-flight
+		for healed := h.apart(h.name, to); healed != nil && h.ctx.Err() == nil; healed = h.apart(h.name, to) {
+			select {
+			case <-healed:
+			case <-h.ctx.Done():
+			}
+		}
+		if open {
+			_, _ = dst.Write(data) // The other direction carries the news that it has closed.
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package hub_test
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/disk"
+	"lockbox/internal/hub/hubtest"
+)
+
+// restart stops some hubs, and then starts them all.
+func restart(o *hubtest.Org, hubs ...*hubtest.Hub) {
+	for _, h := range hubs {
+		h.Stop()
+	}
+	for _, h := range hubs {
+		h.Start()
+	}
+	o.Pass(3 * time.Second)
+}
+
+// missedEviction returns two stopped devices. The admin has evicted the second
+// and gone, and neither knows.
+func missedEviction(o *hubtest.Org) (stale, stolen *hubtest.Device) {
+	d := o.Circle("ann", "stale", "stolen")
+	d[0].Stop()
+	d[1].Stop()
+	o.Evict("ann", "stolen")
+	o.Check(o.Admin.Close())
+	return d[0], d[1]
+}
+
+// expectTruth watches a device for a while. It must get an answer, and never
+// one that lacks the eviction.
+func expectTruth(t *testing.T, o *hubtest.Org, stale, stolen *hubtest.Device) {
+	t.Helper()
+	for range 100 {
+		if o.Pass(50 * time.Millisecond); stale.Answered.Load() && stale.Log().Live(stolen.ID) {
+			t.Fatal("a hub told a stale device that it was up to date")
+		}
+	}
+	if !stale.Answered.Load() {
+		t.Fatalf("no hub answered: %v", stale.Status().Err)
+	}
+}
+
+func TestAnEmptiedHubRefillsBeforeItAnswers(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		stale, stolen := missedEviction(o)
+		for _, h := range o.Hubs {
+			h.Stop()
+		}
+		o.Cut("stale", "hub2", "hub3")
+		o.Hubs[0].Empty()
+		o.Hubs[0].Start()
+		o.Start(stale)
+		time.AfterFunc(1200*time.Millisecond, o.Hubs[1].Start) // The third stays down.
+		expectTruth(t, o, stale, stolen)
+	})
+}
+
+func TestALoneHubServesFromItsDisk(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		stale, stolen := missedEviction(o)
+		o.Cut("hub2")
+		o.Hubs[2].Stop()
+		o.Hubs[0].Stop()
+		o.Hubs[0].Start()
+		o.Pass(time.Second)
+		o.Start(stale)
+		expectTruth(t, o, stale, stolen)
+	})
+}
+
+func TestTheLedgerAndTheDevicesRefillEmptiedHubs(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		bob := o.Circle("bob", "b1", "b2")
+		o.Evict("bob", "b2")
+		o.Circle("cat", "c1")
+		stale, stolen := missedEviction(o)
+		for _, h := range o.Hubs {
+			h.Stop()
+			h.Empty()
+		}
+		restart(o, o.Hubs...)
+		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
+		if users, err := o.Admin.Search(t.Context(), "", 10); len(users) != 3 {
+			t.Fatalf("the hubs know %v, %v", users, err)
+		}
+		if o.Pass(0); o.Eviction("bob").State != admin.Complete || !bob[0].Connected() {
+			t.Fatalf("bob's device did not confirm again: %+v", o.Eviction("bob"))
+		}
+		o.Start(stale)
+		expectTruth(t, o, stale, stolen)
+	})
+}
+
+// slowDisk holds up every sync until released.
+type slowDisk struct {
+	disk.FS
+	gate chan struct{}
+}
+
+func (d slowDisk) Sync(files ...disk.File) error {
+	d.gate <- struct{}{}
+	<-d.gate
+	return d.FS.Sync(files...)
+}
+
+func TestAcceptedWaitsForTwoDisksButDevicesDoNot(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		gate := make(chan struct{}, 1)
+		o.Hubs[1].Disk = slowDisk{o.Hubs[1].Disk, gate}
+		restart(o, o.Hubs[1])
+		d := o.Circle("ann", "a", "b")
+		gate <- struct{}{}
+		result := make(chan admin.Eviction, 1)
+		go func() {
+			e, _ := o.Admin.Evict(t.Context(), "ann", "b")
+			result <- e
+		}()
+		if o.Pass(2 * time.Second); len(result) > 0 || d[0].Log().Live(d[1].ID) {
+			t.Errorf("with one disk stuck: %d answers, and a has %d records", len(result), d[0].Log().Len())
+		}
+		<-gate
+		if e := <-result; e.State != admin.Accepted {
+			t.Fatalf("got %+v", e)
+		}
+	})
+}
