@@ -1,9 +1,9 @@
 package link
 
 import (
+	"crypto/tls"
 	"encoding/binary"
-	"math"
-	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,50 +52,33 @@ func (s *load) Receive(l lane.Lane, frame []byte) error {
 
 func (*load) Close() {}
 
-// oneLane shows a Conn a single lane of a Session.
-type oneLane struct {
-	Session
-	only lane.Lane
-}
-
-func (s oneLane) Next(l lane.Lane, buf []byte) []byte {
-	if l != s.only {
-		return nil
-	}
-	return s.Session.Next(l, buf)
-}
-
-// A design is a way to carry two lanes.
-type design struct {
-	name        string
-	connections int
-	steered     bool
-}
-
-func (d design) carry(b *testing.B, dialled, accepted []net.Conn, sender, receiver *load) {
+// carry serves s on c until the benchmark ends.
+func carry(b *testing.B, t *tls.Conn, s *load) {
+	c := NewConn(t, nil, nil)
+	s.wake = c.Wake
+	c.Attach(s)
 	var serving sync.WaitGroup
-	b.Cleanup(serving.Wait)
-	conns := map[*load][]*Conn{}
-	for i := range d.connections {
-		client, server := secure(b, dialled[i], accepted[i])
-		conns[sender] = append(conns[sender], NewConn(client, nil, nil))
-		conns[receiver] = append(conns[receiver], NewConn(server, nil, nil))
+	serving.Go(func() { _ = c.Serve(nil) })
+	b.Cleanup(func() { c.Reset(); serving.Wait() })
+}
+
+// BenchmarkIdle reports the time to connect, and the memory of each idle end.
+func BenchmarkIdle(b *testing.B) {
+	inUse := func() float64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // the second empties the pools
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc + m.StackInuse)
 	}
-	for s, own := range conns {
-		s.wake = func(l lane.Lane) { own[int(l)%len(own)].Wake(l) }
-		for i, c := range own {
-			if !d.steered {
-				c.window = window{size: credit, mark: math.MaxInt64, base: time.Second, baseUntil: time.Now().Add(time.Hour)}
-			}
-			if len(own) == 1 {
-				c.Attach(s)
-			} else {
-				c.Attach(oneLane{s, lane.Lane(i)})
-			}
-			serving.Go(func() { _ = c.Serve(nil) })
-			b.Cleanup(c.Reset)
-		}
+	before := inUse()
+	for b.Loop() {
+		dialled, accepted := socketPair(b)
+		client, server := secure(b, dialled, accepted)
+		carry(b, client, &load{})
+		carry(b, server, &load{})
 	}
+	b.ReportMetric((inUse()-before)/1024/float64(2*b.N), "KiB/end")
 }
 
 // BenchmarkLanes sends bulk for ten seconds, beside a 4 KiB save every 20 ms.
@@ -111,29 +94,29 @@ func BenchmarkLanes(b *testing.B) {
 		{"100M-30ms-loss1", 100, 30 * ms, 30 * ms, 0.01, "bbr"},
 		{"10M-30ms-bloated", 10, 30 * ms, 500 * ms, 0, "cubic"},
 	} {
-		for _, d := range []design{{"shared-steered", 1, true}, {"shared-fixed", 1, false}, {"own-fixed", 2, false}, {"own-steered", 2, true}} {
-			b.Run(p.name+"/"+d.name, func(b *testing.B) {
-				dialled, accepted := p.connect(b, d.connections)
-				sender := &load{source: make([]byte, 512<<10), urgent: make(chan []byte, 1000), start: time.Now()}
-				receiver := &load{urgent: make(chan []byte, 1000)}
-				d.carry(b, dialled, accepted, sender, receiver)
-				start := time.Now()
-				for time.Since(start) < 10*time.Second {
-					time.Sleep(20 * ms)
-					save := make([]byte, 4096)
-					binary.BigEndian.PutUint64(save, uint64(time.Since(sender.start)))
-					sender.urgent <- save
-					sender.wake(lane.Urgent)
-				}
-				b.ReportMetric(float64(receiver.received.Load())/1e6/time.Since(start).Seconds(), "MB/s")
-				sender.mu.Lock()
-				defer sender.mu.Unlock()
-				slices.Sort(sender.waits)
-				for unit, share := range map[string]int{"p50-ms": 50, "p99-ms": 99} {
-					b.ReportMetric(sender.waits[len(sender.waits)*share/100].Seconds()*1000, unit)
-				}
-				b.ReportMetric(0, "ns/op")
-			})
-		}
+		b.Run(p.name, func(b *testing.B) {
+			dialled, accepted := p.connect(b)
+			sender := &load{source: make([]byte, 512<<10), urgent: make(chan []byte, 1000), start: time.Now()}
+			receiver := &load{urgent: make(chan []byte, 1000)}
+			client, server := secure(b, dialled, accepted)
+			carry(b, client, sender)
+			carry(b, server, receiver)
+			start := time.Now()
+			for time.Since(start) < 10*time.Second {
+				time.Sleep(20 * ms)
+				save := make([]byte, 4096)
+				binary.BigEndian.PutUint64(save, uint64(time.Since(sender.start)))
+				sender.urgent <- save
+				sender.wake(lane.Urgent)
+			}
+			b.ReportMetric(float64(receiver.received.Load())/1e6/time.Since(start).Seconds(), "MB/s")
+			sender.mu.Lock()
+			defer sender.mu.Unlock()
+			slices.Sort(sender.waits)
+			for unit, share := range map[string]int{"p50-ms": 50, "p99-ms": 99} {
+				b.ReportMetric(sender.waits[len(sender.waits)*share/100].Seconds()*1000, unit)
+			}
+			b.ReportMetric(0, "ns/op")
+		})
 	}
 }

@@ -48,6 +48,7 @@ type Conn struct {
 	up, down *Limit
 	ctx      context.Context // ends with the connection
 	cancel   context.CancelCauseFunc
+	shut     sync.Once
 
 	turn   chan struct{} // held for one piece; a channel, because its waiters go in order
 	gate   chan struct{} // held while there are urgent frames to send
@@ -136,7 +137,8 @@ func (c *Conn) Reset() { c.abort(ErrReset) }
 
 func (c *Conn) abort(cause error) {
 	c.cancel(cause)
-	Reset(c.tls)
+	// A second Close of the socket would return while the first is still under way.
+	c.shut.Do(func() { Reset(c.tls) })
 }
 
 // Close ends the connection in good order: the urgent lane is sent to its end,

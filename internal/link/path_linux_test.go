@@ -3,6 +3,7 @@ package link
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -28,20 +29,20 @@ type path struct {
 
 const pathPort = 7000
 
-// connect returns n connections over p. They live in a network namespace of
-// their own, whose TUN device reflects each packet with its addresses swapped.
-func (p path) connect(b *testing.B, n int) (dialled, accepted []net.Conn) {
-	dialled, accepted = make([]net.Conn, n), make([]net.Conn, n)
+// connect returns a connection over p. It lives in a network namespace of its
+// own, whose TUN device reflects each packet with its addresses swapped.
+func (p path) connect(b *testing.B) (dialled, accepted net.Conn) {
 	if p.mbit == 0 {
-		for i := range n {
-			dialled[i], accepted[i] = socketPair(b)
-		}
-		return dialled, accepted
+		return socketPair(b)
 	}
 	done := make(chan error)
 	go func() {
 		runtime.LockOSThread() // never unlocked, so the thread ends with its namespace
-		done <- p.build(b, dialled, accepted)
+		err := p.build(b)
+		if err == nil {
+			dialled, accepted, err = dialThrough(b)
+		}
+		done <- err
 	}()
 	if err := <-done; errors.Is(err, unix.EPERM) {
 		b.Skip("an emulated path needs root, or unshare --map-root-user")
@@ -51,7 +52,7 @@ func (p path) connect(b *testing.B, n int) (dialled, accepted []net.Conn) {
 	return dialled, accepted
 }
 
-func (p path) build(b *testing.B, dialled, accepted []net.Conn) error {
+func (p path) build(b *testing.B) error {
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		return err
 	}
@@ -74,20 +75,19 @@ func (p path) build(b *testing.B, dialled, accepted []net.Conn) error {
 	if out, err := ip.CombinedOutput(); err != nil {
 		return errors.Join(err, errors.New(string(out)))
 	}
-	l, err := TCP{}.Listen("10.9.0.1:7000")
+	return nil
+}
+
+func dialThrough(b *testing.B) (dialled, accepted net.Conn, err error) {
+	l, err := TCP{}.Listen(fmt.Sprint("10.9.0.1:", pathPort))
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer l.Close()
-	for i := range dialled {
-		if dialled[i], err = (TCP{}).Dial(b.Context(), "10.9.0.2:7000"); err != nil {
-			return err
-		}
-		if accepted[i], err = l.Accept(); err != nil {
-			return err
-		}
+	if dialled, err = (TCP{}).Dial(b.Context(), fmt.Sprint("10.9.0.2:", pathPort)); err == nil {
+		accepted, err = l.Accept()
 	}
-	return nil
+	return dialled, accepted, err
 }
 
 func (p path) reflect(tun *os.File) {
