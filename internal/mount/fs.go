@@ -23,6 +23,9 @@ import (
 // pushed to it, so this is only a backstop. Missing names are never cached.
 const cacheTime = time.Minute
 
+// maxTransfer is the size of the largest read or write.
+const maxTransfer = 1 << 20
+
 // fileSystem answers the kernel. go-fuse's raw interface is used because its
 // tree of inodes would double the memory per file, and cannot keep a replaced
 // file's name for the save that may still come.
@@ -37,9 +40,9 @@ type fileSystem struct {
 	// ctx ends when the mount stops.
 	ctx    context.Context
 	cancel context.CancelFunc
+	noWait context.Context // has ended
 
 	coherentDirectIO bool // the kernel drops cached pages under a direct write
-	unmounted        chan struct{}
 	closing          atomic.Bool
 	unsavedCount     atomic.Int64
 
@@ -63,14 +66,17 @@ type fileSystem struct {
 func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		folder:        f, home: opts.Home, log: opts.Logger,
+		folder:        f.Impatient(), home: opts.Home, log: opts.Logger,
 		owner:   fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
-		notices: newNotices(), unmounted: make(chan struct{}),
-		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{},
+		notices: newNotices(),
+		nodes:   map[uint64]*node{}, dirs: map[folder.DirID]*node{},
 		handles: map[uint64]*handle{}, listings: map[uint64]*listing{},
 		unsaved: map[*node]struct{}{}, seen: newSeen(), retrying: map[uint32]time.Time{},
 	}
 	fs.ctx, fs.cancel = context.WithCancel(context.Background())
+	noWait, cancel := context.WithCancel(fs.ctx)
+	cancel()
+	fs.noWait = noWait
 	root := fs.newNode(&folder.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: 0o700, MTime: fs.now()}})
 	root.ino, root.lookups = fuse.FUSE_ROOT_ID, 1 // the first id given out
 	return fs
@@ -78,17 +84,20 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 
 func (fs *fileSystem) String() string { return "lockbox" }
 
-func (fs *fileSystem) Init(server *fuse.Server) {
-	fs.coherentDirectIO = server.KernelSettings().SupportsVersion(7, 39)
+func (fs *fileSystem) options() *fuse.MountOptions {
+	return &fuse.MountOptions{
+		FsName: "lockbox", MaxWrite: maxTransfer, MaxBackground: 64,
+		ExplicitDataCacheControl: true, EnableSymlinkCaching: true, DisableSplice: true,
+		ExtraCapabilities: capabilities,
+		Logger:            slog.NewLogLogger(fs.log.Handler(), slog.LevelWarn),
+	}
 }
-
-func (fs *fileSystem) OnUnmount() { close(fs.unmounted) }
 
 func (fs *fileSystem) now() int64 { return fs.folder.Replica().Now().UnixNano() }
 
 // stop ends all use of the folder, and empties the kernel's copies of the files
 // that are still open.
-func (fs *fileSystem) stop(server *fuse.Server) {
+func (fs *fileSystem) stop(server *conn) {
 	fs.cancel()
 	fs.mu.Lock()
 	open := map[uint64]*openFile{}
@@ -149,27 +158,23 @@ func withoutName(err error) error {
 	return err
 }
 
-// request is a context that ends when the kernel interrupts a request.
-type request struct {
-	context.Context
-	interrupted <-chan struct{}
-}
-
-func (r request) Done() <-chan struct{} { return r.interrupted }
-
-func (r request) Err() error {
-	select {
-	case <-r.interrupted:
-		return context.Canceled
-	default:
-		return nil
-	}
-}
-
 // awaitReady waits while the device catches up. It does so outside the lock, so
 // that the waiting program can be interrupted.
 func (fs *fileSystem) awaitReady(interrupted <-chan struct{}) fuse.Status {
-	err := fs.folder.Replica().Ready(request{context.Background(), interrupted})
+	r := fs.folder.Replica()
+	err := r.Ready(fs.noWait)
+	if errors.Is(err, context.Canceled) {
+		ctx, cancel := context.WithCancel(fs.ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-interrupted:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		err = r.Ready(ctx)
+	}
 	if errors.Is(err, replica.ErrCatchingUp) {
 		return fuse.OK // what is here can be read
 	}

@@ -8,10 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
@@ -63,42 +60,25 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	return m, nil
 }
 
-func serve(fs *fileSystem, dir string) (*fuse.Server, error) {
-	server, err := fuse.NewServer(fs, dir, &fuse.MountOptions{
-		FsName: "lockbox", Name: "lockbox",
-		MaxWrite: 1 << 20, MaxBackground: 64,
-		ExplicitDataCacheControl: true, EnableSymlinkCaching: true, DisableSplice: true,
-		ExtraCapabilities: capabilities,
-		Logger:            slog.NewLogLogger(fs.log.Handler(), slog.LevelWarn),
-	})
-	if err != nil {
-		return nil, errors.New(strings.TrimSpace(err.Error()))
-	}
-	go server.Serve() // ends once the kernel has let go of the mount
-	if err := server.WaitMount(); err != nil {
-		return nil, errors.Join(err, detach(dir))
-	}
-	return server, nil
-}
-
 func isMember(f *files.Folder) bool {
 	return !errors.Is(f.Replica().View(func(*folder.Tree) {}), replica.ErrRemoved)
 }
 
 // run keeps the kernel's caches true until it is time to unmount.
-func (m *Mount) run(ctx context.Context, server *fuse.Server) error {
+func (m *Mount) run(ctx context.Context, server *conn) error {
 	fs := m.fs
+	defer server.close()
 	var notifier sync.WaitGroup
 	notifier.Go(func() { fs.notify(server) })
 	defer notifier.Wait()
 
-	removed := m.awaitEnd(ctx)
+	removed := m.awaitEnd(ctx, server)
 	var err error
 	if removed {
 		fs.log.Warn("unmounting, because this device is no longer a member", "dir", m.dir)
 	}
 	select {
-	case <-fs.unmounted:
+	case <-server.unmounted():
 		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
 	default:
 		if err = detach(m.dir); err != nil {
@@ -116,7 +96,7 @@ func (m *Mount) run(ctx context.Context, server *fuse.Server) error {
 }
 
 // awaitEnd reports whether the mount ends because the device was removed.
-func (m *Mount) awaitEnd(ctx context.Context) bool {
+func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
 	for {
 		changed := m.fs.folder.Replica().Changed(replica.Membership)
 		if !isMember(m.fs.folder) {
@@ -126,7 +106,7 @@ func (m *Mount) awaitEnd(ctx context.Context) bool {
 		case <-changed:
 		case <-ctx.Done():
 			return false
-		case <-m.fs.unmounted:
+		case <-server.unmounted():
 			return false
 		}
 	}

@@ -94,7 +94,7 @@ func (q *notices) barrier() <-chan struct{} {
 }
 
 // notify keeps the kernel's caches in step with the folder until the mount stops.
-func (fs *fileSystem) notify(server *fuse.Server) {
+func (fs *fileSystem) notify(server *conn) {
 	q := fs.notices
 	for {
 		select {
@@ -142,7 +142,7 @@ func (fs *fileSystem) recheck(parent *node, name string) {
 }
 
 // send ignores failures, which mean that the kernel has nothing to drop.
-func (n notice) send(server *fuse.Server) {
+func (n notice) send(server *conn) {
 	switch {
 	case n.pages:
 		server.InodeNotify(n.inode, 0, 0)

@@ -41,7 +41,10 @@ func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 	})
 }
 
-func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if status := fs.awaitReady(interrupted); !status.Ok() {
+		return status
+	}
 	h, status := fs.open(&in.InHeader, in.Flags, out)
 	if status.Ok() && in.Flags&syscall.O_TRUNC != 0 {
 		if status = fs.resize(h, 0); !status.Ok() {

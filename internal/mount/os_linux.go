@@ -2,10 +2,13 @@ package mount
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -16,10 +19,63 @@ const (
 	capabilities = fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2
 )
 
-// detach unmounts dir even if it is in use.
-func detach(dir string) error {
-	if out, err := exec.Command("fusermount3", "-u", "-z", "--", dir).CombinedOutput(); err != nil {
-		return fmt.Errorf("fusermount3: %w: %s", err, bytes.TrimSpace(out))
+// serve mounts fs on dir.
+func serve(fs *fileSystem, dir string) (*conn, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	defer unix.Close(pair[0])
+	theirs := os.NewFile(uintptr(pair[1]), "socket")
+	cmd := exec.Command("fusermount3", "-o", "fsname=lockbox,subtype=lockbox", "--", dir)
+	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
+	if err := errors.Join(runHelper(cmd), theirs.Close()); err != nil {
+		return nil, err
+	}
+	fd, err := receiveDescriptor(pair[0])
+	if err != nil {
+		return nil, errors.Join(err, detach(dir))
+	}
+	c, err := newConn(fd, fs)
+	if err != nil {
+		return nil, errors.Join(err, detach(dir))
+	}
+	disablePolling(dir)
+	return c, nil
+}
+
+func receiveDescriptor(socket int) (int, error) {
+	control := make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := unix.Recvmsg(socket, make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
+	if err != nil {
+		return 0, fmt.Errorf("hear from fusermount3: %w", err)
+	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:n]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
+			return fds[0], nil
+		}
+	}
+	return 0, errors.New("fusermount3 did not hand over the mount")
+}
+
+// disablePolling gets the kernel's one question about poll(2) over with, on a
+// file that go-fuse provides for the purpose. Go polls each file that it opens
+// in a way that blocks the collector, which could deadlock a process that uses
+// its own mount.
+func disablePolling(dir string) {
+	if fd, err := unix.Open(dir+"/.go-fuse-epoll-hack", unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		_ = unix.Close(fd)
+	}
+}
+
+// detach unmounts dir even if it is in use.
+func detach(dir string) error { return runHelper(exec.Command("fusermount3", "-u", "-z", "--", dir)) }
+
+func runHelper(cmd *exec.Cmd) error {
+	out, err := cmd.CombinedOutput()
+	if err != nil && len(out) > 0 {
+		return errors.New(string(bytes.TrimSpace(out)))
+	}
+	return err
 }
