@@ -154,7 +154,25 @@ func (l *Log) Tell(peer DeviceID, heads []RecordID) [][]byte {
 	if d.State == Member {
 		return l.Since(heads)
 	}
-	f := l.graph().whole()
+	return l.graph().whole().dismissal(peer, heads)
+}
+
+// Rebut returns what Tell would if the log had taken the records that Hear has
+// just declined. A device whose void join never spread is a stranger to every
+// member, and this is its only way to learn that it is held.
+func (l *Log) Rebut(peer DeviceID, heads []RecordID, declined [][]byte) [][]byte {
+	if l.Live(peer) {
+		return nil
+	}
+	g, _ := l.union(declined, false) // invalid records prove nothing
+	if g == nil || g.whole().standing(device(peer)) != nil {
+		return nil
+	}
+	return g.whole().dismissal(peer, heads)
+}
+
+// dismissal returns the proof that a device is not live, less what it has.
+func (f *fold) dismissal(peer DeviceID, heads []RecordID) [][]byte {
 	proof := f.revocations(device(peer))
 	for _, grant := range f.fresh(device(peer)) {
 		proof = append(append(proof, grant), f.voiders(grant)...)

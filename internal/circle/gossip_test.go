@@ -122,3 +122,12 @@ func TestFloodOfJoinsIsNotHeard(t *testing.T) {
 		t.Fatalf("members after the eviction: %s", memberNames(l))
 	}
 }
+
+func TestHeldStrangerLearnsWhy(t *testing.T) {
+	h := baseHistory("t join T after r4 by L,phrase1", "x evict L after r4 by admin", "n join N after x by A,phrase1")
+	ours, theirs := h.log("x", "n"), h.log("t")
+	sameLog(t, must(theirs.Hear(id("A"), ours.Rebut(id("T"), theirs.Heads(), theirs.Since(nil)))), h.log("t", "x"))
+	if told := ours.Rebut(id("U"), nil, theirs.Since(nil)); told != nil {
+		t.Errorf("a key with no join is told %d records", len(told))
+	}
+}

@@ -13,11 +13,15 @@ func (p *process) dialHub() bool {
 	}
 	if p.side == 0 && !p.hubUp {
 		p.callHub()
-	} else if p.side != 0 && p.hubUp {
-		p.hubUp = false
-		p.replica.HubAnswered(false)
+	} else if p.side != 0 {
+		p.loseHub()
 	}
 	return p.hubUp
+}
+
+func (p *process) loseHub() {
+	p.hubUp = false
+	p.do(0, 0, func() { p.replica.HubAnswered(false) })
 }
 
 // callHub exchanges logs after a moment, if the hub can be reached then.
@@ -27,15 +31,20 @@ func (p *process) callHub() {
 		return
 	}
 	w.after(w.upTo(8*w.climate.latency), func() {
-		if !p.alive() || p.side != 0 {
+		if !p.alive() {
+			return
+		} else if p.side != 0 {
+			p.loseHub()
+			p.redial(redialTime)
 			return
 		}
-		log, _ := h.log.Hear(p.id(), p.seen.Since(h.log.Heads())) // a thief's records may be refused
+		offered := p.seen.Since(h.log.Heads())
+		log, _ := h.log.Hear(p.id(), offered) // a thief's records may be refused
 		w.setHubLog(log)
 		if p.stolen != nil {
 			return
 		}
-		p.merge(log.Tell(p.id(), p.seen.Heads()), func() {
+		p.merge(append(log.Tell(p.id(), p.seen.Heads()), log.Rebut(p.id(), p.seen.Heads(), offered)...), func() {
 			p.hubUp = true
 			p.replica.HubAnswered(true)
 		})
