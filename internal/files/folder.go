@@ -67,17 +67,6 @@ func (f *Folder) Codec() *content.Codec { return f.codec }
 // Lease returns a store for content that will be passed to Commit.
 func (f *Folder) Lease() *replica.Lease { return f.r.Lease(lane.Urgent) }
 
-// Watch has fn called with each entry that may have changed, until stop is. It
-// runs under the replica's lock, so it must do no more than take a note.
-func (f *Folder) Watch(fn func(dir folder.DirID, name string)) (stop func(), err error) {
-	var unwatch func()
-	if err := f.r.View(func(t *folder.Tree) { unwatch = t.OnChange(fn) }); err != nil {
-		return nil, err
-	}
-	// View fails only for a replica whose folder no longer changes.
-	return func() { _ = f.r.View(func(*folder.Tree) { unwatch() }) }, nil
-}
-
 // Result says what a change did. The change is visible here at once; Wait says
 // when it is safe.
 type Result struct {

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"syscall"
 
+	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/replica"
@@ -167,15 +168,20 @@ func (f *Folder) seal(b *batch) error {
 			}
 		}
 	})
-	var body bytes.Reader
-	for i := 0; i < len(b.items) && err == nil; i++ {
-		if p := &b.items[i]; p.small && p.to > p.from {
-			body.Reset(b.bodies.Bytes()[p.from:p.to])
-			p.write.Content, p.write.Key, err = f.codec.Write(b.lease, &body, p.old.Content)
-			err = pathError("save", p.path, err)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return b.lease.Batch(func(chunks content.Store) (err error) {
+		var body bytes.Reader
+		for i := 0; i < len(b.items) && err == nil; i++ {
+			if p := &b.items[i]; p.small && p.to > p.from {
+				body.Reset(b.bodies.Bytes()[p.from:p.to])
+				p.write.Content, p.write.Key, err = f.codec.Write(chunks, &body, p.old.Content)
+				err = pathError("save", p.path, err)
+			}
+		}
+		return err
+	})
 }
 
 func (im *importer) commit(b *batch) error {

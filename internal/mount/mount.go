@@ -41,10 +41,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 		return nil, err
 	}
 	fs := newFileSystem(f, opts)
-	unwatch, err := f.Watch(fs.notices.changed)
-	if err != nil {
-		return nil, fmt.Errorf("cannot mount: %w", err)
-	}
+	unwatch := f.Replica().Watch(fs.notices.changed)
 	server, err := serve(fs, dir)
 	if err != nil {
 		unwatch()

@@ -49,6 +49,8 @@ type Have struct {
 	// Replaces says that the header names other lines, and so is worth having
 	// even once the version is replaced.
 	Replaces bool
+	// Deletion says that the version is one, which even a full disk takes.
+	Deletion bool
 	// Offer says that no push is coming, and asks for a Have in return.
 	Offer bool
 }
@@ -77,6 +79,7 @@ const (
 const (
 	flagReplaces = 1 << iota
 	flagOffer
+	flagDeletion
 )
 
 // BeginData starts a data frame, which goes on with the Append functions and
@@ -130,6 +133,9 @@ func AppendHave(b []byte, h Have) []byte {
 	if h.Offer {
 		flags |= flagOffer
 	}
+	if h.Deletion {
+		flags |= flagDeletion
+	}
 	b = envelope.AppendPlace(append(append(b, typeHave, flags), h.Key[:]...), h.Place)
 	return binary.AppendUvarint(b, uint64(h.Cost))
 }
@@ -167,10 +173,10 @@ func parseData(r *wire.Reader) (*Data, error) {
 		case typeServed:
 			d.Served += r.UpTo(math.MaxUint32)
 		case typeHave:
-			flags := r.UpTo(flagReplaces | flagOffer)
+			flags := r.UpTo(flagReplaces | flagOffer | flagDeletion)
 			d.Haves = append(d.Haves, Have{
 				Key: readKey(r), Place: envelope.ReadPlace(r), Cost: uint32(r.UpTo(MaxFrame)),
-				Replaces: flags&flagReplaces != 0, Offer: flags&flagOffer != 0,
+				Replaces: flags&flagReplaces != 0, Offer: flags&flagOffer != 0, Deletion: flags&flagDeletion != 0,
 			})
 		case typeWantVersion:
 			d.Requests = append(d.Requests, Request{Version: readKey(r)})

@@ -55,8 +55,13 @@ func (e *entry) cost() int {
 }
 
 func (e *entry) have(offer bool) protocol.Have {
-	return protocol.Have{Key: e.key(), Place: e.Place, Cost: uint32(e.cost()), Replaces: len(e.Replaces) > 0, Offer: offer}
+	return protocol.Have{
+		Key: e.key(), Place: e.Place, Cost: uint32(e.cost()),
+		Replaces: len(e.Replaces) > 0, Deletion: e.deletion(), Offer: offer,
+	}
 }
+
+func (e *entry) deletion() bool { return e.Kind == folder.Deleted || e.Kind == folder.DeletedDir }
 
 // byAge orders each run's versions as they were made, and different runs'
 // about so.

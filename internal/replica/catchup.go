@@ -144,7 +144,7 @@ func (r *Replica) gettingMissed() bool {
 	if r.probing() {
 		return true
 	}
-	if r.arrived(&c.awaited) || r.store.Reserve.Check() != nil {
+	if r.arrived(&c.awaited) || r.isFull() {
 		return false
 	}
 	return !c.filled || slices.ContainsFunc(c.awaited, func(key protocol.Key) bool {

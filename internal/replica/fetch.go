@@ -182,7 +182,7 @@ func (r *Replica) sweepFetches() {
 		e := t.entry
 		switch {
 		case t.done:
-		case (t.hopeless || t.sources == 0) && r.catalog.replaced(e):
+		case (t.hopeless || t.sources == 0 || r.upkeep.full) && r.catalog.replaced(e):
 			r.endFetch(t)
 			if e.Kind != folder.Stub || len(e.Replaces) == 0 {
 				r.forget(e)

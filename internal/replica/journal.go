@@ -243,7 +243,7 @@ func (r *Replica) storeEnvelopes(list []opened) error {
 		}
 		records = store.AppendRecord(records, store.KindEnvelope, e.Append)
 		ends[i] = uint32(len(records))
-		deletions = deletions && (o.entry.Kind == folder.Deleted || o.entry.Kind == folder.DeletedDir)
+		deletions = deletions && o.entry.deletion()
 	}
 	var s *segment
 	var base uint32

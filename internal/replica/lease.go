@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -34,19 +35,45 @@ func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
 	if l.put.Add(int64(len(sealed))) > smallFile+smallFile/16 {
 		on = lane.Bulk
 	}
-	return l.r.putChunk(on, id, sealed, &l.hold)
+	b := l.r.store.Chunks.Batch(on, &l.hold)
+	return l.r.finishBatch(b, b.Add(id, sealed), len(sealed))
 }
 
-// putChunk is called without the lock.
-func (r *Replica) putChunk(l lane.Lane, id content.ChunkID, sealed []byte, hold *store.Hold) error {
-	err := r.store.Chunks.Put(l, id, sealed, hold)
-	if err != nil {
+// finishBatch ends a batch of size bytes, whose last Add returned err. It is
+// called without the lock.
+func (r *Replica) finishBatch(b *store.Batch, err error, size int) error {
+	if err = cmp.Or(err, b.Finish()); err != nil {
 		r.locked(func() { r.diskError(err) })
-		return err
 	}
-	r.upkeep.written.Add(int64(len(sealed)))
+	r.upkeep.written.Add(int64(size))
 	r.moved.Add(1)
-	return nil
+	return err
+}
+
+// Batch gives fill a store that gathers chunks into few writes. They can be
+// read once Batch has returned nil.
+func (l *Lease) Batch(fill func(content.Store) error) error {
+	b := &batch{Lease: l, chunks: l.r.store.Chunks.Batch(l.lane, &l.hold)}
+	err := fill(b)
+	l.put.Add(int64(b.size))
+	return cmp.Or(l.r.finishBatch(b.chunks, b.err, b.size), err)
+}
+
+type batch struct {
+	*Lease
+	mu     sync.Mutex
+	chunks *store.Batch
+	size   int
+	err    error
+}
+
+func (b *batch) Put(id content.ChunkID, sealed []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.size += len(sealed); b.err == nil {
+		b.err = b.chunks.Add(id, sealed)
+	}
+	return b.err
 }
 
 // Get implements content.Store. A damaged chunk gives ErrDamaged, and starts a
@@ -73,6 +100,11 @@ func (l *Lease) Pin(ref content.Ref) {
 // Release lets go of all that the lease put or pinned.
 func (l *Lease) Release() {
 	l.r.store.Chunks.Release(&l.hold)
+	if l.put.Load() > 0 && l.r.store.Reserve.Check() != nil {
+		// This may be the very write that filled the disk.
+		l.r.upkeep.written.Add(l.put.Load())
+		l.r.cfg.Wake(Upkeep)
+	}
 	l.r.leases.mu.Lock()
 	defer l.r.leases.mu.Unlock()
 	delete(l.r.leases.pins, l)

@@ -151,7 +151,7 @@ func (r *Replica) asked() bool {
 		}
 	}
 	everyone := told == p.members() && r.log.Len() > 0 && r.log.Enrolment() == nil
-	reachable := told == p.online() && p.settledAt.Add(2*askTime).After(p.askUntil)
+	reachable := told == p.online() && !p.settledAt.Before(p.askUntil.Add(-askTime))
 	return everyone || reachable || r.passed(p.askUntil)
 }
 

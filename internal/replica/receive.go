@@ -46,12 +46,8 @@ func (s *Session) Receive(l lane.Lane, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	for _, chunk := range d.Chunks {
-		if err := r.putChunk(l, content.HashChunk(chunk), chunk, nil); store.IsFull(err) {
-			break
-		} else if err != nil {
-			return err
-		}
+	if err := r.putChunks(l, d.Chunks); err != nil && !store.IsFull(err) {
+		return err
 	}
 	if len(d.Summaries) > 0 && l == lane.Bulk {
 		f.sortOnce()
@@ -64,6 +60,17 @@ func (s *Session) Receive(l lane.Lane, frame []byte) error {
 	}
 	defer r.signal(Progress)
 	return f.take(l, d, versions)
+}
+
+func (r *Replica) putChunks(l lane.Lane, chunks [][]byte) (err error) {
+	if len(chunks) == 0 {
+		return nil
+	}
+	b, size := r.store.Chunks.Batch(l, nil), 0
+	for i := 0; i < len(chunks) && err == nil; i++ {
+		err, size = b.Add(content.HashChunk(chunks[i]), chunks[i]), size+len(chunks[i])
+	}
+	return r.finishBatch(b, err, size)
 }
 
 // count checks a frame's number, and reports whether the frame is new.
@@ -181,7 +188,7 @@ func (f *flow) takeVersions(l lane.Lane, versions []opened) {
 		r.tapEnvelope(EnvelopeAccepted, f.session.peer, o.entry.ID, o.envelope, f.inbound[l].table)
 		key := o.entry.key()
 		old := r.catalog.entries[key]
-		if seen[key] {
+		if seen[key] || r.isFull() && !o.entry.deletion() {
 			return true
 		}
 		seen[key] = true

@@ -206,6 +206,15 @@ func (r *Replica) Now() time.Time { return r.cfg.Now() }
 // Rand returns the configured source of randomness.
 func (r *Replica) Rand() io.Reader { return r.cfg.Rand }
 
+// Watch has fn called, under the lock, with each entry of the folder that may
+// have changed, until stop is. It works in any state.
+func (r *Replica) Watch(fn func(dir folder.DirID, name string)) (stop func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	unwatch := r.catalog.tree.OnChange(fn)
+	return func() { r.locked(unwatch) }
+}
+
 // View calls f under the lock, which holds up all other work.
 func (r *Replica) View(f func(*folder.Tree)) error {
 	r.mu.Lock()

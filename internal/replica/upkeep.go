@@ -25,9 +25,10 @@ type upkeep struct {
 	damaged     atomic.Bool  // a chunk was dropped, and its versions are not yet found
 	everDamaged atomic.Bool
 
-	lostMarks bool     // the store had marks without envelopes at start
-	attic     []string // index directories of earlier tenures
-	full      bool     // something was refused for want of space
+	lostMarks   bool     // the store had marks without envelopes at start
+	attic       []string // index directories of earlier tenures
+	full        bool     // something was refused for want of space
+	thinnedFull bool     // history was last thinned for a full disk
 
 	reserved    int64 // the index size that the reserve was made for
 	newPast     int   // versions replaced since the last thinning
@@ -44,16 +45,23 @@ type upkeep struct {
 func (r *Replica) noteFull() {
 	if r.store.Reserve.MarkShort(); !r.upkeep.full {
 		r.upkeep.full = true
+		r.fetcher.noteReplacement(r)
 		r.cfg.Wake(Upkeep)
 		r.signal(Membership)
 	}
 }
 
+// isFull reports whether the disk has no room but what was reserved.
+func (r *Replica) isFull() bool {
+	if r.store.Reserve.Check() != nil {
+		r.noteFull()
+	}
+	return r.upkeep.full
+}
+
 // noteGrowth is called after the index has grown.
 func (r *Replica) noteGrowth() {
-	if u := &r.upkeep; r.store.Reserve.Check() != nil {
-		r.noteFull()
-	} else if r.journal.size() > u.reserved || u.collectionDue() {
+	if u := &r.upkeep; r.isFull() || r.journal.size() > u.reserved || u.collectionDue() {
 		r.cfg.Wake(Upkeep)
 	}
 }
@@ -84,7 +92,7 @@ func (r *Replica) keepUp() time.Time {
 	if periodic {
 		u.periodAt = now.Add(upkeepPeriod)
 	}
-	if periodic || r.thinningDue() {
+	if periodic || r.thinningDue() || u.full && !u.thinnedFull {
 		r.thinHistory()
 	}
 	unused := u.garbage+u.written.Load() > 0
@@ -124,7 +132,7 @@ func (r *Replica) keepUp() time.Time {
 // thinHistory forgets the replaced versions that have had their time.
 func (r *Replica) thinHistory() {
 	u, retention := &r.upkeep, r.cfg.Retention
-	u.newPast, u.newPastSize = 0, 0
+	u.newPast, u.newPastSize, u.thinnedFull = 0, 0, u.full
 	if r.usable() != nil {
 		return // a removed device erases nothing
 	}
@@ -160,7 +168,7 @@ func (r *Replica) refillReserve() error {
 	defer r.mu.Unlock()
 	if r.upkeep.reserved = size; err == nil && r.upkeep.full && r.store.Reserve.Check() == nil {
 		// Pushes were dropped meanwhile. New sessions find out which.
-		r.upkeep.full = false
+		r.upkeep.full, r.upkeep.thinnedFull = false, false
 		r.resetSessions()
 		r.cfg.Wake(Rewrap)
 		r.signal(Membership)
@@ -173,7 +181,7 @@ func (r *Replica) collect() error {
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
 	u := &r.upkeep
-	if len(u.attic) > 0 || r.usable() != nil || r.catchUp.behind() {
+	if len(u.attic) > 0 || r.usable() != nil || r.catchUp.behind() && !u.full {
 		r.mu.Unlock()
 		return nil // chunks may be here ahead of their versions
 	}

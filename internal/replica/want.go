@@ -46,13 +46,14 @@ func (x *fetcher) init() {
 
 // want is a version that a peer has announced.
 type want struct {
-	key     protocol.Key
-	cost    uint32
-	holders mask
-	sources mask // holders that have not failed to send it
-	heardAt time.Time
-	ready   bool
-	asked   bool
+	key      protocol.Key
+	cost     uint32
+	holders  mask
+	sources  mask // holders that have not failed to send it
+	heardAt  time.Time
+	deletion bool
+	ready    bool
+	asked    bool
 }
 
 // source is a flow's part in fetching.
@@ -104,7 +105,7 @@ func (r *Replica) addWant(f *flow, h protocol.Have) {
 		if len(x.wants) >= maxWants {
 			return
 		}
-		w = &want{key: h.Key, cost: h.Cost, heardAt: r.cfg.Now()}
+		w = &want{key: h.Key, cost: h.Cost, deletion: h.Deletion, heardAt: r.cfg.Now()}
 		if x.wants[h.Key] = w; !h.Offer {
 			x.later = append(x.later, w)
 			r.wakeAt(w.heardAt.Add(pushGrace))
@@ -143,17 +144,25 @@ func (f *flow) hasRoom() bool { return f.inFlight < window && len(f.requests) < 
 // appendRequests fills the flow's window: the rest of small files first, then
 // versions, then large files.
 func (r *Replica) appendRequests(frame []byte, f *flow) []byte {
-	if f.stalled || r.store.Reserve.Check() != nil {
+	if f.stalled {
 		return frame
 	}
-	frame = r.requestChunks(frame, f, true)
+	// A full disk asks only for deletions. The rest is offered again once it
+	// has room, since its sessions then start anew.
+	full := r.isFull()
+	if !full {
+		frame = r.requestChunks(frame, f, true)
+	}
 	for len(f.ready) > 0 && f.hasRoom() {
-		if w := pop(&f.ready); r.fetcher.wants[w.key] == w && !w.asked && w.sources&f.slot != 0 {
+		if w := pop(&f.ready); r.fetcher.wants[w.key] == w && !w.asked && w.sources&f.slot != 0 && (!full || w.deletion) {
 			w.asked = true
 			frame = r.request(frame, f, &request{want: w, cost: int(w.cost)})
 		}
 	}
-	return r.requestChunks(frame, f, false)
+	if !full {
+		frame = r.requestChunks(frame, f, false)
+	}
+	return frame
 }
 
 func (r *Replica) request(frame []byte, f *flow, q *request) []byte {
@@ -177,14 +186,14 @@ func (r *Replica) served(f *flow, n uint64) error {
 	}
 	f.waitingSince, f.stalled = r.cfg.Now(), false
 	r.wakeAt(f.waitingSince.Add(stallTime))
-	lacks := f.slot
-	if r.store.Reserve.Check() != nil {
-		lacks = 0 // it may have come, and found no room
-	}
 	var touched []*fetch
 	for range n {
 		q := pop(&f.requests)
 		f.inFlight -= q.cost
+		lacks := f.slot
+		if r.isFull() && (q.want == nil || !q.want.deletion) {
+			lacks = 0 // it may have come, and found no room
+		}
 		touched = r.handBack(q, lacks, touched)
 	}
 	r.advanceAll(touched)

@@ -50,29 +50,8 @@ type slot struct {
 // The zero Hold is ready to use.
 type Hold struct{ packs []uint32 }
 
-var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// Put stores a chunk whose id the caller has computed. hold may be nil.
-func (c *Chunks) Put(l lane.Lane, id content.ChunkID, sealed []byte, hold *Hold) error {
-	c.mu.Lock()
-	s, ok := c.slots[keyOf(id)]
-	if ok {
-		c.keep(keyOf(id), s, hold)
-	}
-	c.mu.Unlock()
-	if ok {
-		return nil
-	}
-	if err := c.store.Reserve.Check(); err != nil {
-		return err
-	}
-	buf := recordBuffers.Get().(*[]byte)
-	defer recordBuffers.Put(buf)
-	*buf = AppendRecord((*buf)[:0], kindChunk, func(b []byte) []byte { return append(append(b, id[:]...), sealed...) })
-	return c.append(l, keyOf(id), *buf, hold)
-}
-
-func (c *Chunks) append(l lane.Lane, key chunkKey, record []byte, hold *Hold) error {
+// append writes records, and notes where their members now lie.
+func (c *Chunks) append(l lane.Lane, records []byte, members []placed, hold *Hold) error {
 	t := &c.tails[l]
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -85,7 +64,7 @@ func (c *Chunks) append(l lane.Lane, key chunkKey, record []byte, hold *Hold) er
 			c.finished()
 		}
 	}
-	off, err := c.series.append(t.active, record)
+	off, err := c.series.append(t.active, records)
 	if err != nil {
 		return err
 	}
@@ -94,12 +73,14 @@ func (c *Chunks) append(l lane.Lane, key chunkKey, record []byte, hold *Hold) er
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// If two writers raced, the first copy stands: a commit may rely on it.
-	s, ok := c.slots[key]
-	if !ok || hold == moving {
-		s = slot{Loc: Loc{t.active.num, off, uint32(len(record))}, bulk: l == lane.Bulk}
+	for _, m := range members {
+		// If two writers raced, the first copy stands: a commit may rely on it.
+		s, ok := c.slots[m.key]
+		if !ok || hold == moving {
+			s = slot{Loc: Loc{t.active.num, off + m.Off, m.Len}, bulk: l == lane.Bulk}
+		}
+		c.keep(m.key, s, hold)
 	}
-	c.keep(key, s, hold)
 	return nil
 }
 

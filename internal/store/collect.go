@@ -104,7 +104,7 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 		} else if err != nil {
 			return err
 		}
-		if err := c.append(lane.Bulk, p.key, buf, moving); err != nil {
+		if err := c.append(lane.Bulk, buf, []placed{{p.key, slot{Loc: Loc{Len: p.Len}}}}, moving); err != nil {
 			return err
 		}
 		moved = true

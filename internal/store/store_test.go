@@ -28,11 +28,16 @@ func open(t *testing.T, home string) *Store {
 	return s
 }
 
+func put(s *Store, l lane.Lane, chunk []byte, hold *Hold) {
+	b := s.Chunks.Batch(l, hold)
+	must(0, errors.Join(b.Add(content.HashChunk(chunk), chunk), b.Finish()))
+}
+
 func putChunks(s *Store, n int, hold *Hold) (chunks [][]byte) {
 	for i := range n {
 		chunk := make([]byte, 20<<10)
 		must(rand.Read(chunk))
-		must(0, s.Chunks.Put(lane.Lane(i%2), content.HashChunk(chunk), chunk, hold))
+		put(s, lane.Lane(i%2), chunk, hold)
 		chunks = append(chunks, chunk)
 	}
 	must(0, s.Commit(lane.Bulk))
@@ -108,7 +113,7 @@ func TestCommitFailsOnceTheDiskHasVanished(t *testing.T) {
 	s := open(t, home)
 	putChunks(s, 2, nil)
 	must(0, os.RemoveAll(home+"/store"))
-	must(0, s.Chunks.Put(lane.Urgent, content.ChunkID{1}, []byte("chunk"), nil))
+	put(s, lane.Urgent, []byte("chunk"), nil)
 	if err := s.Commit(lane.Urgent); err == nil || s.Commit(lane.Urgent) == nil {
 		t.Errorf("a commit succeeded; the first gave %v", err)
 	}
