@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime/metrics"
 	"sync"
 	"time"
 
@@ -24,8 +23,6 @@ import (
 const (
 	// poll is how often a process looks at its devices, during setup and at the end.
 	poll = 250 * time.Millisecond
-	// usagePeriod is how often it records what it uses.
-	usagePeriod = 2 * time.Second
 	// heavyAtOnce bounds the devices that are busy with setup or the final scan.
 	heavyAtOnce = 16
 )
@@ -67,6 +64,9 @@ func Play(ctx context.Context, socket net.Listener, orders io.Reader, output io.
 	p.network = p.Network(p.plan, p.layout, p.clock)
 	p.obey(first)
 	go p.listen(decoder)
+	if p.Profile {
+		go func() { p.check(p.profile(ctx)) }()
+	}
 
 	parties := p.layout.Parties(int(p.Seat.Shard))[p.Seat.Process]
 	serve := func() { p.check(p.network.Serve(socket)) }
@@ -138,20 +138,6 @@ func (p *player) takeTurn(ctx context.Context, work func() error) error {
 		return work()
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-func (p *player) usage(name string, devices int) *record.Usage {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(samples)
-	memory := samples[0].Value.Uint64() - samples[1].Value.Uint64()
-	return &record.Usage{Process: name, Devices: devices, Memory: int64(memory), CPU: cpuTime()}
-}
-
-func (p *player) recordUsage(ctx context.Context, name string, devices func() int) {
-	for p.clock.Until(ctx, 0) {
-		p.emit(record.Event{Kind: record.Ticked, Usage: p.usage(name, devices())})
-		plan.Sleep(ctx, usagePeriod)
 	}
 }
 

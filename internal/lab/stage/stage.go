@@ -25,6 +25,7 @@ type Setting struct {
 	// Signals makes kills and pauses real. It needs one device to a process.
 	Signals bool
 	Mount   bool
+	Profile bool
 	// LogLevel is how much of the product's logs goes to standard error.
 	LogLevel slog.Level
 }
