@@ -23,13 +23,13 @@ type window struct {
 	flights              []flight
 
 	base      time.Duration // the round trip with no queue of ours
+	probed    time.Duration // base, as last measured on the empty path
 	baseUntil time.Time     // after this, the path is emptied to measure base again
 
 	// These describe the time since size last changed.
-	mark    int64 // pieces that end after this were sent under the new size
-	since   time.Time
-	least   time.Duration // their shortest round trip
-	limited bool          // the sender had to wait for the window
+	mark  int64 // pieces that end after this were sent under the new size
+	since time.Time
+	least time.Duration // their shortest round trip
 
 	trend int // how many changes in a row found no queue (> 0) or too long a one (< 0)
 }
@@ -38,7 +38,8 @@ type window struct {
 type flight struct {
 	end   int64
 	at    time.Time
-	probe bool // sent into an empty path, to measure it
+	load  int64 // what was on its way then, itself included
+	probe bool  // sent into an empty path, to measure it
 }
 
 // target is the round trip to steer for. The millisecond covers scheduling.
@@ -61,7 +62,6 @@ func (w *window) room(now time.Time) int {
 	case now.After(w.baseUntil) || w.base == 0 && w.sent+minPiece-w.arrived <= w.size:
 		return minPiece // or its own sending time would pass for the path's
 	case w.sent+piece-w.arrived > w.size:
-		w.limited = true
 		return 0
 	}
 	return int(piece)
@@ -73,7 +73,7 @@ func (w *window) send(cost int64, now time.Time) {
 		w.baseUntil = now.Add(baseLife)
 	}
 	w.sent += cost
-	w.flights = append(w.flights, flight{w.sent, now, probe})
+	w.flights = append(w.flights, flight{w.sent, now, w.sent - w.arrived, probe})
 }
 
 // ack takes the peer's totals, and reports whether they are possible.
@@ -97,17 +97,24 @@ func (w *window) ack(arrived, freed int64, now time.Time) bool {
 // while a standing queue delays them all.
 func (w *window) sample(f flight, now time.Time) {
 	rtt := max(now.Sub(f.at), time.Microsecond)
-	if f.probe || rtt < w.base {
-		w.base = rtt
+	if f.probe {
+		w.base, w.probed = rtt, rtt
+	} else if rtt < w.probed*3/4-time.Millisecond {
+		w.baseUntil, w.probed = time.Time{}, 0 // the path got shorter, by an amount that our queue hides
 	}
+	w.base = min(w.base, rtt)
 	if f.end <= w.mark {
+		return
+	}
+	target := w.target()
+	if rtt <= target && f.load < w.size*2/3 {
+		w.least = 0 // no standing queue, but nor does it show that a full window fits
 		return
 	}
 	if w.least == 0 {
 		w.least, w.since = rtt, now
 	}
 	w.least = min(w.least, rtt)
-	target := w.target()
 	factor := float64(target) / float64(w.least)
 	switch {
 	case w.least > target && now.Sub(w.since) < 4*target:
@@ -117,8 +124,6 @@ func (w *window) sample(f flight, now time.Time) {
 		if w.trend = min(w.trend, 0) - 1; w.trend <= -3 {
 			w.trend, w.baseUntil = 0, time.Time{}
 		}
-	case !w.limited:
-		factor = 1
 	case w.least < (w.base+target)/2:
 		w.trend = max(w.trend, 0) + 1
 		factor = max(factor, float64(w.trend)/2)
@@ -126,5 +131,5 @@ func (w *window) sample(f flight, now time.Time) {
 		w.trend = 0
 	}
 	w.size = min(max(int64(float64(w.size)*min(max(factor, 0.5), 2)), minWindow), credit)
-	w.mark, w.least, w.limited = w.sent+w.size/2, 0, false
+	w.mark, w.least = w.sent+w.size/2, 0
 }
