@@ -20,7 +20,7 @@ const (
 // newDeviceOverLink times a new device from its start until it holds a folder,
 // and compares that with the time that the link needs for the files alone.
 func newDeviceOverLink(s *session) error {
-	home, away := site{ip: "10.77.0.1"}, site{ip: "10.77.0.2"}
+	home, away := site{ip: "192.0.2.1"}, site{ip: "192.0.2.2"}
 	homeTunnel, wrapper, err := s.newSite(home.ip)
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func newDeviceOverLink(s *session) error {
 		kind := fmt.Sprint(len(t), []string{" mixed files", " files of 4 KiB"}[i])
 		s.record(kind+", start to current", "s", took.Seconds()).beside(0, float64(t.bytes())*8/linkBitsPerSecond)
 		s.record(kind+", link in use", "%", share(down.Load())).atLeast(90)
-		s.record(kind+", link filled by content", "%", share(t.bytes()))
+		s.record(kind+", link filled by content", "%", share(t.bytes())).atLeast(90)
 		if err := errors.Join(err, newcomer.holds(t), circle{member, newcomer}.discard()); err != nil {
 			return err
 		}
