@@ -143,6 +143,7 @@ type session struct {
 	Options
 	row      string
 	ctx      context.Context
+	cancel   context.CancelFunc
 	dir      string
 	figures  []*Figure
 	streams  uint64 // how many seeded contents have been handed out
@@ -152,9 +153,8 @@ type session struct {
 }
 
 func (s *session) run(ctx context.Context, row func(*session) error) error {
-	var cancel context.CancelFunc
-	s.ctx, cancel = context.WithTimeout(ctx, rowTimeout)
-	defer cancel()
+	s.ctx, s.cancel = context.WithTimeout(ctx, rowTimeout)
+	defer s.cancel()
 	defer func() {
 		for _, f := range slices.Backward(s.cleanups) {
 			f()

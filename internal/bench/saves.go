@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -71,20 +72,28 @@ type saver struct {
 // during starts a save every few milliseconds until disturb returns. A save
 // never waits for the one before, so a stall counts against all that it delays.
 func (v *saver) during(disturb func() error) error {
-	const gap = 4 * time.Millisecond
+	const gap, maxWaiting = 4 * time.Millisecond, 2500
 	defer circle{v.d}.profile()()
-	disturbed := make(chan error)
+	disturbed := make(chan error, 1)
 	go func() { disturbed <- disturb() }()
 	tick := time.NewTicker(gap)
 	defer tick.Stop()
 	var wg sync.WaitGroup
 	var mu sync.Mutex
 	var failure error
+	var waiting atomic.Int32
 	for {
+		if waiting.Add(1) > maxWaiting {
+			v.d.s.cancel()
+			wg.Wait()
+			<-disturbed
+			return fmt.Errorf("the device stalled with %d saves waiting", maxWaiting)
+		}
 		f := v.d.s.newFile(fmt.Sprint("saves/f", len(v.files)), smallSize)
 		v.files = append(v.files, f)
 		wg.Go(func() {
 			wait, err := timed(func() error { return v.d.save(f, "synced") })
+			waiting.Add(-1)
 			mu.Lock()
 			defer mu.Unlock()
 			v.waits, failure = append(v.waits, wait), cmp.Or(failure, err)

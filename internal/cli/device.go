@@ -95,7 +95,7 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
-	d, err := device.OpenOffline(cfg)
+	d, err := device.OpenForExport(cfg)
 	if errors.Is(err, device.ErrInUse) {
 		return fmt.Errorf("%w; while it runs, `lockbox get` does the same", err)
 	} else if err != nil {

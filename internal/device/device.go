@@ -41,13 +41,26 @@ type Device struct {
 // errClosed is the cause of an orderly stop.
 var errClosed = errors.New("the device has stopped")
 
+// A mode says how much of a device runs.
+type mode int
+
+const (
+	exporting mode = iota
+	offline
+	online
+)
+
 // Start unlocks a home and runs it until Close.
-func Start(cfg Config) (*Device, error) { return start(cfg, true) }
+func Start(cfg Config) (*Device, error) { return start(cfg, online) }
 
 // OpenOffline is Start with no network.
-func OpenOffline(cfg Config) (*Device, error) { return start(cfg, false) }
+func OpenOffline(cfg Config) (*Device, error) { return start(cfg, offline) }
 
-func start(cfg Config, online bool) (*Device, error) {
+// OpenForExport lets whatever a home holds be read, even if the device has been
+// removed or has not caught up. No work runs in the background.
+func OpenForExport(cfg Config) (*Device, error) { return start(cfg, exporting) }
+
+func start(cfg Config, m mode) (*Device, error) {
 	h, err := lockHome(cfg)
 	if err != nil {
 		return nil, err
@@ -55,13 +68,13 @@ func start(cfg Config, online bool) (*Device, error) {
 	d := &Device{home: h, keyDestroyed: make(chan struct{})}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
-	if err := d.open(online); err != nil {
+	if err := d.open(m); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
 }
 
-func (d *Device) open(online bool) error {
+func (d *Device) open(m mode) error {
 	h := d.home
 	keys, err := h.keys(identity.KeysFile)
 	if err != nil {
@@ -82,19 +95,22 @@ func (d *Device) open(online bool) error {
 	runner := replica.NewRunner()
 	d.replica, err = replica.Open(replica.Config{
 		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
-		Now: h.Now, Rand: h.Rand, Retention: h.Retention, Wake: runner.Wake, Tap: h.Tap,
+		Now: h.Now, Rand: h.Rand, Retention: h.Retention, Wake: runner.Wake, Tap: h.Tap, Salvage: m == exporting,
 	})
 	if err != nil {
 		return err
 	}
 	d.runner = runner
-	runner.Start(d.replica)
 	d.files = files.New(d.replica, content.NewCodec(keys.ChunkSecret, h.Rand))
+	if m == exporting {
+		return nil
+	}
+	runner.Start(d.replica)
 	guard, err := h.guard()
 	if err != nil {
 		return err
 	}
-	if online && keys.Sign != nil {
+	if m == online && keys.Sign != nil {
 		if err := d.connect(keys); err != nil {
 			return err
 		}

@@ -50,7 +50,7 @@ func (d *Device) PlanEviction(ctx context.Context, target circle.DeviceID) (Evic
 	if p.Target, known = s.Log.Device(target); !known {
 		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
 	}
-	p.Reached = len(slices.DeleteFunc(d.online(s.Log), func(id circle.DeviceID) bool { return id == target }))
+	p.Reached = len(slices.DeleteFunc(d.Online(), func(id circle.DeviceID) bool { return id == target }))
 	remaining := 0
 	for _, m := range s.Log.Members() {
 		if m.ID == target {
@@ -189,7 +189,7 @@ func (d *Device) handOver(ctx context.Context) error {
 	const stall = 30 * time.Second
 	d.gather(ctx)
 	for !d.replica.Settled(replica.Synced) {
-		if len(d.online(d.Log())) == 0 {
+		if len(d.Online()) == 0 {
 			return ErrAlone
 		}
 		if err := d.files.Sync(ctx, replica.Synced, stall); err != nil {

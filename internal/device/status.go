@@ -23,7 +23,8 @@ type Status struct {
 	Addrs []string
 }
 
-// Status returns how the device stands. It is cheap.
+// Status returns how the device stands. It counts the files that are not
+// synced, so it is not for polling while writes are under way.
 func (d *Device) Status() Status {
 	s := Status{Device: d.id, Name: d.name}
 	for s.Log == nil || s.Log != d.Log() {
@@ -31,15 +32,17 @@ func (d *Device) Status() Status {
 	}
 	if n := d.net.Load(); n != nil {
 		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()
-		s.PeersOnline = len(d.online(s.Log))
+		s.PeersOnline = len(s.Peers)
 	}
 	return s
 }
 
-// online returns the other members that this device has a session with.
-func (d *Device) online(log *circle.Log) (ids []circle.DeviceID) {
-	for _, p := range d.replica.Status().Peers {
-		if log.Live(p.ID) {
+// Online returns the other members that this device has a session with. Its
+// cost does not depend on the folder.
+func (d *Device) Online() (ids []circle.DeviceID) {
+	log := d.Log()
+	for _, p := range d.Peers() {
+		if p.Online && log.Live(p.ID) {
 			ids = append(ids, p.ID)
 		}
 	}
@@ -54,8 +57,7 @@ type Info struct {
 
 // Devices returns every device in the log, members first and then by name.
 func (d *Device) Devices() []Info {
-	log := d.Log()
-	online := d.online(log)
+	log, online := d.Log(), d.Online()
 	var all []Info
 	for _, dev := range log.Devices() {
 		all = append(all, Info{dev, dev.ID == d.id || slices.Contains(online, dev.ID), dev.ID == d.id})
