@@ -38,7 +38,7 @@ func (p *process) callHub() {
 			p.redial(redialTime)
 			return
 		}
-		offered := p.seen.Since(h.log.Heads())
+		asked, offered := p.seen, p.seen.Since(h.log.Heads())
 		log, _ := h.log.Hear(p.id(), offered) // a thief's records may be refused
 		w.setHubLog(log)
 		if p.stolen != nil {
@@ -46,7 +46,9 @@ func (p *process) callHub() {
 		}
 		p.merge(append(log.Tell(p.id(), p.seen.Heads()), log.Rebut(p.id(), p.seen.Heads(), offered)...), func() {
 			p.hubUp = true
-			p.replica.HubAnswered(true)
+			if p.replica.HubAnswered(true); p.seen != asked || h.log != log {
+				p.callHub()
+			}
 		})
 	})
 }
