@@ -19,13 +19,34 @@ const maxRequested = 1 << 16
 
 // Receive takes a frame, which it does not keep. One goroutine calls it for
 // each lane, in order. After an error the caller closes the connection.
-func (s *Session) Receive(l lane.Lane, frame []byte) error {
+func (s *Session) Receive(l lane.Lane, frame []byte) error { return s.Stage(l, frame)() }
+
+// Stage is Receive in two parts. It hashes and stores the frame's chunks, and
+// may do so for several frames at once. The function that it returns does the
+// rest, and is called in the frames' order.
+func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	r := s.r
 	r.received.Add(int64(len(frame)))
 	parsed, err := protocol.Parse(frame)
-	if err != nil {
-		return err
+	if d := parsed.Data; d != nil && len(d.Chunks) > 0 {
+		r.mu.Lock()
+		open := s.flowIn(d.Epoch) != nil
+		r.mu.Unlock()
+		// Chunks need no lock, as they mean nothing without an envelope.
+		if open {
+			err, d.Chunks = r.putChunks(l, d.Chunks), nil
+		}
 	}
+	return func() error {
+		if err != nil && !store.IsFull(err) {
+			return err
+		}
+		return s.receive(l, parsed)
+	}
+}
+
+func (s *Session) receive(l lane.Lane, parsed protocol.Frame) error {
+	r := s.r
 	r.mu.Lock()
 	fresh, err := s.count(l, parsed.Counts)
 	var f *flow
@@ -40,13 +61,9 @@ func (s *Session) Receive(l lane.Lane, frame []byte) error {
 		return err
 	}
 
-	// The costly part needs no lock. Chunks mean nothing without an envelope.
 	d := parsed.Data
 	versions, err := f.inbound[l].open(d, log, s.peer, r)
 	if err != nil {
-		return err
-	}
-	if err := r.putChunks(l, d.Chunks); err != nil && !store.IsFull(err) {
 		return err
 	}
 	if len(d.Summaries) > 0 && l == lane.Bulk {

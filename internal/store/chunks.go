@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"lockbox/internal/content"
 	"lockbox/internal/lane"
@@ -15,6 +16,9 @@ const (
 	// Bulk data is sent on to the disk in steps of this size, so that no
 	// commit meets a deep queue of it.
 	writeBackStep = 2 << 20
+	// The kernel lets one thread at a time extend a file, so busy writers are
+	// spread over this many.
+	bulkTails = 4
 )
 
 // ErrAbsent reports a chunk that the store does not have.
@@ -25,7 +29,9 @@ type Chunks struct {
 	store    *Store
 	finished func()
 	series   series
-	tails    [lane.Count]tail
+	// The first tail takes the urgent lane, and the rest share the bulk one.
+	tails [1 + bulkTails]tail
+	turn  atomic.Uint32
 
 	mu    sync.Mutex
 	slots map[chunkKey]slot
@@ -50,10 +56,25 @@ type slot struct {
 // The zero Hold is ready to use.
 type Hold struct{ packs []uint32 }
 
+// lockTail picks the first tail of a lane that is free, so a lone writer keeps
+// to one pack.
+func (c *Chunks) lockTail(l lane.Lane) *tail {
+	t := &c.tails[0]
+	if l == lane.Bulk {
+		for i := range bulkTails {
+			if t = &c.tails[1+i]; t.mu.TryLock() {
+				return t
+			}
+		}
+		t = &c.tails[1+c.turn.Add(1)%bulkTails]
+	}
+	t.mu.Lock()
+	return t
+}
+
 // append writes records, and notes where their members now lie.
 func (c *Chunks) append(l lane.Lane, records []byte, members []placed, hold *Hold) error {
-	t := &c.tails[l]
-	t.mu.Lock()
+	t := c.lockTail(l)
 	defer t.mu.Unlock()
 	if t.active == nil || t.active.size >= packSize {
 		full := t.active != nil

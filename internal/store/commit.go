@@ -84,12 +84,16 @@ func (t *tail) dirty(flushes []flush) []flush {
 // on lane l or a more urgent one. An urgent commit never waits for a bulk one.
 // After an error the store takes no more commits.
 func (s *Store) Commit(l lane.Lane) error {
-	tails := []*tail{&s.Index.tail, &s.Chunks.tails[lane.Urgent]}
+	tails := []*tail{&s.Index.tail, &s.Chunks.tails[0]}
 	if l == lane.Bulk {
 		// The slow part comes first, while urgent commits carry on.
 		s.committing[lane.Bulk].Lock()
 		defer s.committing[lane.Bulk].Unlock()
-		if err := s.commit(&s.Chunks.tails[lane.Bulk]); err != nil {
+		var bulk []*tail
+		for i := range bulkTails {
+			bulk = append(bulk, &s.Chunks.tails[1+i])
+		}
+		if err := s.commit(bulk...); err != nil {
 			return err
 		}
 	}
