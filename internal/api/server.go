@@ -43,7 +43,7 @@ type server struct {
 // Serve answers calls on l until ctx ends. The mount may be nil.
 func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, log *slog.Logger) error {
 	s := &server{device: d, files: d.Files(), mount: mount}
-	httpServer := &http.Server{ //nolint:gosec // Only the device's own user can connect, and uploads take as long as they take.
+	httpServer := &http.Server{
 		Handler:     s.routes(),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),

@@ -63,11 +63,11 @@ type completeCmd struct {
 	Words []string `arg:""`
 }
 
-func (c *completeCmd) Run(ctx context.Context, e *env, parsed *kong.Context, client *api.Client) error {
+func (c *completeCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	typed := c.Words[len(c.Words)-1]
-	words, value := expected(parsed.Model.Node, c.Words[:len(c.Words)-1], typed)
+	words, value := expected(newParser(new(root)).Model.Node, c.Words[:len(c.Words)-1], typed)
 	if value != nil {
 		words = valuesOf(ctx, client, value, typed)
 	}

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"os"
+	"strings"
 
 	"lockbox/internal/demo"
 )
@@ -21,7 +23,10 @@ func (c *demoCmd) Run(e *env) error {
 	}
 	outcome, err := demo.Run(program, c.Keep, say)
 	if err != nil {
-		return err
+		for line := range strings.SplitSeq(err.Error(), "\n") {
+			e.notef("%s", line)
+		}
+		return errors.New("the demo failed")
 	}
 	return e.result(outcome, func() {})
 }

@@ -51,7 +51,8 @@ but the wait for others timed out.
 
 var roff = strings.NewReplacer(`\`, `\e`, "-", `\-`, "'", `\(aq`, "\n", " ")
 
-func (manualCmd) Run(e *env, parsed *kong.Context) error {
+func (manualCmd) Run(e *env) error {
+	model := newParser(new(root)).Model
 	var page strings.Builder
 	entry := func(term, help string) {
 		fmt.Fprintf(&page, ".TP\n\\fB%s\\fR\n\\&%s\n", roff.Replace(term), roff.Replace(help))
@@ -64,9 +65,9 @@ func (manualCmd) Run(e *env, parsed *kong.Context) error {
 		}
 	}
 	page.WriteString(manualStart)
-	flags(parsed.Model.Node)
+	flags(model.Node)
 	page.WriteString(".SH COMMANDS\n")
-	for _, command := range parsed.Model.Leaves(true) {
+	for _, command := range model.Leaves(true) {
 		fmt.Fprintf(&page, ".SS lockbox %s\n\\&%s\n", roff.Replace(command.Summary()), roff.Replace(command.Help))
 		for _, argument := range command.Positional {
 			entry(argument.Summary(), argument.Help)

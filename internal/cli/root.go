@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -19,10 +20,15 @@ import (
 	"lockbox/internal/api"
 )
 
-// root is the tree of commands.
-type root struct {
+// commonFlags are the flags of every command.
+type commonFlags struct {
 	Home string `help:"The device's, hub's or admin's home." env:"LOCKBOX_HOME" placeholder:"DIR"`
 	JSON bool   `help:"Print one JSON value on standard output."`
+}
+
+// root is the tree of commands.
+type root struct {
+	Common commonFlags `embed:""`
 
 	Init    initCmd    `cmd:"" group:"Setting up" help:"Found a circle, with this as its first device."`
 	Up      upCmd      `cmd:"" group:"Setting up" help:"Run the device until it is told to stop."`
@@ -54,15 +60,13 @@ type root struct {
 	Phrase  phraseCmd  `cmd:"" group:"Devices" help:"Replace the owner phrase."`
 	Log     logCmd     `cmd:"" group:"Devices" help:"Show the membership history."`
 
-	Version versionCmd `cmd:"" group:"Tools" help:"Print this program's version."`
-
 	Hub   hubCmd   `cmd:"" group:"Organisations" help:"Run a hub in the foreground."`
 	Admin adminCmd `cmd:"" group:"Organisations" help:"Enrol users, evict lost devices and run the hubs."`
 
-	// Tools.
 	UI         uiCmd         `cmd:"" name:"ui" group:"Tools" help:"Serve a web page for this device: its status, devices, conflicts and history."`
 	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a lost laptop and a stale writer on real processes, and check the outcome."`
 	Completion completionCmd `cmd:"" group:"Tools" help:"Print a shell's completion script."`
+	Version    versionCmd    `cmd:"" group:"Tools" help:"Print this program's version."`
 	Complete   completeCmd   `cmd:"" hidden:""`
 	Manual     manualCmd     `cmd:"" hidden:""`
 }
@@ -89,8 +93,19 @@ func usageError(err error) error { return exitError{err, exitUsage} }
 // confirmed in time.
 func waitError(err error) error { return exitError{err, exitWaiting} }
 
-func newParser(commands *root, options ...kong.Option) *kong.Kong {
-	return kong.Must(commands, append(options,
+// grammarFor returns a new root, cut down to the named command if there is one.
+// Reading the tags of all the others would be a quarter of a short command's time.
+func grammarFor(command string) (grammar any, common *commonFlags) {
+	t := reflect.TypeFor[root]()
+	if field, ok := t.FieldByNameFunc(func(name string) bool { return strings.ToLower(name) == command }); ok && field.Index[0] > 0 {
+		t = reflect.StructOf([]reflect.StructField{t.Field(0), field})
+	}
+	value := reflect.New(t)
+	return value.Interface(), value.Elem().Field(0).Addr().Interface().(*commonFlags)
+}
+
+func newParser(grammar any, options ...kong.Option) *kong.Kong {
+	return kong.Must(grammar, append(options,
 		kong.Name("lockbox"),
 		kong.Description("Keeps one folder encrypted and in step on all your machines."),
 		kong.KindMapper(reflect.String, kong.MapperFunc(exactString)),
@@ -111,14 +126,14 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	var commands root
+	grammar, common := grammarFor(args[0])
 	e := &env{stdin: stdin, stdout: stdout, stderr: stderr}
-	parsed, err := newParser(&commands, kong.Writers(stdout, stderr)).Parse(args)
+	parsed, err := newParser(grammar, kong.Writers(stdout, stderr)).Parse(args)
 	if err != nil {
 		e.notef("lockbox: %v\nRun `lockbox --help` or `lockbox COMMAND --help` to see the usage.", err)
 		return exitUsage
 	}
-	e.homeFlag, e.json = commands.Home, commands.JSON
+	e.homeFlag, e.json = common.Home, common.JSON
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

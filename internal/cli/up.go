@@ -75,6 +75,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	go trimWhenIdle(ctx)
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(ctx, l, d, mounted, cfg.Logger) }()
 	select {

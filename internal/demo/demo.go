@@ -82,7 +82,7 @@ func (d *demo) syncFolder() {
 	source := d.world.MakeTree("documents", folderFiles, 4096)
 	d.laptop.Run("put", source, "documents", "--wait", "all", "--timeout", "1m")
 	d.check("synced", d.holdsTree(d.desktop, "documents"), "the desktop reads the same bytes")
-	d.check("opaque", !d.desktop.DiskHolds([]byte("documents"), d.world.ReadFile("documents/"+proctest.TreeFile(0))[:32]),
+	d.check("opaque", !d.desktop.DiskHolds([]byte("documents"), d.world.ReadFile("documents/" + proctest.TreeFile(0))[:32]),
 		"the desktop's disk shows neither the folder's name nor a file's bytes")
 }
 

@@ -132,7 +132,7 @@ func (n *Node) host() string {
 func (n *Node) Move() {
 	nw := n.world.network
 	nw.hosts++
-	n.Addr = fmt.Sprintf("10.77.0.%d:7700", nw.hosts)
+	n.Addr = fmt.Sprintf("192.0.2.%d:7700", nw.hosts)
 	nw.ip(n.enter, "address flush dev eth0", "address add "+n.host()+"/24 dev eth0")
 }
 

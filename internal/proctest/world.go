@@ -61,7 +61,7 @@ func (w *World) remove(root string) {
 	}
 	w.check(filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.IsDir() {
-			err = os.Chmod(path, 0o700) //nolint:gosec // A directory needs its x bit.
+			err = os.Chmod(path, 0o700)
 		}
 		return err
 	}))

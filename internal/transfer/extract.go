@@ -106,7 +106,7 @@ func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, e
 	case !top.Mode.IsDir() && !isDir && !os.IsPathSeparator(target[len(target)-1]):
 		rootPath, name = filepath.Dir(target), filepath.Base(target)
 	}
-	if err := os.MkdirAll(rootPath, 0o777); err != nil { //nolint:gosec // The umask decides, as for mkdir.
+	if err := os.MkdirAll(rootPath, 0o777); err != nil {
 		return leaf{}, err
 	}
 	if x.root, err = os.OpenRoot(rootPath); err != nil {

@@ -104,7 +104,7 @@ func (it *Item) readFile(local string) error {
 	// The spare byte shows a file that is longer than it claims, as in /proc.
 	data := make([]byte, it.Size+1)
 	n, err := f.Read(data)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	if it.Data = data[:n]; int64(n) != it.Size {

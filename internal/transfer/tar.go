@@ -97,7 +97,7 @@ func ReadItem(r *tar.Reader) (*Item, error) {
 	if slices.Contains(strings.Split(h.Name, "/"), "..") || path.IsAbs(h.Name) {
 		return nil, fmt.Errorf("%w: %s leads outside the tree", ErrBadStream, h.Name)
 	}
-	it := &Item{Path: path.Clean(h.Name), Mode: fs.FileMode(h.Mode).Perm(), MTime: h.ModTime} //nolint:gosec // Perm keeps nine bits.
+	it := &Item{Path: path.Clean(h.Name), Mode: fs.FileMode(h.Mode).Perm(), MTime: h.ModTime}
 	switch h.Typeflag {
 	case tar.TypeDir:
 		it.Mode |= fs.ModeDir
