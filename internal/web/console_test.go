@@ -1,0 +1,139 @@
+package web
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/disk"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/hubtest"
+	"lockbox/internal/hub/wal"
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/identity"
+	"lockbox/internal/proctest"
+)
+
+var people = flag.Int("people", 1000, "how many people the console searches")
+
+func TestConsoleFollowsAnEviction(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	org := w.Org(3)
+	user := "Zoë & " + hostile
+	devices := org.Circle(user, "laptop", "desktop", hostile)
+	away := devices[2]
+	away.Stop()
+
+	b := browse(t, w, serve(t, org.Admin, "admin", "console"))
+	b.fill("Any part", "zo")
+	b.sees(user)
+	b.inspect("search-hostile")
+	b.press(user)
+	b.sees("sponsored by laptop", "last contact")
+	b.press("Evict laptop")
+	b.sees("It admitted desktop", "sponsored by it")
+	b.inspect("evict")
+	b.press("Evict it")
+	b.sees("✓ Accepted", "rewrapped", "has not heard", "Not yet seen by all")
+	b.inspect("eviction")
+
+	b.press("Fleet")
+	b.sees("waits for " + hostile)
+	org.Hubs[2].Kill()
+	b.until(`document.querySelector(".pill.bad")?.innerText ?? ""`, "down")
+	b.inspect("fleet")
+	b.press(user)
+	away.Up()
+	b.sees("✓ Seen by all", "✓ Complete")
+
+	b.press("Fleet")
+	for _, format := range []string{"CSV", "JSON"} {
+		report, err := admin.ParseReport([]byte(b.fetch("Download " + format)))
+		if check(t, err); len(report.Rows) < 4 || report.Rows[1].User != user || report.Rows[1].State != admin.Complete {
+			t.Errorf("the %s report is %+v", format, report)
+		}
+	}
+}
+
+func person(i int) string { return fmt.Sprintf("user%05d@example.com", i) }
+
+// populate writes real, signed circles into the store of a stopped hub.
+func populate(t *testing.T, a *admin.Admin, hub *proctest.Node) {
+	store, _, err := wal.Open(disk.Dir(hub.Home), func([]byte) error { return nil })
+	check(t, err)
+	var (
+		work    errgroup.Group
+		mu      sync.Mutex
+		entries [][]byte
+	)
+	work.SetLimit(8)
+	for i := range *people {
+		work.Go(func() error {
+			enrolment, err := a.Enrol(person(i))
+			if err != nil {
+				return err
+			}
+			d, err := hubtest.Found("laptop", enrolment)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			entries = append(entries, wire.Encode(0, &wire.Push{Update: dossier.Update{Circle: d.Log().ID(), Records: d.Log().Since(nil)}}))
+			store.Append(entries[len(entries)-1])
+			return nil
+		})
+	}
+	check(t, work.Wait())
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	work.Go(func() error { return store.Run(ctx, slices.Values(entries)) })
+	check(t, store.Wait(ctx))
+	stop()
+	check(t, work.Wait())
+}
+
+func TestConsoleSearchesManyPeople(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	org := w.Org(1)
+	a, err := admin.Open(admin.Config{Home: org.Admin.Home, Secret: identity.Passphrase(bytes.TrimSpace(w.ReadFile("unlock")))})
+	check(t, err)
+	defer a.Close()
+	org.Hubs[0].Stop()
+	populate(t, a, org.Hubs[0])
+	org.Hubs[0].Up()
+
+	b := browse(t, w, serve(t, org.Admin, "admin", "console"))
+	b.fill("Any part", "user00")
+	b.sees(person(0), "Keep typing")
+	b.inspect("search")
+	began := time.Now()
+	b.fill("Any part", "987")
+	b.sees(person(987))
+	t.Logf("found one of %d people %v after the first of three keys", *people, time.Since(began))
+	if found := b.eval(`document.getElementById("results").innerText`); strings.Count(found, "@") != 1 {
+		t.Errorf("found %q", found)
+	}
+	t.Logf("one search takes %s ms", b.eval(`(async () => { const began = performance.now();
+		for (let i = 0; i < 20; i++) await (await fetch("?q=" + i)).text();
+		return String((performance.now() - began) / 20) })()`))
+
+	began = time.Now()
+	b.press("Fleet")
+	t.Logf("the fleet's page took %v", time.Since(began))
+	b.sees(number(*people), "down to one device")
+	b.reach("Next")
+	b.enter()
+	b.sees("101 to 200")
+}

@@ -1,0 +1,145 @@
+package web
+
+import (
+	"strings"
+	"testing"
+
+	"lockbox/internal/proctest"
+)
+
+func TestUIOverviewFollowsTheDevice(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "desktop", "home-server", "old-laptop")
+	laptop := devices[0]
+	laptop.Run("put", w.MakeTree("tree", 1284, 100), "documents")
+	devices[3].Stop()
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.sees("Safe to close the lid", "1,284", "offline")
+	b.inspect("ui")
+
+	b.reach("Remove desktop")
+	devices[1].Stop()
+	devices[2].Stop()
+	laptop.Save("note", "only here")
+	b.sees("Keep the lid open", "No other device is online")
+	b.until("document.activeElement.ariaLabel", "Remove desktop")
+	b.inspect("unsynced")
+
+	laptop.Stop()
+	b.sees("Lockbox is not answering")
+	if text := b.eval("document.body.innerText"); strings.Contains(text, "lid") {
+		t.Errorf("a stale verdict is still shown: %q", text)
+	}
+}
+
+func TestUIAddsAndRemovesDevices(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Circle("laptop", hostile)
+	laptop, lost := devices[0], devices[1]
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.sees(hostile)
+	b.inspect("hostile")
+
+	b.press("Add a device")
+	b.fill("Owner phrase", "not the phrase")
+	b.enter()
+	b.until(`document.getElementById("problem").innerText`, "phrase")
+	b.inspect("wrong-phrase")
+	b.fill("Owner phrase", laptop.Phrase)
+	b.enter()
+	b.inspect("code")
+	desktop := w.Node("desktop")
+	desktop.Run("join", b.eval(`document.getElementById("code").innerText`), "--name", "desktop")
+	desktop.Up()
+	w.Settle(laptop, lost, desktop)
+
+	lost.Put("ransom "+hostile, "pay")
+	w.Settle(laptop, lost, desktop)
+	lost.Stop()
+	b.press("Done")
+	b.press("Remove " + hostile)
+	b.inspect("remove")
+	b.fill("Owner phrase", laptop.Phrase)
+	b.enter()
+	b.sees("The device is removed")
+	w.Settle(laptop, desktop)
+	if members := desktop.Status().Members; len(members) != 2 {
+		t.Errorf("the members are %v", members)
+	}
+
+	b.press("Undo changes by " + hostile)
+	b.eval(`document.getElementById("since").value = "2020-01-01T00:00"`)
+	b.press("Show what would change")
+	b.sees("ransom "+hostile, "is deleted")
+	b.inspect("undo")
+	b.press("Undo them")
+	if files := laptop.Status().Files; files != 0 {
+		t.Errorf("%d files are left", files)
+	}
+
+	b.press("Circle")
+	b.sees("Founded on laptop", "Added desktop", "Removed "+hostile)
+	b.inspect("log")
+}
+
+func TestUIConflictsAndHistory(t *testing.T) {
+	t.Parallel()
+	const name, shown = hostile + "\n\xff\u202e&a=%41#.html", hostile + `\n\xff\u202e&a=%41#.html`
+	long := strings.Repeat("я", 127)
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "desktop")
+	laptop, desktop := devices[0], devices[1]
+	laptop.Put("d/"+name, "first")
+	w.Settle(devices...)
+	for i, d := range devices {
+		devices[1-i].Stop()
+		if i > 0 {
+			d.Up()
+		}
+		d.Save("d/"+name, d.Name)
+		d.Save("d/"+long, d.Name)
+	}
+	laptop.Up()
+	w.Settle(devices...)
+	holds := func(name, want string) {
+		t.Helper()
+		if w.Settle(devices...); desktop.Cat("d/"+name) != want {
+			t.Fatalf("%q has %q, want %q", name, desktop.Cat("d/"+name), want)
+		}
+	}
+
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Conflicts")
+	b.sees(shown, long)
+	b.inspect("conflicts")
+	if got := b.fetch("Download the copy of d/" + shown); got != "laptop" {
+		t.Errorf("the copy has %q", got)
+	}
+	b.press("Use the copy of d/" + shown)
+	b.press("Drop the copy of d/" + long)
+	b.sees("No conflicts")
+	holds(name, "laptop")
+	holds(long, "desktop")
+
+	b.press("Files")
+	b.press("d/")
+	b.inspect("files")
+	b.press("History of " + shown)
+	b.inspect("history")
+	if kept := b.eval("location.href + document.title"); strings.Contains(kept, "injected") {
+		t.Errorf("the browser's history would keep a name: %s", kept)
+	}
+	b.eval(`[...document.querySelectorAll("li button")].at(-1).focus() ?? ""`)
+	b.enter()
+	b.sees("Restored")
+	holds(name, "first")
+
+	laptop.Run("rm", "-r", "d")
+	b.press("Files")
+	b.fill("Looking for something deleted", "d")
+	b.enter()
+	b.press("Bring it back")
+	holds(long, "desktop")
+}
