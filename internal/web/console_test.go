@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -120,11 +119,8 @@ func TestConsoleSearchesManyPeople(t *testing.T) {
 	b.inspect("search")
 	began := time.Now()
 	b.fill("Any part", "987")
-	b.sees(person(987))
+	b.until(`"[" + [...document.querySelectorAll("#results a")].map(a => a.innerText) + "]"`, "["+person(987)+"]")
 	t.Logf("found one of %d people %v after the first of three keys", *people, time.Since(began))
-	if found := b.eval(`document.getElementById("results").innerText`); strings.Count(found, "@") != 1 {
-		t.Errorf("found %q", found)
-	}
 	t.Logf("one search takes %s ms", b.eval(`(async () => { const began = performance.now();
 		for (let i = 0; i < 20; i++) await (await fetch("?q=" + i)).text();
 		return String((performance.now() - began) / 20) })()`))

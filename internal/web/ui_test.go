@@ -143,3 +143,28 @@ func TestUIConflictsAndHistory(t *testing.T) {
 	b.press("Bring it back")
 	holds(long, "desktop")
 }
+
+func TestUIDrawsAFork(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "desktop", "old-laptop")
+	laptop, desktop := devices[0], devices[1]
+	desktop.Stop()
+	devices[2].Stop()
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Remove old-laptop")
+	b.fill("Owner phrase", laptop.Phrase)
+	b.enter()
+	b.sees("nobody else has heard yet")
+
+	laptop.Stop()
+	desktop.Up()
+	w.Node("tablet").Join(desktop)
+	laptop.Up()
+	w.Settle(laptop, desktop)
+	w.Node("home-server").Join(laptop)
+	b.press("Circle")
+	b.sees("Added home-server", "Added tablet", "Removed old-laptop")
+	b.until(`"lanes: " + new Set([...document.querySelectorAll("circle")].map(c => c.cx.baseVal.value)).size`, "lanes: 2")
+	b.inspect("fork")
+}
