@@ -3,6 +3,8 @@ package web
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/hpke"
 	"flag"
 	"fmt"
 	"slices"
@@ -13,12 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/admin"
+	"lockbox/internal/circle"
 	"lockbox/internal/disk"
 	"lockbox/internal/hub/dossier"
-	"lockbox/internal/hub/hubtest"
 	"lockbox/internal/hub/wal"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/identity"
+	"lockbox/internal/org"
 	"lockbox/internal/proctest"
 )
 
@@ -27,13 +30,13 @@ var people = flag.Int("people", 1000, "how many people the console searches")
 func TestConsoleFollowsAnEviction(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
-	org := w.Org(3)
+	company := w.Org(3)
 	user := "Zoë & " + hostile
-	devices := org.Circle(user, "laptop", "desktop", hostile)
+	devices := company.Circle(user, "laptop", "desktop", hostile)
 	away := devices[2]
 	away.Stop()
 
-	b := browse(t, w, serve(t, org.Admin, "admin", "console"))
+	b := browse(t, w, serve(t, company.Admin, "admin", "console"))
 	b.fill("Any part", "zo")
 	b.sees(user)
 	b.inspect("search-hostile")
@@ -43,17 +46,17 @@ func TestConsoleFollowsAnEviction(t *testing.T) {
 	b.sees("It admitted desktop", "sponsored by it")
 	b.inspect("evict")
 	b.press("Evict it")
-	b.sees("✓ Accepted", "rewrapped", "has not heard", "Not yet seen by all")
+	b.sees("✓\u00a0Accepted", "rewrapped", "has not heard", "Not yet seen by all")
 	b.inspect("eviction")
 
 	b.press("Fleet")
 	b.sees("waits for " + hostile)
-	org.Hubs[2].Kill()
+	company.Hubs[2].Kill()
 	b.until(`document.querySelector(".pill.bad")?.innerText ?? ""`, "down")
 	b.inspect("fleet")
 	b.press(user)
 	away.Up()
-	b.sees("✓ Seen by all", "✓ Complete")
+	b.sees("✓\u00a0Seen by all", "✓\u00a0Complete")
 
 	b.press("Fleet")
 	for _, format := range []string{"CSV", "JSON"} {
@@ -66,9 +69,25 @@ func TestConsoleFollowsAnEviction(t *testing.T) {
 
 func person(i int) string { return fmt.Sprintf("user%05d@example.com", i) }
 
+func found(a *admin.Admin, user string, kem []byte) (*circle.Log, error) {
+	file, err := a.Enrol(user)
+	if err != nil {
+		return nil, err
+	}
+	enrolment, err := org.ParseEnrolment(file)
+	if err != nil {
+		return nil, err
+	}
+	_, key, _ := ed25519.GenerateKey(nil)
+	_, owner, _ := ed25519.GenerateKey(nil)
+	return circle.New(key, "laptop", kem, owner, enrolment)
+}
+
 // populate writes real, signed circles into the store of a stopped hub.
 func populate(t *testing.T, a *admin.Admin, hub *proctest.Node) {
 	store, _, err := wal.Open(disk.Dir(hub.Home), func([]byte) error { return nil })
+	check(t, err)
+	kem, err := hpke.MLKEM768X25519().GenerateKey()
 	check(t, err)
 	var (
 		work    errgroup.Group
@@ -78,17 +97,13 @@ func populate(t *testing.T, a *admin.Admin, hub *proctest.Node) {
 	work.SetLimit(8)
 	for i := range *people {
 		work.Go(func() error {
-			enrolment, err := a.Enrol(person(i))
-			if err != nil {
-				return err
-			}
-			d, err := hubtest.Found("laptop", enrolment)
+			log, err := found(a, person(i), kem.PublicKey().Bytes())
 			if err != nil {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			entries = append(entries, wire.Encode(0, &wire.Push{Update: dossier.Update{Circle: d.Log().ID(), Records: d.Log().Since(nil)}}))
+			entries = append(entries, wire.Encode(0, &wire.Push{Update: dossier.Update{Circle: log.ID(), Records: log.Since(nil)}}))
 			store.Append(entries[len(entries)-1])
 			return nil
 		})
@@ -105,15 +120,15 @@ func populate(t *testing.T, a *admin.Admin, hub *proctest.Node) {
 func TestConsoleSearchesManyPeople(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
-	org := w.Org(1)
-	a, err := admin.Open(admin.Config{Home: org.Admin.Home, Secret: identity.Passphrase(bytes.TrimSpace(w.ReadFile("unlock")))})
+	company := w.Org(1)
+	a, err := admin.Open(admin.Config{Home: company.Admin.Home, Secret: identity.Passphrase(bytes.TrimSpace(w.ReadFile("unlock")))})
 	check(t, err)
 	defer a.Close()
-	org.Hubs[0].Stop()
-	populate(t, a, org.Hubs[0])
-	org.Hubs[0].Up()
+	company.Hubs[0].Stop()
+	populate(t, a, company.Hubs[0])
+	company.Hubs[0].Up()
 
-	b := browse(t, w, serve(t, org.Admin, "admin", "console"))
+	b := browse(t, w, serve(t, company.Admin, "admin", "console"))
 	b.fill("Any part", "user00")
 	b.sees(person(0), "Keep typing")
 	b.inspect("search")

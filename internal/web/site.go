@@ -23,7 +23,7 @@ var assets embed.FS
 // A site is a set of pages with one frame. Its pages all sit side by side, so
 // relative links keep the token without knowing it.
 //
-// Paths and names travel in a form's URL, never in its fields, because browsers
+// Paths and names travel in a form's URL, never in hidden fields, because browsers
 // rewrite the newlines and invalid UTF-8 in a field.
 type site struct {
 	*http.ServeMux

@@ -21,8 +21,10 @@ func TestUIOverviewFollowsTheDevice(t *testing.T) {
 	b.reach("Remove desktop")
 	devices[1].Stop()
 	devices[2].Stop()
+	laptop.Run("mkdir", "empty", "--wait", "saved")
+	b.sees("Keep the lid open", "1 change only", "No other device is online")
 	laptop.Save("note", "only here")
-	b.sees("Keep the lid open", "No other device is online")
+	b.sees("1 file only")
 	b.until("document.activeElement.ariaLabel", "Remove desktop")
 	b.inspect("unsynced")
 
