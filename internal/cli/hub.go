@@ -15,10 +15,6 @@ import (
 	"lockbox/internal/link"
 )
 
-// hubGCPercent suits a heap that is large and long-lived. Go's default would
-// let it double.
-const hubGCPercent = 40
-
 type hubCmd struct {
 	Config  string `required:"" placeholder:"FILE" help:"The file that 'admin hub-config' wrote."`
 	Listen  string `placeholder:"ADDR" help:"Where to listen. Default: the port of the hub's listed address."`
@@ -53,7 +49,7 @@ func (c *hubCmd) Run(ctx context.Context, e *env) error {
 		return fmt.Errorf("another process is running in %s: stop it, or choose another --home", home)
 	}
 	defer lock.Close()
-	debug.SetGCPercent(hubGCPercent)
+	debug.SetGCPercent(hub.GCPercent)
 	return hub.Run(ctx, hub.Config{
 		File: file, Disk: disk.Dir(home), Listen: c.Listen, Metrics: c.Metrics, Network: link.TCP{}, Logger: c.logger(e),
 		Limits: hub.Limits{

@@ -30,6 +30,10 @@ import (
 	"lockbox/internal/org"
 )
 
+// GCPercent is the setting of the garbage collector for a process that is a
+// hub. Its heap is large and long-lived, and Go's default would let it double.
+const GCPercent = 40
+
 // Config is all that a hub runs on.
 type Config struct {
 	File    []byte  // written by `lockbox admin hub-config`
