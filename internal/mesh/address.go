@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/lan"
@@ -176,12 +177,13 @@ func (m *Mesh) startBeacon() {
 }
 
 // sighted takes an announcement from the LAN. Anyone there can replay one, so
-// it speeds up a dial only when it brings a new address.
+// it speeds up a dial only when it brings a new address, and once a second.
 func (m *Mesh) sighted(is func(circle.DeviceID) bool, addrs []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, p := range m.peers {
-		if p.needsDial() && is(p.id) && p.hear(addrs) {
+		if p.needsDial() && is(p.id) && p.hear(addrs) && time.Since(p.sighted) >= time.Second {
+			p.sighted = time.Now()
 			m.hurry(p)
 		}
 	}

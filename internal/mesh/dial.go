@@ -44,6 +44,7 @@ type schedule struct {
 	delay   time.Duration // the next back-off
 	missing time.Time     // since when we have been dialling in vain
 	began   time.Time     // when the latest round did
+	sighted time.Time     // when the LAN last brought a round forward
 	round   int           // the latest round's number
 	pending bool          // the latest round has not ended
 	dials   context.Context

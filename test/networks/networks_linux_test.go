@@ -170,6 +170,26 @@ func TestAddressChangesBehindNAT(t *testing.T) {
 	})
 }
 
+func TestWakeUpReconnects(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	d := w.Circle("laptop", "desktop")
+	d[0].Pause()
+	time.Sleep(13 * time.Second) // The length of the sleep is the input.
+	d[1].Save("note", "written meanwhile")
+	d[0].Resume()
+	w.Eventually("the laptop notices", func() error {
+		if log := d[0].Log(); !strings.Contains(log, "woke from sleep") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	w.Settle(d...)
+	if got := d[0].Cat("note"); got != "written meanwhile" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestLANDiscovery(t *testing.T) {
 	t.Parallel()
 	for family, address := range map[string]string{"IPv4": "172.20.0.%d/24", "IPv6": "fd00:20::%d/64 nodad"} {
