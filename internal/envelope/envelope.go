@@ -3,8 +3,8 @@ package envelope
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/sha256"
+	"crypto/sha512"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -79,7 +79,7 @@ func Seal(id circle.ID, v *folder.Version, key content.Key, rand io.Reader) (Env
 	plain = append(plain, make([]byte, -len(plain)&(metaPadding-1))...)
 
 	body := make([]byte, commitmentSize+nonceSize, commitmentSize+nonceSize+len(plain)+tagSize)
-	copy(body, commitment)
+	copy(body, commitment[:])
 	nonce := body[commitmentSize:]
 	if _, err := io.ReadFull(rand, nonce); err != nil {
 		return Envelope{}, fmt.Errorf("draw a nonce: %w", err)
@@ -124,7 +124,7 @@ func (e Envelope) ReadHeader(id circle.ID, h *folder.Header) error {
 // Open unseals e's body into m, which is valid if there is no error.
 func (e Envelope) Open(key content.Key, m *folder.Meta) error {
 	aead, commitment := bodyKeys(key)
-	if len(e.Body) < commitmentSize+nonceSize || subtle.ConstantTimeCompare(commitment, e.Body[:commitmentSize]) != 1 {
+	if len(e.Body) < commitmentSize+nonceSize || subtle.ConstantTimeCompare(commitment[:], e.Body[:commitmentSize]) != 1 {
 		return errWrongKey
 	}
 	sealed := e.Body[commitmentSize:]
@@ -152,9 +152,10 @@ func versionID(id circle.ID, header []byte) folder.VersionID {
 
 // bodyKeys derives the body's cipher, and a commitment that stops a hostile
 // author from giving two recipients two keys that both open the body.
-func bodyKeys(key content.Key) (cipher.AEAD, []byte) {
-	keys := must(hkdf.Expand(sha256.New, key[:], "lockbox body 1", 32+commitmentSize))
-	return newAEAD(keys[:32]), keys[32:]
+// The key is uniform and of fixed length, so one hash is a sound derivation.
+func bodyKeys(key content.Key) (cipher.AEAD, [commitmentSize]byte) {
+	keys := sha512.Sum512(append(append(make([]byte, 0, 64), "lockbox body 1\x00"...), key[:]...))
+	return newAEAD(keys[:32]), [commitmentSize]byte(keys[32:])
 }
 
 func newAEAD(key []byte) cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(key)))) }

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
+	"lockbox/internal/protocol"
 	"lockbox/internal/store"
 	"lockbox/internal/wire"
 )
@@ -274,18 +275,18 @@ func (r *Replica) storeEnvelopes(list []opened) error {
 // lets the next run tell damage, which must be named, from a write that a crash
 // cut short, which was promised to nobody.
 type mark struct {
-	id       [8]byte
+	key      protocol.Key
 	shownAt  uint32
 	place    folder.Place
 	replaces []folder.Place
 }
 
-func (e *entry) mark() mark { return mark{[8]byte(e.ID[:]), e.shownAt, e.Place, e.Replaces} }
+func (e *entry) mark() mark { return mark{e.key(), e.shownAt, e.Place, e.Replaces} }
 
 func appendMarks(b []byte, marks []mark) []byte {
 	return store.AppendRecord(b, store.KindMark, func(b []byte) []byte {
 		for _, m := range marks {
-			b = binary.AppendUvarint(append(b, m.id[:]...), uint64(m.shownAt))
+			b = binary.AppendUvarint(append(b, m.key[:]...), uint64(m.shownAt))
 			b = envelope.AppendPlaces(envelope.AppendPlace(b, m.place), m.replaces)
 		}
 		return b
@@ -294,7 +295,7 @@ func appendMarks(b []byte, marks []mark) []byte {
 
 func parseMarks(marks []mark, payload []byte) []mark {
 	for r := wire.NewReader(payload); r.More(); {
-		m := mark{[8]byte(r.Fixed(8)), uint32(r.UpTo(math.MaxUint32)), envelope.ReadPlace(r), envelope.ReadPlaces(r)}
+		m := mark{protocol.Key(r.Fixed(len(protocol.Key{}))), uint32(r.UpTo(math.MaxUint32)), envelope.ReadPlace(r), envelope.ReadPlaces(r)}
 		if r.OK() {
 			marks = append(marks, m)
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -33,7 +34,7 @@ func (r *Replica) load() error {
 	r.showLoaded(marks)
 	r.loadHolders()
 	for e := range r.journal.all() {
-		if !r.catalog.replaced(e) {
+		if e.isThin() && !r.catalog.replaced(e) {
 			r.catalog.recount(e)
 		}
 	}
@@ -50,15 +51,19 @@ func (r *Replica) readSegments() ([][]mark, error) {
 	r.journal.segments = make([]*segment, len(nums))
 	marks := make([][]mark, len(nums))
 	var decoders errgroup.Group
-	decoders.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	buffers := make(chan []byte, min(runtime.GOMAXPROCS(0), 8)+1)
+	for range cap(buffers) {
+		buffers <- nil
+	}
 	for i, num := range nums {
-		data, err := r.store.Index.ReadSegment(num, nil)
+		data, err := r.store.Index.ReadSegment(num, <-buffers)
 		if err != nil {
 			return nil, errors.Join(err, decoders.Wait())
 		}
 		s := &segment{num: num, size: int64(len(data))}
 		r.journal.segments[i] = s
 		decoders.Go(func() (err error) {
+			defer func() { buffers <- data }()
 			if marks[i], err = r.decodeSegment(s, data); err != nil {
 				return fmt.Errorf("read segment %d of the store: %w", num, err)
 			}
@@ -95,7 +100,22 @@ func (r *Replica) decodeSegment(s *segment, data []byte) (marks []mark, err erro
 			}
 		}
 	}
-	return marks, nil
+	return s.applyMarks(marks), nil
+}
+
+// applyMarks notes when the segment's own entries were shown, and returns the
+// other marks. Marks nearly always stand in their entries' order.
+func (s *segment) applyMarks(marks []mark) []mark {
+	rest := s.entries
+	return slices.Clone(slices.DeleteFunc(marks, func(m mark) bool {
+		near := rest[:min(len(rest), 16)]
+		i := slices.IndexFunc(near, func(e *entry) bool { return e.key() == m.key })
+		if i >= 0 {
+			rest[i].shownAt, rest[i].shown = m.shownAt, true
+			rest = rest[i+1:]
+		}
+		return i >= 0
+	}))
 }
 
 // openEnvelope fills e's version from an encoded envelope.
@@ -137,6 +157,7 @@ func (r *Replica) dropDuplicates() {
 			r.journal.discard(e)
 			continue
 		} else if old != nil {
+			e.shownAt, e.shown = max(e.shownAt, old.shownAt), e.shown || old.shown
 			r.journal.discard(old)
 		}
 		r.catalog.entries[e.key()] = e
@@ -146,27 +167,26 @@ func (r *Replica) dropDuplicates() {
 // showLoaded shows what is whole, and what once was. The second kind is damage:
 // hiding it would pass an older version off as the current one.
 func (r *Replica) showLoaded(marks [][]mark) {
-	shownAt := make(map[[8]byte]uint32, len(r.catalog.entries))
-	for _, list := range marks {
-		for _, m := range list {
-			shownAt[m.id] = m.shownAt
-		}
+	for i := range marks {
+		marks[i] = slices.DeleteFunc(marks[i], func(m mark) bool {
+			e := r.catalog.entries[m.key]
+			if e != nil {
+				e.shownAt, e.shown = m.shownAt, true
+			}
+			return e != nil
+		})
 	}
 	tree, now := r.catalog.tree, uint32(r.cfg.Now().Unix())
 	walker := r.newWalker(nil)
 	var partial []*entry
 	for e := range r.journal.all() {
 		tree.Add(&e.Version)
-		at, marked := shownAt[[8]byte(e.ID[:])]
-		delete(shownAt, [8]byte(e.ID[:]))
 		e.whole = e.Kind != folder.Stub && walker.whole(e.Content)
 		if e.durable = e.whole; !e.whole {
 			partial = append(partial, e)
 		}
-		if e.whole || marked && e.Kind != folder.Stub {
-			if e.shown, e.shownAt = true, at; at == 0 {
-				e.shownAt = now
-			}
+		if e.shown = e.whole || e.shown && e.Kind != folder.Stub; e.shown {
+			e.shownAt = cmp.Or(e.shownAt, now)
 			tree.SetNow(int64(e.shownAt) * 1e9)
 			tree.Show(&e.Version)
 		}
@@ -181,9 +201,6 @@ func (r *Replica) showLoaded(marks [][]mark) {
 		}
 	}
 	for i, list := range marks {
-		r.journal.segments[i].lost = slices.Clone(slices.DeleteFunc(list, func(m mark) bool {
-			_, unmatched := shownAt[m.id]
-			return !unmatched || tree.Replaced(m.place)
-		}))
+		r.journal.segments[i].lost = slices.Clone(slices.DeleteFunc(list, func(m mark) bool { return tree.Replaced(m.place) }))
 	}
 }
