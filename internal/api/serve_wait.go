@@ -18,7 +18,8 @@ const (
 	// before it counts as unreachable. Either device may have only just started.
 	dialGrace = 1500 * time.Millisecond
 	// peerCheck is how often a wait looks at whether anyone is connected.
-	peerCheck = 20 * time.Millisecond
+	// Thousands of waits may do so at once, so the look must stay cheap.
+	peerCheck = 250 * time.Millisecond
 )
 
 var levels = map[string]replica.Level{Saved: replica.Saved, Synced: replica.Synced, All: replica.All}
@@ -92,10 +93,10 @@ func (s *server) untilAlone(ctx context.Context) error {
 	tick := time.NewTicker(peerCheck)
 	defer tick.Stop()
 	for connected := time.Now(); ; {
-		switch status := s.device.Status(); {
-		case status.PeersOnline > 0:
+		switch {
+		case len(s.device.Online()) > 0:
 			connected = time.Now()
-		case len(status.Log.Members()) == 1:
+		case len(s.device.Log().Members()) == 1:
 			return errOnlyMember
 		case time.Since(connected) > dialGrace:
 			return errUnreachable
@@ -115,7 +116,7 @@ func (s *server) awaitCompany(ctx context.Context) {
 	defer cancel()
 	for {
 		changed := s.device.Replica().Changed(replica.Membership)
-		if status := s.device.Status(); status.PeersOnline > 0 || len(status.Log.Members()) == 1 {
+		if len(s.device.Online()) > 0 || len(s.device.Log().Members()) == 1 {
 			return
 		}
 		select {
