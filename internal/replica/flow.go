@@ -145,8 +145,25 @@ func (f *flow) pushOne(e *entry, notBefore time.Time) {
 // push sends a new save to every peer, without waiting for the local commit.
 func (r *Replica) push(e *entry) {
 	e.pushed = true
+	var first *flow
+	var notBefore time.Time
+	if e.cost() > tinySave {
+		now := r.cfg.Now()
+		for f := range r.peers.flows() {
+			if first == nil || f.expectedLag(now) < first.expectedLag(now) {
+				first = f
+			}
+		}
+		if first != nil {
+			notBefore = now.Add(2*first.expectedLag(now) + time.Duration(e.cost())*time.Second/hedgeRate)
+		}
+	}
 	for f := range r.peers.flows() {
-		f.push(e, time.Time{})
+		if f == first {
+			f.push(e, time.Time{})
+		} else {
+			f.push(e, notBefore)
+		}
 	}
 }
 
