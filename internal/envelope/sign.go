@@ -14,7 +14,7 @@ import (
 // of their ids. Each carries its own path to the root, so it can be checked,
 // kept and passed on without the others.
 const (
-	maxDepth  = 0
+	maxDepth  = 4
 	batchSize = 1 << maxDepth
 )
 
