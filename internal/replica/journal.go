@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -120,9 +119,11 @@ func (j *journal) shrink(e *entry) {
 }
 
 // wrapperFor returns this run's wrapper for log's epoch.
-func (j *journal) wrapperFor(log *circle.Log, signer ed25519.PrivateKey) (w *envelope.Wrapper, err error) {
+func (j *journal) wrapperFor(log *circle.Log, cfg *Config) (w *envelope.Wrapper, err error) {
 	if j.wrapper == nil {
-		j.wrapper, err = envelope.NewWrapper(log, signer)
+		if j.wrapper, err = envelope.NewWrapper(log, cfg.Sign); err == nil {
+			j.wrapper.Own.KEM = cfg.KEM[0]
+		}
 	}
 	return j.wrapper, err
 }
@@ -227,7 +228,7 @@ func (r *Replica) wrap(w *envelope.Wrapper, o opened, event EventKind, peer circ
 // storeEnvelopes wraps envelopes for today's members and appends them. Unless
 // it fails, each entry then has its new loc.
 func (r *Replica) storeEnvelopes(list []opened) error {
-	w, err := r.journal.wrapperFor(r.log, r.cfg.Sign)
+	w, err := r.journal.wrapperFor(r.log, &r.cfg)
 	if err != nil {
 		return err
 	}
