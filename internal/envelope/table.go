@@ -1,6 +1,7 @@
 package envelope
 
 import (
+	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"encoding/binary"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// WrapSize is the length of one recipient's wrap.
-	WrapSize = encapsulationSize + len(content.Key{}) + tagSize
+	WrapSize = nonceSize + len(content.Key{}) + tagSize
 
 	encapsulationSize = 1120 // ML-KEM-768 with X25519
 	maxRecipients     = 256
@@ -76,7 +77,7 @@ func (t *Table) info(recipient circle.DeviceID) []byte {
 // concurrent use.
 type Opener struct {
 	index, count int
-	KEM          hpke.PrivateKey
+	key          cipher.AEAD
 }
 
 // Opener derives recipient's wrapping key. A wrong KEM key shows only when a
@@ -86,7 +87,11 @@ func (t *Table) Opener(recipient circle.DeviceID, kem hpke.PrivateKey) (*Opener,
 	if i < 0 {
 		return nil, ErrNotRecipient
 	}
-	return &Opener{index: i, count: len(t.Recipients), KEM: kem}, nil
+	context, err := hpke.NewRecipient(t.encapsulations[i], kem, hpke.HKDFSHA256(), hpke.ExportOnly(), t.info(recipient))
+	if err != nil {
+		return nil, fmt.Errorf("open the wrap table: %w", err)
+	}
+	return &Opener{index: i, count: len(t.Recipients), key: newAEAD(must(context.Export(exportLabel, 32)))}, nil
 }
 
 // Unwrap returns the content key of version id. It fails unless there is
@@ -96,11 +101,10 @@ func (o *Opener) Unwrap(id folder.VersionID, wraps []byte) (key content.Key, err
 		return key, fmt.Errorf("%d bytes of wraps do not match %d recipients", len(wraps), o.count)
 	}
 	wrap := wraps[o.index*WrapSize:][:WrapSize]
-	plain, err := hpke.Open(o.KEM, hpke.HKDFSHA256(), hpke.AES256GCM(), id[:], wrap)
-	if err != nil {
+	if _, err := o.key.Open(key[:0], wrap[:nonceSize], wrap[nonceSize:], id[:]); err != nil {
 		return key, ErrNotRecipient
 	}
-	return content.Key(plain), nil
+	return key, nil
 }
 
 // Wrapper wraps content keys for the members of one epoch. Its keys live only
@@ -112,7 +116,7 @@ type Wrapper struct {
 	// Own opens the sender's own wraps.
 	Own *Opener
 
-	keys []hpke.PublicKey
+	keys []cipher.AEAD
 }
 
 // NewWrapper makes a table for exactly log's members, of which the signer must
@@ -127,15 +131,15 @@ func NewWrapper(log *circle.Log, signer ed25519.PrivateKey) (*Wrapper, error) {
 		if err != nil {
 			return nil, fmt.Errorf("key of device %q: %w", m.Name, err)
 		}
-		encapsulation, _, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.ExportOnly(), w.info(m.ID))
+		encapsulation, context, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.ExportOnly(), w.info(m.ID))
 		if err != nil {
 			return nil, fmt.Errorf("encapsulate to device %q: %w", m.Name, err)
 		}
 		b = append(append(b, m.ID[:]...), encapsulation...)
 		w.Recipients = append(w.Recipients, m.ID)
-		w.keys = append(w.keys, public)
+		w.keys = append(w.keys, newAEAD(must(context.Export(exportLabel, 32))))
 		if m.ID == w.Sender {
-			w.Own = &Opener{index: i, count: len(members)}
+			w.Own = &Opener{index: i, count: len(members), key: w.keys[i]}
 		}
 	}
 	if w.Own == nil {
@@ -147,9 +151,14 @@ func NewWrapper(log *circle.Log, signer ed25519.PrivateKey) (*Wrapper, error) {
 
 // Wrap returns version id's content key, wrapped once for each recipient.
 func (w *Wrapper) Wrap(id folder.VersionID, key content.Key, rand io.Reader) ([]byte, error) {
+	// Recipients' keys differ, so one random nonce serves them all.
+	var nonce [nonceSize]byte
+	if _, err := io.ReadFull(rand, nonce[:]); err != nil {
+		return nil, fmt.Errorf("draw a nonce: %w", err)
+	}
 	wraps := make([]byte, 0, len(w.keys)*WrapSize)
 	for _, k := range w.keys {
-		wraps = append(wraps, must(hpke.Seal(k, hpke.HKDFSHA256(), hpke.AES256GCM(), id[:], key[:]))...)
+		wraps = k.Seal(append(wraps, nonce[:]...), nonce[:], key[:], id[:])
 	}
 	return wraps, nil
 }

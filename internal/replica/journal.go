@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -119,11 +120,9 @@ func (j *journal) shrink(e *entry) {
 }
 
 // wrapperFor returns this run's wrapper for log's epoch.
-func (j *journal) wrapperFor(log *circle.Log, cfg *Config) (w *envelope.Wrapper, err error) {
+func (j *journal) wrapperFor(log *circle.Log, signer ed25519.PrivateKey) (w *envelope.Wrapper, err error) {
 	if j.wrapper == nil {
-		if j.wrapper, err = envelope.NewWrapper(log, cfg.Sign); err == nil {
-			j.wrapper.Own.KEM = cfg.KEM[0]
-		}
+		j.wrapper, err = envelope.NewWrapper(log, signer)
 	}
 	return j.wrapper, err
 }
@@ -228,7 +227,7 @@ func (r *Replica) wrap(w *envelope.Wrapper, o opened, event EventKind, peer circ
 // storeEnvelopes wraps envelopes for today's members and appends them. Unless
 // it fails, each entry then has its new loc.
 func (r *Replica) storeEnvelopes(list []opened) error {
-	w, err := r.journal.wrapperFor(r.log, &r.cfg)
+	w, err := r.journal.wrapperFor(r.log, r.cfg.Sign)
 	if err != nil {
 		return err
 	}

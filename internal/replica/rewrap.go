@@ -99,7 +99,7 @@ func (r *Replica) planRewrite() (*rewrite, error) {
 	if len(chosen) == 0 || r.usable() != nil {
 		return nil, nil
 	}
-	wrapper, err := r.journal.wrapperFor(r.log, &r.cfg)
+	wrapper, err := r.journal.wrapperFor(r.log, r.cfg.Sign)
 	if err != nil {
 		return nil, err
 	}

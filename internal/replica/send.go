@@ -210,7 +210,7 @@ func (f *flow) appendEnvelope(frame []byte, l lane.Lane, e *entry) []byte {
 	var w *envelope.Wrapper
 	var wrapped envelope.Envelope
 	if err == nil {
-		w, err = r.journal.wrapperFor(r.log, &r.cfg)
+		w, err = r.journal.wrapperFor(r.log, r.cfg.Sign)
 	}
 	if err == nil {
 		wrapped, err = r.wrap(w, o, EnvelopeSent, f.session.peer)
