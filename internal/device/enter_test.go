@@ -1,0 +1,87 @@
+package device
+
+import (
+	"errors"
+	"testing"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/replica"
+)
+
+var errCrash = errors.New("crashed")
+
+// crashing is a disk on which the process dies after so many changes of names.
+type crashing struct {
+	disk.FS
+	left int
+}
+
+func (c *crashing) step(do func() error) error {
+	if c.left--; c.left < 0 {
+		return errCrash
+	}
+	return do()
+}
+
+func (c *crashing) Rename(from, to string) error {
+	return c.step(func() error { return c.FS.Rename(from, to) })
+}
+func (c *crashing) Remove(name string) error {
+	return c.step(func() error { return c.FS.Remove(name) })
+}
+func (c *crashing) Mkdir(dir string) error { return c.step(func() error { return c.FS.Mkdir(dir) }) }
+
+// untilItSurvives crashes a command at its first step, then at its second, and
+// so on, each time on what the last crash left.
+func (n *node) untilItSurvives(command func(Config) error) {
+	n.t.Helper()
+	for steps := 0; ; steps++ {
+		cfg := n.cfg
+		cfg.Disk = &crashing{disk.Dir(cfg.Home), steps}
+		if err := command(cfg); !errors.Is(err, errCrash) {
+			n.check(err)
+			if steps < 4 {
+				n.t.Fatalf("only %d steps could crash", steps)
+			}
+			return
+		}
+	}
+}
+
+// strandedFile returns a member, and an evicted home that alone has a file.
+func strandedFile(t *testing.T) (member, evicted *node) {
+	c := newCircle(t, "a", "b")
+	a, b := c[0].down(), c[1]
+	b.put("note", "only on b", replica.Saved)
+	b.down()
+	a.up().evict(b)
+	return a, b
+}
+
+func TestCrashesInJoinLeaveOneMemberAndEveryFile(t *testing.T) {
+	for name, keepKey := range map[string]bool{"new key": false, "kept key": true} {
+		t.Run(name, func(t *testing.T) {
+			a, b := strandedFile(t)
+			code := a.invite()
+			b.untilItSurvives(func(cfg Config) error {
+				_, err := Join(b.ctx(), cfg, code, "b", keepKey)
+				return err
+			})
+			b.up().reads("note", "only on b")
+			if members := a.Log().Members(); len(members) != 2 || !a.Log().Live(b.ID()) {
+				t.Errorf("%d members", len(members))
+			}
+		})
+	}
+}
+
+func TestCrashesInInitLoseNothing(t *testing.T) {
+	_, b := strandedFile(t)
+	b.untilItSurvives(func(cfg Config) error { _, _, err := Refound(cfg, "b", nil); return err })
+	b.up().reads("note", "only on b")
+
+	fresh := newNode(t)
+	fresh.untilItSurvives(func(cfg Config) error { _, _, err := Init(cfg, "c", nil); return err })
+	fresh.up().awaitState(circle.Member)
+}

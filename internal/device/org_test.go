@@ -1,0 +1,104 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"testing"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/hub"
+	"lockbox/internal/identity"
+	"lockbox/internal/link"
+	"lockbox/internal/replica"
+)
+
+// walled is a network on which only the hub can be dialled.
+type walled struct {
+	link.TCP
+	hub net.Listener
+}
+
+func (w walled) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if addr != w.hub.Addr().String() {
+		return nil, errors.New("blocked")
+	}
+	return w.TCP.Dial(ctx, addr)
+}
+
+// hubSide gives the hub the listener that already holds its port.
+type hubSide struct{ walled }
+
+func (h hubSide) Listen(string) (net.Listener, error) { return h.hub, nil }
+
+// newOrg returns an admin, and two of its user's devices that can meet only
+// through the hub.
+func newOrg(t *testing.T) (helpdesk *admin.Admin, a, b *node) {
+	t.Parallel()
+	a, b = newNode(t), newNode(t)
+	l, err := link.TCP{}.Listen("127.0.0.1:0")
+	a.check(err)
+	network := walled{hub: l}
+	a.cfg.Network, b.cfg.Network = network, network
+	helpdesk, err = admin.Init(admin.Config{Home: t.TempDir(), Secret: identity.RawKey([32]byte{}), Network: network}, "org", []string{l.Addr().String()})
+	a.check(err)
+	t.Cleanup(func() { _ = helpdesk.Close() })
+	file, fileErr := helpdesk.HubConfig(l.Addr().String())
+	enrolment, enrolErr := helpdesk.Enrol("user")
+	a.check(errors.Join(fileErr, enrolErr))
+
+	var running sync.WaitGroup
+	cfg := hub.Config{File: file, Disk: disk.Dir(t.TempDir()), Network: hubSide{network}}
+	running.Go(func() {
+		if err := hub.Run(t.Context(), cfg); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(running.Wait)
+
+	a.init("a", enrolment).eventually("reached the hub", func() bool { return a.Status().HubConnected })
+	settle(a, b.join(a, "b", false))
+	return helpdesk, a, b
+}
+
+func TestJoinSyncAndAdminEvictionThroughAHub(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	a.put("note", "relayed", replica.Synced)
+	b.reads("note", "relayed")
+	eviction, err := helpdesk.Evict(a.ctx(), "user", "b")
+	a.check(err)
+	_, err = helpdesk.Wait(a.ctx(), eviction)
+	a.check(err)
+	if s := a.Status(); s.Log.Live(b.ID()) || s.StaleEnvelopes > 0 {
+		t.Errorf("after a complete eviction: %+v", s)
+	}
+	b.awaitState(circle.Evicted)
+}
+
+func TestForgottenPhraseWorksOnceApproved(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	phrase, err := a.ForgotPhrase(a.ctx())
+	a.check(err)
+	_, err = a.Invite(phrase)
+	wantErr(t, err, ErrWrongPhrase)
+
+	request, err := helpdesk.FindRequest(a.ctx(), "user", "a")
+	a.check(err)
+	_, err = helpdesk.Approve(a.ctx(), request)
+	a.check(err)
+	b.eventually("took the new phrase", func() bool { _, err := b.Invite(phrase); return err == nil })
+	_, err = b.Invite(b.phrase)
+	wantErr(t, err, ErrWrongPhrase)
+}
+
+func TestHubAloneLetsALeaverDestroyItsKey(t *testing.T) {
+	_, a, b := newOrg(t)
+	a.down()
+	_, err := b.Leave(b.ctx())
+	b.check(err)
+	b.eventually("destroyed its key", func() bool { return b.keysOnDisk().Sign == nil })
+	a.up().eventually("heard of the leave", func() bool { return !a.Log().Live(b.ID()) })
+}
