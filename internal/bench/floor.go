@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-// floorSaves times the least that a synced save can cost: a small file sent
+// floorSaver returns the least that a synced save can cost: a small file sent
 // over loopback TCP, appended to a file, synced and acknowledged.
-func (s *session) floorSaves(n int, gap time.Duration) (w waits, err error) {
+func (s *session) floorSaver() (timedSave, error) {
 	l, err := new(net.ListenConfig).Listen(s.ctx, "tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -20,26 +20,28 @@ func (s *session) floorSaves(n int, gap time.Duration) (w waits, err error) {
 	if err != nil {
 		return nil, err
 	}
-	received := make(chan error)
-	go func() { received <- s.receiveSaves(l, s.path("floor")) }()
-	content := make([]byte, smallSize)
-	for len(w) < n && err == nil {
-		start := time.Now()
-		if _, err = near.Write(content); err == nil {
-			_, err = near.Read(content[:1])
-		}
-		w = append(w, time.Since(start))
-		err = errors.Join(err, s.pause(gap))
-	}
-	return w, errors.Join(err, near.Close(), <-received)
-}
-
-func (s *session) receiveSaves(l net.Listener, name string) error {
+	s.atEnd(func() { _ = near.Close() })
 	far, err := l.Accept()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer far.Close()
+	ended, name := make(chan error, 1), s.path("floor")
+	go func() { ended <- errors.Join(s.receiveSaves(far, name), far.Close()) }()
+	return func(f file) (time.Duration, error) {
+		content, _ := io.ReadAll(f.open())
+		return timed(func() error {
+			if _, err := near.Write(content); err != nil {
+				return err
+			}
+			if _, err := near.Read(content[:1]); err != nil {
+				return errors.Join(err, <-ended)
+			}
+			return nil
+		})
+	}, nil
+}
+
+func (s *session) receiveSaves(far net.Conn, name string) error {
 	out, err := os.Create(name)
 	if err != nil {
 		return err
@@ -48,7 +50,7 @@ func (s *session) receiveSaves(l net.Listener, name string) error {
 	content := make([]byte, smallSize)
 	for {
 		if _, err := io.ReadFull(far, content); err != nil {
-			return nil // the sender has finished, or reports the failure itself
+			return err
 		}
 		if _, err := out.Write(content); err != nil {
 			return err

@@ -11,6 +11,9 @@ import (
 	"time"
 )
 
+// A timedSave saves a file in some system, and returns the wait for its second copy.
+type timedSave func(file) (time.Duration, error)
+
 // singleSave times small saves on an otherwise idle pair of devices.
 func singleSave(s *session) error {
 	// Syncthing announces changes at most four times a second. Saves that are
@@ -20,40 +23,48 @@ func singleSave(s *session) error {
 	if err != nil {
 		return err
 	}
-	spaced, stream := s.smallTree("spaced", 100), s.smallTree("steady", 2000)
-	save := func(f file) (time.Duration, error) { return timed(func() error { return c[0].save(f, "synced") }) }
-	var ours, oursSteady, theirs, floor, floorSteady waits
-	err = inOrder(
-		func() (err error) { ours, err = s.oneByOne(spaced, apart, save); return err },
-		func() (err error) {
-			defer c.profile()()
-			oursSteady, err = s.oneByOne(stream, steady, save)
-			return err
-		},
-		func() error { return c.holds(slices.Concat(spaced, stream)) },
-		func() (err error) { floor, err = s.floorSaves(len(spaced), apart); return err },
-		func() (err error) { floorSteady, err = s.floorSaves(len(stream), steady); return err },
-		func() error {
-			return s.withSyncthing(s.Syncthing, 2, func(st syncthings) (err error) {
-				theirs, err = s.oneByOne(spaced, apart, st.save)
-				return errors.Join(err, spaced.compareDir(st[1].Folder))
-			})
-		},
-	)
-	s.record("4 KiB to synced, 300 ms apart, p50", "ms", ours.percentile(50)).beside(theirs.percentile(50), floor.percentile(50)).timesBetter(5)
-	s.record("4 KiB to synced, 300 ms apart, p99", "ms", ours.percentile(99)).beside(theirs.percentile(99), floor.percentile(99)).timesBetter(10)
-	s.record("4 KiB to synced, 5 ms apart, p50", "ms", oursSteady.percentile(50)).beside(0, floorSteady.percentile(50))
-	s.record("4 KiB to synced, 5 ms apart, p99", "ms", oursSteady.percentile(99)).beside(0, floorSteady.percentile(99))
-	return err
+	floor, err := s.floorSaver()
+	if err != nil {
+		return err
+	}
+	ours := func(f file) (time.Duration, error) { return timed(func() error { return c[0].save(f, "synced") }) }
+	spaced, stream := s.smallTree("spaced", 200), s.smallTree("steady", 1000)
+	var w [3]waits
+	if s.Syncthing == "" {
+		w, err = s.inTurn(spaced, apart, ours, floor)
+	} else {
+		err = s.withSyncthing(s.Syncthing, 2, func(st syncthings) (err error) {
+			w, err = s.inTurn(spaced, apart, ours, floor, st.save)
+			return errors.Join(err, spaced.compareDir(st[1].Folder))
+		})
+	}
+	if err != nil {
+		return err
+	}
+	figure := func(gap time.Duration, p float64) *Figure {
+		name := fmt.Sprintf("4 KiB to synced, %v apart, p%g", gap, p)
+		return s.record(name, "ms", w[0].percentile(p)).beside(w[2].percentile(p), w[1].percentile(p))
+	}
+	figure(apart, 50).timesBetter(5)
+	figure(apart, 99).timesBetter(10)
+	stop := c.profile()
+	w, err = s.inTurn(stream, steady, ours, floor)
+	stop()
+	figure(steady, 50)
+	figure(steady, 99)
+	return errors.Join(err, c.holds(slices.Concat(spaced, stream)))
 }
 
-func (s *session) oneByOne(t tree, gap time.Duration, save func(file) (time.Duration, error)) (w waits, err error) {
+// inTurn saves each file in each system, so that they all meet the same noise.
+func (s *session) inTurn(t tree, gap time.Duration, systems ...timedSave) (w [3]waits, err error) {
 	for _, f := range t {
-		wait, err := save(f)
-		if err = errors.Join(err, s.pause(gap)); err != nil {
-			return nil, err
+		for i, save := range systems {
+			wait, err := save(f)
+			if err = errors.Join(err, s.pause(gap/time.Duration(len(systems)))); err != nil {
+				return w, err
+			}
+			w[i] = append(w[i], wait)
 		}
-		w = append(w, wait)
 	}
 	return w, nil
 }
@@ -86,8 +97,7 @@ func (v *saver) during(disturb func() error) error {
 		if waiting.Add(1) > maxWaiting {
 			v.d.s.cancel()
 			wg.Wait()
-			<-disturbed
-			return fmt.Errorf("the device stalled with %d saves waiting", maxWaiting)
+			return errors.Join(fmt.Errorf("the device stalled with %d saves waiting", maxWaiting), <-disturbed)
 		}
 		f := v.d.s.newFile(fmt.Sprint("saves/f", len(v.files)), smallSize)
 		v.files = append(v.files, f)
