@@ -36,6 +36,7 @@ type Editor struct {
 
 	committed Ref
 	shrunk    bool // since then, to under half: the file is being rewritten
+	model     Ref
 	bases     *bases
 
 	base    *Reader
@@ -97,6 +98,10 @@ func (e *Editor) Truncate(size int64) error {
 	}
 	return e.edits.truncate(size)
 }
+
+// Resemble names another file whose chunks the next version may reuse, wherever
+// they stand. The Store must keep it too.
+func (e *Editor) Resemble(other Ref) { e.model, e.bases = other, nil }
 
 // Zero clears up to n bytes from off, without changing the size.
 func (e *Editor) Zero(off, n int64) error {
@@ -171,7 +176,7 @@ func (e *Editor) needKeys() error {
 
 func (e *Editor) writer() writer {
 	if e.bases == nil {
-		e.bases = newBases(e.store, e.shrunk, e.committed)
+		e.bases = newBases(e.store, e.shrunk || e.model.Stored(), e.committed, e.model)
 	}
 	return writer{codec: e.codec, store: e.store, keys: e.keys, bases: e.bases}
 }

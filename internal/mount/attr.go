@@ -132,6 +132,7 @@ func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) e
 	switch {
 	case n.dirty() || n.unlinked || n.parent == nil:
 	case n.attached():
+		delete(fs.retrying, in.Pid)
 		defer fs.own(n.parent, n.name)()
 		e, err := fs.made(n.parent.dir.view.SetAttrs(fs.ctx, n.name, attrs))
 		if err != nil {

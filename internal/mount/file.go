@@ -29,6 +29,7 @@ type openFile struct {
 
 	mu     sync.RWMutex
 	source *files.File // keeps the opened version's content; nil for a new file
+	model  *files.File // likewise for a file that a new one may resemble
 	lease  *replica.Lease
 	editor *content.Editor // nil until the first change
 	saved  bool            // the editor's bytes are all in a version
@@ -48,10 +49,12 @@ func (f *openFile) drop() {
 		f.editor.Close()
 		f.lease.Release()
 	}
-	if f.source != nil {
-		_ = f.source.Close() // it only releases
+	for _, pinned := range []*files.File{f.source, f.model} {
+		if pinned != nil {
+			_ = pinned.Close() // it only releases
+		}
 	}
-	f.source, f.lease, f.editor = nil, nil, nil
+	f.source, f.model, f.lease, f.editor = nil, nil, nil, nil
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
@@ -102,12 +105,16 @@ func (fs *fileSystem) edit(h *handle, change func(*content.Editor) error) fuse.S
 	}
 	f.saved = false
 	err := change(f.editor)
+	if errors.Is(err, syscall.EFBIG) {
+		return fs.status(err) // refused before anything changed
+	}
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	n.size = f.editor.Size()
 	n.touch(fs.now())
 	fs.setDirty(f, !n.unlinked)
+	fs.findModel(f)
 	if h.direct && f.handles > 1 {
 		fs.notices.add(notice{inode: n.id, pages: true})
 	}
@@ -145,6 +152,9 @@ func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte
 		}
 		return err
 	})
+	if done > 0 {
+		status = fuse.OK // a short write; the next one meets the error
+	}
 	return uint32(done), status
 }
 

@@ -70,6 +70,9 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 	defer notifier.Wait()
 
 	removed := m.awaitEnd(ctx, server)
+	// Programs that are still inside reach the file system until it is closed.
+	// Their writes are refused first, so that none is accepted and then lost.
+	fs.closing.Store(true)
 	var err error
 	if removed {
 		fs.log.Warn("unmounting, because this device is no longer a member", "dir", m.dir)
@@ -82,9 +85,6 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 			err = fmt.Errorf("unmount %s: %w", m.dir, err)
 		}
 	}
-	// Programs that are still inside reach the file system until they leave.
-	// Their writes are refused first, so that none is accepted and then lost.
-	fs.closing.Store(true)
 	if !removed {
 		err = errors.Join(err, fs.saveAll(context.WithoutCancel(ctx)))
 	}

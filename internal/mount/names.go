@@ -199,7 +199,9 @@ func (fs *fileSystem) rename(parent *node, from string, newParent *node, to stri
 	_, unseen := fs.seen.behind(n)
 	fs.seen.leave(n, &e, fs.now())
 	fs.unlink(target)
-	fs.attach(n, newParent, to)
+	if fs.attach(n, newParent, to); target != nil {
+		n.offerAsModel()
+	}
 	if n.ctime = fs.now(); n.is(moved) {
 		n.stored = versionOf(moved)
 	}

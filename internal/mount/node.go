@@ -48,6 +48,7 @@ type directory struct {
 	id       folder.DirID
 	view     *files.Folder
 	children map[string]*node
+	model    string // the name of a large file that a new one may be a copy of
 }
 
 // A version is as much of an Entry as says what a save replaces.

@@ -68,6 +68,7 @@ func (fs *fileSystem) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (
 	}
 	if accessFor(flags)&fuse.W_OK == 0 {
 		fs.look(n.file)
+		n.offerAsModel()
 	} else if earlier, ok := fs.seen.behind(n); ok && !n.dirty() {
 		n.file.earlier = &earlier
 	} else {
@@ -108,6 +109,9 @@ func (fs *fileSystem) openNode(in *fuse.InHeader, n *node) error {
 		entry = &source.Entry
 	}
 	current := n.attached() && fs.reconcile(n, entry)
+	if current {
+		delete(fs.retrying, in.Pid)
+	}
 	if current && n.file == nil {
 		n.file = &openFile{node: n, source: source}
 		return nil

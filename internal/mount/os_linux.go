@@ -41,6 +41,9 @@ func serve(fs *fileSystem, dir string) (*conn, error) {
 		return nil, errors.Join(err, detach(dir))
 	}
 	disablePolling(dir)
+	// Until it has asked, the kernel takes the root to be user 0's, and in a
+	// user namespace without one it refuses all writes.
+	_ = unix.Stat(dir, new(unix.Stat_t))
 	return c, nil
 }
 

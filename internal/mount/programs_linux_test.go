@@ -171,3 +171,23 @@ func TestRsyncAndTar(t *testing.T) {
 		t.Fatalf("B still has %q", left)
 	}
 }
+
+func TestSmallEditOfALargeFileSendsLittle(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`seq 1500000 > f`) // 11 MB
+	sync(a, b)
+	for _, edit := range []string{
+		`printf x | dd of=f bs=1 seek=5000000 conv=notrunc`,
+		`(printf inserted; cat f) > "$1"; cp "$1" f`,
+		`sed -i 's/^777777$/renamed over/' f`,
+	} {
+		before := a.Status().BytesSent
+		a.sh(edit, a.world.Path("outside"))
+		sync(a, b)
+		// Far above the usual 80 kB, since the cuts are random and may be slow to meet.
+		if sent := a.Status().BytesSent - before; sent > 3<<20 {
+			t.Errorf("%s sent %d bytes", edit, sent)
+		}
+		expectSameTree(t, b.dir, a.dir, false)
+	}
+}

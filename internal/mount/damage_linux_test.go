@@ -1,0 +1,103 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"lockbox/internal/proctest"
+)
+
+func noise(n int) []byte {
+	p := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(p)
+	return p
+}
+
+func TestFullDisk(t *testing.T) {
+	need(t)
+	t.Parallel()
+	disk := t.TempDir()
+	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=48m,mode=700"); err != nil {
+		t.Skipf("making a small disk: %v", err)
+	}
+	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+	w := proctest.New(t)
+	a := newDevice(t, w, "laptop")
+	must(t, os.Symlink(disk, a.Home))
+	a.Init()
+	a.up()
+	a.write("old", "old")
+	a.write("doomed", "doomed")
+	f := a.open("old", os.O_WRONLY|os.O_TRUNC)
+	_, err := f.Write(noise(80 << 20))
+	if !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("writing too much gave %v", err)
+	}
+	must(t, os.Remove(a.path("doomed")))
+	if err := f.Close(); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("closing gave %v", err)
+	}
+	w.Eventually("there is room again", func() error { return os.WriteFile(a.path("new"), noise(10<<20), 0o644) })
+	a.expect("old", "old")
+	a.expect("new", string(noise(10<<20)))
+}
+
+func TestDamageIsNeverServed(t *testing.T) {
+	a, b := pair(t)
+	want := string(noise(6 << 20))
+	a.write("f", want)
+	a.write("other", "fine")
+	sync(a, b)
+	a.Stop()
+	b.Stop()
+	flipBitInLargestFile(t, filepath.Join(b.Home, "store"))
+	b.up()
+	if _, err := os.ReadFile(b.path("f")); !errors.Is(err, unix.EIO) {
+		t.Fatalf("reading a damaged file gave %v", err)
+	}
+	b.expect("other", "fine")
+	a.up()
+	a.world.Eventually("the file is repaired", func() error {
+		_, err := os.ReadFile(b.path("f"))
+		return err
+	})
+	b.expect("f", want)
+}
+
+func flipBitInLargestFile(t *testing.T, root string) {
+	var name string
+	var largest []byte
+	must(t, filepath.WalkDir(root, func(path string, _ os.DirEntry, err error) error {
+		stored, _ := os.ReadFile(path)
+		if stored = bytes.TrimRight(stored, "\x00"); len(stored) > len(largest) { // reserved space is zeros
+			name, largest = path, stored
+		}
+		return err
+	}))
+	f, err := os.OpenFile(name, os.O_WRONLY, 0)
+	must(t, err)
+	_, err = f.WriteAt([]byte{largest[len(largest)/2] ^ 1}, int64(len(largest)/2))
+	must(t, errors.Join(err, f.Close()))
+}
+
+func TestEmptiedDeviceRefills(t *testing.T) {
+	a, b := pair(t)
+	a.write("f", "kept")
+	sync(a, b)
+	a.Stop()
+	b.Stop()
+	must(t, errors.Join(os.RemoveAll(filepath.Join(b.Home, "store")), os.Remove(filepath.Join(b.Home, "identity", "log"))))
+	b.up()
+	if _, err := os.Stat(b.path("f")); !errors.Is(err, unix.EAGAIN) {
+		t.Errorf("a device with nothing says %v", err)
+	}
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	b.expect("f", "kept")
+}
