@@ -51,7 +51,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 			conns.Go(func() {
 				defer context.AfterFunc(ctx, c.Close)()
 				if err := s.serve(ctx, c, key, hello); err != nil {
-					s.metrics.refused(err)
+					s.metrics.refusals[err.Code].Add(1)
 					s.log.Debug("refused", "from", c.RemoteAddr().String(), "reason", err.Reason)
 					c.Finish(err)
 					return
@@ -68,7 +68,7 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns chan struct{
 	case turns <- struct{}{}:
 		defer func() { <-turns }()
 	case <-time.After(turnWait):
-		s.metrics.shed.Inc()
+		s.metrics.shed.Add(1)
 		return nil, [32]byte{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)

@@ -132,7 +132,7 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 		if err := r.merge(dossier.Update{Records: u.Records}, true); err != nil {
 			return err
 		}
-		d.metrics.submissions.Inc()
+		d.metrics.submissions.Add(1)
 		d.log.Info("admin submitted records", "admin", admin.Name, "user", r.dossier().User(),
 			"circle", r.id.String(), "epoch", r.dossier().Log.EpochString())
 	}

@@ -76,7 +76,7 @@ type server struct {
 	peers   *peers
 	relay   *relay
 	desk    *desk
-	metrics *metrics
+	metrics metrics
 
 	ready   atomic.Bool
 	devices atomic.Int64
@@ -110,9 +110,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if s.list, err = openListFile(cfg.Disk, hubs, s.log); err != nil {
 		return err
 	}
-	s.metrics = newMetrics(s)
 	s.peers, s.relay, s.desk = newPeers(s), newRelay(s), newDesk(s)
-	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers.broadcast, s.metrics, s.log); err != nil {
+	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers.broadcast, &s.metrics, s.log); err != nil {
 		return err
 	}
 	s.log.Info("listening", "addr", listener.Addr().String(), "organisation", hubs.Org, "circles", s.store.circles.Load())

@@ -123,6 +123,9 @@ func TestAThiefLearnsOnlyOfItsRemovalAndAddsNothing(t *testing.T) {
 		if _, known := d[0].Log().Device(friend.ID); known || friend.Connected() || len(thief.Met())+len(friend.Met()) > 0 {
 			t.Fatal("the thief's join got in")
 		}
+		if self, _ := friend.Log().Device(friend.ID); self.State != circle.Held {
+			t.Fatalf("the device that it admitted thinks itself %v", self.State)
+		}
 	})
 }
 

@@ -5,66 +5,73 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	runtimemetrics "runtime/metrics"
+	"strings"
+	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"lockbox/internal/hub/wire"
 )
 
 type metrics struct {
-	registry *prometheus.Registry
-	refusals *prometheus.CounterVec
-	streams  prometheus.Gauge
+	records, rejected, pulled, submissions, relayed, shed, streams atomic.Int64
 
-	records, rejected, pulled, submissions, relayed, shed prometheus.Counter
+	refusals [wire.Unreachable + 1]atomic.Int64 // by code
 }
 
-func newMetrics(s *server) *metrics {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	add := promauto.With(prometheus.WrapRegistererWithPrefix("lockbox_hub_", registry))
-	counter := func(name, help string) prometheus.Counter {
-		return add.NewCounter(prometheus.CounterOpts{Name: name + "_total", Help: help})
-	}
-	gauge := func(name, help string, value func() int64) {
-		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
-	}
-	gauge("ready", "1 if the hub takes devices and admins.", func() int64 {
-		if s.unready() != nil {
-			return 0
+// exposition returns the metrics in Prometheus's text format. Its client library
+// would be linked into every device as well, and is a large part of a program.
+func (s *server) exposition() (out []byte) {
+	describe := func(name, help string) {
+		kind := "gauge"
+		if strings.HasSuffix(name, "_total") {
+			kind = "counter"
 		}
-		return 1
-	})
-	gauge("devices", "Devices connected to this hub.", s.devices.Load)
-	gauge("devices_limit", "Devices that this hub will take.", func() int64 { return int64(s.limits.Devices) })
-	gauge("circles", "Circles whose logs this hub holds.", func() int64 { return s.store.circles.Load() })
-	gauge("peers", "Other hubs that this one is connected to.", func() int64 { return int64(s.peers.connected()) })
-	gauge("list_serial", "Serial number of the hub list in use.", func() int64 { return int64(s.list.get().Serial) })
-	return &metrics{
-		registry:    registry,
-		refusals:    add.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Connections refused, by reason."}, []string{"reason"}),
-		streams:     add.NewGauge(prometheus.GaugeOpts{Name: "relay_streams", Help: "Streams being relayed."}),
-		records:     counter("records", "Membership records taken."),
-		rejected:    counter("rejected", "Messages with a record or statement that was left out."),
-		pulled:      counter("pulled", "Circles pulled from other hubs because they differed."),
-		submissions: counter("admin_submissions", "Logs submitted by admins."),
-		relayed:     counter("relay_bytes", "Bytes relayed."),
-		shed:        counter("shed", "Connections dropped before their handshake, under load."),
+		out = fmt.Appendf(out, "# HELP lockbox_hub_%[1]s %s\n# TYPE lockbox_hub_%[1]s %[3]s\n", name, help, kind)
 	}
-}
-
-func (m *metrics) refused(r *wire.Refusal) {
-	m.refusals.WithLabelValues([...]string{"refilling", "full", "denied", "unreachable"}[r.Code-wire.Refilling]).Inc()
+	m, ready := &s.metrics, 0
+	if s.unready() == nil {
+		ready = 1
+	}
+	process := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	runtimemetrics.Read(process)
+	for _, metric := range []struct {
+		name  string
+		value any
+		help  string
+	}{
+		{"ready", ready, "1 if the hub takes devices and admins."},
+		{"devices", s.devices.Load(), "Devices connected to this hub."},
+		{"devices_limit", s.limits.Devices, "Devices that this hub will take."},
+		{"circles", s.store.circles.Load(), "Circles whose logs this hub holds."},
+		{"peers", s.peers.connected(), "Other hubs that this one is connected to."},
+		{"list_serial", s.list.get().Serial, "Serial number of the hub list in use."},
+		{"memory_bytes", process[0].Value.Uint64() - process[1].Value.Uint64(), "Memory held from the system."},
+		{"relay_streams", m.streams.Load(), "Streams being relayed."},
+		{"relay_bytes_total", m.relayed.Load(), "Bytes relayed."},
+		{"records_total", m.records.Load(), "Membership records taken."},
+		{"rejected_total", m.rejected.Load(), "Messages with a record or statement that was left out."},
+		{"pulled_total", m.pulled.Load(), "Circles pulled from other hubs because they differed."},
+		{"admin_submissions_total", m.submissions.Load(), "Logs submitted by admins."},
+		{"shed_total", m.shed.Load(), "Connections dropped before their handshake, under load."},
+	} {
+		describe(metric.name, metric.help)
+		out = fmt.Appendf(out, "lockbox_hub_%s %d\n", metric.name, metric.value)
+	}
+	describe("refusals_total", "Connections refused, by reason.")
+	for i, reason := range []string{"refilling", "full", "denied", "unreachable"} {
+		out = fmt.Appendf(out, "lockbox_hub_refusals_total{reason=%q} %d\n", reason, m.refusals[int(wire.Refilling)+i].Load())
+	}
+	return out
 }
 
 // serveStatus serves metrics and a health check until ctx ends.
 func (s *server) serveStatus(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		_, _ = w.Write(s.exposition())
+	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if refusal := s.unready(); refusal != nil {
 			http.Error(w, refusal.Reason, http.StatusServiceUnavailable)

@@ -49,10 +49,10 @@ func (s *store) pullBucket(ctx context.Context, peer *wire.Caller, bucket int) e
 		if err != nil {
 			return err
 		}
-		s.metrics.pulled.Add(float64(len(page.Updates)))
+		s.metrics.pulled.Add(int64(len(page.Updates)))
 		for _, u := range page.Updates {
 			if err := s.room(u.Circle).merge(u, false); err != nil {
-				s.metrics.rejected.Inc()
+				s.metrics.rejected.Add(1)
 				s.log.Warn("left out part of what a hub sent", "circle", u.Circle.String(), "err", err)
 			}
 			request.After = u.Circle

@@ -153,8 +153,8 @@ func (r *relay) answer(c *wire.Conn, device circle.DeviceID, token wire.Token) *
 }
 
 func (r *relay) splice(ctx context.Context, room *room, a, b *wire.Conn) {
-	r.metrics.streams.Inc()
-	defer r.metrics.streams.Dec()
+	r.metrics.streams.Add(1)
+	defer r.metrics.streams.Add(-1)
 	ctx, cut := context.WithCancel(ctx)
 	defer cut()
 	context.AfterFunc(ctx, func() { a.Close(); b.Close() })
@@ -186,7 +186,7 @@ func (r *relay) copy(ctx context.Context, room *room, dst, src wire.Stream) {
 			if _, err := dst.Write(buf[:n]); err != nil {
 				return
 			}
-			r.metrics.relayed.Add(float64(n))
+			r.metrics.relayed.Add(int64(n))
 		}
 		if err != nil {
 			return

@@ -77,7 +77,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, passOn bool) {
 	if len(news.Records) == 0 {
 		return
 	}
-	r.store.metrics.records.Add(float64(len(news.Records)))
+	r.store.metrics.records.Add(int64(len(news.Records)))
 	for _, s := range slices.Clone(r.sessions) {
 		if !s.tell(next.Log) {
 			r.remove(s)

@@ -171,10 +171,14 @@ func (s *server) admit(ctx context.Context, d *session, id circle.ID) *wire.Refu
 	d.room = s.store.room(id)
 	refusal := s.handle(ctx, d, 0, offer)
 	d.room.touch(d.device)
-	if refusal == nil && !d.room.enter(d) {
-		return errNotMember
+	if refusal != nil || d.room.enter(d) {
+		return refusal
 	}
-	return refusal
+	// A device whose void join never spread can learn that in no other way.
+	if proof := d.room.dossier().Log.Rebut(d.device, offer.Heads, offer.Records); proof != nil {
+		d.conn.Send(&wire.Log{Heads: offer.Heads, Records: proof})
+	}
+	return errNotMember
 }
 
 // found checks that a circle which is new to the hub may have a room.
@@ -217,7 +221,7 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 		return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
 	}
 	if err != nil {
-		s.metrics.rejected.Inc()
+		s.metrics.rejected.Add(1)
 		s.log.Warn("left out part of what a device sent", "circle", d.room.id.String(), "device", d.device.String(), "err", err)
 	}
 	return nil

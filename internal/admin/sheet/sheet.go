@@ -24,6 +24,8 @@ const (
 	// maxPreamble is how many rows of titles and notes may precede the header.
 	maxPreamble = 50
 	separators  = ",;\t|"
+	// filler is what people type for "none", or to rule a line.
+	filler = "-–—_=*.?`~ "
 )
 
 // A Row is one row below the header that is not blank.
@@ -158,6 +160,8 @@ func check(cells, columns []string) error {
 			return fmt.Errorf("its %s %q is not UTF-8: save the file as CSV UTF-8", columns[i], cell)
 		case mangled.MatchString(cell):
 			return fmt.Errorf("its %s %q was mangled by a spreadsheet: format the column as text and enter it again", columns[i], cell)
+		case strings.Trim(cell, filler) == "":
+			return fmt.Errorf("its %s %q is not a name: remove the row", columns[i], cell)
 		}
 	}
 	return nil

@@ -53,6 +53,7 @@ func TestBadRowsAreNamed(t *testing.T) {
 		"user,device\nSmith, J,pc\n":    "line 2: it has 3 cells under 2 headings",
 		"user,device\nzo\xeb,pc\n":      "line 2: its user \"zo\\xeb\" is not UTF-8",
 		"user,device\na,1.23E+11\n":     "line 2: its device \"1.23E+11\" was mangled",
+		"user,device\na,---\n":          "line 2: its device \"---\" is not a name",
 		"user,device\n#N/A,pc\n":        "line 2: its user \"#N/A\" was mangled",
 		"user,device\na,13\" pc\nb,c\n": "line 2: a quotation mark is out of place",
 		"user,device\na,\"pc\nb,c\n":    "line 2 opens a quotation mark",
