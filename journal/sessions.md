@@ -34,7 +34,7 @@ A silent partition gives no signal when it ends, so without a hub someone has to
 
 - **TCP cannot be left to it.** Its retries double, so an old connection stays quiet after a heal for up
   to as long as the outage lasted. Declaring a link dead quickly would need frequent heartbeats on every
-  idle link. Instead there are two thresholds: at 11 s of silence a second connection is tried beside the
+  idle link. Instead there are two thresholds: at about 12 s of silence a second connection is tried beside the
   first, and only at 20 s is the peer called offline. Heartbeats can then be 8 s apart.
 - **A dial cannot be left to it either**, for the same reason. A new round starts every 3 s, while the
   last may run on for 5 s to connect and 10 s to shake hands, so slow links still get through.

@@ -35,6 +35,10 @@ func (s *load) Next(l lane.Lane, buf []byte) []byte {
 	return append(buf, <-s.urgent...)
 }
 
+func (s *load) Stage(l lane.Lane, frame []byte) func() error {
+	return func() error { return s.Receive(l, frame) }
+}
+
 func (s *load) Receive(l lane.Lane, frame []byte) error {
 	switch {
 	case l == lane.Bulk:

@@ -22,15 +22,20 @@ const (
 // ErrReset is what Serve returns after Reset.
 var ErrReset = errors.New("connection reset by this device")
 
-// A Session makes and takes the frames that a Conn carries. Calls for one lane
-// never overlap; calls for different lanes, and Next with Receive, do.
+// A Session makes and takes the frames that a Conn carries. The lanes, and the
+// two directions, run concurrently.
 type Session interface {
 	// Next appends the lane's next frame to buf[:0], or returns nil if there is
-	// none until the next Wake. Frames hold 1 to MaxFrame bytes.
+	// none until the next Wake. Frames hold 1 to MaxFrame bytes. Calls for one
+	// lane never overlap.
 	Next(l lane.Lane, buf []byte) []byte
-	// Receive takes a frame, which it must not keep. An error closes the Conn
-	// once the urgent frames that Next still has are delivered.
+	// Receive takes an urgent frame, which it must not keep. An error closes the
+	// Conn once the urgent frames that Next still has are delivered.
 	Receive(l lane.Lane, frame []byte) error
+	// Stage is Receive for bulk frames, in two parts. It may run for several at
+	// once. The functions that it returns are called one by one in the frames'
+	// order, and a frame is valid until its function returns.
+	Stage(l lane.Lane, frame []byte) (finish func() error)
 	// Close is the last call, made when no byte can leave any more.
 	Close()
 }
@@ -170,7 +175,7 @@ type pulse struct {
 }
 
 // Beat sends a heartbeat if one is due, and returns how long the peer has been
-// silent. Call it every two seconds or so; one timer can serve many Conns.
+// silent. Call it every few seconds; one timer can serve many Conns.
 func (c *Conn) Beat(now time.Time) (silence time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

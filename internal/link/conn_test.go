@@ -40,6 +40,10 @@ func (s script) Next(l lane.Lane, buf []byte) []byte {
 	return buf
 }
 
+func (s script) Stage(l lane.Lane, frame []byte) func() error {
+	return func() error { return s.Receive(l, frame) }
+}
+
 func (s script) Receive(l lane.Lane, frame []byte) error {
 	select {
 	case s.got[l] <- bytes.Clone(frame):

@@ -91,7 +91,7 @@ func (c *Conn) takeUrgent(h header, frame *[]byte) error {
 	}
 	if frame != nil {
 		if !closing {
-			c.hand(session, lane.Urgent, *frame)
+			c.closeOn(session.Receive(lane.Urgent, *frame))
 		}
 		giveBack(frame)
 	}
@@ -122,17 +122,30 @@ func (c *Conn) takeBulk(h header, frame *[]byte) error {
 	return nil
 }
 
+// maxStaged is how many bulk frames are hashed and written at once.
+const maxStaged = 4
+
 func (c *Conn) deliverBulk() {
+	type staged struct {
+		frame  *[]byte
+		finish chan func() error
+	}
+	var ahead []staged
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	in, session := &c.inbox, c.session
-	for len(in.frames) > 0 && c.closing == nil && c.ctx.Err() == nil {
-		frame := in.frames[0]
-		in.frames = in.frames[1:]
+	for len(in.frames)+len(ahead) > 0 && c.closing == nil && c.ctx.Err() == nil {
+		for ; len(in.frames) > 0 && len(ahead) < maxStaged; in.frames = in.frames[1:] {
+			s := staged{in.frames[0], make(chan func() error, 1)}
+			c.tasks.Go(func() { s.finish <- session.Stage(lane.Bulk, *s.frame) })
+			ahead = append(ahead, s)
+		}
 		c.mu.Unlock()
-		cost := header{size: len(*frame)}.cost()
-		c.hand(session, lane.Bulk, *frame)
-		giveBack(frame)
+		head := ahead[0]
+		ahead = ahead[1:]
+		c.closeOn((<-head.finish)())
+		cost := header{size: len(*head.frame)}.cost()
+		giveBack(head.frame)
 		c.mu.Lock()
 		// Freed space usually rides on the ack of the next piece. A sender that
 		// has run out of credit has more than this much to hear about.
@@ -143,8 +156,8 @@ func (c *Conn) deliverBulk() {
 	in.frames = nil
 }
 
-func (c *Conn) hand(s Session, l lane.Lane, frame []byte) {
-	if err := s.Receive(l, frame); err != nil {
+func (c *Conn) closeOn(err error) {
+	if err != nil {
 		c.closeFor(err)
 	}
 }

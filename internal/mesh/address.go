@@ -135,11 +135,11 @@ func announced(local []netip.Addr, port uint16) []string {
 // followAddresses reacts to a change of network. Sessions from an address that
 // is still ours are left alone: a new VPN or container bridge breaks nothing.
 func (m *Mesh) followAddresses() {
-	if !m.bound.Addr().IsUnspecified() {
-		return
-	}
+	m.wakeLoop() // the network coming back is often the first sign of a wake-up
 	local := localAddrs()
-	if local == nil || slices.Equal(local, m.local) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if local == nil || m.ctx.Err() != nil || slices.Equal(local, m.local) {
 		return
 	}
 	lost := slices.ContainsFunc(m.local, func(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !slices.Contains(local, ip) })

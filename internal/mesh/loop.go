@@ -5,8 +5,9 @@ import (
 )
 
 const (
-	// tick paces heartbeats, and the checks for a wake-up or a new address.
-	tick = 2 * time.Second
+	// tick paces heartbeats and the check for a wake-up. Waking to a timer is most
+	// of what an idle device costs.
+	tick = 4 * time.Second
 	// suspectAfter is the silence, a little over a heartbeat, after which a new
 	// connection is tried beside the old. After a heal TCP would go on waiting
 	// for as long again as the outage lasted.
@@ -43,7 +44,6 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 			if gap >= sleepGap {
 				m.wakeUp()
 			}
-			m.followAddresses()
 			m.checkSessions(now)
 		}
 		next := earlier(m.dialDue(now), lastTick.Add(tick))

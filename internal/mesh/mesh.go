@@ -61,8 +61,8 @@ type Hub interface {
 	Redial()
 }
 
-// A Mesh is safe for concurrent use. While idle it has two goroutines, and one
-// more for each session.
+// A Mesh is safe for concurrent use. While idle it has a few goroutines, and
+// one more for each session.
 type Mesh struct {
 	cfg      Config
 	self     circle.DeviceID
@@ -135,6 +135,13 @@ func (m *Mesh) Start(hub Hub) {
 	m.dialDue(time.Now())
 	m.settle()
 	m.startBeacon()
+	if m.bound.Addr().IsUnspecified() {
+		m.work.Go(func() {
+			if err := watchAddresses(m.ctx, m.followAddresses); err != nil {
+				m.cfg.Logger.Warn("cannot watch for a change of network", "err", err)
+			}
+		})
+	}
 	m.work.Go(m.acceptAll)
 	m.work.Go(func() { m.loop(changed) })
 }

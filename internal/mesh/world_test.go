@@ -264,6 +264,10 @@ func (s *talk) Next(l lane.Lane, buf []byte) []byte {
 	})
 }
 
+func (s *talk) Stage(l lane.Lane, frame []byte) func() error {
+	return func() error { return s.Receive(l, frame) }
+}
+
 func (s *talk) Receive(_ lane.Lane, frame []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
