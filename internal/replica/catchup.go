@@ -36,7 +36,7 @@ func (r *Replica) beginCatchUp() error {
 	damaged := slices.ContainsFunc(r.journal.segments, func(s *segment) bool { return len(s.lost) > 0 })
 	r.upkeep.lostMarks = damaged
 	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged, filledOnDisk: err == nil}
-	r.catalog.tree.ShowOrphans(r.cfg.Salvage)
+	r.showOrphans()
 	r.checkCaughtUp()
 	return nil
 }
@@ -106,7 +106,13 @@ func (r *Replica) checkCaughtUp() {
 			}
 		}
 	}
-	r.catalog.tree.ShowOrphans(c.filled || r.cfg.Salvage)
+	r.showOrphans()
+}
+
+// showOrphans shows the files whose directory is unknown, except while many
+// versions are coming from several peers, each at its own pace.
+func (r *Replica) showOrphans() {
+	r.catalog.tree.ShowOrphans(r.cfg.Salvage || !r.catchUp.behind() && !r.fetcher.grown)
 }
 
 // saveFilled brings the disk's record of filled up to date.

@@ -23,7 +23,8 @@ const (
 	pushGrace    = 300 * time.Millisecond
 	maxPushGrace = 5 * time.Second
 	// maxWants bounds what peers can make the device remember.
-	maxWants = 1 << 22
+	maxWants  = 1 << 22
+	manyWants = 64
 )
 
 // fetcher gets what peers have and this device lacks, asking one peer for each
@@ -38,6 +39,8 @@ type fetcher struct {
 	asked   map[content.ChunkID]*request
 	// sweepDue is set when a version still being fetched may have been replaced.
 	sweepDue bool
+	// grown is set from when there are manyWants until there are none.
+	grown bool
 }
 
 func (x *fetcher) init() {
@@ -104,6 +107,10 @@ func (r *Replica) addWant(f *flow, h protocol.Have) {
 	if w == nil {
 		if len(x.wants) >= maxWants {
 			return
+		}
+		if !x.grown && len(x.wants) > manyWants {
+			x.grown = true
+			r.showOrphans()
 		}
 		w = &want{key: h.Key, cost: h.Cost, deletion: h.Deletion, heardAt: r.cfg.Now()}
 		if x.wants[h.Key] = w; !h.Offer {
@@ -277,4 +284,9 @@ func (r *Replica) tickFetcher() {
 		}
 	}
 	r.sweepFetches()
+	// Maps never shrink by themselves.
+	if x.grown && len(x.wants)+len(x.asked) == 0 {
+		x.grown, x.wants, x.asked = false, map[protocol.Key]*want{}, map[content.ChunkID]*request{}
+		r.showOrphans()
+	}
 }
