@@ -19,6 +19,9 @@ func (f osFile) sync() error {
 		err = errUnlinked
 	}
 	if err != nil {
+		// Pages that failed to write count as clean. Left in the cache, they
+		// would pass for durable with the next run, whose sync succeeds.
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil

@@ -110,6 +110,7 @@ func (r *Replica) extendLog(extend func(*circle.Log) (*circle.Log, error)) error
 		r.stop(fmt.Errorf("write the membership log: %w", err))
 		return r.err
 	}
+	r.diskError(nil)
 	r.adopt(log)
 	return refused
 }

@@ -96,6 +96,9 @@ func (r *Replica) atLevel(e *entry, level Level, online mask) *entry {
 		case level == Synced, e.durable && e.holders&online == online, e.next == nil && r.catalog.replaced(e):
 			return e
 		}
+		if level > Saved && len(e.Replaces) > 0 {
+			break // only its own header says what it replaced
+		}
 	}
 	return nil
 }

@@ -163,7 +163,8 @@ func (r *Replica) stop(err error) {
 
 // diskError stops the replica unless the disk is merely full.
 func (r *Replica) diskError(err error) {
-	if store.IsFull(err) && r.store.Err() == nil {
+	// A write that spent the reserve succeeded, but found the disk full.
+	if (store.IsFull(err) || err == nil && r.store.Reserve.Check() != nil) && r.store.Err() == nil {
 		r.noteFull()
 	} else if err != nil {
 		r.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))

@@ -51,6 +51,8 @@ type Session struct {
 	theirs           *protocol.Hello // their last, without its records
 	// told is the pair of epochs, ours and theirs, that records were sent for.
 	told [2]circle.Epoch
+	// rebuttal is why the records that the peer offered do not make it a member.
+	rebuttal [][]byte
 
 	flow *flow
 }
@@ -168,7 +170,7 @@ func (s *Session) hello() *protocol.Hello {
 	if pair := [2]circle.Epoch{r.log.Epoch(), theirs.Epoch}; pair != s.told && pair[0] != pair[1] {
 		s.told = pair
 		size := 0
-		for _, record := range r.log.Tell(s.peer, theirs.Heads) {
+		for _, record := range append(r.log.Tell(s.peer, theirs.Heads), s.rebuttal...) {
 			if size += len(record); size > MaxFrame*3/4 {
 				break // the peer's next hello brings the rest
 			}
@@ -181,16 +183,21 @@ func (s *Session) hello() *protocol.Hello {
 // hear takes a peer's hello. It is called without the lock.
 func (s *Session) hear(h *protocol.Hello) error {
 	r := s.r
+	var rebuttal [][]byte
 	if len(h.Records) > 0 {
 		// Records that do not count are no reason to hang up: the ones that we
 		// have for the peer may be what settles the matter.
 		_ = r.extendLog(func(log *circle.Log) (*circle.Log, error) { return log.Hear(s.peer, h.Records) })
-		h.Records = nil
+		rebuttal, h.Records = r.Log().Rebut(s.peer, h.Heads, h.Records), nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.closed {
 		return ErrClosed
+	}
+	if len(rebuttal) > 0 {
+		s.rebuttal, s.told = rebuttal, [2]circle.Epoch{}
+		s.sayHello()
 	}
 	news := s.theirs == nil || s.theirs.Epoch != h.Epoch
 	if s.theirs = h; news && h.Epoch != r.log.Epoch() {

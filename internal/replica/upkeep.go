@@ -104,7 +104,10 @@ func (r *Replica) keepUp() time.Time {
 	if collect || periodic && r.store.Chunks.Crowded() {
 		errs = append(errs, r.collect())
 	}
-	errs = append(errs, r.refillReserve())
+	// A complaint from before the refill must not undo it.
+	retry := store.IsFull(errors.Join(errs...))
+	r.noteErrors(errs)
+	errs = []error{r.refillReserve()}
 	if holders {
 		errs = append(errs, r.saveHolders(), r.store.Chunks.WriteListings(false))
 		r.store.Rest()
@@ -114,19 +117,25 @@ func (r *Replica) keepUp() time.Time {
 		r.store.Rest()
 	}
 
+	r.noteErrors(errs)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, err := range errs {
-		r.diskError(err)
-	}
 	again := u.periodAt
-	if u.full {
+	if u.full || retry {
 		again = now.Add(retryTime)
 	}
 	if !u.holdersAt.IsZero() && u.holdersAt.Before(again) {
 		again = u.holdersAt
 	}
 	return again
+}
+
+func (r *Replica) noteErrors(errs []error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, err := range errs {
+		r.diskError(err)
+	}
 }
 
 // thinHistory forgets the replaced versions that have had their time.

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
+	"lockbox/internal/lane"
 )
 
 // A listing says where a finished pack's chunks lie, so that opening the store
@@ -127,6 +128,11 @@ func (c *Chunks) WriteListings(all bool) error {
 		return nil
 	}
 	contents := c.contents(packs...)
+	// A listing leaves out chunks that an interrupted collection has moved, so
+	// their new copies must be durable first.
+	if err := c.store.Commit(lane.Bulk); err != nil {
+		return err
+	}
 	for _, num := range packs {
 		listing := AppendRecord(nil, kindListing, func(b []byte) []byte {
 			for _, p := range contents[num] {

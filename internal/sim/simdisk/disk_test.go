@@ -74,8 +74,8 @@ func TestRetryingAFailedSyncSavesNothing(t *testing.T) {
 		t.Fatal("the sync did not fail")
 	}
 	must(0, errors.Join(fsys.Sync(f), fsys.SyncDir(".")))
-	if !bytes.Equal(must(disk.ReadFile(fsys, "f")), want) || bytes.Equal(must(disk.ReadFile(d.Synced().Mount(), "f")), want) {
-		t.Fatal("the cache should have every byte, and the disk should not")
+	if bytes.Equal(must(disk.ReadFile(fsys, "f")), want) || bytes.Equal(must(disk.ReadFile(d.Synced().Mount(), "f")), want) {
+		t.Fatal("the retry saved what the failure lost")
 	}
 }
 

@@ -62,6 +62,15 @@ func (n *inode) flush(serial int, keep func() bool) {
 	}
 }
 
+// reread drops from the cache whatever is neither synced nor pending.
+func (n *inode) reread() {
+	data := resize(slices.Clone(n.synced), len(n.data))
+	for _, c := range n.pending {
+		data = c.apply(data, func() bool { return true })
+	}
+	n.data = data
+}
+
 func (n *inode) settle(keep func() bool) { n.flush(n.serial, keep) }
 
 type file struct {

@@ -143,9 +143,10 @@ func (m *mount) Sync(files ...disk.File) error {
 		f := f.(*file)
 		if err := m.begin(Sync, f.name); err != nil {
 			if m.mount == m {
-				// As on Linux, pages that failed stay readable but count as
-				// clean, so a second fsync succeeds and saves nothing.
+				// Sectors that failed are forgotten, so a second sync succeeds
+				// and saves nothing.
 				f.flush(covered[i], func() bool { return m.rng.IntN(2) == 0 })
+				f.reread()
 			}
 			return err
 		}
