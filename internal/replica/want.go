@@ -225,7 +225,9 @@ func (r *Replica) handBack(q *request, failed mask, touched []*fetch) []*fetch {
 	for _, t := range q.fetches {
 		t.inFlight--
 		if t.stack = append(t.stack, q.ref); !here {
-			t.sources &^= failed
+			if t.sources &^= failed; t.sources == 0 {
+				r.fetcher.noteReplacement(r) // if it is replaced, only its header is left to pass on
+			}
 		}
 		if n := len(touched); n == 0 || touched[n-1] != t {
 			touched = append(touched, t)
