@@ -26,7 +26,7 @@ type runCommand struct {
 	Mount      bool       `xor:"mode" help:"Do the file operations through each device's mount."`
 	PerProcess int        `default:"250" help:"The most devices that share a process."`
 	Hubs       int        `default:"3" help:"How many hubs to run."`
-	Profile    bool       `help:"Write each process's CPU profile of the load, and its heap profile at the end of it, to --dir."`
+	Profile    bool       `help:"Write each process's CPU and heap profiles to --dir."`
 	Log        slog.Level `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
 
 	Hosts     []string  `group:"Across machines" placeholder:"HOST:PORT" help:"Every shard's address, in order. A shard also uses one port after its own for each of its processes. Anyone who reaches these can disturb the run."`

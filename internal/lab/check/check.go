@@ -43,7 +43,7 @@ type Violation struct {
 type Wait struct {
 	At, Took     time.Duration
 	Circle, Slot int
-	Op           int
+	Op           int // or -1
 }
 
 // Verdict is all that a record shows.
@@ -53,6 +53,8 @@ type Verdict struct {
 	// Synced, Floor and Readable are of the timed saves; Other is of the rest.
 	Synced, Floor, Readable, Other []Wait
 	Seen, Rewrapped                []Wait
+	// SeenInReach leaves out the members that were away at the time.
+	SeenInReach []Wait
 	// Healed is from when two members with different logs reach each other
 	// until their logs are the same.
 	Healed []Wait
@@ -134,6 +136,7 @@ func (v *Verdict) add(part *Verdict) {
 	v.Floor = append(v.Floor, part.Floor...)
 	v.Readable = append(v.Readable, part.Readable...)
 	v.Other = append(v.Other, part.Other...)
+	v.SeenInReach = append(v.SeenInReach, part.SeenInReach...)
 	v.Seen = append(v.Seen, part.Seen...)
 	v.Rewrapped = append(v.Rewrapped, part.Rewrapped...)
 	v.Healed = append(v.Healed, part.Healed...)

@@ -75,7 +75,7 @@ func (s *story) checkStretch(a, b int, from, to time.Duration, healed bool) {
 	times = slices.DeleteFunc(times, func(t time.Duration) bool { return t < from || t >= to })
 	slices.Sort(times)
 	if i := slices.IndexFunc(times, agree); healed && i > 0 {
-		s.Healed = append(s.Healed, Wait{At: from, Took: times[i] - from, Circle: s.Index, Slot: a})
+		s.Healed = append(s.Healed, Wait{At: from, Took: times[i] - from, Circle: s.Index, Slot: a, Op: -1})
 	}
 	for _, t := range times {
 		recent := func(step time.Duration) bool { return step <= t && t < step+agreeWithin }
@@ -129,18 +129,25 @@ func (s *story) timeEviction(step plan.Step) {
 	if !done {
 		at = step.At
 	}
-	seen := Wait{At: at, Circle: s.Index, Slot: step.On}
-	rewrapped := seen
+	seen := Wait{At: at, Circle: s.Index, Op: -1}
+	rewrapped, inReach := seen, seen
 	for slot := range s.Devices {
 		if s.Role(slot, at) != plan.Member {
 			continue
 		}
 		from := s.Meet(slot, step.By, at)
 		sawAt, cleanAt := s.devices[slot].progress(step)
-		seen.Took = max(seen.Took, s.waitOf(slot, step, from, sawAt))
+		took := s.waitOf(slot, step, from, sawAt)
+		if took > seen.Took {
+			seen.Took, seen.Slot = took, slot
+		}
+		if from == at {
+			inReach.Took = max(inReach.Took, took)
+		}
 		rewrapped.Took = max(rewrapped.Took, s.waitOf(slot, step, from, cleanAt))
 	}
 	s.Seen, s.Rewrapped = append(s.Seen, seen), append(s.Rewrapped, rewrapped)
+	s.SeenInReach = append(s.SeenInReach, inReach)
 	if rewrapped.Took > rewrapWithin {
 		s.fail(Rewrapped, "some member had not rewrapped within %v of the eviction of %s at %v", rewrapWithin, s.Name(step.On), at)
 	}

@@ -64,8 +64,10 @@ func Play(ctx context.Context, socket net.Listener, orders io.Reader, output io.
 	p.network = p.Network(p.plan, p.layout, p.clock)
 	p.obey(first)
 	go p.listen(decoder)
+	var profiling sync.WaitGroup
+	defer profiling.Wait()
 	if p.Profile {
-		go func() { p.check(p.profile(ctx)) }()
+		profiling.Go(func() { p.check(p.profile(ctx)) })
 	}
 
 	parties := p.layout.Parties(int(p.Seat.Shard))[p.Seat.Process]

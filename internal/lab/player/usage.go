@@ -32,18 +32,30 @@ func (p *player) recordUsage(ctx context.Context, name string, devices func() in
 	}
 }
 
-// profile writes the process's profiles when the load ends.
+// profile writes a CPU profile of the load, a heap profile at its end, and a
+// CPU profile of the time from then until the run has settled.
 func (p *player) profile(ctx context.Context) error {
-	var cpu, heap bytes.Buffer
 	if !p.clock.Until(ctx, 0) {
 		return nil
 	}
-	if err := pprof.StartCPUProfile(&cpu); err != nil {
+	name := filepath.Join(string(p.Dir), fmt.Sprint("process-", p.Seat.Process))
+	load := profileCPU(name+".load.prof", func() { p.clock.Until(ctx, p.Workload.Duration.Time()-time.Second) })
+	var heap bytes.Buffer
+	err := errors.Join(load, pprof.WriteHeapProfile(&heap), os.WriteFile(name+".heap.prof", heap.Bytes(), 0o600))
+	return errors.Join(err, profileCPU(name+".settle.prof", func() {
+		select {
+		case <-p.finish:
+		case <-ctx.Done():
+		}
+	}))
+}
+
+func profileCPU(path string, during func()) error {
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
 		return err
 	}
-	p.clock.Until(ctx, p.Workload.Duration.Time()-time.Second)
+	during()
 	pprof.StopCPUProfile()
-	name := filepath.Join(string(p.Dir), fmt.Sprint("process-", p.Seat.Process))
-	err := pprof.WriteHeapProfile(&heap)
-	return errors.Join(err, os.WriteFile(name+".cpu.prof", cpu.Bytes(), 0o600), os.WriteFile(name+".heap.prof", heap.Bytes(), 0o600))
+	return os.WriteFile(path, profile.Bytes(), 0o600)
 }

@@ -33,14 +33,15 @@ type Report struct {
 	Machines int             `json:"machines"`
 	Checks   map[string]bool `json:"checks"`
 
-	Synced    Spread `json:"synced_ms"`
-	Floor     Spread `json:"floor_ms"`
-	Readable  Spread `json:"readable_ms"`
-	Other     Spread `json:"other_saves_ms"`
-	Seen      Spread `json:"seen_ms"`
-	Rewrapped Spread `json:"rewrapped_ms"`
-	Healed    Spread `json:"healed_ms"`
-	Late      Spread `json:"generator_late_ms"`
+	Synced      Spread `json:"synced_ms"`
+	Floor       Spread `json:"floor_ms"`
+	Readable    Spread `json:"readable_ms"`
+	Other       Spread `json:"other_saves_ms"`
+	Seen        Spread `json:"seen_ms"`
+	SeenInReach Spread `json:"seen_in_reach_ms"`
+	Rewrapped   Spread `json:"rewrapped_ms"`
+	Healed      Spread `json:"healed_ms"`
+	Late        Spread `json:"generator_late_ms"`
 
 	Operations   int               `json:"operations"`
 	Misses       int               `json:"misses"`
@@ -50,6 +51,8 @@ type Report struct {
 	SomeErrors   []string          `json:"first_errors"`
 	SomeFailures []check.Violation `json:"first_violations"`
 	Slowest      []string          `json:"slowest_saves"`
+	SlowestSeen  []string          `json:"slowest_seen"`
+	SlowestHeals []string          `json:"slowest_heals"`
 	Approximated []string          `json:"approximated"`
 	Timeline     []Period          `json:"timeline"`
 	Usage        Usage             `json:"usage"`
@@ -80,10 +83,12 @@ func New(v *check.Verdict, shards []*record.Shard, outside check.Outside) *Repor
 	r := &Report{
 		Workload: v.Plan.Name, Seed: v.Plan.Seed, Circles: len(v.Plan.Circles), Machines: len(shards), Checks: map[string]bool{},
 		Synced: spread(v.Synced), Floor: spread(v.Floor), Readable: spread(v.Readable), Other: spread(v.Other),
-		Seen: spread(v.Seen), Rewrapped: spread(v.Rewrapped), Healed: spread(v.Healed), Late: spread(v.Late),
+		Seen: spread(v.Seen), SeenInReach: spread(v.SeenInReach),
+		Rewrapped: spread(v.Rewrapped), Healed: spread(v.Healed), Late: spread(v.Late),
 		Operations: v.Ops, Misses: v.Misses, Refusals: v.Refusals, Errors: len(v.Errors), Violations: len(v.Violations),
-		SomeErrors: first(v.Errors), Slowest: slowest(v), Approximated: approximations(v, shards[0].Run),
-		Usage: usage(shards, v.Plan.Duration.Time()), verdict: v, outside: outside,
+		SomeErrors: first(v.Errors), Slowest: slowest(v.Plan, v.Synced), SlowestSeen: slowest(v.Plan, v.Seen), SlowestHeals: slowest(v.Plan, v.Healed),
+		Approximated: approximations(v, shards[0].Run),
+		Usage:        usage(shards, v.Plan.Duration.Time()), verdict: v, outside: outside,
 	}
 	for _, c := range v.Plan.Circles {
 		r.Devices += c.Devices
@@ -141,16 +146,18 @@ func split(waits []check.Wait, step, end time.Duration) [][]check.Wait {
 	return steps
 }
 
-// slowest names the timed saves to look up in the record.
-func slowest(v *check.Verdict) []string {
-	waits := slices.Clone(v.Synced)
+// slowest names the longest waits, to be looked up in the record.
+func slowest(p *plan.Plan, waits []check.Wait) []string {
+	waits = slices.Clone(waits)
 	slices.SortStableFunc(waits, func(a, b check.Wait) int { return cmp.Compare(b.Took, a.Took) })
 	lines := []string{}
 	for _, w := range first(waits) {
-		c := v.Plan.Circles[w.Circle]
-		op := c.Ops()[w.Op-c.Files]
-		line := fmt.Sprintf("%s ms: circle %d, operation %d, %s of %d bytes on %s at %.3f s",
-			figure(millis(w.Took)), w.Circle, w.Op, op.Verb, op.Bytes, c.Name(w.Slot), w.At.Seconds())
+		c := p.Circles[w.Circle]
+		line := fmt.Sprintf("%s ms from %.3f s: circle %d, %s", figure(millis(w.Took)), w.At.Seconds(), w.Circle, c.Name(w.Slot))
+		if w.Op >= 0 {
+			op := c.Ops()[w.Op-c.Files]
+			line += fmt.Sprintf(", operation %d, %s of %d bytes", w.Op, op.Verb, op.Bytes)
+		}
 		if c.Scene != nil {
 			line += " (" + c.Scene.Name + ")"
 		}
