@@ -169,6 +169,7 @@ var causes = []struct {
 	{transfer.ErrBadStream, http.StatusBadRequest, CodeBadRequest, ""},
 	{io.ErrUnexpectedEOF, http.StatusBadRequest, CodeBadRequest, "the request was cut short"},
 	{syscall.ELOOP, http.StatusConflict, "is-link", "it is a link, and `lockbox ls -l` shows where to"},
+	{syscall.EBUSY, http.StatusBadRequest, CodeBadRequest, "the top of the folder cannot be moved or deleted"},
 	{syscall.ENOSPC, http.StatusInsufficientStorage, "no-space", ""},
 	{syscall.ENOTEMPTY, http.StatusConflict, "not-empty", ""},
 	{syscall.EISDIR, http.StatusConflict, "is-directory", ""},
@@ -185,6 +186,9 @@ func explain(err error) (status int, failure *Error) {
 			return http.StatusGatewayTimeout, failure
 		}
 		return http.StatusBadRequest, failure
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok && pathErr.Path == "" {
+		pathErr.Path = "/"
 	}
 	for _, cause := range causes {
 		if errors.Is(err, cause.err) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -8,8 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
-	"text/tabwriter"
+	"unicode/utf8"
 
 	"lockbox/internal/api"
 	"lockbox/internal/text"
@@ -85,19 +85,28 @@ func (e *env) notef(format string, args ...any) {
 
 // table prints rows in aligned columns. Cells cannot control the terminal.
 func (e *env) table(header []string, rows [][]string) {
-	var out strings.Builder
-	columns := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
-	for _, row := range append([][]string{header}, rows...) {
-		cells := make([]string, len(row))
+	rows = append([][]string{header}, rows...)
+	var widths []int
+	for _, row := range rows {
+		widths = append(widths, make([]int, max(0, len(row)-len(widths)))...)
 		for i, cell := range row {
-			cells[i] = text.Safe(cell)
-		}
-		if len(cells) > 0 {
-			_, _ = fmt.Fprintln(columns, strings.TrimRight(strings.Join(cells, "\t"), "\t"))
+			widths[i] = max(widths[i], utf8.RuneCountInString(text.Safe(cell)))
 		}
 	}
-	_ = columns.Flush() // A Builder takes every write.
-	_, _ = io.WriteString(e.stdout, out.String())
+	out := bufio.NewWriter(e.stdout)
+	defer out.Flush()
+	for _, row := range rows {
+		for len(row) > 0 && row[len(row)-1] == "" {
+			row = row[:len(row)-1]
+		}
+		for i, cell := range row {
+			if i < len(row)-1 {
+				_, _ = fmt.Fprintf(out, "%-*s  ", widths[i], text.Safe(cell))
+			} else {
+				_, _ = fmt.Fprintln(out, text.Safe(cell))
+			}
+		}
+	}
 }
 
 // logger returns the log of a command that runs until it is stopped.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -22,7 +23,14 @@ type getCmd struct {
 
 func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if c.Local == "-" {
-		return (&catCmd{Path: c.Path}).Run(ctx, e, client)
+		return copyOut(ctx, client, c.Path, "", e.stdout)
+	}
+	if isStream(c.Local) {
+		f, err := os.OpenFile(c.Local, os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(copyOut(ctx, client, c.Path, "", f), f.Close())
 	}
 	return e.extract(ctx, client.GetTree(ctx, c.Path), c.Path, c.Local, func(ctx context.Context) (total int64) {
 		entries, _ := client.List(ctx, c.Path, true) // Without a total there is only no bar.
@@ -56,18 +64,30 @@ func isDir(local string) bool {
 	return err == nil && info.IsDir()
 }
 
+// isStream reports whether a local path is to be written to, and not replaced:
+// a device, a pipe, or a name such as /dev/stdout wherever it leads.
+func isStream(local string) bool {
+	info, err := os.Stat(local)
+	dir := filepath.Dir(local)
+	return err == nil && !info.IsDir() && (!info.Mode().IsRegular() || dir == "/dev" || dir == "/dev/fd")
+}
+
 type catCmd struct {
 	Path    string `arg:"" help:"A file in the folder."`
 	Version string `placeholder:"ID" help:"Print this version from the file's history."`
 }
 
 func (c *catCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	content, err := client.Open(ctx, c.Path, c.Version)
+	return copyOut(ctx, client, c.Path, c.Version, e.stdout)
+}
+
+func copyOut(ctx context.Context, client *api.Client, path, version string, to io.Writer) error {
+	content, err := client.Open(ctx, path, version)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	_, err = io.CopyBuffer(struct{ io.Writer }{e.stdout}, content, make([]byte, 256<<10))
+	_, err = io.CopyBuffer(struct{ io.Writer }{to}, content, make([]byte, 256<<10))
 	return err
 }
 

@@ -21,6 +21,10 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	}
 	return e.result(s, func() {
 		e.printf("%s\n", verdict(s))
+		if s.State != "member" && s.State != "catching-up" {
+			e.table(nil, [][]string{{"Device", fmt.Sprintf("%s (%s)", s.Name, short(s.Device))}, {"Epoch", s.Epoch}})
+			return
+		}
 		peers := fmt.Sprintf("%d, with %d of the others online", len(s.Members), s.PeersOnline)
 		if s.PeersOnline == 0 && len(s.Members) > 1 {
 			peers += "; last heard from one " + text.Ago(s.LastHeard, time.Now())
@@ -62,6 +66,8 @@ func verdict(s api.Status) string {
 		return "Catching up: this device does not have the whole folder yet."
 	case s.State != "member":
 		return "This device is out of its circle (" + s.State + "). Its files are kept: see `lockbox join` and `lockbox export`."
+	case s.Files == 0 && s.UnsyncedChanges == 0 && s.Unsynced == 0:
+		return "Safe to close the lid: the folder is empty."
 	case s.Unsynced == 0 && s.UnsyncedChanges == 0:
 		return "Safe to close the lid: every file is on at least two devices."
 	case len(s.Members) == 1:

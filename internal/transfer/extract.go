@@ -102,7 +102,7 @@ func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, e
 	case top.Path != ".":
 		return leaf{}, fmt.Errorf("the tree starts at %s, not at its top", top.Path)
 	case existed && !isDir && !info.Mode().IsRegular():
-		return leaf{}, fmt.Errorf("%s is not a file or directory: use `lockbox cat` to write to it", target)
+		return leaf{}, fmt.Errorf("%s is not a file or directory", target)
 	case !top.Mode.IsDir() && !isDir && !os.IsPathSeparator(target[len(target)-1]):
 		rootPath, name = filepath.Dir(target), filepath.Base(target)
 	}
