@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
+	"lockbox/internal/org"
 	"lockbox/internal/store"
 )
 
@@ -50,7 +52,7 @@ func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
 
 // recoverLog returns the union of the two copies. One that is damaged is made
 // good from the other, which is as new but for a crash between their writes.
-func recoverLog(cfg Config) (*circle.Log, error) {
+func recoverLog(cfg Config, reserve *store.Reserve) (*circle.Log, error) {
 	if err := cfg.Disk.Mkdir(path.Dir(logName)); err != nil {
 		return nil, err
 	}
@@ -62,13 +64,32 @@ func recoverLog(cfg Config) (*circle.Log, error) {
 	}
 	log, err := ReadLog(cfg.Disk, cfg.Circle)
 	copied, copyErr := readLog(cfg.Disk, logCopyName(cfg.Tenure), cfg.Circle)
+	union := log
 	switch {
 	case copyErr != nil || copied.Len() == 0:
-		return log, err
-	case err != nil:
-		return copied, nil
+	case err != nil && !errors.Is(err, org.ErrNewer):
+		union, err = copied, nil
+	case err == nil:
+		union, err = log.Merge(copied.Since(log.Heads()))
 	}
-	return log.Merge(copied.Since(log.Heads()))
+	if errors.Is(copyErr, org.ErrNewer) {
+		err = copyErr
+	}
+	// What this run acts on must survive the loss of either copy.
+	if err == nil && union.Len() > 0 && (log == nil || copied == nil || log.Epoch() != copied.Epoch()) {
+		err = writeLogs(cfg, reserve, union)
+	}
+	return union, err
+}
+
+func writeLogs(cfg Config, reserve *store.Reserve, log *circle.Log) error {
+	data := log.Marshal()
+	for _, name := range []string{logName, logCopyName(cfg.Tenure)} {
+		if err := reserve.ForEviction(func() error { return disk.WriteFile(cfg.Disk, name, data) }); err != nil {
+			return fmt.Errorf("write the membership log: %w", err)
+		}
+	}
+	return nil
 }
 
 // Log returns the log as this device has seen it.
@@ -96,18 +117,12 @@ func (r *Replica) extendLog(extend func(*circle.Log) (*circle.Log, error)) error
 	if log == old {
 		return refused
 	}
-	data := log.Marshal()
-	var err error
-	for _, name := range []string{logName, logCopyName(r.cfg.Tenure)} {
-		if err == nil {
-			err = r.store.Reserve.ForEviction(func() error { return disk.WriteFile(r.cfg.Disk, name, data) })
-		}
-	}
+	err := writeLogs(r.cfg, &r.store.Reserve, log)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {
 		// Carrying on would mean sealing for a device known to be evicted.
-		r.stop(fmt.Errorf("write the membership log: %w", err))
+		r.stop(err)
 		return r.err
 	}
 	r.diskError(nil)

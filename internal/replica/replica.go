@@ -107,7 +107,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.log, err = recoverLog(cfg); err == nil {
+	if r.log, err = recoverLog(cfg, &r.store.Reserve); err == nil {
 		err = r.load()
 	}
 	if err != nil {

@@ -97,7 +97,10 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 		if !live {
 			continue
 		}
-		var err error
+		err := c.store.Reserve.protect()
+		if err != nil {
+			return err
+		}
 		if buf, _, err = c.series.read(p.Loc, buf[:0]); errors.Is(err, ErrDamaged) {
 			c.drop(p.key, p.Loc)
 			return err

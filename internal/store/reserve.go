@@ -28,6 +28,8 @@ func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 type Reserve struct {
 	fs    disk.FS
 	short atomic.Bool
+	// spending counts the writes that space has just been given up for.
+	spending atomic.Int32
 
 	mu   sync.Mutex
 	size int64
@@ -87,11 +89,24 @@ func (r *Reserve) Refill(indexBytes int64) error {
 func (r *Reserve) holdFloor() error {
 	if r.size >= r.floor {
 		return nil
+	} else if r.spending.Load() > 0 {
+		return errFull
 	}
 	if err := r.resize(r.floor); err != nil {
 		return errors.Join(err, r.resize(r.size))
 	}
 	return nil
+}
+
+// protect is called before a write that a full disk allows, but that must not
+// take the evictions' part.
+func (r *Reserve) protect() error {
+	if !r.short.Load() {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.holdFloor()
 }
 
 // ForEviction runs write, and if the disk is full, again with the whole
@@ -106,6 +121,8 @@ func (r *Reserve) spend(all bool, write func() error) error {
 	if !IsFull(err) {
 		return err
 	}
+	r.spending.Add(1)
+	defer r.spending.Add(-1)
 	r.short.Store(true)
 	r.mu.Lock()
 	keep := min(r.size, r.floor)
