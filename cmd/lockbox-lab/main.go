@@ -15,6 +15,7 @@ import (
 // context.Context, which ends on an interrupt.
 type commands struct {
 	Sim        simCommand        `cmd:"" help:"Check the promises on a fake clock, network and disk."`
+	Mutate     mutateCommand     `cmd:"" help:"Break the product on purpose, and see that the simulator notices."`
 	Run        runCommand        `cmd:"" help:"Run a workload with its faults, and check every promise."`
 	Judge      judgeCommand      `cmd:"" help:"Check the records of a run again."`
 	Play       playCommand       `cmd:"" hidden:""`

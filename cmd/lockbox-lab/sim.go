@@ -20,6 +20,7 @@ type simCommand struct {
 	EveryWrite  bool   `help:"Run each seed again for each of its disk changes, with a power cut there."`
 	Workers     int    `help:"Schedules to run at once. Default: one for each core."`
 	MaxFailures int    `default:"20" help:"Stop after this many failures; 0 for no limit."`
+	Only        string `hidden:"" help:"Report failures of this check alone."`
 	JSON        bool   `name:"json" help:"Print the report as JSON."`
 	Trace       bool   `help:"Replay the first seed alone, and print all that happens."`
 	CrashAt     int    `help:"Replay the first seed alone, with a power cut at this disk change."`
@@ -38,7 +39,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(1000)
 	report := sim.Sweep{
 		First: c.Seed, Seeds: c.Seeds, Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)),
-		EveryWrite: c.EveryWrite, MaxFailures: c.MaxFailures,
+		EveryWrite: c.EveryWrite, MaxFailures: c.MaxFailures, Only: sim.Check(c.Only),
 	}.Run(ctx)
 	if c.JSON {
 		if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {

@@ -37,20 +37,22 @@ func (w *world) settle() {
 		w.start(d)
 	}
 	healed := w.now
-	await := func(limit time.Duration, check func() *problem) {
-		for wait := 2 * time.Second; w.failure == nil; wait += wait / 2 {
-			w.run(min(wait, healed+limit-w.now))
-			if p := check(); p == nil {
-				return
-			} else if w.now >= healed+limit {
-				w.fail(p.check, "%s", p.detail)
-			}
-		}
-	}
-	await(agreeWithin, w.checkAgreed)
-	await(settleWithin, w.checkSettled)
+	w.await(healed+agreeWithin, w.checkAgreed)
+	w.await(healed+settleWithin, w.checkSettled)
 	for _, d := range w.devices {
 		w.checkOpaque(d)
+	}
+}
+
+// await runs the world until a check holds, and fails it at the deadline.
+func (w *world) await(deadline time.Duration, check func() *problem) {
+	for wait := 2 * time.Second; w.failure == nil; wait += wait / 2 {
+		w.run(min(wait, deadline-w.now))
+		if p := check(); p == nil {
+			return
+		} else if w.now >= deadline {
+			w.fail(p.check, "%s", p.detail)
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ var actions = []action{
 	{3, false, (*world).read},
 
 	{3, true, (*world).join},
-	{5, true, (*world).rejoin},
+	{8, false, (*world).rejoin},
 	{3, true, (*world).evict},
 	{2, true, (*world).adminEvict},
 	{1, true, (*world).leave},

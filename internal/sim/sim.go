@@ -8,7 +8,7 @@
 //	world.go, process.go            the event queue, and a device's shell
 //	network.go, hub.go              links, dialling and a hub
 //	script.go                       what happens, with saves.go, members.go,
-//	                                faults.go and thief.go
+//	                                faults.go, thief.go and epilogue.go
 //	watch.go, ledger.go, final.go   the checks, during the run and at its end
 package sim
 
@@ -80,6 +80,7 @@ func Run(s Schedule, trace io.Writer) Result {
 		w.found()
 		w.play()
 		w.settle()
+		w.epilogue()
 	}()
 	return Result{w.failure, w.digest, w.diskChanges, w.counts}
 }

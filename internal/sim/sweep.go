@@ -22,6 +22,8 @@ type Sweep struct {
 	EveryWrite bool
 	// MaxFailures, unless zero, ends the sweep early.
 	MaxFailures int
+	// Only, unless empty, has failures of other checks ignored.
+	Only Check
 }
 
 // A Report sums up a Sweep.
@@ -45,7 +47,7 @@ func (s Sweep) Run(ctx context.Context) Report {
 		for what, n := range r.Counts {
 			report.Counts[what] += n
 		}
-		if r.Failure != nil {
+		if r.Failure != nil && (s.Only == "" || s.Only == r.Failure.Check) {
 			if report.Failures = append(report.Failures, r.Failure); len(report.Failures) == s.MaxFailures {
 				stop()
 			}

@@ -99,27 +99,38 @@ func (d *Disk) restore(names map[string]*inode) {
 	d.names, d.renames = map[string]*inode{}, nil
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		if n := names[name]; name == "." || d.hasParent(name) {
-			d.names[name] = &inode{dir: n.dir, data: slices.Clone(n.synced), synced: slices.Clone(n.synced)}
+			d.names[name] = &inode{dir: n.dir, data: n.synced.clone(), synced: n.synced.clone()}
 		}
 	}
 	d.durable = maps.Clone(d.names)
 }
 
-// Files yields each file's name and bytes as a program would read them.
+// Files yields each file's name and bytes as a program would read them, less
+// any zeros at the end that were never written.
 func (d *Disk) Files() iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for _, name := range slices.Sorted(maps.Keys(d.names)) {
-			if n := d.names[name]; !n.dir && !yield(name, n.data) {
+			if n := d.names[name]; !n.dir && !yield(name, n.data.bytes) {
 				return
 			}
 		}
 	}
 }
 
+// Rot flips a bit in a random synced byte, and returns the file's name. It
+// takes effect at the next CutPower.
+func (d *Disk) Rot() string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.durable)), func(name string) bool { return len(d.durable[name].synced.bytes) == 0 })
+	name := names[d.rng.IntN(len(names))]
+	data := d.durable[name].synced.bytes
+	data[d.rng.IntN(len(data))] ^= 1 << d.rng.IntN(8)
+	return name
+}
+
 // Used returns the bytes in all files.
 func (d *Disk) Used() (n int64) {
 	for _, file := range d.names {
-		n += int64(len(file.data))
+		n += int64(file.data.size)
 	}
 	return n
 }

@@ -12,8 +12,8 @@ const sector = 128
 
 type inode struct {
 	dir     bool
-	data    []byte
-	synced  []byte
+	data    image
+	synced  image
 	pending []change // from synced to data, oldest first
 	serial  int      // of the newest change
 }
@@ -25,24 +25,33 @@ type change struct {
 	data   []byte
 }
 
-func resize(b []byte, size int) []byte {
-	if size <= len(b) {
-		return b[:size]
-	}
-	return append(b, make([]byte, size-len(b))...)
+// An image is a file's contents: some bytes, and then zeros up to its size.
+// Every store reserves far more space than a simulation writes.
+type image struct {
+	bytes []byte
+	size  int
+}
+
+func (m image) clone() image { return image{slices.Clone(m.bytes), m.size} }
+
+func (m image) resize(size int) image { return image{m.bytes[:min(size, len(m.bytes))], size} }
+
+func (m image) write(at int, data []byte) image {
+	m.bytes = append(m.bytes, make([]byte, max(0, at+len(data)-len(m.bytes)))...)
+	copy(m.bytes[at:], data)
+	return image{m.bytes, max(m.size, len(m.bytes))}
 }
 
 // apply makes the parts of a change that keep chooses. A sector that is lost
 // before one that is kept reads as it did before, or as zeros.
-func (c change) apply(b []byte, keep func() bool) []byte {
+func (c change) apply(b image, keep func() bool) image {
 	if c.data == nil && keep() {
-		return resize(b, c.offset)
+		return b.resize(c.offset)
 	}
 	for at, end := c.offset, c.offset+len(c.data); at < end; {
 		next := min(end, (at/sector+1)*sector)
 		if keep() {
-			b = resize(b, max(len(b), next))
-			copy(b[at:next], c.data[at-c.offset:])
+			b = b.write(at, c.data[at-c.offset:next-c.offset])
 		}
 		at = next
 	}
@@ -64,7 +73,7 @@ func (n *inode) flush(serial int, keep func() bool) {
 
 // reread drops from the cache whatever is neither synced nor pending.
 func (n *inode) reread() {
-	data := resize(slices.Clone(n.synced), len(n.data))
+	data := n.synced.clone().resize(n.data.size)
 	for _, c := range n.pending {
 		data = c.apply(data, func() bool { return true })
 	}
@@ -83,7 +92,8 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.mount.alive(f.name); err != nil {
 		return 0, err
 	}
-	n := copy(p, f.data[min(int(offset), len(f.data)):])
+	n := min(len(p), max(0, f.data.size-int(offset)))
+	clear(p[copy(p, f.data.bytes[min(int(offset), len(f.data.bytes)):]):n])
 	if n < len(p) {
 		return n, io.EOF
 	}
@@ -106,7 +116,7 @@ func (f *file) Allocate(size int64) error {
 		return err
 	}
 	size, err := f.fit(size)
-	if size > int64(len(f.data)) {
+	if size > int64(f.data.size) {
 		f.change(int(size), nil)
 	}
 	return err
@@ -115,7 +125,7 @@ func (f *file) Allocate(size int64) error {
 // fit returns how far towards a size the file can grow.
 func (f *file) fit(size int64) (int64, error) {
 	if m := f.mount; m.Full > 0 {
-		if limit := int64(len(f.data)) + max(0, m.Full-m.Used()); size > limit {
+		if limit := int64(f.data.size) + max(0, m.Full-m.Used()); size > limit {
 			return limit, failure(f.name, syscall.ENOSPC)
 		}
 	}
@@ -130,6 +140,6 @@ func (f *file) Truncate(size int64) error {
 	return nil
 }
 
-func (f *file) Size() (int64, error) { return int64(len(f.data)), f.mount.alive(f.name) }
+func (f *file) Size() (int64, error) { return int64(f.data.size), f.mount.alive(f.name) }
 func (f *file) WriteBack(_, _ int64) {}
 func (f *file) Close() error         { return nil }

@@ -1,0 +1,21 @@
+package mutate
+
+import (
+	"go/parser"
+	"go/token"
+	"testing"
+)
+
+// Building every mutant takes minutes, so that is left to lockbox-lab mutate.
+// This keeps the list from rotting as the product changes.
+func TestMutationsStillApply(t *testing.T) {
+	for _, m := range All() {
+		path, source, err := m.Apply("../..")
+		if err == nil {
+			_, err = parser.ParseFile(token.NewFileSet(), path, source, 0)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
