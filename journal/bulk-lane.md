@@ -57,6 +57,13 @@ before each large save. And a session would have two sockets to pair, settle and
 
 If lossy links turn out to be common, own and steered is the design to go back to.
 
+## Where the limit moved
+
+With real devices, 2 GB of large files left the sender out of credit three quarters of the time: one
+goroutine hashed and wrote every chunk. Staging four frames at once took three alternating runs from
+9.6, 7.4 and 9.4 s to 4.9, 6.7 and 5.7 s, at a load near 90. Reading the next frame while this one is
+encrypted gave 4.9, 6.3 and 5.2 s. That is within the noise, so it was not committed.
+
 ## Wrong turns
 
 - **Taking turns.** Urgent frames first shared a fair lock with bulk pieces. With a fixed window and a

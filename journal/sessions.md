@@ -42,9 +42,27 @@ A silent partition gives no signal when it ends, so without a hub someone has to
   drops to 30 s. A device that comes back dials by itself, so only a longer silent partition pays, and it
   still heals within the promised minute.
 
-One 2 s timer for each device drives heartbeats, the check for a sleep and the check for new addresses.
-Polling the addresses is one portable call, where change notices need different code on three systems.
-It is skipped when the device listens on one given address, as simulated ones do.
+`TestSilentPartition` (build tag `long`) forks a circle of real processes for three minutes. In twelve
+runs, half with hubs, they agreed 51 to 303 ms after the heal. That is far under the 3 s pace, probably
+because several pairs are knocking and the kernel repeats each knock. The fake-clock test, where a dial
+begun during the cut never connects, holds the 6 s. On paper the worst case is a cut of just over 6 s:
+too short to be suspected, and TCP's next try comes about 6.4 s after it.
+
+## What idling costs
+
+A Go process pays a few hundred microseconds just to wake on a timer, so wake-ups are the cost. One
+timer for each device drives all heartbeats and the check for a sleep. At first it ran every 2 s and also
+polled the machine's addresses, which is one portable call. Now it runs every 4 s, and Linux gives notice
+of a new address by netlink, which is also quicker.
+
+CPU of a whole idle process in a circle of four, in ms a minute. Both versions ran at the same time on a
+heavily loaded machine.
+
+| | 2 s and polling | 4 s and netlink |
+|---|---|---|
+| Listening on one address | 41 | 34 |
+| On all addresses, with mDNS | 48 | 37 |
+| The same, with a member lately gone | 70 | 58 |
 
 ## What a socket may still send
 
