@@ -25,9 +25,9 @@ type Item struct {
 
 // An import holds at most importDepth batches, each under batchBytes+smallFile.
 const (
-	importDepth = 6
-	batchItems  = 256
-	batchBytes  = 2 << 20
+	importDepth = 8
+	batchItems  = 128
+	batchBytes  = 1 << 20
 	smallFile   = 1 << 20
 )
 

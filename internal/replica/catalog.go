@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"math/bits"
 	"slices"
@@ -63,10 +64,18 @@ func (e *entry) have(offer bool) protocol.Have {
 
 func (e *entry) deletion() bool { return e.Kind == folder.Deleted || e.Kind == folder.DeletedDir }
 
-// byAge orders each run's versions as they were made, and different runs'
-// about so.
-func byAge(a, b *entry) int {
-	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Run, b.Run), cmp.Compare(a.Seq, b.Seq))
+func (e *entry) replacesAny() bool { return e.Place.N > 1 || len(e.Replaces) > 0 }
+
+// oldestFirst puts each run's versions in the order that they were made, and
+// different runs' about so. It drops repeats, and does not need the lock.
+func oldestFirst(entries []*entry) []*entry {
+	slices.SortFunc(entries, func(a, b *entry) int {
+		if a.Time != b.Time {
+			return cmp.Compare(a.Time, b.Time)
+		}
+		return bytes.Compare(a.ID[:], b.ID[:])
+	})
+	return slices.Compact(entries)
 }
 
 // catalog is every version that the device knows, and the folder they make.
@@ -128,24 +137,21 @@ func (c *catalog) dropHolder(e *entry, peer mask) {
 	}
 }
 
-// withHistory returns the entries and the kept versions behind them, oldest
-// first. It looks no further back than a version that is to be skipped.
+// withHistory adds the kept versions behind the entries, and looks no further
+// back than one that is to be skipped.
 func (c *catalog) withHistory(entries []*entry, skip func(*entry) bool) []*entry {
-	if c.tree.Past() > 0 {
-		listed := make(map[*entry]bool, len(entries))
-		for _, e := range entries {
-			listed[e] = true
+	added := map[*entry]bool{}
+	for i := 0; i < len(entries); i++ {
+		if !entries[i].replacesAny() {
+			continue
 		}
-		for i := 0; i < len(entries); i++ {
-			for _, v := range c.tree.Prior(&entries[i].Version) {
-				if p := c.of(v); p != nil && p.whole && !listed[p] && !skip(p) {
-					listed[p] = true
-					entries = append(entries, p)
-				}
+		for _, v := range c.tree.Prior(&entries[i].Version) {
+			if p := c.of(v); p != nil && p.whole && !added[p] && !skip(p) {
+				added[p] = true
+				entries = append(entries, p)
 			}
 		}
 	}
-	slices.SortStableFunc(entries, byAge)
 	return entries
 }
 

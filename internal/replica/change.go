@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"unique"
 
@@ -22,10 +23,16 @@ type author struct {
 	time int64
 }
 
-// Change makes versions from the drafts that plan returns, all or none. plan
-// runs under the lock, so what it saw is what they replace. They show at once,
-// and are on their way to the disk and the peers when Change returns. The
-// chunks that they add must be held by a Lease until then.
+// bulkStep is how many versions a bulk change makes in one hold of the lock.
+const bulkStep = 128
+
+// Change makes versions from the drafts that plan returns. plan runs under the
+// lock, so what it saw is what they replace. They show at once, and are on their
+// way to the disk and the peers when Change returns. The chunks that they add
+// must be held by a Lease until then.
+//
+// An urgent change is made whole or not at all. A large bulk one lets other work
+// in as it goes, and an error leaves its first drafts made.
 func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -33,9 +40,33 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 		return nil, err
 	}
 	drafts, err := plan(r.catalog.tree)
+	receipt := new(Receipt)
 	if err != nil || len(drafts) == 0 {
-		return new(Receipt), err
+		return receipt, err
 	}
+	if l == lane.Urgent || len(drafts) <= bulkStep {
+		return receipt, r.write(l, drafts, receipt)
+	}
+	lease := r.Lease(l)
+	for i := range drafts {
+		lease.Pin(drafts[i].Content) // history that a draft restores may expire meanwhile
+	}
+	defer lease.Release()
+	for step := range slices.Chunk(drafts, bulkStep) {
+		if err := r.write(l, step, receipt); err != nil {
+			return receipt, err
+		}
+		r.mu.Unlock()
+		runtime.Gosched()
+		r.mu.Lock()
+		if err := r.usable(); err != nil {
+			return receipt, err
+		}
+	}
+	return receipt, nil
+}
+
+func (r *Replica) write(l lane.Lane, drafts []folder.Draft, receipt *Receipt) error {
 	before := r.author
 	made, err := r.seal(drafts)
 	if err == nil {
@@ -43,12 +74,11 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 	}
 	if err != nil {
 		r.author = before
-		return nil, err
+		return err
 	}
-	receipt := &Receipt{Versions: make([]*folder.Version, len(made)), entries: make([]*entry, len(made))}
-	for i, o := range made {
+	for _, o := range made {
 		e := o.entry
-		receipt.Versions[i], receipt.entries[i] = &e.Version, e
+		receipt.Versions, receipt.entries = append(receipt.Versions, &e.Version), append(receipt.entries, e)
 		r.catalog.add(e)
 		r.show(e)
 		commit := lane.Bulk
@@ -67,7 +97,7 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 		}
 	}
 	r.signal(Progress)
-	return receipt, nil
+	return nil
 }
 
 // builtOnDamage reports whether e reuses chunks that this disk has lost, as

@@ -81,7 +81,7 @@ func newFlow(s *Session) *flow {
 	if thin := r.catalog.thinEntries(); len(thin) <= maxRepush {
 		backlog := slices.DeleteFunc(slices.Clone(thin), func(e *entry) bool { return !lacks(e) })
 		if backlog = r.catalog.withHistory(backlog, func(e *entry) bool { return !lacks(e) }); len(backlog) <= maxRepush {
-			for _, e := range backlog {
+			for _, e := range oldestFirst(backlog) {
 				f.push(e, time.Time{})
 			}
 		}

@@ -86,7 +86,7 @@ func (r *Replica) show(e *entry) {
 	e.shown, e.shownAt = true, uint32(now.Unix())
 	tree.SetNow(now.UnixNano())
 	tree.Show(&e.Version)
-	if e.Place.N > 1 || len(e.Replaces) > 0 {
+	if e.replacesAny() {
 		for _, v := range tree.Prior(&e.Version) {
 			if prior := r.catalog.of(v); prior != nil && prior.next == nil && e.next == nil && prior != e {
 				prior.next = e

@@ -29,7 +29,8 @@ type reconciler struct {
 	// lost is set if the peer lacks something that it once said it held.
 	lost bool
 
-	offers     []protocol.Have
+	offers     []*entry
+	unsorted   bool
 	offersDue  bool // the offers are complete, and their end is unsent
 	madeOffers bool
 	gotOffers  bool
@@ -101,21 +102,30 @@ func summarise(items []item, g protocol.Range) protocol.Summary {
 
 // appendReconciliation may let go of the lock for a while.
 func (f *flow) appendReconciliation(frame []byte) []byte {
+	r := f.session.r
 	for len(f.asks) > 0 && len(frame) < frameTarget {
 		frame = protocol.AppendAsk(frame, pop(&f.asks))
 	}
 	if n := min(len(f.answers), 1024); n > 0 {
-		r, answers, items := f.session.r, f.answers[:n], f.items
+		answers, items := f.answers[:n], f.items
 		f.answers = f.answers[n:]
-		r.mu.Unlock()
-		f.sortOnce()
-		for _, g := range answers {
-			frame = protocol.AppendSummary(frame, summarise(items, g))
-		}
-		r.mu.Lock()
+		frame = unlocked(r, func() []byte {
+			f.sortOnce()
+			for _, g := range answers {
+				frame = protocol.AppendSummary(frame, summarise(items, g))
+			}
+			return frame
+		})
 	}
-	for n := 0; n < 4*maxHaves && len(f.offers) > 0; n++ {
-		frame = protocol.AppendHave(frame, pop(&f.offers))
+	if offers := f.offers; f.unsorted {
+		f.unsorted = false
+		f.offers = unlocked(r, func() []*entry { return oldestFirst(offers) })
+	}
+	for n := 0; n < maxHaves && len(f.offers) > 0; {
+		if e := pop(&f.offers); e.durable {
+			frame = protocol.AppendHave(frame, e.have(true))
+			n++
+		}
 	}
 	if f.offersDue && len(f.offers) == 0 {
 		frame, f.offersDue = protocol.AppendOffered(frame), false
@@ -196,12 +206,8 @@ func (f *flow) makeOffers() {
 		}
 	}
 	held := func(e *entry) bool { return e.holders&f.slot != 0 && !f.lost }
-	for _, e := range c.withHistory(f.lacking, held) {
-		if e.durable {
-			f.offers = append(f.offers, e.have(true))
-		}
-	}
-	f.lacking, f.madeOffers, f.offersDue = nil, true, true
+	f.offers = c.withHistory(f.lacking, held)
+	f.lacking, f.unsorted, f.madeOffers, f.offersDue = nil, true, true, true
 	if f.lost {
 		f.session.r.saveHoldersSoon()
 	}

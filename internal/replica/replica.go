@@ -178,6 +178,13 @@ func (r *Replica) locked(f func()) {
 	f()
 }
 
+// unlocked lets go of the lock while f runs.
+func unlocked[T any](r *Replica, f func() T) T {
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	return f()
+}
+
 // usable says why the folder may not be read or written, if it may not.
 func (r *Replica) usable() error {
 	switch device, known := r.log.Device(r.self); {

@@ -15,7 +15,7 @@ const (
 	// A frame takes no more versions or chunks once it has this many bytes.
 	frameTarget = 384 << 10
 	// maxParcels and maxHaves bound the time that one frame holds the lock.
-	maxParcels = 128
+	maxParcels = 64
 	maxHaves   = 512
 )
 
@@ -43,6 +43,8 @@ func (p *shipment) addVersion(c *catalog, e *entry) {
 	next := parcel{entry: e}
 	if e.whole && e.Content.Stored() && e.Content.Size <= smallFile {
 		next.content = e.Content
+	}
+	if next.content.Stored() && e.replacesAny() {
 		for _, prior := range c.tree.Prior(&e.Version) {
 			if prior.Content.Size <= 2*smallFile {
 				next.bases = append(next.bases, prior.Content)
@@ -90,9 +92,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 		frame = f.gatherBulk(frame, &ship)
 	}
 	if len(ship.parcels) > 0 {
-		r.mu.Unlock()
-		frame = r.appendChunks(frame, ship.parcels)
-		r.mu.Lock()
+		frame = unlocked(r, func() []byte { return r.appendChunks(frame, ship.parcels) })
 	}
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
