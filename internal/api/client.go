@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"syscall"
 )
 
 // ErrNotRunning reports that nothing listens on a home's API socket.
@@ -67,8 +66,8 @@ func request(ctx context.Context, method, path string, query url.Values, body io
 // send returns a successful response, whose body the caller closes.
 func (c *Client) send(req *http.Request) (*http.Response, error) {
 	resp, err := c.RoundTrip(req)
-	switch {
-	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET), errors.Is(err, syscall.EPIPE):
+	switch broken, _ := errors.AsType[*net.OpError](err); {
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), broken != nil && broken.Op != "dial":
 		return nil, errors.New("the device stopped before it answered: see its log, and start it with `lockbox up`")
 	case err != nil:
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"lockbox/internal/circle"
@@ -40,15 +41,28 @@ type server struct {
 	mount  Mount // nil if there is none
 }
 
-// Serve answers calls on l until ctx ends. The mount may be nil.
+// Serve answers calls on l until ctx ends. When it returns, no call is using the
+// device any more. The mount may be nil.
 func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, log *slog.Logger) error {
 	s := &server{device: d, files: d.Files(), mount: mount}
+	ctx, stop := context.WithCancel(ctx)
+	var conns sync.WaitGroup
 	httpServer := &http.Server{
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				conns.Add(1)
+			case http.StateClosed:
+				conns.Done()
+			}
+		},
 		Handler:     s.routes(),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
-	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	defer conns.Wait()
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
 	if err := httpServer.Serve(l); ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}
@@ -170,6 +184,8 @@ var causes = []struct {
 	{io.ErrUnexpectedEOF, http.StatusBadRequest, CodeBadRequest, "the request was cut short"},
 	{syscall.ELOOP, http.StatusConflict, "is-link", "it is a link, and `lockbox ls -l` shows where to"},
 	{syscall.EBUSY, http.StatusBadRequest, CodeBadRequest, "the top of the folder cannot be moved or deleted"},
+	{context.Canceled, http.StatusServiceUnavailable, "stopped", "the device stopped"},
+	{net.ErrClosed, http.StatusServiceUnavailable, "stopped", "the device stopped"},
 	{syscall.ENOSPC, http.StatusInsufficientStorage, "no-space", ""},
 	{syscall.ENOTEMPTY, http.StatusConflict, "not-empty", ""},
 	{syscall.EISDIR, http.StatusConflict, "is-directory", ""},
