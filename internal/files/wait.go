@@ -39,7 +39,7 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 // Sync waits, as Wait does, until all that is here has reached level, and all
 // that online members hold is here.
 func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
-	_, err := f.wait(ctx, f.r.Barrier(), level, idle)
+	_, err := f.wait(ctx, f.r.Barrier(level), level, idle)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -30,6 +31,12 @@ func TestFullDisk(t *testing.T) {
 	w := proctest.New(t)
 	a := newDevice(t, w, "laptop")
 	must(t, os.Symlink(disk, a.Home))
+	t.Cleanup(func() {
+		if t.Failed() {
+			stored, _ := exec.Command("ls", "-lR", disk).Output()
+			t.Logf("%s", stored)
+		}
+	})
 	a.Init()
 	a.up()
 	a.write("old", "old")

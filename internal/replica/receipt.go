@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"iter"
+	"slices"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
@@ -111,9 +113,10 @@ type barrier struct {
 	answered bool
 }
 
-// Barrier returns a receipt for all that is here now. Above Saved, it also
-// waits until all that online members hold now is here.
-func (r *Replica) Barrier() *Receipt {
+// Barrier returns a receipt for all that is here now, to be waited on at the
+// given level. Above Saved, it also waits until all that online members hold
+// now is here.
+func (r *Replica) Barrier(level Level) *Receipt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.peers.pings++
@@ -121,13 +124,21 @@ func (r *Replica) Barrier() *Receipt {
 		f.pingDue = true
 		f.wake(lane.Urgent)
 	}
-	return &Receipt{entries: r.below(All), barrier: &barrier{ping: r.peers.pings}}
+	receipt := &Receipt{barrier: &barrier{ping: r.peers.pings}}
+	if level == Synced {
+		// The usual wait, and the only one that a save through the mount has,
+		// must not cost a walk of the whole folder.
+		receipt.entries = r.lacking(level, slices.Values(r.catalog.thinEntries()))
+	} else {
+		receipt.entries = r.lacking(level, r.journal.all())
+	}
+	return receipt
 }
 
-// below returns the current versions that lack a level.
-func (r *Replica) below(level Level) (entries []*entry) {
+// lacking returns the current versions among those given that lack a level.
+func (r *Replica) lacking(level Level, among iter.Seq[*entry]) (entries []*entry) {
 	online := r.peers.online()
-	for e := range r.journal.all() {
+	for e := range among {
 		if e.whole && e.next == nil && r.atLevel(e, level, online) == nil && !r.catalog.replaced(e) {
 			entries = append(entries, e)
 		}
@@ -139,7 +150,7 @@ func (r *Replica) below(level Level) (entries []*entry) {
 func (r *Replica) Settled(level Level) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.below(level)) == 0
+	return len(r.lacking(level, r.journal.all())) == 0
 }
 
 func (r *Replica) crossed(b *barrier) bool {

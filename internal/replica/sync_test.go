@@ -128,7 +128,7 @@ func TestBarrierWaitsForWhatPeersHold(t *testing.T) {
 	data := random(4 << 20)
 	n[1].put("file", data)
 	n[1].Do(CommitBulk)
-	barrier := n[0].Barrier()
+	barrier := n[0].Barrier(Synced)
 	for _, ok := n[0].Reached(barrier, Synced); !ok; _, ok = n[0].Reached(barrier, Synced) {
 		if !w.step() {
 			t.Fatal("the barrier was never crossed")
