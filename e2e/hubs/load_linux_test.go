@@ -27,11 +27,12 @@ import (
 var (
 	loadCircles   = flag.Int("hub.circles", 40_000, "circles that BenchmarkHubs founds")
 	loadOnline    = flag.Int("hub.online", 17_000, "devices that it connects to one hub")
+	loadCores     = flag.Int("hub.cores", 4, "cores of each hub")
 	loadTrunk     = flag.Bool("hub.trunk", false, "carry the devices' connections over one socket a hub, instead of a descriptor each")
 	loadEvictions = flag.Int("hub.evictions", 1000, "evictions that it makes, at 1,000 a minute")
 )
 
-// hubLoad is three hub processes of four cores each, and a fleet of real hub
+// hubLoad is three hub processes, and a fleet of real hub
 // clients without files.
 type hubLoad struct {
 	*testing.B
@@ -116,7 +117,7 @@ func (l *hubLoad) start() {
 	var addrs []string
 	for i := range 3 {
 		hub := l.world.Node(fmt.Sprint("hub", i))
-		hub.Env = append(hub.Env, "GOMAXPROCS=4")
+		hub.Env = append(hub.Env, fmt.Sprint("GOMAXPROCS=", *loadCores))
 		l.hubs, addrs = append(l.hubs, hub), append(addrs, hub.Addr)
 	}
 	var err error
@@ -206,6 +207,17 @@ func (l *hubLoad) awaitDevices(holds func(*hubtest.Device) bool) {
 // connect starts three devices of many circles at the same instant, all on one hub.
 func (l *hubLoad) connect() {
 	l.pinned.Store(true)
+	storm, calm := context.WithCancel(l.Context())
+	slowest := make(chan time.Duration)
+	go func() { // How long does the storm hold up those who are connected?
+		var worst time.Duration
+		for ; storm.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			start := time.Now()
+			l.admin.Health(storm)
+			worst = max(worst, time.Since(start))
+		}
+		slowest <- worst
+	}()
 	l.timed("storm", func() {
 		for _, devices := range l.circles[:*loadOnline/3] {
 			for _, d := range devices[:3] {
@@ -215,9 +227,11 @@ func (l *hubLoad) connect() {
 		}
 		l.awaitDevices((*hubtest.Device).Connected)
 	})
+	calm()
+	l.report((<-slowest).Seconds()*1000, "storm-slowest-call-ms")
 	cpu := l.cpu()
-	time.Sleep(20 * time.Second)
-	l.report((l.cpu()-cpu)/20, "idle-hub-cores")
+	time.Sleep(8 * time.Second)
+	l.report((l.cpu()-cpu)/8, "idle-hub-cores")
 	l.reportMemory("online")
 }
 

@@ -3,7 +3,9 @@ package hub
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -13,14 +15,9 @@ import (
 	"lockbox/internal/org"
 )
 
-// In a reconnect storm, a bounded number of handshakes run at once, so that
-// evictions and heartbeats do not queue for a core behind thousands of them.
-// Whoever cannot have a turn soon is dropped before any work is done for it.
 const (
-	maxHandshakes = 512
-	turnWait      = 2 * time.Second
-	helloTimeout  = 5 * time.Second
-	acceptPause   = 100 * time.Millisecond
+	helloTimeout = 8 * time.Second
+	acceptPause  = 100 * time.Millisecond
 
 	backlog = 2 * wire.MaxFrame
 )
@@ -30,7 +27,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var conns sync.WaitGroup
 	defer conns.Wait()
-	turns := make(chan struct{}, maxHandshakes)
+	turns := make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0))
 	for {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -64,17 +61,18 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 
 // handshake returns the caller's key and hello, or a nil hello.
 func (s *server) handshake(ctx context.Context, raw net.Conn, turns chan struct{}) (*wire.Conn, [32]byte, wire.Message) {
-	select {
-	case turns <- struct{}{}:
-		defer func() { <-turns }()
-	case <-time.After(turnWait):
-		s.metrics.shed.Add(1)
-		return nil, [32]byte{}, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	secure, key, err := link.Server(ctx, raw, s.key, link.ProtoHub)
+	paced, err := takeTurn(raw, turns)
+	if err != nil {
+		if errors.Is(err, errNoTurn) {
+			s.metrics.shed.Add(1)
+		}
+		return nil, [32]byte{}, nil
+	}
+	defer paced.release()
+	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub)
 	if err != nil {
 		return nil, key, nil
 	}

@@ -23,17 +23,9 @@ const (
 	retryRound   = 1500 * time.Millisecond
 	eagerFor     = 5 * time.Minute
 	patientRound = 15 * time.Second
+	// shedPause follows a connection that an overloaded hub has dropped.
+	shedPause = 2 * time.Second
 )
-
-// retryPace returns the time between attempts for a device that has been
-// trying since start.
-func retryPace(start time.Time, hubs int) time.Duration {
-	round := retryRound
-	if time.Since(start) > eagerFor {
-		round = patientRound
-	}
-	return jitter(round / time.Duration(min(max(hubs, 2), 5)))
-}
 
 // Rank returns the hubs in the order that a circle's devices try them. It is
 // rendezvous hashing: a change in the list moves only the circles that it must.
@@ -48,16 +40,32 @@ func Rank(list *org.HubList, id circle.ID) []org.Hub {
 	})
 }
 
-// An outcome is news of one attempt: that it has reached the hub, or its end.
+// A search is the attempts to find one hub that answers. They start one after
+// another and may overlap, so a silent hub costs little.
+type search struct {
+	next    *time.Timer // starts an attempt
+	since   time.Time
+	round   int // attempts in the first round, which has no pauses
+	started int
+	running map[*attempt]bool
+	latest  *attempt
+}
+
+// An attempt is one try of one hub.
+type attempt struct {
+	hub     org.Hub
+	reached bool // its connection has been accepted
+}
+
+// An outcome is news of an attempt: that it has reached the hub, or its end.
 type outcome struct {
-	attempt    int
+	attempt    *attempt
 	attachment *attachment
 	err        error
 }
 
-// attach returns the first hub to answer. Attempts start one after another and
-// may overlap, so a silent hub costs little. If persistent, it goes round the
-// hubs until ctx ends.
+// attach returns the first hub to answer. If persistent, it goes round the hubs
+// until ctx ends.
 func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent bool) (*attachment, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -66,63 +74,101 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 		redial = nil
 	}
 	outcomes := make(chan outcome)
-	start, next := time.Now(), time.NewTimer(0)
-	defer next.Stop()
-	for started, running, round := 0, 0, len(hubs()); ; {
+	s := &search{next: time.NewTimer(0), since: time.Now(), round: len(hubs()), running: map[*attempt]bool{}}
+	defer s.next.Stop()
+	for {
 		select {
-		case <-next.C:
-			list := hubs()
-			if len(list) == 0 || started >= round && !persistent {
+		case <-s.next.C:
+			if !persistent && s.started >= s.round {
 				continue
 			}
-			hub, attempt := list[started%len(list)], started
-			c.tasks.Go(func() { c.attempt(ctx, hub, attempt, outcomes) })
-			if started, running = started+1, running+1; started < round {
-				next.Reset(unreachedStagger)
-			} else {
-				next.Reset(retryPace(start, round))
+			if a := s.start(hubs()); a != nil {
+				c.tasks.Go(func() { c.try(ctx, a, outcomes) })
 			}
 		case o := <-outcomes:
-			latest := o.attempt == started-1
-			switch {
-			case o.attachment != nil:
+			if o.attachment != nil {
 				return o.attachment, nil
-			case o.err == nil && latest:
-				next.Reset(reachedStagger)
-			case o.err != nil:
+			}
+			if s.note(o); o.err != nil {
 				c.update(func() { c.err = o.err })
-				if running--; running == 0 && started >= round && !persistent {
-					return nil, o.err
-				}
-				if latest && started < round {
-					next.Reset(0)
-				} else if latest {
-					next.Reset(retryPace(start, round))
-				}
+			}
+			if !persistent && len(s.running) == 0 && s.started >= s.round {
+				return nil, o.err
 			}
 		case <-redial:
-			start, started, round = time.Now(), 0, len(hubs())
-			next.Reset(0)
+			clear(s.running) // They were made on the old network.
+			s.since, s.started, s.round = time.Now(), 0, len(hubs())
+			s.next.Reset(0)
 		case <-ctx.Done():
 			return nil, errors.Join(ctx.Err(), ErrNoHub)
 		}
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, hub org.Hub, number int, outcomes chan<- outcome) {
+// start returns the next attempt, or nil if it is the turn of a hub that still
+// has one in hand: a second would only add to that hub's load.
+func (s *search) start(hubs []org.Hub) *attempt {
+	if len(hubs) == 0 {
+		return nil
+	}
+	a := &attempt{hub: hubs[s.started%len(hubs)]}
+	if s.started++; s.started < s.round {
+		s.next.Reset(unreachedStagger)
+	} else {
+		s.next.Reset(s.pace())
+	}
+	for other := range s.running {
+		if other.hub == a.hub && other.reached {
+			return nil
+		}
+	}
+	s.running[a], s.latest = true, a
+	return a
+}
+
+func (s *search) note(o outcome) {
+	if o.err == nil {
+		o.attempt.reached = true
+	} else {
+		delete(s.running, o.attempt)
+	}
+	_, explained := errors.AsType[*wire.Refusal](o.err)
+	switch {
+	case o.attempt != s.latest:
+	case o.err == nil:
+		s.next.Reset(reachedStagger)
+	case s.started < s.round:
+		s.next.Reset(0)
+	case o.attempt.reached && !explained && !errors.Is(o.err, wire.ErrWrongKey):
+		s.next.Reset(max(s.pace(), jitter(shedPause)))
+	default:
+		s.next.Reset(s.pace())
+	}
+}
+
+// pace returns the time between attempts after the first round.
+func (s *search) pace() time.Duration {
+	round := retryRound
+	if time.Since(s.since) > eagerFor {
+		round = patientRound
+	}
+	return jitter(round / time.Duration(min(max(s.round, 2), 5)))
+}
+
+func (c *Client) try(ctx context.Context, at *attempt, outcomes chan<- outcome) {
 	send := func(o outcome) {
-		o.attempt = number
+		o.attempt = at
 		select {
 		case outcomes <- o:
 		case <-ctx.Done():
 			o.attachment.close()
 		}
 	}
-	a := &attachment{hub: hub, list: c.Hubs(), addrs: slices.Clone(c.cfg.Addrs())}
+	a := &attachment{hub: at.hub, list: c.Hubs(), addrs: slices.Clone(c.cfg.Addrs())}
 	heads := c.cfg.Log().Heads()
 	hello := &wire.Attach{Hubs: a.list.Marshal(), Circle: c.cfg.Circle, Heads: heads[:min(len(heads), circle.MaxParents)], Addrs: a.addrs}
 	var err error
-	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, hub, func() { send(outcome{}) }, hello, c.Learn); err != nil {
+	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, at.hub, func() { send(outcome{}) }, hello, c.Learn); err != nil {
 		a = nil
 	}
 	send(outcome{attachment: a, err: err})

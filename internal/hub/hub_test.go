@@ -310,3 +310,31 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestSilentConnectionsKeepNobodyOut(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		for range 600 {
+			c, err := o.Host("idle").Dial(t.Context(), "hub1:7400")
+			o.Check(err)
+			defer c.Close()
+		}
+		if d := o.Circle("ann", "a")[0]; !d.Connected() {
+			t.Fatalf("the device has %+v", d.Status())
+		}
+	})
+}
+
+func TestAMemberThatWillNotMergeShowsAsDisagreeing(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d, list := o.Circle("ann", "a", "stuck")[1], o.Admin.Hubs()
+		o.Circle("bob", "b")
+		d.Stop()
+		conn, _, err := wire.Open[wire.Log](t.Context(), o.Host("stuck"), d.Key, list.Hubs[0], nil, &wire.Attach{Hubs: list.Marshal(), Circle: d.Log().ID()}, nil)
+		o.Check(err)
+		defer wire.NewCaller(conn, func(wire.Message) error { return nil }).Stop()
+		o.Pass(time.Minute)
+		if v, err := o.Admin.Overview(t.Context()); err != nil || len(v.Disagreeing) != 1 || v.Disagreeing[0].User != "ann" {
+			t.Fatalf("got %+v, %v", v, err)
+		}
+	})
+}

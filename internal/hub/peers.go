@@ -15,6 +15,9 @@ const (
 	// refillGrace is how long a starting hub waits for others that refuse its
 	// connections, in case they are starting too.
 	refillGrace = 2 * time.Second
+	// busyGrace is how long it waits for one that accepts them and then fails,
+	// which may be overloaded, while no other has given it a full set of logs.
+	busyGrace = 30 * time.Second
 	// A peer's heartbeat queues behind the records that it has to verify.
 	peerPatience = 2 * wire.Silence
 
@@ -35,11 +38,13 @@ type peers struct {
 
 // A peerLink dials one other hub. The peers' lock guards its fields.
 type peerLink struct {
-	stop   context.CancelFunc
-	nudge  chan struct{}
-	conn   *wire.Conn // nil while it is down
-	failed bool       // its last connection or attempt did
-	pulled bool       // all that it held has been taken, at least once
+	stop    context.CancelFunc
+	nudge   chan struct{}
+	conn    *wire.Conn // nil while it is down
+	failed  bool       // its last connection or attempt did
+	reached bool       // its last attempt found something listening
+	vouched bool       // it has been pulled from while it was ready
+	pulled  bool       // all that it held has been taken, at least once
 }
 
 func newPeers(s *server) *peers { return &peers{server: s, moved: make(chan struct{}, 1)} }
@@ -113,27 +118,33 @@ func (p *peers) connected() (n int) {
 // returns how many were pulled from. A hub serves pulls while it waits here,
 // so hubs that start together do not wait for each other.
 func (p *peers) refilled(ctx context.Context) (pulled int, err error) {
-	grace := time.After(refillGrace)
+	short, long := time.After(refillGrace), time.After(busyGrace)
 	for {
 		select {
 		case <-p.moved:
-		case <-grace:
-			grace = nil
+		case <-short:
+			short = nil
+		case <-long:
+			long = nil
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
-		p.mu.RLock()
-		settled := p.links != nil
+		var trying, down, busy, vouched bool
 		pulled = 0
+		p.mu.RLock()
+		following := p.links != nil
 		for _, l := range p.links {
-			if l.pulled {
-				pulled++
-			} else if !l.failed || grace != nil {
-				settled = false
+			switch {
+			case l.pulled:
+				pulled, vouched = pulled+1, vouched || l.vouched
+			case !l.failed:
+				trying = true
+			default:
+				down, busy = true, busy || l.reached
 			}
 		}
 		p.mu.RUnlock()
-		if settled {
+		if following && !trying && (!down || short == nil) && (!busy || vouched || long == nil) {
 			return pulled, nil
 		}
 	}
@@ -142,13 +153,14 @@ func (p *peers) refilled(ctx context.Context) (pulled int, err error) {
 // keep holds a connection to another hub until ctx ends.
 func (p *peers) keep(ctx context.Context, hub org.Hub, l *peerLink) {
 	for pause, warned := firstRedial, false; ; pause = min(2*pause, lastRedial) {
-		c, _, err := wire.Open[wire.Done](ctx, p.network, p.key, hub, nil, &wire.Peer{Hubs: p.list.get().Marshal()}, p.list.learn)
+		reached := false
+		c, _, err := wire.Open[wire.Done](ctx, p.network, p.key, hub, func() { reached = true }, &wire.Peer{Hubs: p.list.get().Marshal()}, p.list.learn)
 		if err == nil {
 			p.log.Info("connected to a hub", "hub", hub.Addr)
 			err = p.replicate(ctx, c, l)
 			pause, warned = firstRedial, false
 		}
-		p.change(func() { l.conn, l.failed = nil, true })
+		p.change(func() { l.conn, l.failed, l.reached = nil, true, reached })
 		if ctx.Err() != nil {
 			return
 		}
@@ -174,7 +186,8 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		r.describeTo(c)
 	}
 	for round := 1; ; round++ {
-		if err := p.store.pull(ctx, caller); err != nil {
+		ready, err := p.store.pull(ctx, caller)
+		if err != nil {
 			return err
 		}
 		// The first round can be long, and a push that came before the
@@ -182,8 +195,8 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		if round == 1 {
 			continue
 		}
-		if round == 2 {
-			p.change(func() { l.pulled = true })
+		if !p.ready.Load() {
+			p.change(func() { l.pulled, l.vouched = true, ready })
 		}
 		select {
 		case <-time.After(compareEvery):
@@ -256,11 +269,12 @@ func (p *peers) handle(c *wire.Conn, call uint64, m wire.Message) bool {
 	case *wire.Presence:
 		p.store.room(m.Circle).visit(c, m.Introduction)
 	case *wire.Compare:
+		ready := p.ready.Load() // Before the sums, so that they are as good as it says.
 		sums, root := p.store.sums()
 		if root == m.Root {
 			sums = []dossier.Digest{}
 		}
-		c.SendFrame(wire.Encode(call, &wire.Sums{Buckets: sums}))
+		c.SendFrame(wire.Encode(call, &wire.Sums{Buckets: sums, Ready: ready}))
 	case *wire.Pull:
 		c.SendFrame(wire.Encode(call, differences(p.store.dossiers(int(m.Bucket)%wire.Buckets), m.After, m.Have)))
 	default:

@@ -17,15 +17,18 @@ const (
 	pullsAtOnce = 8
 )
 
-// pull takes whatever another hub holds and this one lacks.
-func (s *store) pull(ctx context.Context, peer *wire.Caller) error {
+// pull takes whatever another hub holds and this one lacks, and reports whether
+// that hub had finished its own refill.
+func (s *store) pull(ctx context.Context, peer *wire.Caller) (ready bool, err error) {
 	_, root := s.sums()
 	theirs, err := wire.Call[wire.Sums](ctx, peer, &wire.Compare{Root: root})
-	if err != nil || len(theirs.Buckets) == 0 {
-		return err
-	}
-	if len(theirs.Buckets) != wire.Buckets {
-		return wire.ErrUnexpected
+	switch {
+	case err != nil:
+		return false, err
+	case len(theirs.Buckets) == 0:
+		return theirs.Ready, nil
+	case len(theirs.Buckets) != wire.Buckets:
+		return false, wire.ErrUnexpected
 	}
 	pulls, ctx := errgroup.WithContext(ctx)
 	pulls.SetLimit(pullsAtOnce)
@@ -36,7 +39,7 @@ func (s *store) pull(ctx context.Context, peer *wire.Caller) error {
 			pulls.Go(func() error { return s.pullBucket(ctx, peer, bucket) })
 		}
 	}
-	return pulls.Wait()
+	return theirs.Ready, pulls.Wait()
 }
 
 func (s *store) pullBucket(ctx context.Context, peer *wire.Caller, bucket int) error {

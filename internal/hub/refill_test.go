@@ -60,6 +60,29 @@ func TestAnEmptiedHubRefillsBeforeItAnswers(t *testing.T) {
 	})
 }
 
+func TestEmptiedHubsWaitForOneThatIsOnlyBusy(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		stale, stolen := missedEviction(o)
+		for _, h := range o.Hubs {
+			h.Stop()
+		}
+		busy, err := o.Host("hub3").Listen(":7400")
+		o.Check(err)
+		defer busy.Close()
+		go func() { // It drops connections, as a hub does in a storm.
+			for c, err := busy.Accept(); err == nil; c, err = busy.Accept() {
+				_ = c.Close()
+			}
+		}()
+		o.Hubs[0].Empty()
+		o.Hubs[1].Empty()
+		restart(o, o.Hubs[:2]...)
+		o.Start(stale)
+		time.AfterFunc(2*time.Second, o.Hubs[2].Start)
+		expectTruth(t, o, stale, stolen)
+	})
+}
+
 func TestALoneHubServesFromItsDisk(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		stale, stolen := missedEviction(o)
