@@ -12,7 +12,7 @@ import (
 )
 
 func TestEditArrivesWhileOpen(t *testing.T) {
-	a, b := pair(t)
+	a, b := serialPair(t) // another test's child would close a copy of the descriptor, and so save
 	for _, name := range []string{"before", "after"} {
 		must(t, os.Mkdir(a.path(name), 0o755))
 		a.write(name+"/f", "original")

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -21,8 +20,7 @@ func noise(n int) []byte {
 }
 
 func TestFullDisk(t *testing.T) {
-	need(t)
-	t.Parallel()
+	need(t) // not parallel: on old kernels, another test's child would save half the file
 	disk := t.TempDir()
 	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=48m,mode=700"); err != nil {
 		t.Skipf("making a small disk: %v", err)
@@ -31,12 +29,6 @@ func TestFullDisk(t *testing.T) {
 	w := proctest.New(t)
 	a := newDevice(t, w, "laptop")
 	must(t, os.Symlink(disk, a.Home))
-	t.Cleanup(func() {
-		if t.Failed() {
-			stored, _ := exec.Command("ls", "-lR", disk).Output()
-			t.Logf("%s", stored)
-		}
-	})
 	a.Init()
 	a.up()
 	a.write("old", "old")

@@ -147,7 +147,7 @@ func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte
 			n, err = e.WriteAt(parts[i], off+int64(done))
 			done += n
 		}
-		if h.written = true; off <= h.file.keptFrom {
+		if h.written, h.writer = true, in.LockOwner; off <= h.file.keptFrom {
 			h.file.keptFrom = max(h.file.keptFrom, off+int64(done))
 		}
 		return err

@@ -15,10 +15,13 @@ import (
 
 // A handle is one open(2) of a file.
 type handle struct {
-	file    *openFile
-	writes  bool
-	direct  bool
-	written bool // since its last close or fsync; under the file's lock
+	file   *openFile
+	writes bool
+	direct bool
+
+	// These are under the file's lock.
+	written bool   // since it was last closed
+	writer  uint64 // the process that last wrote, where the kernel says
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -185,11 +188,12 @@ func (fs *fileSystem) handle(fh uint64) *handle {
 // Flush is close(2), of one of the descriptors that may share a handle. A shell
 // closes one between emptying a file and writing it, so a file that has only
 // been made or emptied waits for Release: other devices must not see that state.
+// Nor is it the end of a save when a child that the writer starts closes its copy.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := fs.handle(in.Fh)
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	if !h.written {
+	if !h.written || (h.writer != 0 && h.writer != in.LockOwner) {
 		return fuse.OK
 	}
 	err := fs.saveLocked(h.file)

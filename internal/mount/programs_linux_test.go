@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -189,5 +190,24 @@ func TestSmallEditOfALargeFileSendsLittle(t *testing.T) {
 			t.Errorf("%s sent %d bytes", edit, sent)
 		}
 		expectSameTree(t, b.dir, a.dir, false)
+	}
+}
+
+func TestChildProcessDoesNotEndASave(t *testing.T) {
+	a, _ := pair(t)
+	var kernel unix.Utsname
+	var major, minor int
+	must(t, unix.Uname(&kernel))
+	if _, _ = fmt.Sscanf(string(kernel.Release[:]), "%d.%d", &major, &minor); major*100+minor < 606 {
+		t.Skip("this kernel does not say who wrote")
+	}
+	f := a.open("f", os.O_CREATE|os.O_WRONLY)
+	_, err := f.WriteString("first half, ")
+	must(t, err)
+	a.sh(`true`)
+	_, err = f.WriteString("second half")
+	must(t, errors.Join(err, f.Close()))
+	if n := a.historyLength("f"); n != 1 || a.Cat("f") != "first half, second half" {
+		t.Errorf("one save made %d versions", n)
 	}
 }
