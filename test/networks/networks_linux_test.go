@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -32,6 +33,9 @@ const (
 
 // homeWorkers returns two devices of one user, each behind its own router.
 func homeWorkers(t *testing.T, hubs int, flags ...string) (w *proctest.World, org *proctest.Org, a, b, routerB *node) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip("NAT needs nft, from nftables, on the PATH")
+	}
 	t.Parallel()
 	w = proctest.NewIsolated(t)
 	org = w.Org(hubs)
