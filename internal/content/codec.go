@@ -43,9 +43,8 @@ func (c *Codec) Write(s Store, r io.Reader, bases ...Ref) (Ref, Key, error) {
 	// Reading on as far as a cut needs tells a small file from a large one.
 	buf, held := newBuffer(maxData), 0
 	for {
-		n, err := fill(r, buf.bytes[held:])
-		last := err == io.EOF
-		if err != nil && !last {
+		n, last, err := fill(r, buf.bytes[held:])
+		if err != nil {
 			buf.free()
 			return Ref{}, Key{}, fmt.Errorf("read the new content: %w", err)
 		}
@@ -66,13 +65,16 @@ func (c *Codec) Write(s Store, r io.Reader, bases ...Ref) (Ref, Key, error) {
 	}
 }
 
-// fill is io.ReadFull, except that it passes r's error on unchanged: an
+// fill is io.ReadFull, except that it tells the end from r's own errors: an
 // upload that was cut short must not look like a short file.
-func fill(r io.Reader, p []byte) (n int, err error) {
-	for n < len(p) && err == nil {
-		var m int
-		m, err = r.Read(p[n:])
-		n += m
+func fill(r io.Reader, p []byte) (n int, ended bool, err error) {
+	for n < len(p) {
+		m, err := r.Read(p[n:])
+		if n += m; err == io.EOF {
+			return n, true, nil
+		} else if err != nil {
+			return n, false, err
+		}
 	}
-	return n, err
+	return n, false, nil
 }

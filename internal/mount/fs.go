@@ -125,11 +125,7 @@ func (fs *fileSystem) enter(id uint64) (*node, fuse.Status) {
 	return nil, errStopped
 }
 
-const (
-	errStopped = fuse.Status(syscall.ENOTCONN)
-	// errStale makes the kernel look the path up afresh and try once more.
-	errStale = fuse.Status(syscall.ESTALE)
-)
+const errStopped = fuse.Status(syscall.ENOTCONN)
 
 // status is what a program is told of err.
 func (fs *fileSystem) status(err error) fuse.Status {

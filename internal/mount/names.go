@@ -88,6 +88,7 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 }
 
 // named returns the node that the kernel means by a name that it has looked up.
+// Here and elsewhere, ESTALE makes it look again and repeat the request.
 func (fs *fileSystem) named(parent *node, name string) (*node, folder.Entry, error) {
 	n, e, err := fs.refresh(parent, name)
 	if n == nil && err == nil {
