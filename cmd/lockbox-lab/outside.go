@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"lockbox/internal/outside"
+	"lockbox/internal/outside/judge"
+	"lockbox/internal/outside/trace"
+)
+
+type outsideCommand struct {
+	Lockbox string        `required:"" xor:"source" type:"existingfile" help:"The program to check."`
+	Record  string        `required:"" xor:"source" type:"existingfile" help:"Judge an earlier run's trace.json again."`
+	Seed    uint64        `default:"1" help:"The first seed. Every third seed runs with no hubs."`
+	Seeds   uint64        `default:"1" help:"How many seeds to run."`
+	Rounds  int           `default:"6" help:"Rounds in each run."`
+	Events  []string      `help:"The rounds' main events, in place of the seed's."`
+	Step    time.Duration `default:"300ms" help:"Mean time between faults."`
+	Mount   bool          `default:"true" negatable:"" help:"Use the mount too, which needs root."`
+	Dir     string        `default:"." type:"existingdir" help:"Where a failed run leaves its record and logs."`
+}
+
+func (c *outsideCommand) Run(ctx context.Context) error {
+	if c.Record != "" {
+		return c.rejudge()
+	}
+	var verdict error
+	for seed := c.Seed; seed < c.Seed+c.Seeds && ctx.Err() == nil; seed++ {
+		o := outside.Options{Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step, Mount: c.Mount}
+		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 {
+			o.Hubs = 3
+		}
+		if o.Events == nil {
+			o.Events = outside.Draw(seed, c.Rounds)
+		}
+		if err := os.MkdirAll(o.Logs, 0o700); err != nil {
+			return err
+		}
+		t := outside.Run(o)
+		encoded, err := json.Marshal(t)
+		if fmt.Println(o.Events); err != nil {
+			return err
+		}
+		if passes(t) {
+			err = os.RemoveAll(o.Logs)
+		} else {
+			verdict, err = errCheckFailed, os.WriteFile(filepath.Join(o.Logs, "trace.json"), encoded, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return verdict
+}
+
+func (c *outsideCommand) rejudge() error {
+	var t trace.Trace
+	encoded, err := os.ReadFile(c.Record)
+	if err == nil {
+		err = json.Unmarshal(encoded, &t)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the record: %w", err)
+	case t.Version != trace.Version:
+		return fmt.Errorf("the record has version %d: judge it with the program that made it", t.Version)
+	case !passes(&t):
+		return errCheckFailed
+	}
+	return nil
+}
+
+// passes prints the verdict on a record.
+func passes(t *trace.Trace) bool {
+	const shown = 8
+	violations := judge.Judge(t)
+	fmt.Printf("seed %d: %d changes, %d reads, %d outages, %d disks lost, %d membership changes: %d violations\n",
+		t.Seed, len(t.Changes), len(t.Reads), len(t.Outages), len(t.Losses), len(t.Memberships), len(violations))
+	counts := map[string]int{}
+	for _, v := range violations {
+		if counts[v.Promise]++; counts[v.Promise] <= shown {
+			fmt.Println("  ", v)
+		}
+	}
+	return len(violations) == 0
+}
