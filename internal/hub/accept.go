@@ -64,14 +64,14 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns chan struct{
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	paced, err := takeTurn(raw, turns)
+	paced, endTurn, err := takeTurn(raw, turns)
 	if err != nil {
 		if errors.Is(err, errNoTurn) {
 			s.metrics.shed.Add(1)
 		}
 		return nil, [32]byte{}, nil
 	}
-	defer paced.release()
+	defer endTurn()
 	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub)
 	if err != nil {
 		return nil, key, nil

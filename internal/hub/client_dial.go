@@ -21,7 +21,7 @@ const (
 	// After every hub has had an attempt, further rounds take about retryRound.
 	// They slow down once the device has clearly been put away.
 	retryRound   = 1500 * time.Millisecond
-	eagerFor     = 5 * time.Minute
+	eagerFor     = 30 * time.Minute
 	patientRound = 15 * time.Second
 	// shedPause follows a connection that an overloaded hub has dropped.
 	shedPause = 2 * time.Second

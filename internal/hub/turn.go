@@ -9,12 +9,14 @@ import (
 	"time"
 )
 
-// In a reconnect storm only a few handshakes compute at once, so that evictions
+// In a reconnect storm a bounded number of handshakes run at once, so that evictions
 // and heartbeats do not queue for a core behind thousands of them. Whoever
 // cannot have a turn soon is dropped before any work is done for it.
 const (
-	turnsPerCore = 2
+	turnsPerCore = 64
 	turnWait     = 2 * time.Second
+	// turnLength ends the turn, though not the handshake, of a client that stalls.
+	turnLength = 500 * time.Millisecond
 
 	tlsHeader = 5
 	tlsRecord = 16 << 10
@@ -22,41 +24,39 @@ const (
 
 var errNoTurn = errors.New("too many handshakes are waiting")
 
-// A pacedConn holds a turn from when the client's first TLS record is here until
-// it next touches the network, so a slow or silent client never holds one.
-type pacedConn struct {
+// A replayConn yields some bytes that have been read from it already.
+type replayConn struct {
 	net.Conn
-	first []byte // read already, and not yet passed on
-	turns chan struct{}
-	once  sync.Once
+	first []byte
 }
 
-func takeTurn(raw net.Conn, turns chan struct{}) (*pacedConn, error) {
+// takeTurn waits for the client's first TLS record, so that a silent client
+// holds no turn, and then for a turn. The caller must end it.
+func takeTurn(raw net.Conn, turns chan struct{}) (c net.Conn, end func(), err error) {
 	first := make([]byte, tlsHeader)
 	if _, err := io.ReadFull(raw, first); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	size := int(binary.BigEndian.Uint16(first[tlsHeader-2:]))
 	if size > tlsRecord {
-		return nil, errors.New("not TLS")
+		return nil, nil, errors.New("not TLS")
 	}
 	first = append(first, make([]byte, size)...)
 	if _, err := io.ReadFull(raw, first[tlsHeader:]); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	select {
 	case turns <- struct{}{}:
-		return &pacedConn{Conn: raw, first: first, turns: turns}, nil
+		release := sync.OnceFunc(func() { <-turns })
+		expiry := time.AfterFunc(turnLength, release)
+		return &replayConn{raw, first}, func() { expiry.Stop(); release() }, nil
 	case <-time.After(turnWait):
-		return nil, errNoTurn
+		return nil, nil, errNoTurn
 	}
 }
 
-func (c *pacedConn) release() { c.once.Do(func() { <-c.turns }) }
-
-func (c *pacedConn) Read(p []byte) (int, error) {
+func (c *replayConn) Read(p []byte) (int, error) {
 	if c.first == nil {
-		c.release()
 		return c.Conn.Read(p)
 	}
 	n := copy(p, c.first)
@@ -64,9 +64,4 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 		c.first = nil
 	}
 	return n, nil
-}
-
-func (c *pacedConn) Write(p []byte) (int, error) {
-	c.release()
-	return c.Conn.Write(p)
 }
