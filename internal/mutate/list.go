@@ -5,40 +5,42 @@ import "lockbox/internal/sim"
 // All returns every mutation.
 func All() []Mutation {
 	return []Mutation{
-		{"ack-before-fsync", sim.Durable, "acknowledges a version without committing it",
-			"replica/commit.go", "err := r.store.Commit(l)", "var err error"},
-		{"no-directory-sync", sim.Durable, "commits a new file without syncing its directory",
-			"store/commit.go", "if !f.named &&", "if false &&"},
-		{"ignore-failed-fsync", sim.Durable, "carries on when fsync fails",
-			"store/commit.go", "fsys.Sync(handles...)", "func() error { _ = fsys.Sync(handles...); return nil }()"},
-		{"trust-the-cache", sim.Durable, "vouches for what a killed run left unsynced",
-			"store/files.go", "err == nil && flush", "false"},
-		{"one-copy", sim.Durable, "calls a save synced when one device has it",
-			"replica/receipt.go", "e.copies() < 2", "e.copies() < 1"},
-		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written",
-			"store/collect.go", "g.held[pack] = true", "g.held[pack] = false"},
+		{"ack-before-fsync", sim.Durable, "acknowledges a version without committing it", []Edit{
+			{"replica/commit.go", "err := r.store.Commit(l)", "var err error"}}},
+		{"no-directory-sync", sim.Durable, "commits a new file without syncing its directory", []Edit{
+			{"store/commit.go", "if !f.named &&", "if false &&"}}},
+		{"ignore-failed-fsync", sim.Durable, "carries on when fsync fails", []Edit{
+			{"store/commit.go", "fsys.Sync(handles...)", "func() error { _ = fsys.Sync(handles...); return nil }()"}}},
+		{"trust-the-cache", sim.Durable, "vouches for what a killed run left unsynced", []Edit{
+			{"store/files.go", "err == nil && flush", "false"}}},
+		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
+			{"replica/receipt.go", "e.copies() < 2", "e.copies() < 1"}}},
+		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{
+			{"store/collect.go", "g.held[pack] = true", "g.held[pack] = false"}}},
 
-		{"no-gate-in", sim.Sealed, "takes pushes from any epoch",
-			"replica/session.go", " || epoch != r.log.Epoch()", ""},
-		{"no-gate-out", sim.Sealed, "lets frames that were queued before an eviction leave after it",
-			"replica/session.go", "func (u *unconfirmed) wraps() bool {", "func (u *unconfirmed) wraps() bool { return false }\nfunc (u *unconfirmed) _() bool {"},
-		{"old-wrapping-keys", sim.Sealed, "goes on wrapping for the members of the epoch before",
-			"replica/membership.go", "r.journal.wrapper = nil", ""},
+		{"no-gate-in", sim.Sealed, "takes pushes from any epoch", []Edit{
+			{"replica/session.go", " || epoch != r.log.Epoch()", ""},
+			{"replica/receive.go", " || !table.Matches(log)", ""}}},
+		{"no-gate-out", sim.Sealed, "lets frames that were queued before an eviction leave after it", []Edit{
+			{"replica/session.go", "func (u *unconfirmed) wraps() bool {", "func (u *unconfirmed) wraps() bool { return false }\nfunc (u *unconfirmed) _() bool {"}}},
+		{"old-wrapping-keys", sim.Sealed, "goes on wrapping for the members of the epoch before", []Edit{
+			{"replica/membership.go", "r.journal.wrapper = nil", ""}}},
 
-		{"undo-eviction", sim.Agreed, "lets the next record cancel a removal",
-			"circle/fold.go", "if f.in.has(r) &&", "if f.in.has(r) && (h.owner || !f.in.has(r+1)) &&"},
-		{"thief-admits", sim.Agreed, "counts joins that race their sponsor's eviction",
-			"circle/fold.go", "f.nodes[r].Kind != Leave &&", "f.nodes[r].Kind == Phrase &&"},
-		{"log-not-synced", sim.Agreed, "calls an eviction seen before it is on disk",
-			"disk/disk.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\nreturn nil"},
+		{"undo-eviction", sim.Agreed, "lets the next record cancel a removal", []Edit{
+			{"circle/fold.go", "if f.in.has(r) &&", "if f.in.has(r) && (h.owner || !f.in.has(r+1)) &&"}}},
+		{"thief-admits", sim.Agreed, "counts joins that race their sponsor's eviction", []Edit{
+			{"circle/fold.go", "f.nodes[r].Kind != Leave &&", "f.nodes[r].Kind == Phrase &&"}}},
+		{"log-not-synced", sim.Agreed, "calls an eviction seen before it is on disk", []Edit{
+			{"disk/disk.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\nreturn nil"}}},
 
-		{"keep-old-wraps", sim.Rewrapped, "rewraps, but leaves the old segments on disk",
-			"replica/rewrap.go", "r.store.Index.Remove(nums...)", "r.store.Index.Remove(nums[:0]...)"},
+		{"keep-old-wraps", sim.Rewrapped, "rewraps, but leaves the old segments on disk", []Edit{
+			{"replica/rewrap.go", "r.store.Index.Remove(nums...)", "r.store.Index.Remove(nums[:0]...)"}}},
 
-		{"last-writer-wins", sim.Kept, "shows only the newest of concurrent edits",
-			"folder/conflict.go", "slices.SortFunc(heads, nameOrder)", "slices.SortFunc(heads, nameOrder)\nheads = heads[:1]"},
-		{"absence-is-deletion", sim.Kept, "deletes a file that a peer once held and now lacks",
-			"replica/reconcile.go", "f.lacking = append(f.lacking, e)\n}", `f.lacking = append(f.lacking, e)
+		{"last-writer-wins", sim.Kept, "shows only the newest of concurrent edits", []Edit{
+			{"folder/conflict.go", "slices.SortFunc(heads, nameOrder)", "slices.SortFunc(heads, nameOrder)\nheads = heads[:1]"}}},
+		{"absence-is-deletion", sim.Kept, "deletes a file that a peer once held and now lacks", []Edit{
+			{"replica/reconcile.go", "import (", `import ("lockbox/internal/folder"`},
+			{"replica/reconcile.go", "f.lacking = append(f.lacking, e)\n}", `f.lacking = append(f.lacking, e)
 				if r := f.session.r; f.lost && e.Content.Stored() {
 					r.mu.Unlock()
 					r.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
@@ -48,13 +50,13 @@ func All() []Mutation {
 					})
 					r.mu.Lock()
 				}
-			}`},
-		{"forget-what-was-replaced", sim.Same, "drops the record of a replacement along with old history",
-			"replica/catalog.go", "if len(e.Replaces) == 0 {", "if true {"},
+			}`}}},
+		{"forget-what-was-replaced", sim.Same, "drops the record of a replacement along with old history", []Edit{
+			{"replica/catalog.go", "if len(e.Replaces) == 0 {", "if true {"}}},
 
-		{"reuse-content-key", sim.Opaque, "seals every version under one key",
-			"replica/change.go", "key := d.Key", "key := content.Key{1}"},
-		{"plaintext-on-disk", sim.Opaque, "writes a file's name beside its commit mark",
-			"replica/commit.go", "appendMarks(nil, marks)", "appendMarks([]byte(group.entries[0].Name), marks)"},
+		{"reuse-content-key", sim.Opaque, "seals every version under one key", []Edit{
+			{"replica/change.go", "key := d.Key", "key := content.Key{1}"}}},
+		{"plaintext-on-disk", sim.Opaque, "writes a file's name beside its commit mark", []Edit{
+			{"replica/commit.go", "appendMarks(nil, marks)", "appendMarks([]byte(group.entries[0].Name), marks)"}}},
 	}
 }

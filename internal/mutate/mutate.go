@@ -7,6 +7,7 @@ package mutate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,34 +21,37 @@ import (
 	"lockbox/internal/sim"
 )
 
-// folderImport is added to a file whose substitution needs it.
-const folderImport = `"lockbox/internal/folder"`
-
 // A Mutation is one deliberate fault. The zero Mutation changes nothing.
 type Mutation struct {
 	Name string
 	// Breaks is the check that has to notice. Failing another is not enough.
 	Breaks sim.Check
 	About  string
-	// File is relative to internal/. Old occurs in it exactly once.
-	File, Old, New string
+	Edits  []Edit
 }
 
-// Apply returns the path of m's file under a checkout, and its broken source.
-func (m Mutation) Apply(root string) (path, source string, err error) {
-	path = filepath.Join(root, "internal", filepath.FromSlash(m.File))
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return "", "", fmt.Errorf("mutation %s needs a checkout of Lockbox: %w", m.Name, err)
+// An Edit replaces text that occurs exactly once in a file under internal/.
+type Edit struct{ File, Old, New string }
+
+// Apply returns the broken sources, by their absolute paths in a checkout.
+func (m Mutation) Apply(root string) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, e := range m.Edits {
+		path, err := filepath.Abs(filepath.Join(root, "internal", filepath.FromSlash(e.File)))
+		if err != nil {
+			return nil, err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("mutation %s needs a checkout of Lockbox: %w", m.Name, err)
+		}
+		source := cmp.Or(sources[path], string(data))
+		if n := strings.Count(source, e.Old); n != 1 {
+			return nil, fmt.Errorf("mutation %s: internal/%s has %q %d times, not once: update internal/mutate/list.go", m.Name, e.File, e.Old, n)
+		}
+		sources[path] = strings.Replace(source, e.Old, e.New, 1)
 	}
-	if n := strings.Count(string(data), m.Old); n != 1 {
-		return "", "", fmt.Errorf("mutation %s: internal/%s has %q %d times, not once: update internal/mutate/list.go", m.Name, m.File, m.Old, n)
-	}
-	source = strings.Replace(string(data), m.Old, m.New, 1)
-	if strings.Contains(m.New, "folder.") && !strings.Contains(source, folderImport) {
-		source = strings.Replace(source, "import (", "import ("+folderImport, 1)
-	}
-	return path, source, nil
+	return sources, nil
 }
 
 // A Trial says where and how hard to look.
@@ -86,17 +90,13 @@ func (t Trial) Run(ctx context.Context, m Mutation) (*sim.Failure, error) {
 }
 
 func (t Trial) build(ctx context.Context, m Mutation, dir string) (program string, err error) {
+	sources, err := m.Apply(t.Root)
+	if err != nil {
+		return "", err
+	}
 	replace := map[string]string{}
-	if m.File != "" {
-		root, err := filepath.Abs(t.Root)
-		if err != nil {
-			return "", err
-		}
-		path, source, err := m.Apply(root)
-		if err != nil {
-			return "", err
-		}
-		replace[path] = filepath.Join(dir, "mutant.go")
+	for path, source := range sources {
+		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
 		if err := os.WriteFile(replace[path], []byte(source), 0o600); err != nil {
 			return "", err
 		}

@@ -10,12 +10,14 @@ import (
 // This keeps the list from rotting as the product changes.
 func TestMutationsStillApply(t *testing.T) {
 	for _, m := range All() {
-		path, source, err := m.Apply("../..")
-		if err == nil {
-			_, err = parser.ParseFile(token.NewFileSet(), path, source, 0)
-		}
+		sources, err := m.Apply("../..")
 		if err != nil {
 			t.Error(err)
+		}
+		for path, source := range sources {
+			if _, err := parser.ParseFile(token.NewFileSet(), path, source, 0); err != nil {
+				t.Errorf("%s: %v", m.Name, err)
+			}
 		}
 	}
 }

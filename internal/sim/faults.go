@@ -101,7 +101,7 @@ func (w *world) restart() {
 			return
 		}
 		for _, s := range p.waiting {
-			w.ledger.saved(s) // Close has promised as much
+			s.saved = true // Close has promised as much
 		}
 		p.end(w.oneIn(2))
 	})

@@ -133,6 +133,8 @@ func checkStatus(d *device, alone bool) *problem {
 	case alone:
 	case len(d.proc.waiting) > 0:
 		return problemf(Durable, "%v is never called synced", d.proc.waiting[0])
+	case len(d.proc.barriers) > 0:
+		return problemf(Same, "%v's sync never returns", d)
 	case s.UnsyncedChanges > 0:
 		return problemf(Durable, "%v has %d changes with one copy", d, s.UnsyncedChanges)
 	}

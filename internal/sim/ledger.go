@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
-	"lockbox/internal/lane"
 	"lockbox/internal/replica"
 )
 
@@ -53,8 +51,6 @@ func (s *save) String() string {
 	return fmt.Sprintf("%v's %s of %s (%.6s)", s.by, s.what, s.path, s.last.ID)
 }
 
-func (l *ledger) saved(s *save) { s.saved = true }
-
 // enter records a save. It has no receipt if its device crashed meanwhile.
 func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 	l := &w.ledger
@@ -73,74 +69,6 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 	w.note(p.device, s.what, s.path, s.last.ID.String()[:6])
 	if l.saves = append(l.saves, s); !s.thiefs {
 		p.waiting = append(p.waiting, s)
-	}
-}
-
-// checkReceipts notes each save at the instant that it could be acknowledged.
-func (p *process) checkReceipts() {
-	w := p.w
-	p.waiting = slices.DeleteFunc(p.waiting, func(s *save) bool {
-		if p.stolen != nil {
-			return true
-		}
-		if _, ok := p.replica.Reached(s.receipt, replica.Saved); ok && !s.saved {
-			if w.ledger.saved(s); w.oneIn(16) {
-				w.checkOnDisk(s, p.device)
-			}
-		}
-		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
-		if !ok {
-			return false
-		}
-		w.note(p.device, "synced", s.last.ID.String()[:6])
-		if s.holders = holders; len(holders) < 2 || holders[0] == holders[1] || slices.ContainsFunc(holders, func(id circle.DeviceID) bool { return !p.seen.Live(id) }) {
-			w.fail(Durable, "%v was called synced without two members holding it", s)
-		} else if d := w.holder(pick(w, holders), s); d != nil && w.oneIn(4) {
-			w.checkOnDisk(s, d)
-		}
-		return true
-	})
-}
-
-// holder returns the device with an id, unless it has been lost since a save.
-func (w *world) holder(id circle.DeviceID, s *save) *device {
-	for _, d := range w.devices {
-		if d.id() == id && d.lostAt < s.at && d.stolen == nil {
-			return d
-		}
-	}
-	return nil
-}
-
-// checkOnDisk opens a replica on just what d has synced, as if its power were
-// cut this instant, and looks for the save there.
-func (w *world) checkOnDisk(s *save, d *device) {
-	w.counts["check of a disk"]++
-	r, err := replica.Open(w.config(d, d.disk.Synced().Mount()))
-	if err != nil {
-		w.fail(Durable, "%v would not start after a power cut: %v", d, err)
-		return
-	}
-	var found *folder.Version
-	replaced := false
-	err = r.View(func(t *folder.Tree) {
-		replaced = t.Replaced(s.last.Place)
-		for v := range t.Heads() {
-			if v.ID == s.last.ID {
-				found = v
-			}
-		}
-	})
-	switch {
-	case replaced || errors.Is(err, replica.ErrRemoved):
-		return
-	case err == nil && found == nil:
-		err = errors.New("it is not there")
-	case err == nil && found.Kind == folder.File:
-		err = w.checkContent(r.Lease(lane.Urgent), found.Content)
-	}
-	if err != nil {
-		w.fail(Durable, "%v was acknowledged, but would not survive a power cut on %v: %v", s, d, err)
 	}
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"lockbox/internal/circle"
@@ -53,55 +52,6 @@ type frame struct {
 	parsed protocol.Frame
 	// recipients are the devices that any envelope in it is wrapped for.
 	recipients []circle.DeviceID
-}
-
-// redial has the process dial whoever it has no link to, until there is nobody.
-func (p *process) redial(delay time.Duration) {
-	if p.dialling {
-		return
-	}
-	p.dialling = true
-	p.w.after(delay, func() {
-		p.do(0, 0, func() {
-			p.dialling = false
-			missing := !p.dialHub()
-			for _, d := range p.w.devices {
-				if p.wants(d) {
-					missing = true
-					p.w.after(p.w.upTo(4*p.w.climate.latency), func() { p.dial(d) })
-				}
-			}
-			if missing {
-				p.w.after(8*p.w.climate.latency, func() { p.do(0, 0, p.replica.DialsSettled) })
-				p.redial(redialTime)
-			}
-		})
-	})
-}
-
-// wants reports whether p would dial d. It knows every address, as if from a hub.
-func (p *process) wants(d *device) bool {
-	peer, known := p.seen.Device(d.id())
-	self := p.believes()
-	return d != p.device && (peer.State == circle.Member || !known && self == 0) && self != circle.Evicted && self != circle.Held &&
-		!slices.ContainsFunc(p.w.conns, func(c *conn) bool {
-			return slices.ContainsFunc(c.ends[:], func(e *end) bool { return e.process == p && !e.closed && e.peer == d.id() })
-		})
-}
-
-func (p *process) dial(d *device) {
-	q := d.proc
-	if !p.alive() || q == nil || q.replica == nil || d.side != p.side || (p.held|q.held)&claimCPU != 0 || !p.wants(d) {
-		return
-	}
-	c := &conn{}
-	a, b := &end{process: p, conn: c, peer: q.id()}, &end{process: q, conn: c, peer: p.id()}
-	a.other, b.other, c.ends = b, a, [2]*end{a, b}
-	p.w.note(p.device, "connect", d)
-	p.w.conns = append(p.w.conns, c)
-	for _, e := range c.ends {
-		e.session = e.replica.Connect(e.peer, e)
-	}
 }
 
 // Wake implements replica.Link.
@@ -205,24 +155,37 @@ func (e *end) deliver(l lane.Lane) {
 		if out.wire = out.wire[1:]; f.parsed.Hello != nil && len(f.parsed.Hello.Records) > 0 {
 			holds = claimLog
 		}
-		to.do(0, holds, func() {
-			to.receive(l, f)
-			out.delivering = false
-			e.deliver(l)
+		to.do(0, 0, func() {
+			finish := to.stage(l, f)
+			// The epoch may change between a frame's chunks and its envelopes.
+			e.w.after(e.w.upTo(e.w.climate.jobDelay)*time.Duration(l), func() {
+				to.do(0, holds, func() {
+					finish()
+					out.delivering = false
+					e.deliver(l)
+				})
+			})
 		})
 	})
 }
 
-func (e *end) receive(l lane.Lane, f frame) {
+// stage begins to receive a frame, and returns the rest of the work.
+func (e *end) stage(l lane.Lane, f frame) func() {
 	if e.closed {
-		return
-	}
-	if e.w.counts["frame"]++; e.w.trace != nil {
-		e.w.tracef("  %v > %v lane %d %s", e.other.device, e.device, l, describe(f.parsed))
+		return func() {}
 	}
 	bytes := e.tamper(f)
-	err := e.session.Receive(l, bytes)
-	clear(bytes) // shows up a replica that keeps the frame
+	finish := e.session.Stage(l, bytes)
+	return func() {
+		if e.w.counts["frame"]++; e.w.trace != nil {
+			e.w.tracef("  %v > %v lane %d %s", e.other.device, e.device, l, describe(f.parsed))
+		}
+		e.received(finish())
+		clear(bytes) // shows up a replica that keeps the frame
+	}
+}
+
+func (e *end) received(err error) {
 	if err == nil || !e.alive() {
 		return
 	}
@@ -231,69 +194,6 @@ func (e *end) receive(l lane.Lane, f frame) {
 		e.w.fail(Running, "%v hung up on %v: %v", e.device, e.other.device, err)
 	}
 	e.hangUp()
-}
-
-// Reset implements replica.Link. What is on the wire may still arrive.
-func (e *end) Reset() {
-	if e.closed {
-		return
-	}
-	w := e.w
-	e.closed = true
-	if e.other.closed {
-		w.conns = slices.DeleteFunc(w.conns, func(c *conn) bool { return c == e.conn })
-	}
-	notice := w.upTo(8 * w.climate.latency)
-	if e.side != e.other.side || w.oneIn(8) {
-		notice = heartbeat
-	}
-	w.after(notice, e.other.hangUp)
-	e.redial(w.upTo(time.Second) + time.Second/4)
-}
-
-func (e *end) hangUp() {
-	if !e.closed {
-		e.Reset()
-		e.do(0, 0, e.session.Close)
-	}
-}
-
-func (c *conn) cut() {
-	for _, e := range c.ends {
-		e.hangUp()
-	}
-}
-
-func (w *world) dropConns(p *process) {
-	for _, c := range slices.Clone(w.conns) {
-		for _, e := range c.ends {
-			if e.process == p {
-				e.Reset()
-			}
-		}
-	}
-}
-
-// rewire follows a change of sides: links that are cut time out, unless the
-// partition heals first, and the others carry on.
-func (w *world) rewire() {
-	for _, c := range w.conns {
-		a, b := c.ends[0], c.ends[1]
-		for l := range lane.Count {
-			a.send(l)
-			b.send(l)
-		}
-		w.after(heartbeat, func() {
-			if a.side != b.side {
-				c.cut()
-			}
-		})
-	}
-	for _, d := range w.devices {
-		if d.proc != nil {
-			d.proc.redial(w.upTo(heartbeat))
-		}
-	}
 }
 
 func describe(f protocol.Frame) string {

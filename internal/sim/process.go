@@ -78,6 +78,7 @@ type process struct {
 	dialling bool
 	hubUp    bool
 	waiting  []*save
+	barriers []barrier
 	opened   []folder.Entry // files as an editor saw them, some time ago
 }
 
@@ -115,6 +116,7 @@ func (p *process) look() {
 		return
 	}
 	p.checkReceipts()
+	p.checkBarriers()
 }
 
 // stopped ends a process that gave up on its disk.

@@ -46,6 +46,7 @@ var actions = []action{
 	{6, true, (*world).remove},
 	{6, true, (*world).rename},
 	{3, false, (*world).read},
+	{3, true, (*world).sync},
 
 	{3, true, (*world).join},
 	{8, false, (*world).rejoin},

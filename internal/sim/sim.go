@@ -6,10 +6,11 @@
 // changes and faults, then ends every fault and lets the circle settle.
 //
 //	world.go, process.go            the event queue, and a device's shell
-//	network.go, hub.go              links, dialling and a hub
+//	network.go, dial.go, hub.go     links, dialling and a hub
 //	script.go                       what happens, with saves.go, members.go,
 //	                                faults.go, thief.go and epilogue.go
-//	watch.go, ledger.go, final.go   the checks, during the run and at its end
+//	watch.go, acks.go               the checks during the run
+//	ledger.go, final.go             the checks at its end
 package sim
 
 import (

@@ -21,6 +21,7 @@ func (w *world) maybeStolen(d *device, eviction circle.RecordID) {
 	if d.stolen == nil && w.oneIn(2) {
 		w.note(d, "stolen")
 		d.stolen = &theft{eviction, w.oneIn(2)}
+		w.after(w.upTo(w.climate.gap), w.thiefSigns)
 	}
 }
 

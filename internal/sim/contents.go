@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+)
+
+// compose makes up a content that is like no other, and stores its chunks.
+// It is a small edit of old if that is large.
+func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Write, t *text, err error) {
+	var data []byte
+	if before := w.ledger.texts[old.Sum]; old.Size > 100<<10 && before != nil && !w.oneIn(3) {
+		data = bytes.Clone(before.data)
+	} else {
+		size, hole := 30+w.rng.IntN(300), 0
+		if w.climate.large && w.oneIn(4) {
+			// A hole makes a file large, to the protocol, at little cost.
+			size, hole = pick(w, []int{20 << 10, 20 << 10, 130 << 10}), pick(w, []int{0, 0, 1 << 20})
+		}
+		data = make([]byte, size+hole)
+		_, _ = w.bytes.Read(data[:size])
+	}
+	copy(data, fmt.Sprintf("%s %08d", secret, w.ledger.tick()))
+	stage := &staging{lease: lease, chunks: map[content.ChunkID][]byte{}}
+	if write.Content, write.Key, err = w.codec.Write(stage, bytes.NewReader(data), old); err == nil {
+		err = stage.flush(write.Content)
+	}
+	t = &text{data: data}
+	w.ledger.texts[write.Content.Sum] = t
+	return write, t, err
+}
+
+// staging collects the chunks of a write, which the codec may seal on several
+// goroutines, so that they reach the disk in an order that replays.
+type staging struct {
+	lease  *replica.Lease
+	mu     sync.Mutex
+	chunks map[content.ChunkID][]byte
+}
+
+func (s *staging) Get(id content.ChunkID, buf []byte) ([]byte, error) { return s.lease.Get(id, buf) }
+
+func (s *staging) Put(id content.ChunkID, sealed []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chunks[id] = bytes.Clone(sealed)
+	return nil
+}
+
+func (s *staging) flush(ref content.Ref) error {
+	sealed, ok := s.chunks[ref.ID]
+	if !ok {
+		return nil
+	}
+	if ref.Level > 0 {
+		for _, child := range must(content.Children(ref, bytes.Clone(sealed))) {
+			if err := s.flush(child); err != nil {
+				return err
+			}
+		}
+	}
+	return s.lease.Put(ref.ID, sealed)
+}
+
+// checkContent reads a file, which must be exactly something that was written.
+func (w *world) checkContent(store content.Store, ref content.Ref) error {
+	want := w.ledger.texts[ref.Sum]
+	if want == nil {
+		return errors.New("nobody wrote that content")
+	}
+	r := content.NewReader(store, ref)
+	defer r.Close()
+	got := make([]byte, ref.Size)
+	if _, err := r.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if !bytes.Equal(got, want.data) {
+		return errors.New("the bytes are not those that were written")
+	}
+	return nil
+}
