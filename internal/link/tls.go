@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -88,12 +90,20 @@ func config(key ed25519.PrivateKey, protos ...string) *tls.Config {
 	}
 }
 
-// certificate names nothing but the key. Ed25519 signs without randomness.
+// certificate names nothing but the key. No peer checks its signature, and
+// making one would add a fifth to a handshake, so the key goes into a blank.
 func certificate(key ed25519.PrivateKey) (*tls.Certificate, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+	blank, err := blankCertificate()
 	if err != nil {
 		return nil, fmt.Errorf("make certificate: %w", err)
 	}
+	der := bytes.Replace(blank, blankKey, key.Public().(ed25519.PublicKey), 1)
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
 }
+
+var blankKey = ed25519.PublicKey(bytes.Repeat([]byte{'k'}, ed25519.PublicKeySize))
+
+var blankCertificate = sync.OnceValues(func() ([]byte, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	return x509.CreateCertificate(nil, template, template, blankKey, ed25519.NewKeyFromSeed(blankKey))
+})

@@ -30,6 +30,10 @@ const (
 	connectTimeout = 5 * time.Second
 	stagger        = 25 * time.Millisecond  // between the addresses of a round
 	directLead     = 250 * time.Millisecond // before the relay is tried too
+	// handshakeLead is how long other attempts hold back for one whose address
+	// has answered. Slow handshakes mean a busy machine or link, and starting
+	// more of them would feed that until none finished.
+	handshakeLead = 4 * time.Second
 )
 
 // ErrNoAddress means that there was nowhere to dial a member.
@@ -50,6 +54,11 @@ type schedule struct {
 	dials   context.Context
 	stop    context.CancelFunc
 	err     error
+
+	// shaking is set while a direct attempt is in its handshake, and is closed
+	// when that ends.
+	shaking  chan struct{}
+	relaying bool // an attempt through the hub is under way
 }
 
 func (s *schedule) pace(now time.Time) time.Duration {
@@ -153,9 +162,8 @@ func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub) 
 	var relayErr error
 	if hub != nil {
 		relay.Go(func() {
-			if <-failed.Done(); ctx.Err() == nil {
-				relayErr = m.dial(ctx, p, "", func(ctx context.Context) (net.Conn, error) { return hub.DialRelay(ctx, p.id) })
-			}
+			<-failed.Done()
+			relayErr = m.dialRelay(ctx, p, hub)
 		})
 	}
 	for i, addr := range addrs {
@@ -176,6 +184,55 @@ func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub) 
 	return errors.Join(append(errs, relayErr)...)
 }
 
+// dialRelay tries the hub, which costs it two handshakes and a socket, unless
+// an earlier round is still trying it.
+func (m *Mesh) dialRelay(ctx context.Context, p *peer, hub Hub) error {
+	m.awaitHandshake(ctx, p)
+	m.mu.Lock()
+	needless := p.relaying || p.session.working() || ctx.Err() != nil
+	p.relaying = p.relaying || !needless
+	m.mu.Unlock()
+	if needless {
+		return nil
+	}
+	defer func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		p.relaying = false
+	}()
+	return m.dial(ctx, p, "", func(ctx context.Context) (net.Conn, error) { return hub.DialRelay(ctx, p.id) })
+}
+
+// awaitHandshake lets a direct handshake with p finish, for handshakeLead at most.
+func (m *Mesh) awaitHandshake(ctx context.Context, p *peer) {
+	m.mu.Lock()
+	shaking := p.shaking
+	m.mu.Unlock()
+	if shaking != nil {
+		select {
+		case <-shaking:
+		case <-time.After(handshakeLead):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// beginHandshake waits for its turn, and has other attempts wait until end is called.
+func (m *Mesh) beginHandshake(ctx context.Context, p *peer) (end func()) {
+	m.awaitHandshake(ctx, p)
+	shaking := make(chan struct{})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p.shaking = shaking
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if close(shaking); p.shaking == shaking {
+			p.shaking = nil
+		}
+	}
+}
+
 // dial makes one attempt, at addr or, if that is empty, through the relay.
 func (m *Mesh) dial(ctx context.Context, p *peer, addr string, connect func(context.Context) (net.Conn, error)) error {
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -183,6 +240,13 @@ func (m *Mesh) dial(ctx context.Context, p *peer, addr string, connect func(cont
 	cancel()
 	if err != nil {
 		return err
+	}
+	if addr != "" {
+		defer m.beginHandshake(ctx, p)()
+	}
+	if ctx.Err() != nil {
+		link.Reset(raw) // crypto/tls would make its keys before it looked
+		return ctx.Err()
 	}
 	t, err := handshake(ctx, raw, m.cfg.Key, p.id)
 	if err != nil {
