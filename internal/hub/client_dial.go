@@ -49,12 +49,15 @@ type search struct {
 	started int
 	running map[*attempt]bool
 	latest  *attempt
+	online  bool // some attempt has reached a hub
 }
 
 // An attempt is one try of one hub.
 type attempt struct {
-	hub     org.Hub
-	reached bool // its connection has been accepted
+	hub       org.Hub
+	reached   bool // its connection has been accepted
+	preferred bool
+	abandon   context.CancelFunc
 }
 
 // An outcome is news of an attempt: that it has reached the hub, or its end.
@@ -83,11 +86,16 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 				continue
 			}
 			if a := s.start(hubs()); a != nil {
-				c.tasks.Go(func() { c.try(ctx, a, outcomes) })
+				trying, abandon := context.WithCancel(ctx)
+				a.abandon = abandon
+				c.tasks.Go(func() { defer abandon(); c.try(trying, a, outcomes) })
 			}
 		case o := <-outcomes:
 			if o.attachment != nil {
 				return o.attachment, nil
+			}
+			if !s.running[o.attempt] {
+				continue
 			}
 			if s.note(o); o.err != nil {
 				c.update(func() { c.err = o.err })
@@ -96,9 +104,8 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 				return nil, o.err
 			}
 		case <-redial:
-			clear(s.running) // They were made on the old network.
-			s.since, s.started, s.round = time.Now(), 0, len(hubs())
-			s.next.Reset(0)
+			s.since, s.round, s.online = time.Now(), len(hubs()), false
+			s.restart()
 		case <-ctx.Done():
 			return nil, errors.Join(ctx.Err(), ErrNoHub)
 		}
@@ -111,7 +118,7 @@ func (s *search) start(hubs []org.Hub) *attempt {
 	if len(hubs) == 0 {
 		return nil
 	}
-	a := &attempt{hub: hubs[s.started%len(hubs)]}
+	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0}
 	if s.started++; s.started < s.round {
 		s.next.Reset(unreachedStagger)
 	} else {
@@ -126,17 +133,44 @@ func (s *search) start(hubs []org.Hub) *attempt {
 	return a
 }
 
+// restart abandons every attempt, and begins again with the preferred hub.
+func (s *search) restart() {
+	for a := range s.running {
+		a.abandon()
+	}
+	clear(s.running)
+	s.started, s.latest = 0, nil
+	s.next.Reset(0)
+}
+
+// reach notes that a hub has accepted a connection. When a network comes back
+// all the waiting dials succeed together, and one handshake is enough: with the
+// preferred hub, or the device would soon make another to move there.
+func (s *search) reach(a *attempt) {
+	first := !s.online
+	if s.online = true; first && s.started > s.round && !a.preferred {
+		s.restart()
+		return
+	}
+	a.reached, s.latest = true, a
+	for other := range s.running {
+		if !other.reached {
+			other.abandon()
+			delete(s.running, other)
+		}
+	}
+	s.next.Reset(reachedStagger)
+}
+
 func (s *search) note(o outcome) {
 	if o.err == nil {
-		o.attempt.reached = true
-	} else {
-		delete(s.running, o.attempt)
+		s.reach(o.attempt)
+		return
 	}
+	delete(s.running, o.attempt)
 	_, explained := errors.AsType[*wire.Refusal](o.err)
 	switch {
 	case o.attempt != s.latest:
-	case o.err == nil:
-		s.next.Reset(reachedStagger)
 	case s.started < s.round:
 		s.next.Reset(0)
 	case o.attempt.reached && !explained && !errors.Is(o.err, wire.ErrWrongKey):

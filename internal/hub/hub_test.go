@@ -72,6 +72,9 @@ func TestADeviceHearsSoonAfterALongPartition(t *testing.T) {
 		if o.Pass(2 * time.Second); d[0].Log().Live(d[1].ID) || !d[0].Answered.Load() {
 			t.Fatal("a has not heard")
 		}
+		if d[0].Status().Hub != o.Ranked(d[0])[0].Addr {
+			t.Fatal("a came back to a hub that it does not prefer")
+		}
 	})
 }
 
@@ -335,6 +338,19 @@ func TestAMemberThatWillNotMergeShowsAsDisagreeing(t *testing.T) {
 		o.Pass(time.Minute)
 		if v, err := o.Admin.Overview(t.Context()); err != nil || len(v.Disagreeing) != 1 || v.Disagreeing[0].User != "ann" {
 			t.Fatalf("got %+v, %v", v, err)
+		}
+	})
+}
+
+func TestAnEnrolmentOlderThanTheHubListWorksAtOnce(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		enrolment, err := o.Admin.Enrol("ann")
+		o.Check(err)
+		o.Check(o.Admin.ChangeHubs(t.Context(), nil, []string{"hub2:7400"}))
+		d, err := hubtest.Found("a", enrolment)
+		o.Check(err)
+		if o.Start(d); !d.Connected() || d.SavedHubs().Serial != 2 {
+			t.Fatalf("the device has %+v", d.Status())
 		}
 	})
 }

@@ -30,14 +30,22 @@ func (s *store) pull(ctx context.Context, peer *wire.Caller) (ready bool, err er
 	case len(theirs.Buckets) != wire.Buckets:
 		return false, wire.ErrUnexpected
 	}
+	// Each peer is asked in its own order, and a bucket that another is filling
+	// is left until last, so an emptied hub fetches each log about once.
 	pulls, ctx := errgroup.WithContext(ctx)
 	pulls.SetLimit(pullsAtOnce)
-	// Each peer is asked in its own order, and not for a bucket that another has
-	// filled meanwhile, so an emptied hub fetches most logs once.
-	for _, bucket := range rand.Perm(wire.Buckets) {
-		if sum := theirs.Buckets[bucket]; sum != (dossier.Digest{}) && sum != s.sum(bucket) {
-			pulls.Go(func() error { return s.pullBucket(ctx, peer, bucket) })
+	for i, order := 0, rand.Perm(wire.Buckets); i < len(order); i++ {
+		bucket := order[i]
+		if sum := theirs.Buckets[bucket]; sum == (dossier.Digest{}) || sum == s.sum(bucket) {
+			continue
 		}
+		pulling := &s.buckets[bucket].pulling
+		if i < wire.Buckets && pulling.Load() > 0 {
+			order = append(order, bucket)
+			continue
+		}
+		pulling.Add(1)
+		pulls.Go(func() error { defer pulling.Add(-1); return s.pullBucket(ctx, peer, bucket) })
 	}
 	return theirs.Ready, pulls.Wait()
 }

@@ -158,10 +158,9 @@ func (s *server) admit(ctx context.Context, d *session, id circle.ID) *wire.Refu
 		d.room.touch(d.device)
 		return nil
 	}
-	_, m, err := d.conn.Read()
-	offer, err := wire.As[wire.Log](m, err)
+	offer, err := s.awaitLog(d)
 	if err != nil {
-		return errNotMember
+		return wire.Refuse(wire.Unreachable, "the device did not send its log")
 	}
 	if s.store.dossier(id).Log.Len() == 0 {
 		if refusal := s.found(d, id, offer.Records); refusal != nil {
@@ -179,6 +178,22 @@ func (s *server) admit(ctx context.Context, d *session, id circle.ID) *wire.Refu
 		d.conn.Send(&wire.Log{Heads: offer.Heads, Records: proof})
 	}
 	return errNotMember
+}
+
+// awaitLog reads a device's Log. A hub list and a heartbeat may come first.
+func (s *server) awaitLog(d *session) (*wire.Log, error) {
+	for range 3 {
+		_, m, err := d.conn.Read()
+		switch m := m.(type) {
+		case *wire.Hubs:
+			s.list.learn(m.List)
+		case *wire.Ping:
+			d.conn.Write(0, m)
+		default:
+			return wire.As[wire.Log](m, err)
+		}
+	}
+	return nil, wire.ErrUnexpected
 }
 
 // found checks that a circle which is new to the hub may have a room.

@@ -32,6 +32,8 @@ type store struct {
 }
 
 type bucket struct {
+	pulling atomic.Int32 // pulls under way
+
 	mu     sync.Mutex
 	rooms  []*room // sorted by id; replaced, never changed
 	sum    dossier.Digest
