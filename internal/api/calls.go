@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +69,31 @@ func at(route, path string) string { return route + "/" + strings.TrimLeft(path,
 
 // List returns what is in a directory, or a file itself.
 func (c *Client) List(ctx context.Context, path string, recursive bool) ([]Entry, error) {
-	return get[[]Entry](ctx, c, at("list", path), url.Values{"recursive": {strconv.FormatBool(recursive)}})
+	listing, err := c.ListJSON(ctx, path, recursive)
+	if err != nil {
+		return nil, err
+	}
+	defer listing.Close()
+	entries, array := []Entry{}, json.NewDecoder(listing)
+	for _, err = array.Token(); err == nil && array.More(); err = array.Decode(&entries[len(entries)-1]) {
+		entries = append(entries, Entry{})
+	}
+	if err == nil {
+		_, err = array.Token()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the listing was cut short, so try again: %w", err)
+	}
+	return entries, nil
+}
+
+// ListJSON is List, as the device sends it.
+func (c *Client) ListJSON(ctx context.Context, path string, recursive bool) (io.ReadCloser, error) {
+	resp, err := c.send(request(ctx, http.MethodGet, at("list", path), url.Values{"recursive": {strconv.FormatBool(recursive)}}, nil))
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
 }
 
 // History returns a path's versions, newest first.

@@ -84,7 +84,7 @@ func (s *server) routes() http.Handler {
 
 		"GET /v1/files/{path...}":   s.getFile,
 		"GET /v1/tree/{path...}":    s.getTree,
-		"GET /v1/list/{path...}":    answer(s.list),
+		"GET /v1/list/{path...}":    s.list,
 		"GET /v1/history/{path...}": answer(s.history),
 		"GET /v1/inspect/{path...}": answer(s.inspect),
 		"GET /v1/conflicts":         answer(s.conflicts),

@@ -98,24 +98,32 @@ type lsCmd struct {
 }
 
 func (c *lsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if e.json {
+		listing, err := client.ListJSON(ctx, c.Path, c.Recursive)
+		if err != nil {
+			return err
+		}
+		defer listing.Close()
+		_, err = io.Copy(e.stdout, listing)
+		return err
+	}
 	entries, err := client.List(ctx, c.Path, c.Recursive)
 	if err != nil {
 		return err
 	}
-	return e.result(entries, func() {
-		var header []string
+	var header []string
+	if c.Long {
+		header = []string{"SIZE", "MODIFIED", "COPIES", "PATH"}
+	}
+	rows := make([][]string, len(entries))
+	for i, entry := range entries {
 		if c.Long {
-			header = []string{"SIZE", "MODIFIED", "COPIES", "PATH"}
+			rows[i] = []string{sizeOf(entry), localTime(entry.MTime), strconv.Itoa(entry.Copies)}
 		}
-		rows := make([][]string, len(entries))
-		for i, entry := range entries {
-			if c.Long {
-				rows[i] = []string{sizeOf(entry), localTime(entry.MTime), strconv.Itoa(entry.Copies)}
-			}
-			rows[i] = append(rows[i], c.name(entry))
-		}
-		e.table(header, rows)
-	})
+		rows[i] = append(rows[i], c.name(entry))
+	}
+	e.table(header, rows)
+	return nil
 }
 
 func (c *lsCmd) name(entry api.Entry) string {
