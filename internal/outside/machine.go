@@ -2,6 +2,7 @@ package outside
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -95,11 +96,13 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 	if resp.StatusCode == http.StatusOK {
 		return answer{outcome: trace.OK, body: body, etag: resp.Header.Get("ETag")}
 	}
-	outcome, ok := map[int]trace.Outcome{403: trace.Removed, 404: trace.Missing, 503: trace.CatchingUp, 504: trace.Saved}[resp.StatusCode]
-	if !ok {
-		outcome = trace.Failed
-	}
-	return answer{outcome: outcome, detail: string(body)}
+	var refusal struct{ Code string }
+	_ = json.Unmarshal(body, &refusal) // With no code it is a plain failure.
+	return answer{outcome: cmp.Or(refusals[fmt.Sprint(resp.StatusCode, " ", refusal.Code)], trace.Failed), detail: string(body)}
+}
+
+var refusals = map[string]trace.Outcome{
+	"403 removed": trace.Removed, "404 not-found": trace.Missing, "503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
 }
 
 // get decodes the answer to a GET, and reports whether there was one.

@@ -137,6 +137,9 @@ func (j *judge) sealing() {
 		got(r.Round, r.Device, r.Sum)
 	}
 	for _, l := range j.Loot {
+		if len(l.Sums) == 0 {
+			j.fail(Right, l.Round, "nothing could be exported from the home of removed %.8s", l.Device)
+		}
 		for _, sum := range l.Sums {
 			got(l.Round, l.Device, sum)
 		}

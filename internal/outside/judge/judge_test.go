@@ -157,6 +157,7 @@ func TestDoctoredRecords(t *testing.T) {
 		{"the thief reads a new file", Sealed, reads(170, "c", trace.OK, secret)},
 		{"the thief holds a new file", Sealed, func(t *trace.Trace) { t.Loot = []trace.Loot{{Device: "c", Sums: []string{secret.Sum}}} }},
 		{"the thief keeps an old file", none, func(t *trace.Trace) { t.Loot = []trace.Loot{{Device: "c", Sums: []string{note.Sum}}} }},
+		{"a removed home is erased", Right, func(t *trace.Trace) { t.Loot = []trace.Loot{{Device: "c"}} }},
 		{"the thief's push is taken", Sealed, func(t *trace.Trace) {
 			t.Changes = append(t.Changes, trace.Change{Call: call(210, "c", trace.Synced), New: trace.Item{Path: "ransom", Sum: "r"}})
 		}},
