@@ -261,9 +261,13 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 		got[e.Path] = textOf(&e.Meta)
 	}
 	// Files with the same bytes rightly become one when they meet under a name.
-	texts := func(m map[string]string) []string { return slices.Compact(slices.Sorted(maps.Values(m))) }
-	met := len(got) == len(want)-1 && slices.Equal(texts(got), texts(want)) && op >= 5 && op < 7
-	if err == nil && !met && !maps.Equal(got, want) {
+	if twin := got[to]; op >= 5 && op < 7 && twin != "" && len(got) == len(want)-1 {
+		maps.DeleteFunc(want, func(path, text string) bool {
+			_, shown := got[path]
+			return !shown && text == twin && strings.HasPrefix(path, to+" (conflict ")
+		})
+	}
+	if err == nil && !maps.Equal(got, want) {
 		d.Fatalf("operation %d from %q to %q left\n%q, want\n%q", op, from, to, got, want)
 	}
 }
