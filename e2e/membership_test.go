@@ -34,6 +34,9 @@ func TestEvictionSurvivesAbsenceAndRestarts(t *testing.T) {
 	}
 	w.Settle(a, b)
 	c.Await("is out", evicted)
+	if online := c.Status().PeersOnline; online != 0 {
+		t.Errorf("the evicted device counts %d peers online", online)
+	}
 	wantSealed(t, 1, a, b)
 	wantFailure(t, c.Try(nil, "cat", "f"), 1, "no longer a member")
 	wantFailure(t, c.Try(strings.NewReader("x"), "put", "-", "g"), 1, "no longer a member")

@@ -37,6 +37,30 @@ func TestLostLaptopTurnsUp(t *testing.T) {
 	}
 }
 
+func TestFileComesBackOnlyOnce(t *testing.T) {
+	w, desktop, laptop, phone := trio(t)
+	desktop.Stop()
+	laptop.Put("f", "on both lost devices")
+	laptop.Stop()
+	phone.Stop()
+	desktop.Up()
+	desktop.Run("evict", laptop.Name, "--yes")
+	desktop.Run("evict", phone.Name, "--yes")
+
+	laptop.Join(desktop)
+	laptop.Up()
+	w.Settle(desktop, laptop)
+	desktop.Run("rm", "f", patient)
+	desktop.Stop()
+	desktop.Up()
+	phone.Join(desktop)
+	phone.Up()
+	w.Settle(desktop, laptop, phone)
+	if files := agreed(t, desktop, laptop, phone); len(files) > 0 {
+		t.Errorf("the deleted file is back: %q", files)
+	}
+}
+
 func TestHeldDeviceJoinsAgainWithItsFiles(t *testing.T) {
 	w, desktop, laptop := pair(t)
 	phone := w.Node("phone")

@@ -32,17 +32,18 @@ func (d *Device) Status() Status {
 	}
 	if n := d.net.Load(); n != nil {
 		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()
-		s.PeersOnline = len(s.Peers)
+		s.PeersOnline = len(d.Online())
 	}
 	return s
 }
 
 // Online returns the other members that this device has a session with. Its
-// cost does not depend on the folder.
+// cost does not depend on the folder. A removed device has none: members
+// talk to it only to say so.
 func (d *Device) Online() (ids []circle.DeviceID) {
 	log := d.Log()
 	for _, p := range d.Peers() {
-		if p.Online && log.Live(p.ID) {
+		if p.Online && log.Live(p.ID) && log.Live(d.id) {
 			ids = append(ids, p.ID)
 		}
 	}

@@ -35,10 +35,15 @@ func (r *Replica) beginCatchUp() error {
 	}
 	damaged := slices.ContainsFunc(r.journal.segments, func(s *segment) bool { return len(s.lost) > 0 })
 	r.upkeep.lostMarks = damaged
-	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged, filledOnDisk: err == nil}
+	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged && !r.contentErased(), filledOnDisk: err == nil}
 	r.showOrphans()
 	r.checkCaughtUp()
 	return nil
+}
+
+// contentErased reports whether the index has outlived every chunk.
+func (r *Replica) contentErased() bool {
+	return len(r.store.Chunks.Packs()) == 0 && slices.ContainsFunc(r.fetcher.fetches, func(t *fetch) bool { return t.entry.shown })
 }
 
 func (c *catchUp) behind() bool { return c.starting || !c.filled }
@@ -163,8 +168,13 @@ func (r *Replica) gettingMissed() bool {
 // it inside View: with the version found, or else with the name that was not
 // found, or with neither before a listing.
 func (r *Replica) Doubt(v *folder.Version, name string) error {
-	if v == nil && !r.catchUp.filled && !r.cfg.Salvage {
-		return ErrCatchingUp
+	if !r.catchUp.filled && !r.cfg.Salvage {
+		if v == nil {
+			return ErrCatchingUp
+		}
+		if e := r.catalog.of(v); e != nil && !e.whole {
+			return ErrCatchingUp
+		}
 	}
 	if r.catchUp.behind() {
 		for _, t := range r.fetcher.fetches {

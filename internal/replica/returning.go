@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"lockbox/internal/circle"
@@ -63,12 +64,26 @@ type atticFile struct {
 	*folder.Version
 }
 
+// receipt is a place on a line that nobody writes. The version that brings a
+// file back replaces it, so that any other attic with that file can tell, even
+// after the file is deleted. Replacing its real place would replace all that
+// stands before it too.
+func (a atticFile) receipt() folder.Place {
+	sum := sha256.Sum256(append([]byte("lockbox brought back\x00"), a.ID[:]...))
+	return folder.Place{Line: folder.LineID(sum[:len(folder.LineID{})]), N: 1}
+}
+
 func (a atticFile) plan(r *Replica) func(*folder.Tree) ([]folder.Draft, error) {
 	return func(tree *folder.Tree) ([]folder.Draft, error) {
-		if e := r.catalog.of(a.Version); e != nil && e.shown || tree.Replaced(a.Place) {
+		if e := r.catalog.of(a.Version); e != nil && e.shown || tree.Replaced(a.Place) || tree.Replaced(a.receipt()) {
 			return nil, nil
 		}
-		return tree.PlanBeside(r.cfg.Rand, a.path, a.Meta)
+		drafts, err := tree.PlanBeside(r.cfg.Rand, a.path, a.Meta)
+		if len(drafts) > 0 {
+			last := &drafts[len(drafts)-1]
+			last.Replaces = append(last.Replaces, a.receipt())
+		}
+		return drafts, err
 	}
 }
 

@@ -92,8 +92,8 @@ func TestEmptiedStoreRefillsAndCountsAsNoCopy(t *testing.T) {
 		w.run(time.Second)
 		n[1].restart(func() { must(0, os.RemoveAll(filepath.Join(n[1].home, erased))) })
 		w.run(time.Second)
-		if _, err := n[1].read("small"); !errors.Is(err, ErrCatchingUp) && !errors.Is(err, ErrDamaged) {
-			t.Fatalf("without %s, a read gave %v", erased, err)
+		if _, err := n[1].read("small"); !errors.Is(err, ErrCatchingUp) || n[1].Status().State != "catching-up" {
+			t.Fatalf("without %s, a read gave %v in state %s", erased, err, n[1].Status().State)
 		}
 
 		w.connect(n[0], n[1])
