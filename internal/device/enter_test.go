@@ -85,3 +85,16 @@ func TestCrashesInInitLoseNothing(t *testing.T) {
 	fresh.untilItSurvives(func(cfg Config) error { _, _, err := Init(cfg, "c", nil); return err })
 	fresh.up().awaitState(circle.Member)
 }
+
+func TestHeldDeviceIsAdmittedWithItsFiles(t *testing.T) {
+	c := newCircle(t, "a", "lost")
+	a, lost := c[0].down(), c[1]
+	child := newNode(t).join(lost, "child", false)
+	child.put("note", "on the child", replica.Synced)
+	lost.down()
+	child.down()
+	a.up().evict(lost)
+	child.up().awaitState(circle.Held)
+	child.down().join(a, "child", true)
+	a.reads("note", "on the child")
+}
