@@ -23,7 +23,7 @@ type benchCommand struct {
 	FsyncDelay     time.Duration `placeholder:"5ms" help:"Add this to each of their fsyncs (needs strace)."`
 	Scale          float64       `default:"1" help:"Multiply counts and sizes by this."`
 	Seed           uint64        `default:"1" help:"Seed of the data."`
-	Profile        string        `placeholder:"DIR" help:"Save CPU profiles of the devices here. This slows them a little."`
+	Profile        string        `placeholder:"DIR" help:"Save CPU and heap profiles of the devices here. This slows them a little."`
 	JSON           bool          `help:"Print JSON in place of the table."`
 }
 

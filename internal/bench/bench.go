@@ -35,7 +35,7 @@ type Options struct {
 	Scale          float64       // multiplies counts and sizes; goals hold only at 1
 	Cores          int           // confines every timed program to this many cores; 0 for all
 	FsyncDelay     time.Duration // added to every fsync of every timed program
-	ProfileDir     string        // if set, receives a CPU profile of each device in each timed part
+	ProfileDir     string        // if set, receives profiles of each device in each timed part
 	Progress       io.Writer
 }
 

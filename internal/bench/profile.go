@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,7 +11,7 @@ import (
 	"time"
 )
 
-// profile records the devices' CPU until the returned function is called, if
+// profile records the devices' CPU and heap until the returned function is called, if
 // the run asks for profiles. A device profiles for a whole number of seconds,
 // so there is a file for each few; `go tool pprof` adds files together.
 func (c circle) profile() (stop func()) {
@@ -23,8 +24,8 @@ func (c circle) profile() (stop func()) {
 	for _, d := range c {
 		wg.Go(func() {
 			for {
-				name := filepath.Join(s.ProfileDir, fmt.Sprintf("%s-%s-%d.pprof", s.row, d.name, time.Now().UnixMilli()))
-				if err := d.saveProfile(name); err != nil {
+				name := filepath.Join(s.ProfileDir, fmt.Sprintf("%s-%s-%d", s.row, d.name, time.Now().UnixMilli()))
+				if err := errors.Join(d.saveProfile("profile?seconds=3", name+".cpu"), d.saveProfile("heap", name+".heap")); err != nil {
 					fmt.Fprintf(s.Progress, "no profile of %s: %v\n", d.name, err)
 					return
 				}
@@ -42,8 +43,8 @@ func (c circle) profile() (stop func()) {
 	}
 }
 
-func (d *device) saveProfile(name string) error {
-	return d.call(http.MethodGet, "/debug/pprof/profile?seconds=3", nil, func(r io.Reader) error {
+func (d *device) saveProfile(kind, name string) error {
+	return d.call(http.MethodGet, "/debug/pprof/"+kind, nil, func(r io.Reader) error {
 		profile, err := io.ReadAll(r)
 		return inOrder(
 			func() error { return err },
