@@ -46,7 +46,7 @@ func sameLog(a, b *record.Log) bool { return a.Epoch == b.Epoch && a.Digest == b
 // that reach each other.
 func (s *story) checkPair(a, b int) {
 	together := func(t time.Duration) bool {
-		return s.Role(a, t) == plan.Member && s.Role(b, t) == plan.Member && s.Reach(a, b, t) && !s.Doubtful(a) && !s.Doubtful(b)
+		return s.Certain(a, t) && s.Certain(b, t) && s.Reach(a, b, t)
 	}
 	moments := s.Moments(0, s.End)
 	for i, from := range moments {
@@ -132,7 +132,7 @@ func (s *story) timeEviction(step plan.Step) {
 	seen := Wait{At: at, Circle: s.Index, Op: -1}
 	rewrapped, inReach := seen, seen
 	for slot := range s.Devices {
-		if s.Role(slot, at) != plan.Member {
+		if !s.Certain(slot, at) {
 			continue
 		}
 		from := s.Meet(slot, step.By, at)
@@ -159,7 +159,7 @@ func (s *story) waitOf(slot int, step plan.Step, from, until time.Duration) time
 	if until != Never {
 		return max(0, until-from)
 	}
-	if s.lostSince(slot, from) && !slices.Contains(s.members, slot) || s.rejoinAfter(step) != Never {
+	if !slices.Contains(s.members, slot) || s.rejoinAfter(step) != Never {
 		return 0
 	}
 	return Never

@@ -236,7 +236,7 @@ func (s *story) findMembers() {
 	for slot, d := range s.devices {
 		switch {
 		case d.gone || s.Role(slot, s.End) != plan.Member:
-		case s.Doubtful(slot):
+		case s.Doubtful(slot, s.End):
 			doubtful = append(doubtful, slot)
 		default:
 			s.members = append(s.members, slot)
@@ -259,10 +259,10 @@ func slots(keys map[record.Hash]int) []int {
 	return list
 }
 
-// lostSince reports whether a device was no member at time t, or has since
+// lostSince reports whether a device may have been no member at time t, or has since
 // left, been evicted, or started with an old or empty disk.
 func (s *story) lostSince(slot int, t time.Duration) bool {
-	out := func(t time.Duration) bool { return s.Role(slot, t) != plan.Member }
+	out := func(t time.Duration) bool { return !s.Certain(slot, t) }
 	wiped := func(f plan.Fault) bool { return f.Disk != plan.Kept && f.To > t }
 	return !slices.Contains(s.members, slot) || slices.ContainsFunc(s.Moments(t, s.End), out) ||
 		slices.ContainsFunc(s.Stops(plan.Kill, slot), wiped)

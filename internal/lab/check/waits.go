@@ -64,7 +64,7 @@ func (s *story) count(o *operation) {
 		s.Late = append(s.Late, Wait{At: o.Due, Took: o.done.Late, Circle: s.Index, Slot: o.Slot, Op: o.N})
 	}
 	// A thief's failures, and those that a kill or a removal explains, are expected.
-	if until := o.Due + time.Second; s.Role(o.Slot, o.Due) != plan.Member || s.Role(o.Slot, until) != plan.Member {
+	if !s.Certain(o.Slot, o.Due) || !s.Certain(o.Slot, o.Due+time.Second) {
 		return
 	}
 	if o.done != nil && o.done.Err != "" {
@@ -81,11 +81,9 @@ func (s *story) steadyPeers(o *operation) []int {
 	var peers []int
 	for slot := range s.Devices {
 		apart := func(t time.Duration) bool {
-			return s.Role(o.Slot, t) != plan.Member || s.Role(slot, t) != plan.Member || !s.Reach(o.Slot, slot, t)
+			return !s.Certain(o.Slot, t) || !s.Certain(slot, t) || !s.Reach(o.Slot, slot, t)
 		}
-		// A device whose join may be void counts only if it turned out a member.
-		void := s.Doubtful(slot) && !slices.Contains(s.members, slot)
-		if slot != o.Slot && !void && !slices.ContainsFunc(moments, apart) {
+		if slot != o.Slot && !slices.ContainsFunc(moments, apart) {
 			peers = append(peers, slot)
 		}
 	}

@@ -179,7 +179,7 @@ func FuzzParse(f *testing.F) {
 		}
 		for _, c := range New(w).Circles {
 			for slot := range c.Devices {
-				if c.Slot(c.Name(slot)) != slot || c.Doubtful(slot) && c.Role(slot, c.End) != Member {
+				if c.Slot(c.Name(slot)) != slot || c.Doubtful(slot, c.End) && c.Role(slot, c.End) != Member {
 					t.Errorf("slot %d is inconsistent", slot)
 				}
 			}

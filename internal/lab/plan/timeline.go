@@ -126,14 +126,19 @@ func merged(faults []Fault) []Fault {
 // one to know what the other does.
 const hearing = 5 * time.Second
 
-// Doubtful reports whether the plan lets a device end either in or out. That
-// is so if its sponsor was evicted by a party that may not have heard of the
-// join, or if a thief with the phrase signed its eviction.
-func (c *Circle) Doubtful(slot int) bool {
+// Certain reports whether a device is a member at time t, beyond doubt.
+func (c *Circle) Certain(slot int, t time.Duration) bool {
+	return c.Role(slot, t) == Member && !c.Doubtful(slot, t)
+}
+
+// Doubtful reports whether a member may turn out to be none. That is so if its
+// sponsor is evicted by a party that may not have heard of the join, or if a
+// thief with the phrase has signed its eviction.
+func (c *Circle) Doubtful(slot int, t time.Duration) bool {
 	doubtful := false
 	for i, s := range c.Steps {
 		switch {
-		case s.On != slot:
+		case s.On != slot || s.At > t:
 		case s.Thief:
 			doubtful = doubtful || s.Do == Evict
 		case s.Do == Join || s.Do == Rejoin:
@@ -142,7 +147,7 @@ func (c *Circle) Doubtful(slot int) bool {
 			doubtful = false
 		}
 	}
-	return doubtful && c.Role(slot, c.End) == Member
+	return doubtful && c.Role(slot, t) == Member
 }
 
 // undermined reports whether the join at step i may turn out void.
@@ -177,7 +182,7 @@ func (c *Circle) heard(party int, join Step, t time.Duration) bool {
 // Expects reports whether the plan can end with just these devices as members.
 func (c *Circle) Expects(members []int) bool {
 	for slot := range c.Devices {
-		if slices.Contains(members, slot) != (c.Role(slot, c.End) == Member) && !c.Doubtful(slot) {
+		if slices.Contains(members, slot) != (c.Role(slot, c.End) == Member) && !c.Doubtful(slot, c.End) {
 			return false
 		}
 	}

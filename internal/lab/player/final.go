@@ -26,7 +26,7 @@ func (l *life) standing() stage.Standing {
 	}
 	s := r.Status()
 	if _, known := s.Log.Device(r.ID()); known && !s.Log.Live(r.ID()) {
-		standing.AsPlanned = l.circle.Doubtful(l.slot)
+		standing.AsPlanned = l.circle.Doubtful(l.slot, l.circle.End)
 		return standing
 	}
 	log := l.describe(s.Log)

@@ -25,13 +25,14 @@ import (
 // for longer is in files, since its process may be killed with it.
 type life struct {
 	*actor
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
-	host   *faultnet.Host
-	disk   *faultdisk.FS
-	tap    tap
-	dead   atomic.Bool
+	ctx     context.Context
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	host    *faultnet.Host
+	disk    *faultdisk.FS
+	tap     tap
+	dead    atomic.Bool
+	rejoins []rejoin // set before any operation starts
 	// waiting says what setup is waiting for, or is nil.
 	waiting atomic.Pointer[string]
 	// busy counts the tasks that must end before the run can, and unsynced the

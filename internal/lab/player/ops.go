@@ -48,6 +48,11 @@ func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
 	if earlier != nil {
 		<-earlier
 	}
+	for _, rejoin := range l.rejoins {
+		if rejoin.at <= op.Due {
+			<-rejoin.over
+		}
+	}
 	r, err := l.device(l.ctx)
 	if err == nil {
 		err = l.operate(r, change, &outcome)

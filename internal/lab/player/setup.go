@@ -79,7 +79,10 @@ func (l *life) entered(phrase string) error {
 func (l *life) joinFounder() error {
 	for {
 		ctx, cancel := context.WithTimeout(l.ctx, setupJoinWait)
-		err := l.join(ctx, 0, false)
+		invite, err := l.fetchInvite(ctx, 0)
+		if err == nil {
+			err = l.takeTurn(ctx, func() error { return l.join(ctx, invite, 0, false) })
+		}
 		cancel()
 		if err == nil {
 			return nil

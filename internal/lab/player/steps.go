@@ -21,6 +21,12 @@ import (
 // with thousands of others.
 const setupJoinWait = time.Minute
 
+// rejoin is a step that the device's later operations wait for.
+type rejoin struct {
+	at   time.Duration
+	over chan struct{}
+}
+
 // takeSteps carries out the membership steps that fall to this device and that
 // no earlier life finished.
 func (l *life) takeSteps() {
@@ -33,7 +39,12 @@ func (l *life) takeSteps() {
 		if _, err := os.Stat(mark); doer != l.slot || err == nil {
 			continue
 		}
+		over := make(chan struct{})
+		if step.Do == plan.Rejoin {
+			l.rejoins = append(l.rejoins, rejoin{step.At, over})
+		}
 		l.work(func() {
+			defer close(over)
 			try := func(ctx context.Context) error { return l.take(ctx, step) }
 			note := func(at time.Duration, refusal string) {
 				l.record(record.Event{Kind: record.Stepped, At: at, Op: i, Err: refusal})
@@ -85,45 +96,46 @@ func named(log *circle.Log, name string) (circle.Device, bool) {
 // enter is a join or a rejoin. A device that rejoins is stopped first, and
 // runs on as it was if it is refused.
 func (l *life) enter(ctx context.Context, step plan.Step) error {
-	wasRunning := l.current() != nil
-	if wasRunning && (step.Do == plan.Join || l.circle.Role(l.slot, step.At-1) == plan.Member && !l.circle.Doubtful(l.slot)) {
-		return nil
+	invite, err := l.fetchInvite(ctx, step.By)
+	if err != nil {
+		return err
+	}
+	r := l.current()
+	if r != nil && r.Log().Live(r.ID()) && slices.Contains(invite.Members, r.ID()) && l.circle.Role(l.slot, step.At-1) != plan.Thief {
+		return nil // it is in effect already
 	}
 	if err := l.closeDevice(); err != nil {
 		return err
 	}
 	l.host.Firewall(nil)
-	err := l.join(ctx, step.By, wasRunning)
-	if errors.Is(err, device.ErrKeyDestroyed) {
-		err = l.join(ctx, step.By, false)
+	if err = l.join(ctx, invite, step.By, r != nil); errors.Is(err, device.ErrKeyDestroyed) {
+		err = l.join(ctx, invite, step.By, false)
 	}
-	if err != nil && wasRunning {
+	if err != nil && r != nil {
 		l.crashed(l.start())
 	}
 	return err
 }
 
-// join fetches an invite from the sponsor, uses it, and starts the device.
-func (l *life) join(ctx context.Context, sponsor int, keepKey bool) error {
+func (l *life) fetchInvite(ctx context.Context, sponsor int) (Invite, error) {
 	party := faultnet.Device(l.circle.Index, sponsor)
 	seat, _ := l.layout.Seat(party) // the plan has no sponsor without one
 	invite, err := stage.Call[Invite](ctx, l.Addresses[seat.Shard][seat.Process], "Invite", party)
 	if err != nil {
-		return fmt.Errorf("get an invite: %w", err)
+		err = fmt.Errorf("get an invite: %w", err)
 	}
-	join := func() error {
-		if _, err := device.Join(ctx, l.config(), invite.Code, l.circle.Name(l.slot), keepKey); err != nil {
-			return err
-		}
-		if l.circle.Role(sponsor, l.clock.Now()) == plan.Thief {
-			l.shun(party)
-		}
-		return l.entered(invite.Phrase)
+	return invite, err
+}
+
+// join uses an invite, and starts the device.
+func (l *life) join(ctx context.Context, invite Invite, sponsor int, keepKey bool) error {
+	if _, err := device.Join(ctx, l.config(), invite.Code, l.circle.Name(l.slot), keepKey); err != nil {
+		return err
 	}
-	if l.clock.Now() < 0 {
-		return l.takeTurn(ctx, join)
+	if l.circle.Role(sponsor, l.clock.Now()) == plan.Thief {
+		l.shun(faultnet.Device(l.circle.Index, sponsor))
 	}
-	return join()
+	return l.entered(invite.Phrase)
 }
 
 // Desk answers the calls of the run's other processes.
@@ -132,7 +144,10 @@ type Desk struct {
 }
 
 // Invite is what a user carries from a sponsor to a new device.
-type Invite struct{ Code, Phrase string }
+type Invite struct {
+	Code, Phrase string
+	Members      []circle.DeviceID // as the sponsor knows them
+}
 
 // Invite has a sponsor make an invite, once it is running.
 func (d *Desk) Invite(sponsor faultnet.Party, invite *Invite) error {
@@ -146,6 +161,9 @@ func (d *Desk) Invite(sponsor faultnet.Party, invite *Invite) error {
 	r, err := l.device(ctx)
 	if err != nil {
 		return err
+	}
+	for _, member := range r.Log().Members() {
+		invite.Members = append(invite.Members, member.ID)
 	}
 	if invite.Phrase, err = l.phrase(); err == nil {
 		invite.Code, err = r.Invite(invite.Phrase)
