@@ -61,6 +61,30 @@ func TestFileComesBackOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestConflictComesBackAsAConflict(t *testing.T) {
+	w, desktop, laptop, phone := trio(t)
+	desktop.Stop()
+	phone.Stop()
+	laptop.Save("f", "on the laptop")
+	laptop.Stop()
+	phone.Up()
+	phone.Save("f", "on the phone")
+	laptop.Up()
+	laptop.Await("has the conflict", func(s api.Status) bool { return s.Conflicts == 1 })
+	laptop.Stop()
+	phone.Stop()
+	desktop.Up()
+	desktop.Run("evict", laptop.Name, "--yes")
+
+	laptop.Join(desktop)
+	laptop.Up()
+	w.Settle(desktop, laptop)
+	wantVersions(t, agreed(t, desktop, laptop), "on the laptop", "on the phone")
+	if n := desktop.Status().Conflicts; n != 1 {
+		t.Errorf("it lists %d conflicts", n)
+	}
+}
+
 func TestHeldDeviceJoinsAgainWithItsFiles(t *testing.T) {
 	w, desktop, laptop := pair(t)
 	phone := w.Node("phone")

@@ -43,13 +43,14 @@ func (r *run) audit() {
 		a.Views, wraps = append(a.Views, view), append(wraps, own...)
 	}
 	r.wraps = wraps
-	if r.org != nil {
+	if start := r.now(); r.org != nil {
 		r.world.Eventually("the hubs list the members", func() error {
 			if a.Roster = r.roster(); a.Roster == nil || !r.listed(a.Roster) {
 				return fmt.Errorf("they list %v", a.Roster)
 			}
 			return nil
 		})
+		a.Listed = r.now() - start
 	}
 	a.Plaintext, a.End = r.plaintext(), r.now()
 	r.trace.Audits = append(r.trace.Audits, a)

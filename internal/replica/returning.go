@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/sha256"
+	"path"
 	"slices"
 
 	"lockbox/internal/circle"
@@ -78,7 +79,8 @@ func (a atticFile) plan(r *Replica) func(*folder.Tree) ([]folder.Draft, error) {
 		if e := r.catalog.of(a.Version); e != nil && e.shown || tree.Replaced(a.Place) || tree.Replaced(a.receipt()) {
 			return nil, nil
 		}
-		drafts, err := tree.PlanBeside(r.cfg.Rand, a.path, a.Meta)
+		// A conflict copy goes back under its file's name, and so stays a copy.
+		drafts, err := tree.PlanBeside(r.cfg.Rand, path.Join(path.Dir(a.path), a.Name), a.Meta)
 		if len(drafts) > 0 {
 			last := &drafts[len(drafts)-1]
 			last.Replaces = append(last.Replaces, a.receipt())

@@ -14,8 +14,8 @@ func sameSet(a, b []string) bool {
 // agreement checks that an audit found the expected members, all alike and rewrapped.
 func (j *judge) agreement(a *trace.Audit) {
 	members := j.members(a.Round)
-	if a.Agreed > agreeWithin {
-		j.fail(Agreed, a.Round, "agreeing took %v", a.Agreed)
+	if a.Agreed+a.Listed > agreeWithin {
+		j.fail(Agreed, a.Round, "the members took %v to agree, and the hubs %v more", a.Agreed, a.Listed)
 	}
 	if a.Rewrapped > rewrapWithin {
 		j.fail(Rewrapped, a.Round, "rewrapping took %v", a.Rewrapped)

@@ -155,6 +155,7 @@ type View struct {
 type Audit struct {
 	Span
 	Agreed, Rewrapped time.Duration // after Start
+	Listed            time.Duration // how much longer the hubs took to list the members
 	Views             []View
 	Roster            map[string]string // nil without hubs
 	Plaintext         []string          // files on any node that hold a name, content or the phrase
