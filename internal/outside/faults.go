@@ -77,23 +77,37 @@ func (m *machine) awaitFrozen() {
 // cut parts these machines from all others. Hubs and the admin take a side at
 // random, unless the machines are to be alone.
 func (r *run) cut(alone bool, machines ...*machine) {
-	r.restore(nil)
-	var sides [2][]*proctest.Node
-	var names [2][]string
-	place := func(n *proctest.Node, inside bool) {
-		side := 1
-		if inside {
-			side = 0
-		}
-		sides[side], names[side] = append(sides[side], n), append(names[side], n.Name)
-	}
+	var inside []*proctest.Node
 	for _, m := range slices.Concat(r.all, r.hubs) {
-		place(m.Node, slices.Contains(machines, m) || m.hub && !alone && r.rng.IntN(3) == 0)
+		if slices.Contains(machines, m) || m.hub && !alone && r.rng.IntN(3) == 0 {
+			inside = append(inside, m.Node)
+		}
+	}
+	if r.org != nil && !alone && r.rng.IntN(2) == 0 {
+		inside = append(inside, r.org.Admin)
+	}
+	r.part(inside)
+}
+
+// part cuts some nodes off from the rest, in place of any other network fault.
+func (r *run) part(inside []*proctest.Node) {
+	r.restore(nil)
+	var everyone, outside []*proctest.Node
+	for _, m := range slices.Concat(r.all, r.hubs) {
+		everyone = append(everyone, m.Node)
 	}
 	if r.org != nil {
-		place(r.org.Admin, !alone && r.rng.IntN(2) == 0)
+		everyone = append(everyone, r.org.Admin)
 	}
-	r.begin(trace.Outage{Kind: "cut", Nodes: names[0], Others: names[1]}, nil, func() { r.world.Partition(sides[:]...) }, r.world.Heal)
+	o := trace.Outage{Kind: "cut"}
+	for _, n := range everyone {
+		if slices.Contains(inside, n) {
+			o.Nodes = append(o.Nodes, n.Name)
+		} else {
+			o.Others, outside = append(o.Others, n.Name), append(outside, n)
+		}
+	}
+	r.begin(o, nil, func() { r.world.Partition(inside, outside) }, r.world.Heal)
 }
 
 // stir makes or ends one fault that destroys nothing.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/outside/trace"
+	"lockbox/internal/proctest"
 )
 
 const (
@@ -23,6 +24,7 @@ var events = map[string]func(*run){
 	"rollback":    func(r *run) { r.replaceDisks(true, pick(r.rng, r.members)) },
 	"empty-two":   (*run).emptyTwo,
 	"empty-hubs":  func(r *run) { r.replaceDisks(false, r.hubs...) },
+	"lone-hub":    (*run).loneHub,
 	"evict":       func(r *run) { r.evict(pick(r.rng, r.members), false) },
 	"admin-evict": func(r *run) { r.evict(pick(r.rng, r.members), r.org != nil) },
 	"join":        func(r *run) { r.join(r.newMachine(), pick(r.rng, r.members)) },
@@ -114,6 +116,18 @@ func (r *run) emptyTwo() {
 	pair := []*machine{r.members[i], r.members[(i+1)%len(r.members)]}
 	r.cut(false, pair...)
 	r.replaceDisks(false, pair...)
+}
+
+// loneHub leaves the admin with one hub, whose disk is then old or empty.
+func (r *run) loneHub() {
+	if r.org == nil {
+		return
+	}
+	const longerThanItsRefill = 5 * time.Second
+	hub := pick(r.rng, r.hubs)
+	r.part([]*proctest.Node{hub.Node, r.org.Admin})
+	r.replaceDisks(r.rng.IntN(2) == 0, hub)
+	time.Sleep(longerThanItsRefill)
 }
 
 func (r *run) join(m, sponsor *machine) {
