@@ -1,0 +1,25 @@
+# Start-up time and idle memory
+
+Measured on a shared 32-core machine under heavy load.
+
+## Idle memory
+
+Five seconds after importing 20,000 files a device held 73 MiB, of which 16 MiB was live heap. The Go runtime returns
+memory after collections, and an idle process starts one only every two minutes. `up` now reads two runtime counters
+every 2 s, and when allocation has stopped and the process has grown, it collects twice (pools survive one collection)
+and releases what is free. That gave 40 MiB, and 35 to 37 MiB later, in a build without cgo and after other savings.
+
+The goal was 28 MiB, and it is missed. About 15 MiB of the rest is the program's own file, nearly all of which this
+kernel maps in. Dropping those pages with `madvise` would lower the figure and free nothing, since they are clean and
+shared, so it is not done. The other 21 MiB is mostly the index: about 800 bytes a file.
+
+A lower `GOGC` was not tried. It would tax every import to help only the idle state.
+
+## Start-up
+
+Every command built kong's model of all the commands from their struct tags: 3.6 ms and 14,000 allocations
+(`go test ./internal/cli -bench StartUp`). The root is now cut down to the named command first, which takes 0.5 ms. A
+hundred runs of `lockbox status` went from 1.48 s to 1.15 s; most of what is left is the runtime and package initialisers.
+
+kong passes string arguments through JSON, which replaces bytes that are not UTF-8, so such files could not be named.
+Strings have a decoder of their own for that reason.
