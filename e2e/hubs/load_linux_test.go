@@ -3,6 +3,7 @@ package hubs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -28,6 +29,7 @@ var (
 	loadCircles   = flag.Int("hub.circles", 40_000, "circles that BenchmarkHubs founds")
 	loadOnline    = flag.Int("hub.online", 17_000, "devices that it connects to one hub")
 	loadCores     = flag.Int("hub.cores", 4, "cores of each hub")
+	loadAtOnce    = flag.Int("hub.atonce", 17_000, "devices that may be connecting at once; this one process does all their handshakes")
 	loadTrunk     = flag.Bool("hub.trunk", false, "carry the devices' connections over one socket a hub, instead of a descriptor each")
 	loadEvictions = flag.Int("hub.evictions", 1000, "evictions that it makes, at 1,000 a minute")
 )
@@ -53,9 +55,11 @@ func BenchmarkHubs(b *testing.B) {
 	l.connect()
 	l.evict()
 	l.helpdesk()
-	if !*loadTrunk {
-		l.relay()
+	l.reportMemory("all")
+	if *loadTrunk { // The rest needs flow control, or more cores than the devices have.
+		return
 	}
+	l.relay()
 	l.failOver()
 	l.refill()
 }
@@ -193,8 +197,8 @@ func (l *hubLoad) foundOne(ctx context.Context, i int) error {
 	return founder.Flush(ctx)
 }
 
-func (l *hubLoad) awaitDevices(holds func(*hubtest.Device) bool) {
-	for _, d := range l.online {
+func (l *hubLoad) awaitDevices(devices []*hubtest.Device, holds func(*hubtest.Device) bool) {
+	for _, d := range devices {
 		l.world.Eventually("a device has its hub", func() error {
 			if !holds(d) {
 				return fmt.Errorf("it has %+v", d.Status())
@@ -204,7 +208,7 @@ func (l *hubLoad) awaitDevices(holds func(*hubtest.Device) bool) {
 	}
 }
 
-// connect starts three devices of many circles at the same instant, all on one hub.
+// connect starts three devices of many circles at once, all on one hub.
 func (l *hubLoad) connect() {
 	l.pinned.Store(true)
 	storm, calm := context.WithCancel(l.Context())
@@ -223,9 +227,12 @@ func (l *hubLoad) connect() {
 			for _, d := range devices[:3] {
 				d.Start(l.Context(), l)
 				l.online = append(l.online, d)
+				if behind := len(l.online) - *loadAtOnce; behind > 0 {
+					l.awaitDevices(l.online[behind-1:behind], (*hubtest.Device).Connected)
+				}
 			}
 		}
-		l.awaitDevices((*hubtest.Device).Connected)
+		l.awaitDevices(l.online, (*hubtest.Device).Connected)
 	})
 	calm()
 	l.report((<-slowest).Seconds()*1000, "storm-slowest-call-ms")
@@ -294,6 +301,20 @@ func (l *hubLoad) helpdesk() {
 			return err
 		}},
 		{"check-audit", func() error { _, err := report.Check(a.Hubs().Root); return err }},
+		{"evict-list", func() error {
+			list := "user,device\n"
+			for i := range *loadEvictions {
+				list += loadUser(len(l.circles)-1-i) + ",d3\n"
+			}
+			plan, err := a.PlanEvictions(ctx, strings.NewReader(list))
+			if err == nil {
+				err = a.EvictAll(ctx, plan)
+			}
+			if err == nil && slices.ContainsFunc(plan.Outcomes, func(o admin.Outcome) bool { return o.State != admin.Accepted }) {
+				err = errors.New("a row of the list was not accepted")
+			}
+			return err
+		}},
 	} {
 		start := time.Now()
 		l.check(step.run())
@@ -323,11 +344,10 @@ func (l *hubLoad) relay() {
 
 // failOver freezes the hub, which is slower to notice than a crash.
 func (l *hubLoad) failOver() {
-	l.reportMemory("all")
 	l.pinned.Store(false)
 	start := time.Now()
 	l.hubs[0].Pause()
-	l.awaitDevices(func(d *hubtest.Device) bool { hub := d.Status().Hub; return hub != "" && hub != l.hubs[0].Addr })
+	l.awaitDevices(l.online, func(d *hubtest.Device) bool { hub := d.Status().Hub; return hub != "" && hub != l.hubs[0].Addr })
 	l.report(time.Since(start).Seconds(), "failover-s")
 }
 
