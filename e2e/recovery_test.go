@@ -6,13 +6,12 @@ import (
 	"crypto/rand"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"lockbox/internal/api"
 	"lockbox/internal/proctest"
 )
-
-// These follow the cases at the end of docs/lost-laptop.md.
 
 func TestLostLaptopTurnsUp(t *testing.T) {
 	w, desktop, laptop := pair(t)
@@ -118,6 +117,17 @@ func TestAdminApprovesAForgottenPhrase(t *testing.T) {
 	wantFailure(t, n.Try(nil, "invite"), 1, "phrase")
 	n.UsePhrase(replaced.Phrase)
 	n.Invite()
+}
+
+func TestStatusSaysThatTheHubIsGone(t *testing.T) {
+	t.Parallel()
+	org := proctest.New(t).Org(1)
+	n := org.Circle("ada", "laptop")[0]
+	org.Hubs[0].Kill()
+	n.Await("misses its hub", func(s api.Status) bool { return s.HubError != "" })
+	if status := n.Run("status"); !strings.Contains(status, "not connected") {
+		t.Errorf("status says %q", status)
+	}
 }
 
 func TestNewCircleTakesTheFilesAlong(t *testing.T) {

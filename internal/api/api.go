@@ -16,6 +16,7 @@ type Status struct {
 	Members         []string  `json:"members"`
 	PeersOnline     int       `json:"peers_online"`
 	HubConnected    bool      `json:"hub_connected"`
+	HubError        string    `json:"hub_error,omitempty"` // why an enrolled device has no hub
 	Files           int       `json:"files"`
 	Unsynced        int       `json:"unsynced"`
 	UnsyncedChanges int       `json:"unsynced_changes"` // deletions and directories too

@@ -27,6 +27,12 @@ func (s *server) status(*http.Request) (Status, error) {
 	for _, member := range now.Log.Members() {
 		status.Members = append(status.Members, member.ID.String())
 	}
+	if hub := s.device.Hub(); hub != nil && !now.HubConnected {
+		status.HubError = "still trying"
+		if err := hub.Status().Err; err != nil {
+			status.HubError = err.Error()
+		}
+	}
 	if s.mount != nil {
 		status.Unsynced += s.mount.Unsaved()
 	}

@@ -38,6 +38,8 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		}
 		if s.HubConnected {
 			rows = append(rows, []string{"Hub", "connected"})
+		} else if s.HubError != "" {
+			rows = append(rows, []string{"Hub", "not connected: " + s.HubError})
 		}
 		if s.Incoming > 0 {
 			rows = append(rows, []string{"Fetching", text.Count(s.Incoming, "version")})
