@@ -1,13 +1,13 @@
 package content
 
-import "sync"
+import "lockbox/internal/pool"
 
 // blockSize is how much plaintext one goroutine seals at a time.
 const blockSize = 1 << 20
 
 type block [blockSize]byte
 
-var blocks = sync.Pool{New: func() any { return new(block) }}
+var blocks pool.Pool[block]
 
 // A buffer is pooled space for plaintext on its way to being cut.
 type buffer struct{ bytes []byte }
@@ -17,7 +17,7 @@ func newBuffer(size int) buffer {
 	if size <= len(chunkBuffer{}) {
 		return buffer{newChunkBuffer()[:]}
 	}
-	return buffer{blocks.Get().(*block)[:]}
+	return buffer{blocks.Get()[:]}
 }
 
 func (b buffer) free() {

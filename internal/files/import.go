@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/pool"
 	"lockbox/internal/replica"
 )
 
@@ -31,6 +32,10 @@ const (
 	smallFile   = 1 << 20
 )
 
+// bodyBuffers are shared, because a large put runs several imports at once and
+// each seldom fills its depth.
+var bodyBuffers pool.Pool[bytes.Buffer]
+
 // Import saves items in order, making parents, and merging with directories
 // that exist. Small files are sealed in parallel and committed in batches. After
 // an error, the Result tells of what was saved before it. A file that is there
@@ -40,12 +45,9 @@ func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Resu
 	if err := f.settle(ctx); err != nil {
 		return Result{}, err
 	}
-	im := importer{f: f, free: make(chan *bytes.Buffer, importDepth), turn: make(chan struct{})}
+	im := importer{f: f, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
 	im.ctx, im.cancel = context.WithCancel(ctx)
 	defer im.cancel()
-	for range importDepth {
-		im.free <- new(bytes.Buffer)
-	}
 	close(im.turn)
 
 	var readErr error
@@ -66,7 +68,7 @@ type importer struct {
 	f      *Folder
 	ctx    context.Context
 	cancel func()
-	free   chan *bytes.Buffer // taking one is the right to start a batch
+	slots  chan struct{} // one for each batch that has not ended
 	open   *batch
 	turn   chan struct{} // closed when every flushed batch has ended
 
@@ -92,7 +94,8 @@ type pending struct {
 
 func (im *importer) add(item Item) error {
 	if im.open == nil {
-		im.open = &batch{bodies: <-im.free, lease: im.f.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
+		im.slots <- struct{}{}
+		im.open = &batch{bodies: bodyBuffers.Get(), lease: im.f.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
@@ -119,7 +122,9 @@ func (im *importer) readBody(p *pending, body io.Reader) error {
 		return nil
 	}
 	b := im.open
-	p.from = b.bodies.Len()
+	if p.from = b.bodies.Len(); p.from == 0 {
+		b.bodies.Grow(batchBytes + smallFile + bytes.MinRead) // left to double, it would end up twice as large
+	}
 	n, err := b.bodies.ReadFrom(io.LimitReader(body, smallFile))
 	if p.to = b.bodies.Len(); err != nil || n < smallFile {
 		return err
@@ -156,7 +161,8 @@ func (im *importer) flush() {
 		}
 		b.lease.Release()
 		b.bodies.Reset()
-		im.free <- b.bodies
+		bodyBuffers.Put(b.bodies)
+		<-im.slots
 	}()
 }
 

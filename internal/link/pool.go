@@ -2,13 +2,14 @@ package link
 
 import (
 	"math/bits"
-	"sync"
+
+	"lockbox/internal/pool"
 )
 
 // Buffers are borrowed only while bytes are moving, so an idle connection
 // holds none. There are four sizes to each doubling, which wastes at most a
 // fifth of a buffer.
-var pools [4 * 24]sync.Pool
+var pools [4 * 24]pool.Pool[[]byte]
 
 const minBuffer = 512
 
@@ -23,11 +24,11 @@ func class(n int) (index, size int) {
 // borrow returns an empty buffer with room for n bytes.
 func borrow(n int) *[]byte {
 	index, size := class(n)
-	if b, ok := pools[index].Get().(*[]byte); ok {
-		return b
+	b := pools[index].Get()
+	if *b == nil {
+		*b = make([]byte, 0, size)
 	}
-	b := make([]byte, 0, size)
-	return &b
+	return b
 }
 
 // giveBack returns a buffer to its pool, unless an append has outgrown it.

@@ -1,10 +1,9 @@
 package store
 
 import (
-	"sync"
-
 	"lockbox/internal/content"
 	"lockbox/internal/lane"
+	"lockbox/internal/pool"
 )
 
 // Batch gathers chunks so that they take one write. It is not safe for
@@ -18,14 +17,18 @@ type Batch struct {
 	members []placed // with offsets into records
 }
 
-// maxBatch is the size at which a batch writes itself out.
-const maxBatch = 512 << 10
+const (
+	// maxBatch is the size at which a batch writes itself out.
+	maxBatch = 512 << 10
+	// batchSpace is allocated in one step: append would get there in twenty.
+	batchSpace = maxBatch + content.MaxChunk + 1<<10
+)
 
-var batches = sync.Pool{New: func() any { return new(Batch) }}
+var batches pool.Pool[Batch]
 
 // Batch starts a batch, which the caller ends with Finish. hold may be nil.
 func (c *Chunks) Batch(l lane.Lane, hold *Hold) *Batch {
-	b := batches.Get().(*Batch)
+	b := batches.Get()
 	b.chunks, b.lane, b.hold = c, l, hold
 	return b
 }
@@ -47,6 +50,9 @@ func (b *Batch) Add(id content.ChunkID, sealed []byte) error {
 		return err
 	}
 	start := len(b.records)
+	if b.lane == lane.Bulk && cap(b.records) < batchSpace {
+		b.records = append(make([]byte, 0, batchSpace), b.records...)
+	}
 	b.records = AppendRecord(b.records, kindChunk, func(b []byte) []byte { return append(append(b, id[:]...), sealed...) })
 	b.members = append(b.members, placed{keyOf(id), slot{Loc: Loc{Off: uint32(start), Len: uint32(len(b.records) - start)}}})
 	if len(b.records) >= maxBatch {
