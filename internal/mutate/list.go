@@ -40,7 +40,7 @@ func All() []Mutation {
 			{"folder/conflict.go", "slices.SortFunc(heads, nameOrder)", "slices.SortFunc(heads, nameOrder)\nheads = heads[:1]"}}},
 		{"absence-is-deletion", sim.Kept, "deletes a file that a peer once held and now lacks", []Edit{
 			{"replica/reconcile.go", "import (", `import ("lockbox/internal/folder"`},
-			{"replica/reconcile.go", "f.lacking = append(f.lacking, e)\n}", `f.lacking = append(f.lacking, e)
+			{"replica/reconcile.go", "of our copy.", `of our copy.
 				if r := f.session.r; f.lost && e.Content.Stored() {
 					r.mu.Unlock()
 					r.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
@@ -49,8 +49,7 @@ func All() []Mutation {
 						return plan.Drafts, err
 					})
 					r.mu.Lock()
-				}
-			}`}}},
+				}`}}},
 		{"forget-what-was-replaced", sim.Same, "drops the record of a replacement along with old history", []Edit{
 			{"replica/catalog.go", "if len(e.Replaces) == 0 {", "if true {"}}},
 

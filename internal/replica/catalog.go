@@ -131,7 +131,7 @@ func (c *catalog) thinEntries() []*entry {
 func (c *catalog) dropHolder(e *entry, peer mask) {
 	if e.holders&peer != 0 {
 		e.holders &^= peer
-		if !c.replaced(e) {
+		if e.isThin() && !c.replaced(e) {
 			c.recount(e)
 		}
 	}

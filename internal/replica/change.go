@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"runtime"
 	"slices"
 	"unique"
 
@@ -56,9 +55,7 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 		if err := r.write(l, step, receipt); err != nil {
 			return receipt, err
 		}
-		r.mu.Unlock()
-		runtime.Gosched()
-		r.mu.Lock()
+		r.yield()
 		if err := r.usable(); err != nil {
 			return receipt, err
 		}

@@ -74,7 +74,7 @@ type outgoing struct {
 func newFlow(s *Session) *flow {
 	r := s.r
 	f := &flow{session: s, slot: s.slot, epoch: r.log.Epoch(), pong: r.peers.pings}
-	f.begin(r)
+	f.begin()
 	r.addSource(f)
 
 	lacks := func(e *entry) bool { return e.whole && e.holders&f.slot == 0 && e.Author.Value() == r.self }
@@ -91,11 +91,10 @@ func newFlow(s *Session) *flow {
 	return f
 }
 
-func (f *flow) wake(l lane.Lane) {
-	if f.session.flow == f || f.session.flow == nil && !f.session.closed {
-		f.session.link.Wake(l)
-	}
-}
+func (f *flow) wake(l lane.Lane) { f.session.link.Wake(l) }
+
+// live reports whether the flow has not ended.
+func (f *flow) live() bool { return f.session.flow == f }
 
 func (f *flow) tell(h protocol.Have) {
 	f.haves = append(f.haves, h)
@@ -190,6 +189,9 @@ func (f *flow) acknowledged(e *entry) {
 			f.lag += (sample - f.lag) / 8
 		}
 		f.lag = max(f.lag, sample/2, time.Microsecond)
+	}
+	if f.acked != nil {
+		f.acked[e] = true
 	}
 	if e.holders&f.slot != 0 {
 		return

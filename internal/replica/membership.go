@@ -143,13 +143,8 @@ func (r *Replica) adopt(log *circle.Log) {
 		}
 	}
 	if freed := r.peers.assignSlots(log, r.self); freed != 0 {
-		for _, e := range r.catalog.entries {
-			e.holders &^= freed
-		}
 		for e := range r.journal.all() {
-			if e.isThin() && !r.catalog.replaced(e) {
-				r.catalog.recount(e)
-			}
+			r.catalog.dropHolder(e, freed)
 		}
 	}
 	for _, s := range r.peers.sessions {

@@ -66,9 +66,6 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame) error {
 	if err != nil {
 		return err
 	}
-	if len(d.Summaries) > 0 && l == lane.Bulk {
-		f.sortOnce()
-	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -182,7 +179,7 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []opened) error {
 		f.wake(lane.Bulk)
 	}
 	if l == lane.Bulk {
-		if err := f.reconcile(d); err != nil {
+		if err := f.reconcile(d); err != nil || !f.live() {
 			return err
 		}
 	}

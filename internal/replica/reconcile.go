@@ -17,10 +17,13 @@ import (
 // so the traffic follows the differences. It trusts nothing from before the
 // flow, which is why an old, empty or cloned disk needs no special case.
 type reconciler struct {
-	// items is what was essential and durable when the flow began. Later
-	// versions are announced as they come.
-	items  []item
-	sorted sync.Once
+	// items is what was essential and durable about when the flow began, by key.
+	// Versions that became durable later are announced as they come.
+	items    []item
+	surveyed sync.Once
+	// acked is what the peer has said it holds since the flow began, which is
+	// newer than its summaries.
+	acked map[*entry]bool
 
 	answers []protocol.Range // to summarise for the peer
 	asks    []protocol.Range // to send
@@ -44,23 +47,42 @@ type item struct {
 // maxAsks bounds the summaries that a peer may have waiting here.
 const maxAsks = 1 << 20
 
-func (f *flow) begin(r *Replica) {
-	f.items = make([]item, 0, len(r.catalog.entries))
-	for e := range r.journal.all() {
-		if !e.durable {
-			r.catalog.dropHolder(e, f.slot)
-		} else if r.catalog.essential(e) {
-			f.items = append(f.items, item{e.key(), e})
-		}
-	}
+// surveyStep is how many entries a survey looks at in one hold of the lock.
+const surveyStep = 512
+
+func (c *reconciler) begin() {
 	// The whole range is summarised unasked.
-	f.answers, f.open = []protocol.Range{{}}, 1
+	c.answers, c.open, c.acked = []protocol.Range{{}}, 1, map[*entry]bool{}
 }
 
-// sortOnce does not need the lock. Nothing reads or frees items before it.
-func (c *reconciler) sortOnce() {
-	c.sorted.Do(func() {
-		slices.SortFunc(c.items, func(a, b item) int { return bytes.Compare(a.key[:], b.key[:]) })
+// survey fills items, in steps that let saves pass. It is called without the
+// lock, before anything reads or frees items.
+func (f *flow) survey() {
+	f.surveyed.Do(func() {
+		r := f.session.r
+		// A rewrite leaves these lists as they are, so none is missed as it moves.
+		var lists [][]*entry
+		var count int
+		r.locked(func() {
+			count = len(r.catalog.entries)
+			for _, s := range r.journal.segments {
+				lists = slices.AppendSeq(lists, slices.Chunk(s.entries, surveyStep))
+			}
+		})
+		items := make([]item, 0, count)
+		for _, list := range lists {
+			r.locked(func() {
+				for _, e := range list {
+					if e.durable && e.loc.File != 0 && r.catalog.essential(e) {
+						items = append(items, item{e.key(), e})
+					} else if !e.durable && !f.acked[e] && f.live() {
+						r.catalog.dropHolder(e, f.slot) // the peer offers it, if it has it
+					}
+				}
+			})
+		}
+		slices.SortFunc(items, func(a, b item) int { return bytes.Compare(a.key[:], b.key[:]) })
+		f.items = slices.Compact(items)
 	})
 }
 
@@ -107,15 +129,15 @@ func (f *flow) appendReconciliation(frame []byte) []byte {
 		frame = protocol.AppendAsk(frame, pop(&f.asks))
 	}
 	if n := min(len(f.answers), 1024); n > 0 {
-		answers, items := f.answers[:n], f.items
-		f.answers = f.answers[n:]
+		answers := f.answers[:n]
 		frame = unlocked(r, func() []byte {
-			f.sortOnce()
+			f.survey()
 			for _, g := range answers {
-				frame = protocol.AppendSummary(frame, summarise(items, g))
+				frame = protocol.AppendSummary(frame, summarise(f.items, g))
 			}
 			return frame
 		})
+		f.answers = f.answers[n:] // only now may items be freed
 	}
 	if offers := f.offers; f.unsorted {
 		f.unsorted = false
@@ -133,8 +155,8 @@ func (f *flow) appendReconciliation(frame []byte) []byte {
 	return frame
 }
 
-// reconcile takes the peer's part in the comparison. The caller has called
-// sortOnce if d has summaries.
+// reconcile takes the peer's part in the comparison. It may let go of the lock
+// for a while.
 func (f *flow) reconcile(d *protocol.Data) error {
 	r := f.session.r
 	if f.answers = append(f.answers, d.Asks...); len(f.answers) > maxAsks {
@@ -144,7 +166,9 @@ func (f *flow) reconcile(d *protocol.Data) error {
 		if f.open--; f.open < 0 {
 			return errors.New("the peer sent a summary that was not asked for")
 		}
-		f.compare(s)
+		if f.compare(s); !f.live() {
+			return nil
+		}
 	}
 	if f.open == 0 && !f.madeOffers {
 		f.makeOffers()
@@ -164,20 +188,20 @@ func (f *flow) reconcile(d *protocol.Data) error {
 }
 
 func (f *flow) compare(s protocol.Summary) {
-	items := within(f.items, s.Range)
+	r := f.session.r
+	items := unlocked(r, func() []item {
+		f.survey()
+		return within(f.items, s.Range)
+	})
 	if s.Sums == nil {
-		for _, it := range items {
-			f.learn(it.entry, slices.Contains(s.Keys, it.key))
-		}
+		f.learn(items, func(key protocol.Key) bool { return slices.Contains(s.Keys, key) })
 		return
 	}
 	for i, theirs := range s.Sums {
 		g := s.Range.Part(i)
 		part := within(items, g)
-		if same := sumOf(part) == theirs; same || theirs == (protocol.Sum{}) {
-			for _, it := range part {
-				f.learn(it.entry, same)
-			}
+		if same := unlocked(r, func() bool { return sumOf(part) == theirs }); same || theirs == (protocol.Sum{}) {
+			f.learn(part, func(protocol.Key) bool { return same })
 		} else if len(part) > 0 {
 			f.asks = append(f.asks, g)
 			f.open++
@@ -185,15 +209,27 @@ func (f *flow) compare(s protocol.Summary) {
 	}
 }
 
-// learn replaces whatever the peer said of e before.
-func (f *flow) learn(e *entry, held bool) {
-	if held {
-		e.holders |= f.slot
-		return
+// learn replaces whatever the peer said of some versions in earlier flows.
+func (f *flow) learn(items []item, held func(protocol.Key) bool) {
+	r := f.session.r
+	for step := range slices.Chunk(items, 4*surveyStep) {
+		if r.yield(); !f.live() {
+			return
+		}
+		for _, it := range step {
+			e := it.entry
+			if held(it.key) {
+				e.holders |= f.slot
+				continue
+			}
+			if !f.acked[e] {
+				f.lost = f.lost || e.holders&f.slot != 0
+				r.catalog.dropHolder(e, f.slot)
+			}
+			// Even if it has arrived since, the offer is how the peer learns of our copy.
+			f.lacking = append(f.lacking, e)
+		}
 	}
-	f.lost = f.lost || e.holders&f.slot != 0
-	f.session.r.catalog.dropHolder(e, f.slot)
-	f.lacking = append(f.lacking, e)
 }
 
 // makeOffers offers what the peer lacks along with its history, oldest first.
@@ -207,7 +243,7 @@ func (f *flow) makeOffers() {
 	}
 	held := func(e *entry) bool { return e.holders&f.slot != 0 && !f.lost }
 	f.offers = c.withHistory(f.lacking, held)
-	f.lacking, f.unsorted, f.madeOffers, f.offersDue = nil, true, true, true
+	f.lacking, f.acked, f.unsorted, f.madeOffers, f.offersDue = nil, nil, true, true, true
 	if f.lost {
 		f.session.r.saveHoldersSoon()
 	}

@@ -68,7 +68,7 @@ func (r *Replica) loseEnvelopes(entries ...*entry) {
 			s.dead = s.size
 		}
 		r.journal.discard(e)
-		e.durable = false
+		e.durable, e.holders = false, 0 // its holders will offer it again
 		if !r.catalog.essential(e) && r.fetcher.byEntry[e] == nil {
 			r.forget(e)
 		} else {

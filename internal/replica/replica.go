@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,6 +184,13 @@ func unlocked[T any](r *Replica, f func() T) T {
 	r.mu.Unlock()
 	defer r.mu.Lock()
 	return f()
+}
+
+// yield lets others have the lock, in the middle of long work.
+func (r *Replica) yield() {
+	r.mu.Unlock()
+	runtime.Gosched()
+	r.mu.Lock()
 }
 
 // usable says why the folder may not be read or written, if it may not.

@@ -96,7 +96,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	}
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
-	if s.flow != f {
+	if !f.live() {
 		return nil, true
 	}
 	wraps := false
@@ -108,7 +108,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	if ship.served > 0 {
 		frame = protocol.AppendServed(frame, ship.served)
 	}
-	if s.flow != f || len(frame) == empty {
+	if !f.live() || len(frame) == empty {
 		return nil, len(ship.parcels) > 0
 	}
 	s.stamp(l, frame)
@@ -199,7 +199,7 @@ func (r *Replica) appendChunks(frame []byte, parcels []parcel) []byte {
 // appendEnvelope wraps e afresh, whatever epoch it is stored under.
 func (f *flow) appendEnvelope(frame []byte, l lane.Lane, e *entry) []byte {
 	r := f.session.r
-	if f.session.flow != f || e.loc.File == 0 {
+	if !f.live() || e.loc.File == 0 {
 		return frame
 	}
 	o, err := r.journal.read(e)
