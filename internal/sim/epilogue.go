@@ -30,8 +30,10 @@ func (w *world) evictOnFullDisks(target *device) {
 	for _, d := range w.survivors() {
 		d.disk.Full = d.disk.Used()
 	}
-	w.evictBy(w.anchor, target.id())
 	w.await(w.now+settleWithin, func() *problem {
+		if w.anchor.working() && w.anchor.seen.Live(target.id()) {
+			w.evictBy(w.anchor, target.id()) // again, if a crash cut it short
+		}
 		for _, d := range w.survivors() {
 			if d.proc == nil || d.seen.Live(target.id()) || d.proc.replica.Status().StaleEnvelopes > 0 {
 				return problemf(Rewrapped, "%v cannot see an eviction and rewrap on a full disk", d)

@@ -178,6 +178,9 @@ func (w *world) cutLink() {
 
 // sleep jumps the clock far enough for history to expire and be collected.
 func (w *world) sleep() {
+	if w.settling {
+		return // it would count against the promised times
+	}
 	w.note(nil, "sleep")
 	w.now += pick(w, []time.Duration{61 * time.Minute, 25 * time.Hour, 31 * 24 * time.Hour})
 }

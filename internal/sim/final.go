@@ -31,6 +31,7 @@ func problemf(check Check, format string, args ...any) *problem {
 // settle ends every fault, and waits for the promises to come true.
 func (w *world) settle() {
 	w.climate.stall, w.climate.garble, w.climate.downtime = 0, 0, time.Second
+	w.settling = true
 	w.heal()
 	for _, d := range w.devices {
 		d.fuse, d.disk.Full = fuse{blown: d.fuse.blown || d.disk.Full > 0}, 0

@@ -140,7 +140,11 @@ func (w *world) evict() {
 	if by := w.any((*device).honest); by != nil {
 		if d := w.target(by.seen, by); d != nil {
 			w.note(d, "evict", "by", by)
-			w.maybeStolen(d, w.evictBy(by, d.id()))
+			// The device may come back under a new key while the log is written.
+			target := d.id()
+			if eviction := w.evictBy(by, target); d.id() == target {
+				w.maybeStolen(d, eviction)
+			}
 		}
 	}
 }

@@ -29,7 +29,8 @@ type world struct {
 	events int
 	depth  int // fsyncs under way
 
-	climate climate
+	climate  climate
+	settling bool
 	members
 	devices []*device
 	conns   []*conn
