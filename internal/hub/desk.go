@@ -1,7 +1,9 @@
 package hub
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -92,7 +94,8 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 	case *wire.Submit:
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
-		return d.find(m), d.store.wal.Wait(ctx)
+		index := d.find(m)
+		return index, cmp.Or(d.doubt(m.User == "" || len(index.Entries) == 0), d.store.wal.Wait(ctx))
 	case *wire.Fetch:
 		return differences(func(yield func(*dossier.Dossier) bool) {
 			for _, h := range m.Have {
@@ -105,11 +108,12 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		held := func(ref wire.Ref) bool { return d.store.dossier(ref.Circle).Log.Has(ref.Record) }
 		return &wire.Missing{Records: slices.DeleteFunc(m.Records, held)}, nil
 	case *wire.Search:
-		return &wire.Users{Users: d.store.users.search(m.Text, min(int(m.Limit), maxSearch))}, nil
+		users := d.store.users.search(m.Text, min(int(m.Limit), maxSearch))
+		return &wire.Users{Users: users}, d.doubt(len(users) == 0)
 	case *wire.List:
-		return d.listings(m.From), nil
+		return d.listings(m.From), d.doubt(true)
 	case *wire.Survey:
-		return d.survey(), nil
+		return d.survey(), d.doubt(true)
 	case *wire.Probe:
 		return &wire.Health{
 			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil,
@@ -117,6 +121,15 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		}, nil
 	}
 	return nil, wire.ErrUnexpected
+}
+
+// doubt refuses an answer that claims to leave nothing out, if this hub cannot
+// know that. It still shows the circles that it has, so that evictions go on.
+func (d *desk) doubt(claimsAll bool) error {
+	if claimsAll && !d.peers.compared.Load() {
+		return errors.New("it has reached no other hub since it started, so it may lack some users: start another hub, or name a user that it knows")
+	}
+	return nil
 }
 
 // submit returns nil once every record is durable here.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/hub/dossier"
@@ -31,6 +32,9 @@ type peers struct {
 	*server
 	running sync.WaitGroup
 	moved   chan struct{} // a link's state has changed
+	// compared is set once this run has taken all that another hub holds, or has
+	// found that there is no other. Until then the disk may be old or empty.
+	compared atomic.Bool
 
 	mu    sync.RWMutex
 	links map[org.Hub]*peerLink // nil until the list is first followed
@@ -81,6 +85,14 @@ func (p *peers) stop() { p.running.Wait() }
 func (p *peers) change(f func()) {
 	p.mu.Lock()
 	f()
+	if p.links != nil && len(p.links) == 0 {
+		p.compared.Store(true)
+	}
+	for _, l := range p.links {
+		if l.pulled {
+			p.compared.Store(true)
+		}
+	}
 	p.mu.Unlock()
 	poke(p.moved)
 }

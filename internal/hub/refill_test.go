@@ -1,6 +1,7 @@
 package hub_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -93,6 +94,29 @@ func TestALoneHubServesFromItsDisk(t *testing.T) {
 		o.Pass(time.Second)
 		o.Start(stale)
 		expectTruth(t, o, stale, stolen)
+	})
+}
+
+func TestALoneHubDoesNotPassForTheWholeFleet(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "kept", "stolen")
+		o.Hubs[1].Stop()
+		o.Hubs[2].Stop()
+		restart(o, o.Hubs[0])
+		if devices, err := o.Admin.Devices(t.Context(), ""); err == nil {
+			t.Errorf("it listed the fleet as %v", devices)
+		}
+		if _, err := o.Admin.Devices(t.Context(), "bob"); err == nil || errors.Is(err, admin.ErrNoUser) {
+			t.Errorf("of a user that it lacks, it said %v", err)
+		}
+		if devices, err := o.Admin.Devices(t.Context(), "ann"); len(devices) != 2 {
+			t.Errorf("of a user that it has, it said %v, %v", devices, err)
+		}
+		o.Hubs[1].Start()
+		o.Pass(5 * time.Second)
+		if devices, err := o.Admin.Devices(t.Context(), ""); len(devices) != 2 {
+			t.Errorf("with another hub up, the fleet is %v, %v", devices, err)
+		}
 	})
 }
 

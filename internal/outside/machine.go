@@ -42,7 +42,8 @@ func (r *run) newMachine() *machine {
 		m.mount = m.Home + ".mount"
 	}
 	m.http = &http.Client{Timeout: proctest.Patience, Transport: &http.Transport{
-		DisableKeepAlives: true, // so that no request is ever repeated
+		DisableKeepAlives:     true, // so that no request is ever repeated
+		ExpectContinueTimeout: proctest.Patience,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(m.Home, "api.sock"))
 		},
@@ -81,6 +82,9 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 	req, err := http.NewRequest(method, target.String(), bytes.NewReader(body))
 	if err != nil {
 		return answer{outcome: trace.Failed, detail: err.Error()}
+	}
+	if len(body) > 64<<10 { // As curl does, or an early refusal would be a broken pipe.
+		req.Header.Set("Expect", "100-continue")
 	}
 	if ifMatch != "" {
 		req.Header.Set("If-Match", ifMatch)

@@ -79,7 +79,7 @@ func (r *run) playRound(name string) {
 			}
 		case step == at:
 			event(r)
-		case step == hubAt && len(r.hubs) > 1:
+		case step == hubAt && len(r.hubs) > 1 && name != "lone-hub":
 			r.replaceDisks(r.rng.IntN(2) == 0, pick(r.rng, r.hubs))
 		default:
 			r.stir()

@@ -1,0 +1,15 @@
+# A hub that came back empty and alone told the admin that there were no devices
+
+**Symptom.** In the outside check, the admin could reach only one hub, which had just restarted with no disk.
+After two seconds `lockbox admin devices` printed an empty list and exited 0.
+
+**Cause.** A hub that reaches no other serves what it has, so that evictions go on during an outage. It made no
+difference between showing a circle and saying that there are no more.
+
+**What let it in.** The lone hub was tested only with its disk intact, and only as devices see it.
+
+**Fix.** Until it has pulled from one other hub, it refuses fleet-wide answers and empty ones. It does so with any
+disk, since it cannot tell an old one from a current one. Refusing everything would have stopped evictions just
+when most hubs are down. So one user's list from such a hub can still be out of date.
+
+**Test.** `TestALoneHubDoesNotPassForTheWholeFleet`.
