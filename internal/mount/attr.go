@@ -141,7 +141,7 @@ func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) e
 		if n.is(e) { // or else new bytes have just slipped in
 			n.stored = versionOf(e)
 		}
-	case n.file == nil || fs.firstRetry(in):
+	case fs.firstRetry(in):
 		return syscall.ESTALE
 	}
 	if attrs.Mode != nil {

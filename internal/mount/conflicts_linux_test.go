@@ -2,10 +2,12 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -185,5 +187,27 @@ func TestReadsNeverMixVersions(t *testing.T) {
 			return
 		default:
 		}
+	}
+}
+
+func TestOpenWhileRenamedOver(t *testing.T) {
+	a, _ := pair(t)
+	a.write("f", "0")
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for i := range 1500 {
+			if err := errors.Join(os.WriteFile(a.path("new"), fmt.Append(nil, i), 0o644), os.Rename(a.path("new"), a.path("f"))); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	defer func() { <-done }()
+	for last := 0; last < 1499 && !t.Failed(); {
+		got, err := strconv.Atoi(a.read("f"))
+		if err != nil || got < last {
+			t.Fatalf("after %d came %d, %v", last, got, err)
+		}
+		last = got
 	}
 }

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"syscall"
@@ -124,7 +125,7 @@ func (fs *fileSystem) openNode(in *fuse.InHeader, n *node) error {
 	}
 	switch {
 	case current:
-	case n.unlinked || fs.firstRetry(in):
+	case fs.firstRetry(in):
 		return syscall.ESTALE
 	case n.file == nil:
 		// The file changes faster than it can be opened. What the kernel looked
@@ -145,7 +146,7 @@ func (fs *fileSystem) openPast(n *node) error {
 			return err
 		}
 	}
-	return errors.Join(err, syscall.ESTALE)
+	return cmp.Or(err, error(syscall.ENOENT))
 }
 
 // firstRetry reports whether the calling thread may be told ESTALE, which the
