@@ -13,10 +13,11 @@ import (
 
 func TestMain(m *testing.M) { proctest.Main(m) }
 
+// The events are those whose verdict cannot turn on how quickly a dial succeeds.
 func TestPromisesHoldFromOutside(t *testing.T) {
 	record := Run(Options{
 		Binary: os.Getenv(proctest.BinaryVar), Seed: 1, Hubs: 3, Step: 100 * time.Millisecond,
-		Events: []string{"empty", "admin-evict", "rejoin"}, Mount: os.Geteuid() == 0,
+		Events: []string{"empty-two", "admin-evict", "rejoin"}, Mount: os.Geteuid() == 0,
 	})
 	for _, v := range judge.Judge(record) {
 		t.Error(v)
