@@ -138,7 +138,7 @@ func (im *importer) readBody(p *pending, body io.Reader) error {
 		return err
 	}
 	whole := io.MultiReader(bytes.NewReader(b.bodies.Bytes()[p.from:]), contextReader{im.ctx, body})
-	p.write.Content, p.write.Key, err = im.f.codec.Write(b.lease, whole, p.old.Content)
+	p.write.Content, p.write.Key, err = im.f.stream(b.lease, whole, p.old.Content)
 	return err
 }
 

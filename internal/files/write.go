@@ -30,8 +30,17 @@ func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
 // Put saves all that r yields as path, making its parents.
 func (f *Folder) Put(ctx context.Context, path string, r io.Reader, opts PutOptions) (Result, error) {
 	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
-		return f.codec.Write(lease, contextReader{ctx, r}, old.Content)
+		return f.stream(lease, contextReader{ctx, r}, old.Content)
 	})
+}
+
+// stream stores a whole content, which peers may start to receive meanwhile.
+func (f *Folder) stream(lease *replica.Lease, r io.Reader, base content.Ref) (ref content.Ref, key content.Key, err error) {
+	err = lease.Stream(func(s content.Store) error {
+		ref, key, err = f.codec.Write(s, r, base)
+		return err
+	})
+	return ref, key, err
 }
 
 // Edit saves path as edit leaves it, at a cost in step with the edit. The editor

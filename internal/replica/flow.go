@@ -48,6 +48,7 @@ type flow struct {
 
 	// The bulk lane.
 	requested []protocol.Request // by the peer
+	ahead     []streamed
 	reconciler
 	source
 

@@ -31,6 +31,9 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	if d := parsed.Data; d != nil && len(d.Chunks) > 0 {
 		r.mu.Lock()
 		open := s.flowIn(d.Epoch) != nil
+		if open && l == lane.Bulk {
+			r.upkeep.quietAt = r.cfg.Now().Add(streamQuiet)
+		}
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.
 		if open {

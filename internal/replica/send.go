@@ -171,6 +171,9 @@ func (f *flow) gatherBulk(frame []byte, ship *shipment) []byte {
 		}
 		ship.served++
 	}
+	for len(f.ahead) > 0 && !ship.full() {
+		ship.addChunk(pop(&f.ahead).id)
+	}
 	return frame
 }
 

@@ -33,8 +33,9 @@ type upkeep struct {
 	reserved    int64 // the index size that the reserve was made for
 	newPast     int   // versions replaced since the last thinning
 	newPastSize int64
-	garbage     int64 // content forgotten since the last collection
-	kept        int64 // content kept by it
+	garbage     int64     // content forgotten since the last collection
+	kept        int64     // content kept by it
+	quietAt     time.Time // until when a peer may be streaming a file
 	periodAt    time.Time
 	scrubbed    int
 	verifying   map[*verification]bool
@@ -61,7 +62,7 @@ func (r *Replica) isFull() bool {
 
 // noteGrowth is called after the index has grown.
 func (r *Replica) noteGrowth() {
-	if u := &r.upkeep; r.isFull() || r.journal.size() > u.reserved || u.collectionDue() {
+	if u := &r.upkeep; r.isFull() || r.journal.size() > u.reserved || r.collectionDue() {
 		r.cfg.Wake(Upkeep)
 	}
 }
@@ -81,9 +82,12 @@ func (r *Replica) thinningDue() bool {
 	return u.newPast > max(256, r.catalog.tree.Past()/4) || u.newPastSize > max(minWritten, u.kept/4) || u.full && u.newPast > 0
 }
 
-func (u *upkeep) collectionDue() bool {
-	return u.garbage > max(minGarbage, u.kept/8) || u.written.Load() > max(minWritten, u.kept)
+func (r *Replica) collectionDue() bool {
+	u := &r.upkeep
+	return u.garbage > max(minGarbage, u.kept/8) || u.muchWritten() && !r.cfg.Now().Before(u.quietAt)
 }
+
+func (u *upkeep) muchWritten() bool { return u.written.Load() > max(minWritten, u.kept) }
 
 func (r *Replica) keepUp() time.Time {
 	r.mu.Lock()
@@ -96,7 +100,7 @@ func (r *Replica) keepUp() time.Time {
 		r.thinHistory()
 	}
 	unused := u.garbage+u.written.Load() > 0
-	collect := u.collectionDue() || unused && (u.full || periodic && !first)
+	collect := r.collectionDue() || unused && (u.full || periodic && !first)
 	holders := !u.holdersAt.IsZero() && !now.Before(u.holdersAt)
 	r.mu.Unlock()
 
@@ -126,6 +130,9 @@ func (r *Replica) keepUp() time.Time {
 	}
 	if !u.holdersAt.IsZero() && u.holdersAt.Before(again) {
 		again = u.holdersAt
+	}
+	if u.muchWritten() && u.quietAt.After(now) && u.quietAt.Before(again) {
+		again = u.quietAt
 	}
 	return again
 }

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/content"
+	"lockbox/internal/lane"
+)
+
+// A large file's chunks leave as they are written, so the network need not wait
+// for the disk. They go through the gate like any others, and nobody can open
+// them until the version follows with the key. The peer's fetch then finds them
+// stored. It learns their ids from lists that come down the same lane behind
+// them, so it does not ask for those that are still on their way.
+const (
+	// maxAhead bounds the chunks that wait for one peer. It asks for the rest.
+	maxAhead = 1 << 16
+	// streamQuiet is how long after the last bulk chunk a collection leaves alone
+	// those that no version has claimed yet.
+	streamQuiet = 10 * time.Second
+)
+
+// stream is the store of one large write.
+type stream struct {
+	*Lease
+	size atomic.Int64
+}
+
+// streamed is a chunk that a flow may send unasked.
+type streamed struct {
+	from *stream
+	id   content.ChunkID
+}
+
+// Stream gives fill a store for the content of one file that is about to be
+// saved. Once that is no longer small, peers are sent it while fill runs.
+func (l *Lease) Stream(fill func(content.Store) error) error {
+	s := &stream{Lease: l}
+	defer s.end()
+	return fill(s)
+}
+
+func (s *stream) large() bool { return s.size.Load() > 2*smallFile }
+
+func (s *stream) Put(id content.ChunkID, sealed []byte) error {
+	s.size.Add(int64(len(sealed)))
+	if err := s.Lease.Put(id, sealed); err != nil || !s.large() {
+		return err
+	}
+	s.r.mu.Lock()
+	defer s.r.mu.Unlock()
+	for f := range s.r.peers.flows() {
+		if len(f.ahead) < maxAhead {
+			f.ahead = append(f.ahead, streamed{s, id})
+			f.wake(lane.Bulk)
+		}
+	}
+	return nil
+}
+
+// end leaves what has not gone yet for the peers to ask for.
+func (s *stream) end() {
+	if !s.large() {
+		return
+	}
+	s.r.mu.Lock()
+	defer s.r.mu.Unlock()
+	for f := range s.r.peers.flows() {
+		if f.ahead = slices.DeleteFunc(f.ahead, func(c streamed) bool { return c.from == s }); len(f.ahead) == 0 {
+			f.ahead = nil
+		}
+	}
+}
