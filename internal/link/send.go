@@ -2,31 +2,25 @@ package link
 
 import (
 	"encoding/binary"
-	"sync"
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/internal/pool"
 )
 
 // frameBuffers lends each lane's sender a buffer that Next has already grown.
-var frameBuffers [lane.Count]sync.Pool
+var frameBuffers [lane.Count]pool.Pool[[]byte]
 
-// drain sends the lane's frames until the session has none, or send fails.
-func drain(s Session, l lane.Lane, send func(frame []byte) bool) {
-	buf, ok := frameBuffers[l].Get().(*[]byte)
-	if !ok {
-		buf = new([]byte)
+// nextFrame returns the lane's next frame in one of frameBuffers, or nil.
+func nextFrame(s Session, l lane.Lane) *[]byte {
+	buf := frameBuffers[l].Get()
+	frame := s.Next(l, (*buf)[:0])
+	if frame == nil {
+		frameBuffers[l].Put(buf)
+		return nil
 	}
-	defer frameBuffers[l].Put(buf)
-	for {
-		frame := s.Next(l, (*buf)[:0])
-		if frame == nil {
-			return
-		}
-		if *buf = frame; !send(frame) {
-			return
-		}
-	}
+	*buf = frame
+	return buf
 }
 
 func (c *Conn) sendUrgent() {
@@ -35,7 +29,13 @@ func (c *Conn) sendUrgent() {
 	c.mu.Unlock()
 	if session != nil {
 		c.gate <- struct{}{}
-		drain(session, lane.Urgent, c.sendUrgentFrame)
+		for sent := true; sent; {
+			frame := nextFrame(session, lane.Urgent)
+			if sent = frame != nil; sent {
+				sent = c.sendUrgentFrame(*frame)
+				frameBuffers[lane.Urgent].Put(frame)
+			}
+		}
 		<-c.gate
 	}
 	c.turn <- struct{}{}
@@ -58,13 +58,37 @@ func (c *Conn) sendUrgentFrame(frame []byte) bool {
 	return true
 }
 
-// sendBulk asks for a frame only when there is room to begin it.
+// quickFrame is the time within which a frame leaves on a link so fast that
+// reading the next from disk would be a large share of the work.
+const quickFrame = 4 * time.Millisecond
+
+// sendBulk asks for a frame only when there is room to begin it. On a fast link
+// it asks while the one before is being written. That frame is as good as in
+// the socket's buffer: a Reset discards it.
 func (c *Conn) sendBulk() {
 	c.mu.Lock()
 	session := c.session
 	c.mu.Unlock()
-	if session != nil && c.awaitRoom() > 0 {
-		drain(session, lane.Bulk, func(frame []byte) bool { return c.sendBulkFrame(frame) && c.awaitRoom() > 0 })
+	if session == nil || c.awaitRoom() == 0 {
+		return
+	}
+	ahead, fast := make(chan *[]byte, 1), false
+	for frame := nextFrame(session, lane.Bulk); frame != nil; {
+		if fast {
+			c.tasks.Go(func() { ahead <- nextFrame(session, lane.Bulk) })
+		}
+		began := time.Now()
+		if !c.sendBulkFrame(*frame) || c.awaitRoom() == 0 {
+			return
+		}
+		quick := time.Since(began) < quickFrame
+		frameBuffers[lane.Bulk].Put(frame)
+		if fast {
+			frame = <-ahead
+		} else {
+			frame = nextFrame(session, lane.Bulk)
+		}
+		fast = quick
 	}
 }
 
