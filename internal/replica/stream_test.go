@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"testing"
+
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+)
+
+// interlude is an empty reader that does something when it is reached.
+type interlude func()
+
+func (f interlude) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
+}
+
+// stream saves data, and calls halfway when half of it has been read.
+func (n *node) stream(path string, data []byte, halfway func()) *Receipt {
+	lease := n.Lease(lane.Urgent)
+	defer lease.Release()
+	var w folder.Write
+	err := lease.Stream(func(s content.Store) (err error) {
+		body := io.MultiReader(bytes.NewReader(data[:len(data)/2]), interlude(halfway), bytes.NewReader(data[len(data)/2:]))
+		w.Content, w.Key, err = n.w.codec.Write(s, body)
+		return err
+	})
+	if err != nil {
+		n.w.t.Fatal(err)
+	}
+	return must(n.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
+		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
+		err := plan.Put(path, w)
+		return plan.Drafts, err
+	}))
+}
+
+func TestLargeFileLeavesWhileItIsWrittenAndOnlyOnce(t *testing.T) {
+	w, nodes := newWorld(t, "a", "b")
+	a, b := nodes[0], nodes[1]
+	p, data := w.between(a, b), random(32<<20)
+	receipt := a.stream("large", data, func() {
+		// A collection falls due while no version claims the chunks.
+		b.upkeep.written.Add(2 * minWritten)
+		w.settle()
+		b.Do(Upkeep)
+		if p.bytes < 4<<20 {
+			t.Errorf("only %d bytes left during the write", p.bytes)
+		}
+	})
+	w.settle()
+	a.wantLevel(receipt, Synced, true)
+	b.wantFile("large", data)
+	if p.bytes > len(data)+len(data)/50 {
+		t.Errorf("%d bytes were sent for a file of %d", p.bytes, len(data))
+	}
+}
+
+func TestEvictionEndsAStreamToTheEvicted(t *testing.T) {
+	w, nodes := newWorld(t, "a", "b", "lost")
+	a, b, lost := nodes[0], nodes[1], nodes[2]
+	p, data := w.between(a, lost), random(32<<20)
+	before := p.bytes
+	a.stream("large", data, func() {
+		a.evict(lost)
+		w.settle()
+	})
+	w.settle()
+	b.wantFile("large", data)
+	if sent := p.bytes - before; sent > content.MaxChunk/4 {
+		t.Errorf("%d bytes passed after the eviction", sent)
+	}
+}
