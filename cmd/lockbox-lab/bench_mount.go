@@ -12,7 +12,8 @@ type benchMountCommand struct {
 	Lockbox string  `default:"lockbox" placeholder:"PROGRAM" help:"The lockbox to time. Default: the one on the PATH."`
 	Dir     string  `type:"existingdir" help:"Where homes and data go. Default: the temporary directory."`
 	Cores   int     `placeholder:"N" help:"Confine all the timed programs to N cores (needs taskset)."`
-	Scale   float64 `default:"1" help:"Multiply the 20,000 files and the 1 GiB by this."`
+	Files   int     `default:"20000" help:"How many small files to use."`
+	Scale   float64 `default:"1" help:"Multiply their number and the 1 GiB by this."`
 	Profile string  `placeholder:"DIR" help:"Save CPU profiles of the devices here. This slows them a little."`
 	JSON    bool    `help:"Print JSON in place of the table."`
 }
@@ -20,7 +21,7 @@ type benchMountCommand struct {
 func (c benchMountCommand) Run(ctx context.Context) error {
 	report, err := bench.RunMount(ctx, bench.Options{
 		Lockbox: c.Lockbox, Dir: c.Dir, Cores: c.Cores, Scale: c.Scale, ProfileDir: c.Profile, Progress: os.Stderr,
-	})
+	}, c.Files)
 	switch {
 	case err != nil:
 		return err

@@ -59,14 +59,16 @@ func (v *volume) discard() {
 }
 
 // RunMount times ordinary programs on the mount of a device that is replicating
-// to a peer, and on gocryptfs, one after the other for each piece of work.
-func RunMount(ctx context.Context, o Options) (report MountReport, err error) {
+// to a peer, and on gocryptfs, one after the other for each piece of work. Then
+// it times saves in a folder of that many files.
+func RunMount(ctx context.Context, o Options, files int) (report MountReport, err error) {
 	if err := o.check(nil); err != nil {
 		return nil, err
 	}
 	if _, err := exec.LookPath("gocryptfs"); err != nil {
 		return nil, err
 	}
+	o.MemoryDir = o.Dir
 	s := &session{Options: o, row: "mount"}
 	err = s.run(ctx, func(s *session) error {
 		c, err := s.newCircle(2, nil)
@@ -77,7 +79,13 @@ func RunMount(ctx context.Context, o Options) (report MountReport, err error) {
 		if err := inOrder(c[0].down, ours.mount, theirs.mount); err != nil {
 			return err
 		}
-		if report, err = s.compareVolumes(ours, theirs); err != nil {
+		if report, err = s.compareVolumes(ours, theirs, files); err != nil {
+			return err
+		}
+		if err := c[0].load(s.smallTree("others", files), "all"); err != nil {
+			return err
+		}
+		if err := s.flush(); err != nil {
 			return err
 		}
 		saves, err := c[0].compareSaves(ours.dir)
@@ -129,8 +137,8 @@ func (s *session) chill(v *volume) error {
 	})
 }
 
-func (s *session) compareVolumes(ours, theirs *volume) (report MountReport, err error) {
-	small, large := s.smallTree("small", usualFolder), tree{s.newFile("large", s.scaled(1<<30))}
+func (s *session) compareVolumes(ours, theirs *volume, files int) (report MountReport, err error) {
+	small, large := s.smallTree("small", files), tree{s.newFile("large", s.scaled(1<<30))}
 	source := s.path("source")
 	if err := s.stage(append(large, small...), source); err != nil {
 		return nil, err

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxAhead is how far a Reader decrypts ahead of a sequential caller.
-	maxAhead = 2 << 20
+	maxAhead = 4 << 20
 	// aheadGroup is how many chunks one read-ahead goroutine takes.
 	aheadGroup = 4
 	// keptChunks is how many chunks are cached besides those read ahead.

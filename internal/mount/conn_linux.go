@@ -18,19 +18,15 @@ const (
 	// spinTime is how long the reader polls for the next request before it
 	// sleeps. Programs send requests in quick runs, one at a time, and waking a
 	// thread for each costs more than answering it.
-	spinTime = 150 * time.Microsecond
+	spinTime = 250 * time.Microsecond
 	// stallTime is how long one request may hold up the others.
 	stallTime = 2 * time.Millisecond
-	// largeRequest is the size from which reads and writes go on in parallel.
-	largeRequest = 64 << 10
 )
 
 // From the kernel's fuse.h.
 const (
 	inHeaderSize  = 40
 	outHeaderSize = 16
-	opRead        = 15
-	opWrite       = 16
 	opFsync       = 20
 	opFsyncDir    = 30
 )
@@ -38,7 +34,7 @@ const (
 // A conn carries messages between /dev/fuse and go-fuse's protocol server.
 //
 // One goroutine at a time is the reader. It answers each request itself, and
-// starts the next reader only for a request that is, or turns out, slow.
+// starts the next reader only for an fsync, or for a request that turns out slow.
 type conn struct {
 	log      *slog.Logger
 	protocol *fuse.ProtocolServer
@@ -112,7 +108,7 @@ func (c *conn) read() {
 			close(c.done)
 			return
 		}
-		if isSlow(request) {
+		if op := binary.NativeEndian.Uint32(request[4:]); op == opFsync || op == opFsyncDir {
 			go c.read()
 			c.answer(request, b.out[:])
 			return
@@ -126,16 +122,6 @@ func (c *conn) read() {
 			return
 		}
 	}
-}
-
-func isSlow(request []byte) bool {
-	switch binary.NativeEndian.Uint32(request[4:]) {
-	case opRead, opWrite:
-		return binary.NativeEndian.Uint32(request[inHeaderSize+16:]) >= largeRequest
-	case opFsync, opFsyncDir:
-		return true
-	}
-	return false
 }
 
 func (c *conn) receive(buf []byte) (request []byte, err error) {

@@ -44,6 +44,8 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 		return receipt, err
 	}
 	if l == lane.Urgent || len(drafts) <= bulkStep {
+		r.beginChange(l)
+		defer r.endChange()
 		return receipt, r.write(l, drafts, receipt)
 	}
 	lease := r.Lease(l)

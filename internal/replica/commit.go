@@ -23,7 +23,9 @@ func (r *Replica) queueCommit(l lane.Lane, e *entry) {
 	if !e.queued {
 		e.queued = true
 		r.queues[l].entries = append(r.queues[l].entries, e)
-		r.cfg.Wake(commitJob(l))
+		if l == lane.Bulk || !r.burst.muted {
+			r.cfg.Wake(commitJob(l))
+		}
 	}
 }
 

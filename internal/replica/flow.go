@@ -103,8 +103,9 @@ func (f *flow) tell(h protocol.Have) {
 }
 
 func (f *flow) enqueue(o outgoing) {
-	f.outbox = append(f.outbox, o)
-	f.nudge()
+	if f.outbox = append(f.outbox, o); !f.session.r.burst.muted {
+		f.nudge()
+	}
 }
 
 // nudge wakes the urgent lane if the first of the outbox may go.

@@ -86,6 +86,7 @@ func (r *Replica) tick() time.Time {
 		r.signal(Progress)
 	}
 	r.tickSessions()
+	r.tickBurst()
 	r.tickOrder()
 	r.tickFetcher()
 	if r.catchUp.behind() {

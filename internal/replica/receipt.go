@@ -68,6 +68,7 @@ func (r *Replica) Reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 }
 
 func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, bool) {
+	r.endBurst()
 	// A removed device's peers may be removed too, for all that it knows.
 	if level > Saved && !r.log.Live(r.self) {
 		return nil, false

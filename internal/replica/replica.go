@@ -69,6 +69,7 @@ type Replica struct {
 	err     error
 	log     *circle.Log
 	author  author
+	burst   burst
 	catalog catalog
 	journal journal
 	queues  [lane.Count]commitQueue

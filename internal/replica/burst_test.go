@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestBurstIsCommittedAfterAMomentOrAWait(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	burst := func(prefix string) (last *Receipt) {
+		for i := range 2 * burstLength {
+			last = n[0].put(fmt.Sprint(prefix, i), []byte(prefix))
+			w.settle()
+		}
+		if n[0].Status().Unsynced == 0 {
+			t.Fatal("each change of a burst had a commit of its own")
+		}
+		return last
+	}
+	burst("unawaited")
+	w.now = w.now.Add(burstDelay)
+	w.settle()
+	if s := n[0].Status(); s.Unsynced != 0 || n[1].Status().Files != s.Files {
+		t.Fatalf("after the delay the status is %+v", s)
+	}
+
+	last := burst("awaited")
+	n[0].wantLevel(last, Saved, false)
+	w.settle() // with no time passing
+	n[0].wantLevel(last, Synced, true)
+}
