@@ -277,9 +277,10 @@ func TestWakingOnANewAddressHearsOfAnEvictionFirst(t *testing.T) {
 	sleeper.Up("--listen=:7700")
 	w.Settle(devices...)
 	sleeper.Pause()
-	lost.Kill()
+	w.Partition([]*node{desktop}, []*node{lost})
 	sleeper.Move()
 	desktop.Run("evict", "lost", "--yes")
+	asleep := len(sleeper.Log())
 	sleeper.Resume()
 	sleeper.Save("f", "1")
 	w.Settle(desktop, sleeper)
@@ -288,4 +289,24 @@ func TestWakingOnANewAddressHearsOfAnEvictionFirst(t *testing.T) {
 	if refused := desktop.Status().PushesRefused; refused > 0 {
 		t.Errorf("it pushed %d times before it had heard", refused)
 	}
+	lost.Stop()
+	lost.Run("export", w.Path("loot"))
+	// A device asks for half a second at most, which a stalled machine can outlast.
+	log := sleeper.Log()[asleep:]
+	if loot := w.ReadTree(w.Path("loot")); len(loot) > 0 &&
+		loggedAt(t, log, "members=2").Sub(loggedAt(t, log, "msg=connected peer="+lost.ID)) < 400*time.Millisecond {
+		t.Errorf("the lost device got %q", loot)
+	}
+}
+
+// loggedAt returns the time of the first line that has some text.
+func loggedAt(t *testing.T, log, text string) time.Time {
+	t.Helper()
+	line := regexp.MustCompile(`time=(\S+) .*` + text).FindStringSubmatch(log)
+	if line == nil {
+		t.Fatalf("%q was not logged", text)
+	}
+	at, err := time.Parse(time.RFC3339, line[1])
+	must(t, err)
+	return at
 }

@@ -95,7 +95,7 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)
-		return index, cmp.Or(d.doubt(m.User == "" || len(index.Entries) == 0), d.store.wal.Wait(ctx))
+		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.store.wal.Wait(ctx))
 	case *wire.Fetch:
 		return differences(func(yield func(*dossier.Dossier) bool) {
 			for _, h := range m.Have {
@@ -124,10 +124,11 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 }
 
 // doubt refuses an answer that claims to leave nothing out, if this hub cannot
-// know that. It still shows the circles that it has, so that evictions go on.
+// know that. It still shows the circles that it has, so that evictions go on and
+// can be followed.
 func (d *desk) doubt(claimsAll bool) error {
 	if claimsAll && !d.peers.compared.Load() {
-		return errors.New("it has reached no other hub since it started, so it may lack some users: start another hub, or name a user that it knows")
+		return errors.New("the hub in reach has met no other since it started, so it may lack some users: start another hub, or name a user that it knows")
 	}
 	return nil
 }
