@@ -28,7 +28,7 @@ func (j *judge) answers() {
 			j.fail(Right, r.Round, "%s gave %v by %s at %v, which nobody had written", r.Node, r.Item, r.Via, r.End)
 		}
 		for _, c := range j.atPath[r.Path] {
-			if !j.contradicts(r, c) {
+			if c.Start > r.End || !j.contradicts(r, c) {
 				continue
 			}
 			if why := j.knows(r, c, earlier[r.Device+r.Path]); why != "" {

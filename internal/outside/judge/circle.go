@@ -149,12 +149,16 @@ func (j *judge) sealing() {
 
 // intrusions finds writes that got in from a device that all had seen removed.
 func (j *judge) intrusions() {
-	for i, c := range j.Changes {
-		if !j.outBy(c.Device, c.Round-1) || j.misled(c.Round) {
-			continue
+	arrived := map[trace.Item]int{} // the first round in which a member showed it
+	for _, a := range slices.Backward(j.Audits) {
+		for _, v := range a.Views {
+			for _, f := range v.Files {
+				arrived[f.Item] = a.Round
+			}
 		}
-		arrived := c.Round < len(j.Audits) && slices.ContainsFunc(j.Audits[c.Round].Views, func(v trace.View) bool { return items(v)[c.New] })
-		if synced(c) || arrived {
+	}
+	for i, c := range j.Changes {
+		if j.outBy(c.Device, c.Round-1) && (synced(c) || arrived[c.New] == c.Round) {
 			j.fail(Sealed, c.Round, "a removed device made %s", describe(&j.Changes[i]))
 		}
 	}

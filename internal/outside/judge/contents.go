@@ -17,21 +17,10 @@ func (j *judge) acknowledgements() {
 				return o.Kind != "drop" && o.From <= c.Start && o.To >= c.End && parts(o, c.Node, peer)
 			})
 		}
-		if synced(c) && !j.misled(c.Round) && !slices.ContainsFunc(j.peers(c.Call), reachable) {
+		if synced(c) && !slices.ContainsFunc(j.peers(c.Call), reachable) {
 			j.fail(Durable, c.Round, "no other member was in reach of %s", describe(&j.Changes[i]))
 		}
 	}
-}
-
-// misled reports whether, in a round, a member's log was set back while a
-// removed device was running. The member is then one that has not heard.
-func (j *judge) misled(round int) bool {
-	thief := slices.ContainsFunc(j.Changes, func(c trace.Change) bool { return c.Round == round && j.outBy(c.Device, round-1) })
-	return thief && slices.ContainsFunc(j.Losses, func(l trace.Loss) bool {
-		return l.Round == round && slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
-			return m.Node == l.Node && slices.Contains(j.members(round), m.Device)
-		})
-	})
 }
 
 // stranded reports whether a change may have been known only to devices that
@@ -68,7 +57,8 @@ func (j *judge) owed(c *trace.Change, a *trace.Audit) bool {
 
 // replaces reports whether a change, once it has taken effect, hides an item.
 func (j *judge) replaces(c *trace.Change, item trace.Item) bool {
-	for ; c != nil && c.Old.Path != ""; c = j.made[c.Old] {
+	first := j.made[item]
+	for ; c != nil && c.Old.Path != "" && (first == nil || c.End >= first.Start); c = j.made[c.Old] {
 		// A change that spans the loss of its disk may name a version unknown there.
 		if j.stranded(c) || j.lost(c.Node, c.Start, c.End) != nil {
 			return false

@@ -49,7 +49,10 @@ type judge struct {
 
 // Judge returns every violation in a record.
 func Judge(t *trace.Trace) []Violation {
-	j := &judge{Trace: t, made: map[trace.Item]*trace.Change{}, undone: map[trace.Item][]*trace.Change{}, atPath: map[string][]*trace.Change{}}
+	j := &judge{
+		Trace: t, made: map[trace.Item]*trace.Change{}, undone: map[trace.Item][]*trace.Change{},
+		atPath: map[string][]*trace.Change{},
+	}
 	for i := range t.Changes {
 		j.index(&t.Changes[i])
 	}
