@@ -65,7 +65,7 @@ func (c *initCmd) Run(e *env) error {
 }
 
 type joinCmd struct {
-	Code    string `arg:"" help:"What 'lockbox invite' printed on a device that is already a member."`
+	Code    string `arg:"" optional:"" help:"What 'lockbox invite' printed on a member. Leave it out to be asked: other users of this machine can see a command line."`
 	Name    string `required:"" help:"What to call this device."`
 	KeepKey bool   `help:"On a removed or held device, keep its key. Only do so if it was never out of your hands."`
 }
@@ -74,6 +74,11 @@ func (c *joinCmd) Run(ctx context.Context, e *env) error {
 	cfg, err := e.deviceConfig()
 	if err != nil {
 		return err
+	}
+	if c.Code == "" {
+		if c.Code, err = e.inviteCode(); err != nil {
+			return err
+		}
 	}
 	m, err := device.Join(ctx, cfg, c.Code, c.Name, c.KeepKey)
 	if err != nil {

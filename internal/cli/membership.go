@@ -23,7 +23,7 @@ func (inviteCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		return err
 	}
 	return e.result(invitation, func() {
-		e.notef("Within ten minutes, and with this device still up, run `lockbox join CODE --name NAME` on the new one. The code:\n")
+		e.notef("Within ten minutes, and with this device still up, run `lockbox join --name NAME` on the new one, and give it this code:\n")
 		e.printf("%s", invitation.Code)
 	})
 }

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"lockbox/internal/identity"
@@ -11,6 +14,21 @@ const phraseFileVar = "LOCKBOX_PHRASE_FILE"
 
 // secret returns what seals and unlocks the home's keys.
 func (e *env) secret() identity.Secret { return identity.Unlock(e.askHidden) }
+
+// inviteCode asks for a code, or reads it if standard input is not a terminal.
+func (e *env) inviteCode() (string, error) {
+	read := func() (string, error) { return bufio.NewReader(io.LimitReader(e.stdin, 8<<10)).ReadString('\n') }
+	code, err := e.ask("Invite code: ", read)
+	if errors.Is(err, errNoTerminal) {
+		code, err = read()
+	}
+	if errors.Is(err, io.EOF) {
+		if err = nil; code == "" {
+			err = usageError(errors.New("this needs a code: run `lockbox invite` on a member"))
+		}
+	}
+	return code, err
+}
 
 // ownerPhrase returns the phrase that authorises a change of membership.
 func (e *env) ownerPhrase() (string, error) {

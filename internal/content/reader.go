@@ -14,6 +14,9 @@ const (
 	aheadGroup = 4
 	// keptChunks is how many chunks are cached besides those read ahead.
 	keptChunks = 6
+	// maxCached stops read-ahead where a hostile author's chunks are tiny: each
+	// takes a whole buffer.
+	maxCached = keptChunks + 4*maxAhead/minData
 )
 
 // Reader reads the bytes that a Ref leads to. It is safe for concurrent use,
@@ -156,7 +159,7 @@ func (r *Reader) acquire(off, end int64) (node, *cached, error) {
 // readAhead tops up what is being decrypted to window bytes beyond from.
 func (r *Reader) readAhead(from, window int64) {
 	r.aheadTo = max(r.aheadTo, from)
-	for r.aheadTo < r.root.Size && r.aheadTo+aheadGroup*minData <= from+window {
+	for r.aheadTo < r.root.Size && r.aheadTo+aheadGroup*minData <= from+window && len(r.cache) < maxCached {
 		var group []*cached
 		for len(group) < aheadGroup && r.aheadTo < r.root.Size {
 			n, err := r.cursor.descend(r.aheadTo, nil)

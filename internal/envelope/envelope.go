@@ -136,7 +136,9 @@ func (e Envelope) Open(key content.Key, m *folder.Meta) error {
 	for end >= 0 && plain[end] == 0 {
 		end--
 	}
-	if end < 0 || plain[end] != 0x80 {
+	// Spare padding would let an author fill an envelope to the limit, which it
+	// would pass once it was wrapped for more members.
+	if end < 0 || plain[end] != 0x80 || len(plain)-end > metaPadding {
 		return errors.New("the version's body is badly padded")
 	}
 	if err := folder.ParseMeta(plain[:end], m); err != nil {

@@ -197,3 +197,16 @@ func BenchmarkTableForFive(b *testing.B) {
 		must(NewWrapper(log, devices[0].sign))
 	}
 }
+
+func TestSparePaddingIsRefused(t *testing.T) {
+	key := content.Key{1}
+	aead, commitment := bodyKeys(key)
+	meta := append(folder.AppendMeta(nil, &sample(seededDevice(1), 1).Meta), 0x80)
+	for zeros, want := range map[int]bool{metaPadding - 1: true, metaPadding: false} {
+		nonce := make([]byte, nonceSize)
+		e := Envelope{Body: aead.Seal(slices.Concat(commitment[:], nonce), nonce, slices.Concat(meta, make([]byte, zeros)), nil)}
+		if err := e.Open(key, new(folder.Meta)); (err == nil) != want {
+			t.Errorf("%d zeros: %v", zeros, err)
+		}
+	}
+}

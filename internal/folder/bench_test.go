@@ -88,7 +88,7 @@ func BenchmarkOperations(b *testing.B) {
 		d.has = map[VersionID]bool{}
 		run("lookup", func() { _, _ = d.Lookup("d0/file0.txt") })
 		run("list", func() { _, _ = d.List("d0") })
-		run("sweep", func() { d.Expired(d.clock, Retention{}) })
+		run("sweep", func() { d.Expired(d.clock, Retention{}, d.id) })
 		run("save", func() { d.put("d0/file0.txt", "y") })
 		run("move directory and back", func() { d.move("d0", "e"); d.move("e", "d0") })
 	}

@@ -7,7 +7,7 @@
 //   - shown once all its content is on this device;
 //   - replaced if an effective version stands later on its line, or names its
 //     place or a later one;
-//   - effective if it is shown or replaced;
+//   - effective if it is shown or replaced, or has the place of a shown one;
 //   - a head if it is shown and not replaced.
 //
 // The view is a function of the heads alone, so devices that hold the same

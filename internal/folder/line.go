@@ -24,7 +24,7 @@ type line struct {
 
 // lineRare is what most lines can do without.
 type lineRare struct {
-	stubs []*Version // replaced headers that lead to other lines
+	stubs []*Version // effective headers that lead to other lines
 	marks []mark     // where other devices replaced this line
 	mixed bool       // two authors have used the line, so one is hostile
 }

@@ -201,10 +201,14 @@ func (g group) outrank(name string, old []*Version) (rank int16, rivals bool) {
 	return rank + 1, rivals
 }
 
+// maxReplaced is well within what a header can name. A name with more heads than
+// this, which only a hostile device makes, sheds the rest at later writes.
+const maxReplaced = 1024
+
 // draft adds a draft, and returns its index.
 func (p *Plan) draft(m Meta, old []*Version) int {
 	d := Draft{Meta: m}
-	for _, v := range old {
+	for _, v := range old[:min(len(old), maxReplaced)] {
 		if !slices.Contains(d.Replaces, v.Place) {
 			d.Replaces = append(d.Replaces, v.Place)
 		}

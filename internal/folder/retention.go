@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
 
+	"lockbox/internal/circle"
 	"lockbox/internal/content"
 )
 
@@ -12,8 +14,8 @@ import (
 type Retention struct {
 	// Age is how long a version is kept after it was replaced.
 	Age time.Duration
-	// Bytes bounds the history, leaving aside versions that another device
-	// replaced: those stay for the whole Age.
+	// Bytes bounds the history, leaving aside the versions that a thief must
+	// not be able to push out: those stay for the whole Age.
 	Bytes int64
 }
 
@@ -50,9 +52,9 @@ func describeReplacement(v, by *Version, stood int64) (s state) {
 func (t *Tree) Past() int { return t.pastCount }
 
 // Expired returns the replaced versions that r no longer keeps, for the caller
-// to Forget. It sorts the whole history, so call it now and then, not on each
-// save.
-func (t *Tree) Expired(now int64, r Retention) []*Version {
+// to Forget on the device self. It sorts the whole history, so call it now and
+// then, not on each save.
+func (t *Tree) Expired(now int64, r Retention, self circle.DeviceID) []*Version {
 	t.past = slices.DeleteFunc(t.past, func(v *Version) bool { return !v.is(retired) })
 	for _, v := range t.past {
 		if v.went == 0 || v.went > now {
@@ -63,11 +65,12 @@ func (t *Tree) Expired(now int64, r Retention) []*Version {
 	t.past = slices.Compact(t.past) // a version forgotten and then held again is there twice
 
 	var expired, optional []*Version
+	daily := dailyKeeper{unique.Make(self), map[fileName]int64{}}
 	for _, v := range t.past {
 		switch age := time.Duration(now - v.went); {
 		case age > cmp.Or(r.Age, DefaultAge):
 			expired = append(expired, v)
-		case t.protected(v):
+		case t.protected(v), daily.keeps(v):
 		case v.is(scratch) && age > scratchTime:
 			expired = append(expired, v)
 		default:
@@ -93,6 +96,29 @@ func (t *Tree) protected(v *Version) bool {
 	})
 }
 
+type fileName struct {
+	dir  DirID
+	name string
+}
+
+// dailyKeeper protects what another device wrote and then replaced itself, since
+// a stolen laptop is the author of most of its owner's files. It keeps one
+// settled version of a name for each day, and a thief cannot hurry either.
+type dailyKeeper struct {
+	self author
+	last map[fileName]int64 // the latest day that has one
+}
+
+// keeps is called on history oldest first.
+func (k dailyKeeper) keeps(v *Version) bool {
+	name, today := fileName{v.Parent, v.Name}, v.went/int64(day)+1
+	if v.Author == k.self || !v.is(settled) || !v.Kind.hasBody() && v.Kind != Dir || k.last[name] == today {
+		return false
+	}
+	k.last[name] = today
+	return true
+}
+
 // lastShown returns the last place up to n whose content is here, or 0.
 func (l *line) lastShown(n uint32) uint32 {
 	for n = l.floor(n); n > 0; n = l.floor(n - 1) {
@@ -106,21 +132,17 @@ func (l *line) lastShown(n uint32) uint32 {
 // thin keeps the first version of each name in each period, which is what the
 // file was before a burst of saves, and the newest few. history is oldest first.
 func thin(history, expired []*Version, now int64) (kept, _ []*Version) {
-	type name struct {
-		dir  DirID
-		name string
-	}
 	type progress struct {
 		left   int
 		period int64
 	}
-	of := make(map[name]progress, len(history))
+	of := make(map[fileName]progress, len(history))
 	for _, v := range history {
-		k := name{v.Parent, v.Name}
+		k := fileName{v.Parent, v.Name}
 		of[k] = progress{left: of[k].left + 1}
 	}
 	for _, v := range history {
-		k := name{v.Parent, v.Name}
+		k := fileName{v.Parent, v.Name}
 		p, period := of[k], v.went-v.went%int64(spacing(time.Duration(now-v.went)))
 		if p.left <= keepNewest || period != p.period || v.is(settled) {
 			kept = append(kept, v)

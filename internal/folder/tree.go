@@ -59,6 +59,24 @@ func (t *Tree) Add(v *Version) {
 	if v.Place.N <= l.cut {
 		t.retire(l, v, nil)
 		t.takeEffect(v)
+		return
+	}
+	t.defuse(l, v.Place)
+}
+
+// defuse gives effect to the versions that share a place with one that is shown,
+// which only a hostile author makes. Otherwise they would lie hidden, and strike
+// when an honest device replaced that place, long after the eviction.
+func (t *Tree) defuse(l *line, p Place) {
+	t.work = between(t.work[:0], l.root, p.N-1, p.N)
+	if len(t.work) < 2 || !slices.ContainsFunc(t.work, func(v *Version) bool { return v.is(shown) }) {
+		return
+	}
+	for _, v := range slices.Clone(t.work) {
+		if !v.is(effective) {
+			l.more().stubs = append(l.more().stubs, v)
+			t.takeEffect(v)
+		}
 	}
 }
 
@@ -82,6 +100,7 @@ func (t *Tree) Show(v *Version) {
 	}
 	t.enter(v)
 	t.takeEffect(v)
+	t.defuse(t.lines[v.Place.Line], v.Place)
 }
 
 // takeEffect replaces what v replaces, and what those replace in turn.

@@ -17,11 +17,15 @@ var seeds = flag.Int("seeds", 150, "random histories of honest devices to try")
 // naiveHeads applies the definition of a head until nothing changes.
 func naiveHeads(all []Version, shown map[VersionID]bool) (heads []*Version) {
 	replaced := map[VersionID]bool{}
+	occupied := map[Place]bool{}
+	for _, v := range all {
+		occupied[v.Place] = occupied[v.Place] || shown[v.ID]
+	}
 	for again := true; again; {
 		again = false
 		for i := range all {
 			by := &all[i]
-			for j := 0; j < len(all) && (shown[by.ID] || replaced[by.ID]); j++ {
+			for j := 0; j < len(all) && (occupied[by.Place] || replaced[by.ID]); j++ {
 				v := &all[j]
 				names := func(p Place) bool { return p.Line == v.Place.Line && p.N >= v.Place.N }
 				if !replaced[v.ID] && (names(Place{by.Place.Line, by.Place.N - 1}) || slices.ContainsFunc(by.Replaces, names)) {
@@ -141,7 +145,7 @@ func checkAgainstTwin(t *testing.T, rng *rand.Rand, all []Version) []string {
 		case 0:
 			tree.ShowOrphans(rng.IntN(2) == 0)
 		case 1:
-			for _, v := range tree.Expired(1, Retention{Bytes: 1}) {
+			for _, v := range tree.Expired(1, Retention{Bytes: 1}, newID("twin")) {
 				tree.Forget(v)
 			}
 		case 2, 3, 4, 5, 6, 7:

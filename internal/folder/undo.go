@@ -39,7 +39,10 @@ func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
 		}
 	}
 	slices.SortFunc(heads, func(a, b *Version) int { return cmp.Or(cmp.Compare(b.Time, a.Time), lineOrder(a, b)) })
-	back := map[*Version]bool{}
+	back, vanished := map[*Version]bool{}, u.vanished()
+	rivalled := func(dir *Version) bool {
+		return u.retaken(dir) || slices.ContainsFunc(vanished, func(v *Version) bool { return v.Dir == dir.Dir })
+	}
 	for _, head := range heads {
 		origins, whole := u.origins(head)
 		if !whole {
@@ -49,15 +52,23 @@ func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
 		for _, v := range origins {
 			if !back[v] {
 				back[v] = true
-				p.draft(u.restored(v), old)
+				p.draft(u.restored(v), append(old, v))
 				report, old = append(report, Undone{p.t.Path(v), Restored}), nil
 			}
 		}
-		if old != nil && whole {
+		// What cannot be rebuilt is left standing, unless that would hide something.
+		if old != nil && (whole || head.Kind == Deleted || head.Kind == Dir && rivalled(head)) {
 			p.unmake(head)
 			if head.Kind == Dir || head.Kind.hasBody() {
 				report = append(report, Undone{p.t.Path(head), Removed})
 			}
+		}
+	}
+	for _, v := range append(vanished, u.bystanders(p.Drafts)...) {
+		if !back[v] {
+			back[v] = true
+			p.draft(u.restored(v), []*Version{v})
+			report = append(report, Undone{p.t.Path(v), Restored})
 		}
 	}
 	slices.SortStableFunc(report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
@@ -100,7 +111,9 @@ func (u *undo) covers(v *Version) bool {
 		return false
 	}
 	if h := u.horizon; h != nil && v.came >= u.since && v.Time <= h.Time {
-		return v.Run != h.Run || v.Seq > h.Seq
+		// A large file can be overtaken on its way, but the numbers that would
+		// show it are the author's too. So only a new file is spared.
+		return v.Run != h.Run || v.Seq > h.Seq || len(v.behind()) > 0
 	}
 	return v.Time >= u.since
 }

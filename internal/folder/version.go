@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"unique"
 
@@ -21,6 +23,19 @@ type DirID [16]byte
 // one before, written by one device in one run. A restored or cloned disk
 // starts a new run, so it can never continue a line.
 type LineID [16]byte
+
+// NewLine returns a line that only one run of one author can write on.
+func NewLine(author circle.DeviceID, run uint64, random [8]byte) (id LineID) {
+	b := append(append(make([]byte, 0, 64), "lockbox line 1\x00"...), author[:]...)
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(b, run), random[:]...))
+	copy(id[copy(id[:], sum[:8]):], random[:])
+	return id
+}
+
+// BelongsTo reports whether NewLine made id for that author and run.
+func (id LineID) BelongsTo(author circle.DeviceID, run uint64) bool {
+	return id == NewLine(author, run, [8]byte(id[8:]))
+}
 
 // Place is a version's position on its line. A version replaces all that
 // stand before it on the line, so those can be forgotten without a trace.

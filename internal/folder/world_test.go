@@ -3,6 +3,7 @@ package folder
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -90,7 +91,7 @@ func (d *device) commit(drafts []Draft) {
 		d.clock++
 		h := Header{Author: unique.Make(d.id), Seq: d.seq, Time: d.clock + d.skew, Replaces: draft.Replaces}
 		_, _ = d.rand.Read(h.ID[:])
-		if r := h.Replaces; len(r) > 0 && d.own[r[0].Line] && d.Tip(r[0].Line) == r[0].N {
+		if r := h.Replaces; len(r) > 0 && d.own[r[0].Line] && d.Tip(r[0].Line) == r[0].N && r[0].N < math.MaxUint32 && !d.Replaced(r[0]) {
 			h.Place, h.Replaces = Place{r[0].Line, r[0].N + 1}, r[1:]
 		} else {
 			h.Place = Place{LineID(h.ID[:16]), 1}
@@ -167,7 +168,7 @@ func (d *device) stat(path string) *Entry {
 }
 
 func (d *device) sweep(r Retention) {
-	for _, v := range d.Expired(d.clock, r) {
+	for _, v := range d.Expired(d.clock, r, d.id) {
 		d.Forget(v)
 	}
 }

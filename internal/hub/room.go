@@ -46,14 +46,28 @@ func (r *room) merge(u dossier.Update, passOn bool) error {
 
 // hear takes an update from a device.
 func (r *room) hear(s *session, heads []circle.RecordID, u dossier.Update) error {
-	r.mu.Lock()
+	log, err := r.judge(s.device, u.Records)
 	defer r.mu.Unlock()
-	next, news, err := r.dossier().Hear(r.store.root, s.device, u)
+	next, news, err := r.dossier().Hear(r.store.root, s.device, u, log, err)
 	if heads != nil {
 		s.report(next.Log, heads)
 	}
 	r.commit(next, news, true)
 	return err
+}
+
+// judge checks a device's records against the current log, and returns with the
+// lock held. The checking is done outside it: anyone who knows the circle's id
+// can offer seconds of work, and an eviction must not queue behind that.
+func (r *room) judge(device circle.DeviceID, records [][]byte) (*circle.Log, error) {
+	for {
+		old := r.dossier().Log
+		log, err := old.Hear(device, records)
+		if r.mu.Lock(); r.dossier().Log == old {
+			return log, err
+		}
+		r.mu.Unlock()
+	}
 }
 
 // touch notes that a device is in contact now.

@@ -23,6 +23,7 @@ const (
 	deviceFrame = 4 << 20
 	// contactEvery bounds how old a last contact is after a hub has crashed.
 	contactEvery = time.Hour
+	strangerTime = time.Minute
 
 	// A device that talks faster is made to wait. The allowance is each
 	// device's own, or a thief could use up its owner's.
@@ -182,6 +183,8 @@ func (s *server) admit(ctx context.Context, d *session, id circle.ID) *wire.Refu
 
 // awaitLog reads a device's Log. A hub list and a heartbeat may come first.
 func (s *server) awaitLog(d *session) (*wire.Log, error) {
+	// A stranger must not keep a device's place by sending a byte now and then.
+	defer time.AfterFunc(strangerTime, d.conn.Close).Stop()
 	for range 3 {
 		_, m, err := d.conn.Read()
 		switch m := m.(type) {

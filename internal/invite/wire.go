@@ -71,7 +71,7 @@ type Welcome struct {
 // The reasons why a sponsor refuses.
 var (
 	ErrUnknown = errors.New("the inviting device does not know this code, perhaps because it has restarted: run `lockbox invite` there again")
-	ErrUsed    = errors.New("this code has been used: run `lockbox invite` on a member for another")
+	ErrUsed    = errors.New("this code has been used: on a member, evict any device in `lockbox devices` that is not yours, and run `lockbox invite` for another")
 	ErrExpired = errors.New("this code has expired: run `lockbox invite` on a member for another, and use it within ten minutes")
 	ErrMember  = errors.New("this home is still a member, as far as the inviting device knows: start it with `lockbox up`")
 	ErrVoid    = errors.New("the inviting device has been removed, or the owner phrase replaced, since this code was made: run `lockbox invite` on a member")

@@ -25,7 +25,7 @@ type entry struct {
 	holders mask
 	// next is a version that replaced it. A save is as safe as its successor.
 	next    *entry
-	shownAt uint32 // Unix seconds
+	shownAt uint32 // Unix seconds; until it is shown, when it came
 
 	whole bool // all its content is on this disk
 	shown bool
@@ -63,6 +63,9 @@ func (e *entry) have(offer bool) protocol.Have {
 }
 
 func (e *entry) deletion() bool { return e.Kind == folder.Deleted || e.Kind == folder.DeletedDir }
+
+// isLink reports whether e is a header that is kept for what it replaced.
+func (e *entry) isLink() bool { return e.Kind == folder.Stub && len(e.Replaces) > 0 }
 
 func (e *entry) replacesAny() bool { return e.Place.N > 1 || len(e.Replaces) > 0 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -131,9 +130,7 @@ func (r *Replica) seal(drafts []folder.Draft) ([]opened, error) {
 			e.Place = folder.Place{Line: replaces[0].Line, N: replaces[0].N + 1}
 			continued[e.Place.Line], replaces = true, replaces[1:]
 		} else {
-			e.Place.N = 1
-			binary.BigEndian.PutUint64(e.Place.Line[:], r.author.run)
-			copy(e.Place.Line[8:], random[:8])
+			e.Place = folder.Place{Line: folder.NewLine(r.self, r.author.run, [8]byte(random[:8])), N: 1}
 		}
 		if len(replaces) > 0 {
 			e.Replaces = slices.Clone(replaces)
@@ -157,6 +154,6 @@ func (r *Replica) seal(drafts []folder.Draft) ([]opened, error) {
 
 // mayContinue reports whether p is the live end of a line that this run began.
 func (r *Replica) mayContinue(p folder.Place) bool {
-	return binary.BigEndian.Uint64(p.Line[:]) == r.author.run && p.N < math.MaxUint32 &&
+	return p.Line.BelongsTo(r.self, r.author.run) && p.N < math.MaxUint32 &&
 		r.catalog.tree.Tip(p.Line) == p.N && !r.catalog.tree.Replaced(p)
 }

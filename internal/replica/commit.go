@@ -58,7 +58,7 @@ func (r *Replica) commit(l lane.Lane) {
 		}
 		e.durable = true
 		r.announce(e)
-		if e.whole {
+		if e.whole || e.isLink() {
 			marks = append(marks, e.mark())
 		}
 	}

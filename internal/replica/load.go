@@ -19,7 +19,7 @@ import (
 // load builds the catalog from the store.
 func (r *Replica) load() error {
 	r.journal.index = &r.store.Index
-	r.order.runs = map[uint64]*runOrder{}
+	r.order.runs = map[runID]*runOrder{}
 	r.fetcher.init()
 	r.peers.assignSlots(r.log, r.self)
 	r.catalog.tree = folder.NewTree(func(id circle.DeviceID) string {
@@ -164,6 +164,17 @@ func (r *Replica) dropDuplicates() {
 	}
 }
 
+// inOrderShown returns the entries in the order that they took effect here,
+// which a rewrite does not keep and by which history is aged.
+func (r *Replica) inOrderShown(now uint32) []*entry {
+	entries := slices.AppendSeq(make([]*entry, 0, len(r.catalog.entries)), r.journal.all())
+	for _, e := range entries {
+		e.shownAt = cmp.Or(e.shownAt, now)
+	}
+	slices.SortStableFunc(entries, func(a, b *entry) int { return cmp.Compare(a.shownAt, b.shownAt) })
+	return entries
+}
+
 // showLoaded shows what is whole, and what once was. The second kind is damage:
 // hiding it would pass an older version off as the current one.
 func (r *Replica) showLoaded(marks [][]mark) {
@@ -179,18 +190,17 @@ func (r *Replica) showLoaded(marks [][]mark) {
 	tree, now := r.catalog.tree, uint32(r.cfg.Now().Unix())
 	walker := r.newWalker(nil)
 	var partial []*entry
-	for e := range r.journal.all() {
+	for _, e := range r.inOrderShown(now) {
+		tree.SetNow(int64(e.shownAt) * 1e9)
 		tree.Add(&e.Version)
 		e.whole = e.Kind != folder.Stub && walker.whole(e.Content)
 		if e.durable = e.whole; !e.whole {
 			partial = append(partial, e)
 		}
 		if e.shown = e.whole || e.shown && e.Kind != folder.Stub; e.shown {
-			e.shownAt = cmp.Or(e.shownAt, now)
-			tree.SetNow(int64(e.shownAt) * 1e9)
 			tree.Show(&e.Version)
 		}
-		run := r.order.run(e.Run)
+		run := r.order.run(e)
 		run.reached = max(run.reached, e.Seq)
 	}
 	for _, e := range partial {

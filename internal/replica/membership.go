@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -32,6 +33,8 @@ func WriteLog(fsys disk.FS, log *circle.Log) error {
 // ReadLog reads a home's log. It is empty if the home has none for the circle.
 func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) { return readLog(fsys, logName, id) }
 
+// readLog checks every signature: whoever can write to the disk must not be able
+// to add a recipient.
 func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
 	data, err := disk.ReadFile(fsys, name)
 	if missing(err) {
@@ -39,7 +42,7 @@ func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
 	}
 	var log *circle.Log
 	if err == nil {
-		log, err = circle.Load(data)
+		log, err = circle.Parse(data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the membership log (if it is damaged, remove %s and it is fetched again): %w", name, err)
@@ -106,14 +109,23 @@ func (r *Replica) Merge(records [][]byte) error {
 	return r.extendLog(func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
 }
 
+// extendLog first tries extend outside the gate. A stranger can offer seconds of
+// checking that adds nothing, and an eviction must not queue behind that.
 func (r *Replica) extendLog(extend func(*circle.Log) (*circle.Log, error)) error {
+	old := r.Log()
+	log, refused := extend(old)
+	if log == old {
+		return cmp.Or(r.Err(), refused)
+	}
 	r.gate.Lock()
 	defer r.gate.Unlock()
 	if err := r.Err(); err != nil {
 		return err
 	}
-	old := r.Log()
-	log, refused := extend(old)
+	if now := r.Log(); now != old {
+		old = now
+		log, refused = extend(old)
+	}
 	if log == old {
 		return refused
 	}

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
+
+	"lockbox/internal/circle"
 )
 
 // holdBack is how long a version waits for earlier ones of its run, so that
@@ -13,8 +16,14 @@ const holdBack = 200 * time.Millisecond
 
 // order shows each run's versions in the order that they were made.
 type order struct {
-	runs map[uint64]*runOrder
+	runs map[runID]*runOrder
 	held []heldEntry // by deadline
+}
+
+// runID includes the author, since anyone can sign another's run number.
+type runID struct {
+	author unique.Handle[circle.DeviceID]
+	number uint64
 }
 
 type runOrder struct {
@@ -27,7 +36,8 @@ type heldEntry struct {
 	deadline time.Time
 }
 
-func (o *order) run(id uint64) *runOrder {
+func (o *order) run(e *entry) *runOrder {
+	id := runID{e.Author, e.Run}
 	run := o.runs[id]
 	if run == nil {
 		run = new(runOrder)
@@ -38,7 +48,7 @@ func (o *order) run(id uint64) *runOrder {
 
 // showInOrder shows a peer's version that has become whole, now or soon.
 func (r *Replica) showInOrder(e *entry) {
-	run := r.order.run(e.Run)
+	run := r.order.run(e)
 	if e.Seq <= run.reached+1 {
 		r.show(e)
 		r.releaseRun(run, e.Seq)
@@ -71,7 +81,7 @@ func (r *Replica) tickOrder() {
 		}
 		pop(&r.order.held)
 		if !h.entry.shown {
-			r.releaseRun(r.order.run(h.entry.Run), h.entry.Seq)
+			r.releaseRun(r.order.run(h.entry), h.entry.Seq)
 			r.signal(Progress)
 		}
 	}

@@ -155,6 +155,10 @@ func (in *inbound) open(d *protocol.Data, log *circle.Log, peer circle.DeviceID,
 		if _, known := log.Device(e.Author.Value()); !known {
 			return nil, errors.New("the peer sent a version by a device that was never in this circle")
 		}
+		// It would lie unnoticed until the line's author wrote that far.
+		if !e.Place.Line.BelongsTo(e.Author.Value(), e.Run) {
+			return nil, errors.New("the peer sent a version that stands on another device's line")
+		}
 		versions[i] = o
 	}
 	return versions, nil
@@ -237,6 +241,10 @@ func (f *flow) takeVersions(l lane.Lane, versions []opened) {
 // enter puts a stored version in the catalog, or completes its old entry.
 func (r *Replica) enter(e *entry) *entry {
 	if old := r.catalog.entries[e.key()]; old == nil {
+		// One that is replaced already takes effect now, without being shown.
+		now := r.cfg.Now()
+		e.shownAt = uint32(now.Unix())
+		r.catalog.tree.SetNow(now.UnixNano())
 		r.catalog.add(e)
 	} else {
 		r.journal.discard(old)

@@ -112,7 +112,7 @@ func (r *Replica) planRewrite() (*rewrite, error) {
 		w.inputs, w.lost = append(w.inputs, s), append(w.lost, s.lost...)
 		for e := range s.all() {
 			w.moves = append(w.moves, move{entry: e, from: e.loc, stub: e.Kind == folder.Stub})
-			if e.Kind != folder.Stub && (e.whole && e.durable || e.shown && !e.whole) {
+			if e.Kind != folder.Stub && (e.whole && e.durable || e.shown && !e.whole) || e.isLink() && r.catalog.replaced(e) {
 				w.marks = append(w.marks, e.mark())
 			}
 		}

@@ -17,13 +17,17 @@ const (
 	// maxParcels and maxHaves bound the time that one frame holds the lock.
 	maxParcels = 64
 	maxHaves   = 512
+	// wrapRoom is what a table and new wraps can add to a frame, in the largest circle.
+	wrapRoom = 320 << 10
 )
 
 // shipment is what a frame will carry besides its short messages.
 type shipment struct {
 	parcels []parcel
 	bytes   int
-	served  int
+	// envelopes is the part of bytes that is known exactly, and cannot be left out.
+	envelopes int
+	served    int
 }
 
 // parcel is a version to send, or a lone chunk.
@@ -52,6 +56,7 @@ func (p *shipment) addVersion(c *catalog, e *entry) {
 		}
 	}
 	p.parcels, p.bytes = append(p.parcels, next), p.bytes+e.cost()
+	p.envelopes += int(e.loc.Len)
 }
 
 func (p *shipment) addChunk(id content.ChunkID) {
@@ -92,7 +97,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 		frame = f.gatherBulk(frame, &ship)
 	}
 	if len(ship.parcels) > 0 {
-		frame = unlocked(r, func() []byte { return r.appendChunks(frame, ship.parcels) })
+		frame = unlocked(r, func() []byte { return r.appendChunks(frame, ship.parcels, MaxFrame-wrapRoom-ship.envelopes) })
 	}
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
@@ -178,12 +183,13 @@ func (f *flow) gatherBulk(frame []byte, ship *shipment) []byte {
 }
 
 // appendChunks reads the parcels' chunks into a frame, without the lock. One
-// that is missing is left out, and the peer asks elsewhere.
-func (r *Replica) appendChunks(frame []byte, parcels []parcel) []byte {
+// that is missing, or would take the frame past limit, is left out, and the peer
+// asks for it. A file's size is only its author's claim.
+func (r *Replica) appendChunks(frame []byte, parcels []parcel, limit int) []byte {
 	shared := map[content.ChunkID]bool{}
 	share := r.newWalker(func(ref content.Ref) { shared[ref.ID] = true })
 	send := r.newWalker(func(ref content.Ref) {
-		if !shared[ref.ID] && len(frame) < MaxFrame*3/4-content.MaxChunk {
+		if !shared[ref.ID] && len(frame) < limit-content.MaxChunk {
 			frame, _ = protocol.AppendChunk(frame, func(b []byte) ([]byte, error) { return r.appendChunk(b, ref.ID) })
 		}
 	})

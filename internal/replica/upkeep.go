@@ -157,7 +157,7 @@ func (r *Replica) thinHistory() {
 	}
 	now := r.cfg.Now()
 	forgot := false
-	for _, v := range r.catalog.tree.Expired(now.UnixNano(), retention) {
+	for _, v := range r.catalog.tree.Expired(now.UnixNano(), retention, r.self) {
 		// A save that someone may be waiting on stays until a peer answers.
 		if e := r.catalog.of(v); e != nil && e.whole && (!e.thin || !e.isThin()) {
 			r.forget(e)

@@ -41,7 +41,8 @@ type Chunks struct {
 	cycle  uint8 // counts collections
 }
 
-// chunkKey is the start of a chunk's id, which is all that memory keeps.
+// chunkKey is the start of a chunk's id, which is all that memory keeps. Reads
+// go by it too, so that whatever Has vouches for can be passed on.
 type chunkKey [16]byte
 
 func keyOf(id content.ChunkID) chunkKey { return chunkKey(id[:]) }
@@ -157,10 +158,8 @@ func (c *Chunks) Append(buf []byte, id content.ChunkID) ([]byte, error) {
 			return buf, ErrAbsent
 		}
 		grown, r, err := c.series.read(s.Loc, buf)
-		if got, sealed, ok := splitChunk(r); ok && got == id {
+		if got, sealed, ok := splitChunk(r); ok && keyOf(got) == keyOf(id) {
 			return append(grown[:len(buf)], sealed...), nil
-		} else if ok && keyOf(got) == keyOf(id) {
-			return buf, ErrAbsent
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return buf, err

@@ -88,8 +88,8 @@ func (d *Dossier) Merge(root org.Key, u Update) (*Dossier, Update, error) {
 }
 
 // Hear is Merge for what a device says, which counts only while it is a member.
-func (d *Dossier) Hear(root org.Key, device circle.DeviceID, u Update) (*Dossier, Update, error) {
-	log, err := d.Log.Hear(device, u.Records)
+// log and err are what d.Log.Hear made of u's records.
+func (d *Dossier) Hear(root org.Key, device circle.DeviceID, u Update, log *circle.Log, err error) (*Dossier, Update, error) {
 	if !log.Live(device) {
 		u.Confirmations, u.Requests = nil, nil
 	}
