@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -53,47 +54,51 @@ func TestGitSurvivesACutLink(t *testing.T) {
 	a, b := pair(t, "git")
 	a.sh(`git init -q "$1"; (cd "$1"; seq 50 | split -l1; git add .; git commit -qm first); git clone -q "$1" repo`, a.world.Path("origin"))
 	sync(a, b)
-	// cut leaves B with what it had when it reached some more files, and checks that.
-	cut := func(files int, finished <-chan struct{}) {
+	work := a.shell(`cd repo; for i in 1 2 3 4; do seq ${i}000 ${i}099 | split -l1 - $i; git add .; git commit -qm $i; done; git gc -q --prune=now`)
+	var out strings.Builder
+	work.Stdout, work.Stderr = &out, &out
+	must(t, work.Start())
+	done := make(chan struct{})
+	go func() { defer close(done); _ = work.Wait() }()
+	for _, files := range []int{200, 450, 700} {
 		b.Await("has more files", func(s api.Status) bool {
 			select {
-			case <-finished:
+			case <-done:
 				return true
 			default:
 				return s.Files >= files
 			}
 		})
+		// B keeps what it had when the link went, and hears no more.
 		b.Stop()
 		a.Pause()
 		b.up()
 		b.sh(`git -C repo fsck`)
 		a.Resume()
 	}
-	const commit = `cd repo; seq ${1}000 ${1}099 | split -l1 - $1; git add .; git commit -qm $1; `
-	// Each cut starts from agreement. New saves may overtake a backlog, so a cut
-	// while B catches up and A goes on working can leave a gap.
-	for i, more := range []int{120, 190, 205} {
-		work, finished := a.shell(commit+`git gc -q --prune=now`, fmt.Sprint(i+1)), make(chan struct{})
-		files := b.Status().Files
-		go func() {
-			defer close(finished)
-			if out, err := work.CombinedOutput(); err != nil {
-				t.Errorf("git failed: %v: %s", err, out)
-			}
-		}()
-		cut(files+more, finished)
-		<-finished
-		a.world.Settle(a.Node, b.Node)
+	if <-done; !work.ProcessState.Success() {
+		t.Fatalf("git failed: %s", &out)
 	}
-	files := b.Status().Files
-	b.Stop()
-	a.sh(commit, "4")
-	b.Up("--mount", b.dir, "--download-limit", "100kB")
-	cut(files+120, nil)
 	a.world.Settle(a.Node, b.Node)
 	if got := b.sh(`cd repo; git fsck --strict; git status --short; git rev-list --count HEAD`); got != "5\n" {
 		t.Fatalf("git on B says %q", got)
 	}
+}
+
+func TestGitSurvivesACutWhileCatchingUp(t *testing.T) {
+	a, b := pair(t, "git")
+	const commit = `seq ${1}000 ${1}099 | split -l1 - $1; git add .; git commit -qm $1`
+	a.sh(`git init -q; `+commit, "1")
+	sync(a, b)
+	files := b.Status().Files
+	b.Stop()
+	a.sh(commit, "2")
+	b.Up("--mount", b.dir, "--download-limit", "100kB")
+	b.Await("has some of the commit", func(s api.Status) bool { return s.Files >= files+120 })
+	b.Stop()
+	a.Stop()
+	b.up()
+	b.sh(`git fsck`)
 }
 
 func TestOpenSQLiteDatabaseSyncs(t *testing.T) {

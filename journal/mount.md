@@ -1,0 +1,62 @@
+# The mount's inodes
+
+## The problem
+
+The kernel caches an inode's size and pages, and programs hold inodes open for days. Another device can
+replace the file at any moment. A write must replace the version that its program opened, a reader must
+not get half of one version and half of the next, and the change must still show at once.
+
+## One inode, updated in place: rejected on paper
+
+This is what network file systems do, and `tail -f` would follow another device's appends. But the
+update cannot be made atomic. Invalidation is a separate message, so for a moment the kernel has the
+old size with the new bytes. It takes the offset for `O_APPEND` from that size without asking, and maps
+programs by it. An open SQLite database would read a mix of pages. And two handles that opened different
+versions would share one page cache, so a save could not say which it replaces.
+
+## New bytes, new inode
+
+A version from elsewhere is treated as if it had been renamed into place, which programs already cope
+with. The old inode keeps its version pinned while it is open, and a save through it names that version
+as its base, so the conflict needs no special case. Nothing about an inode changes behind the kernel's
+back but its mode and times. So pages are kept across opens, and names are cached for a minute.
+
+Notices to drop a name are sent from a goroutine of their own, so there is a short gap. `open` closes
+it by checking the folder and answering `ESTALE`, on which the kernel looks again. Missing names and
+listings are never cached, so a new file has no gap at all.
+
+go-fuse's `fs` package keeps its own tree of inodes, which forgets the name of one that is replaced. We
+need that name for the late save, so we use the raw interface.
+
+## What "close" means
+
+Saving at every `FLUSH` is wrong in two ways. A shell runs `echo x > f` as open with truncation, `dup2`,
+close, write, close, so the first close would send an empty file to every device. A file that has only
+been made or emptied therefore waits for `RELEASE`. That comes after `close` has returned and cannot
+report an error, which is why written data does not wait for it. The second way is in
+`bugs/child-process-saves-half-a-file.md`.
+
+SQLite in WAL mode with `synchronous=normal` commits with neither close nor fsync. So `lockbox sync`
+saves open files first, and `status` counts them. A timer that saved them was considered and left out:
+it would publish half-written files whenever a writer paused.
+
+## The stale buffer
+
+An editor closes a file after reading it, so nothing is open when the other device's edit arrives. The
+mount remembers the version last opened under each name. The hard part is that editors save in several
+ways, and some of them look like something else:
+
+| Save | Taken as a save over the unseen version when |
+|---|---|
+| rename over it | always |
+| open and truncate, or overwrite | none of the unseen bytes is left; so `>>` and a patch are no conflict |
+| move it aside, or remove it, and make the name again | the name returns within a minute; the version is then put back beside it |
+
+The third row is vim's default. Without it the other device's edit ends up in `f~`, which vim deletes.
+`TestStaleBuffer` has eleven such sequences.
+
+## Saving a large file by rename
+
+The new file has no base, so all of it was stored and sent again. Waiting for the rename is too late.
+The mount guesses that a new large file resembles the large file last read in its directory, and offers
+that one's chunks for reuse. `TestSmallEditOfALargeFileSendsLittle` covers `sed -i`.
