@@ -1,0 +1,64 @@
+# The simulator
+
+## The problem
+
+The promises fail in windows a few system calls wide: between a write and its fsync, or between an eviction and a
+frame already queued. Real processes meet such a window rarely and never twice. The replica takes its clock,
+randomness, disk and links as inputs, so one goroutine can drive a whole circle and aim at those windows.
+
+## Decisions
+
+**Concurrency by nesting.** Running each call to its end would make every fsync instantaneous, and hide exactly the
+faults we want. Coroutines that yield at the disk would deadlock on the replica's real mutexes, unless those were
+swapped for fakes. Instead the fake fsync runs the event loop inside itself, up to four deep, and a call that needs a
+lock held over that fsync is put off. The price is that fsyncs end in reverse order of starting, and one device's
+commit and upkeep jobs never overlap. Only this design was built.
+
+**Real cryptography.** About half of a schedule's CPU is signatures and encapsulations. Fakes would roughly halve
+the cost, but would put a seam for fake cryptography in the product. Keys and founding logs are made once and shared
+instead. A schedule took 34 ms on one core of a loaded machine (`go test ./internal/sim -bench .`). An eighth of that
+was growing files, mostly the zeros of each store's reserve, which the fake disk no longer keeps. HPKE draws its own
+randomness, so bytes differ between replays. Lengths and order do not, and a digest of those is what the replay test compares.
+
+**Ask the disk, not the counters.** At a sample of acknowledgements, a second replica is opened on just the synced
+bytes of a holder. Waiting for a crash to expose a false acknowledgement needs the other copy to be lost as well. This
+check catches a missing fsync on the first seed.
+
+**An anchor.** A record can be lost with the only device that had it, so the script does not say who the members
+should be at the end. One founder is never removed or wiped, and its log decides. Circles that lose everyone go untested.
+
+**A different mix for each seed.** Each schedule draws its own delays and drops half of the optional steps. Nothing
+was measured against a single fixed mix.
+
+## What it found
+
+Nine faults, in code whose own tests passed.
+
+| Fault | Seen in about |
+|---|---|
+| [A pack's listing lost saved files](bugs/listing-before-commit.md) | 1 schedule in 10,000 |
+| [Stuck after a full disk had room](bugs/full-disk-never-recovers.md), two ways | 1 in 800 |
+| [Synced without the linking header](bugs/synced-without-its-link.md) | 3 in 10,000 |
+| [A failed fsync's pages passed for durable](bugs/failed-fsync-in-the-cache.md) | 1 in 10,000 |
+| [Folders that differed for good](bugs/link-never-passed-on.md) | 1 in 40,000 |
+| [A collection took the rewrap's space](bugs/collection-ate-the-reserve.md) | 1 in 600 |
+| [One copy of the log](bugs/one-copy-of-the-log.md) | 1 in 70 |
+| [A held newcomer was never told](bugs/held-stranger.md) | 1 in 2,500 |
+
+The fixed seeds in CI would have missed most of these. They guard against gross mistakes, and a change to the replica
+or store deserves tens of thousands.
+
+It also raised false alarms, each traced before anything was changed. The model of a hub dropped an exchange that a
+partition interrupted, and another that raced a new record. A clock jump that fell after the heal used up the promised
+minute. A device that had returned under a new key was marked as stolen. An eviction cut short by a crash was awaited
+but never made again. No limit was loosened for any of them.
+
+## Breaking it on purpose
+
+At first any failure counted as a catch, and all 18 mutants were caught. But the one meant to open the gate in had
+only made peers hang up on each other. Requiring the *right* check showed that removing the epoch test lets nothing
+through, because the wrap table is compared with the members as well. That mutant now removes both.
+
+The same rule exposed a thin spot. A collection that ignores files being written went unnoticed by `kept` in 1,500
+schedules, since a collection seldom fell between a file's chunks and its version. The script now arranges that.
+Likewise a thief's accomplice took 461 seeds to catch, and 31 once thieves began signing as soon as they strike.
