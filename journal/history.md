@@ -15,9 +15,18 @@ expire the original at once. So age runs from when this device saw the replaceme
 
 Marking a version at the moment it is replaced depends on the order of arrival: if the replacement comes
 first, there is nothing to mark. So the mark is on the line, and protects the last version at or before it
-whose content is here. That also covers a thief who names a place far beyond the line's end. A thief can
-also write on the owner's own line, which no honest device does, so a line with two authors is protected
+whose content is here. That also covers a thief who names a place far beyond the line's end. A line
+with two authors, which the gate in now refuses to make, is protected
 whole. `TestThiefCannotFlushHistory` tries each of these.
+
+## Files that the stolen device wrote
+
+The marks cover only what changed hands, and a laptop is the author of most of its owner's files. Deleting a
+30 GB folder from it left 4 GiB of history on the others, which the manual listed as a limit. Now a device also
+keeps, outside the size bound, the first version of each name each day that came from another device and had been
+current for an hour. Keeping every such version would allow 720 of a file that is rewritten hourly, against 30.
+Keeping the last of each day would let a thief push it out by waiting an hour. The price is that a deletion frees
+space on the other devices only after 30 days. `TestThiefCannotFlushWhatTheStolenDeviceWrote` holds it.
 
 ## Thinning keeps the first of a period
 

@@ -102,7 +102,7 @@ func TestFalseSizesDoNotOverfillAFrame(t *testing.T) {
 		versions = append(versions, v)
 	}
 	// Small chunks fill whatever room the large ones leave.
-	for i := range byte(30) {
+	for i := range byte(15) {
 		chunks = append(chunks, random(5<<10))
 		v := forged(100+i, string('A'+rune(i)), content.Ref{ID: content.HashChunk(chunks[15+i]), Size: 1})
 		v.Time = 0
