@@ -1,8 +1,9 @@
 # A device with all its content erased did not say that it was catching up
 
 **Symptom.** In the outside check (seeds 25 and 27), a device restarted without `store/chunks` answered reads
-with `damaged`, or `EIO` on the mount, until it had refilled. It did not report `catching-up`. No wrong bytes
-were served, and nothing was lost.
+with `damaged`, or `EIO` on the mount, until it had refilled. It did not report `catching-up`. Worse, in seed 14 it told an
+emptied peer that its store was complete, and offered it nothing. That peer then said that every file was missing.
+Nothing was lost.
 
 **Cause.** Only a missing or damaged index marked the store as unfilled. Missing chunks were handled one file at
 a time, like a flipped bit.
@@ -11,6 +12,7 @@ a time, like a flipped bit.
 
 **Fix.** An index that has outlived every pack marks the store as unfilled, and an unfilled store answers
 `catching-up` for content that it lacks. Partial damage is still named as damage, so that one bad file does not
-stop an offline laptop from listing its folder.
+stop an offline laptop from listing its folder. So an emptied device that reaches only a damaged one can still call
+the damaged files missing.
 
 **Test.** `TestEmptiedStoreRefillsAndCountsAsNoCopy`, which now accepts only `catching-up`.

@@ -1,0 +1,90 @@
+# Checking the promises from outside
+
+The lab and the simulator were written with the product, and hook into it. They could share its blind spots. So a third
+check was written from the promises and the manual alone, before reading the product's code. It runs the shipped program,
+and its judge (`internal/outside/judge`) imports only the record's types. [docs/outside.md](../docs/outside.md) says how
+to run it.
+
+## How a record can be judged
+
+No content is ever written twice, so a hash names a version. An edit reads a file and appends a line, and records both
+hashes. That gives the judge a graph of what replaced what, from the clients' side only.
+
+"Never lost while either copy survives" needs to know who held each copy, which an outsider cannot see. So a round
+destroys at most one device's copies, and then every member syncs and is audited. Anything confirmed must then survive,
+with no exceptions to reason about. The audit runs `sync` once on each member and does not wait for the folders to match,
+so `sync` is under test too.
+
+## The promises
+
+| Promise | Judged by |
+|---|---|
+| Synced means on two members | No change is called synced while every other member is dead, paused or cut off. After a sync every file has two copies or more, all on members. |
+| Synced is never lost | At every later audit the content is there, or a descendant is, or someone who had it deleted it. |
+| Saved is never lost with its disk intact | The same, through kills, and through `leave`. A removed device's saved files must return when it rejoins. |
+| An evicted key gets nothing | Once a device has shown that it knows, its new files are not wrapped for that key. None of them can be read on the evicted device, or exported from its home. |
+| A removed device's pushes are refused | Run from an old copy of its home, it gets no write synced, and none reaches a member. |
+| Agreement in 60 s | Timed from the last fault. Logs, epochs, digests and the hubs' list must be equal, and name the members that the commands' answers imply. |
+| An eviction is never undone | No later status on the same disk lists the key. |
+| A void join is held, and keeps its files | It must report `held`. Its files must be there after a new invite. |
+| Rewrapped in 10 minutes | Every envelope on every member has the current epoch and exactly the members. A sample of the old wraps is searched for on disk; the same search must find a current one. |
+| Concurrent edits are kept | Every confirmed edit survives. Nothing replaced or deleted comes back. Copies have the same names everywhere. |
+| Only ciphertext is stored | A marker in every name and file, and the phrase, are in no home and no log, hubs' and admin's included. |
+| Faults never cost a right answer | Each read returns something that was written by then. It is never older than what that device confirmed, showed before, or had at the last audit. An error needs a cause: its daemon was down, removed or catching up. |
+| An empty disk catches up first | It never answers with less than the last audit had. With every member in reach, that goes for all that was synced before it restarted. |
+| An old disk catches up first | The same, if any member was in reach. |
+| So does a hub | `admin devices` never lacks a device or an eviction that was audited or accepted, while one hub keeps its disk. |
+| It all ends | Any wait of two minutes, or a daemon that fails to start or stop, fails the run. |
+
+The limits that the judge allows for are the stated ones. A thief keeps old files, and gets new ones from a device that
+has not heard. An old disk that reaches nobody cannot know that it is old. What only a removed device held comes back beside
+the current files.
+
+Not judged here: power cuts (a killed process keeps its page cache), a thief who alters the program, what crosses the wire,
+directory moves, `--keep-key`, and history. The simulator, the lab and `e2e` have those.
+
+## The judge can fail
+
+`TestDoctoredRecords` alters an honest record in some forty ways, and names the promise that each must break. A few
+alterations must pass. Six of the mutations of `lockbox-lab mutate` were also built into the real program, and each was run
+once:
+
+| Mutation | Violations | Of |
+|---|---|---|
+| `one-copy` | 1 | durable |
+| `absence-is-deletion` | 1,062 | durable, kept, right |
+| `last-writer-wins` | 30 | kept |
+| `keep-old-wraps` | 6 | rewrapped |
+| `plaintext-on-disk` | 4 | opaque |
+| `undo-eviction` | 858 | agreed, and the run was stuck |
+
+One violation for `one-copy` is thin. It is caught only when a device happens to be wholly alone, or loses its disk within
+the few milliseconds that a copy takes.
+
+## What it found
+
+No run lost a confirmed write, leaked to an evicted key, or left members disagreeing. Most of the bugs are in returning.
+
+| Finding | Found by |
+|---|---|
+| [A deleted file came back when a second device rejoined](bugs/file-brought-back-twice.md) | 3 of the first 20 seeds |
+| [Erased content was called damage, and misled an emptied peer](bugs/erased-content-called-damage.md) | at least 3 of the first 20 |
+| [A conflict copy came back as an ordinary file](bugs/conflict-copy-came-back-renamed.md) | 1 of the first 20 |
+| [A lone empty hub listed no devices](bugs/lone-hub-listed-an-empty-fleet.md) | An event written for it, after the manual admitted that such a hub serves what it has |
+| An evicted device counted the members as online | Running every command and flag once |
+
+One audit took 66 s where the rest took under 10, after the members had agreed and rewrapped. That record does not say
+which step stalled, and the machine's load was over 60. The wait for the hubs is now timed and judged, and has not stalled since.
+
+## Where the check itself was wrong
+
+- It expected hubs to list a held device. Nobody listens to one, so its join may never spread.
+- It took every 503 for a refusal. The code `stopped` leaves the outcome unknown, which the manual now says.
+- A large upload to a device that refused it early ended in a broken pipe. The client now sends `Expect: 100-continue`.
+
+## Tests of others that it reviewed
+
+| Test | Verdict |
+|---|---|
+| `randomStep` in the folder's twin test | Its allowance for files that merge passed any rename that left one entry fewer. It now drops only the renamed file's twin, and 20,000 seeds pass. |
+| `TestWakingOnANewAddressHearsOfAnEvictionFirst` | The lost device was dead, so it could get nothing. It now runs, has not heard, and must hold no file. 96 of 96 runs passed. |
