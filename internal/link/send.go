@@ -188,5 +188,5 @@ func (c *Conn) writePiece(h header, body []byte) bool {
 	if err == nil {
 		_, err = c.tls.Write(body)
 	}
-	return c.sock.flush() == nil && err == nil
+	return c.sock.flush(&c.tasks) == nil && err == nil
 }

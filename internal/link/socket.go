@@ -20,8 +20,9 @@ type socket struct {
 	ahead    *[]byte // read from the network, not yet by TLS
 	offset   int
 
-	mu    sync.Mutex // TLS also writes from its Read, to answer a key update
-	batch *[]byte
+	mu     sync.Mutex // TLS also writes from its Read, to answer a key update
+	batch  *[]byte
+	behind chan error // the outcome of a write that flush left running
 }
 
 // NetConn returns the connection underneath.
@@ -61,6 +62,9 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.batch == nil {
+		if err := s.settle(); err != nil {
+			return 0, err
+		}
 		return s.Conn.Write(p)
 	}
 	*s.batch = append(*s.batch, p...)
@@ -75,11 +79,36 @@ func (s *socket) hold(n int) {
 	s.batch = borrow(n + (n/recordLen+2)*recordOverhead)
 }
 
-func (s *socket) flush() error {
+// flush writes the records that were held. A large batch is written on one of
+// tasks while the caller encrypts the next, and its error comes with that.
+func (s *socket) flush(tasks *sync.WaitGroup) error {
+	const large = 128 << 10
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.Conn.Write(*s.batch)
-	giveBack(s.batch)
+	batch := s.batch
 	s.batch = nil
+	if err := s.settle(); err != nil {
+		return err
+	}
+	if len(*batch) < large {
+		return s.writeBatch(batch)
+	}
+	done := make(chan error, 1)
+	s.behind = done
+	tasks.Go(func() { done <- s.writeBatch(batch) })
+	return nil
+}
+
+func (s *socket) writeBatch(batch *[]byte) error {
+	defer giveBack(batch)
+	_, err := s.Conn.Write(*batch)
+	return err
+}
+
+// settle waits for the write that was left running, so that bytes keep their order.
+func (s *socket) settle() (err error) {
+	if s.behind != nil {
+		err, s.behind = <-s.behind, nil
+	}
 	return err
 }
