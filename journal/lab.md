@@ -25,7 +25,7 @@ A held segment is retried with TCP's doubling back-off, not released at the heal
 problem that heartbeats exist for.
 
 The line costs a timer a write. With a 20 ms round trip the median save takes 23.7 ms against a floor of 20.2, and with no
-delay about 3 ms, so the line itself adds well under a millisecond.
+delay about 3 ms, so the line itself adds about a millisecond at most.
 
 Parties have made-up addresses, and a process has one real port, which its shard holds open across kills. Real ports for each
 device would have had to be the same after a restart, and any other program may take a port in between.
@@ -51,3 +51,4 @@ signs as a member would. The report counts the refusals, which shows that it rea
 
 `corners.json` was written to break the lab, and did. It took a held device for a member, skipped its rejoin as already in effect,
 and then blamed the product under three checks. A rejoin now counts as in effect only if the sponsor lists the key.
+It also timed saves across a kill of zero seconds, which no moment of the plan fell within, and so reported them as never synced.

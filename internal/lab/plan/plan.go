@@ -141,7 +141,7 @@ func (c *Circle) add(s SceneStep, slot int) {
 	case Offline, Partition, Pause, Kill:
 		to := c.End
 		if s.For != nil {
-			to = min(to, at+s.For.Time())
+			to = min(to, at+max(s.For.Time(), 1)) // even an instant restart breaks a reach
 		}
 		c.Faults = append(c.Faults, Fault{Do: s.Do, On: slot, From: at, To: to, Disk: s.Disk})
 	case Join, Rejoin, Evict, Leave:
