@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -70,7 +69,6 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 	if err != nil {
 		return err
 	}
-	debug.FreeOSMemory() // Stretching a passphrase and reading the store leave tens of MiB.
 	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
 
 	ctx, stop := context.WithCancel(ctx)

@@ -51,7 +51,7 @@ func (r *Replica) readSegments() ([][]mark, error) {
 	r.journal.segments = make([]*segment, len(nums))
 	marks := make([][]mark, len(nums))
 	var decoders errgroup.Group
-	buffers := make(chan []byte, min(runtime.GOMAXPROCS(0), 8)+1)
+	buffers := make(chan []byte, min(runtime.GOMAXPROCS(0), 16)+1)
 	for range cap(buffers) {
 		buffers <- nil
 	}

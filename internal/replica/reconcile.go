@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
@@ -81,9 +83,17 @@ func (f *flow) survey() {
 				}
 			})
 		}
-		slices.SortFunc(items, func(a, b item) int { return bytes.Compare(a.key[:], b.key[:]) })
+		slices.SortFunc(items, byKey)
 		f.items = slices.Compact(items)
 	})
+}
+
+// byKey is bytes.Compare, which the first word nearly always settles sooner.
+func byKey(a, b item) int {
+	if c := cmp.Compare(binary.BigEndian.Uint64(a.key[:]), binary.BigEndian.Uint64(b.key[:])); c != 0 {
+		return c
+	}
+	return bytes.Compare(a.key[:], b.key[:])
 }
 
 func within(items []item, g protocol.Range) []item {
