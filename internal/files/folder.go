@@ -36,7 +36,7 @@ type Folder struct {
 	codec *content.Codec
 	dir   folder.DirID
 
-	impatient bool
+	forPrograms bool
 }
 
 // New returns r's folder. codec must be that of r's circle.
@@ -50,12 +50,13 @@ func (f *Folder) In(dir folder.DirID) *Folder {
 	return &in
 }
 
-// Impatient returns the same folder, but never waiting for the device to catch
-// up. It still refuses to give an answer that the device doubts.
-func (f *Folder) Impatient() *Folder {
-	hasty := *f
-	hasty.impatient = true
-	return &hasty
+// ForPrograms returns the same folder as a file system needs it. It never waits
+// for the device to catch up, though it still refuses to give an answer that the
+// device doubts. Its changes reach each peer in order.
+func (f *Folder) ForPrograms() *Folder {
+	mounted := *f
+	mounted.forPrograms = true
+	return &mounted
 }
 
 // Replica returns the replica under the folder.
@@ -92,7 +93,7 @@ func (res *Result) count(m *folder.Meta) {
 // as it can.
 func (f *Folder) read(ctx context.Context, op, path string, fn func(*folder.Tree) error) error {
 	var err error
-	if !f.impatient {
+	if !f.forPrograms {
 		err = f.r.Ready(ctx)
 	}
 	if err == nil {
@@ -110,7 +111,7 @@ func (f *Folder) view(fn func(*folder.Tree) error) (err error) {
 
 // settle gives the device a moment to catch up before a write.
 func (f *Folder) settle(ctx context.Context) error {
-	if f.impatient {
+	if f.forPrograms {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, writePatience)
@@ -136,7 +137,13 @@ func (f *Folder) changeOn(ctx context.Context, l lane.Lane, op, path string, fn 
 func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (Result, error) {
 	var plan *folder.Plan
 	var res Result
-	receipt, err := f.r.Change(l, func(t *folder.Tree) ([]folder.Draft, error) {
+	change := f.r.ChangeInOrder
+	if !f.forPrograms {
+		change = func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
+			return f.r.Change(l, plan)
+		}
+	}
+	receipt, err := change(func(t *folder.Tree) ([]folder.Draft, error) {
 		plan = t.At(f.dir).Plan(f.r.Rand(), f.r.Now().UnixNano())
 		if err := fn(plan); err != nil {
 			return nil, f.doubt(path, err)

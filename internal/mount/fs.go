@@ -66,7 +66,7 @@ type fileSystem struct {
 func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		folder:        f.Impatient(), home: opts.Home, log: opts.Logger,
+		folder:        f.ForPrograms(), home: opts.Home, log: opts.Logger,
 		owner:   fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
 		notices: newNotices(),
 		nodes:   map[uint64]*node{}, dirs: map[folder.DirID]*node{},

@@ -35,6 +35,7 @@ type entry struct {
 	queued  bool // for that commit
 	thin    bool // listed in catalog.thin
 	pushed  bool // sent unasked by its author
+	inOrder bool // never sent ahead of what a peer lacks
 }
 
 func (e *entry) key() protocol.Key { return protocol.KeyOf(e.ID) }

@@ -32,6 +32,17 @@ const bulkStep = 128
 // An urgent change is made whole or not at all. A large bulk one lets other work
 // in as it goes, and an error leaves its first drafts made.
 func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+	return r.change(l, false, plan)
+}
+
+// ChangeInOrder is an urgent Change that reaches no peer ahead of the small
+// versions that the peer still lacks. It is for programs that keep their state
+// in many files.
+func (r *Replica) ChangeInOrder(plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+	return r.change(lane.Urgent, true, plan)
+}
+
+func (r *Replica) change(l lane.Lane, inOrder bool, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err := r.usable(); err != nil {
@@ -45,7 +56,7 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 	if l == lane.Urgent || len(drafts) <= bulkStep {
 		r.beginChange(l)
 		defer r.endChange()
-		return receipt, r.write(l, drafts, receipt)
+		return receipt, r.write(l, inOrder, drafts, receipt)
 	}
 	lease := r.Lease(l)
 	for i := range drafts {
@@ -53,7 +64,7 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 	}
 	defer lease.Release()
 	for step := range slices.Chunk(drafts, bulkStep) {
-		if err := r.write(l, step, receipt); err != nil {
+		if err := r.write(l, inOrder, step, receipt); err != nil {
 			return receipt, err
 		}
 		r.yield()
@@ -64,7 +75,7 @@ func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, e
 	return receipt, nil
 }
 
-func (r *Replica) write(l lane.Lane, drafts []folder.Draft, receipt *Receipt) error {
+func (r *Replica) write(l lane.Lane, inOrder bool, drafts []folder.Draft, receipt *Receipt) error {
 	before := r.author
 	made, err := r.seal(drafts)
 	if err == nil {
@@ -77,6 +88,7 @@ func (r *Replica) write(l lane.Lane, drafts []folder.Draft, receipt *Receipt) er
 	for _, o := range made {
 		e := o.entry
 		receipt.Versions, receipt.entries = append(receipt.Versions, &e.Version), append(receipt.entries, e)
+		e.inOrder = inOrder
 		r.catalog.add(e)
 		r.show(e)
 		commit := lane.Bulk

@@ -79,7 +79,9 @@ func (r *Replica) commit(l lane.Lane) {
 // announce tells every peer that e is durable here.
 func (r *Replica) announce(e *entry) {
 	for f := range r.peers.flows() {
-		if e.pushed {
+		if f.deferring(e) {
+			continue
+		} else if e.pushed {
 			// It must not overtake the push, or the peer would ask for a second copy.
 			f.enqueue(outgoing{entry: e, haveOnly: true})
 		} else {

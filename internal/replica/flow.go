@@ -50,6 +50,7 @@ type flow struct {
 	requested []protocol.Request // by the peer
 	ahead     []streamed
 	reconciler
+	backlog
 	source
 
 	// Each lane's table is used by that lane's one reader or writer.
@@ -78,7 +79,9 @@ func newFlow(s *Session) *flow {
 	f.begin()
 	r.addSource(f)
 
-	lacks := func(e *entry) bool { return e.whole && e.holders&f.slot == 0 && e.Author.Value() == r.self }
+	lacks := func(e *entry) bool {
+		return e.whole && !e.inOrder && e.holders&f.slot == 0 && e.Author.Value() == r.self
+	}
 	if thin := r.catalog.thinEntries(); len(thin) <= maxRepush {
 		backlog := slices.DeleteFunc(slices.Clone(thin), func(e *entry) bool { return !lacks(e) })
 		if backlog = r.catalog.withHistory(backlog, func(e *entry) bool { return !lacks(e) }); len(backlog) <= maxRepush {
@@ -151,6 +154,9 @@ func (r *Replica) push(e *entry) {
 	if e.cost() > tinySave {
 		now := r.cfg.Now()
 		for f := range r.peers.flows() {
+			if e.inOrder && f.behind() {
+				continue
+			}
 			if first == nil || f.expectedLag(now) < first.expectedLag(now) {
 				first = f
 			}
@@ -160,9 +166,12 @@ func (r *Replica) push(e *entry) {
 		}
 	}
 	for f := range r.peers.flows() {
-		if f == first {
+		switch {
+		case e.inOrder && f.behind():
+			f.deferred = append(f.deferred, e)
+		case f == first:
 			f.push(e, time.Time{})
-		} else {
+		default:
 			f.push(e, notBefore)
 		}
 	}
@@ -191,6 +200,9 @@ func (f *flow) acknowledged(e *entry) {
 			f.lag += (sample - f.lag) / 8
 		}
 		f.lag = max(f.lag, sample/2, time.Microsecond)
+	}
+	if e == f.last {
+		f.last = nil
 	}
 	if f.acked != nil {
 		f.acked[e] = true

@@ -153,8 +153,12 @@ func (f *flow) appendReconciliation(frame []byte) []byte {
 		f.unsorted = false
 		f.offers = unlocked(r, func() []*entry { return oldestFirst(offers) })
 	}
+	f.offerDeferred()
 	for n := 0; n < maxHaves && len(f.offers) > 0; {
 		if e := pop(&f.offers); e.durable {
+			if e.Content.Size <= smallFile && r.catalog.essential(e) {
+				f.last = e
+			}
 			frame = protocol.AppendHave(frame, e.have(true))
 			n++
 		}

@@ -164,10 +164,8 @@ func (f *flow) gatherUrgent(frame []byte, ship *shipment) []byte {
 
 func (f *flow) gatherBulk(frame []byte, ship *shipment) []byte {
 	c := &f.session.r.catalog
-	before := len(frame)
-	if frame = f.appendReconciliation(frame); len(frame) > before {
-		return frame
-	}
+	frame = f.appendReconciliation(frame)
+	ship.bytes = len(frame)
 	for len(f.requested) > 0 && !ship.full() {
 		if q := pop(&f.requested); q.Chunk != (content.ChunkID{}) {
 			ship.addChunk(q.Chunk)

@@ -64,6 +64,40 @@ func TestFrozenPeerDelaysNothing(t *testing.T) {
 	}
 }
 
+func TestSavesInOrderNeverOvertakeABacklog(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	n[0].inOrder = true
+	w.isolate(n[1])
+	saved := 0
+	save := func() { n[0].put(fmt.Sprint("f", saved), random(20<<10)); saved++ }
+	for range 200 {
+		save()
+	}
+	w.settle()
+	w.connect(n[0], n[1])
+	for range 60 {
+		save()
+		w.step()
+		w.now = w.now.Add(holdBack) // a slow link
+		if files := n[1].Status().Files; files > 0 {
+			if _, err := n[1].read(fmt.Sprint("f", files-1)); err != nil {
+				t.Fatalf("the peer has %d files, but not the first %d: %v", files, files, err)
+			}
+		}
+	}
+	if files := n[1].Status().Files; files < 200 {
+		t.Errorf("new saves starved the backlog: %d files arrived", files)
+	}
+	w.run(time.Second)
+	if received, size := n[1].Status().BytesReceived, int64(saved)*21<<10; received > size+30_000 {
+		t.Errorf("%d bytes of files took %d", size, received)
+	}
+	receipt := n[0].put("pushed again", nil)
+	w.step()
+	w.step()
+	n[0].wantLevel(receipt, Synced, true)
+}
+
 func TestCatchingUpCostsWhatChanged(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	for i := range 3000 {

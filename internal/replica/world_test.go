@@ -30,9 +30,10 @@ type world struct {
 
 type node struct {
 	*Replica
-	w    *world
-	home string
-	cfg  Config
+	w       *world
+	home    string
+	cfg     Config
+	inOrder bool // how it saves
 
 	mu     sync.Mutex
 	due    [JobCount]bool
@@ -219,7 +220,7 @@ func (n *node) tryPut(path string, data []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
+	return n.change(lane.Urgent, n.inOrder, func(t *folder.Tree) ([]folder.Draft, error) {
 		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
 		err := plan.Put(path, folder.Write{Content: ref, Key: key})
 		return plan.Drafts, err

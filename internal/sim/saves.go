@@ -164,7 +164,13 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 		return
 	}
 	now, planned := p.replica.Now().UnixNano(), false
-	receipt, err := p.replica.Change(l, func(t *folder.Tree) ([]folder.Draft, error) {
+	change := func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
+		if l == lane.Urgent && p.replica.Self()[0]%2 == 1 {
+			return p.replica.ChangeInOrder(plan)
+		}
+		return p.replica.Change(l, plan)
+	}
+	receipt, err := change(func(t *folder.Tree) ([]folder.Draft, error) {
 		plan := t.At(folder.DirID{}).Plan(p.w.bytes, now)
 		if fill(t, plan, s) != nil {
 			return nil, nil // a random path is often no place for this operation
