@@ -19,6 +19,8 @@ type author struct {
 	run  uint64
 	seq  uint64
 	time int64
+	// inOrder ends with the latest saves made in order: see unflushed.
+	inOrder []*entry
 }
 
 // bulkStep is how many versions a bulk change makes in one hold of the lock.
@@ -88,7 +90,9 @@ func (r *Replica) write(l lane.Lane, inOrder bool, drafts []folder.Draft, receip
 	for _, o := range made {
 		e := o.entry
 		receipt.Versions, receipt.entries = append(receipt.Versions, &e.Version), append(receipt.entries, e)
-		e.inOrder = inOrder
+		if e.inOrder = inOrder; inOrder {
+			r.author.inOrder = append(r.author.unflushed(), e)
+		}
 		r.catalog.add(e)
 		r.show(e)
 		commit := lane.Bulk

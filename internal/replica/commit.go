@@ -80,7 +80,7 @@ func (r *Replica) commit(l lane.Lane) {
 func (r *Replica) announce(e *entry) {
 	for f := range r.peers.flows() {
 		if f.deferring(e) {
-			continue
+			f.wake(lane.Bulk)
 		} else if e.pushed {
 			// It must not overtake the push, or the peer would ask for a second copy.
 			f.enqueue(outgoing{entry: e, haveOnly: true})

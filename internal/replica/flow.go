@@ -77,6 +77,7 @@ func newFlow(s *Session) *flow {
 	r := s.r
 	f := &flow{session: s, slot: s.slot, epoch: r.log.Epoch(), pong: r.peers.pings}
 	f.begin()
+	f.deferred = slices.Clone(r.author.unflushed())
 	r.addSource(f)
 
 	lacks := func(e *entry) bool {

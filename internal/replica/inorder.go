@@ -1,9 +1,5 @@
 package replica
 
-import (
-	"lockbox/internal/lane"
-)
-
 // A push overtakes whatever a peer has yet to fetch, which is right for a save
 // that someone waits on. Programs such as git need the opposite: if the link
 // is cut, a ref must not have arrived ahead of its objects. So while a peer is
@@ -26,12 +22,16 @@ func (f *flow) offerDeferred() {
 	}
 }
 
-// deferring reports whether e is waiting to be offered, and wakes the lane that
-// will do it.
+// deferring reports whether e is waiting to be offered.
 func (f *flow) deferring(e *entry) bool {
-	if !e.inOrder || len(f.deferred) == 0 || e.Seq < f.deferred[0].Seq {
-		return false
+	return e.inOrder && len(f.deferred) > 0 && e.Seq >= f.deferred[0].Seq
+}
+
+// unflushed returns the saves made in order from the first that is not durable.
+// A new flow defers them, as its survey may see a later one and miss an earlier.
+func (a *author) unflushed() []*entry {
+	for len(a.inOrder) > 0 && (a.inOrder[0].durable || !a.inOrder[0].whole) {
+		pop(&a.inOrder)
 	}
-	f.wake(lane.Bulk)
-	return true
+	return a.inOrder
 }

@@ -256,7 +256,7 @@ func (f *flow) makeOffers() {
 		}
 	}
 	held := func(e *entry) bool { return e.holders&f.slot != 0 && !f.lost }
-	f.offers = c.withHistory(f.lacking, held)
+	f.offers = slices.DeleteFunc(c.withHistory(append(f.lacking, f.deferred...), held), f.deferring)
 	f.lacking, f.acked, f.unsorted, f.madeOffers, f.offersDue = nil, nil, true, true, true
 	if f.lost {
 		f.session.r.saveHoldersSoon()

@@ -9,3 +9,5 @@
 **Options.** Hiding the later version until the earlier arrive fails after a cut, when they never do. Keeping every save behind the backlog would make `put` wait for it. But nobody waits on a save through the mount except `lockbox sync`, which waits for the backlog too.
 
 **Fix and test.** While a peer is behind, saves through the mount join the end of its offers. `TestSavesInOrderNeverOvertakeABacklog` holds it, and the git test is as it was. The new test also showed that a steady trickle of offers could starve the bulk lane's answers, which now share frames with them.
+
+That fix alone left the git test failing about one run in four. A save that was not yet durable when a flow began was missed by its survey, while later ones were seen. A new flow now defers those too, and offers the history behind them. The test then passed 24 runs of 24.
