@@ -23,3 +23,17 @@ hundred runs of `lockbox status` went from 1.48 s to 1.15 s; most of what is lef
 
 kong passes string arguments through JSON, which replaces bytes that are not UTF-8, so such files could not be named.
 Strings have a decoder of their own for that reason.
+
+## The peak of a large import
+
+Importing 20,000 mixed files peaked at 381 MiB on 32 cores, against a goal of 256. A heap profile showed
+82 MB of import buffers: a `put` runs five imports, and each cycled through eight buffers of its own.
+
+| Change | Peak, MiB |
+|---|---|
+| Allocate each buffer once at its full size | 376 |
+| Share them in a `sync.Pool` | 275 |
+| One weak stack for these and the other large buffers (1788863) | 142 |
+
+`sync.Pool` keeps a value on each processor where no other can take it, and the collector counts those as
+live, and then doubles them. CPU time did not change: 20.8 s before and 21.6 s after, on a busy machine.
