@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -118,10 +119,21 @@ func (r *run) finish() {
 	}
 	r.stopLoad()
 	for _, m := range append(r.all, r.hubs...) {
-		m.unmount()
 		if r.Logs != "" {
-			_ = os.WriteFile(r.Logs+"/"+m.Name+".log", []byte(m.Log()), 0o600) // They only help to diagnose.
+			r.keepClues(m)
 		}
+		m.unmount()
+	}
+}
+
+// keepClues saves a machine's log and, if the run is stuck, what it shows. They
+// only help to diagnose, so errors are ignored.
+func (r *run) keepClues(m *machine) {
+	name := filepath.Join(r.Logs, m.Name)
+	_ = os.WriteFile(name+".log", []byte(m.Log()), 0o600)
+	if r.t.Failed() && !m.hub && m.running {
+		_ = os.WriteFile(name+".status", m.command(nil, "status", "--json").body, 0o600)
+		_ = os.WriteFile(name+".ls", m.command(nil, "ls", "-R", "--json").body, 0o600)
 	}
 }
 
