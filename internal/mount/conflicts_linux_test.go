@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +10,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"unicode/utf8"
+
+	"lockbox/internal/api"
 )
 
 func TestEditArrivesWhileOpen(t *testing.T) {
@@ -209,5 +213,29 @@ func TestOpenWhileRenamedOver(t *testing.T) {
 			t.Fatalf("after %d came %d, %v", last, got, err)
 		}
 		last = got
+	}
+}
+
+func TestRenameOverAFileThatKeepsArriving(t *testing.T) {
+	a, b := pair(t)
+	a.write("f", "0")
+	sync(a, b)
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for i := 0; ctx.Err() == nil; i++ {
+			if _, err := b.API.Put(t.Context(), "f", strings.NewReader(fmt.Sprint("B", i)), api.Wait{Level: api.Saved}); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	defer func() { stop(); <-done }()
+	for i := range 1000 {
+		must(t, os.WriteFile(a.path("new"), fmt.Append(nil, "A", i), 0o644))
+		must(t, syscall.Rename(a.path("new"), a.path("f")))
+		if err := syscall.Unlink(a.path("f")); !errors.Is(err, fs.ErrNotExist) {
+			must(t, err)
+		}
 	}
 }

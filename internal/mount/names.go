@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -97,17 +98,27 @@ func (fs *fileSystem) named(parent *node, name string) (*node, folder.Entry, err
 	return n, e, err
 }
 
+// doomed makes a node for a file that arrived after the kernel looked, and is
+// about to lose its name. ESTALE would not do: the kernel repeats a call only
+// once, and may be late again. The caller forgets the node.
+func (fs *fileSystem) doomed(parent *node, name string, e *folder.Entry) *node {
+	return fs.place(parent, name, e)
+}
+
 func (fs *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name) })
+	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name, false) })
 }
 
 func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name) })
+	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name, true) })
 }
 
-func (fs *fileSystem) remove(parent *node, name string) error {
+func (fs *fileSystem) remove(parent *node, name string, wantDir bool) error {
 	n, e, err := fs.named(parent, name)
-	if err != nil {
+	if errors.Is(err, syscall.ESTALE) && e.Kind == folder.File && !wantDir {
+		n = fs.doomed(parent, name, &e)
+		defer fs.forget(n, 0)
+	} else if err != nil {
 		return err
 	}
 	if fs.holdsUnsaved(n) {
@@ -176,6 +187,10 @@ func (fs *fileSystem) rename(parent *node, from string, newParent *node, to stri
 	target, old, err := fs.refresh(newParent, to)
 	if err != nil {
 		return err
+	}
+	if target == nil && old.Kind == folder.File {
+		target = fs.doomed(newParent, to, &old)
+		defer fs.forget(target, 0)
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
 	switch earlier, stale := fs.seen.behind(target); {
