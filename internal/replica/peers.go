@@ -22,6 +22,9 @@ type peers struct {
 	askUntil  time.Time
 	settledAt time.Time // when a round of dials last ended
 	lastHeard time.Time
+	// inContact is when a cleared member last sent a frame. It is wall-clock
+	// time, which goes on while the machine sleeps.
+	inContact time.Time
 	pings     uint64
 	refused   int64
 }
@@ -140,7 +143,8 @@ func (r *Replica) clearSessions() {
 
 func (r *Replica) asked() bool {
 	p := &r.peers
-	if p.hub || p.flowing() != 0 {
+	// An eviction resets busy links, which is no loss of contact.
+	if p.hub || p.flowing() != 0 || r.cfg.Now().Sub(p.inContact).Abs() < askTime {
 		return true
 	}
 	// A member has told all that it knows once we hold the heads it stated.

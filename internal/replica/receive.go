@@ -105,7 +105,9 @@ func (s *Session) count(l lane.Lane, c protocol.Counts) (bool, error) {
 		s.unconfirmed[l].confirmed = max(s.unconfirmed[l].confirmed, min(got, s.sent[l]))
 	}
 	if s.heard = s.r.cfg.Now(); s.slot != 0 {
-		s.r.peers.lastHeard = s.heard
+		if s.r.peers.lastHeard = s.heard; s.cleared {
+			s.r.peers.inContact = s.heard.Round(0)
+		}
 	}
 	return true, nil
 }
