@@ -63,18 +63,20 @@ the few milliseconds that a copy takes.
 
 ## What it found
 
-No run lost a confirmed write, leaked to an evicted key, or left members disagreeing. Most of the bugs are in returning.
+No run lost a confirmed write, leaked to an evicted key, or left members disagreeing.
 
 | Finding | Found by |
 |---|---|
-| [A deleted file came back when a second device rejoined](bugs/file-brought-back-twice.md) | 3 of the first 20 seeds |
-| [Erased content was called damage, and misled an emptied peer](bugs/erased-content-called-damage.md) | at least 3 of the first 20 |
-| [A conflict copy came back as an ordinary file](bugs/conflict-copy-came-back-renamed.md) | 1 of the first 20 |
+| [A deleted file came back when a second device rejoined](bugs/file-brought-back-twice.md) | Seeds 22, 24 and 26 |
+| [Erased content was called damage, and misled an emptied peer](bugs/erased-content-called-damage.md) | Seeds 14, 25 and 27 |
+| [A conflict copy came back as an ordinary file](bugs/conflict-copy-came-back-renamed.md) | Seeds 19 and 102 |
 | [A lone empty hub listed no devices](bugs/lone-hub-listed-an-empty-fleet.md) | An event written for it, after the manual admitted that such a hub serves what it has |
+| [Saving by rename failed with `ESTALE`](bugs/rename-over-a-busy-file.md) | Seed 509 |
+| [`sync --wait all` never returned](bugs/survey-forgot-a-copy.md) | Seed 601 |
 | An evicted device counted the members as online | Running every command and flag once |
 
-One audit took 66 s where the rest took under 10, after the members had agreed and rewrapped. That record does not say
-which step stalled, and the machine's load was over 60. The wait for the hubs is now timed and judged, and has not stalled since.
+One audit took 66 s where others took about 10 at most, after the members had agreed and rewrapped. That record does not say
+which step stalled, and the machine's load was over 60. The wait for the hubs is now timed and judged, and has not failed since.
 
 ## Where the check itself was wrong
 
@@ -82,9 +84,9 @@ which step stalled, and the machine's load was over 60. The wait for the hubs is
 - It took every 503 for a refusal. The code `stopped` leaves the outcome unknown, which the manual now says.
 - A large upload to a device that refused it early ended in a broken pipe. The client now sends `Expect: 100-continue`.
 
-## Tests of others that it reviewed
+## Tests that it tightened
 
-| Test | Verdict |
+| Test | Change |
 |---|---|
 | `randomStep` in the folder's twin test | Its allowance for files that merge passed any rename that left one entry fewer. It now drops only the renamed file's twin, and 20,000 seeds pass. |
 | `TestWakingOnANewAddressHearsOfAnEvictionFirst` | The lost device was dead, so it could get nothing. It now runs, has not heard, and must hold no file. 96 of 96 runs passed. |

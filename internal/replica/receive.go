@@ -259,6 +259,11 @@ func (r *Replica) enter(e *entry) *entry {
 	}
 	if w := r.fetcher.wants[e.key()]; w != nil {
 		e.holders |= w.holders
+		for f := range r.peers.flows() {
+			if f.acked != nil && w.holders&f.slot != 0 {
+				f.acked[e] = true // or a survey that is yet to run would forget it
+			}
+		}
 		if !r.lacksEnvelope(e) {
 			delete(r.fetcher.wants, e.key())
 		}

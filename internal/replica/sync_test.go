@@ -145,6 +145,32 @@ func TestEmptiedStoreRefillsAndCountsAsNoCopy(t *testing.T) {
 	}
 }
 
+func TestLateSurveyKeepsAnAnnouncedCopy(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	w.run(time.Second)
+	w.between(n[1], n[2]).reset = true
+	w.run(time.Second)
+	late, toC := w.connect(n[1], n[2]), w.between(n[0], n[2])
+	late.urgentOnly = true
+	w.run(time.Second)
+	late.ends[0].flow.survey()
+
+	// c hears that b holds the file, then gets it from a, and only then surveys.
+	toC.frozen = true
+	n[0].put("f", random(10))
+	w.run(pushGrace / 2)
+	toC.frozen, n[2].stalled = false, true
+	w.settle()
+	if n[2].Status().Files != 1 {
+		t.Fatal("c has not got the file")
+	}
+	late.ends[1].flow.survey()
+	late.urgentOnly, n[2].stalled = false, false
+	all := n[2].Barrier(All)
+	w.run(10 * time.Second)
+	n[2].wantLevel(all, All, true)
+}
+
 func TestCopiesAreRememberedAcrossARestart(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	n[0].put("synced", random(10))

@@ -34,6 +34,7 @@ type node struct {
 	home    string
 	cfg     Config
 	inOrder bool // how it saves
+	stalled bool // it does no jobs
 
 	mu     sync.Mutex
 	due    [JobCount]bool
@@ -45,6 +46,7 @@ type node struct {
 type pipe struct {
 	ends          [2]*Session
 	reset, frozen bool
+	urgentOnly    bool
 	bytes         int
 }
 
@@ -159,7 +161,7 @@ func (w *world) step() (busy bool) {
 			for l := range lane.Count {
 				if p.reset {
 					from.Close()
-				} else if p.frozen {
+				} else if p.frozen || p.urgentOnly && l == lane.Bulk {
 					break
 				} else if frame := from.Next(l, nil); frame != nil {
 					busy, p.bytes = true, p.bytes+len(frame)
@@ -172,7 +174,7 @@ func (w *world) step() (busy bool) {
 	}
 	for _, n := range w.nodes {
 		for job := range JobCount {
-			if n.due[job] || !n.again[job].IsZero() && !w.now.Before(n.again[job]) {
+			if !n.stalled && (n.due[job] || !n.again[job].IsZero() && !w.now.Before(n.again[job])) {
 				n.due[job], busy = false, true
 				n.again[job] = n.Do(job)
 			}
