@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"lockbox/internal/compact"
 )
 
 const (
@@ -125,15 +127,15 @@ func parseList(list Ref, plain []byte) ([]Ref, error) {
 	const usualRef = 84
 	refs := make([]Ref, 0, min(len(plain)/usualRef+1, maxList))
 	left := list.Size
-	for len(plain) > 0 {
-		r, rest, err := ReadRef(plain)
+	for in := compact.NewReader(plain); in.More(); {
+		r, err := ReadRef(in)
 		if err != nil {
 			return nil, err
 		}
 		if r.Level >= list.Level || r.Size == 0 || r.Size > left || len(refs) == maxList {
 			return nil, fmt.Errorf("%w: an entry does not fit its list", ErrMalformed)
 		}
-		refs, plain, left = append(refs, r), rest, left-r.Size
+		refs, left = append(refs, r), left-r.Size
 	}
 	if left != 0 {
 		return nil, fmt.Errorf("%w: a list is %d bytes short", ErrMalformed, left)

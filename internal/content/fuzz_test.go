@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+
+	"lockbox/internal/compact"
 )
 
 func FuzzReadRef(f *testing.F) {
@@ -11,8 +13,9 @@ func FuzzReadRef(f *testing.F) {
 	f.Add(AppendRef(nil, Ref{Size: 1 << 40}))
 	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}, Level: 2}))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		r, rest, err := ReadRef(b)
-		if err == nil && !bytes.Equal(append(AppendRef(nil, r), rest...), b) {
+		in := compact.NewReader(b)
+		r, err := ReadRef(in)
+		if err == nil && !bytes.Equal(append(AppendRef(nil, r), in.Rest()...), b) {
 			t.Fatalf("%x was accepted, but encodes differently", b)
 		}
 	})

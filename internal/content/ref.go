@@ -3,6 +3,8 @@ package content
 import (
 	"encoding/binary"
 	"fmt"
+
+	"lockbox/internal/compact"
 )
 
 // MaxSize is the size of the largest file.
@@ -55,33 +57,23 @@ func AppendRef(b []byte, r Ref) []byte {
 	return append(b, r.Key[:]...)
 }
 
-// ReadRef decodes the Ref at the start of b, which is untrusted. It accepts
-// only what AppendRef writes.
-func ReadRef(b []byte) (r Ref, rest []byte, err error) {
-	size, n := binary.Uvarint(b)
-	if n <= 0 || (n > 1 && b[n-1] == 0) || size > MaxSize {
-		return Ref{}, nil, fmt.Errorf("%w: bad size in a reference", ErrMalformed)
+// ReadRef reads a Ref from untrusted input. It accepts only what AppendRef
+// writes.
+func ReadRef(in *compact.Reader) (Ref, error) {
+	r := Ref{Size: int64(in.UpTo(MaxSize))}
+	if r.Size > 0 {
+		copy(r.Sum[:], in.Fixed(len(r.Sum)))
+		if tag := in.Byte(); tag != holeTag {
+			r.Level = tag
+			copy(r.ID[:], in.Fixed(len(r.ID)))
+			copy(r.Key[:], in.Fixed(len(r.Key)))
+			if !r.Stored() || r.Level > maxLevel || (r.Level == 0 && r.Size > maxData) {
+				in.Fail()
+			}
+		}
 	}
-	r.Size, b = int64(size), b[n:]
-	if size == 0 {
-		return r, b, nil
+	if !in.OK() {
+		return Ref{}, fmt.Errorf("%w: a reference is cut short or impossible", ErrMalformed)
 	}
-	if len(b) <= len(r.Sum) {
-		return Ref{}, nil, fmt.Errorf("%w: short reference", ErrMalformed)
-	}
-	b = b[copy(r.Sum[:], b):]
-	tag, b := b[0], b[1:]
-	if tag == holeTag {
-		return r, b, nil
-	}
-	if len(b) < len(r.ID)+len(r.Key) {
-		return Ref{}, nil, fmt.Errorf("%w: short reference", ErrMalformed)
-	}
-	r.Level = tag
-	b = b[copy(r.ID[:], b):]
-	b = b[copy(r.Key[:], b):]
-	if !r.Stored() || r.Level > maxLevel || (r.Level == 0 && r.Size > maxData) {
-		return Ref{}, nil, fmt.Errorf("%w: impossible reference", ErrMalformed)
-	}
-	return r, b, nil
+	return r, nil
 }

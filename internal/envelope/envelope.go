@@ -13,9 +13,9 @@ import (
 	"unique"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
-	"lockbox/internal/wire"
 )
 
 const (
@@ -47,14 +47,14 @@ type Envelope struct {
 // Append encodes e.
 func (e Envelope) Append(b []byte) []byte {
 	for _, field := range [...][]byte{e.Header, e.Proof, e.Body, e.Wraps} {
-		b = wire.AppendBytes(b, field)
+		b = compact.AppendBytes(b, field)
 	}
 	return b
 }
 
 // Parse splits an encoded envelope. It checks nothing inside the parts.
 func Parse(b []byte) (Envelope, error) {
-	r := wire.NewReader(b)
+	r := compact.NewReader(b)
 	e := Envelope{Header: r.Bytes(), Proof: r.Bytes(), Body: r.Bytes(), Wraps: r.Bytes()}
 	if err := r.Finish(); err != nil {
 		return Envelope{}, fmt.Errorf("envelope: %w", err)
@@ -100,7 +100,7 @@ func Seal(id circle.ID, v *folder.Version, key content.Key, rand io.Reader) (Env
 // ReadHeader fills h from e, and checks that any body is the one it names. It
 // does not check the signature: see Verifier.
 func (e Envelope) ReadHeader(id circle.ID, h *folder.Header) error {
-	r := wire.NewReader(e.Header)
+	r := compact.NewReader(e.Header)
 	if r.Byte() > format {
 		return ErrNewerFormat
 	}

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"lockbox/internal/compact"
 	"lockbox/internal/folder"
-	"lockbox/internal/wire"
 )
 
 // AppendPlace encodes a place.
@@ -14,7 +14,7 @@ func AppendPlace(b []byte, p folder.Place) []byte {
 }
 
 // ReadPlace decodes a place.
-func ReadPlace(r *wire.Reader) folder.Place {
+func ReadPlace(r *compact.Reader) folder.Place {
 	p := folder.Place{Line: folder.LineID(r.Fixed(len(folder.LineID{}))), N: uint32(r.UpTo(math.MaxUint32))}
 	if p.N == 0 {
 		r.Fail()
@@ -32,7 +32,7 @@ func AppendPlaces(b []byte, places []folder.Place) []byte {
 }
 
 // ReadPlaces decodes a list of places.
-func ReadPlaces(r *wire.Reader) []folder.Place {
+func ReadPlaces(r *compact.Reader) []folder.Place {
 	var places []folder.Place
 	for n := r.UpTo(MaxReplaces); n > 0 && r.OK(); n-- {
 		places = append(places, ReadPlace(r))

@@ -11,9 +11,9 @@ import (
 	"slices"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
-	"lockbox/internal/wire"
 )
 
 const (
@@ -43,7 +43,7 @@ type Table struct {
 // ParseTable decodes a table and checks its sender's signature. The result
 // aliases b.
 func ParseTable(b []byte) (*Table, error) {
-	r := wire.NewReader(b)
+	r := compact.NewReader(b)
 	if r.Byte() > format {
 		return nil, ErrNewerFormat
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
 )
 
@@ -76,60 +77,56 @@ func AppendMeta(b []byte, m *Meta) []byte {
 	b = binary.AppendUvarint(b, uint64(m.Mode))
 	b = binary.AppendVarint(b, m.MTime)
 	b = append(b, m.Parent[:]...)
-	b = appendBytes(b, m.Name)
+	b = compact.AppendBytes(b, m.Name)
 	switch m.Kind {
 	case File:
 		b = content.AppendRef(b, m.Content)
 	case Symlink:
-		b = appendBytes(b, m.Target())
+		b = compact.AppendBytes(b, m.Target())
 	case Dir, DeletedDir:
 		b = append(b, m.Dir[:]...)
 	case Stub, Deleted:
 	}
 	if xattrs := m.Xattrs(); len(xattrs) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(xattrs)) {
-			b = appendBytes(appendBytes(b, name), xattrs[name])
+			b = compact.AppendBytes(compact.AppendBytes(b, name), xattrs[name])
 		}
 	}
 	return b
 }
 
-func appendBytes[S string | []byte](b []byte, s S) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
-}
-
 // ParseMeta decodes and validates all of b. It keeps no reference to b, and
 // leaves m alone on an error.
 func ParseMeta(b []byte, m *Meta) error {
-	r := reader{rest: b}
-	head := r.take(2)
-	if r.bad || head[0] < metaFormat {
+	r := compact.NewReader(b)
+	head := r.Fixed(2)
+	if !r.OK() || head[0] < metaFormat {
 		return errMalformed
 	}
 	if head[0] > metaFormat {
 		return ErrNewerMeta
 	}
 	got := Meta{Kind: Kind(head[1])}
-	got.Rank = int16(r.signed(math.MaxUint16))
-	got.Mode = uint32(r.number(modeBits))
-	got.MTime = r.signed(math.MaxUint64)
-	copy(got.Parent[:], r.take(len(got.Parent)))
-	got.Name = string(r.bytes(MaxName))
+	got.Rank = int16(r.Signed(math.MaxUint16))
+	got.Mode = uint32(r.UpTo(modeBits))
+	got.MTime = r.Signed(math.MaxUint64)
+	copy(got.Parent[:], r.Fixed(len(got.Parent)))
+	got.Name = string(r.BytesUpTo(MaxName))
 	var target string
 	switch got.Kind {
 	case File:
 		var err error
-		if got.Content, r.rest, err = content.ReadRef(r.rest); err != nil {
+		if got.Content, err = content.ReadRef(r); err != nil {
 			return fmt.Errorf("%w: %w", errMalformed, err)
 		}
 	case Symlink:
-		target = string(r.bytes(MaxTarget))
+		target = string(r.BytesUpTo(MaxTarget))
 	case Dir, DeletedDir:
-		copy(got.Dir[:], r.take(len(got.Dir)))
+		copy(got.Dir[:], r.Fixed(len(got.Dir)))
 	case Stub, Deleted:
 	}
-	got.Extra = newExtra(target, r.xattrs())
-	if r.bad {
+	got.Extra = newExtra(target, readXattrs(r))
+	if !r.OK() {
 		return errMalformed
 	}
 	if err := got.Validate(); err != nil {
@@ -149,55 +146,20 @@ func newExtra(target string, xattrs map[string][]byte) *Extra {
 	return &Extra{Target: target, Xattrs: xattrs}
 }
 
-// A reader consumes an encoding. After a fault it yields zeros, and bad is set.
-type reader struct {
-	rest []byte
-	bad  bool
-}
-
-func (r *reader) fail() { r.rest, r.bad = nil, true }
-
-func (r *reader) take(n int) (b []byte) {
-	if n > len(r.rest) {
-		r.fail()
+func readXattrs(r *compact.Reader) map[string][]byte {
+	if !r.More() {
 		return nil
 	}
-	b, r.rest = r.rest[:n], r.rest[n:]
-	return b
-}
-
-// number reads a varint, which must be in its shortest form.
-func (r *reader) number(limit uint64) uint64 {
-	x, n := binary.Uvarint(r.rest)
-	if n <= 0 || x > limit || n > 1 && r.rest[n-1] == 0 {
-		r.fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return x
-}
-
-func (r *reader) signed(limit uint64) int64 {
-	x := r.number(limit)
-	return int64(x>>1) ^ -int64(x&1)
-}
-
-func (r *reader) bytes(limit uint64) []byte { return r.take(int(r.number(limit))) }
-
-func (r *reader) xattrs() map[string][]byte {
-	if len(r.rest) == 0 {
-		return nil
-	}
-	if len(r.rest) > 2*MaxXattrs {
-		r.fail()
+	if r.Len() > 2*MaxXattrs {
+		r.Fail()
 	}
 	out := map[string][]byte{}
-	for last := ""; len(r.rest) > 0; {
-		name := string(r.bytes(MaxName))
+	for last := ""; r.More(); {
+		name := string(r.BytesUpTo(MaxName))
 		if name <= last {
-			r.fail()
+			r.Fail()
 		}
-		out[name], last = bytes.Clone(r.bytes(MaxXattrs)), name
+		out[name], last = bytes.Clone(r.BytesUpTo(MaxXattrs)), name
 	}
 	return out
 }

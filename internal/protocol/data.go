@@ -5,10 +5,10 @@ import (
 	"math"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
-	"lockbox/internal/wire"
 )
 
 // Key is the start of a version's id, which names it between peers.
@@ -87,7 +87,7 @@ const (
 func BeginData(b []byte, epoch circle.Epoch) []byte { return append(begin(b, kindData), epoch[:]...) }
 
 // AppendTable appends a signed wrap table.
-func AppendTable(b, table []byte) []byte { return wire.AppendBytes(append(b, typeTable), table) }
+func AppendTable(b, table []byte) []byte { return compact.AppendBytes(append(b, typeTable), table) }
 
 // AppendEnvelope appends an envelope wrapped under the lane's table.
 func AppendEnvelope(b []byte, e envelope.Envelope) []byte {
@@ -110,7 +110,7 @@ func appendSized(b []byte, kind byte, fill func([]byte) ([]byte, error)) ([]byte
 	return b, nil
 }
 
-func readSized(r *wire.Reader, limit int) []byte {
+func readSized(r *compact.Reader, limit int) []byte {
 	n := binary.BigEndian.Uint32(r.Fixed(4))
 	if n > uint32(limit) {
 		r.Fail()
@@ -160,7 +160,7 @@ func AppendPong(b []byte, n uint64) []byte { return binary.AppendUvarint(append(
 // maxEnvelope leaves room for the largest Meta and list of places.
 const maxEnvelope = 256 << 10
 
-func parseData(r *wire.Reader) (*Data, error) {
+func parseData(r *compact.Reader) (*Data, error) {
 	d := &Data{Epoch: circle.Epoch(r.Fixed(len(circle.Epoch{})))}
 	for r.More() {
 		switch r.Byte() {
@@ -199,4 +199,4 @@ func parseData(r *wire.Reader) (*Data, error) {
 	return d, r.Finish()
 }
 
-func readKey(r *wire.Reader) Key { return Key(r.Fixed(len(Key{}))) }
+func readKey(r *compact.Reader) Key { return Key(r.Fixed(len(Key{}))) }

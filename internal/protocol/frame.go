@@ -9,8 +9,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/lane"
-	"lockbox/internal/wire"
 )
 
 const (
@@ -84,7 +84,7 @@ type Frame struct {
 // Parse decodes a frame.
 func Parse(b []byte) (Frame, error) {
 	var f Frame
-	r := wire.NewReader(b)
+	r := compact.NewReader(b)
 	f.Seq = binary.BigEndian.Uint32(r.Fixed(4))
 	for l := range f.Got {
 		f.Got[l] = binary.BigEndian.Uint32(r.Fixed(4))
@@ -95,14 +95,14 @@ func Parse(b []byte) (Frame, error) {
 	case version > Version:
 		return f, fmt.Errorf("the peer speaks sync protocol %d and this device speaks %d: upgrade this device", version, Version)
 	case len(b) > MaxFrame || version != Version:
-		err = wire.ErrMalformed
+		err = compact.ErrMalformed
 	case kind == kindHello:
 		f.Hello = new(Hello)
 		err = cbor.Unmarshal(r.Rest(), f.Hello)
 	case kind == kindData:
 		f.Data, err = parseData(r)
 	default:
-		err = wire.ErrMalformed
+		err = compact.ErrMalformed
 	}
 	if err != nil {
 		return Frame{}, fmt.Errorf("sync frame: %w", err)

@@ -3,7 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 
-	"lockbox/internal/wire"
+	"lockbox/internal/compact"
 )
 
 const (
@@ -75,7 +75,7 @@ func appendRange(b []byte, g Range) []byte {
 	return append(binary.BigEndian.AppendUint64(b, g.Prefix), g.Depth)
 }
 
-func readRange(r *wire.Reader) Range {
+func readRange(r *compact.Reader) Range {
 	g := Range{Prefix: r.Uint64(), Depth: uint8(r.UpTo(MaxDepth))}
 	if g.Prefix<<(4*g.Depth) != 0 {
 		r.Fail()
@@ -83,7 +83,7 @@ func readRange(r *wire.Reader) Range {
 	return g
 }
 
-func readSummary(r *wire.Reader) Summary {
+func readSummary(r *compact.Reader) Summary {
 	s := Summary{Range: readRange(r)}
 	n := r.UpTo(summed)
 	if n < summed {

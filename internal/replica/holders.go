@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/disk"
 	"lockbox/internal/store"
-	"lockbox/internal/wire"
 )
 
 // What peers have said they hold is saved, so that a restart with everyone
@@ -79,7 +79,7 @@ func (r *Replica) saveHolders() error {
 func (r *Replica) loadHolders() {
 	data, _ := disk.ReadFile(r.cfg.Disk, holdersName(r.cfg.Tenure)) // without it, peers say again
 	record, _ := store.ParseRecord(data)
-	in := wire.NewReader(record.Payload)
+	in := compact.NewReader(record.Payload)
 	slots := make([]mask, in.UpTo(maxSlots))
 	for i := range slots {
 		slots[i] = r.peers.slot(circle.DeviceID(in.Fixed(len(circle.DeviceID{}))))

@@ -10,12 +10,12 @@ import (
 	"slices"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
 	"lockbox/internal/protocol"
 	"lockbox/internal/store"
-	"lockbox/internal/wire"
 )
 
 // segment is one file of the index. All its wraps are under one table.
@@ -294,7 +294,7 @@ func appendMarks(b []byte, marks []mark) []byte {
 }
 
 func parseMarks(marks []mark, payload []byte) []mark {
-	for r := wire.NewReader(payload); r.More(); {
+	for r := compact.NewReader(payload); r.More(); {
 		m := mark{protocol.Key(r.Fixed(len(protocol.Key{}))), uint32(r.UpTo(math.MaxUint32)), envelope.ReadPlace(r), envelope.ReadPlaces(r)}
 		if r.OK() {
 			marks = append(marks, m)

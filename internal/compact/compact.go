@@ -1,17 +1,19 @@
-// Package wire reads the compact binary encoding that the hot paths use.
+// Package compact is the binary encoding of the hot paths: varints, and bytes
+// after their length.
 // Every value has one encoding, so accepted bytes re-encode identically.
-package wire
+package compact
 
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // ErrMalformed reports input that is cut short, too long or out of range.
 var ErrMalformed = errors.New("malformed data")
 
 // AppendBytes appends data after its length.
-func AppendBytes(b, data []byte) []byte {
+func AppendBytes[S string | []byte](b []byte, data S) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(data))), data...)
 }
 
@@ -54,6 +56,9 @@ func (r *Reader) Fixed(n int) []byte {
 	return b
 }
 
+// Len returns the number of bytes left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // Rest reads all that is left.
 func (r *Reader) Rest() []byte { return r.Fixed(len(r.rest)) }
 
@@ -84,9 +89,18 @@ func (r *Reader) UpTo(limit uint64) uint64 {
 	return v
 }
 
+// Signed reads a zigzag number, whose unsigned form may not exceed limit.
+func (r *Reader) Signed(limit uint64) int64 {
+	v := r.UpTo(limit)
+	return int64(v>>1) ^ -int64(v&1)
+}
+
 // Bytes reads what AppendBytes wrote.
-func (r *Reader) Bytes() []byte {
-	n := r.Uvarint()
+func (r *Reader) Bytes() []byte { return r.BytesUpTo(math.MaxUint64) }
+
+// BytesUpTo reads Bytes whose length may not exceed limit.
+func (r *Reader) BytesUpTo(limit uint64) []byte {
+	n := r.UpTo(limit)
 	if n > uint64(len(r.rest)) {
 		r.Fail()
 		return nil
