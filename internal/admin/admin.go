@@ -53,7 +53,7 @@ func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
 	if len(hubAddrs) == 0 {
 		return nil, errors.New("an organisation needs at least one hub")
 	}
-	k := &keys{Root: newKey(), Admin: newKey()}
+	k := &keys{Root: org.NewKey(), Admin: org.NewKey()}
 	cert, err := org.CertifyAdmin(k.Root, name, org.KeyOf(k.Admin))
 	if err != nil {
 		return nil, err
@@ -133,9 +133,4 @@ func (a *Admin) Enrol(user string) ([]byte, error) {
 		return nil, err
 	}
 	return enrolment.Marshal(), nil
-}
-
-func newKey() ed25519.PrivateKey {
-	_, key, _ := ed25519.GenerateKey(nil) // The system's source never fails.
-	return key
 }

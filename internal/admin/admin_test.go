@@ -174,7 +174,7 @@ func TestApprovingAForgottenPhrase(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "desk", "stolen")
 		ask := func(d *hubtest.Device) org.Key {
-			next := hubtest.NewKey()
+			next := org.NewKey()
 			draft, err := d.Log().ForgottenPhrase(org.KeyOf(next), d.ID)
 			o.Check(err)
 			o.Check(draft.Sign(next, d.Key))

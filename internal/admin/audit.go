@@ -84,7 +84,7 @@ func reportRow(admin *org.Cert, made string) Row {
 // auditRows puts what people read first, and the logs after it.
 func auditRows(dossiers []*dossier.Dossier) []Row {
 	slices.SortFunc(dossiers, func(a, b *dossier.Dossier) int {
-		return cmp.Or(cmp.Compare(a.User(), b.User()), compareIDs(a.Log.ID(), b.Log.ID()))
+		return cmp.Or(cmp.Compare(a.User(), b.User()), circle.Compare(a.Log.ID(), b.Log.ID()))
 	})
 	var rows, records []Row
 	for _, d := range dossiers {

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -78,10 +77,8 @@ func (a *Admin) gather(ctx context.Context, user string) ([]*view, error) {
 	if len(views) == 0 && user != "" {
 		return nil, fmt.Errorf("user %q: %w; check the name", user, ErrNoUser)
 	}
-	return slices.SortedFunc(maps.Values(views), func(x, y *view) int { return compareIDs(x.Log.ID(), y.Log.ID()) }), nil
+	return slices.SortedFunc(maps.Values(views), func(x, y *view) int { return circle.Compare(x.Log.ID(), y.Log.ID()) }), nil
 }
-
-func compareIDs[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }
 
 // readIndex returns all the pages of an index, in order of circle.
 func readIndex(ctx context.Context, hub *wire.Caller, user string) (*wire.Index, error) {
@@ -97,10 +94,10 @@ func readIndex(ctx context.Context, hub *wire.Caller, user string) (*wire.Index,
 		from = page.Next
 	}
 	// One hub counts once, however often it lists a circle or an eviction.
-	slices.SortFunc(index.Entries, func(a, b wire.Entry) int { return compareIDs(a.Circle, b.Circle) })
+	slices.SortFunc(index.Entries, func(a, b wire.Entry) int { return circle.Compare(a.Circle, b.Circle) })
 	index.Entries = slices.CompactFunc(index.Entries, func(a, b wire.Entry) bool { return a.Circle == b.Circle })
 	for i, e := range index.Entries {
-		slices.SortFunc(e.Evictions, compareIDs)
+		slices.SortFunc(e.Evictions, circle.Compare)
 		index.Entries[i].Evictions = slices.Compact(e.Evictions)
 	}
 	return index, nil

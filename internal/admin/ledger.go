@@ -35,20 +35,7 @@ func entryName(ref wire.Ref) string {
 func (l ledger) add(log *circle.Log, record circle.RecordID) error {
 	// Two processes may sign the same record in the same second.
 	temp := ledgerDir + "/" + rand.Text()
-	f, err := l.fsys.Create(temp)
-	if err != nil {
-		return err
-	}
-	if _, err = f.WriteAt(log.Marshal(), 0); err == nil {
-		err = l.fsys.Sync(f)
-	}
-	if err = errors.Join(err, f.Close()); err == nil {
-		err = l.fsys.Rename(temp, entryName(wire.Ref{Circle: log.ID(), Record: record}))
-	}
-	if err != nil {
-		return errors.Join(err, disk.Discard(l.fsys, temp))
-	}
-	return l.fsys.SyncDir(ledgerDir)
+	return disk.WriteFileVia(l.fsys, temp, entryName(wire.Ref{Circle: log.ID(), Record: record}), log.Marshal())
 }
 
 // markAccepted remembers that enough hubs stored a record, for when they are

@@ -39,7 +39,7 @@ func (k *keys) addHub(list *org.HubList, addr string) error {
 	if _, err := findHub(list, addr); err == nil {
 		return fmt.Errorf("%s is in the hub list already", addr)
 	}
-	key := newKey()
+	key := org.NewKey()
 	k.Hubs, list.Hubs = append(k.Hubs, key), append(list.Hubs, org.Hub{Addr: addr, Key: org.KeyOf(key)})
 	return nil
 }
@@ -189,7 +189,7 @@ func (a *Admin) Add(name string, deliver func(file []byte) error) error {
 		if slices.ContainsFunc(k.certified(name), list.IsAdmin) {
 			return fmt.Errorf("there is an admin called %q already: choose another name, or revoke that one first", name)
 		}
-		key := newKey()
+		key := org.NewKey()
 		cert, err := org.CertifyAdmin(k.Root, name, org.KeyOf(key))
 		if err != nil {
 			return err

@@ -153,7 +153,7 @@ func (e endpoint) call(method, path string, body *file, read func(io.Reader) err
 		return err
 	}
 	defer resp.Body.Close()
-	// 202 is how a device says that the wait for others ran out.
+	// 202 would mean that the work is not done yet.
 	if resp.StatusCode/100 != 2 || resp.StatusCode == http.StatusAccepted {
 		complaint, _ := io.ReadAll(resp.Body)
 		return fmt.Errorf("%s %s: %s: %s", method, path, resp.Status, tail(complaint))

@@ -128,6 +128,6 @@ func (g *graph) fewerParents(b *Body) []RecordID {
 	for _, i := range append(heads, needed...) {
 		parents = append(parents, g.nodes[i].ID)
 	}
-	slices.SortFunc(parents, compare)
+	slices.SortFunc(parents, Compare)
 	return slices.Compact(parents)
 }

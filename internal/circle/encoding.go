@@ -83,10 +83,6 @@ func decode(data []byte, check func(*Body) error) (*Record, error) {
 	return r, nil
 }
 
-// Peek decodes a record to route or describe it. Nothing in the result is
-// authentic until a Log has taken the record.
-func Peek(data []byte) (*Record, error) { return decodeRecord(bytes.Clone(data)) }
-
 // Marshal returns the log as a file.
 func (l *Log) Marshal() []byte {
 	out := append([]byte(logMagic), formatVersion)

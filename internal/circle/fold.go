@@ -95,7 +95,7 @@ func (f *fold) undermined(grant int, signer holder, via []int) (found []int) {
 func (f *fold) latest(records []int) int {
 	return slices.MaxFunc(records, func(a, b int) int {
 		x, y := f.nodes[a], f.nodes[b]
-		return cmp.Or(cmp.Compare(x.depth, y.depth), compare(x.ID, y.ID))
+		return cmp.Or(cmp.Compare(x.depth, y.depth), Compare(x.ID, y.ID))
 	})
 }
 
@@ -150,7 +150,7 @@ func (g *graph) log() *Log {
 			l.owners = append(l.owners, org.Key(h.key))
 		}
 	}
-	slices.SortFunc(l.devices, func(a, b Device) int { return compare(a.ID, b.ID) })
+	slices.SortFunc(l.devices, func(a, b Device) int { return Compare(a.ID, b.ID) })
 	l.summarise()
 	return l
 }

@@ -100,7 +100,7 @@ func (h *history) add(s step) {
 	for _, p := range s.parents {
 		d.Parents = append(d.Parents, h.ids[p])
 	}
-	slices.SortFunc(d.Parents, compare)
+	slices.SortFunc(d.Parents, Compare)
 	var keys []ed25519.PrivateKey
 	if d.Kind != Evict {
 		keys = append(keys, key(s.subject))

@@ -1,6 +1,9 @@
 package circle
 
-import "encoding/hex"
+import (
+	"bytes"
+	"encoding/hex"
+)
 
 // ID names a circle. It is the hash of the circle's first record.
 type ID [32]byte
@@ -15,3 +18,6 @@ type Epoch [32]byte
 func (id ID) String() string       { return hex.EncodeToString(id[:]) }
 func (id DeviceID) String() string { return hex.EncodeToString(id[:]) }
 func (e Epoch) String() string     { return hex.EncodeToString(e[:]) }
+
+// Compare orders ids of any one kind as byte strings.
+func Compare[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }

@@ -67,7 +67,7 @@ func (l *Log) summarise() {
 			cited.add(p)
 		}
 	}
-	slices.SortFunc(l.heads, compare)
+	slices.SortFunc(l.heads, Compare)
 	h := sha256.New()
 	h.Write([]byte("lockbox epoch\x00"))
 	for _, id := range l.heads {
@@ -128,7 +128,7 @@ func (l *Log) Devices() []Device { return slices.Clip(l.devices) }
 
 // Device looks up a device in any state.
 func (l *Log) Device(id DeviceID) (Device, bool) {
-	i, ok := slices.BinarySearchFunc(l.devices, id, func(d Device, id DeviceID) int { return compare(d.ID, id) })
+	i, ok := slices.BinarySearchFunc(l.devices, id, func(d Device, id DeviceID) int { return Compare(d.ID, id) })
 	if !ok {
 		return Device{}, false
 	}

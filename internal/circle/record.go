@@ -9,7 +9,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 
 	"lockbox/internal/org"
 )
@@ -143,11 +142,9 @@ func (b *Body) checkShape() error {
 	return org.CheckName(b.Name)
 }
 
-func compare[T ~[32]byte](a, b T) int { return slices.Compare(a[:], b[:]) }
-
 func ascending(ids []RecordID) bool {
 	for i := 1; i < len(ids); i++ {
-		if compare(ids[i-1], ids[i]) >= 0 {
+		if Compare(ids[i-1], ids[i]) >= 0 {
 			return false
 		}
 	}

@@ -134,11 +134,8 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 }
 
 func hubContact(online bool, last time.Time) string {
-	switch {
-	case online:
+	if online {
 		return "online"
-	case last.IsZero():
-		return "never"
 	}
 	return text.Ago(last, time.Now())
 }

@@ -50,7 +50,7 @@ func whatDeviceKnows(ctx context.Context, client *api.Client, book mesh.Book) (*
 	report := &doctor.Report{Addresses: []string{}, Peers: []doctor.Peer{}}
 	status, err := client.Status(ctx)
 	if errors.Is(err, api.ErrNotRunning) {
-		for _, id := range slices.SortedFunc(maps.Keys(book), func(a, b circle.DeviceID) int { return slices.Compare(a[:], b[:]) }) {
+		for _, id := range slices.SortedFunc(maps.Keys(book), circle.Compare) {
 			report.Peers = append(report.Peers, doctor.Peer{Key: id, ID: id.String(), Name: short(id.String())})
 		}
 		return report, nil

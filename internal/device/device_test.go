@@ -54,7 +54,7 @@ func TestMistakesLoseNothing(t *testing.T) {
 	wantErr(t, err, ErrNoDevice)
 
 	other, _ := circle.NewPhrase(rand.Reader)
-	for phrase, want := range map[string]error{other: ErrWrongPhrase, "nonsense": circle.ErrMistyped} {
+	for phrase, want := range map[string]error{other: circle.ErrWrongPhrase, "nonsense": circle.ErrMistyped} {
 		_, err = a.Invite(phrase)
 		wantErr(t, err, want)
 		_, err = a.Evict(a.ctx(), b.ID(), phrase)
@@ -187,7 +187,7 @@ func TestReplacedPhraseStopsWorkingEverywhere(t *testing.T) {
 	a.check(err)
 	settle(a, b)
 	_, err = b.Invite(b.phrase)
-	wantErr(t, err, ErrWrongPhrase)
+	wantErr(t, err, circle.ErrWrongPhrase)
 	b.phrase = phrase
 	newNode(t).join(b, "c", false).awaitState(circle.Member)
 	_, err = a.ForgotPhrase(a.ctx())

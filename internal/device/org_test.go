@@ -83,7 +83,7 @@ func TestForgottenPhraseWorksOnceApproved(t *testing.T) {
 	phrase, err := a.ForgotPhrase(a.ctx())
 	a.check(err)
 	_, err = a.Invite(phrase)
-	wantErr(t, err, ErrWrongPhrase)
+	wantErr(t, err, circle.ErrWrongPhrase)
 
 	request, err := helpdesk.FindRequest(a.ctx(), "user", "a")
 	a.check(err)
@@ -91,7 +91,7 @@ func TestForgottenPhraseWorksOnceApproved(t *testing.T) {
 	a.check(err)
 	b.eventually("took the new phrase", func() bool { _, err := b.Invite(phrase); return err == nil })
 	_, err = b.Invite(b.phrase)
-	wantErr(t, err, ErrWrongPhrase)
+	wantErr(t, err, circle.ErrWrongPhrase)
 }
 
 func TestHubAloneLetsALeaverDestroyItsKey(t *testing.T) {

@@ -14,9 +14,6 @@ import (
 	"lockbox/internal/org"
 )
 
-// ErrWrongPhrase reports a well-formed phrase that is not the owner's.
-var ErrWrongPhrase = circle.ErrWrongPhrase
-
 const (
 	// spreadWait bounds how long a change of membership waits to learn who else
 	// has it. The change stands either way.
@@ -56,7 +53,7 @@ func (d *Device) authority(log *circle.Log, phrase string) (member, owner ed2551
 		return nil, nil, err
 	}
 	if !log.IsOwner(org.KeyOf(owner)) {
-		return nil, nil, ErrWrongPhrase
+		return nil, nil, circle.ErrWrongPhrase
 	}
 	return member, owner, nil
 }

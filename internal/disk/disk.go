@@ -67,7 +67,12 @@ func ReadFile(fsys FS, name string) ([]byte, error) {
 // WriteFile durably replaces a file: after a crash it holds the old bytes or
 // the new ones. Callers do not write one name concurrently.
 func WriteFile(fsys FS, name string, data []byte) error {
-	temp := name + TempSuffix
+	return WriteFileVia(fsys, name+TempSuffix, name, data)
+}
+
+// WriteFileVia is WriteFile for writers that may race: each gives a temporary
+// name of its own, in the file's directory.
+func WriteFileVia(fsys FS, temp, name string, data []byte) error {
 	f, err := fsys.Create(temp)
 	if err != nil {
 		return err

@@ -80,10 +80,7 @@ func (a *attachment) offer(t ticket) {
 // DialInvite opens a stream to the device that has left token with one of the
 // hubs. It trusts none of them: the caller must check who answers.
 func DialInvite(ctx context.Context, network link.Network, hubAddrs []string, token [16]byte) (net.Conn, error) {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
+	key := org.NewKey()
 	for round := 1; ; round++ {
 		errs, again := []error{errors.New("cannot reach the inviting device through a hub")}, false
 		for _, addr := range hubAddrs {
@@ -105,11 +102,7 @@ func Probe(ctx context.Context, network link.Network, hubs *org.HubList, addr st
 	if i < 0 {
 		return fmt.Errorf("%s is not in the hub list", addr)
 	}
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return err
-	}
-	conn, health, err := wire.Open[wire.Health](ctx, network, key, hubs.Hubs[i], nil, &wire.Probe{}, nil)
+	conn, health, err := wire.Open[wire.Health](ctx, network, org.NewKey(), hubs.Hubs[i], nil, &wire.Probe{}, nil)
 	if err != nil {
 		return err
 	}

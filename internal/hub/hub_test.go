@@ -304,7 +304,7 @@ func TestRemovingAHubMovesOnlyItsCircles(t *testing.T) {
 }
 
 func FuzzParseFile(f *testing.F) {
-	key := hubtest.NewKey()
+	key := org.NewKey()
 	list, _ := org.HubList{Org: "Example", Hubs: []org.Hub{{Addr: "a:1", Key: org.KeyOf(key)}}}.Sign(key)
 	f.Add(hub.MarshalFile(key, list))
 	f.Fuzz(func(t *testing.T, data []byte) {

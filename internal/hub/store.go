@@ -66,7 +66,7 @@ func openStore(fsys disk.FS, root org.Key, broadcast func([]byte), m *metrics, l
 }
 
 func (b *bucket) search(id circle.ID) (int, bool) {
-	return slices.BinarySearchFunc(b.rooms, id, func(r *room, id circle.ID) int { return bytes.Compare(r.id[:], id[:]) })
+	return slices.BinarySearchFunc(b.rooms, id, func(r *room, id circle.ID) int { return circle.Compare(r.id, id) })
 }
 
 // find returns a circle's room, or nil.

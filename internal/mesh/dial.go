@@ -13,6 +13,7 @@ import (
 
 	"lockbox/internal/circle"
 	"lockbox/internal/link"
+	"lockbox/internal/org"
 )
 
 const (
@@ -268,16 +269,12 @@ func handshake(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, want c
 // Probe returns nil if the device id answers at addr. It uses a key of its own
 // and sends no greeting, so the device's sessions are not disturbed.
 func Probe(ctx context.Context, network link.Network, addr string, id circle.DeviceID) error {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return err
-	}
 	raw, err := network.Dial(ctx, addr)
 	if err != nil {
 		return err
 	}
 	defer link.Reset(raw)
-	_, err = handshake(ctx, raw, key, id)
+	_, err = handshake(ctx, raw, org.NewKey(), id)
 	return err
 }
 

@@ -5,7 +5,6 @@
 package mesh
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -195,7 +194,7 @@ func (m *Mesh) Peers() []Peer {
 		}
 		peers = append(peers, info)
 	}
-	slices.SortFunc(peers, func(a, b Peer) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	slices.SortFunc(peers, func(a, b Peer) int { return circle.Compare(a.ID, b.ID) })
 	return peers
 }
 

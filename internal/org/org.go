@@ -32,6 +32,12 @@ var errMalformed = errors.New("malformed")
 // Key is an Ed25519 public key.
 type Key [ed25519.PublicKeySize]byte
 
+// NewKey returns a private key from the system's randomness.
+func NewKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // The system's source never fails.
+	return key
+}
+
 // KeyOf returns the public half of a key.
 func KeyOf(private ed25519.PrivateKey) Key { return Key(private[ed25519.SeedSize:]) }
 

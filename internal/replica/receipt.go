@@ -156,7 +156,7 @@ func (r *Replica) Settled(level Level) bool {
 
 func (r *Replica) crossed(b *barrier) bool {
 	if !b.answered {
-		if r.catchUp.starting || !r.catchUp.filled {
+		if r.catchUp.behind() {
 			return false
 		}
 		for _, s := range r.peers.sessions {

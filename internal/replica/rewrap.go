@@ -39,7 +39,7 @@ type move struct {
 
 // rewrapped reports whether the home holds no wrap of another epoch.
 func (r *Replica) rewrapped() bool {
-	return r.journal.staleEnvelopes(r.log.Epoch()) == 0 && len(r.upkeep.attic) == 0
+	return r.staleEnvelopes() == 0
 }
 
 // rewrap does one rewrite, and asks to be run again for the next.

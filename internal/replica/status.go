@@ -94,14 +94,6 @@ func (r *Replica) staleEnvelopes() int {
 	return r.journal.staleEnvelopes(r.log.Epoch()) + len(r.upkeep.attic)
 }
 
-// Reachable reports whether any member is connected, or may be about to be
-// because the device has only just started.
-func (r *Replica) Reachable() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.peers.online() != 0 || r.catchUp.starting
-}
-
 // Holders returns the members with a durable copy of v. Call it inside View.
 func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
 	if e := r.catalog.of(v); e != nil {

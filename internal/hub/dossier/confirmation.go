@@ -1,7 +1,6 @@
 package dossier
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -64,7 +63,7 @@ func FromProof(eviction circle.RecordID, device circle.DeviceID, proof []byte) (
 }
 
 func compareConfirmations(a, b Confirmation) int {
-	return cmp.Or(bytes.Compare(a.Eviction[:], b.Eviction[:]), bytes.Compare(a.Device[:], b.Device[:]))
+	return cmp.Or(circle.Compare(a.Eviction, b.Eviction), circle.Compare(a.Device, b.Device))
 }
 
 // Confirmation returns the furthest that a device has confirmed an eviction.

@@ -7,7 +7,6 @@
 package dossier
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -174,7 +173,7 @@ func Sum(b []byte) Digest {
 	return Digest(sum[:])
 }
 
-func compareContacts(a, b Contact) int { return bytes.Compare(a.Device[:], b.Device[:]) }
+func compareContacts(a, b Contact) int { return circle.Compare(a.Device, b.Device) }
 
 // put returns a copy of a sorted slice with v in it, in place of any equal.
 func put[T any](sorted []T, v T, compare func(a, b T) int) []T {

@@ -29,7 +29,7 @@ type history struct {
 }
 
 func newHistory(t *testing.T) (h history) {
-	root := hubtest.NewKey()
+	root := org.NewKey()
 	cert := must(org.CertifyAdmin(root, "admin", org.KeyOf(root)))
 	enrolment := must(org.Enrol(rand.Reader, cert, root, "ann", must(org.HubList{Org: "Example"}.Sign(root))))
 	h.root, h.a = org.KeyOf(root), must(hubtest.Found("a", enrolment.Marshal()))
@@ -43,7 +43,7 @@ func newHistory(t *testing.T) (h history) {
 }
 
 func request(d *hubtest.Device, time int64) []byte {
-	next := hubtest.NewKey()
+	next := org.NewKey()
 	draft := must(d.Log().ForgottenPhrase(org.KeyOf(next), d.ID))
 	draft.Time = time
 	return must(draft, draft.Sign(next, d.Key)).Marshal()
@@ -96,7 +96,7 @@ func TestForgeriesAreLeftOut(t *testing.T) {
 	for i, u := range []dossier.Update{
 		{Confirmations: []dossier.Confirmation{promoted}},
 		{Confirmations: []dossier.Confirmation{borrowed}},
-		{Confirmations: []dossier.Confirmation{dossier.Confirm(hubtest.NewKey(), h.eviction, dossier.Seen, 1)}},
+		{Confirmations: []dossier.Confirmation{dossier.Confirm(org.NewKey(), h.eviction, dossier.Seen, 1)}},
 		{Confirmations: []dossier.Confirmation{dossier.Confirm(h.a.Key, circle.RecordID{1}, dossier.Seen, 1)}},
 		{Requests: [][]byte{unsigned}},
 	} {

@@ -32,7 +32,7 @@ func pending(log *circle.Log, request *circle.Draft) bool {
 	return log.Live(request.Member)
 }
 
-func compareRequesters(a, b *circle.Draft) int { return bytes.Compare(a.Member[:], b.Member[:]) }
+func compareRequesters(a, b *circle.Draft) int { return circle.Compare(a.Member, b.Member) }
 
 // supersedes orders one member's requests the same way on every hub.
 func supersedes(a, b *circle.Draft) bool {

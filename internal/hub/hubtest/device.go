@@ -38,12 +38,6 @@ type Device struct {
 	met     map[circle.DeviceID][]string
 }
 
-// NewKey returns a random key.
-func NewKey() ed25519.PrivateKey {
-	_, key, _ := ed25519.GenerateKey(nil) // The system's source never fails.
-	return key
-}
-
 // kem is every device's encryption key, since nothing here is encrypted.
 var kem = sync.OnceValue(func() []byte {
 	key, _ := hpke.MLKEM768X25519().NewPrivateKey(make([]byte, 32)) // Any 32 bytes are a key.
@@ -51,7 +45,7 @@ var kem = sync.OnceValue(func() []byte {
 })
 
 func newDevice(name string, owner ed25519.PrivateKey, hubs *org.HubList) *Device {
-	key := NewKey()
+	key := org.NewKey()
 	return &Device{Name: name, Key: key, ID: circle.IDOf(key), Owner: owner, hubs: hubs, Streams: make(chan net.Conn, 4)}
 }
 
@@ -61,7 +55,7 @@ func Found(name string, enrolment []byte) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := newDevice(name, NewKey(), e.Hubs)
+	d := newDevice(name, org.NewKey(), e.Hubs)
 	d.log, err = circle.New(d.Key, name, kem(), d.Owner, e)
 	return d, err
 }
