@@ -180,6 +180,26 @@ func TestSequentialReadFetchesEachChunkOnce(t *testing.T) {
 	}
 }
 
+func TestChunksStillInUseDoNotEvictReadAhead(t *testing.T) {
+	s := newMemStore()
+	ref := mustWrite(t, newTestCodec(), s, randomBytes(1, 16<<20))
+	stored, _ := s.traffic()
+	r, p := NewReader(s, ref), make([]byte, 1<<20)
+	for off := int64(0); off < ref.Size; off += int64(len(p)) {
+		if _, err := r.ReadAt(p, off); err != nil {
+			t.Fatal(err)
+		}
+		if r.ahead.Wait(); off == 5<<20 {
+			for _, c := range r.cache {
+				c.users++ // as by a read-ahead goroutine that has yet to run
+			}
+		}
+	}
+	if _, got := s.traffic(); got != stored {
+		t.Errorf("fetched %d bytes of %d", got, stored)
+	}
+}
+
 func TestReadSucceedsAfterRepair(t *testing.T) {
 	s, data := newMemStore(), randomBytes(1, 200_000)
 	ref := mustWrite(t, newTestCodec(), s, data)

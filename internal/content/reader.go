@@ -211,17 +211,17 @@ func (r *Reader) done(c *cached) {
 	}
 }
 
-// trim drops the oldest unused chunks until keep are left.
+// trim drops the unused chunks that are not among the newest keep. It takes no
+// newer one in place of one in use, as that may be yet to be read.
 func (r *Reader) trim(keep int) {
 	excess := len(r.cache) - keep
 	if excess <= 0 {
 		return
 	}
 	r.cache = slices.DeleteFunc(r.cache, func(c *cached) bool {
-		if excess == 0 || c.users > 0 {
+		if excess--; excess < 0 || c.users > 0 {
 			return false
 		}
-		excess--
 		c.buf.free()
 		return true
 	})
