@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"lockbox/internal/api"
 	"lockbox/internal/text"
@@ -26,51 +25,6 @@ func (inviteCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		e.notef("Within ten minutes, and with this device still up, run `lockbox join --name NAME` on the new one, and give it this code:\n")
 		e.printf("%s", invitation.Code)
 	})
-}
-
-type evictCmd struct {
-	Device string `arg:"" name:"name-or-id" help:"The device to evict."`
-	Yes    bool   `short:"y" help:"Do not ask for confirmation."`
-	Wait   bool   `help:"Return once every online member has rewrapped its files."`
-}
-
-func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error {
-	plan, err := client.PlanEviction(ctx, c.Device)
-	if err != nil {
-		return err
-	}
-	target := plan.Target
-	for _, warning := range plan.Warnings {
-		e.notef("Warning: %s", warning)
-	}
-	question := fmt.Sprintf("Evict %s (%s)? It keeps what it holds, and gets nothing new.", target.Name, short(target.ID))
-	if err := e.confirm(c.Yes, question); err != nil {
-		return err
-	}
-	phrase, err := e.ownerPhrase()
-	if err != nil {
-		return err
-	}
-	change, err := client.Evict(ctx, target.ID, phrase)
-	if err != nil {
-		return err
-	}
-	var waitErr error
-	if c.Wait {
-		stop := e.showProgress(ctx, timeGauge("waiting for online members to rewrap"))
-		waitErr = client.WaitRewrapped(ctx)
-		stop()
-	}
-	err = e.result(change, func() {
-		e.printf("Evicted %s. %s", target.Name, whoKnows(change))
-		if c.Wait && waitErr == nil {
-			e.printf("Every online member has rewrapped its files.")
-		}
-	})
-	if waitErr != nil {
-		return waitError(fmt.Errorf("the eviction stands, but the wait for rewrapping ended: %w", waitErr))
-	}
-	return err
 }
 
 // whoKnows says who else has a change of membership on disk.

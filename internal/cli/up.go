@@ -84,30 +84,3 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 		return errors.Join(d.Err(), <-served)
 	}
 }
-
-// Run evicts through the running device, or else opens the home itself: a lost
-// laptop should never have to wait for a daemon.
-func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	if _, err := client.Status(ctx); !errors.Is(err, api.ErrNotRunning) {
-		return c.evict(ctx, e, client)
-	}
-	cfg, err := e.deviceConfig()
-	if err != nil {
-		return err
-	}
-	d, err := device.OpenOffline(cfg)
-	if err != nil {
-		return err
-	}
-	l, err := api.Listen(cfg.Home)
-	if err != nil {
-		return errors.Join(err, d.Close())
-	}
-	e.notef("This device is not running, so the others will hear of this only after `lockbox up`.")
-	serving, stop := context.WithCancel(ctx)
-	served := make(chan error, 1)
-	go func() { served <- api.Serve(serving, l, d, nil, cfg.Logger) }()
-	err = c.evict(ctx, e, client)
-	stop()
-	return errors.Join(err, <-served, d.Close())
-}

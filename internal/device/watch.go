@@ -71,10 +71,3 @@ func (d *Device) retireKeys(status replica.Status) error {
 	defer close(d.keyDestroyed)
 	return d.disconnect()
 }
-
-// leaveIsKnown reports whether another member or a hub has this device's leave
-// on disk, or there is nobody to tell.
-func (d *Device) leaveIsKnown() bool {
-	d.leave = d.spread(d.ctx)
-	return d.leave.Hub || len(d.leave.Holders) > 0 || len(d.Log().Members()) == 0 && d.Log().Enrolment() == nil
-}

@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -108,14 +107,6 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
 }
 
-// exchangeLists leaves both ends with the newer of their hub lists.
-func (s *server) exchangeLists(c *wire.Conn, theirs []byte) {
-	s.list.learn(theirs)
-	if ours := s.list.get().Marshal(); !bytes.Equal(ours, theirs) {
-		c.Write(0, &wire.Hubs{List: ours})
-	}
-}
-
 // unready says why the hub takes no devices or admins, or returns nil.
 func (s *server) unready() *wire.Refusal {
 	if !s.ready.Load() {
@@ -125,14 +116,4 @@ func (s *server) unready() *wire.Refusal {
 		return wire.Refuse(wire.Full, "it has been removed from the hub list")
 	}
 	return nil
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

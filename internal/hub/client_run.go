@@ -2,7 +2,6 @@ package hub
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	firstReturn  = 10 * time.Second // before trying a hub that the circle prefers
 	lastReturn   = time.Minute
 )
-
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 
 // An attachment is a connection on which a hub has answered a device's hello.
 type attachment struct {

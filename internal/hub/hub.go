@@ -164,23 +164,3 @@ func (s *server) becomeReady(ctx context.Context, ready func()) {
 		ready()
 	}
 }
-
-// followList acts on each new hub list until ctx ends.
-func (s *server) followList(ctx context.Context) {
-	defer s.peers.stop()
-	for first := true; ; first = false {
-		list, changed := s.list.watch()
-		s.peers.follow(ctx, list)
-		if !list.IsHub(org.KeyOf(s.key)) {
-			s.log.Warn("this hub has been removed from the list; stop it once its devices have left")
-		}
-		if !first {
-			s.store.tellDevices(list)
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
-}

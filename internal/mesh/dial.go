@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -42,80 +41,6 @@ var ErrNoAddress = errors.New("no address is known")
 
 // ErrOtherDevice means that another key answered at a member's address.
 var ErrOtherDevice = errors.New("another device answers there")
-
-// A schedule says when a peer is dialled next.
-type schedule struct {
-	due     time.Time
-	delay   time.Duration // the next back-off
-	missing time.Time     // since when we have been dialling in vain
-	began   time.Time     // when the latest round did
-	sighted time.Time     // when the LAN last brought a round forward
-	round   int           // the latest round's number
-	pending bool          // the latest round has not ended
-	dials   context.Context
-	stop    context.CancelFunc
-	err     error
-
-	// shaking is set while a direct attempt is in its handshake, and is closed
-	// when that ends.
-	shaking  chan struct{}
-	relaying bool // an attempt through the hub is under way
-}
-
-func (s *schedule) pace(now time.Time) time.Duration {
-	pace := eagerPace
-	if now.Sub(s.missing) >= eagerFor {
-		pace = idlePace
-	}
-	return pace - rand.N(pace/10) // so that a fleet does not dial in step
-}
-
-func (s *schedule) backOff(now time.Time) {
-	s.due = now.Add(min(s.delay, s.pace(now)))
-	s.delay = min(max(2*s.delay, firstDelay), idlePace)
-}
-
-// justDialled reports whether a new round would only repeat one under way.
-func (s *schedule) justDialled(now time.Time) bool {
-	return s.pending && now.Sub(s.began) < directLead
-}
-
-func (s *schedule) stopDials() {
-	if s.stop != nil {
-		s.stop()
-	}
-	s.dials, s.stop, s.pending = nil, nil, false
-}
-
-// needsDial reports whether a new connection could be better than what p has.
-func (p *peer) needsDial() bool { return p.wanted && !p.session.direct() }
-
-func (m *Mesh) hurry(p *peer) {
-	p.due, p.delay, p.missing = time.Time{}, firstDelay, time.Now()
-	m.wakeLoop()
-}
-
-func (m *Mesh) hurryAll() {
-	for _, p := range m.peers {
-		if p.needsDial() {
-			m.hurry(p)
-		}
-	}
-}
-
-// dialDue starts the rounds that are due, and returns when the next one is.
-func (m *Mesh) dialDue(now time.Time) (next time.Time) {
-	for _, p := range m.peers {
-		if !p.needsDial() || m.ctx.Err() != nil {
-			continue
-		}
-		if !p.due.After(now) {
-			m.startRound(p, now)
-		}
-		next = earlier(next, p.due)
-	}
-	return next
-}
 
 func (m *Mesh) startRound(p *peer, now time.Time) {
 	if p.dials == nil {
@@ -276,14 +201,4 @@ func Probe(ctx context.Context, network link.Network, addr string, id circle.Dev
 	defer link.Reset(raw)
 	_, err = handshake(ctx, raw, org.NewKey(), id)
 	return err
-}
-
-// settle reports that no dial is outstanding, if that is so.
-func (m *Mesh) settle() {
-	for _, p := range m.peers {
-		if p.wanted && !p.session.working() && (p.pending || p.due.IsZero()) {
-			return
-		}
-	}
-	m.cfg.DialsSettled()
 }

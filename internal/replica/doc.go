@@ -8,10 +8,13 @@
 //
 // A save goes:
 //
-//	change.go   plan, seal, sign, append, show, queue for each peer
+//	change.go   plan, seal, sign, append, show
+//	push.go     queue it for each peer, the quickest first
 //	send.go     the gate out: wrap for today's members, at the last moment
-//	receive.go  the gate in: check the epoch, verify, rewrap, append
+//	receive.go  the peer's gate in: check the epoch, verify, rewrap, append
+//	fetch.go    get any chunks that did not come along
 //	commit.go   fsync, then tell every peer
+//	want.go     the author hears that the peer has it
 //	receipt.go  two members have said so: synced
 //
 // An eviction goes:
@@ -19,6 +22,9 @@
 //	membership.go  write the log, end every flow, reset links with unsent data
 //	session.go     tell the peers; a new flow starts once both ends agree
 //	rewrap.go      rewrite each segment of an older epoch
+//
+// What is kept is in catalog.go (versions, in memory), journal.go and wraps.go
+// (their envelopes, on disk) and logfile.go (the log).
 //
 // One mutex guards all state. It is never held over an fsync, nor while the
 // bodies of files are hashed or copied.

@@ -2,19 +2,12 @@ package replica
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/compact"
-	"lockbox/internal/content"
 	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
-	"lockbox/internal/protocol"
 	"lockbox/internal/store"
 )
 
@@ -179,133 +172,4 @@ func (j *journal) append(w *envelope.Wrapper, records []byte) (*segment, uint32,
 	}
 	s.size += int64(len(records))
 	return s, uint32(s.size) - uint32(length), nil
-}
-
-// opened is an envelope together with its content key.
-type opened struct {
-	entry    *entry
-	envelope envelope.Envelope
-	key      content.Key
-}
-
-// read returns e's stored envelope and key. A stub has no key.
-func (j *journal) read(e *entry) (opened, error) {
-	s := j.segment(e.loc.File)
-	if s == nil {
-		return opened{}, store.ErrDamaged
-	}
-	payload, err := j.index.Read(e.loc)
-	if err != nil {
-		return opened{}, err
-	}
-	return s.open(e, e.Kind == folder.Stub, payload)
-}
-
-func (s *segment) open(e *entry, stub bool, payload []byte) (o opened, err error) {
-	o.entry = e
-	if o.envelope, err = envelope.Parse(payload); err == nil && stub {
-		o.envelope = o.envelope.Stub()
-	} else if err == nil {
-		o.key, err = s.opener.Unwrap(e.ID, o.envelope.Wraps)
-	}
-	if err != nil {
-		return opened{}, fmt.Errorf("%w: %w", store.ErrDamaged, err)
-	}
-	return o, nil
-}
-
-// wrap replaces o's wraps with w's, and reports the result to the tap.
-func (r *Replica) wrap(w *envelope.Wrapper, o opened, event EventKind, peer circle.DeviceID) (e envelope.Envelope, err error) {
-	if e = o.envelope; !e.IsStub() {
-		if e.Wraps, err = w.Wrap(o.entry.ID, o.key, r.cfg.Rand); err == nil {
-			r.tapEnvelope(event, peer, o.entry.ID, e, &w.Table)
-		}
-	}
-	return e, err
-}
-
-// storeEnvelopes wraps envelopes for today's members and appends them. Unless
-// it fails, each entry then has its new loc.
-func (r *Replica) storeEnvelopes(list []opened) error {
-	w, err := r.journal.wrapperFor(r.log, r.cfg.Sign)
-	if err != nil {
-		return err
-	}
-	var records []byte
-	ends := make([]uint32, len(list))
-	deletions := true
-	for i, o := range list {
-		e, err := r.wrap(w, o, EnvelopeStored, r.self)
-		if err != nil {
-			return err
-		}
-		if records == nil {
-			records = make([]byte, 0, len(list)*(len(e.Header)+len(e.Proof)+len(e.Body)+len(e.Wraps)+48))
-		}
-		records = store.AppendRecord(records, store.KindEnvelope, e.Append)
-		ends[i] = uint32(len(records))
-		deletions = deletions && o.entry.deletion()
-	}
-	var s *segment
-	var base uint32
-	write := func() (err error) {
-		s, base, err = r.journal.append(w, records)
-		return err
-	}
-	if deletions {
-		err = r.store.Reserve.ForDeletion(write)
-	} else if err = r.store.Reserve.Check(); err == nil {
-		err = write()
-	}
-	if err != nil {
-		r.diskError(err)
-		return err
-	}
-	start := uint32(0)
-	for i, o := range list {
-		r.journal.discard(o.entry)
-		s.place(o.entry, base+start, ends[i]-start)
-		start = ends[i]
-	}
-	r.noteGrowth()
-	return nil
-}
-
-// A mark is written after a commit, for each version that it made durable. It
-// lets the next run tell damage, which must be named, from a write that a crash
-// cut short, which was promised to nobody.
-type mark struct {
-	key      protocol.Key
-	shownAt  uint32
-	place    folder.Place
-	replaces []folder.Place
-}
-
-func (e *entry) mark() mark { return mark{e.key(), e.shownAt, e.Place, e.Replaces} }
-
-func appendMarks(b []byte, marks []mark) []byte {
-	return store.AppendRecord(b, store.KindMark, func(b []byte) []byte {
-		for _, m := range marks {
-			b = binary.AppendUvarint(append(b, m.key[:]...), uint64(m.shownAt))
-			b = envelope.AppendPlaces(envelope.AppendPlace(b, m.place), m.replaces)
-		}
-		return b
-	})
-}
-
-func parseMarks(marks []mark, payload []byte) []mark {
-	for r := compact.NewReader(payload); r.More(); {
-		m := mark{protocol.Key(r.Fixed(len(protocol.Key{}))), uint32(r.UpTo(math.MaxUint32)), envelope.ReadPlace(r), envelope.ReadPlaces(r)}
-		if r.OK() {
-			marks = append(marks, m)
-		}
-	}
-	return marks
-}
-
-// supersedes reports whether a version at place, with that Replaces, directly
-// replaces the one at old.
-func supersedes(place folder.Place, replaces []folder.Place, old folder.Place) bool {
-	return place.Line == old.Line && place.N > old.N ||
-		slices.ContainsFunc(replaces, func(p folder.Place) bool { return p.Line == old.Line && p.N >= old.N })
 }

@@ -103,46 +103,6 @@ func (r *Replica) decodeSegment(s *segment, data []byte) (marks []mark, err erro
 	return s.applyMarks(marks), nil
 }
 
-// applyMarks notes when the segment's own entries were shown, and returns the
-// other marks. Marks nearly always stand in their entries' order.
-func (s *segment) applyMarks(marks []mark) []mark {
-	rest := s.entries
-	return slices.Clone(slices.DeleteFunc(marks, func(m mark) bool {
-		near := rest[:min(len(rest), 16)]
-		i := slices.IndexFunc(near, func(e *entry) bool { return e.key() == m.key })
-		if i >= 0 {
-			rest[i].shownAt, rest[i].shown = m.shownAt, true
-			rest = rest[i+1:]
-		}
-		return i >= 0
-	}))
-}
-
-// openEnvelope fills e's version from an encoded envelope.
-func openEnvelope(id circle.ID, encoded []byte, opener *envelope.Opener, e *entry) (o opened, err error) {
-	o.entry = e
-	if o.envelope, err = envelope.Parse(encoded); err != nil {
-		return o, err
-	}
-	if err = o.envelope.ReadHeader(id, &e.Header); err != nil {
-		return o, err
-	}
-	if o.envelope.IsStub() {
-		o.envelope = o.envelope.Stub()
-		return o, nil
-	}
-	if opener == nil {
-		return o, errors.New("an envelope has no wrap table")
-	}
-	if o.key, err = opener.Unwrap(e.ID, o.envelope.Wraps); err != nil {
-		return o, err
-	}
-	if err = o.envelope.Open(o.key, &e.Meta); err == nil && e.Kind == folder.Stub {
-		err = errors.New("a version has no kind")
-	}
-	return o, err
-}
-
 // dropDuplicates keeps one record of each version: the newest that is not a
 // stub. A crash in the middle of a rewrite leaves two.
 func (r *Replica) dropDuplicates() {

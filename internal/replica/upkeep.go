@@ -43,23 +43,6 @@ type upkeep struct {
 	holdersAt time.Time // when to save the holders; zero if they are saved
 }
 
-func (r *Replica) noteFull() {
-	if r.store.Reserve.MarkShort(); !r.upkeep.full {
-		r.upkeep.full = true
-		r.fetcher.noteReplacement(r)
-		r.cfg.Wake(Upkeep)
-		r.signal(Membership)
-	}
-}
-
-// isFull reports whether the disk has no room but what was reserved.
-func (r *Replica) isFull() bool {
-	if r.store.Reserve.Check() != nil {
-		r.noteFull()
-	}
-	return r.upkeep.full
-}
-
 // noteGrowth is called after the index has grown.
 func (r *Replica) noteGrowth() {
 	if u := &r.upkeep; r.isFull() || r.journal.size() > u.reserved || r.collectionDue() {
@@ -167,29 +150,6 @@ func (r *Replica) thinHistory() {
 	if forgot {
 		r.cfg.Wake(Rewrap)
 	}
-}
-
-// refillReserve sizes the reserve, and ends a spell of being full.
-func (r *Replica) refillReserve() error {
-	r.mu.Lock()
-	size := r.journal.size()
-	due := r.upkeep.full || size >= r.upkeep.reserved
-	size += size/4 + 32<<10
-	r.mu.Unlock()
-	if !due {
-		return nil
-	}
-	err := r.store.Reserve.Refill(size)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.upkeep.reserved = size; err == nil && r.upkeep.full && r.store.Reserve.Check() == nil {
-		// Pushes were dropped meanwhile. New sessions find out which.
-		r.upkeep.full, r.upkeep.thinnedFull = false, false
-		r.resetSessions()
-		r.cfg.Wake(Rewrap)
-		r.signal(Membership)
-	}
-	return err
 }
 
 // collect frees the chunks that no version, reader or writer uses.

@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/org"
+)
+
+// A need says which hubs' answers a call waits for.
+type need uint8
+
+const (
+	anyHub    need = iota // the first
+	everyHub              // one at least, and all that are not far behind the second
+	acceptors             // as many as make a record accepted
+)
+
+// quorum returns how many hubs must hold a record for it to be accepted.
+func quorum(list *org.HubList) int { return min(2, len(list.Hubs)) }
+
+type reply[T any] struct {
+	caller *wire.Caller
+	value  *T
+	err    error
+}
+
+// ask makes one call to every hub. It fails only if none answers.
+func ask[T any](ctx context.Context, a *Admin, request wire.Message, n need) ([]reply[T], error) {
+	return each(ctx, a, n, func(ctx context.Context, c *wire.Caller) (*T, error) { return wire.Call[T](ctx, c, request) })
+}
+
+// each is ask for an exchange of several calls.
+func each[T any](ctx context.Context, a *Admin, n need, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], error) {
+	for deadline := time.Now().Add(hubWait); ; {
+		list, links := a.Hubs(), a.connect()
+		replies, failures := round(ctx, links, n, quorum(list), exchange)
+		denied := slices.IndexFunc(failures, func(err error) bool { return wire.Refused(err, wire.Denied) })
+		switch enough := len(replies) >= quorum(list) || n != acceptors && len(replies) > 0; {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case len(replies) == 0 && denied >= 0:
+			return nil, failures[denied]
+		case !enough && denied < 0 && time.Now().Before(deadline):
+		case len(replies) > 0:
+			return replies, nil
+		default:
+			return nil, fmt.Errorf("%w: %s", ErrNoHub, strings.ReplaceAll(fmt.Sprint(errors.Join(failures...)), "\n", "; "))
+		}
+		for _, l := range links {
+			select {
+			case l.nudge <- struct{}{}:
+			default:
+			}
+		}
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exchange func(context.Context, *wire.Caller) (*T, error)) (replies []reply[T], failures []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan reply[T], len(links))
+	for _, l := range links {
+		go func() {
+			var r reply[T]
+			if r.caller, r.err = l.get(ctx); r.err == nil {
+				r.value, r.err = exchange(ctx, r.caller)
+			}
+			results <- r
+		}()
+	}
+	for range links {
+		r := <-results
+		if r.err != nil {
+			failures = append(failures, r.err)
+			continue
+		}
+		replies = append(replies, r)
+		if n == anyHub || n == acceptors && len(replies) == quorum {
+			cancel()
+		} else if len(replies) == quorum {
+			defer time.AfterFunc(stragglerWait, cancel).Stop()
+		}
+	}
+	return replies, failures
+}

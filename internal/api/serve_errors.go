@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"syscall"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/replica"
+	"lockbox/internal/transfer"
+)
+
+func badRequest(format string, args ...any) error {
+	return &Error{Code: CodeBadRequest, Message: fmt.Sprintf(format, args...)}
+}
+
+// causes gives each known error its status, its code, and what to do next where
+// the error does not say.
+var causes = []struct {
+	err    error
+	status int
+	code   string
+	advice string
+}{
+	{replica.ErrCatchingUp, http.StatusServiceUnavailable, "catching-up", ""},
+	{replica.ErrRemoved, http.StatusForbidden, "removed", ""},
+	{replica.ErrDamaged, http.StatusInternalServerError, "damaged", ""},
+	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
+	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
+	{transfer.ErrBadStream, http.StatusBadRequest, CodeBadRequest, ""},
+	{io.ErrUnexpectedEOF, http.StatusBadRequest, CodeBadRequest, "the request was cut short"},
+	{syscall.ELOOP, http.StatusConflict, "is-link", "it is a link, and `lockbox ls -l` shows where to"},
+	{syscall.EBUSY, http.StatusBadRequest, CodeBadRequest, "the top of the folder cannot be moved or deleted"},
+	{context.Canceled, http.StatusServiceUnavailable, "stopped", "the device stopped"},
+	{net.ErrClosed, http.StatusServiceUnavailable, "stopped", "the device stopped"},
+	{syscall.ENOSPC, http.StatusInsufficientStorage, "no-space", ""},
+	{syscall.ENOTEMPTY, http.StatusConflict, "not-empty", ""},
+	{syscall.EISDIR, http.StatusConflict, "is-directory", ""},
+	{syscall.ENOTDIR, http.StatusConflict, "not-directory", ""},
+	{syscall.EINVAL, http.StatusBadRequest, CodeBadRequest, ""},
+	{syscall.ENAMETOOLONG, http.StatusBadRequest, CodeBadRequest, "a name holds 255 bytes at most"},
+	{fs.ErrExist, http.StatusConflict, "exists", ""},
+	{fs.ErrNotExist, http.StatusNotFound, CodeNotFound, ""},
+}
+
+func explain(err error) (status int, failure *Error) {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		if failure.Code == CodeWaiting {
+			return http.StatusGatewayTimeout, failure
+		}
+		return http.StatusBadRequest, failure
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok && pathErr.Path == "" {
+		pathErr.Path = "/"
+	}
+	for _, cause := range causes {
+		if errors.Is(err, cause.err) {
+			if cause.advice != "" {
+				err = fmt.Errorf("%w: %s", err, cause.advice)
+			}
+			return cause.status, &Error{Code: cause.code, Message: err.Error()}
+		}
+	}
+	return http.StatusInternalServerError, &Error{Code: "failed", Message: err.Error()}
+}

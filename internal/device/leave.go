@@ -1,0 +1,60 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockbox/internal/replica"
+)
+
+// ErrAlone reports that a device cannot hand over its files.
+var ErrAlone = errors.New("no other member is online to take over this device's files: start one, and try again")
+
+// Leave removes this device once other members hold all that it does. When one
+// of them or a hub has the leave, now or later, the signing key is destroyed.
+func (d *Device) Leave(ctx context.Context) (Change, error) {
+	key, err := d.signingKey(d.Log())
+	if err != nil {
+		return Change{}, err
+	}
+	if err := d.handOver(ctx); err != nil {
+		return Change{}, err
+	}
+	draft, err := d.Log().Leave(d.id)
+	if err == nil {
+		err = d.record(draft, key)
+	}
+	if err != nil {
+		return Change{}, err
+	}
+	select {
+	case <-d.keyDestroyed:
+		return d.leave, nil
+	case <-time.After(2 * spreadWait):
+		return Change{Epoch: d.Log().EpochString()}, nil
+	}
+}
+
+// handOver returns once nothing is on this device alone.
+func (d *Device) handOver(ctx context.Context) error {
+	const stall = 30 * time.Second
+	d.gather(ctx)
+	for !d.replica.Settled(replica.Synced) {
+		if len(d.Online()) == 0 {
+			return ErrAlone
+		}
+		if err := d.files.Sync(ctx, replica.Synced, stall); err != nil {
+			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)
+		}
+	}
+	return nil
+}
+
+// leaveIsKnown reports whether another member or a hub has this device's leave
+// on disk, or there is nobody to tell.
+func (d *Device) leaveIsKnown() bool {
+	d.leave = d.spread(d.ctx)
+	return d.leave.Hub || len(d.leave.Holders) > 0 || len(d.Log().Members()) == 0 && d.Log().Enrolment() == nil
+}

@@ -1,0 +1,112 @@
+package hub
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+
+	"lockbox/internal/disk"
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/org"
+)
+
+// newer returns the list in data if it replaces old, and otherwise nil.
+func newer(old *org.HubList, data []byte) *org.HubList {
+	if bytes.Equal(data, old.Marshal()) {
+		return nil
+	}
+	if list, err := org.ParseHubList(data); err == nil && list.Replaces(old) {
+		return list
+	}
+	return nil
+}
+
+// listFile keeps the newest hub list that a hub has heard of, from anyone.
+type listFile struct {
+	fsys disk.FS
+	log  *slog.Logger
+
+	mu      sync.Mutex
+	list    *org.HubList
+	changed chan struct{}
+}
+
+func openListFile(fsys disk.FS, configured *org.HubList, log *slog.Logger) (*listFile, error) {
+	f := &listFile{fsys: fsys, log: log, list: configured, changed: make(chan struct{})}
+	data, err := disk.ReadFile(fsys, listName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f, disk.WriteFile(fsys, listName, configured.Marshal())
+	} else if err != nil {
+		return nil, err
+	}
+	stored, err := org.ParseHubList(data)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the home's %w; a hub can start from an empty home", err)
+	case stored.Root != configured.Root:
+		return nil, fmt.Errorf("this home belongs to a hub of another organisation, %q: choose another with --home", stored.Org)
+	case stored.Replaces(configured):
+		f.list = stored
+	}
+	return f, nil
+}
+
+func (f *listFile) get() *org.HubList {
+	list, _ := f.watch()
+	return list
+}
+
+// watch returns the list, and a channel that closes when it is replaced.
+func (f *listFile) watch() (*org.HubList, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.list, f.changed
+}
+
+func (f *listFile) learn(data []byte) {
+	list := newer(f.get(), data)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if list == nil || !list.Replaces(f.list) {
+		return
+	}
+	// A revocation takes effect even if it cannot be saved.
+	if err := disk.WriteFile(f.fsys, listName, list.Marshal()); err != nil {
+		f.log.Error("cannot save the hub list", "err", err)
+	}
+	f.log.Info("new hub list", "serial", list.Serial, "hubs", len(list.Hubs), "revoked_admins", len(list.Revoked))
+	close(f.changed)
+	f.list, f.changed = list, make(chan struct{})
+}
+
+// exchangeLists leaves both ends with the newer of their hub lists.
+func (s *server) exchangeLists(c *wire.Conn, theirs []byte) {
+	s.list.learn(theirs)
+	if ours := s.list.get().Marshal(); !bytes.Equal(ours, theirs) {
+		c.Write(0, &wire.Hubs{List: ours})
+	}
+}
+
+// followList acts on each new hub list until ctx ends.
+func (s *server) followList(ctx context.Context) {
+	defer s.peers.stop()
+	for first := true; ; first = false {
+		list, changed := s.list.watch()
+		s.peers.follow(ctx, list)
+		if !list.IsHub(org.KeyOf(s.key)) {
+			s.log.Warn("this hub has been removed from the list; stop it once its devices have left")
+		}
+		if !first {
+			s.store.tellDevices(list)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"path"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/org"
+	"lockbox/internal/store"
+)
+
+const logName = "identity/log"
+
+// The store has a copy of the log. Otherwise an old identity/ beside a newer
+// store would have it rewrapped for a device evicted since.
+func logCopyName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure), "log") }
+
+// WriteLog durably replaces the log of a home that is not running.
+func WriteLog(fsys disk.FS, log *circle.Log) error {
+	if err := fsys.Mkdir(path.Dir(logName)); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(fsys, logName, log.Marshal()); err != nil {
+		return fmt.Errorf("write the membership log: %w", err)
+	}
+	return fsys.SyncDir(".")
+}
+
+// ReadLog reads a home's log. It is empty if the home has none for the circle.
+func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) { return readLog(fsys, logName, id) }
+
+// readLog checks every signature: whoever can write to the disk must not be able
+// to add a recipient.
+func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
+	data, err := disk.ReadFile(fsys, name)
+	if missing(err) {
+		return circle.Empty(id), nil
+	}
+	var log *circle.Log
+	if err == nil {
+		log, err = circle.Parse(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the membership log (if it is damaged, remove %s and it is fetched again): %w", name, err)
+	}
+	if log.ID() != id {
+		return circle.Empty(id), nil
+	}
+	return log, nil
+}
+
+// recoverLog returns the union of the two copies. One that is damaged is made
+// good from the other, which is as new but for a crash between their writes.
+func recoverLog(cfg Config, reserve *store.Reserve) (*circle.Log, error) {
+	if err := cfg.Disk.Mkdir(path.Dir(logName)); err != nil {
+		return nil, err
+	}
+	// A killed run may have renamed a log into place and no more.
+	for _, dir := range []string{path.Dir(logName), "."} {
+		if err := cfg.Disk.SyncDir(dir); err != nil {
+			return nil, err
+		}
+	}
+	log, err := ReadLog(cfg.Disk, cfg.Circle)
+	copied, copyErr := readLog(cfg.Disk, logCopyName(cfg.Tenure), cfg.Circle)
+	union := log
+	switch {
+	case copyErr != nil || copied.Len() == 0:
+	case err != nil && !errors.Is(err, org.ErrNewer):
+		union, err = copied, nil
+	case err == nil:
+		union, err = log.Merge(copied.Since(log.Heads()))
+	}
+	if errors.Is(copyErr, org.ErrNewer) {
+		err = copyErr
+	}
+	// What this run acts on must survive the loss of either copy.
+	if err == nil && union.Len() > 0 && (log == nil || copied == nil || log.Epoch() != copied.Epoch()) {
+		err = writeLogs(cfg, reserve, union)
+	}
+	return union, err
+}
+
+func writeLogs(cfg Config, reserve *store.Reserve, log *circle.Log) error {
+	data := log.Marshal()
+	for _, name := range []string{logName, logCopyName(cfg.Tenure)} {
+		if err := reserve.ForEviction(func() error { return disk.WriteFile(cfg.Disk, name, data) }); err != nil {
+			return fmt.Errorf("write the membership log: %w", err)
+		}
+	}
+	return nil
+}
