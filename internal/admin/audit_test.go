@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"lockbox/internal/admin"
 	"lockbox/internal/hub/hubtest"
@@ -63,5 +64,20 @@ func FuzzReport(f *testing.F) {
 				t.Fatal("a report passed without the organisation's keys")
 			}
 		}
+	})
+}
+
+func TestNoAuditFromAHubThatMayLackEvictions(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "a", "lost")
+		o.Evict("ann", "lost")
+		o.Hubs[0].Stop()
+		o.Hubs[1].Stop()
+		o.Hubs[0].Empty()
+		o.Hubs[0].Start()
+		o.Pass(10 * time.Second)
+		o.Eviction("ann")
+		_, err := o.Admin.Audit(t.Context())
+		wantError(t, err, "start another hub")
 	})
 }
