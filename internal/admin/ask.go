@@ -12,6 +12,13 @@ import (
 	"lockbox/internal/org"
 )
 
+const (
+	// hubWait is how long a call keeps trying while too few hubs answer.
+	hubWait = 3 * time.Second
+	// stragglerWait is how long a call that has enough answers waits for more.
+	stragglerWait = 150 * time.Millisecond
+)
+
 // A need says which hubs' answers a call waits for.
 type need uint8
 

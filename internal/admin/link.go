@@ -15,10 +15,6 @@ import (
 const (
 	redialPause = 250 * time.Millisecond
 	lastRedial  = 2 * time.Second
-	// hubWait is how long a call keeps trying while too few hubs answer.
-	hubWait = 3 * time.Second
-	// stragglerWait is how long a call that has enough answers waits for more.
-	stragglerWait = 150 * time.Millisecond
 	// refillWait is how long a new connection's calls wait for the ledger to
 	// reach the hub. A larger refill goes on beside them.
 	refillWait = 2 * time.Second

@@ -5,15 +5,17 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"lockbox/internal/must"
 )
 
 func TestJoinIsSignedOnTwoMachines(t *testing.T) {
-	l := must(New(key("A"), "A", testKEM, key("phrase1"), nil))
-	d := must(l.Join(id("B"), "B", testKEM, id("A"), pub("phrase1")))
+	l := must.Get(New(key("A"), "A", testKEM, key("phrase1"), nil))
+	d := must.Get(l.Join(id("B"), "B", testKEM, id("A"), pub("phrase1")))
 	if _, err := l.Add(d, key("A"), key("phrase1")); err == nil {
 		t.Fatal("a join was taken without the newcomer's signature")
 	}
-	if l = must(l.Add(must(ParseDraft(d.Marshal())), key("B"))); memberNames(l) != "A B" {
+	if l = must.Get(l.Add(must.Get(ParseDraft(d.Marshal())), key("B"))); memberNames(l) != "A B" {
 		t.Fatalf("members: %s", memberNames(l))
 	}
 	if _, err := l.AdminEvict(id("B"), admins["admin"]); err == nil {
@@ -22,7 +24,7 @@ func TestJoinIsSignedOnTwoMachines(t *testing.T) {
 	if _, err := l.Evict(id("B"), id("A"), pub("phrase2")); !errors.Is(err, ErrWrongPhrase) {
 		t.Errorf("evicting with another phrase: %v", err)
 	}
-	l = must(l.Add(must(l.Leave(id("B"))), key("B")))
+	l = must.Get(l.Add(must.Get(l.Leave(id("B"))), key("B")))
 	if _, err := l.Phrase(pub("phrase2"), id("B"), pub("phrase1")); !errors.Is(err, ErrNotMember) {
 		t.Errorf("signing after leaving: %v", err)
 	}
@@ -31,28 +33,28 @@ func TestJoinIsSignedOnTwoMachines(t *testing.T) {
 func TestForgottenPhrase(t *testing.T) {
 	h := baseHistory("x evict L after r4 by admin")
 	l := h.log()
-	d := must(l.ForgottenPhrase(pub("phrase2"), id("L")))
+	d := must.Get(l.ForgottenPhrase(pub("phrase2"), id("L")))
 	if l.CheckRequest(d) == nil {
 		t.Error("an unsigned request passed")
 	}
 	if _, err := l.Add(d, key("phrase2"), key("L")); err == nil {
 		t.Error("a request was taken without an admin")
 	}
-	d = must(ParseDraft(d.Marshal()))
+	d = must.Get(ParseDraft(d.Marshal()))
 	if h.log("x").CheckRequest(d) == nil {
 		t.Error("an evicted device's request passed")
 	}
 	if err := errors.Join(l.CheckRequest(d), d.Approve(admins["admin"], key("admin"))); err != nil {
 		t.Fatal(err)
 	}
-	if l = must(l.Add(d)); l.IsOwner(pub("phrase1")) || !l.IsOwner(pub("phrase2")) {
+	if l = must.Get(l.Add(d)); l.IsOwner(pub("phrase1")) || !l.IsOwner(pub("phrase2")) {
 		t.Error("the phrase was not replaced")
 	}
 }
 
 func TestPhraseToleratesFormButNotTypos(t *testing.T) {
-	phrase := must(NewPhrase(strings.NewReader("0123456789abcdef")))
-	want := must(OwnerKey(phrase))
+	phrase := must.Get(NewPhrase(strings.NewReader("0123456789abcdef")))
+	want := must.Get(OwnerKey(phrase))
 	for _, form := range []string{strings.ToUpper(phrase), "\ufeff " + phrase + "\r\n", strings.ReplaceAll(phrase, " ", "-"), strings.ReplaceAll(phrase, " ", "")} {
 		if got, err := OwnerKey(form); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%q: %v", form, err)

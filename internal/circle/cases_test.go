@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lockbox/internal/must"
 )
 
 type workedCase struct {
@@ -17,7 +19,7 @@ type workedCase struct {
 func readCases() (cases []*workedCase) {
 	c := &workedCase{}
 	shared := c
-	for line := range strings.Lines(string(must(os.ReadFile("testdata/cases.txt")))) {
+	for line := range strings.Lines(string(must.Get(os.ReadFile("testdata/cases.txt")))) {
 		switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
 		case "", "#":
 		case "case":

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"testing"
 
+	"lockbox/internal/must"
 	"lockbox/internal/org"
 )
 
@@ -18,8 +19,8 @@ func sample() (*history, *Log) {
 func TestLogFile(t *testing.T) {
 	_, l := sample()
 	file := l.Marshal()
-	sameLog(t, must(Parse(file)), l)
-	sameLog(t, must(Load(file)), l)
+	sameLog(t, must.Get(Parse(file)), l)
+	sameLog(t, must.Get(Load(file)), l)
 	for i := range file {
 		damaged := bytes.Clone(file)
 		damaged[i] ^= 2
@@ -64,7 +65,7 @@ func FuzzLog(f *testing.F) {
 	f.Add(l.Marshal()[:len(l.Marshal())-crc32.Size])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if l, err := Load(binary.BigEndian.AppendUint32(bytes.Clone(data), crc32.ChecksumIEEE(data))); err == nil {
-			sameLog(t, must(Load(l.Marshal())), l)
+			sameLog(t, must.Get(Load(l.Marshal())), l)
 		}
 	})
 }
@@ -75,7 +76,7 @@ func BenchmarkParse(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for file := l.Marshal(); b.Loop(); {
-				must(parse(file))
+				must.Get(parse(file))
 			}
 		})
 	}
@@ -83,8 +84,8 @@ func BenchmarkParse(b *testing.B) {
 
 func BenchmarkFlood(b *testing.B) {
 	h := baseHistory("x evict L after r4 by admin")
-	l := must(h.log().Restore(h.records(h.flood("a", MaxStanding)...)))
+	l := must.Get(h.log().Restore(h.records(h.flood("a", MaxStanding)...)))
 	for b.Loop() {
-		must(l.Hear(id("A"), h.records("x")))
+		must.Get(l.Hear(id("A"), h.records("x")))
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"lockbox/internal/must"
 )
 
 func TestWhomWeListenTo(t *testing.T) {
@@ -24,11 +26,11 @@ func TestWhomWeListenTo(t *testing.T) {
 		{"nor is a stranger", "", "N", "x", ""},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			got := must(h.log(strings.Fields(c.ours)...).Hear(id(c.peer), h.records(strings.Fields(c.offered)...)))
+			got := must.Get(h.log(strings.Fields(c.ours)...).Hear(id(c.peer), h.records(strings.Fields(c.offered)...)))
 			sameLog(t, got, h.log(strings.Fields(c.want)...))
 		})
 	}
-	sameLog(t, must(Empty(h.circle).Hear(id("B"), h.log("x").Since(nil))), h.log("x"))
+	sameLog(t, must.Get(Empty(h.circle).Hear(id("B"), h.log("x").Since(nil))), h.log("x"))
 }
 
 func TestWhatWeTell(t *testing.T) {
@@ -42,7 +44,7 @@ func TestWhatWeTell(t *testing.T) {
 		if len(told) != len(strings.Fields(want)) {
 			t.Errorf("%s is told %d records, want %q", peer, len(told), want)
 		}
-		sameLog(t, must(old.Merge(told)), h.log(strings.Fields(want)...))
+		sameLog(t, must.Get(old.Merge(told)), h.log(strings.Fields(want)...))
 	}
 }
 
@@ -58,31 +60,31 @@ func (h *history) flood(prefix string, n int) (ids []string) {
 func TestFloodNeverBlocksAnEviction(t *testing.T) {
 	h := baseHistory("t join T after r4 by L,phrase1")
 	fill := func(prefix string) *Log {
-		return must(h.log().Restore(h.records(h.flood(prefix, MaxStanding-3)...)))
+		return must.Get(h.log().Restore(h.records(h.flood(prefix, MaxStanding-3)...)))
 	}
 	a, b := fill("a"), fill("b")
 	if more, err := a.Hear(id("L"), h.records("t")); more != a || !errors.Is(err, ErrFlood) {
 		t.Fatalf("a full log grew to %d records, with error %v", more.Len(), err)
 	}
 
-	a = must(a.Add(must(a.Evict(id("L"), id("A"), pub("phrase1"))), key("A"), key("phrase1")))
-	b = must(b.Hear(id("A"), a.Since(b.Heads())))
+	a = must.Get(a.Add(must.Get(a.Evict(id("L"), id("A"), pub("phrase1"))), key("A"), key("phrase1")))
+	b = must.Get(b.Hear(id("A"), a.Since(b.Heads())))
 	if got := memberNames(b); got != "A B" {
 		t.Fatalf("members after the eviction: %s", got)
 	}
 
 	// The logs meet again, and the circle can still grow.
-	a = must(a.Hear(id("B"), b.Since(a.Heads())))
+	a = must.Get(a.Hear(id("B"), b.Since(a.Heads())))
 	sameLog(t, a, b)
-	a = must(a.Add(must(a.Join(id("N"), "N", testKEM, id("A"), pub("phrase1"))), key("N"), key("A"), key("phrase1")))
-	if b = must(b.Hear(id("N"), a.Since(b.Heads()))); memberNames(b) != "A B N" {
+	a = must.Get(a.Add(must.Get(a.Join(id("N"), "N", testKEM, id("A"), pub("phrase1"))), key("N"), key("A"), key("phrase1")))
+	if b = must.Get(b.Hear(id("N"), a.Since(b.Heads()))); memberNames(b) != "A B N" {
 		t.Fatalf("members after the join: %s", memberNames(b))
 	}
 }
 
 func TestOverfullLogStillHearsRevocations(t *testing.T) {
 	h := baseHistory("t join T after r4 by L,phrase1", "x evict B after r4 by A,phrase1", "p phrase phrase2 after r4 by A,phrase1")
-	full := must(h.log().Restore(h.records(h.flood("a", MaxStanding)...)))
+	full := must.Get(h.log().Restore(h.records(h.flood("a", MaxStanding)...)))
 	l, err := full.Hear(id("A"), h.records("t", "x", "p"))
 	if !errors.Is(err, ErrFlood) || memberNames(l) != "A L" || !l.IsOwner(pub("phrase2")) || l.Has(h.ids["t"]) {
 		t.Fatalf("members %s, error %v", memberNames(l), err)
@@ -100,9 +102,9 @@ func TestFullCircleRefusesJoinsOnly(t *testing.T) {
 			}
 			break
 		}
-		l = must(l.Add(d, key(name), key("A"), key("phrase1")))
+		l = must.Get(l.Add(d, key(name), key("A"), key("phrase1")))
 	}
-	if l = must(l.Add(must(l.AdminEvict(id("L"), admins["admin"])), key("admin"))); l.Live(id("L")) {
+	if l = must.Get(l.Add(must.Get(l.AdminEvict(id("L"), admins["admin"])), key("admin"))); l.Live(id("L")) {
 		t.Fatal("L is still a member")
 	}
 }
@@ -118,7 +120,7 @@ func TestFloodOfJoinsIsNotHeard(t *testing.T) {
 		t.Fatalf("%d members", len(l.Members()))
 	}
 	h.write("x evict L after r4 by admin")
-	if l = must(l.Hear(id("A"), h.records("x"))); memberNames(l) != "A B C" {
+	if l = must.Get(l.Hear(id("A"), h.records("x"))); memberNames(l) != "A B C" {
 		t.Fatalf("members after the eviction: %s", memberNames(l))
 	}
 }
@@ -126,7 +128,7 @@ func TestFloodOfJoinsIsNotHeard(t *testing.T) {
 func TestHeldStrangerLearnsWhy(t *testing.T) {
 	h := baseHistory("t join T after r4 by L,phrase1", "x evict L after r4 by admin", "n join N after x by A,phrase1")
 	ours, theirs := h.log("x", "n"), h.log("t")
-	sameLog(t, must(theirs.Hear(id("A"), ours.Rebut(id("T"), theirs.Heads(), theirs.Since(nil)))), h.log("t", "x"))
+	sameLog(t, must.Get(theirs.Hear(id("A"), ours.Rebut(id("T"), theirs.Heads(), theirs.Since(nil)))), h.log("t", "x"))
 	if told := ours.Rebut(id("U"), nil, theirs.Since(nil)); told != nil {
 		t.Errorf("a key with no join is told %d records", len(told))
 	}

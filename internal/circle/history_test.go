@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"lockbox/internal/must"
 	"lockbox/internal/org"
 )
 
@@ -30,13 +31,6 @@ func parseStep(line string) step {
 func isPhrase(name string) bool { return strings.HasPrefix(name, "phrase") }
 func isAdmin(name string) bool  { return name == "admin" || name == "outsider" }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 var keyCache sync.Map
 
 func key(name string) ed25519.PrivateKey {
@@ -53,12 +47,12 @@ func id(name string) DeviceID { return IDOf(key(name)) }
 func pub(name string) org.Key { return org.KeyOf(key(name)) }
 
 var (
-	testKEM = must(hpke.MLKEM768X25519().NewPrivateKey(make([]byte, 32))).PublicKey().Bytes()
+	testKEM = must.Get(hpke.MLKEM768X25519().NewPrivateKey(make([]byte, 32))).PublicKey().Bytes()
 	admins  = map[string]*org.Cert{
-		"admin":    must(org.CertifyAdmin(key("root"), "admin", pub("admin"))),
-		"outsider": must(org.CertifyAdmin(key("other root"), "outsider", pub("outsider"))),
+		"admin":    must.Get(org.CertifyAdmin(key("root"), "admin", pub("admin"))),
+		"outsider": must.Get(org.CertifyAdmin(key("other root"), "outsider", pub("outsider"))),
 	}
-	enrolment = must(org.Enrol(strings.NewReader(strings.Repeat("e", 32)), admins["admin"], key("admin"), "user", nil))
+	enrolment = must.Get(org.Enrol(strings.NewReader(strings.Repeat("e", 32)), admins["admin"], key("admin"), "user", nil))
 )
 
 // A history turns steps into signed records, whether or not they are valid.
@@ -139,7 +133,7 @@ func (h *history) records(ids ...string) (records [][]byte) {
 
 // log returns the base records and the named ones, which must all be valid.
 func (h *history) log(ids ...string) *Log {
-	return must(Empty(h.circle).Merge(h.records(append([]string{"r1", "r2", "r3", "r4"}, ids...)...)))
+	return must.Get(Empty(h.circle).Merge(h.records(append([]string{"r1", "r2", "r3", "r4"}, ids...)...)))
 }
 
 func memberNames(l *Log) string {

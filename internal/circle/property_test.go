@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lockbox/internal/must"
 )
 
 var (
@@ -67,7 +69,7 @@ func causalShuffle(rng *rand.Rand, w twin) (order []string) {
 func checkProperties(t *testing.T, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	h, w, order := randomHistory(t, rng)
-	whole := must(Empty(h.circle).Restore(h.records(order...)))
+	whole := must.Get(Empty(h.circle).Restore(h.records(order...)))
 	for _, name := range someDevices {
 		if whole.Live(id(name)) != w.live(name) {
 			t.Fatalf("%s in %+v: the twin says live = %v", name, w, w.live(name))
@@ -81,11 +83,11 @@ func checkProperties(t *testing.T, seed uint64) {
 
 	// Order does not matter, not even an order that puts children first.
 	rng.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	sameLog(t, must(Empty(h.circle).Restore(h.records(order...))), whole)
+	sameLog(t, must.Get(Empty(h.circle).Restore(h.records(order...))), whole)
 
 	l, seen := Empty(h.circle), twin{}
 	for _, name := range causalShuffle(rng, w) {
-		s, next := w[name], must(l.Restore(h.records(name)))
+		s, next := w[name], must.Get(l.Restore(h.records(name)))
 		seen[name] = s
 		for _, d := range someDevices {
 			if next.Live(id(d)) && !l.Live(id(d)) && !s.grants(d) {
@@ -104,7 +106,7 @@ func checkProperties(t *testing.T, seed uint64) {
 
 	// What a device that is out is told is enough to convince it.
 	for _, d := range whole.Devices() {
-		if told := must(Empty(h.circle).Restore(whole.Tell(d.ID, nil))); told.Live(d.ID) != (d.State == Member) {
+		if told := must.Get(Empty(h.circle).Restore(whole.Tell(d.ID, nil))); told.Live(d.ID) != (d.State == Member) {
 			t.Fatalf("%s is %v, but what it is told says otherwise", d.Name, d.State)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lockbox/internal/must"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
@@ -45,9 +47,9 @@ func offer(l *Log, about string, raw []byte) (*Log, recordVector) {
 
 func makeVectors(t *testing.T) vectors {
 	const secret = "0123456789abcdef"
-	phrase := must(NewPhrase(strings.NewReader(secret)))
+	phrase := must.Get(NewPhrase(strings.NewReader(secret)))
 	h := baseHistory()
-	v := vectors{hex.EncodeToString([]byte(secret)), phrase, IDOf(must(OwnerKey(phrase))).String(), h.circle.String(), nil}
+	v := vectors{hex.EncodeToString([]byte(secret)), phrase, IDOf(must.Get(OwnerKey(phrase))).String(), h.circle.String(), nil}
 	l := Empty(h.circle)
 	add := func(about string, valid bool, raw []byte) {
 		var r recordVector
@@ -71,10 +73,10 @@ func makeVectors(t *testing.T) vectors {
 	h.write("ok leave B after z by B")
 	good := h.raw["ok"]
 	resign := func(from string, change func(*Body), signers ...string) []byte {
-		d := must(ParseDraft(h.raw[from]))
+		d := must.Get(ParseDraft(h.raw[from]))
 		change(&d.Body)
 		for _, name := range signers {
-			must(0, d.Sign(key(name)))
+			must.Get(0, d.Sign(key(name)))
 		}
 		return d.Marshal()
 	}
@@ -98,10 +100,10 @@ func TestVectors(t *testing.T) {
 	const file = "testdata/vectors.json"
 	made := makeVectors(t)
 	if *update {
-		must(0, os.WriteFile(file, append(must(json.MarshalIndent(made, "", " ")), '\n'), 0o644))
+		must.Get(0, os.WriteFile(file, append(must.Get(json.MarshalIndent(made, "", " ")), '\n'), 0o644))
 	}
 	var published vectors
-	must(0, json.Unmarshal(must(os.ReadFile(file)), &published))
+	must.Get(0, json.Unmarshal(must.Get(os.ReadFile(file)), &published))
 	if !reflect.DeepEqual(made, published) {
 		t.Fatal("the format has changed: the published vectors are not what this code writes and concludes")
 	}

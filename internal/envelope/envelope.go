@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/compact"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
+	"lockbox/internal/must"
 )
 
 const (
@@ -160,12 +161,4 @@ func bodyKeys(key content.Key) (cipher.AEAD, [commitmentSize]byte) {
 	return newAEAD(keys[:32]), [commitmentSize]byte(keys[32:])
 }
 
-func newAEAD(key []byte) cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(key)))) }
-
-// must is for calls that fail only on sizes that this package fixes.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+func newAEAD(key []byte) cipher.AEAD { return must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key)))) }

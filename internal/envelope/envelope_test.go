@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
+	"lockbox/internal/must"
 )
 
 type device struct {
@@ -24,17 +25,17 @@ type device struct {
 
 func seededDevice(seed byte) device {
 	sign := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, 32))
-	return device{sign, must(hpke.MLKEM768X25519().NewPrivateKey(bytes.Repeat([]byte{seed + 100}, 32))), circle.IDOf(sign)}
+	return device{sign, must.Get(hpke.MLKEM768X25519().NewPrivateKey(bytes.Repeat([]byte{seed + 100}, 32))), circle.IDOf(sign)}
 }
 
 func seededCircle(n byte) (*circle.Log, []device) {
 	owner, devices := seededDevice(0), []device{seededDevice(1)}
 	first := devices[0]
-	log := must(circle.New(first.sign, "first", first.kem.PublicKey().Bytes(), owner.sign, nil))
+	log := must.Get(circle.New(first.sign, "first", first.kem.PublicKey().Bytes(), owner.sign, nil))
 	for i := byte(2); i <= n; i++ {
 		d := seededDevice(i)
-		join := must(log.Join(d.id, string('a'+rune(i)), d.kem.PublicKey().Bytes(), first.id, [32]byte(owner.id)))
-		log, devices = must(log.Add(join, d.sign, first.sign, owner.sign)), append(devices, d)
+		join := must.Get(log.Join(d.id, string('a'+rune(i)), d.kem.PublicKey().Bytes(), first.id, [32]byte(owner.id)))
+		log, devices = must.Get(log.Add(join, d.sign, first.sign, owner.sign)), append(devices, d)
 	}
 	return log, devices
 }
@@ -53,7 +54,7 @@ func sealBatch(log *circle.Log, author device, key content.Key, n int) []Envelop
 	ids, envelopes := make([]folder.VersionID, n), make([]Envelope, n)
 	for i := range n {
 		v := sample(author, uint64(i+1))
-		envelopes[i] = must(Seal(log.ID(), v, key, rand.Reader))
+		envelopes[i] = must.Get(Seal(log.ID(), v, key, rand.Reader))
 		ids[i] = v.ID
 	}
 	Sign(author.sign, ids, envelopes)
@@ -81,36 +82,36 @@ func receive(id circle.ID, opener *Opener, encoded []byte) (*folder.Version, err
 }
 
 func wrapped(log *circle.Log, author device) (*Wrapper, Envelope) {
-	w, key := must(NewWrapper(log, author.sign)), content.Key{9}
+	w, key := must.Get(NewWrapper(log, author.sign)), content.Key{9}
 	e := sealBatch(log, author, key, 3)[0]
 	var h folder.Header
-	must(0, e.ReadHeader(log.ID(), &h))
-	e.Wraps = must(w.Wrap(h.ID, key, rand.Reader))
+	must.Get(0, e.ReadHeader(log.ID(), &h))
+	e.Wraps = must.Get(w.Wrap(h.ID, key, rand.Reader))
 	return w, e
 }
 
 func TestExactlyTheMembersOpenAVersion(t *testing.T) {
 	log, devices := seededCircle(3)
 	w, e := wrapped(log, devices[0])
-	table := must(ParseTable(w.Signed))
+	table := must.Get(ParseTable(w.Signed))
 	if !table.Matches(log) {
 		t.Fatal("the table does not match its log")
 	}
 	for _, d := range devices {
-		got, err := receive(log.ID(), must(table.Opener(d.id, d.kem)), e.Append(nil))
+		got, err := receive(log.ID(), must.Get(table.Opener(d.id, d.kem)), e.Append(nil))
 		want := sample(devices[0], 1)
 		if want.ID = versionID(log.ID(), e.Header); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("a member got %+v and %v", got, err)
 		}
 		// An outsider may try its key in any member's place.
-		if _, err := receive(log.ID(), must(table.Opener(d.id, seededDevice(9).kem)), e.Append(nil)); !errors.Is(err, ErrNotRecipient) {
+		if _, err := receive(log.ID(), must.Get(table.Opener(d.id, seededDevice(9).kem)), e.Append(nil)); !errors.Is(err, ErrNotRecipient) {
 			t.Errorf("an outsider got %v", err)
 		}
 	}
 	if _, err := receive(circle.ID{1}, w.Own, e.Append(nil)); err == nil {
 		t.Error("the version passed in another circle")
 	}
-	if _, err := receive(log.ID(), must(NewWrapper(log, devices[0].sign)).Own, e.Append(nil)); err == nil {
+	if _, err := receive(log.ID(), must.Get(NewWrapper(log, devices[0].sign)).Own, e.Append(nil)); err == nil {
 		t.Error("a wrap opened under another table")
 	}
 }
@@ -175,7 +176,7 @@ func FuzzEnvelope(f *testing.F) {
 
 func FuzzTable(f *testing.F) {
 	log, devices := seededCircle(2)
-	f.Add(must(NewWrapper(log, devices[0].sign)).Signed)
+	f.Add(must.Get(NewWrapper(log, devices[0].sign)).Signed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if table, err := ParseTable(data); err == nil && table.Sender == devices[0].id && !table.Matches(log) {
 			t.Errorf("a forged table passed: %+v", table)
@@ -185,16 +186,16 @@ func FuzzTable(f *testing.F) {
 
 func BenchmarkWrapForFive(b *testing.B) {
 	log, devices := seededCircle(5)
-	w := must(NewWrapper(log, devices[0].sign))
+	w := must.Get(NewWrapper(log, devices[0].sign))
 	for b.Loop() {
-		must(w.Own.Unwrap(folder.VersionID{}, must(w.Wrap(folder.VersionID{}, content.Key{}, rand.Reader))))
+		must.Get(w.Own.Unwrap(folder.VersionID{}, must.Get(w.Wrap(folder.VersionID{}, content.Key{}, rand.Reader))))
 	}
 }
 
 func BenchmarkTableForFive(b *testing.B) {
 	log, devices := seededCircle(5)
 	for b.Loop() {
-		must(NewWrapper(log, devices[0].sign))
+		must.Get(NewWrapper(log, devices[0].sign))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/compact"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
+	"lockbox/internal/must"
 )
 
 const (
@@ -91,7 +92,7 @@ func (t *Table) Opener(recipient circle.DeviceID, kem hpke.PrivateKey) (*Opener,
 	if err != nil {
 		return nil, fmt.Errorf("open the wrap table: %w", err)
 	}
-	return &Opener{index: i, count: len(t.Recipients), key: newAEAD(must(context.Export(exportLabel, 32)))}, nil
+	return &Opener{index: i, count: len(t.Recipients), key: newAEAD(must.Get(context.Export(exportLabel, 32)))}, nil
 }
 
 // Unwrap returns the content key of version id. It fails unless there is
@@ -137,7 +138,7 @@ func NewWrapper(log *circle.Log, signer ed25519.PrivateKey) (*Wrapper, error) {
 		}
 		b = append(append(b, m.ID[:]...), encapsulation...)
 		w.Recipients = append(w.Recipients, m.ID)
-		w.keys = append(w.keys, newAEAD(must(context.Export(exportLabel, 32))))
+		w.keys = append(w.keys, newAEAD(must.Get(context.Export(exportLabel, 32))))
 		if m.ID == w.Sender {
 			w.Own = &Opener{index: i, count: len(members), key: w.keys[i]}
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/must"
 )
 
 var update = flag.Bool("update", false, "write testdata/vectors.json anew, for a new format")
@@ -45,10 +46,10 @@ func makeVectors() vectors {
 	log, devices := seededCircle(2)
 	w, e := wrapped(log, devices[0])
 	circleID, id := log.ID(), versionID(log.ID(), e.Header)
-	all := vectors{Circle: circleID[:], Recipient: devices[1].id[:], KEMSeed: must(devices[1].kem.Bytes()), Table: w.Signed}
+	all := vectors{Circle: circleID[:], Recipient: devices[1].id[:], KEMSeed: must.Get(devices[1].kem.Bytes()), Table: w.Signed}
 	all.Cases = []vector{{"one version of a batch of three", e.Append(nil), id[:], "notes.txt"}}
 	spoil := func(about string, change func(*Envelope)) {
-		spoiled := must(Parse(e.Append(nil)))
+		spoiled := must.Get(Parse(e.Append(nil)))
 		change(&spoiled)
 		all.Cases = append(all.Cases, vector{About: about, Envelope: spoiled.Append(nil)})
 	}
@@ -58,7 +59,7 @@ func makeVectors() vectors {
 	spoil("a path cut short", func(e *Envelope) { e.Proof = e.Proof[:len(e.Proof)-32] })
 	spoil("a wrap too many", func(e *Envelope) { e.Wraps = slices.Concat(e.Wraps, e.Wraps[:WrapSize]) })
 	spoil("wraps in the wrong order", func(e *Envelope) { e.Wraps = slices.Concat(e.Wraps[WrapSize:], e.Wraps[:WrapSize]) })
-	spoil("a wrap of another key", func(e *Envelope) { e.Wraps = must(w.Wrap(id, [32]byte{1}, zeros{})) })
+	spoil("a wrap of another key", func(e *Envelope) { e.Wraps = must.Get(w.Wrap(id, [32]byte{1}, zeros{})) })
 	return all
 }
 
@@ -68,12 +69,12 @@ func (zeros) Read(b []byte) (int, error) { clear(b); return len(b), nil }
 
 func TestVectors(t *testing.T) {
 	if *update {
-		must(0, os.WriteFile(vectorFile, append(must(json.MarshalIndent(makeVectors(), "", "  ")), '\n'), 0o644))
+		must.Get(0, os.WriteFile(vectorFile, append(must.Get(json.MarshalIndent(makeVectors(), "", "  ")), '\n'), 0o644))
 	}
 	var all vectors
-	must(0, json.Unmarshal(must(os.ReadFile(vectorFile)), &all))
-	kem := must(hpke.MLKEM768X25519().NewPrivateKey(all.KEMSeed))
-	opener := must(must(ParseTable(all.Table)).Opener(circle.DeviceID(all.Recipient), kem))
+	must.Get(0, json.Unmarshal(must.Get(os.ReadFile(vectorFile)), &all))
+	kem := must.Get(hpke.MLKEM768X25519().NewPrivateKey(all.KEMSeed))
+	opener := must.Get(must.Get(ParseTable(all.Table)).Opener(circle.DeviceID(all.Recipient), kem))
 	for _, c := range all.Cases {
 		v, err := receive(circle.ID(all.Circle), opener, c.Envelope)
 		if valid := c.ID != nil; valid != (err == nil) || valid && (!slices.Equal(v.ID[:], c.ID) || v.Name != c.Name) {

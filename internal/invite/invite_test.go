@@ -17,24 +17,18 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/identity"
 	"lockbox/internal/link"
+	"lockbox/internal/must"
 	"lockbox/internal/org"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newcomer(name string) Newcomer {
-	k := must(identity.Generate(rand.Reader, name))
+	k := must.Get(identity.Generate(rand.Reader, name))
 	return Newcomer{Key: k.Sign, KEM: k.KEM.PublicKey().Bytes(), Name: name, Network: link.TCP{}, Keep: func(circle.ID) error { return nil }}
 }
 
 // listen serves invite connections with key until the test ends.
 func listen(t *testing.T, key ed25519.PrivateKey, serve func(*tls.Conn, circle.DeviceID)) string {
-	l := must(link.TCP{}.Listen("127.0.0.1:0"))
+	l := must.Get(link.TCP{}.Listen("127.0.0.1:0"))
 	var wg sync.WaitGroup
 	t.Cleanup(func() { _ = l.Close(); wg.Wait() })
 	wg.Go(func() {
@@ -66,7 +60,7 @@ type sponsor struct {
 
 func newSponsor(t *testing.T) *sponsor {
 	s, self := &sponsor{owner: newcomer("owner").Key}, newcomer("sponsor")
-	s.log.Store(must(circle.New(self.Key, self.Name, self.KEM, s.owner, nil)))
+	s.log.Store(must.Get(circle.New(self.Key, self.Name, self.KEM, s.owner, nil)))
 	var current atomic.Pointer[tls.Conn]
 	s.Key, s.Rand, s.Log = self.Key, rand.Reader, s.log.Load
 	s.Now = func() time.Time { return time.Now().Add(time.Duration(s.ahead.Load())) }
@@ -88,7 +82,7 @@ func newSponsor(t *testing.T) *sponsor {
 }
 
 func (s *sponsor) code() Code {
-	code := must(s.Open(bytes.Clone(s.owner)))
+	code := must.Get(s.Open(bytes.Clone(s.owner)))
 	code.Addrs = []string{s.addr}
 	return code
 }
@@ -107,7 +101,7 @@ func wantJoin(t *testing.T, n Newcomer, code Code, want error) {
 func TestCodeAdmitsOneOfManyAndForgetsTheOwnerKey(t *testing.T) {
 	s := newSponsor(t)
 	owner := bytes.Clone(s.owner)
-	code := must(s.Open(owner))
+	code := must.Get(s.Open(owner))
 	code.Addrs = []string{s.addr}
 	var wg sync.WaitGroup
 	var admitted atomic.Int32
@@ -158,8 +152,8 @@ func TestRefusalsLeaveTheLogAlone(t *testing.T) {
 func TestNewPhraseVoidsOpenInvites(t *testing.T) {
 	s := newSponsor(t)
 	code, next := s.code(), newcomer("next owner").Key
-	draft := must(s.Log().Phrase(org.KeyOf(next), circle.IDOf(s.Key), org.KeyOf(s.owner)))
-	s.log.Store(must(s.Log().Add(draft, next, s.Key, s.owner)))
+	draft := must.Get(s.Log().Phrase(org.KeyOf(next), circle.IDOf(s.Key), org.KeyOf(s.owner)))
+	s.log.Store(must.Get(s.Log().Add(draft, next, s.Key, s.owner)))
 	wantJoin(t, newcomer("n"), code, ErrVoid)
 }
 
@@ -177,8 +171,8 @@ func TestLostAdmissionIsRepeatedWithoutASecondRecord(t *testing.T) {
 	}
 
 	// A spent code does not bring its user back after an eviction.
-	draft := must(s.Log().Evict(circle.IDOf(n.Key), circle.IDOf(s.Key), org.KeyOf(s.owner)))
-	s.log.Store(must(s.Log().Add(draft, s.Key, s.owner)))
+	draft := must.Get(s.Log().Evict(circle.IDOf(n.Key), circle.IDOf(s.Key), org.KeyOf(s.owner)))
+	s.log.Store(must.Get(s.Log().Add(draft, s.Key, s.owner)))
 	wantJoin(t, n, code, ErrUsed)
 }
 
@@ -200,10 +194,10 @@ func TestRelayIsUsedWhenAnotherDeviceHasTheAddress(t *testing.T) {
 func TestProofIsWorthlessOnAnotherConnection(t *testing.T) {
 	s, n := newSponsor(t), newcomer("n")
 	code := s.code()
-	first, second := must(n.reach(t.Context(), code)), must(n.reach(t.Context(), code))
+	first, second := must.Get(n.reach(t.Context(), code)), must.Get(n.reach(t.Context(), code))
 	defer link.Reset(first)
 	defer link.Reset(second)
-	h := hello{Proof: proof(code.secret, must(binding(first))), Name: n.Name, KEM: n.KEM}
+	h := hello{Proof: proof(code.secret, must.Get(binding(first))), Name: n.Name, KEM: n.KEM}
 	var o offer
 	if err := ask(second, h, &o, &o.Refusal); !errors.Is(err, ErrUnknown) {
 		t.Errorf("on another connection: %v", err)
@@ -213,7 +207,7 @@ func TestProofIsWorthlessOnAnotherConnection(t *testing.T) {
 	}
 
 	// Nor does the owner key sign anything but the record that was offered.
-	draft := must(circle.ParseDraft(o.Draft))
+	draft := must.Get(circle.ParseDraft(o.Draft))
 	draft.Name = "changed"
 	var a admission
 	if err := errors.Join(draft.Sign(n.Key), ask(first, consent{Draft: draft.Marshal()}, &a, &a.Refusal)); err == nil || s.Log().Len() != 1 {
@@ -225,7 +219,7 @@ func TestNewcomerSignsOnlyItsOwnJoin(t *testing.T) {
 	s, n := newSponsor(t), newcomer("n")
 	code := s.code()
 	wantJoin(t, n, code, nil)
-	leave := must(s.Log().Leave(circle.IDOf(n.Key)))
+	leave := must.Get(s.Log().Leave(circle.IDOf(n.Key)))
 	if _, err := n.sign(offer{Draft: leave.Marshal()}, code); err == nil {
 		t.Error("signed its own leave")
 	}

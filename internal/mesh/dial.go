@@ -16,15 +16,6 @@ import (
 )
 
 const (
-	// A member that went missing lately is dialled every eagerPace, which bounds
-	// the time to reconnect after a heal. One that stays away is most likely
-	// switched off, and will dial us when it returns.
-	eagerPace = 3 * time.Second
-	eagerFor  = 10 * time.Minute
-	idlePace  = 30 * time.Second
-	// firstDelay starts the back-off after a failure that came quickly.
-	firstDelay = 100 * time.Millisecond
-
 	// connectTimeout is longer than eagerPace: rounds overlap, so that a slow
 	// link can finish one while a healed link gets a fresh one.
 	connectTimeout = 5 * time.Second

@@ -6,6 +6,17 @@ import (
 	"time"
 )
 
+const (
+	// A member that went missing lately is dialled every eagerPace, which bounds
+	// the time to reconnect after a heal. One that stays away is most likely
+	// switched off, and will dial us when it returns.
+	eagerPace = 3 * time.Second
+	eagerFor  = 10 * time.Minute
+	idlePace  = 30 * time.Second
+	// firstDelay starts the back-off after a failure that came quickly.
+	firstDelay = 100 * time.Millisecond
+)
+
 // A schedule says when a peer is dialled next.
 type schedule struct {
 	due     time.Time

@@ -8,28 +8,23 @@ import (
 	"errors"
 	"reflect"
 	"testing"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"lockbox/internal/must"
+)
 
 func key(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, 32)) }
 
 var (
 	root, adminKey, hubKey, stranger = key(1), key(2), key(3), key(4)
 
-	admin     = must(CertifyAdmin(root, "helpdesk", KeyOf(adminKey)))
-	hubs      = must(HubList{Org: "Example", Serial: 1, Hubs: []Hub{{"hub.example:7000", KeyOf(hubKey)}}}.Sign(root))
-	enrolment = must(Enrol(rand.Reader, admin, adminKey, "zoë", hubs))
+	admin     = must.Get(CertifyAdmin(root, "helpdesk", KeyOf(adminKey)))
+	hubs      = must.Get(HubList{Org: "Example", Serial: 1, Hubs: []Hub{{"hub.example:7000", KeyOf(hubKey)}}}.Sign(root))
+	enrolment = must.Get(Enrol(rand.Reader, admin, adminKey, "zoë", hubs))
 )
 
 func TestEnrolmentSurvivesMail(t *testing.T) {
 	mailed := append([]byte("Your file:\r\n"), bytes.ReplaceAll(enrolment.Marshal(), []byte("\n"), []byte("\r\n"))...)
-	if got := must(ParseEnrolment(mailed)); !reflect.DeepEqual(got, enrolment) {
+	if got := must.Get(ParseEnrolment(mailed)); !reflect.DeepEqual(got, enrolment) {
 		t.Fatalf("got %+v", got)
 	}
 }
@@ -55,7 +50,7 @@ func TestOnlyTheRightKeysIssue(t *testing.T) {
 		"a stranger makes an admin":   {stranger, Cert{Role: Admin}},
 		"a user enrols a user":        {enrolment.Key, Cert{Role: User, Issuer: user}},
 		"a stranger claims an issuer": {stranger, Cert{Role: User, Issuer: admin}},
-		"a foreign admin enrols":      {stranger, Cert{Role: User, Issuer: must(CertifyAdmin(stranger, "x", KeyOf(stranger)))}},
+		"a foreign admin enrols":      {stranger, Cert{Role: User, Issuer: must.Get(CertifyAdmin(stranger, "x", KeyOf(stranger)))}},
 	} {
 		c.cert.Name, c.cert.Root = "x", KeyOf(root)
 		if _, err := issue(c.signer, &c.cert); err == nil {
@@ -69,11 +64,11 @@ func TestHubListRevokes(t *testing.T) {
 		t.Error("the first list misjudges its keys")
 	}
 	draft := HubList{Org: "Example", Serial: 2, Revoked: []Key{admin.Key}}
-	next := must(draft.Sign(root))
+	next := must.Get(draft.Sign(root))
 	if next.IsAdmin(admin) || next.IsHub(KeyOf(hubKey)) {
 		t.Error("revoked keys still count")
 	}
-	if !next.Replaces(hubs) || hubs.Replaces(next) || must(draft.Sign(stranger)).Replaces(hubs) {
+	if !next.Replaces(hubs) || hubs.Replaces(next) || must.Get(draft.Sign(stranger)).Replaces(hubs) {
 		t.Error("only a later list from the same root replaces one")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 )
 
 // fill imports small files as the files package does.
@@ -18,13 +19,13 @@ func (n *node) fill(count int) {
 	const batch = 250
 	for from := 0; from < count; from += batch {
 		lease, writes := n.Lease(lane.Bulk), make([]folder.Write, batch)
-		must(0, lease.Batch(func(s content.Store) (err error) {
+		must.Get(0, lease.Batch(func(s content.Store) (err error) {
 			for i := 0; i < batch && err == nil; i++ {
 				writes[i].Content, writes[i].Key, err = n.w.codec.Write(s, bytes.NewReader(random(100)))
 			}
 			return err
 		}))
-		must(n.Change(lane.Bulk, func(t *folder.Tree) (drafts []folder.Draft, err error) {
+		must.Get(n.Change(lane.Bulk, func(t *folder.Tree) (drafts []folder.Draft, err error) {
 			plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
 			for i := 0; i < batch && err == nil; i++ {
 				err = plan.Put(fmt.Sprintf("d%d/file%d", from/1000, from+i), writes[i])

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 	"lockbox/internal/protocol"
 	"lockbox/internal/store"
 )
@@ -43,11 +44,11 @@ func FuzzStoreFiles(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		w, n := newWorld(t, "a")
 		n[0].put("file", []byte("text"))
-		must(0, n[0].Close())
+		must.Get(0, n[0].Close())
 		record := store.AppendRecord(nil, store.Kind(kind), func(b []byte) []byte { return append(b, payload...) })
 		index := store.IndexDir(n[0].cfg.Tenure)
 		for _, name := range []string{index + "/holders", index + "/00000009.seg", "store/chunks/00000009.pack", "store/chunks/00000009.idx"} {
-			must(0, os.WriteFile(filepath.Join(n[0].home, name), record, 0o600))
+			must.Get(0, os.WriteFile(filepath.Join(n[0].home, name), record, 0o600))
 		}
 		r, err := Open(n[0].cfg)
 		if err != nil {

@@ -11,12 +11,13 @@ import (
 
 	"lockbox/internal/envelope"
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 	"lockbox/internal/protocol"
 )
 
 func (n *node) wantWrappedForMembers() {
 	n.w.t.Helper()
-	must(0, Scan(n.cfg.Disk, func(s StoredEnvelope) {
+	must.Get(0, Scan(n.cfg.Disk, func(s StoredEnvelope) {
 		if !s.Table.Matches(n.Log()) || len(s.Envelope.Wraps) != len(s.Table.Recipients)*envelope.WrapSize {
 			n.w.t.Fatalf("%s has an envelope for %d recipients in epoch %s", s.File, len(s.Table.Recipients), s.Table.Epoch)
 		}
@@ -33,7 +34,7 @@ func TestStalePushIsRefusedThenSentAgain(t *testing.T) {
 	n[0].evict(n[2])
 	// The push crosses the news of the eviction.
 	ends := w.between(n[0], n[1]).ends
-	must(0, ends[1].Receive(lane.Urgent, ends[0].Next(lane.Urgent, nil)))
+	must.Get(0, ends[1].Receive(lane.Urgent, ends[0].Next(lane.Urgent, nil)))
 	if s := n[0].Status(); s.Refused != 1 || s.Files != 0 {
 		t.Fatalf("status %+v, want one refusal and no file", s)
 	}
@@ -84,8 +85,8 @@ func TestRewrapLeavesNoOldWrapAndTouchesNoBody(t *testing.T) {
 	}
 	w.run(time.Second)
 	var old [][]byte
-	must(0, Scan(n[1].cfg.Disk, func(s StoredEnvelope) { old = append(old, slices.Clone(s.Envelope.Wraps[12:44])) }))
-	bodies := must(os.ReadFile(n[1].storeFiles("chunks/*.pack")[0]))
+	must.Get(0, Scan(n[1].cfg.Disk, func(s StoredEnvelope) { old = append(old, slices.Clone(s.Envelope.Wraps[12:44])) }))
+	bodies := must.Get(os.ReadFile(n[1].storeFiles("chunks/*.pack")[0]))
 	before := n[1].Status().BytesReceived
 
 	w.isolate(n[2])
@@ -94,7 +95,7 @@ func TestRewrapLeavesNoOldWrapAndTouchesNoBody(t *testing.T) {
 	n[0].wantWrappedForMembers()
 	n[1].wantWrappedForMembers()
 	for _, name := range n[1].storeFiles("*/*") {
-		data := must(os.ReadFile(name))
+		data := must.Get(os.ReadFile(name))
 		for i := 0; i < len(old); i += 50 {
 			if bytes.Contains(data, old[i]) {
 				t.Fatalf("%s still has an old wrap", name)
@@ -104,7 +105,7 @@ func TestRewrapLeavesNoOldWrapAndTouchesNoBody(t *testing.T) {
 	if s := n[1].Status(); s.StaleEnvelopes != 0 || s.Files != 2000 || s.BytesReceived-before > 5000 {
 		t.Errorf("status %+v, having received %d bytes before", s, before)
 	}
-	if !bytes.Equal(bodies, must(os.ReadFile(n[1].storeFiles("chunks/*.pack")[0]))) {
+	if !bytes.Equal(bodies, must.Get(os.ReadFile(n[1].storeFiles("chunks/*.pack")[0]))) {
 		t.Error("a pack changed")
 	}
 }
@@ -116,9 +117,9 @@ func TestWrapsMustMatchTheMembers(t *testing.T) {
 	n[0].evict(n[2])
 	w.run(time.Second)
 	w.between(n[0], n[1]).frozen = true
-	o := must(n[1].journal.read(n[1].put("file", nil).entries[0]))
+	o := must.Get(n[1].journal.read(n[1].put("file", nil).entries[0]))
 
-	current, stale := must(envelope.NewWrapper(n[1].Log(), n[1].cfg.Sign)), must(envelope.NewWrapper(oldLog, n[1].cfg.Sign))
+	current, stale := must.Get(envelope.NewWrapper(n[1].Log(), n[1].cfg.Sign)), must.Get(envelope.NewWrapper(oldLog, n[1].cfg.Sign))
 	for name, c := range map[string]struct {
 		wrapper *envelope.Wrapper
 		spoil   func(*envelope.Envelope)
@@ -128,7 +129,7 @@ func TestWrapsMustMatchTheMembers(t *testing.T) {
 		"wraps that do not open":   {current, func(e *envelope.Envelope) { clear(e.Wraps) }},
 		"a wrong signature":        {current, func(e *envelope.Envelope) { e.Proof = make([]byte, len(e.Proof)) }},
 	} {
-		e := must(n[1].wrap(c.wrapper, o, EnvelopeSent, n[0].self))
+		e := must.Get(n[1].wrap(c.wrapper, o, EnvelopeSent, n[0].self))
 		c.spoil(&e)
 		frame := protocol.AppendEnvelope(protocol.AppendTable(protocol.BeginData(nil, n[0].Log().Epoch()), c.wrapper.Signed), e)
 		s := n[0].Connect(n[1].self, new(pipe))

@@ -15,13 +15,14 @@ import (
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 	"lockbox/internal/protocol"
 )
 
 // forge pushes versions that n signs but no honest device would make. One with
 // no Meta goes as a stub, and one with no place gets a new line.
 func (n *node) forge(to *node, chunks [][]byte, versions ...folder.Version) (err error) {
-	wrapper := must(envelope.NewWrapper(n.Log(), n.cfg.Sign))
+	wrapper := must.Get(envelope.NewWrapper(n.Log(), n.cfg.Sign))
 	s := to.Connect(n.self, new(pipe))
 	defer s.Close()
 	to.HubAnswered(true)
@@ -32,16 +33,16 @@ func (n *node) forge(to *node, chunks [][]byte, versions ...folder.Version) (err
 	}
 	for _, chunk := range chunks {
 		send(func(b []byte) []byte {
-			return must(protocol.AppendChunk(b, func(b []byte) ([]byte, error) { return append(b, chunk...), nil }))
+			return must.Get(protocol.AppendChunk(b, func(b []byte) ([]byte, error) { return append(b, chunk...), nil }))
 		})
 	}
 	for _, v := range versions {
 		if v.Author = unique.Make(n.self); v.Place.N == 0 {
 			v.Place = folder.Place{Line: folder.NewLine(n.self, v.Run, [8]byte(random(8))), N: 1}
 		}
-		e := []envelope.Envelope{must(envelope.Seal(n.cfg.Circle, &v, content.Key{1}, rand.Reader))}
+		e := []envelope.Envelope{must.Get(envelope.Seal(n.cfg.Circle, &v, content.Key{1}, rand.Reader))}
 		envelope.Sign(n.cfg.Sign, []folder.VersionID{v.ID}, e)
-		if e[0].Wraps = must(wrapper.Wrap(v.ID, content.Key{1}, rand.Reader)); v.Kind == folder.Stub {
+		if e[0].Wraps = must.Get(wrapper.Wrap(v.ID, content.Key{1}, rand.Reader)); v.Kind == folder.Stub {
 			e[0] = e[0].Stub()
 		}
 		send(func(b []byte) []byte { return protocol.AppendEnvelope(b, e[0]) })
@@ -175,8 +176,8 @@ func TestEvictionDoesNotQueueBehindAStrangersRecords(t *testing.T) {
 func TestLogAlteredOnDiskAdmitsNobody(t *testing.T) {
 	w, n := newWorld(t, "a")
 	a, intruder := n[0], circle.IDOf(newKey())
-	unsigned := must(a.Log().Join(intruder, "intruder", a.cfg.KEM[0].PublicKey().Bytes(), a.self, w.ownerKey()))
-	altered := must(a.Log().Restore([][]byte{unsigned.Marshal()})).Marshal()
+	unsigned := must.Get(a.Log().Join(intruder, "intruder", a.cfg.KEM[0].PublicKey().Bytes(), a.self, w.ownerKey()))
+	altered := must.Get(a.Log().Restore([][]byte{unsigned.Marshal()})).Marshal()
 	a.restart(func() {
 		if err := disk.WriteFile(a.cfg.Disk, logName, altered); err != nil {
 			t.Fatal(err)

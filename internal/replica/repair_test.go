@@ -6,16 +6,18 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"lockbox/internal/must"
 )
 
 // flip changes a bit in the middle of the first copy of part in the store.
 func (n *node) flip(pattern string, part []byte) {
 	for _, name := range n.storeFiles(pattern) {
-		data := must(os.ReadFile(name))
+		data := must.Get(os.ReadFile(name))
 		if i := bytes.Index(data, part); i >= 0 {
-			f := must(os.OpenFile(name, os.O_WRONLY, 0))
-			must(f.WriteAt([]byte{data[i+len(part)/2] ^ 1}, int64(i+len(part)/2)))
-			must(0, f.Close())
+			f := must.Get(os.OpenFile(name, os.O_WRONLY, 0))
+			must.Get(f.WriteAt([]byte{data[i+len(part)/2] ^ 1}, int64(i+len(part)/2)))
+			must.Get(0, f.Close())
 			return
 		}
 	}
@@ -23,7 +25,7 @@ func (n *node) flip(pattern string, part []byte) {
 }
 
 func (n *node) storedBody(receipt *Receipt) []byte {
-	return must(n.journal.read(receipt.entries[0])).envelope.Body
+	return must.Get(n.journal.read(receipt.entries[0])).envelope.Body
 }
 
 func TestDamagedChunkIsNamedThenRepaired(t *testing.T) {
@@ -32,7 +34,7 @@ func TestDamagedChunkIsNamedThenRepaired(t *testing.T) {
 	id := n[0].put("file", data).Versions[0].Content.ID
 	n[0].put("other", other)
 	w.run(time.Second)
-	n[0].flip("chunks/*.pack", must(n[0].appendChunk(nil, id)))
+	n[0].flip("chunks/*.pack", must.Get(n[0].appendChunk(nil, id)))
 	if _, err := n[0].read("file"); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("a read gave %v", err)
 	}
@@ -68,7 +70,7 @@ func TestEnvelopeDamagedWhileRunningIsFetchedAgain(t *testing.T) {
 	receipt := n[0].put("file", []byte("text"))
 	w.run(time.Second)
 	n[0].flip("index-*/*.seg", n[0].storedBody(receipt))
-	must(0, n[0].scrub())
+	must.Get(0, n[0].scrub())
 	n[0].wantLevel(n[0].ReceiptFor(receipt.Versions...), Saved, false)
 	w.settle()
 	w.connectAll()
@@ -86,10 +88,10 @@ func TestSaveCutShortByACrashLeavesThePreviousVersion(t *testing.T) {
 	n[0].put("file", []byte("old"))
 	w.settle()
 	pack := n[0].storeFiles("chunks/*.pack")[0]
-	durable := must(os.Stat(pack)).Size()
+	durable := must.Get(os.Stat(pack)).Size()
 	n[0].put("file", []byte("new"))
 	n[0].store.Close()
-	must(0, os.Truncate(pack, durable))
+	must.Get(0, os.Truncate(pack, durable))
 	n[0].open()
 	w.run(time.Second)
 	n[0].wantFile("file", []byte("old"))

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 )
 
 // interlude is an empty reader that does something when it is reached.
@@ -32,7 +33,7 @@ func (n *node) stream(path string, data []byte, halfway func()) *Receipt {
 	if err != nil {
 		n.w.t.Fatal(err)
 	}
-	return must(n.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
+	return must.Get(n.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
 		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
 		err := plan.Put(path, w)
 		return plan.Drafts, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 )
 
 func TestSaveOfAnySizeReachesEveryoneOnce(t *testing.T) {
@@ -37,11 +38,11 @@ func TestSyncedWaitsForThePeersCommit(t *testing.T) {
 	for range 3 {
 		for i := range ends {
 			if frame := ends[i].Next(lane.Urgent, nil); frame != nil {
-				must(0, ends[1-i].Receive(lane.Urgent, frame))
+				must.Get(0, ends[1-i].Receive(lane.Urgent, frame))
 			}
 		}
 	}
-	n[1].wantFile("file", must(n[0].read("file")))
+	n[1].wantFile("file", must.Get(n[0].read("file")))
 	n[0].wantLevel(receipt, Synced, false)
 	w.settle()
 	n[0].wantLevel(receipt, Synced, true)
@@ -60,7 +61,7 @@ func TestFrozenPeerDelaysNothing(t *testing.T) {
 		n[0].wantLevel(hedged, All, false)
 		// The other peer passes both on.
 		w.run(time.Second)
-		n[frozen].wantFile("hedged", must(n[0].read("hedged")))
+		n[frozen].wantFile("hedged", must.Get(n[0].read("hedged")))
 	}
 }
 
@@ -124,7 +125,7 @@ func TestEmptiedStoreRefillsAndCountsAsNoCopy(t *testing.T) {
 		n[0].put("small", small)
 		n[0].put("large", large)
 		w.run(time.Second)
-		n[1].restart(func() { must(0, os.RemoveAll(filepath.Join(n[1].home, erased))) })
+		n[1].restart(func() { must.Get(0, os.RemoveAll(filepath.Join(n[1].home, erased))) })
 		w.run(time.Second)
 		if _, err := n[1].read("small"); !errors.Is(err, ErrCatchingUp) || n[1].Status().State != "catching-up" {
 			t.Fatalf("without %s, a read gave %v in state %s", erased, err, n[1].Status().State)
@@ -210,7 +211,7 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 		node.wantFile("file", data)
 		var size int64
 		for _, name := range node.storeFiles("*/*") {
-			size += must(os.Stat(name)).Size()
+			size += must.Get(os.Stat(name)).Size()
 		}
 		if len(node.catalog.entries) > 600 || size > 30<<20 {
 			t.Errorf("%d versions and %d bytes are kept", len(node.catalog.entries), size)
@@ -219,5 +220,5 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 }
 
 func (n *node) storeFiles(pattern string) []string {
-	return must(filepath.Glob(filepath.Join(n.home, "store", pattern)))
+	return must.Get(filepath.Glob(filepath.Join(n.home, "store", pattern)))
 }

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/disk"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 )
 
 // world runs replicas on real directories, with a fake clock, and moves their
@@ -53,13 +54,6 @@ type pipe struct {
 func (*pipe) Wake(lane.Lane) {}
 func (p *pipe) Reset()       { p.reset = true }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newKey() ed25519.PrivateKey {
 	_, key, _ := ed25519.GenerateKey(nil)
 	return key
@@ -73,11 +67,11 @@ func newWorld(t testing.TB, names ...string) (*world, []*node) {
 		n := w.newNode()
 		kem := n.cfg.KEM[0].PublicKey().Bytes()
 		if log == nil {
-			log = must(circle.New(n.cfg.Sign, name, kem, w.owner, nil))
+			log = must.Get(circle.New(n.cfg.Sign, name, kem, w.owner, nil))
 			continue
 		}
 		first := w.nodes[0].cfg.Sign
-		log = must(log.Add(must(log.Join(circle.IDOf(n.cfg.Sign), name, kem, circle.IDOf(first), w.ownerKey())), n.cfg.Sign, first, w.owner))
+		log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), name, kem, circle.IDOf(first), w.ownerKey())), n.cfg.Sign, first, w.owner))
 	}
 	for _, n := range w.nodes {
 		n.cfg.Circle = log.ID()
@@ -95,7 +89,7 @@ func (w *world) ownerKey() [32]byte { return circle.IDOf(w.owner) }
 func (w *world) newNode() *node {
 	n := &node{w: w, home: w.t.TempDir(), events: map[EventKind]int{}}
 	n.cfg = Config{
-		Disk: disk.Dir(n.home), Sign: newKey(), KEM: []hpke.PrivateKey{must(hpke.MLKEM768X25519().GenerateKey())},
+		Disk: disk.Dir(n.home), Sign: newKey(), KEM: []hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())},
 		Now: func() time.Time { return w.now }, Rand: rand.Reader,
 		Wake: func(job Job) {
 			n.mu.Lock()
@@ -109,7 +103,7 @@ func (w *world) newNode() *node {
 	return n
 }
 
-func (n *node) open() { n.Replica = must(Open(n.cfg)) }
+func (n *node) open() { n.Replica = must.Get(Open(n.cfg)) }
 
 // restart closes the device, lets meddle at its home, and opens it unconnected.
 func (n *node) restart(meddle func()) {
@@ -200,7 +194,7 @@ func (w *world) run(d time.Duration) {
 
 func (n *node) evict(target *node) {
 	log := n.Log()
-	d := must(log.Evict(target.self, n.self, n.w.ownerKey()))
+	d := must.Get(log.Evict(target.self, n.self, n.w.ownerKey()))
 	if err := d.Sign(n.cfg.Sign, n.w.owner); err != nil {
 		n.w.t.Fatal(err)
 	}
@@ -229,7 +223,7 @@ func (n *node) tryPut(path string, data []byte) (*Receipt, error) {
 	})
 }
 
-func (n *node) put(path string, data []byte) *Receipt { return must(n.tryPut(path, data)) }
+func (n *node) put(path string, data []byte) *Receipt { return must.Get(n.tryPut(path, data)) }
 
 func (n *node) read(path string) (data []byte, err error) {
 	var e folder.Entry

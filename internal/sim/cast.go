@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/must"
 	"lockbox/internal/org"
 )
 
@@ -34,15 +35,15 @@ var sharedCast = sync.OnceValue(func() *cast {
 	key := func(n int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(seed(n)) }
 	c := &cast{owners: [2]ed25519.PrivateKey{key(100), key(101)}, admin: key(102), logs: map[bool][maxFounders + 1]*circle.Log{}}
 	for i := range maxIdentities {
-		c.keys[i], c.kems[i] = key(i), must(hpke.MLKEM768X25519().NewPrivateKey(seed(50+i)))
+		c.keys[i], c.kems[i] = key(i), must.Get(hpke.MLKEM768X25519().NewPrivateKey(seed(50+i)))
 	}
-	c.cert = must(org.CertifyAdmin(key(103), "admin", org.KeyOf(c.admin)))
-	for _, enrolment := range []*org.Enrolment{nil, must(org.Enrol(rand.NewChaCha8([32]byte{}), c.cert, c.admin, "user", nil))} {
+	c.cert = must.Get(org.CertifyAdmin(key(103), "admin", org.KeyOf(c.admin)))
+	for _, enrolment := range []*org.Enrolment{nil, must.Get(org.Enrol(rand.NewChaCha8([32]byte{}), c.cert, c.admin, "user", nil))} {
 		var logs [maxFounders + 1]*circle.Log
-		logs[1] = must(circle.New(c.keys[0], "d0", c.kems[0].PublicKey().Bytes(), c.owners[0], enrolment))
+		logs[1] = must.Get(circle.New(c.keys[0], "d0", c.kems[0].PublicKey().Bytes(), c.owners[0], enrolment))
 		for i := 1; i < maxFounders; i++ {
-			join := must(logs[i].Join(circle.IDOf(c.keys[i]), fmt.Sprint("d", i), c.kems[i].PublicKey().Bytes(), circle.IDOf(c.keys[0]), org.KeyOf(c.owners[0])))
-			logs[i+1] = must(logs[i].Add(join, c.keys[i], c.keys[0], c.owners[0]))
+			join := must.Get(logs[i].Join(circle.IDOf(c.keys[i]), fmt.Sprint("d", i), c.kems[i].PublicKey().Bytes(), circle.IDOf(c.keys[0]), org.KeyOf(c.owners[0])))
+			logs[i+1] = must.Get(logs[i].Add(join, c.keys[i], c.keys[0], c.owners[0]))
 		}
 		c.logs[enrolment != nil] = logs
 	}

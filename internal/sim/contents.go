@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
+	"lockbox/internal/must"
 	"lockbox/internal/replica"
 )
 
@@ -60,7 +61,7 @@ func (s *staging) flush(ref content.Ref) error {
 		return nil
 	}
 	if ref.Level > 0 {
-		for _, child := range must(content.Children(ref, bytes.Clone(sealed))) {
+		for _, child := range must.Get(content.Children(ref, bytes.Clone(sealed))) {
 			if err := s.flush(child); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 	"lockbox/internal/replica"
 )
 
@@ -143,7 +144,7 @@ func checkStatus(d *device, alone bool) *problem {
 }
 
 func (d *device) listing() (entries []folder.Entry) {
-	must(0, d.proc.replica.View(func(t *folder.Tree) { entries = list(t, "") }))
+	must.Get(0, d.proc.replica.View(func(t *folder.Tree) { entries = list(t, "") }))
 	return entries
 }
 
@@ -169,7 +170,7 @@ func (w *world) checkStore(d *device, final []folder.Entry) (p *problem) {
 	}
 	// Only what is synced counts: a power cut must not bring old wraps back.
 	synced, wrapped := d.disk.Synced(), map[folder.VersionID]bool{}
-	must(0, replica.Scan(synced.Mount(), func(s replica.StoredEnvelope) {
+	must.Get(0, replica.Scan(synced.Mount(), func(s replica.StoredEnvelope) {
 		if wrapped[s.Header.ID] = true; !wrappedForMembers(s.Envelope, s.Table, d.seen) {
 			p = problemf(Rewrapped, "%v keeps %.6s under an old epoch in %s", d, s.Header.ID, s.File)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/must"
 	"lockbox/internal/org"
 	"lockbox/internal/replica"
 	"lockbox/internal/sim/simdisk"
@@ -38,9 +39,9 @@ func (w *world) found() {
 		d := w.addDevice()
 		d.key, d.kems = w.newIdentity()
 		if i == 0 {
-			must(0, replica.Create(d.disk.Mount(), d.tenure, log))
+			must.Get(0, replica.Create(d.disk.Mount(), d.tenure, log))
 		} else {
-			must(0, replica.WriteLog(d.disk.Mount(), log))
+			must.Get(0, replica.WriteLog(d.disk.Mount(), log))
 		}
 		d.backup = d.disk.Synced()
 	}
@@ -73,7 +74,7 @@ func (w *world) ownerOf(log *circle.Log) ed25519.PrivateKey {
 }
 
 func signed(d *circle.Draft, keys ...ed25519.PrivateKey) [][]byte {
-	must(0, d.Sign(keys...))
+	must.Get(0, d.Sign(keys...))
 	return [][]byte{d.Marshal()}
 }
 
@@ -110,7 +111,7 @@ func (w *world) rejoin() {
 // admit does what an invite does. It makes a new device if d is nil.
 func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.PrivateKey) {
 	owner := w.ownerOf(sponsor.seen)
-	draft := must(sponsor.seen.Join(circle.IDOf(key), "d"+circle.IDOf(key).String()[:4], kems[0].PublicKey().Bytes(), sponsor.id(), org.KeyOf(owner)))
+	draft := must.Get(sponsor.seen.Join(circle.IDOf(key), "d"+circle.IDOf(key).String()[:4], kems[0].PublicKey().Bytes(), sponsor.id(), org.KeyOf(owner)))
 	sponsor.proc.merge(signed(draft, key, sponsor.key, owner), func() {
 		what := "rejoin"
 		if d == nil {
@@ -122,7 +123,7 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 		d.key, d.kems, d.side, d.stolen, d.seen = key, kems, sponsor.side, nil, nil
 		d.tenure[0]++
 		d.lostAt, d.disk.Full, d.disk.Before = w.ledger.tick(), 0, nil
-		must(0, replica.WriteLog(d.disk.Mount(), sponsor.seen))
+		must.Get(0, replica.WriteLog(d.disk.Mount(), sponsor.seen))
 		w.start(d)
 		w.rewire()
 	})
@@ -151,7 +152,7 @@ func (w *world) evict() {
 
 func (w *world) evictBy(by *device, target circle.DeviceID) circle.RecordID {
 	owner := w.ownerOf(by.seen)
-	draft := must(by.seen.Evict(target, by.id(), org.KeyOf(owner)))
+	draft := must.Get(by.seen.Evict(target, by.id(), org.KeyOf(owner)))
 	by.proc.merge(signed(draft, by.key, owner), func() {
 		if !by.seen.Has(draft.ID()) {
 			w.fail(Sealed, "%v said that it had seen an eviction before it had", by)
@@ -165,8 +166,8 @@ func (w *world) adminEvict() {
 		w.evict()
 	} else if d := w.target(w.hub.log, nil); d != nil {
 		w.note(d, "admin evict")
-		draft := must(w.hub.log.AdminEvict(d.id(), w.cert))
-		w.setHubLog(must(w.hub.log.Add(draft, w.admin)))
+		draft := must.Get(w.hub.log.AdminEvict(d.id(), w.cert))
+		w.setHubLog(must.Get(w.hub.log.Add(draft, w.admin)))
 		w.maybeStolen(d, draft.ID())
 	}
 }
@@ -174,7 +175,7 @@ func (w *world) adminEvict() {
 func (w *world) leave() {
 	if d := w.any(func(d *device) bool { return d.honest() && d != w.anchor }); d != nil {
 		w.note(d, "leave")
-		d.proc.merge(signed(must(d.seen.Leave(d.id())), d.key), nil)
+		d.proc.merge(signed(must.Get(d.seen.Leave(d.id())), d.key), nil)
 	}
 }
 
@@ -183,7 +184,7 @@ func (w *world) replacePhrase() {
 	if d := w.anchor; d.working() && !w.newPhrase {
 		w.note(d, "new phrase")
 		w.newPhrase = true
-		draft := must(d.seen.Phrase(org.KeyOf(w.owners[1]), d.id(), org.KeyOf(w.owners[0])))
+		draft := must.Get(d.seen.Phrase(org.KeyOf(w.owners[1]), d.id(), org.KeyOf(w.owners[0])))
 		d.proc.merge(signed(draft, w.owners[1], d.key, w.owners[0]), nil)
 	}
 }

@@ -85,11 +85,3 @@ func Run(s Schedule, trace io.Writer) Result {
 	}()
 	return Result{w.failure, w.digest, w.diskChanges, w.counts}
 }
-
-// must is for steps of the simulator itself that cannot fail.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/must"
 	"lockbox/internal/org"
 	"lockbox/internal/protocol"
 )
@@ -52,7 +53,7 @@ func (w *world) thiefSigns() {
 		w.note(d, "thief admits")
 		key, kems := w.newIdentity()
 		owner := w.ownerOf(d.seen)
-		draft := must(d.seen.Join(circle.IDOf(key), "accomplice", kems[0].PublicKey().Bytes(), d.id(), org.KeyOf(owner)))
+		draft := must.Get(d.seen.Join(circle.IDOf(key), "accomplice", kems[0].PublicKey().Bytes(), d.id(), org.KeyOf(owner)))
 		w.watch.accomplices = append(w.watch.accomplices, accomplice{circle.IDOf(key), d.stolen.eviction})
 		d.proc.merge(signed(draft, key, d.key, owner), nil)
 	case choice == 4:
@@ -62,6 +63,6 @@ func (w *world) thiefSigns() {
 		}
 	default:
 		w.note(d, "thief leaves")
-		d.proc.merge(signed(must(d.seen.Leave(d.id())), d.key), nil)
+		d.proc.merge(signed(must.Get(d.seen.Leave(d.id())), d.key), nil)
 	}
 }

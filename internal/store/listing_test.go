@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
+	"lockbox/internal/must"
 )
 
 // flakyDisk fails one sync when told to.
@@ -25,7 +26,7 @@ func (d *flakyDisk) Sync(files ...disk.File) error {
 func TestListingWaitsForMovedChunks(t *testing.T) {
 	home := t.TempDir()
 	flaky := &flakyDisk{FS: disk.Dir(home)}
-	s := must(Open(flaky, [8]byte{}, func() {}))
+	s := must.Get(Open(flaky, [8]byte{}, func() {}))
 	defer s.Close()
 	kept := putChunks(s, 40, nil)[:4]
 	s.Chunks.FinishPacks()

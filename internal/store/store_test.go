@@ -13,34 +13,28 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
 	"lockbox/internal/lane"
+	"lockbox/internal/must"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func open(t *testing.T, home string) *Store {
-	s := must(Open(disk.Dir(home), [8]byte{}, func() {}))
+	s := must.Get(Open(disk.Dir(home), [8]byte{}, func() {}))
 	t.Cleanup(s.Close)
 	return s
 }
 
 func put(s *Store, l lane.Lane, chunk []byte, hold *Hold) {
 	b := s.Chunks.Batch(l, hold)
-	must(0, errors.Join(b.Add(content.HashChunk(chunk), chunk), b.Finish()))
+	must.Get(0, errors.Join(b.Add(content.HashChunk(chunk), chunk), b.Finish()))
 }
 
 func putChunks(s *Store, n int, hold *Hold) (chunks [][]byte) {
 	for i := range n {
 		chunk := make([]byte, 20<<10)
-		must(rand.Read(chunk))
+		must.Get(rand.Read(chunk))
 		put(s, lane.Lane(i%2), chunk, hold)
 		chunks = append(chunks, chunk)
 	}
-	must(0, s.Commit(lane.Bulk))
+	must.Get(0, s.Commit(lane.Bulk))
 	return chunks
 }
 
@@ -57,8 +51,8 @@ func readable(s *Store, chunks [][]byte) (n int) {
 }
 
 func packBytes(home string) (n int64) {
-	for _, name := range must(filepath.Glob(home + "/store/chunks/*.pack")) {
-		n += must(os.Stat(name)).Size()
+	for _, name := range must.Get(filepath.Glob(home + "/store/chunks/*.pack")) {
+		n += must.Get(os.Stat(name)).Size()
 	}
 	return n
 }
@@ -69,11 +63,11 @@ func TestOneBadByteCostsOneChunk(t *testing.T) {
 			home := t.TempDir()
 			s := open(t, home)
 			chunks := putChunks(s, 40, nil)
-			must(0, s.Chunks.WriteListings(listed))
+			must.Get(0, s.Chunks.WriteListings(listed))
 			name := home + "/store/chunks/00000001.pack"
-			data := must(os.ReadFile(name))
+			data := must.Get(os.ReadFile(name))
 			data[off] ^= 0x40
-			must(0, os.WriteFile(name, data, 0o600))
+			must.Get(0, os.WriteFile(name, data, 0o600))
 			if n := readable(open(t, home), chunks); n != 39 {
 				t.Errorf("listed %v, byte %d: %d of 40 chunks are readable", listed, off, n)
 			}
@@ -95,7 +89,7 @@ func TestCollectionKeepsWhatIsMarkedOrHeld(t *testing.T) {
 		s.Chunks.Has(content.HashChunk(chunk))
 	}
 	late := putChunks(s, 2, nil)
-	must(0, collection.Sweep())
+	must.Get(0, collection.Sweep())
 
 	kept := slices.Concat(chunks[:10], held, late)
 	for _, s := range []*Store{s, open(t, home)} {
@@ -112,7 +106,7 @@ func TestCommitFailsOnceTheDiskHasVanished(t *testing.T) {
 	home := t.TempDir()
 	s := open(t, home)
 	putChunks(s, 2, nil)
-	must(0, os.RemoveAll(home+"/store"))
+	must.Get(0, os.RemoveAll(home+"/store"))
 	put(s, lane.Urgent, []byte("chunk"), nil)
 	if err := s.Commit(lane.Urgent); err == nil || s.Commit(lane.Urgent) == nil {
 		t.Errorf("a commit succeeded; the first gave %v", err)
@@ -121,9 +115,9 @@ func TestCommitFailsOnceTheDiskHasVanished(t *testing.T) {
 
 func TestNewerStoreIsRefusedAndLeftAlone(t *testing.T) {
 	home := t.TempDir()
-	must(0, errors.Join(os.Mkdir(home+"/store", 0o700), os.WriteFile(home+"/store/format-2", nil, 0o600)))
+	must.Get(0, errors.Join(os.Mkdir(home+"/store", 0o700), os.WriteFile(home+"/store/format-2", nil, 0o600)))
 	_, err := Open(disk.Dir(home), [8]byte{}, nil)
-	if names := must(os.ReadDir(home + "/store")); err == nil || !strings.Contains(err.Error(), "newer") || len(names) != 1 {
+	if names := must.Get(os.ReadDir(home + "/store")); err == nil || !strings.Contains(err.Error(), "newer") || len(names) != 1 {
 		t.Errorf("got %v, and the store has %v", err, names)
 	}
 }

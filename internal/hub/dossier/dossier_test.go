@@ -11,15 +11,9 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/hubtest"
+	"lockbox/internal/must"
 	"lockbox/internal/org"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // history is a circle of a, b and lost, in which lost is evicted and late then joins.
 type history struct {
@@ -30,23 +24,23 @@ type history struct {
 
 func newHistory(t *testing.T) (h history) {
 	root := org.NewKey()
-	cert := must(org.CertifyAdmin(root, "admin", org.KeyOf(root)))
-	enrolment := must(org.Enrol(rand.Reader, cert, root, "ann", must(org.HubList{Org: "Example"}.Sign(root))))
-	h.root, h.a = org.KeyOf(root), must(hubtest.Found("a", enrolment.Marshal()))
-	h.b, h.lost = must(h.a.Admit("b")), must(h.a.Admit("lost"))
-	draft := must(h.a.Log().AdminEvict(h.lost.ID, cert))
+	cert := must.Get(org.CertifyAdmin(root, "admin", org.KeyOf(root)))
+	enrolment := must.Get(org.Enrol(rand.Reader, cert, root, "ann", must.Get(org.HubList{Org: "Example"}.Sign(root))))
+	h.root, h.a = org.KeyOf(root), must.Get(hubtest.Found("a", enrolment.Marshal()))
+	h.b, h.lost = must.Get(h.a.Admit("b")), must.Get(h.a.Admit("lost"))
+	draft := must.Get(h.a.Log().AdminEvict(h.lost.ID, cert))
 	if err := h.a.Sign(draft, root); err != nil {
 		t.Fatal(err)
 	}
-	h.eviction, h.late = draft.ID(), must(h.a.Admit("late"))
+	h.eviction, h.late = draft.ID(), must.Get(h.a.Admit("late"))
 	return h
 }
 
 func request(d *hubtest.Device, time int64) []byte {
 	next := org.NewKey()
-	draft := must(d.Log().ForgottenPhrase(org.KeyOf(next), d.ID))
+	draft := must.Get(d.Log().ForgottenPhrase(org.KeyOf(next), d.ID))
 	draft.Time = time
-	return must(draft, draft.Sign(next, d.Key)).Marshal()
+	return must.Get(draft, draft.Sign(next, d.Key)).Marshal()
 }
 
 func TestOrderDoesNotMatter(t *testing.T) {
@@ -108,7 +102,7 @@ func TestForgeriesAreLeftOut(t *testing.T) {
 
 func TestAnEvictionWaitsOnlyForThoseWhoCameBefore(t *testing.T) {
 	h := newHistory(t)
-	if err := h.a.Merge(must(h.b.Admit("unaware")).Log().Since(nil)); err != nil {
+	if err := h.a.Merge(must.Get(h.b.Admit("unaware")).Log().Since(nil)); err != nil {
 		t.Fatal(err)
 	}
 	var names []string

@@ -10,14 +10,8 @@ import (
 	"testing"
 
 	"lockbox/internal/disk"
+	"lockbox/internal/must"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func seeded(seed uint64) *Disk { return New(rand.New(rand.NewPCG(seed, 0))) }
 
@@ -26,7 +20,7 @@ func TestUnsyncedWorkIsLostTornOrKept(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(100) {
 		d := seeded(seed)
-		must(must(d.Mount().Create("f")).WriteAt(want, 0))
+		must.Get(must.Get(d.Mount().Create("f")).WriteAt(want, 0))
 		d.CutPower()
 		switch got, err := disk.ReadFile(d.Mount(), "f"); {
 		case errors.Is(err, fs.ErrNotExist):
@@ -48,7 +42,7 @@ func TestWriteFileIsAtomicAtEveryStep(t *testing.T) {
 	old, next := strings.Repeat("o", 300), strings.Repeat("n", 500)
 	for seed := range uint64(300) {
 		d := seeded(seed)
-		must(0, disk.WriteFile(d.Mount(), "f", []byte(old)))
+		must.Get(0, disk.WriteFile(d.Mount(), "f", []byte(old)))
 		left := seed % 6
 		d.Before = func(Op, string) error {
 			if left--; left+1 == 0 {
@@ -58,7 +52,7 @@ func TestWriteFileIsAtomicAtEveryStep(t *testing.T) {
 		}
 		err := disk.WriteFile(d.Mount(), "f", []byte(next))
 		d.CutPower()
-		if got := string(must(disk.ReadFile(d.Mount(), "f"))); got != next && (got != old || err == nil) {
+		if got := string(must.Get(disk.ReadFile(d.Mount(), "f"))); got != next && (got != old || err == nil) {
 			t.Fatalf("seed %d: error %v, then %q", seed, err, got)
 		}
 	}
@@ -67,14 +61,14 @@ func TestWriteFileIsAtomicAtEveryStep(t *testing.T) {
 func TestRetryingAFailedSyncSavesNothing(t *testing.T) {
 	d, want := seeded(1), bytes.Repeat([]byte{1}, 64*sector)
 	fsys := d.Mount()
-	f := must(fsys.Create("f"))
-	must(f.WriteAt(want, 0))
+	f := must.Get(fsys.Create("f"))
+	must.Get(f.WriteAt(want, 0))
 	d.Before = func(Op, string) error { d.Before = nil; return syscall.EIO }
 	if fsys.Sync(f) == nil {
 		t.Fatal("the sync did not fail")
 	}
-	must(0, errors.Join(fsys.Sync(f), fsys.SyncDir(".")))
-	if bytes.Equal(must(disk.ReadFile(fsys, "f")), want) || bytes.Equal(must(disk.ReadFile(d.Synced().Mount(), "f")), want) {
+	must.Get(0, errors.Join(fsys.Sync(f), fsys.SyncDir(".")))
+	if bytes.Equal(must.Get(disk.ReadFile(fsys, "f")), want) || bytes.Equal(must.Get(disk.ReadFile(d.Synced().Mount(), "f")), want) {
 		t.Fatal("the retry saved what the failure lost")
 	}
 }
@@ -82,7 +76,7 @@ func TestRetryingAFailedSyncSavesNothing(t *testing.T) {
 func TestFullDiskWritesWhatFits(t *testing.T) {
 	d := seeded(1)
 	d.Full = 10
-	f := must(d.Mount().Create("f"))
+	f := must.Get(d.Mount().Create("f"))
 	if n, err := f.WriteAt(make([]byte, 20), 0); n != 10 || !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("wrote %d: %v", n, err)
 	}
