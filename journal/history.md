@@ -50,8 +50,8 @@ save.
 
 ## Undo and the thief's clock
 
-The first version of undo went by the author's dates alone, and review pointed out that a back-dated edit
-escapes it. The obvious fix, to undo whatever *arrived* after the given time, is worse. On the replacement
+The first version of undo went by the author's dates alone, so a back-dated edit
+escaped it. The obvious fix, to undo whatever *arrived* after the given time, is worse. On the replacement
 laptop everything arrived after the theft, and undo would delete every file that the lost one ever made.
 
 So a late arrival counts only if its date is impossible: no later than a version from the same device that

@@ -32,7 +32,7 @@ recursively. Two things avoid that. Each record stores which grants its signers 
 records cannot change. Ancestry is a bit set per record, built for one merge and then dropped, because a hub
 keeps tens of thousands of logs and changes few.
 
-On one core of a shared AMD EPYC, with `go test ./internal/circle -bench .`:
+Single-threaded on a busy EPYC machine, with `go test ./internal/circle -bench .`:
 
 | Work | Time |
 |---|---|

@@ -19,5 +19,5 @@ segment. The test checks that both old and new wraps are on the disk at that poi
 **Clocks.** Go reads the time without libc, so no preloaded library can shift it. For the cases with a wrong clock, one
 device runs inside the test with an offset, serving the same socket to the same commands.
 
-**Scaled down.** "30 GB over a lossy link" is 512 MiB with an outage and a kill. "100,000 saves" is 4,000. "Ten idle
-minutes" is three seconds.
+**Scaled down.** A 30 GB copy over a lossy link is tried as 512 MiB with an outage and a kill. A file is saved 4,000 times
+and not 100,000, and ten minutes of idling are three seconds.

@@ -6,7 +6,7 @@ After an eviction every envelope on every member must lose the evicted key's wra
 
 ## Options
 
-**One member rewraps and sends the result.** That needs a leader and a record of progress, and sends about 130 MB to each member of a heavy folder. A receiver can check only its own wrap, so it would also have to trust the rest.
+**One member rewraps and sends the result.** That needs a leader and a record of progress, and sends about 130 MB to each member of a heavy folder. Each would also have to trust the other members' wraps, which it cannot open.
 
 **Delete the evicted device's wrap in place.** It is the least work for an eviction, but a join needs a new wrap and so a second mechanism. The other wraps would stay bound to an old epoch.
 

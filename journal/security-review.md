@@ -1,7 +1,7 @@
 # Security review
 
 The code was read against [the threat model](../docs/threat-model.md) and [the promises](../docs/promises.md), by
-someone who had not written it. The main question was what a stolen member, running an altered client, can do
+a model that had not written it. The main question was what a stolen member, running an altered client, can do
 before its eviction that outlasts it. The simulator could not answer that, because its thief runs the honest code.
 
 ## What was read

@@ -1,4 +1,4 @@
-// Lockbox keeps one person's folder encrypted on every machine they own.
+// Command lockbox runs a device, a hub or an admin's tools.
 package main
 
 import (

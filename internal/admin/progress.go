@@ -17,7 +17,7 @@ const pollEvery = 50 * time.Millisecond
 // The states of an eviction.
 const (
 	Pending  = "pending"  // not yet known to be on two hubs
-	Accepted = "accepted" // durable on two hubs, or the only one
+	Accepted = "accepted" // a quorum of hubs has it on disk
 	Complete = "complete" // every member has signed that it has rewrapped
 )
 

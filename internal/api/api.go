@@ -167,7 +167,7 @@ type Verification struct {
 const (
 	Saved  = "saved"  // on this disk
 	Synced = "synced" // on two members
-	All    = "all"    // on every online member, and at least two
+	All    = "all"    // Synced, and on whoever else is online
 )
 
 // Wait says how long a write waits, and for what.

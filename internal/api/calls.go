@@ -18,7 +18,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return get[Status](ctx, c, "status", nil)
 }
 
-// Devices lists every device that the log knows.
+// Devices lists the members, and the devices that are out or held.
 func (c *Client) Devices(ctx context.Context) ([]Device, error) {
 	return get[[]Device](ctx, c, "devices", nil)
 }
@@ -166,8 +166,8 @@ func (c *Client) Undo(ctx context.Context, device string, since time.Time, dryRu
 	return c.write(ctx, http.MethodPost, "undo", query, wait, nil)
 }
 
-// Sync waits until all that is here has reached a level, and all that online
-// members hold is here.
+// Sync returns when the device's changes have a level, and it lacks nothing
+// that an online member has.
 func (c *Client) Sync(ctx context.Context, wait Wait) (Change, error) {
 	return c.write(ctx, http.MethodPost, "sync", nil, wait, nil)
 }

@@ -29,7 +29,7 @@ type Kind uint8
 
 // The five kinds of record.
 const (
-	Found  Kind = 1 + iota // grants the first device and the owner key
+	Found  Kind = 1 + iota // starts a circle: grants a device and an owner key
 	Join                   // grants a device
 	Leave                  // revokes its signer
 	Evict                  // revokes a device

@@ -33,10 +33,10 @@ const manualEnd = `.SH ENVIRONMENT
 The default for \fB\-\-home\fR.
 .TP
 .B LOCKBOX_UNLOCK_FILE
-A file with the secret that seals the home's keys, in place of the system keyring or a prompt.
+Read the home's secret from this file, and use no keyring or prompt.
 .TP
 .B LOCKBOX_PHRASE_FILE
-A file with the owner phrase, in place of a prompt.
+Read the owner phrase from this file, and do not ask.
 .SH FILES
 .TP
 .I ~/.local/share/lockbox/device
@@ -46,7 +46,7 @@ A device's default home. A hub's and an admin's are beside it.
 The full manual.
 .SH EXIT STATUS
 0 if done, 1 if it failed, 2 for wrong usage, and 3 if a change is safe on this device
-but the wait for others timed out.
+and others have not confirmed it in time.
 `
 
 var roff = strings.NewReplacer(`\`, `\e`, "-", `\-`, "'", `\(aq`, "\n", " ")

@@ -36,8 +36,8 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 	return holders, nil
 }
 
-// Sync waits, as Wait does, until all that is here has reached level, and all
-// that online members hold is here.
+// Sync is Wait for the whole folder. It also fetches whatever online members
+// have and this device lacks.
 func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
 	_, err := f.wait(ctx, f.r.Barrier(level), level, idle)
 	return err

@@ -125,8 +125,8 @@ func (r *Replica) DialsSettled() {
 }
 
 // clearSessions lets new sessions carry file data, once the device has reason
-// to think its log current. That keeps a stale device from syncing with a thief
-// just because the thief answered first.
+// to think its log current. Otherwise a thief who merely answered first would
+// get a stale device's files.
 func (r *Replica) clearSessions() {
 	p := &r.peers
 	if !slices.ContainsFunc(p.sessions, func(s *Session) bool { return !s.cleared }) || !r.asked() {

@@ -19,8 +19,8 @@ func (s *story) folder() (*record.Final, int) {
 	return &record.Final{}, plan.Admin
 }
 
-// checkKept: each content is in the final folder, or was deleted, or was
-// replaced by one that is kept, unless the loss of a device excuses it.
+// checkKept: a content may be absent from the final folder only if a deletion,
+// a kept replacement or the loss of a device explains it.
 func (s *story) checkKept() {
 	kept := s.keptContents()
 	founderStays := false

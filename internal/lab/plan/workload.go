@@ -37,7 +37,7 @@ type Seconds float64
 // Time converts s.
 func (s Seconds) Time() time.Duration { return time.Duration(math.Round(float64(s) * 1e9)) }
 
-// Hardware is what a workload is sized for. It does not change the plan.
+// Hardware tells a reader what the workload needs. The lab ignores it.
 type Hardware struct {
 	Machines int     `json:"machines"`
 	Cores    int     `json:"cores"`

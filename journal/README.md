@@ -1,0 +1,17 @@
+# The journal
+
+Why Lockbox is built as it is. Each page has a problem, the options, what was measured and what went wrong. Figures here
+are those of the day; [the manual](../docs/architecture.md) describes the product as it stands.
+
+| Topic | Pages |
+|---|---|
+| Membership | [The rule for forked logs](membership-rule.md), [invites and a home's keys](invites.md), [rewrapping](rewrapping.md) |
+| Files | [Versions and conflicts](version-model.md), [history and undo](history.md), [chunks](chunks.md), [the envelope](envelope.md), [the store](store.md) |
+| Syncing | [Who gets a save first](sending-a-save.md), [finding what a peer lacks](catching-up.md), [bulk beside urgent data](bulk-lane.md) |
+| Connections | [Sessions and dead links](sessions.md), [LAN discovery](lan-discovery.md), [the relay](relay.md) |
+| Organisations | [Hubs without consensus](hubs-without-consensus.md), [reconnect storms](hub-storms.md), [staff lists](staff-lists.md) |
+| Interfaces | [The mount](mount.md), [moving trees](moving-trees.md), [what a write answers](waiting.md), [the web pages](web-pages.md), [start-up and memory](footprint.md) |
+| Checking | [The simulator](simulator.md), [the lab](lab.md), [the outside check](outside-check.md), [real processes](real-process-tests.md), [the security review](security-review.md) |
+
+[`bugs/`](bugs) has a page for each fault that a check found: its symptom, its cause, what let it in, and the test that
+holds it. The pages on the simulator, the outside check and the security review list those that each found.
