@@ -13,8 +13,9 @@ import (
 // live heap for good, because an idle process starts no collections.
 func trimWhenIdle(ctx context.Context) {
 	const (
-		period    = 2 * time.Second
-		idleBytes = 256 << 10 // allocated in a period
+		shortest  = 2 * time.Second
+		longest   = 32 * time.Second // Waking is most of what an idle process costs.
+		idleBytes = 256 << 10        // allocated in a period
 		slack     = 2 << 20
 	)
 	samples := []metrics.Sample{
@@ -24,17 +25,17 @@ func trimWhenIdle(ctx context.Context) {
 		metrics.Read(samples)
 		return samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64()
 	}
-	tick := time.NewTicker(period)
-	defer tick.Stop()
 	var before, trimmed uint64
-	for {
+	for period := shortest; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick.C:
+		case <-time.After(period):
 		}
 		allocated, held := read()
-		if allocated-before < idleBytes && held > trimmed+trimmed/8+slack {
+		if period = min(2*period, longest); allocated-before >= idleBytes {
+			period = shortest
+		} else if held > trimmed+trimmed/8+slack {
 			runtime.GC() // Pooled buffers last two collections.
 			debug.FreeOSMemory()
 			allocated, trimmed = read()

@@ -31,6 +31,7 @@ type Device struct {
 	ctx     context.Context // ends when the device must stop
 	stop    context.CancelCauseFunc
 	watcher sync.WaitGroup
+	tick    chan struct{}
 	close   func() error
 	// keyDestroyed is closed once a device that left has erased its signing key.
 	// From then on, leave says who had its leave.
@@ -65,7 +66,7 @@ func start(cfg Config, m mode) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{home: h, keyDestroyed: make(chan struct{})}
+	d := &Device{home: h, tick: make(chan struct{}, 1), keyDestroyed: make(chan struct{})}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
 	if err := d.open(m); err != nil {

@@ -57,6 +57,12 @@ func (d *Device) connect(keys *identity.Keys) error {
 				r.DialsSettled()
 			}
 		},
+		Tick: func() {
+			select {
+			case d.tick <- struct{}{}:
+			default:
+			}
+		},
 		Invite: func(ctx context.Context, c *tls.Conn, peer circle.DeviceID) {
 			if err := n.desk.Serve(ctx, c, peer); err != nil {
 				h.Logger.Info("a join did not go through", "error", err)

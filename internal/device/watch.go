@@ -2,7 +2,6 @@ package device
 
 import (
 	"errors"
-	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
@@ -10,14 +9,10 @@ import (
 	"lockbox/internal/replica"
 )
 
-// watchEvery is how soon an idle device notices that its disk has gone. A busy
-// one notices at its next fsync, before it acknowledges anything.
-const watchEvery = 5 * time.Second
-
-// watch follows the replica until the device must stop, and returns why.
+// watch follows the replica until the device must stop, and returns why. An
+// idle device notices at the mesh's next tick that its disk has gone, and a busy
+// one at its next fsync, before it acknowledges anything.
 func (d *Device) watch(guard func() error) error {
-	tick := time.NewTicker(watchEvery)
-	defer tick.Stop()
 	var logged replica.Status
 	for {
 		changed := d.replica.Changed(replica.Membership)
@@ -37,7 +32,7 @@ func (d *Device) watch(guard func() error) error {
 			if n := d.net.Load(); n != nil && n.hub != nil {
 				n.hub.Changed()
 			}
-		case <-tick.C:
+		case <-d.tick:
 			if err := guard(); err != nil {
 				return errors.Join(err, d.disconnect())
 			}

@@ -45,6 +45,9 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 				m.wakeUp()
 			}
 			m.checkSessions(now)
+			if m.cfg.Tick != nil {
+				m.cfg.Tick()
+			}
 		}
 		next := earlier(m.dialDue(now), lastTick.Add(tick))
 		m.mu.Unlock()
