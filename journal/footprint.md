@@ -5,8 +5,8 @@ Measured on a shared 32-core machine under heavy load.
 ## Idle memory
 
 Five seconds after importing 20,000 files a device held 73 MiB, of which 16 MiB was live heap. The Go runtime returns
-memory after collections, and an idle process starts one only every two minutes. `up` now reads two runtime counters
-every 2 s, and when allocation has stopped and the process has grown, it collects twice (pools survive one collection)
+memory after collections, and an idle process starts one only every two minutes. `up` now reads a runtime counter
+every 2 s while it is busy, and when allocation has stopped it collects twice (pools survive one collection)
 and releases what is free. That gave 40 MiB, and 35 to 37 MiB later, in a build without cgo and after other savings.
 
 The goal was 28 MiB, and it is missed. About 15 MiB of the rest is the program's own file, nearly all of which this
@@ -14,6 +14,22 @@ kernel maps in. Dropping those pages with `madvise` would lower the figure and f
 shared, so it is not done. The other 21 MiB is mostly the index: about 800 bytes a file.
 
 A lower `GOGC` was not tried. It would tax every import to help only the idle state.
+
+## Idle CPU
+
+An idle device used 41 ms of CPU a minute, against a goal of 25. None of it was work: it was about 65 wake-ups a
+minute, and the collection that the runtime forces every two minutes. The benchmark first watched for one minute, which
+could miss that collection. It now watches for two. Three builds, run side by side with `lockbox-lab bench idle`:
+
+| | ms a minute |
+|---|---|
+| A 2 s timer for the trim, and a 5 s one to check that the home is still there | 41 |
+| The check shares the mesh's timer, and the trim backs off to 32 s | 27 |
+| The trim sleeps until the next collection, and the forced one is off meanwhile | 16 |
+
+The runtime forces collections only while `GOGC` is on. So after a trim it is turned off, with a memory limit in its
+place that allows about the same growth, and the first collection that the limit causes restores both. Memory was 43 MiB
+in all three, where Syncthing held 109 MiB and used 99 ms.
 
 ## Start-up
 

@@ -101,8 +101,9 @@ func catchUp(s *session) error {
 	return errors.Join(err, statusErr, late.holds(t))
 }
 
-// idle watches a pair of devices for a minute, a little after they have synced
-// a usual folder. It reports the hungrier of the two.
+// idle watches a pair of devices a little after they have synced a usual folder,
+// and reports the hungrier of the two. It takes two minutes, which is how often
+// the Go runtime collects garbage unasked.
 func idle(s *session) error {
 	t := s.smallTree("folder", usualFolder)
 	c, err := s.newCircle(2, t)
@@ -115,7 +116,7 @@ func idle(s *session) error {
 			return err
 		}
 		endOurs, endTheirs := watchIdle(c[0].process, c[1].process), watchIdle(rivals...)
-		err := s.pause(time.Duration(s.scaled(int(time.Minute))))
+		err := s.pause(time.Duration(s.scaled(int(2 * time.Minute))))
 		ours, theirs = endOurs(), endTheirs()
 		return err
 	}
@@ -127,7 +128,7 @@ func idle(s *session) error {
 		})
 	}
 	s.record("memory", "MiB", mebibytes(ours.peak)).beside(mebibytes(theirs.peak), 0).timesBetter(2)
-	s.record("CPU a minute", "ms", millis(ours.cpu)/s.Scale).beside(millis(theirs.cpu)/s.Scale, 0).timesBetter(2)
+	s.record("CPU a minute", "ms", millis(ours.cpu)/2/s.Scale).beside(millis(theirs.cpu)/2/s.Scale, 0).timesBetter(2)
 	return errors.Join(err, c.holds(t))
 }
 

@@ -10,36 +10,53 @@ import (
 
 // trimWhenIdle gives memory back to the system after each burst of work, until
 // ctx ends. The runtime alone keeps the burst's peak for minutes, and twice the
-// live heap for good, because an idle process starts no collections.
+// live heap for good.
 func trimWhenIdle(ctx context.Context) {
-	const (
-		shortest  = 2 * time.Second
-		longest   = 32 * time.Second // Waking is most of what an idle process costs.
-		idleBytes = 256 << 10        // allocated in a period
-		slack     = 2 << 20
-	)
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	for awaitQuiet(ctx) {
+		runtime.GC() // Pooled buffers last two collections.
+		debug.FreeOSMemory()
+		awaitGrowth(ctx)
 	}
-	read := func() (allocated, held uint64) {
-		metrics.Read(samples)
-		return samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64()
-	}
-	var before, trimmed uint64
-	for period := shortest; ; {
+}
+
+// awaitQuiet returns true once the process has all but stopped allocating.
+func awaitQuiet(ctx context.Context) bool {
+	const period, quietBytes = 2 * time.Second, 256 << 10
+	for {
+		before := metric("/gc/heap/allocs:bytes")
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-time.After(period):
 		}
-		allocated, held := read()
-		if period = min(2*period, longest); allocated-before >= idleBytes {
-			period = shortest
-		} else if held > trimmed+trimmed/8+slack {
-			runtime.GC() // Pooled buffers last two collections.
-			debug.FreeOSMemory()
-			allocated, trimmed = read()
+		if metric("/gc/heap/allocs:bytes")-before < quietBytes {
+			return true
 		}
-		before = allocated
 	}
+}
+
+// awaitGrowth returns after the next collection that the heap's growth calls
+// for. Meanwhile it stops the one that the runtime forces every two minutes,
+// which would be much of what an idle device costs. That needs the percentage
+// off, so a memory limit stands in for it.
+func awaitGrowth(ctx context.Context) {
+	held := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes")
+	room := max(metric("/gc/heap/live:bytes"), 8<<20)
+	limit := debug.SetMemoryLimit(-1)
+	debug.SetMemoryLimit(min(limit, held+room))
+	defer debug.SetMemoryLimit(limit)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+
+	collected := make(chan struct{})
+	runtime.AddCleanup(new([32]byte), func(c chan struct{}) { close(c) }, collected)
+	select {
+	case <-ctx.Done():
+	case <-collected:
+	}
+}
+
+func metric(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }
