@@ -73,14 +73,11 @@ No run lost a confirmed write, leaked to an evicted key, or left members disagre
 | [A lone empty hub listed no devices](bugs/lone-hub-listed-an-empty-fleet.md) | An event written for it, after the manual admitted that such a hub serves what it has |
 | [Saving by rename failed with `ESTALE`](bugs/rename-over-a-busy-file.md) | Seed 509 |
 | [`sync --wait all` never returned](bugs/survey-forgot-a-copy.md) | Seed 601 |
+| [An old disk answered before its hub did](bugs/old-disk-gave-up-on-its-hub.md) | Seed 904 |
 | An evicted device counted the members as online | Running every command and flag once |
 
-Two findings are open:
+One finding is open:
 
-- **An old disk answered before it had caught up** (seed 904, one run in about a hundred). The home was from before the
-  only member in reach had joined, so only a hub could introduce them. The hubs that it preferred were cut off, and the third
-  answered after 0.64 s. The device had stopped waiting at 0.5 s, and gave old answers for about half a second. Nothing was
-  lost. Waiting longer would slow every start with no network. The judge still counts this as a violation.
 - `open` with `O_CREAT` can fail with `ESTALE` while another device keeps deleting and remaking that name.
 
 One audit took 66 s where others took about 10 at most, after the members had agreed and rewrapped. That record does not say

@@ -12,14 +12,24 @@ import (
 	"lockbox/internal/store"
 )
 
-// silenceTime is how long a starting device waits on a peer that says nothing.
-const silenceTime = 2 * time.Second
+const (
+	// silenceTime is how long a starting device waits on a peer that says nothing.
+	silenceTime = 2 * time.Second
+	// hubPatience is how long it waits for a hub, which may be its only way to
+	// the members that joined after its disk was copied.
+	hubPatience = 2 * time.Second
+	// A member that is first reached within lateContact of the start, and has
+	// news, makes the device catch up as if it had been reached in time.
+	lateContact = 15 * time.Second
+)
 
 // catchUp decides when the device may answer. It cannot tell an old disk from
 // a current one, so every start compares with whoever can be reached.
 type catchUp struct {
 	starting  bool
 	startedAt time.Time
+	hubAt     time.Time // when a hub first answered
+	compared  bool      // with some member, in this run
 	// filled is false while the store is known to be empty, old or damaged.
 	// It outlasts a restart, as the absence of a file.
 	filled, filledOnDisk bool
@@ -62,6 +72,17 @@ func (r *Replica) setFilled(filled bool) {
 	r.signal(Membership)
 }
 
+// noteOffers is called when a peer has offered all that this device lacked.
+func (r *Replica) noteOffers() {
+	c := &r.catchUp
+	if !c.compared && !c.starting && len(r.fetcher.wants) > 0 && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
+		c.starting = true
+		r.signal(Membership)
+	}
+	c.compared = true
+	r.awaitIncoming()
+}
+
 // awaitIncoming makes catching up include all that peers have offered so far.
 func (r *Replica) awaitIncoming() {
 	if r.catchUp.behind() {
@@ -73,13 +94,22 @@ func (r *Replica) awaitIncoming() {
 // probing reports whether a peer may yet say that this device lacks something.
 func (r *Replica) probing() bool {
 	c, p := &r.catchUp, &r.peers
-	// A lone founder has nobody to ask. If its log is old, peers will call.
-	everyone := p.online() == p.members() && r.log.Len() > 0
-	if c.starting && !everyone && p.settledAt.IsZero() && !r.passed(c.startedAt.Add(askTime)) {
+	// A lone founder with no hub has nobody to ask. If its log is old, peers call.
+	asked := p.online() == p.members() && r.log.Len() > 0 || !p.settledAt.IsZero()
+	deadline := c.startedAt.Add(askTime)
+	if !c.hubAt.IsZero() {
+		// It introduces members that no earlier dial could have found.
+		asked, deadline = p.online() == p.members(), c.hubAt.Add(askTime)
+	} else if r.log.Enrolment() != nil && p.online() == 0 {
+		asked, deadline = false, c.startedAt.Add(hubPatience)
+	}
+	if c.starting && !asked && !r.passed(deadline) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
-		mayBeMember := s.slot != 0 || !r.log.Live(r.self)
+		// A stranger may be about to show that it has joined.
+		_, known := r.log.Device(s.peer)
+		mayBeMember := s.slot != 0 || !r.log.Live(r.self) || !known && r.cfg.Now().Before(c.startedAt.Add(lateContact))
 		return mayBeMember && (s.flow == nil || !s.flow.gotOffers) && !r.passed(s.heard.Add(silenceTime))
 	})
 }

@@ -110,8 +110,11 @@ func (r *Replica) holderIDs(holders mask, self bool) (ids []circle.DeviceID) {
 func (r *Replica) HubAnswered(answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.peers.hub = answered
+	if r.peers.hub = answered; answered && r.catchUp.hubAt.IsZero() {
+		r.catchUp.hubAt = r.cfg.Now()
+	}
 	r.clearSessions()
+	r.checkCaughtUp()
 }
 
 // DialsSettled says that every dial of a round, to members and hubs, has

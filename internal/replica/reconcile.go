@@ -190,7 +190,7 @@ func (f *flow) reconcile(d *protocol.Data) error {
 	}
 	if d.Offered && !f.gotOffers {
 		f.gotOffers = true
-		r.awaitIncoming()
+		r.noteOffers()
 	}
 	if f.madeOffers && f.gotOffers && len(f.answers) == 0 {
 		f.items = nil

@@ -172,6 +172,25 @@ func TestLateSurveyKeepsAnAnnouncedCopy(t *testing.T) {
 	n[2].wantLevel(all, All, true)
 }
 
+func TestDeviceReachedLateStillCatchesUpFirst(t *testing.T) {
+	w, n := newWorld(t, "a", "old")
+	w.isolate(n[1])
+	for i := range 100 {
+		n[0].put(fmt.Sprint("f", i), random(10))
+	}
+	n[1].restart(func() {})
+	w.run(3 * time.Second)
+	w.connect(n[0], n[1])
+	for w.step() {
+		if s := n[1].Status(); s.Incoming > 0 && s.State != CatchingUp {
+			t.Fatalf("with versions on their way, the status is %+v", s)
+		}
+	}
+	if s := n[1].Status(); s.State != "member" || s.Files != 100 {
+		t.Errorf("status %+v", s)
+	}
+}
+
 func TestCopiesAreRememberedAcrossARestart(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	n[0].put("synced", random(10))
