@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -60,15 +61,9 @@ func each[T any](ctx context.Context, a *Admin, n need, exchange func(context.Co
 			return nil, fmt.Errorf("%w: %s", ErrNoHub, strings.ReplaceAll(fmt.Sprint(errors.Join(failures...)), "\n", "; "))
 		}
 		for _, l := range links {
-			select {
-			case l.nudge <- struct{}{}:
-			default:
-			}
+			pace.Poke(l.nudge)
 		}
-		select {
-		case <-time.After(redialPause):
-		case <-ctx.Done():
-		}
+		pace.Sleep(ctx, redialPause)
 	}
 }
 

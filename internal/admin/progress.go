@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/wire"
+	"lockbox/internal/pace"
 )
 
 const pollEvery = 50 * time.Millisecond
@@ -130,9 +131,7 @@ func (e Eviction) Settled() bool {
 // newest that it knows.
 func (a *Admin) Wait(ctx context.Context, e Eviction) (Eviction, error) {
 	for pause := pollEvery; !e.Settled(); pause = min(pause+pollEvery, time.Second) {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, pause) {
 			return e, fmt.Errorf("the eviction is %s, and waits for %q: %w", e.State, e.WaitingFor, ctx.Err())
 		}
 		evictions, err := a.Evictions(ctx, e.User)

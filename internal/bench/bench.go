@@ -21,6 +21,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"lockbox/internal/pace"
 )
 
 // Options says what to time and under which conditions.
@@ -195,12 +197,8 @@ func (s *session) scaled(n int) int { return max(int(float64(n)*s.Scale), 4) }
 
 // pause waits for d, or until the row is cancelled.
 func (s *session) pause(d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-s.ctx.Done():
-		return s.ctx.Err()
-	}
+	pace.Sleep(s.ctx, d)
+	return s.ctx.Err()
 }
 
 // until polls another process until done returns true or an error.

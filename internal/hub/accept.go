@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -34,7 +35,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 				return
 			}
 			s.log.Warn("cannot accept a connection", "err", err)
-			sleep(ctx, acceptPause)
+			pace.Sleep(ctx, acceptPause)
 			continue
 		}
 		conns.Go(func() {

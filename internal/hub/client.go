@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 // ErrNoHub means that the device is not connected to a hub.
@@ -90,11 +91,11 @@ func NewClient(cfg ClientConfig) *Client {
 
 // Changed says that the log, the rewrap or the addresses may have changed. It
 // does not block.
-func (c *Client) Changed() { poke(c.changed) }
+func (c *Client) Changed() { pace.Poke(c.changed) }
 
 // Redial drops the connection, which a sleep or a change of network has
 // probably broken, and makes another at once. It does not block.
-func (c *Client) Redial() { poke(c.redial) }
+func (c *Client) Redial() { pace.Poke(c.redial) }
 
 // Connected reports whether a hub has welcomed the device.
 func (c *Client) Connected() bool { return c.Status().Hub != "" }

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -90,7 +91,7 @@ func DialInvite(ctx context.Context, network link.Network, hubAddrs []string, to
 			}
 			errs, again = append(errs, err), again || wire.Refused(err, wire.Unreachable)
 		}
-		if !again || round == knocks || !sleep(ctx, knockPause) {
+		if !again || round == knocks || !pace.Sleep(ctx, knockPause) {
 			return nil, errors.Join(errs...)
 		}
 	}

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -257,3 +258,5 @@ func (c *Client) introduce(online []wire.Introduction) {
 		}
 	}
 }
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

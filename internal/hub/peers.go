@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -93,7 +94,7 @@ func (p *peers) change(f func()) {
 		}
 	}
 	p.mu.Unlock()
-	poke(p.moved)
+	pace.Poke(p.moved)
 }
 
 func (p *peers) broadcast(frame []byte) {

@@ -4,6 +4,7 @@ import (
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 // serve answers another hub.
@@ -17,7 +18,7 @@ func (p *peers) serve(c *wire.Conn, key org.Key) *wire.Refusal {
 	p.mu.RLock()
 	for hub, l := range p.links {
 		if hub.Key == key && l.conn == nil {
-			poke(l.nudge)
+			pace.Poke(l.nudge)
 		}
 	}
 	p.mu.RUnlock()

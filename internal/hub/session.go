@@ -131,10 +131,10 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
 	c.Patience = devicePatience
-	pace := rate.NewLimiter(messagesPerSecond, messageBurst)
+	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
 	for touched := time.Now(); ; {
 		call, m, err := c.Read()
-		if err != nil || pace.Wait(ctx) != nil {
+		if err != nil || allowance.Wait(ctx) != nil {
 			return nil
 		}
 		if refusal := s.handle(ctx, d, call, m); refusal != nil {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/ipv6"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -110,10 +111,7 @@ func (b *Beacon) Ask() {
 }
 
 func (b *Beacon) wake() {
-	select {
-	case b.poke <- struct{}{}:
-	default:
-	}
+	pace.Poke(b.poke)
 }
 
 // Close stops the Beacon and waits for its calls to Found.
@@ -148,10 +146,7 @@ func (b *Beacon) speak(ctx context.Context) {
 		b.ask, b.moved = false, false
 		b.mu.Unlock()
 		b.send(packets)
-		select {
-		case <-ctx.Done():
-		case <-time.After(gap):
-		}
+		pace.Sleep(ctx, gap)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lockbox/internal/lane"
+	"lockbox/internal/pace"
 )
 
 // urgentLead is how far urgent traffic may run ahead of a limit. Bulk traffic
@@ -43,11 +44,6 @@ func (l *Limit) pay(ctx context.Context, on lane.Lane, n int) {
 		if on == lane.Urgent {
 			wait -= urgentLead
 		}
-		if wait > 0 {
-			select {
-			case <-time.After(wait):
-			case <-ctx.Done():
-			}
-		}
+		pace.Sleep(ctx, wait)
 	}
 }

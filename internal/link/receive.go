@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/internal/pace"
 )
 
 // An inbox holds the bulk frames that the session has yet to take, and the
@@ -168,9 +169,6 @@ func (c *Conn) takeAck(b []byte) error {
 	if !c.window.ack(int64(binary.BigEndian.Uint64(b)), int64(binary.BigEndian.Uint64(b[8:])), time.Now()) {
 		return fmt.Errorf("%w: an ack for bytes that were not sent", errMalformed)
 	}
-	select {
-	case c.acked <- struct{}{}:
-	default:
-	}
+	pace.Poke(c.acked)
 	return nil
 }

@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"time"
+
+	"lockbox/internal/pace"
 )
 
 const (
@@ -56,10 +58,7 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 }
 
 func (m *Mesh) wakeLoop() {
-	select {
-	case m.poke <- struct{}{}:
-	default:
-	}
+	pace.Poke(m.poke)
 }
 
 // wakeUp starts afresh. The peers gave up on our sessions while we slept, and

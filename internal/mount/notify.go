@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/folder"
+	"lockbox/internal/pace"
 )
 
 // A notice tells the kernel to drop something: an inode's attributes if inode
@@ -39,10 +40,7 @@ func (q *notices) post(add func()) {
 	q.mu.Lock()
 	add()
 	q.mu.Unlock()
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
+	pace.Poke(q.wake)
 }
 
 func (q *notices) add(n notice) {

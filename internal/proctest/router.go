@@ -2,7 +2,6 @@ package proctest
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 )
 
@@ -13,10 +12,7 @@ func (n *Node) Shell(script string) {
 	if w.network == nil {
 		w.t.Fatalf("%s shares this machine's network", n.Name)
 	}
-	line := slices.Concat(n.enter, []string{"sh", "-ec", script})
-	if out, err := exec.Command(line[0], line[1:]...).CombinedOutput(); err != nil {
-		w.t.Fatalf("%s: %s: %v: %s", n.Name, script, err, out)
-	}
+	n.Exec("sh", "-ec", script)
 }
 
 // UseLAN turns on LAN discovery for a device of an isolated world.
@@ -56,10 +52,4 @@ func (n *Node) BehindNAT() (router *Node) {
 // Forward makes a router pass its port 7700 to a node behind it.
 func (n *Node) Forward(to *Node) {
 	n.Shell("nft add rule ip router inward iifname eth0 tcp dport 7700 dnat to " + to.Addr)
-}
-
-// RunHub starts a node as the hub that a configuration file describes.
-func (n *Node) RunHub(config string) {
-	n.command = []string{"hub", "--config", config}
-	n.Up()
 }

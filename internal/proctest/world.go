@@ -186,8 +186,7 @@ func (w *World) Org(hubs int) *Org {
 	for _, hub := range org.Hubs {
 		config := w.Path(hub.Name + ".config")
 		org.Admin.Run("admin", "hub-config", hub.Addr, "--out", config)
-		hub.command = []string{"hub", "--config", config}
-		hub.Up()
+		hub.RunHub(config)
 	}
 	return org
 }

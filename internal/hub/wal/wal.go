@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/disk"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -87,10 +88,7 @@ func (l *Log) Append(entry []byte) {
 	l.pending = appendEntry(l.pending, entry)
 	l.last = l.open
 	l.mu.Unlock()
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	pace.Poke(l.wake)
 }
 
 // Wait returns once every entry appended so far is durable.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"lockbox/internal/lab/plan"
+	"lockbox/internal/pace"
 )
 
 // TCP's first waits before it sends a lost SYN or segment again. Each doubles.
@@ -52,11 +52,11 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, fmt.Errorf("dial %s: %w", addr, syscall.EHOSTUNREACH)
 	}
 	for retry := synRetry; h.sw.cut(h.party, peer); retry = min(2*retry, longestRetry) {
-		if !plan.Sleep(ctx, retry) {
+		if !pace.Sleep(ctx, retry) {
 			return nil, ctx.Err()
 		}
 	}
-	if !plan.Sleep(ctx, h.sw.link().RTT()) {
+	if !pace.Sleep(ctx, h.sw.link().RTT()) {
 		return nil, ctx.Err()
 	}
 	h.waitThaw()

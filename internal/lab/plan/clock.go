@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"lockbox/internal/pace"
 )
 
 // Setup is what a Clock reads until it is told when the load starts.
@@ -47,19 +49,8 @@ func (c *Clock) Now() time.Duration {
 func (c *Clock) Until(ctx context.Context, t time.Duration) bool {
 	select {
 	case <-c.set:
-		return Sleep(ctx, t-c.Now())
+		return pace.Sleep(ctx, t-c.Now())
 	case <-ctx.Done():
 		return false
 	}
-}
-
-// Sleep waits for d, and reports whether it passed before ctx ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -18,6 +18,7 @@ import (
 	"lockbox/internal/lab/plan"
 	"lockbox/internal/lab/record"
 	"lockbox/internal/lab/stage"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -177,7 +178,7 @@ func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serv
 }
 
 func (p *player) reportSetup(ctx context.Context, actors []*actor) {
-	for p.clock.Now() == plan.Setup && plan.Sleep(ctx, poll) {
+	for p.clock.Now() == plan.Setup && pace.Sleep(ctx, poll) {
 		count, example := 0, ""
 		for _, a := range actors {
 			if why := a.life.Load().waiting.Load(); why != nil {

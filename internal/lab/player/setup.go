@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/lab/plan"
 	"lockbox/internal/lab/record"
 	"lockbox/internal/lab/stage"
+	"lockbox/internal/pace"
 )
 
 // setUp makes a founder as its user would: the first founds the circle and
@@ -88,7 +89,7 @@ func (l *life) joinFounder() error {
 			return nil
 		}
 		l.await("could not join: %v", err)
-		if !plan.Sleep(l.ctx, 4*poll) {
+		if !pace.Sleep(l.ctx, 4*poll) {
 			return l.ctx.Err()
 		}
 	}
@@ -109,7 +110,7 @@ func (l *life) until(r *running, withFiles bool) error {
 		default:
 			return nil
 		}
-		if !plan.Sleep(l.ctx, poll) {
+		if !pace.Sleep(l.ctx, poll) {
 			return l.ctx.Err()
 		}
 	}

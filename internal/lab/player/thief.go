@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/lane"
 	"lockbox/internal/link"
 	"lockbox/internal/mesh"
+	"lockbox/internal/pace"
 	"lockbox/internal/protocol"
 	"lockbox/internal/replica"
 )
@@ -113,7 +114,7 @@ func (l *life) raid(ctx context.Context) error {
 		return err
 	}
 	m.Start(nil)
-	for ok := true; ok; ok = plan.Sleep(ctx, raidPeriod) {
+	for ok := true; ok; ok = pace.Sleep(ctx, raidPeriod) {
 		for _, member := range r.Log().Members() {
 			m.Introduce(member.ID, []string{faultnet.Device(l.circle.Index, l.circle.Slot(member.Name)).Addr().String()})
 		}

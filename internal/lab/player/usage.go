@@ -11,8 +11,8 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"lockbox/internal/lab/plan"
 	"lockbox/internal/lab/record"
+	"lockbox/internal/pace"
 )
 
 // usagePeriod is how often a process records what it uses.
@@ -28,7 +28,7 @@ func (p *player) usage(name string, devices int) *record.Usage {
 func (p *player) recordUsage(ctx context.Context, name string, devices func() int) {
 	for p.clock.Until(ctx, 0) {
 		p.emit(record.Event{Kind: record.Ticked, Usage: p.usage(name, devices())})
-		plan.Sleep(ctx, usagePeriod)
+		pace.Sleep(ctx, usagePeriod)
 	}
 }
 

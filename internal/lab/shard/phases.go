@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/lab/plan"
 	"lockbox/internal/lab/stage"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -93,7 +93,7 @@ func (s *shard) gatherAll(ctx context.Context, ok func(*News) bool) ([]*News, er
 		if !slices.ContainsFunc(all, func(n *News) bool { return n == nil || !ok(n) }) {
 			return all, nil
 		}
-		if !plan.Sleep(ctx, 4*poll) {
+		if !pace.Sleep(ctx, 4*poll) {
 			return nil, ctx.Err()
 		}
 	}
@@ -141,7 +141,7 @@ func (s *shard) setUp(ctx context.Context) error {
 func (s *shard) awaitProcesses(ctx context.Context) error {
 	var before []string
 	moved, said := time.Now(), time.Now()
-	for plan.Sleep(ctx, poll) {
+	for pace.Sleep(ctx, poll) {
 		var waiting []string
 		for _, p := range s.processes {
 			if w := p.status.Load().Waiting; w != "" {
@@ -169,7 +169,7 @@ func (s *shard) settle(ctx context.Context) {
 	end := s.Workload.Duration.Time()
 	s.clock.Until(ctx, end)
 	heard := slices.Repeat([]time.Time{time.Now()}, len(s.Hosts))
-	for s.clock.Now() < end+s.Workload.Settle.Time() && plan.Sleep(ctx, poll*time.Duration(min(len(s.Hosts), 8))) {
+	for s.clock.Now() < end+s.Workload.Settle.Time() && pace.Sleep(ctx, poll*time.Duration(min(len(s.Hosts), 8))) {
 		over, standings := true, []stage.Standing(nil)
 		for _, p := range s.processes {
 			status := p.status.Load()

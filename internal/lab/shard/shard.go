@@ -23,6 +23,7 @@ import (
 	"lockbox/internal/lab/plan"
 	"lockbox/internal/lab/record"
 	"lockbox/internal/lab/stage"
+	"lockbox/internal/pace"
 )
 
 // Config is what one shard needs.
@@ -178,7 +179,7 @@ func (s *shard) emit(e record.Event) {
 
 // tick shows in the record how long the machine lived.
 func (s *shard) tick(ctx context.Context) {
-	for plan.Sleep(ctx, poll) {
+	for pace.Sleep(ctx, poll) {
 		s.emit(record.Event{Kind: record.Ticked})
 		s.check(s.tape.Flush())
 	}

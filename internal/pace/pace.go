@@ -1,0 +1,27 @@
+// Package pace has the two steps that the shells' loops share: resting for a
+// time, and being woken.
+package pace
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for d, and reports whether it passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Poke wakes whoever waits on a channel of capacity one. It never blocks.
+func Poke(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
