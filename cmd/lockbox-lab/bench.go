@@ -20,7 +20,7 @@ type benchCommand struct {
 	Dir            string        `type:"existingdir" help:"Where homes and data go. Default: the temporary directory."`
 	MemoryDir      string        `default:"/dev/shm" placeholder:"DIR" help:"The same for the large row, which one disk would throttle, and for setup."`
 	Cores          int           `placeholder:"N" help:"Confine all the timed programs to N cores (needs taskset)."`
-	FsyncDelay     time.Duration `placeholder:"5ms" help:"Add this to each of their fsyncs (needs strace)."`
+	FsyncDelay     time.Duration `placeholder:"5ms" help:"Add this to each of their fsyncs."`
 	Scale          float64       `default:"1" help:"Multiply counts and sizes by this."`
 	Seed           uint64        `default:"1" help:"Seed of the data."`
 	Profile        string        `placeholder:"DIR" help:"Save CPU and heap profiles of the devices here. This slows them a little."`

@@ -147,6 +147,7 @@ type session struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	dir      string
+	launch   func(*exec.Cmd) error // starts a timed program
 	figures  []*Figure
 	streams  uint64 // how many seeded contents have been handed out
 	names    int    // how many directories have
@@ -162,7 +163,11 @@ func (s *session) run(ctx context.Context, row func(*session) error) error {
 			f()
 		}
 	}()
-	if err := s.workIn(s.Dir); err != nil {
+	err := s.workIn(s.Dir)
+	if s.launch = (*exec.Cmd).Start; s.FsyncDelay > 0 && err == nil {
+		s.launch, err = s.slowDisk()
+	}
+	if err != nil {
 		return err
 	}
 	return row(s)

@@ -70,6 +70,6 @@ func (s *session) floorCopy(source string) (time.Duration, error) {
 	target := s.path("copy")
 	defer os.RemoveAll(target)
 	return timed(func() error {
-		return inOrder(func() error { return run(s.command(nil, "cp", "-r", "--reflink=never", source, target)) }, s.flush)
+		return inOrder(func() error { return s.finish(s.command(nil, "cp", "-r", "--reflink=never", source, target)) }, s.flush)
 	})
 }

@@ -185,7 +185,7 @@ func (d *device) command(args ...string) *exec.Cmd {
 func (d *device) output(w io.Writer, args ...string) error {
 	cmd := d.command(args...)
 	cmd.Stdout = w
-	if err := run(cmd); err != nil {
+	if err := d.s.finish(cmd); err != nil {
 		return err
 	}
 	d.commandCPU += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()

@@ -122,7 +122,7 @@ func (s *session) gocryptfs() *volume {
 			return err
 		}
 		return s.until(10*time.Millisecond, func() (bool, error) {
-			return run(s.command(nil, "mountpoint", "-q", v.dir)) == nil, p.alive()
+			return s.finish(s.command(nil, "mountpoint", "-q", v.dir)) == nil, p.alive()
 		})
 	}
 	s.atEnd(v.discard)
@@ -132,7 +132,7 @@ func (s *session) gocryptfs() *volume {
 // chill empties the kernel's caches of a volume, and of the files behind it.
 func (s *session) chill(v *volume) error {
 	return inOrder(v.unmount, v.mount, s.flush, func() error {
-		return run(s.command(nil, "find", v.backing, "-type", "f", "-size", "+1M",
+		return s.finish(s.command(nil, "find", v.backing, "-type", "f", "-size", "+1M",
 			"-exec", "dd", "if={}", "iflag=nocache", "count=0", "status=none", ";"))
 	})
 }
@@ -164,7 +164,7 @@ func (s *session) compareVolumes(ours, theirs *volume, files int) (report MountR
 				}
 			}
 			stop := v.profile()
-			took[i], err = timed(func() error { return run(s.command(nil, "sh", "-ec", step.script, "sh", v.dir, source)) })
+			took[i], err = timed(func() error { return s.finish(s.command(nil, "sh", "-ec", step.script, "sh", v.dir, source)) })
 			if stop(); err == nil {
 				err = inOrder(func() error { return v.settle(step.leaves) }, s.flush)
 			}

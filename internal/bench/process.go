@@ -19,11 +19,6 @@ import (
 // command prepares a timed program under the run's conditions. Each wrapper
 // ends by becoming the program, so the process id is the program's own.
 func (s *session) command(wrapper []string, args ...string) *exec.Cmd {
-	if s.FsyncDelay > 0 {
-		const calls = "fsync,fdatasync,syncfs"
-		args = append([]string{"strace", "-D", "-f", "-qq", "--seccomp-bpf", "-o", os.DevNull, "-e", "trace=" + calls,
-			"-e", fmt.Sprintf("inject=%s:delay_exit=%d", calls, s.FsyncDelay.Microseconds())}, args...)
-	}
 	if s.Cores > 0 {
 		args = append([]string{"taskset", "-c", firstCores(s.Cores)}, args...)
 	}
@@ -31,11 +26,11 @@ func (s *session) command(wrapper []string, args ...string) *exec.Cmd {
 	return exec.CommandContext(s.ctx, args[0], args[1:]...)
 }
 
-// run waits for cmd, and puts what it complained of in the error.
-func run(cmd *exec.Cmd) error {
+// finish runs cmd to its end, and puts what it complained of in the error.
+func (s *session) finish(cmd *exec.Cmd) error {
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint
-	if err := cmd.Run(); err != nil {
+	if err := inOrder(func() error { return s.launch(cmd) }, cmd.Wait); err != nil {
 		return fmt.Errorf("%s: %w: %s", cmd, err, tail(complaint.Bytes()))
 	}
 	return nil
@@ -44,7 +39,7 @@ func run(cmd *exec.Cmd) error {
 func tail(output []byte) []byte { return bytes.TrimSpace(output[max(0, len(output)-1000):]) }
 
 // flush writes out everything that is waiting for the row's disk.
-func (s *session) flush() error { return run(s.command(nil, "sync", "-f", s.dir)) }
+func (s *session) flush() error { return s.finish(s.command(nil, "sync", "-f", s.dir)) }
 
 // A process is a program that runs until it is stopped.
 type process struct {
@@ -61,7 +56,7 @@ func (s *session) start(cmd *exec.Cmd) (*process, error) {
 	}
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
-	if err := cmd.Start(); err != nil {
+	if err := s.launch(cmd); err != nil {
 		return nil, err
 	}
 	p := &process{cmd.Process, log.Name(), make(chan struct{})}

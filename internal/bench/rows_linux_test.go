@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"errors"
 	"io"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"lockbox/internal/proctest"
 )
@@ -29,5 +32,20 @@ func TestRowsRunAgainstTheRealProgram(t *testing.T) {
 				t.Errorf("%d figures, and failures %v", len(report.Figures), report.Failed)
 			}
 		})
+	}
+}
+
+func TestSlowDiskDelaysFsync(t *testing.T) {
+	s := &session{Options: Options{Dir: t.TempDir(), FsyncDelay: 300 * time.Millisecond}}
+	var took time.Duration
+	err := s.run(t.Context(), func(s *session) (err error) {
+		took, err = timed(func() error { return s.finish(s.command(nil, "sync", s.dir)) })
+		return err
+	})
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EBUSY) {
+		t.Skip(err)
+	}
+	if err != nil || took < s.FsyncDelay {
+		t.Errorf("an fsync took %v: %v", took, err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"strconv"
 	"strings"
@@ -49,9 +50,9 @@ func (s *session) newSite(ip string) (tunnel *os.File, wrapper []string, err err
 			func() error { return unix.Unshare(unix.CLONE_NEWNET) },
 			func() (err error) { namespace, err = os.Open("/proc/thread-self/ns/net"); return err },
 			func() (err error) { tunnel, err = openTunnel("wan"); return err },
-			func() error { return run(s.command(nil, "ip", "link", "set", "lo", "up")) },
-			func() error { return run(s.command(nil, "ip", "address", "add", ip+"/24", "dev", "wan")) },
-			func() error { return run(s.command(nil, "ip", "link", "set", "wan", "up")) },
+			func() error { return exec.Command("ip", "link", "set", "lo", "up").Run() },
+			func() error { return exec.Command("ip", "address", "add", ip+"/24", "dev", "wan").Run() },
+			func() error { return exec.Command("ip", "link", "set", "wan", "up").Run() },
 		)
 		s.atEnd(func() { _ = errors.Join(tunnel.Close(), namespace.Close()) })
 		wrapper = []string{"nsenter", fmt.Sprintf("--net=/proc/%d/fd/%d", os.Getpid(), namespace.Fd())}

@@ -5,6 +5,7 @@ package bench
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"time"
 )
 
@@ -15,5 +16,7 @@ func (*process) freeze() error      { return errors.ErrUnsupported }
 func (*process) thaw() error        { return errors.ErrUnsupported }
 func firstCores(int) string         { return "" }
 func fdatasync(*os.File) error      { return errors.ErrUnsupported }
+
+func (*session) slowDisk() (func(*exec.Cmd) error, error) { return nil, errors.ErrUnsupported }
 
 func (*session) newSite(string) (*os.File, []string, error) { return nil, nil, errors.ErrUnsupported }

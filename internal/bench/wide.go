@@ -103,7 +103,9 @@ func (v *survey) writes(d *device, t tree, source string) {
 
 func (v *survey) mount(d *device, t tree) {
 	dir, exported := v.s.path("mount"), v.s.path("export")
-	program := func(args ...string) func() error { return func() error { return run(v.s.command(nil, args...)) } }
+	program := func(args ...string) func() error {
+		return func() error { return v.s.finish(v.s.command(nil, args...)) }
+	}
 	v.time("stop", 1, d.down)
 	v.command("export", 1, d, "export", exported)
 	v.do(func() error { return t.compareDir(exported) })
