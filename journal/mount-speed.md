@@ -1,0 +1,62 @@
+# The mount's speed
+
+The goal is half of gocryptfs's time on five pieces of work, with our device replicating to a peer.
+`lockbox-lab bench-mount` runs both. The figures are from an otherwise idle 32-core AMD EPYC virtual
+machine with Linux 7.3. On a busy one they varied by half from run to run, and decided nothing.
+
+## Fewer requests first
+
+A program sends the mount one request at a time, and each is a round trip between two threads. A trace
+shows `cp` down to the least that FUSE allows for a file: `LOOKUP`, `CREATE`, `WRITE` and `FLUSH`, and a
+`RELEASE` that nobody waits for. Checking permissions ourselves avoids a `GETATTR` of the directory
+after each change. Files that are written from scratch bypass the page cache. `ls -lR` needs no request
+for each file at all, which is why it is ten times faster than gocryptfs.
+
+## Then cheaper ones
+
+Medians of three runs at a quarter of the size, in milliseconds. gocryptfs took about 2,100, 1,400 and
+430. The rows come from two sittings, and build on one another where they say "and".
+
+| | `cp -r`, 5,000 files | `rm -r` | read 256 MiB cold |
+|---|---|---|---|
+| go-fuse's own loop (as in 010e5cb) | 3,299 | 1,509 | 322 |
+| our loop, polling for 150 µs before it sleeps (3dcbce8) | 2,927 | 1,155 | 305 |
+| and saves on the bulk lane | 2,909 | 1,119 | 292 |
+| our loop, polling for 600 µs, with 8 MiB of read-ahead | 2,900 | 1,035 | 323 |
+| and saves on the bulk lane with 20 ms between commits, and large reads answered in line | 2,052 | 1,084 | 203 |
+| and direct I/O for readers | 2,032 | 1,031 | 155 |
+
+The first guess was that waking our thread was most of the cost. It was a tenth, and polling was kept
+for that and for `rm`. The second guess was the urgent lane, and changing lanes did nothing. What
+mattered was committing less often: each file was being appended to a pack while the previous file's
+fsync ran on it, and woke two more threads. The bulk lane would have let later saves overtake a burst,
+so `replica/burst.go` paces the urgent lane instead. That reaches `rm` too, which the experiment did not.
+
+Handing each large read to another goroutine cost more than the copy that it did, so only an fsync, or a
+request that takes 2 ms, starts another reader. Direct I/O for readers was faster again on this
+benchmark, and was left out: every small or repeated read would become a round trip.
+
+## Where it stops
+
+Four runs at full size, as a share of gocryptfs's time:
+
+| | 20,000 files | 200,000 files, one run | Goal |
+|---|---|---|---|
+| `cp -r` | 1.04 to 1.18 | 1.09 | missed |
+| `ls -lR` | 0.09 to 0.10 | 0.08 | met |
+| `rm -r` | 0.58 to 0.66 | 0.58 | missed |
+| write 1 GiB | 0.17 to 0.49 | 0.22 | met |
+| read 1 GiB cold | 0.48, 0.48, 1.30, 1.32 | 0.52 | met in two runs of five |
+| save to synced, as a multiple of the API's | 1.3 | 1.3 | met |
+
+The two slow reads were each the first full-size run on a fresh machine. The cause was not found.
+
+`cp` takes about 480 µs a file, and the goal is about 210. In a profile the reader spends 54% of its time
+waiting for `cp`'s next request, 9% waking it with replies, and 30% on the save, of which the signature
+is the largest part at 13%. So a save that cost nothing would still miss the goal: the four round trips
+are the limit. FUSE over io_uring, which keeps a request on its caller's core, might lift it, but needs
+a module parameter that a user cannot set, and was not tried. One signature for each burst would
+probably bring `rm` within its goal. It needs versions to be shown before their envelopes are stored.
+
+Replying to `close` before making the version would hide more, and was rejected: a full disk could no
+longer be reported to the program.
