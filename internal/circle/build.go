@@ -64,7 +64,7 @@ func (l *Log) AdminEvict(target DeviceID, admin *org.Cert) (*Draft, error) {
 	return l.draft(Body{Kind: Evict, Subject: target, Cert: admin})
 }
 
-// Phrase drafts a record for the new owner key, a member and the old owner key to sign.
+// Phrase drafts a change of owner key, which both keys and a member sign.
 func (l *Log) Phrase(next org.Key, member DeviceID, old org.Key) (*Draft, error) {
 	return l.draft(Body{Kind: Phrase, Subject: DeviceID(next), Member: member, Owner: old})
 }

@@ -117,7 +117,7 @@ func (d *demo) bringBack() {
 	for _, n := range d.survivors() {
 		sealed = sealed && d.sealedFor(n, "", d.survivors())
 	}
-	d.check("sealed", sealed, "every file on every member is wrapped for exactly the three members")
+	d.check("sealed", sealed, "each member has wrapped all its files for those three and no other")
 }
 
 func (d *demo) findLaptop() {

@@ -8,7 +8,7 @@ import (
 	"lockbox/internal/circle"
 )
 
-// askTime bounds how long a device that has been out of contact asks around
+// askTime bounds how long a device that comes back in touch asks around
 // for a newer log before its sessions carry file data.
 const askTime = 500 * time.Millisecond
 
