@@ -10,7 +10,7 @@ are those of the day; [the manual](../docs/architecture.md) describes the produc
 | Syncing | [Who gets a save first](sending-a-save.md), [finding what a peer lacks](catching-up.md), [bulk beside urgent data](bulk-lane.md) |
 | Connections | [Sessions and dead links](sessions.md), [LAN discovery](lan-discovery.md), [the relay](relay.md) |
 | Organisations | [Hubs without consensus](hubs-without-consensus.md), [reconnect storms](hub-storms.md), [staff lists](staff-lists.md) |
-| Interfaces | [The mount](mount.md), [moving trees](moving-trees.md), [what a write answers](waiting.md), [the web pages](web-pages.md), [start-up and memory](footprint.md) |
+| Interfaces | [The mount](mount.md) and [its speed](mount-speed.md), [moving trees](moving-trees.md), [what a write answers](waiting.md), [the web pages](web-pages.md), [start-up and memory](footprint.md) |
 | Checking | [The simulator](simulator.md), [the lab](lab.md), [the outside check](outside-check.md), [real processes](real-process-tests.md), [the security review](security-review.md) |
 
 [`bugs/`](bugs) has a page for each fault that a check found: its symptom, its cause, what let it in, and the test that
