@@ -239,3 +239,44 @@ func TestRenameOverAFileThatKeepsArriving(t *testing.T) {
 		}
 	}
 }
+
+func TestCreateWhileTheNameComesAndGoes(t *testing.T) {
+	a, b := pair(t)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 500 {
+			if err := os.WriteFile(b.path("f"), []byte("B"), 0o644); err != nil {
+				t.Error(err)
+			}
+			_ = os.Remove(b.path("f")) // A may have been first
+		}
+	}()
+	defer func() { <-done }()
+	for running := true; running; {
+		a.write("f", "A")
+		_ = os.Remove(a.path("f"))
+		select {
+		case <-done:
+			running = false
+		default:
+		}
+	}
+}
+
+func TestDirectoryArrivesWhileAFileIsMade(t *testing.T) {
+	a, b := pair(t)
+	f := a.open("x", os.O_CREATE|os.O_WRONLY)
+	b.sh(`mkdir x; printf B > x/y`)
+	a.world.Eventually("the directory is on A", func() error {
+		_, err := a.API.List(t.Context(), "x/y", false)
+		return err
+	})
+	_, err := f.WriteString("A")
+	must(t, errors.Join(err, f.Close()))
+	sync(a, b)
+	for _, d := range []*device{a, b} {
+		d.expectFiles(".", "A")
+		d.expect("x/y", "B")
+	}
+}

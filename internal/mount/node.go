@@ -66,11 +66,9 @@ func (v version) sameBytes(e *folder.Entry) bool {
 	return v.sum == e.Content.Sum && v.size == e.Content.Size
 }
 
-// base describes v as the file that a writer saw.
+// base describes v as the file that a writer saw. A new file counts as an empty
+// one, so that it is saved even if a directory has taken its name.
 func (v version) base() *folder.Entry {
-	if !v.exists() {
-		return &folder.Entry{}
-	}
 	return &folder.Entry{Place: v.place, Meta: folder.Meta{Kind: folder.File, Content: content.Ref{Sum: v.sum, Size: v.size}}}
 }
 

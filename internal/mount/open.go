@@ -27,11 +27,9 @@ type handle struct {
 
 func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return fs.changeIn(&in.InHeader, name, func(parent *node) error {
-		if n, e, err := fs.refresh(parent, name); err != nil {
-			return err
-		} else if n != nil || e.Kind != folder.Stub {
-			return syscall.ESTALE // it arrived after the kernel looked
-		}
+		// The kernel has just found nothing there. What has arrived since is
+		// treated as if it came a moment later, and survives as a conflict copy.
+		delete(fs.retrying, in.Pid)
 		if err := fs.rescue(parent, name); err != nil {
 			return err
 		}

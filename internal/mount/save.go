@@ -76,12 +76,6 @@ func (fs *fileSystem) saveLocked(f *openFile) error {
 	}
 	n.stored, n.receipts, n.foreign, f.saved = versionOf(e), fs.latest, false, true
 	fs.setDirty(f, false)
-	if e.Name != n.name { // a directory has taken the name, and this is a conflict copy
-		if n.attached() {
-			fs.supersede(n)
-		}
-		n.name = e.Name
-	}
 	fs.attach(n, n.parent, n.name)
 	fs.look(f)
 	return nil
