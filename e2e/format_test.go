@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -110,19 +109,12 @@ func TestFreezeAFormat(t *testing.T) {
 	encoded, err := json.MarshalIndent(facts, "", "  ")
 	must(t, err)
 	w.WriteFile("frozen.json", string(encoded))
-	runTar(t, append([]string{"-czf", *freeze, "--owner=0", "--group=0", "-C", w.Dir, "lost"}, members...)...)
-}
-
-func runTar(t *testing.T, args ...string) {
-	t.Helper()
-	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	shell(t, append([]string{"tar", "-czf", *freeze, "--owner=0", "--group=0", "-C", w.Dir, "lost"}, members...)...)
 }
 
 func thaw(t *testing.T, archive string) (*proctest.World, frozen, func(name string) *node) {
 	w := proctest.New(t)
-	runTar(t, "-xzf", archive, "--no-same-owner", "-C", w.Dir)
+	shell(t, "tar", "-xzf", archive, "--no-same-owner", "-C", w.Dir)
 	var facts frozen
 	must(t, json.Unmarshal(w.ReadFile("frozen.json"), &facts))
 	return w, facts, func(name string) *node {

@@ -134,11 +134,16 @@ func wantFailure(t *testing.T, r proctest.Result, status int, message string) {
 	}
 }
 
+func shell(t *testing.T, command ...string) {
+	t.Helper()
+	if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+		t.Fatalf("%q: %v: %s", command, err, out)
+	}
+}
+
 func copyDir(t *testing.T, from, to string) {
 	t.Helper()
-	if out, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	shell(t, "cp", "-a", from, to)
 }
 
 func secretOf(w *proctest.World) identity.Secret {
