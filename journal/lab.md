@@ -52,3 +52,7 @@ signs as a member would. The report counts the refusals, which shows that it rea
 `corners.json` was written to break the lab, and did. It took a held device for a member, skipped its rejoin as already in effect,
 and then blamed the product under three checks. A rejoin now counts as in effect only if the sponsor lists the key.
 It also timed saves across a kill of zero seconds, which no moment of the plan fell within, and so reported them as never synced.
+
+The first long run with a destroyed machine failed *same* and *agreed* in one circle. A device had evicted another within 0.1 s of the last line of its record
+that survived, so the checker dropped the step as never taken, although a survivor had logged the eviction. Such a step now counts if
+another device's log shows it. The same record then passed; `TestAnEvictionOutlivesItsDestroyedMachine` holds both sides of that.

@@ -157,3 +157,23 @@ func TestAShortRecordIsRefused(t *testing.T) {
 		t.Error("a record that stops short was judged as if its machine had been destroyed")
 	}
 }
+
+func TestAnEvictionOutlivesItsDestroyedMachine(t *testing.T) {
+	rest := goodRun(t)
+	lost := &record.Shard{Run: rest.Run, Last: 9900 * time.Millisecond}
+	rest.Events = slices.DeleteFunc(rest.Events, func(e *record.Event) bool {
+		if e.Slot == 0 && e.At <= lost.Last {
+			lost.Events = append(lost.Events, e)
+		}
+		return e.Slot == 0
+	})
+	rest.last(1, record.Ended).Final.Files = map[string]record.Hash{"0/f0": original}
+	v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1})
+	if err != nil || len(v.Violations) > 0 {
+		t.Fatal(err, v)
+	}
+	rest.last(1, record.Ended).Final.Files = nil
+	if v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1}); err != nil || v.Holds(Kept) {
+		t.Errorf("a file that the survivor held went missing unnoticed: %v", err)
+	}
+}

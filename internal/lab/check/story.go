@@ -219,6 +219,7 @@ func (s *story) amend(outside Outside) {
 		last := min(d.shard.Last, s.End)
 		s.Steps = slices.DeleteFunc(s.Steps, func(step plan.Step) bool {
 			_, done := s.stepped[step]
+			done = done || step.At < last+recordLag && s.tookEffect(step)
 			return !done && (step.By == slot || step.On == slot && step.Do != plan.Evict)
 		})
 		s.Steps = append(s.Steps, plan.Step{At: last, Do: plan.Leave, On: slot, By: slot})
@@ -228,6 +229,15 @@ func (s *story) amend(outside Outside) {
 			}
 		}
 	}
+}
+
+// tookEffect reports whether some device logged what a step was to bring about.
+// It stands in for the record of a step whose machine was destroyed just after.
+func (s *story) tookEffect(step plan.Step) bool {
+	return slices.ContainsFunc(s.events, func(e *record.Event) bool {
+		return e.Kind == record.Logged && e.At >= step.At-clockSlack &&
+			slices.Contains(slots(e.Log.Members), step.On) == (step.Do == plan.Join || step.Do == plan.Rejoin)
+	})
 }
 
 // findMembers lets the log of a certain member settle the doubtful ones.
