@@ -35,8 +35,9 @@ the runtime adjusting the stacks of blocked goroutines. That says little about a
 ## Silence and failover
 
 A heartbeat every 4 s costs a hub between half a core and one core at 50,000 devices, and a hub that hangs is noticed after 7.5 s. With 17,000
-devices moving to two hubs of four cores the last arrived after 9.0 s. It was 10.4 to 10.7 s with 9,000 moving to two hubs of one core, and 13 s
-with 17,000 when the devices shared six cores. A shorter silence would buy a second, at the risk of a storm whenever a hub pauses for three.
+devices moving to two hubs of four cores the last arrived after 9.0 s. It was 10.4 to 10.7 s with 9,000 moving to two hubs of one core, and 13 to 17 s
+with 17,000 when the devices shared six cores, or once 48 s at a load average over 100. Whether that last run was only starved, or
+handshakes that timed out were being repeated, was not established. A shorter silence would buy a second, at the risk of a storm whenever a hub pauses for three.
 
 ## Prometheus's client
 
