@@ -294,6 +294,14 @@ func TestHonestDevicesInAnyOrder(t *testing.T) {
 				}
 			}
 			meet(devices...)
+			// The rule for shared places must never decide an honest history.
+			taken := map[Place]bool{}
+			for _, v := range devices[0].log {
+				if taken[v.Place] {
+					t.Fatalf("two versions stand at %v", v.Place)
+				}
+				taken[v.Place] = true
+			}
 			checkOrders(t, rng, devices[0].log)
 		})
 	}

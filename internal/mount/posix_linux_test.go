@@ -41,6 +41,9 @@ func TestLocks(t *testing.T) {
 	if record, file := lock(second, unix.F_OFD_SETLK); !errors.Is(record, unix.EAGAIN) || !errors.Is(file, unix.EAGAIN) {
 		t.Errorf("locking a locked file gave %v and %v", record, file)
 	}
+	if err := unix.FcntlFlock(second.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); !errors.Is(err, unix.EAGAIN) {
+		t.Errorf("a read lock beside a write lock gave %v", err)
+	}
 	must(t, first.Close())
 	must(t, errors.Join(lock(second, unix.F_OFD_SETLK)))
 }

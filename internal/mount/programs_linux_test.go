@@ -168,9 +168,11 @@ func TestGoBuild(t *testing.T) {
 func TestRsyncAndTar(t *testing.T) {
 	a, b := pair(t, "rsync", "tar")
 	source := a.world.Path("source")
+	// Times are old because rsync does not set one that is right to the second.
 	a.sh(`mkdir -p "$1/empty" "$1/sub/deep"; cd "$1"; seq 40 | split -l1; : > nothing; seq 300000 > sub/deep/large
 		echo 'echo hi' > run; chmod 750 run; chmod 400 xaa; ln -s ../run sub/link; ln -s /nowhere dangling
-		find . -exec touch -h -d 2001-02-03T04:05:06.789 {} +; touch -d 1969-01-01 xab; chmod 700 sub`, source)
+		n=100; for f in $(find .); do n=$((n+1)); touch -h -d "@981173$n.123456$n" "$f"; done
+		touch -d 1969-01-01 xab; chmod 700 sub`, source)
 	if out := a.sh(`rsync -a "$1/" rsync; rsync -ai "$1/" rsync; cp -a "$1" cp
 		mkdir tar; tar -C "$1" -c --format=posix --owner=1234 . | tar -C tar -x --warning=no-timestamp`, source); out != "" {
 		t.Fatalf("the copies printed %q", out)
