@@ -41,7 +41,8 @@ has not heard. An old disk that reaches nobody cannot know that it is old. What 
 the current files.
 
 Not judged here: power cuts (a killed process keeps its page cache), a thief who alters the program, what crosses the wire,
-directory moves, `--keep-key`, and history. The simulator, the lab and `e2e` have those.
+the refusal of a live member's push from an older epoch, damaged bytes, crash dumps, directory moves, `--keep-key`,
+and history. The simulator, the lab and the other tests have those.
 
 ## The judge can fail
 
@@ -75,10 +76,7 @@ No run lost a confirmed write, leaked to an evicted key, or left members disagre
 | [`sync --wait all` never returned](bugs/survey-forgot-a-copy.md) | Seed 601 |
 | [An old disk answered before its hub did](bugs/old-disk-gave-up-on-its-hub.md) | Seed 904 |
 | An evicted device counted the members as online | Running every command and flag once |
-
-One finding is open:
-
-- `open` with `O_CREAT` can fail with `ESTALE` while another device keeps deleting and remaking that name.
+| [`open` with `O_CREAT` failed with `ESTALE`](bugs/name-taken-while-creating.md) | A stress test in which another device keeps remaking the name |
 
 One audit took 66 s where others took about 10 at most, after the members had agreed and rewrapped. That record does not say
 which step stalled, and the machine's load was over 60. The wait for the hubs is now timed and judged, and has not failed since.
