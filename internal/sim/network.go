@@ -26,6 +26,8 @@ type conn struct {
 	// garbled is set once a frame is lost or out of place. TCP would not let
 	// that happen, but a replica must do nothing worse than hang up.
 	garbled bool
+	// tampered outlasts the theft, as frames do.
+	tampered bool
 }
 
 // An end is one process's side of a conn, and its replica.Link.
@@ -189,7 +191,7 @@ func (e *end) received(err error) {
 	if err == nil || !e.alive() {
 		return
 	}
-	excused := e.closed || e.conn.garbled || e.stolen != nil || e.other.stolen != nil || e.replica.Err() != nil
+	excused := e.closed || e.conn.garbled || e.conn.tampered || e.stolen != nil || e.other.stolen != nil || e.replica.Err() != nil
 	if e.w.note(e.device, "hang up", err); !excused && !errors.Is(err, replica.ErrClosed) {
 		e.w.fail(Running, "%v hung up on %v: %v", e.device, e.other.device, err)
 	}

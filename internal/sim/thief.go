@@ -34,9 +34,11 @@ func (e *end) tamper(f frame) []byte {
 	case e.stolen != nil && f.parsed.Hello != nil:
 		frame = protocol.AppendHello(nil, &protocol.Hello{Epoch: e.seen.Epoch(), Heads: e.seen.Heads(), Ready: true, Filled: true})
 		f.parsed.Stamp(frame)
+		e.conn.tampered = true
 	case thief != nil && thief.forges && f.parsed.Data != nil:
 		copy(frame, protocol.BeginData(nil, e.seen.Epoch()))
 		f.parsed.Stamp(frame)
+		e.conn.tampered = true
 	}
 	return frame
 }
