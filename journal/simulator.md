@@ -32,7 +32,7 @@ was measured against a single fixed mix.
 
 ## What it found
 
-Nine faults, in code whose own tests passed.
+Eleven faults, in code whose own tests passed.
 
 | Fault | Seen in about |
 |---|---|
@@ -43,6 +43,8 @@ Nine faults, in code whose own tests passed.
 | [Folders that differed for good](bugs/link-never-passed-on.md) | 1 in 40,000 |
 | [A collection took the rewrap's space](bugs/collection-ate-the-reserve.md) | 1 in 600 |
 | [One copy of the log](bugs/one-copy-of-the-log.md) | 1 in 70 |
+| [A damaged log read as a newer one](bugs/one-copy-of-the-log.md) | 1 in 87,000 |
+| [An evicted device counted as a copy](bugs/evicted-holder-counted.md) | 1 in 87,000 |
 | [A held newcomer was never told](bugs/held-stranger.md) | 1 in 2,500 |
 
 The fixed seeds in CI would have missed most of these. They guard against gross mistakes, and a change to the replica

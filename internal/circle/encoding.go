@@ -105,13 +105,14 @@ func parse(data []byte, trusted bool) (*Log, error) {
 	if !ok || len(rest) < 1+len(ID{})+crc32.Size || rest[0] == 0 {
 		return nil, errors.New("not a membership log")
 	}
-	if rest[0] > formatVersion {
-		return nil, fmt.Errorf("membership log: %w", org.ErrNewer)
-	}
+	// The checksum comes first, or one flipped bit could pass for a newer version.
 	errDamaged := errors.New("the membership log is damaged")
 	end := len(data) - crc32.Size
 	if crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return nil, errDamaged
+	}
+	if rest[0] > formatVersion {
+		return nil, fmt.Errorf("membership log: %w", org.ErrNewer)
 	}
 	var id ID
 	s := cryptobyte.String(rest[1 : len(rest)-crc32.Size])

@@ -24,12 +24,19 @@ func TestLogFile(t *testing.T) {
 	for i := range file {
 		damaged := bytes.Clone(file)
 		damaged[i] ^= 2
-		if _, err := Load(damaged); err == nil || errors.Is(err, org.ErrNewer) != (i == len(logMagic)) {
+		if _, err := Load(damaged); err == nil || errors.Is(err, org.ErrNewer) {
 			t.Fatalf("byte %d changed: %v", i, err)
 		}
 		if _, err := Load(file[:i]); err == nil {
 			t.Fatalf("a log cut at %d loaded", i)
 		}
+	}
+}
+
+func TestNewerLogIsRefused(t *testing.T) {
+	file := append([]byte(logMagic+"\x02"), make([]byte, 50)...)
+	if _, err := Load(binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file))); !errors.Is(err, org.ErrNewer) {
+		t.Fatal(err)
 	}
 }
 

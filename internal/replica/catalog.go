@@ -167,6 +167,9 @@ func (r *Replica) forget(e *entry) {
 	if len(e.Replaces) == 0 {
 		delete(r.catalog.entries, e.key())
 		r.journal.discard(e)
+		if e.next != nil {
+			e.holders = 0 // evictions no longer reach it, so a receipt must ask its successor
+		}
 	} else {
 		r.journal.shrink(e)
 	}

@@ -9,3 +9,6 @@ change since joining had one copy. A crash between the two writes left the secon
 **What let it in.** Starting read both copies and took their union, and never wrote the union back.
 
 **Fix and test.** Starting rewrites both copies whenever they differ. The simulator's bit rot holds it.
+
+A longer run then flipped a bit in the version byte. The file read as a newer format, which is never overwritten, so
+the device would not start. The checksum is now checked before the version, and `TestLogFile` holds that.
