@@ -4,18 +4,26 @@
 
 A killed process keeps its page cache, so no kill test can show that an fsync is missing. The simulator's disk drops unsynced writes, but it is our own idea of what a disk does.
 
-## What was done
+## On separate machines
 
-The plan was to cut the power of separate machines. None could be had when the check was ready, so it has not been run that way.
+A writer, its peer and two hubs ran the shipped program on four virtual machines, whose power could be cut so that every write without an fsync was dropped. Six clients saved files of up to 1.5 MB and logged each "synced". After a cut, each device's disk was read by itself with `export`.
 
-Instead each device and hub gets an ext4 image of its own on one machine. A cut freezes the processes, shuts the file systems down without flushing their journals, kills the processes, and mounts what reached the image. The kernel decides what is lost. A file that was never synced is written just before each cut, and the test fails if those all survive.
+| Power cut on | Called synced | On the writer's disk | On the peer's |
+|---|---|---|---|
+| The writer | 168 | those 168 | those, and 1 more |
+| The peer | 242 | those, and 6 more | exactly those 242 |
+| Both, and both hubs, during a run of evictions | 203 | those, and 1 more | those, and 1 more |
+
+Seventeen evictions had been accepted at the last cut. Each hub, started alone, had all seventeen. Each case ran once, at fad459d, and the load was light: about 35 saves a second from a shell on one core.
+
+## In the test suite
+
+Each device and hub gets an ext4 image of its own on one machine. A cut freezes the processes, shuts the file systems down without flushing their journals, kills the processes, and mounts what reached the image. The kernel decides what is lost. A file that was never synced is written just before each cut, and the test fails if those all survive.
 
 Eight clients write files of up to 1 MiB or so, and the power of the writer, the peer or both is cut, six times in all. Each victim's disk is then read by itself with `export`, so it cannot be refilled from the other. Hubs are cut the moment that an eviction is accepted, and each is then asked alone, by a copy of the admin's home that has no ledger.
 
-## Result
-
 About 630 synced writes and three accepted evictions a run, and none was lost in three runs. A build that acknowledges without committing lost a write at the first cut.
 
-## What it does not show
+### What that test does not show
 
 Writes that the kernel has handed to the image survive even if no flush followed, so a drive's own cache is not modelled. The simulator covers that: it tears and drops anything that no fsync covered. The processes share a kernel, and peers see a cut as a reset.

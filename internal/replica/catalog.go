@@ -86,8 +86,8 @@ func oldestFirst(entries []*entry) []*entry {
 type catalog struct {
 	tree    *folder.Tree
 	entries map[protocol.Key]*entry
-	// thin has every shown version with no successor and fewer than two
-	// copies, among others that are weeded out as it grows.
+	// thin has every version that needs another copy, among others that are
+	// weeded out as it grows.
 	thin     []*entry
 	thinKept int
 }
@@ -105,7 +105,11 @@ func (c *catalog) replaced(e *entry) bool { return c.tree.Replaced(e.Place) }
 // or it is the proof that others were replaced. History is not essential.
 func (c *catalog) essential(e *entry) bool { return len(e.Replaces) > 0 || !c.replaced(e) }
 
-func (e *entry) isThin() bool { return e.shown && e.next == nil && e.copies() < 2 }
+// isThin reports whether e needs another copy. A successor stands in for it,
+// unless only e's own header says what it replaced.
+func (e *entry) isThin() bool {
+	return e.shown && (e.next == nil || len(e.Replaces) > 0) && e.copies() < 2
+}
 
 // recount notes that e may have become thin.
 func (c *catalog) recount(e *entry) {
@@ -135,7 +139,7 @@ func (c *catalog) thinEntries() []*entry {
 func (c *catalog) dropHolder(e *entry, peer mask) {
 	if e.holders&peer != 0 {
 		e.holders &^= peer
-		if e.isThin() && !c.replaced(e) {
+		if e.isThin() && c.essential(e) {
 			c.recount(e)
 		}
 	}

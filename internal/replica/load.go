@@ -34,7 +34,7 @@ func (r *Replica) load() error {
 	r.showLoaded(marks)
 	r.loadHolders()
 	for e := range r.journal.all() {
-		if e.isThin() && !r.catalog.replaced(e) {
+		if e.isThin() && r.catalog.essential(e) {
 			r.catalog.recount(e)
 		}
 	}

@@ -105,7 +105,7 @@ func (r *Replica) show(e *entry) {
 		}
 		r.fetcher.noteReplacement(r)
 	}
-	if !r.catalog.replaced(e) {
+	if r.catalog.essential(e) {
 		r.catalog.recount(e)
 	}
 	r.tap(Event{Kind: VersionShown, ID: e.ID, Version: &e.Version})

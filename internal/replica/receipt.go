@@ -136,11 +136,11 @@ func (r *Replica) Barrier(level Level) *Receipt {
 	return receipt
 }
 
-// lacking returns the current versions among those given that lack a level.
+// lacking returns the essential versions among those given that lack a level.
 func (r *Replica) lacking(level Level, among iter.Seq[*entry]) (entries []*entry) {
 	online := r.peers.online()
 	for e := range among {
-		if e.whole && e.next == nil && r.atLevel(e, level, online) == nil && !r.catalog.replaced(e) {
+		if (e.whole || e.durable) && (e.next == nil || len(e.Replaces) > 0) && r.atLevel(e, level, online) == nil && r.catalog.essential(e) {
 			entries = append(entries, e)
 		}
 	}

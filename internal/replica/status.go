@@ -60,10 +60,11 @@ func (r *Replica) Status() Status {
 		s.State = device.State.String()
 	}
 	for _, e := range r.catalog.thinEntries() {
-		if !r.catalog.replaced(e) {
-			if s.UnsyncedChanges++; e.Kind == folder.File || e.Kind == folder.Symlink {
-				s.Unsynced++
-			}
+		if r.catalog.essential(e) {
+			s.UnsyncedChanges++
+		}
+		if (e.Kind == folder.File || e.Kind == folder.Symlink) && !r.catalog.replaced(e) {
+			s.Unsynced++
 		}
 	}
 	for _, t := range r.fetcher.fetches {

@@ -217,6 +217,20 @@ func TestBarrierWaitsForWhatPeersHold(t *testing.T) {
 	n[0].wantFile("file", data)
 }
 
+func TestBarrierWaitsForTheHeaderThatLinksASuccessor(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	n[1].put("file", []byte("first"))
+	w.run(time.Second)
+	link, last := n[0].put("file", []byte("link")), n[0].put("file", []byte("last"))
+	w.run(time.Second)
+	link.entries[0].holders = 0 // as if the peer had only the last so far
+	n[0].catalog.recount(link.entries[0])
+	n[0].wantLevel(last, Synced, true)
+	barrier := n[0].Barrier(Synced)
+	w.settle()
+	n[0].wantLevel(barrier, Synced, false)
+}
+
 func TestManySavesOfOneFileStayBounded(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	var data []byte

@@ -142,7 +142,7 @@ func (r *Replica) thinHistory() {
 	forgot := false
 	for _, v := range r.catalog.tree.Expired(now.UnixNano(), retention, r.self) {
 		// A save that someone may be waiting on stays until a peer answers.
-		if e := r.catalog.of(v); e != nil && e.whole && (!e.thin || !e.isThin()) {
+		if e := r.catalog.of(v); e != nil && e.whole && (!e.thin || !e.isThin() || e.next != nil) {
 			r.forget(e)
 			forgot = true
 		}
