@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"lockbox/internal/lab/plan"
@@ -13,6 +14,9 @@ import (
 
 // preambleWait bounds how long a silent connection is kept.
 const preambleWait = time.Minute
+
+// acceptPause gives a process that is out of descriptors time to close some.
+const acceptPause = 100 * time.Millisecond
 
 // Switch is one process's attachment to the network.
 type Switch struct {
@@ -31,6 +35,9 @@ func (s *Switch) Serve(socket net.Listener) error {
 		raw, err := socket.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
+		} else if errors.Is(err, syscall.EMFILE) {
+			time.Sleep(acceptPause) // as the product's own listeners do
+			continue
 		} else if err != nil {
 			return err
 		}
