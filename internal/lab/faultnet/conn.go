@@ -18,6 +18,9 @@ const (
 	// lookahead is how far a writer may run ahead of its link. It must exceed
 	// the timers' grain of a millisecond, or the link would idle between turns.
 	lookahead = 3 * time.Millisecond
+	// orphanRetry is the back-off at which a closed connection gives up. The
+	// kernel would try for longer, but without holding a descriptor.
+	orphanRetry = 5 * time.Second
 	// recheck is how often a call that is held up looks again.
 	recheck = 2 * time.Millisecond
 )
@@ -147,7 +150,10 @@ func (c *conn) drain(retry time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.line) > 0 {
-		if c.cut() {
+		if cut := c.cut(); cut && c.closed.Load() && retry > orphanRetry {
+			abort(c.raw)
+			break
+		} else if cut {
 			c.drainIn(retry, min(2*retry, longestRetry))
 			return
 		}
