@@ -56,3 +56,9 @@ It also timed saves across a kill of zero seconds, which no moment of the plan f
 The first long run with a destroyed machine failed *same* and *agreed* in one circle. A device had evicted another within 0.1 s of the last line of its record
 that survived, so the checker dropped the step as never taken, although a survivor had logged the eviction. Such a step now counts if
 another device's log shows it. The same record then passed; `TestAnEvictionOutlivesItsDestroyedMachine` holds both sides of that.
+
+The full fleet's record was first judged to have 97 violations, from two more faults in the checker. A device whose evictor was destroyed
+beforehand still plays the thief, as no process knows of the loss, and so reports no folder; the checker took it for a member with an empty
+one. And in the five other circles that we traced, a device had logged a step 2 to 35 ms before it was due, which only a slow clock can do. The
+checker allowed 100 ms for clocks everywhere but there. With both corrected, the same record passed. `TestAThiefThatNobodyEvictedIsNoWitness`
+and `TestClocksMayDifferALittle` hold them.

@@ -177,3 +177,30 @@ func TestAnEvictionOutlivesItsDestroyedMachine(t *testing.T) {
 		t.Errorf("a file that the survivor held went missing unnoticed: %v", err)
 	}
 }
+
+func TestClocksMayDifferALittle(t *testing.T) {
+	for early, holds := range map[time.Duration]bool{35 * time.Millisecond: true, time.Second: false} {
+		r := goodRun(t)
+		r.Workload.Scenes[0].Steps = append(r.Workload.Scenes[0].Steps, plan.SceneStep{At: 150, Do: plan.Leave, On: []string{"d1"}})
+		alone := &record.Log{Epoch: 3, Members: map[record.Hash]int{key0: 0}}
+		r.add(150-early.Seconds(), 0, record.Event{Kind: record.Logged, Log: alone})
+		if r.judge(t).Holds(Agreed) != holds {
+			t.Errorf("a step logged %v before it was due: agreed should be %t", early, holds)
+		}
+	}
+}
+
+func TestAThiefThatNobodyEvictedIsNoWitness(t *testing.T) {
+	rest := goodRun(t)
+	lost := &record.Shard{Run: rest.Run, Last: time.Second}
+	rest.Events = slices.DeleteFunc(rest.Events, func(e *record.Event) bool {
+		if e.Slot == 0 && e.At <= lost.Last {
+			lost.Events = append(lost.Events, e)
+		}
+		return e.Slot == 0 || e.Log == after
+	})
+	rest.last(1, record.Ended).Final = &record.Final{Files: map[string]record.Hash{"0/f0": original}, Envelopes: 1}
+	if v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1}); err != nil || len(v.Violations) > 0 {
+		t.Fatal(err, v)
+	}
+}

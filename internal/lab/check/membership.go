@@ -34,7 +34,9 @@ func (s *story) checkAgreed() {
 		}
 	}
 	// Nobody removes a device for having been destroyed, so it may well be listed.
-	listed := slices.DeleteFunc(slots(log.Members), func(slot int) bool { return slot >= 0 && slot < s.Devices && s.devices[slot].gone })
+	listed := slices.DeleteFunc(slots(log.Members), func(slot int) bool {
+		return slot >= 0 && slot < s.Devices && (s.devices[slot].gone || s.devices[slot].stranded)
+	})
 	if want := slices.Sorted(slices.Values(s.members)); !slices.Equal(listed, want) {
 		s.fail(Agreed, "%s ends with the members %v, and the plan with %v", s.Name(first), listed, want)
 	}
@@ -78,7 +80,7 @@ func (s *story) checkStretch(a, b int, from, to time.Duration, healed bool) {
 		s.Healed = append(s.Healed, Wait{At: from, Took: times[i] - from, Circle: s.Index, Slot: a, Op: -1})
 	}
 	for _, t := range times {
-		recent := func(step time.Duration) bool { return step <= t && t < step+agreeWithin }
+		recent := func(step time.Duration) bool { return step-clockSlack <= t && t < step+agreeWithin }
 		if t >= from+agreeWithin && !agree(t) && !slices.ContainsFunc(s.stepTimes(), recent) {
 			s.fail(Agreed, "%s and %s had reached each other since %v, but had different logs at %v", s.Name(a), s.Name(b), from, t)
 			return

@@ -37,6 +37,8 @@ type device struct {
 	shown  map[record.Hash]time.Duration
 	final  *record.Final
 	gone   bool // with its machine
+	// stranded is set if the device that was to evict it is gone.
+	stranded bool
 }
 
 // operation is a planned operation and what became of it. Any event may be nil.
@@ -217,18 +219,33 @@ func (s *story) amend(outside Outside) {
 		}
 		d.gone = true
 		last := min(d.shard.Last, s.End)
-		s.Steps = slices.DeleteFunc(s.Steps, func(step plan.Step) bool {
-			_, done := s.stepped[step]
-			done = done || step.At < last+recordLag && s.tookEffect(step)
-			return !done && (step.By == slot || step.On == slot && step.Do != plan.Evict)
-		})
-		s.Steps = append(s.Steps, plan.Step{At: last, Do: plan.Leave, On: slot, By: slot})
+		s.cancelSteps(slot, last)
 		for _, o := range s.ops {
 			if o.Slot == slot && o.done == nil && o.Due < last+recordLag {
 				s.blind[s.familyOf(o.Path)] = true
 			}
 		}
 	}
+}
+
+// cancelSteps rewrites the steps for a device that was last heard from at last.
+// One that it never got to evict still plays the thief, since no process knows
+// of the loss, and so that one is out of the run as well.
+func (s *story) cancelSteps(slot int, last time.Duration) {
+	var steps []plan.Step
+	for _, step := range s.Steps {
+		_, done := s.stepped[step]
+		switch {
+		case done || step.At < last+recordLag && s.tookEffect(step):
+			steps = append(steps, step)
+		case step.By == slot && step.Do == plan.Evict:
+			s.devices[step.On].stranded = true
+			steps = append(steps, plan.Step{At: step.At, Do: plan.Leave, On: step.On, By: step.On})
+		case step.By != slot && (step.On != slot || step.Do == plan.Evict):
+			steps = append(steps, step)
+		}
+	}
+	s.Steps = append(steps, plan.Step{At: last, Do: plan.Leave, On: slot, By: slot})
 }
 
 // tookEffect reports whether some device logged what a step was to bring about.
