@@ -41,7 +41,9 @@ type File interface {
 	Truncate(size int64) error
 	// Allocate grows the file to size with zeros that take real space.
 	Allocate(size int64) error
-	// WriteBack starts writing a range out, and promises nothing.
+	// WriteBack starts writing a range out, and promises nothing. It first waits
+	// for the last such write, so that a writer faster than the disk cannot
+	// build a queue there for other files' syncs to wait behind.
 	WriteBack(off, n int64)
 }
 

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +29,12 @@ func (f osFile) sync() error {
 }
 
 func (f osFile) WriteBack(off, n int64) {
+	// Waiting uses up a descriptor's one report of a failed write, and f must
+	// keep its own for the sync that counts.
+	if other, err := os.Open(f.Name()); err == nil {
+		_ = unix.SyncFileRange(int(other.Fd()), 0, off+n, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+		_ = other.Close()
+	}
 	_ = unix.SyncFileRange(int(f.Fd()), off, n, unix.SYNC_FILE_RANGE_WRITE) // a later sync reports any failure
 }
 

@@ -13,9 +13,9 @@ const (
 	chunkDir   = root + "/chunks"
 	packSuffix = ".pack"
 	packSize   = 64 << 20
-	// Bulk data is sent on to the disk in steps of this size, so that no
-	// commit meets a deep queue of it.
-	writeBackStep = 2 << 20
+	// Bulk data is sent on to the disk in steps of this size, one at a time for
+	// each pack. An urgent commit waits behind them, so they are small.
+	writeBackStep = 256 << 10
 	// The kernel lets one thread at a time extend a file, so busy writers are
 	// spread over this many.
 	bulkTails = 4
@@ -90,8 +90,8 @@ func (c *Chunks) append(l lane.Lane, records []byte, members []placed, hold *Hol
 	if err != nil {
 		return err
 	}
-	if step := t.active.size / writeBackStep; l == lane.Bulk && step > int64(off)/writeBackStep {
-		t.active.handle.WriteBack((step-1)*writeBackStep, writeBackStep)
+	if from, to := int64(off)/writeBackStep, t.active.size/writeBackStep; l == lane.Bulk && to > from {
+		t.active.handle.WriteBack(from*writeBackStep, (to-from)*writeBackStep)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
