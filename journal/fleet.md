@@ -30,14 +30,14 @@ at 18,650 during the outage. The lab now lets go after a few retries. The full r
 
 **6. Shared cores, which is where it stands.** A returning device needs a handshake with its hub and with each member, a few milliseconds of CPU in all. On its own
 laptop that is nothing. Here 5,000 devices share 8 cores with the tunnel that carries their packets. When the cut-off site came back, one of its machines ran a
-2 s timer many seconds late, the generator itself was up to 17 s late, and saves in those 20 s had a p99 of 7 to 14 s. At the end of the load the median machine was at
-82% of its CPU and the busiest hubs at 100%, and the run took 98 s to settle. One machine was so slow then that the copy of its record timed out, and had to be fetched by hand.
+2 s timer many seconds late, the generator itself was up to 17 s late, and saves in those 20 s had a p99 of 7 to 14 s. After the load the run took 98 s to settle.
+One machine was so slow then that the copy of its record timed out, and had to be fetched by hand.
 
 So the misses on *seen*, *rewrapped* and *healed* are at least partly the rig's. We did not separate the hubs' part from the devices', and the hubs' part would be real.
 The worst save, 259 s, fits a device that had not yet reconnected to its one online peer when that peer's machine was destroyed; we did not trace it, nor the six saves that never showed.
 
-*Seen* within 1 s cannot be met for a member that returns silently, however fast the machine: it learns that it is back only from a dial, and one that starts more often
-would not be idle. The worst at 8,895 devices was 2.0 s. Members in reach see an eviction in 0.12 s at the median.
+*Seen* within 1 s is hard for a member that returns silently, even on a fast machine: it learns that it is back only from a dial, and dialling more often costs
+an idle device more. The worst at 8,895 devices was 2.0 s. Members in reach see an eviction in 0.12 s at the median.
 
 ## Raising the rate
 
