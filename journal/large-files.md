@@ -54,7 +54,9 @@ Syncthing syncs files where they lie. Lockbox first makes a sealed second copy, 
 and is by itself half of Syncthing's whole cost. So the CPU goal is out of reach while devices store only
 ciphertext.
 
-For the wait, one TLS connection is decrypted by one goroutine, which needs 2.8 s of the 3.4 s allowed.
+At the end, two runs on one machine took 3.5 and 3.8 s, where Syncthing took 6.5 and 6.3.
+
+For the wait, one TLS connection is decrypted by one goroutine, which needs 2.8 s of the 3.2 s allowed.
 Striping bulk data over several connections would lift that. It was not built: it matters only above about
 8 Gbit/s, and every connection must be reset before an eviction counts as seen. Handing `put`'s file
 descriptors to the device would save most of the last row, and was not built either.
