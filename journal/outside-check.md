@@ -81,6 +81,19 @@ No run lost a confirmed write, leaked to an evicted key, or left members disagre
 One audit took 66 s where others took about 10 at most, after the members had agreed and rewrapped. That record does not say
 which step stalled, and the machine's load was over 60. The wait for the hubs is now timed and judged, and has not failed since.
 
+## The last run
+
+Seeds 2001 to 2010 ran once each on 2ff8aa0: 19,154 changes, 65,214 reads, 577 outages, 37 lost disks and 87 membership changes.
+Nine had no violation. **Seed 2004 failed** with 17, and stopped in its first round before the audit could judge durability.
+
+A device there lost `store/chunks` and kept its index. Three faults follow from that. Each was then reproduced by hand, and all are open:
+
+- It took itself for refilled after meeting one member, which was behind. Until the member with the newer content returned, 16 reads
+  said `damaged` where `catching-up` is promised. None gave wrong bytes.
+- `verify` could not repair one object. The record does not name it, but the device had unsynced saves when it was killed. Such a save
+  keeps its name, and reads as damaged there until it is overwritten. The other members keep the last synced version.
+- In that state `sync --wait all` succeeds, although `status` counts the file as unsynced. The run's `sync` succeeded too.
+
 ## Where the check itself was wrong
 
 - It expected hubs to list a held device. Nobody listens to one, so its join may never spread.
