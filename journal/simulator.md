@@ -32,7 +32,7 @@ was measured against a single fixed mix.
 
 ## What it found
 
-Eleven faults, in code whose own tests passed.
+Thirteen faults, in code whose own tests passed.
 
 | Fault | Seen in about |
 |---|---|
@@ -45,7 +45,13 @@ Eleven faults, in code whose own tests passed.
 | [One copy of the log](bugs/one-copy-of-the-log.md) | 1 in 70 |
 | [A damaged log read as a newer one](bugs/one-copy-of-the-log.md) | 1 in 87,000 |
 | [An evicted device counted as a copy](bugs/evicted-holder-counted.md) | 1 in 87,000 |
+| [`sync` returned without the linking header](bugs/synced-without-its-link.md) | 1 in 260,000 |
+| [A wait that never ended](bugs/wait-on-a-replaced-version.md) | 4 in 1,000,000 |
 | [A held newcomer was never told](bugs/held-stranger.md) | 1 in 2,500 |
+
+The largest run was 1,032,848 schedules at 2708319, on 37 machines in under five minutes: 28,000 seeds on each, from 20,000,001 up.
+None lost, leaked or misreported anything. Four ended with the wait that never ended, which was then fixed. The million was not
+repeated after that.
 
 The fixed seeds in CI would have missed most of these. They guard against gross mistakes, and a change to the replica
 or store deserves tens of thousands.
@@ -53,7 +59,7 @@ or store deserves tens of thousands.
 It also raised false alarms, each traced before anything was changed. The model of a hub dropped an exchange that a
 partition interrupted, and another that raced a new record. A clock jump that fell after the heal used up the promised
 minute. A device that had returned under a new key was marked as stolen. An eviction cut short by a crash was awaited
-but never made again. No limit was loosened for any of them.
+but never made again. A hang-up on a thief's forged frames stopped being excused once that device had rejoined. No limit was loosened for any of them.
 
 ## Breaking it on purpose
 

@@ -18,11 +18,12 @@ type flow struct {
 	epoch   circle.Epoch
 
 	// The urgent lane.
-	outbox  []outgoing
-	haves   []protocol.Have
-	dirs    map[*entry]bool // directories pushed
-	pingDue bool
-	pong    uint64
+	outbox   []outgoing
+	haves    []protocol.Have
+	dirs     map[*entry]bool // directories pushed
+	inquired []*entry
+	pingDue  bool
+	pong     uint64
 
 	// lag is the usual wait for an acknowledgement, and probe a push whose
 	// acknowledgement is being timed.

@@ -80,11 +80,31 @@ func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 	for i := &receipt.reached[level]; *i < len(receipt.entries); *i++ {
 		e := r.atLevel(receipt.entries[*i], level, online)
 		if e == nil {
+			r.inquire(receipt.entries[*i])
 			return nil, false
 		}
 		receipt.holders, receipt.onDisk = e.holders, e.durable
 	}
 	return r.holderIDs(receipt.holders, receipt.onDisk), true
+}
+
+// inquire asks the peers about a version that someone waits on, if its successors
+// end in one that was replaced by way of a stub. Nothing else would make them
+// say that they hold a replacement.
+func (r *Replica) inquire(e *entry) {
+	for e.next != nil && len(e.Replaces) == 0 {
+		e = e.next
+	}
+	if !e.durable || r.catalog.essential(e) {
+		return
+	}
+	r.catalog.recount(e)
+	for f := range r.peers.flows() {
+		if e.holders&f.slot == 0 && !slices.Contains(f.inquired, e) {
+			f.inquired = append(f.inquired, e)
+			f.tell(e.have(true))
+		}
+	}
 }
 
 // atLevel returns e, or a successor, that has the level.

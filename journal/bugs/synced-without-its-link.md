@@ -12,4 +12,4 @@ across lines too.
 **Fix and test.** A version that names other lines must reach the level itself. The simulator's check of holders'
 disks holds it.
 
-**The same fault in `sync`.** One schedule in 180,000 then showed `lockbox sync` returning while such a header had one copy. It, and the count of unsynced changes, had kept the old rule. They now wait for every version that a peer must hold. `TestBarrierWaitsForTheHeaderThatLinksASuccessor` holds it.
+**The same fault in `sync`.** One schedule in 260,000 then showed `lockbox sync` returning while such a header had one copy. It, and the count of unsynced changes, had kept the old rule. They now wait for every version that a peer must hold. `TestBarrierWaitsForTheHeaderThatLinksASuccessor` holds it.
