@@ -33,7 +33,9 @@ type catchUp struct {
 	// filled is false while the store is known to be empty, old or damaged.
 	// It outlasts a restart, as the absence of a file.
 	filled, filledOnDisk bool
-	awaited              []protocol.Key
+	// erased is set if this run began with an index and no content.
+	erased  bool
+	awaited []protocol.Key
 }
 
 func filledName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure), "filled") }
@@ -45,7 +47,7 @@ func (r *Replica) beginCatchUp() error {
 	}
 	damaged := slices.ContainsFunc(r.journal.segments, func(s *segment) bool { return len(s.lost) > 0 })
 	r.upkeep.lostMarks = damaged
-	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged && !r.contentErased(), filledOnDisk: err == nil}
+	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged && !r.contentErased(), filledOnDisk: err == nil, erased: r.contentErased()}
 	r.showOrphans()
 	r.checkCaughtUp()
 	return nil
@@ -198,11 +200,11 @@ func (r *Replica) gettingMissed() bool {
 // it inside View: with the version found, or else with the name that was not
 // found, or with neither before a listing.
 func (r *Replica) Doubt(v *folder.Version, name string) error {
-	if !r.catchUp.filled && !r.cfg.Salvage {
-		if v == nil {
-			return ErrCatchingUp
-		}
-		if e := r.catalog.of(v); e != nil && !e.whole {
+	if c := &r.catchUp; v == nil && !c.filled && !r.cfg.Salvage {
+		return ErrCatchingUp
+	} else if v != nil && (!c.filled || c.erased) && !r.cfg.Salvage {
+		// Erased content is lost only once every member has failed to supply it.
+		if e := r.catalog.of(v); e != nil && !e.whole && (!c.filled || r.peers.flowing() != r.peers.members() || r.onItsWay(e.key())) {
 			return ErrCatchingUp
 		}
 	}

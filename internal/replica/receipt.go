@@ -160,7 +160,7 @@ func (r *Replica) Barrier(level Level) *Receipt {
 func (r *Replica) lacking(level Level, among iter.Seq[*entry]) (entries []*entry) {
 	online := r.peers.online()
 	for e := range among {
-		if (e.whole || e.durable) && (e.next == nil || len(e.Replaces) > 0) && r.atLevel(e, level, online) == nil && r.catalog.essential(e) {
+		if (e.whole || e.durable || e.shown) && (e.next == nil || len(e.Replaces) > 0) && r.atLevel(e, level, online) == nil && r.catalog.essential(e) {
 			entries = append(entries, e)
 		}
 	}

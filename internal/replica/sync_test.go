@@ -191,6 +191,31 @@ func TestDeviceReachedLateStillCatchesUpFirst(t *testing.T) {
 	}
 }
 
+func TestErasedContentIsAwaitedAndNeverCalledSynced(t *testing.T) {
+	w, n := newWorld(t, "erased", "holder", "stale")
+	w.isolate(n[2])
+	n[0].put("synced", []byte("text"))
+	w.run(time.Second)
+	w.isolate(n[1])
+	n[0].put("never synced", []byte("text"))
+	n[0].restart(func() { must.Get(0, os.RemoveAll(filepath.Join(n[0].home, "store/chunks"))) })
+	w.connect(n[0], n[2])
+	w.run(3 * time.Second)
+	if _, err := n[0].read("synced"); !errors.Is(err, ErrCatchingUp) {
+		t.Fatalf("with its holder away, a read gave %v", err)
+	}
+	w.connectAll()
+	n[0].wantFile("synced", []byte("text"))
+	if _, err := n[0].read("never synced"); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a read of what nobody has gave %v", err)
+	}
+	for _, level := range []Level{Synced, All} {
+		barrier := n[0].Barrier(level)
+		w.run(time.Second)
+		n[0].wantLevel(barrier, level, false)
+	}
+}
+
 func TestCopiesAreRememberedAcrossARestart(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	n[0].put("synced", random(10))
