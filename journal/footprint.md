@@ -53,3 +53,6 @@ Importing 20,000 mixed files peaked at 381 MiB on 32 cores, against a goal of 25
 
 `sync.Pool` keeps a value on each processor where no other can take it, and the collector counts those as
 live, and then doubles them. CPU time did not change: 20.8 s before and 21.6 s after, on a busy machine.
+
+Syncing 30 GB peaked at 259 MiB, just over the goal. That run was not profiled. The index of chunks, about 480,000 of them
+there, grows with the folder, and the collector allows twice what is live.
