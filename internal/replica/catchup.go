@@ -55,7 +55,7 @@ func (r *Replica) beginCatchUp() error {
 
 // contentErased reports whether the index has outlived every chunk.
 func (r *Replica) contentErased() bool {
-	return len(r.store.Chunks.Packs()) == 0 && slices.ContainsFunc(r.fetcher.fetches, func(t *fetch) bool { return t.entry.shown })
+	return len(r.store.Chunks.Packs()) == 0 && slices.ContainsFunc(r.fetcher.fetches, func(t *fetch) bool { return t.entry.shownAt != 0 })
 }
 
 func (c *catchUp) behind() bool { return c.starting || !c.filled }
@@ -200,18 +200,22 @@ func (r *Replica) gettingMissed() bool {
 // it inside View: with the version found, or else with the name that was not
 // found, or with neither before a listing.
 func (r *Replica) Doubt(v *folder.Version, name string) error {
-	if c := &r.catchUp; v == nil && !c.filled && !r.cfg.Salvage {
-		return ErrCatchingUp
-	} else if v != nil && (!c.filled || c.erased) && !r.cfg.Salvage {
-		// Erased content is lost only once every member has failed to supply it.
-		if e := r.catalog.of(v); e != nil && !e.whole && (!c.filled || r.peers.flowing() != r.peers.members() || r.onItsWay(e.key())) {
+	c := &r.catchUp
+	if !c.filled && !r.cfg.Salvage {
+		if v == nil {
+			return ErrCatchingUp
+		}
+		if e := r.catalog.of(v); e != nil && !e.whole {
 			return ErrCatchingUp
 		}
 	}
-	if r.catchUp.behind() {
+	if c.behind() || c.erased && !r.cfg.Salvage {
+		// Erased content is gone only once every member has failed to supply it.
+		absent := c.erased && r.peers.flowing() != r.peers.members()
 		for _, t := range r.fetcher.fetches {
 			e := t.entry
-			if t.sources != 0 && !t.done && !e.shown && (v == nil && name != "" && e.Name == name || v != nil && supersedes(e.Place, e.Replaces, v.Place)) {
+			coming := t.sources != 0 && (c.behind() || e.shownAt != 0) || absent && e.shownAt != 0
+			if coming && !t.done && !e.shown && (v == nil && name != "" && e.Name == name || v != nil && supersedes(e.Place, e.Replaces, v.Place)) {
 				return ErrCatchingUp
 			}
 		}

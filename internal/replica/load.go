@@ -148,6 +148,9 @@ func (r *Replica) showLoaded(marks [][]mark) {
 		})
 	}
 	tree, now := r.catalog.tree, uint32(r.cfg.Now().Unix())
+	// With no content at all, this is an empty store that knows what to ask for.
+	// What no member has was never synced, and must not hide what was.
+	refill := len(r.store.Chunks.Packs()) == 0 && len(r.log.Members()) > 1
 	walker := r.newWalker(nil)
 	var partial []*entry
 	for _, e := range r.inOrderShown(now) {
@@ -157,7 +160,7 @@ func (r *Replica) showLoaded(marks [][]mark) {
 		if e.durable = e.whole; !e.whole {
 			partial = append(partial, e)
 		}
-		if e.shown = e.whole || e.shown && e.Kind != folder.Stub; e.shown {
+		if e.shown = e.whole || e.shown && e.Kind != folder.Stub && !refill; e.shown {
 			tree.Show(&e.Version)
 		}
 		run := r.order.run(e)

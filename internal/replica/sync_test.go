@@ -191,13 +191,14 @@ func TestDeviceReachedLateStillCatchesUpFirst(t *testing.T) {
 	}
 }
 
-func TestErasedContentIsAwaitedAndNeverCalledSynced(t *testing.T) {
+func TestErasedContentIsAwaitedAndEndsAsWhatWasSynced(t *testing.T) {
 	w, n := newWorld(t, "erased", "holder", "stale")
 	w.isolate(n[2])
 	n[0].put("synced", []byte("text"))
+	n[0].put("edited", []byte("synced"))
 	w.run(time.Second)
 	w.isolate(n[1])
-	n[0].put("never synced", []byte("text"))
+	n[0].put("edited", []byte("never synced"))
 	n[0].restart(func() { must.Get(0, os.RemoveAll(filepath.Join(n[0].home, "store/chunks"))) })
 	w.connect(n[0], n[2])
 	w.run(3 * time.Second)
@@ -206,9 +207,20 @@ func TestErasedContentIsAwaitedAndNeverCalledSynced(t *testing.T) {
 	}
 	w.connectAll()
 	n[0].wantFile("synced", []byte("text"))
-	if _, err := n[0].read("never synced"); !errors.Is(err, ErrDamaged) {
-		t.Errorf("a read of what nobody has gave %v", err)
+	for _, node := range n {
+		node.wantFile("edited", []byte("synced"))
 	}
+}
+
+func TestSyncNeverPassesOverADamagedSave(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	w.isolate(n[1])
+	id := n[0].put("file", random(1000)).Versions[0].Content.ID
+	w.settle()
+	n[0].flip("chunks/*.pack", must.Get(n[0].appendChunk(nil, id)))
+	must.Get(0, n[0].scrub())
+	w.settle()
+	w.connectAll()
 	for _, level := range []Level{Synced, All} {
 		barrier := n[0].Barrier(level)
 		w.run(time.Second)
