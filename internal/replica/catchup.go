@@ -131,7 +131,7 @@ func (r *Replica) checkCaughtUp() {
 	for f := range r.peers.flows() {
 		if f.gotOffers {
 			compared |= f.slot
-			witness = witness || f.session.theirs != nil && f.session.theirs.Filled
+			witness = witness || f.witness
 		}
 	}
 	if !c.filled && r.usable() == nil && (witness || compared == r.peers.members()) {

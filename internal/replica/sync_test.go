@@ -228,6 +228,33 @@ func TestSyncNeverPassesOverADamagedSave(t *testing.T) {
 	}
 }
 
+func TestPeerThatRefillsMeanwhileIsNoWitness(t *testing.T) {
+	w, n := newWorld(t, "full", "first", "second")
+	for i := range 2000 {
+		n[0].put(fmt.Sprint("f", i), nil)
+	}
+	w.run(time.Second)
+	for _, emptied := range n[1:] {
+		emptied.restart(func() { must.Get(0, os.RemoveAll(filepath.Join(emptied.home, "store"))) })
+	}
+	slow := w.connect(n[1], n[2])
+	w.run(time.Second)
+	slow.frozen = true
+	w.connect(n[0], n[1])
+	w.run(time.Second)
+	slow.frozen = false // its hello now overtakes its announcements
+	for range 200 {
+		if w.step(); w.between(n[1], n[2]) == nil {
+			w.connect(n[1], n[2])
+		}
+		w.now = w.now.Add(20 * time.Millisecond)
+		if _, err := n[2].read("f1999"); err != nil && !errors.Is(err, ErrCatchingUp) {
+			t.Fatalf("a read gave %v", err)
+		}
+	}
+	n[2].wantFile("f1999", nil)
+}
+
 func TestCopiesAreRememberedAcrossARestart(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	n[0].put("synced", random(10))
