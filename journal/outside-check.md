@@ -81,18 +81,18 @@ No run lost a confirmed write, leaked to an evicted key, or left members disagre
 One audit took 66 s where others took about 10 at most, after the members had agreed and rewrapped. That record does not say
 which step stalled, and the machine's load was over 60. The wait for the hubs is now timed and judged, and has not failed since.
 
-## The last run
+## The last runs
 
-Seeds 2001 to 2010 ran once each on 2ff8aa0: 19,154 changes, 65,214 reads, 577 outages, 37 lost disks and 87 membership changes.
-Nine had no violation. **Seed 2004 failed** with 17, and stopped in its first round before the audit could judge durability.
+Seeds 2001 to 2010 were run on each of the last builds. A seed fixes the faults but not their timing.
 
-A device there lost `store/chunks` and kept its index. Three faults follow from that. Each was then reproduced by hand, and all are open:
+| Commit | Result |
+|---|---|
+| 2ff8aa0 | Seed 2004 failed with 17 violations: [an erased device kept a file that nobody had](bugs/erased-save-hid-the-synced-one.md). |
+| 8769e8a | Seed 2004 failed with one, as `sync` now refused to pass over that file. |
+| 2ea8b08 | Seed 2003, which had passed twice, failed with five: [an emptied device said that files were missing](bugs/witness-filled-too-late.md). |
+| a125bbf | All ten passed, with 20,535 changes among them. |
 
-- It took itself for refilled after meeting one member, which was behind. Until the member with the newer content returned, 16 reads
-  said `damaged` where `catching-up` is promised. None gave wrong bytes.
-- `verify` could not repair one object. The record does not name it, but the device had unsynced saves when it was killed. Such a save
-  keeps its name, and reads as damaged there until it is overwritten. The other members keep the last synced version.
-- In that state `sync --wait all` succeeds, although `status` counts the file as unsynced. The run's `sync` succeeded too.
+The judge was not changed between them. Two faults in forty runs, so late, suggest that catching up has more corners.
 
 ## Where the check itself was wrong
 
