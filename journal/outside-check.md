@@ -90,9 +90,9 @@ Seeds 2001 to 2010 were run on each of the last builds. A seed fixes the faults 
 | 2ff8aa0 | Seed 2004 failed with 17 violations: [an erased device kept a file that nobody had](bugs/erased-save-hid-the-synced-one.md). |
 | 8769e8a | Seed 2004 failed with one, as `sync` now refused to pass over that file. |
 | 2ea8b08 | Seed 2003, which had passed twice, failed with five: [an emptied device said that files were missing](bugs/witness-filled-too-late.md). |
-| a125bbf | All ten passed, with 20,535 changes among them. |
+| a125bbf | All ten passed, with 20,535 changes among them. So did six fresh seeds, 2011 to 2016. |
 
-The judge was not changed between them. Two faults in forty runs, so late, suggest that catching up has more corners.
+The judge was not changed between them. Two faults in 46 runs, so late, suggest that catching up has more corners.
 
 ## Where the check itself was wrong
 
