@@ -47,7 +47,8 @@ func (r *Replica) beginCatchUp() error {
 	}
 	damaged := slices.ContainsFunc(r.journal.segments, func(s *segment) bool { return len(s.lost) > 0 })
 	r.upkeep.lostMarks = damaged
-	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: err == nil && !damaged && !r.contentErased(), filledOnDisk: err == nil, erased: r.contentErased()}
+	onDisk, erased := err == nil, r.contentErased()
+	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: onDisk && !damaged && !erased, filledOnDisk: onDisk, erased: erased}
 	r.showOrphans()
 	r.checkCaughtUp()
 	return nil
