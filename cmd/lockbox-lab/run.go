@@ -19,15 +19,16 @@ type runCommand struct {
 	Workload string `arg:"" type:"existingfile" help:"A workload file."`
 	Dir      string `type:"path" placeholder:"DIR" help:"Keep the homes, the record and the report here. By default they go in a temporary directory, which stays only if the run fails."`
 
-	Seed       *int64     `help:"Use this seed in place of the file's."`
-	Rate       float64    `default:"1" help:"Multiply every group's rate of operations by this."`
-	Scale      float64    `default:"1" help:"Multiply the number of circles by this, in every group and scene, and the rates too."`
-	Processes  bool       `xor:"mode" help:"Give each device a process, and kill and pause it with signals."`
-	Mount      bool       `xor:"mode" help:"Do the file operations through each device's mount."`
-	PerProcess int        `default:"250" help:"The most devices that share a process."`
-	Hubs       int        `default:"3" help:"How many hubs to run."`
-	Profile    bool       `help:"Write each process's CPU and heap profiles to --dir."`
-	Log        slog.Level `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
+	Seed       *int64        `help:"Use this seed in place of the file's."`
+	Rate       float64       `default:"1" help:"Multiply every group's rate of operations by this."`
+	Scale      float64       `default:"1" help:"Multiply the number of circles by this, in every group and scene, and the rates too."`
+	Processes  bool          `xor:"mode" help:"Give each device a process, and kill and pause it with signals."`
+	Mount      bool          `xor:"mode" help:"Do the file operations through each device's mount."`
+	PerProcess int           `default:"250" help:"The most devices that share a process."`
+	Hubs       int           `default:"3" help:"How many hubs to run."`
+	FreezeHub  time.Duration `placeholder:"TIME" help:"Freeze the first hub for 40 s, this long into the load."`
+	Profile    bool          `help:"Write each process's CPU and heap profiles to --dir."`
+	Log        slog.Level    `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
 
 	Hosts     []string  `group:"Across machines" placeholder:"HOST:PORT" help:"Every shard's address, in order. A shard also uses one port after its own for each of its processes. Anyone who reaches these can disturb the run."`
 	Shard     int       `group:"Across machines" help:"This machine's place in --hosts, from 0. Shard 0 prints the report."`
@@ -94,10 +95,13 @@ func (c *runCommand) config() (shard.Config, error) {
 	if err != nil {
 		return shard.Config{}, fmt.Errorf("%s: %w", c.Workload, err)
 	}
+	if c.FreezeHub < 0 || c.FreezeHub >= w.Duration.Time() {
+		return shard.Config{}, fmt.Errorf("--freeze-hub must fall within the load's %v", w.Duration.Time())
+	}
 	if c.Seed != nil {
 		w.Seed = *c.Seed
 	}
-	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile}
+	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile}
 	if c.Processes {
 		setting.PerProcess = 1
 	}

@@ -59,7 +59,7 @@ func checkSmoke(t *testing.T, r *report.Report) {
 			t.Errorf("%s failed: %v", name, r.SomeFailures)
 		}
 	}
-	if r.Synced.Count < 100 || r.Synced.Never+r.Readable.Never > 0 || r.Rewrapped.Count != 3 || r.Errors > 0 {
+	if r.Synced.Count < 100 || r.Synced.Never+r.Readable.Never > 0 || r.Rewrapped.Count != 3 || r.HubKilled.Never > 0 || r.Errors > 0 {
 		t.Errorf("the run fell short:\n%s", r.Table())
 	}
 }

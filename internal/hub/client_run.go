@@ -22,6 +22,9 @@ const (
 	lastReturn   = time.Minute
 )
 
+// LogConnected is what a device logs, with the address, when a hub welcomes it.
+const LogConnected = "connected to a hub"
+
 // An attachment is a connection on which a hub has answered a device's hello.
 type attachment struct {
 	hub    org.Hub
@@ -200,7 +203,7 @@ func (c *Client) take(a *attachment, m wire.Message) {
 			}
 		})
 		c.cfg.Answered(true)
-		c.cfg.Logger.Info("connected to a hub", "hub", a.hub.Addr)
+		c.cfg.Logger.Info(LogConnected, "hub", a.hub.Addr)
 	}
 }
 

@@ -52,7 +52,8 @@ func (p Party) Addr() net.Addr {
 	return &net.TCPAddr{IP: ip[:], Port: port}
 }
 
-func parseAddr(addr string) (Party, bool) {
+// ParseAddr reverses Addr.
+func ParseAddr(addr string) (Party, bool) {
 	parsed, err := netip.ParseAddrPort(addr)
 	ip := parsed.Addr().As16()
 	p := Party{int32(binary.BigEndian.Uint32(ip[4:])), int32(binary.BigEndian.Uint32(ip[12:]))}

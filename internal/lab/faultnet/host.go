@@ -46,7 +46,7 @@ func (h *Host) Listen(string) (net.Listener, error) {
 
 // Dial connects to a party's address. Across a partition it hangs.
 func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	peer, ok := parseAddr(addr)
+	peer, ok := ParseAddr(addr)
 	address := h.sw.Locate(peer)
 	if !ok || address == "" || !h.allowed(peer, false) {
 		return nil, fmt.Errorf("dial %s: %w", addr, syscall.EHOSTUNREACH)

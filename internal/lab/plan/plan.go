@@ -185,8 +185,12 @@ func (c *Circle) Slot(name string) int {
 // Path is a circle's k-th path.
 func Path(k int) string { return fmt.Sprintf("%d/f%d", k%16, k) }
 
-// HubFaults returns the kills of one hub among so many, in time order.
-func (p *Plan) HubFaults(hub, hubs int) []Fault {
+// frozenFor is how long a hub that is frozen stays so.
+const frozenFor = 40 * time.Second
+
+// HubFaults returns the kills of one hub among so many, in time order. For the
+// first hub a pause at the time freeze follows them, unless that is 0.
+func (p *Plan) HubFaults(hub, hubs int, freeze time.Duration) []Fault {
 	var faults []Fault
 	for _, o := range p.Outages {
 		// The allowance keeps a product such as 0.1 × 30 from rounding up to 4.
@@ -194,5 +198,9 @@ func (p *Plan) HubFaults(hub, hubs int) []Fault {
 			faults = append(faults, Fault{Do: Kill, On: hub, From: o.At.Time(), To: min(o.At+o.For, p.Duration).Time(), Disk: o.Disk})
 		}
 	}
-	return merged(faults)
+	faults = merged(faults)
+	if hub == 0 && freeze > 0 {
+		faults = append(faults, Fault{Do: Pause, On: hub, From: freeze, To: min(freeze+frozenFor, p.Duration.Time())})
+	}
+	return faults
 }

@@ -160,7 +160,7 @@ func TestWhoEndsAsAMember(t *testing.T) {
 
 func TestOutagesRoundUp(t *testing.T) {
 	p := New(load(t, "harrowgate"))
-	if len(p.HubFaults(2, 5)) != 1 || len(p.HubFaults(3, 5)) != 0 {
+	if len(p.HubFaults(2, 5, 0)) != 1 || len(p.HubFaults(3, 5, 0)) != 0 {
 		t.Error("half of five hubs should be three")
 	}
 }

@@ -3,7 +3,6 @@ package player
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 
 	"lockbox/internal/disk"
@@ -41,9 +40,4 @@ func (p *player) playHub(ctx context.Context, party faultnet.Party) error {
 			p.tell(stage.Status{Over: true})
 		},
 	})
-}
-
-// logger passes on what the product thinks an operator must hear of.
-func (p *player) logger(name string) *slog.Logger {
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.LogLevel})).With("party", name)
 }

@@ -193,8 +193,11 @@ func (p *player) reportSetup(ctx context.Context, actors []*actor) {
 	p.tell(stage.Status{})
 }
 
+// reportStandings lists every folder twice a second. That costs more than the
+// return of the offline devices, whose waits are timed, so it gives them a start.
 func (p *player) reportStandings(ctx context.Context, actors []*actor) {
-	for p.clock.Until(ctx, p.Workload.Duration.Time()) {
+	end := p.Workload.Duration.Time()
+	for p.clock.Until(ctx, end+min(end/10, p.Workload.Settle.Time()/2)) {
 		status := stage.Status{Over: true}
 		for _, a := range actors {
 			status.Standings = append(status.Standings, a.life.Load().standing())

@@ -68,12 +68,13 @@ const (
 	// Rewrapped is the device's claim to have no stale envelope, with Log, and
 	// the Recipients that a scan of its disk then found.
 	Rewrapped Kind = "rewrapped"
-	Refused   Kind = "refused" // the device turned down a push
-	Keyed     Kind = "keyed"   // Op, and the Keys of what that save added
-	Down      Kind = "down"    // killed or paused; a kill has Disk
-	Up        Kind = "up"      // started or resumed
-	Crashed   Kind = "crashed" // Err; the device stopped outside the plan
-	Ended     Kind = "ended"   // Final
+	Refused   Kind = "refused"  // the device turned down a push
+	Keyed     Kind = "keyed"    // Op, and the Keys of what that save added
+	Attached  Kind = "attached" // Hub, which has welcomed the device
+	Down      Kind = "down"     // killed or paused; a kill has Disk
+	Up        Kind = "up"       // started or resumed
+	Crashed   Kind = "crashed"  // Err; the device stopped outside the plan
+	Ended     Kind = "ended"    // Final
 )
 
 // Event is one line of a record.
@@ -84,6 +85,7 @@ type Event struct {
 	Slot   int           `json:"slot"`
 
 	Op         int           `json:"op,omitempty"`
+	Hub        int           `json:"hub,omitempty"`
 	Size       int           `json:"size,omitempty"`
 	Content    Hash          `json:"content,omitempty"`
 	Base       Hash          `json:"base,omitempty"` // the content that the client opened
@@ -137,6 +139,8 @@ type Run struct {
 	Hubs      int            `json:"hubs"`
 	Processes bool           `json:"processes"`
 	Mount     bool           `json:"mount"`
+	// Freeze is when the first hub is paused, or 0.
+	Freeze time.Duration `json:"freeze,omitempty"`
 	// Fsync is the median time of a small write and fsync on the idle disk.
 	Fsync time.Duration `json:"fsync"`
 }

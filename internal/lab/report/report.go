@@ -41,6 +41,8 @@ type Report struct {
 	SeenInReach Spread `json:"seen_in_reach_ms"`
 	Rewrapped   Spread `json:"rewrapped_ms"`
 	Healed      Spread `json:"healed_ms"`
+	HubKilled   Spread `json:"hub_killed_ms"`
+	HubFrozen   Spread `json:"hub_frozen_ms"`
 	Late        Spread `json:"generator_late_ms"`
 
 	Operations   int               `json:"operations"`
@@ -85,6 +87,7 @@ func New(v *check.Verdict, shards []*record.Shard, outside check.Outside) *Repor
 		Synced: spread(v.Synced), Floor: spread(v.Floor), Readable: spread(v.Readable), Other: spread(v.Other),
 		Seen: spread(v.Seen), SeenInReach: spread(v.SeenInReach),
 		Rewrapped: spread(v.Rewrapped), Healed: spread(v.Healed), Late: spread(v.Late),
+		HubKilled: spread(failovers(v.Plan, shards, outside, plan.Kill)), HubFrozen: spread(failovers(v.Plan, shards, outside, plan.Pause)),
 		Operations: v.Ops, Misses: v.Misses, Refusals: v.Refusals, Errors: len(v.Errors), Violations: len(v.Violations),
 		SomeErrors: first(v.Errors), Slowest: slowest(v.Plan, v.Synced), SlowestSeen: slowest(v.Plan, v.Seen), SlowestHeals: slowest(v.Plan, v.Healed),
 		Approximated: approximations(v, shards[0].Run),

@@ -20,7 +20,8 @@ func (r *Report) Table() string {
 		Spread
 	}{
 		{"synced", r.Synced}, {"  its floor", r.Floor}, {"readable", r.Readable}, {"seen", r.Seen}, {"  in reach", r.SeenInReach},
-		{"rewrapped", r.Rewrapped}, {"healed", r.Healed}, {"other saves", r.Other}, {"generator late", r.Late},
+		{"rewrapped", r.Rewrapped}, {"healed", r.Healed}, {"hub killed", r.HubKilled}, {"hub frozen", r.HubFrozen},
+		{"other saves", r.Other}, {"generator late", r.Late},
 	} {
 		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P99), figure(line.Max), line.Never)
 	}

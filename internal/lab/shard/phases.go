@@ -46,6 +46,12 @@ func (d *Desk) News(_ bool, news *News) error {
 	return nil
 }
 
+// Finished returns whether the shard has gone on to collect the final state.
+func (d *Desk) Finished(_ bool, finished *bool) error {
+	*finished = d.s.published().Finished
+	return nil
+}
+
 // Record returns the shard's record from an offset.
 func (d *Desk) Record(offset int64, piece *Piece) (err error) {
 	*piece, err = d.s.tape.piece(offset)
@@ -165,6 +171,7 @@ func (s *shard) awaitProcesses(ctx context.Context) error {
 }
 
 // settle waits out the load, and then until the end state holds or time is up.
+// Only the first shard gathers the standings, of which a fleet has megabytes.
 func (s *shard) settle(ctx context.Context) {
 	end := s.Workload.Duration.Time()
 	s.clock.Until(ctx, end)
@@ -176,11 +183,17 @@ func (s *shard) settle(ctx context.Context) {
 			over, standings = over && status.Over, append(standings, status.Standings...)
 		}
 		s.publish(func(n *News) { n.Over, n.Standings = over, standings })
-		all := s.gather(ctx)
-		if slices.ContainsFunc(all, func(n *News) bool { return n != nil && n.Finished }) || s.settled(all, heard) {
+		if s.Shard == 0 && s.settled(s.gather(ctx), heard) || s.Shard != 0 && s.firstFinished(ctx) {
 			return
 		}
 	}
+}
+
+func (s *shard) firstFinished(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	finished, err := stage.Call[bool](ctx, s.Hosts[0], "Finished", true)
+	return err == nil && finished
 }
 
 // settled reports whether in every circle no device is busy, and the members

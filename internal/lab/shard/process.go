@@ -52,7 +52,7 @@ func (s *shard) newProcess(index int, parties []faultnet.Party) (*process, error
 	host, _, _ := net.SplitHostPort(s.Hosts[s.Shard]) // listen has accepted it
 	p.address = net.JoinHostPort(host, strconv.Itoa(l.Addr().(*net.TCPAddr).Port))
 	if first := parties[0]; !first.IsDevice() {
-		p.faults = s.plan.HubFaults(int(first.Slot), s.Hubs)
+		p.faults = s.plan.HubFaults(int(first.Slot), s.Hubs, s.Freeze)
 	} else if s.Signals {
 		p.faults = stage.Stops(s.plan.Circles[first.Circle], int(first.Slot))
 	}

@@ -2,9 +2,9 @@
 // processes that play the hubs and devices, signals them where the plan says
 // so, and keeps their record.
 //
-// No shard directs another. Each works out its share from the plan, and they
-// ask one another only whether setup is over and whether the run has settled.
-// The first shard also plays the admin, and keeps a copy of every record.
+// Each shard works out its share from the plan, and they ask one another only
+// whether setup is over. The first also plays the admin, says when the run has
+// settled, and keeps a copy of every record.
 package shard
 
 import (
@@ -144,7 +144,7 @@ func (s *shard) run(ctx context.Context) ([]string, error) {
 	}
 	s.emit(record.Event{Kind: record.Opened, Run: &record.Run{
 		Version: record.Version, Workload: s.Workload, Shard: s.Shard, Shards: len(s.Hosts),
-		Hubs: s.Hubs, Processes: s.Signals, Mount: s.Mount, Fsync: fsync,
+		Hubs: s.Hubs, Processes: s.Signals, Mount: s.Mount, Freeze: s.Freeze, Fsync: fsync,
 	}})
 	if err := s.setUp(ctx); err != nil {
 		return nil, err

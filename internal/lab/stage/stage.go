@@ -20,6 +20,8 @@ type Setting struct {
 	Hubs  int
 	// HubsApart gives the first shards one hub each, and no devices.
 	HubsApart bool
+	// Freeze is when the first hub is paused, or 0.
+	Freeze time.Duration
 	// PerProcess is the most devices that share a process.
 	PerProcess int
 	// Signals makes kills and pauses real. It needs one device to a process.
