@@ -67,6 +67,8 @@ type Verdict struct {
 	Errors []string
 	// Lost has the time at which each destroyed machine was last heard from.
 	Lost []time.Duration
+	// Stranded counts the devices that a destroyed one was still to evict.
+	Stranded int
 }
 
 // Outside is what was done to a run from outside its workload.
@@ -145,6 +147,7 @@ func (v *Verdict) add(part *Verdict) {
 	v.Ops += part.Ops
 	v.Refusals += part.Refusals
 	v.Misses += part.Misses
+	v.Stranded += part.Stranded
 }
 
 // Holds reports whether one check passed.

@@ -204,3 +204,15 @@ func TestAThiefThatNobodyEvictedIsNoWitness(t *testing.T) {
 		t.Fatal(err, v)
 	}
 }
+
+func TestADestroyedDeviceMustStillBeEvicted(t *testing.T) {
+	rest := goodRun(t)
+	lost := &record.Shard{Run: rest.Run, Last: time.Second, Events: []*record.Event{{Kind: record.Up, Slot: 2}}}
+	rest.Events = slices.DeleteFunc(rest.Events, func(e *record.Event) bool { return e.Slot == 2 })
+	for slot := range 2 {
+		rest.add(100, slot, record.Event{Kind: record.Logged, Log: before})
+	}
+	if v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1}); err != nil || v.Holds(Agreed) {
+		t.Errorf("an evicted device ended as a member unnoticed: %v", err)
+	}
+}

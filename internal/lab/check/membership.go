@@ -33,13 +33,25 @@ func (s *story) checkAgreed() {
 			s.fail(Agreed, "%s and %s end with different logs", s.Name(first), s.Name(slot))
 		}
 	}
-	// Nobody removes a device for having been destroyed, so it may well be listed.
-	listed := slices.DeleteFunc(slots(log.Members), func(slot int) bool {
-		return slot >= 0 && slot < s.Devices && (s.devices[slot].gone || s.devices[slot].stranded)
-	})
+	listed := slices.DeleteFunc(slots(log.Members), s.mayLinger)
 	if want := slices.Sorted(slices.Values(s.members)); !slices.Equal(listed, want) {
 		s.fail(Agreed, "%s ends with the members %v, and the plan with %v", s.Name(first), listed, want)
 	}
+}
+
+// mayLinger reports whether a device is out of the run only because a machine
+// was destroyed. Nobody removes it for that, so it may well be listed.
+func (s *story) mayLinger(slot int) bool {
+	if slot < 0 || slot >= s.Devices || !s.devices[slot].gone && !s.devices[slot].stranded {
+		return false
+	}
+	evicted := false
+	for _, step := range s.Steps {
+		if step.On == slot && !step.Thief && (step.Do == plan.Evict || step.Do == plan.Rejoin) {
+			evicted = step.Do == plan.Evict
+		}
+	}
+	return !evicted
 }
 
 func sameLog(a, b *record.Log) bool { return a.Epoch == b.Epoch && a.Digest == b.Digest }

@@ -97,7 +97,7 @@ func (s *story) checkThief(step plan.Step) {
 			d := &s.devices[slot]
 			_, shown := d.shown[o.done.Version]
 			holds := d.final != nil && o.Bytes > 0 && slices.Contains(slices.Collect(maps.Values(d.final.Files)), o.began.Content)
-			if (shown || holds) && !s.wipedSince(allSaw) {
+			if (shown || holds) && !s.wipedSince(allSaw, step) {
 				s.fail(Sealed, "the thief's %s reached %s", s.describe(o), s.Name(slot))
 			}
 		}
@@ -112,9 +112,10 @@ func (s *story) worksFor(slot int, eviction plan.Step) bool {
 	})
 }
 
-// wipedSince reports whether some device has had to see evictions anew since t.
-func (s *story) wipedSince(t time.Duration) bool {
+// wipedSince reports whether some device that is not the thief's has had to see
+// an eviction anew since t.
+func (s *story) wipedSince(t time.Duration, eviction plan.Step) bool {
 	return slices.ContainsFunc(s.Faults, func(f plan.Fault) bool {
-		return f.Do == plan.Kill && f.Disk != plan.Kept && f.To > t
+		return f.Do == plan.Kill && f.Disk != plan.Kept && f.To > t && !s.worksFor(f.On, eviction)
 	})
 }

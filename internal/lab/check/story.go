@@ -238,7 +238,8 @@ func (s *story) cancelSteps(slot int, last time.Duration) {
 		switch {
 		case done || step.At < last+recordLag && s.tookEffect(step):
 			steps = append(steps, step)
-		case step.By == slot && step.Do == plan.Evict:
+		case step.By == slot && step.Do == plan.Evict && !step.Thief:
+			s.Stranded++
 			s.devices[step.On].stranded = true
 			steps = append(steps, plan.Step{At: step.At, Do: plan.Leave, On: step.On, By: step.On})
 		case step.By != slot && (step.On != slot || step.Do == plan.Evict):

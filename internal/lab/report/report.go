@@ -185,6 +185,9 @@ func approximations(v *check.Verdict, run *record.Run) []string {
 	if !run.Processes && has(plan.Kill, plan.Pause) {
 		notes = append(notes, "Devices share processes, so a kill cuts off a device's disk and sockets, and a pause blocks them while its timers run on.")
 	}
+	if v.Stranded > 0 {
+		notes = append(notes, fmt.Sprintf("%d devices played the thief although their evictor had been destroyed. They count as lost too.", v.Stranded))
+	}
 	for _, last := range v.Lost {
 		notes = append(notes, fmt.Sprintf("A machine was destroyed at about %.0f s. Its devices count as lost, and files that they may have changed unrecorded are not judged.", last.Seconds()))
 	}
