@@ -42,8 +42,9 @@ type ClientConfig struct {
 	SaveHubs func(*org.HubList)
 	// Addrs returns where the device listens.
 	Addrs func() []string
-	// Introduce says that a member has come online or moved. It must not block.
-	Introduce func(peer circle.DeviceID, addrs []string)
+	// Introduce says that a member has come online or moved, and whether it did
+	// so later than this device. It must not block.
+	Introduce func(peer circle.DeviceID, addrs []string, later bool)
 	// Relayed takes an incoming stream, on a goroutine that Run waits for.
 	Relayed func(net.Conn)
 }
@@ -116,6 +117,9 @@ func (c *Client) Online(peer circle.DeviceID) bool {
 	defer c.mu.Unlock()
 	return slices.ContainsFunc(c.online, func(who wire.Introduction) bool { return who.Device == peer })
 }
+
+// Absent reports whether a hub is connected, and says that a member is not.
+func (c *Client) Absent(peer circle.DeviceID) bool { return c.Connected() && !c.Online(peer) }
 
 // Hubs returns the newest hub list known.
 func (c *Client) Hubs() *org.HubList {

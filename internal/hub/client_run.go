@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -254,10 +255,14 @@ func (c *Client) introduce(online []wire.Introduction) {
 	before := c.online
 	c.online = online
 	c.mu.Unlock()
+	self, arrived := circle.IDOf(c.cfg.Key), int64(math.MaxInt64)
+	if i := slices.IndexFunc(online, func(who wire.Introduction) bool { return who.Device == self }); i >= 0 {
+		arrived = online[i].Stamp
+	}
 	for _, who := range online {
 		known := slices.ContainsFunc(before, func(old wire.Introduction) bool { return old.Device == who.Device && old.Stamp == who.Stamp })
-		if !known && who.Device != circle.IDOf(c.cfg.Key) {
-			c.cfg.Introduce(who.Device, who.Addrs[:min(len(who.Addrs), wire.MaxAddrs+1)])
+		if !known && who.Device != self {
+			c.cfg.Introduce(who.Device, who.Addrs[:min(len(who.Addrs), wire.MaxAddrs+1)], who.Stamp > arrived)
 		}
 	}
 }

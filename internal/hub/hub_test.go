@@ -354,3 +354,16 @@ func TestAnEnrolmentOlderThanTheHubListWorksAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestPeersHearOfASilentDeviceAsSoonAsItHasGivenUp(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "a", "b")
+		if o.Pass(time.Hour); d[0].Absent(d[1].ID) {
+			t.Fatal("an idle device was dropped")
+		}
+		o.Cut("b")
+		if o.Pass(wire.Silence + time.Second); !d[0].Absent(d[1].ID) || d[1].Absent(d[0].ID) {
+			t.Fatal("only a has a hub to say who is absent, and it should say so of b")
+		}
+	})
+}

@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	devicePatience = 5 * wire.Heartbeat
+	// devicePatience is just over the device's own. Its peers must hear that it
+	// has gone before they ask for relays to it.
+	devicePatience = wire.Silence + time.Second
 	// deviceFrame holds circle.MaxStanding records of the usual size twice over.
 	deviceFrame = 4 << 20
 	// contactEvery bounds how old a last contact is after a hub has crashed.

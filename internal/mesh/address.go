@@ -25,6 +25,8 @@ type addresses struct {
 	own        []string // from the peer
 	introduced []string // from a hub
 	heard      []string // from other members or the LAN; newest first
+	// near is set if its last session was direct, and neither end has moved since.
+	near bool
 }
 
 func (a *addresses) candidates() []string {
@@ -146,6 +148,7 @@ func (m *Mesh) followAddresses() {
 	m.local, m.addrs = local, announced(local, m.bound.Port())
 	m.cfg.Logger.Info("the network changed", "addrs", m.addrs)
 	for _, p := range m.peers {
+		p.near = false
 		if s := p.session; s != nil {
 			from, err := netip.ParseAddrPort(s.conn.LocalAddr().String())
 			if err == nil && !slices.Contains(local, from.Addr().Unmap().WithZone("")) && !from.Addr().IsLoopback() {

@@ -21,6 +21,9 @@ const (
 	connectTimeout = 5 * time.Second
 	stagger        = 25 * time.Millisecond  // between the addresses of a round
 	directLead     = 250 * time.Millisecond // before the relay is tried too
+	// nearLead replaces directLead for a peer that is near. Silence there is more
+	// likely a lost packet, or a lost peer, than a NAT.
+	nearLead = 2500 * time.Millisecond
 	// handshakeLead is how long other attempts hold back for one whose address
 	// has answered. Slow handshakes mean a busy machine or link, and starting
 	// more of them would feed that until none finished.
@@ -46,8 +49,12 @@ func (m *Mesh) startRound(p *peer, now time.Time) {
 	if p.session.working() {
 		hub = nil // only a direct path would be better
 	}
+	lead := directLead
+	if p.near {
+		lead = nearLead
+	}
 	m.work.Go(func() {
-		err := m.dialRound(ctx, p, addrs, hub)
+		err := m.dialRound(ctx, p, addrs, hub, lead)
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if ctx.Err() != nil {
@@ -69,11 +76,11 @@ func (m *Mesh) startRound(p *peer, now time.Time) {
 }
 
 // dialRound tries every way to p, the likeliest first, without waiting for one
-// to fail before it starts the next.
-func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub) error {
+// to fail before it starts the next. The hub's turn comes after lead.
+func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, lead time.Duration) error {
 	errs := make([]error, len(addrs))
 	var direct sync.WaitGroup
-	failed, allFailed := context.WithTimeout(ctx, directLead)
+	failed, allFailed := context.WithTimeout(ctx, lead)
 	defer allFailed()
 	var relay sync.WaitGroup
 	var relayErr error

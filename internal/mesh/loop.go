@@ -69,6 +69,7 @@ func (m *Mesh) wakeUp() {
 		m.hub.Redial()
 	}
 	for _, p := range m.peers {
+		p.near = false
 		p.stopDials()
 		m.drop(p, errSlept)
 	}
@@ -80,11 +81,17 @@ func (m *Mesh) wakeUp() {
 
 func (m *Mesh) checkSessions(now time.Time) {
 	for _, p := range m.peers {
-		switch s := p.session; {
-		case s == nil:
-		case s.check(now) >= deadAfter:
+		s := p.session
+		if s == nil {
+			continue
+		}
+		silence := s.check(now)
+		if s.confirmed() {
+			p.alive = now.Add(-silence - tick) // a sign of life is dated to the tick after it
+		}
+		if silence >= deadAfter {
 			m.drop(p, errSilent)
-		case !p.wanted && now.Sub(s.began) >= strangerTime:
+		} else if !p.wanted && now.Sub(s.began) >= strangerTime {
 			s.conn.Close()
 		}
 	}
@@ -93,6 +100,13 @@ func (m *Mesh) checkSessions(now time.Time) {
 // earlier returns the earlier of two times, of which the first may be unset.
 func earlier(a, b time.Time) time.Time {
 	if !a.IsZero() && a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
 		return a
 	}
 	return b

@@ -57,6 +57,8 @@ type Config struct {
 type Hub interface {
 	// DialRelay fails at once unless the hub has said that peer is online.
 	DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn, error)
+	// Absent reports whether a hub is connected, and says that peer is not.
+	Absent(peer circle.DeviceID) bool
 	// Changed says that Addrs has changed. It does not block.
 	Changed()
 	// Redial drops the connection and makes a new one. It does not block.
@@ -88,6 +90,7 @@ type Mesh struct {
 	addrs     []string
 	greetings uint64
 	asked     time.Time // when a session last ended a time alone
+	removal   time.Time // when the log last removed a peer
 	saved     []byte    // the book, as last read or written
 	saving    bool
 }
@@ -210,20 +213,29 @@ func (m *Mesh) Online(id circle.DeviceID) bool {
 }
 
 // Introduce says that a member is online, perhaps at addrs. The addresses need
-// not be trusted, since a dial checks the key.
-func (m *Mesh) Introduce(id circle.DeviceID, addrs []string) {
+// not be trusted, since a dial checks the key. Of two members, the one that
+// arrived later dials first.
+func (m *Mesh) Introduce(id circle.DeviceID, addrs []string, arrivedLater bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.log == nil {
 		return
 	}
 	m.followLog(m.cfg.Log()) // a hub sends a join and its introduction together
-	if p := m.peers[id]; p != nil && p.wanted {
-		if p.introduced = usable(addrs); p.needsDial() {
-			m.hurry(p)
-		}
-		m.save()
+	p := m.peers[id]
+	if p == nil || !p.wanted {
+		return
 	}
+	addrs = usable(addrs)
+	if p.introduced != nil && !slices.Equal(p.introduced, addrs) {
+		p.near = false
+	}
+	if p.introduced = addrs; p.needsDial() {
+		if m.hurry(p); arrivedLater {
+			p.due = time.Now().Add(arrivalLead)
+		}
+	}
+	m.save()
 }
 
 // Redial dials every absent member now, whatever the back-off.
@@ -248,6 +260,9 @@ func (m *Mesh) followLog(log *circle.Log) {
 	}
 	for _, p := range m.peers {
 		if m.removed(p.id) {
+			if p.wanted {
+				m.removal = time.Now()
+			}
 			p.wanted, p.addresses = false, addresses{}
 			p.stopDials()
 			m.forget(p)

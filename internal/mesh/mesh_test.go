@@ -51,9 +51,9 @@ func TestSimultaneousDialsLoseNoWorkingSession(t *testing.T) {
 				n.say("hello")
 				n.start(nil)
 			}
-			first.mesh.Introduce(second.id, []string{second.addr})
+			first.mesh.Introduce(second.id, []string{second.addr}, false)
 			time.Sleep(skew.Abs())
-			second.mesh.Introduce(first.id, []string{first.addr})
+			second.mesh.Introduce(first.id, []string{first.addr}, false)
 			w.converse(connectTime+oneWay, d[0], d[1])
 			time.Sleep(time.Minute)
 			for i, n := range d {

@@ -13,6 +13,15 @@ const (
 	eagerPace = 3 * time.Second
 	eagerFor  = 10 * time.Minute
 	idlePace  = 30 * time.Second
+	// absentAfter replaces eagerFor when our hub has lost the member too.
+	absentAfter = 10 * time.Second
+	// A silent member that has yet to hear of a removal is dialled every
+	// knockPace, for eagerFor. Its hub could tell it too, but may be working
+	// through thousands of devices that came back with it.
+	knockPace = 250 * time.Millisecond
+	// arrivalLead is how long a member that has just come to a hub has for
+	// dialling us. If both dialled at once, there would be two handshakes.
+	arrivalLead = time.Second
 	// firstDelay starts the back-off after a failure that came quickly.
 	firstDelay = 100 * time.Millisecond
 )
@@ -24,6 +33,7 @@ type schedule struct {
 	missing time.Time     // since when we have been dialling in vain
 	began   time.Time     // when the latest round did
 	sighted time.Time     // when the LAN last brought a round forward
+	alive   time.Time     // when a session last heard from the peer
 	round   int           // the latest round's number
 	pending bool          // the latest round has not ended
 	dials   context.Context
@@ -83,12 +93,29 @@ func (m *Mesh) dialDue(now time.Time) (next time.Time) {
 		if !p.needsDial() || m.ctx.Err() != nil {
 			continue
 		}
-		if !p.due.After(now) {
+		if !m.nextRound(p, now).After(now) {
 			m.startRound(p, now)
 		}
-		next = earlier(next, p.due)
+		next = earlier(next, m.nextRound(p, now))
 	}
 	return next
+}
+
+// nextRound is p's due time, changed by what is known of p just now.
+func (m *Mesh) nextRound(p *peer, now time.Time) time.Time {
+	switch {
+	case p.due.IsZero():
+	case p.pending && p.shaking == nil && m.uninformed(p, now):
+		return earlier(p.due, p.began.Add(knockPace))
+	case m.hub != nil && now.Sub(p.missing) >= absentAfter && !m.uninformed(p, now) && m.hub.Absent(p.id):
+		return later(p.due, p.began.Add(idlePace))
+	}
+	return p.due
+}
+
+// uninformed reports whether p has been silent since before a recent removal.
+func (m *Mesh) uninformed(p *peer, now time.Time) bool {
+	return now.Sub(m.removal) < eagerFor && p.alive.Before(m.removal) && !p.session.working()
 }
 
 // settle reports that no dial is outstanding, if that is so.

@@ -174,7 +174,7 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 		}
 		if s.last = n; first {
 			greeted()
-			s.suspect = false
+			s.suspect, p.near = false, !s.relayed
 			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed)
 		}
 		if m.learn(p) {

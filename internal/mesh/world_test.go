@@ -293,7 +293,8 @@ func (r relay) DialRelay(_ context.Context, id circle.DeviceID) (net.Conn, error
 	return nil, errors.New("offline")
 }
 
-func (relay) Changed() {}
-func (relay) Redial()  {}
+func (relay) Absent(circle.DeviceID) bool { return false }
+func (relay) Changed()                    {}
+func (relay) Redial()                     {}
 
 func tcpAddr(addr string) net.Addr { return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(addr)) }

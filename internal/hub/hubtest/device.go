@@ -131,7 +131,7 @@ func (d *Device) Start(ctx context.Context, network link.Network) {
 		Rewrapped: func(circle.Epoch) bool { return !d.Rewrapping.Load() },
 		SaveHubs:  func(list *org.HubList) { locked(func() { d.hubs = list }) },
 		Addrs:     func() []string { return []string{d.Name + ":7000"} },
-		Introduce: func(peer circle.DeviceID, addrs []string) { locked(func() { d.met[peer] = addrs }) },
+		Introduce: func(peer circle.DeviceID, addrs []string, _ bool) { locked(func() { d.met[peer] = addrs }) },
 		Relayed:   func(c net.Conn) { d.Streams <- c },
 	})
 	ctx, cancel := context.WithCancel(ctx)

@@ -116,7 +116,7 @@ func (l *life) raid(ctx context.Context) error {
 	m.Start(nil)
 	for ok := true; ok; ok = pace.Sleep(ctx, raidPeriod) {
 		for _, member := range r.Log().Members() {
-			m.Introduce(member.ID, []string{faultnet.Device(l.circle.Index, l.circle.Slot(member.Name)).Addr().String()})
+			m.Introduce(member.ID, []string{faultnet.Device(l.circle.Index, l.circle.Slot(member.Name)).Addr().String()}, false)
 		}
 		m.Redial()
 	}
