@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,11 +20,7 @@ import (
 // records all that they show. It never waits for their folders to match.
 func (r *run) audit() {
 	a := trace.Audit{Span: r.since(r.now())}
-	if r.org != nil && slices.ContainsFunc(r.trace.Memberships, func(m trace.Membership) bool {
-		return m.Round == r.round && m.Kind == trace.Evict && m.By == "" && !m.Accepted
-	}) {
-		r.world.Eventually("the pending eviction is accepted", r.submitPending)
-	}
+	r.resubmit()
 	r.await("the members agree", func(s, first trace.Status) bool { return s.Epoch == first.Epoch && len(s.Members) == len(r.members) })
 	a.Agreed = r.now() - a.Start
 	r.stopLoad()
@@ -32,6 +29,9 @@ func (r *run) audit() {
 		return s.State == "member" && s.Epoch == first.Epoch && s.PeersOnline >= len(r.members)-1
 	})
 	for _, m := range r.members {
+		if slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return l.Rot && l.Round == r.round && l.Node == m.Name }) {
+			m.Run("verify") // Damage that nobody has read is found no other way.
+		}
 		m.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())
 	}
 	r.await("the members have rewrapped", func(s, _ trace.Status) bool { return s.StaleEnvelopes == 0 })
@@ -43,31 +43,11 @@ func (r *run) audit() {
 		a.Views, wraps = append(a.Views, view), append(wraps, own...)
 	}
 	r.wraps = wraps
-	if start := r.now(); r.org != nil {
-		r.world.Eventually("the hubs list the members", func() error {
-			if a.Roster = r.roster(); a.Roster == nil || !r.listed(a.Roster) {
-				return fmt.Errorf("they list %v", a.Roster)
-			}
-			return nil
-		})
-		a.Listed = r.now() - start
+	if r.org != nil {
+		r.auditHubs(&a)
 	}
 	a.Plaintext, a.End = r.plaintext(), r.now()
 	r.trace.Audits = append(r.trace.Audits, a)
-}
-
-func (r *run) listed(roster map[string]string) bool {
-	return !slices.ContainsFunc(r.all, func(m *machine) bool { return (roster[m.id] == "member") != slices.Contains(r.members, m) })
-}
-
-func (r *run) submitPending() error {
-	r.admin.Lock()
-	defer r.admin.Unlock()
-	answer := r.org.Admin.Try(nil, "admin", "evictions", "--json")
-	if answer.Status != 0 || strings.Contains(answer.Stdout, `"pending"`) {
-		return fmt.Errorf("%+v", answer)
-	}
-	return nil
 }
 
 func (r *run) await(what string, holds func(s, first trace.Status) bool) {
@@ -166,6 +146,7 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 			wraps = append(wraps, wrap[max(0, len(wrap)-16):])
 		}
 	}
+	v.History = r.history(m, sums)
 	old := r.wraps
 	if r.round == 0 || r.trace.Audits[r.round-1].Views[0].Status.Epoch == v.Status.Epoch {
 		old = nil
@@ -176,6 +157,29 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 		v.OldWraps += len(slices.DeleteFunc(slices.Clone(old), func(wrap []byte) bool { return !holds(wrap) }))
 	})
 	return v, wraps
+}
+
+// history reads the old versions of some files that the last audit had, and
+// that were then deleted.
+func (r *run) history(m *machine, present map[string]string) map[string][]string {
+	const sample = 8
+	history := map[string][]string{}
+	for _, c := range r.trace.Changes {
+		deleted := c.Round == r.round && c.New.Path == "" && strings.HasPrefix(c.Old.Path, ownDir) && present[c.Old.Path] == ""
+		if !deleted || c.Outcome != trace.Synced || len(history) == sample ||
+			!slices.ContainsFunc(r.trace.Audits[r.round-1].Views[0].Files, func(f trace.File) bool { return f.Item == c.Old }) {
+			continue
+		}
+		var versions []struct{ Version string }
+		m.get(&versions, "history/"+c.Old.Path)
+		history[c.Old.Path] = []string{}
+		for _, v := range versions {
+			if a := m.request(http.MethodGet, "files/"+c.Old.Path, "version="+v.Version, "", nil); a.outcome == trace.OK {
+				history[c.Old.Path] = append(history[c.Old.Path], sum(a.body))
+			}
+		}
+	}
+	return history
 }
 
 // plaintext searches every home and log.

@@ -54,6 +54,7 @@ func (r *run) addClients(m *machine) {
 		r.load.repeat(rest, r.newClient(m, i).change)
 	}
 	r.load.repeat(rest/4, r.newClient(m, 2).read)
+	r.load.repeat(2*rest, r.newClient(m, 4).list)
 }
 
 func (r *run) stopLoad() {
@@ -129,7 +130,7 @@ func (c *client) send(via string, change trace.Change, do func(level string) ans
 	change.Call = c.call(via, a)
 	note(c.r, &c.r.trace.Changes, change)
 	if change.New.Path != change.Old.Path && change.New.Path != "" {
-		note(c.r, &c.r.paths, change.New.Path)
+		note(c.r, &c.r.paths, change.New)
 	}
 	return a.outcome
 }
@@ -235,45 +236,6 @@ func (c *client) moveOrDelete(remove bool) {
 	} else if outcome == trace.Synced && !remove {
 		note(c.r, &c.r.pool, change.New)
 	}
-}
-
-// read asks for any path, or more often for a recent or a shared one.
-func (c *client) read() {
-	c.r.mu.Lock()
-	path := pick(c.rng, pick(c.rng, [][]string{c.r.paths, c.r.paths[max(0, len(c.r.paths)-20):]}))
-	c.r.mu.Unlock()
-	via := "api"
-	if c.rng.IntN(3) == 0 {
-		via = c.via()
-	}
-	if c.rng.IntN(4) == 0 {
-		path = sharedPath(c.rng.IntN(sharedFiles))
-	}
-	for i := range sharedFiles {
-		if via == "mount" && path == sharedPath(i) {
-			c.m.editing[i].Lock()
-			defer c.m.editing[i].Unlock()
-		}
-	}
-	c.fetch(via, path)
-}
-
-func (c *client) fetch(via, path string) (a answer) {
-	c.start = c.r.now()
-	switch via {
-	case "cli":
-		a = c.m.command(nil, "cat", path)
-	case "mount":
-		a = c.m.shell(nil, `exec cat "$1"`, path)
-	default:
-		a = c.m.request(http.MethodGet, "files/"+path, "", "", nil)
-	}
-	read := trace.Read{Call: c.call(via, a), Item: trace.Item{Path: path}}
-	if a.outcome == trace.OK {
-		read.Sum = sum(a.body)
-	}
-	note(c.r, &c.r.trace.Reads, read)
-	return a
 }
 
 func (c *client) probe() {

@@ -27,6 +27,7 @@ type machine struct {
 	id              string
 	mount           string
 	running, paused bool
+	flags           []string // for its next start
 	backups         []string // copies of its home under its present key
 	starts          atomic.Int64
 	http            *http.Client
@@ -55,9 +56,9 @@ func (r *run) newMachine() *machine {
 func (r *run) start(m *machine) {
 	m.starts.Add(1)
 	if m.mount != "" {
-		m.Up("--mount", m.mount)
+		m.Up(append([]string{"--mount", m.mount}, m.flags...)...)
 	} else {
-		m.Up()
+		m.Up(m.flags...)
 	}
 	m.running = true
 }
@@ -106,7 +107,8 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 }
 
 var refusals = map[string]trace.Outcome{
-	"403 removed": trace.Removed, "404 not-found": trace.Missing, "503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
+	"403 removed": trace.Removed, "404 not-found": trace.Missing, "500 damaged": trace.Damaged,
+	"503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
 }
 
 // get decodes the answer to a GET, and reports whether there was one.
@@ -153,6 +155,8 @@ func complaint(message string) trace.Outcome {
 		return trace.CatchingUp
 	case strings.Contains(message, "no longer a member"):
 		return trace.Removed
+	case strings.Contains(message, "damaged"), strings.Contains(message, "input/output error"):
+		return trace.Damaged
 	}
 	return trace.Failed
 }

@@ -5,10 +5,10 @@
 package outside
 
 import (
-	"encoding/json"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,7 +33,7 @@ type Options struct {
 	Logs string
 }
 
-// A run is steered by one goroutine, which owns all but the trace and the pool.
+// A run is steered by one goroutine, which owns all that no mutex guards.
 type run struct {
 	Options
 	t       proctest.T
@@ -49,13 +49,16 @@ type run struct {
 	all     []*machine
 	outages []*outage
 	load    *load
-	wraps   [][]byte   // wraps from the last audit
-	admin   sync.Mutex // the admin's home takes one command at a time
+	wall    []path   // blocked for the whole round
+	wraps   [][]byte // wraps from the last audit
+
+	admin     sync.Mutex // the admin's home takes one command at a time
+	adminAway bool       // it runs no command, so its ledger refills no hub
 
 	mu    sync.Mutex
 	trace trace.Trace
 	pool  []trace.Item // synced files that no client is changing
-	paths []string     // every path that was ever written
+	paths []trace.Item // every path that was ever written, with its first content
 }
 
 // Run plays one run and returns its record.
@@ -71,13 +74,12 @@ func Run(o Options) *trace.Trace {
 func (r *run) play(t proctest.T) {
 	r.t, r.world = t, proctest.NewIsolated(t)
 	r.world.Binary = r.Binary
-	t.Cleanup(r.finish)
+	defer r.finish() // A cleanup would run after the machines' networks had gone.
 	r.found()
 	r.audit()
 	for _, name := range r.Events {
 		r.round++
 		r.playRound(name)
-		r.audit()
 	}
 }
 
@@ -161,20 +163,11 @@ func (r *run) noteMembership(m trace.Membership, subject *machine) {
 	note(r, &r.trace.Memberships, m)
 }
 
-// roster asks the hubs for each device's state, and returns nil if they refuse.
-func (r *run) roster() map[string]string {
-	r.admin.Lock()
-	defer r.admin.Unlock()
-	var devices []struct{ ID, State string }
-	answer := r.org.Admin.Try(nil, "admin", "devices", "--json")
-	if answer.Status != 0 || json.Unmarshal([]byte(answer.Stdout), &devices) != nil {
-		return nil
-	}
-	states := map[string]string{}
-	for _, d := range devices {
-		states[d.ID] = d.State
-	}
-	return states
-}
-
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+// some returns n of the elements, in random order.
+func some[T any](rng *rand.Rand, from []T, n int) []T {
+	from = slices.Clone(from)
+	rng.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
+	return from[:n]
+}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"lockbox/internal/outside/trace"
@@ -32,8 +33,8 @@ func (j *judge) answers() {
 				continue
 			}
 			if why := j.knows(r, c, earlier[r.Device+r.Path]); why != "" {
-				j.fail(Right, r.Round, "%s answered %s %v by %s at %v to %v, though %s: %s",
-					r.Node, r.Outcome, r.Item, r.Via, r.Start, r.End, why, describe(c))
+				j.fail(Right, r.Round, "%s answered %s %v by %s (listing: %t) at %v to %v, though %s: %s",
+					r.Node, r.Outcome, r.Item, r.Via, r.Listed, r.Start, r.End, why, describe(c))
 				break
 			}
 		}
@@ -47,8 +48,47 @@ func (j *judge) refusal(c trace.Call) {
 	down := slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
 		return o.Others == nil && slices.Contains(o.Nodes, c.Node) && o.Overlaps(c.Start, c.End)
 	})
-	if !removed && (c.Outcome == trace.Removed || c.Outcome == trace.Failed && !down) {
+	loss := j.lost(c.Node, 0, c.End)
+	rotten := loss != nil && loss.Rot && loss.Round == c.Round
+	failed := c.Outcome == trace.Failed || c.Outcome == trace.Damaged && !rotten
+	switch {
+	case removed:
+	case c.Outcome == trace.Removed || failed && !down:
 		j.fail(Right, c.Round, "%s was a running member, and failed by %s at %v to %v: %s", c.Node, c.Via, c.Start, c.End, c.Detail)
+	case c.Outcome == trace.CatchingUp && !j.started(c):
+		j.fail(Right, c.Round, "%s had run since the last audit, and was catching up by %s at %v", c.Node, c.Via, c.End)
+	}
+}
+
+// started reports whether a device joined or was restarted in a call's round, before its end.
+func (j *judge) started(c trace.Call) bool {
+	before := func(s trace.Span) bool { return s.Round == c.Round && s.Start <= c.End }
+	return slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
+		return (o.Kind == "kill" || o.Kind == "stop") && slices.Contains(o.Nodes, c.Node) && before(o.Span)
+	}) || slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool { return m.Device == c.Device && before(m.Span) }) ||
+		slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Node == c.Node && before(l.Span) })
+}
+
+// lockouts checks that a device which has said that it is removed answers no more.
+func (j *judge) lockouts() {
+	var calls []trace.Call
+	for _, r := range j.Reads {
+		calls = append(calls, r.Call)
+	}
+	for _, c := range j.Changes {
+		calls = append(calls, c.Call)
+	}
+	slices.SortFunc(calls, func(a, b trace.Call) int { return cmp.Compare(a.Start, b.Start) })
+	refused := map[string]trace.Call{}
+	for _, c := range calls {
+		last, knew := refused[c.Device]
+		knew = knew && j.lost(c.Node, last.Start, c.End) == nil
+		switch {
+		case !knew && c.Outcome == trace.Removed:
+			refused[c.Device] = c
+		case knew && last.End < c.Start && (c.Outcome == trace.OK || c.Outcome == trace.Saved || c.Outcome == trace.Synced):
+			j.fail(Right, c.Round, "%s said at %v that it was removed, and answered %s by %s at %v", c.Node, last.End, c.Outcome, c.Via, c.Start)
+		}
 	}
 }
 
@@ -86,15 +126,14 @@ func (j *judge) knows(r trace.Read, c *trace.Change, others []trace.Read) string
 	}
 	peers, inReach := j.peers(r.Call), 0
 	for _, peer := range peers {
-		if !slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
-			frozen := o.Kind == "pause" && slices.Contains(o.Nodes, r.Node)
-			return o.Overlaps(loss.End, r.End) && (frozen || parts(o, r.Node, peer))
-		}) {
+		if j.inReach(r.Call, peer, loss.End) {
 			inReach++
 		}
 	}
+	// An empty disk that refills from an old one is no wiser than that one.
+	misled := loss.Together && slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Together && l.Old && l.Round == r.Round })
 	switch {
-	case c.Round < r.Round && !loss.Old:
+	case c.Round < r.Round && !loss.Old && !misled:
 		return "its disk was emptied, and all others had the change"
 	case c.Round < r.Round && inReach > 0 && !j.outBy(r.Device, r.Round):
 		// With nobody in reach, an old disk cannot be told from an intact one.

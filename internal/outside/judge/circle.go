@@ -163,24 +163,3 @@ func (j *judge) intrusions() {
 		}
 	}
 }
-
-// rosters checks that hubs never told an admin less than they had confirmed.
-func (j *judge) rosters() {
-	for _, r := range j.Rosters {
-		intact := slices.ContainsFunc(j.Hubs, func(hub string) bool {
-			return !slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Node == hub && l.Round == r.Round })
-		})
-		for _, m := range j.Memberships {
-			// With every hub's disk gone, only the devices can say what was lost.
-			if !intact || m.Round >= r.Round && (!m.Accepted || m.End > r.Start) {
-				continue
-			}
-			// Nobody listens to a held device, so its join need never have spread.
-			out := j.removal(m.Device)
-			held := out != nil && out.Kind == trace.Void
-			if state := r.States[m.Device]; state == "" && !held || m.Kind != trace.Join && state == "member" {
-				j.fail(Right, r.Round, "the hubs listed %s as %q at %v, after its %s", m.Node, state, r.End, m.Kind)
-			}
-		}
-	}
-}

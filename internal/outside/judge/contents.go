@@ -12,12 +12,7 @@ import (
 // could have stored them.
 func (j *judge) acknowledgements() {
 	for i, c := range j.Changes {
-		reachable := func(peer string) bool {
-			return !slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
-				return o.Kind != "drop" && o.From <= c.Start && o.To >= c.End && parts(o, c.Node, peer)
-			})
-		}
-		if synced(c) && !slices.ContainsFunc(j.peers(c.Call), reachable) {
+		if synced(c) && !slices.ContainsFunc(j.peers(c.Call), func(peer string) bool { return j.mayReach(c.Call, peer) }) {
 			j.fail(Durable, c.Round, "no other member was in reach of %s", describe(&j.Changes[i]))
 		}
 	}
@@ -34,12 +29,19 @@ func (j *judge) stranded(c *trace.Change) bool {
 	})
 }
 
+// copied reports whether a change was synced, and cannot have lost both copies.
+func (j *judge) copied(c *trace.Change) bool {
+	return synced(*c) && !slices.ContainsFunc(j.Losses, func(l trace.Loss) bool {
+		return l.Together && l.Node == c.Node && l.Round == c.Round && l.End >= c.Start
+	})
+}
+
 // binding reports whether a change must have taken effect by the end of its round.
 func (j *judge) binding(c *trace.Change) bool {
 	if !confirmed(c) || j.stranded(c) {
 		return false
 	}
-	return synced(*c) || !slices.ContainsFunc(j.Losses, func(l trace.Loss) bool {
+	return j.copied(c) || !slices.ContainsFunc(j.Losses, func(l trace.Loss) bool {
 		return l.Node == c.Node && l.Round == c.Round && l.End >= c.Start
 	})
 }
@@ -49,7 +51,7 @@ func (j *judge) owed(c *trace.Change, a *trace.Audit) bool {
 	if !confirmed(c) || c.Round > a.Round {
 		return false
 	}
-	return synced(*c) && !j.outBy(c.Device, c.Round-1) || j.binding(c) || slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
+	return j.copied(c) && !j.outBy(c.Device, c.Round-1) || j.binding(c) || slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
 		rejoined := m.Kind == trace.Join && m.Node == c.Node && m.Start > c.End && m.Round <= a.Round
 		return rejoined && j.lost(c.Node, c.Start, m.End) == nil
 	})
@@ -120,6 +122,43 @@ func (j *judge) contents(a *trace.Audit) {
 			if c.Round <= a.Round && (j.binding(c) || present[c.New]) && j.replaces(c, item) {
 				j.fail(Kept, a.Round, "%v is there in spite of %s", item, describe(c))
 				break
+			}
+		}
+	}
+}
+
+// shown checks that a member which kept its disk lost nothing that it had shown
+// of other devices' changes, whatever became of those devices.
+func (j *judge) shown(a *trace.Audit) {
+	if len(a.Views) == 0 {
+		return
+	}
+	present := items(a.Views[0])
+	for _, r := range j.Reads {
+		c := j.made[r.Item]
+		if r.Round != a.Round || r.Outcome != trace.OK || c == nil || c.Device == r.Device || j.outBy(r.Device, a.Round) {
+			continue
+		}
+		if j.lost(r.Node, r.Start, a.End) == nil && !j.survives(r.Item, present, a.End) {
+			j.fail(Durable, a.Round, "lost %s, which %s had shown at %v", describe(c), r.Node, r.End)
+		}
+	}
+}
+
+// history checks that a member can still read the deleted files that it once held.
+func (j *judge) history(a *trace.Audit) {
+	if a.Round == 0 {
+		return
+	}
+	last := j.Audits[a.Round-1]
+	for _, v := range a.Views {
+		i := slices.IndexFunc(last.Views, func(then trace.View) bool { return then.Device == v.Device })
+		if i < 0 || j.lost(v.Node, last.End, a.End) != nil {
+			continue
+		}
+		for _, f := range last.Views[i].Files {
+			if sums, asked := v.History[f.Name]; asked && !slices.Contains(sums, f.Sum) {
+				j.fail(Kept, a.Round, "%s has %v in the history of deleted %v", v.Node, sums, f.Item)
 			}
 		}
 	}

@@ -64,10 +64,15 @@ func Judge(t *trace.Trace) []Violation {
 	j.acknowledgements()
 	j.answers()
 	j.sealing()
+	j.lockouts()
 	j.rosters()
+	j.acceptances()
+	j.completions()
 	for i := range t.Audits {
 		j.agreement(&t.Audits[i])
 		j.contents(&t.Audits[i])
+		j.shown(&t.Audits[i])
+		j.history(&t.Audits[i])
 	}
 	return j.found
 }
@@ -146,13 +151,4 @@ func (j *judge) peers(c trace.Call) (nodes []string) {
 		}
 	}
 	return nodes
-}
-
-// parts reports whether an outage keeps a node from hearing from a peer.
-func parts(o trace.Outage, node, peer string) bool {
-	if o.Others == nil {
-		return slices.Contains(o.Nodes, peer)
-	}
-	return slices.Contains(o.Nodes, node) && slices.Contains(o.Others, peer) ||
-		slices.Contains(o.Nodes, peer) && slices.Contains(o.Others, node)
 }

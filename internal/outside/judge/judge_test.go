@@ -101,6 +101,22 @@ func loses(at time.Duration, node string, old bool) doctor {
 	return func(t *trace.Trace) { t.Losses = append(t.Losses, trace.Loss{Span: span(at), Node: node, Old: old}) }
 }
 
+func losesWithOthers(at time.Duration, node string, old bool) doctor {
+	return both(loses(at, node, old), func(t *trace.Trace) { t.Losses[len(t.Losses)-1].Together = true })
+}
+
+func rots(at time.Duration, node string) doctor {
+	return both(loses(at, node, false), func(t *trace.Trace) { t.Losses[len(t.Losses)-1].Rot = true })
+}
+
+func walls(round int, nodes []string) doctor {
+	return func(t *trace.Trace) { t.Walls = []trace.Wall{{Round: round, Nodes: nodes}} }
+}
+
+func completes(t *trace.Trace) {
+	t.Progress = []trace.Progress{{Span: span(155), States: map[string]string{"c": "complete"}}}
+}
+
 func suffers(o trace.Outage) doctor {
 	return func(t *trace.Trace) { t.Outages = append(t.Outages, o) }
 }
@@ -121,6 +137,8 @@ func TestDoctoredRecords(t *testing.T) {
 	const none = ""
 	three := []string{"a", "b", "c"}
 	cutOff := suffers(outage(200, 250, "cut", []string{"b"}, []string{"a"}))
+	aDown := suffers(outage(204, 207, "kill", []string{"a"}, nil))
+	hubDown := suffers(outage(140, 250, "pause", []string{"hub1"}, nil))
 	for _, c := range []struct {
 		name, broken string
 		doctor       doctor
@@ -171,6 +189,25 @@ func TestDoctoredRecords(t *testing.T) {
 		{"an old wrap on disk", Rewrapped, shows(func(v *trace.View) { v.OldWraps = 1 })},
 		{"a search that finds nothing", Rewrapped, shows(func(v *trace.View) { v.FoundWrap = false })},
 		{"plaintext", Opaque, func(t *trace.Trace) { t.Audits[1].Plaintext = []string{"a/store/x"} }},
+		{"both copies go together", none, both(ends(left, right, secret), both(losesWithOthers(115, "a", false), losesWithOthers(115, "b", false)))},
+		{"others lose their disks together", Durable, both(ends(left, right, secret), both(losesWithOthers(115, "b", false), losesWithOthers(115, "c", false)))},
+		{"a survivor had shown it", Durable, both(both(ends(left, right, secret), losesWithOthers(115, "a", false)), reads(112, "b", trace.OK, note))},
+		{"an empty disk refills from an old one", none, both(both(losesWithOthers(205, "a", true), losesWithOthers(205, "b", false)), both(aDown, reads(210, "b", trace.Missing, note)))},
+		{"two empty disks answer", Right, both(both(losesWithOthers(205, "a", false), losesWithOthers(205, "b", false)), both(aDown, reads(210, "b", trace.Missing, note)))},
+		{"catching up for no reason", Right, reads(210, "b", trace.CatchingUp, note)},
+		{"damage for no reason", Right, reads(210, "b", trace.Damaged, note)},
+		{"damage on an empty disk", Right, both(loses(205, "b", false), reads(210, "b", trace.Damaged, note))},
+		{"damage on a rotten disk", none, both(rots(205, "b"), reads(210, "b", trace.Damaged, note))},
+		{"a rotten disk lacks a file", Right, both(rots(205, "b"), reads(210, "b", trace.Missing, note))},
+		{"a removed device answers again", Right, both(reads(170, "c", trace.Removed, note), reads(175, "c", trace.OK, note))},
+		{"synced with no relay", Durable, both(walls(1, three), suffers(outage(105, 115, "kill", []string{"hub1", "hub2"}, nil)))},
+		{"an old disk ignores the relay", Right, both(walls(2, pair), both(loses(205, "b", true), reads(210, "b", trace.OK, base)))},
+		{"an old disk has no relay", none, both(both(walls(2, pair), hubDown), both(loses(205, "b", true), reads(210, "b", trace.OK, base)))},
+		{"accepted by one hub", Durable, both(hubDown, func(t *trace.Trace) { t.Memberships[3].Accepted = true })},
+		{"complete without a member", Rewrapped, both(suffers(outage(145, 158, "kill", []string{"b"}, nil)), completes)},
+		{"complete with all", none, completes},
+		{"a deleted file is not in history", Kept, shows(func(v *trace.View) { v.History = map[string][]string{"junk": {}} })},
+		{"a deleted file is in history", none, shows(func(v *trace.View) { v.History = map[string][]string{"junk": {junk.Sum}} })},
 		{"stuck", Live, func(t *trace.Trace) { t.Stuck = "sync timed out" }},
 		{"an empty run", Live, func(t *trace.Trace) { *t = trace.Trace{} }},
 	} {

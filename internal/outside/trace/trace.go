@@ -2,8 +2,8 @@
 // back, and which faults were made. It holds no verdicts.
 //
 // A run is a series of rounds. Each has load and faults, then heals, and ends
-// with an audit of every member. A round destroys at most one copy of any
-// confirmed change, so nothing confirmed may ever be lost.
+// with an audit of every member. Unless a Loss says otherwise, a round destroys
+// at most one copy of any synced change, so none may ever be lost.
 package trace
 
 import "time"
@@ -34,6 +34,7 @@ const (
 	Missing    Outcome = "missing"
 	CatchingUp Outcome = "catching-up"
 	Removed    Outcome = "removed"
+	Damaged    Outcome = "damaged"
 	Failed     Outcome = "failed" // no answer, or any other error
 )
 
@@ -58,6 +59,9 @@ type Change struct {
 type Read struct {
 	Call
 	Item
+	// Listed says that it only looked for the name in a listing. Sum is then that
+	// of the only content ever written under the name.
+	Listed bool `json:",omitempty"`
 }
 
 // Status is the answer to `lockbox status`.
@@ -93,6 +97,17 @@ type Roster struct {
 	States map[string]string
 }
 
+// A Progress is the answer to `lockbox admin evictions`: each eviction's state by
+// the id of the evicted device.
+type Progress Roster
+
+// A Wall kept some devices from reaching each other, but for a hub's relay, from
+// the start of a round to the end of its audit.
+type Wall struct {
+	Round int
+	Nodes []string
+}
+
 // An Outage is a time during which nodes were killed, paused or cut off. Its
 // span covers making and undoing it, and it was in full force From..To.
 type Outage struct {
@@ -104,12 +119,17 @@ type Outage struct {
 	Nodes, Others []string
 }
 
-// A Loss is a stopped node's disk being emptied, or replaced by an older copy.
+// A Loss is a stopped node's disk being emptied, damaged or replaced by an older copy.
 type Loss struct {
 	Span
 	Node string
 	Old  bool
 	What string
+	// Rot says that only some bytes were altered.
+	Rot bool `json:",omitempty"`
+	// Together says that other members lost theirs too, under load, so that both
+	// copies of a change that this node had just synced may be gone.
+	Together bool `json:",omitempty"`
 }
 
 // The kinds of Membership.
@@ -145,6 +165,9 @@ type View struct {
 	Log          []string
 	Files        []File
 	Damaged      int
+	// History has, for a sample of the files deleted since the last audit, the sums
+	// of all the versions that could still be read.
+	History map[string][]string `json:",omitempty"`
 	// OldWraps counts wraps from before an eviction that are still on its disk.
 	// FoundWrap says that the same search found a current one, and so can work.
 	OldWraps  int
@@ -177,6 +200,8 @@ type Trace struct {
 	Reads       []Read
 	Probes      []Probe
 	Rosters     []Roster
+	Progress    []Progress
+	Walls       []Wall
 	Outages     []Outage
 	Losses      []Loss
 	Memberships []Membership
@@ -191,3 +216,6 @@ const Version = 1
 
 // Scratch ends the names of temporary files, whose content may be partial.
 const Scratch = ".tmp"
+
+// Admin names the admin's node.
+const Admin = "admin"
