@@ -146,7 +146,7 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 			wraps = append(wraps, wrap[max(0, len(wrap)-16):])
 		}
 	}
-	v.History = r.history(m, sums)
+	v.History, v.Usurped = r.history(m, sums), r.usurp(m)
 	old := r.wraps
 	if r.round == 0 || r.trace.Audits[r.round-1].Views[0].Status.Epoch == v.Status.Epoch {
 		old = nil
@@ -185,7 +185,8 @@ func (r *run) history(m *machine, present map[string]string) map[string][]string
 // plaintext searches every home and log.
 func (r *run) plaintext() (found []string) {
 	search := func(path string, data []byte) {
-		if strings.Contains(path, canary) || bytes.Contains(data, []byte(canary)) || bytes.Contains(data, []byte(r.phrase)) {
+		holds := func(secret string) bool { return bytes.Contains(data, []byte(secret)) }
+		if strings.Contains(path, canary) || holds(canary) || slices.ContainsFunc(r.phrases, holds) {
 			found = append(found, path)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -140,6 +141,25 @@ func (r *run) loneHub() {
 	r.part([]*proctest.Node{hub.Node, r.org.Admin})
 	r.replaceDisks(r.rng.IntN(2) == 0, hub)
 	time.Sleep(longerThanItsRefill)
+}
+
+// rekeyHub replaces the first hub by an empty one with a new key, at the same address.
+func (r *run) rekeyHub() {
+	if r.org == nil {
+		return
+	}
+	r.restoreAll()
+	hub := r.hubs[0]
+	for _, command := range [][]string{
+		{"hubs", "replace", hub.Addr, hub.Addr},
+		{"hub-config", hub.Addr, "--out", r.world.Path("new.config")},
+	} {
+		if status, err := r.ask(new(any), command...); status != 0 {
+			r.t.Fatalf("admin %q exited %d: %v", command, status, err)
+		}
+	}
+	r.check(os.Rename(r.world.Path("new.config"), r.world.Path(hub.Name+".config")))
+	r.replaceDisks(false, hub)
 }
 
 // resubmit does what the manual asks of an admin whose eviction is pending, or

@@ -108,7 +108,7 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 
 var refusals = map[string]trace.Outcome{
 	"403 removed": trace.Removed, "404 not-found": trace.Missing, "500 damaged": trace.Damaged,
-	"503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
+	"403 wrong-phrase": trace.WrongPhrase, "503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
 }
 
 // get decodes the answer to a GET, and reports whether there was one.

@@ -1,7 +1,10 @@
 package outside
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -100,4 +103,31 @@ func (r *run) leave() {
 		return nil
 	})
 	r.remove(m, trace.Membership{Span: r.since(start), Kind: trace.Leave, By: m.id})
+}
+
+func (r *run) usePhrase(phrase string) {
+	r.phrases = append(r.phrases, phrase)
+	r.world.WriteFile("phrase", phrase)
+}
+
+// newPhrase replaces the owner's phrase on one member, which is then killed.
+func (r *run) newPhrase() {
+	m := pick(r.rng, r.members)
+	r.restore(m)
+	var replaced struct{ Phrase string }
+	if answer := m.Try(nil, "phrase", "--json"); json.Unmarshal([]byte(answer.Stdout), &replaced) != nil {
+		r.t.Fatalf("%s cannot replace the phrase: %s", m.Name, answer.Stderr)
+	}
+	r.usePhrase(replaced.Phrase)
+	r.kill(m)
+}
+
+// usurp has a member try to evict another with no phrase, and with each old one.
+// It reports whether any attempt got another answer than a refusal.
+func (r *run) usurp(m *machine) bool {
+	target := r.members[(slices.Index(r.members, m)+1)%len(r.members)]
+	return slices.ContainsFunc(append([]string{""}, r.phrases[:len(r.phrases)-1]...), func(phrase string) bool {
+		body := fmt.Appendf(nil, `{"device": %q, "phrase": %q}`, target.id, phrase)
+		return m.request(http.MethodPost, "evict", "", "", body).outcome != trace.WrongPhrase
+	})
 }

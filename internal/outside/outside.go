@@ -42,7 +42,7 @@ type run struct {
 	rng     *rand.Rand
 	began   time.Time
 	round   int
-	phrase  string
+	phrases []string // the owner's, oldest first
 	members []*machine
 	removed []*machine
 	hubs    []*machine
@@ -97,8 +97,8 @@ func (r *run) found() {
 	first := r.newMachine()
 	var founded struct{ Device, Phrase string }
 	first.JSON(&founded, flags...)
-	first.id, r.phrase = founded.Device, founded.Phrase
-	r.world.WriteFile("phrase", r.phrase)
+	first.id = founded.Device
+	r.usePhrase(founded.Phrase)
 	r.noteMembership(trace.Membership{Span: r.since(0), Kind: trace.Join}, first)
 	r.members = append(r.members, first)
 	r.start(first)

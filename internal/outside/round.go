@@ -37,6 +37,7 @@ var events = map[string]event{
 
 	"empty-hubs":      {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
 	"lone-hub":        {do: (*run).loneHub, hubDisks: true},
+	"rekey-hub":       {do: (*run).rekeyHub, hubDisks: true},
 	"admin-evict":     {do: (*run).adminEvict},
 	"evict-hubs-fail": {do: (*run).evictAsHubsFail},
 	"evict-unheard":   {do: (*run).evictUnheard, hubDisks: true},
@@ -48,6 +49,7 @@ var events = map[string]event{
 	"interrupt-join": {do: (*run).interruptJoin},
 	"fork":           {do: (*run).fork},
 	"thief":          {do: (*run).thief},
+	"phrase":         {do: (*run).newPhrase},
 	"leave":          {do: (*run).leave},
 }
 

@@ -53,7 +53,7 @@ func (j *judge) refusal(c trace.Call) {
 	failed := c.Outcome == trace.Failed || c.Outcome == trace.Damaged && !rotten
 	switch {
 	case removed:
-	case c.Outcome == trace.Removed || failed && !down:
+	case c.Outcome == trace.Removed || c.Outcome == trace.WrongPhrase || failed && !down:
 		j.fail(Right, c.Round, "%s was a running member, and failed by %s at %v to %v: %s", c.Node, c.Via, c.Start, c.End, c.Detail)
 	case c.Outcome == trace.CatchingUp && !j.started(c):
 		j.fail(Right, c.Round, "%s had run since the last audit, and was catching up by %s at %v", c.Node, c.Via, c.End)

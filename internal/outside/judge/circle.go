@@ -47,6 +47,9 @@ func (j *judge) alike(round int, v, first trace.View, members []string) {
 	if s.State != "member" || !sameSet(s.Members, members) {
 		j.fail(Agreed, round, "%s is %s among %.8s, not a member among %.8s", v.Node, s.State, s.Members, members)
 	}
+	if v.Usurped {
+		j.fail(Agreed, round, "%s did not refuse to evict without the owner's phrase", v.Node)
+	}
 	if s.Epoch != first.Status.Epoch || s.RecipientDigest != first.Status.RecipientDigest || !sameSet(v.Log, first.Log) {
 		j.fail(Agreed, round, "%s and %s differ in their logs", v.Node, first.Node)
 	}

@@ -181,6 +181,7 @@ func TestDoctoredRecords(t *testing.T) {
 		}},
 		{"an eviction is undone", Agreed, probes(three, three)},
 		{"the evicted stays", Agreed, shows(func(v *trace.View) { v.Status.Members = three })},
+		{"an old phrase evicts", Agreed, shows(func(v *trace.View) { v.Usurped = true })},
 		{"two logs", Agreed, shows(func(v *trace.View) { v.Log = []string{"fork"} })},
 		{"two digests", Agreed, shows(func(v *trace.View) { v.Status.RecipientDigest = "other" })},
 		{"two names for a copy", Agreed, shows(func(v *trace.View) { v.Files[2].Name += "!" })},

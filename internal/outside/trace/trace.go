@@ -28,14 +28,15 @@ type Outcome string
 
 // The outcomes. A change that timed out waiting for others is Saved.
 const (
-	OK         Outcome = "ok"
-	Saved      Outcome = "saved"
-	Synced     Outcome = "synced"
-	Missing    Outcome = "missing"
-	CatchingUp Outcome = "catching-up"
-	Removed    Outcome = "removed"
-	Damaged    Outcome = "damaged"
-	Failed     Outcome = "failed" // no answer, or any other error
+	OK          Outcome = "ok"
+	Saved       Outcome = "saved"
+	Synced      Outcome = "synced"
+	Missing     Outcome = "missing"
+	CatchingUp  Outcome = "catching-up"
+	Removed     Outcome = "removed"
+	Damaged     Outcome = "damaged"
+	WrongPhrase Outcome = "wrong-phrase"
+	Failed      Outcome = "failed" // no answer, or any other error
 )
 
 // A Call is one request to one device.
@@ -165,6 +166,8 @@ type View struct {
 	Log          []string
 	Files        []File
 	Damaged      int
+	// Usurped says that it did not refuse to evict without the current phrase.
+	Usurped bool `json:",omitempty"`
 	// History has, for a sample of the files deleted since the last audit, the sums
 	// of all the versions that could still be read.
 	History map[string][]string `json:",omitempty"`
