@@ -91,6 +91,14 @@ func WriteFileVia(fsys FS, temp, name string, data []byte) error {
 	return fsys.SyncDir(path.Dir(name))
 }
 
+// Remove durably removes a file that may be absent.
+func Remove(fsys FS, name string) error {
+	if err := Discard(fsys, name); err != nil {
+		return err
+	}
+	return fsys.SyncDir(path.Dir(name))
+}
+
 // Discard removes a file that may be absent.
 func Discard(fsys FS, name string) error {
 	if err := fsys.Remove(name); !errors.Is(err, fs.ErrNotExist) {

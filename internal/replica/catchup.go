@@ -1,15 +1,35 @@
 package replica
 
 import (
-	"context"
-	"path"
 	"slices"
 	"time"
 
-	"lockbox/internal/disk"
 	"lockbox/internal/folder"
 	"lockbox/internal/protocol"
-	"lockbox/internal/store"
+)
+
+// A phase is how much a device may lack, as far as it knows. It alone decides
+// what the device answers (doubt.go) and what it tells its peers (witness.go).
+//
+//	start ─┬─▶ checking ──┬─▶ mending ──▶ current
+//	       └─▶ refilling ─┘
+//
+// A phase can end only when every peer in reach has made its offers, and those
+// have arrived. Any phase falls back to refilling once the disk proves old.
+type phase uint8
+
+const (
+	// A refilling store is empty, erased or old, and may lack anything. That
+	// lasts, over restarts too (filled.go), until the device has all that a
+	// witness has, or has asked every member.
+	refilling phase = iota
+	// A checking store looks complete, but so does an old one.
+	checking
+	// A mending store lacks versions that it can name. That lasts until it has
+	// them, or has asked every member, since any one may have the last copy.
+	mending
+	// A current store lacks nothing that it knows of.
+	current
 )
 
 const (
@@ -23,66 +43,120 @@ const (
 	lateContact = 15 * time.Second
 )
 
-// catchUp decides when the device may answer. It cannot tell an old disk from
-// a current one, so every start compares with whoever can be reached.
 type catchUp struct {
-	starting  bool
+	phase phase
+	// awaited is what peers have offered, and missing what the device knows to
+	// exist whether or not anyone offers it.
+	awaited []protocol.Key
+	missing map[protocol.Key]gap
+	// asked has the members that have supplied all that they could.
+	asked mask
+
 	startedAt time.Time
 	hubAt     time.Time // when a hub first answered
-	compared  bool      // with some member, in this run
-	// filled is false while the store is known to be empty, old or damaged.
-	// It outlasts a restart, as the absence of a file.
-	filled, filledOnDisk bool
-	// erased is set if this run began with an index and no content.
-	erased  bool
-	awaited []protocol.Key
+	offered   bool      // some member has made its offers in this run
+
+	filledOnDisk bool
+	standing
 }
 
-func filledName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure), "filled") }
+// A gap is what is known of a missing version.
+type gap struct {
+	place    folder.Place
+	replaces []folder.Place
+	// damage is set if a complete store has lost the version's envelope.
+	damage bool
+}
 
-func (r *Replica) beginCatchUp() error {
-	_, err := disk.ReadFile(r.cfg.Disk, filledName(r.cfg.Tenure))
-	if err != nil && !missing(err) {
-		return err
+func (c *catchUp) behind() bool { return c.phase != current }
+
+func (c *catchUp) miss(key protocol.Key, g gap) {
+	if c.missing == nil {
+		c.missing = map[protocol.Key]gap{}
 	}
-	damaged := slices.ContainsFunc(r.journal.segments, func(s *segment) bool { return len(s.lost) > 0 })
-	r.upkeep.lostMarks = damaged
-	onDisk, erased := err == nil, r.contentErased()
-	r.catchUp = catchUp{starting: true, startedAt: r.cfg.Now(), filled: onDisk && !damaged && !erased, filledOnDisk: onDisk, erased: erased}
+	if _, known := c.missing[key]; !known {
+		c.missing[key] = g
+	}
+}
+
+// found reports whether a missing version, or a replacement, is in the folder.
+func (r *Replica) found(key protocol.Key, g gap) bool {
+	e := r.catalog.entries[key]
+	return e != nil && e.shown || r.catalog.tree.Replaced(g.place)
+}
+
+// missesAny crosses off missing versions until it meets one that is not found.
+func (r *Replica) missesAny() bool {
+	for key, g := range r.catchUp.missing {
+		if !r.found(key, g) {
+			return true
+		}
+		delete(r.catchUp.missing, key)
+	}
+	r.catchUp.missing = nil
+	return false
+}
+
+// alone reports whether there is nobody to refill from, so that whatever is
+// gone is damage.
+func (r *Replica) alone() bool { return r.cfg.Salvage || r.log.Live(r.self) && r.peers.members() == 0 }
+
+// beginCatchUp is called once the catalog is loaded.
+func (r *Replica) beginCatchUp(filled bool) {
+	c := &r.catchUp
+	c.startedAt = r.cfg.Now()
+	if filled {
+		c.phase = checking
+	}
+	for _, s := range r.journal.segments {
+		for _, m := range s.lost {
+			c.miss(m.key, gap{m.place, m.replaces, filled || r.alone()})
+		}
+	}
+	if !filled {
+		r.missUnfinished(func(*fetch) bool { return true })
+	}
 	r.showOrphans()
 	r.checkCaughtUp()
-	return nil
 }
 
-// contentErased reports whether the index has outlived every chunk.
-func (r *Replica) contentErased() bool {
-	return len(r.store.Chunks.Packs()) == 0 && slices.ContainsFunc(r.fetcher.fetches, func(t *fetch) bool { return t.entry.shownAt != 0 })
-}
-
-func (c *catchUp) behind() bool { return c.starting || !c.filled }
-
-// noteRollback is called when a peer brings a version that this device wrote.
-func (r *Replica) noteRollback() {
-	if r.catchUp.starting && r.catchUp.filled {
-		r.setFilled(false)
+func (r *Replica) missUnfinished(chosen func(*fetch) bool) {
+	for e, t := range r.fetcher.byEntry {
+		if chosen(t) {
+			r.catchUp.miss(e.key(), gap{place: e.Place, replaces: e.Replaces})
+		}
 	}
 }
 
-func (r *Replica) setFilled(filled bool) {
-	r.catchUp.filled = filled
-	r.sayHello()
+func (r *Replica) setPhase(p phase) {
+	if p == current && r.catchUp.phase != checking {
+		r.awaitCommits()
+	}
+	r.catchUp.phase = p
+	r.showOrphans()
 	r.cfg.Wake(Upkeep)
 	r.signal(Membership)
+}
+
+// noteRollback is called when a peer brings a current version that this device
+// wrote, and no longer knows.
+func (r *Replica) noteRollback() {
+	if c := &r.catchUp; c.phase != refilling {
+		c.asked, c.awaited = 0, r.incoming()
+		for f := range r.peers.flows() {
+			f.witness = witness{}
+		}
+		r.setPhase(refilling)
+	}
 }
 
 // noteOffers is called when a peer has offered all that this device lacked.
 func (r *Replica) noteOffers() {
 	c := &r.catchUp
-	if !c.compared && !c.starting && len(r.fetcher.wants) > 0 && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
-		c.starting = true
-		r.signal(Membership)
+	if !c.offered && c.phase > checking && len(r.fetcher.wants) > 0 && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
+		r.setPhase(checking)
 	}
-	c.compared = true
+	c.offered = true
 	r.awaitIncoming()
 }
 
@@ -98,138 +172,68 @@ func (r *Replica) awaitIncoming() {
 func (r *Replica) probing() bool {
 	c, p := &r.catchUp, &r.peers
 	// A lone founder with no hub has nobody to ask. If its log is old, peers call.
-	asked := p.online() == p.members() && r.log.Len() > 0 || !p.settledAt.IsZero()
+	dialled := p.online() == p.members() && r.log.Len() > 0 || !p.settledAt.IsZero()
 	deadline := c.startedAt.Add(askTime)
 	if !c.hubAt.IsZero() {
 		// It introduces members that no earlier dial could have found.
-		asked, deadline = p.online() == p.members(), c.hubAt.Add(askTime)
+		dialled, deadline = p.online() == p.members(), c.hubAt.Add(askTime)
 	} else if r.log.Enrolment() != nil && p.online() == 0 {
-		asked, deadline = false, c.startedAt.Add(hubPatience)
+		dialled, deadline = false, c.startedAt.Add(hubPatience)
 	}
-	if c.starting && !asked && !r.passed(deadline) {
+	if !dialled && !r.passed(deadline) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
 		mayBeMember := s.slot != 0 || !r.log.Live(r.self) || !known && r.cfg.Now().Before(c.startedAt.Add(lateContact))
-		return mayBeMember && (s.flow == nil || !s.flow.gotOffers) && !r.passed(s.heard.Add(silenceTime))
+		return mayBeMember && (s.flow == nil || !s.flow.gotOffers || c.phase == refilling && s.flow.witness.pending()) &&
+			!r.passed(s.heard.Add(silenceTime))
 	})
 }
 
+// checkCaughtUp moves to the next phase, if it is time.
 func (r *Replica) checkCaughtUp() {
 	c := &r.catchUp
-	if !c.behind() || r.probing() || !r.arrived(&c.awaited) {
-		return
+	witnessed := c.phase == refilling && r.hearWitnesses()
+	if c.behind() && !r.probing() && r.arrived(&c.awaited) {
+		if next := r.endPhase(witnessed); next != c.phase {
+			r.setPhase(next)
+		}
 	}
-	if c.starting {
-		c.starting = false
-		r.cfg.Wake(Upkeep)
-		r.signal(Membership)
-	}
-	var compared mask
-	witness := false
+	r.updateStanding()
+}
+
+// endPhase returns the phase that follows, now that all that was offered is here.
+func (r *Replica) endPhase(witnessed bool) phase {
+	c := &r.catchUp
 	for f := range r.peers.flows() {
 		if f.gotOffers {
-			compared |= f.slot
-			witness = witness || f.witness
+			c.asked |= f.slot
 		}
 	}
-	if !c.filled && r.usable() == nil && (witness || compared == r.peers.members()) {
-		r.setFilled(true)
-		for _, s := range r.journal.segments {
-			if len(s.lost) > 0 && compared != 0 {
-				s.lost, s.dead = nil, s.size
-				r.cfg.Wake(Rewrap)
-			}
+	everyone := c.asked == r.peers.members() && r.usable() == nil
+	if c.phase == refilling {
+		if !witnessed && !everyone {
+			return refilling
 		}
+		// A holder may have gone, or found its copy damaged, in mid-transfer.
+		r.missUnfinished(func(t *fetch) bool { return t.sources == 0 && t.entry.holders != 0 })
 	}
-	r.showOrphans()
+	lacks := r.missesAny()
+	if lacks && !everyone {
+		return mending
+	}
+	// Damage on a lone device stays named. It has asked nobody.
+	if !lacks || c.asked != 0 {
+		c.missing = nil
+		r.withdrawMarks(lacks)
+	}
+	return current
 }
 
 // showOrphans shows the files whose directory is unknown, except while many
 // versions are coming from several peers, each at its own pace.
 func (r *Replica) showOrphans() {
 	r.catalog.tree.ShowOrphans(r.cfg.Salvage || !r.catchUp.behind() && !r.fetcher.grown)
-}
-
-// saveFilled brings the disk's record of filled up to date.
-func (r *Replica) saveFilled() error {
-	r.mu.Lock()
-	filled, onDisk := r.catchUp.filled, r.catchUp.filledOnDisk
-	r.mu.Unlock()
-	name := filledName(r.cfg.Tenure)
-	var err error
-	if filled && !onDisk {
-		err = store.Touch(r.cfg.Disk, name)
-	} else if !filled && onDisk {
-		err = disk.Discard(r.cfg.Disk, name)
-	}
-	if err == nil {
-		r.locked(func() { r.catchUp.filledOnDisk = filled })
-	}
-	return err
-}
-
-// Ready waits while the device is getting what it missed. An intact device
-// does not wait for large files, nor any device for peers that it cannot reach:
-// Doubt covers what is left.
-func (r *Replica) Ready(ctx context.Context) error {
-	return r.await(ctx, func() (bool, error) {
-		if r.err == nil && !r.cfg.Salvage && r.catchUp.behind() && r.gettingMissed() {
-			return false, nil
-		}
-		return true, r.readable()
-	})
-}
-
-func (r *Replica) gettingMissed() bool {
-	c := &r.catchUp
-	if r.probing() {
-		return true
-	}
-	if r.arrived(&c.awaited) || r.isFull() {
-		return false
-	}
-	return !c.filled || slices.ContainsFunc(c.awaited, func(key protocol.Key) bool {
-		e := r.catalog.entries[key]
-		return r.onItsWay(key) && (e == nil || e.Content.Size <= smallFile)
-	})
-}
-
-// Doubt says why an answer from the tree cannot be trusted, if it cannot. Call
-// it inside View: with the version found, or else with the name that was not
-// found, or with neither before a listing.
-func (r *Replica) Doubt(v *folder.Version, name string) error {
-	c := &r.catchUp
-	if !c.filled && !r.cfg.Salvage {
-		if v == nil {
-			return ErrCatchingUp
-		}
-		if e := r.catalog.of(v); e != nil && !e.whole {
-			return ErrCatchingUp
-		}
-	}
-	if c.behind() || c.erased && !r.cfg.Salvage {
-		// Erased content is gone only once every member has failed to supply it.
-		absent := c.erased && r.peers.flowing() != r.peers.members()
-		for _, t := range r.fetcher.fetches {
-			e := t.entry
-			coming := t.sources != 0 && (c.behind() || e.shownAt != 0) || absent && e.shownAt != 0
-			if coming && !t.done && !e.shown && (v == nil && name != "" && e.Name == name || v != nil && supersedes(e.Place, e.Replaces, v.Place)) {
-				return ErrCatchingUp
-			}
-		}
-	}
-	if v == nil || !r.upkeep.lostMarks {
-		return nil
-	}
-	for _, s := range r.journal.segments {
-		for _, m := range s.lost {
-			if supersedes(m.place, m.replaces, v.Place) && !r.catalog.tree.Replaced(v.Place) {
-				return ErrDamaged
-			}
-		}
-	}
-	return nil
 }

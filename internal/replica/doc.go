@@ -23,6 +23,13 @@
 //	session.go     tell the peers; a new flow starts once both ends agree
 //	rewrap.go      rewrite each segment of an older epoch
 //
+// A start goes:
+//
+//	load.go       read the store
+//	reconcile.go  find what each peer has that this device lacks
+//	catchup.go    decide when nothing more is lacking
+//	doubt.go      until then, refuse the answers that could be wrong
+//
 // What is kept is in catalog.go (versions, in memory), journal.go and wraps.go
 // (their envelopes, on disk) and logfile.go (the log).
 //

@@ -45,6 +45,7 @@ func (r *Replica) startFetch(e *entry, sources mask) {
 	}
 	if e.shown {
 		r.upkeep.everDamaged.Store(true)
+		r.disqualify(e)
 	}
 	t := &fetch{entry: e, stack: []content.Ref{e.Content}, sources: sources & r.peers.flowing(), hopeless: e.Kind == folder.Stub}
 	if r.advance(t); !t.done {

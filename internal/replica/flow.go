@@ -16,9 +16,7 @@ type flow struct {
 	session *Session
 	slot    mask
 	epoch   circle.Epoch
-	// witness is set if the peer's store was filled when the flow began, so that
-	// its offers are all that an empty device needs.
-	witness bool
+	witness witness
 
 	// The urgent lane.
 	outbox   []outgoing
@@ -64,7 +62,6 @@ type outgoing struct {
 func newFlow(s *Session) *flow {
 	r := s.r
 	f := &flow{session: s, slot: s.slot, epoch: r.log.Epoch(), pong: r.peers.pings}
-	f.witness = s.theirs != nil && s.theirs.Filled
 	f.begin()
 	f.deferred = slices.Clone(r.author.unflushed())
 	r.addSource(f)

@@ -22,6 +22,8 @@ type segment struct {
 	size, dead int64
 	// lost are marks whose envelopes were not found.
 	lost []mark
+	// withdrawn is set if it has marks that the next run must not find.
+	withdrawn bool
 }
 
 func (s *segment) stale(epoch circle.Epoch) bool { return s.table == nil || s.table.Epoch != epoch }

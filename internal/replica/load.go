@@ -31,7 +31,10 @@ func (r *Replica) load() error {
 		return err
 	}
 	r.dropDuplicates()
-	r.showLoaded(marks)
+	filled, err := r.showLoaded(marks)
+	if err != nil {
+		return err
+	}
 	r.loadHolders()
 	for e := range r.journal.all() {
 		if e.isThin() && r.catalog.essential(e) {
@@ -41,7 +44,8 @@ func (r *Replica) load() error {
 	if r.upkeep.attic, err = r.findAttic(); err != nil {
 		return err
 	}
-	return r.beginCatchUp()
+	r.beginCatchUp(filled)
+	return nil
 }
 
 // readSegments reads the files in order and decodes them side by side. It
@@ -135,9 +139,8 @@ func (r *Replica) inOrderShown(now uint32) []*entry {
 	return entries
 }
 
-// showLoaded shows what is whole, and what once was. The second kind is damage:
-// hiding it would pass an older version off as the current one.
-func (r *Replica) showLoaded(marks [][]mark) {
+// showLoaded builds the folder, and reports whether the store is filled.
+func (r *Replica) showLoaded(marks [][]mark) (filled bool, err error) {
 	for i := range marks {
 		marks[i] = slices.DeleteFunc(marks[i], func(m mark) bool {
 			e := r.catalog.entries[m.key]
@@ -147,26 +150,12 @@ func (r *Replica) showLoaded(marks [][]mark) {
 			return e != nil
 		})
 	}
-	tree, now := r.catalog.tree, uint32(r.cfg.Now().Unix())
-	// With no content at all, this is an empty store that knows what to ask for.
-	// What no member has was never synced, and must not hide what was.
-	refill := len(r.store.Chunks.Packs()) == 0 && len(r.log.Members()) > 1
-	walker := r.newWalker(nil)
-	var partial []*entry
-	for _, e := range r.inOrderShown(now) {
-		tree.SetNow(int64(e.shownAt) * 1e9)
-		tree.Add(&e.Version)
-		e.whole = e.Kind != folder.Stub && walker.whole(e.Content)
-		if e.durable = e.whole; !e.whole {
-			partial = append(partial, e)
-		}
-		if e.shown = e.whole || e.shown && e.Kind != folder.Stub && !refill; e.shown {
-			tree.Show(&e.Version)
-		}
-		run := r.order.run(e)
-		run.reached = max(run.reached, e.Seq)
+	if err := r.readFilled(); err != nil {
+		return false, err
 	}
-	for _, e := range partial {
+	c, tree := &r.catchUp, r.catalog.tree
+	alone, noPacks := r.alone(), len(r.store.Chunks.Packs()) == 0
+	for _, e := range r.showWhole(alone || c.filledOnDisk && !noPacks) {
 		if e.durable = r.catalog.replaced(e); !e.durable {
 			r.startFetch(e, 0)
 		} else if e.Kind != folder.Stub {
@@ -176,4 +165,32 @@ func (r *Replica) showLoaded(marks [][]mark) {
 	for i, list := range marks {
 		r.journal.segments[i].lost = slices.Clone(slices.DeleteFunc(list, func(m mark) bool { return tree.Replaced(m.place) }))
 	}
+	if c.filledOnDisk && !alone && noPacks && len(r.fetcher.fetches) > 0 {
+		// The content was erased. Once there is a pack again, nothing else shows it.
+		c.filledOnDisk = false
+		return false, r.writeFilled(false)
+	}
+	return c.filledOnDisk, nil
+}
+
+// showWhole shows the versions that are whole, and returns the others. With
+// damage it also shows those that once were, since hiding one would pass an
+// older version off as current. A refill does hide them: one that no member
+// has was never synced, and must not stand in front of what was.
+func (r *Replica) showWhole(damage bool) (partial []*entry) {
+	tree, walker := r.catalog.tree, r.newWalker(nil)
+	for _, e := range r.inOrderShown(uint32(r.cfg.Now().Unix())) {
+		tree.SetNow(int64(e.shownAt) * 1e9)
+		tree.Add(&e.Version)
+		e.whole = e.Kind != folder.Stub && walker.whole(e.Content)
+		if e.durable = e.whole; !e.whole {
+			partial = append(partial, e)
+		}
+		if e.shown = e.whole || damage && e.shown && e.Kind != folder.Stub; e.shown {
+			tree.Show(&e.Version)
+		}
+		run := r.order.run(e)
+		run.reached = max(run.reached, e.Seq)
+	}
+	return partial
 }

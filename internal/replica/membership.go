@@ -67,6 +67,7 @@ func (r *Replica) adopt(log *circle.Log) {
 		}
 	}
 	if freed := r.peers.assignSlots(log, r.self); freed != 0 {
+		r.catchUp.asked &^= freed
 		for e := range r.journal.all() {
 			r.catalog.dropHolder(e, freed)
 		}

@@ -229,14 +229,14 @@ func (f *flow) takeVersions(l lane.Lane, versions []opened) {
 	}
 	for _, o := range versions {
 		e := r.enter(o.entry)
-		if e.Author.Value() == r.self {
-			r.noteRollback()
-		}
 		if e.whole {
 			r.queueCommit(lane.Bulk, e)
-			continue
+		} else {
+			r.startFetch(e, f.slot|e.holders)
 		}
-		r.startFetch(e, f.slot|e.holders)
+		if e == o.entry && e.Author.Value() == r.self && !r.catalog.replaced(e) {
+			r.noteRollback()
+		}
 	}
 }
 

@@ -77,6 +77,8 @@ func (f *flow) survey() {
 				for _, e := range list {
 					if e.durable && e.loc.File != 0 && r.catalog.essential(e) {
 						items = append(items, item{e.key(), e})
+					} else if e.durable && e.next != nil && !e.next.durable {
+						f.lacking = append(f.lacking, e) // until its successor can be offered
 					} else if !e.durable && !f.acked[e] && f.live() {
 						r.catalog.dropHolder(e, f.slot) // the peer offers it, if it has it
 					}

@@ -73,6 +73,7 @@ func (r *Replica) loseEnvelopes(entries ...*entry) {
 			r.forget(e)
 		} else {
 			r.catalog.recount(e)
+			r.disqualify(e)
 		}
 	}
 	r.retract(entries)

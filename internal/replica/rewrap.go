@@ -77,7 +77,7 @@ func (r *Replica) chooseSegments() []*segment {
 		case s.stale(r.log.Epoch()):
 			stale = append(stale, s)
 		case s == r.journal.active:
-		case s.dead > s.size/2:
+		case s.dead > s.size/2 || s.withdrawn:
 			wasteful = append(wasteful, s)
 		case s.size < store.SegmentSize/4:
 			small = append(small, s)

@@ -205,9 +205,6 @@ func (s *Session) hear(h *protocol.Hello) error {
 	}
 	r.clearSessions()
 	s.startFlow()
-	if f := s.flow; f != nil && h.Filled && !f.witness && !r.catchUp.filled {
-		s.reset() // its offers were made before it had everything: compare again
-	}
 	r.awaitIncoming()
 	r.signal(Membership)
 	return nil

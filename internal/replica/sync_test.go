@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -118,34 +117,6 @@ func TestCatchingUpCostsWhatChanged(t *testing.T) {
 	}
 }
 
-func TestEmptiedStoreRefillsAndCountsAsNoCopy(t *testing.T) {
-	for _, erased := range []string{"store", "store/chunks"} {
-		w, n := newWorld(t, "a", "b")
-		small, large := random(100), random(3<<20)
-		n[0].put("small", small)
-		n[0].put("large", large)
-		w.run(time.Second)
-		n[1].restart(func() { must.Get(0, os.RemoveAll(filepath.Join(n[1].home, erased))) })
-		w.run(time.Second)
-		if _, err := n[1].read("small"); !errors.Is(err, ErrCatchingUp) || n[1].Status().State != "catching-up" {
-			t.Fatalf("without %s, a read gave %v in state %s", erased, err, n[1].Status().State)
-		}
-
-		w.connect(n[0], n[1])
-		for n[0].Status().Unsynced != 2 {
-			if !w.step() {
-				t.Fatalf("without %s, the peer was never dropped as a copy", erased)
-			}
-		}
-		w.run(time.Second)
-		n[1].wantFile("small", small)
-		n[1].wantFile("large", large)
-		if a, b := n[0].Status(), n[1].Status(); a.Unsynced != 0 || b.State != "member" {
-			t.Errorf("without %s: statuses %+v and %+v", erased, a, b)
-		}
-	}
-}
-
 func TestLateSurveyKeepsAnAnnouncedCopy(t *testing.T) {
 	w, n := newWorld(t, "a", "b", "c")
 	w.run(time.Second)
@@ -172,46 +143,6 @@ func TestLateSurveyKeepsAnAnnouncedCopy(t *testing.T) {
 	n[2].wantLevel(all, All, true)
 }
 
-func TestDeviceReachedLateStillCatchesUpFirst(t *testing.T) {
-	w, n := newWorld(t, "a", "old")
-	w.isolate(n[1])
-	for i := range 100 {
-		n[0].put(fmt.Sprint("f", i), random(10))
-	}
-	n[1].restart(func() {})
-	w.run(3 * time.Second)
-	w.connect(n[0], n[1])
-	for w.step() {
-		if s := n[1].Status(); s.Incoming > 0 && s.State != CatchingUp {
-			t.Fatalf("with versions on their way, the status is %+v", s)
-		}
-	}
-	if s := n[1].Status(); s.State != "member" || s.Files != 100 {
-		t.Errorf("status %+v", s)
-	}
-}
-
-func TestErasedContentIsAwaitedAndEndsAsWhatWasSynced(t *testing.T) {
-	w, n := newWorld(t, "erased", "holder", "stale")
-	w.isolate(n[2])
-	n[0].put("synced", []byte("text"))
-	n[0].put("edited", []byte("synced"))
-	w.run(time.Second)
-	w.isolate(n[1])
-	n[0].put("edited", []byte("never synced"))
-	n[0].restart(func() { must.Get(0, os.RemoveAll(filepath.Join(n[0].home, "store/chunks"))) })
-	w.connect(n[0], n[2])
-	w.run(3 * time.Second)
-	if _, err := n[0].read("synced"); !errors.Is(err, ErrCatchingUp) {
-		t.Fatalf("with its holder away, a read gave %v", err)
-	}
-	w.connectAll()
-	n[0].wantFile("synced", []byte("text"))
-	for _, node := range n {
-		node.wantFile("edited", []byte("synced"))
-	}
-}
-
 func TestSyncNeverPassesOverADamagedSave(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	w.isolate(n[1])
@@ -226,33 +157,6 @@ func TestSyncNeverPassesOverADamagedSave(t *testing.T) {
 		w.run(time.Second)
 		n[0].wantLevel(barrier, level, false)
 	}
-}
-
-func TestPeerThatRefillsMeanwhileIsNoWitness(t *testing.T) {
-	w, n := newWorld(t, "full", "first", "second")
-	for i := range 2000 {
-		n[0].put(fmt.Sprint("f", i), nil)
-	}
-	w.run(time.Second)
-	for _, emptied := range n[1:] {
-		emptied.restart(func() { must.Get(0, os.RemoveAll(filepath.Join(emptied.home, "store"))) })
-	}
-	slow := w.connect(n[1], n[2])
-	w.run(time.Second)
-	slow.frozen = true
-	w.connect(n[0], n[1])
-	w.run(time.Second)
-	slow.frozen = false // its hello now overtakes its announcements
-	for range 200 {
-		if w.step(); w.between(n[1], n[2]) == nil {
-			w.connect(n[1], n[2])
-		}
-		w.now = w.now.Add(20 * time.Millisecond)
-		if _, err := n[2].read("f1999"); err != nil && !errors.Is(err, ErrCatchingUp) {
-			t.Fatalf("a read gave %v", err)
-		}
-	}
-	n[2].wantFile("f1999", nil)
 }
 
 func TestCopiesAreRememberedAcrossARestart(t *testing.T) {

@@ -25,7 +25,6 @@ type upkeep struct {
 	damaged     atomic.Bool  // a chunk was dropped, and its versions are not yet found
 	everDamaged atomic.Bool
 
-	lostMarks   bool     // the store had marks without envelopes at start
 	attic       []string // index directories of earlier tenures
 	full        bool     // something was refused for want of space
 	thinnedFull bool     // history was last thinned for a full disk

@@ -106,11 +106,9 @@ func (r *Replica) tally(report *Report, v *verification) {
 			report.Lost = append(report.Lost, r.catalog.tree.Path(&e.Version))
 		}
 	}
-	for _, s := range r.journal.segments {
-		for _, m := range s.lost {
-			if r.catalog.tree.Tip(m.place.Line) < m.place.N && !r.catalog.tree.Replaced(m.place) {
-				report.Damaged++ // its name went with its envelope
-			}
+	for key, g := range r.catchUp.missing {
+		if !r.found(key, g) {
+			report.Damaged++ // it is not in the folder, so it has no path
 		}
 	}
 	slices.Sort(report.Lost)

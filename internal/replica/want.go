@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/content"
+	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/protocol"
 )
@@ -50,6 +51,7 @@ func (x *fetcher) init() {
 // want is a version that a peer has announced.
 type want struct {
 	key      protocol.Key
+	place    folder.Place
 	cost     uint32
 	holders  mask
 	sources  mask // holders that have not failed to send it
@@ -112,7 +114,7 @@ func (r *Replica) addWant(f *flow, h protocol.Have) {
 			x.grown = true
 			r.showOrphans()
 		}
-		w = &want{key: h.Key, cost: h.Cost, deletion: h.Deletion, heardAt: r.cfg.Now()}
+		w = &want{key: h.Key, place: h.Place, cost: h.Cost, deletion: h.Deletion, heardAt: r.cfg.Now()}
 		if x.wants[h.Key] = w; !h.Offer {
 			x.later = append(x.later, w)
 			r.wakeAt(w.heardAt.Add(pushGrace))
@@ -135,7 +137,7 @@ func (r *Replica) requeue(w *want) {
 		return
 	}
 	if w.ready, w.asked = true, false; w.sources == 0 {
-		delete(r.fetcher.wants, w.key)
+		r.dropWant(w)
 	}
 	for f := range r.peers.flows() {
 		if w.sources&f.slot != 0 {
@@ -143,6 +145,13 @@ func (r *Replica) requeue(w *want) {
 				f.wake(lane.Urgent)
 			}
 		}
+	}
+}
+
+// dropWant is called when no online peer can send w.
+func (r *Replica) dropWant(w *want) {
+	if delete(r.fetcher.wants, w.key); r.catchUp.phase == refilling {
+		r.catchUp.miss(w.key, gap{place: w.place})
 	}
 }
 
@@ -252,10 +261,10 @@ func (r *Replica) addSource(f *flow) {
 }
 
 func (r *Replica) dropSource(f *flow) {
-	for key, w := range r.fetcher.wants {
+	for _, w := range r.fetcher.wants {
 		w.holders &^= f.slot
 		if w.sources &^= f.slot; w.sources == 0 {
-			delete(r.fetcher.wants, key)
+			r.dropWant(w)
 		}
 	}
 	for _, t := range r.fetcher.fetches {

@@ -91,12 +91,7 @@ func (w *world) checkOnDisk(s *save, d *device) {
 	var found *folder.Version
 	replaced := false
 	err = r.View(func(t *folder.Tree) {
-		replaced = t.Replaced(s.last.Place)
-		for v := range t.Heads() {
-			if v.ID == s.last.ID {
-				found = v
-			}
-		}
+		replaced, found = t.Replaced(s.last.Place), head(t, s.last.ID)
 	})
 	switch {
 	case replaced || errors.Is(err, replica.ErrRemoved):

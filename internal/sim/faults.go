@@ -48,6 +48,9 @@ func (p *process) beforeDisk(op simdisk.Op, name string) error {
 
 func (p *process) crash(power bool) {
 	p.w.checkOpaque(p.device)
+	if p.catchingUp {
+		p.w.note(p.device, "crash in a refill")
+	}
 	if power {
 		p.w.note(p.device, "power cut")
 	} else {
@@ -117,30 +120,6 @@ func (w *world) fillDisk() {
 		d.fuse.blown, full.Full = true, 0
 		w.note(d, "free disk")
 	})
-}
-
-func (w *world) backUp() {
-	d := pick(w, w.devices)
-	d.backup = d.disk.Synced()
-}
-
-// loseDisk swaps a device's disk, log and all, for a backup or an empty one.
-func (w *world) loseDisk() {
-	d := w.any(func(d *device) bool { return d != w.anchor && d.stolen == nil })
-	if d == nil {
-		return
-	}
-	if d.proc != nil {
-		d.proc.end(true)
-	}
-	d.lostAt, d.seen = w.ledger.tick(), nil
-	if d.backup != nil && w.oneIn(2) {
-		w.note(d, "old disk")
-		d.disk = d.backup.Synced()
-	} else {
-		w.note(d, "empty disk")
-		d.disk = simdisk.New(w.rng)
-	}
 }
 
 func (w *world) pause() {

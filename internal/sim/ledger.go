@@ -15,6 +15,9 @@ type ledger struct {
 	clock int
 	texts map[[16]byte]*text // by sum
 	saves []*save
+	// everywhere are synced saves that every device has had: see takeStock.
+	everywhere []*save
+	theft      bool
 }
 
 func newLedger() ledger { return ledger{texts: map[[16]byte]*text{}} }

@@ -122,6 +122,7 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 		w.note(d, what, "by", sponsor, "same key", slices.Equal(key, d.key))
 		d.key, d.kems, d.side, d.stolen, d.seen = key, kems, sponsor.side, nil, nil
 		d.tenure[0]++
+		d.indexed = nil
 		d.lostAt, d.disk.Full, d.disk.Before = w.ledger.tick(), 0, nil
 		must.Get(0, replica.WriteLog(d.disk.Mount(), sponsor.seen))
 		w.start(d)

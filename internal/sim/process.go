@@ -32,6 +32,8 @@ type device struct {
 	// membership, and when it last stopped without a flush.
 	lostAt, killedAt int
 	stolen           *theft
+	// indexed are synced saves that its index is known to name: see takeStock.
+	indexed []*save
 }
 
 func (d *device) id() circle.DeviceID { return circle.IDOf(d.key) }
@@ -80,6 +82,9 @@ type process struct {
 	waiting  []*save
 	barriers []barrier
 	opened   []folder.Entry // files as an editor saw them, some time ago
+
+	shown      map[*save]bool // of those that it must not deny
+	catchingUp bool           // after a loss
 }
 
 func (p *process) alive() bool { return p.proc == p }
@@ -117,6 +122,8 @@ func (p *process) look() {
 	}
 	p.checkReceipts()
 	p.checkBarriers()
+	p.checkAnswers()
+	p.catchingUp = p.lostAt > 0 && p.replica.Status().State == replica.CatchingUp
 }
 
 // stopped ends a process that gave up on its disk.
@@ -154,7 +161,7 @@ func (w *world) start(d *device) {
 		return
 	}
 	w.note(d, "start")
-	p := &process{w: w, device: d}
+	p := &process{w: w, device: d, shown: map[*save]bool{}}
 	d.proc, d.fuse.blown, d.disk.Before = p, false, p.beforeDisk
 	cfg := w.config(d, d.disk.Mount())
 	cfg.Wake, cfg.Tap = p.wake, p.tap

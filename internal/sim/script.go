@@ -63,7 +63,7 @@ var actions = []action{
 	{2, true, (*world).restart},
 	{2, true, (*world).fillDisk},
 	{2, false, (*world).backUp},
-	{3, true, (*world).loseDisk},
+	{5, true, (*world).loseDisks},
 	{2, true, (*world).pause},
 	{4, true, (*world).partition},
 	{3, false, (*world).heal},

@@ -8,8 +8,8 @@
 //	world.go, process.go            the event queue, and a device's shell
 //	network.go, dial.go, hub.go     links, dialling and a hub
 //	script.go                       what happens, with saves.go, members.go,
-//	                                faults.go, thief.go and epilogue.go
-//	watch.go, acks.go               the checks during the run
+//	                                faults.go, loss.go, thief.go and epilogue.go
+//	watch.go, acks.go, loss.go      the checks during the run
 //	ledger.go, final.go             the checks at its end
 package sim
 
@@ -31,7 +31,7 @@ const (
 	Kept      Check = "kept"
 	Opaque    Check = "opaque"
 	Same      Check = "same"    // members end with one folder, and no replaced file returns
-	Honest    Check = "honest"  // a read gives a whole content that someone wrote
+	Honest    Check = "honest"  // a read gives a whole content that someone wrote, and no synced save is denied
 	Running   Check = "running" // no panic, endless loop, or error that no fault explains
 )
 

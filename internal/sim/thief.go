@@ -21,7 +21,7 @@ type theft struct {
 func (w *world) maybeStolen(d *device, eviction circle.RecordID) {
 	if d.stolen == nil && w.oneIn(2) {
 		w.note(d, "stolen")
-		d.stolen = &theft{eviction, w.oneIn(2)}
+		d.stolen, w.ledger.theft = &theft{eviction, w.oneIn(2)}, true
 		w.after(w.upTo(w.climate.gap), w.thiefSigns)
 	}
 }

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/disk"
+	"lockbox/internal/folder"
+	"lockbox/internal/must"
+	"lockbox/internal/replica"
+	"lockbox/internal/sim/simdisk"
+)
+
+func (w *world) backUp() {
+	d := pick(w, w.devices)
+	d.backup = d.disk.Synced()
+}
+
+// loseDisks has one device or several lose their data at the same instant. A
+// crash or a partition often follows, while they refill.
+func (w *world) loseDisks() {
+	var losers []*device
+	for range pick(w, []int{1, 1, 2, maxDevices}) {
+		if d := w.any(func(d *device) bool { return d != w.anchor && d.stolen == nil && !slices.Contains(losers, d) }); d != nil {
+			losers = append(losers, d)
+		}
+	}
+	if len(losers) > 1 {
+		w.note(nil, "several disks lost")
+	}
+	for _, d := range losers {
+		if d.proc != nil {
+			d.proc.end(true)
+		}
+	}
+	w.takeStock()
+	for _, d := range losers {
+		w.loseDisk(d)
+		if w.oneIn(3) && !w.settling {
+			d.fuse.crashIn = 8 + w.rng.IntN(24) // opening the store takes about ten
+		}
+	}
+	if w.oneIn(3) {
+		w.after(w.upTo(w.climate.downtime+time.Second), func() {
+			if !w.settling {
+				w.partition()
+			}
+		})
+	}
+}
+
+func (w *world) loseDisk(d *device) {
+	d.lostAt = w.ledger.tick()
+	switch choice := w.rng.IntN(5); {
+	case choice < 2:
+		w.note(d, "erased content")
+		d.disk = d.disk.Synced()
+		fsys := d.disk.Mount()
+		for name := range d.disk.Files() {
+			if strings.HasSuffix(path.Dir(name), "chunks") {
+				must.Get(0, disk.Remove(fsys, name))
+			}
+		}
+	case choice == 2 && d.backup != nil:
+		w.note(d, "old disk")
+		d.disk, d.seen, d.indexed = d.backup.Synced(), nil, nil
+		// An old disk that reaches nobody looks like a sound one, to itself and
+		// to those that refill from it.
+		w.ledger.everywhere = nil
+	default:
+		w.note(d, "empty disk")
+		d.disk, d.seen, d.indexed = simdisk.New(w.rng), nil, nil
+	}
+}
+
+// takeStock finds the synced saves that no loss can excuse a device for denying.
+// The anchor has each of them, and cannot lose it. Either every device has it
+// too, so that there is nobody staler to refill from, or the device's own index
+// names it.
+func (w *world) takeStock() {
+	l := &w.ledger
+	has := map[*device][]*save{}
+	for _, d := range w.devices {
+		if d.proc != nil && d.proc.held&claimStore != 0 {
+			continue // a commit that fails takes back even what it has synced
+		}
+		r, err := replica.Open(w.config(d, d.disk.Synced().Mount()))
+		if err != nil {
+			w.fail(Durable, "%v would not start after a power cut: %v", d, err)
+			return
+		}
+		_ = r.View(func(t *folder.Tree) { // a device that is no member has nothing
+			has[d] = slices.DeleteFunc(slices.Clone(l.saves), func(s *save) bool { return s.holders == nil || !shows(t, s) })
+		})
+	}
+	for _, s := range has[w.anchor] {
+		everywhere := true
+		for _, d := range w.devices {
+			if !slices.Contains(has[d], s) {
+				everywhere = false
+				continue
+			}
+			if !slices.Contains(d.indexed, s) {
+				d.indexed = append(d.indexed, s)
+			}
+			if d.proc != nil {
+				d.proc.shown[s] = true // or held back for a moment, to keep its author's order
+			}
+		}
+		if everywhere && !slices.Contains(l.everywhere, s) {
+			l.everywhere = append(l.everywhere, s)
+		}
+	}
+}
+
+// shows reports whether a save, or something that replaced it, is in the folder.
+func shows(t *folder.Tree, s *save) bool {
+	return t.Replaced(s.last.Place) || head(t, s.last.ID) != nil
+}
+
+func head(t *folder.Tree, id folder.VersionID) *folder.Version {
+	for v := range t.Heads() {
+		if v.ID == id {
+			return v
+		}
+	}
+	return nil
+}
+
+// checkAnswers asks, as a client would, for each save that the device must not
+// deny. It may make the client wait, or say that it is in doubt. It may not list
+// the folder without the save, or serve what the save replaced.
+func (p *process) checkAnswers() {
+	owed := p.indexed
+	if !p.w.ledger.theft { // a thief's device can pose as filled
+		owed = slices.Concat(owed, p.w.ledger.everywhere)
+	}
+	if owed = slices.DeleteFunc(slices.Clone(owed), func(s *save) bool { return p.shown[s] }); len(owed) == 0 || p.stolen != nil {
+		return
+	}
+	impatient, cancel := context.WithCancel(context.Background())
+	cancel()
+	r := p.replica
+	if r.Ready(impatient) != nil {
+		return
+	}
+	must.Get(0, r.View(func(t *folder.Tree) {
+		for _, s := range owed {
+			if p.shown[s] = shows(t, s); p.shown[s] {
+				continue
+			}
+			if p.w.counts["answer withheld"]++; r.Doubt(nil, "") == nil {
+				p.w.fail(Honest, "%v lists the folder without %v, which was synced", p.device, s)
+			}
+			for _, old := range s.replaces {
+				if v := head(t, old.ID); v != nil && r.Doubt(v, "") == nil {
+					p.w.fail(Honest, "%v serves %.6s, though %v replaced it and was synced", p.device, old.ID, s)
+				}
+			}
+		}
+	}))
+}
