@@ -31,7 +31,7 @@ func All() []Mutation {
 		{"thief-admits", sim.Agreed, "counts joins that race their sponsor's eviction", []Edit{
 			{"circle/fold.go", "f.nodes[r].Kind != Leave &&", "f.nodes[r].Kind == Phrase &&"}}},
 		{"log-not-synced", sim.Agreed, "calls an eviction seen before it is on disk", []Edit{
-			{"disk/disk.go", "return fsys.SyncDir(path.Dir(name))", "_ = path.Dir\nreturn nil"}}},
+			{"disk/disk.go", "temp))\n\t}\n", "temp))\n\t}\nreturn nil\n"}}},
 
 		{"keep-old-wraps", sim.Rewrapped, "rewraps, but leaves the old segments on disk", []Edit{
 			{"replica/rewrap.go", "r.store.Index.Remove(nums...)", "r.store.Index.Remove(nums[:0]...)"}}},
@@ -52,6 +52,13 @@ func All() []Mutation {
 				}`}}},
 		{"forget-what-was-replaced", sim.Same, "drops the record of a replacement along with old history", []Edit{
 			{"replica/catalog.go", "if len(e.Replaces) == 0 {", "if true {"}}},
+
+		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
+			{"replica/witness.go", " || !h.Filled", ""}}},
+		{"erasure-forgotten", sim.Honest, "takes erased content for damage after a restart", []Edit{
+			{"replica/load.go", "r.writeFilled(false)", "nil"}}},
+		{"no-mending", sim.Honest, "lets a stale peer deny what the device's own index names", []Edit{
+			{"replica/catchup.go", "if lacks && !everyone {", "if false {"}}},
 
 		{"reuse-content-key", sim.Opaque, "seals every version under one key", []Edit{
 			{"replica/change.go", "key := d.Key", "key := content.Key{1}"}}},
