@@ -45,7 +45,8 @@ func Rank(list *org.HubList, id circle.ID) []org.Hub {
 type search struct {
 	next    *time.Timer // starts an attempt
 	since   time.Time
-	round   int // attempts in the first round, which has no pauses
+	silent  org.Hub // has just stopped answering, so the first round leaves it out
+	round   int     // attempts in the first round, which has no pauses
 	started int
 	running map[*attempt]bool
 	latest  *attempt
@@ -69,7 +70,7 @@ type outcome struct {
 
 // attach returns the first hub to answer. If persistent, it goes round the hubs
 // until ctx ends.
-func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent bool) (*attachment, error) {
+func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.Hub, persistent bool) (*attachment, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	redial := c.redial
@@ -77,7 +78,7 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 		redial = nil
 	}
 	outcomes := make(chan outcome)
-	s := &search{next: time.NewTimer(0), since: time.Now(), round: len(hubs()), running: map[*attempt]bool{}}
+	s := &search{next: time.NewTimer(0), since: time.Now(), silent: silent, round: len(hubs()), running: map[*attempt]bool{}}
 	defer s.next.Stop()
 	for {
 		select {
@@ -117,6 +118,10 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, persistent b
 func (s *search) start(hubs []org.Hub) *attempt {
 	if len(hubs) == 0 {
 		return nil
+	}
+	if hubs[s.started%len(hubs)] == s.silent {
+		// A frozen hub's kernel would accept the connection, and hold up the rest.
+		s.started, s.silent = s.started+1, org.Hub{}
 	}
 	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0}
 	if s.started++; s.started < s.round {

@@ -2,8 +2,10 @@ package hub
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -46,10 +48,15 @@ type attachment struct {
 // Run keeps the connection until ctx ends.
 func (c *Client) Run(ctx context.Context) {
 	defer c.tasks.Wait()
+	var last org.Hub // the hub whose silence ended the last connection, if one did
 	for ctx.Err() == nil {
-		a, err := c.attach(ctx, func() []org.Hub { return Rank(c.Hubs(), c.cfg.Circle) }, true)
+		a, err := c.attach(ctx, func() []org.Hub { return Rank(c.Hubs(), c.cfg.Circle) }, last, true)
 		for a != nil {
+			last = a.hub
 			a, err = c.serve(ctx, a)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			last = org.Hub{}
 		}
 		c.update(func() { c.current, c.online, c.err = nil, nil, err })
 		c.cfg.Answered(false)
@@ -149,7 +156,7 @@ func (c *Client) tryPreferred(ctx context.Context, current org.Hub) chan *attach
 	}
 	result := make(chan *attachment, 1)
 	c.tasks.Go(func() {
-		a, _ := c.attach(ctx, func() []org.Hub { return hubs }, false) // The current hub still serves.
+		a, _ := c.attach(ctx, func() []org.Hub { return hubs }, org.Hub{}, false) // The current hub still serves.
 		result <- a
 	})
 	return result

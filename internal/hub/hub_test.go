@@ -367,3 +367,14 @@ func TestPeersHearOfASilentDeviceAsSoonAsItHasGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAFrozenHubIsNotTheFirstToBeTriedAgain(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "a")[0]
+		hubs := o.Ranked(d)
+		o.Freeze(hubs[0].Host)
+		if o.Pass(wire.Silence + time.Second/2); d.Status().Hub != hubs[1].Addr {
+			t.Fatalf("the device is at %+v", d.Status())
+		}
+	})
+}

@@ -134,7 +134,11 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	defer s.relay.closeInvites(d)
 	c.Patience = devicePatience
 	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
-	for touched := time.Now(); ; {
+	for {
+		// A device that only changes hubs is no news to the disk of every hub.
+		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)) > contactEvery {
+			d.room.touch(device)
+		}
 		call, m, err := c.Read()
 		if err != nil || allowance.Wait(ctx) != nil {
 			return nil
@@ -145,10 +149,6 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 		if !d.seated.Load() {
 			return errNotMember
 		}
-		if time.Since(touched) > contactEvery {
-			d.room.touch(device)
-			touched = time.Now()
-		}
 	}
 }
 
@@ -158,7 +158,6 @@ func (s *server) admit(ctx context.Context, d *session, id circle.ID) *wire.Refu
 	if d.room = s.store.find(id); d.room == nil {
 		d.tell(circle.Empty(id))
 	} else if d.room.enter(d) {
-		d.room.touch(d.device)
 		return nil
 	}
 	offer, err := s.awaitLog(d)

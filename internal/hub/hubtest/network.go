@@ -21,13 +21,14 @@ type Network struct {
 
 	mu        sync.Mutex
 	listeners map[string]*listener
+	frozen    map[string]bool
 	cut       map[[2]string]bool
 	changed   chan struct{}
 }
 
 // NewNetwork returns a network whose goroutines end with ctx.
 func NewNetwork(ctx context.Context) *Network {
-	return &Network{ctx: ctx, listeners: map[string]*listener{}, cut: map[[2]string]bool{}, changed: make(chan struct{})}
+	return &Network{ctx: ctx, listeners: map[string]*listener{}, frozen: map[string]bool{}, cut: map[[2]string]bool{}, changed: make(chan struct{})}
 }
 
 // Cut silently holds up all traffic between a host and some others, or
@@ -43,11 +44,20 @@ func (n *Network) Cut(host string, others ...string) {
 	}
 }
 
-// Heal undoes every Cut.
+// Freeze is Cut for a host whose kernel still accepts connections.
+func (n *Network) Freeze(host string) {
+	n.Cut(host)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.frozen[host] = true
+}
+
+// Heal undoes every Cut and Freeze.
 func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.cut)
+	clear(n.frozen)
 	close(n.changed)
 	n.changed = make(chan struct{})
 }
@@ -101,13 +111,13 @@ func (h host) Listen(addr string) (net.Listener, error) {
 
 func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	to, _, _ := net.SplitHostPort(addr)
-	if h.apart(h.name, to) != nil { // The first packet is lost for good.
+	h.mu.Lock()
+	l, frozen := h.listeners[addr], h.frozen[to]
+	h.mu.Unlock()
+	if h.apart(h.name, to) != nil && !frozen { // The first packet is lost for good.
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	h.mu.Lock()
-	l := h.listeners[addr]
-	h.mu.Unlock()
 	refused := fmt.Errorf("dial %s: %w", addr, syscall.ECONNREFUSED)
 	if l == nil {
 		return nil, refused

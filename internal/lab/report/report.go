@@ -53,6 +53,7 @@ type Report struct {
 	SomeErrors   []string          `json:"first_errors"`
 	SomeFailures []check.Violation `json:"first_violations"`
 	Slowest      []string          `json:"slowest_saves"`
+	SlowestReads []string          `json:"slowest_readable"`
 	SlowestSeen  []string          `json:"slowest_seen"`
 	SlowestHeals []string          `json:"slowest_heals"`
 	Approximated []string          `json:"approximated"`
@@ -89,7 +90,8 @@ func New(v *check.Verdict, shards []*record.Shard, outside check.Outside) *Repor
 		Rewrapped: spread(v.Rewrapped), Healed: spread(v.Healed), Late: spread(v.Late),
 		HubKilled: spread(failovers(v.Plan, shards, outside, plan.Kill)), HubFrozen: spread(failovers(v.Plan, shards, outside, plan.Pause)),
 		Operations: v.Ops, Misses: v.Misses, Refusals: v.Refusals, Errors: len(v.Errors), Violations: len(v.Violations),
-		SomeErrors: first(v.Errors), Slowest: slowest(v.Plan, v.Synced), SlowestSeen: slowest(v.Plan, v.Seen), SlowestHeals: slowest(v.Plan, v.Healed),
+		SomeErrors: first(v.Errors), Slowest: slowest(v.Plan, v.Synced), SlowestReads: slowest(v.Plan, v.Readable),
+		SlowestSeen: slowest(v.Plan, v.Seen), SlowestHeals: slowest(v.Plan, v.Healed),
 		Approximated: approximations(v, shards[0].Run),
 		Usage:        usage(shards, v.Plan.Duration.Time()), verdict: v, outside: outside,
 	}
