@@ -5,7 +5,7 @@ needed a status.
 
 `202 Accepted` describes it best, and was rejected: most clients take any 2xx for success, and would count a file as
 synced that has one copy. It is `504`, with a body that says what was saved. The server first waits for the asked level,
-and only after that fails does it wait for its own disk, so that it never says "saved" early, and a slow local fsync
+and only after that fails does it wait for its own disk ([`sync` once did not](bugs/sync-said-saved-early.md)), so that it never says "saved" early, and a slow local fsync
 does not hold up a write that two peers already have.
 
 With no timeout given, a command should not hang for 30 s on a laptop that is alone. But "nobody is connected" is also

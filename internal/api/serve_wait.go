@@ -45,23 +45,24 @@ func parseWait(r *http.Request) (Wait, error) {
 	return wait, nil
 }
 
-// await waits for a write. It reports CodeWaiting only for one that is saved.
-func (s *server) await(ctx context.Context, result files.Result, done Change, wait Wait) (Change, error) {
-	done, err := s.awaitPeers(ctx, done, wait, func(ctx context.Context, idle time.Duration) error {
-		_, err := s.files.Wait(ctx, result, levels[wait.Level], idle)
-		return err
-	})
+// A waiter returns once something has a level. If idle is not zero, it gives up
+// after that long without progress.
+type waiter func(ctx context.Context, level replica.Level, idle time.Duration) error
+
+// await reports CodeWaiting only for what is on this disk, however long that takes.
+func (s *server) await(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
+	done, err := s.awaitPeers(ctx, done, wait, run)
 	if !HasCode(err, CodeWaiting) {
 		return done, err
 	}
-	if _, saveErr := s.files.Wait(ctx, result, replica.Saved, 0); saveErr != nil || wait.Level == Saved {
+	if saveErr := run(ctx, replica.Saved, 0); saveErr != nil || wait.Level == Saved {
 		return done, saveErr
 	}
 	return done, err
 }
 
 // awaitPeers runs a wait under the request's bounds, and words its failure.
-func (s *server) awaitPeers(ctx context.Context, done Change, wait Wait, run func(context.Context, time.Duration) error) (Change, error) {
+func (s *server) awaitPeers(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
 	idle := defaultTimeout
 	if wait.Timeout != nil {
 		idle = max(*wait.Timeout, time.Nanosecond)
@@ -72,7 +73,7 @@ func (s *server) awaitPeers(ctx context.Context, done Change, wait Wait, run fun
 		// Most waits are over before the timer fires, and so cost no goroutine.
 		defer time.AfterFunc(peerCheck, func() { cancel(s.untilAlone(ctx)) }).Stop()
 	}
-	err := run(ctx, idle)
+	err := run(ctx, levels[wait.Level], idle)
 	switch cause := context.Cause(ctx); {
 	case err == nil:
 		done.Level = wait.Level
@@ -137,9 +138,7 @@ func (s *server) sync(r *http.Request) (Change, error) {
 		return Change{}, err
 	}
 	s.awaitCompany(ctx)
-	done, err := s.awaitPeers(ctx, Change{}, wait, func(ctx context.Context, idle time.Duration) error {
-		return s.files.Sync(ctx, levels[wait.Level], idle)
-	})
+	done, err := s.await(ctx, Change{}, wait, s.files.Sync)
 	if err == nil && s.mount != nil {
 		err = s.mount.Settle(ctx)
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
+	"lockbox/internal/replica"
 	"lockbox/internal/transfer"
 )
 
@@ -36,7 +38,11 @@ func (s *server) write(change func(*http.Request) (files.Result, error)) handler
 		for _, step := range result.Undone {
 			done.Undone = append(done.Undone, Undone{Path: step.Path, Action: fmt.Sprint(step.Action)})
 		}
-		if done, err = s.await(r.Context(), result, done, wait); err == nil {
+		done, err = s.await(r.Context(), done, wait, func(ctx context.Context, level replica.Level, idle time.Duration) error {
+			_, err := s.files.Wait(ctx, result, level, idle)
+			return err
+		})
+		if err == nil {
 			writeJSON(w, http.StatusOK, done)
 		}
 		return err
