@@ -55,6 +55,22 @@ ways, and some of them look like something else:
 The third row is vim's default. Without it the other device's edit ends up in `f~`, which vim deletes.
 `TestStaleBuffer` has eleven such sequences.
 
+### Across a restart
+
+What was opened used to be known only in memory, so an upgrade or a crash of the daemon under an open editor
+[lost the conflict](bugs/restart-forgot-the-stale-buffer.md). Only the last of these was built.
+
+| After a start | Why not |
+|---|---|
+| Take every overwrite of an unread version from another device as a conflict | `cp` or a build over files that were made elsewhere would double each one. |
+| The same, only for versions that arrived since the start | Misses an edit that came just before the stop, and still doubles files that nothing here ever read. |
+| Write the table out at a clean stop | A crash is the restart that nobody prepares for. |
+| Append a sealed record when a name's opened version changes | Chosen. It gives the same answers as a daemon that never stopped. |
+
+Records have one size and hold a hash of the name, so the file shows only how many there are. They are never
+synced: what loses the page cache ends the editor too. A start drops names unopened for 30 days, since nothing else would
+clear those that another device deleted.
+
 ## Saving a large file by rename
 
 The new file has no base, so all of it was stored and sent again. Waiting for the rename is too late.

@@ -58,7 +58,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 
 	var mounted api.Mount
 	if c.Mount != "" {
-		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{Home: cfg.Home, Logger: cfg.Logger})
+		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{Home: cfg.Home, Key: d.LocalKey("opened"), Logger: cfg.Logger})
 		if startErr != nil {
 			return startErr
 		}

@@ -154,6 +154,9 @@ func (d *Device) ID() circle.DeviceID { return d.id }
 // Name returns the device's name.
 func (d *Device) Name() string { return d.name }
 
+// LocalKey returns a key for sealing what stays in this home.
+func (d *Device) LocalKey(use string) []byte { return d.keys.Load().LocalKey(use) }
+
 // Files returns the device's folder.
 func (d *Device) Files() *files.Folder { return d.files }
 

@@ -2,7 +2,9 @@ package identity
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
 	"crypto/hpke"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +14,7 @@ import (
 
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
+	"lockbox/internal/must"
 )
 
 // The sealed files of a device's home.
@@ -59,6 +62,11 @@ func Generate(rand io.Reader, name string) (*Keys, error) {
 
 // KEMs returns every key-encapsulation key, the current one first.
 func (k *Keys) KEMs() []hpke.PrivateKey { return append([]hpke.PrivateKey{k.KEM}, k.OldKEM...) }
+
+// LocalKey returns 32 bytes that no other device can derive, for one use.
+func (k *Keys) LocalKey(use string) []byte {
+	return must.Get(hkdf.Key(sha256.New, must.Get(k.KEM.Bytes()), nil, "lockbox/1 local "+use, 32))
+}
 
 // keysRecord follows a version byte inside the seal.
 type keysRecord struct {

@@ -45,6 +45,17 @@ func TestEditArrivesWhileOpen(t *testing.T) {
 }
 
 func TestStaleBuffer(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*device){
+		"while the device runs": func(*device) {},
+		"across a restart":      func(d *device) { d.Stop(); d.up() },
+		"across a crash":        func(d *device) { d.kill(); d.up() },
+	} {
+		t.Run(name, func(t *testing.T) { testStaleBuffer(t, meanwhile) })
+	}
+}
+
+func testStaleBuffer(t *testing.T, meanwhile func(*device)) {
 	a, b := pair(t)
 	cases := []struct {
 		name, save string
@@ -73,6 +84,8 @@ func TestStaleBuffer(t *testing.T) {
 		b.write(c.name+"/f", "from B")
 	}
 	b.write("unread", "from B")
+	meanwhile(a)
+	a.world.Settle(a.Node, b.Node)
 	sync(b, a)
 	for _, c := range cases {
 		a.sh(`cd "$1"; `+c.save, c.name)

@@ -71,7 +71,7 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 		notices: newNotices(),
 		nodes:   map[uint64]*node{}, dirs: map[folder.DirID]*node{},
 		handles: map[uint64]*handle{}, listings: map[uint64]*listing{},
-		unsaved: map[*node]struct{}{}, seen: newSeen(), retrying: map[uint32]time.Time{},
+		unsaved: map[*node]struct{}{}, seen: newSeen(opts.Logger), retrying: map[uint32]time.Time{},
 	}
 	fs.ctx, fs.cancel = context.WithCancel(context.Background())
 	noWait, cancel := context.WithCancel(fs.ctx)
@@ -100,6 +100,7 @@ func (fs *fileSystem) now() int64 { return fs.folder.Replica().Now().UnixNano() 
 func (fs *fileSystem) stop(server *conn) {
 	fs.cancel()
 	fs.mu.Lock()
+	fs.seen.opened.close()
 	open := map[uint64]*openFile{}
 	for _, h := range fs.handles {
 		open[h.file.node.id] = h.file

@@ -41,10 +41,14 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 		return nil, err
 	}
 	fs := newFileSystem(f, opts)
+	if opts.Key != nil {
+		fs.seen.opened.report(fs.seen.opened.load(opts.Home, opts.Key, fs.now()))
+	}
 	unwatch := f.Replica().Watch(fs.notices.changed)
 	server, err := serve(fs, dir)
 	if err != nil {
 		unwatch()
+		fs.seen.opened.close()
 		return nil, fmt.Errorf("cannot mount on %s: %w; %s", dir, err, installHint)
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -221,8 +221,10 @@ func (fs *fileSystem) rename(parent *node, from string, newParent *node, to stri
 	if n.ctime = fs.now(); n.is(moved) {
 		n.stored = versionOf(moved)
 	}
-	if delete(fs.seen.last, n.slot()); n.kind == folder.File && !unseen {
-		fs.seen.saw(n)
+	if n.kind == folder.File && !unseen {
+		fs.seen.saw(n, fs.now())
+	} else {
+		fs.seen.opened.forget(n.slot())
 	}
 	newParent.touch(fs.now())
 	return nil

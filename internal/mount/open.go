@@ -74,7 +74,7 @@ func (fs *fileSystem) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (
 	} else if earlier, ok := fs.seen.behind(n); ok && !n.dirty() {
 		n.file.earlier = &earlier
 	} else {
-		fs.seen.saw(n)
+		fs.seen.saw(n, fs.now())
 	}
 	return fs.addHandle(n.file, flags, out), fuse.OK
 }
@@ -92,7 +92,7 @@ func accessFor(flags uint32) (access uint32) {
 // look records that a program here can see f's bytes.
 func (fs *fileSystem) look(f *openFile) {
 	f.earlier = nil
-	fs.seen.saw(f.node)
+	fs.seen.saw(f.node, fs.now())
 }
 
 // openNode gives n an openFile. It checks n against the folder, so that an open

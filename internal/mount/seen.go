@@ -4,6 +4,7 @@ package mount
 
 import (
 	"errors"
+	"log/slog"
 	"maps"
 	"syscall"
 	"time"
@@ -20,8 +21,7 @@ const saveTime = int64(time.Minute)
 // seen catches the editor with a stale buffer: it read a file and closed it,
 // another device's version arrived, and now it saves without looking again.
 type seen struct {
-	// last is the version of each name that was last opened or saved here.
-	last map[slot]version
+	opened opened
 	// displaced holds versions that were removed or renamed away unseen.
 	displaced map[slot]displacement
 	pruneAt   int
@@ -37,14 +37,16 @@ type displacement struct {
 	at int64
 }
 
-func newSeen() seen { return seen{last: map[slot]version{}, displaced: map[slot]displacement{}} }
+func newSeen(log *slog.Logger) seen {
+	return seen{opened: opened{last: map[nameHash]sighting{}, log: log}, displaced: map[slot]displacement{}}
+}
 
 func (n *node) slot() slot { return slot{n.parent.dir.id, n.name} }
 
 // saw records that a program knows n's bytes.
-func (s *seen) saw(n *node) {
+func (s *seen) saw(n *node, now int64) {
 	if n.attached() && n.stored.exists() {
-		s.last[n.slot()] = n.stored
+		s.opened.set(n.slot(), n.stored, now)
 	}
 }
 
@@ -54,7 +56,7 @@ func (s *seen) behind(n *node) (version, bool) {
 	if n == nil || n.kind != folder.File || !n.foreign || !n.attached() {
 		return version{}, false
 	}
-	v, ok := s.last[n.slot()]
+	v, ok := s.opened.get(n.slot())
 	return v, ok && (v.sum != n.stored.sum || v.size != n.stored.size)
 }
 
@@ -67,7 +69,7 @@ func (s *seen) leave(n *node, e *folder.Entry, now int64) {
 		}
 		s.displaced[n.slot()] = displacement{e.ID, now}
 	}
-	delete(s.last, n.slot())
+	s.opened.forget(n.slot())
 }
 
 // rescue runs before a file takes an empty name. If an unseen version has just

@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockbox/internal/folder"
+)
+
+const testNow = int64(20_000 * 24 * time.Hour)
+
+func loadOpened(t testing.TB, home string, key byte, now int64) *opened {
+	o := &opened{last: map[nameHash]sighting{}, log: slog.New(slog.DiscardHandler)}
+	if err := o.load(home, bytes.Repeat([]byte{key}, 32), now); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(o.close)
+	return o
+}
+
+func numbered(n int) version {
+	return version{folder.Place{Line: folder.LineID{1}, N: uint32(n)}, [16]byte{2}, 3}
+}
+
+func TestOpenedStaysSmallAndSealed(t *testing.T) {
+	home, busy, gone := t.TempDir(), slot{name: "a busy file"}, slot{name: "gone"}
+	o := loadOpened(t, home, 1, testNow)
+	o.set(gone, numbered(1), testNow)
+	o.forget(gone)
+	const saves = 3 * spareRecords
+	for n := range saves {
+		o.set(busy, numbered(n+1), testNow)
+	}
+	data, err := os.ReadFile(filepath.Join(home, openedName))
+	if err != nil || len(data) > 2*spareRecords*recordSize || bytes.Contains(data, []byte(busy.name)) {
+		t.Fatalf("the file has %d bytes, or the name: %v", len(data), err)
+	}
+	next := loadOpened(t, home, 1, testNow)
+	if v, _ := next.get(busy); v != numbered(saves) || len(next.last) != 1 {
+		t.Errorf("the next run has %v, among %d names", v, len(next.last))
+	}
+	if n := len(loadOpened(t, home, 2, testNow).last); n > 0 {
+		t.Errorf("another key read %d names", n)
+	}
+	if n := len(loadOpened(t, home, 1, testNow+int64((openedDays+1)*24*time.Hour)).last); n > 0 {
+		t.Errorf("%d names outlived their time", n)
+	}
+}
+
+func TestOpenedCatchesUpAfterAFailedWrite(t *testing.T) {
+	home, at := t.TempDir(), slot{name: "f"}
+	o := loadOpened(t, home, 1, testNow)
+	o.file.Close()
+	o.set(at, numbered(1), testNow)
+	o.close()
+	if v, _ := loadOpened(t, home, 1, testNow).get(at); v != numbered(1) {
+		t.Errorf("the next run has %v", v)
+	}
+}
+
+// FuzzOpened damages the file, which must cost only the records that it touches.
+func FuzzOpened(f *testing.F) {
+	f.Add(uint8(0), []byte("x"))
+	f.Add(uint8(2*recordSize), []byte("a torn record"))
+	f.Fuzz(func(t *testing.T, at uint8, damage []byte) {
+		home := t.TempDir()
+		o := loadOpened(t, home, 1, testNow)
+		for n := range 2 {
+			o.set(slot{name: fmt.Sprint(n)}, numbered(1), testNow)
+		}
+		if _, err := o.file.WriteAt(damage, int64(at)); err != nil {
+			t.Fatal(err)
+		}
+		loadOpened(t, home, 1, testNow).set(slot{name: "later"}, numbered(1), testNow)
+		next := loadOpened(t, home, 1, testNow)
+		for name, spared := range map[string]bool{"0": at >= recordSize, "1": at >= 2*recordSize || int(at)+len(damage) <= recordSize, "later": true} {
+			if v, ok := next.get(slot{name: name}); (ok || spared) && v != numbered(1) {
+				t.Errorf("%s has %v", name, v)
+			}
+		}
+	})
+}
