@@ -120,7 +120,7 @@ func (o *opened) record(name nameHash, s sighting) {
 	b := append(append(make([]byte, 0, sightingSize), name[:]...), s.place.Line[:]...)
 	b = append(binary.BigEndian.AppendUint32(b, s.place.N), s.sum[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(s.size)), s.day)
-	o.pending = o.aead.Seal(o.pending, nil, b, nil)
+	o.pending = o.aead.Seal(slices.Grow(o.pending, recordSize), nil, b, nil) // Seal alone would copy them all
 }
 
 func parseSighting(b []byte) (nameHash, sighting) {

@@ -85,3 +85,15 @@ func FuzzOpened(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkOpenedRewrite(b *testing.B) {
+	o := loadOpened(b, b.TempDir(), 1, testNow)
+	for n := range 200_000 {
+		o.set(slot{name: fmt.Sprint(n)}, numbered(1), testNow)
+	}
+	for b.Loop() {
+		if err := o.rewrite(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
