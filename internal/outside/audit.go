@@ -110,6 +110,7 @@ func (r *run) download(command func(to string)) map[string]string {
 
 // view also returns a sample of the member's wraps.
 func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
+	const needle = 16
 	v = trace.View{Node: m.Name, Device: m.id}
 	var log []struct{ ID string }
 	var verified struct{ Damaged int }
@@ -142,8 +143,9 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 		v.Files = append(v.Files, trace.File{Item: item, Name: e.Path, Copies: e.Copies, Envelope: inspected.Envelope})
 		if len(wraps) == 0 || i%(len(entries)/8+1) == 0 {
 			wrap, err := hex.DecodeString(inspected.Wraps[pick(r.rng, r.members).id])
-			r.check(err)
-			wraps = append(wraps, wrap[max(0, len(wrap)-16):])
+			if r.check(err); len(wrap) > needle { // The judge reports a missing one.
+				wraps = append(wraps, wrap[len(wrap)-needle:])
+			}
 		}
 	}
 	v.History, v.Usurped = r.history(m, sums), r.usurp(m)

@@ -28,6 +28,10 @@ func sharedPath(i int) string { return fmt.Sprintf("%s/ledger%d.txt", sharedDir,
 
 func sum(content []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(content)) }
 
+// draft is one more shared file. Only a slow editor opens it through the mount, since
+// any other program's read there would count as that editor's reloading it.
+const draft = sharedDir + "/draft.txt"
+
 // A load is the clients of one round.
 type load struct {
 	stop    chan struct{}
@@ -55,6 +59,9 @@ func (r *run) addClients(m *machine) {
 	}
 	r.load.repeat(rest/4, r.newClient(m, 2).read)
 	r.load.repeat(2*rest, r.newClient(m, 4).list)
+	if m.mount != "" {
+		r.load.repeat(rest, r.newClient(m, 5).editSlowly)
+	}
 }
 
 func (r *run) stopLoad() {
@@ -143,7 +150,7 @@ func (c *client) put(via string, old trace.Item, path string, content []byte, et
 		case "cli":
 			return c.m.command(content, "put", "-", path, "--wait", level, "--timeout", patience)
 		case "mount":
-			return c.m.shell(content, `cat >"$1$2"; mv "$1$2" "$1"; sync "$1" "${1%/*}"`, path, trace.Scratch)
+			return c.m.shell(content, `cat >"$1$2"; mv "$1$2" "$1"; sync "$1" "${1%/*}"`, path, "."+c.token()+trace.Scratch)
 		}
 		return c.m.request(http.MethodPut, "files/"+path, waiting(level), etag, content)
 	})
@@ -198,6 +205,23 @@ func (c *client) edit(i int) {
 	}
 	edited := trace.Item{Path: path, Sum: sum(append(a.body[:end], token+"\n"...))}
 	note(c.r, &c.r.trace.Changes, trace.Change{Call: c.call("mount", a), Old: old, New: edited})
+}
+
+// editSlowly reads the draft through the mount, and saves it with one more line
+// after other devices have changed it, and perhaps after a restart.
+func (c *client) editSlowly() {
+	losses := c.m.losses.Load()
+	a := c.fetch("mount", draft)
+	if a.outcome != trace.OK {
+		return
+	}
+	time.Sleep(rand.N(6 * c.r.Step))
+	c.m.saving.Lock()
+	defer c.m.saving.Unlock()
+	if c.m.losses.Load() == losses { // No editor outlives its machine's disk.
+		c.start = c.r.now()
+		c.put("mount", trace.Item{Path: draft, Sum: sum(a.body)}, draft, append(a.body, c.token()+"\n"...), "")
+	}
 }
 
 func (c *client) moveOrDelete(remove bool) {

@@ -42,7 +42,15 @@ func (r *run) loseDisk(m *machine, old bool) *trace.Loss {
 			r.copyHome(filepath.Join(pick(r.rng, m.backups), part), filepath.Join(m.Home, part))
 		}
 	}
-	r.trace.Losses = append(r.trace.Losses, trace.Loss{Span: r.since(start), Node: m.Name, Old: old, What: fmt.Sprint(parts)})
+	return r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, What: fmt.Sprint(parts)})
+}
+
+func (r *run) noteLoss(m *machine, loss trace.Loss) *trace.Loss {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.losses.Add(1)
+	loss.Node = m.Name
+	r.trace.Losses = append(r.trace.Losses, loss)
 	return &r.trace.Losses[len(r.trace.Losses)-1]
 }
 
@@ -136,5 +144,5 @@ func (r *run) rot() {
 		}
 		r.check(os.WriteFile(filepath.Join(store, name), data, 0o600))
 	}
-	r.trace.Losses = append(r.trace.Losses, trace.Loss{Span: r.since(start), Node: m.Name, Rot: true, What: fmt.Sprint(what)})
+	r.noteLoss(m, trace.Loss{Span: r.since(start), Rot: true, What: fmt.Sprint(what)})
 }

@@ -29,11 +29,12 @@ type machine struct {
 	running, paused bool
 	flags           []string // for its next start
 	backups         []string // copies of its home under its present key
-	starts          atomic.Int64
+	starts, losses  atomic.Int64
 	http            *http.Client
 	// Programs on one machine that edit one file through the mount would overwrite
 	// each other, as on any disk, so they take turns.
 	editing [sharedFiles]sync.RWMutex
+	saving  sync.Mutex // keeps the disk in place while the slow editor saves
 }
 
 func (r *run) newMachine() *machine {

@@ -110,6 +110,7 @@ func (r *run) found() {
 	for i := range sharedFiles {
 		c.put("api", trace.Item{}, sharedPath(i), []byte(c.token()+"\n"), "")
 	}
+	c.put("api", trace.Item{}, draft, []byte(c.token()+"\n"), "")
 }
 
 // finish leaves nothing running or mounted, however the run ended.

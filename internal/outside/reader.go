@@ -25,6 +25,9 @@ func (c *client) read() {
 	if c.rng.IntN(4) == 0 {
 		path = sharedPath(c.rng.IntN(sharedFiles))
 	}
+	if path == draft {
+		via = "api"
+	}
 	for i := range sharedFiles {
 		if via == "mount" && path == sharedPath(i) {
 			c.m.editing[i].Lock()
