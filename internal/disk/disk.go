@@ -45,6 +45,10 @@ type File interface {
 	// for the last such write, so that a writer faster than the disk cannot
 	// build a queue there for other files' syncs to wait behind.
 	WriteBack(off, n int64)
+	// DropCache has later reads come from the disk, as far as the file is synced.
+	// Pages that failed to write stay in the cache, and a process that is killed
+	// before it acts on the failure leaves no other trace of it.
+	DropCache()
 }
 
 // TempSuffix ends the name of a file that WriteFile has not finished.

@@ -20,9 +20,7 @@ func (f osFile) sync() error {
 		err = errUnlinked
 	}
 	if err != nil {
-		// Pages that failed to write count as clean. Left in the cache, they
-		// would pass for durable with the next run, whose sync succeeds.
-		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+		f.DropCache()
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil
@@ -36,6 +34,10 @@ func (f osFile) WriteBack(off, n int64) {
 		_ = other.Close()
 	}
 	_ = unix.SyncFileRange(int(f.Fd()), off, n, unix.SYNC_FILE_RANGE_WRITE) // a later sync reports any failure
+}
+
+func (f osFile) DropCache() {
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // it fails only for what is no file
 }
 
 func (f osFile) Allocate(size int64) error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }

@@ -6,6 +6,8 @@ func (f osFile) sync() error { return f.Sync() }
 
 func (osFile) WriteBack(int64, int64) {}
 
+func (osFile) DropCache() {}
+
 func (f osFile) Allocate(size int64) error {
 	have, err := f.Size()
 	if err == nil && have < size {

@@ -13,6 +13,8 @@ func All() []Mutation {
 			{"store/commit.go", "fsys.Sync(handles...)", "func() error { _ = fsys.Sync(handles...); return nil }()"}}},
 		{"trust-the-cache", sim.Durable, "vouches for what a killed run left unsynced", []Edit{
 			{"store/files.go", "err == nil && flush", "false"}}},
+		{"trust-failed-pages", sim.Durable, "believes the cache after a run was killed in a failing fsync", []Edit{
+			{"store/files.go", "f.handle.DropCache()", ""}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
 			{"replica/receipt.go", "e.copies() < 2", "e.copies() < 1"}}},
 		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{

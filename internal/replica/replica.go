@@ -136,6 +136,9 @@ func (r *Replica) Close() error {
 		if err = errors.Join(r.Err(), r.store.Commit(lane.Bulk)); err == nil {
 			// Both are caches, which a full disk may refuse.
 			_, _ = r.saveHolders(), r.store.Chunks.WriteListings(true)
+			if r.store.Err() == nil {
+				r.store.MarkClosed()
+			}
 		}
 	}
 	r.mu.Lock()

@@ -38,9 +38,13 @@ func (p *process) beforeDisk(op simdisk.Op, name string) error {
 	w.diskChanges++
 	if w.diskChanges == w.CrashAt || countDown(&p.fuse.crashIn) {
 		p.crash(w.diskChanges == w.CrashAt || !w.oneIn(3))
-	} else if (op == simdisk.Sync || op == simdisk.SyncDir) && countDown(&p.fuse.failSyncIn) {
+	} else if op != simdisk.Write && op != simdisk.Name && countDown(&p.fuse.failSyncIn) {
 		w.note(p.device, "failed fsync", name)
-		p.fuse.blown = true
+		if p.fuse.blown = true; w.oneIn(3) {
+			// A failing fsync can hang for long, and a kill takes effect as it returns.
+			w.note(p.device, "kill in a failing fsync")
+			p.crash(false)
+		}
 		return syscall.EIO
 	}
 	return nil

@@ -191,7 +191,7 @@ func (e *end) received(err error) {
 	if err == nil || !e.alive() {
 		return
 	}
-	excused := e.closed || e.conn.garbled || e.conn.tampered || e.stolen != nil || e.other.stolen != nil || e.replica.Err() != nil
+	excused := e.closed || e.conn.garbled || e.conn.tampered || e.replica.Err() != nil
 	if e.w.note(e.device, "hang up", err); !excused && !errors.Is(err, replica.ErrClosed) {
 		e.w.fail(Running, "%v hung up on %v: %v", e.device, e.other.device, err)
 	}

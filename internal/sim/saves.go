@@ -126,7 +126,14 @@ func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
 		if w.oneIn(16) {
 			w.sleep() // a collection meets chunks that no version has yet
 		}
-		w.after(w.upTo(time.Second), func() { p.do(0, 0, finish) })
+		w.after(w.upTo(time.Second), func() {
+			p.do(0, 0, func() {
+				if err := w.checkContent(lease, write.Content); err != nil && !p.fuse.blown {
+					w.fail(Kept, "%v lost the bytes of %s while it was being written: %v", p.device, path, err)
+				}
+				finish()
+			})
+		})
 	} else {
 		finish()
 	}

@@ -3,6 +3,7 @@
 //	store/chunks/N.pack        chunks, appended; N.idx lists a finished pack
 //	store/index-TENURE/N.seg   a wrap table, then envelopes, appended
 //	store/reserve              space held back for a full disk
+//	store/closed               left by a run that committed everything
 //
 // Chunks and envelopes are kept apart so that rewrapping replaces the small
 // segments and never touches a file's body.

@@ -203,15 +203,19 @@ func (s *series) readAll(num uint32, buf []byte) ([]byte, error) {
 }
 
 // adopt records the size of a file from an earlier run. With flush it makes
-// the file durable, since a killed run may have left it in the page cache.
-func (s *series) adopt(f *file, flush bool) error {
+// the file durable, since a killed run may have left it in the page cache. That
+// run may also have used up the report of a failed write, so with reread only
+// what comes from the disk is believed.
+func (s *series) adopt(f *file, flush, reread bool) error {
 	if _, err := s.acquire(f.num); err != nil {
 		return err
 	}
 	defer s.release(f)
 	size, err := f.handle.Size()
 	if err == nil && flush {
-		err = s.fs.Sync(f.handle)
+		if err = s.fs.Sync(f.handle); reread {
+			f.handle.DropCache()
+		}
 	}
 	f.size, f.synced = size, size
 	return err

@@ -29,7 +29,7 @@ func (x *Index) open(dir string) error {
 		return err
 	}
 	for _, f := range x.series.sorted() {
-		if err := x.series.adopt(f, true); err != nil {
+		if err := x.series.adopt(f, true, x.store.unclean); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ func (c *Chunks) open() error {
 	for _, f := range c.series.sorted() {
 		raw, _ := disk.ReadFile(c.store.fs, c.series.name(f.num, listingSuffix)) // the pack itself is read instead
 		listing, listed := ParseRecord(raw)
-		if err := c.series.adopt(f, !listed); err != nil {
+		if err := c.series.adopt(f, !listed, c.store.unclean); err != nil {
 			return err
 		}
 		if listed {

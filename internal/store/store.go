@@ -20,6 +20,7 @@ const (
 	// The format is the name of an empty file, which no flipped bit can change.
 	formatPrefix = "format-"
 	format       = 1
+	closedName   = root + "/closed"
 )
 
 // Store is safe for concurrent use.
@@ -28,7 +29,9 @@ type Store struct {
 	Index   Index
 	Reserve Reserve
 
-	fs         disk.FS
+	fs disk.FS
+	// unclean is set if the last run may have died with a write failing.
+	unclean    bool
 	committing [lane.Count]sync.Mutex
 	failure    atomic.Pointer[error]
 }
@@ -89,6 +92,12 @@ func Open(fsys disk.FS, tenure [8]byte, finished func()) (*Store, error) {
 	s.Chunks.store, s.Chunks.finished, s.Index.store = s, finished, s
 	err := Prepare(fsys, tenure)
 	if err == nil {
+		err = fsys.Remove(closedName)
+		if s.unclean = errors.Is(err, fs.ErrNotExist); s.unclean {
+			err = nil
+		}
+	}
+	if err == nil {
 		err = s.Reserve.open(fsys)
 	}
 	if err == nil {
@@ -120,5 +129,14 @@ func (s *Store) Close() {
 			}
 			series.mu.Unlock()
 		}
+	}
+}
+
+// MarkClosed spares the next run from reading past the page cache. The caller
+// has committed everything, and writes no more.
+func (s *Store) MarkClosed() {
+	// It speaks only of the cache, so it need not outlast a power cut.
+	if f, err := s.fs.Create(closedName); err == nil {
+		_ = f.Close()
 	}
 }

@@ -17,16 +17,18 @@ type Op string
 
 // The calls that Disk.Before hears of.
 const (
-	Write   Op = "write"
-	Name    Op = "name" // a create, mkdir, rename or remove
-	Sync    Op = "sync"
-	SyncDir Op = "syncdir"
+	Write     Op = "write"
+	Name      Op = "name" // a create, mkdir, rename or remove
+	Sync      Op = "sync"
+	SyncDir   Op = "syncdir"
+	WriteBack Op = "writeback"
 )
 
 // A Disk outlives the processes that mount it.
 type Disk struct {
 	// Before, if set, runs before each change, and may call Kill. If it returns
-	// an error, the call fails with that error.
+	// an error, the call fails with that error. It may do both, and then the
+	// disk has failed and nobody is told.
 	Before func(op Op, name string) error
 	// Full makes writes fail with ENOSPC once the files hold this many bytes.
 	// Zero means no limit.

@@ -86,6 +86,8 @@ type file struct {
 	mount *mount
 	name  string
 	*inode
+	// failed is a write-back's error, which only this descriptor's sync reports.
+	failed error
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -140,6 +142,22 @@ func (f *file) Truncate(size int64) error {
 	return nil
 }
 
+// lose gives up on random sectors of the changes up to a serial number. They stay
+// in the cache and count as written, so a later sync succeeds and saves nothing.
+func (f *file) lose(serial int) { f.flush(serial, func() bool { return f.mount.rng.IntN(2) == 0 }) }
+
+func (f *file) WriteBack(_, _ int64) {
+	if err := f.mount.before(WriteBack, f.name); err != nil {
+		f.lose(f.serial)
+		f.failed = err
+	}
+}
+
+func (f *file) DropCache() {
+	if f.mount.alive(f.name) == nil {
+		f.reread()
+	}
+}
+
 func (f *file) Size() (int64, error) { return int64(f.data.size), f.mount.alive(f.name) }
-func (f *file) WriteBack(_, _ int64) {}
 func (f *file) Close() error         { return nil }

@@ -1,6 +1,7 @@
 package simdisk
 
 import (
+	"cmp"
 	"io/fs"
 	"path"
 	"slices"
@@ -27,15 +28,18 @@ func (m *mount) alive(name string) error {
 	return nil
 }
 
-// begin gives Before its say on a change.
-func (m *mount) begin(op Op, name string) error {
+// before gives Before its say on a change.
+func (m *mount) before(op Op, name string) error {
 	if m.mount == m && m.Before != nil {
 		if err := m.Before(op, name); err != nil {
 			return failure(name, err)
 		}
 	}
-	return m.alive(name)
+	return nil
 }
+
+// begin reports why a change cannot be made, if it cannot.
+func (m *mount) begin(op Op, name string) error { return cmp.Or(m.before(op, name), m.alive(name)) }
 
 func (d *Disk) hasParent(name string) bool {
 	parent := d.names[path.Dir(name)]
@@ -60,14 +64,14 @@ func (m *mount) rename(r rename) error {
 
 func (m *mount) Create(name string) (disk.File, error) {
 	if n := m.names[name]; n != nil {
-		f := &file{m, name, n}
+		f := &file{mount: m, name: name, inode: n}
 		return f, f.Truncate(0)
 	}
 	n := &inode{}
 	if err := m.rename(rename{to: name, inode: n}); err != nil {
 		return nil, err
 	}
-	return &file{m, name, n}, nil
+	return &file{mount: m, name: name, inode: n}, nil
 }
 
 func (m *mount) Open(name string) (disk.File, error) {
@@ -78,7 +82,7 @@ func (m *mount) Open(name string) (disk.File, error) {
 	if n == nil {
 		return nil, failure(name, fs.ErrNotExist)
 	}
-	return &file{m, name, n}, nil
+	return &file{mount: m, name: name, inode: n}, nil
 }
 
 func (m *mount) List(dir string) (names []string, err error) {
@@ -141,13 +145,13 @@ func (m *mount) Sync(files ...disk.File) error {
 	}
 	for i, f := range files {
 		f := f.(*file)
-		if err := m.begin(Sync, f.name); err != nil {
-			if m.mount == m {
-				// Sectors that failed are forgotten, so a second sync succeeds
-				// and saves nothing.
-				f.flush(covered[i], func() bool { return m.rng.IntN(2) == 0 })
-				f.reread()
-			}
+		if err := cmp.Or(f.failed, m.before(Sync, f.name)); err != nil {
+			f.lose(covered[i])
+			f.DropCache()
+			f.failed = nil
+			return err
+		}
+		if err := m.alive(f.name); err != nil {
 			return err
 		}
 		f.flush(covered[i], func() bool { return true })
