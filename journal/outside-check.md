@@ -15,6 +15,10 @@ destroys at most one device's copies, and then every member syncs and is audited
 with no exceptions to reason about. The audit runs `sync` once on each member and does not wait for the folders to match,
 so `sync` is under test too.
 
+`lose-many` is the one event that can destroy both copies. There a change is excused only if its own writer lost its disk later
+in that round. Even then it must survive if a member that kept its disk had shown it. Excusing every change of the round would
+have been simpler, and would have judged almost nothing.
+
 ## The promises
 
 | Promise | Judged by |
@@ -22,33 +26,48 @@ so `sync` is under test too.
 | Synced means on two members | No change is called synced while every other member is dead, paused or cut off. After a sync every file has two copies or more, all on members. |
 | Synced is never lost | At every later audit the content is there, or a descendant is, or someone who had it deleted it. |
 | Saved is never lost with its disk intact | The same, through kills, and through `leave`. A removed device's saved files must return when it rejoins. |
+| What a survivor took stays | Whatever a member has shown of another's changes survives, unless that member loses its disk or is removed. |
 | An evicted key gets nothing | Once a device has shown that it knows, its new files are not wrapped for that key. None of them can be read on the evicted device, or exported from its home. |
 | A removed device's pushes are refused | Run from an old copy of its home, it gets no write synced, and none reaches a member. |
+| A removed device refuses | Once it has answered `removed`, it answers no read or write. |
+| A stolen laptop cannot evict | At each audit, every member is asked to evict with no phrase and with each old one, and must refuse. |
+| Accepted means on two hubs | Never said with fewer than two in the admin's reach. The eviction must arrive after one loses its disk, with the admin away. |
+| Complete means all have rewrapped | Never said while a member has been away since the eviction. Every eviction is complete at each audit, emptied hubs or not. |
 | Agreement in 60 s | Timed from the last fault. Logs, epochs, digests and the hubs' list must be equal, and name the members that the commands' answers imply. |
 | An eviction is never undone | No later status on the same disk lists the key. |
 | A void join is held, and keeps its files | It must report `held`. Its files must be there after a new invite. |
 | Rewrapped in 10 minutes | Every envelope on every member has the current epoch and exactly the members. A sample of the old wraps is searched for on disk; the same search must find a current one. |
 | Concurrent edits are kept | Every confirmed edit survives. Nothing replaced or deleted comes back. Copies have the same names everywhere. |
+| A stale editor replaces nothing unseen | The same, for an editor that reads through the mount and saves up to six faults later, restarts included. |
+| History keeps deleted files | A sample of those deleted in each round is read back, on every member that kept its disk. |
 | Only ciphertext is stored | A marker in every name and file, and the phrase, are in no home and no log, hubs' and admin's included. |
-| Faults never cost a right answer | Each read returns something that was written by then. It is never older than what that device confirmed, showed before, or had at the last audit. An error needs a cause: its daemon was down, removed or catching up. |
+| Faults never cost a right answer | Each read returns something that was written by then. It is never older than what that device confirmed, showed before, or had at the last audit. Listings are held to the same. An error needs a cause: its daemon was down or removed. `catching-up` needs a start in that round, and `damaged` altered bytes. |
 | An empty disk catches up first | It never answers with less than the last audit had. With every member in reach, that goes for all that was synced before it restarted. |
 | An old disk catches up first | The same, if any member was in reach. |
-| So does a hub | `admin devices` never lacks a device or an eviction that was audited or accepted, while one hub keeps its disk. |
+| Damage is found and repaired | A device with altered bytes gives the right content or an error, never less than the last audit had. One `verify` must mend it. |
+| A relay is as good as a link | All of the above, with no direct path. A member then counts as in reach only while every hub is. |
+| A hub catches up first | `admin devices` never lacks a device or an eviction that was audited or accepted, while one hub keeps its disk. |
 | It all ends | Any wait of two minutes, or a daemon that fails to start or stop, fails the run. |
 
 The limits that the judge allows for are the stated ones. A thief keeps old files, and gets new ones from a device that
-has not heard. An old disk that reaches nobody cannot know that it is old. What only a removed device held comes back beside
+has not heard. An old disk that reaches nobody cannot know that it is old, nor can an empty one that refills from it. What only a removed device held comes back beside
 the current files.
 
-Not judged here: power cuts (a killed process keeps its page cache), a thief who alters the program, what crosses the wire,
-the refusal of a live member's push from an older epoch, damaged bytes, crash dumps, directory moves, `--keep-key`,
-and history. The simulator, the lab and the other tests have those.
+Not judged here:
+
+- power cuts (a killed process keeps its page cache), full disks and crash dumps;
+- a thief who alters the program, what crosses the wire, and the refusal of a live member's push from an older epoch;
+- `restore` and its undoing of a device, the thinning of history, and directory moves;
+- that `--wait all` and `evict --wait` waited for every online member, as an outsider cannot tell who was online;
+- `--keep-key`, forgotten phrases, revoked admins, real NATs and changes of address.
+
+The simulator, the lab and the other tests have those.
 
 ## The judge can fail
 
-`TestDoctoredRecords` alters an honest record in some forty ways, and names the promise that each must break. A few
+`TestDoctoredRecords` alters an honest record in some sixty ways, and names the promise that each must break. A few
 alterations must pass. Six of the mutations of `lockbox-lab mutate` were also built into the real program, and each was run
-once:
+once against the first version of the check:
 
 | Mutation | Violations | Of |
 |---|---|---|
@@ -98,6 +117,8 @@ The judge was not changed between them. Two faults in 46 runs, so late, suggest 
 
 - It expected hubs to list a held device. Nobody listens to one, so its join may never spread.
 - It took every 503 for a refusal. The code `stopped` leaves the outcome unknown, which the manual now says.
+- The search for wraps on disk would have matched any disk if `inspect` had left a wrap out.
+- A stuck run saved empty `status` and `ls` files, as the machines' networks were gone by then.
 - A large upload to a device that refused it early ended in a broken pipe. The client now sends `Expect: 100-continue`.
 
 ## Tests that it tightened
