@@ -150,13 +150,19 @@ func (r *Replica) noteRollback() {
 	}
 }
 
-// noteOffers is called when a peer has offered all that this device lacked.
-func (r *Replica) noteOffers() {
-	c := &r.catchUp
-	if !c.offered && c.phase > checking && len(r.fetcher.wants) > 0 && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
+// noteNews is called when a peer has records or versions that this device lacks.
+func (r *Replica) noteNews() {
+	if c := &r.catchUp; !c.offered && c.phase > checking && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
 		r.setPhase(checking)
 	}
-	c.offered = true
+}
+
+// noteOffers is called when a peer has offered all that this device lacked.
+func (r *Replica) noteOffers() {
+	if len(r.fetcher.wants) > 0 {
+		r.noteNews()
+	}
+	r.catchUp.offered = true
 	r.awaitIncoming()
 }
 

@@ -321,3 +321,19 @@ func TestWitnessOffersAFileWhoseNextVersionIsNotYetDurable(t *testing.T) {
 		t.Fatalf("a read gave %v", err)
 	}
 }
+
+func TestNewerLogFromALatePeerMeansCatchingUp(t *testing.T) {
+	w, n := newWorld(t, "old", "b", "gone")
+	w.isolate(n[0])
+	n[1].evict(n[2])
+	n[1].put("file", nil)
+	n[0].restart(func() {})
+	w.run(3 * time.Second)
+	w.connect(n[0], n[1])
+	w.stepUntil(func() bool { return n[0].Log().Epoch() == n[1].Log().Epoch() })
+	if s := n[0].Status(); s.State != CatchingUp {
+		t.Errorf("status %+v", s)
+	}
+	w.run(time.Second)
+	n[0].wantCurrent()
+}

@@ -19,6 +19,8 @@ type author struct {
 	run  uint64
 	seq  uint64
 	time int64
+	// partedAt is what seq was when a flow last ended: see mayContinue.
+	partedAt uint64
 	// inOrder ends with the latest saves made in order: see unflushed.
 	inOrder []*entry
 }
@@ -168,8 +170,15 @@ func (r *Replica) seal(drafts []folder.Draft) ([]opened, error) {
 	return made, nil
 }
 
-// mayContinue reports whether p is the live end of a line that this run began.
+// mayContinue reports whether p is the live end of a line that this run began
+// since it last lost touch with a peer. A header may name any number on a line,
+// so a thief who knows one could replace, unseen, what is yet to be saved there.
+// Nobody can name a line that was begun out of their hearing.
 func (r *Replica) mayContinue(p folder.Place) bool {
-	return p.Line.BelongsTo(r.self, r.author.run) && p.N < math.MaxUint32 &&
-		r.catalog.tree.Tip(p.Line) == p.N && !r.catalog.tree.Replaced(p)
+	tree := r.catalog.tree
+	if !p.Line.BelongsTo(r.self, r.author.run) || p.N == math.MaxUint32 || tree.Tip(p.Line) != p.N || tree.Replaced(p) {
+		return false
+	}
+	last := tree.Prior(&folder.Version{Header: folder.Header{Place: folder.Place{Line: p.Line, N: p.N + 1}}})
+	return len(last) > 0 && last[0].Seq > r.author.partedAt
 }

@@ -12,7 +12,7 @@
 //	push.go     queue it for each peer, the quickest first
 //	send.go     the gate out: wrap for today's members, at the last moment
 //	receive.go  the peer's gate in: check the epoch, verify, rewrap, append
-//	fetch.go    get any chunks that did not come along
+//	fetch.go    get any chunks that did not come along, by way of request.go
 //	commit.go   fsync, then tell every peer
 //	want.go     the author hears that the peer has it
 //	receipt.go  two members have said so: synced

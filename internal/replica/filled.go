@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -16,7 +18,7 @@ func filledName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure)
 
 func (r *Replica) readFilled() error {
 	_, err := disk.ReadFile(r.cfg.Disk, filledName(r.cfg.Tenure))
-	if r.catchUp.filledOnDisk = err == nil; missing(err) {
+	if r.catchUp.filledOnDisk = err == nil; errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err

@@ -187,3 +187,23 @@ func TestLogAlteredOnDiskAdmitsNobody(t *testing.T) {
 		t.Errorf("the members are %v", a.Log().Members())
 	}
 }
+
+func TestThiefCannotReplaceAnAbsentDevicesLaterEdits(t *testing.T) {
+	w, n := newWorld(t, "absent", "b", "thief")
+	line := n[0].put("f", []byte("first")).Versions[0].Place.Line
+	w.run(time.Second)
+	w.isolate(n[0])
+	w.isolate(n[2])
+	v := forged(1, "f", content.Ref{})
+	v.Kind, v.Replaces = folder.Deleted, []folder.Place{{Line: line, N: math.MaxUint32}}
+	n[2].plant(n[1], nil, v)
+	n[1].evict(n[2])
+	n[0].put("f", []byte("second"))
+	if last := n[0].put("f", []byte("third")).Versions[0]; len(last.Replaces) > 0 {
+		t.Error("each save while away costs a header that is kept for good")
+	}
+	w.connect(n[0], n[1])
+	w.run(2 * time.Second)
+	n[0].wantFile("f", []byte("third"))
+	n[1].wantFile("f", []byte("third"))
+}

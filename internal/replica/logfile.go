@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 
 	"lockbox/internal/circle"
@@ -35,7 +36,7 @@ func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) { return readLog(f
 // to add a recipient.
 func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
 	data, err := disk.ReadFile(fsys, name)
-	if missing(err) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return circle.Empty(id), nil
 	}
 	var log *circle.Log

@@ -110,14 +110,3 @@ func (r *Replica) show(e *entry) {
 	}
 	r.tap(Event{Kind: VersionShown, ID: e.ID, Version: &e.Version})
 }
-
-// pop takes the first element of a queue, and frees the queue once it is empty.
-func pop[T any](queue *[]T) T {
-	var zero T
-	first := (*queue)[0]
-	(*queue)[0] = zero
-	if *queue = (*queue)[1:]; len(*queue) == 0 {
-		*queue = nil
-	}
-	return first
-}

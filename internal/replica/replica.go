@@ -245,3 +245,14 @@ func (r *Replica) View(f func(*folder.Tree)) error {
 	f(r.catalog.tree)
 	return nil
 }
+
+// pop takes the first element of a queue, and frees the queue once it is empty.
+func pop[T any](queue *[]T) T {
+	var zero T
+	first := (*queue)[0]
+	(*queue)[0] = zero
+	if *queue = (*queue)[1:]; len(*queue) == 0 {
+		*queue = nil
+	}
+	return first
+}

@@ -184,6 +184,7 @@ func (s *Session) hello() *protocol.Hello {
 func (s *Session) hear(h *protocol.Hello) error {
 	r := s.r
 	var rebuttal [][]byte
+	before := r.Log()
 	if len(h.Records) > 0 {
 		// Records that do not count are no reason to hang up: the ones that we
 		// have for the peer may be what settles the matter.
@@ -194,6 +195,9 @@ func (s *Session) hear(h *protocol.Hello) error {
 	defer r.mu.Unlock()
 	if s.closed {
 		return ErrClosed
+	}
+	if r.log != before {
+		r.noteNews()
 	}
 	if len(rebuttal) > 0 {
 		s.rebuttal, s.told = rebuttal, [2]circle.Epoch{}
@@ -232,7 +236,7 @@ func (s *Session) flowIn(epoch circle.Epoch) *flow {
 
 func (s *Session) endFlow() {
 	if f := s.flow; f != nil {
-		s.flow = nil
+		s.flow, s.r.author.partedAt = nil, s.r.author.seq
 		s.r.dropSource(f)
 	}
 }

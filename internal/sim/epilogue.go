@@ -1,6 +1,11 @@
 package sim
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/lane"
+)
 
 // epilogue may add one fault to a circle that has settled. These faults have a
 // single right outcome only when every member is known to hold everything.
@@ -14,13 +19,49 @@ func (w *world) epilogue() {
 		w.rot(d)
 	case 1:
 		w.evictOnFullDisks(d)
+	case 2:
+		w.loseAmongStalePeers(d)
 	}
 }
 
 // rot damages one byte of a home, which has to be found and fetched again.
 func (w *world) rot(d *device) {
 	w.note(d, "rot", d.disk.Rot())
+	d.rotten = true
 	d.proc.crash(true)
+	w.settle()
+}
+
+// loseAmongStalePeers has d share some saves with the anchor alone, and make one
+// that nobody gets. It then loses its data, and for a while reaches only devices
+// that missed them all.
+func (w *world) loseAmongStalePeers(d *device) {
+	w.note(d, "loss among stale peers")
+	move := func(side int, devices ...*device) {
+		for _, d := range devices {
+			d.side = side
+		}
+		w.rewire()
+	}
+	save := func(on *device) {
+		if p := on.proc; on.working() {
+			p.do(0, 0, func() { p.put(lane.Urgent, w.path(), nil) })
+		}
+		w.run(time.Second)
+	}
+	move(1, d, w.anchor)
+	save(d)
+	save(w.anchor)
+	move(2, d)
+	save(d)
+	w.lose(d)
+	move(0, d)
+	for range 2 {
+		w.run(w.upTo(time.Minute))
+		if d.proc != nil {
+			d.proc.crash(w.oneIn(2))
+		}
+	}
 	w.settle()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/disk"
 	"lockbox/internal/folder"
+	"lockbox/internal/lane"
 	"lockbox/internal/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/sim/simdisk"
@@ -31,14 +32,8 @@ func (w *world) loseDisks() {
 	if len(losers) > 1 {
 		w.note(nil, "several disks lost")
 	}
+	w.lose(losers...)
 	for _, d := range losers {
-		if d.proc != nil {
-			d.proc.end(true)
-		}
-	}
-	w.takeStock()
-	for _, d := range losers {
-		w.loseDisk(d)
 		if w.oneIn(3) && !w.settling {
 			d.fuse.crashIn = 8 + w.rng.IntN(24) // opening the store takes about ten
 		}
@@ -49,6 +44,18 @@ func (w *world) loseDisks() {
 				w.partition()
 			}
 		})
+	}
+}
+
+func (w *world) lose(losers ...*device) {
+	for _, d := range losers {
+		if d.proc != nil {
+			d.proc.end(true)
+		}
+	}
+	w.takeStock()
+	for _, d := range losers {
+		w.loseDisk(d)
 	}
 }
 
@@ -138,15 +145,10 @@ func (p *process) checkAnswers() {
 	if !p.w.ledger.theft { // a thief's device can pose as filled
 		owed = slices.Concat(owed, p.w.ledger.everywhere)
 	}
-	if owed = slices.DeleteFunc(slices.Clone(owed), func(s *save) bool { return p.shown[s] }); len(owed) == 0 || p.stolen != nil {
+	if owed = slices.DeleteFunc(slices.Clone(owed), func(s *save) bool { return p.shown[s] }); len(owed) == 0 || p.stolen != nil || !p.answering() {
 		return
 	}
-	impatient, cancel := context.WithCancel(context.Background())
-	cancel()
 	r := p.replica
-	if r.Ready(impatient) != nil {
-		return
-	}
 	must.Get(0, r.View(func(t *folder.Tree) {
 		for _, s := range owed {
 			if p.shown[s] = shows(t, s); p.shown[s] {
@@ -162,4 +164,29 @@ func (p *process) checkAnswers() {
 			}
 		}
 	}))
+}
+
+// answering reports whether a client would be answered without waiting.
+func (p *process) answering() bool {
+	impatient, cancel := context.WithCancel(context.Background())
+	cancel()
+	return p.replica.Ready(impatient) == nil
+}
+
+// checkFirstReads reads every file that a run serves, as soon as it answers. Lost
+// data must not pass for damage, whenever the device is restarted.
+func (p *process) checkFirstReads() {
+	if p.hasRead || p.lostAt == 0 || p.rotten || !p.answering() {
+		return
+	}
+	p.hasRead = true
+	var served []folder.Entry
+	must.Get(0, p.replica.View(func(t *folder.Tree) {
+		served = slices.DeleteFunc(files(list(t, "")), func(e folder.Entry) bool { return p.replica.Doubt(e.Version, "") != nil })
+	}))
+	for _, e := range served {
+		if err := p.w.checkContent(p.replica.Lease(lane.Urgent), e.Content); err != nil {
+			p.w.fail(Honest, "%v reading %s after a loss: %v", p.device, e.Path, err)
+		}
+	}
 }

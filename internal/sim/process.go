@@ -24,6 +24,7 @@ type device struct {
 	disk   *simdisk.Disk
 	backup *simdisk.Disk
 	fuse   fuse
+	rotten bool
 	proc   *process // nil while it is down
 
 	// seen is the log that it last reported as seen, or nil after losing it.
@@ -84,7 +85,8 @@ type process struct {
 	opened   []folder.Entry // files as an editor saw them, some time ago
 
 	shown      map[*save]bool // of those that it must not deny
-	catchingUp bool           // after a loss
+	hasRead    bool
+	catchingUp bool // after a loss
 }
 
 func (p *process) alive() bool { return p.proc == p }
@@ -123,6 +125,7 @@ func (p *process) look() {
 	p.checkReceipts()
 	p.checkBarriers()
 	p.checkAnswers()
+	p.checkFirstReads()
 	p.catchingUp = p.lostAt > 0 && p.replica.Status().State == replica.CatchingUp
 }
 

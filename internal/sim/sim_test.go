@@ -22,7 +22,7 @@ func TestFixedSeeds(t *testing.T) {
 		"synced", "save owed", "check of a disk", "rename", "remove", "join", "rejoin", "evict", "admin evict", "leave",
 		"stolen", "thief admits", "refuse push", "kill", "power cut", "failed fsync", "fill disk", "old disk",
 		"empty disk", "partition", "drop frame", "duplicate frame", "reorder frames", "rot", "evict on full disks",
-		"erased content", "several disks lost", "crash in a refill", "answer withheld", "kill in a failing fsync",
+		"erased content", "several disks lost", "crash in a refill", "answer withheld", "kill in a failing fsync", "loss among stale peers",
 	} {
 		if report.Counts[what] == 0 {
 			t.Errorf("no schedule had a %q", what)
