@@ -66,15 +66,15 @@ func (r *run) noteProgress() {
 }
 
 // adminEvict has the admin evict a member or, with no hubs, a member do it.
-func (r *run) adminEvict() { r.adminEvictAmid(func() {}) }
+func (r *run) adminEvict() { r.adminEvictAmid(pick(r.rng, r.members), func() {}) }
 
 // adminEvictAmid makes faults while the first attempt is under way.
-func (r *run) adminEvictAmid(faults func()) (accepted bool) {
+func (r *run) adminEvictAmid(target *machine, faults func()) (accepted bool) {
 	if r.org == nil {
 		r.evict()
 		return false
 	}
-	target, start := pick(r.rng, r.members), r.now()
+	start := r.now()
 	var eviction struct{ State string }
 	r.world.Eventually("the admin has evicted "+target.Name, func() error {
 		result := make(chan error, 1)
@@ -99,7 +99,7 @@ func (r *run) adminEvictAmid(faults func()) (accepted bool) {
 
 // evictAsHubsFail freezes some hubs, or replaces their disks, while the admin evicts.
 func (r *run) evictAsHubsFail() {
-	r.adminEvictAmid(func() {
+	r.adminEvictAmid(pick(r.rng, r.members), func() {
 		hubs := some(r.rng, r.hubs, 1+r.rng.IntN(len(r.hubs)))
 		if r.rest(r.Step / 3); r.rng.IntN(2) == 0 {
 			r.replaceDisks(r.rng.IntN(2) == 0, hubs...)
@@ -111,7 +111,19 @@ func (r *run) evictAsHubsFail() {
 	})
 }
 
-// evictUnheard has the admin evict where no device can hear, with a hub down.
+// evictAbsent has the admin evict one member, and follow the eviction's progress,
+// while another is frozen.
+func (r *run) evictAbsent() {
+	r.restoreAll()
+	pair := some(r.rng, r.members, 2)
+	r.pause(pair[0])
+	if r.adminEvictAmid(pair[1], func() {}) {
+		time.Sleep(2 * r.Step)
+		r.noteProgress()
+	}
+}
+
+// evictUnheard has the admin evict where no device can hear, with hubs down.
 // Then either every hub is emptied, so that only the admin's ledger has the record,
 // or one loses its disk and the admin goes away, so that only one other hub has it.
 func (r *run) evictUnheard() {
@@ -122,8 +134,10 @@ func (r *run) evictUnheard() {
 	r.restoreAll()
 	r.part(append(nodes(r.hubs), r.org.Admin))
 	hubs := some(r.rng, r.hubs, len(r.hubs))
-	r.kill(hubs[0])
-	if !r.adminEvictAmid(func() {}) || r.rng.IntN(3) == 0 {
+	for _, hub := range hubs[:pick(r.rng, []int{1, 1, 2})] {
+		r.kill(hub)
+	}
+	if !r.adminEvictAmid(pick(r.rng, r.members), func() {}) || r.rng.IntN(3) == 0 {
 		r.replaceDisks(false, hubs...)
 		return
 	}

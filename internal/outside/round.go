@@ -40,6 +40,7 @@ var events = map[string]event{
 	"rekey-hub":       {do: (*run).rekeyHub, hubDisks: true},
 	"admin-evict":     {do: (*run).adminEvict},
 	"evict-hubs-fail": {do: (*run).evictAsHubsFail},
+	"evict-absent":    {do: (*run).evictAbsent},
 	"evict-unheard":   {do: (*run).evictUnheard, hubDisks: true},
 
 	"evict":          {do: (*run).evict},
