@@ -38,6 +38,8 @@ by rename, which many do. Vectors would be far smaller in both cases. We accept 
 a header without its content or keys, and the tree keeps such headers out of its search structures, so a
 save is no slower for them.
 
+The last row has since been [bounded](saving-by-rename.md) for saves through the mount.
+
 A line's versions sit in a treap threaded through the versions themselves, since history is thinned from
 the middle and can arrive in any order. Loading one line of 100,000 took 0.46 µs a version forwards,
 0.25 µs backwards and 1.6 µs shuffled. 200,000 files took 0.5 µs each in 10,000 directories, and 0.6 µs

@@ -106,7 +106,9 @@ func BenchmarkKeptForGood(b *testing.B) {
 				for i := range saves {
 					last = save(i, a, other)
 				}
-				kept = len(slices.DeleteFunc(last.log, func(v Version) bool { return last.Replaced(v.Place) && len(v.Replaces) == 0 }))
+				last.wait(2 * DefaultAge)
+				last.sweep(Retention{})
+				kept = len(last.effective())
 			}
 			b.ReportMetric(float64(kept), "headers")
 		})

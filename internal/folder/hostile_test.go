@@ -43,6 +43,13 @@ func TestUndoFindsWhatAThiefHid(t *testing.T) {
 			meet(a, thief)
 			a.remove("note")
 		},
+		"notes further along their lines, which the owner deletes": func(a, thief *device, victims []Place) {
+			for _, place := range victims {
+				thief.forge(Place{place.Line, secondStretch}, note)
+			}
+			meet(a, thief)
+			a.remove("note")
+		},
 		"a stub that waits for the next edit": func(_, thief *device, victims []Place) {
 			thief.forge(thief.stat("edited").Place, Meta{}, victims...)
 		},
@@ -140,7 +147,9 @@ func TestRandomHostileVersions(t *testing.T) {
 		for _, v := range a.log {
 			lines = append(lines, v.Place.Line)
 		}
-		place := func() Place { return Place{lines[r.IntN(len(lines))], []uint32{1, 2, 3, math.MaxUint32}[r.IntN(4)]} }
+		place := func() Place {
+			return Place{lines[r.IntN(len(lines))], []uint32{1, 2, 3, secondStretch, math.MaxUint32}[r.IntN(5)]}
+		}
 		for range 1 + r.IntN(8) {
 			m := Meta{Kind: []Kind{Stub, File, Dir, Deleted, DeletedDir}[r.IntN(5)], Name: string("fgde"[r.IntN(4)])}
 			m.Rank, m.Parent = []int16{math.MinInt16, 0, 1, math.MaxInt16}[r.IntN(4)], append(dirs, DirID{})[r.IntN(5)]

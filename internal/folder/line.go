@@ -20,6 +20,8 @@ type line struct {
 	tip    uint32
 	cutAt  int64 // local time of the latest cut
 	rare   *lineRare
+
+	vacatedBy *Version // the furthest link to it from its own run
 }
 
 // lineRare is what most lines can do without.

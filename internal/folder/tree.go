@@ -21,6 +21,7 @@ type Tree struct {
 	now       int64
 	past      []*Version // retired versions, and some forgotten since
 	pastCount int
+	outdone   []outdoing
 	work      []*Version // scratch space for takeEffect
 }
 
@@ -112,6 +113,7 @@ func (t *Tree) takeEffect(v *Version) {
 			continue
 		}
 		v.state |= effective
+		t.noteLink(v)
 		if v.Place.N > 1 {
 			t.cut(t.lines[v.Place.Line], v.Place.N-1, v)
 		}
@@ -176,7 +178,7 @@ func (t *Tree) Forget(v *Version) {
 		t.dirs[v.Parent].past.remove(v)
 	}
 	t.lines[v.Place.Line].dropToStub(v)
-	v.Meta, v.state = Meta{}, v.state&effective
+	v.Meta, v.state = Meta{}, v.state&(effective|outdone)
 	t.pastCount--
 }
 
@@ -204,11 +206,11 @@ func (t *Tree) Tip(id LineID) uint32 {
 }
 
 // Prior returns the held versions that v directly replaces: the nearest before
-// it on its line, and the nearest to each place that it names. None is a Stub.
+// it in its stretch, and likewise for each place that it names. None is a Stub.
 func (t *Tree) Prior(v *Version) []*Version {
 	var out []*Version
 	for _, p := range v.behind() {
-		if l := t.lines[p.Line]; l != nil {
+		if l := t.lines[p.Line]; l != nil && l.floor(p.N) >= p.first() {
 			out = l.nearest(out, p.N)
 		}
 	}
@@ -217,7 +219,7 @@ func (t *Tree) Prior(v *Version) []*Version {
 
 // behind lists the places that v replaces, the one on its own line first.
 func (v *Version) behind() []Place {
-	if v.Place.N <= 1 {
+	if v.Place.N <= v.Place.first() {
 		return v.Replaces
 	}
 	return append([]Place{{v.Place.Line, v.Place.N - 1}}, v.Replaces...)

@@ -113,7 +113,7 @@ func (u *undo) covers(v *Version) bool {
 	if h := u.horizon; h != nil && v.came >= u.since && v.Time <= h.Time {
 		// A large file can be overtaken on its way, but the numbers that would
 		// show it are the author's too. So only a new file is spared.
-		return v.Run != h.Run || v.Seq > h.Seq || len(v.behind()) > 0
+		return v.Run != h.Run || v.Seq > h.Seq || v.Place.N > 1 || len(v.Replaces) > 0
 	}
 	return v.Time >= u.since
 }
@@ -145,7 +145,7 @@ func (u *undo) origins(head *Version) (found []*Version, whole bool) {
 			whole = false
 			continue
 		}
-		origins, links, ok := u.rewind(l, at.N)
+		origins, links, ok := u.rewind(l, at)
 		todo, whole = append(todo, links...), whole && ok
 		for _, v := range origins {
 			switch {
@@ -160,15 +160,15 @@ func (u *undo) origins(head *Version) (found []*Version, whole bool) {
 	return found, whole
 }
 
-// rewind goes down a line from n to the first versions that are not being
+// rewind goes down a stretch from p to the first versions that are not being
 // undone. It also returns the places on other lines that were replaced on the
 // way, and whether the line's part of the story is known.
-func (u *undo) rewind(l *line, n uint32) (origins []*Version, links []Place, known bool) {
-	floor := n
+func (u *undo) rewind(l *line, p Place) (origins []*Version, links []Place, known bool) {
+	floor, first := p.N, p.first()
 	for {
 		here := l.nearest(nil, floor)
-		if here == nil {
-			known, floor = floor == 0, 0
+		if here == nil || here[0].Place.N < first {
+			known, floor = floor < first, first-1
 			break
 		}
 		floor = here[0].Place.N
@@ -187,8 +187,8 @@ func (u *undo) rewind(l *line, n uint32) (origins []*Version, links []Place, kno
 	}
 	if l.rare != nil {
 		for _, v := range l.rare.stubs {
-			if v.Place.N > floor && v.Place.N <= n && u.covers(v) {
-				links, known = append(links, v.Replaces...), known || v.Place.N == 1
+			if v.Place.N > floor && v.Place.N <= p.N && u.covers(v) {
+				links, known = append(links, v.Replaces...), known || v.Place.N == first
 			}
 		}
 	}

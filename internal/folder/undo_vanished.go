@@ -26,7 +26,7 @@ func (u *undo) vanished() (found []*Version) {
 		}
 	}
 	for _, by := range undone {
-		for _, v := range append(u.t.Prior(by), u.t.at(by.Place)...) {
+		for _, v := range u.t.struck(by) {
 			if !done[v] && v.is(shown) && v.is(retired) && (v.Kind.hasBody() || v.Kind == Dir) && !u.covers(v) && !u.retaken(v) {
 				done[v], found = true, append(found, v)
 			}
@@ -45,6 +45,17 @@ func (u *undo) bystanders(drafts []Draft) (found []*Version) {
 		}
 	}
 	return found
+}
+
+// struck returns the held versions at v's place, and the nearest behind that and
+// each place that it names. Unlike Prior it looks into earlier stretches, where a
+// hostile version can replace a file that no link has taken away.
+func (t *Tree) struck(v *Version) []*Version {
+	out := t.lines[v.Place.Line].nearest(nil, v.Place.N-1)
+	for _, p := range v.Replaces {
+		out = t.line(p.Line).nearest(out, p.N)
+	}
+	return append(out, t.at(v.Place)...)
 }
 
 // at returns the versions that are held at a place.

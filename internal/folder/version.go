@@ -72,7 +72,7 @@ type Header struct {
 	Time  int64
 	Place Place
 	// Replaces names versions on other lines, each with all before it there.
-	// A header with any is kept for good.
+	// A header with any outlives the rest of its version: see Links.
 	Replaces []Place
 }
 
@@ -137,6 +137,7 @@ const (
 	settled                     // was current for a long while before that
 	shared                      // its replacement has the same content
 	scratch                     // was renamed moments after it was written
+	outdone                     // a later link names all that it does
 )
 
 func (v *Version) is(s state) bool { return v.state&s != 0 }

@@ -3,7 +3,6 @@ package folder
 import (
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,14 +19,15 @@ import (
 type device struct {
 	testing.TB
 	*Tree
-	id    circle.DeviceID
-	rand  *rand.ChaCha8
-	clock int64
-	skew  int64 // of the times that it signs
-	seq   uint64
-	own   map[LineID]bool
-	log   []Version // as made, without links
-	has   map[VersionID]bool
+	id     circle.DeviceID
+	rand   *rand.ChaCha8
+	clock  int64
+	skew   int64 // of the times that it signs
+	seq    uint64
+	own    map[LineID]bool
+	vacant []Place   // the ends of its lines that it has linked to
+	log    []Version // as made, without links
+	has    map[VersionID]bool
 }
 
 func nameOf(id circle.DeviceID) string { return strings.TrimRight(string(id[:]), "\x00") }
@@ -91,13 +91,24 @@ func (d *device) commit(drafts []Draft) {
 		d.clock++
 		h := Header{Author: unique.Make(d.id), Seq: d.seq, Time: d.clock + d.skew, Replaces: draft.Replaces}
 		_, _ = d.rand.Read(h.ID[:])
-		if r := h.Replaces; len(r) > 0 && d.own[r[0].Line] && d.Tip(r[0].Line) == r[0].N && r[0].N < math.MaxUint32 && !d.Replaced(r[0]) {
-			h.Place, h.Replaces = Place{r[0].Line, r[0].N + 1}, r[1:]
-		} else {
-			h.Place = Place{LineID(h.ID[:16]), 1}
+		placed := false
+		if r := h.Replaces; len(r) == 0 && len(d.vacant) > 0 && draft.Kind == File {
+			h.Place, placed = d.vacant[0].NextStretch()
+			d.vacant = d.vacant[1:]
+		} else if len(r) > 0 && d.own[r[0].Line] && d.Tip(r[0].Line) == r[0].N && !d.Replaced(r[0]) {
+			if h.Place, placed = r[0].Next(); placed {
+				h.Replaces = r[1:]
+			}
+		}
+		if !placed {
+			h.Place = Place{NewLine(d.id, 0, [8]byte(h.ID[:])), 1}
 			d.own[h.Place.Line] = true
 		}
-		d.receive(Version{Header: h, Meta: draft.Meta})
+		v := Version{Header: h, Meta: draft.Meta}
+		if v.Vacates() && d.Tip(h.Replaces[0].Line) == h.Replaces[0].N && !d.Replaced(h.Replaces[0]) {
+			d.vacant = append(d.vacant, h.Replaces[0])
+		}
+		d.receive(v)
 	}
 }
 
@@ -171,6 +182,7 @@ func (d *device) sweep(r Retention) {
 	for _, v := range d.Expired(d.clock, r, d.id) {
 		d.Forget(v)
 	}
+	d.DropLinks(func(_, _ *Version) bool { return true })
 }
 
 // copyPath returns the path of the only conflict copy.

@@ -90,6 +90,7 @@ type catalog struct {
 	// weeded out as it grows.
 	thin     []*entry
 	thinKept int
+	dropped  int // since skipDropped last ran
 }
 
 func (c *catalog) of(v *folder.Version) *entry { return c.entries[protocol.KeyOf(v.ID)] }
@@ -103,12 +104,12 @@ func (c *catalog) replaced(e *entry) bool { return c.tree.Replaced(e.Place) }
 
 // essential reports whether every member must come to hold e: it is current,
 // or it is the proof that others were replaced. History is not essential.
-func (c *catalog) essential(e *entry) bool { return len(e.Replaces) > 0 || !c.replaced(e) }
+func (c *catalog) essential(e *entry) bool { return e.Links() || !c.replaced(e) }
 
 // isThin reports whether e needs another copy. A successor stands in for it,
 // unless only e's own header says what it replaced.
 func (e *entry) isThin() bool {
-	return e.shown && (e.next == nil || len(e.Replaces) > 0) && e.copies() < 2
+	return e.shown && (e.next == nil || e.Links()) && e.copies() < 2
 }
 
 // recount notes that e may have become thin.
@@ -169,12 +170,36 @@ func (r *Replica) forget(e *entry) {
 	r.catalog.tree.Forget(&e.Version)
 	e.whole = false
 	if len(e.Replaces) == 0 {
-		delete(r.catalog.entries, e.key())
-		r.journal.discard(e)
-		if e.next != nil {
-			e.holders = 0 // evictions no longer reach it, so a receipt must ask its successor
-		}
+		r.drop(e)
 	} else {
 		r.journal.shrink(e)
+	}
+}
+
+// drop gives up the header too.
+func (r *Replica) drop(e *entry) {
+	delete(r.catalog.entries, e.key())
+	r.catalog.dropped++
+	r.journal.discard(e)
+	if e.next != nil {
+		e.holders = 0 // evictions no longer reach it, so a receipt must ask its successor
+	}
+}
+
+// skipDropped points each entry past the successors that have been dropped, or
+// one old version in history would keep all the later ones in memory.
+func (c *catalog) skipDropped() {
+	if c.dropped < len(c.entries) {
+		return
+	}
+	c.dropped = 0
+	for _, e := range c.entries {
+		end := e.next
+		for end != nil && end.next != nil && c.entries[end.key()] != end {
+			end = end.next
+		}
+		for e.next != end {
+			e.next, e = end, e.next
+		}
 	}
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"unique"
 
@@ -22,7 +21,8 @@ type author struct {
 	// partedAt is what seq was when a flow last ended: see mayContinue.
 	partedAt uint64
 	// inOrder ends with the latest saves made in order: see unflushed.
-	inOrder []*entry
+	inOrder   []*entry
+	vacancies []vacancy // oldest first
 }
 
 // bulkStep is how many versions a bulk change makes in one hold of the lock.
@@ -81,7 +81,7 @@ func (r *Replica) change(l lane.Lane, inOrder bool, plan func(*folder.Tree) ([]f
 
 func (r *Replica) write(l lane.Lane, inOrder bool, drafts []folder.Draft, receipt *Receipt) error {
 	before := r.author
-	made, err := r.seal(drafts)
+	made, err := r.seal(drafts, inOrder)
 	if err == nil {
 		err = r.storeEnvelopes(made)
 	}
@@ -97,6 +97,9 @@ func (r *Replica) write(l lane.Lane, inOrder bool, drafts []folder.Draft, receip
 		}
 		r.catalog.add(e)
 		r.show(e)
+		if inOrder {
+			r.noteVacancy(e)
+		}
 		commit := lane.Bulk
 		if e.whole = true; e.Content.Size <= smallFile && l == lane.Urgent {
 			w := r.newWalker(nil)
@@ -123,7 +126,7 @@ func (r *Replica) builtOnDamage(e *entry) bool {
 }
 
 // seal turns drafts into signed envelopes that have no wraps yet.
-func (r *Replica) seal(drafts []folder.Draft) ([]opened, error) {
+func (r *Replica) seal(drafts []folder.Draft, inOrder bool) ([]opened, error) {
 	made := make([]opened, len(drafts))
 	ids := make([]folder.VersionID, len(drafts))
 	envelopes := make([]envelope.Envelope, len(drafts))
@@ -143,11 +146,14 @@ func (r *Replica) seal(drafts []folder.Draft) ([]opened, error) {
 		if _, err := io.ReadFull(r.cfg.Rand, random[:]); err != nil {
 			return nil, fmt.Errorf("draw a content key: %w", err)
 		}
-		replaces := d.Replaces
-		if len(replaces) > 0 && !continued[replaces[0].Line] && r.mayContinue(replaces[0]) {
-			e.Place = folder.Place{Line: replaces[0].Line, N: replaces[0].N + 1}
+		replaces, placed := d.Replaces, false
+		if len(replaces) == 0 && d.Kind == folder.File && inOrder {
+			e.Place, placed = r.takeVacancy()
+		} else if len(replaces) > 0 && !continued[replaces[0].Line] && r.mayContinue(replaces[0]) {
+			e.Place, placed = replaces[0].Next()
 			continued[e.Place.Line], replaces = true, replaces[1:]
-		} else {
+		}
+		if !placed {
 			e.Place = folder.Place{Line: folder.NewLine(r.self, r.author.run, [8]byte(random[:8])), N: 1}
 		}
 		if len(replaces) > 0 {
@@ -176,9 +182,10 @@ func (r *Replica) seal(drafts []folder.Draft) ([]opened, error) {
 // Nobody can name a line that was begun out of their hearing.
 func (r *Replica) mayContinue(p folder.Place) bool {
 	tree := r.catalog.tree
-	if !p.Line.BelongsTo(r.self, r.author.run) || p.N == math.MaxUint32 || tree.Tip(p.Line) != p.N || tree.Replaced(p) {
+	next, room := p.Next()
+	if !room || !p.Line.BelongsTo(r.self, r.author.run) || tree.Tip(p.Line) != p.N || tree.Replaced(p) {
 		return false
 	}
-	last := tree.Prior(&folder.Version{Header: folder.Header{Place: folder.Place{Line: p.Line, N: p.N + 1}}})
+	last := tree.Prior(&folder.Version{Header: folder.Header{Place: next}})
 	return len(last) > 0 && last[0].Seq > r.author.partedAt
 }

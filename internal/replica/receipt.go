@@ -92,7 +92,7 @@ func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 // end in one that was replaced by way of a stub. Nothing else would make them
 // say that they hold a replacement.
 func (r *Replica) inquire(e *entry) {
-	for e.next != nil && len(e.Replaces) == 0 {
+	for e.next != nil && !e.Links() {
 		e = e.next
 	}
 	if !e.durable || r.catalog.essential(e) {
@@ -119,8 +119,8 @@ func (r *Replica) atLevel(e *entry, level Level, online mask) *entry {
 		case level == Synced, e.durable && e.holders&online == online, e.next == nil && r.catalog.replaced(e):
 			return e
 		}
-		if level > Saved && len(e.Replaces) > 0 {
-			break // only its own header says what it replaced
+		if level > Saved && len(e.Replaces) > 0 && (e.Links() || r.atLevel(r.catalog.lastLink(e), level, online) == nil) {
+			break // its successor does not say what it replaced
 		}
 	}
 	return nil
@@ -160,7 +160,7 @@ func (r *Replica) Barrier(level Level) *Receipt {
 func (r *Replica) lacking(level Level, among iter.Seq[*entry]) (entries []*entry) {
 	online := r.peers.online()
 	for e := range among {
-		if (e.whole || e.durable || e.shown) && (e.next == nil || len(e.Replaces) > 0) && r.atLevel(e, level, online) == nil && r.catalog.essential(e) {
+		if (e.whole || e.durable || e.shown) && (e.next == nil || e.Links()) && r.atLevel(e, level, online) == nil && r.catalog.essential(e) {
 			entries = append(entries, e)
 		}
 	}

@@ -146,7 +146,8 @@ func (r *Replica) thinHistory() {
 			forgot = true
 		}
 	}
-	if forgot {
+	if r.dropLinks() || forgot {
+		r.catalog.skipDropped()
 		r.cfg.Wake(Rewrap)
 	}
 }

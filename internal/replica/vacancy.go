@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/folder"
+)
+
+// maxVacancies is more than a burst of saves has in flight. Giving one up costs
+// a header that is kept for good.
+const maxVacancies = 1024
+
+// A vacancy is a line that this run has ended with a link, as a save by rename
+// does. A new file may take its next stretch: see folder/stretch.go.
+type vacancy struct {
+	link *entry
+	// moved are the versions of the file that left the line, unless it was
+	// deleted, and holders the peers that have said they hold any.
+	moved   []*entry
+	holders mask
+}
+
+// ready reports whether a new file on the line can no longer be mistaken for the
+// old one's deletion: that takes a disk that has the old one without the link.
+func (v *vacancy) ready() bool {
+	for _, e := range v.moved {
+		v.holders |= e.holders
+	}
+	return v.link.durable && v.holders&^v.link.holders == 0
+}
+
+// noteVacancy is called with each version that this run has made and shown.
+func (r *Replica) noteVacancy(e *entry) {
+	if !e.Vacates() || r.catalog.tree.Tip(e.Replaces[0].Line) != e.Replaces[0].N {
+		return
+	}
+	v := vacancy{link: e}
+	held, all := r.catalog.tree.Stretch(e.Replaces[0])
+	if n := len(held); n == 0 || held[n-1].Kind != folder.Deleted || held[n-1].Place != e.Replaces[0] {
+		if !all {
+			return // who holds the rest is not known
+		}
+		for _, old := range held {
+			v.moved = append(v.moved, r.catalog.of(old))
+		}
+	}
+	v.ready()
+	if r.author.vacancies = append(r.author.vacancies, v); len(r.author.vacancies) > maxVacancies {
+		pop(&r.author.vacancies)
+	}
+}
+
+// takeVacancy returns a place for a new file, if a line is ready for one.
+func (r *Replica) takeVacancy() (folder.Place, bool) {
+	vacancies := r.author.vacancies
+	for i := range vacancies {
+		if v := &vacancies[i]; v.ready() {
+			end := v.link.Replaces[0]
+			// A failed change puts back the list that it began with.
+			r.author.vacancies = slices.Concat(vacancies[:i], vacancies[i+1:])
+			return end.NextStretch()
+		}
+	}
+	return folder.Place{}, false
+}
+
+// lastLink returns the link that says all that an outdone one did.
+func (c *catalog) lastLink(e *entry) *entry { return c.of(c.tree.LastLink(e.Replaces[0].Line)) }
+
+// dropLinks gives up the headers that later ones have made needless, and reports
+// whether there were any.
+func (r *Replica) dropLinks() (dropped bool) {
+	r.catalog.tree.DropLinks(func(link, by *folder.Version) bool {
+		e, later := r.catalog.of(link), r.catalog.of(by)
+		if e == nil || &e.Version != link {
+			return true
+		}
+		if later != nil && !later.durable || r.fetcher.byEntry[e] != nil {
+			return false
+		}
+		r.drop(e)
+		dropped = true
+		return true
+	})
+	return dropped
+}

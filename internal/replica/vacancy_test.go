@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"crypto/rand"
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/must"
+)
+
+func (n *node) plan(fill func(*folder.Plan) error) *Receipt {
+	return must.Get(n.ChangeInOrder(func(t *folder.Tree) ([]folder.Draft, error) {
+		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
+		err := fill(plan)
+		return plan.Drafts, err
+	}))
+}
+
+func (n *node) move(from, to string) *Receipt {
+	return n.plan(func(p *folder.Plan) error { return p.Rename(from, to, folder.RenameOptions{}) })
+}
+
+func (n *node) remove(path string) {
+	n.plan(func(p *folder.Plan) error { return p.Remove(path, false) })
+}
+
+func (n *node) wantNames(want int) {
+	n.w.t.Helper()
+	if entries := must.Get(n.catalog.tree.List("")); len(entries) != want {
+		n.w.t.Fatalf("the folder has %d names, want %d", len(entries), want)
+	}
+}
+
+// inMemory counts the entries that the catalog keeps from being collected.
+func (n *node) inMemory() int {
+	reached := map[*entry]bool{}
+	for _, e := range n.catalog.entries {
+		for ; e != nil && !reached[e]; e = e.next {
+			reached[e] = true
+		}
+	}
+	return len(reached)
+}
+
+// editors save data as f, for the i'th time.
+var editors = map[string]func(n *node, i int, data []byte){
+	"in place": func(n *node, _ int, data []byte) { n.put("f", data) },
+	"rename over it": func(n *node, i int, data []byte) {
+		n.put(fmt.Sprint("temp", i), data)
+		n.move(fmt.Sprint("temp", i), "f")
+	},
+	"move it aside": func(n *node, _ int, data []byte) {
+		n.move("f", "f~")
+		n.put("f", data)
+		n.remove("f~")
+	},
+}
+
+// autosave makes a save each 10 s, and lets history be thinned.
+func autosave(n *node, saves int, save func(*node, int, []byte)) {
+	for i := range saves {
+		n.w.now = n.w.now.Add(10 * time.Second)
+		save(n, i, fmt.Append(nil, i))
+		n.w.settle()
+	}
+	for range 2 {
+		n.w.now = n.w.now.Add(upkeepPeriod)
+		n.w.settle()
+	}
+}
+
+func TestAutosaveLeavesLittleBehind(t *testing.T) {
+	const saves = 600
+	for name, save := range editors {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, nodes := newWorld(t, "laptop", "desktop", "away")
+			a, b, away := nodes[0], nodes[1], nodes[2]
+			a.inOrder = true
+			a.put("f", []byte("old"))
+			save(a, -1, []byte("older"))
+			w.settle()
+			w.isolate(away)
+			autosave(a, saves, save)
+			w.connectAll()
+			for _, restart := range []bool{false, true} {
+				for _, n := range nodes {
+					if restart {
+						n.restart(func() {})
+						w.connectAll()
+						w.now = w.now.Add(upkeepPeriod)
+						w.settle()
+					}
+					n.wantFile("f", fmt.Append(nil, saves-1))
+					n.wantNames(1)
+					if got := n.inMemory(); got > saves/5 {
+						t.Errorf("%d versions are kept after %d saves", got, saves)
+					}
+				}
+			}
+			b.wantLevel(b.Barrier(Saved), Saved, true)
+		})
+	}
+}
+
+func TestOldTemporaryFileStaysGone(t *testing.T) {
+	w, nodes := newWorld(t, "laptop", "desktop", "away")
+	a, b, away := nodes[0], nodes[1], nodes[2]
+	a.inOrder = true
+	a.put("f", []byte("old"))
+	a.put("left behind", []byte("temporary"))
+	w.settle()
+	w.isolate(away)
+	link := a.move("left behind", "f").entries[0]
+	link.holders = ^mask(0) // as if it had the link, and were then restored from a backup
+	autosave(a, 300, editors["rename over it"])
+	w.now = w.now.Add(folder.DefaultAge)
+	if w.settle(); b.catalog.entries[link.key()] != nil {
+		t.Fatal("the first link is still kept")
+	}
+	w.connect(b, away)
+	w.run(time.Second)
+	away.wantFile("f", []byte("299"))
+	away.wantNames(1)
+}
+
+// A peer that got the new file without the rename would lose the renamed one.
+func TestLineIsNotReusedAheadOfItsLink(t *testing.T) {
+	w, nodes := newWorld(t, "laptop", "desktop")
+	a := nodes[0]
+	a.inOrder = true
+	a.put("f", []byte("old"))
+	line := a.put("synced", []byte("precious")).Versions[0].Place.Line
+	w.settle()
+	w.isolate(a)
+	a.move("synced", "f")
+	w.settle()
+	if a.put("early", nil).Versions[0].Place.Line == line {
+		t.Error("the line was reused while a peer had its file and not the rename")
+	}
+	w.connectAll()
+	if a.put("late", nil).Versions[0].Place.Line != line {
+		t.Error("the line was not reused")
+	}
+}
+
+func TestOutdoneLinkIsOnlyAsSafeAsTheNext(t *testing.T) {
+	w, nodes := newWorld(t, "laptop", "desktop")
+	a := nodes[0]
+	a.inOrder = true
+	w.isolate(a)
+	for _, name := range []string{"f", "g", "temp"} {
+		a.put(name, []byte(name))
+	}
+	first := a.move("temp", "f")
+	w.settle()
+	successor := a.put("f", nil)
+	a.put("temp", nil)
+	next := a.move("temp", "g")
+	w.settle()
+	peer := a.peers.slot(nodes[1].self)
+	successor.entries[0].holders = peer
+	a.wantLevel(first, Synced, false)
+	next.entries[0].holders = peer
+	a.wantLevel(first, Synced, true)
+}
+
+// BenchmarkAutosave reports what a lone device keeps of 20,000 saves.
+func BenchmarkAutosave(b *testing.B) {
+	heap := func() float64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc)
+	}
+	for name, save := range editors {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, nodes := newWorld(b, "laptop")
+				n, before := nodes[0], heap()
+				n.inOrder = true
+				n.put("f", nil)
+				autosave(n, 20_000, save)
+				b.ReportMetric(float64(len(n.catalog.entries)), "versions")
+				b.ReportMetric(float64(n.journal.size())/1e3, "index-kB")
+				b.ReportMetric((heap()-before)/1e3, "heap-kB")
+			}
+		})
+	}
+}
