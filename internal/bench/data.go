@@ -16,6 +16,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/must"
 )
 
 // smallSize is the size of a small file and of a timed save.
@@ -36,10 +38,7 @@ func (s *session) newFile(path string, size int) file {
 	s.streams++
 	key := sha256.Sum256(fmt.Append(nil, s.Seed, " ", s.row, " ", s.streams))
 	return file{path, int64(size), func() io.Reader {
-		block, err := aes.NewCipher(key[:16])
-		if err != nil {
-			panic(err)
-		}
+		block := must.Get(aes.NewCipher(key[:16]))
 		return io.LimitReader(keystream{cipher.NewCTR(block, key[16:])}, int64(size))
 	}}
 }

@@ -19,6 +19,7 @@ import (
 	"lockbox/internal/identity"
 	"lockbox/internal/link"
 	"lockbox/internal/mesh"
+	"lockbox/internal/text"
 )
 
 type doctorCmd struct{}
@@ -51,7 +52,7 @@ func whatDeviceKnows(ctx context.Context, client *api.Client, book mesh.Book) (*
 	status, err := client.Status(ctx)
 	if errors.Is(err, api.ErrNotRunning) {
 		for _, id := range slices.SortedFunc(maps.Keys(book), circle.Compare) {
-			report.Peers = append(report.Peers, doctor.Peer{Key: id, ID: id.String(), Name: short(id.String())})
+			report.Peers = append(report.Peers, doctor.Peer{Key: id, ID: id.String(), Name: text.ShortID(id.String())})
 		}
 		return report, nil
 	}

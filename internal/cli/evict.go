@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/api"
 	"lockbox/internal/device"
+	"lockbox/internal/text"
 )
 
 type evictCmd struct {
@@ -51,7 +52,7 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 	for _, warning := range plan.Warnings {
 		e.notef("Warning: %s", warning)
 	}
-	question := fmt.Sprintf("Evict %s (%s)? It keeps what it holds, and gets nothing new.", target.Name, short(target.ID))
+	question := fmt.Sprintf("Evict %s (%s)? It keeps what it holds, and gets nothing new.", target.Name, text.ShortID(target.ID))
 	if err := e.confirm(c.Yes, question); err != nil {
 		return err
 	}

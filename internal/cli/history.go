@@ -24,7 +24,7 @@ func (c *historyCmd) Run(ctx context.Context, e *env, client *api.Client) error 
 	return e.result(revisions, func() {
 		rows := make([][]string, len(revisions))
 		for i, r := range revisions {
-			rows[i] = []string{short(r.Version), localTime(r.Time), r.Device, sizeOf(r.Entry), r.ExactPath()}
+			rows[i] = []string{text.ShortID(r.Version), localTime(r.Time), r.Device, sizeOf(r.Entry), r.ExactPath()}
 			if r.Current {
 				rows[i] = append(rows[i], "(current)")
 			}

@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"lockbox/internal/api"
@@ -22,7 +20,7 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return e.result(s, func() {
 		e.printf("%s\n", verdict(s))
 		if s.State != "member" && s.State != "catching-up" {
-			e.table(nil, [][]string{{"Device", fmt.Sprintf("%s (%s)", s.Name, short(s.Device))}, {"Epoch", s.Epoch}})
+			e.table(nil, [][]string{{"Device", fmt.Sprintf("%s (%s)", s.Name, text.ShortID(s.Device))}, {"Epoch", s.Epoch}})
 			return
 		}
 		peers := fmt.Sprintf("%d, with %d of the others online", len(s.Members), s.PeersOnline)
@@ -30,7 +28,7 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			peers += "; last heard from one " + text.Ago(s.LastHeard, time.Now())
 		}
 		rows := [][]string{
-			{"Device", fmt.Sprintf("%s (%s), %s", s.Name, short(s.Device), s.State)},
+			{"Device", fmt.Sprintf("%s (%s), %s", s.Name, text.ShortID(s.Device), s.State)},
 			{"Members", peers},
 			{"Files", fmt.Sprintf("%d, with %d on fewer than two devices", s.Files, s.Unsynced)},
 			{"Traffic", fmt.Sprintf("%s sent, %s received", text.Bytes(s.BytesSent), text.Bytes(s.BytesReceived))},
@@ -78,60 +76,4 @@ func verdict(s api.Status) string {
 		return unsynced + " No other is reachable: `lockbox doctor` says why."
 	}
 	return unsynced + " `lockbox sync` waits until that is done."
-}
-
-type devicesCmd struct{}
-
-func (devicesCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	devices, err := client.Devices(ctx)
-	if err != nil {
-		return err
-	}
-	return e.result(devices, func() {
-		rows := make([][]string, len(devices))
-		for i, d := range devices {
-			note := d.Reason
-			switch {
-			case d.Self:
-				note = "this device"
-			case d.Relayed:
-				note = "online, through a hub"
-			case d.Online:
-				note = "online"
-			case d.State == "member":
-				note = "offline"
-			}
-			rows[i] = []string{d.Name, short(d.ID), d.State, note}
-		}
-		e.table([]string{"NAME", "ID", "STATE"}, rows)
-	})
-}
-
-// namesOf lists the devices with the given ids.
-func namesOf(ids []string, devices []api.Device) string {
-	names := make([]string, len(ids))
-	for i, id := range ids {
-		names[i] = short(id)
-		if at := slices.IndexFunc(devices, func(d api.Device) bool { return d.ID == id }); at >= 0 {
-			names[i] = devices[at].Name
-		}
-	}
-	slices.Sort(names)
-	return strings.Join(names, ", ")
-}
-
-type logCmd struct{}
-
-func (logCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	records, err := client.Log(ctx)
-	if err != nil {
-		return err
-	}
-	return e.result(records, func() {
-		rows := make([][]string, len(records))
-		for i, r := range records {
-			rows[i] = []string{short(r.ID), r.Kind, r.Name, r.By, namesOf(r.Parents, nil)}
-		}
-		e.table([]string{"RECORD", "KIND", "DEVICE", "BY", "AFTER"}, rows)
-	})
 }

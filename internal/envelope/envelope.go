@@ -142,10 +142,7 @@ func (e Envelope) Open(key content.Key, m *folder.Meta) error {
 	if end < 0 || plain[end] != 0x80 || len(plain)-end > metaPadding {
 		return errors.New("the version's body is badly padded")
 	}
-	if err := folder.ParseMeta(plain[:end], m); err != nil {
-		return err
-	}
-	return m.Validate()
+	return folder.ParseMeta(plain[:end], m)
 }
 
 func versionID(id circle.ID, header []byte) folder.VersionID {

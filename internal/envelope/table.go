@@ -124,7 +124,7 @@ type Wrapper struct {
 // be one.
 func NewWrapper(log *circle.Log, signer ed25519.PrivateKey) (*Wrapper, error) {
 	members := log.Members()
-	w := &Wrapper{Table: Table{Circle: log.ID(), Epoch: log.Epoch(), Sender: circle.DeviceID(signer.Public().(ed25519.PublicKey))}}
+	w := &Wrapper{Table: Table{Circle: log.ID(), Epoch: log.Epoch(), Sender: circle.IDOf(signer)}}
 	b := slices.Concat([]byte(tableLabel), []byte{format}, w.Circle[:], w.Epoch[:], w.Sender[:])
 	b = binary.AppendUvarint(b, uint64(len(members)))
 	for i, m := range members {

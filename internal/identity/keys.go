@@ -54,7 +54,7 @@ func Generate(rand io.Reader, name string) (*Keys, error) {
 		}
 	}
 	k.Sign = ed25519.NewKeyFromSeed(signSeed[:])
-	k.ID = circle.DeviceID(k.Sign.Public().(ed25519.PublicKey))
+	k.ID = circle.IDOf(k.Sign)
 	var err error
 	k.KEM, err = hpke.MLKEM768X25519().NewPrivateKey(kemSeed[:])
 	return k, err

@@ -3,15 +3,11 @@
 package mount
 
 import (
-	"maps"
 	"math"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"lockbox/internal/folder"
 )
@@ -155,97 +151,4 @@ func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) e
 	}
 	n.ctime = fs.now()
 	return nil
-}
-
-const userXattr = "user."
-
-func (n *node) xattrs() map[string][]byte {
-	if n.extra == nil {
-		return nil
-	}
-	return n.extra.Xattrs
-}
-
-// answerBytes follows the convention of getxattr(2) and listxattr(2).
-func answerBytes(value, dest []byte) (uint32, fuse.Status) {
-	if copy(dest, value) < len(value) {
-		return uint32(len(value)), fuse.ERANGE
-	}
-	return uint32(len(value)), fuse.OK
-}
-
-func (fs *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if !strings.HasPrefix(name, userXattr) {
-		return 0, fuse.ENOTSUP // ls then stops asking about each file
-	}
-	n, status := fs.enter(in.NodeId)
-	if !status.Ok() {
-		return 0, status
-	}
-	defer fs.mu.Unlock()
-	value, ok := n.xattrs()[name]
-	if !ok {
-		return 0, fuse.ENOATTR
-	}
-	return answerBytes(value, dest)
-}
-
-func (fs *fileSystem) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	n, status := fs.enter(in.NodeId)
-	if !status.Ok() {
-		return 0, status
-	}
-	defer fs.mu.Unlock()
-	var names []byte
-	for _, name := range slices.Sorted(maps.Keys(n.xattrs())) {
-		if strings.HasPrefix(name, userXattr) {
-			names = append(append(names, name...), 0)
-		}
-	}
-	return answerBytes(names, dest)
-}
-
-func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return fs.editXattrs(&in.InHeader, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
-		switch {
-		case exists && in.Flags&unix.XATTR_CREATE != 0:
-			return fuse.Status(syscall.EEXIST)
-		case !exists && in.Flags&unix.XATTR_REPLACE != 0:
-			return fuse.ENOATTR
-		}
-		xattrs[name] = slices.Clone(value)
-		return fuse.OK
-	})
-}
-
-func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.editXattrs(in, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
-		if delete(xattrs, name); !exists {
-			return fuse.ENOATTR
-		}
-		return fuse.OK
-	})
-}
-
-func (fs *fileSystem) editXattrs(in *fuse.InHeader, name string, edit func(xattrs map[string][]byte, exists bool) fuse.Status) fuse.Status {
-	n, status := fs.enter(in.NodeId)
-	if !status.Ok() {
-		return status
-	}
-	defer fs.mu.Unlock()
-	if !strings.HasPrefix(name, userXattr) || n.parent == nil {
-		return fuse.ENOTSUP
-	}
-	xattrs := map[string][]byte{}
-	maps.Copy(xattrs, n.xattrs())
-	_, exists := xattrs[name]
-	if status := edit(xattrs, exists); !status.Ok() {
-		return status
-	}
-	// Checked now, or a file that is being written could never be saved.
-	probe := folder.Meta{Kind: folder.File, Name: n.name, Extra: &folder.Extra{Xattrs: xattrs}}
-	if err := probe.Validate(); err != nil {
-		return fs.status(err)
-	}
-	return fs.status(fs.setAttrs(in, n, folder.Attrs{Xattrs: xattrs}))
 }

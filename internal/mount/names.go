@@ -98,13 +98,6 @@ func (fs *fileSystem) named(parent *node, name string) (*node, folder.Entry, err
 	return n, e, err
 }
 
-// doomed makes a node for a file that arrived after the kernel looked, and is
-// about to lose its name. ESTALE would not do: the kernel repeats a call only
-// once, and may be late again. The caller forgets the node.
-func (fs *fileSystem) doomed(parent *node, name string, e *folder.Entry) *node {
-	return fs.place(parent, name, e)
-}
-
 func (fs *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name, false) })
 }
@@ -116,7 +109,9 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) f
 func (fs *fileSystem) remove(parent *node, name string, wantDir bool) error {
 	n, e, err := fs.named(parent, name)
 	if errors.Is(err, syscall.ESTALE) && e.Kind == folder.File && !wantDir {
-		n = fs.doomed(parent, name, &e)
+		// It arrived after the kernel looked. ESTALE would not do: the kernel
+		// repeats a call only once, and may be late again.
+		n = fs.place(parent, name, &e)
 		defer fs.forget(n, 0)
 	} else if err != nil {
 		return err
@@ -189,7 +184,7 @@ func (fs *fileSystem) rename(parent *node, from string, newParent *node, to stri
 		return err
 	}
 	if target == nil && old.Kind == folder.File {
-		target = fs.doomed(newParent, to, &old)
+		target = fs.place(newParent, to, &old) // as in remove
 		defer fs.forget(target, 0)
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}

@@ -17,6 +17,66 @@ import (
 	"lockbox/internal/replica"
 )
 
+// Flush is close(2), of one of the descriptors that may share a handle. A shell
+// closes one between emptying a file and writing it, so a file that has only
+// been made or emptied waits for Release: other devices must not see that state.
+// Nor is it the end of a save when a child that the writer starts closes its copy.
+func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	h := fs.handle(in.Fh)
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	if !h.written || (h.writer != 0 && h.writer != in.LockOwner) {
+		return fuse.OK
+	}
+	err := fs.saveLocked(h.file)
+	h.written = err != nil
+	return fs.status(err)
+}
+
+func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if err := fs.release(in.Fh); err != nil {
+		fs.log.Error("a closed file could not be saved, and keeps its previous version", "error", withoutName(err))
+	}
+}
+
+// release ends a handle. The last writer's end saves what no close has, such as
+// writes through a mapping.
+func (fs *fileSystem) release(fh uint64) error {
+	h := fs.handle(fh)
+	f, n := h.file, h.file.node
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	fs.mu.Lock()
+	if h.writes {
+		f.writers--
+	}
+	last := f.writers == 0 && f.dirty
+	fs.mu.Unlock()
+	var err error
+	if last {
+		err = fs.saveLocked(f)
+	}
+
+	fs.mu.Lock()
+	if err != nil && f.writers == 0 {
+		// The kernel's pages hold bytes that the folder does not.
+		if n.attached() {
+			fs.supersede(n)
+		}
+		fs.unlink(n)
+	}
+	delete(fs.handles, fh)
+	f.handles--
+	if last = f.handles == 0; last {
+		n.file = nil
+	}
+	fs.mu.Unlock()
+	if last {
+		f.close()
+	}
+	return err
+}
+
 func (fs *fileSystem) setDirty(f *openFile, dirty bool) {
 	if dirty {
 		f.changedAt = fs.newID()

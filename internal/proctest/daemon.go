@@ -116,9 +116,3 @@ func (n *Node) end() {
 	_ = process.Kill() // It has most likely exited.
 	<-n.daemon.exited
 }
-
-// RunHub starts a node as the hub that a configuration file describes.
-func (n *Node) RunHub(config string) {
-	n.command = []string{"hub", "--config", config}
-	n.Up()
-}

@@ -63,3 +63,6 @@ func Ago(t, now time.Time) string {
 		return Count(int(d/day), "day") + " ago"
 	}
 }
+
+// ShortID abbreviates an id. Commands take the abbreviation in its place.
+func ShortID(id string) string { return id[:min(len(id), 12)] }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/admin"
@@ -143,7 +144,7 @@ func TestConsoleSearchesManyPeople(t *testing.T) {
 	began = time.Now()
 	b.press("Fleet")
 	t.Logf("the fleet's page took %v", time.Since(began))
-	b.sees(number(*people), "down to one device")
+	b.sees(humanize.Comma(int64(*people)), "down to one device")
 	b.reach("Next")
 	b.enter()
 	b.sees("101 to 200")

@@ -10,9 +10,10 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"lockbox/internal/text"
 )
@@ -51,9 +52,9 @@ func newSite(name string, funcs template.FuncMap) *site {
 		"name":   text.Safe,
 		"bytes":  text.Bytes,
 		"count":  text.Count,
-		"number": number,
+		"number": func(n int) string { return humanize.Comma(int64(n)) },
 		"base":   path.Base,
-		"short":  func(id string) string { return id[:min(len(id), 12)] },
+		"short":  text.ShortID,
 		"ago":    func(t time.Time) string { return text.Ago(t, time.Now()) },
 		"when":   func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05") },
 	}).Funcs(funcs).ParseFS(assets, "pages/layout.html", "pages/"+name+".html"))
@@ -131,46 +132,4 @@ func trueFirst(a, b bool) int {
 		return -1
 	}
 	return +1
-}
-
-func number(n int) string {
-	s := strconv.Itoa(n)
-	for i := len(s) - 3; i > 0; i -= 3 {
-		s = s[:i] + "," + s[i:]
-	}
-	return s
-}
-
-const pageRows = 100
-
-// A window is one page of a long list.
-type window[T any] struct {
-	Rows        []T
-	Total       int
-	First, Last int // counted from 1
-	// Earlier and Later are links, or empty.
-	Earlier, Later string
-}
-
-// windowOf returns the page that starts where the named parameter says.
-func windowOf[T any](r *http.Request, param string, all []T) window[T] {
-	query := r.URL.Query()
-	from, _ := strconv.Atoi(query.Get(param))
-	if from < 0 || from >= len(all) {
-		from = 0
-	}
-	to := min(from+pageRows, len(all))
-	link := func(from int) string {
-		query.Del("done")
-		query.Set(param, strconv.Itoa(from))
-		return "?" + query.Encode()
-	}
-	w := window[T]{Rows: all[from:to], Total: len(all), First: from + 1, Last: to}
-	if from > 0 {
-		w.Earlier = link(max(0, from-pageRows))
-	}
-	if to < len(all) {
-		w.Later = link(to)
-	}
-	return w
 }

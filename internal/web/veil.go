@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+
+	"lockbox/internal/must"
 )
 
 // A veil encrypts the paths in links, under a key that ends with the process.
@@ -15,9 +17,7 @@ type veil struct{ aead cipher.AEAD }
 func newVeil() veil {
 	var key [32]byte
 	rand.Read(key[:])
-	block, _ := aes.NewCipher(key[:])              // the key has a valid size
-	aead, _ := cipher.NewGCMWithRandomNonce(block) // the cipher is AES
-	return veil{aead}
+	return veil{must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))}
 }
 
 func (v veil) hide(path string) string {
