@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"path/filepath"
 	"strings"
 	"time"
@@ -124,6 +126,14 @@ func (c *mvCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	sources, to := c.Paths[:len(c.Paths)-1], c.Paths[len(c.Paths)-1]
 	if len(sources) > 1 {
 		to += "/" // It must be a directory, or each would replace the last.
+	}
+	moved := map[string]string{}
+	for _, from := range sources {
+		name := path.Base(path.Clean(from))
+		if other, taken := moved[name]; taken {
+			return usageError(fmt.Errorf("%s and %s would both be called %s there: move one under another name", other, from, name))
+		}
+		moved[name] = from
 	}
 	return c.changeEach(ctx, e, client, sources, func(from string, wait api.Wait) (api.Change, error) {
 		return client.Move(ctx, from, to, wait)
