@@ -45,8 +45,13 @@ the link is on this disk and on every peer known to have the old file. Offline t
 
 **A wait** was the wrong guess. The first version let a needless link count as synced along with its successor, as other
 versions do. The simulator's usual script passed 5,000 schedules. With an editor's autosave as its commonest step, one in
-4,000 acknowledged a link while the peer had neither it nor the later one. Now the later link must have the level too
+4,000 acknowledged a link while the peer had neither it nor the later one. Asking that the later link be synced
+too was not enough: one in 10,000 then had it on another peer than the successor. Only a device that has both now counts
 (`TestOutdoneLinkIsOnlyAsSafeAsTheNext`).
+
+**Two files got one place** in the same 10,000, and deleting one took the other. Two stale editors had each named the same
+version, and each gave its line away. Only the first link to a place does now (`TestLineIsGivenAwayOnce`). The simulator
+has kept the autosave, as an ordinary step.
 
 ## What is left
 

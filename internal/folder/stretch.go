@@ -67,7 +67,7 @@ func (t *Tree) noteLink(v *Version) {
 	}
 	l := t.line(v.Replaces[0].Line)
 	link, by := l.vacatedBy, v
-	if link != nil && link.Replaces[0].N > by.Replaces[0].N {
+	if link != nil && link.Replaces[0].N >= by.Replaces[0].N {
 		link, by = by, link
 	}
 	if l.vacatedBy = by; link != nil && link.Replaces[0].N < by.Replaces[0].first() {
@@ -76,7 +76,8 @@ func (t *Tree) noteLink(v *Version) {
 	}
 }
 
-// LastLink returns the furthest version that vacates a line, which has had one.
+// LastLink returns the version that vacates a line furthest, and did so first.
+// The line must have had one.
 func (t *Tree) LastLink(id LineID) *Version { return t.lines[id].vacatedBy }
 
 // DropLinks offers drop each stub that another link has outdone, and lets go of

@@ -40,9 +40,11 @@ type entry struct {
 
 func (e *entry) key() protocol.Key { return protocol.KeyOf(e.ID) }
 
-func (e *entry) copies() int {
-	n := bits.OnesCount64(uint64(e.holders))
-	if e.durable {
+func (e *entry) copies() int { return countCopies(e.holders, e.durable) }
+
+func countCopies(holders mask, here bool) int {
+	n := bits.OnesCount64(uint64(holders))
+	if here {
 		n++
 	}
 	return n

@@ -78,12 +78,12 @@ func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 	}
 	online := r.peers.online()
 	for i := &receipt.reached[level]; *i < len(receipt.entries); *i++ {
-		e := r.atLevel(receipt.entries[*i], level, online)
-		if e == nil {
+		holders, onDisk, ok := r.atLevel(receipt.entries[*i], level, online)
+		if !ok {
 			r.inquire(receipt.entries[*i])
 			return nil, false
 		}
-		receipt.holders, receipt.onDisk = e.holders, e.durable
+		receipt.holders, receipt.onDisk = holders, onDisk
 	}
 	return r.holderIDs(receipt.holders, receipt.onDisk), true
 }
@@ -107,23 +107,30 @@ func (r *Replica) inquire(e *entry) {
 	}
 }
 
-// atLevel returns e, or a successor, that has the level.
-func (r *Replica) atLevel(e *entry, level Level, online mask) *entry {
+// atLevel reports whether e, or a successor, has the level, and where.
+func (r *Replica) atLevel(e *entry, level Level, online mask) (holders mask, onDisk, ok bool) {
+	// Past a link, only those count that have what stands in for it too.
+	linked, linkOnDisk := ^mask(0), true
 	for ; e != nil; e = e.next {
+		holders, onDisk = e.holders&linked, e.durable && linkOnDisk
 		switch {
 		case level == Saved:
-			if e.durable {
-				return e
+			if onDisk {
+				return holders, onDisk, true
 			}
-		case e.copies() < 2:
-		case level == Synced, e.durable && e.holders&online == online, e.next == nil && r.catalog.replaced(e):
-			return e
+		case countCopies(holders, onDisk) < 2:
+		case level == Synced, onDisk && holders&online == online, e.next == nil && r.catalog.replaced(e):
+			return holders, onDisk, true
 		}
-		if level > Saved && len(e.Replaces) > 0 && (e.Links() || r.atLevel(r.catalog.lastLink(e), level, online) == nil) {
-			break // its successor does not say what it replaced
+		if level > Saved && len(e.Replaces) > 0 {
+			last := r.catalog.standIn(e)
+			if last == nil {
+				break // only its own header says what it replaced
+			}
+			linked, linkOnDisk = linked&last.holders, linkOnDisk && last.durable
 		}
 	}
-	return nil
+	return 0, false, false
 }
 
 // barrier marks the point up to which a caller wants what the peers hold.
@@ -160,7 +167,10 @@ func (r *Replica) Barrier(level Level) *Receipt {
 func (r *Replica) lacking(level Level, among iter.Seq[*entry]) (entries []*entry) {
 	online := r.peers.online()
 	for e := range among {
-		if (e.whole || e.durable || e.shown) && (e.next == nil || e.Links()) && r.atLevel(e, level, online) == nil && r.catalog.essential(e) {
+		if !e.whole && !e.durable && !e.shown || e.next != nil && !e.Links() {
+			continue
+		}
+		if _, _, ok := r.atLevel(e, level, online); !ok && r.catalog.essential(e) {
 			entries = append(entries, e)
 		}
 	}

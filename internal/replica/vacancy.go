@@ -31,11 +31,13 @@ func (v *vacancy) ready() bool {
 
 // noteVacancy is called with each version that this run has made and shown.
 func (r *Replica) noteVacancy(e *entry) {
-	if !e.Vacates() || r.catalog.tree.Tip(e.Replaces[0].Line) != e.Replaces[0].N {
+	// Two saves may name one place. Only the first gives its line away.
+	tree := r.catalog.tree
+	if !e.Vacates() || tree.LastLink(e.Replaces[0].Line) != &e.Version || tree.Tip(e.Replaces[0].Line) != e.Replaces[0].N {
 		return
 	}
 	v := vacancy{link: e}
-	held, all := r.catalog.tree.Stretch(e.Replaces[0])
+	held, all := tree.Stretch(e.Replaces[0])
 	if n := len(held); n == 0 || held[n-1].Kind != folder.Deleted || held[n-1].Place != e.Replaces[0] {
 		if !all {
 			return // who holds the rest is not known
@@ -64,8 +66,13 @@ func (r *Replica) takeVacancy() (folder.Place, bool) {
 	return folder.Place{}, false
 }
 
-// lastLink returns the link that says all that an outdone one did.
-func (c *catalog) lastLink(e *entry) *entry { return c.of(c.tree.LastLink(e.Replaces[0].Line)) }
+// standIn returns the later link that says all that e does, if there is one.
+func (c *catalog) standIn(e *entry) *entry {
+	if e.Links() {
+		return nil
+	}
+	return c.of(c.tree.LastLink(e.Replaces[0].Line))
+}
 
 // dropLinks gives up the headers that later ones have made needless, and reports
 // whether there were any.

@@ -147,8 +147,23 @@ func TestLineIsNotReusedAheadOfItsLink(t *testing.T) {
 	}
 }
 
+func TestLineIsGivenAwayOnce(t *testing.T) {
+	w, nodes := newWorld(t, "laptop")
+	a := nodes[0]
+	a.inOrder = true
+	a.put("f", []byte("opened twice"))
+	base := must.Get(a.catalog.tree.Lookup("f"))
+	a.put("g", nil)
+	a.move("f", "g")
+	a.plan(func(p *folder.Plan) error { return p.Put("f", folder.Write{Base: &base}) })
+	w.settle()
+	if x, y := a.put("x", nil).Versions[0], a.put("y", nil).Versions[0]; x.Place == y.Place {
+		t.Error("two files have one place")
+	}
+}
+
 func TestOutdoneLinkIsOnlyAsSafeAsTheNext(t *testing.T) {
-	w, nodes := newWorld(t, "laptop", "desktop")
+	w, nodes := newWorld(t, "laptop", "desktop", "server")
 	a := nodes[0]
 	a.inOrder = true
 	w.isolate(a)
@@ -164,7 +179,9 @@ func TestOutdoneLinkIsOnlyAsSafeAsTheNext(t *testing.T) {
 	peer := a.peers.slot(nodes[1].self)
 	successor.entries[0].holders = peer
 	a.wantLevel(first, Synced, false)
-	next.entries[0].holders = peer
+	next.entries[0].holders = a.peers.slot(nodes[2].self)
+	a.wantLevel(first, Synced, false)
+	next.entries[0].holders |= peer
 	a.wantLevel(first, Synced, true)
 }
 

@@ -165,6 +165,28 @@ func (w *world) rename() {
 	})
 }
 
+// autosave is an editor that writes a temporary file and renames it, a few times.
+func (w *world) autosave() {
+	w.onWriter(func(p *process) { p.autosave(w.path(), 1+w.rng.IntN(4)) })
+}
+
+func (p *process) autosave(path string, times int) {
+	w, temp := p.w, fmt.Sprint(secret, "-temp", p.w.rng.IntN(1000))
+	later := func(call func()) { w.after(w.upTo(w.climate.gap), func() { p.do(0, 0, call) }) }
+	p.put(lane.Urgent, temp, nil)
+	later(func() {
+		p.change(lane.Urgent, &save{what: "rename", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+			for _, from := range fileAt(t, temp) {
+				s.text, s.replaces = w.ledger.texts[from.Content.Sum], append(fileAt(t, path), from)
+			}
+			return plan.Rename(temp, path, folder.RenameOptions{})
+		})
+		if times > 1 {
+			later(func() { p.autosave(path, times-1) })
+		}
+	})
+}
+
 // change makes a save, and enters it in the ledger unless it is refused.
 func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.Plan, *save) error) {
 	if !p.alive() {

@@ -45,6 +45,7 @@ var actions = []action{
 	{3, true, (*world).putMany},
 	{6, true, (*world).remove},
 	{6, true, (*world).rename},
+	{5, true, (*world).autosave},
 	{3, false, (*world).read},
 	{3, true, (*world).sync},
 
