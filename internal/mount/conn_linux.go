@@ -3,12 +3,9 @@ package mount
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -60,7 +57,7 @@ func newConn(fd int, fs *fileSystem) (*conn, error) {
 		// While it still blocks, which keeps it out of the runtime's poller.
 		device: os.NewFile(uintptr(fd), "/dev/fuse"), done: make(chan struct{}),
 	}
-	if runtime.NumCPU() > 1 && experiment != "nospin" && experiment != "pin" {
+	if runtime.NumCPU() > 1 {
 		c.spin = spinTime
 	}
 	var err error
@@ -150,33 +147,7 @@ func (c *conn) receive(buf []byte) (request []byte, err error) {
 	return request, errors.Join(closed, err)
 }
 
-// experiment names a way of answering that is being timed: early, nospin or pin.
-var experiment = os.Getenv("LOCKBOX_MOUNT_EXPERIMENT")
-
-// follow moves the reader to the core that the caller last ran on.
-func follow(request []byte) {
-	if binary.NativeEndian.Uint64(request[8:])%128 != 0 {
-		return
-	}
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", binary.NativeEndian.Uint32(request[32:])))
-	if fields := strings.Fields(string(stat)); len(fields) > 38 {
-		core, _ := strconv.Atoi(fields[38])
-		var set unix.CPUSet
-		set.Set(core)
-		runtime.LockOSThread()
-		_ = unix.SchedSetaffinity(0, &set)
-	}
-}
-
 func (c *conn) answer(request, buf []byte) {
-	const opUnlink, opFlush = 10, 25
-	if op := binary.NativeEndian.Uint32(request[4:]); experiment == "early" && (op == opUnlink || op == opFlush) {
-		_ = c.send(buf[:outHeaderSize], 0, binary.NativeEndian.Uint64(request[8:]))
-		c.protocol.HandleRequest([][]byte{request}, [][]byte{buf})
-		return
-	} else if experiment == "pin" {
-		follow(request)
-	}
 	n, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{buf})
 	if !status.Ok() {
 		_ = c.send(buf[:outHeaderSize], -int32(status), binary.NativeEndian.Uint64(request[8:]))
