@@ -91,7 +91,8 @@ func (f *flow) nudge() {
 }
 
 func (f *flow) due(o outgoing) bool {
-	return o.notBefore.IsZero() || o.entry.holders != 0 || f.session.r.passed(o.notBefore)
+	// A dropped entry has lost its holders, and must not hold up what is behind it.
+	return o.notBefore.IsZero() || o.entry.holders != 0 || o.entry.loc.File == 0 || f.session.r.passed(o.notBefore)
 }
 
 func (f *flow) expectedLag(now time.Time) time.Duration {
