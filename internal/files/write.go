@@ -164,6 +164,18 @@ func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Resul
 	return f.changeOn(ctx, l, "remove", path, func(p *folder.Plan) error { return p.Remove(path, recursive) })
 }
 
+// Unlink is Remove for one of a run of names. If nothing short of a failing disk
+// can stop it, it may call sure ahead of the slow part, with the folder locked.
+func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, error) {
+	return f.change(ctx, "remove", path, func(p *folder.Plan) error {
+		err := p.Remove(path, false)
+		if err == nil && len(p.Drafts) == 1 && p.Drafts[0].Kind == folder.Deleted && f.r.DeletesInBurst() {
+			sure()
+		}
+		return err
+	})
+}
+
 // SetAttrs changes attributes.
 func (f *Folder) SetAttrs(ctx context.Context, path string, attrs Attrs) (Result, error) {
 	return f.change(ctx, "set attributes of", path, func(p *folder.Plan) error { return p.SetAttrs(path, attrs) })

@@ -277,6 +277,23 @@ func TestCreateWhileTheNameComesAndGoes(t *testing.T) {
 	}
 }
 
+// A run of deletions is answered early, which nobody must be able to tell.
+func TestEachDeletionShowsWhenItReturns(t *testing.T) {
+	a, b := pair(t)
+	const files = 500
+	for i := range files {
+		a.write(fmt.Sprint(i), "x")
+	}
+	for i := range files {
+		must(t, syscall.Unlink(a.path(fmt.Sprint(i))))
+		if _, err := a.API.List(t.Context(), fmt.Sprint(i), false); !api.HasCode(err, api.CodeNotFound) {
+			t.Fatalf("after its deletion, file %d gives %v", i, err)
+		}
+	}
+	sync(a, b)
+	b.expectFiles(".")
+}
+
 func TestDirectoryArrivesWhileAFileIsMade(t *testing.T) {
 	a, b := pair(t)
 	f := a.open("x", os.O_CREATE|os.O_WRONLY)

@@ -80,6 +80,7 @@ func newConn(fd int, fs *fileSystem) (*conn, error) {
 	}
 	// Since 7.39, a direct write drops the cached pages that it covers.
 	fs.coherentDirectIO = binary.NativeEndian.Uint32(hello[inHeaderSize+4:]) >= 39
+	fs.answerEarly = func(request uint64) { _ = c.send(make([]byte, outHeaderSize), 0, request) } // as in answer
 	c.answer(hello, b.out[:])
 	go c.read()
 	return c, nil

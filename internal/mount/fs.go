@@ -43,8 +43,11 @@ type fileSystem struct {
 	noWait context.Context // has ended
 
 	coherentDirectIO bool // the kernel drops cached pages under a direct write
-	closing          atomic.Bool
-	unsavedCount     atomic.Int64
+	// answerEarly tells the kernel that a request has succeeded, where the system
+	// allows that. The kernel ignores the answer that follows.
+	answerEarly  func(request uint64)
+	closing      atomic.Bool
+	unsavedCount atomic.Int64
 
 	// mu guards the nodes and all below. It is held across changes to the
 	// folder, which are quick, but never across a file's bytes or an fsync. An
@@ -68,8 +71,8 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		folder:        f.ForPrograms(), home: opts.Home, log: opts.Logger,
 		owner:   fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
-		notices: newNotices(),
-		nodes:   map[uint64]*node{}, dirs: map[folder.DirID]*node{},
+		notices: newNotices(), answerEarly: func(uint64) {},
+		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{},
 		handles: map[uint64]*handle{}, listings: map[uint64]*listing{},
 		unsaved: map[*node]struct{}{}, seen: newSeen(opts.Logger), retrying: map[uint32]time.Time{},
 	}

@@ -99,14 +99,14 @@ func (fs *fileSystem) named(parent *node, name string) (*node, folder.Entry, err
 }
 
 func (fs *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name, false) })
+	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(in, parent, name, false) })
 }
 
 func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(parent, name, true) })
+	return fs.changeIn(in, name, func(parent *node) error { return fs.remove(in, parent, name, true) })
 }
 
-func (fs *fileSystem) remove(parent *node, name string, wantDir bool) error {
+func (fs *fileSystem) remove(in *fuse.InHeader, parent *node, name string, wantDir bool) error {
 	n, e, err := fs.named(parent, name)
 	if errors.Is(err, syscall.ESTALE) && e.Kind == folder.File && !wantDir {
 		// It arrived after the kernel looked. ESTALE would not do: the kernel
@@ -121,7 +121,9 @@ func (fs *fileSystem) remove(parent *node, name string, wantDir bool) error {
 	}
 	// A file that is being written may have no version yet, or hide another's.
 	if !n.dirty() || (n.stored.exists() && n.is(&e)) {
-		if _, err := fs.made(parent.dir.view.Remove(fs.ctx, name, false)); err != nil {
+		// rm then wakes and sends its next name while this deletion is signed.
+		sure := func() { fs.answerEarly(in.Unique) }
+		if _, err := fs.made(parent.dir.view.Unlink(fs.ctx, name, sure)); err != nil {
 			return err
 		}
 		fs.seen.leave(n, &e, fs.now())

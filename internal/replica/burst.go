@@ -43,6 +43,12 @@ func (r *Replica) beginChange(l lane.Lane) {
 	}
 }
 
+// DeletesInBurst reports whether a deletion planned now would join a burst, and
+// has the reserve to fall back on. Call it from a plan.
+func (r *Replica) DeletesInBurst() bool {
+	return r.burst.length > burstLength && r.cfg.Now().Sub(r.burst.last).Abs() <= burstGap && !r.isFull()
+}
+
 func (r *Replica) endChange() { r.burst.muted = false }
 
 func (r *Replica) endBurst() {
