@@ -16,7 +16,7 @@ func All() []Mutation {
 		{"trust-failed-pages", sim.Durable, "believes the cache after a run was killed in a failing fsync", []Edit{
 			{"store/files.go", "f.handle.DropCache()", ""}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
-			{"replica/receipt.go", "e.copies() < 2", "e.copies() < 1"}}},
+			{"replica/receipt.go", "countCopies(holders, onDisk) < 2", "countCopies(holders, onDisk) < 1"}}},
 		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{
 			{"store/collect.go", "g.held[pack] = true", "g.held[pack] = false"}}},
 
