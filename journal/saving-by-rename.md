@@ -56,6 +56,7 @@ has kept the autosave, as an ordinary step.
 ## What is left
 
 - Two devices that take turns at a file still leave a header for each turn. Those links mark what history must protect.
+- Losing a connection gives up the lines in use, since a thief could name numbers on them. That leaves a few links each time.
 - `put` and `mv` through the API do not reuse lines.
 - A device that missed a dropped link may, in an undo, bring back a file that was renamed before the theft.
 - An altered client could arrange its own links in a cycle, so that a restart undoes its own deletions. This was reasoned

@@ -14,6 +14,7 @@ const maxVacancies = 1024
 // does. A new file may take its next stretch: see folder/stretch.go.
 type vacancy struct {
 	link *entry
+	seq  uint64 // of the last save on the line
 	// moved are the versions of the file that left the line, unless it was
 	// deleted, and holders the peers that have said they hold any.
 	moved   []*entry
@@ -36,9 +37,13 @@ func (r *Replica) noteVacancy(e *entry) {
 	if !e.Vacates() || tree.LastLink(e.Replaces[0].Line) != &e.Version || tree.Tip(e.Replaces[0].Line) != e.Replaces[0].N {
 		return
 	}
-	v := vacancy{link: e}
 	held, all := tree.Stretch(e.Replaces[0])
-	if n := len(held); n == 0 || held[n-1].Kind != folder.Deleted || held[n-1].Place != e.Replaces[0] {
+	if len(held) == 0 {
+		return
+	}
+	last := held[len(held)-1]
+	v := vacancy{link: e, seq: last.Seq}
+	if last.Kind != folder.Deleted || last.Place != e.Replaces[0] {
 		if !all {
 			return // who holds the rest is not known
 		}
@@ -52,9 +57,14 @@ func (r *Replica) noteVacancy(e *entry) {
 	}
 }
 
-// takeVacancy returns a place for a new file, if a line is ready for one.
+// takeVacancy returns a place for a new file, if a line is ready for one. As
+// in mayContinue, a line is given up once a peer that knew it is out of touch.
 func (r *Replica) takeVacancy() (folder.Place, bool) {
 	vacancies := r.author.vacancies
+	if known := func(v vacancy) bool { return v.seq <= r.author.partedAt }; slices.ContainsFunc(vacancies, known) {
+		vacancies = slices.DeleteFunc(slices.Clone(vacancies), known)
+		r.author.vacancies = vacancies
+	}
 	for i := range vacancies {
 		if v := &vacancies[i]; v.ready() {
 			end := v.link.Replaces[0]

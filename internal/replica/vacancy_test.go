@@ -2,7 +2,9 @@ package replica
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -113,10 +115,19 @@ func TestOldTemporaryFileStaysGone(t *testing.T) {
 	a.put("f", []byte("old"))
 	a.put("left behind", []byte("temporary"))
 	w.settle()
-	w.isolate(away)
+	// The link is acknowledged, and the device then goes back to a backup.
+	backup := t.TempDir()
+	if err := os.CopyFS(backup, os.DirFS(away.home)); err != nil {
+		t.Fatal(err)
+	}
 	link := a.move("left behind", "f").entries[0]
-	link.holders = ^mask(0) // as if it had the link, and were then restored from a backup
+	w.settle()
 	autosave(a, 300, editors["rename over it"])
+	away.restart(func() {
+		if err := errors.Join(os.RemoveAll(away.home), os.CopyFS(away.home, os.DirFS(backup))); err != nil {
+			t.Fatal(err)
+		}
+	})
 	w.now = w.now.Add(folder.DefaultAge)
 	if w.settle(); b.catalog.entries[link.key()] != nil {
 		t.Fatal("the first link is still kept")
@@ -135,15 +146,31 @@ func TestLineIsNotReusedAheadOfItsLink(t *testing.T) {
 	a.put("f", []byte("old"))
 	line := a.put("synced", []byte("precious")).Versions[0].Place.Line
 	w.settle()
-	w.isolate(a)
+	w.between(a, nodes[1]).frozen = true
 	a.move("synced", "f")
 	w.settle()
 	if a.put("early", nil).Versions[0].Place.Line == line {
 		t.Error("the line was reused while a peer had its file and not the rename")
 	}
-	w.connectAll()
+	w.between(a, nodes[1]).frozen = false
+	w.settle()
 	if a.put("late", nil).Versions[0].Place.Line != line {
 		t.Error("the line was not reused")
+	}
+}
+
+// A thief can name any number on a line that it has heard of.
+func TestLineIsNotReusedAfterLosingTouch(t *testing.T) {
+	w, nodes := newWorld(t, "laptop", "desktop")
+	a := nodes[0]
+	a.inOrder = true
+	a.put("f", nil)
+	line := a.put("temp", nil).Versions[0].Place.Line
+	a.move("temp", "f")
+	w.settle()
+	w.isolate(a)
+	if a.put("new", nil).Versions[0].Place.Line == line {
+		t.Error("the line was reused")
 	}
 }
 
