@@ -96,7 +96,8 @@ func (d *Device) open(m mode) error {
 	runner := replica.NewRunner()
 	d.replica, err = replica.Open(replica.Config{
 		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
-		Now: h.Now, Rand: h.Rand, Retention: h.Retention, Wake: runner.Wake, Tap: h.Tap, Salvage: m == exporting,
+		Now: h.Now, Rand: h.Rand, Retention: h.Retention, Wake: runner.Wake, Tap: h.Tap,
+		Salvage: m == exporting, Offline: m != online,
 	})
 	if err != nil {
 		return err

@@ -150,7 +150,8 @@ func (r *Replica) noteRollback() {
 	}
 }
 
-// noteNews is called when a peer has records or versions that this device lacks.
+// noteNews is called when a peer has records or versions that this device lacks,
+// or a hub may be about to introduce one.
 func (r *Replica) noteNews() {
 	if c := &r.catchUp; !c.offered && c.phase > checking && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
 		r.setPhase(checking)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -336,4 +337,27 @@ func TestNewerLogFromALatePeerMeansCatchingUp(t *testing.T) {
 	}
 	w.run(time.Second)
 	n[0].wantCurrent()
+}
+
+func TestDeviceThatReachesNobodyWaitsToBeDialled(t *testing.T) {
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, dialled := range []bool{false, true} {
+		w, n := newWorld(t, "a", "b")
+		n[0].restart(func() {})
+		n[1].put("file", nil)
+		n[0].DialsSettled()
+		w.run(3 * time.Second)
+		if n[0].Ready(impatient) == nil {
+			t.Fatal("it answers before a peer's next round of dials")
+		}
+		if !dialled {
+			w.run(time.Second)
+			must.Get(0, n[0].Ready(impatient))
+			continue
+		}
+		w.connect(n[0], n[1])
+		w.stepUntil(func() bool { return n[0].Ready(impatient) == nil })
+		n[0].wantFile("file", nil)
+	}
 }

@@ -3,21 +3,41 @@ package replica
 import (
 	"context"
 	"slices"
+	"time"
 
 	"lockbox/internal/folder"
 	"lockbox/internal/protocol"
 )
+
+// callTime is a little over the pause between a member's dials.
+const callTime = 3500 * time.Millisecond
 
 // Ready waits while the device is getting what it missed. An intact device
 // does not wait for large files, nor any device for peers that it cannot reach:
 // Doubt covers what is left.
 func (r *Replica) Ready(ctx context.Context) error {
 	return r.await(ctx, func() (bool, error) {
-		if r.err == nil && !r.cfg.Salvage && r.catchUp.behind() && r.gettingMissed() {
+		if r.err == nil && !r.cfg.Salvage && (r.expectsCall() || r.catchUp.behind() && r.gettingMissed()) {
 			return false, nil
 		}
 		return true, r.readable()
 	})
+}
+
+// expectsCall reports whether a device that has just started, and has reached
+// nobody, may yet be dialled. If its home is old, that is how it meets the members
+// that have joined since.
+func (r *Replica) expectsCall() bool {
+	c := &r.catchUp
+	if c.offered || !c.hubAt.IsZero() || r.cfg.Offline || r.peers.members() == 0 || r.usable() != nil {
+		return false
+	}
+	deadline := c.startedAt.Add(callTime)
+	if !r.cfg.Now().Before(deadline) {
+		return false
+	}
+	r.signalAt(deadline)
+	return true
 }
 
 func (r *Replica) gettingMissed() bool {

@@ -112,6 +112,7 @@ func (r *Replica) HubAnswered(answered bool) {
 	defer r.mu.Unlock()
 	if r.peers.hub = answered; answered && r.catchUp.hubAt.IsZero() {
 		r.catchUp.hubAt = r.cfg.Now()
+		r.noteNews()
 	}
 	r.clearSessions()
 	r.checkCaughtUp()

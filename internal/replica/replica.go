@@ -45,6 +45,8 @@ type Config struct {
 	// Salvage lets whatever is on the disk be read, though the device is
 	// removed or has not caught up. It is for a home with no network.
 	Salvage bool
+	// Offline says that no session will come, so that none is waited for.
+	Offline bool
 	// Wake asks for a call of Do. It must not block or call back.
 	Wake func(Job)
 	// Tap, if set, observes events. It must not block or call back.

@@ -154,8 +154,8 @@ func (p *process) checkAnswers() {
 			if p.shown[s] = shows(t, s); p.shown[s] {
 				continue
 			}
-			if p.w.counts["answer withheld"]++; r.Doubt(nil, "") == nil {
-				p.w.fail(Honest, "%v lists the folder without %v, which was synced", p.device, s)
+			if p.w.counts["answer withheld"]++; r.Doubt(nil, "") == nil || r.Doubt(nil, path.Base(s.path)) == nil {
+				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {
 				if v := head(t, old.ID); v != nil && r.Doubt(v, "") == nil {
