@@ -38,6 +38,8 @@ const (
 	// hubPatience is how long it waits for a hub, which may be its only way to
 	// the members that joined after its disk was copied.
 	hubPatience = 2 * time.Second
+	// callTime is a little over the pause between a member's dials.
+	callTime = 3500 * time.Millisecond
 	// A member that is first reached within lateContact of the start, and has
 	// news, makes the device catch up as if it had been reached in time.
 	lateContact = 15 * time.Second
@@ -52,9 +54,10 @@ type catchUp struct {
 	// asked has the members that have supplied all that they could.
 	asked mask
 
-	startedAt time.Time
-	hubAt     time.Time // when a hub first answered
-	offered   bool      // some member has made its offers in this run
+	startedAt  time.Time
+	callsUntil time.Time // see expectsCall
+	hubAt      time.Time // when a hub first answered
+	offered    bool      // some member has made its offers in this run
 
 	filledOnDisk bool
 	standing
@@ -104,7 +107,9 @@ func (r *Replica) alone() bool { return r.cfg.Salvage || r.log.Live(r.self) && r
 // beginCatchUp is called once the catalog is loaded.
 func (r *Replica) beginCatchUp(filled bool) {
 	c := &r.catchUp
-	c.startedAt = r.cfg.Now()
+	if c.startedAt = r.cfg.Now(); !r.cfg.Offline && !r.alone() {
+		c.callsUntil = c.startedAt.Add(callTime)
+	}
 	if filled {
 		c.phase = checking
 	}

@@ -3,14 +3,10 @@ package replica
 import (
 	"context"
 	"slices"
-	"time"
 
 	"lockbox/internal/folder"
 	"lockbox/internal/protocol"
 )
-
-// callTime is a little over the pause between a member's dials.
-const callTime = 3500 * time.Millisecond
 
 // Ready waits while the device is getting what it missed. An intact device
 // does not wait for large files, nor any device for peers that it cannot reach:
@@ -29,14 +25,10 @@ func (r *Replica) Ready(ctx context.Context) error {
 // that have joined since.
 func (r *Replica) expectsCall() bool {
 	c := &r.catchUp
-	if c.offered || !c.hubAt.IsZero() || r.cfg.Offline || r.peers.members() == 0 || r.usable() != nil {
+	if c.offered || !c.hubAt.IsZero() || !r.cfg.Now().Before(c.callsUntil) || r.usable() != nil {
 		return false
 	}
-	deadline := c.startedAt.Add(callTime)
-	if !r.cfg.Now().Before(deadline) {
-		return false
-	}
-	r.signalAt(deadline)
+	r.signalAt(c.callsUntil)
 	return true
 }
 
