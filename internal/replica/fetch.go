@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
@@ -163,11 +164,12 @@ func (r *Replica) requestChunks(frame []byte, f *flow, small bool) []byte {
 	return frame
 }
 
-// noteReplacement has the fetches looked over soon.
+// noteReplacement has the fetches looked over soon. The more there are, the
+// later, or a large refill would do little else.
 func (x *fetcher) noteReplacement(r *Replica) {
-	if len(x.fetches) > 0 && !x.sweepDue {
-		x.sweepDue = true
-		r.wakeAt(r.cfg.Now())
+	if len(x.fetches) > 0 && x.sweepAt.IsZero() {
+		x.sweepAt = r.cfg.Now().Add(time.Duration(len(x.fetches)/2000) * time.Millisecond)
+		r.wakeAt(x.sweepAt)
 	}
 }
 
@@ -175,10 +177,10 @@ func (x *fetcher) noteReplacement(r *Replica) {
 // headers stay, if they say what else was replaced.
 func (r *Replica) sweepFetches() {
 	x := &r.fetcher
-	if !x.sweepDue {
+	if x.sweepAt.IsZero() || !r.passed(x.sweepAt) {
 		return
 	}
-	x.sweepDue = false
+	x.sweepAt = time.Time{}
 	for _, t := range x.fetches {
 		e := t.entry
 		switch {

@@ -30,8 +30,8 @@ type fetcher struct {
 	fetches []*fetch // oldest first
 	byEntry map[*entry]*fetch
 	asked   map[content.ChunkID]*request
-	// sweepDue is set when a version still being fetched may have been replaced.
-	sweepDue bool
+	// sweepAt is set when a version still being fetched may have been replaced.
+	sweepAt time.Time
 	// grown is set from when there are manyWants until there are none.
 	grown bool
 }
