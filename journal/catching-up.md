@@ -28,6 +28,32 @@ Keeping queues across an epoch would mean putting refused pushes back in order. 
 
 A device that came back to 100 changes in 200,000 files exchanged 572 kB, of which 307 kB was the changed content. Starting the process, not the comparison, took most of its time.
 
+## When a device may answer
+
+Comparing says what one peer has. It does not say when a device that lost its disk has enough. That rule had grown as four flags, `starting`, `filled`, `erased` and `witness`, each added for a bug. To replace it, I listed the ways to a wrong answer and wrote a test for each. [All nine failed](bugs/refill-ended-too-soon.md). It is now one phase, drawn in `replica/catchup.go`, and rests on what a device can know:
+
+| It knows | So it needs |
+|---|---|
+| Only that it may lack anything | The whole folder of one member that is itself complete, or of every member |
+| The id of a version that it lacks | That version, or a no from every member, since any one may hold the last copy |
+| Nothing amiss | A comparison with whoever can be reached |
+
+The alternatives were weighed on paper, except the last two, which were built.
+
+**Always ask every member.** This is the only rule under which an emptied device can never be staler than it was. But three devices in ten are away for days, and a new laptop would be useless until the last had called. So one witness is enough, and a stale one is a stated limit.
+
+**Doubt single names, and call the device a member.** That was the old handling of erased content. A listing then left out the very file whose lookup said `catching-up`. The price of refusing listings too is that a device which lost a never-synced save lists nothing until it has met every member. They need not be online together.
+
+**A new file to remember an erasure.** The absence of `filled` already says enough, if it is made durable before the first chunk is fetched, and if missing content then counts as awaited. Format 1 needed no change.
+
+**Starting the session anew when a peer becomes filled** (a125bbf). It cost a reconnection, and would have been paid often once a peer that is still checking stopped calling itself filled. A ping after the peer's offers gives the same ordering for one round trip.
+
+**Staying in `catching-up` while waiting to be dialled.** An old home may name only devices that are gone, so a device that reaches nobody now holds its answers for 3.5 s. My first version also reported `catching-up` for that time, which told the owner of every intact offline laptop that files were missing, and a test of the status text failed. Only the answers wait. It was not committed.
+
+The simulator gained erased content, several losses at once, crashes in a refill, and a check that no device denies a synced save. In its first 20,000 schedules that check found one more fault, in the new code: a device called itself filled while the last files that it showed were still uncommitted, and so could not be offered. It also raised two false alarms, both traced. An intact device holds a version back for 200 ms to keep its author's order. And bytes that a commit has synced are cut off again if a later step of that commit fails.
+
+Timing the erased case at 200,000 files gave 30 s, nearly all in walking the list of fetches after each one ended. Spacing the walks by the list's length gave 7.4 s (one run of each on a shared machine).
+
 ## Left alone
 
 The pass over the catalog holds the lock. At 200,000 files that can delay a save by some milliseconds for each peer that connects.

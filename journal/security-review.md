@@ -46,9 +46,8 @@ of either gate, the API socket, `get`'s handling of paths and links, or the page
 
 ## What is left
 
-- **Replacing an edit that does not exist yet.** A header may name any number on a line. An absent device that goes on
-  saving there finds those saves in its history when it returns. Naming a version's id as well would stop it, but
-  the id could not be checked once that version is forgotten, which is what lines are for.
+- **Replacing an edit that does not exist yet.** A header may name any number on a line. This is
+  [now closed for a device that knows it has lost touch](bugs/thief-replaced-edits-to-come.md), and open until it does.
 - **No quotas.** Versions, directory depth and the queues for a member that does not read are unbounded. Placing a
   directory walks its ancestors, so a very deep chain is slow at every start.
 - **Undo trusts dates** between the last honest change and the time given.

@@ -60,6 +60,7 @@ It also raised false alarms, each traced before anything was changed. The model 
 partition interrupted, and another that raced a new record. A clock jump that fell after the heal used up the promised
 minute. A device that had returned under a new key was marked as stolen. An eviction cut short by a crash was awaited
 but never made again. A hang-up on a thief's forged frames stopped being excused once that device had rejoined. No limit was loosened for any of them.
+A second reading found the excuse for hang-ups wider than it needed to be: it covered any link to a stolen device, and now covers only one on which a frame was altered.
 
 ## Breaking it on purpose
 
@@ -69,4 +70,5 @@ through, because the wrap table is compared with the members as well. That mutan
 
 The same rule exposed a thin spot. A collection that ignores files being written went unnoticed by `kept` in 1,500
 schedules, since a collection seldom fell between a file's chunks and its version. The script now arranges that.
+That still took 1,430 seeds, because other checks failed first. Reading a write's chunks back just before its version is made catches it at seed 2.
 Likewise a thief's accomplice took 461 seeds to catch, and 31 once thieves began signing as soon as they strike.

@@ -12,7 +12,7 @@ a time, like a flipped bit.
 
 **Fix.** An index that has outlived every pack marks the store as unfilled, and an unfilled store answers
 `catching-up` for content that it lacks. Partial damage is still named as damage, so that one bad file does not
-stop an offline laptop from listing its folder. So an emptied device that reaches only a damaged one can still call
-the damaged files missing.
+stop an offline laptop from listing its folder. An emptied device that reached only a damaged one could still call
+the damaged files missing, until [that was closed too](refill-ended-too-soon.md).
 
 **Test.** `TestEmptiedStoreRefillsAndCountsAsNoCopy`, which now accepts only `catching-up`.

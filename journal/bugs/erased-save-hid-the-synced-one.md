@@ -6,4 +6,4 @@
 
 **What let it in.** The tests erased only content that a connected peer held.
 
-**Fix and test.** `sync` now waits for damaged files too. That alone made the seed fail honestly, with a `sync` that could never end. A store with no chunks at all is now refilled like an empty one, so the file goes back to its last synced version. A restart halfway through that refill can still leave it damaged. `TestErasedContentIsAwaitedAndEndsAsWhatWasSynced` and `TestSyncNeverPassesOverADamagedSave` hold these.
+**Fix and test.** `sync` now waits for damaged files too. That alone made the seed fail honestly, with a `sync` that could never end. A store with no chunks at all is now refilled like an empty one, so the file goes back to its last synced version. A restart [still left it damaged](restart-undid-the-refill.md). `TestErasedContentIsAwaitedAndEndsAsWhatWasSynced` and `TestSyncNeverPassesOverADamagedSave` hold these.

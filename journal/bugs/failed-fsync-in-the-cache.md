@@ -11,4 +11,4 @@ store at all.
 
 **Fix and test.** The failing `Sync` call itself now drops the file's cached pages, and the simulated disk does the
 same. This narrows the window to the gap between two system calls, which the simulator cannot enter, and it has not
-been tried on a real failing disk.
+been tried on a real failing disk. [The gap proved wider than that](killed-in-a-failing-write.md).

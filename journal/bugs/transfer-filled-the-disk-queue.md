@@ -22,5 +22,6 @@ the one report of a failed write that the pack's own descriptor needs for its fs
 
 The price is a fifth of the speed when both devices share one saturated disk. One risk is new: if a write fails and the
 process is killed before its next bulk commit, the next run's fsync is not told of a failure that the wait has seen.
+[That is closed now](killed-in-a-failing-write.md).
 
 **Held by.** The `save-transfer` row of `lockbox-lab bench`. No test can hold a timing.

@@ -6,4 +6,4 @@
 
 **What let it in.** "Filled" was read from the peer's latest hello, and its offers from the start of the flow. The gap was noticed when the rule was written, and judged too narrow to matter.
 
-**Fix and test.** Only a peer that was filled when the flow began counts. If one fills later, the session starts anew. `TestPeerThatRefillsMeanwhileIsNoWitness` fails without that. The run's record was not traced step by step; the test shows the same answer from this cause.
+**Fix and test.** Only a peer that was filled when the flow began counts. If one fills later, the session starts anew ([since replaced by a ping](../catching-up.md#when-a-device-may-answer)). `TestPeerThatRefillsMeanwhileIsNoWitness` fails without that. The run's record was not traced step by step; the test shows the same answer from this cause.
