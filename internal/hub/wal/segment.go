@@ -101,14 +101,15 @@ func readSegment(fsys disk.FS, n uint64, replay func([]byte) error) (good, bad i
 	if err != nil {
 		return 0, 0, err
 	}
+	// A killed process leaves entries that can be read but were never synced,
+	// or whose sync failed. What is read here counts as durable.
+	if err := fsys.Sync(f); err != nil {
+		return 0, 0, err
+	}
+	f.DropCache()
 	good, err = readEntries(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), bufferSize), size, replay)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = nil
-	}
-	if err == nil {
-		// A killed process leaves entries that can be read but were never
-		// synced, and from now on they count as durable.
-		err = fsys.Sync(f)
 	}
 	return good, size - good, err
 }

@@ -140,6 +140,9 @@ func TestEachCheckCanFail(t *testing.T) {
 		{Sealed, "an old key is used again", func(r run) { r.last(0, record.Keyed).Keys = []record.Hash{oldKey} }},
 		{Sealed, "the thief's save gets in", func(r run) { r.add(31, 1, record.Event{Kind: record.Shown, Version: stolenVersion}) }},
 		{Rewrapped, "the claim is false", func(r run) { r.last(1, record.Rewrapped).Recipients = []record.Hash{key2} }},
+		{Rewrapped, "the claim comes true only later", func(r run) {
+			r.add(r.last(1, record.Rewrapped).At.Seconds()-0.01, 1, record.Event{Kind: record.Rewrapped, Log: after, Recipients: []record.Hash{key2}})
+		}},
 		{Rewrapped, "too slow", func(r run) { r.last(1, record.Rewrapped).At = 621 * time.Second }},
 		{Rewrapped, "a member is left out", func(r run) { r.last(0, record.Ended).Final.Wraps = [][]record.Hash{{key0}} }},
 	} {

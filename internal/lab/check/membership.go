@@ -123,6 +123,7 @@ func (s *story) checkRewrapped() {
 	}
 	for _, slot := range s.members {
 		d := &s.devices[slot]
+		s.checkClaims(slot)
 		if d.final == nil {
 			continue // checkSame reports it
 		}
@@ -134,6 +135,20 @@ func (s *story) checkRewrapped() {
 		}
 		if d.final.Envelopes < len(d.final.Files) {
 			s.fail(Rewrapped, "%s ends with %d files but %d envelopes", s.Name(slot), len(d.final.Files), d.final.Envelopes)
+		}
+	}
+}
+
+// checkClaims: a member that says it has rewrapped has no wrap for an evicted key.
+func (s *story) checkClaims(slot int) {
+	for _, e := range s.devices[slot].events {
+		if e.Kind != record.Rewrapped || !s.Certain(slot, e.At) {
+			continue
+		}
+		for _, key := range e.Recipients {
+			if evicted, stale := e.Log.Evicted[key]; stale {
+				s.fail(Rewrapped, "%s said at %v that it had rewrapped, with a wrap for %s on its disk", s.Name(slot), e.At, s.Name(evicted))
+			}
 		}
 	}
 }
