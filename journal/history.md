@@ -36,7 +36,7 @@ gives some cover to files that the stolen device itself wrote. 100,000 saves, on
 than 100 versions (`TestHistoryIsThinnedAndEnds`).
 
 Editors that save through a temporary file with a new name each time would defeat thinning by name, so a
-file renamed within a minute leaves no history of its own.
+file renamed within a minute leaves no history of its own. [Its header](saving-by-rename.md) took more work.
 
 ## The size bound skips what does not fit
 

@@ -60,3 +60,27 @@ probably bring `rm` within its goal. It needs versions to be shown before their 
 
 Replying to `close` before making the version would hide more, and was rejected: a full disk could no
 longer be reported to the program.
+
+## A second look
+
+These ran in turn on one busy machine (load 25 to 50 on 32 cores), with 5,000 files and a peer. They compare with each
+other only: gocryptfs took two to three times as long there as above. Medians of six, in milliseconds, from 3af9edf.
+
+| | `cp -r` | `rm -r` | Verdict |
+|---|---|---|---|
+| As it was | 1,939 | 794 | |
+| No polling | 2,708 | 950 | Polling still earns its place, even when cores are short. |
+| No polling, and the reader pinned to the caller's core | 2,772 | 959 | The hope was a plain switch between two threads in place of waking another core. It gained nothing. |
+| Answer `FLUSH` and `UNLINK` first, and do the work while the caller wakes | 1,595 | 629 | The most that hiding the save can give. |
+
+So `cp` would gain 18% for giving up the report of a full disk, and would still miss its goal. That stays rejected.
+
+A deletion is different, because the store holds space back for it. It is now answered once it is planned, with the folder
+still locked, so nothing can look in between. That is done only in a burst and while the reserve is whole. It needed no
+change to how versions are stored, unlike sharing a signature. Over ten more pairs of runs `rm -r` fell from 655 to 554 ms,
+and was faster in all ten; `cp -r`, which the change does not touch, differed by 3%. The ratio to gocryptfs on a quiet
+machine was not measured again.
+
+The profile also caught the new [record of opened files](mount.md#across-a-restart) rewriting itself in quadratic time, because
+`Seal` grows a slice by exactly what it needs. That took nearly half of the reader's time in `rm -r`. Once fixed, the
+record is about 1% of `cp -r`.
