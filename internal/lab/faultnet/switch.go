@@ -55,9 +55,18 @@ func (s *Switch) deliver(raw net.Conn) {
 	}
 }
 
-// DialDesk connects to the Desk of the process at a real address.
+// DialDesk connects to the Desk of the process at a real address. It starts
+// afresh every second, or the kernel's back-off would outlast a real partition
+// and be timed as the product's.
 func DialDesk(ctx context.Context, address string) (net.Conn, error) {
-	return dialReal(ctx, address, preamble{Desk, Desk})
+	for {
+		attempt, cancel := context.WithTimeout(ctx, synRetry)
+		conn, err := dialReal(attempt, address, preamble{Desk, Desk})
+		cancel()
+		if timeout, ok := errors.AsType[net.Error](err); !ok || !timeout.Timeout() || ctx.Err() != nil {
+			return conn, err
+		}
+	}
 }
 
 func dialReal(ctx context.Context, address string, ends preamble) (net.Conn, error) {
