@@ -111,7 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.peers, s.relay, s.desk = newPeers(s), newRelay(s), newDesk(s)
-	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers.broadcast, &s.metrics, s.log); err != nil {
+	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers, &s.metrics, s.log); err != nil {
 		return err
 	}
 	s.log.Info("listening", "addr", listener.Addr().String(), "organisation", hubs.Org, "circles", s.store.circles.Load())

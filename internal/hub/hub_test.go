@@ -378,3 +378,23 @@ func TestAFrozenHubIsNotTheFirstToBeTriedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestNoDeviceIsMissedInAStorm(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "a", "b")
+		first := o.Ranked(d[0])[0]
+		o.Cut("b", first.Host)
+		o.Pass(time.Minute)
+		for range 100 {
+			d[0].Stop()
+			o.Start(d[0])
+		}
+		if o.Pass(100 * time.Millisecond); d[1].Status().Hub == first.Addr || !d[1].Online(d[0].ID) {
+			t.Fatalf("b, at %+v, has not heard that a is back", d[1].Status())
+		}
+		d[0].Stop()
+		if o.Pass(100 * time.Millisecond); d[1].Online(d[0].ID) {
+			t.Fatal("b has not heard that a has gone")
+		}
+	})
+}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
 	"lockbox/internal/pace"
@@ -22,6 +24,9 @@ const (
 	// A peer's heartbeat queues behind the records that it has to verify.
 	peerPatience = 2 * wire.Silence
 
+	// calmRate is the most devices that come or go in a second outside a storm.
+	calmRate = 50
+
 	firstRedial = 50 * time.Millisecond
 	lastRedial  = time.Second
 )
@@ -32,6 +37,7 @@ type peers struct {
 	*server
 	running sync.WaitGroup
 	moved   chan struct{} // a link's state has changed
+	calm    *rate.Limiter // runs dry in a storm
 	// compared is set once this run has taken all that another hub holds, or has
 	// found that there is no other. Until then the disk may be old or empty.
 	compared atomic.Bool
@@ -51,7 +57,9 @@ type peerLink struct {
 	pulled  bool       // all that it held has been taken, at least once
 }
 
-func newPeers(s *server) *peers { return &peers{server: s, moved: make(chan struct{}, 1)} }
+func newPeers(s *server) *peers {
+	return &peers{server: s, moved: make(chan struct{}, 1), calm: rate.NewLimiter(calmRate, calmRate)}
+}
 
 // follow keeps a link to each other hub of a list.
 func (p *peers) follow(ctx context.Context, list *org.HubList) {
@@ -97,12 +105,25 @@ func (p *peers) change(f func()) {
 	pace.Poke(p.moved)
 }
 
-func (p *peers) broadcast(frame []byte) {
+// broadcast sends a frame to every other hub.
+func (p *peers) broadcast(frame []byte) { p.toAll((*wire.Conn).SendFrame, frame) }
+
+// gossip tells every other hub of a device. In a storm it gathers such news,
+// since a packet to each hub for each device costs more than their handshakes.
+func (p *peers) gossip(m *wire.Presence) {
+	if frame := wire.Encode(0, m); p.calm.Allow() {
+		p.broadcast(frame)
+	} else {
+		p.toAll((*wire.Conn).SendSoon, frame)
+	}
+}
+
+func (p *peers) toAll(send func(*wire.Conn, []byte), frame []byte) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	for _, l := range p.links {
 		if l.conn != nil {
-			l.conn.SendFrame(frame)
+			send(l.conn, frame)
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, passOn bool) {
 	r.store.adopt(r, next)
 	r.store.wal.Append(frame)
 	if passOn {
-		r.store.broadcast(frame)
+		r.store.peers.broadcast(frame)
 	}
 	if len(news.Records) == 0 {
 		return
@@ -131,7 +131,7 @@ func (r *room) remove(s *session) {
 	if i := slices.Index(r.sessions, s); i >= 0 {
 		r.sessions = slices.Delete(r.sessions, i, i+1)
 		s.seated.Store(false)
-		r.store.broadcast(wire.Encode(0, &wire.Presence{Circle: r.id, Introduction: wire.Introduction{Device: s.device}}))
+		r.store.peers.gossip(&wire.Presence{Circle: r.id, Introduction: wire.Introduction{Device: s.device}})
 	}
 }
 
@@ -146,7 +146,7 @@ func (r *room) announce(s *session, addrs []string) {
 
 func (r *room) publish(s *session) {
 	s.stamp = max(s.stamp+1, time.Now().UnixNano())
-	r.store.broadcast(wire.Encode(0, s.presence()))
+	r.store.peers.gossip(s.presence())
 	r.introduce()
 }
 

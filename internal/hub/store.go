@@ -20,11 +20,11 @@ import (
 
 // store holds a room for every circle, in memory and on disk.
 type store struct {
-	root      org.Key
-	wal       *wal.Log
-	broadcast func(frame []byte) // to the other hubs
-	metrics   *metrics
-	log       *slog.Logger
+	root    org.Key
+	wal     *wal.Log
+	peers   *peers
+	metrics *metrics
+	log     *slog.Logger
 
 	buckets [wire.Buckets]bucket
 	circles atomic.Int64
@@ -40,8 +40,8 @@ type bucket struct {
 	summed bool
 }
 
-func openStore(fsys disk.FS, root org.Key, broadcast func([]byte), m *metrics, log *slog.Logger) (*store, error) {
-	s := &store{root: root, broadcast: broadcast, metrics: m, log: log}
+func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logger) (*store, error) {
+	s := &store{root: root, peers: p, metrics: m, log: log}
 	var skipped int64
 	var err error
 	s.wal, skipped, err = wal.Open(fsys, func(entry []byte) error {

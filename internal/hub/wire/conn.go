@@ -24,6 +24,7 @@ const (
 	connectTimeout = 3 * time.Second
 	writeTimeout   = 15 * time.Second
 	writeStep      = 256 << 10
+	linger         = 10 * time.Millisecond
 )
 
 // ErrWrongKey means that something other than the listed hub answered.
@@ -141,6 +142,25 @@ func (c *Conn) SendFrame(frame []byte) {
 	}
 }
 
+// SendSoon is SendFrame for a frame that can wait a moment for company. It
+// leaves with the next frame that cannot, at the latest.
+func (c *Conn) SendSoon(frame []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if first := c.queue.Len() == 0; c.push(frame) && first {
+		time.AfterFunc(linger, c.flush)
+	}
+}
+
+func (c *Conn) flush() {
+	c.mu.Lock()
+	mine := c.claim()
+	c.mu.Unlock()
+	if mine {
+		c.drain()
+	}
+}
+
 // Write is Send for a caller that can wait, which saves a goroutine.
 func (c *Conn) Write(call uint64, m Message) {
 	if c.enqueue(Encode(call, m)) {
@@ -162,11 +182,21 @@ func (c *Conn) Finish(m Message) {
 func (c *Conn) enqueue(frame []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.push(frame) && c.claim()
+}
+
+// push queues a frame, unless too much is waiting already.
+func (c *Conn) push(frame []byte) bool {
 	if c.queue.Len() > c.backlog {
 		c.Close()
 		return false
 	}
 	_ = link.WriteFrame(&c.queue, frame) // A Buffer takes every write.
+	return true
+}
+
+// claim makes the caller the one to drain the queue, if nobody is.
+func (c *Conn) claim() bool {
 	idle := !c.writing
 	c.writing = true
 	return idle
