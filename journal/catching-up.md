@@ -50,7 +50,7 @@ The alternatives were weighed on paper, except the last two, which were built.
 
 **Staying in `catching-up` while waiting to be dialled.** An old home may name only devices that are gone, so a device that reaches nobody now holds its answers for 3.5 s. My first version also reported `catching-up` for that time, which told the owner of every intact offline laptop that files were missing, and a test of the status text failed. Only the answers wait. It was not committed.
 
-The simulator gained erased content, several losses at once, crashes in a refill, and a check that no device denies a synced save. In its first 20,000 schedules that check found one more fault, in the new code: a device called itself filled while the last files that it showed were still uncommitted, and so could not be offered. It also raised two false alarms, both traced. An intact device holds a version back for 200 ms to keep its author's order. And bytes that a commit has synced are cut off again if a later step of that commit fails.
+The simulator gained erased content, several losses at once, crashes in a refill, and a check that no device denies a synced save. In its first 20,000 schedules that check found one more fault, in the new code: a device called itself filled while the last files that it showed were still uncommitted, and so could not be offered. It also raised false alarms, from two causes. An intact device holds a version back for 200 ms to keep its author's order. And bytes that a commit has synced are cut off again if that commit fails, so a disk in that state is no evidence of a copy.
 
 Timing the erased case at 200,000 files gave 30 s, nearly all in walking the list of fetches after each one ended. Spacing the walks by the list's length gave 7.4 s (one run of each on a shared machine).
 

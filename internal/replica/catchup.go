@@ -38,8 +38,10 @@ const (
 	// hubPatience is how long it waits for a hub, which may be its only way to
 	// the members that joined after its disk was copied.
 	hubPatience = 2 * time.Second
-	// callTime is a little over the pause between a member's dials.
-	callTime = 3500 * time.Millisecond
+	// callTime is a little over the pause between a member's dials, and hubCallTime
+	// over its pause before it dials a device that a hub has introduced.
+	callTime    = 3500 * time.Millisecond
+	hubCallTime = 1500 * time.Millisecond
 	// A member that is first reached within lateContact of the start, and has
 	// news, makes the device catch up as if it had been reached in time.
 	lateContact = 15 * time.Second
@@ -161,6 +163,15 @@ func (r *Replica) noteNews() {
 	if c := &r.catchUp; !c.offered && c.phase > checking && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
 		r.setPhase(checking)
 	}
+}
+
+func (r *Replica) noteFirstHub() {
+	c := &r.catchUp
+	if c.hubAt = r.cfg.Now(); !c.callsUntil.IsZero() && c.hubAt.Before(c.startedAt.Add(lateContact)) {
+		c.callsUntil = c.hubAt.Add(hubCallTime)
+		r.signal(Progress)
+	}
+	r.noteNews()
 }
 
 // noteOffers is called when a peer has offered all that this device lacked.

@@ -361,3 +361,17 @@ func TestDeviceThatReachesNobodyWaitsToBeDialled(t *testing.T) {
 		n[0].wantFile("file", nil)
 	}
 }
+
+func TestDeviceWaitsToBeDialledByWhomTheHubIntroduces(t *testing.T) {
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	w, n := newWorld(t, "a", "b")
+	n[0].restart(func() {})
+	n[0].HubAnswered(true)
+	w.run(1200 * time.Millisecond)
+	if n[0].Ready(impatient) == nil {
+		t.Fatal("it answers before a member that was told of it has dialled")
+	}
+	w.run(time.Second)
+	must.Get(0, n[0].Ready(impatient))
+}

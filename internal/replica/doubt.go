@@ -25,7 +25,7 @@ func (r *Replica) Ready(ctx context.Context) error {
 // that have joined since.
 func (r *Replica) expectsCall() bool {
 	c := &r.catchUp
-	if c.offered || !c.hubAt.IsZero() || !r.cfg.Now().Before(c.callsUntil) || r.usable() != nil {
+	if c.offered || !r.cfg.Now().Before(c.callsUntil) || r.usable() != nil {
 		return false
 	}
 	r.signalAt(c.callsUntil)

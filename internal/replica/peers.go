@@ -111,8 +111,7 @@ func (r *Replica) HubAnswered(answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.peers.hub = answered; answered && r.catchUp.hubAt.IsZero() {
-		r.catchUp.hubAt = r.cfg.Now()
-		r.noteNews()
+		r.noteFirstHub()
 	}
 	r.clearSessions()
 	r.checkCaughtUp()

@@ -40,7 +40,7 @@ func (p *process) beforeDisk(op simdisk.Op, name string) error {
 		p.crash(w.diskChanges == w.CrashAt || !w.oneIn(3))
 	} else if op != simdisk.Write && op != simdisk.Name && countDown(&p.fuse.failSyncIn) {
 		w.note(p.device, "failed fsync", name)
-		if p.fuse.blown = true; w.oneIn(3) {
+		if p.fuse.blown, p.cutBack = true, true; w.oneIn(3) {
 			// A failing fsync can hang for long, and a kill takes effect as it returns.
 			w.note(p.device, "kill in a failing fsync")
 			p.crash(false)

@@ -91,7 +91,7 @@ func (w *world) takeStock() {
 	l := &w.ledger
 	has := map[*device][]*save{}
 	for _, d := range w.devices {
-		if d.proc != nil && d.proc.held&claimStore != 0 {
+		if d.cutBack || d.proc != nil && d.proc.held&claimStore != 0 {
 			continue // a commit that fails takes back even what it has synced
 		}
 		r, err := replica.Open(w.config(d, d.disk.Synced().Mount()))

@@ -25,7 +25,9 @@ type device struct {
 	backup *simdisk.Disk
 	fuse   fuse
 	rotten bool
-	proc   *process // nil while it is down
+	// cutBack is set from a failed fsync until a run has opened the store again.
+	cutBack bool
+	proc    *process // nil while it is down
 
 	// seen is the log that it last reported as seen, or nil after losing it.
 	seen *circle.Log
@@ -175,7 +177,7 @@ func (w *world) start(d *device) {
 		p.stopped(err)
 		return
 	}
-	p.replica = r
+	p.replica, d.cutBack = r, false
 	p.redial(0)
 }
 
