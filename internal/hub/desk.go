@@ -21,6 +21,8 @@ import (
 const (
 	callsAtOnce = 256
 	maxSearch   = 1000
+	// An admin's heartbeat waits for an echo, which may be behind long listings.
+	adminPatience = 5 * wire.Heartbeat
 	// pageCircles is the number of circles at which a page stops growing.
 	pageCircles = 4000
 	// disagreeAfter is far longer than a member takes to merge a change.
@@ -55,7 +57,7 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 	if refusal := d.unready(); refusal != nil {
 		return refusal
 	}
-	c.Patience = devicePatience
+	c.Patience = adminPatience
 	c.Write(0, &wire.Done{})
 	ctx, cancel := context.WithCancel(ctx)
 	var calls errgroup.Group
