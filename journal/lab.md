@@ -62,3 +62,7 @@ beforehand still plays the thief, as no process knows of the loss, and so report
 one. And in the five other circles that we traced, a device had logged a step 2 to 35 ms before it was due, which only a slow clock can do. The
 checker allowed 100 ms for clocks everywhere but there. With both corrected, the same record passed. `TestAThiefThatNobodyEvictedIsNoWitness`
 and `TestClocksMayDifferALittle` hold them.
+
+A second reader then found the first of those corrections too loose. A destroyed *thief* excused the honest device that it was to evict, and a destroyed device could stay
+listed although it had been evicted. Both now fail. That a stranded device is left out of the checks is still looser than the workload format, since a deaf thief
+has no folder to compare; the report counts them. Another reader saw that a false claim to have rewrapped was only scanned again, and so could never fail a run. It now does.

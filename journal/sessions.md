@@ -40,7 +40,7 @@ A silent partition gives no signal when it ends, so without a hub someone has to
   last may run on for 5 s to connect and 10 s to shake hands, so slow links still get through.
 - **Three seconds for ever is too much** when many devices are off for days. After ten minutes the pace
   drops to 30 s. A device that comes back dials by itself, so only a longer silent partition pays, and it
-  still heals within the promised minute.
+  still heals within the promised minute. With a hub there is more to go on: see [the mass return](mass-return.md).
 
 `TestSilentPartition` (build tag `long`) forks a circle of real processes for three minutes. In twelve
 runs, half with hubs, they agreed 51 to 303 ms after the heal. That is far under the 3 s pace, probably
