@@ -128,6 +128,7 @@ func TestErasedContentIsAwaitedAndEndsAsWhatWasSynced(t *testing.T) {
 }
 
 func TestPeerThatRefillsMeanwhileIsNoWitness(t *testing.T) {
+	t.Parallel()
 	w, n := newWorld(t, "full", "first", "second")
 	for i := range 2000 {
 		n[0].put(fmt.Sprint("f", i), nil)
@@ -155,6 +156,7 @@ func TestPeerThatRefillsMeanwhileIsNoWitness(t *testing.T) {
 }
 
 func TestRestartsDuringAndAfterARefillKeepTheSyncedVersion(t *testing.T) {
+	t.Parallel()
 	for _, midway := range []bool{true, false} {
 		w, n := newWorld(t, "erased", "holder")
 		n[0].put("edited", []byte("synced"))

@@ -79,6 +79,7 @@ func TestEvictedDeviceGetsItsRemovalAndNothingElse(t *testing.T) {
 }
 
 func TestRewrapLeavesNoOldWrapAndTouchesNoBody(t *testing.T) {
+	t.Parallel()
 	w, n := newWorld(t, "a", "b", "lost")
 	for i := range 2500 {
 		n[0].put(fmt.Sprint("f", i%2000), random(50))

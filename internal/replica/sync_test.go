@@ -99,6 +99,7 @@ func TestSavesInOrderNeverOvertakeABacklog(t *testing.T) {
 }
 
 func TestCatchingUpCostsWhatChanged(t *testing.T) {
+	t.Parallel()
 	w, n := newWorld(t, "a", "b")
 	for i := range 3000 {
 		n[0].put(fmt.Sprint("f", i), random(20))
@@ -200,6 +201,7 @@ func TestBarrierWaitsForTheHeaderThatLinksASuccessor(t *testing.T) {
 }
 
 func TestManySavesOfOneFileStayBounded(t *testing.T) {
+	t.Parallel()
 	w, n := newWorld(t, "a", "b")
 	var data []byte
 	for range 6000 {

@@ -109,6 +109,7 @@ func TestAutosaveLeavesLittleBehind(t *testing.T) {
 }
 
 func TestOldTemporaryFileStaysGone(t *testing.T) {
+	t.Parallel()
 	w, nodes := newWorld(t, "laptop", "desktop", "away")
 	a, b, away := nodes[0], nodes[1], nodes[2]
 	a.inOrder = true
