@@ -59,6 +59,7 @@ Not judged here:
 - a thief who alters the program, what crosses the wire, and the refusal of a live member's push from an older epoch;
 - `restore` and its undoing of a device, the thinning of history, and directory moves;
 - that `--wait all` and `evict --wait` waited for every online member, as an outsider cannot tell who was online;
+- a backup from when the device was alone in its circle, which [answers at once](../docs/promises.md#faults);
 - `--keep-key`, forgotten phrases, revoked admins, real NATs and changes of address.
 
 The simulator, the lab and the other tests have those.
@@ -100,9 +101,9 @@ No run lost a confirmed write, leaked to an evicted key, or left members disagre
 One audit took 66 s where others took about 10 at most, after the members had agreed and rewrapped. That record does not say
 which step stalled, and the machine's load was over 60. The wait for the hubs is now timed and judged, and has not failed since.
 
-## The last runs
+## The first builds
 
-Seeds 2001 to 2010 were run on each of the last builds. A seed fixes the faults but not their timing.
+Seeds 2001 to 2010 were run on each of these builds. A seed fixes the faults but not their timing.
 
 | Commit | Result |
 |---|---|
@@ -112,6 +113,41 @@ Seeds 2001 to 2010 were run on each of the last builds. A seed fixes the faults 
 | a125bbf | All ten passed, with 20,535 changes among them. So did six fresh seeds, 2011 to 2016. |
 
 The judge was not changed between them. Two faults in 46 runs, so late, suggest that catching up has more corners.
+
+## A harder check
+
+So the check was given the faults that it had lacked: restarts during a refill, several disks lost at once, altered bytes, hubs
+that fail under an eviction, and relays. It also began to judge listings and needless refusals. The build that had passed
+sixteen seeds passed twenty more of the old kind, and then failed 7 of the first 32 runs of the new. New events change what a seed
+draws, so an older seed means what it did only at its own commit.
+
+| Fault | Seeds | Fixed by |
+|---|---|---|
+| [After erased content and a restart, `sync` never ended](bugs/restart-undid-the-refill.md) | 3021, 3036, 3044, 3050, 3051, 3071, 3088 | 77ee1f4 |
+| [A half-filled device served old versions](bugs/refill-ended-too-soon.md) | 3021, 3054, 3081 | 77ee1f4 |
+| After erased content, a name that nobody had gave `catching-up` whenever a member was away | 3045, 3051, 3054, 3083 | 77ee1f4 |
+| [An old home answered before a new member could dial it](bugs/refill-ended-too-soon.md) | 3078, 3120 | c262076 |
+
+The last was first taken for the stated limit, that an old disk which reaches nobody cannot know. The second record showed a
+member dialling it after 110 ms, so the rule stayed and the product changed.
+
+| Commit | Runs | Failed |
+|---|---|---|
+| 5bbd652 and 9caf5e0 | 69 | 12 |
+| 44ef93c, 378cdd5 and b8b7cdb | 82 | 1 |
+| ccfe364, f88c7af and 1a56c39 | 59 | 1 |
+
+Those on 1a56c39 include the thirteen seeds that had failed, with the same events.
+
+**One failure is not explained.** In seed 3045 on 1a56c39, the audit's `verify` found and repaired one damaged version on a device
+that had been rolled back. No answer was wrong, and nothing was lost. That device had had bytes altered two rounds before, and one of
+its three or four backups dates from then, so the check may have put the damage back itself. But the record did not name the backup,
+and 28 runs that were made to restore such a one all passed. The rule is unchanged, and records now name the backup.
+
+Three of the new rules were tried against faulty builds. One that forgot an editor's stale buffer at a restart was caught at once. One
+that called an eviction complete too soon, and one that accepted it on a single hub, both passed, since no event made sure of an
+absent member or a lone hub. With `evict-absent`, and a second hub down in `evict-unheard`, the first was caught in one run of one,
+and the second in one of two.
 
 ## Where the check itself was wrong
 

@@ -20,7 +20,7 @@ func (r *run) copyHome(from, to string) {
 // backUp copies a frozen machine's home, as a snapshot of its disk would.
 func (r *run) backUp(m *machine) {
 	defer r.end(r.pause(m))
-	to := fmt.Sprintf("%s.backup%d", m.Home, len(r.trace.Outages))
+	to := fmt.Sprintf("%s.backup-of-round-%d", m.Home, r.round)
 	r.copyHome(m.Home, to)
 	m.backups = append(m.backups, to)
 }
@@ -36,13 +36,16 @@ func (r *run) loseDisk(m *machine, old bool) *trace.Loss {
 	if m.hub || slices.Contains(r.removed, m) {
 		parts = []string{"."}
 	}
+	what := fmt.Sprint(parts)
 	for _, part := range parts {
 		r.check(os.RemoveAll(filepath.Join(m.Home, part)))
 		if old {
-			r.copyHome(filepath.Join(pick(r.rng, m.backups), part), filepath.Join(m.Home, part))
+			backup := pick(r.rng, m.backups)
+			r.copyHome(filepath.Join(backup, part), filepath.Join(m.Home, part))
+			what += " from " + filepath.Base(backup)
 		}
 	}
-	return r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, What: fmt.Sprint(parts)})
+	return r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, What: what})
 }
 
 func (r *run) noteLoss(m *machine, loss trace.Loss) *trace.Loss {
