@@ -133,16 +133,17 @@ member dialling it after 110 ms, so the rule stayed and the product changed.
 
 | Commit | Runs | Failed |
 |---|---|---|
-| 5bbd652 and 9caf5e0 | 69 | 12 |
-| 44ef93c, 378cdd5 and b8b7cdb | 82 | 1 |
-| ccfe364, f88c7af and 1a56c39 | 59 | 1 |
+| 5bbd652 to 9caf5e0 | 68 | 12 |
+| d7433dd to b8b7cdb | 83 | 1 |
+| ccfe364 to 1a56c39 | 59 | 1 |
+| 195a5ce | 8 | 0 |
 
 Those on 1a56c39 include the thirteen seeds that had failed, with the same events.
 
 **One failure is not explained.** In seed 3045 on 1a56c39, the audit's `verify` found and repaired one damaged version on a device
 that had been rolled back. No answer was wrong, and nothing was lost. That device had had bytes altered two rounds before, and one of
 its three or four backups dates from then, so the check may have put the damage back itself. But the record did not name the backup,
-and 28 runs that were made to restore such a one all passed. The rule is unchanged, and records now name the backup.
+and 28 runs that were made to restore such a one all passed (24 of them with a nearly empty store). The rule is unchanged, and records now name the backup.
 
 Three of the new rules were tried against faulty builds. One that forgot an editor's stale buffer at a restart was caught at once. One
 that called an eviction complete too soon, and one that accepted it on a single hub, both passed, since no event made sure of an
