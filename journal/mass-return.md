@@ -29,8 +29,8 @@ moment of the return. It now waits a tenth of the load's length before its first
 | Of two devices that meet at a hub, the later dials, and the other waits 1 s | One handshake for a pair. Both see the same two stamps, so they agree on who is later. |
 | A hub drops a silent device after 8.5 s, not 20 | The device gives up at 7.5 s anyway. Its peers notice at about 12 s, and used to ask for relays to it for the 8 s between. |
 | A pair whose last path was direct gives it 2.5 s before the relay, not 250 ms | Silence there is a lost packet or a lost peer, and rarely a new NAT. A move of either end restores the short wait. |
-| A peer that the hub has lost too is dialled every 30 s after the first 10 | It will announce itself. This was 54,000 vain dials a second in the fleet. |
-| A silent peer that has missed a removal is dialled every 250 ms, for ten minutes | The 1,700 or so devices that lack an eviction need not queue at a hub behind the 52,000 that do not. |
+| A peer that the hub has lost too is dialled every 30 s after the first 10 | It will announce itself. By arithmetic that was about 50,000 vain dials a second in the fleet. |
+| A silent peer that has missed a removal is dialled every 250 ms, for ten minutes | The 1,300 or so devices that lack an eviction need not queue at a hub behind the 52,000 that do not. |
 | A hub that has just fallen silent is not tried first | Its kernel accepted the connection, which held up the next hub by 2.5 s. |
 | A contact is written hourly and on leaving, not at each connection | Each one was a message to every hub, and a write to every hub's disk. |
 
@@ -48,7 +48,7 @@ The extra sockets are gone, which was the fault that had voided a whole run. The
 ## The rest is CPU that real devices do not share
 
 With half as many devices on the same machines, the p99 was 1.48 s. In both runs the wait ended when the machines' cores came free: they were full
-for 3.5 s in one and for about 1.3 s in the other. So on the rig the wait is close to 25 ms times the returning devices for each core, and quick dialling cannot get ahead of
+for 3.5 s in one and for about 1.3 s in the other. So on the rig the wait is close to 30 ms times the returning devices for each core, and quick dialling cannot get ahead of
 that, since each step of a handshake joins the same queue for a core.
 
 A returning device could dial one member and leave the others for a second. That would shorten the rig's queue, and would only delay a real laptop, so it
