@@ -377,3 +377,20 @@ func TestDeviceWaitsToBeDialledByWhomTheHubIntroduces(t *testing.T) {
 	w.run(time.Second)
 	must.Get(0, n[0].Ready(impatient))
 }
+
+func TestHistoryKeepsAVersionUntilItsSuccessorIsDurable(t *testing.T) {
+	w, n := newWorld(t, "witness", "emptied")
+	n[0].inOrder = true
+	n[0].put("file", []byte("synced"))
+	w.run(time.Second)
+	n[1].erase("store")
+	n[0].stalled = true
+	n[0].put("file", []byte("newer"))
+	w.now = w.now.Add(2 * folder.DefaultAge)
+	n[0].locked(n[0].thinHistory)
+	w.connect(n[0], n[1])
+	w.run(3 * time.Second)
+	if _, err := n[1].read("file"); err != nil && !errors.Is(err, ErrCatchingUp) {
+		t.Fatalf("a read gave %v", err)
+	}
+}

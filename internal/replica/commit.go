@@ -71,6 +71,7 @@ func (r *Replica) commit(l lane.Lane) {
 	if len(group.entries) > 0 {
 		r.moved.Add(1)
 		r.noteHolders()
+		r.noteCommit()
 		r.checkCaughtUp()
 		r.signal(Progress)
 	}

@@ -29,15 +29,15 @@ type upkeep struct {
 	full        bool     // something was refused for want of space
 	thinnedFull bool     // history was last thinned for a full disk
 
-	reserved    int64 // the index size that the reserve was made for
-	newPast     int   // versions replaced since the last thinning
-	newPastSize int64
-	garbage     int64     // content forgotten since the last collection
-	kept        int64     // content kept by it
-	quietAt     time.Time // until when a peer may be streaming a file
-	periodAt    time.Time
-	scrubbed    int
-	verifying   map[*verification]bool
+	reserved  int64     // the index size that the reserve was made for
+	newPast   tally     // versions replaced since the last thinning
+	spared    tally     // versions that it kept until the next commit
+	garbage   int64     // content forgotten since the last collection
+	kept      int64     // content kept by it
+	quietAt   time.Time // until when a peer may be streaming a file
+	periodAt  time.Time
+	scrubbed  int
+	verifying map[*verification]bool
 
 	holdersAt time.Time // when to save the holders; zero if they are saved
 }
@@ -47,21 +47,6 @@ func (r *Replica) noteGrowth() {
 	if u := &r.upkeep; r.isFull() || r.journal.size() > u.reserved || r.collectionDue() {
 		r.cfg.Wake(Upkeep)
 	}
-}
-
-// noteHistory is called when e is replaced.
-func (r *Replica) noteHistory(e *entry) {
-	u := &r.upkeep
-	u.newPast++
-	if u.newPastSize += e.Content.Size; r.thinningDue() {
-		r.cfg.Wake(Upkeep)
-	}
-}
-
-// thinningDue keeps the cost of thinning in step with the saves.
-func (r *Replica) thinningDue() bool {
-	u := &r.upkeep
-	return u.newPast > max(256, r.catalog.tree.Past()/4) || u.newPastSize > max(minWritten, u.kept/4) || u.full && u.newPast > 0
 }
 
 func (r *Replica) collectionDue() bool {
@@ -124,31 +109,6 @@ func (r *Replica) noteErrors(errs []error) {
 	defer r.mu.Unlock()
 	for _, err := range errs {
 		r.diskError(err)
-	}
-}
-
-// thinHistory forgets the replaced versions that have had their time.
-func (r *Replica) thinHistory() {
-	u, retention := &r.upkeep, r.cfg.Retention
-	u.newPast, u.newPastSize, u.thinnedFull = 0, 0, u.full
-	if r.usable() != nil {
-		return // a removed device erases nothing
-	}
-	if u.full {
-		retention.Bytes = 1
-	}
-	now := r.cfg.Now()
-	forgot := false
-	for _, v := range r.catalog.tree.Expired(now.UnixNano(), retention, r.self) {
-		// A save that someone may be waiting on stays until a peer answers.
-		if e := r.catalog.of(v); e != nil && e.whole && (!e.thin || !e.isThin() || e.next != nil) {
-			r.forget(e)
-			forgot = true
-		}
-	}
-	if r.dropLinks() || forgot {
-		r.catalog.skipDropped()
-		r.cfg.Wake(Rewrap)
 	}
 }
 

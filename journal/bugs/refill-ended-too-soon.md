@@ -15,6 +15,8 @@
 
 The outside check then found another (seeds 3078 and 3120). An old home named only devices that had been evicted and stopped. Their refusals ended its wait in 30 ms, and a member dialled it at 110 ms. `TestDeviceThatReachesNobodyWaitsToBeDialled` and `TestNewerLogFromALatePeerMeansCatchingUp` hold that.
 
+One more way, through thinned history, has [its own page](thinned-before-the-commit.md).
+
 **Cause.** "Filled" meant "not known to be empty", and was used to mean "has offered everything".
 
 **What let it in.** The simulator judged only how a circle ended, not what it answered on the way.

@@ -1,0 +1,71 @@
+package replica
+
+// A tally counts versions and the bytes of their content.
+type tally struct {
+	versions int
+	size     int64
+}
+
+func (t *tally) add(more tally) { t.versions, t.size = t.versions+more.versions, t.size+more.size }
+
+// noteHistory is called when e is replaced.
+func (r *Replica) noteHistory(e *entry) { r.addPast(tally{1, e.Content.Size}) }
+
+// noteCommit is called when versions have become durable.
+func (r *Replica) noteCommit() {
+	r.addPast(r.upkeep.spared)
+	r.upkeep.spared = tally{}
+}
+
+func (r *Replica) addPast(more tally) {
+	if r.upkeep.newPast.add(more); r.thinningDue() {
+		r.cfg.Wake(Upkeep)
+	}
+}
+
+// thinningDue keeps the cost of thinning in step with the saves.
+func (r *Replica) thinningDue() bool {
+	u, past := &r.upkeep, r.upkeep.newPast
+	return past.versions > max(256, r.catalog.tree.Past()/4) || past.size > max(minWritten, u.kept/4) || u.full && past.versions > 0
+}
+
+// thinHistory forgets the replaced versions that have had their time.
+func (r *Replica) thinHistory() {
+	u, retention := &r.upkeep, r.cfg.Retention
+	u.newPast, u.spared, u.thinnedFull = tally{}, tally{}, u.full
+	if r.usable() != nil {
+		return // a removed device erases nothing
+	}
+	if u.full {
+		retention.Bytes = 1
+	}
+	now := r.cfg.Now()
+	forgot := false
+	for _, v := range r.catalog.tree.Expired(now.UnixNano(), retention, r.self) {
+		switch e := r.catalog.of(v); {
+		case e == nil || !e.whole:
+		case e.thin && e.isThin() && e.next == nil:
+			// A save that someone may be waiting on stays until a peer answers.
+		case r.standsIn(e):
+			u.spared.add(tally{1, e.Content.Size})
+		default:
+			r.forget(e)
+			forgot = true
+		}
+	}
+	if r.dropLinks() || forgot {
+		r.catalog.skipDropped()
+		r.cfg.Wake(Rewrap)
+	}
+}
+
+// standsIn reports whether none of e's successors is durable yet. Until one is,
+// e is what peers are offered, and what a power cut would leave.
+func (r *Replica) standsIn(e *entry) bool {
+	for e.next != nil {
+		if e = e.next; e.durable {
+			return false
+		}
+	}
+	return !r.catalog.replaced(e)
+}
