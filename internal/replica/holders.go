@@ -14,8 +14,8 @@ import (
 
 // What peers have said they hold is saved, so that a restart with everyone
 // offline still knows which files are safe. The file lists runs of records that
-// have the same holders. Records never change place within a segment and no
-// segment number is used twice, so an old file claims nothing new.
+// have the same holders. Records never change place within a segment, and no
+// number that the file names is used again, so an old file claims nothing new.
 const (
 	holdersDelay = 15 * time.Second
 	holdersSoon  = time.Second
@@ -96,6 +96,7 @@ func (r *Replica) loadHolders() {
 			}
 		}
 		if s == nil || s.num != run.segment {
+			r.store.Index.SkipPast(run.segment) // it may be gone
 			if s, rest = r.journal.segment(run.segment), nil; s != nil {
 				rest = s.entries
 			}

@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/lane"
 	"lockbox/internal/must"
+	"lockbox/internal/store"
 )
 
 func TestSaveOfAnySizeReachesEveryoneOnce(t *testing.T) {
@@ -169,6 +170,27 @@ func TestCopiesAreRememberedAcrossARestart(t *testing.T) {
 	n[0].restart(func() {})
 	if s := n[0].Status(); s.Files != 2 || s.Unsynced != 1 {
 		t.Errorf("status %+v, want one of two files unsynced", s)
+	}
+}
+
+func TestCopiesOfALostSegmentAreNotCreditedToTheNext(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	a.put("synced", random(10))
+	a.put("synced too", random(10))
+	w.run(time.Second)
+	w.isolate(n[1])
+	newest := a.journal.active.num
+	a.restart(func() {
+		must.Get(0, a.cfg.Disk.Remove(fmt.Sprintf("%s/%08d.seg", store.IndexDir(a.cfg.Tenure), newest)))
+	})
+	w.run(time.Second)
+	a.put("alone", random(10))
+	w.settle()
+	a.store.Close() // killed before it saves the holders
+	a.open()
+	if s := a.Status(); s.Files != 1 || s.Unsynced != 1 || a.Settled(Synced) {
+		t.Errorf("%d of %d files are unsynced, though no peer has the one file", s.Unsynced, s.Files)
 	}
 }
 

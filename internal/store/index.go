@@ -56,6 +56,14 @@ func (x *Index) Read(loc Loc) ([]byte, error) {
 	return r.Payload, err
 }
 
+// SkipPast keeps new segments from taking num or any number below it. Open knows
+// only of the numbers whose files are still there.
+func (x *Index) SkipPast(num uint32) {
+	x.series.mu.Lock()
+	defer x.series.mu.Unlock()
+	x.series.last = max(x.series.last, num)
+}
+
 // Start begins the segment that Append writes to, and returns its number.
 func (x *Index) Start() (uint32, error) {
 	x.tail.mu.Lock()
