@@ -19,8 +19,9 @@ const (
 	MaxChunk = maxData + overhead
 )
 
-// ErrMalformed means that content is not what its Ref says. Stores check
-// hashes, so this is its author's fault, and fetching it again will not help.
+// ErrMalformed means that content is not what its Ref says. Stores report
+// damage themselves, so this is its author's fault, and fetching it again will
+// not help.
 var ErrMalformed = errors.New("malformed content")
 
 var errTooDeep = fmt.Errorf("%w: its tree is too deep", ErrMalformed)
@@ -29,7 +30,8 @@ var errTooDeep = fmt.Errorf("%w: its tree is too deep", ErrMalformed)
 type Store interface {
 	// Put stores a copy of sealed.
 	Put(id ChunkID, sealed []byte) error
-	// Get appends the chunk to buf[:0], having checked it against id.
+	// Get appends the chunk to buf[:0]. It fails if the bytes are not those
+	// that were put under id.
 	Get(id ChunkID, buf []byte) ([]byte, error)
 }
 

@@ -65,15 +65,18 @@ func (d *Device) Invite(phrase string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	var code invite.Code
 	n := d.net.Load()
 	switch {
 	case n == nil:
-		return "", errOffline
+		err = errOffline
 	case len(log.Members()) >= circle.MaxMembers:
-		return "", circle.ErrFull
+		err = circle.ErrFull
+	default:
+		code, err = n.desk.Open(owner) // which takes over the key
 	}
-	code, err := n.desk.Open(owner)
 	if err != nil {
+		clear(owner)
 		return "", err
 	}
 	code.Addrs = n.mesh.Addrs()
@@ -130,8 +133,7 @@ func (d *Device) ForgotPhrase(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	draft.Time = d.home.Now().Unix()
-	if err := draft.Sign(next, member); err != nil {
+	if err := d.sign(draft, next, member); err != nil {
 		return "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
@@ -149,10 +151,15 @@ func newOwner(rand io.Reader) (phrase string, key ed25519.PrivateKey, err error)
 	return phrase, key, err
 }
 
+// sign dates a draft and signs it.
+func (d *Device) sign(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
+	draft.Time = d.home.Now().Unix()
+	return draft.Sign(keys...)
+}
+
 // record signs a draft, and returns once this device has seen it.
 func (d *Device) record(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
-	draft.Time = d.home.Now().Unix()
-	if err := draft.Sign(keys...); err != nil {
+	if err := d.sign(draft, keys...); err != nil {
 		return err
 	}
 	return d.replica.Merge([][]byte{draft.Marshal()})

@@ -15,7 +15,7 @@
 //	fetch.go    get any chunks that did not come along, by way of request.go
 //	commit.go   fsync, then tell every peer
 //	want.go     the author hears that the peer has it
-//	receipt.go  two members have said so: synced
+//	receipt.go  two members have said so: synced (barrier.go, for a whole folder)
 //
 // An eviction goes:
 //
@@ -33,6 +33,6 @@
 // What is kept is in catalog.go (versions, in memory), journal.go and wraps.go
 // (their envelopes, on disk) and logfile.go (the log).
 //
-// One mutex guards all state. It is never held over an fsync, nor while the
-// bodies of files are hashed or copied.
+// One mutex guards the state. Once Open has returned it is never held over an
+// fsync, nor while the bodies of files are hashed or copied.
 package replica

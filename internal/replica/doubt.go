@@ -82,3 +82,10 @@ func (r *Replica) Doubt(v *folder.Version, name string) error {
 func (r *Replica) coming(test func(*entry) bool) bool {
 	return slices.ContainsFunc(r.fetcher.fetches, func(t *fetch) bool { return !t.done && t.sources != 0 && test(t.entry) })
 }
+
+// supersedes reports whether a version at place, with that Replaces, directly
+// replaces the one at old.
+func supersedes(place folder.Place, replaces []folder.Place, old folder.Place) bool {
+	return place.Line == old.Line && place.N > old.N ||
+		slices.ContainsFunc(replaces, func(p folder.Place) bool { return p.Line == old.Line && p.N >= old.N })
+}

@@ -8,7 +8,6 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	lookAhead = 64
 	// maxSteps bounds the chunks that one hold of the lock walks past.
 	maxSteps = 4096
-	// listCost is the assumed size of a list of chunks.
-	listCost = 8 << 10
 )
 
 // fetch is a version whose envelope is stored and whose content is not whole.
@@ -51,7 +48,7 @@ func (r *Replica) startFetch(e *entry, sources mask) {
 	t := &fetch{entry: e, stack: []content.Ref{e.Content}, sources: sources & r.peers.flowing(), hopeless: e.Kind == folder.Stub}
 	if r.advance(t); !t.done {
 		x.fetches, x.byEntry[e] = append(x.fetches, t), t
-		x.noteReplacement(r)
+		r.sweepSoon()
 	}
 }
 
@@ -67,7 +64,7 @@ func (r *Replica) endFetch(t *fetch) {
 	t.done, t.stack, t.missing, t.opened = true, nil, nil, nil
 	if r.fetcher.byEntry[t.entry] == t {
 		delete(r.fetcher.byEntry, t.entry)
-		r.fetcher.noteReplacement(r)
+		r.sweepSoon()
 	}
 }
 
@@ -85,7 +82,7 @@ func (r *Replica) advance(t *fetch) {
 	had := len(t.missing)
 	for steps := 0; len(t.stack) > 0 && len(t.missing) < lookAhead; steps++ {
 		if steps == maxSteps {
-			r.fetcher.noteReplacement(r) // the sweep carries on
+			r.sweepSoon() // which carries on from here
 			break
 		}
 		ref := t.stack[len(t.stack)-1]
@@ -129,45 +126,10 @@ func (r *Replica) step(t *fetch, ref content.Ref) {
 	}
 }
 
-func (r *Replica) requestChunks(frame []byte, f *flow, small bool) []byte {
-	x := &r.fetcher
-	for _, t := range x.fetches {
-		if !f.hasRoom() {
-			break
-		}
-		if t.sources&f.slot == 0 || t.hopeless || small != (t.entry.Content.Size <= smallFile) {
-			continue
-		}
-		for len(t.missing) > 0 && f.hasRoom() {
-			ref := pop(&t.missing)
-			if q := x.asked[ref.ID]; q != nil && q.ref == ref {
-				q.fetches = append(q.fetches, t)
-				t.inFlight++
-			} else if _, here := r.store.Chunks.Has(ref.ID); here && ref.Level == 0 {
-				t.stack = append(t.stack, ref)
-			} else {
-				q = &request{ref: ref, fetches: []*fetch{t}, cost: listCost}
-				if ref.Level == 0 {
-					q.cost = int(min(ref.Size, content.MaxChunk))
-				}
-				x.asked[ref.ID] = q
-				t.inFlight++
-				frame = r.request(frame, f, q)
-			}
-			if len(t.missing) == 0 {
-				if r.advance(t); t.done {
-					r.signal(Progress)
-				}
-			}
-		}
-	}
-	return frame
-}
-
-// noteReplacement has the fetches looked over soon. The more there are, the
+// sweepSoon has the fetches looked over soon. The more there are, the
 // later, or a large refill would do little else.
-func (x *fetcher) noteReplacement(r *Replica) {
-	if len(x.fetches) > 0 && x.sweepAt.IsZero() {
+func (r *Replica) sweepSoon() {
+	if x := &r.fetcher; len(x.fetches) > 0 && x.sweepAt.IsZero() {
 		x.sweepAt = r.cfg.Now().Add(time.Duration(len(x.fetches)/2000) * time.Millisecond)
 		r.wakeAt(x.sweepAt)
 	}
@@ -200,43 +162,4 @@ func (r *Replica) sweepFetches() {
 		x.fetches = nil
 	}
 	r.signal(Progress)
-}
-
-// incoming returns the versions that are on their way here.
-func (r *Replica) incoming() (keys []protocol.Key) {
-	for key := range r.fetcher.wants {
-		keys = append(keys, key)
-	}
-	for _, t := range r.fetcher.fetches {
-		keys = append(keys, t.entry.key())
-	}
-	for _, h := range r.order.held {
-		keys = append(keys, h.entry.key())
-	}
-	for _, q := range r.queues {
-		for _, e := range q.entries {
-			keys = append(keys, e.key())
-		}
-	}
-	return keys
-}
-
-// arrived crosses off the versions that are durable and shown, or that no
-// online peer can supply. It reports whether none is left.
-func (r *Replica) arrived(keys *[]protocol.Key) bool {
-	for len(*keys) > 0 && !r.onItsWay((*keys)[0]) {
-		pop(keys)
-	}
-	return len(*keys) == 0
-}
-
-func (r *Replica) onItsWay(key protocol.Key) bool {
-	e := r.catalog.entries[key]
-	if r.fetcher.wants[key] != nil || e == nil {
-		return r.fetcher.wants[key] != nil
-	}
-	if t := r.fetcher.byEntry[e]; t != nil {
-		return t.sources != 0 && !t.hopeless
-	}
-	return e.whole && e.loc.File != 0 && (!e.shown || !e.durable)
 }

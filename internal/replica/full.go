@@ -3,7 +3,7 @@ package replica
 func (r *Replica) noteFull() {
 	if r.store.Reserve.MarkShort(); !r.upkeep.full {
 		r.upkeep.full = true
-		r.fetcher.noteReplacement(r)
+		r.sweepSoon()
 		r.cfg.Wake(Upkeep)
 		r.signal(Membership)
 	}

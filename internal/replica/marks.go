@@ -44,13 +44,6 @@ func parseMarks(marks []mark, payload []byte) []mark {
 	return marks
 }
 
-// supersedes reports whether a version at place, with that Replaces, directly
-// replaces the one at old.
-func supersedes(place folder.Place, replaces []folder.Place, old folder.Place) bool {
-	return place.Line == old.Line && place.N > old.N ||
-		slices.ContainsFunc(replaces, func(p folder.Place) bool { return p.Line == old.Line && p.N >= old.N })
-}
-
 // applyMarks notes when the segment's own entries were shown, and returns the
 // other marks. Marks nearly always stand in their entries' order.
 func (s *segment) applyMarks(marks []mark) []mark {

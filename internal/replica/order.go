@@ -103,7 +103,7 @@ func (r *Replica) show(e *entry) {
 				r.noteHistory(prior)
 			}
 		}
-		r.fetcher.noteReplacement(r)
+		r.sweepSoon()
 	}
 	if r.catalog.essential(e) {
 		r.catalog.recount(e)

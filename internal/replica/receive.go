@@ -80,9 +80,6 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame) error {
 }
 
 func (r *Replica) putChunks(l lane.Lane, chunks [][]byte) (err error) {
-	if len(chunks) == 0 {
-		return nil
-	}
 	b, size := r.store.Chunks.Batch(l, nil), 0
 	for i := 0; i < len(chunks) && err == nil; i++ {
 		err, size = b.Add(content.HashChunk(chunks[i]), chunks[i]), size+len(chunks[i])

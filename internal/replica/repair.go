@@ -112,9 +112,8 @@ func (r *Replica) checkSegment(s *segment) (int, error) {
 	var verifier envelope.Verifier
 	var bad []int
 	for i, loc := range locs {
-		record, _ := store.ParseRecord(data[min(int(loc.Off), len(data)):])
 		var found entry
-		o, err := openEnvelope(r.cfg.Circle, record.Payload, s.opener, &found)
+		o, err := openEnvelope(r.cfg.Circle, store.RecordAt(data, loc.Off).Payload, s.opener, &found)
 		if err != nil || found.ID != entries[i].ID || verifier.Verify(o.envelope, &found.Header) != nil {
 			bad = append(bad, i)
 		}

@@ -14,6 +14,8 @@ const (
 	// maxRequests their number.
 	window      = 8 << 20
 	maxRequests = 8192
+	// listCost is the assumed size of a list of chunks.
+	listCost = 8 << 10
 	// A peer that has answered nothing for stallTime loses its requests to the
 	// others.
 	stallTime = 1500 * time.Millisecond
@@ -61,6 +63,42 @@ func (r *Replica) appendRequests(frame []byte, f *flow) []byte {
 	}
 	if !full {
 		frame = r.requestChunks(frame, f, false)
+	}
+	return frame
+}
+
+// requestChunks asks for what the fetches of small files lack, or of large ones.
+func (r *Replica) requestChunks(frame []byte, f *flow, small bool) []byte {
+	x := &r.fetcher
+	for _, t := range x.fetches {
+		if !f.hasRoom() {
+			break
+		}
+		if t.sources&f.slot == 0 || t.hopeless || small != (t.entry.Content.Size <= smallFile) {
+			continue
+		}
+		for len(t.missing) > 0 && f.hasRoom() {
+			ref := pop(&t.missing)
+			if q := x.asked[ref.ID]; q != nil && q.ref == ref {
+				q.fetches = append(q.fetches, t)
+				t.inFlight++
+			} else if _, here := r.store.Chunks.Has(ref.ID); here && ref.Level == 0 {
+				t.stack = append(t.stack, ref)
+			} else {
+				q = &request{ref: ref, fetches: []*fetch{t}, cost: listCost}
+				if ref.Level == 0 {
+					q.cost = int(min(ref.Size, content.MaxChunk))
+				}
+				x.asked[ref.ID] = q
+				t.inFlight++
+				frame = r.request(frame, f, q)
+			}
+			if len(t.missing) == 0 {
+				if r.advance(t); t.done {
+					r.signal(Progress)
+				}
+			}
+		}
 	}
 	return frame
 }
@@ -119,7 +157,7 @@ func (r *Replica) handBack(q *request, failed mask, touched []*fetch) []*fetch {
 		t.inFlight--
 		if t.stack = append(t.stack, q.ref); !here {
 			if t.sources &^= failed; t.sources == 0 {
-				r.fetcher.noteReplacement(r) // if it is replaced, only its header is left to pass on
+				r.sweepSoon() // if it is replaced, only its header is left to pass on
 			}
 		}
 		if n := len(touched); n == 0 || touched[n-1] != t {

@@ -37,6 +37,10 @@ type move struct {
 	off, len uint32 // in the new segment; zero if the record was damaged
 }
 
+func (r *Replica) staleEnvelopes() int {
+	return r.journal.staleEnvelopes(r.log.Epoch()) + len(r.upkeep.attic)
+}
+
 // rewrapped reports whether the home holds no wrap of another epoch.
 func (r *Replica) rewrapped() bool {
 	return r.staleEnvelopes() == 0
@@ -164,8 +168,7 @@ func (r *Replica) writeSegment(w *rewrite, old map[uint32][]byte) (s *segment, s
 		for w.inputs[input].num != m.from.File {
 			input++
 		}
-		data := old[m.from.File]
-		record, _ := store.ParseRecord(data[min(int(m.from.Off), len(data)):])
+		record := store.RecordAt(old[m.from.File], m.from.Off)
 		o, err := w.inputs[input].open(m.entry, m.stub, record.Payload)
 		if errors.Is(err, store.ErrDamaged) {
 			continue

@@ -47,7 +47,6 @@ type Session struct {
 	unconfirmed unconfirmed
 
 	helloDue, refuse bool
-	said             circle.Epoch    // in our last hello
 	theirs           *protocol.Hello // their last, without its records
 	// told is the pair of epochs, ours and theirs, that records were sent for.
 	told [2]circle.Epoch
@@ -156,7 +155,6 @@ func (s *Session) hello() *protocol.Hello {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Filled, h.Rewrapped = s.cleared, r.catchUp.filled, r.rewrapped()
 	}
-	s.said = h.Epoch
 	if s.theirs == nil && !h.Refused {
 		return h
 	}

@@ -44,7 +44,7 @@ type PeerStatus struct {
 	Rewrapped bool
 }
 
-// Status is cheap, however large the folder.
+// Status costs in step with what is unsynced or on its way, not with the folder.
 func (r *Replica) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -85,10 +85,6 @@ func (r *Replica) Status() Status {
 		s.Peers = append(s.Peers, peer)
 	}
 	return s
-}
-
-func (r *Replica) staleEnvelopes() int {
-	return r.journal.staleEnvelopes(r.log.Epoch()) + len(r.upkeep.attic)
 }
 
 // Holders returns the members with a durable copy of v. Call it inside View.

@@ -30,7 +30,7 @@ type fetcher struct {
 	fetches []*fetch // oldest first
 	byEntry map[*entry]*fetch
 	asked   map[content.ChunkID]*request
-	// sweepAt is set when a version still being fetched may have been replaced.
+	// sweepAt is when the fetches are next looked over, or zero: see sweepSoon.
 	sweepAt time.Time
 	// grown is set from when there are manyWants until there are none.
 	grown bool
@@ -145,7 +145,7 @@ func (r *Replica) dropSource(f *flow) {
 		t.sources &^= f.slot
 	}
 	r.handBackAll(f)
-	r.fetcher.noteReplacement(r)
+	r.sweepSoon()
 }
 
 func (r *Replica) tickFetcher() {

@@ -26,7 +26,8 @@ type conn struct {
 	// garbled is set once a frame is lost or out of place. TCP would not let
 	// that happen, but a replica must do nothing worse than hang up.
 	garbled bool
-	// tampered outlasts the theft, as frames do.
+	// tampered is set once a thief has rewritten a frame in either direction. It
+	// outlasts the theft, as frames do.
 	tampered bool
 }
 

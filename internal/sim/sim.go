@@ -9,7 +9,7 @@
 //	network.go, dial.go, hub.go     links, dialling and a hub
 //	script.go                       what happens, with saves.go, members.go,
 //	                                faults.go, loss.go, thief.go and epilogue.go
-//	watch.go, acks.go, loss.go      the checks during the run
+//	watch.go, acks.go, answers.go   the checks during the run
 //	ledger.go, final.go             the checks at its end
 package sim
 

@@ -2,6 +2,7 @@
 //
 //	store/chunks/N.pack        chunks, appended; N.idx lists a finished pack
 //	store/index-TENURE/N.seg   a wrap table, then envelopes, appended
+//	store/format-1             empty; its name is the format
 //	store/reserve              space held back for a full disk
 //	store/closed               left by a run that committed everything
 //

@@ -20,7 +20,8 @@ const maxIdle = 4
 // Loc is where a record lies. The zero Loc is nowhere.
 type Loc struct{ File, Off, Len uint32 }
 
-// A series is a directory of numbered, append-only files. Numbers only rise.
+// A series is a directory of numbered, append-only files. A new file's
+// number is above that of every file there.
 type series struct {
 	fs          disk.FS
 	dir, suffix string
@@ -82,6 +83,13 @@ func (s *series) sorted() []*file {
 	}
 	slices.SortFunc(files, func(a, b *file) int { return int(a.num) - int(b.num) })
 	return files
+}
+
+func (s *series) numbers() (nums []uint32) {
+	for _, f := range s.sorted() {
+		nums = append(nums, f.num)
+	}
+	return nums
 }
 
 // create starts a file, which the caller releases.

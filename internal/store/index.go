@@ -37,13 +37,7 @@ func (x *Index) open(dir string) error {
 }
 
 // Segments returns the numbers of the segments, oldest first.
-func (x *Index) Segments() []uint32 {
-	var nums []uint32
-	for _, f := range x.series.sorted() {
-		nums = append(nums, f.num)
-	}
-	return nums
-}
+func (x *Index) Segments() []uint32 { return x.series.numbers() }
 
 // ReadSegment returns the bytes of a segment, reusing buf.
 func (x *Index) ReadSegment(num uint32, buf []byte) ([]byte, error) {

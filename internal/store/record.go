@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"iter"
 )
 
 // A record is: marker, CRC-32C of the rest, payload length, kind, payload.
@@ -60,8 +61,18 @@ func ParseRecord(b []byte) (Record, bool) {
 	return Record{Kind: Kind(b[headerSize-1]), Payload: b[headerSize:end:end], Len: uint32(end)}, true
 }
 
+// RecordAt returns the record at an offset of a file, or the zero Record if no
+// intact one starts there.
+func RecordAt(data []byte, off uint32) Record {
+	r, ok := ParseRecord(data[min(int(off), len(data)):])
+	if ok {
+		r.Off = off
+	}
+	return r
+}
+
 // Records yields the intact records of a file, skipping whatever lies between.
-func Records(data []byte) func(yield func(Record) bool) {
+func Records(data []byte) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
 		for off := 0; off < len(data); {
 			if r, ok := ParseRecord(data[off:]); ok {

@@ -56,12 +56,9 @@ func (r rename) apply(names map[string]*inode) {
 	}
 }
 
-// New returns a disk that has only the given directories.
-func New(rng *rand.Rand, dirs ...string) *Disk {
+// New returns an empty disk.
+func New(rng *rand.Rand) *Disk {
 	d := &Disk{rng: rng, names: map[string]*inode{".": {dir: true}}}
-	for _, dir := range dirs {
-		d.names[dir] = &inode{dir: true}
-	}
 	d.durable = maps.Clone(d.names)
 	return d
 }

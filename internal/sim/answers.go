@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/must"
+	"lockbox/internal/replica"
+)
+
+// takeStock finds the synced saves that no loss can excuse a device for denying.
+// The anchor has each of them, and cannot lose it. Either every device has it
+// too, so that there is nobody staler to refill from, or the device's own index
+// names it.
+func (w *world) takeStock() {
+	l := &w.ledger
+	has := map[*device][]*save{}
+	for _, d := range w.devices {
+		if d.cutBack || d.proc != nil && d.proc.held&claimStore != 0 {
+			continue // a commit that fails takes back even what it has synced
+		}
+		r, err := replica.Open(w.config(d, d.disk.Synced().Mount()))
+		if err != nil {
+			w.fail(Durable, "%v would not start after a power cut: %v", d, err)
+			return
+		}
+		_ = r.View(func(t *folder.Tree) { // a device that is no member has nothing
+			has[d] = slices.DeleteFunc(slices.Clone(l.saves), func(s *save) bool { return s.holders == nil || !shows(t, s) })
+		})
+	}
+	for _, s := range has[w.anchor] {
+		everywhere := true
+		for _, d := range w.devices {
+			if !slices.Contains(has[d], s) {
+				everywhere = false
+				continue
+			}
+			if !slices.Contains(d.indexed, s) {
+				d.indexed = append(d.indexed, s)
+			}
+			if d.proc != nil {
+				d.proc.shown[s] = true // or held back for a moment, to keep its author's order
+			}
+		}
+		if everywhere && !slices.Contains(l.everywhere, s) {
+			l.everywhere = append(l.everywhere, s)
+		}
+	}
+}
+
+// shows reports whether a save, or something that replaced it, is in the folder.
+func shows(t *folder.Tree, s *save) bool {
+	return t.Replaced(s.last.Place) || head(t, s.last.ID) != nil
+}
+
+func head(t *folder.Tree, id folder.VersionID) *folder.Version {
+	for v := range t.Heads() {
+		if v.ID == id {
+			return v
+		}
+	}
+	return nil
+}
+
+// checkAnswers asks, as a client would, for each save that the device must not
+// deny. It may make the client wait, or say that it is in doubt. It may not list
+// the folder without the save, or serve what the save replaced.
+func (p *process) checkAnswers() {
+	owed := p.indexed
+	if !p.w.ledger.theft { // a thief's device can pose as filled
+		owed = slices.Concat(owed, p.w.ledger.everywhere)
+	}
+	if owed = slices.DeleteFunc(slices.Clone(owed), func(s *save) bool { return p.shown[s] }); len(owed) == 0 || p.stolen != nil || !p.answering() {
+		return
+	}
+	r := p.replica
+	must.Get(0, r.View(func(t *folder.Tree) {
+		for _, s := range owed {
+			if p.shown[s] = shows(t, s); p.shown[s] {
+				continue
+			}
+			if p.w.counts["answer withheld"]++; r.Doubt(nil, "") == nil || r.Doubt(nil, path.Base(s.path)) == nil {
+				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
+			}
+			for _, old := range s.replaces {
+				if v := head(t, old.ID); v != nil && r.Doubt(v, "") == nil {
+					p.w.fail(Honest, "%v serves %.6s, though %v replaced it and was synced", p.device, old.ID, s)
+				}
+			}
+		}
+	}))
+}
+
+// answering reports whether a client would be answered without waiting.
+func (p *process) answering() bool {
+	impatient, cancel := context.WithCancel(context.Background())
+	cancel()
+	return p.replica.Ready(impatient) == nil
+}
+
+// checkFirstReads reads every file that a run serves, as soon as it answers. Lost
+// data must not pass for damage, whenever the device is restarted.
+func (p *process) checkFirstReads() {
+	if p.hasRead || p.lostAt == 0 || p.rotten || !p.answering() {
+		return
+	}
+	p.hasRead = true
+	var served []folder.Entry
+	must.Get(0, p.replica.View(func(t *folder.Tree) {
+		served = slices.DeleteFunc(files(list(t, "")), func(e folder.Entry) bool { return p.replica.Doubt(e.Version, "") != nil })
+	}))
+	for _, e := range served {
+		if err := p.w.checkContent(p.replica.Lease(lane.Urgent), e.Content); err != nil {
+			p.w.fail(Honest, "%v reading %s after a loss: %v", p.device, e.Path, err)
+		}
+	}
+}
