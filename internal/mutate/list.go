@@ -53,7 +53,7 @@ func All() []Mutation {
 					r.mu.Lock()
 				}`}}},
 		{"forget-what-was-replaced", sim.Same, "drops the record of a replacement along with old history", []Edit{
-			{"replica/catalog.go", "if len(e.Replaces) == 0 {", "if true {"}}},
+			{"replica/thinning.go", "if len(e.Replaces) == 0 {", "if true {"}}},
 
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
 			{"replica/witness.go", " || !h.Filled", ""}}},

@@ -26,13 +26,13 @@ type entry struct {
 	// next is a version that replaced it. A save is as safe as its successor.
 	next    *entry
 	shownAt uint32 // Unix seconds; until it is shown, when it came
+	commits uint16 // that it waits for; a repair adds one, perhaps on another lane
 
 	whole bool // all its content is on this disk
 	shown bool
 	// durable means that this device vouches for it: a commit has followed its
 	// becoming whole, or its being replaced.
 	durable bool
-	queued  bool // for that commit
 	thin    bool // listed in catalog.thin
 	pushed  bool // sent unasked by its author
 	inOrder bool // never sent ahead of what a peer lacks
@@ -97,6 +97,9 @@ type catalog struct {
 
 func (c *catalog) of(v *folder.Version) *entry { return c.entries[protocol.KeyOf(v.ID)] }
 
+// holds reports whether e has not been dropped.
+func (c *catalog) holds(e *entry) bool { return c.entries[e.key()] == e }
+
 func (c *catalog) add(e *entry) {
 	c.entries[e.key()] = e
 	c.tree.Add(&e.Version)
@@ -129,7 +132,7 @@ func (c *catalog) recount(e *entry) {
 // thinEntries returns the versions that still need another copy.
 func (c *catalog) thinEntries() []*entry {
 	c.thin = slices.DeleteFunc(c.thin, func(e *entry) bool {
-		e.thin = e.isThin() && c.entries[e.key()] == e
+		e.thin = e.isThin() && c.holds(e)
 		return !e.thin
 	})
 	if c.thinKept = len(c.thin); c.thinKept == 0 {
@@ -164,44 +167,4 @@ func (c *catalog) withHistory(entries []*entry, skip func(*entry) bool) []*entry
 		}
 	}
 	return entries
-}
-
-// forget drops the content and name of a replaced version.
-func (r *Replica) forget(e *entry) {
-	r.upkeep.garbage += e.Content.Size
-	r.catalog.tree.Forget(&e.Version)
-	e.whole = false
-	if len(e.Replaces) == 0 {
-		r.drop(e)
-	} else {
-		r.journal.shrink(e)
-	}
-}
-
-// drop gives up the header too.
-func (r *Replica) drop(e *entry) {
-	delete(r.catalog.entries, e.key())
-	r.catalog.dropped++
-	r.journal.discard(e)
-	if e.next != nil {
-		e.holders = 0 // evictions no longer reach it, so a receipt must ask its successor
-	}
-}
-
-// skipDropped points each entry past the successors that have been dropped, or
-// one old version in history would keep all the later ones in memory.
-func (c *catalog) skipDropped() {
-	if c.dropped < len(c.entries) {
-		return
-	}
-	c.dropped = 0
-	for _, e := range c.entries {
-		end := e.next
-		for end != nil && end.next != nil && c.entries[end.key()] != end {
-			end = end.next
-		}
-		for e.next != end {
-			e.next, e = end, e.next
-		}
-	}
 }

@@ -20,12 +20,10 @@ type answer struct {
 // queueCommit vouches for e after the next commit. e is whole or replaced, and
 // its envelope has been appended.
 func (r *Replica) queueCommit(l lane.Lane, e *entry) {
-	if !e.queued {
-		e.queued = true
-		r.queues[l].entries = append(r.queues[l].entries, e)
-		if l == lane.Bulk || !r.burst.muted {
-			r.cfg.Wake(commitJob(l))
-		}
+	e.commits++
+	r.queues[l].entries = append(r.queues[l].entries, e)
+	if l == lane.Bulk || !r.burst.muted {
+		r.cfg.Wake(commitJob(l))
 	}
 }
 
@@ -35,9 +33,6 @@ func (r *Replica) commit(l lane.Lane) {
 	r.mu.Lock()
 	group := r.queues[l]
 	r.queues[l] = commitQueue{}
-	for _, e := range group.entries {
-		e.queued = false
-	}
 	r.mu.Unlock()
 	if l == lane.Urgent && len(group.entries) == 0 {
 		return
@@ -53,7 +48,7 @@ func (r *Replica) commit(l lane.Lane) {
 	var marks []mark
 	for _, e := range group.entries {
 		// Damage may have been found meanwhile, and even been repaired.
-		if e.durable || e.queued || e.loc.File == 0 || !e.whole && !r.catalog.replaced(e) {
+		if e.commits--; e.durable || e.commits > 0 || e.loc.File == 0 || !e.whole && !r.catalog.replaced(e) {
 			continue
 		}
 		e.durable = true

@@ -96,3 +96,25 @@ func TestSaveCutShortByACrashLeavesThePreviousVersion(t *testing.T) {
 	w.run(time.Second)
 	n[0].wantFile("file", []byte("old"))
 }
+
+func TestRepairedVersionWaitsForTheCommitOfItsRepair(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	a.stalled = true // as behind a slow fsync
+	data := random(1000)
+	receipt := a.put("file", data)
+	w.run(time.Second)
+	a.flip("chunks/*.pack", must.Get(a.appendChunk(nil, receipt.Versions[0].Content.ID)))
+	if _, err := a.read("file"); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("a read gave %v", err)
+	}
+	must.Get(0, a.findDamage())
+	w.settle()
+	w.connectAll()
+	a.wantFile("file", data)
+
+	a.Do(CommitUrgent)
+	a.wantLevel(receipt, Saved, false)
+	a.Do(CommitBulk)
+	a.wantLevel(receipt, Synced, true)
+}

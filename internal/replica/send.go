@@ -146,7 +146,7 @@ func (f *flow) gatherUrgent(frame []byte, ship *shipment) []byte {
 			if o.entry.durable {
 				frame = protocol.AppendHave(frame, o.entry.have(false))
 			}
-		case o.entry.holders&f.slot == 0 && r.catalog.entries[o.entry.key()] == o.entry:
+		case o.entry.holders&f.slot == 0 && r.catalog.holds(o.entry):
 			ship.addVersion(&r.catalog, o.entry)
 			if f.probe == nil || r.catalog.entries[f.probe.key()] == nil {
 				f.probe, f.probedAt = o.entry, r.cfg.Now()

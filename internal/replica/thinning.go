@@ -69,3 +69,43 @@ func (r *Replica) standsIn(e *entry) bool {
 	}
 	return !r.catalog.replaced(e)
 }
+
+// forget drops the content and name of a replaced version.
+func (r *Replica) forget(e *entry) {
+	r.upkeep.garbage += e.Content.Size
+	r.catalog.tree.Forget(&e.Version)
+	e.whole = false
+	if len(e.Replaces) == 0 {
+		r.drop(e)
+	} else {
+		r.journal.shrink(e)
+	}
+}
+
+// drop gives up the header too.
+func (r *Replica) drop(e *entry) {
+	delete(r.catalog.entries, e.key())
+	r.catalog.dropped++
+	r.journal.discard(e)
+	if e.next != nil {
+		e.holders = 0 // evictions no longer reach it, so a receipt must ask its successor
+	}
+}
+
+// skipDropped points each entry past the successors that have been dropped, or
+// one old version in history would keep all the later ones in memory.
+func (c *catalog) skipDropped() {
+	if c.dropped < len(c.entries) {
+		return
+	}
+	c.dropped = 0
+	for _, e := range c.entries {
+		end := e.next
+		for end != nil && end.next != nil && !c.holds(end) {
+			end = end.next
+		}
+		for e.next != end {
+			e.next, e = end, e.next
+		}
+	}
+}

@@ -77,7 +77,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 }
 
 func (r *Replica) repairing(v *verification, online mask, deadline time.Time) bool {
-	if !slices.ContainsFunc(v.found, func(e *entry) bool { return !e.durable && r.catalog.entries[e.key()] == e }) {
+	if !slices.ContainsFunc(v.found, func(e *entry) bool { return !e.durable && r.catalog.holds(e) }) {
 		return false
 	}
 	for f := range r.peers.flows() {
