@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -77,6 +78,37 @@ func TestOneHubOfThreeEvictsButDoesNotAccept(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// impatient is a caller that gives up once the ledger has an entry.
+type impatient struct {
+	context.Context
+	cancel context.CancelFunc
+	ledger string
+}
+
+func (c impatient) Done() <-chan struct{} {
+	if entries, _ := os.ReadDir(c.ledger); len(entries) > 0 {
+		c.cancel()
+	}
+	return c.Context.Done()
+}
+
+func TestASignedEvictionIsSentThoughItsCallerHasGone(t *testing.T) {
+	for range 16 { // Which of two ready channels a select takes is random.
+		t.Run("", func(t *testing.T) {
+			hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+				d := o.Circle("ann", "desk", "lost")
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				e, err := o.Admin.Evict(impatient{ctx, cancel, filepath.Join(o.Home, "ledger")}, "ann", "lost")
+				o.Check(err)
+				if o.Pass(time.Minute); e.State != admin.Pending || d[0].Log().Live(d[1].ID) {
+					t.Fatalf("the eviction was %s, and the member has %d records", e.State, d[0].Log().Len())
+				}
+			})
+		})
+	}
 }
 
 func TestNamesNeverPickTheWrongDevice(t *testing.T) {

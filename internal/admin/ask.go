@@ -18,6 +18,9 @@ const (
 	hubWait = 3 * time.Second
 	// stragglerWait is how long a call that has enough answers waits for more.
 	stragglerWait = 150 * time.Millisecond
+	// secondWait is how long a call that has one answer waits for another. A hub
+	// whose disk is stuck keeps up its heartbeat, and gets as long as a silent one.
+	secondWait = wire.Silence
 )
 
 // A need says which hubs' answers a call waits for.
@@ -87,10 +90,13 @@ func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exc
 			continue
 		}
 		replies = append(replies, r)
-		if n == anyHub || n == acceptors && len(replies) == quorum {
+		switch {
+		case n == anyHub || n == acceptors && len(replies) == quorum:
 			cancel()
-		} else if len(replies) == quorum {
+		case len(replies) == quorum:
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
+		case len(replies) == 1:
+			defer time.AfterFunc(secondWait, cancel).Stop()
 		}
 	}
 	return replies, failures

@@ -44,14 +44,18 @@ func (l *hubLink) set(caller *wire.Caller, err error) {
 	l.caller, l.err = caller, err
 }
 
+// get waits for the first attempt. It returns a connection that is up even if
+// ctx has ended, so that a record which is signed is also sent.
 func (l *hubLink) get(ctx context.Context) (*wire.Caller, error) {
 	select {
 	case <-l.tried:
 	case <-ctx.Done():
-		return nil, fmt.Errorf("hub %s: %w", l.hub.Addr, ctx.Err())
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.caller == nil && l.err == nil {
+		return nil, fmt.Errorf("hub %s: %w", l.hub.Addr, ctx.Err())
+	}
 	return l.caller, l.err
 }
 

@@ -107,8 +107,12 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 			}
 		}, circle.ID{}, m.Have), nil
 	case *wire.Check:
-		held := func(ref wire.Ref) bool { return d.store.dossier(ref.Circle).Log.Has(ref.Record) }
-		return &wire.Missing{Records: slices.DeleteFunc(m.Records, held)}, nil
+		held := func(ref wire.Ref) bool {
+			r := d.store.find(ref.Circle)
+			return r != nil && r.queued().Has(ref.Record)
+		}
+		missing := slices.DeleteFunc(m.Records, held)
+		return &wire.Missing{Records: missing}, d.store.wal.Wait(ctx)
 	case *wire.Search:
 		users := d.store.users.search(m.Text, min(int(m.Limit), maxSearch))
 		return &wire.Users{Users: users}, d.doubt(len(users) == 0)

@@ -220,7 +220,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		if round == 1 {
 			continue
 		}
-		if !p.ready.Load() {
+		if round == 2 || !p.ready.Load() {
 			p.change(func() { l.pulled, l.vouched = true, ready })
 		}
 		select {

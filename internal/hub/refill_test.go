@@ -1,6 +1,7 @@
 package hub_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -120,6 +121,23 @@ func TestALoneHubDoesNotPassForTheWholeFleet(t *testing.T) {
 	})
 }
 
+func TestHubsThatStartedApartListTheFleetOnceTheyMeet(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "kept", "stolen")
+		o.Cut("hub1", "hub2")
+		restart(o, o.Hubs...)
+		o.Pass(5 * time.Second)
+		if devices, err := o.Admin.Devices(t.Context(), ""); err == nil {
+			t.Errorf("apart, they listed the fleet as %v", devices)
+		}
+		o.Heal()
+		o.Pass(10 * time.Second)
+		if devices, err := o.Admin.Devices(t.Context(), ""); len(devices) != 2 {
+			t.Errorf("after the heal, the fleet is %v, %v", devices, err)
+		}
+	})
+}
+
 func TestTheLedgerAndTheDevicesRefillEmptiedHubs(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		bob := o.Circle("bob", "b1", "b2")
@@ -173,6 +191,47 @@ func TestAcceptedWaitsForTwoDisksButDevicesDoNot(t *testing.T) {
 		<-gate
 		if e := <-result; e.State != admin.Accepted {
 			t.Fatalf("got %+v", e)
+		}
+	})
+}
+
+func TestRefillWaitsForTheDisk(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		missedEviction(o)
+		gate, h := make(chan struct{}, 1), o.Hubs[0]
+		h.Stop()
+		h.Empty()
+		h.Disk = slowDisk{h.Disk, gate}
+		restart(o, h)
+		gate <- struct{}{}
+		a := o.Keep(admin.Open(o.Config(o.Home)))
+		result := make(chan error, 1)
+		go func() {
+			_, err := a.Refill(t.Context())
+			result <- err
+		}()
+		if o.Pass(5 * time.Second); len(result) > 0 {
+			t.Error("the refill ended while the disk was stuck")
+		}
+		<-gate
+		o.Check(<-result)
+	})
+}
+
+func TestAStuckDiskOnOneHubOfTwoLeavesAnEvictionPending(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		gate := make(chan struct{}, 1)
+		o.Hubs[1].Disk = slowDisk{o.Hubs[1].Disk, gate}
+		restart(o, o.Hubs[1])
+		d := o.Circle("ann", "a", "b")
+		gate <- struct{}{}
+		defer func() { <-gate }()
+		o.Circle("bob", "c") // The stuck disk now has something to write.
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		e, err := o.Admin.Evict(ctx, "ann", "b")
+		if o.Pass(0); err != nil || ctx.Err() != nil || e.State != admin.Pending || d[0].Log().Live(d[1].ID) {
+			t.Errorf("it is %q, with %v and %v, and a has %d records", e.State, err, ctx.Err(), d[0].Log().Len())
 		}
 	})
 }

@@ -34,6 +34,14 @@ type visitor struct {
 
 func (r *room) dossier() *dossier.Dossier { return r.current.Load() }
 
+// queued returns the log once all of it has been queued for the disk. A record
+// is in memory a moment before that.
+func (r *room) queued() *circle.Log {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.dossier().Log
+}
+
 // merge takes an update from a hub or an admin. Only the hub that is told first
 // passes it on, since each is connected to all the others.
 func (r *room) merge(u dossier.Update, passOn bool) error {

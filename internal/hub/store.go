@@ -218,8 +218,6 @@ func (s *store) tellDevices(list *org.HubList) {
 
 // holds reports whether a room has some records, and waits until they are durable.
 func (s *store) holds(ctx context.Context, r *room, records []circle.RecordID) bool {
-	r.mu.Lock() // A record is in memory a moment before it is queued for the disk.
-	log := r.dossier().Log
-	r.mu.Unlock()
+	log := r.queued()
 	return !slices.ContainsFunc(records, func(id circle.RecordID) bool { return !log.Has(id) }) && s.wal.Wait(ctx) == nil
 }
