@@ -96,7 +96,7 @@ func TestFreezeAFormat(t *testing.T) {
 	b.Run("mv", "tree", "moved")
 	w.Settle(devices...)
 	org.Admin.Run("admin", "evict", "user", "lost", "--yes", "--wait")
-	lost.Await("knows", func(s api.Status) bool { return s.State == "evicted" })
+	lost.Await("knows", evicted)
 	lost.Stop()
 	apart(w, a, b, func() { a.Save("both.txt", "from the desktop") }, func() { b.Save("both.txt", "from the server") })
 

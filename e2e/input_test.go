@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/disk"
-	"lockbox/internal/identity"
 	"lockbox/internal/link"
 	"lockbox/internal/proctest"
 )
@@ -79,8 +77,7 @@ func TestCorruptAndOversizedMessages(t *testing.T) {
 	w, a, b, c := trio(t)
 	a.Put("f", "1")
 	c.Stop()
-	keys, err := identity.Load(disk.Dir(c.Home), identity.KeysFile, secretOf(w))
-	must(t, err)
+	keys := keysOf(t, w, c)
 	var corrupt bytes.Buffer
 	for range 50 {
 		must(t, link.WriteFrame(&corrupt, bytes.Repeat([]byte{0xfe}, 300)))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"lockbox/internal/api"
 	_ "lockbox/internal/cli" // so that a change to the program reruns the tests
 	"lockbox/internal/device"
+	"lockbox/internal/disk"
 	"lockbox/internal/identity"
 	"lockbox/internal/proctest"
 )
@@ -144,6 +146,21 @@ func shell(t *testing.T, command ...string) {
 func copyDir(t *testing.T, from, to string) {
 	t.Helper()
 	shell(t, "cp", "-a", from, to)
+}
+
+// putBack replaces a directory with a copy that was made earlier.
+func putBack(t *testing.T, backup, dir string) {
+	t.Helper()
+	must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
+}
+
+func evicted(s api.Status) bool { return s.State == "evicted" }
+
+func keysOf(t *testing.T, w *proctest.World, n *node) *identity.Keys {
+	t.Helper()
+	keys, err := identity.Load(disk.Dir(n.Home), identity.KeysFile, secretOf(w))
+	must(t, err)
+	return keys
 }
 
 func secretOf(w *proctest.World) identity.Secret {

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"errors"
 	"os"
 	"regexp"
 	"slices"
@@ -16,8 +15,6 @@ import (
 )
 
 const year = 365 * 24 * time.Hour
-
-func evicted(s api.Status) bool { return s.State == "evicted" }
 
 func TestEvictionSurvivesAbsenceAndRestarts(t *testing.T) {
 	w, a, b, c := trio(t)
@@ -126,7 +123,7 @@ func TestRestoredBackupLosesNoEdit(t *testing.T) {
 	a.Put("f", "after the backup")
 	a.Stop()
 	b.Stop()
-	must(t, errors.Join(os.RemoveAll(a.Home), os.Rename(w.Path("backup"), a.Home)))
+	putBack(t, w.Path("backup"), a.Home)
 	a.Up()
 	a.Save("f", "after the restore")
 	b.Up()

@@ -5,9 +5,7 @@ package e2e
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -38,7 +36,11 @@ func TestStaleWriter(t *testing.T) {
 	// A lone save is pushed unasked, where an import is only offered.
 	locally(stale, "put", source+"/"+proctest.TreeFile(0), "notes/"+proctest.TreeFile(0))
 	locally(stale, "put", source, "notes")
-	for _, e := range stale.Envelopes("notes") {
+	notes := stale.Envelopes("notes")
+	if len(notes) != 300 {
+		t.Fatalf("the stale writer has %d notes", len(notes))
+	}
+	for _, e := range notes {
 		if !slices.Contains(e.Recipients, lost.ID) {
 			t.Fatalf("%s is not wrapped for the lost device, so the writer is not stale", e.Path)
 		}
@@ -229,12 +231,12 @@ func TestForkedCircle(t *testing.T) {
 	// Both the evicted device and a member come back offering only old records.
 	lost.Stop()
 	east.Stop()
-	must(t, errors.Join(os.RemoveAll(lost.Home), os.Rename(w.Path("lost-before"), lost.Home)))
-	must(t, errors.Join(os.RemoveAll(east.Home+"/identity"), os.Rename(w.Path("old-identity"), east.Home+"/identity")))
+	putBack(t, w.Path("lost-before"), lost.Home)
+	putBack(t, w.Path("old-identity"), east.Home+"/identity")
 	east.Up()
 	w.Settle(members...)
 	lost.Up()
-	lost.Await("knows it is evicted", func(s api.Status) bool { return s.State == "evicted" })
+	lost.Await("knows it is evicted", evicted)
 	check()
 }
 

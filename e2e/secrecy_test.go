@@ -14,7 +14,6 @@ import (
 	"lockbox/internal/disk"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
-	"lockbox/internal/identity"
 	"lockbox/internal/proctest"
 	"lockbox/internal/store"
 )
@@ -116,10 +115,7 @@ func TestEvictedKeysOpenNothingWrittenLater(t *testing.T) {
 	survivor.Stop()
 	lost.Stop()
 
-	lostKeys, err := identity.Load(disk.Dir(lost.Home), identity.KeysFile, secretOf(w))
-	must(t, err)
-	survivorKeys, err := identity.Load(disk.Dir(survivor.Home), identity.KeysFile, secretOf(w))
-	must(t, err)
+	lostKeys, survivorKeys := keysOf(t, w, lost), keysOf(t, w, survivor)
 	envelopes := append(storedEnvelopes(t, lost), storedEnvelopes(t, survivor)...)
 	s, err := store.Open(disk.Dir(survivor.Home), survivorKeys.Tenure, func() {})
 	must(t, err)

@@ -34,12 +34,11 @@ func awaitHubs(w *proctest.World, o *proctest.Org, holds func(admin.HubHealth) b
 	})
 }
 
-// evict insists until the eviction is accepted. On a loaded machine one try
-// can run out of time, and repeating it is safe.
-func evict(t *testing.T, w *proctest.World, by *proctest.Node, user, device string) {
-	t.Helper()
-	w.Eventually("the eviction is accepted", func() error {
-		if r := by.Try(nil, "admin", "evict", user, device, "--yes"); r.Status != 0 {
+// insist repeats an admin's command until it succeeds. On a loaded machine one
+// try can run out of time, and repeating it is safe.
+func insist(w *proctest.World, o *proctest.Org, args ...string) {
+	w.Eventually(fmt.Sprint(args, " succeeds"), func() error {
+		if r := o.Admin.Try(nil, args...); r.Status != 0 {
 			return fmt.Errorf("%+v", r)
 		}
 		return nil
@@ -63,6 +62,8 @@ func wantExit(t *testing.T, r proctest.Result, status int, message string) {
 		t.Fatalf("got %+v, want status %d and %q", r, status, message)
 	}
 }
+
+func evicted(s api.Status) bool { return s.State == "evicted" }
 
 func lacks(n *proctest.Node) func(api.Status) bool {
 	return func(s api.Status) bool { return s.State == "member" && !slices.Contains(s.Members, n.ID) }
@@ -88,7 +89,7 @@ func TestAdminEvictionFromCommandToAudit(t *testing.T) {
 	if s := d[0].Status(); s.Epoch != e.Epoch || s.StaleEnvelopes != 0 || strings.Contains(d[0].Run("inspect", "note", "--json"), d[1].ID) {
 		t.Fatalf("after %+v the desktop has %+v", e, s)
 	}
-	d[1].Await("knows that it is evicted", func(s api.Status) bool { return s.State == "evicted" })
+	d[1].Await("knows that it is evicted", evicted)
 	d[2].Up()
 	awaitEviction(w, o, admin.Complete)
 
@@ -101,9 +102,7 @@ func TestAdminEvictionFromCommandToAudit(t *testing.T) {
 		if auditor.JSON(&v, "admin", "check-audit", w.Path(name), "--root", fleet.Root); v.Complete != 1 || v.Confirmations != 2 {
 			t.Fatalf("%s: %+v", name, v)
 		}
-		report, err := os.ReadFile(w.Path(name))
-		must(t, err)
-		forged := w.WriteFile("forged", strings.ReplaceAll(string(report), "laptop", "tablet"))
+		forged := w.WriteFile("forged", strings.ReplaceAll(string(w.ReadFile(name)), "laptop", "tablet"))
 		wantExit(t, auditor.Try(nil, "admin", "check-audit", forged, "--root", fleet.Root), 1, "fails the check")
 	}
 }
@@ -115,7 +114,7 @@ func TestAnAcceptedEvictionOutlivesTheHubs(t *testing.T) {
 			d := o.Circle("ann", "stale", "stolen")
 			d[0].Stop()
 			d[1].Stop()
-			evict(t, w, o.Admin, "ann", "stolen")
+			insist(w, o, "admin", "evict", "ann", "stolen", "--yes")
 			for _, hub := range o.Hubs {
 				if hub.Kill(); disk == "emptied" {
 					must(t, os.RemoveAll(hub.Home))
@@ -123,12 +122,7 @@ func TestAnAcceptedEvictionOutlivesTheHubs(t *testing.T) {
 			}
 			o.Hubs[1].Up()
 			if disk == "emptied" {
-				w.Eventually("an admin's command has reached the hub", func() error {
-					if r := o.Admin.Try(nil, "admin", "devices", "ann"); r.Status != 0 {
-						return fmt.Errorf("%+v", r)
-					}
-					return nil
-				})
+				insist(w, o, "admin", "devices", "ann") // Any command hands over the ledger.
 			}
 			d[0].Up()
 			d[0].Await("has heard of the eviction", lacks(d[1]))
@@ -166,7 +160,7 @@ func TestDevicesFollowTheListToANewHub(t *testing.T) {
 	o.Hubs[0].Stop()
 	d[0].Stop()
 	d[1].Stop()
-	evict(t, w, o.Admin, "ann", "laptop")
+	insist(w, o, "admin", "evict", "ann", "laptop", "--yes")
 	d[0].Up()
 	d[0].Await("has heard from the new hub", lacks(d[1]))
 }
@@ -211,5 +205,5 @@ func TestStaffLists(t *testing.T) {
 			t.Fatalf("with %s: %+v", step[0], rows)
 		}
 	}
-	laptop.Await("knows that it is evicted", func(s api.Status) bool { return s.State == "evicted" })
+	laptop.Await("knows that it is evicted", evicted)
 }

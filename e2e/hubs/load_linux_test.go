@@ -34,8 +34,7 @@ var (
 	loadEvictions = flag.Int("hub.evictions", 1000, "evictions that it makes, at 1,000 a minute")
 )
 
-// hubLoad is three hub processes, and a fleet of real hub
-// clients without files.
+// hubLoad is three hub processes, and a fleet of real hub clients without files.
 type hubLoad struct {
 	*testing.B
 	world   *proctest.World
@@ -117,6 +116,10 @@ func (l *hubLoad) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return link.TCP{}.Dial(ctx, addr)
 }
 
+func (l *hubLoad) adminConfig() admin.Config {
+	return admin.Config{Home: l.world.Path("admin"), Secret: identity.RawKey([32]byte{}), Network: link.TCP{}}
+}
+
 func (l *hubLoad) start() {
 	var addrs []string
 	for i := range 3 {
@@ -125,7 +128,7 @@ func (l *hubLoad) start() {
 		l.hubs, addrs = append(l.hubs, hub), append(addrs, hub.Addr)
 	}
 	var err error
-	l.admin, err = admin.Init(admin.Config{Home: l.world.Path("admin"), Secret: identity.RawKey([32]byte{}), Network: link.TCP{}}, "Example", addrs)
+	l.admin, err = admin.Init(l.adminConfig(), "Example", addrs)
 	l.check(err)
 	l.Cleanup(func() { _ = l.admin.Close() })
 	for _, hub := range l.hubs {
@@ -280,7 +283,7 @@ func (l *hubLoad) evict() {
 // helpdesk times what an admin waits for, in a process that has verified nothing yet.
 func (l *hubLoad) helpdesk() {
 	ctx := l.Context()
-	a, err := admin.Open(admin.Config{Home: l.world.Path("admin"), Secret: identity.RawKey([32]byte{}), Network: link.TCP{}})
+	a, err := admin.Open(l.adminConfig())
 	l.check(err)
 	defer a.Close()
 	var report *admin.Report

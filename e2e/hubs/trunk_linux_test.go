@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/disk"
 	"lockbox/internal/hub"
 	"lockbox/internal/link"
+	"lockbox/internal/pace"
 )
 
 // trunkVar makes this test program a hub that also takes connections over a
@@ -50,10 +51,7 @@ func (b *buffer) change(f func()) {
 	b.mu.Lock()
 	f()
 	b.mu.Unlock()
-	select {
-	case b.ready <- struct{}{}:
-	default:
-	}
+	pace.Poke(b.ready)
 }
 
 func (b *buffer) Read(p []byte) (int, error) {

@@ -1,7 +1,6 @@
 package networks
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,12 +44,14 @@ func homeWorkers(t *testing.T, hubs int, flags ...string) (w *proctest.World, or
 	routerB = b.BehindNAT()
 	a.Init("--enrol", w.Path("ada.enrol"))
 	a.Up(append(flags, anywhere)...)
-	a.Await("is on a hub", func(s api.Status) bool { return s.HubConnected })
+	a.Await("is on a hub", onHub)
 	b.Join(a)
 	b.Up(anywhere)
 	w.Settle(a, b)
 	return w, org, a, b, routerB
 }
+
+func onHub(s api.Status) bool { return s.HubConnected }
 
 func peer(n, other *node) api.Device {
 	var devices []api.Device
@@ -67,16 +68,19 @@ func awaitPath(w *proctest.World, a, b *node, relayed bool) {
 	})
 }
 
-func randomFile(size int) string {
-	data := make([]byte, size)
-	_, _ = rand.Read(data)
-	return string(data)
+func awaitLogged(w *proctest.World, n *node, text string) {
+	w.Eventually(fmt.Sprintf("%s has logged %q", n.Name, text), func() error {
+		if log := n.Log(); !strings.Contains(log, text) {
+			return errors.New(log)
+		}
+		return nil
+	})
 }
 
 // interrupt runs fault while a file is on its way, and checks that the file
 // arrives without starting again.
 func interrupt(t *testing.T, from, to *node, fault func()) {
-	content := randomFile(fileSize)
+	content := proctest.Random(fileSize)
 	from.Save("film", content)
 	to.Await("has a third of the file", func(s api.Status) bool { return s.BytesReceived > fileSize/3 })
 	fault()
@@ -156,12 +160,7 @@ func TestAddressChangesMidTransfer(t *testing.T) {
 			}
 			w.Settle(d...)
 			interrupt(t, d[0], d[1], d[i].Move)
-			w.Eventually("the mover has reset its session, and not left it to time out", func() error {
-				if log := d[i].Log(); !strings.Contains(log, "address changed") {
-					return errors.New(log)
-				}
-				return nil
-			})
+			awaitLogged(w, d[i], "address changed") // It has reset its session, and not left it to time out.
 		})
 	}
 }
@@ -182,12 +181,7 @@ func TestWakeUpReconnects(t *testing.T) {
 	time.Sleep(13 * time.Second) // The length of the sleep is the input.
 	d[1].Save("note", "written meanwhile")
 	d[0].Resume()
-	w.Eventually("the laptop notices", func() error {
-		if log := d[0].Log(); !strings.Contains(log, "woke from sleep") {
-			return errors.New(log)
-		}
-		return nil
-	})
+	awaitLogged(w, d[0], "woke from sleep")
 	w.Settle(d...)
 	if got := d[0].Cat("note"); got != "written meanwhile" {
 		t.Errorf("got %q", got)
@@ -237,7 +231,7 @@ func TestIPv6Only(t *testing.T) {
 	b.Up(anywhere)
 	w.Settle(a, b)
 	awaitPath(w, a, b, false)
-	b.Await("is on a hub", func(s api.Status) bool { return s.HubConnected })
+	b.Await("is on a hub", onHub)
 	admin.Run("admin", "evict", "ada", "laptop", "--yes")
 	a.Await("knows of its eviction", func(s api.Status) bool { return s.State == "evicted" })
 }
@@ -253,7 +247,7 @@ func TestLimitsHold(t *testing.T) {
 			d[i].Up(flag, slow)
 			w.Settle(d...)
 			start := time.Now()
-			d[0].Put("film", randomFile(fileSize))
+			d[0].Put("film", proctest.Random(fileSize))
 			if took := time.Since(start); took < 3*time.Second {
 				t.Errorf("8 MiB at 2 MiB/s took %v", took)
 			}
