@@ -17,7 +17,6 @@ import (
 	"lockbox/internal/admin/sheet"
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
-	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
 )
 
@@ -65,11 +64,7 @@ func (r *Row) fields() []*string {
 
 // Audit makes a report from the verified logs and confirmations.
 func (a *Admin) Audit(ctx context.Context) (*Report, error) {
-	// A hub that may lack some circles refuses a survey, and a report must be whole.
-	if _, err := ask[wire.Fleet](ctx, a, &wire.Survey{}, anyHub); err != nil {
-		return nil, err
-	}
-	views, err := a.gather(ctx, "")
+	views, err := a.gatherAll(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,6 +39,32 @@ func (a *Admin) gather(ctx context.Context, user string) ([]*view, error) {
 	if err != nil {
 		return nil, err
 	}
+	return a.views(ctx, user, replies)
+}
+
+// gatherAll is gather with no user, for a caller that must miss nothing. A hub
+// that may lack some circles refuses a survey, so one that gives both is needed.
+func (a *Admin) gatherAll(ctx context.Context) ([]*view, error) {
+	var whole atomic.Bool
+	replies, err := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+		_, doubt := wire.Call[wire.Fleet](ctx, hub, &wire.Survey{})
+		index, err := readIndex(ctx, hub, "")
+		if doubt == nil && err == nil {
+			whole.Store(true)
+		}
+		return index, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !whole.Load() {
+		return nil, errors.New("the hubs that answer have met no other since they started, so they may lack some evictions: start another hub")
+	}
+	return a.views(ctx, "", replies)
+}
+
+// views fetches and verifies what some hubs' indexes list.
+func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Index]) ([]*view, error) {
 	views := map[circle.ID]*view{}
 	sources := map[dossier.Digest]bool{}
 	fetches, fetching := errgroup.WithContext(ctx)

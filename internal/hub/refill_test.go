@@ -235,3 +235,26 @@ func TestAStuckDiskOnOneHubOfTwoLeavesAnEvictionPending(t *testing.T) {
 		}
 	})
 }
+
+func TestNoAuditFromAnEmptiedHubBesideOneThatIsStuck(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		gate := make(chan struct{}, 1)
+		o.Hubs[1].Disk = slowDisk{o.Hubs[1].Disk, gate}
+		restart(o, o.Hubs[1])
+		d := o.Circle("ann", "a", "b")
+		o.Evict("ann", "b")
+		o.Check(o.Admin.Close())
+		gate <- struct{}{}
+		defer func() { <-gate }()
+		o.Circle("bob", "c") // The stuck disk now has something to write.
+		d[0].Stop()
+		o.Cut("hub1", "hub2")
+		o.Hubs[0].Stop()
+		o.Hubs[0].Empty()
+		restart(o, o.Hubs[0])
+		o.Pass(5 * time.Second)
+		if _, err := o.Keep(admin.Open(o.Config(o.Home))).Audit(t.Context()); err == nil {
+			t.Error("a report was signed on the emptied hub's word")
+		}
+	})
+}

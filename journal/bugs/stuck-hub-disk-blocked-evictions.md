@@ -10,3 +10,6 @@ keeps up its heartbeat meanwhile, and only a lost heartbeat ended the wait.
 
 **Fix and test.** After one answer a call waits 7.5 s for the second, as it does for a frozen hub. The eviction is then signed,
 delivered and `pending`. `TestAStuckDiskOnOneHubOfTwoLeavesAnEvictionPending` failed before that.
+
+The limit widened another gap. An audit took one hub's word that it was whole, and could then get its list from an emptied hub
+alone. Both must now come from one hub, which `TestNoAuditFromAnEmptiedHubBesideOneThatIsStuck` holds.
