@@ -36,12 +36,17 @@ func (c *Chunks) BeginCollection() *Collection {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cycle++
-	for hold := range c.holds {
+	g.spareHeld()
+	return g
+}
+
+// spareHeld is called with the chunks' lock.
+func (g *Collection) spareHeld() {
+	for hold := range g.chunks.holds {
 		for _, pack := range hold.packs {
 			g.held[pack] = true
 		}
 	}
-	return g
 }
 
 // Sweep deletes the packs that are mostly unused, after moving what is left in
@@ -57,8 +62,13 @@ func (g *Collection) Sweep() error {
 			live[s.File] += int64(s.Len)
 		}
 	})
+	settled := c.settled()
+	// A hold knows only where its chunks were put, so they must not move.
+	c.mu.Lock()
+	g.spareHeld()
+	c.mu.Unlock()
 	var doomed, small []uint32
-	for _, f := range c.settled() {
+	for _, f := range settled {
 		switch {
 		case f.num > g.last || g.held[f.num]:
 		case live[f.num] <= f.size*3/4:

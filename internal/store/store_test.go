@@ -141,3 +141,17 @@ func FuzzRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestHoldThatBeginsDuringACollectionOutlastsTheNext(t *testing.T) {
+	s := open(t, t.TempDir())
+	putChunks(s, 40, nil)
+	collection := s.Chunks.BeginCollection()
+	held := putChunks(s, 2, new(Hold))
+	s.Chunks.FinishPacks() // as when damage is found
+	must.Get(0, collection.Sweep())
+	s.Chunks.FinishPacks()
+	must.Get(0, s.Chunks.BeginCollection().Sweep())
+	if n := readable(s, held); n != len(held) {
+		t.Errorf("%d of %d held chunks are readable", n, len(held))
+	}
+}
