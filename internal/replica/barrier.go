@@ -14,6 +14,8 @@ type barrier struct {
 	// awaited is what was on its way when the last peer answered the ping.
 	awaited  []protocol.Key
 	answered bool
+	// returning is set while files of an earlier tenure have yet to be counted.
+	returning bool
 }
 
 // Barrier returns a receipt for all that is here now, to be waited on at the
@@ -27,7 +29,7 @@ func (r *Replica) Barrier(level Level) *Receipt {
 		f.pingDue = true
 		f.wake(lane.Urgent)
 	}
-	receipt := &Receipt{barrier: &barrier{ping: r.peers.pings}}
+	receipt := &Receipt{barrier: &barrier{ping: r.peers.pings, returning: len(r.upkeep.attic) > 0}}
 	if level == Synced {
 		// The usual wait, and the only one that a save through the mount has,
 		// must not cost a walk of the whole folder.
@@ -56,10 +58,17 @@ func (r *Replica) lacking(level Level, among iter.Seq[*entry]) (entries []*entry
 func (r *Replica) Settled(level Level) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.lacking(level, r.journal.all())) == 0
+	return len(r.upkeep.attic) == 0 && len(r.lacking(level, r.journal.all())) == 0
 }
 
-func (r *Replica) crossed(b *barrier) bool {
+func (r *Replica) crossed(receipt *Receipt, level Level) bool {
+	b := receipt.barrier
+	if b.returning {
+		if len(r.upkeep.attic) > 0 {
+			return false
+		}
+		b.returning, receipt.entries = false, append(receipt.entries, r.lacking(level, r.journal.all())...)
+	}
 	if !b.answered {
 		if r.catchUp.behind() {
 			return false

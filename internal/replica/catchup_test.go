@@ -394,3 +394,44 @@ func TestHistoryKeepsAVersionUntilItsSuccessorIsDurable(t *testing.T) {
 		t.Fatalf("a read gave %v", err)
 	}
 }
+
+func TestWitnessWaitsForTheCommitOfAVersionThatSkippedAnother(t *testing.T) {
+	w, n := newWorld(t, "author", "witness", "emptied")
+	author, witness, emptied := n[0], n[1], n[2]
+	author.put("file", []byte("synced"))
+	w.run(time.Second)
+	emptied.erase("store")
+	w.between(author, witness).urgentOnly, witness.stalled = true, true
+	author.put("file", random(3<<20))
+	author.put("file", []byte("newest"))
+	w.run(time.Second)
+	witness.Do(Timers)
+	witness.wantFile("file", []byte("newest"))
+	w.connect(witness, emptied)
+	w.run(5 * time.Second)
+	if _, err := emptied.read("file"); err != nil && !errors.Is(err, ErrCatchingUp) {
+		t.Fatalf("a read gave %v", err)
+	}
+	witness.stalled = false
+	w.run(time.Second)
+	emptied.wantFile("file", []byte("newest"))
+}
+
+func TestReturningDeviceDeniesNoFileThatItHasYetToBringBack(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	w.isolate(a)
+	a.put("only here", []byte("text"))
+	a.restart(func() { a.cfg.Tenure[0]++ })
+	a.stalled = true
+	w.connectAll()
+	a.wantDoubt("only here")
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	if a.Ready(impatient) == nil {
+		t.Error("a read would not wait")
+	}
+	a.Do(Upkeep)
+	must.Get(0, a.Ready(impatient))
+	a.wantFile("only here", []byte("text"))
+}

@@ -32,7 +32,7 @@ func (r *Replica) queueCommit(l lane.Lane, e *entry) {
 func (r *Replica) commit(l lane.Lane) {
 	r.mu.Lock()
 	group := r.queues[l]
-	r.queues[l] = commitQueue{}
+	r.queues[l], r.committing[l] = commitQueue{}, group.entries
 	r.mu.Unlock()
 	if l == lane.Urgent && len(group.entries) == 0 {
 		return
@@ -42,6 +42,7 @@ func (r *Replica) commit(l lane.Lane) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.committing[l] = nil
 	if r.diskError(err); r.err != nil {
 		return
 	}
@@ -60,8 +61,10 @@ func (r *Replica) commit(l lane.Lane) {
 	for _, a := range group.answers {
 		a.flow.tell(a.have)
 	}
-	if len(marks) > 0 && r.journal.active != nil {
-		_, _, _ = r.journal.append(r.journal.wrapper, appendMarks(nil, marks)) // marks only sharpen recovery
+	if len(marks) > 0 && (r.journal.active != nil || r.usable() == nil && !r.isFull()) {
+		if w, err := r.journal.wrapperFor(r.log, r.cfg.Sign); err == nil {
+			_, _, _ = r.journal.append(w, appendMarks(nil, marks)) // marks only sharpen recovery
+		}
 	}
 	if len(group.entries) > 0 {
 		r.moved.Add(1)

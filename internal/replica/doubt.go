@@ -13,7 +13,7 @@ import (
 // Doubt covers what is left.
 func (r *Replica) Ready(ctx context.Context) error {
 	return r.await(ctx, func() (bool, error) {
-		if r.err == nil && !r.cfg.Salvage && (r.expectsCall() || r.catchUp.behind() && r.gettingMissed()) {
+		if r.err == nil && !r.cfg.Salvage && (r.expectsCall() || r.gettingMissed()) {
 			return false, nil
 		}
 		return true, r.readable()
@@ -32,8 +32,16 @@ func (r *Replica) expectsCall() bool {
 	return true
 }
 
+// returning reports whether files of an earlier tenure may be about to appear.
+func (r *Replica) returning() bool {
+	return len(r.upkeep.attic) > 0 && !r.upkeep.atticTried && !r.cfg.Salvage && r.usable() == nil
+}
+
 func (r *Replica) gettingMissed() bool {
 	c := &r.catchUp
+	if !c.behind() {
+		return r.returning()
+	}
 	if r.probing() {
 		return true
 	}
@@ -53,7 +61,7 @@ func (r *Replica) gettingMissed() bool {
 func (r *Replica) Doubt(v *folder.Version, name string) error {
 	behind := r.catchUp.behind() && !r.cfg.Salvage
 	if v == nil {
-		if behind && (r.catchUp.phase == refilling || r.missesAny() || name != "" && r.coming(func(e *entry) bool { return e.Name == name })) {
+		if r.returning() || behind && (r.catchUp.phase == refilling || r.missesAny() || name != "" && r.coming(func(e *entry) bool { return e.Name == name })) {
 			return ErrCatchingUp
 		}
 		return nil

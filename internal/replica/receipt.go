@@ -70,7 +70,7 @@ func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 	if level > Saved && !r.log.Live(r.self) {
 		return nil, false
 	}
-	if receipt.barrier != nil && level > Saved && !r.crossed(receipt.barrier) {
+	if receipt.barrier != nil && level > Saved && !r.crossed(receipt, level) {
 		return nil, false
 	}
 	online := r.peers.online()

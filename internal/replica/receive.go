@@ -226,7 +226,8 @@ func (f *flow) takeVersions(l lane.Lane, versions []opened) {
 	}
 	for _, o := range versions {
 		e := r.enter(o.entry)
-		if e.whole {
+		// While its envelope was lost, no search for damage covered it.
+		if e.whole = e.whole && !r.builtOnDamage(e); e.whole {
 			r.queueCommit(lane.Bulk, e)
 		} else {
 			r.startFetch(e, f.slot|e.holders)

@@ -85,6 +85,7 @@ func (f *flow) survey() {
 				}
 			})
 		}
+		r.locked(r.awaitReplacements)
 		slices.SortFunc(items, byKey)
 		f.items = slices.Compact(items)
 	})

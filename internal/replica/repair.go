@@ -27,6 +27,12 @@ func (r *Replica) refetchDamaged() error {
 	var entries, damaged []*entry
 	var refs []content.Ref
 	r.locked(func() {
+		// A fetch may have walked past the chunk already, and may end during the search.
+		for _, t := range slices.Clone(r.fetcher.fetches) {
+			if !t.done && !t.hopeless {
+				r.startFetch(t.entry, 0)
+			}
+		}
 		for e := range r.journal.all() {
 			if e.whole && e.Content.Stored() {
 				entries, refs = append(entries, e), append(refs, e.Content)
@@ -44,12 +50,6 @@ func (r *Replica) refetchDamaged() error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// A fetch may have walked past the chunk already.
-	for _, t := range slices.Clone(r.fetcher.fetches) {
-		if !t.done && !t.hopeless {
-			r.startFetch(t.entry, 0)
-		}
-	}
 	damaged = slices.DeleteFunc(damaged, func(e *entry) bool { return !e.whole })
 	for _, e := range damaged {
 		e.whole, e.durable = false, false

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/content"
+	"lockbox/internal/disk"
 	"lockbox/internal/must"
 )
 
@@ -117,4 +119,132 @@ func TestRepairedVersionWaitsForTheCommitOfItsRepair(t *testing.T) {
 	a.wantLevel(receipt, Saved, false)
 	a.Do(CommitBulk)
 	a.wantLevel(receipt, Synced, true)
+}
+
+// damage flips a bit in the first data chunk that is here of a receipt's version.
+func (n *node) damage(receipt *Receipt) {
+	var first []byte
+	n.newWalker(func(ref content.Ref) {
+		if ref.Level == 0 && first == nil {
+			first = must.Get(n.appendChunk(nil, ref.ID))
+		}
+	}).whole(receipt.Versions[0].Content)
+	n.flip("chunks/*.pack", first)
+}
+
+func TestEnvelopeThatComesBackDoesNotVouchForLostChunks(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, data := n[0], random(3<<20)
+	receipt := a.put("file", data)
+	w.run(time.Second)
+	w.isolate(n[1])
+	a.flip("index-*/*.seg", a.storedBody(receipt))
+	a.damage(receipt)
+	must.Get(a.Verify(t.Context()))
+	w.settle()
+	w.connectAll()
+	a.wantLevel(a.ReceiptFor(receipt.Versions...), Synced, true)
+	a.wantFile("file", data)
+}
+
+// spiedDisk calls a function, once, ahead of the next read of an old file.
+type spiedDisk struct {
+	disk.FS
+	beforeRead func()
+}
+
+type spiedFile struct {
+	disk.File
+	disk *spiedDisk
+}
+
+func (d *spiedDisk) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	return spiedFile{f, d}, err
+}
+
+func (d *spiedDisk) Sync(files ...disk.File) error {
+	for i, f := range files {
+		if spied, ok := f.(spiedFile); ok {
+			files[i] = spied.File
+		}
+	}
+	return d.FS.Sync(files...)
+}
+
+func (f spiedFile) ReadAt(b []byte, off int64) (int, error) {
+	if call := f.disk.beforeRead; call != nil {
+		f.disk.beforeRead = nil
+		call()
+	}
+	return f.File.ReadAt(b, off)
+}
+
+func TestFetchThatEndsDuringASearchForDamageIsSearchedToo(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, b, data := n[0], n[1], random(24<<20)
+	a.put("other", random(3<<20))
+	w.run(time.Second)
+	spy := &spiedDisk{FS: b.cfg.Disk}
+	b.restart(func() { b.cfg.Disk = spy })
+	w.connectAll()
+
+	receipt := a.put("file", data)
+	w.stepUntil(func() bool { return b.upkeep.written.Load() > 12<<20 })
+	b.stalled = true
+	b.damage(receipt)
+	must.Get(0, b.store.Chunks.Check(b.store.Chunks.Packs(), func(int, int) bool { return true }))
+	spy.beforeRead = w.settle // of the other file's list
+	must.Get(0, b.refetchDamaged())
+	b.stalled = false
+	w.settle()
+	a.wantLevel(receipt, Synced, true)
+	b.wantFile("file", data)
+}
+
+func TestRewriteKeepsTheMarkOfALostEnvelope(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	a.put("file", []byte("old"))
+	receipt := a.put("file", []byte("new"))
+	w.run(time.Second)
+	w.isolate(n[1])
+	a.flip("index-*/*.seg", a.storedBody(receipt))
+	must.Get(0, a.scrub())
+	w.settle()
+	a.restart(func() {})
+	w.run(time.Second)
+	if data, err := a.read("file"); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("a read gave %q and %v", data, err)
+	}
+	w.connectAll()
+	a.wantFile("file", []byte("new"))
+}
+
+func TestVersionCompletedAfterARestartIsMarked(t *testing.T) {
+	for _, rewritten := range []bool{false, true} {
+		w, n := newWorld(t, "a", "b")
+		a, b := n[0], n[1]
+		a.put("file", []byte("old"))
+		w.run(time.Second)
+		receipt := a.put("file", random(3<<20))
+		w.stepUntil(func() bool { return len(b.fetcher.byEntry) > 0 })
+		b.restart(func() {})
+		w.connectAll()
+		a.wantLevel(receipt, Synced, true)
+		if rewritten {
+			b.restart(func() {})
+			b.journal.segments[len(b.journal.segments)-1].withdrawn = true
+			w.settle()
+		}
+
+		b.damage(receipt)
+		w.isolate(b)
+		must.Get(b.Verify(t.Context()))
+		b.restart(func() {})
+		w.run(time.Second)
+		if data, err := b.read("file"); !errors.Is(err, ErrDamaged) {
+			t.Errorf("rewritten %v: a read gave %q and %v", rewritten, data, err)
+		}
+	}
 }

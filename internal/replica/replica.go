@@ -82,6 +82,8 @@ type Replica struct {
 	upkeep  upkeep
 	timer   timer
 	signals [topicCount]chan struct{}
+
+	committing [lane.Count][]*entry // taken from the queues, and not yet durable
 }
 
 // Create starts the store of a new circle's first device, which is complete

@@ -134,7 +134,8 @@ func (r *Replica) doRewrite(w *rewrite) error {
 		}
 		old[s.num], nums[i] = data, s.num
 	}
-	if len(w.moves)+len(w.lost) > 0 {
+	r.keepStrayMarks(w, old)
+	if len(w.moves)+len(w.marks)+len(w.lost) > 0 {
 		fresh, sync, err := r.writeSegment(w, old)
 		if err != nil || fresh == nil {
 			return err
@@ -151,6 +152,30 @@ func (r *Replica) doRewrite(w *rewrite) error {
 		r.journal.segments = slices.DeleteFunc(r.journal.segments, func(s *segment) bool { return slices.Contains(w.inputs, s) })
 	})
 	return nil
+}
+
+// keepStrayMarks carries over the marks of current versions whose envelopes lie
+// in other segments, or have been lost during this run.
+func (r *Replica) keepStrayMarks(w *rewrite, old map[uint32][]byte) {
+	var marks []mark
+	for _, s := range w.inputs {
+		for record := range store.Records(old[s.num]) {
+			if record.Kind == store.KindMark {
+				marks = parseMarks(marks, record.Payload)
+			}
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range marks {
+		e := r.catalog.entries[m.key]
+		if e == nil || !e.shown || r.catalog.replaced(e) {
+			continue
+		}
+		if _, moves := old[e.loc.File]; !moves {
+			w.marks = append(w.marks, m)
+		}
+	}
 }
 
 // writeSegment wraps and writes behind the gate. It writes nothing if the

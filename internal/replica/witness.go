@@ -1,6 +1,10 @@
 package replica
 
-import "lockbox/internal/lane"
+import (
+	"slices"
+
+	"lockbox/internal/lane"
+)
 
 // A witness is a peer whose folder a refilling device may take for the whole.
 // Its hello says that it is filled. That hello can overtake the news of what it
@@ -40,7 +44,10 @@ type standing struct {
 
 func (r *Replica) updateStanding() {
 	c := &r.catchUp
-	for len(c.unoffered) > 0 && (c.unoffered[0].durable || r.catalog.replaced(c.unoffered[0])) {
+	for len(c.unoffered) > 0 {
+		if e := c.unoffered[0]; !e.durable && (e.commits > 0 || !r.catalog.replaced(e)) {
+			break
+		}
 		pop(&c.unoffered)
 	}
 	if filled := c.phase == current && len(c.unoffered) == 0; filled != c.filled {
@@ -55,6 +62,19 @@ func (r *Replica) awaitCommits() {
 	for e := range r.journal.all() {
 		if e.shown && !e.durable {
 			r.catchUp.unoffered = append(r.catchUp.unoffered, e)
+		}
+	}
+}
+
+// awaitReplacements is called after a survey. A peer's version that awaits its
+// commit may have replaced another by way of a third that never came whole. The
+// survey then has none of them to offer.
+func (r *Replica) awaitReplacements() {
+	for l := range r.queues {
+		for _, e := range slices.Concat(r.committing[l], r.queues[l].entries) {
+			if e.shown && !e.durable && e.replacesAny() && e.Run != r.author.run {
+				r.disqualify(e)
+			}
 		}
 	}
 }
