@@ -36,6 +36,7 @@ const (
 func quorum(list *org.HubList) int { return min(2, len(list.Hubs)) }
 
 type reply[T any] struct {
+	addr   string
 	caller *wire.Caller
 	value  *T
 	err    error
@@ -76,7 +77,7 @@ func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exc
 	results := make(chan reply[T], len(links))
 	for _, l := range links {
 		go func() {
-			var r reply[T]
+			r := reply[T]{addr: l.hub.Addr}
 			if r.caller, r.err = l.get(ctx); r.err == nil {
 				r.value, r.err = exchange(ctx, r.caller)
 			}

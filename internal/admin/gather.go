@@ -58,7 +58,7 @@ func (a *Admin) gatherAll(ctx context.Context) ([]*view, error) {
 		return nil, err
 	}
 	if !whole.Load() {
-		return nil, errors.New("the hubs that answer have met no other since they started, so they may lack some evictions: start another hub")
+		return nil, errors.New("the hubs that answer are alone or all started empty, so they may lack some evictions: start another hub")
 	}
 	return a.views(ctx, "", replies)
 }

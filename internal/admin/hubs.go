@@ -81,6 +81,20 @@ func (a *Admin) ChangeHubs(ctx context.Context, remove, add []string) error {
 	})
 }
 
+// keepsLogs refuses a list that drops every running hub. Hubs take nothing from
+// one that is unlisted, so evictions that no member has seen would go with it.
+func keepsLogs(list *org.HubList, running []reply[wire.Done]) error {
+	if len(running) == 0 {
+		return nil
+	}
+	for _, r := range running {
+		if slices.ContainsFunc(list.Hubs, func(h org.Hub) bool { return h.Addr == r.addr }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("no other hub is ready to take over from %s: add one, start it, and then remove this one", running[0].addr)
+}
+
 // publish signs the next hub list, and gives it to the hubs of the last one.
 func (a *Admin) publish(ctx context.Context, edit func(*keys, *org.HubList) error) error {
 	if _, err := a.rootKeys(); err != nil {
@@ -102,6 +116,9 @@ func (a *Admin) publish(ctx context.Context, edit func(*keys, *org.HubList) erro
 		draft := *last
 		draft.Serial, draft.Hubs, draft.Revoked = last.Serial+1, slices.Clone(last.Hubs), slices.Clone(last.Revoked)
 		if err := edit(k, &draft); err != nil {
+			return err
+		}
+		if err := keepsLogs(&draft, reached); err != nil {
 			return err
 		}
 		if next, err = draft.Sign(k.Root); err != nil {

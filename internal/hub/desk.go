@@ -133,8 +133,12 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 // know that. It still shows the circles that it has, so that evictions go on and
 // can be followed.
 func (d *desk) doubt(claimsAll bool) error {
-	if claimsAll && !d.peers.compared.Load() {
+	switch {
+	case !claimsAll:
+	case !d.peers.compared.Load():
 		return errors.New("the hub in reach has met no other since it started, so it may lack some users: start another hub, or name a user that it knows")
+	case !d.fill.complete():
+		return errors.New("the hubs in reach all started empty, so they may lack some users: start the other listed hubs, or remove those that are gone for good")
 	}
 	return nil
 }

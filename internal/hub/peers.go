@@ -53,7 +53,7 @@ type peerLink struct {
 	conn    *wire.Conn // nil while it is down
 	failed  bool       // its last connection or attempt did
 	reached bool       // its last attempt found something listening
-	vouched bool       // it has been pulled from while it was ready
+	vouched bool       // it has been pulled from while it was ready and filled
 	pulled  bool       // all that it held has been taken, at least once
 }
 
@@ -93,13 +93,15 @@ func (p *peers) stop() { p.running.Wait() }
 func (p *peers) change(f func()) {
 	p.mu.Lock()
 	f()
-	if p.links != nil && len(p.links) == 0 {
-		p.compared.Store(true)
-	}
+	all, some, vouched := p.links != nil, false, false
 	for _, l := range p.links {
-		if l.pulled {
-			p.compared.Store(true)
-		}
+		all, some, vouched = all && l.pulled, some || l.pulled, vouched || l.vouched
+	}
+	if all || vouched {
+		p.fill.finish()
+	}
+	if all || some {
+		p.compared.Store(true)
 	}
 	p.mu.Unlock()
 	pace.Poke(p.moved)
@@ -220,7 +222,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		if round == 1 {
 			continue
 		}
-		if round == 2 || !p.ready.Load() {
+		if round == 2 || !p.ready.Load() || !p.fill.complete() {
 			p.change(func() { l.pulled, l.vouched = true, ready })
 		}
 		select {
