@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
@@ -19,14 +20,7 @@ func (d *Device) Leave(ctx context.Context) (Change, error) {
 	if err != nil {
 		return Change{}, err
 	}
-	if err := d.handOver(ctx); err != nil {
-		return Change{}, err
-	}
-	draft, err := d.Log().Leave(d.id)
-	if err == nil {
-		err = d.record(draft, key)
-	}
-	if err != nil {
+	if err := d.handOver(ctx, key); err != nil {
 		return Change{}, err
 	}
 	select {
@@ -37,11 +31,21 @@ func (d *Device) Leave(ctx context.Context) (Change, error) {
 	}
 }
 
-// handOver returns once nothing is on this device alone.
-func (d *Device) handOver(ctx context.Context) error {
+// handOver records the leave once nothing is on this device alone.
+func (d *Device) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	const stall = 30 * time.Second
 	d.gather(ctx)
-	for !d.replica.Settled(replica.Synced) {
+	for {
+		draft, err := d.Log().Leave(d.id)
+		if err == nil {
+			err = d.sign(draft, key)
+		}
+		if err != nil {
+			return err
+		}
+		if left, err := d.replica.Leave(draft.Marshal()); left || err != nil {
+			return err
+		}
 		if len(d.Online()) == 0 {
 			return ErrAlone
 		}
@@ -49,7 +53,6 @@ func (d *Device) handOver(ctx context.Context) error {
 			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)
 		}
 	}
-	return nil
 }
 
 // leaveIsKnown reports whether another member or a hub has this device's leave

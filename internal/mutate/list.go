@@ -65,6 +65,6 @@ func All() []Mutation {
 		{"reuse-content-key", sim.Opaque, "seals every version under one key", []Edit{
 			{"replica/change.go", "key := d.Key", "key := content.Key{1}"}}},
 		{"plaintext-on-disk", sim.Opaque, "writes a file's name beside its commit mark", []Edit{
-			{"replica/commit.go", "appendMarks(nil, marks)", "appendMarks([]byte(group.entries[0].Name), marks)"}}},
+			{"replica/marks.go", "appendMarks(nil, j.owed)", "appendMarks(func() (b []byte) {\nif e := r.catalog.entries[j.owed[0].key]; e != nil {\nb = []byte(e.Name)\n}\nreturn b\n}(), j.owed)"}}},
 	}
 }

@@ -54,10 +54,8 @@ func (r *Replica) lacking(level Level, among iter.Seq[*entry]) (entries []*entry
 	return entries
 }
 
-// Settled reports whether all that is here has reached a level.
-func (r *Replica) Settled(level Level) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// settled reports whether all that is here has reached a level.
+func (r *Replica) settled(level Level) bool {
 	return len(r.upkeep.attic) == 0 && len(r.lacking(level, r.journal.all())) == 0
 }
 

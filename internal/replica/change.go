@@ -49,7 +49,7 @@ func (r *Replica) ChangeInOrder(plan func(*folder.Tree) ([]folder.Draft, error))
 func (r *Replica) change(l lane.Lane, inOrder bool, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.usable(); err != nil {
+	if err := r.writable(); err != nil {
 		return nil, err
 	}
 	drafts, err := plan(r.catalog.tree)
@@ -72,7 +72,7 @@ func (r *Replica) change(l lane.Lane, inOrder bool, plan func(*folder.Tree) ([]f
 			return receipt, err
 		}
 		r.yield()
-		if err := r.usable(); err != nil {
+		if err := r.writable(); err != nil {
 			return receipt, err
 		}
 	}

@@ -46,7 +46,6 @@ func (r *Replica) commit(l lane.Lane) {
 	if r.diskError(err); r.err != nil {
 		return
 	}
-	var marks []mark
 	for _, e := range group.entries {
 		// Damage may have been found meanwhile, and even been repaired.
 		if e.commits--; e.durable || e.commits > 0 || e.loc.File == 0 || !e.whole && !r.catalog.replaced(e) {
@@ -55,17 +54,13 @@ func (r *Replica) commit(l lane.Lane) {
 		e.durable = true
 		r.announce(e)
 		if e.whole || e.isLink() {
-			marks = append(marks, e.mark())
+			r.journal.owed = append(r.journal.owed, e.mark())
 		}
 	}
 	for _, a := range group.answers {
 		a.flow.tell(a.have)
 	}
-	if len(marks) > 0 && (r.journal.active != nil || r.usable() == nil && !r.isFull()) {
-		if w, err := r.journal.wrapperFor(r.log, r.cfg.Sign); err == nil {
-			_, _, _ = r.journal.append(w, appendMarks(nil, marks)) // marks only sharpen recovery
-		}
-	}
+	r.writeMarks()
 	if len(group.entries) > 0 {
 		r.moved.Add(1)
 		r.noteHolders()

@@ -35,6 +35,7 @@ func (r *Replica) refillReserve() error {
 		r.upkeep.full, r.upkeep.thinnedFull = false, false
 		r.resetSessions()
 		r.cfg.Wake(Rewrap)
+		r.cfg.Wake(CommitBulk) // for the marks that were refused
 		r.signal(Membership)
 	}
 	return err

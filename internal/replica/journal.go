@@ -50,6 +50,7 @@ type journal struct {
 	segments []*segment // by number
 	active   *segment   // takes appends; nil until the next one
 	wrapper  *envelope.Wrapper
+	owed     []mark // of durable versions, and not yet written
 }
 
 func (j *journal) segment(num uint32) *segment {

@@ -185,6 +185,8 @@ func (r *Replica) showWhole(damage bool) (partial []*entry) {
 		e.whole = e.Kind != folder.Stub && walker.whole(e.Content)
 		if e.durable = e.whole; !e.whole {
 			partial = append(partial, e)
+		} else if !e.shown {
+			r.journal.owed = append(r.journal.owed, e.mark()) // the last run ended too soon
 		}
 		if e.shown = e.whole || damage && e.shown && e.Kind != folder.Stub; e.shown {
 			tree.Show(&e.Version)

@@ -24,6 +24,24 @@ type mark struct {
 
 func (e *entry) mark() mark { return mark{e.key(), e.shownAt, e.Place, e.Replaces} }
 
+// writeMarks appends the marks that are owed. Those that the disk refuses wait
+// for a later commit.
+func (r *Replica) writeMarks() {
+	j := &r.journal
+	if len(j.owed) == 0 || j.active == nil && (r.cfg.Salvage || r.usable() != nil || r.isFull()) {
+		return
+	}
+	w, err := j.wrapperFor(r.log, r.cfg.Sign)
+	if err == nil {
+		_, _, err = j.append(w, appendMarks(nil, j.owed))
+	}
+	if err == nil {
+		j.owed = nil
+	} else if store.IsFull(err) {
+		r.noteFull()
+	}
+}
+
 func appendMarks(b []byte, marks []mark) []byte {
 	return store.AppendRecord(b, store.KindMark, func(b []byte) []byte {
 		for _, m := range marks {

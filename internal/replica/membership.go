@@ -21,6 +21,20 @@ func (r *Replica) Merge(records [][]byte) error {
 	return r.extendLog(func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
 }
 
+// Leave merges this device's own leave, unless something here is not synced. It
+// reports whether it did. No save is taken between the check and the merge.
+func (r *Replica) Leave(record []byte) (left bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.settled(Synced) {
+		return false, nil
+	}
+	r.leaving++
+	err = unlocked(r, func() error { return r.Merge([][]byte{record}) })
+	r.leaving--
+	return err == nil, err
+}
+
 // extendLog first tries extend outside the gate. A stranger can offer seconds of
 // checking that adds nothing, and an eviction must not queue behind that.
 func (r *Replica) extendLog(extend func(*circle.Log) (*circle.Log, error)) error {

@@ -3,12 +3,16 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
+	"lockbox/internal/lane"
 	"lockbox/internal/must"
 )
 
@@ -245,6 +249,94 @@ func TestVersionCompletedAfterARestartIsMarked(t *testing.T) {
 		w.run(time.Second)
 		if data, err := b.read("file"); !errors.Is(err, ErrDamaged) {
 			t.Errorf("rewritten %v: a read gave %q and %v", rewritten, data, err)
+		}
+	}
+}
+
+func TestRewriteUnderWayDoesNotUndoAWithdrawal(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	a.put("file", []byte("synced"))
+	w.run(time.Second)
+	w.isolate(n[1])
+	body := a.storedBody(a.put("file", []byte("never synced")))
+	a.restart(func() { a.flip("index-*/*.seg", body) })
+	a.stalled = true
+	a.journal.segments[0].dead = a.journal.segments[0].size
+	rewrite := must.Get(a.planRewrite())
+	w.connectAll()
+	a.wantFile("file", []byte("synced"))
+	must.Get(0, a.doRewrite(rewrite))
+	a.stalled = false
+	w.run(time.Second)
+
+	a.restart(func() {})
+	w.run(time.Second)
+	a.wantFile("file", []byte("synced"))
+}
+
+func TestDamagedReplacementIsNoCopyOfWhatItReplaced(t *testing.T) {
+	w, n := newWorld(t, "author", "editor", "damaged")
+	author, editor, damaged := n[0], n[1], n[2]
+	w.isolate(damaged)
+	first := author.put("file", []byte("first"))
+	w.run(time.Second)
+	w.isolate(author)
+	second := editor.put("file", random(1000))
+	w.settle()
+	editor.locked(func() { editor.forget(editor.catalog.of(first.Versions[0])) })
+	w.connect(editor, damaged)
+	w.run(time.Second)
+	w.isolate(editor)
+	damaged.damage(second)
+	must.Get(damaged.Verify(t.Context()))
+
+	author.evict(editor)
+	for i := range maxRepush { // so that the save is offered, and not pushed
+		author.put(fmt.Sprint(i), nil)
+	}
+	w.settle()
+	w.connect(author, damaged)
+	w.run(time.Second)
+	_, synced := author.Reached(author.ReceiptFor(first.Versions...), Synced)
+	if e := damaged.catalog.of(first.Versions[0]); synced && (e == nil || !e.whole) {
+		t.Fatal("the save is called synced, and only its author has it or a whole replacement")
+	}
+	if !synced {
+		t.Fatal("the save never got a second copy")
+	}
+}
+
+func TestVersionThatMissedItsMarkGetsOneLater(t *testing.T) {
+	for _, cause := range []string{"kill", "full disk"} {
+		w, n := newWorld(t, "a")
+		a, full := n[0], false
+		a.put("file", []byte("old"))
+		a.hook(func(call, name string) error {
+			if full && call == "create" && strings.HasSuffix(name, ".seg") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		receipt := a.put("file", random(1000))
+		if cause == "kill" {
+			must.Get(0, a.store.Commit(lane.Bulk))
+			a.kill()
+			a.open()
+		} else {
+			a.journal.finish()
+			full = true
+			a.Do(CommitUrgent)
+			full = false
+		}
+		w.run(2 * retryTime)
+
+		a.damage(receipt)
+		must.Get(a.Verify(t.Context()))
+		a.restart(func() {})
+		w.run(time.Second)
+		if data, err := a.read("file"); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: a read gave %q and %v", cause, data, err)
 		}
 	}
 }

@@ -70,6 +70,7 @@ type Replica struct {
 	mu      sync.Mutex
 	err     error
 	log     *circle.Log
+	leaving int // calls of Leave that are writing the record
 	author  author
 	burst   burst
 	catalog catalog
@@ -178,6 +179,14 @@ func (r *Replica) diskError(err error) {
 	} else if err != nil {
 		r.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))
 	}
+}
+
+// writable says why no version may be made, if none may.
+func (r *Replica) writable() error {
+	if r.leaving > 0 {
+		return ErrRemoved
+	}
+	return r.usable()
 }
 
 // locked runs f under the lock.

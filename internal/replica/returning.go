@@ -31,7 +31,11 @@ func (r *Replica) bringBack() error {
 	if len(attic) == 0 || !ready {
 		return nil
 	}
-	for _, dir := range attic {
+	defer r.locked(func() {
+		r.upkeep.atticTried = true
+		r.signal(Progress)
+	})
+	for i, dir := range attic {
 		old, err := r.readAttic(dir)
 		if err != nil {
 			return err
@@ -49,10 +53,10 @@ func (r *Replica) bringBack() error {
 		if err := store.RemoveIndex(r.cfg.Disk, dir); err != nil {
 			return err
 		}
+		r.locked(func() { r.upkeep.attic = attic[i+1:] })
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.upkeep.attic = nil
 	r.upkeep.garbage++
 	r.sayHello()
 	r.signal(Membership)
@@ -92,6 +96,10 @@ func (a atticFile) plan(r *Replica) func(*folder.Tree) ([]folder.Draft, error) {
 // readAttic returns an attic's current files, links and directories, parents
 // first.
 func (r *Replica) readAttic(dir string) ([]atticFile, error) {
+	// What is left of it may lack the versions that replaced the rest.
+	if partly, err := store.PartlyRemoved(r.cfg.Disk, dir); partly || err != nil {
+		return nil, err
+	}
 	tree := folder.NewTree(func(id circle.DeviceID) string { return id.String()[:8] })
 	tree.ShowOrphans(true)
 	var table *envelope.Table

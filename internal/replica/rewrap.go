@@ -143,7 +143,7 @@ func (r *Replica) doRewrite(w *rewrite) error {
 		if err := sync(); err != nil {
 			return err
 		}
-		r.locked(func() { r.switchTo(fresh, w.moves) })
+		r.locked(func() { r.switchTo(fresh, w) })
 	}
 	if err := r.store.Index.Remove(nums...); err != nil {
 		return err
@@ -221,11 +221,14 @@ func (r *Replica) writeSegment(w *rewrite, old map[uint32][]byte) (s *segment, s
 }
 
 // switchTo points the entries that are still where they were at their copies.
-func (r *Replica) switchTo(fresh *segment, moves []move) {
+func (r *Replica) switchTo(fresh *segment, w *rewrite) {
 	r.journal.insert(fresh)
-	fresh.entries = make([]*entry, 0, len(moves))
+	if len(fresh.lost) > 0 && !slices.ContainsFunc(w.inputs, func(s *segment) bool { return len(s.lost) > 0 }) {
+		fresh.lost, fresh.withdrawn = nil, true // since the rewrite was planned
+	}
+	fresh.entries = make([]*entry, 0, len(w.moves))
 	var damaged []*entry
-	for _, m := range moves {
+	for _, m := range w.moves {
 		switch {
 		case m.entry.loc != m.from:
 			fresh.dead += int64(m.len)

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -189,7 +191,7 @@ func TestCopiesOfALostSegmentAreNotCreditedToTheNext(t *testing.T) {
 	w.settle()
 	a.store.Close() // killed before it saves the holders
 	a.open()
-	if s := a.Status(); s.Files != 1 || s.Unsynced != 1 || a.Settled(Synced) {
+	if s := a.Status(); s.Files != 1 || s.Unsynced != 1 || a.settled(Synced) {
 		t.Errorf("%d of %d files are unsynced, though no peer has the one file", s.Unsynced, s.Files)
 	}
 }
@@ -259,7 +261,7 @@ func TestFilesOfAnEarlierTenureAreNotSyncedUntilBroughtBack(t *testing.T) {
 	barrier := a.Barrier(Synced)
 	w.run(time.Second)
 	for range 2 {
-		if a.Settled(Synced) {
+		if a.settled(Synced) {
 			t.Error("the device could leave with the only copy")
 		}
 		a.wantLevel(barrier, Synced, false)
@@ -269,4 +271,28 @@ func TestFilesOfAnEarlierTenureAreNotSyncedUntilBroughtBack(t *testing.T) {
 	w.run(time.Second)
 	a.wantLevel(barrier, Synced, true)
 	n[1].wantFile("only here", []byte("text"))
+}
+
+func TestNoSaveSlipsInAheadOfALeave(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, leaving := n[0], false
+	a.hook(func(call, name string) error {
+		if leaving && call == "create" && strings.HasPrefix(name, logName) {
+			if _, err := a.tryPut("late", []byte("text")); !errors.Is(err, ErrRemoved) {
+				t.Errorf("a save after the hand-over gave %v", err)
+			}
+		}
+		return nil
+	})
+	draft := must.Get(a.Log().Leave(a.self))
+	must.Get(0, draft.Sign(a.cfg.Sign))
+	a.put("early", []byte("text"))
+	if must.Get(a.Leave(draft.Marshal())) {
+		t.Fatal("the device left with the only copy")
+	}
+	a.put("after a refusal", []byte("text"))
+	w.connectAll()
+	if leaving = true; !must.Get(a.Leave(draft.Marshal())) || a.Log().Live(a.self) {
+		t.Fatal("the device did not leave")
+	}
 }

@@ -70,16 +70,9 @@ func (r *Replica) keepUp() time.Time {
 	unused := u.garbage+u.written.Load() > 0
 	collect := r.collectionDue() || unused && (u.full || periodic && !first)
 	holders := !u.holdersAt.IsZero() && !now.Before(u.holdersAt)
-	tries := r.returning() && !r.catchUp.behind()
 	r.mu.Unlock()
 
 	errs := []error{r.findDamage(), r.saveFilled(), r.bringBack()}
-	if tries {
-		r.locked(func() {
-			u.atticTried = true
-			r.signal(Progress)
-		})
-	}
 	if collect || periodic && r.store.Chunks.Crowded() {
 		errs = append(errs, r.collect())
 	}

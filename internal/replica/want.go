@@ -65,6 +65,8 @@ func (r *Replica) takeHave(f *flow, h protocol.Have) {
 	case e == nil && (h.Replaces || !replaced), e != nil && r.lacksEnvelope(e):
 		r.addWant(f, h)
 	case !h.Offer:
+	case e == nil && len(r.catchUp.unoffered) > 0:
+		r.addWant(f, h) // what replaced it here may be damaged, and so no copy of it
 	case e != nil && e.durable:
 		f.tell(e.have(false))
 	case e == nil:

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"path"
+	"slices"
 	"strings"
 
 	"lockbox/internal/disk"
@@ -124,19 +125,41 @@ func EachSegment(fsys disk.FS, dir string, visit func(name string, data []byte) 
 	return nil
 }
 
+// removingName is an empty file that stands in an index directory for as long
+// as only some of its segments do.
+const removingName = "removing" + disk.TempSuffix
+
+// PartlyRemoved reports whether a RemoveIndex of dir was cut short.
+func PartlyRemoved(fsys disk.FS, dir string) (bool, error) {
+	names, err := fsys.List(dir)
+	return slices.Contains(names, removingName), err
+}
+
 // RemoveIndex durably deletes the index directory of an earlier tenure.
 func RemoveIndex(fsys disk.FS, dir string) error {
+	removing := path.Join(dir, removingName)
+	if err := Touch(fsys, removing); err != nil {
+		return err
+	}
 	names, err := fsys.List(dir)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
+		if name == removingName {
+			continue
+		}
 		if err := fsys.Remove(path.Join(dir, name)); err != nil {
 			return err
 		}
 	}
-	if err := fsys.Remove(dir); err != nil {
+	if err := fsys.SyncDir(dir); err != nil {
 		return err
+	}
+	for _, name := range []string{removing, dir} {
+		if err := fsys.Remove(name); err != nil {
+			return err
+		}
 	}
 	return fsys.SyncDir(root)
 }

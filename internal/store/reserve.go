@@ -74,6 +74,9 @@ func (r *Reserve) Refill(indexBytes int64) error {
 		if err := r.resize(want + logRoom); err != nil {
 			return errors.Join(err, r.resize(r.size), r.holdFloor())
 		}
+		if err := r.probe(); err != nil {
+			return errors.Join(err, r.resize(want))
+		}
 	} else if r.size >= want {
 		return nil
 	}
@@ -83,6 +86,16 @@ func (r *Reserve) Refill(indexBytes int64) error {
 	}
 	r.short.Store(false)
 	return nil
+}
+
+// probe fails if the disk takes no new file, though it may have free blocks.
+func (r *Reserve) probe() error {
+	const name = reserveName + disk.TempSuffix
+	f, err := r.fs.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), r.fs.Remove(name))
 }
 
 // holdFloor takes back the evictions' part, so that other programs do not.

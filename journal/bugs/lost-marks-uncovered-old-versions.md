@@ -11,4 +11,4 @@ that it moved, so it dropped that of a lost envelope, and any whose envelope lay
 **Fix and tests.** A rewrite carries over the marks of current versions that it does not move, and a commit starts a segment if it must.
 `TestRewriteKeepsTheMarkOfALostEnvelope`, `TestVersionCompletedAfterARestartIsMarked`.
 
-**Left.** A version gets no mark if the run dies between its commit and the mark's reaching the disk, or if a full disk refuses the mark.
+**Left.** A version gets no mark if the run dies between its commit and the mark's reaching the disk, or if a full disk refuses the mark. [That was fixed later](marks-never-made-up.md).

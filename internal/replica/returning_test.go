@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lockbox/internal/disk"
+	"lockbox/internal/must"
+	"lockbox/internal/store"
+)
+
+// hookedDisk asks a function ahead of each call that makes or removes a file.
+type hookedDisk struct {
+	disk.FS
+	before func(call, name string) error
+}
+
+func (d hookedDisk) Create(name string) (disk.File, error) {
+	if err := d.before("create", name); err != nil {
+		return nil, err
+	}
+	return d.FS.Create(name)
+}
+
+func (d hookedDisk) Remove(name string) error {
+	if err := d.before("remove", name); err != nil {
+		return err
+	}
+	return d.FS.Remove(name)
+}
+
+// hook restarts the device on a hookedDisk.
+func (n *node) hook(before func(call, name string) error) {
+	n.restart(func() { n.cfg.Disk = hookedDisk{n.cfg.Disk, before} })
+}
+
+// kill ends the run with nothing more written.
+func (n *node) kill() {
+	n.locked(func() { n.stop(ErrClosed) })
+	n.store.Close()
+	n.w.step()
+}
+
+// rewriteFirst moves the oldest segment's records behind all the others.
+func (n *node) rewriteFirst() {
+	n.journal.segments[0].withdrawn = true
+	n.Do(Rewrap)
+}
+
+func TestHalfRemovedAtticBringsNothingBack(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	a.put("deleted", []byte("text"))
+	a.restart(func() {})
+	a.remove("deleted")
+	a.put("kept", []byte("text"))
+	w.settle()
+	a.rewriteFirst()
+
+	removals := 0
+	a.cfg.Tenure[0]++
+	must.Get(0, Create(a.cfg.Disk, a.cfg.Tenure, a.Log()))
+	a.hook(func(call, name string) error {
+		if call == "remove" && strings.HasSuffix(name, ".seg") {
+			if removals++; removals == 2 {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})
+	w.stepUntil(func() bool { return a.Err() != nil })
+	a.kill()
+	a.open()
+	w.run(time.Second)
+	a.wantCurrent()
+	a.wantFile("kept", []byte("text"))
+	if data, err := a.read("deleted"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a deleted file reads as %q and %v", data, err)
+	}
+}
+
+func TestDiskThatFillsBetweenTwoAtticsOnlyDelaysTheSecond(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	a.stalled = true
+	for _, name := range []string{"first", "second"} {
+		a.put(name, []byte(name))
+		must.Get(0, Create(a.cfg.Disk, [8]byte{a.cfg.Tenure[0] + 1}, a.Log()))
+		a.restart(func() { a.cfg.Tenure[0]++ })
+	}
+	var full, freed bool
+	a.hook(func(call, name string) error {
+		if full = full || strings.HasPrefix(name, store.IndexDir([8]byte{1})); full && !freed && call == "create" {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	a.stalled = false
+	w.run(time.Second)
+	freed = true
+	w.run(2 * retryTime)
+	a.wantFile("first", []byte("first"))
+	a.wantFile("second", []byte("second"))
+	a.wantCurrent()
+}
+
+func TestDiskWithNoInodesLeftStaysFull(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, full, refusals := n[0], false, 0
+	a.put("old", []byte("text"))
+	a.hook(func(call, _ string) error {
+		if !full || call != "create" {
+			return nil
+		}
+		if refusals++; refusals > 100 {
+			full = false
+			t.Error("the device tries again without a pause")
+		}
+		return syscall.ENOSPC
+	})
+	w.connectAll()
+	full = true
+	a.rewriteFirst()
+	w.run(2 * retryTime)
+	if !a.Status().DiskFull {
+		t.Error("the status does not say that the disk is full")
+	}
+	full = false
+	w.run(2 * retryTime)
+	a.put("file", []byte("text"))
+}
