@@ -68,6 +68,7 @@ func testStaleBuffer(t *testing.T, meanwhile func(*device)) {
 		{"remove first", `printf A > new; rm f; mv new f`, []string{"A", "from B"}},
 		{"touch first", `touch f; chmod 600 f; printf A > f`, []string{"A", "from B"}},
 		{"save twice", `printf A > f; printf AA > f`, []string{"AA", "from B"}},
+		{"watched", `exec 3> f; cat f; printf A >&3`, []string{"A", "from B"}},
 		{"reload first", `cat f; printf A > new; mv new f`, []string{"A"}},
 		{"append", `printf A >> f`, []string{"from BA"}},
 		{"patch", `printf A 1<> f`, []string{"Arom B"}},
@@ -101,6 +102,23 @@ func testStaleBuffer(t *testing.T, meanwhile func(*device)) {
 			}
 		}
 	}
+}
+
+func TestChangeOfModeDoesNotHideAnUnseenVersion(t *testing.T) {
+	a, b := pair(t)
+	a.write("f", "original")
+	a.write("f2", "original")
+	sync(a, b)
+	b.write("f", "from B")
+	sync(b, a)
+	a.sh(`chmod 600 f`)
+	a.Put("f2", "put here")
+	a.Stop()
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	a.write("f", "A")
+	a.write("f2", "replaced")
+	a.expectFiles(".", "A", "from B", "replaced")
 }
 
 func TestConflictsMadeApart(t *testing.T) {

@@ -65,6 +65,7 @@ func (fs *fileSystem) place(parent *node, name string, e *folder.Entry) *node {
 		fs.supersede(n)
 	}
 	fs.attach(n, parent, name)
+	n.foreign = n.foreign || fs.inherited(n)
 	return n
 }
 

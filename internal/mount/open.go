@@ -68,12 +68,17 @@ func (fs *fileSystem) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (
 	if err := fs.openNode(in, n); err != nil {
 		return nil, fs.status(err)
 	}
-	if accessFor(flags)&fuse.W_OK == 0 {
-		fs.look(n.file)
+	reads := accessFor(flags)&fuse.W_OK == 0
+	if reads {
 		n.offerAsModel()
-	} else if earlier, ok := fs.seen.behind(n); ok && !n.dirty() {
+	}
+	switch earlier, stale := fs.seen.behind(n); {
+	case n.dirty(): // what shows now is the unsaved writes, and not the version under them
+	case reads:
+		fs.look(n.file)
+	case stale:
 		n.file.earlier = &earlier
-	} else {
+	default:
 		fs.seen.saw(n, fs.now())
 	}
 	return fs.addHandle(n.file, flags, out), fuse.OK

@@ -60,6 +60,27 @@ func (s *seen) behind(n *node) (version, bool) {
 	return v, ok && (v.sum != n.stored.sum || v.size != n.stored.size)
 }
 
+// inherited reports whether n's version, though made here, only changed the
+// attributes of another device's. It looks only if programs here know other bytes.
+func (fs *fileSystem) inherited(n *node) bool {
+	if n.kind != folder.File || !n.stored.exists() {
+		return false
+	}
+	if v, ok := fs.seen.opened.get(n.slot()); !ok || v.sum == n.stored.sum {
+		return false
+	}
+	history, err := n.parent.dir.view.History(fs.ctx, n.name)
+	for i := range history {
+		switch r := &history[i]; {
+		case n.is(&r.Entry) && r.Author != fs.folder.Replica().Self():
+			return true
+		case !n.is(&r.Entry) && !r.Current:
+			return false
+		}
+	}
+	return err != nil // being wrong then costs only a conflict copy
+}
+
 // leave records that n, which is e, is about to lose its name.
 func (s *seen) leave(n *node, e *folder.Entry, now int64) {
 	if _, ok := s.behind(n); ok {
