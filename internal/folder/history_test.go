@@ -46,6 +46,27 @@ func TestRestore(t *testing.T) {
 	}
 }
 
+func TestRestoringADirectoryKeepsBothSidesOfAConflict(t *testing.T) {
+	a, b := pair(t, "d/f", "d/g")
+	a.put("d/f", "A")
+	b.put("d/f", "B")
+	a.remove("d/g") // not a conflict: the other device's edit replaced what this one deleted
+	b.put("d/g", "new")
+	b.remove("d/g")
+	meet(a, b)
+	a.put("d/f", "edited")
+	a.remove("d")
+	a.restore("d", "")
+	meet(a, b)
+	var got []string
+	for _, e := range walk(t, b.Tree, "d") {
+		got = append(got, textOf(&e.Meta))
+	}
+	if slices.Sort(got); len(got) != 3 || !slices.Equal(got[1:], []string{"edited", "new"}) || textOf(&b.stat("d/f").Meta) != "edited" {
+		t.Errorf("restored %q", b.listing())
+	}
+}
+
 func (d *device) undo(who *device, since int64) (report []Undone) {
 	d.do(func(p *Plan) error { report = p.Undo(who.id, since); return nil })
 	return report

@@ -64,9 +64,15 @@ func (p *Plan) undelete(g group) {
 		if files := g.files(name); len(past) == 0 || g.sub(name) != nil || files != nil && !files[0].copy {
 			continue
 		}
-		m := slices.MaxFunc(past, ageOrder).Meta
+		back := p.t.deletedFiles(g.versions(gravesOf, name), past)
+		m := back[0].Meta
 		old := n.claim(&m, nil)
 		p.draft(m, old)
+		for _, v := range back[1:] {
+			other := v.Meta
+			other.Parent, other.Rank = m.Parent, m.Rank-1
+			p.draft(other, nil)
+		}
 	}
 	dirs := slices.Concat(names(g, subsOf), names(g, goneOf))
 	slices.Sort(dirs)
@@ -75,4 +81,27 @@ func (p *Plan) undelete(g group) {
 			p.undelete(g.everSub(name))
 		}
 	}
+}
+
+// deletedFiles returns what a name's deletions removed, best first: its last
+// version, or each side of a conflict. past is the name's history, and not empty.
+func (t *Tree) deletedFiles(graves, past []*Version) []*Version {
+	removed := map[*Version]bool{}
+	for _, grave := range graves {
+		for _, v := range t.Prior(grave) {
+			removed[v] = true
+		}
+	}
+	if len(removed) > 1 {
+		for _, v := range past {
+			for _, replaced := range t.Prior(v) {
+				delete(removed, replaced)
+			}
+		}
+		if sides := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return !removed[v] }); len(sides) > 1 {
+			slices.SortFunc(sides, nameOrder)
+			return sides
+		}
+	}
+	return []*Version{slices.MaxFunc(past, ageOrder)}
 }
