@@ -106,7 +106,14 @@ func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, e
 	case !top.Mode.IsDir() && !isDir && !os.IsPathSeparator(target[len(target)-1]):
 		rootPath, name = filepath.Dir(target), filepath.Base(target)
 	}
-	if err := os.MkdirAll(rootPath, 0o777); err != nil {
+	mode := fs.FileMode(0o777)
+	if top.Mode.IsDir() {
+		mode = 0o700 // It gets its own last, like the directories below.
+	}
+	if err := os.MkdirAll(filepath.Dir(filepath.Clean(rootPath)), 0o777); err != nil {
+		return leaf{}, err
+	}
+	if err := os.MkdirAll(rootPath, mode); err != nil {
 		return leaf{}, err
 	}
 	if x.root, err = os.OpenRoot(rootPath); err != nil {

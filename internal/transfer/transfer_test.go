@@ -199,6 +199,21 @@ func TestOnlyAWholeFileReplacesAnOldOne(t *testing.T) {
 	}
 }
 
+func TestPrivateTreeIsPrivateWhileItIsWritten(t *testing.T) {
+	defer unix.Umask(unix.Umask(0o022))
+	target := filepath.Join(t.TempDir(), "new", "private") + "/"
+	secret := file("secret", "")
+	secret.Open = func() (io.ReadCloser, error) {
+		info, err := os.Stat(target)
+		if err == nil && info.Mode().Perm() != 0o700 {
+			err = fmt.Errorf("its directory is %v", info.Mode())
+		}
+		return io.NopCloser(strings.NewReader("")), err
+	}
+	_, err := extract(target, &Item{Path: ".", Mode: fs.ModeDir | 0o700}, secret)
+	must(t, err)
+}
+
 func FuzzReadItem(f *testing.F) {
 	var stream bytes.Buffer
 	w := tar.NewWriter(&stream)
