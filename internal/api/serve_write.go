@@ -55,6 +55,9 @@ func etag(e files.Entry) string { return `"` + e.ID.String() + `"` }
 // conflict copy, where refusing would leave the client holding an unsaved edit.
 func (s *server) putFile(r *http.Request) (files.Result, error) {
 	ctx, name := r.Context(), r.PathValue("path")
+	if r.Header.Get("Content-Range") != "" {
+		return files.Result{}, badRequest("a PUT must have the whole file, and no Content-Range")
+	}
 	options := files.PutOptions{Exclusive: r.Header.Get("If-None-Match") == "*"}
 	if match := r.Header.Get("If-Match"); match != "" && match != "*" {
 		base, err := s.files.Version(ctx, name, strings.Trim(strings.TrimPrefix(match, "W/"), `"`))
@@ -101,7 +104,9 @@ func (s *server) move(r *http.Request) (files.Result, error) {
 	switch {
 	case err == nil && target.IsDir():
 		to = path.Join(target.Path, source.Name)
-	case strings.HasSuffix(to, "/") && (err == nil || source.Kind != folder.Dir):
+	case errors.Is(err, replica.ErrCatchingUp):
+		return files.Result{}, err // It may be a directory.
+	case strings.HasSuffix(to, "/."), strings.HasSuffix(to, "/") && (err == nil || source.Kind != folder.Dir):
 		return files.Result{}, fmt.Errorf("%s: %w", to, syscall.ENOTDIR)
 	}
 	return s.files.Rename(ctx, from, to, files.RenameOptions{})

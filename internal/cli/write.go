@@ -125,7 +125,7 @@ func (c *mvCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	}
 	sources, to := c.Paths[:len(c.Paths)-1], c.Paths[len(c.Paths)-1]
 	if len(sources) > 1 {
-		to += "/" // It must be a directory, or each would replace the last.
+		to += "/." // It must be a directory, or each would replace the last.
 	}
 	moved := map[string]string{}
 	for _, from := range sources {

@@ -37,7 +37,14 @@ func (f *Folder) version(t *folder.Tree, path, id string) (Entry, error) {
 // the newest that differs from what is there, and for a directory it brings
 // back everything deleted under it.
 func (f *Folder) Restore(ctx context.Context, path, id string) (Result, error) {
-	return f.change(ctx, "restore", path, func(p *folder.Plan) error { return p.Restore(path, id) })
+	return f.change(ctx, "restore", path, func(p *folder.Plan) error {
+		if id == "" { // the choice takes all of the history
+			if err := f.r.Doubt(nil, ""); err != nil {
+				return err
+			}
+		}
+		return p.Restore(path, id)
+	})
 }
 
 // Undo takes back, across the whole folder, what a device has done since a time

@@ -161,7 +161,14 @@ func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Resul
 	if recursive {
 		l = lane.Bulk
 	}
-	return f.changeOn(ctx, l, "remove", path, func(p *folder.Plan) error { return p.Remove(path, recursive) })
+	return f.changeOn(ctx, l, "remove", path, func(p *folder.Plan) error {
+		if e, err := p.Lookup(path); recursive && err == nil && e.IsDir() {
+			if err := f.r.Doubt(nil, ""); err != nil {
+				return err // what has yet to arrive would stay
+			}
+		}
+		return p.Remove(path, recursive)
+	})
 }
 
 // Unlink is Remove for one of a run of names. If nothing short of a failing disk
