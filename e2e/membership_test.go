@@ -183,6 +183,27 @@ func TestErasedStoreRefills(t *testing.T) {
 	}
 }
 
+func TestExportSaysThatAHomeHadNotCaughtUp(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("synced", "1")
+	w.Settle(a, b)
+	a.Stop()
+	b.Stop()
+	must(t, os.RemoveAll(a.Home+"/store"))
+	a.Up()
+	a.Try(strings.NewReader("2"), "put", "-", "later", "--wait", "saved")
+	a.Stop()
+	wantFailure(t, a.Try(nil, "export", w.Path("part")), 1, "had not caught up")
+	if got := string(w.ReadFile("part/later")); got != "2" {
+		t.Errorf("what it does have came out as %q", got)
+	}
+	b.Run("export", w.Path("whole"))
+	info, err := os.Stat(w.Path("whole"))
+	if must(t, err); info.Mode().Perm() != 0o700 {
+		t.Errorf("the exported folder is %v, and should be as private as the mount", info.Mode())
+	}
+}
+
 func TestVanishedDiskStopsTheDevice(t *testing.T) {
 	_, a, b := pair(t)
 	a.Put("f", "1")

@@ -97,3 +97,11 @@ func supersedes(place folder.Place, replaces []folder.Place, old folder.Place) b
 	return place.Line == old.Line && place.N > old.N ||
 		slices.ContainsFunc(replaces, func(p folder.Place) bool { return p.Line == old.Line && p.N >= old.N })
 }
+
+// Incomplete reports whether a salvaged home is known to lack files: it was
+// stopped before it had caught up, or has lost envelopes.
+func (r *Replica) Incomplete() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.catchUp.filledOnDisk || len(r.upkeep.attic) > 0 || r.missesAny()
+}

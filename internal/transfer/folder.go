@@ -28,7 +28,7 @@ func FromFolder(ctx context.Context, f *files.Folder, top string) Tree {
 		}
 		it := describeEntry(root, ".")
 		if root.Version == nil {
-			it.Mode, it.MTime = fs.ModeDir|0o755, time.Now()
+			it.Mode, it.MTime = fs.ModeDir|0o700, time.Now()
 		}
 		if err := now(it); err != nil {
 			return err
