@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"lockbox/internal/outside/trace"
 	"lockbox/internal/proctest"
@@ -47,11 +49,27 @@ func (r *run) newMachine() *machine {
 		DisableKeepAlives:     true, // so that no request is ever repeated
 		ExpectContinueTimeout: proctest.Patience,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(m.Home, "api.sock"))
+			conn, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(m.Home, "api.sock"))
+			if err != nil {
+				return nil, err
+			}
+			return readsOn{conn}, nil
 		},
 	}}
 	r.all = append(r.all, m)
 	return m
+}
+
+// readsOn hides a broken pipe from net/http, which would report it in place of
+// a refusal that has already arrived. If none has, the read fails instead.
+type readsOn struct{ net.Conn }
+
+func (c readsOn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if errors.Is(err, syscall.EPIPE) {
+		return len(p), nil
+	}
+	return n, err
 }
 
 func (r *run) start(m *machine) {
