@@ -47,6 +47,7 @@ have been simpler, and would have judged almost nothing.
 | Damage is found and repaired | A device with altered bytes gives the right content or an error, never less than the last audit had. One `verify` must mend it. |
 | A relay is as good as a link | All of the above, with no direct path. A member then counts as in reach only while every hub is. |
 | A hub catches up first | `admin devices` never lacks a device or an eviction that was audited or accepted, while one hub keeps its disk. |
+| Emptied hubs do not vouch for each other | `admin devices` gives no list, not even a right one, from hubs that were emptied together while the remaining one has been down since. |
 | It all ends | Any wait of two minutes, or a daemon that fails to start or stop, fails the run. |
 
 The limits that the judge allows for are the stated ones. A thief keeps old files, and gets new ones from a device that
@@ -60,6 +61,9 @@ Not judged here:
 - `restore` and its undoing of a device, the thinning of history, and directory moves;
 - that `--wait all` and `evict --wait` waited for every online member, as an outsider cannot tell who was online;
 - a backup from when the device was alone in its circle, which [answers at once](../docs/promises.md#faults);
+- which copies count once one is damaged, as `rot` comes only when every member holds everything;
+- that `export` fails on a home that had not caught up, and that the last running hub cannot be dropped;
+- a hub whose disk hangs, and what emptied hubs answer to an audit or about an unknown user;
 - `--keep-key`, forgotten phrases, revoked admins, real NATs and changes of address.
 
 The simulator, the lab and the other tests have those.
@@ -150,6 +154,21 @@ that called an eviction complete too soon, and one that accepted it on a single 
 absent member or a lone hub. With `evict-absent`, and a second hub down in `evict-unheard`, the first was caught in one run of one,
 and the second in one of two.
 
+## After the fixes from da6afb3 to 7c34df9
+
+Each seed was run once on the build of 7c34df9, six at a time, with a load average of up to 86 on 32 cores.
+
+| Seeds | Check | Result |
+|---|---|---|
+| 5001 to 5060 | That of 7c34df9 | 59 passed. Seed 5025 had one violation, a broken pipe. In all: 134,530 changes, 959,308 reads, 4,271 outages, 378 disks lost and 443 membership changes. |
+| 5101, 5102, 5104, 5105 | With `empty-other-hubs` twice in each | All passed. The build of da6afb3 broke the new rule 10 times in one round. |
+| 5061 to 5066 | With the new rule, and a client that reads on | All passed. |
+
+In seed 5025 an emptied device was refusing everything as `catching-up`, and one `PUT` of 4,010 bytes got a broken pipe instead. The file
+appeared nowhere. The same request was then repeated against a device in that state. It broke 108 times in 16,848, and about as often on da6afb3.
+A client that read on found the refusal behind each of 132 broken pipes, and one that kept its connection open had none in 22,811.
+So the fault was the check's. The seed was not run again.
+
 ## Where the check itself was wrong
 
 - It expected hubs to list a held device. Nobody listens to one, so its join may never spread.
@@ -157,6 +176,8 @@ and the second in one of two.
 - The search for wraps on disk would have matched any disk if `inspect` had left a wrap out.
 - A stuck run saved empty `status` and `ls` files, as the machines' networks were gone by then.
 - A large upload to a device that refused it early ended in a broken pipe. The client now sends `Expect: 100-continue`.
+- So could a small one, as in seed 5025. The client asks for the connection to be closed, so the device need not read the body, and
+  Go reports the failed write ahead of the answer. The client now reads on. With no answer, the call still fails.
 
 ## Tests that it tightened
 

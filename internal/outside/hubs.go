@@ -145,16 +145,35 @@ func (r *run) evictUnheard() {
 	r.replaceDisks(r.rng.IntN(2) == 0, hubs[len(hubs)-1])
 }
 
+// longerThanARefill is how long it takes a hub to give up on others that are down.
+const longerThanARefill = 5 * time.Second
+
 // loneHub leaves the admin with one hub, whose disk is then old or empty.
 func (r *run) loneHub() {
 	if r.org == nil {
 		return
 	}
-	const longerThanItsRefill = 5 * time.Second
 	hub := pick(r.rng, r.hubs)
 	r.part([]*proctest.Node{hub.Node, r.org.Admin})
 	r.replaceDisks(r.rng.IntN(2) == 0, hub)
-	time.Sleep(longerThanItsRefill)
+	time.Sleep(longerThanARefill)
+}
+
+// emptyOtherHubs stops one hub, empties the rest, and asks them for the fleet,
+// before and after one of them restarts.
+func (r *run) emptyOtherHubs() {
+	if len(r.hubs) < 2 {
+		return
+	}
+	r.restoreAll()
+	hubs := some(r.rng, r.hubs, len(r.hubs))
+	r.kill(hubs[0])
+	r.replaceDisks(false, hubs[1:]...)
+	time.Sleep(longerThanARefill)
+	r.noteRoster()
+	r.end(r.kill(hubs[1]))
+	time.Sleep(longerThanARefill)
+	r.noteRoster()
 }
 
 // rekeyHub replaces the first hub by an empty one with a new key, at the same address.

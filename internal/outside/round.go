@@ -25,6 +25,8 @@ type event struct {
 	first bool
 	// hubDisks keeps the lesser faults from taking another hub's disk.
 	hubDisks bool
+	// byName leaves it out of the draw, so that recorded seeds keep their events.
+	byName bool
 }
 
 var events = map[string]event{
@@ -35,13 +37,14 @@ var events = map[string]event{
 	"interrupt-refill": {do: (*run).interruptRefill},
 	"rot":              {do: (*run).rot, first: true},
 
-	"empty-hubs":      {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
-	"lone-hub":        {do: (*run).loneHub, hubDisks: true},
-	"rekey-hub":       {do: (*run).rekeyHub, hubDisks: true},
-	"admin-evict":     {do: (*run).adminEvict},
-	"evict-hubs-fail": {do: (*run).evictAsHubsFail},
-	"evict-absent":    {do: (*run).evictAbsent},
-	"evict-unheard":   {do: (*run).evictUnheard, hubDisks: true},
+	"empty-hubs":       {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
+	"lone-hub":         {do: (*run).loneHub, hubDisks: true},
+	"empty-other-hubs": {do: (*run).emptyOtherHubs, hubDisks: true, byName: true},
+	"rekey-hub":        {do: (*run).rekeyHub, hubDisks: true},
+	"admin-evict":      {do: (*run).adminEvict},
+	"evict-hubs-fail":  {do: (*run).evictAsHubsFail},
+	"evict-absent":     {do: (*run).evictAbsent},
+	"evict-unheard":    {do: (*run).evictUnheard, hubDisks: true},
 
 	"evict":          {do: (*run).evict},
 	"evict-blackout": {do: func(r *run) { r.evict(); r.blackout() }},
@@ -60,7 +63,8 @@ func Events() []string { return slices.Sorted(maps.Keys(events)) }
 // Draw returns the events of a seed. Lost disks come up more often than the rest.
 func Draw(seed uint64, rounds int) (names []string) {
 	rng := rand.New(rand.NewPCG(seed, 1))
-	weighted := append(Events(), "empty", "rollback", "rollback", "rejoin", "lose-many", "lose-many", "interrupt-refill", "interrupt-refill")
+	weighted := slices.DeleteFunc(Events(), func(name string) bool { return events[name].byName })
+	weighted = append(weighted, "empty", "rollback", "rollback", "rejoin", "lose-many", "lose-many", "interrupt-refill", "interrupt-refill")
 	for range rounds {
 		names = append(names, pick(rng, []string{"", "", "", relayed})+pick(rng, weighted))
 	}

@@ -27,6 +27,27 @@ func (j *judge) rosters() {
 	}
 }
 
+// guesses finds lists of the fleet from hubs that had all started empty together,
+// while the remaining one had been down ever since.
+func (j *judge) guesses() {
+	for _, r := range j.Rosters {
+		for _, l := range j.Losses {
+			if !slices.Contains(j.Hubs, l.Node) || l.End > r.Start {
+				continue
+			}
+			up := slices.DeleteFunc(slices.Clone(j.Hubs), func(hub string) bool { return j.down(hub, l.End, r.End) })
+			mayKnow := func(hub string) bool {
+				last := j.lost(hub, 0, r.End)
+				return last == nil || last.Old || last.End > l.End || !j.down(hub, last.Start, l.End)
+			}
+			if len(up) < len(j.Hubs) && !slices.ContainsFunc(up, mayKnow) {
+				j.fail(Right, r.Round, "%v listed the fleet at %v, though they had started empty and met no other hub", up, r.End)
+				break
+			}
+		}
+	}
+}
+
 // acceptances finds evictions that were called accepted while no two hubs could
 // have stored them.
 func (j *judge) acceptances() {

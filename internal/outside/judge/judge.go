@@ -66,6 +66,7 @@ func Judge(t *trace.Trace) []Violation {
 	j.sealing()
 	j.lockouts()
 	j.rosters()
+	j.guesses()
 	j.acceptances()
 	j.completions()
 	for i := range t.Audits {

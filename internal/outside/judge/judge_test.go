@@ -117,6 +117,20 @@ func completes(t *trace.Trace) {
 	t.Progress = []trace.Progress{{Span: span(155), States: map[string]string{"c": "complete"}}}
 }
 
+// listsAfterEmptying has the fleet listed rightly, after two of three hubs were
+// emptied. The first is back at one time, and the third hub at another.
+func listsAfterEmptying(firstBack, thirdBack time.Duration) doctor {
+	return both(both(loses(205, "hub1", false), loses(210, "hub2", false)), func(t *trace.Trace) {
+		t.Hubs = append(t.Hubs, "hub3")
+		t.Outages = []trace.Outage{
+			outage(204, firstBack, "kill", []string{"hub1"}, nil),
+			outage(209, 213, "kill", []string{"hub2"}, nil),
+			outage(202, thirdBack, "kill", []string{"hub3"}, nil),
+		}
+		t.Rosters = []trace.Roster{{Span: span(220), States: map[string]string{"a": "member", "b": "member", "c": "evicted"}}}
+	})
+}
+
 func suffers(o trace.Outage) doctor {
 	return func(t *trace.Trace) { t.Outages = append(t.Outages, o) }
 }
@@ -171,6 +185,9 @@ func TestDoctoredRecords(t *testing.T) {
 		{"a hub forgets an eviction", Right, func(t *trace.Trace) {
 			t.Rosters = []trace.Roster{{Span: span(210), States: t.Audits[0].Roster}}
 		}},
+		{"emptied hubs vouch for each other", Right, listsAfterEmptying(212, 230)},
+		{"emptied hubs have met the third", none, listsAfterEmptying(212, 215)},
+		{"one hub refills before the next is emptied", none, listsAfterEmptying(207, 230)},
 		{"a wrap for the evicted", Sealed, probes(pair, three)},
 		{"the thief reads a new file", Sealed, reads(170, "c", trace.OK, secret)},
 		{"the thief holds a new file", Sealed, func(t *trace.Trace) { t.Loot = []trace.Loot{{Device: "c", Sums: []string{secret.Sum}}} }},

@@ -24,6 +24,13 @@ func (j *judge) apart(node, peer string, s trace.Span) bool {
 	})
 }
 
+// down reports whether a node's daemon was not running at any time in from..to.
+func (j *judge) down(node string, from, to time.Duration) bool {
+	return slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
+		return (o.Kind == "kill" || o.Kind == "stop") && slices.Contains(o.Nodes, node) && o.From <= from && o.To >= to
+	})
+}
+
 // walled reports whether two devices had only the relay between them in a round.
 func (j *judge) walled(node, peer string, round int) bool {
 	return slices.ContainsFunc(j.Walls, func(w trace.Wall) bool {
