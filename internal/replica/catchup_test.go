@@ -417,6 +417,34 @@ func TestWitnessWaitsForTheCommitOfAVersionThatSkippedAnother(t *testing.T) {
 	emptied.wantFile("file", []byte("newest"))
 }
 
+func TestWitnessWaitsForALinkThatItIsStillFetching(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "witness", "emptied", "stale")
+	a, b, witness, emptied, stale := n[0], n[1], n[2], n[3], n[4]
+	a.put("file", []byte("first"))
+	w.run(time.Second)
+	w.isolate(stale)
+	emptied.erase("store")
+	slow := []*pipe{w.between(a, witness), w.between(b, witness)}
+	slow[0].urgentOnly, slow[1].urgentOnly = true, true
+	b.put("file", random(3<<20))
+	w.run(time.Second)
+	a.put("file", []byte("last"))
+	w.run(time.Second)
+	witness.wantFile("file", []byte("last"))
+
+	w.connect(witness, emptied)
+	w.connect(stale, emptied)
+	w.run(time.Second)
+	if emptied.Doubt(nil, "") == nil {
+		emptied.wantNames(1)
+	}
+	slow[0].urgentOnly, slow[1].urgentOnly = false, false
+	w.run(3 * time.Second)
+	emptied.wantCurrent()
+	emptied.wantNames(1)
+	emptied.wantFile("file", []byte("last"))
+}
+
 func TestReturningDeviceDeniesNoFileThatItHasYetToBringBack(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	a := n[0]

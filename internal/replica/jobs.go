@@ -92,6 +92,7 @@ func (r *Replica) tick() time.Time {
 		r.checkCaughtUp()
 		r.signal(Progress)
 	}
+	r.updateStanding()
 	r.timer.ticking = false
 	return r.timer.next
 }

@@ -40,20 +40,30 @@ type standing struct {
 	// unoffered has versions that it shows and cannot offer, being damaged or
 	// not yet committed, among others that are durable by now.
 	unoffered []*entry
+	// heldBack is set if some of those had yet to be shown, and so to replace others.
+	heldBack bool
 }
 
 func (r *Replica) updateStanding() {
 	c := &r.catchUp
-	for len(c.unoffered) > 0 {
-		if e := c.unoffered[0]; !e.durable && (e.commits > 0 || !r.catalog.replaced(e)) {
-			break
-		}
+	for len(c.unoffered) > 0 && !r.pending(c.unoffered[0]) {
 		pop(&c.unoffered)
+	}
+	if c.heldBack && len(c.unoffered) == 0 {
+		c.heldBack, c.unoffered = false, r.commitLinks()
 	}
 	if filled := c.phase == current && len(c.unoffered) == 0; filled != c.filled {
 		c.filled = filled
 		r.sayHello()
 	}
+}
+
+// pending reports whether e is yet to be shown and vouched for.
+func (r *Replica) pending(e *entry) bool {
+	if r.catalog.replaced(e) {
+		return !e.durable && e.commits > 0
+	}
+	return !e.durable || e.whole && !e.shown
 }
 
 // awaitCommits keeps a device that has just refilled from being a witness until
@@ -66,17 +76,35 @@ func (r *Replica) awaitCommits() {
 	}
 }
 
-// awaitReplacements is called after a survey. A peer's version that awaits its
-// commit may have replaced another by way of a third that never came whole. The
-// survey then has none of them to offer.
+// awaitReplacements is called after a survey, which offers only what is durable.
+// That may leave out the versions by way of which one replaced another.
 func (r *Replica) awaitReplacements() {
+	c := &r.catchUp
+	for _, h := range r.order.held {
+		if !h.entry.shown && h.entry.replacesAny() {
+			c.heldBack, c.unoffered = true, append(c.unoffered, h.entry)
+		}
+	}
+	c.unoffered = append(c.unoffered, r.commitLinks()...)
+	r.updateStanding()
+}
+
+// commitLinks returns the peers' versions that have replaced others here, and
+// await a commit. One that is itself replaced need not wait for its content.
+func (r *Replica) commitLinks() (links []*entry) {
+	for _, t := range r.fetcher.fetches {
+		if e := t.entry; !t.done && !e.durable && e.commits == 0 && e.Links() && r.catalog.replaced(e) {
+			r.queueCommit(lane.Bulk, e)
+		}
+	}
 	for l := range r.queues {
 		for _, e := range slices.Concat(r.committing[l], r.queues[l].entries) {
-			if e.shown && !e.durable && e.replacesAny() && e.Run != r.author.run {
-				r.disqualify(e)
+			if (e.shown || r.catalog.replaced(e)) && !e.durable && e.replacesAny() && e.Run != r.author.run {
+				links = append(links, e)
 			}
 		}
 	}
+	return links
 }
 
 // disqualify keeps the device from being a witness until e is durable again.
