@@ -169,6 +169,38 @@ appeared nowhere. The same request was then repeated against a device in that st
 A client that read on found the refusal behind each of 132 broken pipes, and one that kept its connection open had none in 22,811.
 So the fault was the check's. The seed was not run again.
 
+### A second reading of that change
+
+A second checker read 3f625ae and 8f87107, and agrees. The kept record of seed 5025 still fails under the present judge. Its device had been emptied and
+cut off, and said `catching-up` to the calls on either side. The four later reads of the file, on three devices, found it missing.
+
+The client was also sent against a stand-in server that closes without reading the body, 2,000 times for each kind of answer:
+
+| The server sends | Failed, old client | Failed, new client |
+|---|---|---|
+| Nothing, half a header, half a body, or an unknown error | All | All |
+| A whole `catching-up` | 120 | None |
+
+So only a whole answer takes a broken pipe's place, and it is judged like any other. 8f87107 adds a rule and relaxes none. A user's own client that asks for the
+connection to be closed can meet the same broken pipe, as HTTP allows. The check no longer reports that.
+
+## On f4c2a72
+
+Each seed was run once, eight at a time, with a load average of up to 41 on 32 cores.
+
+| Seeds | Result |
+|---|---|
+| 5001 to 5060 | All passed: 134,114 changes, 935,810 reads, 4,264 outages, 383 disks lost and 443 membership changes. |
+| 5101, 5102, 5104, 5105, with `--events empty-other-hubs,lose-many,empty-other-hubs,interrupt-refill` | All passed: 19,283 changes, 100,894 reads, 231 outages, 32 disks lost and 15 membership changes. |
+
+Reading 8e65f6c and f4c2a72 found three faults that those runs did not. Each was reproduced on f4c2a72, in its package's test harness.
+
+| Fault | Steps | Result |
+|---|---|---|
+| An emptied hub vouches for one that was away | Hub 1 stops. A device evicts another, and a new user enrols. Those devices and hubs 2 and 3 stop. Hub 1 starts, and rightly refuses to list the fleet. Hub 2 starts empty. | The fleet is listed with no error. The evicted device is a `member`, and the new user is unknown. |
+| The last filled hub can be dropped | A second hub is added, but cannot reach the first. It becomes ready all the same, and the admin removes the first. | The change is allowed, and the fleet is then listed as empty. |
+| A witness withholds a link | A link's header is committed while its content is on its way. The content arrives between the survey and the offers, so the link is not durable again until the next commit, and is not offered. | The refill ends without it. A stale member's old version shows as a conflict copy until that commit. |
+
 ## Where the check itself was wrong
 
 - It expected hubs to list a held device. Nobody listens to one, so its join may never spread.
