@@ -42,14 +42,13 @@ func (a *Admin) gather(ctx context.Context, user string) ([]*view, error) {
 	return a.views(ctx, user, replies)
 }
 
-// gatherAll is gather with no user, for a caller that must miss nothing. A hub
-// that may lack some circles refuses a survey, so one that gives both is needed.
+// gatherAll is gather with no user, for a caller that must miss nothing.
 func (a *Admin) gatherAll(ctx context.Context) ([]*view, error) {
 	var whole atomic.Bool
 	replies, err := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
-		_, doubt := wire.Call[wire.Fleet](ctx, hub, &wire.Survey{})
+		vouches := isWhole(ctx, hub)
 		index, err := readIndex(ctx, hub, "")
-		if doubt == nil && err == nil {
+		if vouches && err == nil {
 			whole.Store(true)
 		}
 		return index, err
@@ -58,9 +57,15 @@ func (a *Admin) gatherAll(ctx context.Context) ([]*view, error) {
 		return nil, err
 	}
 	if !whole.Load() {
-		return nil, errors.New("the hubs that answer are alone or all started empty, so they may lack some evictions: start another hub")
+		return nil, errors.New("every hub that answers has restarted, and may lack evictions that the absent ones hold: start another hub, or remove any that is gone for good")
 	}
 	return a.views(ctx, "", replies)
+}
+
+// isWhole asks for a survey, which a hub that may lack some circles refuses.
+func isWhole(ctx context.Context, hub *wire.Caller) bool {
+	_, err := wire.Call[wire.Fleet](ctx, hub, &wire.Survey{})
+	return err == nil
 }
 
 // views fetches and verifies what some hubs' indexes list.

@@ -81,18 +81,21 @@ func (a *Admin) ChangeHubs(ctx context.Context, remove, add []string) error {
 	})
 }
 
-// keepsLogs refuses a list that drops every running hub. Hubs take nothing from
-// one that is unlisted, so evictions that no member has seen would go with it.
-func keepsLogs(list *org.HubList, running []reply[wire.Done]) error {
-	if len(running) == 0 {
-		return nil
+// keepsLogs refuses a list that drops every running hub, or every one that has the
+// whole fleet. Hubs take nothing from one that is unlisted, so evictions that no
+// member has seen would go with it.
+func keepsLogs(list *org.HubList, running []reply[bool]) error {
+	if whole := slices.DeleteFunc(slices.Clone(running), func(r reply[bool]) bool { return !*r.value }); len(whole) > 0 {
+		running = whole
 	}
-	for _, r := range running {
-		if slices.ContainsFunc(list.Hubs, func(h org.Hub) bool { return h.Addr == r.addr }) {
-			return nil
-		}
+	stays := func(r reply[bool]) bool {
+		_, err := findHub(list, r.addr)
+		return err == nil
 	}
-	return fmt.Errorf("no other hub is ready to take over from %s: add one, start it, and then remove this one", running[0].addr)
+	if len(running) > 0 && !slices.ContainsFunc(running, stays) {
+		return fmt.Errorf("no other hub is ready to take over from %s: add one, let it connect to this one, and try again", running[0].addr)
+	}
+	return nil
 }
 
 // publish signs the next hub list, and gives it to the hubs of the last one.
@@ -102,7 +105,11 @@ func (a *Admin) publish(ctx context.Context, edit func(*keys, *org.HubList) erro
 	}
 	// A home restored from a backup learns here of the lists that it missed.
 	// The hubs may all be down, which is one reason to change them.
-	reached, _ := ask[wire.Done](ctx, a, &wire.Hubs{List: a.Hubs().Marshal()}, everyHub)
+	reached, _ := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*bool, error) {
+		whole := isWhole(ctx, hub)
+		_, err := wire.Call[wire.Done](ctx, hub, &wire.Hubs{List: a.Hubs().Marshal()})
+		return &whole, err
+	})
 	var next *org.HubList
 	err := a.home.locked(func() error {
 		k, err := a.rootKeys()

@@ -133,12 +133,8 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 // know that. It still shows the circles that it has, so that evictions go on and
 // can be followed.
 func (d *desk) doubt(claimsAll bool) error {
-	switch {
-	case !claimsAll:
-	case !d.peers.compared.Load():
-		return errors.New("the hub in reach has met no other since it started, so it may lack some users: start another hub, or name a user that it knows")
-	case !d.fill.complete():
-		return errors.New("the hubs in reach all started empty, so they may lack some users: start the other listed hubs, or remove those that are gone for good")
+	if claimsAll && !d.peers.whole.Load() {
+		return errors.New("every hub in reach has restarted, and may lack what the absent ones hold: start another hub, remove any that is gone for good, or name a user that these know")
 	}
 	return nil
 }

@@ -73,7 +73,6 @@ type server struct {
 
 	list    *listFile
 	store   *store
-	fill    *fill
 	peers   *peers
 	relay   *relay
 	desk    *desk
@@ -115,16 +114,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers, &s.metrics, s.log); err != nil {
 		return err
 	}
-	if s.fill, err = openFill(cfg.Disk, s.store.circles.Load() == 0); err != nil {
-		return err
-	}
 	s.log.Info("listening", "addr", listener.Addr().String(), "organisation", hubs.Org, "circles", s.store.circles.Load())
 
 	// The disk outlasts the connections, to record their last contacts.
 	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.store.wal.Run(saving, s.store.snapshot) })
-	tasks.Go(func() error { return s.fill.unmark(ctx, s.store.wal.Wait) })
 	tasks.Go(func() error {
 		defer stopSaving()
 		var parts sync.WaitGroup

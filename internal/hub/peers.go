@@ -38,9 +38,9 @@ type peers struct {
 	running sync.WaitGroup
 	moved   chan struct{} // a link's state has changed
 	calm    *rate.Limiter // runs dry in a storm
-	// compared is set once this run has taken all that another hub holds, or has
-	// found that there is no other. Until then the disk may be old or empty.
-	compared atomic.Bool
+	// whole is set once this run has taken all that a whole hub holds, or all that
+	// every other hub does. Until then the disk may be old or empty.
+	whole atomic.Bool
 
 	mu    sync.RWMutex
 	links map[org.Hub]*peerLink // nil until the list is first followed
@@ -53,7 +53,7 @@ type peerLink struct {
 	conn    *wire.Conn // nil while it is down
 	failed  bool       // its last connection or attempt did
 	reached bool       // its last attempt found something listening
-	vouched bool       // it has been pulled from while it was ready and filled
+	vouched bool       // it has been pulled from while it was ready and whole
 	pulled  bool       // all that it held has been taken, at least once
 }
 
@@ -93,15 +93,12 @@ func (p *peers) stop() { p.running.Wait() }
 func (p *peers) change(f func()) {
 	p.mu.Lock()
 	f()
-	all, some, vouched := p.links != nil, false, false
+	all, vouched := p.links != nil, false
 	for _, l := range p.links {
-		all, some, vouched = all && l.pulled, some || l.pulled, vouched || l.vouched
+		all, vouched = all && l.pulled, vouched || l.vouched
 	}
 	if all || vouched {
-		p.fill.finish()
-	}
-	if all || some {
-		p.compared.Store(true)
+		p.whole.Store(true)
 	}
 	p.mu.Unlock()
 	pace.Poke(p.moved)
@@ -222,7 +219,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		if round == 1 {
 			continue
 		}
-		if round == 2 || !p.ready.Load() || !p.fill.complete() {
+		if round == 2 || !p.ready.Load() || !p.whole.Load() {
 			p.change(func() { l.pulled, l.vouched = true, ready })
 		}
 		select {

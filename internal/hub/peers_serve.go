@@ -53,7 +53,7 @@ func (p *peers) handle(c *wire.Conn, call uint64, m wire.Message) bool {
 	case *wire.Presence:
 		p.store.room(m.Circle).visit(c, m.Introduction)
 	case *wire.Compare:
-		ready := p.ready.Load() && p.fill.complete() // Before the sums, so that they are as good as it says.
+		ready := p.ready.Load() && p.whole.Load() // Before the sums, so that they are as good as it says.
 		sums, root := p.store.sums()
 		if root == m.Root {
 			sums = []dossier.Digest{}

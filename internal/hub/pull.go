@@ -18,7 +18,7 @@ const (
 )
 
 // pull takes whatever another hub holds and this one lacks, and reports whether
-// that hub had finished its own refill.
+// that hub was ready and whole.
 func (s *store) pull(ctx context.Context, peer *wire.Caller) (ready bool, err error) {
 	_, root := s.sums()
 	theirs, err := wire.Call[wire.Sums](ctx, peer, &wire.Compare{Root: root})

@@ -115,8 +115,13 @@ func TestALoneHubDoesNotPassForTheWholeFleet(t *testing.T) {
 		}
 		o.Hubs[1].Start()
 		o.Pass(5 * time.Second)
+		if devices, err := o.Admin.Devices(t.Context(), ""); err == nil {
+			t.Errorf("with one hub still absent, two that restarted listed the fleet as %v", devices)
+		}
+		o.Hubs[2].Start()
+		o.Pass(5 * time.Second)
 		if devices, err := o.Admin.Devices(t.Context(), ""); len(devices) != 2 {
-			t.Errorf("with another hub up, the fleet is %v, %v", devices, err)
+			t.Errorf("with every hub up, the fleet is %v, %v", devices, err)
 		}
 	})
 }

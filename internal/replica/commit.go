@@ -21,7 +21,10 @@ type answer struct {
 // its envelope has been appended.
 func (r *Replica) queueCommit(l lane.Lane, e *entry) {
 	e.commits++
-	e.durable = false // its header alone may have been committed
+	if e.durable { // as a header alone: see commitLinks
+		e.durable = false
+		r.disqualify(e)
+	}
 	r.queues[l].entries = append(r.queues[l].entries, e)
 	if l == lane.Bulk || !r.burst.muted {
 		r.cfg.Wake(commitJob(l))

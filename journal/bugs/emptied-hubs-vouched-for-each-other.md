@@ -7,11 +7,13 @@ devices that had reconnected, with no error. An audit would have been signed on 
 
 **What let it in.** Tests emptied one hub or all of them, and never two of three with the last away.
 
-**Fix.** A home that starts with no logs is marked, across restarts too, until it has pulled from an unmarked hub or from every listed one
-(`TestEmptiedHubsDoNotVouchForEachOther`). Waiting for every hub at every start would have covered old disks too, but then one dead hub
-would stop the listings after any restart of the others.
+**Fix.** A hub is whole once it has pulled from a whole hub, or from every listed one. The state lasts one run, and nothing is stored.
 
-**Beside it.** `hubs replace` of the only running hub by one at another address copied nothing, as the new one refuses the unlisted old one. That change
-is now refused (`TestTheLastRunningHubStaysUntilAnotherHasItsLogs`).
+Our first fix (8e65f6c) marked a home that had started empty, and let any two unmarked hubs vouch for each other. We wanted listings to survive a total outage
+with one hub left dead. A second reader broke it with a single lost disk: a hub that had been away filled an emptied one, which vouched back, and an evicted device was
+listed as a member. Being away is the same as having an old disk, and no mark shows it. The strict rule is shorter, and costs only that listings and audits wait
+for the last hub, or its removal, after all the others were down at once. `TestALoneHubDoesNotPassForTheWholeFleet` used to require that listing, and now forbids it.
 
-**Left.** Two hubs that are both restored from backups cannot know it while the third is down. Hubs need no backups, and the manual says so.
+**Beside it.** `hubs replace` of the only running hub by one at another address copied nothing, as the new one refuses the unlisted old one. A list must now keep a whole hub, if any answers.
+
+**Tests.** `internal/hub/whole_test.go`.

@@ -8,7 +8,7 @@ difference between showing a circle and saying that there are no more.
 
 **What let it in.** The lone hub was tested only with its disk intact, and only as devices see it.
 
-**Fix.** Until it has pulled from one other hub, it refuses the fleet's list, its counts, and empty answers. It does so with any
+**Fix.** Until [other hubs have vouched for it](emptied-hubs-vouched-for-each-other.md), it refuses the fleet's list, its counts, and empty answers. It does so with any
 disk, since it cannot tell an old one from a current one. Refusing everything would have stopped evictions just
 when most hubs are down. So one user's devices, or the list of evictions, can still be out of date on such a hub.
 

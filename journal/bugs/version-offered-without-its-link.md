@@ -12,6 +12,7 @@ content or giving up, and offers only what it vouches for.
 that may replace one. `TestWitnessWaitsForALinkThatItIsStillFetching`.
 
 We first had the witness wait for the fetch itself. That left a refill hanging on a large file of history, which an older test caught, and did nothing
-against a stale second witness.
+against a stale second witness. A second reader then found that the link's content, by arriving, put it back in the commit queue unannounced; the device
+now stops being a witness for that commit too, which has no test.
 
 **Left.** The link is announced one commit after the offers. If a stale member ends the refill in between, the old version shows as a conflict copy until the link arrives.

@@ -34,7 +34,7 @@ type Compare struct {
 type Sums struct {
 	_       struct{}         `cbor:",toarray"`
 	Buckets []dossier.Digest // none if the roots are equal
-	Ready   bool             // the hub has finished refilling, and not only from emptied ones
+	Ready   bool             // the hub has refilled, from one that said this or from every other
 }
 
 // Pull is a call for the dossiers of one bucket that differ from the caller's.
