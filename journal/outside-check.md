@@ -201,6 +201,41 @@ Reading 8e65f6c and f4c2a72 found three faults that those runs did not. Each was
 | The last filled hub can be dropped | A second hub is added, but cannot reach the first. It becomes ready all the same, and the admin removes the first. | The change is allowed, and the fleet is then listed as empty. |
 | A witness withholds a link | A link's header is committed while its content is on its way. The content arrives between the survey and the offers, so the link is not durable again until the next commit, and is not offered. | The refill ends without it. A stale member's old version shows as a conflict copy until that commit. |
 
+## On 2d1cc07
+
+Each seed was run once, ten at a time, with a load average of up to 55 on 32 cores. Neither failure was run again, and no rule was changed.
+
+| Seeds | Result |
+|---|---|
+| 5001 to 5060 | 58 passed. **Seeds 5016 and 5032 failed**, with one violation each. In all: 137,166 changes, 949,852 reads, 4,270 outages, 381 disks lost and 443 membership changes. |
+| 5101, 5102, 5104, 5105, with the same `--events` as above | All passed: 19,146 changes, 99,199 reads, 231 outages, 32 disks lost and 15 membership changes. |
+
+**Seed 5016 is the product's: a replaced version came back for good as a conflict copy.** There were three members and no hubs, and d0 could not reach d1. One file was saved
+on d2, twice on d0, and on d2 again, each on top of the last. Then d0 and d2 lost their stores together, 150 ms after the last save. At the audit all three listed the first
+of those versions as a conflict copy. d1 had both of d2's versions, and evidently neither of d0's, whose headers alone said that one led to the other. That part is inferred, as the
+record does not show what d1 stored. No edit was lost, and every later read gave the newest. The promises state no such limit, and nothing in 2d1cc07 bears on it.
+
+**Seed 5032 is the check's: it put its own damage back.** It altered bytes on d4 at 19.2 s, and backed up that home at 19.9 s, before the audit's `verify` had mended it. In the next
+round it restored that backup. `verify` then found three damaged versions, which the judge does not allow, and none in the round after. No answer was wrong. That is the cause
+suspected for seed 3045, though it proves nothing about that run.
+
+### A second reading of 2d1cc07
+
+The three reproductions were run on f4c2a72 and on 2d1cc07. Each shows its fault on the first and not on the second. A small variation of each still gives a wrong answer, on both.
+
+| Fault | Now | Still possible |
+|---|---|---|
+| An emptied hub vouches for one that was away | The listing, and the unknown user, are refused. | Hub 1 is cut off instead of stopped, so it stays whole. With the others then down, it lists the fleet without a user who enrolled meanwhile. With an emptied hub beside it, it does the same, and calls that user unknown. |
+| The last filled hub can be dropped | The change is refused. | The first hub restarts before the removal, still cut off from the second. Then neither is whole, any running hub will do, and the fleet ends up listed as empty. The manual says that this is refused. |
+| A witness withholds a link | The refill waits for the link's commit. No test holds this. | A stale member ends the refill in that time, and the old version shows as a conflict copy until the commit. The promises now say so. |
+
+| Changed test | Right answers | No longer demanded |
+|---|---|---|
+| `TestALoneHubDoesNotPassForTheWholeFleet` | Stricter, by one more refusal. | A listing from a restarted hub and one other, also restarted, while the third is down. |
+| `TestEmptiedHubsDoNotVouchForEachOther` | The same refusals and count. It no longer reads the refill back from disk, but four other tests fail if pulled logs are not written. | A listing after the two refilled hubs restart together, with the third down. |
+| `TestAnEmptiedHubIsFilledByOneThatKeptItsDisk`, replaced by `TestAnEmptiedHubDoesNotVouchForOneThatWasAway` and `TestHubsRestartInTurnWhileOneIsDown` | Stricter. The old test required a listing from hubs that could not know that it was right. | A listing after all hubs stop and two return, one with its disk. It is now due only once the third is removed, or if hubs restart in turn. |
+| `TestTheLastRunningHubStaysUntilAnotherHasItsLogs` | Stricter, by one more refusal. | The removal 5 s after the new hub starts. It is now tried 10 s after a partition heals. |
+
 ## Where the check itself was wrong
 
 - It expected hubs to list a held device. Nobody listens to one, so its join may never spread.
