@@ -29,7 +29,7 @@ func (r *run) audit() {
 		return s.State == "member" && s.Epoch == first.Epoch && s.PeersOnline >= len(r.members)-1
 	})
 	for _, m := range r.members {
-		if slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return l.Rot && l.Round == r.round && l.Node == m.Name }) {
+		if r.rotten(m) {
 			m.Run("verify") // Damage that nobody has read is found no other way.
 		}
 		m.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())

@@ -20,6 +20,9 @@ func (r *run) copyHome(from, to string) {
 // backUp copies a frozen machine's home, as a snapshot of its disk would.
 func (r *run) backUp(m *machine) {
 	defer r.end(r.pause(m))
+	if r.rotten(m) {
+		return // A later round would put the damage back, and blame the product.
+	}
 	to := fmt.Sprintf("%s.backup-of-round-%d", m.Home, r.round)
 	r.copyHome(m.Home, to)
 	m.backups = append(m.backups, to)
@@ -121,6 +124,11 @@ func (r *run) stutter(down *outage) {
 		r.cut(true, m)
 	}
 	r.end(down)
+}
+
+// rotten reports whether a machine's store has been altered in this round.
+func (r *run) rotten(m *machine) bool {
+	return slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return l.Rot && l.Round == r.round && l.Node == m.Name })
 }
 
 // rot alters a few bytes in a stopped member's store.
