@@ -81,21 +81,17 @@ func (a *Admin) ChangeHubs(ctx context.Context, remove, add []string) error {
 	})
 }
 
-// keepsLogs refuses a list that drops every running hub, or every one that has the
-// whole fleet. Hubs take nothing from one that is unlisted, so evictions that no
-// member has seen would go with it.
-func keepsLogs(list *org.HubList, running []reply[bool]) error {
-	if whole := slices.DeleteFunc(slices.Clone(running), func(r reply[bool]) bool { return !*r.value }); len(whole) > 0 {
-		running = whole
+// keepsLogs refuses a list that drops a running hub, unless a whole one stays. Hubs
+// take nothing from one that is unlisted, so what it alone holds would go with it.
+func keepsLogs(list *org.HubList, running []reply[bool]) (err error) {
+	for _, r := range running {
+		if _, dropped := findHub(list, r.addr); dropped != nil {
+			err = fmt.Errorf("no other hub is ready to take over from %s: add one and let it connect, or first remove those that are gone for good", r.addr)
+		} else if whole := *r.value; whole {
+			return nil
+		}
 	}
-	stays := func(r reply[bool]) bool {
-		_, err := findHub(list, r.addr)
-		return err == nil
-	}
-	if len(running) > 0 && !slices.ContainsFunc(running, stays) {
-		return fmt.Errorf("no other hub is ready to take over from %s: add one, let it connect to this one, and try again", running[0].addr)
-	}
-	return nil
+	return err
 }
 
 // publish signs the next hub list, and gives it to the hubs of the last one.

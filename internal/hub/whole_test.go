@@ -85,6 +85,11 @@ func TestTheLastRunningHubStaysUntilAnotherHasItsLogs(t *testing.T) {
 		if o.Admin.ChangeHubs(t.Context(), old, nil) == nil {
 			t.Fatal("the only hub was removed before the new one had reached it")
 		}
+		restart(o, o.Hubs[0])
+		o.Pass(40 * time.Second)
+		if o.Admin.ChangeHubs(t.Context(), old, nil) == nil {
+			t.Fatal("the only hub was removed once it had restarted")
+		}
 		o.Heal()
 		o.Pass(10 * time.Second)
 		o.Check(o.Admin.ChangeHubs(t.Context(), old, nil))

@@ -14,6 +14,8 @@ with one hub left dead. A second reader broke it with a single lost disk: a hub 
 listed as a member. Being away is the same as having an old disk, and no mark shows it. The strict rule is shorter, and costs only that listings and audits wait
 for the last hub, or its removal, after all the others were down at once. `TestALoneHubDoesNotPassForTheWholeFleet` used to require that listing, and now forbids it.
 
-**Beside it.** `hubs replace` of the only running hub by one at another address copied nothing, as the new one refuses the unlisted old one. A list must now keep a whole hub, if any answers.
+**Beside it.** `hubs replace` of the only running hub by one at another address copied nothing, as the new one refuses the unlisted old one. A list that drops a running hub must now keep a whole one.
+
+**Left.** A hub that is cut off while running stays whole, and lists the fleet as of the cut. It cannot tell that from the others being down, and hubs [choose to answer](../hubs-without-consensus.md) then.
 
 **Tests.** `internal/hub/whole_test.go`.
