@@ -57,6 +57,7 @@ type outgoing struct {
 	haveOnly  bool
 	notBefore time.Time // unless another peer acknowledges first
 	pong      uint64
+	bare      bool // send the envelope without the content
 }
 
 func newFlow(s *Session) *flow {

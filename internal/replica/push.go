@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"lockbox/internal/folder"
@@ -20,6 +21,8 @@ const (
 	// maxRepush bounds the unsynced versions that a new flow pushes without
 	// waiting to learn what the peer holds.
 	maxRepush = 64
+	// maxLookBack bounds the versions behind a save that its push looks at.
+	maxLookBack = 32
 )
 
 // push sends a new save to every peer, without waiting for the local commit.
@@ -62,8 +65,30 @@ func (f *flow) push(e *entry, notBefore time.Time) {
 			f.pushOne(dir, time.Time{})
 		}
 	}
+	if len(e.Replaces) > 0 {
+		f.pushLinks(e)
+	}
 	if !f.dirs[e] {
 		f.pushOne(e, notBefore)
+	}
+}
+
+// pushLinks queues the envelopes of other devices' versions that tie e to what the
+// peer holds. If their holders were lost, e would look like a conflict with that.
+func (f *flow) pushLinks(e *entry) {
+	c := &f.session.r.catalog
+	behind := []*entry{e}
+	for i := 0; i < len(behind) && len(behind) <= maxLookBack; i++ {
+		for _, v := range c.tree.Prior(&behind[i].Version) {
+			if p := c.of(v); p != nil && p.Run != e.Run && p.holders&f.slot == 0 && !slices.Contains(behind, p) {
+				behind = append(behind, p)
+			}
+		}
+	}
+	for _, p := range slices.Backward(behind[1:]) {
+		if p.Links() {
+			f.enqueue(outgoing{entry: p, bare: true})
+		}
 	}
 }
 

@@ -55,8 +55,12 @@ func (p *shipment) addVersion(c *catalog, e *entry) {
 			}
 		}
 	}
-	p.parcels, p.bytes = append(p.parcels, next), p.bytes+e.cost()
-	p.envelopes += int(e.loc.Len)
+	p.add(next, e.cost())
+}
+
+func (p *shipment) add(next parcel, cost int) {
+	p.parcels, p.bytes = append(p.parcels, next), p.bytes+cost
+	p.envelopes += int(next.entry.loc.Len)
 }
 
 func (p *shipment) addChunk(id content.ChunkID) {
@@ -146,7 +150,10 @@ func (f *flow) gatherUrgent(frame []byte, ship *shipment) []byte {
 			if o.entry.durable {
 				frame = protocol.AppendHave(frame, o.entry.have(false))
 			}
-		case o.entry.holders&f.slot == 0 && r.catalog.holds(o.entry):
+		case o.entry.holders&f.slot != 0 || !r.catalog.holds(o.entry):
+		case o.bare:
+			ship.add(parcel{entry: o.entry}, int(o.entry.loc.Len))
+		default:
 			ship.addVersion(&r.catalog, o.entry)
 			if f.probe == nil || r.catalog.entries[f.probe.key()] == nil {
 				f.probe, f.probedAt = o.entry, r.cfg.Now()

@@ -296,3 +296,24 @@ func TestNoSaveSlipsInAheadOfALeave(t *testing.T) {
 		t.Fatal("the device did not leave")
 	}
 }
+
+func TestSaveTakesAlongTheLinksThatAPeerLacks(t *testing.T) {
+	w, n := newWorld(t, "a", "unreachable", "survivor")
+	a, unreachable, survivor := n[0], n[1], n[2]
+	a.put("file", []byte("1"))
+	w.run(time.Second)
+	w.between(unreachable, survivor).reset = true
+	for _, data := range []string{"2", "3"} {
+		unreachable.put("file", []byte(data))
+		w.settle()
+	}
+	last := a.put("file", []byte("4"))
+	w.settle()
+	a.wantLevel(last, Synced, true)
+
+	w.isolate(survivor) // The other two are lost.
+	survivor.restart(func() {})
+	w.run(5 * time.Second)
+	survivor.wantFile("file", []byte("4"))
+	survivor.wantNames(1)
+}
