@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -129,12 +130,16 @@ func (l *Log) Run(ctx context.Context, snapshot iter.Seq[[]byte]) error {
 				continue
 			}
 			old, err := l.rotate()
-			if err != nil {
+			if noDescriptors(err) {
+				continue // Commits need none, and the next one tries again.
+			} else if err != nil {
 				return err
 			}
 			tasks.Go(func() error {
 				size, err := compact(ctx, l.fsys, old, snapshot)
-				compacted <- size
+				if compacted <- size; noDescriptors(err) {
+					return nil // The next snapshot covers these segments too.
+				}
 				return err
 			})
 		}
@@ -146,6 +151,11 @@ func (l *Log) Run(ctx context.Context, snapshot iter.Seq[[]byte]) error {
 		return fmt.Errorf("write the hub's store: %w", err)
 	}
 	return nil
+}
+
+// noDescriptors reports whether a crowd of connections has left none for a file.
+func noDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (l *Log) commit() error {

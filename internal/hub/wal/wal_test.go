@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"lockbox/internal/disk"
+	"lockbox/internal/pace"
 )
 
 // start opens and runs a log. stop returns Run's error.
@@ -140,4 +142,40 @@ func FuzzSegment(f *testing.F) {
 			t.Fatal("the entries read do not encode to the bytes accepted")
 		}
 	})
+}
+
+// crowdedDisk has no descriptors for files whose names contain a text.
+type crowdedDisk struct {
+	disk.FS
+	text    atomic.Pointer[string]
+	refused chan struct{}
+}
+
+func (d *crowdedDisk) Create(name string) (disk.File, error) {
+	if text := d.text.Load(); text == nil || !strings.Contains(name, *text) {
+		return d.FS.Create(name)
+	}
+	pace.Poke(d.refused)
+	return nil, syscall.EMFILE
+}
+
+func TestRunningOutOfDescriptorsOnlyPutsOffCompacting(t *testing.T) {
+	for _, text := range []string{dir, "snapshot"} {
+		home := disk.Dir(t.TempDir())
+		for range maxSegments {
+			write(t, home, "old")
+		}
+		crowded := &crowdedDisk{FS: home, refused: make(chan struct{}, 1)}
+		l, _, stop := start(t, crowded, slices.Values([][]byte{[]byte("snapshot")}))
+		crowded.text.Store(&text)
+		l.Append([]byte("during"))
+		<-crowded.refused
+		l.Append([]byte("after"))
+		if err := errors.Join(l.Wait(t.Context()), stop()); err != nil {
+			t.Fatal(err)
+		}
+		if got := write(t, home); len(got) != maxSegments+2 {
+			t.Fatalf("replayed %q", got)
+		}
+	}
 }
