@@ -88,7 +88,7 @@ the few milliseconds that a copy takes.
 
 ## What it found
 
-No run lost a confirmed write, leaked to an evicted key, or left members disagreeing.
+No run leaked to an evicted key or left members disagreeing. None lost a confirmed write, unless [seed 5024](#since-da6afb3) did.
 
 | Finding | Found by |
 |---|---|
@@ -154,80 +154,54 @@ that called an eviction complete too soon, and one that accepted it on a single 
 absent member or a lone hub. With `evict-absent`, and a second hub down in `evict-unheard`, the first was caught in one run of one,
 and the second in one of two.
 
-## After the fixes from da6afb3 to 7c34df9
+## Since da6afb3
 
-Each seed was run once on the build of 7c34df9, six at a time, with a load average of up to 86 on 32 cores.
+On each commit, seeds 5001 to 5060 were run once, and then 5101, 5102, 5104 and 5105 with `empty-other-hubs` twice in each (from f4c2a72 on,
+`--events empty-other-hubs,lose-many,empty-other-hubs,interrupt-refill`). No failure was run again on its commit. Totals are for the sixty + the four. The machine has 32 cores.
 
-| Seeds | Check | Result |
-|---|---|---|
-| 5001 to 5060 | That of 7c34df9 | 59 passed. Seed 5025 had one violation, a broken pipe. In all: 134,530 changes, 959,308 reads, 4,271 outages, 378 disks lost and 443 membership changes. |
-| 5101, 5102, 5104, 5105 | With `empty-other-hubs` twice in each | All passed. The build of da6afb3 broke the new rule 10 times in one round. |
-| 5061 to 5066 | With the new rule, and a client that reads on | All passed. |
+| Commit | Runs | Failed | At a time | Peak load | Changes | Reads | Outages | Disks lost | Membership changes |
+|---|---|---|---|---|---|---|---|---|---|
+| 7c34df9 | 60 + 4 + 6 | 5025 | 6 | 86 | 134,530 | 959,308 | 4,271 | 378 | 443 |
+| f4c2a72 | 60 + 4 | None | 8 | 41 | 134,114 + 19,283 | 935,810 + 100,894 | 4,264 + 231 | 383 + 32 | 443 + 15 |
+| 2d1cc07 | 60 + 4 | 5016, 5032 | 10 | 55 | 137,166 + 19,146 | 949,852 + 99,199 | 4,270 + 231 | 381 + 32 | 443 + 15 |
+| 1926479 | 60 + 4 | **5002, 5024** | 10 | 54 | 136,606 + 19,367 | 940,171 + 100,718 | 4,254 + 231 | 384 + 32 | 443 + 15 |
 
-In seed 5025 an emptied device was refusing everything as `catching-up`, and one `PUT` of 4,010 bytes got a broken pipe instead. The file
-appeared nowhere. The same request was then repeated against a device in that state. It broke 108 times in 16,848, and about as often on da6afb3.
-A client that read on found the refusal behind each of 132 broken pipes, and one that kept its connection open had none in 22,811.
-So the fault was the check's. The seed was not run again.
+The first row's totals are for its sixty, which had the check of 7c34df9. Its four had the new rule on emptied hubs, which da6afb3 broke 10 times in one round. Its six, 5061 to 5066,
+also had a client that reads on. Seed 5024 had two violations, and each other failure one:
 
-### A second reading of that change
+| Seed | Whose | What happened | Answered by |
+|---|---|---|---|
+| 5025 | The check's | An emptied, cut-off device said `catching-up` to the calls on either side, but a `PUT` of 4,010 bytes got a broken pipe. Four later reads, on three devices, found no such file. | 3f625ae |
+| 5016 | The product's | With three members and no hubs, [a replaced version came back for good as a conflict copy](bugs/save-overtook-its-links.md) on all three. What the survivor stored is inferred. No edit was lost, and every later read gave the newest. The promises stated no such limit then, and 2d1cc07 did not cause it. | 1926479 |
+| 5032 | The check's | It altered d4's store at 19.2 s, backed it up at 19.9 s, before the audit's `verify`, and restored that in the next round. `verify` found three damaged versions then, and none a round later. No answer was wrong. This is the cause suspected for seed 3045, but proves nothing about that run. | 22a703c |
+| 5002 | The product's | During `leave`, a save was refused as `removed`, and a read begun 1.9 ms later was answered. Since e287a38, saves get that error while the record is being written, but reads only once it is on disk. The device was still a member, and nothing was lost. | **Open** |
+| 5024 | The check's, it seems | An append through the mount met `leave`, was recorded as saved, and was missing at two audits. The daemon logged that the closed file could not be saved. Bash ignores a failed `close`, even under `-e`, and the script's `sync` then opened the previous version, in the same gap as in 5002. That `close` returned the error is inferred from the code, as the record has only the script's status. | **Open** |
 
-A second checker read 3f625ae and 8f87107, and agrees. The kept record of seed 5025 still fails under the present judge. Its device had been emptied and
-cut off, and said `catching-up` to the calls on either side. The four later reads of the file, on three devices, found it missing.
+**Changes to the check.** Each had a second reading, by a checker that had not written it.
 
-The client was also sent against a stand-in server that closes without reading the body, 2,000 times for each kind of answer:
+- 3f625ae reads on after a broken pipe. Against a device in seed 5025's state, that request broke 108 times in 16,848, and about as often on da6afb3. Reading on found the refusal behind each of 132, and a
+  connection kept open had none in 22,811. A stand-in server then closed without reading the body, 2,000 times for each answer. With nothing, half a header, half a body or an unknown error, both clients
+  always failed. With a whole `catching-up`, the old one failed 120 times and the new one never. So only a whole answer takes a broken pipe's place, and it is judged like any other. The record of 5025 still fails.
+  A user's client that asks for the connection to be closed can meet the same broken pipe, as HTTP allows, and the check no longer reports it.
+- 8f87107 adds a rule and relaxes none.
+- 22a703c takes no backup of a device in the round that altered its store. The judge is unchanged, and the record of 5032 still fails. A damaged backup is no longer restored, so nothing here tries one.
+  Seeds with `rot` now have other backups to draw from, so a pass of 5032 is not a repeat of that run.
 
-| The server sends | Failed, old client | Failed, new client |
-|---|---|---|
-| Nothing, half a header, half a body, or an unknown error | All | All |
-| A whole `catching-up` | 120 | None |
+**Faults found by reading** 8e65f6c, f4c2a72 and their fixes, and not by the runs. Each was reproduced in its package's test harness. The first column's show on f4c2a72 and not on 2d1cc07, and the variations on both.
 
-So only a whole answer takes a broken pipe's place, and it is judged like any other. 8f87107 adds a rule and relaxes none. A user's own client that asks for the
-connection to be closed can meet the same broken pipe, as HTTP allows. The check no longer reports that.
+| On f4c2a72 | On 2d1cc07 | A variation | On 1926479 |
+|---|---|---|---|
+| Hub 1 stops, a device is evicted and a user enrols. Those devices and hubs 2 and 3 stop. Hub 1 starts, and rightly refuses to list the fleet, until hub 2 starts empty. Then the evicted device is a `member`, and the user unknown. | Both answers are refused. | Hub 1 is cut off instead, so it stays whole. With the others down it lists the fleet without that user, and beside an emptied hub it also calls the user unknown. | A stated limit. |
+| A second hub cannot reach the first, but becomes ready. The admin may remove the first, and the fleet is listed as empty. | Refused. | The first restarts before the removal, so neither is whole and any running hub will do, against the manual. | Refused, by 71ccea4. |
+| A link's header is committed, and its content arrives between the survey and the offers. It is not durable again until the next commit, so a refill ends without it. Until then a stale member's old version shows as a conflict copy. | The refill waits for the commit. No test holds this. | A stale member ends the refill in that time, with the same result. | A limit stated since 2d1cc07. |
 
-## On f4c2a72
+The new tests of 71ccea4 and 1926479 fail without those fixes. In 24 variations of seed 5016's steps, by size and by when the holders are lost, 18 left a conflict copy before 1926479 and none after. Three things remain:
 
-Each seed was run once, eight at a time, with a load average of up to 41 on 32 cores.
+- A hub that is whole but cut off still lets the other be dropped. A user who enrolled only on that other is then missing from the fleet, while that user's devices are off. It was so before 71ccea4.
+- Since 71ccea4, a running hub that never filled cannot be removed while no hub is whole. Stopping it first works, but the error does not say so.
+- A peer commits a save before the links pushed ahead of it, which wait for their content. They survived a clean restart in between. A power cut there was not tried.
 
-| Seeds | Result |
-|---|---|
-| 5001 to 5060 | All passed: 134,114 changes, 935,810 reads, 4,264 outages, 383 disks lost and 443 membership changes. |
-| 5101, 5102, 5104, 5105, with `--events empty-other-hubs,lose-many,empty-other-hubs,interrupt-refill` | All passed: 19,283 changes, 100,894 reads, 231 outages, 32 disks lost and 15 membership changes. |
-
-Reading 8e65f6c and f4c2a72 found three faults that those runs did not. Each was reproduced on f4c2a72, in its package's test harness.
-
-| Fault | Steps | Result |
-|---|---|---|
-| An emptied hub vouches for one that was away | Hub 1 stops. A device evicts another, and a new user enrols. Those devices and hubs 2 and 3 stop. Hub 1 starts, and rightly refuses to list the fleet. Hub 2 starts empty. | The fleet is listed with no error. The evicted device is a `member`, and the new user is unknown. |
-| The last filled hub can be dropped | A second hub is added, but cannot reach the first. It becomes ready all the same, and the admin removes the first. | The change is allowed, and the fleet is then listed as empty. |
-| A witness withholds a link | A link's header is committed while its content is on its way. The content arrives between the survey and the offers, so the link is not durable again until the next commit, and is not offered. | The refill ends without it. A stale member's old version shows as a conflict copy until that commit. |
-
-## On 2d1cc07
-
-Each seed was run once, ten at a time, with a load average of up to 55 on 32 cores. Neither failure was run again, and no rule was changed.
-
-| Seeds | Result |
-|---|---|
-| 5001 to 5060 | 58 passed. **Seeds 5016 and 5032 failed**, with one violation each. In all: 137,166 changes, 949,852 reads, 4,270 outages, 381 disks lost and 443 membership changes. |
-| 5101, 5102, 5104, 5105, with the same `--events` as above | All passed: 19,146 changes, 99,199 reads, 231 outages, 32 disks lost and 15 membership changes. |
-
-**Seed 5016 is the product's: a replaced version came back for good as a conflict copy.** There were three members and no hubs, and d0 could not reach d1. One file was saved
-on d2, twice on d0, and on d2 again, each on top of the last. Then d0 and d2 lost their stores together, 150 ms after the last save. At the audit all three listed the first
-of those versions as a conflict copy. d1 had both of d2's versions, and evidently neither of d0's, whose headers alone said that one led to the other. That part is inferred, as the
-record does not show what d1 stored. No edit was lost, and every later read gave the newest. The promises state no such limit, and nothing in 2d1cc07 bears on it.
-
-**Seed 5032 is the check's: it put its own damage back.** It altered bytes on d4 at 19.2 s, and backed up that home at 19.9 s, before the audit's `verify` had mended it. In the next
-round it restored that backup. `verify` then found three damaged versions, which the judge does not allow, and none in the round after. No answer was wrong. That is the cause
-suspected for seed 3045, though it proves nothing about that run.
-
-### A second reading of 2d1cc07
-
-The three reproductions were run on f4c2a72 and on 2d1cc07. Each shows its fault on the first and not on the second. A small variation of each still gives a wrong answer, on both.
-
-| Fault | Now | Still possible |
-|---|---|---|
-| An emptied hub vouches for one that was away | The listing, and the unknown user, are refused. | Hub 1 is cut off instead of stopped, so it stays whole. With the others then down, it lists the fleet without a user who enrolled meanwhile. With an emptied hub beside it, it does the same, and calls that user unknown. |
-| The last filled hub can be dropped | The change is refused. | The first hub restarts before the removal, still cut off from the second. Then neither is whole, any running hub will do, and the fleet ends up listed as empty. The manual says that this is refused. |
-| A witness withholds a link | The refill waits for the link's commit. No test holds this. | A stale member ends the refill in that time, and the old version shows as a conflict copy until the commit. The promises now say so. |
+**Tests changed by 2d1cc07.**
 
 | Changed test | Right answers | No longer demanded |
 |---|---|---|
@@ -245,6 +219,7 @@ The three reproductions were run on f4c2a72 and on 2d1cc07. Each shows its fault
 - A large upload to a device that refused it early ended in a broken pipe. The client now sends `Expect: 100-continue`.
 - So could a small one, as in seed 5025. The client asks for the connection to be closed, so the device need not read the body, and
   Go reports the failed write ahead of the answer. The client now reads on. With no answer, the call still fails.
+- It restored a backup of a store that it had just damaged, as in seed 5032.
 
 ## Tests that it tightened
 
