@@ -227,7 +227,7 @@ func (r *Replica) readable() error {
 	if r.cfg.Salvage {
 		return r.err
 	}
-	return r.usable()
+	return r.writable()
 }
 
 // Self returns the device's id.

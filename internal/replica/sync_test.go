@@ -281,6 +281,9 @@ func TestNoSaveSlipsInAheadOfALeave(t *testing.T) {
 			if _, err := a.tryPut("late", []byte("text")); !errors.Is(err, ErrRemoved) {
 				t.Errorf("a save after the hand-over gave %v", err)
 			}
+			if _, err := a.read("early"); !errors.Is(err, ErrRemoved) {
+				t.Errorf("a read after a refused save gave %v", err)
+			}
 		}
 		return nil
 	})
