@@ -164,18 +164,23 @@ On each commit, seeds 5001 to 5060 were run once, and then 5101, 5102, 5104 and 
 | 7c34df9 | 60 + 4 + 6 | 5025 | 6 | 86 | 134,530 | 959,308 | 4,271 | 378 | 443 |
 | f4c2a72 | 60 + 4 | None | 8 | 41 | 134,114 + 19,283 | 935,810 + 100,894 | 4,264 + 231 | 383 + 32 | 443 + 15 |
 | 2d1cc07 | 60 + 4 | 5016, 5032 | 10 | 55 | 137,166 + 19,146 | 949,852 + 99,199 | 4,270 + 231 | 381 + 32 | 443 + 15 |
-| 1926479 | 60 + 4 | **5002, 5024** | 10 | 54 | 136,606 + 19,367 | 940,171 + 100,718 | 4,254 + 231 | 384 + 32 | 443 + 15 |
+| 1926479 | 60 + 4 | 5002, 5024 | 10 | 54 | 136,606 + 19,367 | 940,171 + 100,718 | 4,254 + 231 | 384 + 32 | 443 + 15 |
+| ea6ccee | 60 + 4 + 6 | None | 10 | 58 | 134,475 + 18,273 + 12,852 | 943,627 + 100,197 + 86,392 | 4,253 + 231 + 354 | 370 + 32 + 7 | 443 + 15 + 60 |
 
 The first row's totals are for its sixty, which had the check of 7c34df9. Its four had the new rule on emptied hubs, which da6afb3 broke 10 times in one round. Its six, 5061 to 5066,
-also had a client that reads on. Seed 5024 had two violations, and each other failure one:
+also had a client that reads on. The last row's six are seeds 5201 to 5206, with `--events leave,rejoin,leave,rejoin,leave,rejoin`, and its load was sampled only in the second half.
+Seed 5024 had two violations, and each other failure one:
 
 | Seed | Whose | What happened | Answered by |
 |---|---|---|---|
 | 5025 | The check's | An emptied, cut-off device said `catching-up` to the calls on either side, but a `PUT` of 4,010 bytes got a broken pipe. Four later reads, on three devices, found no such file. | 3f625ae |
 | 5016 | The product's | With three members and no hubs, [a replaced version came back for good as a conflict copy](bugs/save-overtook-its-links.md) on all three. What the survivor stored is inferred. No edit was lost, and every later read gave the newest. The promises stated no such limit then, and 2d1cc07 did not cause it. | 1926479 |
 | 5032 | The check's | It altered d4's store at 19.2 s, backed it up at 19.9 s, before the audit's `verify`, and restored that in the next round. `verify` found three damaged versions then, and none a round later. No answer was wrong. This is the cause suspected for seed 3045, but proves nothing about that run. | 22a703c |
-| 5002 | The product's | During `leave`, a save was refused as `removed`, and a read begun 1.9 ms later was answered. Since e287a38, saves get that error while the record is being written, but reads only once it is on disk. The device was still a member, and nothing was lost. | **Open** |
-| 5024 | The check's, it seems | An append through the mount met `leave`, was recorded as saved, and was missing at two audits. The daemon logged that the closed file could not be saved. Bash ignores a failed `close`, even under `-e`, and the script's `sync` then opened the previous version, in the same gap as in 5002. That `close` returned the error is inferred from the code, as the record has only the script's status. | **Open** |
+| 5002 | The product's | During `leave`, a save was refused as `removed`, and a read begun 1.9 ms later was answered. From e287a38, saves got that error while the record was being written, but reads only once it was on disk. The device was still a member, and nothing was lost. | ea6ccee |
+| 5024 | Both, it seems | An append through the mount met `leave`, was recorded as saved, and was missing at two audits. The daemon logged that the closed file could not be saved. Bash ignores a failed `close`, even under `-e`, and the script's `sync` then opened the previous version, in the same gap as in 5002. That `close` returned the error is inferred from the code, as the record has only the script's status. | ea6ccee |
+
+Since ea6ccee, [reads stop with the saves](bugs/save-slipped-past-leave.md), so that `sync` can no longer open the file. The check was not changed, and its script still ignores a failed `close`.
+The gap was a few milliseconds and showed in 2 runs of 64, so 70 passes are weak evidence alone. `TestNoSaveSlipsInAheadOfALeave` reads inside it, and fails without the fix.
 
 **Changes to the check.** Each had a second reading, by a checker that had not written it.
 
