@@ -50,8 +50,18 @@ Thirteen faults, in code whose own tests passed.
 | [A held newcomer was never told](bugs/held-stranger.md) | 1 in 2,500 |
 
 The largest run was 1,032,848 schedules at 2708319, on 37 machines in under five minutes: 28,000 seeds on each, from 20,000,001 up.
-None lost, leaked or misreported anything. Four ended with the wait that never ended, which was then fixed. The million was not
-repeated after that.
+None lost, leaked or misreported anything. Four ended with the wait that never ended, which was then fixed.
+
+The `honest` check then learned to judge answers during a refill, and 760,000 schedules ran at ea6ccee, from 90,000,001 up. Six failed. None lost or leaked anything.
+
+| Seeds | What | Outcome |
+|---|---|---|
+| 90052178, 90243021, 90406873 | A device that had just refilled stood witness before it could offer [its links](bugs/version-offered-without-its-link.md). | Fixed. |
+| 90461052 | A device gave a file up while its successor was on the way. It waited only for what was incoming when it first could have. | It now waits until nothing is. |
+| 90516241 | `sync --wait all` waited for a peer's version that had been replaced and dropped before it showed. | Fixed. |
+| 90231930 | `sync` returned rightly, with both copies on disk. The peer had since replaced the file, so the save's own receipt lagged, and the check trusts that receipt. | A false alarm by our reading of the trace. The check is unchanged, and the seed still fails. |
+
+`TestRareSeeds` holds the first five. The large run was not repeated after those fixes.
 
 The fixed seeds in CI would have missed most of these. They guard against gross mistakes, and a change to the replica
 or store deserves tens of thousands.

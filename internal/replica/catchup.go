@@ -55,8 +55,6 @@ type catchUp struct {
 	missing map[protocol.Key]gap
 	// asked has the members that have supplied all that they could.
 	asked mask
-	// lastCall is set once only what is awaited keeps the missing from being given up.
-	lastCall bool
 
 	startedAt  time.Time
 	callsUntil time.Time // see expectsCall
@@ -151,7 +149,7 @@ func (r *Replica) setPhase(p phase) {
 // wrote, and no longer knows.
 func (r *Replica) noteRollback() {
 	if c := &r.catchUp; c.phase != refilling {
-		c.asked, c.awaited, c.lastCall = 0, r.incoming(), false
+		c.asked, c.awaited = 0, r.incoming()
 		for f := range r.peers.flows() {
 			f.witness = witness{}
 		}
@@ -250,8 +248,8 @@ func (r *Replica) endPhase(witnessed bool) phase {
 		return mending
 	}
 	// A peer that failed to send a version may be sending its successor instead.
-	if lacks && !c.lastCall {
-		if c.lastCall, c.awaited = true, r.incoming(); !r.arrived(&c.awaited) {
+	if lacks {
+		if c.awaited = r.incoming(); !r.arrived(&c.awaited) {
 			return mending
 		}
 	}

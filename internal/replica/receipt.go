@@ -75,9 +75,12 @@ func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 	}
 	online := r.peers.online()
 	for i := &receipt.reached[level]; *i < len(receipt.entries); *i++ {
-		holders, onDisk, ok := r.atLevel(receipt.entries[*i], level, online)
-		if !ok {
-			r.inquire(receipt.entries[*i])
+		e := receipt.entries[*i]
+		holders, onDisk, ok := r.atLevel(e, level, online)
+		if !ok && receipt.barrier != nil && !e.shown && !r.catalog.holds(e) {
+			continue // a peer's version that was replaced and dropped before it showed
+		} else if !ok {
+			r.inquire(e)
 			return nil, false
 		}
 		receipt.holders, receipt.onDisk = holders, onDisk

@@ -74,6 +74,7 @@ func (r *Replica) awaitCommits() {
 			r.catchUp.unoffered = append(r.catchUp.unoffered, e)
 		}
 	}
+	r.catchUp.unoffered = append(r.catchUp.unoffered, r.commitLinks()...)
 }
 
 // awaitReplacements is called after a survey, which offers only what is durable.

@@ -30,6 +30,13 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
+// These once failed. A change to the replica's timing may move them elsewhere.
+func TestRareSeeds(t *testing.T) {
+	for _, seed := range []uint64{90052178, 90243021, 90406873, 90461052, 90516241} {
+		sweep(t, Sweep{First: seed, Seeds: 1})
+	}
+}
+
 func TestReplayIsExact(t *testing.T) {
 	for seed := range uint64(12) {
 		first, again := Run(Schedule{Seed: seed}, nil), Run(Schedule{Seed: seed}, io.Discard)

@@ -12,7 +12,7 @@ at a power cut. It was not: no pack or segment is deleted before a commit of bot
 **What let it in.** History normally keeps a file's newest few versions for days, and a commit takes milliseconds.
 
 **Fix.** A version stays until one of its successors is durable (`TestHistoryKeepsAVersionUntilItsSuccessorIsDurable`,
-`TestFullDiskFreesADeletedFileOnlyOnceTheDeletionIsDurable`). A device also waits for whatever is on its way before it gives a file up, which has no test of its own.
+`TestFullDiskFreesADeletedFileOnlyOnceTheDeletionIsDurable`). A device also waits for whatever is on its way before it gives a file up.
 
 Our first fix exempted full disks, so that a deletion would still free space at once. It also kept 5,970 of 6,000 saves made in
 one burst, since nothing looked again at what had been spared. Now the next commit counts the spared versions as newly replaced, so full disks need no exemption.
