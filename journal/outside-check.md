@@ -166,9 +166,10 @@ On each commit, seeds 5001 to 5060 were run once, and then 5101, 5102, 5104 and 
 | 2d1cc07 | 60 + 4 | 5016, 5032 | 10 | 55 | 137,166 + 19,146 | 949,852 + 99,199 | 4,270 + 231 | 381 + 32 | 443 + 15 |
 | 1926479 | 60 + 4 | 5002, 5024 | 10 | 54 | 136,606 + 19,367 | 940,171 + 100,718 | 4,254 + 231 | 384 + 32 | 443 + 15 |
 | ea6ccee | 60 + 4 + 6 | None | 10 | 58 | 134,475 + 18,273 + 12,852 | 943,627 + 100,197 + 86,392 | 4,253 + 231 + 354 | 370 + 32 + 7 | 443 + 15 + 60 |
+| 62e5ba2 | 60 + 4 + 6 | None | 10 | 117 | 136,491 + 16,739 + 12,593 | 978,594 + 98,615 + 93,094 | 4,275 + 234 + 355 | 386 + 33 + 8 | 443 + 15 + 60 |
 
 The first row's totals are for its sixty, which had the check of 7c34df9. Its four had the new rule on emptied hubs, which da6afb3 broke 10 times in one round. Its six, 5061 to 5066,
-also had a client that reads on. The last row's six are seeds 5201 to 5206, with `--events leave,rejoin,leave,rejoin,leave,rejoin`, and its load was sampled only in the second half.
+also had a client that reads on. The last two rows' six are seeds 5201 to 5206, with `--events leave,rejoin,leave,rejoin,leave,rejoin`. The load of ea6ccee was sampled only in the second half.
 Seed 5024 had two violations, and each other failure one:
 
 | Seed | Whose | What happened | Answered by |
@@ -205,6 +206,10 @@ The new tests of 71ccea4 and 1926479 fail without those fixes. In 24 variations 
 - A hub that is whole but cut off still lets the other be dropped. A user who enrolled only on that other is then missing from the fleet, while that user's devices are off. It was so before 71ccea4.
 - Since 71ccea4, a running hub that never filled cannot be removed while no hub is whole. Stopping it first works, but the error does not say so.
 - A peer commits a save before the links pushed ahead of it, which wait for their content. They survived a clean restart in between. A power cut there was not tried.
+
+**A fault found by reading 62e5ba2.** A device that lacks a version which no member has now says `catching-up` until nothing at all is on its way, so a busy peer can keep it there.
+In the replica's test harness, a device lost the content of an unsynced save, and its peer saved a 2 MiB file every 1, 2 or 4 steps. It still refused to list after 150 steps, and recovered once the saves stopped.
+With the previous `catchup.go` it was current at steps 108, 47 and 19. Small files, or a save every 8 steps, did not hold it up. No answer was wrong.
 
 **Tests changed by 2d1cc07.**
 
