@@ -1,6 +1,6 @@
 # The baseline
 
-`6538f8b`, tagged `baseline`, is the first commit whose `lockbox` founds a circle, syncs a folder between processes and
+`6538f8b` is the first commit whose `lockbox` founds a circle, syncs a folder between processes and
 evicts a device. Its admin and hub commands came a few commits later. To time it:
 
     git worktree add ../baseline baseline && go build -C ../baseline -o lockbox ./cmd/lockbox

@@ -1,10 +1,24 @@
 # Running the fleet
 
-The aim was all of `harrowgate.json` on real code. We climbed from one machine to 11 and then 51. [Performance](../docs/performance.md#workloads-and-the-fleet)
-has the figures; this page has what got in the way.
+The aim was all of `harrowgate.json` on real code. We climbed from one machine to 11, and then ran the whole fleet to its end three times. [Performance](../docs/performance.md#workloads-and-the-fleet)
+has the last run in full; this page has what got in the way.
 
-Saving never did. Its p99 was 71 or 72 ms at 3,575, 7,125 and 22,325 devices, and much the same in the full fleet's peak, since circles share nothing.
-Every bottleneck was in reconnecting.
+| | First (1eacce6) | Second (f88c7af) | Third (732ee3d) |
+|---|---|---|---|
+| Device machines | 35 | 50 | 69 |
+| The checks | 97 violations, [all the checker's](lab.md#what-the-lab-got-wrong) | pass | pass |
+| Synced p99 | 91 ms | 76 ms | 74 ms |
+| The same, just after the cut-off site returned | 7 to 14 s | 2.7 s | 0.93 s |
+| Seen p99 | 12.1 s | 4.7 s | 3.0 s |
+| Rewrapped, worst | 19.7 s | 7.1 s | 4.1 s |
+| Healed, worst | 25.6 s | 7.1 s | 3.3 s |
+| Eight emptied hubs refilled | 17 to 29 s | 15 to 24 s | not extracted |
+
+The product, the lab and the number of machines all changed between runs, so the table does not say which helped; [a smaller comparison](mass-return.md) does. The second run's cut began 3 s
+before the time that we had declared, which showed as a false wait of 33.8 s; its figures are those of a second judging with the true times. Its heals above 5.2 s were the lab's own
+calls for invites, caught in TCP's back-off.
+
+Saving was never the trouble. Its p99 was 72 to 74 ms from 2,221 devices to 179,899, since circles share nothing. Every bottleneck was in reconnecting.
 
 ## The bottlenecks, in order
 
@@ -21,29 +35,42 @@ devices online, so it needed 16. That costs more than it seems: each hub verifie
 
 **4. Silence looks like a NAT.** When a member goes quiet, the others ask the hub for a relay to it, until the hub notices the silence too. At the start of
 the load 54,000 devices go quiet together, and every hub went from 11,200 sockets to over 19,000 for a few seconds. Allowing one request at a time for each peer
-was not enough. This is not fixed. A hub should refuse to ring a device that has just failed to answer.
+was not enough. Hubs now notice the silence before the members do, and [the extra sockets are gone](mass-return.md#what-changed-in-the-product).
 
 It also voided the first full run. The product's listeners wait when descriptors run out, but the lab's own ended its process, so all 16 hubs died at about 16 s.
+A later run was voided in its setup by the product itself: [a hub exited](bugs/hub-died-of-a-crowd.md) when it had no descriptor for a snapshot.
 
 **5. The lab held dead sockets.** A connection closed during a partition kept its descriptor until the heal, about 3,400 a hub, which left the surviving hubs
-at 18,650 during the outage. The lab now lets go after a few retries. The full run was made before that.
+at 18,650 during the outage. The lab now lets go after a few retries.
 
-**6. Shared cores, which is where it stands.** A returning device needs a handshake with its hub and with each member, a few milliseconds of CPU in all. On its own
-laptop that is nothing. Here 5,000 devices share 8 cores with the tunnel that carries their packets. When the cut-off site came back, one of its machines ran a
-2 s timer many seconds late, the generator itself was up to 17 s late, and saves in those 20 s had a p99 of 7 to 14 s. After the load the run took 98 s to settle.
-One machine was so slow then that the copy of its record timed out, and had to be fetched by hand.
+**6. Shared cores, which is where it stands.** A returning device needs a handshake with its hub and with each member, some 30 ms of CPU with all that follows. On its own
+laptop that is nothing. In the first run 5,000 devices shared 8 cores with the tunnel that carries their packets, and the generator itself was up to 17 s late.
+[The mass return](mass-return.md) separates the product's part from the rig's.
 
-So the misses on *seen*, *rewrapped* and *healed* are at least partly the rig's. We did not separate the hubs' part from the devices', and the hubs' part would be real.
-The worst save, 259 s, fits a device that had not yet reconnected to its one online peer when that peer's machine was destroyed; we did not trace it, nor the six saves that never showed.
+The first run also had one save of 259 s, and six that never showed on one member. All seven were made between 80 and 90 s, as the cut ended, which fits a peer that was destroyed before it
+had reconnected. We did not trace them further, and neither later run had any.
 
-*Seen* within 1 s is hard for a member that returns silently, even on a fast machine: it learns that it is back only from a dial, and dialling more often costs
-an idle device more. The worst at 8,895 devices was 2.0 s. Members in reach see an eviction in 0.12 s at the median.
+**7. A frozen hub.** Its devices hear of an eviction only from a member, or once they have moved, up to 8 s later. The three slowest cases of *seen* in the third run,
+3.8 to 4.1 s, all began within 4 s of the freeze.
 
 ## Raising the rate
 
-The p99 rose from 72 to 84 ms up to 7,400 saves a second, and was 170 ms at 12,700. The median hardly moved. What gave way looks like the rig again: the devices' processes
-alone used 3.8 to 4.8 of each machine's 8 cores, before the tunnels, and the generator's own lateness had a p99 of 16 ms over the run, against 5 ms at the usual rate. We took no profile at
-that rate. It is not the circles themselves: a fortieth of the fleet on one machine, with each circle as busy as in that last step, had a p99 of 78 to 104 ms.
+On 33 machines (ff192ad) the p99 doubled between 7,400 and 12,700 saves a second, and we blamed the rig's cores without a profile. On 68 it was still 94 ms at 14,600, which bears that out.
+It then went to 276 ms at 25,200, and this time we looked.
+
+| Suspect | Evidence |
+|---|---|
+| The machines' cores | The median machine was 51 to 57% busy, and the busiest 80%. The generator's own lateness had a p99 of 4 ms. |
+| Their disks | At most 7% of the time was spent waiting on them. |
+| Hubs | No save touches one. The busiest used 0.65 cores. |
+| The product's code | A profile of one machine had no large item but the scheduler (31%) and system calls (18%). |
+| The busiest circles' links | 59 circles saved over 50 times a second. They made 17% of the last 20 s's saves, and 62% of those that took 0.2 to 5 s. |
+
+In the slowest circle one device saved 100 files and 3 MB a second to seven peers. That is about 170 Mbit/s on a link of 100, less what deltas spare. An author sends to every member itself,
+so letting the first receiver pass a save on would halve that. It was not built: no person saves at that rate.
+
+One of that run's 894,416 saves was never seen to show on one member. It was made 11 ms into the load, and that member acknowledged it at 36 ms. The lab records nothing as shown
+before its own machine's clock reaches the start, so a clock 25 ms slow explains it.
 
 ## At ten times the fleet
 

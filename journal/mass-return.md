@@ -59,6 +59,9 @@ goes round that queue by the quick dialling above. One whose other members were 
 through a return of this size needs a hub that knows whom to serve first, before the handshake. We found no way to tell it that does not let anyone on the path
 follow a device from network to network.
 
+The whole fleet, at 2,600 devices a machine, then had a p99 of 3.0 s, where 2,221 devices on one such machine had 1.0 s and 35,779 on fourteen had 2.8 s. So some of the wait
+does grow with the fleet, as the hubs' part would. We did not measure what gathering the news of devices (a629b72) saves.
+
 ## Wrong turns
 
 - Two runs side by side on one busy disk made the new build look worse at the median, 6.1 s against 2.6. Seeing an eviction takes several fsyncs, and the slowest

@@ -84,3 +84,8 @@ machine was not measured again.
 The profile also caught the new [record of opened files](mount.md#across-a-restart) rewriting itself in quadratic time, because
 `Seal` grows a slice by exactly what it needs. That took nearly half of the reader's time in `rm -r`. Once fixed, the
 record is about 1% of `cp -r`.
+
+## On a third machine
+
+At 62e5ba2, on an idle machine, `cp -r` took 0.63 and 0.65 of gocryptfs's time and `rm -r` 0.44 and 0.46. The comparison above had found no gain for `cp -r`, so we
+put most of that down to the machine, and did not run the older build there to confirm it.

@@ -57,11 +57,11 @@ The `honest` check then learned to judge answers during a refill, and 760,000 sc
 | Seeds | What | Outcome |
 |---|---|---|
 | 90052178, 90243021, 90406873 | A device that had just refilled stood witness before it could offer [its links](bugs/version-offered-without-its-link.md). | Fixed. |
-| 90461052 | A device gave a file up while its successor was on the way. It waited only for what was incoming when it first could have. | It now waits until nothing is. |
+| 90461052 | A device gave a file up while its successor was on the way. It waited only for what was incoming when it first could have. | It now waits until nothing is. A second reader showed that an unbroken stream of large saves prolongs that; waiting only for versions that replace something would be better. |
 | 90516241 | `sync --wait all` waited for a peer's version that had been replaced and dropped before it showed. | Fixed. |
-| 90231930 | `sync` returned rightly, with both copies on disk. The peer had since replaced the file, so the save's own receipt lagged, and the check trusts that receipt. | A false alarm by our reading of the trace. The check is unchanged, and the seed still fails. |
+| 90231930 | `sync` returned rightly, with both copies on disk. The peer had since replaced the file, so the save's own receipt lagged, and the check trusts that receipt. | A false alarm, by two separate readings of the trace. The check is unchanged, and the seed still fails. |
 
-`TestRareSeeds` holds the first five. The large run was not repeated after those fixes.
+`TestRareSeeds` holds the first five. After those fixes 30,000 more passed, and the large run was not repeated.
 
 The fixed seeds in CI would have missed most of these. They guard against gross mistakes, and a change to the replica
 or store deserves tens of thousands.

@@ -29,7 +29,7 @@ measured. A large transfer had [a cause of its own](bugs/transfer-filled-the-dis
 
 ## 20,000 small files
 
-The goal is twenty times Syncthing, and two runs gave 19.8 and 29 times: Lockbox took 0.58 and 0.56 s, and Syncthing 11.5 and 16.2. The `put` takes half as long as
+The goal is twenty times Syncthing, and two runs gave 19.8 and 29 times: Lockbox took 0.58 and 0.56 s, and Syncthing 11.5 and 16.2. A third, at 62e5ba2, gave 17.9: 0.575 s against 10.3. The `put` takes half as long as
 `cp -r` and `sync` of the same tree. An early profile had no single large item: the sender's time was a quarter sealing, a
 fifth committing and a fifth sending.
 
