@@ -178,11 +178,17 @@ func (d slowDisk) Sync(files ...disk.File) error {
 	return d.FS.Sync(files...)
 }
 
+// gateDisk restarts a hub on a disk whose syncs wait while the gate holds a token.
+func gateDisk(o *hubtest.Org, h *hubtest.Hub) (gate chan struct{}) {
+	gate = make(chan struct{}, 1)
+	h.Disk = slowDisk{h.Disk, gate}
+	restart(o, h)
+	return gate
+}
+
 func TestAcceptedWaitsForTwoDisksButDevicesDoNot(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
-		gate := make(chan struct{}, 1)
-		o.Hubs[1].Disk = slowDisk{o.Hubs[1].Disk, gate}
-		restart(o, o.Hubs[1])
+		gate := gateDisk(o, o.Hubs[1])
 		d := o.Circle("ann", "a", "b")
 		gate <- struct{}{}
 		result := make(chan admin.Eviction, 1)
@@ -203,11 +209,9 @@ func TestAcceptedWaitsForTwoDisksButDevicesDoNot(t *testing.T) {
 func TestRefillWaitsForTheDisk(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		missedEviction(o)
-		gate, h := make(chan struct{}, 1), o.Hubs[0]
-		h.Stop()
-		h.Empty()
-		h.Disk = slowDisk{h.Disk, gate}
-		restart(o, h)
+		o.Hubs[0].Stop()
+		o.Hubs[0].Empty()
+		gate := gateDisk(o, o.Hubs[0])
 		gate <- struct{}{}
 		a := o.Keep(admin.Open(o.Config(o.Home)))
 		result := make(chan error, 1)
@@ -225,9 +229,7 @@ func TestRefillWaitsForTheDisk(t *testing.T) {
 
 func TestAStuckDiskOnOneHubOfTwoLeavesAnEvictionPending(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
-		gate := make(chan struct{}, 1)
-		o.Hubs[1].Disk = slowDisk{o.Hubs[1].Disk, gate}
-		restart(o, o.Hubs[1])
+		gate := gateDisk(o, o.Hubs[1])
 		d := o.Circle("ann", "a", "b")
 		gate <- struct{}{}
 		defer func() { <-gate }()
@@ -243,9 +245,7 @@ func TestAStuckDiskOnOneHubOfTwoLeavesAnEvictionPending(t *testing.T) {
 
 func TestNoAuditFromAnEmptiedHubBesideOneThatIsStuck(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
-		gate := make(chan struct{}, 1)
-		o.Hubs[1].Disk = slowDisk{o.Hubs[1].Disk, gate}
-		restart(o, o.Hubs[1])
+		gate := gateDisk(o, o.Hubs[1])
 		d := o.Circle("ann", "a", "b")
 		o.Evict("ann", "b")
 		o.Check(o.Admin.Close())

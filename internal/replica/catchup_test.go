@@ -18,6 +18,13 @@ func (n *node) erase(part string) {
 	n.restart(func() { must.Get(0, os.RemoveAll(filepath.Join(n.home, part))) })
 }
 
+// readyNow is Ready for a caller that will not wait.
+func (n *node) readyNow() error {
+	impatient, cancel := context.WithCancel(n.w.t.Context())
+	cancel()
+	return n.Ready(impatient)
+}
+
 // backUp copies the home, and returns a function that restarts from the copy.
 func (n *node) backUp() (restore func()) {
 	backup := n.w.t.TempDir()
@@ -342,40 +349,36 @@ func TestNewerLogFromALatePeerMeansCatchingUp(t *testing.T) {
 }
 
 func TestDeviceThatReachesNobodyWaitsToBeDialled(t *testing.T) {
-	impatient, cancel := context.WithCancel(t.Context())
-	cancel()
 	for _, dialled := range []bool{false, true} {
 		w, n := newWorld(t, "a", "b")
 		n[0].restart(func() {})
 		n[1].put("file", nil)
 		n[0].DialsSettled()
 		w.run(3 * time.Second)
-		if n[0].Ready(impatient) == nil {
+		if n[0].readyNow() == nil {
 			t.Fatal("it answers before a peer's next round of dials")
 		}
 		if !dialled {
 			w.run(time.Second)
-			must.Get(0, n[0].Ready(impatient))
+			must.Get(0, n[0].readyNow())
 			continue
 		}
 		w.connect(n[0], n[1])
-		w.stepUntil(func() bool { return n[0].Ready(impatient) == nil })
+		w.stepUntil(func() bool { return n[0].readyNow() == nil })
 		n[0].wantFile("file", nil)
 	}
 }
 
 func TestDeviceWaitsToBeDialledByWhomTheHubIntroduces(t *testing.T) {
-	impatient, cancel := context.WithCancel(t.Context())
-	cancel()
 	w, n := newWorld(t, "a", "b")
 	n[0].restart(func() {})
 	n[0].HubAnswered(true)
 	w.run(1200 * time.Millisecond)
-	if n[0].Ready(impatient) == nil {
+	if n[0].readyNow() == nil {
 		t.Fatal("it answers before a member that was told of it has dialled")
 	}
 	w.run(time.Second)
-	must.Get(0, n[0].Ready(impatient))
+	must.Get(0, n[0].readyNow())
 }
 
 func TestHistoryKeepsAVersionUntilItsSuccessorIsDurable(t *testing.T) {
@@ -443,23 +446,4 @@ func TestWitnessWaitsForALinkThatItIsStillFetching(t *testing.T) {
 	emptied.wantCurrent()
 	emptied.wantNames(1)
 	emptied.wantFile("file", []byte("last"))
-}
-
-func TestReturningDeviceDeniesNoFileThatItHasYetToBringBack(t *testing.T) {
-	w, n := newWorld(t, "a", "b")
-	a := n[0]
-	w.isolate(a)
-	a.put("only here", []byte("text"))
-	a.restart(func() { a.cfg.Tenure[0]++ })
-	a.stalled = true
-	w.connectAll()
-	a.wantDoubt("only here")
-	impatient, cancel := context.WithCancel(t.Context())
-	cancel()
-	if a.Ready(impatient) == nil {
-		t.Error("a read would not wait")
-	}
-	a.Do(Upkeep)
-	must.Get(0, a.Ready(impatient))
-	a.wantFile("only here", []byte("text"))
 }

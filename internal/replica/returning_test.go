@@ -133,3 +133,44 @@ func TestDiskWithNoInodesLeftStaysFull(t *testing.T) {
 	w.run(2 * retryTime)
 	a.put("file", []byte("text"))
 }
+
+// newReturning has a device begin a new tenure, with one file of the last that
+// only it holds. It is connected, and stalled before it can bring that back.
+func newReturning(t *testing.T) (w *world, a, peer *node) {
+	w, n := newWorld(t, "a", "b")
+	a = n[0]
+	w.isolate(a)
+	a.put("only here", []byte("text"))
+	a.restart(func() { a.cfg.Tenure[0]++ })
+	a.stalled = true
+	w.connectAll()
+	return w, a, n[1]
+}
+
+func TestReturningDeviceDeniesNoFileThatItHasYetToBringBack(t *testing.T) {
+	_, a, _ := newReturning(t)
+	a.wantDoubt("only here")
+	if a.readyNow() == nil {
+		t.Error("a read would not wait")
+	}
+	a.Do(Upkeep)
+	must.Get(0, a.readyNow())
+	a.wantFile("only here", []byte("text"))
+}
+
+func TestFilesOfAnEarlierTenureAreNotSyncedUntilBroughtBack(t *testing.T) {
+	w, a, peer := newReturning(t)
+	barrier := a.Barrier(Synced)
+	w.run(time.Second)
+	for range 2 {
+		if a.settled(Synced) {
+			t.Error("the device could leave with the only copy")
+		}
+		a.wantLevel(barrier, Synced, false)
+		a.Do(Upkeep)
+	}
+	a.stalled = false
+	w.run(time.Second)
+	a.wantLevel(barrier, Synced, true)
+	peer.wantFile("only here", []byte("text"))
+}

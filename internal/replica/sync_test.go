@@ -250,29 +250,6 @@ func (n *node) storeFiles(pattern string) []string {
 	return must.Get(filepath.Glob(filepath.Join(n.home, "store", pattern)))
 }
 
-func TestFilesOfAnEarlierTenureAreNotSyncedUntilBroughtBack(t *testing.T) {
-	w, n := newWorld(t, "a", "b")
-	a := n[0]
-	w.isolate(a)
-	a.put("only here", []byte("text"))
-	a.restart(func() { a.cfg.Tenure[0]++ })
-	a.stalled = true
-	w.connectAll()
-	barrier := a.Barrier(Synced)
-	w.run(time.Second)
-	for range 2 {
-		if a.settled(Synced) {
-			t.Error("the device could leave with the only copy")
-		}
-		a.wantLevel(barrier, Synced, false)
-		a.Do(Upkeep)
-	}
-	a.stalled = false
-	w.run(time.Second)
-	a.wantLevel(barrier, Synced, true)
-	n[1].wantFile("only here", []byte("text"))
-}
-
 func TestNoSaveSlipsInAheadOfALeave(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	a, leaving := n[0], false
