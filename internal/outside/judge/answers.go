@@ -64,7 +64,7 @@ func (j *judge) refusal(c trace.Call) {
 func (j *judge) started(c trace.Call) bool {
 	before := func(s trace.Span) bool { return s.Round == c.Round && s.Start <= c.End }
 	return slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
-		return (o.Kind == "kill" || o.Kind == "stop") && slices.Contains(o.Nodes, c.Node) && before(o.Span)
+		return halts(o, c.Node) && before(o.Span)
 	}) || slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool { return m.Device == c.Device && before(m.Span) }) ||
 		slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Node == c.Node && before(l.Span) })
 }

@@ -16,6 +16,11 @@ func parts(o trace.Outage, node, peer string) bool {
 		slices.Contains(o.Nodes, peer) && slices.Contains(o.Others, node)
 }
 
+// halts reports whether an outage ends a node's daemon.
+func halts(o trace.Outage, node string) bool {
+	return (o.Kind == "kill" || o.Kind == "stop") && slices.Contains(o.Nodes, node)
+}
+
 // apart reports whether one fault kept a node from hearing from a peer for the
 // whole of a span.
 func (j *judge) apart(node, peer string, s trace.Span) bool {
@@ -27,7 +32,7 @@ func (j *judge) apart(node, peer string, s trace.Span) bool {
 // down reports whether a node's daemon was not running at any time in from..to.
 func (j *judge) down(node string, from, to time.Duration) bool {
 	return slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
-		return (o.Kind == "kill" || o.Kind == "stop") && slices.Contains(o.Nodes, node) && o.From <= from && o.To >= to
+		return halts(o, node) && o.From <= from && o.To >= to
 	})
 }
 
