@@ -2,7 +2,7 @@
 
 The lab and the simulator were written with the product, and hook into it. They could share its blind spots. So a third
 check was written from the promises and the manual alone, before reading the product's code. It runs the shipped program,
-and its judge (`internal/outside/judge`) imports only the record's types. [docs/outside.md](../docs/outside.md) says how
+and its judge (`test/outside/judge`) imports only the record's types. [docs/outside.md](../docs/outside.md) says how
 to run it.
 
 ## How a record can be judged

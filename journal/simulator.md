@@ -16,7 +16,7 @@ commit and upkeep jobs never overlap. Only this design was built.
 
 **Real cryptography.** About half of a schedule's CPU is signatures and encapsulations. Fakes would roughly halve
 the cost, but would put a seam for fake cryptography in the product. Keys and founding logs are made once and shared
-instead. A schedule took 34 ms on one core of a loaded machine (`go test ./internal/sim -bench .`). An eighth of that
+instead. A schedule took 34 ms on one core of a loaded machine (`go test ./test/sim -bench .`). An eighth of that
 was growing files, mostly the zeros of each store's reserve, which the fake disk no longer keeps. HPKE draws its own
 randomness, so bytes differ between replays. Lengths and order do not, and a digest of those is what the replay test compares.
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/internal/bench"
 	"lockbox/internal/text"
+	"lockbox/test/bench"
 )
 
 type benchCommand struct {

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"os"
 
-	"lockbox/internal/bench"
+	"lockbox/test/bench"
 )
 
 type benchMountCommand struct {

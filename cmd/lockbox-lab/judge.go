@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"lockbox/internal/lab/check"
-	"lockbox/internal/lab/record"
-	"lockbox/internal/lab/report"
+	"lockbox/test/lab/check"
+	"lockbox/test/lab/record"
+	"lockbox/test/lab/report"
 )
 
 type judgeCommand struct {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"lockbox/internal/mutate"
+	"lockbox/test/mutate"
 )
 
 type mutateCommand struct {

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"lockbox/internal/outside"
-	"lockbox/internal/outside/judge"
-	"lockbox/internal/outside/trace"
+	"lockbox/test/outside"
+	"lockbox/test/outside/judge"
+	"lockbox/test/outside/trace"
 )
 
 type outsideCommand struct {

@@ -9,10 +9,10 @@ import (
 	"os"
 	"time"
 
-	"lockbox/internal/lab/plan"
-	"lockbox/internal/lab/player"
-	"lockbox/internal/lab/shard"
-	"lockbox/internal/lab/stage"
+	"lockbox/test/lab/plan"
+	"lockbox/test/lab/player"
+	"lockbox/test/lab/shard"
+	"lockbox/test/lab/stage"
 )
 
 type runCommand struct {

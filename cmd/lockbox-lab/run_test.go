@@ -11,9 +11,9 @@ import (
 	"sync"
 	"testing"
 
-	"lockbox/internal/lab/check"
-	"lockbox/internal/lab/report"
-	"lockbox/internal/lab/stage"
+	"lockbox/test/lab/check"
+	"lockbox/test/lab/report"
+	"lockbox/test/lab/stage"
 )
 
 // asProgram makes the test binary act as lockbox-lab, which a run needs in
@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-const smoke = "../../workloads/smoke.json"
+const smoke = "../../test/workloads/smoke.json"
 
 func command(t *testing.T, args ...string) *exec.Cmd {
 	if runtime.GOOS != "linux" {

@@ -11,7 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"lockbox/internal/sim"
+	"lockbox/test/sim"
 )
 
 type simCommand struct {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"lockbox/internal/admin"
-	"lockbox/internal/hub/hubtest"
 	"lockbox/internal/identity"
 	"lockbox/internal/org"
+	"lockbox/test/hubtest"
 )
 
 func wantError(t *testing.T, err error, text string) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"lockbox/internal/admin"
-	"lockbox/internal/hub/hubtest"
 	"lockbox/internal/org"
+	"lockbox/test/hubtest"
 )
 
 func TestAnAuditReportProvesItself(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"lockbox/internal/admin"
-	"lockbox/internal/hub/hubtest"
 	"lockbox/internal/org"
+	"lockbox/test/hubtest"
 )
 
 func wantResults(t *testing.T, outcomes []admin.Outcome, want string) {

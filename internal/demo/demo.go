@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/api"
-	"lockbox/internal/proctest"
+	"lockbox/test/proctest"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"path"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/hub"
+	"lockbox/internal/hub/client"
 	"lockbox/internal/identity"
 	"lockbox/internal/invite"
 	"lockbox/internal/mesh"
@@ -116,7 +116,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	n := invite.Newcomer{
 		Key: keys.Sign, KEM: keys.KEM.PublicKey().Bytes(), Name: name, Network: h.Network,
 		Relay: func(ctx context.Context, hubs []string, ticket [16]byte) (net.Conn, error) {
-			return hub.DialInvite(ctx, h.Network, hubs, ticket)
+			return client.DialInvite(ctx, h.Network, hubs, ticket)
 		},
 		Keep: func(id circle.ID) error {
 			keys.Circle = id

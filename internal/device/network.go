@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/hub"
+	"lockbox/internal/hub/client"
 	"lockbox/internal/identity"
 	"lockbox/internal/invite"
 	"lockbox/internal/link"
@@ -23,7 +23,7 @@ var errOffline = errors.New("this device is not on the network: start it with `l
 type network struct {
 	mesh    *mesh.Mesh
 	desk    *invite.Desk
-	hub     *hub.Client // nil outside an organisation
+	hub     *client.Client // nil outside an organisation
 	stopHub context.CancelFunc
 	hubRun  sync.WaitGroup
 }
@@ -85,9 +85,9 @@ func (d *Device) connect(keys *identity.Keys) error {
 	return nil
 }
 
-func (d *Device) newHubClient(m *mesh.Mesh, keys *identity.Keys, hubs *org.HubList) *hub.Client {
+func (d *Device) newHubClient(m *mesh.Mesh, keys *identity.Keys, hubs *org.HubList) *client.Client {
 	h, r := d.home, d.replica
-	return hub.NewClient(hub.ClientConfig{
+	return client.New(client.Config{
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
 		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered,
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
@@ -135,7 +135,7 @@ func (d *Device) Peers() []mesh.Peer {
 }
 
 // Hub returns the device's connection to its organisation, or nil if it has none.
-func (d *Device) Hub() *hub.Client {
+func (d *Device) Hub() *client.Client {
 	if n := d.net.Load(); n != nil {
 		return n.hub
 	}

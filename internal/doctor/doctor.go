@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/hub"
+	"lockbox/internal/hub/client"
 	"lockbox/internal/link"
 	"lockbox/internal/mesh"
 	"lockbox/internal/org"
@@ -107,7 +107,7 @@ func (r *Report) Examine(ctx context.Context, network link.Network, book mesh.Bo
 	if hubs != nil {
 		r.Hubs = make([]Probe, len(hubs.Hubs))
 		for i, h := range hubs.Hubs {
-			start(&r.Hubs[i], h.Addr, func(n link.Network) error { return hub.Probe(ctx, n, hubs, h.Addr) })
+			start(&r.Hubs[i], h.Addr, func(n link.Network) error { return client.Probe(ctx, n, hubs, h.Addr) })
 		}
 	}
 	probes.Wait()

@@ -1,4 +1,4 @@
-// Package hub is an organisation's meeting point, and a device's client for it.
+// Package hub is an organisation's meeting point. Package client is a device's end of it.
 //
 // A hub holds the log of every circle, introduces members to each other and
 // relays their encrypted streams. It holds no file data and no key to any.

@@ -13,9 +13,10 @@ import (
 	"lockbox/internal/admin"
 	"lockbox/internal/circle"
 	"lockbox/internal/hub"
-	"lockbox/internal/hub/hubtest"
+	"lockbox/internal/hub/client"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
+	"lockbox/test/hubtest"
 )
 
 func TestMembersMeetAtTheirFirstHub(t *testing.T) {
@@ -275,7 +276,7 @@ func TestHealthAndMetrics(t *testing.T) {
 		for _, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {
 			o.Pass(1500 * time.Millisecond)
 			code, _ := get(o, "http://"+h[0].Host+":9400/healthz")
-			if err := hub.Probe(t.Context(), o.Host("monitor"), o.Admin.Hubs(), h[0].Addr); code != want || (err == nil) != (want == http.StatusOK) {
+			if err := client.Probe(t.Context(), o.Host("monitor"), o.Admin.Hubs(), h[0].Addr); code != want || (err == nil) != (want == http.StatusOK) {
 				t.Fatalf("got %d and %v, want %d", code, err, want)
 			}
 		}
@@ -290,9 +291,9 @@ func TestRemovingAHubMovesOnlyItsCircles(t *testing.T) {
 	four, load := &org.HubList{Hubs: five.Hubs[1:]}, map[string]int{}
 	for i := range 5000 {
 		id := circle.ID{byte(i), byte(i >> 8)}
-		before := hub.Rank(five, id)
+		before := client.Rank(five, id)
 		load[before[0].Addr]++
-		if !slices.Equal(hub.Rank(four, id), slices.DeleteFunc(before, func(h org.Hub) bool { return h == five.Hubs[0] })) {
+		if !slices.Equal(client.Rank(four, id), slices.DeleteFunc(before, func(h org.Hub) bool { return h == five.Hubs[0] })) {
 			t.Fatalf("circle %d changed its order", i)
 		}
 	}

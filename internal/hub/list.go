@@ -14,17 +14,6 @@ import (
 	"lockbox/internal/org"
 )
 
-// newer returns the list in data if it replaces old, and otherwise nil.
-func newer(old *org.HubList, data []byte) *org.HubList {
-	if bytes.Equal(data, old.Marshal()) {
-		return nil
-	}
-	if list, err := org.ParseHubList(data); err == nil && list.Replaces(old) {
-		return list
-	}
-	return nil
-}
-
 // listFile keeps the newest hub list that a hub has heard of, from anyone.
 type listFile struct {
 	fsys disk.FS
@@ -68,7 +57,7 @@ func (f *listFile) watch() (*org.HubList, <-chan struct{}) {
 }
 
 func (f *listFile) learn(data []byte) {
-	list := newer(f.get(), data)
+	list := f.get().Successor(data)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if list == nil || !list.Replaces(f.list) {

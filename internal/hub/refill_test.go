@@ -8,7 +8,7 @@ import (
 
 	"lockbox/internal/admin"
 	"lockbox/internal/disk"
-	"lockbox/internal/hub/hubtest"
+	"lockbox/test/hubtest"
 )
 
 // restart stops some hubs, and then starts them all.

@@ -25,8 +25,6 @@ const (
 	quantum = 16 << 10
 )
 
-var errAbsent = wire.Refuse(wire.Unreachable, "the other device is not connected to a hub")
-
 // relay joins pairs of connections. Each stream has connections of its own, so
 // nothing on a device's session ever waits behind relayed bytes.
 type relay struct {
@@ -127,7 +125,7 @@ func (r *relay) connect(ctx context.Context, c *wire.Conn, room *room, from, to 
 	case <-time.After(answerTimeout):
 	case <-ctx.Done():
 	}
-	return errAbsent
+	return wire.ErrAbsent
 }
 
 // pickUp returns the stream that is ringing for a device, once.
@@ -145,7 +143,7 @@ func (r *relay) pickUp(token wire.Token, device circle.DeviceID) *stream {
 func (r *relay) answer(c *wire.Conn, device circle.DeviceID, token wire.Token) *wire.Refusal {
 	st := r.pickUp(token, device)
 	if st == nil {
-		return errAbsent
+		return wire.ErrAbsent
 	}
 	st.answered <- c
 	<-st.ended
@@ -199,7 +197,7 @@ func (r *room) ring(st *stream, m *wire.Ring) *wire.Refusal {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.present(st.from) || !r.present(st.to) {
-		return errAbsent
+		return wire.ErrAbsent
 	}
 	open := 0
 	for _, other := range r.streams {

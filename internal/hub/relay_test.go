@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/hub"
-	"lockbox/internal/hub/hubtest"
+	"lockbox/internal/hub/client"
 	"lockbox/internal/hub/wire"
+	"lockbox/test/hubtest"
 )
 
 func stream(t *testing.T, o *hubtest.Org, from, to *hubtest.Device) (near, far net.Conn) {
@@ -73,11 +73,11 @@ func TestANewcomerReachesItsSponsorUntilTheInviteExpires(t *testing.T) {
 		a.Invite(token, time.Now().Add(10*time.Minute))
 		addrs := a.HubAddrs()
 		o.Ranked(a)[0].Stop()
-		near, err := hub.DialInvite(t.Context(), o.Host("new"), addrs, token)
+		near, err := client.DialInvite(t.Context(), o.Host("new"), addrs, token)
 		o.Check(err)
 		expectCarried(t, near, <-a.Streams)
 		o.Pass(11 * time.Minute)
-		if _, err := hub.DialInvite(t.Context(), o.Host("new"), addrs, token); err == nil {
+		if _, err := client.DialInvite(t.Context(), o.Host("new"), addrs, token); err == nil {
 			t.Fatal("an expired invite still works")
 		}
 	})

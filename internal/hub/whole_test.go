@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/hub/hubtest"
+	"lockbox/test/hubtest"
 )
 
 func TestEmptiedHubsDoNotVouchForEachOther(t *testing.T) {

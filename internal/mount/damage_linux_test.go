@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lockbox/internal/proctest"
+	"lockbox/test/proctest"
 )
 
 func noise(n int) []byte {

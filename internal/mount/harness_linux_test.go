@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lockbox/internal/proctest"
+	"lockbox/test/proctest"
 )
 
 func TestMain(m *testing.M) { proctest.Main(m) }

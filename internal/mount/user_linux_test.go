@@ -5,7 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"lockbox/internal/proctest"
+	"lockbox/test/proctest"
 )
 
 // TestUnprivilegedUser runs the device and its programs as an ordinary user: the

@@ -110,6 +110,17 @@ func (l *HubList) decode(s cryptobyte.String) error {
 // Replaces reports whether l is a later list of the same organisation.
 func (l *HubList) Replaces(old *HubList) bool { return l.Root == old.Root && l.Serial > old.Serial }
 
+// Successor returns the signed list in data if it replaces l, and otherwise nil.
+func (l *HubList) Successor(data []byte) *HubList {
+	if bytes.Equal(data, l.Marshal()) {
+		return nil
+	}
+	if list, err := ParseHubList(data); err == nil && list.Replaces(l) {
+		return list
+	}
+	return nil
+}
+
 // IsHub reports whether key belongs to a listed hub.
 func (l *HubList) IsHub(key Key) bool {
 	return slices.ContainsFunc(l.Hubs, func(h Hub) bool { return h.Key == key })

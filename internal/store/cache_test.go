@@ -8,7 +8,7 @@ import (
 
 	"lockbox/internal/lane"
 	"lockbox/internal/must"
-	"lockbox/internal/sim/simdisk"
+	"lockbox/test/sim/simdisk"
 )
 
 func TestNextRunCountsNothingThatAFailedWriteLeftInTheCache(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"lockbox/internal/proctest"
+	"lockbox/test/proctest"
 )
 
 var shots = flag.String("shots", "", "save screenshots in this directory")

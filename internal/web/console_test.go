@@ -23,7 +23,7 @@ import (
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/identity"
 	"lockbox/internal/org"
-	"lockbox/internal/proctest"
+	"lockbox/test/proctest"
 )
 
 var people = flag.Int("people", 1000, "how many people the console searches")

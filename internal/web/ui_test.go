@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/proctest"
+	"lockbox/test/proctest"
 )
 
 func TestUIOverviewFollowsTheDevice(t *testing.T) {

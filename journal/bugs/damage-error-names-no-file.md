@@ -7,4 +7,4 @@ damaged". No wrong byte was served, but a script reading many files could not te
 
 **What let it in.** Damage is found after the open, on the one path through the API that added nothing.
 
-**Held by.** `TestDamageIsNeverServedAndIsRepaired` in `e2e`.
+**Held by.** `TestDamageIsNeverServedAndIsRepaired` in `test/e2e`.

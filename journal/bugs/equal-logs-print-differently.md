@@ -8,4 +8,4 @@
 
 **Fix.** Records are listed by depth, and then by id.
 
-**Held by.** `TestForkedCircle` in `e2e`.
+**Held by.** `TestForkedCircle` in `test/e2e`.

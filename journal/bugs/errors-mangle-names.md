@@ -7,4 +7,4 @@ the exact bytes; errors had not been thought of as holding names.
 
 **Fix.** The device spells such bytes out as escapes before it encodes an error.
 
-**Held by.** `TestOddNamesSyncUnchangedAndStayText` in `e2e`.
+**Held by.** `TestOddNamesSyncUnchangedAndStayText` in `test/e2e`.

@@ -10,9 +10,9 @@ import (
 
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
-	"lockbox/internal/hub/hubtest"
 	"lockbox/internal/must"
 	"lockbox/internal/org"
+	"lockbox/test/hubtest"
 )
 
 // history is a circle of a, b and lost, in which lost is evicted and late then joins.

@@ -116,6 +116,9 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return r.Reason }
 
+// ErrAbsent refuses a relayed stream to a device that no hub has.
+var ErrAbsent = Refuse(Unreachable, "the other device is not connected to a hub")
+
 // Refuse returns a Refusal.
 func Refuse(code Code, reason string) *Refusal { return &Refusal{Code: code, Reason: reason} }
 

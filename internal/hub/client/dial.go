@@ -1,0 +1,214 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/org"
+)
+
+const (
+	// The next hub is tried beside one that has not accepted the connection,
+	// or has and is slow to answer.
+	unreachedStagger = 300 * time.Millisecond
+	reachedStagger   = 2500 * time.Millisecond
+	// After every hub has had an attempt, further rounds take about retryRound.
+	// They slow down once the device has clearly been put away.
+	retryRound   = 1500 * time.Millisecond
+	eagerFor     = 30 * time.Minute
+	patientRound = 15 * time.Second
+	// shedPause follows a connection that an overloaded hub has dropped.
+	shedPause = 2 * time.Second
+)
+
+// Rank returns the hubs in the order that a circle's devices try them. It is
+// rendezvous hashing: a change in the list moves only the circles that it must.
+func Rank(list *org.HubList, id circle.ID) []org.Hub {
+	scores := make(map[org.Key][sha256.Size]byte, len(list.Hubs))
+	for _, hub := range list.Hubs {
+		scores[hub.Key] = sha256.Sum256(slices.Concat(id[:], []byte(hub.Addr)))
+	}
+	return slices.SortedFunc(slices.Values(list.Hubs), func(a, b org.Hub) int {
+		x, y := scores[a.Key], scores[b.Key]
+		return bytes.Compare(y[:], x[:])
+	})
+}
+
+// A search is the attempts to find one hub that answers. They start one after
+// another and may overlap, so a silent hub costs little.
+type search struct {
+	next    *time.Timer // starts an attempt
+	since   time.Time
+	silent  org.Hub // has just stopped answering, so the first round leaves it out
+	round   int     // attempts in the first round, which has no pauses
+	started int
+	running map[*attempt]bool
+	latest  *attempt
+	online  bool // some attempt has reached a hub
+}
+
+// An attempt is one try of one hub.
+type attempt struct {
+	hub       org.Hub
+	reached   bool // its connection has been accepted
+	preferred bool
+	abandon   context.CancelFunc
+}
+
+// An outcome is news of an attempt: that it has reached the hub, or its end.
+type outcome struct {
+	attempt    *attempt
+	attachment *attachment
+	err        error
+}
+
+// attach returns the first hub to answer. If persistent, it goes round the hubs
+// until ctx ends.
+func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.Hub, persistent bool) (*attachment, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	redial := c.redial
+	if !persistent {
+		redial = nil
+	}
+	outcomes := make(chan outcome)
+	s := &search{next: time.NewTimer(0), since: time.Now(), silent: silent, round: len(hubs()), running: map[*attempt]bool{}}
+	defer s.next.Stop()
+	for {
+		select {
+		case <-s.next.C:
+			if !persistent && s.started >= s.round {
+				continue
+			}
+			if a := s.start(hubs()); a != nil {
+				trying, abandon := context.WithCancel(ctx)
+				a.abandon = abandon
+				c.tasks.Go(func() { defer abandon(); c.try(trying, a, outcomes) })
+			}
+		case o := <-outcomes:
+			if o.attachment != nil {
+				return o.attachment, nil
+			}
+			if !s.running[o.attempt] {
+				continue
+			}
+			if s.note(o); o.err != nil {
+				c.update(func() { c.err = o.err })
+			}
+			if !persistent && len(s.running) == 0 && s.started >= s.round {
+				return nil, o.err
+			}
+		case <-redial:
+			s.since, s.round, s.online = time.Now(), len(hubs()), false
+			s.restart()
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), ErrNoHub)
+		}
+	}
+}
+
+// start returns the next attempt, or nil if it is the turn of a hub that still
+// has one in hand: a second would only add to that hub's load.
+func (s *search) start(hubs []org.Hub) *attempt {
+	if len(hubs) == 0 {
+		return nil
+	}
+	if hubs[s.started%len(hubs)] == s.silent {
+		// A frozen hub's kernel would accept the connection, and hold up the rest.
+		s.started, s.silent = s.started+1, org.Hub{}
+	}
+	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0}
+	if s.started++; s.started < s.round {
+		s.next.Reset(unreachedStagger)
+	} else {
+		s.next.Reset(s.pace())
+	}
+	for other := range s.running {
+		if other.hub == a.hub && other.reached {
+			return nil
+		}
+	}
+	s.running[a], s.latest = true, a
+	return a
+}
+
+// restart abandons every attempt, and begins again with the preferred hub.
+func (s *search) restart() {
+	for a := range s.running {
+		a.abandon()
+	}
+	clear(s.running)
+	s.started, s.latest = 0, nil
+	s.next.Reset(0)
+}
+
+// reach notes that a hub has accepted a connection. When a network comes back
+// all the waiting dials succeed together, and one handshake is enough: with the
+// preferred hub, or the device would soon make another to move there.
+func (s *search) reach(a *attempt) {
+	first := !s.online
+	if s.online = true; first && s.started > s.round && !a.preferred {
+		s.restart()
+		return
+	}
+	a.reached, s.latest = true, a
+	for other := range s.running {
+		if !other.reached {
+			other.abandon()
+			delete(s.running, other)
+		}
+	}
+	s.next.Reset(reachedStagger)
+}
+
+func (s *search) note(o outcome) {
+	if o.err == nil {
+		s.reach(o.attempt)
+		return
+	}
+	delete(s.running, o.attempt)
+	_, explained := errors.AsType[*wire.Refusal](o.err)
+	switch {
+	case o.attempt != s.latest:
+	case s.started < s.round:
+		s.next.Reset(0)
+	case o.attempt.reached && !explained && !errors.Is(o.err, wire.ErrWrongKey):
+		s.next.Reset(max(s.pace(), jitter(shedPause)))
+	default:
+		s.next.Reset(s.pace())
+	}
+}
+
+// pace returns the time between attempts after the first round.
+func (s *search) pace() time.Duration {
+	round := retryRound
+	if time.Since(s.since) > eagerFor {
+		round = patientRound
+	}
+	return jitter(round / time.Duration(min(max(s.round, 2), 5)))
+}
+
+func (c *Client) try(ctx context.Context, at *attempt, outcomes chan<- outcome) {
+	send := func(o outcome) {
+		o.attempt = at
+		select {
+		case outcomes <- o:
+		case <-ctx.Done():
+			o.attachment.close()
+		}
+	}
+	a := &attachment{hub: at.hub, list: c.Hubs(), addrs: slices.Clone(c.cfg.Addrs())}
+	heads := c.cfg.Log().Heads()
+	hello := &wire.Attach{Hubs: a.list.Marshal(), Circle: c.cfg.Circle, Heads: heads[:min(len(heads), circle.MaxParents)], Addrs: a.addrs}
+	var err error
+	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, at.hub, func() { send(outcome{}) }, hello, c.Learn); err != nil {
+		a = nil
+	}
+	send(outcome{attachment: a, err: err})
+}

@@ -1,0 +1,277 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/wire"
+	"lockbox/internal/org"
+)
+
+// Every one of these waits is jittered, so that a dead hub's devices do not
+// arrive at the next all at once.
+const (
+	lostPause    = 300 * time.Millisecond
+	unknownPause = 2 * time.Second // the device has no log, and nor has the hub
+	deniedPause  = time.Minute
+	firstReturn  = 10 * time.Second // before trying a hub that the circle prefers
+	lastReturn   = time.Minute
+)
+
+// LogConnected is what a device logs, with the address, when a hub welcomes it.
+const LogConnected = "connected to a hub"
+
+// An attachment is a connection on which a hub has answered a device's hello.
+type attachment struct {
+	hub    org.Hub
+	conn   *wire.Conn
+	first  *wire.Log
+	caller *wire.Caller
+	events chan wire.Message // Log and Welcome, in order
+
+	// What the hub knows. Only Run's goroutine uses these.
+	heads     []circle.RecordID
+	epoch     circle.Epoch // last reported
+	member    bool
+	confirmed map[circle.RecordID]dossier.Stage // nil until it is welcomed
+	addrs     []string
+	list      *org.HubList
+}
+
+// Run keeps the connection until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	defer c.tasks.Wait()
+	var last org.Hub // the hub whose silence ended the last connection, if one did
+	for ctx.Err() == nil {
+		a, err := c.attach(ctx, func() []org.Hub { return Rank(c.Hubs(), c.cfg.Circle) }, last, true)
+		for a != nil {
+			last = a.hub
+			a, err = c.serve(ctx, a)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			last = org.Hub{}
+		}
+		c.update(func() { c.current, c.online, c.err = nil, nil, err })
+		c.cfg.Answered(false)
+		if err != nil && ctx.Err() == nil {
+			c.cfg.Logger.Info("lost the hub", "err", err)
+			c.rest(ctx, err)
+		}
+	}
+}
+
+// rest waits before the next attempt: for long, unless the log changes, if the
+// hubs have no place for this device.
+func (c *Client) rest(ctx context.Context, err error) {
+	pause, log := lostPause, c.cfg.Log()
+	if wire.Refused(err, wire.Denied) {
+		if pause = deniedPause; log.Len() == 0 {
+			pause = unknownPause
+		}
+	}
+	for wake := time.After(jitter(pause)); c.cfg.Log().Epoch() == log.Epoch(); {
+		select {
+		case <-c.changed:
+			continue
+		case <-wake:
+		case <-c.redial:
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// serve runs an attachment until it ends, or a better one is ready to follow
+// it. With neither a successor nor an error, the device wants to redial.
+func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) {
+	notices, stop := context.WithCancel(ctx)
+	a.events = make(chan wire.Message)
+	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
+	defer func() { stop(); a.caller.Stop() }()
+	c.take(a, a.first)
+	a.first = nil
+
+	var better chan *attachment // not nil while a preferred hub is being tried
+	defer func() {
+		if stop(); better != nil {
+			(<-better).close()
+		}
+	}()
+	wait := firstReturn
+	retry := time.After(jitter(wait))
+	for {
+		if list := c.Hubs(); list != a.list {
+			a.conn.Send(&wire.Hubs{List: list.Marshal()})
+			if a.list, wait = list, firstReturn; !list.IsHub(a.hub.Key) {
+				wait = unknownPause
+			}
+			retry = time.After(jitter(wait))
+		}
+		c.report(a)
+		select {
+		case m := <-a.events:
+			c.take(a, m)
+		case <-c.changed:
+		case <-retry:
+			if better == nil {
+				better = c.tryPreferred(notices, a.hub)
+			}
+		case next := <-better:
+			if better = nil; next != nil {
+				return next, nil
+			}
+			wait = min(2*wait, lastReturn)
+			retry = time.After(jitter(wait))
+		case <-a.caller.Done():
+			return nil, a.caller.Err()
+		case <-c.redial:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (a *attachment) close() {
+	if a != nil {
+		a.conn.Close()
+	}
+}
+
+// tryPreferred tries the hubs that rank above the current one, if there are any.
+func (c *Client) tryPreferred(ctx context.Context, current org.Hub) chan *attachment {
+	hubs := Rank(c.Hubs(), c.cfg.Circle)
+	if i := slices.Index(hubs, current); i >= 0 {
+		hubs = hubs[:i]
+	}
+	if len(hubs) == 0 {
+		return nil
+	}
+	result := make(chan *attachment, 1)
+	c.tasks.Go(func() {
+		a, _ := c.attach(ctx, func() []org.Hub { return hubs }, org.Hub{}, false) // The current hub still serves.
+		result <- a
+	})
+	return result
+}
+
+// notice takes a message on the connection's reading goroutine.
+func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Log, *wire.Welcome:
+		select {
+		case a.events <- m:
+		case <-serving.Done():
+		}
+	case *wire.Stored:
+		c.update(func() { c.stored = m.Heads })
+	case *wire.Hubs:
+		c.Learn(m.List)
+	case *wire.Members:
+		c.introduce(m.Online)
+	case *wire.Ring:
+		c.tasks.Go(func() { c.answer(run, m) })
+	default:
+		return wire.ErrUnexpected
+	}
+	return nil
+}
+
+func (c *Client) take(a *attachment, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Log:
+		if len(m.Records) > 0 {
+			if err := c.cfg.Merge(m.Records); err != nil {
+				// The device may lack an eviction, so this is no answer.
+				c.cfg.Logger.Warn("cannot take a hub's records", "hub", a.hub.Addr, "err", err)
+				a.conn.Close()
+				return
+			}
+		}
+		a.heads, a.member = m.Heads, m.Member
+	case *wire.Welcome:
+		a.confirmed = map[circle.RecordID]dossier.Stage{}
+		for _, confirmation := range m.Confirmed {
+			a.confirmed[confirmation.Eviction] = confirmation.Stage
+		}
+		if !a.member {
+			return
+		}
+		c.update(func() {
+			c.current, c.err = a, nil
+			for _, t := range c.invites {
+				a.offer(t)
+			}
+		})
+		c.cfg.Answered(true)
+		c.cfg.Logger.Info(LogConnected, "hub", a.hub.Addr)
+	}
+}
+
+// report tells the hub whatever it does not know about the device.
+func (c *Client) report(a *attachment) {
+	log := c.cfg.Log()
+	if log.Epoch() != a.epoch {
+		a.conn.Send(&wire.Log{Heads: log.Heads(), Records: log.Since(a.heads)})
+		a.epoch = log.Epoch()
+	}
+	if !a.member || a.confirmed == nil {
+		return
+	}
+	if addrs := c.cfg.Addrs(); !slices.Equal(addrs, a.addrs) {
+		a.conn.Send(&wire.Announce{Addrs: addrs})
+		a.addrs = slices.Clone(addrs)
+	}
+	if confirmations := c.confirm(a, log); confirmations != nil {
+		a.conn.Send(&wire.Confirm{Confirmations: confirmations})
+	}
+}
+
+func (c *Client) confirm(a *attachment, log *circle.Log) (confirmations []dossier.Confirmation) {
+	var stage dossier.Stage
+	for _, r := range log.Records() {
+		if r.Kind != circle.Evict || a.confirmed[r.ID] == dossier.Rewrapped {
+			continue
+		}
+		if stage == 0 {
+			if stage = dossier.Seen; c.cfg.Rewrapped(log.Epoch()) {
+				stage = dossier.Rewrapped
+			}
+		}
+		if a.confirmed[r.ID] >= stage {
+			continue
+		}
+		a.confirmed[r.ID] = stage
+		if slices.ContainsFunc(dossier.Awaited(log, r.ID), func(m circle.Device) bool { return m.ID == circle.IDOf(c.cfg.Key) }) {
+			confirmations = append(confirmations, dossier.Confirm(c.cfg.Key, r.ID, stage, time.Now().Unix()))
+		}
+	}
+	return confirmations
+}
+
+// introduce passes on the members that are new in the list, or have moved.
+func (c *Client) introduce(online []wire.Introduction) {
+	c.mu.Lock()
+	before := c.online
+	c.online = online
+	c.mu.Unlock()
+	self, arrived := circle.IDOf(c.cfg.Key), int64(math.MaxInt64)
+	if i := slices.IndexFunc(online, func(who wire.Introduction) bool { return who.Device == self }); i >= 0 {
+		arrived = online[i].Stamp
+	}
+	for _, who := range online {
+		known := slices.ContainsFunc(before, func(old wire.Introduction) bool { return old.Device == who.Device && old.Stamp == who.Stamp })
+		if !known && who.Device != self {
+			c.cfg.Introduce(who.Device, who.Addrs[:min(len(who.Addrs), wire.MaxAddrs+1)], who.Stamp > arrived)
+		}
+	}
+}
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

@@ -1,0 +1,199 @@
+//go:build linux
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"lockbox/internal/api"
+	"lockbox/test/proctest"
+)
+
+// A poweredDisk is an ext4 image whose power can be cut: the kernel then drops
+// whatever it had not been made to write, journal included.
+type poweredDisk struct {
+	t          *testing.T
+	dir, image string
+	bites      bool // a cut has dropped something
+}
+
+// From linux/ext4.h.
+const (
+	ext4Shutdown   = 0x8004587d
+	ext4NoLogFlush = 2
+)
+
+// onPoweredDisk moves a stopped node's home to a disk of its own.
+func onPoweredDisk(t *testing.T, n *node) *poweredDisk {
+	d := &poweredDisk{t: t, dir: n.Home, image: n.Home + ".image"}
+	shell(t, "mkfs.ext4", "-q", "-d", n.Home, d.image, "400M")
+	d.mount()
+	t.Cleanup(func() {
+		if _ = unix.Unmount(d.dir, unix.MNT_DETACH); !d.bites && !t.Failed() {
+			t.Error("no cut lost anything, so they prove nothing")
+		}
+	})
+	return d
+}
+
+func (d *poweredDisk) mount() {
+	shell(d.t, "mount", "-o", "loop,commit=600", d.image, d.dir)
+	must(d.t, os.Chmod(d.dir, 0o700))
+}
+
+func (d *poweredDisk) cut() {
+	canary := filepath.Join(d.dir, "canary")
+	must(d.t, os.WriteFile(canary, []byte("never synced"), 0o600))
+	root, err := os.Open(d.dir)
+	must(d.t, err)
+	defer root.Close()
+	must(d.t, unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, ext4NoLogFlush))
+}
+
+// restore mounts a copy, as another mount namespace may keep the old one alive.
+func (d *poweredDisk) restore() {
+	must(d.t, unix.Unmount(d.dir, unix.MNT_DETACH))
+	shell(d.t, "cp", "--sparse=always", d.image, d.image+".next")
+	must(d.t, os.Rename(d.image+".next", d.image))
+	d.mount()
+	data, _ := os.ReadFile(filepath.Join(d.dir, "canary")) // it may be gone altogether
+	d.bites = d.bites || string(data) != "never synced"
+}
+
+// cutPower takes the nodes down at one instant, and brings their disks back.
+func cutPower(disks map[*node]*poweredDisk, nodes ...*node) {
+	for _, n := range nodes {
+		n.Pause()
+	}
+	for _, n := range nodes {
+		disks[n].cut()
+		n.Kill()
+		disks[n].restore()
+	}
+}
+
+func poweredWorld(t *testing.T) *proctest.World {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting a disk image needs root")
+	}
+	return proctest.New(t)
+}
+
+func TestPowerCutsLoseNoSyncedWrite(t *testing.T) {
+	w := poweredWorld(t)
+	devices := w.Circle("writer", "peer")
+	writer, peer := devices[0], devices[1]
+	disks := map[*node]*poweredDisk{}
+	for _, n := range devices {
+		n.Stop()
+		disks[n] = onPoweredDisk(t, n)
+	}
+	var mu sync.Mutex
+	synced := map[string]string{}
+	count := func() int {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(synced)
+	}
+	for round, victims := range [][]*node{{writer}, {peer}, {writer, peer}, {peer}, {writer}, {peer, writer}} {
+		writer.Up()
+		peer.Up()
+		w.Settle(devices...)
+		ctx, stop := context.WithCancel(context.Background())
+		var load sync.WaitGroup
+		goal := count() + 100
+		for client := range 8 {
+			load.Go(func() {
+				for i := 0; i < 100 && ctx.Err() == nil; i++ {
+					path, size := fmt.Sprintf("%d/%d/%d", round, client, i), 16+(i*7919+client*977)%40_000
+					if i%50 == 3*client {
+						size += 1 << 20
+					}
+					content := proctest.Random(size)
+					if _, err := writer.API.Put(ctx, path, strings.NewReader(content), api.Wait{Timeout: new(proctest.Patience)}); err != nil {
+						return
+					}
+					mu.Lock()
+					synced[path] = content
+					mu.Unlock()
+				}
+			})
+		}
+		w.Eventually("the load is under way", func() error {
+			if n := count(); n < goal {
+				return fmt.Errorf("%d writes of %d are synced", n, goal)
+			}
+			return nil
+		})
+		cutPower(disks, victims...)
+		stop()
+		load.Wait()
+		if len(victims) == 1 {
+			map[*node]*node{writer: peer, peer: writer}[victims[0]].Kill()
+		}
+		// With two members, synced means that each disk has it by itself.
+		for _, n := range victims {
+			out := w.Path("exported")
+			exported := n.Try(nil, "export", out)
+			for path, want := range synced {
+				if got, err := os.ReadFile(filepath.Join(out, path)); string(got) != want {
+					t.Fatalf("round %d: %s lost %s: %v; export said %s", round, n.Name, path, err, exported.Stderr)
+				}
+			}
+			must(t, os.RemoveAll(out))
+		}
+	}
+	t.Logf("%d synced writes survived", len(synced))
+}
+
+func TestPowerCutsLoseNoAcceptedEviction(t *testing.T) {
+	w := poweredWorld(t)
+	org := w.Org(2)
+	devices := org.Circle("user", "kept", "lost0", "lost1", "lost2")
+	for _, n := range devices {
+		n.Stop()
+	}
+	// This copy of the admin's home has no ledger to refill the hubs from.
+	auditor := w.Node("auditor")
+	disks := map[*node]*poweredDisk{}
+	copyDir(t, org.Admin.Home, w.Path("admin-before"))
+	for _, hub := range org.Hubs {
+		hub.Stop()
+		disks[hub] = onPoweredDisk(t, hub)
+	}
+	for _, lost := range devices[1:] {
+		for _, hub := range org.Hubs {
+			hub.Up()
+		}
+		var eviction struct{ State string }
+		if org.Admin.JSON(&eviction, "admin", "evict", "user", lost.Name, "--yes"); eviction.State != "accepted" {
+			t.Fatalf("the eviction is %q", eviction.State)
+		}
+		cutPower(disks, org.Hubs...)
+		for _, hub := range org.Hubs {
+			must(t, os.RemoveAll(auditor.Home))
+			copyDir(t, w.Path("admin-before"), auditor.Home)
+			hub.Up()
+			var result proctest.Result
+			w.Eventually("the hub answers alone", func() error {
+				if result = auditor.Try(nil, "admin", "devices", "user"); result.Status != 0 {
+					return fmt.Errorf("it says %s", result.Stderr)
+				}
+				return nil
+			})
+			if !regexp.MustCompile(lost.Name + `.*evicted`).MatchString(result.Stdout) {
+				t.Fatalf("%s forgot the eviction of %s:\n%s", hub.Name, lost.Name, result.Stdout)
+			}
+			hub.Kill()
+		}
+	}
+}

@@ -1,0 +1,139 @@
+//go:build linux
+
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lockbox/test/proctest"
+)
+
+// background runs a program until the test ends, or until stop is called.
+func background(t *testing.T, cmd *exec.Cmd) (stop func()) {
+	t.Helper()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(t, cmd.Start())
+	stop = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+// A desktop is a session bus of the test's own, on which a real GNOME keyring
+// can run. Its systemctl only records what it is asked, since a test cannot
+// have a service manager to itself.
+type desktop struct {
+	world *proctest.World
+	env   []string
+}
+
+func newDesktop(t *testing.T, w *proctest.World) *desktop {
+	for _, program := range []string{"dbus-daemon", "dbus-send", "gnome-keyring-daemon"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	address := "unix:path=" + w.Path("bus")
+	config := w.WriteFile("bus.conf", `<busconfig><type>session</type><listen>`+address+`</listen>
+		<policy context="default"><allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`)
+	bus := exec.Command("dbus-daemon", "--nofork", "--print-address", "--config-file="+config)
+	out, err := bus.StdoutPipe()
+	must(t, err)
+	background(t, bus)
+	_, err = bufio.NewReader(out).ReadString('\n')
+	must(t, err)
+
+	must(t, os.Chmod(w.WriteFile("user/bin/systemctl", "#!/bin/sh\necho \"$@\" >>\"$HOME/systemctl.log\"\n"), 0o700))
+	return &desktop{w, []string{
+		"DBUS_SESSION_BUS_ADDRESS=" + address, "HOME=" + w.Path("user"), "XDG_RUNTIME_DIR=" + w.Path("user"),
+		"XDG_CONFIG_HOME=", "XDG_DATA_HOME=", "PATH=" + w.Path("user/bin") + ":" + os.Getenv("PATH"),
+	}}
+}
+
+func (d *desktop) command(name string, args ...string) *exec.Cmd {
+	cmd := exec.Command(name, args...)
+	cmd.Env = d.env
+	return cmd
+}
+
+// logIn starts and unlocks the keyring, as a login does.
+func (d *desktop) logIn(t *testing.T) (logOut func()) {
+	keyring := d.command("gnome-keyring-daemon", "--foreground", "--components=secrets", "--unlock")
+	keyring.Stdin = strings.NewReader("login password")
+	logOut = background(t, keyring)
+	d.world.Eventually("the keyring is unlocked", func() error {
+		out, err := d.command("dbus-send", "--print-reply", "--dest=org.freedesktop.secrets", "/org/freedesktop/secrets/collection/login",
+			"org.freedesktop.DBus.Properties.Get", "string:org.freedesktop.Secret.Collection", "string:Locked").CombinedOutput()
+		if !strings.Contains(string(out), "boolean false") {
+			return fmt.Errorf("%s: %w", out, err)
+		}
+		return nil
+	})
+	return logOut
+}
+
+func TestServiceStartsFromTheKeyring(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, n := newDesktop(t, w), w.Node("my 100% laptop")
+	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE=")
+	logOut := session.logIn(t)
+	n.Init()
+	n.Run("service", "install", "--no-lan", "--listen", n.Addr, "--upload-limit=2MB")
+	if asked := string(w.ReadFile("user/systemctl.log")); !strings.Contains(asked, "--user enable lockbox.service") {
+		t.Errorf("systemctl was asked %q", asked)
+	}
+
+	const unitFile = "user/.config/systemd/user/lockbox.service"
+	line := regexp.MustCompile(`(?m)^ExecStart=(.*)`).FindStringSubmatch(string(w.ReadFile(unitFile)))[1]
+	var command []string
+	for _, quoted := range regexp.MustCompile(`"[^"]*"`).FindAllString(strings.ReplaceAll(line, "%%", "%"), -1) {
+		word, err := strconv.Unquote(quoted)
+		must(t, err)
+		command = append(command, word)
+	}
+	logOut()
+	if out, err := session.command(command[0], command[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(out), "keyring") {
+		t.Errorf("with the keyring gone, the service gave %v: %s", err, out)
+	}
+	session.logIn(t)
+	background(t, session.command(command[0], command[1:]...))
+	w.Eventually("the service answers", func() error {
+		_, err := n.API.Status(t.Context())
+		return err
+	})
+	n.Save("f", "1")
+
+	n.Run("service", "uninstall")
+	if _, err := os.Stat(w.Path(unitFile)); err == nil {
+		t.Error("the unit is still there")
+	}
+}
+
+func TestServiceMovesAPassphraseToTheKeyring(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, n := newDesktop(t, w), w.Node("laptop")
+	n.Init()
+	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE=")
+	session.logIn(t)
+	wantFailure(t, n.Try(nil, "service", "install"), 1, "no terminal")
+
+	// script gives the command a terminal, and types its own input there.
+	install := session.command("script", "--return", "--command", w.Binary+" service install --no-lan --home "+n.Home, os.DevNull)
+	typed, err := install.StdinPipe()
+	must(t, err)
+	_, err = fmt.Fprintf(typed, "%s\n", w.ReadFile("unlock"))
+	must(t, err)
+	if out, err := install.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	n.Up()
+}

@@ -1,0 +1,156 @@
+// Package check judges the record of a run against its plan. It sees nothing
+// of the product but that record.
+package check
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/test/lab/plan"
+	"lockbox/test/lab/record"
+)
+
+// The checks, as the workload format names them.
+const (
+	Kept      = "kept"
+	Honest    = "honest"
+	Same      = "same"
+	Agreed    = "agreed"
+	Sealed    = "sealed"
+	Rewrapped = "rewrapped"
+)
+
+// Names lists the checks in order.
+var Names = []string{Kept, Honest, Same, Agreed, Sealed, Rewrapped}
+
+// Never is the wait for something that failed or did not happen.
+const Never = time.Duration(math.MaxInt64)
+
+// Violation is one reason why a check fails.
+type Violation struct {
+	Check  string `json:"check"`
+	Circle int    `json:"circle"`
+	Scene  string `json:"scene,omitempty"`
+	Detail string `json:"detail"`
+}
+
+// Wait is how long something that began at one time took.
+type Wait struct {
+	At, Took     time.Duration
+	Circle, Slot int
+	Op           int // or -1
+}
+
+// Verdict is all that a record shows.
+type Verdict struct {
+	Plan       *plan.Plan
+	Violations []Violation
+	// Synced, Floor and Readable are of the timed saves; Other is of the rest.
+	Synced, Floor, Readable, Other []Wait
+	Seen, Rewrapped                []Wait
+	// SeenInReach leaves out the members that were away at the time.
+	SeenInReach []Wait
+	// Healed is from when two members with different logs reach each other
+	// until their logs are the same.
+	Healed []Wait
+	// Late is from when an operation was due until the generator began it.
+	Late        []Wait
+	Ops, Misses int
+	// Refusals counts the pushes that were turned down for their epoch.
+	Refusals int
+	// Errors are failed operations of members, and stops outside the plan.
+	Errors []string
+	// Lost has the time at which each destroyed machine was last heard from.
+	Lost []time.Duration
+	// Stranded counts the devices that a destroyed one was still to evict.
+	Stranded int
+}
+
+// Outside is what was done to a run from outside its workload.
+type Outside struct {
+	// Destroyed is how many machines may be gone, with the end of their records.
+	Destroyed int
+	// Cut lists shards that could not reach the others between From and To.
+	Cut      []int
+	From, To time.Duration
+}
+
+// Judge checks the merged records of a run.
+func Judge(shards []*record.Shard, outside Outside) (*Verdict, error) {
+	v := &Verdict{Plan: plan.New(shards[0].Workload)}
+	stories := make([]*story, len(v.Plan.Circles))
+	for i, c := range v.Plan.Circles {
+		stories[i] = newStory(c, v.Plan.Link)
+	}
+	for _, shard := range shards {
+		if !shard.Whole {
+			if v.Lost = append(v.Lost, shard.Last); len(v.Lost) > outside.Destroyed {
+				return nil, fmt.Errorf("the record of shard %d stops at %v; if its machine was destroyed on purpose, say so with --destroyed", shard.Shard, shard.Last)
+			}
+		}
+		if err := v.deal(shard, stories); err != nil {
+			return nil, err
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, s := range stories {
+		group.Go(func() error { return s.judge(outside) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, s := range stories {
+		v.add(&s.Verdict)
+	}
+	return v, nil
+}
+
+// deal hands each event to its device.
+func (v *Verdict) deal(shard *record.Shard, stories []*story) error {
+	for _, e := range shard.Events {
+		if e.Kind == record.Ticked || e.Kind == record.Serving || e.Kind == record.Closed {
+			if e.Err != "" {
+				v.Errors = append(v.Errors, fmt.Sprintf("shard %d at %v: %s", shard.Shard, e.At, e.Err))
+			}
+			continue
+		}
+		if e.Circle < 0 || e.Circle >= len(stories) || e.Slot < plan.Admin || e.Slot >= stories[e.Circle].Devices {
+			return fmt.Errorf("shard %d recorded slot %d of circle %d, which the plan lacks", shard.Shard, e.Slot, e.Circle)
+		}
+		s := stories[e.Circle]
+		s.events = append(s.events, e)
+		if e.Slot != plan.Admin {
+			s.devices[e.Slot].shard = shard
+		}
+	}
+	return nil
+}
+
+func (v *Verdict) add(part *Verdict) {
+	v.Violations = append(v.Violations, part.Violations...)
+	v.Synced = append(v.Synced, part.Synced...)
+	v.Floor = append(v.Floor, part.Floor...)
+	v.Readable = append(v.Readable, part.Readable...)
+	v.Other = append(v.Other, part.Other...)
+	v.SeenInReach = append(v.SeenInReach, part.SeenInReach...)
+	v.Seen = append(v.Seen, part.Seen...)
+	v.Rewrapped = append(v.Rewrapped, part.Rewrapped...)
+	v.Healed = append(v.Healed, part.Healed...)
+	v.Late = append(v.Late, part.Late...)
+	v.Errors = append(v.Errors, part.Errors...)
+	v.Ops += part.Ops
+	v.Refusals += part.Refusals
+	v.Misses += part.Misses
+	v.Stranded += part.Stranded
+}
+
+// Holds reports whether one check passed.
+func (v *Verdict) Holds(check string) bool {
+	return !slices.ContainsFunc(v.Violations, func(x Violation) bool { return x.Check == check })
+}

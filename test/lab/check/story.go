@@ -1,0 +1,305 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/test/lab/plan"
+	"lockbox/test/lab/record"
+)
+
+// story is one circle's part of a record. Circles share nothing, so each is
+// judged alone.
+type story struct {
+	// Circle is the plan, with what was done from outside added.
+	plan.Circle
+	Verdict
+	link    plan.Link
+	events  []*record.Event // each device's are in the order that it wrote them
+	devices []device
+	setup   []record.Hash
+	ops     []*operation
+	// stepped has the time of each membership step that was carried out.
+	stepped map[plan.Step]time.Duration
+	// members are the devices that end as members.
+	members []int
+	// family joins the paths that one file had, by way of renames.
+	family map[int]int
+	// blind are the families that a destroyed machine may have changed unrecorded.
+	blind map[int]bool
+}
+
+type device struct {
+	shard  *record.Shard
+	events []*record.Event
+	logs   []*record.Event
+	shown  map[record.Hash]time.Duration
+	final  *record.Final
+	gone   bool // with its machine
+	// stranded is set if the device that was to evict it is gone.
+	stranded bool
+}
+
+// operation is a planned operation and what became of it. Any event may be nil.
+type operation struct {
+	plan.Op
+	began, done, synced *record.Event
+	// next are the saves that replaced this one's version.
+	next []*operation
+}
+
+// saved reports whether the operation made a version.
+func (o *operation) saved() bool {
+	return o.began != nil && o.done != nil && o.done.Err == "" && !o.done.Miss
+}
+
+// recordLag is the most that the copy of a record trails its machine.
+const recordLag = 3 * time.Second
+
+func newStory(c *plan.Circle, link plan.Link) *story {
+	return &story{Circle: *c, link: link, devices: make([]device, c.Devices)}
+}
+
+func (s *story) judge(outside Outside) error {
+	if err := s.index(); err != nil {
+		return fmt.Errorf("circle %d: %w", s.Index, err)
+	}
+	s.amend(outside)
+	s.findMembers()
+	s.checkKept()
+	s.checkHonest()
+	s.checkSame()
+	s.checkAgreed()
+	s.checkSealed()
+	s.checkRewrapped()
+	s.timeSaves()
+	return nil
+}
+
+func (s *story) fail(check, format string, args ...any) {
+	v := Violation{Check: check, Circle: s.Index, Detail: fmt.Sprintf(format, args...)}
+	if s.Scene != nil {
+		v.Scene = s.Scene.Name
+	}
+	s.Violations = append(s.Violations, v)
+}
+
+func (s *story) index() error {
+	s.stepped, s.family = map[plan.Step]time.Duration{}, map[int]int{}
+	for _, op := range s.Circle.Ops() {
+		s.ops = append(s.ops, &operation{Op: op})
+		if op.Verb == plan.Rename {
+			s.family[op.To] = s.familyOf(op.Path)
+		}
+	}
+	for _, e := range s.events {
+		if err := s.file(e); err != nil {
+			return err
+		}
+	}
+	if len(s.setup) != s.Files {
+		return fmt.Errorf("the record has %d of its %d setup files", len(s.setup), s.Files)
+	}
+	versions := s.versions()
+	for _, o := range s.ops {
+		if !o.saved() {
+			continue
+		}
+		for _, id := range o.done.Replaced {
+			if prior := versions[id]; prior != nil && prior != o {
+				prior.next = append(prior.next, o)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *story) versions() map[record.Hash]*operation {
+	versions := map[record.Hash]*operation{}
+	for _, o := range s.ops {
+		if o.saved() {
+			versions[o.done.Version] = o
+		}
+	}
+	return versions
+}
+
+func (s *story) file(e *record.Event) error {
+	if e.Slot != plan.Admin {
+		s.devices[e.Slot].file(e)
+	}
+	switch e.Kind {
+	case record.Seeded:
+		s.setup = e.Contents
+	case record.Refused:
+		s.Refusals++
+	case record.Crashed:
+		s.Errors = append(s.Errors, fmt.Sprintf("circle %d: %s stopped at %v: %s", s.Index, s.Name(e.Slot), e.At, e.Err))
+	case record.Stepped:
+		if e.Op < 0 || e.Op >= len(s.Steps) {
+			return fmt.Errorf("the plan has no step %d", e.Op)
+		}
+		if _, again := s.stepped[s.Steps[e.Op]]; !again && e.Err == "" {
+			s.stepped[s.Steps[e.Op]] = e.At
+		}
+	case record.Began, record.Read, record.Done, record.Synced, record.Keyed:
+		if e.Op < s.Files || e.Op >= s.Files+len(s.ops) || s.op(e).Slot != e.Slot {
+			return fmt.Errorf("the plan has no operation %d on %s", e.Op, s.Name(e.Slot))
+		}
+		s.op(e).file(e)
+	default:
+	}
+	return nil
+}
+
+func (s *story) op(e *record.Event) *operation { return s.ops[e.Op-s.Files] }
+
+func (o *operation) file(e *record.Event) {
+	switch e.Kind {
+	case record.Began:
+		o.began = e
+	case record.Done:
+		o.done = e
+	case record.Synced:
+		o.synced = e
+	default:
+	}
+}
+
+func (d *device) file(e *record.Event) {
+	d.events = append(d.events, e)
+	switch e.Kind {
+	case record.Logged:
+		d.logs = append(d.logs, e)
+	case record.Ended:
+		d.final = e.Final
+	case record.Shown:
+		if d.shown == nil {
+			d.shown = map[record.Hash]time.Duration{}
+		}
+		if _, again := d.shown[e.Version]; !again {
+			d.shown[e.Version] = e.At
+		}
+	default:
+	}
+}
+
+// log returns the log that the device had at time t.
+func (d *device) log(t time.Duration) *record.Log {
+	for _, e := range slices.Backward(d.logs) {
+		if e.At <= t {
+			return e.Log
+		}
+	}
+	return &record.Log{}
+}
+
+func (s *story) familyOf(path int) int {
+	if first, renamed := s.family[path]; renamed {
+		return first
+	}
+	return path
+}
+
+// amend adds the outside faults to the plan. A device on a destroyed machine
+// is treated as one that left, and its later steps as never planned.
+func (s *story) amend(outside Outside) {
+	s.Faults, s.Steps, s.blind = slices.Clone(s.Faults), slices.Clone(s.Steps), map[int]bool{}
+	for slot := range s.devices {
+		d := &s.devices[slot]
+		if d.shard == nil {
+			continue
+		}
+		if slices.Contains(outside.Cut, d.shard.Shard) {
+			s.Faults = append(s.Faults, plan.Fault{Do: plan.SiteCut, On: slot, From: outside.From, To: min(outside.To, s.End)})
+		}
+		if d.shard.Whole {
+			continue
+		}
+		d.gone = true
+		last := min(d.shard.Last, s.End)
+		s.cancelSteps(slot, last)
+		for _, o := range s.ops {
+			if o.Slot == slot && o.done == nil && o.Due < last+recordLag {
+				s.blind[s.familyOf(o.Path)] = true
+			}
+		}
+	}
+}
+
+// cancelSteps rewrites the steps for a device that was last heard from at last.
+// One that it never got to evict still plays the thief, since no process knows
+// of the loss, and so that one is out of the run as well.
+func (s *story) cancelSteps(slot int, last time.Duration) {
+	var steps []plan.Step
+	for _, step := range s.Steps {
+		_, done := s.stepped[step]
+		switch {
+		case done || step.At < last+recordLag && s.tookEffect(step):
+			steps = append(steps, step)
+		case step.By == slot && step.Do == plan.Evict && !step.Thief:
+			s.Stranded++
+			s.devices[step.On].stranded = true
+			steps = append(steps, plan.Step{At: step.At, Do: plan.Leave, On: step.On, By: step.On})
+		case step.By != slot && (step.On != slot || step.Do == plan.Evict):
+			steps = append(steps, step)
+		}
+	}
+	s.Steps = append(steps, plan.Step{At: last, Do: plan.Leave, On: slot, By: slot})
+}
+
+// tookEffect reports whether some device logged what a step was to bring about.
+// It stands in for the record of a step whose machine was destroyed just after.
+func (s *story) tookEffect(step plan.Step) bool {
+	return slices.ContainsFunc(s.events, func(e *record.Event) bool {
+		return e.Kind == record.Logged && e.At >= step.At-clockSlack &&
+			slices.Contains(slots(e.Log.Members), step.On) == (step.Do == plan.Join || step.Do == plan.Rejoin)
+	})
+}
+
+// findMembers lets the log of a certain member settle the doubtful ones.
+func (s *story) findMembers() {
+	var doubtful []int
+	for slot, d := range s.devices {
+		switch {
+		case d.gone || s.Role(slot, s.End) != plan.Member:
+		case s.Doubtful(slot, s.End):
+			doubtful = append(doubtful, slot)
+		default:
+			s.members = append(s.members, slot)
+		}
+	}
+	for _, slot := range doubtful {
+		witness := append(s.members, slot)[0]
+		if slices.Contains(slots(s.devices[witness].log(Never).Members), slot) {
+			s.members = append(s.members, slot)
+		}
+	}
+}
+
+func slots(keys map[record.Hash]int) []int {
+	var list []int
+	for _, slot := range keys {
+		list = append(list, slot)
+	}
+	slices.Sort(list)
+	return list
+}
+
+// lostSince reports whether a device may have been no member at time t, or has since
+// left, been evicted, or started with an old or empty disk.
+func (s *story) lostSince(slot int, t time.Duration) bool {
+	out := func(t time.Duration) bool { return !s.Certain(slot, t) }
+	wiped := func(f plan.Fault) bool { return f.Disk != plan.Kept && f.To > t }
+	return !slices.Contains(s.members, slot) || slices.ContainsFunc(s.Moments(t, s.End), out) ||
+		slices.ContainsFunc(s.Stops(plan.Kill, slot), wiped)
+}
+
+func (s *story) killedSince(slot int, t time.Duration) bool {
+	return slices.ContainsFunc(s.Stops(plan.Kill, slot), func(f plan.Fault) bool { return f.To >= t })
+}
+
+func (s *story) describe(o *operation) string {
+	return fmt.Sprintf("operation %d (%s %s on %s at %v)", o.N, o.Verb, plan.Path(o.Path), s.Name(o.Slot), o.Due.Round(time.Millisecond))
+}

@@ -1,0 +1,110 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/test/lab/plan"
+)
+
+// A save is timed if it leaves a file of at most timedSize, and its device
+// reaches one other member for timedSpan.
+const (
+	timedSize = 1 << 20
+	timedSpan = 10 * time.Second
+)
+
+// timeSaves counts the operations, and measures the waits of the saves.
+func (s *story) timeSaves() {
+	for _, o := range s.ops {
+		if d := s.devices[o.Slot]; d.gone && o.done == nil {
+			continue
+		}
+		s.count(o)
+		if o.Verb == plan.Read || o.done != nil && o.done.Miss {
+			continue
+		}
+		wait := func(until time.Duration) Wait {
+			w := Wait{At: o.Due, Took: Never, Circle: s.Index, Slot: o.Slot, Op: o.N}
+			if until != Never {
+				w.Took = until - o.Due
+			}
+			return w
+		}
+		synced := Never
+		if o.synced != nil {
+			synced = o.synced.At
+		}
+		peers := s.steadyPeers(o)
+		if !o.Load || len(peers) == 0 || o.began != nil && o.began.Size > timedSize {
+			s.Other = append(s.Other, wait(synced))
+			continue
+		}
+		readable := o.Due
+		for _, slot := range peers {
+			readable = max(readable, s.devices[slot].shows(o))
+		}
+		floor := s.link.RTT() + s.link.Transfer(o.Bytes)
+		if shard := s.devices[o.Slot].shard; shard != nil {
+			floor += shard.Fsync
+		}
+		s.Synced = append(s.Synced, wait(synced))
+		s.Floor = append(s.Floor, wait(o.Due+floor))
+		s.Readable = append(s.Readable, wait(readable))
+	}
+}
+
+func (s *story) count(o *operation) {
+	s.Verdict.Ops++
+	if o.done != nil && o.done.Miss {
+		s.Misses++
+	}
+	if o.done != nil && s.Role(o.Slot, o.Due) == plan.Member && s.Running(o.Slot, o.Due) {
+		s.Late = append(s.Late, Wait{At: o.Due, Took: o.done.Late, Circle: s.Index, Slot: o.Slot, Op: o.N})
+	}
+	// A thief's failures, and those that a kill or a removal explains, are expected.
+	if !s.Certain(o.Slot, o.Due) || !s.Certain(o.Slot, o.Due+time.Second) {
+		return
+	}
+	if o.done != nil && o.done.Err != "" {
+		s.Errors = append(s.Errors, fmt.Sprintf("circle %d: %s failed: %s", s.Index, s.describe(o), o.done.Err))
+	} else if o.done == nil && !s.killedSince(o.Slot, o.Due) {
+		s.Errors = append(s.Errors, fmt.Sprintf("circle %d: %s never finished", s.Index, s.describe(o)))
+	}
+}
+
+// steadyPeers returns the members that a save's device, itself a member,
+// reaches for all of timedSpan by the plan.
+func (s *story) steadyPeers(o *operation) []int {
+	moments := s.Moments(o.Due, o.Due+timedSpan)
+	var peers []int
+	for slot := range s.Devices {
+		apart := func(t time.Duration) bool {
+			return !s.Certain(o.Slot, t) || !s.Certain(slot, t) || !s.Reach(o.Slot, slot, t)
+		}
+		if slot != o.Slot && !slices.ContainsFunc(moments, apart) {
+			peers = append(peers, slot)
+		}
+	}
+	return peers
+}
+
+// shows returns when the device first showed a save or one that replaced it.
+func (d *device) shows(save *operation) time.Duration {
+	first := Never
+	visited := map[*operation]bool{}
+	for queue := []*operation{save}; len(queue) > 0; queue = queue[1:] {
+		// What began after the best time so far cannot improve on it.
+		o := queue[0]
+		if visited[o] || !o.saved() || o.began.At-clockSlack > first {
+			continue
+		}
+		visited[o] = true
+		if at, shown := d.shown[o.done.Version]; shown {
+			first = min(first, at)
+		}
+		queue = append(queue, o.next...)
+	}
+	return first
+}

@@ -1,0 +1,95 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"lockbox/internal/files"
+	"lockbox/test/lab/plan"
+	"lockbox/test/lab/record"
+	"lockbox/test/lab/stage"
+)
+
+// standing says how near the device is to its end state.
+func (l *life) standing() stage.Standing {
+	standing := stage.Standing{Circle: l.circle.Index, Busy: l.busy.Load() > 0, AsPlanned: true}
+	r := l.current()
+	if r == nil || l.circle.Role(l.slot, l.circle.End) != plan.Member {
+		return standing
+	}
+	s := r.Status()
+	if _, known := s.Log.Device(r.ID()); known && !s.Log.Live(r.ID()) {
+		standing.AsPlanned = l.circle.Doubtful(l.slot, l.circle.End)
+		return standing
+	}
+	log := l.describe(s.Log)
+	standing.AsPlanned = l.circle.Expects(slices.Collect(maps.Values(log.Members)))
+	digest := fnv.New64a()
+	digest.Write(s.Epoch[:])
+	err := errors.New(s.State)
+	if s.State == stateMember {
+		err = r.Files().Walk(l.ctx, "", true, func(e files.Entry, _ int) error {
+			if !e.IsDir() {
+				digest.Write(append([]byte(e.Path), e.Content.Sum[:]...))
+			}
+			return nil
+		})
+	}
+	standing.Digest = digest.Sum64() | 1
+	unclaimed := len(log.Evicted) > 0 && record.Hash(r.rewrapped.Load()) != log.Epoch
+	waiting := len(log.Members) > 1 && l.unsynced.Load() > 0
+	standing.Busy = standing.Busy || err != nil || s.StaleEnvelopes > 0 || unclaimed || waiting
+	return standing
+}
+
+// final reads the device's folder, stops the device, and searches its disk.
+func (l *life) final(ctx context.Context) *record.Final {
+	final := &record.Final{}
+	r := l.current()
+	if r == nil {
+		final.Err = "it is not running"
+		return final
+	}
+	var err error
+	if l.circle.Role(l.slot, l.circle.End) == plan.Member {
+		err = l.list(ctx, r, final)
+	}
+	var loot []record.Hash
+	if l.circle.Role(l.slot, l.circle.End) == plan.Thief && r.Log().Live(r.ID()) {
+		loot, err = chunkKeysHeld(r)
+	}
+	l.stop()
+	stored, scanErr := l.scan()
+	final.Wraps, final.Envelopes = stored.recipients, len(stored.keys)
+	if l.circle.Role(l.slot, l.circle.End) == plan.Thief {
+		final.Loot = slices.Compact(slices.Sorted(slices.Values(append(loot, stored.keys...))))
+	}
+	var searchErr error
+	final.Plaintext, searchErr = findPlaintext(stage.Home(l.dir), l.circle)
+	if err = errors.Join(err, scanErr, searchErr); err != nil {
+		final.Err = err.Error()
+	}
+	return final
+}
+
+func (l *life) list(ctx context.Context, r *running, final *record.Final) error {
+	final.Files, final.Copies = map[string]record.Hash{}, map[string]string{}
+	return r.Files().Walk(ctx, "", true, func(e files.Entry, _ int) error {
+		if e.IsDir() {
+			return nil
+		}
+		file, data, err := l.client(r).open(ctx, e.Path)
+		if err != nil {
+			return err
+		}
+		file.close()
+		final.Files[e.Path] = record.Sum(data)
+		if e.ConflictOf != "" {
+			final.Copies[e.Path] = e.ConflictOf
+		}
+		return nil
+	})
+}

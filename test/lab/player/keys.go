@@ -1,0 +1,117 @@
+package player
+
+import (
+	"errors"
+	"slices"
+
+	"lockbox/internal/content"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+	"lockbox/test/lab/record"
+)
+
+// The checker learns that an evicted device cannot open a later write by
+// comparing two sets of fingerprints: the keys that the write added, and all
+// the keys on the evicted disk. So no key has to leave its machine.
+
+// stored sums up the envelopes on a disk.
+type stored struct {
+	recipients [][]record.Hash // each distinct list
+	keys       []record.Hash   // each envelope's content key
+}
+
+func (l *life) scan() (s stored, err error) {
+	var last *envelope.Table
+	err = replica.Scan(l.disk, func(e replica.StoredEnvelope) {
+		s.keys = append(s.keys, contentKey(e.Envelope))
+		if e.Table == last {
+			return
+		}
+		last = e.Table
+		recipients := shorts(e.Table.Recipients)
+		if !slices.ContainsFunc(s.recipients, func(known []record.Hash) bool { return slices.Equal(known, recipients) }) {
+			s.recipients = append(s.recipients, recipients)
+		}
+	})
+	return s, err
+}
+
+// contentKey fingerprints an envelope's content key by the commitment that
+// begins its body.
+func contentKey(e envelope.Envelope) record.Hash {
+	const commitmentSize = 32
+	return record.Sum(e.Body[:min(len(e.Body), commitmentSize)])
+}
+
+// recordKeys records the keys of a new version, and of the chunks that it does
+// not share with the versions it replaced.
+func (l *life) recordKeys(r *running, op int, v *folder.Version) error {
+	lease := r.Files().Lease()
+	defer lease.Release()
+	var refs []content.Ref
+	err := r.Replica().View(func(t *folder.Tree) {
+		for _, each := range append(t.Prior(v), v) {
+			refs = append(refs, each.Content)
+			lease.Pin(each.Content)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	seen := map[content.ChunkID]bool{}
+	var keys []record.Hash
+	for _, ref := range refs {
+		if keys, err = appendChunkKeys(nil, lease, ref, seen); err != nil {
+			return err
+		}
+	}
+	l.tap.mu.Lock()
+	defer l.tap.mu.Unlock()
+	l.record(record.Event{Kind: record.Keyed, Op: op, Keys: append(keys, l.tap.contentKeys[v.ID])})
+	return nil
+}
+
+// chunkKeysHeld returns the key of every chunk of every version that a device
+// has, history included.
+func chunkKeysHeld(r *running) (keys []record.Hash, err error) {
+	lease := r.Files().Lease()
+	defer lease.Release()
+	var refs []content.Ref
+	err = r.Replica().View(func(t *folder.Tree) {
+		visited := map[*folder.Version]bool{}
+		for queue := slices.Collect(t.Heads()); len(queue) > 0; queue = queue[1:] {
+			if v := queue[0]; !visited[v] {
+				visited[v], refs, queue = true, append(refs, v.Content), append(queue, t.Prior(v)...)
+				lease.Pin(v.Content)
+			}
+		}
+	})
+	seen := map[content.ChunkID]bool{}
+	for _, ref := range refs {
+		var readErr error
+		keys, readErr = appendChunkKeys(keys, lease, ref, seen)
+		err = errors.Join(err, readErr)
+	}
+	return keys, err
+}
+
+// appendChunkKeys fingerprints the key of each chunk under ref that is not in seen.
+func appendChunkKeys(keys []record.Hash, store content.Store, ref content.Ref, seen map[content.ChunkID]bool) ([]record.Hash, error) {
+	if !ref.Stored() || seen[ref.ID] {
+		return keys, nil
+	}
+	seen[ref.ID], keys = true, append(keys, record.Sum(ref.Key[:]))
+	if ref.Level == 0 {
+		return keys, nil
+	}
+	sealed, err := store.Get(ref.ID, nil)
+	if err != nil {
+		return keys, err
+	}
+	children, err := content.Children(ref, sealed)
+	for i := 0; i < len(children) && err == nil; i++ {
+		keys, err = appendChunkKeys(keys, store, children[i], seen)
+	}
+	return keys, err
+}

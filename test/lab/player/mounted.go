@@ -1,0 +1,113 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+	"lockbox/test/lab/plan"
+)
+
+// mounted is the client that makes system calls on the device's mount.
+type mounted struct {
+	l *life
+	r *running
+}
+
+type mountedFile struct {
+	mounted
+	path string
+	file *os.File // nil if there was none
+}
+
+func (m mounted) local(path string) string {
+	return filepath.Join(m.l.mountPoint(), filepath.FromSlash(path))
+}
+
+func (m mounted) create(path string) openFile { return &mountedFile{mounted: m, path: path} }
+
+func (m mounted) open(_ context.Context, path string) (openFile, []byte, error) {
+	file, err := os.OpenFile(m.local(path), os.O_RDWR, 0)
+	if err != nil {
+		return nil, nil, m.explain(err)
+	}
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return &mountedFile{m, path, file}, data, nil
+}
+
+// explain gives back the error that the mount can only turn into an errno.
+func (m mounted) explain(err error) error {
+	if m.r.Status().State == stateCatchingUp {
+		return errors.Join(err, replica.ErrCatchingUp)
+	}
+	return err
+}
+
+func (f *mountedFile) close() {
+	if f.file != nil {
+		_ = f.file.Close() // a save has closed it already, and checked
+	}
+}
+
+func (f *mountedFile) save(_ context.Context, c change) (files.Result, error) {
+	names := []string{path.Base(f.path)}
+	if c.Verb == plan.Rename {
+		names = append(names, path.Base(plan.Path(c.To)))
+	}
+	made := f.l.tap.capture(names...)
+	err := f.change(c)
+	version := made()
+	if err != nil {
+		return files.Result{}, err
+	} else if version == nil {
+		return files.Result{}, errors.New("the mount made no version")
+	}
+	var result files.Result
+	err = f.r.Replica().View(func(t *folder.Tree) {
+		result.Receipts = []*replica.Receipt{f.r.Replica().ReceiptFor(version)}
+		for _, prior := range t.Prior(version) {
+			result.Replaced = append(result.Replaced, prior.ID)
+		}
+	})
+	return result, err
+}
+
+func (f *mountedFile) change(c change) (err error) {
+	name := f.local(f.path)
+	switch {
+	case c.Verb == plan.Delete:
+		return os.Remove(name)
+	case c.Verb == plan.Rename:
+		name = f.local(plan.Path(c.To))
+		if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+			return err
+		}
+		return os.Rename(f.local(f.path), name)
+	case f.file == nil:
+		if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+			return err
+		}
+		if f.file, err = os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); errors.Is(err, fs.ErrExist) {
+			return errAppeared
+		}
+	case c.Verb == plan.Overwrite:
+		err = f.file.Truncate(0)
+	}
+	if err == nil {
+		_, err = f.file.WriteAt(c.data, int64(c.offset))
+	}
+	if err != nil {
+		return err
+	}
+	return f.file.Close()
+}

@@ -1,0 +1,197 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/files"
+	"lockbox/internal/replica"
+	"lockbox/test/lab/plan"
+	"lockbox/test/lab/record"
+)
+
+// headStart is how long before it is due an operation makes its bytes.
+const headStart = 20 * time.Millisecond
+
+// runOps starts each of the device's operations when it is due. One waits only
+// for the device's join, and for earlier ones on its paths.
+func (l *life) runOps() {
+	born := l.born()
+	ops := slices.Clone(slices.DeleteFunc(l.circle.Ops(), func(op plan.Op) bool { return op.Slot != l.slot || op.Due < born }))
+	last := map[int]chan struct{}{}
+	for _, op := range ops {
+		if !l.clock.Until(l.ctx, op.Due-headStart) {
+			return
+		}
+		done := make(chan struct{})
+		earlier := last[op.Path]
+		last[op.Path] = done
+		if op.Verb == plan.Rename {
+			last[op.To] = done
+		}
+		l.work(func() {
+			defer close(done)
+			l.runOp(op, earlier)
+		})
+	}
+}
+
+func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
+	change := change{Op: op, data: l.circle.Bytes(op.N, op.Bytes)}
+	change.sum = record.Sum(change.data)
+	l.clock.Until(l.ctx, op.Due)
+	outcome := record.Event{Kind: record.Done, Op: op.N, Late: l.clock.Now() - op.Due}
+	if earlier != nil {
+		<-earlier
+	}
+	for _, rejoin := range l.rejoins {
+		if rejoin.at <= op.Due {
+			<-rejoin.over
+		}
+	}
+	r, err := l.device(l.ctx)
+	if err == nil {
+		err = l.operate(r, change, &outcome)
+	}
+	if errors.Is(err, errAppeared) {
+		if change.Verb == plan.Create {
+			change.Verb = plan.Overwrite
+		}
+		err = l.operate(r, change, &outcome)
+	}
+	if err != nil {
+		outcome.Err = err.Error()
+	}
+	l.record(outcome)
+}
+
+// change is an operation with the bytes that it writes.
+type change struct {
+	plan.Op
+	data   []byte
+	sum    record.Hash
+	offset int // of an append or a patch
+}
+
+// A client does file operations in one of the ways that programs can.
+type client interface {
+	// open reads a whole file.
+	open(ctx context.Context, path string) (openFile, []byte, error)
+	// create is open for a path that is known to be new.
+	create(path string) openFile
+}
+
+// An openFile is the version that a client has read. A save replaces just that.
+type openFile interface {
+	save(ctx context.Context, c change) (files.Result, error)
+	close()
+}
+
+var (
+	errKilled = errors.New("the device was killed")
+	// errAppeared means that the operation should start again.
+	errAppeared = errors.New("the file arrived from another device just as it was being made")
+)
+
+func (l *life) operate(r *running, c change, outcome *record.Event) error {
+	file, old, err := l.open(r, c)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	began := record.Event{Kind: record.Began, Op: c.N}
+	if old != nil {
+		began.Base = record.Sum(old)
+		l.record(record.Event{Kind: record.Read, Op: c.N, Content: began.Base})
+	}
+	if outcome.Miss = old == nil && c.Bytes == 0; outcome.Miss || c.Verb == plan.Read {
+		return nil
+	}
+	began.Content, began.Size = c.apply(old, began.Base)
+	if !l.record(began) {
+		return errKilled
+	}
+	if l.circle.Evicts() {
+		defer l.tap.keepKeys()()
+	}
+	result, err := file.save(l.ctx, c)
+	if errors.Is(err, fs.ErrNotExist) && c.Bytes == 0 {
+		outcome.Miss = true // another device's change came first
+		return nil
+	} else if err != nil {
+		return err
+	}
+	l.unsynced.Add(1)
+	l.tasks.Go(func() { l.awaitSynced(r, c.N, result) })
+	outcome.Version = record.Short(subject(result).ID)
+	for _, id := range result.Replaced {
+		outcome.Replaced = append(outcome.Replaced, record.Short(id))
+	}
+	if c.Bytes > 0 && l.circle.Evicts() {
+		return l.recordKeys(r, c.N, subject(result))
+	}
+	return nil
+}
+
+func (l *life) client(r *running) client {
+	if r.mount != nil {
+		return mounted{l, r}
+	}
+	return direct{r.Files()}
+}
+
+// open returns no bytes if the device lacks the file.
+func (l *life) open(r *running, c change) (openFile, []byte, error) {
+	cl := l.client(r)
+	if c.Verb == plan.Create {
+		return cl.create(plan.Path(c.Path)), nil, nil
+	}
+	file, old, err := cl.open(l.ctx, plan.Path(c.Path))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, replica.ErrCatchingUp) {
+		return cl.create(plan.Path(c.Path)), nil, nil
+	}
+	return file, old, err
+}
+
+// apply fits the change to the old content, and names the content that results.
+func (c *change) apply(old []byte, base record.Hash) (content record.Hash, size int) {
+	switch {
+	case c.Verb == plan.Delete:
+		return 0, 0
+	case c.Verb == plan.Rename:
+		return base, len(old)
+	case old == nil || c.Verb == plan.Overwrite:
+		c.Verb = plan.Overwrite
+		return c.sum, len(c.data)
+	case c.Verb == plan.Append:
+		c.offset = len(old)
+		old = append(old, c.data...)
+	default:
+		c.data = c.data[:min(len(c.data), len(old))]
+		c.offset = int(c.Offset * float64(len(old)-len(c.data)+1))
+		copy(old[c.offset:], c.data)
+	}
+	return record.Sum(old), len(old)
+}
+
+func (l *life) awaitSynced(r *running, op int, result files.Result) {
+	defer l.unsynced.Add(-1)
+	holders, err := r.Files().Wait(l.ctx, result, replica.Synced, 0)
+	if err != nil {
+		return // the record shows it as never synced
+	}
+	e := record.Event{Kind: record.Synced, At: l.clock.Now(), Op: op}
+	for _, id := range holders {
+		e.Holders = append(e.Holders, l.slotOf(r.Log(), id))
+	}
+	l.record(e)
+}
+
+func (l *life) slotOf(log *circle.Log, id circle.DeviceID) int {
+	d, _ := log.Device(id)
+	return l.circle.Slot(d.Name)
+}

@@ -1,0 +1,53 @@
+package report
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"lockbox/internal/text"
+	"lockbox/test/lab/check"
+)
+
+// Table returns the report as a few lines for a terminal.
+func (r *Report) Table() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s, seed %d: %d circles, %d devices, %d machine(s)\n\n", text.Safe(r.Workload), r.Seed, r.Circles, r.Devices, r.Machines)
+	const row = "%-18s %8v %10s %10s %10s %7v\n"
+	fmt.Fprintf(&b, row, "wait (ms)", "count", "p50", "p99", "max", "never")
+	for _, line := range []struct {
+		name string
+		Spread
+	}{
+		{"synced", r.Synced}, {"  its floor", r.Floor}, {"readable", r.Readable}, {"seen", r.Seen}, {"  in reach", r.SeenInReach},
+		{"rewrapped", r.Rewrapped}, {"healed", r.Healed}, {"hub killed", r.HubKilled}, {"hub frozen", r.HubFrozen},
+		{"other saves", r.Other}, {"generator late", r.Late},
+	} {
+		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P99), figure(line.Max), line.Never)
+	}
+	fmt.Fprintf(&b, "\n%d operations, %d misses, %d pushes refused, %d errors\n", r.Operations, r.Misses, r.Refusals, r.Errors)
+	for _, e := range r.SomeErrors {
+		fmt.Fprintf(&b, "  %s\n", text.Safe(e))
+	}
+	u := r.Usage
+	fmt.Fprintf(&b, "devices: %.0f KiB each, %.1f cores in all; busiest hub: %.0f MiB, %.2f cores\n\n", u.DeviceMemory, u.DeviceCores, u.HubMemory, u.HubCores)
+	for _, name := range check.Names {
+		fmt.Fprintf(&b, "%-10s %s\n", name, map[bool]string{true: "pass", false: "FAIL"}[r.Checks[name]])
+		for _, v := range r.SomeFailures {
+			if v.Check == name {
+				fmt.Fprintf(&b, "  circle %d %q: %s\n", v.Circle, v.Scene, text.Safe(v.Detail))
+			}
+		}
+	}
+	for _, note := range r.Approximated {
+		fmt.Fprintf(&b, "\nApproximated: %s", note)
+	}
+	return b.String() + "\n"
+}
+
+func figure(ms float64) string {
+	if ms == Infinite {
+		return "infinite"
+	}
+	return strconv.FormatFloat(ms, 'f', 1, 64)
+}

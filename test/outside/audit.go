@@ -1,0 +1,203 @@
+package outside
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lockbox/test/outside/trace"
+	"lockbox/test/proctest"
+)
+
+// audit waits for the members to find each other, has each sync once, and then
+// records all that they show. It never waits for their folders to match.
+func (r *run) audit() {
+	a := trace.Audit{Span: r.since(r.now())}
+	r.resubmit()
+	r.await("the members agree", func(s, first trace.Status) bool { return s.Epoch == first.Epoch && len(s.Members) == len(r.members) })
+	a.Agreed = r.now() - a.Start
+	r.stopLoad()
+	r.retireRemoved()
+	r.await("the members are in touch", func(s, first trace.Status) bool {
+		return s.State == "member" && s.Epoch == first.Epoch && s.PeersOnline >= len(r.members)-1
+	})
+	for _, m := range r.members {
+		if r.rotten(m) {
+			m.Run("verify") // Damage that nobody has read is found no other way.
+		}
+		m.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())
+	}
+	r.await("the members have rewrapped", func(s, _ trace.Status) bool { return s.StaleEnvelopes == 0 })
+	a.Rewrapped = r.now() - a.Start
+
+	var wraps [][]byte
+	for _, m := range r.members {
+		view, own := r.view(m)
+		a.Views, wraps = append(a.Views, view), append(wraps, own...)
+	}
+	r.wraps = wraps
+	if r.org != nil {
+		r.auditHubs(&a)
+	}
+	a.Plaintext, a.End = r.plaintext(), r.now()
+	r.trace.Audits = append(r.trace.Audits, a)
+}
+
+func (r *run) await(what string, holds func(s, first trace.Status) bool) {
+	r.world.Eventually(what, func() error {
+		statuses := make([]trace.Status, len(r.members))
+		for i, m := range r.members {
+			if !m.get(&statuses[i], "status") || !holds(statuses[i], statuses[0]) {
+				return fmt.Errorf("%s has %+v, and %s has %+v", m.Name, statuses[i], r.members[0].Name, statuses[0])
+			}
+		}
+		return nil
+	})
+}
+
+// retireRemoved stops the devices that are out, takes what their homes yield,
+// and admits a held one again, since it may hold both copies of a synced file.
+func (r *run) retireRemoved() {
+	for _, m := range slices.Clone(r.removed) {
+		if !m.running {
+			continue
+		}
+		held := slices.ContainsFunc(r.trace.Memberships, func(c trace.Membership) bool { return c.Kind == trace.Void && c.Device == m.id })
+		if held {
+			r.world.Eventually(m.Name+" knows that it is held", func() error {
+				if s := new(trace.Status); !m.get(s, "status") || s.State != "held" {
+					return fmt.Errorf("its status is %+v", s)
+				}
+				return nil
+			})
+		}
+		m.Stop()
+		m.running = false
+		loot := trace.Loot{Span: r.since(r.now()), Device: m.id}
+		for _, sum := range r.download(func(to string) { m.Try(nil, "export", to) }) {
+			loot.Sums = append(loot.Sums, sum)
+		}
+		r.trace.Loot = append(r.trace.Loot, loot)
+		if held {
+			r.join(m, r.members[0])
+		}
+	}
+}
+
+// download has a command write out a tree, and returns each file's sum by path.
+func (r *run) download(command func(to string)) map[string]string {
+	root, sums := r.world.Path("download"), map[string]string{}
+	r.check(os.Mkdir(root, 0o700))
+	command(root)
+	r.check(fs.WalkDir(os.DirFS(root), ".", func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() {
+			var content []byte
+			content, err = os.ReadFile(filepath.Join(root, path))
+			sums[path] = sum(content)
+		}
+		return err
+	}))
+	r.check(os.RemoveAll(root))
+	return sums
+}
+
+// view also returns a sample of the member's wraps.
+func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
+	const needle = 16
+	v = trace.View{Node: m.Name, Device: m.id}
+	var log []struct{ ID string }
+	var verified struct{ Damaged int }
+	var entries []struct {
+		Path, Type string
+		Copies     int
+		ConflictOf string `json:"conflict_of"`
+	}
+	m.JSON(&v.Status, "status")
+	m.JSON(&log, "log")
+	m.JSON(&entries, "ls", "-R")
+	m.JSON(&verified, "verify")
+	v.Damaged = verified.Damaged
+	for _, record := range log {
+		v.Log = append(v.Log, record.ID)
+	}
+	sums := r.download(func(to string) { m.Run("get", "/", to) })
+	for i, e := range entries {
+		if e.Type == "dir" {
+			continue
+		}
+		var inspected struct {
+			trace.Envelope
+			Wraps map[string]string
+		}
+		if !m.get(&inspected, "inspect/"+e.Path) {
+			r.t.Fatalf("%s lists %s, and cannot inspect it", m.Name, e.Path)
+		}
+		item := trace.Item{Path: cmp.Or(e.ConflictOf, e.Path), Sum: sums[e.Path]}
+		v.Files = append(v.Files, trace.File{Item: item, Name: e.Path, Copies: e.Copies, Envelope: inspected.Envelope})
+		if len(wraps) == 0 || i%(len(entries)/8+1) == 0 {
+			wrap, err := hex.DecodeString(inspected.Wraps[pick(r.rng, r.members).id])
+			if r.check(err); len(wrap) > needle { // The judge reports a missing one.
+				wraps = append(wraps, wrap[len(wrap)-needle:])
+			}
+		}
+	}
+	v.History, v.Usurped = r.history(m, sums), r.usurp(m)
+	old := r.wraps
+	if r.round == 0 || r.trace.Audits[r.round-1].Views[0].Status.Epoch == v.Status.Epoch {
+		old = nil
+	}
+	m.ReadDisk(func(_ string, data []byte) {
+		holds := func(wrap []byte) bool { return bytes.Contains(data, wrap) }
+		v.FoundWrap = v.FoundWrap || slices.ContainsFunc(wraps, holds)
+		v.OldWraps += len(slices.DeleteFunc(slices.Clone(old), func(wrap []byte) bool { return !holds(wrap) }))
+	})
+	return v, wraps
+}
+
+// history reads the old versions of some files that the last audit had, and
+// that were then deleted.
+func (r *run) history(m *machine, present map[string]string) map[string][]string {
+	const sample = 8
+	history := map[string][]string{}
+	for _, c := range r.trace.Changes {
+		deleted := c.Round == r.round && c.New.Path == "" && strings.HasPrefix(c.Old.Path, ownDir) && present[c.Old.Path] == ""
+		if !deleted || c.Outcome != trace.Synced || len(history) == sample ||
+			!slices.ContainsFunc(r.trace.Audits[r.round-1].Views[0].Files, func(f trace.File) bool { return f.Item == c.Old }) {
+			continue
+		}
+		var versions []struct{ Version string }
+		m.get(&versions, "history/"+c.Old.Path)
+		history[c.Old.Path] = []string{}
+		for _, v := range versions {
+			if a := m.request(http.MethodGet, "files/"+c.Old.Path, "version="+v.Version, "", nil); a.outcome == trace.OK {
+				history[c.Old.Path] = append(history[c.Old.Path], sum(a.body))
+			}
+		}
+	}
+	return history
+}
+
+// plaintext searches every home and log.
+func (r *run) plaintext() (found []string) {
+	search := func(path string, data []byte) {
+		holds := func(secret string) bool { return bytes.Contains(data, []byte(secret)) }
+		if strings.Contains(path, canary) || holds(canary) || slices.ContainsFunc(r.phrases, holds) {
+			found = append(found, path)
+		}
+	}
+	for _, m := range slices.Concat(r.all, r.hubs) {
+		m.ReadDisk(search)
+		search(m.Name+"'s log", []byte(m.Log()))
+	}
+	if r.org != nil {
+		r.org.Admin.ReadDisk(search)
+	}
+	return found
+}

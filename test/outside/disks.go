@@ -1,0 +1,159 @@
+package outside
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"lockbox/test/outside/trace"
+)
+
+func (r *run) copyHome(from, to string) {
+	if out, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
+		r.t.Fatalf("copy %s: %v: %s", from, err, out)
+	}
+}
+
+// backUp copies a frozen machine's home, as a snapshot of its disk would.
+func (r *run) backUp(m *machine) {
+	defer r.end(r.pause(m))
+	if r.rotten(m) {
+		return // A later round would put the damage back, and blame the product.
+	}
+	to := fmt.Sprintf("%s.backup-of-round-%d", m.Home, r.round)
+	r.copyHome(m.Home, to)
+	m.backups = append(m.backups, to)
+}
+
+// loseDisk empties part of a stopped machine's home, or puts back an old copy of
+// it if there is one. It returns the loss as recorded.
+func (r *run) loseDisk(m *machine, old bool) *trace.Loss {
+	start := r.now()
+	parts := pick(r.rng, [][]string{{"store"}, {"store/chunks"}, {"store", "identity/log"}, {"store", "identity/log", "peers.json"}})
+	if old = old && len(m.backups) > 0; old {
+		parts = pick(r.rng, [][]string{{"."}, {"."}, {"store"}})
+	}
+	if m.hub || slices.Contains(r.removed, m) {
+		parts = []string{"."}
+	}
+	what := fmt.Sprint(parts)
+	for _, part := range parts {
+		r.check(os.RemoveAll(filepath.Join(m.Home, part)))
+		if old {
+			backup := pick(r.rng, m.backups)
+			r.copyHome(filepath.Join(backup, part), filepath.Join(m.Home, part))
+			what += " from " + filepath.Base(backup)
+		}
+	}
+	return r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, What: what})
+}
+
+func (r *run) noteLoss(m *machine, loss trace.Loss) *trace.Loss {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.losses.Add(1)
+	loss.Node = m.Name
+	r.trace.Losses = append(r.trace.Losses, loss)
+	return &r.trace.Losses[len(r.trace.Losses)-1]
+}
+
+// replaceDisks restarts machines together on old or empty disks.
+func (r *run) replaceDisks(old bool, machines ...*machine) {
+	var down []*outage
+	for _, m := range machines {
+		down = append(down, r.kill(m))
+		r.loseDisk(m, old)
+	}
+	for _, o := range down {
+		r.end(o)
+	}
+}
+
+// emptyTwo has two empty devices meet, with nobody else in reach.
+func (r *run) emptyTwo() {
+	pair := some(r.rng, r.members, 2)
+	r.cut(false, pair...)
+	r.replaceDisks(false, pair...)
+}
+
+// loseMany restarts two or more members, but not all, on old and empty disks.
+func (r *run) loseMany() {
+	var down []*outage
+	for _, m := range some(r.rng, r.members, 2+r.rng.IntN(len(r.members)-2)) {
+		down = append(down, r.kill(m))
+	}
+	for _, o := range down {
+		r.loseDisk(o.machine, r.rng.IntN(3) == 0).Together = true
+	}
+	for _, o := range down {
+		r.end(o)
+	}
+}
+
+// interruptRefill restarts a device several times before it can have refilled.
+// Half the time it had been cut off, and so had saves that nobody else holds.
+func (r *run) interruptRefill() {
+	m := pick(r.rng, r.members)
+	if r.restore(m); r.rng.IntN(2) == 0 {
+		r.cut(true, m)
+		r.rest(4 * r.Step)
+	}
+	down := r.kill(m)
+	r.loseDisk(m, r.rng.IntN(3) == 0)
+	if r.rng.IntN(3) > 0 {
+		r.restore(nil)
+	}
+	r.stutter(down)
+}
+
+// stutter lets a killed device run for a few short spells on a slow link, and
+// then for good. The last start may find nobody in reach.
+func (r *run) stutter(down *outage) {
+	m := down.machine
+	m.flags = []string{"--download-limit", "1MB"}
+	for range 1 + r.rng.IntN(3) {
+		r.end(down)
+		r.rest(2 * r.Step)
+		down = r.kill(m)
+	}
+	m.flags = nil
+	if r.rng.IntN(3) == 0 {
+		r.cut(true, m)
+	}
+	r.end(down)
+}
+
+// rotten reports whether a machine's store has been altered in this round.
+func (r *run) rotten(m *machine) bool {
+	return slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return l.Rot && l.Round == r.round && l.Node == m.Name })
+}
+
+// rot alters a few bytes in a stopped member's store.
+func (r *run) rot() {
+	m := pick(r.rng, r.members)
+	defer r.end(r.kill(m))
+	start, store := r.now(), filepath.Join(m.Home, "store")
+	var files, what []string
+	r.check(fs.WalkDir(os.DirFS(store), ".", func(name string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() {
+			files = append(files, name)
+		}
+		return err
+	}))
+	for _, name := range some(r.rng, files, 1+r.rng.IntN(len(files))) {
+		data, err := os.ReadFile(filepath.Join(store, name))
+		if r.check(err); len(data) == 0 {
+			continue
+		}
+		for range 1 + r.rng.IntN(8) {
+			at := r.rng.IntN(len(data))
+			data[at]++
+			what = append(what, fmt.Sprint(name, "@", at))
+		}
+		r.check(os.WriteFile(filepath.Join(store, name), data, 0o600))
+	}
+	r.noteLoss(m, trace.Loss{Span: r.since(start), Rot: true, What: fmt.Sprint(what)})
+}

@@ -1,0 +1,181 @@
+package outside
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"lockbox/test/outside/trace"
+	"lockbox/test/proctest"
+)
+
+// A machine is a device or a hub.
+type machine struct {
+	*proctest.Node
+	hub             bool
+	id              string
+	mount           string
+	running, paused bool
+	flags           []string // for its next start
+	backups         []string // copies of its home under its present key
+	starts, losses  atomic.Int64
+	http            *http.Client
+	// Programs on one machine that edit one file through the mount would overwrite
+	// each other, as on any disk, so they take turns.
+	editing [sharedFiles]sync.RWMutex
+	saving  sync.Mutex // keeps the disk in place while the slow editor saves
+}
+
+func (r *run) newMachine() *machine {
+	m := &machine{Node: r.world.Node(fmt.Sprint("d", len(r.all)))}
+	m.Env = append(m.Env, "LOCKBOX_PHRASE_FILE="+r.world.Path("phrase"))
+	if r.Mount {
+		m.mount = m.Home + ".mount"
+	}
+	m.http = &http.Client{Timeout: proctest.Patience, Transport: &http.Transport{
+		DisableKeepAlives:     true, // so that no request is ever repeated
+		ExpectContinueTimeout: proctest.Patience,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(m.Home, "api.sock"))
+			if err != nil {
+				return nil, err
+			}
+			return readsOn{conn}, nil
+		},
+	}}
+	r.all = append(r.all, m)
+	return m
+}
+
+// readsOn hides a broken pipe from net/http, which would report it in place of
+// a refusal that has already arrived. If none has, the read fails instead.
+type readsOn struct{ net.Conn }
+
+func (c readsOn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if errors.Is(err, syscall.EPIPE) {
+		return len(p), nil
+	}
+	return n, err
+}
+
+func (r *run) start(m *machine) {
+	m.starts.Add(1)
+	if m.mount != "" {
+		m.Up(append([]string{"--mount", m.mount}, m.flags...)...)
+	} else {
+		m.Up(m.flags...)
+	}
+	m.running = true
+}
+
+func (m *machine) unmount() {
+	if m.mount != "" {
+		_ = exec.Command("fusermount3", "-uz", m.mount).Run() // It may not be mounted.
+	}
+}
+
+// An answer is what came back, by any route.
+type answer struct {
+	outcome trace.Outcome
+	body    []byte
+	etag    string
+	detail  string
+}
+
+// request makes one call on the API socket.
+func (m *machine) request(method, route, query, ifMatch string, body []byte) answer {
+	target := url.URL{Scheme: "http", Host: "lockbox", Path: "/v1/" + route, RawQuery: query}
+	req, err := http.NewRequest(method, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return answer{outcome: trace.Failed, detail: err.Error()}
+	}
+	if len(body) > 64<<10 { // As curl does, or an early refusal would be a broken pipe.
+		req.Header.Set("Expect", "100-continue")
+	}
+	if ifMatch != "" {
+		req.Header.Set("If-Match", ifMatch)
+	}
+	resp, err := m.http.Do(req)
+	if err == nil {
+		defer resp.Body.Close()
+		body, err = io.ReadAll(resp.Body)
+	}
+	if err != nil {
+		return answer{outcome: trace.Failed, detail: err.Error()}
+	}
+	if resp.StatusCode == http.StatusOK {
+		return answer{outcome: trace.OK, body: body, etag: resp.Header.Get("ETag")}
+	}
+	var refusal struct{ Code string }
+	_ = json.Unmarshal(body, &refusal) // With no code it is a plain failure.
+	return answer{outcome: cmp.Or(refusals[fmt.Sprint(resp.StatusCode, " ", refusal.Code)], trace.Failed), detail: string(body)}
+}
+
+var refusals = map[string]trace.Outcome{
+	"403 removed": trace.Removed, "404 not-found": trace.Missing, "500 damaged": trace.Damaged,
+	"403 wrong-phrase": trace.WrongPhrase, "503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
+}
+
+// get decodes the answer to a GET, and reports whether there was one.
+func (m *machine) get(result any, route string) bool {
+	a := m.request(http.MethodGet, route, "", "", nil)
+	return a.outcome == trace.OK && json.Unmarshal(a.body, result) == nil
+}
+
+// command runs lockbox.
+func (m *machine) command(stdin []byte, args ...string) answer {
+	result := m.Try(bytes.NewReader(stdin), args...)
+	a := answer{outcome: trace.OK, body: []byte(result.Stdout), detail: result.Stderr}
+	if result.Status == 3 {
+		a.outcome = trace.Saved
+	} else if result.Status != 0 {
+		a.outcome = complaint(result.Stderr)
+	}
+	return a
+}
+
+// shell runs a script in the mount. It is a separate process because a fork of
+// ours would wait for a paused daemon if we held one of its files open. The
+// guard keeps it out of the bare directory when nothing is mounted.
+func (m *machine) shell(stdin []byte, script string, args ...string) answer {
+	const guard = `export LC_ALL=C; cd "$0" 2>&- && [ "$(stat -f -c %t . 2>&-)" = 65735546 ] || { echo not mounted >&2; exit 1; }; `
+	ctx, cancel := context.WithTimeout(context.Background(), proctest.Patience)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, "bash", append([]string{"-ec", guard + script, m.mount}, args...)...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(stdin), &stdout, &stderr
+	if err := cmd.Run(); err != nil {
+		return answer{outcome: complaint(stderr.String()), body: stdout.Bytes(), detail: fmt.Sprint(stderr.String(), err)}
+	}
+	return answer{outcome: trace.OK, body: stdout.Bytes()}
+}
+
+// complaint reads an error message as a person would.
+func complaint(message string) trace.Outcome {
+	message = strings.ToLower(message)
+	switch {
+	case strings.Contains(message, "no such file"):
+		return trace.Missing
+	case strings.Contains(message, "catching up"), strings.Contains(message, "temporarily unavailable"):
+		return trace.CatchingUp
+	case strings.Contains(message, "no longer a member"):
+		return trace.Removed
+	case strings.Contains(message, "damaged"), strings.Contains(message, "input/output error"):
+		return trace.Damaged
+	}
+	return trace.Failed
+}

@@ -1,0 +1,174 @@
+// Package outside drives the shipped lockbox program as its users do, through
+// the command line, the API socket and the mount, while machines are killed,
+// paused, cut off, rolled back, emptied, evicted and joined. It only records;
+// package judge decides. It needs what proctest.NewIsolated needs.
+package outside
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lockbox/test/outside/trace"
+	"lockbox/test/proctest"
+)
+
+// Options describe a run. The seed fixes the choice of faults, but not how real
+// processes interleave.
+type Options struct {
+	Binary string
+	Seed   uint64
+	Hubs   int
+	// Events names each round's main event. See Events.
+	Events []string
+	// Step is the mean time between faults. A round has eight steps.
+	Step time.Duration
+	// Mount has clients use the mount too, which needs root.
+	Mount bool
+	// Logs is a directory for the daemons' logs, or empty.
+	Logs string
+}
+
+// A run is steered by one goroutine, which owns all that no mutex guards.
+type run struct {
+	Options
+	t       proctest.T
+	world   *proctest.World
+	org     *proctest.Org
+	rng     *rand.Rand
+	began   time.Time
+	round   int
+	phrases []string // the owner's, oldest first
+	members []*machine
+	removed []*machine
+	hubs    []*machine
+	all     []*machine
+	outages []*outage
+	load    *load
+	wall    []path   // blocked for the whole round
+	wraps   [][]byte // wraps from the last audit
+
+	admin     sync.Mutex // the admin's home takes one command at a time
+	adminAway bool       // it runs no command, so its ledger refills no hub
+
+	mu    sync.Mutex
+	trace trace.Trace
+	pool  []trace.Item // synced files that no client is changing
+	paths []trace.Item // every path that was ever written, with its first content
+}
+
+// Run plays one run and returns its record.
+func Run(o Options) *trace.Trace {
+	r := &run{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now()}
+	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed}
+	if err := proctest.Do(r.play); err != nil {
+		r.trace.Stuck, _, _ = strings.Cut(err.Error(), " logged:\n")
+	}
+	return &r.trace
+}
+
+func (r *run) play(t proctest.T) {
+	r.t, r.world = t, proctest.NewIsolated(t)
+	r.world.Binary = r.Binary
+	defer r.finish() // A cleanup would run after the machines' networks had gone.
+	r.found()
+	r.audit()
+	for _, name := range r.Events {
+		r.round++
+		r.playRound(name)
+	}
+}
+
+func (r *run) found() {
+	flags := []string{"init", "--name", "d0"}
+	if r.Hubs > 0 {
+		r.org = r.world.Org(r.Hubs)
+		for _, n := range r.org.Hubs {
+			r.hubs = append(r.hubs, &machine{Node: n, hub: true, running: true})
+			r.trace.Hubs = append(r.trace.Hubs, n.Name)
+		}
+		r.org.Admin.Run("admin", "enrol", user, "--out", r.world.Path("enrolment"))
+		flags = append(flags, "--enrol", r.world.Path("enrolment"))
+	}
+	first := r.newMachine()
+	var founded struct{ Device, Phrase string }
+	first.JSON(&founded, flags...)
+	first.id = founded.Device
+	r.usePhrase(founded.Phrase)
+	r.noteMembership(trace.Membership{Span: r.since(0), Kind: trace.Join}, first)
+	r.members = append(r.members, first)
+	r.start(first)
+	for range 2 + r.rng.IntN(2) {
+		r.join(r.newMachine(), first)
+	}
+	first.Run("mkdir", "--wait", "saved", ownDir, sharedDir)
+	c := r.newClient(first, 0)
+	for i := range sharedFiles {
+		c.put("api", trace.Item{}, sharedPath(i), []byte(c.token()+"\n"), "")
+	}
+	c.put("api", trace.Item{}, draft, []byte(c.token()+"\n"), "")
+}
+
+// finish leaves nothing running or mounted, however the run ended.
+func (r *run) finish() {
+	for _, m := range append(r.all, r.hubs...) {
+		if m.paused {
+			m.Resume()
+		}
+	}
+	r.stopLoad()
+	for _, m := range append(r.all, r.hubs...) {
+		if r.Logs != "" {
+			r.keepClues(m)
+		}
+		m.unmount()
+	}
+}
+
+// keepClues saves a machine's log and, if the run is stuck, what it shows. They
+// only help to diagnose, so errors are ignored.
+func (r *run) keepClues(m *machine) {
+	name := filepath.Join(r.Logs, m.Name)
+	_ = os.WriteFile(name+".log", []byte(m.Log()), 0o600)
+	if r.t.Failed() && !m.hub && m.running {
+		_ = os.WriteFile(name+".status", m.command(nil, "status", "--json").body, 0o600)
+		_ = os.WriteFile(name+".ls", m.command(nil, "ls", "-R", "--json").body, 0o600)
+	}
+}
+
+func (r *run) now() time.Duration { return time.Since(r.began) }
+
+func (r *run) since(start time.Duration) trace.Span {
+	return trace.Span{Round: r.round, Start: start, End: r.now()}
+}
+
+func (r *run) check(err error) {
+	if err != nil {
+		r.t.Fatalf("%v", err)
+	}
+}
+
+// note appends to one of the run's lists that clients share.
+func note[T any](r *run, list *[]T, value T) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*list = append(*list, value)
+}
+
+func (r *run) noteMembership(m trace.Membership, subject *machine) {
+	m.Node, m.Device = subject.Name, subject.id
+	note(r, &r.trace.Memberships, m)
+}
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+// some returns n of the elements, in random order.
+func some[T any](rng *rand.Rand, from []T, n int) []T {
+	from = slices.Clone(from)
+	rng.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
+	return from[:n]
+}

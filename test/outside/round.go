@@ -1,0 +1,137 @@
+package outside
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/test/outside/trace"
+)
+
+const (
+	steps       = 8
+	fewestToCut = 3 // members needed to remove one
+	// relayed, before an event's name, has its round played and audited behind a wall.
+	relayed = "relayed-"
+)
+
+// An event happens once in a round, among the lesser faults.
+type event struct {
+	do func(*run)
+	// first puts it before the load, while every member still holds everything.
+	first bool
+	// hubDisks keeps the lesser faults from taking another hub's disk.
+	hubDisks bool
+	// byName leaves it out of the draw, so that recorded seeds keep their events.
+	byName bool
+}
+
+var events = map[string]event{
+	"empty":            {do: func(r *run) { r.replaceDisks(false, pick(r.rng, r.members)) }},
+	"rollback":         {do: func(r *run) { r.replaceDisks(true, pick(r.rng, r.members)) }},
+	"empty-two":        {do: (*run).emptyTwo, first: true},
+	"lose-many":        {do: (*run).loseMany},
+	"interrupt-refill": {do: (*run).interruptRefill},
+	"rot":              {do: (*run).rot, first: true},
+
+	"empty-hubs":       {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
+	"lone-hub":         {do: (*run).loneHub, hubDisks: true},
+	"empty-other-hubs": {do: (*run).emptyOtherHubs, hubDisks: true, byName: true},
+	"rekey-hub":        {do: (*run).rekeyHub, hubDisks: true},
+	"admin-evict":      {do: (*run).adminEvict},
+	"evict-hubs-fail":  {do: (*run).evictAsHubsFail},
+	"evict-absent":     {do: (*run).evictAbsent},
+	"evict-unheard":    {do: (*run).evictUnheard, hubDisks: true},
+
+	"evict":          {do: (*run).evict},
+	"evict-blackout": {do: func(r *run) { r.evict(); r.blackout() }},
+	"join":           {do: func(r *run) { r.join(r.newMachine(), pick(r.rng, r.members)) }},
+	"rejoin":         {do: (*run).rejoin},
+	"interrupt-join": {do: (*run).interruptJoin},
+	"fork":           {do: (*run).fork},
+	"thief":          {do: (*run).thief},
+	"phrase":         {do: (*run).newPhrase},
+	"leave":          {do: (*run).leave},
+}
+
+// Events returns the names of the events.
+func Events() []string { return slices.Sorted(maps.Keys(events)) }
+
+// Draw returns the events of a seed. Lost disks come up more often than the rest.
+func Draw(seed uint64, rounds int) (names []string) {
+	rng := rand.New(rand.NewPCG(seed, 1))
+	weighted := slices.DeleteFunc(Events(), func(name string) bool { return events[name].byName })
+	weighted = append(weighted, "empty", "rollback", "rollback", "rejoin", "lose-many", "lose-many", "interrupt-refill", "interrupt-refill")
+	for range rounds {
+		names = append(names, pick(rng, []string{"", "", "", relayed})+pick(rng, weighted))
+	}
+	return names
+}
+
+// playRound plays one round, and audits it.
+func (r *run) playRound(name string) {
+	name, walled := strings.CutPrefix(name, relayed)
+	e, known := events[name]
+	if !known {
+		r.t.Fatalf("no event is called %q: choose from %q", name, Events())
+	}
+	r.resolveConflicts()
+	for len(r.members) < fewestToCut {
+		r.join(r.newMachine(), pick(r.rng, r.members))
+		r.audit()
+		r.round++
+	}
+	if walled && r.org != nil {
+		r.raiseWall()
+	}
+	r.load = &load{stop: make(chan struct{})}
+	if e.first {
+		e.do(r)
+	}
+	for _, m := range r.members {
+		r.addClients(m)
+	}
+	if r.org != nil {
+		r.load.repeat(r.Step, r.noteRoster)
+		r.load.repeat(2*r.Step, r.noteProgress)
+	}
+	r.makeFaults(e)
+	time.Sleep(r.Step)
+	r.restoreAll()
+	r.audit()
+	r.lowerWall()
+}
+
+func (r *run) makeFaults(e event) {
+	eventAt, hubAt := 2+r.rng.IntN(steps-3), r.rng.IntN(2*steps)
+	for step := range steps {
+		r.rest(2 * r.Step)
+		switch {
+		case step == 0:
+			for _, m := range slices.Concat(r.members, r.hubs) {
+				r.backUp(m)
+			}
+		case step == eventAt && !e.first:
+			e.do(r)
+		case step == hubAt && len(r.hubs) > 1 && !e.hubDisks:
+			r.replaceDisks(r.rng.IntN(2) == 0, pick(r.rng, r.hubs))
+		default:
+			r.stir()
+		}
+	}
+}
+
+// resolveConflicts deletes the copies that the last audit found.
+func (r *run) resolveConflicts() {
+	c := r.newClient(pick(r.rng, r.members), 3)
+	for _, f := range r.trace.Audits[r.round-1].Views[0].Files {
+		if c.start = r.now(); f.Name != f.Path && f.Path[:len(sharedDir)] == sharedDir {
+			c.send("api", trace.Change{Old: f.Item}, func(level string) answer {
+				return c.m.request(http.MethodDelete, "files/"+f.Name, waiting(level), "", nil)
+			})
+		}
+	}
+}

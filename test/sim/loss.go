@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/disk"
+	"lockbox/internal/must"
+	"lockbox/test/sim/simdisk"
+)
+
+func (w *world) backUp() {
+	d := pick(w, w.devices)
+	d.backup = d.disk.Synced()
+}
+
+// loseDisks has one device or several lose their data at the same instant. A
+// crash or a partition often follows, while they refill.
+func (w *world) loseDisks() {
+	var losers []*device
+	for range pick(w, []int{1, 1, 2, maxDevices}) {
+		if d := w.any(func(d *device) bool { return d != w.anchor && d.stolen == nil && !slices.Contains(losers, d) }); d != nil {
+			losers = append(losers, d)
+		}
+	}
+	if len(losers) > 1 {
+		w.note(nil, "several disks lost")
+	}
+	w.lose(losers...)
+	for _, d := range losers {
+		if w.oneIn(3) && !w.settling {
+			d.fuse.crashIn = 8 + w.rng.IntN(24) // opening the store takes about ten
+		}
+	}
+	if w.oneIn(3) {
+		w.after(w.upTo(w.climate.downtime+time.Second), func() {
+			if !w.settling {
+				w.partition()
+			}
+		})
+	}
+}
+
+func (w *world) lose(losers ...*device) {
+	for _, d := range losers {
+		if d.proc != nil {
+			d.proc.end(true)
+		}
+	}
+	w.takeStock()
+	for _, d := range losers {
+		w.loseDisk(d)
+	}
+}
+
+func (w *world) loseDisk(d *device) {
+	d.lostAt = w.ledger.tick()
+	switch choice := w.rng.IntN(5); {
+	case choice < 2:
+		w.note(d, "erased content")
+		d.disk = d.disk.Synced()
+		fsys := d.disk.Mount()
+		for name := range d.disk.Files() {
+			if strings.HasSuffix(path.Dir(name), "chunks") {
+				must.Get(0, disk.Remove(fsys, name))
+			}
+		}
+	case choice == 2 && d.backup != nil:
+		w.note(d, "old disk")
+		d.disk, d.seen, d.indexed = d.backup.Synced(), nil, nil
+		// An old disk that reaches nobody looks like a sound one, to itself and
+		// to those that refill from it.
+		w.ledger.everywhere = nil
+	default:
+		w.note(d, "empty disk")
+		d.disk, d.seen, d.indexed = simdisk.New(w.rng), nil, nil
+	}
+}

@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"crypto/hpke"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+	"lockbox/test/sim/simdisk"
+)
+
+// A device is a machine: it outlives its processes, its disks and its keys.
+type device struct {
+	index  int
+	key    ed25519.PrivateKey
+	kems   []hpke.PrivateKey
+	tenure [8]byte
+	skew   time.Duration
+	side   int // devices reach each other only on one side; the hub is on 0
+
+	disk   *simdisk.Disk
+	backup *simdisk.Disk
+	fuse   fuse
+	rotten bool
+	// cutBack is set from a failed fsync until a run has opened the store again.
+	cutBack bool
+	proc    *process // nil while it is down
+
+	// seen is the log that it last reported as seen, or nil after losing it.
+	seen *circle.Log
+	// lostAt and killedAt are the ledger's clock when it last lost its disk or
+	// membership, and when it last stopped without a flush.
+	lostAt, killedAt int
+	stolen           *theft
+	// indexed are synced saves that its index is known to name: see takeStock.
+	indexed []*save
+}
+
+func (d *device) id() circle.DeviceID { return circle.IDOf(d.key) }
+
+func (d *device) String() string {
+	if d == nil {
+		return "--"
+	}
+	return "d" + string(rune('0'+d.index))
+}
+
+// believes returns the device's state by its own log, or zero if it has none.
+func (d *device) believes() circle.State {
+	if d.seen == nil {
+		return 0
+	}
+	self, _ := d.seen.Device(d.id())
+	return self.State
+}
+
+func (d *device) working() bool { return d.proc != nil && d.believes() == circle.Member }
+
+// A claim is a part of a replica that a call may hold over an fsync. Real
+// goroutines would queue for it. Here the later call is put off instead.
+type claim uint8
+
+const (
+	claimCPU   claim = 1 << iota // every call needs it, and only a pause holds it
+	claimLog                     // changing the epoch
+	claimStore                   // the jobs that commit
+)
+
+// A process is one run of a device, and stands in for the product's shell.
+type process struct {
+	w *world
+	*device
+	replica *replica.Replica // nil while it opens
+
+	held   claim
+	parked []func()
+	woken  [replica.JobCount]bool
+	alarm  [replica.JobCount]time.Time
+
+	dialling bool
+	hubUp    bool
+	waiting  []*save
+	barriers []barrier
+	opened   []folder.Entry // files as an editor saw them, some time ago
+
+	shown      map[*save]bool // of those that it must not deny
+	hasRead    bool
+	catchingUp bool // after a loss
+}
+
+func (p *process) alive() bool { return p.proc == p }
+
+// do calls into the replica, now or as soon as what it needs is free.
+func (p *process) do(needs, holds claim, call func()) {
+	switch {
+	case !p.alive():
+	case p.held&(claimCPU|needs|holds) != 0:
+		p.parked = append(p.parked, func() { p.do(needs, holds, call) })
+	default:
+		p.held |= holds
+		call()
+		p.release(holds)
+		if p.alive() {
+			p.look()
+		}
+	}
+}
+
+func (p *process) release(c claim) {
+	if p.held &^= c; c != 0 {
+		for _, call := range p.parked {
+			p.w.after(0, call)
+		}
+		p.parked = nil
+	}
+}
+
+// look does what the shell does whenever the replica signals a change.
+func (p *process) look() {
+	if err := p.replica.Err(); err != nil {
+		p.stopped(err)
+		return
+	}
+	p.checkReceipts()
+	p.checkBarriers()
+	p.checkAnswers()
+	p.checkFirstReads()
+	p.catchingUp = p.lostAt > 0 && p.replica.Status().State == replica.CatchingUp
+}
+
+// stopped ends a process that gave up on its disk.
+func (p *process) stopped(err error) {
+	if !p.fuse.blown && p.disk.Full == 0 {
+		p.w.fail(Running, "%v stopped on a sound disk: %v", p.device, err)
+	}
+	p.w.note(p.device, "stop", err)
+	p.end(false)
+}
+
+// end stops the process at once, and starts another later.
+func (p *process) end(power bool) {
+	w, d := p.w, p.device
+	if d.proc, d.killedAt = nil, w.ledger.tick(); power {
+		d.disk.CutPower()
+	} else {
+		d.disk.Kill()
+	}
+	w.dropConns(p)
+	w.after(w.upTo(w.climate.downtime), func() { w.start(d) })
+}
+
+func (w *world) config(d *device, fsys disk.FS) replica.Config {
+	return replica.Config{
+		Disk: fsys, Circle: w.circle, Tenure: d.tenure, Sign: d.key, KEM: d.kems,
+		Now:  func() time.Time { return genesis.Add(w.now + d.skew) },
+		Rand: w.bytes, Retention: w.climate.retention, Wake: func(replica.Job) {},
+	}
+}
+
+// start boots a device, unless it is up.
+func (w *world) start(d *device) {
+	if d.proc != nil {
+		return
+	}
+	w.note(d, "start")
+	p := &process{w: w, device: d, shown: map[*save]bool{}}
+	d.proc, d.fuse.blown, d.disk.Before = p, false, p.beforeDisk
+	cfg := w.config(d, d.disk.Mount())
+	cfg.Wake, cfg.Tap = p.wake, p.tap
+	r, err := replica.Open(cfg)
+	if !p.alive() {
+		return
+	} else if err != nil {
+		p.stopped(err)
+		return
+	}
+	p.replica, d.cutBack = r, false
+	p.redial(0)
+}
+
+func (p *process) wake(job replica.Job) {
+	if p.woken[job] {
+		return
+	}
+	p.woken[job] = true
+	needs, holds, delay := claim(0), claimStore, p.w.climate.jobDelay
+	switch job {
+	case replica.Timers:
+		holds, delay = 0, time.Millisecond
+	case replica.Rewrap:
+		needs, delay = claimLog, p.w.climate.rewrapDelay
+	default:
+	}
+	p.w.after(p.w.upTo(delay), func() { p.do(needs, holds, func() { p.work(job) }) })
+}
+
+func (p *process) work(job replica.Job) {
+	p.woken[job] = false
+	again := p.replica.Do(job)
+	if again.Equal(p.alarm[job]) {
+		return
+	}
+	if p.alarm[job] = again; !again.IsZero() && p.alive() {
+		p.w.after(again.Sub(p.replica.Now()), func() {
+			if p.alarm[job].Equal(again) {
+				p.alarm[job] = time.Time{}
+				p.wake(job)
+			}
+		})
+	}
+}
+
+// merge adds records as the device's own commands and its hub client do, and
+// calls then if the replica has seen them.
+func (p *process) merge(records [][]byte, then func()) {
+	p.do(0, claimLog, func() {
+		err := p.replica.Merge(records)
+		if !p.alive() || p.replica.Err() != nil {
+			return
+		}
+		if err != nil {
+			p.w.fail(Agreed, "%v refused valid records: %v", p.device, err)
+		} else if then != nil {
+			then()
+		}
+	})
+}
