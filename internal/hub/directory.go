@@ -8,14 +8,18 @@ import (
 
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/wire"
+	"lockbox/internal/text"
 )
 
 // directory finds circles by the folded name of their user.
 type directory struct {
 	mu    sync.RWMutex
 	rooms map[string][]*room
-	names []string // only appended to
+	names []listedName // only appended to
 }
+
+// A listedName is a folded name, and the form in which it is searched.
+type listedName struct{ name, key string }
 
 func (d *directory) add(user string, r *room) {
 	name := dossier.Fold(user)
@@ -25,7 +29,7 @@ func (d *directory) add(user string, r *room) {
 		d.rooms = map[string][]*room{}
 	}
 	if d.rooms[name] == nil {
-		d.names = append(d.names, name)
+		d.names = append(d.names, listedName{name, text.Key(name)})
 	}
 	d.rooms[name] = append(d.rooms[name], r)
 }
@@ -36,37 +40,35 @@ func (d *directory) circlesOf(user string) []*room {
 	return d.rooms[dossier.Fold(user)]
 }
 
-func (d *directory) all() []string {
+func (d *directory) all() []listedName {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.names
 }
 
-// search returns the first users whose names contain every word of text. Names
-// that start with it come first.
-func (d *directory) search(text string, limit int) []wire.User {
-	text = strings.TrimSpace(dossier.Fold(text))
-	words := strings.Fields(text)
-	rank := func(name string) int {
-		if strings.HasPrefix(name, text) {
-			return 0
-		}
-		return 1
+// search returns the users whose names best fit what was typed, and hold all its words.
+func (d *directory) search(typed string, limit int) []wire.User {
+	type match struct {
+		rank int
+		listedName
 	}
-	compare := func(a, b string) int { return cmp.Or(rank(a)-rank(b), strings.Compare(a, b)) }
-	var best []string
-	for _, name := range d.all() {
-		if slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(name, w) }) ||
-			len(best) == limit && (limit == 0 || compare(name, best[limit-1]) > 0) {
+	compare := func(a, b match) int {
+		return cmp.Or(a.rank-b.rank, strings.Compare(a.key, b.key), strings.Compare(a.name, b.name))
+	}
+	query := text.NewQuery(typed)
+	var best []match
+	for _, n := range d.all() {
+		m := match{query.Rank(n.key), n}
+		if m.rank == text.NoMatch || len(best) == limit && (limit == 0 || compare(m, best[limit-1]) > 0) {
 			continue
 		}
-		i, _ := slices.BinarySearchFunc(best, name, compare)
-		best = slices.Insert(best, i, name)
+		i, _ := slices.BinarySearchFunc(best, m, compare)
+		best = slices.Insert(best, i, m)
 		best = best[:min(len(best), limit)]
 	}
 	users := make([]wire.User, len(best))
-	for i, name := range best {
-		for _, r := range d.circlesOf(name) {
+	for i, m := range best {
+		for _, r := range d.circlesOf(m.name) {
 			users[i].Name = r.dossier().User()
 			users[i].Members += len(r.dossier().Log.Members())
 		}

@@ -11,18 +11,24 @@ import (
 
 // Safe returns s with everything that a terminal might act on, or hide, spelt
 // out as a Go escape: control characters, newlines, direction overrides and
-// bytes that are not UTF-8.
+// bytes that are not UTF-8. Invisible characters stay where a script or an emoji
+// is written with them.
 func Safe(s string) string {
 	var b strings.Builder
+	var before rune
+	rightToLeft := strings.ContainsFunc(s, isRightToLeft)
 	for len(s) > 0 {
 		r, n := utf8.DecodeRuneInString(s)
-		if strconv.IsGraphic(r) && (r != utf8.RuneError || n > 1) {
+		if r == utf8.RuneError && n == 1 {
+			r = 0
+		}
+		if n = max(n, flagAt(s)); strconv.IsGraphic(r) || isEmoji(r) || spells(r, before, rightToLeft) {
 			b.WriteString(s[:n])
 		} else {
 			quoted := strconv.Quote(s[:n])
 			b.WriteString(quoted[1 : len(quoted)-1])
 		}
-		s = s[n:]
+		s, before = s[n:], r
 	}
 	return b.String()
 }
@@ -62,6 +68,14 @@ func Ago(t, now time.Time) string {
 	default:
 		return Count(int(d/day), "day") + " ago"
 	}
+}
+
+// Distinct tells a device apart from others of its name. The time may be zero.
+func Distinct(name, id string, joined time.Time) string {
+	if joined.IsZero() {
+		return fmt.Sprintf("%s (%s)", name, ShortID(id))
+	}
+	return fmt.Sprintf("%s (%s, joined %s)", name, ShortID(id), joined.Local().Format("2 Jan 2006"))
 }
 
 // ShortID abbreviates an id. Commands take the abbreviation in its place.

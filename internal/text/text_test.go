@@ -2,8 +2,10 @@ package text
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -35,7 +37,8 @@ func FuzzSafe(f *testing.F) {
 			t.Fatalf("%q is not UTF-8", safe)
 		}
 		for _, r := range safe {
-			if !strconv.IsGraphic(r) {
+			if unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) || r >= 0x202a && r <= 0x202e || r >= 0x2066 && r <= 0x2069 ||
+				!strconv.IsGraphic(r) && !strings.ContainsFunc(safe, func(r rune) bool { return r >= 0x590 && (strconv.IsGraphic(r) || isEmoji(r) || isRightToLeft(r)) }) {
 				t.Fatalf("%q holds %U", safe, r)
 			}
 		}

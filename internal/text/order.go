@@ -1,0 +1,32 @@
+package text
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/collate"
+	"golang.org/x/text/language"
+)
+
+// SortNaturally sorts items by name as a file manager does: case and accents
+// only break ties, and "page 2" comes before "page 10".
+func SortNaturally[T any](items []T, name func(*T) string) {
+	type keyed struct {
+		key, name string
+		item      *T
+	}
+	collator, list := collate.New(language.Und, collate.Numeric), make([]keyed, len(items))
+	var buf collate.Buffer
+	for i := range list {
+		n := name(&items[i])
+		buf.Reset()
+		list[i] = keyed{string(collator.KeyFromString(&buf, n)), n, &items[i]}
+	}
+	slices.SortFunc(list, func(a, b keyed) int { return cmp.Or(strings.Compare(a.key, b.key), strings.Compare(a.name, b.name)) })
+	sorted := make([]T, len(items))
+	for i, k := range list {
+		sorted[i] = *k.item
+	}
+	copy(items, sorted)
+}
