@@ -41,16 +41,22 @@ type Device struct {
 	Relayed bool   `json:"relayed"`
 	Sponsor string `json:"sponsor,omitempty"`
 	Reason  string `json:"reason,omitempty"`
+	// Label is Name, with the id and the date of joining if another device has a name like it.
+	Label  string    `json:"label,omitempty"`
+	Joined time.Time `json:"joined,omitzero"`
 }
 
 // Record is one record of the membership log.
 type Record struct {
-	ID      string   `json:"id"`
-	Kind    string   `json:"kind"`
-	Subject string   `json:"subject"`
-	Name    string   `json:"name,omitempty"` // the subject's
-	By      string   `json:"by,omitempty"`   // the name of the member or admin who signed
-	Parents []string `json:"parents"`
+	ID      string    `json:"id"`
+	Kind    string    `json:"kind"`
+	Subject string    `json:"subject"`
+	Name    string    `json:"name,omitempty"` // the subject's
+	By      string    `json:"by,omitempty"`   // the name of the member or admin who signed
+	Parents []string  `json:"parents"`
+	Time    time.Time `json:"time,omitzero"` // by its signer's clock
+	// Member is the id of the device that By names.
+	Member string `json:"member,omitempty"`
 }
 
 // Invitation is a one-time code with which a device can join.
@@ -100,6 +106,8 @@ type Entry struct {
 	Version       string    `json:"version"`
 	// Device names the version's author.
 	Device string `json:"device"`
+	// DeviceLabel is the author's Label. A directory's listing leaves it out.
+	DeviceLabel string `json:"device_label,omitempty"`
 }
 
 // ExactPath returns the path byte for byte.

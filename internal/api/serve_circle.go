@@ -52,9 +52,11 @@ func (s *server) devices(*http.Request) ([]Device, error) {
 	for _, peer := range s.device.Peers() {
 		relayed[peer.ID] = peer.Online && peer.Relayed
 	}
-	for _, info := range s.device.Devices() {
+	infos, log := s.device.Devices(), s.device.Log()
+	for _, info := range infos {
 		d := describeDevice(info.Device)
 		d.Online, d.Self, d.Relayed = info.Online, info.Self, relayed[info.ID]
+		d.Label, d.Joined = log.Label(info.ID), log.Joined(info.ID)
 		devices = append(devices, d)
 	}
 	return devices, nil
@@ -66,10 +68,13 @@ func (s *server) log(*http.Request) ([]Record, error) {
 	for _, r := range log.Records() {
 		record := Record{
 			ID: r.ID.String(), Kind: r.Kind.String(), Subject: r.Subject.String(), Parents: spell(r.Parents),
-			Name: nameOf(r.Subject, log), By: nameOf(r.Member, log),
+			Name: nameOf(r.Subject, log), By: nameOf(r.Member, log), Time: r.Date(),
+		}
+		if record.By != "" {
+			record.Member = r.Member.String()
 		}
 		if r.Cert != nil && r.Kind != circle.Found {
-			record.By = "admin " + r.Cert.Name
+			record.By, record.Member = "admin "+r.Cert.Name, ""
 		}
 		for _, parent := range record.Parents {
 			depth[record.ID] = max(depth[record.ID], depth[parent]+1)

@@ -62,7 +62,7 @@ func (s *server) conflicts(r *http.Request) ([]Entry, error) {
 	copies, err := s.files.Conflicts(r.Context())
 	entries, log := make([]Entry, len(copies)), s.device.Log()
 	for i, e := range copies {
-		entries[i] = describe(e, s.copies(e), log)
+		entries[i] = s.describeFully(e, log)
 	}
 	return entries, err
 }
@@ -78,7 +78,11 @@ func (s *server) history(r *http.Request) ([]Revision, error) {
 	past, err := s.files.History(r.Context(), r.PathValue("path"))
 	revisions, log := make([]Revision, len(past)), s.device.Log()
 	for i, p := range past {
-		revisions[i] = Revision{describe(p.Entry, s.copies(p.Entry), log), time.Unix(0, p.Time).UTC(), p.Current}
+		revisions[i] = Revision{s.describeFully(p.Entry, log), time.Unix(0, p.Time).UTC(), p.Current}
+	}
+	// Dropping a conflict copy leaves a deletion that is current too. The file comes first.
+	if i := slices.IndexFunc(revisions, func(r Revision) bool { return r.Current && r.Type != "deleted" }); i > 0 {
+		revisions = slices.Concat(revisions[i:i+1], revisions[:i], revisions[i+1:])
 	}
 	return revisions, err
 }

@@ -80,6 +80,9 @@ func (s *server) routes() http.Handler {
 		"GET /v1/list/{path...}":    s.list,
 		"GET /v1/history/{path...}": answer(s.history),
 		"GET /v1/inspect/{path...}": answer(s.inspect),
+		"GET /v1/search":            answer(s.search),
+		"GET /v1/deleted/{path...}": answer(s.deleted),
+		"POST /v1/invitation":       answer(s.inviteOutcome),
 		"GET /v1/conflicts":         answer(s.conflicts),
 		"POST /v1/verify":           answer(s.verify),
 

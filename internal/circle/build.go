@@ -18,7 +18,12 @@ var (
 
 // New founds a circle. The enrolment is nil outside an organisation.
 func New(key ed25519.PrivateKey, name string, kem []byte, owner ed25519.PrivateKey, enrolment *org.Enrolment) (*Log, error) {
-	d := &Draft{Body: Body{Kind: Found, Subject: IDOf(key), Owner: org.KeyOf(owner), Name: name, KEM: kem}}
+	return NewAt(0, key, name, kem, owner, enrolment)
+}
+
+// NewAt is New with a time for the record, in Unix seconds.
+func NewAt(time int64, key ed25519.PrivateKey, name string, kem []byte, owner ed25519.PrivateKey, enrolment *org.Enrolment) (*Log, error) {
+	d := &Draft{Body: Body{Kind: Found, Time: time, Subject: IDOf(key), Owner: org.KeyOf(owner), Name: name, KEM: kem}}
 	keys := []ed25519.PrivateKey{key, owner}
 	if enrolment != nil {
 		d.Cert, keys = enrolment.Cert, append(keys, enrolment.Key)

@@ -70,7 +70,7 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 		return m, "", err
 	}
 	defer clear(owner)
-	log, err := circle.New(keys.Sign, name, keys.KEM.PublicKey().Bytes(), owner, enrolment)
+	log, err := circle.NewAt(h.Now().Unix(), keys.Sign, name, keys.KEM.PublicKey().Bytes(), owner, enrolment)
 	if err != nil {
 		return m, "", err
 	}

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"lockbox/internal/invite"
+)
+
+// InviteOutcome is what has become of a code.
+type InviteOutcome struct {
+	// State is "waiting", "joined" or "void".
+	State  string `json:"state"`
+	Device string `json:"device,omitempty"` // the id of the one that joined
+}
+
+// InviteOutcome asks about a code that Invite made.
+func (c *Client) InviteOutcome(ctx context.Context, code string) (InviteOutcome, error) {
+	return post[InviteOutcome](ctx, c, "invitation", Invitation{Code: code})
+}
+
+func (s *server) inviteOutcome(r *http.Request) (InviteOutcome, error) {
+	const limit = 64 << 10
+	var asked Invitation
+	if err := json.NewDecoder(io.LimitReader(r.Body, limit)).Decode(&asked); err != nil {
+		return InviteOutcome{}, badRequest("the body must be a JSON object with a code: %v", err)
+	}
+	code, err := invite.ParseCode(asked.Code)
+	if err != nil {
+		return InviteOutcome{}, badRequest("%v", err)
+	}
+	outcome := InviteOutcome{State: "void"}
+	if usedBy, refusal := s.device.InviteOutcome(code); usedBy != nil {
+		outcome = InviteOutcome{State: "joined", Device: usedBy.String()}
+	} else if refusal == nil {
+		outcome.State = "waiting"
+	}
+	return outcome, nil
+}
