@@ -1,8 +1,6 @@
 package proctest
 
 import (
-	"bytes"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -88,46 +86,25 @@ func (n *Node) Tree(path string) map[string]string {
 }
 
 // Envelopes inspects every file below a directory of the folder.
-func (n *Node) Envelopes(dir string) (found []api.Inspection) {
-	w, ctx := n.world, context.Background()
-	w.t.Helper()
-	entries, err := n.API.List(ctx, dir, true)
-	w.check(err)
-	for _, entry := range entries {
-		if entry.Type != "dir" {
-			envelope, err := n.API.Inspect(ctx, entry.ExactPath())
-			w.check(err)
-			found = append(found, envelope)
-		}
-	}
-	return found
+func (n *Node) Envelopes(dir string) []api.Inspection {
+	n.world.t.Helper()
+	v, err := n.Machine.Envelopes(dir)
+	n.world.check(err)
+	return v
 }
 
 // DiskHolds reports whether any file in the node's home holds any of the needles.
-func (n *Node) DiskHolds(needles ...[]byte) (found bool) {
+func (n *Node) DiskHolds(needles ...[]byte) bool {
 	n.world.t.Helper()
-	n.ReadDisk(func(_ string, data []byte) {
-		found = found || slices.ContainsFunc(needles, func(needle []byte) bool { return bytes.Contains(data, needle) })
-	})
-	return found
+	v, err := n.Machine.DiskHolds(needles...)
+	n.world.check(err)
+	return v
 }
 
-// ReadDisk passes each file in the node's home to visit, but for those that a
-// running daemon removes first.
+// ReadDisk passes each file in the node's home to visit.
 func (n *Node) ReadDisk(visit func(path string, data []byte)) {
 	n.world.t.Helper()
-	n.world.check(filepath.WalkDir(n.Home, func(path string, d fs.DirEntry, err error) error {
-		if err == nil && d.Type().IsRegular() {
-			var data []byte
-			if data, err = os.ReadFile(path); err == nil {
-				visit(path, data)
-			}
-		}
-		if os.IsNotExist(err) && path != n.Home {
-			return nil
-		}
-		return err
-	}))
+	n.world.check(n.Machine.ReadDisk(visit))
 }
 
 // IDs returns the devices' ids, in the order in which the API lists them.

@@ -3,8 +3,6 @@ package proctest
 import (
 	"bufio"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -13,22 +11,6 @@ import (
 
 	"lockbox/internal/api"
 )
-
-// freeAddr returns an unused loopback address, below the ports that the system
-// hands out by itself.
-func (w *World) freeAddr() string {
-	var err error
-	for range 100 {
-		addr := net.JoinHostPort(loopbackHost(), strconv.Itoa(20000+rand.IntN(12000)))
-		var l net.Listener
-		if l, err = net.Listen("tcp", addr); err == nil {
-			w.check(l.Close())
-			return addr
-		}
-	}
-	w.t.Fatalf("no free port: %v", err)
-	return ""
-}
 
 // NewIsolated is New with each node in a network namespace of its own, on a
 // private switch that can be partitioned. It needs Linux, iproute2, util-linux,
@@ -90,13 +72,13 @@ func (nw *network) ip(enter []string, commands ...string) {
 
 func (nw *network) attach(n *Node) {
 	var pid string
-	pid, n.enter = nw.hold(slices.Concat(nw.enter, []string{"unshare", "--net"}))
+	pid, n.Wrapper = nw.hold(slices.Concat(nw.enter, []string{"unshare", "--net"}))
 	port := fmt.Sprint("port", len(nw.macs))
 	nw.macs[n] = fmt.Sprintf("02:00:00:00:01:%02x", len(nw.macs))
 	nw.ip(nw.enter,
 		fmt.Sprintf("link add %s type veth peer name eth0 address %s netns %s", port, nw.macs[n], pid),
 		fmt.Sprintf("link set %s master switch up", port))
-	nw.ip(n.enter, "link set lo up", "link set eth0 addrgenmode none", "link set eth0 up")
+	nw.ip(n.Wrapper, "link set lo up", "link set eth0 addrgenmode none", "link set eth0 up")
 	n.Move()
 }
 
@@ -106,8 +88,8 @@ func (n *Node) LimitDisk(size int) {
 	w := n.world
 	w.t.Helper()
 	w.check(os.Mkdir(n.Home, 0o700))
-	pid, enter := w.network.hold(slices.Concat(n.enter, []string{"unshare", "--mount"}))
-	n.enter = slices.Concat(enter, []string{"--mount"})
+	pid, enter := w.network.hold(slices.Concat(n.Wrapper, []string{"unshare", "--mount"}))
+	n.Wrapper = slices.Concat(enter, []string{"--mount"})
 	n.API = api.NewClient("/proc/" + pid + "/root" + n.Home)
 	n.Exec("mount", "-t", "tmpfs", "-o", fmt.Sprint("mode=700,size=", size), "tmpfs", n.Home)
 }
@@ -115,7 +97,7 @@ func (n *Node) LimitDisk(size int) {
 // Exec runs another program as if on the node, and returns its output.
 func (n *Node) Exec(command ...string) string {
 	n.world.t.Helper()
-	line := slices.Concat(n.enter, command)
+	line := slices.Concat(n.Wrapper, command)
 	out, err := exec.Command(line[0], line[1:]...).CombinedOutput()
 	if err != nil {
 		n.world.t.Fatalf("%s: %q: %v: %s", n.Name, command, err, out)
@@ -133,7 +115,7 @@ func (n *Node) Move() {
 	nw := n.world.network
 	nw.hosts++
 	n.Addr = fmt.Sprintf("192.0.2.%d:7700", nw.hosts)
-	nw.ip(n.enter, "address flush dev eth0", "address add "+n.host()+"/24 dev eth0")
+	nw.ip(n.Wrapper, "address flush dev eth0", "address add "+n.host()+"/24 dev eth0")
 }
 
 // Drop silently loses all that one node of an isolated world sends to another.
@@ -146,7 +128,7 @@ func (w *World) Drop(from, to *Node) {
 func (w *World) Pass(from, to *Node) { w.network.route(from, to, w.network.macs[to]) }
 
 func (nw *network) route(from, to *Node, mac string) {
-	nw.ip(from.enter, fmt.Sprintf("neighbour replace %s lladdr %s dev eth0", to.host(), mac))
+	nw.ip(from.Wrapper, fmt.Sprintf("neighbour replace %s lladdr %s dev eth0", to.host(), mac))
 }
 
 // Partition silently loses all traffic between nodes on different sides.

@@ -11,7 +11,7 @@ import (
 // knock connects to a closed port: a reachable node refuses, and one that is
 // cut off says nothing.
 func knock(from, to *Node, seconds string) (refused bool) {
-	line := slices.Concat(from.enter, []string{"timeout", seconds, "bash", "-c", "</dev/tcp/" + to.host() + "/1"})
+	line := slices.Concat(from.Wrapper, []string{"timeout", seconds, "bash", "-c", "</dev/tcp/" + to.host() + "/1"})
 	out, _ := exec.Command(line[0], line[1:]...).CombinedOutput()
 	return strings.Contains(string(out), "refused")
 }

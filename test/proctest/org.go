@@ -1,10 +1,6 @@
 package proctest
 
-import (
-	"fmt"
-
-	"lockbox/internal/api"
-)
+import "fmt"
 
 // An Org is an admin's home and its running hubs.
 type Org struct {
@@ -16,18 +12,10 @@ type Org struct {
 func (w *World) Org(hubs int) *Org {
 	w.t.Helper()
 	org := &Org{Admin: w.Node("admin")}
-	args := []string{"admin", "init", "--name", "helpdesk"}
 	for i := range hubs {
-		hub := w.Node(fmt.Sprint("hub", i+1))
-		org.Hubs = append(org.Hubs, hub)
-		args = append(args, "--hub", hub.Addr)
+		org.Hubs = append(org.Hubs, w.Node(fmt.Sprint("hub", i+1)))
 	}
-	org.Admin.Run(args...)
-	for _, hub := range org.Hubs {
-		config := w.Path(hub.Name + ".config")
-		org.Admin.Run("admin", "hub-config", hub.Addr, "--out", config)
-		hub.RunHub(config)
-	}
+	w.check(org.Admin.StartOrg(machines(org.Hubs)))
 	return org
 }
 
@@ -35,17 +23,13 @@ func (w *World) Org(hubs int) *Org {
 func (o *Org) Circle(user string, names ...string) []*Node {
 	w := o.Admin.world
 	w.t.Helper()
-	enrolment := w.Path(user + ".enrol")
-	o.Admin.Run("admin", "enrol", user, "--out", enrolment)
-	devices := w.circle([]string{"--enrol", enrolment}, names)
-	for _, n := range devices {
-		n.Await("is on a hub", func(s api.Status) bool { return s.HubConnected })
-	}
+	devices := w.newNodes(names)
+	w.check(o.Admin.Enrol(user, w.Path(user+".enrol"), machines(devices)))
 	return devices
 }
 
 // RunHub starts a node as the hub that a configuration file describes.
 func (n *Node) RunHub(config string) {
-	n.command = []string{"hub", "--config", config}
-	n.Up()
+	n.world.t.Helper()
+	n.world.check(n.Machine.RunHub(config))
 }

@@ -1,5 +1,5 @@
-// Package proctest runs real lockbox processes, for tests, the outside check and
-// the demo: devices, hubs and admins that can be killed, paused and cut off.
+// Package proctest runs real lockbox processes, for tests and the outside
+// check: devices, hubs and admins that can be killed, paused and cut off.
 //
 //	func TestMain(m *testing.M) { proctest.Main(m) }
 //

@@ -18,7 +18,7 @@ func (n *Node) Shell(script string) {
 // UseLAN turns on LAN discovery for a device of an isolated world.
 func (n *Node) UseLAN() {
 	n.Shell("true") // Discovery must never reach a real network.
-	n.command = []string{"up"}
+	n.Serve = []string{"up"}
 }
 
 // BehindNAT moves a node of an isolated world behind a home router of its own,
@@ -27,7 +27,7 @@ func (n *Node) UseLAN() {
 func (n *Node) BehindNAT() (router *Node) {
 	router = n.world.Node(n.Name + "-router")
 	subnet := fmt.Sprint("192.168.", n.world.network.hosts)
-	pid := n.enter[slices.Index(n.enter, "--target")+1]
+	pid := n.Wrapper[slices.Index(n.Wrapper, "--target")+1]
 	n.Shell("ip link delete eth0")
 	router.Shell(`
 		ip link add lan0 type veth peer name eth0 netns ` + pid + `

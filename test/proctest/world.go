@@ -2,26 +2,21 @@ package proctest
 
 import (
 	"crypto/rand"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
-	"lockbox/internal/api"
+	"lockbox/internal/demo/machine"
 )
 
-// Patience is how long the harness waits for anything. It is generous, since
-// it only bounds how long a failure takes to show on a loaded machine.
-const Patience = 2 * time.Minute
+// Patience is how long the harness waits for anything.
+const Patience = machine.Patience
 
 // A World is a temporary directory of homes, and the processes that run in
 // them. Its options are set before the first node is made.
 type World struct {
 	Dir    string
 	Binary string
-	// Keep leaves the directory and the processes behind, unless a step fails.
-	Keep bool
 
 	t       T
 	network *network // nil on loopback
@@ -37,14 +32,11 @@ func New(t T) *World {
 	}
 	w := &World{Dir: dir, Binary: os.Getenv(BinaryVar), t: t}
 	t.Cleanup(w.close)
-	w.WriteFile("unlock", rand.Text())
+	w.WriteFile(machine.UnlockFile, rand.Text())
 	return w
 }
 
 func (w *World) close() {
-	if w.Keep && !w.t.Failed() {
-		return
-	}
 	for _, n := range w.nodes {
 		n.end()
 		if log := n.Log(); w.t.Failed() && log != "" {
@@ -90,37 +82,31 @@ func (w *World) WriteFile(name, content string) string {
 // Node returns a machine with an address and an empty home.
 func (w *World) Node(name string) *Node {
 	w.t.Helper()
-	n := &Node{Name: name, Home: w.Path(name), world: w, command: []string{"up", "--no-lan"}}
-	n.API = api.NewClient(n.Home)
-	n.Env = []string{"LOCKBOX_UNLOCK_FILE=" + w.Path("unlock")}
+	n := &Node{machine.New(w.Binary, w.Dir, name), w}
 	if w.network != nil {
 		w.network.attach(n)
 	} else {
-		n.Addr = w.freeAddr()
+		var err error
+		n.Addr, err = machine.FreeAddr()
+		w.check(err)
 	}
 	w.nodes = append(w.nodes, n)
 	return n
 }
 
+func (w *World) newNodes(names []string) (nodes []*Node) {
+	w.t.Helper()
+	for _, name := range names {
+		nodes = append(nodes, w.Node(name))
+	}
+	return nodes
+}
+
 // Circle founds a circle of running devices, and waits until they are in touch.
 func (w *World) Circle(names ...string) []*Node {
 	w.t.Helper()
-	return w.circle(nil, names)
-}
-
-func (w *World) circle(initFlags, names []string) []*Node {
-	w.t.Helper()
-	founder := w.Node(names[0])
-	founder.Init(initFlags...)
-	founder.Up()
-	devices := []*Node{founder}
-	for _, name := range names[1:] {
-		n := w.Node(name)
-		n.Join(founder)
-		n.Up()
-		devices = append(devices, n)
-	}
-	w.Settle(devices...)
+	devices := w.newNodes(names)
+	w.check(machine.StartCircle(machines(devices)))
 	return devices
 }
 
@@ -128,40 +114,11 @@ func (w *World) circle(initFlags, names []string) []*Node {
 // log, have rewrapped, and hold the same versions.
 func (w *World) Settle(devices ...*Node) {
 	w.t.Helper()
-	for _, n := range devices {
-		w.Eventually(n.Name+" has settled", func() error {
-			s := n.Status()
-			if s.State != "member" || s.PeersOnline < len(devices)-1 || s.StaleEnvelopes > 0 {
-				return fmt.Errorf("its status is %+v", s)
-			}
-			for _, other := range devices {
-				if epoch := other.Status().Epoch; epoch != s.Epoch {
-					return fmt.Errorf("its epoch is %s, and %s's is %s", s.Epoch, other.Name, epoch)
-				}
-			}
-			return nil
-		})
-	}
-	if len(devices) > 1 {
-		for _, n := range devices {
-			n.Run("sync", "--wait", "all", "--timeout", Patience.String())
-		}
-	}
+	w.check(machine.Settle(machines(devices)...))
 }
 
-// Eventually waits until holds returns nil. Another process's state can only
-// be polled.
+// Eventually waits until holds returns nil.
 func (w *World) Eventually(what string, holds func() error) {
 	w.t.Helper()
-	deadline := time.Now().Add(Patience)
-	for pause := time.Millisecond; ; pause = min(2*pause, 25*time.Millisecond) {
-		err := holds()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			w.t.Fatalf("gave up waiting until %s: %v", what, err)
-		}
-		time.Sleep(pause)
-	}
+	w.check(machine.Poll(what, holds))
 }
