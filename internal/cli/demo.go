@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"strings"
@@ -9,7 +10,8 @@ import (
 )
 
 type demoCmd struct {
-	Keep bool `help:"Leave the hubs and devices running, to play with."`
+	Keep    bool   `help:"Leave the hubs and devices running, to play with."`
+	Program string `type:"existingfile" placeholder:"FILE" help:"Start the hubs and devices with this in place of lockbox itself, as an emulator needs."`
 }
 
 func (c *demoCmd) Run(e *env) error {
@@ -21,7 +23,7 @@ func (c *demoCmd) Run(e *env) error {
 	if e.json {
 		say = e.notef
 	}
-	outcome, err := demo.Run(program, c.Keep, say)
+	outcome, err := demo.Run(cmp.Or(c.Program, program), c.Keep, say)
 	if err != nil {
 		for line := range strings.SplitSeq(err.Error(), "\n") {
 			e.notef("%s", line)

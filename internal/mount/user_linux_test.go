@@ -21,8 +21,8 @@ func TestUnprivilegedUser(t *testing.T) {
 		}
 		asUser = "setpriv --reuid 65534 --regid 65534 --clear-groups --pdeathsig keep "
 		must(t, exec.Command("cp", w.Binary, w.Path("program")).Run())
-		w.Binary = w.WriteFile("wrapper", "#!/bin/sh\nexec "+asUser+w.Path("program")+` "$@"`)
-		must(t, os.Chmod(w.Binary, 0o700))
+		a.Program = w.WriteFile("wrapper", "#!/bin/sh\nexec "+asUser+w.Path("program")+` "$@"`)
+		must(t, os.Chmod(a.Program, 0o700))
 		must(t, exec.Command("chown", "-R", "65534", w.Dir).Run())
 	}
 	sh := func(script string) {

@@ -136,7 +136,7 @@ func (l *hubLoad) start() {
 		l.check(err)
 		path := l.world.Path(hub.Name + ".trunk")
 		if *loadTrunk {
-			l.world.Binary, hub.Env = os.Args[0], append(hub.Env, trunkVar+"="+path)
+			hub.Program, hub.Env = os.Args[0], append(hub.Env, trunkVar+"="+path)
 		}
 		hub.RunHub(l.world.WriteFile(hub.Name+".config", string(file)))
 		if *loadTrunk {

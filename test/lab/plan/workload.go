@@ -48,6 +48,8 @@ type Hardware struct {
 type Link struct {
 	RTTMillis float64 `json:"rtt_ms"`
 	Mbit      float64 `json:"mbit_s"`
+	// Loss is the share of packets lost each way.
+	Loss float64 `json:"loss,omitempty"`
 }
 
 // RTT is the round trip between any two parties.

@@ -176,6 +176,9 @@ func approximations(v *check.Verdict, run *record.Run) []string {
 	if v.Plan.Link != (plan.Link{}) {
 		notes = append(notes, "The link is a delay line above real TCP, on top of the real network: it has no slow start or loss, and its timers run up to 1 ms late.")
 	}
+	if v.Plan.Link.Loss > 0 {
+		notes = append(notes, "The workload asks for lost packets, and none were lost.")
+	}
 	has := func(kinds ...plan.Action) bool {
 		return slices.ContainsFunc(v.Plan.Circles, func(c *plan.Circle) bool {
 			return slices.ContainsFunc(c.Faults, func(f plan.Fault) bool { return slices.Contains(kinds, f.Do) })
