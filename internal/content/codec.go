@@ -54,6 +54,9 @@ func (c *Codec) Write(s Store, r io.Reader, bases ...Ref) (Ref, Key, error) {
 			next := newBuffer(blockSize)
 			held = copy(next.bytes, buf.bytes[b.used:held])
 			buf = next
+			if sparse, ok := r.(HoleSkipper); ok && held == 0 && w.zeros > 0 {
+				w.skipZeros(sparse.SkipHole())
+			}
 		}
 		if err := w.submit(b, last); err != nil {
 			return Ref{}, Key{}, err

@@ -25,6 +25,9 @@ type Reader struct {
 	store Store
 	root  Ref
 	ahead sync.WaitGroup
+	// Frugal, if set before the first read, trades speed for memory: the Reader
+	// then holds one chunk, and decrypts nothing ahead.
+	Frugal bool
 
 	mu      sync.Mutex
 	cursor  cursor
@@ -71,7 +74,12 @@ func (r *Reader) ReadAt(p []byte, off int64) (n int, err error) {
 // WriteTo writes all the bytes to w, whatever has been read before.
 func (r *Reader) WriteTo(w io.Writer) (n int64, err error) {
 	defer r.release()
-	err = r.each(0, r.root.Size, func(part []byte) error {
+	return r.WriteRange(w, 0, r.root.Size)
+}
+
+// WriteRange writes size bytes from off, which must all lie in the file, to w.
+func (r *Reader) WriteRange(w io.Writer, off, size int64) (n int64, err error) {
+	err = r.each(off, off+size, func(part []byte) error {
 		m, err := w.Write(part)
 		n += int64(m)
 		return err
@@ -140,6 +148,10 @@ func (r *Reader) acquire(off, end int64) (node, *cached, error) {
 		return n, nil, err
 	}
 	c := r.entry(n)
+	if r.Frugal {
+		r.trim(1)
+		return n, c, nil
+	}
 	// The kernel's own read-ahead arrives a little out of order.
 	if slack := r.run / 2; off < r.reached-min(slack, maxAhead) || off > r.reached+min(slack, maxAhead) {
 		r.reached, r.run, r.aheadTo = off, 0, 0

@@ -37,6 +37,7 @@ type Folder struct {
 	dir   folder.DirID
 
 	forPrograms bool
+	condition   *condition
 }
 
 // New returns r's folder. codec must be that of r's circle.
@@ -147,6 +148,9 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 		plan = t.At(f.dir).Plan(f.r.Rand(), f.r.Now().UnixNano())
 		if err := fn(plan); err != nil {
 			return nil, f.doubt(path, err)
+		}
+		if err := f.checkCondition(t); err != nil {
+			return nil, err
 		}
 		if plan.Kept != nil {
 			res.Receipts = append(res.Receipts, f.r.ReceiptFor(plan.Kept...))

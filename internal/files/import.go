@@ -22,6 +22,10 @@ type Item struct {
 	Attrs
 	Target string    // a link's
 	Body   io.Reader // a file's; read to its end before the next item
+	// CopyOf is the path of a file or link whose content a file takes, in place of
+	// a Body. It may be an earlier item's.
+	CopyOf string
+	Choose Chooser // optional; not for a directory
 }
 
 // An import holds at most importDepth batches, each under batchBytes+smallFile.
@@ -86,6 +90,8 @@ type batch struct {
 type pending struct {
 	path     string
 	dir      bool
+	copyOf   string
+	choose   Chooser
 	write    folder.Write
 	old      Entry
 	small    bool
@@ -93,12 +99,16 @@ type pending struct {
 }
 
 func (im *importer) add(item Item) error {
+	if item.CopyOf != "" {
+		im.flush() // A plan cannot look up what it writes itself.
+	}
 	if im.open == nil {
 		im.slots <- struct{}{}
 		im.open = &batch{bodies: bodyBuffers.Get(), lease: im.f.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
+	p.copyOf, p.choose = item.CopyOf, item.Choose
 	switch {
 	case item.Kind == folder.File:
 		if err := im.readBody(&p, item.Body); err != nil {
@@ -137,7 +147,7 @@ func (im *importer) readBody(p *pending, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	whole := io.MultiReader(bytes.NewReader(b.bodies.Bytes()[p.from:]), contextReader{im.ctx, body})
+	whole := &source{im.ctx, b.bodies.Bytes()[p.from:], body}
 	p.write.Content, p.write.Key, err = im.f.stream(b.lease, whole, p.old.Content)
 	return err
 }
@@ -196,8 +206,8 @@ func (im *importer) commit(b *batch) error {
 			p := &b.items[i]
 			if p.dir {
 				err = plan.MergeDir(p.path, p.write.Attrs)
-			} else {
-				err = im.f.put(plan, p.path, p.write, &p.old)
+			} else if err = p.takeCopy(plan); err == nil {
+				err = im.f.put(plan, p.path, p.write, &p.old, p.choose)
 			}
 			if err != nil {
 				return pathError("save", p.path, err)
@@ -210,4 +220,19 @@ func (im *importer) commit(b *batch) error {
 	im.res.Files += res.Files
 	im.res.Bytes += res.Bytes
 	return err
+}
+
+func (p *pending) takeCopy(plan *folder.Plan) error {
+	if p.copyOf == "" {
+		return nil
+	}
+	original, err := plan.Lookup(p.copyOf)
+	if original.IsDir() {
+		err = syscall.EISDIR
+	}
+	p.write.Content, p.write.Target = original.Content, original.Target()
+	if len(p.write.Xattrs) == 0 {
+		p.write.Xattrs = original.Xattrs()
+	}
+	return pathError("copy", p.copyOf, err)
 }

@@ -21,6 +21,8 @@ type PutOptions struct {
 	Base *Entry
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
+	// Choose, if set, takes the place of Base.
+	Choose Chooser
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
@@ -30,7 +32,7 @@ func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
 // Put saves all that r yields as path, making its parents.
 func (f *Folder) Put(ctx context.Context, path string, r io.Reader, opts PutOptions) (Result, error) {
 	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
-		return f.stream(lease, contextReader{ctx, r}, old.Content)
+		return f.stream(lease, &source{ctx: ctx, rest: r}, old.Content)
 	})
 }
 
@@ -99,7 +101,7 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 	if err != nil {
 		return Result{}, err
 	}
-	return f.apply(lane.Urgent, path, func(p *folder.Plan) error { return f.put(p, path, opts.write(ref, key), &old) })
+	return f.apply(lane.Urgent, path, func(p *folder.Plan) error { return f.put(p, path, opts.write(ref, key), &old, opts.Choose) })
 }
 
 // pinExisting returns what is at path, or the zero Entry.
@@ -117,7 +119,10 @@ func (f *Folder) pinExisting(t *folder.Tree, lease *replica.Lease, path string) 
 // put plans a write that began when old was at path. With no Base, it replaces
 // this device's own later writes, as a local disk would, but not a version that
 // came from another device meanwhile, which nobody here has seen.
-func (f *Folder) put(p *folder.Plan, path string, w folder.Write, old *Entry) error {
+func (f *Folder) put(p *folder.Plan, path string, w folder.Write, old *Entry, choose Chooser) error {
+	if choose != nil && !choose.adjust(p, path, &w) {
+		return nil
+	}
 	if w.Base == nil {
 		if now, err := p.Lookup(path); err == nil && now.ID != old.ID && now.Author != f.r.Self() {
 			w.Base = old
@@ -188,15 +193,29 @@ func (f *Folder) SetAttrs(ctx context.Context, path string, attrs Attrs) (Result
 	return f.change(ctx, "set attributes of", path, func(p *folder.Plan) error { return p.SetAttrs(path, attrs) })
 }
 
-// contextReader stops a long copy when its context ends.
-type contextReader struct {
-	ctx context.Context
-	r   io.Reader
+// A source is content to be saved: head, and then rest. It stops a long copy when
+// its context ends.
+type source struct {
+	ctx  context.Context
+	head []byte
+	rest io.Reader
 }
 
-func (c contextReader) Read(p []byte) (int, error) {
-	if err := c.ctx.Err(); err != nil {
+func (s *source) Read(p []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil {
 		return 0, err
 	}
-	return c.r.Read(p)
+	if len(s.head) == 0 {
+		return s.rest.Read(p)
+	}
+	n := copy(p, s.head)
+	s.head = s.head[n:]
+	return n, nil
+}
+
+func (s *source) SkipHole() int64 {
+	if sparse, ok := s.rest.(content.HoleSkipper); ok && len(s.head) == 0 {
+		return sparse.SkipHole()
+	}
+	return 0
 }

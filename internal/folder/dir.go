@@ -144,6 +144,10 @@ func (t *Tree) place(d *dir) {
 	if parent == nil {
 		return
 	}
+	if parent != d && len(d.subs)+len(d.gone) == 0 { // Nothing is below d, so there is no cycle to look for.
+		t.attach(d, parent, name)
+		return
+	}
 	lowest, a := d, parent
 	for ; a != nil && a != d; a = a.parent {
 		if byID(a, lowest) < 0 {

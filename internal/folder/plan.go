@@ -88,6 +88,9 @@ func (w *Write) repeats(m *Meta) bool {
 // Put writes at path, making its parents. The new version takes the name, even
 // from one that it does not replace.
 func (p *Plan) Put(path string, w Write) error {
+	if err := p.checkLimits(path); err != nil {
+		return err
+	}
 	n, err := p.resolve(path, p.makeParent)
 	if err != nil {
 		return err

@@ -9,6 +9,9 @@ import (
 // Mkdir makes a directory. With parents it makes those too, and a directory
 // that is already there is no error, and is left as it is.
 func (p *Plan) Mkdir(path string, attrs Attrs, parents bool) error {
+	if err := p.checkLimits(path); err != nil {
+		return err
+	}
 	enter := p.t.enterDir
 	if parents {
 		enter = p.makeParent

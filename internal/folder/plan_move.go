@@ -26,6 +26,11 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 	if opts.To != nil {
 		target = p.t.At(*opts.To)
 	}
+	if from, to := p.measure(from), target.measure(to); to.depth > from.depth || to.length > from.length {
+		if !to.holds(src.sub) {
+			return ErrPathTooLong
+		}
+	}
 	dst, err := target.resolve(to, p.t.enterDir)
 	switch {
 	case err != nil:

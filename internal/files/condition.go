@@ -1,0 +1,77 @@
+package files
+
+import (
+	"errors"
+	"syscall"
+
+	"lockbox/internal/folder"
+)
+
+type condition struct {
+	path  string
+	check func(now *Entry) error
+}
+
+// If returns the same folder, except that a change is made only if check accepts
+// what is at path in that very step: nil for nothing. A change that would fail
+// anyway gives its own error. check must not use the folder.
+func (f *Folder) If(path string, check func(now *Entry) error) *Folder {
+	guarded := *f
+	guarded.condition = &condition{path, check}
+	return &guarded
+}
+
+func (f *Folder) checkCondition(t *folder.Tree) error {
+	if f.condition == nil {
+		return nil
+	}
+	now, err := f.lookup(t, f.condition.path)
+	if errors.Is(err, syscall.ENOENT) {
+		return f.condition.check(nil)
+	} else if err != nil {
+		return err
+	}
+	return f.condition.check(&now)
+}
+
+// A Choice is what becomes of a file or link that is about to be saved.
+type Choice int
+
+// The choices.
+const (
+	Replace        Choice = iota // it replaces what is there
+	ReplaceContent               // likewise, but the mode and extended attributes stay
+	KeepBoth                     // what is there survives, as a conflict copy
+	Drop                         // nothing is saved
+)
+
+// A Chooser is shown what is at a path, nil for nothing, and the kind, content
+// and attributes that are to be saved there. Its choice takes effect in the same
+// step. It must not use the folder.
+type Chooser func(now, next *Entry) Choice
+
+// adjust makes w follow the choice, and reports whether it is to be saved.
+func (choose Chooser) adjust(p *folder.Plan, path string, w *folder.Write) bool {
+	next := Entry{Meta: folder.Meta{Kind: folder.File, Content: w.Content, Extra: &folder.Extra{Target: w.Target, Xattrs: w.Xattrs}}}
+	if w.Target != "" {
+		next.Kind = folder.Symlink
+	}
+	if w.Mode != nil {
+		next.Mode = *w.Mode
+	}
+	var now *Entry
+	if e, err := p.Lookup(path); err == nil { // The write reports any other error.
+		now = &e
+	}
+	w.Base = now
+	switch choose(now, &next) {
+	case Drop:
+		return false
+	case KeepBoth:
+		w.Base = &Entry{}
+	case ReplaceContent:
+		w.Mode, w.Xattrs = nil, nil
+	case Replace:
+	}
+	return true
+}
