@@ -13,6 +13,9 @@ import (
 // FS is a directory tree. Names are relative to its root and use slashes.
 // Errors match fs.ErrNotExist and syscall.ENOSPC where those apply. All
 // methods are safe for concurrent use.
+//
+// As Windows demands, a file must be closed before it is removed or renamed, and
+// before another is renamed over it.
 type FS interface {
 	// Create opens a new, empty file in place of any of that name.
 	Create(name string) (File, error)

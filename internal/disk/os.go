@@ -2,10 +2,13 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"syscall"
 )
 
 // Dir is the real file system below one directory. Only the user can read
@@ -17,7 +20,7 @@ func (d Dir) path(name string) string { return filepath.Join(string(d), filepath
 func (d Dir) open(name string, flag int) (File, error) {
 	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, portable(err)
 	}
 	return osFile{f}, nil
 }
@@ -41,19 +44,19 @@ func (d Dir) List(dir string) ([]string, error) {
 // Mkdir implements FS.
 func (d Dir) Mkdir(dir string) error {
 	if err := os.Mkdir(d.path(dir), 0o700); !errors.Is(err, fs.ErrExist) {
-		return err
+		return portable(err)
 	}
 	return nil
 }
 
 // Rename implements FS.
-func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d Dir) Rename(from, to string) error { return portable(os.Rename(d.path(from), d.path(to))) }
 
 // Remove implements FS.
-func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
+func (d Dir) Remove(name string) error { return portable(os.Remove(d.path(name))) }
 
 // SyncDir implements FS.
-func (d Dir) SyncDir(dir string) error { return syncDir(d.path(dir)) }
+func (d Dir) SyncDir(dir string) error { return portable(syncDir(d.path(dir))) }
 
 // Sync implements FS. The files are synced side by side, so that several cost
 // little more than one.
@@ -68,7 +71,7 @@ func (Dir) Sync(files ...File) error {
 	}
 	errs[0] = files[0].(osFile).sync()
 	wg.Wait()
-	return errors.Join(errs...)
+	return portable(errors.Join(errs...))
 }
 
 type osFile struct{ *os.File }
@@ -79,4 +82,29 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) WriteAt(p []byte, off int64) (int, error) {
+	n, err := f.File.WriteAt(p, off)
+	return n, portable(err)
+}
+
+func (f osFile) Truncate(size int64) error { return portable(f.File.Truncate(size)) }
+
+// fill is Allocate for a file system that can only be made to set space aside
+// by writing to it.
+func (f osFile) fill(size int64) error {
+	have, err := f.Size()
+	for zeros := make([]byte, 256<<10); err == nil && have < size; have += int64(len(zeros)) {
+		_, err = f.WriteAt(zeros[:min(size-have, int64(len(zeros)))], have)
+	}
+	return err
+}
+
+// portable makes each of the system's ways to say "no room" match ENOSPC.
+func portable(err error) error {
+	if err != nil && slices.ContainsFunc(noRoom, func(full error) bool { return errors.Is(err, full) }) {
+		return fmt.Errorf("%w: %w", err, syscall.ENOSPC)
+	}
+	return err
 }

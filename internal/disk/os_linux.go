@@ -40,4 +40,10 @@ func (f osFile) DropCache() {
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // it fails only for what is no file
 }
 
-func (f osFile) Allocate(size int64) error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }
+func (f osFile) Allocate(size int64) error {
+	err := unix.Fallocate(int(f.Fd()), 0, 0, size)
+	if errors.Is(err, errors.ErrUnsupported) { // ext3, eCryptfs, and NFS before 4.2
+		return f.fill(size)
+	}
+	return portable(err)
+}

@@ -30,6 +30,8 @@ type series struct {
 	files map[uint32]*file
 	last  uint32
 	idle  []*file // open but unused, oldest first
+	// released tells of a removed file that has lost its last user.
+	released sync.Cond
 }
 
 type file struct {
@@ -45,6 +47,7 @@ type file struct {
 // open lists the series, and deletes what an interrupted WriteFile left.
 func (s *series) open(fsys disk.FS, dir, suffix string) error {
 	s.fs, s.dir, s.suffix, s.files = fsys, dir, suffix, map[uint32]*file{}
+	s.released.L = &s.mu
 	if err := fsys.Mkdir(dir); err != nil {
 		return err
 	}
@@ -136,7 +139,9 @@ func (s *series) release(f *file) {
 	defer s.mu.Unlock()
 	if f.users--; f.users == 0 {
 		s.idle = append(s.idle, f)
-		s.trim(maxIdle)
+		if s.trim(maxIdle); f.removed {
+			s.released.Broadcast()
+		}
 	}
 }
 
@@ -191,6 +196,15 @@ func (s *series) read(loc Loc, buf []byte) ([]byte, Record, error) {
 // readAll returns what a file holds now, reusing buf. A file that is gone
 // holds nothing.
 func (s *series) readAll(num uint32, buf []byte) ([]byte, error) {
+	// Counting as a user keeps remove from deleting the file while it is open.
+	f, err := s.acquire(num)
+	if errors.Is(err, ErrDamaged) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer s.release(f)
+	// A handle of its own sees what has the name now, as the next run would.
 	handle, err := s.fs.Open(s.name(num, s.suffix))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -232,16 +246,33 @@ func (s *series) adopt(f *file, flush, reread bool) error {
 // remove durably deletes files that no commit will sync any more.
 func (s *series) remove(nums ...uint32) error {
 	for _, num := range nums {
+		f := s.withdraw(num)
 		if err := disk.Discard(s.fs, s.name(num, s.suffix)); err != nil {
+			if f != nil {
+				s.mu.Lock()
+				f.removed, s.files[num] = false, f
+				s.mu.Unlock()
+			}
 			return err
 		}
-		s.mu.Lock()
-		if f := s.files[num]; f != nil {
-			f.removed = true
-			delete(s.files, num)
-			s.trim(maxIdle)
-		}
-		s.mu.Unlock()
 	}
 	return s.fs.SyncDir(s.dir)
+}
+
+// withdraw takes a file out of the series, and returns it once the reads under
+// way have ended and it is closed.
+func (s *series) withdraw(num uint32) *file {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.files[num]
+	if f == nil {
+		return nil
+	}
+	f.removed = true
+	delete(s.files, num)
+	for f.users > 0 {
+		s.released.Wait()
+	}
+	s.trim(maxIdle)
+	return f
 }

@@ -1,6 +1,7 @@
 // Package simdisk is a disk in memory that keeps only the promises of disk.FS.
 // When its power is cut, any sector or name that was not synced may be lost,
-// whatever became of those before and after it.
+// whatever became of those before and after it. As on Windows, an open file
+// cannot be removed, renamed or replaced.
 //
 // It is for one goroutine at a time.
 package simdisk

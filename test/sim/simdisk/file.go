@@ -2,6 +2,7 @@ package simdisk
 
 import (
 	"io"
+	"io/fs"
 	"slices"
 	"syscall"
 )
@@ -88,6 +89,7 @@ type file struct {
 	*inode
 	// failed is a write-back's error, which only this descriptor's sync reports.
 	failed error
+	closed bool
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -160,4 +162,14 @@ func (f *file) DropCache() {
 }
 
 func (f *file) Size() (int64, error) { return int64(f.data.size), f.mount.alive(f.name) }
-func (f *file) Close() error         { return nil }
+
+func (f *file) Close() error {
+	if f.closed {
+		return failure(f.name, fs.ErrClosed)
+	}
+	f.closed = true
+	if f.mount.handles[f.inode]--; f.mount.handles[f.inode] == 0 {
+		delete(f.mount.handles, f.inode)
+	}
+	return nil
+}

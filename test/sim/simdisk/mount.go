@@ -2,6 +2,7 @@ package simdisk
 
 import (
 	"cmp"
+	"errors"
 	"io/fs"
 	"path"
 	"slices"
@@ -11,11 +12,17 @@ import (
 )
 
 // A mount is one process's use of a disk.
-type mount struct{ *Disk }
+type mount struct {
+	*Disk
+	handles map[*inode]int // how often each file is open
+}
+
+// errInUse is Windows' refusal to remove, rename or replace an open file.
+var errInUse = errors.New("the file is open, and so in use")
 
 // Mount gives the disk to a new process, and kills the one before.
 func (d *Disk) Mount() disk.FS {
-	d.mount = &mount{d}
+	d.mount = &mount{d, map[*inode]int{}}
 	return d.mount
 }
 
@@ -57,36 +64,51 @@ func (m *mount) rename(r rename) error {
 	if r.inode == nil || !m.hasParent(name) {
 		return failure(name, fs.ErrNotExist)
 	}
+	if m.handles[r.inode]+m.handles[m.names[r.to]] > 0 {
+		return failure(name, errInUse)
+	}
 	r.apply(m.names)
 	m.renames = append(m.renames, r)
 	return nil
 }
 
+func (m *mount) open(name string, n *inode) *file {
+	m.handles[n]++
+	return &file{mount: m, name: name, inode: n}
+}
+
 func (m *mount) Create(name string) (disk.File, error) {
 	if n := m.names[name]; n != nil {
-		f := &file{mount: m, name: name, inode: n}
-		return f, f.Truncate(0)
+		f := m.open(name, n)
+		if err := f.Truncate(0); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+		return f, nil
 	}
 	n := &inode{}
 	if err := m.rename(rename{to: name, inode: n}); err != nil {
 		return nil, err
 	}
-	return &file{mount: m, name: name, inode: n}, nil
+	return m.open(name, n), nil
+}
+
+// find reports why a name cannot be used, if it cannot.
+func (m *mount) find(name string) error {
+	if err := m.alive(name); err != nil || m.names[name] != nil {
+		return err
+	}
+	return failure(name, fs.ErrNotExist)
 }
 
 func (m *mount) Open(name string) (disk.File, error) {
-	if err := m.alive(name); err != nil {
+	if err := m.find(name); err != nil {
 		return nil, err
 	}
-	n := m.names[name]
-	if n == nil {
-		return nil, failure(name, fs.ErrNotExist)
-	}
-	return &file{mount: m, name: name, inode: n}, nil
+	return m.open(name, m.names[name]), nil
 }
 
 func (m *mount) List(dir string) (names []string, err error) {
-	if _, err := m.Open(dir); err != nil {
+	if err := m.find(dir); err != nil {
 		return nil, err
 	}
 	for name := range m.names {
@@ -120,7 +142,7 @@ func (m *mount) Remove(name string) error {
 }
 
 func (m *mount) SyncDir(dir string) error {
-	if _, err := m.Open(dir); err != nil {
+	if err := m.find(dir); err != nil {
 		return err
 	}
 	earlier := slices.Clone(m.renames) // not what happens while the call runs

@@ -2,7 +2,13 @@
 
 package disk
 
-import "os"
+import (
+	"os"
+	"syscall"
+)
+
+// noRoom has the errors, besides ENOSPC, that mean a full disk.
+var noRoom = []error{syscall.EDQUOT}
 
 func syncDir(path string) error {
 	f, err := os.Open(path)

@@ -1,0 +1,9 @@
+package disk
+
+import "golang.org/x/sys/windows"
+
+// noRoom has the errors that mean a full disk. Windows never returns ENOSPC.
+var noRoom = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED}
+
+// Windows cannot sync a directory. NTFS logs changes to names in order.
+func syncDir(string) error { return nil }
