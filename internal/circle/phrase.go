@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -23,7 +24,7 @@ const (
 var alphabets = [2]string{"bdfghjklmnprstvz", "aiou"}
 
 // ErrMistyped means that the text is not a phrase of any circle.
-var ErrMistyped = errors.New("the owner phrase is mistyped: it has nine words of five letters; check each and try again")
+var ErrMistyped = errors.New("the owner phrase is mistyped")
 
 // NewPhrase generates an owner phrase.
 func NewPhrase(rand io.Reader) (string, error) {
@@ -48,28 +49,43 @@ func NewPhrase(rand io.Reader) (string, error) {
 // OwnerKey derives the owner key from a phrase. Case, spacing and punctuation
 // do not matter. The phrase is random enough to need no stretching.
 func OwnerKey(phrase string) (ed25519.PrivateKey, error) {
-	text := strings.Join(strings.FieldsFunc(strings.ToLower(phrase), func(r rune) bool { return !unicode.IsLetter(r) }), "")
-	if len(text) != phraseWords*wordLetters {
-		return nil, ErrMistyped
-	}
-	var data []byte
-	for ; text != ""; text = text[wordLetters:] {
-		n := 0
-		for i := range wordLetters {
-			digit := strings.IndexByte(alphabets[i%2], text[i])
-			if digit < 0 {
-				return nil, ErrMistyped
-			}
-			n = n*len(alphabets[i%2]) + digit
-		}
-		data = append(data, byte(n>>8), byte(n))
-	}
-	secret := data[:phraseSecret]
-	if !bytes.Equal(data[phraseSecret:], phraseChecksum(secret)) {
-		return nil, ErrMistyped
+	words := strings.FieldsFunc(strings.ToLower(phrase), func(r rune) bool { return !unicode.IsLetter(r) })
+	secret := decodePhrase([]byte(strings.Join(words, "")))
+	if secret == nil {
+		return nil, fmt.Errorf("%w: %s", ErrMistyped, findTypo(words))
 	}
 	seed := sha256.Sum256(append([]byte("lockbox owner key\x00"), secret...))
 	return ed25519.NewKeyFromSeed(seed[:]), nil
+}
+
+// decodePhrase returns the secret that the letters spell, or nil if they spell none.
+func decodePhrase(letters []byte) []byte {
+	if len(letters) != phraseWords*wordLetters {
+		return nil
+	}
+	var data []byte
+	for word := range slices.Chunk(letters, wordLetters) {
+		n, ok := decodeWord(word)
+		if !ok {
+			return nil
+		}
+		data = append(data, byte(n>>8), byte(n))
+	}
+	if secret := data[:phraseSecret]; bytes.Equal(data[phraseSecret:], phraseChecksum(secret)) {
+		return secret
+	}
+	return nil
+}
+
+func decodeWord(word []byte) (n int, ok bool) {
+	for i, letter := range word {
+		digit := strings.IndexByte(alphabets[i%2], letter)
+		if digit < 0 {
+			return 0, false
+		}
+		n = n*len(alphabets[i%2]) + digit
+	}
+	return n, len(word) == wordLetters
 }
 
 func phraseChecksum(secret []byte) []byte {
