@@ -33,8 +33,9 @@ func (e *env) showNextStep(m device.Membership) {
 
 type initCmd struct {
 	Name      string `required:"" help:"What to call this device."`
-	Enrol     string `placeholder:"FILE" help:"The enrolment that your organisation gave you."`
-	NewCircle bool   `help:"Found a circle even though this home is in one, and take its files along. For when the phrase is lost."`
+	Enrol     string `placeholder:"FILE" xor:"enrol" help:"The enrolment that your organisation gave you."`
+	NoEnrol   bool   `xor:"enrol" help:"Found the circle outside the organisation that this home was in."`
+	NewCircle bool   `help:"Found a circle even though this home is in one, and take its files and history along. For when the phrase is lost."`
 }
 
 func (c *initCmd) Run(e *env) error {
@@ -48,6 +49,7 @@ func (c *initCmd) Run(e *env) error {
 			return fmt.Errorf("read the enrolment: %w", err)
 		}
 	}
+	cfg.LeaveOrg = c.NoEnrol
 	found := device.Init
 	if c.NewCircle {
 		found = device.Refound

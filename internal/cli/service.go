@@ -80,8 +80,12 @@ func (f upFlags) args() (args []string) {
 	add("no-lan", f.NoLAN, f.NoLAN)
 	add("upload-limit", f.UploadLimit, f.UploadLimit != 0)
 	add("download-limit", f.DownloadLimit, f.DownloadLimit != 0)
-	add("history-days", f.HistoryDays, f.HistoryDays != 0)
-	add("history-size", f.HistorySize, f.HistorySize != 0)
+	if f.HistoryDays != nil {
+		add("history-days", *f.HistoryDays, true)
+	}
+	if f.HistorySize != nil {
+		add("history-size", *f.HistorySize, true)
+	}
 	return args
 }
 

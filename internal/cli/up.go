@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,13 +18,23 @@ import (
 
 // upFlags say how a device runs.
 type upFlags struct {
-	Listen        string   `placeholder:"ADDR" help:"Where to listen for other devices. By default, the port used last time."`
-	Mount         string   `placeholder:"DIR" help:"Show the folder in this directory."`
-	NoLAN         bool     `name:"no-lan" help:"Do not look for other devices on the local network."`
-	UploadLimit   byteSize `placeholder:"RATE" help:"Send at most this many bytes a second, such as 2MB."`
-	DownloadLimit byteSize `placeholder:"RATE" help:"Receive at most this many bytes a second."`
-	HistoryDays   uint16   `placeholder:"30" help:"How many days old versions stay restorable."`
-	HistorySize   byteSize `placeholder:"SIZE" help:"The space that old versions may take, such as 20GB."`
+	Listen        string    `placeholder:"ADDR" help:"Where to listen for other devices. By default, the port used last time."`
+	Mount         string    `placeholder:"DIR" help:"Show the folder in this directory."`
+	NoLAN         bool      `name:"no-lan" help:"Do not look for other devices on the local network."`
+	UploadLimit   byteSize  `placeholder:"RATE" help:"Send at most this many bytes a second, such as 2MB."`
+	DownloadLimit byteSize  `placeholder:"RATE" help:"Receive at most this many bytes a second."`
+	HistoryDays   *uint16   `placeholder:"30" help:"How many days old versions stay restorable. 0 keeps none."`
+	HistorySize   *byteSize `placeholder:"SIZE" help:"The space that old versions may take, such as 20GB."`
+}
+
+func (f upFlags) retention() (r folder.Retention) {
+	if f.HistoryDays != nil {
+		r.Age = cmp.Or(time.Duration(*f.HistoryDays)*24*time.Hour, folder.None)
+	}
+	if f.HistorySize != nil {
+		r.Bytes = cmp.Or(int64(*f.HistorySize), folder.None)
+	}
+	return r
 }
 
 // A byteSize is a number of bytes that is written with a unit.
@@ -49,7 +60,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 	}
 	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, e.logger()
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
-	cfg.Retention = folder.Retention{Age: time.Duration(c.HistoryDays) * 24 * time.Hour, Bytes: int64(c.HistorySize)}
+	cfg.Retention = c.retention()
 	d, err := device.Start(cfg)
 	if err != nil {
 		return err

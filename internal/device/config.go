@@ -29,6 +29,8 @@ type Config struct {
 	Listen string
 	// LAN turns on discovery by mDNS.
 	LAN bool
+	// LeaveOrg lets an enrolled home found a circle with no enrolment.
+	LeaveOrg bool
 	// UploadLimit and DownloadLimit are in bytes a second. 0 is no limit.
 	UploadLimit, DownloadLimit int64
 	Retention                  folder.Retention

@@ -14,10 +14,14 @@ import (
 	"lockbox/internal/mesh"
 	"lockbox/internal/org"
 	"lockbox/internal/replica"
+	"lockbox/internal/text"
 )
 
 // ErrKeyDestroyed reports that a device which left cannot return with its key.
 var ErrKeyDestroyed = errors.New("this device destroyed its key when it left: join without --keep-key")
+
+// ErrEnrolled reports that a new circle would fall out of the old one's organisation.
+var ErrEnrolled = errors.New("a new circle needs an enrolment to stay in it: add --enrol FILE, with the file that you had or a new one from your admin, or --no-enrol to leave the organisation")
 
 // Membership is the outcome of founding or joining a circle.
 type Membership struct {
@@ -63,6 +67,11 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	}
 	if mayBeMember(old, oldLog) && !evenIfMember {
 		return m, "", fmt.Errorf("%s is already in a circle: start it with `lockbox up`, or add --new-circle to take its files into a new one", h.Home)
+	}
+	// No home keeps the enrolment's key, with which a thief could found circles in
+	// the user's name.
+	if old != nil && enrolment == nil && !h.LeaveOrg && oldLog.Enrolment() != nil {
+		return m, "", fmt.Errorf("%s is enrolled in an organisation, as %s, and %w", h.Home, text.Safe(oldLog.Enrolment().Name), ErrEnrolled)
 	}
 	keys, keysErr := identity.Generate(h.Rand, name)
 	phrase, owner, ownerErr := newOwner(h.Rand)

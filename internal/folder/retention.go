@@ -19,6 +19,9 @@ type Retention struct {
 	Bytes int64
 }
 
+// None, as a field of a Retention, keeps nothing on that account.
+const None = -1
+
 // The default Retention.
 const (
 	DefaultAge   = 30 * day
@@ -64,27 +67,37 @@ func (t *Tree) Expired(now int64, r Retention, self circle.DeviceID) []*Version 
 	slices.SortFunc(t.past, ageOrder)
 	t.past = slices.Compact(t.past) // a version forgotten and then held again is there twice
 
-	var expired, optional []*Version
+	var expired, optional, foreign []*Version
 	daily := dailyKeeper{unique.Make(self), map[fileName]int64{}}
 	for _, v := range t.past {
 		switch age := time.Duration(now - v.went); {
 		case age > cmp.Or(r.Age, DefaultAge):
 			expired = append(expired, v)
 		case t.protected(v), daily.keeps(v):
+		case v.Author != daily.self && (!v.is(scratch) || len(v.behind()) > 0):
+			foreign = append(foreign, v)
 		case v.is(scratch) && age > scratchTime:
 			expired = append(expired, v)
 		default:
 			optional = append(optional, v)
 		}
 	}
+	room := cmp.Or(r.Bytes, DefaultBytes)
+	foreign, used := t.guardHistory(foreign, room/2)
+	optional = append(optional, foreign...)
+	slices.SortFunc(optional, ageOrder)
 	optional, expired = thin(optional, expired, now)
-	return bound(optional, expired, cmp.Or(r.Bytes, DefaultBytes))
+	return bound(optional, expired, room-used, daily.self)
 }
 
 // protected reports whether v is the last that is held of a file before another
 // device replaced it. No amount of writing by that device can push it out.
+// History that was carried over from an earlier circle stays too.
 func (t *Tree) protected(v *Version) bool {
 	l := t.lines[v.Place.Line]
+	if slices.Contains(v.Replaces, carried) {
+		return true
+	}
 	if l.rare == nil {
 		return false
 	}
@@ -164,16 +177,24 @@ func spacing(age time.Duration) time.Duration {
 	return day
 }
 
-// bound keeps what fits in room: settled versions before fleeting ones, and the
-// newest first. Versions are counted at full size, though they may share chunks.
-func bound(history, expired []*Version, room int64) []*Version {
+// bound keeps what fits in room: this device's versions before those of others,
+// settled ones before fleeting ones, and the newest first. Versions are counted at
+// full size, though they may share chunks.
+func bound(history, expired []*Version, room int64, self author) []*Version {
 	kept := map[content.ChunkID]bool{}
 	for _, v := range expired {
 		kept[v.Content.ID] = false
 	}
-	for _, class := range []state{settled, 0, shared | settled, shared} {
+	type claim struct {
+		own   bool
+		class state
+	}
+	for _, turn := range []claim{
+		{true, settled}, {true, 0}, {false, settled}, {false, 0},
+		{true, shared | settled}, {true, shared}, {false, shared | settled}, {false, shared},
+	} {
 		for _, v := range slices.Backward(history) {
-			if v.state&(shared|settled) != class {
+			if (claim{v.Author == self, v.state & (shared | settled)}) != turn {
 				continue
 			}
 			// A shared version is free unless history has let its content go.

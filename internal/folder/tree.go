@@ -21,6 +21,7 @@ type Tree struct {
 	now       int64
 	past      []*Version // retired versions, and some forgotten since
 	pastCount int
+	unguarded map[author]bool // see Unguarded
 	outdone   []outdoing
 	work      []*Version // scratch space for takeEffect
 }

@@ -27,11 +27,13 @@ type Undone struct {
 
 // Undo takes back what a device has done since a time: what it
 // replaced returns, and what it made is deleted. Anything that another device
-// has changed afterwards is left alone. Undo covers the whole folder, and reads
-// every head. The report is sorted by path.
+// has changed afterwards is left alone, unless that only brought back an earlier
+// one of the changes. Undo covers the whole folder, and reads every head. The
+// report is sorted by path.
 func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
 	u := undo{t: p.t, author: unique.Make(device), since: since}
 	u.findHorizon()
+	u.findEchoes()
 	var heads []*Version
 	for v := range p.t.Heads() {
 		if u.covers(v) {
@@ -50,7 +52,8 @@ func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
 		}
 		old := []*Version{head}
 		for _, v := range origins {
-			if !back[v] {
+			// The undo that made an echo has dealt with the other files in its past.
+			if !back[v] && (!u.echoes[head] || !u.retaken(v)) {
 				back[v] = true
 				p.draft(u.restored(v), append(old, v))
 				report, old = append(report, Undone{p.t.Path(v), Restored}), nil
@@ -93,6 +96,7 @@ type undo struct {
 	since  int64
 	// horizon is the author's newest version of those that came before since.
 	horizon *Version
+	echoes  map[*Version]bool
 }
 
 func (u *undo) findHorizon() {
@@ -108,7 +112,7 @@ func (u *undo) findHorizon() {
 // been away, honest work arrives late too.
 func (u *undo) covers(v *Version) bool {
 	if v.Author != u.author {
-		return false
+		return u.echoes[v]
 	}
 	if h := u.horizon; h != nil && v.came >= u.since && v.Time <= h.Time {
 		// A large file can be overtaken on its way, but the numbers that would
@@ -171,6 +175,8 @@ func (u *undo) rewind(l *line, p Place) (origins []*Version, links []Place, know
 			known, floor = floor < first, first-1
 			break
 		}
+		// What is missing just after an origin may have been a later one.
+		gap := here[0].Place.N < floor
 		floor = here[0].Place.N
 		for _, v := range here {
 			if u.covers(v) {
@@ -180,7 +186,7 @@ func (u *undo) rewind(l *line, p Place) (origins []*Version, links []Place, know
 			}
 		}
 		if origins != nil {
-			known = true
+			known = !gap || u.stubCovered(l, floor+1)
 			break
 		}
 		floor--
@@ -193,4 +199,9 @@ func (u *undo) rewind(l *line, p Place) (origins []*Version, links []Place, know
 		}
 	}
 	return origins, links, known
+}
+
+// stubCovered reports whether the header at a place shows that it is being undone.
+func (u *undo) stubCovered(l *line, n uint32) bool {
+	return l.rare != nil && slices.ContainsFunc(l.rare.stubs, func(v *Version) bool { return v.Place.N == n && u.covers(v) })
 }

@@ -17,7 +17,8 @@ import (
 // leaves its old one as an attic. A thief may have written anything there, so
 // none of it is offered as it is. Once the device has caught up, the files that
 // only the attic has are saved anew, replacing nothing, and the attic is deleted.
-// Chunks are shared, so no content is copied.
+// Chunks are shared, so no content is copied. The founder of a new circle has no one
+// else's files to protect, and takes its history along too: see carry.
 
 func (r *Replica) findAttic() ([]string, error) {
 	dirs, err := store.IndexDirs(r.cfg.Disk)
@@ -40,12 +41,10 @@ func (r *Replica) bringBack() error {
 		if err != nil {
 			return err
 		}
-		for _, v := range old {
-			if _, err := r.Change(lane.Bulk, v.plan(r)); store.IsFull(err) {
-				return err
-			} else if err != nil {
-				return nil // removed again, or stopped: the attic stays
-			}
+		if err := r.copyAttic(old); store.IsFull(err) {
+			return err
+		} else if err != nil {
+			return nil // removed again, or stopped: the attic stays
 		}
 		if err := r.store.Commit(lane.Bulk); err != nil {
 			return err
@@ -60,6 +59,28 @@ func (r *Replica) bringBack() error {
 	r.upkeep.garbage++
 	r.sayHello()
 	r.signal(Membership)
+	return nil
+}
+
+// An attic is what an earlier tenure's index holds.
+type attic struct {
+	circle circle.ID
+	tree   *folder.Tree
+	// files has the current files, links and directories, parents first.
+	files []atticFile
+}
+
+func (r *Replica) copyAttic(old attic) error {
+	if old.tree != nil && old.circle != r.cfg.Circle && r.Log().Records()[0].Subject == r.self {
+		if steps, ok := old.tree.PlanCarry(); ok {
+			return r.carry(steps)
+		}
+	}
+	for _, v := range old.files {
+		if _, err := r.Change(lane.Bulk, v.plan(r)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -93,12 +114,10 @@ func (a atticFile) plan(r *Replica) func(*folder.Tree) ([]folder.Draft, error) {
 	}
 }
 
-// readAttic returns an attic's current files, links and directories, parents
-// first.
-func (r *Replica) readAttic(dir string) ([]atticFile, error) {
+func (r *Replica) readAttic(dir string) (attic, error) {
 	// What is left of it may lack the versions that replaced the rest.
 	if partly, err := store.PartlyRemoved(r.cfg.Disk, dir); partly || err != nil {
-		return nil, err
+		return attic{}, err
 	}
 	tree := folder.NewTree(func(id circle.DeviceID) string { return id.String()[:8] })
 	tree.ShowOrphans(true)
@@ -147,5 +166,8 @@ func (r *Replica) readAttic(dir string) ([]atticFile, error) {
 		}
 	}
 	slices.SortStableFunc(files, func(a, b atticFile) int { return len(a.path) - len(b.path) })
-	return files, err
+	if table == nil {
+		return attic{}, err
+	}
+	return attic{table.Circle, tree, files}, err
 }

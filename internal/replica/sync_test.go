@@ -234,13 +234,14 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 		w.settle()
 	}
 	w.run(time.Second)
-	for _, node := range n {
+	const guarded = 1000 // the most that a device keeps of another's burst of saves
+	for i, node := range n {
 		node.wantFile("file", data)
 		var size int64
 		for _, name := range node.storeFiles("*/*") {
 			size += must.Get(os.Stat(name)).Size()
 		}
-		if len(node.catalog.entries) > 600 || size > 30<<20 {
+		if len(node.catalog.entries) > 600+i*guarded || size > 30<<20 {
 			t.Errorf("%d versions and %d bytes are kept", len(node.catalog.entries), size)
 		}
 	}

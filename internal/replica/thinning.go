@@ -1,5 +1,7 @@
 package replica
 
+import "lockbox/internal/folder"
+
 // A tally counts versions and the bytes of their content.
 type tally struct {
 	versions int
@@ -26,7 +28,7 @@ func (r *Replica) addPast(more tally) {
 // thinningDue keeps the cost of thinning in step with the saves.
 func (r *Replica) thinningDue() bool {
 	u, past := &r.upkeep, r.upkeep.newPast
-	return past.versions > max(256, r.catalog.tree.Past()/4) || past.size > max(minWritten, u.kept/4) || u.full && past.versions > 0
+	return past.versions > max(256, r.catalog.tree.Past()/4) || past.size > max(minWritten, u.kept/4) || (u.full || r.cfg.Retention.Age == folder.None) && past.versions > 0
 }
 
 // thinHistory forgets the replaced versions that have had their time.

@@ -98,7 +98,12 @@ func TestAutosaveLeavesLittleBehind(t *testing.T) {
 					}
 					n.wantFile("f", fmt.Append(nil, saves-1))
 					n.wantNames(1)
-					if got := n.inMemory(); got > saves/5 {
+					// Any of the laptop's saves may be its owner's last, so the others guard them.
+					guarded := 0
+					if n != a {
+						guarded = saves * map[bool]int{true: 2, false: 1}[name == "move it aside"]
+					}
+					if got := n.inMemory(); got > saves/5+guarded {
 						t.Errorf("%d versions are kept after %d saves", got, saves)
 					}
 				}
