@@ -29,6 +29,16 @@ type Status struct {
 	PushesRefused   int64     `json:"pushes_refused"`
 	LastHeard       time.Time `json:"last_heard,omitzero"`
 	Addresses       []string  `json:"addresses"`
+
+	// HeldOpen counts the files in Unsynced whose changes the mount has yet to save.
+	HeldOpen int `json:"held_open"`
+	// Safe is the answer, and Verdict gives it in words.
+	Safe    bool   `json:"safe"`
+	Verdict string `json:"verdict"`
+	// Problems need someone to act, and Notes are only worth knowing. The verdict
+	// may repeat one. All are sentences, safe to print.
+	Problems []string `json:"problems"`
+	Notes    []string `json:"notes"`
 }
 
 // Device is one of the devices that the membership log knows.
@@ -41,6 +51,8 @@ type Device struct {
 	Relayed bool   `json:"relayed"`
 	Sponsor string `json:"sponsor,omitempty"`
 	Reason  string `json:"reason,omitempty"`
+	// LastHeard is when another member was last in touch with this device.
+	LastHeard time.Time `json:"last_heard,omitzero"`
 	// Label is Name, with the id and the date of joining if another device has a name like it.
 	Label  string    `json:"label,omitempty"`
 	Joined time.Time `json:"joined,omitzero"`

@@ -6,7 +6,7 @@ import "errors"
 type Error struct {
 	Message string `json:"error"`
 	Code    string `json:"code"`
-	// Saved is the change that is safe here, if Code is CodeWaiting.
+	// Saved is the change that is safe here, if Code is CodeWaiting or CodeIncomplete.
 	Saved *Change `json:"saved,omitempty"`
 }
 
@@ -16,7 +16,9 @@ func (e *Error) Error() string { return e.Message }
 const (
 	// CodeWaiting says that a change is safe on this device, but has not reached
 	// the level that was asked for.
-	CodeWaiting    = "waiting"
+	CodeWaiting = "waiting"
+	// CodeIncomplete says that an undo did what it could, and that this is not all.
+	CodeIncomplete = "incomplete"
 	CodeBadRequest = "bad-request"
 	CodeNotFound   = "not-found"
 )

@@ -13,7 +13,7 @@ import (
 )
 
 func (s *server) status(*http.Request) (Status, error) {
-	now := s.device.Status()
+	now := s.device.Safety()
 	digest := now.Log.RecipientDigest()
 	status := Status{
 		Device: now.Device.String(), Name: now.Name, Circle: now.Log.ID().String(), State: now.State,
@@ -34,8 +34,15 @@ func (s *server) status(*http.Request) (Status, error) {
 		}
 	}
 	if s.mount != nil {
-		status.Unsynced += s.mount.Unsaved()
+		status.HeldOpen = s.mount.Unsaved()
+		status.Unsynced += status.HeldOpen
 	}
+	for _, other := range now.Others {
+		if other.Heard.After(status.LastHeard) {
+			status.LastHeard = other.Heard
+		}
+	}
+	status.judge(now, s.device.Replica().Now())
 	return status, nil
 }
 
@@ -57,6 +64,7 @@ func (s *server) devices(*http.Request) ([]Device, error) {
 		d := describeDevice(info.Device)
 		d.Online, d.Self, d.Relayed = info.Online, info.Self, relayed[info.ID]
 		d.Label, d.Joined = log.Label(info.ID), log.Joined(info.ID)
+		d.LastHeard = info.Heard
 		devices = append(devices, d)
 	}
 	return devices, nil
@@ -123,8 +131,10 @@ func (s *server) planEviction(r *http.Request) (EvictionPlan, error) {
 		return EvictionPlan{}, err
 	}
 	plan, err := s.device.PlanEviction(r.Context(), target.ID)
+	described := describeDevice(plan.Target)
+	described.Self = target.ID == s.device.ID()
 	return EvictionPlan{
-		Target: describeDevice(plan.Target), Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
+		Target: described, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
 	}, err
 }
 

@@ -53,6 +53,9 @@ func explain(err error) (status int, failure *Error) {
 		if failure.Code == CodeWaiting {
 			return http.StatusGatewayTimeout, failure
 		}
+		if failure.Code == CodeIncomplete {
+			return http.StatusConflict, failure
+		}
 		return http.StatusBadRequest, failure
 	}
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok && pathErr.Path == "" {

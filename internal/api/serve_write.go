@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,9 @@ func (s *server) write(change func(*http.Request) (files.Result, error)) handler
 			_, err := s.files.Wait(ctx, result, level, idle)
 			return err
 		})
+		if err == nil || HasCode(err, CodeWaiting) {
+			err = cmp.Or(leftOver(done), err)
+		}
 		if err == nil {
 			writeJSON(w, http.StatusOK, done)
 		}
@@ -114,21 +118,4 @@ func (s *server) move(r *http.Request) (files.Result, error) {
 
 func (s *server) restore(r *http.Request) (files.Result, error) {
 	return s.files.Restore(r.Context(), r.PathValue("path"), r.URL.Query().Get("version"))
-}
-
-func (s *server) undo(r *http.Request) (result files.Result, err error) {
-	query := r.URL.Query()
-	since, err := time.Parse(time.RFC3339, query.Get("since"))
-	if err != nil {
-		return result, badRequest("since must be an RFC 3339 time")
-	}
-	author, err := s.find(query.Get("device"))
-	if err != nil {
-		return result, err
-	}
-	if flag(r, "dry_run") {
-		result.Undone, err = s.files.PlanUndo(r.Context(), author.ID, since)
-		return result, err
-	}
-	return s.files.Undo(r.Context(), author.ID, since)
 }

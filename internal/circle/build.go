@@ -14,6 +14,7 @@ var (
 	ErrWrongPhrase = errors.New("that is not this circle's current owner phrase")
 	ErrNotMember   = errors.New("this device is not a member of the circle")
 	ErrFull        = fmt.Errorf("the circle has its limit of %d devices: remove one first", MaxMembers)
+	ErrLogFull     = fmt.Errorf("the circle's log has its limit of %d joins and evictions signed by today's members: remove the member that signed most (`lockbox log` shows it), or start afresh with `lockbox init --new-circle`", MaxSponsored)
 )
 
 // New founds a circle. The enrolment is nil outside an organisation.
@@ -45,10 +46,22 @@ func (l *Log) Add(d *Draft, keys ...ed25519.PrivateKey) (*Log, error) {
 
 // Join drafts a record for the newcomer, the sponsor and the owner key to sign.
 func (l *Log) Join(id DeviceID, name string, kem []byte, sponsor DeviceID, owner org.Key) (*Draft, error) {
-	if len(l.members) >= MaxMembers && !l.Live(id) {
-		return nil, ErrFull
+	if err := l.RoomFor(id); err != nil {
+		return nil, err
 	}
 	return l.draft(Body{Kind: Join, Subject: id, Name: name, KEM: kem, Member: sponsor, Owner: owner})
+}
+
+// RoomFor says why a device may not join, if it may not. A sponsor that went past
+// these limits would sign records that other members decline as a flood.
+func (l *Log) RoomFor(id DeviceID) error {
+	switch {
+	case len(l.members) >= MaxMembers && !l.Live(id):
+		return ErrFull
+	case l.Len() >= MaxSponsored && l.graph().whole().standingRecords() >= MaxSponsored:
+		return ErrLogFull
+	}
+	return nil
 }
 
 // Leave drafts a record for the device itself to sign.

@@ -67,43 +67,52 @@ func (f *fold) signedByMember(i int) bool {
 	return n.hasMember() && f.standing(device(n.Member)) != nil
 }
 
+// standingRecords counts the records that live members have signed.
+func (f *fold) standingRecords() (n int) {
+	for i := range f.nodes {
+		if f.in.has(i) && f.signedByMember(i) {
+			n++
+		}
+	}
+	return n
+}
+
 func (f *fold) flooded() bool {
 	if len(f.nodes) <= MaxHeard {
 		return false
 	}
-	standing, members := 0, 0
-	for i := range f.nodes {
-		if f.in.has(i) && f.signedByMember(i) {
-			standing++
-		}
-	}
+	members := 0
 	for h := range f.grants {
 		if !h.owner && f.standing(h) != nil {
 			members++
 		}
 	}
-	return standing > MaxStanding || members > MaxHeard
+	return f.standingRecords() > MaxStanding || members > MaxHeard
 }
 
 // essential returns what even a flooded log takes, with its past: whatever
-// removes a device or replaces a phrase that still counts in ours, and
-// whatever no member signed, so that logs meet again after the eviction.
+// removes a device or replaces a phrase that still counts in ours, each member's
+// first eviction of a device that ours knows, since two may have evicted it
+// apart, and whatever no member signed, so that logs meet again after the eviction.
 func (f *fold) essential(ours *Log) set {
 	var keep []int
 	spent := map[holder]bool{} // one revocation of a key is enough
+	evicted := map[[2]DeviceID]bool{}
 	for i, n := range f.nodes {
 		if !f.in.has(i) {
 			continue
 		}
-		target, counts := device(n.Subject), false
+		target, counts, first := device(n.Subject), false, false
 		if n.Kind == Phrase {
 			target, counts = ownerKey(n.Owner), ours.IsOwner(n.Owner) || n.Cert != nil
-		} else if d, known := ours.Device(n.Subject); n.Kind == Evict {
-			counts = known && d.State != Evicted
+		} else if d, known := ours.Device(n.Subject); n.Kind == Evict && known {
+			pair := [2]DeviceID{n.Member, n.Subject}
+			counts, first = d.State != Evicted, !evicted[pair]
+			evicted[pair] = true
 		}
 		if i < ours.Len() || !f.signedByMember(i) {
 			keep = append(keep, i)
-		} else if counts && !spent[target] {
+		} else if first || counts && !spent[target] {
 			keep, spent[target] = append(keep, i), true
 		}
 	}
@@ -141,6 +150,21 @@ func (l *Log) Since(heads []RecordID) [][]byte {
 	}
 	g := l.graph()
 	return g.records(g.whole().in, g.covered(heads))
+}
+
+// Revocations returns the evictions and changes of phrase that a holder of the
+// heads may lack.
+func (l *Log) Revocations(heads []RecordID) (records []*Record) {
+	if slices.Equal(heads, l.heads) {
+		return nil
+	}
+	have := l.graph().covered(heads)
+	for i, n := range l.nodes {
+		if (n.Kind == Evict || n.Kind == Phrase) && !have.has(i) {
+			records = append(records, n.Record)
+		}
+	}
+	return records
 }
 
 // Tell is Since for a peer that may not be a member. A removed or held device

@@ -16,4 +16,7 @@ const (
 	// MaxStanding does the same for the records that live members have signed.
 	// Evicting the signer of a flood takes its records out of the count.
 	MaxStanding = 1024
+	// MaxSponsored is the count of such records at which Log.Join stops. The rest
+	// is room for evictions, and for joins that were made apart.
+	MaxSponsored = MaxStanding - 4*MaxMembers
 )

@@ -94,6 +94,14 @@ func (l *Log) ID() ID { return l.id }
 // Len returns the number of records.
 func (l *Log) Len() int { return len(l.nodes) }
 
+// Size returns the bytes in all the records.
+func (l *Log) Size() (size int64) {
+	for _, n := range l.nodes {
+		size += int64(len(n.raw))
+	}
+	return size
+}
+
 // Epoch returns the digest of the heads.
 func (l *Log) Epoch() Epoch { return l.epoch }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"lockbox/internal/api"
 	"lockbox/internal/text"
@@ -27,6 +28,8 @@ func (devicesCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 				note = "online, through a hub"
 			case d.Online:
 				note = "online"
+			case !d.LastHeard.IsZero():
+				note = "offline, last heard from " + text.Ago(d.LastHeard, time.Now())
 			case d.State == "member":
 				note = "offline"
 			}

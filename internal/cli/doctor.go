@@ -42,6 +42,9 @@ func (doctorCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err := e.result(report, func() { printExamination(e, report) }); err != nil || report.Healthy {
 		return err
 	}
+	if len(report.Problems) > 0 {
+		return errors.New("something is wrong, as listed above")
+	}
 	return errors.New("not everything can be reached")
 }
 
@@ -60,10 +63,11 @@ func whatDeviceKnows(ctx context.Context, client *api.Client, book mesh.Book) (*
 		return nil, err
 	}
 	report.Running, report.State, report.Addresses, report.HubConnected = true, status.State, status.Addresses, status.HubConnected
+	report.Problems = status.Problems
 	devices, err := client.Devices(ctx)
 	for _, d := range devices {
 		if key, _ := hex.DecodeString(d.ID); d.State == "member" && !d.Self && len(key) == len(circle.DeviceID{}) {
-			report.Peers = append(report.Peers, doctor.Peer{Key: circle.DeviceID(key), ID: d.ID, Name: d.Name, Online: d.Online, Relayed: d.Relayed})
+			report.Peers = append(report.Peers, doctor.Peer{Key: circle.DeviceID(key), ID: d.ID, Name: d.Label, Online: d.Online, Relayed: d.Relayed})
 		}
 	}
 	return report, err

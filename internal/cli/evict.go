@@ -65,14 +65,15 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 		return err
 	}
 	var waitErr error
-	if c.Wait {
+	wait := c.Wait && !target.Self // a device that is out of its circle hears no more
+	if wait {
 		stop := e.showProgress(ctx, timeGauge("waiting for online members to rewrap"))
 		waitErr = client.WaitRewrapped(ctx)
 		stop()
 	}
 	err = e.result(change, func() {
 		e.printf("Evicted %s. %s", target.Name, whoKnows(change))
-		if c.Wait && waitErr == nil {
+		if wait && waitErr == nil {
 			e.printf("Every online member has rewrapped its files.")
 		}
 	})

@@ -82,21 +82,28 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 	stop := e.showProgress(ctx, syncGauge(client))
 	change, err := client.Undo(ctx, c.Device, since, c.DryRun, c.wait())
 	stop()
+	if api.HasCode(err, api.CodeIncomplete) {
+		return errors.Join(e.result(change, func() { listUndone(e, change) }), err)
+	}
 	return e.changed(change, err, func() {
-		rows := make([][]string, len(change.Undone))
-		for i, step := range change.Undone {
-			rows[i] = []string{step.Action, step.Path}
-		}
-		e.table(nil, rows)
-		switch count := text.Count(len(rows), "change"); {
-		case len(rows) == 0:
+		listUndone(e, change)
+		switch count := text.Count(len(change.Undone), "change"); {
+		case len(change.Undone) == 0:
 			e.printf("Nothing that %s changed since %s is left to undo.", c.Device, localTime(since))
 		case c.DryRun:
-			e.printf("That would undo %s. Run it again without --dry-run to do so.", count)
+			e.printf("That would undo %s since %s. Run it again without --dry-run to do so.", count, localTime(since))
 		default:
-			e.printf("Undid %s: %s.", count, levelInWords[change.Level])
+			e.printf("Undid %s since %s: %s.", count, localTime(since), levelInWords[change.Level])
 		}
 	})
+}
+
+func listUndone(e *env, change api.Change) {
+	rows := make([][]string, len(change.Undone))
+	for i, step := range change.Undone {
+		rows[i] = []string{step.Action, step.Path}
+	}
+	e.table(nil, rows)
 }
 
 // parseTime reads a moment in now's time zone, or a span of time before now.
@@ -109,7 +116,7 @@ func parseTime(s string, now time.Time) (time.Time, error) {
 			return now.AddDate(0, 0, -int(days)), nil
 		}
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05 -07:00", "2006-01-02T15:04 -07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
 		if t, err := time.ParseInLocation(layout, strings.Replace(s, " ", "T", 1), now.Location()); err == nil {
 			return t, nil
 		}

@@ -62,4 +62,4 @@ func sizeOf(entry api.Entry) string {
 	return text.Bytes(entry.Size)
 }
 
-func localTime(t time.Time) string { return t.Local().Format(time.DateTime) }
+func localTime(t time.Time) string { return text.Time(t.Local()) }

@@ -18,13 +18,14 @@ import (
 // A Device is a running home. It is safe for concurrent use. One that has been
 // removed from its circle keeps running, so that it can say so.
 type Device struct {
-	home    *home
-	id      circle.DeviceID
-	name    string
-	keys    atomic.Pointer[identity.Keys] // only watch replaces them
-	replica *replica.Replica
-	runner  *replica.Runner
-	files   *files.Folder
+	home     *home
+	id       circle.DeviceID
+	name     string
+	keys     atomic.Pointer[identity.Keys] // only watch replaces them
+	replica  *replica.Replica
+	runner   *replica.Runner
+	files    *files.Folder
+	contacts contacts
 	// net is nil for a device that is offline or has no signing key.
 	net atomic.Pointer[network]
 
@@ -86,6 +87,7 @@ func (d *Device) open(m mode) error {
 	}
 	d.id, d.name = keys.ID, keys.Name
 	d.keys.Store(keys)
+	d.contacts.load(h.Disk, h.Now())
 	sign := keys.Sign
 	if sign == nil {
 		// The replica reads its id from the key's public half, and signs
@@ -172,8 +174,9 @@ func (d *Device) Log() *circle.Log { return d.replica.Log() }
 func (d *Device) await(ctx context.Context, done func() bool) error {
 	for {
 		changed := d.replica.Changed(replica.Membership)
-		if done() {
-			return nil
+		// A replica that has stopped has no peers and no work left, which looks like success.
+		if finished, err := done(), d.replica.Err(); finished || err != nil {
+			return err
 		}
 		select {
 		case <-changed:

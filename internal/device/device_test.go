@@ -132,7 +132,8 @@ func TestEvictedDeviceReturnsWithItsFiles(t *testing.T) {
 			if (b.ID() == oldID) != keepKey {
 				t.Errorf("id %v, was %v", b.ID(), oldID)
 			}
-			if found, err := a.Find("b"); err != nil || found.ID != b.ID() {
+			// With a new key, two devices have the name.
+			if found, err := a.Find("b"); (err == nil) != keepKey || keepKey && found.ID != b.ID() {
 				t.Errorf("Find = %v, %v", found.ID, err)
 			}
 			a.down()

@@ -62,7 +62,7 @@ func (d *Device) PlanEviction(ctx context.Context, target circle.DeviceID) (Evic
 	if s.State == replica.CatchingUp && target != d.id {
 		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
 	}
-	p.warn(d.id, remaining, d.home.Now())
+	p.warn(s.Log, d.id, remaining, d.home.Now())
 	return p, nil
 }
 
@@ -99,8 +99,8 @@ func (p *EvictionPlan) add(format string, args ...any) {
 	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 }
 
-func (p *EvictionPlan) warn(self circle.DeviceID, remaining int, now time.Time) {
-	name := text.Safe(p.Target.Name)
+func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int, now time.Time) {
+	name := text.Safe(log.Label(p.Target.ID))
 	if p.Target.ID == self {
 		p.add("%s is this device. It will stop serving the folder.", name)
 	}
@@ -146,11 +146,16 @@ func (d *Device) Evict(ctx context.Context, target circle.DeviceID, phrase strin
 }
 
 // WaitRewrapped returns once this device and every member online hold nothing
-// from an earlier epoch.
+// from an earlier epoch. It fails if this device stops or is removed, since it can
+// then tell nothing.
 func (d *Device) WaitRewrapped(ctx context.Context) error {
-	return d.await(ctx, func() bool {
+	err := d.await(ctx, func() bool {
 		s := d.Status()
 		behind := func(p replica.PeerStatus) bool { return s.Log.Live(p.ID) && (p.Epoch != s.Epoch || !p.Rewrapped) }
 		return !s.Log.Live(d.id) || rewrapped(s.Status, s.Epoch) && !slices.ContainsFunc(s.Peers, behind)
 	})
+	if err == nil && !d.Log().Live(d.id) {
+		return replica.ErrRemoved
+	}
+	return err
 }

@@ -67,12 +67,9 @@ func (d *Device) Invite(phrase string) (string, error) {
 	}
 	var code invite.Code
 	n := d.net.Load()
-	switch {
-	case n == nil:
+	if n == nil {
 		err = errOffline
-	case len(log.Members()) >= circle.MaxMembers:
-		err = circle.ErrFull
-	default:
+	} else if err = log.RoomFor(circle.DeviceID{}); err == nil {
 		code, err = n.desk.Open(owner) // which takes over the key
 	}
 	if err != nil {
@@ -192,5 +189,6 @@ func (d *Device) spread(ctx context.Context) Change {
 		return !waiting
 	})
 	c.Hub = <-onHub
+	d.observe(d.replicaStatus())
 	return c
 }

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/replica"
+	"lockbox/internal/text"
 )
 
 // Status is the replica's status, and what the shell adds to it.
@@ -27,14 +29,20 @@ type Status struct {
 // synced, so it is not for polling while writes are under way.
 func (d *Device) Status() Status {
 	s := Status{Device: d.id, Name: d.name}
-	for s.Log == nil || s.Log != d.Log() {
-		s.Log, s.Status = d.Log(), d.replica.Status()
-	}
+	s.Log, s.Status = d.replicaStatus()
 	if n := d.net.Load(); n != nil {
 		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()
 		s.PeersOnline = len(d.Online())
 	}
 	return s
+}
+
+// replicaStatus returns the replica's status, and the log whose epoch it has.
+func (d *Device) replicaStatus() (log *circle.Log, s replica.Status) {
+	for log == nil || log != d.Log() {
+		log, s = d.Log(), d.replica.Status()
+	}
+	return log, s
 }
 
 // Online returns the other members that this device has a session with. Its
@@ -54,14 +62,17 @@ func (d *Device) Online() (ids []circle.DeviceID) {
 type Info struct {
 	circle.Device
 	Online, Self bool
+	// Heard is when another member was last in touch, and zero if that is not known.
+	Heard time.Time
 }
 
 // Devices returns every device in the log, members first and then by name.
 func (d *Device) Devices() []Info {
 	log, online := d.Log(), d.Online()
+	known := d.observe(d.replicaStatus())
 	var all []Info
 	for _, dev := range log.Devices() {
-		all = append(all, Info{dev, dev.ID == d.id || slices.Contains(online, dev.ID), dev.ID == d.id})
+		all = append(all, Info{dev, dev.ID == d.id || slices.Contains(online, dev.ID), dev.ID == d.id, known[dev.ID.String()].Heard})
 	}
 	slices.SortStableFunc(all, func(a, b Info) int { return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Name, b.Name)) })
 	return all
@@ -70,8 +81,9 @@ func (d *Device) Devices() []Info {
 // minIDPrefix keeps a mistyped name from being taken for the start of an id.
 const minIDPrefix = 6
 
-// Find returns the device that has this name, or whose id starts this way. A
-// name that a member shares with removed devices means the member.
+// Find returns the device that has this name, or whose id starts this way. It
+// refuses a name that two devices have, even if only one is still a member: a
+// command meant for a lost laptop must not strike its replacement.
 func (d *Device) Find(nameOrID string) (circle.Device, error) {
 	var found []circle.Device
 	for _, dev := range d.Log().Devices() {
@@ -83,16 +95,19 @@ func (d *Device) Find(nameOrID string) (circle.Device, error) {
 			found = append(found, dev)
 		}
 	}
-	if removed := func(dev circle.Device) bool { return dev.State != circle.Member }; len(found) > 1 {
-		if members := slices.DeleteFunc(slices.Clone(found), removed); len(members) > 0 {
-			found = members
-		}
-	}
 	switch len(found) {
 	case 0:
 		return circle.Device{}, fmt.Errorf("no device is called %q: `lockbox devices` lists them", nameOrID)
 	case 1:
 		return found[0], nil
 	}
-	return circle.Device{}, fmt.Errorf("%d devices match %q: give an id from `lockbox devices`", len(found), nameOrID)
+	choices := make([]string, len(found))
+	for i, dev := range found {
+		choices[i] = text.ShortID(dev.ID.String()) + " (" + dev.State.String()
+		if joined := d.Log().Joined(dev.ID); !joined.IsZero() {
+			choices[i] += ", joined " + text.Time(joined.Local())
+		}
+		choices[i] += ")"
+	}
+	return circle.Device{}, fmt.Errorf("%d devices match %q, so give the id of one: %s", len(found), nameOrID, strings.Join(choices, " or "))
 }

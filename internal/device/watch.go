@@ -19,7 +19,8 @@ func (d *Device) watch(guard func() error) error {
 		if err := d.replica.Err(); err != nil {
 			return errors.Join(err, guard(), d.disconnect())
 		}
-		status := d.replica.Status()
+		log, status := d.replicaStatus()
+		d.observe(log, status)
 		if status.State != logged.State || status.Epoch != logged.Epoch {
 			d.home.Logger.Info("membership", "state", status.State, "epoch", d.Log().EpochString(), "members", len(d.Log().Members()))
 			logged = status
@@ -36,7 +37,9 @@ func (d *Device) watch(guard func() error) error {
 			if err := guard(); err != nil {
 				return errors.Join(err, d.disconnect())
 			}
+			d.saveContacts()
 		case <-d.ctx.Done():
+			d.saveContacts()
 			return nil
 		}
 	}

@@ -30,7 +30,8 @@ type Report struct {
 	HubConnected bool     `json:"hub_connected"`
 	Peers        []Peer   `json:"peers"`
 	Hubs         []Probe  `json:"hubs"`
-	// Problems are those that belong to no single peer or hub.
+	// Problems are the device's own, and those of the network that belong to no
+	// single peer or hub.
 	Problems []string `json:"problems"`
 	Healthy  bool     `json:"healthy"`
 }
@@ -155,7 +156,7 @@ func answers(probes []Probe) bool {
 }
 
 func (r *Report) judge() {
-	r.Problems = []string{}
+	r.Problems = append([]string{}, r.Problems...)
 	problem := func(is bool, text string) {
 		if is {
 			r.Problems = append(r.Problems, text)

@@ -5,6 +5,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -59,10 +60,21 @@ type Hello struct {
 	Rewrapped bool
 	// Refused says that the sender dropped data from another epoch.
 	Refused bool
+	// Full says that the sender's disk has no room for more copies.
+	Full bool `cbor:"-"`
 }
+
+// fullNote carries Hello.Full as the last of the records. A reader that does not
+// know it skips it as an invalid record, but would hang up on a further field.
+const fullNote = "\x00full"
 
 // AppendHello appends a whole frame, which still needs its Counts.
 func AppendHello(b []byte, h *Hello) []byte {
+	if h.Full {
+		noted := *h
+		noted.Records = append(slices.Clip(h.Records), []byte(fullNote))
+		h = &noted
+	}
 	body, err := cbor.Marshal(h)
 	if err != nil {
 		panic(err) // a Hello holds nothing that cannot be encoded
@@ -99,6 +111,9 @@ func Parse(b []byte) (Frame, error) {
 	case kind == kindHello:
 		f.Hello = new(Hello)
 		err = cbor.Unmarshal(r.Rest(), f.Hello)
+		if last := len(f.Hello.Records) - 1; last >= 0 && string(f.Hello.Records[last]) == fullNote {
+			f.Hello.Full, f.Hello.Records = true, f.Hello.Records[:last]
+		}
 	case kind == kindData:
 		f.Data, err = parseData(r)
 	default:

@@ -4,6 +4,7 @@ func (r *Replica) noteFull() {
 	if r.store.Reserve.MarkShort(); !r.upkeep.full {
 		r.upkeep.full = true
 		r.sweepSoon()
+		r.sayHello()
 		r.cfg.Wake(Upkeep)
 		r.signal(Membership)
 	}
@@ -17,10 +18,13 @@ func (r *Replica) isFull() bool {
 	return r.upkeep.full
 }
 
+// rewritable is what an eviction has to write anew: the index and the log.
+func (r *Replica) rewritable() int64 { return r.journal.size() + r.log.Size() }
+
 // refillReserve sizes the reserve, and ends a spell of being full.
 func (r *Replica) refillReserve() error {
 	r.mu.Lock()
-	size := r.journal.size()
+	size := r.rewritable()
 	due := r.upkeep.full || size >= r.upkeep.reserved
 	size += size/4 + 32<<10
 	r.mu.Unlock()

@@ -90,6 +90,9 @@ func (r *Replica) adopt(log *circle.Log) {
 		s.logChanged()
 	}
 	r.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
+	if r.rewritable() > r.upkeep.reserved {
+		r.cfg.Wake(Upkeep)
+	}
 	r.cfg.Wake(Rewrap)
 	r.cfg.Wake(Timers)
 	r.signal(Membership)

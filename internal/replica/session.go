@@ -154,6 +154,7 @@ func (s *Session) hello() *protocol.Hello {
 	if s.slot != 0 {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Filled, h.Rewrapped = s.cleared, r.catchUp.filled, r.rewrapped()
+		h.Full = r.upkeep.full
 	}
 	if s.theirs == nil && !h.Refused {
 		return h

@@ -42,6 +42,11 @@ type PeerStatus struct {
 	Epoch circle.Epoch
 	// Rewrapped says that the peer keeps no wrap from before that epoch.
 	Rewrapped bool
+	// Agreed says that the peer's log is ours, with no record more.
+	Agreed   bool
+	DiskFull bool
+	// Heard is when it last sent a frame.
+	Heard time.Time
 }
 
 // Status costs in step with what is unsynced or on its way, not with the folder.
@@ -76,8 +81,9 @@ func (r *Replica) Status() Status {
 		if session.slot == 0 {
 			continue
 		}
-		peer := PeerStatus{ID: session.peer}
+		peer := PeerStatus{ID: session.peer, Heard: session.heard}
 		if h := session.theirs; h != nil {
+			peer.Agreed, peer.DiskFull = h.Epoch == s.Epoch, h.Full
 			if peer.Epoch, peer.Rewrapped = h.Epoch, h.Rewrapped; h.Ack == s.Epoch {
 				peer.Epoch = s.Epoch
 			}
@@ -93,6 +99,39 @@ func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
 		return r.holderIDs(e.holders, e.durable)
 	}
 	return nil
+}
+
+// OnlyWith counts the current files whose copies elsewhere are all on the given
+// members. Each counts for the first of them that holds it.
+func (r *Replica) OnlyWith(ids []circle.DeviceID) map[circle.DeviceID]int {
+	if len(ids) == 0 {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var all mask
+	for _, id := range ids {
+		all |= r.peers.slot(id)
+	}
+	byHolders, steps := map[mask]int{}, 0
+	for _, e := range r.catalog.entries {
+		if e.holders != 0 && e.holders&^all == 0 && (e.Kind == folder.File || e.Kind == folder.Symlink) && !r.catalog.replaced(e) {
+			byHolders[e.holders]++
+		}
+		if steps++; steps%4096 == 0 {
+			r.yield()
+		}
+	}
+	counts := map[circle.DeviceID]int{}
+	for _, id := range ids {
+		for holders, n := range byHolders {
+			if holders&r.peers.slot(id) != 0 {
+				counts[id] += n
+				delete(byHolders, holders)
+			}
+		}
+	}
+	return counts
 }
 
 // OnlyOn counts the versions that, as far as this device knows, no member but

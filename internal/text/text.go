@@ -53,6 +53,9 @@ func Count(n int, noun string) string {
 	return fmt.Sprintf("%d %s", n, noun)
 }
 
+// Time spells a moment with its zone, which is t's own.
+func Time(t time.Time) string { return t.Format(time.DateTime + " -07:00") }
+
 // Ago says roughly how long before now t was.
 func Ago(t, now time.Time) string {
 	const day = 24 * time.Hour
