@@ -1,5 +1,5 @@
 // Package lan finds a circle's devices on the local network by multicast DNS,
-// without telling anyone else whose they are.
+// without telling anyone else whose they are. Sections are those of RFC 6762.
 package lan
 
 import (
@@ -8,98 +8,89 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/pace"
 )
 
-const (
-	port      = 5353
-	maxPacket = 1500
-	// gap is the least time between two packets of ours, as mDNS requires.
-	gap = time.Second
-	// slowest is the longest time between two announcements.
-	slowest = time.Minute
-)
-
-var (
-	group4 = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: port}
-	group6 = &net.UDPAddr{IP: net.ParseIP("ff02::fb"), Port: port}
-)
+// rescan is how often a Beacon looks for interfaces that came or went without
+// changing the device's addresses.
+const rescan = time.Minute
 
 // Found receives an announcement. is reports whether a given device made it.
 type Found func(is func(circle.DeviceID) bool, addrs []string)
 
-// A Beacon announces one device and listens for the others.
+// A Beacon announces one device and listens for the others, with a station for
+// each interface and address family.
 type Beacon struct {
-	circle  circle.ID
-	self    circle.DeviceID
-	sockets []socket
-	cancel  context.CancelFunc
-	work    sync.WaitGroup
-	poke    chan struct{}
+	circle circle.ID
+	self   circle.DeviceID
+	found  Found
+	cancel context.CancelFunc
+	work   sync.WaitGroup
+	poke   chan struct{}
 
-	mu     sync.Mutex
-	answer []byte
-	ask    bool // a question goes out with the next answer
-	moved  bool
+	mu    sync.Mutex
+	alias string
+	addrs []string
+	ask   bool
+
+	stations map[place]*running // the Beacon's goroutine owns these
 }
 
-// A socket is joined to the mDNS group of one address family.
-type socket struct {
-	*net.UDPConn
-	group     *net.UDPAddr
-	multicast interface {
-		JoinGroup(*net.Interface, net.Addr) error
-		SetMulticastInterface(*net.Interface) error
-		SetMulticastLoopback(bool) error
-	}
+// A place is where a station works, and under what name.
+type place struct {
+	index int
+	group netip.AddrPort
+	alias string
+}
+
+type running struct {
+	*station
+	stop context.CancelFunc
 }
 
 // Start announces self at addrs, and calls found from its own goroutines until
-// Close. It fails only if neither IPv4 nor IPv6 can be used.
+// Close. It fails only if there are networks and none of them can be used.
 func Start(id circle.ID, self circle.DeviceID, addrs []string, found Found) (*Beacon, error) {
-	b := &Beacon{circle: id, self: self, poke: make(chan struct{}, 1)}
-	// Binding to a group's address makes Go share the port with other responders.
-	c4, err4 := net.ListenUDP("udp4", group4)
-	if err4 == nil {
-		p := ipv4.NewPacketConn(c4)
-		_ = p.SetMulticastTTL(255) // some responders ignore any other
-		b.sockets = append(b.sockets, socket{c4, group4, p})
-	}
-	c6, err6 := net.ListenUDP("udp6", group6)
-	if err6 == nil {
-		p := ipv6.NewPacketConn(c6)
-		_ = p.SetMulticastHopLimit(255)
-		b.sockets = append(b.sockets, socket{c6, group6, p})
-	}
-	if len(b.sockets) == 0 {
-		return nil, fmt.Errorf("listen for mDNS: %w", errors.Join(err4, err6))
-	}
 	ctx, cancel := context.WithCancel(context.Background())
-	b.cancel = cancel
-	b.Announce(addrs)
-	b.work.Go(func() { b.speak(ctx) })
-	for _, s := range b.sockets {
-		b.work.Go(func() { b.listen(s, found) })
+	b := &Beacon{circle: id, self: self, found: found, cancel: cancel, poke: make(chan struct{}, 1), stations: map[place]*running{}}
+	b.rename(addrs)
+	if err := b.arrange(ctx); err != nil && len(b.stations) == 0 {
+		cancel()
+		return nil, fmt.Errorf("listen for mDNS: %w", err)
 	}
+	b.work.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-b.poke:
+			case <-time.After(rescan):
+			}
+			_ = b.arrange(ctx) // What fails is tried again next time.
+		}
+	})
 	return b, nil
 }
 
 // Announce replaces the addresses. The device takes a new name with them, so
 // that it cannot be followed from one network to the next.
 func (b *Beacon) Announce(addrs []string) {
+	b.rename(addrs)
+	pace.Poke(b.poke)
+}
+
+func (b *Beacon) rename(addrs []string) {
 	var salt [saltLen]byte
 	_, _ = rand.Read(salt[:]) // never fails
 	b.mu.Lock()
-	b.answer, b.moved = packAnswer(alias(b.circle, b.self, salt), addrs), true
-	b.mu.Unlock()
-	b.Ask()
+	defer b.mu.Unlock()
+	b.alias, b.addrs = alias(b.circle, b.self, salt), slices.Clone(addrs)
 }
 
 // Ask makes the other devices announce themselves soon.
@@ -107,82 +98,76 @@ func (b *Beacon) Ask() {
 	b.mu.Lock()
 	b.ask = true
 	b.mu.Unlock()
-	b.wake()
-}
-
-func (b *Beacon) wake() {
 	pace.Poke(b.poke)
 }
 
-// Close stops the Beacon and waits for its calls to Found.
+// Close says goodbye, and waits for the calls to Found.
 func (b *Beacon) Close() {
 	b.cancel()
-	for _, s := range b.sockets {
-		_ = s.Close() // nothing is buffered
-	}
 	b.work.Wait()
 }
 
-// speak repeats the announcement at doubling intervals, since multicast is
-// often lost, and sends it when someone asks.
-func (b *Beacon) speak(ctx context.Context) {
-	interval := gap
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-b.poke:
-		case <-time.After(interval):
-			interval = min(2*interval, slowest)
-		}
-		b.mu.Lock()
-		packets := [][]byte{b.answer}
-		if b.ask {
-			packets = append(packets, packQuestion())
-		}
-		if b.moved {
-			interval = gap
-		}
-		b.ask, b.moved = false, false
-		b.mu.Unlock()
-		b.send(packets)
-		pace.Sleep(ctx, gap)
+// arrange starts and stops stations to suit the interfaces and the device's name.
+func (b *Beacon) arrange(ctx context.Context) error {
+	interfaces, err := net.Interfaces()
+	if err != nil {
+		return err
 	}
-}
+	b.mu.Lock()
+	name, addrs, ask := b.alias, b.addrs, b.ask
+	b.ask = false
+	b.mu.Unlock()
 
-// send uses every interface that can multicast. Errors are expected (a group
-// joined already, a family with no address there), and the next round retries.
-func (b *Beacon) send(packets [][]byte) {
-	interfaces, _ := net.Interfaces()
+	next := map[place]*running{}
 	for _, ifi := range interfaces {
 		const want = net.FlagUp | net.FlagMulticast
 		if ifi.Flags&(want|net.FlagLoopback|net.FlagPointToPoint) != want {
 			continue
 		}
-		for _, s := range b.sockets {
-			_ = s.multicast.JoinGroup(&ifi, s.group)
-			_ = s.multicast.SetMulticastLoopback(true) // for another home on this machine
-			if s.multicast.SetMulticastInterface(&ifi) == nil {
-				for _, p := range packets {
-					_, _ = s.WriteToUDP(p, s.group)
+		here := addrsOn(prefixesOf(&ifi), addrs) // section 6.2
+		for _, group := range groups {
+			at := place{ifi.Index, group, name}
+			if s := b.stations[at]; s != nil && slices.Equal(s.addrs, here) {
+				if next[at] = s; ask {
+					pace.Poke(s.ask)
+				}
+			} else if len(here) > 0 {
+				conn, failure := openSocket(ifi, group)
+				if err = errors.Join(err, failure); failure == nil {
+					next[at] = b.run(ctx, newStation(conn, group, name, here, b.sighted))
 				}
 			}
 		}
 	}
-}
-
-func (b *Beacon) listen(s socket, found Found) {
-	buf := make([]byte, maxPacket)
-	for {
-		n, _, err := s.ReadFromUDPAddrPort(buf)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		switch p := parsePacket(buf[:n]); {
-		case p.question:
-			b.wake()
-		case len(p.addrs) > 0:
-			found(func(id circle.DeviceID) bool { return isAlias(p.alias, b.circle, id) }, p.addrs)
+	for at, s := range b.stations {
+		if next[at] != s {
+			s.stop()
 		}
 	}
+	b.stations = next
+	return err
+}
+
+func (b *Beacon) run(ctx context.Context, s *station) *running {
+	ctx, stop := context.WithCancel(ctx)
+	b.work.Go(func() { s.run(ctx) })
+	return &running{s, stop}
+}
+
+func (b *Beacon) sighted(s sighting) {
+	b.found(func(id circle.DeviceID) bool { return isAlias(s.alias, b.circle, id) }, s.addrs)
+}
+
+// addrsOn returns those of addrs that an interface with the given prefixes has.
+func addrsOn(prefixes []netip.Prefix, addrs []string) (here []netip.AddrPort) {
+	for _, addr := range addrs {
+		if a, err := netip.ParseAddrPort(addr); err == nil && has(prefixes, a) {
+			here = append(here, a)
+		}
+	}
+	return here
+}
+
+func has(prefixes []netip.Prefix, a netip.AddrPort) bool {
+	return slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Addr() == a.Addr() })
 }

@@ -3,8 +3,11 @@ package lan
 import (
 	"bytes"
 	"encoding/hex"
+	"net/netip"
 	"slices"
 	"testing"
+
+	dns "golang.org/x/net/dns/dnsmessage"
 
 	"lockbox/internal/circle"
 )
@@ -15,9 +18,25 @@ var (
 	addrs           = []string{"192.168.1.7:7000", "[2001:db8::7]:7000"}
 )
 
+func parsedAddrs() []netip.AddrPort {
+	return []netip.AddrPort{netip.MustParseAddrPort(addrs[0]), netip.MustParseAddrPort(addrs[1])}
+}
+
+func packAnswer(alias string) []byte { return pack(response(records(alias, parsedAddrs()))) }
+
+// firstSighting returns the zero value if the packet has none.
+func firstSighting(wire []byte) sighting {
+	var m dns.Message
+	if m.Unpack(wire) != nil {
+		return sighting{}
+	}
+	wanted(&m, records("00", parsedAddrs()))
+	return append(sightings(&m), sighting{})[0]
+}
+
 func TestOnlyTheCircleRecognisesAnAnnouncement(t *testing.T) {
-	wire := packAnswer(alias(ours, laptop, [saltLen]byte{1}), addrs)
-	p := parsePacket(wire)
+	wire := packAnswer(alias(ours, laptop, [saltLen]byte{1}))
+	p := firstSighting(wire)
 	if !slices.Equal(p.addrs, addrs) || !isAlias(p.alias, ours, laptop) {
 		t.Errorf("read as %+v", p)
 	}
@@ -34,21 +53,18 @@ func TestOnlyTheCircleRecognisesAnAnnouncement(t *testing.T) {
 	}
 }
 
-func TestQuestionAndNewerVersion(t *testing.T) {
-	if !parsePacket(packQuestion()).question {
-		t.Error("our question was not recognised")
-	}
-	newer := bytes.Replace(packAnswer("00", addrs), []byte(version), []byte("v=2"), 1)
-	if p := parsePacket(newer); len(p.addrs) > 0 {
+func TestNewerVersionIsIgnored(t *testing.T) {
+	newer := bytes.Replace(packAnswer("00"), []byte(version), []byte("v=2"), 1)
+	if p := firstSighting(newer); len(p.addrs) > 0 {
 		t.Errorf("a newer announcement was read as %+v", p)
 	}
 }
 
 func FuzzPacket(f *testing.F) {
 	f.Add(packQuestion())
-	f.Add(packAnswer(alias(ours, laptop, [saltLen]byte{}), addrs))
+	f.Add(packAnswer(alias(ours, laptop, [saltLen]byte{})))
 	f.Fuzz(func(t *testing.T, wire []byte) {
-		if p := parsePacket(wire); len(p.addrs) > maxAddrs || isAlias(p.alias, theirs, desktop) {
+		if p := firstSighting(wire); len(p.addrs) > maxAddrs || isAlias(p.alias, theirs, desktop) {
 			t.Errorf("read as %+v", p)
 		}
 	})

@@ -209,6 +209,13 @@ func TestLANDiscovery(t *testing.T) {
 			if got := d[1].Cat("note"); got != family {
 				t.Errorf("got %q", got)
 			}
+			// A socket on any other address would take unicast queries from the system's responder.
+			sockets := strings.TrimSpace(d[0].Exec("ss", "--udp", "--all", "--numeric", "--no-header", "sport", "5353"))
+			for _, socket := range strings.Split(sockets, "\n") {
+				if !strings.Contains(socket, "224.0.0.251") && !strings.Contains(socket, "ff02::fb") {
+					t.Errorf("it listens on %q", socket)
+				}
+			}
 		})
 	}
 }
