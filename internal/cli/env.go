@@ -22,6 +22,7 @@ type env struct {
 	interrupted    <-chan struct{}
 	homeFlag       string
 	json           bool
+	daemon         bool // the command runs a device
 }
 
 // A role is the kind of home that a command works on.

@@ -111,7 +111,7 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 		e.notef("lockbox: %v\nRun `lockbox --help` or `lockbox COMMAND --help` to see the usage.", err)
 		return exitUsage
 	}
-	e.homeFlag, e.json = common.Home, common.JSON
+	e.homeFlag, e.json, e.daemon = common.Home, common.JSON, parsed.Command() == "up"
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

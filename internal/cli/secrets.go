@@ -7,13 +7,23 @@ import (
 	"io"
 	"os"
 
+	"golang.org/x/term"
+
 	"lockbox/internal/identity"
 )
 
 const phraseFileVar = "LOCKBOX_PHRASE_FILE"
 
 // secret returns what seals and unlocks the home's keys.
-func (e *env) secret() identity.Secret { return identity.Unlock(e.askHidden) }
+func (e *env) secret() identity.Secret {
+	user := identity.User{Ask: e.askHidden, Interrupted: e.interrupted}
+	if e.daemon && !term.IsTerminal(int(e.stdin.Fd())) {
+		user.AwaitKeyring = func() {
+			e.notef("The system keyring is locked, and its prompt was dismissed. Lockbox does not ask again: unlock the keyring, or restart Lockbox.")
+		}
+	}
+	return identity.Unlock(user)
+}
 
 // inviteCode asks for a code, or reads it if standard input is not a terminal.
 func (e *env) inviteCode() (string, error) {

@@ -94,7 +94,7 @@ func (f upFlags) args() (args []string) {
 func (e *env) unlockUnattended(home disk.FS, running bool) error {
 	errNobody := errors.New("a service cannot ask for a passphrase")
 	unattended := func() identity.Secret {
-		return identity.Unlock(func(string) ([]byte, error) { return nil, errNobody })
+		return identity.Unlock(identity.User{Ask: func(string) ([]byte, error) { return nil, errNobody }, Interrupted: e.interrupted})
 	}
 	_, err := identity.Load(home, identity.KeysFile, unattended())
 	switch {

@@ -33,14 +33,14 @@ func mustOpen(t *testing.T, s Secret, sealed []byte) {
 
 // typing returns a user who gives these answers and then goes away.
 func typing(answers ...string) Secret {
-	return &secret{source: user{ask: func(string) ([]byte, error) {
+	return &secret{source: user{User: User{Ask: func(string) ([]byte, error) {
 		if len(answers) == 0 {
 			return nil, errors.New("no terminal")
 		}
 		a := answers[0]
 		answers = answers[1:]
 		return []byte(a), nil
-	}}}
+	}}}}
 }
 
 func TestOnlyTheRightSecretOpens(t *testing.T) {
@@ -80,11 +80,11 @@ func TestEveryByteIsAuthenticated(t *testing.T) {
 func TestUnlockPrefersFileThenKeyringThenPrompt(t *testing.T) {
 	keyring.MockInit()
 	file := filepath.Join(t.TempDir(), "unlock")
-	if err := os.WriteFile(file, []byte("typed\n"), 0o600); err != nil {
+	if err := os.WriteFile(file, []byte("what she typed\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv(UnlockFileVar, file)
-	mustOpen(t, typing("typed"), mustSeal(t, Unlock(nil)))
+	mustOpen(t, typing("what she typed"), mustSeal(t, Unlock(User{})))
 
 	inKeyring := mustSeal(t, typing())
 	mustOpen(t, typing(), inKeyring)
@@ -93,10 +93,10 @@ func TestUnlockPrefersFileThenKeyringThenPrompt(t *testing.T) {
 	if _, err := Open(typing(), inKeyring); err == nil || !strings.Contains(err.Error(), "keyring") {
 		t.Errorf("without its keyring: %v", err)
 	}
-	asked := typing("typed", "typed")
+	asked := typing("what she typed", "what she typed")
 	mustSeal(t, asked)
-	mustOpen(t, Unlock(nil), mustSeal(t, asked))
-	for _, answers := range [][]string{{}, {""}, {"a", "b"}} {
+	mustOpen(t, Unlock(User{}), mustSeal(t, asked))
+	for _, answers := range [][]string{{}, {""}, {"what she typed", "what he typed"}, {"a", "a"}} {
 		if _, err := Seal(typing(answers...), nil); err == nil {
 			t.Errorf("sealed with answers %q", answers)
 		}
@@ -136,7 +136,7 @@ func TestMissingUnlockFileIsNotAnEmptyHome(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Setenv(UnlockFileVar, filepath.Join(t.TempDir(), "absent"))
-	if _, err := Load(home, KeysFile, Unlock(nil)); err == nil || errors.Is(err, fs.ErrNotExist) {
+	if _, err := Load(home, KeysFile, Unlock(User{})); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("Load = %v", err)
 	}
 }
@@ -170,4 +170,20 @@ func FuzzParseKeys(f *testing.F) {
 			t.Errorf("accepted keys do not survive a save: %v", err)
 		}
 	})
+}
+
+func TestOnlyANewPassphraseMustBeStrong(t *testing.T) {
+	for passphrase, strong := range map[string]bool{
+		"a": false, "Tr0ub4dor&3": false, "пароль7": false, "a            ": false, "aaaaaaaaaaaaaaaa": false,
+		"1234567890123456": false, "passwordpassword": false, "abcdefghijklmnop": false,
+		"tram oak velvet nine": true, "9f41c07be25d": true, "\xff\x80\xf3\x91\xfa\xa7\xfd\x85\xf8\x99\xf6\xb0": true,
+	} {
+		if err := checkStrength([]byte(passphrase)); (err == nil) != strong {
+			t.Errorf("%q: %v", passphrase, err)
+		}
+	}
+	t.Setenv(UnlockFileVar, "")
+	old := typing("a")
+	mustOpen(t, old, mustSeal(t, Passphrase([]byte("a"))))
+	mustSeal(t, old)
 }

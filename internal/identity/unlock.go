@@ -3,52 +3,63 @@ package identity
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
-
-	"github.com/zalando/go-keyring"
 )
 
 // UnlockFileVar is the environment variable that names a file with the secret.
 const UnlockFileVar = "LOCKBOX_UNLOCK_FILE"
 
-// keyringService names our entries in the system keyring. The account is the
-// sealed file's salt, so a home can be moved or renamed.
-const keyringService = "lockbox"
+// A User is the person, or the lack of one, behind a command.
+type User struct {
+	// Ask gets a hidden answer.
+	Ask func(question string) ([]byte, error)
+	// Interrupted ends any wait for the system keyring. It may be nil.
+	Interrupted <-chan struct{}
+	// AwaitKeyring, if set, is called when the keyring's own prompt has been
+	// dismissed. The secret then waits, with no more prompts, until the keyring is
+	// unlocked. A service that failed instead would be restarted, and prompt again.
+	AwaitKeyring func()
+}
 
 // Unlock returns the user's secret: the file that UnlockFileVar names, else a
-// key in the system keyring, else a passphrase that ask gets from the user.
+// key in the system keyring, else a passphrase that the user types.
 // Nothing is read or asked until the first Seal or Open.
-func Unlock(ask func(question string) ([]byte, error)) Secret {
-	return &secret{source: user{file: os.Getenv(UnlockFileVar), ask: ask}}
+func Unlock(u User) Secret {
+	return &secret{source: user{u, os.Getenv(UnlockFileVar)}}
 }
 
 type user struct {
+	User
 	file string
-	ask  func(question string) ([]byte, error)
 }
 
 func (u user) choose(salt []byte) (method, []byte, error) {
 	if u.file != "" {
 		p, err := u.readFile()
-		return byPassphrase, p, err
+		if err != nil {
+			return 0, nil, err
+		}
+		if err := checkStrength(p); err != nil {
+			return 0, nil, fmt.Errorf("%s, which %s names: %w", u.file, UnlockFileVar, err)
+		}
+		return byPassphrase, p, nil
 	}
 	key := rand.Text() + rand.Text()
-	keyringErr := keyring.Set(keyringService, hex.EncodeToString(salt), key)
-	if keyringErr == nil {
-		return byKeyring, []byte(key), nil
+	keyringErr := u.putInKeyring(salt, key)
+	if keyringErr == nil || errors.Is(keyringErr, errInterrupted) {
+		return byKeyring, []byte(key), keyringErr
 	}
-	p, err := u.ask("Choose a passphrase to lock this home: ")
+	p, err := u.Ask("Choose a passphrase to lock this home: ")
 	if err != nil {
 		return 0, nil, fmt.Errorf("nothing to lock this home with: set %s to a file that holds a secret (keyring: %w; prompt: %w)",
 			UnlockFileVar, keyringErr, err)
 	}
-	if len(p) == 0 {
-		return 0, nil, errors.New("the passphrase is empty: run the command again and type one")
+	if err := checkStrength(p); err != nil {
+		return 0, nil, err
 	}
-	again, err := u.ask("Type it again: ")
+	again, err := u.Ask("Type it again: ")
 	if err == nil && !bytes.Equal(p, again) {
 		err = errors.New("the two passphrases differ: run the command again")
 	}
@@ -60,7 +71,7 @@ func (u user) recall(m method, salt []byte) ([]byte, error) {
 	case m == byRawKey:
 		return nil, ErrLocked
 	case m == byKeyring:
-		key, err := keyring.Get(keyringService, hex.EncodeToString(salt))
+		key, err := u.getFromKeyring(salt)
 		if err != nil {
 			return nil, fmt.Errorf("this home's secret is in the system keyring: log in to the desktop that made it and unlock the keyring (%s)", err.Error())
 		}
@@ -68,7 +79,7 @@ func (u user) recall(m method, salt []byte) ([]byte, error) {
 	case u.file != "":
 		return u.readFile()
 	}
-	p, err := u.ask("Passphrase of this home: ")
+	p, err := u.Ask("Passphrase of this home: ")
 	if err != nil {
 		return nil, fmt.Errorf("this home needs its passphrase: set %s to a file that holds it (%w)", UnlockFileVar, err)
 	}

@@ -47,10 +47,12 @@ func currentManager() (*manager, error) {
 		home, err := os.UserHomeDir()
 		file := filepath.Join(home, "Library", "LaunchAgents", "lockbox.plist")
 		return &manager{
-			file:   file,
-			render: launchdAgent,
-			start:  [][]string{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}},
-			stop:   [][]string{{"launchctl", "unload", "-w", file}},
+			file: file,
+			render: func(spec Spec) string {
+				return launchdAgent(spec, filepath.Join(home, "Library", "Logs", "lockbox.log"))
+			},
+			start: [][]string{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}},
+			stop:  [][]string{{"launchctl", "unload", "-w", file}},
 		}, err
 	}
 	return nil, errors.New("only systemd and launchd are supported: have this system's own scheduler run `lockbox up` at login")
@@ -112,7 +114,7 @@ func systemdUnit(spec Spec) string {
 	return fmt.Sprintf(`[Unit]
 Description=Lockbox
 Documentation=man:lockbox(1)
-# The keyring may still be locked at login, so keep trying.
+# The keyring may start later than this does, so keep trying.
 StartLimitIntervalSec=0
 
 [Service]
@@ -126,7 +128,8 @@ WantedBy=default.target
 `, strings.ReplaceAll(quote(spec.Command), "$", "$$"), quote(spec.Env))
 }
 
-func launchdAgent(spec Spec) string {
+// launchdAgent names a log, since launchd would discard the output.
+func launchdAgent(spec Spec, log string) string {
 	var command, env strings.Builder
 	for _, word := range spec.Command {
 		fmt.Fprintf(&command, "<string>%s</string>", html.EscapeString(word))
@@ -140,8 +143,10 @@ func launchdAgent(spec Spec) string {
 <key>Label</key><string>lockbox</string>
 <key>ProgramArguments</key><array>%s</array>
 <key>EnvironmentVariables</key><dict>%s</dict>
+<key>StandardOutPath</key><string>%[3]s</string>
+<key>StandardErrorPath</key><string>%[3]s</string>
 <key>RunAtLoad</key><true/>
 <key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
 </dict></plist>
-`, &command, &env)
+`, &command, &env, html.EscapeString(log))
 }

@@ -2,6 +2,9 @@ package service
 
 import (
 	"encoding/xml"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +31,33 @@ func TestLaunchdAgentKeepsArgumentsLiteral(t *testing.T) {
 	var plist struct {
 		Command []string `xml:"dict>array>string"`
 	}
-	if err := xml.Unmarshal([]byte(launchdAgent(awkward)), &plist); err != nil || !slices.Equal(plist.Command, awkward.Command) {
+	if err := xml.Unmarshal([]byte(launchdAgent(awkward, "/log")), &plist); err != nil || !slices.Equal(plist.Command, awkward.Command) {
 		t.Errorf("got %q, %v", plist.Command, err)
+	}
+}
+
+func TestLaunchdAgentHasALog(t *testing.T) {
+	if agent := launchdAgent(awkward, "/a&b.log"); !strings.Contains(agent, "<key>StandardErrorPath</key><string>/a&amp;b.log</string>") {
+		t.Error(agent)
+	}
+}
+
+// systemd refuses to load a unit with a specifier that it does not know.
+func TestPackagedUnitsSuitSystemd249(t *testing.T) {
+	const known = "aAbBCEfgGhHiIjJlLmMnNopPsStTuUvVwW%"
+	units, _ := filepath.Glob("../../packaging/systemd/*.service")
+	if len(units) == 0 {
+		t.Fatal("no units")
+	}
+	for _, unit := range units {
+		text, err := os.ReadFile(unit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, specifier := range regexp.MustCompile(`%.`).FindAllString(string(text), -1) {
+			if !strings.Contains(known, specifier[1:]) {
+				t.Errorf("%s uses %s", unit, specifier)
+			}
+		}
 	}
 }

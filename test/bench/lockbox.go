@@ -52,7 +52,7 @@ func (s *session) newDevice(at site) (*device, error) {
 	d := &device{s: s, site: at, home: s.path("d")}
 	d.name = filepath.Base(d.home)
 	d.endpoint = s.endpoint(filepath.Join(d.home, "api.sock"), http.Header{})
-	return d, os.WriteFile(d.home+".unlock", []byte("benchmark"), 0o600)
+	return d, os.WriteFile(d.home+".unlock", []byte("only for a benchmark"), 0o600)
 }
 
 // found starts a circle of one.

@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lockbox/test/proctest"
 )
@@ -30,8 +32,9 @@ func background(t *testing.T, cmd *exec.Cmd) (stop func()) {
 // can run. Its systemctl only records what it is asked, since a test cannot
 // have a service manager to itself.
 type desktop struct {
-	world *proctest.World
-	env   []string
+	world   *proctest.World
+	env     []string
+	keyring *exec.Cmd
 }
 
 func newDesktop(t *testing.T, w *proctest.World) *desktop {
@@ -51,7 +54,7 @@ func newDesktop(t *testing.T, w *proctest.World) *desktop {
 	must(t, err)
 
 	must(t, os.Chmod(w.WriteFile("user/bin/systemctl", "#!/bin/sh\necho \"$@\" >>\"$HOME/systemctl.log\"\n"), 0o700))
-	return &desktop{w, []string{
+	return &desktop{world: w, env: []string{
 		"DBUS_SESSION_BUS_ADDRESS=" + address, "HOME=" + w.Path("user"), "XDG_RUNTIME_DIR=" + w.Path("user"),
 		"XDG_CONFIG_HOME=", "XDG_DATA_HOME=", "PATH=" + w.Path("user/bin") + ":" + os.Getenv("PATH"),
 	}}
@@ -67,7 +70,7 @@ func (d *desktop) command(name string, args ...string) *exec.Cmd {
 func (d *desktop) logIn(t *testing.T) (logOut func()) {
 	keyring := d.command("gnome-keyring-daemon", "--foreground", "--components=secrets", "--unlock")
 	keyring.Stdin = strings.NewReader("login password")
-	logOut = background(t, keyring)
+	d.keyring, logOut = keyring, background(t, keyring)
 	d.world.Eventually("the keyring is unlocked", func() error {
 		out, err := d.command("dbus-send", "--print-reply", "--dest=org.freedesktop.secrets", "/org/freedesktop/secrets/collection/login",
 			"org.freedesktop.DBus.Properties.Get", "string:org.freedesktop.Secret.Collection", "string:Locked").CombinedOutput()
@@ -136,4 +139,73 @@ func TestServiceMovesAPassphraseToTheKeyring(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	n.Up()
+}
+
+// upUnattended starts a device as a service manager would, and returns its log.
+func (d *desktop) upUnattended(t *testing.T, n *proctest.Node) (*exec.Cmd, *bufio.Reader) {
+	up := d.command(d.world.Binary, "up", "--no-lan", "--listen", n.Addr, "--home", n.Home)
+	log, err := up.StderrPipe()
+	must(t, err)
+	background(t, up)
+	return up, bufio.NewReader(log)
+}
+
+func TestServiceWaitsAfterADismissedPrompt(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, n := newDesktop(t, w), w.Node("laptop")
+	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE=")
+	logOut := session.logIn(t)
+	n.Init()
+	// With no screen to prompt on, the keyring answers as if the prompt was dismissed.
+	must(t, session.command("dbus-send", "--print-reply", "--dest=org.freedesktop.secrets", "/org/freedesktop/secrets",
+		"org.freedesktop.Secret.Service.Lock", "array:objpath:/org/freedesktop/secrets/collection/login").Run())
+	_, log := session.upUnattended(t, n)
+	if line, _ := log.ReadString('\n'); !strings.Contains(line, "does not ask again") {
+		t.Fatalf("it said %q", line)
+	}
+	logOut()
+	session.logIn(t)
+	w.Eventually("the same process starts the device", func() error {
+		_, err := n.API.Status(t.Context())
+		return err
+	})
+}
+
+func TestServiceStopsThoughTheKeyringIsStalled(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, n := newDesktop(t, w), w.Node("laptop")
+	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE=")
+	session.logIn(t)
+	n.Init()
+	must(t, session.keyring.Process.Signal(syscall.SIGSTOP))
+	up, log := session.upUnattended(t, n)
+	w.Eventually("it is on the bus, beside the keyring and this caller", func() error {
+		out, err := session.command("dbus-send", "--print-reply", "--dest=org.freedesktop.DBus", "/", "org.freedesktop.DBus.ListNames").Output()
+		if strings.Count(string(out), `":1.`) < 3 {
+			return fmt.Errorf("%s: %w", out, err)
+		}
+		return nil
+	})
+	must(t, up.Process.Signal(syscall.SIGTERM))
+	defer time.AfterFunc(proctest.Patience, func() { _ = up.Process.Kill() }).Stop()
+	if line, _ := log.ReadString('\n'); !strings.Contains(line, "interrupted") {
+		t.Errorf("it said %q", line)
+	}
+}
+
+func TestANewHomeRefusesAWeakPassphrase(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	sponsor, n, admin := w.Circle("desktop")[0], w.Node("laptop"), w.Node("admin")
+	code, strong := sponsor.Invite(), n.Env
+	n.Env = append(slices.Clip(strong), "LOCKBOX_UNLOCK_FILE="+w.WriteFile("weak", "a\n"))
+	admin.Env = n.Env
+	wantFailure(t, n.Try(nil, "init", "--name", "laptop"), 1, "too short")
+	wantFailure(t, n.Try(nil, "join", code, "--name", "laptop"), 1, "too short")
+	wantFailure(t, admin.Try(nil, "admin", "init", "--name", "helpdesk", "--hub", admin.Addr), 1, "too short")
+	n.Env, admin.Env = strong, strong
+	n.Run("join", code, "--name", "laptop")
+	admin.Run("admin", "init", "--name", "helpdesk", "--hub", admin.Addr)
 }

@@ -1,0 +1,54 @@
+package identity
+
+import (
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"github.com/zalando/go-keyring"
+)
+
+// keyringService names our entries in the system keyring. The account is the
+// sealed file's salt, so a home can be moved or renamed.
+const keyringService = "lockbox"
+
+// keyringPoll is how often a waiting service looks at a locked keyring.
+const keyringPoll = 2 * time.Second
+
+var errInterrupted = errors.New("interrupted while waiting for the system keyring")
+
+func (u User) putInKeyring(salt []byte, key string) error {
+	return u.interruptibly(func() error { return keyring.Set(keyringService, hex.EncodeToString(salt), key) })
+}
+
+func (u User) getFromKeyring(salt []byte) (string, error) {
+	var key string
+	err := u.interruptibly(func() (err error) {
+		for {
+			key, err = keyring.Get(keyringService, hex.EncodeToString(salt))
+			if err == nil || u.AwaitKeyring == nil || !wasDismissed(err) {
+				return err
+			}
+			for u.AwaitKeyring(); !keyringIsOpen(); {
+				time.Sleep(keyringPoll)
+			}
+		}
+	})
+	if err != nil {
+		return "", err
+	}
+	return key, nil
+}
+
+// interruptibly abandons call on an interrupt, since the keyring's library has
+// no way to cancel one. Its goroutine then ends with the process.
+func (u User) interruptibly(call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		return err
+	case <-u.Interrupted:
+		return errInterrupted
+	}
+}
