@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/contact"
 	"lockbox/internal/hub/client"
 	"lockbox/internal/identity"
 	"lockbox/internal/invite"
@@ -24,8 +25,8 @@ type network struct {
 	mesh    *mesh.Mesh
 	desk    *invite.Desk
 	hub     *client.Client // nil outside an organisation
-	stopHub context.CancelFunc
-	hubRun  sync.WaitGroup
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 func (d *Device) connect(keys *identity.Keys) error {
@@ -45,12 +46,17 @@ func (d *Device) connect(keys *identity.Keys) error {
 		}
 		return w
 	}}
+	guard := contact.NewGuard(d.id, r.Log, func() <-chan struct{} { return r.Changed(replica.Membership) }, r.TalkFor)
 	n.mesh, err = mesh.Listen(mesh.Config{
 		Key: keys.Sign, Listen: h.Listen, Network: h.Network, Disk: h.Disk, LAN: h.LAN, Logger: h.Logger,
 		Upload: h.UploadLimit, Download: h.DownloadLimit,
 		Log:     r.Log,
 		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
-		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session { return r.Connect(peer, c) },
+		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
+			defer guard.Look()
+			return r.Connect(peer, c)
+		},
+		Hear: guard.Hear,
 		DialsSettled: func() {
 			// While the hub may yet answer, its log is the one to wait for.
 			if n.hub == nil || n.hub.Status().Err != nil {
@@ -58,6 +64,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 			}
 		},
 		Tick: func() {
+			guard.Look()
 			select {
 			case d.tick <- struct{}{}:
 			default:
@@ -72,24 +79,26 @@ func (d *Device) connect(keys *identity.Keys) error {
 	if err != nil {
 		return err
 	}
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
 	if hubs == nil {
 		n.mesh.Start(nil)
+		n.running.Go(func() { guard.Run(ctx, n.mesh, nil) })
 	} else {
-		n.hub = d.newHubClient(n.mesh, keys, hubs)
+		n.hub = d.newHubClient(n.mesh, guard, keys, hubs)
 		n.mesh.Start(n.hub)
-		var ctx context.Context
-		ctx, n.stopHub = context.WithCancel(context.Background())
-		n.hubRun.Go(func() { n.hub.Run(ctx) })
+		n.running.Go(func() { guard.Run(ctx, n.mesh, n.hub) })
+		n.running.Go(func() { n.hub.Run(ctx) })
 	}
 	d.net.Store(n)
 	return nil
 }
 
-func (d *Device) newHubClient(m *mesh.Mesh, keys *identity.Keys, hubs *org.HubList) *client.Client {
+func (d *Device) newHubClient(m *mesh.Mesh, guard *contact.Guard, keys *identity.Keys, hubs *org.HubList) *client.Client {
 	h, r := d.home, d.replica
 	return client.New(client.Config{
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
-		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered,
+		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: guard.Look,
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
 		SaveHubs: func(newer *org.HubList) {
 			if err := h.saveHubs(newer); err != nil {
@@ -110,10 +119,8 @@ func (d *Device) disconnect() error {
 	if n == nil {
 		return nil
 	}
-	if n.hub != nil {
-		n.stopHub()
-		n.hubRun.Wait()
-	}
+	n.stop()
+	n.running.Wait()
 	n.desk.Close()
 	return n.mesh.Close()
 }

@@ -3,9 +3,12 @@ package device
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"lockbox/internal/admin"
 	"lockbox/internal/circle"
@@ -76,6 +79,56 @@ func TestJoinSyncAndAdminEvictionThroughAHub(t *testing.T) {
 		t.Errorf("after a complete eviction: %+v", s)
 	}
 	b.awaitState(circle.Evicted)
+}
+
+// muffled is a network on which the hub refuses, or is silent, until it opens.
+type muffled struct {
+	link.TCP
+	hub    string
+	refuse bool
+	open   chan struct{}
+}
+
+func (m muffled) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	select {
+	case <-m.open:
+	default:
+		if addr == m.hub && m.refuse {
+			return nil, syscall.ENETUNREACH
+		} else if addr == m.hub {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+	}
+	return m.TCP.Dial(ctx, addr)
+}
+
+func TestAStaleMemberHearsBeforeItTalksToTheThief(t *testing.T) {
+	for name, refuse := range map[string]bool{"the hub is silent": false, "the network refuses": true} {
+		t.Run(name, func(t *testing.T) {
+			helpdesk, a, thief := newOrg(t)
+			a.down()
+			thief.down()
+			_, err := helpdesk.Evict(a.ctx(), "user", "b")
+			a.check(err)
+
+			hubAddr, open := helpdesk.Hubs().Hubs[0].Addr, make(chan struct{})
+			a.cfg.Network, thief.cfg.Network = muffled{hub: hubAddr, refuse: refuse, open: open}, muffled{hub: hubAddr}
+			a.up().put("new", "written after the eviction", replica.Saved)
+			thief.up().eventually("met the member", func() bool { return thief.net.Load().mesh.Online(a.ID()) })
+			time.Sleep(1500 * time.Millisecond) // The outage.
+			close(open)
+			a.eventually("heard", func() bool { return !a.Log().Live(thief.ID()) })
+			thief.awaitState(circle.Evicted)
+			thief.down()
+			if _, _, err := Refound(thief.cfg, "loot", nil); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := thief.up().Files().Open(thief.ctx(), "new"); !errors.Is(err, fs.ErrNotExist) {
+				t.Fatalf("the thief opens the new file: %v", err)
+			}
+		})
+	}
 }
 
 func TestForgottenPhraseWorksOnceApproved(t *testing.T) {

@@ -67,6 +67,7 @@ const (
 	UnknownName  Outcome = "unknown-name"
 	OtherDevice  Outcome = "other-device"
 	OtherVersion Outcome = "other-version"
+	NotLockbox   Outcome = "not-lockbox"
 	Failed       Outcome = "failed"
 )
 
@@ -78,6 +79,7 @@ var details = map[Outcome]string{
 	NoRoute:      "no route: the machine is off, or this one is not on a network that leads there",
 	UnknownName:  "the name does not resolve: check this machine's DNS and VPN",
 	OtherDevice:  "another Lockbox device answers: the address has been reused, or that home has a new key",
+	NotLockbox:   "another program answers, such as a web server or a firewall that intercepts TLS: check the address, and exempt it from interception",
 	OtherVersion: "it speaks another protocol or version: upgrade the older Lockbox",
 }
 
@@ -135,6 +137,8 @@ func classify(err error, connected bool) Outcome {
 		return Answers
 	case errors.Is(err, mesh.ErrOtherDevice):
 		return OtherDevice
+	case errors.Is(err, link.ErrNotLockbox):
+		return NotLockbox
 	case errors.Is(err, link.ErrProtocol):
 		return OtherVersion
 	case errors.As(err, new(*net.DNSError)):

@@ -42,7 +42,9 @@ func (f faults) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	near, far := net.Pipe()
 	go func() {
-		if Outcome(addr) != Frozen {
+		if Outcome(addr) == NotLockbox {
+			go io.WriteString(far, "HTTP/1.1 400 Bad Request\r\n\r\n") //nolint:errcheck // The probe hangs up.
+		} else if Outcome(addr) != Frozen {
 			_, _, _ = link.Server(context.Background(), far, key, proto)
 		}
 		_, _ = io.Copy(io.Discard, far)

@@ -72,7 +72,7 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns chan struct{
 		return nil, [32]byte{}, nil
 	}
 	defer endTurn()
-	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub)
+	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub, link.ProtoHub1)
 	if err != nil {
 		return nil, key, nil
 	}

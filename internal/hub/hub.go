@@ -125,6 +125,7 @@ func Run(ctx context.Context, cfg Config) error {
 		var parts sync.WaitGroup
 		parts.Go(func() { s.accept(ctx, listener) })
 		parts.Go(func() { s.followList(ctx) })
+		parts.Go(func() { s.store.beat(ctx) })
 		parts.Go(func() { s.becomeReady(ctx, cfg.Ready) })
 		parts.Wait()
 		return nil

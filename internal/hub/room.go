@@ -17,6 +17,7 @@ type room struct {
 	id      circle.ID
 	store   *store
 	current atomic.Pointer[dossier.Dossier] // replaced under mu
+	seats   atomic.Pointer[[]*session]      // a copy of sessions
 
 	mu       sync.Mutex
 	sessions []*session // of members only, one each
@@ -122,6 +123,7 @@ func (r *room) enter(s *session) bool {
 		r.sessions = slices.DeleteFunc(r.sessions, func(other *session) bool { return other == old })
 	}
 	r.sessions = append(r.sessions, s)
+	r.seats.Store(new(slices.Clone(r.sessions)))
 	s.seated.Store(true)
 	r.publish(s)
 	return true
@@ -138,6 +140,7 @@ func (r *room) leave(s *session) {
 func (r *room) remove(s *session) {
 	if i := slices.Index(r.sessions, s); i >= 0 {
 		r.sessions = slices.Delete(r.sessions, i, i+1)
+		r.seats.Store(new(slices.Clone(r.sessions)))
 		s.seated.Store(false)
 		r.store.peers.gossip(&wire.Presence{Circle: r.id, Introduction: wire.Introduction{Device: s.device}})
 	}

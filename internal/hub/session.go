@@ -35,6 +35,13 @@ const (
 
 var errNotMember = wire.Refuse(wire.Denied, "this device is not a member of a circle that the hub knows")
 
+var errUnsure = wire.Refuse(wire.Refilling, "the hub cannot reach enough of the circle's keepers")
+
+// sure reports whether the hub has reason to think its logs current.
+func (s *server) sure() bool {
+	return s.peers.whole.Load() && (s.peers.connected() > 0 || len(s.list.get().Hubs) < 3)
+}
+
 // A session is one device's connection.
 type session struct {
 	conn   *wire.Conn
@@ -132,6 +139,9 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	defer d.room.touch(device)
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
+	if !c.Version1() && s.sure() {
+		c.Send(&wire.Checked{})
+	}
 	c.Patience = devicePatience
 	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
 	for {
@@ -219,7 +229,15 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 	var err error
 	switch m := m.(type) {
 	case *wire.Ping:
-		d.conn.Write(0, m)
+		if d.conn.Version1() {
+			d.conn.Write(0, m)
+		}
+	case *wire.Ask:
+		if !s.sure() {
+			d.conn.Write(call, errUnsure)
+			break
+		}
+		d.conn.Write(call, wire.Vouch(s.key, d.room.dossier().Log, m))
 	case *wire.Log:
 		err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records})
 		if s.store.holds(ctx, d.room, m.Heads) {

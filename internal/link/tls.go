@@ -20,8 +20,17 @@ import (
 const (
 	ProtoSync   = "lockbox-sync/1"
 	ProtoInvite = "lockbox-invite/1"
-	ProtoHub    = "lockbox-hub/1"
+	ProtoHub    = "lockbox-hub/2"
+	// ProtoHub1 stays, since a device that has not been upgraded must still hear of an eviction.
+	ProtoHub1 = "lockbox-hub/1"
 )
+
+// webProtos are offered too, so that a web server shows what it is. Its refusal
+// would look like that of another version of Lockbox.
+var webProtos = []string{"h2", "http/1.1"}
+
+// ErrNotLockbox means that some other program answered.
+var ErrNotLockbox = errors.New("what answers there is not Lockbox; check the address, and that no proxy or firewall intercepts TLS on the way")
 
 // ErrProtocol means that the two ends share no protocol and version.
 var ErrProtocol = errors.New("the other end speaks another protocol or version; check the address, and upgrade the older Lockbox")
@@ -36,7 +45,22 @@ func Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, proto str
 	if proto == ProtoSync {
 		raw = &socket{Conn: raw}
 	}
-	return handshake(ctx, tls.Client(raw, config(key, proto)))
+	return ClientOf(ctx, raw, key, "", proto)
+}
+
+// ClientOf is Client for a server with a public name, which is sent in the
+// clear so that a firewall can allow it. The server picks one of protos.
+func ClientOf(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, host string, protos ...string) (*tls.Conn, [32]byte, error) {
+	cfg := config(key, protos...)
+	cfg.ServerName, cfg.NextProtos = host, slices.Concat(protos, webProtos)
+	c, peer, err := handshake(ctx, tls.Client(raw, cfg))
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		err = fmt.Errorf("%w: it does not speak TLS", ErrNotLockbox)
+	} else if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		// Every Lockbox takes our TLS settings, and crypto/tls has no type for an alert.
+		err = fmt.Errorf("%w: it refused the handshake (%w)", ErrNotLockbox, alert.Err)
+	}
+	return c, peer, err
 }
 
 // Server is the accepting side of Client. The protocol that the client chose
@@ -76,6 +100,9 @@ func config(key ed25519.PrivateKey, protos ...string) *tls.Config {
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(key) },
 		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate(key) },
 		VerifyConnection: func(s tls.ConnectionState) error {
+			if certs := s.PeerCertificates; len(certs) > 0 && (slices.Contains(webProtos, s.NegotiatedProtocol) || len(certs[0].Issuer.Names) > 0) {
+				return fmt.Errorf("%w: it has a web certificate for %q, issued by %q", ErrNotLockbox, certs[0].DNSNames, certs[0].Issuer.String())
+			}
 			if !slices.Contains(protos, s.NegotiatedProtocol) {
 				return ErrProtocol
 			}

@@ -48,6 +48,9 @@ type Config struct {
 	// Tick, if set, is called every few seconds and must not block. Periodic work
 	// that shares the Mesh's timer costs an idle process no wake-up of its own.
 	Tick func()
+	// Hear, if set, takes what a member has passed to Say. It must neither block
+	// nor keep the message.
+	Hear func(circle.DeviceID, []byte)
 	// Invite serves a newcomer on a goroutine of its own, and must return when
 	// the context ends. The connection is closed afterwards.
 	Invite func(context.Context, *tls.Conn, circle.DeviceID)

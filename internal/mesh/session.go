@@ -156,6 +156,9 @@ func (m *Mesh) askAround(first *peer) {
 // serve runs a connection to its end. It calls greeted at the peer's first note.
 func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 	err := s.conn.Serve(func(b []byte) error {
+		if m.hearAside(id, b) {
+			return nil
+		}
 		n, err := parseNote(b)
 		if err != nil {
 			return err

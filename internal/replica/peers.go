@@ -20,6 +20,7 @@ type peers struct {
 
 	hub       bool // a hub has given its log and is still connected
 	askUntil  time.Time
+	talkUntil time.Time // zero unless TalkFor has been called
 	settledAt time.Time // when a round of dials last ended
 	lastHeard time.Time
 	// inContact is when a cleared member last sent a frame. It is wall-clock
@@ -127,12 +128,40 @@ func (r *Replica) DialsSettled() {
 	r.checkCaughtUp()
 }
 
+// TalkFor lets sessions carry file data for d, or with 0 for no longer. Leave
+// runs out by itself, so that a device which wakes sends nothing before its
+// shell has noticed. Until the first call there is no such limit.
+func (r *Replica) TalkFor(d time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.peers.talkUntil = r.cfg.Now().Add(d)
+	for _, s := range slices.Clone(r.peers.sessions) {
+		s.endIfSilenced()
+	}
+	r.clearSessions()
+}
+
+// mayTalk reads both clocks: the monotonic one stands still during a suspend,
+// and the wall clock can be set back.
+func (r *Replica) mayTalk() bool {
+	now, until := r.cfg.Now(), r.peers.talkUntil
+	return until.IsZero() || now.Before(until) && now.Round(0).Before(until)
+}
+
+// endIfSilenced resets a session that has lost its leave to talk, so that what
+// it has queued stays here.
+func (s *Session) endIfSilenced() {
+	if s.cleared && !s.closed && !s.r.mayTalk() {
+		s.reset()
+	}
+}
+
 // clearSessions lets new sessions carry file data, once the device has reason
 // to think its log current. Otherwise a thief who merely answered first would
 // get a stale device's files.
 func (r *Replica) clearSessions() {
 	p := &r.peers
-	if !slices.ContainsFunc(p.sessions, func(s *Session) bool { return !s.cleared }) || !r.asked() {
+	if !slices.ContainsFunc(p.sessions, func(s *Session) bool { return !s.cleared }) || !r.mayTalk() || !r.asked() {
 		return
 	}
 	for _, s := range p.sessions {

@@ -89,7 +89,7 @@ func (r *Replica) putChunks(l lane.Lane, chunks [][]byte) (err error) {
 
 // count checks a frame's number, and reports whether the frame is new.
 func (s *Session) count(l lane.Lane, c protocol.Counts) (bool, error) {
-	switch {
+	switch s.endIfSilenced(); {
 	case s.closed:
 		return false, ErrClosed
 	case c.Seq <= s.got[l]:

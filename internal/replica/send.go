@@ -85,6 +85,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	r := s.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	s.endIfSilenced()
 	if !s.closed && l == lane.Urgent && s.helloDue {
 		return s.stamp(l, protocol.AppendHello(buf, s.hello())), false
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	Merge func(records [][]byte) error
 	// Answered is told true once a hub has given its log, and false when it is lost.
 	Answered func(bool)
+	// Contact, if set, says that CheckedAt has changed. It must not block.
+	Contact func()
 	// Rewrapped reports whether the whole store is on that epoch.
 	Rewrapped func(circle.Epoch) bool
 	// SaveHubs keeps a newer list for the next start.
@@ -64,6 +66,7 @@ type Client struct {
 	mu       sync.Mutex
 	hubs     *org.HubList
 	current  *attachment // nil unless a hub has welcomed the device
+	checked  time.Time   // see CheckedAt
 	err      error
 	online   []wire.Introduction
 	stored   []circle.RecordID // heads that a hub last called durable
@@ -111,6 +114,38 @@ func (c *Client) Status() Status {
 		return Status{Err: c.err}
 	}
 	return Status{Hub: c.current.hub.Addr}
+}
+
+// CheckedAt returns when the device asked for the connection over which it has
+// merged all that the circle's keepers hold, and is being told of each change. It
+// is zero if there is none, or while the hub is quiet.
+func (c *Client) CheckedAt() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.checked
+}
+
+func (c *Client) setChecked(at time.Time) {
+	c.mu.Lock()
+	changed := c.checked != at
+	c.checked = at
+	c.mu.Unlock()
+	if changed && c.cfg.Contact != nil {
+		c.cfg.Contact()
+	}
+}
+
+// Ask returns a hub's voucher. It keeps trying until ctx ends.
+func (c *Client) Ask(ctx context.Context, ask *wire.Ask) (*wire.Voucher, error) {
+	for {
+		var a *attachment
+		if err := c.await(ctx, func() bool { a = c.current; return a != nil && !a.conn.Version1() }); err != nil {
+			return nil, err
+		}
+		if v, err := wire.Call[wire.Voucher](ctx, a.caller, ask); err == nil || !pace.Sleep(ctx, askPause) {
+			return v, err
+		}
+	}
 }
 
 // Online reports whether the hub says that a member is connected.

@@ -203,7 +203,7 @@ func (c *Client) try(ctx context.Context, at *attempt, outcomes chan<- outcome) 
 			o.attachment.close()
 		}
 	}
-	a := &attachment{hub: at.hub, list: c.Hubs(), addrs: slices.Clone(c.cfg.Addrs())}
+	a := &attachment{hub: at.hub, began: time.Now(), list: c.Hubs(), addrs: slices.Clone(c.cfg.Addrs())}
 	heads := c.cfg.Log().Heads()
 	hello := &wire.Attach{Hubs: a.list.Marshal(), Circle: c.cfg.Circle, Heads: heads[:min(len(heads), circle.MaxParents)], Addrs: a.addrs}
 	var err error

@@ -25,6 +25,9 @@ const (
 	lastReturn   = time.Minute
 )
 
+// askPause follows a hub's refusal to vouch.
+const askPause = 250 * time.Millisecond
+
 // LogConnected is what a device logs, with the address, when a hub welcomes it.
 const LogConnected = "connected to a hub"
 
@@ -34,12 +37,16 @@ type attachment struct {
 	conn   *wire.Conn
 	first  *wire.Log
 	caller *wire.Caller
-	events chan wire.Message // Log and Welcome, in order
+	began  time.Time
+	events chan wire.Message // Log, Welcome, Checked and the Beat that ends a quiet spell, in order
+
+	silence *time.Timer // fires when a beat is overdue
 
 	// What the hub knows. Only Run's goroutine uses these.
 	heads     []circle.RecordID
 	epoch     circle.Epoch // last reported
 	member    bool
+	checked   time.Time                         // began, once it has sent Checked
 	confirmed map[circle.RecordID]dossier.Stage // nil until it is welcomed
 	addrs     []string
 	list      *org.HubList
@@ -59,6 +66,7 @@ func (c *Client) Run(ctx context.Context) {
 			last = org.Hub{}
 		}
 		c.update(func() { c.current, c.online, c.err = nil, nil, err })
+		c.setChecked(time.Time{})
 		c.cfg.Answered(false)
 		if err != nil && ctx.Err() == nil {
 			c.cfg.Logger.Info("lost the hub", "err", err)
@@ -92,18 +100,15 @@ func (c *Client) rest(ctx context.Context, err error) {
 // it. With neither a successor nor an error, the device wants to redial.
 func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) {
 	notices, stop := context.WithCancel(ctx)
-	a.events = make(chan wire.Message)
+	a.events, a.silence = make(chan wire.Message), time.NewTimer(time.Hour)
+	a.silence.Stop() // Beats begin with the welcome.
 	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
-	defer func() { stop(); a.caller.Stop() }()
+	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
 	c.take(a, a.first)
 	a.first = nil
 
-	var better chan *attachment // not nil while a preferred hub is being tried
-	defer func() {
-		if stop(); better != nil {
-			(<-better).close()
-		}
-	}()
+	var other move
+	defer other.abandon()
 	wait := firstReturn
 	retry := time.After(jitter(wait))
 	for {
@@ -117,14 +122,24 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 		c.report(a)
 		select {
 		case m := <-a.events:
+			if _, back := m.(*wire.Beat); back && other.fleeing {
+				other.abandon()
+				retry = time.After(jitter(wait))
+			}
 			c.take(a, m)
+		case <-a.silence.C:
+			// The hub may only have paused, so it is kept until another has answered.
+			c.setChecked(time.Time{})
+			other.abandon()
+			other = c.startMove(notices, slices.DeleteFunc(Rank(c.Hubs(), c.cfg.Circle), func(h org.Hub) bool { return h == a.hub }))
+			other.fleeing = true
 		case <-c.changed:
 		case <-retry:
-			if better == nil {
-				better = c.tryPreferred(notices, a.hub)
+			if other.result == nil {
+				other = c.startMove(notices, c.preferredTo(a.hub))
 			}
-		case next := <-better:
-			if better = nil; next != nil {
+		case next := <-other.result:
+			if other = (move{}); next != nil {
 				return next, nil
 			}
 			wait = min(2*wait, lastReturn)
@@ -145,31 +160,55 @@ func (a *attachment) close() {
 	}
 }
 
-// tryPreferred tries the hubs that rank above the current one, if there are any.
-func (c *Client) tryPreferred(ctx context.Context, current org.Hub) chan *attachment {
+// preferredTo returns the hubs that rank above one.
+func (c *Client) preferredTo(hub org.Hub) []org.Hub {
 	hubs := Rank(c.Hubs(), c.cfg.Circle)
-	if i := slices.Index(hubs, current); i >= 0 {
-		hubs = hubs[:i]
+	if i := slices.Index(hubs, hub); i >= 0 {
+		return hubs[:i]
 	}
+	return hubs
+}
+
+// A move is a search for another hub, while the current one is kept. The zero
+// value is none.
+type move struct {
+	result  chan *attachment // nil if no hub answered
+	cancel  context.CancelFunc
+	fleeing bool // the current hub has gone quiet
+}
+
+func (c *Client) startMove(ctx context.Context, hubs []org.Hub) move {
 	if len(hubs) == 0 {
-		return nil
+		return move{}
 	}
+	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan *attachment, 1)
 	c.tasks.Go(func() {
-		a, _ := c.attach(ctx, func() []org.Hub { return hubs }, org.Hub{}, false) // The current hub still serves.
+		defer cancel()
+		a, _ := c.attach(ctx, func() []org.Hub { return hubs }, org.Hub{}, false) // Run reports the lack of any hub.
 		result <- a
 	})
-	return result
+	return move{result: result, cancel: cancel}
+}
+
+func (m *move) abandon() {
+	if m.result != nil {
+		m.cancel()
+		(<-m.result).close()
+	}
+	*m = move{}
 }
 
 // notice takes a message on the connection's reading goroutine.
 func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Message) error {
 	switch m := m.(type) {
-	case *wire.Log, *wire.Welcome:
-		select {
-		case a.events <- m:
-		case <-serving.Done():
+	case *wire.Beat:
+		a.silence.Reset(wire.Quiet)
+		if c.CheckedAt().IsZero() {
+			a.pass(serving, m)
 		}
+	case *wire.Log, *wire.Welcome, *wire.Checked:
+		a.pass(serving, m)
 	case *wire.Stored:
 		c.update(func() { c.stored = m.Heads })
 	case *wire.Hubs:
@@ -184,13 +223,28 @@ func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Mess
 	return nil
 }
 
+func (a *attachment) pass(ctx context.Context, m wire.Message) {
+	select {
+	case a.events <- m:
+	case <-ctx.Done():
+	}
+}
+
 func (c *Client) take(a *attachment, m wire.Message) {
 	switch m := m.(type) {
+	case *wire.Checked:
+		if a.member {
+			a.checked = a.began
+			c.setChecked(a.checked)
+		}
+	case *wire.Beat:
+		c.setChecked(a.checked)
 	case *wire.Log:
 		if len(m.Records) > 0 {
 			if err := c.cfg.Merge(m.Records); err != nil {
 				// The device may lack an eviction, so this is no answer.
 				c.cfg.Logger.Warn("cannot take a hub's records", "hub", a.hub.Addr, "err", err)
+				a.member = false
 				a.conn.Close()
 				return
 			}
@@ -210,6 +264,9 @@ func (c *Client) take(a *attachment, m wire.Message) {
 				a.offer(t)
 			}
 		})
+		if !a.conn.Version1() {
+			a.silence.Reset(wire.Quiet)
+		}
 		c.cfg.Answered(true)
 		c.cfg.Logger.Info(LogConnected, "hub", a.hub.Addr)
 	}

@@ -39,6 +39,7 @@ func (c *calls) start() (uint64, chan Message) {
 type Caller struct {
 	*Conn
 	calls calls
+	beats int // only the reading goroutine uses it
 	done  chan struct{}
 	err   error // set before done is closed
 }
@@ -72,6 +73,12 @@ func (c *Caller) read(beat *time.Timer, notice func(Message) error) error {
 	case *Ping:
 		beat.Reset(Heartbeat)
 		return nil
+	case *Beat:
+		// Answering costs no wake-up, as a timer of our own would.
+		if beat.Stop(); c.beats%int(Heartbeat/BeatEvery) == 0 {
+			c.Send(&Ping{})
+		}
+		c.beats++
 	case *Refusal:
 		return m
 	}

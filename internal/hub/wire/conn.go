@@ -15,9 +15,12 @@ import (
 	"lockbox/internal/org"
 )
 
-// A dead hub is noticed within Silence, which leaves time to reach another
-// within ten seconds.
 const (
+	// A hub sends its devices a Beat every BeatEvery. One that has had none for
+	// Quiet looks for another hub, so a pause of a second moves nobody.
+	BeatEvery = 2 * time.Second
+	Quiet     = BeatEvery + 1300*time.Millisecond
+	// Whoever dials sends a Ping every Heartbeat, and hangs up after Silence.
 	Heartbeat = 4 * time.Second
 	Silence   = 7500 * time.Millisecond
 
@@ -37,7 +40,8 @@ type Conn struct {
 	ReadLimit int
 	Patience  time.Duration // how long the other end may be silent
 
-	tls *tls.Conn
+	tls      *tls.Conn
+	version1 bool
 
 	mu      sync.Mutex
 	queue   bytes.Buffer
@@ -49,7 +53,8 @@ type Conn struct {
 // NewConn returns a connection that is closed when more than backlog bytes
 // wait to be sent on it.
 func NewConn(c *tls.Conn, backlog int) *Conn {
-	return &Conn{tls: c, ReadLimit: MaxFrame, Patience: Silence, backlog: backlog}
+	version1 := c.ConnectionState().NegotiatedProtocol == link.ProtoHub1
+	return &Conn{tls: c, version1: version1, ReadLimit: MaxFrame, Patience: Silence, backlog: backlog}
 }
 
 // Connect dials a hub and checks its key, unless that is zero. It calls
@@ -64,7 +69,8 @@ func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, 
 	if reached != nil {
 		reached()
 	}
-	secure, theirs, err := link.Client(ctx, raw, key, link.ProtoHub)
+	host, _, _ := net.SplitHostPort(hub.Addr) // It has just been dialled.
+	secure, theirs, err := link.ClientOf(ctx, raw, key, host, link.ProtoHub, link.ProtoHub1)
 	if err != nil {
 		return nil, err
 	}
@@ -226,6 +232,9 @@ func (c *Conn) drain() {
 
 // Close closes the socket without blocking. It may be called more than once.
 func (c *Conn) Close() { _ = c.tls.NetConn().Close() }
+
+// Version1 reports whether the other end knows only the protocol's first version.
+func (c *Conn) Version1() bool { return c.version1 }
 
 // RemoteAddr returns where the other end appears to be.
 func (c *Conn) RemoteAddr() net.Addr { return c.tls.RemoteAddr() }

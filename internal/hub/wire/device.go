@@ -38,6 +38,17 @@ type Welcome struct {
 	Confirmed []dossier.Confirmation // what it need not confirm again
 }
 
+// Checked follows Welcome, unless the hub could not ask the circle's keepers.
+// It says that the device has now been sent all that they hold.
+type Checked struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Beat is the hub's heartbeat. The device answers every second one with Ping.
+type Beat struct {
+	_ struct{} `cbor:",toarray"`
+}
+
 // Stored tells a device that the records up to these heads are durable.
 type Stored struct {
 	_     struct{} `cbor:",toarray"`

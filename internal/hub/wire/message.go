@@ -42,6 +42,7 @@ var kinds = []Message{
 	&Log{}, &Welcome{}, &Stored{}, &Announce{}, &Members{}, &Confirm{}, &Request{}, &Invite{}, &Ring{},
 	&Push{}, &Presence{}, &Compare{}, &Sums{}, &Pull{}, &Updates{},
 	&Health{}, &Find{}, &Index{}, &Fetch{}, &Submit{}, &Check{}, &Missing{}, &Search{}, &Users{}, &List{}, &Listings{}, &Survey{}, &Fleet{},
+	&Beat{}, &Checked{}, &Ask{}, &Voucher{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
