@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/contact"
+	"lockbox/internal/guard"
 	"lockbox/internal/hub/client"
 	"lockbox/internal/identity"
 	"lockbox/internal/invite"
@@ -46,17 +46,17 @@ func (d *Device) connect(keys *identity.Keys) error {
 		}
 		return w
 	}}
-	guard := contact.NewGuard(d.id, r.Log, func() <-chan struct{} { return r.Changed(replica.Membership) }, r.TalkFor)
+	g := guard.New(d.id, r.Log, func() <-chan struct{} { return r.Changed(replica.Membership) }, r.TalkFor)
 	n.mesh, err = mesh.Listen(mesh.Config{
 		Key: keys.Sign, Listen: h.Listen, Network: h.Network, Disk: h.Disk, LAN: h.LAN, Logger: h.Logger,
 		Upload: h.UploadLimit, Download: h.DownloadLimit,
 		Log:     r.Log,
 		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
 		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
-			defer guard.Look()
+			defer g.Look()
 			return r.Connect(peer, c)
 		},
-		Hear: guard.Hear,
+		Hear: g.Hear,
 		DialsSettled: func() {
 			// While the hub may yet answer, its log is the one to wait for.
 			if n.hub == nil || n.hub.Status().Err != nil {
@@ -64,7 +64,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 			}
 		},
 		Tick: func() {
-			guard.Look()
+			g.Look()
 			select {
 			case d.tick <- struct{}{}:
 			default:
@@ -83,22 +83,22 @@ func (d *Device) connect(keys *identity.Keys) error {
 	ctx, n.stop = context.WithCancel(context.Background())
 	if hubs == nil {
 		n.mesh.Start(nil)
-		n.running.Go(func() { guard.Run(ctx, n.mesh, nil) })
+		n.running.Go(func() { g.Run(ctx, n.mesh, nil) })
 	} else {
-		n.hub = d.newHubClient(n.mesh, guard, keys, hubs)
+		n.hub = d.newHubClient(n.mesh, g, keys, hubs)
 		n.mesh.Start(n.hub)
-		n.running.Go(func() { guard.Run(ctx, n.mesh, n.hub) })
+		n.running.Go(func() { g.Run(ctx, n.mesh, n.hub) })
 		n.running.Go(func() { n.hub.Run(ctx) })
 	}
 	d.net.Store(n)
 	return nil
 }
 
-func (d *Device) newHubClient(m *mesh.Mesh, guard *contact.Guard, keys *identity.Keys, hubs *org.HubList) *client.Client {
+func (d *Device) newHubClient(m *mesh.Mesh, g *guard.Guard, keys *identity.Keys, hubs *org.HubList) *client.Client {
 	h, r := d.home, d.replica
 	return client.New(client.Config{
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
-		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: guard.Look,
+		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: g.Look,
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
 		SaveHubs: func(newer *org.HubList) {
 			if err := h.saveHubs(newer); err != nil {

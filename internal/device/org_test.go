@@ -121,9 +121,10 @@ func TestAStaleMemberHearsBeforeItTalksToTheThief(t *testing.T) {
 			a.eventually("heard", func() bool { return !a.Log().Live(thief.ID()) })
 			thief.awaitState(circle.Evicted)
 			thief.down()
-			if _, _, err := Refound(thief.cfg, "loot", nil); err != nil {
-				t.Fatal(err)
-			}
+			enrolment, err := helpdesk.Enrol("thief")
+			a.check(err)
+			_, _, err = Refound(thief.cfg, "loot", enrolment)
+			a.check(err)
 			if _, err := thief.up().Files().Open(thief.ctx(), "new"); !errors.Is(err, fs.ErrNotExist) {
 				t.Fatalf("the thief opens the new file: %v", err)
 			}

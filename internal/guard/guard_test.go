@@ -1,4 +1,4 @@
-package contact
+package guard
 
 import (
 	"context"
@@ -103,7 +103,7 @@ func play(t *testing.T, test func(*scene)) {
 		d[0].Stop()
 		d[1].Stop()
 		s.hubs = must.Get(org.HubList{Org: "Example", Hubs: []org.Hub{{Addr: "hub:1", Key: org.KeyOf(s.hubKey)}}}.Sign(org.NewKey()))
-		s.Guard = NewGuard(d[0].ID, d[0].Log, func() <-chan struct{} { return nil }, func(d time.Duration) {
+		s.Guard = New(d[0].ID, d[0].Log, func() <-chan struct{} { return nil }, func(d time.Duration) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.until = time.Now().Add(d)

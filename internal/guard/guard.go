@@ -1,11 +1,11 @@
-// Package contact decides when a device may exchange file data.
+// Package guard decides when a device may exchange file data.
 //
 // A device that has been out of contact may have missed an eviction, and the
 // first peer that it meets may be the thief. So after it starts, wakes or is
 // cut off, it is held: its sessions carry only the membership log. In an
 // organisation the hold ends with the answer of a hub that has asked the
 // circle's keepers, or else five seconds after it meets a member.
-package contact
+package guard
 
 import (
 	"context"
@@ -82,10 +82,10 @@ type inquiry struct {
 	stop     context.CancelFunc                // set once its own hub has been asked
 }
 
-// NewGuard returns the guard of a device that has just started, and holds it.
+// New returns the guard of a device that has just started, and holds it.
 // changed returns a channel that is closed when log may have changed. talkFor
 // lets file data pass for a time, or with 0 ends the sessions that carry it.
-func NewGuard(self circle.DeviceID, log func() *circle.Log, changed func() <-chan struct{}, talkFor func(time.Duration)) *Guard {
+func New(self circle.DeviceID, log func() *circle.Log, changed func() <-chan struct{}, talkFor func(time.Duration)) *Guard {
 	talkFor(0)
 	return &Guard{
 		self: self, log: log, changed: changed, talkFor: talkFor, held: true,
