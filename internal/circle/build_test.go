@@ -3,6 +3,7 @@ package circle
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -65,6 +66,8 @@ func TestPhraseToleratesFormButNotTypos(t *testing.T) {
 			typo := phrase[:i] + string(c) + phrase[i+1:]
 			if _, err := OwnerKey(typo); typo != phrase && !errors.Is(err, ErrMistyped) {
 				t.Errorf("%q passed", typo)
+			} else if word := fmt.Sprint("word ", i/(wordLetters+1)+1); err != nil && phrase[i] != ' ' && !strings.Contains(err.Error(), word) {
+				t.Errorf("%q: %v, want %s", typo, err, word)
 			}
 		}
 	}

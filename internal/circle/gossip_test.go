@@ -91,6 +91,15 @@ func TestOverfullLogStillHearsRevocations(t *testing.T) {
 	}
 }
 
+func TestOverfullLogsAgreeAfterEvictingOneDeviceApart(t *testing.T) {
+	h := baseHistory("x evict C after r4 by A,phrase1", "y evict C after r4 by B,phrase1")
+	full := must.Get(h.log().Restore(h.records(h.flood("a", MaxStanding)...)))
+	a, b := must.Get(full.Restore(h.records("x"))), must.Get(full.Restore(h.records("y")))
+	a2, _ := a.Hear(id("B"), b.Since(a.Heads()))
+	b2, _ := b.Hear(id("A"), a.Since(b.Heads()))
+	sameLog(t, a2, b2)
+}
+
 func TestFullCircleRefusesJoinsOnly(t *testing.T) {
 	l := baseHistory().log()
 	for i := 0; ; i++ {

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/disk"
 	"lockbox/internal/identity"
 	"lockbox/internal/invite"
 	"lockbox/internal/replica"
@@ -204,4 +206,31 @@ func TestDeviceStopsWhenItsStoreVanishes(t *testing.T) {
 	wantText(t, b.Err(), "vanished")
 	_ = b.Close() // it may report the disk again
 	b.up().reads("note", "refilled")
+}
+
+// stuck is a disk that will not give up its files once it has been told so.
+type stuck struct {
+	disk.FS
+	on atomic.Bool
+}
+
+var errStuck = errors.New("the file is in use")
+
+func (s *stuck) Remove(name string) error {
+	if s.on.Load() {
+		return errStuck
+	}
+	return s.FS.Remove(name)
+}
+
+func TestWaitFailsIfTheRewrapStopsTheDevice(t *testing.T) {
+	c := newCircle(t, "a", "lost")
+	a, lost := c[0], c[1]
+	a.put("note", "wrapped for both", replica.Synced)
+	home := &stuck{FS: disk.Dir(a.down().cfg.Home)}
+	a.cfg.Disk = home
+	a.up()
+	home.on.Store(true)
+	_, _ = a.Evict(a.ctx(), lost.down().ID(), a.phrase) // the disk may fail before it answers
+	wantErr(t, a.WaitRewrapped(a.ctx()), errStuck)
 }

@@ -84,14 +84,19 @@ func (nw *network) attach(n *Node) {
 
 // LimitDisk gives a new node of an isolated world a home on a disk of its own,
 // of the given size. Only the node's own processes see it at Home.
-func (n *Node) LimitDisk(size int) {
+func (n *Node) LimitDisk(size int) { n.ownDisk("tmpfs", fmt.Sprint("mode=700,size=", size)) }
+
+// PlainDisk is LimitDisk with no limit, on a file system that lacks fallocate.
+func (n *Node) PlainDisk() { n.ownDisk("ramfs", "mode=700") }
+
+func (n *Node) ownDisk(kind, options string) {
 	w := n.world
 	w.t.Helper()
 	w.check(os.Mkdir(n.Home, 0o700))
 	pid, enter := w.network.hold(slices.Concat(n.Wrapper, []string{"unshare", "--mount"}))
 	n.Wrapper = slices.Concat(enter, []string{"--mount"})
 	n.API = api.NewClient("/proc/" + pid + "/root" + n.Home)
-	n.Exec("mount", "-t", "tmpfs", "-o", fmt.Sprint("mode=700,size=", size), "tmpfs", n.Home)
+	n.Exec("mount", "-t", kind, "-o", options, kind, n.Home)
 }
 
 // Exec runs another program as if on the node, and returns its output.
