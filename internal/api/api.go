@@ -155,6 +155,9 @@ type Change struct {
 	Level string `json:"level"`
 	// Undone lists what an undo did, or would do.
 	Undone []Undone `json:"undone,omitempty"`
+	// Unsure has the paths at which an undo leaves a change that is dated before its
+	// time, but arrived after it.
+	Unsure []string `json:"unsure,omitempty"`
 }
 
 // Undone is one step of undoing a device's changes.

@@ -29,11 +29,12 @@ func (s *server) undo(r *http.Request) (result files.Result, err error) {
 	if flag(r, "dry_run") {
 		result.Undone, err = s.files.PlanUndo(r.Context(), author.ID, since)
 	} else {
-		result, err = s.files.Undo(r.Context(), author.ID, since)
+		result, err = s.device.Undo(r.Context(), author.ID, since)
 	}
 	// A device that has not heard may have taken changes after the eviction, so such
 	// a time is a mistake only if it finds none.
-	if at := evictedAt(s.device.Log(), author); err == nil && len(result.Undone) == 0 && !at.IsZero() && since.After(at.Add(time.Second)) {
+	found := slices.ContainsFunc(result.Undone, func(step folder.Undone) bool { return step.Action != folder.Unsure })
+	if at := evictedAt(s.device.Log(), author); err == nil && !found && !at.IsZero() && since.After(at.Add(time.Second)) {
 		err = badRequest("nothing was undone: %s is after the eviction of %s, at %s; give the time when you last had it",
 			text.Time(since), text.Safe(author.Name), text.Time(at.In(since.Location())))
 	}
@@ -48,6 +49,18 @@ func evictedAt(log *circle.Log, d circle.Device) (at time.Time) {
 		}
 	}
 	return at
+}
+
+// report adds an undo's steps to a change.
+func (c *Change) report(steps []folder.Undone) {
+	for _, step := range steps {
+		if step.Action == folder.Unsure {
+			c.Unsure = append(c.Unsure, step.Path)
+		} else {
+			c.Undone = append(c.Undone, Undone{Path: step.Path, Action: string(step.Action)})
+		}
+	}
+	c.Unsure = slices.Compact(c.Unsure)
 }
 
 // leftOver fails if a change is an undo that cannot bring everything back.

@@ -36,9 +36,7 @@ func (s *server) write(change func(*http.Request) (files.Result, error)) handler
 			done.Version = result.Entry.ID.String()
 			w.Header().Set("ETag", etag(result.Entry))
 		}
-		for _, step := range result.Undone {
-			done.Undone = append(done.Undone, Undone{Path: step.Path, Action: fmt.Sprint(step.Action)})
-		}
+		done.report(result.Undone)
 		done, err = s.await(r.Context(), done, wait, func(ctx context.Context, level replica.Level, idle time.Duration) error {
 			_, err := s.files.Wait(ctx, result, level, idle)
 			return err

@@ -103,7 +103,13 @@ func listUndone(e *env, change api.Change) {
 	for i, step := range change.Undone {
 		rows[i] = []string{step.Action, step.Path}
 	}
+	for _, path := range change.Unsure {
+		rows = append(rows, []string{"unsure", path})
+	}
 	e.table(nil, rows)
+	if len(change.Unsure) > 0 {
+		e.printf("A change marked unsure stays, since it is dated before that time, but it arrived afterwards. If it is not yours, undo from an earlier time.")
+	}
 }
 
 // parseTime reads a moment in now's time zone, or a span of time before now.

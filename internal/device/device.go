@@ -26,6 +26,7 @@ type Device struct {
 	runner   *replica.Runner
 	files    *files.Folder
 	contacts contacts
+	undos    openUndos
 	// net is nil for a device that is offline or has no signing key.
 	net atomic.Pointer[network]
 
@@ -88,6 +89,7 @@ func (d *Device) open(m mode) error {
 	d.id, d.name = keys.ID, keys.Name
 	d.keys.Store(keys)
 	d.contacts.load(h.Disk, h.Now())
+	d.loadUndos()
 	sign := keys.Sign
 	if sign == nil {
 		// The replica reads its id from the key's public half, and signs
@@ -122,6 +124,7 @@ func (d *Device) open(m mode) error {
 		d.replica.DialsSettled()
 	}
 	d.watcher.Go(func() { d.stop(d.watch(guard)) })
+	d.watcher.Go(d.followUndos)
 	return nil
 }
 

@@ -17,6 +17,8 @@ const (
 	Removed  Action = "remove"
 	// Beyond means that history no longer has all that was there before.
 	Beyond Action = "beyond-history"
+	// Unsure means that a change stays, though its date may be false.
+	Unsure Action = "unsure"
 )
 
 // Undone reports one effect of Undo.
@@ -74,6 +76,7 @@ func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
 			report = append(report, Undone{p.t.Path(v), Restored})
 		}
 	}
+	report = append(report, u.doubts(back)...)
 	slices.SortStableFunc(report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
 	return report
 }

@@ -116,6 +116,12 @@ func (u ui) undo(_ http.ResponseWriter, r *http.Request) (page, error) {
 	if !preview {
 		return goTo("", "done", "undone"), err
 	}
+	if api.HasCode(err, api.CodeIncomplete) {
+		err = nil // the rows say so, and the rest can still be undone
+	}
+	for _, path := range change.Unsure {
+		change.Undone = append(change.Undone, api.Undone{Path: path, Action: "unsure"})
+	}
 	data.Planned, data.Steps = true, windowOf(r, "from", change.Undone)
 	return show("undo", data), err
 }

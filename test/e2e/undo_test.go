@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -237,4 +239,48 @@ func TestNewCircleNeverDropsTheEnrolmentUnasked(t *testing.T) {
 	wantFiles(t, map[string]string{"f": "kept"}, a)
 	a.Stop()
 	a.Init("--new-circle", "--no-enrol")
+}
+
+func TestUndoGoesOnWhenAnAbsentDeviceBringsMore(t *testing.T) {
+	w, a, away, lost := trio(t)
+	everywhere(t, a, "report", "good")
+	everywhere(t, a, "letter", "good")
+	since := moment()
+	everywhere(t, lost, "letter", "thief")
+	a.Stop()
+	lost.Put("report", "thief")
+	lost.Put("ransom", "pay")
+	lost.Stop()
+	away.Stop()
+	a.Up()
+	a.Run("evict", "gamma", "--yes")
+	locally(a, "restore", "--device=gamma", "--since", since)
+	a.Kill()
+	a.Up()
+	away.Up()
+	w.Eventually("the undo has ended", func() error {
+		if _, err := os.Stat(filepath.Join(a.Home, "undos-1")); err == nil {
+			return errors.New("it is still open")
+		}
+		return nil
+	})
+	w.Settle(a, away)
+	wantFiles(t, map[string]string{"report": "good", "letter": "good"}, a, away)
+}
+
+func TestUndoNamesChangesWhoseDatesItCannotTrust(t *testing.T) {
+	w, a, lost := pair(t)
+	lost.Put("honest", "seen in time")
+	a.Stop()
+	lost.Save("late", "the owner's, or back-dated")
+	since := moment()
+	lost.Save("ransom", "pay")
+	a.Up()
+	w.Settle(a, lost)
+	var change api.Change
+	a.JSON(&change, "restore", "--device=beta", "--since", since, patient)
+	if !slices.Equal(change.Unsure, []string{"late"}) || len(change.Undone) != 1 {
+		t.Errorf("undid %v, and is unsure of %q", change.Undone, change.Unsure)
+	}
+	wantFiles(t, map[string]string{"honest": "seen in time", "late": "the owner's, or back-dated"}, a)
 }
