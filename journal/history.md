@@ -28,6 +28,28 @@ current for an hour. Keeping every such version would allow 720 of a file that i
 Keeping the last of each day would let a thief push it out by waiting an hour. The price is that a deletion frees
 space on the other devices only after 30 days. `TestThiefCannotFlushWhatTheStolenDeviceWrote` holds it.
 
+### One a day was not enough
+
+With default limits, the shipped client and a few kB, a thief overwrote a file 300 times within a minute of the owner's
+last save. That save had not been current for an hour, nor was it the first of its minute or among the ten newest, so
+every device thinned it. Undo then restored an older draft and reported success. Our mistake was to think that a thief
+needed to fill 4 GiB.
+
+A device cannot tell which save was the owner's last. So any rule in which a later version can cost an earlier one its
+place loses to some flood, and that covers all thinning and "newest first". What is left is first come, first kept, up
+to a bound. It applies only to other devices' versions, since a stolen laptop's own history is gone anyway.
+
+| Saves of one file | Kept by the author | By each other device |
+|---|---|---|
+| 600, in place, 10 s apart | at most 120 | 602, where it was at most 120 |
+| 600, each moving the old file aside | at most 120 | up to 1,203 |
+| 6,000 of 8 KiB, with no pause | at most 600 | 1,250, in 11.6 MB |
+
+That is the price, and `TestAutosaveLeavesLittleBehind` and `TestManySavesOfOneFileStayBounded` now allow for it. The cap of 1,000 on
+a burst keeps one autosaving editor from spending the room of every other file. Honest use can still reach a bound
+before a theft, as it could any finite one. Then `status` says so, and undo treats a gap after the version that it would
+restore as `beyond-history`.
+
 ## Thinning keeps the first of a period
 
 Backup tools usually keep the last. Here the current file already is the last, and what someone wants back
@@ -57,3 +79,30 @@ laptop everything arrived after the theft, and undo would delete every file that
 So a late arrival counts only if its date is impossible: no later than a version from the same device that
 was already here before the given time. A new device has no such version, and goes by dates alone.
 `TestUndoSeesThroughAClockTurnedBack` holds both the back-dated edit and the honest late one.
+
+A date between that version and the given time is possible both for the owner's offline work and for a thief. Undoing
+such changes deletes honest work, and failing on them leaves no time that succeeds. They stay, and are listed as `unsure`.
+
+## A second undo
+
+An undo with too late a time restores one of the thief's earlier versions, under the undoer's signature. A second undo
+took that for someone's later edit, left it, and succeeded. Marking an undo's versions would need a new field, and would
+miss a `restore PATH` that did the same by hand. So a version counts as the thief's if it replaces one that is being
+undone and looks exactly like another that is: same name, bytes, mode and time. It holds nothing of its writer's.
+`TestLaterUndoFinishesTheJob` goes back in three steps on two devices, through renames and deletions.
+
+## What absent members bring
+
+The manual used to say "run the undo again when a device returns", which nobody would remember, and which
+[struck the replacement](verdict.md#two-devices-of-one-name) if it had the same name. An undo in the membership log would
+reach every device, but released ones could not read it. So the device that ran the undo keeps a note, and runs it again
+when a member connects. A member that shares our log takes nothing more from the thief, so the note goes once we have
+caught up with each. The note has a MAC, since it can delete files on every device.
+
+## A new circle
+
+`init --new-circle` reused the routine of a returning device, which saves each current file anew by its path. That
+dropped history, and gave a conflict copy the name of a deleted file. A founder has nobody else's files to protect, so
+it now copies the versions with their links, oldest first. The copies are all made within moments, which thinning would
+take for a burst, so each is marked as carried. The enrolment cannot be carried: its key founds circles in the user's
+name, so no home keeps it. The command asks for the file again, or for `--no-enrol`.
