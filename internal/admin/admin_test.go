@@ -132,6 +132,50 @@ func TestNamesNeverPickTheWrongDevice(t *testing.T) {
 	})
 }
 
+func TestARepeatedEvictionSparesTheReplacement(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "laptop")
+		o.Evict("ann", "laptop")
+		replacement := o.Join(d[0], "laptop")
+		o.Circle("ann", "Desk") // Her second circle.
+		for _, name := range []string{"laptop", "desk"} {
+			_, err := o.Admin.Evict(t.Context(), "ann", name)
+			wantError(t, err, "fits 2 devices")
+			_, err = o.Admin.Preview(t.Context(), "ann", name)
+			wantError(t, err, "fits 2 devices")
+		}
+		if o.Pass(0); !replacement.Connected() || o.Evict("ann", replacement.ID.String()).DeviceID != replacement.ID.String() {
+			t.Fatal("the replacement goes by its id, and only so")
+		}
+	})
+}
+
+func TestAnEvictionIsNotCompleteForLackOfMembers(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "laptop", "tablet", "old")
+		o.Evict("ann", "old")
+		d[0].Stop()
+		d[2].Stop()
+		o.Evict("ann", "laptop")
+		o.Evict("ann", "desk")
+		o.Evict("ann", "tablet")
+		list, err := o.Admin.Evictions(t.Context(), "ann")
+		o.Check(err)
+		if e := list[0]; e.State != admin.Complete || !e.Seen || e.NeverHeard != nil {
+			t.Errorf("one that all had confirmed became %+v", e)
+		}
+		if e := list[1]; e.State != admin.NoMembers || e.Seen || !slices.Equal(e.NeverHeard, []string{"desk", "tablet"}) {
+			t.Errorf("got %+v", e)
+		}
+		report, err := o.Admin.Audit(t.Context())
+		o.Check(err)
+		unheard := slices.DeleteFunc(slices.Clone(report.Rows), func(r admin.Row) bool { return r.Device != "laptop" || r.State != "never heard" })
+		if v, err := report.Check(o.Admin.Hubs().Root); err != nil || v.Evictions != 4 || v.Complete != 1 || len(unheard) != 2 {
+			t.Errorf("the audit has %+v and %+v, %v", v, unheard, err)
+		}
+	})
+}
+
 func TestDevicesSearchAndOverview(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("Joanna Lee", "desk", "away", "lost")

@@ -16,8 +16,10 @@ import (
 const (
 	// hubWait is how long a call keeps trying while too few hubs answer.
 	hubWait = 3 * time.Second
-	// stragglerWait is how long a call that has enough answers waits for more.
+	// stragglerWait is how long a call in a hurry waits for more answers, once it has enough.
 	stragglerWait = 150 * time.Millisecond
+	// lateWait is the same for any other call, which also allows twice the time so far.
+	lateWait = 2 * time.Second
 	// secondWait is how long a call that has one answer waits for another. A hub
 	// whose disk is stuck keeps up its heartbeat, and gets as long as a silent one.
 	secondWait = wire.Silence
@@ -27,8 +29,8 @@ const (
 type need uint8
 
 const (
-	anyHub    need = iota // the first
-	everyHub              // one at least, and all that are not far behind the second
+	everyHub  need = iota // one at least, and all that answer in good time
+	quickHubs             // one at least, and all that are just behind the second
 	acceptors             // as many as make a record accepted
 )
 
@@ -74,7 +76,7 @@ func each[T any](ctx context.Context, a *Admin, n need, exchange func(context.Co
 func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exchange func(context.Context, *wire.Caller) (*T, error)) (replies []reply[T], failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan reply[T], len(links))
+	results, began := make(chan reply[T], len(links)), time.Now()
 	for _, l := range links {
 		go func() {
 			r := reply[T]{addr: l.hub.Addr}
@@ -84,6 +86,8 @@ func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exc
 			results <- r
 		}()
 	}
+	alone := time.NewTimer(0) // ends the wait for a second answer
+	defer func() { alone.Stop() }()
 	for range links {
 		r := <-results
 		if r.err != nil {
@@ -92,12 +96,17 @@ func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exc
 		}
 		replies = append(replies, r)
 		switch {
-		case n == anyHub || n == acceptors && len(replies) == quorum:
+		case len(replies) > quorum:
+		case len(replies) < quorum:
+			alone = time.AfterFunc(secondWait, cancel)
+		case n == acceptors:
 			cancel()
-		case len(replies) == quorum:
+		case n == quickHubs:
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
-		case len(replies) == 1:
-			defer time.AfterFunc(secondWait, cancel).Stop()
+		default:
+			alone.Stop()
+			late := time.AfterFunc(lateWait+2*time.Since(began), cancel)
+			defer late.Stop()
 		}
 	}
 	return replies, failures

@@ -21,13 +21,17 @@ import (
 )
 
 const (
-	auditDomain  = "lockbox audit\x00"
-	auditVersion = "1"
+	auditDomain = "lockbox audit\x00"
+	// auditFormat is that of new reports. Format 1 has only the evictions, and
+	// calls one complete when no member is left to wait for.
+	auditFormat = 2
 )
 
 // The kinds of row in a report.
 const (
 	rowReport    = "report"    // first: who made it and when, with their certificate
+	rowAbsent    = "absent"    // a hub that did not answer, which makes the report partial
+	rowRemoved   = "removed"   // the progress of a device that has since stopped being a member
 	rowEviction  = "eviction"  // who evicted what
 	rowMember    = "member"    // one member's progress, with its signature
 	rowRecord    = "record"    // one record of a log, as evidence
@@ -62,27 +66,41 @@ func (r *Row) fields() []*string {
 	return []*string{&r.Kind, &r.User, &r.Device, &r.By, &r.Member, &r.State, &r.Time, &r.Circle, &r.Eviction, &r.DeviceID, &r.MemberID, &r.Evidence}
 }
 
-// Audit makes a report from the verified logs and confirmations.
+// Audit makes a report from the verified logs and confirmations. The error may
+// be a *Partial, and then the report says so too.
 func (a *Admin) Audit(ctx context.Context) (*Report, error) {
-	views, err := a.gatherAll(ctx)
+	c, err := a.takeCensus(ctx)
+	if err == nil {
+		err = c.fetch(ctx, a, func(*counted) bool { return true })
+	}
 	if err != nil {
 		return nil, err
 	}
-	dossiers := make([]*dossier.Dossier, len(views))
-	for i, v := range views {
-		dossiers[i] = v.Dossier
+	var dossiers []*dossier.Dossier
+	for id := range c.circles {
+		if d := a.dossier(id); d.User() != "" {
+			dossiers = append(dossiers, d)
+		}
 	}
-	rows := append([]Row{reportRow(a.cert, stamp(time.Now().Unix()))}, auditRows(dossiers)...)
+	rows := []Row{reportRow(a.cert, auditFormat, stamp(time.Now().Unix()))}
+	if c.partial != nil {
+		for _, hub := range c.partial.Absent {
+			rows = append(rows, absentRow(hub))
+		}
+	}
+	rows = append(rows, auditRows(auditFormat, dossiers)...)
 	signature := Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(a.key, auditMessage(rows)))}
-	return &Report{append(rows, signature)}, nil
+	return &Report{append(rows, signature)}, c.partial.Err()
 }
 
-func reportRow(admin *org.Cert, made string) Row {
-	return Row{Kind: rowReport, By: "admin " + admin.Name, State: "format " + auditVersion, Time: made, Evidence: encode(admin.Marshal())}
+func absentRow(hub string) Row { return Row{Kind: rowAbsent, By: "hub " + hub, State: "partial"} }
+
+func reportRow(admin *org.Cert, format int, made string) Row {
+	return Row{Kind: rowReport, By: "admin " + admin.Name, State: fmt.Sprint("format ", format), Time: made, Evidence: encode(admin.Marshal())}
 }
 
 // auditRows puts what people read first, and the logs after it.
-func auditRows(dossiers []*dossier.Dossier) []Row {
+func auditRows(format int, dossiers []*dossier.Dossier) []Row {
 	slices.SortFunc(dossiers, func(a, b *dossier.Dossier) int {
 		return cmp.Or(cmp.Compare(a.User(), b.User()), circle.Compare(a.Log.ID(), b.Log.ID()))
 	})
@@ -92,26 +110,34 @@ func auditRows(dossiers []*dossier.Dossier) []Row {
 		for _, r := range d.Log.Records() {
 			records = append(records, Row{Kind: rowRecord, Circle: id, Evidence: encode(r.Marshal())})
 			if r.Kind == circle.Evict {
-				rows = append(rows, evictionRows(d, r)...)
+				rows = append(rows, evictionRows(format, d, r)...)
 			}
 		}
 	}
 	return append(rows, records...)
 }
 
-func evictionRows(d *dossier.Dossier, r *circle.Record) []Row {
+func evictionRows(format int, d *dossier.Dossier, r *circle.Record) []Row {
 	subject, _ := d.Log.Device(r.Subject)
 	about := Row{User: d.User(), Device: subject.Name, Circle: d.Log.ID().String(), Eviction: r.ID.String(), DeviceID: r.Subject.String()}
 	rows := []Row{about}
-	rows[0].Kind, rows[0].By, rows[0].State, rows[0].Time = rowEviction, signer(d.Log, r), Complete, stamp(r.Time)
-	for _, m := range dossier.Awaited(d.Log, r.ID) {
+	rows[0].Kind, rows[0].By, rows[0].State, rows[0].Time = rowEviction, signer(d.Log, r), cmp.Or(ending(d, r.ID), "open"), stamp(r.Time)
+	devices := dossier.Awaited(d.Log, r.ID)
+	if format > 1 {
+		devices = append(devices, removed(d.Log, r.ID)...)
+	} else if rows[0].State == NoMembers {
+		rows[0].State = Complete
+	}
+	for _, m := range devices {
 		c, row := d.Confirmation(r.ID, m.ID), about
 		row.Kind, row.Member, row.MemberID, row.State = rowMember, m.Name, m.ID.String(), c.Stage.String()
 		if c.Stage != 0 {
 			row.Time, row.Evidence = stamp(c.Time), encode(c.Proof())
 		}
-		if c.Stage != dossier.Rewrapped {
-			rows[0].State = "open"
+		if m.State != circle.Member {
+			if row.Kind = rowRemoved; c.Stage == 0 {
+				row.State = "never heard"
+			}
 		}
 		rows = append(rows, row)
 	}

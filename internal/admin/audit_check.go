@@ -9,6 +9,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ type Verdict struct {
 	Evictions     int    `json:"evictions"`
 	Complete      int    `json:"complete"`
 	Confirmations int    `json:"confirmations"` // of having rewrapped
+	// Absent are the hubs without which the report was made.
+	Absent []string `json:"absent,omitempty"`
 }
 
 // Check verifies a report with nothing but the organisation's root key. It
@@ -36,18 +39,27 @@ func (r *Report) Check(root org.Key) (Verdict, error) {
 		return Verdict{}, errors.New("the report's first or last row is missing")
 	}
 	first, body, last := r.Rows[0], r.Rows[1:len(r.Rows)-1], r.Rows[len(r.Rows)-1]
-	if first.State != "format "+auditVersion && strings.HasPrefix(first.State, "format ") {
+	format, _ := strconv.Atoi(strings.TrimPrefix(first.State, "format ")) // A bad one fails the comparison below.
+	if format > auditFormat {
 		return Verdict{}, fmt.Errorf("the report was %w", org.ErrNewer)
 	}
 	admin, err := org.ParseCert(decode(first.Evidence))
-	if err != nil || admin.Root != root || admin.Role != org.Admin || first != reportRow(admin, first.Time) {
+	if err != nil || admin.Root != root || admin.Role != org.Admin || first != reportRow(admin, max(format, 1), first.Time) {
 		return Verdict{}, errors.New("the report was not made by an admin of the organisation with that root key")
+	}
+	verdict := Verdict{By: first.By, Time: first.Time}
+	var proven []Row
+	for _, row := range body {
+		if row.Kind == rowAbsent { // These are the admin's word alone.
+			hub := strings.TrimPrefix(row.By, "hub ")
+			verdict.Absent, proven = append(verdict.Absent, hub), append(proven, absentRow(hub))
+		}
 	}
 	dossiers, err := rebuild(root, body)
 	if err != nil {
 		return Verdict{}, err
 	}
-	verdict, proven := Verdict{By: first.By, Time: first.Time}, auditRows(dossiers)
+	proven = append(proven, auditRows(format, dossiers)...)
 	for i, row := range body {
 		if i >= len(proven) || row != proven[i] {
 			return Verdict{}, fmt.Errorf("row %d (%s of %q) is not what the evidence says", i+2, row.Kind, row.User)

@@ -30,7 +30,10 @@ type Outcome struct {
 	DeviceID string    `json:"device_id,omitempty"`
 	Epoch    string    `json:"epoch,omitempty"`
 	State    string    `json:"state,omitempty"`
+	Warnings []string  `json:"warnings,omitempty"`
 	Eviction *Eviction `json:"-"`
+
+	doubtful bool
 }
 
 func (o *Outcome) fail(err error) { o.Result, o.Error = Bad, err.Error() }

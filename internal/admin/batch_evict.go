@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +18,10 @@ import (
 // A Plan is a list of evictions, checked and not yet signed.
 type Plan struct {
 	Outcomes []Outcome
+	// Partial is set if a row was checked without some hubs.
+	Partial *Partial
 
+	mu     sync.Mutex // guards Partial while the plan is made
 	byUser [][]*Outcome
 }
 
@@ -26,44 +31,60 @@ func (a *Admin) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, error
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{outcomes, byUser}
+	p := &Plan{Outcomes: outcomes, byUser: byUser}
 	return p, p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
-		views, err := a.gather(ctx, rows[0].User)
-		if err != nil && !errors.Is(err, ErrNoUser) {
+		p.mu.Lock()
+		n := everyHub
+		if p.Partial != nil {
+			n = quickHubs // A slow hub has had its chance.
+		}
+		p.mu.Unlock()
+		views, partial, err := a.gather(ctx, rows[0].User, n)
+		if err != nil && !errors.Is(err, ErrNoUser) && !IsPartial(err) {
 			return err
 		}
-		for i, o := range rows {
+		for _, o := range rows {
 			if err != nil {
 				o.fail(err)
-			} else if err := o.plan(views); err != nil {
-				o.fail(err)
-			} else if slices.ContainsFunc(rows[:i], func(other *Outcome) bool { return other.DeviceID == o.DeviceID }) {
-				o.Result = Repeated
 			}
 		}
+		if err == nil {
+			planRows(rows, views, partial)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.Partial = cmp.Or(p.Partial, partial)
 		return nil
 	})
 }
 
-// plan refuses a row that may be left over from an eviction that is done: a
-// replacement laptop often takes its predecessor's name.
-func (o *Outcome) plan(views []*view) error {
-	found := matches(views, o.Device)
-	t, err := choose(o.User, o.Device, found)
-	switch {
-	case err != nil:
-		return err
-	case t.device.State == circle.Evicted:
-		o.Result = Already
-	case t.lastEviction() != circle.RecordID{}:
-		return fmt.Errorf("%q was evicted and has joined again: if it is lost again, evict it by itself", o.Device)
-	case slices.ContainsFunc(found, func(other target) bool { return other.lastEviction() != circle.RecordID{} }):
-		return fmt.Errorf("a device called %q was evicted before, and this may be its replacement: give the id, %s", o.Device, ids(found))
-	default:
-		o.Result = Planned
+// planRows plans one user's rows, and warns of what they would do together.
+func planRows(rows []*Outcome, views []*view, partial *Partial) {
+	var going []string
+	targets := map[*Outcome]target{}
+	for _, o := range rows {
+		t, err := choose(o.User, o.Device, matches(views, o.Device), partial)
+		if err == nil && t.device.State != circle.Evicted && t.lastEviction() != (circle.RecordID{}) {
+			err = fmt.Errorf("%q was evicted and has joined again: if it is lost again, evict it by itself", o.Device)
+		}
+		if err != nil {
+			o.fail(err)
+			continue
+		}
+		o.doubtful = t.doubtful(o.Device, partial)
+		switch o.DeviceID, o.Epoch = t.device.ID.String(), t.Log.EpochString(); {
+		case slices.Contains(going, o.DeviceID):
+			o.Result = Repeated
+		case t.device.State == circle.Evicted:
+			o.Result = Already
+		default:
+			o.Result, targets[o] = Planned, t
+		}
+		going = append(going, o.DeviceID)
 	}
-	o.DeviceID, o.Epoch = t.device.ID.String(), t.Log.EpochString()
-	return nil
+	for o, t := range targets {
+		o.Warnings = t.preview(going).Warnings
+	}
 }
 
 func (p *Plan) eachUser(ctx context.Context, f func(context.Context, []*Outcome) error) error {
@@ -90,6 +111,7 @@ func (a *Admin) EvictAll(ctx context.Context, p *Plan) error {
 				o.fail(err)
 				continue
 			}
+			e.Doubtful = e.Doubtful || o.doubtful
 			if o.Eviction, o.Epoch, o.State = &e, e.Epoch, e.State; o.Result == Planned {
 				o.Result = Done
 			}

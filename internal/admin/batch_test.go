@@ -77,3 +77,18 @@ func TestRepeatingAListSparesTheReplacement(t *testing.T) {
 		}
 	})
 }
+
+func TestAListWarnsOfTheLastDevice(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "only")
+		o.Circle("bob", "b1", "b2") // Neither row alone would leave him with none.
+		o.Circle("cat", "c1", "c2", "c3")
+		p, err := o.Admin.PlanEvictions(t.Context(), strings.NewReader("user,device\nann,only\nbob,b1\nbob,b2\ncat,c3\n"))
+		o.Check(err)
+		for _, row := range p.Outcomes {
+			if strings.Contains(strings.Join(row.Warnings, " "), "No member would be left") != (row.User != "cat") {
+				t.Errorf("got %+v", row)
+			}
+		}
+	})
+}

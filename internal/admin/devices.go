@@ -4,18 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"lockbox/internal/hub/dossier"
-	"lockbox/internal/hub/wire"
 )
-
-// A User is someone with a circle.
-type User struct {
-	Name    string `json:"user"`
-	Members int    `json:"members"`
-}
 
 // A Device is one that a circle's log knows, in any state.
 type Device struct {
@@ -24,6 +16,7 @@ type Device struct {
 	ID          string    `json:"id"`
 	Name        string    `json:"name"`
 	State       string    `json:"state"`
+	Joined      time.Time `json:"joined,omitzero"` // by its sponsor's clock
 	Sponsor     string    `json:"sponsor,omitempty"`
 	SponsorName string    `json:"sponsor_name,omitempty"`
 	Reason      string    `json:"reason,omitempty"`
@@ -31,53 +24,35 @@ type Device struct {
 	LastContact time.Time `json:"last_contact,omitzero"`
 }
 
-// Search returns the users whose names contain every word of text, best first.
-func (a *Admin) Search(ctx context.Context, text string, limit int) ([]User, error) {
-	replies, err := ask[wire.Users](ctx, a, &wire.Search{Text: strings.ToValidUTF8(text, ""), Limit: uint16(min(max(limit, 0), 1000))}, anyHub)
-	if err != nil {
-		return nil, err
-	}
-	users := []User{}
-	for _, u := range replies[0].value.Users {
-		users = append(users, User{u.Name, u.Members})
-	}
-	return users, nil
-}
-
 // Devices lists a user's devices from their verified logs. With no user it
-// lists the whole fleet, on one hub's word.
+// lists the whole fleet, on the hubs' word. The error may be a *Partial.
 func (a *Admin) Devices(ctx context.Context, user string) ([]Device, error) {
 	devices := []Device{}
 	if user == "" {
-		replies, err := ask[wire.Listings](ctx, a, &wire.List{}, anyHub)
+		c, err := a.takeCensus(ctx)
 		if err != nil {
 			return nil, err
 		}
-		for page, from := replies[0].value, uint16(0); ; {
-			for _, listing := range page.Circles {
-				devices = append(devices, describe(listing)...)
-			}
-			if page.Next <= from {
-				break
-			}
-			from = page.Next
-			if page, err = wire.Call[wire.Listings](ctx, replies[0].caller, &wire.List{From: from}); err != nil {
-				return nil, err
-			}
+		for _, one := range c.circles {
+			devices = append(devices, describe(one.Listing)...)
 		}
-	} else {
-		views, err := a.gather(ctx, user)
-		if err != nil {
-			return nil, err
-		}
-		for _, v := range views {
-			devices = append(devices, v.devices()...)
-		}
+		return sortedDevices(devices), c.partial.Err()
 	}
+	views, partial, err := a.gather(ctx, user, everyHub)
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range views {
+		devices = append(devices, v.devices()...)
+	}
+	return sortedDevices(devices), partial.Err()
+}
+
+func sortedDevices(devices []Device) []Device {
 	slices.SortFunc(devices, func(a, b Device) int {
 		return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Circle, b.Circle), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
 	})
-	return devices, nil
+	return devices
 }
 
 func (v *view) devices() []Device { return describe(v.Listing(v.online)) }
@@ -87,7 +62,7 @@ func describe(l dossier.Listing) (devices []Device) {
 	for _, d := range l.Devices {
 		device := Device{
 			User: l.User, Circle: id, ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason,
-			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact),
+			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined),
 		}
 		if i := slices.IndexFunc(l.Devices, func(s dossier.Listed) bool { return s.ID == d.Sponsor }); i >= 0 {
 			device.Sponsor, device.SponsorName = d.Sponsor.String(), l.Devices[i].Name

@@ -16,26 +16,37 @@ type Preview struct {
 	Target    Device   `json:"target"`
 	Sponsored []Device `json:"sponsored"` // members that it admitted, which stay
 	Remaining []Device `json:"remaining"`
-	Warnings  []string `json:"warnings"`
+	Warnings  []string `json:"warnings"` // the partial view among them
+	Partial   *Partial `json:"partial,omitempty"`
+	Doubtful  bool     `json:"doubtful,omitempty"` // as in Eviction
 }
 
 // Preview changes nothing. Evict Target.ID afterwards, so as to get that device.
 func (a *Admin) Preview(ctx context.Context, user, nameOrID string) (*Preview, error) {
-	t, err := a.find(ctx, user, nameOrID)
+	t, partial, err := a.find(ctx, user, nameOrID)
 	if err != nil {
 		return nil, err
 	}
+	p := t.preview(nil)
+	if p.Partial, p.Doubtful = partial, t.doubtful(nameOrID, partial); partial != nil {
+		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
+	}
+	return p, nil
+}
+
+// preview says what follows if the target goes, along with some other devices.
+func (t target) preview(alsoGoing []string) *Preview {
 	p := &Preview{Sponsored: []Device{}, Remaining: []Device{}, Warnings: []string{}}
 	warn := func(format string, args ...any) { p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...)) }
 	id := t.device.ID.String()
 	for _, d := range t.devices() {
 		if d.ID == id {
 			p.Target = d
-		} else if d.State == circle.Member.String() {
+		} else if d.State == circle.Member.String() && !slices.Contains(alsoGoing, d.ID) {
 			p.Remaining = append(p.Remaining, d)
 			if d.Sponsor == id {
 				p.Sponsored = append(p.Sponsored, d)
-				warn("It admitted %s, which stays a member. Evict that too if its owner does not know it.", d.Name)
+				warn("It admitted %s, which stays a member. Evict that too if its owner does not know it.", t.Log.Label(decodeID(d.ID)))
 			}
 		}
 	}
@@ -50,18 +61,22 @@ func (a *Admin) Preview(ctx context.Context, user, nameOrID string) (*Preview, e
 	if t.device.State == circle.Member && len(p.Remaining) > 0 && !slices.ContainsFunc(p.Remaining, func(d Device) bool { return d.Online }) {
 		warn("No other member is online. Each learns of the eviction when it returns.")
 	}
-	return p, nil
+	return p
 }
 
 // Evict signs an eviction on the newest log that the hubs hold, and returns
 // once it is accepted. If too few hubs answer it returns it as pending, and it
 // reaches the others when they are back. Evicting a device again signs nothing.
+//
+// The result is Doubtful if an absent hub could know that it is the wrong answer.
 func (a *Admin) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
-	t, err := a.find(ctx, user, nameOrID)
+	t, partial, err := a.find(ctx, user, nameOrID)
 	if err != nil {
 		return Eviction{}, err
 	}
-	return a.evict(ctx, t)
+	e, err := a.evict(ctx, t)
+	e.Partial, e.Doubtful = partial, t.doubtful(nameOrID, partial)
+	return e, err
 }
 
 func (a *Admin) evict(ctx context.Context, t target) (Eviction, error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,34 +31,23 @@ type view struct {
 }
 
 // gather returns a user's circles or, with no user, all that have evictions.
-func (a *Admin) gather(ctx context.Context, user string) ([]*view, error) {
-	replies, err := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+func (a *Admin) gather(ctx context.Context, user string, n need) ([]*view, *Partial, error) {
+	replies, err := each(ctx, a, n, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
 		return readIndex(ctx, hub, user)
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return a.views(ctx, user, replies)
-}
-
-// gatherAll is gather with no user, for a caller that must miss nothing.
-func (a *Admin) gatherAll(ctx context.Context) ([]*view, error) {
-	var whole atomic.Bool
-	replies, err := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
-		vouches := isWhole(ctx, hub)
-		index, err := readIndex(ctx, hub, "")
-		if vouches && err == nil {
-			whole.Store(true)
-		}
-		return index, err
-	})
-	if err != nil {
-		return nil, err
+	partial := absent(a.Hubs(), replies)
+	views, err := a.views(ctx, user, replies)
+	switch {
+	case err != nil || len(views) > 0 || user == "":
+	case partial != nil:
+		err = fmt.Errorf("user %q was not found, but %w", user, partial)
+	default:
+		err = fmt.Errorf("user %q: %w; check the name", user, ErrNoUser)
 	}
-	if !whole.Load() {
-		return nil, errors.New("every hub that answers has restarted, and may lack evictions that the absent ones hold: start another hub, or remove any that is gone for good")
-	}
-	return a.views(ctx, "", replies)
+	return views, partial, err
 }
 
 // isWhole asks for a survey, which a hub that may lack some circles refuses.
@@ -72,10 +60,8 @@ func isWhole(ctx context.Context, hub *wire.Caller) bool {
 func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Index]) ([]*view, error) {
 	views := map[circle.ID]*view{}
 	sources := map[dossier.Digest]bool{}
-	fetches, fetching := errgroup.WithContext(ctx)
-	fetches.SetLimit(fetchesAtOnce)
+	wants := map[*wire.Caller][]wire.Have{}
 	for _, r := range replies {
-		var wanted []wire.Have
 		for _, entry := range r.value.Entries {
 			v := views[entry.Circle]
 			if v == nil {
@@ -91,23 +77,17 @@ func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Ind
 				have.Digest = dossier.Digest{}
 			}
 			if !sources[entry.Digest] && have.Digest != entry.Digest {
-				wanted, sources[entry.Digest] = append(wanted, have), true
+				wants[r.caller], sources[entry.Digest] = append(wants[r.caller], have), true
 			}
 		}
-		for batch := range slices.Chunk(wanted, fetchBatch) {
-			fetches.Go(func() error { return a.fetch(fetching, r.caller, batch) })
-		}
 	}
-	if err := fetches.Wait(); err != nil {
-		return nil, fmt.Errorf("a hub failed while answering; try again: %w", err)
+	if err := a.fetchAll(ctx, wants); err != nil {
+		return nil, err
 	}
 	for id, v := range views {
 		if v.Dossier = a.dossier(id); v.User() == "" || user != "" && dossier.Fold(v.User()) != dossier.Fold(user) {
 			delete(views, id)
 		}
-	}
-	if len(views) == 0 && user != "" {
-		return nil, fmt.Errorf("user %q: %w; check the name", user, ErrNoUser)
 	}
 	return slices.SortedFunc(maps.Values(views), func(x, y *view) int { return circle.Compare(x.Log.ID(), y.Log.ID()) }), nil
 }
@@ -133,6 +113,22 @@ func readIndex(ctx context.Context, hub *wire.Caller, user string) (*wire.Index,
 		index.Entries[i].Evictions = slices.Compact(e.Evictions)
 	}
 	return index, nil
+}
+
+// fetchAll asks each hub for the rest of some dossiers, and merges the answers.
+func (a *Admin) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have) error {
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(fetchesAtOnce)
+	for hub, wanted := range wants {
+		slices.SortFunc(wanted, func(x, y wire.Have) int { return circle.Compare(x.Circle, y.Circle) })
+		for batch := range slices.Chunk(wanted, fetchBatch) {
+			fetches.Go(func() error { return a.fetch(ctx, hub, batch) })
+		}
+	}
+	if err := fetches.Wait(); err != nil {
+		return fmt.Errorf("a hub failed while answering; try again: %w", err)
+	}
+	return nil
 }
 
 func (a *Admin) fetch(ctx context.Context, hub *wire.Caller, have []wire.Have) error {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -28,31 +30,38 @@ type hubLink struct {
 	hub   org.Hub
 	stop  context.CancelFunc
 	nudge chan struct{}
-	tried chan struct{} // closed after the first attempt
 
-	mu     sync.Mutex
-	caller *wire.Caller
-	err    error // why caller is nil
+	mu      sync.Mutex
+	caller  *wire.Caller
+	err     error         // why caller is nil
+	changed chan struct{} // closed when an attempt ends
+	slow    bool          // the last attempt took long to fail
 }
 
-func (l *hubLink) set(caller *wire.Caller, err error) {
+func (l *hubLink) set(caller *wire.Caller, err error, slow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.caller == nil && l.err == nil {
-		close(l.tried)
-	}
-	l.caller, l.err = caller, err
+	close(l.changed)
+	l.caller, l.err, l.slow, l.changed = caller, err, slow, make(chan struct{})
 }
 
-// get waits for the first attempt. It returns a connection that is up even if
-// ctx has ended, so that a record which is signed is also sent.
+// get waits for the first attempt, or for a new one if the last failed quickly:
+// a hub that is back must not pass for absent. It returns a connection that is
+// up even if ctx has ended, so that a record which is signed is also sent.
 func (l *hubLink) get(ctx context.Context) (*wire.Caller, error) {
-	select {
-	case <-l.tried:
-	case <-ctx.Done():
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if changed := l.changed; l.caller == nil && !l.slow {
+		if l.err != nil {
+			pace.Poke(l.nudge)
+		}
+		l.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		l.mu.Lock()
+	}
 	if l.caller == nil && l.err == nil {
 		return nil, fmt.Errorf("hub %s: %w", l.hub.Addr, ctx.Err())
 	}
@@ -75,7 +84,7 @@ func (a *Admin) connect() (links []*hubLink) {
 		}
 		if a.links[hub] == nil {
 			ctx, stop := context.WithCancel(a.ctx)
-			l := &hubLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), tried: make(chan struct{})}
+			l := &hubLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
 			a.links[hub] = l
 			a.tasks.Go(func() { a.keep(ctx, l) })
 		}
@@ -100,18 +109,22 @@ func (a *Admin) learn(data []byte) {
 
 func (a *Admin) keep(ctx context.Context, l *hubLink) {
 	for pause := redialPause; ctx.Err() == nil; pause = min(2*pause, lastRedial) {
+		began := time.Now()
 		hello := &wire.Admin{Hubs: a.Hubs().Marshal(), Cert: a.cert.Marshal()}
 		conn, _, err := wire.Open[wire.Done](ctx, a.network, a.key, l.hub, nil, hello, a.learn)
+		slow := time.Since(began) > lateWait
 		if err == nil {
 			err, pause = a.hold(ctx, l, conn), redialPause
+			slow = errors.Is(err, os.ErrDeadlineExceeded)
 		}
-		l.set(nil, err)
+		l.set(nil, err, slow)
 		select {
 		case <-time.After(pause):
 		case <-l.nudge:
 		case <-ctx.Done():
 		}
 	}
+	l.set(nil, fmt.Errorf("hub %s: %w", l.hub.Addr, ctx.Err()), true) // No attempt will follow.
 }
 
 // hold offers a connection for calls until it ends.
@@ -133,7 +146,7 @@ func (a *Admin) hold(ctx context.Context, l *hubLink, conn *wire.Conn) error {
 	case <-refilled:
 	case <-time.After(refillWait):
 	}
-	l.set(caller, nil)
+	l.set(caller, nil, false)
 	<-caller.Done()
 	return fmt.Errorf("hub %s: %w", l.hub.Addr, caller.Err())
 }

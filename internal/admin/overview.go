@@ -19,6 +19,8 @@ type Overview struct {
 	Disagreeing []CircleRef `json:"disagreeing"` // an online member's log stays different from its hub's
 	Alone       []CircleRef `json:"alone"`       // down to one member
 	Hubs        []HubHealth `json:"hubs"`
+	Partial     *Partial    `json:"partial,omitempty"`
+	Uncounted   error       `json:"-"` // why no hub gave the figures, if none did
 }
 
 // A CircleRef names a circle.
@@ -30,7 +32,7 @@ type CircleRef struct {
 // HubHealth describes one listed hub.
 type HubHealth struct {
 	Addr    string `json:"addr"`
-	State   string `json:"state"` // ready, refilling or down
+	State   string `json:"state"` // ready, refilling, down, or refused if it turns this admin away
 	Error   string `json:"error,omitempty"`
 	Devices int    `json:"devices"`
 	Circles int    `json:"circles"`
@@ -63,42 +65,47 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 	switch {
 	case wire.Refused(err, wire.Refilling):
 		return HubHealth{Addr: l.hub.Addr, State: "refilling"}
+	case wire.Refused(err, wire.Denied):
+		return HubHealth{Addr: l.hub.Addr, State: "refused", Error: err.Error()}
 	case err != nil:
 		return HubHealth{Addr: l.hub.Addr, State: "down", Error: err.Error()}
 	}
 	return HubHealth{Addr: l.hub.Addr, State: "ready", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
 }
 
-// Overview describes the fleet. If no hub is ready, it has only their health.
+// Overview describes the fleet, as far as the hubs that answer know it.
 func (a *Admin) Overview(ctx context.Context) (*Overview, error) {
 	o := &Overview{Hubs: a.Health(ctx), Open: []Eviction{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
 	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" }) {
+		o.Partial, o.Uncounted = absent[wire.Done](a.Hubs(), nil), ErrNoHub
 		return o, nil
 	}
-	replies, err := ask[wire.Fleet](ctx, a, &wire.Survey{}, everyHub)
-	if err != nil {
-		return nil, err
+	var c *census
+	var surveys []reply[wire.Fleet]
+	var evictions []Eviction
+	var surveyErr, evictionsErr error
+	var parts sync.WaitGroup
+	parts.Go(func() { c, o.Uncounted = a.takeCensus(ctx) })
+	parts.Go(func() { surveys, surveyErr = ask[wire.Fleet](ctx, a, &wire.Survey{}, everyHub) })
+	parts.Go(func() { evictions, evictionsErr = a.Evictions(ctx, "") })
+	parts.Wait()
+	o.Open = append(o.Open, slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() })...)
+	o.Partial, evictionsErr = SplitPartial(evictionsErr)
+	if o.Uncounted = cmp.Or(o.Uncounted, surveyErr, evictionsErr); o.Uncounted != nil {
+		o.Partial = absent[wire.Done](a.Hubs(), nil)
+		return o, ctx.Err()
 	}
-	fullest := slices.MaxFunc(replies, func(a, b reply[wire.Fleet]) int { return a.value.Circles - b.value.Circles }).value
-	o.Users, o.Circles, o.Devices, o.Online = fullest.Users, fullest.Circles, fullest.Devices, fullest.Online
-	var disagreeing []wire.Named
-	for _, r := range replies { // Each knows only of its own devices.
-		disagreeing = append(disagreeing, r.value.Disagreeing...)
+	c.count(o)
+	for _, r := range surveys { // Each knows only of its own devices.
+		for _, n := range r.value.Disagreeing {
+			o.Disagreeing = append(o.Disagreeing, CircleRef{n.User, n.Circle.String()})
+		}
 	}
-	o.Alone, o.Disagreeing = refs(fullest.Alone), refs(disagreeing)
-	evictions, err := a.Evictions(ctx, "")
-	if err != nil {
-		return nil, err
-	}
-	o.Open = slices.DeleteFunc(evictions, func(e Eviction) bool { return e.State == Complete })
+	o.Disagreeing, o.Partial = sortedRefs(o.Disagreeing), cmp.Or(c.partial, o.Partial, absent(a.Hubs(), surveys))
 	return o, nil
 }
 
-func refs(named []wire.Named) []CircleRef {
-	list := make([]CircleRef, len(named))
-	for i, n := range named {
-		list[i] = CircleRef{n.User, n.Circle.String()}
-	}
+func sortedRefs(list []CircleRef) []CircleRef {
 	slices.SortFunc(list, func(a, b CircleRef) int { return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Circle, b.Circle)) })
 	return slices.Compact(list)
 }

@@ -27,11 +27,16 @@ func (a *Admin) FindRequest(ctx context.Context, user, nameOrID string) (*Reques
 	if user == "" {
 		return nil, ErrNoUser
 	}
-	views, err := a.gather(ctx, user)
+	views, _, err := a.gather(ctx, user, everyHub)
 	if err != nil {
 		return nil, err
 	}
 	named := matches(views, nameOrID)
+	if nameOrID != "" {
+		if _, err := choose(user, nameOrID, named, nil); err != nil {
+			return nil, err
+		}
+	}
 	var requests []*Request
 	var askers []string
 	for _, v := range views {

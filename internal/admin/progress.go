@@ -20,6 +20,9 @@ const (
 	Pending  = "pending"  // not yet known to be on two hubs
 	Accepted = "accepted" // a quorum of hubs has it on disk
 	Complete = "complete" // every member has signed that it has rewrapped
+	// NoMembers is the end of an eviction whose circle had lost all its members
+	// before they had rewrapped.
+	NoMembers = "no-members"
 )
 
 // An Eviction is one evict record, by an admin or an owner, and its progress.
@@ -34,16 +37,27 @@ type Eviction struct {
 	Epoch      string     `json:"epoch"`         // of the circle now
 	State      string     `json:"state"`
 	Hubs       int        `json:"hubs"` // known to hold it
-	Seen       bool       `json:"seen"` // by every member
+	Seen       bool       `json:"seen"` // by every member, of which there is one at least
 	Members    []Progress `json:"members"`
 	WaitingFor []string   `json:"waiting_for"` // names of the members that have not rewrapped
+	// Removed are the devices that were members at the time, and are no longer.
+	Removed    []Progress `json:"removed,omitempty"`
+	NeverHeard []string   `json:"never_heard,omitempty"` // names of those of them that did not confirm seeing it
+
+	// Evict and Wait set these.
+	Partial  *Partial `json:"partial,omitempty"`
+	Doubtful bool     `json:"doubtful,omitempty"`
 }
+
+// Open reports whether the eviction still waits for a hub or a member.
+func (e Eviction) Open() bool { return e.State == Pending || e.State == Accepted }
 
 // Progress is what one member has confirmed. A hub keeps only its furthest
 // confirmation, so once it has rewrapped, Seen is that time too.
 type Progress struct {
 	ID          string    `json:"id"`
 	Name        string    `json:"name"`
+	Label       string    `json:"-"`     // the name, with more if it is not unique
 	Stage       string    `json:"stage"` // waiting, seen or rewrapped
 	Online      bool      `json:"online"`
 	LastContact time.Time `json:"last_contact,omitzero"`
@@ -52,8 +66,13 @@ type Progress struct {
 }
 
 // Evictions lists a user's evictions or, with no user, everyone's, oldest first.
+// The error may be a *Partial.
 func (a *Admin) Evictions(ctx context.Context, user string) ([]Eviction, error) {
-	views, err := a.gather(ctx, user)
+	return a.listEvictions(ctx, user, everyHub)
+}
+
+func (a *Admin) listEvictions(ctx context.Context, user string, n need) ([]Eviction, error) {
+	views, partial, err := a.gather(ctx, user, n)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +81,7 @@ func (a *Admin) Evictions(ctx context.Context, user string) ([]Eviction, error) 
 		evictions = append(evictions, a.evictions(v)...)
 	}
 	slices.SortStableFunc(evictions, func(a, b Eviction) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.User, b.User)) })
-	return evictions, nil
+	return evictions, partial.Err()
 }
 
 func (a *Admin) evictions(v *view) (evictions []Eviction) {
@@ -73,8 +92,8 @@ func (a *Admin) evictions(v *view) (evictions []Eviction) {
 		}
 		e := v.eviction(r)
 		accepted := e.Hubs >= need || e.Hubs+v.silent >= need && a.ledger.wasAccepted(wire.Ref{Circle: v.Log.ID(), Record: r.ID})
-		if len(e.WaitingFor) == 0 && (accepted || len(e.Members) > 0) {
-			e.State = Complete
+		if end := ending(v.Dossier, r.ID); end != "" && (accepted || end == Complete && len(e.Members) > 0) {
+			e.State = end
 		} else if accepted {
 			e.State = Accepted
 		}
@@ -89,25 +108,37 @@ func (v *view) eviction(r *circle.Record) Eviction {
 	e := Eviction{
 		ID: r.ID.String(), User: v.User(), Circle: v.Log.ID().String(), Device: subject.Name, DeviceID: r.Subject.String(),
 		By: signer(v.Log, r), Time: when(r.Time), Epoch: v.Log.EpochString(), State: Pending, Hubs: v.holders[r.ID],
-		Seen: true, Members: []Progress{}, WaitingFor: []string{},
+		Seen: len(v.Log.Members()) > 0 || ending(v.Dossier, r.ID) == Complete, Members: []Progress{}, WaitingFor: []string{},
 	}
 	for _, m := range dossier.Awaited(v.Log, r.ID) {
-		c, online := v.Confirmation(r.ID, m.ID), slices.Contains(v.online, m.ID)
-		p := Progress{
-			ID: m.ID.String(), Name: m.Name, Stage: c.Stage.String(), Seen: when(c.Time),
-			Online: online, LastContact: lastContact(online, v.LastContact(m.ID)),
+		p := v.progress(r.ID, m)
+		if p.Stage != dossier.Rewrapped.String() {
+			e.WaitingFor = append(e.WaitingFor, v.Log.Label(m.ID))
 		}
-		if c.Stage == dossier.Rewrapped {
-			p.Rewrapped = p.Seen
-		} else {
-			e.WaitingFor = append(e.WaitingFor, m.Name)
-		}
-		e.Seen = e.Seen && c.Stage >= dossier.Seen
+		e.Seen = e.Seen && v.Confirmation(r.ID, m.ID).Stage >= dossier.Seen
 		e.Members = append(e.Members, p)
 	}
+	for _, m := range removed(v.Log, r.ID) {
+		if e.Removed = append(e.Removed, v.progress(r.ID, m)); v.Confirmation(r.ID, m.ID).Stage == 0 {
+			e.NeverHeard = append(e.NeverHeard, v.Log.Label(m.ID))
+		}
+	}
+	slices.Sort(e.NeverHeard)
 	slices.Sort(e.WaitingFor)
 	slices.SortStableFunc(e.Members, func(a, b Progress) int { return cmp.Compare(a.Name, b.Name) })
 	return e
+}
+
+func (v *view) progress(eviction circle.RecordID, m circle.Device) Progress {
+	c, online := v.Confirmation(eviction, m.ID), m.State == circle.Member && slices.Contains(v.online, m.ID)
+	p := Progress{
+		ID: m.ID.String(), Name: m.Name, Label: v.Log.Label(m.ID), Stage: c.Stage.String(), Seen: when(c.Time),
+		Online: online, LastContact: lastContact(online, v.LastContact(m.ID)),
+	}
+	if c.Stage == dossier.Rewrapped {
+		p.Rewrapped = p.Seen
+	}
+	return p
 }
 
 // signer says who made an eviction, in a form that no device's name can imitate.
@@ -134,11 +165,13 @@ func (a *Admin) Wait(ctx context.Context, e Eviction) (Eviction, error) {
 		if !pace.Sleep(ctx, pause) {
 			return e, fmt.Errorf("the eviction is %s, and waits for %q: %w", e.State, e.WaitingFor, ctx.Err())
 		}
-		evictions, err := a.Evictions(ctx, e.User)
+		evictions, err := a.listEvictions(ctx, e.User, quickHubs)
+		partial, err := SplitPartial(err)
 		if wire.Refused(err, wire.Denied) {
 			return e, err
 		}
 		if i := slices.IndexFunc(evictions, func(other Eviction) bool { return other.ID == e.ID }); i >= 0 {
+			evictions[i].Partial, evictions[i].Doubtful = partial, e.Doubtful
 			e = evictions[i]
 		}
 	}

@@ -19,15 +19,21 @@ type target struct {
 	device circle.Device
 }
 
-func (a *Admin) find(ctx context.Context, user, nameOrID string) (target, error) {
+// find does not wait for a slow hub if the others know a member of that name.
+func (a *Admin) find(ctx context.Context, user, nameOrID string) (t target, partial *Partial, err error) {
 	if user == "" {
-		return target{}, ErrNoUser
+		return target{}, nil, ErrNoUser
 	}
-	views, err := a.gather(ctx, user)
-	if err != nil {
-		return target{}, err
+	for _, n := range []need{quickHubs, everyHub} {
+		var views []*view
+		if views, partial, err = a.gather(ctx, user, n); err == nil {
+			t, err = choose(user, nameOrID, matches(views, nameOrID), partial)
+		}
+		if partial == nil || err == nil && t.device.State == circle.Member {
+			break
+		}
 	}
-	return choose(user, nameOrID, matches(views, nameOrID))
+	return t, partial, err
 }
 
 // matches returns the devices that a name, an id or the start of an id could mean.
@@ -47,25 +53,38 @@ func matches(views []*view, nameOrID string) (found []target) {
 	return found
 }
 
-// choose picks the match that most needs evicting: a member before a device
-// that is out already. It never guesses between two.
-func choose(user, nameOrID string, found []target) (target, error) {
-	for _, state := range []circle.State{circle.Member, circle.Held, circle.Left, circle.Evicted} {
-		same := slices.DeleteFunc(slices.Clone(found), func(t target) bool { return t.device.State != state })
-		if len(same) == 1 || len(same) > 1 && state == circle.Evicted {
-			return same[0], nil
-		}
-		if len(same) > 1 {
-			return target{}, fmt.Errorf("%q fits %d devices of %q: give one's id, %s", nameOrID, len(same), user, ids(same))
-		}
+// choose returns the only match. It never guesses between two devices, even if
+// one is out already: a replacement often takes a lost laptop's name, and a
+// command that is repeated would hit it.
+func choose(user, nameOrID string, found []target, partial *Partial) (target, error) {
+	switch {
+	case len(found) == 0 && partial != nil:
+		return target{}, fmt.Errorf("no device %q of %q was found, but %w", nameOrID, user, partial)
+	case len(found) == 0:
+		return target{}, fmt.Errorf("%q has no device %q: `lockbox admin devices` lists them", user, nameOrID)
+	case slices.ContainsFunc(found, func(t target) bool { return t.device.ID != found[0].device.ID }):
+		return target{}, fmt.Errorf("%q fits %d devices of %q: give one's id, %s", nameOrID, len(found), user, ids(found))
 	}
-	return target{}, fmt.Errorf("%q has no device %q: `lockbox admin devices` lists them", user, nameOrID)
+	// One key can be in several circles. Where it is a member comes first.
+	return found[max(0, slices.IndexFunc(found, func(t target) bool { return t.device.State == circle.Member }))], nil
 }
 
 func ids(targets []target) string {
 	var list []string
 	for _, t := range targets {
-		list = append(list, fmt.Sprintf("%.16s (%v)", t.device.ID, t.device.State))
+		about := t.device.State.String()
+		if joined := t.Log.Joined(t.device.ID); !joined.IsZero() {
+			about += ", joined " + joined.Local().Format("2 Jan 2006 15:04 MST")
+		}
+		list = append(list, fmt.Sprintf("%.16s (%s)", t.device.ID, about))
 	}
 	return strings.Join(list, " or ")
+}
+
+// doubtful reports whether a device that someone wants out seems to be out
+// already, while an absent hub could know that a replacement has taken its name,
+// or that it has joined again.
+func (t target) doubtful(nameOrID string, partial *Partial) bool {
+	byName := dossier.Fold(t.device.Name) == dossier.Fold(nameOrID)
+	return partial != nil && t.device.State != circle.Member && (byName || 2*len(partial.Absent) >= partial.Hubs)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -55,10 +56,24 @@ func (e *env) withAdmin(open func(admin.Config) (*admin.Admin, error), f func(*a
 		return err
 	}
 	defer a.Close()
-	if err = f(a); errors.Is(err, admin.ErrUnpublished) {
+	if err = f(a); errors.Is(err, admin.ErrUnpublished) || admin.IsPartial(err) {
 		return waitError(err)
 	}
 	return err
+}
+
+// answered passes on the failure of a call that gave no answer. Otherwise it
+// shows the answer, and then fails if that was partial.
+func answered(err error, show func() error) error {
+	if _, failure := admin.SplitPartial(err); failure != nil {
+		return failure
+	}
+	return cmp.Or(show(), err)
+}
+
+// listing is answered for a value that is shown as a table.
+func (e *env) listing(value any, err error, header []string, rows func() [][]string) error {
+	return answered(err, func() error { return e.result(value, func() { e.table(header, rows()) }) })
 }
 
 // writePrivate durably writes a file that only its owner can read.

@@ -22,27 +22,27 @@ type adminAuditCmd struct {
 func (c *adminAuditCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		report, err := a.Audit(ctx)
-		if err != nil {
-			return err
-		}
-		write := report.WriteCSV
-		if c.Out == "" && e.json || strings.EqualFold(filepath.Ext(c.Out), ".json") {
-			write = report.WriteJSON
-		}
-		if c.Out == "" {
-			return write(e.stdout)
-		}
-		var file bytes.Buffer
-		if err := write(&file); err != nil {
-			return err
-		}
-		if err := writePrivate(c.Out, file.Bytes()); err != nil {
-			return err
-		}
-		root := a.Hubs().Root.String()
-		return e.result(map[string]string{"file": c.Out, "root": root}, func() {
-			e.printf("Anyone can check it with `lockbox admin check-audit %s --root %s`.", c.Out, root)
-		})
+		return answered(err, func() error { return c.write(e, report, a.Hubs().Root.String()) })
+	})
+}
+
+func (c *adminAuditCmd) write(e *env, report *admin.Report, root string) error {
+	write := report.WriteCSV
+	if c.Out == "" && e.json || strings.EqualFold(filepath.Ext(c.Out), ".json") {
+		write = report.WriteJSON
+	}
+	if c.Out == "" {
+		return write(e.stdout)
+	}
+	var file bytes.Buffer
+	if err := write(&file); err != nil {
+		return err
+	}
+	if err := writePrivate(c.Out, file.Bytes()); err != nil {
+		return err
+	}
+	return e.result(map[string]string{"file": c.Out, "root": root}, func() {
+		e.printf("Anyone can check it with `lockbox admin check-audit %s --root %s`.", c.Out, root)
 	})
 }
 
@@ -68,10 +68,14 @@ func (c *adminCheckAuditCmd) Run(e *env) error {
 	if err != nil {
 		return fmt.Errorf("%s fails the check: %w", c.File, err)
 	}
-	return e.result(v, func() {
+	err = e.result(v, func() {
 		e.printf("The report by %s of %s is genuine: %s, %d complete, with %s.",
 			v.By, v.Time, text.Count(v.Evictions, "eviction"), v.Complete, text.Count(v.Confirmations, "signed rewrap"))
 	})
+	if err == nil && len(v.Absent) > 0 {
+		return waitError(fmt.Errorf("the report is partial: it was made without %s", strings.Join(v.Absent, ", ")))
+	}
+	return err
 }
 
 func (c *adminCheckAuditCmd) rootKey(e *env) (org.Key, error) {

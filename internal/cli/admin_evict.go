@@ -49,7 +49,7 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 		e.notef("%s", warning)
 	}
 	if c.DryRun {
-		return e.result(preview, func() { e.printf("This would evict %s.", about) })
+		return cmp.Or(e.result(preview, func() { e.printf("This would evict %s.", about) }), preview.Partial.Err())
 	}
 	if err := e.confirm(c.Yes, "Evict "+about+"? It keeps what it holds, and gets nothing new."); err != nil {
 		return err
@@ -58,9 +58,21 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 	if err != nil {
 		return err
 	}
+	eviction.Doubtful = eviction.Doubtful || preview.Doubtful
 	waitErr := c.settle(ctx, a, []*admin.Eviction{&eviction})
 	return errors.Join(waitErr, e.result(eviction, func() {
-		e.printf("The eviction of %s's %s is %s.", d.User, d.Name, eviction.State)
+		switch {
+		case eviction.Doubtful:
+			e.printf("The hubs in reach know %s as %s already. If another device has that name now, it has NOT been evicted.", about, d.State)
+			return
+		case eviction.State == admin.NoMembers:
+			e.printf("%s's %s is evicted.", d.User, d.Name)
+		default:
+			e.printf("The eviction of %s's %s is %s.", d.User, d.Name, eviction.State)
+		}
+		if short := shortfall(eviction); short != "" {
+			e.printf("%s", short)
+		}
 		if len(eviction.WaitingFor) > 0 {
 			e.printf("Still to rewrap: %s. `lockbox admin evictions` follows it.", awaited(eviction))
 		}
@@ -71,17 +83,20 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []*admin.Eviction) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
+	var doubt error
 	for _, eviction := range evictions {
-		if c.Wait {
+		if eviction.Doubtful {
+			doubt = waitError(fmt.Errorf("%s's %s seems to be out already, but too few hubs answer to be sure: `lockbox admin hubs` says why", eviction.User, eviction.Device))
+		} else if c.Wait {
 			if *eviction, err = a.Wait(ctx, *eviction); err != nil {
 				return waitError(err)
 			}
 		}
 		if eviction.State == admin.Pending {
-			return errPending
+			return errors.Join(doubt, errPending)
 		}
 	}
-	return nil
+	return doubt
 }
 
 func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
@@ -94,7 +109,17 @@ func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) er
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.From, err)
 	}
-	if !c.DryRun {
+	for _, o := range plan.Outcomes {
+		for _, warning := range o.Warnings {
+			e.notef("%s, line %d, %s's %s: %s", c.From, o.Line, o.User, o.Device, warning)
+		}
+	}
+	if c.DryRun {
+		err = plan.Partial.Err()
+	} else {
+		if plan.Partial != nil {
+			e.notef("Check that these are the devices you mean: %v.", plan.Partial)
+		}
 		if !c.Yes && slices.ContainsFunc(plan.Outcomes, func(o admin.Outcome) bool { return o.Result == admin.Planned }) {
 			_ = badRows(e, c.From, plan.Outcomes) // Shown before the question, and returned at the end.
 			if err := e.confirm(false, tally(plan.Outcomes, "evicted")+". Go ahead?"); err != nil {
@@ -136,7 +161,7 @@ func (c *adminEvictCmd) settleAll(ctx context.Context, a *admin.Admin, outcomes 
 func awaited(eviction admin.Eviction) string {
 	var names []string
 	for _, m := range eviction.Members {
-		switch {
+		switch m.Name = m.Label; {
 		case m.Stage == "rewrapped":
 		case !m.Online:
 			names = append(names, fmt.Sprintf("%s (offline; last contact: %s)", m.Name, hubContact(false, m.LastContact)))
@@ -157,20 +182,28 @@ type adminEvictionsCmd struct {
 func (c *adminEvictionsCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		evictions, err := a.Evictions(ctx, c.User)
-		if err != nil {
-			return err
-		}
-		evictions = slices.DeleteFunc(evictions, func(v admin.Eviction) bool { return c.Open && v.State == admin.Complete })
-		return e.result(evictions, func() {
-			var rows [][]string
+		evictions = slices.DeleteFunc(evictions, func(v admin.Eviction) bool { return c.Open && !v.Open() })
+		return e.listing(evictions, err, []string{"USER", "DEVICE", "ID", "BY", "WHEN", "STATE", "WAITING FOR"}, func() (rows [][]string) {
 			for _, v := range evictions {
 				made := ""
 				if !v.Time.IsZero() {
 					made = text.Ago(v.Time, time.Now())
 				}
-				rows = append(rows, []string{v.User, v.Device, v.By, made, v.State, awaited(v)})
+				rows = append(rows, []string{v.User, v.Device, v.DeviceID[:16], v.By, made, v.State, strings.TrimSpace(awaited(v) + " " + shortfall(v))})
 			}
-			e.table([]string{"USER", "DEVICE", "BY", "WHEN", "STATE", "WAITING FOR"}, rows)
+			return rows
 		})
 	})
+}
+
+// shortfall says what an eviction will never achieve, if anything.
+func shortfall(eviction admin.Eviction) string {
+	var parts []string
+	if eviction.State == admin.NoMembers {
+		parts = append(parts, "No member remains.")
+	}
+	if len(eviction.NeverHeard) > 0 {
+		parts = append(parts, "Never heard before being removed: "+strings.Join(eviction.NeverHeard, ", ")+".")
+	}
+	return strings.Join(parts, " ")
 }

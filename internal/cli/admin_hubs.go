@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -108,10 +109,10 @@ func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 			return err
 		}
 		list := a.Hubs()
-		if !slices.ContainsFunc(o.Hubs, func(h admin.HubHealth) bool { return h.State == "ready" }) {
-			return fmt.Errorf("%w: `lockbox admin hubs` says why", admin.ErrNoHub)
+		if o.Uncounted != nil {
+			return fmt.Errorf("%w: `lockbox admin hubs` says more", o.Uncounted)
 		}
-		return e.result(struct {
+		return cmp.Or(e.result(struct {
 			Organisation string `json:"organisation"`
 			Root         string `json:"root"`
 			*admin.Overview
@@ -127,7 +128,7 @@ func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 			})
 			e.printf("")
 			printHubs(e, o.Hubs)
-		})
+		}), o.Partial.Err())
 	})
 }
 

@@ -100,15 +100,11 @@ type adminUsersCmd struct {
 func (c *adminUsersCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		users, err := a.Search(ctx, strings.Join(c.Text, " "), c.Limit)
-		if err != nil {
-			return err
-		}
-		return e.result(users, func() {
-			var rows [][]string
+		return e.listing(users, err, []string{"USER", "DEVICES"}, func() (rows [][]string) {
 			for _, u := range users {
 				rows = append(rows, []string{u.Name, fmt.Sprint(u.Members)})
 			}
-			e.table([]string{"USER", "DEVICES"}, rows)
+			return rows
 		})
 	})
 }
@@ -120,15 +116,11 @@ type adminDevicesCmd struct {
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		devices, err := a.Devices(ctx, c.User)
-		if err != nil {
-			return err
-		}
-		return e.result(devices, func() {
-			var rows [][]string
+		return e.listing(devices, err, []string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR", "CIRCLE"}, func() (rows [][]string) {
 			for _, d := range devices {
-				rows = append(rows, []string{d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Reason})
+				rows = append(rows, []string{d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Circle[:8], d.Reason})
 			}
-			e.table([]string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR"}, rows)
+			return rows
 		})
 	})
 }

@@ -70,7 +70,8 @@ func (d *directory) search(typed string, limit int) []wire.User {
 	for i, m := range best {
 		for _, r := range d.circlesOf(m.name) {
 			users[i].Name = r.dossier().User()
-			users[i].Members += len(r.dossier().Log.Members())
+			log := r.dossier().Log
+			users[i].Circles = append(users[i].Circles, wire.Headcount{Circle: r.id, Records: log.Len(), Members: len(log.Members())})
 		}
 	}
 	return users

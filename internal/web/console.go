@@ -34,6 +34,9 @@ func (c console) search(_ http.ResponseWriter, r *http.Request) (page, error) {
 		return show("search", data), nil
 	}
 	users, err := c.admin.Search(r.Context(), data.Query, searchRows+1)
+	if len(users) > 0 {
+		_, err = admin.SplitPartial(err)
+	}
 	data.Users, data.More = users[:min(len(users), searchRows)], len(users) > searchRows
 	return page{Template: "search", Data: data, Problem: err}, nil
 }
@@ -44,19 +47,20 @@ func (c console) person(_ http.ResponseWriter, r *http.Request) (page, error) {
 		return goTo(""), nil
 	}
 	devices, err := c.admin.Devices(r.Context(), user)
-	if err != nil {
+	if _, err = admin.SplitPartial(err); err != nil {
 		return page{}, err
 	}
 	slices.SortStableFunc(devices, func(a, b admin.Device) int {
 		return trueFirst(a.State == "member", b.State == "member")
 	})
 	evictions, err := c.admin.Evictions(r.Context(), user)
+	_, err = admin.SplitPartial(err)
 	slices.Reverse(evictions)
-	return show("person", struct {
+	return page{Template: "person", Data: struct {
 		User      string
 		Devices   []admin.Device
 		Evictions []admin.Eviction
-	}{user, devices, evictions}), err
+	}{user, devices, evictions}}, err
 }
 
 func (c console) preview(_ http.ResponseWriter, r *http.Request) (page, error) {
@@ -90,7 +94,7 @@ func (c console) fleet(_ http.ResponseWriter, r *http.Request) (page, error) {
 
 func (c console) audit(w http.ResponseWriter, r *http.Request) (page, error) {
 	report, err := c.admin.Audit(r.Context())
-	if err != nil {
+	if _, err = admin.SplitPartial(err); err != nil { // A partial report says so itself.
 		return page{}, err
 	}
 	name, write := "lockbox-audit.csv", report.WriteCSV

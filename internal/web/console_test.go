@@ -62,7 +62,7 @@ func TestConsoleFollowsAnEviction(t *testing.T) {
 	b.press("Fleet")
 	for _, format := range []string{"CSV", "JSON"} {
 		report, err := admin.ParseReport([]byte(b.fetch("Download " + format)))
-		if check(t, err); len(report.Rows) < 4 || report.Rows[1].User != user || report.Rows[1].State != admin.Complete {
+		if check(t, err); len(report.Rows) < 4 || report.Rows[1].State != "partial" || report.Rows[2].User != user || report.Rows[2].State != admin.Complete {
 			t.Errorf("the %s report is %+v", format, report)
 		}
 	}

@@ -185,7 +185,7 @@ func TestPowerCutsLoseNoAcceptedEviction(t *testing.T) {
 			hub.Up()
 			var result proctest.Result
 			w.Eventually("the hub answers alone", func() error {
-				if result = auditor.Try(nil, "admin", "devices", "user"); result.Status != 0 {
+				if result = auditor.Try(nil, "admin", "devices", "user"); result.Status != 3 || result.Stdout == "" { // a partial answer
 					return fmt.Errorf("it says %s", result.Stderr)
 				}
 				return nil

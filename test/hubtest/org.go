@@ -173,7 +173,7 @@ func (o *Org) Evict(user, device string) admin.Eviction {
 func (o *Org) Eviction(user string) admin.Eviction {
 	o.t.Helper()
 	evictions, err := o.Admin.Evictions(o.t.Context(), user)
-	if err != nil || len(evictions) != 1 {
+	if _, err = admin.SplitPartial(err); err != nil || len(evictions) != 1 {
 		o.t.Fatalf("the evictions of %s are %+v, %v", user, evictions, err)
 	}
 	return evictions[0]

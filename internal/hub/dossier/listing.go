@@ -27,6 +27,7 @@ type Listed struct {
 	Reason      string
 	Online      bool
 	LastContact int64
+	Joined      int64
 }
 
 // Listing summarises the dossier, given who is connected to a hub.
@@ -35,10 +36,20 @@ func (d *Dossier) Listing(online []circle.DeviceID) Listing {
 	for _, dev := range d.Log.Devices() {
 		l.Devices = append(l.Devices, Listed{
 			ID: dev.ID, Name: dev.Name, State: dev.State, Sponsor: dev.Sponsor, Reason: dev.Reason,
-			Online: slices.Contains(online, dev.ID), LastContact: d.LastContact(dev.ID),
+			Online: slices.Contains(online, dev.ID), LastContact: d.LastContact(dev.ID), Joined: max(d.Log.Joined(dev.ID).Unix(), 0),
 		})
 	}
 	return l
+}
+
+// Include adds what another hub's listing of the circle says of its devices' contact.
+func (l *Listing) Include(other Listing) {
+	for _, told := range other.Devices {
+		if i := slices.IndexFunc(l.Devices, func(d Listed) bool { return d.ID == told.ID }); i >= 0 {
+			d := &l.Devices[i]
+			d.Online, d.LastContact = d.State == circle.Member && (d.Online || told.Online), max(d.LastContact, told.LastContact)
+		}
+	}
 }
 
 // Fold returns the form in which names are compared. Names that differ only in

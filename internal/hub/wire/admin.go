@@ -99,6 +99,14 @@ type Users struct {
 type User struct {
 	_       struct{} `cbor:",toarray"`
 	Name    string
+	Circles []Headcount
+}
+
+// A Headcount is the size of one of a user's circles.
+type Headcount struct {
+	_       struct{} `cbor:",toarray"`
+	Circle  circle.ID
+	Records int
 	Members int
 }
 

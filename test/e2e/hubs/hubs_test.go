@@ -1,6 +1,7 @@
 package hubs
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -48,7 +49,9 @@ func insist(w *proctest.World, o *proctest.Org, args ...string) {
 func awaitEviction(w *proctest.World, o *proctest.Org, state string, waitingFor ...string) {
 	w.Eventually("the eviction is "+state, func() error {
 		var list []admin.Eviction
-		o.Admin.JSON(&list, "admin", "evictions")
+		if r := o.Admin.Try(nil, "admin", "evictions", "--json"); r.Status != 0 || json.Unmarshal([]byte(r.Stdout), &list) != nil {
+			return fmt.Errorf("the command gives %+v", r)
+		}
 		if len(list) != 1 || list[0].State != state || !slices.Equal(list[0].WaitingFor, waitingFor) {
 			return fmt.Errorf("the list is %+v", list)
 		}
@@ -122,7 +125,7 @@ func TestAnAcceptedEvictionOutlivesTheHubs(t *testing.T) {
 			}
 			o.Hubs[1].Up()
 			if disk == "emptied" {
-				insist(w, o, "admin", "devices", "ann") // Any command hands over the ledger.
+				wantExit(t, o.Admin.Try(nil, "admin", "devices", "ann"), 3, "partial") // Any command hands over the ledger.
 			}
 			d[0].Up()
 			d[0].Await("has heard of the eviction", lacks(d[1]))
@@ -137,8 +140,8 @@ func TestAnEvictionOnOneHubOfTwoIsPending(t *testing.T) {
 	d[2].Stop()
 	o.Hubs[0].Kill()
 	w.Eventually("the other hub has the laptop", func() error {
-		if out := o.Admin.Run("admin", "devices"); !strings.Contains(out, "laptop") {
-			return fmt.Errorf("it lists %s", out)
+		if out := o.Admin.Try(nil, "admin", "devices"); out.Status != 3 || !strings.Contains(out.Stdout, "laptop") {
+			return fmt.Errorf("it lists %+v", out)
 		}
 		return nil
 	})
