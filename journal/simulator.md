@@ -59,9 +59,9 @@ The `honest` check then learned to judge answers during a refill, and 760,000 sc
 | 90052178, 90243021, 90406873 | A device that had just refilled stood witness before it could offer [its links](bugs/version-offered-without-its-link.md). | Fixed. |
 | 90461052 | A device gave a file up while its successor was on the way. It waited only for what was incoming when it first could have. | It now waits until nothing is. A second reader showed that an unbroken stream of large saves prolongs that; waiting only for versions that replace something would be better. |
 | 90516241 | `sync --wait all` waited for a peer's version that had been replaced and dropped before it showed. | Fixed. |
-| 90231930 | `sync` returned rightly, with both copies on disk. The peer had since replaced the file, so the save's own receipt lagged, and the check trusts that receipt. | A false alarm, by two separate readings of the trace. The check is unchanged, and the seed still fails. |
+| 90231930 | `sync` returned rightly, with both copies on disk. The peer had since replaced the file, so the save's own receipt lagged, and the check trusts that receipt. | A fault of the check: see below. |
 
-`TestRareSeeds` holds the first five. After those fixes 30,000 more passed, and the large run was not repeated.
+After those fixes 30,000 more passed, and the large run was not repeated.
 
 The fixed seeds in CI would have missed most of these. They guard against gross mistakes, and a change to the replica
 or store deserves tens of thousands.
@@ -71,6 +71,45 @@ partition interrupted, and another that raced a new record. A clock jump that fe
 minute. A device that had returned under a new key was marked as stolen. An eviction cut short by a crash was awaited
 but never made again. A hang-up on a thief's forged frames stopped being excused once that device had rejoined. No limit was loosened for any of them.
 A second reading found the excuse for hang-ups wider than it needed to be: it covered any link to a stolen device, and now covers only one on which a frame was altered.
+
+## Seed 90231930
+
+A device saved a file in a new directory, and its peer stored both. The link broke after the receipt for the file and
+before the one for the directory. The user ran `sync`, and the peer replaced the file. When the two met again, the peer
+confirmed the directory and no longer listed the file. `sync` had only the directory left to wait for, and returned. The
+save's own receipt took its versions in order, and now waited to hear of the file's successor.
+
+The check compared those two statements of the product's, and believed the more cautious one. Both disks had the file,
+so the bug was the check's. A late receipt promises nothing false. When the two differ, the check now opens what each
+member has synced, and requires the save or its replacement on two disks. The seed passes, and the mutant
+`sync-waits-for-nothing` shows that the check can still fail.
+
+## Scenes instead of seeds
+
+Five rare seeds were kept as a test. But a seed is a path through the product's own timing: one more frame, and it is
+another story, which passes for no reason. They are now four scenes, written in what users and faults do. A scene's
+windows are a few frames wide, and naming the frames would tie it to the protocol. So it is played 100 or 200 times,
+and the seed decides only the delays.
+
+| Scene | From the seeds | Failures in 1,000 takes without its fix | With it |
+|---|---|---|---|
+| `refill-from-a-refill` | 90052178, 90243021, 90406873 | 52 | 0 |
+| `replaced-during-a-refill` | 90461052 | 20 | 0 |
+| `sync-outlives-a-version` | 90516241 | 17 | 1 |
+| `sync-after-half-a-receipt` | 90231930 | 5 reach the window | 0 |
+
+The first drafts of the second and third failed in no take of 1,000 without their fixes. They needed the replacements
+spread over the refill, stalled frames, and a peer whose disk hangs. A scene that was never seen to fail proves little.
+
+The scenes meet these windows some thousands of times more often than the random search, and showed that two of the
+fixes in 62e5ba2 had cured the seed and not its kind:
+
+- With that commit's fix, `replaced-during-a-refill` still failed 17 times in 1,000. A version that had been offered
+  expired on its holder while the news of its successor was stalled, and the refill ended without the file. A holder now
+  keeps such a version until the refilling peer has the successor.
+- `sync-outlives-a-version` still fails 2 takes in 4,000 in format 1, the first at seed 928: `sync --wait all` never
+  returns. No answer is wrong. The test's 100 takes do not reach it, and it is not fixed there. It comes of waiting on
+  single versions, where a wait for a frontier has nothing that can be dropped.
 
 ## Breaking it on purpose
 

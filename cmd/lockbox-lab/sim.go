@@ -17,6 +17,7 @@ import (
 type simCommand struct {
 	Seed        uint64 `default:"1" help:"The first seed."`
 	Seeds       uint64 `default:"1000" help:"How many seeds to run."`
+	Scene       string `help:"Play this written scene. A seed then decides only how long things take."`
 	EveryWrite  bool   `help:"Run each seed again for each of its disk changes, with a power cut there."`
 	Workers     int    `help:"Schedules to run at once. Default: one for each core."`
 	MaxFailures int    `default:"20" help:"Stop after this many failures; 0 for no limit."`
@@ -27,8 +28,11 @@ type simCommand struct {
 }
 
 func (c *simCommand) Run(ctx context.Context) error {
+	if c.Scene != "" && !slices.Contains(sim.Scenes(), c.Scene) {
+		return fmt.Errorf("no scene is called %q: choose from %q", c.Scene, sim.Scenes())
+	}
 	if c.Trace || c.CrashAt > 0 {
-		r := sim.Run(sim.Schedule{Seed: c.Seed, CrashAt: c.CrashAt}, os.Stdout)
+		r := sim.Run(sim.Schedule{Seed: c.Seed, Scene: c.Scene, CrashAt: c.CrashAt}, os.Stdout)
 		if fmt.Printf("digest %016x\n", r.Digest); r.Failure != nil {
 			return r.Failure
 		}
@@ -38,7 +42,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	// would otherwise run all the time.
 	debug.SetGCPercent(1000)
 	report := sim.Sweep{
-		First: c.Seed, Seeds: c.Seeds, Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)),
+		Scene: c.Scene, First: c.Seed, Seeds: c.Seeds, Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)),
 		EveryWrite: c.EveryWrite, MaxFailures: c.MaxFailures, Only: sim.Check(c.Only),
 	}.Run(ctx)
 	if c.JSON {
@@ -55,8 +59,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 		fmt.Printf("%d schedules, %d failed\n", report.Schedules, len(report.Failures))
 	}
 	if len(report.Failures) > 0 {
-		f := report.Failures[0]
-		return fmt.Errorf("a check failed: replay it with lockbox-lab sim --trace --seed %d --crash-at %d", f.Seed, f.CrashAt)
+		return fmt.Errorf("a check failed: replay it with lockbox-lab sim %s", report.Failures[0].Flags())
 	}
 	return ctx.Err()
 }

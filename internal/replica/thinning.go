@@ -48,7 +48,7 @@ func (r *Replica) thinHistory() {
 		case e == nil || !e.whole:
 		case e.thin && e.isThin() && e.next == nil:
 			// A save that someone may be waiting on stays until a peer answers.
-		case r.standsIn(e):
+		case r.standsIn(e) || !u.full && r.refillNeeds(e):
 			u.spared.add(tally{1, e.Content.Size})
 		default:
 			r.forget(e)
@@ -70,6 +70,17 @@ func (r *Replica) standsIn(e *entry) bool {
 		}
 	}
 	return !r.catalog.replaced(e)
+}
+
+// refillNeeds reports whether a peer that is refilling lacks e's
+// successor. It may have been offered e alone, and would end without the file.
+func (r *Replica) refillNeeds(e *entry) bool {
+	for f := range r.peers.flows() {
+		if h := f.session.theirs; e.next != nil && h != nil && !h.Filled && e.next.holders&f.slot == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // forget drops the content and name of a replaced version.

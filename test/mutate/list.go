@@ -17,6 +17,8 @@ func All() []Mutation {
 			{"store/files.go", "f.handle.DropCache()", ""}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
 			{"replica/receipt.go", "countCopies(holders, onDisk) < 2", "countCopies(holders, onDisk) < 1"}}},
+		{"sync-waits-for-nothing", sim.Durable, "returns from sync without a second copy", []Edit{
+			{"replica/barrier.go", "!ok && r.catalog.essential(e)", "!ok && false"}}},
 		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{
 			{"store/collect.go", "g.held[pack] = true", "g.held[pack] = false"}}},
 

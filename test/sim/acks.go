@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"lockbox/internal/circle"
@@ -44,28 +45,34 @@ type barrier struct {
 }
 
 func (w *world) sync() {
-	w.onWriter(func(p *process) {
-		w.note(p.device, "sync")
-		level := pick(w, []replica.Level{replica.Synced, replica.All})
-		p.barriers = append(p.barriers, barrier{p.replica.Barrier(level), level, w.ledger.tick()})
-	})
+	w.onWriter(func(p *process) { p.sync(pick(w, []replica.Level{replica.Synced, replica.All})) })
+}
+
+func (p *process) sync(level replica.Level) {
+	p.w.note(p.device, "sync")
+	p.barriers = append(p.barriers, barrier{p.replica.Barrier(level), level, p.w.ledger.tick()})
 }
 
 // checkBarriers holds a sync that returns to the files saved before it. It
-// covers only current versions, so a replaced one may still be waiting.
+// covers only current versions, so a replaced one may still be waiting. A save's
+// own receipt may lag as well, and then the disks decide.
 func (p *process) checkBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b barrier) bool {
 		_, ok := p.replica.Reached(b.receipt, b.level)
-		if ok {
-			_ = p.replica.View(func(t *folder.Tree) { // a removed device reaches no level
-				for _, s := range p.waiting {
-					if s.at < b.at && !t.Replaced(s.last.Place) {
-						p.w.fail(Durable, "sync returned before %v was synced", s)
-					}
-				}
-			})
+		if !ok {
+			return false
 		}
-		return ok
+		var covered []*save
+		_ = p.replica.View(func(t *folder.Tree) { // a removed device reaches no level
+			covered = slices.DeleteFunc(slices.Clone(p.waiting), func(s *save) bool { return s.at > b.at || t.Replaced(s.last.Place) })
+		})
+		for _, s := range covered {
+			holders := slices.DeleteFunc(slices.Clone(p.w.devices), func(d *device) bool { return !p.seen.Live(d.id()) || p.w.onDisk(s, d) != nil })
+			if p.w.counts["sync ahead of a receipt"]++; len(holders) < 2 {
+				p.w.fail(Durable, "sync returned while %v was on the disks of %v alone", s, holders)
+			}
+		}
+		return true
 	})
 }
 
@@ -79,14 +86,19 @@ func (w *world) holder(id circle.DeviceID, s *save) *device {
 	return nil
 }
 
-// checkOnDisk opens a replica on just what d has synced, as if its power were
-// cut this instant, and looks for the save there.
 func (w *world) checkOnDisk(s *save, d *device) {
+	if err := w.onDisk(s, d); err != nil && !errors.Is(err, replica.ErrRemoved) {
+		w.fail(Durable, "%v was acknowledged, but would not survive a power cut on %v: %v", s, d, err)
+	}
+}
+
+// onDisk opens a replica on just what d has synced, as if its power were cut
+// this instant, and looks there for the save or one that replaced it.
+func (w *world) onDisk(s *save, d *device) error {
 	w.counts["check of a disk"]++
 	r, err := replica.Open(w.config(d, d.disk.Synced().Mount()))
 	if err != nil {
-		w.fail(Durable, "%v would not start after a power cut: %v", d, err)
-		return
+		return fmt.Errorf("it would not start: %w", err)
 	}
 	var found *folder.Version
 	replaced := false
@@ -94,14 +106,12 @@ func (w *world) checkOnDisk(s *save, d *device) {
 		replaced, found = t.Replaced(s.last.Place), head(t, s.last.ID)
 	})
 	switch {
-	case replaced || errors.Is(err, replica.ErrRemoved):
-		return
-	case err == nil && found == nil:
-		err = errors.New("it is not there")
-	case err == nil && found.Kind == folder.File:
-		err = w.checkContent(r.Lease(lane.Urgent), found.Content)
+	case err != nil || replaced:
+		return err
+	case found == nil:
+		return errors.New("it is not there")
+	case found.Kind == folder.File:
+		return w.checkContent(r.Lease(lane.Urgent), found.Content)
 	}
-	if err != nil {
-		w.fail(Durable, "%v was acknowledged, but would not survive a power cut on %v: %v", s, d, err)
-	}
+	return nil
 }

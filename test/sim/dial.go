@@ -44,7 +44,7 @@ func (p *process) wants(d *device) bool {
 
 func (p *process) dial(d *device) {
 	q := d.proc
-	if !p.alive() || q == nil || q.replica == nil || d.side != p.side || (p.held|q.held)&claimCPU != 0 || !p.wants(d) {
+	if !p.alive() || q == nil || q.replica == nil || d.side != p.side || slices.Contains(p.barred, d) || (p.held|q.held)&claimCPU != 0 || !p.wants(d) {
 		return
 	}
 	c := &conn{}

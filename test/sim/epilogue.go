@@ -54,7 +54,7 @@ func (w *world) loseAmongStalePeers(d *device) {
 	save(w.anchor)
 	move(2, d)
 	save(d)
-	w.lose(d)
+	w.lose(w.anyLoss, d)
 	move(0, d)
 	for range 2 {
 		w.run(w.upTo(time.Minute))

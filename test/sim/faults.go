@@ -147,7 +147,7 @@ func (w *world) partition() {
 func (w *world) heal() {
 	w.note(nil, "heal")
 	for _, d := range w.devices {
-		d.side = 0
+		d.side, d.barred = 0, nil
 	}
 	w.rewire()
 }

@@ -28,7 +28,7 @@ func (w *world) loseDisks() {
 	if len(losers) > 1 {
 		w.note(nil, "several disks lost")
 	}
-	w.lose(losers...)
+	w.lose(w.anyLoss, losers...)
 	for _, d := range losers {
 		if w.oneIn(3) && !w.settling {
 			d.fuse.crashIn = 8 + w.rng.IntN(24) // opening the store takes about ten
@@ -43,7 +43,8 @@ func (w *world) loseDisks() {
 	}
 }
 
-func (w *world) lose(losers ...*device) {
+// lose gives each device a loss of the kind that draw returns.
+func (w *world) lose(draw func() loss, losers ...*device) {
 	for _, d := range losers {
 		if d.proc != nil {
 			d.proc.end(true)
@@ -51,14 +52,27 @@ func (w *world) lose(losers ...*device) {
 	}
 	w.takeStock()
 	for _, d := range losers {
-		w.loseDisk(d)
+		w.loseDisk(d, draw())
 	}
 }
 
-func (w *world) loseDisk(d *device) {
+// A loss is what a device finds on its disk when it starts again.
+type loss int
+
+const (
+	erasedContent loss = iota
+	oldDisk
+	emptyDisk
+)
+
+func (w *world) anyLoss() loss {
+	return pick(w, []loss{erasedContent, erasedContent, oldDisk, emptyDisk, emptyDisk})
+}
+
+func (w *world) loseDisk(d *device, kind loss) {
 	d.lostAt = w.ledger.tick()
-	switch choice := w.rng.IntN(5); {
-	case choice < 2:
+	switch {
+	case kind == erasedContent:
 		w.note(d, "erased content")
 		d.disk = d.disk.Synced()
 		fsys := d.disk.Mount()
@@ -67,7 +81,7 @@ func (w *world) loseDisk(d *device) {
 				must.Get(0, disk.Remove(fsys, name))
 			}
 		}
-	case choice == 2 && d.backup != nil:
+	case kind == oldDisk && d.backup != nil:
 		w.note(d, "old disk")
 		d.disk, d.seen, d.indexed = d.backup.Synced(), nil, nil
 		// An old disk that reaches nobody looks like a sound one, to itself and

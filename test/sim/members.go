@@ -28,9 +28,8 @@ type members struct {
 }
 
 // found makes the founders, who all start with the whole log.
-func (w *world) found() {
+func (w *world) found(founders int, enrolled bool) {
 	w.cast = sharedCast()
-	founders, enrolled := 2+w.rng.IntN(maxFounders-1), w.oneIn(2)
 	log := w.logs[enrolled][founders]
 	if w.circle = log.ID(); enrolled {
 		w.hub = &hub{log}
@@ -45,7 +44,11 @@ func (w *world) found() {
 		}
 		d.backup = d.disk.Synced()
 	}
-	w.anchor = pick(w, w.devices)
+}
+
+// begin starts the founders.
+func (w *world) begin(anchor *device) {
+	w.anchor = anchor
 	for _, d := range w.devices {
 		w.start(d)
 	}

@@ -20,6 +20,8 @@ type device struct {
 	tenure [8]byte
 	skew   time.Duration
 	side   int // devices reach each other only on one side; the hub is on 0
+	// barred are the devices that it cannot connect to, even on its own side.
+	barred []*device
 
 	disk   *simdisk.Disk
 	backup *simdisk.Disk

@@ -122,7 +122,7 @@ func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
 			return plan.Put(path, write)
 		})
 	}
-	if w.oneIn(6) {
+	if w.Scene == "" && w.oneIn(6) {
 		if w.oneIn(16) {
 			w.sleep() // a collection meets chunks that no version has yet
 		}
@@ -140,12 +140,14 @@ func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
 }
 
 func (w *world) remove() {
-	w.onWriter(func(p *process) {
-		p.change(lane.Urgent, &save{what: "remove"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-			s.path = pick(w, list(t, "")).Path
-			s.replaces = append(fileAt(t, s.path), files(list(t, s.path))...)
-			return plan.Remove(s.path, true)
-		})
+	w.onWriter(func(p *process) { p.remove(func(t *folder.Tree) string { return pick(w, list(t, "")).Path }) })
+}
+
+func (p *process) remove(choose func(*folder.Tree) string) {
+	p.change(lane.Urgent, &save{what: "remove"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		s.path = choose(t)
+		s.replaces = append(fileAt(t, s.path), files(list(t, s.path))...)
+		return plan.Remove(s.path, true)
 	})
 }
 
@@ -175,15 +177,18 @@ func (p *process) autosave(path string, times int) {
 	later := func(call func()) { w.after(w.upTo(w.climate.gap), func() { p.do(0, 0, call) }) }
 	p.put(lane.Urgent, temp, nil)
 	later(func() {
-		p.change(lane.Urgent, &save{what: "rename", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-			for _, from := range fileAt(t, temp) {
-				s.text, s.replaces = w.ledger.texts[from.Content.Sum], append(fileAt(t, path), from)
-			}
-			return plan.Rename(temp, path, folder.RenameOptions{})
-		})
-		if times > 1 {
+		if p.renameFile(temp, path); times > 1 {
 			later(func() { p.autosave(path, times-1) })
 		}
+	})
+}
+
+func (p *process) renameFile(old, path string) {
+	p.change(lane.Urgent, &save{what: "rename", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		for _, from := range fileAt(t, old) {
+			s.text, s.replaces = p.w.ledger.texts[from.Content.Sum], append(fileAt(t, path), from)
+		}
+		return plan.Rename(old, path, folder.RenameOptions{})
 	})
 }
 

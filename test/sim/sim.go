@@ -9,6 +9,7 @@
 //	network.go, dial.go, hub.go     links, dialling and a hub
 //	script.go                       what happens, with saves.go, members.go,
 //	                                faults.go, loss.go, thief.go and epilogue.go
+//	scenes.go, stage.go             written scripts, and the words that they use
 //	watch.go, acks.go, answers.go   the checks during the run
 //	ledger.go, final.go             the checks at its end
 package sim
@@ -38,9 +39,17 @@ const (
 // A Schedule is all that decides a run.
 type Schedule struct {
 	Seed uint64 `json:"seed"`
+	// Scene, unless empty, names the script to play in place of a random one. The
+	// seed then decides only how long things take.
+	Scene string `json:"scene,omitempty"`
 	// CrashAt, unless zero, cuts the power of the device that makes that
 	// change to a disk, counting all devices' changes from 1.
 	CrashAt int `json:"crash_at,omitempty"`
+}
+
+// Flags returns the flags of `lockbox-lab sim` that replay the schedule.
+func (s Schedule) Flags() string {
+	return fmt.Sprintf("--trace --seed=%d --scene=%s --crash-at=%d", s.Seed, s.Scene, s.CrashAt)
 }
 
 // A Failure is the first check that a schedule broke.
@@ -78,7 +87,12 @@ func Run(s Schedule, trace io.Writer) Result {
 				w.fail(Running, "panic: %v\n%s", p, debug.Stack())
 			}
 		}()
-		w.found()
+		if s.Scene != "" {
+			w.perform(scenes[s.Scene])
+			return
+		}
+		w.found(2+w.rng.IntN(maxFounders-1), w.oneIn(2))
+		w.begin(pick(w, w.devices))
 		w.play()
 		w.settle()
 		w.epilogue()

@@ -10,7 +10,7 @@ func sweep(t *testing.T, s Sweep) Report {
 	s.Workers = runtime.GOMAXPROCS(0)
 	report := s.Run(t.Context())
 	for _, f := range report.Failures {
-		t.Errorf("%v\nreplay: go run ./cmd/lockbox-lab sim --trace --seed %d --crash-at %d", f, f.Seed, f.CrashAt)
+		t.Errorf("%v\nreplay: go run ./cmd/lockbox-lab sim %s", f, f.Flags())
 	}
 	return report
 }
@@ -30,10 +30,9 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
-// These once failed. A change to the replica's timing may move them elsewhere.
-func TestRareSeeds(t *testing.T) {
-	for _, seed := range []uint64{90052178, 90243021, 90406873, 90461052, 90516241} {
-		sweep(t, Sweep{First: seed, Seeds: 1})
+func TestScenes(t *testing.T) {
+	for _, name := range Scenes() {
+		t.Run(name, func(t *testing.T) { sweep(t, Sweep{Scene: name, First: 1, Seeds: scenes[name].takes}) })
 	}
 }
 
@@ -43,7 +42,7 @@ func TestReplayIsExact(t *testing.T) {
 		if first.Digest != again.Digest {
 			t.Errorf("seed %d ran two ways", seed)
 		}
-		if crashed := Run(Schedule{seed, first.DiskChanges / 2}, nil); crashed.Digest == first.Digest {
+		if crashed := Run(Schedule{Seed: seed, CrashAt: first.DiskChanges / 2}, nil); crashed.Digest == first.Digest {
 			t.Errorf("seed %d: a power cut left the digest as it was", seed)
 		}
 	}

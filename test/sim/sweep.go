@@ -17,6 +17,8 @@ const hangTime = 5 * time.Minute
 type Sweep struct {
 	First, Seeds uint64
 	Workers      int
+	// Scene, unless empty, is played in place of random scripts.
+	Scene string
 	// EveryWrite runs each seed again for each of its disk changes, cutting the
 	// power at that change.
 	EveryWrite bool
@@ -60,9 +62,9 @@ func (s Sweep) Run(ctx context.Context) Report {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= s.Seeds && ctx.Err() == nil; n = taken.Add(1) {
 				seed := s.First + n - 1
-				plain := run(Schedule{Seed: seed})
+				plain := run(Schedule{Seed: seed, Scene: s.Scene})
 				for at := 1; s.EveryWrite && plain.Failure == nil && at <= plain.DiskChanges && ctx.Err() == nil; at++ {
-					run(Schedule{seed, at})
+					run(Schedule{seed, s.Scene, at})
 				}
 			}
 		})

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Each scene is the heart of a failure that a random search met about once in
+// 100,000 schedules.
+var scenes = map[string]scene{
+	// Device 2 refills from device 1, which has only just refilled. Both must know
+	// that the first save was replaced, though the one between has expired.
+	"refill-from-a-refill": {devices: 3, takes: 100, script: func(s stage) {
+		s.save(0, "report", "notes")
+		s.rest()
+		s.save(1, "report")
+		s.rest()
+		s.remove(1, "report")
+		s.rest()
+		s.sleep()
+		s.rest()
+		s.cut(0, 2)
+		s.empty(1, 2)
+		s.meet(0, 1)
+		s.meet(1, 2)
+	}},
+
+	// What a refill has been offered is replaced, and expires, before it is sent.
+	// The device must not answer without the file while its successor is coming.
+	"replaced-during-a-refill": {devices: 2, takes: 200, stall: 6, script: func(s stage) {
+		album := numbered("album/", 18)
+		s.copyIn(0, album...)
+		s.rest()
+		s.empty(1)
+		s.meet(0, 1)
+		for batch := range slices.Chunk(album, 3) {
+			s.soon(func() {
+				s.copyIn(0, batch...)
+				s.sleep()
+			})
+		}
+	}},
+
+	// A sync must return, though a version that it began to wait for is replaced
+	// and forgotten before this device has shown it.
+	"sync-outlives-a-version": {devices: 3, takes: 100, script: func(s stage) {
+		s.cut(0, 1)
+		s.cut(0, 2)
+		s.save(1, "temp")
+		s.rename(1, "temp", "report")
+		s.rest()
+		s.sleep()
+		s.kill(0)
+		s.heal()
+		s.meet(0, 1)
+		s.meet(0, 2)
+		s.hangDisk(2)
+		s.save(1, "temp")
+		s.rename(1, "temp", "report")
+		s.save(1, "report")
+		s.soon(func() {})
+		s.soon(func() {
+			s.syncAll(0)
+			s.remove(2, "report")
+		})
+		s.soon(s.sleep)
+		s.kill(1)
+	}},
+
+	// The link breaks between the receipts for a file and for its new directory,
+	// and the peer then replaces the file. A sync may return only if both had both.
+	"sync-after-half-a-receipt": {devices: 2, takes: 200, script: func(s stage) {
+		s.cut(0, 1)
+		s.save(0, "new/report")
+		s.heal()
+		s.meet(0, 1)
+		s.soon(func() {})
+		s.soon(func() { s.cut(0, 1) })
+		s.sync(0)
+		s.rest()
+		s.save(1, "new/report")
+		s.heal()
+	}},
+}
+
+func numbered(prefix string, n int) (paths []string) {
+	for i := range n {
+		paths = append(paths, fmt.Sprint(prefix, i))
+	}
+	return paths
+}
