@@ -32,4 +32,29 @@ titles are fixed. Paths are never put in hidden fields, where browsers rewrite n
 ## A stale page must not reassure
 
 "Safe to close the lid", left on screen after the device has died, is a wrong answer. When a refresh fails,
-the live parts are hidden until one succeeds.
+the page is hidden until one succeeds.
+
+The first script took every error status for that case. So with the hubs down the console said "Lockbox is not
+answering" and hid the very list that showed why, and with the hubs frozen it showed old figures for twenty seconds.
+Now any page that the server draws is an answer, an error page included, and takes the old one's place until a better
+comes. Lateness is a timer of its own, which needs no request to end.
+
+The first script also replaced whole regions and looked for the focused link by its address. On Fleet one person is
+listed twice, so the focus jumped to the first and the page scrolled. The script now changes only the nodes that differ,
+matching rows by id. Libraries such as idiomorph do this, but would need a bundler or a copy in the repository, to
+replace some forty lines.
+
+## A form acts on what it showed
+
+Use found four ways to lose an edit, and each needed its own guard:
+
+| What happened | Guard |
+|---|---|
+| The file changed elsewhere after the page was drawn. | The form's address holds a hash of what was shown, and the server compares it with what is there. The device checks the version again in the same step as the change. |
+| A double click sent the form twice, and the second "Bring it back" went one version further. | The hash alone would refuse the second, but the browser shows only that answer, and the user would be told that nothing was done. So each form has a random word, and a repeat gets the first one's outcome. |
+| The next page loaded between the two clicks, and the second hit another row. | The server cannot tell, since that form is fresh and valid. The script ignores a click on a button if it is the second of a pair. Without scripts this case remains. |
+| Another admin evicted the other device first. | The hash covers who would remain. Two admins who confirm within one round trip both succeed, as hubs have no consensus. |
+
+An eviction that is confirmed while no hub answers could be signed on the log that the preview saw, and delivered
+later. It is refused instead, in plain words: delivery would depend on the console staying open, and its warnings on a
+log of unknown age.

@@ -44,6 +44,10 @@ type Eviction struct {
 	Removed    []Progress `json:"removed,omitempty"`
 	NeverHeard []string   `json:"never_heard,omitempty"` // names of those of them that did not confirm seeing it
 
+	// These are Device and By, with more if a device's name is not unique.
+	DeviceLabel string `json:"-"`
+	ByLabel     string `json:"-"`
+
 	// Evict and Wait set these.
 	Partial  *Partial `json:"partial,omitempty"`
 	Doubtful bool     `json:"doubtful,omitempty"`
@@ -109,6 +113,9 @@ func (v *view) eviction(r *circle.Record) Eviction {
 		ID: r.ID.String(), User: v.User(), Circle: v.Log.ID().String(), Device: subject.Name, DeviceID: r.Subject.String(),
 		By: signer(v.Log, r), Time: when(r.Time), Epoch: v.Log.EpochString(), State: Pending, Hubs: v.holders[r.ID],
 		Seen: len(v.Log.Members()) > 0 || ending(v.Dossier, r.ID) == Complete, Members: []Progress{}, WaitingFor: []string{},
+	}
+	if e.DeviceLabel, e.ByLabel = v.Log.Label(r.Subject), e.By; r.Cert == nil {
+		e.ByLabel = "owner, on " + v.Log.Label(r.Member)
 	}
 	for _, m := range dossier.Awaited(v.Log, r.ID) {
 		p := v.progress(r.ID, m)

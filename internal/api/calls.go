@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -127,7 +128,9 @@ func (c *Client) write(ctx context.Context, method, route string, query url.Valu
 	if wait.Timeout != nil {
 		query.Set("timeout", wait.Timeout.String())
 	}
-	change, err := call[Change](c, request(ctx, method, route, query, body))
+	req := request(ctx, method, route, query, body)
+	maps.Copy(req.Header, c.condition)
+	change, err := call[Change](c, req)
 	if failure, ok := errors.AsType[*Error](err); ok && failure.Saved != nil {
 		change = *failure.Saved
 	}

@@ -19,11 +19,12 @@ var ErrNotRunning = errors.New("the device is not running")
 // Client calls one device's API. It is safe for concurrent use.
 type Client struct {
 	transport *http.Transport
+	condition http.Header // see If
 }
 
 // NewClient returns a client for the device in home. It connects when used.
 func NewClient(home string) *Client {
-	return &Client{&http.Transport{
+	return &Client{transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dial(ctx, home)
 			if err != nil {
@@ -75,7 +76,7 @@ func (c *Client) send(req *http.Request) (*http.Response, error) {
 		return resp, nil
 	}
 	defer resp.Body.Close()
-	failure := new(Error)
+	failure := &Error{status: resp.StatusCode}
 	if json.NewDecoder(resp.Body).Decode(failure) != nil || failure.Message == "" {
 		failure.Message = "the device answered " + resp.Status + ": restart it if it runs another version of lockbox"
 	}

@@ -8,6 +8,8 @@ type Error struct {
 	Code    string `json:"code"`
 	// Saved is the change that is safe here, if Code is CodeWaiting or CodeIncomplete.
 	Saved *Change `json:"saved,omitempty"`
+
+	status int // of the response that a client read it from
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -18,9 +20,10 @@ const (
 	// the level that was asked for.
 	CodeWaiting = "waiting"
 	// CodeIncomplete says that an undo did what it could, and that this is not all.
-	CodeIncomplete = "incomplete"
-	CodeBadRequest = "bad-request"
-	CodeNotFound   = "not-found"
+	CodeIncomplete  = "incomplete"
+	CodeBadRequest  = "bad-request"
+	CodeWrongPhrase = "wrong-phrase"
+	CodeNotFound    = "not-found"
 )
 
 // HasCode reports whether err is the device's answer with that code.

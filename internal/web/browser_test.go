@@ -44,12 +44,14 @@ func serve(t *testing.T, n *proctest.Node, args ...string) string {
 	return printed.URL
 }
 
-// A browser is Chromium, worked by keyboard alone.
+// A browser is Chromium, at a phone's size, worked by keyboard unless a test is about the mouse.
 type browser struct {
 	t     *testing.T
 	world *proctest.World
 	ctx   context.Context
 }
+
+var phone = chromedp.EmulateViewport(390, 600)
 
 func browse(t *testing.T, w *proctest.World, url string) *browser {
 	program, err := exec.LookPath("chromium")
@@ -75,7 +77,7 @@ func browse(t *testing.T, w *proctest.World, url string) *browser {
 	}()
 	t.Cleanup(func() { cancel(); <-read })
 	b := &browser{t, w, ctx}
-	b.do(chromedp.Navigate(url))
+	b.do(phone, chromedp.Navigate(url))
 	return b
 }
 
@@ -110,17 +112,37 @@ func (b *browser) sees(texts ...string) {
 	}
 }
 
-// reach tabs to the first control whose label starts with label.
-func (b *browser) reach(label string) {
+// lacks checks what the page shows now.
+func (b *browser) lacks(texts ...string) {
 	b.t.Helper()
-	const focused = `(e => e == document.body ? "" : e.ariaLabel ?? e.labels?.[0]?.innerText ?? e.innerText)(document.activeElement)`
-	for range 200 {
+	shown := b.eval("document.body.innerText")
+	for _, text := range texts {
+		if strings.Contains(shown, text) {
+			b.t.Errorf("the page shows %q in %q", text, shown)
+		}
+	}
+}
+
+// inView waits until the whole of an element is on the screen.
+func (b *browser) inView(selector string) {
+	b.t.Helper()
+	b.until(fmt.Sprintf(`(r => r?.height && r.top >= 0 && r.bottom <= innerHeight ? "in view" : JSON.stringify(r ?? null))(
+		document.querySelector(%q)?.getBoundingClientRect())`, selector), "in view")
+}
+
+const focused = `(e => e == document.body ? "" : e.ariaLabel ?? e.labels?.[0]?.innerText ?? e.innerText)(document.activeElement)`
+
+// reach tabs to the first control whose label starts with label, and counts the tabs.
+func (b *browser) reach(label string) int {
+	b.t.Helper()
+	for tabs := range 200 {
 		if strings.HasPrefix(b.eval(focused), label) {
-			return
+			return tabs
 		}
 		b.do(chromedp.KeyEvent(kb.Tab))
 	}
 	b.t.Fatalf("Tab never reaches %q in %q", label, b.eval("document.body.innerText"))
+	return 0
 }
 
 // enter presses Enter, and waits for the page that it leads to.
@@ -134,6 +156,35 @@ func (b *browser) enter() {
 func (b *browser) press(label string) {
 	b.t.Helper()
 	b.reach(label)
+	b.enter()
+}
+
+// doubleClick clicks a button, and clicks the same spot again once the next page is there.
+func (b *browser) doubleClick(label string) {
+	b.t.Helper()
+	b.reach(label)
+	var x, y float64
+	_, err := fmt.Sscan(b.eval(`(r => (r.x + r.width/2) + " " + (r.y + r.height/2))(document.activeElement.getBoundingClientRect())`), &x, &y)
+	check(b.t, err)
+	b.eval(`window.old = "old"`)
+	b.do(chromedp.MouseClickXY(x, y))
+	b.until(`window.old ?? "new"`, "new")
+	// Wherever the new page has put its first button, that is what the second click finds.
+	_, err = fmt.Sscan(b.eval(`(e => { e.scrollIntoView(); const r = e.getBoundingClientRect(); return (r.x + r.width/2) + " " + (r.y + r.height/2) })(
+		document.querySelector("li button"))`), &x, &y)
+	check(b.t, err)
+	b.eval(`addEventListener("submit", () => sessionStorage.sent = "sent") ?? ""`)
+	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+	if b.eval(`sessionStorage.sent ?? ""`) != "" {
+		b.t.Fatalf("the second click on %q sent another form", label)
+	}
+}
+
+// pressTwice sends a form twice, as a double click does when the answer is slow.
+func (b *browser) pressTwice(label string) {
+	b.t.Helper()
+	b.reach(label)
+	b.eval(`fetch(document.activeElement.form.action, {method: "POST"}).then(() => "")`)
 	b.enter()
 }
 
@@ -153,6 +204,7 @@ func (b *browser) fetch(label string) string {
 // inspect checks that no name became markup, and that the page fits a phone.
 func (b *browser) inspect(name string) {
 	b.t.Helper()
+	defer b.do(phone)
 	for _, width := range []int64{340, 900} {
 		b.do(chromedp.EmulateViewport(width, 600))
 		if fault := b.eval(`document.getElementById("injected") ? "has a name as markup" :

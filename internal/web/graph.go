@@ -9,7 +9,7 @@ import (
 
 // The graph's grid, in CSS pixels. The list beside it has rows of rowHeight.
 const (
-	rowHeight = 56
+	rowHeight = 80
 	laneWidth = 24
 )
 

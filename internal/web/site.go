@@ -2,7 +2,10 @@ package web
 
 import (
 	"bytes"
+	"context"
+	"crypto/rand"
 	"embed"
+	"fmt"
 	"html/template"
 	"io"
 	"io/fs"
@@ -15,6 +18,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"lockbox/internal/api"
 	"lockbox/internal/text"
 )
 
@@ -29,25 +33,38 @@ var assets embed.FS
 type site struct {
 	*http.ServeMux
 	pages map[string]*template.Template
+	forms forms
 }
 
 // A page is what a handler wants shown.
 type page struct {
 	Template string
 	Data     any
-	// Problem is why a form was refused.
+	// Problem is why the page is missing or incomplete.
 	Problem error
+	// Live pages are fetched again for as long as they are open. One with a form
+	// that names what it was drawn for must not be.
+	Live bool
+
+	// Refusal is why the form that led here did not do what was asked.
+	Refusal error
 	// Done names the change that led here.
 	Done string
-
-	redirect string
 }
 
-// A handler returns the zero page if it has written the response itself.
-type handler func(http.ResponseWriter, *http.Request) (page, error)
+// WrongPhrase reports whether the refusal belongs beside the phrase's field.
+func (p page) WrongPhrase() bool {
+	return p.Template != "error" && api.HasCode(p.Refusal, api.CodeWrongPhrase)
+}
+
+// A drawer makes a page, and changes nothing.
+type drawer func(*http.Request) (page, error)
+
+// drawWait bounds the drawing of a page. It is below patience in page.js.
+const drawWait = 30 * time.Second
 
 func newSite(name string, funcs template.FuncMap) *site {
-	s := &site{http.NewServeMux(), map[string]*template.Template{}}
+	s := &site{ServeMux: http.NewServeMux(), pages: map[string]*template.Template{}, forms: forms{done: map[string]outcome{}}}
 	frame := template.Must(template.New("layout.html").Funcs(template.FuncMap{
 		"name":   text.Safe,
 		"bytes":  text.Bytes,
@@ -56,13 +73,15 @@ func newSite(name string, funcs template.FuncMap) *site {
 		"base":   path.Base,
 		"short":  text.ShortID,
 		"ago":    func(t time.Time) string { return text.Ago(t, time.Now()) },
-		"when":   func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05") },
+		"when":   func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05 MST") },
+		"day":    func(t time.Time) string { return t.Local().Format("2 Jan 2006") },
+		"once":   rand.Text,
 	}).Funcs(funcs).ParseFS(assets, "pages/layout.html", "pages/"+name+".html"))
 	files, _ := fs.Glob(assets, "pages/"+name+"/*.html") // the pattern is well formed
 	for _, file := range append(files, "pages/error.html") {
 		s.pages[strings.TrimSuffix(path.Base(file), ".html")] = template.Must(template.Must(frame.Clone()).ParseFS(assets, file))
 	}
-	for file, kind := range map[string]string{"page.css": "text/css", "page.js": "text/javascript", "icon.svg": "image/svg+xml"} {
+	for file, kind := range map[string]string{"page.css": "text/css", "page.js": "text/javascript", "morph.js": "text/javascript", "icon.svg": "image/svg+xml"} {
 		s.HandleFunc("GET /"+file, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", kind)
 			http.ServeFileFS(w, r, assets, "static/"+file)
@@ -71,19 +90,34 @@ func newSite(name string, funcs template.FuncMap) *site {
 	return s
 }
 
-func (s *site) route(pattern string, h handler) {
-	s.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		p, err := h(w, r)
-		if err != nil {
-			p = page{Template: "error", Problem: err}
-		}
-		switch {
-		case p.redirect != "":
-			w.Header().Set("Location", p.redirect) // http.Redirect would lose the token
-			w.WriteHeader(http.StatusSeeOther)
-		case p.Template != "":
-			p.Done = r.URL.Query().Get("done")
-			s.render(w, p)
+// page serves what draw makes at a path.
+func (s *site) page(path string, draw drawer) {
+	s.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
+		p := draw.orError(r)
+		p.Done = r.URL.Query().Get("done")
+		s.render(w, p)
+	})
+}
+
+// orError stands an error in for a page, until the page can be drawn again.
+func (draw drawer) orError(r *http.Request) page {
+	ctx, cancel := context.WithTimeout(r.Context(), drawWait)
+	defer cancel()
+	p, err := draw(r.WithContext(ctx))
+	if err == nil {
+		return p
+	}
+	if ctx.Err() != nil {
+		err = fmt.Errorf("no answer came in %v", drawWait)
+	}
+	return page{Template: "error", Problem: err, Live: true}
+}
+
+// download serves a file at a path. send fails only before it has written anything.
+func (s *site) download(path string, send func(http.ResponseWriter, *http.Request) error) {
+	s.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
+		if err := send(w, r); err != nil {
+			s.render(w, page{Template: "error", Problem: err})
 		}
 	})
 }
@@ -95,7 +129,7 @@ func (s *site) render(w http.ResponseWriter, p page) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	if p.Problem != nil {
+	if p.Refusal != nil || p.Template == "error" {
 		w.WriteHeader(http.StatusUnprocessableEntity)
 	}
 	_, _ = body.WriteTo(w) // the browser has gone
@@ -103,13 +137,13 @@ func (s *site) render(w http.ResponseWriter, p page) {
 
 func show(template string, data any) page { return page{Template: template, Data: data} }
 
-// goTo redirects to a page, with a query made of pairs of name and value.
-func goTo(name string, pairs ...string) page {
+// address returns a page's relative address, with a query made of pairs of name and value.
+func address(name string, pairs ...string) string {
 	query := url.Values{}
 	for i := 0; i < len(pairs); i += 2 {
 		query.Set(pairs[i], pairs[i+1])
 	}
-	return page{redirect: "./" + name + "?" + query.Encode()}
+	return "./" + name + "?" + query.Encode()
 }
 
 // attach sends a download, which no browser will run as a page.

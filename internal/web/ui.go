@@ -2,7 +2,9 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"html/template"
 	"net/http"
 	"slices"
@@ -15,21 +17,16 @@ import (
 func UI(client *api.Client) http.Handler {
 	u := ui{client, newVeil()}
 	s := newSite("ui", template.FuncMap{"hide": u.hide})
-	s.route("GET /{$}", u.overview)
-	s.route("GET /log", u.log)
-	s.route("GET /add", u.add)
-	s.route("POST /add", u.add)
-	s.route("GET /remove", u.remove)
-	s.route("POST /remove", u.remove)
-	s.route("GET /undo", u.undo)
-	s.route("POST /undo", u.undo)
-	s.route("GET /files", u.at(u.files))
-	s.route("GET /download", u.at(u.download))
-	s.route("GET /history", u.at(u.history))
-	s.route("POST /find", u.find)
-	s.route("POST /restore", u.at(u.restore))
-	s.route("GET /conflicts", u.conflicts)
-	s.route("POST /resolve", u.resolve)
+	s.page("/{$}", u.overview)
+	s.page("/log", u.log)
+	s.form("/add", u.invitation, u.invite)
+	s.form("/remove", u.removal, u.remove)
+	s.form("/undo", u.undoing, u.undo)
+	s.form("/files", u.files, u.search)
+	s.page("/deleted", u.deleted)
+	s.download("/download", u.download)
+	s.form("/history", u.history, u.restore)
+	s.form("/conflicts", u.conflicts, u.resolve)
 	return s
 }
 
@@ -41,7 +38,7 @@ type ui struct {
 // saved is how long the page waits for a change. The overview tells the rest.
 var saved = api.Wait{Level: api.Saved}
 
-func (u ui) overview(_ http.ResponseWriter, r *http.Request) (page, error) {
+func (u ui) overview(r *http.Request) (page, error) {
 	status, err := u.client.Status(r.Context())
 	if err != nil {
 		return page{}, err
@@ -50,78 +47,155 @@ func (u ui) overview(_ http.ResponseWriter, r *http.Request) (page, error) {
 	slices.SortStableFunc(devices, func(a, b api.Device) int {
 		return cmp.Or(trueFirst(a.Self, b.Self), trueFirst(a.State == "member", b.State == "member"), cmp.Compare(a.Name, b.Name))
 	})
-	return show("overview", struct {
+	return page{Template: "overview", Live: true, Data: struct {
 		api.Status
 		Devices []api.Device
-	}{status, devices}), err
+	}{status, devices}}, err
 }
 
-func (u ui) log(_ http.ResponseWriter, r *http.Request) (page, error) {
+func (u ui) log(r *http.Request) (page, error) {
 	records, err := u.client.Log(r.Context())
-	return show("log", layOut(records)), err
-}
-
-func (u ui) add(_ http.ResponseWriter, r *http.Request) (page, error) {
-	if r.Method != http.MethodPost {
-		return show("add", api.Invitation{}), nil
-	}
-	invitation, err := u.client.Invite(r.Context(), r.PostFormValue("phrase"))
-	return page{Template: "add", Data: invitation, Problem: err}, nil
-}
-
-func (u ui) remove(_ http.ResponseWriter, r *http.Request) (page, error) {
-	device := r.URL.Query().Get("device")
-	var refusal error
-	if r.Method == http.MethodPost {
-		var change api.MembershipChange
-		change, refusal = u.client.Evict(r.Context(), device, r.PostFormValue("phrase"))
-		switch {
-		case refusal == nil && (change.Hub || len(change.Holders) > 0):
-			return goTo("", "done", "removed"), nil
-		case refusal == nil || api.HasCode(refusal, api.CodeWaiting):
-			return goTo("", "done", "removed-here"), nil
-		}
-	}
-	plan, err := u.client.PlanEviction(r.Context(), device)
-	return page{Template: "remove", Data: plan, Problem: refusal}, err
-}
-
-// undo previews on GET, once a time has been chosen, and acts on POST.
-func (u ui) undo(_ http.ResponseWriter, r *http.Request) (page, error) {
-	const layout = "2006-01-02T15:04"
-	query := r.URL.Query()
-	devices, err := u.client.Devices(r.Context())
 	if err != nil {
 		return page{}, err
 	}
-	i := slices.IndexFunc(devices, func(d api.Device) bool { return d.ID == query.Get("device") })
-	if i < 0 {
-		return page{}, errors.New("this circle has no such device")
+	devices, err := u.client.Devices(r.Context())
+	labels := map[string]string{}
+	for _, d := range devices {
+		labels[d.ID] = d.Label
 	}
-	data := struct {
-		Device  api.Device
-		Since   string
-		Planned bool
-		Steps   window[api.Undone]
-	}{Device: devices[i], Since: query.Get("since")}
-	if data.Since == "" {
-		return show("undo", data), nil
+	for i, record := range records {
+		records[i].Name, records[i].By = cmp.Or(labels[record.Subject], record.Name), cmp.Or(labels[record.Member], record.By)
 	}
-	since, err := time.ParseInLocation(layout, data.Since, time.Local)
+	return page{Template: "log", Live: true, Data: layOut(records)}, err
+}
+
+// device returns the one with an id, and all of them.
+func (u ui) device(ctx context.Context, id string) (api.Device, []api.Device, error) {
+	devices, err := u.client.Devices(ctx)
 	if err != nil {
-		return page{Template: "undo", Data: data, Problem: errors.New("give both a date and a time")}, nil
+		return api.Device{}, nil, err
 	}
-	preview := r.Method != http.MethodPost
-	change, err := u.client.Undo(r.Context(), data.Device.ID, since, preview, saved)
-	if !preview {
-		return goTo("", "done", "undone"), err
+	i := slices.IndexFunc(devices, func(d api.Device) bool { return d.ID == id })
+	if i < 0 {
+		return api.Device{}, nil, errors.New("this circle has no such device")
 	}
-	if api.HasCode(err, api.CodeIncomplete) {
-		err = nil // the rows say so, and the rest can still be undone
+	return devices[i], devices, nil
+}
+
+func (u ui) invite(r *http.Request) (string, error) {
+	invitation, err := u.client.Invite(r.Context(), r.PostFormValue("phrase"))
+	return address("add", "code", u.hide(invitation.Code)), err
+}
+
+// invitation asks for the phrase, or follows the code that it gave.
+func (u ui) invitation(r *http.Request) (page, error) {
+	code, err := u.reveal(r.URL.Query().Get("code"))
+	if err != nil || code == "" {
+		return show("add", nil), err
 	}
+	outcome, err := u.client.InviteOutcome(r.Context(), code)
+	var joined api.Device
+	if err == nil && outcome.Device != "" {
+		joined, _, err = u.device(r.Context(), outcome.Device)
+	}
+	return page{Template: "code", Live: true, Data: struct {
+		Code, State string
+		Joined      api.Device
+	}{code, outcome.State, joined}}, err
+}
+
+type removal struct {
+	Target   api.Device
+	Warnings []string
+	Last     bool // of the members
+	For      string
+}
+
+func (u ui) planRemoval(r *http.Request) (removal, error) {
+	plan, err := u.client.PlanEviction(r.Context(), r.URL.Query().Get("device"))
+	if err != nil {
+		return removal{}, err
+	}
+	target, devices, err := u.device(r.Context(), plan.Target.ID)
+	var members []string
+	for _, d := range devices {
+		if d.State == "member" {
+			members = append(members, d.ID)
+		}
+	}
+	slices.Sort(members)
+	return removal{target, plan.Warnings, slices.Equal(members, []string{target.ID}), mark(append(members, target.State)...)}, err
+}
+
+func (u ui) removal(r *http.Request) (page, error) {
+	plan, err := u.planRemoval(r)
+	return show("remove", plan), err
+}
+
+func (u ui) remove(r *http.Request) (string, error) {
+	plan, err := u.planRemoval(r)
+	if err = cmp.Or(err, drawnFor(r, plan.For)); err != nil {
+		return "", fmt.Errorf("the device was not removed: %w", err)
+	}
+	change, err := u.client.Evict(r.Context(), plan.Target.ID, r.PostFormValue("phrase"))
+	switch {
+	case err == nil && (change.Hub || len(change.Holders) > 0):
+		return address("", "done", "removed"), nil
+	case err == nil || api.HasCode(err, api.CodeWaiting):
+		return address("", "done", "removed-here"), nil
+	case api.HasCode(err, api.CodeWrongPhrase):
+		return "", fmt.Errorf("the device was not removed: %w", err)
+	}
+	return "", fmt.Errorf("the device may not have been removed: %w", err)
+}
+
+// planUndo returns what undoing would do, with an error too if that is not enough.
+func (u ui) planUndo(r *http.Request) (since time.Time, change api.Change, marked string, err error) {
+	const layout = "2006-01-02T15:04"
+	query := r.URL.Query()
+	if since, err = time.ParseInLocation(layout, query.Get("since"), time.Local); err != nil {
+		return since, change, "", errors.New("give both a date and a time")
+	}
+	change, err = u.client.Undo(r.Context(), query.Get("device"), since, true, saved)
+	facts := make([]string, len(change.Undone))
+	for i, step := range change.Undone {
+		facts[i] = step.Action + " " + step.Path
+	}
+	slices.Sort(facts)
+	return since, change, mark(facts...), err
+}
+
+// undoing asks for a time, and then shows what would change.
+func (u ui) undoing(r *http.Request) (page, error) {
+	query := r.URL.Query()
+	device, _, err := u.device(r.Context(), query.Get("device"))
+	data := struct {
+		Device           api.Device
+		Since, Zone, For string
+		Changes          int
+		Planned          bool
+		Steps            window[api.Undone]
+	}{Device: device, Since: query.Get("since"), Zone: time.Now().Format("MST")}
+	if err != nil || data.Since == "" {
+		return show("undo", data), err
+	}
+	_, change, marked, problem := u.planUndo(r)
+	steps := change.Undone
 	for _, path := range change.Unsure {
-		change.Undone = append(change.Undone, api.Undone{Path: path, Action: "unsure"})
+		steps = append(steps, api.Undone{Path: path, Action: "unsure"})
 	}
-	data.Planned, data.Steps = true, windowOf(r, "from", change.Undone)
-	return show("undo", data), err
+	data.Changes = len(change.Undone)
+	data.Planned, data.Steps, data.For = problem == nil, windowOf(r, "from", steps), marked
+	return page{Template: "undo", Data: data, Problem: problem}, nil
+}
+
+func (u ui) undo(r *http.Request) (string, error) {
+	since, _, marked, err := u.planUndo(r)
+	if err == nil || api.HasCode(err, api.CodeIncomplete) {
+		err = drawnFor(r, marked)
+	}
+	if err == nil {
+		_, err = u.client.Undo(r.Context(), r.URL.Query().Get("device"), since, false, saved)
+	}
+	return address("", "done", "undone"), err
 }

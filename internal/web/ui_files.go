@@ -1,29 +1,18 @@
 package web
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 
 	"lockbox/internal/api"
+	"lockbox/internal/text"
 )
 
-// at gives h the path that a link stands for.
-func (u ui) at(h func(http.ResponseWriter, *http.Request, string) (page, error)) handler {
-	return func(w http.ResponseWriter, r *http.Request) (page, error) {
-		file, err := u.reveal(r.URL.Query().Get("at"))
-		if err != nil {
-			return page{}, err
-		}
-		return h(w, r, file)
-	}
-}
-
-func (u ui) find(_ http.ResponseWriter, r *http.Request) (page, error) {
-	return goTo("history", "at", u.hide(path.Clean("/" + r.PostFormValue("path"))[1:])), nil
-}
+// at returns the path that a link stands for.
+func (u ui) at(r *http.Request) (string, error) { return u.reveal(r.URL.Query().Get("at")) }
 
 // trail returns the paths that lead down to p, p included.
 func trail(p string) (paths []string) {
@@ -34,8 +23,30 @@ func trail(p string) (paths []string) {
 	return paths
 }
 
-func (u ui) files(_ http.ResponseWriter, r *http.Request, dir string) (page, error) {
+// search is posted, so that what was typed is in no address in the clear.
+func (u ui) search(r *http.Request) (string, error) {
+	return address("files", "q", u.hide(strings.TrimSpace(r.PostFormValue("q")))), nil
+}
+
+// files shows a directory, or what a search found.
+func (u ui) files(r *http.Request) (page, error) {
+	typed, err := u.reveal(r.URL.Query().Get("q"))
+	if err != nil {
+		return page{}, err
+	}
+	if typed != "" {
+		found, err := u.client.Search(r.Context(), typed, start(r, "from"))
+		return show("found", struct {
+			Typed string
+			Found window[api.Revision]
+		}{typed, windowOfFound(r, found)}), err
+	}
+	dir, err := u.at(r)
+	if err != nil {
+		return page{}, err
+	}
 	entries, err := u.client.List(r.Context(), dir, false)
+	text.SortNaturally(entries, (*api.Entry).ExactPath)
 	slices.SortStableFunc(entries, func(a, b api.Entry) int { return trueFirst(a.Type == "dir", b.Type == "dir") })
 	return show("files", struct {
 		Path    string
@@ -44,60 +55,35 @@ func (u ui) files(_ http.ResponseWriter, r *http.Request, dir string) (page, err
 	}{dir, trail(dir), windowOf(r, "from", entries)}), err
 }
 
-func (u ui) download(w http.ResponseWriter, r *http.Request, file string) (page, error) {
-	body, err := u.client.Open(r.Context(), file, r.URL.Query().Get("version"))
+func (u ui) deleted(r *http.Request) (page, error) {
+	dir, err := u.at(r)
 	if err != nil {
 		return page{}, err
+	}
+	found, err := u.client.Deleted(r.Context(), dir, start(r, "from"))
+	return show("deleted", struct {
+		Path  string
+		Found window[api.Revision]
+	}{dir, windowOfFound(r, found)}), err
+}
+
+func windowOfFound(r *http.Request, found api.Found) window[api.Revision] {
+	return windowAt(r, "from", found.Entries, start(r, "from"), found.Total)
+}
+
+func (u ui) download(w http.ResponseWriter, r *http.Request) error {
+	file, err := u.at(r)
+	if err != nil {
+		return err
+	}
+	body, err := u.client.Open(r.Context(), file, r.URL.Query().Get("version"))
+	if err != nil {
+		return err
 	}
 	defer body.Close()
 	attach(w, path.Base(file), func(w io.Writer) error {
 		_, err := io.Copy(w, body)
 		return err
 	})
-	return page{}, nil
-}
-
-func (u ui) history(_ http.ResponseWriter, r *http.Request, file string) (page, error) {
-	revisions, err := u.client.History(r.Context(), file)
-	deleted := len(revisions) > 0 && revisions[0].Type == "deleted"
-	return show("history", struct {
-		Path      string
-		Trail     []string
-		Deleted   bool
-		Revisions window[api.Revision]
-	}{file, trail(path.Dir(file)), deleted, windowOf(r, "from", revisions)}), err
-}
-
-func (u ui) restore(_ http.ResponseWriter, r *http.Request, file string) (page, error) {
-	_, err := u.client.Restore(r.Context(), file, r.URL.Query().Get("version"), saved)
-	return goTo("history", "at", u.hide(file), "done", "restored"), err
-}
-
-func (u ui) conflicts(_ http.ResponseWriter, r *http.Request) (page, error) {
-	copies, err := u.client.Conflicts(r.Context())
-	return show("conflicts", windowOf(r, "from", copies)), err
-}
-
-// resolve drops a conflict copy, or puts it in its file's place. It acts only on
-// the version that the page showed.
-func (u ui) resolve(_ http.ResponseWriter, r *http.Request) (page, error) {
-	ctx, query := r.Context(), r.URL.Query()
-	copies, err := u.client.Conflicts(ctx)
-	if err != nil {
-		return page{}, err
-	}
-	i := slices.IndexFunc(copies, func(e api.Entry) bool { return e.Version == query.Get("version") })
-	if i < 0 {
-		return page{}, errors.New("that copy has changed or gone since the page was drawn; look at the conflicts again")
-	}
-	from, to := copies[i].ExactPath(), copies[i].ExactConflictOf()
-	if query.Get("keep") != "copy" {
-		_, err = u.client.Remove(ctx, from, false, saved)
-		return goTo("conflicts", "done", "resolved"), err
-	}
-	if there, err := u.client.List(ctx, to, false); err == nil && (len(there) != 1 || there[0].ExactPath() != to) {
-		return page{}, errors.New("a directory has that name; rename the directory first")
-	}
-	_, err = u.client.Move(ctx, from, to, saved)
-	return goTo("conflicts", "done", "resolved"), err
+	return nil
 }

@@ -3,6 +3,7 @@ package web
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"lockbox/test/proctest"
 )
@@ -29,10 +30,23 @@ func TestUIOverviewFollowsTheDevice(t *testing.T) {
 	b.inspect("unsynced")
 
 	laptop.Stop()
-	b.sees("Lockbox is not answering")
-	if text := b.eval("document.body.innerText"); strings.Contains(text, "lid") {
-		t.Errorf("a stale verdict is still shown: %q", text)
-	}
+	b.sees("device is not running")
+	b.lacks("lid")
+	b.press("Files")
+	b.sees("device is not running")
+	laptop.Up()
+	b.sees("documents/")
+	b.lacks("not running")
+
+	b.press("Overview")
+	laptop.Pause()
+	b.sees("may be out of date")
+	b.inView(".when-late")
+	b.lacks("lid")
+	b.inspect("late")
+	laptop.Resume()
+	b.sees("Keep the lid open")
+	b.lacks("out of date")
 }
 
 func TestUIAddsAndRemovesDevices(t *testing.T) {
@@ -47,7 +61,7 @@ func TestUIAddsAndRemovesDevices(t *testing.T) {
 	b.press("Add a device")
 	b.fill("Owner phrase", "not the phrase")
 	b.enter()
-	b.until(`document.getElementById("problem").innerText`, "phrase")
+	b.until(`document.getElementById("refusal").innerText`, "phrase")
 	b.inspect("wrong-phrase")
 	b.fill("Owner phrase", laptop.Phrase)
 	b.enter()
@@ -82,7 +96,7 @@ func TestUIAddsAndRemovesDevices(t *testing.T) {
 	}
 
 	b.press("Circle")
-	b.sees("Founded on laptop", "Added desktop", "Removed "+hostile)
+	b.sees("Founded on laptop\n"+time.Now().Format("2 Jan 2006"), "Added desktop", "Removed "+hostile)
 	b.inspect("log")
 }
 
@@ -139,9 +153,8 @@ func TestUIConflictsAndHistory(t *testing.T) {
 	holds(name, "first")
 
 	laptop.Run("rm", "-r", "d")
-	b.press("Files")
-	b.fill("Looking for something deleted", "d")
-	b.enter()
+	b.press("Deleted")
+	b.press("History of d")
 	b.press("Bring it back")
 	holds(long, "desktop")
 }

@@ -10,7 +10,7 @@ import (
 	"lockbox/internal/must"
 )
 
-// A veil encrypts the paths in links, under a key that ends with the process.
+// A veil encrypts the paths, searches and invite codes in links, under a key that ends with the process.
 // A browser writes the addresses it visits to disk, where no file name belongs.
 type veil struct{ aead cipher.AEAD }
 
@@ -34,7 +34,7 @@ func (v veil) reveal(hidden string) (string, error) {
 		path, err = v.aead.Open(nil, nil, path, nil)
 	}
 	if err != nil {
-		return "", errors.New("this link is damaged; start again from the list of files")
+		return "", errors.New("this link is damaged; start again from the first page")
 	}
 	return string(path), nil
 }

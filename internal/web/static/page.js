@@ -1,62 +1,115 @@
-// Keeps the parts of a page that are marked data-live up to date, by fetching
-// the page again. The server does all the rendering.
+// Keeps a page that is marked data-live up to date, by fetching it again. The
+// server does all the rendering.
+
+import { morph } from "./morph.js";
 
 const refreshEvery = 2000;
-const patience = 20000;
+/** An answer older than this is shown as old. */
+const lateAfter = 7000;
+const patience = 35000;
+/** The longest gap between the clicks of a double click, and how far the second may stray. */
+const doubleClick = { ms: 600, pixels: 8 };
+
+const content = /** @type {HTMLElement} */ (document.getElementById("content"));
+const isLive = () => content.hasAttribute("data-live");
 
 /** Only the newest request may change the page. */
 let latest = new AbortController();
+let lateTimer = 0;
 
-/**
- * Puts fresh in old's place, and the keyboard's focus back where it was.
- * @param {Element} old
- * @param {Element} fresh
- */
-function swap(old, fresh) {
-  if (old.innerHTML === fresh.innerHTML) return;
-  const href = old.querySelector("a:focus")?.getAttribute("href");
-  old.replaceChildren(...fresh.childNodes);
-  [...old.querySelectorAll("a")].find((a) => a.getAttribute("href") === href)?.focus();
+function answered() {
+  document.body.classList.remove("stale", "late");
+  clearTimeout(lateTimer);
+  const at = new Date().toLocaleTimeString();
+  lateTimer = setTimeout(() => {
+    document.getElementById("as-of")?.replaceChildren(at);
+    document.body.classList.toggle("late", isLive());
+  }, lateAfter);
 }
 
+/** An error page is an answer too. It takes the page's place until the page is back. */
 async function refresh() {
   latest.abort();
   latest = new AbortController();
   const { signal } = latest;
-  let stale = true;
+  let page;
   try {
     const response = await fetch(location.href, {
       signal: AbortSignal.any([signal, AbortSignal.timeout(patience)]),
     });
-    const page = new DOMParser().parseFromString(await response.text(), "text/html");
-    for (const old of document.querySelectorAll("[data-live]")) {
-      const fresh = page.getElementById(old.id);
-      if (fresh) swap(old, fresh);
-    }
-    stale = !response.ok;
+    page = new DOMParser().parseFromString(await response.text(), "text/html");
   } catch {
     if (signal.aborted) return;
   }
-  // An old "safe to close the lid" must not pass for a current one.
-  document.body.classList.toggle("stale", stale);
+  const fresh = page?.getElementById(content.id);
+  if (!page || !fresh) {
+    // An old "safe to close the lid" must not pass for a current one.
+    document.body.classList.add("stale");
+    return;
+  }
+  answered();
+  document.title = page.title;
+  const focused = document.activeElement;
+  morph(content, fresh);
+  if (focused instanceof HTMLElement && focused !== document.activeElement)
+    focused.focus({ preventScroll: true });
 }
 
 /** A page that is slow to draw is asked for less often. */
 async function poll() {
   const started = performance.now();
-  if (!document.hidden) await refresh();
-  setTimeout(poll, Math.max(refreshEvery, 4 * (performance.now() - started)));
+  if (isLive() && !document.hidden) await refresh();
+  setTimeout(poll, Math.min(Math.max(refreshEvery, performance.now() - started), lateAfter / 2));
 }
 
-if (document.querySelector("[data-live]")) {
-  setTimeout(poll, refreshEvery);
-  document.addEventListener("visibilitychange", () => document.hidden || refresh());
+answered();
+setTimeout(poll, refreshEvery);
+document.addEventListener("visibilitychange", () => isLive() && !document.hidden && refresh());
+
+// A reload should neither send a form again nor repeat that something was done.
+const here = new URL(location.href);
+here.searchParams.delete("done");
+history.replaceState(null, "", here);
+
+document.addEventListener("input", ({ target }) => {
+  if (!(target instanceof HTMLInputElement && target.hasAttribute("data-instant"))) return;
+  history.replaceState(null, "", `?${new URLSearchParams({ q: target.value })}`);
+  content.ariaBusy = "true";
+  refresh();
+});
+
+// A page can load between the clicks of a double click, and put another row's
+// button under the second. Keys have no count of clicks.
+document.addEventListener("click", (event) => {
+  if (event.detail === 0) return;
+  const click = { x: event.clientX, y: event.clientY, at: Date.now() };
+  /** @type {typeof click | null} */
+  const last = JSON.parse(sessionStorage.getItem("click") ?? "null");
+  sessionStorage.setItem("click", JSON.stringify(click));
+  const again =
+    last &&
+    click.at - last.at < doubleClick.ms &&
+    Math.hypot(click.x - last.x, click.y - last.y) < doubleClick.pixels;
+  const submits = event.target instanceof Element && event.target.closest("form button");
+  if (submits && (again || event.detail > 1)) event.preventDefault();
+});
+
+/** Selects the invite code, so that the keyboard can copy it. */
+function selectCode() {
+  const code = document.getElementById("code");
+  if (code) getSelection()?.selectAllChildren(code);
+  return code?.textContent ?? "";
 }
 
-const search = document.querySelector("input[type=search]");
-if (search instanceof HTMLInputElement) {
-  search.addEventListener("input", () => {
-    history.replaceState(null, "", `?${new URLSearchParams({ q: search.value })}`);
-    refresh();
-  });
-}
+document.addEventListener(
+  "focusin",
+  ({ target }) => target instanceof Element && target.id === "code" && selectCode(),
+);
+document.addEventListener("click", async ({ target }) => {
+  if (!(target instanceof Element && target.id === "copy")) return;
+  const outcome = await navigator.clipboard.writeText(selectCode()).then(
+    () => "Copied.",
+    () => "It is selected: copy it with the keyboard.",
+  );
+  document.querySelector("output")?.replaceChildren(outcome);
+});

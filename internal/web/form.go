@@ -1,0 +1,96 @@
+package web
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// actWait bounds a change, which goes on if its browser leaves.
+	actWait = 5 * time.Minute
+	// repeatWithin is how long the same form, sent again, is taken for a double click.
+	repeatWithin = 10 * time.Second
+)
+
+var errStale = errors.New("this has changed since the page was drawn, so nothing was done: look at it again below")
+
+// An action makes a form's change, and returns the address to go to.
+type action func(*http.Request) (next string, err error)
+
+// form serves a page whose forms post to its own path. If act fails, the page is
+// drawn afresh under the reason.
+//
+// A form's address holds "once", a random word, and "for", the mark of what the
+// page showed. act must refuse if that is not the mark of what is there now.
+func (s *site) form(path string, draw drawer, act action) {
+	s.page(path, draw)
+	s.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		next, err := s.forms.submit(r, act)
+		if err != nil {
+			p := draw.orError(r)
+			p.Refusal = err
+			s.render(w, p)
+			return
+		}
+		w.Header().Set("Location", next) // http.Redirect would lose the token
+		w.WriteHeader(http.StatusSeeOther)
+	})
+}
+
+// forms runs one action at a time, so that no other tab comes between an
+// action's check and its change.
+type forms struct {
+	mu   sync.Mutex
+	done map[string]outcome // by the form's address
+}
+
+type outcome struct {
+	next string
+	at   time.Time
+}
+
+// submit gives a repeated form the first one's outcome. A browser abandons the
+// first request of a double click, and shows only the answer to the second.
+func (f *forms) submit(r *http.Request, act action) (string, error) {
+	if err := r.ParseForm(); err != nil {
+		return "", err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.done, func(_ string, o outcome) bool { return time.Since(o.at) > repeatWithin })
+	if o, ok := f.done[r.RequestURI]; ok {
+		return o.next, nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), actWait)
+	defer cancel()
+	next, err := act(r.WithContext(ctx))
+	if err == nil && r.URL.Query().Has("once") {
+		f.done[r.RequestURI] = outcome{next, time.Now()}
+	}
+	return next, err
+}
+
+// mark sums up the facts that a form is drawn for.
+func mark(facts ...string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s%q", markSalt, facts))
+	return base64.RawURLEncoding.EncodeToString(sum[:16])
+}
+
+// markSalt keeps a mark in a browser's history from confirming a guessed name.
+var markSalt = rand.Text()
+
+// drawnFor fails unless the form was drawn for what has this mark.
+func drawnFor(r *http.Request, mark string) error {
+	if r.URL.Query().Get("for") != mark {
+		return errStale
+	}
+	return nil
+}
