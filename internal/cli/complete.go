@@ -133,7 +133,11 @@ func valuesOf(ctx context.Context, client *api.Client, value *kong.Value, typed 
 	case value.Name == "name-or-id", value.Name == "device" && value.Flag != nil:
 		devices, _ := client.Devices(ctx)
 		for _, d := range devices {
-			words = append(words, d.Name)
+			if d.Label == d.Name {
+				words = append(words, d.Name)
+			} else { // Commands refuse a name that two devices have.
+				words = append(words, text.ShortID(d.ID))
+			}
 		}
 	}
 	return words
