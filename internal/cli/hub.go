@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strconv"
 
 	"github.com/gofrs/flock"
 
@@ -21,10 +22,23 @@ type hubCmd struct {
 	Metrics string `placeholder:"ADDR" help:"Serve /metrics and /healthz over HTTP here."`
 	Verbose bool   `help:"Also log each refused connection."`
 
-	MaxDevices     uint32 `placeholder:"N" help:"Send further devices to other hubs. Default: 60000, or 90% of the limit on open files."`
-	CirclesPerUser uint16 `placeholder:"N" help:"How many circles one user may found. Default: 64."`
-	AdminPerMinute uint32 `placeholder:"N" help:"Slow down an admin who evicts more in a minute. Default: 3000."`
-	RelayMbit      uint16 `placeholder:"N" help:"The most to relay, in Mbit/s, shared equally among circles. Default: 1000."`
+	MaxDevices     limit `placeholder:"N" help:"Send further devices to other hubs. Default: 60000, or 90% of the limit on open files."`
+	CirclesPerUser limit `placeholder:"N" help:"How many circles one user may found. Default: 64."`
+	AdminPerMinute limit `placeholder:"N" help:"Slow down an admin who evicts more in a minute. Default: 3000."`
+	RelayMbit      limit `placeholder:"N" help:"The most to relay, in Mbit/s, shared equally among circles. Default: 1000."`
+}
+
+// A limit is a count that was left out, or else is at least 1. A 0 would pass for
+// "none", and get the default.
+type limit uint32
+
+func (l *limit) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 10, 31)
+	if err != nil || n == 0 {
+		return fmt.Errorf("%q is not a limit: give a whole number from 1, or leave it out for the default", text)
+	}
+	*l = limit(n)
+	return nil
 }
 
 func (c *hubCmd) Run(ctx context.Context, e *env) error {
