@@ -153,6 +153,10 @@ type Change struct {
 	Version string `json:"version,omitempty"`
 	// Level is the level that was reached.
 	Level string `json:"level"`
+	// Skipped counts the files of a Checkout that were left alone, being unedited there
+	// and changed in the folder. Conflicts counts those that had changed in both.
+	Skipped   int `json:"skipped,omitempty"`
+	Conflicts int `json:"conflicts,omitempty"`
 	// Undone lists what an undo did, or would do.
 	Undone []Undone `json:"undone,omitempty"`
 	// Unsure has the paths at which an undo leaves a change that is dated before its

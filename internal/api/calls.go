@@ -176,32 +176,44 @@ func (c *Client) Sync(ctx context.Context, wait Wait) (Change, error) {
 }
 
 // Open reads a file: the given version, or the current one if that is empty.
-func (c *Client) Open(ctx context.Context, path, version string) (io.ReadCloser, error) {
-	d := &download{version: version}
+func (c *Client) Open(ctx context.Context, path, version string) (*Download, error) {
+	return c.openRange(ctx, path, version, 0, "")
+}
+
+// openRange reads from an offset to the byte that last names, or else to the end.
+func (c *Client) openRange(ctx context.Context, path, version string, offset int64, last string) (*Download, error) {
+	d := &Download{version: version, offset: offset}
 	d.resume = func() error {
 		req := request(ctx, http.MethodGet, at("files", path), url.Values{"version": {d.version}}, nil)
-		if d.offset > 0 {
-			req.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
+		if d.offset > 0 || last != "" {
+			req.Header.Set("Range", fmt.Sprintf("bytes=%d-%s", d.offset, last))
 		}
 		resp, err := c.send(req) //nolint:bodyclose // The download closes it.
 		if err == nil {
 			d.ReadCloser, d.start, d.version = resp.Body, d.offset, strings.Trim(resp.Header.Get("ETag"), `"`)
+			d.State = resp.Header.Get(stateHeader)
 		}
 		return err
 	}
 	return d, d.resume()
 }
 
-// A download asks again for the rest of a body that is cut short. The device
+// stateHeader carries Download.State.
+const stateHeader = "Lockbox-State"
+
+// A Download asks again for the rest of a body that is cut short. The device
 // can only cut a body that it has begun, and the second answer says why.
-type download struct {
+type Download struct {
 	io.ReadCloser
+	// State is what Got takes for this file.
+	State string
+
 	resume        func() error
 	version       string
 	start, offset int64
 }
 
-func (d *download) Read(p []byte) (int, error) {
+func (d *Download) Read(p []byte) (int, error) {
 	n, err := d.ReadCloser.Read(p)
 	d.offset += int64(n)
 	if errors.Is(err, io.ErrUnexpectedEOF) && d.offset > d.start {

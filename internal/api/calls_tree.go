@@ -1,7 +1,6 @@
 package api
 
 import (
-	"archive/tar"
 	"bufio"
 	"cmp"
 	"context"
@@ -11,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strconv"
 	"sync"
 
 	"lockbox/internal/transfer"
@@ -33,8 +33,12 @@ func (c *Client) GetTree(ctx context.Context, top string) transfer.Tree {
 			return
 		}
 		defer resp.Body.Close()
-		fetch := func(it *transfer.Item) (io.ReadCloser, error) {
-			return c.Open(ctx, path.Join(top, it.Path), it.Version)
+		fetch := func(it *transfer.Item, part transfer.Extent) (io.ReadCloser, error) {
+			last := ""
+			if end := part.Offset + part.Size; end < it.Size {
+				last = strconv.FormatInt(end-1, 10)
+			}
+			return c.openRange(ctx, path.Join(top, it.Path), it.Version, part.Offset, last)
 		}
 		for it, err := range transfer.FromTar(bufio.NewReaderSize(resp.Body, streamBuffer), fetch) {
 			if errors.Is(err, io.ErrUnexpectedEOF) {
@@ -49,7 +53,7 @@ func (c *Client) GetTree(ctx context.Context, top string) transfer.Tree {
 
 // PutTree saves a file or tree as top. It saves every item that it can read,
 // and then fails if there were others.
-func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, wait Wait, progress *transfer.Progress) (Change, error) {
+func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, from Checkout, wait Wait, progress *transfer.Progress) (Change, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var (
@@ -66,10 +70,12 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, wa
 			return
 		}
 		body := &tarBody{first: first, rest: items, progress: progress, fail: cancel}
-		change, err := c.write(ctx, http.MethodPut, at("tree", top), nil, wait, body)
+		query := url.Values{"local": {from.Local}, "replace": {strconv.FormatBool(from.Replace)}}
+		change, err := c.write(ctx, http.MethodPut, at("tree", top), query, wait, body)
 		mu.Lock()
 		defer mu.Unlock()
 		total.Files, total.Bytes = total.Files+change.Files, total.Bytes+change.Bytes
+		total.Skipped, total.Conflicts = total.Skipped+change.Skipped, total.Conflicts+change.Conflicts
 		total.Version, total.Level = cmp.Or(total.Version, change.Version), cmp.Or(total.Level, change.Level)
 		if HasCode(err, CodeWaiting) {
 			waiting, total.Level = err, Saved
@@ -93,7 +99,7 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, wa
 			continue
 		}
 		queue := small
-		if it.Open != nil {
+		if it.WriteData != nil {
 			queue = large
 		}
 		select {
@@ -129,9 +135,9 @@ func (*tarBody) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 func (b *tarBody) WriteTo(w io.Writer) (int64, error) {
 	out := &countingWriter{Writer: w}
 	buffered := bufio.NewWriterSize(out, streamBuffer)
-	archive := tar.NewWriter(buffered)
+	archive := transfer.NewTarWriter(buffered)
 	for it, ok := b.first, true; ok; it, ok = <-b.rest {
-		if err := transfer.WriteItem(archive, it, b.progress); err != nil {
+		if err := archive.WriteItem(it, b.progress); err != nil {
 			if out.err == nil {
 				b.fail(err) // The fault is local, so the device cannot explain it.
 			}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -53,6 +54,7 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 }
 
 func request(ctx context.Context, method, path string, query url.Values, body io.Reader) *http.Request {
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
 	req := (&http.Request{
 		Method: method,
 		URL:    &url.URL{Scheme: "http", Host: "lockbox", Path: "/v1/" + path, RawQuery: query.Encode()},

@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
-	"io"
 	"net/http"
 
 	"lockbox/internal/invite"
@@ -22,10 +20,9 @@ func (c *Client) InviteOutcome(ctx context.Context, code string) (InviteOutcome,
 }
 
 func (s *server) inviteOutcome(r *http.Request) (InviteOutcome, error) {
-	const limit = 64 << 10
-	var asked Invitation
-	if err := json.NewDecoder(io.LimitReader(r.Body, limit)).Decode(&asked); err != nil {
-		return InviteOutcome{}, badRequest("the body must be a JSON object with a code: %v", err)
+	asked, err := readJSON[Invitation](r)
+	if err != nil {
+		return InviteOutcome{}, err
 	}
 	code, err := invite.ParseCode(asked.Code)
 	if err != nil {

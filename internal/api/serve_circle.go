@@ -3,8 +3,6 @@ package api
 import (
 	"cmp"
 	"encoding/hex"
-	"encoding/json"
-	"io"
 	"net/http"
 	"slices"
 
@@ -104,20 +102,12 @@ func (s *server) find(nameOrID string) (circle.Device, error) {
 	return d, nil
 }
 
-func readOwnerRequest(r *http.Request) (req ownerRequest, err error) {
-	const limit = 64 << 10
-	if err := json.NewDecoder(io.LimitReader(r.Body, limit)).Decode(&req); err != nil {
-		return req, badRequest("the body must be a JSON object of under 64 KiB: %v", err)
-	}
-	return req, nil
-}
-
 func describeChange(change device.Change) MembershipChange {
 	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub}
 }
 
 func (s *server) invite(r *http.Request) (Invitation, error) {
-	req, err := readOwnerRequest(r)
+	req, err := readJSON[ownerRequest](r)
 	if err != nil {
 		return Invitation{}, err
 	}
@@ -139,7 +129,7 @@ func (s *server) planEviction(r *http.Request) (EvictionPlan, error) {
 }
 
 func (s *server) evict(r *http.Request) (MembershipChange, error) {
-	req, err := readOwnerRequest(r)
+	req, err := readJSON[ownerRequest](r)
 	if err != nil {
 		return MembershipChange{}, err
 	}
@@ -165,9 +155,12 @@ func (s *server) leave(r *http.Request) (MembershipChange, error) {
 }
 
 func (s *server) phrase(r *http.Request) (MembershipChange, error) {
-	req, err := readOwnerRequest(r)
+	req, err := readJSON[ownerRequest](r)
 	if err != nil {
 		return MembershipChange{}, err
+	}
+	if req.Device != "" || req.Forgotten && req.Phrase != "" {
+		return MembershipChange{}, badRequest("give either phrase or forgotten, and nothing else")
 	}
 	if req.Forgotten {
 		phrase, err := s.device.ForgotPhrase(r.Context())

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"archive/tar"
 	"bufio"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"path"
 	"strconv"
 	"sync"
 	"time"
@@ -34,6 +34,9 @@ func (l *lazyResponse) Header() http.Header    { return l.header }
 func (l *lazyResponse) WriteHeader(status int) { l.status = status }
 
 func (l *lazyResponse) Write(p []byte) (int, error) {
+	if plainRefusals[l.status] != nil {
+		return len(p), nil // finish says it in JSON.
+	}
 	l.start()
 	return l.to.Write(p)
 }
@@ -49,7 +52,10 @@ func (l *lazyResponse) start() {
 // finish ends the response. If err comes too late to be told, it cuts the
 // connection, so that no client takes part of a body for the whole.
 func (l *lazyResponse) finish(err error) error {
-	switch {
+	switch refusal := plainRefusals[l.status]; {
+	case refusal != nil:
+		maps.Copy(l.to.Header(), l.header)
+		return refusal
 	case err == nil:
 		l.start()
 	case l.started:
@@ -88,8 +94,11 @@ func (w *watchedReader) finish() (err error) {
 }
 
 func (s *server) getFile(w http.ResponseWriter, r *http.Request) error {
+	p, err := parsePrecondition(r)
+	if err != nil {
+		return err
+	}
 	var file *files.File
-	var err error
 	if version := r.URL.Query().Get("version"); version != "" {
 		file, err = s.files.OpenVersion(r.Context(), r.PathValue("path"), version)
 	} else {
@@ -99,10 +108,27 @@ func (s *server) getFile(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer file.Close()
+	w.Header().Set("ETag", etag(file.Entry))
+	if err := p.check(&file.Entry); errors.Is(err, errTaken) {
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", file.Path, err)
+	}
+	r.Header.Del("If-Match")
+	r.Header.Del("If-None-Match")
+	if file.Size() > smallDownload {
+		var done func()
+		if file.Frugal, done, err = s.downloads.start(); err != nil {
+			return err
+		}
+		defer done()
+	}
 	out := newLazyResponse(w, "application/octet-stream")
 	out.header.Set("ETag", etag(file.Entry))
+	out.header.Set(stateHeader, s.checkouts.Token(&file.Entry))
 	out.header.Set("Accept-Ranges", "bytes")
-	if r.Method == http.MethodGet && r.Header.Get("Range")+r.Header.Get("If-Match")+r.Header.Get("If-None-Match") == "" {
+	if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
 		// WriteTo decrypts on several cores, which ServeContent's reads cannot.
 		out.header.Set("Content-Length", strconv.FormatInt(file.Size(), 10))
 		_, err = file.WriteTo(out)
@@ -120,17 +146,31 @@ func (s *server) getFile(w http.ResponseWriter, r *http.Request) error {
 // getTree sends a tar stream. With stubs, it leaves out the content of large and
 // unreadable files, for the client to fetch side by side.
 func (s *server) getTree(w http.ResponseWriter, r *http.Request) error {
-	out, stubs := newLazyResponse(w, "application/x-tar"), flag(r, "stubs")
-	buffered := bufio.NewWriterSize(out, streamBuffer)
-	archive := tar.NewWriter(buffered)
+	frugal, done, err := s.downloads.start()
+	if err != nil {
+		return err
+	}
+	defer done()
+	out, stubs, top := newLazyResponse(w, "application/x-tar"), flag(r, "stubs"), r.PathValue("path")
+	source, buffered := transfer.Source{Folder: s.files, Frugal: frugal}, bufio.NewWriter(out)
+	if !frugal {
+		buffered = bufio.NewWriterSize(out, streamBuffer)
+	}
+	if stubs {
+		source.State = s.checkouts.Token
+	}
+	archive := transfer.NewTarWriter(buffered)
 	var progress transfer.Progress
-	for it, err := range transfer.FromFolder(r.Context(), s.files, r.PathValue("path")) {
+	for it, err := range source.Tree(r.Context(), top) {
+		if err == nil && !stubs && it.Path == "." && !it.Mode.IsDir() {
+			it.Path = path.Base(top)
+		}
 		switch {
 		case err != nil:
-		case stubs && it.Open != nil:
-			err = transfer.WriteStub(archive, it)
+		case stubs && it.WriteData != nil:
+			err = archive.WriteStub(it)
 		default:
-			err = transfer.WriteItem(archive, it, &progress)
+			err = archive.WriteItem(it, &progress)
 		}
 		if err != nil {
 			return out.finish(err)

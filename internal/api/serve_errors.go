@@ -11,12 +11,35 @@ import (
 	"syscall"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/folder"
 	"lockbox/internal/replica"
 	"lockbox/internal/transfer"
 )
 
 func badRequest(format string, args ...any) error {
 	return &Error{Code: CodeBadRequest, Message: fmt.Sprintf(format, args...)}
+}
+
+var (
+	errNoRoute = errors.New("the API has no such call")
+	errMethod  = errors.New("this call does not take that method")
+	errRange   = errors.New("the range cannot be read, or lies outside the file")
+)
+
+// plainRefusals stand in for the answers that net/http gives as plain text.
+var plainRefusals = map[int]error{
+	http.StatusNotFound:                     errNoRoute,
+	http.StatusMethodNotAllowed:             errMethod,
+	http.StatusRequestedRangeNotSatisfiable: errRange,
+}
+
+// shorten cuts the middle out of a message that quotes a huge path.
+func shorten(message string) string {
+	const half = 1000
+	if len(message) <= 2*half {
+		return message
+	}
+	return message[:half] + "..." + message[len(message)-half:]
 }
 
 // causes gives each known error its status, its code, and what to do next where
@@ -32,6 +55,13 @@ var causes = []struct {
 	{replica.ErrDamaged, http.StatusInternalServerError, "damaged", ""},
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
+	{errStale, http.StatusPreconditionFailed, "changed", ""},
+	{errTaken, http.StatusPreconditionFailed, "exists", ""},
+	{errBusy, http.StatusServiceUnavailable, "busy", ""},
+	{errNoRoute, http.StatusNotFound, "no-route", ""},
+	{errMethod, http.StatusMethodNotAllowed, "no-route", ""},
+	{errRange, http.StatusRequestedRangeNotSatisfiable, "bad-range", ""},
+	{syscall.EFBIG, http.StatusRequestEntityTooLarge, "too-large", "a file holds 1 EiB at most"},
 	{transfer.ErrBadStream, http.StatusBadRequest, CodeBadRequest, ""},
 	{io.ErrUnexpectedEOF, http.StatusBadRequest, CodeBadRequest, "the request was cut short"},
 	{syscall.ELOOP, http.StatusConflict, "is-link", "it is a link, and `lockbox ls -l` shows where to"},
@@ -43,6 +73,7 @@ var causes = []struct {
 	{syscall.EISDIR, http.StatusConflict, "is-directory", ""},
 	{syscall.ENOTDIR, http.StatusConflict, "not-directory", ""},
 	{syscall.EINVAL, http.StatusBadRequest, CodeBadRequest, ""},
+	{folder.ErrPathTooLong, http.StatusBadRequest, CodeBadRequest, ""},
 	{syscall.ENAMETOOLONG, http.StatusBadRequest, CodeBadRequest, "a name holds 255 bytes at most"},
 	{fs.ErrExist, http.StatusConflict, "exists", ""},
 	{fs.ErrNotExist, http.StatusNotFound, CodeNotFound, ""},

@@ -9,10 +9,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 
+	"lockbox/internal/checkout"
 	"lockbox/internal/device"
 	"lockbox/internal/files"
 	"lockbox/internal/text"
@@ -32,31 +31,28 @@ type server struct {
 	device *device.Device
 	files  *files.Folder
 	mount  Mount // nil if there is none
+	logger *slog.Logger
+
+	checkouts *checkout.Ledger
+	downloads downloads
 }
 
 // Serve answers calls on l until ctx ends. When it returns, no call is using the
 // device any more. The mount may be nil.
 func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, log *slog.Logger) error {
-	s := &server{device: d, files: d.Files(), mount: mount}
+	s := &server{device: d, files: d.Files(), mount: mount, logger: log, checkouts: checkout.Open(d.Disk(), d.LocalKey("checkouts"))}
 	ctx, stop := context.WithCancel(ctx)
-	var conns sync.WaitGroup
+	door := newDoor(ctx, l)
 	httpServer := &http.Server{
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			switch state {
-			case http.StateNew:
-				conns.Add(1)
-			case http.StateClosed:
-				conns.Done()
-			}
-		},
+		ConnState:   door.track,
 		Handler:     s.routes(),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
-	defer conns.Wait()
+	defer door.open.Wait()
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
-	if err := httpServer.Serve(l); ctx.Err() == nil {
+	if err := httpServer.Serve(door); ctx.Err() == nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return nil
@@ -65,35 +61,36 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
-		"GET /v1/status":    answer(s.status),
-		"GET /v1/devices":   answer(s.devices),
-		"GET /v1/log":       answer(s.log),
-		"POST /v1/invite":   answer(s.invite),
-		"GET /v1/evict":     answer(s.planEviction),
-		"POST /v1/evict":    answer(s.evict),
-		"GET /v1/rewrapped": answer(s.rewrapped),
-		"POST /v1/leave":    answer(s.leave),
-		"POST /v1/phrase":   answer(s.phrase),
+		"GET /v1/status":    answer(s.status).taking(),
+		"GET /v1/devices":   answer(s.devices).taking(),
+		"GET /v1/log":       answer(s.log).taking(),
+		"POST /v1/invite":   answer(s.invite).taking(jsonBody),
+		"GET /v1/evict":     answer(s.planEviction).taking("device"),
+		"POST /v1/evict":    answer(s.evict).taking(jsonBody),
+		"GET /v1/rewrapped": answer(s.rewrapped).taking(),
+		"POST /v1/leave":    answer(s.leave).taking(),
+		"POST /v1/phrase":   answer(s.phrase).taking(jsonBody),
 
-		"GET /v1/files/{path...}":   s.getFile,
-		"GET /v1/tree/{path...}":    s.getTree,
-		"GET /v1/list/{path...}":    s.list,
-		"GET /v1/history/{path...}": answer(s.history),
-		"GET /v1/inspect/{path...}": answer(s.inspect),
-		"GET /v1/search":            answer(s.search),
-		"GET /v1/deleted/{path...}": answer(s.deleted),
-		"POST /v1/invitation":       answer(s.inviteOutcome),
-		"GET /v1/conflicts":         answer(s.conflicts),
-		"POST /v1/verify":           answer(s.verify),
+		"GET /v1/files/{path...}":   handler(s.getFile).taking("version"),
+		"GET /v1/tree/{path...}":    handler(s.getTree).taking("stubs"),
+		"GET /v1/list/{path...}":    handler(s.list).taking("recursive"),
+		"GET /v1/history/{path...}": answer(s.history).taking(),
+		"GET /v1/inspect/{path...}": answer(s.inspect).taking(),
+		"GET /v1/search":            answer(s.search).taking("q", "from"),
+		"GET /v1/deleted/{path...}": answer(s.deleted).taking("from"),
+		"POST /v1/invitation":       answer(s.inviteOutcome).taking(jsonBody),
+		"GET /v1/conflicts":         answer(s.conflicts).taking(),
+		"POST /v1/verify":           answer(s.verify).taking(),
 
-		"PUT /v1/files/{path...}":    s.write(s.putFile),
-		"DELETE /v1/files/{path...}": s.write(s.remove),
-		"PUT /v1/tree/{path...}":     s.write(s.putTree),
-		"POST /v1/mkdir/{path...}":   s.write(s.mkdir),
-		"POST /v1/move/{path...}":    s.write(s.move),
-		"POST /v1/restore/{path...}": s.write(s.restore),
-		"POST /v1/undo":              s.write(s.undo),
-		"POST /v1/sync":              answer(s.sync),
+		"PUT /v1/files/{path...}":    s.write(s.putFile, bytesBody, conditions),
+		"DELETE /v1/files/{path...}": s.write(s.guarded(remove), conditions, "recursive"),
+		"PUT /v1/tree/{path...}":     s.writeTree(s.putTree, bytesBody, "local", "replace"),
+		"POST /v1/got/{path...}":     answer(s.got).taking(bytesBody, "local"),
+		"POST /v1/mkdir/{path...}":   s.write(s.guarded(mkdir), conditions, "parents"),
+		"POST /v1/move/{path...}":    s.write(s.guarded(move), conditions, "to"),
+		"POST /v1/restore/{path...}": s.write(s.guarded(restore), conditions, "version"),
+		"POST /v1/undo":              s.write(s.undo, "device", "since", "dry_run"),
+		"POST /v1/sync":              answer(s.sync).taking("wait", "timeout"),
 	} {
 		mux.Handle(pattern, handle)
 	}
@@ -108,6 +105,11 @@ func (s *server) routes() http.Handler {
 		}
 		if slices.Contains(parts, ".") || strings.Contains(r.URL.Path, "//") {
 			r.URL.Path, r.URL.RawPath = tidy(parts), ""
+		}
+		if refuse, pattern := mux.Handler(r); pattern == "" {
+			out := newLazyResponse(w, "")
+			refuse.ServeHTTP(out, r)
+			return out.finish(nil)
 		}
 		mux.ServeHTTP(w, r)
 		return nil
@@ -131,7 +133,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := h(w, r); err != nil {
 		status, failure := explain(err)
-		failure.Message = text.Safe(failure.Message) // JSON would lose the bytes of a name that is not UTF-8.
+		failure.Message = text.Safe(shorten(failure.Message)) // JSON would lose the bytes of a name that is not UTF-8.
 		writeJSON(w, status, failure)
 	}
 }
@@ -151,10 +153,4 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(value) // It fails only if the client has gone.
-}
-
-// flag reports whether a query parameter is true.
-func flag(r *http.Request, name string) bool {
-	set, _ := strconv.ParseBool(r.URL.Query().Get(name))
-	return set
 }

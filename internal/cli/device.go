@@ -109,7 +109,7 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 		return err
 	}
 	unknownSize := func(context.Context) int64 { return 0 }
-	err = e.extract(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), c.Path, c.Local, unknownSize)
+	err = e.extract(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), c.Path, c.Local, nil, unknownSize)
 	if d.Files().Replica().Incomplete() {
 		err = errors.Join(err, errors.New("this home had not caught up, or is damaged, so files may be missing or old: run `lockbox up` near another member, or export from one"))
 	}

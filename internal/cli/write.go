@@ -67,8 +67,9 @@ func (f waitFlags) changeEach(ctx context.Context, e *env, client *api.Client, p
 }
 
 type putCmd struct {
-	Local string `arg:"" help:"A local file or directory, or - for standard input."`
-	Path  string `arg:"" help:"Its path in the folder. A file goes inside a path that ends in /."`
+	Local   string `arg:"" help:"A local file or directory, or - for standard input."`
+	Path    string `arg:"" help:"Its path in the folder. A file goes inside a path that ends in /."`
+	Replace bool   `help:"Overwrite even a version that this device has not seen."`
 	waitFlags
 }
 
@@ -80,9 +81,16 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if c.Local == "-" {
 		change, err = client.Put(ctx, c.Path, io.TeeReader(e.stdin, &progress), c.wait())
 	} else {
-		change, err = client.PutTree(ctx, c.target(), transfer.Scan(c.Local), c.wait(), &progress)
+		from := api.Checkout{Local: checkoutName(c.Local), Replace: c.Replace}
+		change, err = client.PutTree(ctx, c.target(), transfer.Scan(c.Local), from, c.wait(), &progress)
 	}
 	stop()
+	if change.Skipped > 0 {
+		e.notef("lockbox: left alone: %s changed in the folder, and not edited here. `lockbox get` fetches the changes, and `put --replace` overwrites them.", text.Count(change.Skipped, "file"))
+	}
+	if change.Conflicts > 0 {
+		e.notef("lockbox: %s had changed in the folder too, and both versions are kept: see `lockbox conflicts`.", text.Count(change.Conflicts, "file"))
+	}
 	return e.changed(change, err, func() {
 		e.printf("%s, %s: %s.", text.Count(change.Files, "file"), text.Bytes(change.Bytes), levelInWords[change.Level])
 	})

@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
+
+	"github.com/gofrs/flock"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
+	"lockbox/internal/disk"
 	"lockbox/internal/files"
 	"lockbox/internal/identity"
 	"lockbox/internal/replica"
@@ -60,11 +64,18 @@ func Start(cfg Config) (*Device, error) { return start(cfg, online) }
 func OpenOffline(cfg Config) (*Device, error) { return start(cfg, offline) }
 
 // OpenForExport lets whatever a home holds be read, even if the device has been
-// removed or has not caught up. No work runs in the background.
-func OpenForExport(cfg Config) (*Device, error) { return start(cfg, exporting) }
+// removed or has not caught up. No work runs in the background, and nothing is
+// written to the disk.
+func OpenForExport(cfg Config) (*Device, error) {
+	cfg.Disk = disk.Overlay(disk.Dir(cfg.Home))
+	return start(cfg, exporting)
+}
 
 func start(cfg Config, m mode) (*Device, error) {
 	h, err := lockHome(cfg)
+	if m == exporting && errors.Is(err, syscall.EROFS) { // A backup may lack the lock file.
+		h, err = &home{cfg.withDefaults(), flock.New("")}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +173,9 @@ func (d *Device) Name() string { return d.name }
 
 // LocalKey returns a key for sealing what stays in this home.
 func (d *Device) LocalKey(use string) []byte { return d.keys.Load().LocalKey(use) }
+
+// Disk returns the home's files.
+func (d *Device) Disk() disk.FS { return d.home.Disk }
 
 // Files returns the device's folder.
 func (d *Device) Files() *files.Folder { return d.files }

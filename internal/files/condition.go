@@ -43,6 +43,7 @@ const (
 	ReplaceContent               // likewise, but the mode and extended attributes stay
 	KeepBoth                     // what is there survives, as a conflict copy
 	Drop                         // nothing is saved
+	Undecided                    // as if there were no Chooser
 )
 
 // A Chooser is shown what is at a path, nil for nothing, and the kind, content
@@ -63,15 +64,16 @@ func (choose Chooser) adjust(p *folder.Plan, path string, w *folder.Write) bool 
 	if e, err := p.Lookup(path); err == nil { // The write reports any other error.
 		now = &e
 	}
-	w.Base = now
 	switch choose(now, &next) {
 	case Drop:
 		return false
 	case KeepBoth:
 		w.Base = &Entry{}
 	case ReplaceContent:
-		w.Mode, w.Xattrs = nil, nil
+		w.Base, w.Mode, w.Xattrs = now, nil, nil
 	case Replace:
+		w.Base = now
+	case Undecided:
 	}
 	return true
 }

@@ -64,3 +64,18 @@ func sender[T any](to chan<- T, stop <-chan struct{}) func(T) error {
 		}
 	}
 }
+
+// readInStep makes each item only when it is asked for.
+func readInStep(walk walker) Tree {
+	return func(yield func(*Item, error) bool) {
+		now := func(it *Item) error {
+			if !yield(it, nil) {
+				return errStopped
+			}
+			return nil
+		}
+		if err := walk(now, func(job func() *Item) error { return now(job()) }); err != nil && !errors.Is(err, errStopped) {
+			yield(nil, err)
+		}
+	}
+}

@@ -20,6 +20,8 @@ type Extraction struct {
 	Progress
 	// Warn is told, possibly concurrently, of what was written differently.
 	Warn func(message string)
+	// Wrote, if set, is told of each item that is in place, possibly concurrently.
+	Wrote func(*Item)
 
 	root     *os.Root
 	failures Failures
@@ -56,6 +58,7 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 			var top leaf
 			if top, err = x.openTarget(it, target, fallbackName); err == nil && it.Mode.IsDir() {
 				dirs["."], made = top.dir, append(made, top.dir)
+				x.wrote(it)
 				continue
 			} else if err == nil {
 				leaves <- top
@@ -81,6 +84,7 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 				continue
 			}
 			dirs[it.Path], made = dir, append(made, dir)
+			x.wrote(it)
 		}
 	}
 	close(leaves)
@@ -90,6 +94,12 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 		_ = x.root.Close() // It was only a handle.
 	}
 	return x.failures.Err()
+}
+
+func (x *Extraction) wrote(it *Item) {
+	if x.Wrote != nil {
+		x.Wrote(it)
+	}
 }
 
 // openTarget opens the root below which everything is written, and says where

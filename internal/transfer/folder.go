@@ -1,7 +1,7 @@
 package transfer
 
 import (
-	"archive/tar"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,35 +15,53 @@ import (
 	"lockbox/internal/folder"
 )
 
-// FromFolder returns the file or tree at a path in the folder. A small file that
-// cannot be read ahead is left to Open, which then says why.
+// A Source reads trees from the folder.
+type Source struct {
+	Folder *files.Folder
+	// Frugal reads nothing ahead, so that a consumer that stalls holds little memory.
+	Frugal bool
+	// State, if set, gives each item its State.
+	State func(*files.Entry) string
+}
+
+// FromFolder returns the file or tree at a path in the folder.
 func FromFolder(ctx context.Context, f *files.Folder, top string) Tree {
-	return readAhead(func(now func(*Item) error, later func(func() *Item) error) error {
-		root, err := f.Stat(ctx, top)
+	return Source{Folder: f}.Tree(ctx, top)
+}
+
+// Tree returns the file or tree at a path. A small file that cannot be read ahead
+// is left to WriteData, which then says why.
+func (s Source) Tree(ctx context.Context, top string) Tree {
+	run := readAhead
+	if s.Frugal {
+		run = readInStep
+	}
+	return run(func(now func(*Item) error, later func(func() *Item) error) error {
+		root, err := s.Folder.Stat(ctx, top)
 		if err != nil {
 			return err
 		}
 		if !root.IsDir() {
-			return now(loadEntry(ctx, f, root, "."))
+			return now(s.load(ctx, root, "."))
 		}
-		it := describeEntry(root, ".")
+		it := s.describe(root, ".")
 		if root.Version == nil {
 			it.Mode, it.MTime = fs.ModeDir|0o700, time.Now()
 		}
 		if err := now(it); err != nil {
 			return err
 		}
-		return f.Walk(ctx, top, true, func(e files.Entry, _ int) error {
+		return s.Folder.Walk(ctx, top, true, func(e files.Entry, _ int) error {
 			name := strings.TrimPrefix(e.Path[len(root.Path):], "/")
 			if e.IsDir() {
-				return now(describeEntry(e, name))
+				return now(s.describe(e, name))
 			}
-			return later(func() *Item { return loadEntry(ctx, f, e, name) })
+			return later(func() *Item { return s.load(ctx, e, name) })
 		})
 	})
 }
 
-func describeEntry(e files.Entry, name string) *Item {
+func (s Source) describe(e files.Entry, name string) *Item {
 	it := &Item{Path: name, Mode: fs.FileMode(e.Mode).Perm(), MTime: time.Unix(0, e.MTime), Xattrs: e.Xattrs()}
 	switch e.Kind {
 	case folder.File:
@@ -53,69 +71,114 @@ func describeEntry(e files.Entry, name string) *Item {
 	default:
 		it.Mode |= fs.ModeDir
 	}
+	if s.State != nil {
+		it.State = s.State(&e)
+	}
 	return it
 }
 
-func loadEntry(ctx context.Context, f *files.Folder, e files.Entry, name string) *Item {
-	it := describeEntry(e, name)
+func (s Source) load(ctx context.Context, e files.Entry, name string) *Item {
+	it := s.describe(e, name)
 	if it.Size == 0 {
 		return it
 	}
-	open := func() (io.ReadCloser, error) {
-		file, err := f.OpenVersion(ctx, e.Path, it.Version)
-		if err != nil {
-			return nil, err
-		}
-		return folderFile{io.NewSectionReader(file, 0, it.Size), file}, nil
-	}
-	if it.Size <= smallFile {
-		if content, err := open(); err == nil {
-			defer content.Close()
+	if file, err := s.Folder.OpenVersion(ctx, e.Path, it.Version); err == nil {
+		defer file.Close()
+		if it.Size > smallFile {
+			it.Extents = storedExtents(ctx, file)
+		} else {
 			data := make([]byte, it.Size)
-			if _, err := io.ReadFull(content, data); err == nil {
+			if _, err := file.ReadAt(data, 0); err == nil {
 				it.Data = data
 				return it
 			}
 		}
 	}
-	it.Open = open
+	it.WriteData = func(w io.Writer) (int64, error) {
+		file, err := s.Folder.OpenVersion(ctx, e.Path, it.Version)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		file.Frugal = s.Frugal
+		return it.eachExtent(func(e Extent) (int64, error) { return file.WriteRange(w, e.Offset, e.Size) })
+	}
 	return it
 }
 
-// folderFile adds Read to a file, whose WriteTo is the faster way to copy it.
-type folderFile struct {
-	io.Reader
-	*files.File
+// storedExtents counts what it cannot map as data, whose reader will meet the error.
+func storedExtents(ctx context.Context, file *files.File) []Extent {
+	var found extentMap
+	for at := int64(0); at < file.Size(); {
+		end, hole, err := file.Run(at)
+		if err != nil || ctx.Err() != nil {
+			end, hole = file.Size(), false
+		}
+		if !hole {
+			found.add(Extent{at, end - at})
+		}
+		at = end
+	}
+	return found.finish(file.Size())
 }
 
-// IntoFolder saves a tar stream as top.
-func IntoFolder(ctx context.Context, f *files.Folder, top string, stream io.Reader) (files.Result, error) {
-	r := tar.NewReader(stream)
+// IntoFolder saves a tar stream as top. It saves all that it can, and then fails if
+// there were items of other kinds. admit, which may be nil, can change an item
+// before it is saved, or return false to leave it out.
+func IntoFolder(ctx context.Context, f *files.Folder, top string, stream io.Reader, admit func(name string, item *files.Item) bool) (files.Result, error) {
+	r := NewTarReader(stream)
+	var skipped Failures
 	next := func() (files.Item, error) {
-		it, err := ReadItem(r)
-		if err != nil {
-			return files.Item{}, err
+		for {
+			it, err := r.Next()
+			switch {
+			case err != nil:
+				return files.Item{}, err
+			case it.Version != "":
+				return files.Item{}, fmt.Errorf("%w: %s is a stub, with no content", ErrBadStream, it.Path)
+			case it.Err != nil:
+				skipped.Add(it.Err)
+			default:
+				if item := it.forImport(top, r.Body()); admit == nil || admit(it.Path, &item) {
+					return item, nil
+				}
+			}
 		}
-		if it.Version != "" {
-			return files.Item{}, fmt.Errorf("%w: %s is a stub, with no content", ErrBadStream, it.Path)
-		}
-		return it.forImport(top, r), nil
 	}
 	first, err := next()
 	if err != nil && !errors.Is(err, io.EOF) {
 		return files.Result{}, err
 	}
-	if err == nil && first.Kind == folder.File && first.Path == path.Join(top, ".") {
+	if err == nil && first.Kind == folder.File && first.CopyOf == "" && first.Path == path.Join(top, ".") {
 		// A lone file is a save that someone waits for, not an import.
-		return f.Put(ctx, first.Path, r, files.PutOptions{Attrs: first.Attrs})
+		return f.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose})
 	}
-	return f.Import(ctx, func(yield func(files.Item, error) bool) {
+	result, err := f.Import(ctx, func(yield func(files.Item, error) bool) {
 		for it := first; !errors.Is(err, io.EOF); it, err = next() {
 			if !yield(it, err) || err != nil {
 				return
 			}
 		}
 	})
+	if others := skipped.Err(); err == nil && others != nil {
+		err = fmt.Errorf("%w: %w (the rest is saved)", ErrBadStream, others)
+	}
+	return result, err
+}
+
+// A loneFile ends only if its stream ends with it.
+type loneFile struct {
+	*expander
+	stream *TarReader
+}
+
+func (l loneFile) Read(p []byte) (int, error) {
+	n, err := l.expander.Read(p)
+	if errors.Is(err, io.EOF) {
+		_, err = l.stream.Next()
+		err = cmp.Or(err, fmt.Errorf("%w: its top is a file, but more follows", ErrBadStream))
+	}
+	return n, err
 }
 
 func (it *Item) forImport(top string, body io.Reader) files.Item {
@@ -127,11 +190,13 @@ func (it *Item) forImport(top string, body io.Reader) files.Item {
 	if item.Path == "." {
 		item.Path = ""
 	}
-	switch it.Mode.Type() {
-	case fs.ModeDir:
+	switch {
+	case it.Mode.IsDir():
 		item.Kind = folder.Dir
-	case fs.ModeSymlink:
+	case it.Mode.Type() == fs.ModeSymlink:
 		item.Kind = folder.Symlink
+	case it.CopyOf != "":
+		item.Kind, item.CopyOf = folder.File, path.Join(top, it.CopyOf)
 	default:
 		item.Kind, item.Body = folder.File, body
 	}

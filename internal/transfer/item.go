@@ -31,9 +31,17 @@ type Item struct {
 	// Version is the id of a file that comes from the folder.
 	Version string
 
-	// A file's content is in Data, unless Open is set.
-	Data []byte
-	Open func() (io.ReadCloser, error)
+	// State is the folder's token for what the item held when it was read.
+	State string
+	// CopyOf is the path of an earlier item, to which this one is a hard link.
+	CopyOf string
+
+	// A file's content is in Data, unless WriteData is set. That writes the bytes
+	// of the Extents one after the other, or the whole file if they are nil.
+	Data      []byte
+	WriteData func(io.Writer) (int64, error)
+	// Extents are those of a file with holes. The last ends where the file does.
+	Extents []Extent
 
 	// Err says why this item cannot be had. The rest of the tree still can.
 	Err error
@@ -44,21 +52,29 @@ type Tree = iter.Seq2[*Item, error]
 
 var copyBuffers = sync.Pool{New: func() any { return new([1 << 20]byte) }}
 
-// copyTo writes a file's content, in pieces large enough to keep a socket busy.
-func (it *Item) copyTo(w io.Writer) (int64, error) {
-	if it.Open == nil {
-		return bytes.NewReader(it.Data).WriteTo(w)
-	}
-	content, err := it.Open()
-	if err != nil {
-		return 0, err
-	}
-	defer content.Close()
-	var r io.Reader = content
-	if _, ok := r.(fs.File); ok {
-		r = struct{ io.Reader }{r} // Its own WriteTo would use small pieces.
-	}
+// copyLarge copies in pieces large enough to keep a socket busy.
+func copyLarge(w io.Writer, r io.Reader) (int64, error) {
 	buf := copyBuffers.Get().(*[1 << 20]byte)
 	defer copyBuffers.Put(buf)
-	return io.CopyBuffer(w, r, buf[:])
+	return io.CopyBuffer(w, struct{ io.Reader }{r}, buf[:])
+}
+
+func (it *Item) copyTo(w io.Writer) (int64, error) {
+	if it.WriteData == nil {
+		return bytes.NewReader(it.Data).WriteTo(w)
+	}
+	return it.WriteData(w)
+}
+
+// eachExtent adds up what write does with each extent that is not empty.
+func (it *Item) eachExtent(write func(Extent) (int64, error)) (total int64, err error) {
+	for _, e := range it.dataExtents() {
+		if e.Size > 0 {
+			n, err := write(e)
+			if total += n; err != nil {
+				return total, err
+			}
+		}
+	}
+	return total, nil
 }

@@ -37,6 +37,7 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 	}
 	if err == nil {
 		x.Files.Add(1)
+		x.wrote(l.item)
 	}
 	return err
 }
@@ -76,7 +77,13 @@ func (x *Extraction) writeFile(dir *os.Root, name string, it *Item) error {
 	if err != nil {
 		return err
 	}
-	if _, err = it.copyTo(io.MultiWriter(f, &x.Progress)); err == nil {
+	out := placer{file: f, extents: it.dataExtents()}
+	n, err := it.copyTo(io.MultiWriter(&out, &x.Progress))
+	if err == nil {
+		x.Bytes.Add(max(0, it.Size-n))
+		err = out.finish(it.Size)
+	}
+	if err == nil {
 		err = x.finish(dir, name, f, it)
 	}
 	if err != nil {

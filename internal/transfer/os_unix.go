@@ -52,3 +52,23 @@ func sized(call func([]byte) (int, error)) ([]byte, error) {
 func setXattr(f *os.File, name string, value []byte) error {
 	return unix.Fsetxattr(int(f.Fd()), name, value, 0)
 }
+
+// fileExtents asks the file system where a file's data is. What it will not say is
+// taken for data.
+func fileExtents(f *os.File, size int64) []Extent {
+	var found extentMap
+	for at := int64(0); at < size; {
+		start, err := f.Seek(at, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) || start >= size {
+			break
+		}
+		if err == nil {
+			at, err = f.Seek(start, unix.SEEK_HOLE)
+		}
+		if err != nil || at <= start {
+			return nil
+		}
+		found.add(Extent{start, min(at, size) - start})
+	}
+	return found.finish(size)
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 )
 
 var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
@@ -76,7 +77,7 @@ func (it *Item) describe(local string) (*os.File, error) {
 	}
 	info, err := f.Stat()
 	if err == nil {
-		it.Mode, it.MTime = info.Mode()&(fs.ModeType|fs.ModePerm), info.ModTime()
+		it.Mode, it.MTime = portableMode(info.Mode(), runtime.GOOS), info.ModTime()
 		if it.Mode.IsRegular() {
 			it.Size = info.Size()
 		}
@@ -98,7 +99,8 @@ func (it *Item) readFile(local string) error {
 	case !it.Mode.IsRegular():
 		return fmt.Errorf("%s: %w", local, errUnsupported)
 	case it.Size > smallFile:
-		it.Open = func() (io.ReadCloser, error) { return os.Open(local) }
+		it.Extents = fileExtents(f, it.Size)
+		it.WriteData = func(w io.Writer) (int64, error) { return it.copyFile(w, local) }
 		return nil
 	}
 	// The spare byte shows a file that is longer than it claims, as in /proc.
@@ -116,6 +118,35 @@ func (it *Item) readFile(local string) error {
 		it.Size = int64(len(it.Data))
 	}
 	return nil
+}
+
+func (it *Item) copyFile(w io.Writer, local string) (int64, error) {
+	f, err := os.Open(local)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	if it.Extents == nil {
+		return copyLarge(w, f)
+	}
+	n, err := it.eachExtent(func(e Extent) (int64, error) { return copyLarge(w, io.NewSectionReader(f, e.Offset, e.Size)) })
+	if err != nil {
+		return n, err
+	}
+	info, err := f.Stat()
+	if err == nil && (info.Size() != it.Size || !info.ModTime().Equal(it.MTime)) { // Its holes may have moved.
+		err = fmt.Errorf("%s changed while it was read: try again once nothing writes to it", local)
+	}
+	return n, err
+}
+
+// portableMode returns the mode to save for a local one. Windows has no bits for
+// other users, and reports every file as open to all.
+func portableMode(mode fs.FileMode, system string) fs.FileMode {
+	if system == "windows" {
+		mode &^= 0o022
+	}
+	return mode & (fs.ModeType | fs.ModePerm)
 }
 
 func (it *Item) readLink(local string) error {

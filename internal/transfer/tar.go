@@ -2,36 +2,39 @@ package transfer
 
 import (
 	"archive/tar"
+	"bytes"
+	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
-	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
-
-// ErrBadStream reports input that is not a tar stream of a tree.
-var ErrBadStream = errors.New("bad tar stream")
 
 // PAX records beyond the standard ones.
 const (
-	xattrRecord = "SCHILY.xattr."
+	xattrRecord    = "SCHILY.xattr."
+	bsdXattrRecord = "LIBARCHIVE.xattr."
+	sparseRecord   = "GNU.sparse."
 	// A stub is an empty file with these, which say what to fetch in its place.
 	versionRecord = "LOCKBOX.version"
 	sizeRecord    = "LOCKBOX.size"
+	extentsRecord = "LOCKBOX.extents"
+	// stateRecord holds Item.State.
+	stateRecord = "LOCKBOX.state"
 )
+
+const tarBlock = 512
 
 // userXattr starts the name of every attribute that is carried. Others grant
 // privileges, which a peer must not be able to plant.
 const userXattr = "user."
 
 // A record's name cannot hold "=". These are GNU tar's escapes.
-var (
-	escapeXattr   = strings.NewReplacer("%", "%25", "=", "%3D")
-	unescapeXattr = strings.NewReplacer("%25", "%", "%3D", "=")
-)
+var escapeXattr = strings.NewReplacer("%", "%25", "=", "%3D")
 
 func (it *Item) header() *tar.Header {
 	h := &tar.Header{
@@ -50,102 +53,100 @@ func (it *Item) header() *tar.Header {
 		h.Size = it.Size
 	}
 	h.PAXRecords = map[string]string{}
+	if !utf8.ValidString(it.Path) || !utf8.ValidString(it.Target) {
+		h.PAXRecords["hdrcharset"] = "BINARY"
+	}
+	if it.State != "" {
+		h.PAXRecords[stateRecord] = it.State
+	}
 	for name, value := range it.Xattrs {
-		h.PAXRecords[xattrRecord+escapeXattr.Replace(name)] = string(value)
+		escaped := escapeXattr.Replace(name)
+		h.PAXRecords[xattrRecord+escaped] = string(value)
+		if escaped != name { // bsdtar undoes escapes only in its own records.
+			h.PAXRecords[bsdXattrRecord+escaped] = base64.RawStdEncoding.EncodeToString(value)
+		}
 	}
 	return h
 }
 
-// WriteItem adds an item to a tar stream, which is useless after an error.
-func WriteItem(w *tar.Writer, it *Item, progress *Progress) error {
-	if err := w.WriteHeader(it.header()); err != nil {
+// A TarWriter writes a tar stream, which is useless after an error.
+type TarWriter struct {
+	out     io.Writer
+	archive *tar.Writer
+}
+
+// NewTarWriter starts a stream.
+func NewTarWriter(w io.Writer) *TarWriter { return &TarWriter{w, tar.NewWriter(w)} }
+
+// Close ends the stream.
+func (w *TarWriter) Close() error { return w.archive.Close() }
+
+// WriteItem adds an item. A file with holes takes GNU's sparse format 1.0.
+func (w *TarWriter) WriteItem(it *Item, progress *Progress) (err error) {
+	archive, size := w.archive, dataSize(it.dataExtents())
+	if it.Extents == nil {
+		err = archive.WriteHeader(it.header())
+	} else {
+		archive, err = w.startSparse(it)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", it.Path, err)
 	}
 	if it.Mode.IsDir() {
 		return nil
 	}
-	n, err := it.copyTo(io.MultiWriter(w, progress))
-	if errors.Is(err, tar.ErrWriteTooLong) || err == nil && n != it.Size {
+	n, err := it.copyTo(io.MultiWriter(archive, progress))
+	if errors.Is(err, tar.ErrWriteTooLong) || err == nil && n != size {
 		return fmt.Errorf("%s changed size while it was read: try again once nothing writes to it", it.Path)
+	} else if err != nil {
+		return err
 	}
 	progress.Files.Add(1)
-	return err
+	progress.Bytes.Add(it.Size - size)
+	return archive.Flush()
 }
 
-// WriteStub adds a file to a tar stream without its content, for the reader to
-// fetch by version.
-func WriteStub(w *tar.Writer, it *Item) error {
+// startSparse writes a file's header and map, and returns where its data goes.
+// archive/tar drops GNU's sparse records, so it is given them under another name
+// of the same length, which is then put right.
+func (w *TarWriter) startSparse(it *Item) (*tar.Writer, error) {
+	const standIn = "GNU_sparse." // It sorts before all other records.
+	records := map[string]string{"major": "1", "minor": "0", "name": it.Path, "realsize": strconv.FormatInt(it.Size, 10)}
+	extents := fmt.Appendln(nil, len(it.Extents))
+	extents = append(extents, formatExtents(it.Extents, "\n")...)
+	extents = append(extents, zeroBlock[:-len(extents)&(tarBlock-1)]...)
+	h := it.header()
+	h.Name, h.Size = "GNUSparseFile.0/data", int64(len(extents))+dataSize(it.Extents)
+	for name, value := range records {
+		h.PAXRecords[standIn+name] = value
+	}
+	var head bytes.Buffer
+	out := &struct{ io.Writer }{&head}
+	archive := tar.NewWriter(out)
+	if err := archive.WriteHeader(h); err != nil {
+		return nil, err
+	}
+	rest := head.Bytes()[tarBlock:]
+	for range records {
+		digits, record, _ := bytes.Cut(rest, []byte(" "))
+		length, _ := strconv.Atoi(string(digits)) // archive/tar wrote it.
+		copy(record, sparseRecord)
+		rest = rest[length:]
+	}
+	out.Writer = w.out
+	_, headErr := head.WriteTo(w.out)
+	_, mapErr := archive.Write(extents)
+	return archive, cmp.Or(headErr, mapErr)
+}
+
+// WriteStub adds a file without its content, for the reader to fetch by version.
+func (w *TarWriter) WriteStub(it *Item) error {
 	h := it.header()
 	h.Size = 0
 	h.PAXRecords[versionRecord] = it.Version
 	h.PAXRecords[sizeRecord] = strconv.FormatInt(it.Size, 10)
-	return w.WriteHeader(h)
-}
-
-// ReadItem returns the next item of a tar stream, or io.EOF. A file's content is
-// then to be read from r, unless it has a Version and so is a stub.
-func ReadItem(r *tar.Reader) (*Item, error) {
-	h, err := r.Next()
-	for err == nil && h.Typeflag == tar.TypeXGlobalHeader {
-		h, err = r.Next()
+	if it.Extents != nil {
+		h.PAXRecords[extentsRecord] = formatExtents(it.Extents, ",")
 	}
-	if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncation.
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBadStream, err)
-	}
-	if slices.Contains(strings.Split(h.Name, "/"), "..") || path.IsAbs(h.Name) {
-		return nil, fmt.Errorf("%w: %s leads outside the tree", ErrBadStream, h.Name)
-	}
-	it := &Item{Path: path.Clean(h.Name), Mode: fs.FileMode(h.Mode).Perm(), MTime: h.ModTime}
-	switch h.Typeflag {
-	case tar.TypeDir:
-		it.Mode |= fs.ModeDir
-	case tar.TypeSymlink:
-		it.Mode, it.Target = it.Mode|fs.ModeSymlink, h.Linkname
-	case tar.TypeReg:
-		it.Size, it.Version = h.Size, h.PAXRecords[versionRecord]
-	default:
-		return nil, fmt.Errorf("%w: %s: %w", ErrBadStream, h.Name, errUnsupported)
-	}
-	if it.Version != "" {
-		if it.Size, err = strconv.ParseInt(h.PAXRecords[sizeRecord], 10, 64); err != nil {
-			return nil, fmt.Errorf("%w: %s: %w", ErrBadStream, h.Name, err)
-		}
-	}
-	for record, value := range h.PAXRecords {
-		if name, ok := strings.CutPrefix(record, xattrRecord); ok && strings.HasPrefix(name, userXattr) {
-			if it.Xattrs == nil {
-				it.Xattrs = map[string][]byte{}
-			}
-			it.Xattrs[unescapeXattr.Replace(name)] = []byte(value)
-		}
-	}
-	return it, nil
-}
-
-// FromTar returns the tree in a stream whose large files are stubs, which fetch
-// opens.
-func FromTar(stream io.Reader, fetch func(*Item) (io.ReadCloser, error)) Tree {
-	return func(yield func(*Item, error) bool) {
-		r := tar.NewReader(stream)
-		for {
-			it, err := ReadItem(r)
-			switch {
-			case err == io.EOF: //nolint:errorlint // A wrapped EOF is a truncation.
-				return
-			case err != nil:
-			case it.Version != "":
-				it.Open = func() (io.ReadCloser, error) { return fetch(it) }
-			case it.Size > smallFile:
-				err = fmt.Errorf("%s is too large to be in the stream", it.Path)
-			default:
-				it.Data = make([]byte, it.Size)
-				_, err = io.ReadFull(r, it.Data)
-			}
-			if !yield(it, err) || err != nil {
-				return
-			}
-		}
-	}
+	return w.archive.WriteHeader(h)
 }

@@ -3,7 +3,6 @@
 package transfer
 
 import (
-	"archive/tar"
 	"bytes"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/iotest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -94,9 +92,9 @@ func TestTreeSurvivesDiskAndTar(t *testing.T) {
 	must(t, err)
 
 	var stream bytes.Buffer
-	w := tar.NewWriter(&stream)
+	w := NewTarWriter(&stream)
 	for it, err := range Scan(source) {
-		must(t, errors.Join(err, it.Err, WriteItem(w, it, new(Progress))))
+		must(t, errors.Join(err, it.Err, w.WriteItem(it, new(Progress))))
 	}
 	must(t, w.Close())
 
@@ -107,13 +105,13 @@ func TestTreeSurvivesDiskAndTar(t *testing.T) {
 		return fmt.Sprint(it.Mode, it.MTime.UnixNano(), it.Xattrs, it.Target, it.Size, string(it.Data))
 	}
 	got := map[string]string{}
-	for r := tar.NewReader(&stream); ; {
-		it, err := ReadItem(r)
+	for r := NewTarReader(&stream); ; {
+		it, err := r.Next()
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		must(t, err)
-		it.Data, err = io.ReadAll(r)
+		it.Data, err = io.ReadAll(r.Body())
 		must(t, err)
 		got[it.Path] = describe(it)
 	}
@@ -186,8 +184,9 @@ func TestOnlyAWholeFileReplacesAnOldOne(t *testing.T) {
 	_, err := extract(target, dir("."), file("a", "old"), file("b", "old"))
 	must(t, err)
 	broken := file("a", "")
-	broken.Open = func() (io.ReadCloser, error) {
-		return io.NopCloser(io.MultiReader(strings.NewReader("half"), iotest.ErrReader(io.ErrUnexpectedEOF))), nil
+	broken.WriteData = func(w io.Writer) (int64, error) {
+		n, err := io.WriteString(w, "half")
+		return int64(n), errors.Join(err, io.ErrUnexpectedEOF)
 	}
 	if _, err = extract(target, dir("."), broken, file("b", "new")); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("got %v, want the reader's error", err)
@@ -203,23 +202,45 @@ func TestPrivateTreeIsPrivateWhileItIsWritten(t *testing.T) {
 	defer unix.Umask(unix.Umask(0o022))
 	target := filepath.Join(t.TempDir(), "new", "private") + "/"
 	secret := file("secret", "")
-	secret.Open = func() (io.ReadCloser, error) {
+	secret.WriteData = func(io.Writer) (int64, error) {
 		info, err := os.Stat(target)
 		if err == nil && info.Mode().Perm() != 0o700 {
 			err = fmt.Errorf("its directory is %v", info.Mode())
 		}
-		return io.NopCloser(strings.NewReader("")), err
+		return 0, err
 	}
 	_, err := extract(target, &Item{Path: ".", Mode: fs.ModeDir | 0o700}, secret)
 	must(t, err)
 }
 
+func TestWindowsModesAreNotOpenToAll(t *testing.T) {
+	for mode, want := range map[fs.FileMode]fs.FileMode{0o666: 0o644, 0o444: 0o444, fs.ModeDir | 0o777: fs.ModeDir | 0o755} {
+		if got := portableMode(mode, "windows"); got != want || portableMode(mode, "linux") != mode {
+			t.Errorf("%v becomes %v, want %v", mode, got, want)
+		}
+	}
+}
+
+func TestMapOfManyHolesStaysSmallAndCoversTheData(t *testing.T) {
+	const count, stride = 5 * maxExtents, 3 * blockSize
+	var m extentMap
+	for i := range int64(count) {
+		m.add(Extent{i*stride + i/1000<<30, 1})
+	}
+	extents := m.finish(1 << 40)
+	if len(extents) != count/1000+1 || extents[1] != (Extent{1000*stride + 1<<30, 999*stride + 1}) {
+		t.Errorf("got %d extents, starting %v", len(extents), extents[:2])
+	}
+}
+
 func FuzzReadItem(f *testing.F) {
 	var stream bytes.Buffer
-	w := tar.NewWriter(&stream)
+	w := NewTarWriter(&stream)
 	stub := file("a/stub", "")
 	stub.Version, stub.Xattrs = "01", map[string][]byte{"user.x": {1}}
-	if err := errors.Join(WriteItem(w, dir("a"), new(Progress)), WriteStub(w, stub), WriteItem(w, file("b", "x"), new(Progress)), w.Close()); err != nil {
+	holed := file("holed", "x")
+	holed.Size, holed.Extents = 9, []Extent{{4, 1}, {9, 0}}
+	if err := errors.Join(w.WriteItem(dir("a"), new(Progress)), w.WriteItem(holed, new(Progress)), w.WriteStub(stub), w.WriteItem(file("b", "x"), new(Progress)), w.Close()); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(stream.Bytes())

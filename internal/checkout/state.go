@@ -1,0 +1,61 @@
+package checkout
+
+import (
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+)
+
+const stateSize = 24
+
+// A state is three digests: of content, of mode and extended attributes, and of
+// the modification time. It covers only what a copy on a local disk keeps.
+type state [stateSize]byte
+
+func (s state) content() [12]byte { return [12]byte(s[:]) }
+func (s state) attrs() [6]byte    { return [6]byte(s[12:]) }
+
+func (l *Ledger) stateOf(e *files.Entry) (s state) {
+	l.digest(s[:12], fmt.Appendf(nil, "content %d %x %s", e.Kind, e.Content.Sum, e.Target()))
+	if e.Kind == folder.Symlink {
+		return s
+	}
+	attrs, xattrs := fmt.Appendf(nil, "attrs %o", e.Mode&0o777), e.Xattrs()
+	for _, name := range slices.Sorted(maps.Keys(xattrs)) {
+		if strings.HasPrefix(name, "user.") {
+			attrs = fmt.Appendf(attrs, " %q %x", name, xattrs[name])
+		}
+	}
+	l.digest(s[12:18], attrs)
+	l.digest(s[18:], fmt.Appendf(nil, "time %d", e.MTime))
+	return s
+}
+
+// Token returns what a client hands to Got, once it has written e out.
+func (l *Ledger) Token(e *files.Entry) string {
+	s := l.stateOf(e)
+	return hex.EncodeToString(s[:])
+}
+
+// Got notes that a checkout holds what the tokens describe, by their names below
+// top. With no local path it notes only that the device has seen them.
+func (l *Ledger) Got(local, top string, tokens map[string]string) error {
+	states := make(map[string]state, len(tokens))
+	for name, token := range tokens {
+		b, err := hex.DecodeString(token)
+		if err != nil || len(b) != stateSize {
+			return fmt.Errorf("%w: %.60q is not a token", syscall.EINVAL, token)
+		}
+		states[clean(path.Join(top, name))] = state(b)
+	}
+	return l.record(local, clean(top), states, true)
+}
+
+func clean(name string) string { return path.Clean("/" + name)[1:] }
