@@ -33,6 +33,7 @@ var flags = []string{"dry_run", "parents", "recursive", "replace", "stubs"}
 // ignored might be the one that made it harmless.
 func (h handler) taking(names ...string) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		r = r.WithContext(r.Context()) // The server needs its own to keep the body that it gave.
 		r.Body = requestBody{r.Body}
 		if err := checkQuery(r.URL.RawQuery, names); err != nil {
 			return err

@@ -30,10 +30,10 @@ func TestPuttingATreeBackDropsNoEdit(t *testing.T) {
 	for _, name := range []string{"mine", "both", "mode"} {
 		w.WriteFile("copy/"+name, "A's "+name)
 	}
-	for _, conflicts := range []int{1, 0} {
+	for again := range 2 { // By then only the folder's mode differs in one more file.
 		var change api.Change
 		a.JSON(&change, "put", w.Path("copy"), "t", patient)
-		if change.Skipped != 3 || change.Conflicts != conflicts {
+		if change.Skipped != 3+again || change.Conflicts != 1-again {
 			t.Errorf("put reports %+v", change)
 		}
 		w.Settle(a, b)
