@@ -37,3 +37,8 @@ writer started from nothing, and making each such `put` a conflict would break t
 `archive/tar` reads sparse files only as zeros, which for 10 TiB never ends, and drops GNU's sparse records when it
 writes. It still parses and writes every header. `transfer` reads the map from the header's bytes, and moves only the
 data. The test runs both real programs in both directions, with all four of GNU's sparse formats.
+
+## Cost
+
+On one device with `--wait saved`, two runs each on a shared machine, 20,000 files of 4 KiB took 0.32 s to put against
+the release's 0.27 s, and 0.38 s to put again unchanged against 0.25 s. Getting them took 0.40 s against 0.38 s.
