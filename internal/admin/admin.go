@@ -36,6 +36,8 @@ type Admin struct {
 	cert   *org.Cert
 	ledger ledger
 
+	placements placements
+
 	network link.Network
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
@@ -44,6 +46,8 @@ type Admin struct {
 	mu       sync.Mutex
 	list     *org.HubList
 	links    map[org.Hub]*hubLink
+	linked   *org.HubList                   // the list that links follows
+	ordered  []*hubLink                     // in its order
 	dossiers map[circle.ID]*dossier.Dossier // verified already
 }
 

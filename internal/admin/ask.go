@@ -30,8 +30,7 @@ type need uint8
 
 const (
 	everyHub  need = iota // one at least, and all that answer in good time
-	quickHubs             // one at least, and all that are just behind the second
-	acceptors             // as many as make a record accepted
+	quickHubs             // one at least, and all that are just behind the second with something to tell
 )
 
 // quorum returns how many hubs must hold a record for it to be accepted.
@@ -51,62 +50,69 @@ func ask[T any](ctx context.Context, a *Admin, request wire.Message, n need) ([]
 
 // each is ask for an exchange of several calls.
 func each[T any](ctx context.Context, a *Admin, n need, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], error) {
+	return insist(ctx, a, 1, func() ([]reply[T], []error) { return round(ctx, a.connect(), n, quorum(a.Hubs()), exchange) })
+}
+
+// insist repeats a round of calls for a while, until it has enough replies. It
+// fails only if there are none.
+func insist[T any](ctx context.Context, a *Admin, enough int, round func() ([]reply[T], []error)) ([]reply[T], error) {
 	for deadline := time.Now().Add(hubWait); ; {
-		list, links := a.Hubs(), a.connect()
-		replies, failures := round(ctx, links, n, quorum(list), exchange)
+		replies, failures := round()
 		denied := slices.IndexFunc(failures, func(err error) bool { return wire.Refused(err, wire.Denied) })
-		switch enough := len(replies) >= quorum(list) || n != acceptors && len(replies) > 0; {
+		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case len(replies) == 0 && denied >= 0:
 			return nil, failures[denied]
-		case !enough && denied < 0 && time.Now().Before(deadline):
+		case len(replies) < enough && denied < 0 && time.Now().Before(deadline):
 		case len(replies) > 0:
 			return replies, nil
 		default:
 			return nil, fmt.Errorf("%w: %s", ErrNoHub, strings.ReplaceAll(fmt.Sprint(errors.Join(failures...)), "\n", "; "))
 		}
-		for _, l := range links {
+		for _, l := range a.connect() {
 			pace.Poke(l.nudge)
 		}
 		pace.Sleep(ctx, redialPause)
 	}
 }
 
+func call[T any](ctx context.Context, l *hubLink, exchange func(context.Context, *wire.Caller) (*T, error)) reply[T] {
+	r := reply[T]{addr: l.hub.Addr}
+	if r.caller, r.err = l.get(ctx); r.err == nil {
+		r.value, r.err = exchange(ctx, r.caller)
+	}
+	return r
+}
+
+// round calls every hub at once.
 func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exchange func(context.Context, *wire.Caller) (*T, error)) (replies []reply[T], failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, began := make(chan reply[T], len(links)), time.Now()
 	for _, l := range links {
-		go func() {
-			r := reply[T]{addr: l.hub.Addr}
-			if r.caller, r.err = l.get(ctx); r.err == nil {
-				r.value, r.err = exchange(ctx, r.caller)
-			}
-			results <- r
-		}()
+		go func() { results <- call(ctx, l, exchange) }()
 	}
-	alone := time.NewTimer(0) // ends the wait for a second answer
-	defer func() { alone.Stop() }()
+	limit := time.NewTimer(0) // ends the wait for more answers
+	defer func() { limit.Stop() }()
+	wait := func(d time.Duration) { limit.Stop(); limit = time.AfterFunc(d, cancel) }
+	telling := 0
 	for range links {
 		r := <-results
 		if r.err != nil {
 			failures = append(failures, r.err)
 			continue
 		}
-		replies = append(replies, r)
-		switch {
-		case len(replies) > quorum:
-		case len(replies) < quorum:
-			alone = time.AfterFunc(secondWait, cancel)
-		case n == acceptors:
-			cancel()
-		case n == quickHubs:
-			defer time.AfterFunc(stragglerWait, cancel).Stop()
-		default:
-			alone.Stop()
-			late := time.AfterFunc(lateWait+2*time.Since(began), cancel)
-			defer late.Stop()
+		if replies = append(replies, r); len(replies) < quorum {
+			wait(secondWait)
+		} else if len(replies) == quorum {
+			wait(lateWait + 2*time.Since(began))
+		}
+		// Most hubs hold nothing of any one user, and are the first to say so.
+		if index, ok := any(r.value).(*wire.Index); ok && n == quickHubs && len(index.Entries) > 0 {
+			if telling++; telling == quorum {
+				wait(stragglerWait)
+			}
 		}
 	}
 	return replies, failures

@@ -22,7 +22,7 @@ type census struct {
 type counted struct {
 	dossier.Listing
 	sources  []*wire.Caller
-	disputed bool
+	disputed []dossier.Listing // those that differ from the first
 }
 
 func (a *Admin) takeCensus(ctx context.Context) (*census, error) {
@@ -35,14 +35,16 @@ func (a *Admin) takeCensus(ctx context.Context) (*census, error) {
 	for _, r := range replies {
 		c.hubs = append(c.hubs, r.caller)
 	}
-	if err := c.fetch(ctx, a, func(one *counted) bool { return one.disputed }); err != nil {
+	if err := c.fetch(ctx, a, func(one *counted) bool { return one.disputed != nil }); err != nil {
 		return nil, err
 	}
 	for id, one := range c.circles {
-		if d := a.dossier(id); one.disputed && d.User() != "" {
-			told := one.Listing
+		if d := a.dossier(id); one.disputed != nil && d.User() != "" {
+			told := append(one.disputed, one.Listing)
 			one.Listing = d.Listing(nil)
-			one.Include(told)
+			for _, l := range told {
+				one.Include(l)
+			}
 		}
 	}
 	return c, nil
@@ -73,9 +75,11 @@ func (c *census) add(hub *wire.Caller, listings []dossier.Listing) {
 			c.circles[l.Circle] = one
 		}
 		one.sources = append(one.sources, hub)
-		one.disputed = one.disputed || !slices.EqualFunc(one.Devices, l.Devices, func(a, b dossier.Listed) bool {
+		if !slices.EqualFunc(one.Devices, l.Devices, func(a, b dossier.Listed) bool {
 			return a.ID == b.ID && a.State == b.State
-		})
+		}) {
+			one.disputed = append(one.disputed, l)
+		}
 		one.Include(l)
 	}
 }

@@ -112,7 +112,7 @@ func (t target) lastEviction() (id circle.RecordID) {
 	return id
 }
 
-// submit enters a record in the ledger, sends its log to every hub, and returns
+// submit enters a record in the ledger, sends its log to its keepers, and returns
 // how many have made it durable. Once it is in the ledger it will be delivered,
 // so only a refusal is an error.
 func (a *Admin) submit(ctx context.Context, log *circle.Log, id circle.RecordID) (hubs int, err error) {
@@ -120,7 +120,9 @@ func (a *Admin) submit(ctx context.Context, log *circle.Log, id circle.RecordID)
 		return 0, fmt.Errorf("write the ledger: %w", err)
 	}
 	u := dossier.Update{Circle: log.ID(), Records: log.Since(nil)}
-	replies, err := ask[wire.Done](ctx, a, &wire.Submit{Updates: []dossier.Update{u}}, acceptors)
+	replies, err := insist(ctx, a, quorum(a.Hubs()), func() ([]reply[wire.Done], []error) {
+		return a.deliver(ctx, log.ID(), &wire.Submit{Updates: []dossier.Update{u}})
+	})
 	if wire.Refused(err, wire.Denied) {
 		return 0, err
 	}

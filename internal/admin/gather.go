@@ -50,12 +50,6 @@ func (a *Admin) gather(ctx context.Context, user string, n need) ([]*view, *Part
 	return views, partial, err
 }
 
-// isWhole asks for a survey, which a hub that may lack some circles refuses.
-func isWhole(ctx context.Context, hub *wire.Caller) bool {
-	_, err := wire.Call[wire.Fleet](ctx, hub, &wire.Survey{})
-	return err == nil
-}
-
 // views fetches and verifies what some hubs' indexes list.
 func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Index]) ([]*view, error) {
 	views := map[circle.ID]*view{}
@@ -122,32 +116,17 @@ func (a *Admin) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have
 	for hub, wanted := range wants {
 		slices.SortFunc(wanted, func(x, y wire.Have) int { return circle.Compare(x.Circle, y.Circle) })
 		for batch := range slices.Chunk(wanted, fetchBatch) {
-			fetches.Go(func() error { return a.fetch(ctx, hub, batch) })
+			fetches.Go(func() error {
+				return wire.FetchAll(ctx, hub, batch, func(updates []dossier.Update) {
+					for _, u := range updates {
+						a.merge(u)
+					}
+				})
+			})
 		}
 	}
 	if err := fetches.Wait(); err != nil {
 		return fmt.Errorf("a hub failed while answering; try again: %w", err)
-	}
-	return nil
-}
-
-func (a *Admin) fetch(ctx context.Context, hub *wire.Caller, have []wire.Have) error {
-	for len(have) > 0 {
-		page, err := wire.Call[wire.Updates](ctx, hub, &wire.Fetch{Have: have})
-		if err != nil {
-			return err
-		}
-		last := len(have)
-		for _, u := range page.Updates {
-			if last = slices.IndexFunc(have, func(h wire.Have) bool { return h.Circle == u.Circle }); last < 0 {
-				return wire.ErrUnexpected
-			}
-			a.merge(u)
-		}
-		if !page.More {
-			break
-		}
-		have = have[min(last+1, len(have)):]
 	}
 	return nil
 }

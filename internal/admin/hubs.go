@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/disk"
 	"lockbox/internal/hub"
+	"lockbox/internal/hub/keepers"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
 )
@@ -81,17 +82,22 @@ func (a *Admin) ChangeHubs(ctx context.Context, remove, add []string) error {
 	})
 }
 
-// keepsLogs refuses a list that drops a running hub, unless a whole one stays. Hubs
-// take nothing from one that is unlisted, so what it alone holds would go with it.
-func keepsLogs(list *org.HubList, running []reply[bool]) (err error) {
+// keepsLogs refuses a list that drops a running hub, unless every circle has a
+// keeper that stays and is steady. Hubs take nothing from one that is unlisted,
+// so what it alone holds would go with it.
+func keepsLogs(last, next *org.HubList, running []reply[bool]) error {
+	doubtful, leaving := len(last.Hubs), ""
 	for _, r := range running {
-		if _, dropped := findHub(list, r.addr); dropped != nil {
-			err = fmt.Errorf("no other hub is ready to take over from %s: add one and let it connect, or first remove those that are gone for good", r.addr)
-		} else if whole := *r.value; whole {
-			return nil
+		if _, dropped := findHub(next, r.addr); dropped != nil {
+			leaving = r.addr
+		} else if steady := *r.value; steady {
+			doubtful--
 		}
 	}
-	return err
+	if leaving != "" && doubtful >= len(keepers.First(last.Hubs)) {
+		return fmt.Errorf("no other hub is ready to take over some circles from %s: let the others connect and refill, add one, or first remove those that are gone for good", leaving)
+	}
+	return nil
 }
 
 // publish signs the next hub list, and gives it to the hubs of the last one.
@@ -102,9 +108,9 @@ func (a *Admin) publish(ctx context.Context, edit func(*keys, *org.HubList) erro
 	// A home restored from a backup learns here of the lists that it missed.
 	// The hubs may all be down, which is one reason to change them.
 	reached, _ := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*bool, error) {
-		whole := isWhole(ctx, hub)
 		_, err := wire.Call[wire.Done](ctx, hub, &wire.Hubs{List: a.Hubs().Marshal()})
-		return &whole, err
+		_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
+		return new(unsteady == nil), err
 	})
 	var next *org.HubList
 	err := a.home.locked(func() error {
@@ -121,7 +127,7 @@ func (a *Admin) publish(ctx context.Context, edit func(*keys, *org.HubList) erro
 		if err := edit(k, &draft); err != nil {
 			return err
 		}
-		if err := keepsLogs(&draft, reached); err != nil {
+		if err := keepsLogs(last, &draft, reached); err != nil {
 			return err
 		}
 		if next, err = draft.Sign(k.Root); err != nil {

@@ -61,13 +61,14 @@ func (l ledger) refs() (refs []wire.Ref, err error) {
 	return refs, err
 }
 
-// refill gives a hub the entries that it lacks. A damaged
+// refill gives a hub the entries that it should hold and lacks. A damaged
 // entry does not hold up the others.
-func (l ledger) refill(ctx context.Context, hub *wire.Caller) (damaged error) {
+func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.Ref) bool) (damaged error) {
 	refs, err := l.refs()
 	if err != nil {
 		return err
 	}
+	refs = slices.DeleteFunc(refs, func(ref wire.Ref) bool { return !wanted(ref) })
 	for batch := range slices.Chunk(refs, checkBatch) {
 		missing, err := wire.Call[wire.Missing](ctx, hub, &wire.Check{Records: batch})
 		if err != nil {
@@ -76,6 +77,9 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller) (damaged error) {
 		for part := range slices.Chunk(missing.Records, refillBatch) {
 			submit := &wire.Submit{}
 			for _, ref := range part {
+				if !wanted(ref) { // Its keepers have come back meanwhile.
+					continue
+				}
 				if u, err := l.read(ref); err != nil {
 					damaged = errors.Join(damaged, fmt.Errorf("%s: %w", entryName(ref), err))
 				} else {
@@ -102,7 +106,7 @@ func (l ledger) read(ref wire.Ref) (dossier.Update, error) {
 	return dossier.Update{Circle: log.ID(), Records: log.Since(nil)}, nil
 }
 
-// Refill waits until every hub that can be reached holds the whole ledger, and
+// Refill waits until every hub that can be reached holds its part of the ledger, and
 // returns how many those are. Any other call starts the same work, but does not
 // wait for much of it.
 func (a *Admin) Refill(ctx context.Context) (hubs int, err error) {
@@ -110,7 +114,7 @@ func (a *Admin) Refill(ctx context.Context) (hubs int, err error) {
 	for _, l := range a.connect() {
 		caller, err := l.get(ctx)
 		if err == nil {
-			err = a.ledger.refill(ctx, caller)
+			err = a.stock(ctx, l, caller)
 		}
 		if errs = append(errs, err); err == nil {
 			hubs++

@@ -16,7 +16,9 @@ import (
 
 const (
 	redialPause = 250 * time.Millisecond
-	lastRedial  = 2 * time.Second
+	// lastRedial is short, since after a blackout the hubs need the ledger before
+	// the devices ask.
+	lastRedial = 500 * time.Millisecond
 	// refillWait is how long a new connection's calls wait for the ledger to
 	// reach the hub. A larger refill goes on beside them.
 	refillWait = 2 * time.Second
@@ -31,17 +33,19 @@ type hubLink struct {
 	stop  context.CancelFunc
 	nudge chan struct{}
 
-	mu      sync.Mutex
-	caller  *wire.Caller
-	err     error         // why caller is nil
-	changed chan struct{} // closed when an attempt ends
-	slow    bool          // the last attempt took long to fail
+	mu       sync.Mutex
+	caller   *wire.Caller
+	err      error         // why caller is nil
+	changed  chan struct{} // closed when an attempt ends
+	stocking bool          // it is connected, but takes no calls until it has had the ledger
+	slow     bool          // the last attempt took long to fail
 }
 
 func (l *hubLink) set(caller *wire.Caller, err error, slow bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	close(l.changed)
+	l.stocking = false
 	l.caller, l.err, l.slow, l.changed = caller, err, slow, make(chan struct{})
 }
 
@@ -68,10 +72,28 @@ func (l *hubLink) get(ctx context.Context) (*wire.Caller, error) {
 	return l.caller, l.err
 }
 
+func (l *hubLink) up() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.caller != nil || l.stocking
+}
+
 // connect returns a link to each listed hub, starting those that are not running.
-func (a *Admin) connect() (links []*hubLink) {
+func (a *Admin) connect() []*hubLink {
+	_, links := a.roster()
+	return links
+}
+
+// roster is connect, with the list whose order the links have.
+func (a *Admin) roster() (list *org.HubList, links []*hubLink) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.ctx.Err() != nil {
+		return a.list, nil
+	}
+	if a.linked == a.list {
+		return a.list, a.ordered
+	}
 	for hub, l := range a.links {
 		if !slices.Contains(a.list.Hubs, hub) {
 			l.stop()
@@ -79,9 +101,6 @@ func (a *Admin) connect() (links []*hubLink) {
 		}
 	}
 	for _, hub := range a.list.Hubs {
-		if a.ctx.Err() != nil {
-			return nil
-		}
 		if a.links[hub] == nil {
 			ctx, stop := context.WithCancel(a.ctx)
 			l := &hubLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
@@ -90,7 +109,8 @@ func (a *Admin) connect() (links []*hubLink) {
 		}
 		links = append(links, a.links[hub])
 	}
-	return links
+	a.linked, a.ordered = a.list, links
+	return a.list, links
 }
 
 // learn adopts a newer hub list. If it cannot be saved, it is learnt again next time.
@@ -138,10 +158,10 @@ func (a *Admin) hold(ctx context.Context, l *hubLink, conn *wire.Conn) error {
 	})
 	defer context.AfterFunc(ctx, caller.Close)()
 	refilled := make(chan struct{})
-	a.tasks.Go(func() {
-		defer close(refilled)
-		_ = a.ledger.refill(ctx, caller) // It is tried on each connection, and Refill reports errors.
-	})
+	l.mu.Lock()
+	l.stocking = true
+	l.mu.Unlock()
+	a.tasks.Go(func() { a.keepStocked(ctx, l, caller, sync.OnceFunc(func() { close(refilled) })) })
 	select {
 	case <-refilled:
 	case <-time.After(refillWait):

@@ -63,8 +63,8 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 		h, err = wire.Call[wire.Health](ctx, caller, &wire.Probe{})
 	}
 	switch {
-	case wire.Refused(err, wire.Refilling):
-		return HubHealth{Addr: l.hub.Addr, State: "refilling"}
+	case err == nil && !h.Ready:
+		return HubHealth{Addr: l.hub.Addr, State: "refilling", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
 	case wire.Refused(err, wire.Denied):
 		return HubHealth{Addr: l.hub.Addr, State: "refused", Error: err.Error()}
 	case err != nil:
@@ -76,7 +76,7 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 // Overview describes the fleet, as far as the hubs that answer know it.
 func (a *Admin) Overview(ctx context.Context) (*Overview, error) {
 	o := &Overview{Hubs: a.Health(ctx), Open: []Eviction{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
-	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" }) {
+	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" || h.State == "refilling" }) {
 		o.Partial, o.Uncounted = absent[wire.Done](a.Hubs(), nil), ErrNoHub
 		return o, nil
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -27,7 +26,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var conns sync.WaitGroup
 	defer conns.Wait()
-	turns := make(chan struct{}, turnsPerCore*runtime.GOMAXPROCS(0))
+	turns := newTurns()
 	for {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -60,11 +59,11 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 }
 
 // handshake returns the caller's key and hello, or a nil hello.
-func (s *server) handshake(ctx context.Context, raw net.Conn, turns chan struct{}) (*wire.Conn, [32]byte, wire.Message) {
+func (s *server) handshake(ctx context.Context, raw net.Conn, turns turns) (*wire.Conn, [32]byte, wire.Message) {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	paced, endTurn, err := takeTurn(raw, turns)
+	paced, endTurn, err := turns.take(raw)
 	if err != nil {
 		if errors.Is(err, errNoTurn) {
 			s.metrics.shed.Add(1)
@@ -91,7 +90,7 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 		return s.serveDevice(ctx, c, circle.DeviceID(key), hello)
 	case *wire.Peer:
 		s.exchangeLists(c, hello.Hubs)
-		return s.peers.serve(c, org.Key(key))
+		return s.peers.serve(ctx, c, org.Key(key))
 	case *wire.Admin:
 		s.exchangeLists(c, hello.Hubs)
 		return s.desk.serve(ctx, c, org.Key(key), hello.Cert)
@@ -108,11 +107,18 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
 }
 
-// unready says why the hub takes no devices or admins, or returns nil.
+// unready says why the hub should not be counted on yet, or returns nil.
 func (s *server) unready() *wire.Refusal {
 	if !s.ready.Load() {
-		return wire.Refuse(wire.Refilling, "it is refilling from the other hubs")
+		return errRefilling
 	}
+	return s.unlisted()
+}
+
+var errRefilling = wire.Refuse(wire.Refilling, "it is refilling from the other hubs")
+
+// unlisted says why the hub takes no devices or admins, or returns nil.
+func (s *server) unlisted() *wire.Refusal {
 	if !s.list.get().IsHub(org.KeyOf(s.key)) {
 		return wire.Refuse(wire.Full, "it has been removed from the hub list")
 	}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
@@ -23,8 +22,6 @@ const (
 	maxSearch   = 1000
 	// An admin's heartbeat waits for an echo, which may be behind long listings.
 	adminPatience = 5 * wire.Heartbeat
-	// pageCircles is the number of circles at which a page stops growing.
-	pageCircles = 4000
 	// disagreeAfter is far longer than a member takes to merge a change.
 	disagreeAfter = 10 * time.Second
 )
@@ -54,7 +51,7 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 	if err != nil || cert.Key != key || !d.list.get().IsAdmin(cert) {
 		return notAdmin
 	}
-	if refusal := d.unready(); refusal != nil {
+	if refusal := d.unlisted(); refusal != nil {
 		return refusal
 	}
 	c.Patience = adminPatience
@@ -99,13 +96,12 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		index := d.find(m)
 		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.store.wal.Wait(ctx))
 	case *wire.Fetch:
-		return differences(func(yield func(*dossier.Dossier) bool) {
-			for _, h := range m.Have {
-				if !yield(d.store.dossier(h.Circle)) {
-					return
-				}
-			}
-		}, circle.ID{}, m.Have), nil
+		return d.store.fetch(m.Have), nil
+	case *wire.Steady:
+		if ro := d.peers.follow(); d.peers.steady.Load() != ro {
+			return nil, errors.New("it has yet to take over its share from the other hubs")
+		}
+		return &wire.Done{}, d.store.wal.Wait(ctx)
 	case *wire.Check:
 		held := func(ref wire.Ref) bool {
 			r := d.store.find(ref.Circle)
@@ -148,8 +144,9 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 		if !d.list.get().IsAdmin(admin) {
 			return fmt.Errorf("the admin %q has been revoked", admin.Name)
 		}
-		r := d.store.room(u.Circle)
-		if err := r.merge(dossier.Update{Records: u.Records}, true); err != nil {
+		r := d.store.open(u.Circle)
+		err := r.merge(dossier.Update{Records: u.Records}, nil)
+		if d.store.release(r); err != nil {
 			return err
 		}
 		d.metrics.submissions.Add(1)
@@ -157,22 +154,6 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 			"circle", r.id.String(), "epoch", r.dossier().Log.EpochString())
 	}
 	return d.store.wal.Wait(ctx)
-}
-
-// page visits whole buckets until visit has counted enough circles, and returns
-// the bucket to go on from, or 0.
-func (d *desk) page(from uint16, visit func(*room) bool) uint16 {
-	for bucket, count := int(from), 0; bucket < wire.Buckets; bucket++ {
-		if count >= pageCircles {
-			return uint16(bucket)
-		}
-		for _, r := range d.store.rooms(bucket) {
-			if r.dossier().Log.Len() > 0 && visit(r) {
-				count++
-			}
-		}
-	}
-	return 0
 }
 
 func (d *desk) find(m *wire.Find) *wire.Index {
@@ -191,7 +172,7 @@ func (d *desk) find(m *wire.Find) *wire.Index {
 		}
 		return index
 	}
-	index.Next = d.page(m.From, func(r *room) bool {
+	index.Next = d.store.page(m.From, func(r *room) bool {
 		wanted := len(r.dossier().Evictions) > 0
 		if wanted {
 			add(r)
@@ -203,7 +184,7 @@ func (d *desk) find(m *wire.Find) *wire.Index {
 
 func (d *desk) listings(from uint16) *wire.Listings {
 	page := &wire.Listings{}
-	page.Next = d.page(from, func(r *room) bool {
+	page.Next = d.store.page(from, func(r *room) bool {
 		page.Circles = append(page.Circles, r.dossier().Listing(r.onlineMembers()))
 		return true
 	})

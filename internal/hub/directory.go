@@ -15,7 +15,7 @@ import (
 type directory struct {
 	mu    sync.RWMutex
 	rooms map[string][]*room
-	names []listedName // only appended to
+	keys  map[string]string // each name in the form in which it is searched
 }
 
 // A listedName is a folded name, and the form in which it is searched.
@@ -26,12 +26,23 @@ func (d *directory) add(user string, r *room) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.rooms == nil {
-		d.rooms = map[string][]*room{}
+		d.rooms, d.keys = map[string][]*room{}, map[string]string{}
 	}
 	if d.rooms[name] == nil {
-		d.names = append(d.names, listedName{name, text.Key(name)})
+		d.keys[name] = text.Key(name)
 	}
 	d.rooms[name] = append(d.rooms[name], r)
+}
+
+func (d *directory) remove(user string, r *room) {
+	name := dossier.Fold(user)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rooms[name] = slices.DeleteFunc(slices.Clone(d.rooms[name]), func(other *room) bool { return other == r })
+	if len(d.rooms[name]) == 0 {
+		delete(d.rooms, name)
+		delete(d.keys, name)
+	}
 }
 
 func (d *directory) circlesOf(user string) []*room {
@@ -43,7 +54,11 @@ func (d *directory) circlesOf(user string) []*room {
 func (d *directory) all() []listedName {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.names
+	names := make([]listedName, 0, len(d.keys))
+	for name, key := range d.keys {
+		names = append(names, listedName{name, key})
+	}
+	return names
 }
 
 // search returns the users whose names best fit what was typed, and hold all its words.
@@ -74,5 +89,5 @@ func (d *directory) search(typed string, limit int) []wire.User {
 			users[i].Circles = append(users[i].Circles, wire.Headcount{Circle: r.id, Records: log.Len(), Members: len(log.Members())})
 		}
 	}
-	return users
+	return slices.DeleteFunc(users, func(u wire.User) bool { return u.Name == "" }) // Just handed over.
 }

@@ -1,14 +1,14 @@
 // Package hub is an organisation's meeting point. Package client is a device's end of it.
 //
-// A hub holds the log of every circle, introduces members to each other and
-// relays their encrypted streams. It holds no file data and no key to any.
+// A hub holds circles' logs, introduces members to each other and relays their
+// encrypted streams. It holds no file data and no key to any.
 //
-// Hubs need no consensus, because all that they store merges by union. A hub
-// pushes what it is told to every other at once, and compares digests with
-// each every second to pull what a push missed. An eviction takes this path:
+// Each circle has three keepers among the hubs, but any hub will serve its
+// devices, once it has asked those. Hubs need no consensus, because all that they
+// store merges by union. An eviction takes this path:
 //
-//	admin ─Submit→ each hub: room.merge ─Log→ members ─Confirm→ room.hear
-//	                 └→ disk, other hubs                         └→ disk, other hubs
+//	admin ─Submit→ each keeper: room.merge ─Log→ members ─Confirm→ room.hear
+//	                 └→ disk, other keepers                        └→ disk, other keepers
 package hub
 
 import (
@@ -43,7 +43,7 @@ type Config struct {
 	Network link.Network
 	Logger  *slog.Logger
 	Limits  Limits
-	Ready   func() // if not nil, called once the hub takes devices
+	Ready   func() // if not nil, called once the hub has refilled
 }
 
 // Limits bounds what others can ask of a hub. A zero field has its default.
@@ -119,13 +119,17 @@ func Run(ctx context.Context, cfg Config) error {
 	// The disk outlasts the connections, to record their last contacts.
 	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
+	s.peers.start(ctx)
 	tasks.Go(func() error { return s.store.wal.Run(saving, s.store.snapshot) })
 	tasks.Go(func() error {
 		defer stopSaving()
+		defer s.peers.running.Wait()
 		var parts sync.WaitGroup
 		parts.Go(func() { s.accept(ctx, listener) })
 		parts.Go(func() { s.followList(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })
+		parts.Go(func() { s.peers.regroup(ctx) })
+		parts.Go(func() { s.peers.recheck(ctx) })
 		parts.Go(func() { s.becomeReady(ctx, cfg.Ready) })
 		parts.Wait()
 		return nil

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/hub"
 	"lockbox/internal/hub/client"
+	"lockbox/internal/hub/keepers"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
 	"lockbox/test/hubtest"
@@ -291,9 +292,9 @@ func TestRemovingAHubMovesOnlyItsCircles(t *testing.T) {
 	four, load := &org.HubList{Hubs: five.Hubs[1:]}, map[string]int{}
 	for i := range 5000 {
 		id := circle.ID{byte(i), byte(i >> 8)}
-		before := client.Rank(five, id)
+		before := keepers.Rank(five, id)
 		load[before[0].Addr]++
-		if !slices.Equal(client.Rank(four, id), slices.DeleteFunc(before, func(h org.Hub) bool { return h == five.Hubs[0] })) {
+		if !slices.Equal(keepers.Rank(four, id), slices.DeleteFunc(before, func(h org.Hub) bool { return h == five.Hubs[0] })) {
 			t.Fatalf("circle %d changed its order", i)
 		}
 	}

@@ -72,8 +72,12 @@ func (f *listFile) learn(data []byte) {
 	f.list, f.changed = list, make(chan struct{})
 }
 
-// exchangeLists leaves both ends with the newer of their hub lists.
+// exchangeLists leaves both ends with the newer of their hub lists. A device
+// gives only a digest at first, and sends its list if it is sent another.
 func (s *server) exchangeLists(c *wire.Conn, theirs []byte) {
+	if bytes.Equal(theirs, wire.ListDigest(s.list.get())) {
+		return
+	}
 	s.list.learn(theirs)
 	if ours := s.list.get().Marshal(); !bytes.Equal(ours, theirs) {
 		c.Write(0, &wire.Hubs{List: ours})
@@ -82,14 +86,14 @@ func (s *server) exchangeLists(c *wire.Conn, theirs []byte) {
 
 // followList acts on each new hub list until ctx ends.
 func (s *server) followList(ctx context.Context) {
-	defer s.peers.stop()
 	for first := true; ; first = false {
 		list, changed := s.list.watch()
-		s.peers.follow(ctx, list)
+		s.peers.follow()
 		if !list.IsHub(org.KeyOf(s.key)) {
 			s.log.Warn("this hub has been removed from the list; stop it once its devices have left")
 		}
 		if !first {
+			s.peers.toAll(&wire.Hubs{List: list.Marshal()})
 			s.store.tellDevices(list)
 		}
 		select {

@@ -14,7 +14,7 @@ import (
 )
 
 type metrics struct {
-	records, rejected, pulled, submissions, relayed, shed, streams atomic.Int64
+	records, rejected, pulled, submissions, relayed, shed, streams, unsure atomic.Int64
 
 	refusals [wire.Unreachable + 1]atomic.Int64 // by code
 }
@@ -40,7 +40,7 @@ func (s *server) exposition() (out []byte) {
 		value any
 		help  string
 	}{
-		{"ready", ready, "1 if the hub takes devices and admins."},
+		{"ready", ready, "1 if the hub is listed, and has refilled from the hubs in reach."},
 		{"devices", s.devices.Load(), "Devices connected to this hub."},
 		{"devices_limit", s.limits.Devices, "Devices that this hub will take."},
 		{"circles", s.store.circles.Load(), "Circles whose logs this hub holds."},
@@ -53,6 +53,7 @@ func (s *server) exposition() (out []byte) {
 		{"rejected_total", m.rejected.Load(), "Messages with a record or statement that was left out."},
 		{"pulled_total", m.pulled.Load(), "Circles pulled from other hubs because they differed."},
 		{"admin_submissions_total", m.submissions.Load(), "Logs submitted by admins."},
+		{"unsure_total", m.unsure.Load(), "Devices taken without word from enough of their circle's keepers."},
 		{"shed_total", m.shed.Load(), "Connections dropped before their handshake, under load."},
 	} {
 		describe(metric.name, metric.help)

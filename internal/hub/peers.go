@@ -2,11 +2,12 @@ package hub
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"lockbox/internal/hub/wire"
@@ -15,181 +16,177 @@ import (
 )
 
 const (
-	// refillGrace is how long a starting hub waits for others that refuse its
-	// connections, in case they are starting too.
-	refillGrace = 2 * time.Second
-	// busyGrace is how long it waits for one that accepts them and then fails,
-	// which may be overloaded, while no other has given it a full set of logs.
-	busyGrace = 30 * time.Second
-	// A peer's heartbeat queues behind the records that it has to verify.
 	peerPatience = 2 * wire.Silence
-
-	// calmRate is the most devices that come or go in a second outside a storm.
+	// calmRate is the most small news that is sent in a second outside a storm.
 	calmRate = 50
 
 	firstRedial = 50 * time.Millisecond
 	lastRedial  = time.Second
 )
 
+var errOldHub = errors.New("it runs an older Lockbox, with which this hub cannot share logs: upgrade it")
+
 // peers is a hub's links with the others. There are two connections between
-// each pair: a hub pushes and pulls on the one that it dialled.
+// each pair. A hub asks on the one that it dialled, and is sent news on it too.
+// So once it has fetched its share over a connection, it misses nothing for as
+// long as that lasts.
 type peers struct {
 	*server
+	ctx     context.Context // of the links
 	running sync.WaitGroup
-	moved   chan struct{} // a link's state has changed
+	began   time.Time
 	calm    *rate.Limiter // runs dry in a storm
-	// whole is set once this run has taken all that a whole hub holds, or all that
-	// every other hub does. Until then the disk may be old or empty.
-	whole atomic.Bool
+	pulls   chan struct{} // holds a token for each fetch that is in no hurry
+	doubts  chan struct{} // a device is waiting for Checked
+	roster  atomic.Pointer[roster]
 
-	mu    sync.RWMutex
-	links map[org.Hub]*peerLink // nil until the list is first followed
+	// whole is set once this run has taken all that the others hold of its share.
+	// Until then the disk may be old or empty.
+	whole atomic.Bool
+	// steady is the last roster under which that was so.
+	steady atomic.Pointer[roster]
+
+	mu      sync.Mutex
+	changed chan struct{} // closed when the roster or a link's state changes
 }
 
-// A peerLink dials one other hub. The peers' lock guards its fields.
+// A peerLink is the two connections with one other hub.
 type peerLink struct {
-	stop    context.CancelFunc
-	nudge   chan struct{}
-	conn    *wire.Conn // nil while it is down
-	failed  bool       // its last connection or attempt did
-	reached bool       // its last attempt found something listening
-	vouched bool       // it has been pulled from while it was ready and whole
-	pulled  bool       // all that it held has been taken, at least once
+	hub    org.Hub
+	stop   context.CancelFunc
+	nudge  chan struct{}               // redials
+	relist chan struct{}               // asks for this hub's share again
+	out    atomic.Pointer[wire.Caller] // the one that this hub dialled; nil while it is down
+	in     atomic.Pointer[wire.Conn]
+
+	// The peers' lock guards these.
+	failed   bool    // its last connection or attempt did
+	reached  bool    // its last attempt found something listening
+	pulled   *roster // under which all that it held of our share was last taken
+	vouched  bool    // it was whole then
+	caughtUp bool    // that was over the present connection
+}
+
+func (l *peerLink) answers() bool { return l.out.Load() != nil }
+func (l *peerLink) listens() bool { return l.in.Load() != nil }
+
+func (l *peerLink) overdue() bool {
+	caller := l.out.Load()
+	return caller != nil && caller.Overdue()
 }
 
 func newPeers(s *server) *peers {
-	return &peers{server: s, moved: make(chan struct{}, 1), calm: rate.NewLimiter(calmRate, calmRate)}
+	return &peers{
+		server: s, calm: rate.NewLimiter(calmRate, calmRate),
+		pulls: make(chan struct{}, pullsAtOnce), doubts: make(chan struct{}, 1), changed: make(chan struct{}),
+	}
 }
 
-// follow keeps a link to each other hub of a list.
-func (p *peers) follow(ctx context.Context, list *org.HubList) {
-	p.change(func() {
-		if p.links == nil {
-			p.links = map[org.Hub]*peerLink{}
-		}
-		for hub, l := range p.links {
-			if l.conn != nil {
-				l.conn.Send(&wire.Hubs{List: list.Marshal()})
-			}
-			if !slices.Contains(list.Hubs, hub) {
-				l.stop()
-				delete(p.links, hub)
-			}
-		}
-		for _, hub := range list.Hubs {
-			if p.links[hub] == nil && hub.Key != org.KeyOf(p.key) {
-				ctx, stop := context.WithCancel(ctx)
-				l := &peerLink{stop: stop, nudge: make(chan struct{}, 1)}
-				p.links[hub] = l
-				p.running.Go(func() { p.keep(ctx, hub, l) })
-			}
-		}
-	})
+// start keeps the links until ctx ends.
+func (p *peers) start(ctx context.Context) {
+	p.ctx, p.began = ctx, time.Now()
+	p.follow()
 }
 
-// stop waits for the links, whose context has ended.
-func (p *peers) stop() { p.running.Wait() }
+// follow returns the roster of the newest list, and keeps a link to each of its hubs.
+func (p *peers) follow() *roster {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old, list := p.roster.Load(), p.list.get()
+	ro := &roster{list: list, digest: digestOf(list), links: make([]*peerLink, len(list.Hubs))}
+	if old != nil && old.digest == ro.digest {
+		return old
+	}
+	left := map[org.Hub]*peerLink{}
+	if old != nil {
+		for l := range old.others {
+			left[l.hub] = l
+		}
+	}
+	var fresh []func()
+	for i, hub := range list.Hubs {
+		if ro.links[i] = left[hub]; ro.links[i] == nil && hub.Key != org.KeyOf(p.key) {
+			ctx, stop := context.WithCancel(p.ctx)
+			l := &peerLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), relist: make(chan struct{}, 1)}
+			ro.links[i], fresh = l, append(fresh, func() { p.keep(ctx, l) })
+		}
+		delete(left, hub)
+	}
+	p.roster.Store(ro)
+	for _, l := range left {
+		l.stop()
+	}
+	for l := range ro.others {
+		pace.Poke(l.relist)
+	}
+	for _, keep := range fresh {
+		p.running.Go(keep)
+	}
+	p.review()
+	return ro
+}
 
 func (p *peers) change(f func()) {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	f()
-	all, vouched := p.links != nil, false
-	for _, l := range p.links {
-		all, vouched = all && l.pulled, vouched || l.vouched
-	}
-	if all || vouched {
-		p.whole.Store(true)
-	}
-	p.mu.Unlock()
-	pace.Poke(p.moved)
+	p.review()
 }
 
-// broadcast sends a frame to every other hub.
-func (p *peers) broadcast(frame []byte) { p.toAll((*wire.Conn).SendFrame, frame) }
-
-// gossip tells every other hub of a device. In a storm it gathers such news,
-// since a packet to each hub for each device costs more than their handshakes.
-func (p *peers) gossip(m *wire.Presence) {
-	if frame := wire.Encode(0, m); p.calm.Allow() {
-		p.broadcast(frame)
-	} else {
-		p.toAll((*wire.Conn).SendSoon, frame)
-	}
+// watch returns a channel that closes at the next change.
+func (p *peers) watch() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.changed
 }
 
-func (p *peers) toAll(send func(*wire.Conn, []byte), frame []byte) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	for _, l := range p.links {
-		if l.conn != nil {
-			send(l.conn, frame)
+// toAll sends a message to every other hub.
+func (p *peers) toAll(m wire.Message) {
+	frame := wire.Encode(0, m)
+	for l := range p.roster.Load().others {
+		if c := l.in.Load(); c != nil {
+			c.SendFrame(frame)
 		}
 	}
 }
 
+// gossip returns how to send news that is in no hurry. In a storm it is
+// gathered, since a packet for each device costs nearly as much as a handshake.
+func (p *peers) gossip() func(*wire.Conn, []byte) {
+	if p.calm.Allow() {
+		return (*wire.Conn).SendFrame
+	}
+	return (*wire.Conn).SendSoon
+}
+
 func (p *peers) connected() (n int) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	for _, l := range p.links {
-		if l.conn != nil {
+	for l := range p.roster.Load().others {
+		if l.answers() {
 			n++
 		}
 	}
 	return n
 }
 
-// refilled waits until every other hub has been pulled from or has failed, and
-// returns how many were pulled from. A hub serves pulls while it waits here,
-// so hubs that start together do not wait for each other.
-func (p *peers) refilled(ctx context.Context) (pulled int, err error) {
-	short, long := time.After(refillGrace), time.After(busyGrace)
-	for {
-		select {
-		case <-p.moved:
-		case <-short:
-			short = nil
-		case <-long:
-			long = nil
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-		var trying, down, busy, vouched bool
-		pulled = 0
-		p.mu.RLock()
-		following := p.links != nil
-		for _, l := range p.links {
-			switch {
-			case l.pulled:
-				pulled, vouched = pulled+1, vouched || l.vouched
-			case !l.failed:
-				trying = true
-			default:
-				down, busy = true, busy || l.reached
-			}
-		}
-		p.mu.RUnlock()
-		if following && !trying && (!down || short == nil) && (!busy || vouched || long == nil) {
-			return pulled, nil
-		}
-	}
-}
-
 // keep holds a connection to another hub until ctx ends.
-func (p *peers) keep(ctx context.Context, hub org.Hub, l *peerLink) {
+func (p *peers) keep(ctx context.Context, l *peerLink) {
 	for pause, warned := firstRedial, false; ; pause = min(2*pause, lastRedial) {
 		reached := false
-		c, _, err := wire.Open[wire.Done](ctx, p.network, p.key, hub, func() { reached = true }, &wire.Peer{Hubs: p.list.get().Marshal()}, p.list.learn)
-		if err == nil {
-			p.log.Info("connected to a hub", "hub", hub.Addr)
+		c, _, err := wire.Open[wire.Done](ctx, p.network, p.key, l.hub, func() { reached = true }, &wire.Peer{Hubs: p.list.get().Marshal()}, p.list.learn)
+		if err == nil && c.Version1() {
+			c.Close()
+			err, reached = errOldHub, false
+		} else if err == nil {
+			p.log.Info("connected to a hub", "hub", l.hub.Addr)
 			err = p.replicate(ctx, c, l)
 			pause, warned = firstRedial, false
 		}
-		p.change(func() { l.conn, l.failed, l.reached = nil, true, reached })
+		p.change(func() { l.out.Store(nil); l.failed, l.reached, l.caughtUp = true, reached, false })
 		if ctx.Err() != nil {
 			return
 		}
 		if !warned {
-			p.log.Warn("cannot reach a hub", "hub", hub.Addr, "err", err)
+			p.log.Warn("cannot reach a hub", "hub", l.hub.Addr, "err", err)
 			warned = true
 		}
 		select {
@@ -202,44 +199,59 @@ func (p *peers) keep(ctx context.Context, hub org.Hub, l *peerLink) {
 
 func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error {
 	c.Patience = peerPatience
-	caller := wire.NewCaller(c, p.notice)
+	urgent, later := newWants(), newWants()
+	caller := wire.NewCaller(c, func(m wire.Message) error {
+		news, ok := m.(*wire.News)
+		if !ok {
+			return p.notice(l, c, m)
+		}
+		switch {
+		case p.store.take(l, news):
+		case len(news.Update.Records) > 0:
+			urgent.add(news.Have)
+		default:
+			later.add(news.Have)
+		}
+		return nil
+	})
 	defer caller.Stop()
-	p.change(func() { l.conn, l.failed = c, false })
-	c.Send(&wire.Hubs{List: p.list.get().Marshal()}) // It may have changed since the hello.
-	for r := range p.store.all {
-		r.describeTo(c)
-	}
-	for round := 1; ; round++ {
-		ready, err := p.store.pull(ctx, caller)
-		if err != nil {
-			return err
-		}
-		// The first round can be long, and a push that came before the
-		// records that it builds on was dropped. The second catches those.
-		if round == 1 {
-			continue
-		}
-		if round == 2 || !p.ready.Load() || !p.whole.Load() {
-			p.change(func() { l.pulled, l.vouched = true, ready })
-		}
+	p.change(func() { l.out.Store(caller); l.failed = false })
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.keepShare(ctx, l, caller) })
+	tasks.Go(func() error {
+		return urgent.serve(ctx, func(offered []wire.Have) error { return p.pull(ctx, l, caller, offered) })
+	})
+	tasks.Go(func() error {
+		return later.serve(ctx, func(offered []wire.Have) error { return p.pullInTurn(ctx, l, caller, offered) })
+	})
+	tasks.Go(func() error {
 		select {
-		case <-time.After(compareEvery):
 		case <-caller.Done():
 			return caller.Err()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-	}
+	})
+	return tasks.Wait()
 }
 
-// notice takes what a hub sends back on the connection that this one dialled.
-func (p *peers) notice(m wire.Message) error {
+// notice takes what a hub sends on the connection that this one dialled.
+func (p *peers) notice(l *peerLink, c *wire.Conn, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Hubs:
 		p.list.learn(m.List)
+	case *wire.Whole:
+		if p.steady.Load() != p.roster.Load() {
+			pace.Poke(l.relist)
+		}
+		p.change(func() {}) // Its answers now count for more.
+	case *wire.Presence:
+		if r := p.store.find(m.Have.Circle); r != nil {
+			r.hearOf(c, m.Online)
+		}
 	case *wire.Ring:
 		if r := p.store.find(m.Circle); r != nil {
-			r.ringHere(m)
+			r.passRing(m, false)
 		}
 	default:
 		return wire.ErrUnexpected

@@ -1,32 +1,36 @@
 package hub
 
 import (
-	"lockbox/internal/hub/dossier"
+	"context"
+
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
 	"lockbox/internal/pace"
 )
 
+var errOtherList = wire.Refuse(wire.Refilling, "the two hubs have different lists")
+
 // serve answers another hub.
-func (p *peers) serve(c *wire.Conn, key org.Key) *wire.Refusal {
+func (p *peers) serve(ctx context.Context, c *wire.Conn, key org.Key) *wire.Refusal {
 	unlisted := wire.Refuse(wire.Denied, "this hub is not in the newest hub list")
-	if !p.list.get().IsHub(key) {
+	l := p.follow().link(key)
+	if l == nil {
 		return unlisted
 	}
-	c.Patience = peerPatience
-	c.Write(0, &wire.Done{})
-	p.mu.RLock()
-	for hub, l := range p.links {
-		if hub.Key == key && l.conn == nil {
-			pace.Poke(l.nudge)
-		}
+	if c.Version1() {
+		return wire.Refuse(wire.Denied, "that hub runs a newer Lockbox: upgrade this one")
 	}
-	p.mu.RUnlock()
-	defer func() {
-		for r := range p.store.all {
-			r.forget(c)
-		}
-	}()
+	c.Patience = peerPatience
+	c.Send(&wire.Done{})
+	if old := l.in.Swap(c); old != nil {
+		old.Close()
+	}
+	defer p.store.forget(c)
+	defer l.in.CompareAndSwap(c, nil)
+	c.Send(&wire.Hubs{List: p.list.get().Marshal()}) // It may have changed since the hello.
+	if !l.answers() {
+		pace.Poke(l.nudge)
+	}
 	for {
 		call, m, err := c.Read()
 		if err != nil {
@@ -36,33 +40,52 @@ func (p *peers) serve(c *wire.Conn, key org.Key) *wire.Refusal {
 			c.Write(0, &wire.Hubs{List: list.Marshal()})
 			return unlisted
 		}
-		if !p.handle(c, call, m) {
+		if !p.handle(ctx, l, c, call, m) {
 			return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
 		}
 	}
 }
 
-func (p *peers) handle(c *wire.Conn, call uint64, m wire.Message) bool {
+func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint64, m wire.Message) bool {
+	reply := func(m wire.Message) { c.SendFrame(wire.Encode(call, m)) }
 	switch m := m.(type) {
 	case *wire.Ping:
 		c.Send(m)
-	case *wire.Hubs:
-		p.list.learn(m.List)
-	case *wire.Push:
-		_ = p.store.room(m.Update.Circle).merge(m.Update, false) // What came too early is pulled later.
 	case *wire.Presence:
-		p.store.room(m.Circle).visit(c, m.Introduction)
-	case *wire.Compare:
-		ready := p.ready.Load() && p.whole.Load() // Before the sums, so that they are as good as it says.
-		sums, root := p.store.sums()
-		if root == m.Root {
-			sums = []dossier.Digest{}
+		p.store.visit(l, c, m)
+	case *wire.Ring:
+		if r := p.store.find(m.Circle); r != nil {
+			r.passRing(m, true)
 		}
-		c.SendFrame(wire.Encode(call, &wire.Sums{Buckets: sums, Ready: ready}))
-	case *wire.Pull:
-		c.SendFrame(wire.Encode(call, differences(p.store.dossiers(int(m.Bucket)%wire.Buckets), m.After, m.Have)))
+	case *wire.Inquire:
+		findings := &wire.Findings{Whole: p.whole.Load()} // First, so that the dossier is as good as it says.
+		if d := p.store.dossier(m.Have.Circle); d.Log.Len() > 0 && d.Digest != m.Have.Digest {
+			findings.Update = d.Since(m.Have.Heads)
+		}
+		reply(findings)
+	case *wire.Fetch:
+		reply(p.store.fetch(m.Have))
+	case *wire.Share:
+		reply(p.share(l, m))
 	default:
 		return false
 	}
 	return true
+}
+
+func (p *peers) share(l *peerLink, m *wire.Share) wire.Message {
+	ro := p.follow()
+	page := &wire.Holdings{Whole: p.whole.Load()}
+	page.Next = p.store.page(m.From, func(r *room) bool {
+		if d := r.dossier(); d.Open() {
+			page.Open = append(page.Open, wire.HaveOf(d))
+		} else {
+			page.Rest = append(page.Rest, wire.HaveOf(d))
+		}
+		return true
+	})
+	if ro.digest != m.Roster || p.roster.Load() != ro {
+		return errOtherList
+	}
+	return page
 }

@@ -2,74 +2,152 @@ package hub
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/wire"
+	"lockbox/internal/pace"
 )
 
 const (
-	compareEvery = time.Second
-	// pullsAtOnce hides the round trips, and spreads verifying over the cores.
-	pullsAtOnce = 8
+	// pullsAtOnce hides the round trips. With few at once, a circle that two hubs
+	// offer is seldom fetched from both.
+	pullsAtOnce = 4
+	pullBatch   = 32
+	// relistEvery is how often a share is compared again, though nothing should
+	// have been missed.
+	relistEvery = 5 * time.Minute
+	// disagreePause follows a refusal from a hub that has another list.
+	disagreePause = 250 * time.Millisecond
 )
 
-// pull takes whatever another hub holds and this one lacks, and reports whether
-// that hub was ready and whole.
-func (s *store) pull(ctx context.Context, peer *wire.Caller) (ready bool, err error) {
-	_, root := s.sums()
-	theirs, err := wire.Call[wire.Sums](ctx, peer, &wire.Compare{Root: root})
-	switch {
-	case err != nil:
-		return false, err
-	case len(theirs.Buckets) == 0:
-		return theirs.Ready, nil
-	case len(theirs.Buckets) != wire.Buckets:
-		return false, wire.ErrUnexpected
-	}
-	// Each peer is asked in its own order, and a bucket that another is filling
-	// is left until last, so an emptied hub fetches each log about once.
-	pulls, ctx := errgroup.WithContext(ctx)
-	pulls.SetLimit(pullsAtOnce)
-	for i, order := 0, rand.Perm(wire.Buckets); i < len(order); i++ {
-		bucket := order[i]
-		if sum := theirs.Buckets[bucket]; sum == (dossier.Digest{}) || sum == s.sum(bucket) {
-			continue
+// keepShare takes what another hub holds of this one's share, and again
+// whenever the share changes.
+func (p *peers) keepShare(ctx context.Context, l *peerLink, peer *wire.Caller) error {
+	for {
+		select {
+		case <-l.relist:
+		default:
 		}
-		pulling := &s.buckets[bucket].pulling
-		if i < wire.Buckets && pulling.Load() > 0 {
-			order = append(order, bucket)
-			continue
+		ro, pause := p.roster.Load(), pace.Jitter(relistEvery)
+		switch whole, err := p.pullShare(ctx, l, peer, ro); {
+		case wire.Refused(err, wire.Refilling):
+			pause = disagreePause
+		case err != nil:
+			return err
+		default:
+			p.change(func() { l.vouched, l.pulled, l.caughtUp = whole || l.vouched && l.pulled == ro, ro, true })
 		}
-		pulling.Add(1)
-		pulls.Go(func() error { defer pulling.Add(-1); return s.pullBucket(ctx, peer, bucket) })
+		select {
+		case <-time.After(pause):
+		case <-l.relist:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	return theirs.Ready, pulls.Wait()
 }
 
-func (s *store) pullBucket(ctx context.Context, peer *wire.Caller, bucket int) error {
-	request := &wire.Pull{Bucket: uint16(bucket)}
-	for d := range s.dossiers(bucket) {
-		request.Have = append(request.Have, wire.HaveOf(d))
-	}
-	for {
-		page, err := wire.Call[wire.Updates](ctx, peer, request)
+// pullShare fetches the circles with open evictions first. It reports whether
+// the other hub was whole.
+func (p *peers) pullShare(ctx context.Context, l *peerLink, peer *wire.Caller, ro *roster) (whole bool, err error) {
+	var open, rest []wire.Have
+	whole = true
+	for from := uint16(0); ; {
+		page, err := wire.Call[wire.Holdings](ctx, peer, &wire.Share{Roster: ro.digest, From: from})
 		if err != nil {
+			return false, err
+		}
+		open, rest, whole = append(open, page.Open...), append(rest, page.Rest...), whole && page.Whole
+		if page.Next <= from {
+			break
+		}
+		from = page.Next
+	}
+	if err := p.pull(ctx, l, peer, open); err != nil {
+		return false, err
+	}
+	return whole, p.pullInTurn(ctx, l, peer, rest)
+}
+
+// pullInTurn is pull for circles that can wait.
+func (p *peers) pullInTurn(ctx context.Context, l *peerLink, peer *wire.Caller, offered []wire.Have) error {
+	offered = slices.DeleteFunc(offered, p.store.matches)
+	// Another hub may be offering the same circles, in the same order.
+	rand.Shuffle(len(offered), func(i, j int) { offered[i], offered[j] = offered[j], offered[i] })
+	for batch := range slices.Chunk(offered, pullBatch) {
+		select {
+		case p.pulls <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		err := p.pull(ctx, l, peer, batch)
+		if <-p.pulls; err != nil {
 			return err
 		}
-		s.metrics.pulled.Add(int64(len(page.Updates)))
-		for _, u := range page.Updates {
-			if err := s.room(u.Circle).merge(u, false); err != nil {
-				s.metrics.rejected.Add(1)
-				s.log.Warn("left out part of what a hub sent", "circle", u.Circle.String(), "err", err)
-			}
-			request.After = u.Circle
+	}
+	return nil
+}
+
+// pull fetches and verifies the dossiers that differ from those offered.
+func (p *peers) pull(ctx context.Context, l *peerLink, peer *wire.Caller, offered []wire.Have) error {
+	var have []wire.Have
+	for _, h := range offered {
+		if !p.store.matches(h) {
+			have = append(have, wire.HaveOf(p.store.dossier(h.Circle)))
 		}
-		if !page.More {
-			return nil
+	}
+	return wire.FetchAll(ctx, peer, have, func(updates []dossier.Update) {
+		p.metrics.pulled.Add(int64(len(updates)))
+		var merges errgroup.Group
+		merges.SetLimit(runtime.GOMAXPROCS(0))
+		for _, u := range updates {
+			merges.Go(func() error { p.store.mergeFrom(l, u); return nil })
+		}
+		_ = merges.Wait()
+	})
+}
+
+// wants is the circles of which another hub has records that this one lacks.
+type wants struct {
+	added chan struct{}
+
+	mu      sync.Mutex
+	offered map[circle.ID]wire.Have
+}
+
+func newWants() *wants {
+	return &wants{added: make(chan struct{}, 1), offered: map[circle.ID]wire.Have{}}
+}
+
+func (w *wants) add(h wire.Have) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.offered[h.Circle] = h
+	pace.Poke(w.added)
+}
+
+// serve passes on what is added, until that fails or ctx ends.
+func (w *wants) serve(ctx context.Context, pull func([]wire.Have) error) error {
+	for {
+		select {
+		case <-w.added:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		w.mu.Lock()
+		offered := w.offered
+		w.offered = map[circle.ID]wire.Have{}
+		w.mu.Unlock()
+		if err := pull(slices.Collect(maps.Values(offered))); err != nil {
+			return err
 		}
 	}
 }

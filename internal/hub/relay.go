@@ -217,12 +217,14 @@ func (r *room) ring(st *stream, m *wire.Ring) *wire.Refusal {
 	return nil
 }
 
-// ringHere passes on another hub's ring.
-func (r *room) ringHere(m *wire.Ring) {
+// passRing passes on another hub's ring, to the device or, if onward, to its hub.
+func (r *room) passRing(m *wire.Ring, onward bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s := r.session(m.Device); s != nil {
 		s.conn.Send(m)
+	} else if _, via := newest(r.hosts, m.Device); via != nil && onward {
+		via.Send(m)
 	}
 }
 

@@ -14,23 +14,22 @@ import (
 // A room is one circle on one hub: its dossier, and who is connected where.
 // Nothing done under its lock waits for the disk or the network.
 type room struct {
-	id      circle.ID
-	store   *store
-	current atomic.Pointer[dossier.Dossier] // replaced under mu
-	seats   atomic.Pointer[[]*session]      // a copy of sessions
+	id       circle.ID
+	store    *store
+	current  atomic.Pointer[dossier.Dossier] // replaced under mu
+	seats    atomic.Pointer[[]*session]      // a copy of sessions
+	placed   atomic.Pointer[placement]
+	users    int        // those that have it open; the bucket's lock guards this
+	founding sync.Mutex // held while a device's log is checked for an empty room
 
-	mu       sync.Mutex
-	sessions []*session // of members only, one each
-	visitors []visitor
-	online   []wire.Introduction // as last sent to the sessions
-	streams  []*stream
-	turn     chan struct{} // full while a stream waits for bandwidth; made with the first
-}
-
-// A visitor is a device that is connected to another hub.
-type visitor struct {
-	wire.Introduction
-	via *wire.Conn // from that hub
+	mu         sync.Mutex
+	sessions   []*session          // of members only, one each
+	registered []*wire.Conn        // the hubs that have been told of the sessions
+	hosts      []host              // hubs that have told this one of theirs
+	hearsay    []host              // what the registered hubs say of other hosts
+	online     []wire.Introduction // as last sent to the sessions
+	streams    []*stream
+	turn       chan struct{} // full while a stream waits for bandwidth; made with the first
 }
 
 func (r *room) dossier() *dossier.Dossier { return r.current.Load() }
@@ -43,14 +42,24 @@ func (r *room) queued() *circle.Log {
 	return r.dossier().Log
 }
 
-// merge takes an update from a hub or an admin. Only the hub that is told first
-// passes it on, since each is connected to all the others.
-func (r *room) merge(u dossier.Update, passOn bool) error {
+// merge takes an update from a hub or an admin, for whom from is nil.
+func (r *room) merge(u dossier.Update, from *peerLink) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next, news, err := r.dossier().Merge(r.store.root, u)
-	r.commit(next, news, passOn)
+	r.commit(next, news, from)
 	return err
+}
+
+// found takes a device's log that has been checked already, if the room is
+// still empty.
+func (r *room) found(device circle.DeviceID, log *circle.Log) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d := r.dossier(); d.Log.Len() == 0 {
+		next, news, _ := d.Hear(r.store.root, device, dossier.Update{}, log, nil) // The caller has checked the enrolment.
+		r.commit(next, news, nil)
+	}
 }
 
 // hear takes an update from a device.
@@ -61,7 +70,7 @@ func (r *room) hear(s *session, heads []circle.RecordID, u dossier.Update) error
 	if heads != nil {
 		s.report(next.Log, heads)
 	}
-	r.commit(next, news, true)
+	r.commit(next, news, nil)
 	return err
 }
 
@@ -81,22 +90,20 @@ func (r *room) judge(device circle.DeviceID, records [][]byte) (*circle.Log, err
 
 // touch notes that a device is in contact now.
 func (r *room) touch(device circle.DeviceID) {
-	_ = r.merge(dossier.Update{Contacts: []dossier.Contact{{Device: device, Time: time.Now().Unix()}}}, true) // A contact is never refused.
+	_ = r.merge(dossier.Update{Contacts: []dossier.Contact{{Device: device, Time: time.Now().Unix()}}}, nil) // A contact is never refused.
 }
 
 // commit adopts a dossier and spreads what is new in it. Members hear before
 // the disk does: a signed record is true whether or not this hub survives.
-func (r *room) commit(next *dossier.Dossier, news dossier.Update, passOn bool) {
+func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink) {
 	if news.Empty() {
 		return
 	}
-	frame := wire.Encode(0, &wire.Push{Update: news})
+	founded := r.dossier().Log.Len() == 0
 	// In this order a snapshot misses nothing that was appended before it.
 	r.store.adopt(r, next)
-	r.store.wal.Append(frame)
-	if passOn {
-		r.store.peers.broadcast(frame)
-	}
+	r.store.wal.Append(wire.Encode(0, &wire.Push{Update: news}))
+	r.spread(news, founded, from)
 	if len(news.Records) == 0 {
 		return
 	}
@@ -107,6 +114,36 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, passOn bool) {
 		}
 	}
 	r.introduce()
+}
+
+// spread sends news to the other keepers, and to hubs with devices of the circle.
+// Each passes on what was new to it, so news goes round a cut between two hubs.
+func (r *room) spread(news dossier.Update, founded bool, from *peerLink) {
+	pl, d := r.placement(), r.dossier()
+	// A hub that stands in for a keeper would fetch the whole log on any news.
+	standIns := from == nil && len(news.Records)+len(news.Confirmations)+len(news.Requests) > 0
+	audience := slices.DeleteFunc(pl.team((*peerLink).listens), func(l *peerLink) bool { return !standIns && !pl.keeps(l) })
+	if from == nil { // Every hub holds every log.
+		audience = slices.Collect(pl.others)
+	}
+	for _, h := range r.hosts {
+		if !slices.Contains(audience, h.link) {
+			audience = append(audience, h.link)
+		}
+	}
+	if founded && !d.Open() {
+		news.Records = nil // They can verify it when they have time.
+	}
+	send := (*wire.Conn).SendFrame
+	if len(news.Records) == 0 {
+		send = r.store.peers.gossip()
+	}
+	frame := wire.Encode(0, &wire.News{Update: news, Have: wire.HaveOf(d)})
+	for _, l := range audience {
+		if c := l.in.Load(); c != nil && l != from {
+			send(c, frame)
+		}
+	}
 }
 
 // enter tells a device what it lacks and, if it is a member, seats it.
@@ -142,7 +179,7 @@ func (r *room) remove(s *session) {
 		r.sessions = slices.Delete(r.sessions, i, i+1)
 		r.seats.Store(new(slices.Clone(r.sessions)))
 		s.seated.Store(false)
-		r.store.peers.gossip(&wire.Presence{Circle: r.id, Introduction: wire.Introduction{Device: s.device}})
+		r.register(true)
 	}
 }
 
@@ -157,36 +194,8 @@ func (r *room) announce(s *session, addrs []string) {
 
 func (r *room) publish(s *session) {
 	s.stamp = max(s.stamp+1, time.Now().UnixNano())
-	r.store.peers.gossip(s.presence())
+	r.register(true)
 	r.introduce()
-}
-
-// visit notes that a device has come to another hub, moved there or gone.
-func (r *room) visit(via *wire.Conn, who wire.Introduction) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.visitors = slices.DeleteFunc(r.visitors, func(v visitor) bool { return v.via == via && v.Device == who.Device })
-	if who.Stamp != 0 {
-		r.visitors = append(r.visitors, visitor{who, via})
-	}
-	r.introduce()
-}
-
-// forget drops the visitors of a hub that has gone.
-func (r *room) forget(via *wire.Conn) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.visitors = slices.DeleteFunc(r.visitors, func(v visitor) bool { return v.via == via })
-	r.introduce()
-}
-
-// describeTo tells another hub who is connected here.
-func (r *room) describeTo(c *wire.Conn) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, s := range r.sessions {
-		c.Send(s.presence())
-	}
 }
 
 // introduce tells the sessions if the online members have changed, and cuts
@@ -222,20 +231,6 @@ func (r *room) session(device circle.DeviceID) *session {
 		return r.sessions[i]
 	}
 	return nil
-}
-
-// locate returns a device's newest connection, which is to this hub or to the
-// one that knows it. The connection is nil if the device is offline.
-func (r *room) locate(device circle.DeviceID) (who wire.Introduction, conn *wire.Conn) {
-	if s := r.session(device); s != nil {
-		who, conn = s.presence().Introduction, s.conn
-	}
-	for _, v := range r.visitors {
-		if v.Device == device && v.Stamp > who.Stamp {
-			who, conn = v.Introduction, v.via
-		}
-	}
-	return who, conn
 }
 
 // present reports whether a device is a member and online.

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/wire"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -37,17 +38,14 @@ var errNotMember = wire.Refuse(wire.Denied, "this device is not a member of a ci
 
 var errUnsure = wire.Refuse(wire.Refilling, "the hub cannot reach enough of the circle's keepers")
 
-// sure reports whether the hub has reason to think its logs current.
-func (s *server) sure() bool {
-	return s.peers.whole.Load() && (s.peers.connected() > 0 || len(s.list.get().Hubs) < 3)
-}
-
 // A session is one device's connection.
 type session struct {
 	conn   *wire.Conn
 	device circle.DeviceID
-	room   *room       // nil while the circle is unknown
-	seated atomic.Bool // it has a place in the room
+	room   *room
+	seated atomic.Bool  // it has a place in the room
+	unsure atomic.Bool  // it has yet to be sent Checked
+	asking atomic.Int32 // vouchers that it waits for
 
 	// The room's lock guards these.
 	heads    []circle.RecordID // what it has, or has been sent
@@ -102,8 +100,8 @@ func (s *session) welcome(d *dossier.Dossier) {
 	s.conn.Send(m)
 }
 
-func (s *session) presence() *wire.Presence {
-	return &wire.Presence{Circle: s.room.id, Introduction: wire.Introduction{Device: s.device, Stamp: s.stamp, Addrs: s.addrs}}
+func (s *session) introduction() wire.Introduction {
+	return wire.Introduction{Device: s.device, Stamp: s.stamp, Addrs: s.addrs}
 }
 
 // reachable returns the announced addresses that are well formed, and the
@@ -124,7 +122,7 @@ func reachable(announced []string, seen net.Addr) (addrs []string) {
 }
 
 func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.DeviceID, hello *wire.Attach) *wire.Refusal {
-	if refusal := s.unready(); refusal != nil {
+	if refusal := s.unlisted(); refusal != nil {
 		return refusal
 	}
 	defer s.devices.Add(-1)
@@ -133,14 +131,28 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	}
 	c.ReadLimit = deviceFrame
 	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
-	if refusal := s.admit(ctx, d, hello.Circle); refusal != nil {
+	d.room = s.store.open(hello.Circle)
+	defer s.store.release(d.room)
+	verdict := s.peers.consult(ctx, d.room)
+	if verdict == tooSoon {
+		return errRefilling
+	}
+	if refusal := s.admit(ctx, d); refusal != nil {
 		return refusal
 	}
 	defer d.room.touch(device)
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
-	if !c.Version1() && s.sure() {
+	if verdict != sure {
+		s.metrics.unsure.Add(1)
+	}
+	switch {
+	case c.Version1():
+	case verdict == sure:
 		c.Send(&wire.Checked{})
+	default:
+		d.unsure.Store(true)
+		pace.Poke(s.peers.doubts)
 	}
 	c.Patience = devicePatience
 	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
@@ -164,22 +176,17 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 
 // admit seats a device. One that is no member in the hub's log gets a single
 // chance to show records that make it one.
-func (s *server) admit(ctx context.Context, d *session, id circle.ID) *wire.Refusal {
-	if d.room = s.store.find(id); d.room == nil {
-		d.tell(circle.Empty(id))
-	} else if d.room.enter(d) {
+func (s *server) admit(ctx context.Context, d *session) *wire.Refusal {
+	if d.room.enter(d) {
 		return nil
 	}
 	offer, err := s.awaitLog(d)
 	if err != nil {
 		return wire.Refuse(wire.Unreachable, "the device did not send its log")
 	}
-	if s.store.dossier(id).Log.Len() == 0 {
-		if refusal := s.found(d, id, offer.Records); refusal != nil {
-			return refusal
-		}
+	if refusal := s.found(d, offer.Records); refusal != nil {
+		return refusal
 	}
-	d.room = s.store.room(id)
 	refusal := s.handle(ctx, d, 0, offer)
 	d.room.touch(d.device)
 	if refusal != nil || d.room.enter(d) {
@@ -210,9 +217,15 @@ func (s *server) awaitLog(d *session) (*wire.Log, error) {
 	return nil, wire.ErrUnexpected
 }
 
-// found checks that a circle which is new to the hub may have a room.
-func (s *server) found(d *session, id circle.ID, records [][]byte) *wire.Refusal {
-	first, _, err := dossier.New(id).Merge(s.store.root, dossier.Update{Records: records[:min(len(records), 1)]})
+// found takes the log of a circle that is new to the hub, if it may have a room.
+// After a blackout its devices all bring it at once, and one check is enough.
+func (s *server) found(d *session, records [][]byte) *wire.Refusal {
+	d.room.founding.Lock()
+	defer d.room.founding.Unlock()
+	if d.room.dossier().Log.Len() > 0 {
+		return nil
+	}
+	first, _, err := dossier.New(d.room.id).Merge(s.store.root, dossier.Update{Records: records[:min(len(records), 1)]})
 	switch {
 	case errors.Is(err, dossier.ErrForeign):
 		return wire.Refuse(wire.Denied, err.Error())
@@ -221,6 +234,9 @@ func (s *server) found(d *session, id circle.ID, records [][]byte) *wire.Refusal
 	case len(s.store.users.circlesOf(first.User())) >= s.limits.CirclesPerUser:
 		s.log.Warn("a user has too many circles", "user", first.User(), "device", d.device.String())
 		return wire.Refuse(wire.Denied, fmt.Sprintf("the user has %d circles already: ask an admin", s.limits.CirclesPerUser))
+	}
+	if log, _ := first.Log.Hear(d.device, records); log.Live(d.device) { // The offer is heard again, errors and all.
+		d.room.found(d.device, log)
 	}
 	return nil
 }
@@ -233,11 +249,7 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 			d.conn.Write(0, m)
 		}
 	case *wire.Ask:
-		if !s.sure() {
-			d.conn.Write(call, errUnsure)
-			break
-		}
-		d.conn.Write(call, wire.Vouch(s.key, d.room.dossier().Log, m))
+		s.vouch(ctx, d, call, m)
 	case *wire.Log:
 		err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records})
 		if s.store.holds(ctx, d.room, m.Heads) {
@@ -262,6 +274,26 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 		s.log.Warn("left out part of what a device sent", "circle", d.room.id.String(), "device", d.device.String(), "err", err)
 	}
 	return nil
+}
+
+// vouch answers on a goroutine of its own, so that a slow keeper holds up none
+// of the device's records.
+func (s *server) vouch(ctx context.Context, d *session, call uint64, ask *wire.Ask) {
+	if d.asking.Load() >= circle.MaxMembers {
+		d.conn.Write(call, wire.Refuse(wire.Full, "this device has asked for too many vouchers at once"))
+		return
+	}
+	d.asking.Add(1)
+	s.peers.running.Go(func() {
+		defer d.asking.Add(-1)
+		r := s.store.open(d.room.id)
+		defer s.store.release(r)
+		if s.peers.consult(ctx, r) == sure {
+			d.conn.Write(call, wire.Vouch(s.key, r.dossier().Log, ask))
+		} else {
+			d.conn.Write(call, errUnsure)
+		}
+	})
 }
 
 func (s *server) request(ctx context.Context, d *session, draft []byte) error {

@@ -1,10 +1,8 @@
 package hub
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -18,7 +16,10 @@ import (
 	"lockbox/internal/org"
 )
 
-// store holds a room for every circle, in memory and on disk.
+// pageCircles is the number of circles at which a page stops growing.
+const pageCircles = 4000
+
+// store holds a room for each circle that the hub keeps or serves, in memory and on disk.
 type store struct {
 	root    org.Key
 	wal     *wal.Log
@@ -32,12 +33,8 @@ type store struct {
 }
 
 type bucket struct {
-	pulling atomic.Int32 // pulls under way
-
-	mu     sync.Mutex
-	rooms  []*room // sorted by id; replaced, never changed
-	sum    dossier.Digest
-	summed bool
+	mu    sync.Mutex
+	rooms []*room // sorted by id; replaced, never changed
 }
 
 func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logger) (*store, error) {
@@ -50,7 +47,8 @@ func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logge
 		if err != nil {
 			return err
 		}
-		r := s.room(push.Update.Circle)
+		r := s.open(push.Update.Circle)
+		defer s.release(r)
 		// An entry that follows damage may lack its parents. Others refill it.
 		next, _, _ := r.dossier().Restore(root, push.Update)
 		s.adopt(r, next)
@@ -80,9 +78,8 @@ func (s *store) find(id circle.ID) *room {
 	return nil
 }
 
-// room returns a circle's room, making it if need be. Rooms are never removed,
-// so a stranger's word must not be enough to call it.
-func (s *store) room(id circle.ID) *room {
+// open returns a circle's room, making it if need be. The room stays until release.
+func (s *store) open(id circle.ID) *room {
 	b := &s.buckets[wire.BucketOf(id)]
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -92,7 +89,61 @@ func (s *store) room(id circle.ID) *room {
 		r.current.Store(dossier.New(id))
 		b.rooms = slices.Concat(b.rooms[:i], []*room{r}, b.rooms[i:])
 	}
+	b.rooms[i].users++
 	return b.rooms[i]
+}
+
+// release undoes open. A room with no log lasts only while it is in use.
+func (s *store) release(r *room) {
+	b := &s.buckets[wire.BucketOf(r.id)]
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r.users--; r.users == 0 && r.dossier().Log.Len() == 0 {
+		b.remove(r)
+	}
+}
+
+// drop forgets a circle, if nobody uses its room and unchanged still holds.
+func (s *store) drop(r *room, unchanged func() bool) bool {
+	b := &s.buckets[wire.BucketOf(r.id)]
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r.users > 0 || !unchanged() {
+		return false
+	}
+	b.remove(r)
+	s.circles.Add(-1)
+	s.users.remove(r.dossier().User(), r)
+	return true
+}
+
+func (b *bucket) remove(r *room) {
+	i, _ := b.search(r.id)
+	b.rooms = slices.Concat(b.rooms[:i], b.rooms[i+1:])
+}
+
+// matches reports whether the store has just what another hub describes.
+func (s *store) matches(h wire.Have) bool {
+	r := s.find(h.Circle)
+	return r != nil && r.dossier().Digest == h.Digest
+}
+
+// mergeFrom takes an update that another hub was asked for.
+func (s *store) mergeFrom(l *peerLink, u dossier.Update) {
+	r := s.open(u.Circle)
+	defer s.release(r)
+	if err := r.merge(u, l); err != nil {
+		s.metrics.rejected.Add(1)
+		s.log.Warn("left out part of what a hub sent", "circle", u.Circle.String(), "err", err)
+	}
+}
+
+// take merges another hub's news, and reports whether that leaves nothing to fetch.
+func (s *store) take(l *peerLink, m *wire.News) bool {
+	r := s.open(m.Have.Circle)
+	defer s.release(r)
+	_ = r.merge(m.Update, l) // What came too early is fetched.
+	return m.Have.Within(r.dossier().Log)
 }
 
 // dossier returns what is known of a circle, which may be nothing.
@@ -109,10 +160,6 @@ func (s *store) adopt(r *room, next *dossier.Dossier) {
 		s.circles.Add(1)
 		s.users.add(next.User(), r)
 	}
-	b := &s.buckets[wire.BucketOf(r.id)]
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.summed = false
 }
 
 // rooms returns a bucket's rooms in order of id.
@@ -133,15 +180,20 @@ func (s *store) all(yield func(*room) bool) {
 	}
 }
 
-// dossiers yields the known circles of a bucket in order of id.
-func (s *store) dossiers(bucket int) iter.Seq[*dossier.Dossier] {
-	return func(yield func(*dossier.Dossier) bool) {
+// page visits whole buckets until visit has counted enough circles, and returns
+// the bucket to go on from, or 0.
+func (s *store) page(from uint16, visit func(*room) bool) uint16 {
+	for bucket, count := int(from), 0; bucket < wire.Buckets; bucket++ {
+		if count >= pageCircles {
+			return uint16(bucket)
+		}
 		for _, r := range s.rooms(bucket) {
-			if d := r.dossier(); d.Log.Len() > 0 && !yield(d) {
-				return
+			if r.dossier().Log.Len() > 0 && visit(r) {
+				count++
 			}
 		}
 	}
+	return 0
 }
 
 // snapshot yields entries that say all that the store knows.
@@ -153,52 +205,18 @@ func (s *store) snapshot(yield func([]byte) bool) {
 	}
 }
 
-// sum returns the digest of a bucket, which is zero if it has no circles.
-func (s *store) sum(bucket int) dossier.Digest {
-	b := &s.buckets[bucket]
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if !b.summed {
-		var digests []byte
-		for _, r := range b.rooms {
-			if d := r.dossier(); d.Log.Len() > 0 {
-				digests = append(digests, d.Digest[:]...)
-			}
-		}
-		if b.summed = true; digests != nil {
-			b.sum = dossier.Sum(digests)
-		}
-	}
-	return b.sum
-}
-
-// sums returns every bucket's digest, and the digest of those.
-func (s *store) sums() (buckets []dossier.Digest, root dossier.Digest) {
-	buckets = make([]dossier.Digest, wire.Buckets)
-	all := make([]byte, 0, wire.Buckets*len(root))
-	for i := range buckets {
-		buckets[i] = s.sum(i)
-		all = append(all, buckets[i][:]...)
-	}
-	return buckets, dossier.Sum(all)
-}
-
-// differences returns a page of what the holder of have lacks of some dossiers.
-func differences(dossiers iter.Seq[*dossier.Dossier], after circle.ID, have []wire.Have) *wire.Updates {
-	theirs := make(map[circle.ID]wire.Have, len(have))
-	for _, h := range have {
-		theirs[h.Circle] = h
-	}
+// fetch returns a page of what the holder of have lacks.
+func (s *store) fetch(have []wire.Have) *wire.Updates {
 	page, size := &wire.Updates{}, 0
-	for d := range dossiers {
-		id := d.Log.ID()
-		if bytes.Compare(id[:], after[:]) <= 0 || theirs[id].Digest == d.Digest {
+	for _, h := range have {
+		d := s.dossier(h.Circle)
+		if d.Log.Len() == 0 || d.Digest == h.Digest {
 			continue
 		}
 		if page.More = size >= wire.Page; page.More {
 			break
 		}
-		u := d.Since(theirs[id].Heads)
+		u := d.Since(h.Heads)
 		page.Updates, size = append(page.Updates, u), size+u.Size()
 	}
 	return page
@@ -218,6 +236,5 @@ func (s *store) tellDevices(list *org.HubList) {
 
 // holds reports whether a room has some records, and waits until they are durable.
 func (s *store) holds(ctx context.Context, r *room, records []circle.RecordID) bool {
-	log := r.queued()
-	return !slices.ContainsFunc(records, func(id circle.RecordID) bool { return !log.Has(id) }) && s.wal.Wait(ctx) == nil
+	return wire.Have{Heads: records}.Within(r.queued()) && s.wal.Wait(ctx) == nil
 }

@@ -1,12 +1,16 @@
 package hub
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
+
+	"lockbox/internal/hub/wire"
 )
 
 // In a reconnect storm a bounded number of handshakes run at once, so that evictions
@@ -24,15 +28,25 @@ const (
 
 var errNoTurn = errors.New("too many handshakes are waiting")
 
+// turns holds a token for each handshake under way. Evictions come from hubs and
+// admins, so those have a queue of their own. Anyone can claim a place in it, and
+// at worst makes it as slow as the other.
+type turns struct{ usual, express chan struct{} }
+
+func newTurns() turns {
+	n := turnsPerCore * runtime.GOMAXPROCS(0)
+	return turns{make(chan struct{}, n), make(chan struct{}, n)}
+}
+
 // A replayConn yields some bytes that have been read from it already.
 type replayConn struct {
 	net.Conn
 	first []byte
 }
 
-// takeTurn waits for the client's first TLS record, so that a silent client
+// take waits for the client's first TLS record, so that a silent client
 // holds no turn, and then for a turn. The caller must end it.
-func takeTurn(raw net.Conn, turns chan struct{}) (c net.Conn, end func(), err error) {
+func (t turns) take(raw net.Conn) (c net.Conn, end func(), err error) {
 	first := make([]byte, tlsHeader)
 	if _, err := io.ReadFull(raw, first); err != nil {
 		return nil, nil, err
@@ -45,9 +59,13 @@ func takeTurn(raw net.Conn, turns chan struct{}) (c net.Conn, end func(), err er
 	if _, err := io.ReadFull(raw, first[tlsHeader:]); err != nil {
 		return nil, nil, err
 	}
+	queue := t.usual
+	if bytes.Contains(first, []byte(wire.Express)) {
+		queue = t.express
+	}
 	select {
-	case turns <- struct{}{}:
-		release := sync.OnceFunc(func() { <-turns })
+	case queue <- struct{}{}:
+		release := sync.OnceFunc(func() { <-queue })
 		expiry := time.AfterFunc(turnLength, release)
 		return &replayConn{raw, first}, func() { expiry.Stop(); release() }, nil
 	case <-time.After(turnWait):

@@ -13,7 +13,7 @@ const hubListDomain = "lockbox hub list\x00"
 
 // Limits on a hub list.
 const (
-	MaxHubs    = 64
+	MaxHubs    = 255
 	MaxRevoked = 1024
 )
 
@@ -87,7 +87,7 @@ func (l *HubList) decode(s cryptobyte.String) error {
 	}
 	var hubs uint8
 	if !s.CopyBytes(l.Root[:]) || !s.ReadUint64(&l.Serial) || !readName(&s, &l.Org) ||
-		!s.ReadUint8(&hubs) || hubs > MaxHubs {
+		!s.ReadUint8(&hubs) {
 		return errMalformed
 	}
 	l.Hubs = make([]Hub, hubs)

@@ -4,6 +4,7 @@ package pace
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -25,3 +26,6 @@ func Poke(c chan<- struct{}) {
 	default:
 	}
 }
+
+// Jitter returns a random time between half of d and half as much again.
+func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

@@ -14,7 +14,7 @@ import (
 	"lockbox/internal/admin"
 	"lockbox/internal/disk"
 	"lockbox/internal/hub"
-	"lockbox/internal/hub/client"
+	"lockbox/internal/hub/keepers"
 	"lockbox/internal/identity"
 )
 
@@ -117,7 +117,7 @@ func (h *Hub) Start() {
 
 // Ranked returns the hubs in the order in which a device prefers them.
 func (o *Org) Ranked(d *Device) (hubs []*Hub) {
-	for _, listed := range client.Rank(o.Admin.Hubs(), d.Log().ID()) {
+	for _, listed := range keepers.Rank(o.Admin.Hubs(), d.Log().ID()) {
 		for _, h := range o.Hubs {
 			if h.Addr == listed.Addr {
 				hubs = append(hubs, h)

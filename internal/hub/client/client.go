@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/hub/keepers"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
@@ -182,7 +183,7 @@ func (c *Client) HubAddrs() (addrs []string) {
 	if connected != "" {
 		addrs = append(addrs, connected)
 	}
-	for _, hub := range Rank(c.Hubs(), c.cfg.Circle) {
+	for _, hub := range keepers.Rank(c.Hubs(), c.cfg.Circle) {
 		if hub.Addr != connected {
 			addrs = append(addrs, hub.Addr)
 		}

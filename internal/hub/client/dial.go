@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -18,7 +18,8 @@ const (
 	// or has and is slow to answer.
 	unreachedStagger = 300 * time.Millisecond
 	reachedStagger   = 2500 * time.Millisecond
-	// After every hub has had an attempt, further rounds take about retryRound.
+	quickTries       = 8
+	// After the first round, further rounds take about retryRound.
 	// They slow down once the device has clearly been put away.
 	retryRound   = 1500 * time.Millisecond
 	eagerFor     = 30 * time.Minute
@@ -26,19 +27,6 @@ const (
 	// shedPause follows a connection that an overloaded hub has dropped.
 	shedPause = 2 * time.Second
 )
-
-// Rank returns the hubs in the order that a circle's devices try them. It is
-// rendezvous hashing: a change in the list moves only the circles that it must.
-func Rank(list *org.HubList, id circle.ID) []org.Hub {
-	scores := make(map[org.Key][sha256.Size]byte, len(list.Hubs))
-	for _, hub := range list.Hubs {
-		scores[hub.Key] = sha256.Sum256(slices.Concat(id[:], []byte(hub.Addr)))
-	}
-	return slices.SortedFunc(slices.Values(list.Hubs), func(a, b org.Hub) int {
-		x, y := scores[a.Key], scores[b.Key]
-		return bytes.Compare(y[:], x[:])
-	})
-}
 
 // A search is the attempts to find one hub that answers. They start one after
 // another and may overlap, so a silent hub costs little.
@@ -78,7 +66,7 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.H
 		redial = nil
 	}
 	outcomes := make(chan outcome)
-	s := &search{next: time.NewTimer(0), since: time.Now(), silent: silent, round: len(hubs()), running: map[*attempt]bool{}}
+	s := &search{next: time.NewTimer(0), since: time.Now(), silent: silent, round: firstRound(hubs(), persistent), running: map[*attempt]bool{}}
 	defer s.next.Stop()
 	for {
 		select {
@@ -105,12 +93,21 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.H
 				return nil, o.err
 			}
 		case <-redial:
-			s.since, s.round, s.online = time.Now(), len(hubs()), false
+			s.since, s.round, s.online = time.Now(), firstRound(hubs(), true), false
 			s.restart()
 		case <-ctx.Done():
 			return nil, errors.Join(ctx.Err(), ErrNoHub)
 		}
 	}
+}
+
+// firstRound returns how many hubs are tried without a pause. After a blackout
+// a whole fleet does so at once.
+func firstRound(hubs []org.Hub, persistent bool) int {
+	if persistent {
+		return min(len(hubs), quickTries)
+	}
+	return len(hubs)
 }
 
 // start returns the next attempt, or nil if it is the turn of a hub that still
@@ -122,6 +119,9 @@ func (s *search) start(hubs []org.Hub) *attempt {
 	if hubs[s.started%len(hubs)] == s.silent {
 		// A frozen hub's kernel would accept the connection, and hold up the rest.
 		s.started, s.silent = s.started+1, org.Hub{}
+	}
+	if s.started > 0 && s.started%len(hubs) == 0 && len(s.running) == 0 {
+		s.online = false // Whatever it reached has gone again.
 	}
 	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0}
 	if s.started++; s.started < s.round {
@@ -179,7 +179,7 @@ func (s *search) note(o outcome) {
 	case s.started < s.round:
 		s.next.Reset(0)
 	case o.attempt.reached && !explained && !errors.Is(o.err, wire.ErrWrongKey):
-		s.next.Reset(max(s.pace(), jitter(shedPause)))
+		s.next.Reset(max(s.pace(), pace.Jitter(shedPause)))
 	default:
 		s.next.Reset(s.pace())
 	}
@@ -191,7 +191,7 @@ func (s *search) pace() time.Duration {
 	if time.Since(s.since) > eagerFor {
 		round = patientRound
 	}
-	return jitter(round / time.Duration(min(max(s.round, 2), 5)))
+	return pace.Jitter(round / time.Duration(min(max(s.round, 2), 5)))
 }
 
 func (c *Client) try(ctx context.Context, at *attempt, outcomes chan<- outcome) {
@@ -205,9 +205,15 @@ func (c *Client) try(ctx context.Context, at *attempt, outcomes chan<- outcome) 
 	}
 	a := &attachment{hub: at.hub, began: time.Now(), list: c.Hubs(), addrs: slices.Clone(c.cfg.Addrs())}
 	heads := c.cfg.Log().Heads()
-	hello := &wire.Attach{Hubs: a.list.Marshal(), Circle: c.cfg.Circle, Heads: heads[:min(len(heads), circle.MaxParents)], Addrs: a.addrs}
+	hello := &wire.Attach{Hubs: wire.ListDigest(a.list), Circle: c.cfg.Circle, Heads: heads[:min(len(heads), circle.MaxParents)], Addrs: a.addrs}
+	learn := func(data []byte) {
+		c.Learn(data)
+		if a.list = c.Hubs(); !bytes.Equal(data, a.list.Marshal()) {
+			a.list = nil // The hub's is older.
+		}
+	}
 	var err error
-	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, at.hub, func() { send(outcome{}) }, hello, c.Learn); err != nil {
+	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, at.hub, func() { send(outcome{}) }, hello, learn); err != nil {
 		a = nil
 	}
 	send(outcome{attachment: a, err: err})

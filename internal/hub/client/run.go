@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/keepers"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 // Every one of these waits is jittered, so that a dead hub's devices do not
@@ -57,7 +58,7 @@ func (c *Client) Run(ctx context.Context) {
 	defer c.tasks.Wait()
 	var last org.Hub // the hub whose silence ended the last connection, if one did
 	for ctx.Err() == nil {
-		a, err := c.attach(ctx, func() []org.Hub { return Rank(c.Hubs(), c.cfg.Circle) }, last, true)
+		a, err := c.attach(ctx, func() []org.Hub { return keepers.Rank(c.Hubs(), c.cfg.Circle) }, last, true)
 		for a != nil {
 			last = a.hub
 			a, err = c.serve(ctx, a)
@@ -84,7 +85,7 @@ func (c *Client) rest(ctx context.Context, err error) {
 			pause = unknownPause
 		}
 	}
-	for wake := time.After(jitter(pause)); c.cfg.Log().Epoch() == log.Epoch(); {
+	for wake := time.After(pace.Jitter(pause)); c.cfg.Log().Epoch() == log.Epoch(); {
 		select {
 		case <-c.changed:
 			continue
@@ -110,28 +111,28 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 	var other move
 	defer other.abandon()
 	wait := firstReturn
-	retry := time.After(jitter(wait))
+	retry := time.After(pace.Jitter(wait))
 	for {
 		if list := c.Hubs(); list != a.list {
 			a.conn.Send(&wire.Hubs{List: list.Marshal()})
 			if a.list, wait = list, firstReturn; !list.IsHub(a.hub.Key) {
 				wait = unknownPause
 			}
-			retry = time.After(jitter(wait))
+			retry = time.After(pace.Jitter(wait))
 		}
 		c.report(a)
 		select {
 		case m := <-a.events:
 			if _, back := m.(*wire.Beat); back && other.fleeing {
 				other.abandon()
-				retry = time.After(jitter(wait))
+				retry = time.After(pace.Jitter(wait))
 			}
 			c.take(a, m)
 		case <-a.silence.C:
 			// The hub may only have paused, so it is kept until another has answered.
 			c.setChecked(time.Time{})
 			other.abandon()
-			other = c.startMove(notices, slices.DeleteFunc(Rank(c.Hubs(), c.cfg.Circle), func(h org.Hub) bool { return h == a.hub }))
+			other = c.startMove(notices, slices.DeleteFunc(keepers.Rank(c.Hubs(), c.cfg.Circle), func(h org.Hub) bool { return h == a.hub }))
 			other.fleeing = true
 		case <-c.changed:
 		case <-retry:
@@ -143,7 +144,7 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 				return next, nil
 			}
 			wait = min(2*wait, lastReturn)
-			retry = time.After(jitter(wait))
+			retry = time.After(pace.Jitter(wait))
 		case <-a.caller.Done():
 			return nil, a.caller.Err()
 		case <-c.redial:
@@ -162,7 +163,7 @@ func (a *attachment) close() {
 
 // preferredTo returns the hubs that rank above one.
 func (c *Client) preferredTo(hub org.Hub) []org.Hub {
-	hubs := Rank(c.Hubs(), c.cfg.Circle)
+	hubs := keepers.Rank(c.Hubs(), c.cfg.Circle)
 	if i := slices.Index(hubs, hub); i >= 0 {
 		return hubs[:i]
 	}
@@ -330,5 +331,3 @@ func (c *Client) introduce(online []wire.Introduction) {
 		}
 	}
 }
-
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

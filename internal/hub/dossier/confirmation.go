@@ -108,3 +108,10 @@ func Awaited(log *circle.Log, eviction circle.RecordID) []circle.Device {
 	}
 	return slices.DeleteFunc(slices.Clone(log.Members()), func(m circle.Device) bool { return !exposed[m.ID] })
 }
+
+// Open reports whether some member has yet to confirm seeing an eviction.
+func (d *Dossier) Open() bool {
+	return slices.ContainsFunc(d.Evictions, func(eviction circle.RecordID) bool {
+		return slices.ContainsFunc(Awaited(d.Log, eviction), func(m circle.Device) bool { return d.Confirmation(eviction, m.ID).Stage < Seen })
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,8 @@ var ErrClosed = errors.New("the hub is stopping")
 type Log struct {
 	fsys disk.FS
 	wake chan struct{}
+
+	wasteful atomic.Bool
 
 	mu      sync.Mutex
 	pending []byte
@@ -92,6 +95,12 @@ func (l *Log) Append(entry []byte) {
 	pace.Poke(l.wake)
 }
 
+// Compact asks for a snapshot, since much of the log is no longer wanted.
+func (l *Log) Compact() {
+	l.wasteful.Store(true)
+	pace.Poke(l.wake)
+}
+
 // Wait returns once every entry appended so far is durable.
 func (l *Log) Wait(ctx context.Context) error {
 	l.mu.Lock()
@@ -126,7 +135,7 @@ func (l *Log) Run(ctx context.Context, snapshot iter.Seq[[]byte]) error {
 			if err := l.commit(); err != nil {
 				return err
 			}
-			if l.compacting || l.grown < l.compactAt {
+			if l.compacting || !l.wasteful.Swap(false) && l.grown < l.compactAt {
 				continue
 			}
 			old, err := l.rotate()

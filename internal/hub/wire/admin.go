@@ -27,6 +27,12 @@ type Health struct {
 	Peers   int // other hubs that it is connected to
 }
 
+// Steady is a call that a hub refuses unless it holds its whole share under its
+// newest list.
+type Steady struct {
+	_ struct{} `cbor:",toarray"`
+}
+
 // Find asks for one user's circles, or with no user for a page of the circles
 // that have evictions.
 type Find struct {

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -39,7 +40,9 @@ func (c *calls) start() (uint64, chan Message) {
 type Caller struct {
 	*Conn
 	calls calls
-	beats int // only the reading goroutine uses it
+	beats int          // only the reading goroutine uses it
+	heard atomic.Int64 // when the last message came, as the time since began
+	began time.Time
 	done  chan struct{}
 	err   error // set before done is closed
 }
@@ -47,7 +50,7 @@ type Caller struct {
 // NewCaller takes over the reading of c until it fails or is closed. notice
 // gets every message that answers no call, and ends the connection by failing.
 func NewCaller(c *Conn, notice func(Message) error) *Caller {
-	caller := &Caller{Conn: c, done: make(chan struct{})}
+	caller := &Caller{Conn: c, began: time.Now(), done: make(chan struct{})}
 	go func() {
 		beat := time.AfterFunc(Heartbeat, func() { c.Write(0, &Ping{}) })
 		for caller.err == nil {
@@ -65,6 +68,7 @@ func (c *Caller) read(beat *time.Timer, notice func(Message) error) error {
 	if err != nil {
 		return err
 	}
+	c.heard.Store(int64(time.Since(c.began)))
 	if call != 0 {
 		c.calls.deliver(call, m)
 		return nil
@@ -83,6 +87,11 @@ func (c *Caller) read(beat *time.Timer, notice func(Message) error) error {
 		return m
 	}
 	return notice(m)
+}
+
+// Overdue reports whether the other end has missed a heartbeat.
+func (c *Caller) Overdue() bool {
+	return time.Since(c.began)-time.Duration(c.heard.Load()) > Heartbeat+time.Second
 }
 
 // Done is closed once the connection has ended and notice has returned.

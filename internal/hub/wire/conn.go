@@ -30,6 +30,10 @@ const (
 	linger         = 10 * time.Millisecond
 )
 
+// Express is offered among the protocols by hubs and admins, and never chosen. It
+// puts their handshakes in a queue apart from the devices'.
+const Express = "lockbox-express"
+
 // ErrWrongKey means that something other than the listed hub answered.
 var ErrWrongKey = errors.New("what answers there does not hold that hub's key: check the address, and that the hub runs with its newest configuration")
 
@@ -59,7 +63,7 @@ func NewConn(c *tls.Conn, backlog int) *Conn {
 
 // Connect dials a hub and checks its key, unless that is zero. It calls
 // reached, if not nil, before the TLS handshake. A Conn comes with ErrWrongKey.
-func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func()) (*Conn, error) {
+func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hints ...string) (*Conn, error) {
 	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	raw, err := network.Dial(dialling, hub.Addr)
@@ -70,7 +74,7 @@ func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, 
 		reached()
 	}
 	host, _, _ := net.SplitHostPort(hub.Addr) // It has just been dialled.
-	secure, theirs, err := link.ClientOf(ctx, raw, key, host, link.ProtoHub, link.ProtoHub1)
+	secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub1}, hints...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +108,12 @@ func Greet[T any](ctx context.Context, c *Conn, hello Message, learn func([]byte
 // Open is Connect and Greet. If the hub's key is not the listed one, it asks
 // for a newer list instead of sending the hello: a list proves itself.
 func Open[T any](ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hello Message, learn func([]byte)) (*Conn, *T, error) {
-	c, err := Connect(ctx, network, key, hub, reached)
+	var hints []string
+	switch hello.(type) {
+	case *Peer, *Admin:
+		hints = []string{Express}
+	}
+	c, err := Connect(ctx, network, key, hub, reached, hints...)
 	if errors.Is(err, ErrWrongKey) {
 		if health, err := Greet[Health](ctx, c, &Probe{}, nil); err == nil && learn != nil {
 			learn(health.Hubs)

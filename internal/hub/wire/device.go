@@ -3,6 +3,7 @@ package wire
 import (
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
+	"lockbox/internal/org"
 )
 
 // Limits on what a device announces.
@@ -18,10 +19,16 @@ type Token = [16]byte
 // Attach is a device's hello. The hub answers with Log.
 type Attach struct {
 	_      struct{} `cbor:",toarray"`
-	Hubs   []byte
+	Hubs   []byte   // the device's list, or its ListDigest
 	Circle circle.ID
 	Heads  []circle.RecordID
 	Addrs  []string
+}
+
+// ListDigest stands for a hub list, which can be longer than a whole handshake.
+func ListDigest(list *org.HubList) []byte {
+	sum := dossier.Sum(list.Marshal())
+	return sum[:]
 }
 
 // Log goes both ways, whenever the sender's log has changed.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -26,7 +27,7 @@ const (
 )
 
 // Buckets is the number of parts into which the first bits of their ids divide
-// the circles, for comparing and paging.
+// the circles, for paging.
 const Buckets = 1024
 
 // BucketOf returns a circle's bucket.
@@ -40,9 +41,9 @@ var kinds = []Message{
 	&Refusal{}, &Done{}, &Ping{}, &Hubs{},
 	&Attach{}, &Peer{}, &Admin{}, &Probe{}, &Dial{}, &Knock{}, &Answer{},
 	&Log{}, &Welcome{}, &Stored{}, &Announce{}, &Members{}, &Confirm{}, &Request{}, &Invite{}, &Ring{},
-	&Push{}, &Presence{}, &Compare{}, &Sums{}, &Pull{}, &Updates{},
+	&Push{}, &Presence{}, &Share{}, &Holdings{}, &Inquire{}, &Updates{},
 	&Health{}, &Find{}, &Index{}, &Fetch{}, &Submit{}, &Check{}, &Missing{}, &Search{}, &Users{}, &List{}, &Listings{}, &Survey{}, &Fleet{},
-	&Beat{}, &Checked{}, &Ask{}, &Voucher{},
+	&Beat{}, &Checked{}, &Ask{}, &Voucher{}, &News{}, &Whole{}, &Findings{}, &Handover{}, &Kept{}, &Steady{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
@@ -153,11 +154,16 @@ type Have struct {
 	Heads  []circle.RecordID
 }
 
-// Updates answers Pull and Fetch.
+// Updates answers Fetch.
 type Updates struct {
 	_       struct{} `cbor:",toarray"`
 	Updates []dossier.Update
 	More    bool // the page is full: ask again for circles after the last one here
+}
+
+// Within reports whether a log has every record that h describes.
+func (h Have) Within(log *circle.Log) bool {
+	return !slices.ContainsFunc(h.Heads, func(id circle.RecordID) bool { return !log.Has(id) })
 }
 
 // HaveOf describes a dossier.
