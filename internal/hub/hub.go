@@ -130,6 +130,7 @@ func Run(ctx context.Context, cfg Config) error {
 		parts.Go(func() { s.store.beat(ctx) })
 		parts.Go(func() { s.peers.regroup(ctx) })
 		parts.Go(func() { s.peers.recheck(ctx) })
+		parts.Go(func() { s.peers.handOver(ctx) })
 		parts.Go(func() { s.becomeReady(ctx, cfg.Ready) })
 		parts.Wait()
 		return nil

@@ -67,6 +67,8 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		reply(p.store.fetch(m.Have))
 	case *wire.Share:
 		reply(p.share(l, m))
+	case *wire.Handover:
+		p.running.Go(func() { reply(p.takeOver(ctx, l, m)) })
 	default:
 		return false
 	}
@@ -77,6 +79,9 @@ func (p *peers) share(l *peerLink, m *wire.Share) wire.Message {
 	ro := p.follow()
 	page := &wire.Holdings{Whole: p.whole.Load()}
 	page.Next = p.store.page(m.From, func(r *room) bool {
+		if !r.placement().keeps(l) {
+			return false
+		}
 		if d := r.dossier(); d.Open() {
 			page.Open = append(page.Open, wire.HaveOf(d))
 		} else {

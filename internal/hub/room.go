@@ -123,9 +123,6 @@ func (r *room) spread(news dossier.Update, founded bool, from *peerLink) {
 	// A hub that stands in for a keeper would fetch the whole log on any news.
 	standIns := from == nil && len(news.Records)+len(news.Confirmations)+len(news.Requests) > 0
 	audience := slices.DeleteFunc(pl.team((*peerLink).listens), func(l *peerLink) bool { return !standIns && !pl.keeps(l) })
-	if from == nil { // Every hub holds every log.
-		audience = slices.Collect(pl.others)
-	}
 	for _, h := range r.hosts {
 		if !slices.Contains(audience, h.link) {
 			audience = append(audience, h.link)
