@@ -19,6 +19,7 @@ type commands struct {
 	Run        runCommand        `cmd:"" help:"Run a workload with its faults, and check every promise."`
 	Judge      judgeCommand      `cmd:"" help:"Check the records of a run again."`
 	Play       playCommand       `cmd:"" hidden:""`
+	Swarm      swarmCommand      `cmd:"" help:"Measure hubs under a fleet of clients without files, through a sweep, a freeze and a blackout."`
 	Outside    outsideCommand    `cmd:"" help:"Check the promises from outside, as a client of the lockbox program under faults."`
 	Bench      benchCommand      `cmd:"" help:"Time the lockbox program beside Syncthing and the bare machine."`
 	BenchMount benchMountCommand `cmd:"" help:"Time the mount beside gocryptfs."`

@@ -71,6 +71,7 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns turns) (*wir
 		return nil, [32]byte{}, nil
 	}
 	defer endTurn()
+	s.metrics.handshakes.Add(1)
 	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub, link.ProtoHub1)
 	if err != nil {
 		return nil, key, nil

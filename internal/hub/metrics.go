@@ -14,7 +14,7 @@ import (
 )
 
 type metrics struct {
-	records, rejected, pulled, submissions, relayed, shed, streams, unsure atomic.Int64
+	records, rejected, pulled, submissions, relayed, shed, streams, unsure, handshakes atomic.Int64
 
 	refusals [wire.Unreachable + 1]atomic.Int64 // by code
 }
@@ -54,6 +54,7 @@ func (s *server) exposition() (out []byte) {
 		{"pulled_total", m.pulled.Load(), "Circles pulled from other hubs because they differed."},
 		{"admin_submissions_total", m.submissions.Load(), "Logs submitted by admins."},
 		{"unsure_total", m.unsure.Load(), "Devices taken without word from enough of their circle's keepers."},
+		{"handshakes_total", m.handshakes.Load(), "TLS handshakes begun."},
 		{"shed_total", m.shed.Load(), "Connections dropped before their handshake, under load."},
 	} {
 		describe(metric.name, metric.help)

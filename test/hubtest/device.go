@@ -26,6 +26,8 @@ type Device struct {
 	Owner   ed25519.PrivateKey
 	Streams chan net.Conn // relayed to it
 
+	Welcomed func() // if set before Start, is called when a hub takes the device
+
 	Answered   atomic.Bool
 	Rewrapping atomic.Bool // set to hold back its confirmations at "seen"
 
@@ -94,6 +96,9 @@ func (d *Device) ChangedAt() time.Time {
 // LoseLog empties the log of a device that is stopped.
 func (d *Device) LoseLog() { d.log = circle.Empty(d.log.ID()) }
 
+// ShareLog gives a stopped device another's log, without checking it again.
+func (d *Device) ShareLog(other *Device) { d.log = other.Log() }
+
 // Merge adds records to the log.
 func (d *Device) Merge(records [][]byte) error {
 	d.mu.Lock()
@@ -127,7 +132,12 @@ func (d *Device) Start(ctx context.Context, network link.Network) {
 	d.met = map[circle.DeviceID][]string{}
 	d.Client = client.New(client.Config{
 		Key: d.Key, Circle: d.log.ID(), Hubs: d.hubs, Network: network,
-		Log: d.Log, Merge: d.Merge, Answered: d.Answered.Store,
+		Log: d.Log, Merge: d.Merge,
+		Answered: func(answered bool) {
+			if d.Answered.Store(answered); answered && d.Welcomed != nil {
+				d.Welcomed()
+			}
+		},
 		Rewrapped: func(circle.Epoch) bool { return !d.Rewrapping.Load() },
 		SaveHubs:  func(list *org.HubList) { locked(func() { d.hubs = list }) },
 		Addrs:     func() []string { return []string{d.Name + ":7000"} },

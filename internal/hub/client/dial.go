@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -26,25 +27,31 @@ const (
 	patientRound = 15 * time.Second
 	// shedPause follows a connection that an overloaded hub has dropped.
 	shedPause = 2 * time.Second
+	// A connection that is dropped after queuedFor has waited in a hub's queue. The
+	// device joins that again, a few times, before it looks further.
+	queuedFor = 1500 * time.Millisecond
+	requeues  = 5
 )
 
 // A search is the attempts to find one hub that answers. They start one after
 // another and may overlap, so a silent hub costs little.
 type search struct {
-	next    *time.Timer // starts an attempt
-	since   time.Time
-	silent  org.Hub // has just stopped answering, so the first round leaves it out
-	round   int     // attempts in the first round, which has no pauses
-	started int
-	running map[*attempt]bool
-	latest  *attempt
-	online  bool // some attempt has reached a hub
+	next     *time.Timer // starts an attempt
+	since    time.Time
+	silent   org.Hub // has just stopped answering, so the first round leaves it out
+	round    int     // attempts in the first round, which has no pauses
+	started  int
+	requeued int
+	running  map[*attempt]bool
+	latest   *attempt
+	online   bool // some attempt has reached a hub
 }
 
 // An attempt is one try of one hub.
 type attempt struct {
 	hub       org.Hub
-	reached   bool // its connection has been accepted
+	reached   bool      // its connection has been accepted
+	since     time.Time // when it last made progress
 	preferred bool
 	abandon   context.CancelFunc
 }
@@ -148,7 +155,7 @@ func (s *search) restart() {
 	s.next.Reset(0)
 }
 
-// reach notes that a hub has accepted a connection. When a network comes back
+// reach notes that a hub has accepted a connection, or shaken hands. When a network comes back
 // all the waiting dials succeed together, and one handshake is enough: with the
 // preferred hub, or the device would soon make another to move there.
 func (s *search) reach(a *attempt) {
@@ -157,7 +164,7 @@ func (s *search) reach(a *attempt) {
 		s.restart()
 		return
 	}
-	a.reached, s.latest = true, a
+	a.reached, a.since, s.latest = true, time.Now(), a
 	for other := range s.running {
 		if !other.reached {
 			other.abandon()
@@ -176,6 +183,11 @@ func (s *search) note(o outcome) {
 	_, explained := errors.AsType[*wire.Refusal](o.err)
 	switch {
 	case o.attempt != s.latest:
+	case !explained && !errors.Is(o.err, os.ErrDeadlineExceeded) && o.attempt.reached && time.Since(o.attempt.since) >= queuedFor && s.requeued < requeues:
+		// The hub is alive, and the others as busy. There the device would cost a
+		// fetch of its log, and a second handshake to come back.
+		s.requeued++
+		s.restart()
 	case s.started < s.round:
 		s.next.Reset(0)
 	case o.attempt.reached && !explained && !errors.Is(o.err, wire.ErrWrongKey):

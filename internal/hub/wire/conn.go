@@ -62,7 +62,7 @@ func NewConn(c *tls.Conn, backlog int) *Conn {
 }
 
 // Connect dials a hub and checks its key, unless that is zero. It calls
-// reached, if not nil, before the TLS handshake. A Conn comes with ErrWrongKey.
+// reached, if not nil, before and after the TLS handshake. A Conn comes with ErrWrongKey.
 func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hints ...string) (*Conn, error) {
 	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -77,6 +77,9 @@ func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, 
 	secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub1}, hints...)...)
 	if err != nil {
 		return nil, err
+	}
+	if reached != nil {
+		reached()
 	}
 	c := NewConn(secure, 2*MaxFrame)
 	if hub.Key != (org.Key{}) && hub.Key != theirs {

@@ -1,0 +1,184 @@
+package swarm
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/link"
+	"lockbox/test/hubtest"
+)
+
+// stolen is the device that a circle loses. It is never online.
+const stolen = "stolen"
+
+func user(circle int) string { return fmt.Sprintf("user%06d@example.com", circle) }
+
+// due returns when a circle's eviction is made. The first circles are the
+// sweep's, and the last are those that are away in the blackout.
+func (r *Run) due(circle int) (at time.Time, evicted, away bool) {
+	if i := r.Circles - 1 - circle; i < r.away() {
+		return r.between(awayAt+1, killAt-3, i, r.away()), true, true
+	}
+	return r.between(sweepFrom, sweepTo, circle, r.Evictions), circle < r.Evictions, false
+}
+
+// between returns the time of one of n events that are spread over some steps.
+func (r *Run) between(from, to, i, n int) time.Time {
+	return r.at(from).Add(r.at(to).Sub(r.at(from)) * time.Duration(i) / time.Duration(max(n, 1)))
+}
+
+func (r *Run) playAdmin(ctx context.Context) error {
+	a, err := admin.Open(r.admin())
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	until(ctx, r.at(idleFrom))
+	a.Health(ctx) // As an open console would have, it connects.
+	var f figures
+	var evictions sync.WaitGroup
+	for circle := range r.Circles {
+		if due, evicted, _ := r.due(circle); evicted {
+			evictions.Go(func() {
+				until(ctx, due)
+				e, err := a.Evict(ctx, user(circle), stolen)
+				f.wait("eviction to accepted, ms", due, time.Now(), err == nil && e.State != admin.Pending)
+			})
+		}
+	}
+	evictions.Wait()
+	until(ctx, r.end())
+	return f.write(r.Out, "admin")
+}
+
+// A member is a device that is online, and the times at which hubs welcomed it.
+type member struct {
+	*hubtest.Device
+	mu       sync.Mutex
+	welcomes []welcome
+}
+
+type welcome struct {
+	at  time.Time
+	hub string
+}
+
+// around returns the last welcome before a time, and the first after it.
+func (m *member) around(t time.Time) (before, after welcome) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, w := range m.welcomes {
+		if w.at.After(t) {
+			return before, w
+		}
+		before = w
+	}
+	return before, welcome{}
+}
+
+// found makes a circle of four or five devices, of which 3.15 are online on average.
+func found(a *admin.Admin, circle int) (online []*member, lost *hubtest.Device, err error) {
+	enrolment, err := a.Enrol(user(circle))
+	if err != nil {
+		return nil, nil, err
+	}
+	founder, err := hubtest.Found("d0", enrolment)
+	if err != nil {
+		return nil, nil, err
+	}
+	devices := []*hubtest.Device{founder}
+	for _, name := range []string{stolen, "d2", "d3", "d4"}[:3+circle%2] {
+		d, err := founder.Admit(name)
+		if err != nil {
+			return nil, nil, err
+		}
+		devices = append(devices, d)
+	}
+	for i, d := range devices {
+		if d.ShareLog(founder); i != 1 && (i < 4 || circle%20 < 6) {
+			m := &member{Device: d}
+			d.Welcomed = func() {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				m.welcomes = append(m.welcomes, welcome{time.Now(), d.Status().Hub})
+			}
+			online = append(online, m)
+		}
+	}
+	return online, devices[1], nil
+}
+
+// Devices plays the circles of one process.
+func (r *Run) Devices(ctx context.Context, process int) error {
+	a, err := admin.Open(r.admin())
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	var f figures
+	var circles sync.WaitGroup
+	for circle := process; circle < r.Circles; circle += r.processes() {
+		members, lost, err := found(a, circle)
+		if err != nil {
+			return err
+		}
+		circles.Go(func() {
+			r.playCircle(ctx, circle, members)
+			r.judge(&f, circle, members, lost)
+		})
+	}
+	circles.Wait()
+	return f.write(r.Out, fmt.Sprint("devices", process))
+}
+
+func (r *Run) playCircle(ctx context.Context, circle int, members []*member) {
+	start := func() {
+		for _, m := range members {
+			m.Start(ctx, link.TCP{})
+		}
+	}
+	until(ctx, r.at(-10).Add(-r.Ramp*time.Duration(r.Circles-circle)/time.Duration(r.Circles)))
+	start()
+	if _, _, away := r.due(circle); away {
+		until(ctx, r.at(awayAt))
+		for _, m := range members {
+			m.Stop()
+		}
+		until(ctx, r.at(returnAt))
+		start()
+	}
+	until(ctx, r.end())
+}
+
+func (r *Run) judge(f *figures, circle int, members []*member, lost *hubtest.Device) {
+	var seen time.Time
+	due, evicted, away := r.due(circle)
+	for _, m := range members {
+		before, _ := m.around(r.Start)
+		f.wait("connected at the start", r.Start, r.Start, before.hub != "")
+		if before, after := m.around(r.at(pauseAt)); before.hub == r.hubAddr(0, 0) {
+			f.add("moved by a pause, 0 or 100", map[bool]float64{true: 100}[after.hub != "" && after.at.Before(r.at(freezeAt))])
+		}
+		if before, after := m.around(r.at(freezeAt)); before.hub == r.hubAddr(1, 0) {
+			f.wait("freeze to another hub, ms", r.at(freezeAt), after.at, after.hub != "")
+		}
+		_, back := m.around(r.at(returnAt))
+		f.wait("hubs' return to attached, ms", r.at(returnAt), back.at, back.hub != "")
+		if away {
+			f.wait("attached to seen, after the blackout, ms", back.at, m.ChangedAt(), !m.Log().Live(lost.ID))
+		}
+		if m.ChangedAt().After(seen) {
+			seen = m.ChangedAt()
+		}
+	}
+	all := !slices.ContainsFunc(members, func(m *member) bool { return m.Log().Live(lost.ID) })
+	if away {
+		f.wait("hubs' return to seen, ms", r.at(returnAt), seen, all)
+	} else if evicted {
+		f.wait("eviction to seen, ms", due, seen, all)
+	}
+}
