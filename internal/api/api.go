@@ -32,6 +32,9 @@ type Status struct {
 
 	// HeldOpen counts the files in Unsynced whose changes the mount has yet to save.
 	HeldOpen int `json:"held_open"`
+	// Unsaved has the first of their paths, and of those that it has failed to save.
+	Unsaved       []string `json:"unsaved,omitempty"`
+	mountProblems []string
 	// Safe is the answer, and Verdict gives it in words.
 	Safe    bool   `json:"safe"`
 	Verdict string `json:"verdict"`

@@ -32,8 +32,7 @@ func (s *server) status(*http.Request) (Status, error) {
 		}
 	}
 	if s.mount != nil {
-		status.HeldOpen = s.mount.Unsaved()
-		status.Unsynced += status.HeldOpen
+		status.addMount(s.mount)
 	}
 	for _, other := range now.Others {
 		if other.Heard.After(status.LastHeard) {

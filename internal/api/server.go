@@ -23,8 +23,11 @@ type Mount interface {
 	Flush(context.Context) error
 	// Settle returns once programs can see every change that has arrived.
 	Settle(context.Context) error
-	// Unsaved counts the files that Flush would save.
-	Unsaved() int
+	// Unsaved returns the paths of the files that Flush would save: those that
+	// programs hold open, and those whose last save failed, with one such failure.
+	Unsaved() (open, failed []string, why error)
+	// Err says what keeps the mount from working, if anything does.
+	Err() error
 }
 
 type server struct {

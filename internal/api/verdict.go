@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/circle"
@@ -84,10 +85,33 @@ func (s *Status) obstacles(known device.Safety) (problems []string) {
 	}
 	if s.DiskFull {
 		problems = append(problems, "This device's disk is full: nothing new is saved or fetched until you free some space.")
-	} else if s.HeldOpen > 0 {
-		problems = append(problems, "A program holds "+text.Count(s.HeldOpen, "file")+" open with changes that are not saved yet: close it, or run `lockbox sync`.")
 	}
-	return problems
+	return append(problems, s.mountProblems...)
+}
+
+// addMount counts and names the files that the mount has yet to save.
+func (s *Status) addMount(m Mount) {
+	const listed, named = 100, 3
+	open, failed, why := m.Unsaved()
+	all := slices.Concat(failed, open)
+	s.HeldOpen, s.Unsynced, s.Unsaved = len(open), s.Unsynced+len(all), all[:min(len(all), listed)]
+	name := func(paths []string) string {
+		if len(paths) > named {
+			paths = append(paths[:named:named], "…")
+		}
+		return " (" + text.Safe(strings.Join(paths, ", ")) + ")"
+	}
+	if failed != nil {
+		s.mountProblems = append(s.mountProblems, "Changes to "+text.Count(len(failed), "file")+name(failed)+
+			" cannot be saved, and are lost if this device stops first: "+text.Safe(why.Error())+".")
+	}
+	if open != nil {
+		s.mountProblems = append(s.mountProblems, "A program holds "+text.Count(len(open), "file")+" open"+name(open)+
+			" with changes that are not saved yet: close it, or run `lockbox sync`.")
+	}
+	if err := m.Err(); err != nil {
+		s.mountProblems = append(s.mountProblems, "On this device, "+text.Safe(err.Error())+".")
+	}
 }
 
 // absentHolders names the offline members that second copies depend on: those

@@ -69,6 +69,8 @@ type root struct {
 	Version    versionCmd    `cmd:"" group:"Tools" help:"Print this program's version."`
 	Complete   completeCmd   `cmd:"" hidden:""`
 	Manual     manualCmd     `cmd:"" hidden:""`
+
+	MountHelper mountHelperCmd `cmd:"" hidden:""`
 }
 
 // grammarFor returns a new root, cut down to the named command if there is one.

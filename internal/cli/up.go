@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -54,11 +57,14 @@ type upCmd struct {
 }
 
 func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
+	ctx, stop := surviveTerminal(ctx)
+	defer stop()
 	cfg, err := e.deviceConfig()
 	if err != nil {
 		return err
 	}
-	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, e.logger()
+	var log upLog
+	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e.stderr)
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
 	cfg.Retention = c.retention()
 	d, err := device.Start(cfg)
@@ -66,10 +72,14 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
+	log.members.Store(new(d.Log))
 
 	var mounted api.Mount
 	if c.Mount != "" {
-		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{Home: cfg.Home, Key: d.LocalKey("opened"), Logger: cfg.Logger})
+		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
+			Home: cfg.Home, Key: d.LocalKey("opened"), Logger: cfg.Logger,
+			Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true,
+		})
 		if startErr != nil {
 			return startErr
 		}
@@ -82,8 +92,6 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 	}
 	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
 
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	go trimWhenIdle(ctx)
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(ctx, l, d, mounted, cfg.Logger) }()
@@ -95,3 +103,20 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 		return errors.Join(d.Err(), <-served)
 	}
 }
+
+// surviveTerminal makes the closing of the terminal an orderly stop, unless nohup
+// is in force, and keeps a log that nobody reads any more from killing the process.
+// Both last until it exits, since a shell and the kernel each send a hang-up.
+func surviveTerminal(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+		return signal.NotifyContext(ctx, syscall.SIGHUP)
+	}
+	return context.WithCancel(ctx)
+}
+
+// mountHelperCmd is the process that a mount starts for itself.
+type mountHelperCmd struct{}
+
+func (mountHelperCmd) Run(e *env) error { return mount.RunHelper(e.stdin, e.stdout) }

@@ -35,7 +35,7 @@ func (fs *fileSystem) describe(n *node, out *fuse.Attr) {
 	if n.size > blockSize {
 		out.Blksize = blockSize
 	}
-	if n.unlinked {
+	if n.unlinked && !n.marker {
 		out.Nlink = 0
 	}
 	mtime, ctime := time.Unix(0, n.mtime), time.Unix(0, n.ctime)
@@ -45,7 +45,7 @@ func (fs *fileSystem) describe(n *node, out *fuse.Attr) {
 // permits checks the owner's mode bits, since the kernel lets nobody else in.
 // Leaving it to the kernel would cost a request after each change to a directory.
 func (n *node) permits(in *fuse.InHeader, access uint32) bool {
-	if in.Uid == 0 {
+	if in.Uid == 0 && !n.marker {
 		return access&fuse.X_OK == 0 || n.dir != nil || n.mode&0o111 != 0
 	}
 	return access&^(n.mode>>6)&7 == 0
@@ -127,8 +127,10 @@ func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) e
 	}
 	switch {
 	case n.dirty() || n.unlinked || n.parent == nil:
+	case n.file != nil && n.file.masks && fs.overtaken(n):
+		fs.setDirty(n.file, true)
 	case n.attached():
-		delete(fs.retrying, in.Pid)
+		fs.retries.end(in.Pid)
 		defer fs.own(n.parent, n.name)()
 		e, err := fs.made(n.parent.dir.view.SetAttrs(fs.ctx, n.name, attrs))
 		if err != nil {
@@ -137,14 +139,18 @@ func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) e
 		if n.is(e) { // or else new bytes have just slipped in
 			n.stored = versionOf(e)
 		}
-	case fs.firstRetry(in):
+	case fs.retries.begin(in.Pid):
 		return syscall.ESTALE
+	default:
+		fs.retries.end(in.Pid)
 	}
 	if attrs.Mode != nil {
 		n.mode = *attrs.Mode
 	}
 	if attrs.MTime != nil {
-		n.mtime = *attrs.MTime
+		if n.mtime = *attrs.MTime; n.dir != nil {
+			delete(fs.touched, n.dir.id)
+		}
 	}
 	if attrs.Xattrs != nil {
 		n.extra = &folder.Extra{Xattrs: attrs.Xattrs} // the kernel allows none on links

@@ -30,7 +30,7 @@ func TestEditArrivesWhileOpen(t *testing.T) {
 	b.write("before/f", "from B")
 	b.write("after/f", "from B")
 	b.Run("sync")
-	a.expect("after/f", "from B")
+	a.expect("after/f", "original")
 	if rest, _ := io.ReadAll(io.NewSectionReader(after, 0, 99)); string(rest) != "original" {
 		t.Fatalf("the open file changed to %q", rest)
 	}

@@ -27,6 +27,7 @@ const (
 const (
 	inHeaderSize  = 40
 	outHeaderSize = 16
+	threadOffset  = 32
 	opFsync       = 20
 	opFsyncDir    = 30
 )
@@ -41,6 +42,7 @@ type conn struct {
 	device   *os.File
 	raw      syscall.RawConn // keeps the descriptor from being reused mid-call
 	spin     time.Duration
+	pauser   pauser
 	// hangUp is the write end of a pipe, which is closed to wake the reader.
 	hungUp, hangUp *os.File
 	done           chan struct{} // closed when no more requests will be read
@@ -53,7 +55,7 @@ var buffers = sync.Pool{New: func() any { return new(messageBuffers) }}
 // newConn serves fs on the descriptor of a new mount, which it takes over.
 func newConn(fd int, fs *fileSystem) (*conn, error) {
 	c := &conn{
-		log: fs.log, protocol: fuse.NewProtocolServer(fs, fs.options()),
+		log: fs.log, protocol: fuse.NewProtocolServer(newEchoFS(fs), fs.options()),
 		// While it still blocks, which keeps it out of the runtime's poller.
 		device: os.NewFile(uintptr(fd), "/dev/fuse"), done: make(chan struct{}),
 	}
@@ -149,6 +151,9 @@ func (c *conn) receive(buf []byte) (request []byte, err error) {
 }
 
 func (c *conn) answer(request, buf []byte) {
+	if c.pauser.on.Load() {
+		defer c.pauser.admit(binary.NativeEndian.Uint32(request[threadOffset:]))()
+	}
 	n, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{buf})
 	if !status.Ok() {
 		_ = c.send(buf[:outHeaderSize], -int32(status), binary.NativeEndian.Uint64(request[8:]))

@@ -5,8 +5,11 @@ package mount
 import (
 	"errors"
 	"io"
+	"os"
+	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -20,12 +23,16 @@ type openFile struct {
 	node *node
 
 	// These are under the file system's lock.
-	handles, writers int
-	dirty            bool
-	changedAt        uint64 // orders the saves of a flush
-	// earlier is what programs here last saw, while the version that was opened
-	// for writing is one that they have not seen.
-	earlier *version
+	handles, writers, mappers int
+	dirty                     bool
+	dirtySince                time.Time
+	changedAt                 uint64  // orders the saves of a flush
+	failure                   error   // of the last attempt to save it
+	masks                     bool    // the folder has had something else under its name
+	kept                      []*node // references that stand in for the kernel's
+	// writer made the latest change. stale, if set, made one without having seen
+	// the version that it changed.
+	writer, stale *handle
 
 	mu     sync.RWMutex
 	source *files.File // keeps the opened version's content; nil for a new file
@@ -37,6 +44,11 @@ type openFile struct {
 	// kept is the range of the opened bytes that has been neither overwritten
 	// from the start nor cut off.
 	keptFrom, keptTo int64
+	changes          changes
+	draft            *draft
+	// backlog holds, by offset, pages of a mapping that the editor had no room for.
+	// The kernel offers each only once, and has nobody to tell of a failure.
+	backlog map[int64][]byte
 }
 
 func (f *openFile) close() {
@@ -49,19 +61,18 @@ func (f *openFile) drop() {
 		f.editor.Close()
 		f.lease.Release()
 	}
-	for _, pinned := range []*files.File{f.source, f.model} {
-		if pinned != nil {
-			_ = pinned.Close() // it only releases
-		}
-	}
+	closeSource(f.source)
+	closeSource(f.model)
 	f.source, f.model, f.lease, f.editor = nil, nil, nil, nil
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	fs.mu.Lock()
-	f := fs.handles[in.Fh].file
-	if f.earlier != nil && !f.dirty {
-		fs.look(f)
+	h := fs.handles[in.Fh]
+	f := h.file
+	if h.earlier != nil && !f.dirty {
+		h.earlier = nil
+		fs.seen.saw(h.by, f.node, fs.now())
 	}
 	fs.mu.Unlock()
 
@@ -80,7 +91,41 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fs.status(err)
 	}
+	for off, page := range f.backlog {
+		if at := off - int64(in.Offset); at < int64(n) && -at < int64(len(page)) {
+			copy(buf[max(at, 0):n], page[max(-at, 0):])
+		}
+	}
 	return fuse.ReadResultData(buf[:n]), fuse.OK
+}
+
+// applyBacklog must succeed before any other change, and before a save.
+func (f *openFile) applyBacklog() error {
+	for off, page := range f.backlog {
+		if _, err := f.editor.WriteAt(page, off); err != nil {
+			return err
+		}
+		delete(f.backlog, off)
+	}
+	return nil
+}
+
+// write returns how much of p it has taken.
+func (f *openFile) write(p []byte, off int64, mapped bool) (n int, err error) {
+	if err = f.applyBacklog(); err == nil {
+		n, err = f.editor.WriteAt(p, off)
+	}
+	if err == nil || !mapped {
+		return n, err
+	}
+	if f.backlog == nil {
+		f.backlog = map[int64][]byte{}
+	}
+	for page := range slices.Chunk(p, os.Getpagesize()) {
+		f.backlog[off] = slices.Clone(page)
+		off += int64(len(page))
+	}
+	return len(p), nil
 }
 
 // edit runs a change to a file's bytes.
@@ -114,6 +159,9 @@ func (fs *fileSystem) edit(h *handle, change func(*content.Editor) error) fuse.S
 	n.size = f.editor.Size()
 	n.touch(fs.now())
 	fs.setDirty(f, !n.unlinked)
+	if f.writer = h; h.earlier != nil {
+		f.stale = h
+	}
 	fs.findModel(f)
 	if h.direct && f.handles > 1 {
 		fs.notices.add(notice{inode: n.id, pages: true})
@@ -132,7 +180,7 @@ func (fs *fileSystem) rebase(f *openFile) {
 		return // the editor will do
 	}
 	if !n.is(&source.Entry) {
-		_ = source.Close() // nothing was read
+		closeSource(source)
 		return
 	}
 	f.drop()
@@ -142,11 +190,14 @@ func (fs *fileSystem) rebase(f *openFile) {
 func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
 	h, off, done := fs.handle(in.Fh), int64(in.Offset), 0
 	status := fs.edit(h, func(e *content.Editor) (err error) {
+		c, size, mapped := &h.file.changes, e.Size(), in.WriteFlags&fuse.WRITE_CACHE != 0
 		for i := 0; i < len(parts) && err == nil; i++ {
 			var n int
-			n, err = e.WriteAt(parts[i], off+int64(done))
+			n, err = h.file.write(parts[i], off+int64(done), mapped)
 			done += n
 		}
+		c.wrote(span{off, off + int64(done)}, size)
+		c.mapped, c.refused = c.mapped || mapped, c.refused || err != nil && !errors.Is(err, syscall.EFBIG)
 		if h.written, h.writer = true, in.LockOwner; off <= h.file.keptFrom {
 			h.file.keptFrom = max(h.file.keptFrom, off+int64(done))
 		}
@@ -160,9 +211,19 @@ func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte
 
 func (fs *fileSystem) resize(h *handle, size int64) fuse.Status {
 	return fs.edit(h, func(e *content.Editor) error {
-		h.file.keptTo = min(h.file.keptTo, size)
-		h.written = h.written || size > 0
-		return e.Truncate(size)
+		f, was := h.file, e.Size()
+		if err := f.applyBacklog(); err != nil {
+			return err
+		}
+		if err := e.Truncate(size); err != nil {
+			return err
+		}
+		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
+		if size != was {
+			f.changes.cleared(span{min(size, was), content.MaxSize})
+			f.changes.rewrite = f.changes.rewrite || size == 0
+		}
+		return nil
 	})
 }
 
@@ -177,7 +238,11 @@ func (fs *fileSystem) truncate(in *fuse.SetAttrIn) fuse.Status {
 		return status
 	}
 	if status = fs.resize(h, int64(in.Size)); status.Ok() {
-		status = fs.status(fs.save(h.file))
+		h.file.mu.Lock()
+		if status = fs.status(fs.saveLocked(h.file)); !status.Ok() && h.file.changes.written == nil {
+			h.file.changes.refused, h.file.changes.rewrite = true, true // so that it does not take effect later
+		}
+		h.file.mu.Unlock()
 	}
 	_ = fs.release(opened.Fh) // any failure is the one above
 	return status
@@ -201,12 +266,17 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	h, end := fs.handle(in.Fh), int64(in.Offset+in.Length)
 	return fs.edit(h, func(e *content.Editor) error {
 		h.written = true
+		if err := h.file.applyBacklog(); err != nil {
+			return err
+		}
 		if in.Mode&(punchHole|zeroRange) != 0 {
-			if err := e.Zero(int64(in.Offset), int64(in.Length)); err != nil {
+			if err := zero(e, h.file.lease, span{int64(in.Offset), end}); err != nil {
 				return err
 			}
+			h.file.changes.cleared(span{int64(in.Offset), end})
 		}
 		if in.Mode&keepSize == 0 && end > e.Size() {
+			h.file.changes.cleared(span{e.Size(), content.MaxSize})
 			return e.Truncate(end)
 		}
 		return nil

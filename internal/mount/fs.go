@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"crypto/cipher"
 	"errors"
 	"log/slog"
 	"os"
@@ -37,6 +38,13 @@ type fileSystem struct {
 	log     *slog.Logger
 	owner   fuse.Owner
 	notices *notices
+	unwatch func()
+	echo    *echo
+	sealer  cipher.AEAD // nil if nothing outlasts the mount
+
+	wakeKeeper chan struct{}
+	leftDrafts []string // only the keeper uses it, once it runs
+
 	// ctx ends when the mount stops.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -45,9 +53,9 @@ type fileSystem struct {
 	coherentDirectIO bool // the kernel drops cached pages under a direct write
 	// answerEarly tells the kernel that a request has succeeded, where the system
 	// allows that. The kernel ignores the answer that follows.
-	answerEarly  func(request uint64)
-	closing      atomic.Bool
-	unsavedCount atomic.Int64
+	answerEarly func(request uint64)
+	closing     atomic.Bool
+	lastID      atomic.Uint64
 
 	// mu guards the nodes and all below. It is held across changes to the
 	// folder, which are quick, but never across a file's bytes or an fsync. An
@@ -57,11 +65,15 @@ type fileSystem struct {
 	dirs     map[folder.DirID]*node
 	handles  map[uint64]*handle
 	listings map[uint64]*listing
-	lastID   uint64
-	unsaved  map[*node]struct{}
+	held     map[*openFile]struct{}
+	keeping  bool // the keeper is awake
 	seen     seen
-	// retrying holds the threads that were just told to look a name up again.
-	retrying map[uint32]time.Time
+	retries  retries
+	// touched is when each directory's entries last changed, if later than its version.
+	touched map[folder.DirID]int64
+	// reviewed is where each directory that has changed elsewhere was then.
+	reviewed        map[folder.DirID]slot
+	recoveryFailure error
 	// latest is the last change to a name, which an fsync must cover too.
 	latest []*replica.Receipt
 }
@@ -70,18 +82,22 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		folder:        f.ForPrograms(), home: opts.Home, log: opts.Logger,
-		owner:   fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
-		notices: newNotices(), answerEarly: func(uint64) {},
-		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{},
+		owner:       fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
+		answerEarly: func(uint64) {},
+		nodes:       map[uint64]*node{}, dirs: map[folder.DirID]*node{},
 		handles: map[uint64]*handle{}, listings: map[uint64]*listing{},
-		unsaved: map[*node]struct{}{}, seen: newSeen(opts.Logger), retrying: map[uint32]time.Time{},
+		held: map[*openFile]struct{}{}, seen: newSeen(opts.Logger), retries: retries{},
+		reviewed: map[folder.DirID]slot{}, touched: map[folder.DirID]int64{}, wakeKeeper: make(chan struct{}, 1),
 	}
+	fs.notices = &notices{wake: make(chan struct{}, 1), clock: &fs.lastID}
+	fs.echo = newEcho(fs, opts.Helper)
 	fs.ctx, fs.cancel = context.WithCancel(context.Background())
 	noWait, cancel := context.WithCancel(fs.ctx)
 	cancel()
 	fs.noWait = noWait
 	root := fs.newNode(&folder.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: 0o700, MTime: fs.now()}})
 	root.ino, root.lookups = fuse.FUSE_ROOT_ID, 1 // the first id given out
+	root.dir.shown = true
 	return fs
 }
 
@@ -108,6 +124,13 @@ func (fs *fileSystem) stop(server *conn) {
 	for _, h := range fs.handles {
 		open[h.file.node.id] = h.file
 	}
+	for f := range fs.held {
+		open[f.node.id] = f
+	}
+	clear(fs.held)
+	for thread := range fs.retries {
+		fs.retries.end(thread)
+	}
 	fs.mu.Unlock()
 	for id, f := range open {
 		f.mu.Lock()
@@ -115,7 +138,6 @@ func (fs *fileSystem) stop(server *conn) {
 		f.mu.Unlock()
 		server.InodeNotify(id, 0, 0)
 	}
-	fs.unsavedCount.Store(0)
 }
 
 // enter locks the file system and returns a node. Unless the status is OK, the

@@ -1,9 +1,11 @@
 package mount_test
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -11,7 +13,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +30,7 @@ type device struct {
 	t     *testing.T
 	world *proctest.World
 	dir   string
+	env   []string // for scripts
 }
 
 // need skips a test on a machine that lacks FUSE or one of the programs.
@@ -140,7 +145,69 @@ func (d *device) shell(script string, args ...string) *exec.Cmd {
 	cmd := exec.Command("sh", slices.Concat([]string{"-ec", `cd "$0"; ` + script, d.dir}, args)...)
 	cmd.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1",
 		"GIT_AUTHOR_NAME=a", "GIT_AUTHOR_EMAIL=a@example.com", "GIT_COMMITTER_NAME=a", "GIT_COMMITTER_EMAIL=a@example.com")
+	cmd.Env = append(cmd.Env, d.env...)
 	return cmd
+}
+
+// A program is a process that runs on, and takes its input a line at a time.
+type program struct {
+	*exec.Cmd
+	t   *testing.T
+	in  io.WriteCloser
+	out *bufio.Scanner
+}
+
+// start runs a script in the mount, in a session of its own.
+func (d *device) start(script string, args ...string) *program {
+	p := &program{Cmd: d.shell(script, args...), t: d.t}
+	p.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	var err error
+	p.in, err = p.StdinPipe()
+	must(d.t, err)
+	out, err := p.StdoutPipe()
+	must(d.t, err)
+	p.out, p.Stderr = bufio.NewScanner(out), p.Stdout
+	must(d.t, p.Start())
+	d.t.Cleanup(func() {
+		if p.ProcessState == nil {
+			p.kill()
+			_ = p.Wait()
+		}
+	})
+	return p
+}
+
+func (p *program) kill() { _ = syscall.Kill(-p.Process.Pid, syscall.SIGKILL) }
+
+// scan reads a line into p.out, unless the program stays silent for too long.
+func (p *program) scan() bool {
+	defer time.AfterFunc(proctest.Patience, p.kill).Stop()
+	return p.out.Scan()
+}
+
+// await returns what the program prints up to a line.
+func (p *program) await(line string) (before []string) {
+	p.t.Helper()
+	for p.scan() {
+		if p.out.Text() == line {
+			return before
+		}
+		before = append(before, p.out.Text())
+	}
+	p.t.Fatalf("no %q in %q", line, before)
+	return nil
+}
+
+// do has a shell run a command.
+func (p *program) do(command string) {
+	p.t.Helper()
+	fmt.Fprintln(p.in, command+"; echo done")
+	p.await("done")
+}
+
+func (p *program) finish() {
+	p.t.Helper()
+	must(p.t, errors.Join(p.in.Close(), p.Wait()))
 }
 
 // sync waits until the devices hold the same versions.

@@ -3,11 +3,14 @@ package mount_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lockbox/internal/api"
 )
 
 func TestWorksWithNoPeer(t *testing.T) {
@@ -84,11 +87,23 @@ func TestEvictionUnmounts(t *testing.T) {
 func TestRefusesToHideFiles(t *testing.T) {
 	a, b := pair(t)
 	b.Stop()
+	if info, err := os.Stat(b.dir); err != nil || info.Mode().Perm() != 0o500 {
+		t.Errorf("the bare directory takes writes: %v, %v", info.Mode(), err)
+	}
+	must(t, os.Chmod(b.dir, 0o700))
 	b.write("precious", "plain")
-	for _, dir := range []string{b.dir, filepath.Join(b.Home, "inside")} {
-		if r := b.Try(nil, "up", "--no-lan", "--listen", b.Addr, "--mount", dir); r.Status != 1 || !strings.Contains(r.Stderr, "choose") {
-			t.Errorf("mounting on %s gave %+v", dir, r)
-		}
+	b.up()
+	a.Put("f", "synced all the same")
+	sync(a, b)
+	if b.expectFiles(".", "plain"); !strings.Contains(b.Log(), "not empty") || !strings.Contains(fmt.Sprint(b.Status().Problems), "not mounted") {
+		t.Error("the log or status does not say why there is no mount")
+	}
+	must(t, os.Remove(b.path("precious")))
+	b.Await("has mounted", func(s api.Status) bool { return len(s.Problems) == 0 })
+	b.expectFiles(".", "synced all the same")
+	b.Stop()
+	if r := b.Try(nil, "up", "--no-lan", "--listen", b.Addr, "--mount", filepath.Join(b.Home, "inside")); r.Status != 1 || !strings.Contains(r.Stderr, "choose") {
+		t.Errorf("mounting inside the home gave %+v", r)
 	}
 	if r := b.Try(nil, "up", "--no-lan", "--listen", b.Addr, "--mount", a.dir); r.Status != 1 || !strings.Contains(r.Stderr, "already") {
 		t.Errorf("mounting over a live mount gave %+v", r)

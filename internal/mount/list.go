@@ -103,12 +103,12 @@ func (fs *fileSystem) snapshot(l *listing) error {
 	}
 	l.names = append(make([]string, 0, 2+len(entries)), ".", "..")
 	for i := range entries {
-		if n := l.dir.dir.children[entries[i].Name]; n == nil || !n.dirty() {
+		if n := l.dir.dir.children[entries[i].Name]; n == nil || !n.held() {
 			l.names = append(l.names, entries[i].Name)
 		}
 	}
-	for n := range fs.unsaved {
-		if n.parent == l.dir && n.attached() {
+	for f := range fs.held {
+		if n := f.node; n.parent == l.dir && n.attached() && n.held() {
 			l.names = append(l.names, n.name)
 		}
 	}

@@ -18,7 +18,8 @@ func (fs *fileSystem) refresh(parent *node, name string) (*node, folder.Entry, e
 	n := parent.dir.children[name]
 	e, err := parent.dir.view.Stat(fs.ctx, name)
 	switch {
-	case n != nil && n.dirty():
+	case n != nil && n.held() && (n.dirty() || !n.is(&e)):
+		n.file.masks = n.file.masks || n.stored.place != e.Place
 		return n, e, nil
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return nil, e, err
@@ -47,7 +48,9 @@ func (fs *fileSystem) child(parent *node, name string) (*node, error) {
 	switch {
 	case n != nil || err != nil:
 		return n, err
-	case e.Kind == folder.Stub:
+	case e.Kind == folder.Stub,
+		// Another device's log belongs to that device's database.
+		e.Author != fs.folder.Replica().Self() && fs.overtakenDatabase(parent, name) != nil:
 		return nil, syscall.ENOENT
 	}
 	return fs.place(parent, name, &e), nil
@@ -65,14 +68,15 @@ func (fs *fileSystem) place(parent *node, name string, e *folder.Entry) *node {
 		fs.supersede(n)
 	}
 	fs.attach(n, parent, name)
-	n.foreign = n.foreign || fs.inherited(n)
 	return n
 }
 
 // reveal gives the kernel a reference to n.
 func (fs *fileSystem) reveal(n *node, out *fuse.EntryOut) {
 	n.lookups++
-	out.NodeId = n.id
+	if out.NodeId = n.id; n.dir != nil {
+		n.dir.shown = true
+	}
 	out.SetEntryTimeout(cacheTime)
 	out.SetAttrTimeout(cacheTime)
 	fs.describe(n, &out.Attr)
@@ -90,11 +94,41 @@ func (fs *fileSystem) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, nam
 	if !parent.permits(in, fuse.X_OK) {
 		return fuse.EACCES
 	}
+	if r, ok := fs.retries[in.Pid]; ok {
+		return fs.status(fs.lookupAgain(in.Pid, r, parent, name, out))
+	}
 	n, err := fs.child(parent, name)
+	if errors.Is(err, syscall.ENOENT) {
+		if n = fs.marker(parent, name); n != nil {
+			fs.reveal(n, out)
+			out.SetEntryTimeout(0) // A real file may arrive.
+			return fuse.OK
+		}
+	}
 	if err == nil {
 		fs.reveal(n, out)
 	}
 	return fs.status(err)
+}
+
+// lookupAgain finds a name for a thread that is repeating its call, and keeps the
+// very version that it answers with.
+func (fs *fileSystem) lookupAgain(thread uint32, r retry, parent *node, name string, out *fuse.EntryOut) error {
+	n, err := fs.child(parent, name)
+	if err != nil {
+		fs.retries.end(thread)
+		return err
+	}
+	if n.kind == folder.File && !n.held() {
+		closeSource(r.found)
+		r.found, _ = parent.dir.view.Open(fs.ctx, name) // The open reports any failure.
+		if fs.retries[thread] = r; r.found != nil && !fs.reconcile(n, &r.found.Entry) {
+			fs.forget(n, 0)
+			n = fs.place(parent, name, &r.found.Entry)
+		}
+	}
+	fs.reveal(n, out)
+	return nil
 }
 
 func (fs *fileSystem) Forget(id, lookups uint64) {

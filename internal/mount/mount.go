@@ -9,56 +9,99 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/replica"
 )
 
+// emptyPoll is how often a directory with files in it is looked at again.
+const emptyPoll = time.Second
+
 // Mount is a mounted folder. Its methods are safe for concurrent use.
 type Mount struct {
 	fs      *fileSystem
+	opts    Options
 	dir     string
+	absent  atomic.Pointer[error] // why the folder is not mounted, while it should be
 	cancel  context.CancelFunc
 	stopped chan struct{}
 	err     error // from stopping
 }
 
-// Start mounts f on dir, which is made if need be and must be empty. A mount
-// that a killed daemon left there is cleared first. The folder stays mounted
-// until Close, or until the device is no longer a member.
+// Start mounts f on dir, which is made if need be. A mount that a killed daemon
+// left there is cleared first. If dir has files in it, mounting waits until they
+// are gone. The folder stays mounted until Close, or until the device is no
+// longer a member.
 func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
+	m := &Mount{fs: newFileSystem(f, opts), opts: opts, cancel: func() {}, stopped: make(chan struct{})}
 	if !isMember(f) {
 		// Not an error: the device must still run, to say what happened to it.
 		opts.Logger.Warn("not mounting, because this device is no longer a member")
-		m := &Mount{fs: newFileSystem(f, opts), cancel: func() {}, stopped: make(chan struct{})}
 		close(m.stopped)
 		return m, nil
 	}
-	dir, err := prepare(dir, opts.Home)
-	if err != nil {
+	var err error
+	if m.dir, err = prepare(dir, opts.Home); err != nil {
 		return nil, err
 	}
-	fs := newFileSystem(f, opts)
+	fs, recovered := m.fs, true
 	if opts.Key != nil {
-		fs.seen.opened.report(fs.seen.opened.load(opts.Home, opts.Key, fs.now()))
+		fs.sealer = newSealer(opts.Key)
+		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.sealer, fs.now()))
+		fs.findDrafts()
+		recovered = fs.recoverDrafts()
 	}
-	unwatch := f.Replica().Watch(fs.notices.changed)
-	server, err := serve(fs, dir)
-	if err != nil {
-		unwatch()
+	server, err := m.mount()
+	if err != nil && !errors.Is(err, errNotEmpty) {
 		fs.seen.opened.close()
-		return nil, fmt.Errorf("cannot mount on %s: %w; %s", dir, err, installHint)
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	m := &Mount{fs: fs, dir: dir, cancel: cancel, stopped: make(chan struct{})}
+	m.cancel = cancel
 	go func() {
 		defer close(m.stopped)
-		defer unwatch()
-		m.err = m.run(ctx, server)
+		if server = cmp.Or(server, m.awaitEmpty(ctx, err)); server != nil {
+			m.err = m.run(ctx, server, recovered)
+		} else {
+			fs.seen.opened.close()
+		}
 	}()
 	return m, nil
+}
+
+func (m *Mount) mount() (server *conn, err error) {
+	err = coverEmpty(m.dir, func() error {
+		m.fs.unwatch = m.fs.folder.Replica().Watch(m.fs.notices.changed)
+		if server, err = serve(m.fs, m.dir); err != nil {
+			m.fs.unwatch()
+			return fmt.Errorf("cannot mount on %s: %w; %s", m.dir, err, installHint)
+		}
+		return nil
+	})
+	if err == nil {
+		m.absent.Store(nil)
+		m.fs.log.Info("mounted", "dir", m.dir)
+	} else if was := m.absent.Swap(&err); errors.Is(err, errNotEmpty) && was == nil {
+		m.fs.log.Error("the folder is not mounted, but goes on syncing", "error", err)
+	}
+	return server, err
+}
+
+// awaitEmpty tries to mount for as long as files are in the way.
+func (m *Mount) awaitEmpty(ctx context.Context, err error) (server *conn) {
+	for errors.Is(err, errNotEmpty) && isMember(m.fs.folder) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(emptyPoll):
+			server, err = m.mount()
+		}
+	}
+	return server
 }
 
 func isMember(f *files.Folder) bool {
@@ -66,17 +109,28 @@ func isMember(f *files.Folder) bool {
 }
 
 // run keeps the kernel's caches true until it is time to unmount.
-func (m *Mount) run(ctx context.Context, server *conn) error {
+func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 	fs := m.fs
+	defer fs.unwatch()
 	defer server.close()
-	var notifier sync.WaitGroup
+	var notifier, workers sync.WaitGroup
 	notifier.Go(func() { fs.notify(server) })
 	defer notifier.Wait()
+	working, stopWork := context.WithCancel(fs.ctx)
+	awake, wake := context.WithCancel(ctx) // Stopping needs the helper, which may be paused.
+	workers.Go(func() { fs.keep(working, recovered) })
+	workers.Go(func() { fs.echo.run(working, m.dir) })
+	if m.opts.FollowSleep {
+		workers.Go(func() { server.followSleep(awake, fs) })
+	}
 
 	removed := m.awaitEnd(ctx, server)
 	// Programs that are still inside reach the file system until it is closed.
 	// Their writes are refused first, so that none is accepted and then lost.
 	fs.closing.Store(true)
+	wake()
+	stopWork()
+	workers.Wait()
 	var err error
 	if removed {
 		fs.log.Warn("unmounting, because this device is no longer a member", "dir", m.dir)
@@ -84,6 +138,7 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 	select {
 	case <-server.unmounted():
 		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
+		m.absent.Store(new(errors.New("it was unmounted from outside: restart the device to mount it again")))
 	default:
 		if err = detach(m.dir); err != nil {
 			err = fmt.Errorf("unmount %s: %w", m.dir, err)
@@ -106,6 +161,7 @@ func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
 		select {
 		case <-changed:
 		case <-ctx.Done():
+			m.fs.collectMapped()
 			return false
 		case <-server.unmounted():
 			return false
@@ -113,16 +169,20 @@ func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
 	}
 }
 
-// Flush makes a version of each file that has been written and is still open.
+// Flush makes a version of each file that has been written and not yet saved.
 func (m *Mount) Flush(ctx context.Context) error {
 	if m.fs.closing.Load() {
 		return nil
 	}
+	m.fs.collectMapped()
 	return m.fs.saveAll(ctx)
 }
 
 // Settle waits until the kernel has dropped what earlier changes made stale.
 func (m *Mount) Settle(ctx context.Context) error {
+	if m.absent.Load() != nil {
+		return nil
+	}
 	select {
 	case <-m.fs.notices.barrier():
 	case <-m.stopped:
@@ -132,8 +192,35 @@ func (m *Mount) Settle(ctx context.Context) error {
 	return nil
 }
 
-// Unsaved counts the files that Flush would save.
-func (m *Mount) Unsaved() int { return int(m.fs.unsavedCount.Load()) }
+// Unsaved returns the paths of the files that Flush would save: those that
+// programs hold open, and those whose last save failed, with one such failure.
+func (m *Mount) Unsaved() (open, failed []string, why error) {
+	m.fs.mu.Lock()
+	defer m.fs.mu.Unlock()
+	for _, f := range m.fs.heldFiles() {
+		switch {
+		case !f.dirty:
+		case f.failure != nil:
+			failed, why = append(failed, f.node.path()), withoutName(f.failure)
+		default:
+			open = append(open, f.node.path())
+		}
+	}
+	return open, failed, why
+}
+
+// Err says what keeps the mount from working, if anything does.
+func (m *Mount) Err() error {
+	if absent := m.absent.Load(); absent != nil {
+		return fmt.Errorf("the folder is not mounted: %w", *absent)
+	}
+	m.fs.mu.Lock()
+	defer m.fs.mu.Unlock()
+	if err := m.fs.recoveryFailure; err != nil {
+		return fmt.Errorf("what was being written when the device last stopped cannot be saved yet: %w", err)
+	}
+	return nil
+}
 
 // Close saves the open files and unmounts. Call it before closing the device.
 func (m *Mount) Close() error {

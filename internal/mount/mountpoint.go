@@ -12,7 +12,7 @@ import (
 	"syscall"
 )
 
-// prepare returns the absolute path of an empty directory to mount on.
+// prepare returns the absolute path of a directory to mount on.
 func prepare(dir, home string) (string, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -24,7 +24,7 @@ func prepare(dir, home string) (string, error) {
 		}
 	}
 	var space syscall.Statfs_t
-	if errors.Is(syscall.Statfs(dir, &space), syscall.ENOTCONN) {
+	if isDead(syscall.Statfs(dir, &space)) || isDead(syscall.Stat(dir, new(syscall.Stat_t))) {
 		if err := detach(dir); err != nil {
 			return "", fmt.Errorf("cannot clear the dead mount on %s: %w", dir, err)
 		}
@@ -38,16 +38,33 @@ func prepare(dir, home string) (string, error) {
 	if isMountPoint(dir) {
 		return "", fmt.Errorf("something is already mounted on %s: unmount it, or choose another directory", dir)
 	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return "", fmt.Errorf("cannot mount: %w", err)
-	}
-	defer d.Close()
-	if _, err := d.Readdirnames(1); err != io.EOF {
-		return "", fmt.Errorf("%s is not empty, and a mount would hide what is in it: "+
-			"move those files away, or choose another directory", dir)
-	}
 	return dir, nil
+}
+
+// isDead reports whether an error comes from a mount whose daemon has gone. Linux
+// gives the first, and macFUSE the second.
+func isDead(err error) bool { return errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ENXIO) }
+
+var errNotEmpty = errors.New("a mount would hide the files in it, which are not encrypted")
+
+// coverEmpty mounts, and leaves the directory under the mount read-only. A program
+// that saves there while the device is down then fails, and leaves no plaintext.
+func coverEmpty(dir string, mount func() error) error {
+	bare, err := os.Open(dir)
+	if err != nil {
+		return fmt.Errorf("cannot mount: %w", err)
+	}
+	defer bare.Close()
+	// fusermount3 wants it writable, and so does whoever must empty it. Another
+	// user's directory keeps its mode.
+	if info, err := bare.Stat(); err == nil && info.Mode()&0o200 == 0 {
+		_ = bare.Chmod(info.Mode() | 0o200)
+	}
+	if _, err := bare.Readdirnames(1); err != io.EOF {
+		return fmt.Errorf("%s is not empty, and %w: move them away, and the folder appears there", dir, errNotEmpty)
+	}
+	defer func() { _ = bare.Chmod(0o500) }()
+	return mount()
 }
 
 func isMountPoint(dir string) bool {

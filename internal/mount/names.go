@@ -26,12 +26,18 @@ func (fs *fileSystem) changeIn(in *fuse.InHeader, name string, change func(paren
 	defer fs.own(parent, name)()
 	err := change(parent)
 	if err == nil {
-		parent.touch(fs.now())
+		fs.touchDir(parent)
 	}
 	return fs.status(err)
 }
 
 func (n *node) touch(now int64) { n.mtime, n.ctime = now, now }
+
+// touchDir records a change to a directory's entries, which outlasts its node.
+func (fs *fileSystem) touchDir(n *node) {
+	n.touch(fs.now())
+	fs.touched[n.dir.id] = n.mtime
+}
 
 // made notes a change that succeeded, and passes its outcome on.
 func (fs *fileSystem) made(r files.Result, err error) (*folder.Entry, error) {
@@ -116,33 +122,20 @@ func (fs *fileSystem) remove(in *fuse.InHeader, parent *node, name string, wantD
 	} else if err != nil {
 		return err
 	}
-	if fs.holdsUnsaved(n) {
+	if fs.holdsIn(n) {
 		return syscall.ENOTEMPTY
 	}
 	// A file that is being written may have no version yet, or hide another's.
-	if !n.dirty() || (n.stored.exists() && n.is(&e)) {
+	if !n.held() || (n.stored.exists() && n.is(&e)) {
 		// rm then wakes and sends its next name while this deletion is signed.
 		sure := func() { fs.answerEarly(in.Unique) }
 		if _, err := fs.made(parent.dir.view.Unlink(fs.ctx, name, sure)); err != nil {
 			return err
 		}
-		fs.seen.leave(n, &e, fs.now())
+		fs.leave(fs.seen.programs.of(in.Pid), n, &e)
 	}
 	fs.unlink(n)
 	return nil
-}
-
-// holdsUnsaved reports whether n is a directory with a file that the folder may not know of.
-func (fs *fileSystem) holdsUnsaved(n *node) bool {
-	if n == nil || n.dir == nil {
-		return false
-	}
-	for file := range fs.unsaved {
-		if file.parent == n && file.attached() {
-			return true
-		}
-	}
-	return false
 }
 
 const renameNoReplace = 1
@@ -156,15 +149,15 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	if !status.Ok() {
 		return status
 	}
-	source := parent.dir.children[from]
-	if source != nil && source.dirty() {
-		f := source.file
-		fs.mu.Unlock()
-		if err := fs.save(f); err != nil {
-			return fs.status(err)
+	fs.mu.Unlock()
+	err := fs.reclaim(func() *node {
+		if source := parent.dir.children[from]; source != nil && (source.dirty() || fs.overtaken(source)) {
+			return source
 		}
-	} else {
-		fs.mu.Unlock()
+		return nil
+	})
+	if err != nil {
+		return fs.status(err)
 	}
 	return fs.changeIn(&in.InHeader, from, func(parent *node) error {
 		newParent := fs.nodes[in.Newdir]
@@ -172,11 +165,11 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 			return syscall.EACCES
 		}
 		defer fs.own(newParent, to)()
-		return fs.rename(parent, from, newParent, to, in.Flags == renameNoReplace)
+		return fs.rename(fs.seen.programs.of(in.Pid), parent, from, newParent, to, in.Flags == renameNoReplace)
 	})
 }
 
-func (fs *fileSystem) rename(parent *node, from string, newParent *node, to string, noReplace bool) error {
+func (fs *fileSystem) rename(by program, parent *node, from string, newParent *node, to string, noReplace bool) error {
 	n, e, err := fs.named(parent, from)
 	if err != nil {
 		return err
@@ -190,8 +183,8 @@ func (fs *fileSystem) rename(parent *node, from string, newParent *node, to stri
 		defer fs.forget(target, 0)
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
-	switch earlier, stale := fs.seen.behind(target); {
-	case fs.holdsUnsaved(target):
+	switch earlier, stale := fs.behind(by, target); {
+	case fs.holdsIn(target):
 		return syscall.ENOTEMPTY
 	case target == nil && old.Kind != folder.Stub:
 		return syscall.ESTALE // the kernel does not know what it would replace
@@ -202,15 +195,14 @@ func (fs *fileSystem) rename(parent *node, from string, newParent *node, to stri
 		opts.NoReplace = false
 	case stale:
 		opts.Base = earlier.base()
-	case target != nil && target.dirty():
+	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}
 	moved, err := fs.made(parent.dir.view.Rename(fs.ctx, from, to, opts))
 	if err != nil {
 		return err
 	}
-	_, unseen := fs.seen.behind(n)
-	fs.seen.leave(n, &e, fs.now())
+	unseen := fs.leave(by, n, &e)
 	fs.unlink(target)
 	if fs.attach(n, newParent, to); target != nil {
 		n.offerAsModel()
@@ -218,11 +210,11 @@ func (fs *fileSystem) rename(parent *node, from string, newParent *node, to stri
 	if n.ctime = fs.now(); n.is(moved) {
 		n.stored = versionOf(moved)
 	}
-	if n.kind == folder.File && !unseen {
-		fs.seen.saw(n, fs.now())
-	} else {
-		fs.seen.opened.forget(n.slot())
+	if n.kind == folder.File {
+		if fs.seen.replaced(n, versionOf(opts.Base), fs.now()); !unseen {
+			fs.seen.saw(by, n, fs.now())
+		}
 	}
-	newParent.touch(fs.now())
+	fs.touchDir(newParent)
 	return nil
 }

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 
@@ -25,6 +26,7 @@ type node struct {
 
 	kind     folder.Kind
 	unlinked bool
+	marker   bool // see marker
 	foreign  bool // its bytes were written on another device
 	mode     uint32
 	size     int64
@@ -44,7 +46,9 @@ type directory struct {
 	id       folder.DirID
 	view     *files.Folder
 	children map[string]*node
-	model    string // the name of a large file that a new one may be a copy of
+	// shown says that a program has looked it up, and so may be watching it.
+	shown bool
+	model string // the name of a large file that a new one may be a copy of
 }
 
 // A version is as much of an Entry as says what a save replaces.
@@ -57,6 +61,8 @@ type version struct {
 func versionOf(e *folder.Entry) version { return version{e.Place, e.Content.Sum, e.Content.Size} }
 
 func (v version) exists() bool { return v.place.N != 0 }
+
+func (v version) same(other version) bool { return v.sum == other.sum && v.size == other.size }
 
 func (v version) sameBytes(e *folder.Entry) bool {
 	return v.sum == e.Content.Sum && v.size == e.Content.Size
@@ -78,8 +84,7 @@ func inoOf(e *folder.Entry) uint64 {
 }
 
 func (fs *fileSystem) newID() uint64 {
-	fs.lastID++
-	return fs.lastID
+	return fs.lastID.Add(1)
 }
 
 func (fs *fileSystem) newNode(e *folder.Entry) *node {
@@ -92,6 +97,7 @@ func (fs *fileSystem) newNode(e *folder.Entry) *node {
 		n.ctime = fs.now()
 		n.dir = &directory{id: e.Dir, view: fs.folder.In(e.Dir), children: map[string]*node{}}
 		fs.dirs[e.Dir] = n
+		n.mtime = cmp.Or(fs.touched[e.Dir], n.mtime)
 	case n.stored.exists():
 		n.foreign = e.Author != fs.folder.Replica().Self()
 	default:
@@ -142,6 +148,7 @@ func (fs *fileSystem) attach(n, parent *node, name string) {
 func (fs *fileSystem) supersede(n *node) {
 	n.detach()
 	fs.notices.add(notice{parent: n.parent.id, name: n.name})
+	fs.echo.retire(n)
 }
 
 // unlink records that a program here has removed or replaced n.
@@ -157,4 +164,13 @@ func (fs *fileSystem) unlink(n *node) {
 	if n.dir != nil && fs.dirs[n.dir.id] == n {
 		delete(fs.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead
 	}
+}
+
+// phantom makes a node that stands for nothing in the folder.
+func (fs *fileSystem) phantom(parent *node, name string, isDir bool) *node {
+	n := &node{id: fs.newID(), parent: parent, name: name, kind: folder.File, mode: 0o700, unlinked: true}
+	if n.ino, fs.nodes[n.id] = n.id, n; isDir {
+		n.kind, n.dir = folder.Dir, &directory{id: parent.dir.id, view: parent.dir.view}
+	}
+	return n
 }

@@ -3,11 +3,15 @@
 package mount
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/pace"
 )
@@ -25,16 +29,31 @@ type notice struct {
 // to act on a notice, and may hold them while it waits for us, so notices are
 // never sent from a request or under the file system's lock.
 type notices struct {
-	wake chan struct{}
+	wake  chan struct{}
+	clock *atomic.Uint64
 
 	mu       sync.Mutex
-	names    map[slot]struct{} // changed in the folder, and not yet looked at
-	own      []slot            // being changed by the mount itself
+	names    map[slot]report // changed in the folder, and not yet looked at
+	own      []slot          // being changed by the mount itself
 	queue    []notice
 	barriers []chan struct{}
 }
 
-func newNotices() *notices { return &notices{wake: make(chan struct{}, 1)} }
+// A report says when a name first and last changed, among the ids of nodes.
+type report struct{ first, last uint64 }
+
+// An echoOp is a kind of change that watchers are told of.
+type echoOp uint8
+
+const (
+	echoCreate echoOp = iota
+	echoWrite
+	echoAttrs
+	echoRemove
+	echoRemoveDir
+	echoRetire    // of a file or directory that is itself watched
+	echoWriteBack // no change, but another call that only the helper can make
+)
 
 func (q *notices) post(add func()) {
 	q.mu.Lock()
@@ -61,9 +80,10 @@ func (q *notices) changed(dir folder.DirID, name string) {
 	}
 	q.post(func() {
 		if q.names == nil {
-			q.names = map[slot]struct{}{}
+			q.names = map[slot]report{}
 		}
-		q.names[slot{dir, name}] = struct{}{}
+		at, now := slot{dir, name}, q.clock.Add(1)
+		q.names[at] = report{cmp.Or(q.names[at].first, now), now}
 	})
 }
 
@@ -104,8 +124,8 @@ func (fs *fileSystem) notify(server *conn) {
 		names, barriers := q.names, q.barriers
 		q.names, q.barriers = nil, nil
 		q.mu.Unlock()
-		for at := range names {
-			fs.review(at)
+		for _, at := range slices.SortedFunc(maps.Keys(names), func(a, b slot) int { return cmp.Compare(names[a].last, names[b].last) }) {
+			fs.review(at, names[at].first)
 		}
 		q.mu.Lock()
 		queue := q.queue
@@ -120,15 +140,66 @@ func (fs *fileSystem) notify(server *conn) {
 	}
 }
 
-// review queues the notices that a change made elsewhere calls for.
-func (fs *fileSystem) review(at slot) {
+// review queues the notices and events that a change made elsewhere calls for,
+// and moves its directory's time. Nodes numbered above since came after it.
+func (fs *fileSystem) review(at slot, since uint64) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if parent := fs.dirs[at.dir]; parent != nil {
+	parent, view := fs.dirs[at.dir], fs.folder.In(at.dir)
+	var was *node
+	if parent != nil {
+		was = parent.dir.children[at.name]
 		fs.recheck(parent, at.name)
-		parent.ctime = fs.now()
-		fs.notices.add(notice{inode: parent.id})
 	}
+	e, err := view.Stat(fs.ctx, at.name)
+	op := echoCreate
+	switch known := was != nil && was.id < since; {
+	case was != nil && was.held() && (was.dirty() || was.file.masks):
+		return // until it is let go
+	case err != nil && was != nil && was.dir != nil:
+		op = echoRemoveDir
+	case err != nil:
+		op = echoRemove
+	case known && was.attached():
+		op = echoAttrs
+	case known && was.kind == folder.File && e.Kind == folder.File:
+		op = echoWrite
+	}
+	moves := op != echoAttrs && !fs.cameLate(view, &e)
+	if e.IsDir() {
+		moves = moves && fs.reviewed[e.Dir] != at
+		fs.reviewed[e.Dir] = at
+		delete(fs.touched, e.Dir)
+		if n := fs.dirs[e.Dir]; n != nil {
+			if parent != nil && op == echoCreate && !n.attached() {
+				fs.attach(n, parent, at.name) // Those who watch it have followed it here.
+			}
+			n.mtime = e.MTime
+			fs.notices.add(notice{inode: n.id})
+		}
+	}
+	if moves {
+		fs.touched[at.dir] = fs.now()
+	}
+	if parent == nil {
+		return
+	}
+	if parent.ctime = fs.now(); moves {
+		parent.mtime = fs.touched[at.dir]
+	}
+	if fs.notices.add(notice{inode: parent.id}); parent.dir.shown {
+		fs.echo.add(op, parent, at.name)
+	}
+}
+
+// cameLate reports whether e's author set the directory's time after making e,
+// as tar does. A large file can arrive after that, and must not disturb it.
+func (fs *fileSystem) cameLate(dir *files.Folder, e *folder.Entry) bool {
+	if e.Version == nil {
+		return false
+	}
+	d, err := dir.Stat(fs.ctx, "")
+	return err == nil && d.Version != nil && d.Author == e.Author && d.Time > e.Time
 }
 
 func (fs *fileSystem) recheck(parent *node, name string) {

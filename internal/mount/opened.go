@@ -21,24 +21,28 @@ import (
 
 const (
 	// openedName carries the format's version, so a newer one is never touched.
-	openedName = "opened-1"
-	// A restart forgets the names that nothing has opened for openedDays.
+	openedName = "opened-2"
+	// A restart forgets what no program has opened for openedDays.
 	openedDays = 30
 
-	sightingSize = 64
-	recordSize   = 12 + sightingSize + 16
+	sightingSize = 64 + 4*len(program{})
+	recordSize   = sealing + sightingSize
+	sealing      = 12 + 16
 	// The file is rewritten once it has spareRecords more than twice what it needs.
 	spareRecords = 4096
+	// Past maxSightings of a name, those by programs that have exited are dropped.
+	maxSightings = 8
 )
 
-// opened remembers the version that programs here last saw under each name, in
+// opened remembers the version that each program last saw under each name, in
 // a file of sealed records that docs/formats/identity.md describes.
 //
 // An editor can outlive the daemon, but not the kernel. So a record is written
 // before the program gets its answer, and is never synced. A failed write fails
 // no request, since files must be readable on a full disk.
 type opened struct {
-	last map[nameHash]sighting
+	last  map[nameHash][]sighting // oldest first
+	count int
 
 	log     *slog.Logger
 	aead    cipher.AEAD
@@ -54,6 +58,7 @@ type nameHash [16]byte
 type sighting struct {
 	version        // zero once the name is forgotten
 	day     uint32 // since 1970
+	by      program
 }
 
 func (at slot) hash() nameHash {
@@ -63,53 +68,95 @@ func (at slot) hash() nameHash {
 
 func dayOf(now int64) uint32 { return uint32(now / int64(24*time.Hour)) }
 
+func newSealer(key []byte) cipher.AEAD {
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key))))
+}
+
 // load takes up what earlier runs recorded in home. It skips records that are
 // damaged, or were sealed before the device rejoined with new keys.
-func (o *opened) load(home string, key []byte, now int64) (err error) {
-	o.aead = must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key))))
-	o.path = filepath.Join(home, openedName)
-	data, err := os.ReadFile(o.path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+func (o *opened) load(home string, aead cipher.AEAD, now int64) (err error) {
+	o.aead, o.path = aead, filepath.Join(home, openedName)
+	first := filepath.Join(home, "opened-1") // whose records name no program
+	firstSize, err := o.read(first, sealing+64, now)
+	if err == nil {
+		o.size, err = o.read(o.path, recordSize, now)
 	}
-	o.size = int64(len(data) - len(data)%recordSize)
-	var buf [sightingSize]byte
-	for record := range slices.Chunk(data[:o.size], recordSize) {
-		plain, err := o.aead.Open(buf[:0], nil, record, nil)
-		if err != nil {
-			continue
-		}
-		if name, s := parseSighting(plain); s.exists() && s.day+openedDays >= dayOf(now) {
-			o.last[name] = s
-		} else {
-			delete(o.last, name)
+	if err == nil {
+		o.file, err = os.OpenFile(o.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err == nil && firstSize > 0 {
+		if err = o.rewrite(); err == nil {
+			err = os.Remove(first)
 		}
 	}
-	o.file, err = os.OpenFile(o.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	return err
 }
 
-func (o *opened) get(at slot) (version, bool) {
-	s, ok := o.last[at.hash()]
-	return s.version, ok
+// read returns the size of a file's whole records.
+func (o *opened) read(path string, each int, now int64) (int64, error) {
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return 0, err
+	}
+	data = data[:len(data)-len(data)%each]
+	for record := range slices.Chunk(data, each) {
+		var plain [sightingSize]byte
+		if _, err := o.aead.Open(plain[:0], nil, record, nil); err != nil {
+			continue
+		}
+		if name, s := parseSighting(plain[:]); !s.exists() {
+			o.put(name, nil)
+		} else if s.day+openedDays >= dayOf(now) {
+			o.add(name, s)
+		}
+	}
+	return int64(len(data)), nil
 }
 
-func (o *opened) set(at slot, v version, now int64) {
-	name, s := at.hash(), sighting{v, dayOf(now)}
-	if o.last[name] != s {
-		o.last[name] = s
+func (o *opened) all(at slot) []sighting { return o.last[at.hash()] }
+
+func (o *opened) put(name nameHash, sightings []sighting) {
+	o.count += len(sightings) - len(o.last[name])
+	if o.last[name] = sightings; len(sightings) == 0 {
+		delete(o.last, name)
+	}
+}
+
+// add makes s the latest, and drops the sightings that nothing could now pick.
+func (o *opened) add(name nameHash, s sighting) {
+	excess := len(o.last[name]) - maxSightings
+	o.put(name, append(slices.DeleteFunc(o.last[name], func(old sighting) bool {
+		if old.by[0] == s.by[0] || (old.by[1] == s.by[1] || excess >= 0) && old.by.exited() {
+			excess--
+			return true
+		}
+		return false
+	}), s))
+}
+
+func (o *opened) set(at slot, s sighting) {
+	name := at.hash()
+	if old := o.last[name]; len(old) == 0 || old[len(old)-1] != s {
+		o.add(name, s)
 		o.record(name, s)
 		o.flush()
 	}
 }
 
-// forget need not reach the file at once: losing it risks only a conflict copy.
-func (o *opened) forget(at slot) {
-	if name := at.hash(); o.last[name].exists() {
-		delete(o.last, name)
-		if o.record(name, sighting{}); len(o.pending) >= 64*recordSize {
-			o.flush()
-		}
+// replace sets all of a name's sightings. Forgetting them need not reach the
+// file at once: losing that risks only a conflict copy.
+func (o *opened) replace(at slot, sightings []sighting) {
+	name := at.hash()
+	if slices.Equal(o.last[name], sightings) {
+		return
+	}
+	o.put(name, sightings)
+	o.record(name, sighting{})
+	for _, s := range sightings {
+		o.record(name, s)
+	}
+	if len(sightings) > 0 || len(o.pending) >= 64*recordSize {
+		o.flush()
 	}
 }
 
@@ -120,13 +167,20 @@ func (o *opened) record(name nameHash, s sighting) {
 	b := append(append(make([]byte, 0, sightingSize), name[:]...), s.place.Line[:]...)
 	b = append(binary.BigEndian.AppendUint32(b, s.place.N), s.sum[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(s.size)), s.day)
+	for _, id := range s.by {
+		b = binary.BigEndian.AppendUint32(b, id)
+	}
 	o.pending = o.aead.Seal(slices.Grow(o.pending, recordSize), nil, b, nil) // Seal alone would copy them all
 }
 
 func parseSighting(b []byte) (nameHash, sighting) {
 	place := folder.Place{Line: folder.LineID(b[16:]), N: binary.BigEndian.Uint32(b[32:])}
 	v := version{place, [16]byte(b[36:]), int64(binary.BigEndian.Uint64(b[52:]))}
-	return nameHash(b), sighting{v, binary.BigEndian.Uint32(b[60:])}
+	s := sighting{version: v, day: binary.BigEndian.Uint32(b[60:])}
+	for i := range s.by {
+		s.by[i] = binary.BigEndian.Uint32(b[64+4*i:])
+	}
+	return nameHash(b), s
 }
 
 func (o *opened) flush() {
@@ -138,16 +192,18 @@ func (o *opened) flush() {
 		o.size += int64(len(o.pending))
 	}
 	o.pending = o.pending[:0]
-	if err == nil && !o.failed && o.size > int64(2*len(o.last)+spareRecords)*recordSize {
+	if err == nil && !o.failed && o.size > int64((2*o.count+spareRecords)*recordSize) {
 		err = o.rewrite()
 	}
 	o.report(err)
 }
 
-// rewrite leaves one record for each name.
+// rewrite leaves one record for each sighting.
 func (o *opened) rewrite() error {
-	for name, s := range o.last {
-		o.record(name, s)
+	for name, sightings := range o.last {
+		for _, s := range sightings {
+			o.record(name, s)
+		}
 	}
 	records := o.pending
 	o.pending = nil

@@ -2,10 +2,12 @@ package mount
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,8 +17,8 @@ import (
 const testNow = int64(20_000 * 24 * time.Hour)
 
 func loadOpened(t testing.TB, home string, key byte, now int64) *opened {
-	o := &opened{last: map[nameHash]sighting{}, log: slog.New(slog.DiscardHandler)}
-	if err := o.load(home, bytes.Repeat([]byte{key}, 32), now); err != nil {
+	o := &opened{last: map[nameHash][]sighting{}, log: slog.New(slog.DiscardHandler)}
+	if err := o.load(home, newSealer(bytes.Repeat([]byte{key}, 32)), now); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(o.close)
@@ -27,14 +29,39 @@ func numbered(n int) version {
 	return version{folder.Place{Line: folder.LineID{1}, N: uint32(n)}, [16]byte{2}, 3}
 }
 
+func (o *opened) note(at slot, v version, now int64) {
+	o.set(at, sighting{version: v, day: dayOf(now)})
+}
+
+func (o *opened) get(at slot) (version, bool) {
+	if all := o.all(at); len(all) > 0 {
+		return all[len(all)-1].version, true
+	}
+	return version{}, false
+}
+
+func TestOpenedTakesUpTheFirstFormat(t *testing.T) {
+	home, at := t.TempDir(), slot{name: "f"}
+	name, v := at.hash(), numbered(7)
+	plain := slices.Concat(name[:], v.place.Line[:], []byte{0, 0, 0, 7}, v.sum[:], []byte{0, 0, 0, 0, 0, 0, 0, 3}, binary.BigEndian.AppendUint32(nil, dayOf(testNow)))
+	if err := os.WriteFile(filepath.Join(home, "opened-1"), newSealer(bytes.Repeat([]byte{1}, 32)).Seal(nil, nil, plain, nil), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if got, _ := loadOpened(t, home, 1, testNow).get(at); got != v {
+			t.Fatalf("it has %v", got)
+		}
+	}
+}
+
 func TestOpenedStaysSmallAndSealed(t *testing.T) {
 	home, busy, gone := t.TempDir(), slot{name: "a busy file"}, slot{name: "gone"}
 	o := loadOpened(t, home, 1, testNow)
-	o.set(gone, numbered(1), testNow)
-	o.forget(gone)
+	o.note(gone, numbered(1), testNow)
+	o.replace(gone, nil)
 	const saves = 3 * spareRecords
 	for n := range saves {
-		o.set(busy, numbered(n+1), testNow)
+		o.note(busy, numbered(n+1), testNow)
 	}
 	data, err := os.ReadFile(filepath.Join(home, openedName))
 	if err != nil || len(data) > 2*spareRecords*recordSize || bytes.Contains(data, []byte(busy.name)) {
@@ -56,7 +83,7 @@ func TestOpenedCatchesUpAfterAFailedWrite(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
 	o := loadOpened(t, home, 1, testNow)
 	o.file.Close()
-	o.set(at, numbered(1), testNow)
+	o.note(at, numbered(1), testNow)
 	o.close()
 	if v, _ := loadOpened(t, home, 1, testNow).get(at); v != numbered(1) {
 		t.Errorf("the next run has %v", v)
@@ -71,14 +98,14 @@ func FuzzOpened(f *testing.F) {
 		home := t.TempDir()
 		o := loadOpened(t, home, 1, testNow)
 		for n := range 2 {
-			o.set(slot{name: fmt.Sprint(n)}, numbered(1), testNow)
+			o.note(slot{name: fmt.Sprint(n)}, numbered(1), testNow)
 		}
 		if _, err := o.file.WriteAt(damage, int64(at)); err != nil {
 			t.Fatal(err)
 		}
-		loadOpened(t, home, 1, testNow).set(slot{name: "later"}, numbered(1), testNow)
+		loadOpened(t, home, 1, testNow).note(slot{name: "later"}, numbered(1), testNow)
 		next := loadOpened(t, home, 1, testNow)
-		for name, spared := range map[string]bool{"0": at >= recordSize, "1": at >= 2*recordSize || int(at)+len(damage) <= recordSize, "later": true} {
+		for name, spared := range map[string]bool{"0": int(at) >= recordSize, "1": int(at) >= 2*recordSize || int(at)+len(damage) <= recordSize, "later": true} {
 			if v, ok := next.get(slot{name: name}); (ok || spared) && v != numbered(1) {
 				t.Errorf("%s has %v", name, v)
 			}
@@ -89,7 +116,7 @@ func FuzzOpened(f *testing.F) {
 func BenchmarkOpenedRewrite(b *testing.B) {
 	o := loadOpened(b, b.TempDir(), 1, testNow)
 	for n := range 200_000 {
-		o.set(slot{name: fmt.Sprint(n)}, numbered(1), testNow)
+		o.note(slot{name: fmt.Sprint(n)}, numbered(1), testNow)
 	}
 	for b.Loop() {
 		if err := o.rewrite(); err != nil {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -42,3 +43,25 @@ func (c *conn) close() {}
 
 // detach unmounts dir even if it is in use.
 func detach(dir string) error { return unix.Unmount(dir, unix.MNT_FORCE) }
+
+// followSleep has nothing to do, since macOS does not freeze processes to sleep.
+func (c *conn) followSleep(context.Context, *fileSystem) {}
+
+// describeProcess returns zero for a process that has gone.
+func describeProcess(id uint32) process {
+	info, err := unix.SysctlKinfoProc("kern.proc.pid", int(id))
+	if err != nil {
+		return process{}
+	}
+	return process{id: id, parent: uint32(info.Eproc.Ppid)}
+}
+
+// echo does nothing here. See the one for Linux.
+type echo struct{}
+
+func newEcho(*fileSystem, []string) *echo { return &echo{} }
+
+func (*echo) add(echoOp, *node, string)   {}
+func (*echo) retire(*node)                {}
+func (*echo) run(context.Context, string) {}
+func (*echo) writeBack()                  {}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -13,6 +14,10 @@ import (
 
 const (
 	installHint = "install fuse3, and check that this user may open /dev/fuse"
+
+	// Desktops and updatedb tell what is remote, and so not to be indexed or
+	// thumbnailed, by fixed lists of types. sshfs is the only FUSE type on all of them.
+	mountOptions = "fsname=lockbox,subtype=sshfs"
 
 	// With these, O_TRUNC arrives with the open that it belongs to, and the
 	// kernel stops asking about security attributes before every write.
@@ -27,7 +32,7 @@ func serve(fs *fileSystem, dir string) (*conn, error) {
 	}
 	defer unix.Close(pair[0])
 	theirs := os.NewFile(uintptr(pair[1]), "socket")
-	cmd := exec.Command("fusermount3", "-o", "fsname=lockbox,subtype=lockbox", "--", dir)
+	cmd := exec.Command("fusermount3", "-o", mountOptions, "--", dir)
 	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := errors.Join(runHelper(cmd), theirs.Close()); err != nil {
 		return nil, err
@@ -81,4 +86,16 @@ func runHelper(cmd *exec.Cmd) error {
 		return errors.New(string(bytes.TrimSpace(out)))
 	}
 	return err
+}
+
+// describeProcess returns zero for a thread that has gone. It reads status, since
+// stat waits for an exec, which may itself be waiting for the mount.
+func describeProcess(thread uint32) (p process) {
+	status, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(thread), 10) + "/status")
+	number := func(field string) uint32 {
+		_, rest, _ := bytes.Cut(status, []byte("\n"+field+":\t"))
+		n, _ := strconv.ParseUint(string(rest[:max(0, bytes.IndexAny(rest, "\t\n"))]), 10, 32)
+		return uint32(n)
+	}
+	return process{number("Tgid"), number("PPid"), number("NSpgid"), number("NSsid"), bytes.Contains(status, []byte("\nState:\tT"))}
 }

@@ -3,11 +3,11 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -35,12 +35,12 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if err := fs.release(in.Fh); err != nil {
-		fs.log.Error("a closed file could not be saved, and keeps its previous version", "error", withoutName(err))
+		fs.log.Error("a closed file could not be saved", "error", withoutName(err))
 	}
 }
 
 // release ends a handle. The last writer's end saves what no close has, such as
-// writes through a mapping.
+// writes through a mapping. If that fails, the keeper goes on trying.
 func (fs *fileSystem) release(fh uint64) error {
 	h := fs.handle(fh)
 	f, n := h.file, h.file.node
@@ -50,7 +50,10 @@ func (fs *fileSystem) release(fh uint64) error {
 	if h.writes {
 		f.writers--
 	}
-	last := f.writers == 0 && f.dirty
+	if h.mappable {
+		f.mappers--
+	}
+	last := h.writes && f.writers == 0 && f.dirty
 	fs.mu.Unlock()
 	var err error
 	if last {
@@ -58,8 +61,9 @@ func (fs *fileSystem) release(fh uint64) error {
 	}
 
 	fs.mu.Lock()
-	if err != nil && f.writers == 0 {
-		// The kernel's pages hold bytes that the folder does not.
+	if err != nil && f.writers == 0 && f.changes.refused && (f.changes.rewrite || !n.stored.exists()) {
+		// This is part of a save whose program knows that it failed. Keeping it
+		// would keep the disk full, and later replace a whole version.
 		if n.attached() {
 			fs.supersede(n)
 		}
@@ -67,35 +71,27 @@ func (fs *fileSystem) release(fh uint64) error {
 	}
 	delete(fs.handles, fh)
 	f.handles--
-	if last = f.handles == 0; last {
-		n.file = nil
-	}
 	fs.mu.Unlock()
-	if last {
-		f.close()
-	}
+	fs.letGo(f)
 	return err
 }
 
 func (fs *fileSystem) setDirty(f *openFile, dirty bool) {
-	if dirty {
-		f.changedAt = fs.newID()
-	}
-	if dirty == f.dirty {
+	if !dirty {
+		f.dirty, f.failure, f.stale = false, nil, nil
 		return
 	}
-	if f.dirty = dirty; dirty {
-		fs.unsaved[f.node] = struct{}{}
-	} else {
-		delete(fs.unsaved, f.node)
+	if f.changedAt = fs.newID(); !f.dirty {
+		f.dirty, f.dirtySince = true, time.Now()
+		fs.hold(f)
 	}
-	fs.unsavedCount.Store(int64(len(fs.unsaved)))
 }
 
 // save makes a version of f, if it has changed.
 func (fs *fileSystem) save(f *openFile) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	defer fs.letGo(f)
 	return fs.saveLocked(f)
 }
 
@@ -109,24 +105,46 @@ func (fs *fileSystem) saveLocked(f *openFile) error {
 	if f.closed {
 		return replica.ErrRemoved
 	}
+	// A database goes ahead of its log, or other devices would replay the log into
+	// theirs. Its name is the shorter, so the two locks have one order.
+	err := fs.reclaim(func() *node { return fs.overtakenDatabase(f.node.parent, f.node.name) })
 	var ref content.Ref
 	var key content.Key
-	if f.editor != nil {
-		var err error
-		if ref, key, err = f.editor.Commit(); err != nil {
-			return err
-		}
+	if err == nil {
+		ref, key, err = f.seal()
 	}
-
 	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	if !f.dirty { // unlinked meanwhile
-		return nil
+	if err == nil && f.dirty { // unless unlinked meanwhile
+		err = fs.commit(f, ref, key)
 	}
+	f.failure = err
+	fs.mu.Unlock()
+	if err == nil {
+		f.changes = changes{}
+		fs.dropDraft(f)
+	}
+	return err
+}
+
+// seal stores f's present bytes.
+func (f *openFile) seal() (content.Ref, content.Key, error) {
+	switch err := f.applyBacklog(); {
+	case err != nil:
+		return content.Ref{}, content.Key{}, err
+	case f.editor != nil:
+		return f.editor.Commit()
+	case f.source != nil:
+		return f.source.Content, content.Key{}, nil
+	}
+	return content.Ref{}, content.Key{}, nil
+}
+
+// commit is called with both locks.
+func (fs *fileSystem) commit(f *openFile, ref content.Ref, key content.Key) error {
 	n := f.node
 	base := n.stored
-	if f.earlier != nil && f.keptFrom >= f.keptTo {
-		base = *f.earlier // nothing of the unseen version is left in this one
+	if f.stale != nil && f.stale.earlier != nil && f.keptFrom >= f.keptTo {
+		base = *f.stale.earlier // nothing of the unseen version is left in this one
 	}
 	defer fs.own(n.parent, n.name)()
 	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
@@ -134,21 +152,23 @@ func (fs *fileSystem) saveLocked(f *openFile) error {
 	if err != nil {
 		return err
 	}
-	n.stored, n.receipts, n.foreign, f.saved = versionOf(e), fs.latest, false, true
+	if base != n.stored {
+		f.stale.earlier = nil
+	}
+	n.stored, n.receipts, n.foreign, f.saved = versionOf(e), fs.latest, false, f.editor != nil
 	fs.setDirty(f, false)
 	fs.attach(n, n.parent, n.name)
-	fs.look(f)
+	fs.seen.replaced(n, base, fs.now())
+	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
+		fs.seen.saw(h.by, n, fs.now())
+	}
 	return nil
 }
 
 // saveAll saves the changed files, in the order of their last writes.
 func (fs *fileSystem) saveAll(ctx context.Context) error {
 	fs.mu.Lock()
-	var open []*openFile
-	for n := range fs.unsaved {
-		open = append(open, n.file)
-	}
-	slices.SortFunc(open, func(a, b *openFile) int { return cmp.Compare(a.changedAt, b.changedAt) })
+	open := fs.heldFiles()
 	fs.mu.Unlock()
 	var failed error
 	for _, f := range open {
@@ -156,7 +176,7 @@ func (fs *fileSystem) saveAll(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if err := fs.save(f); err != nil {
-			failed = errors.Join(failed, fmt.Errorf("save a file that is open on the mount: %w", withoutName(err)))
+			failed = errors.Join(failed, fmt.Errorf("save a file that was written on the mount: %w", withoutName(err)))
 		}
 	}
 	return failed
@@ -182,10 +202,5 @@ func (fs *fileSystem) awaitSaved(id uint64) fuse.Status {
 	}
 	receipts := slices.Concat(n.receipts, fs.latest)
 	fs.mu.Unlock()
-	for _, r := range receipts {
-		if _, err := fs.folder.Replica().Wait(fs.ctx, r, replica.Saved); err != nil {
-			return fs.status(err)
-		}
-	}
-	return fuse.OK
+	return fs.status(fs.awaitDisk(receipts))
 }

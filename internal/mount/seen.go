@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,10 +22,15 @@ const saveTime = int64(time.Minute)
 // seen catches the editor with a stale buffer: it read a file and closed it,
 // another device's version arrived, and now it saves without looking again.
 type seen struct {
-	opened opened
-	// displaced holds versions that were removed or renamed away unseen.
+	opened   opened
+	programs programs
+	// displaced holds what must outlast a file's leaving its name, in case
+	// another is about to take its place.
 	displaced map[slot]displacement
 	pruneAt   int
+	// vacated is a ring of the names that files have last left.
+	vacated     [64]vacancy
+	nextVacancy int
 }
 
 type slot struct {
@@ -33,64 +39,113 @@ type slot struct {
 }
 
 type displacement struct {
-	id folder.VersionID
+	left    version
+	unseen  *folder.VersionID // set if the program that took it away had not seen it
+	readers []sighting        // by programs that were still running
+	at      int64
+}
+
+type vacancy struct {
+	slot
 	at int64
 }
 
 func newSeen(log *slog.Logger) seen {
-	return seen{opened: opened{last: map[nameHash]sighting{}, log: log}, displaced: map[slot]displacement{}}
+	return seen{opened: opened{last: map[nameHash][]sighting{}, log: log}, displaced: map[slot]displacement{}}
 }
 
 func (n *node) slot() slot { return slot{n.parent.dir.id, n.name} }
 
-// saw records that a program knows n's bytes.
-func (s *seen) saw(n *node, now int64) {
-	if n.attached() && n.stored.exists() {
-		s.opened.set(n.slot(), n.stored, now)
+// saw records that a program knows n's bytes. Another version may have taken
+// the name by now, which is just when the record matters.
+func (s *seen) saw(by program, n *node, now int64) {
+	if !n.unlinked && n.stored.exists() {
+		s.opened.set(n.slot(), sighting{n.stored, dayOf(now), by})
 	}
 }
 
-// behind returns the earlier version that programs here know, if n holds
-// another device's bytes that none of them has opened.
-func (s *seen) behind(n *node) (version, bool) {
-	if n == nil || n.kind != folder.File || !n.foreign || !n.attached() {
+// replaced records that a program here has saved n over old. Those that knew old
+// may save over n, as they could on a local disk.
+func (s *seen) replaced(n *node, old version, now int64) {
+	at := n.slot()
+	sightings := slices.Clone(s.opened.all(at))
+	d, returned := s.displaced[at]
+	if delete(s.displaced, at); returned && now-d.at <= saveTime {
+		sightings, old = append(d.readers, sightings...), d.left
+		if d.unseen != nil {
+			old = version{}
+		}
+	}
+	for i := range sightings {
+		if sightings[i].same(old) {
+			sightings[i].version = n.stored
+		}
+	}
+	s.opened.replace(at, sightings)
+}
+
+// behind returns the earlier version that a program knows, if n holds or is
+// made from another device's bytes that it has not seen.
+func (fs *fileSystem) behind(by program, n *node) (version, bool) {
+	if n == nil || n.kind != folder.File || !n.stored.exists() {
 		return version{}, false
 	}
-	v, ok := s.opened.get(n.slot())
-	return v, ok && (v.sum != n.stored.sum || v.size != n.stored.size)
+	sightings := fs.seen.opened.all(n.slot())
+	if len(sightings) == 0 {
+		return version{}, false
+	}
+	v := by.knows(sightings).version
+	return v, !v.same(n.stored) && (n.foreign || !fs.madeHereFrom(n, v))
 }
 
-// inherited reports whether n's version, though made here, only changed the
-// attributes of another device's. It looks only if programs here know other bytes.
-func (fs *fileSystem) inherited(n *node) bool {
-	if n.kind != folder.File || !n.stored.exists() {
-		return false
-	}
-	if v, ok := fs.seen.opened.get(n.slot()); !ok || v.sum == n.stored.sum {
-		return false
-	}
-	history, err := n.parent.dir.view.History(fs.ctx, n.name)
+// madeHereFrom reports whether only this device has changed the file between v
+// and n. Where history cannot tell, being wrong costs only a conflict copy.
+func (fs *fileSystem) madeHereFrom(n *node, v version) bool {
+	history, _ := n.parent.dir.view.History(fs.ctx, n.name)
 	for i := range history {
 		switch r := &history[i]; {
-		case n.is(&r.Entry) && r.Author != fs.folder.Replica().Self():
-			return true
-		case !n.is(&r.Entry) && !r.Current:
+		case r.Kind != folder.File:
+		case v.sameBytes(&r.Entry):
+			return !r.Current
+		case r.Author != fs.folder.Replica().Self() && (!r.Current || n.is(&r.Entry)):
 			return false
 		}
 	}
-	return err != nil // being wrong then costs only a conflict copy
+	return false
 }
 
-// leave records that n, which is e, is about to lose its name.
-func (s *seen) leave(n *node, e *folder.Entry, now int64) {
-	if _, ok := s.behind(n); ok {
+// leave records that a program takes n, which is e, from its name. It reports
+// whether that program knew only an earlier version.
+func (fs *fileSystem) leave(by program, n *node, e *folder.Entry) (unseen bool) {
+	if n.kind != folder.File {
+		return false
+	}
+	s, at, now := &fs.seen, n.slot(), fs.now()
+	d := displacement{left: n.stored, at: now}
+	if _, unseen = fs.behind(by, n); unseen {
+		d.unseen = new(e.ID)
+	}
+	for _, other := range s.opened.all(at) {
+		if other.by[0] != by[0] && !other.by.exited() {
+			d.readers = append(d.readers, other)
+		}
+	}
+	if unseen || d.readers != nil {
 		if len(s.displaced) >= s.pruneAt {
 			maps.DeleteFunc(s.displaced, func(_ slot, d displacement) bool { return now-d.at > saveTime })
 			s.pruneAt = 2*len(s.displaced) + 64
 		}
-		s.displaced[n.slot()] = displacement{e.ID, now}
+		s.displaced[at] = d
 	}
-	s.opened.forget(n.slot())
+	s.vacated[s.nextVacancy] = vacancy{at, now}
+	s.nextVacancy = (s.nextVacancy + 1) % len(s.vacated)
+	s.opened.replace(at, nil)
+	return unseen
+}
+
+// justVacated reports whether a new file at a name is likely the second half of a save.
+func (s *seen) justVacated(at slot, now int64) bool {
+	return slices.ContainsFunc(s.vacated[:], func(v vacancy) bool { return v.slot == at && now-v.at <= saveTime })
 }
 
 // rescue runs before a file takes an empty name. If an unseen version has just
@@ -98,11 +153,11 @@ func (s *seen) leave(n *node, e *folder.Entry, now int64) {
 // Emacs's are. It is put back, so that it survives as a conflict copy.
 func (fs *fileSystem) rescue(parent *node, name string) error {
 	at := slot{parent.dir.id, name}
-	d, ok := fs.seen.displaced[at]
-	if !ok || fs.now()-d.at > saveTime {
+	d := fs.seen.displaced[at]
+	if d.unseen == nil || fs.now()-d.at > saveTime {
 		return nil
 	}
-	old, err := parent.dir.view.OpenVersion(fs.ctx, name, d.id.String())
+	old, err := parent.dir.view.OpenVersion(fs.ctx, name, d.unseen.String())
 	if errors.Is(err, syscall.ENOENT) {
 		return nil // collected, which takes a full disk
 	} else if err != nil {
@@ -113,7 +168,8 @@ func (fs *fileSystem) rescue(parent *node, name string) error {
 		Attrs: folder.Attrs{Mode: &old.Mode, MTime: &old.MTime, Xattrs: old.Xattrs()}, Base: &folder.Entry{},
 	})
 	if err == nil {
-		delete(fs.seen.displaced, at)
+		d.unseen, d.left = nil, version{}
+		fs.seen.displaced[at] = d
 	}
 	return err
 }

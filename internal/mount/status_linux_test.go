@@ -18,7 +18,7 @@ func TestStatusAndDoctorNameAFileHeldOpen(t *testing.T) {
 	must(t, writer.Start())
 	_, err = input.Write([]byte("h"))
 	must(t, err)
-	const cause = "A program holds 1 file open"
+	const cause = "A program holds 1 file open (report)"
 	a.Await("names the cause", func(s api.Status) bool { return !s.Safe && strings.Contains(s.Verdict, cause) })
 	if r := a.Try(nil, "doctor"); r.Status != 1 || !strings.Contains(r.Stdout, cause) {
 		t.Errorf("doctor exits with %d, and says %q", r.Status, r.Stdout)

@@ -24,8 +24,11 @@ func (*Mount) Flush(context.Context) error { return nil }
 // Settle does nothing.
 func (*Mount) Settle(context.Context) error { return nil }
 
-// Unsaved returns 0.
-func (*Mount) Unsaved() int { return 0 }
+// Unsaved returns nothing.
+func (*Mount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
+
+// Err returns nil.
+func (*Mount) Err() error { return nil }
 
 // Close does nothing.
 func (*Mount) Close() error { return nil }

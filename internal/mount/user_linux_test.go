@@ -38,6 +38,10 @@ func TestUnprivilegedUser(t *testing.T) {
 		no tee f; no truncate -s 0 f; no test -w f; no touch d/new; no rm -f d/g; no mv d/g g; no chown 0 f
 		chmod 200 f; no cat f; chmod 600 f; (umask 777; echo three > locked); sync .`)
 	a.kill()
+	must(t, exec.Command("fusermount3", "-uz", a.dir).Run())
+	sh(`no touch autosave`)
+	a.up()
+	a.kill()
 	a.up()
 	sh(`grep one f; grep two d/g; no cat locked; chmod 400 locked; grep three locked`)
 	if a.Stop(); a.mounted() {

@@ -84,7 +84,7 @@ type Result struct {
 func (m *Machine) Command(ctx context.Context, args ...string) *exec.Cmd {
 	line := slices.Concat(m.Wrapper, []string{m.Program}, args)
 	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
-	cmd.Env = slices.Concat(os.Environ(), []string{"LOCKBOX_HOME=" + m.Home, "LOCKBOX_PHRASE_FILE="}, m.Env)
+	cmd.Env = slices.Concat(os.Environ(), []string{"LOCKBOX_HOME=" + m.Home, "LOCKBOX_PHRASE_FILE=", noSystemBus}, m.Env)
 	return cmd
 }
 
@@ -124,3 +124,6 @@ func (m *Machine) JSON(result any, args ...string) error {
 	}
 	return json.Unmarshal([]byte(out), result)
 }
+
+// noSystemBus keeps a machine's mount from asking the real logind to delay sleep.
+const noSystemBus = "DBUS_SYSTEM_BUS_ADDRESS=unix:path=" + os.DevNull

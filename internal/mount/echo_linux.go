@@ -1,0 +1,257 @@
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/gob"
+	"errors"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/pace"
+)
+
+const (
+	// echoDelay lets a run of changes to one name become one event.
+	echoDelay = 20 * time.Millisecond
+	// helperIdle is how long the helper process outlives its last step.
+	helperIdle = 10 * time.Second
+)
+
+// echo tells inotify of changes that were not made through the mount. The kernel
+// reports only system calls, so a helper process makes the calls that would have
+// had the same effect, and echoFS answers them without changing anything.
+//
+// It must be another process. A thread of this one that is killed while it waits
+// for its own mount would keep /dev/fuse open, and so wait for ever.
+type echo struct {
+	fs      *fileSystem
+	command []string
+	// attic names a directory in the root that only the helper can find. In it
+	// replaced files, which have no name left, go by their numbers.
+	attic  string
+	thread atomic.Uint32 // the helper's
+	wake   chan struct{}
+
+	// These are under the file system's lock.
+	queue  []event
+	queued map[event]bool
+	scene  scene
+
+	mu     sync.Mutex // taken before the file system's
+	dir    string
+	helper *helper
+	ended  bool
+	warned bool
+}
+
+// An event is about a name in node, or with no name about node itself.
+type event struct {
+	op   echoOp
+	node *node
+	name string
+}
+
+// A scene is what the helper's present step is meant to find.
+type scene struct {
+	op     echoOp
+	path   []*node // from the root to the directory
+	name   string
+	target *node
+	found  bool // the helper has been given target
+}
+
+type helper struct {
+	cmd *exec.Cmd
+	enc *gob.Encoder
+	dec *gob.Decoder
+}
+
+func newEcho(fs *fileSystem, command []string) *echo {
+	return &echo{fs: fs, command: command, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
+}
+
+// add is called with the file system's lock.
+func (e *echo) add(op echoOp, n *node, name string) {
+	if ev := (event{op, n, name}); e.command != nil && !e.queued[ev] {
+		e.queue, e.queued[ev] = append(e.queue, ev), true
+		pace.Poke(e.wake)
+	}
+}
+
+// retire tells those who watch n itself that it has lost its name.
+func (e *echo) retire(n *node) {
+	if n.lookups > 0 && (n.dir == nil || n.dir.shown) {
+		e.add(echoRetire, n, "")
+	}
+}
+
+// run plays events until ctx ends.
+func (e *echo) run(ctx context.Context, dir string) {
+	e.mu.Lock()
+	e.dir = dir
+	e.mu.Unlock()
+	for ctx.Err() == nil {
+		var idle <-chan time.Time
+		if e.thread.Load() != 0 {
+			idle = time.After(helperIdle)
+		}
+		select {
+		case <-ctx.Done():
+		case <-idle:
+			e.mu.Lock()
+			e.dismiss()
+			e.mu.Unlock()
+		case <-e.wake:
+			time.Sleep(echoDelay)
+			for ctx.Err() == nil && e.playNext() {
+			}
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.ended = true
+	e.dismiss()
+}
+
+func (e *echo) playNext() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.fs.mu.Lock()
+	if len(e.queue) == 0 {
+		e.queue, e.queued, e.scene = nil, map[event]bool{}, scene{}
+		e.fs.mu.Unlock()
+		return false
+	}
+	ev := e.queue[0]
+	e.queue = e.queue[1:]
+	delete(e.queued, ev)
+	s, ok := e.stage(ev)
+	e.fs.mu.Unlock()
+	if ok {
+		e.play(s)
+	}
+	return true
+}
+
+// stage sets the scene for an event, unless nobody can be waiting for it any more.
+func (e *echo) stage(ev event) (s step, ok bool) {
+	n, dir := ev.node, ev.node
+	if e.fs.nodes[n.id] != n {
+		return s, false
+	}
+	e.scene, s = scene{op: ev.op, name: ev.name}, step{Op: ev.op, Name: ev.name}
+	switch {
+	case ev.op == echoRetire && (n.attached() || n.held()):
+		return s, false
+	case ev.op == echoRetire && n.dir == nil:
+		e.scene.target, e.scene.name = n, strconv.FormatUint(n.id, 10)
+		s.Path, s.Name = []string{e.attic}, e.scene.name
+		return s, true
+	case ev.op == echoRetire:
+		if !e.fs.deleted(n) {
+			return s, false
+		}
+		dir, e.scene.target, e.scene.name = n.parent, n, n.name
+		s.Name, s.Kind = n.name, folder.Dir
+	case ev.op == echoRemove || ev.op == echoRemoveDir:
+	default:
+		child, err := e.fs.child(dir, ev.name)
+		if err != nil {
+			return s, false
+		}
+		if s.Kind, s.Executable = child.kind, child.mode&0o111 != 0; ev.op == echoCreate && child.file != nil {
+			// Creating it would cut the name from the open file, as /proc shows it.
+			s.Op, e.scene.op = echoWrite, echoWrite
+		}
+		e.fs.forget(child, 0)
+	}
+	for ; dir.parent != nil; dir = dir.parent {
+		if len(s.Path) > 2*folder.MaxDepth { // see path
+			return s, false
+		}
+		s.Path, e.scene.path = append(s.Path, dir.name), append(e.scene.path, dir)
+	}
+	e.scene.path = append(e.scene.path, dir)
+	slices.Reverse(s.Path)
+	slices.Reverse(e.scene.path)
+	return s, true
+}
+
+// deleted tells a directory that is gone from one that has moved.
+func (fs *fileSystem) deleted(n *node) bool {
+	e, err := n.dir.view.Stat(fs.ctx, "")
+	if err == nil {
+		e, err = fs.folder.In(e.Parent).Stat(fs.ctx, e.Name)
+	}
+	return errors.Is(err, syscall.ENOENT) || err == nil && !n.is(&e)
+}
+
+// writeBack has the kernel send the pages that programs have changed through mappings.
+func (e *echo) writeBack() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.command != nil && e.dir != "" && !e.ended {
+		e.play(step{Op: echoWriteBack})
+		pace.Poke(e.wake) // to start the wait for dismissing the helper
+	}
+}
+
+// play has the helper take a step.
+func (e *echo) play(s step) {
+	s.Root, s.Attic = e.dir, e.attic
+	var err error
+	if e.helper == nil {
+		err = e.summon()
+	}
+	if err == nil {
+		err = e.helper.enc.Encode(s)
+	}
+	if err == nil {
+		err = e.helper.dec.Decode(new(bool))
+	}
+	if err != nil {
+		if e.dismiss(); !e.fs.closing.Load() && !e.warned {
+			e.warned = true
+			e.fs.log.Warn("programs that watch the folder may miss changes from other devices", "error", err)
+		}
+	}
+}
+
+func (e *echo) summon() error {
+	cmd := exec.Command(e.command[0], e.command[1:]...)
+	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1"}, "/"
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of the terminal's signals
+	in, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return err
+	}
+	e.helper = &helper{cmd, gob.NewEncoder(in), gob.NewDecoder(out)}
+	var thread uint32
+	err = e.helper.dec.Decode(&thread)
+	e.thread.Store(thread)
+	return err
+}
+
+// dismiss ends the helper, which is between steps or has failed.
+func (e *echo) dismiss() {
+	if h := e.helper; h != nil {
+		_ = h.cmd.Process.Kill()
+		e.thread.Store(0) // before the id is free for another
+		_ = h.cmd.Wait()
+		e.helper = nil
+	}
+}

@@ -1,0 +1,163 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"lockbox/internal/content"
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+)
+
+// findDrafts notes the drafts that a crash has left, before this run makes any.
+func (fs *fileSystem) findDrafts() {
+	entries, _ := os.ReadDir(fs.draftPath("")) // There is no directory until the first.
+	for _, e := range entries {
+		fs.leftDrafts = append(fs.leftDrafts, e.Name())
+	}
+}
+
+// recoverDrafts saves them, and reports whether none is left.
+func (fs *fileSystem) recoverDrafts() bool {
+	var failure error
+	fs.leftDrafts = slices.DeleteFunc(fs.leftDrafts, func(name string) bool {
+		err := fs.recoverDraft(name)
+		if err == nil {
+			err = os.Remove(fs.draftPath(name))
+		}
+		if err != nil && !errors.Is(err, replica.ErrCatchingUp) {
+			failure = withoutName(err)
+		}
+		return err == nil
+	})
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.recoveryFailure = failure
+	return len(fs.leftDrafts) == 0
+}
+
+// readDraft calls visit with each record, up to one that is torn or damaged.
+func (fs *fileSystem) readDraft(name string, visit func(draftRecord, []byte) error) error {
+	file, err := os.Open(fs.draftPath(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	in, d, buf := bufio.NewReader(file), draft{name: name}, make([]byte, maxTransfer+1024)
+	for ; ; d.records++ {
+		var size uint32
+		if err = binary.Read(in, binary.BigEndian, &size); err == nil && uint64(size) <= uint64(len(buf)) {
+			_, err = io.ReadFull(in, buf[:size])
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || uint64(size) > uint64(len(buf)) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		plain, err := fs.sealer.Open(buf[:0], nil, buf[:size], d.place())
+		if err != nil {
+			return nil
+		}
+		var r draftRecord
+		n, err := binary.Decode(plain, binary.BigEndian, &r)
+		if err == nil {
+			err = visit(r, plain[n:])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// recoverDraft saves the last whole state in a draft. An update takes its file's
+// name, as after a crash on a local disk. A rewrite is half done, and so goes
+// beside the file, as does an update to a version that is no longer current.
+func (fs *fileSystem) recoverDraft(draftName string) error {
+	var state draftState
+	var name string
+	ends := 0
+	err := fs.readDraft(draftName, func(r draftRecord, tail []byte) error {
+		if r.Kind != draftEnd {
+			return nil
+		}
+		n, err := binary.Decode(tail, binary.BigEndian, &state)
+		name, ends = string(tail[n:]), ends+1
+		return err
+	})
+	if err != nil || ends == 0 {
+		return err
+	}
+	dir, base := fs.folder.In(state.Dir), version{sum: state.BaseSum, size: state.BaseSize}
+	current, err := dir.Stat(fs.ctx, name)
+	if err != nil && !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	beside := state.Rewrite && (err == nil || base.size > 0) || current.IsDir() || !base.sameBytes(&current)
+	var from content.Ref
+	if source, err := fs.openVersion(dir, name, base); err == nil {
+		defer source.Close()
+		from = source.Content
+	} else if !errors.Is(err, syscall.ENOENT) { // Without its base, what was written is still worth having.
+		return err
+	}
+	lease := fs.folder.Lease()
+	defer lease.Release()
+	e := fs.folder.Codec().NewEditor(lease, from)
+	defer e.Close()
+	if err := fs.replayDraft(draftName, ends, e, lease); err != nil {
+		return err
+	}
+	ref, key, err := e.Commit()
+	if err != nil || current.Kind == folder.File && current.Content.Sum == ref.Sum {
+		return err
+	}
+	opts := files.PutOptions{Attrs: folder.Attrs{Mode: &state.Mode, MTime: &state.MTime}, Base: &current}
+	if beside {
+		name, opts.Base = unfinishedName(name, time.Unix(0, state.MTime)), &folder.Entry{}
+		fs.log.Warn(`a file was being written when the device last stopped; what it held is beside it, with "unfinished" in the name`)
+	}
+	res, err := dir.Commit(fs.ctx, name, ref, key, opts)
+	if err != nil {
+		return err
+	}
+	return fs.awaitDisk(res.Receipts)
+}
+
+func (fs *fileSystem) replayDraft(name string, ends int, e *content.Editor, store content.Store) error {
+	return fs.readDraft(name, func(r draftRecord, tail []byte) (err error) {
+		switch {
+		case ends == 0:
+		case r.Kind == draftClear:
+			err = zero(e, store, span{r.From, r.To})
+		case r.Kind == draftWrite:
+			_, err = e.WriteAt(tail, r.From)
+		default:
+			ends--
+			err = e.Truncate(r.To)
+		}
+		return err
+	})
+}
+
+func unfinishedName(name string, at time.Time) string {
+	mark, ext := at.UTC().Format(" (unfinished 2006-01-02 15.04.05)"), path.Ext(name)
+	if ext == name || len(ext) > 32 {
+		ext = ""
+	}
+	stem := strings.TrimSuffix(name, ext)
+	if room := folder.MaxName - len(mark) - len(ext); len(stem) > room {
+		stem = strings.ToValidUTF8(stem[:room], "")
+	}
+	return stem + mark + ext
+}
