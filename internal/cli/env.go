@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -108,11 +107,6 @@ func (e *env) table(header []string, rows [][]string) {
 			}
 		}
 	}
-}
-
-// logger returns the log of a command that runs until it is stopped.
-func (e *env) logger() *slog.Logger {
-	return slog.New(slog.NewTextHandler(e.stderr, nil))
 }
 
 func safeArgs(args []any) []any {
