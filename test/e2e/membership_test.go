@@ -312,7 +312,7 @@ func TestWakingOnANewAddressHearsOfAnEvictionFirst(t *testing.T) {
 	// A device asks for half a second at most, which a stalled machine can outlast.
 	log := sleeper.Log()[asleep:]
 	if loot := w.ReadTree(w.Path("loot")); len(loot) > 0 &&
-		loggedAt(t, log, "members=2").Sub(loggedAt(t, log, "msg=connected peer="+lost.ID)) < 400*time.Millisecond {
+		loggedAt(t, log, "members=2").Sub(loggedAt(t, log, `msg=connected peer="`+lost.Name)) < 400*time.Millisecond {
 		t.Errorf("the lost device got %q", loot)
 	}
 }
