@@ -5,18 +5,26 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"math/bits"
 	"sync"
+)
 
-	"lockbox/internal/compact"
+// The first byte of a sealed chunk is its format.
+const (
+	bareFormat = 1 // neither compressed nor padded; only read
+	format     = 2
 )
 
 const (
-	// format is the first byte of every sealed chunk.
-	format   = 1
-	overhead = 1 + 16 // the format and the AEAD's tag
+	tagSize = 16
+	// The header is the body's length, and one bit that says it is compressed.
+	headerSize    = 3
+	compressedBit = 1 << 23
+	// leastPadding is the step between sizes where Padmé's would be smaller.
+	leastPadding = 32
 
 	// MaxChunk is the size of the largest sealed chunk.
-	MaxChunk = maxData + overhead
+	MaxChunk = 1 + headerSize + maxData + tagSize
 )
 
 // ErrMalformed means that content is not what its Ref says. Stores report
@@ -24,7 +32,10 @@ const (
 // not help.
 var ErrMalformed = errors.New("malformed content")
 
-var errTooDeep = fmt.Errorf("%w: its tree is too deep", ErrMalformed)
+var (
+	errTooDeep    = fmt.Errorf("%w: its tree is too deep", ErrMalformed)
+	errBadPadding = fmt.Errorf("%w: a chunk is wrongly padded", ErrMalformed)
+)
 
 // Store holds sealed chunks. It must be safe for concurrent use.
 type Store interface {
@@ -43,14 +54,11 @@ var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 func newChunkBuffer() *chunkBuffer { return chunkBuffers.Get().(*chunkBuffer) }
 func (b *chunkBuffer) free()       { chunkBuffers.Put(b) }
 
-// nonces holds the nonce for each level. A key seals one chunk only, so the
-// nonce need not vary, and serves to bind the format and the level.
-var nonces = func() (n [maxLevel + 1][12]byte) {
-	for level := range n {
-		n[level] = [12]byte{format, byte(level)}
-	}
-	return n
-}()
+// nonce binds the format and what the chunk holds. A key seals one chunk only,
+// so it need not vary otherwise.
+func nonce(format byte, r Ref) []byte {
+	return []byte{format, r.height() | byte(r.form&spliced), 11: 0}
+}
 
 func newAEAD(key [32]byte) cipher.AEAD {
 	block, err := aes.NewCipher(key[:])
@@ -64,11 +72,29 @@ func newAEAD(key [32]byte) cipher.AEAD {
 	return aead
 }
 
+// padded rounds n up as Padmé does: a size of b bits keeps about log2(b) of them.
+func padded(n int) int {
+	exponent := bits.Len(uint(n)|1) - 1
+	step := max(1<<(exponent-bits.Len(uint(exponent))), leastPadding)
+	return (n + step - 1) &^ (step - 1)
+}
+
 // put seals plain under r.Key, stores it and sets r.ID.
 func put(s Store, r *Ref, plain []byte) error {
 	buf := newChunkBuffer()
 	defer buf.free()
-	sealed := newAEAD(r.Key).Seal(append(buf[:0], format), nonces[r.Level][:], plain, nil)
+	body, n := buf[1+headerSize:], 0
+	if r.Level == 0 { // the rest are mostly keys and hashes
+		n = compress(body, plain)
+	}
+	header := n | compressedBit
+	if n == 0 {
+		n = copy(body, plain)
+		header = n
+	}
+	clear(body[n:padded(n)])
+	buf[0], buf[1], buf[2], buf[3] = format, byte(header), byte(header>>8), byte(header>>16)
+	sealed := newAEAD(r.Key).Seal(buf[:1], nonce(format, *r), buf[1:1+headerSize+padded(n)], nil)
 	r.ID = HashChunk(sealed)
 	if err := s.Put(r.ID, sealed); err != nil {
 		return fmt.Errorf("store a chunk: %w", err)
@@ -82,19 +108,26 @@ func get(s Store, r Ref, buf *chunkBuffer) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read chunk %x: %w", r.ID[:6:6], err)
 	}
-	return openInPlace(r, sealed)
+	return open(r, sealed, buf)
 }
 
-func openInPlace(r Ref, sealed []byte) ([]byte, error) {
-	if len(sealed) <= overhead || len(sealed) > MaxChunk || r.Level > maxLevel {
+// open overwrites sealed, and buf, in which sealed may lie.
+func open(r Ref, sealed []byte, buf *chunkBuffer) ([]byte, error) {
+	if len(sealed) <= 1+tagSize || len(sealed) > MaxChunk || r.height() > maxLevel {
 		return nil, fmt.Errorf("%w: a chunk of %d bytes at level %d", ErrMalformed, len(sealed), r.Level)
 	}
-	if sealed[0] != format {
-		return nil, fmt.Errorf("%w: chunk format %d is unknown to this version; upgrade Lockbox", ErrMalformed, sealed[0])
+	version := sealed[0]
+	if version != format && version != bareFormat {
+		return nil, fmt.Errorf("%w: chunk format %d is unknown to this version; upgrade Lockbox", ErrMalformed, version)
 	}
-	plain, err := newAEAD(r.Key).Open(sealed[1:1], nonces[r.Level][:], sealed[1:], nil)
+	plain, err := newAEAD(r.Key).Open(sealed[1:1], nonce(version, r), sealed[1:], nil)
 	if err != nil {
 		return nil, fmt.Errorf("%w: a chunk does not open with its key", ErrMalformed)
+	}
+	if version == format {
+		if plain, err = unpack(r, plain, buf); err != nil {
+			return nil, err
+		}
 	}
 	if r.Level == 0 && int64(len(plain)) != r.Size {
 		return nil, fmt.Errorf("%w: a chunk has %d bytes, not %d", ErrMalformed, len(plain), r.Size)
@@ -102,45 +135,23 @@ func openInPlace(r Ref, sealed []byte) ([]byte, error) {
 	return plain, nil
 }
 
-// Children opens the chunk of a Ref above level 0 and returns its entries,
-// holes included. They are of lower levels, none is empty, and their sizes add
-// up to the list's. sealed is untrusted, and is left unchanged.
-func Children(list Ref, sealed []byte) ([]Ref, error) {
-	buf := newChunkBuffer()
-	defer buf.free()
-	plain, err := openInPlace(list, append(buf[:0], sealed...))
-	if err != nil {
-		return nil, err
+// unpack takes off the header and the padding, and undoes any compression.
+func unpack(r Ref, p []byte, buf *chunkBuffer) ([]byte, error) {
+	if len(p) < headerSize {
+		return nil, errBadPadding
 	}
-	return parseList(list, plain)
-}
-
-func getList(s Store, list Ref) ([]Ref, error) {
-	buf := newChunkBuffer()
-	defer buf.free()
-	plain, err := get(s, list, buf)
-	if err != nil {
-		return nil, err
+	header, body := int(p[0])|int(p[1])<<8|int(p[2])<<16, p[headerSize:]
+	n := header &^ compressedBit
+	if padded(n) != len(body) || leadingZeros(body[n:]) != len(body)-n {
+		return nil, errBadPadding
 	}
-	return parseList(list, plain)
-}
-
-func parseList(list Ref, plain []byte) ([]Ref, error) {
-	const usualRef = 84
-	refs := make([]Ref, 0, min(len(plain)/usualRef+1, maxList))
-	left := list.Size
-	for in := compact.NewReader(plain); in.More(); {
-		r, err := ReadRef(in)
-		if err != nil {
-			return nil, err
-		}
-		if r.Level >= list.Level || r.Size == 0 || r.Size > left || len(refs) == maxList {
-			return nil, fmt.Errorf("%w: an entry does not fit its list", ErrMalformed)
-		}
-		refs, left = append(refs, r), left-r.Size
+	if header == n {
+		return body[:n], nil
 	}
-	if left != 0 {
-		return nil, fmt.Errorf("%w: a list is %d bytes short", ErrMalformed, left)
+	if r.Level > 0 || int64(n) >= r.Size || r.Size > maxData {
+		return nil, errBadFrame
 	}
-	return refs, nil
+	frame := newChunkBuffer()
+	defer frame.free()
+	return decompress(buf, append(frame[:0], body[:n]...), int(r.Size))
 }

@@ -28,7 +28,7 @@ func NewCodec(chunkSecret [32]byte, rand io.Reader) *Codec {
 
 // Write stores all that r yields, and returns its Ref and the fresh Key that
 // its new chunks derive from. Chunks that the bases already have are reused,
-// so the caller must keep the bases from being collected. A base that cannot
+// whole or in part, so the caller must keep the bases from being collected. A base that cannot
 // be read costs only the reuse.
 //
 // A small file is handled on the caller's goroutine. No goroutine outlives
@@ -38,7 +38,7 @@ func (c *Codec) Write(s Store, r io.Reader, bases ...Ref) (Ref, Key, error) {
 	if err != nil {
 		return Ref{}, Key{}, err
 	}
-	w := writer{codec: c, store: s, keys: &keys, bases: newBases(s, true, bases...)}
+	w := writer{codec: c, store: s, keys: &keys, bases: newBases(&lists{store: s}, true, bases...)}
 	defer w.abandon()
 	// Reading on as far as a cut needs tells a small file from a large one.
 	buf, held := newBuffer(maxData), 0

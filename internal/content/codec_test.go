@@ -33,6 +33,7 @@ func TestWriteMatchesNaiveTwin(t *testing.T) {
 	inputs := map[string][]byte{
 		"constant": bytes.Repeat([]byte{0xff}, 3<<20),
 		"periodic": bytes.Repeat(randomBytes(1, 1000), 3000),
+		"text":     text(1 << 20),
 		"deep":     randomBytes(2, 24<<20),
 	}
 	for _, edge := range []int{1, minData, wholeTail, maxData, len(chunkBuffer{}), blockSize} {

@@ -21,9 +21,10 @@ const (
 
 // Where lists are cut.
 const (
-	minList  = 8
-	maxList  = 128
-	listOdds = 32
+	minListBits = 3
+	minList     = 1 << minListBits
+	maxList     = 128
+	listOdds    = 32
 )
 
 // A gear is the secret table of the rolling hash.

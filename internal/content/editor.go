@@ -24,7 +24,7 @@ const (
 // When they outgrow memory it moves them to the Store, sealed. Long runs are
 // folded into the tree in the background, so a sequential writer's bytes are
 // stored once. Scattered pages are spilled as they are, since folding would
-// rewrite a whole chunk for each. The Store must keep the base and all that is
+// read and hash a whole leaf for each. The Store must keep the base and all that is
 // put in it until the Editor is closed.
 //
 // Calls of ReadAt and Size may overlap one another, but no other call. A call
@@ -176,9 +176,13 @@ func (e *Editor) needKeys() error {
 
 func (e *Editor) writer() writer {
 	if e.bases == nil {
-		e.bases = newBases(e.store, e.shrunk || e.model.Stored(), e.committed, e.model)
+		e.bases = newBases(e.base.cursor.lists, e.shrunk || e.model.Stored(), e.committed, e.model)
 	}
-	return writer{codec: e.codec, store: e.store, keys: e.keys, bases: e.bases}
+	w := writer{codec: e.codec, store: e.store, keys: e.keys, bases: e.bases}
+	if e.base.root != e.committed { // some changes have been folded already
+		w.bases = w.bases.with(e.base.cursor)
+	}
+	return w
 }
 
 func (e *Editor) makeRoom() error {
@@ -217,7 +221,7 @@ func (e *Editor) settle() error {
 	}
 	f.edits.free()
 	_ = e.base.Close() // never fails
-	e.base = NewReader(e.store, f.root)
+	e.base = newReader(e.base.cursor.lists, f.root)
 	e.folding, e.edits.below = nil, e.base
 	return nil
 }

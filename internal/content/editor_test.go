@@ -56,6 +56,7 @@ func (w *twin) commit() Key {
 	if err != nil {
 		w.t.Fatal(err)
 	}
+	w.store.collect(w.t, ref)
 	checkContent(w.t, w.store, ref, w.want)
 	return key
 }
@@ -68,7 +69,7 @@ func (w *twin) step(rng *rand.Rand) {
 		off = max(0, len(w.want)-rng.IntN(2)*rng.IntN(2*wholeTail))
 	case 1:
 		if base := w.editor.base; w.editor.folding == nil && int64(off) < base.Size() {
-			n, _ := (&cursor{store: w.store, root: base.root}).descend(int64(off), nil)
+			n, _ := base.cursor.descend(int64(off), nil)
 			off = max(0, int(n.end())-1+rng.IntN(3)-rng.IntN(2)*rng.IntN(2)*wholeTail)
 		}
 	}

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"errors"
 	"maps"
 	"slices"
 )
@@ -18,11 +19,51 @@ type fold struct {
 	// steady is where the base's nodes stop being usable because the end of
 	// the file has moved, which changes how the last bytes are cut.
 	steady int64
+	detour detour
+}
+
+// A detour is what a fold has passed since the last change, in search of the
+// place where its cuts meet the base's again.
+//
+// That is usually a few leaves, but in bytes that repeat it can be the rest of
+// the file. A hostile author can state an exabyte of them in a few chunks.
+type detour struct {
+	steps, repeats int
+	last           int64 // where the latest leaf starts
+	leaves         map[ChunkID]bool
+}
+
+const (
+	// shortDetour is how many steps are taken before repeats are looked for.
+	shortDetour = 1 << 10
+	// maxRepeats is 1.5 GiB or more of leaves that are stored only once.
+	maxRepeats = 1 << 15
+)
+
+var errRepeats = errors.New("the file is gigabytes of one repeated chunk, which cannot be edited in place; edit a copy")
+
+func (d *detour) step(old cursor, at int64) error {
+	if d.steps++; d.steps <= shortDetour || at >= old.root.Size {
+		return nil
+	}
+	n, err := old.descend(at, nil)
+	if err != nil || n.at == d.last {
+		return err
+	}
+	if d.last = n.at; d.leaves == nil {
+		d.leaves = map[ChunkID]bool{}
+	}
+	if !d.leaves[n.ID] {
+		d.leaves[n.ID] = true // holes count as one leaf
+	} else if d.repeats++; d.repeats > maxRepeats {
+		return errRepeats
+	}
+	return nil
 }
 
 func foldEdits(w writer, edits *overlay, base *Reader) (Ref, error) {
 	f := fold{
-		writer: w, edits: edits, base: base, old: cursor{store: w.store, root: base.root},
+		writer: w, edits: edits, base: base, old: base.cursor,
 		pages: slices.Sorted(maps.Keys(edits.dirty)), steady: base.Size(),
 	}
 	if edits.size != base.Size() || edits.floor != base.Size() {
@@ -31,7 +72,10 @@ func foldEdits(w writer, edits *overlay, base *Reader) (Ref, error) {
 	defer f.abandon()
 	for f.cutTo < edits.size {
 		for len(f.pages) > 0 && (f.pages[0]+1)*pageSize <= f.cutTo {
-			f.pages = f.pages[1:]
+			f.pages, f.detour = f.pages[1:], detour{}
+		}
+		if err := f.detour.step(f.old, f.cutTo); err != nil {
+			return Ref{}, err
 		}
 		took, err := f.takeSubtree()
 		if err == nil && !took {
@@ -58,7 +102,10 @@ func (f *fold) cleanTo() int64 {
 // takeSubtree adds the largest usable node of the base that starts here.
 func (f *fold) takeSubtree() (bool, error) {
 	// Where a hole ends depends on the byte after it, hence the strict bound.
-	usable := func(n node) bool { return n.at == f.cutTo && n.end() < f.cleanTo() && n.end() <= f.steady }
+	usable := func(n node) bool {
+		return n.at == f.cutTo && n.end() < f.cleanTo() && n.end() <= f.steady &&
+			n.form != part && (n.mayPrecede() || n.end() == f.edits.size)
+	}
 	if f.zeros > 0 || f.cutTo >= min(f.steady, f.cleanTo()) {
 		return false, nil
 	}
@@ -68,7 +115,7 @@ func (f *fold) takeSubtree() (bool, error) {
 	if err := f.join(0); err != nil {
 		return false, err
 	}
-	n, err := f.old.descend(f.cutTo, func(n node) bool { return n.Level <= f.openLevel() && usable(n) })
+	n, err := f.old.descend(f.cutTo, func(n node) bool { return n.height() <= f.openLevel() && usable(n) })
 	if err != nil {
 		return false, err
 	}

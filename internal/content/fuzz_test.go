@@ -3,6 +3,7 @@ package content
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"testing"
 
 	"lockbox/internal/compact"
@@ -12,6 +13,8 @@ func FuzzReadRef(f *testing.F) {
 	f.Add(AppendRef(nil, Ref{}))
 	f.Add(AppendRef(nil, Ref{Size: 1 << 40}))
 	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}, Level: 2}))
+	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}}.asSplice()))
+	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}, Level: 2, form: part, skip: 3}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		in := compact.NewReader(b)
 		r, err := ReadRef(in)
@@ -21,44 +24,67 @@ func FuzzReadRef(f *testing.F) {
 	})
 }
 
-// FuzzList seals arbitrary bytes as a list, as a hostile member could, and
-// then reads, edits and reuses it.
-func FuzzList(f *testing.F) {
-	c, leafStore := newTestCodec(), newMemStore()
-	leaf := mustWrite(f, c, leafStore, []byte("hello"))
-	f.Add(AppendRef(AppendRef(nil, leaf), Ref{Size: 70_000}), int64(70_005), uint8(1))
-	f.Add(AppendRef(AppendRef(nil, leaf), leaf), int64(10), uint8(maxLevel))
-	f.Fuzz(func(t *testing.T, plain []byte, size int64, level uint8) {
-		s, list := newMemStore(), Ref{Size: size, Level: level}
-		if level == 0 || level > maxLevel || size <= 0 || size > MaxSize || len(plain) > maxData {
+// FuzzNode seals arbitrary bytes as a list or a splice, as a hostile member
+// could, and then walks, reads, edits and reuses it.
+func FuzzNode(f *testing.F) {
+	seed := newSeries(f, 1<<20)
+	for i := range 12 {
+		seed.apply([]edit{smallAppend, smallPatch}[i%2], true)
+	}
+	seed.collect()
+	top, _ := getList(seed.store, seed.root)
+	for _, r := range append(top.entries, seed.root, top.pieces[0].chunk) {
+		if plain, _ := get(seed.store, r, new(chunkBuffer)); r.Level > 0 {
+			f.Add(AppendRef(nil, r), plain)
+		}
+	}
+	good := randomBytes(1, 6000)
+	f.Fuzz(func(t *testing.T, encoded, plain []byte) {
+		root, err := ReadRef(compact.NewReader(encoded))
+		if err != nil || root.Level == 0 || len(plain) > maxData {
 			return
 		}
-		s.chunks[leaf.ID] = leafStore.chunks[leaf.ID]
-		if err := put(s, &list, plain); err != nil {
+		c, s := newTestCodec(), &memStore{chunks: maps.Clone(seed.store.chunks)}
+		if err := put(s, &root, plain); err != nil {
 			t.Fatal(err)
 		}
-		checkContent(t, s, mustWrite(t, c, s, []byte("hello"), list), []byte("hello"))
-		children, err := Children(list, s.chunks[list.ID])
-		if err != nil {
+		checkContent(t, s, mustWrite(t, c, s, good, root), good)
+		if _, err := Children(root, s.chunks[root.ID]); err != nil {
 			if !errors.Is(err, ErrMalformed) {
 				t.Fatal(err)
 			}
 			return
 		}
-		var again []byte
-		for _, r := range children {
-			again = AppendRef(again, r)
-		}
-		if !bytes.Equal(again, plain) {
-			t.Fatal("an accepted list encodes differently")
-		}
-		e := c.NewEditor(s, list)
+		e := c.NewEditor(s, root)
 		defer e.Close()
-		if _, err := e.WriteAt([]byte{1}, size/2); err != nil {
+		if _, err := e.WriteAt([]byte{1}, root.Size/2); err != nil {
 			return
 		}
-		if ref, _, err := e.Commit(); err == nil && ref.Size != size {
-			t.Fatalf("an edit changed the size from %d to %d", size, ref.Size)
+		before, after := make([]byte, min(root.Size, 2<<20)), make([]byte, min(root.Size, 2<<20))
+		_, unreadable := e.ReadAt(before, 0)
+		if _, _, err := e.Commit(); err != nil || unreadable != nil {
+			return
+		}
+		if _, err := e.ReadAt(after, 0); err != nil || e.Size() != root.Size || !bytes.Equal(before, after) {
+			t.Fatalf("a commit changed the bytes: %v", err)
+		}
+	})
+}
+
+// FuzzUnpack gives arbitrary bytes as a data chunk's header and body.
+func FuzzUnpack(f *testing.F) {
+	for _, plain := range [][]byte{{1}, text(300), text(5000), bytes.Repeat([]byte{7}, maxData)} {
+		frame := new(chunkBuffer)
+		if n := compress(frame[:], plain); n > 0 {
+			f.Add(frame[:n], uint32(n|compressedBit), uint32(len(plain)))
+		}
+		f.Add(plain, uint32(len(plain)), uint32(len(plain)))
+	}
+	f.Fuzz(func(t *testing.T, body []byte, header, size uint32) {
+		r := Ref{Size: int64(size)}
+		plain, err := open(r, sealRaw(r, int(header), body), new(chunkBuffer))
+		if err == nil && len(plain) != int(size) || err != nil && !errors.Is(err, ErrMalformed) {
+			t.Fatalf("%d bytes for %d: %v", len(plain), size, err)
 		}
 	})
 }

@@ -29,3 +29,12 @@ func (k *keys) next() [32]byte {
 	key := newHashKey(k.content)
 	return key.hash(input[:])
 }
+
+// forNode sets aside the keys that one leaf or list may need, so that they can
+// be derived on another goroutine, and only if they are used.
+func (k *keys) forNode() keys {
+	const most = 2 // a splice, and the chunk of its fresh pieces
+	own := *k
+	k.issued += most
+	return own
+}

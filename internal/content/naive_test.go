@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"lukechampine.com/blake3"
+
+	"lockbox/internal/compact"
 )
 
 // memStore is a Store in memory that counts its traffic.
@@ -86,6 +88,9 @@ func mustWrite(t testing.TB, c *Codec, s Store, data []byte, bases ...Ref) Ref {
 func checkContent(t testing.TB, s Store, ref Ref, want []byte) {
 	t.Helper()
 	got := bytes.NewBuffer(make([]byte, 0, len(want)))
+	if again, err := ReadRef(compact.NewReader(AppendRef(nil, ref))); err != nil || again != ref {
+		t.Fatalf("the Ref does not survive its encoding: %v", err)
+	}
 	r := NewReader(s, ref)
 	defer r.Close()
 	if _, err := r.WriteTo(got); err != nil {

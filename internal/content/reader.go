@@ -14,7 +14,7 @@ const (
 	aheadGroup = 4
 	// keptChunks is how many chunks are cached besides those read ahead.
 	keptChunks = 6
-	// maxCached stops read-ahead where a hostile author's chunks are tiny: each
+	// maxCached stops read-ahead while earlier chunks are still in use: each
 	// takes a whole buffer.
 	maxCached = keptChunks + 4*maxAhead/minData
 )
@@ -49,7 +49,11 @@ type cached struct {
 
 // NewReader returns a Reader of root.
 func NewReader(s Store, root Ref) *Reader {
-	return &Reader{store: s, root: root, cursor: cursor{store: s, root: root}}
+	return newReader(&lists{store: s}, root)
+}
+
+func newReader(l *lists, root Ref) *Reader {
+	return &Reader{store: l.store, root: root, cursor: cursor{l, root}}
 }
 
 // Size returns the number of bytes.
@@ -105,11 +109,11 @@ var zeroChunk chunkBuffer
 
 // each calls use with the bytes from off to end, a part at a time.
 func (r *Reader) each(off, end int64, use func([]byte) error) error {
-	if off < end && r.root.Level == 0 && r.root.Stored() {
+	if off < end && r.root.height() == 0 && r.root.Stored() {
 		// Most files are one chunk, read once: a cache would only cost.
 		buf := newChunkBuffer()
 		defer buf.free()
-		plain, err := get(r.store, r.root, buf)
+		plain, err := getLeaf(r.store, r.root, buf)
 		if err != nil {
 			return err
 		}
@@ -207,7 +211,7 @@ func (r *Reader) entry(n node) *cached {
 func (r *Reader) load(c *cached) error {
 	c.load.Do(func() {
 		c.buf = newChunkBuffer()
-		c.plain, c.err = get(r.store, c.Ref, c.buf)
+		c.plain, c.err = getLeaf(r.store, c.Ref, c.buf)
 	})
 	return c.err
 }

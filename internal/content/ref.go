@@ -17,7 +17,7 @@ type ChunkID [32]byte
 // are derived from it.
 type Key [32]byte
 
-// Ref leads to a run of bytes: one chunk of data, or a list of further Refs.
+// Ref leads to a run of bytes: one chunk of data, or a chunk of further Refs.
 // It holds a key, so it is only ever stored sealed. The zero Ref is the empty
 // file, and a Ref with a size but no ID is a hole.
 type Ref struct {
@@ -27,8 +27,46 @@ type Ref struct {
 	// have equal sums however they were written.
 	Sum  [16]byte
 	Size int64
-	// Level is 0 for data, and otherwise the height of the list.
+	// Level is 0 for data. Above that, Children opens the chunk.
 	Level uint8
+
+	form form
+	skip uint8 // for a part, how many entries of the list come before it
+}
+
+// A form says how a Ref uses its chunk. The values are bits of the encoding.
+type form uint8
+
+const (
+	// whole: the chunk is the data, or the list.
+	whole form = 0
+	// spliced: the chunk says which pieces of other chunks make the data or list.
+	spliced form = 0x40
+	// part: some consecutive entries of a whole list, as a piece of a splice.
+	// It has no Sum, and is no node of the tree.
+	part form = 0x80
+)
+
+// height is 0 for a leaf, and for a list one more than its entries', however
+// they are stored.
+func (r Ref) height() uint8 {
+	if r.form == spliced {
+		return r.Level - 1
+	}
+	return r.Level
+}
+
+// asSplice returns the same node, to be stored as a splice.
+func (r Ref) asSplice() Ref {
+	r.Level, r.form = r.height()+1, spliced
+	return r
+}
+
+// mayPrecede reports whether r is as large as the cuts make every node of its
+// height but a file's last.
+func (r Ref) mayPrecede() bool {
+	const tallest = 15 // more than any file fills, and the shift still fits
+	return r.Size >= minData<<(minListBits*min(r.height(), tallest))
 }
 
 // Stored reports whether r names a chunk.
@@ -52,7 +90,10 @@ func AppendRef(b []byte, r Ref) []byte {
 	if !r.Stored() {
 		return append(b, holeTag)
 	}
-	b = append(b, r.Level)
+	b = append(b, r.height()|byte(r.form))
+	if r.form == part {
+		b = append(b, r.skip)
+	}
 	b = append(b, r.ID[:]...)
 	return append(b, r.Key[:]...)
 }
@@ -64,16 +105,29 @@ func ReadRef(in *compact.Reader) (Ref, error) {
 	if r.Size > 0 {
 		copy(r.Sum[:], in.Fixed(len(r.Sum)))
 		if tag := in.Byte(); tag != holeTag {
-			r.Level = tag
-			copy(r.ID[:], in.Fixed(len(r.ID)))
-			copy(r.Key[:], in.Fixed(len(r.Key)))
-			if !r.Stored() || r.Level > maxLevel || (r.Level == 0 && r.Size > maxData) {
-				in.Fail()
-			}
+			r.readChunk(in, tag)
 		}
 	}
 	if !in.OK() {
 		return Ref{}, fmt.Errorf("%w: a reference is cut short or impossible", ErrMalformed)
 	}
 	return r, nil
+}
+
+func (r *Ref) readChunk(in *compact.Reader, tag byte) {
+	how := form(tag) & (spliced | part)
+	r.Level = tag &^ byte(how)
+	switch {
+	case how == spliced:
+		*r = r.asSplice()
+	case how == part && r.Level > 0:
+		r.form, r.skip = part, in.Byte()
+	case how != whole:
+		in.Fail()
+	}
+	copy(r.ID[:], in.Fixed(len(r.ID)))
+	copy(r.Key[:], in.Fixed(len(r.Key)))
+	if !r.Stored() || r.height() > maxLevel || (r.height() == 0 && r.Size > maxData) {
+		in.Fail()
+	}
 }

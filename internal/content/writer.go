@@ -21,28 +21,13 @@ type writer struct {
 	sealing []*batch // oldest first
 
 	joined int64   // bytes in the tree so far
-	open   [][]Ref // by level, the Refs that no list holds yet
-}
-
-// A batch is the leaves that were cut from one buffer.
-type batch struct {
-	buf    buffer
-	used   int // bytes of buf
-	leaves []leaf
-	done   chan struct{}
-	err    error
-}
-
-type leaf struct {
-	ref   Ref
-	at    int64
-	plain []byte // nil for a hole
+	open   [][]Ref // by height, the Refs that no list holds yet
 }
 
 // cut takes buf, whose first n bytes come next in the file. Unless they are
 // the last, it leaves some for the caller to offer again.
 func (w *writer) cut(buf buffer, n int, last bool) *batch {
-	b := &batch{buf: buf}
+	b := &batch{buf: buf, last: last}
 	for p := buf.bytes[:n]; len(p) > 0; p = buf.bytes[b.used:n] {
 		size := leadingZeros(p)
 		if size > 0 && (w.zeros > 0 || size >= minData) {
@@ -57,7 +42,7 @@ func (w *writer) cut(buf buffer, n int, last bool) *batch {
 			break
 		}
 		size = w.codec.gear.cut(p)
-		b.leaves = append(b.leaves, leaf{Ref{Size: int64(size), Key: w.keys.next()}, w.cutTo, p[:size]})
+		b.leaves = append(b.leaves, leaf{ref: Ref{Size: int64(size)}, at: w.cutTo, plain: p[:size], keys: w.keys.forNode()})
 		b.used += size
 		w.cutTo += int64(size)
 	}
@@ -94,29 +79,6 @@ func (w *writer) submit(b *batch, wait bool) error {
 		return nil
 	}
 	return w.join(min(runtime.GOMAXPROCS(0), maxBatches))
-}
-
-func (b *batch) seal(c *Codec, s Store, old *bases) {
-	defer b.buf.free()
-	for i := range b.leaves {
-		l := &b.leaves[i]
-		if l.plain == nil {
-			continue
-		}
-		l.ref.Sum = c.dataSum.sum(l.plain)
-		if !old.reuse(&l.ref, l.at, l.plain) {
-			if b.err = put(s, &l.ref, l.plain); b.err != nil {
-				return
-			}
-		}
-	}
-}
-
-func (b *batch) wait() error {
-	if b.done != nil {
-		<-b.done
-	}
-	return b.err
 }
 
 // join adds the oldest batches to the tree until at most keep are left.
@@ -160,12 +122,13 @@ func (w *writer) openLevel() uint8 {
 }
 
 func (w *writer) push(r Ref) error {
-	for len(w.open) <= int(r.Level) {
+	level := r.height()
+	for len(w.open) <= int(level) {
 		w.open = append(w.open, nil)
 	}
-	w.open[r.Level] = append(w.open[r.Level], r)
-	if endsList(w.open[r.Level]) {
-		return w.closeList(r.Level)
+	w.open[level] = append(w.open[level], r)
+	if endsList(w.open[level]) {
+		return w.closeList(level)
 	}
 	return nil
 }
@@ -176,22 +139,17 @@ func (w *writer) closeList(level uint8) error {
 	}
 	refs := w.open[level]
 	w.open[level] = refs[:0]
-	buf := newChunkBuffer()
-	defer buf.free()
 
-	list := Ref{Level: level + 1, Key: w.keys.next()}
-	sums := buf[:0]
+	list := Ref{Level: level + 1}
+	sums := make([]byte, 0, maxList*len(list.Sum))
 	for _, r := range refs {
 		list.Size += r.Size
 		sums = append(sums, r.Sum[:]...)
 	}
 	list.Sum = w.codec.listSum.sum(sums)
-	plain := buf[:0]
-	for _, r := range refs {
-		plain = AppendRef(plain, r)
-	}
-	if !w.bases.reuse(&list, w.joined-list.Size, plain) {
-		if err := put(w.store, &list, plain); err != nil {
+	if at := w.joined - list.Size; !w.bases.reuseList(&list, at, refs) {
+		keys := w.keys.forNode()
+		if err := putList(w.store, &keys, &list, refs, w.bases.sharedEntries(list, at, refs)); err != nil {
 			return err
 		}
 	}
