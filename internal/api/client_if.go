@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"net/url"
 )
 
 // If returns a client whose changes are made only if that version is at their
@@ -20,4 +22,10 @@ func (c *Client) If(version string) *Client {
 func IsStale(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
 	return ok && failure.status == http.StatusPreconditionFailed
+}
+
+// MoveOver is Move onto a file, and replaces only the given version of it. Any
+// other survives, as a conflict copy.
+func (c *Client) MoveOver(ctx context.Context, from, to, version string, wait Wait) (Change, error) {
+	return c.write(ctx, http.MethodPost, at("move", from), url.Values{"to": {to}, "replaces": {version}}, wait, nil)
 }

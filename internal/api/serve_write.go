@@ -113,7 +113,15 @@ func move(f *files.Folder, r *http.Request) (files.Result, error) {
 	case strings.HasSuffix(to, "/."), strings.HasSuffix(to, "/") && (err == nil || source.Kind != folder.Dir):
 		return files.Result{}, fmt.Errorf("%s: %w", to, syscall.ENOTDIR)
 	}
-	return f.Rename(ctx, from, to, files.RenameOptions{})
+	var options files.RenameOptions
+	if id := r.URL.Query().Get("replaces"); id != "" {
+		base, err := f.Version(ctx, to, id)
+		if err != nil {
+			return files.Result{}, err
+		}
+		options.Base = &base
+	}
+	return f.Rename(ctx, from, to, options)
 }
 
 func restore(f *files.Folder, r *http.Request) (files.Result, error) {

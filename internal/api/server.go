@@ -90,7 +90,7 @@ func (s *server) routes() http.Handler {
 		"PUT /v1/tree/{path...}":     s.writeTree(s.putTree, bytesBody, "local", "replace"),
 		"POST /v1/got/{path...}":     answer(s.got).taking(bytesBody, "local"),
 		"POST /v1/mkdir/{path...}":   s.write(s.guarded(mkdir), conditions, "parents"),
-		"POST /v1/move/{path...}":    s.write(s.guarded(move), conditions, "to"),
+		"POST /v1/move/{path...}":    s.write(s.guarded(move), conditions, "to", "replaces"),
 		"POST /v1/restore/{path...}": s.write(s.guarded(restore), conditions, "version"),
 		"POST /v1/undo":              s.write(s.undo, "device", "since", "dry_run"),
 		"POST /v1/sync":              answer(s.sync).taking("wait", "timeout"),

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"lockbox/internal/org"
+	"lockbox/internal/text"
 )
 
 // A fold answers questions of membership for a part of a graph that is closed
@@ -137,7 +139,16 @@ func (f *fold) whyHeld(grant int) string {
 	return cause + "; a new invite admits it"
 }
 
-func (f *fold) name(id DeviceID) string { return f.nodes[f.latest(f.grants[device(id)])].Name }
+// name adds the id if another device has the same name.
+func (f *fold) name(id DeviceID) string {
+	name := f.nodes[f.latest(f.grants[device(id)])].Name
+	for _, n := range f.nodes {
+		if n.Name == name && n.Subject != id {
+			return text.Distinct(name, id.String(), time.Time{})
+		}
+	}
+	return name
+}
 
 // log freezes the graph.
 func (g *graph) log() *Log {

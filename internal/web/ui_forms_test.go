@@ -7,6 +7,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"lockbox/internal/api"
 	"lockbox/test/proctest"
 )
 
@@ -178,4 +179,29 @@ func TestUIFollowsAnInvite(t *testing.T) {
 	b.press("Overview")
 	b.press("Remove " + label)
 	b.sees("Remove " + label)
+	b.fill("Owner phrase", laptop.Phrase)
+	b.enter()
+	b.sees("evicted by MacBook Pro (" + laptop.ID[:12])
+}
+
+// An edit may arrive between a form's check and its change.
+func TestTheDeviceChecksAFormsVersionAgain(t *testing.T) {
+	t.Parallel()
+	laptop := proctest.New(t).Circle("laptop")[0]
+	ctx, client := t.Context(), laptop.API
+	seen, err := client.Put(ctx, "f", strings.NewReader("seen"), saved)
+	check(t, err)
+	laptop.Save("f", "unseen")
+	for _, version := range []string{seen.Version, ""} {
+		if _, err := client.If(version).Restore(ctx, "f", seen.Version, saved); !api.IsStale(err) {
+			t.Errorf("restoring over %q: %v", version, err)
+		}
+	}
+	wantContent(t, laptop, "f", "unseen")
+
+	laptop.Save("copy", "copy")
+	_, err = client.MoveOver(ctx, "copy", "f", seen.Version, saved)
+	if check(t, err); laptop.Status().Conflicts != 1 {
+		t.Error("the unseen edit was replaced")
+	}
 }

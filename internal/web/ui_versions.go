@@ -125,7 +125,7 @@ func (u ui) resolve(r *http.Request) (string, error) {
 	case c.Kept.Type == "dir" || !c.Kept.Current:
 		err = errors.New("a directory has that name; rename the directory first")
 	default:
-		_, err = u.client.If(c.Version).Move(ctx, c.ExactPath(), p.Path, saved)
+		_, err = u.client.If(c.Version).MoveOver(ctx, c.ExactPath(), p.Path, c.Kept.Version, saved)
 	}
 	if err != nil {
 		return "", fmt.Errorf("the conflict of %s: %w", p.Path, asStale(err))
