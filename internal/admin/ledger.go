@@ -6,8 +6,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
@@ -26,7 +29,7 @@ const (
 // with the whole log, so that even an empty hub can take it. Files never
 // change, and their names say what they hold, so processes need no lock and
 // comparing with a hub reads none of them.
-type ledger struct{ fsys disk.FS }
+type ledger struct{ fsys disk.Dir }
 
 func entryName(ref wire.Ref) string {
 	return fmt.Sprintf("%s/%v-%v", ledgerDir, ref.Circle, ref.Record)
@@ -69,29 +72,44 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.R
 		return err
 	}
 	refs = slices.DeleteFunc(refs, func(ref wire.Ref) bool { return !wanted(ref) })
+	var missing []wire.Ref
 	for batch := range slices.Chunk(refs, checkBatch) {
-		missing, err := wire.Call[wire.Missing](ctx, hub, &wire.Check{Records: batch})
+		answer, err := wire.Call[wire.Missing](ctx, hub, &wire.Check{Records: batch})
 		if err != nil {
 			return err
 		}
-		for part := range slices.Chunk(missing.Records, refillBatch) {
-			submit := &wire.Submit{}
-			for _, ref := range part {
-				if !wanted(ref) { // Its keepers have come back meanwhile.
-					continue
-				}
-				if u, err := l.read(ref); err != nil {
-					damaged = errors.Join(damaged, fmt.Errorf("%s: %w", entryName(ref), err))
-				} else {
-					submit.Updates = append(submit.Updates, u)
-				}
+		missing = append(missing, answer.Records...)
+	}
+	for batch := range slices.Chunk(l.newestFirst(missing), refillBatch) {
+		submit := &wire.Submit{}
+		for _, ref := range batch {
+			if !wanted(ref) { // Its keepers have come back meanwhile.
+				continue
 			}
-			if _, err := wire.Call[wire.Done](ctx, hub, submit); err != nil {
-				return err
+			if u, err := l.read(ref); err != nil {
+				damaged = errors.Join(damaged, fmt.Errorf("%s: %w", entryName(ref), err))
+			} else {
+				submit.Updates = append(submit.Updates, u)
 			}
+		}
+		if _, err := wire.Call[wire.Done](ctx, hub, submit); err != nil {
+			return err
 		}
 	}
 	return damaged
+}
+
+// newestFirst sorts entries so that those which members may not have seen do
+// not wait behind years of others.
+func (l ledger) newestFirst(refs []wire.Ref) []wire.Ref {
+	written := make(map[wire.Ref]time.Time, len(refs))
+	for _, ref := range refs {
+		if info, err := os.Stat(filepath.Join(string(l.fsys), entryName(ref))); err == nil { // Reading reports the error.
+			written[ref] = info.ModTime()
+		}
+	}
+	slices.SortFunc(refs, func(a, b wire.Ref) int { return written[b].Compare(written[a]) })
+	return refs
 }
 
 func (l ledger) read(ref wire.Ref) (dossier.Update, error) {

@@ -3,6 +3,8 @@ package hub_test
 import (
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -251,5 +253,26 @@ func TestAPauseMovesNobodyAndAFreezeMovesEveryoneInFourSeconds(t *testing.T) {
 		if e := o.Evict("ann", "b"); e.State != admin.Accepted || d[0].Log().Live(d[1].ID) || time.Since(began) > time.Second {
 			t.Fatalf("beside a frozen keeper an eviction was %s after %v", e.State, time.Since(began))
 		}
+	})
+}
+
+func TestTheNewestEvictionIsRefilledFirst(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		for i := range population(o, 20) {
+			o.Evict(fmt.Sprint("user", i), fmt.Sprint("pc", i))
+		}
+		old, err := filepath.Glob(filepath.Join(o.Home, "ledger", "*"))
+		o.Check(err)
+		for _, name := range old {
+			o.Check(os.Chtimes(name, time.Time{}, time.Unix(1, 0)))
+		}
+		stale, stolen := missedEviction(o)
+		o.Limits.AdminPerMinute = 1
+		o.Hubs[0].Stop()
+		o.Hubs[0].Empty()
+		restart(o, o.Hubs[0])
+		o.Keep(admin.Open(o.Config(o.Home))).Health(t.Context())
+		o.Start(stale)
+		expectTruth(t, o, stale, stolen)
 	})
 }
