@@ -3,59 +3,53 @@ package bench
 import (
 	"errors"
 	"fmt"
-	"io"
-	"sync/atomic"
 	"time"
+
+	"lockbox/test/wan"
 )
 
-// The link of a new device. It carries IP packets between two network
-// namespaces, so the kernel's real TCP runs over it.
-const (
-	linkBitsPerSecond = 100e6
-	linkDelay         = 15 * time.Millisecond // each way
-	linkQueue         = 2 * linkDelay         // a packet that would wait longer is dropped
-	linkMTU           = 1500
-)
+// officeLink is a good wired link to another city.
+var officeLink = wan.Shape{RTT: 30 * time.Millisecond, Mbit: 100}
+
+// newNet returns hosts that last as long as the row.
+func (s *session) newNet(hosts int, shape wan.Shape) (*wan.Net, error) {
+	n, err := wan.New(hosts, shape)
+	if err == nil {
+		s.atEnd(n.Close)
+	}
+	return n, err
+}
+
+func siteOf(h *wan.Host) site { return site{h.IP, h.Wrapper} }
 
 // newDeviceOverLink times a new device from its start until it holds a folder,
 // and compares that with the time that the link needs for the files alone.
 func newDeviceOverLink(s *session) error {
-	home, away := site{ip: "192.0.2.1"}, site{ip: "192.0.2.2"}
-	homeTunnel, wrapper, err := s.newSite(home.ip)
+	n, err := s.newNet(2, officeLink)
 	if err != nil {
 		return err
 	}
-	home.wrapper = wrapper
-	awayTunnel, wrapper, err := s.newSite(away.ip)
-	if err != nil {
-		return err
-	}
-	away.wrapper = wrapper
-	var down, up atomic.Int64
-	go carry(homeTunnel, awayTunnel, &down)
-	go carry(awayTunnel, homeTunnel, &up)
-
+	home, away := n.Hosts[0], n.Hosts[1]
 	for i, t := range []tree{s.logNormalTree("folder", usualFolder/8, 100e3), s.smallTree("folder", usualFolder)} {
-		member, err := s.found(home)
+		member, err := s.found(siteOf(home))
 		if err != nil {
 			return err
 		}
 		if err := member.load(t, "saved"); err != nil {
 			return err
 		}
-		newcomer, err := member.admit(away)
+		newcomer, err := member.admit(siteOf(away))
 		if err != nil {
 			return err
 		}
-		down.Store(0)
+		away.Received.Store(0)
 		took, err := timed(func() error {
 			return inOrder(func() error { return newcomer.up() }, func() error { return newcomer.awaitFiles(len(t)) })
 		})
-		share := func(bytes int64) float64 { return 100 * float64(bytes) * 8 / linkBitsPerSecond / took.Seconds() }
 		kind := fmt.Sprint(len(t), []string{" mixed files", " files of 4 KiB"}[i])
-		s.record(kind+", start to current", "s", took.Seconds()).beside(0, float64(t.bytes())*8/linkBitsPerSecond)
-		s.record(kind+", link in use", "%", share(down.Load())).atLeast(90)
-		s.record(kind+", link filled by content", "%", share(t.bytes())).atLeast(90)
+		s.record(kind+", start to current", "s", took.Seconds()).beside(0, officeLink.Transfer(int(t.bytes())).Seconds())
+		s.record(kind+", link in use", "%", share(officeLink, away.Received.Load(), took)).atLeast(90)
+		s.record(kind+", link filled by content", "%", share(officeLink, t.bytes(), took)).atLeast(90)
 		if err := errors.Join(err, newcomer.holds(t), circle{member, newcomer}.discard()); err != nil {
 			return err
 		}
@@ -63,35 +57,7 @@ func newDeviceOverLink(s *session) error {
 	return nil
 }
 
-// carry is one direction of the link. It ends when from is closed.
-func carry(from io.Reader, to io.Writer, carried *atomic.Int64) {
-	type packet struct {
-		data []byte
-		due  time.Time
-	}
-	wire := make(chan packet, 1<<14)
-	defer close(wire)
-	go func() {
-		for p := range wire {
-			time.Sleep(time.Until(p.due))
-			n, _ := to.Write(p.data) // a failure is a lost packet
-			carried.Add(int64(n))
-		}
-	}()
-	var free time.Time // when the last packet queued will have left
-	for {
-		data := make([]byte, linkMTU)
-		n, err := from.Read(data)
-		if err != nil {
-			return
-		}
-		now := time.Now()
-		if free.Before(now) {
-			free = now
-		}
-		if free.Sub(now) <= linkQueue {
-			free = free.Add(time.Duration(float64(n) * 8 / linkBitsPerSecond * float64(time.Second)))
-			wire <- packet{data[:n], free.Add(linkDelay)}
-		}
-	}
+// share returns the percentage of a link that bytes took up over a time.
+func share(link wan.Shape, bytes int64, over time.Duration) float64 {
+	return 100 * float64(link.Transfer(int(bytes))) / float64(over)
 }

@@ -76,6 +76,15 @@ func (f *Figure) atLeast(limit float64) {
 	f.Goal, f.Met = fmt.Sprintf("at least %g", limit), new(f.Lockbox >= limit)
 }
 
+func (f *Figure) between(low, high float64) {
+	f.Goal, f.Met = fmt.Sprintf("%g to %g", low, high), new(low <= f.Lockbox && f.Lockbox <= high)
+}
+
+// timesFloor sets the goal of a value within that many times the floor.
+func (f *Figure) timesFloor(times float64) {
+	f.Goal, f.Met = fmt.Sprintf("floor * %g", times), new(f.Lockbox <= f.Floor*times)
+}
+
 // timesBetter sets the goal of a value that many times below Syncthing's.
 func (f *Figure) timesBetter(times float64) {
 	f.Goal = fmt.Sprintf("Syncthing / %g", times)

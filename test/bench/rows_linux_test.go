@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ func TestMain(m *testing.M) { proctest.Main(m) }
 // gigabytes.
 func TestRowsRunAgainstTheRealProgram(t *testing.T) {
 	usual, _ := Rows()
-	for _, name := range slices.DeleteFunc(usual, func(name string) bool { return name == "link" }) {
+	for _, name := range slices.DeleteFunc(usual, func(name string) bool { return name == "link" || strings.HasPrefix(name, "path-") }) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			report, err := Run(t.Context(), Options{

@@ -36,6 +36,7 @@ type syncthing struct {
 	endpoint
 	s         *session
 	home      string
+	wrapper   []string
 	lastEvent int
 }
 
@@ -50,23 +51,46 @@ func (s *session) withSyncthing(program string, n int, work func(syncthings) err
 	}
 	all := make(syncthings, n)
 	for i := range all {
-		home := s.path("st")
-		all[i] = &syncthing{s: s, home: home, Folder: filepath.Join(home, "folder"), Socket: filepath.Join(home, "api.sock")}
-		if err := all[i].prepare(); err != nil {
+		free, err := new(net.ListenConfig).Listen(s.ctx, "tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		all[i] = s.newSyncthing("tcp://"+free.Addr().String(), nil)
+		_ = free.Close() // only its port was wanted
+		defer all[i].discard()
+	}
+	if err := inOrder(func() error { return all.start(program) }, func() error { return work(all) }); err != nil {
+		return fmt.Errorf("syncthing: %w", err)
+	}
+	return nil
+}
+
+// newSyncthing returns an instance that will listen at a URL, and run under wrapper.
+func (s *session) newSyncthing(url string, wrapper []string) *syncthing {
+	home := s.path("st")
+	return &syncthing{s: s, home: home, wrapper: wrapper, Addr: url, Folder: filepath.Join(home, "folder"), Socket: filepath.Join(home, "api.sock")}
+}
+
+func (st *syncthing) discard() {
+	if st.process != nil {
+		st.stop(syscall.SIGKILL)
+	}
+	_ = os.RemoveAll(st.home) // scratch: nothing depends on its removal
+}
+
+// start returns once the instances are connected.
+func (all syncthings) start(program string) error {
+	for _, st := range all {
+		if err := st.prepare(); err != nil {
 			return err
 		}
 	}
 	for _, st := range all {
-		defer os.RemoveAll(st.home)
 		if err := st.start(program, all); err != nil {
 			return err
 		}
-		defer st.stop(syscall.SIGKILL)
 	}
-	if err := inOrder(all.connect, func() error { return work(all) }); err != nil {
-		return fmt.Errorf("syncthing: %w", err)
-	}
-	return nil
+	return all.connect()
 }
 
 // prepare makes the key, since each instance must know the others' before any starts.
@@ -78,14 +102,12 @@ func (st *syncthing) prepare() error {
 	subject := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{"syncthing"}, NotAfter: time.Now().AddDate(1, 0, 0)}
 	cert, certErr := x509.CreateCertificate(rand.Reader, subject, subject, public, key)
 	private, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	free, portErr := new(net.ListenConfig).Listen(st.s.ctx, "tcp", "127.0.0.1:0")
-	if err := errors.Join(certErr, keyErr, portErr); err != nil {
+	if err := errors.Join(certErr, keyErr); err != nil {
 		return err
 	}
 	id := sha256.Sum256(cert)
-	st.ID, st.Addr = base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(id[:]), free.Addr().String()
+	st.ID = base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(id[:])
 	return errors.Join(
-		free.Close(),
 		os.MkdirAll(filepath.Join(st.Folder, ".stfolder"), 0o700),
 		os.WriteFile(filepath.Join(st.home, "cert.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o600),
 		os.WriteFile(filepath.Join(st.home, "key.pem"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600),
@@ -98,7 +120,7 @@ func (st *syncthing) start(program string, all syncthings) (err error) {
 	if err = errors.Join(err, os.WriteFile(filepath.Join(st.home, "config.xml"), config.Bytes(), 0o600)); err != nil {
 		return err
 	}
-	cmd := st.s.command(nil, program, "serve", "--home", st.home, "--no-browser", "--no-upgrade")
+	cmd := st.s.command(st.wrapper, program, "serve", "--home", st.home, "--no-browser", "--no-upgrade")
 	cmd.Env = append(os.Environ(), "STMONITORED=yes") // no supervising parent, so that the process measured is the worker
 	st.endpoint = st.s.endpoint(st.Socket, http.Header{"X-Api-Key": {"bench"}})
 	if st.process, err = st.s.start(cmd); err != nil {

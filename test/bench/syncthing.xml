@@ -13,14 +13,14 @@
     <disableFsync>false</disableFsync>
   </folder>
   {{- range .All}}
-  <device id="{{.ID}}" compression="never"><address>tcp://{{.Addr}}</address></device>
+  <device id="{{.ID}}" compression="never"><address>{{.Addr}}</address></device>
   {{- end}}
   <gui enabled="true" tls="false">
     <address>{{html .Self.Socket}}</address>
     <apikey>bench</apikey>
   </gui>
   <options>
-    <listenAddress>tcp://{{.Self.Addr}}</listenAddress>
+    <listenAddress>{{.Self.Addr}}</listenAddress>
     <globalAnnounceEnabled>false</globalAnnounceEnabled>
     <localAnnounceEnabled>false</localAnnounceEnabled>
     <relaysEnabled>false</relaysEnabled>

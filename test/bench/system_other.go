@@ -18,5 +18,3 @@ func firstCores(int) string         { return "" }
 func fdatasync(*os.File) error      { return errors.ErrUnsupported }
 
 func (*session) slowDisk() (func(*exec.Cmd) error, error) { return nil, errors.ErrUnsupported }
-
-func (*session) newSite(string) (*os.File, []string, error) { return nil, nil, errors.ErrUnsupported }

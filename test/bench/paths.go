@@ -1,0 +1,123 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/test/wan"
+)
+
+// paths span what users have, from fibre in one city to a poor line across an ocean.
+var paths = []struct {
+	link  wan.Shape
+	sizes []int
+}{
+	{officeLink, []int{4 << 10, 64 << 10, 450_000}},
+	{wan.Shape{RTT: 35 * time.Millisecond, Mbit: 30}, []int{600_000}},
+	{wan.Shape{RTT: 10 * time.Millisecond, Mbit: 500}, []int{1 << 20}},
+	{wan.Shape{RTT: 150 * time.Millisecond, Mbit: 500}, []int{1 << 20}},
+	{wan.Shape{RTT: 150 * time.Millisecond, Mbit: 5}, []int{200_000}},
+}
+
+// usualLoss is that of poor Wi-Fi.
+const usualLoss = 0.01
+
+func describe(link wan.Shape) string {
+	return fmt.Sprintf("%v, %g Mbit/s, %g%% loss", link.RTT, link.Mbit, 100*link.Loss)
+}
+
+// pairOn starts a circle of two, on the first two hosts.
+func (s *session) pairOn(n *wan.Net) (circle, error) {
+	a, err := s.found(siteOf(n.Hosts[0]))
+	if err != nil {
+		return nil, err
+	}
+	b, err := a.admit(siteOf(n.Hosts[1]))
+	if err != nil {
+		return nil, err
+	}
+	c := circle{a, b}
+	return c, inOrder(func() error { return b.up() }, c.settle)
+}
+
+// savesOverPaths times single saves on each path, with and without loss. The
+// cases mostly wait, so they run side by side, each on a network of its own.
+func savesOverPaths(s *session) error {
+	var cases []*session
+	var running errgroup.Group
+	for _, path := range paths {
+		for _, size := range path.sizes {
+			for _, path.link.Loss = range []float64{0, usualLoss} {
+				one, link := &session{Options: s.Options, row: s.row}, path.link
+				cases = append(cases, one)
+				running.Go(func() error {
+					return one.run(s.ctx, func(s *session) error { return savesOverPath(s, link, size) })
+				})
+			}
+		}
+	}
+	err := running.Wait()
+	for _, one := range cases {
+		s.figures = append(s.figures, one.figures...)
+	}
+	return err
+}
+
+// savesOverPath gives each system a second's quiet before each save, which is
+// enough for TCP to forget its window. Syncthing runs over both its transports.
+func savesOverPath(s *session, link wan.Shape, size int) error {
+	const warmUps, quiet = 3, time.Second
+	n, err := s.newNet(2, link)
+	if err != nil {
+		return err
+	}
+	c, err := s.pairOn(n)
+	if err != nil {
+		return err
+	}
+	var t tree
+	for i := range warmUps + s.scaled(40) {
+		t = append(t, s.newFile(fmt.Sprint("saves/", i), size))
+	}
+	systems := []timedSave{func(f file) (time.Duration, error) { return timed(func() error { return c[0].save(f, "synced") }) }}
+	rivals, err := s.syncthingsOn(n)
+	if err != nil {
+		return err
+	}
+	for _, st := range rivals {
+		systems = append(systems, st.save)
+	}
+	_, warmErr := s.inTurn(t[:warmUps], quiet, systems...)
+	w, err := s.inTurn(t[warmUps:], quiet, systems...)
+	for _, st := range rivals {
+		err = errors.Join(err, t.compareDir(st[1].Folder))
+	}
+	floor, goal := millis(link.Floor(size)), 1.3
+	if link.Loss > 0 {
+		goal = 2
+	}
+	name := fmt.Sprintf("%.0f kB, %s, p90", kilobytes(int64(size)), describe(link))
+	s.record(name, "ms", w[0].percentile(90)).beside(min(w[1].percentile(90), w[2].percentile(90)), floor).timesFloor(goal)
+	return errors.Join(warmErr, err, c.holds(t))
+}
+
+// syncthingsOn starts a pair over TCP and a pair over QUIC, if there is a program.
+func (s *session) syncthingsOn(n *wan.Net) (pairs []syncthings, err error) {
+	if s.Syncthing == "" {
+		return nil, nil
+	}
+	for i, scheme := range []string{"tcp", "quic"} {
+		var pair syncthings
+		for _, h := range n.Hosts[:2] {
+			pair = append(pair, s.newSyncthing(fmt.Sprintf("%s://%s:%d", scheme, h.IP, 22000+i), h.Wrapper))
+		}
+		if err := pair.start(s.Syncthing); err != nil {
+			return nil, fmt.Errorf("syncthing: %w", err)
+		}
+		pairs = append(pairs, pair)
+	}
+	return pairs, nil
+}

@@ -1,0 +1,79 @@
+package wan
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func (h *Host) open() error {
+	h.up.Sleep, h.down.Sleep = nanosleep, nanosleep
+	return onOwnThread(func() (err error) {
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return err
+		}
+		if h.namespace, err = os.Open("/proc/thread-self/ns/net"); err != nil {
+			return err
+		}
+		h.Wrapper = []string{"nsenter", fmt.Sprintf("--net=/proc/%d/fd/%d", os.Getpid(), h.namespace.Fd())}
+		if h.tunnel, err = openTunnel("wan"); err != nil {
+			return err
+		}
+		ip := exec.Command("ip", "-batch", "-")
+		ip.Stdin = strings.NewReader(fmt.Sprintf(`link set lo up
+address add %s/32 dev wan
+link set wan up mtu %d txqueuelen 4096
+route add %s dev wan congctl cubic
+`, h.IP, mtu, subnet))
+		if complaint, err := ip.CombinedOutput(); err != nil {
+			return fmt.Errorf("ip: %w: %s", err, complaint)
+		}
+		return nil
+	})
+}
+
+// Do runs f on the host. The sockets that f itself opens stay there.
+func (h *Host) Do(f func() error) error {
+	return onOwnThread(func() error {
+		if err := unix.Setns(int(h.namespace.Fd()), unix.CLONE_NEWNET); err != nil {
+			return err
+		}
+		return f()
+	})
+}
+
+func onOwnThread(f func() error) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread() // never unlocked, so the thread ends with its changed namespace
+		done <- f()
+	}()
+	return <-done
+}
+
+func openTunnel(name string) (*os.File, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+func nanosleep(d time.Duration) {
+	pause := unix.NsecToTimespec(int64(d))
+	_ = unix.Nanosleep(&pause, nil) // the caller looks at the clock again
+}

@@ -1,0 +1,102 @@
+// Package wan is a wide-area network that acts on packets: it delays them,
+// sends them at a rate through a bounded queue, and loses some. Whatever
+// congestion control runs above it meets what it would meet on a user's link.
+//
+// A Line is the model. A Net joins network namespaces by Lines, so that real
+// processes and the kernel's own TCP run over them.
+package wan
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// usualBuffer is the queue of a home router that is neither starved nor bloated.
+const usualBuffer = 50 * time.Millisecond
+
+// A Shape describes each host's link. The zero Shape passes everything at once.
+type Shape struct {
+	RTT    time.Duration // between two hosts
+	Mbit   float64       // each way; 0 for no cap
+	Loss   float64       // the share of packets lost at random, each way
+	Buffer time.Duration // a packet that would queue for longer is dropped; 50 ms if 0
+}
+
+// Transfer is how long n bytes occupy a link.
+func (s Shape) Transfer(n int) time.Duration {
+	if s.Mbit == 0 {
+		return 0
+	}
+	return time.Duration(float64(n) * 8000 / s.Mbit)
+}
+
+// Floor is the least time in which n bytes can arrive and be acknowledged.
+func (s Shape) Floor(n int) time.Duration { return s.RTT + s.Transfer(n) }
+
+// A Line is one direction of one host's link. A packet passes Up on its
+// sender's line, and then Down on its receiver's. The zero Line is ready, and
+// has a goroutine only while it holds packets.
+type Line struct {
+	// Sleep replaces time.Sleep, whose grain is a millisecond.
+	Sleep func(time.Duration)
+
+	mu    sync.Mutex
+	free  time.Time // when the last packet will have been sent
+	queue []packet
+}
+
+type packet struct {
+	due    time.Time
+	arrive func(time.Time)
+}
+
+// Up sends a packet of size bytes, headers included. Unless it is dropped or
+// lost, arrive is called half a round trip after it has left, with that time.
+func (l *Line) Up(s Shape, size int, arrive func(time.Time)) {
+	if rand.Float64() < s.Loss {
+		arrive = func(time.Time) {} // it still takes its turn
+	}
+	l.pass(s, size, time.Now(), s.RTT/2, arrive)
+}
+
+// Down takes a packet that arrived at the given time. Its sender has already
+// spent its sending time, so it waits only behind the packets of other senders.
+func (l *Line) Down(s Shape, size int, arrived time.Time, deliver func(time.Time)) {
+	l.pass(s, size, arrived.Add(-s.Transfer(size)), 0, deliver)
+}
+
+func (l *Line) pass(s Shape, size int, at time.Time, delay time.Duration, arrive func(time.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wait := max(l.free.Sub(at), 0)
+	if s.Mbit > 0 && wait > cmp.Or(s.Buffer, usualBuffer) {
+		return
+	}
+	l.free = at.Add(wait + s.Transfer(size))
+	if l.queue = append(l.queue, packet{l.free.Add(delay), arrive}); len(l.queue) == 1 {
+		go l.run()
+	}
+}
+
+// run keeps a packet in the queue until it is delivered, so that only one runs.
+func (l *Line) run() {
+	sleep := l.Sleep
+	if sleep == nil {
+		sleep = time.Sleep
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.queue) > 0 {
+		p := l.queue[0]
+		l.mu.Unlock()
+		for time.Until(p.due) > 0 {
+			sleep(time.Until(p.due))
+		}
+		p.arrive(p.due)
+		l.mu.Lock()
+		l.queue[0], l.queue = packet{}, l.queue[1:]
+	}
+	l.queue = nil
+}

@@ -1,0 +1,51 @@
+package wan
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// burst sends count packets of 1,250 bytes from each sender to one receiver, and
+// returns how many arrived, and when the last did.
+func burst(s Shape, senders, count int) (int, time.Duration) {
+	var down Line
+	var got, last atomic.Int64
+	start := time.Now()
+	for range senders {
+		var up Line
+		for range count {
+			up.Up(s, 1250, func(at time.Time) {
+				down.Down(s, 1250, at, func(time.Time) { got.Add(1); last.Store(int64(time.Since(start))) })
+			})
+		}
+	}
+	time.Sleep(time.Minute)
+	return int(got.Load()), time.Duration(last.Load())
+}
+
+func TestDelayRateAndQueue(t *testing.T) {
+	shape := Shape{RTT: 30 * time.Millisecond, Mbit: 10} // a packet takes 1 ms
+	for name, c := range map[string]struct{ senders, count, arrive, lastMillis int }{
+		"one packet":                 {1, 1, 1, 16},
+		"a burst that fits":          {1, 40, 40, 55},
+		"the queue drops the rest":   {1, 100, 51, 66},
+		"senders share the way in":   {2, 20, 40, 55},
+		"whose queue is bounded too": {4, 40, 90, 105},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if got, last := burst(shape, c.senders, c.count); got != c.arrive || last != time.Duration(c.lastMillis)*time.Millisecond {
+				t.Errorf("%s: %d packets arrived, the last after %v", name, got, last)
+			}
+		})
+	}
+}
+
+func TestLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if got, _ := burst(Shape{Loss: 0.1}, 1, 20_000); got < 17_700 || got > 18_300 {
+			t.Errorf("%d packets of 20,000 arrived", got)
+		}
+	})
+}
