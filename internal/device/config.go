@@ -47,7 +47,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Network == nil {
-		c.Network = link.TCP{}
+		c.Network = link.Internet{}
 	}
 	if c.Disk == nil {
 		c.Disk = disk.Dir(c.Home)

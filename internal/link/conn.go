@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -40,26 +39,25 @@ type Session interface {
 	Close()
 }
 
-// A Conn carries both lanes of a Session over one TLS connection. Frames are
-// cut into pieces, so an urgent frame goes out between two pieces of a bulk
-// one. Bulk frames are received on a goroutine of their own under a credit, so
+// A Conn carries both lanes of a Session over one TLS or QUIC connection. Frames
+// are cut into pieces, so that an urgent frame can go out between two pieces of a
+// bulk one. Bulk frames are received on a goroutine of their own under a credit, so
 // a slow disk never stops the reader.
 //
-// An idle Conn has no buffers or timers, and one goroutine: the caller of
-// Serve. Only Serve blocks, and no other method calls into the Session.
+// An idle Conn has no buffers or timers. Only Serve waits for the peer, and no
+// other method calls into the Session.
 type Conn struct {
-	tls      *tls.Conn
-	sock     *socket
+	carrier  carrier
+	joined   bool // the lanes share one ordered stream
 	up, down *Limit
 	ctx      context.Context // ends with the connection
 	cancel   context.CancelCauseFunc
 	shut     sync.Once
 
-	turn   chan struct{} // held for one piece; a channel, because its waiters go in order
-	gate   chan struct{} // held while there are urgent frames to send
-	header [pieceHeaderLen]byte
-	acked  chan struct{} // tells the bulk sender to look at its window again
-	tasks  sync.WaitGroup
+	turn  chan struct{} // held for one piece; a channel, because its waiters go in order
+	gate  chan struct{} // held while there are urgent frames to send
+	acked chan struct{} // tells the bulk sender to look at its window again
+	tasks sync.WaitGroup
 
 	mu         sync.Mutex
 	session    Session
@@ -74,19 +72,14 @@ type Conn struct {
 	pulse      pulse
 }
 
-// NewConn takes over a connection that Client or Server made for ProtoSync.
-// The caller must call Serve.
-func NewConn(t *tls.Conn, up, down *Limit) *Conn {
-	c := &Conn{tls: t, sock: t.NetConn().(*socket), up: up, down: down}
+func newConn(under carrier, joined bool, up, down *Limit) *Conn {
+	c := &Conn{carrier: under, joined: joined, up: up, down: down, window: window{creditOnly: !joined}}
 	c.turn, c.gate, c.acked = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.send[lane.Urgent].run, c.send[lane.Bulk].run = c.sendUrgent, c.sendBulk
 	c.confirm.run, c.deliver.run = c.sendAcks, c.deliverBulk
 	now := time.Now()
 	c.pulse = pulse{heard: now, beat: now}
-	// Should the process die, its kernel must not go on sending what was queued:
-	// by then the restarted device may have seen an eviction.
-	discardOnClose(t)
 	return c
 }
 
@@ -104,7 +97,7 @@ func (c *Conn) Attach(s Session) {
 // peer closed it in good order. It passes the peer's notes to note, which must
 // not keep them. When it returns, the Session is closed.
 func (c *Conn) Serve(note func([]byte) error) error {
-	c.abort(c.receive(note))
+	c.abort(c.receiveAll(note))
 	c.mu.Lock() // no task starts after this
 	session, cause := c.session, c.closeCause
 	if c.closing != nil {
@@ -143,7 +136,7 @@ func (c *Conn) Reset() { c.abort(ErrReset) }
 func (c *Conn) abort(cause error) {
 	c.cancel(cause)
 	// A second Close of the socket would return while the first is still under way.
-	c.shut.Do(func() { Reset(c.tls) })
+	c.shut.Do(c.carrier.reset)
 }
 
 // Close ends the connection in good order: the urgent lane is sent to its end,
@@ -162,15 +155,22 @@ func (c *Conn) closeFor(cause error) {
 }
 
 // LocalAddr returns this end's address.
-func (c *Conn) LocalAddr() net.Addr { return c.tls.LocalAddr() }
+func (c *Conn) LocalAddr() net.Addr { return c.carrier.LocalAddr() }
 
 // RemoteAddr returns the other end's address, or the relay's.
-func (c *Conn) RemoteAddr() net.Addr { return c.tls.RemoteAddr() }
+func (c *Conn) RemoteAddr() net.Addr { return c.carrier.RemoteAddr() }
+
+// QUIC reports whether the connection is one of an Endpoint.
+func (c *Conn) QUIC() bool { return !c.joined }
+
+// Expect returns how long n bytes should take to be sent and acknowledged, or 0
+// if that is not known.
+func (c *Conn) Expect(n int) time.Duration { return c.carrier.expect(n) }
 
 // A pulse tracks signs of life at the resolution of the calls to Beat.
 type pulse struct {
 	heard, beat time.Time
-	reads       uint32
+	reads       uint64
 	busy        bool // the reader is at work, so the peer cannot be heard
 }
 
@@ -180,7 +180,7 @@ func (c *Conn) Beat(now time.Time) (silence time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := &c.pulse
-	if reads := c.sock.reads.Load(); reads != p.reads || p.busy {
+	if reads := c.carrier.arrivals(); reads != p.reads || p.busy {
 		p.reads, p.heard = reads, now
 	}
 	if now.Sub(p.beat) >= heartbeat && c.session != nil {

@@ -35,6 +35,15 @@ func (l *Limit) step(n int) int {
 	return min(n, l.bucket.Burst())
 }
 
+// within returns n, or if that is less, what passes in the time that urgent
+// traffic may run ahead.
+func (l *Limit) within(n int) int {
+	if l == nil {
+		return n
+	}
+	return min(n, max(int(float64(l.bucket.Limit())*urgentLead.Seconds()), 32<<10))
+}
+
 // pay waits until n more bytes are within the limit, or ctx ends.
 func (l *Limit) pay(ctx context.Context, on lane.Lane, n int) {
 	for l != nil && n > 0 && ctx.Err() == nil {

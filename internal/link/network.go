@@ -1,4 +1,4 @@
-// Package link carries frames between two keys: TLS 1.3 authenticated by
+// Package link carries frames between two keys: TLS 1.3 and QUIC, authenticated by
 // Ed25519 key alone, length-prefixed frames, and the two-lane connection that
 // devices sync over. It knows nothing of circles or files.
 package link
@@ -29,6 +29,20 @@ func (TCP) Listen(addr string) (net.Listener, error) {
 	c := net.ListenConfig{KeepAlive: -1}
 	c.SetMultipathTCP(false) // multipath sockets ignore some of the options that Conn sets
 	return c.Listen(context.Background(), "tcp", addr)
+}
+
+// A PacketNetwork also has UDP.
+type PacketNetwork interface {
+	Network
+	ListenPacket(addr string) (net.PacketConn, error)
+}
+
+// Internet is all that the machine's network offers: TCP, UDP and a web proxy.
+type Internet struct{ TCP }
+
+// ListenPacket opens a UDP socket at addr.
+func (Internet) ListenPacket(addr string) (net.PacketConn, error) {
+	return net.ListenPacket("udp", addr)
 }
 
 // Reset closes c and discards what it has not sent yet. It reaches the socket

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"lockbox/internal/lane"
 )
 
 // A sync connection is a stream of pieces, each after an eight-byte header:
@@ -65,6 +67,13 @@ func parseHeader(b *[pieceHeaderLen]byte) (header, error) {
 		return h, fmt.Errorf("%w: piece header %x", errMalformed, *b)
 	}
 	return h, nil
+}
+
+func (h header) lane() lane.Lane {
+	if h.kind == kindBulk {
+		return lane.Bulk
+	}
+	return lane.Urgent
 }
 
 // cost is what a bulk piece adds to the counts in an ack.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"lockbox/internal/lane"
@@ -25,20 +26,47 @@ type partial struct {
 	rest int
 }
 
-func (c *Conn) receive(note func([]byte) error) error {
+func (c *Conn) receiveAll(note func([]byte) error) error {
+	urgent, err := c.carrier.reader(lane.Urgent)
+	if err != nil {
+		return err
+	}
+	// The greeting comes first, and only then may the bulk lane be read.
+	var bulk sync.Once
+	return c.receive(lane.Urgent, urgent, func(message []byte) error {
+		err := note(message)
+		if err == nil && !c.joined {
+			bulk.Do(func() { c.tasks.Go(c.receiveBulk) })
+		}
+		return err
+	})
+}
+
+func (c *Conn) receiveBulk() {
+	bulk, err := c.carrier.reader(lane.Bulk)
+	if err == nil {
+		err = c.receive(lane.Bulk, bulk, nil)
+	}
+	c.abort(err)
+}
+
+func (c *Conn) receive(l lane.Lane, r io.Reader, note func([]byte) error) error {
 	var (
 		raw    [pieceHeaderLen]byte
 		frames [kindNote + 1]partial
 	)
 	for {
-		if _, err := io.ReadFull(c.tls, raw[:]); err != nil {
+		if _, err := io.ReadFull(r, raw[:]); err != nil {
 			return err
 		}
 		h, err := parseHeader(&raw)
 		if err != nil {
 			return err
 		}
-		whole, err := c.readPiece(h, &frames[h.kind])
+		if !c.joined && h.lane() != l {
+			return fmt.Errorf("%w: a piece on the wrong stream", errMalformed)
+		}
+		whole, err := c.readPiece(r, h, &frames[h.kind])
 		if err != nil {
 			return err
 		}
@@ -46,7 +74,9 @@ func (c *Conn) receive(note func([]byte) error) error {
 		case kindUrgent:
 			err = c.takeUrgent(h, whole)
 		case kindBulk:
-			err = c.takeBulk(h, whole)
+			if err = c.takeBulk(h, whole); !c.joined {
+				c.down.pay(c.ctx, lane.Bulk, h.size) // QUIC slows the sender to the pace of this reader
+			}
 		case kindAck:
 			err = c.takeAck(*whole)
 			giveBack(whole)
@@ -61,7 +91,7 @@ func (c *Conn) receive(note func([]byte) error) error {
 }
 
 // readPiece adds a piece to its frame, and returns the frame once it is whole.
-func (c *Conn) readPiece(h header, p *partial) (*[]byte, error) {
+func (c *Conn) readPiece(r io.Reader, h header, p *partial) (*[]byte, error) {
 	if p.buf == nil {
 		p.buf = borrow(h.size + h.rest)
 	} else if h.size+h.rest != p.rest {
@@ -69,9 +99,7 @@ func (c *Conn) readPiece(h header, p *partial) (*[]byte, error) {
 	}
 	buf, have := p.buf, len(*p.buf)
 	*buf = (*buf)[:have+h.size]
-	c.sock.expected = h.size
-	_, err := io.ReadFull(c.tls, (*buf)[have:])
-	c.sock.expected = 0
+	err := c.carrier.fill(r, (*buf)[have:])
 	if p.rest = h.rest; err != nil || h.rest > 0 {
 		return nil, err
 	}

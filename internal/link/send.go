@@ -42,7 +42,7 @@ func (c *Conn) sendUrgent() {
 	defer func() { <-c.turn }()
 	c.writeNotes()
 	if closing {
-		_ = c.tls.CloseWrite() // if this fails, so does the reader
+		c.carrier.closeWrite()
 	}
 }
 
@@ -133,16 +133,20 @@ func (c *Conn) awaitRoom() int {
 	return 0
 }
 
-// sendAcks reports the bulk lane's progress. It also enforces the download
-// limit, by confirming bytes no faster than that: the sender's window then
-// slows down, and the reader stays free for urgent frames.
+// sendAcks reports the bulk lane's progress. Where the lanes are joined it also
+// enforces the download limit, by confirming bytes no faster than that: the
+// sender's window then slows down, and the reader stays free for urgent frames.
 func (c *Conn) sendAcks() {
+	var limit *Limit
+	if c.joined {
+		limit = c.down
+	}
 	for more := true; more; {
 		c.mu.Lock()
 		in := &c.inbox
-		fresh := c.down.step(int(in.arrived - in.toldArrived))
+		fresh := limit.step(int(in.arrived - in.toldArrived))
 		c.mu.Unlock()
-		c.down.pay(c.ctx, lane.Bulk, fresh)
+		limit.pay(c.ctx, lane.Bulk, fresh)
 
 		c.mu.Lock()
 		due := in.due || fresh > 0 || in.freed > in.toldFreed
@@ -160,6 +164,9 @@ func (c *Conn) sendAcks() {
 
 // write sends one piece, after any notes that wait.
 func (c *Conn) write(h header, body []byte) bool {
+	if !c.joined && h.kind == kindBulk {
+		return c.writePiece(h, body)
+	}
 	c.turn <- struct{}{}
 	defer func() { <-c.turn }()
 	c.writeNotes()
@@ -179,14 +186,5 @@ func (c *Conn) writeNotes() {
 // writePiece needs the turn. It leaves a failure for the reader to find, which
 // first delivers whatever the peer sent before hanging up.
 func (c *Conn) writePiece(h header, body []byte) bool {
-	if c.ctx.Err() != nil {
-		return false
-	}
-	h.put(&c.header)
-	c.sock.hold(pieceHeaderLen + len(body))
-	_, err := c.tls.Write(c.header[:])
-	if err == nil {
-		_, err = c.tls.Write(body)
-	}
-	return c.sock.flush(&c.tasks) == nil && err == nil
+	return c.ctx.Err() == nil && c.carrier.write(h, body, &c.tasks) == nil
 }

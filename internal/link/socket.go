@@ -13,7 +13,7 @@ const readAhead = 256 << 10
 // into one for a whole piece. Until a Conn directs it, it passes calls through.
 type socket struct {
 	net.Conn
-	reads atomic.Uint32 // counts reads that brought bytes, as a sign of life
+	reads atomic.Uint64 // counts reads that brought bytes, as a sign of life
 
 	// The reading goroutine owns these.
 	expected int     // bytes known to be on their way

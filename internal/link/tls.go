@@ -77,13 +77,21 @@ func handshake(ctx context.Context, c *tls.Conn) (*tls.Conn, [32]byte, error) {
 	defer cancel()
 	if err := c.HandshakeContext(ctx); err != nil {
 		_ = c.NetConn().Close()
-		// crypto/tls has no error value for either side of an ALPN mismatch.
-		if strings.Contains(err.Error(), "application protocol") {
-			err = ErrProtocol
-		}
-		return nil, [32]byte{}, fmt.Errorf("TLS handshake: %w", err)
+		return nil, [32]byte{}, fmt.Errorf("TLS handshake: %w", explain(err))
 	}
-	return c, [32]byte(c.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)), nil
+	return c, peerKey(c.ConnectionState()), nil
+}
+
+// explain names an ALPN mismatch, for which crypto/tls has no error value.
+func explain(err error) error {
+	if strings.Contains(err.Error(), "application protocol") {
+		return ErrProtocol
+	}
+	return err
+}
+
+func peerKey(s tls.ConnectionState) [32]byte {
+	return [32]byte(s.PeerCertificates[0].PublicKey.(ed25519.PublicKey))
 }
 
 // config trusts no authority and reads no clock: a certificate is only the

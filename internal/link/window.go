@@ -18,6 +18,7 @@ const (
 // wait behind it. So the window is steered by round-trip time: it aims for the
 // empty path's time plus a quarter.
 type window struct {
+	creditOnly           bool // the carrier keeps the queue short itself
 	size                 int64
 	sent, arrived, freed int64 // running totals of piece costs
 	flights              []flight
@@ -47,6 +48,13 @@ func (w *window) target() time.Duration { return w.base + w.base/4 + time.Millis
 
 // room returns the size of the next piece, or 0 if it must wait for an ack.
 func (w *window) room(now time.Time) int {
+	if w.creditOnly {
+		const piece = 64 << 10
+		if w.sent+piece+frameCost-w.freed > credit {
+			return 0
+		}
+		return piece
+	}
 	if w.size == 0 {
 		w.size, w.trend = firstWindow, 3
 	}
@@ -68,6 +76,10 @@ func (w *window) room(now time.Time) int {
 }
 
 func (w *window) send(cost int64, now time.Time) {
+	if w.creditOnly {
+		w.sent += cost
+		return
+	}
 	probe := now.After(w.baseUntil) && w.sent == w.arrived
 	if probe {
 		w.baseUntil = now.Add(baseLife)

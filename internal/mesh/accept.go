@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/circle"
 	"lockbox/internal/link"
 )
 
@@ -53,7 +54,7 @@ func (m *Mesh) Accept(raw net.Conn) {
 // answer serves an incoming connection. It holds one of the handshake slots
 // until the connection has become a session.
 func (m *Mesh) answer(raw net.Conn, relayed bool) {
-	freeSlot := sync.OnceFunc(func() { <-m.handshakes })
+	freeSlot := m.slot()
 	defer freeSlot()
 	t, id, err := link.Server(m.ctx, raw, m.cfg.Key, link.ProtoSync, link.ProtoInvite)
 	if err != nil {
@@ -66,7 +67,14 @@ func (m *Mesh) answer(raw net.Conn, relayed bool) {
 		m.cfg.Invite(m.ctx, t, id)
 		return
 	}
-	s := &session{conn: link.NewConn(t, m.up, m.down), relayed: relayed}
+	m.awaitGreeting(id, &session{conn: link.NewConn(t, m.up, m.down), relayed: relayed}, freeSlot)
+}
+
+// slot returns the function that gives back a handshake slot, once.
+func (m *Mesh) slot() func() { return sync.OnceFunc(func() { <-m.handshakes }) }
+
+func (m *Mesh) awaitGreeting(id circle.DeviceID, s *session, freeSlot func()) {
+	defer freeSlot()
 	ctx, cancel := context.WithTimeout(m.ctx, greetingTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, s.conn.Reset)

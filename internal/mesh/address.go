@@ -146,12 +146,15 @@ func (m *Mesh) followAddresses() {
 	}
 	lost := slices.ContainsFunc(m.local, func(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !slices.Contains(local, ip) })
 	m.local, m.addrs = local, announced(local, m.bound.Port())
+	m.public, m.reflected = netip.AddrPort{}, time.Time{}
 	m.cfg.Logger.Info("the network changed", "addrs", m.addrs)
 	for _, p := range m.peers {
 		p.near = false
 		if s := p.session; s != nil {
 			from, err := netip.ParseAddrPort(s.conn.LocalAddr().String())
-			if err == nil && !slices.Contains(local, from.Addr().Unmap().WithZone("")) && !from.Addr().IsLoopback() {
+			// QUIC does not know which of our addresses its dials leave from.
+			ip := from.Addr().Unmap().WithZone("")
+			if err == nil && !slices.Contains(local, ip) && !ip.IsLoopback() && (lost || !ip.IsUnspecified()) {
 				m.drop(p, errMoved)
 			}
 		}

@@ -45,6 +45,8 @@ func (m *Mesh) startRound(p *peer, now time.Time) {
 	}
 	p.round++
 	p.pending, p.began, p.due = true, now, now.Add(p.pace(now))
+	p.ponged = nil
+	m.ping(p, now)
 	ctx, round, addrs, hub := p.dials, p.round, p.candidates(), m.hub
 	if p.session.working() {
 		hub = nil // only a direct path would be better
@@ -94,7 +96,7 @@ func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, 
 		direct.Go(func() {
 			select {
 			case <-time.After(time.Duration(i) * stagger):
-				errs[i] = m.dial(ctx, p, addr, func(ctx context.Context) (net.Conn, error) { return m.cfg.Network.Dial(ctx, addr) })
+				errs[i] = m.dial(ctx, p, addr, func(ctx context.Context) (net.Conn, error) { return m.dialTCP(ctx, addr) })
 			case <-ctx.Done():
 			}
 		})
@@ -102,6 +104,7 @@ func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, 
 	direct.Wait()
 	allFailed()
 	relay.Wait()
+	m.awaitQUIC(ctx, p)
 	if len(addrs) == 0 {
 		return errors.Join(ErrNoAddress, relayErr)
 	}
@@ -144,9 +147,20 @@ func (m *Mesh) awaitHandshake(ctx context.Context, p *peer) {
 // beginHandshake waits for its turn, and has other attempts wait until end is called.
 func (m *Mesh) beginHandshake(ctx context.Context, p *peer) (end func()) {
 	m.awaitHandshake(ctx, p)
-	shaking := make(chan struct{})
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.markHandshake(p)
+}
+
+// awaitQUIC keeps a round open for a handshake that a pong has started.
+func (m *Mesh) awaitQUIC(ctx context.Context, p *peer) {
+	if m.udp != nil {
+		m.awaitHandshake(ctx, p)
+	}
+}
+
+func (m *Mesh) markHandshake(p *peer) (end func()) {
+	shaking := make(chan struct{})
 	p.shaking = shaking
 	return func() {
 		m.mu.Lock()
@@ -176,7 +190,7 @@ func (m *Mesh) dial(ctx context.Context, p *peer, addr string, connect func(cont
 	if err != nil {
 		return fmt.Errorf("%s: %w", raw.RemoteAddr(), err)
 	}
-	m.offer(p, t, addr)
+	m.offer(p, link.NewConn(t, m.up, m.down), addr)
 	return nil
 }
 

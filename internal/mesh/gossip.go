@@ -47,7 +47,9 @@ func parseNote(b []byte) (*note, error) {
 func (m *Mesh) tell(p *peer) {
 	n := note{Run: m.run, Number: p.session.greeting}
 	if p.wanted {
-		n.Addrs = m.addrs
+		if n.Addrs = m.addrs; m.public.IsValid() {
+			n.Addrs = usable(append(slices.Clip(m.addrs[:min(len(m.addrs), maxAddrs-1)]), m.public.String()))
+		}
 		if m.bound.Addr().IsUnspecified() {
 			n.Port = m.bound.Port()
 		}
@@ -89,6 +91,8 @@ func (m *Mesh) learn(p *peer) bool {
 		from, err := netip.ParseAddrPort(s.conn.RemoteAddr().String())
 		if s.dialled != "" {
 			p.best = s.dialled
+		} else if err == nil && s.conn.QUIC() {
+			p.best = netip.AddrPortFrom(from.Addr().Unmap(), from.Port()).String()
 		} else if err == nil && s.last.Port != 0 {
 			p.best = netip.AddrPortFrom(from.Addr().Unmap(), s.last.Port).String()
 		} else if len(s.last.Addrs) > 0 && !slices.Equal(p.own, s.last.Addrs) {

@@ -62,6 +62,8 @@ type Hub interface {
 	DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn, error)
 	// Absent reports whether a hub is connected, and says that peer is not.
 	Absent(peer circle.DeviceID) bool
+	// Remote returns the IP address and port of the connected hub, or "".
+	Remote() string
 	// Changed says that Addrs has changed. It does not block.
 	Changed()
 	// Redial drops the connection and makes a new one. It does not block.
@@ -75,6 +77,7 @@ type Mesh struct {
 	self     circle.DeviceID
 	run      uint64 // tells this run's greetings from those of earlier runs
 	listener net.Listener
+	udp      *link.Endpoint // nil if there is none
 	bound    netip.AddrPort
 	up, down *link.Limit
 
@@ -91,6 +94,8 @@ type Mesh struct {
 	peers     map[circle.DeviceID]*peer
 	local     []netip.Addr // the machine's addresses, if we listen on them all
 	addrs     []string
+	public    netip.AddrPort // where a hub sees our UDP port
+	reflected time.Time      // when it last said so
 	greetings uint64
 	asked     time.Time // when a session last ended a time alone
 	removal   time.Time // when the log last removed a peer
@@ -126,6 +131,7 @@ func Listen(cfg Config) (*Mesh, error) {
 	if err := m.listen(file.Port); err != nil {
 		return nil, err
 	}
+	m.listenUDP()
 	m.saved = file.marshal()
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
@@ -151,6 +157,10 @@ func (m *Mesh) Start(hub Hub) {
 		})
 	}
 	m.work.Go(m.acceptAll)
+	if m.udp != nil {
+		m.work.Go(m.acceptQUIC)
+		m.work.Go(func() { m.udp.Pongs(m.ctx, m.takePong) })
+	}
 	m.work.Go(func() { m.loop(changed) })
 }
 
@@ -175,6 +185,9 @@ func (m *Mesh) Close() error {
 		beacon.Close()
 	}
 	m.work.Wait()
+	if m.udp != nil {
+		_ = m.udp.Close() // fails only if it is closed already
+	}
 	return nil
 }
 
@@ -183,6 +196,7 @@ type Peer struct {
 	ID      circle.DeviceID
 	Online  bool
 	Relayed bool     // the session runs through a hub
+	QUIC    bool     // it runs over UDP
 	Addr    string   // the far end of the session's connection
 	Addrs   []string // where it would be dialled
 	Err     error    // why the last dial or session failed; nil while Online
@@ -200,6 +214,7 @@ func (m *Mesh) Peers() []Peer {
 		info := Peer{ID: p.id, Addrs: p.candidates(), Err: p.err}
 		if s := p.session; s.confirmed() {
 			info.Online, info.Relayed, info.Addr, info.Err = true, s.relayed, s.conn.RemoteAddr().String(), nil
+			info.QUIC = s.conn.QUIC()
 		}
 		peers = append(peers, info)
 	}

@@ -34,8 +34,10 @@ type schedule struct {
 	began   time.Time     // when the latest round did
 	sighted time.Time     // when the LAN last brought a round forward
 	alive   time.Time     // when a session last heard from the peer
-	round   int           // the latest round's number
-	pending bool          // the latest round has not ended
+	pinged  time.Time
+	ponged  []string // the addresses that have answered a ping in this round
+	round   int      // the latest round's number
+	pending bool     // the latest round has not ended
 	dials   context.Context
 	stop    context.CancelFunc
 	err     error
@@ -96,7 +98,7 @@ func (m *Mesh) dialDue(now time.Time) (next time.Time) {
 		if !m.nextRound(p, now).After(now) {
 			m.startRound(p, now)
 		}
-		next = earlier(next, m.nextRound(p, now))
+		next = earlier(next, earlier(m.pingDue(p, now), m.nextRound(p, now)))
 	}
 	return next
 }
@@ -107,10 +109,15 @@ func (m *Mesh) nextRound(p *peer, now time.Time) time.Time {
 	case p.due.IsZero():
 	case p.pending && p.shaking == nil && m.uninformed(p, now):
 		return earlier(p.due, p.began.Add(knockPace))
-	case m.hub != nil && now.Sub(p.missing) >= absentAfter && !m.uninformed(p, now) && m.hub.Absent(p.id):
+	case m.goneFromHub(p, now):
 		return later(p.due, p.began.Add(idlePace))
 	}
 	return p.due
+}
+
+// goneFromHub reports whether our hub has lost p too, and p has nothing urgent to hear.
+func (m *Mesh) goneFromHub(p *peer, now time.Time) bool {
+	return m.hub != nil && now.Sub(p.missing) >= absentAfter && !m.uninformed(p, now) && m.hub.Absent(p.id)
 }
 
 // uninformed reports whether p has been silent since before a recent removal.

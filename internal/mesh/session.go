@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"time"
 
@@ -62,17 +61,17 @@ func (s *session) check(now time.Time) time.Duration {
 }
 
 // offer makes a connection that we dialled the session, if it is still needed.
-func (m *Mesh) offer(p *peer, t *tls.Conn, addr string) {
+func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if p.session != nil {
 		p.session.check(time.Now())
 	}
 	if m.ctx.Err() != nil || !p.needsDial() || addr == "" && p.session.working() {
-		link.Reset(t)
+		conn.Reset()
 		return
 	}
-	s := &session{conn: link.NewConn(t, m.up, m.down), relayed: addr == "", dialled: addr}
+	s := &session{conn: conn, relayed: addr == "", dialled: addr}
 	m.adopt(p, s)
 	m.work.Go(func() { m.serve(p.id, s, func() {}) })
 }
@@ -178,7 +177,7 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 		if s.last = n; first {
 			greeted()
 			s.suspect, p.near = false, !s.relayed
-			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed)
+			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed, "quic", s.conn.QUIC())
 		}
 		if m.learn(p) {
 			m.gossip()

@@ -294,6 +294,7 @@ func (r relay) DialRelay(_ context.Context, id circle.DeviceID) (net.Conn, error
 }
 
 func (relay) Absent(circle.DeviceID) bool { return false }
+func (relay) Remote() string              { return "" }
 func (relay) Changed()                    {}
 func (relay) Redial()                     {}
 

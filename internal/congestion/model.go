@@ -1,0 +1,285 @@
+// Package congestion decides how fast to send on a path. It measures the path's
+// rate and round trip, and does not forget them in a quiet spell, so a save pays
+// for no slow start. It steers by delay and ignores stray losses, so a transfer
+// fills a lossy link and leaves little queue. When the queue is someone else's it
+// behaves as CUBIC does, and so takes an equal share.
+//
+// It does no I/O and reads no clock. Times count from any fixed moment, sizes are
+// in bytes, and rates in bytes a second.
+package congestion
+
+import "time"
+
+const (
+	packet      = 1450
+	minWindow   = 4 * packet
+	firstWindow = 256 << 10
+	maxWindow   = 16 << 20
+
+	// dipEvery is how often a transfer empties the path, to see it as it is.
+	dipEvery = 5 * time.Second
+	// baseLife is half the time for which a shortest round trip is believed.
+	baseLife = 15 * time.Second
+)
+
+type mode uint8
+
+const (
+	alone   mode = iota // the window is the path's contents, plus a short queue
+	dipping             // it is a little less, to learn whose the queue is
+	crowded             // it follows CUBIC
+)
+
+// A Model is one sender's view of one path. It is not safe for concurrent use.
+type Model struct {
+	uplink *Uplink
+
+	base  floor         // the round trip of the empty path
+	rtt   time.Duration // the latest round trip
+	peak  float64       // the path's rate when this device sends nothing else
+	calm  int           // how many samples in a row have not reached the path's rate
+	train train
+
+	mode    mode
+	window  float64
+	limited bool // the window has held a packet back during this train
+	dip     dip
+	cubic   cubic
+	pacer   pacer
+	lastAck time.Duration
+}
+
+// A dip is a moment with no queue of ours.
+type dip struct {
+	last         time.Duration // when the previous one ended
+	since        time.Duration // when the flight had shrunk to fit; 0 before
+	least        time.Duration // the shortest round trip of what was sent since
+	window, peak float64       // what to go on with, in a crowd and alone
+	inCrowd      bool
+}
+
+// New returns the model of a path of which only a round trip is known.
+func New(uplink *Uplink, now, rtt time.Duration) *Model {
+	m := &Model{uplink: uplink, rtt: rtt, window: firstWindow, calm: calmToProbe, lastAck: now}
+	m.base.add(now, rtt)
+	return m
+}
+
+// Window returns how much may be on its way.
+func (m *Model) Window() int { return int(m.window) }
+
+// Expect returns how long it takes for n bytes to be sent and acknowledged, or 0
+// if the path's rate is not known yet.
+func (m *Model) Expect(n int) time.Duration {
+	if m.peak == 0 {
+		return 0
+	}
+	return m.base.get() + seconds(float64(n)/m.peak)
+}
+
+// RTT returns the latest round trip.
+func (m *Model) RTT() time.Duration { return m.rtt }
+
+// target is the queue to keep: enough to cover timers and Wi-Fi's bursts.
+func (m *Model) target() time.Duration {
+	return min(max(m.base.get()/4, 4*time.Millisecond), 16*time.Millisecond)
+}
+
+// fill is the window that carries a rate, and leaves the target queue.
+func (m *Model) fill(rate float64) float64 { return rate * (m.base.get() + m.target()).Seconds() }
+
+func (m *Model) setWindow(w float64) { m.window = min(max(w, minWindow), maxWindow) }
+
+// calmToProbe is how many samples must find room before the pace is doubled.
+const calmToProbe = 4
+
+func (m *Model) probing() bool { return m.mode == alone && m.calm >= calmToProbe }
+
+func (m *Model) pace() float64 {
+	switch {
+	case m.probing():
+		return 2 * m.window / m.base.get().Seconds()
+	case m.mode == crowded:
+		return 1.25 * m.window / m.rtt.Seconds()
+	}
+	return 1.1 * m.window / m.base.get().Seconds()
+}
+
+// NextSend returns the earliest time for the next packet.
+func (m *Model) NextSend() time.Duration { return m.pacer.next }
+
+// Sent notes a packet. flight is all that is on its way, the packet included.
+func (m *Model) Sent(now time.Duration, size, flight int) {
+	if flight == size && now-m.lastAck > 2*m.base.get() {
+		m.resume(now)
+	}
+	m.pacer.spend(now, size, m.pace())
+	m.limited = m.limited || float64(flight) >= m.window*3/4
+	if m.mode == dipping && m.dip.since == 0 {
+		m.dip.since = now
+	}
+}
+
+// resume starts after a quiet spell where the path was left.
+func (m *Model) resume(now time.Duration) {
+	if m.mode == crowded && now-m.lastAck < time.Second {
+		return
+	}
+	if m.mode, m.dip.last = alone, now; m.peak > 0 {
+		m.setWindow(max(m.fill(m.peak), m.window*btof(m.probing())))
+	}
+}
+
+// An Ack is what one acknowledgement showed.
+type Ack struct {
+	At, Sent time.Duration // when it came, and when its newest packet left
+	RTT      time.Duration // without the time that the receiver held it
+	Packets  int
+	Bytes    int
+	Flight   int // what is still on its way
+}
+
+// Acked takes an acknowledgement.
+func (m *Model) Acked(a Ack) {
+	m.lastAck = a.At
+	total := m.uplink.add(a.Bytes)
+	// A receiver holds a lone packet's acknowledgement back for company.
+	if held := a.Packets == 1 && a.Flight == 0; held {
+		if a.RTT < m.base.get() {
+			m.base.add(a.At, a.RTT)
+		}
+		m.endTrain(a.At)
+		return
+	}
+	m.rtt = max(a.RTT, time.Microsecond)
+	m.base.add(a.At, m.rtt)
+	if m.train.brokenBy(a, m.base.get()) {
+		m.endTrain(a.At)
+	}
+	m.train.add(a, total)
+	switch m.mode {
+	case alone:
+		if s, ok := m.train.sample(); ok && s.rate > m.peak {
+			m.setWindow(max(m.window, m.fill(s.rate)))
+		}
+	case dipping:
+		m.watchDip(a)
+	case crowded:
+		if m.limited {
+			m.setWindow(m.cubic.grow(a.At, m.window, a.Bytes))
+		}
+	}
+	if a.Flight == 0 || m.train.complete(m.base.get()) {
+		m.endTrain(a.At)
+		if a.Flight > 0 {
+			m.train.add(a, total)
+		}
+	}
+}
+
+// Lost notes a packet that was sent at the given time and did not arrive.
+func (m *Model) Lost(now, sent time.Duration, size int) {
+	m.train.lost += size
+	if m.mode == crowded {
+		m.setWindow(m.cubic.cut(now, sent, m.window))
+	}
+}
+
+// Marked notes a router's warning that its queue is too long.
+func (m *Model) Marked(now, sent time.Duration) {
+	m.train.marked = true
+	m.Lost(now, sent, 0)
+}
+
+func (m *Model) endTrain(now time.Duration) {
+	s, ok := m.train.sample()
+	limited := m.limited
+	if m.train, m.limited = (train{}), false; !ok {
+		return
+	}
+	switch m.mode {
+	case alone:
+		m.steer(now, s, limited)
+	case crowded:
+		// CUBIC's own cuts would take many round trips to follow a falling rate.
+		if s.overflowed {
+			m.setWindow(min(m.window, 1.5*s.rate*m.rtt.Seconds()))
+		}
+		if now-m.dip.last > max(dipEvery, 40*m.rtt) {
+			m.beginDip(s)
+		}
+	}
+}
+
+// steer keeps a fixed number of bytes queued. Senders that do so share a link
+// equally, and the queue's growth tells how much the others have taken.
+func (m *Model) steer(now time.Duration, s sample, limited bool) {
+	base, target := m.base.get(), m.target()
+	full := s.overflowed || s.last > base+target/2
+	if m.peak = max(m.peak, s.rate); !full {
+		if limited || s.long {
+			m.calm++
+		}
+		if limited && m.probing() {
+			m.setWindow(max(m.window, 2*s.rate*base.Seconds()))
+		}
+		m.setWindow(max(m.window, m.fill(s.rate)))
+	} else if m.calm = 0; s.overflowed {
+		m.peak = min(m.peak, s.total)
+		m.setWindow(s.rate * base.Seconds())
+	} else if s.least > base+target/2 {
+		m.setWindow(s.rate*base.Seconds() + m.peak*s.share()*target.Seconds() + 2*packet)
+	}
+	if s.least > base+2*target+m.packetsTime(s.rate) || limited && now-m.dip.last > dipEvery {
+		m.beginDip(s)
+	}
+}
+
+// packetsTime is the queue that the smallest window makes on a slow link.
+func (m *Model) packetsTime(rate float64) time.Duration { return seconds(minWindow / rate) }
+
+func (m *Model) beginDip(s sample) {
+	m.dip = dip{window: m.window, peak: min(m.peak, s.total), inCrowd: m.mode == crowded}
+	if m.mode == crowded {
+		m.dip.peak = s.total
+	}
+	m.mode = dipping
+	m.setWindow(0.85 * s.rate * m.base.get().Seconds())
+}
+
+// watchDip waits for a round trip of packets that had no queue of ours ahead.
+func (m *Model) watchDip(a Ack) {
+	d := &m.dip
+	if d.since == 0 || a.Sent < d.since {
+		return
+	}
+	if d.least == 0 || m.rtt < d.least {
+		d.least = m.rtt
+	}
+	drained := d.least < m.base.get()+m.target()/2+m.packetsTime(d.peak)/2
+	if !drained && a.Sent-d.since < 2*m.rtt {
+		return
+	}
+	d.last, m.train = a.At, train{}
+	if drained {
+		m.mode, m.peak = alone, d.peak
+		m.setWindow(m.fill(m.window / 0.85 / m.base.get().Seconds()))
+		return
+	}
+	m.mode = crowded
+	m.setWindow(d.window)
+	if !d.inCrowd {
+		// Steering by delay has been giving way, and CUBIC would be slow to win it back.
+		m.setWindow(max(m.window, 0.35*m.peak*m.rtt.Seconds()))
+		m.cubic.start(a.At, m.window)
+	}
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func btof(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,167 @@
+package link
+
+import (
+	"sync"
+	"time"
+
+	quiccc "github.com/apernet/quic-go/congestion"
+	"github.com/apernet/quic-go/monotime"
+
+	"lockbox/internal/congestion"
+)
+
+// probePace is how often one packet may be sent into a path that has fallen
+// silent. QUIC's own probes double their waits, which would outlast a partition.
+const probePace = 250 * time.Millisecond
+
+// A control is a path's model in the shape that QUIC calls.
+type control struct {
+	mu    sync.Mutex
+	model *congestion.Model
+	zero  monotime.Time // of the model's clock
+	stats quiccc.RTTStatsProvider
+
+	first    quiccc.PacketNumber // of sent[0]
+	sent     []monotime.Time
+	flight   quiccc.ByteCount
+	awaiting monotime.Time // since when there has been a flight and no ack
+	lastSent monotime.Time
+	// stalled is called, on a goroutine of its own, when a probe is due.
+	stalled *time.Timer
+}
+
+func newControl(uplink *congestion.Uplink, rtt time.Duration, stalled func()) *control {
+	c := &control{model: congestion.New(uplink, 0, rtt), zero: monotime.Now()}
+	c.stalled = time.AfterFunc(time.Hour, func() {
+		c.mu.Lock()
+		due := c.flight > 0 && c.probeDue(monotime.Now())
+		if c.flight > 0 && !due {
+			c.stalled.Reset(probePace / 4)
+		}
+		c.mu.Unlock()
+		if due {
+			stalled()
+		}
+	})
+	c.stalled.Stop()
+	return c
+}
+
+func (c *control) stop() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flight = 0
+	c.stalled.Stop()
+}
+
+func (c *control) probeDue(now monotime.Time) bool {
+	return now.Sub(c.lastSent) >= probePace && now.Sub(c.awaiting) >= probePace+c.model.RTT()
+}
+
+// expect is the model's Expect.
+func (c *control) expect(n int) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.model.Expect(n)
+}
+
+func (c *control) sentAt(number quiccc.PacketNumber) (at time.Duration, known bool) {
+	i := int(number - c.first)
+	if i < 0 || i >= len(c.sent) {
+		return 0, false
+	}
+	return c.sent[i].Sub(c.zero), true
+}
+
+func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, number quiccc.PacketNumber, size quiccc.ByteCount, wantsAck bool) {
+	if !wantsAck {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.flight == 0 {
+		c.awaiting = now
+	}
+	if c.flight == 0 || now.Sub(c.lastSent) >= probePace/2 {
+		c.stalled.Reset(probePace)
+	}
+	if len(c.sent) == 0 {
+		c.first = number
+	}
+	for c.first+quiccc.PacketNumber(len(c.sent)) <= number {
+		c.sent = append(c.sent, now)
+	}
+	c.flight, c.lastSent = flight, now
+	c.model.Sent(now.Sub(c.zero), int(size), int(flight))
+}
+
+func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time, acked []quiccc.AckedPacketInfo, lost []quiccc.LostPacketInfo) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range lost {
+		flight -= p.BytesLost
+	}
+	ack := congestion.Ack{At: now.Sub(c.zero), RTT: c.stats.LatestRTT(), Packets: len(acked)}
+	for _, p := range acked {
+		ack.Bytes += int(p.BytesAcked)
+	}
+	c.flight = flight - quiccc.ByteCount(ack.Bytes)
+	if len(acked) > 0 {
+		c.awaiting = now
+		newest, known := acked[len(acked)-1].PacketNumber, false
+		if ack.Sent, known = c.sentAt(newest); known {
+			ack.Flight = int(c.flight)
+			c.model.Acked(ack)
+			// What is older by more than QUIC's allowance for reordering is lost by now.
+			done := max(int(newest-c.first)-16, 0)
+			c.first, c.sent = c.first+quiccc.PacketNumber(done), c.sent[done:]
+		}
+	}
+	if c.flight == 0 {
+		c.sent = nil
+		c.stalled.Stop()
+	}
+}
+
+func (c *control) OnCongestionEvent(number quiccc.PacketNumber, lost, _ quiccc.ByteCount) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := monotime.Since(c.zero)
+	if sent, known := c.sentAt(number); known && lost > 0 {
+		c.model.Lost(now, sent, int(lost))
+	} else if known {
+		c.model.Marked(now, sent)
+	}
+}
+
+func (c *control) CanSend(flight quiccc.ByteCount) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int(flight) < c.model.Window() || c.probeDue(monotime.Now())
+}
+
+func (c *control) TimeUntilSend(quiccc.ByteCount) monotime.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.zero.Add(c.model.NextSend())
+}
+
+func (c *control) HasPacingBudget(now monotime.Time) bool {
+	return !c.TimeUntilSend(0).After(now)
+}
+
+func (c *control) GetCongestionWindow() quiccc.ByteCount {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return quiccc.ByteCount(c.model.Window())
+}
+
+func (c *control) SetRTTStatsProvider(stats quiccc.RTTStatsProvider) { c.stats = stats }
+
+func (*control) OnPacketAcked(quiccc.PacketNumber, quiccc.ByteCount, quiccc.ByteCount, monotime.Time) {
+}
+func (*control) MaybeExitSlowStart()                 {}
+func (*control) OnRetransmissionTimeout(bool)        {}
+func (*control) SetMaxDatagramSize(quiccc.ByteCount) {}
+func (*control) InSlowStart() bool                   { return false }
+func (*control) InRecovery() bool                    { return false }

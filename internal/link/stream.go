@@ -1,0 +1,74 @@
+package link
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"lockbox/internal/lane"
+)
+
+// A carrier moves a Conn's pieces. Pieces of the bulk kind go on the bulk lane,
+// and all others on the urgent one.
+type carrier interface {
+	// reader returns what arrives on a lane, and may wait for the first byte.
+	reader(lane.Lane) (io.Reader, error)
+	// fill reads the body of a piece.
+	fill(r io.Reader, body []byte) error
+	// write may leave work running on tasks. Calls for one lane never overlap,
+	// and nor do any if the lanes are joined.
+	write(h header, body []byte, tasks *sync.WaitGroup) error
+	closeWrite()
+	// reset ends the connection. No unsent byte leaves once it has returned.
+	reset()
+	// arrivals is a count that changes with every sign of life.
+	arrivals() uint64
+	expect(n int) time.Duration
+	LocalAddr() net.Addr
+	RemoteAddr() net.Addr
+}
+
+// A stream carries both lanes in one TLS connection.
+type stream struct {
+	*tls.Conn
+	sock   *socket
+	header [pieceHeaderLen]byte
+}
+
+// NewConn takes over a connection that Client or Server made for ProtoSync.
+// The caller must call Serve or Reset.
+func NewConn(t *tls.Conn, up, down *Limit) *Conn {
+	// Should the process die, its kernel must not go on sending what was queued:
+	// by then the restarted device may have seen an eviction.
+	discardOnClose(t)
+	return newConn(&stream{Conn: t, sock: t.NetConn().(*socket)}, true, up, down)
+}
+
+func (s *stream) reader(lane.Lane) (io.Reader, error) { return s.Conn, nil }
+
+func (s *stream) fill(r io.Reader, body []byte) error {
+	s.sock.expected = len(body)
+	_, err := io.ReadFull(r, body)
+	s.sock.expected = 0
+	return err
+}
+
+func (s *stream) write(h header, body []byte, tasks *sync.WaitGroup) error {
+	h.put(&s.header)
+	s.sock.hold(pieceHeaderLen + len(body))
+	_, err := s.Write(s.header[:])
+	if err == nil {
+		_, err = s.Write(body)
+	}
+	if failed := s.sock.flush(tasks); failed != nil {
+		return failed
+	}
+	return err
+}
+
+func (s *stream) closeWrite()            { _ = s.CloseWrite() } // if this fails, so does the reader
+func (s *stream) reset()                 { Reset(s.Conn) }
+func (s *stream) arrivals() uint64       { return s.sock.reads.Load() }
+func (*stream) expect(int) time.Duration { return 0 }
