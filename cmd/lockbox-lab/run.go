@@ -121,8 +121,9 @@ type playCommand struct{}
 func (playCommand) Run(ctx context.Context) error {
 	const firstExtraFile = 3
 	socket, err := net.FileListener(os.NewFile(firstExtraFile, "socket"))
-	if err != nil {
+	packets, packetErr := net.FilePacketConn(os.NewFile(firstExtraFile+1, "packets"))
+	if err := errors.Join(err, packetErr); err != nil {
 		return fmt.Errorf("only `lockbox-lab run` starts this command: %w", err)
 	}
-	return player.Play(ctx, socket, os.Stdin, os.Stdout)
+	return player.Play(ctx, socket, packets.(*net.UDPConn), os.Stdin, os.Stdout)
 }

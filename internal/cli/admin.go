@@ -38,7 +38,7 @@ type adminCmd struct {
 
 func (e *env) adminConfig() (admin.Config, error) {
 	home, err := e.home(adminRole)
-	return admin.Config{Home: home, Secret: e.secret(), Network: link.TCP{}}, err
+	return admin.Config{Home: home, Secret: e.secret(), Network: link.Internet{}}, err
 }
 
 // asAdmin runs f with the admin's home unlocked.

@@ -38,7 +38,7 @@ func (doctorCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err := errors.Join(bookErr, hubsErr, err); err != nil {
 		return err
 	}
-	report.Examine(ctx, link.TCP{}, book, hubs)
+	report.Examine(ctx, link.Internet{}, book, hubs)
 	if err := e.result(report, func() { printExamination(e, report) }); err != nil || report.Healthy {
 		return err
 	}

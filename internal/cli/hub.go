@@ -65,7 +65,7 @@ func (c *hubCmd) Run(ctx context.Context, e *env) error {
 	defer lock.Close()
 	debug.SetGCPercent(hub.GCPercent)
 	return hub.Run(ctx, hub.Config{
-		File: file, Disk: disk.Dir(home), Listen: c.Listen, Metrics: c.Metrics, Network: link.TCP{}, Logger: c.logger(e),
+		File: file, Disk: disk.Dir(home), Listen: c.Listen, Metrics: c.Metrics, Network: link.Internet{}, Logger: c.logger(e),
 		Limits: hub.Limits{
 			Devices: int(c.MaxDevices), CirclesPerUser: int(c.CirclesPerUser),
 			AdminPerMinute: int(c.AdminPerMinute), RelayMbit: int(c.RelayMbit),

@@ -126,6 +126,11 @@ func Run(ctx context.Context, cfg Config) error {
 		defer s.peers.running.Wait()
 		var parts sync.WaitGroup
 		parts.Go(func() { s.accept(ctx, listener) })
+		parts.Go(func() {
+			if err := link.Reflect(ctx, s.network, listener.Addr().String()); err != nil {
+				s.log.Warn("cannot listen on UDP, so more devices behind NATs will be relayed", "err", err)
+			}
+		})
 		parts.Go(func() { s.followList(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })
 		parts.Go(func() { s.peers.regroup(ctx) })

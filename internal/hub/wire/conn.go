@@ -66,7 +66,7 @@ func NewConn(c *tls.Conn, backlog int) *Conn {
 func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hints ...string) (*Conn, error) {
 	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	raw, err := network.Dial(dialling, hub.Addr)
+	raw, err := network.Dial(link.ToServer(dialling), hub.Addr)
 	if err != nil {
 		return nil, err
 	}

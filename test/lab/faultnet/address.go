@@ -1,9 +1,11 @@
-// Package faultnet carries a party's connections over real TCP sockets, with
-// the delay, bandwidth and silent partitions of a plan.
+// Package faultnet carries a party's datagrams and connections over real sockets,
+// with the link and the silent partitions of a plan. Datagrams, which carry all
+// that devices send each other directly, meet a link that acts on packets.
+// Connections meet its delay and rate only.
 //
 // Each party has a made-up address in the IPv6 documentation range, so nothing
 // that it announces or dials can lead outside the run. A process has one real
-// listener for all its parties. A connection opens with the addresses of its
+// port for all its parties. A datagram or a connection opens with the addresses of its
 // two ends, and since every process has the plan and the start time, each end
 // knows by itself when the two are cut apart.
 package faultnet

@@ -103,7 +103,7 @@ func (c *conn) Write(p []byte) (int, error) {
 		}
 		data := p[sent:min(len(p), sent+segmentSize)]
 		gone := c.host.up.reserve(c.host.transfer(len(data)))
-		if err := c.enqueue(segment{bytes.Clone(data), gone.Add(c.host.sw.link().RTT() / 2)}); err != nil {
+		if err := c.enqueue(segment{bytes.Clone(data), gone.Add(c.host.sw.Plan.Link.RTT() / 2)}); err != nil {
 			return sent, err
 		}
 		sent += len(data)

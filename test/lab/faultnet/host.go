@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockbox/internal/pace"
+	"lockbox/test/wan"
 )
 
 // TCP's first waits before it sends a lost SYN or segment again. Each doubles.
@@ -22,12 +23,13 @@ const (
 )
 
 // Host is one party's network, from its start until it is killed. It
-// implements link.Network.
+// implements link.PacketNetwork.
 type Host struct {
-	sw       *Switch
-	party    Party
-	up, down pacer
-	frozen   atomic.Pointer[chan struct{}]
+	sw               *Switch
+	party            Party
+	up, down         pacer
+	upLine, downLine wan.Line
+	frozen           atomic.Pointer[chan struct{}]
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}
@@ -56,7 +58,7 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			return nil, ctx.Err()
 		}
 	}
-	if !pace.Sleep(ctx, h.sw.link().RTT()) {
+	if !pace.Sleep(ctx, h.sw.Plan.Link.RTT()) {
 		return nil, ctx.Err()
 	}
 	h.waitThaw()
@@ -147,7 +149,7 @@ func (h *Host) transfer(n int) time.Duration {
 	if !h.party.IsDevice() {
 		return 0
 	}
-	return h.sw.link().Transfer(n)
+	return h.sw.Plan.Link.Transfer(n)
 }
 
 // pacer is one direction of a link, shared by all of a party's connections.

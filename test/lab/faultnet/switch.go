@@ -26,6 +26,8 @@ type Switch struct {
 	Locate func(Party) string
 
 	listeners sync.Map // Party to *listener
+	sockets   sync.Map // Party to *packetConn
+	packets   *net.UDPConn
 }
 
 // Serve hands the connections that arrive on a real listener to their parties.
@@ -103,14 +105,6 @@ func (s *Switch) cut(a, b Party) bool {
 		other = int(b.Slot)
 	}
 	return s.Plan.Circles[a.Circle].Cut(int(a.Slot), other, s.Clock.Now())
-}
-
-// link returns the link as it is just now. Setup is untimed, so it has none.
-func (s *Switch) link() plan.Link {
-	if s.Clock.Now() < 0 {
-		return plan.Link{}
-	}
-	return s.Plan.Link
 }
 
 // listener is a party's listening socket.

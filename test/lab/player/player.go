@@ -48,8 +48,9 @@ var errDismissed = errors.New("dismissed")
 
 // Play follows the orders of a shard until they end. The socket is the real
 // one at which the process's parties are reached.
-func Play(ctx context.Context, socket net.Listener, orders io.Reader, output io.Writer) error {
+func Play(ctx context.Context, socket net.Listener, packets *net.UDPConn, orders io.Reader, output io.Writer) error {
 	defer socket.Close()
+	defer packets.Close()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	decoder := json.NewDecoder(orders)
@@ -63,6 +64,7 @@ func Play(ctx context.Context, socket net.Listener, orders io.Reader, output io.
 	}
 	p.layout = stage.NewLayout(p.plan, p.Setting)
 	p.network = p.Network(p.plan, p.layout, p.clock)
+	p.check(p.network.ServePackets(packets))
 	p.obey(first)
 	go p.listen(decoder)
 	var profiling sync.WaitGroup

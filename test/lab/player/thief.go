@@ -125,7 +125,7 @@ func (l *life) raid(ctx context.Context) error {
 
 // dialOnly dials as one party, and listens as another that nobody can reach.
 type dialOnly struct {
-	*faultnet.Host
+	link.Network
 	nobody *faultnet.Host
 }
 

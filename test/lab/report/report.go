@@ -174,10 +174,7 @@ func slowest(p *plan.Plan, waits []check.Wait) []string {
 func approximations(v *check.Verdict, run *record.Run) []string {
 	notes := []string{}
 	if v.Plan.Link != (plan.Link{}) {
-		notes = append(notes, "The link is a delay line above real TCP, on top of the real network: it has no slow start or loss, and its timers run up to 1 ms late.")
-	}
-	if v.Plan.Link.Loss > 0 {
-		notes = append(notes, "The workload asks for lost packets, and none were lost.")
+		notes = append(notes, "The link acts on the UDP packets between devices, on top of the real network, and its timers run up to 1 ms late. TCP, which hubs and relays use, meets its delay and rate, but no slow start or loss.")
 	}
 	has := func(kinds ...plan.Action) bool {
 		return slices.ContainsFunc(v.Plan.Circles, func(c *plan.Circle) bool {
@@ -185,7 +182,7 @@ func approximations(v *check.Verdict, run *record.Run) []string {
 		})
 	}
 	if has(plan.Offline, plan.Partition) {
-		notes = append(notes, "A partition holds bytes back above real TCP, and retries them with TCP's back-off.")
+		notes = append(notes, "A partition drops packets. On TCP it holds bytes back, and retries them with TCP's back-off.")
 	}
 	if !run.Processes && has(plan.Kill, plan.Pause) {
 		notes = append(notes, "Devices share processes, so a kill cuts off a device's disk and sockets, and a pause blocks them while its timers run on.")

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lockbox/test/lab/faultnet"
@@ -28,10 +29,10 @@ type process struct {
 	parties []faultnet.Party
 	faults  []plan.Fault
 	address string
-	// socket stays open here, so that the port is still free after a kill.
-	socket *os.File
-	status atomic.Pointer[stage.Status]
-	child  *child
+	// The sockets stay open here, so that the port is still free after a kill.
+	socket, packets *os.File
+	status          atomic.Pointer[stage.Status]
+	child           *child
 }
 
 // child is one running process.
@@ -48,6 +49,13 @@ func (s *shard) newProcess(index int, parties []faultnet.Party) (*process, error
 		return nil, err
 	}
 	defer l.Close()
+	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(l.Addr().(*net.TCPAddr).AddrPort()))
+	if errors.Is(err, syscall.EADDRINUSE) && len(s.Hosts) <= 1 {
+		return s.newProcess(index, parties) // on another free port
+	} else if err != nil {
+		return nil, err
+	}
+	defer udp.Close()
 	p := &process{s: s, index: index, parties: parties}
 	host, _, _ := net.SplitHostPort(s.Hosts[s.Shard]) // listen has accepted it
 	p.address = net.JoinHostPort(host, strconv.Itoa(l.Addr().(*net.TCPAddr).Port))
@@ -56,13 +64,15 @@ func (s *shard) newProcess(index int, parties []faultnet.Party) (*process, error
 	} else if s.Signals {
 		p.faults = stage.Stops(s.plan.Circles[first.Circle], int(first.Slot))
 	}
-	p.socket, err = l.File()
+	if p.socket, err = l.File(); err == nil {
+		p.packets, err = udp.File()
+	}
 	return p, err
 }
 
 func (p *process) Start() error {
 	c := &child{cmd: exec.Command(p.s.Command[0], p.s.Command[1:]...), ended: make(chan struct{})}
-	c.cmd.Stderr, c.cmd.ExtraFiles = p.s.Progress, []*os.File{p.socket}
+	c.cmd.Stderr, c.cmd.ExtraFiles = p.s.Progress, []*os.File{p.socket, p.packets}
 	output, err := c.cmd.StdoutPipe()
 	if err != nil {
 		return err
@@ -162,6 +172,7 @@ const dismissWait = 10 * time.Second
 // dismiss ends the process, if it still runs, and frees the port.
 func (p *process) dismiss() {
 	defer p.socket.Close()
+	defer p.packets.Close()
 	if p.child == nil {
 		return
 	}
