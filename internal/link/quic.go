@@ -37,11 +37,7 @@ func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
 
 // reader relies on the lanes being asked for in order.
 func (q *quicCarrier) reader(lane.Lane) (io.Reader, error) {
-	in, err := q.AcceptUniStream(q.Context())
-	if err != nil {
-		return nil, context.Cause(q.Context())
-	}
-	return in, nil
+	return q.AcceptUniStream(context.Background()) // it ends with the connection
 }
 
 func (*quicCarrier) fill(r io.Reader, body []byte) error {
