@@ -40,6 +40,8 @@ type Model struct {
 	calm  int           // how many samples in a row have not reached the path's rate
 	train train
 
+	sent, lost float64 // packets, fading with age
+
 	mode    mode
 	window  float64
 	limited bool // the window has held a packet back during this train
@@ -60,7 +62,7 @@ type dip struct {
 
 // New returns the model of a path of which only a round trip is known.
 func New(uplink *Uplink, now, rtt time.Duration) *Model {
-	m := &Model{uplink: uplink, rtt: rtt, window: firstWindow, calm: calmToProbe, lastAck: now}
+	m := &Model{uplink: uplink, rtt: rtt, window: firstWindow, calm: calmToProbe, lastAck: now, sent: 100, lost: 1}
 	m.base.add(now, rtt)
 	return m
 }
@@ -79,6 +81,10 @@ func (m *Model) Expect(n int) time.Duration {
 
 // RTT returns the latest round trip.
 func (m *Model) RTT() time.Duration { return m.rtt }
+
+// Loss returns the share of the last few thousand packets that were lost. A new
+// path counts as lossy until some hundreds have passed.
+func (m *Model) Loss() float64 { return m.lost / m.sent }
 
 // target is the queue to keep: enough to cover timers and Wi-Fi's bursts.
 func (m *Model) target() time.Duration {
@@ -113,6 +119,8 @@ func (m *Model) Sent(now time.Duration, size, flight int) {
 	if flight == size && now-m.lastAck > 2*m.base.get() {
 		m.resume(now)
 	}
+	const fade = 1 - 1.0/2000
+	m.sent, m.lost = m.sent*fade+1, m.lost*fade
 	m.pacer.spend(now, size, m.pace())
 	m.limited = m.limited || float64(flight) >= m.window*3/4
 	if m.mode == dipping && m.dip.since == 0 {
@@ -180,6 +188,9 @@ func (m *Model) Acked(a Ack) {
 // Lost notes a packet that was sent at the given time and did not arrive.
 func (m *Model) Lost(now, sent time.Duration, size int) {
 	m.train.lost += size
+	if size > 0 && m.train.lost <= max(3*packet, m.train.bytes/12) { // more is a full queue, not chance
+		m.lost++
+	}
 	if m.mode == crowded {
 		m.setWindow(m.cubic.cut(now, sent, m.window))
 	}

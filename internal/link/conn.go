@@ -54,10 +54,11 @@ type Conn struct {
 	cancel   context.CancelCauseFunc
 	shut     sync.Once
 
-	turn  chan struct{} // held for one piece; a channel, because its waiters go in order
-	gate  chan struct{} // held while there are urgent frames to send
-	acked chan struct{} // tells the bulk sender to look at its window again
-	tasks sync.WaitGroup
+	turn     chan struct{} // held for one piece; a channel, because its waiters go in order
+	gate     chan struct{} // held while there are urgent frames to send
+	bulkTurn sync.Mutex    // turn, for a bulk lane with a stream of its own
+	acked    chan struct{} // tells the bulk sender to look at its window again
+	tasks    sync.WaitGroup
 
 	mu         sync.Mutex
 	session    Session

@@ -65,6 +65,12 @@ func (c *control) expect(n int) time.Duration {
 	return c.model.Expect(n)
 }
 
+func (c *control) loss() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.model.Loss()
+}
+
 func (c *control) sentAt(number quiccc.PacketNumber) (at time.Duration, known bool) {
 	i := int(number - c.first)
 	if i < 0 || i >= len(c.sent) {

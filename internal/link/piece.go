@@ -69,8 +69,9 @@ func parseHeader(b *[pieceHeaderLen]byte) (header, error) {
 	return h, nil
 }
 
+// lane says which stream a piece takes, where the lanes have one each.
 func (h header) lane() lane.Lane {
-	if h.kind == kindBulk {
+	if h.kind == kindBulk || h.kind == kindAck {
 		return lane.Bulk
 	}
 	return lane.Urgent

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -9,35 +10,74 @@ import (
 	"github.com/apernet/quic-go"
 
 	"lockbox/internal/lane"
+	"lockbox/internal/mend"
 )
 
 // A quicCarrier gives each lane a QUIC stream in each direction, so a lost bulk
 // packet holds up no save. The urgent lane's is opened first, and is sent first.
+// It runs through mend, so a save does not wait for its own lost packets either.
 type quicCarrier struct {
 	*quic.Conn
 	control *control
-	out     [lane.Count]*quic.SendStream
+	out     [lane.Count]io.Writer
+	urgent  *mend.Stream
+	opened  chan struct{} // closed once the peer's first stream has been taken
 }
 
 func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
-	q := &quicCarrier{Conn: conn}
+	q := &quicCarrier{Conn: conn, opened: make(chan struct{})}
 	for l := range lane.Count {
-		var err error
-		if q.out[l], err = conn.OpenUniStream(); err != nil {
+		out, err := conn.OpenUniStream()
+		if err != nil {
 			q.reset()
 			return nil, [32]byte{}, err
 		}
-		q.out[l].SetPriority(int8(l), false)
+		out.SetPriority(int8(l), false)
+		q.out[l] = out
 	}
 	q.control = newControl(&e.uplink, conn.ConnectionStats().MinRTT, func() { _ = conn.SendDatagram([]byte{0}) })
 	conn.SetCongestionControl(q.control)
-	context.AfterFunc(conn.Context(), q.control.stop)
+	q.urgent = mend.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
+	q.out[lane.Urgent] = q.urgent
+	go q.urgent.Follow(func() (io.Reader, error) { defer close(q.opened); return q.accept() })
+	go q.takeDatagrams()
 	return newConn(q, false, e.up, e.down), peerKey(conn.ConnectionState().TLS), nil
 }
 
-// reader relies on the lanes being asked for in order.
-func (q *quicCarrier) reader(lane.Lane) (io.Reader, error) {
-	return q.AcceptUniStream(context.Background()) // it ends with the connection
+// accept returns the peer's next stream. It ends with the connection, as do the
+// goroutines of adopt.
+func (q *quicCarrier) accept() (io.Reader, error) { return q.AcceptUniStream(context.Background()) }
+
+func (q *quicCarrier) takeDatagrams() {
+	defer q.control.stop()
+	for {
+		datagram, err := q.ReceiveDatagram(context.Background())
+		if err != nil {
+			return
+		}
+		q.urgent.Take(datagram)
+	}
+}
+
+var oversized [1 << 11]byte
+
+// MaxDatagram implements mend.Path. QUIC tells its limit only by refusing.
+func (q *quicCarrier) MaxDatagram() int {
+	if limit, ok := errors.AsType[*quic.DatagramTooLargeError](q.SendDatagram(oversized[:])); ok {
+		return int(limit.MaxDatagramPayloadSize)
+	}
+	return 0
+}
+
+func (q *quicCarrier) Loss() float64      { return q.control.loss() }
+func (q *quicCarrier) RTT() time.Duration { return q.ConnectionStats().SmoothedRTT }
+
+func (q *quicCarrier) reader(l lane.Lane) (io.Reader, error) {
+	if l == lane.Urgent {
+		return q.urgent, nil
+	}
+	<-q.opened
+	return q.accept()
 }
 
 func (*quicCarrier) fill(r io.Reader, body []byte) error {
@@ -54,7 +94,7 @@ func (q *quicCarrier) write(h header, body []byte, _ *sync.WaitGroup) error {
 	return err
 }
 
-func (q *quicCarrier) closeWrite() { _ = q.out[lane.Urgent].Close() } // if this fails, so does the reader
+func (q *quicCarrier) closeWrite() { _ = q.urgent.Close() } // if this fails, so does the reader
 
 // reset returns once QUIC has stopped, and has dropped all that it might resend.
 func (q *quicCarrier) reset() { _ = q.CloseWithError(0, "") }

@@ -164,7 +164,9 @@ func (c *Conn) sendAcks() {
 
 // write sends one piece, after any notes that wait.
 func (c *Conn) write(h header, body []byte) bool {
-	if !c.joined && h.kind == kindBulk {
+	if !c.joined && h.lane() == lane.Bulk {
+		c.bulkTurn.Lock()
+		defer c.bulkTurn.Unlock()
 		return c.writePiece(h, body)
 	}
 	c.turn <- struct{}{}

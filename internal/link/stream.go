@@ -10,8 +10,7 @@ import (
 	"lockbox/internal/lane"
 )
 
-// A carrier moves a Conn's pieces. Pieces of the bulk kind go on the bulk lane,
-// and all others on the urgent one.
+// A carrier moves a Conn's pieces.
 type carrier interface {
 	// reader returns what arrives on a lane, and may wait for the first byte.
 	reader(lane.Lane) (io.Reader, error)
