@@ -87,7 +87,11 @@ func secure(t testing.TB, a, b net.Conn) (client, server *tls.Conn) {
 }
 
 func newEnd(t testing.TB, c *tls.Conn, up, down *Limit) *end {
-	e := &end{Conn: NewConn(c, up, down), ended: make(chan error, 1), stopped: make(chan struct{})}
+	return serveEnd(t, NewConn(c, up, down))
+}
+
+func serveEnd(t testing.TB, c *Conn) *end {
+	e := &end{Conn: c, ended: make(chan error, 1), stopped: make(chan struct{})}
 	e.got = [lane.Count]chan []byte{make(chan []byte), make(chan []byte)}
 	e.Attach(script{e})
 	var serving sync.WaitGroup
@@ -119,12 +123,17 @@ func frames(count, size int) [][]byte {
 
 func TestLanesKeepTheirOrderBothWays(t *testing.T) {
 	a, b := overTCP(t)
+	exchange(t, a, b, 200)
+}
+
+// exchange sends frames of all sizes on both lanes, both ways, and checks what arrives.
+func exchange(t *testing.T, a, b *end, count int) {
 	source := rand.NewChaCha8([32]byte{})
 	var readers sync.WaitGroup
 	for _, pair := range [][2]*end{{a, b}, {b, a}} {
 		for l := range lane.Count {
 			want := [][]byte{make([]byte, MaxFrame), {1}}
-			for range 200 {
+			for range count {
 				frame := make([]byte, 1+source.Uint64()%(1<<(source.Uint64()%21)))
 				_, _ = source.Read(frame)
 				want = append(want, frame)

@@ -34,6 +34,11 @@ func newWorld(t *testing.T, link plan.Link, faults ...plan.Fault) *world {
 		Clock:  plan.NewClock(),
 		Locate: func(Party) string { return socket.Addr().String() },
 	}
+	packets, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(socket.Addr().(*net.TCPAddr).AddrPort()))
+	if err != nil || sw.ServePackets(packets) != nil {
+		t.Fatal("cannot serve datagrams:", err)
+	}
+	t.Cleanup(func() { _ = packets.Close() })
 	go func() { _ = sw.Serve(socket) }()
 	return &world{t, sw, c}
 }
@@ -152,5 +157,28 @@ func TestOnlyMadeUpAddressesCanBeDialled(t *testing.T) {
 	own := w.sw.Locate(Desk)
 	if _, err := w.host(0).Dial(t.Context(), own); err == nil {
 		t.Errorf("dialled the real address %s", own)
+	}
+}
+
+func TestDatagramsAreDelayedAndSomeLost(t *testing.T) {
+	w := newWorld(t, plan.Link{RTTMillis: 100, Loss: 0.5})
+	from, err := w.host(0).ListenPacket("")
+	w.must(err)
+	to, err := w.host(1).ListenPacket("")
+	w.must(err)
+	began := time.Now()
+	for i := range 255 {
+		_, err := from.WriteTo([]byte{byte(i)}, to.LocalAddr())
+		w.must(err)
+	}
+	got := make([]byte, 2)
+	for range 60 {
+		n, sender, err := to.ReadFrom(got)
+		if w.must(err); n != 1 || sender.String() != from.LocalAddr().String() || time.Since(began) < 50*time.Millisecond {
+			t.Fatalf("%d bytes came from %v after %v", n, sender, time.Since(began))
+		}
+	}
+	if got[0] < 75 {
+		t.Errorf("the 60th to arrive was number %d", got[0])
 	}
 }

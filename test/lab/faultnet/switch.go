@@ -26,7 +26,7 @@ type Switch struct {
 	Locate func(Party) string
 
 	listeners sync.Map // Party to *listener
-	sockets   sync.Map // Party to *packetConn
+	sockets   sync.Map // Party to packetConn
 	packets   *net.UDPConn
 }
 
