@@ -24,16 +24,13 @@ func (c *cubic) start(now time.Duration, window float64) {
 	*c = cubic{epoch: now, plateau: window, reno: window}
 }
 
-// cut answers all the losses of one flight once.
-func (c *cubic) cut(now, sent time.Duration, window float64) float64 {
-	if sent <= c.epoch {
-		return window
-	}
-	plateau := window
+// cut answers the loss of a packet that was sent after epoch. RFC 9438 keeps cubicBeta.
+func (c *cubic) cut(now time.Duration, window, keep float64) float64 {
+	plateau := window * keep / cubicBeta
 	if window < c.plateau {
 		plateau *= (1 + cubicBeta) / 2
 	}
-	window *= cubicBeta
+	window *= keep
 	*c = cubic{epoch: now, plateau: plateau, k: math.Cbrt((plateau - window) / packet / cubicC), reno: window}
 	return window
 }

@@ -18,6 +18,7 @@ const (
 
 	// dipEvery is how often a transfer empties the path, to see it as it is.
 	dipEvery = 5 * time.Second
+	dipTo    = 0.9
 	// baseLife is half the time for which a shortest round trip is believed.
 	baseLife = 15 * time.Second
 )
@@ -34,21 +35,24 @@ const (
 type Model struct {
 	uplink *Uplink
 
-	base  floor         // the round trip of the empty path
-	rtt   time.Duration // the latest round trip
-	peak  float64       // the path's rate when this device sends nothing else
-	calm  int           // how many samples in a row have not reached the path's rate
-	train train
+	base     floor         // the round trip of the empty path
+	rtt      time.Duration // the latest round trip
+	peak     float64       // the path's rate when this device sends nothing else
+	most     float64       // the highest that peak has been with no crowd; 0 if that is not known
+	calm     int           // how many samples in a row have not reached the path's rate
+	train    train
+	standing time.Duration // the shortest queue that the last train met
 
 	sent, lost float64 // packets, fading with age
 
-	mode    mode
-	window  float64
-	limited bool // the window has held a packet back during this train
-	dip     dip
-	cubic   cubic
-	pacer   pacer
-	lastAck time.Duration
+	mode     mode
+	window   float64
+	limited  bool // the window has held a packet back during this train
+	dip      dip
+	cubic    cubic
+	claiming bool // it has been crowded out, and has lost no packet since
+	pacer    pacer
+	lastAck  time.Duration
 }
 
 // A dip is a moment with no queue of ours.
@@ -57,7 +61,9 @@ type dip struct {
 	since        time.Duration // when the flight had shrunk to fit; 0 before
 	least        time.Duration // the shortest round trip of what was sent since
 	window, peak float64       // what to go on with, in a crowd and alone
+	base         time.Duration // as it was before
 	inCrowd      bool
+	drained      bool // the queue went, in a crowd; the next dip must show that again
 }
 
 // New returns the model of a path of which only a round trip is known.
@@ -118,6 +124,7 @@ func (m *Model) NextSend() time.Duration { return m.pacer.next }
 func (m *Model) Sent(now time.Duration, size, flight int) {
 	if flight == size && now-m.lastAck > 2*m.base.get() {
 		m.resume(now)
+		m.lastAck = now
 	}
 	const fade = 1 - 1.0/2000
 	m.sent, m.lost = m.sent*fade+1, m.lost*fade
@@ -133,8 +140,10 @@ func (m *Model) resume(now time.Duration) {
 	if m.mode == crowded && now-m.lastAck < time.Second {
 		return
 	}
-	if m.mode, m.dip.last = alone, now; m.peak > 0 {
-		m.setWindow(max(m.fill(m.peak), m.window*btof(m.probing())))
+	if m.mode, m.dip, m.standing = alone, (dip{last: now}), 0; m.peak > 0 {
+		if !m.probing() || m.fill(m.peak) > m.window {
+			m.setWindow(m.fill(m.peak))
+		}
 	}
 }
 
@@ -187,13 +196,38 @@ func (m *Model) Acked(a Ack) {
 
 // Lost notes a packet that was sent at the given time and did not arrive.
 func (m *Model) Lost(now, sent time.Duration, size int) {
+	if now-m.lastAck > 4*m.rtt+200*time.Millisecond {
+		return // an outage says nothing of the path's rate
+	}
 	m.train.lost += size
 	if size > 0 && m.train.lost <= max(3*packet, m.train.bytes/12) { // more is a full queue, not chance
 		m.lost++
 	}
-	if m.mode == crowded {
-		m.setWindow(m.cubic.cut(now, sent, m.window))
+	// A loss says that the link is full only if there is a queue. Our own is
+	// short, so a longer one that overflows is being filled by someone else.
+	queue := m.rtt - m.base.get()
+	if m.mode == alone && m.limited && m.calm == 0 && m.standing > m.target()*3/2+m.packetsTime(m.peak) {
+		m.mode, m.dip = crowded, dip{last: now}
+		m.cubic.start(sent-1, m.window)
 	}
+	if m.mode == crowded && queue > m.target()/2 && sent > m.cubic.epoch {
+		m.claiming = false
+		m.setWindow(m.cubic.cut(now, m.window, m.keep()))
+	}
+}
+
+// keep returns the part of the window that a loss leaves. CUBIC alone can take
+// minutes to even out two shares, so a large one is cut more, and a small one less.
+func (m *Model) keep() float64 {
+	switch share := m.window / m.rtt.Seconds() / m.most; {
+	case m.most == 0:
+		return cubicBeta + 0.04
+	case share < 0.3:
+		return (1 + cubicBeta) / 2
+	case share > 0.5:
+		return cubicBeta * max(0.45/share, 0.7)
+	}
+	return cubicBeta
 }
 
 // Marked notes a router's warning that its queue is too long.
@@ -208,6 +242,7 @@ func (m *Model) endTrain(now time.Duration) {
 	if m.train, m.limited = (train{}), false; !ok {
 		return
 	}
+	m.standing = s.least - m.base.get()
 	switch m.mode {
 	case alone:
 		m.steer(now, s, limited)
@@ -216,7 +251,12 @@ func (m *Model) endTrain(now time.Duration) {
 		if s.overflowed {
 			m.setWindow(min(m.window, 1.5*s.rate*m.rtt.Seconds()))
 		}
-		if now-m.dip.last > max(dipEvery, 40*m.rtt) {
+		// Steering by delay has been giving way, and CUBIC would be slow to win it back.
+		if due := 0.4 * m.peak * s.least.Seconds(); m.claiming && limited && due > m.window {
+			m.setWindow(min(due, 1.25*m.window))
+			m.cubic.start(now, m.window)
+		}
+		if wait := max(dipEvery, 40*m.rtt); now-m.dip.last > wait || m.dip.drained && now-m.dip.last > wait/3 {
 			m.beginDip(s)
 		}
 	}
@@ -227,7 +267,11 @@ func (m *Model) endTrain(now time.Duration) {
 func (m *Model) steer(now time.Duration, s sample, limited bool) {
 	base, target := m.base.get(), m.target()
 	full := s.overflowed || s.last > base+target/2
-	if m.peak = max(m.peak, s.rate); !full {
+	m.peak = max(m.peak, s.rate)
+	if full && s.least < base+target*3/2 {
+		m.most = max(m.most, m.peak)
+	}
+	if !full {
 		if limited || s.long {
 			m.calm++
 		}
@@ -250,12 +294,12 @@ func (m *Model) steer(now time.Duration, s sample, limited bool) {
 func (m *Model) packetsTime(rate float64) time.Duration { return seconds(minWindow / rate) }
 
 func (m *Model) beginDip(s sample) {
-	m.dip = dip{window: m.window, peak: min(m.peak, s.total), inCrowd: m.mode == crowded}
+	m.dip = dip{base: m.base.get(), window: m.window, peak: min(m.peak, s.total), inCrowd: m.mode == crowded, drained: m.dip.drained}
 	if m.mode == crowded {
 		m.dip.peak = s.total
 	}
 	m.mode = dipping
-	m.setWindow(0.85 * s.rate * m.base.get().Seconds())
+	m.setWindow(dipTo * s.rate * m.base.get().Seconds())
 }
 
 // watchDip waits for a round trip of packets that had no queue of ours ahead.
@@ -267,30 +311,24 @@ func (m *Model) watchDip(a Ack) {
 	if d.least == 0 || m.rtt < d.least {
 		d.least = m.rtt
 	}
-	drained := d.least < m.base.get()+m.target()/2+m.packetsTime(d.peak)/2
+	drained := d.least < m.base.get()+m.target()/3+m.packetsTime(d.peak)/4
 	if !drained && a.Sent-d.since < 2*m.rtt {
 		return
 	}
-	d.last, m.train = a.At, train{}
-	if drained {
+	if d.last, m.train = a.At, (train{}); m.base.get() < d.base*19/20 {
+		d.last -= dipEvery // base had a queue in it, and may still have
+	}
+	if d.drained = drained && d.inCrowd && !d.drained; drained && !d.drained {
 		m.mode, m.peak = alone, d.peak
-		m.setWindow(m.fill(m.window / 0.85 / m.base.get().Seconds()))
+		m.setWindow(m.fill(m.window / dipTo / m.base.get().Seconds()))
 		return
 	}
 	m.mode = crowded
 	m.setWindow(d.window)
 	if !d.inCrowd {
-		// Steering by delay has been giving way, and CUBIC would be slow to win it back.
-		m.setWindow(max(m.window, 0.35*m.peak*m.rtt.Seconds()))
+		m.claiming = true
 		m.cubic.start(a.At, m.window)
 	}
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
-
-func btof(b bool) float64 {
-	if b {
-		return 1
-	}
-	return 0
-}

@@ -56,7 +56,7 @@ type Conn struct {
 
 	turn     chan struct{} // held for one piece; a channel, because its waiters go in order
 	gate     chan struct{} // held while there are urgent frames to send
-	bulkTurn sync.Mutex    // turn, for a bulk lane with a stream of its own
+	bulkTurn chan struct{} // turn, for a bulk lane with a stream of its own
 	acked    chan struct{} // tells the bulk sender to look at its window again
 	tasks    sync.WaitGroup
 
@@ -76,6 +76,7 @@ type Conn struct {
 func newConn(under carrier, joined bool, up, down *Limit) *Conn {
 	c := &Conn{carrier: under, joined: joined, up: up, down: down, window: window{creditOnly: !joined}}
 	c.turn, c.gate, c.acked = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	c.bulkTurn = make(chan struct{}, 1)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.send[lane.Urgent].run, c.send[lane.Bulk].run = c.sendUrgent, c.sendBulk
 	c.confirm.run, c.deliver.run = c.sendAcks, c.deliverBulk
@@ -128,6 +129,9 @@ func (c *Conn) Note(message []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.notes = append(c.notes, message)
+	if c.pulse.feel(time.Now(), c.carrier.arrivals()); c.pulse.asked.IsZero() {
+		c.pulse.asked = time.Now()
+	}
 	c.start(&c.send[lane.Urgent])
 }
 
@@ -164,6 +168,14 @@ func (c *Conn) RemoteAddr() net.Addr { return c.carrier.RemoteAddr() }
 // QUIC reports whether the connection is one of an Endpoint.
 func (c *Conn) QUIC() bool { return !c.joined }
 
+// RTT returns the shortest round trip so far, or 0 if the Conn is not QUIC.
+func (c *Conn) RTT() time.Duration {
+	if q, ok := c.carrier.(*quicCarrier); ok {
+		return q.ConnectionStats().MinRTT
+	}
+	return 0
+}
+
 // Expect returns how long n bytes should take to be sent and acknowledged, or 0
 // if that is not known.
 func (c *Conn) Expect(n int) time.Duration { return c.carrier.expect(n) }
@@ -171,8 +183,25 @@ func (c *Conn) Expect(n int) time.Duration { return c.carrier.expect(n) }
 // A pulse tracks signs of life at the resolution of the calls to Beat.
 type pulse struct {
 	heard, beat time.Time
+	asked       time.Time // when a note was sent, if nothing has come since
 	reads       uint64
 	busy        bool // the reader is at work, so the peer cannot be heard
+}
+
+func (p *pulse) feel(now time.Time, reads uint64) {
+	if reads != p.reads || p.busy {
+		p.reads, p.heard, p.asked = reads, now, time.Time{}
+	}
+}
+
+// Unanswered returns how long a note has gone without any answer, as of the last Beat.
+func (c *Conn) Unanswered(now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pulse.asked.IsZero() {
+		return 0
+	}
+	return now.Sub(c.pulse.asked)
 }
 
 // Beat sends a heartbeat if one is due, and returns how long the peer has been
@@ -181,9 +210,7 @@ func (c *Conn) Beat(now time.Time) (silence time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := &c.pulse
-	if reads := c.carrier.arrivals(); reads != p.reads || p.busy {
-		p.reads, p.heard = reads, now
-	}
+	p.feel(now, c.carrier.arrivals())
 	if now.Sub(p.beat) >= heartbeat && c.session != nil {
 		p.beat, c.inbox.due = now, true
 		c.start(&c.confirm)

@@ -26,7 +26,7 @@ type control struct {
 	flight   quiccc.ByteCount
 	awaiting monotime.Time // since when there has been a flight and no ack
 	lastSent monotime.Time
-	// stalled is called, on a goroutine of its own, when a probe is due.
+	// stalled sends a probe, in case QUIC has nothing else to send.
 	stalled *time.Timer
 }
 
@@ -34,9 +34,10 @@ func newControl(uplink *congestion.Uplink, rtt time.Duration, stalled func()) *c
 	c := &control{model: congestion.New(uplink, 0, rtt), zero: monotime.Now()}
 	c.stalled = time.AfterFunc(time.Hour, func() {
 		c.mu.Lock()
-		due := c.flight > 0 && c.probeDue(monotime.Now())
+		wait := monotime.Until(c.probeAt())
+		due := c.flight > 0 && wait <= 0
 		if c.flight > 0 && !due {
-			c.stalled.Reset(probePace / 4)
+			c.stalled.Reset(wait)
 		}
 		c.mu.Unlock()
 		if due {
@@ -54,8 +55,8 @@ func (c *control) stop() {
 	c.stalled.Stop()
 }
 
-func (c *control) probeDue(now monotime.Time) bool {
-	return now.Sub(c.lastSent) >= probePace && now.Sub(c.awaiting) >= probePace+c.model.RTT()
+func (c *control) probeAt() monotime.Time {
+	return max(c.lastSent, c.awaiting.Add(c.model.RTT())).Add(probePace)
 }
 
 // expect is the model's Expect.
@@ -140,15 +141,15 @@ func (c *control) OnCongestionEvent(number quiccc.PacketNumber, lost, _ quiccc.B
 	}
 }
 
-func (c *control) CanSend(flight quiccc.ByteCount) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return int(flight) < c.model.Window() || c.probeDue(monotime.Now())
-}
+// CanSend leaves the window to TimeUntilSend, so that QUIC sets a timer for the probe.
+func (*control) CanSend(quiccc.ByteCount) bool { return true }
 
 func (c *control) TimeUntilSend(quiccc.ByteCount) monotime.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if int(c.flight) >= c.model.Window() {
+		return c.probeAt()
+	}
 	return c.zero.Add(c.model.NextSend())
 }
 

@@ -82,6 +82,7 @@ func (c *Conn) receive(l lane.Lane, r io.Reader, note func([]byte) error) error 
 			giveBack(whole)
 		case kindNote:
 			err = note(*whole)
+			c.answerNote()
 			giveBack(whole)
 		}
 		if err != nil {
@@ -108,6 +109,15 @@ func (c *Conn) readPiece(r io.Reader, h header, p *partial) (*[]byte, error) {
 }
 
 var errUnattached = fmt.Errorf("%w: a frame came before the greeting", errMalformed)
+
+func (c *Conn) answerNote() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.joined && c.session != nil {
+		c.inbox.due = true
+		c.start(&c.confirm)
+	}
+}
 
 // takeUrgent delivers on the reading goroutine, which saves a hand-over.
 func (c *Conn) takeUrgent(h header, frame *[]byte) error {

@@ -165,8 +165,8 @@ func (c *Conn) sendAcks() {
 // write sends one piece, after any notes that wait.
 func (c *Conn) write(h header, body []byte) bool {
 	if !c.joined && h.lane() == lane.Bulk {
-		c.bulkTurn.Lock()
-		defer c.bulkTurn.Unlock()
+		c.bulkTurn <- struct{}{}
+		defer func() { <-c.bulkTurn }()
 		return c.writePiece(h, body)
 	}
 	c.turn <- struct{}{}

@@ -80,7 +80,7 @@ func (h header) coder() (reedsolomon.Encoder, error) {
 // datagrams to Take.
 type Stream struct {
 	path    Path
-	writing sync.Mutex // held for a message on out
+	writing chan struct{} // held for a message on out
 	out     io.Writer
 
 	mu      sync.Mutex
@@ -93,7 +93,7 @@ type Stream struct {
 
 // New starts a stream that holds up to window bytes for its reader.
 func New(out io.Writer, path Path, window int) *Stream {
-	s := &Stream{path: path, out: out}
+	s := &Stream{path: path, out: out, writing: make(chan struct{}, 1)}
 	s.changed.L = &s.mu
 	s.room, s.window = MinWindow, uint64(max(window, MinWindow))
 	s.mu.Lock()
@@ -111,8 +111,8 @@ func (s *Stream) fail(err error) {
 }
 
 func (s *Stream) write(message []byte) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
+	s.writing <- struct{}{}
+	defer func() { <-s.writing }()
 	_, err := s.out.Write(message)
 	return err
 }

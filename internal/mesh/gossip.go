@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -69,7 +70,10 @@ func (m *Mesh) tell(p *peer) {
 func (m *Mesh) gossip() {
 	for _, p := range m.peers {
 		if p.wanted && p.session != nil {
-			m.tell(p)
+			if m.tell(p); p.session.impatient && m.recheck.IsZero() {
+				m.recheck = time.Now().Add(noteTime)
+				m.wakeLoop()
+			}
 		}
 	}
 }

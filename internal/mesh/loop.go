@@ -51,7 +51,11 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 				m.cfg.Tick()
 			}
 		}
-		next := earlier(m.dialDue(now), lastTick.Add(tick))
+		if !m.recheck.IsZero() && !now.Before(m.recheck) {
+			m.recheck = time.Time{}
+			m.checkSessions(now)
+		}
+		next := earlier(m.recheck, earlier(m.dialDue(now), lastTick.Add(tick)))
 		m.mu.Unlock()
 		timer.Reset(next.Sub(now))
 	}
@@ -89,6 +93,7 @@ func (m *Mesh) checkSessions(now time.Time) {
 		if s.confirmed() {
 			p.alive = now.Add(-silence - tick) // a sign of life is dated to the tick after it
 		}
+		m.reconsider(p)
 		if silence >= deadAfter {
 			m.drop(p, errSilent)
 		} else if !p.wanted && now.Sub(s.began) >= strangerTime {

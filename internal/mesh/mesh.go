@@ -96,6 +96,7 @@ type Mesh struct {
 	addrs     []string
 	public    netip.AddrPort // where a hub sees our UDP port
 	reflected time.Time      // when it last said so
+	recheck   time.Time      // when the answers to the last gossip are due
 	greetings uint64
 	asked     time.Time // when a session last ended a time alone
 	removal   time.Time // when the log last removed a peer

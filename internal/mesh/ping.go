@@ -128,17 +128,29 @@ func (m *Mesh) dialCloseBy(ctx context.Context, p *peer, addr netip.AddrPort) {
 	if m.awaitHandshake(ctx, p); ctx.Err() != nil {
 		return
 	}
-	answered := false
-	_ = m.dial(ctx, p, addr.String(), func(ctx context.Context) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, tcpLead)
-		defer cancel()
-		raw, err := m.cfg.Network.Dial(ctx, addr.String())
-		answered = err == nil
-		return raw, err
-	}) // the round reports why TCP fails
-	if !answered {
+	if !m.dialBriefly(ctx, p, addr.String()) {
 		defer m.beginHandshake(ctx, p)()
 		m.dialQUIC(ctx, p, addr)
+	}
+}
+
+// dialBriefly tries TCP for tcpLead, and reports whether anything answered.
+func (m *Mesh) dialBriefly(ctx context.Context, p *peer, addr string) (answered bool) {
+	_ = m.dial(ctx, p, addr, func(ctx context.Context) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, tcpLead)
+		defer cancel()
+		raw, err := m.cfg.Network.Dial(ctx, addr)
+		answered = err == nil
+		return raw, err
+	}) // a round reports why TCP fails
+	return answered
+}
+
+// reconsider tries TCP once, if one slow pong made a member that is close by seem far.
+func (m *Mesh) reconsider(p *peer) {
+	if s := p.session; s.conn.QUIC() && s.dialled != "" && !s.outdone && s.conn.RTT() < closeBy/2 {
+		s.outdone = true
+		m.work.Go(func() { m.dialBriefly(m.ctx, p, s.dialled) })
 	}
 }
 

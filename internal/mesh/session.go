@@ -26,6 +26,8 @@ const (
 	maxStrangers = 16
 	// answerTime is how long an unanswered greeting still counts as on its way.
 	answerTime = 3 * time.Second
+	// noteTime is how long an impatient session waits for the answer to a note.
+	noteTime = 500 * time.Millisecond
 	// soundAfter is the age at which a session's end is not a sign of a fault
 	// that would recur, and so needs no back-off.
 	soundAfter = time.Second
@@ -47,6 +49,11 @@ type session struct {
 	greeting uint64 // the number of ours
 	last     *note  // the peer's latest, or nil before its greeting
 	suspect  bool
+	// impatient is set for direct TCP to another machine. After a short partition
+	// it would wait out its back-off, where pings find the way at once.
+	impatient bool
+	// outdone is set once QUIC has proved to run to a member that is close by.
+	outdone bool
 }
 
 func (s *session) confirmed() bool { return s != nil && s.last != nil }
@@ -56,7 +63,8 @@ func (s *session) direct() bool    { return s.working() && !s.relayed }
 // check keeps the heartbeat going, and returns how long the peer has been silent.
 func (s *session) check(now time.Time) time.Duration {
 	silence := s.conn.Beat(now)
-	s.suspect = silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime
+	s.suspect = silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime ||
+		s.impatient && s.last != nil && s.conn.Unanswered(now) >= noteTime
 	return silence
 }
 
@@ -67,7 +75,8 @@ func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
 	if p.session != nil {
 		p.session.check(time.Now())
 	}
-	if m.ctx.Err() != nil || !p.needsDial() || addr == "" && p.session.working() {
+	better := p.wanted && p.session != nil && p.session.outdone && !conn.QUIC()
+	if m.ctx.Err() != nil || !p.needsDial() && !better || addr == "" && p.session.working() {
 		conn.Reset()
 		return
 	}
@@ -122,6 +131,8 @@ func (m *Mesh) adopt(p *peer, s *session) {
 	m.greetings++
 	p.session, s.began, s.greeting = s, time.Now(), m.greetings
 	if !s.relayed {
+		_, elsewhere := m.pingable(s.conn.RemoteAddr().String())
+		s.impatient = elsewhere && !s.conn.QUIC()
 		p.stopDials()
 		p.due, p.missing = time.Time{}, time.Time{}
 	}

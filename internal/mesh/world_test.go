@@ -23,6 +23,7 @@ import (
 	"lockbox/internal/lane"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
+	"lockbox/test/wan"
 )
 
 // A world is a circle on an in-memory network, inside a synctest bubble.
@@ -36,6 +37,7 @@ type world struct {
 	listeners map[string]*listener
 	cut       map[*node]bool // nothing reaches these, and nothing says so
 	dials     int
+	udp       *wan.Memory // nil in a world without UDP
 }
 
 // oneWay is the delay of every packet.
@@ -184,7 +186,7 @@ func (d *node) remember(others ...*node) {
 
 func (d *node) start(hub Hub) {
 	m, err := Listen(Config{
-		Key: d.key, Listen: d.addr, Network: d, Disk: d.home,
+		Key: d.key, Listen: d.addr, Network: d.network(), Disk: d.home,
 		Log:          func() *circle.Log { return locked(d, func() *circle.Log { return d.log }) },
 		Changed:      func() <-chan struct{} { return locked(d, func() chan struct{} { return d.changed }) },
 		DialsSettled: func() { locked(d, func() int { d.settled = append(d.settled, maps.Clone(d.sessions)); return 0 }) },

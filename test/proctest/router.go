@@ -21,10 +21,21 @@ func (n *Node) UseLAN() {
 	n.Serve = []string{"up"}
 }
 
+// A NAT says what a router does with UDP, as an nftables rule.
+type NAT string
+
+// The kinds of NAT. The first two give an inner port one outer port, wherever it sends.
+const (
+	SamePorts   NAT = "masquerade"
+	OtherPorts  NAT = "masquerade to :17700"
+	RandomPorts NAT = "masquerade fully-random"
+	NoUDP       NAT = "drop"
+)
+
 // BehindNAT moves a node of an isolated world behind a home router of its own,
 // which it returns. The router masquerades what goes out, and silently drops
 // what nobody inside asked for. It needs nftables.
-func (n *Node) BehindNAT() (router *Node) {
+func (n *Node) BehindNAT(nat NAT) (router *Node) {
 	router = n.world.Node(n.Name + "-router")
 	subnet := fmt.Sprint("192.168.", n.world.network.hosts)
 	pid := n.Wrapper[slices.Index(n.Wrapper, "--target")+1]
@@ -36,7 +47,7 @@ func (n *Node) BehindNAT() (router *Node) {
 		ip route add blackhole default
 		echo 1 > /proc/sys/net/ipv4/ip_forward
 		nft 'table ip router {
-			chain outward { type nat hook postrouting priority srcnat; oifname eth0 masquerade; }
+			chain outward { type nat hook postrouting priority srcnat; oifname eth0 meta l4proto udp ` + string(nat) + `; oifname eth0 masquerade; }
 			chain inward { type nat hook prerouting priority dstnat; }
 			chain itself { type filter hook input priority filter; iifname eth0 drop; }
 		}'`)

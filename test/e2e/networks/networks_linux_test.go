@@ -31,7 +31,7 @@ const (
 )
 
 // homeWorkers returns two devices of one user, each behind its own router.
-func homeWorkers(t *testing.T, hubs int, flags ...string) (w *proctest.World, org *proctest.Org, a, b, routerB *node) {
+func homeWorkers(t *testing.T, hubs int, nat proctest.NAT, flags ...string) (w *proctest.World, org *proctest.Org, a, b, routerB *node) {
 	if _, err := exec.LookPath("nft"); err != nil {
 		t.Skip("NAT needs nft, from nftables, on the PATH")
 	}
@@ -40,8 +40,8 @@ func homeWorkers(t *testing.T, hubs int, flags ...string) (w *proctest.World, or
 	org = w.Org(hubs)
 	org.Admin.Run("admin", "enrol", "ada", "--out", w.Path("ada.enrol"))
 	a, b = w.Node("laptop"), w.Node("desktop")
-	a.BehindNAT()
-	routerB = b.BehindNAT()
+	a.BehindNAT(nat)
+	routerB = b.BehindNAT(nat)
 	a.Init("--enrol", w.Path("ada.enrol"))
 	a.Up(append(flags, anywhere)...)
 	a.Await("is on a hub", onHub)
@@ -105,7 +105,7 @@ func examine(t *testing.T, n *node, wantStatus int) doctor.Report {
 }
 
 func TestBothBehindNATThenADirectPathOpens(t *testing.T) {
-	w, _, a, b, routerB := homeWorkers(t, 1)
+	w, _, a, b, routerB := homeWorkers(t, 1, proctest.RandomPorts)
 	awaitPath(w, a, b, true)
 	a.Put("there", "from the laptop")
 	b.Put("back", "from the desktop")
@@ -121,8 +121,26 @@ func TestBothBehindNATThenADirectPathOpens(t *testing.T) {
 	a.Put("later", "direct")
 }
 
+func TestBothBehindNATMeetDirectlyAndOutliveTheHub(t *testing.T) {
+	t.Parallel()
+	for name, nat := range map[string]proctest.NAT{"same ports": proctest.SamePorts, "other ports": proctest.OtherPorts} {
+		t.Run(name, func(t *testing.T) {
+			w, org, a, b, _ := homeWorkers(t, 1, nat)
+			awaitPath(w, a, b, false)
+			org.Hubs[0].Kill()
+			content := proctest.Random(fileSize)
+			if a.Put("film", content); b.Cat("film") != content {
+				t.Error("the file differs")
+			}
+			b.Stop()
+			b.Up(anywhere)
+			b.Put("after", "a restart with no hub")
+		})
+	}
+}
+
 func TestRelayingHubKilledMidTransfer(t *testing.T) {
-	w, org, a, b, _ := homeWorkers(t, 3, "--upload-limit", slow)
+	w, org, a, b, _ := homeWorkers(t, 3, proctest.NoUDP, "--upload-limit", slow)
 	interrupt(t, a, b, func() {
 		// The one hub that has sent a third of the file is the relay.
 		relay := slices.MaxFunc(org.Hubs, func(x, y *node) int { return bytesSent(t, x) - bytesSent(t, y) })
@@ -166,11 +184,16 @@ func TestAddressChangesMidTransfer(t *testing.T) {
 }
 
 func TestAddressChangesBehindNAT(t *testing.T) {
-	_, _, a, b, _ := homeWorkers(t, 1, "--upload-limit", slow)
-	interrupt(t, a, b, func() {
-		subnet, _, _ := strings.Cut(b.Addr, ".2:")
-		b.Shell("ip address flush dev eth0; ip address add " + subnet + ".9/24 dev eth0; ip route replace default via " + subnet + ".1")
-	})
+	t.Parallel()
+	for name, nat := range map[string]proctest.NAT{"direct": proctest.SamePorts, "relayed": proctest.RandomPorts} {
+		t.Run(name, func(t *testing.T) {
+			_, _, a, b, _ := homeWorkers(t, 1, nat, "--upload-limit", slow)
+			interrupt(t, a, b, func() {
+				subnet, _, _ := strings.Cut(b.Addr, ".2:")
+				b.Shell("ip address flush dev eth0; ip address add " + subnet + ".9/24 dev eth0; ip route replace default via " + subnet + ".1")
+			})
+		})
+	}
 }
 
 func TestWakeUpReconnects(t *testing.T) {

@@ -142,8 +142,9 @@ func TestHeldBytesArriveAfterTheHeal(t *testing.T) {
 }
 
 func TestAResetDiscardsWhatHasNotLeft(t *testing.T) {
-	w := newWorld(t, plan.Link{RTTMillis: 600_000})
+	w := newWorld(t, plan.Link{})
 	near, far := w.connect(w.host(0), w.host(1))
+	w.sw.Plan.Link.RTTMillis = 600_000
 	w.sw.Clock.Start(time.Now())
 	_, err := near.Write([]byte("stale"))
 	w.must(errors.Join(err, near.(*conn).SetLinger(0), near.Close()))
