@@ -115,9 +115,9 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 	c.flight = flight - quiccc.ByteCount(ack.Bytes)
 	if len(acked) > 0 {
 		c.awaiting = now
-		newest, known := acked[len(acked)-1].PacketNumber, false
-		if ack.Sent, known = c.sentAt(newest); known {
-			ack.Flight = int(c.flight)
+		newest := acked[len(acked)-1].PacketNumber
+		if sent, known := c.sentAt(newest); known {
+			ack.Sent, ack.Flight = sent, int(c.flight)
 			c.model.Acked(ack)
 			// What is older by more than QUIC's allowance for reordering is lost by now.
 			done := max(int(newest-c.first)-16, 0)

@@ -126,7 +126,8 @@ func TestNothingIsResentAfterReset(t *testing.T) {
 			t.Error("an urgent frame arrived")
 		case <-p.b.got[lane.Bulk]:
 			t.Error("a bulk frame arrived")
-		case <-p.b.ended:
+		case err := <-p.b.ended:
+			t.Log("the peer was told:", err)
 		}
 		if time.Sleep(time.Minute); p.sent.Load()-before > 500 {
 			t.Errorf("%d bytes left, which is more than the news of the reset", p.sent.Load()-before)
@@ -151,7 +152,8 @@ func TestRestartedPeerEndsTheOldConnection(t *testing.T) {
 		p.endpoint(t, there, 2, nil, nil)
 		p.a.push(lane.Urgent, make([]byte, 1000))
 		select {
-		case <-p.a.ended:
+		case err := <-p.a.ended:
+			t.Log("it ended with:", err)
 		case <-time.After(time.Second):
 			t.Error("the connection lives on")
 		}

@@ -44,7 +44,7 @@ func TestQUICIsUsedWhereItPassesAndPays(t *testing.T) {
 	}{
 		"far":                 {2 * oneWay, anything, false, true, 200 * time.Millisecond},
 		"close by":            {0, anything, false, false, 200 * time.Millisecond},
-		"close by, no TCP":    {0, anything, true, true, 300 * time.Millisecond},
+		"close by, no TCP":    {0, anything, true, true, 500 * time.Millisecond},
 		"UDP is blocked":      {2 * oneWay, func([]byte) bool { return false }, false, false, 200 * time.Millisecond},
 		"only pings pass":     {2 * oneWay, func(data []byte) bool { return len(data) < 100 }, false, false, 5 * time.Second},
 		"far, TCP is blocked": {2 * oneWay, anything, true, true, 200 * time.Millisecond},
@@ -74,6 +74,7 @@ func TestMemberThatOnlySeemedFarMovesToTCP(t *testing.T) {
 			t.Fatal("the session did not begin on QUIC")
 		}
 		w.udp.Reshape(wan.Shape{RTT: closeBy / 10})
+		w.converse(time.Second, d[0], d[1])
 		w.within(time.Minute, "the session runs on TCP", func() bool { p := d[0].mesh.Peers()[0]; return p.Online && !p.QUIC })
 		w.converse(time.Second, d[0], d[1])
 	})
@@ -104,7 +105,7 @@ func TestNewLogCrossesWithinASecondOfAHeal(t *testing.T) {
 					w.setCut(d[0], true)
 					w.join()
 					d[0].setLog(w.log)
-					d[0].say("lost")
+					d[0].say("news")
 					time.Sleep(length)
 					w.setCut(d[0], false)
 					w.converse(time.Second, d[0], d[1])

@@ -51,7 +51,8 @@ type session struct {
 	suspect  bool
 	// impatient is set for direct TCP to another machine. After a short partition
 	// it would wait out its back-off, where pings find the way at once.
-	impatient bool
+	impatient  bool
+	unanswered time.Time // when a note was last found to be so
 	// outdone is set once QUIC has proved to run to a member that is close by.
 	outdone bool
 }
@@ -63,8 +64,10 @@ func (s *session) direct() bool    { return s.working() && !s.relayed }
 // check keeps the heartbeat going, and returns how long the peer has been silent.
 func (s *session) check(now time.Time) time.Duration {
 	silence := s.conn.Beat(now)
-	s.suspect = silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime ||
-		s.impatient && s.last != nil && s.conn.Unanswered(now) >= noteTime
+	if s.impatient && s.last != nil && s.conn.Unanswered(now) >= noteTime {
+		s.unanswered = now // what the peer sends next does not show that our own back-off is over
+	}
+	s.suspect = silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime || now.Sub(s.unanswered) < 2*tick
 	return silence
 }
 
