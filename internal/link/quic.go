@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -36,7 +37,9 @@ func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
 		q.out[l] = out
 	}
 	q.control = newControl(&e.uplink, conn.ConnectionStats().MinRTT, func() { _ = conn.SendDatagram([]byte{0}) })
-	conn.SetCongestionControl(q.control)
+	if trial != "reno" {
+		conn.SetCongestionControl(q.control)
+	}
 	q.urgent = mend.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
 	q.out[lane.Urgent] = q.urgent
 	go q.urgent.Follow(func() (io.Reader, error) { defer close(q.opened); return q.accept() })
@@ -69,7 +72,16 @@ func (q *quicCarrier) MaxDatagram() int {
 	return 0
 }
 
-func (q *quicCarrier) Loss() float64      { return q.control.loss() }
+// trial turns parts of the design off, so that each can be measured.
+var trial = os.Getenv("LOCKBOX_TRIAL")
+
+func (q *quicCarrier) Loss() float64 {
+	if trial != "" {
+		return 0
+	}
+	return q.control.loss()
+}
+
 func (q *quicCarrier) RTT() time.Duration { return q.ConnectionStats().SmoothedRTT }
 
 func (q *quicCarrier) reader(l lane.Lane) (io.Reader, error) {
