@@ -12,7 +12,6 @@ import (
 	"crypto/rand"
 	"io"
 	"log/slog"
-	"os"
 	"time"
 
 	"lockbox/internal/disk"
@@ -47,9 +46,6 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	if c.Network == nil && os.Getenv("LOCKBOX_TRIAL") == "kcp" {
-		c.Network = link.KCP{}
-	}
 	if c.Network == nil {
 		c.Network = link.Internet{}
 	}

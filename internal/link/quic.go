@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"sync"
 	"time"
 
@@ -37,9 +36,7 @@ func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
 		q.out[l] = out
 	}
 	q.control = newControl(&e.uplink, conn.ConnectionStats().MinRTT, func() { _ = conn.SendDatagram([]byte{0}) })
-	if trial != "reno" {
-		conn.SetCongestionControl(q.control)
-	}
+	conn.SetCongestionControl(q.control)
 	q.urgent = mend.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
 	q.out[lane.Urgent] = q.urgent
 	go q.urgent.Follow(func() (io.Reader, error) { defer close(q.opened); return q.accept() })
@@ -72,16 +69,7 @@ func (q *quicCarrier) MaxDatagram() int {
 	return 0
 }
 
-// trial turns parts of the design off, so that each can be measured.
-var trial = os.Getenv("LOCKBOX_TRIAL")
-
-func (q *quicCarrier) Loss() float64 {
-	if trial != "" {
-		return 0
-	}
-	return q.control.loss()
-}
-
+func (q *quicCarrier) Loss() float64      { return q.control.loss() }
 func (q *quicCarrier) RTT() time.Duration { return q.ConnectionStats().SmoothedRTT }
 
 func (q *quicCarrier) reader(l lane.Lane) (io.Reader, error) {
