@@ -10,12 +10,12 @@ package admin
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"sync"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
+	"lockbox/internal/hub/register"
 	"lockbox/internal/identity"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
@@ -31,10 +31,12 @@ type Config struct {
 // An Admin is safe for concurrent use, and several processes may share a home.
 // It connects to the hubs when first it needs them, and stays connected.
 type Admin struct {
-	home   home
-	key    ed25519.PrivateKey
-	cert   *org.Cert
-	ledger ledger
+	home     home
+	key      ed25519.PrivateKey
+	cert     *org.Cert
+	ledger   ledger
+	register *register.Register
+	hasRoot  bool
 
 	placements placements
 
@@ -45,6 +47,7 @@ type Admin struct {
 
 	mu       sync.Mutex
 	list     *org.HubList
+	rival    uint64 // the highest serial that two lists are known to share
 	links    map[org.Hub]*hubLink
 	linked   *org.HubList                   // the list that links follows
 	ordered  []*hubLink                     // in its order
@@ -65,9 +68,11 @@ func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
 	k.Cert, k.Certified = cert.Marshal(), [][]byte{cert.Marshal()}
 	draft := org.HubList{Org: name, Serial: 1}
 	for _, addr := range hubAddrs {
-		if err := k.addHub(&draft, addr); err != nil {
+		key := org.NewKey()
+		if err := addHub(&draft, addr, key); err != nil {
 			return nil, err
 		}
+		k.Hubs = append(k.Hubs, key)
 	}
 	list, err := draft.Sign(k.Root)
 	if err != nil {
@@ -91,7 +96,7 @@ func Open(cfg Config) (*Admin, error) {
 		return nil, err
 	}
 	a := &Admin{
-		home: h, key: k.Admin, ledger: ledger{h.dir}, network: cfg.Network,
+		home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir}, network: cfg.Network,
 		links: map[org.Hub]*hubLink{}, dossiers: map[circle.ID]*dossier.Dossier{},
 	}
 	if a.cert, err = org.ParseCert(k.Cert); err != nil {
@@ -103,8 +108,27 @@ func Open(cfg Config) (*Admin, error) {
 	if a.list.Root != a.cert.Root {
 		return nil, errors.New("the home's hub list is another organisation's: restore the home from a backup")
 	}
+	if err := a.openRegister(k); err != nil {
+		return nil, err
+	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	return a, nil
+}
+
+// openRegister also enters what the home knew before it had a register.
+func (a *Admin) openRegister(k *keys) (err error) {
+	if a.register, err = register.Open(a.home.dir, a.cert.Root); err != nil {
+		return err
+	}
+	notices := [][]byte{org.CertNotice(a.cert)}
+	for _, data := range k.Certified {
+		if cert, err := org.DecodeCert(data); err == nil {
+			notices = append(notices, org.CertNotice(cert))
+		}
+	}
+	// A full disk must not keep an admin from looking. They are saved with the next.
+	_, _ = a.register.Take(notices...), a.register.Note(a.list)
+	return nil
 }
 
 // Close drops the connections.
@@ -124,17 +148,4 @@ func (a *Admin) Hubs() *org.HubList {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.list
-}
-
-// Enrol returns a user's enrolment file. It needs no hub.
-func (a *Admin) Enrol(user string) ([]byte, error) {
-	list := a.Hubs()
-	if !list.IsAdmin(a.cert) {
-		return nil, errors.New("this admin has been revoked")
-	}
-	enrolment, err := org.Enrol(rand.Reader, a.cert, a.key, user, list)
-	if err != nil {
-		return nil, err
-	}
-	return enrolment.Marshal(), nil
 }

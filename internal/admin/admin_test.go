@@ -248,27 +248,55 @@ func TestARevokedAdminIsRefusedAndItsEvictionsStand(t *testing.T) {
 
 func TestApprovingAForgottenPhrase(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
-		d := o.Circle("ann", "desk", "stolen")
-		ask := func(d *hubtest.Device) org.Key {
+		d := o.Circle("ann", "desk", "stolen", "away")
+		d[2].Stop()
+		ask := func(d *hubtest.Device) (org.Key, string) {
 			next := org.NewKey()
 			draft, err := d.Log().ForgottenPhrase(org.KeyOf(next), d.ID)
 			o.Check(err)
 			o.Check(draft.Sign(next, d.Key))
 			o.Check(d.RequestPhrase(t.Context(), draft.Marshal()))
-			return org.KeyOf(next)
+			o.Pass(0)
+			return org.KeyOf(next), draft.Code()
 		}
-		owners, thiefs := ask(d[0]), ask(d[1])
-		_, err := o.Admin.FindRequest(t.Context(), "ann", "")
-		wantError(t, err, "several devices")
-		request, err := o.Admin.FindRequest(t.Context(), "ann", "desk")
-		o.Check(err)
+		thiefs, thiefsCode := ask(d[1])
+		o.Start(d[2])
+		for _, other := range []*hubtest.Device{d[0], d[2]} {
+			if asking := other.Requests(); len(asking) != 1 || asking[0].Device != d[1].ID {
+				t.Fatalf("%s was told %+v", other.Name, asking)
+			}
+		}
+		owners, code := ask(d[0])
+		if v, err := o.Admin.Overview(t.Context()); err != nil || len(v.Requests) != 2 {
+			t.Fatalf("the status is %+v, %v", v, err)
+		}
+		wantRows(t, o, "request", "ann/desk//waiting", "ann/stolen//waiting")
+		for _, wrong := range []string{"", "0000", code + "0"} {
+			if _, err := o.Admin.FindRequest(t.Context(), "ann", "", wrong); !errors.Is(err, admin.ErrWrongCode) {
+				t.Fatalf("the code %q gives %v", wrong, err)
+			}
+		}
+		_, err := o.Admin.FindRequest(t.Context(), "ann", "desk", thiefsCode)
+		wantError(t, err, "is from stolen")
+		request, err := o.Admin.FindRequest(t.Context(), "ann", "", strings.ReplaceAll(code, "-", " "))
+		if err != nil || !slices.Equal(request.Others, []string{"stolen"}) {
+			t.Fatalf("got %+v, %v", request, err)
+		}
 		accepted, err := o.Admin.Approve(t.Context(), request)
 		o.Check(err)
 		o.Pass(0)
-		if log := d[0].Log(); !accepted || !log.IsOwner(owners) || log.IsOwner(thiefs) || log.IsOwner(org.KeyOf(d[0].Owner)) {
-			t.Fatal("the wrong keys are the owner's")
+		if log := d[0].Log(); !accepted || !log.IsOwner(owners) || log.IsOwner(thiefs) || log.IsOwner(org.KeyOf(d[0].Owner)) || d[2].Requests() != nil {
+			t.Fatal("the wrong keys are the owner's, or a request still shows")
 		}
-		_, err = o.Admin.FindRequest(t.Context(), "ann", "")
+		wantRows(t, o, "phrase", "ann/desk/admin Example/forgotten, and approved")
+		_, err = o.Admin.FindRequest(t.Context(), "ann", "", thiefsCode)
+		wantError(t, err, "no such request")
+
+		_, code = ask(d[1])
+		request, err = o.Admin.FindRequest(t.Context(), "ann", "", code)
+		o.Check(err)
+		o.Evict("ann", "stolen")
+		_, err = o.Admin.Approve(t.Context(), request)
 		wantError(t, err, "no such request")
 	})
 }

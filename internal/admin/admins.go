@@ -34,7 +34,10 @@ func (a *Admin) Add(name string, deliver func(file []byte) error) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(k.certified(name), list.IsAdmin) {
+		if err := a.register.Refresh(); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(a.certified(name), a.register.IsAdmin) {
 			return fmt.Errorf("there is an admin called %q already: choose another name, or revoke that one first", name)
 		}
 		key := org.NewKey()
@@ -52,7 +55,7 @@ func (a *Admin) Add(name string, deliver func(file []byte) error) error {
 			k.Certified = k.Certified[:len(k.Certified)-1]
 			return errors.Join(err, a.home.saveKeys(k))
 		}
-		return nil
+		return a.register.Take(org.CertNotice(cert))
 	})
 }
 
@@ -84,29 +87,46 @@ func parseInvitation(file []byte) (*keys, *org.HubList, error) {
 }
 
 // Revoke makes the hubs refuse an admin. The records that it signed stay valid.
+// Announce says afterwards which hubs have yet to hear.
 func (a *Admin) Revoke(ctx context.Context, name string) error {
-	return a.publish(ctx, func(k *keys, list *org.HubList) error {
-		certs := k.certified(name)
+	return a.publish(ctx, func(d *draft) error {
+		certs := a.certified(name)
 		if len(certs) == 0 {
-			return fmt.Errorf("no admin is called %q", name)
+			return fmt.Errorf("no admin is called %q: `lockbox admin admins` lists them", name)
 		}
 		for _, cert := range certs {
 			if cert.Key == a.cert.Key {
 				return errors.New("the admin who holds the root key cannot be revoked")
 			}
-			if list.IsAdmin(cert) {
-				list.Revoked = append(list.Revoked, cert.Key)
+			if a.register.IsAdmin(cert) {
+				d.Revoked = append(d.Revoked, cert.Key)
 			}
 		}
 		return nil
 	})
 }
 
-func (k *keys) certified(name string) (certs []*org.Cert) {
-	for _, data := range k.Certified {
-		if cert, err := org.DecodeCert(data); err == nil && dossier.Fold(cert.Name) == dossier.Fold(name) {
-			certs = append(certs, cert)
-		}
+func (a *Admin) certified(name string) []*org.Cert {
+	return slices.DeleteFunc(a.register.Admins(), func(c *org.Cert) bool { return dossier.Fold(c.Name) != dossier.Fold(name) })
+}
+
+// A Colleague is an admin, past or present.
+type Colleague struct {
+	Name    string `json:"admin"`
+	Key     string `json:"key"`
+	Revoked bool   `json:"revoked"`
+	Self    bool   `json:"self"`
+}
+
+// Admins lists the organisation's admins. The error may be a *Partial.
+func (a *Admin) Admins(ctx context.Context) ([]Colleague, error) {
+	partial, err := a.consult(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return certs
+	var admins []Colleague
+	for _, c := range a.register.Admins() {
+		admins = append(admins, Colleague{c.Name, c.Key.String(), !a.register.IsAdmin(c), c.Key == a.cert.Key})
+	}
+	return admins, partial.Err()
 }

@@ -1,21 +1,16 @@
 package admin
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"lockbox/internal/admin/sheet"
-	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/org"
 )
@@ -29,17 +24,25 @@ const (
 
 // The kinds of row in a report.
 const (
-	rowReport    = "report"    // first: who made it and when, with their certificate
-	rowAbsent    = "absent"    // a hub that did not answer, which makes the report partial
-	rowRemoved   = "removed"   // the progress of a device that has since stopped being a member
-	rowEviction  = "eviction"  // who evicted what
-	rowMember    = "member"    // one member's progress, with its signature
+	rowReport    = "report"   // first: who made it and when, with their certificate
+	rowAbsent    = "absent"   // a hub that did not answer, which makes the report partial
+	rowRemoved   = "removed"  // the progress of a device that has since stopped being a member
+	rowEviction  = "eviction" // who evicted what
+	rowMember    = "member"   // one member's progress, with its signature
+	rowJoin      = "join"     // a device founded or joined a circle
+	rowLeave     = "leave"
+	rowPhrase    = "phrase"  // the owner phrase was replaced
+	rowRequest   = "request" // a device asks for that, and no admin has approved
+	rowEnrolment = "enrolment"
+	rowEnding    = "ending" // of enrolments
+	rowAdmin     = "admin"
+	rowNotice    = "notice"    // one notice of the register, as evidence
 	rowRecord    = "record"    // one record of a log, as evidence
 	rowSignature = "signature" // last: the admin's, so that no row can be dropped
 )
 
-// A Report is every eviction in the organisation, with all that is needed to
-// check it offline. CSV and JSON hold the same rows.
+// A Report is every change of membership, phrase and enrolment in the organisation,
+// with all that is needed to check it offline. CSV and JSON hold the same rows.
 type Report struct {
 	Rows []Row `json:"rows"`
 }
@@ -69,6 +72,9 @@ func (r *Row) fields() []*string {
 // Audit makes a report from the verified logs and confirmations. The error may
 // be a *Partial, and then the report says so too.
 func (a *Admin) Audit(ctx context.Context) (*Report, error) {
+	if _, err := a.consult(ctx); err != nil {
+		return nil, err
+	}
 	c, err := a.takeCensus(ctx)
 	if err == nil {
 		err = c.fetch(ctx, a, func(*counted) bool { return true })
@@ -88,7 +94,7 @@ func (a *Admin) Audit(ctx context.Context) (*Report, error) {
 			rows = append(rows, absentRow(hub))
 		}
 	}
-	rows = append(rows, auditRows(auditFormat, dossiers)...)
+	rows = append(rows, auditRows(auditFormat, dossiers, a.register.Notices())...)
 	signature := Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(a.key, auditMessage(rows)))}
 	return &Report{append(rows, signature)}, c.partial.Err()
 }
@@ -97,51 +103,6 @@ func absentRow(hub string) Row { return Row{Kind: rowAbsent, By: "hub " + hub, S
 
 func reportRow(admin *org.Cert, format int, made string) Row {
 	return Row{Kind: rowReport, By: "admin " + admin.Name, State: fmt.Sprint("format ", format), Time: made, Evidence: encode(admin.Marshal())}
-}
-
-// auditRows puts what people read first, and the logs after it.
-func auditRows(format int, dossiers []*dossier.Dossier) []Row {
-	slices.SortFunc(dossiers, func(a, b *dossier.Dossier) int {
-		return cmp.Or(cmp.Compare(a.User(), b.User()), circle.Compare(a.Log.ID(), b.Log.ID()))
-	})
-	var rows, records []Row
-	for _, d := range dossiers {
-		id := d.Log.ID().String()
-		for _, r := range d.Log.Records() {
-			records = append(records, Row{Kind: rowRecord, Circle: id, Evidence: encode(r.Marshal())})
-			if r.Kind == circle.Evict {
-				rows = append(rows, evictionRows(format, d, r)...)
-			}
-		}
-	}
-	return append(rows, records...)
-}
-
-func evictionRows(format int, d *dossier.Dossier, r *circle.Record) []Row {
-	subject, _ := d.Log.Device(r.Subject)
-	about := Row{User: d.User(), Device: subject.Name, Circle: d.Log.ID().String(), Eviction: r.ID.String(), DeviceID: r.Subject.String()}
-	rows := []Row{about}
-	rows[0].Kind, rows[0].By, rows[0].State, rows[0].Time = rowEviction, signer(d.Log, r), cmp.Or(ending(d, r.ID), "open"), stamp(r.Time)
-	devices := dossier.Awaited(d.Log, r.ID)
-	if format > 1 {
-		devices = append(devices, removed(d.Log, r.ID)...)
-	} else if rows[0].State == NoMembers {
-		rows[0].State = Complete
-	}
-	for _, m := range devices {
-		c, row := d.Confirmation(r.ID, m.ID), about
-		row.Kind, row.Member, row.MemberID, row.State = rowMember, m.Name, m.ID.String(), c.Stage.String()
-		if c.Stage != 0 {
-			row.Time, row.Evidence = stamp(c.Time), encode(c.Proof())
-		}
-		if m.State != circle.Member {
-			if row.Kind = rowRemoved; c.Stage == 0 {
-				row.State = "never heard"
-			}
-		}
-		rows = append(rows, row)
-	}
-	return rows
 }
 
 func stamp(unix int64) string {
@@ -182,28 +143,4 @@ func (r *Report) WriteCSV(w io.Writer) error {
 		table = append(table, cells)
 	}
 	return sheet.Write(w, table)
-}
-
-// ParseReport reads a report in either form. It checks nothing.
-func ParseReport(data []byte) (*Report, error) {
-	r := &Report{}
-	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
-		in := json.NewDecoder(bytes.NewReader(data))
-		in.DisallowUnknownFields() // They would be text that nobody has checked.
-		if err := in.Decode(r); err != nil || in.More() {
-			return nil, fmt.Errorf("not an audit report: %w", cmp.Or(err, errors.New("text follows its end")))
-		}
-		return r, nil
-	}
-	table, err := sheet.ReadExact(bytes.NewReader(data))
-	if err != nil || len(table) == 0 || !slices.Equal(table[0], auditHeader) {
-		return nil, errors.Join(errors.New("not an audit report, or one that a spreadsheet has saved again: use the file as it was written"), err)
-	}
-	r.Rows = make([]Row, len(table)-1)
-	for i, cells := range table[1:] {
-		for j, field := range r.Rows[i].fields() {
-			*field = cells[j]
-		}
-	}
-	return r, nil
 }

@@ -59,7 +59,11 @@ func (r *Report) Check(root org.Key) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	proven = append(proven, auditRows(format, dossiers)...)
+	notices, err := verifyNotices(root, body)
+	if err != nil {
+		return Verdict{}, err
+	}
+	proven = append(proven, auditRows(format, dossiers, notices)...)
 	for i, row := range body {
 		if i >= len(proven) || row != proven[i] {
 			return Verdict{}, fmt.Errorf("row %d (%s of %q) is not what the evidence says", i+2, row.Kind, row.User)
@@ -94,9 +98,12 @@ func rebuild(root org.Key, rows []Row) ([]*dossier.Dossier, error) {
 			u = &dossier.Update{Circle: decodeID(row.Circle)}
 			byCircle[row.Circle] = u
 		}
-		if row.Kind == rowRecord {
+		switch {
+		case row.Kind == rowRecord:
 			u.Records = append(u.Records, decode(row.Evidence))
-		} else if row.Evidence != "" {
+		case row.Kind == rowRequest:
+			u.Requests = append(u.Requests, decode(row.Evidence))
+		case row.Kind != rowNotice && row.Evidence != "":
 			c, err := dossier.FromProof(circle.RecordID(decodeID(row.Eviction)), decodeID(row.MemberID), decode(row.Evidence))
 			if err != nil {
 				return nil, fmt.Errorf("row %d: %w", i+2, err)
@@ -116,6 +123,20 @@ func rebuild(root org.Key, rows []Row) ([]*dossier.Dossier, error) {
 		})
 	}
 	return dossiers, checks.Wait()
+}
+
+func verifyNotices(root org.Key, rows []Row) (notices []*org.Notice, err error) {
+	for i, row := range rows {
+		if row.Kind != rowNotice {
+			continue
+		}
+		n, err := org.ParseNotice(decode(row.Evidence))
+		if err != nil || n.Root() != root {
+			return nil, errors.Join(fmt.Errorf("row %d is not a notice of this organisation", i+2), err)
+		}
+		notices = append(notices, n)
+	}
+	return notices, nil
 }
 
 // What these two cannot decode comes out wrong, and fails the comparison of rows.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +81,16 @@ func TestNoAuditFromAHubThatMayLackEvictions(t *testing.T) {
 		_, err := o.Admin.Audit(t.Context())
 		wantError(t, err, "start another hub")
 	})
+}
+
+func TestAReportOfEmptyRowsIsRefusedAtOnce(t *testing.T) {
+	const header = "kind,user,device,by,member,state,time,circle,eviction,device_id,member_id,evidence\n"
+	for text, want := range map[string]string{
+		strings.Repeat(",", 16<<20):                         "a row is over",
+		header + strings.Repeat(",,,,,,,,,,,\n", 1<<20):     "has no evidence",
+		`{"rows":[` + strings.Repeat("{},", 4<<20) + "{}]}": "has no evidence",
+	} {
+		_, err := admin.ParseReport([]byte(text))
+		wantError(t, err, want)
+	}
 }

@@ -32,6 +32,7 @@ type Outcome struct {
 	State    string    `json:"state,omitempty"`
 	Warnings []string  `json:"warnings,omitempty"`
 	Eviction *Eviction `json:"-"`
+	Leaver   *Leaver   `json:"leaver,omitempty"`
 
 	doubtful bool
 }
@@ -44,11 +45,16 @@ func readList(list io.Reader, columns ...string) (outcomes []Outcome, byUser [][
 	if err != nil {
 		return nil, nil, err
 	}
+	outcomes, byUser = groupRows(rows)
+	return outcomes, byUser, nil
+}
+
+func groupRows(rows []sheet.Row) (outcomes []Outcome, byUser [][]*Outcome) {
 	outcomes = make([]Outcome, len(rows))
 	groups := map[string]int{}
 	for i, row := range rows {
 		o := &outcomes[i]
-		if o.Line, o.User = row.Line, row.Cells[0]; len(columns) > 1 {
+		if o.Line, o.User = row.Line, row.Cells[0]; len(row.Cells) > 1 {
 			o.Device = row.Cells[1]
 		}
 		if row.Err == nil {
@@ -65,5 +71,5 @@ func readList(list io.Reader, columns ...string) (outcomes []Outcome, byUser [][
 		}
 		byUser[group] = append(byUser[group], o)
 	}
-	return outcomes, byUser, nil
+	return outcomes, byUser
 }

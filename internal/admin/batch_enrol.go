@@ -10,9 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/internal/admin/sheet"
 	"lockbox/internal/disk"
 	"lockbox/internal/hub/dossier"
 	"lockbox/internal/org"
@@ -36,56 +40,93 @@ func enrolmentName(user string) string {
 
 // EnrolAll writes an enrolment into dir for each row of a staff list. A bad row
 // does not stop the others, and a file from an earlier run is left as it is.
-func (a *Admin) EnrolAll(ctx context.Context, list io.Reader, dir string, dryRun bool) ([]Outcome, error) {
-	outcomes, byUser, err := readList(list, "user")
+func (a *Admin) EnrolAll(ctx context.Context, list io.Reader, dir string, lifetime time.Duration, dryRun bool) ([]Outcome, error) {
+	rows, err := sheet.Read(list, "user")
 	if err == nil && !dryRun {
 		err = os.MkdirAll(dir, 0o700)
 	}
 	if err != nil {
 		return nil, err
 	}
-	var work errgroup.Group
-	work.SetLimit(rowsAtOnce)
-	for _, rows := range byUser {
+	sheet.CheckPeople(rows)
+	outcomes, byUser := groupRows(rows)
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(runtime.GOMAXPROCS(0))
+	for part := range slices.Chunk(byUser, usersInNotice) {
 		work.Go(func() error {
-			if err := a.enrolRow(rows[0], dir, dryRun); err != nil {
-				rows[0].fail(err)
+			if ctx.Err() != nil {
+				return ctx.Err()
 			}
-			for _, o := range rows[1:] {
-				o.Result, o.File = Repeated, rows[0].File
-			}
-			return nil
+			return a.enrolRows(part, dir, lifetime, dryRun)
 		})
-		if ctx.Err() != nil {
-			break
-		}
 	}
-	if err := errors.Join(work.Wait(), ctx.Err()); err != nil || dryRun {
+	if err := work.Wait(); err != nil || dryRun {
 		return outcomes, err
 	}
 	return outcomes, disk.Dir(dir).SyncDir(".")
 }
 
-func (a *Admin) enrolRow(o *Outcome, dir string, dryRun bool) error {
-	path := filepath.Join(dir, enrolmentName(o.User))
-	old, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if len(old) > 0 { // A crash can leave an empty file.
-		e, err := org.ParseEnrolment(old)
-		if err != nil || e.Cert.Root != a.cert.Root || dossier.Fold(e.Cert.Name) != dossier.Fold(o.User) {
-			return fmt.Errorf("%s exists and is not this user's enrolment: move it away", path)
+// enrolRows enrols some users in one notice.
+func (a *Admin) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Duration, dryRun bool) error {
+	var planned []*Outcome
+	var users []string
+	// Files that an older Lockbox wrote are entered as they are: undated, and with no end.
+	unlisted := org.Statement{Kind: org.Enrolled}
+	for _, rows := range byUser {
+		o, path := rows[0], filepath.Join(dir, enrolmentName(rows[0].User))
+		switch old, err := a.readEnrolment(path, o.User); {
+		case err != nil:
+			o.fail(err)
+		case old == nil && a.hasLeft(o.User):
+			o.fail(fmt.Errorf("%q has been offboarded: remove the row, or if they are back, enrol them by name", o.User))
+		case old == nil:
+			o.Result, o.File = Planned, path
+			planned, users = append(planned, o), append(users, o.User)
+		default:
+			entry := a.register.Entry(old.Cert)
+			if o.Result, o.File = Already, path; !entry.Open(time.Now()) {
+				o.Warnings = []string{path + " has expired or been ended. Delete it to have a new one written."}
+			}
+			if entry.By == "" && old.Expires.IsZero() {
+				unlisted.Users = append(unlisted.Users, entry.Enrollee)
+			}
 		}
-		o.Result, o.File = Already, path
+		for _, repeat := range rows[1:] {
+			repeat.Result, repeat.File = Repeated, o.File
+		}
+	}
+	if !dryRun && unlisted.Users != nil {
+		if err := a.register.Take(unlisted.SignAsAdmin(a.cert, a.key)); err != nil {
+			return err
+		}
+	}
+	if dryRun || users == nil {
 		return nil
 	}
-	file, err := a.Enrol(o.User)
-	if o.Result = Planned; err == nil && !dryRun {
-		o.Result, err = Done, os.WriteFile(path, file, 0o600)
+	files, err := a.enrol(users, lifetime)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		o.File = path
+	for i, o := range planned {
+		o.Result = Done
+		if err := os.WriteFile(o.File, files[i], 0o600); err != nil {
+			o.fail(err)
+		}
 	}
-	return err
+	return nil
+}
+
+// readEnrolment returns the user's enrolment at path, or nil if there is no file.
+func (a *Admin) readEnrolment(path, user string) (*org.Enrolment, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 { // A crash can leave an empty file.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	e, err := org.ParseEnrolment(data)
+	if err != nil || e.Cert.Root != a.cert.Root || dossier.Fold(e.Cert.Name) != dossier.Fold(user) {
+		return nil, fmt.Errorf("%s exists and is not this user's enrolment: move it away", path)
+	}
+	return e, nil
 }

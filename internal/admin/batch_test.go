@@ -27,7 +27,7 @@ func TestEnrollingAStaffList(t *testing.T) {
 		const list = "Team;User\nx;ann@example.com\nx;../ann\nx;__ann\ny;\ny;ANN@example.com\ny;con\n"
 		dir := filepath.Join(t.TempDir(), "out")
 		enrol := func(dryRun bool) []admin.Outcome {
-			outcomes, err := o.Admin.EnrolAll(t.Context(), strings.NewReader(list), dir, dryRun)
+			outcomes, err := o.Admin.EnrolAll(t.Context(), strings.NewReader(list), dir, admin.DefaultLifetime, dryRun)
 			o.Check(err)
 			return outcomes
 		}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -76,7 +77,7 @@ func (c *census) add(hub *wire.Caller, listings []dossier.Listing) {
 		}
 		one.sources = append(one.sources, hub)
 		if !slices.EqualFunc(one.Devices, l.Devices, func(a, b dossier.Listed) bool {
-			return a.ID == b.ID && a.State == b.State
+			return a.ID == b.ID && a.State == b.State && a.Asked == b.Asked
 		}) {
 			one.disputed = append(one.disputed, l)
 		}
@@ -111,6 +112,9 @@ func (c *census) count(o *Overview) {
 			if d.State != circle.Member {
 				continue
 			}
+			if d.Asked != 0 {
+				o.Requests = append(o.Requests, Request{User: one.User, Device: d.Name, DeviceID: d.ID.String(), Time: when(d.Asked)})
+			}
 			if members++; d.Online {
 				o.Online++
 			}
@@ -119,5 +123,6 @@ func (c *census) count(o *Overview) {
 			o.Alone = append(o.Alone, CircleRef{one.User, id.String()})
 		}
 	}
+	slices.SortFunc(o.Requests, func(a, b Request) int { return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.DeviceID, b.DeviceID)) })
 	o.Users, o.Circles, o.Alone = len(users), len(c.circles), sortedRefs(o.Alone)
 }

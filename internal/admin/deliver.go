@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -100,9 +101,16 @@ func (a *Admin) assigned(hub org.Hub, standIn bool) func(wire.Ref) bool {
 	}
 }
 
-// stock gives a hub its part of the ledger: first as a keeper, and then, once
-// the other hubs have had a moment to answer, as a stand-in.
+// stock gives a hub the register, and its part of the ledger.
 func (a *Admin) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+	notices := make(chan error)
+	go func() { notices <- a.syncNotices(ctx, hub) }()
+	return errors.Join(a.stockLedger(ctx, l, hub), <-notices)
+}
+
+// stockLedger gives a hub its part of the ledger: first as a keeper, and then, once
+// the other hubs have had a moment to answer, as a stand-in.
+func (a *Admin) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller) error {
 	if err := a.ledger.refill(ctx, hub, a.assigned(l.hub, false)); err != nil || len(a.Hubs().Hubs) <= keepers.Count {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
 )
 
@@ -22,6 +23,23 @@ type Device struct {
 	Reason      string    `json:"reason,omitempty"`
 	Online      bool      `json:"online"`
 	LastContact time.Time `json:"last_contact,omitzero"`
+	// These three are the device's own word, as of its last contact. One that runs
+	// the first release gives none.
+	Version  string `json:"version,omitempty"`
+	System   string `json:"system,omitempty"`
+	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy
+	// Asked is when it asked for a new owner phrase that awaits an admin, by its clock.
+	Asked time.Time `json:"phrase_asked,omitzero"`
+}
+
+// AtRisk reports whether the device is a member with files that no other has.
+func (d Device) AtRisk() bool {
+	return d.State == circle.Member.String() && d.Unsynced != nil && *d.Unsynced > 0
+}
+
+// UnseenFor reports whether the device is a member that no hub has heard from for so long.
+func (d Device) UnseenFor(span time.Duration) bool {
+	return d.State == circle.Member.String() && !d.Online && time.Since(cmp.Or(d.LastContact, d.Joined)) >= span
 }
 
 // Devices lists a user's devices from their verified logs. With no user it
@@ -63,6 +81,12 @@ func describe(l dossier.Listing) (devices []Device) {
 		device := Device{
 			User: l.User, Circle: id, ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason,
 			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined),
+		}
+		if c := d.Condition; c != nil {
+			device.Version, device.System, device.Unsynced = c.Version, c.System, new(int(c.Unsynced))
+		}
+		if d.Asked != 0 { // A thief's wild date must not hide the request.
+			device.Asked = cmp.Or(when(d.Asked), when(1))
 		}
 		if i := slices.IndexFunc(l.Devices, func(s dossier.Listed) bool { return s.ID == d.Sponsor }); i >= 0 {
 			device.Sponsor, device.SponsorName = d.Sponsor.String(), l.Devices[i].Name

@@ -2,23 +2,29 @@ package admin
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
 
-	"lockbox/internal/disk"
 	"lockbox/internal/hub"
 	"lockbox/internal/hub/keepers"
-	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
 )
 
-// ErrUnpublished means that a new hub list is saved here, but no hub has it.
-var ErrUnpublished = errors.New("the new list is saved here, but no hub has it yet; the next admin command that reaches one passes it on")
+// hubKey derives the key of a hub that is added, so that any copy of the root
+// key's home, however old, can configure it.
+func hubKey(root ed25519.PrivateKey, salt []byte, addr string) ed25519.PrivateKey {
+	mac := hmac.New(sha256.New, root.Seed())
+	mac.Write(slices.Concat([]byte("lockbox hub key\x00"), salt, []byte(addr)))
+	return ed25519.NewKeyFromSeed(mac.Sum(nil))
+}
 
-func (k *keys) addHub(list *org.HubList, addr string) error {
+func addHub(list *org.HubList, addr string, key ed25519.PrivateKey) error {
 	host, port, err := net.SplitHostPort(addr)
 	if n, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || n == 0 || host == "" {
 		return fmt.Errorf("%q is not a hub's address: give a host and a port, such as hub1.example.com:7400", addr)
@@ -26,8 +32,7 @@ func (k *keys) addHub(list *org.HubList, addr string) error {
 	if _, err := findHub(list, addr); err == nil {
 		return fmt.Errorf("%s is in the hub list already", addr)
 	}
-	key := org.NewKey()
-	k.Hubs, list.Hubs = append(k.Hubs, key), append(list.Hubs, org.Hub{Addr: addr, Key: org.KeyOf(key)})
+	list.Hubs = append(list.Hubs, org.Hub{Addr: addr, Key: org.KeyOf(key)})
 	return nil
 }
 
@@ -52,6 +57,9 @@ func (a *Admin) HubConfig(addr string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, change := range a.register.Changes() {
+		k.Hubs = append(k.Hubs, hubKey(k.Root, change.Salt, addr))
+	}
 	for _, key := range k.Hubs {
 		if org.KeyOf(key) == list.Hubs[i].Key {
 			return hub.MarshalFile(key, list), nil
@@ -62,18 +70,21 @@ func (a *Admin) HubConfig(addr string) ([]byte, error) {
 
 // ChangeHubs removes and adds hubs in one new list. An address in both gets a new key.
 func (a *Admin) ChangeHubs(ctx context.Context, remove, add []string) error {
-	return a.publish(ctx, func(k *keys, list *org.HubList) error {
+	return a.publish(ctx, func(d *draft) error {
+		list := &d.HubList
 		for _, addr := range remove {
 			i, err := findHub(list, addr)
 			if err != nil {
 				return err
 			}
+			d.change.Retired = append(d.change.Retired, list.Hubs[i].Key)
 			list.Hubs = slices.Delete(list.Hubs, i, i+1)
 		}
 		for _, addr := range add {
-			if err := k.addHub(list, addr); err != nil {
+			if err := addHub(list, addr, hubKey(d.root, d.change.Salt, addr)); err != nil {
 				return err
 			}
+			d.change.Added = append(d.change.Added, list.Hubs[len(list.Hubs)-1])
 		}
 		if len(list.Hubs) == 0 {
 			return errors.New("that is the last hub: add another first")
@@ -96,57 +107,6 @@ func keepsLogs(last, next *org.HubList, running []reply[bool]) error {
 	}
 	if leaving != "" && doubtful >= len(keepers.First(last.Hubs)) {
 		return fmt.Errorf("no other hub is ready to take over some circles from %s: let the others connect and refill, add one, or first remove those that are gone for good", leaving)
-	}
-	return nil
-}
-
-// publish signs the next hub list, and gives it to the hubs of the last one.
-func (a *Admin) publish(ctx context.Context, edit func(*keys, *org.HubList) error) error {
-	if _, err := a.rootKeys(); err != nil {
-		return err
-	}
-	// A home restored from a backup learns here of the lists that it missed.
-	// The hubs may all be down, which is one reason to change them.
-	reached, _ := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*bool, error) {
-		_, err := wire.Call[wire.Done](ctx, hub, &wire.Hubs{List: a.Hubs().Marshal()})
-		_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
-		return new(unsteady == nil), err
-	})
-	var next *org.HubList
-	err := a.home.locked(func() error {
-		k, err := a.rootKeys()
-		if err != nil {
-			return err
-		}
-		last, err := ReadHubs(string(a.home.dir))
-		if err != nil {
-			return err
-		}
-		draft := *last
-		draft.Serial, draft.Hubs, draft.Revoked = last.Serial+1, slices.Clone(last.Hubs), slices.Clone(last.Revoked)
-		if err := edit(k, &draft); err != nil {
-			return err
-		}
-		if err := keepsLogs(last, &draft, reached); err != nil {
-			return err
-		}
-		if next, err = draft.Sign(k.Root); err != nil {
-			return err
-		}
-		if err := a.home.saveKeys(k); err != nil {
-			return err
-		}
-		return disk.WriteFile(a.home.dir, hubsFile, next.Marshal())
-	})
-	if err != nil {
-		return err
-	}
-	defer a.learn(next.Marshal())
-	if len(reached) > 0 {
-		_, err = ask[wire.Done](ctx, a, &wire.Hubs{List: next.Marshal()}, everyHub)
-	}
-	if err != nil || len(reached) == 0 {
-		return ErrUnpublished
 	}
 	return nil
 }

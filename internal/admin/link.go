@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -113,17 +114,27 @@ func (a *Admin) roster() (list *org.HubList, links []*hubLink) {
 	return a.list, links
 }
 
-// learn adopts a newer hub list. If it cannot be saved, it is learnt again next time.
+// learn takes a hub list that a hub has sent.
 func (a *Admin) learn(data []byte) {
-	list, err := org.ParseHubList(data)
-	if err != nil || !list.Replaces(a.Hubs()) {
-		return
+	if list, err := org.ParseHubList(data); err == nil {
+		a.adopt(list)
 	}
-	_ = a.home.saveHubs(list)
+}
+
+// adopt keeps a list's revocations, and the list if it is newer. What cannot be
+// saved is learnt again next time.
+func (a *Admin) adopt(list *org.HubList) {
+	_ = a.register.Note(list)
+	allowed := a.register.Allows(list)
+	if allowed && list.Replaces(a.Hubs()) {
+		_ = a.home.saveHubs(list)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if list.Replaces(a.list) {
+	if allowed && list.Replaces(a.list) {
 		a.list = list
+	} else if list.Root == a.list.Root && list.Serial >= a.list.Serial && !bytes.Equal(list.Marshal(), a.list.Marshal()) {
+		a.rival = max(a.rival, list.Serial)
 	}
 }
 

@@ -15,9 +15,10 @@ type Overview struct {
 	Circles     int         `json:"circles"`
 	Devices     int         `json:"devices"` // members
 	Online      int         `json:"online"`
-	Open        []Eviction  `json:"open"`        // evictions that are not complete
-	Disagreeing []CircleRef `json:"disagreeing"` // an online member's log stays different from its hub's
-	Alone       []CircleRef `json:"alone"`       // down to one member
+	Open        []Eviction  `json:"open"`            // evictions that are not complete
+	Requests    []Request   `json:"phrase_requests"` // that await an admin, newest first
+	Disagreeing []CircleRef `json:"disagreeing"`     // an online member's log stays different from its hub's
+	Alone       []CircleRef `json:"alone"`           // down to one member
 	Hubs        []HubHealth `json:"hubs"`
 	Partial     *Partial    `json:"partial,omitempty"`
 	Uncounted   error       `json:"-"` // why no hub gave the figures, if none did
@@ -75,7 +76,7 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 
 // Overview describes the fleet, as far as the hubs that answer know it.
 func (a *Admin) Overview(ctx context.Context) (*Overview, error) {
-	o := &Overview{Hubs: a.Health(ctx), Open: []Eviction{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
+	o := &Overview{Hubs: a.Health(ctx), Open: []Eviction{}, Requests: []Request{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
 	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" || h.State == "refilling" }) {
 		o.Partial, o.Uncounted = absent[wire.Done](a.Hubs(), nil), ErrNoHub
 		return o, nil

@@ -10,56 +10,73 @@ import (
 	"lockbox/internal/circle"
 )
 
-// A Request is a device's wish for a new owner phrase.
+// ErrWrongCode means that no waiting request has the code that a caller gave.
+var ErrWrongCode = errors.New("no waiting request has that code")
+
+// A Request is a device's wish for a new owner phrase. Its code is never shown to
+// an admin: the caller reads it out.
 type Request struct {
 	User     string    `json:"user"`
 	Device   string    `json:"device"`
 	DeviceID string    `json:"device_id"`
-	Time     time.Time `json:"time,omitzero"` // by the device's clock
+	Time     time.Time `json:"time,omitzero"`    // by the device's clock
+	Others   []string  `json:"others,omitempty"` // the user's other devices that are asking
 
 	log   *circle.Log
 	draft *circle.Draft
 }
 
-// FindRequest returns a user's pending request. A thief can make one too, so
-// if there are several, nameOrID must say whose.
-func (a *Admin) FindRequest(ctx context.Context, user, nameOrID string) (*Request, error) {
+// FindRequest returns the waiting request of a user that has a code. If nameOrID
+// is not empty, it must have come from that device.
+func (a *Admin) FindRequest(ctx context.Context, user, nameOrID, code string) (*Request, error) {
 	if user == "" {
 		return nil, ErrNoUser
 	}
-	views, _, err := a.gather(ctx, user, everyHub)
+	views, partial, err := a.gather(ctx, user, everyHub)
 	if err != nil {
 		return nil, err
 	}
-	named := matches(views, nameOrID)
-	if nameOrID != "" {
-		if _, err := choose(user, nameOrID, named, nil); err != nil {
-			return nil, err
-		}
-	}
-	var requests []*Request
-	var askers []string
+	var waiting, found []*Request
 	for _, v := range views {
 		for _, draft := range v.Requests {
-			if nameOrID != "" && !slices.ContainsFunc(named, func(t target) bool { return t.device.ID == draft.Member }) {
-				continue
-			}
 			d, _ := v.Log.Device(draft.Member)
-			requests = append(requests, &Request{v.User(), d.Name, d.ID.String(), when(draft.Time), v.Log, draft})
-			askers = append(askers, fmt.Sprintf("%s (%.16s)", d.Name, d.ID))
+			r := &Request{User: v.User(), Device: d.Name, DeviceID: d.ID.String(), Time: when(draft.Time), log: v.Log, draft: draft}
+			if waiting = append(waiting, r); draft.HasCode(code) {
+				found = append(found, r)
+			}
 		}
 	}
-	switch len(requests) {
-	case 0:
+	switch {
+	case len(found) == 0 && partial != nil:
+		return nil, fmt.Errorf("no request of %q with that code was found, but %w", user, partial)
+	case len(waiting) == 0:
 		return nil, fmt.Errorf("no such request from %q is waiting: they make one with `lockbox phrase --forgotten`", user)
-	case 1:
-		return requests[0], nil
+	case len(found) == 0:
+		return nil, fmt.Errorf("%w: have the caller read it again. If they never asked, evict the device that did", ErrWrongCode)
+	case len(found) > 1:
+		return nil, errors.New("two devices' requests have that code, so one may be a thief's: have the caller ask again")
 	}
-	return nil, fmt.Errorf("several devices have asked, %q: ask the user which is theirs, evict any that is not, and name it with --device", askers)
+	r := found[0]
+	if nameOrID != "" {
+		t, err := choose(user, nameOrID, matches(views, nameOrID), partial)
+		if err != nil {
+			return nil, err
+		} else if t.device.ID != r.draft.Member {
+			return nil, fmt.Errorf("that code is from %s, and not from %q", r.log.Label(r.draft.Member), nameOrID)
+		}
+	}
+	for _, other := range slices.DeleteFunc(waiting, func(other *Request) bool { return other == r }) {
+		r.Others = append(r.Others, other.log.Label(other.draft.Member))
+	}
+	return r, nil
 }
 
 // Approve co-signs a request, and reports whether enough hubs have stored it.
 func (a *Admin) Approve(ctx context.Context, r *Request) (accepted bool, err error) {
+	// The admin may have thought it over for a while, and the device been evicted meanwhile.
+	if r, err = a.FindRequest(ctx, r.User, r.DeviceID, r.draft.Code()); err != nil {
+		return false, err
+	}
 	draft, err := circle.ParseDraft(r.draft.Marshal()) // Dossiers share the original.
 	if err != nil {
 		return false, err

@@ -30,6 +30,8 @@ type Status struct {
 	LastHeard       time.Time `json:"last_heard,omitzero"`
 	Addresses       []string  `json:"addresses"`
 
+	// PhraseRequests are the ids of the members that are asking an admin for a new owner phrase.
+	PhraseRequests []string `json:"phrase_requests,omitempty"`
 	// HeldOpen counts the files in Unsynced whose changes the mount has yet to save.
 	HeldOpen int `json:"held_open"`
 	// Unsaved has the first of their paths, and of those that it has failed to save.
@@ -93,6 +95,8 @@ type MembershipChange struct {
 	Hub     bool     `json:"hub"`
 	// Phrase is the new owner phrase, if that is what changed.
 	Phrase string `json:"phrase,omitempty"`
+	// Code is what an admin needs in order to approve a phrase that was forgotten.
+	Code string `json:"code,omitempty"`
 }
 
 // ownerRequest is the body of a call that needs the owner phrase.

@@ -40,6 +40,9 @@ func (s *server) status(*http.Request) (Status, error) {
 		}
 	}
 	status.judge(now, s.device.Replica().Now())
+	if hub := s.device.Hub(); hub != nil {
+		status.notePhraseRequests(now, hub.Requests())
+	}
 	return status, nil
 }
 
@@ -162,8 +165,8 @@ func (s *server) phrase(r *http.Request) (MembershipChange, error) {
 		return MembershipChange{}, badRequest("give either phrase or forgotten, and nothing else")
 	}
 	if req.Forgotten {
-		phrase, err := s.device.ForgotPhrase(r.Context())
-		return MembershipChange{Epoch: s.device.Log().EpochString(), Holders: []string{}, Phrase: phrase}, err
+		phrase, code, err := s.device.ForgotPhrase(r.Context())
+		return MembershipChange{Epoch: s.device.Log().EpochString(), Holders: []string{}, Phrase: phrase, Code: code}, err
 	}
 	phrase, change, err := s.device.ReplacePhrase(r.Context(), req.Phrase)
 	described := describeChange(change)

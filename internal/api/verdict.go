@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/circle"
 	"lockbox/internal/device"
+	"lockbox/internal/hub/wire"
 	"lockbox/internal/replica"
 	"lockbox/internal/text"
 )
@@ -55,6 +56,21 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		}
 	}
 	s.Notes = append(s.Notes, reliance...)
+}
+
+// notePhraseRequests warns of each other member that is asking for a new phrase.
+func (s *Status) notePhraseRequests(known device.Safety, requests []wire.Asking) {
+	for _, r := range requests {
+		if !known.Log.Live(r.Device) {
+			continue
+		}
+		if s.PhraseRequests = append(s.PhraseRequests, r.Device.String()); r.Device == known.Device {
+			s.Notes = append(s.Notes, "This device has asked for a new owner phrase, which no admin has approved yet.")
+			continue
+		}
+		s.Problems = append(s.Problems, label(known, r.Device)+" has asked an admin for a new owner phrase. "+
+			"If that was not you, evict it and tell your helpdesk. `lockbox phrase` with your phrase cancels the request.")
+	}
 }
 
 func label(known device.Safety, id circle.DeviceID) string { return text.Safe(known.Log.Label(id)) }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"lockbox/internal/admin"
 	"lockbox/internal/disk"
@@ -14,22 +16,25 @@ import (
 )
 
 type adminCmd struct {
-	Init      adminInitCmd      `cmd:"" help:"Make an organisation's root key and its first admin."`
-	HubConfig adminHubConfigCmd `cmd:"" help:"Write what a hub needs to start."`
-	Hubs      adminHubsCmd      `cmd:"" help:"Show the hubs' health, or add, remove or replace one."`
-	Enrol     adminEnrolCmd     `cmd:"" aliases:"enroll" help:"Write the enrolment of one user, or of a staff list."`
+	Init       adminInitCmd       `cmd:"" help:"Make an organisation's root key and its first admin."`
+	HubConfig  adminHubConfigCmd  `cmd:"" help:"Write what a hub needs to start."`
+	Hubs       adminHubsCmd       `cmd:"" help:"Show the hubs' health, or add, remove or replace one."`
+	Enrol      adminEnrolCmd      `cmd:"" aliases:"enroll" help:"Write the enrolment of one user, or of a staff list."`
+	Enrolments adminEnrolmentsCmd `cmd:"" aliases:"enrollments" help:"List enrolments and who has never started, or end a user's."`
+	Offboard   adminOffboardCmd   `cmd:"" help:"Evict all of a leaver's devices, and end their enrolments."`
 
 	Users         adminUsersCmd     `cmd:"" help:"Find users by part of their name."`
-	Devices       adminDevicesCmd   `cmd:"" help:"List devices, with their owner and last contact."`
+	Devices       adminDevicesCmd   `cmd:"" help:"List devices, with their owner, last contact, version and unsynced files."`
 	Evict         adminEvictCmd     `cmd:"" help:"Evict a lost device, or a list of them."`
 	Evictions     adminEvictionsCmd `cmd:"" help:"Show each eviction's progress."`
 	ApprovePhrase adminApproveCmd   `cmd:"" help:"Co-sign a user's request for a new owner phrase."`
 	Status        adminStatusCmd    `cmd:"" help:"Show the fleet at a glance."`
 	Console       adminConsoleCmd   `cmd:"" help:"Serve the helpdesk's web page."`
 
-	Audit      adminAuditCmd      `cmd:"" help:"Write a report of every eviction, with signed evidence."`
+	Audit      adminAuditCmd      `cmd:"" help:"Write a report of every eviction, join, phrase and enrolment, with signed evidence."`
 	CheckAudit adminCheckAuditCmd `cmd:"" help:"Check an audit report, offline."`
 
+	Admins adminAdminsCmd `cmd:"" help:"List the admins."`
 	Add    adminAddCmd    `cmd:"" help:"Certify another admin."`
 	Accept adminAcceptCmd `cmd:"" help:"Become an admin, with the file from 'admin add'."`
 	Revoke adminRevokeCmd `cmd:"" help:"Revoke an admin."`
@@ -56,10 +61,19 @@ func (e *env) withAdmin(open func(admin.Config) (*admin.Admin, error), f func(*a
 		return err
 	}
 	defer a.Close()
-	if err = f(a); errors.Is(err, admin.ErrUnpublished) || admin.IsPartial(err) {
+	if err = f(a); admin.IsWaiting(err) {
 		return waitError(err)
 	}
 	return err
+}
+
+// tryHubs exchanges notices for a command that needs no hub, and so waits little.
+// It reports whether any hub answered.
+func tryHubs(ctx context.Context, a *admin.Admin) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	unheard := a.Announce(ctx)
+	return unheard == nil || !unheard.All
 }
 
 // answered passes on the failure of a call that gave no answer. Otherwise it
@@ -106,11 +120,12 @@ type adminAddCmd struct {
 	Out  string `required:"" placeholder:"FILE" help:"Where to write their key."`
 }
 
-func (c *adminAddCmd) Run(e *env) error {
+func (c *adminAddCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		if err := a.Add(c.Name, func(file []byte) error { return writePrivate(c.Out, file) }); err != nil {
 			return err
 		}
+		tryHubs(ctx, a) // Failing that, the hubs learn of the new admin when they first connect.
 		return e.result(map[string]string{"admin": c.Name, "file": c.Out}, func() {
 			e.printf("Give %s to %s in private. They run `lockbox admin accept FILE`, and then delete it.", c.Out, c.Name)
 		})
@@ -140,8 +155,33 @@ func (c *adminRevokeCmd) Run(ctx context.Context, e *env) error {
 		if err := a.Revoke(ctx, c.Name); err != nil {
 			return err
 		}
+		if unheard := a.Announce(ctx); unheard != nil {
+			return cmp.Or[error](e.result(map[string]any{"revoked": c.Name, "unheard": unheard.Hubs}, func() {
+				e.printf("%s is revoked, but can still act through %s.", c.Name, strings.Join(unheard.Hubs, ", "))
+			}), unheard)
+		}
 		return e.result(map[string]string{"revoked": c.Name}, func() {
-			e.printf("The hubs now refuse %s. The evictions that they made stand.", c.Name)
+			e.printf("Every hub now refuses %s. The evictions that they made stand.", c.Name)
+		})
+	})
+}
+
+type adminAdminsCmd struct{}
+
+func (adminAdminsCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		admins, err := a.Admins(ctx)
+		return e.listing(admins, err, []string{"ADMIN", "KEY", "STATE"}, func() (rows [][]string) {
+			for _, one := range admins {
+				state := "active"
+				if one.Revoked {
+					state = "revoked"
+				} else if one.Self {
+					state = "active (you)"
+				}
+				rows = append(rows, []string{one.Name, one.Key[:16], state})
+			}
+			return rows
 		})
 	})
 }

@@ -14,8 +14,6 @@ import (
 	"lockbox/internal/text"
 )
 
-var errPending = waitError(errors.New("signed, but not yet on two hubs; the next admin command that reaches them passes it on"))
-
 type adminEvictCmd struct {
 	User    string        `arg:"" optional:"" help:"The device's owner."`
 	Device  string        `arg:"" optional:"" help:"The device's name, or its id."`
@@ -93,7 +91,7 @@ func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []
 			}
 		}
 		if eviction.State == admin.Pending {
-			return errors.Join(doubt, errPending)
+			return errors.Join(doubt, admin.ErrPending)
 		}
 	}
 	return doubt
@@ -109,11 +107,7 @@ func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) er
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.From, err)
 	}
-	for _, o := range plan.Outcomes {
-		for _, warning := range o.Warnings {
-			e.notef("%s, line %d, %s's %s: %s", c.From, o.Line, o.User, o.Device, warning)
-		}
-	}
+	warnRows(e, c.From, plan.Outcomes)
 	if c.DryRun {
 		err = plan.Partial.Err()
 	} else {

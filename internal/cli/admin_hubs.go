@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lockbox/internal/admin"
 	"lockbox/internal/text"
@@ -15,8 +16,9 @@ type adminHubConfigCmd struct {
 	Out  string `required:"" placeholder:"FILE" help:"Where to write it. It holds the hub's key."`
 }
 
-func (c *adminHubConfigCmd) Run(e *env) error {
+func (c *adminHubConfigCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
+		tryHubs(ctx, a) // A restored home learns here of the hubs' new keys. At first no hub is up.
 		file, err := a.HubConfig(c.Addr)
 		if err != nil {
 			return err
@@ -82,12 +84,19 @@ func changeHubs(ctx context.Context, e *env, remove, add []string) error {
 		if err := a.ChangeHubs(ctx, remove, add); err != nil {
 			return err
 		}
+		unheard := []string{}
+		if u := a.Announce(ctx); u != nil { // A new hub has the list in its file.
+			unheard = slices.DeleteFunc(u.Hubs, func(addr string) bool { return slices.Contains(add, addr) })
+		}
 		var addrs []string
 		for _, hub := range a.Hubs().Hubs {
 			addrs = append(addrs, hub.Addr)
 		}
-		return e.result(map[string]any{"serial": a.Hubs().Serial, "hubs": addrs}, func() {
+		return e.result(map[string]any{"serial": a.Hubs().Serial, "hubs": addrs, "unheard": unheard}, func() {
 			e.printf("List %d has %s, and is on its way to the devices.", a.Hubs().Serial, text.Count(len(addrs), "hub"))
+			if len(unheard) > 0 {
+				e.printf("Yet to hear of it: %s. A hub does so as soon as it reaches another.", strings.Join(unheard, ", "))
+			}
 			for _, addr := range add {
 				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
 			}
@@ -112,6 +121,10 @@ func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 		if o.Uncounted != nil {
 			return fmt.Errorf("%w: `lockbox admin hubs` says more", o.Uncounted)
 		}
+		var asking []admin.CircleRef
+		for _, r := range o.Requests {
+			asking = append(asking, admin.CircleRef{User: r.User})
+		}
 		return cmp.Or(e.result(struct {
 			Organisation string `json:"organisation"`
 			Root         string `json:"root"`
@@ -123,6 +136,7 @@ func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 				{"Users", fmt.Sprint(o.Users)},
 				{"Devices", fmt.Sprintf("%d, of which %d online", o.Devices, o.Online)},
 				{"Open evictions", fmt.Sprint(len(o.Open))},
+				{"Asking for a new phrase", someUsers(asking)},
 				{"Circles that disagree", someUsers(o.Disagreeing)},
 				{"Circles of one device", someUsers(o.Alone)},
 			})

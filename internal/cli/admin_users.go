@@ -1,64 +1,18 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"lockbox/internal/admin"
 	"lockbox/internal/text"
 )
-
-type adminEnrolCmd struct {
-	User   string `arg:"" optional:"" help:"The user's name, such as their e-mail address."`
-	From   string `placeholder:"CSV" help:"Enrol everyone in the 'user' column of this file."`
-	Out    string `required:"" placeholder:"FILE" help:"The file to write, or with --from the directory."`
-	DryRun bool   `help:"With --from: check the rows, and write nothing."`
-}
-
-func (c *adminEnrolCmd) Run(ctx context.Context, e *env) error {
-	if (c.User == "") == (c.From == "") || c.DryRun && c.From == "" {
-		return usageError(errors.New("give either a user, or a list with --from (which --dry-run needs)"))
-	}
-	return e.asAdmin(func(a *admin.Admin) error {
-		if c.From != "" {
-			return c.enrolAll(ctx, e, a)
-		}
-		file, err := a.Enrol(c.User)
-		if err != nil {
-			return err
-		}
-		if err := writePrivate(c.Out, file); err != nil {
-			return err
-		}
-		return e.result(map[string]string{"user": c.User, "file": c.Out}, func() {
-			e.printf("Give %s to %s, who runs `lockbox init --name NAME --enrol FILE` on their first device.", c.Out, c.User)
-		})
-	})
-}
-
-func (c *adminEnrolCmd) enrolAll(ctx context.Context, e *env, a *admin.Admin) error {
-	list, err := os.Open(c.From)
-	if err != nil {
-		return err
-	}
-	defer list.Close()
-	outcomes, err := a.EnrolAll(ctx, list, c.Out, c.DryRun)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.From, err)
-	}
-	// Scripts hand out what is listed, so list each user with a file, once.
-	enrolled := []admin.Outcome{}
-	for _, o := range outcomes {
-		if o.Result != admin.Bad && o.Result != admin.Repeated {
-			enrolled = append(enrolled, o)
-		}
-	}
-	return errors.Join(e.result(enrolled, func() { e.printf("%s.", tally(outcomes, "enrolled")) }), badRows(e, c.From, outcomes))
-}
 
 // tally sums up what became of a list's rows.
 func tally(outcomes []admin.Outcome, done string) string {
@@ -75,6 +29,19 @@ func tally(outcomes []admin.Outcome, done string) string {
 		}
 	}
 	return strings.TrimSuffix(text.Count(len(outcomes), "row")+": "+strings.Join(parts, ", "), ": ")
+}
+
+// warnRows shows each row's warnings.
+func warnRows(e *env, file string, outcomes []admin.Outcome) {
+	for _, o := range outcomes {
+		about := o.User
+		if o.Device != "" {
+			about += "'s " + o.Device
+		}
+		for _, warning := range o.Warnings {
+			e.notef("%s, line %d, %s: %s", file, o.Line, about, warning)
+		}
+	}
 }
 
 // badRows names each bad row, and fails if there is one.
@@ -110,15 +77,34 @@ func (c *adminUsersCmd) Run(ctx context.Context, e *env) error {
 }
 
 type adminDevicesCmd struct {
-	User string `arg:"" optional:"" help:"Only this user's."`
+	User     string   `arg:"" optional:"" help:"Only this user's."`
+	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
+	Unsynced bool     `help:"Only members that have files which are on no other device."`
 }
 
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
+	if inRange := c.NotSeen == nil || *c.NotSeen >= 0 && *c.NotSeen <= maxDays; !inRange {
+		return usageError(fmt.Errorf("--not-seen takes 0 to %d days", maxDays))
+	}
 	return e.asAdmin(func(a *admin.Admin) error {
 		devices, err := a.Devices(ctx, c.User)
-		return e.listing(devices, err, []string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR", "CIRCLE"}, func() (rows [][]string) {
+		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
+			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk()
+		})
+		header := []string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR", "CIRCLE", "VERSION", "SYSTEM", "UNSYNCED"}
+		return e.listing(devices, err, header, func() (rows [][]string) {
 			for _, d := range devices {
-				rows = append(rows, []string{d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Circle[:8], d.Reason})
+				unsynced := "?"
+				if d.Unsynced != nil {
+					unsynced = fmt.Sprint(*d.Unsynced)
+				}
+				if !d.Asked.IsZero() {
+					d.Reason = "asks for a new phrase"
+				}
+				rows = append(rows, []string{
+					d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Circle[:8],
+					cmp.Or(d.Version, "?"), cmp.Or(d.System, "?"), unsynced, d.Reason,
+				})
 			}
 			return rows
 		})
@@ -134,12 +120,30 @@ func hubContact(online bool, last time.Time) string {
 
 type adminApproveCmd struct {
 	User   string `arg:"" help:"Who asked. Make sure that it was they, since a thief can ask too."`
+	Code   string `help:"The eight digits that their device showed, as they read them out. Asked for if left out."`
 	Device string `placeholder:"NAME_OR_ID" help:"Approve only a request from this device."`
+	Yes    bool   `help:"Do not ask for confirmation."`
 }
 
-func (c *adminApproveCmd) Run(ctx context.Context, e *env) error {
+func (c *adminApproveCmd) Run(ctx context.Context, e *env) (err error) {
+	if c.Code == "" {
+		c.Code, err = e.ask("The code that the caller reads out: ", func() (string, error) { return bufio.NewReader(e.stdin).ReadString('\n') })
+		if errors.Is(err, errNoTerminal) {
+			return usageError(errors.New("give the code that `lockbox phrase --forgotten` showed the caller, with --code"))
+		} else if err != nil {
+			return err
+		}
+	}
 	return e.asAdmin(func(a *admin.Admin) error {
-		request, err := a.FindRequest(ctx, c.User, c.Device)
+		request, err := a.FindRequest(ctx, c.User, c.Device, strings.TrimSpace(c.Code))
+		if err != nil {
+			return err
+		}
+		if len(request.Others) > 0 {
+			e.notef("Also asking: %s. Evict any device that the user did not ask from.", strings.Join(request.Others, ", "))
+		}
+		err = e.confirm(c.Yes, fmt.Sprintf("Whoever holds %s (%.16s) will own %s's circle, and can evict all its other devices. A thief who holds it has the code too. Are you sure who is calling?",
+			request.Device, request.DeviceID, request.User))
 		if err != nil {
 			return err
 		}
@@ -151,7 +155,7 @@ func (c *adminApproveCmd) Run(ctx context.Context, e *env) error {
 			e.printf("Approved the new phrase that %s chose on %s (%.16s).", request.User, request.Device, request.DeviceID)
 		})
 		if err == nil && !accepted {
-			return errPending
+			return admin.ErrPending
 		}
 		return err
 	})

@@ -74,7 +74,7 @@ func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return e.result(change, func() {
 		e.showPhrase(change.Phrase)
 		if c.Forgotten {
-			e.printf("It works once an admin has run `lockbox admin approve-phrase` for you.")
+			e.printf("\nIt works once an admin has approved it. Call your helpdesk, and read them this code, never the phrase:\n\n    %s", change.Code)
 		} else {
 			e.printf("The old phrase no longer works. %s", whoKnows(change))
 		}

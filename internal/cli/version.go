@@ -8,9 +8,12 @@ var release string
 type versionCmd struct{}
 
 func (versionCmd) Run(e *env) error {
-	version := release
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		version = info.Main.Version
+	return e.result(map[string]string{"version": version()}, func() { e.printf("lockbox %s", version()) })
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
+		return info.Main.Version
 	}
-	return e.result(map[string]string{"version": version}, func() { e.printf("lockbox %s", version) })
+	return release
 }

@@ -27,6 +27,8 @@ type Config struct {
 	Secret identity.Secret
 	// Listen is "host:port". By default it is the port of the last run.
 	Listen string
+	// Version is the program's, which an organisation's admins get to see.
+	Version string
 	// LAN turns on discovery by mDNS.
 	LAN bool
 	// LeaveOrg lets an enrolled home found a circle with no enrolment.

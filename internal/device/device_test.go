@@ -193,7 +193,7 @@ func TestReplacedPhraseStopsWorkingEverywhere(t *testing.T) {
 	wantErr(t, err, circle.ErrWrongPhrase)
 	b.phrase = phrase
 	newNode(t).join(b, "c", false).awaitState(circle.Member)
-	_, err = a.ForgotPhrase(a.ctx())
+	_, _, err = a.ForgotPhrase(a.ctx())
 	wantText(t, err, "no admin")
 }
 

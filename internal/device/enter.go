@@ -54,6 +54,9 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 		if enrolment, err = org.ParseEnrolment(enrolmentFile); err != nil {
 			return m, "", fmt.Errorf("read the enrolment: %w", err)
 		}
+		if end := enrolment.Expires; !end.IsZero() && cfg.withDefaults().Now().After(end) {
+			return m, "", fmt.Errorf("that enrolment expired on %s: ask an admin for a new one", end.Local().Format("2 Jan 2006 15:04 MST"))
+		}
 		hubs = enrolment.Hubs
 	}
 	h, err := makeHome(cfg)

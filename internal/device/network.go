@@ -1,15 +1,18 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/guard"
 	"lockbox/internal/hub/client"
+	"lockbox/internal/hub/dossier"
 	"lockbox/internal/identity"
 	"lockbox/internal/invite"
 	"lockbox/internal/link"
@@ -100,6 +103,9 @@ func (d *Device) newHubClient(m *mesh.Mesh, g *guard.Guard, keys *identity.Keys,
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
 		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: g.Look,
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
+		Condition: func() dossier.Condition {
+			return dossier.Condition{Version: cmp.Or(h.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH, Unsynced: uint32(r.Status().Unsynced)}
+		},
 		SaveHubs: func(newer *org.HubList) {
 			if err := h.saveHubs(newer); err != nil {
 				h.Logger.Warn("cannot save the new list of hubs", "error", err)

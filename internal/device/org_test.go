@@ -134,12 +134,12 @@ func TestAStaleMemberHearsBeforeItTalksToTheThief(t *testing.T) {
 
 func TestForgottenPhraseWorksOnceApproved(t *testing.T) {
 	helpdesk, a, b := newOrg(t)
-	phrase, err := a.ForgotPhrase(a.ctx())
+	phrase, code, err := a.ForgotPhrase(a.ctx())
 	a.check(err)
 	_, err = a.Invite(phrase)
 	wantErr(t, err, circle.ErrWrongPhrase)
 
-	request, err := helpdesk.FindRequest(a.ctx(), "user", "a")
+	request, err := helpdesk.FindRequest(a.ctx(), "user", "a", code)
 	a.check(err)
 	_, err = helpdesk.Approve(a.ctx(), request)
 	a.check(err)

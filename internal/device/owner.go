@@ -110,35 +110,35 @@ func (d *Device) ReplacePhrase(ctx context.Context, old string) (string, Change,
 }
 
 // ForgotPhrase leaves a request with a hub, and returns the phrase that will be
-// the owner's once an admin approves it.
-func (d *Device) ForgotPhrase(ctx context.Context) (string, error) {
+// the owner's once an admin approves it, and the code that they need for that.
+func (d *Device) ForgotPhrase(ctx context.Context) (phrase, code string, err error) {
 	log := d.Log()
 	member, err := d.signingKey(log)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	client := d.Hub()
 	if client == nil {
-		return "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
+		return "", "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
 	}
 	phrase, next, err := newOwner(d.home.Rand)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer clear(next)
 	draft, err := log.ForgottenPhrase(org.KeyOf(next), d.id)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	if err := d.sign(draft, next, member); err != nil {
-		return "", err
+		return "", "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	if err := client.RequestPhrase(ctx, draft.Marshal()); err != nil {
-		return "", fmt.Errorf("no hub took the request (`lockbox doctor` says why): %w", err)
+		return "", "", fmt.Errorf("no hub took the request (`lockbox doctor` says why): %w", err)
 	}
-	return phrase, nil
+	return phrase, draft.Code(), nil
 }
 
 func newOwner(rand io.Reader) (phrase string, key ed25519.PrivateKey, err error) {

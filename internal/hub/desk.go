@@ -48,7 +48,7 @@ func (d *desk) allowance(admin org.Key) *rate.Limiter {
 func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes []byte) *wire.Refusal {
 	notAdmin := wire.Refuse(wire.Denied, "this admin has been revoked, or belongs to another organisation")
 	cert, err := org.ParseCert(certBytes)
-	if err != nil || cert.Key != key || !d.list.get().IsAdmin(cert) {
+	if err != nil || cert.Key != key || !d.register.IsAdmin(cert) {
 		return notAdmin
 	}
 	if refusal := d.unlisted(); refusal != nil {
@@ -72,7 +72,7 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 			c.Send(&wire.Hubs{List: list.Marshal()})
 			told = list
 		}
-		if !told.IsAdmin(cert) {
+		if !d.register.IsAdmin(cert) {
 			return notAdmin
 		}
 		if _, ok := m.(*wire.Ping); ok {
@@ -90,6 +90,11 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 	switch m := m.(type) {
 	case *wire.Hubs:
 		return &wire.Done{}, nil
+	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
+		reply, err := d.register.Answer(m)
+		d.list.catchUp()
+		// No admin goes unlisted, and all that the reply names is then durable.
+		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
 	case *wire.Submit:
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
@@ -141,7 +146,7 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 		if err := d.allowance(admin.Key).Wait(ctx); err != nil {
 			return err
 		}
-		if !d.list.get().IsAdmin(admin) {
+		if !d.register.IsAdmin(admin) {
 			return fmt.Errorf("the admin %q has been revoked", admin.Name)
 		}
 		r := d.store.open(u.Circle)

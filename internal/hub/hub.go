@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/disk"
+	"lockbox/internal/hub/register"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
 )
@@ -71,12 +72,13 @@ type server struct {
 	log     *slog.Logger
 	limits  Limits
 
-	list    *listFile
-	store   *store
-	peers   *peers
-	relay   *relay
-	desk    *desk
-	metrics metrics
+	register *register.Register
+	list     *listFile
+	store    *store
+	peers    *peers
+	relay    *relay
+	desk     *desk
+	metrics  metrics
 
 	ready   atomic.Bool
 	devices atomic.Int64
@@ -107,7 +109,10 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		defer status.Close()
 	}
-	if s.list, err = openListFile(cfg.Disk, hubs, s.log); err != nil {
+	if s.register, err = register.Open(cfg.Disk, hubs.Root); err != nil {
+		return err
+	}
+	if s.list, err = openListFile(cfg.Disk, hubs, s.register, s.log); err != nil {
 		return err
 	}
 	s.peers, s.relay, s.desk = newPeers(s), newRelay(s), newDesk(s)
@@ -132,6 +137,7 @@ func Run(ctx context.Context, cfg Config) error {
 			}
 		})
 		parts.Go(func() { s.followList(ctx) })
+		parts.Go(func() { s.followRegister(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })
 		parts.Go(func() { s.peers.regroup(ctx) })
 		parts.Go(func() { s.peers.recheck(ctx) })

@@ -7,28 +7,32 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"lockbox/internal/disk"
+	"lockbox/internal/hub/register"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/org"
 )
 
-// listFile keeps the newest hub list that a hub has heard of, from anyone.
+// listFile keeps the newest hub list that a hub has heard of, from anyone. The
+// revocations of every list, new or old, go to the register.
 type listFile struct {
-	fsys disk.FS
-	log  *slog.Logger
+	fsys     disk.FS
+	register *register.Register
+	log      *slog.Logger
 
 	mu      sync.Mutex
 	list    *org.HubList
 	changed chan struct{}
 }
 
-func openListFile(fsys disk.FS, configured *org.HubList, log *slog.Logger) (*listFile, error) {
-	f := &listFile{fsys: fsys, log: log, list: configured, changed: make(chan struct{})}
+func openListFile(fsys disk.FS, configured *org.HubList, r *register.Register, log *slog.Logger) (*listFile, error) {
+	f := &listFile{fsys: fsys, register: r, log: log, list: configured, changed: make(chan struct{})}
 	data, err := disk.ReadFile(fsys, listName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return f, disk.WriteFile(fsys, listName, configured.Marshal())
+		return f, errors.Join(r.Note(configured), disk.WriteFile(fsys, listName, configured.Marshal()))
 	} else if err != nil {
 		return nil, err
 	}
@@ -38,10 +42,10 @@ func openListFile(fsys disk.FS, configured *org.HubList, log *slog.Logger) (*lis
 		return nil, fmt.Errorf("the home's %w; a hub can start from an empty home", err)
 	case stored.Root != configured.Root:
 		return nil, fmt.Errorf("this home belongs to a hub of another organisation, %q: choose another with --home", stored.Org)
-	case stored.Replaces(configured):
+	case !configured.Replaces(stored) || !r.Allows(configured):
 		f.list = stored
 	}
-	return f, nil
+	return f, errors.Join(r.Note(configured), r.Note(stored))
 }
 
 func (f *listFile) get() *org.HubList {
@@ -57,13 +61,31 @@ func (f *listFile) watch() (*org.HubList, <-chan struct{}) {
 }
 
 func (f *listFile) learn(data []byte) {
-	list := f.get().Successor(data)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if list == nil || !list.Replaces(f.list) {
+	if bytes.Equal(data, f.get().Marshal()) {
 		return
 	}
-	// A revocation takes effect even if it cannot be saved.
+	if list, err := org.ParseHubList(data); err == nil {
+		f.adopt(list)
+	}
+}
+
+// catchUp adopts the newest list that has come in a notice.
+func (f *listFile) catchUp() {
+	for _, change := range slices.Backward(f.register.Changes()) {
+		f.adopt(change.List)
+	}
+}
+
+func (f *listFile) adopt(list *org.HubList) {
+	if err := f.register.Note(list); err != nil {
+		f.log.Error("cannot save a revocation", "err", err)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !list.Replaces(f.list) || !f.register.Allows(list) {
+		return
+	}
+	// It takes effect even if it cannot be saved.
 	if err := disk.WriteFile(f.fsys, listName, list.Marshal()); err != nil {
 		f.log.Error("cannot save the hub list", "err", err)
 	}

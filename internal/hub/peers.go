@@ -199,8 +199,14 @@ func (p *peers) keep(ctx context.Context, l *peerLink) {
 
 func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error {
 	c.Patience = peerPatience
-	urgent, later := newWants(), newWants()
+	urgent, later, bell := newWants(), newWants(), make(chan struct{}, 1)
 	caller := wire.NewCaller(c, func(m wire.Message) error {
+		if theirs, ok := m.(*wire.CompareNotices); ok {
+			if theirs.Sum != p.register.Sum() {
+				pace.Poke(bell)
+			}
+			return nil
+		}
 		news, ok := m.(*wire.News)
 		if !ok {
 			return p.notice(l, c, m)
@@ -217,6 +223,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 	defer caller.Stop()
 	p.change(func() { l.out.Store(caller); l.failed = false })
 	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.pullNotices(ctx, caller, bell) })
 	tasks.Go(func() error { return p.keepShare(ctx, l, caller) })
 	tasks.Go(func() error {
 		return urgent.serve(ctx, func(offered []wire.Have) error { return p.pull(ctx, l, caller, offered) })

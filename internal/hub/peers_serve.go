@@ -69,6 +69,8 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		reply(p.share(l, m))
 	case *wire.Handover:
 		p.running.Go(func() { reply(p.takeOver(ctx, l, m)) })
+	case *wire.CompareNotices, *wire.FetchNotices:
+		reply(answer(p.register.Answer(m)))
 	default:
 		return false
 	}

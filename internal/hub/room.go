@@ -104,6 +104,13 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	r.store.adopt(r, next)
 	r.store.wal.Append(wire.Encode(0, &wire.Push{Update: news}))
 	r.spread(news, founded, from)
+	if len(news.Records)+len(news.Requests) > 0 {
+		for _, s := range r.sessions {
+			if next.Log.Live(s.device) {
+				s.tellRequests(next)
+			}
+		}
+	}
 	if len(news.Records) == 0 {
 		return
 	}

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,7 @@ type session struct {
 	differs  time.Time // since when its log has not been ours, or zero
 	addrs    []string
 	stamp    int64
+	requests []wire.Asking // as last sent
 
 	tickets []wire.Token // the relay's lock guards these
 }
@@ -98,6 +100,7 @@ func (s *session) welcome(d *dossier.Dossier) {
 		}
 	}
 	s.conn.Send(m)
+	s.tellRequests(d)
 }
 
 func (s *session) introduction() wire.Introduction {
@@ -137,7 +140,7 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	if verdict == tooSoon {
 		return errRefilling
 	}
-	if refusal := s.admit(ctx, d); refusal != nil {
+	if refusal := s.admit(ctx, d, verdict); refusal != nil {
 		return refusal
 	}
 	defer d.room.touch(device)
@@ -165,7 +168,7 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 		if err != nil || allowance.Wait(ctx) != nil {
 			return nil
 		}
-		if refusal := s.handle(ctx, d, call, m); refusal != nil {
+		if refusal := cmp.Or(s.handle(ctx, d, call, m), s.barred(d)); refusal != nil {
 			return refusal
 		}
 		if !d.seated.Load() {
@@ -176,7 +179,10 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 
 // admit seats a device. One that is no member in the hub's log gets a single
 // chance to show records that make it one.
-func (s *server) admit(ctx context.Context, d *session) *wire.Refusal {
+func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.Refusal {
+	if refusal := s.barred(d); refusal != nil {
+		return refusal
+	}
 	if d.room.enter(d) {
 		return nil
 	}
@@ -184,12 +190,12 @@ func (s *server) admit(ctx context.Context, d *session) *wire.Refusal {
 	if err != nil {
 		return wire.Refuse(wire.Unreachable, "the device did not send its log")
 	}
-	if refusal := s.found(d, offer.Records); refusal != nil {
+	if refusal := s.found(d, offer.Records, verdict); refusal != nil {
 		return refusal
 	}
 	refusal := s.handle(ctx, d, 0, offer)
 	d.room.touch(d.device)
-	if refusal != nil || d.room.enter(d) {
+	if refusal = cmp.Or(refusal, s.barred(d)); refusal != nil || d.room.enter(d) {
 		return refusal
 	}
 	// A device whose void join never spread can learn that in no other way.
@@ -219,7 +225,7 @@ func (s *server) awaitLog(d *session) (*wire.Log, error) {
 
 // found takes the log of a circle that is new to the hub, if it may have a room.
 // After a blackout its devices all bring it at once, and one check is enough.
-func (s *server) found(d *session, records [][]byte) *wire.Refusal {
+func (s *server) found(d *session, records [][]byte, verdict verdict) *wire.Refusal {
 	d.room.founding.Lock()
 	defer d.room.founding.Unlock()
 	if d.room.dossier().Log.Len() > 0 {
@@ -234,6 +240,9 @@ func (s *server) found(d *session, records [][]byte) *wire.Refusal {
 	case len(s.store.users.circlesOf(first.User())) >= s.limits.CirclesPerUser:
 		s.log.Warn("a user has too many circles", "user", first.User(), "device", d.device.String())
 		return wire.Refuse(wire.Denied, fmt.Sprintf("the user has %d circles already: ask an admin", s.limits.CirclesPerUser))
+	}
+	if refusal := s.checkEnrolment(d, first.Log, verdict); refusal != nil {
+		return refusal
 	}
 	if log, _ := first.Log.Hear(d.device, records); log.Live(d.device) { // The offer is heard again, errors and all.
 		d.room.found(d.device, log)
@@ -260,6 +269,8 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 		err = d.room.hear(d, nil, dossier.Update{Confirmations: own})
 	case *wire.Request:
 		d.conn.Write(call, answer(&wire.Done{}, s.request(ctx, d, m.Draft)))
+	case *wire.Report:
+		d.noteCondition(&m.Condition)
 	case *wire.Announce:
 		d.room.announce(d, reachable(m.Addrs, d.conn.RemoteAddr()))
 	case *wire.Hubs:

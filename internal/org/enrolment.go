@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 )
 
-const enrolmentLabel = "LOCKBOX ENROLMENT"
+const (
+	enrolmentLabel = "LOCKBOX ENROLMENT"
+	expiresHeader  = "Expires"
+)
 
 // An Enrolment lets its holder found a circle in one user's name. Key signs
 // the first record and only Cert goes into the log, so reading a log does not
@@ -19,6 +23,9 @@ type Enrolment struct {
 	Cert *Cert // Cert.Name is the user, and Cert.Root the organisation
 	Key  ed25519.PrivateKey
 	Hubs *HubList
+	// Expires is zero for never. It is not signed, and only spares the holder from
+	// founding a circle that the hubs would refuse: they go by a notice.
+	Expires time.Time
 }
 
 // Enrol makes an enrolment on the authority of an admin's certificate and key.
@@ -42,7 +49,11 @@ func (e *Enrolment) Marshal() []byte {
 	b.AddBytes(e.Key.Seed())
 	addNested(&b, e.Cert.Marshal())
 	b.AddBytes(e.Hubs.Marshal())
-	return pem.EncodeToMemory(&pem.Block{Type: enrolmentLabel, Bytes: b.BytesOrPanic()})
+	block := &pem.Block{Type: enrolmentLabel, Bytes: b.BytesOrPanic()}
+	if !e.Expires.IsZero() {
+		block.Headers = map[string]string{expiresHeader: e.Expires.UTC().Format(time.RFC3339)}
+	}
+	return pem.EncodeToMemory(block)
 }
 
 // ParseEnrolment reads an enrolment file and verifies it.
@@ -52,6 +63,9 @@ func ParseEnrolment(data []byte) (*Enrolment, error) {
 		return nil, errors.New("not an enrolment file: ask an admin for the file from `lockbox admin enrol`")
 	}
 	e, err := decodeEnrolment(block.Bytes)
+	if expires, dated := block.Headers[expiresHeader]; dated && err == nil {
+		e.Expires, err = time.Parse(time.RFC3339, expires)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("enrolment: %w", err)
 	}

@@ -19,8 +19,8 @@ const (
 
 // Hub is where a hub listens and the key that it proves there.
 type Hub struct {
-	Addr string
-	Key  Key
+	Addr string `cbor:"1,keyasint"`
+	Key  Key    `cbor:"2,keyasint"`
 }
 
 // A HubList is the root key's current word on who serves the organisation.

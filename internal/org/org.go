@@ -1,5 +1,6 @@
 // Package org holds what an organisation's root key signs: certificates for
-// admins and users, and the list of hubs. Nothing here does I/O or expires.
+// admins and users, the list of hubs, and notices. Nothing here does I/O or
+// reads a clock.
 //
 // Parsing checks a statement's signatures against the root key that the
 // statement itself names. The caller must compare that root with the one it

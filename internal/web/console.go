@@ -17,6 +17,10 @@ func Console(a *admin.Admin) http.Handler {
 	s.page("/{$}", c.search)
 	s.page("/person", c.person)
 	s.form("/evict", c.preview, c.evict)
+	s.form("/offboard", c.leaver, c.offboard)
+	s.form("/phrase", c.request, c.approve)
+	s.page("/devices", c.devices)
+	s.page("/staff", c.staff)
 	s.page("/fleet", c.fleet)
 	s.download("/audit", c.audit)
 	return s
@@ -49,9 +53,10 @@ func (c console) fleet(r *http.Request) (page, error) {
 		Refused            bool
 		Open               window[admin.Eviction]
 		Disagreeing, Alone window[admin.CircleRef]
+		Requests           window[admin.Request]
 	}{
 		o, slices.ContainsFunc(o.Hubs, func(h admin.HubHealth) bool { return h.State == "refused" }),
-		windowOf(r, "open", o.Open), windowOf(r, "disagreeing", o.Disagreeing), windowOf(r, "alone", o.Alone),
+		windowOf(r, "open", o.Open), windowOf(r, "disagreeing", o.Disagreeing), windowOf(r, "alone", o.Alone), windowOf(r, "requests", o.Requests),
 	}}
 	if o.Uncounted == nil {
 		p.Problem = o.Partial.Err()

@@ -110,9 +110,9 @@ func TestAdminApprovesAForgottenPhrase(t *testing.T) {
 	org := proctest.New(t).Org(1)
 	n := org.Circle("ada", "laptop")[0]
 	before := n.Status().Epoch
-	var replaced struct{ Phrase string }
+	var replaced struct{ Phrase, Code string }
 	n.JSON(&replaced, "phrase", "--forgotten")
-	org.Admin.Run("admin", "approve-phrase", "ada")
+	org.Admin.Run("admin", "approve-phrase", "ada", "--code", replaced.Code, "--yes")
 	n.Await("has the approval", func(s api.Status) bool { return s.Epoch != before })
 	wantFailure(t, n.Try(nil, "invite"), 1, "phrase")
 	n.UsePhrase(replaced.Phrase)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -142,6 +143,16 @@ func (o *Org) Circle(user string, names ...string) []*Device {
 	}
 	o.Pass(0)
 	return devices
+}
+
+// Unlisted returns an enrolment that no notice announces, as the first release wrote them.
+func (o *Org) Unlisted(user string) []byte {
+	o.t.Helper()
+	home := o.t.TempDir()
+	o.Check(os.CopyFS(home, os.DirFS(o.Home)))
+	file, err := o.Keep(admin.Open(o.Config(home))).Enrol(user)
+	o.Check(err)
+	return file
 }
 
 // Join starts a new member.

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	maxFile = 64 << 20
+	maxFile = 32 << 20
 	// maxPreamble is how many rows of titles and notes may precede the header.
 	maxPreamble = 50
+	maxCell     = 255
 	separators  = ",;\t|"
 	// filler is what people type for "none", or to rule a line.
 	filler = "-–—_=*.?`~ "
@@ -45,9 +46,13 @@ func Read(r io.Reader, columns ...string) ([]Row, error) {
 	if len(data) > maxFile {
 		return nil, fmt.Errorf("the file is over %d MiB: split it", maxFile>>20)
 	}
-	data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	for i, c := range data { // The CSV reader takes CR LF, but not CR alone.
+		if c == '\r' && !bytes.HasPrefix(data[i+1:], []byte("\n")) {
+			data[i] = '\n'
+		}
+	}
 	for _, separator := range separators {
-		t := table{Reader: csv.NewReader(bytes.NewReader(data))}
+		t := table{reader: newReader(bytes.NewReader(data))}
 		t.Comma, t.FieldsPerRecord, t.TrimLeadingSpace = separator, -1, separator != '\t'
 		if found, err := t.findHeader(columns); err != nil {
 			return nil, err
@@ -59,7 +64,7 @@ func Read(r io.Reader, columns ...string) ([]Row, error) {
 }
 
 type table struct {
-	*csv.Reader
+	reader
 	width   int
 	indexes []int
 }
@@ -69,6 +74,8 @@ func (t *table) findHeader(columns []string) (bool, error) {
 		record, err := t.Read()
 		if errors.Is(err, io.EOF) {
 			break
+		} else if errors.Is(err, errLongRow) {
+			return false, err
 		}
 		for i, cell := range record {
 			record[i] = strings.ToLower(clean(cell))
@@ -96,6 +103,13 @@ func (t *table) rows(columns []string) ([]Row, error) {
 		record, err := t.Read()
 		if errors.Is(err, io.EOF) {
 			return rows, nil
+		} else if errors.Is(err, errLongRow) {
+			return nil, err
+		} else if len(rows) > maxRows {
+			return nil, fmt.Errorf("the file has over %d rows: split it", maxRows)
+		}
+		if err == nil && blank(record) {
+			continue
 		}
 		row := Row{Cells: make([]string, len(columns))}
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -107,15 +121,12 @@ func (t *table) rows(columns []string) ([]Row, error) {
 			continue
 		}
 		row.Line, _ = t.FieldPos(0)
-		for i, cell := range record {
-			record[i] = clean(cell)
-		}
 		for i, at := range t.indexes {
 			if at < len(record) {
-				row.Cells[i] = record[at]
+				row.Cells[i] = strings.Clone(clean(record[at])) // or it would keep the whole line
 			}
 		}
-		if blank(record) || slices.EqualFunc(row.Cells, columns, strings.EqualFold) {
+		if slices.EqualFunc(row.Cells, columns, strings.EqualFold) {
 			continue // Pasting two lists together repeats the header.
 		}
 		row.Err = check(row.Cells, columns)
@@ -127,14 +138,14 @@ func (t *table) rows(columns []string) ([]Row, error) {
 }
 
 func blank(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(c string) bool { return c != "" })
+	return !slices.ContainsFunc(cells, func(c string) bool { return c != "" && clean(c) != "" })
 }
 
 var (
 	// forcedText is how exports keep a spreadsheet from reading a number.
 	forcedText = regexp.MustCompile(`^="(.*)"$`)
 	// mangled is what a spreadsheet leaves of a long number or a failed formula.
-	mangled = regexp.MustCompile(`^(\d([.,]\d+)?E\+\d+|#[A-Z/0]+[!?]|#N/A|#+)$`)
+	mangled = regexp.MustCompile(`^(\d([.,]\d+)?E\+\d+|#[\p{Lu}/0_¡¿]+[!?]|#N/[AD]|#NV|#+|#GETTING_DATA|Err:\d{3})$`)
 )
 
 func clean(cell string) string {
@@ -156,6 +167,8 @@ func check(cells, columns []string) error {
 		switch {
 		case cell == "":
 			return fmt.Errorf("its %s is empty", columns[i])
+		case len(cell) > maxCell:
+			return fmt.Errorf("its %s is over %d bytes long", columns[i], maxCell)
 		case !utf8.ValidString(cell) || strings.ContainsRune(cell, utf8.RuneError):
 			return fmt.Errorf("its %s %q is not UTF-8: save the file as CSV UTF-8", columns[i], cell)
 		case mangled.MatchString(cell):
@@ -192,13 +205,20 @@ func Write(w io.Writer, rows [][]string) error {
 	return out.Error()
 }
 
-// ReadExact reverses Write, and forgives nothing.
-func ReadExact(r io.Reader) ([][]string, error) {
-	rows, err := csv.NewReader(r).ReadAll()
-	for _, row := range rows {
-		for i, cell := range row {
-			row[i] = unguard(cell)
+// ReadExact reverses Write, and forgives nothing. visit must not keep its slice.
+func ReadExact(r io.Reader, visit func(cells []string) error) error {
+	for in := newReader(r); ; {
+		cells, err := in.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for i, cell := range cells {
+			cells[i] = unguard(cell)
+		}
+		if err := visit(cells); err != nil {
+			return err
 		}
 	}
-	return rows, err
 }

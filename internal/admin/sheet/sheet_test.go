@@ -3,6 +3,7 @@ package sheet
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -84,4 +85,45 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRowsThatAreNoPeopleAreNamed(t *testing.T) {
+	for list, want := range map[string]string{
+		"a@x.example\nTotal\nErr:502\nAnn Lee <ann@x.example>\no'b+c@x.example": "3 4 5",
+		"a@x.example\nb@x.example\nSales team\nmailto:c@x.example\n#ÜBERLAUF!":  "4 5 6",
+		"a@x.example\na@x.example; b@x.example\nb@x.example (left)\n2":          "3 4 5",
+		"ann\nBob Lee\n007\nc@x.example\nGrand Total\n(4 rows)\nCount Basie":    "6 7",
+	} {
+		rows, err := Read(strings.NewReader("user,note\n"+list), "user")
+		CheckPeople(rows)
+		var bad []string
+		for _, r := range rows {
+			if r.Err != nil {
+				bad = append(bad, fmt.Sprint(r.Line))
+			}
+		}
+		if got := strings.Join(bad, " "); err != nil || got != want {
+			t.Errorf("%q: the bad lines are %s, want %s; %v", list, got, want, err)
+		}
+	}
+}
+
+func TestMemoryIsBounded(t *testing.T) {
+	const size = 16 << 20
+	fill := func(unit string) string { return strings.Repeat(unit, size/len(unit)) }
+	for name, text := range map[string]string{
+		"commas":        fill(","),
+		"a row of them": "user,device\n" + fill(","),
+		"over lines":    "user,device\n" + fill("\"\n\","),
+		"tiny rows":     "user,device\n" + fill("a\n"),
+		"bad quotes":    "user,device\n" + fill("a\"\n"),
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Read(strings.NewReader(text), "user", "device")
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; err == nil || used > 16*size {
+			t.Errorf("%s: allocated %d MiB in all, and gave %v", name, used>>20, err)
+		}
+	}
 }

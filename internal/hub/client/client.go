@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/hub/dossier"
 	"lockbox/internal/hub/keepers"
 	"lockbox/internal/hub/wire"
 	"lockbox/internal/link"
@@ -43,6 +44,8 @@ type Config struct {
 	Contact func()
 	// Rewrapped reports whether the whole store is on that epoch.
 	Rewrapped func(circle.Epoch) bool
+	// Condition, if set, describes the device for its admins.
+	Condition func() dossier.Condition
 	// SaveHubs keeps a newer list for the next start.
 	SaveHubs func(*org.HubList)
 	// Addrs returns where the device listens.
@@ -73,6 +76,7 @@ type Client struct {
 	stored   []circle.RecordID // heads that a hub last called durable
 	progress chan struct{}     // closed when current or stored changes
 	invites  []ticket
+	asking   []wire.Asking
 }
 
 // A ticket is an invite that is open.

@@ -128,6 +128,9 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 				retry = time.After(pace.Jitter(wait))
 			}
 			c.take(a, m)
+			if _, welcome := m.(*wire.Welcome); welcome && c.cfg.Condition != nil && !a.conn.Version1() {
+				c.tasks.Go(func() { c.reportCondition(notices, a) })
+			}
 		case <-a.silence.C:
 			// The hub may only have paused, so it is kept until another has answered.
 			c.setChecked(time.Time{})
@@ -208,7 +211,7 @@ func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Mess
 		if c.CheckedAt().IsZero() {
 			a.pass(serving, m)
 		}
-	case *wire.Log, *wire.Welcome, *wire.Checked:
+	case *wire.Log, *wire.Welcome, *wire.Checked, *wire.Requests:
 		a.pass(serving, m)
 	case *wire.Stored:
 		c.update(func() { c.stored = m.Heads })
@@ -233,6 +236,8 @@ func (a *attachment) pass(ctx context.Context, m wire.Message) {
 
 func (c *Client) take(a *attachment, m wire.Message) {
 	switch m := m.(type) {
+	case *wire.Requests:
+		c.update(func() { c.asking = m.Asking })
 	case *wire.Checked:
 		if a.member {
 			a.checked = a.began
@@ -260,7 +265,7 @@ func (c *Client) take(a *attachment, m wire.Message) {
 			return
 		}
 		c.update(func() {
-			c.current, c.err = a, nil
+			c.current, c.err, c.asking = a, nil, nil
 			for _, t := range c.invites {
 				a.offer(t)
 			}

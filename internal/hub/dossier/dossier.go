@@ -26,13 +26,6 @@ var ErrForeign = errors.New("the circle is not enrolled in this organisation")
 // Digest stands for the contents of a dossier, or of many.
 type Digest [16]byte
 
-// A Contact says when a hub last heard from a device. It is a hub's word only.
-type Contact struct {
-	_      struct{} `cbor:",toarray"`
-	Device circle.DeviceID
-	Time   int64 // Unix seconds
-}
-
 // An Update is any part of a dossier.
 type Update struct {
 	_             struct{} `cbor:",toarray"`
@@ -50,7 +43,7 @@ func (u *Update) Empty() bool {
 
 // Size returns roughly how many bytes u takes to send.
 func (u *Update) Size() int {
-	size := 48 + 144*len(u.Confirmations) + 48*len(u.Contacts)
+	size := 48 + 144*len(u.Confirmations) + 112*len(u.Contacts)
 	for _, data := range slices.Concat(u.Records, u.Requests) {
 		size += len(data)
 	}
@@ -127,20 +120,29 @@ func (d *Dossier) with(root org.Key, log *circle.Log, logErr error, u Update, tr
 
 func (d *Dossier) takeContacts(contacts []Contact, news *Update) {
 	for _, c := range contacts {
-		if _, known := d.Log.Device(c.Device); known && c.Time > d.LastContact(c.Device) {
-			d.contacts = put(d.contacts, c, compareContacts)
+		old := d.Contact(c.Device)
+		merged := Contact{c.Device, max(c.Time, old.Time), old.Condition}
+		if c.Condition.Follows(old.Condition) && c.Condition.Valid() {
+			merged.Condition = c.Condition
+		}
+		if _, known := d.Log.Device(c.Device); known && merged != old {
+			d.contacts = put(d.contacts, merged, compareContacts)
 			news.Contacts = append(news.Contacts, c)
 		}
 	}
 }
 
-// LastContact returns when a hub last noted the device, in Unix seconds, or 0.
-func (d *Dossier) LastContact(device circle.DeviceID) int64 {
-	if i, ok := slices.BinarySearchFunc(d.contacts, Contact{Device: device}, compareContacts); ok {
-		return d.contacts[i].Time
+// Contact returns what the hubs have noted of a device, which may be nothing.
+func (d *Dossier) Contact(device circle.DeviceID) Contact {
+	none := Contact{Device: device}
+	if i, ok := slices.BinarySearchFunc(d.contacts, none, compareContacts); ok {
+		return d.contacts[i]
 	}
-	return 0
+	return none
 }
+
+// LastContact returns when a hub last noted the device, in Unix seconds, or 0.
+func (d *Dossier) LastContact(device circle.DeviceID) int64 { return d.Contact(device).Time }
 
 // Since returns all of the dossier but the records that heads cover.
 func (d *Dossier) Since(heads []circle.RecordID) Update {
@@ -163,6 +165,9 @@ func (d *Dossier) digest() Digest {
 	}
 	for _, c := range d.contacts {
 		b = binary.BigEndian.AppendUint64(append(append(b, 't'), c.Device[:]...), uint64(c.Time/contactGrain))
+		if c.Condition != nil {
+			b = binary.BigEndian.AppendUint64(append(b, 's'), uint64(c.Condition.Stamp))
+		}
 	}
 	return Sum(b)
 }

@@ -28,6 +28,8 @@ type Listed struct {
 	Online      bool
 	LastContact int64
 	Joined      int64
+	Condition   *Condition
+	Asked       int64 // when it asked for a new phrase that awaits an admin, or 0
 }
 
 // Listing summarises the dossier, given who is connected to a hub.
@@ -37,6 +39,7 @@ func (d *Dossier) Listing(online []circle.DeviceID) Listing {
 		l.Devices = append(l.Devices, Listed{
 			ID: dev.ID, Name: dev.Name, State: dev.State, Sponsor: dev.Sponsor, Reason: dev.Reason,
 			Online: slices.Contains(online, dev.ID), LastContact: d.LastContact(dev.ID), Joined: max(d.Log.Joined(dev.ID).Unix(), 0),
+			Condition: d.Contact(dev.ID).Condition, Asked: d.asked(dev.ID),
 		})
 	}
 	return l
@@ -48,6 +51,9 @@ func (l *Listing) Include(other Listing) {
 		if i := slices.IndexFunc(l.Devices, func(d Listed) bool { return d.ID == told.ID }); i >= 0 {
 			d := &l.Devices[i]
 			d.Online, d.LastContact = d.State == circle.Member && (d.Online || told.Online), max(d.LastContact, told.LastContact)
+			if told.Condition.Follows(d.Condition) {
+				d.Condition = told.Condition
+			}
 		}
 	}
 }

@@ -74,3 +74,11 @@ func (d *Dossier) CheckHeld(request []byte) error {
 	}
 	return nil
 }
+
+// asked returns the date of a device's request, which is never 0, or 0 if it has none.
+func (d *Dossier) asked(device circle.DeviceID) int64 {
+	if i := slices.IndexFunc(d.Requests, func(r *circle.Draft) bool { return r.Member == device }); i >= 0 {
+		return max(d.Requests[i].Time, 1)
+	}
+	return 0
+}

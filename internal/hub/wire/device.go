@@ -130,3 +130,23 @@ type Answer struct {
 	_     struct{} `cbor:",toarray"`
 	Token Token
 }
+
+// Report gives a device's condition, at first and when it has changed.
+type Report struct {
+	_         struct{} `cbor:",toarray"`
+	Condition dossier.Condition
+}
+
+// Requests lists the members that await an admin's approval of a new phrase. A
+// hub sends it after Welcome if there are any, and whenever they change.
+type Requests struct {
+	_      struct{} `cbor:",toarray"`
+	Asking []Asking
+}
+
+// Asking is one request, without the draft that would give its code away.
+type Asking struct {
+	_      struct{} `cbor:",toarray"`
+	Device circle.DeviceID
+	Time   int64 // by its clock
+}

@@ -44,6 +44,7 @@ var kinds = []Message{
 	&Push{}, &Presence{}, &Share{}, &Holdings{}, &Inquire{}, &Updates{},
 	&Health{}, &Find{}, &Index{}, &Fetch{}, &Submit{}, &Check{}, &Missing{}, &Search{}, &Users{}, &List{}, &Listings{}, &Survey{}, &Fleet{},
 	&Beat{}, &Checked{}, &Ask{}, &Voucher{}, &News{}, &Whole{}, &Findings{}, &Handover{}, &Kept{}, &Steady{},
+	&CompareNotices{}, &NoticeIDs{}, &FetchNotices{}, &Notices{}, &Report{}, &Requests{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -178,10 +178,15 @@ func TestASecondAdminApprovesAPhraseAndIsRevoked(t *testing.T) {
 	o.Admin.Run("admin", "add", "sam", "--out", w.Path("sam.key"))
 	sam.Run("admin", "accept", w.Path("sam.key"))
 
-	var asked struct{ Phrase string }
+	var asked struct{ Phrase, Code string }
 	before := d[0].Status().Epoch
 	d[0].JSON(&asked, "phrase", "--forgotten")
-	sam.Run("admin", "approve-phrase", "ann")
+	d[1].Await("is warned", func(s api.Status) bool { return strings.Contains(strings.Join(s.Problems, " "), "new owner phrase") })
+	wantExit(t, sam.Try(nil, "admin", "approve-phrase", "ann", "--yes"), 2, "--code")
+	wantExit(t, sam.Try(nil, "admin", "approve-phrase", "ann", "--code", asked.Code), 2, "--yes")
+	wantExit(t, sam.Try(nil, "admin", "approve-phrase", "ann", "--code", "0", "--yes"), 1, "no waiting request has that code")
+	sam.Run("admin", "approve-phrase", "ann", "--code", asked.Code, "--yes")
+	d[1].Await("is warned no more", func(s api.Status) bool { return s.PhraseRequests == nil })
 	d[0].Await("has the approval", func(s api.Status) bool { return s.Epoch != before })
 	wantExit(t, d[0].Try(nil, "invite"), 1, "phrase")
 	d[0].UsePhrase(asked.Phrase)

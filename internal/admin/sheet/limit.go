@@ -1,0 +1,53 @@
+package sheet
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// A row costs many times its size in memory, however empty its cells.
+const (
+	maxRow  = 256 << 10
+	maxRows = 200_000
+)
+
+var errLongRow = fmt.Errorf("a row is over %d KiB, or opens a quotation mark that does not close", maxRow>>10)
+
+// A reader is a CSV reader that gives up on a row which is too long.
+type reader struct {
+	*csv.Reader
+	budget *budget
+}
+
+type budget struct {
+	io.Reader
+	left int
+}
+
+func (b *budget) Read(p []byte) (int, error) {
+	if b.left <= 0 {
+		return 0, errLongRow
+	}
+	n, err := b.Reader.Read(p[:min(len(p), b.left)])
+	b.left -= n
+	return n, err
+}
+
+func newReader(r io.Reader) reader {
+	b := &budget{Reader: r}
+	in := csv.NewReader(b)
+	in.ReuseRecord = true
+	return reader{in, b}
+}
+
+// Read returns a record that the next call overwrites.
+func (r reader) Read() ([]string, error) {
+	r.budget.left = maxRow
+	record, err := r.Reader.Read()
+	if r.budget.left <= 0 && err != nil && !errors.Is(err, io.EOF) {
+		return nil, errLongRow
+	}
+	return record, err
+}
