@@ -2,8 +2,10 @@
 
 The lab and the simulator were written with the product, and hook into it. They could share its blind spots. So a third
 check was written from the promises and the manual alone, before reading the product's code. It runs the shipped program,
-and its judge (`test/outside/judge`) imports only the record's types. [docs/outside.md](../docs/outside.md) says how
+and its judge (`test/judge`) imports only the record's types. [docs/outside.md](../docs/outside.md) says how
 to run it.
+
+The judge has since been [merged with the lab's](one-judge.md), and its tests and the names of its checks have changed.
 
 ## How a record can be judged
 

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"lockbox/test/judge"
 	"lockbox/test/outside"
-	"lockbox/test/outside/judge"
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 type outsideCommand struct {
@@ -81,9 +81,9 @@ func passes(t *trace.Trace) bool {
 	violations := judge.Judge(t)
 	fmt.Printf("seed %d: %d changes, %d reads, %d outages, %d disks lost, %d membership changes: %d violations\n",
 		t.Seed, len(t.Changes), len(t.Reads), len(t.Outages), len(t.Losses), len(t.Memberships), len(violations))
-	counts := map[string]int{}
+	counts := map[judge.Rule]int{}
 	for _, v := range violations {
-		if counts[v.Promise]++; counts[v.Promise] <= shown {
+		if counts[v.Rule]++; counts[v.Rule] <= shown {
 			fmt.Println("  ", v)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"lockbox/test/outside/trace"
 	"lockbox/test/proctest"
+	"lockbox/test/trace"
 )
 
 // audit waits for the members to find each other, has each sync once, and then
@@ -80,7 +80,7 @@ func (r *run) retireRemoved() {
 		}
 		m.Stop()
 		m.running = false
-		loot := trace.Loot{Span: r.since(r.now()), Device: m.id}
+		loot := trace.Loot{Span: r.since(r.now()), Node: m.Name}
 		for _, sum := range r.download(func(to string) { m.Try(nil, "export", to) }) {
 			loot.Sums = append(loot.Sums, sum)
 		}
@@ -111,7 +111,7 @@ func (r *run) download(command func(to string)) map[string]string {
 // view also returns a sample of the member's wraps.
 func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 	const needle = 16
-	v = trace.View{Node: m.Name, Device: m.id}
+	start, said := r.now(), &trace.Answers{Inspected: map[string]trace.Envelope{}}
 	var log []struct{ ID string }
 	var verified struct{ Damaged int }
 	var entries []struct {
@@ -119,13 +119,14 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 		Copies     int
 		ConflictOf string `json:"conflict_of"`
 	}
-	m.JSON(&v.Status, "status")
+	m.JSON(&said.Status, "status")
+	v = trace.View{Sighting: r.sight(m, r.since(start), said.Status), Answers: said}
 	m.JSON(&log, "log")
 	m.JSON(&entries, "ls", "-R")
 	m.JSON(&verified, "verify")
-	v.Damaged = verified.Damaged
+	said.Damaged = verified.Damaged
 	for _, record := range log {
-		v.Log = append(v.Log, record.ID)
+		said.Records = append(said.Records, record.ID)
 	}
 	sums := r.download(func(to string) { m.Run("get", "/", to) })
 	for i, e := range entries {
@@ -140,7 +141,12 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 			r.t.Fatalf("%s lists %s, and cannot inspect it", m.Name, e.Path)
 		}
 		item := trace.Item{Path: cmp.Or(e.ConflictOf, e.Path), Sum: sums[e.Path]}
-		v.Files = append(v.Files, trace.File{Item: item, Name: e.Path, Copies: e.Copies, Envelope: inspected.Envelope})
+		v.Files = append(v.Files, trace.File{Item: item, Name: e.Path})
+		inspected.Copies = e.Copies
+		said.Inspected[e.Path] = inspected.Envelope
+		if v.Envelopes++; !slices.ContainsFunc(v.Wraps, func(known []string) bool { return slices.Equal(known, inspected.Recipients) }) {
+			v.Wraps = append(v.Wraps, inspected.Recipients)
+		}
 		if len(wraps) == 0 || i%(len(entries)/8+1) == 0 {
 			wrap, err := hex.DecodeString(inspected.Wraps[pick(r.rng, r.members).id])
 			if r.check(err); len(wrap) > needle { // The judge reports a missing one.
@@ -148,15 +154,15 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 			}
 		}
 	}
-	v.History, v.Usurped = r.history(m, sums), r.usurp(m)
+	said.History, said.Usurped = r.history(m, sums), r.usurp(m)
 	old := r.wraps
-	if r.round == 0 || r.trace.Audits[r.round-1].Views[0].Status.Epoch == v.Status.Epoch {
+	if r.round == 0 || r.trace.Audits[r.round-1].Views[0].Log == v.Log {
 		old = nil
 	}
 	m.ReadDisk(func(_ string, data []byte) {
 		holds := func(wrap []byte) bool { return bytes.Contains(data, wrap) }
-		v.FoundWrap = v.FoundWrap || slices.ContainsFunc(wraps, holds)
-		v.OldWraps += len(slices.DeleteFunc(slices.Clone(old), func(wrap []byte) bool { return !holds(wrap) }))
+		said.FoundWrap = said.FoundWrap || slices.ContainsFunc(wraps, holds)
+		said.OldWraps += len(slices.DeleteFunc(slices.Clone(old), func(wrap []byte) bool { return !holds(wrap) }))
 	})
 	return v, wraps
 }

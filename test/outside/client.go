@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 const (
@@ -101,7 +101,7 @@ func (c *client) via() string {
 }
 
 func (c *client) call(via string, a answer) trace.Call {
-	return trace.Call{Span: c.r.since(c.start), Node: c.m.Name, Device: c.m.id, Via: via, Outcome: a.outcome, Detail: a.detail}
+	return trace.Call{Span: c.r.since(c.start), Node: c.m.Name, Via: via, Outcome: a.outcome, Detail: a.detail}
 }
 
 func (c *client) change() {
@@ -262,17 +262,16 @@ func (c *client) moveOrDelete(remove bool) {
 	}
 }
 
+// probe asks for the status, and then sees whom a new file is wrapped for.
 func (c *client) probe() {
-	var p trace.Probe
-	if !c.m.get(&p.Status, "status") {
+	var status trace.Status
+	if !c.m.get(&status, "status") {
 		return
 	}
-	start := c.start
-	c.start = c.r.now()
-	if e := new(trace.Envelope); c.m.get(e, "inspect/"+c.create("api")) {
-		p.Envelope = e
-	}
+	c.r.sight(c.m, c.r.since(c.start), status)
+	start := c.r.now()
 	c.start = start
-	p.Call = c.call("api", answer{outcome: trace.OK})
-	note(c.r, &c.r.trace.Probes, p)
+	if e := new(trace.Envelope); c.m.get(e, "inspect/"+c.create("api")) {
+		note(c.r, &c.r.trace.Wraps, trace.Wrap{Span: c.r.since(start), Node: c.m.Name, Way: "stored", Recipients: e.Recipients})
+	}
 }

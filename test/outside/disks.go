@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 func (r *run) copyHome(from, to string) {
@@ -29,8 +29,8 @@ func (r *run) backUp(m *machine) {
 }
 
 // loseDisk empties part of a stopped machine's home, or puts back an old copy of
-// it if there is one. It returns the loss as recorded.
-func (r *run) loseDisk(m *machine, old bool) *trace.Loss {
+// it if there is one.
+func (r *run) loseDisk(m *machine, old bool) {
 	start := r.now()
 	parts := pick(r.rng, [][]string{{"store"}, {"store/chunks"}, {"store", "identity/log"}, {"store", "identity/log", "peers.json"}})
 	if old = old && len(m.backups) > 0; old {
@@ -48,16 +48,15 @@ func (r *run) loseDisk(m *machine, old bool) *trace.Loss {
 			what += " from " + filepath.Base(backup)
 		}
 	}
-	return r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, What: what})
+	r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, What: what})
 }
 
-func (r *run) noteLoss(m *machine, loss trace.Loss) *trace.Loss {
+func (r *run) noteLoss(m *machine, loss trace.Loss) {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	m.losses.Add(1)
 	loss.Node = m.Name
 	r.trace.Losses = append(r.trace.Losses, loss)
-	return &r.trace.Losses[len(r.trace.Losses)-1]
 }
 
 // replaceDisks restarts machines together on old or empty disks.
@@ -86,7 +85,7 @@ func (r *run) loseMany() {
 		down = append(down, r.kill(m))
 	}
 	for _, o := range down {
-		r.loseDisk(o.machine, r.rng.IntN(3) == 0).Together = true
+		r.loseDisk(o.machine, r.rng.IntN(3) == 0)
 	}
 	for _, o := range down {
 		r.end(o)

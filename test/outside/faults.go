@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 // An outage is a fault in force. Its index is its place in the trace.
@@ -16,10 +16,8 @@ type outage struct {
 	undo    func()
 }
 
-const forever = time.Duration(1 << 62)
-
 func (r *run) begin(o trace.Outage, m *machine, do, undo func()) *outage {
-	o.Span, o.From = trace.Span{Round: r.round, Start: r.now(), End: forever}, forever
+	o.Span, o.From = trace.Span{Round: r.round, Start: r.now(), End: trace.Forever}, trace.Forever
 	r.trace.Outages = append(r.trace.Outages, o)
 	active := &outage{len(r.trace.Outages) - 1, m, undo}
 	do()

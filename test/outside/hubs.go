@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/test/outside/trace"
 	"lockbox/test/proctest"
+	"lockbox/test/trace"
 )
 
 // ask runs an admin's command. One that fails may still print a result.
@@ -93,7 +93,7 @@ func (r *run) adminEvictAmid(target *machine, faults func()) (accepted bool) {
 		return err
 	})
 	accepted = eviction.State != "pending"
-	r.remove(target, trace.Membership{Span: r.since(start), Kind: trace.Evict, Accepted: accepted})
+	r.remove(target, trace.Membership{Span: r.since(start), Kind: trace.Evict, By: trace.Admin, Accepted: accepted})
 	return accepted
 }
 
@@ -199,7 +199,7 @@ func (r *run) rekeyHub() {
 // was only on hubs that have lost their disks.
 func (r *run) resubmit() {
 	i := slices.IndexFunc(r.trace.Memberships, func(m trace.Membership) bool {
-		return m.Round == r.round && m.Kind == trace.Evict && m.By == ""
+		return m.Round == r.round && m.Kind == trace.Evict && m.By == trace.Admin
 	})
 	if i < 0 {
 		return

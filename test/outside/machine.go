@@ -18,8 +18,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"lockbox/test/outside/trace"
 	"lockbox/test/proctest"
+	"lockbox/test/trace"
 )
 
 // A machine is a device or a hub.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 func (r *run) join(m, sponsor *machine) {
@@ -19,7 +19,7 @@ func (r *run) join(m, sponsor *machine) {
 	sponsor.JSON(&invite, "invite")
 	m.JSON(&joined, "join", invite.Code, "--name", m.Name)
 	m.id, m.backups = joined.Device, nil
-	r.noteMembership(trace.Membership{Span: r.since(start), Kind: trace.Join, By: sponsor.id}, m)
+	r.noteMembership(trace.Membership{Span: r.since(start), Kind: trace.Join, By: sponsor.Name}, m)
 	r.start(m)
 	r.members = append(r.members, m)
 	r.removed = slices.DeleteFunc(r.removed, func(other *machine) bool { return other == m })
@@ -64,7 +64,8 @@ func (r *run) evictOn(by, target *machine) {
 	if answer := by.Try(nil, "evict", target.id, "--yes"); answer.Status != 0 && answer.Status != 3 {
 		r.t.Fatalf("%s cannot evict %s: %s", by.Name, target.Name, answer.Stderr)
 	}
-	r.remove(target, trace.Membership{Span: r.since(start), Kind: trace.Evict, By: by.id})
+	r.remove(target, trace.Membership{Span: r.since(start), Kind: trace.Evict, By: by.Name})
+	note(r, &r.trace.Sightings, trace.Sighting{Span: r.since(start), Node: by.Name, Evicted: map[string]string{target.id: target.Name}})
 }
 
 // fork evicts a device on one side of a partition while it admits another on
@@ -76,7 +77,7 @@ func (r *run) fork() {
 	r.evictOn(by, sponsor)
 	start := r.now()
 	r.join(newcomer, sponsor)
-	r.remove(newcomer, trace.Membership{Span: r.since(start), Kind: trace.Void})
+	r.remove(newcomer, trace.Membership{Span: r.since(start), Kind: trace.Void, By: sponsor.Name})
 	time.Sleep(2 * r.Step)
 }
 
@@ -102,7 +103,7 @@ func (r *run) leave() {
 		}
 		return nil
 	})
-	r.remove(m, trace.Membership{Span: r.since(start), Kind: trace.Leave, By: m.id})
+	r.remove(m, trace.Membership{Span: r.since(start), Kind: trace.Leave, By: m.Name, HandedOver: true})
 }
 
 func (r *run) usePhrase(phrase string) {

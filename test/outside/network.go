@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"lockbox/test/outside/trace"
 	"lockbox/test/proctest"
+	"lockbox/test/trace"
 )
 
 // A path is one direction between two nodes.

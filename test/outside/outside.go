@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/test/outside/trace"
 	"lockbox/test/proctest"
+	"lockbox/test/trace"
 )
 
 // Options describe a run. The seed fixes the choice of faults, but not how real
@@ -67,6 +67,8 @@ func Run(o Options) *trace.Trace {
 	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed}
 	if err := proctest.Do(r.play); err != nil {
 		r.trace.Stuck, _, _ = strings.Cut(err.Error(), " logged:\n")
+	} else if !slices.ContainsFunc(r.trace.Changes, func(c trace.Change) bool { return c.Outcome == trace.Synced }) {
+		r.trace.Stuck = "nothing was synced"
 	}
 	return &r.trace
 }
@@ -99,7 +101,7 @@ func (r *run) found() {
 	first.JSON(&founded, flags...)
 	first.id = founded.Device
 	r.usePhrase(founded.Phrase)
-	r.noteMembership(trace.Membership{Span: r.since(0), Kind: trace.Join}, first)
+	r.noteMembership(trace.Membership{Span: r.since(0), Kind: trace.Join, By: first.Name}, first)
 	r.members = append(r.members, first)
 	r.start(first)
 	for range 2 + r.rng.IntN(2) {
@@ -162,6 +164,29 @@ func note[T any](r *run, list *[]T, value T) {
 func (r *run) noteMembership(m trace.Membership, subject *machine) {
 	m.Node, m.Device = subject.Name, subject.id
 	note(r, &r.trace.Memberships, m)
+}
+
+// sight records a status. A key counts as evicted there if a command has evicted
+// it, and a member's status leaves it out.
+func (r *run) sight(m *machine, span trace.Span, status trace.Status) trace.Sighting {
+	s := trace.Sighting{
+		Span: span, Node: m.Name, Log: status.Epoch + " " + status.RecipientDigest, Until: span.End,
+		Members: map[string]string{}, Evicted: map[string]string{},
+	}
+	for _, id := range status.Members {
+		s.Members[id] = "" // until its join is on record
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.trace.Memberships {
+		if slices.Contains(status.Members, c.Device) {
+			s.Members[c.Device] = c.Node
+		} else if c.Kind == trace.Evict && c.Start < span.Start && status.State == "member" {
+			s.Evicted[c.Device] = c.Node
+		}
+	}
+	r.trace.Sightings = append(r.trace.Sightings, s)
+	return s
 }
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/test/outside/judge"
-	"lockbox/test/outside/trace"
+	"lockbox/test/judge"
 	"lockbox/test/proctest"
+	"lockbox/test/trace"
 )
 
 func TestMain(m *testing.M) { proctest.Main(m) }
@@ -32,7 +32,7 @@ func TestPromisesHoldFromOutside(t *testing.T) {
 			v.Files[i].Item = trace.Item{Path: v.Files[i].Path, Sum: sum(nil)}
 		}
 	}
-	if !slices.ContainsFunc(judge.Judge(record), func(v judge.Violation) bool { return v.Promise == judge.Durable }) {
+	if !slices.ContainsFunc(judge.Judge(record), func(v judge.Violation) bool { return v.Rule.Check() == judge.Kept }) {
 		t.Error("the judge passed a record in which every file was lost")
 	}
 }

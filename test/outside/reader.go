@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 // written picks any path that was written, or as often a recent one.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 const (
@@ -129,7 +129,7 @@ func (r *run) resolveConflicts() {
 	c := r.newClient(pick(r.rng, r.members), 3)
 	for _, f := range r.trace.Audits[r.round-1].Views[0].Files {
 		if c.start = r.now(); f.Name != f.Path && f.Path[:len(sharedDir)] == sharedDir {
-			c.send("api", trace.Change{Old: f.Item}, func(level string) answer {
+			c.send("api", trace.Change{Old: f.Item, Copy: true}, func(level string) answer {
 				return c.m.request(http.MethodDelete, "files/"+f.Name, waiting(level), "", nil)
 			})
 		}

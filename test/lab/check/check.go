@@ -1,5 +1,5 @@
-// Package check judges the record of a run against its plan. It sees nothing
-// of the product but that record.
+// Package check goes through the events of a run. It puts each circle's together
+// into a record for package judge, which has all the rules, and measures the waits.
 package check
 
 import (
@@ -11,22 +11,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/test/judge"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
 )
 
-// The checks, as the workload format names them.
-const (
-	Kept      = "kept"
-	Honest    = "honest"
-	Same      = "same"
-	Agreed    = "agreed"
-	Sealed    = "sealed"
-	Rewrapped = "rewrapped"
-)
-
 // Names lists the checks in order.
-var Names = []string{Kept, Honest, Same, Agreed, Sealed, Rewrapped}
+var Names = judge.Checks
 
 // Never is the wait for something that failed or did not happen.
 const Never = time.Duration(math.MaxInt64)
@@ -63,7 +54,7 @@ type Verdict struct {
 	Ops, Misses int
 	// Refusals counts the pushes that were turned down for their epoch.
 	Refusals int
-	// Errors are failed operations of members, and stops outside the plan.
+	// Errors are failed operations of members, and hubs that stopped outside the plan.
 	Errors []string
 	// Lost has the time at which each destroyed machine was last heard from.
 	Lost []time.Duration
@@ -99,7 +90,9 @@ func Judge(shards []*record.Shard, outside Outside) (*Verdict, error) {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	hubs := traceHubs(v, shards[0].Run, outside)
 	for _, s := range stories {
+		s.hubs = hubs
 		group.Go(func() error { return s.judge(outside) })
 	}
 	if err := group.Wait(); err != nil {

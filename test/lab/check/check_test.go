@@ -1,10 +1,12 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"lockbox/test/judge"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
 )
@@ -54,6 +56,34 @@ func (r run) last(slot int, kind record.Kind) *record.Event {
 	panic("no such event")
 }
 
+// plans adds a step to the scene.
+func (r run) plans(step plan.SceneStep) {
+	steps := &r.Workload.Scenes[0].Steps
+	*steps = append(*steps, step)
+}
+
+// restarts kills a device for a second.
+func (r run) restarts(seconds float64, slot int, disk plan.Disk) {
+	second := plan.Seconds(1)
+	r.plans(plan.SceneStep{At: plan.Seconds(seconds), Do: plan.Kill, On: []string{fmt.Sprint("d", slot)}, For: &second, Disk: disk})
+	r.add(seconds, slot, record.Event{Kind: record.Down, Disk: disk})
+	r.add(seconds+1, slot, record.Event{Kind: record.Up})
+}
+
+// reads has d0 read the setup file's path, as the plan's last operation.
+func (r run) reads(seconds float64, content record.Hash) {
+	var none plan.Seconds
+	r.plans(plan.SceneStep{At: plan.Seconds(seconds), Do: plan.Files, On: []string{"d0"}, Op: plan.Read, Count: new(1), For: &none})
+	r.add(seconds, 0, record.Event{Kind: record.Read, Since: plan.Seconds(seconds).Time(), Op: 3, Content: content, Miss: content == 0})
+	r.add(seconds, 0, record.Event{Kind: record.Done, Op: 3})
+}
+
+func (r run) drop(kind record.Kind) {
+	r.Events = slices.DeleteFunc(r.Events, func(e *record.Event) bool { return e.Kind == kind })
+}
+
+func (r run) rollBack() { r.endWith(map[string]record.Hash{"0/f0": original}) }
+
 func (r run) endWith(files map[string]record.Hash) {
 	r.last(0, record.Ended).Final.Files, r.last(1, record.Ended).Final.Files = files, files
 }
@@ -64,7 +94,7 @@ func goodRun(t *testing.T) run {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := run{&record.Shard{Run: &record.Run{Workload: w, Shards: 1}, Whole: true}}
+	r := run{&record.Shard{Run: &record.Run{Workload: w, Shards: 1, Hubs: 3}, Whole: true}}
 	survivors := []record.Hash{key0, key1}
 	r.add(-1, 0, record.Event{Kind: record.Seeded, Contents: []record.Hash{original}})
 	for slot := range 3 {
@@ -78,7 +108,7 @@ func goodRun(t *testing.T) run {
 		r.add(201, slot, record.Event{Kind: record.Ended, Final: &record.Final{Wraps: [][]record.Hash{survivors}, Envelopes: 2}})
 	}
 	r.endWith(map[string]record.Hash{"0/f0": edited})
-	r.add(15, 0, record.Event{Kind: record.Read, Op: 1, Content: original})
+	r.add(15, 0, record.Event{Kind: record.Read, Since: 15 * time.Second, Op: 1, Content: original})
 	r.add(15, 0, record.Event{Kind: record.Began, Op: 1, Content: edited, Base: original})
 	r.add(15, 0, record.Event{Kind: record.Wrapped, Way: "made", Recipients: survivors})
 	r.add(15, 0, record.Event{Kind: record.Keyed, Op: 1, Keys: []record.Hash{editKey}})
@@ -112,43 +142,93 @@ func TestAGoodRunPasses(t *testing.T) {
 	}
 }
 
+// The judge has a doctored record for each rule. These show that each kind of
+// event, and each fault of the plan, gets through to it.
 func TestEachCheckCanFail(t *testing.T) {
 	for _, c := range []struct {
 		check, name string
 		spoil       func(run)
 	}{
-		{Kept, "a synced save is rolled back", func(r run) { r.endWith(map[string]record.Hash{"0/f0": original}) }},
-		{Kept, "a save replaces what its writer never opened", func(r run) { r.last(0, record.Began).Base = 0 }},
-		{Honest, "synced while cut off", func(r run) { r.last(0, record.Synced).At = 16 * time.Second }},
-		{Honest, "synced on one device", func(r run) { r.last(0, record.Synced).Holders = []int{0} }},
-		{Honest, "synced on a dead device", func(r run) { r.add(14, 1, record.Event{Kind: record.Down, Disk: plan.Kept}) }},
-		{Honest, "a torn read", func(r run) { r.last(0, record.Read).Content = 99 }},
-		{Same, "folders differ", func(r run) { r.last(1, record.Ended).Final.Files = nil }},
-		{Same, "a conflict with oneself", func(r run) { r.last(0, record.Ended).Final.Copies = map[string]string{"0/f0 (copy)": "0/f0"} }},
-		{Agreed, "agreement comes late", func(r run) { r.last(1, record.Logged).At = 81 * time.Second }},
-		{Agreed, "a thief's join counts", func(r run) {
+		{judge.Kept, "a synced save is rolled back", run.rollBack},
+		{judge.Kept, "a save is lost, and its device killed 135 s later", func(r run) { r.drop(record.Synced); r.rollBack(); r.restarts(150, 0, plan.Kept) }},
+		{judge.Kept, "a durable save is lost in a kill", func(r run) {
+			r.last(0, record.Synced).Kind = record.Saved
+			r.rollBack()
+			r.restarts(16, 0, plan.Kept)
+		}},
+		{judge.Kept, "a synced save is lost, and its holders emptied 80 s apart", func(r run) {
+			r.rollBack()
+			r.restarts(40, 0, plan.Empty)
+			r.restarts(120, 1, plan.Empty)
+		}},
+		{judge.Honest, "a stale read", func(r run) { r.reads(40, original) }},
+		{judge.Honest, "a file is missing", func(r run) { r.reads(40, 0) }},
+		{judge.Honest, "a read of another file's bytes, written 15 s later", func(r run) { r.last(0, record.Read).Content = stolen }},
+		{judge.Honest, "a daemon crashes", func(r run) { r.add(50, 1, record.Event{Kind: record.Crashed, Err: "panic"}) }},
+		{judge.Honest, "a save fails", func(r run) { r.last(0, record.Done).Err = "input/output error" }},
+		{judge.Sealed, "a restored device sends a wrap for the evicted key", func(r run) {
+			r.restarts(40, 1, plan.Old)
+			r.add(41, 1, record.Event{Kind: record.Logged, Log: before})
+			r.add(42, 1, record.Event{Kind: record.Wrapped, Way: "sent", Recipients: []record.Hash{key0, key1, key2}})
+			r.add(43, 1, record.Event{Kind: record.Logged, Log: after})
+		}},
+		{judge.Sealed, "the thief's save gets in, and a device is emptied later", func(r run) {
+			r.endWith(map[string]record.Hash{"0/f0": edited, "1/f1": stolen})
+			r.restarts(100, 1, plan.Empty)
+			r.add(102, 1, record.Event{Kind: record.Logged, Log: after})
+		}},
+		{judge.Kept, "a save replaces what its writer never opened", func(r run) { r.last(0, record.Began).Base = 0 }},
+		{judge.Honest, "synced while cut off", func(r run) { r.last(0, record.Synced).At = 16 * time.Second }},
+		{judge.Honest, "synced on one device", func(r run) { r.last(0, record.Synced).Holders = []int{0} }},
+		{judge.Honest, "synced on a dead device", func(r run) { r.add(14, 1, record.Event{Kind: record.Down, Disk: plan.Kept}) }},
+		{judge.Honest, "a torn read", func(r run) { r.last(0, record.Read).Content = 99 }},
+		{judge.Same, "folders differ", func(r run) { r.last(1, record.Ended).Final.Files = nil }},
+		{judge.Same, "a conflict with oneself", func(r run) {
+			r.endWith(map[string]record.Hash{"0/f0": edited, "0/f0 (copy)": edited})
+			for slot := range 2 {
+				r.last(slot, record.Ended).Final.Copies = map[string]string{"0/f0 (copy)": "0/f0"}
+			}
+		}},
+		{judge.Agreed, "agreement comes late", func(r run) { r.last(1, record.Logged).At = 81 * time.Second }},
+		{judge.Agreed, "a thief's join counts", func(r run) {
 			for slot := range 2 {
 				r.add(100, slot, record.Event{Kind: record.Logged, Log: before})
 			}
 		}},
-		{Sealed, "plaintext", func(r run) { r.last(1, record.Ended).Final.Plaintext = "store/spill" }},
-		{Sealed, "wrapped for the evicted key", func(r run) { r.last(0, record.Wrapped).Recipients = []record.Hash{key0, key2} }},
-		{Sealed, "a restart forgets the eviction", func(r run) {
+		{judge.Sealed, "plaintext", func(r run) { r.last(1, record.Ended).Final.Plaintext = "store/spill" }},
+		{judge.Sealed, "wrapped for the evicted key", func(r run) { r.last(0, record.Wrapped).Recipients = []record.Hash{key0, key2} }},
+		{judge.Sealed, "a restart forgets the eviction", func(r run) {
 			r.add(40, 1, record.Event{Kind: record.Logged, Log: before})
 			r.add(41, 1, record.Event{Kind: record.Wrapped, Way: "sent", Recipients: []record.Hash{key2}})
 		}},
-		{Sealed, "an old key is used again", func(r run) { r.last(0, record.Keyed).Keys = []record.Hash{oldKey} }},
-		{Sealed, "the thief's save gets in", func(r run) { r.add(31, 1, record.Event{Kind: record.Shown, Version: stolenVersion}) }},
-		{Rewrapped, "the claim is false", func(r run) { r.last(1, record.Rewrapped).Recipients = []record.Hash{key2} }},
-		{Rewrapped, "the claim comes true only later", func(r run) {
+		{judge.Sealed, "an old key is used again", func(r run) { r.last(0, record.Keyed).Keys = []record.Hash{oldKey} }},
+		{judge.Sealed, "the thief's save gets in", func(r run) { r.add(31, 1, record.Event{Kind: record.Shown, Version: stolenVersion}) }},
+		{judge.Rewrapped, "the claim is false", func(r run) { r.last(1, record.Rewrapped).Recipients = []record.Hash{key2} }},
+		{judge.Rewrapped, "the claim comes true only later", func(r run) {
 			r.add(r.last(1, record.Rewrapped).At.Seconds()-0.01, 1, record.Event{Kind: record.Rewrapped, Log: after, Recipients: []record.Hash{key2}})
 		}},
-		{Rewrapped, "too slow", func(r run) { r.last(1, record.Rewrapped).At = 621 * time.Second }},
-		{Rewrapped, "a member is left out", func(r run) { r.last(0, record.Ended).Final.Wraps = [][]record.Hash{{key0}} }},
+		{judge.Rewrapped, "too slow", func(r run) { r.last(1, record.Rewrapped).At = 621 * time.Second }},
+		{judge.Rewrapped, "a member is left out", func(r run) { r.last(0, record.Ended).Final.Wraps = [][]record.Hash{{key0}} }},
 	} {
 		r := goodRun(t)
 		if c.spoil(r); r.judge(t).Holds(c.check) {
 			t.Errorf("%s holds although %s", c.check, c.name)
+		}
+	}
+}
+
+func TestFaultsOfThePlanExcuse(t *testing.T) {
+	for name, excuse := range map[string]func(run){
+		"a kill before the save was durable": func(r run) { r.drop(record.Synced); r.restarts(16, 0, plan.Kept) },
+		"holders emptied 10 s apart": func(r run) {
+			r.restarts(40, 0, plan.Old)
+			r.restarts(50, 1, plan.Empty)
+		},
+	} {
+		r := goodRun(t)
+		r.rollBack()
+		if excuse(r); len(r.judge(t).Violations) > 0 {
+			t.Errorf("%s: %v", name, r.judge(t).Violations)
 		}
 	}
 }
@@ -176,7 +256,7 @@ func TestAnEvictionOutlivesItsDestroyedMachine(t *testing.T) {
 		t.Fatal(err, v)
 	}
 	rest.last(1, record.Ended).Final.Files = nil
-	if v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1}); err != nil || v.Holds(Kept) {
+	if v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1}); err != nil || v.Holds(judge.Kept) {
 		t.Errorf("a file that the survivor held went missing unnoticed: %v", err)
 	}
 }
@@ -187,7 +267,7 @@ func TestClocksMayDifferALittle(t *testing.T) {
 		r.Workload.Scenes[0].Steps = append(r.Workload.Scenes[0].Steps, plan.SceneStep{At: 150, Do: plan.Leave, On: []string{"d1"}})
 		alone := &record.Log{Epoch: 3, Members: map[record.Hash]int{key0: 0}}
 		r.add(150-early.Seconds(), 0, record.Event{Kind: record.Logged, Log: alone})
-		if r.judge(t).Holds(Agreed) != holds {
+		if r.judge(t).Holds(judge.Agreed) != holds {
 			t.Errorf("a step logged %v before it was due: agreed should be %t", early, holds)
 		}
 	}
@@ -215,7 +295,7 @@ func TestADestroyedDeviceMustStillBeEvicted(t *testing.T) {
 	for slot := range 2 {
 		rest.add(100, slot, record.Event{Kind: record.Logged, Log: before})
 	}
-	if v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1}); err != nil || v.Holds(Agreed) {
+	if v, err := Judge([]*record.Shard{rest.Shard, lost}, Outside{Destroyed: 1}); err != nil || v.Holds(judge.Agreed) {
 		t.Errorf("an evicted device ended as a member unnoticed: %v", err)
 	}
 }

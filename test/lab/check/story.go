@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/test/judge"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
+	"lockbox/test/trace"
 )
 
 // story is one circle's part of a record. Circles share nothing, so each is
@@ -24,10 +26,9 @@ type story struct {
 	stepped map[plan.Step]time.Duration
 	// members are the devices that end as members.
 	members []int
-	// family joins the paths that one file had, by way of renames.
-	family map[int]int
-	// blind are the families that a destroyed machine may have changed unrecorded.
-	blind map[int]bool
+	// unrecorded are the paths that a destroyed machine may have changed unheard.
+	unrecorded map[int]bool
+	hubs       *trace.Trace // their names and faults
 }
 
 type device struct {
@@ -45,8 +46,19 @@ type device struct {
 type operation struct {
 	plan.Op
 	began, done, synced *record.Event
-	// next are the saves that replaced this one's version.
+	reads               []*record.Event
+	keys                []record.Hash
+	durable             bool
+	// next are the saves whose clients had read what this one left.
 	next []*operation
+}
+
+// result returns the path that the operation left its content at.
+func (o *operation) result() int {
+	if o.Verb == plan.Rename {
+		return o.To
+	}
+	return o.Path
 }
 
 // saved reports whether the operation made a version.
@@ -67,31 +79,23 @@ func (s *story) judge(outside Outside) error {
 	}
 	s.amend(outside)
 	s.findMembers()
-	s.checkKept()
-	s.checkHonest()
-	s.checkSame()
-	s.checkAgreed()
-	s.checkSealed()
-	s.checkRewrapped()
+	s.timeHeals()
+	s.timeEvictions()
 	s.timeSaves()
+	for _, found := range judge.Judge(s.trace()) {
+		v := Violation{Check: found.Rule.Check(), Circle: s.Index, Detail: fmt.Sprintf("%s: %s", found.Rule, found.What)}
+		if s.Scene != nil {
+			v.Scene = s.Scene.Name
+		}
+		s.Violations = append(s.Violations, v)
+	}
 	return nil
 }
 
-func (s *story) fail(check, format string, args ...any) {
-	v := Violation{Check: check, Circle: s.Index, Detail: fmt.Sprintf(format, args...)}
-	if s.Scene != nil {
-		v.Scene = s.Scene.Name
-	}
-	s.Violations = append(s.Violations, v)
-}
-
 func (s *story) index() error {
-	s.stepped, s.family = map[plan.Step]time.Duration{}, map[int]int{}
+	s.stepped = map[plan.Step]time.Duration{}
 	for _, op := range s.Circle.Ops() {
 		s.ops = append(s.ops, &operation{Op: op})
-		if op.Verb == plan.Rename {
-			s.family[op.To] = s.familyOf(op.Path)
-		}
 	}
 	for _, e := range s.events {
 		if err := s.file(e); err != nil {
@@ -101,28 +105,37 @@ func (s *story) index() error {
 	if len(s.setup) != s.Files {
 		return fmt.Errorf("the record has %d of its %d setup files", len(s.setup), s.Files)
 	}
-	versions := s.versions()
+	s.chain()
+	return nil
+}
+
+// chain finds the saves that followed each. A content is known under any path, but
+// a move or a deletion only by what it left at its own.
+func (s *story) chain() {
+	type state struct {
+		path    int
+		content record.Hash
+	}
+	const anyPath = -1
+	left := map[state][]*operation{}
+	for _, o := range s.ops {
+		if o.saved() && o.Bytes > 0 {
+			left[state{anyPath, o.began.Content}] = []*operation{o}
+		} else if o.saved() {
+			at := state{o.result(), o.began.Content}
+			left[at] = append(left[at], o)
+		}
+	}
 	for _, o := range s.ops {
 		if !o.saved() {
 			continue
 		}
-		for _, id := range o.done.Replaced {
-			if prior := versions[id]; prior != nil && prior != o {
+		for _, prior := range slices.Concat(left[state{anyPath, o.began.Base}], left[state{o.Path, o.began.Base}]) {
+			if prior != o && prior.began.At <= o.done.At+judge.Slack {
 				prior.next = append(prior.next, o)
 			}
 		}
 	}
-	return nil
-}
-
-func (s *story) versions() map[record.Hash]*operation {
-	versions := map[record.Hash]*operation{}
-	for _, o := range s.ops {
-		if o.saved() {
-			versions[o.done.Version] = o
-		}
-	}
-	return versions
 }
 
 func (s *story) file(e *record.Event) error {
@@ -134,8 +147,6 @@ func (s *story) file(e *record.Event) error {
 		s.setup = e.Contents
 	case record.Refused:
 		s.Refusals++
-	case record.Crashed:
-		s.Errors = append(s.Errors, fmt.Sprintf("circle %d: %s stopped at %v: %s", s.Index, s.Name(e.Slot), e.At, e.Err))
 	case record.Stepped:
 		if e.Op < 0 || e.Op >= len(s.Steps) {
 			return fmt.Errorf("the plan has no step %d", e.Op)
@@ -143,7 +154,7 @@ func (s *story) file(e *record.Event) error {
 		if _, again := s.stepped[s.Steps[e.Op]]; !again && e.Err == "" {
 			s.stepped[s.Steps[e.Op]] = e.At
 		}
-	case record.Began, record.Read, record.Done, record.Synced, record.Keyed:
+	case record.Began, record.Read, record.Done, record.Saved, record.Synced, record.Keyed:
 		if e.Op < s.Files || e.Op >= s.Files+len(s.ops) || s.op(e).Slot != e.Slot {
 			return fmt.Errorf("the plan has no operation %d on %s", e.Op, s.Name(e.Slot))
 		}
@@ -163,6 +174,12 @@ func (o *operation) file(e *record.Event) {
 		o.done = e
 	case record.Synced:
 		o.synced = e
+	case record.Read:
+		o.reads = append(o.reads, e)
+	case record.Saved:
+		o.durable = true
+	case record.Keyed:
+		o.keys = e.Keys
 	default:
 	}
 }
@@ -195,17 +212,18 @@ func (d *device) log(t time.Duration) *record.Log {
 	return &record.Log{}
 }
 
-func (s *story) familyOf(path int) int {
-	if first, renamed := s.family[path]; renamed {
-		return first
+// shownAt returns when the device first showed a save of another's.
+func (d *device) shownAt(o *operation) (at time.Duration, shown bool) {
+	if o.saved() {
+		at, shown = d.shown[o.done.Version]
 	}
-	return path
+	return at, shown
 }
 
 // amend adds the outside faults to the plan. A device on a destroyed machine
 // is treated as one that left, and its later steps as never planned.
 func (s *story) amend(outside Outside) {
-	s.Faults, s.Steps, s.blind = slices.Clone(s.Faults), slices.Clone(s.Steps), map[int]bool{}
+	s.Faults, s.Steps, s.unrecorded = slices.Clone(s.Faults), slices.Clone(s.Steps), map[int]bool{}
 	for slot := range s.devices {
 		d := &s.devices[slot]
 		if d.shard == nil {
@@ -222,7 +240,7 @@ func (s *story) amend(outside Outside) {
 		s.cancelSteps(slot, last)
 		for _, o := range s.ops {
 			if o.Slot == slot && o.done == nil && o.Due < last+recordLag {
-				s.blind[s.familyOf(o.Path)] = true
+				s.unrecorded[o.Path], s.unrecorded[o.result()] = true, true
 			}
 		}
 	}
@@ -253,7 +271,7 @@ func (s *story) cancelSteps(slot int, last time.Duration) {
 // It stands in for the record of a step whose machine was destroyed just after.
 func (s *story) tookEffect(step plan.Step) bool {
 	return slices.ContainsFunc(s.events, func(e *record.Event) bool {
-		return e.Kind == record.Logged && e.At >= step.At-clockSlack &&
+		return e.Kind == record.Logged && e.At >= step.At-judge.Slack &&
 			slices.Contains(slots(e.Log.Members), step.On) == (step.Do == plan.Join || step.Do == plan.Rejoin)
 	})
 }
@@ -285,15 +303,6 @@ func slots(keys map[record.Hash]int) []int {
 	}
 	slices.Sort(list)
 	return list
-}
-
-// lostSince reports whether a device may have been no member at time t, or has since
-// left, been evicted, or started with an old or empty disk.
-func (s *story) lostSince(slot int, t time.Duration) bool {
-	out := func(t time.Duration) bool { return !s.Certain(slot, t) }
-	wiped := func(f plan.Fault) bool { return f.Disk != plan.Kept && f.To > t }
-	return !slices.Contains(s.members, slot) || slices.ContainsFunc(s.Moments(t, s.End), out) ||
-		slices.ContainsFunc(s.Stops(plan.Kill, slot), wiped)
 }
 
 func (s *story) killedSince(slot int, t time.Duration) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/test/judge"
 	"lockbox/test/lab/plan"
 )
 
@@ -97,11 +98,11 @@ func (d *device) shows(save *operation) time.Duration {
 	for queue := []*operation{save}; len(queue) > 0; queue = queue[1:] {
 		// What began after the best time so far cannot improve on it.
 		o := queue[0]
-		if visited[o] || !o.saved() || o.began.At-clockSlack > first {
+		if visited[o] || !o.saved() || o.began.At-judge.Slack > first {
 			continue
 		}
 		visited[o] = true
-		if at, shown := d.shown[o.done.Version]; shown {
+		if at, shown := d.shownAt(o); shown {
 			first = min(first, at)
 		}
 		queue = append(queue, o.next...)

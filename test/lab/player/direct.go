@@ -49,10 +49,10 @@ func (f directFile) save(ctx context.Context, c change) (files.Result, error) {
 	}
 	switch c.Verb {
 	case plan.Delete:
-		return f.folder.Remove(ctx, f.path, false)
+		return f.unchanged().Remove(ctx, f.path, false)
 	case plan.Rename:
 		// Another device may have written the new path already, having missed this rename.
-		return f.folder.Rename(ctx, f.path, plan.Path(c.To), files.RenameOptions{Base: &files.Entry{}})
+		return f.unchanged().Rename(ctx, f.path, plan.Path(c.To), files.RenameOptions{Base: &files.Entry{}})
 	case plan.Overwrite:
 		return f.folder.Put(ctx, f.path, bytes.NewReader(c.data), options)
 	default:
@@ -61,6 +61,16 @@ func (f directFile) save(ctx context.Context, c change) (files.Result, error) {
 			return err
 		})
 	}
+}
+
+// unchanged returns a folder that takes a change only while the path holds what was read.
+func (f directFile) unchanged() *files.Folder {
+	return f.folder.If(f.path, func(now *files.Entry) error {
+		if now == nil || now.ID != f.file.ID {
+			return errChanged
+		}
+		return nil
+	})
 }
 
 // subject returns the version that a save was for. Those of any directories

@@ -45,12 +45,16 @@ func (m mounted) open(_ context.Context, path string) (openFile, []byte, error) 
 	return &mountedFile{m, path, file}, data, nil
 }
 
-// explain gives back the error that the mount can only turn into an errno.
+// explain gives back the error that the mount can only turn into an errno. A
+// removed device has unmounted, so its files merely seem to be missing.
 func (m mounted) explain(err error) error {
-	if m.r.Status().State == stateCatchingUp {
+	switch m.r.Status().State {
+	case stateMember:
+		return err
+	case stateCatchingUp:
 		return errors.Join(err, replica.ErrCatchingUp)
 	}
-	return err
+	return replica.ErrRemoved
 }
 
 func (f *mountedFile) close() {
@@ -73,12 +77,7 @@ func (f *mountedFile) save(_ context.Context, c change) (files.Result, error) {
 		return files.Result{}, errors.New("the mount made no version")
 	}
 	var result files.Result
-	err = f.r.Replica().View(func(t *folder.Tree) {
-		result.Receipts = []*replica.Receipt{f.r.Replica().ReceiptFor(version)}
-		for _, prior := range t.Prior(version) {
-			result.Replaced = append(result.Replaced, prior.ID)
-		}
-	})
+	err = f.r.Replica().View(func(*folder.Tree) { result.Receipts = []*replica.Receipt{f.r.Replica().ReceiptFor(version)} })
 	return result, err
 }
 
@@ -98,7 +97,7 @@ func (f *mountedFile) change(c change) (err error) {
 			return err
 		}
 		if f.file, err = os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); errors.Is(err, fs.ErrExist) {
-			return errAppeared
+			return errChanged
 		}
 	case c.Verb == plan.Overwrite:
 		err = f.file.Truncate(0)

@@ -57,7 +57,7 @@ func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
 	if err == nil {
 		err = l.operate(r, change, &outcome)
 	}
-	if errors.Is(err, errAppeared) {
+	for errors.Is(err, errChanged) {
 		if change.Verb == plan.Create {
 			change.Verb = plan.Overwrite
 		}
@@ -93,21 +93,17 @@ type openFile interface {
 
 var (
 	errKilled = errors.New("the device was killed")
-	// errAppeared means that the operation should start again.
-	errAppeared = errors.New("the file arrived from another device just as it was being made")
+	// errChanged means that the operation had no effect, and should start again.
+	errChanged = errors.New("another device's change arrived between the read and the save")
 )
 
 func (l *life) operate(r *running, c change, outcome *record.Event) error {
-	file, old, err := l.open(r, c)
+	file, old, base, err := l.open(r, c)
 	if err != nil {
 		return err
 	}
 	defer file.close()
-	began := record.Event{Kind: record.Began, Op: c.N}
-	if old != nil {
-		began.Base = record.Sum(old)
-		l.record(record.Event{Kind: record.Read, Op: c.N, Content: began.Base})
-	}
+	began := record.Event{Kind: record.Began, Op: c.N, Base: base}
 	if outcome.Miss = old == nil && c.Bytes == 0; outcome.Miss || c.Verb == plan.Read {
 		return nil
 	}
@@ -128,8 +124,8 @@ func (l *life) operate(r *running, c change, outcome *record.Event) error {
 	l.unsynced.Add(1)
 	l.tasks.Go(func() { l.awaitSynced(r, c.N, result) })
 	outcome.Version = record.Short(subject(result).ID)
-	for _, id := range result.Replaced {
-		outcome.Replaced = append(outcome.Replaced, record.Short(id))
+	if len(l.circle.Stops(plan.Kill, l.slot)) > 0 {
+		l.tasks.Go(func() { l.awaitSaved(r, c.N, result) })
 	}
 	if c.Bytes > 0 && l.circle.Evicts() {
 		return l.recordKeys(r, c.N, subject(result))
@@ -144,17 +140,26 @@ func (l *life) client(r *running) client {
 	return direct{r.Files()}
 }
 
-// open returns no bytes if the device lacks the file.
-func (l *life) open(r *running, c change) (openFile, []byte, error) {
+// open returns the file with its bytes and their sum, or no bytes if the device lacks it.
+func (l *life) open(r *running, c change) (openFile, []byte, record.Hash, error) {
 	cl := l.client(r)
 	if c.Verb == plan.Create {
-		return cl.create(plan.Path(c.Path)), nil, nil
+		return cl.create(plan.Path(c.Path)), nil, 0, nil
 	}
+	read := record.Event{Kind: record.Read, Op: c.N, Since: l.clock.Now()}
 	file, old, err := cl.open(l.ctx, plan.Path(c.Path))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, replica.ErrCatchingUp) {
-		return cl.create(plan.Path(c.Path)), nil, nil
+	switch {
+	case errors.Is(err, replica.ErrCatchingUp):
+		return cl.create(plan.Path(c.Path)), nil, 0, nil
+	case errors.Is(err, fs.ErrNotExist):
+		file, read.Miss = cl.create(plan.Path(c.Path)), true
+	case err != nil:
+		return nil, nil, 0, err
+	default:
+		read.Content = record.Sum(old)
 	}
-	return file, old, err
+	l.record(read)
+	return file, old, read.Content, nil
 }
 
 // apply fits the change to the old content, and names the content that results.
@@ -176,6 +181,12 @@ func (c *change) apply(old []byte, base record.Hash) (content record.Hash, size 
 		copy(old[c.offset:], c.data)
 	}
 	return record.Sum(old), len(old)
+}
+
+func (l *life) awaitSaved(r *running, op int, result files.Result) {
+	if _, err := r.Files().Wait(l.ctx, result, replica.Saved, 0); err == nil {
+		l.record(record.Event{Kind: record.Saved, Op: op})
+	}
 }
 
 func (l *life) awaitSynced(r *running, op int, result files.Result) {

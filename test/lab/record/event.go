@@ -1,6 +1,6 @@
-// Package record is what a run writes down: what clients sent and got back,
-// and which envelopes devices sent and stored. A record is lines of JSON, one
-// event each, and each shard writes its own.
+// Package record is the events that a run writes down as it goes: what clients
+// sent and got back, and which envelopes devices sent and stored. They are lines of
+// JSON, and each shard writes its own. Package check puts them together.
 package record
 
 import (
@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the version of the record's format.
-const Version = 1
+const Version = 2
 
 // Hash is a short name for a content, a version, a key or a log. 0 is none.
 type Hash uint64
@@ -54,8 +54,9 @@ const (
 	// Began is written before a save can have any effect, so a kill never
 	// hides one: Op, Size and Content of the file afterwards, Base.
 	Began  Kind = "began"
-	Read   Kind = "read"   // Op, Content; saves read what they replace, too
-	Done   Kind = "done"   // Op, Late, then Version and Replaced for a save, or Miss, or Err
+	Read   Kind = "read"   // Op, Since, then Content or Miss; saves read what they replace, too
+	Done   Kind = "done"   // Op, Late, then Version for a save, or Miss, or Err
+	Saved  Kind = "saved"  // Op, which is durable here; only on devices that the plan kills
 	Synced Kind = "synced" // Op, Holders
 	Shown  Kind = "shown"  // Version
 	// Stepped is a membership step, timed from the attempt that worked: Op is
@@ -90,15 +91,15 @@ type Event struct {
 	Content    Hash          `json:"content,omitempty"`
 	Base       Hash          `json:"base,omitempty"` // the content that the client opened
 	Version    Hash          `json:"version,omitempty"`
-	Replaced   []Hash        `json:"replaced,omitempty"` // versions
-	Holders    []int         `json:"holders,omitempty"`  // slots
+	Holders    []int         `json:"holders,omitempty"` // slots
 	Contents   []Hash        `json:"contents,omitempty"`
 	Recipients []Hash        `json:"recipients,omitempty"`
 	Keys       []Hash        `json:"keys,omitempty"`
 	Way        string        `json:"way,omitempty"`
 	Disk       plan.Disk     `json:"disk,omitempty"`
 	Miss       bool          `json:"miss,omitempty"`
-	Late       time.Duration `json:"late,omitempty"` // how long after it could have the generator began
+	Since      time.Duration `json:"since,omitempty"` // when the client asked
+	Late       time.Duration `json:"late,omitempty"`  // how long after it could have the generator began
 	Err        string        `json:"err,omitempty"`
 	Log        *Log          `json:"log,omitempty"`
 	Final      *Final        `json:"final,omitempty"`

@@ -37,7 +37,7 @@ func TestReadShard(t *testing.T) {
 	if s, err := ReadShard(bytes.NewReader(whole[:len(whole)-5])); err != nil || s.Whole || s.Last != 7 {
 		t.Errorf("a record cut in its last line gave %+v, %v", s, err)
 	}
-	if _, err := ReadShard(bytes.NewReader(bytes.Replace(whole, []byte(`"version":1`), []byte(`"version":2`), 1))); err == nil {
+	if _, err := ReadShard(bytes.NewReader(bytes.Replace(whole, []byte(`"version":2`), []byte(`"version":3`), 1))); err == nil {
 		t.Error("a newer record was read")
 	}
 }

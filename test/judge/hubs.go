@@ -3,7 +3,7 @@ package judge
 import (
 	"slices"
 
-	"lockbox/test/outside/trace"
+	"lockbox/test/trace"
 )
 
 // rosters checks that hubs never told an admin less than they had confirmed.
@@ -18,10 +18,9 @@ func (j *judge) rosters() {
 				continue
 			}
 			// Nobody listens to a held device, so its join need never have spread.
-			out := j.removal(m.Device)
-			held := out != nil && out.Kind == trace.Void
+			held := slices.ContainsFunc(j.Memberships, func(void trace.Membership) bool { return void.Kind == trace.Void && void.Device == m.Device })
 			if state := r.States[m.Device]; state == "" && !held || m.Kind != trace.Join && state == "member" {
-				j.fail(Right, r.Round, "the hubs listed %s as %q at %v, after its %s", m.Node, state, r.End, m.Kind)
+				j.fail(staleRoster, r.Round, "the hubs listed %s as %q at %v, after its %s", m.Node, state, r.End, m.Kind)
 			}
 		}
 	}
@@ -37,11 +36,11 @@ func (j *judge) guesses() {
 			}
 			up := slices.DeleteFunc(slices.Clone(j.Hubs), func(hub string) bool { return j.down(hub, l.End, r.End) })
 			mayKnow := func(hub string) bool {
-				last := j.lost(hub, 0, r.End)
+				last := j.wiped(hub, 0, r.End)
 				return last == nil || last.Old || last.End > l.End || !j.down(hub, last.Start, l.End)
 			}
 			if len(up) < len(j.Hubs) && !slices.ContainsFunc(up, mayKnow) {
-				j.fail(Right, r.Round, "%v listed the fleet at %v, though they had started empty and met no other hub", up, r.End)
+				j.fail(guessedRoster, r.Round, "%v listed the fleet at %v, though they had started empty and met no other hub", up, r.End)
 				break
 			}
 		}
@@ -52,9 +51,9 @@ func (j *judge) guesses() {
 // have stored them.
 func (j *judge) acceptances() {
 	for _, m := range j.Memberships {
-		reached := slices.DeleteFunc(slices.Clone(j.Hubs), func(hub string) bool { return j.apart(trace.Admin, hub, m.Span) })
+		reached := slices.DeleteFunc(slices.Clone(j.Hubs), func(hub string) bool { return j.apart(trace.Admin, hub, m.Start, m.End) })
 		if m.Accepted && len(reached) < min(2, len(j.Hubs)) {
-			j.fail(Durable, m.Round, "the eviction of %s was accepted at %v, with only %v in reach", m.Node, m.End, reached)
+			j.fail(acceptedAlone, m.Round, "the eviction of %s was accepted at %v, with only %v in reach", m.Node, m.End, reached)
 		}
 	}
 }
@@ -67,9 +66,9 @@ func (j *judge) completions() {
 			if m.Kind != trace.Evict || m.Round != p.Round || p.States[m.Device] != "complete" {
 				continue
 			}
-			for _, v := range j.Audits[m.Round-1].Views {
-				if v.Device != m.Device && j.apart(trace.Admin, v.Node, trace.Span{Start: m.Start, End: p.End}) {
-					j.fail(Rewrapped, p.Round, "the eviction of %s was complete at %v, though %s had been away", m.Node, p.End, v.Node)
+			for _, v := range j.audit(m.Round - 1).Views {
+				if v.Node != m.Node && j.apart(trace.Admin, v.Node, m.Start, p.End) {
+					j.fail(falseComplete, p.Round, "the eviction of %s was complete at %v, though %s had been away", m.Node, p.End, v.Node)
 				}
 			}
 		}

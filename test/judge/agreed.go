@@ -1,0 +1,93 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/test/trace"
+)
+
+// agreement checks that an audit found the expected members, with one log.
+func (j *judge) agreement(a *trace.Audit) {
+	if a.Agreed+a.Listed > agreeWithin {
+		j.fail(slowAgreement, a.Round, "the members took %v to agree, and the hubs %v more", a.Agreed, a.Listed)
+	}
+	var audited []string
+	for _, v := range a.Views {
+		first := a.Views[0]
+		audited = append(audited, v.Node)
+		if !j.expects(a, values(v.Members)) || j.hasOldKey(a, v.Members) || v.Answers != nil && v.Answers.Status.State != "member" {
+			j.fail(wrongMembers, a.Round, "%s is among %v", v.Node, v.Members)
+		}
+		if v.Log != first.Log || v.Answers != nil && !sameSet(v.Answers.Records, first.Answers.Records) {
+			j.fail(logsDiffer, a.Round, "%s and %s", v.Node, first.Node)
+		}
+		if v.Answers != nil && v.Answers.Usurped {
+			j.fail(usurped, a.Round, "%s did not refuse", v.Node)
+		}
+	}
+	if !j.expects(a, audited) {
+		j.fail(wrongMembers, a.Round, "the audit covered %v", audited)
+	}
+	var listed []string
+	for id, state := range a.Roster {
+		if state == "member" {
+			listed = append(listed, id)
+		}
+	}
+	if a.Roster != nil && len(a.Views) > 0 && !sameSet(listed, keys(a.Views[0].Members)) {
+		j.fail(wrongMembers, a.Round, "the hubs list %.8s, not %v", listed, a.Views[0].Members)
+	}
+}
+
+// expects reports whether some nodes can be the members at an audit.
+func (j *judge) expects(a *trace.Audit, nodes []string) bool {
+	var want []string
+	for _, node := range j.nodes {
+		if kind := j.standing(node, a.End).Kind; kind == trace.Join || kind == trace.Doubt && slices.Contains(nodes, node) {
+			want = append(want, node)
+		}
+	}
+	return sameSet(nodes, want)
+}
+
+// hasOldKey reports whether a member is listed under another key than it joined with.
+func (j *judge) hasOldKey(a *trace.Audit, members map[string]string) bool {
+	return slices.ContainsFunc(keys(members), func(key string) bool {
+		joinedWith := j.standing(members[key], a.End).Device
+		return joinedWith != "" && joinedWith != key
+	})
+}
+
+// convergence finds two members that had different logs at a time when they had
+// reached each other for a minute, and nobody had changed the circle.
+func (j *judge) convergence() {
+	reported := map[[2]string]bool{}
+	for i, a := range j.Sightings {
+		for _, b := range j.Sightings[:i] {
+			from, to, pair := max(a.End, b.End), min(a.Until, b.Until), [2]string{min(a.Node, b.Node), max(a.Node, b.Node)}
+			if a.Log == b.Log || from >= to || reported[pair] {
+				continue
+			}
+			// Calm ends at an edge or with a log, so just before those are the times to try.
+			for _, edge := range append(j.moments(from, to+Slack), to+Slack) {
+				if t := edge - Slack - 1; t >= from && j.calm(a.Node, b.Node, t) {
+					reported[pair] = true
+					j.fail(slowAgreement, a.Round, "%s and %s were in reach, and had different logs from %v to %v", a.Node, b.Node, from, t)
+					break
+				}
+			}
+		}
+	}
+}
+
+// calm reports whether two members had a minute together, up to time t, with no
+// news. A step that is made out of their reach is news when they meet its maker.
+func (j *judge) calm(a, b string, t time.Duration) bool {
+	return j.together(a, b, t-agreeWithin, t) && !slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
+		return m.Overlaps(t-agreeWithin, t+Slack) || slices.ContainsFunc(j.nodes, func(node string) bool {
+			at := j.met(node, m.By, m.End, 0)
+			return t-agreeWithin < at && at <= t+Slack
+		})
+	})
+}

@@ -1,0 +1,98 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/test/trace"
+)
+
+func (j *judge) stops() {
+	for _, c := range j.Crashes {
+		j.fail(stopped, c.Round, "%s stopped at %v: %s", c.Node, c.End, c.Detail)
+	}
+	if j.Stuck != "" {
+		j.fail(stopped, len(j.Audits), "%s", j.Stuck)
+	} else if len(j.Audits) == 0 {
+		j.fail(stopped, 0, "nothing was audited")
+	}
+}
+
+// acknowledgements finds changes that were called synced while no second member
+// could have stored them.
+func (j *judge) acknowledgements() {
+	for i := range j.Changes {
+		c := &j.Changes[i]
+		if !synced(c) || c.Node == "" {
+			continue
+		}
+		waiting := c.Call
+		waiting.End = syncedAt(c)
+		holds := func(peer string) bool {
+			return (c.Holders == nil || slices.Contains(c.Holders, peer)) && j.mayReach(c.Node, peer, waiting.Span)
+		}
+		if !slices.ContainsFunc(j.peers(waiting), holds) {
+			j.fail(syncedAlone, c.Round, "%s, said at %v to be on %v", describe(c), waiting.End, c.Holders)
+		}
+	}
+}
+
+// refusal checks that an error had a cause.
+func (j *judge) refusal(c trace.Call) {
+	if succeeded(c.Outcome) || c.Outcome == trace.Missing {
+		return
+	}
+	m := j.removal(c.Node, c.Start)
+	down := slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
+		return o.Others == nil && slices.Contains(o.Nodes, c.Node) && o.Overlaps(c.Start, c.End)
+	})
+	loss := j.wiped(c.Node, -trace.Forever, c.End)
+	rotten := loss != nil && loss.Rot && loss.Round == c.Round
+	failed := c.Outcome == trace.Failed || c.Outcome == trace.Damaged && !rotten
+	switch {
+	case m != nil && m.Start <= c.End+Slack:
+	case c.Outcome == trace.Removed || c.Outcome == trace.WrongPhrase || failed && !down:
+		j.fail(needlessError, c.Round, "%s was a running member, and failed by %s at %v to %v: %s", c.Node, c.Via, c.Start, c.End, c.Detail)
+	case c.Outcome == trace.CatchingUp && !j.started(c):
+		j.fail(needlessError, c.Round, "%s had run since the last audit, and was catching up by %s at %v", c.Node, c.Via, c.End)
+	}
+}
+
+// started reports whether a device joined or was restarted in a call's round, before its end.
+func (j *judge) started(c trace.Call) bool {
+	before := func(s trace.Span) bool { return s.Round == c.Round && s.Start <= c.End }
+	return slices.ContainsFunc(j.Outages, func(o trace.Outage) bool { return halts(o, c.Node) && before(o.Span) }) ||
+		slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool { return m.Node == c.Node && before(m.Span) }) ||
+		slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Node == c.Node && before(l.Span) })
+}
+
+// lockouts checks that a device which has said that it is removed answers no more.
+func (j *judge) lockouts() {
+	var calls []trace.Call
+	for _, r := range j.Reads {
+		calls = append(calls, r.Call)
+	}
+	for _, c := range j.Changes {
+		calls = append(calls, c.Call)
+	}
+	slices.SortFunc(calls, func(a, b trace.Call) int { return cmp.Compare(a.Start, b.Start) })
+	said := map[string]trace.Call{}
+	for _, c := range calls {
+		last, knew := said[c.Node]
+		knew = knew && j.unbroken(c.Node, last.Start, c.End)
+		switch {
+		case !knew && c.Outcome == trace.Removed:
+			said[c.Node] = c
+		case knew && last.End < c.Start && succeeded(c.Outcome):
+			j.fail(unlocked, c.Round, "%s said at %v that it was removed, and answered %s by %s at %v", c.Node, last.End, c.Outcome, c.Via, c.Start)
+		}
+	}
+}
+
+// unbroken reports whether a node kept its disk, and did not join anew, in from..to.
+func (j *judge) unbroken(node string, from, to time.Duration) bool {
+	return j.wiped(node, from, to) == nil && !slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
+		return m.Kind == trace.Join && m.Node == node && m.Overlaps(from, to)
+	})
+}

@@ -1,0 +1,68 @@
+package judge
+
+// The checks. Each sums up some rules.
+const (
+	Kept      = "kept"
+	Honest    = "honest"
+	Same      = "same"
+	Agreed    = "agreed"
+	Sealed    = "sealed"
+	Rewrapped = "rewrapped"
+)
+
+// Checks lists the checks in order.
+var Checks = []string{Kept, Honest, Same, Agreed, Sealed, Rewrapped}
+
+// A Rule is one way to fail a check. A test requires a doctored record for each.
+type Rule string
+
+// Check returns the check that the rule belongs to.
+func (r Rule) Check() string { return checkOf[r] }
+
+var checkOf = map[Rule]string{}
+
+func rule(check, name string) Rule {
+	checkOf[Rule(name)] = check
+	return Rule(name)
+}
+
+var (
+	writeLost   = rule(Kept, "a write is lost")
+	auditedLost = rule(Kept, "what every member had is lost")
+	shownLost   = rule(Kept, "what a survivor had shown is lost")
+	historyLost = rule(Kept, "a deleted file is not in history")
+	oneCopy     = rule(Kept, "a file lacks two copies after a sync")
+
+	syncedAlone   = rule(Honest, "synced with nobody in reach")
+	acceptedAlone = rule(Honest, "accepted with too few hubs in reach")
+	invented      = rule(Honest, "bytes that nobody had written to the file")
+	stale         = rule(Honest, "an answer older than the device knew")
+	needlessError = rule(Honest, "an error with no cause")
+	unlocked      = rule(Honest, "a removed device answers again")
+	miscounted    = rule(Honest, "status and the folder differ")
+	staleRoster   = rule(Honest, "hubs forget a change")
+	guessedRoster = rule(Honest, "emptied hubs list the fleet")
+	homeErased    = rule(Honest, "a removed home yields nothing")
+	stopped       = rule(Honest, "a device or the run stops")
+
+	foldersDiffer = rule(Same, "members show different folders")
+	cameBack      = rule(Same, "what was replaced is back")
+	notAsLeft     = rule(Same, "a file is not as its only writer left it")
+
+	slowAgreement = rule(Agreed, "logs differ for over a minute")
+	logsDiffer    = rule(Agreed, "members end with different logs")
+	wrongMembers  = rule(Agreed, "the members are not those expected")
+	evictionUndid = rule(Agreed, "an eviction is undone")
+	usurped       = rule(Agreed, "an eviction without the phrase")
+
+	plaintext   = rule(Sealed, "plaintext is on a disk")
+	bannedWrap  = rule(Sealed, "a wrap for a key seen evicted")
+	sentUnasked = rule(Sealed, "a restored device sends before it asks")
+	leaked      = rule(Sealed, "an evicted device gets a later write")
+	intruded    = rule(Sealed, "a thief's change gets in")
+
+	slowRewrap    = rule(Rewrapped, "a rewrap takes over ten minutes")
+	wrongWraps    = rule(Rewrapped, "a file is not wrapped for exactly the members")
+	falseClaim    = rule(Rewrapped, "a device says falsely that it has rewrapped")
+	falseComplete = rule(Rewrapped, "an eviction is complete without a member")
+)

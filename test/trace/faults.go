@@ -1,0 +1,32 @@
+package trace
+
+import "time"
+
+// A Wall kept some devices from reaching each other, but for a hub's relay, from
+// the start of a round to the end of its audit.
+type Wall struct {
+	Round int
+	Nodes []string
+}
+
+// An Outage is a time during which nodes were killed, paused or cut off. Its
+// span covers making and undoing it, and it was in full force From..To, which is
+// never if To comes first.
+type Outage struct {
+	Span
+	From, To time.Duration
+	Kind     string // kill, stop, pause, cut or drop
+	// Nodes are those affected. A cut parts them from Others; a drop loses only
+	// what they send to Others.
+	Nodes, Others []string
+}
+
+// A Loss is a stopped node's disk being emptied, damaged or replaced by an older copy.
+type Loss struct {
+	Span
+	Node string
+	Old  bool
+	What string
+	// Rot says that only some bytes were altered.
+	Rot bool `json:",omitempty"`
+}

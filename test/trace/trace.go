@@ -1,0 +1,66 @@
+// Package trace is the record of what happened to one circle: what clients sent,
+// what came back, and which faults were made. The lab and the outside check both
+// make one, and package judge reads it. It holds no verdicts, and no word of the
+// product's on what a change replaced.
+//
+// Round 0 is the setup. Each later round has load and faults, then heals, and
+// ends with an audit of every member. A run fills in the lists that it has the
+// means for: one that cannot ask an admin has no Rosters.
+//
+//	calls.go    what clients did
+//	circle.go   membership, and what devices said and showed of it
+//	faults.go   what was done to devices, hubs and the network
+package trace
+
+import "time"
+
+// A Trace is the record of one circle. A node is a machine, whatever keys it has.
+type Trace struct {
+	Version int
+	Seed    uint64
+	Hubs    []string
+	// Mbit is each device's bandwidth, or 0 for no limit.
+	Mbit float64 `json:",omitempty"`
+
+	Changes []Change
+	Reads   []Read
+	// Arrivals are changes turning up on other nodes, whether or not a client asked.
+	Arrivals []Arrival
+	// Unrecorded are paths that a destroyed machine may have changed unheard.
+	Unrecorded []string
+
+	Memberships []Membership
+	Sightings   []Sighting
+	Wraps       []Wrap
+	Claims      []Claim
+	Rosters     []Roster
+	Progress    []Progress
+	Loot        []Loot
+	Audits      []Audit
+
+	Walls   []Wall
+	Outages []Outage
+	Losses  []Loss
+	// Crashes are nodes stopping when no fault stopped them.
+	Crashes []Call
+	// Stuck says why the run could not go on, if it could not.
+	Stuck string `json:",omitempty"`
+}
+
+// Version is that of the format.
+const Version = 2
+
+// Admin names the admin's node.
+const Admin = "admin"
+
+// Forever is later than any run ends.
+const Forever = time.Duration(1 << 62)
+
+// A Span says when something began and ended, by the run's clock.
+type Span struct {
+	Round      int
+	Start, End time.Duration
+}
+
+// Overlaps reports whether the span shares an instant with from..to.
+func (s Span) Overlaps(from, to time.Duration) bool { return s.Start <= to && s.End >= from }
