@@ -97,7 +97,9 @@ func (s *story) call(o *operation, from, to time.Duration, outcome trace.Outcome
 		c.Via = "mount"
 	}
 	if outcome == trace.Failed && o.done != nil {
-		c.Detail = o.done.Err
+		if c.Detail = o.done.Err; o.done.CatchingUp {
+			c.Outcome = trace.CatchingUp
+		}
 	}
 	return c
 }

@@ -72,7 +72,7 @@ func (f *mountedFile) save(_ context.Context, c change) (files.Result, error) {
 	err := f.change(c)
 	version := made()
 	if err != nil {
-		return files.Result{}, err
+		return files.Result{}, f.explain(err)
 	} else if version == nil {
 		return files.Result{}, errors.New("the mount made no version")
 	}

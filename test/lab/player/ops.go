@@ -64,7 +64,7 @@ func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
 		err = l.operate(r, change, &outcome)
 	}
 	if err != nil {
-		outcome.Err = err.Error()
+		outcome.Err, outcome.CatchingUp = err.Error(), errors.Is(err, replica.ErrCatchingUp)
 	}
 	l.record(outcome)
 }

@@ -98,8 +98,9 @@ type Event struct {
 	Way        string        `json:"way,omitempty"`
 	Disk       plan.Disk     `json:"disk,omitempty"`
 	Miss       bool          `json:"miss,omitempty"`
-	Since      time.Duration `json:"since,omitempty"` // when the client asked
-	Late       time.Duration `json:"late,omitempty"`  // how long after it could have the generator began
+	Since      time.Duration `json:"since,omitempty"`       // when the client asked
+	CatchingUp bool          `json:"catching_up,omitempty"` // that is what Err says
+	Late       time.Duration `json:"late,omitempty"`        // how long after it could have the generator began
 	Err        string        `json:"err,omitempty"`
 	Log        *Log          `json:"log,omitempty"`
 	Final      *Final        `json:"final,omitempty"`
