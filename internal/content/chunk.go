@@ -57,7 +57,11 @@ func (b *chunkBuffer) free()       { chunkBuffers.Put(b) }
 // nonce binds the format and what the chunk holds. A key seals one chunk only,
 // so it need not vary otherwise.
 func nonce(format byte, r Ref) []byte {
-	return []byte{format, r.height() | byte(r.form&spliced), 11: 0}
+	holds := r.height()
+	if r.isSplice() {
+		holds |= byte(r.form)
+	}
+	return []byte{format, holds, 11: 0}
 }
 
 func newAEAD(key [32]byte) cipher.AEAD {

@@ -41,7 +41,7 @@ func (f forger) list(entries ...Ref) Ref {
 }
 
 func (f forger) splice(height uint8, size int64, pieces ...piece) Ref {
-	r := Ref{Size: size, Level: height}.asSplice()
+	r := Ref{Size: size, Level: height}.asSplice(spliced)
 	return f.put(r, appendSplice(nil, r, pieces))
 }
 

@@ -23,7 +23,7 @@ func Children(r Ref, sealed []byte) ([]Ref, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.form != spliced {
+	if !r.isSplice() {
 		return parseList(r, plain)
 	}
 	pieces, err := parseSplice(r, plain)
@@ -122,7 +122,7 @@ func getList(s Store, r Ref) (l list, err error) {
 	if err != nil {
 		return list{}, err
 	}
-	if r.form != spliced {
+	if !r.isSplice() {
 		l.entries, err = parseList(r, plain)
 		l.pieces = []piece{{chunk: r, skip: int(r.skip), n: len(l.entries)}}
 		return l, err

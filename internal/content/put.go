@@ -3,8 +3,17 @@ package content
 import "slices"
 
 // planLeaf returns the pieces of a leaf, or nil if it is better stored whole.
-func planLeaf(size int, shared []piece) []piece {
-	pieces := leafPlan.pieces(size, shared)
+func planLeaf(size int, shared []span) []piece {
+	inner, outer := make([]piece, len(shared)), make([]piece, len(shared))
+	for i, sp := range shared {
+		inner[i], outer[i] = sp.piece, sp.outer
+	}
+	// An edit that moves a cut moves the next few too. Those leaves name their
+	// forerunners, in place of every piece of them.
+	pieces := tile(size, outer)
+	if freshLength(pieces) > 0 || len(pieces) > maxNested || len(shared) <= maxNested {
+		pieces = leafPlan.pieces(size, inner)
+	}
 	opened := int64(freshLength(pieces))
 	for i, p := range pieces {
 		if !slices.ContainsFunc(pieces[:i], func(q piece) bool { return q.chunk == p.chunk }) {
@@ -32,7 +41,9 @@ func putLeaf(s Store, k *keys, r *Ref, plain []byte, pieces []piece) error {
 		}
 		placeFresh(pieces, chunk)
 	}
-	*r = r.asSplice()
+	if *r = r.asSplice(spliced); slices.ContainsFunc(pieces, func(p piece) bool { return p.chunk.isSplice() }) {
+		r.form = nested
+	}
 	return put(s, r, appendSplice(buf[:0], *r, pieces))
 }
 
@@ -63,7 +74,7 @@ func putList(s Store, k *keys, r *Ref, entries []Ref, shared []piece) error {
 		}
 		written = append(written, p)
 	}
-	*r = r.asSplice()
+	*r = r.asSplice(spliced)
 	return put(s, r, appendSplice(nil, *r, written))
 }
 

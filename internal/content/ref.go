@@ -45,20 +45,24 @@ const (
 	// part: some consecutive entries of a whole list, as a piece of a splice.
 	// It has no Sum, and is no node of the tree.
 	part form = 0x80
+	// nested: a leaf's splice whose pieces may lie in spliced leaves.
+	nested = spliced | part
 )
+
+func (r Ref) isSplice() bool { return r.form&spliced != 0 }
 
 // height is 0 for a leaf, and for a list one more than its entries', however
 // they are stored.
 func (r Ref) height() uint8 {
-	if r.form == spliced {
+	if r.isSplice() {
 		return r.Level - 1
 	}
 	return r.Level
 }
 
 // asSplice returns the same node, to be stored as a splice.
-func (r Ref) asSplice() Ref {
-	r.Level, r.form = r.height()+1, spliced
+func (r Ref) asSplice(how form) Ref {
+	r.Level, r.form = r.height()+1, how
 	return r
 }
 
@@ -118,8 +122,8 @@ func (r *Ref) readChunk(in *compact.Reader, tag byte) {
 	how := form(tag) & (spliced | part)
 	r.Level = tag &^ byte(how)
 	switch {
-	case how == spliced:
-		*r = r.asSplice()
+	case how == spliced, how == nested && r.Level == 0:
+		*r = r.asSplice(how)
 	case how == part && r.Level > 0:
 		r.form, r.skip = part, in.Byte()
 	case how != whole:

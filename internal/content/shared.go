@@ -9,9 +9,9 @@ import (
 // leastRun is the shortest run of equal bytes that is looked for.
 const leastRun = 128
 
-// sharedBytes returns the pieces of a new leaf that the bases hold, under any of
+// sharedBytes returns the spans of a new leaf that the bases hold, under any of
 // the alignments. Like a whole leaf, each has been read and compared.
-func (b *bases) sharedBytes(l *leaf, alignments []alignment) (shared []piece) {
+func (b *bases) sharedBytes(l *leaf, alignments []alignment) (shared []span) {
 	for _, a := range alignments {
 		start := l.at + a.shift
 		for off := max(start, 0); off < start+l.ref.Size; {
@@ -24,10 +24,10 @@ func (b *bases) sharedBytes(l *leaf, alignments []alignment) (shared []piece) {
 			}
 			from := int(start - old.at) // where the new leaf starts in the old
 			// What cannot be read is not shared.
-			_ = eachPiece(b.lists.store, old.Ref, from, from+len(l.plain), func(p piece, data []byte) {
-				p.at -= from
-				for i, j := range equalRuns(data, l.plain[p.at:p.end()]) {
-					shared = append(shared, p.within(p.at+i, p.at+j))
+			_ = eachSpan(b.lists.store, old.Ref, from, from+len(l.plain), func(sp span, data []byte) {
+				sp = sp.shifted(-from)
+				for i, j := range equalRuns(data, l.plain[sp.at:sp.end()]) {
+					shared = append(shared, sp.within(sp.at+i, sp.at+j))
 				}
 			})
 		}
@@ -36,10 +36,14 @@ func (b *bases) sharedBytes(l *leaf, alignments []alignment) (shared []piece) {
 }
 
 // equalRuns yields the bounds of the runs in which a and b, of one length,
-// agree. It may miss those shorter than twice leastRun.
+// agree. It may miss those shorter than twice leastRun, unless all agrees.
 func equalRuns(a, b []byte) iter.Seq2[int, int] {
 	agree := func(i int) bool { return i+leastRun <= len(a) && bytes.Equal(a[i:i+leastRun], b[i:i+leastRun]) }
 	return func(yield func(from, to int) bool) {
+		if bytes.Equal(a, b) {
+			yield(0, len(a))
+			return
+		}
 		for i := 0; i < len(a); {
 			if !agree(i) {
 				i += leastRun

@@ -11,9 +11,9 @@ import (
 // A piece is a stretch of a leaf or list that some chunk holds. It is measured
 // in bytes for a leaf, and in entries for a list.
 type piece struct {
-	// chunk is, for a leaf, the whole data chunk. For a list it is a part, or
-	// else a single entry that the splice holds itself. While a splice is being
-	// planned it is zero for a fresh piece, which no chunk holds yet.
+	// chunk is, for a leaf, a whole data chunk or spliced leaf. For a list it is
+	// a part, or else a single entry that the splice holds itself. While a splice
+	// is being planned it is zero for a fresh piece, which no chunk holds yet.
 	chunk Ref
 	skip  int // where it starts in the chunk
 	at    int // where it starts in the node
@@ -31,8 +31,11 @@ type chunkName struct {
 
 func nameOf(r Ref) chunkName { return chunkName{r.ID, r.Key} }
 
-// maxPieces bounds a splice, and so the chunks that reading one node opens.
-const maxPieces = 64
+// These bound a splice's pieces, and so the chunks that reading one node opens.
+const (
+	maxPieces = 64
+	maxNested = 4
+)
 
 // maxOpened bounds the data in the chunks of a spliced leaf: what reading it
 // costs, and what it keeps on the disk. Each end may lie in a neighbour's chunk.
@@ -42,6 +45,7 @@ func maxOpened(size int64) int64 { return 3*size + 2*maxData }
 const (
 	inSplice  = iota // an entry follows
 	inNew            // a chunk's name follows
+	inNewLeaf        // a spliced leaf's name follows
 	inEarlier        // plus i: the ith chunk named
 )
 
@@ -59,7 +63,11 @@ func appendSplice(b []byte, node Ref, pieces []piece) []byte {
 			b = append(b, byte(inEarlier+i))
 		} else {
 			named = append(named, nameOf(p.chunk))
-			b = append(append(append(b, inNew), p.chunk.ID[:]...), p.chunk.Key[:]...)
+			where := byte(inNew)
+			if p.chunk.isSplice() {
+				where = inNewLeaf
+			}
+			b = append(append(append(b, where), p.chunk.ID[:]...), p.chunk.Key[:]...)
 			if isLeaf {
 				b = binary.AppendUvarint(b, uint64(p.chunk.Size))
 			}
@@ -80,15 +88,21 @@ func parseSplice(node Ref, plain []byte) ([]piece, error) {
 	var named []Ref
 	left, opened := node.Size, int64(0)
 	in, isLeaf := compact.NewReader(plain), node.height() == 0
-	for in.More() && len(pieces) < maxPieces {
+	most := maxPieces
+	if node.form == nested {
+		most = maxNested
+	}
+	for in.More() && len(pieces) < most {
 		var p piece
 		switch where := int(in.Byte()); {
 		case where == inSplice && !isLeaf:
 			if p.chunk, _ = ReadRef(in); !p.chunk.fits(node) { // an error gives the zero Ref
 				return nil, errBadSplice
 			}
-		case where == inNew:
-			p.chunk = readChunkName(in, node)
+		case where == inNew, where == inNewLeaf && node.form == nested:
+			if p.chunk = readChunkName(in, node); where == inNewLeaf {
+				p.chunk = p.chunk.asSplice(spliced)
+			}
 			named, opened = append(named, p.chunk), opened+p.chunk.Size
 		case where >= inEarlier && where-inEarlier < len(named):
 			p.chunk = named[where-inEarlier]
@@ -127,49 +141,6 @@ func readChunkName(in *compact.Reader, node Ref) (r Ref) {
 		in.Fail()
 	}
 	return r
-}
-
-// getLeaf returns a stored leaf's bytes, usually in buf.
-func getLeaf(s Store, leaf Ref, buf *chunkBuffer) ([]byte, error) {
-	if leaf.form == whole {
-		return get(s, leaf, buf)
-	}
-	err := eachPiece(s, leaf, 0, int(leaf.Size), func(p piece, data []byte) { copy(buf[p.at:], data) })
-	return buf[:leaf.Size], err
-}
-
-// eachPiece calls use, in any order, with the pieces that make up a stored
-// leaf between from and to, and their bytes. It opens each chunk once.
-func eachPiece(s Store, leaf Ref, from, to int, use func(piece, []byte)) error {
-	buf := newChunkBuffer()
-	defer buf.free()
-	pieces := []piece{{chunk: Ref{ID: leaf.ID, Key: leaf.Key, Size: leaf.Size}, n: int(leaf.Size)}}
-	if leaf.form == spliced {
-		plain, err := get(s, leaf, buf)
-		if err != nil {
-			return err
-		}
-		if pieces, err = parseSplice(leaf, plain); err != nil {
-			return err
-		}
-	}
-	pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.end() <= from || p.at >= to })
-	for len(pieces) > 0 {
-		chunk := pieces[0].chunk
-		data, err := get(s, chunk, buf)
-		if err != nil {
-			return err
-		}
-		pieces = slices.DeleteFunc(pieces, func(p piece) bool {
-			if p.chunk != chunk {
-				return false
-			}
-			p = p.within(from, to)
-			use(p, data[p.skip:p.skip+p.n])
-			return true
-		})
-	}
-	return nil
 }
 
 // within returns what lies of p between from and to, which must be something.
