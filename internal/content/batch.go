@@ -1,6 +1,11 @@
 package content
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
 
 // A batch is the leaves that were cut from one buffer.
 type batch struct {
@@ -26,29 +31,45 @@ func (l *leaf) isNew() bool { return l.plain != nil && l.found.tree == nil }
 
 func (b *batch) seal(c *Codec, s Store, old *bases) {
 	defer b.buf.free()
-	for i := range b.leaves {
-		l := &b.leaves[i]
-		if l.plain == nil {
-			continue
-		}
-		l.ref.Sum = c.dataSum.sum(l.plain)
-		if old != nil {
-			l.found = old.reuseLeaf(&l.ref, l.at, l.plain)
-		} else if b.err = putLeaf(s, &l.keys, &l.ref, l.plain, nil); b.err != nil {
-			return
-		}
-	}
 	if old == nil {
+		b.err = b.eachNew(func(l *leaf) error {
+			l.ref.Sum = c.dataSum.sum(l.plain)
+			return putLeaf(s, &l.keys, &l.ref, l.plain, nil)
+		})
 		return
 	}
+	_ = b.eachNew(func(l *leaf) error {
+		l.ref.Sum = c.dataSum.sum(l.plain)
+		l.found = old.reuseLeaf(&l.ref, l.at, l.plain)
+		return nil
+	})
 	b.planSplices(old)
-	for i := range b.leaves {
-		if l := &b.leaves[i]; l.isNew() {
-			if b.err = putLeaf(s, &l.keys, &l.ref, l.plain, l.pieces); b.err != nil {
-				return
+	b.err = b.eachNew(func(l *leaf) error { return putLeaf(s, &l.keys, &l.ref, l.plain, l.pieces) })
+}
+
+// eachNew calls do on the new leaves. Nothing runs beside a file's last batch
+// for long, so that one is spread over several goroutines.
+func (b *batch) eachNew(do func(*leaf) error) error {
+	const share = 4 // leaves, about 100 µs of work
+	if !b.last || len(b.leaves) <= share {
+		return eachNew(b.leaves, do)
+	}
+	var others errgroup.Group
+	for some := range slices.Chunk(b.leaves[share:], share) {
+		others.Go(func() error { return eachNew(some, do) })
+	}
+	return cmp.Or(eachNew(b.leaves[:share], do), others.Wait())
+}
+
+func eachNew(leaves []leaf, do func(*leaf) error) error {
+	for i := range leaves {
+		if l := &leaves[i]; l.isNew() {
+			if err := do(l); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
 }
 
 // planSplices looks for what each row of new leaves shares with the bases. It

@@ -171,12 +171,12 @@ func TestManyEditsLeaveFewPieces(t *testing.T) {
 			for range 2000 {
 				s.apply(draw, true)
 			}
-			mean, _, _, _ := s.spread()
+			_, p99, _, _ := s.spread()
 			chunks, kept := s.collect()
 			s.store.traffic()
 			checkContent(t, s.store, s.root, s.want)
-			if _, got := s.store.traffic(); mean > editBudget || chunks > len(s.want)/2000 || max(kept, got) > 3*len(s.want) {
-				t.Errorf("edits stored %d each, and left %d bytes in %d chunks of %d; a read fetched %d", mean, len(s.want), chunks, kept, got)
+			if _, got := s.store.traffic(); p99 > editBudget || chunks > len(s.want)/2000 || max(kept, got) > 3*len(s.want) {
+				t.Errorf("edits stored %d at p99, and left %d bytes in %d chunks of %d; a read fetched %d", p99, len(s.want), chunks, kept, got)
 			}
 		})
 	}

@@ -28,7 +28,7 @@ func FuzzReadRef(f *testing.F) {
 // could, and then walks, reads, edits and reuses it.
 func FuzzNode(f *testing.F) {
 	seed := newSeries(f, 1<<20)
-	for i := range 12 {
+	for i := range 200 {
 		seed.apply([]edit{smallAppend, smallPatch}[i%2], true)
 	}
 	seed.collect()

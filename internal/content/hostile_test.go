@@ -57,9 +57,20 @@ func TestCostlyTreesAreRefused(t *testing.T) {
 	for seed := range uint64(3) {
 		slivers = append(slivers, piece{chunk: f.data(seed, maxData), n: 1})
 	}
-	spliced := f.splice(0, 10, piece{chunk: leaf, n: 10})
-	spliced.Size, spliced.Level, spliced.form = 10, 0, whole
+	disguised := f.splice(0, 10, piece{chunk: leaf, n: 10})
+	disguised.Level, disguised.form = 0, whole
+	nest := func(pieces ...piece) Ref {
+		r := Ref{Size: int64(len(pieces))}.asSplice(nested)
+		return f.put(r, appendSplice(nil, r, pieces))
+	}
+	inner := piece{chunk: f.splice(0, 1, piece{chunk: tiny, n: 1}), n: 1}
+	if _, err := NewReader(f, nest(inner)).WriteTo(io.Discard); err != nil {
+		t.Fatal(err)
+	}
 	for name, root := range map[string]Ref{
+		"a splice of a splice":   f.splice(0, 1, inner),
+		"a nest in a nest":       nest(piece{chunk: nest(inner), n: 1}),
+		"a wide nest":            nest(repeat(inner, maxNested+1)...),
 		"tiny leaves":            f.list(repeat(tiny, maxList)...),
 		"a tiny hole":            f.list(Ref{Size: 1}, leaf),
 		"thin lists":             f.list(f.list(leaf), f.list(leaf)),
@@ -71,7 +82,7 @@ func TestCostlyTreesAreRefused(t *testing.T) {
 		"many pieces":            f.splice(0, maxPieces+1, repeat(piece{chunk: tiny, n: 1}, maxPieces+1)...),
 		"slivers of huge chunks": f.splice(0, 3, slivers...),
 		"a piece past its chunk": f.splice(0, 2, piece{chunk: leaf, skip: maxData - 1, n: 2}),
-		"a splice as data":       f.splice(0, 10, piece{chunk: spliced, n: 10}),
+		"a splice as data":       f.splice(0, 10, piece{chunk: disguised, n: 10}),
 	} {
 		if n, err := NewReader(f, root).WriteTo(io.Discard); n > 0 || !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s gave %d bytes and %v", name, n, err)

@@ -19,7 +19,7 @@ type plan struct {
 
 var (
 	leafPlan = plan{leastShared: 4 << 10, tidyAbove: 12, allowance: 2560}
-	listPlan = plan{leastShared: 6, tidyAbove: 8, allowance: 8}
+	listPlan = plan{leastShared: 6, tidyAbove: 6, allowance: 12}
 )
 
 // maxInline is how many fresh entries a list's splice holds itself, which saves
@@ -37,9 +37,9 @@ func (pl plan) pieces(length int, shared []piece) []piece {
 	if kept <= pl.leastShared || kept < length/3 || len(pieces) > 2*maxPieces {
 		return nil
 	}
-	// A node whose bounds merely moved is the neighbour of an edit, which has
-	// spent the allowance.
-	if kept < length || len(pieces) > maxPieces*3/4 {
+	// If the node's bounds merely moved, or the change runs into it from the one
+	// before, that one has spent the allowance.
+	if kept < length && !pieces[0].fresh() || len(pieces) > maxPieces*3/4 {
 		pieces = pl.tidy(pieces)
 	}
 	if len(pieces) > maxPieces-maxInline {
