@@ -48,9 +48,11 @@ func benchRead(b *testing.B, content func(int) []byte) {
 			b.SetBytes(int64(size))
 			b.ReportAllocs()
 			for b.Loop() {
-				if _, err := NewReader(s, ref).WriteTo(io.Discard); err != nil {
+				r := NewReader(s, ref)
+				if _, err := r.WriteTo(io.Discard); err != nil {
 					b.Fatal(err)
 				}
+				_ = r.Close()
 			}
 		})
 	}

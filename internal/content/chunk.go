@@ -61,8 +61,18 @@ func nonce(format byte, r Ref) []byte {
 	if r.isSplice() {
 		holds |= byte(r.form)
 	}
-	return []byte{format, holds, 11: 0}
+	return nonces[format][holds][:]
 }
+
+// nonces saves an allocation on each chunk.
+var nonces = func() (n [format + 1][256][12]byte) {
+	for version := range n {
+		for holds := range n[version] {
+			n[version][holds] = [12]byte{byte(version), byte(holds)}
+		}
+	}
+	return n
+}()
 
 func newAEAD(key [32]byte) cipher.AEAD {
 	block, err := aes.NewCipher(key[:])

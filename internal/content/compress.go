@@ -44,10 +44,10 @@ func compress(dst, plain []byte) int {
 // looksRandom reports whether bytes from all over p are spread as evenly as
 // those of compressed or encrypted data. It spares most of that an attempt.
 func looksRandom(p []byte) bool {
-	const places, each = 16, 32
+	const places = 16
 	var seen [256]uint16
 	pairs, step := 0, len(p)/places // pairs of equal bytes
-	width := min(step, each)
+	width := min(max(step/16, minCompressed/places), 32)
 	for i := range places {
 		for _, b := range p[i*step:][:width] {
 			pairs += int(seen[b])

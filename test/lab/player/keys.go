@@ -59,7 +59,7 @@ func (l *life) recordKeys(r *running, op int, v *folder.Version) error {
 	if err != nil {
 		return err
 	}
-	seen := map[content.ChunkID]bool{}
+	seen := map[content.Ref]bool{}
 	var keys []record.Hash
 	for _, ref := range refs {
 		if keys, err = appendChunkKeys(nil, lease, ref, seen); err != nil {
@@ -87,7 +87,7 @@ func chunkKeysHeld(r *running) (keys []record.Hash, err error) {
 			}
 		}
 	})
-	seen := map[content.ChunkID]bool{}
+	seen := map[content.Ref]bool{}
 	for _, ref := range refs {
 		var readErr error
 		keys, readErr = appendChunkKeys(keys, lease, ref, seen)
@@ -97,11 +97,15 @@ func chunkKeysHeld(r *running) (keys []record.Hash, err error) {
 }
 
 // appendChunkKeys fingerprints the key of each chunk under ref that is not in seen.
-func appendChunkKeys(keys []record.Hash, store content.Store, ref content.Ref, seen map[content.ChunkID]bool) ([]record.Hash, error) {
-	if !ref.Stored() || seen[ref.ID] {
+func appendChunkKeys(keys []record.Hash, store content.Store, ref content.Ref, seen map[content.Ref]bool) ([]record.Hash, error) {
+	if !ref.Stored() || seen[ref] {
 		return keys, nil
 	}
-	seen[ref.ID], keys = true, append(keys, record.Sum(ref.Key[:]))
+	// Different Refs can name parts of one chunk, whose key counts once.
+	if chunk := (content.Ref{ID: ref.ID}); !seen[chunk] {
+		seen[chunk], keys = true, append(keys, record.Sum(ref.Key[:]))
+	}
+	seen[ref] = true
 	if ref.Level == 0 {
 		return keys, nil
 	}
