@@ -127,8 +127,8 @@ func (s *search) start(hubs []org.Hub) *attempt {
 		// A frozen hub's kernel would accept the connection, and hold up the rest.
 		s.started, s.silent = s.started+1, org.Hub{}
 	}
-	if s.started > 0 && s.started%len(hubs) == 0 && len(s.running) == 0 {
-		s.online = false // Whatever it reached has gone again.
+	if s.started > 0 && s.started%len(hubs) == 0 {
+		s.online = false // A whole round has failed, so whatever it reached was not working.
 	}
 	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0}
 	if s.started++; s.started < s.round {
