@@ -38,7 +38,8 @@ type Admin struct {
 	register *register.Register
 	hasRoot  bool
 
-	placements placements
+	placements  placements
+	noticeTurns chan struct{}
 
 	network link.Network
 	ctx     context.Context // ends on Close
@@ -97,7 +98,7 @@ func Open(cfg Config) (*Admin, error) {
 	}
 	a := &Admin{
 		home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir}, network: cfg.Network,
-		links: map[org.Hub]*hubLink{}, dossiers: map[circle.ID]*dossier.Dossier{},
+		noticeTurns: make(chan struct{}, noticesAtOnce), links: map[org.Hub]*hubLink{}, dossiers: map[circle.ID]*dossier.Dossier{},
 	}
 	if a.cert, err = org.ParseCert(k.Cert); err != nil {
 		return nil, err

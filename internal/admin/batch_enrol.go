@@ -52,7 +52,7 @@ func (a *Admin) EnrolAll(ctx context.Context, list io.Reader, dir string, lifeti
 	outcomes, byUser := groupRows(rows)
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(runtime.GOMAXPROCS(0))
-	for part := range slices.Chunk(byUser, usersInNotice) {
+	for part := range slices.Chunk(byUser, UsersInNotice) {
 		work.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
@@ -103,7 +103,7 @@ func (a *Admin) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Duratio
 	if dryRun || users == nil {
 		return nil
 	}
-	files, err := a.enrol(users, lifetime)
+	files, err := a.EnrolEach(users, lifetime)
 	if err != nil {
 		return err
 	}

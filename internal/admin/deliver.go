@@ -16,6 +16,10 @@ import (
 const (
 	// standInWait is how long a silent hub has before the next is called too.
 	standInWait = 500 * time.Millisecond
+	// After a blackout evictions go first, and the register to a few hubs at a
+	// time. The rest may have it from those before their turn comes.
+	ledgerLead    = time.Second
+	noticesAtOnce = 16
 	// restockEvery is how often a connected hub is checked for having become a stand-in.
 	restockEvery = 2 * time.Second
 )
@@ -103,9 +107,17 @@ func (a *Admin) assigned(hub org.Hub, standIn bool) func(wire.Ref) bool {
 
 // stock gives a hub the register, and its part of the ledger.
 func (a *Admin) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+	ledger, done := context.WithTimeout(ctx, ledgerLead)
 	notices := make(chan error)
-	go func() { notices <- a.syncNotices(ctx, hub) }()
-	return errors.Join(a.stockLedger(ctx, l, hub), <-notices)
+	go func() {
+		<-ledger.Done()
+		a.noticeTurns <- struct{}{} // Each holder's connection ends with ctx.
+		defer func() { <-a.noticeTurns }()
+		notices <- a.syncNotices(ctx, hub)
+	}()
+	err := a.stockLedger(ctx, l, hub)
+	done()
+	return errors.Join(err, <-notices)
 }
 
 // stockLedger gives a hub its part of the ledger: first as a keeper, and then, once

@@ -18,8 +18,8 @@ import (
 const (
 	// DefaultLifetime is how long an enrolment can found a circle.
 	DefaultLifetime = 30 * 24 * time.Hour
-	// usersInNotice keeps a notice small enough for a spreadsheet's cell.
-	usersInNotice = 64
+	// UsersInNotice keeps a notice small enough for a spreadsheet's cell.
+	UsersInNotice = 64
 )
 
 // The states of an enrolment.
@@ -35,15 +35,15 @@ func (a *Admin) Enrol(user string) ([]byte, error) { return a.EnrolFor(user, Def
 // EnrolFor returns a user's enrolment file. It needs no hub, but hubs enforce the
 // lifetime only once they have heard of it: see Announce.
 func (a *Admin) EnrolFor(user string, lifetime time.Duration) ([]byte, error) {
-	files, err := a.enrol([]string{user}, lifetime)
+	files, err := a.EnrolEach([]string{user}, lifetime)
 	if err != nil {
 		return nil, err
 	}
 	return files[0], nil
 }
 
-// enrol returns a file for each user, once the register has them all.
-func (a *Admin) enrol(users []string, lifetime time.Duration) (files [][]byte, err error) {
+// EnrolEach returns a file for each user, once the register has them all.
+func (a *Admin) EnrolEach(users []string, lifetime time.Duration) (files [][]byte, err error) {
 	if !a.register.IsAdmin(a.cert) {
 		return nil, errors.New("this admin has been revoked")
 	}

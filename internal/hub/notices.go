@@ -3,15 +3,22 @@ package hub
 import (
 	"cmp"
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/wire"
+	"lockbox/internal/org"
 	"lockbox/internal/pace"
 )
 
-// bellPause gathers the notices of a long staff list into a few pulls.
-const bellPause = 250 * time.Millisecond
+const (
+	// bellPause gathers the notices of a long staff list into a few pulls.
+	bellPause = 250 * time.Millisecond
+	// noticeTurnLength ends the turn, though not the pull, of a hub that stalls.
+	noticeTurnLength = 2 * time.Second
+)
 
 // followRegister tells the other hubs whenever the register has grown.
 func (s *server) followRegister(ctx context.Context) {
@@ -27,14 +34,38 @@ func (s *server) followRegister(ctx context.Context) {
 	}
 }
 
+// A bell holds the sum of another hub's register, as last told.
+type bell struct {
+	rung chan struct{}
+	sum  atomic.Pointer[org.NoticeID]
+}
+
+func (b *bell) ring(sum org.NoticeID) {
+	b.sum.Store(&sum)
+	pace.Poke(b.rung)
+}
+
 // pullNotices takes another hub's notices, at once and each time the bell rings.
-func (p *peers) pullNotices(ctx context.Context, peer *wire.Caller, bell <-chan struct{}) error {
+// Links take turns, or a hub would fetch the same notices from every other.
+func (p *peers) pullNotices(ctx context.Context, peer *wire.Caller, b *bell) error {
 	for {
-		if err := p.register.Pull(ctx, peer); err != nil {
+		select {
+		case p.noticeTurn <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		release := sync.OnceFunc(func() { <-p.noticeTurn })
+		expiry := time.AfterFunc(noticeTurnLength, release)
+		var err error
+		if sum := b.sum.Load(); sum == nil || *sum != p.register.Sum() {
+			err = p.register.Pull(ctx, peer)
+		}
+		expiry.Stop()
+		if release(); err != nil {
 			return err
 		}
 		select {
-		case <-bell:
+		case <-b.rung:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

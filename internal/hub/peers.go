@@ -40,6 +40,8 @@ type peers struct {
 	doubts  chan struct{} // a device is waiting for Checked
 	roster  atomic.Pointer[roster]
 
+	noticeTurn chan struct{} // full while a link pulls notices
+
 	// whole is set once this run has taken all that the others hold of its share.
 	// Until then the disk may be old or empty.
 	whole atomic.Bool
@@ -77,7 +79,7 @@ func (l *peerLink) overdue() bool {
 
 func newPeers(s *server) *peers {
 	return &peers{
-		server: s, calm: rate.NewLimiter(calmRate, calmRate),
+		server: s, calm: rate.NewLimiter(calmRate, calmRate), noticeTurn: make(chan struct{}, 1),
 		pulls: make(chan struct{}, pullsAtOnce), doubts: make(chan struct{}, 1), changed: make(chan struct{}),
 	}
 }
@@ -199,12 +201,10 @@ func (p *peers) keep(ctx context.Context, l *peerLink) {
 
 func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error {
 	c.Patience = peerPatience
-	urgent, later, bell := newWants(), newWants(), make(chan struct{}, 1)
+	urgent, later, notices := newWants(), newWants(), &bell{rung: make(chan struct{}, 1)}
 	caller := wire.NewCaller(c, func(m wire.Message) error {
 		if theirs, ok := m.(*wire.CompareNotices); ok {
-			if theirs.Sum != p.register.Sum() {
-				pace.Poke(bell)
-			}
+			notices.ring(theirs.Sum)
 			return nil
 		}
 		news, ok := m.(*wire.News)
@@ -223,7 +223,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 	defer caller.Stop()
 	p.change(func() { l.out.Store(caller); l.failed = false })
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return p.pullNotices(ctx, caller, bell) })
+	tasks.Go(func() error { return p.pullNotices(ctx, caller, notices) })
 	tasks.Go(func() error { return p.keepShare(ctx, l, caller) })
 	tasks.Go(func() error {
 		return urgent.serve(ctx, func(offered []wire.Have) error { return p.pull(ctx, l, caller, offered) })

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lockbox/internal/admin"
@@ -16,13 +17,32 @@ import (
 // office is the organisation's admin.
 type office struct {
 	*admin.Admin
-	s *shard
+	s          *shard
+	enrolments map[string][]byte // by user
 }
 
 func openOffice(s *shard, network *faultnet.Switch) (*office, error) {
 	cfg := admin.Config{Home: s.Dir.Admin(), Secret: identity.RawKey([32]byte{}), Network: network.Host(faultnet.Admin)}
 	a, err := admin.Init(cfg, "lab", hubAddresses(s.Hubs))
-	return &office{a, s}, err
+	if err != nil {
+		return nil, err
+	}
+	// As from a staff list, so that the register has one notice for many users.
+	o := &office{a, s, map[string][]byte{}}
+	for circles := range slices.Chunk(s.plan.Circles, admin.UsersInNotice) {
+		var users []string
+		for _, c := range circles {
+			users = append(users, c.User())
+		}
+		files, err := a.EnrolEach(users, admin.DefaultLifetime)
+		if err != nil {
+			return nil, errors.Join(err, a.Close())
+		}
+		for i, user := range users {
+			o.enrolments[user] = files[i]
+		}
+	}
+	return o, nil
 }
 
 // evictOnTime carries out the plan's admin evictions.
@@ -51,12 +71,12 @@ func (o *office) evict(ctx context.Context, c *plan.Circle, step plan.Step) erro
 var errNoOffice = errors.New("only the first shard plays the admin")
 
 // Enrol returns the enrolment for a user.
-func (d *Desk) Enrol(user string, file *[]byte) (err error) {
+func (d *Desk) Enrol(user string, file *[]byte) error {
 	if d.s.office == nil {
 		return errNoOffice
 	}
-	*file, err = d.s.office.Enrol(user)
-	return err
+	*file = d.s.office.enrolments[user]
+	return nil
 }
 
 // HubConfig returns what the hub at an address needs to start.

@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/admin"
 	"lockbox/internal/link"
+	"lockbox/internal/pace"
 	"lockbox/test/hubtest"
 )
 
@@ -81,11 +82,7 @@ func (m *member) around(t time.Time) (before, after welcome) {
 }
 
 // found makes a circle of four or five devices, of which 3.15 are online on average.
-func found(a *admin.Admin, circle int) (online []*member, lost *hubtest.Device, err error) {
-	enrolment, err := a.Enrol(user(circle))
-	if err != nil {
-		return nil, nil, err
-	}
+func found(enrolment []byte, circle int) (online []*member, lost *hubtest.Device, err error) {
 	founder, err := hubtest.Found("d0", enrolment)
 	if err != nil {
 		return nil, nil, err
@@ -112,17 +109,53 @@ func found(a *admin.Admin, circle int) (online []*member, lost *hubtest.Device, 
 	return online, devices[1], nil
 }
 
-// Devices plays the circles of one process.
-func (r *Run) Devices(ctx context.Context, process int) error {
+// enrol returns the enrolments of some circles, made as from a staff list.
+func (r *Run) enrol(circles []int) (files [][]byte, err error) {
+	a, err := admin.Open(r.admin())
+	if err != nil {
+		return nil, err
+	}
+	defer a.Close()
+	for batch := range slices.Chunk(circles, admin.UsersInNotice) {
+		var users []string
+		for _, circle := range batch {
+			users = append(users, user(circle))
+		}
+		more, err := a.EnrolEach(users, admin.DefaultLifetime)
+		if files = append(files, more...); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// announce tells the hubs of this machine's enrolments, as the devices begin to connect.
+func (r *Run) announce(ctx context.Context) error {
+	until(ctx, r.at(-10).Add(-r.Ramp))
 	a, err := admin.Open(r.admin())
 	if err != nil {
 		return err
 	}
-	defer a.Close()
+	for a.Announce(ctx) != nil && time.Now().Before(r.at(-10)) {
+		pace.Sleep(ctx, time.Second)
+	}
+	return a.Close()
+}
+
+// Devices plays the circles of one process.
+func (r *Run) Devices(ctx context.Context, process int) error {
+	var own []int
+	for circle := process; circle < r.Circles; circle += r.processes() {
+		own = append(own, circle)
+	}
+	enrolments, err := r.enrol(own)
+	if err != nil {
+		return err
+	}
 	var f figures
 	var circles sync.WaitGroup
-	for circle := process; circle < r.Circles; circle += r.processes() {
-		members, lost, err := found(a, circle)
+	for i, circle := range own {
+		members, lost, err := found(enrolments[i], circle)
 		if err != nil {
 			return err
 		}

@@ -144,6 +144,9 @@ func (r *Run) Play(ctx context.Context, child func(ctx context.Context, process 
 			parts.Go(child(ctx, process).Run)
 		}
 	}
+	if r.Machine >= r.HubMachines {
+		parts.Go(func() error { return r.announce(ctx) })
+	}
 	if r.Machine == len(r.Hosts)-1 {
 		parts.Go(func() error { return r.playAdmin(ctx) })
 	}
