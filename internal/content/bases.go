@@ -136,6 +136,14 @@ func (t *baseTree) covering(at int64, height uint8) (node, bool) {
 	return n, err == nil && n.height() == height
 }
 
+// cutsAround reports whether a base has a leaf of the same place and size as l.
+func (b *bases) cutsAround(l *leaf) bool {
+	return slices.ContainsFunc(b.trees, func(t *baseTree) bool {
+		n, ok := t.covering(l.at, 0)
+		return ok && n.at == l.at && n.Size == l.ref.Size
+	})
+}
+
 // nearCut aligns a cut of the new version with one of t's close by, which a
 // small insertion or removal may have moved. It gives no tree if there is none.
 func (t *baseTree) nearCut(at int64) alignment {

@@ -90,7 +90,8 @@ func (b *batch) planSplices(old *bases) {
 				return true // too short to tell, or to gain
 			}
 			shared := old.sharedBytes(l, alignments)
-			l.pieces = planLeaf(len(l.plain), shared)
+			atEnd := b.last && l == &b.leaves[len(b.leaves)-1]
+			l.pieces = planLeaf(len(l.plain), shared, !atEnd && !old.cutsAround(l))
 			return len(shared) > 0
 		}
 		i := from

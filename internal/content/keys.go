@@ -30,9 +30,9 @@ func (k *keys) next() [32]byte {
 	return key.hash(input[:])
 }
 
-// forNode sets aside the keys that one leaf or list may need, so that they can
+// forLeaf sets aside the keys that one leaf may need, so that they can
 // be derived on another goroutine, and only if they are used.
-func (k *keys) forNode() keys {
+func (k *keys) forLeaf() keys {
 	const most = 2 // a splice, and the chunk of its fresh pieces
 	own := *k
 	k.issued += most

@@ -28,7 +28,10 @@ const maxInline = 4
 
 // pieces returns the pieces of a node of that length, or nil if it is better
 // stored whole. The shared ones may overlap, and be in any order.
-func (pl plan) pieces(length int, shared []piece) []piece {
+//
+// An edit that moves cuts has several nodes to pay for. It says thrifty, and
+// leaves the joining to a later one if it can.
+func (pl plan) pieces(length int, shared []piece, thrifty bool) []piece {
 	if len(shared) == 0 {
 		return nil
 	}
@@ -37,9 +40,8 @@ func (pl plan) pieces(length int, shared []piece) []piece {
 	if kept <= pl.leastShared || kept < length/3 || len(pieces) > 2*maxPieces {
 		return nil
 	}
-	// If the node's bounds merely moved, or the change runs into it from the one
-	// before, that one has spent the allowance.
-	if kept < length && !pieces[0].fresh() || len(pieces) > maxPieces*3/4 {
+	runsOn := pieces[0].fresh() && pieces[0].n > 1 // from the node before, it may be
+	if !thrifty && !runsOn && kept < length || len(pieces) > maxPieces*3/4 {
 		pieces = pl.tidy(pieces)
 	}
 	if len(pieces) > maxPieces-maxInline {

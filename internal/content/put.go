@@ -3,7 +3,7 @@ package content
 import "slices"
 
 // planLeaf returns the pieces of a leaf, or nil if it is better stored whole.
-func planLeaf(size int, shared []span) []piece {
+func planLeaf(size int, shared []span, thrifty bool) []piece {
 	inner, outer := make([]piece, len(shared)), make([]piece, len(shared))
 	for i, sp := range shared {
 		inner[i], outer[i] = sp.piece, sp.outer
@@ -12,7 +12,7 @@ func planLeaf(size int, shared []span) []piece {
 	// forerunners, in place of every piece of them.
 	pieces := tile(size, outer)
 	if freshLength(pieces) > 0 || len(pieces) > maxNested || len(shared) <= maxNested {
-		pieces = leafPlan.pieces(size, inner)
+		pieces = leafPlan.pieces(size, inner, thrifty)
 	}
 	opened := int64(freshLength(pieces))
 	for i, p := range pieces {
@@ -47,10 +47,9 @@ func putLeaf(s Store, k *keys, r *Ref, plain []byte, pieces []piece) error {
 	return put(s, r, appendSplice(buf[:0], *r, pieces))
 }
 
-// putList stores a list, as a splice if enough of it is shared, and completes r.
-func putList(s Store, k *keys, r *Ref, entries []Ref, shared []piece) error {
+// putList stores a list, whole or else as those pieces, and completes r.
+func putList(s Store, k *keys, r *Ref, entries []Ref, pieces []piece) error {
 	r.Key = k.next()
-	pieces := listPlan.pieces(len(entries), shared)
 	if pieces == nil {
 		return putEntries(s, r, entries)
 	}

@@ -20,8 +20,9 @@ type writer struct {
 	zeros   int64    // the size of the hole that is still open
 	sealing []*batch // oldest first
 
-	joined int64   // bytes in the tree so far
-	open   [][]Ref // by height, the Refs that no list holds yet
+	joined  int64   // bytes in the tree so far
+	changed int     // leaves in it that no base has
+	open    [][]Ref // by height, the Refs that no list holds yet
 }
 
 // cut takes buf, whose first n bytes come next in the file. Unless they are
@@ -42,7 +43,7 @@ func (w *writer) cut(buf buffer, n int, last bool) *batch {
 			break
 		}
 		size = w.codec.gear.cut(p)
-		b.leaves = append(b.leaves, leaf{ref: Ref{Size: int64(size)}, at: w.cutTo, plain: p[:size], keys: w.keys.forNode()})
+		b.leaves = append(b.leaves, leaf{ref: Ref{Size: int64(size)}, at: w.cutTo, plain: p[:size], keys: w.keys.forLeaf()})
 		b.used += size
 		w.cutTo += int64(size)
 	}
@@ -90,6 +91,9 @@ func (w *writer) join(keep int) error {
 			return err
 		}
 		for _, l := range b.leaves {
+			if l.isNew() {
+				w.changed++
+			}
 			if err := w.add(l.ref); err != nil {
 				return err
 			}
@@ -148,8 +152,8 @@ func (w *writer) closeList(level uint8) error {
 	}
 	list.Sum = w.codec.listSum.sum(sums)
 	if at := w.joined - list.Size; !w.bases.reuseList(&list, at, refs) {
-		keys := w.keys.forNode()
-		if err := putList(w.store, &keys, &list, refs, w.bases.sharedEntries(list, at, refs)); err != nil {
+		pieces := listPlan.pieces(len(refs), w.bases.sharedEntries(list, at, refs), w.changed > 1)
+		if err := putList(w.store, w.keys, &list, refs, pieces); err != nil {
 			return err
 		}
 	}
