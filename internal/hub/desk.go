@@ -75,9 +75,15 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 		if !d.register.IsAdmin(cert) {
 			return notAdmin
 		}
-		if _, ok := m.(*wire.Ping); ok {
+		switch m.(type) {
+		case *wire.Ping:
 			c.Send(m)
 			continue
+		case *wire.List, *wire.Search, *wire.Survey:
+			if c.Version1() { // It would take this hub's share for the whole fleet.
+				c.Write(call, wire.Refuse(wire.Denied, "the hubs run a newer Lockbox: upgrade this one to list or search the fleet"))
+				continue
+			}
 		}
 		calls.Go(func() error {
 			c.Write(call, answer(d.handle(ctx, cert, m)))

@@ -3,7 +3,7 @@
 //
 // Entries must be safe to replay twice, and a snapshot must say all that the
 // entries before it said. Each run writes a new segment, so nothing is ever
-// appended after a torn tail.
+// appended after a torn tail. journal/hub-store.md says why this is no library.
 package wal
 
 import (
