@@ -88,6 +88,10 @@ func (a *Admin) Audit(ctx context.Context) (*Report, error) {
 			dossiers = append(dossiers, d)
 		}
 	}
+	heard, err := a.testify(ctx, evictedHomes(dossiers))
+	if err != nil {
+		return nil, err
+	}
 	rows := []Row{reportRow(a.cert, auditFormat, stamp(time.Now().Unix()))}
 	if c.partial != nil {
 		for _, hub := range c.partial.Absent {
@@ -95,6 +99,7 @@ func (a *Admin) Audit(ctx context.Context) (*Report, error) {
 		}
 	}
 	rows = append(rows, auditRows(auditFormat, dossiers, a.register.Notices())...)
+	rows = append(rows, heard.rows(dossiers)...)
 	signature := Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(a.key, auditMessage(rows)))}
 	return &Report{append(rows, signature)}, c.partial.Err()
 }

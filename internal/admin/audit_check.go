@@ -63,7 +63,11 @@ func (r *Report) Check(root org.Key) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	proven = append(proven, auditRows(format, dossiers, notices)...)
+	heard, err := verifyTestimony(root, body)
+	if err != nil {
+		return Verdict{}, err
+	}
+	proven = slices.Concat(proven, auditRows(format, dossiers, notices), heard.rows(dossiers))
 	for i, row := range body {
 		if i >= len(proven) || row != proven[i] {
 			return Verdict{}, fmt.Errorf("row %d (%s of %q) is not what the evidence says", i+2, row.Kind, row.User)
@@ -103,7 +107,7 @@ func rebuild(root org.Key, rows []Row) ([]*dossier.Dossier, error) {
 			u.Records = append(u.Records, decode(row.Evidence))
 		case row.Kind == rowRequest:
 			u.Requests = append(u.Requests, decode(row.Evidence))
-		case row.Kind != rowNotice && row.Evidence != "":
+		case row.Kind != rowNotice && !slices.Contains(lockEvidence, row.Kind) && row.Evidence != "":
 			c, err := dossier.FromProof(circle.RecordID(decodeID(row.Eviction)), decodeID(row.MemberID), decode(row.Evidence))
 			if err != nil {
 				return nil, fmt.Errorf("row %d: %w", i+2, err)

@@ -104,6 +104,9 @@ func noticeRows(notices []*org.Notice) (rows, evidence []Row) {
 	}
 	for _, n := range notices {
 		evidence = append(evidence, Row{Kind: rowNotice, Evidence: encode(n.Marshal())})
+		if n.Kind == org.Ruled || n.Kind == org.Released {
+			rows = append(rows, policyRow(n))
+		}
 		if n.Admin == nil {
 			continue
 		}

@@ -83,6 +83,8 @@ func (a *Admin) deliver(ctx context.Context, id circle.ID, request wire.Message)
 				if failures = append(failures, r.err); ctx.Err() == nil {
 					callNext()
 				}
+			} else if !a.accepts(id, r.addr) {
+				defer time.AfterFunc(secondWait, cancel).Stop()
 			} else if replies = append(replies, r); len(replies) >= quorum(list) {
 				cancel()
 			} else {

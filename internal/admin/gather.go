@@ -64,7 +64,9 @@ func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Ind
 			}
 			v.online = append(v.online, entry.Online...)
 			for _, id := range entry.Evictions {
-				v.holders[id]++
+				if a.accepts(entry.Circle, r.addr) {
+					v.holders[id]++
+				}
 			}
 			have := wire.HaveOf(a.dossier(entry.Circle))
 			if user != "" { // The digest covers last contacts only roughly.

@@ -70,6 +70,9 @@ func (a *Admin) HubConfig(addr string) ([]byte, error) {
 
 // ChangeHubs removes and adds hubs in one new list. An address in both gets a new key.
 func (a *Admin) ChangeHubs(ctx context.Context, remove, add []string) error {
+	// Before, for a hub that has come up since the last change, and after, for this one.
+	a.moveShares(ctx)
+	defer a.moveShares(ctx)
 	return a.publish(ctx, func(d *draft) error {
 		list := &d.HubList
 		for _, addr := range remove {

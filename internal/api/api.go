@@ -32,6 +32,11 @@ type Status struct {
 
 	// PhraseRequests are the ids of the members that are asking an admin for a new owner phrase.
 	PhraseRequests []string `json:"phrase_requests,omitempty"`
+	// Unlock is what this home needs in order to unlock: "local" or "hub". A locked device does not say.
+	Unlock string `json:"unlock,omitempty"`
+	// OfflineUntil is the end of its allowance to unlock without a hub.
+	OfflineUntil time.Time `json:"offline_until,omitzero"`
+
 	// HeldOpen counts the files in Unsynced whose changes the mount has yet to save.
 	HeldOpen int `json:"held_open"`
 	// Unsaved has the first of their paths, and of those that it has failed to save.

@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/circle"
 	"lockbox/internal/device"
+	"lockbox/internal/org"
 )
 
 func (s *server) status(*http.Request) (Status, error) {
@@ -24,6 +25,9 @@ func (s *server) status(*http.Request) (Status, error) {
 	}
 	for _, member := range now.Log.Members() {
 		status.Members = append(status.Members, member.ID.String())
+	}
+	if status.Unlock = org.UnlockLocal; s.device.Latch().NeedsHub() {
+		status.Unlock, status.OfflineUntil = org.UnlockHub, s.device.Latch().OfflineUntil()
 	}
 	if hub := s.device.Hub(); hub != nil && !now.HubConnected {
 		status.HubError = "still trying"

@@ -55,6 +55,7 @@ var causes = []struct {
 	{replica.ErrDamaged, http.StatusInternalServerError, "damaged", ""},
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
+	{errLocked, http.StatusLocked, "locked", ""},
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
 	{errTaken, http.StatusPreconditionFailed, "exists", ""},
 	{errBusy, http.StatusServiceUnavailable, "busy", ""},

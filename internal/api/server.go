@@ -71,6 +71,8 @@ func (s *server) routes() http.Handler {
 		"GET /v1/evict":     answer(s.planEviction).taking("device"),
 		"POST /v1/evict":    answer(s.evict).taking(jsonBody),
 		"GET /v1/rewrapped": answer(s.rewrapped).taking(),
+		"POST /v1/lock":     handler(s.lock).taking(),
+		"POST /v1/unlock":   answer(s.unlock).taking(jsonBody),
 		"POST /v1/leave":    answer(s.leave).taking(),
 		"POST /v1/phrase":   answer(s.phrase).taking(jsonBody),
 

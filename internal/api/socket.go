@@ -35,23 +35,51 @@ func Listen(home string) (net.Listener, error) {
 	}
 	l.SetUnlinkOnClose(false)
 	made, final := filepath.Join(private, SocketName), filepath.Join(home, SocketName)
-	if err = os.Chmod(made, 0o600); err == nil {
+	ours, err := os.Lstat(made)
+	if err = errors.Join(err, os.Chmod(made, 0o600)); err == nil {
 		err = os.Rename(made, final)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the API socket: %w", err), l.Close())
 	}
-	return listener{l, final}, nil
+	return listener{l, final, ours}, nil
+}
+
+// Bequeath is Listen for the process that will replace this one. Calls wait for it.
+func Bequeath(home string) (*os.File, error) {
+	l, err := Listen(home)
+	if err != nil {
+		return nil, err
+	}
+	defer l.(listener).UnixListener.Close()
+	return l.(listener).File()
+}
+
+// Inherit takes over the socket from Bequeath.
+func Inherit(home string, socket *os.File) (net.Listener, error) {
+	defer socket.Close()
+	path := filepath.Join(home, SocketName)
+	l, err := net.FileListener(socket)
+	file, statErr := os.Lstat(path)
+	unix, ok := l.(*net.UnixListener)
+	if !ok || statErr != nil {
+		return nil, errors.Join(errors.New("the API socket was not passed on"), err, statErr)
+	}
+	return listener{unix, path, file}, nil
 }
 
 type listener struct {
-	net.Listener
+	*net.UnixListener
 	path string
+	file os.FileInfo
 }
 
 func (l listener) Close() error {
-	_ = os.Remove(l.path) // A socket left behind only refuses connections.
-	return l.Listener.Close()
+	// As a device locks or unlocks, the next listener takes the name first.
+	if now, err := os.Lstat(l.path); err == nil && os.SameFile(now, l.file) {
+		_ = os.Remove(l.path) // A socket left behind only refuses connections.
+	}
+	return l.UnixListener.Close()
 }
 
 func dial(ctx context.Context, home string) (conn net.Conn, err error) {

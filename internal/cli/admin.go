@@ -31,6 +31,11 @@ type adminCmd struct {
 	Status        adminStatusCmd    `cmd:"" help:"Show the fleet at a glance."`
 	Console       adminConsoleCmd   `cmd:"" help:"Serve the helpdesk's web page."`
 
+	Policy        adminPolicyCmd        `cmd:"" help:"Show or set what devices need in order to unlock."`
+	Locks         adminLocksCmd         `cmd:"" help:"Say whether a user's devices have been unlocked since one was lost."`
+	Release       adminReleaseCmd       `cmd:"" help:"Let a device that was evicted by mistake unlock once."`
+	RestoreShares adminRestoreSharesCmd `cmd:"" help:"Give the hubs the unlock shares that they lack."`
+
 	Audit      adminAuditCmd      `cmd:"" help:"Write a report of every eviction, join, phrase and enrolment, with signed evidence."`
 	CheckAudit adminCheckAuditCmd `cmd:"" help:"Check an audit report, offline."`
 

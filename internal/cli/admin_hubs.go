@@ -100,6 +100,9 @@ func changeHubs(ctx context.Context, e *env, remove, add []string) error {
 			for _, addr := range add {
 				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
 			}
+			if len(add) > 0 && a.HasPolicy() {
+				e.printf("Then run `lockbox admin restore-shares`, which gives it the shares of sleeping devices.")
+			}
 			for _, addr := range remove {
 				if !slices.Contains(add, addr) {
 					e.printf("Stop %s once its devices have left, which takes a few seconds.", addr)

@@ -55,6 +55,8 @@ type root struct {
 	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached."`
 
 	Devices devicesCmd `cmd:"" group:"Devices" help:"List the circle's devices."`
+	Lock    lockCmd    `cmd:"" group:"Devices" help:"Save what is open, and clear this device's keys and files from memory."`
+	Unlock  unlockCmd  `cmd:"" group:"Devices" help:"Bring a locked device back."`
 	Evict   evictCmd   `cmd:"" group:"Devices" help:"Remove a lost device."`
 	Leave   leaveCmd   `cmd:"" group:"Devices" help:"Take this device out of its circle."`
 	Phrase  phraseCmd  `cmd:"" group:"Devices" help:"Replace the owner phrase."`

@@ -97,7 +97,9 @@ func (e *env) unlockUnattended(home disk.FS, running bool) error {
 		return identity.Unlock(identity.User{Ask: func(string) ([]byte, error) { return nil, errNobody }, Interrupted: e.interrupted})
 	}
 	_, err := identity.Load(home, identity.KeysFile, unattended())
-	switch {
+	switch _, guarded := errors.AsType[*identity.Guarded](err); {
+	case guarded: // The local secret has opened it.
+		return nil
 	case errors.Is(err, fs.ErrNotExist):
 		return device.ErrNoDevice
 	case !errors.Is(err, errNobody):
@@ -105,11 +107,7 @@ func (e *env) unlockUnattended(home disk.FS, running bool) error {
 	case running:
 		return errors.New("this home must move from its passphrase to the system keyring: stop `lockbox up`, and run this again")
 	}
-	keys, err := identity.Load(home, identity.KeysFile, e.secret())
-	if err == nil {
-		err = keys.Save(home, identity.KeysFile, unattended())
-	}
-	if err == nil {
+	if err = identity.Reseal(home, identity.KeysFile, e.secret(), unattended()); err == nil {
 		e.notef("The system keyring now unlocks this home, in place of its passphrase.")
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/api"
+	"lockbox/internal/org"
 	"lockbox/internal/text"
 )
 
@@ -40,6 +41,11 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			rows = append(rows, []string{"Hub", "connected"})
 		} else if s.HubError != "" {
 			rows = append(rows, []string{"Hub", "not connected: " + s.HubError})
+		}
+		if s.Unlock == org.UnlockHub && s.OfflineUntil.IsZero() {
+			rows = append(rows, []string{"Unlocking", "needs the hubs"})
+		} else if s.Unlock == org.UnlockHub {
+			rows = append(rows, []string{"Unlocking", "needs no hub until " + text.Time(s.OfflineUntil.Local())})
 		}
 		if s.Incoming > 0 {
 			rows = append(rows, []string{"Fetching", text.Count(s.Incoming, "version")})

@@ -56,7 +56,7 @@ type upCmd struct {
 	upFlags
 }
 
-func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
+func (c *upCmd) Run(ctx context.Context, e *env) error {
 	ctx, stop := surviveTerminal(ctx)
 	defer stop()
 	cfg, err := e.deviceConfig()
@@ -67,6 +67,14 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e.stderr)
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
 	cfg.Retention = c.retention()
+	return serveLockable(ctx, cfg, func(ctx context.Context, cfg device.Config, ready func(*device.Device)) error {
+		return c.serve(ctx, cfg, &log, ready)
+	})
+}
+
+func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready func(*device.Device)) (err error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	d, err := device.Start(cfg)
 	if err != nil {
 		return err
@@ -91,6 +99,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) (err error) {
 		return err
 	}
 	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
+	ready(d)
 
 	go trimWhenIdle(ctx)
 	served := make(chan error, 1)

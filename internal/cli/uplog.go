@@ -49,6 +49,7 @@ func (l *upLog) named(a slog.Attr) slog.Attr {
 // wordings gives the usual events' sentences, in which $key is an attribute.
 var wordings = map[string]string{
 	"listening":    "Running as $device, on $addr. Press Ctrl-C to stop",
+	"locked":       "$verdict",
 	"mounted":      "The folder is mounted at $dir",
 	"membership":   "This device's state: $state. Devices in the circle: $members",
 	"connected":    "Connected to $peer",

@@ -25,6 +25,8 @@ import (
 type Config struct {
 	Home   string
 	Secret identity.Secret
+	// Key, if set, spares a home under the hub policy from asking its keepers. See With.
+	Key *Key
 	// Listen is "host:port". By default it is the port of the last run.
 	Listen string
 	// Version is the program's, which an organisation's admins get to see.

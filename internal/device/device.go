@@ -25,7 +25,9 @@ type Device struct {
 	home     *home
 	id       circle.DeviceID
 	name     string
-	keys     atomic.Pointer[identity.Keys] // only watch replaces them
+	keys     atomic.Pointer[identity.Keys] // replaced under saving
+	saving   sync.Mutex
+	latch    *Latch
 	replica  *replica.Replica
 	runner   *replica.Runner
 	files    *files.Folder
@@ -99,6 +101,7 @@ func (d *Device) open(m mode) error {
 	}
 	d.id, d.name = keys.ID, keys.Name
 	d.keys.Store(keys)
+	d.latch = newLatch(d)
 	d.contacts.load(h.Disk, h.Now())
 	d.loadUndos()
 	sign := keys.Sign
@@ -150,6 +153,9 @@ func (d *Device) shutDown() (err error) {
 	if d.runner != nil {
 		d.runner.Stop()
 		err = errors.Join(err, d.replica.Close())
+	}
+	if d.latch != nil {
+		d.latch.close()
 	}
 	return err
 }

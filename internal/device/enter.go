@@ -174,6 +174,7 @@ func (h *home) joiningKeys(code invite.Code, old *identity.Keys, keepKey bool) (
 	}
 	if keys, err = identity.Generate(h.Rand, ""); err == nil && keepKey {
 		keys.ID, keys.Sign, keys.KEM = old.ID, old.Sign, old.KEM
+		keys.Circle, keys.Ticket = old.Circle, old.Ticket // A join that fails must not leave them unguarded.
 	}
 	return keys, false, err
 }
@@ -182,6 +183,7 @@ func (h *home) joiningKeys(code invite.Code, old *identity.Keys, keepKey bool) (
 // store, and they replace the old ones last, in one step, so a crash at any
 // point leaves a home that can open its files and run the command again.
 func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book, writeLog func() error) (Membership, error) {
+	keys.Ticket = nil // No keeper has a piece for this membership until the device has run.
 	switch {
 	case old != nil && old.ID == keys.ID:
 		keys.OldKEM = old.OldKEM

@@ -65,6 +65,9 @@ func (h *home) keys(name string) (*identity.Keys, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // an absent file is a usual state of a home
 	}
+	if guarded, ok := errors.AsType[*identity.Guarded](err); ok {
+		return h.unguard(guarded)
+	}
 	return keys, err
 }
 

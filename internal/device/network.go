@@ -92,6 +92,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 		n.mesh.Start(n.hub)
 		n.running.Go(func() { g.Run(ctx, n.mesh, n.hub) })
 		n.running.Go(func() { n.hub.Run(ctx) })
+		n.running.Go(func() { d.latch.follow(ctx, n.hub) })
 	}
 	d.net.Store(n)
 	return nil
@@ -111,6 +112,7 @@ func (d *Device) newHubClient(m *mesh.Mesh, g *guard.Guard, keys *identity.Keys,
 				h.Logger.Warn("cannot save the new list of hubs", "error", err)
 			}
 		},
+		Guarded: d.latch.NeedsHub, Policy: d.latch.advise,
 		Addrs: m.Addrs, Introduce: m.Introduce, Relayed: m.Accept,
 	})
 }

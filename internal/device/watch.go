@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"sync"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
@@ -20,6 +21,7 @@ func (d *Device) watch(guard func() error) error {
 			return errors.Join(err, guard(), d.disconnect())
 		}
 		log, status := d.replicaStatus()
+		d.latch.notice(log)
 		d.observe(log, status)
 		if status.State != logged.State || status.Epoch != logged.Epoch {
 			d.home.Logger.Info("membership", "state", status.State, "epoch", d.Log().EpochString(), "members", len(d.Log().Members()))
@@ -49,6 +51,9 @@ func (d *Device) watch(guard func() error) error {
 // old ones once its store is rewrapped, and the signing key of one that has
 // left once the leave is durable elsewhere.
 func (d *Device) retireKeys(status replica.Status) error {
+	d.saving.Lock()
+	unlock := sync.OnceFunc(d.saving.Unlock)
+	defer unlock()
 	keys := *d.keys.Load()
 	switch self, _ := d.Log().Device(d.id); {
 	case len(keys.OldKEM) > 0 && self.State == circle.Member && !status.Returning:
@@ -63,7 +68,7 @@ func (d *Device) retireKeys(status replica.Status) error {
 		return err
 	}
 	d.keys.Store(&keys)
-	if keys.Sign != nil {
+	if unlock(); keys.Sign != nil {
 		return nil
 	}
 	defer close(d.keyDestroyed)

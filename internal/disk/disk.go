@@ -64,6 +64,10 @@ func ReadFile(fsys FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
+	return readAll(f)
+}
+
+func readAll(f File) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil {
 		return nil, err
@@ -82,11 +86,15 @@ func WriteFile(fsys FS, name string, data []byte) error {
 // WriteFileVia is WriteFile for writers that may race: each gives a temporary
 // name of its own, in the file's directory.
 func WriteFileVia(fsys FS, temp, name string, data []byte) error {
+	return replace(fsys, temp, name, func(File) []byte { return data })
+}
+
+func replace(fsys FS, temp, name string, content func(File) []byte) error {
 	f, err := fsys.Create(temp)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
+	if _, err = f.WriteAt(content(f), 0); err == nil {
 		err = fsys.Sync(f)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {

@@ -95,6 +95,15 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	case *wire.Admin:
 		s.exchangeLists(c, hello.Hubs)
 		return s.desk.serve(ctx, c, org.Key(key), hello.Cert)
+	case *wire.Unlock:
+		s.exchangeLists(c, hello.Hubs)
+		return s.shares.unlock(ctx, c, org.Key(key), hello)
+	case *wire.Entrust:
+		s.exchangeLists(c, hello.Hubs)
+		s.peers.follow()
+		return s.shares.entrust(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Latched:
+		return s.shares.report(c, hello)
 	case *wire.Dial:
 		return s.relay.dial(ctx, c, circle.DeviceID(key), hello)
 	case *wire.Knock:

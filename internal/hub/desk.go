@@ -120,6 +120,10 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		}
 		missing := slices.DeleteFunc(m.Records, held)
 		return &wire.Missing{Records: missing}, d.store.wal.Wait(ctx)
+	case *wire.ListShares:
+		return d.shares.listShares(m)
+	case *wire.Restore:
+		return d.shares.restore(ctx, admin, m)
 	case *wire.Search:
 		users := d.store.users.search(m.Text, min(int(m.Limit), maxSearch))
 		return &wire.Users{Users: users}, d.doubt(len(users) == 0)
@@ -157,6 +161,8 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 		}
 		r := d.store.open(u.Circle)
 		err := r.merge(dossier.Update{Records: u.Records}, nil)
+		// No copy of this hub's disk from now on has a piece for an evicted device.
+		err = errors.Join(err, d.shares.eraseRemoved(r.dossier().Log))
 		if d.store.release(r); err != nil {
 			return err
 		}

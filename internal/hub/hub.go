@@ -27,6 +27,7 @@ import (
 
 	"lockbox/internal/disk"
 	"lockbox/internal/hub/register"
+	"lockbox/internal/hub/vault"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
 )
@@ -78,6 +79,7 @@ type server struct {
 	peers    *peers
 	relay    *relay
 	desk     *desk
+	shares   *shares
 	metrics  metrics
 
 	ready   atomic.Bool
@@ -116,6 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.peers, s.relay, s.desk = newPeers(s), newRelay(s), newDesk(s)
+	s.shares = &shares{s, vault.New(cfg.Disk)}
 	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers, &s.metrics, s.log); err != nil {
 		return err
 	}
@@ -138,6 +141,8 @@ func Run(ctx context.Context, cfg Config) error {
 		})
 		parts.Go(func() { s.followList(ctx) })
 		parts.Go(func() { s.followRegister(ctx) })
+		parts.Go(func() { s.shares.follow(ctx, s.shares.adviseAll) })
+		parts.Go(func() { s.shares.follow(ctx, s.shares.sweep) })
 		parts.Go(func() { s.store.beat(ctx) })
 		parts.Go(func() { s.peers.regroup(ctx) })
 		parts.Go(func() { s.peers.recheck(ctx) })

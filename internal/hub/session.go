@@ -41,12 +41,13 @@ var errUnsure = wire.Refuse(wire.Refilling, "the hub cannot reach enough of the 
 
 // A session is one device's connection.
 type session struct {
-	conn   *wire.Conn
-	device circle.DeviceID
-	room   *room
-	seated atomic.Bool  // it has a place in the room
-	unsure atomic.Bool  // it has yet to be sent Checked
-	asking atomic.Int32 // vouchers that it waits for
+	conn    *wire.Conn
+	device  circle.DeviceID
+	room    *room
+	seated  atomic.Bool  // it has a place in the room
+	unsure  atomic.Bool  // it has yet to be sent Checked
+	guarded atomic.Bool  // its keys need its share
+	asking  atomic.Int32 // vouchers that it waits for
 
 	// The room's lock guards these.
 	heads    []circle.RecordID // what it has, or has been sent
@@ -157,6 +158,7 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 		d.unsure.Store(true)
 		pace.Poke(s.peers.doubts)
 	}
+	s.shares.advise(ctx, d)
 	c.Patience = devicePatience
 	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
 	for {
@@ -271,6 +273,10 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 		d.conn.Write(call, answer(&wire.Done{}, s.request(ctx, d, m.Draft)))
 	case *wire.Report:
 		d.noteCondition(&m.Condition)
+	case *wire.Guarded:
+		if !d.guarded.Swap(true) {
+			s.peers.running.Go(func() { s.shares.advise(ctx, d) })
+		}
 	case *wire.Announce:
 		d.room.announce(d, reachable(m.Addrs, d.conn.RemoteAddr()))
 	case *wire.Hubs:

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
 	"lockbox/internal/must"
+	"lockbox/internal/share"
 )
 
 // The sealed files of a device's home.
@@ -26,6 +27,8 @@ const (
 )
 
 const keysVersion = 1
+
+var errMalformed = errors.New("the key file does not hold a device's keys: check that this is a device's home")
 
 // Keys is all that a device cannot get back from its peers.
 type Keys struct {
@@ -42,6 +45,8 @@ type Keys struct {
 	// content. A circle's members share it.
 	ChunkSecret [32]byte
 	Name        string
+	// Ticket is set under the hub policy, and makes Save guard the keys.
+	Ticket share.Signed[share.Ticket]
 }
 
 // Generate returns new keys with a new tenure and chunk secret, and no circle.
@@ -87,6 +92,11 @@ func (k *Keys) Save(home disk.FS, name string, with Secret) error {
 		return err
 	}
 	defer clear(plain)
+	if k.Ticket != nil {
+		if plain, err = k.guard(plain); err != nil {
+			return err
+		}
+	}
 	sealed, err := Seal(with, plain)
 	if err != nil {
 		return err
@@ -101,7 +111,7 @@ func (k *Keys) Save(home disk.FS, name string, with Secret) error {
 }
 
 // Load reads what Save wrote. The error matches fs.ErrNotExist only if the
-// home has no such file.
+// home has no such file, and is a *Guarded if the keys also need a share.
 func Load(home disk.FS, name string, with Secret) (*Keys, error) {
 	sealed, err := disk.ReadFile(home, name)
 	if err != nil {
@@ -112,6 +122,9 @@ func Load(home disk.FS, name string, with Secret) (*Keys, error) {
 		return nil, err
 	}
 	defer clear(plain)
+	if len(plain) > 0 && plain[0] == guardedVersion {
+		return nil, parseGuarded(plain[1:])
+	}
 	return parseKeys(plain)
 }
 
@@ -135,7 +148,6 @@ func parseKeys(plain []byte) (*Keys, error) {
 	if len(plain) > 0 && plain[0] > keysVersion {
 		return nil, fmt.Errorf("the keys are in format %d, from a newer Lockbox: upgrade this one", plain[0])
 	}
-	errMalformed := errors.New("the key file does not hold a device's keys: check that this is a device's home")
 	var rec keysRecord
 	if len(plain) == 0 || plain[0] != keysVersion || cbor.Unmarshal(plain[1:], &rec) != nil || len(rec.KEMSeeds) == 0 {
 		return nil, errMalformed

@@ -17,6 +17,8 @@ import (
 	"sync"
 
 	"golang.org/x/crypto/argon2"
+
+	"lockbox/internal/must"
 )
 
 // A sealed file is the magic, a version, a method, a salt, and then the nonce
@@ -25,6 +27,7 @@ const (
 	sealMagic   = "LBXSEAL"
 	sealVersion = 1
 	saltSize    = 16
+	keySize     = 32
 	headerSize  = len(sealMagic) + 2 + saltSize
 )
 
@@ -60,7 +63,7 @@ type secret struct {
 
 	mu     sync.Mutex
 	header []byte // of the last file opened or sealed
-	aead   cipher.AEAD
+	key    []byte
 }
 
 func (s *secret) state() *secret { return s }
@@ -99,7 +102,7 @@ func Seal(with Secret, plain []byte) ([]byte, error) {
 	s := with.state()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.aead == nil {
+	if s.key == nil {
 		salt := make([]byte, saltSize)
 		if _, err := rand.Read(salt); err != nil {
 			return nil, err
@@ -108,12 +111,12 @@ func Seal(with Secret, plain []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s.aead, err = derive(m, material, salt); err != nil {
+		if s.key, err = derive(m, material, salt); err != nil {
 			return nil, err
 		}
 		s.header = append(append([]byte(sealMagic), sealVersion, byte(m)), salt...)
 	}
-	return s.aead.Seal(bytes.Clone(s.header), nil, plain, s.header), nil
+	return newAEAD(s.key).Seal(bytes.Clone(s.header), nil, plain, s.header), nil
 }
 
 // Open reverses Seal. A wrong secret gives ErrLocked, and so does damage past
@@ -127,21 +130,21 @@ func Open(with Secret, sealed []byte) ([]byte, error) {
 	s := with.state()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	aead := s.aead
+	key := s.key
 	if !bytes.Equal(header, s.header) {
 		material, err := s.source.recall(m, salt)
 		if err != nil {
 			return nil, err
 		}
-		if aead, err = derive(m, material, salt); err != nil {
+		if key, err = derive(m, material, salt); err != nil {
 			return nil, err
 		}
 	}
-	plain, err := aead.Open(nil, nil, sealed[headerSize:], header)
+	plain, err := newAEAD(key).Open(nil, nil, sealed[headerSize:], header)
 	if err != nil {
 		return nil, ErrLocked
 	}
-	s.header, s.aead = bytes.Clone(header), aead
+	s.header, s.key = bytes.Clone(header), key
 	return plain, nil
 }
 
@@ -156,19 +159,15 @@ func parseHeader(sealed []byte) (method, []byte, error) {
 	return method(rest[1]), rest[2 : 2+saltSize], nil
 }
 
-func derive(m method, material, salt []byte) (cipher.AEAD, error) {
+func derive(m method, material, salt []byte) ([]byte, error) {
 	if m == byPassphrase {
 		material = stretch(material, salt)
 	}
-	key, err := hkdf.Key(sha256.New, material, salt, "lockbox/1 seal", 32)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCMWithRandomNonce(block)
+	return hkdf.Key(sha256.New, material, salt, "lockbox/1 seal", keySize)
+}
+
+func newAEAD(key []byte) cipher.AEAD {
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key))))
 }
 
 // stretch is Argon2id in half the usual time. The library reads each fresh page

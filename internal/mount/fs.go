@@ -131,12 +131,21 @@ func (fs *fileSystem) stop(server *conn) {
 	for thread := range fs.retries {
 		fs.retries.end(thread)
 	}
+	var cached []notice
+	for id, n := range fs.nodes {
+		if n.kind != folder.Dir {
+			cached = append(cached, notice{inode: id, pages: true})
+		}
+	}
 	fs.mu.Unlock()
-	for id, f := range open {
+	for _, f := range open {
 		f.mu.Lock()
 		f.close()
 		f.mu.Unlock()
-		server.InodeNotify(id, 0, 0)
+	}
+	// One program that stays inside keeps all the kernel's pages, even of closed files.
+	for _, n := range cached {
+		n.send(server)
 	}
 }
 

@@ -8,21 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/godbus/dbus/v5"
 	"golang.org/x/sys/unix"
+
+	"lockbox/internal/logind"
 )
 
 const (
-	logind        = "org.freedesktop.login1"
-	logindPath    = "/org/freedesktop/login1"
-	logindManager = logind + ".Manager"
-
 	// The machine may sleep once the mount has had no request for quietTime.
 	quietTime = 200 * time.Millisecond
 	// delayLimit is within the five seconds that logind allows.
 	delayLimit = 4 * time.Second
-	// pauseLimit ends a pause if logind never does. Time asleep does not count.
-	pauseLimit = time.Minute
 )
 
 // A pauser stops the programs that use the mount while the machine falls asleep.
@@ -113,64 +108,11 @@ func (p *pauser) resume() {
 	p.stopped, p.above = nil, nil
 }
 
-// followSleep readies the mount for each sleep that logind announces, until ctx
-// ends. A machine without logind gets no warning, and there is nothing to do.
+// followSleep readies the mount for each sleep, until ctx ends.
 func (c *conn) followSleep(ctx context.Context, fs *fileSystem) {
-	bus, err := dbus.ConnectSystemBus(dbus.WithContext(ctx))
-	if err != nil {
-		return
-	}
-	defer bus.Close()
-	signals := make(chan *dbus.Signal, 16)
-	bus.Signal(signals)
-	if bus.AddMatchSignalContext(ctx, dbus.WithMatchSender(logind), dbus.WithMatchInterface(logindManager), dbus.WithMatchMember("PrepareForSleep")) != nil {
-		return
-	}
-	delay := delaySleep(ctx, bus)
-	defer func() { _ = delay.Close() }()
 	defer c.pauser.resume()
-	var overdue <-chan time.Time
-	for {
-		sleeps := false
-		select {
-		case <-ctx.Done():
-			return
-		case <-overdue:
-		case s, ok := <-signals:
-			if !ok {
-				return
-			}
-			if !fromLogind(ctx, bus, s) || dbus.Store(s.Body, &sleeps) != nil {
-				continue
-			}
-		}
-		if sleeps {
-			c.pauser.pause(time.Now().Add(delayLimit))
-			fs.keepAll(0) // The battery may not last.
-			_ = delay.Close()
-			overdue = time.After(pauseLimit)
-		} else {
-			c.pauser.resume()
-			_ = delay.Close()
-			delay, overdue = delaySleep(ctx, bus), nil
-		}
-	}
-}
-
-// delaySleep returns a file whose closing lets the machine sleep, or nil.
-func delaySleep(ctx context.Context, bus *dbus.Conn) *os.File {
-	var fd dbus.UnixFD
-	call := bus.Object(logind, logindPath).CallWithContext(ctx, logindManager+".Inhibit", 0,
-		"sleep", "Lockbox", "Pausing the programs that use the folder", "delay")
-	if call.Store(&fd) != nil {
-		return nil
-	}
-	return os.NewFile(uintptr(fd), "sleep inhibitor")
-}
-
-// fromLogind checks the sender, since any user can address a signal to this process.
-func fromLogind(ctx context.Context, bus *dbus.Conn, s *dbus.Signal) bool {
-	var owner string
-	return s.Name == logindManager+".PrepareForSleep" &&
-		bus.BusObject().CallWithContext(ctx, "org.freedesktop.DBus.GetNameOwner", 0, logind).Store(&owner) == nil && owner == s.Sender
+	logind.Follow(ctx, "Pausing the programs that use the folder", func() {
+		c.pauser.pause(time.Now().Add(delayLimit))
+		fs.keepAll(0) // The battery may not last.
+	}, c.pauser.resume)
 }

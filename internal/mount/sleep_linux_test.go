@@ -2,52 +2,20 @@ package mount_test
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/godbus/dbus/v5"
 
 	"lockbox/test/proctest"
 )
-
-// fakeLogind hands over the far end of each inhibitor that it gives out.
-type fakeLogind struct{ locks chan [2]*os.File }
-
-func (l fakeLogind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error) {
-	r, w, err := os.Pipe()
-	if err != nil || what != "sleep" || mode != "delay" {
-		return 0, dbus.MakeFailedError(fmt.Errorf("%s, %s: %w", what, mode, err))
-	}
-	fd := dbus.UnixFD(w.Fd())
-	l.locks <- [2]*os.File{r, w}
-	return fd, nil
-}
 
 // The freezer needs every process to be outside a request to the mount, and to
 // stay there. No machine is suspended: logind is a fake, on a private bus.
 func TestProgramsPauseForSleep(t *testing.T) {
 	need(t, "dbus-daemon", "bash", "script") // not parallel: this process must not get paused too
 	w := proctest.New(t)
-	a, address := newDevice(t, w, "laptop"), "unix:path="+w.Path("bus")
-	outside := &device{t: t, dir: w.Dir}
-	outside.start(`exec dbus-daemon --nofork --print-address --config-file "$1"`, w.WriteFile("bus.conf",
-		`<busconfig><listen>`+address+`</listen><policy context="default">
-		<allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`)).scan()
-	bus, err := dbus.Connect(address)
-	must(t, err)
-	defer bus.Close()
-	logind := fakeLogind{make(chan [2]*os.File, 1)}
-	must(t, bus.Export(logind, "/org/freedesktop/login1", "org.freedesktop.login1.Manager"))
-	_, err = bus.RequestName("org.freedesktop.login1", 0)
-	must(t, err)
-	announce := func(sleeps bool) {
-		must(t, bus.Emit("/org/freedesktop/login1", "org.freedesktop.login1.Manager.PrepareForSleep", sleeps))
-	}
-	a.Env = append(a.Env, "DBUS_SYSTEM_BUS_ADDRESS="+address)
+	a, logind := newDevice(t, w, "laptop"), w.Logind()
+	a.Env = append(a.Env, logind.Env)
 	a.Init()
 	a.up()
 
@@ -68,20 +36,13 @@ func TestProgramsPauseForSleep(t *testing.T) {
 		return strings.Contains(string(status), "State:\tT")
 	}
 	for range 2 {
-		var lock [2]*os.File
-		select {
-		case lock = <-logind.locks:
-		case <-time.After(proctest.Patience):
-			t.Fatal("the device took no inhibitor")
-		}
-		announce(true)
+		released := logind.Inhibited("Pausing the programs that use the folder")
+		logind.Announce(true)
 		w.Eventually("the job is paused", func() error { return errIf(!stopped(), "it runs") })
-		must(t, errors.Join(lock[1].Close(), lock[0].SetReadDeadline(time.Now().Add(proctest.Patience))))
-		if _, err := lock[0].Read(make([]byte, 1)); err != io.EOF || !stopped() {
-			t.Fatalf("waiting for the inhibitor's release gave %v, or the job has resumed", err)
+		if released(); !stopped() {
+			t.Fatal("the job has resumed before the sleep")
 		}
-		lock[0].Close()
-		announce(false)
+		logind.Announce(false)
 		w.Eventually("the job goes on", func() error { return errIf(stopped(), "it is stopped") })
 	}
 	w.WriteFile("enough", "")

@@ -27,6 +27,8 @@ const (
 	Enrolled                         // Admin enrolled Users, until Expires
 	Ended                            // Admin ended enrolments of User
 	Offboarded                       // the same, as User has left
+	Ruled                            // the root key set the unlock policy: hub if there is an Escrow, else local
+	Released                         // the root key let a removed device of User, which is the one in Keys, unlock once
 )
 
 // A Statement is what a notice says. Its kind settles which fields count.
@@ -45,6 +47,8 @@ type Statement struct {
 	Keys    []Key      `cbor:"11,keyasint,omitempty"`
 	Earlier bool       `cbor:"12,keyasint,omitempty"` // besides Keys, all that are not known to be dated Time or later
 	Kept    [][32]byte `cbor:"13,keyasint,omitempty"` // circles that keep working
+
+	Escrow []byte `cbor:"20,keyasint,omitempty"` // the key to which devices seal their shares
 }
 
 // An Enrollee is a user, and the key of one enrolment.
@@ -153,14 +157,16 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return byAdmin && bytes.Equal(n.raw, CertNotice(n.Admin))
 	case Listed:
 		return n.List != nil && bytes.Equal(n.raw, ListNotice(n.List))
-	case Relisted:
+	case Released:
+		return signed && n.List != nil && len(n.Keys) == 1
+	case Relisted, Ruled:
 		return signed && n.List != nil
 	case Enrolled:
 		return signed && byAdmin && !slices.ContainsFunc(n.Users, func(u Enrollee) bool { return CheckName(u.Name) != nil })
 	case Ended, Offboarded:
 		return signed && byAdmin && CheckName(n.User) == nil
 	}
-	return n.Kind > Offboarded && signed && (byAdmin || n.List != nil)
+	return n.Kind > Released && signed && (byAdmin || n.List != nil)
 }
 
 // Root returns the root key of the notice's organisation.

@@ -19,6 +19,7 @@ func Console(a *admin.Admin) http.Handler {
 	s.form("/evict", c.preview, c.evict)
 	s.form("/offboard", c.leaver, c.offboard)
 	s.form("/phrase", c.request, c.approve)
+	s.page("/unlocked", c.unlocked)
 	s.page("/devices", c.devices)
 	s.page("/staff", c.staff)
 	s.page("/fleet", c.fleet)

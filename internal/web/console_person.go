@@ -67,6 +67,7 @@ func (r roster) Circles() (circles []circleOf) {
 type labelled struct {
 	admin.Eviction
 	Labels map[string]string
+	Lock   admin.Lock // zero unless there has been a hub policy
 }
 
 // person shows the eviction that has just been made first, where a phone has it in view.
@@ -76,18 +77,28 @@ func (c console) person(r *http.Request) (page, error) {
 		roster
 		User          string
 		Latest, Other []labelled
-	}{User: query.Get("user")}
+		Locks         map[string]admin.Lock // by device
+	}{User: query.Get("user"), Locks: map[string]admin.Lock{}}
 	var err error
 	if data.roster, err = c.rosterOf(r.Context(), data.User); err != nil {
 		return page{}, err
+	}
+	if c.admin.HasPolicy() {
+		locks, err := c.admin.Locks(r.Context(), data.User, "")
+		if _, err = admin.SplitPartial(err); err != nil {
+			return page{}, err
+		}
+		for _, l := range locks {
+			data.Locks[l.DeviceID] = l
+		}
 	}
 	evictions, err := c.admin.Evictions(r.Context(), data.User)
 	partial, err := admin.SplitPartial(err)
 	for _, e := range slices.Backward(evictions) {
 		if e.ID == query.Get("eviction") {
-			data.Latest = append(data.Latest, labelled{e, data.Labels})
+			data.Latest = append(data.Latest, labelled{e, data.Labels, data.Locks[e.DeviceID]})
 		} else {
-			data.Other = append(data.Other, labelled{e, data.Labels})
+			data.Other = append(data.Other, labelled{e, data.Labels, data.Locks[e.DeviceID]})
 		}
 	}
 	return page{Template: "person", Live: true, Data: data, Problem: cmp.Or(data.partial, partial).Err()}, err

@@ -149,12 +149,20 @@ func (u ui) remove(r *http.Request) (string, error) {
 	return "", fmt.Errorf("the device may not have been removed: %w", err)
 }
 
+// parseLocalTime reads the value of a datetime-local input.
+func parseLocalTime(value string) (time.Time, error) {
+	t, err := time.ParseInLocation("2006-01-02T15:04", value, time.Local)
+	if err != nil {
+		return t, errors.New("give both a date and a time")
+	}
+	return t, nil
+}
+
 // planUndo returns what undoing would do, with an error too if that is not enough.
 func (u ui) planUndo(r *http.Request) (since time.Time, change api.Change, marked string, err error) {
-	const layout = "2006-01-02T15:04"
 	query := r.URL.Query()
-	if since, err = time.ParseInLocation(layout, query.Get("since"), time.Local); err != nil {
-		return since, change, "", errors.New("give both a date and a time")
+	if since, err = parseLocalTime(query.Get("since")); err != nil {
+		return since, change, "", err
 	}
 	change, err = u.client.Undo(r.Context(), query.Get("device"), since, true, saved)
 	facts := make([]string, len(change.Undone))

@@ -46,7 +46,7 @@ func (m *Machine) Up(flags ...string) error {
 		case <-d.exited:
 			exited = fmt.Errorf("%s exited %d as it started", m.Name, d.status)
 		default:
-			if !strings.Contains(m.Log()[before:], "msg=listening") {
+			if log := m.Log()[before:]; !strings.Contains(log, "msg=listening") && !strings.Contains(log, "msg=locked") {
 				return errors.New("it has not logged that it listens")
 			}
 		}

@@ -46,6 +46,10 @@ type Config struct {
 	Rewrapped func(circle.Epoch) bool
 	// Condition, if set, describes the device for its admins.
 	Condition func() dossier.Condition
+	// Guarded, if set, reports whether the device's keys need its share.
+	Guarded func() bool
+	// Policy, if set, takes a hub's word on that. It must not block.
+	Policy func(*wire.Policy)
 	// SaveHubs keeps a newer list for the next start.
 	SaveHubs func(*org.HubList)
 	// Addrs returns where the device listens.

@@ -47,6 +47,7 @@ type attachment struct {
 	heads     []circle.RecordID
 	epoch     circle.Epoch // last reported
 	member    bool
+	guarded   bool
 	checked   time.Time                         // began, once it has sent Checked
 	confirmed map[circle.RecordID]dossier.Stage // nil until it is welcomed
 	addrs     []string
@@ -213,6 +214,10 @@ func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Mess
 		}
 	case *wire.Log, *wire.Welcome, *wire.Checked, *wire.Requests:
 		a.pass(serving, m)
+	case *wire.Policy:
+		if c.cfg.Policy != nil {
+			c.cfg.Policy(m)
+		}
 	case *wire.Stored:
 		c.update(func() { c.stored = m.Heads })
 	case *wire.Hubs:
@@ -291,6 +296,10 @@ func (c *Client) report(a *attachment) {
 	if addrs := c.cfg.Addrs(); !slices.Equal(addrs, a.addrs) {
 		a.conn.Send(&wire.Announce{Addrs: addrs})
 		a.addrs = slices.Clone(addrs)
+	}
+	if !a.guarded && c.cfg.Guarded != nil && c.cfg.Guarded() && !a.conn.Version1() {
+		a.conn.Send(&wire.Guarded{})
+		a.guarded = true
 	}
 	if confirmations := c.confirm(a, log); confirmations != nil {
 		a.conn.Send(&wire.Confirm{Confirmations: confirmations})

@@ -16,6 +16,7 @@ type lists struct {
 	revoked map[org.Key]bool // admins
 	retired map[org.Key]bool // hubs
 	changes []*org.Notice    // of kind Relisted, by serial
+	policy  *org.Notice      // the last of kind Ruled
 }
 
 func newLists() lists {
@@ -29,6 +30,9 @@ func (l *lists) add(n *org.Notice) {
 	}
 	for _, key := range n.List.Revoked {
 		l.revoked[key] = true
+	}
+	if n.Kind == org.Ruled && (l.policy == nil || Compare(n, l.policy) > 0) {
+		l.policy = n
 	}
 	if n.Kind == org.Relisted {
 		for _, key := range n.Retired {
@@ -46,6 +50,13 @@ func (r *Register) IsAdmin(c *org.Cert) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return c.Role == org.Admin && c.Root == r.root && !r.lists.revoked[c.Key]
+}
+
+// Policy returns the newest unlock policy, or nil if none has been set.
+func (r *Register) Policy() *org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.lists.policy
 }
 
 // Admins returns every certificate that is known, revoked or not, by name.

@@ -45,6 +45,7 @@ var kinds = []Message{
 	&Health{}, &Find{}, &Index{}, &Fetch{}, &Submit{}, &Check{}, &Missing{}, &Search{}, &Users{}, &List{}, &Listings{}, &Survey{}, &Fleet{},
 	&Beat{}, &Checked{}, &Ask{}, &Voucher{}, &News{}, &Whole{}, &Findings{}, &Handover{}, &Kept{}, &Steady{},
 	&CompareNotices{}, &NoticeIDs{}, &FetchNotices{}, &Notices{}, &Report{}, &Requests{},
+	&Unlock{}, &Release{}, &Plea{}, &Entrust{}, &Latched{}, &Policy{}, &Guarded{}, &Witness{}, &Testimony{}, &ListShares{}, &Shares{}, &Restore{}, &Restored{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -1,0 +1,27 @@
+//go:build unix
+
+package cli
+
+import (
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// restart replaces the process's memory with a fresh image of the same command.
+// Its id stays, so a shell or a service manager sees no change.
+func restart(note lockNote, socket *os.File) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if socket != nil {
+		if _, err := unix.FcntlInt(socket.Fd(), unix.F_SETFD, 0); err != nil {
+			return err
+		}
+		defer socket.Close()
+		note.Socket = socket.Fd()
+	}
+	return syscall.Exec(program, os.Args, note.environ())
+}

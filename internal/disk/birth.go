@@ -1,0 +1,26 @@
+package disk
+
+// birth returns when the file system made a file, in nanoseconds, or 0 if it does
+// not say. No program can set it, so a copy or a restored file has another.
+func birth(f File) int64 {
+	if born, ok := f.(interface{ birth() int64 }); ok {
+		return born.birth()
+	}
+	return 0
+}
+
+// WriteNewborn is WriteFile for content that names the birth of its own file.
+func WriteNewborn(fsys FS, name string, content func(born int64) []byte) error {
+	return replace(fsys, name+TempSuffix, name, func(f File) []byte { return content(birth(f)) })
+}
+
+// ReadWithBirth is ReadFile, and also returns the file's birth.
+func ReadWithBirth(fsys FS, name string) (data []byte, born int64, err error) {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer f.Close()
+	data, err = readAll(f)
+	return data, birth(f), err
+}

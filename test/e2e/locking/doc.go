@@ -1,0 +1,2 @@
+// Package locking tests lock, unlock and the hub policy on real processes.
+package locking

@@ -1,0 +1,474 @@
+package locking
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/admin"
+	"lockbox/internal/api"
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/hub/vault"
+	"lockbox/internal/share"
+	"lockbox/test/proctest"
+)
+
+// An office is an organisation under the hub policy, with one user.
+type office struct {
+	*proctest.World
+	*proctest.Org
+	t               *testing.T
+	laptop, desktop *node
+	home            share.Home // the laptop's
+	secret          string     // the content of the file "plans"
+}
+
+func newOffice(t *testing.T, hubs int) *office {
+	w := proctest.New(t)
+	o := &office{World: w, Org: w.Org(hubs), t: t, secret: rand.Text()}
+	devices := o.Org.Circle("ana", "laptop", "desktop")
+	o.laptop, o.desktop = devices[0], devices[1]
+	o.laptop.Put("plans", o.secret)
+	s := o.laptop.Status()
+	id, _ := hex.DecodeString(s.Circle + s.Device)
+	o.home = share.HomeOf(circle.ID(id), circle.DeviceID(id[32:]))
+	o.policy("hub", o.laptop, o.desktop)
+	o.awaitPieces(min(hubs, 3))
+	return o
+}
+
+func (o *office) policy(unlock string, followers ...*node) {
+	o.Admin.Run("admin", "policy", "--unlock", unlock)
+	for _, n := range followers {
+		n.Await("follows the policy", func(s api.Status) bool { return s.Unlock == unlock })
+	}
+}
+
+func (o *office) evict() {
+	var e admin.Eviction
+	if o.Admin.JSON(&e, "admin", "evict", "ana", "laptop", "--yes"); e.State == admin.Pending {
+		o.t.Fatalf("the eviction is %+v", e)
+	}
+}
+
+func (o *office) stop(nodes ...*node) {
+	for _, n := range nodes {
+		n.Kill()
+	}
+}
+
+func (o *office) start(nodes ...*node) {
+	for _, n := range nodes {
+		n.Up()
+	}
+}
+
+// replace replaces a stopped node's home with a copy of a directory, or with nothing.
+func (o *office) replace(n *node, with string) {
+	must(o.t, os.RemoveAll(n.Home))
+	if with != "" {
+		o.copy(with, n.Home)
+	}
+}
+
+func (o *office) copy(from, to string) string {
+	must(o.t, filepath.WalkDir(from, func(path string, d os.DirEntry, err error) error {
+		if target := to + strings.TrimPrefix(path, from); err == nil && d.IsDir() {
+			return os.MkdirAll(target, 0o700)
+		} else if err == nil && d.Type().IsRegular() {
+			data, _ := os.ReadFile(path) // A temporary file may go meanwhile.
+			return os.WriteFile(target, data, 0o600)
+		}
+		return err
+	}))
+	return to
+}
+
+// holders returns the hubs that have a piece of the laptop's share. It looks at
+// copies, since opening a vault may write to it.
+func (o *office) holders() (hubs []*node) {
+	for _, hub := range o.Hubs {
+		if _, err := os.Stat(hub.Home + "/shares"); err != nil {
+			continue
+		}
+		dir := o.t.TempDir()
+		o.copy(hub.Home+"/shares", dir+"/shares")
+		if e, _ := vault.New(disk.Dir(dir)).Get(o.home); e != nil && e.Piece != nil {
+			hubs = append(hubs, hub)
+		}
+	}
+	return hubs
+}
+
+func (o *office) awaitPieces(n int) {
+	o.Eventually(fmt.Sprint(n, " hubs hold pieces"), func() error {
+		if got := len(o.holders()); got != n {
+			return fmt.Errorf("%d do", got)
+		}
+		return nil
+	})
+}
+
+// lock asks about the laptop. A hub may be down.
+func (o *office) lock(lost time.Time) admin.Lock {
+	o.t.Helper()
+	var locks []admin.Lock
+	r := o.Admin.Try(nil, "--json", "admin", "locks", "ana", "laptop", "--since", lost.Format(time.RFC3339Nano))
+	if err := json.Unmarshal([]byte(r.Stdout), &locks); err != nil || len(locks) != 1 {
+		o.t.Fatalf("admin locks gave %+v", r)
+	}
+	return locks[0]
+}
+
+func (o *office) awaitLock(state string) {
+	o.Eventually("the laptop counts as "+state, func() error {
+		if l := o.lock(time.Now()); l.State != state {
+			return errors.New(l.Summary)
+		}
+		return nil
+	})
+}
+
+// steal locks the laptop, and copies its disk to a machine that has its secret too.
+func (o *office) steal() *node {
+	o.laptop.Run("lock")
+	thief := o.Node("thief")
+	o.copy(o.laptop.Home, thief.Home)
+	return thief
+}
+
+// opensNothing tries the home in the ways that the program opens one.
+func (o *office) opensNothing(thief *node) {
+	o.t.Helper()
+	out := o.Path("loot")
+	if r := thief.Try(nil, "export", out); r.Status == 0 || !strings.Contains(r.Stderr, "hubs") {
+		o.t.Fatalf("export gave %+v", r)
+	}
+	if _, err := os.Stat(out); err == nil {
+		o.t.Fatal("export wrote something")
+	}
+	thief.Up()
+	awaitLocked(o.World, thief)
+	refuses(o.t, thief, "locked", "cat", "plans")
+	thief.Stop()
+}
+
+func (o *office) unlocks(n *node) {
+	o.t.Helper()
+	o.Eventually(n.Name+" unlocks", func() error { return n.Machine.Run("unlock") })
+	if got := n.Cat("plans"); got != o.secret {
+		o.t.Fatalf("the file holds %q", got)
+	}
+}
+
+// ownerGetsIn releases the evicted laptop, which takes its files back into the circle.
+func (o *office) ownerGetsIn() {
+	o.t.Helper()
+	o.Eventually("the laptop is released", func() error {
+		refuses(o.t, o.laptop, "", "unlock")
+		return o.Admin.Machine.Run("admin", "release", "ana", "laptop", "--yes")
+	})
+	o.laptop.Run("unlock")
+	o.laptop.Stop()
+	o.laptop.Run("export", o.Path("returned"))
+	if got, err := os.ReadFile(o.Path("returned/plans")); string(got) != o.secret {
+		o.t.Fatalf("the owner got %q: %v", got, err)
+	}
+	o.laptop.Join(o.desktop)
+	o.laptop.Up()
+	o.laptop.Await("is under the policy again", func(s api.Status) bool { return s.State == "member" && s.Unlock == "hub" })
+}
+
+func TestAStolenDiskAndItsSecretOpenNothing(t *testing.T) {
+	t.Parallel()
+	backUp := func(o *office) {
+		for _, hub := range o.Hubs {
+			o.copy(hub.Home, hub.Home+".backup")
+		}
+	}
+	restore := func(o *office, hubs ...*node) {
+		for _, hub := range hubs {
+			o.replace(hub, hub.Home+".backup")
+		}
+		o.start(hubs...)
+	}
+	// Each evicts the laptop, and returns the hubs that it leaves stopped.
+	for name, scene := range map[string]func(o *office) []*node{
+		"up": func(o *office) []*node {
+			o.evict()
+			o.awaitPieces(0)
+			return nil
+		},
+		"down": func(o *office) []*node {
+			o.evict()
+			o.stop(o.Hubs...)
+			return o.Hubs
+		},
+		"emptied": func(o *office) []*node {
+			o.evict()
+			o.stop(o.Hubs...)
+			for _, hub := range o.Hubs {
+				o.replace(hub, "")
+			}
+			o.start(o.Hubs...)
+			return nil
+		},
+		"one missed it and is alone": func(o *office) []*node {
+			o.Hubs[0].Pause()
+			o.evict()
+			o.stop(o.Hubs[1:]...)
+			o.Hubs[0].Resume()
+			return o.Hubs[1:]
+		},
+		"one missed it and one is restored": func(o *office) []*node {
+			backUp(o)
+			o.stop(o.Hubs[0])
+			o.evict()
+			o.stop(o.Hubs[1:]...)
+			o.start(o.Hubs[0])
+			restore(o, o.Hubs[1])
+			return o.Hubs[2:]
+		},
+		"all are restored": func(o *office) []*node {
+			backUp(o)
+			o.evict()
+			o.stop(o.Hubs...)
+			restore(o, o.Hubs...)
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := newOffice(t, 3)
+			thief := o.steal()
+			o.desktop.Stop() // It would tell the hubs of the eviction.
+			down := scene(o)
+			o.opensNothing(thief)
+			o.start(down...)
+			o.Eventually("shares are restored", func() error { return o.Admin.Machine.Run("admin", "restore-shares") })
+			o.opensNothing(thief)
+
+			o.desktop.Up()
+			o.Eventually("the desktop unlocks", func() error {
+				o.Admin.Run("admin", "restore-shares")
+				return o.desktop.Machine.Run("unlock")
+			})
+			o.ownerGetsIn()
+			o.opensNothing(thief) // The release was for one unlock.
+		})
+	}
+}
+
+func TestHasItBeenUnlockedSince(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	expect := func(lost time.Time, answer, state string) {
+		t.Helper()
+		if l := o.lock(lost); l.UnlockedSince != answer || l.State != state {
+			t.Fatalf("want %s and %s, got %+v", answer, state, l)
+		}
+	}
+	running := time.Now()
+	expect(running, "unknown", admin.Unconfirmed)
+	thief := o.steal()
+	o.awaitLock(admin.Locked)
+	lost := time.Now()
+	expect(running, "unknown", admin.Locked)
+	expect(lost, "no", admin.Locked)
+
+	o.stop(o.Hubs[0])
+	expect(lost, "unknown", admin.Unknown)
+	o.replace(o.Hubs[0], "")
+	o.start(o.Hubs[0])
+	o.Eventually("the shares are back", func() error { return o.Admin.Machine.Run("admin", "restore-shares") })
+	expect(lost, "no", admin.Locked) // Any unlock would be on one of the other two.
+	o.stop(o.Hubs[1])
+	o.replace(o.Hubs[1], o.copy(o.Hubs[1].Home, o.Path("backup")))
+	o.start(o.Hubs[1])
+	expect(lost, "unknown", admin.Locked)
+
+	thief.Up()
+	o.unlocks(thief)
+	expect(lost, "yes", admin.Unconfirmed)
+	thief.Stop()
+	o.evict()
+	expect(lost, "yes", admin.Locked)
+	refuses(t, o.Admin, "has not asked", "admin", "release", "ana", "laptop", "--yes")
+	refuses(t, o.Admin, "is a member", "admin", "release", "ana", "desktop", "--yes")
+	refuses(t, o.laptop, "admin release", "unlock")
+	refuses(t, o.Admin, "--yes", "admin", "release", "ana", "laptop")
+	o.Admin.Run("admin", "release", "ana", "laptop", "--yes")
+
+	report := o.Path("audit.csv")
+	o.Admin.Run("admin", "audit", "--out", report)
+	o.Admin.Run("admin", "check-audit", report)
+	rows, err := os.ReadFile(report)
+	must(t, err)
+	for _, want := range []string{"\npolicy,", "\nrelease,ana,", "\nlock,ana,laptop,", "has not been unlocked since", "was refused at", admin.NotCovered} {
+		if !strings.Contains(string(rows), want) {
+			t.Errorf("the audit lacks %q", want)
+		}
+	}
+	o.laptop.Run("unlock")
+	o.laptop.Run("lock")
+	refuses(t, o.laptop, "admin release", "unlock")
+}
+
+func TestAnOfflineAllowance(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	refuses(t, o.laptop, "90 days", "unlock", "--offline-for=91d")
+	refuses(t, o.laptop, "90 days", "unlock", "--offline-for=-1h")
+	o.laptop.Run("unlock", "--offline-for=1h")
+	o.laptop.Run("lock")
+	if l := o.lock(time.Now()); l.State != admin.Offline || l.UnlockedSince != "unknown" || time.Until(l.OfflineUntil) < 50*time.Minute {
+		t.Fatalf("the admin sees %+v", l)
+	}
+	o.stop(o.Hubs...)
+	o.laptop.Run("unlock")
+	refuses(t, o.laptop, "needs its share", "unlock", "--offline-for=9h") // No hub would know.
+	o.start(o.Hubs...)
+	o.Eventually("the allowance is cut short", func() error { return o.laptop.Machine.Run("unlock", "--offline-for=3s") })
+	o.laptop.Run("lock")
+	o.stop(o.Hubs...)
+	o.Eventually("the share is off the disk", func() error {
+		if _, err := os.Stat(o.laptop.Home + "/identity/offline"); err == nil {
+			return errors.New("it is there")
+		}
+		return nil
+	})
+	refuses(t, o.laptop, "needs its share", "unlock")
+
+	// Started with no hub in reach, it unlocks when they are back.
+	o.laptop.Stop()
+	o.laptop.Up()
+	awaitLocked(o.World, o.laptop)
+	o.start(o.Hubs...)
+	o.laptop.Await("unlocks", func(s api.Status) bool { return s.State == "member" })
+	o.laptop.Run("lock")
+	o.awaitLock(admin.Locked)
+}
+
+func TestABlackout(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	sleeper := o.Org.Circle("ben", "tablet")[0]
+	sleeper.Save("plans", o.secret)
+	sleeper.Await("follows the policy", func(s api.Status) bool { return s.Unlock == "hub" })
+	sleeper.Run("lock")
+	o.stop(o.Hubs...)
+	for _, hub := range o.Hubs {
+		o.replace(hub, "")
+	}
+	o.start(o.Hubs...)
+	o.awaitPieces(3) // with no admin's help
+	o.laptop.Run("lock")
+	o.unlocks(o.laptop)
+
+	refuses(t, sleeper, "restore-shares", "unlock")
+	var restored struct{ Restored int }
+	if o.Admin.JSON(&restored, "admin", "restore-shares"); restored.Restored == 0 {
+		t.Error("no share was restored")
+	}
+	o.unlocks(sleeper)
+}
+
+func TestOneKeeperIsDownOrRestored(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	for _, hub := range o.Hubs {
+		o.laptop.Run("lock")
+		hub.Pause()
+		o.laptop.Run("unlock")
+		hub.Resume()
+	}
+	// Once the others have vouched for a restored keeper, it counts again.
+	o.laptop.Run("lock")
+	o.stop(o.Hubs[0])
+	o.replace(o.Hubs[0], o.copy(o.Hubs[0].Home, o.Path("backup")))
+	_, err := vault.New(disk.Dir(o.Hubs[0].Home)).Get(o.home) // Later looks then write nothing.
+	must(t, err)
+	o.start(o.Hubs[0])
+	o.Eventually("the doubt is settled", func() error {
+		if e, _ := vault.New(disk.Dir(o.Hubs[0].Home)).Get(o.home); e == nil || e.Doubted {
+			return errors.New("it is not")
+		}
+		return nil
+	})
+	o.stop(o.Hubs[1])
+	o.unlocks(o.laptop)
+}
+
+func TestSharesFollowTheHubs(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1)
+	o.laptop.Run("lock") // It sleeps through it all, with a list that goes stale.
+	first := o.Hubs[0]
+	for i := range 5 {
+		hub := o.Node(fmt.Sprint("added", i))
+		o.Admin.Run("admin", "hubs", "add", hub.Addr)
+		o.Admin.Run("admin", "hub-config", hub.Addr, "--out", hub.Home+".config")
+		hub.RunHub(hub.Home + ".config")
+		o.Hubs = append(o.Hubs, hub)
+	}
+	for range 2 {
+		leaving := o.holders()
+		leaving = slices.DeleteFunc(leaving, func(n *node) bool { return n == first })
+		o.Eventually("a keeper is removed", func() error { return o.Admin.Machine.Run("admin", "hubs", "remove", leaving[0].Addr) })
+		o.Eventually("it erases its piece", func() error {
+			if slices.Contains(o.holders(), leaving[0]) {
+				return errors.New("it has one")
+			}
+			return nil
+		})
+		leaving[0].Stop()
+		o.Hubs = slices.DeleteFunc(o.Hubs, func(n *node) bool { return n == leaving[0] })
+	}
+	o.awaitPieces(3)
+	o.unlocks(o.laptop)
+	o.desktop.Run("lock")
+	o.unlocks(o.desktop)
+	thief := o.steal()
+	o.evict()
+	o.awaitPieces(0)
+	o.opensNothing(thief)
+}
+
+func TestOnlyKeepersAcceptAnEviction(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 5)
+	down := o.holders()[:2]
+	o.stop(down...)
+	var e admin.Eviction
+	r := o.Admin.Try(nil, "--json", "admin", "evict", "ana", "laptop", "--yes")
+	if err := json.Unmarshal([]byte(r.Stdout), &e); err != nil || e.State != admin.Pending || r.Status != 3 {
+		t.Fatalf("with two keepers down, evict gave %+v", r)
+	}
+	o.start(down...)
+	o.awaitPieces(0)
+}
+
+func TestTurningThePolicyOff(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	o.laptop.Run("lock")
+	o.policy("local", o.desktop)
+	o.unlocks(o.laptop) // It slept through the change.
+	o.laptop.Await("follows the policy", func(s api.Status) bool { return s.Unlock == "local" })
+	o.awaitPieces(0)
+	o.laptop.Run("lock")
+	if l := o.lock(time.Now()); l.UnlockedSince != "unknown" {
+		t.Errorf("the admin sees %+v", l)
+	}
+	o.stop(o.Hubs...)
+	o.unlocks(o.laptop)
+}

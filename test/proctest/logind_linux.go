@@ -1,0 +1,101 @@
+package proctest
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/godbus/dbus/v5"
+)
+
+const (
+	logindPath    = "/org/freedesktop/login1"
+	logindManager = "org.freedesktop.login1.Manager"
+)
+
+// A Logind is a fake login manager on a private bus. No machine is suspended.
+type Logind struct {
+	// Env makes a node use it.
+	Env string
+
+	world      *World
+	bus        *dbus.Conn
+	inhibitors chan inhibitor
+}
+
+// An inhibitor is both ends of a pipe, whose far end has been handed out.
+type inhibitor struct {
+	why       string
+	near, far *os.File
+}
+
+type manager struct{ inhibitors chan<- inhibitor }
+
+// Inhibit is called over the bus.
+func (m manager) Inhibit(what, _, why, mode string) (dbus.UnixFD, *dbus.Error) {
+	r, w, err := os.Pipe()
+	if err != nil || what != "sleep" || mode != "delay" {
+		return 0, dbus.MakeFailedError(fmt.Errorf("%s, %s: %w", what, mode, err))
+	}
+	fd := dbus.UnixFD(w.Fd())
+	m.inhibitors <- inhibitor{why, r, w}
+	return fd, nil
+}
+
+// Logind starts one. It needs dbus-daemon.
+func (w *World) Logind() *Logind {
+	w.t.Helper()
+	address := "unix:path=" + w.Path("bus")
+	daemon := exec.Command("dbus-daemon", "--nofork", "--print-address", "--config-file", w.WriteFile("bus.conf",
+		`<busconfig><listen>`+address+`</listen><policy context="default">
+		<allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`))
+	out, err := daemon.StdoutPipe()
+	w.check(err)
+	w.check(daemon.Start())
+	w.t.Cleanup(func() { _ = errors.Join(daemon.Process.Kill(), daemon.Wait()) })
+	bufio.NewScanner(out).Scan()
+	l := &Logind{Env: "DBUS_SYSTEM_BUS_ADDRESS=" + address, world: w, inhibitors: make(chan inhibitor, 64)}
+	l.bus, err = dbus.Connect(address)
+	w.check(err)
+	w.t.Cleanup(func() { _ = l.bus.Close() })
+	w.check(l.bus.Export(manager{l.inhibitors}, logindPath, logindManager))
+	_, err = l.bus.RequestName("org.freedesktop.login1", 0)
+	w.check(err)
+	return l
+}
+
+// Announce says that the machine is about to sleep, or has woken.
+func (l *Logind) Announce(sleeps bool) {
+	l.world.t.Helper()
+	l.world.check(l.bus.Emit(logindPath, logindManager+".PrepareForSleep", sleeps))
+}
+
+// Inhibited waits until sleep is delayed for a reason. It returns a function that
+// waits for the end of that delay, once a sleep has been announced.
+func (l *Logind) Inhibited(why string) (released func()) {
+	w := l.world
+	w.t.Helper()
+	for deadline := time.After(Patience); ; {
+		select {
+		case i := <-l.inhibitors:
+			w.t.Cleanup(func() { _ = errors.Join(i.near.Close(), i.far.Close()) })
+			if i.why != why {
+				continue
+			}
+			return func() {
+				w.t.Helper()
+				w.check(l.bus.BusObject().Call("org.freedesktop.DBus.Peer.Ping", 0).Err) // The far end has been sent.
+				w.check(errors.Join(i.far.Close(), i.near.SetReadDeadline(time.Now().Add(Patience))))
+				if _, err := i.near.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+					w.t.Fatalf("waiting for the inhibitor's release gave %v", err)
+				}
+			}
+		case <-deadline:
+			w.t.Fatalf("nothing has delayed sleep for %q", why)
+		}
+	}
+}
