@@ -58,3 +58,13 @@ emptied holder came back. And the first draft never ended when asked whether a s
 - Staleness is judged for each path, not across a move.
 - Disks are taken to have room for a new copy. Neither check fills one.
 - The lab finds a save's version, its keys and the wraps on a disk by looking inside the product. Those feed `sealed`, `rewrapped` and the waits, and never `kept` or `same`.
+
+## What it found
+
+Eight outside runs of six or seven rounds passed, with 18,069 changes. So did `corners.json` on seeds 7, 11, 12, 13, 14 and 16. Two things did not.
+
+- **Synced without its past**, on seed 15, in format 1. A device came back on an old disk, and had taken its peer's newest save, but
+  not the two before it, when that peer was emptied a second later. The setup version of the file came back as a conflict copy, and two files
+  ended in `lost-…` directories. Nothing that was owed was lost. The rules were left as they are: a version should count as synced only with its past.
+- **A rejoin that took 20 s**, in four runs at once, and probably in three more, on a machine whose load average was near 300. It overlapped the
+  scene's next eviction, and the run went astray. It did not recur in six runs, and is not explained.
