@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -25,7 +26,6 @@ import (
 type Endpoint struct {
 	socket    net.PacketConn
 	transport *quic.Transport
-	listener  *quic.Listener
 	tls       *tls.Config
 	config    *quic.Config
 	uplink    congestion.Uplink
@@ -34,7 +34,7 @@ type Endpoint struct {
 }
 
 // NewEndpoint takes over a socket, and speaks ProtoSync on it.
-func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit) (*Endpoint, error) {
+func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit) *Endpoint {
 	// With the same key after a restart, a device can end its last run's connections.
 	resets := quic.StatelessResetKey(must.Get(hkdf.Key(sha256.New, key.Seed(), nil, "lockbox quic reset 1", len(quic.StatelessResetKey{}))))
 	// Beyond these, a dialler must show that it is at its address before it costs us anything.
@@ -53,14 +53,10 @@ func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit)
 		MaxIncomingStreams: -1, MaxIncomingUniStreams: int64(lane.Count),
 		EnableDatagrams: true,
 	}
-	var err error
-	if e.listener, err = e.transport.Listen(e.tls, e.config); err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	return e, nil
+	return e
 }
 
-// Dial returns a connection, and the key that the other end proved it holds. The
+// Dial follows a Pong from addr. It returns a connection, and the key that the other end proved it holds. The
 // caller must call the connection's Serve or Reset. ctx covers the handshake only.
 func (e *Endpoint) Dial(ctx context.Context, addr netip.AddrPort) (*Conn, [32]byte, error) {
 	conn, err := e.transport.Dial(ctx, net.UDPAddrFromAddrPort(addr), e.tls, e.config)
@@ -70,15 +66,49 @@ func (e *Endpoint) Dial(ctx context.Context, addr netip.AddrPort) (*Conn, [32]by
 	return e.adopt(conn)
 }
 
-// Accept is the other side of Dial. It fails only if ctx has ended or the Endpoint is closed.
-func (e *Endpoint) Accept(ctx context.Context) (*Conn, [32]byte, error) {
+// listenFor is how long after a ping handshakes are taken. For the rest of the
+// time the port is deaf to QUIC, which also spares a listener's 170 kB.
+const listenFor = 15 * time.Second
+
+// Serve answers pings, and passes on pongs and incoming connections, until ctx
+// ends. accept must call the connection's Serve or Reset, or see that they are.
+func (e *Endpoint) Serve(ctx context.Context, pong func(Pong), accept func(*Conn, [32]byte)) {
+	var (
+		listening sync.WaitGroup
+		deafen    *time.Timer
+	)
+	defer listening.Wait()
+	read := func(b []byte) (int, net.Addr, error) { return e.transport.ReadNonQUICPacket(ctx, b) }
+	answer := func(b []byte, to net.Addr) (int, error) {
+		if deafen == nil || !deafen.Stop() {
+			listening.Wait()
+			listener, err := e.transport.Listen(e.tls, e.config)
+			if err != nil {
+				return 0, err
+			}
+			open, shut := context.WithCancel(ctx)
+			deafen = time.AfterFunc(listenFor, shut)
+			listening.Go(func() { e.acceptAll(open, listener, accept) })
+		}
+		deafen.Reset(listenFor)
+		return e.transport.WriteTo(b, to)
+	}
+	_ = answerPings(read, answer, func(p echo) { // it fails only at the end
+		if p.Nonce == e.nonce {
+			pong(Pong{p.Target.addr(), p.Seen.addr(), time.Since(e.born) - time.Duration(p.Sent)})
+		}
+	})
+}
+
+func (e *Endpoint) acceptAll(ctx context.Context, listener *quic.Listener, accept func(*Conn, [32]byte)) {
+	defer listener.Close()
 	for {
-		conn, err := e.listener.Accept(ctx)
+		conn, err := listener.Accept(ctx)
 		if err != nil {
-			return nil, [32]byte{}, err
+			return
 		}
 		if c, peer, err := e.adopt(conn); err == nil {
-			return c, peer, nil
+			accept(c, peer)
 		}
 	}
 }

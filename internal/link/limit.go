@@ -14,6 +14,10 @@ import (
 // then waits until the debt is paid.
 const urgentLead = 500 * time.Millisecond
 
+// receiptSize is the largest frame that may run twice as far ahead, so that one
+// peer's receipts do not wait for another's saves.
+const receiptSize = 2 << 10
+
 // A Limit caps the bytes a second of all the connections that share it, in one
 // direction. A nil *Limit is no limit.
 type Limit struct{ bucket *rate.Limiter }
@@ -46,13 +50,15 @@ func (l *Limit) within(n int) int {
 
 // pay waits until n more bytes are within the limit, or ctx ends.
 func (l *Limit) pay(ctx context.Context, on lane.Lane, n int) {
+	var lead time.Duration
+	if on == lane.Urgent {
+		if lead = urgentLead; n <= receiptSize {
+			lead *= 2
+		}
+	}
 	for l != nil && n > 0 && ctx.Err() == nil {
 		step := l.step(n)
 		n -= step
-		wait := l.bucket.ReserveN(time.Now(), step).Delay()
-		if on == lane.Urgent {
-			wait -= urgentLead
-		}
-		pace.Sleep(ctx, wait)
+		pace.Sleep(ctx, l.bucket.ReserveN(time.Now(), step).Delay()-lead)
 	}
 }

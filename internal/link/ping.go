@@ -94,18 +94,8 @@ type Pong struct {
 	RTT  time.Duration
 }
 
-// Ping sends one ping. An answer comes through Pongs.
+// Ping sends one ping. An answer comes through Serve.
 func (e *Endpoint) Ping(addr netip.AddrPort) {
 	ping := echo{Mark: pingMark, Nonce: e.nonce, Sent: int64(time.Since(e.born)), Target: placeOf(addr)}
 	_, _ = e.transport.WriteTo(ping.marshal(), net.UDPAddrFromAddrPort(addr)) // a failure is a lost packet
-}
-
-// Pongs answers others' pings, and passes on the answers to ours, until ctx ends.
-func (e *Endpoint) Pongs(ctx context.Context, take func(Pong)) {
-	read := func(b []byte) (int, net.Addr, error) { return e.transport.ReadNonQUICPacket(ctx, b) }
-	_ = answerPings(read, e.transport.WriteTo, func(p echo) {
-		if p.Nonce == e.nonce {
-			take(Pong{p.Target.addr(), p.Seen.addr(), time.Since(e.born) - time.Duration(p.Sent)})
-		}
-	})
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
-	"lockbox/internal/must"
 	"lockbox/test/wan"
 )
 
@@ -24,13 +23,18 @@ var (
 // A farPair is two ends of a QUIC connection, on a bubble's clock.
 type farPair struct {
 	wan.Memory
-	a, b *end
-	cut  atomic.Bool
-	sent atomic.Int64 // bytes from a
+	a, b     *end
+	pongs    chan Pong
+	accepted chan *Conn
+	dialler  [32]byte
+	cut      atomic.Bool
+	sent     atomic.Int64 // bytes from a
 }
 
 func (p *farPair) endpoint(t *testing.T, at netip.AddrPort, key byte, up, down *Limit) *Endpoint {
-	e := must.Get(NewEndpoint(p.Listen(at), testKey(key), up, down))
+	e := NewEndpoint(p.Listen(at), testKey(key), up, down)
+	go e.Serve(t.Context(), func(pong Pong) { p.pongs <- pong }, func(c *Conn, peer [32]byte) { p.dialler = peer; p.accepted <- c })
+	synctest.Wait()
 	t.Cleanup(func() { _ = e.Close(); time.Sleep(time.Minute) }) // packets in flight
 	return e
 }
@@ -38,7 +42,7 @@ func (p *farPair) endpoint(t *testing.T, at netip.AddrPort, key byte, up, down *
 // overQUIC runs test in a bubble. The limits apply to what a sends to b.
 func overQUIC(t *testing.T, shape wan.Shape, up, down int64, test func(*testing.T, *farPair)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &farPair{}
+		p := &farPair{pongs: make(chan Pong, 9), accepted: make(chan *Conn)}
 		p.Reshape(shape)
 		p.Passes = func(data []byte, from, _ netip.AddrPort) bool {
 			if from == here {
@@ -46,14 +50,22 @@ func overQUIC(t *testing.T, shape wan.Shape, up, down int64, test func(*testing.
 			}
 			return !p.cut.Load()
 		}
-		x, y := p.endpoint(t, here, 1, NewLimit(up), nil), p.endpoint(t, there, 2, nil, NewLimit(down))
+		x := p.endpoint(t, here, 1, NewLimit(up), nil)
+		p.endpoint(t, there, 2, nil, NewLimit(down))
+		for len(p.pongs) == 0 {
+			x.Ping(there)
+			time.Sleep(time.Second)
+		}
+		if pong := <-p.pongs; pong.From != there || pong.Seen != here || pong.RTT.Round(time.Millisecond) != shape.RTT {
+			t.Fatalf("the pong is %+v", pong)
+		}
 		a, answerer, err := x.Dial(t.Context(), there)
 		if err != nil {
 			t.Fatal(err)
 		}
-		b, dialler, err := y.Accept(t.Context())
-		if err != nil || !bytes.Equal(answerer[:], testKey(2)[32:]) || !bytes.Equal(dialler[:], testKey(1)[32:]) {
-			t.Fatalf("the ends saw %x and %x, and %v", answerer, dialler, err)
+		b, dialler := <-p.accepted, &p.dialler
+		if !bytes.Equal(answerer[:], testKey(2)[32:]) || !bytes.Equal(dialler[:], testKey(1)[32:]) {
+			t.Fatalf("the ends saw %x and %x", answerer, dialler)
 		}
 		a.Note([]byte("greeting"))
 		b.Note([]byte("greeting"))

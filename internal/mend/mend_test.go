@@ -72,6 +72,8 @@ func TestEveryByteArrivesAndStrayLossesAreNotResent(t *testing.T) {
 				t.Errorf("%s: %d bytes arrived, and %v", name, len(got), err)
 			}
 			time.Sleep(time.Second)
+			a.mu.Lock()
+			defer a.mu.Unlock()
 			if n := reliable.n.Load(); n < c.least || n > c.most || len(a.kept) > 0 {
 				t.Errorf("%s: the reliable route carried %d bytes, and %d blocks are still kept", name, n, len(a.kept))
 			}

@@ -159,8 +159,7 @@ func (m *Mesh) Start(hub Hub) {
 	}
 	m.work.Go(m.acceptAll)
 	if m.udp != nil {
-		m.work.Go(m.acceptQUIC)
-		m.work.Go(func() { m.udp.Pongs(m.ctx, m.takePong) })
+		m.work.Go(func() { m.udp.Serve(m.ctx, m.takePong, m.acceptQUIC) })
 	}
 	m.work.Go(func() { m.loop(changed) })
 }

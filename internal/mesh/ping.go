@@ -38,23 +38,16 @@ func (m *Mesh) listenUDP() {
 		return
 	}
 	socket, err := network.ListenPacket(m.bound.String())
-	if err == nil {
-		m.udp, err = link.NewEndpoint(socket, m.cfg.Key, m.up, m.down)
-	}
 	if err != nil {
 		m.cfg.Logger.Warn("cannot listen on UDP, so distant members will be slower to reach", "err", err)
+		return
 	}
+	m.udp = link.NewEndpoint(socket, m.cfg.Key, m.up, m.down)
 }
 
-func (m *Mesh) acceptQUIC() {
-	for {
-		conn, id, err := m.udp.Accept(m.ctx)
-		if err != nil {
-			return
-		}
-		m.handshakes <- struct{}{} // Close frees the slots
-		m.work.Go(func() { m.awaitGreeting(id, &session{conn: conn}, m.slot()) })
-	}
+func (m *Mesh) acceptQUIC(conn *link.Conn, id [32]byte) {
+	m.handshakes <- struct{}{} // Close frees the slots
+	m.work.Go(func() { m.awaitGreeting(id, &session{conn: conn}, m.slot()) })
 }
 
 // pingable returns addr as a place to ping, if it is one.
