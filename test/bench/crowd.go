@@ -25,7 +25,7 @@ func (s *session) startTransfer(link wan.Shape, lasts time.Duration) (*transfer,
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.pairOn(n)
+	c, err := s.circleOn(n.Hosts[:2])
 	if err != nil {
 		return nil, err
 	}
@@ -50,9 +50,7 @@ func (t *transfer) finish() error {
 
 // saves times small saves on the sending device, and returns their waits.
 func (t *transfer) saves(count int) (waits, error) {
-	w, err := t.s.inTurn(t.s.smallTree("notes", count), 20*time.Millisecond, func(f file) (time.Duration, error) {
-		return timed(func() error { return t.circle[0].save(f, "synced") })
-	})
+	w, err := t.s.inTurn(t.s.smallTree("notes", count), 20*time.Millisecond, t.circle[0].timedSave)
 	return w[0], err
 }
 

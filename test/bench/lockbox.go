@@ -44,6 +44,7 @@ type status struct {
 	Files          int    `json:"files"`
 	PeersOnline    int    `json:"peers_online"`
 	StaleEnvelopes int    `json:"stale_envelopes"`
+	HubConnected   bool   `json:"hub_connected"`
 	BytesSent      int64  `json:"bytes_sent"`
 	BytesReceived  int64  `json:"bytes_received"`
 }
@@ -56,7 +57,7 @@ func (s *session) newDevice(at site) (*device, error) {
 }
 
 // found starts a circle of one.
-func (s *session) found(at site) (*device, error) {
+func (s *session) found(at site, flags ...string) (*device, error) {
 	d, err := s.newDevice(at)
 	if err != nil {
 		return nil, err
@@ -64,7 +65,7 @@ func (s *session) found(at site) (*device, error) {
 	d.phrase = d.home + ".phrase"
 	var made struct{ Phrase string }
 	return d, inOrder(
-		func() error { return d.runJSON(&made, "init", "--name", d.name) },
+		func() error { return d.runJSON(&made, append([]string{"init", "--name", d.name}, flags...)...) },
 		func() error { return os.WriteFile(d.phrase, []byte(made.Phrase), 0o600) },
 		func() error { return d.up() },
 	)

@@ -29,18 +29,27 @@ func describe(link wan.Shape) string {
 	return fmt.Sprintf("%v, %g Mbit/s, %g%% loss", link.RTT, link.Mbit, 100*link.Loss)
 }
 
-// pairOn starts a circle of two, on the first two hosts.
-func (s *session) pairOn(n *wan.Net) (circle, error) {
-	a, err := s.found(siteOf(n.Hosts[0]))
+// circleOn starts a circle with a device on each host.
+func (s *session) circleOn(hosts []*wan.Host, initFlags ...string) (circle, error) {
+	founder, err := s.found(siteOf(hosts[0]), initFlags...)
+	c := circle{founder}
+	if err == nil && len(initFlags) > 0 {
+		err = s.until(5*time.Millisecond, func() (bool, error) { st, err := founder.status(); return st.HubConnected, err })
+	}
+	for i := 1; i < len(hosts) && err == nil; i++ {
+		var d *device
+		if d, err = founder.admit(siteOf(hosts[i])); err == nil {
+			c, err = append(c, d), d.up()
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	b, err := a.admit(siteOf(n.Hosts[1]))
-	if err != nil {
-		return nil, err
-	}
-	c := circle{a, b}
-	return c, inOrder(func() error { return b.up() }, c.settle)
+	return c, c.settle()
+}
+
+func (d *device) timedSave(f file) (time.Duration, error) {
+	return timed(func() error { return d.save(f, "synced") })
 }
 
 // savesOverPaths times single saves on each path, with and without loss. The
@@ -74,7 +83,7 @@ func savesOverPath(s *session, link wan.Shape, size int) error {
 	if err != nil {
 		return err
 	}
-	c, err := s.pairOn(n)
+	c, err := s.circleOn(n.Hosts)
 	if err != nil {
 		return err
 	}
@@ -82,7 +91,7 @@ func savesOverPath(s *session, link wan.Shape, size int) error {
 	for i := range warmUps + s.scaled(40) {
 		t = append(t, s.newFile(fmt.Sprint("saves/", i), size))
 	}
-	systems := []timedSave{func(f file) (time.Duration, error) { return timed(func() error { return c[0].save(f, "synced") }) }}
+	systems := []timedSave{c[0].timedSave}
 	rivals, err := s.syncthingsOn(n)
 	if err != nil {
 		return err

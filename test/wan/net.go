@@ -22,6 +22,7 @@ type Net struct {
 	Hosts []*Host
 
 	shape   atomic.Pointer[Shape]
+	blocks  atomic.Pointer[Rule]
 	readers sync.WaitGroup
 }
 
@@ -33,8 +34,6 @@ type Host struct {
 	Wrapper []string
 	// Received counts the bytes of the packets delivered to the host.
 	Received atomic.Int64
-	// NoUDP drops the host's UDP both ways, as a strict firewall does.
-	NoUDP atomic.Bool
 
 	namespace, tunnel *os.File
 	up, down          Line
@@ -44,6 +43,7 @@ type Host struct {
 func New(hosts int, shape Shape) (*Net, error) {
 	n := &Net{}
 	n.Reshape(shape)
+	n.Block(nil)
 	for ip := subnet.Addr().Next(); len(n.Hosts) < hosts; ip = ip.Next() {
 		h := &Host{IP: ip.String()}
 		n.Hosts = append(n.Hosts, h)
@@ -60,6 +60,12 @@ func New(hosts int, shape Shape) (*Net, error) {
 
 // Reshape changes the links, for the packets sent from now on.
 func (n *Net) Reshape(shape Shape) { n.shape.Store(&shape) }
+
+// A Rule picks packets.
+type Rule func(from, to *Host, udp bool) bool
+
+// Block silently drops the packets that a rule picks, in place of the last. nil picks none.
+func (n *Net) Block(rule Rule) { n.blocks.Store(&rule) }
 
 // Close cuts the hosts off. A namespace lasts until its last process has ended.
 func (n *Net) Close() {
@@ -83,7 +89,7 @@ func (n *Net) forward(from *Host) {
 			continue
 		}
 		to, shape := n.Hosts[index], *n.shape.Load()
-		if buf[protocolAt] == udp && (from.NoUDP.Load() || to.NoUDP.Load()) {
+		if rule := *n.blocks.Load(); rule != nil && rule(from, to, buf[protocolAt] == udp) {
 			continue
 		}
 		data := bytes.Clone(buf[:size])
