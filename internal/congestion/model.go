@@ -8,7 +8,10 @@
 // in bytes, and rates in bytes a second.
 package congestion
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	packet      = 1450
@@ -76,13 +79,9 @@ func New(uplink *Uplink, now, rtt time.Duration) *Model {
 // Window returns how much may be on its way.
 func (m *Model) Window() int { return int(m.window) }
 
-// Expect returns how long it takes for n bytes to be sent and acknowledged, or 0
-// if the path's rate is not known yet.
+// Expect returns how long it takes for n bytes to be sent and acknowledged.
 func (m *Model) Expect(n int) time.Duration {
-	if m.peak == 0 {
-		return 0
-	}
-	return m.base.get() + seconds(float64(n)/m.peak)
+	return m.base.get() + seconds(float64(n)/cmp.Or(m.peak, m.window/m.base.get().Seconds()))
 }
 
 // RTT returns the latest round trip.

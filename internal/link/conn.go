@@ -168,18 +168,6 @@ func (c *Conn) RemoteAddr() net.Addr { return c.carrier.RemoteAddr() }
 // QUIC reports whether the connection is one of an Endpoint.
 func (c *Conn) QUIC() bool { return !c.joined }
 
-// RTT returns the shortest round trip so far, or 0 if the Conn is not QUIC.
-func (c *Conn) RTT() time.Duration {
-	if q, ok := c.carrier.(*quicCarrier); ok {
-		return q.ConnectionStats().MinRTT
-	}
-	return 0
-}
-
-// Expect returns how long n bytes should take to be sent and acknowledged, or 0
-// if that is not known.
-func (c *Conn) Expect(n int) time.Duration { return c.carrier.expect(n) }
-
 // A pulse tracks signs of life at the resolution of the calls to Beat.
 type pulse struct {
 	heard, beat time.Time

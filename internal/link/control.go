@@ -66,6 +66,12 @@ func (c *control) expect(n int) time.Duration {
 	return c.model.Expect(n)
 }
 
+func (c *control) silent() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.flight > 0 && monotime.Since(c.awaiting) > c.model.RTT()*6/5
+}
+
 func (c *control) loss() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -99,5 +99,27 @@ func (q *quicCarrier) closeWrite() { _ = q.urgent.Close() } // if this fails, so
 // reset returns once QUIC has stopped, and has dropped all that it might resend.
 func (q *quicCarrier) reset() { _ = q.CloseWithError(0, "") }
 
-func (q *quicCarrier) arrivals() uint64           { return q.ConnectionStats().PacketsReceived }
-func (q *quicCarrier) expect(n int) time.Duration { return q.control.expect(n) }
+func (q *quicCarrier) arrivals() uint64 { return q.ConnectionStats().PacketsReceived }
+
+// RTT returns the shortest round trip so far, or 0 if the Conn is not QUIC.
+func (c *Conn) RTT() time.Duration {
+	if q, ok := c.carrier.(*quicCarrier); ok {
+		return q.ConnectionStats().MinRTT
+	}
+	return 0
+}
+
+// Expect returns how long n bytes should take to be sent and acknowledged, or 0
+// if that is not known.
+func (c *Conn) Expect(n int) time.Duration {
+	if q, ok := c.carrier.(*quicCarrier); ok {
+		return q.control.expect(n)
+	}
+	return 0
+}
+
+// Silent reports whether the acknowledgement of packets is known to be overdue.
+func (c *Conn) Silent() bool {
+	q, ok := c.carrier.(*quicCarrier)
+	return ok && q.control.silent()
+}

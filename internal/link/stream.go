@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"time"
 
 	"lockbox/internal/lane"
 )
@@ -24,7 +23,6 @@ type carrier interface {
 	reset()
 	// arrivals is a count that changes with every sign of life.
 	arrivals() uint64
-	expect(n int) time.Duration
 	LocalAddr() net.Addr
 	RemoteAddr() net.Addr
 }
@@ -67,7 +65,6 @@ func (s *stream) write(h header, body []byte, tasks *sync.WaitGroup) error {
 	return err
 }
 
-func (s *stream) closeWrite()            { _ = s.CloseWrite() } // if this fails, so does the reader
-func (s *stream) reset()                 { Reset(s.Conn) }
-func (s *stream) arrivals() uint64       { return s.sock.reads.Load() }
-func (*stream) expect(int) time.Duration { return 0 }
+func (s *stream) closeWrite()      { _ = s.CloseWrite() } // if this fails, so does the reader
+func (s *stream) reset()           { Reset(s.Conn) }
+func (s *stream) arrivals() uint64 { return s.sock.reads.Load() }

@@ -53,11 +53,11 @@ type inbound struct {
 // outgoing is a push, the Have that follows it, or a pong. They keep their
 // order, so a link cut at any point leaves a state that once existed.
 type outgoing struct {
-	entry     *entry
-	haveOnly  bool
-	notBefore time.Time // unless another peer acknowledges first
-	pong      uint64
-	bare      bool // send the envelope without the content
+	entry    *entry
+	haveOnly bool
+	wait     hedge // unless another peer acknowledges first
+	pong     uint64
+	bare     bool // send the envelope without the content
 }
 
 func newFlow(s *Session) *flow {
@@ -74,7 +74,7 @@ func newFlow(s *Session) *flow {
 		backlog := slices.DeleteFunc(slices.Clone(thin), func(e *entry) bool { return !lacks(e) })
 		if backlog = r.catalog.withHistory(backlog, func(e *entry) bool { return !lacks(e) }); len(backlog) <= maxRepush {
 			for _, e := range oldestFirst(backlog) {
-				f.push(e, time.Time{})
+				f.push(e, hedge{})
 			}
 		}
 	}

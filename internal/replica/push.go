@@ -13,8 +13,8 @@ const (
 	// one goes to the quickest first, so that the copies do not share an uplink
 	// while someone waits.
 	tinySave = 16 << 10
-	// The others' turn comes when the first acknowledges, or should have, on a
-	// link of this many bytes a second.
+	// The others' turn comes when the first acknowledges, or should have. A link
+	// that does not know its rate is taken to carry this many bytes a second.
 	hedgeRate = 8 << 20
 	// assumedLag stands in until a peer's lag is measured.
 	assumedLag = 25 * time.Millisecond
@@ -29,7 +29,7 @@ const (
 func (r *Replica) push(e *entry) {
 	e.pushed = true
 	var first *flow
-	var notBefore time.Time
+	var wait hedge
 	if e.cost() > tinySave {
 		now := r.cfg.Now()
 		for f := range r.peers.flows() {
@@ -41,7 +41,7 @@ func (r *Replica) push(e *entry) {
 			}
 		}
 		if first != nil {
-			notBefore = now.Add(2*first.expectedLag(now) + time.Duration(e.cost())*time.Second/hedgeRate)
+			wait = first.hedge(now, e.cost())
 		}
 	}
 	for f := range r.peers.flows() {
@@ -49,27 +49,27 @@ func (r *Replica) push(e *entry) {
 		case e.inOrder && f.behind():
 			f.deferred = append(f.deferred, e)
 		case f == first:
-			f.push(e, time.Time{})
+			f.push(e, hedge{})
 		default:
-			f.push(e, notBefore)
+			f.push(e, wait)
 		}
 	}
 }
 
 // push queues a version, after any directory above it that the peer lacks: a
 // file is not safe on a device that cannot say where it belongs.
-func (f *flow) push(e *entry, notBefore time.Time) {
+func (f *flow) push(e *entry, wait hedge) {
 	c := &f.session.r.catalog
 	for _, v := range c.tree.Ancestors(&e.Version) {
 		if dir := c.of(v); dir != nil && dir.holders&f.slot == 0 && !f.dirs[dir] {
-			f.pushOne(dir, time.Time{})
+			f.pushOne(dir, hedge{})
 		}
 	}
 	if len(e.Replaces) > 0 {
 		f.pushLinks(e)
 	}
 	if !f.dirs[e] {
-		f.pushOne(e, notBefore)
+		f.pushOne(e, wait)
 	}
 }
 
@@ -92,14 +92,14 @@ func (f *flow) pushLinks(e *entry) {
 	}
 }
 
-func (f *flow) pushOne(e *entry, notBefore time.Time) {
+func (f *flow) pushOne(e *entry, wait hedge) {
 	if e.Kind == folder.Dir || e.Kind == folder.DeletedDir {
 		if f.dirs == nil {
 			f.dirs = map[*entry]bool{}
 		}
 		f.dirs[e] = true
 	}
-	f.enqueue(outgoing{entry: e, notBefore: notBefore})
+	f.enqueue(outgoing{entry: e, wait: wait})
 }
 
 func (f *flow) enqueue(o outgoing) {
@@ -117,7 +117,7 @@ func (f *flow) nudge() {
 
 func (f *flow) due(o outgoing) bool {
 	// A dropped entry has lost its holders, and must not hold up what is behind it.
-	return o.notBefore.IsZero() || o.entry.holders != 0 || o.entry.loc.File == 0 || f.session.r.passed(o.notBefore)
+	return o.wait.until.IsZero() || o.entry.holders != 0 || o.entry.loc.File == 0 || o.wait.over(f.session.r)
 }
 
 func (f *flow) expectedLag(now time.Time) time.Duration {

@@ -1,0 +1,37 @@
+package replica
+
+import "time"
+
+// A measuredLink is a Link that knows how its packets fare.
+type measuredLink interface {
+	// Expect is how long n bytes should take, or 0 if that is not known.
+	Expect(n int) time.Duration
+	// Silent reports whether the acknowledgement of packets is overdue.
+	Silent() bool
+}
+
+// A hedge says when a save that went to one peer goes to the others regardless.
+type hedge struct {
+	until time.Time
+	// From lookAt on, it is enough that the first peer's link has fallen silent.
+	lookAt time.Time
+	first  measuredLink
+}
+
+func (f *flow) hedge(now time.Time, size int) hedge {
+	lag := f.expectedLag(now)
+	if link, ok := f.session.link.(measuredLink); ok && link.Expect(0) > 0 {
+		return hedge{now.Add(lag + 2*link.Expect(size)), now.Add(link.Expect(0) * 5 / 4), link}
+	}
+	return hedge{until: now.Add(2*lag + time.Duration(size)*time.Second/hedgeRate)}
+}
+
+func (h hedge) over(r *Replica) bool {
+	if h.first != nil && r.passed(h.lookAt) {
+		if h.first.Silent() {
+			return true
+		}
+		r.wakeAt(r.cfg.Now().Add(max(h.first.Expect(0)/8, 2*time.Millisecond)))
+	}
+	return r.passed(h.until)
+}
