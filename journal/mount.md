@@ -37,8 +37,8 @@ report an error, which is why written data does not wait for it. The second way 
 `bugs/child-process-saves-half-a-file.md`.
 
 SQLite in WAL mode with `synchronous=normal` commits with neither close nor fsync. So `lockbox sync`
-saves open files first, and `status` counts them. A timer that saved them was considered and left out:
-it would publish half-written files whenever a writer paused.
+saves open files first, and `status` counts them. A timer that saved them all would publish half-written
+files, so [only appends are saved that way](open-files.md).
 
 ## The stale buffer
 
@@ -55,6 +55,16 @@ ways, and some of them look like something else:
 The third row is vim's default. Without it the other device's edit ends up in `f~`, which vim deletes.
 `TestStaleBuffer` has eleven such sequences.
 
+### Which program saw it
+
+One record for each name let `grep` excuse an editor's stale save. Now each process has its own. Many saves are made by a process that has read
+nothing, such as `mv`, so a record also holds five ancestors, and a save uses that of its nearest relative. Keying by session would not
+part an editor from the search that it starts, and keying by executable would not join `cat` to `mv`. One case cannot be decided: a shell
+whose children read the file twice looks the same whether or not it kept the first answer. The later read counts.
+
+A race lost saves too, up to 30% on a busy core: an open that got a version just as another took the name was not recorded. The same race
+could give "not found", because the kernel repeats an open only once, and the version was then sought in history. The second lookup now holds on to it.
+
 ### Across a restart
 
 What was opened used to be known only in memory, so an upgrade or a crash of the daemon under an open editor
@@ -68,7 +78,7 @@ What was opened used to be known only in memory, so an upgrade or a crash of the
 | Append a sealed record when a name's opened version changes | Chosen. It gives the same answers as a daemon that never stopped. |
 
 Records have one size and hold a hash of the name, so the file shows only how many there are. They are never
-synced: what loses the page cache ends the editor too. A start drops names unopened for 30 days, since nothing else would
+synced: what loses the page cache ends the editor too. A start drops what exited programs opened over 30 days ago, since nothing else would
 clear those that another device deleted.
 
 ## Saving a large file by rename

@@ -146,6 +146,7 @@ func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) e
 	}
 	if attrs.Mode != nil {
 		n.mode = *attrs.Mode
+		fs.checkSearch(n)
 	}
 	if attrs.MTime != nil {
 		if n.mtime = *attrs.MTime; n.dir != nil {
@@ -157,4 +158,14 @@ func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) e
 	}
 	n.ctime = fs.now()
 	return nil
+}
+
+// checkSearch has the kernel drop the names in a directory that may no longer be
+// searched, since it checks nothing for those that it has.
+func (fs *fileSystem) checkSearch(n *node) {
+	if n.dir != nil && n.mode&0o100 == 0 {
+		for name := range n.dir.children {
+			fs.notices.add(notice{parent: n.id, name: name})
+		}
+	}
 }

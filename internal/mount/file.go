@@ -128,6 +128,9 @@ func (f *openFile) write(p []byte, off int64, mapped bool) (n int, err error) {
 	return len(p), nil
 }
 
+// setID are the bits that a write by anyone but root clears.
+const setID = syscall.S_ISUID | syscall.S_ISGID
+
 // edit runs a change to a file's bytes.
 func (fs *fileSystem) edit(h *handle, change func(*content.Editor) error) fuse.Status {
 	f, n := h.file, h.file.node
@@ -163,6 +166,10 @@ func (fs *fileSystem) edit(h *handle, change func(*content.Editor) error) fuse.S
 		f.stale = h
 	}
 	fs.findModel(f)
+	if n.mode&setID != 0 && fs.owner.Uid != 0 {
+		n.mode &^= setID
+		fs.notices.add(notice{inode: n.id})
+	}
 	if h.direct && f.handles > 1 {
 		fs.notices.add(notice{inode: n.id, pages: true})
 	}
@@ -198,7 +205,10 @@ func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte
 		}
 		c.wrote(span{off, off + int64(done)}, size)
 		c.mapped, c.refused = c.mapped || mapped, c.refused || err != nil && !errors.Is(err, syscall.EFBIG)
-		if h.written, h.writer = true, in.LockOwner; off <= h.file.keptFrom {
+		if !mapped && in.Pid != h.thread {
+			h.writer, h.thread = fs.programOf(in.Pid), in.Pid
+		}
+		if h.written = true; off <= h.file.keptFrom {
 			h.file.keptFrom = max(h.file.keptFrom, off+int64(done))
 		}
 		return err

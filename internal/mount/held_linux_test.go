@@ -71,6 +71,33 @@ func TestOpenDatabaseStaysSound(t *testing.T) {
 	}
 }
 
+func TestDatabaseOpenOnBothDevices(t *testing.T) {
+	a, b := pair(t, "sqlite3")
+	var sessions [2]*program
+	for i, sql := range []string{
+		`pragma journal_mode=wal; create table t(x); insert into t values('a1')`,
+		`insert into t values('b1')`, `insert into t values('a2')`, `insert into t values('b2')`,
+	} {
+		if i < 2 {
+			sessions[i] = []*device{a, b}[i].start(`exec sqlite3 n.db`)
+		}
+		fmt.Fprintln(sessions[i%2].in, sql+"; select 'done';")
+		sessions[i%2].await("done")
+		sync(a, b)
+	}
+	sessions[0].finish()
+	sync(a, b)
+	const read = `for db in *.db; do sqlite3 "$db" "pragma integrity_check; select group_concat(x) from t"; done`
+	if got := a.sh(`cp n.db* "$1"; cd "$1"; `+read, t.TempDir()); got != "ok\na1,a2\n" {
+		t.Errorf("once A has closed it, its database says %q", got)
+	}
+	sessions[1].finish()
+	sync(b, a)
+	if got := a.sh(read); got != "ok\na1,a2\nok\na1,b1,b2\n" {
+		t.Errorf("the copies say %q", got)
+	}
+}
+
 func TestNameLeadsToAFileOpenForWriting(t *testing.T) {
 	a, b := pair(t)
 	a.sh(`for f in edited deleted renamed; do printf original > $f; done`)

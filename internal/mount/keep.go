@@ -22,17 +22,18 @@ func (fs *fileSystem) keep(ctx context.Context, recovered bool) {
 	for tick := 0; ; tick++ {
 		fs.mu.Lock()
 		fs.keeping = len(fs.held) > 0
-		next := time.After(keepTick)
-		if !fs.keeping && recovered {
-			next = nil
-		}
+		idle := !fs.keeping && recovered
 		fs.mu.Unlock()
+		if idle {
+			select {
+			case <-ctx.Done():
+			case <-fs.wakeKeeper:
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-fs.wakeKeeper:
-			continue
-		case <-next:
+		case <-time.After(keepTick):
 		}
 		if !recovered {
 			recovered = fs.recoverDrafts()

@@ -37,6 +37,7 @@ func (fs *fileSystem) reconcile(n *node, e *folder.Entry) bool {
 	}
 	if n.stored.place != e.Place {
 		n.adopt(e)
+		fs.checkSearch(n)
 		fs.notices.add(notice{inode: n.id, parent: n.parent.id, name: n.name})
 	}
 	return true

@@ -27,8 +27,9 @@ type handle struct {
 	earlier *version
 
 	// These are under the file's lock.
-	written bool   // since it was last closed
-	writer  uint64 // the process that last wrote, where the kernel says
+	written bool    // since it was last closed
+	writer  program // the last to write
+	thread  uint32  // of that program
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {

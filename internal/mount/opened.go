@@ -22,7 +22,7 @@ import (
 const (
 	// openedName carries the format's version, so a newer one is never touched.
 	openedName = "opened-2"
-	// A restart forgets what no program has opened for openedDays.
+	// A restart forgets what a program that has exited opened more than openedDays ago.
 	openedDays = 30
 
 	sightingSize = 64 + 4*len(program{})
@@ -106,7 +106,7 @@ func (o *opened) read(path string, each int, now int64) (int64, error) {
 		}
 		if name, s := parseSighting(plain[:]); !s.exists() {
 			o.put(name, nil)
-		} else if s.day+openedDays >= dayOf(now) {
+		} else if s.day+openedDays >= dayOf(now) || !s.by.exited() {
 			o.add(name, s)
 		}
 	}

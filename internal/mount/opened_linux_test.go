@@ -79,6 +79,14 @@ func TestOpenedStaysSmallAndSealed(t *testing.T) {
 	}
 }
 
+func TestOpenedKeepsWhatARunningProgramSaw(t *testing.T) {
+	home, at := t.TempDir(), slot{name: "f"}
+	loadOpened(t, home, 1, testNow).set(at, sighting{numbered(1), dayOf(testNow), program{uint32(os.Getpid())}})
+	if _, ok := loadOpened(t, home, 1, testNow+int64(365*24*time.Hour)).get(at); !ok {
+		t.Error("it was forgotten after a year")
+	}
+}
+
 func TestOpenedCatchesUpAfterAFailedWrite(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
 	o := loadOpened(t, home, 1, testNow)

@@ -41,6 +41,12 @@ func (ps *programs) of(thread uint32) (p program) {
 	return p
 }
 
+func (fs *fileSystem) programOf(thread uint32) program {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.seen.programs.of(thread)
+}
+
 func (p program) exited() bool {
 	return p[0] == 0 || errors.Is(syscall.Kill(int(p[0]), 0), syscall.ESRCH)
 }

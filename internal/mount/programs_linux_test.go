@@ -213,19 +213,25 @@ func TestSmallEditOfALargeFileSendsLittle(t *testing.T) {
 
 func TestChildProcessDoesNotEndASave(t *testing.T) {
 	a, _ := pair(t)
-	var kernel unix.Utsname
-	var major, minor int
-	must(t, unix.Uname(&kernel))
-	if _, _ = fmt.Sscanf(string(kernel.Release[:]), "%d.%d", &major, &minor); major*100+minor < 606 {
-		t.Skip("this kernel does not say who wrote")
+	for name, access := range map[string]int{"written": os.O_WRONLY, "updated": os.O_RDWR} {
+		a.write(name, "old")
+		f := a.open(name, access|os.O_TRUNC)
+		_, err := f.WriteString("first half, ")
+		must(t, err)
+		a.sh(`true`)
+		_, err = f.WriteString("second half")
+		must(t, errors.Join(err, f.Close()))
+		if n := a.historyLength(name); n != 2 || a.Cat(name) != "first half, second half" {
+			t.Errorf("two saves of %s made %d versions", name, n)
+		}
 	}
-	f := a.open("f", os.O_CREATE|os.O_WRONLY)
-	_, err := f.WriteString("first half, ")
-	must(t, err)
-	a.sh(`true`)
-	_, err = f.WriteString("second half")
-	must(t, errors.Join(err, f.Close()))
-	if n := a.historyLength("f"); n != 1 || a.Cat("f") != "first half, second half" {
-		t.Errorf("one save made %d versions", n)
+}
+
+func TestProgramsThatWriteInTurnMakeOneVersion(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`printf old > f; printf half > half; { cat half; cat half; cat half; } > f`)
+	sync(a, b)
+	if b.expect("f", "halfhalfhalf"); b.historyLength("f") != 2 {
+		t.Errorf("two saves made %d versions", b.historyLength("f"))
 	}
 }

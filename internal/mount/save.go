@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,17 +21,27 @@ import (
 // Flush is close(2), of one of the descriptors that may share a handle. A shell
 // closes one between emptying a file and writing it, so a file that has only
 // been made or emptied waits for Release: other devices must not see that state.
-// Nor is it the end of a save when a child that the writer starts closes its copy.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := fs.handle(in.Fh)
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	if !h.written || (h.writer != 0 && h.writer != in.LockOwner) {
+	if !h.written || !h.endsSave(fs.programOf(in.Pid)) {
 		return fuse.OK
 	}
 	err := fs.saveLocked(h.file)
 	h.written = err != nil
 	return fs.status(err)
+}
+
+// endsSave reports whether the file is whole when a program closes its copy of h.
+// It is not when a child that the writer starts does, nor when one of several
+// programs that write to it in turn does. Any doubt is settled by Release.
+func (h *handle) endsSave(closer program) bool {
+	writer := cmp.Or(h.writer, h.by)
+	if closer[0] == writer[0] {
+		return closer[0] == h.by[0] || h.file.changes.onlyAppends() || h.by.exited()
+	}
+	return closer[0] == h.by[0] && writer.exited()
 }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {

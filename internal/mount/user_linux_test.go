@@ -37,6 +37,9 @@ func TestUnprivilegedUser(t *testing.T) {
 	sh(`echo one > f; mkdir d; echo two > d/g; chmod 400 f; chmod 500 d; sync f
 		no tee f; no truncate -s 0 f; no test -w f; no touch d/new; no rm -f d/g; no mv d/g g; no chown 0 f
 		chmod 200 f; no cat f; chmod 600 f; (umask 777; echo three > locked); sync .`)
+	sh(`echo x > tool; chmod 6755 tool; echo y >> tool; mkdir shut; echo x > shut/f; chmod 600 shut`)
+	a.Run("sync", "--wait", "saved")
+	sh(`no test -u tool; no test -g tool; no cat shut/f`)
 	a.kill()
 	must(t, exec.Command("fusermount3", "-uz", a.dir).Run())
 	sh(`no touch autosave`)
