@@ -48,6 +48,6 @@ logind's delay inhibitor gives a few seconds' warning. What to do with them was 
 | Send `SIGSTOP` to each caller, and answer it | Chosen. It stops on leaving the call, and a stopped process freezes at once. |
 
 A shell would take that for Ctrl-Z and give the prompt back, so it is stopped first and continued last. The test found that `script` stops
-itself when its child does, so parents are continued too. If the daemon is killed within those seconds, they stay stopped until `kill -CONT`.
+itself when its child does, so parents are continued too. Stopping it ahead of the shell was tried, and is worse: it reads the news on waking, and stops then. If the daemon is killed within those seconds, they stay stopped until `kill -CONT`.
 
 `TestProgramsPauseForSleep` uses a fake logind on a private bus. No real suspend has been tried since the change.

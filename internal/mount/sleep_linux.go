@@ -64,16 +64,17 @@ func (p *pauser) stop(proc process) {
 		}
 		if parent.group != child.group {
 			p.stop(parent)
-			for tries := 0; tries < 100 && slices.Contains(p.stopped, parent.id) && !describeProcess(parent.id).stopped; tries++ {
+			for tries := 0; tries < 1000 && slices.Contains(p.stopped, parent.id) && !describeProcess(parent.id).stopped; tries++ {
 				time.Sleep(time.Millisecond)
 			}
 			break
 		}
 		child = parent
 	}
+	parent := describeProcess(proc.parent) // before it can follow suit
 	if unix.Kill(int(proc.id), unix.SIGSTOP) == nil {
 		p.stopped = append(p.stopped, proc.id)
-		if parent := describeProcess(proc.parent); parent.id > 1 && !parent.stopped {
+		if parent.id > 1 && !parent.stopped {
 			p.above = append(p.above, parent.id)
 		}
 	}
