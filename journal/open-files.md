@@ -40,7 +40,7 @@ and then replace a whole version. So a rewrite whose program was refused a `writ
 
 A file that is open for writing now keeps its name. That alone makes the reported case pass, but the other device still has a window
 with its own database beside our log. So saving `x-wal` or `x-journal` first saves an `x` that has been overtaken, and another device's
-log is hidden from such an `x`. `TestOpenDatabaseStaysSound` reads the database in that window.
+log is hidden from such an `x`. `TestOpenDatabaseStaysSound` reads the database in that window. At first `x-shm` did so too, and brought back an empty database without its log.
 
 With a WAL database open on both devices, the guess was that the first to close would be left with its own database and the other's log. A rule that
 took the name back was written, and its test showed that this does not happen: SQLite closes its log before it removes it, and so removes the other device's.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -118,7 +119,12 @@ func (fs *fileSystem) saveLocked(f *openFile) error {
 	}
 	// A database goes ahead of its log, or other devices would replay the log into
 	// theirs. Its name is the shorter, so the two locks have one order.
-	err := fs.reclaim(func() *node { return fs.overtakenDatabase(f.node.parent, f.node.name) })
+	err := fs.reclaim(func() *node {
+		if strings.HasSuffix(f.node.name, "-shm") {
+			return nil // only an index, which would bring the database back without its log
+		}
+		return fs.overtakenDatabase(f.node.parent, f.node.name)
+	})
 	var ref content.Ref
 	var key content.Key
 	if err == nil {
