@@ -70,6 +70,8 @@ func (f *mountedFile) save(_ context.Context, c change) (files.Result, error) {
 	}
 	made := f.l.tap.capture(names...)
 	err := f.change(c)
+	// The mount may answer an unlink from inside the change. A view waits for its end.
+	_ = f.r.Replica().View(func(*folder.Tree) {}) // a removed device has failed the change
 	version := made()
 	if err != nil {
 		return files.Result{}, f.explain(err)
