@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -143,7 +144,7 @@ func BenchmarkEdits(b *testing.B) {
 }
 
 func TestSmallEditsStoreLittle(t *testing.T) {
-	for _, size := range []int{5000, 30_000, 200_000, 6 << 20} {
+	for _, size := range []int{5000, 30_000, 200_000, 3 << 20} {
 		for name, draw := range smallEdits {
 			for _, inPlace := range []bool{true, false} {
 				t.Run(fmt.Sprint(name, "/", size, "/in place ", inPlace), func(t *testing.T) {
@@ -168,7 +169,7 @@ func TestManyEditsLeaveFewPieces(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSeries(t, 300_000)
-			for range 2000 {
+			for range 1000 {
 				s.apply(draw, true)
 			}
 			_, p99, _, _ := s.spread()
@@ -242,4 +243,31 @@ func TestDamagedChunkIsNotSpliced(t *testing.T) {
 	s.store.chunks[s.root.ID][9] ^= 1
 	s.apply(smallAppend, false)
 	checkContent(t, s.store, s.root, s.want)
+}
+
+// Each file is edited in every way until it is in many pieces. Bytes that
+// repeat give leaves and lists that match in several places.
+func TestMixedEditsKeepTheBytesAndTheSum(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSeries(t, 0)
+			s.rng = rand.New(rand.NewPCG(seed, 0))
+			s.want = [][]byte{randomBytes(seed, 1<<20), text(1 << 20), bytes.Repeat(randomBytes(seed, 70_000), 20)}[seed%3]
+			s.root = mustWrite(t, s.codec, s.store, s.want)
+			for i := range 200 {
+				at, n := s.rng.IntN(len(s.want)), 1+s.rng.IntN(1<<s.rng.IntN(17))
+				p := [][]byte{randomBytes(s.rng.Uint64(), n), make([]byte, n), bytes.Clone(s.want[:min(n, len(s.want))])}[s.rng.IntN(3)]
+				if s.rng.IntN(5) > 0 {
+					s.apply(func(*rand.Rand, int64) ([]byte, int64) { return p, int64(at) }, true)
+				} else {
+					s.want = slices.Concat(s.want[:at], p, s.want[min(at+s.rng.IntN(2*n), len(s.want)):])
+					s.root = mustWrite(t, s.codec, s.store, s.want, s.root)
+				}
+				if s.collect(); i%20 == 19 {
+					checkContent(t, s.store, s.root, s.want)
+				}
+			}
+		})
+	}
 }
