@@ -55,6 +55,8 @@ it is over 140 kB: the byte made or destroyed a cut, and the high minimum means 
 few chunks to meet again. Smaller chunks would trim that tail, for more index entries and more
 rolling hash on every file.
 
+[Splices](small-edits.md) later cut these figures to a few kilobytes.
+
 ## Reused chunks are read back
 
 Trusting an old chunk's sum would be faster. But the sum is its author's claim. A thief could write
