@@ -141,16 +141,15 @@ func blank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(c string) bool { return c != "" && clean(c) != "" })
 }
 
-var (
-	// forcedText is how exports keep a spreadsheet from reading a number.
-	forcedText = regexp.MustCompile(`^="(.*)"$`)
-	// mangled is what a spreadsheet leaves of a long number or a failed formula.
-	mangled = regexp.MustCompile(`^(\d([.,]\d+)?E\+\d+|#[\p{Lu}/0_¡¿]+[!?]|#N/[AD]|#NV|#+|#GETTING_DATA|Err:\d{3})$`)
-)
+// mangled is what a spreadsheet leaves of a long number or a failed formula.
+var mangled = regexp.MustCompile(`^(\d([.,]\d+)?E\+\d+|#[\p{Lu}/0_¡¿]+[!?]|#N/[AD]|#NV|#+|#GETTING_DATA|Err:\d{3})$`)
 
 func clean(cell string) string {
 	cell = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || r == '\x1a' })
-	cell = strings.ReplaceAll(forcedText.ReplaceAllString(cell, "$1"), "\u00a0", " ")
+	if text, forced := strings.CutPrefix(cell, `="`); forced && strings.HasSuffix(text, `"`) {
+		cell = strings.TrimSuffix(text, `"`) // That is how exports keep a spreadsheet from reading a number.
+	}
+	cell = strings.ReplaceAll(cell, "\u00a0", " ")
 	return norm.NFC.String(unguard(cell))
 }
 
@@ -171,7 +170,7 @@ func check(cells, columns []string) error {
 			return fmt.Errorf("its %s is over %d bytes long", columns[i], maxCell)
 		case !utf8.ValidString(cell) || strings.ContainsRune(cell, utf8.RuneError):
 			return fmt.Errorf("its %s %q is not UTF-8: save the file as CSV UTF-8", columns[i], cell)
-		case mangled.MatchString(cell):
+		case strings.ContainsAny(cell, "#E") && mangled.MatchString(cell):
 			return fmt.Errorf("its %s %q was mangled by a spreadsheet: format the column as text and enter it again", columns[i], cell)
 		case strings.Trim(cell, filler) == "":
 			return fmt.Errorf("its %s %q is not a name: remove the row", columns[i], cell)
