@@ -25,7 +25,7 @@ func writeBare(t *testing.T, s *memStore) Ref {
 	k, _ := newKeys(rand.NewChaCha8([32]byte{4}))
 	seal := func(r Ref, plain []byte) Ref {
 		r.Key = k.next()
-		sealed := newAEAD(r.Key).Seal([]byte{1}, []byte{1, r.Level, 11: 0}, plain, nil)
+		sealed := newAEAD(r.Key).Seal([]byte{1}, []byte{1, r.height(), 11: 0}, plain, nil)
 		r.ID = HashChunk(sealed)
 		s.chunks[r.ID] = sealed
 		return r

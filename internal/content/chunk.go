@@ -127,7 +127,7 @@ func get(s Store, r Ref, buf *chunkBuffer) ([]byte, error) {
 
 // open overwrites sealed, and buf, in which sealed may lie.
 func open(r Ref, sealed []byte, buf *chunkBuffer) ([]byte, error) {
-	if len(sealed) <= 1+tagSize || len(sealed) > MaxChunk || r.height() > maxLevel {
+	if len(sealed) <= 1+tagSize || len(sealed) > MaxChunk || r.height() > maxHeight {
 		return nil, fmt.Errorf("%w: a chunk of %d bytes at level %d", ErrMalformed, len(sealed), r.Level)
 	}
 	version := sealed[0]

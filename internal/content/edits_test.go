@@ -93,6 +93,9 @@ func (s *memStore) collect(t testing.TB, root Ref) (chunks, size int) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			if slices.ContainsFunc(children, func(c Ref) bool { return c.Level >= r.Level }) {
+				t.Fatalf("a child is not below its parent's level, %d", r.Level)
+			}
 			stack = append(stack, children...)
 		}
 	}

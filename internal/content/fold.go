@@ -115,7 +115,7 @@ func (f *fold) takeSubtree() (bool, error) {
 	if err := f.join(0); err != nil {
 		return false, err
 	}
-	n, err := f.old.descend(f.cutTo, func(n node) bool { return n.height() <= f.openLevel() && usable(n) })
+	n, err := f.old.descend(f.cutTo, func(n node) bool { return n.height() <= f.openHeight() && usable(n) })
 	if err != nil {
 		return false, err
 	}

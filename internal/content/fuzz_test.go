@@ -12,9 +12,9 @@ import (
 func FuzzReadRef(f *testing.F) {
 	f.Add(AppendRef(nil, Ref{}))
 	f.Add(AppendRef(nil, Ref{Size: 1 << 40}))
-	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}, Level: 2}))
+	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}, Level: wholeLevel(2)}))
 	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}}.asSplice(spliced)))
-	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}, Level: 2, form: part, skip: 3}))
+	f.Add(AppendRef(nil, Ref{Size: 9, ID: ChunkID{1}, Level: wholeLevel(2), form: part, skip: 3}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		in := compact.NewReader(b)
 		r, err := ReadRef(in)

@@ -33,7 +33,7 @@ func (f forger) put(r Ref, plain []byte) Ref {
 func (f forger) data(seed uint64, n int) Ref { return f.put(Ref{Size: int64(n)}, randomBytes(seed, n)) }
 
 func (f forger) list(entries ...Ref) Ref {
-	r, plain := Ref{Level: entries[0].height() + 1}, []byte(nil)
+	r, plain := Ref{Level: wholeLevel(entries[0].height() + 1)}, []byte(nil)
 	for _, e := range entries {
 		r.Size, plain = r.Size+e.Size, AppendRef(plain, e)
 	}
@@ -41,7 +41,7 @@ func (f forger) list(entries ...Ref) Ref {
 }
 
 func (f forger) splice(height uint8, size int64, pieces ...piece) Ref {
-	r := Ref{Size: size, Level: height}.asSplice(spliced)
+	r := Ref{Size: size, Level: wholeLevel(height)}.asSplice(spliced)
 	return f.put(r, appendSplice(nil, r, pieces))
 }
 

@@ -11,7 +11,7 @@ import (
 var errBadEntry = fmt.Errorf("%w: an entry does not fit its list", ErrMalformed)
 
 // Children opens the chunk of a Ref above level 0, and returns the Refs that
-// its bytes depend on, holes included. Following them ends within 52 steps.
+// its bytes depend on, holes included. Their Levels are lower than its own.
 // sealed is untrusted, and is left unchanged.
 //
 // Two Refs can name different parts of one chunk, and so have different

@@ -42,7 +42,7 @@ func putLeaf(s Store, k *keys, r *Ref, plain []byte, pieces []piece) error {
 		placeFresh(pieces, chunk)
 	}
 	if *r = r.asSplice(spliced); slices.ContainsFunc(pieces, func(p piece) bool { return p.chunk.isSplice() }) {
-		r.form = nested
+		*r = r.asSplice(nested)
 	}
 	return put(s, r, appendSplice(buf[:0], *r, pieces))
 }

@@ -27,7 +27,8 @@ type Ref struct {
 	// have equal sums however they were written.
 	Sum  [16]byte
 	Size int64
-	// Level is 0 for data. Above that, Children opens the chunk.
+	// Level is 0 for data. Above that, Children opens the chunk into Refs of
+	// lower Levels.
 	Level uint8
 
 	form form
@@ -53,16 +54,20 @@ func (r Ref) isSplice() bool { return r.form&spliced != 0 }
 
 // height is 0 for a leaf, and for a list one more than its entries', however
 // they are stored.
-func (r Ref) height() uint8 {
-	if r.isSplice() {
-		return r.Level - 1
-	}
-	return r.Level
-}
+func (r Ref) height() uint8 { return r.Level / levelsPerHeight }
+
+// Each height has three Levels, since a nested splice names splices, and those
+// name whole chunks.
+const levelsPerHeight = 3
+
+// wholeLevel returns the Level of a whole chunk of that height.
+func wholeLevel(height uint8) uint8 { return height * levelsPerHeight }
 
 // asSplice returns the same node, to be stored as a splice.
 func (r Ref) asSplice(how form) Ref {
-	r.Level, r.form = r.height()+1, how
+	if r.Level, r.form = wholeLevel(r.height())+1, how; how == nested {
+		r.Level++
+	}
 	return r
 }
 
@@ -77,9 +82,9 @@ func (r Ref) mayPrecede() bool {
 func (r Ref) Stored() bool { return r.ID != ChunkID{} }
 
 const (
-	// maxLevel bounds recursion. Lists of minList Refs reach any int64 size
+	// maxHeight bounds recursion. Lists of minList Refs reach any int64 size
 	// well below it.
-	maxLevel = 24
+	maxHeight = 24
 	// holeTag stands in an encoded Ref where a chunk has its level.
 	holeTag = 0xff
 )
@@ -120,7 +125,8 @@ func ReadRef(in *compact.Reader) (Ref, error) {
 
 func (r *Ref) readChunk(in *compact.Reader, tag byte) {
 	how := form(tag) & (spliced | part)
-	r.Level = tag &^ byte(how)
+	height := tag &^ byte(how)
+	r.Level = wholeLevel(height)
 	switch {
 	case how == spliced, how == nested && r.Level == 0:
 		*r = r.asSplice(how)
@@ -131,7 +137,7 @@ func (r *Ref) readChunk(in *compact.Reader, tag byte) {
 	}
 	copy(r.ID[:], in.Fixed(len(r.ID)))
 	copy(r.Key[:], in.Fixed(len(r.Key)))
-	if !r.Stored() || r.height() > maxLevel || (r.height() == 0 && r.Size > maxData) {
+	if !r.Stored() || height > maxHeight || (height == 0 && r.Size > maxData) {
 		in.Fail()
 	}
 }

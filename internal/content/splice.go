@@ -132,7 +132,7 @@ func parseSplice(node Ref, plain []byte) ([]piece, error) {
 func readChunkName(in *compact.Reader, node Ref) (r Ref) {
 	copy(r.ID[:], in.Fixed(len(r.ID)))
 	copy(r.Key[:], in.Fixed(len(r.Key)))
-	if r.Level = node.height(); r.Level == 0 {
+	if r.Level = wholeLevel(node.height()); r.Level == 0 {
 		r.Size = int64(in.UpTo(maxData))
 	} else {
 		r.form = part

@@ -109,42 +109,42 @@ func (w *writer) abandon() {
 	}
 }
 
-// add appends a subtree. No lower level may have Refs open.
+// add appends a subtree. No lower height may have Refs open.
 func (w *writer) add(r Ref) error {
 	w.joined += r.Size
 	return w.push(r)
 }
 
-// openLevel returns the highest level at which add can be called.
-func (w *writer) openLevel() uint8 {
-	for level, refs := range w.open {
+// openHeight returns the highest height at which add can be called.
+func (w *writer) openHeight() uint8 {
+	for height, refs := range w.open {
 		if len(refs) > 0 {
-			return uint8(level)
+			return uint8(height)
 		}
 	}
-	return maxLevel - 1
+	return maxHeight - 1
 }
 
 func (w *writer) push(r Ref) error {
-	level := r.height()
-	for len(w.open) <= int(level) {
+	height := r.height()
+	for len(w.open) <= int(height) {
 		w.open = append(w.open, nil)
 	}
-	w.open[level] = append(w.open[level], r)
-	if endsList(w.open[level]) {
-		return w.closeList(level)
+	w.open[height] = append(w.open[height], r)
+	if endsList(w.open[height]) {
+		return w.closeList(height)
 	}
 	return nil
 }
 
-func (w *writer) closeList(level uint8) error {
-	if level == maxLevel {
+func (w *writer) closeList(height uint8) error {
+	if height == maxHeight {
 		return errTooDeep
 	}
-	refs := w.open[level]
-	w.open[level] = refs[:0]
+	refs := w.open[height]
+	w.open[height] = refs[:0]
 
-	list := Ref{Level: level + 1}
+	list := Ref{Level: wholeLevel(height + 1)}
 	sums := make([]byte, 0, maxList*len(list.Sum))
 	for _, r := range refs {
 		list.Size += r.Size
@@ -170,12 +170,12 @@ func (w *writer) finish() (Ref, error) {
 			return Ref{}, err
 		}
 	}
-	for level := 0; level < len(w.open); level++ {
-		switch refs := w.open[level]; {
-		case len(refs) == 1 && level == len(w.open)-1:
+	for height := 0; height < len(w.open); height++ {
+		switch refs := w.open[height]; {
+		case len(refs) == 1 && height == len(w.open)-1:
 			return refs[0], nil
 		case len(refs) > 0:
-			if err := w.closeList(uint8(level)); err != nil {
+			if err := w.closeList(uint8(height)); err != nil {
 				return Ref{}, err
 			}
 		}
