@@ -9,7 +9,6 @@
 package congestion
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -41,10 +40,12 @@ type Model struct {
 	base     floor         // the round trip of the empty path
 	rtt      time.Duration // the latest round trip
 	peak     float64       // the path's rate when this device sends nothing else
-	most     float64       // the highest that peak has been with no crowd; 0 if that is not known
-	calm     int           // how many samples in a row have not reached the path's rate
+	before   float64       // what the last spell of sending that met a queue left of peak
+	lowered  bool
+	most     float64 // the highest that peak has been with no crowd; 0 if that is not known
+	calm     int     // how many samples in a row have not reached the path's rate
 	train    train
-	standing time.Duration // the shortest queue that the last train met
+	standing bool // the last train met a longer queue than ours, and few losses
 
 	sent, lost float64 // packets, fading with age
 
@@ -73,6 +74,8 @@ type dip struct {
 func New(uplink *Uplink, now, rtt time.Duration) *Model {
 	m := &Model{uplink: uplink, rtt: rtt, window: firstWindow, calm: calmToProbe, lastAck: now, sent: 100, lost: 1}
 	m.base.add(now, rtt)
+	m.peak = firstWindow / (m.base.get() + m.target()).Seconds()
+	m.before = m.peak
 	return m
 }
 
@@ -81,7 +84,7 @@ func (m *Model) Window() int { return int(m.window) }
 
 // Expect returns how long it takes for n bytes to be sent and acknowledged.
 func (m *Model) Expect(n int) time.Duration {
-	return m.base.get() + seconds(float64(n)/cmp.Or(m.peak, m.window/m.base.get().Seconds()))
+	return m.base.get() + seconds(float64(n)/m.peak)
 }
 
 // RTT returns the latest round trip.
@@ -139,11 +142,12 @@ func (m *Model) resume(now time.Duration) {
 	if m.mode == crowded && now-m.lastAck < time.Second {
 		return
 	}
-	if m.mode, m.dip, m.standing = alone, (dip{last: now}), 0; m.peak > 0 {
-		if !m.probing() || m.fill(m.peak) > m.window {
-			m.setWindow(m.fill(m.peak))
-		}
+	m.mode, m.dip, m.standing = alone, dip{last: now}, false
+	// One bad spell may have been a busy machine, and too fast a start costs less than too slow a one.
+	if m.lowered {
+		m.peak, m.before, m.lowered = max(m.peak, m.before), m.peak, false
 	}
+	m.setWindow(m.fill(m.peak))
 }
 
 // An Ack is what one acknowledgement showed.
@@ -205,7 +209,7 @@ func (m *Model) Lost(now, sent time.Duration, size int) {
 	// A loss says that the link is full only if there is a queue. Our own is
 	// short, so a longer one that overflows is being filled by someone else.
 	queue := m.rtt - m.base.get()
-	if m.mode == alone && m.limited && m.calm == 0 && m.standing > m.target()*3/2+m.packetsTime(m.peak) {
+	if m.mode == alone && m.limited && m.standing {
 		m.mode, m.dip = crowded, dip{last: now}
 		m.cubic.start(sent-1, m.window)
 	}
@@ -241,7 +245,7 @@ func (m *Model) endTrain(now time.Duration) {
 	if m.train, m.limited = (train{}), false; !ok {
 		return
 	}
-	m.standing = s.least - m.base.get()
+	m.standing = !s.overflowed && s.least > m.base.get()+m.target()*3/2+m.packetsTime(m.peak)
 	switch m.mode {
 	case alone:
 		m.steer(now, s, limited)
@@ -265,24 +269,28 @@ func (m *Model) endTrain(now time.Duration) {
 // equally, and the queue's growth tells how much the others have taken.
 func (m *Model) steer(now time.Duration, s sample, limited bool) {
 	base, target := m.base.get(), m.target()
-	full := s.overflowed || s.last > base+target/2
 	m.peak = max(m.peak, s.rate)
-	if full && s.least < base+target*3/2 {
-		m.most = max(m.most, m.peak)
-	}
-	if !full {
-		if limited || s.long {
-			m.calm++
+	// A slow train shows only a lazy sender, unless the window or the path held it back.
+	telling := limited || s.stretched
+	switch {
+	case !telling && s.rate < m.peak*3/4:
+		return
+	case s.overflowed:
+		m.calm, m.lowered, m.peak = 0, true, min(m.peak, s.total)
+		m.setWindow(s.rate * base.Seconds())
+	case s.last > base+target/2:
+		m.calm, m.lowered = 0, true
+		if s.least < base+target*3/2 {
+			m.most = max(m.most, s.rate)
 		}
-		if limited && m.probing() {
+		if s.least > base+target/2 {
+			m.setWindow(s.rate*base.Seconds() + m.peak*s.share()*target.Seconds() + 2*packet)
+		}
+	default:
+		if m.calm++; limited && m.probing() {
 			m.setWindow(max(m.window, 2*s.rate*base.Seconds()))
 		}
 		m.setWindow(max(m.window, m.fill(s.rate)))
-	} else if m.calm = 0; s.overflowed {
-		m.peak = min(m.peak, s.total)
-		m.setWindow(s.rate * base.Seconds())
-	} else if s.least > base+target/2 {
-		m.setWindow(s.rate*base.Seconds() + m.peak*s.share()*target.Seconds() + 2*packet)
 	}
 	if s.least > base+2*target+m.packetsTime(s.rate) || limited && now-m.dip.last > dipEvery {
 		m.beginDip(s)

@@ -33,7 +33,7 @@ type sample struct {
 	rate, total float64       // of this path, and of all the device's
 	least, last time.Duration // round trips
 	overflowed  bool          // too much was lost for chance
-	long        bool
+	stretched   bool          // it arrived more slowly than it was sent
 }
 
 func (s sample) share() float64 { return s.rate / s.total }
@@ -61,7 +61,7 @@ func (t *train) sample() (s sample, ok bool) {
 		rate: float64(t.bytes) / span, total: float64(t.to-t.from) / span,
 		least: t.least, last: t.last.RTT,
 		overflowed: t.marked || t.lost > 4*packet && t.lost > t.bytes/12,
-		long:       t.bytes >= 16*minTrain,
+		stretched:  t.last.At-t.first.At > (t.last.Sent-t.first.Sent)*9/8+minSpan/2,
 	}, t.bytes >= minTrain
 }
 
