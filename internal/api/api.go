@@ -59,6 +59,8 @@ type Device struct {
 	Online  bool   `json:"online"`
 	Self    bool   `json:"self"`
 	Relayed bool   `json:"relayed"`
+	// Path is "direct" or "relay" for another member that is online.
+	Path    string `json:"path,omitempty"`
 	Sponsor string `json:"sponsor,omitempty"`
 	Reason  string `json:"reason,omitempty"`
 	// LastHeard is when another member was last in touch with this device.

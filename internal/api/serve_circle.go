@@ -59,14 +59,18 @@ func describeDevice(d circle.Device) Device {
 }
 
 func (s *server) devices(*http.Request) ([]Device, error) {
-	devices, relayed := []Device{}, map[circle.DeviceID]bool{}
+	devices, paths := []Device{}, map[circle.DeviceID]string{}
 	for _, peer := range s.device.Peers() {
-		relayed[peer.ID] = peer.Online && peer.Relayed
+		if paths[peer.ID] = "direct"; peer.Relayed {
+			paths[peer.ID] = "relay"
+		}
 	}
 	infos, log := s.device.Devices(), s.device.Log()
 	for _, info := range infos {
 		d := describeDevice(info.Device)
-		d.Online, d.Self, d.Relayed = info.Online, info.Self, relayed[info.ID]
+		if d.Online, d.Self = info.Online, info.Self; d.Online {
+			d.Path, d.Relayed = paths[info.ID], paths[info.ID] == "relay"
+		}
 		d.Label, d.Joined = log.Label(info.ID), log.Joined(info.ID)
 		d.LastHeard = info.Heard
 		devices = append(devices, d)

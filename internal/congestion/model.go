@@ -40,10 +40,10 @@ type Model struct {
 	base     floor         // the round trip of the empty path
 	rtt      time.Duration // the latest round trip
 	peak     float64       // the path's rate when this device sends nothing else
-	before   float64       // what the last spell of sending that met a queue left of peak
-	lowered  bool
-	most     float64 // the highest that peak has been with no crowd; 0 if that is not known
-	calm     int     // how many samples in a row have not reached the path's rate
+	before   float64       // peak, after the last spell of sending that met a queue
+	queued   bool          // this spell has
+	most     float64       // the highest that peak has been with no crowd; 0 if that is not known
+	calm     int           // how many samples in a row have not reached the path's rate
 	train    train
 	standing bool // the last train met a longer queue than ours, and few losses
 
@@ -74,8 +74,7 @@ type dip struct {
 func New(uplink *Uplink, now, rtt time.Duration) *Model {
 	m := &Model{uplink: uplink, rtt: rtt, window: firstWindow, calm: calmToProbe, lastAck: now, sent: 100, lost: 1}
 	m.base.add(now, rtt)
-	m.peak = firstWindow / (m.base.get() + m.target()).Seconds()
-	m.before = m.peak
+	m.peak = firstWindow / m.fill(1)
 	return m
 }
 
@@ -144,9 +143,14 @@ func (m *Model) resume(now time.Duration) {
 	}
 	m.mode, m.dip, m.standing = alone, dip{last: now}, false
 	// One bad spell may have been a busy machine, and too fast a start costs less than too slow a one.
-	if m.lowered {
-		m.peak, m.before, m.lowered = max(m.peak, m.before), m.peak, false
+	next := m.peak
+	if m.before == 0 {
+		next = max(next, firstWindow/m.fill(1))
 	}
+	if m.queued {
+		next, m.before, m.queued = max(next, m.before), m.peak, false
+	}
+	m.peak = next
 	m.setWindow(m.fill(m.peak))
 }
 
@@ -276,10 +280,10 @@ func (m *Model) steer(now time.Duration, s sample, limited bool) {
 	case !telling && s.rate < m.peak*3/4:
 		return
 	case s.overflowed:
-		m.calm, m.lowered, m.peak = 0, true, min(m.peak, s.total)
+		m.calm, m.queued, m.peak = 0, true, min(m.peak, s.total)
 		m.setWindow(s.rate * base.Seconds())
 	case s.last > base+target/2:
-		m.calm, m.lowered = 0, true
+		m.calm, m.queued = 0, true
 		if s.least < base+target*3/2 {
 			m.most = max(m.most, s.rate)
 		}

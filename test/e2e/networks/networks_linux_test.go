@@ -61,7 +61,8 @@ func peer(n, other *node) api.Device {
 
 func awaitPath(w *proctest.World, a, b *node, relayed bool) {
 	w.Eventually(fmt.Sprint("the session has relayed=", relayed), func() error {
-		if x, y := peer(a, b), peer(b, a); !x.Online || !y.Online || x.Relayed != relayed || y.Relayed != relayed {
+		path := map[bool]string{false: "direct", true: "relay"}[relayed]
+		if x, y := peer(a, b), peer(b, a); x.Path != path || y.Path != path || x.Relayed != relayed || y.Relayed != relayed {
 			return fmt.Errorf("the two ends say %+v and %+v", x, y)
 		}
 		return nil
