@@ -25,6 +25,9 @@ A move is reported as a deletion and a creation. The kernel would allow the pair
 With two devices on loopback, Vite 8.4 served a module that was saved on the other after 32 to 59 ms (six saves, in place and by rename), of
 which 20 are the wait that merges events. An open PCManFM window showed a new file and directory, and dropped a deleted file.
 
+Looking at each arriving name, for its event and its directory's time, raised the receiver's CPU for 5,000 small files from 0.84–0.90 s to
+1.11–1.25 s (three runs each, on a busy machine). Only directories that a program has looked up get events, so a first sync does not replay the whole tree.
+
 ## Thumbnails and indexes
 
 No mount option says "remote". GLib and KDE's Solid compare the type with fixed lists, and `fuse.sshfs` is the one FUSE type on both, so the
