@@ -111,7 +111,7 @@ func (l *Latch) Unsent() share.Signed[share.Locked] {
 		return *word
 	}
 	keys := l.d.keys.Load()
-	if keys.Ticket == nil || keys.Sign == nil {
+	if keys.Ticket == nil || keys.Sign == nil || !l.d.home.sealed() {
 		return nil
 	}
 	return share.Sign(share.Locked{Home: l.Home(), Spell: l.spell.Load().Name(), Offline: share.At(l.OfflineUntil())}, keys.Sign)
@@ -222,7 +222,7 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 			return err
 		}
 		h.Logger.Info("this home now unlocks without a hub")
-		_ = unlock.Disallow(h.Disk) // It holds nothing that the keys file does not.
+		_ = unlock.Disallow(h.Disk)                        // It holds nothing that the keys file does not.
 		_ = hubs.Withdraw(ctx, keys.Sign, *l.spell.Load()) // A piece that stays opens nothing.
 		return nil
 	}

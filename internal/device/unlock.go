@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -144,6 +147,17 @@ func (h *home) unguard(g *identity.Guarded) (*identity.Keys, error) {
 		h.Key = key
 	}
 	return g.Open(*h.Key.Share)
+}
+
+// sealed reports whether the disk holds no key that the local secret alone opens.
+// An init or a join that was cut short may have left some.
+func (h *home) sealed() bool {
+	_, err := identity.Load(h.Disk, identity.KeysFile, h.Secret)
+	_, guarded := errors.AsType[*identity.Guarded](err)
+	names, err := h.Disk.List(path.Dir(identity.KeysFile))
+	return guarded && err == nil && !slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, path.Base(identity.JoiningFile))
+	})
 }
 
 // A Locked is a home that is held without its keys, so that no other device starts in it.

@@ -29,6 +29,7 @@ const (
 	// kept the circle before hubs were added.
 	reach      = 3 * keepers.Count
 	roundTime  = 6 * time.Second
+	useUpTime  = time.Second
 	roundPause = 500 * time.Millisecond
 )
 
@@ -91,6 +92,9 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 	for deadline := time.Now().Add(r.Patience); ; {
 		list := h.List()
 		if s, ok := f.round(ctx, list); ok {
+			if f.once {
+				f.useUp(ctx, list)
+			}
 			return s, f.once, nil
 		}
 		if ctx.Err() != nil {
@@ -103,6 +107,19 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 			return s, false, &f.refusal
 		}
 		pace.Sleep(ctx, pace.Jitter(roundPause))
+	}
+}
+
+// useUp takes the rest of a release's pieces, so that none is left for a second unlock.
+func (f *fetch) useUp(ctx context.Context, list *org.HubList) {
+	ctx, cancel := context.WithTimeout(ctx, useUpTime)
+	defer cancel()
+	for _, hub := range keepers.Of(list, f.Home.Circle) {
+		if _, has := f.pieces[hub.Key]; !has {
+			if c, _, err := f.open(ctx, list, hub); err == nil {
+				c.Close()
+			}
+		}
 	}
 }
 
@@ -160,9 +177,13 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 	return share.Share{}, false
 }
 
-func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub) answer {
+func (f *fetch) open(ctx context.Context, list *org.HubList, hub org.Hub) (*wire.Conn, *wire.Release, error) {
 	hello := &wire.Unlock{Hubs: wire.ListDigest(list), Home: f.Home, Spell: f.Spell, Offline: uint32((f.Offline + time.Second - 1) / time.Second)}
-	c, release, err := wire.Open[wire.Release](ctx, f.Network, f.Asker, hub, nil, hello, f.Learn)
+	return wire.Open[wire.Release](ctx, f.Network, f.Asker, hub, nil, hello, f.Learn)
+}
+
+func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub) answer {
+	c, release, err := f.open(ctx, list, hub)
 	if err != nil {
 		return answer{hub: hub, err: err}
 	}

@@ -178,6 +178,9 @@ func (o *office) ownerGetsIn() {
 		return o.Admin.Machine.Run("admin", "release", "ana", "laptop", "--yes")
 	})
 	o.laptop.Run("unlock")
+	if left := len(o.holders()); left > 0 {
+		o.t.Errorf("%d hubs still hold a piece of the release", left)
+	}
 	o.laptop.Stop()
 	o.laptop.Run("export", o.Path("returned"))
 	if got, err := os.ReadFile(o.Path("returned/plans")); string(got) != o.secret {
@@ -191,6 +194,9 @@ func (o *office) ownerGetsIn() {
 func TestAStolenDiskAndItsSecretOpenNothing(t *testing.T) {
 	t.Parallel()
 	backUp := func(o *office) {
+		if _, born, _ := disk.ReadWithBirth(disk.Dir(o.laptop.Home), "hubs"); born == 0 {
+			o.t.Skip("this file system keeps no birth times")
+		}
 		for _, hub := range o.Hubs {
 			o.copy(hub.Home, hub.Home+".backup")
 		}
@@ -206,6 +212,13 @@ func TestAStolenDiskAndItsSecretOpenNothing(t *testing.T) {
 		"up": func(o *office) []*node {
 			o.evict()
 			o.awaitPieces(0)
+			return nil
+		},
+		"up, and the owner evicts": func(o *office) []*node {
+			o.desktop.Up()
+			o.desktop.Run("evict", "laptop", "--yes")
+			o.awaitPieces(0)
+			o.desktop.Stop()
 			return nil
 		},
 		"down": func(o *office) []*node {
@@ -455,6 +468,20 @@ func TestOnlyKeepersAcceptAnEviction(t *testing.T) {
 	}
 	o.start(down...)
 	o.awaitPieces(0)
+}
+
+func TestOneOfTwoHubsIsEnough(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 2)
+	o.laptop.Run("lock")
+	o.Hubs[0].Pause()
+	o.unlocks(o.laptop)
+	o.Hubs[0].Resume()
+	thief := o.steal()
+	o.evict()
+	o.opensNothing(thief)
+	o.ownerGetsIn()
+	o.opensNothing(thief)
 }
 
 func TestTurningThePolicyOff(t *testing.T) {
