@@ -22,7 +22,7 @@ const (
 	ledgerDir      = "ledger"
 	acceptedSuffix = ".accepted"
 	checkBatch     = 10_000
-	refillBatch    = 32
+	refillBatch    = 128
 )
 
 // A ledger keeps each record that the admin has signed, in a file of its own

@@ -150,27 +150,38 @@ func (d *desk) doubt(claimsAll bool) error {
 	return nil
 }
 
-// submit returns nil once every record is durable here.
+// submit returns nil once every record is durable here. The logs are checked side
+// by side, since in a storm each goroutine gets only its share of the cores.
 func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Update) error {
+	var merges errgroup.Group
+	merges.SetLimit(callsAtOnce)
 	for _, u := range updates {
 		if err := d.allowance(admin.Key).Wait(ctx); err != nil {
-			return err
+			return errors.Join(err, merges.Wait())
 		}
-		if !d.register.IsAdmin(admin) {
-			return fmt.Errorf("the admin %q has been revoked", admin.Name)
-		}
-		r := d.store.open(u.Circle)
-		err := r.merge(dossier.Update{Records: u.Records}, nil)
-		// No copy of this hub's disk from now on has a piece for an evicted device.
-		err = errors.Join(err, d.shares.eraseRemoved(r.dossier().Log))
-		if d.store.release(r); err != nil {
-			return err
-		}
-		d.metrics.submissions.Add(1)
-		d.log.Info("admin submitted records", "admin", admin.Name, "user", r.dossier().User(),
-			"circle", r.id.String(), "epoch", r.dossier().Log.EpochString())
+		merges.Go(func() error { return d.merge(admin, u) })
+	}
+	if err := merges.Wait(); err != nil {
+		return err
 	}
 	return d.store.wal.Wait(ctx)
+}
+
+func (d *desk) merge(admin *org.Cert, u dossier.Update) error {
+	if !d.register.IsAdmin(admin) {
+		return fmt.Errorf("the admin %q has been revoked", admin.Name)
+	}
+	r := d.store.open(u.Circle)
+	defer d.store.release(r)
+	err := r.merge(dossier.Update{Records: u.Records}, nil)
+	// No copy of this hub's disk from now on has a piece for an evicted device.
+	if err = errors.Join(err, d.shares.eraseRemoved(r.dossier().Log)); err != nil {
+		return err
+	}
+	d.metrics.submissions.Add(1)
+	d.log.Info("admin submitted records", "admin", admin.Name, "user", r.dossier().User(),
+		"circle", r.id.String(), "epoch", r.dossier().Log.EpochString())
+	return nil
 }
 
 func (d *desk) find(m *wire.Find) *wire.Index {

@@ -19,7 +19,11 @@ const (
 	// or has and is slow to answer.
 	unreachedStagger = 300 * time.Millisecond
 	reachedStagger   = 2500 * time.Millisecond
-	quickTries       = 8
+	// When the hubs come back after a failed round, a whole fleet may be queueing
+	// at them. A second attempt would only double the work, so these are longer.
+	stormUnreachedStagger = time.Second
+	stormReachedStagger   = 4 * time.Second
+	quickTries            = 8
 	// After the first round, further rounds take about retryRound.
 	// They slow down once the device has clearly been put away.
 	retryRound   = 1500 * time.Millisecond
@@ -44,6 +48,7 @@ type search struct {
 	requeued int
 	running  map[*attempt]bool
 	latest   *attempt
+	storm    bool // hubs have answered again after a failed round, or have shed an attempt
 	online   bool // some attempt has reached a hub
 }
 
@@ -100,7 +105,7 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.H
 				return nil, o.err
 			}
 		case <-redial:
-			s.since, s.round, s.online = time.Now(), firstRound(hubs(), true), false
+			s.since, s.round, s.online, s.storm = time.Now(), firstRound(hubs(), true), false, false
 			s.restart()
 		case <-ctx.Done():
 			return nil, errors.Join(ctx.Err(), ErrNoHub)
@@ -127,12 +132,12 @@ func (s *search) start(hubs []org.Hub) *attempt {
 		// A frozen hub's kernel would accept the connection, and hold up the rest.
 		s.started, s.silent = s.started+1, org.Hub{}
 	}
-	if s.started > 0 && s.started%len(hubs) == 0 {
-		s.online = false // A whole round has failed, so whatever it reached was not working.
+	if s.started > 0 && s.started%(2*len(hubs)) == 0 {
+		s.online, s.storm = false, false // Two whole rounds have failed, so whatever it reached was not working.
 	}
 	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0}
 	if s.started++; s.started < s.round {
-		s.next.Reset(unreachedStagger)
+		s.next.Reset(s.stagger(a))
 	} else {
 		s.next.Reset(s.pace())
 	}
@@ -160,6 +165,7 @@ func (s *search) restart() {
 // preferred hub, or the device would soon make another to move there.
 func (s *search) reach(a *attempt) {
 	first := !s.online
+	s.storm = s.storm || first && s.started > s.round
 	if s.online = true; first && s.started > s.round && !a.preferred {
 		s.restart()
 		return
@@ -171,7 +177,7 @@ func (s *search) reach(a *attempt) {
 			delete(s.running, other)
 		}
 	}
-	s.next.Reset(reachedStagger)
+	s.next.Reset(s.stagger(a))
 }
 
 func (s *search) note(o outcome) {
@@ -186,7 +192,7 @@ func (s *search) note(o outcome) {
 	case !explained && !errors.Is(o.err, os.ErrDeadlineExceeded) && o.attempt.reached && time.Since(o.attempt.since) >= queuedFor && s.requeued < requeues:
 		// The hub is alive, and the others as busy. There the device would cost a
 		// fetch of its log, and a second handshake to come back.
-		s.requeued++
+		s.requeued, s.storm = s.requeued+1, true
 		s.restart()
 	case s.started < s.round:
 		s.next.Reset(0)
@@ -195,6 +201,19 @@ func (s *search) note(o outcome) {
 	default:
 		s.next.Reset(s.pace())
 	}
+}
+
+// stagger returns how long an attempt has to itself.
+func (s *search) stagger(a *attempt) time.Duration {
+	switch patient := s.storm && a.preferred; {
+	case a.reached && patient:
+		return stormReachedStagger
+	case a.reached:
+		return reachedStagger
+	case patient:
+		return stormUnreachedStagger
+	}
+	return unreachedStagger
 }
 
 // pace returns the time between attempts after the first round.

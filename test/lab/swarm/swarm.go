@@ -42,7 +42,7 @@ const (
 // Setting is the same on every machine.
 type Setting struct {
 	Hosts       []string      `default:"127.0.0.1" placeholder:"HOST" help:"Every machine, those for hubs first. The last also plays the admin."`
-	HubMachines int           `placeholder:"N" help:"Give this many machines hubs and no devices. By default all have both."`
+	HubMachines int           `placeholder:"N" help:"Give this many machines only hubs, and the last only the admin. By default all have hubs and devices."`
 	Hubs        int           `default:"4" help:"How many hubs, three at least."`
 	HubCores    int           `default:"2" help:"How many cores each hub may use."`
 	Port        int           `default:"7400" help:"The first of the hubs' ports, of which each has two."`
@@ -60,8 +60,8 @@ func (s Setting) Check() error {
 	switch {
 	case s.Hubs < 3 || s.PerProcess < 1:
 		return errors.New("the script needs three hubs, and a circle for each process")
-	case s.HubMachines >= len(s.Hosts):
-		return errors.New("no machine is left for the devices")
+	case s.HubMachines > 0 && s.HubMachines+2 > len(s.Hosts):
+		return errors.New("no machine is left for the devices or the admin")
 	case s.Evictions+s.away() > s.Circles:
 		return errors.New("there are more evictions than circles")
 	}
@@ -75,6 +75,13 @@ func (s Setting) hubMachine(hub int) int {
 		return hub % len(s.Hosts)
 	}
 	return hub % s.HubMachines
+}
+
+func (s Setting) deviceMachine(process int) int {
+	if s.HubMachines == 0 {
+		return process % len(s.Hosts)
+	}
+	return s.HubMachines + process%(len(s.Hosts)-s.HubMachines-1)
 }
 
 func (s Setting) hubAddr(hub, offset int) string {
@@ -140,7 +147,7 @@ func (r *Run) Play(ctx context.Context, child func(ctx context.Context, process 
 		}
 	}
 	for process := range r.processes() {
-		if r.HubMachines+process%(len(r.Hosts)-r.HubMachines) == r.Machine {
+		if r.deviceMachine(process) == r.Machine {
 			parts.Go(child(ctx, process).Run)
 		}
 	}
