@@ -16,7 +16,7 @@ import (
 )
 
 var kindNames = map[folder.Kind]string{
-	folder.File: "file", folder.Dir: "dir", folder.Symlink: "symlink", folder.Deleted: "deleted", folder.DeletedDir: "deleted",
+	folder.File: "file", folder.Dir: "dir", folder.Symlink: "symlink", folder.Deleted: "deleted",
 }
 
 func describe(e files.Entry, copies int, log *circle.Log) Entry {

@@ -107,3 +107,42 @@ func (r *Reader) BytesUpTo(limit uint64) []byte {
 	}
 	return r.Fixed(int(n))
 }
+
+// AppendList appends items after their number.
+func AppendList[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(items)))
+	for _, item := range items {
+		b = appendItem(b, item)
+	}
+	return b
+}
+
+// ReadList reads what AppendList wrote. Each item must take at least a byte.
+func ReadList[T any](r *Reader, readItem func(*Reader) T) (items []T) {
+	for n := r.UpTo(uint64(r.Len())); n > 0 && r.OK(); n-- {
+		items = append(items, readItem(r))
+	}
+	return items
+}
+
+// Varint reads what binary.AppendVarint wrote.
+func (r *Reader) Varint() int64 { return r.Signed(math.MaxUint64) }
+
+// AppendFlags appends booleans as the bits of one number, the first lowest.
+func AppendFlags(b []byte, flags ...bool) []byte {
+	var bits uint64
+	for i, set := range flags {
+		if set {
+			bits |= 1 << i
+		}
+	}
+	return binary.AppendUvarint(b, bits)
+}
+
+// Flags reads what AppendFlags wrote.
+func (r *Reader) Flags(flags ...*bool) {
+	bits := r.UpTo(1<<len(flags) - 1)
+	for i, flag := range flags {
+		*flag = bits&(1<<i) != 0
+	}
+}

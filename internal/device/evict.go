@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 	"lockbox/internal/org"
@@ -86,9 +87,12 @@ func (d *Device) gather(ctx context.Context) {
 // lastWrite returns the time of the newest current version by a device.
 func (d *Device) lastWrite(by circle.DeviceID) (last time.Time) {
 	_ = d.replica.View(func(tree *folder.Tree) { // a device that cannot look gives no warning
-		for v := range tree.Heads() {
-			if t := time.Unix(0, v.Time); v.Author.Value() == by && t.After(last) {
-				last = t
+		// One device wrote all of a span, and its last is the newest.
+		for _, s := range tree.Shown.Union(tree.Strikes) {
+			if v := tree.Get(causal.Dot{Chain: s.Chain, Seq: s.To}); v != nil {
+				if _, author, at := v.Byline(); author == by && time.Unix(0, at).After(last) {
+					last = time.Unix(0, at)
+				}
 			}
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/folder"
 	"lockbox/internal/replica"
 )
 
@@ -80,6 +79,6 @@ func (d *Device) Safety() Safety {
 	for i := range s.Others {
 		s.Others[i].SoleCopies = sole[s.Others[i].ID]
 	}
-	_ = d.replica.View(func(tree *folder.Tree) { s.HistoryFull = tree.Unguarded() }) // a device that cannot look says nothing of it
+	s.HistoryFull = d.replica.Status().Unguarded
 	return s
 }

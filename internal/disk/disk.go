@@ -33,6 +33,8 @@ type FS interface {
 	// Sync makes the contents of all the files durable, in no given order.
 	// After an error, what they hold is unknown and no retry may be trusted.
 	Sync(files ...File) error
+	// Space returns how many bytes this user can still write, and the disk's size.
+	Space() (free, total int64, err error)
 }
 
 // File is an open file.

@@ -107,6 +107,8 @@ func (o *overlay) Remove(name string) error {
 	return err
 }
 
+func (o *overlay) Space() (free, total int64, err error) { return o.dir.Space() }
+
 func (*overlay) SyncDir(string) error { return nil }
 func (*overlay) Sync(...File) error   { return nil }
 

@@ -6,12 +6,11 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"crypto/subtle"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"unique"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/compact"
 	"lockbox/internal/content"
@@ -20,9 +19,7 @@ import (
 )
 
 const (
-	format = 1
-	// MaxReplaces bounds the places that one version may name.
-	MaxReplaces = 4096
+	format = 1 // of a table
 
 	commitmentSize = 32
 	nonceSize      = 12
@@ -37,7 +34,7 @@ var ErrNewerFormat = errors.New("written by a newer Lockbox: upgrade this one")
 var errWrongKey = errors.New("the version does not open with its key")
 
 // Envelope is a version as it is stored and sent. Its fields alias the bytes
-// that it was parsed from. A stub has no Body and no Wraps.
+// that it was parsed from. A stub or a strike has no Body and no Wraps.
 type Envelope struct {
 	Header []byte
 	Proof  []byte
@@ -69,14 +66,17 @@ func (e Envelope) IsStub() bool { return len(e.Body) == 0 }
 // Stub returns e without its sealed part.
 func (e Envelope) Stub() Envelope { return Envelope{Header: e.Header, Proof: e.Proof} }
 
-// Seal makes the header and body of v, and sets its ID. The caller goes on to
-// Sign and Wrap the result, and encrypts nothing more under key.
-func Seal(id circle.ID, v *folder.Version, key content.Key, rand io.Reader) (Envelope, error) {
-	if len(v.Replaces) > MaxReplaces {
-		return Envelope{}, fmt.Errorf("a version may replace at most %d others", MaxReplaces)
+// Seal makes the header and, unless h is a strike, the body of a version, and sets
+// its ID. The caller goes on to Sign and Wrap the result, and encrypts nothing
+// more under key.
+func Seal(id circle.ID, h *causal.Signed, m *folder.Meta, key content.Key, rand io.Reader) (Envelope, error) {
+	if len(h.Replaces) > causal.MaxRefs || len(h.Needs) > causal.MaxRefs {
+		return Envelope{}, fmt.Errorf("a version may name at most %d others", causal.MaxRefs)
+	} else if h.Strike {
+		return Envelope{Header: h.Encode(id)}, nil
 	}
 	aead, commitment := bodyKeys(key)
-	plain := append(folder.AppendMeta(make([]byte, 0, 256), &v.Meta), 0x80)
+	plain := append(folder.AppendMeta(make([]byte, 0, 256), m), 0x80)
 	plain = append(plain, make([]byte, -len(plain)&(metaPadding-1))...)
 
 	body := make([]byte, commitmentSize+nonceSize, commitmentSize+nonceSize+len(plain)+tagSize)
@@ -87,51 +87,42 @@ func Seal(id circle.ID, v *folder.Version, key content.Key, rand io.Reader) (Env
 	}
 	body = aead.Seal(body, nonce, plain, nil)
 
-	author, bodyHash := v.Author.Value(), sha256.Sum256(body)
-	h := append(append(make([]byte, 0, 160), format), author[:]...)
-	h = binary.BigEndian.AppendUint64(h, v.Run)
-	h = binary.AppendUvarint(h, v.Seq)
-	h = binary.BigEndian.AppendUint64(h, uint64(v.Time))
-	h = AppendPlaces(AppendPlace(h, v.Place), v.Replaces)
-	h = append(h, bodyHash[:]...)
-	v.ID = versionID(id, h)
-	return Envelope{Header: h, Body: body}, nil
+	h.Body = sha256.Sum256(body)
+	return Envelope{Header: h.Encode(id), Body: body}, nil
 }
 
 // ReadHeader fills h from e, and checks that any body is the one it names. It
 // does not check the signature: see Verifier.
-func (e Envelope) ReadHeader(id circle.ID, h *folder.Header) error {
-	r := compact.NewReader(e.Header)
-	if r.Byte() > format {
+func (e Envelope) ReadHeader(id circle.ID, h *causal.Signed) error {
+	if len(e.Header) > 0 && e.Header[0] > causal.Format {
 		return ErrNewerFormat
-	}
-	h.Author = unique.Make(circle.DeviceID(r.Fixed(len(circle.DeviceID{}))))
-	h.Run, h.Seq, h.Time = r.Uint64(), r.Uvarint(), int64(r.Uint64())
-	h.Place, h.Replaces = ReadPlace(r), ReadPlaces(r)
-	bodyHash := [sha256.Size]byte(r.Fixed(sha256.Size))
-	if err := r.Finish(); err != nil {
+	} else if err := h.Decode(id, e.Header); err != nil {
 		return fmt.Errorf("version header: %w", err)
-	}
-	if e.Header[0] != format {
-		return errors.New("version header: unknown format")
-	}
-	if !e.IsStub() && sha256.Sum256(e.Body) != bodyHash {
+	} else if !e.IsStub() && (h.Strike || sha256.Sum256(e.Body) != h.Body) {
 		return errors.New("the version's body does not match its header")
 	}
-	h.ID = versionID(id, e.Header)
 	return nil
 }
 
 // Open unseals e's body into m, which is valid if there is no error.
 func (e Envelope) Open(key content.Key, m *folder.Meta) error {
+	plain, err := e.Unseal(key)
+	if err != nil {
+		return err
+	}
+	return folder.ParseMeta(plain, m)
+}
+
+// Unseal returns the plaintext of e's body.
+func (e Envelope) Unseal(key content.Key) ([]byte, error) {
 	aead, commitment := bodyKeys(key)
 	if len(e.Body) < commitmentSize+nonceSize || subtle.ConstantTimeCompare(commitment[:], e.Body[:commitmentSize]) != 1 {
-		return errWrongKey
+		return nil, errWrongKey
 	}
 	sealed := e.Body[commitmentSize:]
 	plain, err := aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], nil)
 	if err != nil {
-		return errWrongKey
+		return nil, errWrongKey
 	}
 	end := len(plain) - 1
 	for end >= 0 && plain[end] == 0 {
@@ -140,14 +131,9 @@ func (e Envelope) Open(key content.Key, m *folder.Meta) error {
 	// Spare padding would let an author fill an envelope to the limit, which it
 	// would pass once it was wrapped for more members.
 	if end < 0 || plain[end] != 0x80 || len(plain)-end > metaPadding {
-		return errors.New("the version's body is badly padded")
+		return nil, errors.New("the version's body is badly padded")
 	}
-	return folder.ParseMeta(plain[:end], m)
-}
-
-func versionID(id circle.ID, header []byte) folder.VersionID {
-	b := append(make([]byte, 0, 256), "lockbox version 1\x00"...)
-	return sha256.Sum256(append(append(b, id[:]...), header...))
+	return plain[:end], nil
 }
 
 // bodyKeys derives the body's cipher, and a commitment that stops a hostile

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 )
@@ -82,12 +83,12 @@ type signedBatch struct {
 }
 
 // Verify checks that h, which ReadHeader gave for e, is signed by its author.
-func (v *Verifier) Verify(e Envelope, h *folder.Header) error {
+func (v *Verifier) Verify(e Envelope, h *causal.Header) error {
 	extra := len(e.Proof) - ed25519.SignatureSize
 	if extra < 0 || extra%sha256.Size != 0 || extra > maxDepth*sha256.Size {
 		return errBadSignature
 	}
-	b := signedBatch{author: h.Author.Value(), root: h.ID, signature: [ed25519.SignatureSize]byte(e.Proof)}
+	b := signedBatch{author: h.Author, root: h.ID, signature: [ed25519.SignatureSize]byte(e.Proof)}
 	for path := e.Proof[ed25519.SignatureSize:]; len(path) > 0; path = path[sha256.Size:] {
 		b.root = parent(b.root, digest(path))
 	}

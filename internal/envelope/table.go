@@ -48,7 +48,7 @@ func ParseTable(b []byte) (*Table, error) {
 	if r.Byte() > format {
 		return nil, ErrNewerFormat
 	}
-	t := &Table{Circle: circle.ID(r.Fixed(32)), Epoch: circle.Epoch(r.Fixed(32)), Sender: circle.DeviceID(r.Fixed(32))}
+	t := new(readTableStart(r))
 	for n := r.UpTo(maxRecipients); n > 0 && r.OK(); n-- {
 		t.Recipients = append(t.Recipients, circle.DeviceID(r.Fixed(32)))
 		t.encapsulations = append(t.encapsulations, r.Fixed(encapsulationSize))
@@ -61,6 +61,17 @@ func ParseTable(b []byte) (*Table, error) {
 		return nil, errors.New("the wrap table is not signed by its sender")
 	}
 	return t, nil
+}
+
+func readTableStart(r *compact.Reader) Table {
+	return Table{Circle: circle.ID(r.Fixed(32)), Epoch: circle.Epoch(r.Fixed(32)), Sender: circle.DeviceID(r.Fixed(32))}
+}
+
+// PeekTable returns the circle, epoch and sender that a table claims.
+func PeekTable(b []byte) Table {
+	r := compact.NewReader(b)
+	r.Byte()
+	return readTableStart(r)
 }
 
 // Matches reports whether t is for log's epoch and exactly its members.

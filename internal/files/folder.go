@@ -147,7 +147,7 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 	receipt, err := change(func(t *folder.Tree) ([]folder.Draft, error) {
 		plan = t.At(f.dir).Plan(f.r.Rand(), f.r.Now().UnixNano())
 		if err := fn(plan); err != nil {
-			return nil, f.doubt(path, err)
+			return nil, f.doubt(err)
 		}
 		if err := f.checkCondition(t); err != nil {
 			return nil, err
@@ -176,7 +176,9 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 	if i := plan.Subject; i >= 0 {
 		path, _ = folder.CleanPath(path)
 		res.Entry = folder.NewEntry(receipt.Versions[i], plan.Drafts[i].Meta, path)
+		res.Entry.Role = folder.Edit
 	}
+	receipt.Versions = nil // An import would hold them all.
 	return res, nil
 }
 

@@ -11,7 +11,7 @@ import (
 // with the Time and Author of its deletion.
 func (f *Folder) Gone(ctx context.Context, path string) (entries []Entry, err error) {
 	err = f.read(ctx, "list deletions in", path, func(t *folder.Tree) (err error) {
-		if err = f.r.Doubt(nil, ""); err == nil {
+		if err = f.r.Doubt(nil); err == nil {
 			entries, err = t.At(f.dir).Gone(path)
 		}
 		return err

@@ -4,9 +4,11 @@ import (
 	"context"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/replica"
 )
 
 // History returns the versions of path that this device holds, newest first.
@@ -14,7 +16,7 @@ import (
 func (f *Folder) History(ctx context.Context, path string) (history []folder.Revision, err error) {
 	err = f.read(ctx, "list history of", path, func(t *folder.Tree) (err error) {
 		history, err = t.At(f.dir).History(path)
-		return f.doubt(path, err)
+		return f.doubt(err)
 	})
 	return history, err
 }
@@ -30,7 +32,7 @@ func (f *Folder) Version(ctx context.Context, path, id string) (e Entry, err err
 
 func (f *Folder) version(t *folder.Tree, path, id string) (Entry, error) {
 	e, err := t.At(f.dir).Version(path, id)
-	return e, f.doubt(path, err)
+	return e, f.doubt(err)
 }
 
 // Restore saves a version in path's history as a new one. With no id it takes
@@ -39,7 +41,7 @@ func (f *Folder) version(t *folder.Tree, path, id string) (Entry, error) {
 func (f *Folder) Restore(ctx context.Context, path, id string) (Result, error) {
 	return f.change(ctx, "restore", path, func(p *folder.Plan) error {
 		if id == "" { // the choice takes all of the history
-			if err := f.r.Doubt(nil, ""); err != nil {
+			if err := f.r.Doubt(nil); err != nil {
 				return err
 			}
 		}
@@ -69,9 +71,16 @@ func (f *Folder) PlanUndo(ctx context.Context, device circle.DeviceID, since tim
 }
 
 func (f *Folder) planUndo(p *folder.Plan, device circle.DeviceID, since time.Time) ([]folder.Undone, error) {
-	if err := f.r.Doubt(nil, ""); err != nil {
+	if err := f.r.Doubt(nil); err != nil {
 		return nil, err
 	}
 	// Unlike UnixNano, Sub saturates for times out of range.
 	return p.Undo(device, int64(since.Sub(time.Unix(0, 0)))), nil
+}
+
+// Purge forgets this device's history of path and of all under it, and returns once
+// the space is free. Other devices keep theirs.
+func (f *Folder) Purge(ctx context.Context, path string) (replica.Purged, error) {
+	purged, err := f.r.Purge(ctx, func(t *folder.Tree) (causal.Set, error) { return t.At(f.dir).PastUnder(path) })
+	return purged, pathError("purge history of", path, err)
 }

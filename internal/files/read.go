@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
 	"syscall"
 
@@ -16,9 +15,9 @@ import (
 
 // doubt replaces "not found" with the reason, if any, why the device cannot be
 // sure of that. It needs the replica's lock.
-func (f *Folder) doubt(name string, err error) error {
+func (f *Folder) doubt(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		if why := f.r.Doubt(nil, path.Base(name)); why != nil {
+		if why := f.r.Doubt(nil); why != nil {
 			return why
 		}
 	}
@@ -28,20 +27,20 @@ func (f *Folder) doubt(name string, err error) error {
 func (f *Folder) lookup(t *folder.Tree, path string) (Entry, error) {
 	e, err := t.At(f.dir).Lookup(path)
 	if err != nil {
-		return Entry{}, f.doubt(path, err)
+		return Entry{}, f.doubt(err)
 	}
 	if e.Version != nil {
-		err = f.r.Doubt(e.Version, "")
+		err = f.r.Doubt(e.Version)
 	}
 	return e, err
 }
 
 func (f *Folder) list(t *folder.Tree, path string) ([]Entry, error) {
-	if err := f.r.Doubt(nil, ""); err != nil {
+	if err := f.r.Doubt(nil); err != nil {
 		return nil, err
 	}
 	entries, err := t.At(f.dir).List(path)
-	return entries, f.doubt(path, err)
+	return entries, f.doubt(err)
 }
 
 // Stat describes what is at path. It follows no links.
@@ -121,7 +120,7 @@ func (f *Folder) visit(ctx context.Context, entries []Entry, recursive bool, fn 
 func (f *Folder) Conflicts(ctx context.Context) (copies []Entry, err error) {
 	err = f.read(ctx, "list conflicts in", "/", func(t *folder.Tree) error {
 		copies = t.ConflictCopies()
-		return f.r.Doubt(nil, "")
+		return f.r.Doubt(nil)
 	})
 	return copies, err
 }
@@ -177,7 +176,7 @@ func (f *Folder) open(ctx context.Context, path string, find func(*folder.Tree) 
 		case file.Kind == folder.Symlink:
 			return syscall.ELOOP
 		}
-		file.lease.Pin(file.Content)
+		file.lease.PinEntry(&file.Entry)
 		return nil
 	})
 	if err != nil {

@@ -55,7 +55,7 @@ func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit fu
 	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
 		if *base = *old; given != nil {
 			*base = *given
-			if err := f.view(func(*folder.Tree) error { return pinBase(lease, base) }); err != nil {
+			if err := f.view(func(t *folder.Tree) error { return pinBase(t, lease, base) }); err != nil {
 				return content.Ref{}, content.Key{}, err
 			}
 		}
@@ -70,11 +70,11 @@ func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit fu
 
 var errBaseGone = errors.New("the version to edit is no longer in history; start from the current one")
 
-func pinBase(lease *replica.Lease, base *Entry) error {
-	if base.Version != nil && base.Version.Kind == folder.Stub {
+func pinBase(t *folder.Tree, lease *replica.Lease, base *Entry) error {
+	if base.Version != nil && !t.Shown.Has(base.Dot) && !t.Past.Has(base.Dot) {
 		return errBaseGone
 	}
-	lease.Pin(base.Content)
+	lease.PinEntry(base)
 	return nil
 }
 
@@ -111,7 +111,7 @@ func (f *Folder) pinExisting(t *folder.Tree, lease *replica.Lease, path string) 
 		return Entry{}, nil
 	}
 	if e.Content.Stored() {
-		lease.Pin(e.Content)
+		lease.PinEntry(&e)
 	}
 	return e, err
 }
@@ -155,8 +155,14 @@ func (f *Folder) Mkdir(ctx context.Context, path string, attrs Attrs, parents bo
 // Rename moves a file, link or directory, by the rules of rename(2).
 func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions) (Result, error) {
 	return f.change(ctx, "move "+from+" to", to, func(p *folder.Plan) error {
-		return f.doubt(from, p.Rename(from, to, opts))
+		return f.doubt(p.Rename(from, to, opts))
 	})
+}
+
+// Link gives the file or link at from another name, by the rules of link(2). to starts
+// from the directory in, unless that is nil.
+func (f *Folder) Link(ctx context.Context, from, to string, in *folder.DirID) (Result, error) {
+	return f.change(ctx, "link "+from+" as", to, func(p *folder.Plan) error { return p.Link(from, to, in) })
 }
 
 // Remove deletes a file, a link or an empty directory, or with recursive a
@@ -168,7 +174,7 @@ func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Resul
 	}
 	return f.changeOn(ctx, l, "remove", path, func(p *folder.Plan) error {
 		if e, err := p.Lookup(path); recursive && err == nil && e.IsDir() {
-			if err := f.r.Doubt(nil, ""); err != nil {
+			if err := f.r.Doubt(nil); err != nil {
 				return err // what has yet to arrive would stay
 			}
 		}
@@ -181,7 +187,7 @@ func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Resul
 func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, error) {
 	return f.change(ctx, "remove", path, func(p *folder.Plan) error {
 		err := p.Remove(path, false)
-		if err == nil && len(p.Drafts) == 1 && p.Drafts[0].Kind == folder.Deleted && f.r.DeletesInBurst() {
+		if err == nil && len(p.Drafts) == 1 && p.Drafts[0].IsStrike() && f.r.DeletesInBurst() {
 			sure()
 		}
 		return err

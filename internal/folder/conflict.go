@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
@@ -9,76 +8,99 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"lockbox/internal/circle"
 )
 
-// A file is one file or link of the view: the heads of one name that have the
-// same bytes, best first.
+// A part is one file id's share in a file of the view.
+type part struct {
+	meta   Meta
+	face   *Version
+	bodies []*Version // all with the same bytes
+	tweaks []*Version
+	// whole is set unless the id has edits with other bytes too.
+	whole bool
+	at    Link // the name by which it was found
+}
+
+// A file is one file or link of the view: all that have one name and the same
+// bytes, best first.
 type file struct {
-	heads []*Version
+	parts []part
 	name  string // as shown
 	copy  bool
 }
 
-// nameOrder ranks the claims on a name, best first. Time only picks which of
-// two surviving versions looks like the original.
-func nameOrder(a, b *Version) int {
-	return cmp.Or(cmp.Compare(b.Rank, a.Rank), cmp.Compare(b.Time, a.Time), bytes.Compare(a.ID[:], b.ID[:]))
+// A slot is what a directory of the view has under one name.
+type slot struct {
+	files []file     // best first; copies do not have their own names yet
+	holds []*Version // deletions that keep the name empty
 }
 
-// body is equal for versions that have the same bytes.
-type body struct {
-	kind   Kind
-	sum    [16]byte
-	size   int64
-	target string
-}
-
-func (m *Meta) body() body { return body{m.Kind, m.Content.Sum, m.Content.Size, m.Target()} }
-
-// files returns the files that were written as name, best first. Copies do not
-// have their own names yet.
-func (g group) files(name string) []file {
-	heads := g.versions(filesOf, name)
-	if len(heads) == 0 {
-		return nil
-	}
-	out := []file{{heads: heads, name: name}}
-	if len(heads) > 1 {
-		slices.SortFunc(heads, nameOrder)
-		out = out[:0]
-		index := map[body]int{}
-		for _, v := range heads {
-			i, ok := index[v.body()]
-			if !ok {
-				i, index[v.body()] = len(out), len(out)
-				out = append(out, file{name: name, copy: true})
-			}
-			out[i].heads = append(out[i].heads, v)
-		}
-	}
-	out[0].copy = g.withholds(name, heads[0].Rank)
-	return out
-}
-
-// withholds reports whether a directory or a deletion keeps name from a file of
-// the given rank.
-func (g group) withholds(name string, rank int16) bool {
+func (t *Tree) slot(g group, name string) (s slot) {
+	var parts []part
 	for _, d := range g {
-		if d.subs[name] != nil {
-			return true
-		}
-		for v := d.graves[name]; v != nil; v = v.next {
-			if v.Rank > max(rank, 0) {
-				return true
+		versions := t.claimed(t.claims(key(nameRows, d.id[:], name)))
+		for len(versions) > 0 { // A file's versions stand together.
+			n := 1
+			for n < len(versions) && versions[n].File == versions[0].File {
+				n++
 			}
+			parts = s.addParts(parts, versions[:n:n], Link{d.id, name})
+			versions = versions[n:]
 		}
 	}
-	return false
+	if len(parts) == 1 {
+		s.files = []file{{parts: parts, name: name}}
+	} else {
+		s.files = gather(parts, name)
+	}
+	if len(s.files) > 0 {
+		rank := max(s.files[0].parts[0].meta.Rank, 0)
+		s.files[0].copy = g.sub(name) != nil || slices.ContainsFunc(s.holds, func(v *Version) bool { return v.Rank > rank })
+	}
+	return s
 }
 
-// named is files, with each copy named so as to hide nothing else.
+func (s *slot) addParts(parts []part, h heads, at Link) []part {
+	merged, first := h.merge(), len(parts)
+	index := map[body]int{}
+	for _, v := range h.bodies() {
+		if !v.Kind.hasBody() {
+			s.holds = append(s.holds, v)
+		} else if i, ok := index[v.body()]; ok {
+			parts[i].bodies = append(parts[i].bodies, v)
+		} else {
+			index[v.body()], parts = len(parts), append(parts, part{bodies: []*Version{v}, tweaks: merged.tweaks, at: at})
+		}
+	}
+	for i := first; i < len(parts); i++ {
+		p := &parts[i]
+		slices.SortFunc(p.bodies, nameOrder)
+		p.meta, p.face = merged.describe(p.bodies[0])
+		p.whole = len(parts) == first+1
+	}
+	return parts
+}
+
+// gather makes one file of the parts that have the same bytes.
+func gather(parts []part, name string) (files []file) {
+	slices.SortFunc(parts, func(a, b part) int { return nameOrder(a.face, b.face) })
+	index := map[body]int{}
+	for _, p := range parts {
+		i, ok := index[p.meta.body()]
+		if !ok {
+			i, index[p.meta.body()] = len(files), len(files)
+			files = append(files, file{name: name, copy: true})
+		}
+		files[i].parts = append(files[i].parts, p)
+	}
+	return files
+}
+
+// named returns a name's files, with each copy named so as to hide nothing else.
 func (t *Tree) named(g group, name string) []file {
-	files := g.files(name)
+	files := t.slot(g, name).files
 	var taken map[string]bool
 	for i := range files {
 		f := &files[i]
@@ -88,8 +110,8 @@ func (t *Tree) named(g group, name string) []file {
 		if taken == nil {
 			taken = map[string]bool{}
 		}
-		for attempt := 1; f.name == name || taken[f.name] || g.reserves(f.name); attempt++ {
-			f.name = t.copyName(f.heads[0], attempt)
+		for attempt := 1; f.name == name || taken[f.name] || t.reserves(g, f.name); attempt++ {
+			f.name = t.copyName(f.parts[0].bodies[0], name, attempt)
 		}
 		taken[f.name] = true
 	}
@@ -98,9 +120,9 @@ func (t *Tree) named(g group, name string) []file {
 
 // reserves reports whether a copy must avoid name. A deletion counts, or the
 // copy would slip into the place of a file that was just removed.
-func (g group) reserves(name string) bool {
+func (t *Tree) reserves(g group, name string) bool {
 	return slices.ContainsFunc(g, func(d *dir) bool {
-		return d.files[name] != nil || d.subs[name] != nil || d.graves[name] != nil
+		return d.subs[name] != nil || t.rows.Get(key(nameRows, d.id[:], name)) != nil
 	})
 }
 
@@ -110,16 +132,20 @@ const (
 	maxCopyFrom = 40
 )
 
-// copyName gives "notes (conflict from laptop 3fa2c1d0).txt". The tag comes from
-// the line, so the name holds still while that device goes on saving, and does
-// not depend on which other copies exist.
-func (t *Tree) copyName(v *Version, attempt int) string {
-	stem, ext := v.Name, ""
+// copyName gives "notes (conflict from laptop 3fa2c1d0).txt". The tag does not
+// depend on which other copies exist. A carrier keeps the one that it had.
+func (t *Tree) copyName(v *Version, name string, attempt int) string {
+	stem, ext := name, ""
 	if i := strings.LastIndexByte(stem, '.'); i > 0 && len(stem)-i <= maxCopyExt {
 		stem, ext = stem[:i], stem[i:]
 	}
-	sum := sha256.Sum256(slices.Concat(v.Place.Line[:], []byte(v.Name)))
-	label := fmt.Sprintf("%s%s %x", copyMarker, t.label(v.Author), sum[:4])
+	id, author, _ := v.Byline()
+	seed := id[:]
+	if o := v.carried(); o != nil {
+		seed = o.Place.Line[:]
+	}
+	sum := sha256.Sum256(slices.Concat(seed, []byte(name)))
+	label := fmt.Sprintf("%s%s %x", copyMarker, t.label(author), sum[:4])
 	if attempt > 1 {
 		label += fmt.Sprint(" ", attempt)
 	}
@@ -127,14 +153,17 @@ func (t *Tree) copyName(v *Version, attempt int) string {
 }
 
 // label returns a device's name in a form that any file system accepts.
-func (t *Tree) label(a author) string {
-	name := strings.Map(func(r rune) rune {
+func (t *Tree) label(id circle.DeviceID) (name string) {
+	if t.hooks.DeviceName != nil {
+		name = t.hooks.DeviceName(id)
+	}
+	name = strings.Map(func(r rune) rune {
 		if !unicode.IsPrint(r) || strings.ContainsRune(`/\:*?"<>|()`, r) {
 			return '_'
 		}
 		return r
-	}, t.deviceName(a.Value()))
-	return cmp.Or(clip(name, maxCopyFrom), a.Value().String()[:8])
+	}, name)
+	return cmp.Or(clip(name, maxCopyFrom), id.String()[:8])
 }
 
 // clip cuts s to at most n bytes, without splitting a character.
@@ -162,9 +191,9 @@ func (t *Tree) originals(g group, name string) []string {
 		}
 	}
 	if out != nil && len(name) > MaxName-utf8.UTFMax { // the stem may have been cut
-		for s := range t.counted().contested {
-			if s.dir == g[0] && strings.HasPrefix(s.name, name[:strings.Index(name, copyMarker)]) {
-				out = append(out, s.name)
+		for l := range t.tally.contested {
+			if l.Parent == g[0].id && strings.HasPrefix(l.Name, name[:strings.Index(name, copyMarker)]) {
+				out = append(out, l.Name)
 			}
 		}
 		slices.Sort(out)
@@ -175,12 +204,13 @@ func (t *Tree) originals(g group, name string) []string {
 // ConflictCopies returns every conflict copy, sorted by path.
 func (t *Tree) ConflictCopies() []Entry {
 	var out []Entry
-	for s := range t.counted().contested {
-		dirPath, ok := t.dirPath(s.dir)
+	for l := range t.tally.contested {
+		d := t.dirs[l.Parent]
+		dirPath, ok := t.dirPath(d)
 		if !ok {
 			continue
 		}
-		for _, f := range t.named(t.group(s.dir), s.name) {
+		for _, f := range t.named(t.group(d), l.Name) {
 			if f.copy {
 				out = append(out, f.entry(dirPath))
 			}

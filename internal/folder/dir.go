@@ -10,7 +10,11 @@ import (
 // always ends, because cycles are broken as they form.
 type dir struct {
 	id    DirID
-	heads []*Version // its own, best first
+	heads heads
+	// ghost is what it last was, for as long as it has no version that keeps it alive.
+	ghost   *Meta
+	names   int // that lead to files or links
+	unsaved bool
 
 	parent *dir // nil for the root and for a hidden orphan
 	name   string
@@ -18,11 +22,8 @@ type dir struct {
 	listed bool // in subs, not gone
 	broken bool // hung from the root to break a cycle
 
-	files  chains // heads that are files or links
-	graves chains // heads that are deletions
-	past   chains // history
-	subs   map[string][]*dir
-	gone   map[string][]*dir // deleted, and with nothing live inside
+	subs map[string][]*dir
+	gone map[string][]*dir // deleted, and with nothing live inside
 
 	self [1]*dir // backs the group of just this directory
 }
@@ -38,66 +39,65 @@ func (t *Tree) dir(id DirID) *dir {
 	if d == nil {
 		d = newDir(id)
 		t.dirs[id] = d
+		t.touch(d)
 		t.place(d)
 	}
 	return d
 }
 
 // exists reports whether d stands in its own right, not just for its children.
-func (d *dir) exists() bool { return len(d.heads) > 0 && d.heads[0].Kind == Dir }
+func (d *dir) exists() bool { return d.heads.bodies() != nil }
 
-func (d *dir) empty() bool { return len(d.files) == 0 && len(d.subs) == 0 }
+func (d *dir) empty() bool { return d.names == 0 && len(d.subs) == 0 }
 
 func (d *dir) visible() bool { return d.exists() || !d.empty() }
 
 func byID(a, b *dir) int { return bytes.Compare(a.id[:], b.id[:]) }
 
-// dirOrder puts a directory that stands before a deleted one.
-func dirOrder(a, b *Version) int {
-	if a.Kind != b.Kind {
-		return int(a.Kind) - int(b.Kind)
+// touch has d saved with the next snapshot.
+func (t *Tree) touch(d *dir) {
+	if !d.unsaved && !t.tally.paused {
+		d.unsaved, t.unsaved = true, append(t.unsaved, d)
 	}
-	return nameOrder(a, b)
 }
 
-// enter puts a new head into the view.
-func (t *Tree) enter(v *Version) {
-	if !v.Kind.ofDir() {
-		t.editFiles(v, (*chains).add)
-		return
+// own returns what d's versions say of it, and the one that stands for it.
+func (d *dir) own() (Meta, *Version) {
+	if bodies := d.heads.bodies(); bodies != nil {
+		return d.heads.merge().describe(slices.MinFunc(bodies, timeOrder))
+	} else if d.ghost != nil {
+		return *d.ghost, nil
 	}
-	d := t.dir(v.Dir)
-	i, _ := slices.BinarySearchFunc(d.heads, v, dirOrder)
-	d.heads = slices.Insert(d.heads, i, v)
+	return Meta{Kind: Dir, Dir: d.id, Mode: defaultDirMode}, nil
+}
+
+// changeDir brings d's heads up to date, and returns the name that it had.
+func (t *Tree) changeDir(d *dir, v *Version) Link {
+	was, _ := d.own()
+	if d.heads, d.ghost = t.standing(d.heads, v), nil; !d.exists() && was.Name != "" {
+		d.ghost = &was
+	}
+	t.touch(d)
 	t.reseat(d)
+	return was.link()
 }
 
-// leave takes a head out of the view.
-func (t *Tree) leave(v *Version) {
-	if !v.Kind.ofDir() {
-		t.editFiles(v, (*chains).remove)
-		return
+// haunt makes a past version the ghost of a directory of which nothing is known.
+func (t *Tree) haunt(v *Version) {
+	if d := t.dir(v.Dir); !d.exists() && d.ghost == nil {
+		d.ghost = new(v.Meta)
+		d.ghost.Role = Edit
+		d.ghost.SetOrigin(nil)
+		t.touch(d)
+		t.reseat(d)
 	}
-	d := t.dirs[v.Dir]
-	d.heads = slices.DeleteFunc(d.heads, func(h *Version) bool { return h == v })
-	t.reseat(d)
 }
 
-func (t *Tree) editFiles(v *Version, edit func(*chains, *Version)) {
-	d := t.dir(v.Parent)
-	c := &d.files
-	if v.Kind == Deleted {
-		c = &d.graves
-	}
-	t.changing(d, v.Name, func() { edit(c, v) })
-	t.relist(d)
-}
-
-// wanted returns where d's best version puts it.
+// wanted returns where d's versions put it.
 func (t *Tree) wanted(d *dir) (parent *dir, name string) {
-	switch {
-	case len(d.heads) > 0:
-		return t.dir(d.heads[0].Parent), d.heads[0].Name
+	switch m, _ := d.own(); {
+	case m.Name != "":
+		return t.dir(m.Parent), m.Name
 	case t.orphans:
 		return t.root, "lost-" + hex.EncodeToString(d.id[:8])
 	}
@@ -112,6 +112,7 @@ func (t *Tree) reseat(d *dir) {
 	}
 	if parent, name := t.wanted(d); parent != nil && parent == d.parent && name == d.name && !d.broken {
 		t.changing(parent, name, func() {})
+		t.noteRevival(d)
 		t.relist(d)
 		return
 	}
@@ -156,7 +157,8 @@ func (t *Tree) place(d *dir) {
 	}
 	if a == d {
 		t.detach(lowest)
-		t.attach(lowest, t.root, lowest.heads[0].Name)
+		own, _ := lowest.own()
+		t.attach(lowest, t.root, own.Name)
 		lowest.broken = true
 	}
 	if !d.broken {
@@ -191,6 +193,7 @@ func (t *Tree) shelve(d *dir) {
 		addDir(&d.parent.gone, d)
 		return
 	}
+	t.noteRevival(d)
 	t.changingDir(d, func() {
 		d.listed = true
 		if addDir(&d.parent.subs, d) == 2 {
@@ -241,7 +244,7 @@ func (t *Tree) ShowOrphans(show bool) {
 	}
 	t.orphans = show
 	for _, d := range t.dirs {
-		if len(d.heads) == 0 {
+		if !d.exists() && d.ghost == nil {
 			t.reseat(d)
 		}
 	}

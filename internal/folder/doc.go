@@ -1,17 +1,23 @@
-// Package folder turns a set of versions into the folder that a user sees, and
-// plans the versions that change it. It does no I/O and reads no clock, and
-// nothing in it is safe for concurrent use.
+// Package folder turns admitted headers into the folder that a user sees, and
+// plans the versions that change it. It keeps them in a table, reads no clock,
+// and is not safe for concurrent use unless a method says so.
 //
-// A version is
+// Each version that a Tree has is in exactly one of these states, and moves only
+// down the list:
 //
-//   - shown once all its content is on this device;
-//   - replaced if an effective version stands later on its line, or names its
-//     place or a later one;
-//   - effective if it is shown or replaced, or has the place of a shown one;
-//   - a head if it is shown and not replaced.
+//   - waiting: admitted, but without effect, since its content is on its way;
+//   - shown: in the view;
+//   - past: replaced, and kept as history;
+//   - a stub: only its header is left.
 //
-// The view is a function of the heads alone, so devices that hold the same
-// versions list the same names, in whatever order the versions came. A file has
-// no identity beyond its directory, its name and what it replaces. A directory
-// has an id, which its children name.
+// A version takes effect when its owner shows it, or when one that replaces it
+// takes effect. Whatever it replaces then becomes past. The view is a function of
+// the shown versions, so devices that show the same ones list the same names.
+//
+// A file has an id, and so has a directory. An edit gives a file's bytes. A move or
+// a touch gives only its names or attributes, and leaves the edit standing. Edits
+// of one file that differ are a conflict. Of names and of attributes, those that
+// have been changed most often win.
+//
+// Check tests the invariants.
 package folder

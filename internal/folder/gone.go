@@ -10,24 +10,73 @@ func (w View) Gone(path string) ([]Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := n.sub
-	if n.in != nil {
-		g = n.in.everSub(n.name)
-	}
+	g := n.ever()
 	var out []Entry
-	for _, name := range names(g, gravesOf) {
-		past := slices.DeleteFunc(g.versions(pastOf, name), func(v *Version) bool { return !v.Kind.hasBody() || !v.is(shown) })
-		if len(past) > 0 && g.sub(name) == nil && g.files(name) == nil {
-			last, grave := slices.MaxFunc(past, ageOrder), slices.MaxFunc(g.versions(gravesOf, name), ageOrder)
-			e := NewEntry(last, last.Meta, joinPath(n.path(), name))
-			e.Time, e.Author = grave.Time, grave.Author.Value()
+	for _, name := range w.t.pastNames(g) {
+		if sides := w.t.deleted(g, name); sides != nil && g.sub(name) == nil && w.t.slot(g, name).files == nil {
+			e := NewEntry(sides[0].Version, sides[0].meta, joinPath(n.path(), name))
+			grave := sides[0].deletion("")
+			e.Time, e.Author = grave.Time, grave.Author
 			out = append(out, e)
 		}
 	}
-	for _, name := range names(g, goneOf) {
-		if g.sub(name) == nil {
-			out = append(out, g.everSub(name).entry(joinPath(n.path(), name)))
+	for _, name := range g.dirNames(goneOf) {
+		if g.sub(name) != nil {
+			continue
+		}
+		e := g.everSub(name).entry(joinPath(n.path(), name))
+		if past := w.t.pastOf(e.Dir); past != nil {
+			grave := slices.MaxFunc(past, ageOrder).deletion("")
+			e.Time, e.Author = grave.Time, grave.Author
+			out = append(out, e)
 		}
 	}
 	return out, nil
+}
+
+// ever returns the directories that are or have been at n.
+func (n *node) ever() group {
+	if n.in == nil {
+		return n.sub
+	}
+	return n.in.everSub(n.name)
+}
+
+// A side is a past body, with the names and attributes that its file last had.
+type side struct {
+	*Version
+	meta Meta
+}
+
+// sides describes past versions that were replaced together, best first.
+func sides(versions []*Version) (out []side) {
+	files := map[[16]byte]heads{}
+	for _, v := range versions {
+		files[v.object()] = append(files[v.object()], v)
+	}
+	for _, v := range versions {
+		if h := files[v.object()]; h[0] == v && h.bodies() != nil {
+			merged := h.merge()
+			for _, body := range h.bodies() {
+				m, _ := merged.describe(body)
+				out = append(out, side{body, m})
+			}
+		}
+	}
+	slices.SortFunc(out, func(a, b side) int { return nameOrder(a.Version, b.Version) })
+	return out
+}
+
+// deleted returns what a name's last deletion removed: a file, or each side of a
+// conflict. It returns nil if the name's last file went in another way.
+func (t *Tree) deleted(g group, name string) []side {
+	past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() })
+	if len(past) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(past, ageOrder)
+	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) {
+		return nil
+	}
+	return sides(slices.DeleteFunc(past, func(v *Version) bool { return v.by.Dot != last.by.Dot || v.by.Time != last.by.Time }))
 }

@@ -50,27 +50,29 @@ func (g group) empty() bool {
 	return !slices.ContainsFunc(g, func(d *dir) bool { return !d.empty() })
 }
 
-func filesOf(d *dir) chains           { return d.files }
-func gravesOf(d *dir) chains          { return d.graves }
-func pastOf(d *dir) chains            { return d.past }
 func subsOf(d *dir) map[string][]*dir { return d.subs }
 func goneOf(d *dir) map[string][]*dir { return d.gone }
 
-// versions returns what the members hold under name in one kind of chain.
-func (g group) versions(of func(*dir) chains, name string) []*Version {
-	var out []*Version
-	for _, d := range g {
-		out = of(d).collect(out, name)
-	}
-	return out
-}
-
-// names returns the sorted keys of one kind of map, across a group.
-func names[M ~map[string]V, V any](g group, of func(*dir) M) []string {
+// dirNames returns the sorted keys of one kind of map, across a group.
+func (g group) dirNames(of func(*dir) map[string][]*dir) []string {
 	var out []string
 	for _, d := range g {
 		out = slices.AppendSeq(slices.Grow(out, len(of(d))), maps.Keys(of(d)))
 	}
 	slices.Sort(out)
+	return slices.Compact(out)
+}
+
+// fileNames returns the sorted names that files, links or deletions claim.
+func (t *Tree) fileNames(g group) (out []string) {
+	for _, d := range g {
+		prefix := key(nameRows, d.id[:])
+		for k := range t.rows.Scan(prefix, "") {
+			out = append(out, k[len(prefix):])
+		}
+	}
+	if len(g) > 1 {
+		slices.Sort(out)
+	}
 	return slices.Compact(out)
 }

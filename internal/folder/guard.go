@@ -1,16 +1,8 @@
 package folder
 
-import (
-	"cmp"
-	"maps"
-	"slices"
-
-	"lockbox/internal/circle"
-)
-
 // The bounds on what a guard keeps, besides its room.
 const (
-	maxGuarded = 100_000 // versions in all, which bounds their memory
+	maxGuarded = 100_000 // versions in all
 	// A burst is a name's versions up to the next that is current for scratchTime.
 	// Its bounds keep one busy file from taking all the room.
 	maxBurst      = 1000
@@ -22,11 +14,11 @@ const (
 // may have been stolen between any two of its saves, so any one may be the
 // owner's last, and nothing that arrives later may cost an earlier one its place.
 type guard struct {
-	room, burstRoom int64
-	kept            int
-	bursts          map[fileName]burst
+	room, burstRoom, used int64
+	kept                  int
+	bursts                map[uint64]burst
 	// refused has the authors of versions that did not fit.
-	refused map[author]bool
+	refused map[[8]byte]bool
 }
 
 type burst struct {
@@ -34,41 +26,20 @@ type burst struct {
 	bytes    int64
 }
 
-// guardHistory keeps as many of the versions as fit in room, in the order that
-// they arrived. It returns the others, and the room that it used.
-func (t *Tree) guardHistory(versions []*Version, room int64) (rest []*Version, used int64) {
-	g := guard{room: room, burstRoom: max(minBurstBytes, room/burstsPerRoom), bursts: map[fileName]burst{}, refused: map[author]bool{}}
-	slices.SortFunc(versions, func(a, b *Version) int {
-		return cmp.Or(cmp.Compare(a.came, b.came), cmp.Compare(a.Time, b.Time), lineOrder(a, b))
-	})
-	rest = slices.DeleteFunc(versions, g.keeps)
-	t.unguarded = g.refused
-	return rest, room - g.room
+func newGuard(room int64) *guard {
+	return &guard{room: room, burstRoom: max(minBurstBytes, room/burstsPerRoom), bursts: map[uint64]burst{}, refused: map[[8]byte]bool{}}
 }
 
-func (g *guard) keeps(v *Version) bool {
-	name, cost := fileName{v.Parent, v.Name}, int64(versionCost)
-	if v.Content.Stored() && !v.is(shared) {
-		cost += min(v.Content.Size, g.room)
-	}
-	b := g.bursts[name]
-	if v.went-v.came >= int64(scratchTime) {
+// keeps is called on history oldest first.
+func (g *guard) keeps(k Keepsake) bool {
+	cost, b := versionCost+min(k.Cost, g.room), g.bursts[k.name]
+	if k.went-k.came >= int64(scratchTime) {
 		b = burst{}
 	}
-	if cost > g.room || g.kept >= maxGuarded || b.versions >= maxBurst || b.versions > 0 && b.bytes+cost > g.burstRoom {
-		g.refused[v.Author] = true
+	if cost > g.room-g.used || g.kept >= maxGuarded || b.versions >= maxBurst || b.versions > 0 && b.bytes+cost > g.burstRoom {
+		g.refused[k.author] = true
 		return false
 	}
-	g.room, g.kept, g.bursts[name] = g.room-cost, g.kept+1, burst{b.versions + 1, b.bytes + cost}
+	g.used, g.kept, g.bursts[k.name] = g.used+cost, g.kept+1, burst{b.versions + 1, b.bytes + cost}
 	return true
-}
-
-// Unguarded returns the devices that had replaced more of their own versions than
-// history had room to guard, at the last call of Expired.
-func (t *Tree) Unguarded() (ids []circle.DeviceID) {
-	for a := range maps.Keys(t.unguarded) {
-		ids = append(ids, a.Value())
-	}
-	slices.SortFunc(ids, circle.Compare)
-	return ids
 }

@@ -2,11 +2,16 @@ package folder
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
+
+	"lockbox/internal/causal"
 )
 
 // A Revision is a version in a file's history. Its Kind may be Deleted.
@@ -21,33 +26,18 @@ var (
 	errNoEarlier = errors.New("history has nothing earlier to bring back")
 )
 
-// History returns the versions of path whose content is here, newest first:
-// those written under that name, and those that a rename brought to it.
+// History returns the versions of path that are kept, newest first: those of the
+// file that is there, and of any that had the name before.
 func (w View) History(path string) ([]Revision, error) {
 	n, err := w.resolve(path, enterEver)
 	if err != nil {
 		return nil, err
 	}
-	var out []Revision
-	for _, v := range w.t.history(&n) {
-		r := Revision{NewEntry(v, v.Meta, w.t.pathOf(&n, v)), v.head()}
-		if v.Kind == DeletedDir {
-			r.Kind = Deleted
-		}
-		out = append(out, r)
-	}
+	out := w.t.history(&n)
 	if out == nil && !n.found() {
 		return nil, syscall.ENOENT
 	}
 	return out, nil
-}
-
-// pathOf is the path that a version in n's history had.
-func (t *Tree) pathOf(n *node, v *Version) string {
-	if v.Name == n.name && !v.head() {
-		return n.path()
-	}
-	return t.Path(v)
 }
 
 // enterEver is the step that goes into deleted directories too.
@@ -58,58 +48,109 @@ func enterEver(g group, name string) (group, error) {
 	return nil, syscall.ENOENT
 }
 
-func (t *Tree) history(n *node) []*Version {
+func (t *Tree) history(n *node) (out []Revision) {
+	if n.in == nil {
+		return nil
+	}
 	name := n.name
 	if n.isFile() {
-		name = n.file.heads[0].Name
+		name = n.file.parts[0].at.Name
 	}
-	all := slices.Concat(n.in.versions(filesOf, name), n.in.versions(gravesOf, name), n.in.versions(pastOf, name))
-	for _, d := range n.in.everSub(n.name) {
-		all = append(all, d.heads...)
+	past := t.pastAt(n.in, name)
+	for _, f := range t.named(n.in, name) {
+		out = append(out, Revision{f.entry(n.dirPath), true})
+		for _, p := range f.parts {
+			past = append(past, p.bodies...)
+		}
 	}
-	seen := make(map[*Version]bool, len(all))
-	for _, v := range all {
-		seen[v] = true
+	if n.sub != nil {
+		out = append(out, Revision{n.sub.entry(n.path()), true})
 	}
-	for i := 0; i < len(all); i++ {
-		for _, v := range t.forebears(all[i]) {
-			if !seen[v] {
-				seen[v] = true
-				all = append(all, v)
+	seen, files := map[VersionID]bool{}, map[FileID]bool{}
+	for _, r := range out {
+		seen[r.ID] = true
+	}
+	for _, v := range past {
+		if v.Kind.hasBody() && !files[v.File] {
+			files[v.File], past = true, append(past, t.pastOf(v.File)...)
+		}
+	}
+	slices.SortFunc(past, func(a, b *Version) int { return ageOrder(b, a) })
+	for _, v := range past {
+		e := NewEntry(v, v.Meta, n.path())
+		if v.Name != n.name {
+			e.Path = t.linkPath(v.link())
+		}
+		if gone := v.deletion(n.path()); v.by.Deleted && v.at.Name == name && !seen[gone.ID] {
+			seen[gone.ID], out = true, append(out, Revision{gone, out == nil})
+		}
+		if !seen[e.ID] {
+			seen[e.ID], out = true, append(out, Revision{e, false})
+		}
+	}
+	return out
+}
+
+// deletion describes what deleted a past version.
+func (v *Version) deletion(path string) Entry {
+	e := Entry{Meta: Meta{Kind: Deleted, MTime: v.by.Time, Parent: v.at.Parent, Name: v.at.Name}, Path: path, Time: v.by.Time}
+	if len(v.by.Authors) > 0 {
+		e.Author = v.by.Authors[0]
+	}
+	e.ID = sha256.Sum256(appendLink(binary.AppendVarint(e.Author[:], e.Time), v.at))
+	return e
+}
+
+func (t *Tree) versionsUnder(prefix string) (versions []*Version) {
+	for k := range t.rows.Scan(prefix, "") {
+		if v := t.Get(lastDot(k)); v != nil {
+			versions = append(versions, v)
+		}
+	}
+	return versions
+}
+
+// pastAt returns the past versions of whatever has had a name.
+func (t *Tree) pastAt(g group, name string) (past []*Version) {
+	for _, d := range g {
+		past = append(past, t.versionsUnder(key(historyRows, d.id[:], name, "\x00"))...)
+	}
+	return past
+}
+
+// pastOf returns the past versions of a file or directory.
+func (t *Tree) pastOf(id [16]byte) []*Version { return t.versionsUnder(key(pastRows, id[:])) }
+
+// pastNames returns the sorted names that have history.
+func (t *Tree) pastNames(g group) (names []string) {
+	for _, d := range g {
+		prefix := key(historyRows, d.id[:])
+		for k := range t.rows.Scan(prefix, "") {
+			if name := k[len(prefix) : len(k)-dotKeySize-1]; len(names) == 0 || names[len(names)-1] != name {
+				names = append(names, name)
 			}
 		}
 	}
-	all = slices.DeleteFunc(all, func(v *Version) bool { return !v.is(shown) })
-	slices.SortFunc(all, func(a, b *Version) int {
-		switch {
-		case a.head() && b.head():
-			return nameOrder(a, b)
-		case a.head():
-			return -1
-		case b.head():
-			return +1
-		}
-		return ageOrder(b, a)
-	})
-	return all
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
-// forebears is Prior, less the temporary file of a save by rename.
-func (t *Tree) forebears(v *Version) []*Version {
-	prior := t.Prior(v)
-	elsewhere := func(p *Version) bool { return p.Parent != v.Parent || p.Name != v.Name }
-	if slices.ContainsFunc(prior, func(p *Version) bool { return !elsewhere(p) && p.Kind != Deleted }) {
-		return slices.DeleteFunc(prior, elsewhere)
-	}
-	return prior
-}
-
-// ageOrder sorts history, oldest first.
+// ageOrder sorts versions by when they came here, oldest first.
 func ageOrder(a, b *Version) int {
-	if a.went != b.went {
-		return cmp.Compare(a.went, b.went)
+	_, _, aTime := a.Byline()
+	_, _, bTime := b.Byline()
+	if a.carried() != nil && b.carried() != nil {
+		return cmp.Or(cmp.Compare(aTime, bTime), cmp.Compare(a.Order, b.Order))
 	}
-	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Seq, b.Seq), lineOrder(a, b))
+	return cmp.Or(cmp.Compare(a.era(), b.era()), cmp.Compare(a.Order, b.Order))
+}
+
+// era is lower for a carrier, which is older than all else whenever it came.
+func (v *Version) era() int {
+	if v.carried() != nil {
+		return 0
+	}
+	return 1
 }
 
 // Version returns the file or link in path's history whose id, in hex, starts
@@ -132,4 +173,32 @@ func (w View) Version(path, id string) (Entry, error) {
 		return Entry{}, errAmbiguous
 	}
 	return history[0].Entry, nil
+}
+
+// PastUnder returns the past versions of path, and of all that is or was under it.
+func (w View) PastUnder(path string) (dots causal.Set, err error) {
+	n, err := w.resolve(path, enterEver)
+	if err != nil {
+		return nil, err
+	} else if n.in == nil && w.dir == (DirID{}) {
+		return slices.Clone(w.t.Past), nil
+	}
+	history := w.t.history(&n)
+	if history == nil && n.ever() == nil {
+		return nil, syscall.ENOENT
+	}
+	for _, r := range history {
+		if w.t.Past.Has(r.Dot) {
+			dots.Add(r.Dot)
+		}
+	}
+	for work := slices.Clone(n.ever()); len(work) > 0; work = work[1:] {
+		for k := range w.t.rows.Scan(key(historyRows, work[0].id[:]), "") {
+			dots.Add(lastDot(k))
+		}
+		for _, children := range [...]map[string][]*dir{work[0].subs, work[0].gone} {
+			work = append(work, slices.Concat(slices.Collect(maps.Values(children))...)...)
+		}
+	}
+	return dots, nil
 }

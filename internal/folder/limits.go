@@ -37,20 +37,20 @@ func (w View) measure(path string) (s pathSize) {
 
 // holds reports whether all that is in g would be within the limits, were g at a
 // path of size s.
-func (s pathSize) holds(g group) bool {
+func (s pathSize) holds(t *Tree, g group) bool {
 	if !s.allowed() {
 		return false
 	}
 	for _, d := range g {
 		if s.depth == MaxDepth || s.length+MaxName > MaxPath {
-			for name := range d.files {
+			for _, name := range t.fileNames(d.self[:]) {
 				if !s.plus(name).allowed() {
 					return false
 				}
 			}
 		}
 		for name, subs := range d.subs {
-			if !s.plus(name).holds(subs) {
+			if !s.plus(name).holds(t, subs) {
 				return false
 			}
 		}

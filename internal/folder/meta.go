@@ -15,16 +15,19 @@ import (
 	"lockbox/internal/content"
 )
 
-// Limits on a Meta, in bytes.
+// Limits on a Meta, in bytes unless they say otherwise.
 const (
 	MaxName   = 255
 	MaxTarget = 4095
 	MaxXattrs = 64 << 10 // names and values together, plus xattrCost each
 	xattrCost = 4
+	// MaxLinks counts a file's names.
+	MaxLinks = 400
+	maxCuts  = 2000
 )
 
 const (
-	metaFormat      = 1
+	metaFormat      = 2
 	modeBits        = 0o7777
 	defaultFileMode = 0o644
 	defaultDirMode  = 0o755
@@ -40,24 +43,35 @@ var errMalformed = errors.New("malformed version metadata")
 // Validate checks that m is within the limits, and has only the fields that
 // belong to its kind.
 func (m *Meta) Validate() error {
-	if err := checkName(m.Name); err != nil {
-		return fmt.Errorf("unusable name: %w", err)
+	x := m.extra()
+	if m.Kind == Cuts {
+		if len(x.Cuts) > maxCuts || *m != (Meta{Kind: Cuts, Extra: m.Extra}) || x.Origin != nil {
+			return errMalformed
+		}
+		return nil
 	}
-	target := m.Target()
+	for _, link := range m.Names() {
+		if err := checkName(link.Name); err != nil {
+			return fmt.Errorf("unusable name: %w", err)
+		}
+	}
 	switch {
-	case m.Kind == Stub || m.Kind > DeletedDir,
+	case m.Kind == Stub || m.Kind > Cuts || m.Role > Touch || len(x.Cuts) > 0,
 		m.Mode&^modeBits != 0,
-		m.Kind.ofDir() == (m.Dir == DirID{}),
+		(m.Kind == Dir) == (m.Dir == DirID{}),
 		m.Kind != File && m.Content != content.Ref{},
+		!m.Kind.hasBody() && len(x.Links) > 0,
 		m.Content.Size < 0:
 		return fmt.Errorf("fields do not fit the kind of version: %w", syscall.EINVAL)
-	case (m.Kind == Symlink) == (target == "") || strings.ContainsRune(target, 0):
+	case (m.Kind == Symlink) == (x.Target == "") || strings.ContainsRune(x.Target, 0):
 		return fmt.Errorf("unusable link target: %w", syscall.EINVAL)
-	case len(target) > MaxTarget:
+	case len(x.Target) > MaxTarget:
 		return fmt.Errorf("unusable link target: %w", syscall.ENAMETOOLONG)
+	case len(x.Links) >= MaxLinks:
+		return fmt.Errorf("a file has %d names at most: %w", MaxLinks, syscall.EMLINK)
 	}
 	size := 0
-	for name, value := range m.Xattrs() {
+	for name, value := range x.Xattrs {
 		if name == "" || len(name) > MaxName || strings.ContainsRune(name, 0) {
 			return fmt.Errorf("unusable attribute name: %w", syscall.EINVAL)
 		}
@@ -72,81 +86,104 @@ func (m *Meta) Validate() error {
 // AppendMeta appends the encoding of a valid m, which docs/formats/meta.md
 // describes.
 func AppendMeta(b []byte, m *Meta) []byte {
-	b = append(b, metaFormat, byte(m.Kind))
-	b = binary.AppendVarint(b, int64(m.Rank))
-	b = binary.AppendUvarint(b, uint64(m.Mode))
-	b = binary.AppendVarint(b, m.MTime)
-	b = append(b, m.Parent[:]...)
-	b = compact.AppendBytes(b, m.Name)
-	switch m.Kind {
-	case File:
-		b = content.AppendRef(b, m.Content)
-	case Symlink:
-		b = compact.AppendBytes(b, m.Target())
-	case Dir, DeletedDir:
-		b = append(b, m.Dir[:]...)
-	case Stub, Deleted:
+	x := m.extra()
+	if b = append(b, metaFormat, byte(m.Kind)); m.Kind == Cuts {
+		return compact.AppendList(b, x.Cuts, appendCut)
 	}
-	if xattrs := m.Xattrs(); len(xattrs) > 0 {
-		for _, name := range slices.Sorted(maps.Keys(xattrs)) {
-			b = compact.AppendBytes(compact.AppendBytes(b, name), xattrs[name])
+	b = binary.AppendVarint(append(b, byte(m.Role)), int64(m.Rank))
+	b = binary.AppendVarint(binary.AppendUvarint(b, uint64(m.Mode)), m.MTime)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Moves)), uint64(m.Touches))
+	id := m.object()
+	b = appendLink(append(b, id[:]...), m.link())
+	if m.Kind == File {
+		b = content.AppendRef(b, m.Content)
+	} else if m.Kind == Symlink {
+		b = compact.AppendBytes(b, x.Target)
+	}
+	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil)
+	if len(x.Links) > 0 {
+		b = compact.AppendList(b, x.Links, appendLink)
+	}
+	if x.Origin != nil {
+		b = appendOrigin(b, x.Origin)
+	}
+	if len(x.Xattrs) > 0 {
+		for _, name := range slices.Sorted(maps.Keys(x.Xattrs)) {
+			b = compact.AppendBytes(compact.AppendBytes(b, name), x.Xattrs[name])
 		}
 	}
 	return b
 }
 
+func appendLink(b []byte, l Link) []byte {
+	return compact.AppendBytes(append(b, l.Parent[:]...), l.Name)
+}
+
+func readLink(r *compact.Reader) Link {
+	return Link{DirID(r.Fixed(len(DirID{}))), string(r.BytesUpTo(MaxName))}
+}
+
 // ParseMeta decodes and validates all of b. It keeps no reference to b, and
 // leaves m alone on an error.
 func ParseMeta(b []byte, m *Meta) error {
-	r := compact.NewReader(b)
-	head := r.Fixed(2)
-	if !r.OK() || head[0] < metaFormat {
-		return errMalformed
-	}
-	if head[0] > metaFormat {
+	if len(b) > 0 && b[0] > metaFormat {
 		return ErrNewerMeta
 	}
-	got := Meta{Kind: Kind(head[1])}
-	got.Rank = int16(r.Signed(math.MaxUint16))
-	got.Mode = uint32(r.UpTo(modeBits))
-	got.MTime = r.Signed(math.MaxUint64)
-	copy(got.Parent[:], r.Fixed(len(got.Parent)))
-	got.Name = string(r.BytesUpTo(MaxName))
-	var target string
-	switch got.Kind {
-	case File:
-		var err error
-		if got.Content, err = content.ReadRef(r); err != nil {
-			return fmt.Errorf("%w: %w", errMalformed, err)
-		}
-	case Symlink:
-		target = string(r.BytesUpTo(MaxTarget))
-	case Dir, DeletedDir:
-		copy(got.Dir[:], r.Fixed(len(got.Dir)))
-	case Stub, Deleted:
-	}
-	got.Extra = newExtra(target, readXattrs(r))
-	if !r.OK() {
+	r := compact.NewReader(b)
+	got := readMeta(r)
+	if r.Finish() != nil {
 		return errMalformed
-	}
-	if err := got.Validate(); err != nil {
+	} else if err := got.Validate(); err != nil {
 		return err
 	}
 	*m = got
 	return nil
 }
 
-func newExtra(target string, xattrs map[string][]byte) *Extra {
-	if len(xattrs) == 0 {
-		if target == "" {
-			return nil
-		}
-		xattrs = nil
+func readMeta(r *compact.Reader) (m Meta) {
+	if r.Byte() != metaFormat {
+		r.Fail()
 	}
-	return &Extra{Target: target, Xattrs: xattrs}
+	if m.Kind = Kind(r.Byte()); m.Kind == Cuts {
+		m.editExtra(func(x *Extra) { x.Cuts = compact.ReadList(r, readCut) })
+		return m
+	}
+	m.Role, m.Rank = Role(r.Byte()), int16(r.Signed(math.MaxUint16))
+	m.Mode, m.MTime = uint32(r.UpTo(modeBits)), r.Varint()
+	m.Moves, m.Touches = uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(math.MaxUint32))
+	if id := r.Fixed(len(DirID{})); m.Kind == Dir {
+		m.Dir = DirID(id)
+	} else {
+		m.File = FileID(id)
+	}
+	link := readLink(r)
+	m.Parent, m.Name = link.Parent, link.Name
+	var x Extra
+	if m.Kind == File {
+		var err error
+		if m.Content, err = content.ReadRef(r); err != nil {
+			r.Fail()
+		}
+	} else if m.Kind == Symlink {
+		x.Target = string(r.BytesUpTo(MaxTarget))
+	}
+	var linked, copied bool
+	if r.Flags(&linked, &copied); linked {
+		if x.Links = compact.ReadList(r, readLink); x.Links == nil {
+			r.Fail()
+		}
+	}
+	if copied {
+		x.Origin = readOrigin(r)
+	}
+	if x.Xattrs = ReadXattrs(r); x.Target != "" || linked || copied || x.Xattrs != nil {
+		m.Extra = new(x)
+	}
+	return m
 }
 
-func readXattrs(r *compact.Reader) map[string][]byte {
+// ReadXattrs decodes the rest of r as names and values, in order of their names.
+func ReadXattrs(r *compact.Reader) map[string][]byte {
 	if !r.More() {
 		return nil
 	}

@@ -2,16 +2,19 @@ package folder
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
 	"io"
 	"maps"
 	"math"
 	"slices"
 	"syscall"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/content"
 )
 
-// A Plan works out the drafts for a change, without altering the Tree. Any
+// A Plan works out the drafts for a change, without altering the view. Any
 // number of Put, Mkdir and MergeDir calls may share a Plan; every other operation needs
 // its own. After an error the Plan is of no further use.
 type Plan struct {
@@ -20,7 +23,7 @@ type Plan struct {
 	// Subject is the index of the draft that stands at the last path written,
 	// or -1.
 	Subject int
-	// Replaced lists the versions that the drafts replace.
+	// Replaced lists the versions that users saw, and that the drafts replace.
 	Replaced []VersionID
 	// Kept lists the versions that made a write needless.
 	Kept []*Version
@@ -28,14 +31,33 @@ type Plan struct {
 	View
 	rand    io.Reader
 	now     int64
-	made    map[slot]*dir // directories that the drafts make
-	written map[slot]int  // the draft that writes a file
+	made    map[Link]*dir // directories that the drafts make
+	written map[Link]int  // the draft that writes a file
 }
 
-// Plan starts a change. rand names new directories, and now is the default
-// modification time.
+// Plan starts a change. rand names new files and directories, and now is the
+// default modification time.
 func (w View) Plan(rand io.Reader, now int64) *Plan {
 	return &Plan{View: w, Subject: -1, rand: rand, now: now}
+}
+
+// idSource counts on from a random id, so that files made together lie together
+// in the table.
+type idSource struct {
+	prefix [14]byte
+	used   uint16
+}
+
+func (p *Plan) newID() (id [16]byte, err error) {
+	s := &p.t.ids
+	if s.used == 0 {
+		if _, err := io.ReadFull(p.rand, s.prefix[:]); err != nil {
+			return id, fmt.Errorf("choosing an id: %w", err)
+		}
+	}
+	s.used++
+	binary.BigEndian.PutUint16(id[copy(id[:], s.prefix[:]):], s.used-1)
+	return id, nil
 }
 
 // Attrs are changes to attributes. What is nil stays as it was.
@@ -46,7 +68,12 @@ type Attrs struct {
 	Xattrs map[string][]byte
 }
 
+// apply counts a touch only if more than the time changes. The time goes with the
+// bytes, so it need win over nothing.
 func (a Attrs) apply(m *Meta) {
+	if !(Attrs{Mode: a.Mode, Xattrs: a.Xattrs}).Describe(m) {
+		m.Touches++
+	}
 	if a.Mode != nil {
 		m.Mode = *a.Mode & modeBits
 	}
@@ -54,7 +81,7 @@ func (a Attrs) apply(m *Meta) {
 		m.MTime = *a.MTime
 	}
 	if a.Xattrs != nil {
-		m.Extra = newExtra(m.Target(), maps.Clone(a.Xattrs))
+		m.editExtra(func(x *Extra) { x.Xattrs = maps.Clone(a.Xattrs) })
 	}
 }
 
@@ -79,6 +106,8 @@ type Write struct {
 	// UnlessSame makes no version if that content and modification time, and
 	// the other attributes given, are there already.
 	UnlessSame bool
+
+	origin *Origin
 }
 
 func (w *Write) repeats(m *Meta) bool {
@@ -98,7 +127,7 @@ func (p *Plan) Put(path string, w Write) error {
 	if n.in == nil {
 		return syscall.EISDIR
 	}
-	at := slot{n.in[0], n.name}
+	at := Link{n.in[0].id, n.name}
 	earlier, again := p.written[at]
 	opened := w.Base != nil && w.Base.Kind.hasBody()
 	switch {
@@ -106,119 +135,219 @@ func (p *Plan) Put(path string, w Write) error {
 		return syscall.EEXIST
 	case p.made[at] != nil, n.sub != nil && !opened: // an open file is saved even so, as a copy
 		return syscall.EISDIR
-	case w.UnlessSame && !again && n.isFile() && w.repeats(&n.file.heads[0].Meta):
-		p.Kept, p.Subject = append(p.Kept, n.file.heads[0]), -1
+	case w.UnlessSame && !again && n.isFile() && w.repeats(&n.file.parts[0].meta):
+		p.Kept, p.Subject = append(p.Kept, n.file.parts[0].face), -1
 		return nil
+	case again:
+		p.Subject = earlier
+	default:
+		if err := p.draftEdit(&n, n.replacedBy(w.Base), w.Base); err != nil {
+			return err
+		}
 	}
-
-	m := Meta{Kind: File, Mode: defaultFileMode, MTime: p.now, Content: w.Content}
-	old := n.replacedBy(w.Base)
-	switch {
-	case w.Target != "":
-		m.Kind, m.Mode, m.Extra = Symlink, linkMode, &Extra{Target: w.Target}
-	case old != nil && old[0].Kind == File:
-		m.Mode, m.Extra = old[0].Mode, old[0].Extra
-	case n.isFile() && n.file.heads[0].Kind == File:
-		m.Mode, m.Extra = n.file.heads[0].Mode, n.file.heads[0].Extra
-	case opened && w.Base.Kind == File && w.Base.Mode != 0:
-		m.Mode, m.Extra = w.Base.Mode, w.Base.Extra
+	d := &p.Drafts[p.Subject]
+	if w.Target != "" {
+		d.Kind, d.Mode = Symlink, linkMode
+	} else if d.Kind != File {
+		d.Kind, d.Mode = File, defaultFileMode
 	}
-	w.apply(&m)
-	old = n.claim(&m, old)
-	if err := m.Validate(); err != nil {
-		return err
-	}
-	if again {
-		p.Drafts[earlier].Meta, p.Drafts[earlier].Key, p.Subject = m, w.Key, earlier
-		return nil
-	}
-	p.Subject = p.draft(m, old)
-	p.Drafts[p.Subject].Key = w.Key
-	p.alsoReplace(w.Base)
+	d.Content, d.Key, d.MTime = w.Content, w.Key, p.now
+	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, w.origin })
+	w.apply(&d.Meta)
 	if p.written == nil {
-		p.written = map[slot]int{}
+		p.written = map[Link]int{}
 	}
 	p.written[at] = p.Subject
+	return d.Validate()
+}
+
+// draftEdit drafts new bytes for n in place of old, and makes that the subject.
+// The draft has the id, names and attributes that carry over, and the caller fills
+// in the rest.
+func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
+	var m Meta
+	var victims []*Version
+	switch {
+	case old.parts != nil:
+		m, victims = p.takeOver(old, n)
+	case n.isFile(): // a conflict, which shows under all of the file's names
+		m = n.file.parts[0].meta
+		if n.file.copy {
+			m = Meta{Kind: m.Kind, Mode: m.Mode}
+		}
+	case base != nil && base.Kind == File && base.Mode != 0:
+		m = Meta{Kind: File, Mode: base.Mode}
+		m.editExtra(func(x *Extra) { x.Xattrs = base.Xattrs() })
+	}
+	if m.File == (FileID{}) {
+		if victims, err = p.identify(n, &m, victims); err != nil {
+			return err
+		}
+	}
+	p.Subject = p.draft(&m, n.claim(&m, victims))
+	p.alsoReplace(base)
 	return nil
 }
 
-// replacedBy returns the heads that a write to n replaces, if its writer saw base.
-func (n *node) replacedBy(base *Entry) []*Version {
-	if base == nil || n.isFile() && n.file.is(base) {
-		return n.file.heads
+// takeOver returns what a new version of old at n starts from, and the versions
+// that it replaces. It has no id if it must become a file of its own.
+func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version) {
+	first := &old.parts[0]
+	m, victims = first.meta, slices.Clone(first.bodies)
+	p.Replaced = append(p.Replaced, first.id())
+	if to := n.link(); first.at.Name == to.Name || first.whole {
+		if victims = append(victims, first.tweaks...); first.at.Name != to.Name {
+			first.rename(&m, to)
+		}
+	} else {
+		m.File = FileID{}
 	}
-	for _, f := range n.in.files(n.name) {
+	for i := range old.parts[1:] {
+		victims = append(victims, p.unlink(&old.parts[1+i])...)
+	}
+	return m, victims
+}
+
+func (p *part) id() VersionID {
+	id, _, _ := p.face.Byline()
+	return id
+}
+
+// rename gives m, which describes p, another name for the one that p was found by.
+func (p *part) rename(m *Meta, to Link) {
+	names := m.Names()
+	names[slices.Index(names, p.at)] = to
+	m.setNames(names)
+	m.Moves++
+}
+
+// link is where a new name at n goes.
+func (n *node) link() Link {
+	if n.isFile() {
+		return Link{n.file.parts[0].at.Parent, n.name}
+	}
+	return Link{n.in.home().id, n.name}
+}
+
+// replacedBy returns the file that a write to n replaces, if its writer saw base.
+func (n *node) replacedBy(base *Entry) file {
+	if base == nil || n.isFile() && n.file.is(base) {
+		return n.file
+	}
+	for _, f := range n.slot.files {
 		if f.is(base) {
-			return f.heads
+			return f
 		}
 	}
-	return nil
+	return file{}
 }
 
 // is reports whether f has base's bytes. The sum covers the size, so a caller
 // need not remember that.
 func (f file) is(base *Entry) bool {
-	v := f.heads[0]
-	return v.Kind == base.Kind && v.Content.Sum == base.Content.Sum && v.Target() == base.Target()
+	m := &f.parts[0].meta
+	return m.Kind == base.Kind && m.Content.Sum == base.Content.Sum && m.Target() == base.Target()
 }
 
-// alsoReplace makes the subject replace a base that is no longer a head here.
+// alsoReplace makes the subject replace a base that is no longer shown here.
 // The version that replaced it may not have reached every device.
 func (p *Plan) alsoReplace(base *Entry) {
-	d := &p.Drafts[p.Subject]
-	if base != nil && base.Kind.hasBody() && !slices.Contains(d.Replaces, base.Place) && p.t.Replaced(base.Place) {
-		d.Replaces = append(d.Replaces, base.Place)
-		p.Replaced = append(p.Replaced, base.ID)
+	if base == nil || !base.Kind.hasBody() || p.t.Shown.Has(base.Dot) || p.t.Waiting.Has(base.Dot) {
+		return
+	}
+	if v := p.t.Get(base.Dot); v != nil {
+		d := &p.Drafts[p.Subject]
+		d.Replaces, p.Replaced = append(d.Replaces, v.Ref()), append(p.Replaced, v.ID)
 	}
 }
 
-// claim puts m at n, ranked above the heads there that are not in old. It
-// returns old together with the deletions of that name, which m replaces too.
-func (n *node) claim(m *Meta, old []*Version) []*Version {
-	m.Parent, m.Name, m.Rank = n.in.home().id, n.name, 0
-	if n.isFile() {
-		m.Parent = n.file.heads[0].Parent
+// claim ranks m above the files at n that are not among the victims. It returns
+// those together with the deletions of that name, which m replaces too.
+func (n *node) claim(m *Meta, victims []*Version) []*Version {
+	m.Rank = 0
+	for _, f := range n.slot.files {
+		m.Rank = max(m.Rank, f.parts[0].meta.Rank)
 	}
-	graves := n.in.versions(gravesOf, n.name)
-	slices.SortFunc(graves, nameOrder)
-	old = append(slices.Clip(old), graves...)
-	for _, v := range old {
-		if v.Name == n.name {
-			m.Rank = max(m.Rank, v.Rank)
-		}
+	for _, v := range n.slot.holds {
+		m.Rank = max(m.Rank, v.Rank)
 	}
-	if rank, ok := n.in.outrank(n.name, old); ok {
+	if rank, ok := n.slot.outrank(victims); ok {
 		m.Rank = max(m.Rank, rank)
 	}
-	return old
+	return append(victims, n.slot.holds...)
 }
 
-// outrank returns a positive rank above those of the files that will be left
-// under name once old is replaced, and whether there are any.
-func (g group) outrank(name string, old []*Version) (rank int16, rivals bool) {
-	for _, v := range g.versions(filesOf, name) {
-		if !slices.Contains(old, v) {
-			rank, rivals = max(rank, min(v.Rank, math.MaxInt16-1)), true
+// rivals returns the ranks of the files that will be left once victims are replaced.
+func (s slot) rivals(victims []*Version) (ranks []int16) {
+	going := make(map[causal.Dot]bool, len(victims))
+	for _, v := range victims {
+		going[v.Dot] = true
+	}
+	for _, f := range s.files {
+		if p := &f.parts[0]; !going[p.bodies[0].Dot] {
+			ranks = append(ranks, p.meta.Rank)
 		}
 	}
-	return rank + 1, rivals
+	return ranks
 }
 
-// maxReplaced is well within what a header can name. A name with more heads than
-// this, which only a hostile device makes, sheds the rest at later writes.
-const maxReplaced = 1024
+// outrank returns a positive rank above the rivals', and whether there are any.
+func (s slot) outrank(victims []*Version) (int16, bool) {
+	ranks := s.rivals(victims)
+	return min(slices.Max(append(ranks, 0)), math.MaxInt16-1) + 1, ranks != nil
+}
 
-// draft adds a draft, and returns its index.
-func (p *Plan) draft(m Meta, old []*Version) int {
-	d := Draft{Meta: m}
-	for _, v := range old[:min(len(old), maxReplaced)] {
-		if !slices.Contains(d.Replaces, v.Place) {
-			d.Replaces = append(d.Replaces, v.Place)
-		}
-		p.Replaced = append(p.Replaced, v.ID)
+// underrank lowers rank below the rivals'.
+func (s slot) underrank(victims []*Version, rank int16) int16 {
+	for _, rival := range s.rivals(victims) {
+		rank = min(rank, max(rival, math.MinInt16+1)-1)
 	}
-	p.Drafts = append(p.Drafts, d)
+	return rank
+}
+
+// draft adds a draft, and returns its index. Victims beyond what one header can
+// name, which only a hostile device makes, are struck first.
+func (p *Plan) draft(m *Meta, victims []*Version) int {
+	if extra := len(victims) - strikeSize; extra > 0 {
+		p.strike(victims[strikeSize:])
+		victims = victims[:strikeSize]
+	}
+	p.Drafts = append(p.Drafts, Draft{Meta: *m})
+	p.Drafts[len(p.Drafts)-1].replace(victims)
 	return len(p.Drafts) - 1
+}
+
+func (d *Draft) replace(victims []*Version) {
+	for _, v := range victims {
+		if d.Replaces = append(d.Replaces, v.Ref()); v.carried() != nil {
+			d.Cuts = append(d.Cuts, v.carried().Place)
+		}
+	}
+}
+
+// strike replaces versions with nothing. Strikes that follow each other share a draft.
+func (p *Plan) strike(victims []*Version) {
+	for part := range slices.Chunk(victims, strikeSize) {
+		if n := len(p.Drafts) - 1; n < 0 || !p.Drafts[n].IsStrike() || len(p.Drafts[n].Replaces)+len(part) > strikeSize {
+			p.Drafts = append(p.Drafts, Draft{})
+		}
+		p.Drafts[len(p.Drafts)-1].replace(part)
+	}
+}
+
+// tweak drafts a move or a touch, which replaces the earlier ones and leaves the
+// bodies standing.
+func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version) int {
+	if m.Role = role; bodies[0].Role == Move { // There is no edit left to build on.
+		m.Role, victims, bodies = Edit, slices.Concat(victims, bodies), nil
+	} else if slices.ContainsFunc(victims, func(v *Version) bool { return v.Role == Move && v.object() == m.object() }) {
+		m.Role = Move
+	}
+	i := p.draft(&m, victims)
+	for _, v := range bodies[:min(len(bodies), strikeSize)] {
+		p.Drafts[i].Needs = append(p.Drafts[i].Needs, v.Dot)
+	}
+	return i
 }
 
 // SetAttrs changes attributes. The root has none, and takes any change quietly,
@@ -229,10 +358,15 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 		return err
 	}
 	if n.isFile() {
-		m := n.file.heads[0].Meta
-		attrs.apply(&m)
-		old := n.claim(&m, n.file.heads)
-		p.Subject = p.draft(m, old)
+		first := &n.file.parts[0]
+		if first.whole && !n.file.copy && len(n.file.parts) == 1 {
+			p.Subject, p.Replaced = p.tweak(first.meta, Touch, first.bodies, first.tweaks), append(p.Replaced, first.id())
+		} else if err := p.draftEdit(&n, n.file, nil); err != nil {
+			return err
+		}
+		m := &p.Drafts[p.Subject].Meta
+		m.Content, m.MTime = first.meta.Content, first.meta.MTime
+		attrs.apply(m)
 		return m.Validate()
 	}
 	for _, d := range n.sub {
@@ -244,44 +378,11 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 		if err := m.Validate(); err != nil {
 			return err
 		}
-		p.draft(m, d.heads)
-		p.Subject = 0
+		if own, _ := d.own(); d.exists() && own.link() == m.link() {
+			p.Subject = p.tweak(m, Touch, d.heads.bodies(), d.heads.merge().tweaks)
+		} else {
+			p.Subject = p.draft(&m, d.heads)
+		}
 	}
 	return nil
-}
-
-// PlanBeside puts m at path, making parents, and replacing nothing. A file that
-// is there keeps the name. There are no drafts if the same bytes are there.
-func (t *Tree) PlanBeside(rand io.Reader, path string, m Meta) ([]Draft, error) {
-	p := t.At(DirID{}).Plan(rand, m.MTime)
-	enter := func(g group, name string) (group, error) {
-		if sub := g.sub(name); sub != nil {
-			return sub, nil
-		}
-		return p.makeDir(g, name, Attrs{}, nil)
-	}
-	n, err := p.resolve(path, enter)
-	switch {
-	case err != nil || n.in == nil:
-		return nil, err
-	case m.Kind == Dir && n.sub == nil:
-		_, err = p.makeDir(n.in, n.name, Attrs{Mode: &m.Mode, Xattrs: m.Xattrs()}, nil)
-		return p.Drafts, err
-	case !m.Kind.hasBody() || n.replacedBy(&Entry{Meta: m}) != nil:
-		return nil, nil
-	}
-	m.Parent, m.Name, m.Rank = n.in.home().id, n.name, n.in.underrank(n.name, nil, 0)
-	p.draft(m, nil)
-	return p.Drafts, m.Validate()
-}
-
-// underrank lowers rank below those of the files that will be left under name
-// once old is replaced.
-func (g group) underrank(name string, old []*Version, rank int16) int16 {
-	for _, v := range g.versions(filesOf, name) {
-		if !slices.Contains(old, v) {
-			rank = min(rank, max(v.Rank, math.MinInt16+1)-1)
-		}
-	}
-	return rank
 }

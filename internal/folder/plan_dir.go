@@ -1,9 +1,9 @@
 package folder
 
 import (
-	"fmt"
-	"io"
 	"syscall"
+
+	"lockbox/internal/causal"
 )
 
 // Mkdir makes a directory. With parents it makes those too, and a directory
@@ -21,13 +21,13 @@ func (p *Plan) Mkdir(path string, attrs Attrs, parents bool) error {
 		return err
 	}
 	p.Subject = -1
-	if n.sub != nil || p.made[slot{n.in[0], n.name}] != nil {
+	if n.sub != nil || p.made[Link{n.in[0].id, n.name}] != nil {
 		if parents {
 			return nil
 		}
 		return syscall.EEXIST
 	}
-	if _, ok := p.written[slot{n.in[0], n.name}]; ok || n.isFile() {
+	if _, ok := p.written[Link{n.in[0].id, n.name}]; ok || n.isFile() {
 		return syscall.EEXIST
 	}
 	_, err = p.makeDir(n.in, n.name, attrs, n.in.deletedDir(n.name))
@@ -46,10 +46,10 @@ func (p *Plan) MergeDir(path string, attrs Attrs) error {
 
 // makeParent is the step that makes missing directories.
 func (p *Plan) makeParent(g group, name string) (group, error) {
-	if d := p.made[slot{g[0], name}]; d != nil {
+	if d := p.made[Link{g[0].id, name}]; d != nil {
 		return d.self[:], nil
 	}
-	if _, ok := p.written[slot{g[0], name}]; ok {
+	if _, ok := p.written[Link{g[0].id, name}]; ok {
 		return nil, syscall.ENOTDIR
 	}
 	if sub := g.sub(name); sub != nil {
@@ -62,12 +62,11 @@ func (p *Plan) makeParent(g group, name string) (group, error) {
 }
 
 // deletedDir returns a deleted directory called name, if there is one. Making
-// it again, in place of a new one, keeps a name that comes and goes from leaving
-// a deletion behind each time.
+// it again, in place of a new one, keeps its history in one place.
 func (g group) deletedDir(name string) *dir {
 	for _, parent := range g {
 		for _, d := range parent.gone[name] {
-			if len(d.heads) > 0 {
+			if d.ghost != nil {
 				return d
 			}
 		}
@@ -78,17 +77,31 @@ func (g group) deletedDir(name string) *dir {
 // makeDir makes d, or a new directory if d is nil.
 func (p *Plan) makeDir(g group, name string, attrs Attrs, d *dir) (group, error) {
 	if d == nil {
-		d = newDir(DirID{})
-		if _, err := io.ReadFull(p.rand, d.id[:]); err != nil {
-			return nil, fmt.Errorf("choosing a directory id: %w", err)
+		id, err := p.newID()
+		if err != nil {
+			return nil, err
 		}
+		d = newDir(id)
 	}
 	m := Meta{Kind: Dir, Mode: defaultDirMode, MTime: p.now, Parent: g.home().id, Name: name, Dir: d.id}
 	attrs.apply(&m)
-	p.draft(m, d.heads)
+	p.draft(&m, d.heads)
 	if p.made == nil {
-		p.made = map[slot]*dir{}
+		p.made = map[Link]*dir{}
 	}
-	p.made[slot{g[0], name}] = d
+	p.made[Link{g[0].id, name}] = d
 	return d.self[:], m.Validate()
+}
+
+// Needs returns the versions that put d's directories in the folder.
+func (t *Tree) Needs(d *Draft) (dots []causal.Dot) {
+	if d.IsStrike() || d.Kind == Cuts {
+		return nil
+	}
+	for _, l := range d.Names() {
+		if parent := t.dirs[l.Parent]; parent != nil && parent.exists() {
+			dots = append(dots, parent.heads.bodies()[0].Dot)
+		}
+	}
+	return dots
 }

@@ -1,8 +1,9 @@
 package folder
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
-	"strings"
 	"syscall"
 )
 
@@ -27,7 +28,7 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 		target = p.t.At(*opts.To)
 	}
 	if from, to := p.measure(from), target.measure(to); to.depth > from.depth || to.length > from.length {
-		if !to.holds(src.sub) {
+		if !to.holds(p.t, src.sub) {
 			return ErrPathTooLong
 		}
 	}
@@ -46,19 +47,114 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 	case dst.sub != nil:
 		return syscall.EISDIR
 	}
-	p.keepParent(&src)
-	m := src.file.heads[0].Meta
-	old := slices.Clone(dst.replacedBy(opts.Base)) // first, so that the target's line goes on
-	for _, v := range src.file.heads {
-		if !slices.Contains(old, v) {
-			old = append(old, v)
-		}
+	return p.renameFile(&src, &dst, opts.Base)
+}
+
+func (p *Plan) renameFile(src, dst *node, base *Entry) error {
+	from, old := &src.file.parts[0], dst.replacedBy(base)
+	if dst.isFile() && dst.file.parts[0].meta.File == from.meta.File && !src.file.copy && !dst.file.copy {
+		return nil // two names of one file
 	}
-	old = dst.claim(&m, old)
-	p.holdName(&src, old)
-	p.Subject = p.draft(m, old)
-	p.alsoReplace(opts.Base)
+	p.keepParent(src)
+	var victims []*Version
+	for i := range src.file.parts[1:] {
+		victims = append(victims, p.unlink(&src.file.parts[1+i])...)
+	}
+	going := slices.Concat(victims, from.bodies)
+	if old.parts != nil {
+		going = append(going, old.parts[0].bodies...)
+	}
+	if err := p.holdName(src, going); err != nil {
+		return err
+	}
+	_, _, vacated := p.vacancyAt(dst.link())
+	linked := len(from.meta.Names()) > 1 || old.parts != nil && len(old.parts[0].meta.Names()) > 1
+	if from.whole && (linked || old.parts == nil && (!vacated || p.t.vacated[dst.link()].bodies[0].File == from.meta.File)) {
+		p.move(from, dst, old, victims)
+		p.alsoReplace(base)
+		return nil
+	}
+	// The bytes become a version of the target, as in a save by rename.
+	if linked {
+		for i := range old.parts {
+			victims = append(victims, p.unlink(&old.parts[i])...)
+		}
+		old, dst.file = file{}, file{}
+	}
+	if vacated && p.t.vacated[dst.link()].bodies[0].File == from.meta.File {
+		delete(p.t.vacated, dst.link())
+	}
+	victims = append(victims, p.unlink(from)...)
+	if err := p.draftEdit(dst, old, base); err != nil {
+		return err
+	}
+	d, m := &p.Drafts[p.Subject], &from.meta
+	d.Kind, d.Content = m.Kind, m.Content
+	d.editExtra(func(x *Extra) { x.Target = m.Target() })
+	Attrs{Mode: &m.Mode, MTime: &m.MTime, Xattrs: orEmpty(m.Xattrs())}.apply(&d.Meta)
+	d.replace(victims[:min(len(victims), strikeSize)])
 	return nil
+}
+
+// move gives a file another name, in place of old.
+func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
+	for i := range old.parts {
+		victims = append(victims, p.unlink(&old.parts[i])...)
+	}
+	m := from.meta
+	from.rename(&m, dst.link())
+	victims = dst.claim(&m, victims)
+	p.Subject, p.Replaced = p.tweak(m, Move, from.bodies, append(victims, from.tweaks...)), append(p.Replaced, from.id())
+	p.noteVacancy(from)
+}
+
+// unlink takes from a file the name by which it was found. If that is its last,
+// the caller must replace the versions returned.
+func (p *Plan) unlink(f *part) []*Version {
+	p.Replaced = append(p.Replaced, f.id())
+	if !f.whole {
+		return f.bodies
+	} else if others := f.otherNames(); len(others) > 0 {
+		m := f.meta
+		m.setNames(others)
+		m.Moves++
+		p.tweak(m, Move, f.bodies, f.tweaks)
+		return nil
+	}
+	return slices.Concat(f.bodies, f.tweaks)
+}
+
+// Link gives the file or link at from another name, by the rules of link(2). to
+// starts from the directory in, unless that is nil.
+func (p *Plan) Link(from, to string, in *DirID) error {
+	src, err := p.existing(from)
+	if err != nil {
+		return err
+	}
+	target := p.View
+	if in != nil {
+		target = p.t.At(*in)
+	}
+	dst, err := target.resolve(to, p.t.enterDir)
+	switch err = cmp.Or(err, target.checkLimits(to)); {
+	case err != nil:
+		return err
+	case dst.found():
+		return syscall.EEXIST
+	case !src.isFile():
+		return syscall.EPERM
+	}
+	f := &src.file.parts[0]
+	if !f.whole || src.file.copy {
+		return fmt.Errorf("a file in conflict takes no further name: %w", syscall.EPERM)
+	}
+	m := f.meta
+	m.setNames(append(m.Names(), dst.link()))
+	m.Moves++
+	victims := dst.claim(&m, slices.Clone(f.tweaks))
+	m.Rank = max(m.Rank, f.meta.Rank)
+	p.Subject = p.tweak(m, Move, f.bodies, victims)
+	return m.Validate()
 }
 
 func (p *Plan) renameDir(src, dst *node) error {
@@ -76,90 +172,25 @@ func (p *Plan) renameDir(src, dst *node) error {
 		return syscall.ENOTEMPTY
 	}
 	p.keepParent(src)
-	p.holdName(src, nil)
+	if err := p.holdName(src, nil); err != nil {
+		return err
+	}
 	p.deleteDir(dst.sub)
 	for _, d := range src.sub {
 		// Moving d may open a cycle, and its breaker would then jump.
 		if b := d.breaker(); b != nil && !p.drafted(b) {
-			p.draft(b.meta(), b.heads)
+			p.draft(new(b.meta()), b.heads)
 		}
 	}
 	p.Subject = len(p.Drafts)
 	for _, d := range src.sub {
 		m := d.meta()
-		m.Parent, m.Name = dst.in.home().id, dst.name
-		p.draft(m, d.heads)
+		m.Parent, m.Name, m.Moves = dst.in.home().id, dst.name, m.Moves+1
+		p.draft(&m, d.heads)
 	}
 	return nil
 }
 
 func (p *Plan) drafted(d *dir) bool {
 	return slices.ContainsFunc(p.Drafts, func(draft Draft) bool { return draft.Dir == d.id })
-}
-
-// Remove deletes a file, a link or an empty directory, or with recursive a
-// directory and all that is in it.
-func (p *Plan) Remove(path string, recursive bool) error {
-	n, err := p.existing(path)
-	switch {
-	case err != nil:
-		return err
-	case n.in == nil:
-		return syscall.EBUSY
-	case !recursive && !n.sub.empty():
-		return syscall.ENOTEMPTY
-	}
-	p.keepParent(&n)
-	if n.sub != nil {
-		p.holdName(&n, nil)
-		p.deleteDir(n.sub)
-		return nil
-	}
-	i := p.deleteFile(n.file.heads)
-	if rank, rivals := n.in.outrank(n.name, n.file.heads); rivals {
-		p.Drafts[i].Rank = rank // as in holdName
-	}
-	return nil
-}
-
-func (p *Plan) deleteFile(heads []*Version) int {
-	return p.draft(Meta{Kind: Deleted, MTime: p.now, Parent: heads[0].Parent, Name: heads[0].Name}, heads)
-}
-
-func (p *Plan) deleteDir(g group) {
-	for _, name := range names(g, filesOf) {
-		for _, f := range g.files(name) {
-			p.deleteFile(f.heads)
-		}
-	}
-	for _, name := range names(g, subsOf) {
-		p.deleteDir(g.sub(name))
-	}
-	for _, d := range g {
-		if d.exists() {
-			m := d.meta()
-			m.Kind = DeletedDir
-			p.draft(m, d.heads)
-		}
-	}
-}
-
-// holdName keeps n's name empty when n leaves it. Otherwise a conflict copy
-// would slip in, and a file that was just removed would seem to be there still.
-func (p *Plan) holdName(n *node, old []*Version) {
-	rank, rivals := n.in.outrank(n.name, old)
-	if rivals || !n.file.copy && strings.Contains(n.name, copyMarker) {
-		p.draft(Meta{Kind: Deleted, Rank: rank, MTime: p.now, Parent: n.in.home().id, Name: n.name}, nil)
-	}
-}
-
-// keepParent makes n's directory stand in its own right if only its children
-// keep it alive, so that it does not vanish when the last of them leaves. That
-// goes for each member of a merged directory, since any may be holding a name.
-func (p *Plan) keepParent(n *node) {
-	for _, d := range n.in {
-		if !d.exists() && len(d.heads) > 0 {
-			p.draft(d.meta(), d.heads)
-		}
-	}
 }

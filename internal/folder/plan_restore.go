@@ -3,6 +3,8 @@ package folder
 import (
 	"slices"
 	"syscall"
+
+	"lockbox/internal/causal"
 )
 
 // Restore writes an earlier version of path as a new one. With no id it takes
@@ -14,94 +16,94 @@ func (p *Plan) Restore(path, id string) error {
 		if err != nil {
 			return err
 		}
-		return p.putBack(path, &e.Meta)
+		return p.putBack(path, &e)
 	}
 	n, err := p.resolve(path, enterEver)
 	if err != nil {
 		return err
 	}
-	history := p.t.history(&n)
-	if n.sub != nil || !n.isFile() && history != nil && history[0].Kind.ofDir() {
-		return p.restoreDir(&n)
+	history := slices.DeleteFunc(p.t.history(&n), func(r Revision) bool { return r.Kind == Deleted })
+	if n.sub != nil || !n.isFile() && n.ever() != nil && (len(history) == 0 || history[0].IsDir()) {
+		if p.undelete(n.ever()); p.Drafts == nil {
+			return errNoEarlier
+		}
+		return nil
 	}
-	for _, v := range history {
-		if v.Kind.hasBody() && !v.head() && (!n.isFile() || v.body() != n.file.heads[0].body()) {
-			return p.putBack(path, &v.Meta)
+	for _, r := range history {
+		if r.Kind.hasBody() && !r.Current && (!n.isFile() || r.body() != n.file.parts[0].meta.body()) {
+			return p.putBack(path, &r.Entry)
 		}
 	}
-	if history == nil {
+	if len(history) == 0 {
 		return syscall.ENOENT
 	}
 	return errNoEarlier
 }
 
-func (p *Plan) putBack(path string, m *Meta) error {
-	attrs := Attrs{Mode: &m.Mode, MTime: &m.MTime, Xattrs: m.Xattrs()}
-	if attrs.Xattrs == nil {
-		attrs.Xattrs = map[string][]byte{}
-	}
-	return p.Put(path, Write{Content: m.Content, Target: m.Target(), Attrs: attrs})
-}
-
-func (p *Plan) restoreDir(n *node) error {
-	g := n.sub
-	if n.in != nil {
-		g = n.in.everSub(n.name)
-	}
-	if p.undelete(g); p.Drafts == nil {
-		return errNoEarlier
-	}
-	return nil
+func (p *Plan) putBack(path string, e *Entry) error {
+	attrs := Attrs{Mode: &e.Mode, MTime: &e.MTime, Xattrs: orEmpty(e.Xattrs())}
+	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs, origin: e.Version.asOrigin()})
 }
 
 func (p *Plan) undelete(g group) {
-	if d := g.home(); !d.exists() && len(d.heads) > 0 {
-		p.draft(d.meta(), d.heads)
+	if d := g.home(); !d.exists() && d.ghost != nil {
+		p.draft(new(d.meta()), d.heads)
 	}
-	for _, name := range names(g, gravesOf) {
-		n := node{in: g, name: name}
-		past := slices.DeleteFunc(g.versions(pastOf, name), func(v *Version) bool { return !v.Kind.hasBody() || !v.is(shown) })
-		if files := g.files(name); len(past) == 0 || g.sub(name) != nil || files != nil && !files[0].copy {
+	for _, name := range p.t.pastNames(g) {
+		n := p.t.child(g, name)
+		if n.found() {
 			continue
 		}
-		back := p.t.deletedFiles(g.versions(gravesOf, name), past)
-		m := back[0].Meta
-		old := n.claim(&m, nil)
-		p.draft(m, old)
-		for _, v := range back[1:] {
-			other := v.Meta
-			other.Parent, other.Rank = m.Parent, m.Rank-1
-			p.draft(other, nil)
+		var rank int16
+		for i, s := range p.t.deleted(g, name) {
+			m, victims := s.meta, []*Version(nil)
+			if len(p.t.headsOf(m.File)) > 0 { // It lives on under another name.
+				m.File = FileID(s.ID[:])
+			}
+			if m.setNames([]Link{n.link()}); i == 0 {
+				victims = n.claim(&m, nil)
+				rank = m.Rank
+			} else {
+				m.Rank = rank - 1
+			}
+			m.SetOrigin(s.asOrigin())
+			p.draft(&m, victims)
 		}
 	}
-	dirs := slices.Concat(names(g, subsOf), names(g, goneOf))
+	dirs := slices.Concat(g.dirNames(subsOf), g.dirNames(goneOf))
 	slices.Sort(dirs)
 	for _, name := range slices.Compact(dirs) {
-		if g.sub(name) != nil || g.files(name) == nil {
+		if g.sub(name) != nil || p.t.slot(g, name).files == nil {
 			p.undelete(g.everSub(name))
 		}
 	}
 }
 
-// deletedFiles returns what a name's deletions removed, best first: its last
-// version, or each side of a conflict. past is the name's history, and not empty.
-func (t *Tree) deletedFiles(graves, past []*Version) []*Version {
-	removed := map[*Version]bool{}
-	for _, grave := range graves {
-		for _, v := range t.Prior(grave) {
-			removed[v] = true
+// Fallback returns the versions to save again if v is given up: what it would replace
+// if it is waiting, and otherwise its file's last version before it. All are usable.
+func (t *Tree) Fallback(v *Version, usable func(*Version) bool) (found []*Version) {
+	if !t.Waiting.Has(v.Dot) {
+		past := slices.Concat(t.pastOf(v.File), t.pastAt(t.dir(v.Parent).self[:], v.Name))
+		past = slices.DeleteFunc(past, func(old *Version) bool {
+			return !old.Kind.hasBody() || old.Role != Edit || old.by.Deleted || v.Role != Edit || len(v.Replaces) == 0 || !usable(old)
+		})
+		if len(past) > 0 {
+			found = append(found, slices.MaxFunc(past, ageOrder))
 		}
+		return found
 	}
-	if len(removed) > 1 {
-		for _, v := range past {
-			for _, replaced := range t.Prior(v) {
-				delete(removed, replaced)
+	seen := map[causal.Dot]bool{}
+	for work := []*Version{v}; len(work) > 0; work = work[1:] {
+		for _, ref := range work[0].Replaces {
+			switch old := t.Named(ref); {
+			case old == nil || seen[ref.Dot]:
+			case t.Waiting.Has(ref.Dot):
+				work = append(work, old)
+			case t.Shown.Has(ref.Dot) && usable(old):
+				found = append(found, old)
 			}
-		}
-		if sides := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return !removed[v] }); len(sides) > 1 {
-			slices.SortFunc(sides, nameOrder)
-			return sides
+			seen[ref.Dot] = true
 		}
 	}
-	return []*Version{slices.MaxFunc(past, ageOrder)}
+	return found
 }

@@ -2,12 +2,14 @@ package folder
 
 import (
 	"cmp"
+	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"time"
-	"unique"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
-	"lockbox/internal/content"
+	"lockbox/internal/compact"
 )
 
 // Retention says how much history to keep. A zero field takes its default.
@@ -36,135 +38,151 @@ const (
 	versionCost = 1 << 10     // what a version counts for, apart from its content
 )
 
-// describeReplacement returns what retention needs to know of how v, which was
-// current for the given time, came to be replaced.
-func describeReplacement(v, by *Version, stood int64) (s state) {
-	if stood >= int64(settleTime) {
-		s |= settled
-	}
-	if by != nil && v.Kind == File && by.Kind == File && by.Content == v.Content {
-		s |= shared
-		if stood < int64(scratchTime) && by.Name != v.Name {
-			s |= scratch
-		}
-	}
-	return s
+// A Keepsake is what retention knows of a past version.
+type Keepsake struct {
+	Dot causal.Dot
+	// Cost is the space that would be freed if the version went.
+	Cost int64
+	// Guessed is set if Cost is its whole size, though its successor may share most.
+	Guessed bool
+
+	came, went int64
+	name       uint64 // a hash, filled in when all are read
+	author     [8]byte
+	// protected is set if another device replaced it, or it has been carried in.
+	protected bool
+	// scratch is set on a temporary file, which was renamed over another at once.
+	scratch bool
 }
 
-// Past returns the number of replaced versions that have not been forgotten.
-func (t *Tree) Past() int { return t.pastCount }
-
-// Expired returns the replaced versions that r no longer keeps, for the caller
-// to Forget on the device self. It sorts the whole history, so call it now and
-// then, not on each save.
-func (t *Tree) Expired(now int64, r Retention, self circle.DeviceID) []*Version {
-	t.past = slices.DeleteFunc(t.past, func(v *Version) bool { return !v.is(retired) })
-	for _, v := range t.past {
-		if v.went == 0 || v.went > now {
-			v.went = now
-		}
+func describe(v, next *Version) Keepsake {
+	_, author, _ := v.Byline()
+	k := Keepsake{Dot: v.Dot, came: v.came, went: v.went, author: [8]byte(author[:])}
+	k.protected = v.carried() != nil || slices.ContainsFunc(v.by.Authors, func(id circle.DeviceID) bool { return id != author })
+	if next != nil && v.Kind == File && next.Kind == File && next.Content == v.Content {
+		k.scratch = v.went-v.came < int64(scratchTime) && next.File != v.File
+	} else if v.Content.Stored() && v.Role == Edit {
+		k.Cost, k.Guessed = v.Content.Size, v.Content.Level > 0 && !v.by.Deleted
 	}
-	slices.SortFunc(t.past, ageOrder)
-	t.past = slices.Compact(t.past) // a version forgotten and then held again is there twice
-
-	var expired, optional, foreign []*Version
-	daily := dailyKeeper{unique.Make(self), map[fileName]int64{}}
-	for _, v := range t.past {
-		switch age := time.Duration(now - v.went); {
-		case age > cmp.Or(r.Age, DefaultAge):
-			expired = append(expired, v)
-		case t.protected(v), daily.keeps(v):
-		case v.Author != daily.self && (!v.is(scratch) || len(v.behind()) > 0):
-			foreign = append(foreign, v)
-		case v.is(scratch) && age > scratchTime:
-			expired = append(expired, v)
-		default:
-			optional = append(optional, v)
-		}
-	}
-	room := cmp.Or(r.Bytes, DefaultBytes)
-	foreign, used := t.guardHistory(foreign, room/2)
-	optional = append(optional, foreign...)
-	slices.SortFunc(optional, ageOrder)
-	optional, expired = thin(optional, expired, now)
-	return bound(optional, expired, room-used, daily.self)
+	return k
 }
 
-// protected reports whether v is the last that is held of a file before another
-// device replaced it. No amount of writing by that device can push it out.
-// History that was carried over from an earlier circle stays too.
-func (t *Tree) protected(v *Version) bool {
-	l := t.lines[v.Place.Line]
-	if slices.Contains(v.Replaces, carried) {
-		return true
+func (k *Keepsake) encode() []byte {
+	b := compact.AppendFlags(append(make([]byte, 0, 32), k.author[:]...), k.Guessed, k.protected, k.scratch)
+	return binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(b, k.went), k.went-k.came), k.Cost)
+}
+
+func decodeKeepsake(d causal.Dot, b []byte) Keepsake {
+	r := compact.NewReader(b)
+	k := Keepsake{Dot: d, author: [8]byte(r.Fixed(8))}
+	r.Flags(&k.Guessed, &k.protected, &k.scratch)
+	k.went = r.Varint()
+	k.came, k.Cost = k.went-r.Varint(), r.Varint()
+	return k
+}
+
+// Cost returns the space that a past version takes.
+func (t *Tree) Cost(v *Version) int64 { return decodeKeepsake(v.Dot, t.rows.Get(historyKey(v))).Cost }
+
+// Successor returns the next version of v's file that has not expired, or nil.
+func (t *Tree) Successor(v *Version) *Version {
+	if next := t.Get(v.by.Dot); next != nil && next.Kind != Stub {
+		return next
 	}
-	if l.rare == nil {
-		return false
+	later := slices.DeleteFunc(slices.Concat(t.pastOf(v.File), t.headsOf(v.File)), func(next *Version) bool { return next.Order <= v.Order })
+	if len(later) == 0 {
+		return nil
 	}
-	if l.rare.mixed {
-		return true
+	return slices.MinFunc(later, ageOrder)
+}
+
+// SetCost records the measured cost of a past version.
+func (t *Tree) SetCost(v *Version, cost int64) {
+	if b := t.rows.Get(historyKey(v)); b != nil {
+		k := decodeKeepsake(v.Dot, b)
+		k.Cost, k.Guessed = min(cost, v.Content.Size), false
+		t.rows.Put(historyKey(v), k.encode())
 	}
-	return slices.ContainsFunc(l.rare.marks, func(m mark) bool {
-		return m.by != v.Author && l.lastShown(m.n) == v.Place.N
+}
+
+// Keepsakes describes all of history. It is safe to call while the Tree changes.
+func (t *Tree) Keepsakes() (all []Keepsake) {
+	seed := maphash.MakeSeed()
+	for k, b := range t.rows.Scan(string(historyRows), "") {
+		all = append(all, decodeKeepsake(lastDot(k), b))
+		all[len(all)-1].name = maphash.String(seed, k[:len(k)-dotKeySize])
+	}
+	return all
+}
+
+// A Verdict is what a Retention makes of history.
+type Verdict struct {
+	Expired []Keepsake
+	// Heirs has the versions that stay though the next of their name is thinned
+	// out. They now hold alone what they shared with it, and need measuring again.
+	Heirs []causal.Dot
+	// Unguarded has the starts of the ids of the devices that have replaced more of
+	// their own versions than history has room to guard.
+	Unguarded map[[8]byte]bool
+}
+
+// Judge says which versions r no longer keeps on the device self. It takes over all.
+func (r Retention) Judge(all []Keepsake, now int64, self circle.DeviceID) (v Verdict) {
+	own := [8]byte(self[:])
+	slices.SortFunc(all, func(a, b Keepsake) int {
+		return cmp.Or(cmp.Compare(a.went, b.went), cmp.Compare(a.came, b.came), a.Dot.Compare(b.Dot))
 	})
-}
-
-type fileName struct {
-	dir  DirID
-	name string
-}
-
-// dailyKeeper protects what another device wrote and then replaced itself, since
-// a stolen laptop is the author of most of its owner's files. It keeps one
-// settled version of a name for each day, and a thief cannot hurry either.
-type dailyKeeper struct {
-	self author
-	last map[fileName]int64 // the latest day that has one
-}
-
-// keeps is called on history oldest first.
-func (k dailyKeeper) keeps(v *Version) bool {
-	name, today := fileName{v.Parent, v.Name}, v.went/int64(day)+1
-	if v.Author == k.self || !v.is(settled) || !v.Kind.hasBody() && v.Kind != Dir || k.last[name] == today {
-		return false
-	}
-	k.last[name] = today
-	return true
-}
-
-// lastShown returns the last place up to n whose content is here, or 0.
-func (l *line) lastShown(n uint32) uint32 {
-	for n = l.floor(n); n > 0; n = l.floor(n - 1) {
-		if slices.ContainsFunc(l.nearest(nil, n), func(v *Version) bool { return v.is(shown) }) {
-			break
+	room := cmp.Or(r.Bytes, DefaultBytes)
+	guard := newGuard(room / 2)
+	days := map[uint64]int64{}
+	optional := all[:0]
+	for _, k := range all {
+		age, today := time.Duration(max(now-k.went, 0)), k.went/int64(day)+1
+		switch {
+		case age > cmp.Or(r.Age, DefaultAge):
+			v.Expired = append(v.Expired, k)
+		case k.protected:
+		case k.author != own && k.settled() && days[k.name] != today:
+			// A stolen laptop wrote most of its owner's files. A thief can hurry
+			// neither the hour nor the day.
+			days[k.name] = today
+		case k.author != own && !k.scratch && guard.keeps(k):
+		case k.scratch && age > scratchTime:
+			v.Expired = append(v.Expired, k)
+		default:
+			optional = append(optional, k)
 		}
 	}
-	return n
+	v.Unguarded = guard.refused
+	v.bound(v.thin(optional, now), room-guard.used, own)
+	return v
 }
+
+func (k *Keepsake) settled() bool { return k.went-k.came >= int64(settleTime) }
 
 // thin keeps the first version of each name in each period, which is what the
 // file was before a burst of saves, and the newest few. history is oldest first.
-func thin(history, expired []*Version, now int64) (kept, _ []*Version) {
+func (v *Verdict) thin(history []Keepsake, now int64) []Keepsake {
 	type progress struct {
-		left   int
-		period int64
+		left, last int32 // last counts from 1, and is -1 once it is an heir
+		period     int64
 	}
-	of := make(map[fileName]progress, len(history))
-	for _, v := range history {
-		k := fileName{v.Parent, v.Name}
-		of[k] = progress{left: of[k].left + 1}
+	of := map[uint64]progress{}
+	for _, k := range history {
+		of[k.name] = progress{left: of[k.name].left + 1}
 	}
-	for _, v := range history {
-		k := fileName{v.Parent, v.Name}
-		p, period := of[k], v.went-v.went%int64(spacing(time.Duration(now-v.went)))
-		if p.left <= keepNewest || period != p.period || v.is(settled) {
-			kept = append(kept, v)
-		} else {
-			expired = append(expired, v)
+	kept := history[:0]
+	for _, k := range history {
+		p, period := of[k.name], k.went-k.went%int64(spacing(time.Duration(now-k.went)))
+		if p.left <= keepNewest || period != p.period || p.last == 0 || k.settled() {
+			kept = append(kept, k)
+			p.last = int32(len(kept))
+		} else if v.Expired = append(v.Expired, k); p.last > 0 {
+			v.Heirs, p.last = append(v.Heirs, kept[p.last-1].Dot), -1
 		}
-		of[k] = progress{p.left - 1, period}
+		of[k.name] = progress{p.left - 1, p.last, period}
 	}
-	return kept, expired
+	return kept
 }
 
 func spacing(age time.Duration) time.Duration {
@@ -178,39 +196,17 @@ func spacing(age time.Duration) time.Duration {
 }
 
 // bound keeps what fits in room: this device's versions before those of others,
-// settled ones before fleeting ones, and the newest first. Versions are counted at
-// full size, though they may share chunks.
-func bound(history, expired []*Version, room int64, self author) []*Version {
-	kept := map[content.ChunkID]bool{}
-	for _, v := range expired {
-		kept[v.Content.ID] = false
-	}
-	type claim struct {
-		own   bool
-		class state
-	}
-	for _, turn := range []claim{
-		{true, settled}, {true, 0}, {false, settled}, {false, 0},
-		{true, shared | settled}, {true, shared}, {false, shared | settled}, {false, shared},
-	} {
-		for _, v := range slices.Backward(history) {
-			if (claim{v.Author == self, v.state & (shared | settled)}) != turn {
+// settled ones before fleeting ones, and the newest first.
+func (v *Verdict) bound(history []Keepsake, room int64, own [8]byte) {
+	for _, turn := range [...]struct{ own, settled bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		for _, k := range slices.Backward(history) {
+			if (k.author == own) != turn.own || k.settled() != turn.settled {
 				continue
-			}
-			// A shared version is free unless history has let its content go.
-			paid, met := kept[v.Content.ID]
-			size := v.Content.Size
-			if paid || !v.Content.Stored() || v.is(shared) && !met {
-				size = 0
-			}
-			fits := size <= room-versionCost
-			if fits {
-				room -= size + versionCost
+			} else if k.Cost <= room-versionCost {
+				room -= k.Cost + versionCost
 			} else {
-				expired = append(expired, v)
+				v.Expired = append(v.Expired, k)
 			}
-			kept[v.Content.ID] = paid || fits
 		}
 	}
-	return expired
 }

@@ -1,84 +1,52 @@
 package folder
 
-// A slot is a name in a directory of the view.
-type slot struct {
-	dir  *dir // the first of its group
-	name string
-}
+import "slices"
 
-// tally counts the view's files. It is adjusted one name at a time, except when
-// directories merge or part: then it is counted afresh when next asked for.
+// tally counts the view's files. It is adjusted one name at a time.
 type tally struct {
-	fresh     bool
-	files     int
-	copies    int
-	contested map[slot]struct{} // the names that have copies
+	files, copies int
+	// contested has the names that have copies, in the first dir of their group.
+	contested map[Link]bool
+	paused    bool // while the directories are loaded
 }
 
-// Files returns the number of files and links, conflict copies included.
-func (t *Tree) Files() int { return t.counted().files }
+// Count returns the number of files and links, and how many are conflict copies.
+func (t *Tree) Count() (files, copies int) { return t.tally.files, t.tally.copies }
 
-// Conflicts returns the number of conflict copies.
-func (t *Tree) Conflicts() int { return t.counted().copies }
-
-func (t *Tree) counted() *tally {
-	if !t.tally.fresh {
-		t.tally = tally{fresh: true, contested: map[slot]struct{}{}}
-		for _, d := range t.dirs {
-			if d.parent == nil {
-				t.tally.addTree(d.self[:])
-			}
-		}
+func (t *Tree) countTree(g group, sign int) {
+	for _, name := range t.fileNames(g) {
+		t.count(g, name, sign)
 	}
-	return &t.tally
-}
-
-func (c *tally) addTree(g group) {
-	seen := map[string]bool{}
-	for _, d := range g {
-		for name := range d.files {
-			if len(g) > 1 {
-				if seen[name] {
-					continue
-				}
-				seen[name] = true
-			}
-			c.add(g, name, +1)
-		}
-	}
-	for _, name := range names(g, subsOf) {
-		c.addTree(g.sub(name))
+	for _, name := range g.dirNames(subsOf) {
+		t.countTree(g.sub(name), sign)
 	}
 }
 
-func (c *tally) add(g group, name string, sign int) {
+// count reports whether the name has copies.
+func (t *Tree) count(g group, name string, sign int) (contested bool) {
+	c := &t.tally
 	if d := g[0]; len(g) == 1 {
-		v := d.files[name]
-		if v == nil {
-			return
-		}
-		if v.next == nil && d.graves[name] == nil && d.subs[name] == nil {
-			c.files += sign
-			return
+		if claims := t.claims(key(nameRows, d.id[:], name)); len(claims) == 0 || len(claims) == 1 && d.subs[name] == nil {
+			c.files += sign * countFiles(claims)
+			return false
 		}
 	}
-	for _, f := range g.files(name) {
-		c.files += sign
-		if !f.copy {
-			continue
-		}
-		c.copies += sign
-		if sign > 0 {
-			c.contested[slot{g[0], name}] = struct{}{}
-		} else {
-			delete(c.contested, slot{g[0], name})
+	for _, f := range t.slot(g, name).files {
+		if c.files += sign; f.copy {
+			c.copies, contested = c.copies+sign, true
 		}
 	}
+	if l := (Link{g[0].id, name}); contested && sign > 0 {
+		c.contested[l] = true
+	} else {
+		delete(c.contested, l)
+	}
+	return contested
 }
 
 // changing runs change, which alters what d holds under name and nothing else.
 func (t *Tree) changing(d *dir, name string, change func()) {
-	if !t.tally.fresh && len(t.watchers) == 0 {
+	if t.tally.paused {
 		change()
 		return
 	}
@@ -88,28 +56,44 @@ func (t *Tree) changing(d *dir, name string, change func()) {
 	t.account(g, name, +1)
 }
 
-// changingDir runs change, which lists or unlists d.
+// changingDir runs change, which lists or unlists d. If d has a twin, their
+// contents merge or part, and are counted afresh.
 func (t *Tree) changingDir(d *dir, change func()) {
-	if t.tally.fresh {
-		peers := t.group(d.parent).sub(d.name)
-		t.tally.fresh = len(peers) == 0 || len(peers) == 1 && peers[0] == d
+	siblings := func() group { return t.group(d.parent).sub(d.name) }
+	recount := func(sign int) {
+		if t.countTree(siblings(), sign); !d.listed {
+			t.countTree(d.self[:], sign)
+		}
 	}
-	t.changing(d.parent, d.name, change)
+	twinned := !t.tally.paused && slices.ContainsFunc(siblings(), func(s *dir) bool { return s != d })
+	if twinned && d.empty() && len(t.tally.contested) == 0 && !t.hasRows(key(nameRows, d.id[:])) {
+		twinned = false // nothing is counted differently
+	}
+	if twinned {
+		recount(-1)
+	}
+	if t.changing(d.parent, d.name, change); twinned {
+		recount(+1)
+	}
+}
+
+func (t *Tree) hasRows(prefix string) bool {
+	for range t.rows.Scan(prefix, "") {
+		return true
+	}
+	return false
 }
 
 func (t *Tree) account(g group, name string, sign int) {
-	if t.tally.fresh {
-		t.tally.add(g, name, sign)
-	}
-	if len(t.watchers) == 0 {
-		return
-	}
+	contested := t.count(g, name, sign)
 	if sign > 0 {
 		t.notify(g, name)
 	}
-	for _, f := range t.named(g, name) {
-		if f.copy {
-			t.notify(g, f.name)
+	if contested && len(t.watchers) > 0 {
+		for _, f := range t.named(g, name) {
+			if f.copy {
+				t.notify(g, f.name)
+			}
 		}
 	}
 }

@@ -3,8 +3,8 @@ package folder
 import (
 	"cmp"
 	"slices"
-	"unique"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 )
 
@@ -30,181 +30,165 @@ type Undone struct {
 // Undo takes back what a device has done since a time: what it
 // replaced returns, and what it made is deleted. Anything that another device
 // has changed afterwards is left alone, unless that only brought back an earlier
-// one of the changes. Undo covers the whole folder, and reads every head. The
+// one of the changes. Undo covers the whole folder, and reads every version. The
 // report is sorted by path.
-func (p *Plan) Undo(device circle.DeviceID, since int64) (report []Undone) {
-	u := undo{t: p.t, author: unique.Make(device), since: since}
-	u.findHorizon()
-	u.findEchoes()
-	var heads []*Version
-	for v := range p.t.Heads() {
-		if u.covers(v) {
-			heads = append(heads, v)
+func (p *Plan) Undo(device circle.DeviceID, since int64) []Undone {
+	t := p.t
+	u := undo{Plan: p, suspect: suspect{device: device, since: since}}
+	kept := t.Shown.Union(t.Past)
+	for v := range t.Each(kept) {
+		u.widenHorizon(v)
+	}
+	var touched []*Version
+	met := map[[16]byte]bool{}
+	for v := range t.Each(kept) {
+		shown := t.Shown.Has(v.Dot)
+		if v.Kind != Cuts && !met[v.object()] && (shown && u.wrote(v) || !shown && u.removed(v)) {
+			met[v.object()], touched = true, append(touched, v)
+		} else if shown && u.unsure(v) && v.Kind != Cuts || !shown && u.unsureDeletion(v) {
+			u.note(t.Path(v), Unsure)
 		}
 	}
-	slices.SortFunc(heads, func(a, b *Version) int { return cmp.Or(cmp.Compare(b.Time, a.Time), lineOrder(a, b)) })
-	back, vanished := map[*Version]bool{}, u.vanished()
-	rivalled := func(dir *Version) bool {
-		return u.retaken(dir) || slices.ContainsFunc(vanished, func(v *Version) bool { return v.Dir == dir.Dir })
-	}
-	for _, head := range heads {
-		origins, whole := u.origins(head)
-		if !whole {
-			report = append(report, Undone{p.t.Path(head), Beyond})
+	// A directory returns before its files, and goes after them.
+	slices.SortStableFunc(touched, func(a, b *Version) int { return cmp.Compare(b.Kind/Dir, a.Kind/Dir) })
+	for _, v := range touched {
+		h := t.headsOf(v.File)
+		if v.Kind == Dir {
+			h = t.dirs[v.Dir].heads
 		}
-		old := []*Version{head}
-		for _, v := range origins {
-			// The undo that made an echo has dealt with the other files in its past.
-			if !back[v] && (!u.echoes[head] || !u.retaken(v)) {
-				back[v] = true
-				p.draft(u.restored(v), append(old, v))
-				report, old = append(report, Undone{p.t.Path(v), Restored}), nil
-			}
-		}
-		// What cannot be rebuilt is left standing, unless that would hide something.
-		if old != nil && (whole || head.Kind == Deleted || head.Kind == Dir && rivalled(head)) {
-			p.unmake(head)
-			if head.Kind == Dir || head.Kind.hasBody() {
-				report = append(report, Undone{p.t.Path(head), Removed})
-			}
-		}
+		u.rewind(h, t.pastOf(v.object()))
 	}
-	for _, v := range append(vanished, u.bystanders(p.Drafts)...) {
-		if !back[v] {
-			back[v] = true
-			p.draft(u.restored(v), []*Version{v})
-			report = append(report, Undone{p.t.Path(v), Restored})
-		}
-	}
-	report = append(report, u.doubts(back)...)
-	slices.SortStableFunc(report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
-	return report
-}
-
-// unmake cancels a head that has nothing to return to.
-func (p *Plan) unmake(head *Version) {
-	switch {
-	case head.Kind == Dir:
-		m := head.Meta
-		m.Kind = DeletedDir
-		p.draft(m, []*Version{head})
-	case head.Kind.hasBody(), head.Kind == Deleted && head.Rank > 0:
-		p.deleteFile([]*Version{head})
-	}
+	slices.Reverse(u.needless)
+	p.strike(u.needless)
+	slices.SortStableFunc(u.report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
+	return slices.Compact(u.report)
 }
 
 type undo struct {
-	t      *Tree
-	author author
-	since  int64
-	// horizon is the author's newest version of those that came before since.
-	horizon *Version
-	echoes  map[*Version]bool
+	*Plan
+	suspect
+	needless []*Version
+	report   []Undone
 }
 
-func (u *undo) findHorizon() {
-	for _, v := range slices.AppendSeq(slices.Clip(u.t.past), u.t.Heads()) {
-		if v.Author == u.author && v.came < u.since && v.Time < u.since && (u.horizon == nil || v.Time > u.horizon.Time) {
-			u.horizon = v
+func (u *undo) note(path string, a Action) { u.report = append(u.report, Undone{path, a}) }
+
+// rewind undoes the changes to one file or directory.
+func (u *undo) rewind(h heads, past []*Version) {
+	var bad, good heads
+	for _, v := range h {
+		if u.wrote(v) {
+			bad = append(bad, v)
+		} else {
+			good = append(good, v)
+		}
+	}
+	all := slices.Concat(past, h)
+	lost := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || !u.removed(v) || u.takenUp(v, all) })
+	hasEdit := func(list []*Version) bool {
+		return slices.ContainsFunc(list, func(v *Version) bool { return v.Role == Edit })
+	}
+	if !hasEdit(lost) && !hasEdit(good) && u.beyondHistory(h, past) {
+		// The nearest that history has is better than what the device left.
+		last := slices.MaxFunc(all, ageOrder)
+		u.note(u.t.Path(last), Beyond)
+		earlier := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || v.Role != Edit })
+		if len(earlier) == 0 {
+			return
+		}
+		lost = append(lost, slices.MaxFunc(earlier, ageOrder))
+	}
+	switch {
+	case hasEdit(lost):
+		u.restore(sides(lost), bad, good)
+	case len(bad) == 0:
+	case good.bodies() == nil || bad.bodies() != nil && bad.bodies()[0].Role == Edit:
+		if u.needless = append(u.needless, bad...); bad[0].Kind != Deleted {
+			u.note(u.t.Path(bad[0]), Removed)
+		}
+	default: // Only its names or attributes were changed.
+		m, _ := heads(slices.Concat(good, lost)).merge().describe(good.bodies()[0])
+		if len(lost) == 0 {
+			u.needless = append(u.needless, bad...)
+		} else {
+			m.SetOrigin(lost[0].asOrigin())
+			u.tweak(m, lost[0].Role, good.bodies(), bad)
+		}
+		u.note(u.t.linkPath(m.link()), Restored)
+	}
+}
+
+// restore brings back what was lost, in place of the bad heads.
+func (u *undo) restore(lost []side, bad, good heads) {
+	if now := slices.Concat(bad, good); len(lost) == 1 && len(now) == 1 && likenessOf(&lost[0].meta) == likenessOf(&now[0].Meta) {
+		return
+	}
+	going := bad
+	for _, s := range lost {
+		m := s.meta
+		if m.Kind.hasBody() {
+			rivals := u.t.slot(u.t.group(u.t.dir(m.Parent)), m.Name)
+			rivals.files = slices.DeleteFunc(rivals.files, func(f file) bool { return u.wrote(f.parts[0].face) })
+			m.Rank = rivals.underrank(going, m.Rank)
+		}
+		m.SetOrigin(s.asOrigin())
+		u.draft(&m, append(bad, s.Version))
+		bad = nil
+		if u.note(u.t.linkPath(m.link()), Restored); u.unsure(s.Version) {
+			u.note(u.t.linkPath(m.link()), Unsure)
 		}
 	}
 }
 
-// covers goes by the author's clock, unless that has plainly been turned back.
-// The time of arrival alone would not do: on a device that has just joined or
-// been away, honest work arrives late too.
-func (u *undo) covers(v *Version) bool {
-	if v.Author != u.author {
-		return u.echoes[v]
-	}
-	if h := u.horizon; h != nil && v.came >= u.since && v.Time <= h.Time {
-		// A large file can be overtaken on its way, but the numbers that would
-		// show it are the author's too. So only a new file is spared.
-		return v.Run != h.Run || v.Seq > h.Seq || v.Place.N > 1 || len(v.Replaces) > 0
-	}
-	return v.Time >= u.since
+// A likeness is all that a user can see of a version.
+type likeness struct {
+	link  Link
+	body  body
+	mode  uint32
+	mtime int64
 }
 
-// restored returns v's Meta, ranked under any file that has taken its name since.
-func (u *undo) restored(v *Version) Meta {
-	m := v.Meta
-	if m.Kind.hasBody() {
-		g := u.t.group(u.t.dirs[m.Parent])
-		going := slices.DeleteFunc(g.versions(filesOf, m.Name), func(h *Version) bool { return !u.covers(h) })
-		m.Rank = g.underrank(m.Name, going, m.Rank)
-	}
-	return m
+func likenessOf(m *Meta) likeness { return likeness{m.link(), m.body(), m.Mode, m.MTime} }
+
+// takenUp reports whether another device has since changed the file that lost v.
+// all has that file's versions.
+func (u *undo) takenUp(v *Version, all []*Version) bool {
+	return slices.ContainsFunc(all, func(later *Version) bool {
+		switch {
+		case later.Order < v.by.order || later.Role > v.Role:
+			return false
+		case u.wrote(later):
+			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot)
+		case later.Kind == Dir:
+			return true
+		}
+		return slices.ContainsFunc(later.Replaces, func(ref causal.Ref) bool {
+			old := u.t.Named(ref)
+			return ref == v.Ref() || old == nil || u.wrote(old)
+		})
+	})
 }
 
-// origins walks back from head, through the versions being undone, to the files
-// and directories that they replaced. whole is false if some are forgotten.
-func (u *undo) origins(head *Version) (found []*Version, whole bool) {
-	whole = true
-	seen := map[Place]bool{}
-	for todo := slices.Clone(head.behind()); len(todo) > 0; todo = todo[1:] {
-		at := todo[0]
-		if seen[at] {
-			continue
+// beyondHistory reports whether the changes being undone began with a version that
+// history no longer has, rather than with nothing.
+func (u *undo) beyondHistory(h heads, past []*Version) bool {
+	work := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool { return !u.wrote(v) })
+	if len(past) > 0 && len(h) == 0 {
+		if last := slices.MaxFunc(past, ageOrder); u.wrote(last) && u.removed(last) {
+			work = append(work, last)
 		}
-		seen[at] = true
-		l := u.t.lines[at.Line]
-		if l == nil {
-			whole = false
-			continue
-		}
-		origins, links, ok := u.rewind(l, at)
-		todo, whole = append(todo, links...), whole && ok
-		for _, v := range origins {
-			switch {
-			case v.Kind == Deleted || v.Kind == DeletedDir:
-			case v.is(shown):
-				found = append(found, v)
-			default:
-				whole = false
+	}
+	seen := map[causal.Dot]bool{}
+	for ; len(work) > 0; work = work[1:] {
+		for _, ref := range work[0].Replaces {
+			switch old := u.t.Named(ref); {
+			case seen[ref.Dot]:
+			case old == nil, !u.wrote(old) && old.Kind == Stub:
+				return true
+			case u.wrote(old):
+				seen[ref.Dot], work = true, append(work, old)
 			}
 		}
 	}
-	return found, whole
-}
-
-// rewind goes down a stretch from p to the first versions that are not being
-// undone. It also returns the places on other lines that were replaced on the
-// way, and whether the line's part of the story is known.
-func (u *undo) rewind(l *line, p Place) (origins []*Version, links []Place, known bool) {
-	floor, first := p.N, p.first()
-	for {
-		here := l.nearest(nil, floor)
-		if here == nil || here[0].Place.N < first {
-			known, floor = floor < first, first-1
-			break
-		}
-		// What is missing just after an origin may have been a later one.
-		gap := here[0].Place.N < floor
-		floor = here[0].Place.N
-		for _, v := range here {
-			if u.covers(v) {
-				links = append(links, v.Replaces...)
-			} else {
-				origins = append(origins, v)
-			}
-		}
-		if origins != nil {
-			known = !gap || u.stubCovered(l, floor+1)
-			break
-		}
-		floor--
-	}
-	if l.rare != nil {
-		for _, v := range l.rare.stubs {
-			if v.Place.N > floor && v.Place.N <= p.N && u.covers(v) {
-				links, known = append(links, v.Replaces...), known || v.Place.N == first
-			}
-		}
-	}
-	return origins, links, known
-}
-
-// stubCovered reports whether the header at a place shows that it is being undone.
-func (u *undo) stubCovered(l *line, n uint32) bool {
-	return l.rare != nil && slices.ContainsFunc(l.rare.stubs, func(v *Version) bool { return v.Place.N == n && u.covers(v) })
+	return false
 }

@@ -1,48 +1,22 @@
 package folder
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
-	"unique"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
 )
 
-// VersionID is the hash of a version's header, which covers its ciphertext
-// but not its wraps.
-type VersionID [32]byte
-
-func (id VersionID) String() string { return hex.EncodeToString(id[:]) }
+// VersionID names a version to users.
+type VersionID = causal.ID
 
 // DirID is a directory's random, lasting name. The zero DirID is the root.
 type DirID [16]byte
 
-// LineID is the random name of a line: a chain of versions, each replacing the
-// one before, written by one device in one run. A restored or cloned disk
-// starts a new run, so it can never continue a line.
-type LineID [16]byte
-
-// NewLine returns a line that only one run of one author can write on.
-func NewLine(author circle.DeviceID, run uint64, random [8]byte) (id LineID) {
-	b := append(append(make([]byte, 0, 64), "lockbox line 1\x00"...), author[:]...)
-	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(b, run), random[:]...))
-	copy(id[copy(id[:], sum[:8]):], random[:])
-	return id
-}
-
-// BelongsTo reports whether NewLine made id for that author and run.
-func (id LineID) BelongsTo(author circle.DeviceID, run uint64) bool {
-	return id == NewLine(author, run, [8]byte(id[8:]))
-}
-
-// Place is a version's position on its line. A version replaces all that
-// stand before it on the line, so those can be forgotten without a trace.
-type Place struct {
-	Line LineID
-	N    uint32 // from 1
-}
+// FileID is the lasting name of a file or link, whatever it is called.
+type FileID [16]byte
 
 // Kind says what a version puts in the folder.
 type Kind uint8
@@ -54,31 +28,40 @@ const (
 	File
 	Symlink
 	Dir
-	// Deleted puts nothing in place of the files or links that it replaces.
+	// Deleted keeps a name empty, though conflict copies of it remain. Any other
+	// deletion is a strike, which has no Meta.
 	Deleted
-	// DeletedDir keeps a directory's id, name and parent, so that a live
-	// child can revive it.
-	DeletedDir
+	// Cuts lists versions from before this log began that have been replaced.
+	Cuts
 )
 
-// Header is the signed part of a version that is not secret.
-type Header struct {
-	ID     VersionID
-	Author unique.Handle[circle.DeviceID]
-	// Run and Seq give the order in which the author made its versions.
-	Run uint64
-	Seq uint64
-	// Time is the author's clock, in Unix nanoseconds. It decides no causality.
-	Time  int64
-	Place Place
-	// Replaces names versions on other lines, each with all before it there.
-	// A header with any outlives the rest of its version: see Links.
-	Replaces []Place
+func (k Kind) hasBody() bool { return k == File || k == Symlink }
+
+// Role says how much of a file or directory a version speaks for.
+type Role uint8
+
+// The roles.
+const (
+	// Edit gives everything.
+	Edit Role = iota
+	// Move gives names and attributes. Its content counts only if the file has no
+	// edit left, so a file that is moved while it is deleted elsewhere survives.
+	Move
+	// Touch gives attributes, and keeps nothing alive.
+	Touch
+)
+
+// Link is a name in a directory.
+type Link struct {
+	Parent DirID
+	Name   string
 }
 
-// Meta is the sealed part of a version.
+// Meta is the sealed part of a version. It describes the whole file as its
+// author saw it, whatever the Role.
 type Meta struct {
 	Kind Kind
+	Role Role
 	// Rank orders concurrent versions of one name: the highest keeps it. A
 	// deletion with a positive Rank keeps the name empty against lower ones.
 	Rank   int16
@@ -86,7 +69,10 @@ type Meta struct {
 	MTime  int64  // Unix nanoseconds
 	Parent DirID
 	Name   string
-	Dir    DirID // the directory's own id, for Dir and DeletedDir
+	Dir    DirID  // a directory's own id
+	File   FileID // that of any other kind
+	// Moves and Touches count the changes of name and of attributes so far.
+	Moves, Touches uint32
 	// Content is a File's bytes.
 	Content content.Ref
 	// Extra is nil for most versions, and is never changed once set.
@@ -97,64 +83,151 @@ type Meta struct {
 type Extra struct {
 	Target string // a Symlink's
 	Xattrs map[string][]byte
+	Links  []Link // a file's further names
+	Origin *Origin
+	Cuts   []Cut
+}
+
+var noExtra Extra
+
+func (m *Meta) extra() *Extra {
+	if m.Extra == nil {
+		return &noExtra
+	}
+	return m.Extra
+}
+
+// editExtra changes a copy of m's Extra.
+func (m *Meta) editExtra(edit func(*Extra)) {
+	x := *m.extra()
+	if edit(&x); len(x.Xattrs) == 0 {
+		x.Xattrs = nil
+	}
+	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Cuts) > 0 {
+		m.Extra = new(x)
+	}
 }
 
 // Target is where a symbolic link points.
-func (m *Meta) Target() string {
-	if m.Extra == nil {
-		return ""
-	}
-	return m.Extra.Target
-}
+func (m *Meta) Target() string { return m.extra().Target }
 
 // Xattrs returns the extended attributes, which the caller must not change.
-func (m *Meta) Xattrs() map[string][]byte {
-	if m.Extra == nil {
-		return nil
+func (m *Meta) Xattrs() map[string][]byte { return m.extra().Xattrs }
+
+// Names returns all the names of a file, of which Parent and Name are the first.
+func (m *Meta) Names() []Link { return append([]Link{m.link()}, m.extra().Links...) }
+
+func (m *Meta) link() Link { return Link{m.Parent, m.Name} }
+
+func (m *Meta) setNames(names []Link) {
+	m.Parent, m.Name = names[0].Parent, names[0].Name
+	m.editExtra(func(x *Extra) { x.Links = names[1:] })
+}
+
+// object is the id of the file or directory.
+func (m *Meta) object() [16]byte {
+	if m.Kind == Dir {
+		return m.Dir
 	}
-	return m.Extra.Xattrs
+	return m.File
 }
 
-// Version is one change to the folder. It belongs to one Tree, and must not be
-// copied once added.
+// Version is one change to the folder, with what this device notes about it. A
+// Tree hands out copies.
 type Version struct {
-	Header
+	causal.Header
 	Meta
+	// Order counts admissions, so a version comes after all that it names.
+	Order uint64
+	// Segment is where its owner has stored its envelope.
+	Segment uint32
+	// Superseded says that a version which replaces it has been admitted.
+	Superseded bool
 
-	left, right *Version // in its line's search tree
-	prev, next  *Version // in a chain of its directory
-	came, went  int64    // local times of arriving and of being replaced
-	state       state
+	// covering is set on a waiting version that will replace content held here.
+	covering   bool
+	came, went int64 // local times of taking effect and of being replaced
+	at         Link  // its file's name when it was replaced
+	by         Removal
 }
 
-type state uint8
+// Removal says what replaced a version.
+type Removal struct {
+	Dot causal.Dot // zero for a checkpoint
+	// Authors has the author, or a checkpoint's signers.
+	Authors []circle.DeviceID
+	Time    int64
+	// Deleted says that nothing was put in its place.
+	Deleted bool
+	order   uint64
+}
 
-const (
-	onLine    state = 1 << iota // in its line's search tree
-	shown                       // its content is here
-	effective                   // what it replaces has been replaced
-	retired                     // replaced, and kept as history
-	settled                     // was current for a long while before that
-	shared                      // its replacement has the same content
-	scratch                     // was renamed moments after it was written
-	outdone                     // a later link names all that it does
-)
+// ReplacedBy returns the dot of the version that replaced v, if that is known.
+func (v *Version) ReplacedBy() causal.Dot { return v.by.Dot }
 
-func (v *Version) is(s state) bool { return v.state&s != 0 }
+func (v *Version) removal() Removal {
+	return Removal{v.Dot, []circle.DeviceID{v.Author}, v.Time, v.Strike || v.Kind == Deleted || v.Kind == Cuts, v.Order}
+}
 
-// head reports whether v is shown and not replaced.
-func (v *Version) head() bool { return v.state&(shown|retired|onLine) == shown|onLine }
+func appendRemoval(b []byte, by Removal) []byte {
+	b = compact.AppendList(causal.AppendDot(b, by.Dot), by.Authors, func(b []byte, id circle.DeviceID) []byte { return append(b, id[:]...) })
+	return binary.AppendUvarint(compact.AppendFlags(binary.AppendVarint(b, by.Time), by.Deleted), by.order)
+}
 
-func (k Kind) ofDir() bool   { return k == Dir || k == DeletedDir }
-func (k Kind) hasBody() bool { return k == File || k == Symlink }
+func readRemoval(r *compact.Reader) (by Removal) {
+	by.Dot = causal.ReadDot(r)
+	by.Authors = compact.ReadList(r, readDevice)
+	by.Time = r.Varint()
+	r.Flags(&by.Deleted)
+	by.order = r.Uvarint()
+	return by
+}
+
+func readDevice(r *compact.Reader) circle.DeviceID {
+	return circle.DeviceID(r.Fixed(len(circle.DeviceID{})))
+}
+
+func (v *Version) encode() []byte {
+	b := causal.AppendHeader(make([]byte, 0, 320+len(v.Name)), &v.Header)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, v.Order), uint64(v.Segment))
+	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.covering), v.came)
+	if b = binary.AppendVarint(b, v.went); v.went != 0 {
+		b = appendRemoval(appendLink(b, v.at), v.by)
+	}
+	if v.Kind != Stub {
+		b = AppendMeta(b, &v.Meta)
+	}
+	return b
+}
+
+func decodeVersion(d causal.Dot, b []byte) *Version {
+	v, r := new(Version), compact.NewReader(b)
+	causal.ReadHeader(r, d, &v.Header)
+	v.Order, v.Segment = r.Uvarint(), uint32(r.Uvarint())
+	r.Flags(&v.Superseded, &v.covering)
+	if v.came, v.went = r.Varint(), r.Varint(); v.went != 0 {
+		v.at, v.by = readLink(r), readRemoval(r)
+	}
+	if r.More() {
+		v.Meta = readMeta(r)
+	}
+	return v
+}
 
 // Draft is a change that has not been given a header yet.
 type Draft struct {
+	// Meta is zero for a strike.
 	Meta
 	// Replaces lists the versions that the writer saw and means to replace.
-	// The new version continues the first one's line if it can.
-	Replaces []Place
+	Replaces []causal.Ref
+	// Needs lists what it builds on and leaves standing, apart from its directory.
+	Needs []causal.Dot
+	// Cuts must be published with it, in a version of their own: see CutDrafts.
+	Cuts []Cut
 	// Key is the content key that new chunks were written under. If it is
 	// zero, the version gets a fresh one.
 	Key content.Key
 }
+
+// IsStrike reports whether d does nothing but replace.
+func (d *Draft) IsStrike() bool { return d.Kind == Stub }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 )
 
@@ -21,9 +22,8 @@ type Entry struct {
 	ID     VersionID
 	Author circle.DeviceID
 	Time   int64
-	Place  Place
-	// Version is nil for the root and for a placeholder. It is the Tree's, and
-	// may be read only by whoever has the use of the Tree.
+	Dot    causal.Dot
+	// Version is nil for the root, and for a directory that only its children keep.
 	Version *Version
 }
 
@@ -33,26 +33,35 @@ func (e *Entry) IsDir() bool { return e.Kind == Dir }
 // Size is the length of a file, or of a link's target.
 func (e *Entry) Size() int64 { return e.Content.Size + int64(len(e.Target())) }
 
-// NewEntry describes v, with the given Meta, as standing at path. It reads only
-// v's header, which never changes.
+// NewEntry describes v, with the given Meta, as standing at path.
 func NewEntry(v *Version, m Meta, path string) Entry {
-	return Entry{Meta: m, Path: path, ID: v.ID, Author: v.Author.Value(), Time: v.Time, Place: v.Place, Version: v}
+	e := Entry{Meta: m, Path: path, Dot: v.Dot, Version: v}
+	e.ID, e.Author, e.Time = v.Byline()
+	return e
 }
 
+// entry has the name by which the file was found first among its Names.
 func (f file) entry(dirPath string) Entry {
-	v := f.heads[0]
-	e := NewEntry(v, v.Meta, joinPath(dirPath, f.name))
+	p := &f.parts[0]
+	e := NewEntry(p.face, p.meta, joinPath(dirPath, f.name))
+	if e.link() != p.at {
+		e.setNames(append([]Link{p.at}, p.otherNames()...))
+	}
 	if f.copy {
-		e.Name, e.ConflictOf = f.name, joinPath(dirPath, v.Name)
+		e.Name, e.ConflictOf = f.name, joinPath(dirPath, p.at.Name)
 	}
 	return e
+}
+
+func (p *part) otherNames() []Link {
+	return slices.DeleteFunc(p.meta.Names(), func(l Link) bool { return l == p.at })
 }
 
 func (g group) entry(path string) Entry {
 	d := g.home()
 	e := Entry{Path: path}
-	if len(d.heads) > 0 {
-		e = NewEntry(d.heads[0], Meta{}, path)
+	if _, face := d.own(); face != nil {
+		e = NewEntry(face, Meta{}, path)
 	}
 	e.Meta = d.meta()
 	e.Dir = g[0].id
@@ -61,13 +70,9 @@ func (g group) entry(path string) Entry {
 
 // meta describes d as a directory that stands where it is shown.
 func (d *dir) meta() Meta {
-	m := Meta{Mode: defaultDirMode}
-	if len(d.heads) > 0 {
-		m = d.heads[0].Meta
-	}
-	m.Kind, m.Dir = Dir, d.id
-	if d.parent != nil {
-		m.Parent, m.Name = d.parent.id, d.name
+	m, _ := d.own()
+	if d.parent != nil && m.link() != (Link{d.parent.id, d.name}) {
+		m.Parent, m.Name, m.Moves = d.parent.id, d.name, m.Moves+1
 	}
 	return m
 }
@@ -111,7 +116,7 @@ func (w View) List(path string) ([]Entry, error) {
 	if g == nil {
 		return nil, syscall.ENOTDIR
 	}
-	files, dirs := names(g, filesOf), names(g, subsOf)
+	files, dirs := w.t.fileNames(g), g.dirNames(subsOf)
 	out := make([]Entry, 0, len(files)+len(dirs))
 	addDirs := func(before string) {
 		for ; len(dirs) > 0 && (before == "" || dirs[0] < before); dirs = dirs[1:] {
@@ -140,18 +145,19 @@ type node struct {
 	name    string
 	sub     group
 	file    file
+	slot    slot // all that claims the name itself
 }
 
 func (n *node) path() string { return joinPath(n.dirPath, n.name) }
-func (n *node) isFile() bool { return n.file.heads != nil }
+func (n *node) isFile() bool { return n.file.parts != nil }
 func (n *node) found() bool  { return n.sub != nil || n.isFile() }
 
 func (t *Tree) child(g group, name string) node {
-	n := node{in: g, name: name, sub: g.sub(name)}
+	n := node{in: g, name: name, sub: g.sub(name), slot: t.slot(g, name)}
 	if n.sub != nil {
 		return n
 	}
-	if files := g.files(name); files != nil {
+	if files := n.slot.files; files != nil {
 		if !files[0].copy {
 			n.file = files[0]
 		}
@@ -217,23 +223,32 @@ func (w View) existing(path string) (node, error) {
 	return n, err
 }
 
-// Path returns where v is shown, or where it would be.
+// Path returns where v is shown, or where it was or would be.
 func (t *Tree) Path(v *Version) string {
-	if d := t.dirs[v.Dir]; v.Kind.ofDir() && v.head() {
+	at := v.link()
+	if d := t.dirs[v.Dir]; v.Kind == Dir && t.Shown.Has(v.Dot) {
 		path, _ := t.dirPath(d)
 		return path
-	}
-	d := t.dirs[v.Parent]
-	if d == nil {
-		return v.Name
-	}
-	dirPath, _ := t.dirPath(d)
-	for _, f := range t.named(t.group(d), v.Name) {
-		if slices.Contains(f.heads, v) {
-			return joinPath(dirPath, f.name)
+	} else if t.Past.Has(v.Dot) && v.at != (Link{}) {
+		at = v.at
+	} else if names := t.headsOf(v.File).names(); t.Shown.Has(v.Dot) && names != nil {
+		at = names[0]
+		for _, f := range t.named(t.group(t.dirs[at.Parent]), at.Name) {
+			if slices.ContainsFunc(f.parts, func(p part) bool { return p.meta.File == v.File && p.meta.body() == v.body() }) {
+				at.Name = f.name
+			}
 		}
 	}
-	return joinPath(dirPath, v.Name)
+	return t.linkPath(at)
+}
+
+func (t *Tree) headsOf(id FileID) heads { return t.claimed(t.claims(key(fileRows, id[:]))) }
+
+func (t *Tree) linkPath(l Link) (path string) {
+	if d := t.dirs[l.Parent]; d != nil {
+		path, _ = t.dirPath(d)
+	}
+	return joinPath(path, l.Name)
 }
 
 // dirPath returns d's path, and whether that starts at the root.

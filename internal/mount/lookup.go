@@ -19,7 +19,7 @@ func (fs *fileSystem) refresh(parent *node, name string) (*node, folder.Entry, e
 	e, err := parent.dir.view.Stat(fs.ctx, name)
 	switch {
 	case n != nil && n.held() && (n.dirty() || !n.is(&e)):
-		n.file.masks = n.file.masks || n.stored.place != e.Place
+		n.file.masks = n.file.masks || n.stored.place != e.Dot
 		return n, e, nil
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return nil, e, err
@@ -35,7 +35,7 @@ func (fs *fileSystem) reconcile(n *node, e *folder.Entry) bool {
 		fs.supersede(n)
 		return false
 	}
-	if n.stored.place != e.Place {
+	if n.stored.place != e.Dot {
 		n.adopt(e)
 		fs.checkSearch(n)
 		fs.notices.add(notice{inode: n.id, parent: n.parent.id, name: n.name})
@@ -62,7 +62,7 @@ func (fs *fileSystem) place(parent *node, name string, e *folder.Entry) *node {
 	n := fs.dirs[e.Dir]
 	if !e.IsDir() || n == nil {
 		n = fs.newNode(e)
-	} else if n.stored.place != e.Place {
+	} else if n.stored.place != e.Dot {
 		n.adopt(e)
 	}
 	if n.attached() {

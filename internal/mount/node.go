@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/content"
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
@@ -53,14 +54,14 @@ type directory struct {
 
 // A version is as much of an Entry as says what a save replaces.
 type version struct {
-	place folder.Place
+	place causal.Dot
 	sum   [16]byte
 	size  int64
 }
 
-func versionOf(e *folder.Entry) version { return version{e.Place, e.Content.Sum, e.Content.Size} }
+func versionOf(e *folder.Entry) version { return version{e.Dot, e.Content.Sum, e.Content.Size} }
 
-func (v version) exists() bool { return v.place.N != 0 }
+func (v version) exists() bool { return v.place.Seq != 0 }
 
 func (v version) same(other version) bool { return v.sum == other.sum && v.size == other.size }
 
@@ -71,7 +72,7 @@ func (v version) sameBytes(e *folder.Entry) bool {
 // base describes v as the file that a writer saw. A new file counts as an empty
 // one, so that it is saved even if a directory has taken its name.
 func (v version) base() *folder.Entry {
-	return &folder.Entry{Place: v.place, Meta: folder.Meta{Kind: folder.File, Content: content.Ref{Sum: v.sum, Size: v.size}}}
+	return &folder.Entry{Dot: v.place, Meta: folder.Meta{Kind: folder.File, Content: content.Ref{Sum: v.sum, Size: v.size}}}
 }
 
 // inoOf gives an unchanged file the same inode number on every mount.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/disk"
 	"lockbox/internal/folder"
 	"lockbox/internal/must"
@@ -164,8 +165,9 @@ func (o *opened) record(name nameHash, s sighting) {
 	if o.file == nil {
 		return
 	}
-	b := append(append(make([]byte, 0, sightingSize), name[:]...), s.place.Line[:]...)
-	b = append(binary.BigEndian.AppendUint32(b, s.place.N), s.sum[:]...)
+	b := append(append(make([]byte, 0, sightingSize), name[:]...), s.place.Chain[:]...)
+	b = append(b, 0, 0, 0, 0) // as long as a line of format 1, whose records still give their sums
+	b = append(binary.BigEndian.AppendUint32(b, s.place.Seq), s.sum[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(s.size)), s.day)
 	for _, id := range s.by {
 		b = binary.BigEndian.AppendUint32(b, id)
@@ -174,7 +176,7 @@ func (o *opened) record(name nameHash, s sighting) {
 }
 
 func parseSighting(b []byte) (nameHash, sighting) {
-	place := folder.Place{Line: folder.LineID(b[16:]), N: binary.BigEndian.Uint32(b[32:])}
+	place := causal.Dot{Chain: causal.ChainID(b[16:]), Seq: binary.BigEndian.Uint32(b[32:])}
 	v := version{place, [16]byte(b[36:]), int64(binary.BigEndian.Uint64(b[52:]))}
 	s := sighting{version: v, day: binary.BigEndian.Uint32(b[60:])}
 	for i := range s.by {

@@ -4,199 +4,269 @@ import (
 	"encoding/binary"
 	"math"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/compact"
 	"lockbox/internal/content"
+	"lockbox/internal/copies"
 	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
 )
-
-// Key is the start of a version's id, which names it between peers.
-type Key [16]byte
-
-// KeyOf shortens an id.
-func KeyOf(id folder.VersionID) Key { return Key(id[:]) }
 
 // Data is a frame's messages, by type. They count only within their Epoch, and
 // take effect in the order of these fields.
 type Data struct {
 	Epoch circle.Epoch
 	// Table comes once on each lane, before the first envelope.
-	Table     []byte
-	Chunks    [][]byte
-	Envelopes [][]byte
-	// Served says that this many more of the receiver's requests have been
+	Table  []byte
+	Chunks [][]byte
+
+	// Digests opens the exchange of reports. Ask answers it, and News answers that.
+	Digests *copies.Digests
+	Ask     *copies.Ask
+	News    *News
+
+	// Checkpoint is the next part of one. A frame that has it has no Parcels.
+	Checkpoint *CheckpointPart
+	Parcels    []Parcel
+	// Pulled says that the receiver's Pull has been answered in full.
+	Pulled bool
+	Pull   *Pull
+
+	// Served says that this many more of the requests for this lane have been
 	// answered, in order, with whatever the sender had.
-	Served   uint64
-	Haves    []Have
-	Requests []Request
+	Served uint64
+	// Requests are to be answered on the bulk lane, and Demands on the urgent one.
+	Requests, Demands []content.ChunkID
 
-	Asks      []Range
-	Summaries []Summary
-	// Offered ends the sender's offers of what the receiver lacked.
-	Offered bool
-
-	// A Ping is answered by an equal Pong, after every Have that was due.
+	// A Ping is answered by an equal Pong, once all that the sender had by then is
+	// durable and in its report.
 	Ping, Pong uint64
 }
 
-// Have says that the sender durably holds a version, or one that replaced it.
-type Have struct {
-	Key   Key
-	Place folder.Place
-	// Cost is about how many bytes a request for it would bring.
-	Cost uint32
-	// Replaces says that the header names other lines, and so is worth having
-	// even once the version is replaced.
-	Replaces bool
-	// Deletion says that the version is one, which even a full disk takes.
-	Deletion bool
-	// Offer says that no push is coming, and asks for a Have in return.
-	Offer bool
+// News is a change to the sender's report of what it durably holds.
+type News struct {
+	copies.News
+	// Checkpoints, if not nil, names all of the sender's checkpoints.
+	Checkpoints []causal.ID
+	// Complete says that the report now answers the receiver's Ask in full.
+	Complete bool
+	// Whole says that the sender knows of no header that it lacks, and that its
+	// store is not known to be old or empty.
+	Whole bool
 }
 
-// Request asks for a version or, if Chunk is set, a chunk.
-type Request struct {
-	Version Key
-	Chunk   content.ChunkID
+// Parcel is a version in transit.
+type Parcel struct {
+	Envelope []byte
+	Notes
 }
 
+// Notes are what a sender says of a version.
+type Notes struct {
+	// Synced says that its content has been on two members.
+	Synced bool
+	// Held says that the sender has its content, if not yet durably.
+	Held bool
+	// Pushed says that it is fresh from its author, so someone may be waiting.
+	Pushed bool
+	// Loose says that the sender lacks a header that it names.
+	Loose bool
+}
+
+// Pull asks for all the headers that the sender lacks.
+type Pull struct {
+	// Have is what the sender has admitted beyond its report.
+	Have causal.Set
+	// Want asks for these versions as well.
+	Want causal.Set
+	// Checkpoints names those that the sender needs no copy of.
+	Checkpoints []causal.ID
+	// Bare asks that no content be sent along.
+	Bare bool
+	// Again says that what was sent before did not all arrive.
+	Again bool
+}
+
+// CheckpointPart is some bytes of an encoded checkpoint.
+type CheckpointPart struct {
+	Bytes []byte
+	Last  bool
+	// Proposal asks the receiver to compute the checkpoint too, and sign it.
+	Proposal bool
+}
+
+// A message is a type, a length of three bytes, and a body. A reader skips the
+// types that it does not know.
 const (
 	typeTable = 1 + iota
 	typeChunk
-	typeEnvelope
+	typeParcel
 	typeServed
-	typeHave
-	typeWantVersion
-	typeWantChunk
+	typeRequests
+	typeDemands
+	typeDigests
 	typeAsk
-	typeSummary
-	typeOffered
+	typeNews
+	typePull
+	typePulled
+	typeCheckpoint
 	typePing
 	typePong
 )
 
-const (
-	flagReplaces = 1 << iota
-	flagOffer
-	flagDeletion
-)
+// maxEnvelope leaves room for the largest Meta and header.
+const maxEnvelope = 320 << 10
 
 // BeginData starts a data frame, which goes on with the Append functions and
 // then needs its Counts.
 func BeginData(b []byte, epoch circle.Epoch) []byte { return append(begin(b, kindData), epoch[:]...) }
 
-// AppendTable appends a signed wrap table.
-func AppendTable(b, table []byte) []byte { return compact.AppendBytes(append(b, typeTable), table) }
-
-// AppendEnvelope appends an envelope wrapped under the lane's table.
-func AppendEnvelope(b []byte, e envelope.Envelope) []byte {
-	b, _ = appendSized(b, typeEnvelope, func(b []byte) ([]byte, error) { return e.Append(b), nil })
+func message(b []byte, kind byte, fill func([]byte) []byte) []byte {
+	start := len(b)
+	b = fill(append(b, 0, 0, 0, 0))
+	binary.BigEndian.PutUint32(b[start:], uint32(kind)<<24|uint32(len(b)-start-4))
 	return b
 }
 
-// AppendChunk appends the chunk that fill appends, or nothing if fill fails.
-func AppendChunk(b []byte, fill func([]byte) ([]byte, error)) ([]byte, error) {
-	return appendSized(b, typeChunk, fill)
+func number(b []byte, kind byte, n uint64) []byte {
+	return message(b, kind, func(b []byte) []byte { return binary.AppendUvarint(b, n) })
 }
 
-func appendSized(b []byte, kind byte, fill func([]byte) ([]byte, error)) ([]byte, error) {
+// AppendTable appends a signed wrap table.
+func AppendTable(b, table []byte) []byte {
+	return message(b, typeTable, func(b []byte) []byte { return append(b, table...) })
+}
+
+// AppendChunk appends the chunk that fill appends, or nothing if fill fails.
+func AppendChunk(b []byte, fill func([]byte) ([]byte, error)) (_ []byte, err error) {
 	start := len(b)
-	b, err := fill(append(b, kind, 0, 0, 0, 0))
+	b = message(b, typeChunk, func(b []byte) []byte {
+		b, err = fill(b)
+		return b
+	})
 	if err != nil {
 		return b[:start], err
 	}
-	binary.BigEndian.PutUint32(b[start+1:], uint32(len(b)-start-5))
 	return b, nil
 }
 
-func readSized(r *compact.Reader, limit int) []byte {
-	n := binary.BigEndian.Uint32(r.Fixed(4))
-	if n > uint32(limit) {
-		r.Fail()
-		return nil
-	}
-	return r.Fixed(int(n))
+// AppendParcel appends an envelope that is wrapped under the lane's table.
+func AppendParcel(b []byte, e envelope.Envelope, n Notes) []byte {
+	return message(b, typeParcel, func(b []byte) []byte {
+		return e.Append(compact.AppendFlags(b, n.Synced, n.Held, n.Pushed, n.Loose))
+	})
 }
 
 // AppendServed appends a count of answered requests.
-func AppendServed(b []byte, n int) []byte {
-	return binary.AppendUvarint(append(b, typeServed), uint64(n))
+func AppendServed(b []byte, n int) []byte { return number(b, typeServed, uint64(n)) }
+
+// AppendRequests appends requests or, if urgent, demands.
+func AppendRequests(b []byte, ids []content.ChunkID, urgent bool) []byte {
+	if len(ids) == 0 {
+		return b
+	}
+	kind := byte(typeRequests)
+	if urgent {
+		kind = typeDemands
+	}
+	return message(b, kind, func(b []byte) []byte { return compact.AppendList(b, ids, appendID) })
 }
 
-// AppendHave appends a Have.
-func AppendHave(b []byte, h Have) []byte {
-	var flags byte
-	if h.Replaces {
-		flags |= flagReplaces
-	}
-	if h.Offer {
-		flags |= flagOffer
-	}
-	if h.Deletion {
-		flags |= flagDeletion
-	}
-	b = envelope.AppendPlace(append(append(b, typeHave, flags), h.Key[:]...), h.Place)
-	return binary.AppendUvarint(b, uint64(h.Cost))
+func appendID[ID ~[32]byte](b []byte, id ID) []byte { return append(b, id[:]...) }
+func readID[ID ~[32]byte](r *compact.Reader) ID     { return ID(r.Fixed(32)) }
+
+// AppendDigests appends the digests of the sender's report.
+func AppendDigests(b []byte, d *copies.Digests) []byte { return message(b, typeDigests, d.Append) }
+
+// AppendAsk appends an Ask.
+func AppendAsk(b []byte, a copies.Ask) []byte { return message(b, typeAsk, a.Append) }
+
+// AppendNews appends News.
+func AppendNews(b []byte, n *News) []byte {
+	return message(b, typeNews, func(b []byte) []byte {
+		return compact.AppendList(compact.AppendFlags(n.Append(b), n.Complete, n.Whole), n.Checkpoints, appendID)
+	})
 }
 
-// AppendRequest appends a Request.
-func AppendRequest(b []byte, q Request) []byte {
-	if q.Chunk != (content.ChunkID{}) {
-		return append(append(b, typeWantChunk), q.Chunk[:]...)
-	}
-	return append(append(b, typeWantVersion), q.Version[:]...)
+// AppendPull appends a Pull.
+func AppendPull(b []byte, p *Pull) []byte {
+	return message(b, typePull, func(b []byte) []byte {
+		b = compact.AppendList(causal.AppendSet(causal.AppendSet(b, p.Have), p.Want), p.Checkpoints, appendID)
+		return compact.AppendFlags(b, p.Bare, p.Again)
+	})
 }
 
-// AppendOffered appends the end of the offers.
-func AppendOffered(b []byte) []byte { return append(b, typeOffered) }
+// AppendPulled appends the end of the answer to a Pull.
+func AppendPulled(b []byte) []byte { return number(b, typePulled, 1) }
+
+// AppendCheckpoint appends part of a checkpoint.
+func AppendCheckpoint(b []byte, p CheckpointPart) []byte {
+	return message(b, typeCheckpoint, func(b []byte) []byte { return append(compact.AppendFlags(b, p.Last, p.Proposal), p.Bytes...) })
+}
 
 // AppendPing appends a Ping.
-func AppendPing(b []byte, n uint64) []byte { return binary.AppendUvarint(append(b, typePing), n) }
+func AppendPing(b []byte, n uint64) []byte { return number(b, typePing, n) }
 
 // AppendPong appends a Pong.
-func AppendPong(b []byte, n uint64) []byte { return binary.AppendUvarint(append(b, typePong), n) }
+func AppendPong(b []byte, n uint64) []byte { return number(b, typePong, n) }
 
-// maxEnvelope leaves room for the largest Meta and list of places.
-const maxEnvelope = 256 << 10
-
-func parseData(r *compact.Reader) (*Data, error) {
-	d := &Data{Epoch: circle.Epoch(r.Fixed(len(circle.Epoch{})))}
-	for r.More() {
-		switch r.Byte() {
-		case typeTable:
-			d.Table = r.Bytes()
-		case typeChunk:
-			d.Chunks = append(d.Chunks, readSized(r, content.MaxChunk))
-		case typeEnvelope:
-			d.Envelopes = append(d.Envelopes, readSized(r, maxEnvelope))
-		case typeServed:
-			d.Served += r.UpTo(math.MaxUint32)
-		case typeHave:
-			flags := r.UpTo(flagReplaces | flagOffer | flagDeletion)
-			d.Haves = append(d.Haves, Have{
-				Key: readKey(r), Place: envelope.ReadPlace(r), Cost: uint32(r.UpTo(MaxFrame)),
-				Replaces: flags&flagReplaces != 0, Offer: flags&flagOffer != 0, Deletion: flags&flagDeletion != 0,
-			})
-		case typeWantVersion:
-			d.Requests = append(d.Requests, Request{Version: readKey(r)})
-		case typeWantChunk:
-			d.Requests = append(d.Requests, Request{Chunk: content.ChunkID(r.Fixed(len(content.ChunkID{})))})
-		case typeAsk:
-			d.Asks = append(d.Asks, readRange(r))
-		case typeSummary:
-			d.Summaries = append(d.Summaries, readSummary(r))
-		case typeOffered:
-			d.Offered = true
-		case typePing:
-			d.Ping = r.Uvarint()
-		case typePong:
-			d.Pong = r.Uvarint()
-		default:
-			r.Fail()
+func parseData(frame *compact.Reader) (*Data, error) {
+	d := &Data{Epoch: circle.Epoch(frame.Fixed(len(circle.Epoch{})))}
+	for frame.More() {
+		head := binary.BigEndian.Uint32(frame.Fixed(4))
+		size := int(head & (1<<24 - 1))
+		if size > frame.Len() {
+			return nil, compact.ErrMalformed
+		}
+		r := compact.NewReader(frame.Fixed(size))
+		if d.read(byte(head>>24), r); r.Finish() != nil {
+			return nil, compact.ErrMalformed
 		}
 	}
-	return d, r.Finish()
+	return d, frame.Finish()
 }
 
-func readKey(r *compact.Reader) Key { return Key(r.Fixed(len(Key{}))) }
+func (d *Data) read(kind byte, r *compact.Reader) {
+	if kind == typeChunk && r.Len() > content.MaxChunk || kind == typeParcel && r.Len() > maxEnvelope {
+		r.Fail()
+	}
+	switch kind {
+	case typeTable:
+		d.Table = r.Rest()
+	case typeChunk:
+		d.Chunks = append(d.Chunks, r.Rest())
+	case typeParcel:
+		var n Notes
+		r.Flags(&n.Synced, &n.Held, &n.Pushed, &n.Loose)
+		d.Parcels = append(d.Parcels, Parcel{r.Rest(), n})
+	case typeServed:
+		d.Served += r.UpTo(math.MaxUint32)
+	case typeRequests:
+		d.Requests = append(d.Requests, compact.ReadList(r, readID[content.ChunkID])...)
+	case typeDemands:
+		d.Demands = append(d.Demands, compact.ReadList(r, readID[content.ChunkID])...)
+	case typeDigests:
+		d.Digests = copies.ReadDigests(r)
+	case typeAsk:
+		d.Ask = new(copies.ReadAsk(r))
+	case typeNews:
+		d.News = &News{News: copies.ReadNews(r)}
+		r.Flags(&d.News.Complete, &d.News.Whole)
+		d.News.Checkpoints = compact.ReadList(r, readID[causal.ID])
+	case typePull:
+		d.Pull = &Pull{Have: causal.ReadSet(r), Want: causal.ReadSet(r), Checkpoints: compact.ReadList(r, readID[causal.ID])}
+		r.Flags(&d.Pull.Bare, &d.Pull.Again)
+	case typePulled:
+		d.Pulled = r.Uvarint() > 0
+	case typeCheckpoint:
+		d.Checkpoint = new(CheckpointPart)
+		r.Flags(&d.Checkpoint.Last, &d.Checkpoint.Proposal)
+		d.Checkpoint.Bytes = r.Rest()
+	case typePing:
+		d.Ping = r.Uvarint()
+	case typePong:
+		d.Pong = r.Uvarint()
+	default:
+		r.Rest()
+	}
+}

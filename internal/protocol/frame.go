@@ -4,8 +4,8 @@ package protocol
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -16,7 +16,7 @@ import (
 
 const (
 	// Version is the protocol that this release speaks.
-	Version = 1
+	Version = 2
 	// MaxFrame bounds a frame.
 	MaxFrame = 2 << 20
 
@@ -43,38 +43,32 @@ func (c Counts) Stamp(frame []byte) {
 }
 
 // Hello states the sender's membership log. It is sent first, and again
-// whenever a field changes. It is the only frame that crosses epochs.
+// whenever a field changes. It is the only frame that crosses epochs. A reader
+// skips the fields that it does not know.
 type Hello struct {
-	_       struct{} `cbor:",toarray"`
-	Epoch   circle.Epoch
-	Heads   []circle.RecordID
-	Records [][]byte
+	Epoch   circle.Epoch      `cbor:"1,keyasint"`
+	Heads   []circle.RecordID `cbor:"2,keyasint,omitempty"`
+	Records [][]byte          `cbor:"3,keyasint,omitempty"`
 	// Ack is the receiver's last stated epoch, if the sender's disk has every
 	// record of it.
-	Ack circle.Epoch
+	Ack circle.Epoch `cbor:"4,keyasint"`
 	// Ready says that the sender has asked around for a newer log.
-	Ready bool
-	// Filled says that the sender's store is not known to be old or empty.
-	Filled bool
+	Ready bool `cbor:"5,keyasint,omitempty"`
 	// Rewrapped says that the sender keeps no wrap from before Epoch.
-	Rewrapped bool
+	Rewrapped bool `cbor:"6,keyasint,omitempty"`
 	// Refused says that the sender dropped data from another epoch.
-	Refused bool
+	Refused bool `cbor:"7,keyasint,omitempty"`
 	// Full says that the sender's disk has no room for more copies.
-	Full bool `cbor:"-"`
+	Full bool `cbor:"8,keyasint,omitempty"`
+	// Supports names the later additions to the protocol that the sender knows.
+	Supports []string `cbor:"9,keyasint,omitempty"`
 }
 
-// fullNote carries Hello.Full as the last of the records. A reader that does not
-// know it skips it as an invalid record, but would hang up on a further field.
-const fullNote = "\x00full"
+// ErrOutdated means that the peer speaks an earlier protocol.
+var ErrOutdated = errors.New("the peer runs an older Lockbox, which cannot sync with this one: upgrade that device")
 
 // AppendHello appends a whole frame, which still needs its Counts.
 func AppendHello(b []byte, h *Hello) []byte {
-	if h.Full {
-		noted := *h
-		noted.Records = append(slices.Clip(h.Records), []byte(fullNote))
-		h = &noted
-	}
 	body, err := cbor.Marshal(h)
 	if err != nil {
 		panic(err) // a Hello holds nothing that cannot be encoded
@@ -106,14 +100,13 @@ func Parse(b []byte) (Frame, error) {
 	switch {
 	case version > Version:
 		return f, fmt.Errorf("the peer speaks sync protocol %d and this device speaks %d: upgrade this device", version, Version)
+	case version == 1:
+		return f, ErrOutdated
 	case len(b) > MaxFrame || version != Version:
 		err = compact.ErrMalformed
 	case kind == kindHello:
 		f.Hello = new(Hello)
 		err = cbor.Unmarshal(r.Rest(), f.Hello)
-		if last := len(f.Hello.Records) - 1; last >= 0 && string(f.Hello.Records[last]) == fullNote {
-			f.Hello.Full, f.Hello.Records = true, f.Hello.Records[:last]
-		}
 	case kind == kindData:
 		f.Data, err = parseData(r)
 	default:

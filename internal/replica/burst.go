@@ -2,8 +2,6 @@ package replica
 
 import (
 	"time"
-
-	"lockbox/internal/lane"
 )
 
 const (
@@ -20,55 +18,53 @@ const (
 // for each. Only the wake-ups are put off, so order is kept, and they happen at
 // once if anyone waits.
 type burst struct {
+	r      *Replica
 	length int
 	last   time.Time
 	due    time.Time // of the wake-ups put off; zero if there are none
 	muted  bool      // while one of its changes is being made
 }
 
-// beginChange is followed by endChange, in the same hold of the lock.
-func (r *Replica) beginChange(l lane.Lane) {
-	if l != lane.Urgent {
-		return
-	}
-	b, now := &r.burst, r.cfg.Now()
+// begin is called before an urgent change, and end after it, in one hold of the lock.
+func (b *burst) begin() {
+	now := b.r.cfg.Now()
 	if now.Sub(b.last).Abs() > burstGap {
-		r.endBurst()
+		b.stop()
 	}
 	b.last = now
 	b.length++
 	if b.muted = b.length > burstLength; b.muted && b.due.IsZero() {
 		b.due = now.Add(burstDelay)
-		r.wakeAt(b.due)
+		b.r.clock.wakeAt(b.due)
 	}
 }
+
+func (b *burst) end() { b.muted = false }
 
 // DeletesInBurst reports whether a deletion planned now would join a burst, and
 // has the reserve to fall back on. Call it from a plan.
 func (r *Replica) DeletesInBurst() bool {
-	return r.burst.length > burstLength && r.cfg.Now().Sub(r.burst.last).Abs() <= burstGap && !r.isFull()
+	return r.burst.length > burstLength && r.cfg.Now().Sub(r.burst.last).Abs() <= burstGap && !r.space.isFull()
 }
 
-func (r *Replica) endChange() { r.burst.muted = false }
-
-func (r *Replica) endBurst() {
-	r.burst.length = 0
-	r.releaseBurst()
+func (b *burst) stop() {
+	b.length = 0
+	b.release()
 }
 
-func (r *Replica) tickBurst() {
-	if due := r.burst.due; !due.IsZero() && r.passed(due) {
-		r.releaseBurst()
+func (b *burst) tick() {
+	if !b.due.IsZero() && b.r.clock.passed(b.due) {
+		b.release()
 	}
 }
 
-func (r *Replica) releaseBurst() {
-	if r.burst.due.IsZero() {
+func (b *burst) release() {
+	if b.due.IsZero() {
 		return
 	}
-	r.burst.due = time.Time{}
-	r.cfg.Wake(CommitUrgent)
-	for f := range r.peers.flows() {
+	b.due = time.Time{}
+	b.r.cfg.Wake(CommitUrgent)
+	for f := range b.r.peers.flows() {
 		f.nudge()
 	}
 }

@@ -1,268 +1,281 @@
 package replica
 
 import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
 	"slices"
 	"time"
 
+	"lockbox/internal/causal"
+	"lockbox/internal/circle"
+	"lockbox/internal/copies"
+	"lockbox/internal/disk"
+	"lockbox/internal/fetch"
 	"lockbox/internal/folder"
-	"lockbox/internal/protocol"
-)
-
-// A phase is how much a device may lack, as far as it knows. It alone decides
-// what the device answers (doubt.go) and what it tells its peers (witness.go).
-//
-//	start ─┬─▶ checking ──┬─▶ mending ──▶ current
-//	       └─▶ refilling ─┘
-//
-// A phase can end only when every peer in reach has made its offers, and those
-// have arrived. Any phase falls back to refilling once the disk proves old.
-type phase uint8
-
-const (
-	// A refilling store is empty, erased or old, and may lack anything. That
-	// lasts, over restarts too (filled.go), until the device has all that a
-	// witness has, or has asked every member.
-	refilling phase = iota
-	// A checking store looks complete, but so does an old one.
-	checking
-	// A mending store lacks versions that it can name. That lasts until it has
-	// them, or has asked every member, since any one may have the last copy.
-	mending
-	// A current store lacks nothing that it knows of.
-	current
+	"lockbox/internal/lane"
+	"lockbox/internal/store"
 )
 
 const (
-	// silenceTime is how long a starting device waits on a peer that says nothing.
-	silenceTime = 2 * time.Second
-	// hubPatience is how long it waits for a hub, which may be its only way to
-	// the members that joined after its disk was copied.
+	// hubPatience is how long a starting device waits for a hub, which may be its
+	// only way to the members that joined after its disk was copied.
 	hubPatience = 2 * time.Second
 	// callTime is a little over the pause between a member's dials, and hubCallTime
 	// over its pause before it dials a device that a hub has introduced.
 	callTime    = 3500 * time.Millisecond
 	hubCallTime = 1500 * time.Millisecond
-	// A member that is first reached within lateContact of the start, and has
-	// news, makes the device catch up as if it had been reached in time.
+	// A member that is first reached within lateContact of the start makes the device
+	// catch up as if it had been reached in time.
 	lateContact = 15 * time.Second
 )
 
+// catchUp knows how much the device may lack, and so which answers it can give.
+//
+// A store that is empty, erased or old is not filled: it may lack anything. That
+// lasts, over restarts too, until the device has all the headers of a peer that is
+// whole, or of every member. A filled store looks complete, but so does an old one,
+// so each run is starting until it has caught up with the peers in reach.
 type catchUp struct {
-	phase phase
-	// awaited is what peers have offered, and missing what the device knows to
-	// exist whether or not anyone offers it.
-	awaited []protocol.Key
-	missing map[protocol.Key]gap
+	r                    *Replica
+	filled, filledOnDisk bool
+	starting             bool
+	// partial is set from taking on a checkpoint until what it lists has come.
+	partial bool
+	// whole is what the device tells its peers: that it is filled and has started,
+	// and that its report says so. owed is what that report has yet to include.
+	whole bool
+	owed  causal.Set
 	// asked has the members that have supplied all that they could.
-	asked mask
+	asked []circle.DeviceID
+	// awaited has the edits that came during the start and wait for their content,
+	// and small those of them that a reader waits for too.
+	awaited, small causal.Set
 
 	startedAt  time.Time
 	callsUntil time.Time // see expectsCall
 	hubAt      time.Time // when a hub first answered
-	offered    bool      // some member has made its offers in this run
-
-	filledOnDisk bool
-	standing
+	met        bool      // it has caught up with some member in this run
 }
 
-// A gap is what is known of a missing version.
-type gap struct {
-	place    folder.Place
-	replaces []folder.Place
-	// damage is set if a complete store has lost the version's envelope.
-	damage bool
-}
+// An empty file says that a store is filled.
+func filledName(dir string) string { return path.Join(dir, "filled") }
 
-func (c *catchUp) behind() bool { return c.phase != current }
-
-func (c *catchUp) miss(key protocol.Key, g gap) {
-	if c.missing == nil {
-		c.missing = map[protocol.Key]gap{}
+func isFilled(fsys disk.FS, dir string) (bool, error) {
+	_, err := disk.ReadFile(fsys, filledName(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	if _, known := c.missing[key]; !known {
-		c.missing[key] = g
-	}
+	return err == nil, err
 }
 
-// found reports whether a missing version, or a replacement, is in the folder.
-func (r *Replica) found(key protocol.Key, g gap) bool {
-	e := r.catalog.entries[key]
-	return e != nil && e.shown || r.catalog.tree.Replaced(g.place)
+// alone reports whether there is nobody to refill from.
+func (c *catchUp) alone() bool {
+	r := c.r
+	return r.cfg.Salvage || r.log.Live(r.self) && len(r.book.Peers) == 0
 }
 
-// missesAny crosses off missing versions until it meets one that is not found.
-func (r *Replica) missesAny() bool {
-	for key, g := range r.catchUp.missing {
-		if !r.found(key, g) {
-			return true
-		}
-		delete(r.catchUp.missing, key)
-	}
-	r.catchUp.missing = nil
-	return false
-}
-
-// alone reports whether there is nobody to refill from, so that whatever is
-// gone is damage.
-func (r *Replica) alone() bool { return r.cfg.Salvage || r.log.Live(r.self) && r.peers.members() == 0 }
-
-// beginCatchUp is called once the catalog is loaded.
-func (r *Replica) beginCatchUp(filled bool) {
-	c := &r.catchUp
-	if c.startedAt = r.cfg.Now(); !r.cfg.Offline && !r.alone() {
+// begin is called once the archive is loaded.
+func (c *catchUp) begin() {
+	if c.starting, c.startedAt = true, c.r.cfg.Now(); !c.r.cfg.Offline && !c.alone() {
 		c.callsUntil = c.startedAt.Add(callTime)
 	}
-	if filled {
-		c.phase = checking
-	}
-	for _, s := range r.journal.segments {
-		for _, m := range s.lost {
-			c.miss(m.key, gap{m.place, m.replaces, filled || r.alone()})
-		}
-	}
-	if !filled {
-		r.missUnfinished(func(*fetch) bool { return true })
-	}
-	r.showOrphans()
-	r.checkCaughtUp()
+	c.review()
 }
 
-func (r *Replica) missUnfinished(chosen func(*fetch) bool) {
-	for e, t := range r.fetcher.byEntry {
-		if chosen(t) {
-			r.catchUp.miss(e.key(), gap{place: e.Place, replaces: e.Replaces})
-		}
+func (c *catchUp) behind() bool { return c.starting || !c.filled }
+
+func (c *catchUp) changed() {
+	c.r.cfg.Wake(Snapshot)
+	c.r.mender.soon()
+	c.r.clock.signal(Membership)
+}
+
+// noteRollback is called when a peer brings a version that this device wrote, and
+// no longer knows.
+func (c *catchUp) noteRollback() {
+	if c.filled {
+		c.filled, c.asked = false, nil
+		c.changed()
 	}
 }
 
-func (r *Replica) setPhase(p phase) {
-	if p == current && r.catchUp.phase != checking {
-		r.awaitCommits()
-	}
-	r.catchUp.phase = p
-	r.showOrphans()
-	r.cfg.Wake(Upkeep)
-	r.signal(Membership)
-}
-
-// noteRollback is called when a peer brings a current version that this device
-// wrote, and no longer knows.
-func (r *Replica) noteRollback() {
-	if c := &r.catchUp; c.phase != refilling {
-		c.asked, c.awaited = 0, r.incoming()
-		for f := range r.peers.flows() {
-			f.witness = witness{}
-		}
-		r.setPhase(refilling)
+// noteNews is called when a member or a hub may know more than this device.
+func (c *catchUp) noteNews() {
+	if !c.met && !c.starting && c.r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
+		c.starting = true
+		c.r.clock.wakeAt(c.r.cfg.Now())
+		c.changed()
 	}
 }
 
-// noteNews is called when a peer has records or versions that this device lacks,
-// or a hub may be about to introduce one.
-func (r *Replica) noteNews() {
-	if c := &r.catchUp; !c.offered && c.phase > checking && r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
-		r.setPhase(checking)
-	}
-}
-
-func (r *Replica) noteFirstHub() {
-	c := &r.catchUp
-	if c.hubAt = r.cfg.Now(); !c.callsUntil.IsZero() && c.hubAt.Before(c.startedAt.Add(lateContact)) {
+func (c *catchUp) noteFirstHub() {
+	if c.hubAt = c.r.cfg.Now(); !c.callsUntil.IsZero() && c.hubAt.Before(c.startedAt.Add(lateContact)) {
 		c.callsUntil = c.hubAt.Add(hubCallTime)
-		r.signal(Progress)
+		c.r.clock.signal(Progress)
 	}
-	r.noteNews()
+	c.noteNews()
 }
 
-// noteOffers is called when a peer has offered all that this device lacked.
-func (r *Replica) noteOffers() {
-	if len(r.fetcher.wants) > 0 {
-		r.noteNews()
-	}
-	r.catchUp.offered = true
-	r.awaitIncoming()
-}
-
-// awaitIncoming makes catching up include all that peers have offered so far.
-func (r *Replica) awaitIncoming() {
-	if r.catchUp.behind() {
-		r.catchUp.awaited = r.incoming()
-		r.checkCaughtUp()
+// noteWaiting is called with a version that waits for its content.
+func (c *catchUp) noteWaiting(v *folder.Version) {
+	if c.behind() || c.r.snapshots.replaying {
+		if c.awaited.Add(v.Dot); v.Content.Size <= fetch.Small {
+			c.small.Add(v.Dot)
+		}
 	}
 }
 
 // probing reports whether a peer may yet say that this device lacks something.
-func (r *Replica) probing() bool {
-	c, p := &r.catchUp, &r.peers
+func (c *catchUp) probing() bool {
+	r, p := c.r, &c.r.peers
 	// A lone founder with no hub has nobody to ask. If its log is old, peers call.
-	dialled := p.online() == p.members() && r.log.Len() > 0 || !p.settledAt.IsZero()
+	online := p.online()
+	dialled := online == len(r.book.Peers) && r.log.Len() > 0 || !p.settledAt.IsZero()
 	deadline := c.startedAt.Add(askTime)
 	if !c.hubAt.IsZero() {
 		// It introduces members that no earlier dial could have found.
-		dialled, deadline = p.online() == p.members(), c.hubAt.Add(askTime)
-	} else if r.log.Enrolment() != nil && p.online() == 0 {
+		dialled, deadline = online == len(r.book.Peers), c.hubAt.Add(askTime)
+	} else if r.log.Enrolment() != nil && online == 0 {
 		dialled, deadline = false, c.startedAt.Add(hubPatience)
 	}
-	if !dialled && !r.passed(deadline) {
+	if !dialled && !r.clock.passed(deadline) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
-		mayBeMember := s.slot != 0 || !r.log.Live(r.self) || !known && r.cfg.Now().Before(c.startedAt.Add(lateContact))
-		return mayBeMember && (s.flow == nil || !s.flow.gotOffers || c.phase == refilling && s.flow.witness.pending()) &&
-			!r.passed(s.heard.Add(silenceTime))
+		mayBeMember := s.member || !r.log.Live(r.self) || !known && r.cfg.Now().Before(c.startedAt.Add(lateContact))
+		f := s.flow
+		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.filled && !f.whole && !r.clock.passed(f.reportedAt.Add(silenceTime))
+		return mayBeMember && pending && !r.clock.passed(s.heard.Add(silenceTime))
 	})
 }
 
-// checkCaughtUp moves to the next phase, if it is time.
-func (r *Replica) checkCaughtUp() {
-	c := &r.catchUp
-	witnessed := c.phase == refilling && r.hearWitnesses()
-	if c.behind() && !r.probing() && r.arrived(&c.awaited) {
-		if next := r.endPhase(witnessed); next != c.phase {
-			r.setPhase(next)
+// review moves on, if it is time.
+func (c *catchUp) review() {
+	r, a := c.r, &c.r.archive
+	if c.behind() || c.partial || !c.met {
+		c.hearPeers()
+	}
+	if len(c.awaited) > 0 {
+		c.awaited = c.awaited.Intersect(a.tree.Waiting)
+		if c.small = c.small.Intersect(c.awaited); !c.behind() {
+			c.awaited = c.awaited.Intersect(r.wants.coming())
 		}
 	}
-	r.updateStanding()
+	if c.starting && !c.probing() && !c.expectsEdits() && (len(a.doomed()) == 0 || !r.peers.anyFlow()) {
+		c.starting, c.owed = false, a.log.Frontier.Dots()
+		c.changed()
+	}
+	if len(c.owed) > 0 {
+		c.owed = c.owed.Intersect(a.log.Frontier.Dots()).Minus(r.book.Frontier.Dots())
+	}
+	whole := !c.behind() && !c.partial && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
+	if whole != c.whole {
+		c.whole = whole
+		for f := range r.peers.flows() {
+			f.wake(lane.Urgent)
+		}
+	}
+	// A file whose directory is unknown would only be noise while many are arriving.
+	a.tree.ShowOrphans(r.cfg.Salvage || !c.behind() && !c.partial)
 }
 
-// endPhase returns the phase that follows, now that all that was offered is here.
-func (r *Replica) endPhase(witnessed bool) phase {
-	c := &r.catchUp
+func (c *catchUp) expectsEdits() bool {
+	return len(c.small) > 0 && !c.r.space.isFull() && c.r.peers.anyFlow() && len(c.small.Intersect(c.r.wants.coming())) > 0 &&
+		!c.r.clock.passed(c.r.peers.lastHeard.Add(silenceTime))
+}
+
+func (c *catchUp) hearPeers() {
+	r, a := c.r, &c.r.archive
+	witnessed := false
 	for f := range r.peers.flows() {
-		if f.gotOffers {
-			c.asked |= f.slot
+		if f.caughtUp() {
+			if c.met, witnessed = true, witnessed || f.whole; !slices.Contains(c.asked, f.session.peer) {
+				c.asked = append(c.asked, f.session.peer)
+			}
+		} else if len(f.goal) > 0 {
+			c.noteNews()
 		}
 	}
-	everyone := c.asked == r.peers.members() && r.usable() == nil
-	if c.phase == refilling {
-		if !witnessed && !everyone {
-			return refilling
-		}
-		// A holder may have gone, or found its copy damaged, in mid-transfer.
-		r.missUnfinished(func(t *fetch) bool { return t.sources == 0 && t.entry.holders != 0 })
+	everyone := r.health.usable() == nil && !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !slices.Contains(c.asked, p.ID) })
+	if c.partial && (witnessed || everyone || len(a.missing) == 0) {
+		c.partial = false
+		r.mender.soon()
 	}
-	lacks := r.missesAny()
-	if lacks && !everyone {
-		return mending
+	if !c.filled && (witnessed || everyone && !c.probing()) && r.puller.from == nil && !r.space.isFull() {
+		c.filled, c.owed = true, a.log.Frontier.Dots()
+		c.changed()
 	}
-	// A peer that failed to send a version may be sending its successor instead.
-	if lacks {
-		if c.awaited = r.incoming(); !r.arrived(&c.awaited) {
-			return mending
-		}
-	}
-	// Damage on a lone device stays named. It has asked nobody.
-	if !lacks || c.asked != 0 {
-		c.missing = nil
-		r.withdrawMarks(lacks)
-	}
-	return current
 }
 
-// showOrphans shows the files whose directory is unknown, except while many
-// versions are coming from several peers, each at its own pace.
-func (r *Replica) showOrphans() {
-	r.catalog.tree.ShowOrphans(r.cfg.Salvage || !r.catchUp.behind() && !r.fetcher.grown)
+// saveFilled brings the file up to date. It is called without the lock.
+func (c *catchUp) saveFilled() (err error) {
+	r := c.r
+	var filled, was bool
+	r.mu.Do(func() { filled, was = c.filled, c.filledOnDisk })
+	if name := filledName(store.IndexDir(r.cfg.Tenure)); filled == was {
+		return nil
+	} else if !filled {
+		err = disk.Remove(r.cfg.Disk, name)
+	} else if err = r.store.Commit(lane.Bulk); err == nil {
+		err = store.Touch(r.cfg.Disk, name)
+	}
+	if err == nil {
+		r.mu.Do(func() { c.filledOnDisk = filled })
+	}
+	return err
+}
+
+// Ready waits while the device is getting what it missed. It does not wait for
+// large files, nor for peers that it cannot reach: Doubt covers what is left.
+func (r *Replica) Ready(ctx context.Context) error {
+	c := &r.catchUp
+	return r.clock.await(ctx, func() (bool, error) {
+		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.starting || !c.filled && c.probing() || !c.behind() && r.attic.returning()) {
+			return false, nil
+		}
+		return true, r.health.readable()
+	})
+}
+
+// expectsCall reports whether a device that has just started, and has reached
+// nobody, may yet be dialled. If its home is old, that is how it meets the members
+// that have joined since.
+func (c *catchUp) expectsCall() bool {
+	r := c.r
+	if c.met || !r.cfg.Now().Before(c.callsUntil) || r.health.usable() != nil {
+		return false
+	}
+	r.clock.signalAt(c.callsUntil)
+	return true
+}
+
+// Doubt says why an answer from the tree cannot be trusted, if it cannot. Call it
+// inside View: with the version found, or with nil before saying that something is
+// not there.
+func (r *Replica) Doubt(v *folder.Version) error {
+	c := &r.catchUp
+	switch {
+	case r.cfg.Salvage:
+	case v == nil:
+		if !c.filled || r.attic.returning() {
+			return ErrCatchingUp
+		}
+	case !c.filled && v.Kind != folder.Dir && !r.author.written.Has(v.Dot):
+		return ErrCatchingUp // A version may arrive before what replaced it.
+	case len(c.awaited) > 0 && r.peers.anyFlow() && r.archive.tree.Outdated(v):
+		return ErrCatchingUp
+	}
+	return nil
+}
+
+// Incomplete reports whether a salvaged home is known to lack files: it was
+// stopped before it had caught up, or has lost envelopes.
+func (r *Replica) Incomplete() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost) > 0
 }

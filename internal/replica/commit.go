@@ -1,89 +1,169 @@
 package replica
 
 import (
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/folder"
 	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
+	"lockbox/internal/store"
 )
 
-// commitQueue is what the next commit on a lane lets this device vouch for.
-type commitQueue struct {
-	entries []*entry
-	// answers are offers of versions that something here has replaced.
-	answers []answer
+// committer makes things durable, and only then adds them to this device's report.
+type committer struct {
+	r *Replica
+	// pending has the versions whose content is here, by the lane whose next commit
+	// makes it durable. committing has those whose commit is under way.
+	pending, committing [lane.Count]causal.Set
+	// behind has the chains, by their first dots, whose tips the report lacks.
+	behind causal.Set
+	// unmarked has the durable versions that the shelf has no mark of yet.
+	unmarked causal.Set
+	// started and finished count bulk commits.
+	started, finished uint64
 }
 
-type answer struct {
-	flow *flow
-	have protocol.Have
+// undurable returns the versions whose content is here, and not yet durable.
+func (c *committer) undurable() causal.Set {
+	return c.pending[0].Union(c.pending[1]).Union(c.committing[0]).Union(c.committing[1])
 }
 
-// queueCommit vouches for e after the next commit. e is whole or replaced, and
-// its envelope has been appended.
-func (r *Replica) queueCommit(l lane.Lane, e *entry) {
-	e.commits++
-	if e.durable { // as a header alone: see commitLinks
-		e.durable = false
-		r.disqualify(e)
+// has reports whether a version's content is here, durably or not.
+func (c *committer) has(d causal.Dot) bool { return c.r.book.Content.Has(d) || c.awaits(d) }
+
+func (c *committer) awaits(d causal.Dot) bool {
+	return c.pending[0].Has(d) || c.pending[1].Has(d) || c.committing[0].Has(d) || c.committing[1].Has(d)
+}
+
+func (c *committer) wake(l lane.Lane) {
+	if l == lane.Bulk || !c.r.burst.muted {
+		c.r.cfg.Wake(commitJob(l))
 	}
-	r.queues[l].entries = append(r.queues[l].entries, e)
-	if l == lane.Bulk || !r.burst.muted {
-		r.cfg.Wake(commitJob(l))
+}
+
+// advance is called when a chain's tip has moved, and its headers are appended.
+func (c *committer) advance(chain causal.ChainID, l lane.Lane) {
+	c.behind.Add(causal.Dot{Chain: chain, Seq: 1})
+	c.wake(l)
+}
+
+// hold is called when all of v's content is here.
+func (c *committer) hold(v *folder.Version, l lane.Lane) {
+	c.pending[l].Add(v.Dot)
+	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
+	c.r.space.claimed += v.Content.Size
+	c.wake(l)
+}
+
+// disown stops vouching for some versions, at once.
+func (c *committer) disown(dots causal.Set) {
+	for l := range lane.Count {
+		c.pending[l].RemoveAll(dots)
+		c.committing[l].RemoveAll(dots)
+	}
+	if dots = dots.Intersect(c.r.book.Content); len(dots) > 0 {
+		c.r.book.Content.RemoveAll(dots)
+		c.tell(nil, dots)
+	}
+}
+
+// retract cuts a chain of the report back, at once.
+func (c *committer) retract(t causal.Tip) {
+	book := &c.r.book
+	if old := book.Frontier.Tip(t.Chain); old.Seq < t.Seq {
+		old.Closed = t.Closed
+		t = old
+	}
+	book.Frontier.Put(t)
+	c.tell([]causal.Tip{t}, nil)
+}
+
+func (c *committer) tell(tips []causal.Tip, dots causal.Set) {
+	c.r.snapshots.touch()
+	for f := range c.r.peers.flows() {
+		f.untold.Note(tips, dots)
+		f.wake(lane.Urgent)
 	}
 }
 
 // commit makes one group durable, and only then tells the peers. Whatever is
 // queued during the fsync forms the next group.
-func (r *Replica) commit(l lane.Lane) {
-	r.mu.Lock()
-	group := r.queues[l]
-	r.queues[l], r.committing[l] = commitQueue{}, group.entries
-	r.mu.Unlock()
-	if l == lane.Urgent && len(group.entries) == 0 {
-		return
-	}
-
-	err := r.store.Commit(l)
-
+func (c *committer) commit(l lane.Lane) {
+	r := c.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.committing[l] = nil
-	if r.diskError(err); r.err != nil {
+	var tips []causal.Tip
+	for _, s := range c.behind {
+		tips = append(tips, r.archive.log.Frontier.Tip(s.Chain))
+	}
+	if c.committing[l], c.pending[l] = c.pending[l], nil; l == lane.Bulk {
+		c.started++
+		c.committing[l], c.pending[lane.Urgent] = c.committing[l].Union(c.pending[lane.Urgent]), slices.Clone(c.pending[lane.Urgent])
+	} else if len(tips)+len(c.committing[l]) == 0 {
 		return
 	}
-	for _, e := range group.entries {
-		// Damage may have been found meanwhile, and even been repaired.
-		if e.commits--; e.durable || e.commits > 0 || e.loc.File == 0 || !e.whole && !r.catalog.replaced(e) {
-			continue
-		}
-		e.durable = true
-		r.announce(e)
-		if e.whole || e.isLink() {
-			r.journal.owed = append(r.journal.owed, e.mark())
-		}
+
+	err := unlocked(r, func() error { return r.store.Commit(l) })
+
+	group := c.committing[l]
+	c.committing[l] = nil
+	if r.health.diskError(err); r.health.err != nil {
+		return
+	} else if l == lane.Bulk {
+		c.finished++
 	}
-	for _, a := range group.answers {
-		a.flow.tell(a.have)
+	c.publish(tips, group)
+	for f := range r.peers.flows() {
+		f.answerPing()
 	}
-	r.writeMarks()
-	if len(group.entries) > 0 {
-		r.moved.Add(1)
-		r.noteHolders()
-		r.noteCommit()
-		r.checkCaughtUp()
-		r.signal(Progress)
-	}
+	r.catchUp.review()
+	r.clock.signal(Progress)
 }
 
-// announce tells every peer that e is durable here.
-func (r *Replica) announce(e *entry) {
-	for f := range r.peers.flows() {
-		if f.deferring(e) {
-			f.wake(lane.Bulk)
-		} else if e.pushed {
-			// It must not overtake the push, or the peer would ask for a second copy.
-			f.enqueue(outgoing{entry: e, haveOnly: true})
-		} else {
-			f.tell(e.have(e.Run == r.author.run && e.holders&f.slot == 0))
+func (c *committer) publish(tips []causal.Tip, group causal.Set) {
+	r, book := c.r, &c.r.book
+	tips = slices.DeleteFunc(tips, func(t causal.Tip) bool {
+		now := r.archive.log.Frontier.Tip(t.Chain)
+		if now == t {
+			c.behind.Remove(causal.Dot{Chain: t.Chain, Seq: 1})
 		}
+		if now.Seq < t.Seq || now.Closed != t.Closed || t.Seq <= book.Frontier.Tip(t.Chain).Seq {
+			return true
+		}
+		book.Frontier.Put(t)
+		return false
+	})
+	// A version is no copy unless it can be passed on.
+	var gained causal.Set
+	for _, s := range group.Minus(book.Content).Minus(r.archive.missing) {
+		s.To = min(s.To, book.Frontier.Tip(s.Chain).Seq)
+		gained.AddSpan(s)
+	}
+	if len(tips)+len(gained) == 0 {
+		return
+	}
+	book.Content.AddAll(gained)
+	r.wants.damaged.RemoveAll(gained)
+	c.tell(tips, gained)
+	c.mark(gained)
+	r.moved.Add(1)
+	r.mender.noteProgress()
+}
+
+// mark appends the marks that are owed. Those that the disk refuses wait for a
+// later commit.
+func (c *committer) mark(dots causal.Set) {
+	r, shelf := c.r, c.r.archive.shelf
+	if c.unmarked.AddAll(dots); len(c.unmarked) == 0 || !shelf.Taking() && (r.health.usable() != nil || r.space.isFull()) {
+		return
+	}
+	w, err := shelf.Wrapper(r.log)
+	if err == nil {
+		err = shelf.Mark(w, c.unmarked)
+	}
+	if err == nil {
+		c.unmarked = nil
+	} else if store.IsFull(err) {
+		r.space.noteFull()
 	}
 }

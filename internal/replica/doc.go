@@ -1,5 +1,13 @@
-// Package replica is one device's copy of a circle: its membership log, its
-// store, the folder that they describe, and its half of each sync session.
+// Package replica is one device's copy of a circle. It wires together the packages
+// that each own a piece of its state, and runs its half of each sync session:
+//
+//	circle   who the members are
+//	causal   which headers are here, and which checkpoints
+//	folder   what the headers amount to
+//	shelf    the stored envelopes, and their wraps
+//	store    the chunks, and what is durable
+//	copies   who holds what
+//	fetch    the content that is on its way
 //
 // It decides, and a shell acts. Clock, randomness and disk are passed in.
 // Frames are pulled out with Session.Next and handed in with Session.Receive,
@@ -8,14 +16,15 @@
 //
 // A save goes:
 //
-//	change.go   plan, seal, sign, append, show
+//	author.go   plan, seal, sign
+//	archive.go  store it, admit it, show it
 //	push.go     queue it for each peer, the quickest first
 //	send.go     the gate out: wrap for today's members, at the last moment
-//	receive.go  the peer's gate in: check the epoch, verify, rewrap, append
-//	fetch.go    get any chunks that did not come along, by way of request.go
-//	commit.go   fsync, then tell every peer
-//	want.go     the author hears that the peer has it
-//	receipt.go  two members have said so: synced (barrier.go, for a whole folder)
+//	receive.go  the peer's gate in: check the epoch, verify, and archive it there
+//	wants.go    get any chunks that did not come along
+//	commit.go   fsync, then add it to this device's report
+//	report.go   the author hears that the peer has it
+//	receipt.go  two members have said so: synced
 //
 // An eviction goes:
 //
@@ -25,13 +34,10 @@
 //
 // A start goes:
 //
-//	load.go       read the store
-//	reconcile.go  find what each peer has that this device lacks
-//	catchup.go    decide when nothing more is lacking
-//	doubt.go      until then, refuse the answers that could be wrong
-//
-// What is kept is in catalog.go (versions, in memory), journal.go and wraps.go
-// (their envelopes, on disk) and logfile.go (the log).
+//	snapshot.go  open the index, and replay the segments written since
+//	report.go    learn what each peer has
+//	pull.go      ask one for the headers that are lacking; feed.go answers
+//	catchup.go   until they are here, refuse the answers that could be wrong
 //
 // One mutex guards the state. Once Open has returned it is never held over an
 // fsync, nor while the bodies of files are hashed or copied.

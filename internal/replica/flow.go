@@ -1,43 +1,39 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/copies"
 	"lockbox/internal/envelope"
+	"lockbox/internal/fetch"
 	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
 )
 
 // flow is the exchange of file data with one peer within one epoch. Nothing
 // carries over to the next, which begins by comparing what both ends hold.
 type flow struct {
+	r       *Replica
 	session *Session
-	slot    mask
 	epoch   circle.Epoch
-	witness witness
+	// report is what the peer holds, as last heard in this flow or an earlier one.
+	report *copies.Report
 
-	// The urgent lane.
-	outbox   []outgoing
-	haves    []protocol.Have
-	dirs     map[*entry]bool // directories pushed
-	inquired []*entry
-	pingDue  bool
-	pong     uint64
+	exchange // report.go
+	outbox   // push.go
+	feed     // feed.go
+	pulling  // pull.go
 
-	// lag is the usual wait for an acknowledgement, and probe a push whose
-	// acknowledgement is being timed.
-	lag      time.Duration
-	probe    *entry
-	probedAt time.Time
-
-	// The bulk lane.
-	requested []protocol.Request // by the peer
+	source *fetch.Source
+	// mayOffer is set if the peer may have content that is queued here.
+	mayOffer bool
+	// requested has the chunks that the peer has asked for, by the lane to answer on.
+	requested [lane.Count][]content.ChunkID
 	ahead     []streamed
-	reconciler
-	backlog
-	source
+	// parked has the peer's versions that came before others that they need.
+	parked parking
 
 	// Each lane's table is used by that lane's one reader or writer.
 	tableSent [lane.Count]bool
@@ -45,42 +41,31 @@ type flow struct {
 }
 
 type inbound struct {
-	table    *envelope.Table
-	opener   *envelope.Opener
-	verifier envelope.Verifier
-}
-
-// outgoing is a push, the Have that follows it, or a pong. They keep their
-// order, so a link cut at any point leaves a state that once existed.
-type outgoing struct {
-	entry    *entry
-	haveOnly bool
-	wait     hedge // unless another peer acknowledges first
-	pong     uint64
-	bare     bool // send the envelope without the content
+	table      *envelope.Table
+	opener     *envelope.Opener
+	verifier   envelope.Verifier
+	checkpoint []byte // its parts so far
 }
 
 func newFlow(s *Session) *flow {
 	r := s.r
-	f := &flow{session: s, slot: s.slot, epoch: r.log.Epoch(), pong: r.peers.pings}
-	f.begin()
-	f.deferred = slices.Clone(r.author.unflushed())
-	r.addSource(f)
-
-	lacks := func(e *entry) bool {
-		return e.whole && !e.inOrder && e.holders&f.slot == 0 && e.Author.Value() == r.self
+	f := &flow{r: r, session: s, epoch: r.log.Epoch(), report: r.book.Peer(s.peer)}
+	f.exchange = exchange{digestsDue: true, pong: r.peers.pings}
+	f.source = &fetch.Source{
+		Holds: func(d causal.Dot) bool { return f.report.Content.Has(d) },
+		Lacks: func(d causal.Dot) { f.report.Content.Remove(d) },
+		Wake:  func() { f.wake(lane.Urgent) },
 	}
-	if thin := r.catalog.thinEntries(); len(thin) <= maxRepush {
-		backlog := slices.DeleteFunc(slices.Clone(thin), func(e *entry) bool { return !lacks(e) })
-		if backlog = r.catalog.withHistory(backlog, func(e *entry) bool { return !lacks(e) }); len(backlog) <= maxRepush {
-			for _, e := range oldestFirst(backlog) {
-				f.push(e, hedge{})
-			}
-		}
-	}
+	r.wants.fetcher.AddSource(f.source)
+	f.pushBacklog()
 	f.wake(lane.Urgent)
-	f.wake(lane.Bulk)
 	return f
+}
+
+func (f *flow) end() {
+	f.r.wants.fetcher.RemoveSource(f.source)
+	f.r.wants.sweepSoon()
+	f.r.puller.drop(f)
 }
 
 func (f *flow) wake(l lane.Lane) { f.session.link.Wake(l) }
@@ -88,7 +73,9 @@ func (f *flow) wake(l lane.Lane) { f.session.link.Wake(l) }
 // live reports whether the flow has not ended.
 func (f *flow) live() bool { return f.session.flow == f }
 
-func (f *flow) tell(h protocol.Have) {
-	f.haves = append(f.haves, h)
-	f.wake(lane.Urgent)
-}
+// silent reports whether the peer has said nothing for so long that nothing should
+// wait for it.
+func (f *flow) silent() bool { return f.r.clock.passed(f.session.heard.Add(silenceTime)) }
+
+// silenceTime is how long a device waits on a peer that says nothing.
+const silenceTime = 2 * time.Second

@@ -18,20 +18,20 @@ type hedge struct {
 	first  measuredLink
 }
 
-func (f *flow) hedge(now time.Time, size int) hedge {
+func (f *flow) hedge(now time.Time, size int64) hedge {
 	lag := f.expectedLag(now)
 	if link, ok := f.session.link.(measuredLink); ok && link.Expect(0) > 0 {
-		return hedge{now.Add(lag + 2*link.Expect(size)), now.Add(link.Expect(0) * 5 / 4), link}
+		return hedge{now.Add(lag + 2*link.Expect(int(size))), now.Add(link.Expect(0) * 5 / 4), link}
 	}
 	return hedge{until: now.Add(2*lag + time.Duration(size)*time.Second/hedgeRate)}
 }
 
 func (h hedge) over(r *Replica) bool {
-	if h.first != nil && r.passed(h.lookAt) {
+	if h.first != nil && r.clock.passed(h.lookAt) {
 		if h.first.Silent() {
 			return true
 		}
-		r.wakeAt(r.cfg.Now().Add(max(h.first.Expect(0)/8, 2*time.Millisecond)))
+		r.clock.wakeAt(r.cfg.Now().Add(max(h.first.Expect(0)/8, 2*time.Millisecond)))
 	}
-	return r.passed(h.until)
+	return r.clock.passed(h.until)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
@@ -23,26 +24,23 @@ type Inspection struct {
 func (r *Replica) Inspect(v *folder.Version) (Inspection, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e := r.catalog.of(v)
-	if e == nil || e.Kind == folder.Stub {
+	a := &r.archive
+	if v = a.tree.Get(v.Dot); v == nil || v.Kind == folder.Stub {
 		return Inspection{}, errors.New("that version is no longer kept")
 	}
-	o, err := r.journal.read(e)
-	if errors.Is(err, store.ErrDamaged) {
-		if e.loc.File != 0 {
-			r.loseEnvelopes(e)
-		}
+	it, table, err := a.shelf.Read(v.Segment, v.Dot)
+	if errors.Is(err, store.ErrDamaged) || err == nil && it.Envelope.IsStub() {
+		a.lose(causal.SetOf(v.Dot))
 		return Inspection{}, ErrDamaged
 	} else if err != nil {
 		return Inspection{}, err
 	}
-	table := r.journal.segment(e.loc.File).table
 	in := Inspection{
 		Epoch: table.Epoch, Recipients: slices.Clone(table.Recipients),
-		Holders: r.holderIDs(e.holders, e.durable), Wraps: map[circle.DeviceID][]byte{},
+		Holders: r.book.Holders(v.Dot), Wraps: map[circle.DeviceID][]byte{},
 	}
 	for i, id := range table.Recipients {
-		in.Wraps[id] = o.envelope.Wraps[i*envelope.WrapSize:][:envelope.WrapSize]
+		in.Wraps[id] = it.Envelope.Wraps[i*envelope.WrapSize:][:envelope.WrapSize]
 	}
 	return in, nil
 }

@@ -14,10 +14,19 @@ const (
 	CommitUrgent Job = iota
 	CommitBulk
 	Timers
+	// Rewrap rewrites and audits segments.
 	Rewrap
+	// Snapshot writes out the indexes.
+	Snapshot
+	// Mend writes the versions and checkpoints that no user asks for.
+	Mend
+	// Upkeep thins history and frees space.
 	Upkeep
 	JobCount
 )
+
+// retryTime is the wait before trying a full disk again.
+const retryTime = 5 * time.Second
 
 func commitJob(l lane.Lane) Job { return CommitUrgent + Job(l) }
 
@@ -28,71 +37,19 @@ func (r *Replica) Do(job Job) (again time.Time) {
 	}
 	switch job {
 	case CommitUrgent:
-		r.commit(lane.Urgent)
+		r.committer.commit(lane.Urgent)
 	case CommitBulk:
-		r.commit(lane.Bulk)
+		r.committer.commit(lane.Bulk)
 	case Timers:
-		return r.tick()
+		return r.clock.tick()
 	case Rewrap:
-		return r.rewrap()
+		return r.rewrapper.work()
+	case Snapshot:
+		return r.snapshots.work()
+	case Mend:
+		return r.mender.work()
 	case Upkeep:
-		return r.keepUp()
+		return r.space.work()
 	}
 	return time.Time{}
-}
-
-// timer is the earliest moment at which some deadline passes.
-type timer struct {
-	next    time.Time
-	ticking bool
-	// signalAt is when a waiter wants to look again, though nothing changed.
-	signalAt time.Time
-}
-
-// wakeAt has tick called no later than t.
-func (r *Replica) wakeAt(t time.Time) {
-	if r.timer.next.IsZero() || t.Before(r.timer.next) {
-		r.timer.next = t
-		if !r.timer.ticking {
-			r.cfg.Wake(Timers)
-		}
-	}
-}
-
-// passed reports whether a deadline has passed, and if not, arranges a tick
-// for when it does.
-func (r *Replica) passed(deadline time.Time) bool {
-	if r.cfg.Now().Before(deadline) {
-		r.wakeAt(deadline)
-		return false
-	}
-	return true
-}
-
-func (r *Replica) signalAt(t time.Time) {
-	if r.timer.signalAt.IsZero() || t.Before(r.timer.signalAt) {
-		r.timer.signalAt = t
-		r.wakeAt(t)
-	}
-}
-
-func (r *Replica) tick() time.Time {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.timer.next, r.timer.ticking = time.Time{}, true
-	if at := r.timer.signalAt; !at.IsZero() && r.passed(at) {
-		r.timer.signalAt = time.Time{}
-		r.signal(Progress)
-	}
-	r.tickSessions()
-	r.tickBurst()
-	r.tickOrder()
-	r.tickFetcher()
-	if r.catchUp.behind() {
-		r.checkCaughtUp()
-		r.signal(Progress)
-	}
-	r.updateStanding()
-	r.timer.ticking = false
-	return r.timer.next
 }

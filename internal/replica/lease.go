@@ -2,10 +2,16 @@ package replica
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/content"
+	"lockbox/internal/fetch"
+	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/store"
 )
@@ -17,12 +23,17 @@ type Lease struct {
 	lane lane.Lane
 	hold store.Hold
 	put  atomic.Int64
+	of   atomic.Pointer[causal.Dot]
 }
 
 // leases holds what readers and editors have pinned.
 type leases struct {
 	mu   sync.Mutex
 	pins map[*Lease][]content.Ref
+	// noticed is the last step of the store's growth that space has been told of.
+	noticed atomic.Int64
+	// abandoned is set when a writer has let go of its chunks on a full disk.
+	abandoned atomic.Bool
 }
 
 // Lease returns a lease that writes on lane l, until it has written more than
@@ -32,35 +43,24 @@ func (r *Replica) Lease(l lane.Lane) *Lease { return &Lease{r: r, lane: l} }
 // Put implements content.Store.
 func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
 	on := l.lane
-	if l.put.Add(int64(len(sealed))) > smallFile+smallFile/16 {
+	if l.put.Add(int64(len(sealed))) > fetch.Small+fetch.Small/16 {
 		on = lane.Bulk
 	}
 	b := l.r.store.Chunks.Batch(on, &l.hold)
-	return l.r.finishBatch(b, b.Add(id, sealed), len(sealed))
+	return l.r.space.finishBatch(b, b.Add(id, sealed))
 }
 
-// finishBatch ends a batch of size bytes, whose last Add returned err. It is
-// called without the lock.
-func (r *Replica) finishBatch(b *store.Batch, err error, size int) error {
-	if err = cmp.Or(err, b.Finish()); err != nil {
-		r.locked(func() { r.diskError(err) })
-	}
-	r.upkeep.written.Add(int64(size))
-	r.moved.Add(1)
-	return err
-}
-
-// Batch gives fill a store that gathers chunks into few writes. They can be
-// read once Batch has returned nil.
+// Batch gives fill a store that gathers chunks into few writes, and reads only
+// what is on this disk. They can be read once Batch has returned nil.
 func (l *Lease) Batch(fill func(content.Store) error) error {
-	b := &batch{Lease: l, chunks: l.r.store.Chunks.Batch(l.lane, &l.hold)}
+	b := &batch{local: local{l}, chunks: l.r.store.Chunks.Batch(l.lane, &l.hold)}
 	err := fill(b)
 	l.put.Add(int64(b.size))
-	return cmp.Or(l.r.finishBatch(b.chunks, b.err, b.size), err)
+	return cmp.Or(l.r.space.finishBatch(b.chunks, b.err), err)
 }
 
 type batch struct {
-	*Lease
+	local
 	mu     sync.Mutex
 	chunks *store.Batch
 	size   int
@@ -76,10 +76,76 @@ func (b *batch) Put(id content.ChunkID, sealed []byte) error {
 	return b.err
 }
 
-// Get implements content.Store. A damaged chunk gives ErrDamaged, and starts a
-// repair.
+// Local returns the lease as a store that never waits for a peer.
+func (l *Lease) Local() content.Store { return local{l} }
+
+type local struct{ *Lease }
+
+func (l local) Get(id content.ChunkID, buf []byte) ([]byte, error) {
+	buf, err := l.r.stock.Append(buf[:0], id)
+	if errors.Is(err, store.ErrDamaged) {
+		return buf, ErrDamaged
+	} else if errors.Is(err, store.ErrAbsent) {
+		return buf, ErrNotHere
+	}
+	return buf, err
+}
+
+// Get implements content.Store. A chunk that is absent or damaged is fetched at
+// once, ahead of all other work. The error is ErrNotHere or ErrDamaged if no peer
+// in reach supplies it. It is called without the replica's lock.
 func (l *Lease) Get(id content.ChunkID, buf []byte) ([]byte, error) {
-	return l.r.appendChunk(buf[:0], id)
+	buf, first := local{l}.Get(id, buf)
+	if !errors.Is(first, ErrNotHere) && !errors.Is(first, ErrDamaged) {
+		return buf, first
+	}
+	<-l.Demand(id)
+	buf, err := local{l}.Get(id, buf)
+	if errors.Is(err, ErrNotHere) {
+		err = l.explain(first)
+	}
+	return buf, err
+}
+
+func (l *Lease) dot() causal.Dot {
+	if d := l.of.Load(); d != nil {
+		return *d
+	}
+	return causal.Dot{}
+}
+
+// Demand asks the peers for a chunk. The channel is closed once it is here, or none
+// has supplied it.
+func (l *Lease) Demand(id content.ChunkID) <-chan struct{} {
+	l.r.mu.Lock()
+	defer l.r.mu.Unlock()
+	return l.r.wants.fetcher.Demand(id, l.dot()).Done
+}
+
+// explain says why some content is not here, and who has it.
+func (l *Lease) explain(err error) error {
+	r, d := l.r, l.dot()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if stopped := r.health.check(); stopped != nil {
+		return stopped
+	} else if r.committer.has(d) {
+		r.wants.noteDamage()
+		return ErrDamaged
+	} else if r.wants.damaged.Has(d) || errors.Is(err, ErrDamaged) {
+		return ErrDamaged
+	} else if full := r.store.Reserve.Check(); full != nil && r.peers.anyFlow() {
+		return full
+	}
+	var names []string
+	for _, id := range r.book.Holders(d) {
+		device, _ := r.log.Device(id)
+		names = append(names, fmt.Sprintf("%q", device.Name))
+	}
+	if names == nil {
+		return err
+	}
+	return fmt.Errorf("%w: bring %s online", err, strings.Join(names, " or "))
 }
 
 // Pin keeps the content under ref. Call it inside the View or Change that found
@@ -97,12 +163,18 @@ func (l *Lease) Pin(ref content.Ref) {
 	all.pins[l] = append(all.pins[l], ref)
 }
 
+// PinEntry is Pin for a file that will be read. It tells the lease whom to ask for
+// what is not here.
+func (l *Lease) PinEntry(e *folder.Entry) {
+	l.Pin(e.Content)
+	l.of.Store(new(e.Dot))
+}
+
 // Release lets go of all that the lease put or pinned.
 func (l *Lease) Release() {
 	l.r.store.Chunks.Release(&l.hold)
 	if l.put.Load() > 0 && l.r.store.Reserve.Check() != nil {
-		// This may be the very write that filled the disk.
-		l.r.upkeep.written.Add(l.put.Load())
+		l.r.leases.abandoned.Store(true) // This may be the very write that filled the disk.
 		l.r.cfg.Wake(Upkeep)
 	}
 	l.r.leases.mu.Lock()

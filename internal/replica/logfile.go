@@ -66,6 +66,10 @@ func recoverLog(cfg Config, reserve *store.Reserve) (*circle.Log, error) {
 	}
 	log, err := ReadLog(cfg.Disk, cfg.Circle)
 	copied, copyErr := readLog(cfg.Disk, logCopyName(cfg.Tenure), cfg.Circle)
+	uncopied := copyErr == nil && copied.Len() == 0
+	if uncopied {
+		copied, copyErr = oldLogCopy(cfg.Disk, cfg.Tenure, cfg.Circle)
+	}
 	union := log
 	switch {
 	case copyErr != nil || copied.Len() == 0:
@@ -78,7 +82,7 @@ func recoverLog(cfg Config, reserve *store.Reserve) (*circle.Log, error) {
 		err = copyErr
 	}
 	// What this run acts on must survive the loss of either copy.
-	if err == nil && union.Len() > 0 && (log == nil || copied == nil || log.Epoch() != copied.Epoch()) {
+	if err == nil && union.Len() > 0 && (uncopied || log == nil || copied == nil || log.Epoch() != copied.Epoch()) {
 		err = writeLogs(cfg, reserve, union)
 	}
 	return union, err

@@ -18,7 +18,7 @@ func (r *Replica) Log() *circle.Log {
 // the valid ones are seen: on disk, with nothing queued under the old epoch
 // able to leave. It never waits for a peer.
 func (r *Replica) Merge(records [][]byte) error {
-	return r.extendLog(func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
+	return extendLog(r, func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
 }
 
 // Leave merges this device's own leave, unless something here is not synced. It
@@ -26,18 +26,18 @@ func (r *Replica) Merge(records [][]byte) error {
 func (r *Replica) Leave(record []byte) (left bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.settled(Synced) {
+	if len(r.attic.dirs)+len(r.book.Thin(r.archive.owed())) > 0 {
 		return false, nil
 	}
-	r.leaving++
+	r.health.leaving++
 	err = unlocked(r, func() error { return r.Merge([][]byte{record}) })
-	r.leaving--
+	r.health.leaving--
 	return err == nil, err
 }
 
 // extendLog first tries extend outside the gate. A stranger can offer seconds of
 // checking that adds nothing, and an eviction must not queue behind that.
-func (r *Replica) extendLog(extend func(*circle.Log) (*circle.Log, error)) error {
+func extendLog(r *Replica, extend func(*circle.Log) (*circle.Log, error)) error {
 	old := r.Log()
 	log, refused := extend(old)
 	if log == old {
@@ -60,40 +60,37 @@ func (r *Replica) extendLog(extend func(*circle.Log) (*circle.Log, error)) error
 	defer r.mu.Unlock()
 	if err != nil {
 		// Carrying on would mean sealing for a device known to be evicted.
-		r.stop(err)
-		return r.err
+		r.health.stop(err)
+		return r.health.err
 	}
-	r.diskError(nil)
-	r.adopt(log)
+	r.health.diskError(nil)
+	enterEpoch(r, log)
 	return refused
 }
 
-// adopt moves to a new epoch.
-func (r *Replica) adopt(log *circle.Log) {
+// enterEpoch moves to a new epoch.
+func enterEpoch(r *Replica, log *circle.Log) {
 	shrank := slices.ContainsFunc(r.log.Members(), func(d circle.Device) bool { return !log.Live(d.ID) })
 	r.log = log
-	r.journal.finish()
-	r.journal.wrapper = nil
+	r.archive.shelf.EndEpoch()
+	if shrank {
+		r.author.endChains()
+	}
 	for _, s := range slices.Clone(r.peers.sessions) {
 		s.endFlow()
 		if shrank && s.unconfirmed.wraps() || !log.Live(s.peer) && s.unconfirmed.data() {
 			s.reset()
 		}
 	}
-	if freed := r.peers.assignSlots(log, r.self); freed != 0 {
-		r.catchUp.asked &^= freed
-		for e := range r.journal.all() {
-			r.catalog.dropHolder(e, freed)
-		}
-	}
+	r.book.SetMembers(log.Members())
 	for _, s := range r.peers.sessions {
 		s.logChanged()
 	}
-	r.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
-	if r.rewritable() > r.upkeep.reserved {
-		r.cfg.Wake(Upkeep)
-	}
+	r.health.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
+	r.space.noteGrowth()
+	r.snapshots.touch()
+	r.mender.later()
 	r.cfg.Wake(Rewrap)
 	r.cfg.Wake(Timers)
-	r.signal(Membership)
+	r.clock.signal(Membership)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/lane"
 )
 
 // askTime bounds how long a device that comes back in touch asks around
@@ -15,8 +16,9 @@ const askTime = 500 * time.Millisecond
 // peers is who the device is talking to.
 type peers struct {
 	sessions []*Session
-	// slots gives each other member a bit in a mask. A free slot is zero.
-	slots []circle.DeviceID
+	r        *Replica
+	// outdated has the members whose last frame was of an older protocol.
+	outdated []circle.DeviceID
 
 	hub       bool // a hub has given its log and is still connected
 	askUntil  time.Time
@@ -30,46 +32,6 @@ type peers struct {
 	refused   int64
 }
 
-const maxSlots = 64
-
-// assignSlots fits the slots to log's members, and returns those whose device
-// has gone.
-func (p *peers) assignSlots(log *circle.Log, self circle.DeviceID) (freed mask) {
-	for i, id := range p.slots {
-		if id != (circle.DeviceID{}) && !log.Live(id) {
-			p.slots[i] = circle.DeviceID{}
-			freed |= 1 << i
-		}
-	}
-	for _, m := range log.Members() {
-		if m.ID == self || p.slot(m.ID) != 0 {
-			continue
-		}
-		if i := slices.Index(p.slots, circle.DeviceID{}); i >= 0 {
-			p.slots[i] = m.ID
-		} else if len(p.slots) < maxSlots {
-			p.slots = append(p.slots, m.ID)
-		}
-	}
-	return freed
-}
-
-// slot returns a member's bit, and zero for anyone else.
-func (p *peers) slot(id circle.DeviceID) mask {
-	if i := slices.Index(p.slots, id); i >= 0 && id != (circle.DeviceID{}) {
-		return 1 << i
-	}
-	return 0
-}
-
-// members returns the slots in use.
-func (p *peers) members() (all mask) {
-	for _, id := range p.slots {
-		all |= p.slot(id)
-	}
-	return all
-}
-
 func (p *peers) flows() iter.Seq[*flow] {
 	return func(yield func(*flow) bool) {
 		for _, s := range p.sessions {
@@ -80,31 +42,38 @@ func (p *peers) flows() iter.Seq[*flow] {
 	}
 }
 
-// online returns the members that have a session.
-func (p *peers) online() (m mask) {
+func (p *peers) anyFlow() bool {
+	return slices.ContainsFunc(p.sessions, func(s *Session) bool { return s.flow != nil })
+}
+
+// onlineIDs returns the members that have a session, and online their number.
+func (p *peers) onlineIDs() (ids []circle.DeviceID) {
 	for _, s := range p.sessions {
-		m |= s.slot
-	}
-	return m
-}
-
-func (p *peers) flowing() (m mask) {
-	for f := range p.flows() {
-		m |= f.slot
-	}
-	return m
-}
-
-func (r *Replica) holderIDs(holders mask, self bool) (ids []circle.DeviceID) {
-	if self {
-		ids = append(ids, r.self)
-	}
-	for i, id := range r.peers.slots {
-		if holders&(1<<i) != 0 && id != (circle.DeviceID{}) {
-			ids = append(ids, id)
+		if s.member {
+			ids = append(ids, s.peer)
 		}
 	}
 	return ids
+}
+
+func (p *peers) online() int { return len(p.onlineIDs()) }
+
+// ping asks every peer to say when its report is complete, and returns the number
+// that they will answer with.
+func (p *peers) ping() uint64 {
+	p.pings++
+	for f := range p.flows() {
+		f.pingDue = true
+		f.wake(lane.Urgent)
+	}
+	return p.pings
+}
+
+func (p *peers) noteOutdated(id circle.DeviceID, outdated bool) {
+	p.outdated = slices.DeleteFunc(p.outdated, func(old circle.DeviceID) bool { return old == id || !p.r.log.Live(old) })
+	if outdated && p.r.log.Live(id) {
+		p.outdated = append(p.outdated, id)
+	}
 }
 
 // HubAnswered says that a hub's log has been merged, or that the hub is lost.
@@ -112,10 +81,10 @@ func (r *Replica) HubAnswered(answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.peers.hub = answered; answered && r.catchUp.hubAt.IsZero() {
-		r.noteFirstHub()
+		r.catchUp.noteFirstHub()
 	}
-	r.clearSessions()
-	r.checkCaughtUp()
+	r.peers.clear()
+	r.catchUp.review()
 }
 
 // DialsSettled says that every dial of a round, to members and hubs, has
@@ -124,8 +93,8 @@ func (r *Replica) DialsSettled() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.peers.settledAt = r.cfg.Now()
-	r.clearSessions()
-	r.checkCaughtUp()
+	r.peers.clear()
+	r.catchUp.review()
 }
 
 // TalkFor lets sessions carry file data for d, or with 0 for no longer. Leave
@@ -138,30 +107,29 @@ func (r *Replica) TalkFor(d time.Duration) {
 	for _, s := range slices.Clone(r.peers.sessions) {
 		s.endIfSilenced()
 	}
-	r.clearSessions()
+	r.peers.clear()
 }
 
 // mayTalk reads both clocks: the monotonic one stands still during a suspend,
 // and the wall clock can be set back.
-func (r *Replica) mayTalk() bool {
-	now, until := r.cfg.Now(), r.peers.talkUntil
+func (p *peers) mayTalk() bool {
+	now, until := p.r.cfg.Now(), p.talkUntil
 	return until.IsZero() || now.Before(until) && now.Round(0).Before(until)
 }
 
 // endIfSilenced resets a session that has lost its leave to talk, so that what
 // it has queued stays here.
 func (s *Session) endIfSilenced() {
-	if s.cleared && !s.closed && !s.r.mayTalk() {
+	if s.cleared && !s.closed && !s.r.peers.mayTalk() {
 		s.reset()
 	}
 }
 
-// clearSessions lets new sessions carry file data, once the device has reason
+// clear lets new sessions carry file data, once the device has reason
 // to think its log current. Otherwise a thief who merely answered first would
 // get a stale device's files.
-func (r *Replica) clearSessions() {
-	p := &r.peers
-	if !slices.ContainsFunc(p.sessions, func(s *Session) bool { return !s.cleared }) || !r.mayTalk() || !r.asked() {
+func (p *peers) clear() {
+	if !slices.ContainsFunc(p.sessions, func(s *Session) bool { return !s.cleared }) || !p.mayTalk() || !p.asked() {
 		return
 	}
 	for _, s := range p.sessions {
@@ -173,34 +141,34 @@ func (r *Replica) clearSessions() {
 	}
 }
 
-func (r *Replica) asked() bool {
-	p := &r.peers
+func (p *peers) asked() bool {
+	r := p.r
 	// An eviction resets busy links, which is no loss of contact.
-	if p.hub || p.flowing() != 0 || r.cfg.Now().Sub(p.inContact).Abs() < askTime {
+	if p.hub || p.anyFlow() || r.cfg.Now().Sub(p.inContact).Abs() < askTime {
 		return true
 	}
 	// A member has told all that it knows once we hold the heads it stated.
-	var told mask
+	told := 0
 	for _, s := range p.sessions {
-		if s.holdTheirs() {
-			told |= s.slot
+		if s.member && s.holdTheirs() {
+			told++
 		}
 	}
-	everyone := told == p.members() && r.log.Len() > 0 && r.log.Enrolment() == nil
+	everyone := told == len(r.book.Peers) && r.log.Len() > 0 && r.log.Enrolment() == nil
 	reachable := told == p.online() && !p.settledAt.Before(p.askUntil.Add(-askTime))
-	return everyone || reachable || r.passed(p.askUntil)
+	return everyone || reachable || r.clock.passed(p.askUntil)
 }
 
-func (r *Replica) resetSessions() {
-	for len(r.peers.sessions) > 0 {
-		r.peers.sessions[0].reset()
+func (p *peers) resetAll() {
+	for len(p.sessions) > 0 {
+		p.sessions[0].reset()
 	}
 }
 
-func (r *Replica) tickSessions() {
-	r.clearSessions()
-	for _, s := range slices.Clone(r.peers.sessions) {
-		if !s.dropAt.IsZero() && r.passed(s.dropAt) {
+func (p *peers) tick() {
+	p.clear()
+	for _, s := range slices.Clone(p.sessions) {
+		if !s.dropAt.IsZero() && p.r.clock.passed(s.dropAt) {
 			s.reset()
 		} else if s.flow != nil {
 			s.flow.nudge()

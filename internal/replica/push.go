@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"lockbox/internal/causal"
+	"lockbox/internal/copies"
+	"lockbox/internal/fetch"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 )
@@ -18,146 +22,203 @@ const (
 	hedgeRate = 8 << 20
 	// assumedLag stands in until a peer's lag is measured.
 	assumedLag = 25 * time.Millisecond
-	// maxRepush bounds the unsynced versions that a new flow pushes without
-	// waiting to learn what the peer holds.
-	maxRepush = 64
-	// maxLookBack bounds the versions behind a save that its push looks at.
-	maxLookBack = 32
+	// A push takes along the headers that it needs and the peer lacks. If they are
+	// more than maxPast, or than maxGuess before the peer has reported, the peer
+	// pulls them instead. Beyond maxLaden, they leave their content behind.
+	maxPast, maxGuess, maxLaden = 4096, 64, 16
+	// A peer is behind if its oldest push is overdue by overdueTime, or if more than
+	// maxUnacked bytes are unacknowledged.
+	overdueTime = 250 * time.Millisecond
+	maxUnacked  = 2 << 20
 )
 
-// push sends a new save to every peer, without waiting for the local commit.
-func (r *Replica) push(e *entry) {
-	e.pushed = true
-	var first *flow
-	var wait hedge
-	if e.cost() > tinySave {
-		now := r.cfg.Now()
-		for f := range r.peers.flows() {
-			if e.inOrder && f.behind() {
-				continue
-			}
-			if first == nil || f.expectedLag(now) < first.expectedLag(now) {
-				first = f
-			}
-		}
-		if first != nil {
-			wait = first.hedge(now, e.cost())
-		}
+// outbox is what a flow sends unasked.
+type outbox struct {
+	// sent has the headers that are queued or have left, each with all before it.
+	sent   causal.Set
+	queues [lane.Count][]outgoing
+	// slow has the chains, by their first dots, that have headers in the bulk queue.
+	slow causal.Set
+	// blocked has those whose past the peer must pull first.
+	blocked causal.Set
+
+	// unacked has the urgent pushes that have left, oldest first.
+	unacked      []unacked
+	unackedBytes int64
+	lag          time.Duration // the usual wait for an acknowledgement
+}
+
+type outgoing struct {
+	dot  causal.Dot
+	bare bool  // leave the content behind
+	wait hedge // unless another peer acknowledges first
+}
+
+type unacked struct {
+	dot  causal.Dot
+	size int64
+	at   time.Time
+}
+
+// laden returns the bytes of content that may travel along with v.
+func laden(v *folder.Version) int64 {
+	if v.Content.Size > fetch.Small || v.Role != folder.Edit {
+		return 0
 	}
-	for f := range r.peers.flows() {
-		switch {
-		case e.inOrder && f.behind():
-			f.deferred = append(f.deferred, e)
-		case f == first:
-			f.push(e, hedge{})
-		default:
-			f.push(e, wait)
+	return v.Content.Size
+}
+
+// push sends a new version to every peer, without waiting for the local commit.
+func (p *peers) push(v *folder.Version, l lane.Lane) {
+	first, wait := p.hedge(laden(v), l)
+	for f := range p.flows() {
+		if f == first {
+			f.push(v, l, hedge{})
+		} else {
+			f.push(v, l, wait)
 		}
 	}
 }
 
-// push queues a version, after any directory above it that the peer lacks: a
-// file is not safe on a device that cannot say where it belongs.
-func (f *flow) push(e *entry, wait hedge) {
-	c := &f.session.r.catalog
-	for _, v := range c.tree.Ancestors(&e.Version) {
-		if dir := c.of(v); dir != nil && dir.holders&f.slot == 0 && !f.dirs[dir] {
-			f.pushOne(dir, hedge{})
+// hedge picks the peer that gets a save at once, and says when the others do.
+func (p *peers) hedge(size int64, l lane.Lane) (first *flow, wait hedge) {
+	if size <= tinySave || l == lane.Bulk {
+		return nil, hedge{}
+	}
+	now := p.r.cfg.Now()
+	for f := range p.flows() {
+		if len(f.blocked) == 0 && (first == nil || f.expectedLag(now) < first.expectedLag(now)) {
+			first = f
 		}
 	}
-	if len(e.Replaces) > 0 {
-		f.pushLinks(e)
+	if first == nil {
+		return nil, hedge{}
 	}
-	if !f.dirs[e] {
-		f.pushOne(e, wait)
-	}
+	return first, first.hedge(now, size)
 }
 
-// pushLinks queues the envelopes of other devices' versions that tie e to what the
-// peer holds. If their holders were lost, e would look like a conflict with that.
-func (f *flow) pushLinks(e *entry) {
-	c := &f.session.r.catalog
-	behind := []*entry{e}
-	for i := 0; i < len(behind) && len(behind) <= maxLookBack; i++ {
-		for _, v := range c.tree.Prior(&behind[i].Version) {
-			if p := c.of(v); p != nil && p.Run != e.Run && p.holders&f.slot == 0 && !slices.Contains(behind, p) {
-				behind = append(behind, p)
-			}
-		}
-	}
-	for _, p := range slices.Backward(behind[1:]) {
-		if p.Links() {
-			f.enqueue(outgoing{entry: p, bare: true})
-		}
-	}
+// position returns how much of a chain the peer has, or soon will.
+func (f *flow) position(c causal.ChainID) uint32 { return max(f.report.Headers.Tip(c), f.sent.Tip(c)) }
+
+func (f *flow) noteSent(d causal.Dot) {
+	f.sent.AddSpan(causal.Span{Chain: d.Chain, From: 1, To: d.Seq})
 }
 
-func (f *flow) pushOne(e *entry, wait hedge) {
-	if e.Kind == folder.Dir || e.Kind == folder.DeletedDir {
-		if f.dirs == nil {
-			f.dirs = map[*entry]bool{}
-		}
-		f.dirs[e] = true
-	}
-	f.enqueue(outgoing{entry: e, wait: wait})
-}
+func (f *flow) forgetSent() { f.sent, f.blocked = nil, nil }
 
-func (f *flow) enqueue(o outgoing) {
-	if f.outbox = append(f.outbox, o); !f.session.r.burst.muted {
+// push queues a version, after whatever it needs that the peer lacks.
+func (f *flow) push(v *folder.Version, l lane.Lane, wait hedge) {
+	first := causal.Dot{Chain: v.Chain, Seq: 1}
+	if f.blocked.Has(first) || f.position(v.Chain) >= v.Seq {
+		return
+	}
+	past, ok := f.lackedPast(v)
+	if !ok {
+		f.blocked.Add(first)
+		return
+	}
+	behind := l == lane.Urgent && f.behind()
+	if v.Ordered && (behind || len(past) > maxGuess) || f.slow.Has(first) {
+		l, wait = lane.Bulk, hedge{}
+	}
+	for _, p := range past {
+		f.enqueue(l, outgoing{dot: p.Dot, bare: !p.Ordered && (behind || len(past) > maxLaden)})
+	}
+	f.enqueue(l, outgoing{v.Dot, behind && !v.Ordered, wait})
+	if l == lane.Bulk {
+		f.wake(l)
+	} else if !f.r.burst.muted {
 		f.nudge()
 	}
 }
 
-// nudge wakes the urgent lane if the first of the outbox may go.
+func (f *flow) enqueue(l lane.Lane, o outgoing) {
+	if f.queues[l] = append(f.queues[l], o); l == lane.Bulk {
+		f.slow.Add(causal.Dot{Chain: o.dot.Chain, Seq: 1})
+	}
+	f.noteSent(o.dot)
+}
+
+// lackedPast returns what v needs and the peer lacks, in the order of admission.
+func (f *flow) lackedPast(v *folder.Version) (past []*folder.Version, ok bool) {
+	a, limit := &f.r.archive, maxGuess
+	if f.reported() {
+		limit = maxPast
+	}
+	var taken causal.Set
+	for work := append(v.Past(), causal.Dot{Chain: v.Chain, Seq: v.Seq - 1}); len(work) > 0; work = work[1:] {
+		d := work[0]
+		s := causal.Span{Chain: d.Chain, From: max(f.position(d.Chain), taken.Tip(d.Chain)) + 1, To: d.Seq}
+		if s.From > s.To || !a.log.Frontier.Has(d) {
+			continue
+		}
+		want := len(past) + int(s.To-s.From) + 1
+		if want > limit || a.log.Covered().Has(s.First()) {
+			return nil, false
+		}
+		for p := range a.tree.Along(s) {
+			past, work = append(past, p), append(work, p.Past()...)
+		}
+		if taken.AddSpan(causal.Span{Chain: d.Chain, From: 1, To: d.Seq}); len(past) < want {
+			return nil, false
+		}
+	}
+	slices.SortFunc(past, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
+	return past, true
+}
+
+// pushBacklog pushes what this run has lately written and the peer lacks.
+func (f *flow) pushBacklog() {
+	r := f.r
+	f.blocked = nil
+	for p, c := range r.author.open {
+		if c.tip.Seq > f.position(c.tip.Chain) && r.archive.log.Frontier.Has(c.tip.Dot) {
+			if v := r.archive.tree.Get(c.tip.Dot); v != nil {
+				f.push(v, pen(p).lane(), hedge{})
+			}
+		}
+	}
+}
+
+// nudge wakes the urgent lane if the first of its queue may go.
 func (f *flow) nudge() {
-	if len(f.outbox) > 0 && f.due(f.outbox[0]) {
+	if q := f.queues[lane.Urgent]; len(q) > 0 && f.due(q[0]) {
 		f.wake(lane.Urgent)
 	}
 }
 
 func (f *flow) due(o outgoing) bool {
-	// A dropped entry has lost its holders, and must not hold up what is behind it.
-	return o.wait.until.IsZero() || o.entry.holders != 0 || o.entry.loc.File == 0 || o.wait.over(f.session.r)
+	return o.wait.until.IsZero() || slices.ContainsFunc(f.r.book.Peers, func(p *copies.Report) bool { return p.Headers.Has(o.dot) }) ||
+		o.wait.over(f.r)
 }
 
 func (f *flow) expectedLag(now time.Time) time.Duration {
-	lag := f.lag
-	if lag == 0 {
-		lag = assumedLag
-	}
-	if f.probe != nil {
-		return max(lag, now.Sub(f.probedAt))
+	lag := cmp.Or(f.lag, assumedLag)
+	if len(f.unacked) > 0 {
+		return max(lag, now.Sub(f.unacked[0].at))
 	}
 	return lag
 }
 
-// acknowledged records that the peer durably holds e.
-func (f *flow) acknowledged(e *entry) {
-	r := f.session.r
-	if e == f.probe {
-		f.probe = nil
-		sample := max(time.Microsecond, r.cfg.Now().Sub(f.probedAt)-time.Duration(e.cost())*time.Second/(2*hedgeRate))
+func (f *flow) behind() bool {
+	return f.unackedBytes > maxUnacked || f.expectedLag(f.r.cfg.Now()) > 2*cmp.Or(f.lag, assumedLag)+overdueTime
+}
+
+// acknowledge crosses off the pushes whose headers the peer now has.
+func (f *flow) acknowledge() {
+	now, any := f.r.cfg.Now(), false
+	for ; len(f.unacked) > 0 && (f.report.Headers.Has(f.unacked[0].dot) || !f.r.archive.log.Frontier.Has(f.unacked[0].dot)); any = true {
+		u := pop(&f.unacked)
+		f.unackedBytes -= u.size
+		sample := max(time.Microsecond, now.Sub(u.at)-time.Duration(u.size)*time.Second/(2*hedgeRate))
 		if f.lag == 0 || sample < f.lag {
-			f.lag = (f.lag + sample) / 2
-		} else {
-			f.lag += (sample - f.lag) / 8
+			f.lag = (cmp.Or(f.lag, sample) + sample) / 2
+		} else if !any {
+			f.lag += (min(sample, f.lag+overdueTime) - f.lag) / 8
 		}
-		f.lag = max(f.lag, sample/2, time.Microsecond)
 	}
-	if e == f.last {
-		f.last = nil
-	}
-	if f.acked != nil {
-		f.acked[e] = true
-	}
-	if e.holders&f.slot != 0 {
-		return
-	}
-	e.holders |= f.slot
-	delete(f.dirs, e)
-	r.moved.Add(1)
-	if e.pushed && e.holders == f.slot {
-		for other := range r.peers.flows() {
+	for other := range f.r.peers.flows() {
+		if any && other != f {
 			other.nudge()
 		}
 	}

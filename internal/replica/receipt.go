@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 )
@@ -24,33 +25,83 @@ const (
 
 // Receipt stands for some versions on their way to being safe.
 type Receipt struct {
-	// Versions may be looked into only inside View.
+	// Versions has a copy of the version made from each draft. The caller may drop it.
 	Versions []*folder.Version
 
-	entries []*entry
-	reached [levelCount]int // how many entries are known to have each level
-	holders mask
-	onDisk  bool
+	// left has, for each level, the versions that are not known to have reached it.
+	left [levelCount]causal.Set
+	// bare has those that brought no content, and so are saved once their headers are.
+	bare    causal.Set
+	holders []circle.DeviceID
 	barrier *barrier
+}
+
+// barrier marks the point up to which a caller wants what the peers hold.
+type barrier struct {
+	ping uint64
+	// awaited is what the peers held as the last of them answered the ping.
+	awaited  causal.Set
+	answered bool
+	// returning is set while files of an earlier tenure have yet to be counted.
+	returning bool
+}
+
+func (t *Receipt) add(d causal.Dot, bare bool) {
+	t.addAll(causal.SetOf(d))
+	if bare {
+		t.bare.Add(d)
+	}
+}
+
+func (t *Receipt) addAll(dots causal.Set) {
+	for level := range t.left {
+		t.left[level].AddAll(dots)
+	}
 }
 
 // ReceiptFor returns a receipt for versions made earlier. Call it inside View.
 func (r *Replica) ReceiptFor(versions ...*folder.Version) *Receipt {
 	receipt := &Receipt{Versions: versions}
 	for _, v := range versions {
-		if e := r.catalog.of(v); e != nil {
-			receipt.entries = append(receipt.entries, e)
-		}
+		receipt.add(v.Dot, false)
 	}
 	return receipt
+}
+
+// Barrier returns a receipt for all that is here now, to be waited on at the
+// given level. Above Saved, it also waits until all that online members hold
+// now is here.
+func (r *Replica) Barrier(level Level) *Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	receipt := &Receipt{barrier: &barrier{returning: len(r.attic.dirs) > 0}}
+	if level > Saved {
+		receipt.barrier.ping = r.peers.ping()
+	}
+	receipt.addOwed(r)
+	return receipt
+}
+
+func (t *Receipt) addOwed(r *Replica) {
+	owed := r.archive.owed()
+	t.addAll(owed)
+	t.bare = t.bare.Union(owed.Minus(r.committer.undurable()).Minus(r.wants.fetcher.Dots()))
+}
+
+// owed returns the current versions and the deletions that this device answers for:
+// those that it has written, or whose content it has or had.
+func (a *archive) owed() causal.Set {
+	r := a.r
+	ours := r.book.Content.Union(r.committer.undurable()).Union(r.author.written).Union(r.wants.damaged).Union(a.stranded)
+	return a.tree.Shown.Union(a.tree.Strikes.Minus(a.log.Covered()).Intersect(a.log.Frontier.Dots())).Intersect(ours)
 }
 
 // Wait blocks until all of a receipt has reached a level. It returns the
 // members that hold its last version.
 func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (holders []circle.DeviceID, err error) {
-	err = r.await(ctx, func() (ok bool, err error) {
-		if holders, ok = r.reached(receipt, level); !ok {
-			err = r.usable()
+	err = r.clock.await(ctx, func() (ok bool, err error) {
+		if holders, ok = receipt.reached(r, level); !ok {
+			err = r.health.usable()
 		}
 		return ok, err
 	})
@@ -61,74 +112,107 @@ func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (hold
 func (r *Replica) Reached(receipt *Receipt, level Level) ([]circle.DeviceID, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.reached(receipt, level)
+	return receipt.reached(r, level)
 }
 
-func (r *Replica) reached(receipt *Receipt, level Level) ([]circle.DeviceID, bool) {
-	r.endBurst()
+func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
+	r.burst.stop()
 	// A removed device's peers may be removed too, for all that it knows.
-	if level > Saved && !r.log.Live(r.self) {
+	if level > Saved && (!r.log.Live(r.self) || t.barrier != nil && !t.crossed(r)) {
 		return nil, false
 	}
-	if receipt.barrier != nil && level > Saved && !r.crossed(receipt, level) {
-		return nil, false
+	left := &t.left[level]
+	if len(*left) == 0 {
+		return t.holders, true
 	}
-	online := r.peers.online()
-	for i := &receipt.reached[level]; *i < len(receipt.entries); *i++ {
-		e := receipt.entries[*i]
-		holders, onDisk, ok := r.atLevel(e, level, online)
-		if !ok && receipt.barrier != nil && !e.shown && !r.catalog.holds(e) {
-			continue // a peer's version that was replaced and dropped before it showed
-		} else if !ok {
-			r.inquire(e)
+	last := (*left)[len(*left)-1]
+	last.From = last.To
+	switch level { // The last is left for the loop, which notes its holders.
+	case Saved:
+		*left = left.Minus(r.book.Content)
+	case Synced:
+		*left = r.book.Thin(*left)
+	default:
+		lacking := r.book.Thin(*left).Union(left.Minus(r.book.Content))
+		for _, id := range r.peers.onlineIDs() {
+			lacking = lacking.Union(left.Minus(r.book.Peer(id).Content))
+		}
+		*left = lacking
+	}
+	for left.AddSpan(last); len(*left) > 0; {
+		d := (*left)[0].First()
+		holders, ok := t.atLevel(r, d, level)
+		if !ok || r.health.check() != nil {
 			return nil, false
 		}
-		receipt.holders, receipt.onDisk = holders, onDisk
+		t.holders = holders
+		left.Remove(d)
 	}
-	return r.holderIDs(receipt.holders, receipt.onDisk), true
+	return t.holders, true
 }
 
-// inquire asks the peers about a version that someone waits on, if its successors
-// end in one that was replaced by way of a stub. Nothing else would make them
-// say that they hold a replacement.
-func (r *Replica) inquire(e *entry) {
-	for e.next != nil && !e.Links() {
-		e = e.next
+// atLevel reports whether a version, or one that replaced it, has a level, and where.
+func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.DeviceID, bool) {
+	enough := func(ids []circle.DeviceID, bare bool) bool {
+		here := slices.Contains(ids, r.self) || bare && r.book.Frontier.Has(d)
+		switch level {
+		case Saved:
+			return here
+		case Synced:
+			return len(ids) > 1
+		}
+		return len(ids) > 1 && here && !slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return !slices.Contains(ids, id) })
 	}
-	if !e.durable || r.catalog.essential(e) {
-		return
+	for bare := t.bare.Has(d); ; {
+		if holders := r.book.Holders(d); enough(holders, bare) {
+			return holders, true
+		} else if r.archive.live(d) {
+			return nil, false
+		}
+		v := r.archive.tree.Get(d)
+		if v != nil && v.ReplacedBy() != (causal.Dot{}) {
+			d = v.ReplacedBy()
+			bare = !r.author.written.Has(d) || bare
+			continue
+		}
+		// A deletion is held along with its header. So is whatever a checkpoint removes.
+		knowers := r.book.Knowers(d)
+		if r.archive.stranded.Has(d) {
+			return nil, false
+		} else if !r.archive.log.Frontier.Has(d) && v != nil { // It has been said again.
+			t.addAll(r.author.written.Intersect(r.archive.owed()))
+			return r.book.Holders(d), true
+		}
+		return knowers, enough(knowers, true)
 	}
-	r.catalog.recount(e)
+}
+
+func (t *Receipt) crossed(r *Replica) bool {
+	b := t.barrier
+	if b.returning {
+		if len(r.attic.dirs) > 0 {
+			return false
+		}
+		b.returning = false
+		t.addOwed(r)
+	}
+	if !b.answered {
+		if r.catchUp.behind() || slices.ContainsFunc(r.peers.sessions, func(s *Session) bool {
+			return s.member && (s.flow == nil || !s.flow.reported() || s.flow.pong < b.ping)
+		}) {
+			return false
+		}
+		for f := range r.peers.flows() {
+			b.awaited = b.awaited.Union(f.report.Headers)
+		}
+		b.answered = true
+		r.puller.hasten()
+	}
+	coming := r.wants.coming().Union(r.committer.undurable())
 	for f := range r.peers.flows() {
-		if e.holders&f.slot == 0 && !slices.Contains(f.inquired, e) {
-			f.inquired = append(f.inquired, e)
-			f.tell(e.have(true))
+		if coming = coming.Union(f.lead).Union(f.unasked()); f.hasCheckpoint() || f.outstanding && r.catchUp.partial {
+			return false
 		}
 	}
-}
-
-// atLevel reports whether e, or a successor, has the level, and where.
-func (r *Replica) atLevel(e *entry, level Level, online mask) (holders mask, onDisk, ok bool) {
-	// Past a link, only those count that have what stands in for it too.
-	linked, linkOnDisk := ^mask(0), true
-	for ; e != nil; e = e.next {
-		holders, onDisk = e.holders&linked, e.durable && linkOnDisk
-		switch {
-		case level == Saved:
-			if onDisk {
-				return holders, onDisk, true
-			}
-		case countCopies(holders, onDisk) < 2:
-		case level == Synced, onDisk && holders&online == online, e.next == nil && r.catalog.replaced(e):
-			return holders, onDisk, true
-		}
-		if level > Saved && len(e.Replaces) > 0 {
-			last := r.catalog.standIn(e)
-			if last == nil {
-				break // only its own header says what it replaced
-			}
-			linked, linkOnDisk = linked&last.holders, linkOnDisk && last.durable
-		}
-	}
-	return 0, false, false
+	return len(coming.Intersect(b.awaited)) == 0 && (len(r.archive.doomed()) == 0 || !r.peers.anyFlow())
 }

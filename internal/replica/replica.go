@@ -3,9 +3,7 @@ package replica
 import (
 	"crypto/ed25519"
 	"crypto/hpke"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"runtime"
 	"sync"
@@ -13,7 +11,9 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/copies"
 	"lockbox/internal/disk"
+	"lockbox/internal/fetch"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/store"
@@ -24,7 +24,9 @@ var (
 	ErrRemoved    = errors.New("this device is no longer a member of its circle: join again with a new invite, or found a new circle with `lockbox init`")
 	ErrCatchingUp = errors.New("this device is still catching up: bring another member online, and try again")
 	ErrDamaged    = errors.New("this device's copy is damaged: it is fetched again when a member that has it is online")
+	ErrNotHere    = errors.New("its content is not on this device yet, and no member in reach has it")
 	ErrClosed     = errors.New("the device has stopped")
+	ErrRebuild    = errors.New("this device's index is damaged: it is rebuilt at the next start")
 )
 
 // Config is all that a Replica takes from the world.
@@ -33,7 +35,7 @@ type Config struct {
 	Disk   disk.FS
 	Circle circle.ID
 	// Tenure is made anew by every init and join. What was stored under
-	// another is not trusted to replace anything: see returning.go.
+	// another is not trusted to replace anything: see attic.go.
 	Tenure [8]byte
 	Sign   ed25519.PrivateKey
 	// KEM has the current key first, then those of earlier tenures.
@@ -42,6 +44,9 @@ type Config struct {
 	// Rand must be safe for concurrent use.
 	Rand      io.Reader
 	Retention folder.Retention
+	// CheckpointAfter, unless zero, is how many needless headers call for a
+	// checkpoint, in place of the usual rule.
+	CheckpointAfter int
 	// Salvage lets whatever is on the disk be read, though the device is
 	// removed or has not caught up. It is for a home with no network.
 	Salvage bool
@@ -58,6 +63,7 @@ type Replica struct {
 	cfg   Config
 	self  circle.DeviceID
 	store *store.Store
+	stock fetch.Stock
 
 	// gate is held to change the epoch, and to write wraps outside mu, so that
 	// none is made for a device whose eviction has been seen. It comes before mu.
@@ -67,24 +73,27 @@ type Replica struct {
 	sent, received atomic.Int64
 	leases         leases
 
-	mu      sync.Mutex
-	err     error
-	log     *circle.Log
-	leaving int // calls of Leave that are writing the record
-	author  author
-	burst   burst
-	catalog catalog
-	journal journal
-	queues  [lane.Count]commitQueue
-	order   order
-	peers   peers
-	fetcher fetcher
-	catchUp catchUp
-	upkeep  upkeep
-	timer   timer
-	signals [topicCount]chan struct{}
+	mu   mutex
+	log  *circle.Log
+	book copies.Book
 
-	committing [lane.Count][]*entry // taken from the queues, and not yet durable
+	health      health
+	clock       clock
+	archive     archive
+	author      author
+	burst       burst
+	committer   committer
+	wants       wants
+	peers       peers
+	puller      puller
+	catchUp     catchUp
+	checkpoints checkpoints
+	mender      mender
+	historian   historian
+	space       space
+	rewrapper   rewrapper
+	snapshots   snapshots
+	attic       attic
 }
 
 // Create starts the store of a new circle's first device, which is complete
@@ -93,35 +102,43 @@ func Create(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
 	if err := store.Prepare(fsys, tenure); err != nil {
 		return err
 	}
-	if err := store.Touch(fsys, filledName(tenure)); err != nil {
+	if err := store.Touch(fsys, filledName(store.IndexDir(tenure))); err != nil {
 		return err
 	}
 	return WriteLog(fsys, log)
 }
 
-// Open loads a home, whose store and log may be old or missing.
+// Open loads a home, whose store and log may be old or missing, or in format 1.
 func Open(cfg Config) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: circle.IDOf(cfg.Sign)}
-	var run [8]byte
-	if _, err := io.ReadFull(cfg.Rand, run[:]); err != nil {
-		return nil, fmt.Errorf("draw a run id: %w", err)
-	}
-	r.author.run = binary.BigEndian.Uint64(run[:])
+	r.health.r, r.clock.r, r.archive.r, r.author.r, r.burst.r, r.committer.r = r, r, r, r, r, r
+	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r = r, r, r, r, r, r
+	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 
 	var err error
-	if r.store, err = store.Open(cfg.Disk, cfg.Tenure, func() { cfg.Wake(CommitBulk) }); err != nil {
-		return nil, err
+	r.store, err = store.Open(store.Config{
+		Disk: cfg.Disk, Tenure: cfg.Tenure, Rand: cfg.Rand,
+		PackFull: func() { cfg.Wake(CommitBulk) }, SaveDue: func() { cfg.Wake(Snapshot) },
+	})
+	if err != nil {
+		return nil, migrationFailed(cfg, err)
 	}
+	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage
+	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.fits}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.log, err = recoverLog(cfg, &r.store.Reserve); err == nil {
-		err = r.load()
+		r.health.tap(Event{Kind: EpochSeen, Log: r.log, Epoch: r.log.Epoch()})
+		err = r.snapshots.load()
+	}
+	if err == nil {
+		err = r.attic.open()
 	}
 	if err != nil {
-		r.store.Close()
-		return nil, err
+		r.snapshots.close()
+		return nil, migrationFailed(cfg, err)
 	}
-	r.tap(Event{Kind: EpochSeen, Log: r.log, Epoch: r.log.Epoch()})
+	r.catchUp.begin()
 	for job := range JobCount {
 		cfg.Wake(job)
 	}
@@ -136,21 +153,19 @@ func (r *Replica) Close() error {
 		return nil
 	}
 	if err == nil {
-		r.commit(lane.Urgent)
-		r.commit(lane.Bulk)
+		r.committer.commit(lane.Bulk)
 		if err = errors.Join(r.Err(), r.store.Commit(lane.Bulk)); err == nil {
-			// Both are caches, which a full disk may refuse.
-			_, _ = r.saveHolders(), r.store.Chunks.WriteListings(true)
+			_ = r.snapshots.save(true) // a cache, which a full disk may refuse
 			if r.store.Err() == nil {
 				r.store.MarkClosed()
 			}
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.stop(ErrClosed)
-	r.err = ErrClosed
-	r.store.Close()
+	r.mu.Do(func() {
+		r.health.stop(ErrClosed)
+		r.health.err = ErrClosed
+	})
+	r.snapshots.close()
 	return err
 }
 
@@ -159,75 +174,7 @@ func (r *Replica) Close() error {
 func (r *Replica) Err() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.err
-}
-
-func (r *Replica) stop(err error) {
-	if r.err != nil {
-		return
-	}
-	r.err = err
-	r.resetSessions()
-	r.signal(Membership)
-}
-
-// diskError stops the replica unless the disk is merely full.
-func (r *Replica) diskError(err error) {
-	// A write that spent the reserve succeeded, but found the disk full.
-	if (store.IsFull(err) || err == nil && r.store.Reserve.Check() != nil) && r.store.Err() == nil {
-		r.noteFull()
-	} else if err != nil {
-		r.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))
-	}
-}
-
-// writable says why no version may be made, if none may.
-func (r *Replica) writable() error {
-	if r.leaving > 0 {
-		return ErrRemoved
-	}
-	return r.usable()
-}
-
-// locked runs f under the lock.
-func (r *Replica) locked(f func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	f()
-}
-
-// unlocked lets go of the lock while f runs.
-func unlocked[T any](r *Replica, f func() T) T {
-	r.mu.Unlock()
-	defer r.mu.Lock()
-	return f()
-}
-
-// yield lets others have the lock, in the middle of long work.
-func (r *Replica) yield() {
-	r.mu.Unlock()
-	runtime.Gosched()
-	r.mu.Lock()
-}
-
-// usable says why the folder may not be read or written, if it may not.
-func (r *Replica) usable() error {
-	switch device, known := r.log.Device(r.self); {
-	case r.err != nil:
-		return r.err
-	case !known:
-		return ErrCatchingUp
-	case device.State != circle.Member:
-		return ErrRemoved
-	}
-	return nil
-}
-
-func (r *Replica) readable() error {
-	if r.cfg.Salvage {
-		return r.err
-	}
-	return r.writable()
+	return r.health.err
 }
 
 // Self returns the device's id.
@@ -244,20 +191,47 @@ func (r *Replica) Rand() io.Reader { return r.cfg.Rand }
 func (r *Replica) Watch(fn func(dir folder.DirID, name string)) (stop func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	unwatch := r.catalog.tree.OnChange(fn)
-	return func() { r.locked(unwatch) }
+	unwatch := r.archive.tree.OnChange(fn)
+	return func() { r.mu.Do(unwatch) }
 }
 
-// View calls f under the lock, which holds up all other work.
+// View calls f under the lock, which holds up all other work. After an error,
+// nothing that f has read is to be believed.
 func (r *Replica) View(f func(*folder.Tree)) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.readable(); err != nil {
+	if err := r.health.readable(); err != nil {
 		return err
 	}
-	f(r.catalog.tree)
-	return nil
+	f(r.archive.tree)
+	return r.health.check()
 }
+
+type mutex struct{ sync.Mutex }
+
+// Do runs f under the lock.
+func (m *mutex) Do(f func()) {
+	m.Lock()
+	defer m.Unlock()
+	f()
+}
+
+// Yield lets others have the lock, in the middle of long work.
+func (m *mutex) Yield() {
+	m.Unlock()
+	runtime.Gosched()
+	m.Lock()
+}
+
+// unlocked lets go of the lock while f runs.
+func unlocked[T any](r *Replica, f func() T) T {
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	return f()
+}
+
+// step is how many versions long work handles in one hold of the lock.
+const step = 128
 
 // pop takes the first element of a queue, and frees the queue once it is empty.
 func pop[T any](queue *[]T) T {

@@ -1,243 +1,187 @@
 package replica
 
 import (
-	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
-	"lockbox/internal/store"
+	"lockbox/internal/shelf"
 )
 
-const (
-	// Every run and epoch starts a segment. Small ones are merged when there
-	// are more than this.
-	maxSmallSegments = 8
-	// retryTime is the wait before trying a full disk again.
-	retryTime = 5 * time.Second
-)
+// rewrapper rewrites segments: those of other epochs first, and then the wasteful.
+type rewrapper struct {
+	r *Replica
+	// thorough is set until no segment has any waste.
+	thorough bool
+	// auditDue is set when some segment may have lost an envelope.
+	auditDue bool
+	// scrubDue is one more than the turn of a segment to check, or zero.
+	scrubDue int
 
-// rewrite copies what is live in some segments into a new one, under today's
-// wraps, and deletes them. A crash at any point leaves the old or both, and the
-// work left is simply the segments of other epochs. It serves for compaction too.
-type rewrite struct {
-	wrapper *envelope.Wrapper
-	inputs  []*segment
-	moves   []move
-	marks   []mark
-	lost    []mark
-	epochs  bool // an input is of another epoch
+	// busy is held while segments are rewritten or audited. It comes before the gate.
+	busy sync.Mutex
 }
 
-type move struct {
-	entry    *entry
-	from     store.Loc
-	stub     bool
-	off, len uint32 // in the new segment; zero if the record was damaged
+func (w *rewrapper) stale() int {
+	return w.r.archive.shelf.Stale(w.r.log.Epoch()) + len(w.r.attic.dirs)
 }
 
-func (r *Replica) staleEnvelopes() int {
-	return r.journal.staleEnvelopes(r.log.Epoch()) + len(r.upkeep.attic)
+// compact has all that is no longer needed removed from the segments.
+func (w *rewrapper) compact() {
+	w.thorough = true
+	w.r.archive.shelf.Finish()
+	w.r.cfg.Wake(Rewrap)
 }
 
-// rewrapped reports whether the home holds no wrap of another epoch.
-func (r *Replica) rewrapped() bool {
-	return r.staleEnvelopes() == 0
+func (w *rewrapper) scrub(turn int) {
+	w.scrubDue = turn + 1
+	w.r.cfg.Wake(Rewrap)
 }
 
-// rewrap does one rewrite, and asks to be run again for the next.
-func (r *Replica) rewrap() time.Time {
-	r.mu.Lock()
-	w, err := r.planRewrite()
-	r.mu.Unlock()
-	if w == nil && err == nil {
-		return time.Time{}
-	}
-	if err == nil {
-		err = r.doRewrite(w)
-	}
+// work does one rewrite, and asks to be run again for the next.
+func (w *rewrapper) work() time.Time {
+	r, a := w.r, &w.r.archive
+	w.busy.Lock()
+	defer w.busy.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.diskError(err); err != nil {
+	if r.health.usable() != nil || r.snapshots.unstored {
+		return time.Time{}
+	}
+	rewrite := a.shelf.Plan(r.log.Epoch(), r.snapshots.position, w.thorough)
+	if rewrite == nil || !rewrite.Epochs && r.space.isFull() {
+		w.thorough = false
+		r.health.diskError(w.check())
+		r.clock.signal(Progress)
+		return time.Time{}
+	}
+	err := w.rewrite(rewrite)
+	if r.health.diskError(err); err != nil {
+		w.thorough = false
+		r.clock.signal(Progress)
 		return r.cfg.Now().Add(retryTime)
 	}
-	if w.epochs && r.rewrapped() {
-		r.sayHello()
-		r.signal(Membership)
+	if rewrite.Epochs && w.stale() == 0 {
+		r.peers.sayHello()
+		r.clock.signal(Membership)
 	}
+	w.auditDue = w.auditDue || rewrite.Flawed
 	r.moved.Add(1)
-	r.saveHoldersSoon()
-	r.signal(Progress)
+	r.snapshots.touch()
+	r.clock.signal(Progress)
 	r.cfg.Wake(Rewrap)
 	return time.Time{}
 }
 
-// chooseSegments returns the segments most in need of a rewrite.
-func (r *Replica) chooseSegments() []*segment {
-	var stale, wasteful, small []*segment
-	for _, s := range r.journal.segments {
-		switch {
-		case s.stale(r.log.Epoch()):
-			stale = append(stale, s)
-		case s == r.journal.active:
-		case s.dead > s.size/2 || s.withdrawn:
-			wasteful = append(wasteful, s)
-		case s.size < store.SegmentSize/4:
-			small = append(small, s)
-		}
-	}
-	switch {
-	case len(stale) > 0:
-		return stale
-	case len(wasteful) > 0:
-		return wasteful
-	case len(small) > maxSmallSegments:
-		return small
-	}
-	return nil
-}
-
-func (r *Replica) planRewrite() (*rewrite, error) {
-	chosen := r.chooseSegments()
-	if len(chosen) == 0 || r.usable() != nil {
-		return nil, nil
-	}
-	wrapper, err := r.journal.wrapperFor(r.log, r.cfg.Sign)
+// rewrite lets go of the lock meanwhile.
+func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
+	r, a, tree := w.r, &w.r.archive, w.r.archive.tree
+	wrapper, err := a.shelf.Wrapper(r.log)
 	if err != nil {
-		return nil, err
-	}
-	w := &rewrite{wrapper: wrapper, epochs: chosen[0].stale(wrapper.Epoch)}
-	var size int64
-	for _, s := range chosen {
-		if size += max(s.size-s.dead, s.size/8); size > store.SegmentSize && len(w.inputs) > 0 {
-			break
-		}
-		w.inputs, w.lost = append(w.inputs, s), append(w.lost, s.lost...)
-		for e := range s.all() {
-			w.moves = append(w.moves, move{entry: e, from: e.loc, stub: e.Kind == folder.Stub})
-			if e.Kind != folder.Stub && (e.whole && e.durable || e.shown && !e.whole) || e.isLink() && r.catalog.replaced(e) {
-				w.marks = append(w.marks, e.mark())
-			}
-		}
-	}
-	return w, nil
-}
-
-func (r *Replica) doRewrite(w *rewrite) error {
-	old := map[uint32][]byte{}
-	nums := make([]uint32, len(w.inputs))
-	for i, s := range w.inputs {
-		data, err := r.store.Index.ReadSegment(s.num, nil)
-		if err != nil {
-			return err
-		}
-		old[s.num], nums[i] = data, s.num
-	}
-	r.keepStrayMarks(w, old)
-	if len(w.moves)+len(w.marks)+len(w.lost) > 0 {
-		fresh, sync, err := r.writeSegment(w, old)
-		if err != nil || fresh == nil {
-			return err
-		}
-		if err := sync(); err != nil {
-			return err
-		}
-		r.locked(func() { r.switchTo(fresh, w) })
-	}
-	if err := r.store.Index.Remove(nums...); err != nil {
 		return err
 	}
-	r.locked(func() {
-		r.journal.segments = slices.DeleteFunc(r.journal.segments, func(s *segment) bool { return slices.Contains(w.inputs, s) })
+	var dots causal.Set
+	if err := unlocked(r, func() (err error) { dots, err = rewrite.Read(); return err }); err != nil {
+		return err
+	}
+	shown := dots.Intersect(tree.Shown).Union(dots.Intersect(tree.Past))
+	needs := shelf.Needs{Shown: shown, Whole: shown.Union(dots.Intersect(tree.Waiting)), Headers: dots.Intersect(tree.Stubs)}
+	written := false
+	err = unlocked(r, func() (err error) {
+		if written, err = w.write(rewrite, wrapper, needs); err == nil && written {
+			err = rewrite.Sync()
+		}
+		return err
 	})
+	if err != nil || !written {
+		return err
+	} else if err := rewrite.Swap(); err != nil {
+		return err
+	} else if err := unlocked(r, rewrite.Remove); err != nil {
+		return err
+	}
+	rewrite.End()
 	return nil
 }
 
-// keepStrayMarks carries over the marks of current versions whose envelopes lie
-// in other segments, or have been lost during this run.
-func (r *Replica) keepStrayMarks(w *rewrite, old map[uint32][]byte) {
-	var marks []mark
-	for _, s := range w.inputs {
-		for record := range store.Records(old[s.num]) {
-			if record.Kind == store.KindMark {
-				marks = parseMarks(marks, record.Payload)
-			}
-		}
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, m := range marks {
-		e := r.catalog.entries[m.key]
-		if e == nil || !e.shown || r.catalog.replaced(e) {
-			continue
-		}
-		if _, moves := old[e.loc.File]; !moves {
-			w.marks = append(w.marks, m)
-		}
-	}
-}
-
-// writeSegment wraps and writes behind the gate. It writes nothing if the
-// epoch has moved on.
-func (r *Replica) writeSegment(w *rewrite, old map[uint32][]byte) (s *segment, sync func() error, err error) {
+// write wraps and writes behind the gate. It writes nothing if the epoch has moved on.
+func (w *rewrapper) write(rewrite *shelf.Rewrite, wrapper *envelope.Wrapper, needs shelf.Needs) (bool, error) {
+	r := w.r
 	r.gate.Lock()
 	defer r.gate.Unlock()
-	if r.Log().Epoch() != w.wrapper.Epoch {
-		return nil, nil, nil
+	if r.Log().Epoch() != wrapper.Epoch {
+		return false, nil
 	}
-	records := appendTable(make([]byte, 0, len(old[w.inputs[0].num])*5/4), w.wrapper)
-	input := 0
-	for i := range w.moves {
-		m := &w.moves[i]
-		for w.inputs[input].num != m.from.File {
-			input++
-		}
-		record := store.RecordAt(old[m.from.File], m.from.Off)
-		o, err := w.inputs[input].open(m.entry, m.stub, record.Payload)
-		if errors.Is(err, store.ErrDamaged) {
-			continue
-		}
-		e, err := r.wrap(w.wrapper, o, EnvelopeStored, r.self)
-		if err != nil {
-			return nil, nil, err
-		}
-		m.off = uint32(len(records))
-		records = store.AppendRecord(records, store.KindEnvelope, e.Append)
-		m.len = uint32(len(records)) - m.off
+	err := rewrite.Encode(wrapper, needs, func(it *shelf.Item) error { return r.archive.wrap(wrapper, it, EnvelopeStored, r.self) })
+	if err != nil {
+		return false, err
+	} else if rewrite.Epochs {
+		return true, r.store.Reserve.ForEviction(rewrite.Write)
 	}
-	records = appendMarks(records, slices.Concat(w.marks, w.lost))
-	s = &segment{table: &w.wrapper.Table, opener: w.wrapper.Own, size: int64(len(records)), lost: w.lost}
-	write := func() (err error) {
-		s.num, sync, err = r.store.Index.Write(records)
-		return err
-	}
-	if w.epochs {
-		err = r.store.Reserve.ForEviction(write)
-	} else {
-		err = write()
-	}
-	return s, sync, err
+	return true, rewrite.Write()
 }
 
-// switchTo points the entries that are still where they were at their copies.
-func (r *Replica) switchTo(fresh *segment, w *rewrite) {
-	r.journal.insert(fresh)
-	if len(fresh.lost) > 0 && !slices.ContainsFunc(w.inputs, func(s *segment) bool { return len(s.lost) > 0 }) {
-		fresh.lost, fresh.withdrawn = nil, true // since the rewrite was planned
+// check does any scrub and audit that are due.
+func (w *rewrapper) check() (err error) {
+	r := w.r
+	if nums := r.archive.shelf.Numbers(0); w.scrubDue > 0 && len(nums) > 0 {
+		var flawed bool
+		num, size := nums[w.scrubDue%len(nums)], r.archive.shelf.Size()
+		err = unlocked(r, func() error {
+			c, err := r.archive.shelf.Contents(num)
+			flawed = err == nil && c.Flawed
+			return err
+		})
+		// An append that is under way looks like a flaw.
+		w.auditDue = w.auditDue || flawed && size == r.archive.shelf.Size()
 	}
-	fresh.entries = make([]*entry, 0, len(w.moves))
-	var damaged []*entry
-	for _, m := range w.moves {
-		switch {
-		case m.entry.loc != m.from:
-			fresh.dead += int64(m.len)
-		case m.len == 0:
-			damaged = append(damaged, m.entry)
-		default:
-			r.journal.discard(m.entry)
-			fresh.place(m.entry, m.off, m.len)
+	if w.scrubDue = 0; w.auditDue && err == nil {
+		w.auditDue = false
+		_, err = w.audit(false)
+	}
+	return err
+}
+
+// audit reads every segment, notes the versions whose envelopes are not there, and
+// returns how many it has checked. The caller holds busy. It lets go of the lock
+// meanwhile.
+func (w *rewrapper) audit(signatures bool) (checked int, err error) {
+	r, a := w.r, &w.r.archive
+	a.shelf.Finish()
+	frontier := a.log.Frontier.Dots()
+	needed, stubs := a.bodies().Intersect(frontier), a.tree.Stubs.Intersect(frontier).Minus(a.log.Dead())
+	for _, num := range a.shelf.Numbers(0) {
+		var c *shelf.Contents
+		err := unlocked(r, func() (err error) {
+			if c, err = a.shelf.Contents(num); err == nil && signatures {
+				var verifier envelope.Verifier
+				n := len(c.Items)
+				c.Items = slices.DeleteFunc(c.Items, func(it shelf.Item) bool { return verifier.Verify(it.Envelope, &it.Header.Header) != nil })
+				c.Flawed = c.Flawed || len(c.Items) < n
+			}
+			return err
+		})
+		if err != nil {
+			return checked, err
+		}
+		all, full := c.Dots()
+		needed, stubs, checked = needed.Minus(full), stubs.Minus(all), checked+len(c.Items)
+		if c.Flawed {
+			a.shelf.Condemn(num)
+			r.cfg.Wake(Rewrap)
+		}
+		r.moved.Add(1)
+	}
+	var lost causal.Set
+	for v := range a.tree.Each(needed.Union(stubs)) {
+		// It may have expired or been stored again meanwhile, or have come as a stub.
+		if it, _, err := a.shelf.Read(v.Segment, v.Dot); err != nil || it.Envelope.IsStub() && v.Kind != folder.Stub {
+			lost.Add(v.Dot)
 		}
 	}
-	r.loseEnvelopes(damaged...)
+	a.lose(lost)
+	return checked, nil
 }

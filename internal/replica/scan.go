@@ -3,16 +3,18 @@ package replica
 import (
 	"errors"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/disk"
 	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
+	"lockbox/internal/format1"
+	"lockbox/internal/shelf"
 	"lockbox/internal/store"
 )
 
 // StoredEnvelope is an envelope found on a disk.
 type StoredEnvelope struct {
 	File     string
-	Header   folder.Header
+	ID       causal.ID
 	Envelope envelope.Envelope
 	Table    *envelope.Table
 }
@@ -23,30 +25,30 @@ type StoredEnvelope struct {
 func Scan(fsys disk.FS, visit func(StoredEnvelope)) error {
 	dirs, err := store.IndexDirs(fsys)
 	for _, dir := range dirs {
-		err = errors.Join(err, scanIndex(fsys, dir, func(s StoredEnvelope) {
-			if !s.Envelope.IsStub() {
-				visit(s)
-			}
+		err = errors.Join(err, store.EachSegment(fsys, dir, func(name string, data []byte) error {
+			return scanSegment(name, data, store.IsOldIndex(dir), visit)
 		}))
 	}
 	return err
 }
 
-func scanIndex(fsys disk.FS, dir string, visit func(StoredEnvelope)) error {
-	return store.EachSegment(fsys, dir, func(name string, data []byte) error {
-		table, err := segmentTable(data)
-		if table == nil {
-			return err
-		}
-		for record := range store.Records(data) {
-			if record.Kind != store.KindEnvelope {
-				continue
-			}
-			s := StoredEnvelope{File: name, Table: table}
-			if s.Envelope, err = envelope.Parse(record.Payload); err == nil && s.Envelope.ReadHeader(table.Circle, &s.Header) == nil {
-				visit(s)
+func scanSegment(name string, data []byte, old bool, visit func(StoredEnvelope)) error {
+	if !old {
+		c, err := shelf.Parse(0, data)
+		for i := 0; err == nil && i < len(c.Items); i++ {
+			if it := &c.Items[i]; !it.Envelope.IsStub() {
+				visit(StoredEnvelope{name, it.Header.ID, it.Envelope, c.Table})
 			}
 		}
-		return nil
-	})
+		return err
+	}
+	table, _, err := shelf.OpenTable(data)
+	for record := range store.Records(data) {
+		if e, err := envelope.Parse(record.Payload); err == nil && table != nil && record.Kind == store.KindEnvelope && !e.IsStub() {
+			if v, err := format1.ReadHeader(table.Circle, e); err == nil {
+				visit(StoredEnvelope{name, v.ID, e, table})
+			}
+		}
+	}
+	return err
 }

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/content"
 	"lockbox/internal/envelope"
+	"lockbox/internal/fetch"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/protocol"
@@ -14,53 +17,75 @@ import (
 const (
 	// A frame takes no more versions or chunks once it has this many bytes.
 	frameTarget = 384 << 10
-	// maxParcels and maxHaves bound the time that one frame holds the lock.
+	// maxParcels bounds the time that one frame holds the lock.
 	maxParcels = 64
-	maxHaves   = 512
-	// wrapRoom is what a table and new wraps can add to a frame, in the largest circle.
-	wrapRoom = 320 << 10
+	// tableRoom is what a table can add to a frame, in the largest circle.
+	tableRoom = 320 << 10
 )
 
 // shipment is what a frame will carry besides its short messages.
 type shipment struct {
 	parcels []parcel
 	bytes   int
-	// envelopes is the part of bytes that is known exactly, and cannot be left out.
-	envelopes int
-	served    int
+	// envelopes is the part of bytes that cannot be left out.
+	envelopes      int
+	served         int
+	pulled, closed bool
 }
 
 // parcel is a version to send, or a lone chunk.
 type parcel struct {
-	entry *entry
+	version *folder.Version
+	notes   protocol.Notes
 	// content goes along, but for what it shares with bases.
 	content content.Ref
 	bases   []content.Ref
 }
 
-func (p *shipment) full() bool { return p.bytes >= frameTarget || len(p.parcels) >= maxParcels }
-
-func (p *shipment) addVersion(c *catalog, e *entry) {
-	if e == nil || e.loc.File == 0 {
-		return
-	}
-	next := parcel{entry: e}
-	if e.whole && e.Content.Stored() && e.Content.Size <= smallFile {
-		next.content = e.Content
-	}
-	if next.content.Stored() && e.replacesAny() {
-		for _, prior := range c.tree.Prior(&e.Version) {
-			if prior.Content.Size <= 2*smallFile {
-				next.bases = append(next.bases, prior.Content)
-			}
-		}
-	}
-	p.add(next, e.cost())
+func (p *shipment) full() bool {
+	return p.closed || p.bytes >= frameTarget || len(p.parcels) >= maxParcels
 }
 
-func (p *shipment) add(next parcel, cost int) {
-	p.parcels, p.bytes = append(p.parcels, next), p.bytes+cost
-	p.envelopes += int(next.entry.loc.Len)
+// addVersion returns about how many bytes of content go along.
+func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (laden int64) {
+	r, tree := f.r, f.r.archive.tree
+	next := parcel{version: v, notes: protocol.Notes{
+		Synced: tree.Shown.Has(v.Dot) && (len(r.book.Holders(v.Dot)) > 1 || v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
+		Held:   r.committer.has(v.Dot) || pushed && v.Author == r.self && r.wants.fetcher.Finishing(v.Dot),
+		Pushed: pushed,
+		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),
+	}}
+	if !bare && next.notes.Held && v.Content.Stored() && v.Role == folder.Edit && f.wantsContent(v) {
+		for _, ref := range v.Replaces[:min(len(v.Replaces), 4)] {
+			// A base that was skipped may never reach the peer.
+			if old := tree.Named(ref); old != nil && old.Content.Stored() && (f.report.Content.Has(ref.Dot) || old.Content == v.Content || old.Content.Size > fetch.Small) {
+				next.bases = append(next.bases, old.Content)
+			}
+		}
+		if laden = min(v.Content.Size, fetch.Small); v.Content.Size <= fetch.Small || next.bases != nil {
+			next.content = v.Content
+		} else {
+			laden = 0
+		}
+	}
+	size := 512 + 64*len(r.book.Peers) + 32*(len(v.Replaces)+len(v.Needs))
+	if v.Extra != nil {
+		size += len(folder.AppendMeta(nil, &v.Meta))
+	}
+	p.parcels, p.bytes, p.envelopes = append(p.parcels, next), p.bytes+size+int(laden), p.envelopes+size
+	return laden
+}
+
+// wantsContent reports whether v's content is worth sending unasked. That of a file
+// which has been saved again is not. That of one which has merely gone is, if a
+// program wrote it: the states in between must be whole.
+func (f *flow) wantsContent(v *folder.Version) bool {
+	tree := f.r.archive.tree
+	if tree.Shown.Has(v.Dot) {
+		return true
+	}
+	next := tree.Get(v.ReplacedBy())
+	return next != nil && (next.Content == v.Content || v.Ordered && next.File != v.File)
 }
 
 func (p *shipment) addChunk(id content.ChunkID) {
@@ -96,29 +121,27 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	frame = protocol.BeginData(buf, f.epoch)
 	empty := len(frame)
 	var ship shipment
-	if l == lane.Urgent {
-		frame = f.gatherUrgent(frame, &ship)
-	} else {
-		frame = f.gatherBulk(frame, &ship)
-	}
-	if len(ship.parcels) > 0 {
-		frame = unlocked(r, func() []byte { return r.appendChunks(frame, ship.parcels, MaxFrame-wrapRoom-ship.envelopes) })
+	frame = f.gather(l, frame, &ship)
+	if slices.ContainsFunc(ship.parcels, func(p parcel) bool { return p.content.Stored() }) {
+		limit := MaxFrame - tableRoom - ship.envelopes
+		frame = unlocked(r, func() []byte { return appendChunks(r, frame, ship.parcels, limit) })
 	}
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
-	if !f.live() {
-		return nil, true
-	}
 	wraps := false
 	for _, p := range ship.parcels {
-		if p.entry != nil {
-			frame, wraps = f.appendEnvelope(frame, l, p.entry), true
+		if p.version != nil && f.live() {
+			frame, wraps = f.appendEnvelope(frame, l, p), true
 		}
 	}
 	if ship.served > 0 {
 		frame = protocol.AppendServed(frame, ship.served)
 	}
-	if !f.live() || len(frame) == empty {
+	if ship.pulled {
+		frame = protocol.AppendPulled(frame)
+		f.pushBacklog()
+	}
+	if r.health.check() != nil || !f.live() || len(frame) == empty {
 		return nil, len(ship.parcels) > 0
 	}
 	s.stamp(l, frame)
@@ -135,55 +158,54 @@ func (s *Session) stamp(l lane.Lane, frame []byte) []byte {
 	return frame
 }
 
-func (f *flow) gatherUrgent(frame []byte, ship *shipment) []byte {
-	r := f.session.r
-	for n := 0; n < maxHaves && len(f.haves) > 0; n++ {
-		frame = protocol.AppendHave(frame, pop(&f.haves))
+func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
+	if l == lane.Urgent {
+		frame = f.appendAsks(f.appendReport(frame))
 	}
-	for n := 0; n < maxHaves && len(f.outbox) > 0 && !ship.full() && f.due(f.outbox[0]); n++ {
-		if f.outbox[0].entry == nil && len(f.haves) > 0 {
-			break
-		}
-		switch o := pop(&f.outbox); {
-		case o.entry == nil:
-			frame = protocol.AppendPong(frame, o.pong)
-		case o.haveOnly:
-			if o.entry.durable {
-				frame = protocol.AppendHave(frame, o.entry.have(false))
-			}
-		case o.entry.holders&f.slot != 0 || !r.catalog.holds(o.entry):
-		case o.bare:
-			ship.add(parcel{entry: o.entry}, int(o.entry.loc.Len))
-		default:
-			ship.addVersion(&r.catalog, o.entry)
-			if f.probe == nil || r.catalog.entries[f.probe.key()] == nil {
-				f.probe, f.probedAt = o.entry, r.cfg.Now()
-			}
-		}
-	}
-	if f.pingDue {
-		frame, f.pingDue = protocol.AppendPing(frame, r.peers.pings), false
-	}
-	if len(f.outbox) > 0 && len(ship.parcels) == 0 {
-		f.nudge() // in case all that was taken turned out to be needless
-	}
-	return r.appendRequests(frame, f)
-}
-
-func (f *flow) gatherBulk(frame []byte, ship *shipment) []byte {
-	c := &f.session.r.catalog
-	frame = f.appendReconciliation(frame)
 	ship.bytes = len(frame)
-	for len(f.requested) > 0 && !ship.full() {
-		if q := pop(&f.requested); q.Chunk != (content.ChunkID{}) {
-			ship.addChunk(q.Chunk)
-		} else {
-			ship.addVersion(c, c.entries[q.Version])
-		}
+	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < frameTarget/2 || f.pull == nil && len(f.queues[l]) == 0) {
+		ship.addChunk(pop(&f.requested[l]))
 		ship.served++
 	}
-	for len(f.ahead) > 0 && !ship.full() {
+	if l == lane.Bulk && (f.pull != nil || len(f.parts) > 0) && !ship.full() {
+		frame = f.gatherFeed(frame, ship)
+	}
+	for q := &f.queues[l]; len(*q) > 0 && !ship.full() && f.due((*q)[0]); {
+		f.shipPush(l, pop(q), ship)
+	}
+	if l == lane.Bulk && len(f.queues[l]) == 0 {
+		f.slow = nil
+	}
+	for l == lane.Bulk && len(f.ahead) > 0 && !ship.full() {
 		ship.addChunk(pop(&f.ahead).id)
+	}
+	return frame
+}
+
+func (f *flow) shipPush(l lane.Lane, o outgoing, ship *shipment) {
+	if f.report.Headers.Has(o.dot) {
+		return
+	}
+	if v := f.r.archive.tree.Get(o.dot); v != nil && f.r.archive.sendable(v) {
+		if size := ship.addVersion(f, v, o.bare, true); l == lane.Urgent {
+			f.unacked, f.unackedBytes = append(f.unacked, unacked{o.dot, size, f.r.cfg.Now()}), f.unackedBytes+size
+		}
+	}
+}
+
+// appendAsks appends what this device wants of the peer.
+func (f *flow) appendAsks(frame []byte) []byte {
+	r, fetcher := f.r, &f.r.wants.fetcher
+	if f.pullDue != nil && f.untold.Empty() {
+		frame, f.pullDue = protocol.AppendPull(frame, f.pullDue), nil
+	}
+	now, waited := r.cfg.Now(), f.source.Waiting()
+	frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, now), true)
+	if r.wants.fill(f); !r.space.isFull() {
+		frame = protocol.AppendRequests(frame, fetcher.Requests(f.source, now), false)
+	}
+	if !waited && f.source.Waiting() {
+		r.clock.wakeAt(now.Add(fetch.StallTime))
 	}
 	return frame
 }
@@ -191,51 +213,50 @@ func (f *flow) gatherBulk(frame []byte, ship *shipment) []byte {
 // appendChunks reads the parcels' chunks into a frame, without the lock. One
 // that is missing, or would take the frame past limit, is left out, and the peer
 // asks for it. A file's size is only its author's claim.
-func (r *Replica) appendChunks(frame []byte, parcels []parcel, limit int) []byte {
-	shared := map[content.ChunkID]bool{}
-	share := r.newWalker(func(ref content.Ref) { shared[ref.ID] = true })
-	send := r.newWalker(func(ref content.Ref) {
-		if !shared[ref.ID] && len(frame) < limit-content.MaxChunk {
-			frame, _ = protocol.AppendChunk(frame, func(b []byte) ([]byte, error) { return r.appendChunk(b, ref.ID) })
-		}
-	})
+func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte {
 	for _, p := range parcels {
-		clear(shared)
-		clear(share.lists)
-		for _, base := range p.bases {
-			share.whole(base)
+		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
+		add := func(ref content.Ref) bool {
+			if len(frame) < end {
+				frame, _ = protocol.AppendChunk(frame, func(b []byte) ([]byte, error) { return r.stock.Append(b, ref.ID) })
+			}
+			return len(frame) < end
 		}
-		send.whole(p.content)
+		if p.content.Level == 0 && p.content.Stored() && p.bases == nil {
+			add(p.content)
+		} else if p.content.Stored() {
+			r.stock.Diff(p.content, p.bases, add)
+		}
 	}
 	r.moved.Add(1)
 	return frame
 }
 
-// appendEnvelope wraps e afresh, whatever epoch it is stored under.
-func (f *flow) appendEnvelope(frame []byte, l lane.Lane, e *entry) []byte {
-	r := f.session.r
-	if !f.live() || e.loc.File == 0 {
+// appendEnvelope wraps a version afresh, whatever epoch it is stored under.
+func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p parcel) []byte {
+	r, a, v := f.r, &f.r.archive, p.version
+	it, _, err := a.shelf.Read(v.Segment, v.Dot)
+	if !a.tree.Stubs.Has(v.Dot) && !a.live(v.Dot) && !a.tree.Past.Has(v.Dot) {
+		return frame // It has been forgotten meanwhile.
+	} else if errors.Is(err, store.ErrDamaged) || err == nil && (it.Header.ID != v.ID || it.Envelope.IsStub() && v.Kind != folder.Stub && a.live(v.Dot)) {
+		a.lose(causal.SetOf(v.Dot))
 		return frame
-	}
-	o, err := r.journal.read(e)
-	if errors.Is(err, store.ErrDamaged) {
-		r.loseEnvelopes(e)
-		return frame
+	} else if a.tree.Stubs.Has(v.Dot) {
+		it.Envelope = it.Envelope.Stub()
 	}
 	var w *envelope.Wrapper
-	var wrapped envelope.Envelope
 	if err == nil {
-		w, err = r.journal.wrapperFor(r.log, r.cfg.Sign)
+		w, err = a.shelf.Wrapper(r.log)
 	}
 	if err == nil {
-		wrapped, err = r.wrap(w, o, EnvelopeSent, f.session.peer)
+		err = a.wrap(w, &it, EnvelopeSent, f.session.peer)
 	}
 	if err != nil {
-		r.stop(err)
+		r.health.stop(err)
 		return frame
 	}
-	if !f.tableSent[l] && e.Kind != folder.Stub {
+	if !f.tableSent[l] && !it.Envelope.IsStub() {
 		frame, f.tableSent[l] = protocol.AppendTable(frame, w.Signed), true
 	}
-	return protocol.AppendEnvelope(frame, wrapped)
+	return protocol.AppendParcel(frame, it.Envelope, p.notes)
 }

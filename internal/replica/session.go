@@ -39,7 +39,7 @@ type Session struct {
 
 	closed  bool
 	cleared bool // the device has asked around since it was last out of contact
-	slot    mask // zero unless the peer is a member
+	member  bool
 	dropAt  time.Time
 	heard   time.Time
 
@@ -79,7 +79,7 @@ func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 	if i := slices.IndexFunc(p.sessions, func(old *Session) bool { return old.peer == peer }); i >= 0 {
 		p.sessions[i].reset()
 	}
-	if r.err != nil || peer == r.self || !r.log.Live(peer) && len(p.sessions) >= len(p.slots)+maxOutsiders {
+	if r.health.err != nil || peer == r.self || !r.log.Live(peer) && len(p.sessions) >= len(r.book.Peers)+maxOutsiders {
 		s.closed = true
 		link.Reset()
 		return s
@@ -89,14 +89,14 @@ func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 	}
 	p.sessions = append(p.sessions, s)
 	s.logChanged()
-	r.clearSessions()
-	r.signal(Membership)
+	r.peers.clear()
+	r.clock.signal(Membership)
 	return s
 }
 
 // Close says that the connection has ended.
 func (s *Session) Close() {
-	s.r.locked(s.close)
+	s.r.mu.Do(s.close)
 }
 
 func (s *Session) close() {
@@ -107,7 +107,7 @@ func (s *Session) close() {
 	s.endFlow()
 	s.r.peers.sessions = slices.DeleteFunc(s.r.peers.sessions, func(other *Session) bool { return other == s })
 	s.r.cfg.Wake(Timers)
-	s.r.signal(Membership)
+	s.r.clock.signal(Membership)
 }
 
 func (s *Session) reset() {
@@ -120,20 +120,20 @@ func (s *Session) sayHello() {
 	s.link.Wake(lane.Urgent)
 }
 
-func (r *Replica) sayHello() {
-	for _, s := range r.peers.sessions {
+func (p *peers) sayHello() {
+	for _, s := range p.sessions {
 		s.sayHello()
 	}
 }
 
 func (s *Session) logChanged() {
 	r := s.r
-	s.slot = r.peers.slot(s.peer)
-	if s.slot != 0 && !errors.Is(r.usable(), ErrRemoved) {
+	s.member = r.book.Peer(s.peer) != nil
+	if s.member && !errors.Is(r.health.usable(), ErrRemoved) {
 		s.dropAt = time.Time{}
 	} else if s.dropAt.IsZero() {
 		s.dropAt = r.cfg.Now().Add(outsiderTime)
-		r.wakeAt(s.dropAt)
+		r.clock.wakeAt(s.dropAt)
 	}
 	s.sayHello()
 	s.startFlow()
@@ -151,10 +151,9 @@ func (s *Session) hello() *protocol.Hello {
 	r := s.r
 	h := &protocol.Hello{Refused: s.refuse}
 	s.helloDue, s.refuse = false, false
-	if s.slot != 0 {
+	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
-		h.Ready, h.Filled, h.Rewrapped = s.cleared, r.catchUp.filled, r.rewrapped()
-		h.Full = r.upkeep.full
+		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.space.short()
 	}
 	if s.theirs == nil && !h.Refused {
 		return h
@@ -187,7 +186,7 @@ func (s *Session) hear(h *protocol.Hello) error {
 	if len(h.Records) > 0 {
 		// Records that do not count are no reason to hang up: the ones that we
 		// have for the peer may be what settles the matter.
-		_ = r.extendLog(func(log *circle.Log) (*circle.Log, error) { return log.Hear(s.peer, h.Records) })
+		_ = extendLog(r, func(log *circle.Log) (*circle.Log, error) { return log.Hear(s.peer, h.Records) })
 		rebuttal, h.Records = r.Log().Rebut(s.peer, h.Heads, h.Records), nil
 	}
 	r.mu.Lock()
@@ -196,7 +195,7 @@ func (s *Session) hear(h *protocol.Hello) error {
 		return ErrClosed
 	}
 	if r.log != before {
-		r.noteNews()
+		r.catchUp.noteNews()
 	}
 	if len(rebuttal) > 0 {
 		s.rebuttal, s.told = rebuttal, [2]circle.Epoch{}
@@ -206,10 +205,11 @@ func (s *Session) hear(h *protocol.Hello) error {
 	if s.theirs = h; news && h.Epoch != r.log.Epoch() {
 		s.sayHello()
 	}
-	r.clearSessions()
+	r.peers.clear()
 	s.startFlow()
-	r.awaitIncoming()
-	r.signal(Membership)
+	r.peers.noteOutdated(s.peer, false)
+	r.catchUp.review()
+	r.clock.signal(Membership)
 	return nil
 }
 
@@ -221,10 +221,10 @@ func (s *Session) startFlow() {
 }
 
 // flowIn returns the flow, which it starts if need be, or nil if no file data
-// may pass in that epoch. Both gates rest on this, and on adopt ending flows.
+// may pass in that epoch. Both gates rest on this, and on enterEpoch ending flows.
 func (s *Session) flowIn(epoch circle.Epoch) *flow {
 	r := s.r
-	if s.closed || !s.cleared || s.slot == 0 || epoch != r.log.Epoch() || r.usable() != nil {
+	if s.closed || !s.cleared || !s.member || epoch != r.log.Epoch() || r.health.usable() != nil {
 		return nil
 	}
 	if s.flow == nil {
@@ -235,7 +235,7 @@ func (s *Session) flowIn(epoch circle.Epoch) *flow {
 
 func (s *Session) endFlow() {
 	if f := s.flow; f != nil {
-		s.flow, s.r.author.partedAt = nil, s.r.author.seq
-		s.r.dropSource(f)
+		s.flow = nil
+		f.end()
 	}
 }

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 )
@@ -20,12 +22,19 @@ type Status struct {
 	// deletions and directories too.
 	Unsynced, UnsyncedChanges int
 	// Incoming counts versions that online peers have and that are not here yet.
-	Incoming       int
+	Incoming int
+	// Absent counts the files whose content is not all on this disk.
+	Absent         int
 	StaleEnvelopes int
 	Conflicts      int
 	// Returning is set while the keys of an earlier tenure are still needed.
 	Returning bool
 	DiskFull  bool
+	// Unguarded has the devices that have replaced more of their own versions than
+	// history has room to guard.
+	Unguarded []circle.DeviceID
+	// Outdated has the members that run a Lockbox too old to sync with this one.
+	Outdated []circle.DeviceID
 	// LastHeard is when a member last sent a frame in this run.
 	LastHeard                time.Time
 	BytesSent, BytesReceived int64
@@ -49,36 +58,30 @@ type PeerStatus struct {
 	Heard time.Time
 }
 
-// Status costs in step with what is unsynced or on its way, not with the folder.
+// Status costs in step with how scattered the versions are, not with their number.
 func (r *Replica) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	a := &r.archive
+	thin, incoming := r.book.Thin(a.owed()), r.wants.coming()
+	for f := range r.peers.flows() {
+		incoming = incoming.Union(f.lead).Union(f.unasked())
+	}
 	s := Status{
 		State: CatchingUp, Epoch: r.log.Epoch(),
-		Files: r.catalog.tree.Files(), Conflicts: r.catalog.tree.Conflicts(),
-		Incoming: len(r.fetcher.wants), StaleEnvelopes: r.staleEnvelopes(),
-		Returning: len(r.upkeep.attic) > 0, DiskFull: r.upkeep.full,
+		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
+		Absent:         a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Len(),
+		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0, DiskFull: r.space.short(),
+		Unguarded: r.historian.unguardedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
 	}
+	s.Files, s.Conflicts = a.tree.Count()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning) {
 		s.State = device.State.String()
 	}
-	for _, e := range r.catalog.thinEntries() {
-		if r.catalog.essential(e) {
-			s.UnsyncedChanges++
-		}
-		if (e.Kind == folder.File || e.Kind == folder.Symlink) && !r.catalog.replaced(e) {
-			s.Unsynced++
-		}
-	}
-	for _, t := range r.fetcher.fetches {
-		if !t.done && !t.hopeless && t.sources != 0 {
-			s.Incoming++
-		}
-	}
 	for _, session := range r.peers.sessions {
-		if session.slot == 0 {
+		if !session.member {
 			continue
 		}
 		peer := PeerStatus{ID: session.peer, Heard: session.heard}
@@ -94,12 +97,10 @@ func (r *Replica) Status() Status {
 }
 
 // Holders returns the members with a durable copy of v. Call it inside View.
-func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
-	if e := r.catalog.of(v); e != nil {
-		return r.holderIDs(e.holders, e.durable)
-	}
-	return nil
-}
+func (r *Replica) Holders(v *folder.Version) []circle.DeviceID { return r.book.Holders(v.Dot) }
+
+// Has reports whether all of v's content is on this disk. Call it inside View.
+func (r *Replica) Has(v *folder.Version) bool { return r.committer.has(v.Dot) }
 
 // OnlyWith counts the current files whose copies elsewhere are all on the given
 // members. Each counts for the first of them that holds it.
@@ -109,26 +110,16 @@ func (r *Replica) OnlyWith(ids []circle.DeviceID) map[circle.DeviceID]int {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var all mask
-	for _, id := range ids {
-		all |= r.peers.slot(id)
-	}
-	byHolders, steps := map[mask]int{}, 0
-	for _, e := range r.catalog.entries {
-		if e.holders != 0 && e.holders&^all == 0 && (e.Kind == folder.File || e.Kind == folder.Symlink) && !r.catalog.replaced(e) {
-			byHolders[e.holders]++
-		}
-		if steps++; steps%4096 == 0 {
-			r.yield()
+	left := r.archive.tree.Files
+	for _, p := range r.book.Peers {
+		if !slices.Contains(ids, p.ID) {
+			left = left.Minus(p.Content)
 		}
 	}
 	counts := map[circle.DeviceID]int{}
 	for _, id := range ids {
-		for holders, n := range byHolders {
-			if holders&r.peers.slot(id) != 0 {
-				counts[id] += n
-				delete(byHolders, holders)
-			}
+		if p := r.book.Peer(id); p != nil && len(left.Intersect(p.Content)) > 0 {
+			counts[id], left = left.Intersect(p.Content).Len(), left.Minus(p.Content)
 		}
 	}
 	return counts
@@ -136,19 +127,21 @@ func (r *Replica) OnlyWith(ids []circle.DeviceID) map[circle.DeviceID]int {
 
 // OnlyOn counts the versions that, as far as this device knows, no member but
 // the given one holds.
-func (r *Replica) OnlyOn(id circle.DeviceID) (n int) {
+func (r *Replica) OnlyOn(id circle.DeviceID) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	slot := r.peers.slot(id)
-	for _, e := range r.catalog.entries {
-		if e.holders == slot && e.whole == (id == r.self) && (slot != 0 || id == r.self) && e.Kind != folder.Stub && !r.catalog.replaced(e) {
-			n++
+	tree := r.archive.tree
+	var only causal.Set
+	if p := r.book.Peer(id); p != nil {
+		current := tree.Shown.Union(tree.Waiting).Union(p.Headers.Minus(r.archive.log.Frontier.Dots()))
+		only = current.Intersect(p.Content).Minus(r.book.Content).Minus(r.committer.undurable())
+	} else if id == r.self {
+		only = r.archive.owed()
+	}
+	for _, p := range r.book.Peers {
+		if p.ID != id {
+			only = only.Minus(p.Content)
 		}
 	}
-	for _, w := range r.fetcher.wants {
-		if w.holders == slot {
-			n++
-		}
-	}
-	return n
+	return only.Len()
 }

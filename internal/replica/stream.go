@@ -3,9 +3,9 @@ package replica
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"lockbox/internal/content"
+	"lockbox/internal/fetch"
 	"lockbox/internal/lane"
 )
 
@@ -17,14 +17,11 @@ import (
 const (
 	// maxAhead bounds the chunks that wait for one peer. It asks for the rest.
 	maxAhead = 1 << 16
-	// streamQuiet is how long after the last bulk chunk a collection leaves alone
-	// those that no version has claimed yet.
-	streamQuiet = 10 * time.Second
 )
 
 // stream is the store of one large write.
 type stream struct {
-	*Lease
+	local
 	size atomic.Int64
 }
 
@@ -37,12 +34,12 @@ type streamed struct {
 // Stream gives fill a store for the content of one file that is about to be
 // saved. Once that is no longer small, peers are sent it while fill runs.
 func (l *Lease) Stream(fill func(content.Store) error) error {
-	s := &stream{Lease: l}
+	s := &stream{local: local{l}}
 	defer s.end()
 	return fill(s)
 }
 
-func (s *stream) large() bool { return s.size.Load() > 2*smallFile }
+func (s *stream) large() bool { return s.size.Load() > 2*fetch.Small }
 
 func (s *stream) Put(id content.ChunkID, sealed []byte) error {
 	s.size.Add(int64(len(sealed)))
@@ -52,7 +49,7 @@ func (s *stream) Put(id content.ChunkID, sealed []byte) error {
 	s.r.mu.Lock()
 	defer s.r.mu.Unlock()
 	for f := range s.r.peers.flows() {
-		if len(f.ahead) < maxAhead {
+		if h := f.session.theirs; len(f.ahead) < maxAhead && (h == nil || !h.Full) {
 			f.ahead = append(f.ahead, streamed{s, id})
 			f.wake(lane.Bulk)
 		}

@@ -23,6 +23,10 @@ const (
 	PushRefused
 	// VersionShown reports a version taking its place in the folder.
 	VersionShown
+	// ContentHeld reports that all of a version's content is on this disk, if not durably.
+	ContentHeld
+	// CheckpointAdopted reports the checkpoint with the given ID.
+	CheckpointAdopted
 )
 
 // Event is one step that bears on a promise. Its pointers and slices are valid
@@ -33,21 +37,9 @@ type Event struct {
 	Log   *circle.Log
 	Peer  circle.DeviceID
 	ID    folder.VersionID
-	// Version is set for VersionShown.
+	// Version is set for VersionShown and ContentHeld.
 	Version *folder.Version
 	// Envelope holds the very bytes, and Table the one that its wraps are under.
 	Envelope envelope.Envelope
 	Table    *envelope.Table
-}
-
-func (r *Replica) tap(e Event) {
-	if r.cfg.Tap != nil {
-		r.cfg.Tap(e)
-	}
-}
-
-func (r *Replica) tapEnvelope(kind EventKind, peer circle.DeviceID, id folder.VersionID, e envelope.Envelope, t *envelope.Table) {
-	if !e.IsStub() {
-		r.tap(Event{Kind: kind, Epoch: t.Epoch, Peer: peer, ID: id, Envelope: e, Table: t})
-	}
 }

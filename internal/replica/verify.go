@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/folder"
 )
-
-// redialTime is how long Verify gives the peers that were online to come back.
-const redialTime = 8 * time.Second
 
 // Report is the outcome of Verify.
 type Report struct {
@@ -18,99 +15,77 @@ type Report struct {
 	Checked int
 	// Damaged and Repaired count versions.
 	Damaged, Repaired int
-	// Lost has the paths of the damaged files that no online member supplied.
+	// Lost has the paths of the damaged files that no online member supplied. A
+	// version in history has its id after its path.
 	Lost           []string
 	StaleEnvelopes int
-}
-
-// verification collects the damage found while a Verify runs.
-type verification struct{ found []*entry }
-
-func (e *entry) damaged() bool {
-	return e.loc.File == 0 || e.shown && !e.whole && e.Kind != folder.Stub
 }
 
 // Verify reads back every stored byte, and waits for online peers to replace
 // what is damaged.
 func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
-	v := new(verification)
-	r.mu.Lock()
-	err, segments, online := r.usable(), slices.Clone(r.journal.segments), r.peers.flowing()
-	for _, e := range r.catalog.entries {
-		if e.damaged() {
-			v.found = append(v.found, e)
-		}
-	}
-	if r.upkeep.verifying == nil {
-		r.upkeep.verifying = map[*verification]bool{}
-	}
-	r.upkeep.verifying[v] = true
-	r.mu.Unlock()
-	defer r.locked(func() { delete(r.upkeep.verifying, v) })
+	var found causal.Set
+	r.mu.Do(func() {
+		err = r.health.usable()
+		r.wants.watching = append(r.wants.watching, &found)
+		found = r.wants.damaged.Union(r.snapshots.lost)
+	})
+	defer r.mu.Do(func() {
+		r.wants.watching = slices.DeleteFunc(r.wants.watching, func(s *causal.Set) bool { return s == &found })
+	})
 	if err != nil {
 		return report, err
 	}
-
-	for _, s := range segments {
-		checked, err := r.checkSegment(s)
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return report, err
-		}
+	err = r.store.Chunks.Check(r.store.Chunks.Packs(), func(checked, _ int) bool {
 		report.Checked += checked
-		r.moved.Add(1)
-	}
-	err = r.store.Chunks.Check(r.store.Chunks.Packs(), func(checked, damaged int) bool {
-		if report.Checked += checked; damaged > 0 {
-			r.noteDamage()
-		}
 		r.moved.Add(1)
 		return ctx.Err() == nil
 	})
-	if err = errors.Join(err, r.refetchDamaged(), ctx.Err()); err != nil {
+	r.rewrapper.busy.Lock()
+	r.mu.Do(func() {
+		checked, auditErr := r.rewrapper.audit(true)
+		report.Checked += checked
+		err = errors.Join(err, auditErr, r.wants.recheck(), r.health.check(), ctx.Err())
+	})
+	r.rewrapper.busy.Unlock()
+	if err != nil {
 		return report, err
 	}
-
-	deadline := r.cfg.Now().Add(redialTime)
-	err = r.await(ctx, func() (bool, error) { return !r.repairing(v, online, deadline), r.usable() })
-	r.locked(func() { r.tally(&report, v) })
+	err = r.clock.await(ctx, func() (bool, error) { return !r.wants.repairing(found), r.health.usable() })
+	r.mu.Do(func() { report.tally(r, found) })
 	return report, err
 }
 
-func (r *Replica) repairing(v *verification, online mask, deadline time.Time) bool {
-	if !slices.ContainsFunc(v.found, func(e *entry) bool { return !e.durable && r.catalog.holds(e) }) {
-		return false
-	}
-	for f := range r.peers.flows() {
-		if f.gotOffers {
-			online &^= f.slot
-		}
-	}
-	if online != 0 && r.cfg.Now().Before(deadline) {
-		r.signalAt(deadline)
+// repairing reports whether some of the damaged versions may be about to be made good.
+func (w *wants) repairing(found causal.Set) bool {
+	r, a := w.r, &w.r.archive
+	left := found.Intersect(w.damaged)
+	if len(left.Intersect(r.committer.undurable().Union(w.unchecked).Union(w.fetcher.Dots()))) > 0 {
 		return true
 	}
-	return slices.ContainsFunc(v.found, func(e *entry) bool { return r.onItsWay(e.key()) })
-}
-
-func (r *Replica) tally(report *Report, v *verification) {
-	counted := map[*entry]bool{}
-	for _, e := range v.found {
-		if counted[e] {
-			continue
-		}
-		counted[e] = true
-		// History that nobody has any more is simply gone, like expired history.
-		if report.Damaged++; !e.damaged() || r.catalog.replaced(e) {
-			report.Repaired++
-		} else {
-			report.Lost = append(report.Lost, r.catalog.tree.Path(&e.Version))
+	mending := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.isFull()
+	for f := range r.peers.flows() {
+		if offered := left.Minus(w.unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.isFull() {
+			w.current.AddAll(offered.Intersect(w.history))
+			w.history.RemoveAll(offered)
+			w.poke()
+			return true
 		}
 	}
-	for key, g := range r.catchUp.missing {
-		if !r.found(key, g) {
-			report.Damaged++ // it is not in the folder, so it has no path
+	return mending && len(r.book.Peers) == 0
+}
+
+func (report *Report) tally(r *Replica, found causal.Set) {
+	tree := r.archive.tree
+	left := found.Intersect(r.wants.damaged.Union(r.snapshots.lost))
+	report.Damaged, report.Repaired, report.StaleEnvelopes = found.Len(), found.Len()-left.Len(), r.rewrapper.stale()
+	for v := range tree.Each(left) {
+		if id, _, _ := v.Byline(); tree.Past.Has(v.Dot) {
+			report.Lost = append(report.Lost, tree.Path(v)+" (version "+id.String()[:8]+", in history)")
+		} else if v.Kind != folder.Stub {
+			report.Lost = append(report.Lost, tree.Path(v))
 		}
 	}
 	slices.Sort(report.Lost)
-	report.StaleEnvelopes = r.staleEnvelopes()
+	report.Lost = slices.Compact(report.Lost)
 }

@@ -38,9 +38,9 @@ func (c *Chunks) Batch(l lane.Lane, hold *Hold) *Batch {
 func (b *Batch) Add(id content.ChunkID, sealed []byte) error {
 	c := b.chunks
 	c.mu.Lock()
-	s, stored := c.slots[keyOf(id)]
+	loc, _, stored := c.find(keyOf(id))
 	if stored {
-		c.keep(keyOf(id), s, b.hold)
+		c.keep(keyOf(id), loc, b.hold)
 	}
 	c.mu.Unlock()
 	if stored {
@@ -54,7 +54,7 @@ func (b *Batch) Add(id content.ChunkID, sealed []byte) error {
 		b.records = append(make([]byte, 0, batchSpace), b.records...)
 	}
 	b.records = AppendRecord(b.records, kindChunk, func(b []byte) []byte { return append(append(b, id[:]...), sealed...) })
-	b.members = append(b.members, placed{keyOf(id), slot{Loc: Loc{Off: uint32(start), Len: uint32(len(b.records) - start)}}})
+	b.members = append(b.members, placed{keyOf(id), Loc{Off: uint32(start), Len: uint32(len(b.records) - start)}})
 	if len(b.records) >= maxBatch {
 		return b.write()
 	}

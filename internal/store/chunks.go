@@ -1,12 +1,14 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync"
 	"sync/atomic"
 
 	"lockbox/internal/content"
 	"lockbox/internal/lane"
+	"lockbox/internal/table"
 )
 
 const (
@@ -28,30 +30,36 @@ var ErrAbsent = errors.New("the chunk is not on this disk")
 type Chunks struct {
 	store    *Store
 	finished func()
+	due      func()
 	series   series
 	// The first tail takes the urgent lane, and the rest share the bulk one.
 	tails [1 + bulkTails]tail
 	turn  atomic.Uint32
 
+	// generation moves whenever chunks that were here may be gone.
+	generation atomic.Uint64
+	written    atomic.Int64
+
+	// unlisted, with written, counts the bytes that the next run would have to read.
+	// It and savedGeneration belong to Save.
+	unlisted        int64
+	savedGeneration uint64
+
+	// mu keeps the table in step with what the packs have listed, and guards the rest.
 	mu    sync.Mutex
-	slots map[chunkKey]slot
+	table *table.Table
 	holds map[*Hold]struct{}
-	// listed has the packs whose listing is on disk.
-	listed map[uint32]bool
-	cycle  uint8 // counts collections
+	// marks has the chunks that have been asked about during a collection.
+	marks map[uint64]struct{}
 }
 
-// chunkKey is the start of a chunk's id, which is all that memory keeps. Reads
+// chunkKey is the start of a chunk's id, which is all that the table keeps. Reads
 // go by it too, so that whatever Has vouches for can be passed on.
 type chunkKey [16]byte
 
 func keyOf(id content.ChunkID) chunkKey { return chunkKey(id[:]) }
 
-type slot struct {
-	Loc
-	touched uint8 // the last cycle in which the chunk was asked about
-	bulk    bool
-}
+func (k chunkKey) mark() uint64 { return binary.BigEndian.Uint64(k[:]) }
 
 // Hold keeps the chunks put through it from being collected, until Release.
 // The zero Hold is ready to use.
@@ -93,31 +101,45 @@ func (c *Chunks) append(l lane.Lane, records []byte, members []placed, hold *Hol
 	if from, to := int64(off)/writeBackStep, t.active.size/writeBackStep; l == lane.Bulk && to > from {
 		t.active.handle.WriteBack(from*writeBackStep, (to-from)*writeBackStep)
 	}
+	c.written.Add(int64(len(records)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range members {
 		// If two writers raced, the first copy stands: a commit may rely on it.
-		s, ok := c.slots[m.key]
+		loc, _, ok := c.find(m.key)
 		if !ok || hold == moving {
-			s = slot{Loc: Loc{t.active.num, off + m.Off, m.Len}, bulk: l == lane.Bulk}
+			loc = Loc{t.active.num, off + m.Off, m.Len}
+			c.list(m.key, loc)
 		}
-		c.keep(m.key, s, hold)
+		c.keep(m.key, loc, hold)
+	}
+	t.active.listed = int64(off) + int64(len(records))
+	if c.table.Unsaved() > maxUnsaved {
+		c.due()
 	}
 	return nil
 }
 
 // keep records a chunk as being in use. The caller holds c.mu.
-func (c *Chunks) keep(key chunkKey, s slot, hold *Hold) {
-	s.touched = c.cycle
-	c.slots[key] = s
+func (c *Chunks) keep(key chunkKey, loc Loc, hold *Hold) {
+	if c.marks != nil {
+		c.marks[key.mark()] = struct{}{}
+	}
 	if hold == nil || hold == moving {
 		return
 	}
-	if n := len(hold.packs); n == 0 || hold.packs[n-1] != s.File {
-		hold.packs = append(hold.packs, s.File)
+	if n := len(hold.packs); n == 0 || hold.packs[n-1] != loc.File {
+		hold.packs = append(hold.packs, loc.File)
 		c.holds[hold] = struct{}{}
 	}
 }
+
+// Generation returns a number that moves whenever a chunk that Has vouched for
+// may be gone, or must be asked about again to be kept.
+func (c *Chunks) Generation() uint64 { return c.generation.Load() }
+
+// Written returns the bytes that this run has added to packs.
+func (c *Chunks) Written() int64 { return c.written.Load() }
 
 // Release ends a hold.
 func (c *Chunks) Release(hold *Hold) {
@@ -131,20 +153,12 @@ func (c *Chunks) Release(hold *Hold) {
 // Asking keeps the chunk through a collection that is under way.
 func (c *Chunks) Has(id content.ChunkID) (commit lane.Lane, ok bool) {
 	c.mu.Lock()
-	s, ok := c.slots[keyOf(id)]
-	if ok && s.touched != c.cycle {
-		c.keep(keyOf(id), s, nil)
+	defer c.mu.Unlock()
+	loc, commit, ok := c.find(keyOf(id))
+	if ok {
+		c.keep(keyOf(id), loc, nil)
 	}
-	c.mu.Unlock()
-	if !ok || !s.bulk {
-		return lane.Urgent, ok
-	}
-	c.series.mu.Lock()
-	defer c.series.mu.Unlock()
-	if f := c.series.files[s.File]; f != nil && f.synced >= int64(s.Off+s.Len) {
-		return lane.Urgent, true
-	}
-	return lane.Bulk, true
+	return commit, ok
 }
 
 // Append appends a chunk to buf. A chunk that fails its check is dropped from
@@ -152,19 +166,19 @@ func (c *Chunks) Has(id content.ChunkID) (commit lane.Lane, ok bool) {
 func (c *Chunks) Append(buf []byte, id content.ChunkID) ([]byte, error) {
 	for {
 		c.mu.Lock()
-		s, ok := c.slots[keyOf(id)]
+		loc, _, ok := c.find(keyOf(id))
 		c.mu.Unlock()
 		if !ok {
 			return buf, ErrAbsent
 		}
-		grown, r, err := c.series.read(s.Loc, buf)
+		grown, r, err := c.series.read(loc, buf)
 		if got, sealed, ok := splitChunk(r); ok && keyOf(got) == keyOf(id) {
 			return append(grown[:len(buf)], sealed...), nil
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return buf, err
 		}
-		if c.drop(keyOf(id), s.Loc) {
+		if c.drop(keyOf(id), loc) {
 			return buf, ErrDamaged
 		}
 		// A collection moved it meanwhile.
@@ -181,15 +195,14 @@ func splitChunk(r Record) (id content.ChunkID, sealed []byte, ok bool) {
 // drop forgets a damaged chunk, unless it no longer lies at loc.
 func (c *Chunks) drop(key chunkKey, loc Loc) bool {
 	c.mu.Lock()
-	s, ok := c.slots[key]
-	if ok = ok && s.Loc == loc; ok {
-		delete(c.slots, key)
+	now, ok := decodeLoc(c.table.Get(string(key[:])))
+	if ok = ok && now == loc; ok {
+		c.table.Delete(string(key[:]))
+		c.generation.Add(1)
 	}
 	c.mu.Unlock()
 	if ok {
-		// The next run must not trust the listing, and must find the repair
-		// in a later pack than the damage.
-		c.unlist(loc.File)
+		// The next run must find the repair in a later pack than the damage.
 		c.FinishPacks()
 	}
 	return ok

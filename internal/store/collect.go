@@ -20,7 +20,7 @@ var moving = new(Hold)
 // Collection reclaims the space of chunks that nothing uses. Between
 // BeginCollection and Sweep, the caller calls Has on every chunk that it wants
 // kept. Chunks that anyone else puts or asks about meanwhile are kept too.
-// Only one runs at a time.
+// Only one runs at a time, and it lasts until End.
 type Collection struct {
 	chunks *Chunks
 	last   uint32 // later packs are left alone
@@ -35,9 +35,17 @@ func (c *Chunks) BeginCollection() *Collection {
 	c.series.mu.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.cycle++
+	c.marks = map[uint64]struct{}{}
+	c.generation.Add(1)
 	g.spareHeld()
 	return g
+}
+
+// End ends the collection, whether or not it has swept.
+func (g *Collection) End() {
+	g.chunks.mu.Lock()
+	defer g.chunks.mu.Unlock()
+	g.chunks.marks = nil
 }
 
 // spareHeld is called with the chunks' lock.
@@ -57,9 +65,13 @@ func (g *Collection) Sweep() error {
 		return err
 	}
 	live := map[uint32]int64{}
-	c.eachSlot(func(_ chunkKey, s slot) {
-		if s.touched == c.cycle {
-			live[s.File] += int64(s.Len)
+	c.each(func(p placed) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if _, _, ok := c.find(p.key); !ok {
+			c.table.Delete(string(p.key[:])) // its pack is gone
+		} else if _, ok := c.marks[p.key.mark()]; ok {
+			live[p.File] += int64(p.Len)
 		}
 	})
 	settled := c.settled()
@@ -84,6 +96,9 @@ func (g *Collection) Sweep() error {
 	slices.SortStableFunc(doomed, func(a, b uint32) int { return int(live[a] - live[b]) })
 	contents := c.contents(doomed...)
 	for _, pack := range doomed {
+		if err := c.store.Err(); err != nil {
+			return err // the table may have left chunks out
+		}
 		if err := c.evacuate(pack, contents[pack]); err != nil {
 			return err
 		}
@@ -97,11 +112,11 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 	var buf []byte
 	for _, p := range contents {
 		c.mu.Lock()
-		s, ok := c.slots[p.key]
-		here := ok && s.Loc == p.Loc
-		live := here && s.touched == c.cycle
-		if here && !live {
-			delete(c.slots, p.key)
+		loc, _, ok := c.find(p.key)
+		_, live := c.marks[p.key.mark()]
+		here := ok && loc == p.Loc
+		if live = live && here; here && !live {
+			c.table.Delete(string(p.key[:]))
 		}
 		c.mu.Unlock()
 		if !live {
@@ -117,7 +132,7 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 		} else if err != nil {
 			return err
 		}
-		if err := c.append(lane.Bulk, buf, []placed{{p.key, slot{Loc: Loc{Len: p.Len}}}}, moving); err != nil {
+		if err := c.append(lane.Bulk, buf, []placed{{p.key, Loc{Len: p.Len}}}, moving); err != nil {
 			return err
 		}
 		moved = true
@@ -127,7 +142,6 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 			return err
 		}
 	}
-	c.unlist(pack)
 	return c.series.remove(pack)
 }
 

@@ -14,6 +14,7 @@ import (
 // appends, and earlier ones that are not yet durable. It keeps them all open.
 type tail struct {
 	series *series
+	bulk   bool // only a bulk commit syncs it
 
 	mu     sync.Mutex // held across an append
 	active *file
@@ -29,7 +30,7 @@ func (t *tail) start() error {
 	}
 	t.series.mu.Lock()
 	defer t.series.mu.Unlock()
-	t.active, t.open = f, append(t.open, f)
+	t.active, t.open, f.bulk = f, append(t.open, f), t.bulk
 	return nil
 }
 
@@ -165,5 +166,5 @@ func (s *Store) Err() error {
 	if err := s.failure.Load(); err != nil {
 		return *err
 	}
-	return nil
+	return s.Chunks.table.Err()
 }

@@ -1,8 +1,9 @@
 // Package store keeps a device's ciphertext. It holds no keys.
 //
-//	store/chunks/N.pack        chunks, appended; N.idx lists a finished pack
-//	store/index-TENURE/N.seg   a wrap table, then envelopes, appended
-//	store/format-1             empty; its name is the format
+//	store/chunks/N.pack        chunks, appended
+//	store/chunks/table*        where each chunk lies; rebuilt from the packs
+//	store/index-TENURE-2/N.seg a wrap table, then envelopes, appended
+//	store/format-2             empty; its name is the format
 //	store/reserve              space held back for a full disk
 //	store/closed               left by a run that committed everything
 //

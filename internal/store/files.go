@@ -42,6 +42,9 @@ type file struct {
 	size, synced int64
 	named        bool // its directory entry is durable
 	removed      bool
+	bulk         bool
+	// listed is how much of a pack the table of chunks knows. Chunks.mu guards it.
+	listed int64
 }
 
 // open lists the series, and deletes what an interrupted WriteFile left.
@@ -193,9 +196,9 @@ func (s *series) read(loc Loc, buf []byte) ([]byte, Record, error) {
 	return buf, Record{}, ErrDamaged
 }
 
-// readAll returns what a file holds now, reusing buf. A file that is gone
-// holds nothing.
-func (s *series) readAll(num uint32, buf []byte) ([]byte, error) {
+// readFrom returns what a file holds now from an offset on, reusing buf. A file
+// that is gone holds nothing.
+func (s *series) readFrom(num uint32, from int64, buf []byte) ([]byte, error) {
 	// Counting as a user keeps remove from deleting the file while it is open.
 	f, err := s.acquire(num)
 	if errors.Is(err, ErrDamaged) {
@@ -216,8 +219,9 @@ func (s *series) readAll(num uint32, buf []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	size = max(0, size-from)
 	buf = slices.Grow(buf[:0], int(size))[:size]
-	n, err := handle.ReadAt(buf, 0)
+	n, err := handle.ReadAt(buf, from)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}

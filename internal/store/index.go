@@ -42,7 +42,7 @@ func (x *Index) Segments() []uint32 { return x.series.numbers() }
 
 // ReadSegment returns the bytes of a segment, reusing buf.
 func (x *Index) ReadSegment(num uint32, buf []byte) ([]byte, error) {
-	return x.series.readAll(num, buf)
+	return x.series.readFrom(num, 0, buf)
 }
 
 // Read returns the payload of the record at loc.
@@ -79,24 +79,84 @@ func (x *Index) Append(records []byte) (uint32, error) {
 // Finish ends the started segment, if there is one.
 func (x *Index) Finish() { x.tail.finish() }
 
-// Write makes a whole segment, and returns its number and a function that
-// makes it durable. The caller must call that.
-func (x *Index) Write(records []byte) (num uint32, sync func() error, err error) {
-	f, err := x.series.create()
+// Size returns the length of a segment.
+func (x *Index) Size(num uint32) int64 {
+	x.series.mu.Lock()
+	defer x.series.mu.Unlock()
+	if f := x.series.files[num]; f != nil {
+		return f.size
+	}
+	return 0
+}
+
+// Last returns the highest number that a segment has had.
+func (x *Index) Last() uint32 {
+	x.series.mu.Lock()
+	defer x.series.mu.Unlock()
+	return x.series.last
+}
+
+// ReadStart returns up to n bytes from the start of a segment.
+func (x *Index) ReadStart(num uint32, n int) ([]byte, error) {
+	f, err := x.series.acquire(num)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	if _, err := x.series.append(f, records); err != nil {
-		x.series.release(f)
-		return 0, nil, errors.Join(err, x.series.remove(f.num))
+	defer x.series.release(f)
+	data := make([]byte, n)
+	n, _ = f.handle.ReadAt(data, 0) // a short or failed read passes for damage
+	return data[:n], nil
+}
+
+// A Successor is a segment on its way to replacing a finished one. There is only
+// one at a time.
+type Successor struct {
+	index *Index
+	file  disk.File
+	size  int64
+}
+
+func (x *Index) successorName() string { return path.Join(x.series.dir, "next"+disk.TempSuffix) }
+
+// WriteSuccessor writes a whole segment. The caller must call Sync next.
+func (x *Index) WriteSuccessor(records []byte) (*Successor, error) {
+	f, err := x.store.fs.Create(x.successorName())
+	if err != nil {
+		return nil, err
 	}
-	return f.num, func() error { return x.store.flush([]flush{{&x.series, f, f.size, false}}) }, nil
+	if _, err := f.WriteAt(records, 0); err != nil {
+		return nil, errors.Join(err, f.Close(), disk.Discard(x.store.fs, x.successorName()))
+	}
+	return &Successor{x, f, int64(len(records))}, nil
+}
+
+// Sync makes s durable, and commits, so that whatever made the old segment's other
+// records needless is durable before they go.
+func (s *Successor) Sync() error {
+	return errors.Join(s.index.store.fs.Sync(s.file), s.file.Close(), s.index.store.Commit(lane.Bulk))
+}
+
+// Replace puts s in the place of a segment. That is durable after the next Remove.
+func (s *Successor) Replace(num uint32) error {
+	series := &s.index.series
+	f := series.withdraw(num)
+	err := series.fs.Rename(s.index.successorName(), series.name(num, segmentSuffix))
+	if err == nil || f == nil {
+		f = &file{num: num, size: s.size, synced: s.size, named: true}
+	}
+	series.mu.Lock()
+	defer series.mu.Unlock()
+	f.removed, series.files[num] = false, f
+	return err
 }
 
 // Remove durably deletes finished segments. It commits first, so whatever made
 // them needless is durable before they go.
 func (x *Index) Remove(nums ...uint32) error {
 	if err := x.store.Commit(lane.Bulk); err != nil {
+		return err
+	}
+	if err := x.store.fs.SyncDir(x.series.dir); err != nil || len(nums) == 0 {
 		return err
 	}
 	return x.series.remove(nums...)

@@ -2,104 +2,195 @@ package store
 
 import (
 	"encoding/binary"
-	"slices"
+	"io"
+	"path"
+	"strings"
 
+	"lockbox/internal/compact"
 	"lockbox/internal/disk"
 	"lockbox/internal/lane"
+	"lockbox/internal/table"
 )
 
-// A listing says where a finished pack's chunks lie, so that opening the store
-// need not read the pack. It is a cache: a missing or broken one is rebuilt.
+// A table lists where each chunk lies, so that opening the store need not read
+// the packs. It is a cache: Open reads whatever the packs have beyond it.
 const (
-	listingSuffix = ".idx"
-	listingEntry  = len(chunkKey{}) + 4 + 4
-	// Smaller packs are as quick to read as a listing.
-	minListed = 256 << 10
+	maxUnsaved = 4 << 20
+	// minUnlisted is how much the next run may as well read from the packs.
+	minUnlisted = 1 << 20
 )
 
-func (c *Chunks) open() error {
-	c.slots, c.holds, c.listed = map[chunkKey]slot{}, map[*Hold]struct{}{}, map[uint32]bool{}
-	for l := range c.tails {
-		c.tails[l].series = &c.series
+func (c *Chunks) list(key chunkKey, loc Loc) {
+	b := binary.AppendUvarint(make([]byte, 0, 12), uint64(loc.File))
+	c.table.Put(string(key[:]), binary.AppendUvarint(binary.AppendUvarint(b, uint64(loc.Off)), uint64(loc.Len)))
+}
+
+func decodeLoc(b []byte) (Loc, bool) {
+	r := compact.NewReader(b)
+	return Loc{uint32(r.Uvarint()), uint32(r.Uvarint()), uint32(r.Uvarint())}, r.OK()
+}
+
+// find returns where a chunk lies, and which commit makes it durable.
+func (c *Chunks) find(key chunkKey) (loc Loc, commit lane.Lane, ok bool) {
+	if loc, ok = decodeLoc(c.table.Get(string(key[:]))); !ok {
+		return loc, commit, false
+	}
+	c.series.mu.Lock()
+	defer c.series.mu.Unlock()
+	f, end := c.series.files[loc.File], int64(loc.Off)+int64(loc.Len)
+	if f == nil || f.size < end {
+		return loc, commit, false
+	} else if f.bulk && f.synced < end {
+		commit = lane.Bulk
+	}
+	return loc, commit, true
+}
+
+// An Inventory says how long some files were.
+type Inventory []Stock
+
+// Stock is a file's number and length.
+type Stock struct {
+	Num  uint32
+	Size int64
+}
+
+// Append encodes v.
+func (v Inventory) Append(b []byte) []byte {
+	return compact.AppendList(b, v, func(b []byte, s Stock) []byte {
+		return binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Num)), uint64(s.Size))
+	})
+}
+
+// ReadInventory decodes an Inventory.
+func ReadInventory(r *compact.Reader) Inventory {
+	return compact.ReadList(r, func(r *compact.Reader) Stock { return Stock{uint32(r.Uvarint()), int64(r.Uvarint())} })
+}
+
+// Size returns the sum of the lengths.
+func (v Inventory) Size() (n int64) {
+	for _, s := range v {
+		n += s.Size
+	}
+	return n
+}
+
+// Inventory describes the packs.
+func (c *Chunks) Inventory() Inventory {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.inventory()
+}
+
+func (c *Chunks) inventory() (v Inventory) {
+	for _, f := range c.series.sorted() {
+		v = append(v, Stock{f.num, f.listed})
+	}
+	return v
+}
+
+// Holds reports whether the packs are all still there, and as long as they were.
+// It also keeps new packs from taking their numbers.
+func (c *Chunks) Holds(v Inventory) (all bool) {
+	c.series.mu.Lock()
+	defer c.series.mu.Unlock()
+	all = true
+	for _, s := range v {
+		f := c.series.files[s.Num]
+		c.series.last, all = max(c.series.last, s.Num), all && (s.Size == 0 || f != nil && f.size >= s.Size)
+	}
+	return all
+}
+
+func (c *Chunks) open(rand io.Reader) error {
+	c.holds = map[*Hold]struct{}{}
+	for i := range c.tails {
+		c.tails[i].series, c.tails[i].bulk = &c.series, i > 0
 	}
 	if err := c.series.open(c.store.fs, chunkDir, packSuffix); err != nil {
 		return err
 	}
-	var data []byte
-	for _, f := range c.series.sorted() {
-		raw, _ := disk.ReadFile(c.store.fs, c.series.name(f.num, listingSuffix)) // the pack itself is read instead
-		listing, listed := ParseRecord(raw)
-		if err := c.series.adopt(f, !listed, c.store.unclean); err != nil {
-			return err
-		}
-		if listed {
-			c.listed[f.num] = true
-			for entry := range slices.Chunk(listing.Payload[:len(listing.Payload)/listingEntry*listingEntry], listingEntry) {
-				loc := Loc{f.num, binary.BigEndian.Uint32(entry[16:]), binary.BigEndian.Uint32(entry[20:])}
-				if int64(loc.Off)+int64(loc.Len) <= f.size {
-					c.slots[chunkKey(entry)] = slot{Loc: loc}
-				}
-			}
-			continue
-		}
-		var err error
-		if data, err = c.series.readAll(f.num, data); err != nil {
-			return err
-		}
-		for r := range Records(data) {
-			if id, _, ok := splitChunk(r); ok {
-				c.slots[keyOf(id)] = slot{Loc: Loc{f.num, r.Off, r.Len}}
-			}
-		}
-	}
-	return nil
-}
-
-// WriteListings lists the finished packs that have no listing. With all, it
-// first finishes the packs being written, which the caller has committed.
-// It is not called concurrently with itself or with a collection.
-func (c *Chunks) WriteListings(all bool) error {
-	if all {
-		c.FinishPacks()
-	}
-	var packs []uint32
-	for _, f := range c.settled() {
-		c.mu.Lock()
-		if !c.listed[f.num] && f.size >= minListed {
-			packs = append(packs, f.num)
-		}
-		c.mu.Unlock()
-	}
-	if len(packs) == 0 {
-		return nil
-	}
-	contents := c.contents(packs...)
-	// A listing leaves out chunks that an interrupted collection has moved, so
-	// their new copies must be durable first.
-	if err := c.store.Commit(lane.Bulk); err != nil {
+	// The ids are hashes of ciphertext, so the table's key need be no secret.
+	t, state, err := table.Open(table.Config{Disk: c.store.fs, Path: path.Join(chunkDir, "table"), Rand: rand})
+	if err != nil {
 		return err
 	}
-	for _, num := range packs {
-		listing := AppendRecord(nil, kindListing, func(b []byte) []byte {
-			for _, p := range contents[num] {
-				b = binary.BigEndian.AppendUint32(append(b, p.key[:]...), p.Off)
-				b = binary.BigEndian.AppendUint32(b, p.Len)
-			}
-			return b
-		})
-		if err := disk.WriteFile(c.store.fs, c.series.name(num, listingSuffix), listing); err != nil {
+	c.table = t
+	r := compact.NewReader(state)
+	c.series.last = max(c.series.last, uint32(r.Uvarint()))
+	listed := map[uint32]int64{}
+	for _, s := range ReadInventory(r) {
+		listed[s.Num] = s.Size
+	}
+	var data []byte
+	for _, f := range c.series.sorted() {
+		if err := c.series.adopt(f, false, false); err != nil {
 			return err
 		}
-		c.mu.Lock()
-		c.listed[num] = true
-		c.mu.Unlock()
+		from := listed[f.num]
+		if f.listed = f.size; from >= f.size {
+			continue
+		}
+		if err = c.series.adopt(f, true, c.store.unclean); err == nil {
+			data, err = c.series.readFrom(f.num, from, data)
+		}
+		if err != nil {
+			return err
+		}
+		c.unlisted += int64(len(data))
+		for r := range Records(data) {
+			if id, _, ok := splitChunk(r); ok {
+				c.list(keyOf(id), Loc{f.num, uint32(from) + r.Off, r.Len})
+			}
+		}
 	}
-	return nil
+	return c.removeOldListings()
 }
 
-func (c *Chunks) unlist(pack uint32) {
+// removeOldListings deletes what format 1 had in place of the table.
+func (c *Chunks) removeOldListings() error {
+	names, err := c.store.fs.List(chunkDir)
+	for i := 0; i < len(names) && err == nil; i++ {
+		if strings.HasSuffix(names[i], ".idx") {
+			err = disk.Discard(c.store.fs, path.Join(chunkDir, names[i]))
+		}
+	}
+	return err
+}
+
+// Save writes out the table of chunks if it has grown large, or with all if that
+// spares the next run any work worth sparing. It is not called concurrently with
+// itself.
+func (c *Chunks) Save(all bool) error {
 	c.mu.Lock()
-	delete(c.listed, pack)
+	written := c.written.Load()
+	if c.table.Unsaved() <= maxUnsaved && (!all || c.unlisted+written < minUnlisted && c.generation.Load() == c.savedGeneration) {
+		c.mu.Unlock()
+		return nil
+	}
+	generation, v := c.generation.Load(), c.inventory()
+	c.table.Freeze()
 	c.mu.Unlock()
-	_ = disk.Discard(c.store.fs, c.series.name(pack, listingSuffix)) // at worst, the damage is found twice
+	c.series.mu.Lock()
+	state := v.Append(binary.AppendUvarint(nil, uint64(c.series.last)))
+	c.series.mu.Unlock()
+	err := c.store.Commit(lane.Bulk)
+	if err == nil {
+		err = c.table.Save(state)
+	}
+	if err == nil {
+		c.unlisted, c.savedGeneration = -written, generation
+	}
+	return err
+}
+
+// TableErr reports a failed read of the table, after which chunks may seem absent.
+func (c *Chunks) TableErr() error { return c.table.Err() }
+
+// DiscardTable has the next run read the packs, if the table has proved damaged.
+func (c *Chunks) DiscardTable() error {
+	if c.table.Err() == nil {
+		return nil
+	}
+	return c.table.Discard()
 }

@@ -9,7 +9,7 @@ import (
 // placed is a chunk and where it lies.
 type placed struct {
 	key chunkKey
-	slot
+	Loc
 }
 
 // contents returns the chunks of the given packs, in the order that they lie.
@@ -18,9 +18,9 @@ func (c *Chunks) contents(packs ...uint32) map[uint32][]placed {
 	for _, num := range packs {
 		found[num] = nil
 	}
-	c.eachSlot(func(key chunkKey, s slot) {
-		if list, ok := found[s.File]; ok {
-			found[s.File] = append(list, placed{key, s})
+	c.each(func(p placed) {
+		if list, ok := found[p.File]; ok {
+			found[p.File] = append(list, p)
 		}
 	})
 	for _, list := range found {
@@ -29,18 +29,11 @@ func (c *Chunks) contents(packs ...uint32) map[uint32][]placed {
 	return found
 }
 
-// eachSlot visits every chunk that is stored throughout the call. It lets
-// other callers in between steps, which Go's maps allow.
-func (c *Chunks) eachSlot(visit func(chunkKey, slot)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	steps := 0
-	for key, s := range c.slots {
-		visit(key, s)
-		if steps++; steps%4096 == 0 {
-			c.mu.Unlock()
-			c.mu.Lock()
-		}
+// each visits every chunk that is listed throughout the call.
+func (c *Chunks) each(visit func(placed)) {
+	for key, value := range c.table.Scan("", "") {
+		loc, _ := decodeLoc(value)
+		visit(placed{chunkKey([]byte(key)), loc})
 	}
 }
 
@@ -70,7 +63,7 @@ func (c *Chunks) Check(packs []uint32, more func(checked, damaged int) bool) err
 	var data []byte
 	for _, num := range packs {
 		var err error
-		if data, err = c.series.readAll(num, data); err != nil {
+		if data, err = c.series.readFrom(num, 0, data); err != nil {
 			return err
 		}
 		damaged := 0

@@ -17,14 +17,13 @@ const (
 // Kind says what a record holds.
 type Kind byte
 
-// The kinds of record. What the last four hold is up to the caller.
+// The kinds of record. What all but the first hold is up to the caller.
 const (
-	kindChunk    Kind = 'C'
-	kindListing  Kind = 'L'
-	KindTable    Kind = 'T'
-	KindEnvelope Kind = 'E'
-	KindMark     Kind = 'M'
-	KindHolders  Kind = 'H'
+	kindChunk      Kind = 'C'
+	KindTable      Kind = 'T'
+	KindEnvelope   Kind = 'E'
+	KindMark       Kind = 'M'
+	KindCheckpoint Kind = 'K'
 )
 
 // ErrDamaged reports stored bytes that are missing or fail their check.

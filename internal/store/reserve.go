@@ -17,7 +17,7 @@ const (
 	logRoom = 64 << 10
 )
 
-var errFull = fmt.Errorf("this device's disk is full: delete files or free some space: %w", syscall.ENOSPC)
+var errFull = fmt.Errorf("this device's disk is full: delete files, run `lockbox history --purge`, or free some space: %w", syscall.ENOSPC)
 
 // IsFull reports whether err means that the disk or a quota is full.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
@@ -62,14 +62,14 @@ func (r *Reserve) Check() error {
 // MarkShort stops new content until Refill finds room.
 func (r *Reserve) MarkShort() { r.short.Store(true) }
 
-// Refill sizes the reserve for an index of the given size: room to rewrite a
-// segment, and to delete every file. If the reserve was short, the disk must
+// Refill sizes the reserve for an index and a log of the given sizes: room to
+// rewrite the log and a segment, and to delete every file. If the reserve was short, the disk must
 // have some room beyond it as well.
-func (r *Reserve) Refill(indexBytes int64) error {
+func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.floor = logRoom + 2*min(indexBytes, SegmentSize)
-	want := r.floor + indexBytes
+	r.floor = logRoom + 2*(logBytes+min(indexBytes, SegmentSize))
+	want := r.floor + logRoom + indexBytes/4
 	if r.short.Load() {
 		if err := r.resize(want + logRoom); err != nil {
 			return errors.Join(err, r.resize(r.size), r.holdFloor())
@@ -124,12 +124,18 @@ func (r *Reserve) protect() error {
 
 // ForEviction runs write, and if the disk is full, again with the whole
 // reserve given up.
-func (r *Reserve) ForEviction(write func() error) error { return r.spend(true, write) }
+func (r *Reserve) ForEviction(write func() error) error {
+	return r.spend(func() int64 { return 0 }, write)
+}
 
-// ForDeletion is like ForEviction, but leaves enough for one.
-func (r *Reserve) ForDeletion(write func() error) error { return r.spend(false, write) }
+// ForDeletion is like ForEviction, but gives up little more than the size of the
+// write, since other programs may take the rest, and leaves enough for an eviction.
+func (r *Reserve) ForDeletion(size int, write func() error) error {
+	const slack = 8 << 10
+	return r.spend(func() int64 { return min(r.size, max(r.floor, r.size-int64(size)-slack)) }, write)
+}
 
-func (r *Reserve) spend(all bool, write func() error) error {
+func (r *Reserve) spend(keep func() int64, write func() error) error {
 	err := write()
 	if !IsFull(err) {
 		return err
@@ -138,11 +144,7 @@ func (r *Reserve) spend(all bool, write func() error) error {
 	defer r.spending.Add(-1)
 	r.short.Store(true)
 	r.mu.Lock()
-	keep := min(r.size, r.floor)
-	if all {
-		keep = 0
-	}
-	err = r.resize(keep)
+	err = r.resize(keep())
 	r.mu.Unlock()
 	if err != nil {
 		return err

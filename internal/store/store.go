@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,7 +21,8 @@ const (
 	indexPrefix = "index-"
 	// The format is the name of an empty file, which no flipped bit can change.
 	formatPrefix = "format-"
-	format       = 1
+	format       = 2
+	formatName   = root + "/" + formatPrefix + "2"
 	closedName   = root + "/closed"
 )
 
@@ -38,7 +41,13 @@ type Store struct {
 
 // IndexDir is the directory of the envelopes stored during one tenure: one
 // unbroken membership, from an init or a join.
-func IndexDir(tenure [8]byte) string { return fmt.Sprintf("%s/%s%x", root, indexPrefix, tenure) }
+func IndexDir(tenure [8]byte) string { return OldIndexDir(tenure) + "-2" }
+
+// OldIndexDir is where format 1 kept a tenure's envelopes.
+func OldIndexDir(tenure [8]byte) string { return fmt.Sprintf("%s/%s%x", root, indexPrefix, tenure) }
+
+// IsOldIndex reports whether an index directory is in format 1.
+func IsOldIndex(dir string) bool { return !strings.HasSuffix(dir, "-2") }
 
 // IndexDirs lists the index directories of every tenure. It refuses a store of
 // a newer format.
@@ -52,27 +61,44 @@ func IndexDirs(fsys disk.FS) ([]string, error) {
 		if strings.HasPrefix(name, indexPrefix) {
 			dirs = append(dirs, path.Join(root, name))
 		}
-		if number, ok := strings.CutPrefix(name, formatPrefix); ok && number != strconv.Itoa(format) {
+		if number, ok := strings.CutPrefix(name, formatPrefix); ok && number != "1" && number != strconv.Itoa(format) {
 			return nil, fmt.Errorf("the store has format %q and was written by a newer Lockbox: upgrade this one", number)
 		}
 	}
 	return dirs, nil
 }
 
-// Prepare makes the directories of a tenure, if they are missing.
+// Prepare makes the directories of a tenure, if they are missing. From then on a
+// program that knows only format 1 refuses the store.
 func Prepare(fsys disk.FS, tenure [8]byte) error {
-	if _, err := IndexDirs(fsys); err != nil {
+	dirs, err := IndexDirs(fsys)
+	if err != nil {
 		return err
 	}
-	for _, dir := range []string{root, chunkDir, IndexDir(tenure)} {
-		if err := fsys.Mkdir(dir); err != nil {
+	if names, _ := fsys.List(root); !slices.Contains(names, path.Base(formatName)) {
+		if err := fsys.Mkdir(root); err != nil {
+			return err
+		} else if err := Touch(fsys, formatName); err != nil {
 			return err
 		}
 	}
-	if err := Touch(fsys, path.Join(root, formatPrefix+strconv.Itoa(format))); err != nil {
+	for _, dir := range []string{chunkDir, IndexDir(tenure)} {
+		if !slices.Contains(dirs, dir) {
+			if err := fsys.Mkdir(dir); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(disk.Remove(fsys, path.Join(root, formatPrefix+"1")), fsys.SyncDir("."))
+}
+
+// Revert gives up a tenure's index in format 2, so that a program which knows only
+// format 1 opens the store again. The store must be closed.
+func Revert(fsys disk.FS, tenure [8]byte) error {
+	if err := RemoveIndex(fsys, IndexDir(tenure)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return fsys.SyncDir(".")
+	return disk.Remove(fsys, formatName)
 }
 
 // Touch durably makes an empty file.
@@ -84,12 +110,23 @@ func Touch(fsys disk.FS, name string) error {
 	return errors.Join(f.Close(), fsys.SyncDir(path.Dir(name)))
 }
 
+// Config is what a Store takes from its owner. The functions must not block.
+type Config struct {
+	Disk   disk.FS
+	Tenure [8]byte
+	Rand   io.Reader
+	// PackFull is called when a pack fills up and awaits a bulk Commit.
+	PackFull func()
+	// SaveDue is called when the table of chunks awaits Chunks.Save.
+	SaveDue func()
+}
+
 // Open opens a tenure's store, which may be missing. All that it finds is
-// durable when it returns. finished is called, and must not block, when a
-// pack fills up and awaits a bulk Commit.
-func Open(fsys disk.FS, tenure [8]byte, finished func()) (*Store, error) {
+// durable when it returns.
+func Open(cfg Config) (*Store, error) {
+	fsys, tenure := cfg.Disk, cfg.Tenure
 	s := &Store{fs: fsys}
-	s.Chunks.store, s.Chunks.finished, s.Index.store = s, finished, s
+	s.Chunks.store, s.Chunks.finished, s.Chunks.due, s.Index.store = s, cfg.PackFull, cfg.SaveDue, s
 	err := Prepare(fsys, tenure)
 	if err == nil {
 		err = fsys.Remove(closedName)
@@ -101,7 +138,7 @@ func Open(fsys disk.FS, tenure [8]byte, finished func()) (*Store, error) {
 		err = s.Reserve.open(fsys)
 	}
 	if err == nil {
-		err = s.Chunks.open()
+		err = s.Chunks.open(cfg.Rand)
 	}
 	if err == nil {
 		err = s.Index.open(IndexDir(tenure))
@@ -117,10 +154,14 @@ func Open(fsys disk.FS, tenure [8]byte, finished func()) (*Store, error) {
 func (s *Store) Rest() {
 	s.Chunks.series.closeIdle()
 	s.Index.series.closeIdle()
+	s.Chunks.table.Rest()
 }
 
 // Close closes every file and commits nothing. The store must be out of use.
 func (s *Store) Close() {
+	if s.Chunks.table != nil {
+		s.Chunks.table.Rest()
+	}
 	for _, series := range []*series{&s.Chunks.series, &s.Index.series} {
 		for _, f := range series.sorted() {
 			series.mu.Lock()

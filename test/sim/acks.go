@@ -64,7 +64,7 @@ func (p *process) checkBarriers() {
 		}
 		var covered []*save
 		_ = p.replica.View(func(t *folder.Tree) { // a removed device reaches no level
-			covered = slices.DeleteFunc(slices.Clone(p.waiting), func(s *save) bool { return s.at > b.at || t.Replaced(s.last.Place) })
+			covered = slices.DeleteFunc(slices.Clone(p.waiting), func(s *save) bool { return s.at > b.at || t.Replaced(s.last.Dot) })
 		})
 		for _, s := range covered {
 			holders := slices.DeleteFunc(slices.Clone(p.w.devices), func(d *device) bool { return !p.seen.Live(d.id()) || p.w.onDisk(s, d) != nil })
@@ -103,7 +103,7 @@ func (w *world) onDisk(s *save, d *device) error {
 	var found *folder.Version
 	replaced := false
 	err = r.View(func(t *folder.Tree) {
-		replaced, found = t.Replaced(s.last.Place), head(t, s.last.ID)
+		replaced, found = t.Replaced(s.last.Dot), head(t, s.last.Dot)
 	})
 	switch {
 	case err != nil || replaced:
@@ -111,7 +111,7 @@ func (w *world) onDisk(s *save, d *device) error {
 	case found == nil:
 		return errors.New("it is not there")
 	case found.Kind == folder.File:
-		return w.checkContent(r.Lease(lane.Urgent), found.Content)
+		return w.checkContent(r.Lease(lane.Urgent).Local(), found.Content)
 	}
 	return nil
 }

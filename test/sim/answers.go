@@ -2,9 +2,10 @@ package sim
 
 import (
 	"context"
-	"path"
+	"errors"
 	"slices"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/must"
@@ -53,16 +54,14 @@ func (w *world) takeStock() {
 
 // shows reports whether a save, or something that replaced it, is in the folder.
 func shows(t *folder.Tree, s *save) bool {
-	return t.Replaced(s.last.Place) || head(t, s.last.ID) != nil
+	return t.Replaced(s.last.Dot) || head(t, s.last.Dot) != nil
 }
 
-func head(t *folder.Tree, id folder.VersionID) *folder.Version {
-	for v := range t.Heads() {
-		if v.ID == id {
-			return v
-		}
+func head(t *folder.Tree, d causal.Dot) *folder.Version {
+	if !t.Shown.Has(d) {
+		return nil
 	}
-	return nil
+	return t.Get(d)
 }
 
 // checkAnswers asks, as a client would, for each save that the device must not
@@ -82,11 +81,11 @@ func (p *process) checkAnswers() {
 			if p.shown[s] = shows(t, s); p.shown[s] {
 				continue
 			}
-			if p.w.counts["answer withheld"]++; r.Doubt(nil, "") == nil || r.Doubt(nil, path.Base(s.path)) == nil {
+			if p.w.counts["answer withheld"]++; r.Doubt(nil) == nil {
 				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {
-				if v := head(t, old.ID); v != nil && r.Doubt(v, "") == nil {
+				if v := head(t, old.Dot); v != nil && r.Doubt(v) == nil {
 					p.w.fail(Honest, "%v serves %.6s, though %v replaced it and was synced", p.device, old.ID, s)
 				}
 			}
@@ -110,10 +109,10 @@ func (p *process) checkFirstReads() {
 	p.hasRead = true
 	var served []folder.Entry
 	must.Get(0, p.replica.View(func(t *folder.Tree) {
-		served = slices.DeleteFunc(files(list(t, "")), func(e folder.Entry) bool { return p.replica.Doubt(e.Version, "") != nil })
+		served = slices.DeleteFunc(files(list(t, "")), func(e folder.Entry) bool { return p.replica.Doubt(e.Version) != nil })
 	}))
 	for _, e := range served {
-		if err := p.w.checkContent(p.replica.Lease(lane.Urgent), e.Content); err != nil {
+		if err := p.w.checkContent(p.replica.Lease(lane.Urgent).Local(), e.Content); err != nil && !errors.Is(err, replica.ErrNotHere) {
 			p.w.fail(Honest, "%v reading %s after a loss: %v", p.device, e.Path, err)
 		}
 	}

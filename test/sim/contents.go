@@ -46,7 +46,9 @@ type staging struct {
 	chunks map[content.ChunkID][]byte
 }
 
-func (s *staging) Get(id content.ChunkID, buf []byte) ([]byte, error) { return s.lease.Get(id, buf) }
+func (s *staging) Get(id content.ChunkID, buf []byte) ([]byte, error) {
+	return s.lease.Local().Get(id, buf)
+}
 
 func (s *staging) Put(id content.ChunkID, sealed []byte) error {
 	s.mu.Lock()
@@ -70,6 +72,20 @@ func (s *staging) flush(ref content.Ref) error {
 	return s.lease.Put(ref.ID, sealed)
 }
 
+// noting is a store that notes the last chunk that it lacked.
+type noting struct {
+	content.Store
+	absent content.ChunkID
+}
+
+func (n *noting) Get(id content.ChunkID, buf []byte) ([]byte, error) {
+	buf, err := n.Store.Get(id, buf)
+	if err != nil {
+		n.absent = id
+	}
+	return buf, err
+}
+
 // checkContent reads a file, which must be exactly something that was written.
 func (w *world) checkContent(store content.Store, ref content.Ref) error {
 	want := w.ledger.texts[ref.Sum]
@@ -78,6 +94,7 @@ func (w *world) checkContent(store content.Store, ref content.Ref) error {
 	}
 	r := content.NewReader(store, ref)
 	defer r.Close()
+	r.Frugal = true // It starts no goroutine.
 	got := make([]byte, ref.Size)
 	if _, err := r.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
 		return err

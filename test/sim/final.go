@@ -113,7 +113,10 @@ func (w *world) checkSettled() *problem {
 			return problemf(Same, "%v shows %v and %v shows %v", d, names(theirs), w.anchor, names(final))
 		}
 	}
-	final = files(final)
+	final, p := w.readable(files(final), survivors)
+	if p != nil {
+		return p
+	}
 	if p := w.checkLedger(final, survivors); p != nil {
 		return p
 	}
@@ -123,6 +126,26 @@ func (w *world) checkSettled() *problem {
 		}
 	}
 	return nil
+}
+
+// readable leaves out the files whose content no survivor has. Each must have been
+// on two devices, of which none is left with its disk. What it replaced is then
+// history, and no longer owed.
+func (w *world) readable(final []folder.Entry, survivors []*device) (left []folder.Entry, _ *problem) {
+	for _, e := range final {
+		t := w.ledger.texts[e.Content.Sum]
+		if slices.ContainsFunc(survivors, func(d *device) bool {
+			return w.checkContent(d.proc.replica.Lease(lane.Urgent).Local(), e.Content) == nil
+		}) {
+			left = append(left, e)
+		} else if t == nil || len(t.beenOn) < 2 && !w.ledger.theft && !slices.ContainsFunc(t.beenOn, func(d *device) bool { return d.rotten || d.erased }) {
+			return nil, problemf(Honest, "%s is listed, though nobody has its content and it was never on two devices", e.Path)
+		} else {
+			w.counts["lost with both copies"]++
+			t.lost = true
+		}
+	}
+	return left, nil
 }
 
 // checkStatus takes a device's word that it is not done, but never that it is.
@@ -164,19 +187,19 @@ func (w *world) checkStore(d *device, final []folder.Entry) (p *problem) {
 	lease := d.proc.replica.Lease(lane.Urgent)
 	defer lease.Release()
 	for _, e := range final {
-		if err := w.checkContent(lease, e.Content); err != nil {
+		if err := w.checkContent(lease.Local(), e.Content); err != nil {
 			return problemf(Honest, "%v reading %s: %v", d, e.Path, err)
 		}
 	}
 	// Only what is synced counts: a power cut must not bring old wraps back.
 	synced, wrapped := d.disk.Synced(), map[folder.VersionID]bool{}
 	must.Get(0, replica.Scan(synced.Mount(), func(s replica.StoredEnvelope) {
-		if wrapped[s.Header.ID] = true; !wrappedForMembers(s.Envelope, s.Table, d.seen) {
-			p = problemf(Rewrapped, "%v keeps %.6s under an old epoch in %s", d, s.Header.ID, s.File)
+		if wrapped[s.ID] = true; !wrappedForMembers(s.Envelope, s.Table, d.seen) {
+			p = problemf(Rewrapped, "%v keeps %.6s under an old epoch in %s", d, s.ID, s.File)
 		}
 	}))
 	for _, e := range final {
-		if !wrapped[e.ID] {
+		if !wrapped[e.Version.ID] {
 			return problemf(Durable, "%v shows %s but has no durable envelope for it", d, e.Path)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 	"lockbox/internal/replica"
@@ -29,6 +30,9 @@ type text struct {
 	data       []byte
 	deleted    bool
 	replacedBy []*text
+	// beenOn has the devices that have had all of it, and lost is set if none has now.
+	beenOn []*device
+	lost   bool
 }
 
 // A save is one operation on one device.
@@ -44,7 +48,7 @@ type save struct {
 	at      int
 	thiefs  bool
 	receipt *replica.Receipt
-	last    folder.Header // its last version
+	last    causal.Header // its last version
 
 	saved   bool
 	holders []circle.DeviceID // once it has been called synced
@@ -90,7 +94,7 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 	for grew := true; grew; {
 		grew = false
 		for _, t := range w.ledger.texts {
-			if !kept[t] && (t.deleted || slices.ContainsFunc(t.replacedBy, func(by *text) bool { return kept[by] })) {
+			if !kept[t] && (t.deleted || slices.ContainsFunc(t.replacedBy, func(by *text) bool { return kept[by] || by.lost })) {
 				kept[t], grew = true, true
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/lane"
 	"lockbox/internal/protocol"
 	"lockbox/internal/replica"
+	"lockbox/internal/shelf"
 )
 
 const (
@@ -157,6 +158,8 @@ func (e *end) deliver(l lane.Lane) {
 		f, holds := out.wire[0], claim(0)
 		if out.wire = out.wire[1:]; f.parsed.Hello != nil && len(f.parsed.Hello.Records) > 0 {
 			holds = claimLog
+		} else if d := f.parsed.Data; d != nil && d.Checkpoint != nil {
+			holds = claimStore
 		}
 		to.do(0, 0, func() {
 			finish := to.stage(l, f)
@@ -201,15 +204,31 @@ func (e *end) received(err error) {
 
 func describe(f protocol.Frame) string {
 	if h := f.Hello; h != nil {
-		return fmt.Sprintf("hello %.4s records=%d ready=%t filled=%t refused=%t", h.Epoch, len(h.Records), h.Ready, h.Filled, h.Refused)
+		return fmt.Sprintf("hello %.4s records=%d ready=%t refused=%t", h.Epoch, len(h.Records), h.Ready, h.Refused)
 	}
 	d := f.Data
-	s := fmt.Sprintf("data %.4s envelopes=%d chunks=%d served=%d summaries=%d offered=%t", d.Epoch, len(d.Envelopes), len(d.Chunks), d.Served, len(d.Summaries), d.Offered)
-	for _, h := range d.Haves {
-		s += fmt.Sprintf(" have(%x offer=%t)", h.Key[:3], h.Offer)
+	s := fmt.Sprintf("data %.4s", d.Epoch)
+	add := func(present bool, format string, args ...any) {
+		if present {
+			s += " " + fmt.Sprintf(format, args...)
+		}
 	}
-	for _, q := range d.Requests {
-		s += fmt.Sprintf(" request(%x %x)", q.Version[:3], q.Chunk[:3])
+	add(d.Digests != nil, "digests")
+	add(d.Ask != nil, "ask%+v", d.Ask)
+	if n := d.News; n != nil {
+		add(true, "news(tips %v lost %v gained %v checkpoints=%d complete=%t whole=%t)", n.Tips.Dots(), n.Lost, n.Gained, len(n.Checkpoints), n.Complete, n.Whole)
 	}
+	add(len(d.Chunks) > 0, "chunks=%d", len(d.Chunks))
+	for _, p := range d.Parcels {
+		var it shelf.Item
+		err := it.Read(circle.ID{}, p.Envelope)
+		add(err == nil, "version(%v stub=%t %+v)", it.Header.Dot, it.Envelope.IsStub(), p.Notes)
+	}
+	add(d.Checkpoint != nil, "checkpoint")
+	add(d.Pulled, "pulled")
+	add(d.Pull != nil, "pull%+v", d.Pull)
+	add(d.Served > 0, "served=%d", d.Served)
+	add(len(d.Requests)+len(d.Demands) > 0, "requests=%d demands=%d", len(d.Requests), len(d.Demands))
+	add(d.Ping+d.Pong > 0, "ping=%d pong=%d", d.Ping, d.Pong)
 	return s
 }

@@ -23,10 +23,10 @@ type device struct {
 	// barred are the devices that it cannot connect to, even on its own side.
 	barred []*device
 
-	disk   *simdisk.Disk
-	backup *simdisk.Disk
-	fuse   fuse
-	rotten bool
+	disk           *simdisk.Disk
+	backup         *simdisk.Disk
+	fuse           fuse
+	rotten, erased bool
 	// cutBack is set from a failed fsync until a run has opened the store again.
 	cutBack bool
 	proc    *process // nil while it is down
@@ -126,6 +126,11 @@ func (p *process) look() {
 		p.stopped(err)
 		return
 	}
+	if p.w.oneIn(p.w.climate.audit) {
+		if err := replica.Check(p.replica); err != nil {
+			p.w.fail(Running, "%v: %v", p.device, err)
+		}
+	}
 	p.checkReceipts()
 	p.checkBarriers()
 	p.checkAnswers()
@@ -158,7 +163,7 @@ func (w *world) config(d *device, fsys disk.FS) replica.Config {
 	return replica.Config{
 		Disk: fsys, Circle: w.circle, Tenure: d.tenure, Sign: d.key, KEM: d.kems,
 		Now:  func() time.Time { return genesis.Add(w.now + d.skew) },
-		Rand: w.bytes, Retention: w.climate.retention, Wake: func(replica.Job) {},
+		Rand: w.bytes, Retention: w.climate.retention, CheckpointAfter: w.climate.checkpointAfter, Wake: func(replica.Job) {},
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -90,7 +91,7 @@ func (w *world) putMany() {
 func (p *process) pickFile(lease *replica.Lease) (e folder.Entry, ok bool) {
 	_ = p.replica.View(func(t *folder.Tree) { // a removed device has no files
 		if e = pick(p.w, files(list(t, ""))); lease != nil {
-			lease.Pin(e.Content)
+			lease.PinEntry(&e)
 		}
 	})
 	return e, e.Path != ""
@@ -128,7 +129,7 @@ func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
 		}
 		w.after(w.upTo(time.Second), func() {
 			p.do(0, 0, func() {
-				if err := w.checkContent(lease, write.Content); err != nil && !p.fuse.blown {
+				if err := w.checkContent(lease.Local(), write.Content); err != nil && !p.fuse.blown {
 					w.fail(Kept, "%v lost the bytes of %s while it was being written: %v", p.device, path, err)
 				}
 				finish()
@@ -231,13 +232,43 @@ func (p *process) refused(err error) {
 func (w *world) read() {
 	w.onWriter(func(p *process) {
 		lease := p.replica.Lease(lane.Urgent)
-		defer lease.Release()
 		if e, ok := p.pickFile(lease); ok {
 			w.note(p.device, "read", e.Path)
 			p.opened = append(p.opened, e)
-			if err := w.checkContent(lease, e.Content); err != nil {
-				w.fail(Honest, "%v reading %s: %v", p.device, e.Path, err)
-			}
+			p.read(lease, e, maxDemands)
 		}
 	})
+}
+
+// maxDemands is more than the chunks of any file.
+const maxDemands = 32
+
+// read reads a file, and asks the peers for each chunk that is not here. It may
+// fail for want of one, and in no other way.
+func (p *process) read(lease *replica.Lease, e folder.Entry, demands int) {
+	store := &noting{Store: lease.Local()}
+	err := p.w.checkContent(store, e.Content)
+	if errors.Is(err, replica.ErrNotHere) && demands > 0 {
+		p.w.counts["read on demand"]++
+		p.await(lease.Demand(store.absent), func() {
+			if _, err := store.Get(store.absent, nil); err != nil {
+				demands = 1
+			}
+			p.read(lease, e, demands-1)
+		})
+		return
+	}
+	if lease.Release(); err != nil && !errors.Is(err, replica.ErrNotHere) {
+		p.w.fail(Honest, "%v reading %s: %v", p.device, e.Path, err)
+	}
+}
+
+// await calls then once done is closed.
+func (p *process) await(done <-chan struct{}, then func()) {
+	select {
+	case <-done:
+		then()
+	default:
+		p.w.after(100*time.Millisecond, func() { p.do(0, 0, func() { p.await(done, then) }) })
+	}
 }

@@ -15,6 +15,8 @@ type climate struct {
 	gap, downtime         time.Duration
 	stall, garble         int // one frame in this many; zero for none
 	retention             folder.Retention
+	checkpointAfter       int
+	audit                 int  // the invariants are checked after one step in this many
 	large                 bool // whether files of several chunks are written
 }
 
@@ -25,8 +27,9 @@ func (w *world) drawClimate() climate {
 		jobDelay: ms(1, 1, 50), rewrapDelay: ms(1, 50, 2000),
 		gap: ms(30, 300, 1000, 6000), downtime: ms(20, 1000, 8000),
 		stall: pick(w, []int{0, 0, 100, 20}), garble: pick(w, []int{0, 0, 200, 30}),
-		retention: pick(w, []folder.Retention{{}, {Age: time.Minute}, {Age: time.Hour, Bytes: 1}}),
-		large:     w.oneIn(3),
+		retention:       pick(w, []folder.Retention{{}, {Age: time.Minute}, {Age: time.Hour, Bytes: 1}}),
+		checkpointAfter: pick(w, []int{0, 1, 1, 4}), audit: pick(w, []int{1, 10, 10, 10}),
+		large: w.oneIn(3),
 	}
 }
 

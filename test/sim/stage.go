@@ -30,7 +30,7 @@ func (w *world) perform(s scene) {
 	const ms = time.Millisecond
 	w.climate = climate{
 		latency: ms, fsync: pick(w, []time.Duration{ms, 8 * ms}), jobDelay: ms, rewrapDelay: ms, downtime: time.Second,
-		stall: s.stall, retention: folder.Retention{Age: time.Minute}, large: true,
+		stall: s.stall, retention: folder.Retention{Age: time.Minute}, large: true, checkpointAfter: pick(w, []int{0, 1}), audit: 10,
 	}
 	w.found(s.devices, false)
 	w.begin(w.devices[0])

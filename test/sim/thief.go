@@ -32,7 +32,7 @@ func (e *end) tamper(f frame) []byte {
 	thief := e.other.stolen
 	switch {
 	case e.stolen != nil && f.parsed.Hello != nil:
-		frame = protocol.AppendHello(nil, &protocol.Hello{Epoch: e.seen.Epoch(), Heads: e.seen.Heads(), Ready: true, Filled: true})
+		frame = protocol.AppendHello(nil, &protocol.Hello{Epoch: e.seen.Epoch(), Heads: e.seen.Heads(), Ready: true})
 		f.parsed.Stamp(frame)
 		e.conn.tampered = true
 	case thief != nil && thief.forges && f.parsed.Data != nil:

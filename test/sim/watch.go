@@ -48,12 +48,18 @@ func (p *process) tap(e replica.Event) {
 		p.sawLog(e.Log)
 	case replica.EnvelopeSent, replica.EnvelopeAccepted, replica.EnvelopeStored:
 		p.checkEnvelope(e)
+	case replica.ContentHeld:
+		if t := p.w.ledger.texts[e.Version.Content.Sum]; t != nil && !slices.Contains(t.beenOn, p.device) {
+			t.beenOn = append(t.beenOn, p.device)
+		}
+	case replica.CheckpointAdopted:
+		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
 	case replica.PushRefused:
 		p.w.note(p.device, "refuse push")
 	case replica.VersionShown:
 		v := e.Version
 		if p.w.trace != nil {
-			p.w.tracef("%v shows %.6s kind %d %s at %x/%d replacing %x", p.device, v.ID, v.Kind, v.Name, v.Place.Line[12:], v.Place.N, v.Replaces)
+			p.w.tracef("%v shows %.6s kind %d role %d %s at %v replacing %v", p.device, v.ID, v.Kind, v.Role, v.Name, v.Dot, v.Replaces)
 		}
 		if other, used := p.w.watch.chunkKeys[v.Content.Key]; used && other != v.Content.ID {
 			p.w.fail(Opaque, "two chunks are encrypted under one key")
@@ -142,7 +148,7 @@ func (e *end) checkLeaving(f frame) {
 		e.w.fail(Opaque, "%v sent plaintext", e.device)
 	}
 	d := f.parsed.Data
-	if d == nil || len(d.Envelopes)+len(d.Chunks) == 0 {
+	if d == nil || len(d.Parcels)+len(d.Chunks) == 0 {
 		return
 	}
 	if !e.seen.Live(e.peer) {

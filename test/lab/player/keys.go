@@ -51,9 +51,19 @@ func (l *life) recordKeys(r *running, op int, v *folder.Version) error {
 	defer lease.Release()
 	var refs []content.Ref
 	err := r.Replica().View(func(t *folder.Tree) {
-		for _, each := range append(t.Prior(v), v) {
-			refs = append(refs, each.Content)
-			lease.Pin(each.Content)
+		// A rename shares the chunks of the edit that it builds on.
+		dots := slices.Clone(v.Needs)
+		for _, ref := range v.Replaces {
+			dots = append(dots, ref.Dot)
+		}
+		for _, d := range dots {
+			if old := t.Get(d); old != nil && r.Replica().Has(old) {
+				refs = append(refs, old.Content)
+			}
+		}
+		refs = append(refs, v.Content)
+		for _, ref := range refs {
+			lease.Pin(ref)
 		}
 	})
 	if err != nil {
@@ -79,10 +89,9 @@ func chunkKeysHeld(r *running) (keys []record.Hash, err error) {
 	defer lease.Release()
 	var refs []content.Ref
 	err = r.Replica().View(func(t *folder.Tree) {
-		visited := map[*folder.Version]bool{}
-		for queue := slices.Collect(t.Heads()); len(queue) > 0; queue = queue[1:] {
-			if v := queue[0]; !visited[v] {
-				visited[v], refs, queue = true, append(refs, v.Content), append(queue, t.Prior(v)...)
+		for v := range t.Each(t.Shown.Union(t.Past)) {
+			if r.Replica().Has(v) {
+				refs = append(refs, v.Content)
 				lease.Pin(v.Content)
 			}
 		}

@@ -80,7 +80,9 @@ func (l *life) observe(e replica.Event) {
 		l.record(record.Event{Kind: record.Refused})
 	case replica.VersionShown:
 		l.observeShown(e.Version)
-	default:
+	case replica.ContentHeld:
+		l.observeHeld(e.Version)
+	case replica.EnvelopeSent, replica.EnvelopeAccepted, replica.EnvelopeStored:
 		if l.tap.contentKeys != nil && e.Kind == replica.EnvelopeStored {
 			l.tap.contentKeys[e.ID] = contentKey(e.Envelope)
 		}
@@ -95,13 +97,21 @@ func (l *life) observe(e replica.Event) {
 	}
 }
 
+func (l *life) own(v *folder.Version) bool { return l.current() != nil && v.Author == l.current().ID() }
+
+func (l *life) timed(v *folder.Version) bool {
+	return l.clock.Now() >= 0 && v.Time >= l.clock.Zero().UnixNano() && v.Kind != folder.Dir
+}
+
 func (l *life) observeShown(v *folder.Version) {
-	if l.clock.Now() < 0 || v.Time < l.clock.Zero().UnixNano() || v.Kind == folder.Dir {
-		return
-	}
-	if r := l.current(); r == nil || v.Author.Value() != r.ID() {
-		l.record(record.Event{Kind: record.Shown, Version: record.Short(v.ID)})
-	} else if place := l.tap.captures[v.Name]; place != nil {
+	if place := l.tap.captures[v.Name]; place != nil && l.timed(v) && l.own(v) {
 		*place = v
+	}
+}
+
+// observeHeld records that another device's version can be read here with no peer.
+func (l *life) observeHeld(v *folder.Version) {
+	if l.timed(v) && !l.own(v) {
+		l.record(record.Event{Kind: record.Shown, Version: record.Short(v.ID)})
 	}
 }

@@ -146,7 +146,7 @@ func (s liar) Next(l lane.Lane, buf []byte) []byte {
 func (s liar) Receive(l lane.Lane, frame []byte) error {
 	return s.Session.Receive(l, rewriteHello(frame, func(h *protocol.Hello) {
 		log := s.thief.Log()
-		*h = protocol.Hello{Epoch: log.Epoch(), Heads: log.Heads(), Ready: true, Filled: true}
+		*h = protocol.Hello{Epoch: log.Epoch(), Heads: log.Heads(), Ready: true}
 	}))
 }
 

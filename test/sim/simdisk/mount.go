@@ -180,3 +180,8 @@ func (m *mount) Sync(files ...disk.File) error {
 	}
 	return nil
 }
+
+func (m *mount) Space() (free, total int64, err error) {
+	total = cmp.Or(m.Full, 1<<40)
+	return max(0, total-m.Used()), total, nil
+}

@@ -1,0 +1,279 @@
+package fetch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/content"
+	"lockbox/internal/lane"
+)
+
+const (
+	// A source's window bounds the bytes asked of it and not yet received. It grows
+	// while answers come within queueTime of the quickest, so a slow link holds
+	// little that a later request would have to wait behind.
+	minWindow, startWindow, maxWindow = 128 << 10, 1 << 20, 32 << 20
+	queueTime                         = 250 * time.Millisecond
+	maxRequests                       = 8192
+	// listCost is the assumed size of a list of chunks.
+	listCost = 8 << 10
+	// StallTime is how long a source may answer nothing before it loses its requests
+	// to the others. After giveUpTime a demand fails, even if there are none.
+	StallTime  = 1500 * time.Millisecond
+	giveUpTime = 15 * time.Second
+)
+
+// Source is a peer that can be asked for chunks.
+type Source struct {
+	// Holds reports whether the peer has said that it has a version's content.
+	Holds func(causal.Dot) bool
+	// Wake asks for a call of Requests.
+	Wake func()
+	// Lacks is called when the peer has failed to send part of a version.
+	Lacks func(causal.Dot)
+
+	sent     [lane.Count][]*request // by the lane of their answers, in order
+	demands  []*Demand              // to send
+	inFlight int
+	window   int
+	quickest time.Duration
+	// waitingSince is when the peer last answered, or was asked after a pause.
+	waitingSince time.Time
+	stalled      bool
+}
+
+// request is for a chunk, on behalf of some fetches or of a demand.
+type request struct {
+	ref     content.Ref
+	fetches []*fetch
+	demand  *Demand
+	cost    int
+	at      time.Time
+	// void is set once the job has been handed back for others to do.
+	void bool
+}
+
+// Demand is a chunk that a reader is waiting for.
+type Demand struct {
+	// Done is closed once the chunk is here, or no source has supplied it.
+	Done <-chan struct{}
+
+	done  chan struct{}
+	id    content.ChunkID
+	of    causal.Dot
+	tried []*Source
+}
+
+func (s *Source) hasRoom() bool {
+	return !s.stalled && s.inFlight < s.window && len(s.sent[lane.Bulk]) < maxRequests
+}
+
+// AddSource starts to use a source.
+func (x *Fetcher) AddSource(s *Source) { s.window, x.sources = startWindow, append(x.sources, s) }
+
+// RemoveSource hands what a source was asked for to the others.
+func (x *Fetcher) RemoveSource(s *Source) {
+	x.sources = slices.DeleteFunc(x.sources, func(other *Source) bool { return other == s })
+	x.handBackAll(s)
+}
+
+// Demand asks for a chunk of a version, whose dot may be zero if it is not known.
+func (x *Fetcher) Demand(id content.ChunkID, of causal.Dot) *Demand {
+	d := x.demands[id]
+	if d == nil {
+		done := make(chan struct{})
+		d = &Demand{Done: done, done: done, id: id, of: of}
+		if x.demands == nil {
+			x.demands = map[content.ChunkID]*Demand{}
+		}
+		x.demands[id] = d
+		x.route(d)
+	}
+	return d
+}
+
+// route gives a demand to the best source that has not been tried, or ends it.
+func (x *Fetcher) route(d *Demand) {
+	var best *Source
+	score := func(s *Source) time.Duration {
+		wait := s.quickest * time.Duration(1+(len(s.demands)+len(s.sent[lane.Urgent]))/8)
+		if s.stalled {
+			wait += time.Minute
+		}
+		if !s.Holds(d.of) {
+			wait += time.Hour
+		}
+		return wait
+	}
+	for _, s := range x.sources {
+		if !slices.Contains(d.tried, s) && (best == nil || score(s) < score(best)) {
+			best = s
+		}
+	}
+	if _, here := x.Stock.Chunks.Has(d.id); here || best == nil {
+		if delete(x.demands, d.id); len(x.demands) == 0 {
+			x.demands = nil
+		}
+		close(d.done)
+		return
+	}
+	d.tried, best.demands = append(d.tried, best), append(best.demands, d)
+	best.Wake()
+}
+
+// Demands returns what to ask of a source on the urgent lane.
+func (x *Fetcher) Demands(s *Source, now time.Time) (ids []content.ChunkID) {
+	for _, d := range s.demands {
+		s.send(lane.Urgent, &request{demand: d, at: now})
+		ids = append(ids, d.id)
+	}
+	s.demands = nil
+	return ids
+}
+
+func (s *Source) send(l lane.Lane, q *request) {
+	if len(s.sent[lane.Urgent])+len(s.sent[lane.Bulk]) == 0 {
+		s.waitingSince = q.at
+	}
+	s.sent[l], s.inFlight = append(s.sent[l], q), s.inFlight+q.cost
+}
+
+// Requests fills a source's window: with small files first, then large ones.
+func (x *Fetcher) Requests(s *Source, now time.Time) (ids []content.ChunkID) {
+	if len(x.byDot) == 0 || !x.Fits(0) {
+		return nil
+	}
+	for _, small := range [...]bool{true, false} {
+		for i := 0; i < len(x.fetches) && s.hasRoom(); i++ {
+			t := x.fetches[i]
+			if len(t.missing) == 0 || small != (t.root.Size <= Small) || !t.servedBy(s) {
+				continue
+			}
+			for len(t.missing) > 0 && s.hasRoom() {
+				ref := t.missing[0]
+				if t.missing = t.missing[1:]; x.ask(s, t, ref, now) {
+					ids = append(ids, ref.ID)
+				}
+				if len(t.missing) == 0 {
+					x.advance(t)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// ask reports whether the chunk needs a request of its own.
+func (x *Fetcher) ask(s *Source, t *fetch, ref content.Ref, now time.Time) bool {
+	if q := x.asked[ref.ID]; q != nil && q.ref.Level == ref.Level && (ref.Level == 0 || q.ref == ref) {
+		q.fetches, t.inFlight = append(q.fetches, t), t.inFlight+1
+		return false
+	} else if _, here := x.Stock.Chunks.Has(ref.ID); here && ref.Level == 0 {
+		t.stack = append(t.stack, step{ref: ref})
+		return false
+	}
+	q := &request{ref: ref, fetches: []*fetch{t}, cost: listCost, at: now}
+	if ref.Level == 0 {
+		q.cost = int(min(ref.Size, content.MaxChunk))
+	}
+	x.asked[ref.ID], t.inFlight = q, t.inFlight+1
+	s.send(lane.Bulk, q)
+	return true
+}
+
+// Served closes a lane's oldest n requests. What did not come the peer lacks,
+// unless this disk may have refused it.
+func (x *Fetcher) Served(s *Source, l lane.Lane, n uint64, refused bool, now time.Time) error {
+	if n > uint64(len(s.sent[l])) {
+		return errors.New("the peer answered requests that were not made")
+	}
+	answered, blamed := s.sent[l][:n], s
+	if s.sent[l], s.waitingSince, s.stalled = s.sent[l][n:], now, false; len(s.sent[l]) == 0 {
+		s.sent[l] = nil
+	}
+	if refused {
+		blamed = nil
+	}
+	var touched []*fetch
+	for _, q := range answered {
+		took := max(now.Sub(q.at), time.Microsecond)
+		if s.inFlight -= q.cost; s.quickest == 0 || took < s.quickest {
+			s.quickest = took
+		}
+		if took < s.quickest+queueTime {
+			s.window = min(s.window+q.cost, maxWindow)
+		} else {
+			s.window = max(s.window-q.cost, minWindow)
+		}
+		touched = x.handBack(q, blamed, touched)
+	}
+	for _, t := range touched {
+		x.advance(t)
+	}
+	s.Wake()
+	return nil
+}
+
+// handBack ends a request. If it brought nothing, blamed is not asked again. It
+// adds the fetches that can now go on to touched.
+func (x *Fetcher) handBack(q *request, blamed *Source, touched []*fetch) []*fetch {
+	if q.void {
+		return touched
+	} else if q.void = true; q.demand != nil {
+		x.route(q.demand)
+		return touched
+	}
+	if x.asked[q.ref.ID] == q {
+		delete(x.asked, q.ref.ID)
+	}
+	_, here := x.Stock.Chunks.Has(q.ref.ID)
+	for _, t := range q.fetches {
+		if t.inFlight--; t.ended {
+			continue
+		}
+		if t.stack = append(t.stack, step{ref: q.ref}); !here && blamed != nil && t.servedBy(blamed) {
+			t.failed = append(t.failed, blamed)
+			blamed.Lacks(t.dot)
+		}
+		if n := len(touched); n == 0 || touched[n-1] != t {
+			touched = append(touched, t)
+		}
+	}
+	return touched
+}
+
+func (x *Fetcher) handBackAll(s *Source) {
+	var touched []*fetch
+	for _, q := range slices.Concat(s.sent[:]...) {
+		touched = x.handBack(q, nil, touched)
+	}
+	for _, t := range touched {
+		x.advance(t)
+	}
+	unsent := s.demands
+	s.demands = nil
+	for _, d := range unsent {
+		x.route(d)
+	}
+}
+
+// Tick takes their requests from the sources that have gone quiet. passed reports
+// whether a deadline has come, and if not has Tick called again by then.
+func (x *Fetcher) Tick(passed func(time.Time) bool) {
+	for _, s := range x.sources {
+		patience := StallTime
+		if len(x.sources) == 1 {
+			patience = giveUpTime // Asking again would only double the traffic.
+		}
+		waiting := slices.ContainsFunc(slices.Concat(s.sent[:]...), func(q *request) bool { return !q.void })
+		if waiting && passed(s.waitingSince.Add(patience)) {
+			s.stalled = true
+			x.handBackAll(s)
+		}
+	}
+}
+
+// Waiting reports whether a source has requests to answer.
+func (s *Source) Waiting() bool { return len(s.sent[lane.Urgent])+len(s.sent[lane.Bulk]) > 0 }

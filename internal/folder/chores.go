@@ -1,0 +1,139 @@
+package folder
+
+import (
+	"slices"
+	"strings"
+
+	"lockbox/internal/causal"
+)
+
+// Changes made apart can leave versions that do nothing, or a directory that only
+// its children keep. The Tree notes them, and its owner writes the changes that
+// tidy up. Any number of devices may do so at once, to the same effect.
+
+// Duplicate is two versions of one name whose sums are equal, but whose content
+// is stored twice.
+type Duplicate struct{ Keep, Drop causal.Dot }
+
+// noteChores is called with a file's or a directory's new heads.
+func (t *Tree) noteChores(h heads) {
+	for _, v := range h {
+		if v.Role == Touch && len(h.bodies()) == 0 || len(h) > 1 && v.carried() != nil {
+			t.chores.Add(v.Dot)
+		}
+	}
+}
+
+// noteRivals is called when several files, or deletions, claim a name.
+func (t *Tree) noteRivals(l Link, versions []*Version) {
+	first := map[body]*Version{}
+	slices.SortFunc(versions, func(a, b *Version) int { return a.Compare(b.Dot) })
+	for _, v := range versions {
+		if v.Kind == Deleted {
+			t.chores.Add(v.Dot)
+		} else if v.Role != Edit || !v.Content.Stored() || v.link() != l {
+			continue
+		} else if keep := first[v.body()]; keep == nil {
+			first[v.body()] = v
+		} else if keep.Content != v.Content && !slices.Contains(t.duplicates[max(0, len(t.duplicates)-len(versions)):], Duplicate{keep.Dot, v.Dot}) {
+			t.duplicates = append(t.duplicates, Duplicate{keep.Dot, v.Dot})
+		}
+	}
+}
+
+func (t *Tree) noteRevival(d *dir) {
+	if !d.exists() && d.ghost != nil && d.visible() {
+		t.revivable = append(t.revivable, d)
+	}
+}
+
+// HasChores reports whether Chores may return drafts.
+func (t *Tree) HasChores() bool { return len(t.chores)+len(t.revivable) > 0 }
+
+// Chores returns some of the drafts that tidy up, and takes them as done.
+func (t *Tree) Chores() (drafts []Draft) {
+	for _, d := range t.revivable {
+		if !d.exists() && d.ghost != nil && d.visible() && !slices.ContainsFunc(drafts, func(made Draft) bool { return made.Dir == d.id }) {
+			drafts = append(drafts, Draft{Meta: *d.ghost})
+		}
+	}
+	t.revivable = nil
+	var needless []causal.Ref
+	for _, dot := range t.chores.Take(strikeSize) {
+		t.chores.Remove(dot)
+		if v := t.Get(dot); v != nil && t.Shown.Has(dot) && t.needless(v) {
+			needless = append(needless, v.Ref())
+		}
+	}
+	return append(drafts, Strikes(needless)...)
+}
+
+func (t *Tree) needless(v *Version) bool {
+	h := t.headsOf(v.File)
+	if v.Kind == Dir {
+		h = t.dirs[v.Dir].heads
+	}
+	switch o := v.carried(); {
+	case v.Kind == Deleted && !strings.Contains(v.Name, copyMarker) && t.slot(t.group(t.dirs[v.Parent]), v.Name).files == nil:
+		return true
+	case o != nil:
+		return slices.ContainsFunc(h, func(twin *Version) bool {
+			return twin.Compare(v.Dot) < 0 && string(AppendMeta(nil, &twin.Meta)) == string(AppendMeta(nil, &v.Meta))
+		})
+	}
+	return h.bodies() == nil
+}
+
+// TakeDuplicates returns the duplicates that have been noted, for the caller to
+// compare. It hands back with KeepDuplicates those that it cannot compare yet.
+func (t *Tree) TakeDuplicates() (found []Duplicate) {
+	found, t.duplicates = t.duplicates, nil
+	return found
+}
+
+// KeepDuplicates notes duplicates again.
+func (t *Tree) KeepDuplicates(later []Duplicate) { t.duplicates = append(t.duplicates, later...) }
+
+// Redundant reports whether nobody would see a change if drop were replaced, given
+// that its bytes are keep's.
+func (t *Tree) Redundant(keep, drop *Version) bool {
+	plain := func(v *Version) bool {
+		return t.Shown.Has(v.Dot) && !v.Superseded && len(v.Names()) == 1 &&
+			!slices.ContainsFunc(t.headsOf(v.File), func(h *Version) bool { return h.Role != Edit || h.Moves != v.Moves })
+	}
+	return plain(keep) && plain(drop) && keep.Name == drop.Name && keep.Rank >= drop.Rank &&
+		t.group(t.dirs[keep.Parent])[0] == t.group(t.dirs[drop.Parent])[0] &&
+		Attrs{Mode: &keep.Mode, Xattrs: orEmpty(keep.Xattrs())}.Describe(&drop.Meta)
+}
+
+func orEmpty(xattrs map[string][]byte) map[string][]byte {
+	if xattrs == nil {
+		return map[string][]byte{}
+	}
+	return xattrs
+}
+
+// strikeSize is how many versions one strike replaces.
+const strikeSize = 512
+
+// Strikes returns the drafts that replace versions with nothing.
+func Strikes(refs []causal.Ref) (drafts []Draft) {
+	for part := range slices.Chunk(refs, strikeSize) {
+		drafts = append(drafts, Draft{Replaces: part})
+	}
+	return drafts
+}
+
+// Prune drops the deleted directories of which history has nothing left.
+func (t *Tree) Prune() {
+	for _, d := range t.dirs {
+		for d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 &&
+			!t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(pastRows, d.id[:])) {
+			parent := d.parent
+			t.detach(d)
+			delete(t.dirs, d.id)
+			t.rows.Delete(key(dirRows, d.id[:]))
+			d = parent
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package folder
+
+import (
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/compact"
+)
+
+// removed is a shown version, and what replaces it.
+type removed struct {
+	*Version
+	by Removal
+}
+
+// expected returns what replaced v before it arrived, if anything did.
+func (t *Tree) expected(v *Version) (by Removal, ok bool) {
+	k := expectedKey(v.Ref())
+	if b := t.rows.Get(k); b != nil {
+		t.rows.Delete(k)
+		by, ok = readRemoval(compact.NewReader(b)), true
+	}
+	if o := v.carried(); o != nil && (o.Went != 0 || t.isCut(o.Place)) {
+		return o.By, true
+	}
+	return by, ok || t.forgotten(v.Dot)
+}
+
+func (t *Tree) forgotten(d causal.Dot) bool { return t.hooks.Forgotten != nil && t.hooks.Forgotten(d) }
+
+// victim returns a version that by replaces. If that is not here, it is replaced
+// as it arrives.
+func (t *Tree) victim(ref causal.Ref, by *Version) *Version {
+	v := t.Named(ref)
+	if v == nil && !t.forgotten(ref.Dot) {
+		t.rows.Put(expectedKey(ref), appendRemoval(nil, by.removal()))
+	}
+	return v
+}
+
+// takeEffect replaces what v replaces, and what the waiting ones among those do
+// in turn. v enters the view, unless it is a strike or has been replaced by gone.
+func (t *Tree) takeEffect(v *Version, gone *Removal) {
+	var victims []removed
+	taken := map[causal.Dot]bool{}
+	take := func(old, by *Version) {
+		if !taken[old.Dot] {
+			taken[old.Dot], victims = true, append(victims, removed{old, by.removal()})
+		}
+	}
+	for work := []*Version{v}; len(work) > 0; work = work[1:] {
+		by := work[0]
+		for _, ref := range by.Replaces {
+			switch old := t.victim(ref, by); {
+			case old == nil:
+			case t.Waiting.Remove(ref.Dot):
+				t.retire(old, old.link(), by.removal(), by)
+				work = append(work, old)
+			case t.Shown.Has(ref.Dot):
+				take(old, by)
+			case old.by.Authors == nil && t.Past.Has(ref.Dot):
+				t.rows.Delete(historyKey(old))
+				t.file(old, old.at, by.removal(), by)
+			}
+		}
+	}
+	for _, old := range t.applyCuts(v) {
+		take(old, v)
+	}
+	switch {
+	case v.Strike:
+		t.Strikes.Add(v.Dot)
+		t.Stubs.Add(v.Dot)
+		t.Update(v)
+		v = nil
+	case gone != nil:
+		t.retire(v, v.link(), *gone, nil)
+		v = nil
+	}
+	t.exchange(v, victims)
+}
+
+// exchange shows v, which may be nil, in place of the victims. It changes each
+// file once, so that none is seen to vanish and return.
+func (t *Tree) exchange(v *Version, victims []removed) {
+	type object struct {
+		id  [16]byte
+		dir bool
+	}
+	objectOf := func(v *Version) object { return object{v.object(), v.Kind == Dir} }
+	var order []object
+	leaving := map[object][]removed{}
+	if v != nil {
+		t.enter(v)
+		order, leaving[objectOf(v)] = append(order, objectOf(v)), nil
+	}
+	for _, old := range victims {
+		o := objectOf(old.Version)
+		if _, ok := leaving[o]; !ok {
+			order = append(order, o)
+		}
+		leaving[o] = append(leaving[o], old)
+		t.Shown.Remove(old.Dot)
+		t.Files.Remove(old.Dot)
+	}
+	for i, o := range order {
+		entering := v
+		if i > 0 {
+			entering = nil
+		}
+		var at Link
+		if o.dir {
+			at = t.changeDir(t.dir(o.id), entering)
+		} else {
+			at = t.changeFile(o.id, entering)
+		}
+		for _, old := range leaving[o] {
+			t.retire(old.Version, at, old.by, v)
+		}
+	}
+	if v != nil && t.hooks.Shown != nil {
+		t.hooks.Shown(v)
+	}
+}
+
+func (t *Tree) enter(v *Version) {
+	t.Shown.Add(v.Dot)
+	if v.Kind.hasBody() && v.Role == Edit {
+		t.Files.Add(v.Dot)
+	}
+	if o := v.carried(); o != nil {
+		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
+	}
+	t.Update(v)
+}
+
+// standing returns the heads that are still shown, and v unless it is nil.
+func (t *Tree) standing(before heads, v *Version) heads {
+	after := slices.DeleteFunc(slices.Clone(before), func(h *Version) bool { return !t.Shown.Has(h.Dot) })
+	if v != nil && v.Kind != Cuts {
+		after = append(after, v)
+	}
+	t.noteChores(after)
+	return after
+}
+
+// changeFile brings a file's rows up to date, and returns the name that it had.
+func (t *Tree) changeFile(id FileID, v *Version) (was Link) {
+	k := key(fileRows, id[:])
+	old := t.claims(k)
+	before := heads(t.claimed(old))
+	after := t.standing(before, v)
+	claims, from, to := claimsOf(after), before.names(), after.names()
+	t.putClaims(k, claims)
+	for _, l := range to {
+		t.changeName(l, old, claims)
+	}
+	for _, l := range from {
+		if !slices.Contains(to, l) {
+			t.changeName(l, old, nil)
+		}
+	}
+	if len(from) > 0 {
+		return from[0]
+	}
+	return Link{}
+}
+
+func (t *Tree) changeName(l Link, without, with []claim) {
+	d, k := t.dir(l.Parent), key(nameRows, l.Parent[:], l.Name)
+	before := t.claims(k)
+	gone := make(map[claim]bool, len(without))
+	for _, c := range without {
+		gone[c] = true
+	}
+	after := append(slices.DeleteFunc(slices.Clone(before), func(c claim) bool { return gone[c] }), with...)
+	t.changing(d, l.Name, func() { t.putClaims(k, after) })
+	if delta := min(countFiles(after), 1) - min(countFiles(before), 1); delta != 0 {
+		d.names += delta
+		t.touch(d)
+		t.relist(d)
+	}
+	if len(after) > len(with) {
+		t.noteRivals(l, t.claimed(after))
+	}
+}
+
+func countFiles(claims []claim) (n int) {
+	for _, c := range claims {
+		if !c.hold {
+			n++
+		}
+	}
+	return n
+}
+
+// retire makes v past, or a stub if history has no use for it. next is the
+// version that is taking effect, if it is at hand.
+func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
+	v.went, v.by = t.now, by
+	o := v.carried()
+	if o != nil && o.Went > 0 {
+		v.came, v.went = min(o.Went, t.now), min(o.Went, t.now)
+	}
+	repeated := o != nil && slices.ContainsFunc(t.carriers(o.Place), func(d causal.Dot) bool { return d != v.Dot && (o.Went == 0 || t.Past.Has(d)) })
+	if !v.Kind.hasBody() && v.Kind != Dir || at == (Link{}) || repeated {
+		t.makeStub(v)
+		return
+	}
+	if o != nil {
+		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
+	}
+	t.Past.Add(v.Dot)
+	t.rows.Put(pastKey(v), nothing)
+	if t.dir(at.Parent); v.Kind == Dir {
+		t.haunt(v)
+	}
+	if k := t.file(v, at, by, next); t.hooks.Retired != nil {
+		t.hooks.Retired(v, k)
+	}
+}
+
+// file enters a past version in the history of a name.
+func (t *Tree) file(v *Version, at Link, by Removal, next *Version) Keepsake {
+	v.at, v.by = at, by
+	k := describe(v, next)
+	t.Update(v)
+	t.rows.Put(historyKey(v), k.encode())
+	return k
+}
+
+// Expects reports whether something here replaces a version that has yet to arrive.
+func (t *Tree) Expects(d causal.Dot) bool { return t.hasRows(key(expectedRows, nil, dotKey(d))) }
+
+// Outdated reports whether a later version of v's file is waiting for its content.
+func (t *Tree) Outdated(v *Version) bool {
+	return v.Superseded || v.Role != Edit && slices.ContainsFunc(t.headsOf(v.File), func(h *Version) bool { return h.Superseded })
+}
+
+// Drop removes a version that has been replaced, to make way for another at its dot.
+func (t *Tree) Drop(v *Version) {
+	t.Expire(v)
+	t.Stubs.Remove(v.Dot)
+	t.Strikes.Remove(v.Dot)
+	t.rows.Delete(versionKey(v.Dot))
+}
+
+// Replaced reports whether the version at a dot is known to be past, a stub or forgotten.
+func (t *Tree) Replaced(d causal.Dot) bool {
+	return t.Past.Has(d) || t.Stubs.Has(d) || t.forgotten(d) && !t.Shown.Has(d) && !t.Waiting.Has(d)
+}

@@ -1,0 +1,115 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// heads are the shown versions of one file or directory.
+type heads []*Version
+
+// nameOrder ranks the claims on a name, best first. Time only picks which of
+// two surviving versions looks like the original.
+func nameOrder(a, b *Version) int { return cmp.Or(cmp.Compare(b.Rank, a.Rank), timeOrder(a, b)) }
+
+// timeOrder puts the newest first.
+func timeOrder(a, b *Version) int {
+	aID, _, aTime := a.Byline()
+	bID, _, bTime := b.Byline()
+	return cmp.Or(cmp.Compare(bTime, aTime), bytes.Compare(aID[:], bID[:]), a.Compare(b.Dot))
+}
+
+func compareLinks(a, b Link) int {
+	return cmp.Or(bytes.Compare(a.Parent[:], b.Parent[:]), strings.Compare(a.Name, b.Name))
+}
+
+// bodies returns the versions that keep the file alive: its edits, or if it has
+// none its moves.
+func (h heads) bodies() []*Version {
+	if len(h) == 1 && h[0].Role != Touch {
+		return h
+	}
+	for _, role := range [...]Role{Edit, Move} {
+		if found := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool { return v.Role != role }); len(found) > 0 {
+			return found
+		}
+	}
+	return nil
+}
+
+// most returns the version with the highest count. h is not empty.
+func (h heads) most(count func(*Version) uint32) *Version {
+	return slices.MinFunc(h, func(a, b *Version) int { return cmp.Or(cmp.Compare(count(b), count(a)), timeOrder(a, b)) })
+}
+
+func moves(v *Version) uint32   { return v.Moves }
+func touches(v *Version) uint32 { return v.Touches }
+
+// names returns the names under which the file is shown. Of moves made apart one
+// wins, but no further name that any of them gives is lost.
+func (h heads) names() []Link {
+	if h.bodies() == nil {
+		return nil
+	}
+	best := h.most(moves)
+	names := best.Names()
+	for _, v := range h {
+		if v != best && v.Role == Move {
+			names = append(names, v.extra().Links...)
+		}
+	}
+	first, rest := names[0], names[1:]
+	slices.SortFunc(rest, compareLinks)
+	rest = slices.DeleteFunc(slices.Compact(rest), func(l Link) bool { return l == first })
+	return names[:1+min(len(rest), MaxLinks-1)]
+}
+
+// merged is what a file's heads agree on, whichever of its edits is meant.
+type merged struct {
+	names        []Link
+	moved, attrs *Version
+	tweaks       []*Version // the heads that are not its bodies
+}
+
+func (h heads) merge() merged {
+	m := merged{names: h.names(), moved: h.most(moves), attrs: h.most(touches)}
+	if bodies := h.bodies(); len(bodies) < len(h) {
+		m.tweaks = slices.DeleteFunc(slices.Clone(h), func(v *Version) bool { return len(bodies) > 0 && v.Role == bodies[0].Role })
+	}
+	return m
+}
+
+// describe returns the file with the given body, and the version that stands for
+// it: the latest change of name or attributes that was made to those bytes.
+func (m merged) describe(body *Version) (Meta, *Version) {
+	face := body
+	for _, v := range m.tweaks {
+		if v.body() == body.body() && v.Moves+v.Touches >= body.Moves+body.Touches && (face == body || timeOrder(v, face) < 0) {
+			face = v
+		}
+	}
+	meta, attrs := body.Meta, m.attrs
+	if body.Touches == attrs.Touches {
+		attrs = body
+	}
+	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.Rank, face.MTime, m.moved.Moves, attrs.Touches
+	if meta.Parent, meta.Name = m.names[0].Parent, m.names[0].Name; attrs.Kind == body.Kind {
+		meta.Mode = attrs.Mode
+	}
+	if body.Extra != nil || attrs.Extra != nil || len(m.names) > 1 {
+		meta.editExtra(func(x *Extra) { x.Xattrs, x.Links, x.Origin = attrs.Xattrs(), m.names[1:], nil })
+	}
+	return meta, face
+}
+
+// body is equal for versions that have the same bytes.
+type body struct {
+	kind   Kind
+	sum    [16]byte
+	size   int64
+	target string
+}
+
+func (m *Meta) body() body { return body{m.Kind, m.Content.Sum, m.Content.Size, m.Target()} }

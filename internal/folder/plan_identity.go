@@ -1,0 +1,77 @@
+package folder
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Editors such as vim and emacs save by moving the file to a backup name and
+// writing a new one. An edit made elsewhere meanwhile must not follow the move, or
+// it would be hidden in the backup, and then deleted with it. So a file that takes
+// a name which this device has just moved another away from takes that one's id,
+// and the backup gets a new one.
+
+const (
+	vacancyTime  = time.Minute
+	maxVacancies = 256
+)
+
+// A vacancy is what was moved away from a name.
+type vacancy struct {
+	bodies []*Version
+	at     int64
+}
+
+func (p *Plan) noteVacancy(from *part) {
+	t := p.t
+	if len(t.vacated) >= maxVacancies {
+		maps.DeleteFunc(t.vacated, func(_ Link, v vacancy) bool { return p.now-v.at > int64(time.Second) })
+	}
+	if t.vacated == nil || len(t.vacated) >= 4*maxVacancies {
+		t.vacated = map[Link]vacancy{}
+	}
+	t.vacated[from.at] = vacancy{from.bodies, p.now}
+}
+
+// identify gives m an id, and n as its only name. It adds to victims what m then
+// replaces.
+func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err error) {
+	at := n.link()
+	if m.Moves, m.Touches = 0, 0; m.Extra != nil {
+		m.setNames([]Link{at})
+	}
+	m.Parent, m.Name = at.Parent, at.Name
+	if m.File, err = p.newID(); err != nil {
+		return nil, err
+	}
+	left, moved, ok := p.vacancyAt(at)
+	if !ok || n.isFile() {
+		return victims, nil
+	}
+	backup, face := moved.describe(left[0])
+	m.Moves, m.Touches = backup.Moves+1, backup.Touches+1
+	m.File, backup.File = backup.File, m.File
+	backup.SetOrigin(face.asOrigin())
+	p.draft(&backup, nil)
+	return slices.Concat(victims, left, moved.tweaks), nil
+}
+
+// vacancyAt returns the versions that have just left a name, and their file, if
+// nothing but other devices' edits has happened to that since.
+func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
+	v, ok := p.t.vacated[at]
+	if !ok || time.Duration(p.now-v.at).Abs() > vacancyTime {
+		return nil, m, false
+	}
+	h := p.t.headsOf(v.bodies[0].File)
+	if h.bodies() == nil {
+		return nil, m, false
+	}
+	m = h.merge()
+	editedHere := slices.ContainsFunc(h.bodies(), func(b *Version) bool {
+		return b.Author == m.moved.Author && !slices.ContainsFunc(v.bodies, func(seen *Version) bool { return seen.Dot == b.Dot })
+	})
+	stillHeld := p.t.Shown.Has(v.bodies[0].Dot) || p.t.Past.Has(v.bodies[0].Dot)
+	return v.bodies, m, len(m.names) == 1 && m.names[0] != at && m.moved.Role == Move && !editedHere && stillHeld
+}

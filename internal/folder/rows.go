@@ -1,0 +1,166 @@
+package folder
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/compact"
+)
+
+// The first byte of a row's key says what the rest of it, and the value, are.
+const (
+	versionRows  = 'v' // dot: the Version
+	expectedRows = 'x' // dot, check: the Removal of a version that has yet to arrive
+	fileRows     = 'f' // file id: its shown versions
+	nameRows     = 'n' // directory id, name: the shown versions of the files there
+	dirRows      = 'd' // directory id: see dir.encode
+	historyRows  = 'h' // directory id, name, 0, dot: the Keepsake of a past version
+	pastRows     = 'p' // file or directory id, dot: nothing
+	cutRows      = 'c' // line: how far it is replaced
+	carrierRows  = 'o' // line, number, dot: nothing
+)
+
+var nothing = []byte{0}
+
+func key(kind byte, id []byte, rest ...string) string {
+	b := append(append(make([]byte, 0, 96), kind), id...)
+	for _, s := range rest {
+		b = append(b, s...)
+	}
+	return string(b)
+}
+
+const dotKeySize = len(causal.ChainID{}) + 2
+
+func dotKey(d causal.Dot) string {
+	return string(binary.BigEndian.AppendUint16(append(make([]byte, 0, dotKeySize), d.Chain[:]...), uint16(d.Seq)))
+}
+
+// lastDot reads the dot that ends a key.
+func lastDot(k string) (d causal.Dot) {
+	k = k[len(k)-dotKeySize:]
+	copy(d.Chain[:], k)
+	d.Seq = uint32(k[dotKeySize-2])<<8 | uint32(k[dotKeySize-1])
+	return d
+}
+
+func versionKey(d causal.Dot) string { return key(versionRows, nil, dotKey(d)) }
+
+func expectedKey(r causal.Ref) string {
+	return key(expectedRows, nil, dotKey(r.Dot), string(r.Check[:]))
+}
+
+func historyKey(v *Version) string {
+	return key(historyRows, v.at.Parent[:], v.at.Name, "\x00", dotKey(v.Dot))
+}
+
+func pastKey(v *Version) string {
+	id := v.object()
+	return key(pastRows, id[:], dotKey(v.Dot))
+}
+
+// A claim is a shown version in a row of names or of a file.
+type claim struct {
+	dot  causal.Dot
+	hold bool // it is of kind Deleted
+}
+
+func (t *Tree) claims(k string) (claims []claim) {
+	for r := compact.NewReader(t.rows.Get(k)); r.More(); {
+		c := claim{dot: causal.ReadDot(r)}
+		r.Flags(&c.hold)
+		claims = append(claims, c)
+	}
+	return claims
+}
+
+func (t *Tree) putClaims(k string, claims []claim) {
+	var b []byte
+	for _, c := range claims {
+		b = compact.AppendFlags(causal.AppendDot(b, c.dot), c.hold)
+	}
+	t.rows.Put(k, b)
+}
+
+func claimsOf(versions []*Version) (claims []claim) {
+	for _, v := range versions {
+		claims = append(claims, claim{v.Dot, v.Kind == Deleted})
+	}
+	return claims
+}
+
+func (t *Tree) claimed(claims []claim) (versions []*Version) {
+	for _, c := range claims {
+		if v := t.Get(c.dot); v != nil {
+			versions = append(versions, v)
+		}
+	}
+	return versions
+}
+
+func (t *Tree) sets() []*causal.Set {
+	return []*causal.Set{&t.Waiting, &t.Shown, &t.Past, &t.Stubs, &t.Strikes, &t.Files, &t.chores}
+}
+
+// Save puts in the table what the Tree has kept back, and appends the rest of
+// its state. The caller freezes the table before anything else changes.
+func (t *Tree) Save(b []byte) []byte {
+	for _, d := range t.unsaved {
+		if d.unsaved = false; t.dirs[d.id] == d {
+			t.rows.Put(key(dirRows, d.id[:]), d.encode())
+		}
+	}
+	t.unsaved = nil
+	for _, s := range t.sets() {
+		b = causal.AppendSet(b, *s)
+	}
+	for _, n := range []uint64{t.order, uint64(t.tally.files), uint64(t.tally.copies)} {
+		b = binary.AppendUvarint(b, n)
+	}
+	b = compact.AppendList(b, slices.SortedFunc(maps.Keys(t.tally.contested), compareLinks), appendLink)
+	return compact.AppendList(b, t.duplicates, func(b []byte, d Duplicate) []byte {
+		return causal.AppendDot(causal.AppendDot(b, d.Keep), d.Drop)
+	})
+}
+
+// Load fills a new Tree from its table, and from what Save appended.
+func (t *Tree) Load(r *compact.Reader) {
+	for _, s := range t.sets() {
+		*s = causal.ReadSet(r)
+	}
+	t.tally.paused = true
+	for k, value := range t.rows.Scan(string(dirRows), "") {
+		d := t.dir(DirID([]byte(k[1:])))
+		t.decodeDir(d, compact.NewReader(value))
+		t.reseat(d)
+	}
+	t.order = r.Uvarint()
+	t.tally = tally{files: int(r.Uvarint()), copies: int(r.Uvarint()), contested: map[Link]bool{}}
+	for _, l := range compact.ReadList(r, readLink) {
+		t.tally.contested[l] = true
+	}
+	t.duplicates = compact.ReadList(r, func(r *compact.Reader) Duplicate { return Duplicate{causal.ReadDot(r), causal.ReadDot(r)} })
+}
+
+func (d *dir) encode() []byte {
+	b := binary.AppendUvarint(nil, uint64(d.names))
+	b = compact.AppendList(b, d.heads, func(b []byte, v *Version) []byte { return causal.AppendDot(b, v.Dot) })
+	if d.ghost != nil {
+		b = AppendMeta(b, d.ghost)
+	}
+	return b
+}
+
+func (t *Tree) decodeDir(d *dir, r *compact.Reader) {
+	d.names = int(r.Uvarint())
+	for _, dot := range compact.ReadList(r, causal.ReadDot) {
+		if v := t.Get(dot); v != nil {
+			d.heads = append(d.heads, v)
+		}
+	}
+	if r.More() {
+		d.ghost = new(readMeta(r))
+	}
+}

@@ -1,0 +1,313 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/circle"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+	"lockbox/internal/shelf"
+	"lockbox/internal/table"
+)
+
+// archive is every version that the device has. Each takes one way in, whether it
+// is written here, received or replayed: it is admitted to the log, stored on the
+// shelf, and entered in the tree.
+type archive struct {
+	r     *Replica
+	log   causal.Log
+	rows  *table.Table
+	tree  *folder.Tree
+	shelf *shelf.Shelf
+
+	// missing has the versions whose envelopes are wanted: a checkpoint lists them,
+	// or they came as stubs, or the stored ones are damaged.
+	missing causal.Set
+	// stranded has the versions that peers cannot be given as they are. Their chain
+	// has a gap before them or has forked, or a false checkpoint denies them. What
+	// they say is to be said again: see mender.restate.
+	stranded causal.Set
+	// unproven has the versions whose content has never been here, nor on two members.
+	unproven causal.Set
+	closed   []causal.ChainID
+}
+
+// An arrival is a version on its way into the archive.
+type arrival struct {
+	shelf.Item
+	meta  folder.Meta
+	notes protocol.Notes
+	from  *flow // nil unless a peer sent it
+	// own is set on a version that this run is writing, or that an earlier run wrote
+	// and that is being replayed.
+	own  bool
+	lane lane.Lane
+}
+
+func (a *archive) hooks() folder.Hooks {
+	r := a.r
+	return folder.Hooks{
+		DeviceName: func(id circle.DeviceID) string {
+			device, _ := r.log.Device(id)
+			return device.Name
+		},
+		Forgotten: func(d causal.Dot) bool { return a.log.Dead().Has(d) },
+		Shown:     func(v *folder.Version) { r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v}) },
+		Retired: func(v *folder.Version, k folder.Keepsake) {
+			a.unproven.Remove(v.Dot)
+			r.wants.retired(v)
+			r.historian.retired(v, k)
+		},
+		Expired: func(v *folder.Version) {
+			if a.unproven.Remove(v.Dot); v.Kind == folder.Stub {
+				a.missing.Remove(v.Dot)
+			} else {
+				a.shelf.Discard(v.Segment)
+			}
+			r.wants.forget(v.Dot)
+			r.committer.disown(causal.SetOf(v.Dot))
+			r.checkpoints.noteStub()
+		},
+	}
+}
+
+// kept returns the dots of all the versions that the tree has.
+func (a *archive) kept() causal.Set { return a.bodies().Union(a.tree.Stubs) }
+
+// bodies returns the dots of the versions that are not dead stubs.
+func (a *archive) bodies() causal.Set { return a.tree.Shown.Union(a.tree.Waiting).Union(a.tree.Past) }
+
+func (a *archive) live(d causal.Dot) bool { return a.tree.Shown.Has(d) || a.tree.Waiting.Has(d) }
+
+// doomed returns the versions that a checkpoint has replaced, and that stay in the
+// view until what it lists in their place has come.
+func (a *archive) doomed() causal.Set {
+	dead := a.log.Dead()
+	return a.tree.Shown.Intersect(dead).Union(a.tree.Waiting.Intersect(dead)).Minus(a.stranded)
+}
+
+// An intake gathers the arrivals that one write will store.
+type intake struct {
+	archive  *archive
+	accepted []*arrival
+	dots     causal.Set
+	before   []causal.Tip // of the chains that it has advanced
+	forked   []causal.ChainID
+}
+
+func (in *intake) accept(x *arrival) {
+	in.accepted = append(in.accepted, x)
+	in.dots.Add(x.Header.Dot)
+}
+
+func (in *intake) admit(x *arrival) {
+	log, c := &in.archive.log, x.Header.Chain
+	if !slices.ContainsFunc(in.before, func(t causal.Tip) bool { return t.Chain == c }) {
+		in.before = append(in.before, log.Frontier.Tip(c))
+	}
+	log.Admit(&x.Header.Header)
+	in.accept(x)
+}
+
+// offer takes a peer's version if it is news. It reports false if the version must
+// wait for others.
+func (in *intake) offer(x *arrival) bool {
+	a, h := in.archive, &x.Header
+	verdict := a.log.Judge(h)
+	if verdict == causal.Early || verdict == causal.Unready && !x.notes.Loose {
+		return false
+	} else if verdict == causal.Shut || in.dots.Has(h.Dot) {
+		return true
+	}
+	old, covered := a.tree.Get(h.Dot), a.log.Covered().Has(h.Dot)
+	switch differs := old != nil && old.ID != h.ID; {
+	case verdict == causal.Forked, differs && !covered:
+		in.forked = append(in.forked, h.Chain)
+	case verdict != causal.Old:
+		in.admit(x)
+	case differs && a.live(h.Dot):
+	case a.missing.Has(h.Dot), old == nil && covered:
+		x.Covered = covered
+		in.accept(x)
+	case !differs && old != nil && x.notes.Synced:
+		a.prove(causal.SetOf(h.Dot))
+	}
+	return true
+}
+
+// finish stores and enters what has been accepted. After an error the archive is as
+// it was.
+func (in *intake) finish() ([]*folder.Version, error) {
+	a := in.archive
+	defer func() {
+		for _, c := range in.forked {
+			a.close(c)
+		}
+	}()
+	if len(in.accepted) == 0 {
+		return nil, nil
+	}
+	segment, err := a.store(in.accepted)
+	if err != nil {
+		for _, t := range in.before {
+			a.log.Frontier.Put(t)
+		}
+		a.r.health.diskError(err)
+		return nil, err
+	}
+	a.tree.SetNow(a.r.cfg.Now().UnixNano())
+	versions := make([]*folder.Version, len(in.accepted))
+	for i, x := range in.accepted {
+		versions[i] = a.enter(x, segment)
+	}
+	for _, t := range in.before {
+		a.r.committer.advance(t.Chain, in.accepted[0].lane)
+	}
+	a.r.snapshots.touch()
+	a.r.space.noteGrowth()
+	if a.tree.HasChores() {
+		a.r.mender.soon()
+	}
+	return versions, a.r.health.check()
+}
+
+// store wraps envelopes for today's members and appends them.
+func (a *archive) store(list []*arrival) (segment uint32, err error) {
+	r := a.r
+	w, err := a.shelf.Wrapper(r.log)
+	if err != nil {
+		return 0, err
+	}
+	items, size, deletions := make([]shelf.Item, len(list)), len(w.Signed)*2, true
+	for i, x := range list {
+		if err := a.wrap(w, &x.Item, EnvelopeStored, r.self); err != nil {
+			return 0, err
+		}
+		items[i], size = x.Item, size+len(x.Envelope.Header)+len(x.Envelope.Body)+len(x.Envelope.Wraps)+256
+		deletions = deletions && (x.Header.Strike || x.own && x.meta.Content.Size == 0 && len(list) > 1 || x.meta.Kind == folder.Deleted)
+	}
+	write := func() (err error) {
+		segment, err = a.shelf.Append(w, items)
+		return err
+	}
+	if deletions {
+		err = r.store.Reserve.ForDeletion(size, write)
+	} else if err = r.store.Reserve.Check(); err == nil {
+		err = write()
+	}
+	return segment, err
+}
+
+// wrap replaces an item's wraps with w's, and reports the result to the tap. It
+// does not need the lock.
+func (a *archive) wrap(w *envelope.Wrapper, it *shelf.Item, event EventKind, peer circle.DeviceID) (err error) {
+	if e := &it.Envelope; !e.IsStub() {
+		if e.Wraps, err = w.Wrap(it.Header.ID, it.Key, a.r.cfg.Rand); err == nil {
+			a.r.health.tap(Event{Kind: event, Epoch: w.Epoch, Peer: peer, ID: it.Header.ID, Envelope: *e, Table: &w.Table})
+		}
+	}
+	return err
+}
+
+// enter puts a stored version in the tree, or completes what the tree has of it.
+func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
+	r, d := a.r, x.Header.Dot
+	v := a.tree.Get(d)
+	if v != nil && v.ID != x.Header.ID { // A checkpoint means another branch of a fork.
+		a.tree.Drop(v)
+		v = nil
+	}
+	if a.log.Frontier.Has(d) && !a.log.Dead().Has(d) {
+		a.stranded.Remove(d)
+	}
+	bodiless := x.Envelope.IsStub() && !x.Header.Strike
+	switch {
+	case v == nil:
+		v = &folder.Version{Header: x.Header.Header}
+		if x.from != nil && v.Author == r.self && !a.log.Dead().Has(d) {
+			r.catchUp.noteRollback()
+		}
+	case bodiless && !a.tree.Stubs.Has(d):
+		return v
+	case v.Kind != folder.Stub || a.tree.Stubs.Has(d):
+		v.Segment = segment
+		a.tree.Update(v)
+		a.missing.Remove(d)
+		r.wants.consider(v, x)
+		return v
+	}
+	v.Meta, v.Segment = x.meta, segment
+	if a.missing.Remove(d); bodiless {
+		a.missing.Add(d) // unless it turns out to be replaced
+	}
+	commit, whole := r.wants.fetcher.Try(v.Content)
+	whole = whole && !bodiless
+	proven := whole || x.Shown || a.log.Covered().Has(d)
+	if !proven {
+		a.unproven.Add(d)
+		r.mender.later()
+	}
+	a.tree.Add(v, proven || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Covers(v, r.committer.has) && !x.own)
+	if whole && (v.Strike || !a.tree.Stubs.Has(d)) {
+		r.committer.hold(v, commit)
+	} else {
+		r.wants.consider(v, x)
+	}
+	if v.Strike {
+		r.checkpoints.noteStub()
+	}
+	return v
+}
+
+// prove gives effect to versions whose content is known to be safe, or here.
+func (a *archive) prove(dots causal.Set) {
+	a.unproven.RemoveAll(dots)
+	a.tree.SetNow(a.r.cfg.Now().UnixNano())
+	for d := range dots.Intersect(a.tree.Waiting).All() {
+		if v := a.tree.Get(d); v != nil {
+			a.tree.Show(v)
+		}
+	}
+}
+
+// lose is called when some stored envelopes prove damaged. Their files stay
+// readable from the index, and peers are asked for them again.
+func (a *archive) lose(dots causal.Set) {
+	if dots = dots.Minus(a.missing); len(dots) == 0 {
+		return
+	}
+	a.missing.AddAll(dots)
+	a.r.wants.noteDamaged(dots.Intersect(a.bodies()))
+	a.r.committer.disown(dots)
+	a.r.clock.wakeAt(a.r.cfg.Now())
+	a.r.mender.soon()
+}
+
+// close gives up a chain that has forked. Each side says again what it has of it.
+func (a *archive) close(c causal.ChainID) {
+	if !slices.Contains(a.closed, c) {
+		floor := a.log.Floor(c)
+		floor.Closed, a.closed = true, append(a.closed, c)
+		a.retract(floor)
+	}
+}
+
+// retract strands what a chain has beyond a tip.
+func (a *archive) retract(to causal.Tip) {
+	r := a.r
+	lost := causal.Set{a.log.Retract(to)}
+	if lost[0].From > lost[0].To {
+		lost = nil
+	}
+	a.stranded.AddAll(lost)
+	a.missing.RemoveAll(lost)
+	r.committer.disown(lost)
+	r.committer.retract(a.log.Frontier.Tip(to.Chain))
+	for _, p := range r.book.Peers {
+		a.distrust(p)
+	}
+	r.mender.soon()
+}

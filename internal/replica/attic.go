@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/store"
+)
+
+// A device that joins again, or founds a new circle, starts an empty index and
+// leaves its old one as an attic. A thief may have written anything there, so
+// none of it is offered as it is. Once the device has caught up, the files that
+// only the attic has are saved anew, replacing nothing, and the attic is deleted.
+// Chunks are shared, so no content is copied. The founder of a new circle has no one
+// else's files to protect, and takes its history along too.
+type attic struct {
+	r     *Replica
+	dirs  []string
+	tried bool // whatever is still there cannot be brought back for now
+}
+
+func (t *attic) open() error {
+	cfg := &t.r.cfg
+	dirs, err := store.IndexDirs(cfg.Disk)
+	old := store.OldIndexDir(cfg.Tenure)
+	if err == nil && slices.Contains(dirs, old) {
+		err = migrate(t.r, old)
+	}
+	t.dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old || dir == store.IndexDir(cfg.Tenure) })
+	return err
+}
+
+// returning reports whether files of an earlier tenure may be about to appear.
+func (t *attic) returning() bool {
+	return len(t.dirs) > 0 && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
+}
+
+// bringBack lets go of the lock meanwhile.
+func (t *attic) bringBack() error {
+	r := t.r
+	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.partial {
+		return nil
+	}
+	defer func() { t.tried = true }()
+	for len(t.dirs) > 0 {
+		dir := t.dirs[0]
+		var old *oldFolder
+		err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir); return err })
+		if err == nil && old != nil {
+			err = t.copy(old)
+		}
+		if err == nil {
+			err = unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
+		}
+		if err == nil {
+			err = unlocked(r, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })
+		}
+		if err != nil {
+			if !errors.Is(err, ErrRemoved) {
+				r.health.diskError(err)
+			}
+			return err
+		}
+		t.dirs = t.dirs[1:]
+	}
+	r.space.garbage++
+	r.peers.sayHello()
+	r.clock.signal(Membership)
+	return nil
+}
+
+func (t *attic) copy(old *oldFolder) error {
+	r, tree := t.r, t.r.archive.tree
+	if old.circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {
+		return r.mender.write(unknown(tree, old.tree.Carriers()))
+	}
+	whole := func(v *folder.Version) bool { return r.stock.Walker(nil).Whole(v.Content) }
+	for _, s := range old.tree.Strays() {
+		if old.circle == r.cfg.Circle && t.knows(s.Body) {
+			continue
+		}
+		strays := []folder.Stray{s}
+		if !unlocked(r, func() bool { return whole(s.Body) }) {
+			if !old.marks.Has(s.Body.Dot) {
+				continue // Its content never came here.
+			}
+			// It comes back, so that its damage is named. What it replaced stands beside it.
+			for _, v := range old.tree.Fallback(s.Body, whole) {
+				if !t.knows(v) {
+					strays = append(strays, folder.Stray{Entry: folder.NewEntry(v, v.Meta, s.Path), Body: v})
+				}
+			}
+		}
+		for i, s := range strays {
+			plan := tree.At(folder.DirID{}).Plan(r.cfg.Rand, s.MTime)
+			if plan.Beside(s) != nil {
+				continue // Nothing that the attic could show is refused.
+			} else if err := cmp.Or(r.health.check(), r.health.writable()); err != nil {
+				return err
+			}
+			made, err := r.author.writeAll(bulkPen, plan.Drafts)
+			if err != nil {
+				return err
+			} else if n := len(made.Versions); n > 0 && i == 0 && !whole(s.Body) {
+				r.wants.damaged.Add(made.Versions[n-1].Dot)
+			}
+		}
+	}
+	return nil
+}
+
+// knows reports whether the circle has had a version, whatever has become of it.
+func (t *attic) knows(v *folder.Version) bool {
+	a := &t.r.archive
+	ours := a.tree.Get(v.Dot)
+	if ours != nil && ours.ID == v.ID && a.live(v.Dot) {
+		t.r.wants.requeue(causal.SetOf(v.Dot).Minus(t.r.book.Content)) // Its content may be nowhere else.
+	}
+	return ours != nil && ours.ID == v.ID || ours == nil && a.log.Covered().Has(v.Dot)
+}
+
+// unknown leaves out the carriers that a folder has already, so that copying which
+// was cut short can be taken up again.
+func unknown(tree *folder.Tree, drafts []folder.Draft) []folder.Draft {
+	return slices.DeleteFunc(drafts, func(d folder.Draft) bool {
+		return d.Extra != nil && d.Extra.Origin != nil && tree.Knows(d.Extra.Origin)
+	})
+}

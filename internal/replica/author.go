@@ -1,0 +1,239 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/content"
+	"lockbox/internal/envelope"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+)
+
+// A pen is a kind of change. Each writes on a chain of its own, so that none has to
+// wait for another's headers.
+type pen uint8
+
+const (
+	promptPen  pen = iota // saves that someone waits for, and the directories of imports
+	orderedPen            // saves by programs that keep their state in many files
+	bulkPen
+	penCount
+)
+
+func (p pen) lane() lane.Lane {
+	if p == bulkPen {
+		return lane.Bulk
+	}
+	return lane.Urgent
+}
+
+// bulkChain is the length of a chain of imports. A save that replaces an imported
+// file may have to take that many headers along.
+const bulkChain = 1024
+
+// author writes this run's versions. Its chains have random ids, so a restored or
+// cloned disk continues none.
+type author struct {
+	r    *Replica
+	open [penCount]chain
+	time int64
+	// written has all that this run has written.
+	written causal.Set
+}
+
+type chain struct {
+	nonce [8]byte
+	tip   causal.Tip
+	// ended is set when the next version must start another chain.
+	ended bool
+}
+
+// Change makes versions from the drafts that plan returns. plan runs under the
+// lock, so what it saw is what they replace. They show at once, and are on their
+// way to the disk and the peers when Change returns. The chunks that they add
+// must be held by a Lease until then.
+//
+// An urgent change is made whole or not at all. A large bulk one lets other work
+// in as it goes, and an error leaves its first drafts made.
+func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+	if l == lane.Bulk {
+		return r.author.change(bulkPen, plan)
+	}
+	return r.author.change(promptPen, plan)
+}
+
+// ChangeInOrder is an urgent Change that reaches no peer ahead of the earlier ones
+// and their small contents. It is for programs that keep their state in many files.
+func (r *Replica) ChangeInOrder(plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+	return r.author.change(orderedPen, plan)
+}
+
+func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+	r := a.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.health.writable(); err != nil {
+		return nil, err
+	}
+	drafts, err := plan(r.archive.tree)
+	if stopped := r.health.check(); stopped != nil {
+		return nil, stopped
+	} else if err != nil {
+		return new(Receipt), err
+	}
+	return a.writeAll(p, drafts)
+}
+
+// writeAll may let go of the lock, if the pen is for bulk.
+func (a *author) writeAll(p pen, drafts []folder.Draft) (*Receipt, error) {
+	r, receipt := a.r, new(Receipt)
+	if len(drafts) == 0 {
+		return receipt, nil
+	} else if p != bulkPen {
+		r.burst.begin()
+		defer r.burst.end()
+		return receipt, a.write(p, drafts, receipt)
+	}
+	if len(drafts) > step {
+		lease := r.Lease(lane.Bulk)
+		defer lease.Release()
+		for i := range drafts {
+			lease.Pin(drafts[i].Content) // history that a draft restores may expire meanwhile
+		}
+	}
+	for {
+		n, weight := 0, 0
+		for ; n < len(drafts) && n < step && weight < 4*step; n++ {
+			weight += len(drafts[n].Replaces)
+		}
+		if err := a.write(p, drafts[:n], receipt); err != nil || n == len(drafts) {
+			return receipt, err
+		}
+		drafts = drafts[n:]
+		r.mu.Yield()
+		if err := r.health.writable(); err != nil {
+			return receipt, err
+		}
+	}
+}
+
+func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
+	r, asked := a.r, len(drafts)
+	var cuts []folder.Cut
+	for i := range drafts {
+		cuts = append(cuts, drafts[i].Cuts...)
+	}
+	if cuts != nil {
+		drafts = slices.Concat(drafts, folder.CutDrafts(cuts))
+	}
+	before := a.open
+	made, err := a.seal(p, drafts)
+	in := intake{archive: &r.archive}
+	for _, x := range made {
+		in.admit(x)
+	}
+	var versions []*folder.Version
+	if err == nil {
+		versions, err = in.finish()
+	}
+	if err != nil {
+		a.open = before
+		return err
+	}
+	receipt.Versions = append(receipt.Versions, versions[:asked]...)
+	for i, v := range versions {
+		a.written.Add(v.Dot)
+		receipt.add(v.Dot, made[i].Shown)
+		r.peers.push(v, made[i].lane)
+	}
+	r.historian.wrote(versions)
+	r.clock.signal(Progress)
+	return nil
+}
+
+// seal turns drafts into signed envelopes that have no wraps yet.
+func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
+	r := a.r
+	for i := range a.open {
+		// Damage, a fork or a checkpoint may have moved the chain.
+		if c := &a.open[i]; c.tip.Seq == 0 || r.archive.log.Frontier.Tip(c.tip.Chain) != c.tip {
+			c.ended = true
+		}
+	}
+	made, now := make([]*arrival, len(drafts)), r.cfg.Now().UnixNano()
+	ids, envelopes := make([]folder.VersionID, len(drafts)), make([]envelope.Envelope, len(drafts))
+	dirs := map[folder.DirID]causal.Dot{}
+	for i := range drafts {
+		d, on := &drafts[i], p
+		if p == bulkPen && d.Kind == folder.Dir && len(d.Replaces) == 0 {
+			on = promptPen
+		}
+		x := &arrival{meta: d.Meta, own: true, lane: on.lane()}
+		x.Key, x.Shown = d.Key, d.Key == content.Key{}
+		h := &x.Header
+		a.time = max(a.time+1, now)
+		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), on == orderedPen
+		if h.Needs = slices.Concat(d.Needs, r.archive.tree.Needs(d)); !h.Strike {
+			if err := d.Validate(); err != nil {
+				return nil, err
+			} else if parent, ok := dirs[d.Parent]; ok {
+				h.Needs = append(h.Needs, parent)
+			}
+		}
+		err := a.place(on, h)
+		if err == nil && x.Shown && !h.Strike {
+			_, err = io.ReadFull(r.cfg.Rand, x.Key[:])
+		}
+		if err == nil {
+			envelopes[i], err = envelope.Seal(r.cfg.Circle, h, &d.Meta, x.Key, r.cfg.Rand)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("seal a version: %w", err)
+		}
+		if a.open[on].tip = (causal.Tip{Dot: h.Dot, Tag: h.ID.Tag()}); d.Kind == folder.Dir {
+			dirs[d.Dir] = h.Dot
+		}
+		made[i], ids[i] = x, h.ID
+	}
+	envelope.Sign(r.cfg.Sign, ids, envelopes)
+	for i, x := range made {
+		x.Envelope = envelopes[i]
+	}
+	return made, nil
+}
+
+// place puts h at the end of a pen's chain.
+func (a *author) place(p pen, h *causal.Signed) error {
+	c := &a.open[p]
+	if c.ended || c.tip.Seq == causal.MaxSeq || p == bulkPen && c.tip.Seq == bulkChain {
+		if last := c.tip.Dot; p != promptPen && last.Seq > 0 && (p == orderedPen || h.Strike) {
+			h.Needs = append(h.Needs, last)
+		}
+		*c = chain{}
+		if _, err := io.ReadFull(a.r.cfg.Rand, c.nonce[:]); err != nil {
+			return err
+		}
+		c.tip.Chain = causal.ChainOf(a.r.self, c.nonce)
+	}
+	h.Nonce, h.Prev, h.Dot = c.nonce, c.tip.Tag, causal.Dot{Chain: c.tip.Chain, Seq: c.tip.Seq + 1}
+	h.Needs = slices.DeleteFunc(h.Needs, func(d causal.Dot) bool { return d.Chain == h.Chain })
+	return nil
+}
+
+// endChains keeps later saves off the chains that are known. A checkpoint names a
+// chain's places by number, so thieves could claim those that are yet to be written.
+func (a *author) endChains() {
+	for i := range a.open {
+		a.open[i].ended = true
+	}
+}
+
+// outrun reports whether someone has more of a chain than this run, which is
+// writing it. Then a copy of the running machine has written it too.
+func (a *author) outrun(t causal.Tip) bool {
+	last := a.written.Tip(t.Chain)
+	return last > 0 && t.Seq > last
+}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"lockbox/internal/folder"
+)
+
+// Check tests the invariants of each part of a replica, and those between them. It
+// reads everything, and is for tests.
+func Check(r *Replica) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a, tree := &r.archive, r.archive.tree
+	if r.health.check() != nil {
+		return nil
+	} else if err := errors.Join(a.log.Check(), folder.Check(tree)); err != nil {
+		return err
+	}
+	frontier, held := a.log.Frontier.Dots(), r.book.Content.Union(r.committer.undurable())
+	w := &r.wants
+	queued := w.current.Union(w.large).Union(w.history).Union(w.unfit).Union(w.fetcher.Dots())
+	for _, rule := range []struct {
+		broken string
+		dots   fmt.Stringer
+	}{
+		{"reported, but not admitted", r.book.Frontier.Dots().Minus(frontier)},
+		{"reported as held without its header", r.book.Content.Minus(r.book.Frontier.Dots())},
+		{"reported as held without its envelope", r.book.Content.Intersect(a.missing)},
+		{"held, but expired", held.Minus(a.bodies()).Minus(tree.Strikes)},
+		{"admitted, and neither here, wanted nor forgotten", frontier.Minus(a.kept()).Minus(a.missing).Minus(a.log.Covered())},
+		{"current, and neither held nor wanted", tree.Shown.Intersect(frontier).Minus(held).Minus(queued).Minus(a.missing).Minus(a.stranded)},
+		{"current, and beyond the frontier for good", tree.Shown.Minus(frontier).Minus(a.stranded)},
+		{"waiting, though its content is here", tree.Waiting.Intersect(held)},
+	} {
+		if dots := rule.dots.String(); dots != "" {
+			return fmt.Errorf("%s: %s", rule.broken, dots)
+		}
+	}
+	return nil
+}

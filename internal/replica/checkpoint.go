@@ -1,0 +1,289 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/circle"
+	"lockbox/internal/disk"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/store"
+)
+
+const (
+	// A checkpoint is due once needless headers outnumber minNeedless and a quarter
+	// of the versions that are kept, so that making them costs in step with the saves.
+	minNeedless = 2048
+	// proposalGap is the wait before another try, if the peer was not ready to sign.
+	proposalGap = 2 * time.Second
+)
+
+// checkpoints makes checkpoints with peers, and takes on theirs.
+//
+// Every checkpoint that a member passes on is taken on, so that all devices end with
+// the same ones. What it removes from this device's folder is believed only if two
+// devices signed it, and this one cannot check it. Otherwise those versions are said
+// again, so a false checkpoint ends with nothing changed.
+type checkpoints struct {
+	r   *Replica
+	ids []causal.ID // of the log's checkpoints; never changed in place
+	// stubs counts the headers that have become needless since the last count.
+	stubs int
+	// wanted is set when a checkpoint is to be made at the first chance.
+	wanted    bool
+	proposeAt time.Time
+	gap       time.Duration
+	// forgetDue is set when some stubs may be covered.
+	forgetDue bool
+
+	// writing is held from choosing what the file will hold until the log has it. It
+	// comes before the replica's lock.
+	writing sync.Mutex
+}
+
+func checkpointsName(dir string) string { return path.Join(dir, "checkpoints") }
+
+// readCheckpoints skips any that is damaged in both its copies. Peers send it again.
+func readCheckpoints(fsys disk.FS, dir string, id circle.ID) (list []*causal.Checkpoint, err error) {
+	data, err := disk.ReadFile(fsys, checkpointsName(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var last []byte
+	for record := range store.Records(data) {
+		if slices.Equal(record.Payload, last) {
+			continue
+		} else if k, err := causal.ParseCheckpoint(id, record.Payload); err == nil {
+			list, last = append(list, k), record.Payload
+		}
+	}
+	return list, err
+}
+
+func (c *checkpoints) threshold() int {
+	tree := c.r.archive.tree
+	if n := c.r.cfg.CheckpointAfter; n > 0 {
+		return n
+	}
+	return max(minNeedless, (tree.Shown.Len()+tree.Past.Len())/4)
+}
+
+func (c *checkpoints) noteStub() {
+	if c.stubs++; c.stubs%256 == 0 || c.r.cfg.CheckpointAfter > 0 {
+		c.r.mender.later()
+	}
+}
+
+// compute returns a checkpoint of what this device has, or nil if it has anything
+// that is unsettled. Until a version is synced, what it replaced still counts.
+func (c *checkpoints) compute() *causal.Checkpoint {
+	r, a := c.r, &c.r.archive
+	if r.catchUp.behind() || len(a.tree.Waiting)+len(a.missing)+len(a.stranded)+len(a.unproven)+len(r.committer.behind)+len(a.doomed()) > 0 {
+		return nil
+	} else if _, one := r.book.Count(a.tree.Shown); len(one) > 0 && len(r.book.Peers) > 0 {
+		return nil
+	}
+	return causal.NewCheckpoint(r.cfg.Circle, slices.Clone(a.log.Frontier), a.tree.Shown.Intersect(a.log.Frontier.Dots()))
+}
+
+// propose makes a checkpoint if one is due, and returns when to try again. It lets
+// go of the lock if the device is alone, and so signs by itself.
+func (c *checkpoints) propose() time.Time {
+	r, a := c.r, &c.r.archive
+	needless := a.tree.Stubs.Minus(a.log.Dead()).Len()
+	if c.wanted = c.wanted && needless > 0; needless < c.threshold() && !c.wanted && len(c.ids) < 2 {
+		c.proposeAt, c.gap = time.Time{}, 0
+		return time.Time{}
+	} else if now := r.cfg.Now(); now.Before(c.proposeAt) {
+		return c.proposeAt
+	} else if len(r.book.Peers) > 0 && !r.peers.anyFlow() {
+		return time.Time{}
+	}
+	c.gap = min(max(c.gap+c.gap/2, proposalGap), time.Hour)
+	c.proposeAt = r.cfg.Now().Add(c.gap)
+	k := c.compute()
+	if k == nil {
+		return c.proposeAt
+	}
+	if k.Sign(r.cfg.Sign); len(r.book.Peers) == 0 {
+		unlocked(r, func() bool { return c.keep(k, func() bool { return true }) })
+	}
+	for f := range r.peers.flows() {
+		if f.reported() && slices.Equal(f.report.Headers, k.Frontier.Dots()) {
+			f.queueCheckpoint(k, true)
+		}
+	}
+	return c.proposeAt
+}
+
+// receive takes a peer's checkpoint, or its proposal of one. It is called without
+// the lock.
+func (c *checkpoints) receive(f *flow, k *causal.Checkpoint, proposal bool) {
+	r := c.r
+	kept := c.keep(k, func() bool {
+		if !proposal || !f.live() {
+			return f.live()
+		}
+		ours := c.compute()
+		if ours == nil || ours.ID != k.ID || len(k.Signers) > 1 || !k.SignedBy(f.session.peer) {
+			return false
+		}
+		k.Sign(r.cfg.Sign)
+		return true
+	})
+	if kept && !proposal {
+		r.mu.Do(func() { f.seen = append(f.seen, k.ID) })
+	}
+}
+
+// keep makes k durable and then takes it on, unless agree, which runs under the lock,
+// is false. It reports whether the log now says all that k does.
+func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
+	r := c.r
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !agree() {
+		return false
+	}
+	list := r.archive.log.With(k)
+	if list == nil {
+		return true
+	}
+	err := unlocked(r, func() error {
+		var data []byte
+		for _, k := range list {
+			record := store.AppendRecord(nil, store.KindCheckpoint, k.Append)
+			data = append(append(data, record...), record...)
+		}
+		return disk.WriteFile(r.cfg.Disk, checkpointsName(store.IndexDir(r.cfg.Tenure)), data)
+	})
+	if r.health.diskError(err); err != nil || r.health.err != nil {
+		return false
+	}
+	c.adopt(k)
+	return true
+}
+
+func (c *checkpoints) adopt(k *causal.Checkpoint) {
+	r, a, tree := c.r, &c.r.archive, c.r.archive.tree
+	for _, t := range k.Frontier {
+		if a.forks(causal.Tip{Dot: t.Dot, Tag: t.Tag}) {
+			a.close(t.Chain)
+		}
+	}
+	had, covered := a.log.Frontier.Dots(), k.Frontier.Dots()
+	checkable := had.Includes(covered)
+	removed := k.Dead().Minus(a.log.Dead())
+	believed := !checkable && (len(k.Signers) > 1 || k.SignedBy(r.self))
+	if believed {
+		// A chain that was only cut short here is no fork, and k speaks for it.
+		a.stranded.RemoveAll(a.stranded.Intersect(covered).Minus(had).Minus(a.forked()))
+	}
+	c.load(k)
+	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID})
+
+	tree.SetNow(r.cfg.Now().UnixNano())
+	a.prove(k.Live.Minus(a.log.Dead()))
+	for v := range tree.Each(tree.Waiting.Intersect(removed)) {
+		if v = tree.Get(v.Dot); v != nil && v.Superseded {
+			tree.Remove(v, folder.Removal{})
+		}
+	}
+	for v := range tree.Each(tree.Shown.Intersect(removed)) {
+		if !believed && !v.Superseded {
+			a.stranded.Add(v.Dot)
+		}
+	}
+	// What it lists, though it covers what replaced that, must be struck again.
+	for v := range tree.Each(k.Live.Minus(a.log.Dead()).Intersect(had).Minus(tree.Shown).Minus(tree.Waiting)) {
+		if covered.Has(v.ReplacedBy()) {
+			a.stranded.Add(v.Dot)
+		}
+	}
+	if !checkable {
+		r.author.endChains()
+		r.catchUp.partial, r.catchUp.asked = true, nil
+	}
+	for f := range r.peers.flows() {
+		f.wake(lane.Urgent)
+	}
+	c.gap = 0
+	r.snapshots.soon()
+	r.mender.soon()
+}
+
+// load gives k to the log, and notes what it lists that is not here.
+func (c *checkpoints) load(k *causal.Checkpoint) {
+	r, a := c.r, &c.r.archive
+	forked := a.forked()
+	for _, t := range a.log.Adopt(k) {
+		r.committer.advance(t.Chain, lane.Urgent)
+	}
+	c.ids = nil
+	for _, k := range a.log.Checkpoints() {
+		c.ids = append(c.ids, k.ID)
+	}
+	kept, dead := a.kept(), a.log.Dead()
+	a.missing = a.missing.Minus(dead.Minus(a.bodies())).Union(k.Live.Minus(dead).Minus(kept.Minus(forked)))
+	r.snapshots.lost.RemoveAll(k.Frontier.Dots())
+	// What was stranded by a gap may be held again.
+	r.wants.requeue(k.Live.Intersect(kept).Minus(r.book.Content).Minus(forked))
+	c.forgetDue = true
+}
+
+// forked returns the dots of closed chains that no checkpoint covers.
+func (a *archive) forked() (dots causal.Set) {
+	for _, c := range a.closed {
+		dots.AddSpan(causal.Span{Chain: c, From: a.log.Frontier.Tip(c).Seq + 1, To: causal.MaxSeq})
+	}
+	return dots
+}
+
+// removeDoomed puts in history what checkpoints have replaced. Undoing the changes
+// of any of their signers finds it there. It lets go of the lock meanwhile.
+func (c *checkpoints) removeDoomed() {
+	r, a := c.r, &c.r.archive
+	for _, k := range a.log.Checkpoints() {
+		by := folder.Removal{Time: r.cfg.Now().UnixNano(), Deleted: true}
+		for _, s := range k.Signers {
+			by.Authors = append(by.Authors, s.ID)
+		}
+		for doomed := a.doomed().Intersect(k.Dead()); len(doomed) > 0; r.mu.Yield() {
+			a.tree.SetNow(by.Time)
+			for _, d := range doomed.Take(step) {
+				if v := a.tree.Get(d); doomed.Remove(d) && v != nil {
+					a.tree.Remove(v, by)
+				}
+			}
+			r.snapshots.touch()
+			c.forgetDue = true
+		}
+	}
+}
+
+// forget drops the stubs that checkpoints cover. It lets go of the lock meanwhile.
+func (c *checkpoints) forget() {
+	r, a := c.r, &c.r.archive
+	c.forgetDue = false
+	for stubs := a.tree.Stubs.Intersect(a.log.Dead()).Minus(a.stranded); len(stubs) > 0; r.mu.Yield() {
+		var gone causal.Set
+		for _, d := range stubs.Take(step) {
+			if v := a.tree.Get(d); stubs.Remove(d) && v != nil && a.tree.Forget(v) {
+				a.shelf.Discard(v.Segment)
+				gone.Add(d)
+			}
+		}
+		a.missing.RemoveAll(gone)
+		r.committer.disown(gone)
+		r.snapshots.touch()
+		r.cfg.Wake(Rewrap)
+	}
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/content"
+	"lockbox/internal/store"
+)
+
+// collect frees the chunks that no version, reader or writer uses. It lets go of
+// the lock meanwhile.
+func (s *space) collect() error {
+	r := s.r
+	s.collecting = true
+	defer func() { s.collections, s.collecting = s.collections+1, false }()
+	unlocked(r, func() error {
+		r.store.Chunks.FinishPacks()
+		return nil
+	})
+	if len(r.attic.dirs) > 0 || r.health.usable() != nil || (!r.catchUp.filled || r.catchUp.partial) && !s.full {
+		return nil // chunks may be here ahead of their versions
+	}
+	collection := r.store.Chunks.BeginCollection()
+	defer collection.End()
+	freeing := s.garbage > 0
+	s.garbage, s.claimed = 0, 0
+	marker := r.stock.Walker(nil)
+	var marked causal.Set
+	// The second pass is for versions that have taken over content meanwhile, from
+	// some that have then gone. Any later one takes it from these.
+	for range 2 {
+		roots, pins := r.archive.bodies().Minus(r.wants.unfit).Minus(marked), r.leases.pinned()
+		marked = marked.Union(roots)
+		unlocked(r, func() error {
+			for v := range r.archive.tree.Each(roots) {
+				marker.Whole(v.Content)
+			}
+			for _, ref := range pins {
+				marker.Whole(ref)
+			}
+			return nil
+		})
+	}
+	if err := errors.Join(marker.Err, r.health.check()); err != nil {
+		return err
+	}
+	err := unlocked(r, collection.Sweep)
+	s.kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}
+	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.collections && !freeing {
+		s.unfitFree = max(s.unfitFree, free+max(free/16, 1)) // It was their own chunks that went.
+	}
+	r.snapshots.soon()
+	if errors.Is(err, store.ErrDamaged) {
+		r.wants.noteDamage()
+		return nil
+	}
+	return err
+}
+
+// scrub checks a few packs and a segment, so that damage is found while other
+// copies still exist. At this pace 30 GB takes five days. It lets go of the lock
+// meanwhile.
+func (s *space) scrub() error {
+	const packsAtOnce = 4
+	r := s.r
+	if s.scrubbed == 0 {
+		var start [2]byte // Runs are short, so each starts somewhere new.
+		if _, err := io.ReadFull(r.cfg.Rand, start[:]); err != nil {
+			return err
+		}
+		s.scrubbed = int(start[0])<<8 | int(start[1])
+	}
+	s.scrubbed++
+	r.rewrapper.scrub(s.scrubbed)
+	packs := r.store.Chunks.Packs()
+	if len(packs) > packsAtOnce {
+		start := s.scrubbed * packsAtOnce % len(packs)
+		packs = slices.Concat(packs[start:], packs[:start])[:packsAtOnce]
+	}
+	return unlocked(r, func() error {
+		defer r.store.Rest()
+		return r.store.Chunks.Check(packs, func(_, damaged int) bool {
+			if damaged > 0 {
+				r.wants.noteDamage()
+			}
+			return true
+		})
+	})
+}
+
+// equalContent reports whether two contents of one size can be read, and are equal.
+func equalContent(s content.Store, a, b content.Ref) bool {
+	first, second := content.NewReader(s, a), content.NewReader(s, b)
+	defer first.Close()
+	defer second.Close()
+	first.Frugal, second.Frugal = true, true
+	ours, theirs := make([]byte, min(a.Size, 1<<20)), make([]byte, min(a.Size, 1<<20))
+	for off := int64(0); off < a.Size; {
+		end, hole, err := first.Run(off)
+		if other, alsoHole, otherErr := second.Run(off); err != nil || otherErr != nil {
+			return false
+		} else if hole && alsoHole {
+			off = min(end, other)
+			continue
+		}
+		n := min(int64(len(ours)), a.Size-off)
+		if m, _ := first.ReadAt(ours[:n], off); int64(m) < n {
+			return false
+		} else if m, _ := second.ReadAt(theirs[:n], off); int64(m) < n || !slices.Equal(ours[:n], theirs[:n]) {
+			return false
+		}
+		off += n
+	}
+	return true
+}

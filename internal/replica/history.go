@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+)
+
+// historian lets go of the replaced versions that have had their time.
+type historian struct {
+	r *Replica
+	// versions and bytes count what has been replaced since the last thinning.
+	versions int
+	bytes    int64
+	// unmeasured has the past versions whose cost is a guess.
+	unmeasured causal.Set
+	// spared is set if the last thinning kept some that were due to go.
+	spared bool
+	// purged has the versions that are to go whatever the retention says.
+	purged causal.Set
+	// unguarded has the starts of the ids of some devices: see Status.
+	unguarded map[[8]byte]bool
+}
+
+// retired is called when v has been replaced.
+func (h *historian) retired(v *folder.Version, k folder.Keepsake) {
+	if h.versions++; k.Guessed {
+		h.unmeasured.Add(v.Dot)
+	} else {
+		h.bytes += k.Cost
+	}
+	if k.Guessed || h.versions%64 == 0 || k.Cost > 1<<20 || h.r.cfg.Retention.Age == folder.None {
+		h.r.space.soon()
+	}
+}
+
+// wrote is called with this device's new versions. A deletion on a full disk is
+// meant to free space, so it leaves no history here.
+func (h *historian) wrote(versions []*folder.Version) {
+	r := h.r
+	for _, v := range versions {
+		if v.Strike && (r.space.isFull() || !r.space.fits(0)) {
+			for _, ref := range v.Replaces {
+				h.purged.Add(ref.Dot)
+			}
+			r.space.soon()
+		}
+	}
+}
+
+// due keeps the cost of thinning in step with the saves.
+func (h *historian) due() bool {
+	r := h.r
+	room := r.cfg.Retention.Bytes
+	if room == 0 {
+		room = folder.DefaultBytes
+	}
+	return h.versions > max(256, r.archive.tree.Past.Len()/4) || h.bytes > max(minGarbage, room/16) ||
+		r.cfg.Retention.Age == folder.None && h.versions > 0
+}
+
+// measure finds what the versions with a guessed cost hold that their successors do
+// not. It lets go of the lock meanwhile.
+func (h *historian) measure() {
+	r, tree := h.r, h.r.archive.tree
+	for dots := slices.Clone(h.unmeasured); len(dots) > 0; {
+		d := dots[0].First()
+		dots.Remove(d)
+		v := tree.Get(d)
+		if v == nil || !tree.Past.Has(d) {
+			h.unmeasured.Remove(d)
+			continue
+		}
+		next := tree.Successor(v)
+		if next != nil && tree.Shown.Has(next.Dot) && !r.committer.has(next.Dot) && r.peers.anyFlow() {
+			continue // Its lists are yet to come.
+		}
+		cost := v.Content.Size
+		if next != nil && next.Content.Stored() && r.committer.has(d) {
+			cost = unlocked(r, func() (cost int64) {
+				r.stock.Diff(v.Content, []content.Ref{next.Content}, func(ref content.Ref) bool {
+					if ref.Level == 0 {
+						cost += ref.Size
+					}
+					return true
+				})
+				return cost
+			})
+		}
+		tree.SetCost(v, cost)
+		h.unmeasured.Remove(d)
+		h.bytes += cost
+	}
+}
+
+// thin lets go of the lock meanwhile.
+func (h *historian) thin() {
+	r, tree := h.r, h.r.archive.tree
+	h.versions, h.bytes, h.spared = 0, 0, false
+	now := r.cfg.Now().UnixNano()
+	verdict := unlocked(r, func() folder.Verdict { return r.cfg.Retention.Judge(tree.Keepsakes(), now, r.self) })
+	h.unguarded = verdict.Unguarded
+	unsettled := map[causal.Dot]bool{}
+	for i, k := range verdict.Expired {
+		if i%step == step-1 {
+			r.mu.Yield()
+		}
+		if v := tree.Get(k.Dot); v == nil || r.health.usable() != nil {
+			continue
+		} else if h.standsIn(v, unsettled) {
+			h.spared = true
+		} else {
+			h.expire(v)
+		}
+	}
+	for _, d := range verdict.Heirs {
+		if v := tree.Get(d); v != nil && v.Content.Level > 0 {
+			h.unmeasured.Add(d)
+		}
+	}
+}
+
+// standsIn reports whether v, which a peer holds too, still counts as current,
+// since what has replaced it is not synced. unsettled remembers the answers.
+func (h *historian) standsIn(v *folder.Version, unsettled map[causal.Dot]bool) bool {
+	r := h.r
+	if len(r.book.Holders(v.Dot)) < 2 && v.Author == r.self || !r.book.Content.Has(v.Dot) || len(r.book.Peers) == 0 {
+		return false
+	}
+	var path []causal.Dot
+	answer := false
+	for d := v.ReplacedBy(); d != (causal.Dot{}) && len(r.book.Holders(d)) < 2; {
+		known, ok := unsettled[d]
+		next := r.archive.tree.Get(d)
+		if ok || next == nil {
+			answer = known
+			break
+		}
+		path, d, answer = append(path, d), next.ReplacedBy(), r.archive.live(d) || next.Strike
+	}
+	for _, d := range path {
+		unsettled[d] = answer
+	}
+	return answer
+}
+
+// expire drops the content and name of a version, if it is past.
+func (h *historian) expire(v *folder.Version) {
+	r := h.r
+	if !r.archive.tree.Past.Has(v.Dot) {
+		return
+	}
+	r.space.garbage += r.archive.tree.Cost(v)
+	r.archive.tree.Expire(v)
+	r.checkpoints.forgetDue = true
+	r.snapshots.touch()
+	r.space.soon()
+}
+
+// work lets go of the lock meanwhile.
+func (h *historian) work(periodic bool) {
+	r, tree := h.r, h.r.archive.tree
+	if r.health.usable() != nil {
+		return // A removed device erases nothing.
+	}
+	before := tree.Past.Len()
+	for len(h.purged) > 0 {
+		for _, d := range h.purged.Take(step) {
+			if v := tree.Get(d); h.purged.Remove(d) && v != nil {
+				h.expire(v)
+			}
+		}
+		r.mu.Yield()
+	}
+	if h.measure(); periodic || h.due() {
+		h.thin()
+		h.measure()
+	}
+	if tree.Past.Len() < before {
+		tree.Prune()
+		r.mender.soon()
+		r.cfg.Wake(Rewrap)
+	}
+}
+
+func (h *historian) unguardedDevices() (ids []circle.DeviceID) {
+	if len(h.unguarded) == 0 {
+		return nil
+	}
+	for _, d := range h.r.log.Devices() {
+		if h.unguarded[[8]byte(d.ID[:])] {
+			ids = append(ids, d.ID)
+		}
+	}
+	return ids
+}
+
+// Purged says what a Purge has freed.
+type Purged struct {
+	Versions int
+	Bytes    int64
+}
+
+// Purge forgets the past versions that choose returns, on this device alone. It
+// returns once their space is free.
+func (r *Replica) Purge(ctx context.Context, choose func(*folder.Tree) (causal.Set, error)) (p Purged, err error) {
+	r.mu.Lock()
+	var dots causal.Set
+	if err = r.health.writable(); err == nil {
+		dots, err = choose(r.archive.tree)
+	}
+	if err != nil {
+		r.mu.Unlock()
+		return p, err
+	}
+	r.historian.purged.AddAll(dots)
+	before, turn := r.space.used(), r.space.demandCollection()
+	r.mu.Unlock()
+	err = r.clock.await(ctx, func() (bool, error) {
+		if r.space.collections >= turn && !r.rewrapper.thorough {
+			p = Purged{dots.Len(), max(0, before-r.space.used())}
+			return true, nil
+		}
+		return false, r.health.usable()
+	})
+	return p, err
+}

@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/store"
+)
+
+const (
+	// mendDelay is how long the mender leaves things that usually settle by themselves.
+	mendDelay = time.Second
+	// A version is given up once every member has twice said that it lacks the
+	// content, abandonDelay apart. A device that has what the version would replace
+	// goes first.
+	abandonDelay = 3 * time.Second
+)
+
+// mender writes the versions that no user asks for. Each puts right, by ordinary
+// means that every device accepts, something that has gone wrong here.
+type mender struct {
+	r   *Replica
+	due alarm
+	// hopeful is set while something waits for a commit or for a peer's word.
+	hopeful bool
+
+	// suspects had no copy anywhere when ping was sent, and in the rounds before.
+	suspects causal.Set
+	ping     uint64
+	rounds   int
+	roundAt  time.Time
+}
+
+func (m *mender) soon()  { m.due.within(m.r, Mend, 0) }
+func (m *mender) later() { m.due.within(m.r, Mend, mendDelay) }
+
+func (m *mender) noteProgress() {
+	if m.hopeful {
+		m.hopeful = false
+		m.due.within(m.r, Mend, mendDelay/8)
+	}
+}
+
+// calm reports whether the device has what the peers in reach can give it.
+func (m *mender) calm() bool {
+	r := m.r
+	for f := range r.peers.flows() {
+		if !f.caughtUp() && !f.silent() || f.outstanding {
+			return false
+		}
+	}
+	return r.catchUp.filled && r.health.writable() == nil
+}
+
+func (m *mender) work() time.Time {
+	r, a := m.r, &m.r.archive
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !m.due.rung(r.cfg.Now()) {
+		return m.due.at
+	}
+	if r.puller.from == nil && !r.catchUp.partial {
+		r.checkpoints.removeDoomed()
+	}
+	if r.checkpoints.forgetDue {
+		r.checkpoints.forget()
+	}
+	var err error
+	if m.hopeful = !m.calm(); !m.hopeful && !r.cfg.Salvage {
+		if r.peers.anyFlow() || len(r.book.Peers) == 0 {
+			m.giveUpMissing()
+			err = cmp.Or(m.restate(), m.abandon())
+		}
+		for err == nil && a.tree.HasChores() && !r.catchUp.partial {
+			err = m.write(a.tree.Chores())
+			r.mu.Yield()
+		}
+		err = cmp.Or(err, r.attic.bringBack(), m.dropDuplicates())
+		m.due.at = earliest(m.due.at, r.checkpoints.propose())
+	}
+	if store.IsFull(err) {
+		m.due.at = earliest(m.due.at, r.cfg.Now().Add(retryTime))
+	}
+	r.puller.review()
+	r.catchUp.review()
+	r.clock.signal(Progress)
+	return m.due.at
+}
+
+// write may let go of the lock.
+func (m *mender) write(drafts []folder.Draft) error {
+	err := cmp.Or(m.r.health.check(), m.r.health.writable())
+	if err == nil {
+		_, err = m.r.author.writeAll(bulkPen, drafts)
+	}
+	return err
+}
+
+// giveUpMissing strands the versions whose envelopes are damaged, now that no peer
+// in reach has supplied them. Otherwise they would block their chains for good.
+func (m *mender) giveUpMissing() {
+	a := &m.r.archive
+	for d := range slices.Clone(a.missing).All() {
+		v := a.tree.Get(d)
+		switch {
+		case !a.missing.Has(d):
+		case v == nil:
+			if a.tree.Expects(d) {
+				a.missing.Remove(d)
+			}
+		case v.Kind == folder.Stub && a.tree.Waiting.Has(d):
+		case a.log.Covered().Has(d):
+			if a.missing.Remove(d); a.tree.Shown.Has(d) {
+				a.stranded.Add(d)
+			}
+		default:
+			to := a.log.Floor(d.Chain)
+			if before := a.tree.Get(causal.Dot{Chain: d.Chain, Seq: d.Seq - 1}); d.Seq-1 > to.Seq && before != nil {
+				to = causal.Tip{Dot: before.Dot, Tag: before.ID.Tag()}
+			}
+			a.retract(to)
+		}
+	}
+}
+
+// restate says again what the stranded versions say, and replaces them.
+func (m *mender) restate() error {
+	a := &m.r.archive
+	stranded := slices.Clone(a.stranded)
+	versions := slices.Collect(a.tree.Each(stranded))
+	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
+	var drafts []folder.Draft
+	var struck []causal.Ref
+	for _, v := range versions {
+		switch {
+		case a.tree.Shown.Has(v.Dot):
+			d := v.Restate()
+			d.Replaces = append(d.Replaces, v.Replaces[:min(len(v.Replaces), causal.MaxRefs-1)]...)
+			drafts = append(drafts, d)
+		case a.tree.Waiting.Has(v.Dot):
+			a.tree.Withdraw(v) // Whoever has its content says it again.
+		case v.ReplacedBy() != causal.Dot{} || v.Strike:
+			struck = append(append(struck, v.Ref()), v.Replaces...)
+		}
+	}
+	err := m.write(append(drafts, folder.Strikes(struck)...))
+	if err == nil && len(stranded) > 0 {
+		a.stranded.RemoveAll(stranded)
+		m.r.wants.damaged.RemoveAll(stranded)
+		m.r.checkpoints.forgetDue = true
+	}
+	return err
+}
+
+// abandon gives up the versions whose content no member has, nor two ever had: their
+// author is gone, or has lost them. What they would have replaced is saved again.
+func (m *mender) abandon() error {
+	r, a := m.r, &m.r.archive
+	none, _ := r.book.Count(a.unproven.Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Minus(r.committer.undurable()))
+	flows := slices.Collect(r.peers.flows())
+	if len(none) == 0 || len(flows) < len(r.book.Peers) {
+		m.suspects, m.rounds = nil, 0
+		return nil
+	}
+	if m.hopeful = true; r.wants.checking() {
+		m.later()
+		return nil
+	} else if slices.ContainsFunc(flows, func(f *flow) bool { return f.pong < m.ping || !f.whole }) {
+		return nil
+	} else if next := m.roundAt.Add(abandonDelay); r.cfg.Now().Before(next) && len(flows) > 0 {
+		m.due.at = earliest(m.due.at, next)
+		return nil
+	}
+	if m.suspects = m.suspects.Intersect(none); len(m.suspects) == 0 {
+		m.suspects, m.rounds = none, 0
+	}
+	var err error
+	if m.rounds++; m.rounds > 2 || len(flows) == 0 {
+		err = m.giveUp(m.suspects, m.rounds > 4 || len(flows) == 0)
+	}
+	m.ping, m.roundAt = r.peers.ping(), r.cfg.Now()
+	if len(flows) > 0 {
+		m.due.at = earliest(m.due.at, m.roundAt.Add(abandonDelay))
+	}
+	return err
+}
+
+func (m *mender) giveUp(dots causal.Set, shownToo bool) error {
+	r, a, tree := m.r, &m.r.archive, m.r.archive.tree
+	usable := func(v *folder.Version) bool { return r.committer.has(v.Dot) || len(r.book.Holders(v.Dot)) > 0 }
+	if len(r.book.Peers) > 0 {
+		a.missing.RemoveAll(dots.Minus(a.kept()))
+		r.snapshots.lost.RemoveAll(dots)
+	}
+	for d := range dots.All() {
+		v := tree.Get(d)
+		if v == nil || !a.unproven.Has(d) || v.Superseded && !tree.Shown.Has(d) || tree.Shown.Has(d) && (!shownToo || v.Superseded) {
+			continue
+		}
+		var drafts []folder.Draft
+		for _, old := range tree.Fallback(v, usable) {
+			drafts = append(drafts, old.Restate())
+		}
+		if err := m.write(append(drafts, folder.Strikes([]causal.Ref{v.Ref()})...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropDuplicates frees the content of files that are stored twice. It lets go of the
+// lock meanwhile.
+func (m *mender) dropDuplicates() error {
+	r, tree := m.r, m.r.archive.tree
+	var later []folder.Duplicate
+	defer func() { tree.KeepDuplicates(later) }()
+	var struck []*folder.Version
+	for _, d := range tree.TakeDuplicates() {
+		keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)
+		switch {
+		case keep == nil || drop == nil || !tree.Shown.Has(d.Keep) || drop.Kind == folder.Stub:
+		case !r.book.Content.Has(d.Keep) || len(r.book.Holders(d.Keep)) < min(2, len(r.book.Peers)+1) || !r.committer.has(d.Drop) && tree.Shown.Has(d.Drop):
+			later, m.hopeful = append(later, d), true
+		case !r.committer.has(d.Drop):
+			r.historian.expire(drop) // Whoever struck it has compared them.
+		case sameBytes(r, keep, drop):
+			struck = append(struck, keep, drop)
+		}
+	}
+	var refs []causal.Ref
+	for pair := range slices.Chunk(struck, 2) {
+		if keep, drop := tree.Get(pair[0].Dot), tree.Get(pair[1].Dot); keep != nil && drop != nil && tree.Redundant(keep, drop) {
+			refs = append(refs, drop.Ref())
+		}
+	}
+	err := m.write(folder.Strikes(refs))
+	for pair := range slices.Chunk(struck, 2) {
+		if drop := tree.Get(pair[1].Dot); drop != nil && tree.Shown.Has(pair[0].Dot) {
+			r.historian.expire(drop)
+		}
+	}
+	return err
+}
+
+// sameBytes compares two contents, since a sum is only its author's claim. It lets
+// go of the lock meanwhile.
+func sameBytes(r *Replica, a, b *folder.Version) bool {
+	lease := r.Lease(lane.Bulk)
+	defer lease.Release()
+	lease.Pin(a.Content)
+	lease.Pin(b.Content)
+	return unlocked(r, func() bool { return equalContent(lease.Local(), a.Content, b.Content) })
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/circle"
+	"lockbox/internal/folder"
+	"lockbox/internal/format1"
+	"lockbox/internal/shelf"
+	"lockbox/internal/store"
+	"lockbox/internal/table"
+)
+
+// oldFolder is an attic, in memory.
+type oldFolder struct {
+	circle circle.ID
+	tree   *folder.Tree
+	marks  causal.Set
+}
+
+// readOldFolder returns nil if there is nothing to bring back. It needs no lock.
+func readOldFolder(r *Replica, dir string) (*oldFolder, error) {
+	// What is left of it may lack the versions that replaced the rest.
+	if partly, err := store.PartlyRemoved(r.cfg.Disk, dir); partly || err != nil {
+		return nil, err
+	}
+	var log causal.Log
+	old := &oldFolder{tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: func(d causal.Dot) bool { return log.Dead().Has(d) }})}
+	old.tree.SetNow(r.cfg.Now().UnixNano())
+	old.tree.ShowOrphans(true)
+	walker := r.stock.Walker(nil)
+	if store.IsOldIndex(dir) {
+		index, err := format1.Read(r.cfg.Disk, dir, r.cfg.KEM)
+		if err != nil {
+			return nil, err
+		}
+		m := index.Migrate(walker.Whole, r.cfg.Now().UnixNano())
+		old.circle, old.marks = index.Circle, addUnstored(old.tree, slices.Concat(m.Current, m.History))
+		return old, walker.Err
+	}
+	err := store.EachSegment(r.cfg.Disk, dir, func(_ string, data []byte) error {
+		c, err := shelf.Parse(0, data, r.cfg.KEM...)
+		if err != nil || c.Table == nil {
+			return err
+		} else if old.circle != c.Table.Circle {
+			old.circle = c.Table.Circle
+			list, err := readCheckpoints(r.cfg.Disk, dir, old.circle)
+			if err != nil {
+				return err
+			}
+			for _, k := range list {
+				log.Adopt(k)
+			}
+		}
+		c.Unwrap()
+		for _, it := range c.Items {
+			v, had := &folder.Version{Header: it.Header.Header}, old.tree.Get(it.Header.Dot)
+			if !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
+				continue
+			} else if had == nil || had.Kind == folder.Stub && old.tree.Waiting.Has(v.Dot) {
+				old.tree.Add(v, it.Shown || walker.Whole(v.Content))
+			}
+		}
+		for v := range old.tree.Each(c.Marks.Intersect(old.tree.Waiting)) {
+			old.tree.Show(v)
+		}
+		old.marks.AddAll(c.Marks)
+		return nil
+	})
+	return old, errors.Join(err, walker.Err)
+}
+
+// addUnstored shows drafts in a tree under made-up headers, and returns their dots.
+func addUnstored(tree *folder.Tree, drafts []folder.Draft) (dots causal.Set) {
+	for i, d := range drafts {
+		v := &folder.Version{Meta: d.Meta}
+		binary.BigEndian.PutUint32(v.Chain[:], uint32(1+i/causal.MaxSeq))
+		v.Seq = uint32(1 + i%causal.MaxSeq)
+		v.ID = sha256.Sum256(folder.AppendMeta(nil, &d.Meta))
+		tree.Add(v, true)
+		dots.Add(v.Dot)
+	}
+	return dots
+}

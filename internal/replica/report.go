@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/copies"
+	"lockbox/internal/lane"
+	"lockbox/internal/protocol"
+)
+
+// exchange is a flow's part in keeping each end's report at the other.
+type exchange struct {
+	digestsDue bool
+	askDue     *copies.Ask
+	untold     copies.Untold
+	// answering is set from the peer's Ask until all of the answer has left.
+	answering       bool
+	toldWhole       bool
+	toldCheckpoints []causal.ID
+
+	// remembered is the peer's frontier from before the flow, until it has reported.
+	remembered causal.Set
+	compared   bool
+	// reportedAt is when the peer's report became complete, or zero.
+	reportedAt time.Time
+	// whole says that the peer knows of nothing that it lacks.
+	whole       bool
+	checkpoints []causal.ID
+
+	pingDue bool
+	pong    uint64 // the last that the peer has answered
+	// pinged is the peer's ping, to be answered after the bulk commit pingedAfter.
+	pinged, pingedAfter, pongDue uint64
+	checked                      bool
+}
+
+func (f *flow) reported() bool { return !f.reportedAt.IsZero() }
+
+// appendReport appends what the peer has yet to hear of this device.
+func (f *flow) appendReport(frame []byte) []byte {
+	r := f.r
+	if f.digestsDue {
+		frame, f.digestsDue = protocol.AppendDigests(frame, r.book.Digests()), false
+	}
+	if f.askDue != nil {
+		frame, f.askDue = protocol.AppendAsk(frame, *f.askDue), nil
+	}
+	ids, whole := r.checkpoints.ids, r.catchUp.whole
+	if !f.untold.Empty() || f.answering || whole != f.toldWhole || !slices.Equal(ids, f.toldCheckpoints) {
+		n := protocol.News{News: r.book.Tell(&f.untold)}
+		if !slices.Equal(ids, f.toldCheckpoints) {
+			n.Checkpoints, f.toldCheckpoints = ids, ids
+		}
+		if f.untold.Empty() {
+			n.Complete, f.answering, f.toldWhole = f.answering, false, whole
+		} else {
+			f.toldWhole = f.toldWhole && whole
+			f.wake(lane.Urgent)
+		}
+		n.Whole = f.toldWhole
+		frame = protocol.AppendNews(frame, &n)
+	}
+	if f.pongDue > 0 && f.untold.Empty() {
+		frame, f.pongDue = protocol.AppendPong(frame, f.pongDue), 0
+	}
+	if f.pingDue {
+		frame, f.pingDue = protocol.AppendPing(frame, r.peers.pings), false
+	}
+	return frame
+}
+
+// takeReport takes the peer's part in the exchange.
+func (f *flow) takeReport(d *protocol.Data) error {
+	r := f.r
+	if d.Digests != nil {
+		if f.compared {
+			return errors.New("the peer has summed up its report twice")
+		}
+		f.remembered, f.compared = slices.Clone(f.report.Headers), true
+		ask := r.book.Compare(f.report, d.Digests)
+		if f.askDue = &ask; ask == (copies.Ask{}) {
+			f.completeReport()
+		}
+		f.wake(lane.Urgent)
+	}
+	if d.Ask != nil && *d.Ask != (copies.Ask{}) {
+		r.book.Answer(&f.untold, *d.Ask)
+		f.answering = true
+		f.wake(lane.Urgent)
+	}
+	if n := d.News; n != nil {
+		if err := f.takeNews(n); err != nil {
+			return err
+		}
+	}
+	if d.Ping > 0 {
+		f.pinged, f.pingedAfter = d.Ping, r.committer.started+1
+		r.cfg.Wake(CommitBulk)
+	}
+	if d.Pong > f.pong {
+		f.pong = d.Pong
+		r.mender.noteProgress()
+	}
+	return nil
+}
+
+func (f *flow) takeNews(n *protocol.News) error {
+	r, a := f.r, &f.r.archive
+	for _, t := range n.Tips {
+		if a.forks(t) {
+			a.close(t.Chain)
+		}
+	}
+	if !f.report.Apply(&n.News) {
+		return errors.New("the peer claims to hold too much")
+	}
+	a.distrust(f.report)
+	if n.Checkpoints != nil {
+		f.checkpoints = n.Checkpoints
+	}
+	if n.Complete && !f.reported() {
+		f.completeReport()
+	} else if f.reported() {
+		f.noteTips(n.Tips)
+		f.noteGain(n.Gained)
+	}
+	if n.Whole && !f.whole {
+		f.goal = slices.Clone(f.lead)
+	}
+	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.unproven) > 0 {
+		r.mender.later()
+	}
+	f.acknowledge()
+	r.moved.Add(1)
+	r.snapshots.touch()
+	r.mender.noteProgress()
+	return nil
+}
+
+// completeReport is called when nothing in the peer's report is from before the flow.
+func (f *flow) completeReport() {
+	r := f.r
+	r.archive.distrust(f.report)
+	if !f.report.Headers.Includes(f.remembered) {
+		f.forgetSent()
+		r.snapshots.soon()
+	}
+	f.reportedAt, f.remembered = r.cfg.Now(), nil
+	f.lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
+	f.goal = slices.Clone(f.lead)
+	f.noteGain(f.report.Content)
+	f.acknowledge()
+	f.pushBacklog()
+	r.snapshots.touch()
+	r.mender.later()
+}
+
+// noteGain is called with versions whose content the peer has.
+func (f *flow) noteGain(dots causal.Set) {
+	r, a := f.r, &f.r.archive
+	f.asked.RemoveAll(dots.Intersect(f.asked))
+	var safe causal.Set
+	for v := range a.tree.Each(a.unproven.Intersect(dots)) {
+		// Its author has had it too.
+		if v.Author != f.report.ID || len(r.book.Holders(v.Dot)) > 1 {
+			safe.Add(v.Dot)
+		}
+	}
+	a.prove(safe)
+	if all, _ := r.wants.fetcher.Active(); len(dots) > 0 && all > 0 {
+		f.wake(lane.Urgent)
+	}
+	r.wants.poke()
+}
+
+// answerPing is called whenever this device's report may have become complete.
+func (f *flow) answerPing() {
+	r := f.r
+	if f.pinged == 0 || r.committer.finished < f.pingedAfter {
+		return
+	} else if r.wants.checking() {
+		f.checked = false
+		return
+	} else if !f.checked && len(r.committer.undurable()) > 0 {
+		// What the checks have found needs a commit too.
+		f.checked, f.pingedAfter = true, r.committer.started+1
+		r.cfg.Wake(CommitBulk)
+		return
+	}
+	f.pongDue, f.pinged, f.checked = f.pinged, 0, false
+	f.wake(lane.Urgent)
+}
+
+// forks reports whether a peer's tip shows that its chain has forked.
+func (a *archive) forks(t causal.Tip) bool {
+	ours := a.log.Frontier.Tip(t.Chain)
+	switch {
+	case t.Closed:
+		return true
+	case t.Seq > ours.Seq:
+		return a.r.author.outrun(t)
+	case t.Seq == 0 || a.log.Covered().Has(t.Dot):
+		return false
+	case t.Seq == ours.Seq:
+		return t.Tag != ours.Tag
+	}
+	v := a.tree.Get(t.Dot)
+	return v != nil && v.ID.Tag() != t.Tag
+}
+
+// distrust takes from a report the copies that may be of another branch of a fork.
+func (a *archive) distrust(p *copies.Report) {
+	for _, c := range a.closed {
+		p.Content.RemoveSpan(causal.Span{Chain: c, From: a.log.Frontier.Tip(c).Seq + 1, To: causal.MaxSeq})
+	}
+}

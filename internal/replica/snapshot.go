@@ -1,0 +1,299 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/compact"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/shelf"
+	"lockbox/internal/store"
+	"lockbox/internal/table"
+)
+
+const (
+	// The index is written out once it has maxUnsaved bytes in memory, and otherwise
+	// snapshotDelay after a change.
+	maxUnsaved    = 4 << 20
+	snapshotDelay = 15 * time.Second
+	stateFormat   = 1
+)
+
+// snapshots keeps the index on the disk. It is a cache of the segments: a run opens
+// the last snapshot and replays what was appended since, or with none replays all.
+// Only what peers hold, and the times by which history is aged, are nowhere else.
+type snapshots struct {
+	r   *Replica
+	due alarm
+	// position is the first segment that the next run would replay.
+	position  uint32
+	replaying bool
+	// unstored is set if the tree has versions that are in no segment, and so must
+	// not be saved.
+	unstored bool
+	// lost has the versions that were durable here, and of which nothing is left.
+	lost causal.Set
+	// freshLoss is set if this run was the first to find some of them.
+	freshLoss bool
+}
+
+// touch is called after any change that the next run should know of.
+func (s *snapshots) touch() {
+	if s.r.archive.rows.Unsaved() > maxUnsaved {
+		s.due.within(s.r, Snapshot, 0)
+	} else if s.due.at.IsZero() {
+		s.due.within(s.r, Snapshot, snapshotDelay)
+	}
+}
+
+// soon is for when the last snapshot has become misleading.
+func (s *snapshots) soon() { s.due.within(s.r, Snapshot, time.Second/4) }
+
+func (s *snapshots) work() (again time.Time) {
+	r := s.r
+	var due, idle bool
+	r.mu.Do(func() { due, idle = s.due.rung(r.cfg.Now()), r.archive.rows.Unsaved() <= maxUnsaved })
+	err := cmp.Or(r.catchUp.saveFilled(), r.store.Chunks.Save(false))
+	if due && err == nil {
+		err = s.save(idle)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.health.diskError(err); err != nil {
+		s.due.at = r.cfg.Now().Add(retryTime)
+	} else if due && idle && s.due.at.IsZero() {
+		r.archive.rows.Rest()
+		r.archive.shelf.Rest()
+		r.stock.Rest()
+		r.store.Rest()
+	}
+	return s.due.at
+}
+
+// save is called without the lock. With all, it saves the table of chunks too.
+func (s *snapshots) save(all bool) error {
+	r := s.r
+	r.mu.Lock()
+	if s.unstored || r.cfg.Salvage {
+		r.mu.Unlock()
+		return nil
+	}
+	position := r.archive.shelf.Position()
+	state := s.freeze(position)
+	r.mu.Unlock()
+	err := s.write(state)
+	if err == nil {
+		r.mu.Do(func() { s.position = position })
+		r.cfg.Wake(Rewrap)
+		err = r.store.Chunks.Save(all)
+	}
+	return err
+}
+
+func (s *snapshots) write(state []byte) error {
+	if err := s.r.store.Commit(lane.Bulk); err != nil {
+		return err
+	}
+	return s.r.archive.rows.Save(state)
+}
+
+func (s *snapshots) sets() []*causal.Set {
+	r := s.r
+	return []*causal.Set{&r.archive.missing, &r.archive.stranded, &r.archive.unproven, &r.wants.damaged, &r.historian.unmeasured, &s.lost}
+}
+
+// freeze returns the state that goes with the rows as they are now. It counts as
+// durable what the commit before the write will make so.
+func (s *snapshots) freeze(position uint32) []byte {
+	r, a := s.r, &s.r.archive
+	b := binary.AppendUvarint([]byte{stateFormat}, uint64(position))
+	b = a.tree.Save(causal.AppendFrontier(b, a.log.Frontier))
+	for _, set := range s.sets() {
+		b = causal.AppendSet(b, *set)
+	}
+	frontier := a.log.Frontier.Dots()
+	b = causal.AppendSet(b, r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing))
+	b = compact.AppendFlags(r.book.Append(b, frontier), r.catchUp.partial)
+	for _, n := range [...]int64{r.space.kept, r.space.claimed, r.space.garbage} {
+		b = binary.AppendVarint(b, n)
+	}
+	a.rows.Freeze()
+	return a.shelf.Save(r.store.Chunks.Inventory().Append(b))
+}
+
+// thaw takes in what freeze returned. It reports whether the packs are as they were.
+func (s *snapshots) thaw(state []byte) (packsIntact bool) {
+	r, a, in := s.r, &s.r.archive, compact.NewReader(state)
+	in.Byte()
+	s.position, a.log.Frontier = uint32(in.Uvarint()), causal.ReadFrontier(in)
+	a.tree.Load(in)
+	for _, set := range s.sets() {
+		*set = causal.ReadSet(in)
+	}
+	r.book.Content = causal.ReadSet(in)
+	r.book.Load(in, a.log.Frontier.Dots())
+	in.Flags(&r.catchUp.partial)
+	r.space.kept, r.space.claimed, r.space.garbage = in.Varint(), in.Varint(), in.Varint()
+	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
+	r.rewrapper.auditDue = !a.shelf.Load(in)
+	r.store.Index.SkipPast(s.position - 1)
+	for _, t := range a.log.Frontier {
+		if t.Closed {
+			a.closed = append(a.closed, t.Chain)
+		}
+	}
+	return packsIntact
+}
+
+// load builds the archive from the store. It is called with the lock.
+func (s *snapshots) load() (err error) {
+	r, a, cfg := s.r, &s.r.archive, &s.r.cfg
+	dir := store.IndexDir(cfg.Tenure)
+	if a.shelf, err = shelf.Open(shelf.Config{Index: &r.store.Index, Circle: cfg.Circle, Sign: cfg.Sign, KEM: cfg.KEM[0]}); err != nil {
+		return err
+	}
+	key := sha256.Sum256(slices.Concat([]byte("lockbox index key 2\x00"), cfg.Sign.Seed(), cfg.Tenure[:]))
+	var state []byte
+	if a.rows, state, err = table.Open(table.Config{Disk: cfg.Disk, Path: path.Join(dir, "table"), Key: key, Rand: cfg.Rand}); err != nil {
+		return err
+	} else if state != nil && state[0] != stateFormat {
+		return errors.New("the index was written by a newer Lockbox: upgrade this one")
+	}
+	a.tree, r.book.Self = folder.NewTree(a.rows, a.hooks()), r.self
+	a.tree.SetNow(cfg.Now().UnixNano())
+	intact := state == nil || s.thaw(state)
+	r.book.SetMembers(r.log.Members())
+	if r.catchUp.filled, err = isFilled(cfg.Disk, dir); err != nil {
+		return err
+	}
+	r.catchUp.filledOnDisk = r.catchUp.filled
+	s.replaying = true
+	defer func() { s.replaying = false }()
+	if !intact {
+		if err := r.wants.recheck(); err != nil {
+			return err
+		}
+	}
+	saved := a.log.Frontier.Dots()
+	list, err := readCheckpoints(cfg.Disk, dir, cfg.Circle)
+	for _, k := range list {
+		r.checkpoints.load(k)
+	}
+	erased := !intact || len(r.store.Chunks.Packs()) == 0
+	if err == nil {
+		err = s.replay(saved, erased)
+	}
+	if err != nil {
+		return err
+	}
+	s.finishLoad()
+	if erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0 && !cfg.Salvage {
+		// Once there is a pack again, nothing else would show what has happened.
+		if err := s.write(s.freeze(a.shelf.Position())); !store.IsFull(err) {
+			return err
+		}
+	}
+	return r.health.check()
+}
+
+func (s *snapshots) finishLoad() {
+	r, a := s.r, &s.r.archive
+	frontier := a.log.Frontier.Dots()
+	if s.lost = s.lost.Minus(a.kept()).Minus(a.log.Covered()); len(s.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
+		r.catchUp.filled = false // There is no telling what they replaced.
+	}
+	// All that Open finds is durable.
+	r.book.Frontier = slices.Clone(a.log.Frontier)
+	r.book.Content = r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing)
+	r.committer = committer{r: r}
+	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content))
+	for v := range a.tree.Each(slices.Clone(a.tree.Waiting)) {
+		if r.wants.unqueue(v.Dot) {
+			r.wants.consider(v, nil)
+		}
+	}
+	r.mender.soon()
+}
+
+// replay enters what the segments have beyond the snapshot, whose frontier was saved.
+// If the packs have been erased, a version whose content is not here is no torn write.
+func (s *snapshots) replay(saved causal.Set, erased bool) error {
+	r, a := s.r, &s.r.archive
+	for _, num := range a.shelf.Numbers(s.position) {
+		c, err := a.shelf.Contents(num)
+		if err != nil {
+			return err
+		}
+		r.rewrapper.auditDue = r.rewrapper.auditDue || c.Flawed && saved != nil
+		for i := range c.Items {
+			x := &arrival{Item: c.Items[i]}
+			x.own, x.Shown = x.Header.Author == r.self, x.Shown || erased && x.Header.Author == r.self
+			if x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil {
+				s.replayOne(x, num, saved)
+			}
+		}
+		marked := c.Marks.Minus(a.log.Dead())
+		a.prove(marked)
+		r.wants.damaged.AddAll(marked.Minus(saved).Intersect(a.tree.Shown).Minus(r.committer.undurable()))
+		if lost := marked.Minus(saved).Minus(s.lost); len(lost) > 0 {
+			for d := range lost.All() {
+				if a.tree.Get(d) == nil {
+					s.lost.Add(d)
+					s.freshLoss = true
+				}
+			}
+		}
+		if len(c.Items) > 0 {
+			s.touch()
+		}
+		if a.rows.Unsaved() > 4*maxUnsaved && !r.cfg.Salvage {
+			if err := s.write(s.freeze(num)); err != nil && !store.IsFull(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *snapshots) replayOne(x *arrival, segment uint32, saved causal.Set) {
+	a, h := &s.r.archive, &x.Header
+	old, covered := a.tree.Get(h.Dot), a.log.Covered().Has(h.Dot)
+	switch verdict := a.log.Judge(h); {
+	case old != nil && old.ID != h.ID, x.Covered && !covered:
+		return
+	case verdict == causal.Next || verdict == causal.Unready:
+		if old != nil && saved.Has(h.Dot) {
+			return
+		}
+		a.log.Admit(&h.Header)
+	case old != nil:
+		// The snapshot may have been taken since, and have it as a stub or as missing.
+		if !a.missing.Has(h.Dot) && (old.Kind == folder.Stub || old.Segment >= segment || x.Envelope.IsStub()) {
+			return
+		}
+	case verdict != causal.Old:
+		a.stranded.Add(h.Dot)
+	case !covered, saved.Has(h.Dot) && a.log.Dead().Has(h.Dot):
+		return
+	}
+	a.enter(x, segment)
+}
+
+// close gives up every descriptor. If an index has proved damaged, the next run
+// finds none.
+func (s *snapshots) close() {
+	if rows := s.r.archive.rows; rows != nil {
+		if rows.Rest(); rows.Err() != nil {
+			_ = rows.Discard() // at worst, the damage is found again
+		}
+	}
+	_ = s.r.store.Chunks.DiscardTable() // likewise
+	s.r.store.Close()
+}

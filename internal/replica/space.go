@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/store"
+)
+
+const (
+	// History is thinned at least this often, and the store scrubbed a little.
+	upkeepPeriod = time.Hour
+	// A collection walks the whole store, so it waits for this much that may be garbage.
+	minGarbage = 16 << 20
+	// quietTime is how long after the last bulk chunk a collection leaves alone those
+	// that no version has claimed yet.
+	quietTime = 10 * time.Second
+	// Fetching leaves a twentieth of the disk free, or maxMargin if that is less.
+	// Fetching history leaves half, or maxHistoryMargin.
+	maxMargin, maxHistoryMargin = 1 << 30, 8 << 30
+)
+
+// space keeps track of the disk's room, and frees what nothing uses.
+type space struct {
+	r   *Replica
+	due alarm
+
+	full     bool  // something was refused for want of space
+	reserved int64 // the bytes that the reserve was made to rewrite
+	pulledAt time.Time
+
+	// free and total are as measured at measuredAt, when the store had written so much.
+	free, total, written int64
+	measuredAt           time.Time
+	// unfitFree is the least room at which the versions that did not fit are tried again.
+	unfitFree int64
+
+	// kept is the size of the packs after the last collection. Since then, versions
+	// have claimed at most so many bytes more, and let go of about garbage.
+	kept, claimed, garbage int64
+	quietAt                time.Time
+	// collections counts those that have ended, and demanded is the count wanted.
+	collections, demanded int
+	collecting            bool
+
+	periodAt time.Time
+	scrubbed int
+}
+
+func (s *space) soon() { s.due.within(s.r, Upkeep, 0) }
+
+func (s *space) noteFull() {
+	r := s.r
+	if r.store.Reserve.MarkShort(); !s.full {
+		s.full = true
+		s.soon()
+		r.peers.sayHello()
+		r.clock.signal(Membership)
+	}
+}
+
+// isFull reports whether the disk has no room but what was reserved.
+func (s *space) isFull() bool {
+	if s.r.store.Reserve.Check() != nil {
+		s.noteFull()
+	}
+	return s.full
+}
+
+// mayTryPull lets a full disk pull now and then, since it can still take deletions.
+func (s *space) mayTryPull() bool {
+	if !s.r.clock.passed(s.pulledAt.Add(retryTime)) {
+		return false
+	}
+	s.pulledAt = s.r.cfg.Now()
+	return true
+}
+
+// room returns the free bytes of the disk, and its size.
+func (s *space) room() (free, total int64) {
+	r := s.r
+	now, written := r.cfg.Now(), r.store.Chunks.Written()
+	if written-s.written > 1<<20 || now.Sub(s.measuredAt).Abs() > time.Second {
+		var err error
+		if s.free, s.total, err = r.cfg.Disk.Space(); err != nil || s.total == 0 {
+			s.free, s.total = 1<<50, 1<<50 // Writes will tell.
+		}
+		s.written, s.measuredAt = written, now
+	}
+	return s.free - (written - s.written), s.total
+}
+
+// fits reports whether so many bytes can be fetched.
+func (s *space) fits(size int64) bool {
+	free, total := s.room()
+	return size <= free-min(total/20, maxMargin)
+}
+
+func (s *space) fitsHistory(size int64) bool {
+	free, total := s.room()
+	return size <= free-min(total/2, maxHistoryMargin)
+}
+
+// takeBulk reports whether there is room for a peer's bulk chunks.
+func (s *space) takeBulk() bool {
+	s.quietAt = s.r.cfg.Now().Add(quietTime)
+	return s.fits(0)
+}
+
+// noteUnfit is called when a version's content has no room.
+func (s *space) noteUnfit() {
+	free, _ := s.room()
+	s.unfitFree = free + max(free/16, 1)
+	s.due.within(s.r, Upkeep, retryTime)
+	s.r.peers.sayHello()
+	s.r.clock.signal(Membership)
+}
+
+// short reports whether current files are missing for want of space.
+func (s *space) short() bool {
+	return s.full || len(s.r.wants.unfit.Minus(s.r.archive.tree.Past)) > 0
+}
+
+// finishBatch ends a batch of chunks, whose last Add returned err. It is called
+// without the lock.
+func (s *space) finishBatch(b *store.Batch, err error) error {
+	r := s.r
+	if err = cmp.Or(err, b.Finish()); err != nil {
+		r.mu.Do(func() { r.health.diskError(err) })
+	}
+	if written := r.store.Chunks.Written(); r.leases.noticed.Swap(written/minGarbage) != written/minGarbage {
+		r.mu.Do(func() {
+			s.quietAt = r.cfg.Now().Add(quietTime)
+			s.due.within(r, Upkeep, quietTime)
+		})
+	}
+	r.moved.Add(1)
+	return err
+}
+
+// rewritable is what an eviction has to write anew: the segments and the log.
+func (s *space) rewritable() int64 { return s.r.archive.shelf.Size() + s.r.log.Size() }
+
+// noteGrowth is called after the segments or the log have grown.
+func (s *space) noteGrowth() {
+	if s.rewritable() > s.reserved {
+		s.soon()
+	}
+}
+
+// used returns the bytes of the packs and segments.
+func (s *space) used() int64 { return s.r.store.Chunks.Inventory().Size() + s.r.archive.shelf.Size() }
+
+// demandCollection has a collection begin soon, and returns its number.
+func (s *space) demandCollection() int {
+	if s.demanded = s.collections + 1; s.collecting {
+		s.demanded++
+	}
+	s.soon()
+	return s.demanded
+}
+
+func (s *space) work() time.Time {
+	r := s.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.cfg.Now()
+	first, periodic := s.periodAt.IsZero(), !now.Before(s.periodAt)
+	if !s.due.rung(now) && !periodic && !r.wants.chunkLost.Load() && !r.leases.abandoned.Load() {
+		return earliest(s.due.at, s.periodAt)
+	} else if periodic {
+		s.periodAt = now.Add(upkeepPeriod)
+	}
+	if first {
+		s.quietAt = now.Add(quietTime)
+	}
+	if r.leases.abandoned.Swap(false) {
+		s.garbage++
+	}
+	var errs []error
+	if r.wants.chunkLost.Swap(false) {
+		errs = append(errs, r.wants.recheck())
+	}
+	demanded := s.demanded > s.collections
+	s.collecting = demanded
+	r.historian.work(periodic && !first || first && r.cfg.Retention.Age != 0)
+	if demanded || s.collectionDue(periodic && !first) {
+		errs = append(errs, s.collect())
+	}
+	if demanded {
+		r.rewrapper.compact()
+		r.checkpoints.wanted = true
+		r.mender.soon()
+	}
+	// A complaint from before the refill must not undo it.
+	for _, err := range errs {
+		r.health.diskError(err)
+	}
+	r.health.diskError(s.refillReserve())
+	if periodic && !first {
+		r.health.diskError(s.scrub())
+	}
+	if free, _ := s.room(); len(r.wants.unfit) > 0 && (free >= s.unfitFree || periodic) && !s.full {
+		s.unfitFree = free + max(free/16, 1)
+		r.wants.retryUnfit()
+		r.peers.sayHello()
+	}
+	if s.short() || store.IsFull(errors.Join(errs...)) || r.historian.spared && r.cfg.Retention.Age == folder.None && r.peers.anyFlow() {
+		r.historian.versions += btoi(r.historian.spared)
+		s.due.at = earliest(s.due.at, now.Add(retryTime))
+	}
+	r.clock.signal(Progress)
+	return earliest(s.due.at, s.periodAt)
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s *space) collectionDue(periodic bool) bool {
+	r := s.r
+	packs := r.store.Chunks.Inventory().Size()
+	s.kept = min(s.kept, packs)
+	enough, grown := max(minGarbage, s.kept/8), packs-s.kept
+	// Claims are overstated by edits, so growth alone calls for one now and then.
+	unclaimed := grown-s.claimed > enough || grown > max(16*minGarbage, s.kept) || s.short() && grown > 0
+	if unclaimed && r.cfg.Now().Before(s.quietAt) && !s.full {
+		s.due.at, unclaimed = earliest(s.due.at, s.quietAt), false
+	}
+	return unclaimed || s.garbage > enough || s.garbage > 0 && (s.short() || !s.fits(0) || periodic && s.garbage > s.kept/64) ||
+		periodic && r.store.Chunks.Crowded()
+}
+
+// refillReserve sizes the reserve, and ends a spell of being full. It lets go of the
+// lock meanwhile.
+func (s *space) refillReserve() error {
+	r := s.r
+	size := s.rewritable()
+	if !s.full && size <= s.reserved {
+		return nil
+	}
+	grow := func(n int64) int64 { return n + n/4 + 16<<10 }
+	segments, log := grow(r.archive.shelf.Size()), grow(r.log.Size())
+	err := unlocked(r, func() error { return r.store.Reserve.Refill(segments, log) })
+	if s.reserved = segments + log; err == nil && s.full && r.store.Reserve.Check() == nil {
+		s.full, s.measuredAt = false, time.Time{}
+		r.wants.retryUnfit()
+		r.puller.hasten()
+		r.snapshots.touch()
+		r.mender.soon()
+		r.cfg.Wake(Rewrap)
+		r.cfg.Wake(Snapshot)
+		r.peers.sayHello()
+		r.clock.signal(Membership)
+	}
+	return err
+}

@@ -1,0 +1,199 @@
+package table
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/klauspost/compress/s2"
+
+	"lockbox/internal/compact"
+	"lockbox/internal/disk"
+)
+
+const (
+	blockSize = 4 << 10 // before compression
+	writeSize = 256 << 10
+)
+
+// A run is a file of sorted rows, in blocks that are compressed and then sealed
+// under the run's own key, with their offset as the nonce. A last block, the
+// footer, says where the others end.
+type run struct {
+	number uint64
+	salt   [16]byte
+	rows   int
+	// footer and size are the offsets at which the footer starts and ends.
+	footer, size int64
+
+	name   string
+	aead   cipher.AEAD
+	fences []fence
+	filter filter
+	file   disk.File // nil while closed
+}
+
+// A fence is a block's last key, and where the block ends.
+type fence struct {
+	key string
+	end int64
+}
+
+// A block is rows one after another: a key and a value, each after its length.
+type block struct {
+	data   []byte
+	starts []uint32
+}
+
+func (b block) row(i int) (key, value []byte) {
+	in := compact.NewReader(b.data[b.starts[i]:])
+	return in.Bytes(), in.Bytes()
+}
+
+// seek returns the first row that is not before key.
+func (b block) seek(key string) int {
+	return sort.Search(len(b.starts), func(i int) bool {
+		k, _ := b.row(i)
+		return string(k) >= key
+	})
+}
+
+// A blockReader returns a block of a run, or an empty one if it cannot.
+type blockReader func(*run, int) block
+
+func (r *run) seek(key string) int {
+	return sort.Search(len(r.fences), func(i int) bool { return r.fences[i].key >= key })
+}
+
+func (r *run) get(key string, read blockReader) ([]byte, bool) {
+	if n := r.seek(key); n < len(r.fences) {
+		b := read(r, n)
+		if i := b.seek(key); i < len(b.starts) {
+			k, value := b.row(i)
+			return value, string(k) == key
+		}
+	}
+	return nil, false
+}
+
+func (r *run) from(key string, read blockReader) cursor {
+	var b block
+	next, i := r.seek(key), 0
+	return func() (row, bool) {
+		for ; i == len(b.starts); next++ {
+			if next == len(r.fences) {
+				return row{}, false
+			}
+			b = read(r, next)
+			i, key = b.seek(key), ""
+		}
+		k, value := b.row(i)
+		i++
+		return row{string(k), value}, true
+	}
+}
+
+func nonceAt(offset int64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 4, 12), uint64(offset))
+}
+
+func (r *run) open(f disk.File, start, end int64) ([]byte, error) {
+	sealed := make([]byte, end-start)
+	if _, err := f.ReadAt(sealed, start); err != nil {
+		return nil, err
+	}
+	packed, err := r.aead.Open(sealed[:0], nonceAt(start), sealed, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s2.Decode(nil, packed)
+}
+
+func (r *run) read(f disk.File, i int) (b block, err error) {
+	var start int64
+	if i > 0 {
+		start = r.fences[i-1].end
+	}
+	b.data, err = r.open(f, start, r.fences[i].end)
+	b.starts = make([]uint32, 0, 32)
+	for in := compact.NewReader(b.data); in.More(); in.Bytes() {
+		b.starts = append(b.starts, uint32(len(b.data)-in.Len()))
+		in.Bytes()
+	}
+	return b, err
+}
+
+// load reads the footer, and with check every block too.
+func (r *run) load(fsys disk.FS, check bool) error {
+	f, err := fsys.Open(r.name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	footer, err := r.open(f, r.footer, r.size)
+	in := compact.NewReader(footer)
+	r.filter = slices.Clone(in.Bytes())
+	for in.More() {
+		r.fences = append(r.fences, fence{string(in.Bytes()), int64(in.Uvarint())})
+	}
+	for i := 0; check && err == nil && i < len(r.fences); i++ {
+		_, err = r.read(f, i)
+	}
+	return err
+}
+
+// write durably fills a new run, which has at most r.rows rows.
+func (r *run) write(fsys disk.FS, rows iter.Seq[row]) (err error) {
+	f, err := fsys.Create(r.name)
+	if err != nil {
+		return err
+	}
+	var plain, packed, out []byte
+	var written int64
+	seal := func(last bool) {
+		packed = s2.Encode(packed[:cap(packed)], plain)
+		plain, out = plain[:0], r.aead.Seal(out, nonceAt(r.size), packed, nil)
+		if r.size = written + int64(len(out)); err == nil && (last || len(out) >= writeSize) {
+			_, err = f.WriteAt(out, written)
+			f.WriteBack(written, int64(len(out)))
+			written, out = r.size, out[:0]
+		}
+	}
+	r.filter, r.rows = newFilter(r.rows), 0
+	var key string
+	endBlock := func() {
+		seal(false)
+		r.fences = append(r.fences, fence{key, r.size})
+	}
+	for row := range rows {
+		key = row.key
+		r.rows++
+		r.filter.add(hashKey(key))
+		if plain = compact.AppendBytes(compact.AppendBytes(plain, key), row.value); len(plain) >= blockSize {
+			if endBlock(); err != nil {
+				break
+			}
+		}
+	}
+	if len(plain) > 0 {
+		endBlock()
+	}
+	r.footer, plain = r.size, compact.AppendBytes(plain, []byte(r.filter))
+	for _, f := range r.fences {
+		plain = binary.AppendUvarint(compact.AppendBytes(plain, f.key), uint64(f.end))
+	}
+	if seal(true); err == nil {
+		err = fsys.Sync(f)
+	}
+	return errors.Join(err, f.Close())
+}
+
+func (r *run) close() {
+	if r.file != nil {
+		_ = r.file.Close() // it was only read
+		r.file = nil
+	}
+}
