@@ -216,11 +216,11 @@ type stuck struct {
 
 var errStuck = errors.New("the file is in use")
 
-func (s *stuck) Remove(name string) error {
-	if s.on.Load() {
+func (s *stuck) Rename(from, to string) error {
+	if s.on.Load() && strings.HasSuffix(to, ".seg") {
 		return errStuck
 	}
-	return s.FS.Remove(name)
+	return s.FS.Rename(from, to)
 }
 
 func TestWaitFailsIfTheRewrapStopsTheDevice(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/folder"
+	"lockbox/internal/causal"
 )
 
 const testNow = int64(20_000 * 24 * time.Hour)
@@ -26,7 +26,7 @@ func loadOpened(t testing.TB, home string, key byte, now int64) *opened {
 }
 
 func numbered(n int) version {
-	return version{folder.Place{Line: folder.LineID{1}, N: uint32(n)}, [16]byte{2}, 3}
+	return version{causal.Dot{Chain: causal.ChainID{1}, Seq: uint32(n)}, [16]byte{2}, 3}
 }
 
 func (o *opened) note(at slot, v version, now int64) {
@@ -43,7 +43,7 @@ func (o *opened) get(at slot) (version, bool) {
 func TestOpenedTakesUpTheFirstFormat(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
 	name, v := at.hash(), numbered(7)
-	plain := slices.Concat(name[:], v.place.Line[:], []byte{0, 0, 0, 7}, v.sum[:], []byte{0, 0, 0, 0, 0, 0, 0, 3}, binary.BigEndian.AppendUint32(nil, dayOf(testNow)))
+	plain := slices.Concat(name[:], v.place.Chain[:], []byte{0, 0, 0, 7}, v.sum[:], []byte{0, 0, 0, 0, 0, 0, 0, 3}, binary.BigEndian.AppendUint32(nil, dayOf(testNow)))
 	if err := os.WriteFile(filepath.Join(home, "opened-1"), newSealer(bytes.Repeat([]byte{1}, 32)).Seal(nil, nil, plain, nil), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -196,7 +196,8 @@ func (c *catchUp) hearPeers() {
 			if c.met, witnessed = true, witnessed || f.whole; !slices.Contains(c.asked, f.session.peer) {
 				c.asked = append(c.asked, f.session.peer)
 			}
-		} else if len(f.goal) > 0 {
+		} else if len(f.goal) > 0 && !f.noted {
+			f.noted = true
 			c.noteNews()
 		}
 	}

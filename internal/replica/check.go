@@ -3,7 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/folder"
 )
 
@@ -39,4 +41,28 @@ func Check(r *Replica) error {
 		}
 	}
 	return nil
+}
+
+// Describe returns a replica's state as text, for the trace of a failed test.
+func Describe(r *Replica) string {
+	if !r.mu.TryLock() {
+		return "busy"
+	}
+	defer r.mu.Unlock()
+	a, w := &r.archive, &r.wants
+	var b strings.Builder
+	fmt.Fprintf(&b, "%.6s filled=%t starting=%t partial=%t whole=%t", r.self, r.catchUp.filled, r.catchUp.starting, r.catchUp.partial, r.catchUp.whole)
+	for _, set := range []struct {
+		name string
+		dots causal.Set
+	}{
+		{"frontier", a.log.Frontier.Dots()}, {"dead", a.log.Dead()}, {"shown", a.tree.Shown}, {"waiting", a.tree.Waiting},
+		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"unproven", a.unproven},
+		{"lost", r.snapshots.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit}, {"thin", r.book.Thin(a.owed())},
+	} {
+		if len(set.dots) > 0 {
+			fmt.Fprintf(&b, "\n    %s: %v", set.name, set.dots)
+		}
+	}
+	return b.String()
 }

@@ -37,6 +37,9 @@ type pulling struct {
 	// seen has the checkpoints that it has sent.
 	seen []causal.ID
 
+	// noted is set once the device has been told that the peer has news.
+	noted bool
+
 	pullDue     *protocol.Pull
 	outstanding bool
 	askedAt     time.Time

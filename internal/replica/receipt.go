@@ -32,7 +32,7 @@ type Receipt struct {
 	left [levelCount]causal.Set
 	// bare has those that brought no content, and so are saved once their headers are.
 	bare    causal.Set
-	holders []circle.DeviceID
+	last causal.Dot
 	barrier *barrier
 }
 
@@ -48,7 +48,7 @@ type barrier struct {
 
 func (t *Receipt) add(d causal.Dot, bare bool) {
 	t.addAll(causal.SetOf(d))
-	if bare {
+	if t.last = d; bare {
 		t.bare.Add(d)
 	}
 }
@@ -122,12 +122,7 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 		return nil, false
 	}
 	left := &t.left[level]
-	if len(*left) == 0 {
-		return t.holders, true
-	}
-	last := (*left)[len(*left)-1]
-	last.From = last.To
-	switch level { // The last is left for the loop, which notes its holders.
+	switch level {
 	case Saved:
 		*left = left.Minus(r.book.Content)
 	case Synced:
@@ -139,16 +134,18 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 		}
 		*left = lacking
 	}
-	for left.AddSpan(last); len(*left) > 0; {
+	for len(*left) > 0 {
 		d := (*left)[0].First()
-		holders, ok := t.atLevel(r, d, level)
-		if !ok || r.health.check() != nil {
+		if _, ok := t.atLevel(r, d, level); !ok {
 			return nil, false
 		}
-		t.holders = holders
 		left.Remove(d)
 	}
-	return t.holders, true
+	if t.last == (causal.Dot{}) {
+		return nil, r.health.check() == nil
+	}
+	holders, ok := t.atLevel(r, t.last, level)
+	return holders, ok && r.health.check() == nil
 }
 
 // atLevel reports whether a version, or one that replaced it, has a level, and where.
@@ -180,11 +177,22 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		if r.archive.stranded.Has(d) {
 			return nil, false
 		} else if !r.archive.log.Frontier.Has(d) && v != nil { // It has been said again.
-			t.addAll(r.author.written.Intersect(r.archive.owed()))
-			return r.book.Holders(d), true
+			return t.restatedAt(r, level)
 		}
 		return knowers, enough(knowers, true)
 	}
+}
+
+// restatedAt is atLevel for a deletion that has been said again, by whichever of this
+// run's strikes.
+func (t *Receipt) restatedAt(r *Replica, level Level) (holders []circle.DeviceID, ok bool) {
+	a := &r.archive
+	for _, s := range r.author.written.Intersect(a.tree.Strikes).Intersect(a.log.Frontier.Dots()) {
+		if holders, ok = t.atLevel(r, causal.Dot{Chain: s.Chain, Seq: s.To}, level); !ok {
+			break
+		}
+	}
+	return holders, ok
 }
 
 func (t *Receipt) crossed(r *Replica) bool {

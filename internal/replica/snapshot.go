@@ -177,6 +177,7 @@ func (s *snapshots) load() (err error) {
 	s.replaying = true
 	defer func() { s.replaying = false }()
 	if !intact {
+		s.soon()
 		if err := r.wants.recheck(); err != nil {
 			return err
 		}

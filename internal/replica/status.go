@@ -97,7 +97,12 @@ func (r *Replica) Status() Status {
 }
 
 // Holders returns the members with a durable copy of v. Call it inside View.
-func (r *Replica) Holders(v *folder.Version) []circle.DeviceID { return r.book.Holders(v.Dot) }
+func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
+	if v == nil {
+		return nil
+	}
+	return r.book.Holders(v.Dot)
+}
 
 // Has reports whether all of v's content is on this disk. Call it inside View.
 func (r *Replica) Has(v *folder.Version) bool { return r.committer.has(v.Dot) }

@@ -45,6 +45,8 @@ type file struct {
 	bulk         bool
 	// listed is how much of a pack the table of chunks knows. Chunks.mu guards it.
 	listed int64
+	// sound is where Open found a pack's first flaw, or its end.
+	sound int64
 }
 
 // open lists the series, and deletes what an interrupted WriteFile left.

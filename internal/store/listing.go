@@ -89,7 +89,7 @@ func (c *Chunks) inventory() (v Inventory) {
 	return v
 }
 
-// Holds reports whether the packs are all still there, and as long as they were.
+// Holds reports whether Open found the packs all still there, and as long as they were.
 // It also keeps new packs from taking their numbers.
 func (c *Chunks) Holds(v Inventory) (all bool) {
 	c.series.mu.Lock()
@@ -97,7 +97,7 @@ func (c *Chunks) Holds(v Inventory) (all bool) {
 	all = true
 	for _, s := range v {
 		f := c.series.files[s.Num]
-		c.series.last, all = max(c.series.last, s.Num), all && (s.Size == 0 || f != nil && f.size >= s.Size)
+		c.series.last, all = max(c.series.last, s.Num), all && (s.Size == 0 || f != nil && f.sound >= s.Size)
 	}
 	return all
 }
@@ -128,7 +128,7 @@ func (c *Chunks) open(rand io.Reader) error {
 			return err
 		}
 		from := listed[f.num]
-		if f.listed = f.size; from >= f.size {
+		if f.listed, f.sound = f.size, f.size; from >= f.size {
 			continue
 		}
 		if err = c.series.adopt(f, true, c.store.unclean); err == nil {
@@ -138,10 +138,17 @@ func (c *Chunks) open(rand io.Reader) error {
 			return err
 		}
 		c.unlisted += int64(len(data))
+		f.sound = from
 		for r := range Records(data) {
+			if from+int64(r.Off) == f.sound {
+				f.sound += int64(r.Len)
+			}
 			if id, _, ok := splitChunk(r); ok {
 				c.list(keyOf(id), Loc{f.num, uint32(from) + r.Off, r.Len})
 			}
+		}
+		if f.sound < f.size {
+			c.unlisted += minUnlisted // or every run would find the flaw afresh
 		}
 	}
 	return c.removeOldListings()

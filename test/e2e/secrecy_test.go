@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
@@ -53,7 +54,7 @@ func openAll(t *testing.T, id circle.ID, kems []hpke.PrivateKey, envelopes []sto
 		}
 	}
 	o := opened{map[folder.VersionID]folder.Meta{}, map[[32]byte]bool{}, map[content.ChunkID]content.Ref{}}
-	headers := make([]folder.Header, len(envelopes))
+	headers := make([]causal.Signed, len(envelopes))
 	for i, e := range envelopes {
 		must(t, e.ReadHeader(id, &headers[i]))
 		for _, opener := range openers {
@@ -117,7 +118,7 @@ func TestEvictedKeysOpenNothingWrittenLater(t *testing.T) {
 
 	lostKeys, survivorKeys := keysOf(t, w, lost), keysOf(t, w, survivor)
 	envelopes := append(storedEnvelopes(t, lost), storedEnvelopes(t, survivor)...)
-	s, err := store.Open(disk.Dir(survivor.Home), survivorKeys.Tenure, func() {})
+	s, err := store.Open(store.Config{Disk: disk.Dir(survivor.Home), Tenure: survivorKeys.Tenure})
 	must(t, err)
 	defer s.Close()
 	chunks := storedChunks{s}

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -28,6 +29,10 @@ func storedEnvelopes(t *testing.T, n *node) (found []storedEnvelope) {
 		if !strings.Contains(path, "/index-") {
 			return
 		}
+		notes := 1 // the byte before an envelope, which format 1 does not have
+		if store.IsOldIndex(filepath.Dir(path)) {
+			notes = 0
+		}
 		var table *envelope.Table
 		for record := range store.Records(data) {
 			var err error
@@ -36,7 +41,7 @@ func storedEnvelopes(t *testing.T, n *node) (found []storedEnvelope) {
 				table, err = envelope.ParseTable(record.Payload)
 			case store.KindEnvelope:
 				var e envelope.Envelope
-				if e, err = envelope.Parse(record.Payload); err == nil && !e.IsStub() {
+				if e, err = envelope.Parse(record.Payload[notes:]); err == nil && !e.IsStub() {
 					found = append(found, storedEnvelope{e, table})
 				}
 			}

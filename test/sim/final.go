@@ -117,6 +117,11 @@ func (w *world) checkSettled() *problem {
 	if p != nil {
 		return p
 	}
+	for _, d := range survivors {
+		if n := d.proc.replica.Status().UnsyncedChanges; n > w.lostVersions(d) && len(survivors) > 1 {
+			return problemf(Durable, "%v has %d changes with one copy", d, n)
+		}
+	}
 	if p := w.checkLedger(final, survivors); p != nil {
 		return p
 	}
@@ -148,6 +153,18 @@ func (w *world) readable(final []folder.Entry, survivors []*device) (left []fold
 	return left, nil
 }
 
+// lostVersions counts the versions that d shows, and whose content readable has excused.
+func (w *world) lostVersions(d *device) (n int) {
+	must.Get(0, d.proc.replica.View(func(t *folder.Tree) {
+		for v := range t.Each(t.Shown) {
+			if text := w.ledger.texts[v.Content.Sum]; text != nil && text.lost {
+				n++
+			}
+		}
+	}))
+	return n
+}
+
 // checkStatus takes a device's word that it is not done, but never that it is.
 func checkStatus(d *device, alone bool) *problem {
 	switch s := d.proc.replica.Status(); {
@@ -160,8 +177,6 @@ func checkStatus(d *device, alone bool) *problem {
 		return problemf(Durable, "%v is never called synced", d.proc.waiting[0])
 	case len(d.proc.barriers) > 0:
 		return problemf(Same, "%v's sync never returns", d)
-	case s.UnsyncedChanges > 0:
-		return problemf(Durable, "%v has %d changes with one copy", d, s.UnsyncedChanges)
 	}
 	return nil
 }

@@ -42,6 +42,8 @@ type save struct {
 	// replaces are the files that it visibly took away. mayReplace is a base
 	// that it named, which may have been gone already.
 	replaces, mayReplace []folder.Entry
+	// moved is the version that it renamed, which may go on standing for the file.
+	moved causal.Dot
 
 	by      *device
 	byID    circle.DeviceID
@@ -108,7 +110,7 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}
 		for _, old := range s.replaces {
-			if i := slices.IndexFunc(final, func(e folder.Entry) bool { return e.ID == old.ID }); i >= 0 {
+			if i := slices.IndexFunc(final, func(e folder.Entry) bool { return e.Dot == old.Dot }); i >= 0 && old.Dot != s.moved {
 				return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, final[i].Path)
 			}
 		}

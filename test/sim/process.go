@@ -205,7 +205,9 @@ func (p *process) wake(job replica.Job) {
 }
 
 func (p *process) work(job replica.Job) {
-	p.woken[job] = false
+	if p.woken[job] = false; p.w.events > maxEvents-20 {
+		p.w.tracef("%v does job %d", p.device, job)
+	}
 	again := p.replica.Do(job)
 	if again.Equal(p.alarm[job]) {
 		return

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/content"
+	"lockbox/internal/replica"
 )
 
 // maxEvents is far more than any schedule needs, unless devices never go quiet.
@@ -106,6 +107,11 @@ func (w *world) any(test func(*device) bool) *device {
 func (w *world) fail(check Check, format string, args ...any) {
 	if w.failure == nil {
 		w.failure = &Failure{w.Schedule, check, fmt.Sprintf(format, args...)}
+		for _, d := range w.devices {
+			if w.trace != nil && d.proc != nil && d.proc.replica != nil {
+				w.tracef("%v is %s", d, replica.Describe(d.proc.replica))
+			}
+		}
 		w.tracef("FAILED %s: %s", check, w.failure.Detail)
 	}
 }
