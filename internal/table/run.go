@@ -72,8 +72,9 @@ func (r *run) get(key string, read blockReader) ([]byte, bool) {
 	if n := r.seek(key); n < len(r.fences) {
 		b := read(r, n)
 		if i := b.seek(key); i < len(b.starts) {
-			k, value := b.row(i)
-			return value, string(k) == key
+			if k, value := b.row(i); string(k) == key {
+				return value, true
+			}
 		}
 	}
 	return nil, false
