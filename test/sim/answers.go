@@ -85,7 +85,7 @@ func (p *process) checkAnswers() {
 				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {
-				if v := head(t, old.Dot); v != nil && r.Doubt(v) == nil {
+				if v := head(t, old.Dot); v != nil && old.Dot != s.moved && r.Doubt(v) == nil {
 					p.w.fail(Honest, "%v serves %.6s, though %v replaced it and was synced", p.device, old.ID, s)
 				}
 			}

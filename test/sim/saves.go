@@ -160,7 +160,7 @@ func (w *world) rename() {
 			if from.IsDir() {
 				s.path = pick(w, []string{secret + "-a", secret + "-b", secret + "-a/" + secret + "-c", secret + "-b/" + secret + "-a"})
 			} else if s.text = w.ledger.texts[from.Content.Sum]; from.Path != s.path {
-				s.replaces = append(fileAt(t, s.path), from)
+				s.replaces, s.moved = append(fileAt(t, s.path), from), from.Dot
 			}
 			w.tracef("%v renames %s", p.device, from.Path)
 			return plan.Rename(from.Path, s.path, folder.RenameOptions{})
@@ -187,7 +187,7 @@ func (p *process) autosave(path string, times int) {
 func (p *process) renameFile(old, path string) {
 	p.change(lane.Urgent, &save{what: "rename", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		for _, from := range fileAt(t, old) {
-			s.text, s.replaces = p.w.ledger.texts[from.Content.Sum], append(fileAt(t, path), from)
+			s.text, s.replaces, s.moved = p.w.ledger.texts[from.Content.Sum], append(fileAt(t, path), from), from.Dot
 		}
 		return plan.Rename(old, path, folder.RenameOptions{})
 	})
