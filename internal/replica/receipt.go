@@ -32,7 +32,7 @@ type Receipt struct {
 	left [levelCount]causal.Set
 	// bare has those that brought no content, and so are saved once their headers are.
 	bare    causal.Set
-	last causal.Dot
+	last    causal.Dot
 	barrier *barrier
 }
 
@@ -151,7 +151,7 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 // atLevel reports whether a version, or one that replaced it, has a level, and where.
 func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.DeviceID, bool) {
 	enough := func(ids []circle.DeviceID, bare bool) bool {
-		here := slices.Contains(ids, r.self) || bare && r.book.Frontier.Has(d)
+		here := slices.Contains(ids, r.self) || bare && r.book.Frontier.Has(d) && !r.committer.awaits(d)
 		switch level {
 		case Saved:
 			return here
@@ -163,7 +163,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 	for bare := t.bare.Has(d); ; {
 		if holders := r.book.Holders(d); enough(holders, bare) {
 			return holders, true
-		} else if r.archive.live(d) {
+		} else if r.archive.live(d) || level == Saved && r.committer.awaits(d) {
 			return nil, false
 		}
 		v := r.archive.tree.Get(d)

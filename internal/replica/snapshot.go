@@ -142,7 +142,7 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	in.Flags(&r.catchUp.partial)
 	r.space.kept, r.space.claimed, r.space.garbage = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
-	r.rewrapper.auditDue = !a.shelf.Load(in)
+	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
 	r.store.Index.SkipPast(s.position - 1)
 	for _, t := range a.log.Frontier {
 		if t.Closed {

@@ -173,6 +173,9 @@ func (s *Store) Close() {
 	}
 }
 
+// Unclean reports whether the last run ended without MarkClosed.
+func (s *Store) Unclean() bool { return s.unclean }
+
 // MarkClosed spares the next run from reading past the page cache. The caller
 // has committed everything, and writes no more.
 func (s *Store) MarkClosed() {
