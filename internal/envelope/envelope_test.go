@@ -5,12 +5,13 @@ import (
 	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"reflect"
 	"slices"
 	"testing"
-	"unique"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
@@ -40,21 +41,31 @@ func seededCircle(n byte) (*circle.Log, []device) {
 	return log, devices
 }
 
-func sample(author device, seq uint64) *folder.Version {
-	return &folder.Version{
-		Header: folder.Header{
-			Author: unique.Make(author.id), Run: 7, Seq: seq, Time: 1_800_000_000e9,
-			Place: folder.Place{Line: folder.LineID{1}, N: 2}, Replaces: []folder.Place{{Line: folder.LineID{2}, N: 300}},
-		},
-		Meta: folder.Meta{Kind: folder.File, Mode: 0o644, Name: "notes.txt"},
-	}
+// version is all that an envelope says.
+type version struct {
+	causal.Signed
+	folder.Meta
+}
+
+func sample(author device, seq uint32) *version {
+	v := &version{Meta: folder.Meta{Kind: folder.File, Mode: 0o644, Name: "notes.txt", File: folder.FileID{3}}}
+	v.Author, v.Nonce, v.Prev, v.Time = author.id, [8]byte{7}, causal.Tag{1}, 1_800_000_000e9
+	v.Dot = causal.Dot{Chain: causal.ChainOf(v.Author, v.Nonce), Seq: seq + 1}
+	v.Replaces = []causal.Ref{{Dot: causal.Dot{Chain: causal.ChainID{2}, Seq: 300}, Check: [8]byte{4}}}
+	v.Needs = []causal.Dot{{Chain: causal.ChainID{5}, Seq: 1}}
+	return v
+}
+
+func headerOf(id circle.ID, e Envelope) (h causal.Signed) {
+	must.Get(0, e.ReadHeader(id, &h))
+	return h
 }
 
 func sealBatch(log *circle.Log, author device, key content.Key, n int) []Envelope {
 	ids, envelopes := make([]folder.VersionID, n), make([]Envelope, n)
 	for i := range n {
-		v := sample(author, uint64(i+1))
-		envelopes[i] = must.Get(Seal(log.ID(), v, key, rand.Reader))
+		v := sample(author, uint32(i+1))
+		envelopes[i] = must.Get(Seal(log.ID(), &v.Signed, &v.Meta, key, rand.Reader))
 		ids[i] = v.ID
 	}
 	Sign(author.sign, ids, envelopes)
@@ -62,17 +73,19 @@ func sealBatch(log *circle.Log, author device, key content.Key, n int) []Envelop
 }
 
 // receive is all that a recipient does with an envelope.
-func receive(id circle.ID, opener *Opener, encoded []byte) (*folder.Version, error) {
-	v := new(folder.Version)
+func receive(id circle.ID, opener *Opener, encoded []byte) (*version, error) {
+	v := new(version)
 	e, err := Parse(encoded)
 	if err == nil {
-		err = e.ReadHeader(id, &v.Header)
+		err = e.ReadHeader(id, &v.Signed)
 	}
 	if err == nil {
 		err = new(Verifier).Verify(e, &v.Header)
 	}
 	if err != nil {
 		return nil, err
+	} else if v.Strike {
+		return v, nil
 	}
 	key, err := opener.Unwrap(v.ID, e.Wraps)
 	if err != nil {
@@ -84,9 +97,7 @@ func receive(id circle.ID, opener *Opener, encoded []byte) (*folder.Version, err
 func wrapped(log *circle.Log, author device) (*Wrapper, Envelope) {
 	w, key := must.Get(NewWrapper(log, author.sign)), content.Key{9}
 	e := sealBatch(log, author, key, 3)[0]
-	var h folder.Header
-	must.Get(0, e.ReadHeader(log.ID(), &h))
-	e.Wraps = must.Get(w.Wrap(h.ID, key, rand.Reader))
+	e.Wraps = must.Get(w.Wrap(headerOf(log.ID(), e).ID, key, rand.Reader))
 	return w, e
 }
 
@@ -100,7 +111,7 @@ func TestExactlyTheMembersOpenAVersion(t *testing.T) {
 	for _, d := range devices {
 		got, err := receive(log.ID(), must.Get(table.Opener(d.id, d.kem)), e.Append(nil))
 		want := sample(devices[0], 1)
-		if want.ID = versionID(log.ID(), e.Header); err != nil || !reflect.DeepEqual(got, want) {
+		if want.ID, want.Body = headerOf(log.ID(), e).ID, sha256.Sum256(e.Body); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("a member got %+v and %v", got, err)
 		}
 		// An outsider may try its key in any member's place.
@@ -140,11 +151,11 @@ func TestEachVersionOfABatchVerifiesAlone(t *testing.T) {
 	for n := 1; n <= 2*batchSize+1; n++ {
 		var shared Verifier
 		for i, e := range sealBatch(log, devices[0], content.Key{1}, n) {
-			var h folder.Header
-			if err := errors.Join(e.ReadHeader(log.ID(), &h), new(Verifier).Verify(e, &h), shared.Verify(e, &h)); err != nil {
+			var h causal.Signed
+			if err := errors.Join(e.ReadHeader(log.ID(), &h), new(Verifier).Verify(e, &h.Header), shared.Verify(e, &h.Header)); err != nil {
 				t.Fatalf("version %d of %d: %v", i, n, err)
 			}
-			if h.ID[0]++; shared.Verify(e, &h) == nil {
+			if h.ID[0]++; shared.Verify(e, &h.Header) == nil {
 				t.Fatalf("version %d of %d lent its proof to another", i, n)
 			}
 		}
@@ -153,9 +164,29 @@ func TestEachVersionOfABatchVerifiesAlone(t *testing.T) {
 
 func TestNewerFormatIsNamed(t *testing.T) {
 	_, tableErr := ParseTable([]byte{format + 1})
-	headerErr := Envelope{Header: []byte{format + 1}}.ReadHeader(circle.ID{}, new(folder.Header))
+	headerErr := Envelope{Header: []byte{causal.Format + 1}}.ReadHeader(circle.ID{}, new(causal.Signed))
 	if !errors.Is(tableErr, ErrNewerFormat) || !errors.Is(headerErr, ErrNewerFormat) {
 		t.Errorf("got %v and %v", tableErr, headerErr)
+	}
+}
+
+func strike(log *circle.Log, author device) Envelope {
+	v := sample(author, 9)
+	v.Strike = true
+	e := []Envelope{must.Get(Seal(log.ID(), &v.Signed, nil, content.Key{}, nil))}
+	Sign(author.sign, []folder.VersionID{v.ID}, e)
+	return e[0]
+}
+
+func TestHeaderNamesABoundedNumberOfOthers(t *testing.T) {
+	v := sample(seededDevice(1), 1)
+	for _, n := range []int{causal.MaxRefs, causal.MaxRefs + 1} {
+		v.Replaces = make([]causal.Ref, n)
+		_, sealErr := Seal(circle.ID{}, &v.Signed, &v.Meta, content.Key{}, rand.Reader)
+		readErr := Envelope{Header: v.Encode(circle.ID{})}.ReadHeader(circle.ID{}, new(causal.Signed))
+		if want := n <= causal.MaxRefs; (sealErr == nil) != want || (readErr == nil) != want {
+			t.Errorf("%d names: %v and %v", n, sealErr, readErr)
+		}
 	}
 }
 

@@ -45,9 +45,11 @@ const vectorFile = "testdata/vectors.json"
 func makeVectors() vectors {
 	log, devices := seededCircle(2)
 	w, e := wrapped(log, devices[0])
-	circleID, id := log.ID(), versionID(log.ID(), e.Header)
+	circleID, id := log.ID(), headerOf(log.ID(), e).ID
 	all := vectors{Circle: circleID[:], Recipient: devices[1].id[:], KEMSeed: must.Get(devices[1].kem.Bytes()), Table: w.Signed}
 	all.Cases = []vector{{"one version of a batch of three", e.Append(nil), id[:], "notes.txt"}}
+	deletion := strike(log, devices[0])
+	all.Cases = append(all.Cases, vector{"a strike", deletion.Append(nil), new(headerOf(circleID, deletion).ID)[:], ""})
 	spoil := func(about string, change func(*Envelope)) {
 		spoiled := must.Get(Parse(e.Append(nil)))
 		change(&spoiled)
@@ -60,6 +62,7 @@ func makeVectors() vectors {
 	spoil("a wrap too many", func(e *Envelope) { e.Wraps = slices.Concat(e.Wraps, e.Wraps[:WrapSize]) })
 	spoil("wraps in the wrong order", func(e *Envelope) { e.Wraps = slices.Concat(e.Wraps[WrapSize:], e.Wraps[:WrapSize]) })
 	spoil("a wrap of another key", func(e *Envelope) { e.Wraps = must.Get(w.Wrap(id, [32]byte{1}, zeros{})) })
+	spoil("a strike with a body", func(e *Envelope) { e.Header, e.Proof = deletion.Header, deletion.Proof })
 	return all
 }
 

@@ -1,14 +1,17 @@
 package protocol
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
+	"lockbox/internal/copies"
 	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
 )
 
 func encode(d *Data) []byte {
@@ -19,36 +22,51 @@ func encode(d *Data) []byte {
 	for _, chunk := range d.Chunks {
 		b, _ = AppendChunk(b, func(b []byte) ([]byte, error) { return append(b, chunk...), nil })
 	}
-	for _, e := range d.Envelopes {
-		b, _ = appendSized(b, typeEnvelope, func(b []byte) ([]byte, error) { return append(b, e...), nil })
+	if d.Digests != nil {
+		b = AppendDigests(b, d.Digests)
 	}
-	for _, h := range d.Haves {
-		b = AppendHave(b, h)
+	if d.Ask != nil {
+		b = AppendAsk(b, *d.Ask)
 	}
-	for _, q := range d.Requests {
-		b = AppendRequest(b, q)
+	if d.News != nil {
+		b = AppendNews(b, d.News)
 	}
-	for _, g := range d.Asks {
-		b = AppendAsk(b, g)
+	if d.Checkpoint != nil {
+		b = AppendCheckpoint(b, *d.Checkpoint)
 	}
-	for _, s := range d.Summaries {
-		b = AppendSummary(b, s)
+	for _, p := range d.Parcels {
+		b = message(b, typeParcel, func(b []byte) []byte {
+			return append(compact.AppendFlags(b, p.Synced, p.Held, p.Pushed, p.Loose), p.Envelope...)
+		})
 	}
-	if d.Offered {
-		b = AppendOffered(b)
+	if d.Pulled {
+		b = AppendPulled(b)
 	}
+	if d.Pull != nil {
+		b = AppendPull(b, d.Pull)
+	}
+	b = AppendRequests(AppendRequests(b, d.Requests, false), d.Demands, true)
 	return AppendPong(AppendPing(AppendServed(b, int(d.Served)), d.Ping), d.Pong)
 }
 
-var sample = &Data{
-	Epoch: circle.Epoch{1}, Table: []byte("table"), Chunks: [][]byte{[]byte("chunk")},
-	Envelopes: [][]byte{envelope.Envelope{Header: []byte("header")}.Append(nil)},
-	Served:    3, Offered: true, Ping: 4, Pong: 5,
-	Haves:     []Have{{Key: Key{2}, Place: folder.Place{N: 1}, Cost: 900, Offer: true}},
-	Requests:  []Request{{Version: Key{3}}, {Chunk: content.ChunkID{4}}},
-	Asks:      []Range{Range{}.Part(15).Part(1)},
-	Summaries: []Summary{{Keys: []Key{{5}}}, {Range: Range{}.Part(2), Sums: &[Fanout]Sum{{6}}}},
-}
+var (
+	dots = causal.Set{{Chain: causal.ChainID{1}, From: 2, To: 3}, {Chain: causal.ChainID{1}, From: 9, To: 9}}
+	tips = causal.Frontier{{Dot: causal.Dot{Chain: causal.ChainID{1}, Seq: 9}, Tag: causal.Tag{2}, Closed: true}}
+
+	sample = &Data{
+		Epoch: circle.Epoch{1}, Table: []byte("table"), Chunks: [][]byte{[]byte("chunk")},
+		Digests: (&copies.Book{Frontier: tips, Content: dots}).Digests(), Ask: &copies.Ask{Tips: 1, Content: 1 << 31},
+		News: &News{
+			News:        copies.News{Cleared: copies.Ask{Tips: 2}, Tips: tips, Lost: dots[:1], Gained: dots[1:]},
+			Checkpoints: []causal.ID{{3}}, Whole: true,
+		},
+		Checkpoint: &CheckpointPart{Bytes: []byte("part"), Last: true},
+		Parcels:    []Parcel{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
+		Pull:       &Pull{Have: dots[:1], Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},
+		Requests:   []content.ChunkID{{5}}, Demands: []content.ChunkID{{6}, {7}},
+		Pulled: true, Served: 3, Ping: 4, Pong: 5,
+	}
+)
 
 func TestFramesRoundTrip(t *testing.T) {
 	counts := Counts{Seq: 7, Got: [2]uint32{8, 9}}
@@ -72,16 +90,19 @@ func TestNewerProtocolIsNamed(t *testing.T) {
 	}
 }
 
-func TestRangesPartitionTheKeys(t *testing.T) {
-	key, g := Key{0xf1, 0x23, 0x45, 0x67, 0x89, 0xab, 0xcd, 0xe0}, Range{}
-	for g.Depth < MaxDepth {
-		digit := int(key[g.Depth/2] >> (4 - 4*(g.Depth%2)) & 15)
-		for i := range Fanout {
-			if got := g.Part(i).Compare(key); got != max(-1, min(1, digit-i)) {
-				t.Fatalf("part %d of %+v compares as %d", i, g, got)
-			}
-		}
-		g = g.Part(digit)
+func TestOlderProtocolIsNamed(t *testing.T) {
+	frame := encode(sample)
+	frame[countsSize] = 1
+	if _, err := Parse(frame); !errors.Is(err, ErrOutdated) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestUnknownMessagesAreSkipped(t *testing.T) {
+	e, notes := envelope.Envelope{Header: []byte("header")}, Notes{Held: true, Loose: true}
+	frame, err := Parse(AppendParcel(number(BeginData(nil, circle.Epoch{}), 200, 1), e, notes))
+	if want := (&Data{Parcels: []Parcel{{e.Append(nil), notes}}}); err != nil || !reflect.DeepEqual(frame.Data, want) {
+		t.Errorf("got %+v and %v", frame.Data, err)
 	}
 }
 

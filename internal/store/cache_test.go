@@ -14,7 +14,7 @@ import (
 func TestNextRunCountsNothingThatAFailedWriteLeftInTheCache(t *testing.T) {
 	for _, op := range []simdisk.Op{simdisk.WriteBack, simdisk.Sync} {
 		d := simdisk.New(rand.New(rand.NewPCG(1, 0)))
-		reopen := func(d *simdisk.Disk) *Store { return must.Get(Open(d.Mount(), [8]byte{}, func() {})) }
+		reopen := func(d *simdisk.Disk) *Store { return must.Get(Open(config(d.Mount()))) }
 		reopen(d).MarkClosed() // which says nothing of the run that follows
 
 		s := reopen(d)

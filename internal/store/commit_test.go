@@ -11,7 +11,7 @@ import (
 func TestFailedCommitLeavesNothingForTheNextRun(t *testing.T) {
 	home := t.TempDir()
 	flaky := &flakyDisk{FS: disk.Dir(home)}
-	s := must.Get(Open(flaky, [8]byte{}, func() {}))
+	s := must.Get(Open(config(flaky)))
 	defer s.Close()
 	committed, failed := []byte("committed"), []byte("failed")
 	put(s, lane.Urgent, committed, nil)

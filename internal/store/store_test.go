@@ -16,8 +16,18 @@ import (
 	"lockbox/internal/must"
 )
 
+func config(fsys disk.FS) Config {
+	return Config{Disk: fsys, Rand: rand.Reader, PackFull: func() {}, SaveDue: func() {}}
+}
+
+// saveTable writes out the table of chunks, however little it has.
+func saveTable(s *Store) error {
+	s.Chunks.unlisted += minUnlisted
+	return s.Chunks.Save(true)
+}
+
 func open(t *testing.T, home string) *Store {
-	s := must.Get(Open(disk.Dir(home), [8]byte{}, func() {}))
+	s := must.Get(Open(config(disk.Dir(home))))
 	t.Cleanup(s.Close)
 	return s
 }
@@ -63,7 +73,9 @@ func TestOneBadByteCostsOneChunk(t *testing.T) {
 			home := t.TempDir()
 			s := open(t, home)
 			chunks := putChunks(s, 40, nil)
-			must.Get(0, s.Chunks.WriteListings(listed))
+			if listed {
+				must.Get(0, saveTable(s))
+			}
 			name := home + "/store/chunks/00000001.pack"
 			data := must.Get(os.ReadFile(name))
 			data[off] ^= 0x40
@@ -71,6 +83,33 @@ func TestOneBadByteCostsOneChunk(t *testing.T) {
 			if n := readable(open(t, home), chunks); n != 39 {
 				t.Errorf("listed %v, byte %d: %d of 40 chunks are readable", listed, off, n)
 			}
+		}
+	}
+}
+
+func TestDamagedTableCostsNoChunk(t *testing.T) {
+	for _, pattern := range []string{"table.manifest", "table-*.run"} {
+		home := t.TempDir()
+		s := open(t, home)
+		chunks := putChunks(s, 10, nil)
+		must.Get(0, saveTable(s))
+		name := must.Get(filepath.Glob(filepath.Join(home, chunkDir, pattern)))[0]
+		data := must.Get(os.ReadFile(name))
+		data[len(data)/3] ^= 1
+		must.Get(0, os.WriteFile(name, data, 0o600))
+		if n := readable(open(t, home), chunks); n != len(chunks) {
+			t.Errorf("%s: %d of %d chunks are readable", pattern, n, len(chunks))
+		}
+	}
+}
+
+func TestListedTableVouchesForNoOtherChunk(t *testing.T) {
+	s := open(t, t.TempDir())
+	putChunks(s, 200, nil)
+	must.Get(0, saveTable(s))
+	for i := range 20_000 {
+		if _, ok := s.Chunks.Has(content.HashChunk([]byte{byte(i), byte(i >> 8)})); ok {
+			t.Fatal("the store has a chunk that nobody put there")
 		}
 	}
 }
@@ -115,8 +154,8 @@ func TestCommitFailsOnceTheDiskHasVanished(t *testing.T) {
 
 func TestNewerStoreIsRefusedAndLeftAlone(t *testing.T) {
 	home := t.TempDir()
-	must.Get(0, errors.Join(os.Mkdir(home+"/store", 0o700), os.WriteFile(home+"/store/format-2", nil, 0o600)))
-	_, err := Open(disk.Dir(home), [8]byte{}, nil)
+	must.Get(0, errors.Join(os.Mkdir(home+"/store", 0o700), os.WriteFile(home+"/store/format-3", nil, 0o600)))
+	_, err := Open(config(disk.Dir(home)))
 	if names := must.Get(os.ReadDir(home + "/store")); err == nil || !strings.Contains(err.Error(), "newer") || len(names) != 1 {
 		t.Errorf("got %v, and the store has %v", err, names)
 	}
@@ -149,6 +188,7 @@ func TestHoldThatBeginsDuringACollectionOutlastsTheNext(t *testing.T) {
 	held := putChunks(s, 2, new(Hold))
 	s.Chunks.FinishPacks() // as when damage is found
 	must.Get(0, collection.Sweep())
+	collection.End()
 	s.Chunks.FinishPacks()
 	must.Get(0, s.Chunks.BeginCollection().Sweep())
 	if n := readable(s, held); n != len(held) {

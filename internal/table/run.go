@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"path"
 	"slices"
 	"sort"
 
@@ -134,11 +135,19 @@ func (r *run) load(fsys disk.FS, check bool) error {
 		return err
 	}
 	defer f.Close()
+	if size, err := f.Size(); err != nil || size != r.size || r.footer < 0 || r.footer > size {
+		return errors.Join(ErrDamaged, err)
+	}
 	footer, err := r.open(f, r.footer, r.size)
 	in := compact.NewReader(footer)
 	r.filter = slices.Clone(in.Bytes())
-	for in.More() {
-		r.fences = append(r.fences, fence{string(in.Bytes()), int64(in.Uvarint())})
+	for end := int64(0); in.More(); end = r.fences[len(r.fences)-1].end {
+		if r.fences = append(r.fences, fence{string(in.Bytes()), int64(in.UpTo(uint64(r.footer)))}); r.fences[len(r.fences)-1].end < end {
+			in.Fail()
+		}
+	}
+	if in.Finish() != nil || len(r.filter) < lineBytes {
+		return errors.Join(ErrDamaged, err)
 	}
 	for i := 0; check && err == nil && i < len(r.fences); i++ {
 		_, err = r.read(f, i)
@@ -188,6 +197,9 @@ func (r *run) write(fsys disk.FS, rows iter.Seq[row]) (err error) {
 	}
 	if seal(true); err == nil {
 		err = fsys.Sync(f)
+	}
+	if err == nil { // Its name must outlast any manifest that has it.
+		err = fsys.SyncDir(path.Dir(r.name))
 	}
 	return errors.Join(err, f.Close())
 }

@@ -127,7 +127,7 @@ func (t *Table) Save(state []byte) error {
 	}
 	t.runs, t.frozen = append(merged, t.runs[n:]...), nil
 	t.mu.Unlock()
-	if err := t.writeManifest(state); err != nil || n == 0 {
+	if err := t.writeManifest(state); err != nil {
 		return err
 	}
 	return t.removeUnused()
@@ -169,7 +169,9 @@ func (t *Table) writeRun(n int) (_ []*run, err error) {
 	}
 	for _, r := range t.runs[:n] {
 		f, err := t.cfg.Disk.Open(r.name)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, t.fail(err)
+		} else if err != nil {
 			return nil, err
 		}
 		defer f.Close()
@@ -177,7 +179,7 @@ func (t *Table) writeRun(n int) (_ []*run, err error) {
 		sources = append(sources, r.from("", func(r *run, i int) block {
 			b, err := r.read(f, i)
 			if err != nil {
-				damage = errors.Join(ErrDamaged, err)
+				damage = t.fail(err)
 			}
 			return b
 		}))
@@ -190,15 +192,18 @@ func (t *Table) writeRun(n int) (_ []*run, err error) {
 			}
 		}
 	})
-	if damage != nil {
-		t.mu.Lock()
-		t.err, err = damage, damage
-		t.mu.Unlock()
-	}
-	if err != nil {
+	if err = errors.Join(damage, err); err != nil {
 		return nil, errors.Join(err, disk.Discard(t.cfg.Disk, out.name))
 	}
 	return []*run{out}, nil
+}
+
+// fail records damage that a merge has met.
+func (t *Table) fail(err error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.err = errors.Join(ErrDamaged, err)
+	return t.err
 }
 
 func (t *Table) writeManifest(state []byte) error {
@@ -209,10 +214,14 @@ func (t *Table) writeManifest(state []byte) error {
 			plain = binary.AppendUvarint(plain, uint64(n))
 		}
 	}
+	return t.sealManifest(append(plain, state...))
+}
+
+func (t *Table) sealManifest(plain []byte) error {
 	var salt [16]byte
 	if _, err := io.ReadFull(t.cfg.Rand, salt[:]); err != nil {
 		return err
 	}
-	sealed := t.cipher(salt).Seal(salt[:], nonceAt(0), s2.Encode(nil, append(plain, state...)), nil)
+	sealed := t.cipher(salt).Seal(salt[:], nonceAt(0), s2.Encode(nil, plain), nil)
 	return disk.WriteFile(t.cfg.Disk, t.cfg.Path+manifestSuffix, sealed)
 }
