@@ -2,9 +2,14 @@ package folder
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/circle"
 )
+
+// overtaking is how far a later save may get ahead of an honest new file, such as one
+// of an import, which then seems to be dated back.
+const overtaking = 24 * time.Hour
 
 // A suspect tells which changes an undo is meant for.
 type suspect struct {
@@ -36,8 +41,10 @@ func (s *suspect) wrote(v *Version) bool {
 	if v.Author != s.device || v.carried() != nil && len(v.Replaces) == 0 {
 		return false
 	}
-	// An honest new file can be overtaken on its way, and so seem to be dated back.
-	return v.Time >= s.since || len(v.Replaces)+int(v.Role) > 0 && s.dated(v.Time, v.came)
+	if len(v.Replaces) == 0 && v.Role == Edit && v.Time < s.since {
+		return s.horizon != 0 && v.came >= s.since && v.Time+int64(overtaking) <= s.horizon
+	}
+	return s.dated(v.Time, v.came)
 }
 
 // removed reports whether one of the changes replaced v.
