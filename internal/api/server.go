@@ -85,6 +85,7 @@ func (s *server) routes() http.Handler {
 		"GET /v1/deleted/{path...}": answer(s.deleted).taking("from"),
 		"POST /v1/invitation":       answer(s.inviteOutcome).taking(jsonBody),
 		"GET /v1/conflicts":         answer(s.conflicts).taking(),
+		"POST /v1/purge/{path...}":  answer(s.purge).taking(),
 		"POST /v1/verify":           answer(s.verify).taking(),
 
 		"PUT /v1/files/{path...}":    s.write(s.putFile, bytesBody, conditions),

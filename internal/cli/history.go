@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,10 +14,31 @@ import (
 )
 
 type historyCmd struct {
-	Path string `arg:"" help:"A path in the folder, even a deleted one."`
+	Path  string `arg:"" optional:"" help:"A path in the folder, even a deleted one."`
+	Purge bool   `help:"Forget this device's history of the path and all under it, or of the whole folder, and free its space."`
+	Yes   bool   `short:"y" help:"With --purge: do not ask for confirmation."`
+}
+
+func (c *historyCmd) purge(ctx context.Context, e *env, client *api.Client) error {
+	question := "Forget the old and deleted versions of " + cmp.Or(c.Path, "the whole folder") + "? This device can then neither restore them nor undo changes to them."
+	if err := e.confirm(c.Yes, question); err != nil {
+		return err
+	}
+	purged, err := client.Purge(ctx, c.Path)
+	if err != nil {
+		return err
+	}
+	return e.result(purged, func() {
+		e.printf("Forgot %s and freed %s. Other devices keep their own history.", text.Count(purged.Versions, "version"), text.Bytes(purged.Bytes))
+	})
 }
 
 func (c *historyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if c.Purge {
+		return c.purge(ctx, e, client)
+	} else if c.Path == "" || c.Yes {
+		return usageError(errors.New("use either `history PATH` or `history --purge [PATH] [--yes]`"))
+	}
 	revisions, err := client.History(ctx, c.Path)
 	if err != nil {
 		return err
