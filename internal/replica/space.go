@@ -185,7 +185,7 @@ func (s *space) work() time.Time {
 	}
 	demanded := s.demanded > s.collections
 	s.collecting = demanded
-	r.historian.work(periodic && !first || first && r.cfg.Retention.Age != 0)
+	r.historian.work(periodic)
 	if demanded || s.collectionDue(periodic && !first) {
 		errs = append(errs, s.collect())
 	}
