@@ -242,7 +242,7 @@ func (f *flow) takeVersions(l lane.Lane, versions []*arrival) {
 	r := f.r
 	in := intake{archive: &r.archive}
 	for _, x := range versions {
-		if !x.Envelope.IsStub() {
+		if x.Received = true; !x.Envelope.IsStub() {
 			table := f.inbound[l].table
 			r.health.tap(Event{Kind: EnvelopeAccepted, Epoch: table.Epoch, Peer: f.session.peer, ID: x.Header.ID, Envelope: x.Envelope, Table: table})
 		}

@@ -235,7 +235,8 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		r.rewrapper.auditDue = r.rewrapper.auditDue || c.Flawed && saved != nil
 		for i := range c.Items {
 			x := &arrival{Item: c.Items[i]}
-			x.own, x.Shown = x.Header.Author == r.self, x.Shown || erased && x.Header.Author == r.self
+			x.own = x.Header.Author == r.self && !x.Received
+			x.Shown = x.Shown || erased && x.own
 			if x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil {
 				s.replayOne(x, num, saved)
 			}

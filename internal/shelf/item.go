@@ -22,19 +22,21 @@ type Item struct {
 	Covered bool
 	// Shown says that it takes effect whether or not its content is here.
 	Shown bool
+	// Received says that a peer sent it, so that missing content is no torn write.
+	Received bool
 
 	loc store.Loc
 }
 
 func (it *Item) append(b []byte) []byte {
 	return store.AppendRecord(b, store.KindEnvelope, func(b []byte) []byte {
-		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Shown))
+		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Shown, it.Received))
 	})
 }
 
 func (it *Item) parse(id circle.ID, payload []byte) error {
 	r := compact.NewReader(payload)
-	r.Flags(&it.Covered, &it.Shown)
+	r.Flags(&it.Covered, &it.Shown, &it.Received)
 	return it.Read(id, r.Rest())
 }
 

@@ -66,7 +66,8 @@ func head(t *folder.Tree, d causal.Dot) *folder.Version {
 
 // checkAnswers asks, as a client would, for each save that the device must not
 // deny. It may make the client wait, or say that it is in doubt. It may not list
-// the folder without the save, or serve what the save replaced.
+// the folder without the save, or serve what the save replaced. An edit that waits
+// for its content is listed already, by the name that it edits.
 func (p *process) checkAnswers() {
 	owed := p.indexed
 	if !p.w.ledger.theft { // a thief's device can pose as filled
@@ -81,7 +82,7 @@ func (p *process) checkAnswers() {
 			if p.shown[s] = shows(t, s); p.shown[s] {
 				continue
 			}
-			if p.w.counts["answer withheld"]++; r.Doubt(nil) == nil {
+			if p.w.counts["answer withheld"]++; r.Doubt(nil) == nil && !t.Waiting.Has(s.last.Dot) {
 				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {

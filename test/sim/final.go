@@ -120,6 +120,8 @@ func (w *world) checkSettled() *problem {
 	for _, d := range survivors {
 		if n := d.proc.replica.Status().UnsyncedChanges; n > w.lostVersions(d) && len(survivors) > 1 {
 			return problemf(Durable, "%v has %d changes with one copy", d, n)
+		} else if n == 0 && len(d.proc.barriers) > 0 && len(survivors) > 1 {
+			return problemf(Same, "%v's sync never returns", d)
 		}
 	}
 	if p := w.checkLedger(final, survivors); p != nil {
@@ -175,8 +177,6 @@ func checkStatus(d *device, alone bool) *problem {
 	case alone:
 	case len(d.proc.waiting) > 0:
 		return problemf(Durable, "%v is never called synced", d.proc.waiting[0])
-	case len(d.proc.barriers) > 0:
-		return problemf(Same, "%v's sync never returns", d)
 	}
 	return nil
 }

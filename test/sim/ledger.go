@@ -44,6 +44,8 @@ type save struct {
 	replaces, mayReplace []folder.Entry
 	// moved is the version that it renamed, which may go on standing for the file.
 	moved causal.Dot
+	// absent is set if that version's content was not on the device.
+	absent bool
 
 	by      *device
 	byID    circle.DeviceID
@@ -106,7 +108,8 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 			continue
 		}
 		w.counts["save owed"]++
-		if s.text != nil && !kept[s.text] {
+		// Content that was elsewhere is owed to whoever saved it, not to who renamed it.
+		if s.text != nil && !kept[s.text] && !s.absent {
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}
 		for _, old := range s.replaces {

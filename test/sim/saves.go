@@ -160,12 +160,17 @@ func (w *world) rename() {
 			if from.IsDir() {
 				s.path = pick(w, []string{secret + "-a", secret + "-b", secret + "-a/" + secret + "-c", secret + "-b/" + secret + "-a"})
 			} else if s.text = w.ledger.texts[from.Content.Sum]; from.Path != s.path {
-				s.replaces, s.moved = append(fileAt(t, s.path), from), from.Dot
+				s.replaces, s.moved, s.absent = append(fileAt(t, s.path), from), from.Dot, p.lacks(from)
 			}
 			w.tracef("%v renames %s", p.device, from.Path)
 			return plan.Rename(from.Path, s.path, folder.RenameOptions{})
 		})
 	})
+}
+
+// lacks reports whether some of a file's content is not on the device.
+func (p *process) lacks(e folder.Entry) bool {
+	return p.w.checkContent(p.replica.Lease(lane.Urgent).Local(), e.Content) != nil
 }
 
 // autosave is an editor that writes a temporary file and renames it, a few times.
@@ -188,6 +193,7 @@ func (p *process) renameFile(old, path string) {
 	p.change(lane.Urgent, &save{what: "rename", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		for _, from := range fileAt(t, old) {
 			s.text, s.replaces, s.moved = p.w.ledger.texts[from.Content.Sum], append(fileAt(t, path), from), from.Dot
+			s.absent = p.lacks(from)
 		}
 		return plan.Rename(old, path, folder.RenameOptions{})
 	})
