@@ -8,9 +8,7 @@
 // in bytes, and rates in bytes a second.
 package congestion
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	packet      = 1450
@@ -57,17 +55,6 @@ type Model struct {
 	claiming bool // it has been crowded out, and has lost no packet since
 	pacer    pacer
 	lastAck  time.Duration
-}
-
-// A dip is a moment with no queue of ours.
-type dip struct {
-	last         time.Duration // when the previous one ended
-	since        time.Duration // when the flight had shrunk to fit; 0 before
-	least        time.Duration // the shortest round trip of what was sent since
-	window, peak float64       // what to go on with, in a crowd and alone
-	base         time.Duration // as it was before
-	inCrowd      bool
-	drained      bool // the queue went, in a crowd; the next dip must show that again
 }
 
 // New returns the model of a path of which only a round trip is known.
@@ -213,28 +200,14 @@ func (m *Model) Lost(now, sent time.Duration, size int) {
 	// A loss says that the link is full only if there is a queue. Our own is
 	// short, so a longer one that overflows is being filled by someone else.
 	queue := m.rtt - m.base.get()
-	if m.mode == alone && m.limited && m.standing {
+	if m.mode == alone && m.limited && m.standing && !m.unshared(m.window/m.rtt.Seconds()) {
 		m.mode, m.dip = crowded, dip{last: now}
 		m.cubic.start(sent-1, m.window)
 	}
-	if m.mode == crowded && queue > m.target()/2 && sent > m.cubic.epoch {
+	if m.mode == crowded && queue > m.target() && sent > m.cubic.epoch {
 		m.claiming = false
 		m.setWindow(m.cubic.cut(now, m.window, m.keep()))
 	}
-}
-
-// keep returns the part of the window that a loss leaves. CUBIC alone can take
-// minutes to even out two shares, so a large one is cut more, and a small one less.
-func (m *Model) keep() float64 {
-	switch share := m.window / m.rtt.Seconds() / m.most; {
-	case m.most == 0:
-		return cubicBeta + 0.04
-	case share < 0.3:
-		return (1 + cubicBeta) / 2
-	case share > 0.5:
-		return cubicBeta * max(0.45/share, 0.7)
-	}
-	return cubicBeta
 }
 
 // Marked notes a router's warning that its queue is too long.
@@ -254,6 +227,11 @@ func (m *Model) endTrain(now time.Duration) {
 	case alone:
 		m.steer(now, s, limited)
 	case crowded:
+		if m.unshared(s.rate) && !s.overflowed {
+			m.mode, m.peak, m.standing = alone, s.total, false
+			m.setWindow(m.fill(s.rate))
+			return
+		}
 		// CUBIC's own cuts would take many round trips to follow a falling rate.
 		if s.overflowed {
 			m.setWindow(min(m.window, 1.5*s.rate*m.rtt.Seconds()))
@@ -303,43 +281,5 @@ func (m *Model) steer(now time.Duration, s sample, limited bool) {
 
 // packetsTime is the queue that the smallest window makes on a slow link.
 func (m *Model) packetsTime(rate float64) time.Duration { return seconds(minWindow / rate) }
-
-func (m *Model) beginDip(s sample) {
-	m.dip = dip{base: m.base.get(), window: m.window, peak: min(m.peak, s.total), inCrowd: m.mode == crowded, drained: m.dip.drained}
-	if m.mode == crowded {
-		m.dip.peak = s.total
-	}
-	m.mode = dipping
-	m.setWindow(dipTo * s.rate * m.base.get().Seconds())
-}
-
-// watchDip waits for a round trip of packets that had no queue of ours ahead.
-func (m *Model) watchDip(a Ack) {
-	d := &m.dip
-	if d.since == 0 || a.Sent < d.since {
-		return
-	}
-	if d.least == 0 || m.rtt < d.least {
-		d.least = m.rtt
-	}
-	drained := d.least < m.base.get()+m.target()/3+m.packetsTime(d.peak)/4
-	if !drained && a.Sent-d.since < 2*m.rtt {
-		return
-	}
-	if d.last, m.train = a.At, (train{}); m.base.get() < d.base*19/20 {
-		d.last -= dipEvery // base had a queue in it, and may still have
-	}
-	if d.drained = drained && d.inCrowd && !d.drained; drained && !d.drained {
-		m.mode, m.peak = alone, d.peak
-		m.setWindow(m.fill(m.window / dipTo / m.base.get().Seconds()))
-		return
-	}
-	m.mode = crowded
-	m.setWindow(d.window)
-	if !d.inCrowd {
-		m.claiming = true
-		m.cubic.start(a.At, m.window)
-	}
-}
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -118,6 +118,20 @@ func TestFillsALossyLinkAndLeavesLittleQueue(t *testing.T) {
 	}
 }
 
+func TestStallsAreNotTakenForACrowd(t *testing.T) {
+	for _, stall := range []time.Duration{10 * ms, 25 * ms} {
+		b, total := &bottleneck{mbit: 100, rtt: 30 * ms, buffer: 50 * ms, loss: 0.01}, 0
+		b.add(true)
+		for range 30 {
+			share, _ := b.run(time.Second)
+			total, b.free = total+share, max(b.free, b.now)+stall
+		}
+		if total/30 < 85 {
+			t.Errorf("with stalls of %v, %d%% of the link was filled", stall, total/30)
+		}
+	}
+}
+
 func TestSharesWithCUBICAndNoticesItsEnd(t *testing.T) {
 	for _, lead := range []time.Duration{3 * time.Second, -3 * time.Second} {
 		paths(func(b *bottleneck) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -75,10 +76,8 @@ func savesOverPaths(s *session) error {
 	return err
 }
 
-// savesOverPath gives each system a second's quiet before each save, which is
-// enough for TCP to forget its window. Syncthing runs over both its transports.
+// savesOverPath compares with the better of Syncthing's two transports.
 func savesOverPath(s *session, link wan.Shape, size int) error {
-	const warmUps, quiet = 3, time.Second
 	n, err := s.newNet(2, link)
 	if err != nil {
 		return err
@@ -91,26 +90,42 @@ func savesOverPath(s *session, link wan.Shape, size int) error {
 	for i := range warmUps + s.scaled(40) {
 		t = append(t, s.newFile(fmt.Sprint("saves/", i), size))
 	}
-	systems := []timedSave{c[0].timedSave}
 	rivals, err := s.syncthingsOn(n)
 	if err != nil {
 		return err
 	}
+	ours, saved, err := s.savesAfterQuiet(t, c[0].timedSave)
+	err = errors.Join(err, c.holds(saved))
+	var theirs float64
 	for _, st := range rivals {
-		systems = append(systems, st.save)
-	}
-	_, warmErr := s.inTurn(t[:warmUps], quiet, systems...)
-	w, err := s.inTurn(t[warmUps:], quiet, systems...)
-	for _, st := range rivals {
-		err = errors.Join(err, t.compareDir(st[1].Folder))
+		p90, saved, saveErr := s.savesAfterQuiet(t, st.save)
+		theirs, err = min(cmp.Or(theirs, p90), p90), errors.Join(err, saveErr, saved.compareDir(st[1].Folder))
 	}
 	floor, goal := millis(link.Floor(size)), 1.3
 	if link.Loss > 0 {
 		goal = 2
 	}
 	name := fmt.Sprintf("%.0f kB, %s, p90", kilobytes(int64(size)), describe(link))
-	s.record(name, "ms", w[0].percentile(90)).beside(min(w[1].percentile(90), w[2].percentile(90)), floor).timesFloor(goal)
-	return errors.Join(warmErr, err, c.holds(t))
+	s.record(name, "ms", ours).beside(theirs, floor).timesFloor(goal)
+	return err
+}
+
+// warmUps is how many saves a path has carried before any is timed.
+const warmUps = 3
+
+// savesAfterQuiet gives a system a second's quiet before each save, which is
+// enough for TCP to forget its window. A system that has had 75 s and five timed
+// saves gets no more.
+func (s *session) savesAfterQuiet(t tree, save timedSave) (p90 float64, saved tree, err error) {
+	var all waits
+	for began := time.Now(); len(all) < len(t) && (len(all) < warmUps+5 || time.Since(began) < 75*time.Second); {
+		w, err := s.inTurn(t[len(all):][:1], time.Second, save)
+		if err != nil {
+			return 0, nil, err
+		}
+		all = append(all, w[0]...)
+	}
+	return all[warmUps:].percentile(90), t[:len(all)], nil
 }
 
 // syncthingsOn starts a pair over TCP and a pair over QUIC, if there is a program.
