@@ -165,6 +165,17 @@ func (f *Folder) OpenVersion(ctx context.Context, path, id string) (*File, error
 	return f.open(ctx, path, func(t *folder.Tree) (Entry, error) { return f.version(t, path, id) })
 }
 
+// OpenEntry opens the bytes that e describes, wherever the file has gone since.
+// They must still be in the folder or its history.
+func (f *Folder) OpenEntry(ctx context.Context, e *Entry) (*File, error) {
+	return f.open(ctx, e.Path, func(t *folder.Tree) (Entry, error) {
+		if !t.Shown.Has(e.Dot) && !t.Past.Has(e.Dot) {
+			return Entry{}, syscall.ENOENT
+		}
+		return *e, nil
+	})
+}
+
 func (f *Folder) open(ctx context.Context, path string, find func(*folder.Tree) (Entry, error)) (*File, error) {
 	file := &File{lease: f.Lease()}
 	err := f.read(ctx, "open", path, func(t *folder.Tree) (err error) {

@@ -4,8 +4,10 @@ package mount
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/content"
@@ -77,11 +79,8 @@ func (v version) base() *folder.Entry {
 
 // inoOf gives an unchanged file the same inode number on every mount.
 func inoOf(e *folder.Entry) uint64 {
-	id := e.ID[:]
-	if e.IsDir() {
-		id = e.Dir[:]
-	}
-	return binary.LittleEndian.Uint64(id)>>1 | 2
+	sum := sha256.Sum256(slices.Concat(e.Dir[:], e.File[:], e.Content.Sum[:], []byte(e.Target())))
+	return binary.LittleEndian.Uint64(sum[:])>>1 | 2
 }
 
 func (fs *fileSystem) newID() uint64 {

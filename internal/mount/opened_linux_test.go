@@ -43,7 +43,7 @@ func (o *opened) get(at slot) (version, bool) {
 func TestOpenedTakesUpTheFirstFormat(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
 	name, v := at.hash(), numbered(7)
-	plain := slices.Concat(name[:], v.place.Chain[:], []byte{0, 0, 0, 7}, v.sum[:], []byte{0, 0, 0, 0, 0, 0, 0, 3}, binary.BigEndian.AppendUint32(nil, dayOf(testNow)))
+	plain := slices.Concat(name[:], v.place.Chain[:], []byte{0, 0, 0, 0, 0, 0, 0, 7}, v.sum[:], []byte{0, 0, 0, 0, 0, 0, 0, 3}, binary.BigEndian.AppendUint32(nil, dayOf(testNow)))
 	if err := os.WriteFile(filepath.Join(home, "opened-1"), newSealer(bytes.Repeat([]byte{1}, 32)).Seal(nil, nil, plain, nil), 0o600); err != nil {
 		t.Fatal(err)
 	}

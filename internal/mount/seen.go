@@ -40,8 +40,8 @@ type slot struct {
 
 type displacement struct {
 	left    version
-	unseen  *folder.VersionID // set if the program that took it away had not seen it
-	readers []sighting        // by programs that were still running
+	unseen  *folder.Entry // set if the program that took it away had not seen it
+	readers []sighting    // by programs that were still running
 	at      int64
 }
 
@@ -123,7 +123,7 @@ func (fs *fileSystem) leave(by program, n *node, e *folder.Entry) (unseen bool) 
 	s, at, now := &fs.seen, n.slot(), fs.now()
 	d := displacement{left: n.stored, at: now}
 	if _, unseen = fs.behind(by, n); unseen {
-		d.unseen = new(e.ID)
+		d.unseen = new(*e)
 	}
 	for _, other := range s.opened.all(at) {
 		if other.by[0] != by[0] && !other.by.exited() {
@@ -157,7 +157,7 @@ func (fs *fileSystem) rescue(parent *node, name string) error {
 	if d.unseen == nil || fs.now()-d.at > saveTime {
 		return nil
 	}
-	old, err := parent.dir.view.OpenVersion(fs.ctx, name, d.unseen.String())
+	old, err := fs.folder.OpenEntry(fs.ctx, d.unseen)
 	if errors.Is(err, syscall.ENOENT) {
 		return nil // collected, which takes a full disk
 	} else if err != nil {
