@@ -1,6 +1,10 @@
 package folder
 
-import "slices"
+import (
+	"slices"
+
+	"lockbox/internal/causal"
+)
 
 // tally counts the view's files. It is adjusted one name at a time.
 type tally struct {
@@ -51,9 +55,11 @@ func (t *Tree) changing(d *dir, name string, change func()) {
 		return
 	}
 	g := t.group(d)
-	t.account(g, name, -1)
+	before := t.account(g, name, -1)
 	change()
-	t.account(g, name, +1)
+	after := t.account(g, name, +1)
+	t.notify(g, name)
+	t.notifyCopies(g, before, after)
 }
 
 // changingDir runs change, which lists or unlists d. If d has a twin, their
@@ -84,16 +90,37 @@ func (t *Tree) hasRows(prefix string) bool {
 	return false
 }
 
-func (t *Tree) account(g group, name string, sign int) {
-	contested := t.count(g, name, sign)
-	if sign > 0 {
-		t.notify(g, name)
+// account counts a name, and if anyone watches returns its copies.
+func (t *Tree) account(g group, name string, sign int) (copies []shownCopy) {
+	if !t.count(g, name, sign) || len(t.watchers) == 0 {
+		return nil
 	}
-	if contested && len(t.watchers) > 0 {
-		for _, f := range t.named(g, name) {
-			if f.copy {
-				t.notify(g, f.name)
-			}
+	for _, f := range t.named(g, name) {
+		if p := &f.parts[0]; f.copy {
+			copies = append(copies, shownCopy{f.name, p.face.Dot, p.meta.Moves, p.meta.Touches})
+		}
+	}
+	return copies
+}
+
+// shownCopy differs whenever a conflict copy's entry does.
+type shownCopy struct {
+	name           string
+	face           causal.Dot
+	moves, touches uint32
+}
+
+// notifyCopies names only the copies that have come, gone or changed. A watcher
+// looks each one up, at a cost in step with their number.
+func (t *Tree) notifyCopies(g group, before, after []shownCopy) {
+	lists := map[shownCopy]int{}
+	all := slices.Concat(before, after)
+	for _, c := range all {
+		lists[c]++
+	}
+	for _, c := range all {
+		if lists[c] == 1 {
+			t.notify(g, c.name)
 		}
 	}
 }
