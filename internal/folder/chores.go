@@ -25,18 +25,30 @@ func (t *Tree) noteChores(h heads) {
 }
 
 // noteRivals is called when several files, or deletions, claim a name.
-func (t *Tree) noteRivals(l Link, versions []*Version) {
-	first := map[body]*Version{}
-	slices.SortFunc(versions, func(a, b *Version) int { return a.Compare(b.Dot) })
+func (t *Tree) noteRivals(versions []*Version) {
 	for _, v := range versions {
 		if v.Kind == Deleted {
 			t.chores.Add(v.Dot)
-		} else if v.Role != Edit || !v.Content.Stored() || v.link() != l {
-			continue
-		} else if keep := first[v.body()]; keep == nil {
-			first[v.body()] = v
-		} else if keep.Content != v.Content && !slices.Contains(t.duplicates[max(0, len(t.duplicates)-len(versions)):], Duplicate{keep.Dot, v.Dot}) {
-			t.duplicates = append(t.duplicates, Duplicate{keep.Dot, v.Dot})
+		}
+	}
+}
+
+// noteDuplicates is called with a file of the view, whose parts may lie in
+// directories that have merged.
+func (t *Tree) noteDuplicates(f file) {
+	var edits []*Version
+	for _, p := range f.parts {
+		for _, v := range p.bodies {
+			if v.Role == Edit && v.Content.Stored() && v.link() == p.at {
+				edits = append(edits, v)
+			}
+		}
+	}
+	slices.SortFunc(edits, func(a, b *Version) int { return a.Compare(b.Dot) })
+	for _, v := range edits {
+		d, recent := Duplicate{edits[0].Dot, v.Dot}, t.duplicates[max(0, len(t.duplicates)-len(edits)):]
+		if v.Content != edits[0].Content && !slices.Contains(recent, d) {
+			t.duplicates = append(t.duplicates, d)
 		}
 	}
 }

@@ -181,7 +181,7 @@ func (t *Tree) changeName(l Link, without, with []claim) {
 		t.relist(d)
 	}
 	if len(after) > len(with) {
-		t.noteRivals(l, t.claimed(after))
+		t.noteRivals(t.claimed(after))
 	}
 }
 

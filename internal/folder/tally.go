@@ -39,6 +39,9 @@ func (t *Tree) count(g group, name string, sign int) (contested bool) {
 		if c.files += sign; f.copy {
 			c.copies, contested = c.copies+sign, true
 		}
+		if sign > 0 {
+			t.noteDuplicates(f)
+		}
 	}
 	if l := (Link{g[0].id, name}); contested && sign > 0 {
 		c.contested[l] = true
