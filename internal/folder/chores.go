@@ -2,7 +2,6 @@ package folder
 
 import (
 	"slices"
-	"strings"
 
 	"lockbox/internal/causal"
 )
@@ -86,7 +85,7 @@ func (t *Tree) needless(v *Version) bool {
 		h = t.dirs[v.Dir].heads
 	}
 	switch o := v.carried(); {
-	case v.Kind == Deleted && !strings.Contains(v.Name, copyMarker) && t.slot(t.group(t.dirs[v.Parent]), v.Name).files == nil:
+	case v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dirs[v.Parent]), v.Name).files == nil:
 		return true
 	case o != nil:
 		return slices.ContainsFunc(h, func(twin *Version) bool {

@@ -1,15 +1,8 @@
 package folder
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
-
-	"lockbox/internal/circle"
 )
 
 // A part is one file id's share in a file of the view.
@@ -111,7 +104,7 @@ func (t *Tree) named(g group, name string) []file {
 			taken = map[string]bool{}
 		}
 		for attempt := 1; f.name == name || taken[f.name] || t.reserves(g, f.name); attempt++ {
-			f.name = t.copyName(f.parts[0].bodies[0], name, attempt)
+			f.name = t.copyName(g, f.parts[0].bodies[0], name, attempt)
 		}
 		taken[f.name] = true
 	}
@@ -124,81 +117,6 @@ func (t *Tree) reserves(g group, name string) bool {
 	return slices.ContainsFunc(g, func(d *dir) bool {
 		return d.subs[name] != nil || t.rows.Get(key(nameRows, d.id[:], name)) != nil
 	})
-}
-
-const (
-	copyMarker  = " (conflict from "
-	maxCopyExt  = 32
-	maxCopyFrom = 40
-)
-
-// copyName gives "notes (conflict from laptop 3fa2c1d0).txt". The tag does not
-// depend on which other copies exist. A carrier keeps the one that it had.
-func (t *Tree) copyName(v *Version, name string, attempt int) string {
-	stem, ext := name, ""
-	if i := strings.LastIndexByte(stem, '.'); i > 0 && len(stem)-i <= maxCopyExt {
-		stem, ext = stem[:i], stem[i:]
-	}
-	id, author, _ := v.Byline()
-	seed := id[:]
-	if o := v.carried(); o != nil {
-		seed = o.Place.Line[:]
-	}
-	sum := sha256.Sum256(slices.Concat(seed, []byte(name)))
-	label := fmt.Sprintf("%s%s %x", copyMarker, t.label(author), sum[:4])
-	if attempt > 1 {
-		label += fmt.Sprint(" ", attempt)
-	}
-	return clip(stem, MaxName-len(label)-1-len(ext)) + label + ")" + ext
-}
-
-// label returns a device's name in a form that any file system accepts.
-func (t *Tree) label(id circle.DeviceID) (name string) {
-	if t.hooks.DeviceName != nil {
-		name = t.hooks.DeviceName(id)
-	}
-	name = strings.Map(func(r rune) rune {
-		if !unicode.IsPrint(r) || strings.ContainsRune(`/\:*?"<>|()`, r) {
-			return '_'
-		}
-		return r
-	}, name)
-	return cmp.Or(clip(name, maxCopyFrom), id.String()[:8])
-}
-
-// clip cuts s to at most n bytes, without splitting a character.
-func clip(s string, n int) string {
-	if len(s) <= n {
-		return s
-	}
-	for least := n - (utf8.UTFMax - 1); n > least && !utf8.RuneStart(s[n]); {
-		n--
-	}
-	return s[:n]
-}
-
-// originals returns the names of which name could be a conflict copy.
-func (t *Tree) originals(g group, name string) []string {
-	var out []string
-	for at := 0; ; at++ {
-		i := strings.Index(name[at:], copyMarker)
-		if i < 0 {
-			break
-		}
-		at += i
-		if _, ext, ok := strings.Cut(name[at:], ")"); ok {
-			out = append(out, name[:at]+ext)
-		}
-	}
-	if out != nil && len(name) > MaxName-utf8.UTFMax { // the stem may have been cut
-		for l := range t.tally.contested {
-			if l.Parent == g[0].id && strings.HasPrefix(l.Name, name[:strings.Index(name, copyMarker)]) {
-				out = append(out, l.Name)
-			}
-		}
-		slices.Sort(out)
-	}
-	return out
 }
 
 // ConflictCopies returns every conflict copy, sorted by path.

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"slices"
-	"strings"
 	"syscall"
 )
 
@@ -86,7 +85,7 @@ func (p *Plan) deleteDir(g group) {
 // there still.
 func (p *Plan) holdName(n *node, going []*Version) (err error) {
 	rank, rivals := n.slot.outrank(going)
-	if rivals || !n.file.copy && strings.Contains(n.name, copyMarker) {
+	if rivals || !n.file.copy && looksLikeCopy(n.name) {
 		m := Meta{Kind: Deleted, Rank: rank, MTime: p.now, Parent: n.in.home().id, Name: n.name}
 		m.File, err = p.newID()
 		p.draft(&m, n.slot.holds)

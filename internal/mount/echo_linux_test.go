@@ -11,12 +11,11 @@ import (
 )
 
 // watch runs inotifywait on paths in the mount, and returns a function that waits for events.
-func (d *device) watch(args ...string) (await func(events ...string)) {
+func (d *device) watch(args ...string) (await func(events ...string) (heard []string)) {
 	p := d.start(`exec inotifywait -m --format '%e %w%f' -e modify,attrib,close_write,move,create,delete,delete_self "$@"`, args...)
 	p.await("Watches established.")
-	return func(events ...string) {
+	return func(events ...string) (heard []string) {
 		d.t.Helper()
-		var heard []string
 		for len(events) > 0 {
 			if !p.scan() {
 				d.t.Fatalf("no %q in %q", events, heard)
@@ -24,6 +23,7 @@ func (d *device) watch(args ...string) (await func(events ...string)) {
 			heard = append(heard, p.out.Text())
 			events = slices.DeleteFunc(events, func(e string) bool { return e == p.out.Text() })
 		}
+		return heard
 	}
 }
 
