@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -274,5 +275,31 @@ func TestTheNewestEvictionIsRefilledFirst(t *testing.T) {
 		o.Keep(admin.Open(o.Config(o.Home))).Health(t.Context())
 		o.Start(stale)
 		expectTruth(t, o, stale, stolen)
+	})
+}
+
+func TestADeviceShakesHandsOnceOnItsReturn(t *testing.T) {
+	hubtest.Run(t, 6, func(t *testing.T, o *hubtest.Org) {
+		for i := range 20 {
+			o.Circle(fmt.Sprint("user", i), fmt.Sprint("pc", i))
+			o.Cut(fmt.Sprint("pc", i))
+		}
+		o.Pass(time.Minute)
+		handshakes := func() (sum int) {
+			for _, h := range o.Hubs {
+				_, metrics := get(o, "http://"+h.Host+":9400/metrics")
+				_, rest, _ := strings.Cut(metrics, "\nlockbox_hub_handshakes_total ")
+				var n int
+				_, err := fmt.Sscan(rest, &n)
+				o.Check(err)
+				sum += n
+			}
+			return sum
+		}
+		before := handshakes()
+		o.Heal()
+		if o.Pass(time.Minute); handshakes()-before != 20 {
+			t.Fatalf("20 devices made %d handshakes", handshakes()-before)
+		}
 	})
 }

@@ -58,6 +58,7 @@ type attempt struct {
 	reached   bool      // its connection has been accepted
 	since     time.Time // when it last made progress
 	preferred bool
+	noted     chan struct{} // the search has heard of its progress
 	abandon   context.CancelFunc
 }
 
@@ -98,7 +99,9 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.H
 			if !s.running[o.attempt] {
 				continue
 			}
-			if s.note(o); o.err != nil {
+			if s.note(o); o.err == nil {
+				pace.Poke(o.attempt.noted)
+			} else {
 				c.update(func() { c.err = o.err })
 			}
 			if !persistent && len(s.running) == 0 && s.started >= s.round {
@@ -135,7 +138,7 @@ func (s *search) start(hubs []org.Hub) *attempt {
 	if s.started > 0 && s.started%(2*len(hubs)) == 0 {
 		s.online, s.storm = false, false // Two whole rounds have failed, so whatever it reached was not working.
 	}
-	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0}
+	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0, noted: make(chan struct{}, 1)}
 	if s.started++; s.started < s.round {
 		s.next.Reset(s.stagger(a))
 	} else {
@@ -243,8 +246,17 @@ func (c *Client) try(ctx context.Context, at *attempt, outcomes chan<- outcome) 
 			a.list = nil // The hub's is older.
 		}
 	}
+	// The search may now give this attempt up. A hello that was sent all the same
+	// would cost the hub most of a handshake.
+	reached := func() {
+		send(outcome{})
+		select {
+		case <-at.noted:
+		case <-ctx.Done():
+		}
+	}
 	var err error
-	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, at.hub, func() { send(outcome{}) }, hello, learn); err != nil {
+	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, at.hub, reached, hello, learn); err != nil {
 		a = nil
 	}
 	send(outcome{attachment: a, err: err})

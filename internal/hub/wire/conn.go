@@ -73,6 +73,9 @@ func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, 
 	if reached != nil {
 		reached()
 	}
+	if ctx.Err() != nil {
+		return nil, errors.Join(ctx.Err(), raw.Close())
+	}
 	host, _, _ := net.SplitHostPort(hub.Addr) // It has just been dialled.
 	secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub1}, hints...)...)
 	if err != nil {

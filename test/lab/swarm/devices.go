@@ -200,7 +200,9 @@ func (r *Run) judge(f *figures, circle int, members []*member, lost *hubtest.Dev
 			f.wait("freeze to another hub, ms", r.at(freezeAt), after.at, after.hub != "")
 		}
 		_, back := m.around(r.at(returnAt))
-		f.wait("hubs' return to attached, ms", r.at(returnAt), back.at, back.hub != "")
+		if !r.NoBlackout {
+			f.wait("hubs' return to attached, ms", r.at(returnAt), back.at, back.hub != "")
+		}
 		if away {
 			f.wait("attached to seen, after the blackout, ms", back.at, m.ChangedAt(), !m.Log().Live(lost.ID))
 		}

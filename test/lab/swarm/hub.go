@@ -123,6 +123,7 @@ func (r *Run) playHub(ctx context.Context, hub int) error {
 	f.add("idle: circles", h.metric("circles"))
 	until(ctx, r.at(sweepTo))
 	f.add("peak memory until the faults, MiB", h.peakMiB())
+	f.add("devices taken unsure until the faults", h.metric("unsure_total"))
 	switch hub {
 	case 0:
 		err = h.freeze(ctx, r.at(pauseAt), r.at(pauseAt).Add(time.Second))
@@ -130,9 +131,13 @@ func (r *Run) playHub(ctx context.Context, hub int) error {
 		err = h.freeze(ctx, r.at(freezeAt), r.at(thawAt))
 	case 2:
 		if err = restart(refillAt, refillAt+2); err == nil {
-			h.refill(ctx, &f, "one hub emptied", r.at(killAt))
+			h.refill(ctx, &f, "one hub emptied", r.at(awayAt))
 			f.add("one hub emptied: circles when ready", h.metric("circles"))
 		}
+	}
+	if r.NoBlackout {
+		until(ctx, r.end().Add(time.Second))
+		return errors.Join(err, f.write(r.Out, name))
 	}
 	if err = errors.Join(err, restart(killAt, returnAt)); err != nil {
 		return err

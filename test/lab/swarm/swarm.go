@@ -51,6 +51,7 @@ type Setting struct {
 	PerProcess  int           `default:"2000" help:"The most circles that share a process."`
 	Ramp        time.Duration `default:"20s" help:"The devices connect over this time, which ends 10 steps before the start."`
 	Tail        time.Duration `default:"45s" help:"How long the run goes on after the blackout."`
+	NoBlackout  bool          `help:"End before the blackout, in which devices that share cores may starve each other."`
 	Step        time.Duration `default:"1s" hidden:""`
 	Dir         string        `required:"" type:"path" help:"The organisation that prepare makes, copied to every machine."`
 }
@@ -68,7 +69,12 @@ func (s Setting) Check() error {
 	return nil
 }
 
-func (s Setting) away() int { return s.Circles * awayPerMille / 1000 }
+func (s Setting) away() int {
+	if s.NoBlackout {
+		return 0
+	}
+	return s.Circles * awayPerMille / 1000
+}
 
 func (s Setting) hubMachine(hub int) int {
 	if s.HubMachines == 0 {
@@ -133,7 +139,12 @@ type Run struct {
 
 func (r *Run) at(step int) time.Time { return r.Start.Add(time.Duration(step) * r.Step) }
 
-func (r *Run) end() time.Time { return r.at(returnAt).Add(r.Tail) }
+func (r *Run) end() time.Time {
+	if r.NoBlackout {
+		return r.at(awayAt)
+	}
+	return r.at(returnAt).Add(r.Tail)
+}
 
 func until(ctx context.Context, t time.Time) bool { return pace.Sleep(ctx, time.Until(t)) }
 
