@@ -26,10 +26,10 @@ func (n *node) fileType() uint32 {
 	}
 }
 
-func (fs *fileSystem) describe(n *node, out *fuse.Attr) {
+func (t *table) describe(n *node, out *fuse.Attr) {
 	// One link tells find and its kin not to count subdirectories by it.
 	*out = fuse.Attr{
-		Ino: n.ino, Mode: n.fileType() | n.mode, Owner: fs.owner, Nlink: 1,
+		Ino: n.ino, Mode: n.fileType() | n.mode, Owner: t.owner, Nlink: 1,
 		Size: uint64(n.size), Blocks: uint64(n.size+511) / 512,
 	}
 	if n.size > blockSize {
@@ -51,45 +51,51 @@ func (n *node) permits(in *fuse.InHeader, access uint32) bool {
 	return access&^(n.mode>>6)&7 == 0
 }
 
-func (fs *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	n, status := fs.enter(in.NodeId)
+// attributes answers the requests about modes, times, sizes and extended attributes.
+type attributes struct {
+	*table
+	fileIO *fileIO
+}
+
+func (a *attributes) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	n, status := a.enter(in.NodeId)
 	if !status.Ok() {
 		return status
 	}
-	defer fs.mu.Unlock()
+	defer a.mu.Unlock()
 	if !n.permits(&in.InHeader, in.Mask) {
 		return fuse.EACCES
 	}
 	return fuse.OK
 }
 
-func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return fs.answerAttr(in.NodeId, out, func(*node) error { return nil })
+func (a *attributes) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return a.answerAttr(in.NodeId, out, func(*node) error { return nil })
 }
 
-func (fs *fileSystem) answerAttr(id uint64, out *fuse.AttrOut, change func(*node) error) fuse.Status {
-	n, status := fs.enter(id)
+func (a *attributes) answerAttr(id uint64, out *fuse.AttrOut, change func(*node) error) fuse.Status {
+	n, status := a.enter(id)
 	if !status.Ok() {
 		return status
 	}
-	defer fs.mu.Unlock()
+	defer a.mu.Unlock()
 	err := change(n)
 	out.SetTimeout(cacheTime)
-	fs.describe(n, &out.Attr)
-	return fs.status(err)
+	a.describe(n, &out.Attr)
+	return a.status(err)
 }
 
-func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+func (a *attributes) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	// Owners are not stored. Root's tar and rsync set them all the same.
-	if uid, ok := in.GetUID(); ok && uid != fs.owner.Uid && fs.owner.Uid != 0 {
+	if uid, ok := in.GetUID(); ok && uid != a.owner.Uid && a.owner.Uid != 0 {
 		return fuse.EPERM
 	}
 	if _, ok := in.GetSize(); ok {
-		if status := fs.truncate(in); !status.Ok() {
+		if status := a.fileIO.truncate(in); !status.Ok() {
 			return status
 		}
 	}
-	return fs.answerAttr(in.NodeId, out, func(n *node) error {
+	return a.answerAttr(in.NodeId, out, func(n *node) error {
 		var attrs folder.Attrs
 		if mode, ok := in.GetMode(); ok && mode != n.mode {
 			attrs.Mode = &mode
@@ -100,7 +106,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 				attrs.MTime = &mtime
 			}
 		}
-		return fs.setAttrs(&in.InHeader, n, attrs)
+		return a.setAttrs(&in.InHeader, n, attrs)
 	})
 }
 
@@ -116,56 +122,56 @@ func clampTime(t time.Time) int64 {
 }
 
 // setAttrs makes a version at once, unless one is coming anyway or n has no name.
-func (fs *fileSystem) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) error {
+func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) error {
 	if attrs.Mode == nil && attrs.MTime == nil && attrs.Xattrs == nil {
 		return nil
 	}
 	if n.attached() {
-		if _, _, err := fs.refresh(n.parent, n.name); err != nil {
+		if _, _, err := a.refresh(n.parent, n.name); err != nil {
 			return err
 		}
 	}
 	switch {
 	case n.dirty() || n.unlinked || n.parent == nil:
-	case n.file != nil && n.file.masks && fs.overtaken(n):
-		fs.setDirty(n.file, true)
+	case n.file != nil && n.file.masks && a.overtaken(n):
+		a.setDirty(n.file, true)
 	case n.attached():
-		fs.retries.end(in.Pid)
-		defer fs.own(n.parent, n.name)()
-		e, err := fs.made(n.parent.dir.view.SetAttrs(fs.ctx, n.name, attrs))
+		a.retries.end(in.Pid)
+		defer a.own(n.parent, n.name)()
+		e, err := a.made(n.parent.dir.view.SetAttrs(a.ctx, n.name, attrs))
 		if err != nil {
 			return err
 		}
 		if n.is(e) { // or else new bytes have just slipped in
 			n.stored = versionOf(e)
 		}
-	case fs.retries.begin(in.Pid):
+	case a.retries.begin(in.Pid):
 		return syscall.ESTALE
 	default:
-		fs.retries.end(in.Pid)
+		a.retries.end(in.Pid)
 	}
 	if attrs.Mode != nil {
 		n.mode = *attrs.Mode
-		fs.checkSearch(n)
+		a.checkSearch(n)
 	}
 	if attrs.MTime != nil {
 		if n.mtime = *attrs.MTime; n.dir != nil {
-			delete(fs.touched, n.dir.id)
+			delete(a.touched, n.dir.id)
 		}
 	}
 	if attrs.Xattrs != nil {
 		n.extra = &folder.Extra{Xattrs: attrs.Xattrs} // the kernel allows none on links
 	}
-	n.ctime = fs.now()
+	n.ctime = a.now()
 	return nil
 }
 
 // checkSearch has the kernel drop the names in a directory that may no longer be
 // searched, since it checks nothing for those that it has.
-func (fs *fileSystem) checkSearch(n *node) {
+func (t *table) checkSearch(n *node) {
 	if n.dir != nil && n.mode&0o100 == 0 {
 		for name := range n.dir.children {
-			fs.notices.add(notice{parent: n.id, name: name})
+			t.notices.add(notice{parent: n.id, name: name})
 		}
 	}
 }

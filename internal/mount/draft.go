@@ -4,6 +4,7 @@ package mount
 
 import (
 	"bufio"
+	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -14,7 +15,6 @@ import (
 	"lockbox/internal/disk"
 	"lockbox/internal/folder"
 	"lockbox/internal/must"
-	"lockbox/internal/replica"
 )
 
 const (
@@ -59,16 +59,24 @@ type draftState struct {
 	Rewrite  bool
 }
 
-func (fs *fileSystem) draftPath(name string) string { return filepath.Join(fs.home, draftsName, name) }
+// drafts writes the drafts, and saves those that a crash has left.
+type drafts struct {
+	*table
+	sealer  cipher.AEAD // nil if nothing outlasts the mount
+	left    []string    // only the keeper uses it, once it runs
+	failure error       // to save one of those
+}
+
+func (ds *drafts) draftPath(name string) string { return filepath.Join(ds.home, draftsName, name) }
 
 // place binds a record to its draft and its position there.
 func (d *draft) place() []byte { return binary.BigEndian.AppendUint64([]byte(d.name), d.records) }
 
 // writeDraft brings f's draft up to date. It is called with f's lock.
-func (fs *fileSystem) writeDraft(f *openFile) error {
+func (ds *drafts) writeDraft(f *openFile) error {
 	c := &f.changes
 	burst := c.burst
-	if c.burst = 0; fs.sealer == nil || f.editor == nil || burst > bulkBurst {
+	if c.burst = 0; ds.sealer == nil || f.editor == nil || burst > bulkBurst {
 		return nil
 	}
 	if err := f.applyBacklog(); err != nil {
@@ -84,10 +92,10 @@ func (fs *fileSystem) writeDraft(f *openFile) error {
 	c.written, c.fresh = mergeSpans(c.written), mergeSpans(c.fresh)
 	var err error
 	if d.size > 0 && !d.damaged && d.size < 2*totalSize(c.written)+spareDraft {
-		err = fs.appendDraft(f, &d, fs.draftPath(d.name), c.clears[c.draftedClears:], c.fresh)
+		err = ds.appendDraft(f, &d, ds.draftPath(d.name), c.clears[c.draftedClears:], c.fresh)
 	} else {
 		d = draft{name: d.name}
-		err = fs.beginDraft(f, &d)
+		err = ds.beginDraft(f, &d)
 	}
 	if err != nil {
 		f.draft.damaged = true
@@ -97,14 +105,14 @@ func (fs *fileSystem) writeDraft(f *openFile) error {
 	return nil
 }
 
-func (fs *fileSystem) beginDraft(f *openFile, d *draft) error {
-	home, temp := disk.Dir(fs.home), fs.draftPath(d.name+disk.TempSuffix)
-	if err := os.MkdirAll(fs.draftPath(""), 0o700); err != nil {
+func (ds *drafts) beginDraft(f *openFile, d *draft) error {
+	home, temp := disk.Dir(ds.home), ds.draftPath(d.name+disk.TempSuffix)
+	if err := os.MkdirAll(ds.draftPath(""), 0o700); err != nil {
 		return err
 	}
-	err := fs.appendDraft(f, d, temp, f.changes.clears, f.changes.written)
+	err := ds.appendDraft(f, d, temp, f.changes.clears, f.changes.written)
 	if err == nil {
-		err = os.Rename(temp, fs.draftPath(d.name))
+		err = os.Rename(temp, ds.draftPath(d.name))
 	}
 	if err != nil {
 		_ = os.Remove(temp) // or else the next start does
@@ -114,7 +122,7 @@ func (fs *fileSystem) beginDraft(f *openFile, d *draft) error {
 }
 
 // appendDraft writes the clears, and then the bytes that the written ranges have now.
-func (fs *fileSystem) appendDraft(f *openFile, d *draft, path string, clears, written []span) error {
+func (ds *drafts) appendDraft(f *openFile, d *draft, path string, clears, written []span) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -124,8 +132,8 @@ func (fs *fileSystem) appendDraft(f *openFile, d *draft, path string, clears, wr
 	var plain, sealed []byte
 	add := func(r draftRecord, tail []byte) error {
 		plain = append(must.Get(binary.Append(plain[:0], binary.BigEndian, r)), tail...)
-		sealed = binary.BigEndian.AppendUint32(sealed[:0], uint32(len(plain)+fs.sealer.Overhead()))
-		sealed = fs.sealer.Seal(sealed, nil, plain, d.place())
+		sealed = binary.BigEndian.AppendUint32(sealed[:0], uint32(len(plain)+ds.sealer.Overhead()))
+		sealed = ds.sealer.Seal(sealed, nil, plain, d.place())
 		d.size, d.records = d.size+int64(len(sealed)), d.records+1
 		_, err := out.Write(sealed)
 		return err
@@ -147,11 +155,11 @@ func (fs *fileSystem) appendDraft(f *openFile, d *draft, path string, clears, wr
 			}
 		}
 	}
-	fs.mu.Lock()
+	ds.mu.Lock()
 	n := f.node
 	state := draftState{n.parent.dir.id, n.stored.sum, n.stored.size, n.mtime, n.mode, f.changes.rewrite || f.stale != nil}
 	tail := append(must.Get(binary.Append(nil, binary.BigEndian, state)), n.name...)
-	fs.mu.Unlock()
+	ds.mu.Unlock()
 	if err := errors.Join(add(draftRecord{draftEnd, 0, size}, tail), out.Flush()); err != nil {
 		return err
 	}
@@ -159,24 +167,15 @@ func (fs *fileSystem) appendDraft(f *openFile, d *draft, path string, clears, wr
 }
 
 // dropDraft removes f's draft, once the version that outdates it is on the disk.
-func (fs *fileSystem) dropDraft(f *openFile) {
+func (ds *drafts) dropDraft(f *openFile) {
 	if f.draft == nil {
 		return
 	}
-	fs.mu.Lock()
+	ds.mu.Lock()
 	receipts := f.node.receipts
-	fs.mu.Unlock()
-	if fs.awaitDisk(receipts) == nil {
-		_ = os.Remove(fs.draftPath(f.draft.name)) // If it stays, the next start makes a needless copy.
+	ds.mu.Unlock()
+	if ds.awaitDisk(receipts) == nil {
+		_ = os.Remove(ds.draftPath(f.draft.name)) // If it stays, the next start makes a needless copy.
 	}
 	f.draft = nil
-}
-
-func (fs *fileSystem) awaitDisk(receipts []*replica.Receipt) error {
-	for _, r := range receipts {
-		if _, err := fs.folder.Replica().Wait(fs.ctx, r, replica.Saved); err != nil {
-			return err
-		}
-	}
-	return nil
 }

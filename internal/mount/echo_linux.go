@@ -31,7 +31,7 @@ const (
 // It must be another process. A thread of this one that is killed while it waits
 // for its own mount would keep /dev/fuse open, and so wait for ever.
 type echo struct {
-	fs      *fileSystem
+	table   *table
 	command []string
 	// attic names a directory in the root that only the helper can find. In it
 	// replaced files, which have no name left, go by their numbers.
@@ -39,12 +39,12 @@ type echo struct {
 	thread atomic.Uint32 // the helper's
 	wake   chan struct{}
 
-	// These are under the file system's lock.
+	// These are under the table's lock.
 	queue  []event
 	queued map[event]bool
 	scene  scene
 
-	mu     sync.Mutex // taken before the file system's
+	mu     sync.Mutex // taken before the table's
 	dir    string
 	helper *helper
 	ended  bool
@@ -73,11 +73,11 @@ type helper struct {
 	dec *gob.Decoder
 }
 
-func newEcho(fs *fileSystem, command []string) *echo {
-	return &echo{fs: fs, command: command, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
+func newEcho(t *table, command []string) *echo {
+	return &echo{table: t, command: command, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
 }
 
-// add is called with the file system's lock.
+// add is called with the table's lock.
 func (e *echo) add(op echoOp, n *node, name string) {
 	if ev := (event{op, n, name}); e.command != nil && !e.queued[ev] {
 		e.queue, e.queued[ev] = append(e.queue, ev), true
@@ -123,17 +123,17 @@ func (e *echo) run(ctx context.Context, dir string) {
 func (e *echo) playNext() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.fs.mu.Lock()
+	e.table.mu.Lock()
 	if len(e.queue) == 0 {
 		e.queue, e.queued, e.scene = nil, map[event]bool{}, scene{}
-		e.fs.mu.Unlock()
+		e.table.mu.Unlock()
 		return false
 	}
 	ev := e.queue[0]
 	e.queue = e.queue[1:]
 	delete(e.queued, ev)
 	s, ok := e.stage(ev)
-	e.fs.mu.Unlock()
+	e.table.mu.Unlock()
 	if ok {
 		e.play(s)
 	}
@@ -143,7 +143,7 @@ func (e *echo) playNext() bool {
 // stage sets the scene for an event, unless nobody can be waiting for it any more.
 func (e *echo) stage(ev event) (s step, ok bool) {
 	n, dir := ev.node, ev.node
-	if e.fs.nodes[n.id] != n {
+	if e.table.nodes[n.id] != n {
 		return s, false
 	}
 	e.scene, s = scene{op: ev.op, name: ev.name}, step{Op: ev.op, Name: ev.name}
@@ -155,14 +155,14 @@ func (e *echo) stage(ev event) (s step, ok bool) {
 		s.Path, s.Name = []string{e.attic}, e.scene.name
 		return s, true
 	case ev.op == echoRetire:
-		if !e.fs.deleted(n) {
+		if !e.table.deleted(n) {
 			return s, false
 		}
 		dir, e.scene.target, e.scene.name = n.parent, n, n.name
 		s.Name, s.Kind = n.name, folder.Dir
 	case ev.op == echoRemove || ev.op == echoRemoveDir:
 	default:
-		child, err := e.fs.child(dir, ev.name)
+		child, err := e.table.child(dir, ev.name)
 		if err != nil {
 			return s, false
 		}
@@ -170,7 +170,7 @@ func (e *echo) stage(ev event) (s step, ok bool) {
 			// Creating it would cut the name from the open file, as /proc shows it.
 			s.Op, e.scene.op = echoWrite, echoWrite
 		}
-		e.fs.forget(child, 0)
+		e.table.forget(child, 0)
 	}
 	for ; dir.parent != nil; dir = dir.parent {
 		if len(s.Path) > 2*folder.MaxDepth { // see path
@@ -185,10 +185,10 @@ func (e *echo) stage(ev event) (s step, ok bool) {
 }
 
 // deleted tells a directory that is gone from one that has moved.
-func (fs *fileSystem) deleted(n *node) bool {
-	e, err := n.dir.view.Stat(fs.ctx, "")
+func (t *table) deleted(n *node) bool {
+	e, err := n.dir.view.Stat(t.ctx, "")
 	if err == nil {
-		e, err = fs.folder.In(e.Parent).Stat(fs.ctx, e.Name)
+		e, err = t.folder.In(e.Parent).Stat(t.ctx, e.Name)
 	}
 	return errors.Is(err, syscall.ENOENT) || err == nil && !n.is(&e)
 }
@@ -217,9 +217,9 @@ func (e *echo) play(s step) {
 		err = e.helper.dec.Decode(new(bool))
 	}
 	if err != nil {
-		if e.dismiss(); !e.fs.closing.Load() && !e.warned {
+		if e.dismiss(); !e.table.closing.Load() && !e.warned {
 			e.warned = true
-			e.fs.log.Warn("programs that watch the folder may miss changes from other devices", "error", err)
+			e.table.log.Warn("programs that watch the folder may miss changes from other devices", "error", err)
 		}
 	}
 }

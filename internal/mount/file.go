@@ -22,7 +22,7 @@ import (
 type openFile struct {
 	node *node
 
-	// These are under the file system's lock.
+	// These are under the table's lock.
 	handles, writers, mappers int
 	dirty                     bool
 	dirtySince                time.Time
@@ -66,15 +66,24 @@ func (f *openFile) drop() {
 	f.source, f.model, f.lease, f.editor = nil, nil, nil, nil
 }
 
-func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	fs.mu.Lock()
-	h := fs.handles[in.Fh]
+// fileIO answers the requests that read and write bytes.
+type fileIO struct {
+	*table
+	seen    *seen
+	opener  *opener
+	changer *changer
+	saver   *saver
+}
+
+func (fi *fileIO) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	fi.mu.Lock()
+	h := fi.opener.handles[in.Fh]
 	f := h.file
 	if h.earlier != nil && !f.dirty {
 		h.earlier = nil
-		fs.seen.saw(h.by, f.node, fs.now())
+		fi.seen.saw(h.by, f.node, fi.now())
 	}
-	fs.mu.Unlock()
+	fi.mu.Unlock()
 
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -89,7 +98,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 		n, err = f.source.ReadAt(buf, int64(in.Offset))
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fs.status(err)
+		return nil, fi.status(err)
 	}
 	for off, page := range f.backlog {
 		if at := off - int64(in.Offset); at < int64(n) && -at < int64(len(page)) {
@@ -128,75 +137,9 @@ func (f *openFile) write(p []byte, off int64, mapped bool) (n int, err error) {
 	return len(p), nil
 }
 
-// setID are the bits that a write by anyone but root clears.
-const setID = syscall.S_ISUID | syscall.S_ISGID
-
-// edit runs a change to a file's bytes.
-func (fs *fileSystem) edit(h *handle, change func(*content.Editor) error) fuse.Status {
-	f, n := h.file, h.file.node
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.closed || fs.closing.Load() {
-		return errStopped
-	}
-	if f.saved {
-		fs.rebase(f)
-	}
-	if f.editor == nil {
-		var base content.Ref
-		if f.source != nil {
-			base = f.source.Content
-		}
-		f.lease = fs.folder.Lease()
-		f.editor = fs.folder.Codec().NewEditor(f.lease, base)
-		f.keptFrom, f.keptTo = 0, base.Size
-	}
-	f.saved = false
-	err := change(f.editor)
-	if errors.Is(err, syscall.EFBIG) {
-		return fs.status(err) // refused before anything changed
-	}
-
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n.size = f.editor.Size()
-	n.touch(fs.now())
-	fs.setDirty(f, !n.unlinked)
-	if f.writer = h; h.earlier != nil {
-		f.stale = h
-	}
-	fs.findModel(f)
-	if n.mode&setID != 0 && fs.owner.Uid != 0 {
-		n.mode &^= setID
-		fs.notices.add(notice{inode: n.id})
-	}
-	if h.direct && f.handles > 1 {
-		fs.notices.add(notice{inode: n.id, pages: true})
-	}
-	return fs.status(err)
-}
-
-// rebase lets go of the chunks that earlier saves needed, or a database that
-// stays open would keep every version of itself from being collected.
-func (fs *fileSystem) rebase(f *openFile) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	n := f.node
-	source, err := n.parent.dir.view.Open(fs.ctx, n.name)
-	if err != nil {
-		return // the editor will do
-	}
-	if !n.is(&source.Entry) {
-		closeSource(source)
-		return
-	}
-	f.drop()
-	f.source = source
-}
-
-func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
-	h, off, done := fs.handle(in.Fh), int64(in.Offset), 0
-	status := fs.edit(h, func(e *content.Editor) (err error) {
+func (fi *fileIO) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
+	h, off, done := fi.opener.handle(in.Fh), int64(in.Offset), 0
+	status := fi.changer.edit(h, func(e *content.Editor) (err error) {
 		c, size, mapped := &h.file.changes, e.Size(), in.WriteFlags&fuse.WRITE_CACHE != 0
 		for i := 0; i < len(parts) && err == nil; i++ {
 			var n int
@@ -206,7 +149,7 @@ func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte
 		c.wrote(span{off, off + int64(done)}, size)
 		c.mapped, c.refused = c.mapped || mapped, c.refused || err != nil && !errors.Is(err, syscall.EFBIG)
 		if !mapped && in.Pid != h.thread {
-			h.writer, h.thread = fs.programOf(in.Pid), in.Pid
+			h.writer, h.thread = fi.seen.programOf(in.Pid), in.Pid
 		}
 		if h.written = true; off <= h.file.keptFrom {
 			h.file.keptFrom = max(h.file.keptFrom, off+int64(done))
@@ -219,42 +162,24 @@ func (fs *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte
 	return uint32(done), status
 }
 
-func (fs *fileSystem) resize(h *handle, size int64) fuse.Status {
-	return fs.edit(h, func(e *content.Editor) error {
-		f, was := h.file, e.Size()
-		if err := f.applyBacklog(); err != nil {
-			return err
-		}
-		if err := e.Truncate(size); err != nil {
-			return err
-		}
-		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
-		if size != was {
-			f.changes.cleared(span{min(size, was), content.MaxSize})
-			f.changes.rewrite = f.changes.rewrite || size == 0
-		}
-		return nil
-	})
-}
-
 // truncate is ftruncate(2), or truncate(2), which makes a version at once.
-func (fs *fileSystem) truncate(in *fuse.SetAttrIn) fuse.Status {
+func (fi *fileIO) truncate(in *fuse.SetAttrIn) fuse.Status {
 	if fh, ok := in.GetFh(); ok {
-		return fs.resize(fs.handle(fh), int64(in.Size))
+		return fi.changer.resize(fi.opener.handle(fh), int64(in.Size))
 	}
 	var opened fuse.OpenOut
-	h, status := fs.open(&in.InHeader, syscall.O_RDWR, &opened)
+	h, status := fi.opener.open(&in.InHeader, syscall.O_RDWR, &opened)
 	if !status.Ok() {
 		return status
 	}
-	if status = fs.resize(h, int64(in.Size)); status.Ok() {
+	if status = fi.changer.resize(h, int64(in.Size)); status.Ok() {
 		h.file.mu.Lock()
-		if status = fs.status(fs.saveLocked(h.file)); !status.Ok() && h.file.changes.written == nil {
+		if status = fi.status(fi.saver.saveLocked(h.file)); !status.Ok() && h.file.changes.written == nil {
 			h.file.changes.refused, h.file.changes.rewrite = true, true // so that it does not take effect later
 		}
 		h.file.mu.Unlock()
 	}
-	_ = fs.release(opened.Fh) // any failure is the one above
+	_ = fi.opener.release(opened.Fh) // any failure is the one above
 	return status
 }
 
@@ -266,15 +191,15 @@ const (
 )
 
 // Fallocate reserves nothing, since what a write will need is not known before it.
-func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+func (fi *fileIO) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	switch {
 	case in.Mode&^(keepSize|punchHole|zeroRange) != 0:
 		return fuse.ENOTSUP
 	case in.Mode == keepSize:
 		return fuse.OK
 	}
-	h, end := fs.handle(in.Fh), int64(in.Offset+in.Length)
-	return fs.edit(h, func(e *content.Editor) error {
+	h, end := fi.opener.handle(in.Fh), int64(in.Offset+in.Length)
+	return fi.changer.edit(h, func(e *content.Editor) error {
 		h.written = true
 		if err := h.file.applyBacklog(); err != nil {
 			return err

@@ -16,18 +16,25 @@ const (
 	keepTick  = time.Second
 )
 
+// A keeper looks after the files that programs hold.
+type keeper struct {
+	*table
+	saver  *saver
+	drafts *drafts
+}
+
 // keep puts changes to files that stay open out of a crash's reach, and repeats
 // the saves that have failed. It sleeps while no file is held.
-func (fs *fileSystem) keep(ctx context.Context, recovered bool) {
+func (k *keeper) keep(ctx context.Context, recovered bool) {
 	for tick := 0; ; tick++ {
-		fs.mu.Lock()
-		fs.keeping = len(fs.held) > 0
-		idle := !fs.keeping && recovered
-		fs.mu.Unlock()
+		k.mu.Lock()
+		k.keeping = len(k.held) > 0
+		idle := !k.keeping && recovered
+		k.mu.Unlock()
 		if idle {
 			select {
 			case <-ctx.Done():
-			case <-fs.wakeKeeper:
+			case <-k.wakeKeeper:
 			}
 		}
 		select {
@@ -36,53 +43,53 @@ func (fs *fileSystem) keep(ctx context.Context, recovered bool) {
 		case <-time.After(keepTick):
 		}
 		if !recovered {
-			recovered = fs.recoverDrafts()
+			recovered = k.drafts.recoverDrafts()
 		}
 		if tick%2 == 0 {
-			fs.collectMapped()
+			k.collectMapped()
 		}
-		fs.keepAll(keepAfter)
+		k.keepAll(keepAfter)
 	}
 }
 
 // collectMapped has the kernel hand over what was written through mappings.
-func (fs *fileSystem) collectMapped() {
-	fs.mu.Lock()
-	mapped := slices.ContainsFunc(fs.heldFiles(), func(f *openFile) bool { return f.mappers > 0 })
-	fs.mu.Unlock()
+func (k *keeper) collectMapped() {
+	k.mu.Lock()
+	mapped := slices.ContainsFunc(k.heldFiles(), func(f *openFile) bool { return f.mappers > 0 })
+	k.mu.Unlock()
 	if mapped {
-		fs.echo.writeBack()
+		k.echo.writeBack()
 	}
 }
 
 // keepAll protects the changes that have reached an age.
-func (fs *fileSystem) keepAll(age time.Duration) {
-	fs.mu.Lock()
-	held := fs.heldFiles()
-	fs.mu.Unlock()
+func (k *keeper) keepAll(age time.Duration) {
+	k.mu.Lock()
+	held := k.heldFiles()
+	k.mu.Unlock()
 	for _, f := range held {
-		fs.keepFile(f, age)
+		k.keepFile(f, age)
 	}
 }
 
-func (fs *fileSystem) keepFile(f *openFile, age time.Duration) {
+func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {
 		return
 	}
-	fs.mu.Lock()
+	k.mu.Lock()
 	dirty, abandoned, due := f.dirty, f.writers == 0, time.Since(f.dirtySince) >= age
-	fs.mu.Unlock()
+	k.mu.Unlock()
 	switch {
 	case !dirty:
 	case abandoned, due && f.changes.onlyAppends():
-		_ = fs.saveLocked(f) // The file keeps the failure, for status.
+		_ = k.saver.saveLocked(f) // The file keeps the failure, for status.
 	case due || f.changes.mapped:
-		err := fs.writeDraft(f)
-		fs.mu.Lock()
+		err := k.drafts.writeDraft(f)
+		k.mu.Lock()
 		f.failure = err
-		fs.mu.Unlock()
+		k.mu.Unlock()
 	}
-	fs.letGo(f)
+	k.saver.letGo(f)
 }

@@ -17,54 +17,54 @@ type listing struct {
 	names []string // nil until read
 }
 
-func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	n, status := fs.enter(in.NodeId)
+func (b *browser) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	n, status := b.enter(in.NodeId)
 	if !status.Ok() {
 		return status
 	}
-	defer fs.mu.Unlock()
+	defer b.mu.Unlock()
 	if !n.permits(&in.InHeader, fuse.R_OK) {
 		return fuse.EACCES
 	}
-	out.Fh = fs.newID()
-	fs.listings[out.Fh] = &listing{dir: n}
+	out.Fh = b.newID()
+	b.listings[out.Fh] = &listing{dir: n}
 	return fuse.OK
 }
 
-func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	delete(fs.listings, in.Fh)
+func (b *browser) ReleaseDir(in *fuse.ReleaseIn) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.listings, in.Fh)
 }
 
-func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return fs.list(interrupted, in, func(_ *node, e fuse.DirEntry) bool { return out.AddDirEntry(e) })
+func (b *browser) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return b.list(interrupted, in, func(_ *node, e fuse.DirEntry) bool { return out.AddDirEntry(e) })
 }
 
-func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return fs.list(interrupted, in, func(n *node, e fuse.DirEntry) bool {
+func (b *browser) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return b.list(interrupted, in, func(n *node, e fuse.DirEntry) bool {
 		entry := out.AddDirLookupEntry(e)
 		if entry != nil && n != nil {
-			fs.reveal(n, entry)
+			b.reveal(n, entry)
 		}
 		return entry != nil
 	})
 }
 
 // list offers entries until add refuses one. The node is nil for "." and "..".
-func (fs *fileSystem) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*node, fuse.DirEntry) bool) fuse.Status {
-	if status := fs.awaitReady(interrupted); !status.Ok() {
+func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*node, fuse.DirEntry) bool) fuse.Status {
+	if status := b.awaitReady(interrupted); !status.Ok() {
 		return status
 	}
-	dir, status := fs.enter(in.NodeId)
+	dir, status := b.enter(in.NodeId)
 	if !status.Ok() {
 		return status
 	}
-	defer fs.mu.Unlock()
-	l := fs.listings[in.Fh]
+	defer b.mu.Unlock()
+	l := b.listings[in.Fh]
 	if in.Offset == 0 || l.names == nil {
-		if err := fs.snapshot(l); err != nil {
-			return fs.status(err)
+		if err := b.snapshot(l); err != nil {
+			return b.status(err)
 		}
 	}
 	for i := in.Offset; i < uint64(len(l.names)); i++ {
@@ -78,26 +78,26 @@ func (fs *fileSystem) list(interrupted <-chan struct{}, in *fuse.ReadIn, add fun
 			}
 			continue
 		}
-		n, err := fs.child(dir, e.Name)
+		n, err := b.child(dir, e.Name)
 		if errors.Is(err, syscall.ENOENT) {
 			continue
 		} else if err != nil {
 			if i > in.Offset {
 				break // the kernel must get the references already counted
 			}
-			return fs.status(err)
+			return b.status(err)
 		}
 		e.Mode, e.Ino = n.fileType(), n.ino
 		added := add(n, e)
-		if fs.forget(n, 0); !added {
+		if b.forget(n, 0); !added {
 			break
 		}
 	}
 	return fuse.OK
 }
 
-func (fs *fileSystem) snapshot(l *listing) error {
-	entries, err := l.dir.dir.view.List(fs.ctx, "")
+func (b *browser) snapshot(l *listing) error {
+	entries, err := l.dir.dir.view.List(b.ctx, "")
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (fs *fileSystem) snapshot(l *listing) error {
 			l.names = append(l.names, entries[i].Name)
 		}
 	}
-	for f := range fs.held {
+	for f := range b.held {
 		if n := f.node; n.parent == l.dir && n.attached() && n.held() {
 			l.names = append(l.names, n.name)
 		}

@@ -19,12 +19,12 @@ func (n *node) offerAsModel() {
 }
 
 // findModel is called with both locks, after each change to f.
-func (fs *fileSystem) findModel(f *openFile) {
+func (ch *changer) findModel(f *openFile) {
 	dir := f.node.parent.dir
 	if dir.model == "" || f.model != nil || f.node.stored.exists() || f.node.size < modelSize {
 		return
 	}
-	if model, err := dir.view.Open(fs.ctx, dir.model); err == nil {
+	if model, err := dir.view.Open(ch.ctx, dir.model); err == nil {
 		f.model = model
 		f.editor.Resemble(model.Content)
 	}

@@ -50,10 +50,10 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	}
 	fs, recovered := m.fs, true
 	if opts.Key != nil {
-		fs.sealer = newSealer(opts.Key)
-		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.sealer, fs.now()))
-		fs.findDrafts()
-		recovered = fs.recoverDrafts()
+		fs.drafts.sealer = newSealer(opts.Key)
+		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafts.sealer, fs.now()))
+		fs.drafts.findDrafts()
+		recovered = fs.drafts.recoverDrafts()
 	}
 	server, err := m.mount()
 	if err != nil && !errors.Is(err, errNotEmpty) {
@@ -114,14 +114,14 @@ func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 	defer fs.unwatch()
 	defer server.close()
 	var notifier, workers sync.WaitGroup
-	notifier.Go(func() { fs.notify(server) })
+	notifier.Go(func() { fs.notifier.notify(server) })
 	defer notifier.Wait()
 	working, stopWork := context.WithCancel(fs.ctx)
 	awake, wake := context.WithCancel(ctx) // Stopping needs the helper, which may be paused.
-	workers.Go(func() { fs.keep(working, recovered) })
+	workers.Go(func() { fs.keeper.keep(working, recovered) })
 	workers.Go(func() { fs.echo.run(working, m.dir) })
 	if m.opts.FollowSleep {
-		workers.Go(func() { server.followSleep(awake, fs) })
+		workers.Go(func() { server.followSleep(awake, fs.keeper) })
 	}
 
 	removed := m.awaitEnd(ctx, server)
@@ -145,7 +145,7 @@ func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 		}
 	}
 	if !removed {
-		err = errors.Join(err, fs.saveAll(context.WithoutCancel(ctx)))
+		err = errors.Join(err, fs.saver.saveAll(context.WithoutCancel(ctx)))
 	}
 	fs.stop(server)
 	return err
@@ -161,7 +161,7 @@ func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			m.fs.collectMapped()
+			m.fs.keeper.collectMapped()
 			return false
 		case <-server.unmounted():
 			return false
@@ -174,8 +174,8 @@ func (m *Mount) Flush(ctx context.Context) error {
 	if m.fs.closing.Load() {
 		return nil
 	}
-	m.fs.collectMapped()
-	return m.fs.saveAll(ctx)
+	m.fs.keeper.collectMapped()
+	return m.fs.saver.saveAll(ctx)
 }
 
 // Settle waits until the kernel has dropped what earlier changes made stale.
@@ -216,7 +216,7 @@ func (m *Mount) Err() error {
 	}
 	m.fs.mu.Lock()
 	defer m.fs.mu.Unlock()
-	if err := m.fs.recoveryFailure; err != nil {
+	if err := m.fs.drafts.failure; err != nil {
 		return fmt.Errorf("what was being written when the device last stopped cannot be saved yet: %w", err)
 	}
 	return nil

@@ -3,10 +3,8 @@
 package mount
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 
 	"lockbox/internal/causal"
@@ -83,29 +81,6 @@ func inoOf(e *folder.Entry) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])>>1 | 2
 }
 
-func (fs *fileSystem) newID() uint64 {
-	return fs.lastID.Add(1)
-}
-
-func (fs *fileSystem) newNode(e *folder.Entry) *node {
-	n := &node{id: fs.newID(), ino: inoOf(e), kind: e.Kind}
-	n.adopt(e)
-	fs.nodes[n.id] = n
-	switch {
-	case e.IsDir():
-		// Its entries may have changed since the kernel last knew it.
-		n.ctime = fs.now()
-		n.dir = &directory{id: e.Dir, view: fs.folder.In(e.Dir), children: map[string]*node{}}
-		fs.dirs[e.Dir] = n
-		n.mtime = cmp.Or(fs.touched[e.Dir], n.mtime)
-	case n.stored.exists():
-		n.foreign = e.Author != fs.folder.Replica().Self()
-	default:
-		n.ino = rand.Uint64()>>1 | 2
-	}
-	return n
-}
-
 // adopt takes e's attributes.
 func (n *node) adopt(e *folder.Entry) {
 	n.stored = versionOf(e)
@@ -136,41 +111,4 @@ func (n *node) detach() {
 	}
 }
 
-func (fs *fileSystem) attach(n, parent *node, name string) {
-	if old := parent.dir.children[name]; old != nil && old != n {
-		fs.supersede(old)
-	}
-	n.detach()
-	n.parent, n.name = parent, name
-	parent.dir.children[name] = n
-}
-
-func (fs *fileSystem) supersede(n *node) {
-	n.detach()
-	fs.notices.add(notice{parent: n.parent.id, name: n.name})
-	fs.echo.retire(n)
-}
-
-// unlink records that a program here has removed or replaced n.
-func (fs *fileSystem) unlink(n *node) {
-	if n == nil {
-		return
-	}
-	n.detach()
-	n.unlinked, n.ctime = true, fs.now()
-	if n.file != nil {
-		fs.setDirty(n.file, false)
-	}
-	if n.dir != nil && fs.dirs[n.dir.id] == n {
-		delete(fs.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead
-	}
-}
-
-// phantom makes a node that stands for nothing in the folder.
-func (fs *fileSystem) phantom(parent *node, name string, isDir bool) *node {
-	n := &node{id: fs.newID(), parent: parent, name: name, kind: folder.File, mode: 0o700, unlinked: true}
-	if n.ino, fs.nodes[n.id] = n.id, n; isDir {
-		n.kind, n.dir = folder.Dir, &directory{id: parent.dir.id, view: parent.dir.view}
-	}
-	return n
-}
+func (n *node) touch(now int64) { n.mtime, n.ctime = now, now }

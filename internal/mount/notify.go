@@ -27,7 +27,7 @@ type notice struct {
 
 // notices is the work waiting for the notifier. The kernel takes its own locks
 // to act on a notice, and may hold them while it waits for us, so notices are
-// never sent from a request or under the file system's lock.
+// never sent from a request or under the table's lock.
 type notices struct {
 	wake  chan struct{}
 	clock *atomic.Uint64
@@ -87,12 +87,12 @@ func (q *notices) changed(dir folder.DirID, name string) {
 	})
 }
 
-// own mutes the reports about a name that the caller, who has the file system's
+// own mutes the reports about a name that the caller, who has the table's
 // lock, is going to change. That saves waking the notifier for each of the
 // mount's own changes. The caller must defer the result, which catches any other
 // change that was muted too.
-func (fs *fileSystem) own(parent *node, name string) (done func()) {
-	q := fs.notices
+func (t *table) own(parent *node, name string) (done func()) {
+	q := t.notices
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.own = append(q.own, slot{parent.dir.id, name})
@@ -100,7 +100,7 @@ func (fs *fileSystem) own(parent *node, name string) (done func()) {
 		q.mu.Lock()
 		q.own = q.own[:len(q.own)-1]
 		q.mu.Unlock()
-		fs.recheck(parent, name)
+		t.recheck(parent, name)
 	}
 }
 
@@ -111,12 +111,19 @@ func (q *notices) barrier() <-chan struct{} {
 	return done
 }
 
+// A notifier tells the kernel and watchers of changes made elsewhere.
+type notifier struct {
+	*table
+	// reviewed is where each directory that has changed elsewhere was then.
+	reviewed map[folder.DirID]slot
+}
+
 // notify keeps the kernel's caches in step with the folder until the mount stops.
-func (fs *fileSystem) notify(server *conn) {
-	q := fs.notices
+func (nf *notifier) notify(server *conn) {
+	q := nf.notices
 	for {
 		select {
-		case <-fs.ctx.Done():
+		case <-nf.ctx.Done():
 			return
 		case <-q.wake:
 		}
@@ -125,7 +132,7 @@ func (fs *fileSystem) notify(server *conn) {
 		q.names, q.barriers = nil, nil
 		q.mu.Unlock()
 		for _, at := range slices.SortedFunc(maps.Keys(names), func(a, b slot) int { return cmp.Compare(names[a].last, names[b].last) }) {
-			fs.review(at, names[at].first)
+			nf.review(at, names[at].first)
 		}
 		q.mu.Lock()
 		queue := q.queue
@@ -142,16 +149,16 @@ func (fs *fileSystem) notify(server *conn) {
 
 // review queues the notices and events that a change made elsewhere calls for,
 // and moves its directory's time. Nodes numbered above since came after it.
-func (fs *fileSystem) review(at slot, since uint64) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	parent, view := fs.dirs[at.dir], fs.folder.In(at.dir)
+func (nf *notifier) review(at slot, since uint64) {
+	nf.mu.Lock()
+	defer nf.mu.Unlock()
+	parent, view := nf.dirs[at.dir], nf.folder.In(at.dir)
 	var was *node
 	if parent != nil {
 		was = parent.dir.children[at.name]
-		fs.recheck(parent, at.name)
+		nf.recheck(parent, at.name)
 	}
-	e, err := view.Stat(fs.ctx, at.name)
+	e, err := view.Stat(nf.ctx, at.name)
 	op := echoCreate
 	switch known := was != nil && was.id < since; {
 	case was != nil && was.held() && (was.dirty() || was.file.masks):
@@ -165,49 +172,41 @@ func (fs *fileSystem) review(at slot, since uint64) {
 	case known && was.kind == folder.File && e.Kind == folder.File:
 		op = echoWrite
 	}
-	moves := op != echoAttrs && !fs.cameLate(view, &e)
+	moves := op != echoAttrs && !nf.cameLate(view, &e)
 	if e.IsDir() {
-		moves = moves && fs.reviewed[e.Dir] != at
-		fs.reviewed[e.Dir] = at
-		delete(fs.touched, e.Dir)
-		if n := fs.dirs[e.Dir]; n != nil {
+		moves = moves && nf.reviewed[e.Dir] != at
+		nf.reviewed[e.Dir] = at
+		delete(nf.touched, e.Dir)
+		if n := nf.dirs[e.Dir]; n != nil {
 			if parent != nil && op == echoCreate && !n.attached() {
-				fs.attach(n, parent, at.name) // Those who watch it have followed it here.
+				nf.attach(n, parent, at.name) // Those who watch it have followed it here.
 			}
 			n.mtime = e.MTime
-			fs.notices.add(notice{inode: n.id})
+			nf.notices.add(notice{inode: n.id})
 		}
 	}
 	if moves {
-		fs.touched[at.dir] = fs.now()
+		nf.touched[at.dir] = nf.now()
 	}
 	if parent == nil {
 		return
 	}
-	if parent.ctime = fs.now(); moves {
-		parent.mtime = fs.touched[at.dir]
+	if parent.ctime = nf.now(); moves {
+		parent.mtime = nf.touched[at.dir]
 	}
-	if fs.notices.add(notice{inode: parent.id}); parent.dir.shown {
-		fs.echo.add(op, parent, at.name)
+	if nf.notices.add(notice{inode: parent.id}); parent.dir.shown {
+		nf.echo.add(op, parent, at.name)
 	}
 }
 
 // cameLate reports whether e's author set the directory's time after making e,
 // as tar does. A large file can arrive after that, and must not disturb it.
-func (fs *fileSystem) cameLate(dir *files.Folder, e *folder.Entry) bool {
+func (nf *notifier) cameLate(dir *files.Folder, e *folder.Entry) bool {
 	if e.Version == nil {
 		return false
 	}
-	d, err := dir.Stat(fs.ctx, "")
+	d, err := dir.Stat(nf.ctx, "")
 	return err == nil && d.Version != nil && d.Author == e.Author && d.Time > e.Time
-}
-
-func (fs *fileSystem) recheck(parent *node, name string) {
-	if n := parent.dir.children[name]; n != nil && !n.dirty() {
-		if _, _, err := fs.refresh(parent, name); err != nil {
-			fs.supersede(n)
-		}
-	}
 }
 
 // send ignores failures, which mean that the kernel has nothing to drop.

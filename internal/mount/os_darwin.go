@@ -45,7 +45,7 @@ func (c *conn) close() {}
 func detach(dir string) error { return unix.Unmount(dir, unix.MNT_FORCE) }
 
 // followSleep has nothing to do, since macOS does not freeze processes to sleep.
-func (c *conn) followSleep(context.Context, *fileSystem) {}
+func (c *conn) followSleep(context.Context, *keeper) {}
 
 // describeProcess returns zero for a process that has gone.
 func describeProcess(id uint32) process {
@@ -59,7 +59,7 @@ func describeProcess(id uint32) process {
 // echo does nothing here. See the one for Linux.
 type echo struct{}
 
-func newEcho(*fileSystem, []string) *echo { return &echo{} }
+func newEcho(*table, []string) *echo { return &echo{} }
 
 func (*echo) add(echoOp, *node, string)   {}
 func (*echo) retire(*node)                {}

@@ -41,10 +41,10 @@ func (ps *programs) of(thread uint32) (p program) {
 	return p
 }
 
-func (fs *fileSystem) programOf(thread uint32) program {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.seen.programs.of(thread)
+func (s *seen) programOf(thread uint32) program {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.programs.of(thread)
 }
 
 func (p program) exited() bool {

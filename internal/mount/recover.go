@@ -21,35 +21,35 @@ import (
 )
 
 // findDrafts notes the drafts that a crash has left, before this run makes any.
-func (fs *fileSystem) findDrafts() {
-	entries, _ := os.ReadDir(fs.draftPath("")) // There is no directory until the first.
+func (ds *drafts) findDrafts() {
+	entries, _ := os.ReadDir(ds.draftPath("")) // There is no directory until the first.
 	for _, e := range entries {
-		fs.leftDrafts = append(fs.leftDrafts, e.Name())
+		ds.left = append(ds.left, e.Name())
 	}
 }
 
 // recoverDrafts saves them, and reports whether none is left.
-func (fs *fileSystem) recoverDrafts() bool {
+func (ds *drafts) recoverDrafts() bool {
 	var failure error
-	fs.leftDrafts = slices.DeleteFunc(fs.leftDrafts, func(name string) bool {
-		err := fs.recoverDraft(name)
+	ds.left = slices.DeleteFunc(ds.left, func(name string) bool {
+		err := ds.recoverDraft(name)
 		if err == nil {
-			err = os.Remove(fs.draftPath(name))
+			err = os.Remove(ds.draftPath(name))
 		}
 		if err != nil && !errors.Is(err, replica.ErrCatchingUp) {
 			failure = withoutName(err)
 		}
 		return err == nil
 	})
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	fs.recoveryFailure = failure
-	return len(fs.leftDrafts) == 0
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	ds.failure = failure
+	return len(ds.left) == 0
 }
 
 // readDraft calls visit with each record, up to one that is torn or damaged.
-func (fs *fileSystem) readDraft(name string, visit func(draftRecord, []byte) error) error {
-	file, err := os.Open(fs.draftPath(name))
+func (ds *drafts) readDraft(name string, visit func(draftRecord, []byte) error) error {
+	file, err := os.Open(ds.draftPath(name))
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (fs *fileSystem) readDraft(name string, visit func(draftRecord, []byte) err
 		} else if err != nil {
 			return err
 		}
-		plain, err := fs.sealer.Open(buf[:0], nil, buf[:size], d.place())
+		plain, err := ds.sealer.Open(buf[:0], nil, buf[:size], d.place())
 		if err != nil {
 			return nil
 		}
@@ -83,11 +83,11 @@ func (fs *fileSystem) readDraft(name string, visit func(draftRecord, []byte) err
 // recoverDraft saves the last whole state in a draft. An update takes its file's
 // name, as after a crash on a local disk. A rewrite is half done, and so goes
 // beside the file, as does an update to a version that is no longer current.
-func (fs *fileSystem) recoverDraft(draftName string) error {
+func (ds *drafts) recoverDraft(draftName string) error {
 	var state draftState
 	var name string
 	ends := 0
-	err := fs.readDraft(draftName, func(r draftRecord, tail []byte) error {
+	err := ds.readDraft(draftName, func(r draftRecord, tail []byte) error {
 		if r.Kind != draftEnd {
 			return nil
 		}
@@ -98,24 +98,24 @@ func (fs *fileSystem) recoverDraft(draftName string) error {
 	if err != nil || ends == 0 {
 		return err
 	}
-	dir, base := fs.folder.In(state.Dir), version{sum: state.BaseSum, size: state.BaseSize}
-	current, err := dir.Stat(fs.ctx, name)
+	dir, base := ds.folder.In(state.Dir), version{sum: state.BaseSum, size: state.BaseSize}
+	current, err := dir.Stat(ds.ctx, name)
 	if err != nil && !errors.Is(err, syscall.ENOENT) {
 		return err
 	}
 	beside := state.Rewrite && (err == nil || base.size > 0) || current.IsDir() || !base.sameBytes(&current)
 	var from content.Ref
-	if source, err := fs.openVersion(dir, name, base); err == nil {
+	if source, err := ds.openVersion(dir, name, base); err == nil {
 		defer source.Close()
 		from = source.Content
 	} else if !errors.Is(err, syscall.ENOENT) { // Without its base, what was written is still worth having.
 		return err
 	}
-	lease := fs.folder.Lease()
+	lease := ds.folder.Lease()
 	defer lease.Release()
-	e := fs.folder.Codec().NewEditor(lease, from)
+	e := ds.folder.Codec().NewEditor(lease, from)
 	defer e.Close()
-	if err := fs.replayDraft(draftName, ends, e, lease); err != nil {
+	if err := ds.replayDraft(draftName, ends, e, lease); err != nil {
 		return err
 	}
 	ref, key, err := e.Commit()
@@ -125,17 +125,17 @@ func (fs *fileSystem) recoverDraft(draftName string) error {
 	opts := files.PutOptions{Attrs: folder.Attrs{Mode: &state.Mode, MTime: &state.MTime}, Base: &current}
 	if beside {
 		name, opts.Base = unfinishedName(name, time.Unix(0, state.MTime)), &folder.Entry{}
-		fs.log.Warn(`a file was being written when the device last stopped; what it held is beside it, with "unfinished" in the name`)
+		ds.log.Warn(`a file was being written when the device last stopped; what it held is beside it, with "unfinished" in the name`)
 	}
-	res, err := dir.Commit(fs.ctx, name, ref, key, opts)
+	res, err := dir.Commit(ds.ctx, name, ref, key, opts)
 	if err != nil {
 		return err
 	}
-	return fs.awaitDisk(res.Receipts)
+	return ds.awaitDisk(res.Receipts)
 }
 
-func (fs *fileSystem) replayDraft(name string, ends int, e *content.Editor, store content.Store) error {
-	return fs.readDraft(name, func(r draftRecord, tail []byte) (err error) {
+func (ds *drafts) replayDraft(name string, ends int, e *content.Editor, store content.Store) error {
+	return ds.readDraft(name, func(r draftRecord, tail []byte) (err error) {
 		switch {
 		case ends == 0:
 		case r.Kind == draftClear:

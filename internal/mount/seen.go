@@ -4,7 +4,6 @@ package mount
 
 import (
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"syscall"
@@ -22,6 +21,7 @@ const saveTime = int64(time.Minute)
 // seen catches the editor with a stale buffer: it read a file and closed it,
 // another device's version arrived, and now it saves without looking again.
 type seen struct {
+	*table
 	opened   opened
 	programs programs
 	// displaced holds what must outlast a file's leaving its name, in case
@@ -50,8 +50,8 @@ type vacancy struct {
 	at int64
 }
 
-func newSeen(log *slog.Logger) seen {
-	return seen{opened: opened{last: map[nameHash][]sighting{}, log: log}, displaced: map[slot]displacement{}}
+func newSeen(t *table) *seen {
+	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, displaced: map[slot]displacement{}}
 }
 
 func (n *node) slot() slot { return slot{n.parent.dir.id, n.name} }
@@ -86,28 +86,28 @@ func (s *seen) replaced(n *node, old version, now int64) {
 
 // behind returns the earlier version that a program knows, if n holds or is
 // made from another device's bytes that it has not seen.
-func (fs *fileSystem) behind(by program, n *node) (version, bool) {
+func (s *seen) behind(by program, n *node) (version, bool) {
 	if n == nil || n.kind != folder.File || !n.stored.exists() {
 		return version{}, false
 	}
-	sightings := fs.seen.opened.all(n.slot())
+	sightings := s.opened.all(n.slot())
 	if len(sightings) == 0 {
 		return version{}, false
 	}
 	v := by.knows(sightings).version
-	return v, !v.same(n.stored) && (n.foreign || !fs.madeHereFrom(n, v))
+	return v, !v.same(n.stored) && (n.foreign || !s.madeHereFrom(n, v))
 }
 
 // madeHereFrom reports whether only this device has changed the file between v
 // and n. Where history cannot tell, being wrong costs only a conflict copy.
-func (fs *fileSystem) madeHereFrom(n *node, v version) bool {
-	history, _ := n.parent.dir.view.History(fs.ctx, n.name)
+func (s *seen) madeHereFrom(n *node, v version) bool {
+	history, _ := n.parent.dir.view.History(s.ctx, n.name)
 	for i := range history {
 		switch r := &history[i]; {
 		case r.Kind != folder.File:
 		case v.sameBytes(&r.Entry):
 			return !r.Current
-		case r.Author != fs.folder.Replica().Self() && (!r.Current || n.is(&r.Entry)):
+		case r.Author != s.folder.Replica().Self() && (!r.Current || n.is(&r.Entry)):
 			return false
 		}
 	}
@@ -116,13 +116,13 @@ func (fs *fileSystem) madeHereFrom(n *node, v version) bool {
 
 // leave records that a program takes n, which is e, from its name. It reports
 // whether that program knew only an earlier version.
-func (fs *fileSystem) leave(by program, n *node, e *folder.Entry) (unseen bool) {
+func (s *seen) leave(by program, n *node, e *folder.Entry) (unseen bool) {
 	if n.kind != folder.File {
 		return false
 	}
-	s, at, now := &fs.seen, n.slot(), fs.now()
+	at, now := n.slot(), s.now()
 	d := displacement{left: n.stored, at: now}
-	if _, unseen = fs.behind(by, n); unseen {
+	if _, unseen = s.behind(by, n); unseen {
 		d.unseen = new(*e)
 	}
 	for _, other := range s.opened.all(at) {
@@ -151,25 +151,25 @@ func (s *seen) justVacated(at slot, now int64) bool {
 // rescue runs before a file takes an empty name. If an unseen version has just
 // left that name, this is the second half of a save over it, as vim's and
 // Emacs's are. It is put back, so that it survives as a conflict copy.
-func (fs *fileSystem) rescue(parent *node, name string) error {
+func (s *seen) rescue(parent *node, name string) error {
 	at := slot{parent.dir.id, name}
-	d := fs.seen.displaced[at]
-	if d.unseen == nil || fs.now()-d.at > saveTime {
+	d := s.displaced[at]
+	if d.unseen == nil || s.now()-d.at > saveTime {
 		return nil
 	}
-	old, err := fs.folder.OpenEntry(fs.ctx, d.unseen)
+	old, err := s.folder.OpenEntry(s.ctx, d.unseen)
 	if errors.Is(err, syscall.ENOENT) {
 		return nil // collected, which takes a full disk
 	} else if err != nil {
 		return err
 	}
 	defer old.Close()
-	_, err = parent.dir.view.Commit(fs.ctx, name, old.Content, content.Key{}, files.PutOptions{
+	_, err = parent.dir.view.Commit(s.ctx, name, old.Content, content.Key{}, files.PutOptions{
 		Attrs: folder.Attrs{Mode: &old.Mode, MTime: &old.MTime, Xattrs: old.Xattrs()}, Base: &folder.Entry{},
 	})
 	if err == nil {
 		d.unseen, d.left = nil, version{}
-		fs.seen.displaced[at] = d
+		s.displaced[at] = d
 	}
 	return err
 }

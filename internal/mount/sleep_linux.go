@@ -110,10 +110,10 @@ func (p *pauser) resume() {
 }
 
 // followSleep readies the mount for each sleep, until ctx ends.
-func (c *conn) followSleep(ctx context.Context, fs *fileSystem) {
+func (c *conn) followSleep(ctx context.Context, k *keeper) {
 	defer c.pauser.resume()
 	logind.Follow(ctx, "Pausing the programs that use the folder", func() {
 		c.pauser.pause(time.Now().Add(delayLimit))
-		fs.keepAll(0) // The battery may not last.
+		k.keepAll(0) // The battery may not last.
 	}, c.pauser.resume)
 }

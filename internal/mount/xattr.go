@@ -31,15 +31,15 @@ func answerBytes(value, dest []byte) (uint32, fuse.Status) {
 	return uint32(len(value)), fuse.OK
 }
 
-func (fs *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+func (a *attributes) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if !strings.HasPrefix(name, userXattr) {
 		return 0, fuse.ENOTSUP // ls then stops asking about each file
 	}
-	n, status := fs.enter(in.NodeId)
+	n, status := a.enter(in.NodeId)
 	if !status.Ok() {
 		return 0, status
 	}
-	defer fs.mu.Unlock()
+	defer a.mu.Unlock()
 	value, ok := n.xattrs()[name]
 	if !ok {
 		return 0, fuse.ENOATTR
@@ -47,12 +47,12 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string
 	return answerBytes(value, dest)
 }
 
-func (fs *fileSystem) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	n, status := fs.enter(in.NodeId)
+func (a *attributes) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	n, status := a.enter(in.NodeId)
 	if !status.Ok() {
 		return 0, status
 	}
-	defer fs.mu.Unlock()
+	defer a.mu.Unlock()
 	var names []byte
 	for _, name := range slices.Sorted(maps.Keys(n.xattrs())) {
 		if strings.HasPrefix(name, userXattr) {
@@ -62,8 +62,8 @@ func (fs *fileSystem) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byt
 	return answerBytes(names, dest)
 }
 
-func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return fs.editXattrs(&in.InHeader, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
+func (a *attributes) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return a.editXattrs(&in.InHeader, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
 		switch {
 		case exists && in.Flags&unix.XATTR_CREATE != 0:
 			return fuse.Status(syscall.EEXIST)
@@ -75,8 +75,8 @@ func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name stri
 	})
 }
 
-func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return fs.editXattrs(in, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
+func (a *attributes) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return a.editXattrs(in, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
 		if delete(xattrs, name); !exists {
 			return fuse.ENOATTR
 		}
@@ -84,12 +84,12 @@ func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name str
 	})
 }
 
-func (fs *fileSystem) editXattrs(in *fuse.InHeader, name string, edit func(xattrs map[string][]byte, exists bool) fuse.Status) fuse.Status {
-	n, status := fs.enter(in.NodeId)
+func (a *attributes) editXattrs(in *fuse.InHeader, name string, edit func(xattrs map[string][]byte, exists bool) fuse.Status) fuse.Status {
+	n, status := a.enter(in.NodeId)
 	if !status.Ok() {
 		return status
 	}
-	defer fs.mu.Unlock()
+	defer a.mu.Unlock()
 	if !strings.HasPrefix(name, userXattr) || n.parent == nil {
 		return fuse.ENOTSUP
 	}
@@ -102,7 +102,7 @@ func (fs *fileSystem) editXattrs(in *fuse.InHeader, name string, edit func(xattr
 	// Checked now, or a file that is being written could never be saved.
 	probe := folder.Meta{Kind: folder.File, Name: n.name, Extra: &folder.Extra{Xattrs: xattrs}}
 	if err := probe.Validate(); err != nil {
-		return fs.status(err)
+		return a.status(err)
 	}
-	return fs.status(fs.setAttrs(in, n, folder.Attrs{Xattrs: xattrs}))
+	return a.status(a.setAttrs(in, n, folder.Attrs{Xattrs: xattrs}))
 }

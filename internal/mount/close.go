@@ -1,0 +1,102 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// Flush is close(2), of one of the descriptors that may share a handle. A shell
+// closes one between emptying a file and writing it, so a file that has only
+// been made or emptied waits for Release: other devices must not see that state.
+func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	h := o.handle(in.Fh)
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	if !h.written || !h.endsSave(o.seen.programOf(in.Pid)) {
+		return fuse.OK
+	}
+	err := o.saver.saveLocked(h.file)
+	h.written = err != nil
+	return o.status(err)
+}
+
+// endsSave reports whether the file is whole when a program closes its copy of h.
+// It is not when a child that the writer starts does, nor when one of several
+// programs that write to it in turn does. Any doubt is settled by Release.
+func (h *handle) endsSave(closer program) bool {
+	writer := cmp.Or(h.writer, h.by)
+	if closer[0] == writer[0] {
+		return closer[0] == h.by[0] || h.file.changes.onlyAppends() || h.by.exited()
+	}
+	return closer[0] == h.by[0] && writer.exited()
+}
+
+func (o *opener) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if err := o.release(in.Fh); err != nil {
+		o.log.Error("a closed file could not be saved", "error", withoutName(err))
+	}
+}
+
+// release ends a handle. The last writer's end saves what no close has, such as
+// writes through a mapping. If that fails, the keeper goes on trying.
+func (o *opener) release(fh uint64) error {
+	h := o.handle(fh)
+	f, n := h.file, h.file.node
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	o.mu.Lock()
+	if h.writes {
+		f.writers--
+	}
+	if h.mappable {
+		f.mappers--
+	}
+	last := h.writes && f.writers == 0 && f.dirty
+	o.mu.Unlock()
+	var err error
+	if last {
+		err = o.saver.saveLocked(f)
+	}
+
+	o.mu.Lock()
+	if err != nil && f.writers == 0 && f.changes.refused && (f.changes.rewrite || !n.stored.exists()) {
+		// This is part of a save whose program knows that it failed. Keeping it
+		// would keep the disk full, and later replace a whole version.
+		if n.attached() {
+			o.supersede(n)
+		}
+		o.unlink(n)
+	}
+	delete(o.handles, fh)
+	f.handles--
+	o.mu.Unlock()
+	o.saver.letGo(f)
+	return err
+}
+
+func (o *opener) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if err := o.saver.save(o.handle(in.Fh).file); err != nil {
+		return o.status(err)
+	}
+	return o.awaitSaved(in.NodeId)
+}
+
+func (o *opener) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return o.awaitSaved(in.NodeId)
+}
+
+// awaitSaved waits until a node and the latest change are on this disk. It
+// ignores signals, as fsync does on other file systems.
+func (o *opener) awaitSaved(id uint64) fuse.Status {
+	n, status := o.enter(id)
+	if !status.Ok() {
+		return status
+	}
+	receipts := slices.Concat(n.receipts, o.latest)
+	o.mu.Unlock()
+	return o.status(o.awaitDisk(receipts))
+}

@@ -1,0 +1,99 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/content"
+)
+
+// A changer applies changes to the bytes of open files.
+type changer struct{ *table }
+
+// setID are the bits that a write by anyone but root clears.
+const setID = syscall.S_ISUID | syscall.S_ISGID
+
+// edit runs a change to a file's bytes.
+func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Status {
+	f, n := h.file, h.file.node
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed || ch.closing.Load() {
+		return errStopped
+	}
+	if f.saved {
+		ch.rebase(f)
+	}
+	if f.editor == nil {
+		var base content.Ref
+		if f.source != nil {
+			base = f.source.Content
+		}
+		f.lease = ch.folder.Lease()
+		f.editor = ch.folder.Codec().NewEditor(f.lease, base)
+		f.keptFrom, f.keptTo = 0, base.Size
+	}
+	f.saved = false
+	err := change(f.editor)
+	if errors.Is(err, syscall.EFBIG) {
+		return ch.status(err) // refused before anything changed
+	}
+
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	n.size = f.editor.Size()
+	n.touch(ch.now())
+	ch.setDirty(f, !n.unlinked)
+	if f.writer = h; h.earlier != nil {
+		f.stale = h
+	}
+	ch.findModel(f)
+	if n.mode&setID != 0 && ch.owner.Uid != 0 {
+		n.mode &^= setID
+		ch.notices.add(notice{inode: n.id})
+	}
+	if h.direct && f.handles > 1 {
+		ch.notices.add(notice{inode: n.id, pages: true})
+	}
+	return ch.status(err)
+}
+
+// rebase lets go of the chunks that earlier saves needed, or a database that
+// stays open would keep every version of itself from being collected.
+func (ch *changer) rebase(f *openFile) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	n := f.node
+	source, err := n.parent.dir.view.Open(ch.ctx, n.name)
+	if err != nil {
+		return // the editor will do
+	}
+	if !n.is(&source.Entry) {
+		closeSource(source)
+		return
+	}
+	f.drop()
+	f.source = source
+}
+
+func (ch *changer) resize(h *handle, size int64) fuse.Status {
+	return ch.edit(h, func(e *content.Editor) error {
+		f, was := h.file, e.Size()
+		if err := f.applyBacklog(); err != nil {
+			return err
+		}
+		if err := e.Truncate(size); err != nil {
+			return err
+		}
+		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
+		if size != was {
+			f.changes.cleared(span{min(size, was), content.MaxSize})
+			f.changes.rewrite = f.changes.rewrite || size == 0
+		}
+		return nil
+	})
+}
