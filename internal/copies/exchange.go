@@ -121,12 +121,14 @@ func (b *Book) Compare(p *Report, theirs *Digests) (ask Ask) {
 		default:
 			ask.Tips |= 1 << i
 		}
-		switch theirs.content[i] {
-		case digest{}:
+		switch content := theirs.content[i]; {
+		case content == digest{}:
 			setBucket(&p.Content, i, nil)
-		case ours.content[i]:
+		case ask.Tips&(1<<i) != 0: // Equal dots may be of two branches of a fork.
+			ask.Content |= 1 << i
+		case content == ours.content[i]:
 			setBucket(&p.Content, i, spansIn(b.Content, i))
-		case digestOf(causal.AppendSet(nil, spansIn(p.Content, i))):
+		case content == digestOf(causal.AppendSet(nil, spansIn(p.Content, i))):
 		default:
 			ask.Content |= 1 << i
 		}

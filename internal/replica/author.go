@@ -172,7 +172,12 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 			on = promptPen
 		}
 		x := &arrival{meta: d.Meta, own: true, lane: on.lane()}
-		x.Key, x.Shown = d.Key, d.Key == content.Key{}
+		// A version that reuses content stands or falls with it, if it is here.
+		fresh := d.Key != content.Key{}
+		if x.Key = d.Key; !fresh {
+			_, here := r.wants.fetcher.Try(d.Content)
+			x.Shown = !here || !d.Content.Stored()
+		}
 		h := &x.Header
 		a.time = max(a.time+1, now)
 		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), on == orderedPen
@@ -184,7 +189,7 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 			}
 		}
 		err := a.place(on, h)
-		if err == nil && x.Shown && !h.Strike {
+		if err == nil && !fresh && !h.Strike {
 			_, err = io.ReadFull(r.cfg.Rand, x.Key[:])
 		}
 		if err == nil {

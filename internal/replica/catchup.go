@@ -172,7 +172,7 @@ func (c *catchUp) review() {
 	if len(c.owed) > 0 {
 		c.owed = c.owed.Intersect(a.log.Frontier.Dots()).Minus(r.book.Frontier.Dots())
 	}
-	whole := !c.behind() && !c.partial && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
+	whole := !c.behind() && !c.partial && !c.promised(true) && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
 	if whole != c.whole {
 		c.whole = whole
 		for f := range r.peers.flows() {
@@ -181,6 +181,22 @@ func (c *catchUp) review() {
 	}
 	// A file whose directory is unknown would only be noise while many are arriving.
 	a.tree.ShowOrphans(r.cfg.Salvage || !c.behind() && !c.partial)
+}
+
+// promised reports whether a member that has not supplied all it could has said
+// that it has headers which this device lacks.
+func (c *catchUp) promised(inReach bool) bool {
+	r := c.r
+	if inReach {
+		for f := range r.peers.flows() {
+			if len(f.goal) > 0 && !slices.Contains(c.asked, f.session.peer) {
+				return true
+			}
+		}
+		return false
+	}
+	have := r.archive.log.Frontier.Dots().Union(r.archive.forked())
+	return slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !slices.Contains(c.asked, p.ID) && !have.Includes(p.Headers) })
 }
 
 func (c *catchUp) expectsEdits() bool {
@@ -206,7 +222,7 @@ func (c *catchUp) hearPeers() {
 		c.partial = false
 		r.mender.soon()
 	}
-	if !c.filled && (witnessed || everyone && !c.probing()) && r.puller.from == nil && !r.space.isFull() {
+	if !c.filled && (witnessed && !c.promised(false) && len(r.snapshots.lost) == 0 || everyone && !c.probing()) && r.puller.from == nil && !r.space.isFull() {
 		c.filled, c.owed = true, a.log.Frontier.Dots()
 		c.changed()
 	}

@@ -83,6 +83,8 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		ask := r.book.Compare(f.report, d.Digests)
 		if f.askDue = &ask; ask == (copies.Ask{}) {
 			f.completeReport()
+		} else if ask.Tips != 0 {
+			r.catchUp.noteNews()
 		}
 		f.wake(lane.Urgent)
 	}

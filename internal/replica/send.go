@@ -49,8 +49,9 @@ func (p *shipment) full() bool {
 // addVersion returns about how many bytes of content go along.
 func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (laden int64) {
 	r, tree := f.r, f.r.archive.tree
+	holders := len(r.book.Holders(v.Dot))
 	next := parcel{version: v, notes: protocol.Notes{
-		Synced: tree.Shown.Has(v.Dot) && (len(r.book.Holders(v.Dot)) > 1 || v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
+		Synced: tree.Shown.Has(v.Dot) && (holders > 1 || holders == 1 && v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
 		Held:   r.committer.has(v.Dot) || pushed && v.Author == r.self && r.wants.fetcher.Finishing(v.Dot),
 		Pushed: pushed,
 		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"lockbox/internal/causal"
@@ -233,11 +234,14 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 			return err
 		}
 		r.rewrapper.auditDue = r.rewrapper.auditDue || c.Flawed && saved != nil
+		marks := sync.OnceValue(func() causal.Set { return s.marksOf(num, c) })
 		for i := range c.Items {
 			x := &arrival{Item: c.Items[i]}
 			x.own = x.Header.Author == r.self && !x.Received
 			x.Shown = x.Shown || erased && x.own
-			if x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil {
+			if s.torn(x, marks) {
+				continue
+			} else if x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil {
 				s.replayOne(x, num, saved)
 			}
 		}
@@ -262,6 +266,25 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		}
 	}
 	return nil
+}
+
+// marksOf returns the marks that may be for the versions of a segment.
+func (s *snapshots) marksOf(num uint32, c *shelf.Contents) causal.Set {
+	shelf := s.r.archive.shelf
+	if later := shelf.Numbers(num + 1); len(later) > 0 {
+		if next, err := shelf.Contents(later[0]); err == nil {
+			return c.Marks.Union(next.Marks)
+		}
+	}
+	return c.Marks
+}
+
+// torn reports whether a version follows one that a power cut has kept from the disk,
+// so that neither was ever durable. If one of them has a mark, the gap is damage.
+func (s *snapshots) torn(x *arrival, marks func() causal.Set) bool {
+	a, h := &s.r.archive, &x.Header
+	tip := a.log.Frontier.Tip(h.Chain)
+	return h.Seq > tip.Seq+1 && !tip.Closed && !x.Covered && a.tree.Get(h.Dot) == nil && marks().Tip(h.Chain) <= tip.Seq
 }
 
 func (s *snapshots) replayOne(x *arrival, segment uint32, saved causal.Set) {

@@ -48,6 +48,7 @@ type save struct {
 	absent bool
 
 	by      *device
+	proc    *process
 	byID    circle.DeviceID
 	at      int
 	thiefs  bool
@@ -76,6 +77,7 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 		return
 	}
 	s.by, s.byID, s.at, s.thiefs, s.receipt = p.device, p.id(), l.tick(), p.stolen != nil, receipt
+	s.proc = p
 	s.last = receipt.Versions[len(receipt.Versions)-1].Header
 	w.note(p.device, s.what, s.path, s.last.ID.String()[:6])
 	if l.saves = append(l.saves, s); !s.thiefs {
@@ -87,6 +89,21 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 func (w *world) owed(s *save, survivors []*device) bool {
 	survives := func(id circle.DeviceID) bool { return slices.Contains(survivors, w.holder(id, s)) }
 	return !s.thiefs && (slices.ContainsFunc(s.holders, survives) || survives(s.byID) && (s.saved || s.by.killedAt < s.at))
+}
+
+// savedOver reports whether s's device, in the same run, went on to save over its
+// path, and then crashed with some of the saves in between not yet on its disk.
+func (w *world) savedOver(s *save, kept map[*text]bool) bool {
+	torn := false
+	for _, later := range w.ledger.saves {
+		if later.at > s.at && later.proc == s.proc && later.path == s.path && later.text != nil {
+			if torn && kept[later.text] {
+				return true
+			}
+			torn = torn || !later.saved
+		}
+	}
+	return false
 }
 
 // checkLedger holds the final folder to what users did.
@@ -109,7 +126,7 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 		}
 		w.counts["save owed"]++
 		// Content that was elsewhere is owed to whoever saved it, not to who renamed it.
-		if s.text != nil && !kept[s.text] && !s.absent {
+		if s.text != nil && !kept[s.text] && !s.absent && !w.savedOver(s, kept) {
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}
 		for _, old := range s.replaces {
