@@ -9,6 +9,7 @@ package files
 import (
 	"context"
 	"io/fs"
+	"slices"
 	"time"
 
 	"lockbox/internal/content"
@@ -178,7 +179,8 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 		res.Entry = folder.NewEntry(receipt.Versions[i], plan.Drafts[i].Meta, path)
 		res.Entry.Role = folder.Edit
 	}
-	receipt.Versions = nil // An import would hold them all.
+	// An import would hold them all. The last is what the change was for.
+	receipt.Versions = slices.Clone(receipt.Versions[max(len(receipt.Versions)-1, 0):])
 	return res, nil
 }
 

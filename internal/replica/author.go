@@ -149,6 +149,7 @@ func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
 		receipt.add(v.Dot, made[i].Shown)
 		r.peers.push(v, made[i].lane)
 	}
+	receipt.last = versions[asked-1].Dot
 	r.historian.wrote(versions)
 	r.clock.signal(Progress)
 	return nil
