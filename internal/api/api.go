@@ -30,6 +30,15 @@ type Status struct {
 	LastHeard       time.Time `json:"last_heard,omitzero"`
 	Addresses       []string  `json:"addresses"`
 
+	// Absent counts the files whose content is not on this disk. Of those,
+	// AbsentUnsynced have fewer than two copies, and Unheld none that is known.
+	Absent         int `json:"absent"`
+	AbsentUnsynced int `json:"absent_unsynced"`
+	Unheld         int `json:"unheld"`
+	// Stored is the space that content takes here, history included.
+	Stored    int64 `json:"stored"`
+	CacheSize int64 `json:"cache_size,omitempty"`
+
 	// PhraseRequests are the ids of the members that are asking an admin for a new owner phrase.
 	PhraseRequests []string `json:"phrase_requests,omitempty"`
 	// Unlock is what this home needs in order to unlock: "local" or "hub". A locked device does not say.
@@ -95,6 +104,11 @@ type EvictionPlan struct {
 	LastWrite time.Time `json:"last_write,omitzero"`
 }
 
+// LeavePlan says what this device's leaving would cost.
+type LeavePlan struct {
+	Warnings []string `json:"warnings"`
+}
+
 // MembershipChange is a new record in the log, and who else has it on disk.
 type MembershipChange struct {
 	Epoch   string   `json:"epoch"`
@@ -130,6 +144,9 @@ type Entry struct {
 	MTime         time.Time `json:"mtime"`
 	Target        string    `json:"target,omitempty"`
 	Version       string    `json:"version"`
+	// Local says that the content is on this disk, and Pinned that it is kept there.
+	Local  bool `json:"local"`
+	Pinned bool `json:"pinned"`
 	// Device names the version's author.
 	Device string `json:"device"`
 	// DeviceLabel is the author's Label. A directory's listing leaves it out.

@@ -127,7 +127,7 @@ func (s *server) found(r *http.Request, matches []match) (Found, error) {
 
 // describeFully adds to describe what would cost too much in a long listing.
 func (s *server) describeFully(e files.Entry, log *circle.Log) Entry {
-	entry := describe(e, s.copies(e), log)
+	entry := describe(e, s.files.Presence(&e), log)
 	entry.DeviceLabel = log.Label(e.Author)
 	return entry
 }

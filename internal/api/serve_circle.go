@@ -21,6 +21,7 @@ func (s *server) status(*http.Request) (Status, error) {
 		Files: now.Files, Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
 		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
 		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,
+		Absent: now.Absent, AbsentUnsynced: now.AbsentThin, Unheld: now.Unheld, Stored: now.Stored, CacheSize: now.CacheSize,
 		LastHeard: now.LastHeard, Addresses: append([]string{}, now.Addrs...),
 	}
 	for _, member := range now.Log.Members() {
@@ -180,4 +181,8 @@ func (s *server) phrase(r *http.Request) (MembershipChange, error) {
 	described := describeChange(change)
 	described.Phrase = phrase
 	return described, err
+}
+
+func (s *server) planLeave(*http.Request) (LeavePlan, error) {
+	return LeavePlan{append([]string{}, s.device.PlanLeave()...)}, nil
 }

@@ -19,11 +19,11 @@ var kindNames = map[folder.Kind]string{
 	folder.File: "file", folder.Dir: "dir", folder.Symlink: "symlink", folder.Deleted: "deleted",
 }
 
-func describe(e files.Entry, copies int, log *circle.Log) Entry {
+func describe(e files.Entry, where files.Presence, log *circle.Log) Entry {
 	entry := Entry{
-		Path: e.Path, Type: kindNames[e.Kind], Size: e.Size(), Copies: copies, ConflictOf: e.ConflictOf,
+		Path: e.Path, Type: kindNames[e.Kind], Size: e.Size(), Copies: where.Copies, ConflictOf: e.ConflictOf,
 		Mode: e.Mode, MTime: time.Unix(0, e.MTime).UTC(), Target: e.Target(), Version: e.ID.String(),
-		Device: nameOf(e.Author, log),
+		Device: nameOf(e.Author, log), Local: where.Local, Pinned: where.Pinned,
 	}
 	if !utf8.ValidString(e.Path) {
 		entry.RawPath = []byte(e.Path)
@@ -46,10 +46,10 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	buffered := bufio.NewWriterSize(out, 32<<10)
 	entries, separator := json.NewEncoder(buffered), ""
 	_ = buffered.WriteByte('[') // The writer keeps its first error for Flush.
-	err := s.files.Walk(r.Context(), r.PathValue("path"), flag(r, "recursive"), func(e files.Entry, copies int) error {
+	err := s.files.Walk(r.Context(), r.PathValue("path"), flag(r, "recursive"), func(e files.Entry, where files.Presence) error {
 		_, _ = buffered.WriteString(separator)
 		separator = ","
-		return entries.Encode(describe(e, copies, log))
+		return entries.Encode(describe(e, where, log))
 	})
 	if err == nil {
 		_, _ = buffered.WriteString("]\n")
@@ -65,13 +65,6 @@ func (s *server) conflicts(r *http.Request) ([]Entry, error) {
 		entries[i] = s.describeFully(e, log)
 	}
 	return entries, err
-}
-
-// copies counts the members that hold a version.
-func (s *server) copies(e files.Entry) (n int) {
-	r := s.device.Replica()
-	_ = r.View(func(*folder.Tree) { n = len(r.Holders(e.Version)) }) // A removed device knows of none.
-	return n
 }
 
 func (s *server) history(r *http.Request) ([]Revision, error) {

@@ -73,6 +73,7 @@ func (s *server) routes() http.Handler {
 		"GET /v1/rewrapped": answer(s.rewrapped).taking(),
 		"POST /v1/lock":     handler(s.lock).taking(),
 		"POST /v1/unlock":   answer(s.unlock).taking(jsonBody),
+		"GET /v1/leave":     answer(s.planLeave).taking(),
 		"POST /v1/leave":    answer(s.leave).taking(),
 		"POST /v1/phrase":   answer(s.phrase).taking(jsonBody),
 
@@ -86,6 +87,8 @@ func (s *server) routes() http.Handler {
 		"POST /v1/invitation":       answer(s.inviteOutcome).taking(jsonBody),
 		"GET /v1/conflicts":         answer(s.conflicts).taking(),
 		"POST /v1/purge/{path...}":  answer(s.purge).taking(),
+		"POST /v1/pin/{path...}":    answer(s.pin).taking(),
+		"POST /v1/unpin/{path...}":  answer(s.unpin).taking(),
 		"POST /v1/verify":           answer(s.verify).taking(),
 
 		"PUT /v1/files/{path...}":    s.write(s.putFile, bytesBody, conditions),

@@ -20,3 +20,35 @@ func (s *server) purge(r *http.Request) (Purged, error) {
 	purged, err := s.files.Purge(r.Context(), r.PathValue("path"))
 	return Purged(purged), err
 }
+
+// Pinned is what a pin keeps on the device.
+type Pinned struct {
+	Files int   `json:"files"`
+	Bytes int64 `json:"bytes"`
+}
+
+// Pin keeps a file or tree on the device, and returns once it is there.
+func (c *Client) Pin(ctx context.Context, path string) (Pinned, error) {
+	return post[Pinned](ctx, c, at("pin", path), nil)
+}
+
+// Unpin undoes Pin.
+func (c *Client) Unpin(ctx context.Context, path string) error {
+	_, err := post[struct{}](ctx, c, at("unpin", path), nil)
+	return err
+}
+
+func (s *server) pin(r *http.Request) (Pinned, error) {
+	s.awaitCompany(r.Context())
+	res, err := s.files.Pin(r.Context(), r.PathValue("path"))
+	return Pinned{res.Files, res.Bytes}, err
+}
+
+func (s *server) unpin(r *http.Request) (struct{}, error) {
+	return struct{}{}, s.files.Unpin(r.Context(), r.PathValue("path"))
+}
+
+// PlanLeave says what only this device holds. It changes nothing.
+func (c *Client) PlanLeave(ctx context.Context) (LeavePlan, error) {
+	return get[LeavePlan](ctx, c, "leave", nil)
+}

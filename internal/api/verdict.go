@@ -45,6 +45,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Not synced: " + text.Count(s.Unsynced, "file") + " only on this device. " + s.whyUnsynced(obstacles)
 	case s.UnsyncedChanges > 0:
 		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
+	case s.AbsentUnsynced > 0:
+		s.Verdict = "Not synced: " + s.whyAbsent(obstacles)
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
 	case s.Files == 0:
@@ -149,6 +151,18 @@ func absentHolders(known device.Safety, now time.Time) (doubts, reliance []strin
 		}
 	}
 	return doubts, reliance
+}
+
+// whyAbsent speaks of the files that are not here, and have too few copies elsewhere.
+func (s *Status) whyAbsent(obstacles []string) string {
+	sentence := "this device has yet to fetch " + text.Count(s.AbsentUnsynced, "file") + " with no second copy. "
+	if s.Unheld > 0 {
+		sentence += "No member is known to have all of " + text.Count(s.Unheld, "file") + ". "
+	}
+	if s.Incoming == 0 && obstacles == nil {
+		return sentence + "`lockbox ls -lR` shows which."
+	}
+	return sentence + s.whyUnsynced(obstacles)
 }
 
 func (s *Status) whyUnsynced(obstacles []string) string {

@@ -13,7 +13,7 @@ import (
 type lsCmd struct {
 	Path      string `arg:"" optional:"" help:"A directory or file; the whole folder by default."`
 	Recursive bool   `short:"R" help:"List subdirectories too."`
-	Long      bool   `short:"l" help:"Show sizes, times, and how many devices hold a copy."`
+	Long      bool   `short:"l" help:"Show sizes, times, how many devices hold a copy, and whether this one does."`
 }
 
 func (c *lsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
@@ -32,12 +32,12 @@ func (c *lsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	}
 	var header []string
 	if c.Long {
-		header = []string{"SIZE", "MODIFIED", "COPIES", "PATH"}
+		header = []string{"SIZE", "MODIFIED", "COPIES", "HERE", "PATH"}
 	}
 	rows := make([][]string, len(entries))
 	for i, entry := range entries {
 		if c.Long {
-			rows[i] = []string{sizeOf(entry), localTime(entry.MTime), strconv.Itoa(entry.Copies)}
+			rows[i] = []string{sizeOf(entry), localTime(entry.MTime), strconv.Itoa(entry.Copies), presence(entry)}
 		}
 		rows[i] = append(rows[i], c.name(entry))
 	}
@@ -53,6 +53,18 @@ func (c *lsCmd) name(entry api.Entry) string {
 		return entry.ExactPath() + " -> " + entry.Target
 	}
 	return entry.ExactPath()
+}
+
+func presence(entry api.Entry) string {
+	switch {
+	case entry.Local && entry.Pinned:
+		return "pinned"
+	case entry.Type == "dir":
+		return "-"
+	case entry.Local:
+		return "yes"
+	}
+	return "no"
 }
 
 func sizeOf(entry api.Entry) string {

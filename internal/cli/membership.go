@@ -50,6 +50,13 @@ func (c *leaveCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err != nil {
 		return err
 	}
+	plan, err := client.PlanLeave(ctx)
+	if err != nil {
+		return err
+	}
+	for _, warning := range plan.Warnings {
+		e.notef("Warning: %s", warning)
+	}
 	if err := e.confirm(c.Yes, "Take "+s.Name+" out of its circle? It needs a new invite to return."); err != nil {
 		return err
 	}

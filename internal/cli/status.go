@@ -15,6 +15,17 @@ import (
 
 type statusCmd struct{}
 
+func whatIsHere(s api.Status) string {
+	files := "all of them"
+	if s.Absent > 0 {
+		files = fmt.Sprintf("all but %d, which are fetched when read", s.Absent)
+	}
+	if s.CacheSize > 0 {
+		return fmt.Sprintf("%s; %s stored, with a cache of %s", files, text.Bytes(s.Stored), text.Bytes(s.CacheSize))
+	}
+	return fmt.Sprintf("%s; %s stored", files, text.Bytes(s.Stored))
+}
+
 func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	s, err := client.Status(ctx)
 	if err != nil {
@@ -33,7 +44,8 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		rows := [][]string{
 			{"Device", fmt.Sprintf("%s (%s), %s", s.Name, text.ShortID(s.Device), s.State)},
 			{"Members", peers},
-			{"Files", fmt.Sprintf("%d, with %d on fewer than two devices", s.Files, s.Unsynced)},
+			{"Files", fmt.Sprintf("%d, with %d on fewer than two devices", s.Files, s.Unsynced+s.AbsentUnsynced)},
+			{"Here", whatIsHere(s)},
 			{"Traffic", fmt.Sprintf("%s sent, %s received", text.Bytes(s.BytesSent), text.Bytes(s.BytesReceived))},
 			{"Epoch", s.Epoch},
 		}

@@ -35,6 +35,7 @@ type Reader struct {
 	reached int64     // the end of the latest run of reads
 	run     int64     // that run's length
 	aheadTo int64     // how far read-ahead has been started
+	scout   *scout
 }
 
 // cached is a chunk that has been, or is being, decrypted.
@@ -164,6 +165,7 @@ func (r *Reader) acquire(off, end int64) (node, *cached, error) {
 		r.run += stop - r.reached
 		r.reached = stop
 	}
+	r.lookAhead(off, r.run+end-r.reached)
 	window := min(r.run+end-r.reached, maxAhead)
 	if window > 2*maxData {
 		r.readAhead(n.end(), window)

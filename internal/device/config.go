@@ -38,7 +38,9 @@ type Config struct {
 	// UploadLimit and DownloadLimit are in bytes a second. 0 is no limit.
 	UploadLimit, DownloadLimit int64
 	Retention                  folder.Retention
-	Logger                     *slog.Logger
+	// CacheSize, unless zero, lets the device drop content that two others have.
+	CacheSize int64
+	Logger    *slog.Logger
 	// Tap receives the replica's audit stream.
 	Tap func(replica.Event)
 

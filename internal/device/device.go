@@ -114,7 +114,7 @@ func (d *Device) open(m mode) error {
 	runner := replica.NewRunner()
 	d.replica, err = replica.Open(replica.Config{
 		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
-		Now: h.Now, Rand: h.Rand, Retention: h.Retention, Wake: runner.Wake, Tap: h.Tap,
+		Now: h.Now, Rand: h.Rand, Retention: h.Retention, CacheSize: h.CacheSize, Wake: runner.Wake, Tap: h.Tap,
 		Salvage: m == exporting, Offline: m != online,
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/causal"
@@ -29,6 +30,7 @@ type EvictionPlan struct {
 	Sponsored []circle.Device
 	// OnlyThere counts versions that only the target is known to hold.
 	OnlyThere int
+	onlyPaths []string
 	// LastWrite is when the target last changed the folder, by its own clock.
 	LastWrite time.Time
 	// Reached counts the members online, other than this one and the target.
@@ -45,7 +47,8 @@ func (d *Device) PlanEviction(ctx context.Context, target circle.DeviceID) (Evic
 	}
 	d.gather(ctx)
 	s := d.Status()
-	p := EvictionPlan{Hub: s.HubConnected, OnlyThere: d.replica.OnlyOn(target), LastWrite: d.lastWrite(target)}
+	p := EvictionPlan{Hub: s.HubConnected, LastWrite: d.lastWrite(target)}
+	p.OnlyThere, p.onlyPaths = d.replica.OnlyOn(target)
 	var known bool
 	if p.Target, known = s.Log.Device(target); !known {
 		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
@@ -103,6 +106,16 @@ func (p *EvictionPlan) add(format string, args ...any) {
 	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 }
 
+// someFiles counts files, and names those that it is given.
+func someFiles(count int, paths []string) string {
+	if len(paths) == 0 {
+		return text.Count(count, "file")
+	} else if len(paths) < count {
+		paths = append(paths, "…")
+	}
+	return text.Count(count, "file") + " (" + text.Safe(strings.Join(paths, ", ")) + ")"
+}
+
 func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int, now time.Time) {
 	name := text.Safe(log.Label(p.Target.ID))
 	if p.Target.ID == self {
@@ -112,7 +125,7 @@ func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int
 		p.add("%s admitted %s (%.8s), which stays a member. Evict it too if it is not yours.", name, text.Safe(m.Name), m.ID)
 	}
 	if p.OnlyThere > 0 {
-		p.add("Only %s is known to hold %s.", name, text.Count(p.OnlyThere, "file"))
+		p.add("Only %s is known to hold %s.", name, someFiles(p.OnlyThere, p.onlyPaths))
 	}
 	if now.Sub(p.LastWrite) < recentWrite {
 		p.add("%s changed the folder %s. If that was not you, `lockbox restore --device %.8s --since TIME` undoes it.",

@@ -13,6 +13,15 @@ import (
 // ErrAlone reports that a device cannot hand over its files.
 var ErrAlone = errors.New("no other member is online to take over this device's files: start one, and try again")
 
+// PlanLeave returns what the owner should know before Leave, in sentences that are
+// safe to print.
+func (d *Device) PlanLeave() (warnings []string) {
+	if count, paths := d.replica.OnlyOn(d.id); count > 0 {
+		warnings = append(warnings, "Only this device holds "+someFiles(count, paths)+". It leaves once another member has a copy.")
+	}
+	return warnings
+}
+
 // Leave removes this device once other members hold all that it does. When one
 // of them or a hub has the leave, now or later, the signing key is destroyed.
 func (d *Device) Leave(ctx context.Context) (Change, error) {

@@ -29,6 +29,30 @@ const (
 	maxSteps = 2048
 )
 
+// Rank says how pressing a fetch is. The lowest goes first.
+type Rank uint8
+
+// The ranks.
+const (
+	// Offered is a save that someone may be waiting for.
+	Offered Rank = iota
+	// Needed has no second copy, or is pinned.
+	Needed
+	Spare
+	rankCount
+)
+
+// Finding is what a short walk says of some content.
+type Finding uint8
+
+// The findings.
+const (
+	Lacking Finding = iota
+	// Unsure means that all that was looked at is here.
+	Unsure
+	Whole
+)
+
 // Fetcher is not safe for concurrent use.
 type Fetcher struct {
 	Stock *Stock
@@ -40,7 +64,7 @@ type Fetcher struct {
 
 	fetches []*fetch // oldest first, with some that have ended
 	byDot   map[causal.Dot]*fetch
-	large   int
+	active  [rankCount][2]int // small and large
 	asked   map[content.ChunkID]*request
 	demands map[content.ChunkID]*Demand
 	sources []*Source
@@ -48,6 +72,7 @@ type Fetcher struct {
 
 type fetch struct {
 	dot     causal.Dot
+	rank    Rank
 	root    content.Ref
 	stack   []step
 	missing []content.Ref // to ask for
@@ -63,6 +88,8 @@ type fetch struct {
 	// large file may be mostly holes, or mostly here.
 	measuring bool
 	needed    int64
+	// reserved is the room that it is yet to ask for.
+	reserved int64
 	// hopeless is set if a list does not open, or the content does not fit.
 	hopeless, ended bool
 }
@@ -75,36 +102,79 @@ type step struct {
 	lacked  int // the fetch's count as the list was opened
 }
 
-// Try walks a little of some content, and reports whether it is all here.
-func (x *Fetcher) Try(ref content.Ref) (commit lane.Lane, whole bool) {
+// Try walks a little of some content. If it is whole, a commit on the lane makes it durable.
+func (x *Fetcher) Try(ref content.Ref) (commit lane.Lane, found Finding) {
 	if !ref.Stored() {
-		return lane.Urgent, true
+		return lane.Urgent, Whole
 	} else if ref.Level == 0 {
-		return x.Stock.Chunks.Has(ref.ID)
+		if commit, here := x.Stock.Chunks.Has(ref.ID); here {
+			return commit, Whole
+		}
+		return lane.Urgent, Lacking
 	}
 	t := &fetch{}
 	x.restart(t, ref)
-	x.walk(t, 1)
-	return t.commit, t.complete()
+	if x.walk(t, 1); t.complete() {
+		found = Whole
+	} else if t.walkable() {
+		found = Unsure
+	}
+	return t.commit, found
 }
 
 // Start begins to get a version's content, unless that has begun. offered may be nil.
-func (x *Fetcher) Start(d causal.Dot, ref content.Ref, offered *Source) {
+func (x *Fetcher) Start(d causal.Dot, ref content.Ref, rank Rank, offered *Source) {
 	t := x.byDot[d]
 	if t == nil {
 		if x.byDot == nil {
 			x.byDot, x.asked = map[causal.Dot]*fetch{}, map[content.ChunkID]*request{}
 		}
-		t = &fetch{dot: d, measuring: ref.Size > Small && !x.Fits(ref.Size)}
-		x.restart(t, ref)
-		if x.fetches, x.byDot[d] = append(x.fetches, t), t; ref.Size > Small {
-			x.large++
+		t = &fetch{dot: d, rank: rank}
+		if ref.Size > Small {
+			t.measuring = !x.reserve(t, ref.Size)
 		}
+		x.restart(t, ref)
+		x.fetches, x.byDot[d] = append(x.fetches, t), t
+		x.count(t, 1)
 	}
-	if offered != nil {
+	if x.Promote(d, rank); offered != nil {
 		t.offered = offered
 	}
 	x.advance(t)
+}
+
+// reserve reports whether a fetch has room beside those that are as pressing, so
+// that several do not fill the disk with their halves.
+func (x *Fetcher) reserve(t *fetch, size int64) bool {
+	total := size
+	for _, other := range x.fetches {
+		if !other.ended && other.rank <= t.rank {
+			total += max(0, other.reserved)
+		}
+	}
+	if !x.Fits(total) {
+		return false
+	}
+	t.reserved = size
+	return true
+}
+
+// Promote makes a fetch that is under way at least so pressing.
+func (x *Fetcher) Promote(d causal.Dot, rank Rank) {
+	if t := x.byDot[d]; t != nil {
+		x.count(t, -1)
+		t.rank = min(t.rank, rank)
+		x.count(t, 1)
+	}
+}
+
+func (x *Fetcher) count(t *fetch, delta int) { x.active[t.rank][btoi(t.root.Size > Small)] += delta }
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 func (x *Fetcher) restart(t *fetch, ref content.Ref) {
@@ -119,14 +189,19 @@ func (x *Fetcher) Stop(d causal.Dot) bool {
 		return false
 	}
 	t.ended, t.stack, t.missing, t.opened = true, nil, nil, nil
-	if delete(x.byDot, d); t.root.Size > Small {
-		x.large--
-	}
+	delete(x.byDot, d)
+	x.count(t, -1)
 	return true
 }
 
-// Active returns how many versions are being fetched, and how many are large.
-func (x *Fetcher) Active() (all, large int) { return len(x.byDot), x.large }
+// Active returns how many versions are being fetched at a rank or ahead of it, and
+// how many of them are large.
+func (x *Fetcher) Active(rank Rank) (all, large int) {
+	for _, n := range x.active[:rank+1] {
+		all, large = all+n[0]+n[1], large+n[1]
+	}
+	return all, large
+}
 
 // Dots returns the versions that are being fetched.
 func (x *Fetcher) Dots() (dots causal.Set) {
@@ -145,9 +220,12 @@ func (x *Fetcher) Finishing(d causal.Dot) bool {
 	return t != nil && (t.inFlight > 0 && t.root.Size <= Small || t.lacked == 0)
 }
 
-// Walking reports whether some content may be all here, and not yet found to be.
+// Walking reports whether some content may be all here, and not yet found to be, or
+// is being put together from parts of which no source has all.
 func (x *Fetcher) Walking() bool {
-	return slices.ContainsFunc(x.fetches, func(t *fetch) bool { return !t.ended && t.walkable() })
+	return slices.ContainsFunc(x.fetches, func(t *fetch) bool {
+		return !t.ended && (t.walkable() || t.inFlight > 0 && !slices.ContainsFunc(x.sources, func(s *Source) bool { return s.Holds(t.dot) }))
+	})
 }
 
 func (t *fetch) walkable() bool { return len(t.missing) == 0 && len(t.stack) > 0 && !t.hopeless }
@@ -189,7 +267,7 @@ func (x *Fetcher) advance(t *fetch) {
 	had := len(t.missing)
 	x.walk(t, lookAhead)
 	if t.complete() && t.measuring {
-		if t.measuring, t.hopeless = false, t.needed > 0 && !x.Fits(t.needed); t.hopeless {
+		if t.measuring, t.hopeless = false, t.needed > 0 && !x.reserve(t, t.needed); t.hopeless {
 			return
 		}
 		x.restart(t, t.root)

@@ -19,6 +19,8 @@ const (
 	maxRequests                       = 8192
 	// listCost is the assumed size of a list of chunks.
 	listCost = 8 << 10
+	// demandCost is the usual size of a chunk that is read ahead.
+	demandCost = content.MaxChunk * 3 / 4
 	// StallTime is how long a source may answer nothing before it loses its requests
 	// to the others. After giveUpTime a demand fails, even if there are none.
 	StallTime  = 1500 * time.Millisecond
@@ -31,11 +33,12 @@ type Source struct {
 	Holds func(causal.Dot) bool
 	// Wake asks for a call of Requests.
 	Wake func()
-	// Lacks is called when the peer has failed to send part of a version.
-	Lacks func(causal.Dot)
+	// Lacks is called when the peer has failed to send part of a version. claimed says
+	// that its report had the version as it was asked.
+	Lacks func(d causal.Dot, claimed bool)
 
 	sent     [lane.Count][]*request // by the lane of their answers, in order
-	demands  []*Demand              // to send
+	demands  [lane.Count][]*Demand  // to send
 	inFlight int
 	window   int
 	quickest time.Duration
@@ -44,26 +47,18 @@ type Source struct {
 	stalled      bool
 }
 
-// request is for a chunk, on behalf of some fetches or of a demand.
+// request is for a chunk, on behalf of some fetches, a demand or both.
 type request struct {
 	ref     content.Ref
 	fetches []*fetch
 	demand  *Demand
+	source  *Source
+	// claimed says that the source had reported the first fetch's version.
+	claimed bool
 	cost    int
 	at      time.Time
 	// void is set once the job has been handed back for others to do.
 	void bool
-}
-
-// Demand is a chunk that a reader is waiting for.
-type Demand struct {
-	// Done is closed once the chunk is here, or no source has supplied it.
-	Done <-chan struct{}
-
-	done  chan struct{}
-	id    content.ChunkID
-	of    causal.Dot
-	tried []*Source
 }
 
 func (s *Source) hasRoom() bool {
@@ -76,88 +71,42 @@ func (x *Fetcher) AddSource(s *Source) { s.window, x.sources = startWindow, appe
 // RemoveSource hands what a source was asked for to the others.
 func (x *Fetcher) RemoveSource(s *Source) {
 	x.sources = slices.DeleteFunc(x.sources, func(other *Source) bool { return other == s })
-	x.handBackAll(s)
-}
-
-// Demand asks for a chunk of a version, whose dot may be zero if it is not known.
-func (x *Fetcher) Demand(id content.ChunkID, of causal.Dot) *Demand {
-	d := x.demands[id]
-	if d == nil {
-		done := make(chan struct{})
-		d = &Demand{Done: done, done: done, id: id, of: of}
-		if x.demands == nil {
-			x.demands = map[content.ChunkID]*Demand{}
-		}
-		x.demands[id] = d
+	x.handBackAll(slices.Concat(s.sent[:]...))
+	for _, d := range slices.Concat(s.demands[:]...) {
 		x.route(d)
 	}
-	return d
-}
-
-// route gives a demand to the best source that has not been tried, or ends it.
-func (x *Fetcher) route(d *Demand) {
-	var best *Source
-	score := func(s *Source) time.Duration {
-		wait := s.quickest * time.Duration(1+(len(s.demands)+len(s.sent[lane.Urgent]))/8)
-		if s.stalled {
-			wait += time.Minute
-		}
-		if !s.Holds(d.of) {
-			wait += time.Hour
-		}
-		return wait
-	}
-	for _, s := range x.sources {
-		if !slices.Contains(d.tried, s) && (best == nil || score(s) < score(best)) {
-			best = s
-		}
-	}
-	if _, here := x.Stock.Chunks.Has(d.id); here || best == nil {
-		if delete(x.demands, d.id); len(x.demands) == 0 {
-			x.demands = nil
-		}
-		close(d.done)
-		return
-	}
-	d.tried, best.demands = append(d.tried, best), append(best.demands, d)
-	best.Wake()
-}
-
-// Demands returns what to ask of a source on the urgent lane.
-func (x *Fetcher) Demands(s *Source, now time.Time) (ids []content.ChunkID) {
-	for _, d := range s.demands {
-		s.send(lane.Urgent, &request{demand: d, at: now})
-		ids = append(ids, d.id)
-	}
-	s.demands = nil
-	return ids
 }
 
 func (s *Source) send(l lane.Lane, q *request) {
 	if len(s.sent[lane.Urgent])+len(s.sent[lane.Bulk]) == 0 {
 		s.waitingSince = q.at
 	}
-	s.sent[l], s.inFlight = append(s.sent[l], q), s.inFlight+q.cost
+	q.source, s.sent[l], s.inFlight = s, append(s.sent[l], q), s.inFlight+q.cost
 }
 
-// Requests fills a source's window: with small files first, then large ones.
+// Requests fills a source's window, by rank, and in each with small files first.
+// While a reader waits, only saves go on.
 func (x *Fetcher) Requests(s *Source, now time.Time) (ids []content.ChunkID) {
 	if len(x.byDot) == 0 || !x.Fits(0) {
 		return nil
 	}
-	for _, small := range [...]bool{true, false} {
-		for i := 0; i < len(x.fetches) && s.hasRoom(); i++ {
-			t := x.fetches[i]
-			if len(t.missing) == 0 || small != (t.root.Size <= Small) || !t.servedBy(s) {
-				continue
-			}
-			for len(t.missing) > 0 && s.hasRoom() {
-				ref := t.missing[0]
-				if t.missing = t.missing[1:]; x.ask(s, t, ref, now) {
-					ids = append(ids, ref.ID)
-				}
-				if len(t.missing) == 0 {
-					x.advance(t)
+	for rank := range rankCount {
+		if rank > Offered && x.reading() {
+			break
+		}
+		for _, small := range [...]bool{true, false} {
+			// A small save does not wait for a window that a reader has filled.
+			room := func() bool { return s.hasRoom() || rank == Offered && small && x.reading() && len(ids) < lookAhead }
+			for i := 0; i < len(x.fetches) && x.active[rank][btoi(!small)] > 0 && room(); i++ {
+				t := x.fetches[i]
+				for len(t.missing) > 0 && t.rank == rank && small == (t.root.Size <= Small) && t.servedBy(s) && room() {
+					ref := t.missing[0]
+					if t.missing = t.missing[1:]; x.ask(s, t, ref, now) {
+						ids = append(ids, ref.ID)
+					}
+					if len(t.missing) == 0 {
+						x.advance(t)
+					}
 				}
 			}
 		}
@@ -174,11 +123,11 @@ func (x *Fetcher) ask(s *Source, t *fetch, ref content.Ref, now time.Time) bool 
 		t.stack = append(t.stack, step{ref: ref})
 		return false
 	}
-	q := &request{ref: ref, fetches: []*fetch{t}, cost: listCost, at: now}
+	q := &request{ref: ref, fetches: []*fetch{t}, cost: listCost, at: now, claimed: s.Holds(t.dot)}
 	if ref.Level == 0 {
 		q.cost = int(min(ref.Size, content.MaxChunk))
 	}
-	x.asked[ref.ID], t.inFlight = q, t.inFlight+1
+	x.asked[ref.ID], t.inFlight, t.reserved = q, t.inFlight+1, t.reserved-int64(q.cost)
 	s.send(lane.Bulk, q)
 	return true
 }
@@ -223,7 +172,6 @@ func (x *Fetcher) handBack(q *request, blamed *Source, touched []*fetch) []*fetc
 		return touched
 	} else if q.void = true; q.demand != nil {
 		x.route(q.demand)
-		return touched
 	}
 	if x.asked[q.ref.ID] == q {
 		delete(x.asked, q.ref.ID)
@@ -235,7 +183,7 @@ func (x *Fetcher) handBack(q *request, blamed *Source, touched []*fetch) []*fetc
 		}
 		if t.stack = append(t.stack, step{ref: q.ref}); !here && blamed != nil && t.servedBy(blamed) {
 			t.failed = append(t.failed, blamed)
-			blamed.Lacks(t.dot)
+			blamed.Lacks(t.dot, q.claimed && t == q.fetches[0])
 		}
 		if n := len(touched); n == 0 || touched[n-1] != t {
 			touched = append(touched, t)
@@ -244,18 +192,13 @@ func (x *Fetcher) handBack(q *request, blamed *Source, touched []*fetch) []*fetc
 	return touched
 }
 
-func (x *Fetcher) handBackAll(s *Source) {
+func (x *Fetcher) handBackAll(requests []*request) {
 	var touched []*fetch
-	for _, q := range slices.Concat(s.sent[:]...) {
+	for _, q := range requests {
 		touched = x.handBack(q, nil, touched)
 	}
 	for _, t := range touched {
 		x.advance(t)
-	}
-	unsent := s.demands
-	s.demands = nil
-	for _, d := range unsent {
-		x.route(d)
 	}
 }
 
@@ -263,16 +206,32 @@ func (x *Fetcher) handBackAll(s *Source) {
 // whether a deadline has come, and if not has Tick called again by then.
 func (x *Fetcher) Tick(passed func(time.Time) bool) {
 	for _, s := range x.sources {
-		patience := StallTime
-		if len(x.sources) == 1 {
-			patience = giveUpTime // Asking again would only double the traffic.
+		open := slices.DeleteFunc(slices.Concat(s.sent[:]...), func(q *request) bool { return q.void })
+		if len(open) == 0 || !passed(s.waitingSince.Add(StallTime)) {
+			continue
 		}
-		waiting := slices.ContainsFunc(slices.Concat(s.sent[:]...), func(q *request) bool { return !q.void })
-		if waiting && passed(s.waitingSince.Add(patience)) {
+		if !passed(s.waitingSince.Add(giveUpTime)) {
+			// With nobody else to ask, a slow answer is better than none.
+			open = slices.DeleteFunc(open, func(q *request) bool { return !x.hasRival(q) })
+		}
+		if len(open) > 0 {
 			s.stalled = true
-			x.handBackAll(s)
+			x.handBackAll(open)
+			x.wakeAll()
 		}
 	}
+}
+
+// hasRival reports whether another source could answer a request.
+func (x *Fetcher) hasRival(q *request) bool {
+	return slices.ContainsFunc(x.sources, func(s *Source) bool {
+		if s == q.source || s.stalled {
+			return false
+		} else if q.demand != nil {
+			return s.Holds(q.demand.of) && !slices.Contains(q.demand.tried, s)
+		}
+		return q.fetches[0].servedBy(s)
+	})
 }
 
 // Waiting reports whether a source has requests to answer.

@@ -91,7 +91,7 @@ func (n *node) read(path string) string {
 func (n *node) want(want ...string) {
 	n.tb.Helper()
 	var got []string
-	check(n.tb, n.Walk(n.tb.Context(), "/", true, func(e files.Entry, _ int) error {
+	check(n.tb, n.Walk(n.tb.Context(), "/", true, func(e files.Entry, _ files.Presence) error {
 		if e.ConflictOf != "" {
 			got = append(got, e.ConflictOf+"~"+n.read(e.Path))
 		} else if e.Kind == folder.File {

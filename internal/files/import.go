@@ -148,7 +148,7 @@ func (im *importer) readBody(p *pending, body io.Reader) error {
 		return err
 	}
 	whole := &source{im.ctx, b.bodies.Bytes()[p.from:], body}
-	p.write.Content, p.write.Key, err = im.f.stream(b.lease, whole, p.old.Content)
+	p.write.Content, p.write.Key, err = im.f.stream(b.lease, whole, im.f.basis(&p.old))
 	return err
 }
 
@@ -192,7 +192,7 @@ func (f *Folder) seal(b *batch) error {
 		for i := 0; i < len(b.items) && err == nil; i++ {
 			if p := &b.items[i]; p.small && p.to > p.from {
 				body.Reset(b.bodies.Bytes()[p.from:p.to])
-				p.write.Content, p.write.Key, err = f.codec.Write(chunks, &body, p.old.Content)
+				p.write.Content, p.write.Key, err = f.codec.Write(chunks, &body, f.basis(&p.old))
 				err = pathError("save", p.path, err)
 			}
 		}

@@ -62,9 +62,9 @@ func (f *Folder) List(ctx context.Context, path string) (entries []Entry, err er
 }
 
 // Walk calls fn with what is under path, parents first, or with path itself if
-// that is no directory. copies is the number of members that hold the entry. fn
+// that is no directory. fn
 // may use the folder, which may change from one directory to the next.
-func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(e Entry, copies int) error) error {
+func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(Entry, Presence) error) error {
 	top, err := f.Stat(ctx, path)
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(
 	return f.visit(ctx, []Entry{top}, false, fn)
 }
 
-func (f *Folder) walk(ctx context.Context, dir *Entry, recursive bool, fn func(Entry, int) error) error {
+func (f *Folder) walk(ctx context.Context, dir *Entry, recursive bool, fn func(Entry, Presence) error) error {
 	var entries []Entry
 	err := f.read(ctx, "list", dir.Path, func(t *folder.Tree) (err error) {
 		entries, err = f.In(dir.Dir).list(t, "") // by id, so that a rename meanwhile does no harm
@@ -93,19 +93,17 @@ func (f *Folder) walk(ctx context.Context, dir *Entry, recursive bool, fn func(E
 	return f.visit(ctx, entries, recursive, fn)
 }
 
-func (f *Folder) visit(ctx context.Context, entries []Entry, recursive bool, fn func(Entry, int) error) error {
+func (f *Folder) visit(ctx context.Context, entries []Entry, recursive bool, fn func(Entry, Presence) error) error {
 	const perLock = 1024
 	for part := range slices.Chunk(entries, perLock) {
-		copies := make([]int, len(part))
+		where := make([]Presence, len(part))
 		err := f.r.View(func(*folder.Tree) {
 			for i := range part {
-				if v := part[i].Version; v != nil {
-					copies[i] = len(f.r.Holders(v))
-				}
+				where[i] = f.presence(&part[i])
 			}
 		})
 		for i := 0; i < len(part) && err == nil; i++ {
-			if err = fn(part[i], copies[i]); err == nil && recursive && part[i].IsDir() {
+			if err = fn(part[i], where[i]); err == nil && recursive && part[i].IsDir() {
 				err = f.walk(ctx, &part[i], true, fn)
 			}
 		}
@@ -143,8 +141,13 @@ func (f *Folder) Inspect(ctx context.Context, path string) (Entry, replica.Inspe
 type File struct {
 	Entry
 	*content.Reader
+	// Local says that all of the content was on this disk as it was opened.
+	Local bool
 	lease *replica.Lease
 }
+
+// Lend has a lease read the file's content as the File does.
+func (f *File) Lend(to *replica.Lease) { to.Inherit(f.lease) }
 
 // Size is the number of bytes.
 func (f *File) Size() int64 { return f.Content.Size }
@@ -152,10 +155,12 @@ func (f *File) Size() int64 { return f.Content.Size }
 // Close releases the content. No read may be running.
 func (f *File) Close() error {
 	defer f.lease.Release()
+	f.lease.Interrupt() // What is being read ahead may be waiting for a peer.
 	return f.Reader.Close()
 }
 
-// Open opens the file at path. A link is syscall.ELOOP, as with O_NOFOLLOW.
+// Open opens the file at path. A link is syscall.ELOOP, as with O_NOFOLLOW. Reads
+// of content that is not here wait for a peer, until ctx ends.
 func (f *Folder) Open(ctx context.Context, path string) (*File, error) {
 	return f.open(ctx, path, func(t *folder.Tree) (Entry, error) { return f.lookup(t, path) })
 }
@@ -177,7 +182,7 @@ func (f *Folder) OpenEntry(ctx context.Context, e *Entry) (*File, error) {
 }
 
 func (f *Folder) open(ctx context.Context, path string, find func(*folder.Tree) (Entry, error)) (*File, error) {
-	file := &File{lease: f.Lease()}
+	file := &File{lease: f.Lease().Until(ctx)}
 	err := f.read(ctx, "open", path, func(t *folder.Tree) (err error) {
 		switch file.Entry, err = find(t); {
 		case err != nil:
@@ -188,6 +193,7 @@ func (f *Folder) open(ctx context.Context, path string, find func(*folder.Tree) 
 			return syscall.ELOOP
 		}
 		file.lease.PinEntry(&file.Entry)
+		file.Local = f.local(&file.Entry)
 		return nil
 	})
 	if err != nil {

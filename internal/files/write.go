@@ -32,8 +32,17 @@ func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
 // Put saves all that r yields as path, making its parents.
 func (f *Folder) Put(ctx context.Context, path string, r io.Reader, opts PutOptions) (Result, error) {
 	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
-		return f.stream(lease, &source{ctx: ctx, rest: r}, old.Content)
+		return f.stream(lease, &source{ctx: ctx, rest: r}, f.basis(old))
 	})
+}
+
+// basis returns the content that a whole new one may share chunks with. One that is
+// not all here would leave the new one incomplete.
+func (f *Folder) basis(old *Entry) content.Ref {
+	if !old.Content.Stored() || !f.Presence(old).Local {
+		return content.Ref{}
+	}
+	return old.Content
 }
 
 // stream stores a whole content, which peers may start to receive meanwhile.
@@ -84,7 +93,7 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 	if err := f.settle(ctx); err != nil {
 		return Result{}, err
 	}
-	lease := f.Lease()
+	lease := f.Lease().Until(ctx)
 	defer lease.Release()
 	var old Entry
 	err = f.view(func(t *folder.Tree) (err error) {

@@ -41,6 +41,20 @@ type Data struct {
 	// A Ping is answered by an equal Pong, once all that the sender had by then is
 	// durable and in its report.
 	Ping, Pong uint64
+
+	// A Question asks which of some versions the receiver has, as the sender means to
+	// drop them. The Answer has those that are durable, just read back, and staying.
+	Question, Answer *Copies
+}
+
+// Copies is a Question or an Answer, which has the same Number.
+type Copies struct {
+	Number   uint64
+	Versions causal.Set
+}
+
+func (c *Copies) append(b []byte) []byte {
+	return causal.AppendSet(binary.AppendUvarint(b, c.Number), c.Versions)
 }
 
 // News is a change to the sender's report of what it durably holds.
@@ -112,6 +126,8 @@ const (
 	typeCheckpoint
 	typePing
 	typePong
+	typeQuestion
+	typeAnswer
 )
 
 // maxEnvelope leaves room for the largest Meta and header.
@@ -210,6 +226,12 @@ func AppendPing(b []byte, n uint64) []byte { return number(b, typePing, n) }
 // AppendPong appends a Pong.
 func AppendPong(b []byte, n uint64) []byte { return number(b, typePong, n) }
 
+// AppendQuestion appends a Question.
+func AppendQuestion(b []byte, c *Copies) []byte { return message(b, typeQuestion, c.append) }
+
+// AppendAnswer appends an Answer.
+func AppendAnswer(b []byte, c *Copies) []byte { return message(b, typeAnswer, c.append) }
+
 func parseData(frame *compact.Reader) (*Data, error) {
 	d := &Data{Epoch: circle.Epoch(frame.Fixed(len(circle.Epoch{})))}
 	for frame.More() {
@@ -266,6 +288,10 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Ping = r.Uvarint()
 	case typePong:
 		d.Pong = r.Uvarint()
+	case typeQuestion:
+		d.Question = &Copies{r.Uvarint(), causal.ReadSet(r)}
+	case typeAnswer:
+		d.Answer = &Copies{r.Uvarint(), causal.ReadSet(r)}
 	default:
 		r.Rest()
 	}

@@ -62,6 +62,8 @@ type Hello struct {
 	Full bool `cbor:"8,keyasint,omitempty"`
 	// Supports names the later additions to the protocol that the sender knows.
 	Supports []string `cbor:"9,keyasint,omitempty"`
+	// Caches says that the sender keeps only some of the content that others have.
+	Caches bool `cbor:"10,keyasint,omitempty"`
 }
 
 // ErrOutdated means that the peer speaks an earlier protocol.

@@ -6,6 +6,7 @@ import (
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/envelope"
+	"lockbox/internal/fetch"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/protocol"
@@ -55,7 +56,10 @@ func (a *archive) hooks() folder.Hooks {
 			return device.Name
 		},
 		Forgotten: func(d causal.Dot) bool { return a.log.Dead().Has(d) },
-		Shown:     func(v *folder.Version) { r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v}) },
+		Shown: func(v *folder.Version) {
+			r.pins.shown(v)
+			r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v})
+		},
 		Retired: func(v *folder.Version, k folder.Keepsake) {
 			a.unproven.Remove(v.Dot)
 			r.wants.retired(v)
@@ -243,8 +247,8 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	if a.missing.Remove(d); bodiless {
 		a.missing.Add(d) // unless it turns out to be replaced
 	}
-	commit, whole := r.wants.fetcher.Try(v.Content)
-	whole = whole && !bodiless
+	commit, found := r.wants.fetcher.Try(v.Content)
+	whole := found == fetch.Whole && !bodiless
 	proven := whole || x.Shown || a.log.Covered().Has(d)
 	if !proven {
 		a.unproven.Add(d)

@@ -22,7 +22,7 @@ func Check(r *Replica) error {
 	}
 	frontier, held := a.log.Frontier.Dots(), r.book.Content.Union(r.committer.undurable())
 	w := &r.wants
-	queued := w.current.Union(w.large).Union(w.history).Union(w.unfit).Union(w.fetcher.Dots())
+	queued := w.current.Union(w.large).Union(w.history).Union(w.unfit).Union(w.fetcher.Dots()).Union(r.cache.parked).Union(r.fence.leaving)
 	for _, rule := range []struct {
 		broken string
 		dots   fmt.Stringer
@@ -34,6 +34,7 @@ func Check(r *Replica) error {
 		{"admitted, and neither here, wanted nor forgotten", frontier.Minus(a.kept()).Minus(a.missing).Minus(a.log.Covered())},
 		{"current, and neither held nor wanted", tree.Shown.Intersect(frontier).Minus(held).Minus(queued).Minus(a.missing).Minus(a.stranded)},
 		{"current, and beyond the frontier for good", tree.Shown.Minus(frontier).Minus(a.stranded)},
+		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.leaving))},
 		{"waiting, though its content is here", tree.Waiting.Intersect(held)},
 	} {
 		if dots := rule.dots.String(); dots != "" {
@@ -58,7 +59,8 @@ func Describe(r *Replica) string {
 	}{
 		{"frontier", a.log.Frontier.Dots()}, {"dead", a.log.Dead()}, {"shown", a.tree.Shown}, {"waiting", a.tree.Waiting},
 		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"unproven", a.unproven},
-		{"lost", r.snapshots.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit}, {"thin", r.book.Thin(a.owed())},
+		{"lost", r.snapshots.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit},
+		{"parked", r.cache.parked}, {"leaving", r.fence.leaving}, {"thin", r.book.Thin(a.owed())},
 	} {
 		if len(set.dots) > 0 {
 			fmt.Fprintf(&b, "\n    %s: %v", set.name, set.dots)

@@ -15,7 +15,8 @@ import (
 // the lock meanwhile.
 func (s *space) collect() error {
 	r := s.r
-	s.collecting = true
+	urged := s.urged
+	s.collecting, s.urged, s.passing = true, false, 0
 	defer func() { s.collections, s.collecting = s.collections+1, false }()
 	unlocked(r, func() error {
 		r.store.Chunks.FinishPacks()
@@ -26,14 +27,15 @@ func (s *space) collect() error {
 	}
 	collection := r.store.Chunks.BeginCollection()
 	defer collection.End()
-	freeing := s.garbage > 0
+	freeing := s.garbage > 0 || urged && r.cache.on()
 	s.garbage, s.claimed = 0, 0
 	marker := r.stock.Walker(nil)
 	var marked causal.Set
 	// The second pass is for versions that have taken over content meanwhile, from
 	// some that have then gone. Any later one takes it from these.
 	for range 2 {
-		roots, pins := r.archive.bodies().Minus(r.wants.unfit).Minus(marked), r.leases.pinned()
+		passing := s.unkept()
+		roots, pins := r.archive.bodies().Minus(passing).Minus(marked), r.leases.pinned(passing)
 		marked = marked.Union(roots)
 		unlocked(r, func() error {
 			for v := range r.archive.tree.Each(roots) {
@@ -53,12 +55,43 @@ func (s *space) collect() error {
 	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.collections && !freeing {
 		s.unfitFree = max(s.unfitFree, free+max(free/16, 1)) // It was their own chunks that went.
 	}
+	if freeing && r.cache.on() {
+		s.unfitFree = 0
+	}
 	r.snapshots.soon()
 	if errors.Is(err, store.ErrDamaged) {
 		r.wants.noteDamage()
 		return nil
 	}
 	return err
+}
+
+// unkept returns the versions of which no part needs to stay. An edit made here may
+// have chunks that are nowhere else, though the rest of its file does not fit.
+func (s *space) unkept() causal.Set {
+	r := s.r
+	dots := r.wants.unfit.Union(r.cache.unkept())
+	for v := range r.archive.tree.Each(dots.Intersect(r.archive.unproven)) {
+		if v.Author == r.self {
+			dots.Remove(v.Dot)
+		}
+	}
+	return dots
+}
+
+// collectSoon has a collection begin, however little it frees, and returns its number.
+func (s *space) collectSoon() int {
+	s.urged = true
+	s.soon()
+	return s.collections + 1 + btoi(s.collecting)
+}
+
+// notePassing is called when a reader asks for a chunk that is not meant to stay.
+func (s *space) notePassing() {
+	if s.passing += content.MaxChunk; s.passing > max(4<<20, s.spare()) {
+		s.r.cache.shed()
+		s.collectSoon()
+	}
 }
 
 // scrub checks a few packs and a segment, so that damage is found while other

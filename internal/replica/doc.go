@@ -32,6 +32,13 @@
 //	session.go     tell the peers; a new flow starts once both ends agree
 //	rewrap.go      rewrite each segment of an older epoch
 //
+// Content that is not here:
+//
+//	demand.go  a reader asks for chunks, ahead of all else
+//	order.go   the rest is fetched: what has one copy, then the recent, history last
+//	cache.go   with a limit on the cache, what is kept; pins.go has what the user wants
+//	fence.go   a copy is dropped: stop vouching, then ask
+//
 // A start goes:
 //
 //	snapshot.go  open the index, and replay the segments written since

@@ -25,10 +25,13 @@ type flow struct {
 	outbox   // push.go
 	feed     // feed.go
 	pulling  // pull.go
+	vouching // fence.go
 
 	source *fetch.Source
 	// mayOffer is set if the peer may have content that is queued here.
 	mayOffer bool
+	// guessed has the versions of which the peer is not to be asked for parts.
+	guessed causal.Set
 	// requested has the chunks that the peer has asked for, by the lane to answer on.
 	requested [lane.Count][]content.ChunkID
 	ahead     []streamed
@@ -53,18 +56,25 @@ func newFlow(s *Session) *flow {
 	f.exchange = exchange{digestsDue: true, pong: r.peers.pings}
 	f.source = &fetch.Source{
 		Holds: func(d causal.Dot) bool { return f.report.Content.Has(d) },
-		Lacks: func(d causal.Dot) { f.report.Content.Remove(d) },
-		Wake:  func() { f.wake(lane.Urgent) },
+		Lacks: func(d causal.Dot, claimed bool) {
+			if f.guessed.Add(d); claimed {
+				f.report.Content.Remove(d)
+				r.cache.soon()
+			}
+		},
+		Wake: func() { f.wake(lane.Urgent) },
 	}
 	r.wants.fetcher.AddSource(f.source)
+	r.wants.flows++
+	r.wants.recount()
+	r.clock.signal(Progress)
 	f.pushBacklog()
 	f.wake(lane.Urgent)
 	return f
 }
 
 func (f *flow) end() {
-	f.r.wants.fetcher.RemoveSource(f.source)
-	f.r.wants.sweepSoon()
+	f.r.wants.flowEnded(f)
 	f.r.puller.drop(f)
 }
 

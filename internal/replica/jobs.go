@@ -22,6 +22,8 @@ const (
 	Mend
 	// Upkeep thins history and frees space.
 	Upkeep
+	// Cache sorts out what is pinned, and drops copies or vouches for them.
+	Cache
 	JobCount
 )
 
@@ -50,6 +52,8 @@ func (r *Replica) Do(job Job) (again time.Time) {
 		return r.mender.work()
 	case Upkeep:
 		return r.space.work()
+	case Cache:
+		return r.cache.work()
 	}
 	return time.Time{}
 }

@@ -2,9 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"fmt"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,13 +23,19 @@ type Lease struct {
 	lane lane.Lane
 	hold store.Hold
 	put  atomic.Int64
-	of   atomic.Pointer[causal.Dot]
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	horizon atomic.Int64
 }
 
 // leases holds what readers and editors have pinned.
 type leases struct {
 	mu   sync.Mutex
-	pins map[*Lease][]content.Ref
+	pins map[*Lease][]leased
+	// demanded has the chunks that each has last asked peers for.
+	demanded map[*Lease][]content.ChunkID
+	read     causal.Set
 	// noticed is the last step of the store's growth that space has been told of.
 	noticed atomic.Int64
 	// abandoned is set when a writer has let go of its chunks on a full disk.
@@ -38,7 +44,9 @@ type leases struct {
 
 // Lease returns a lease that writes on lane l, until it has written more than
 // a small file holds.
-func (r *Replica) Lease(l lane.Lane) *Lease { return &Lease{r: r, lane: l} }
+func (r *Replica) Lease(l lane.Lane) *Lease {
+	return &Lease{r: r, lane: l, ctx: context.Background(), cancel: func() {}}
+}
 
 // Put implements content.Store.
 func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
@@ -91,102 +99,121 @@ func (l local) Get(id content.ChunkID, buf []byte) ([]byte, error) {
 	return buf, err
 }
 
-// Get implements content.Store. A chunk that is absent or damaged is fetched at
-// once, ahead of all other work. The error is ErrNotHere or ErrDamaged if no peer
-// in reach supplies it. It is called without the replica's lock.
-func (l *Lease) Get(id content.ChunkID, buf []byte) ([]byte, error) {
-	buf, first := local{l}.Get(id, buf)
-	if !errors.Is(first, ErrNotHere) && !errors.Is(first, ErrDamaged) {
-		return buf, first
-	}
-	<-l.Demand(id)
-	buf, err := local{l}.Get(id, buf)
-	if errors.Is(err, ErrNotHere) {
-		err = l.explain(first)
-	}
-	return buf, err
-}
-
-func (l *Lease) dot() causal.Dot {
-	if d := l.of.Load(); d != nil {
-		return *d
-	}
-	return causal.Dot{}
-}
-
-// Demand asks the peers for a chunk. The channel is closed once it is here, or none
-// has supplied it.
-func (l *Lease) Demand(id content.ChunkID) <-chan struct{} {
-	l.r.mu.Lock()
-	defer l.r.mu.Unlock()
-	return l.r.wants.fetcher.Demand(id, l.dot()).Done
-}
-
-// explain says why some content is not here, and who has it.
-func (l *Lease) explain(err error) error {
-	r, d := l.r, l.dot()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if stopped := r.health.check(); stopped != nil {
-		return stopped
-	} else if r.committer.has(d) {
-		r.wants.noteDamage()
-		return ErrDamaged
-	} else if r.wants.damaged.Has(d) || errors.Is(err, ErrDamaged) {
-		return ErrDamaged
-	} else if full := r.store.Reserve.Check(); full != nil && r.peers.anyFlow() {
-		return full
-	}
-	var names []string
-	for _, id := range r.book.Holders(d) {
-		device, _ := r.log.Device(id)
-		names = append(names, fmt.Sprintf("%q", device.Name))
-	}
-	if names == nil {
-		return err
-	}
-	return fmt.Errorf("%w: bring %s online", err, strings.Join(names, " or "))
-}
-
 // Pin keeps the content under ref. Call it inside the View or Change that found
 // ref, or while something else keeps it.
-func (l *Lease) Pin(ref content.Ref) {
-	if !ref.Stored() {
-		return
-	}
-	all := &l.r.leases
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if all.pins == nil {
-		all.pins = map[*Lease][]content.Ref{}
-	}
-	all.pins[l] = append(all.pins[l], ref)
-}
+func (l *Lease) Pin(ref content.Ref) { l.r.leases.add(l, leased{ref: ref}) }
 
 // PinEntry is Pin for a file that will be read. It tells the lease whom to ask for
-// what is not here.
+// what is not here. Call it inside View.
 func (l *Lease) PinEntry(e *folder.Entry) {
-	l.Pin(e.Content)
-	l.of.Store(new(e.Dot))
+	l.r.leases.add(l, leased{e.Content, e.Dot})
+	l.r.cache.use(e.Dot, e.Content.Size)
 }
+
+// Inherit has the lease pin what another does.
+func (l *Lease) Inherit(other *Lease) { l.r.leases.add(l, l.r.leases.file(other)) }
 
 // Release lets go of all that the lease put or pinned.
 func (l *Lease) Release() {
-	l.r.store.Chunks.Release(&l.hold)
-	if l.put.Load() > 0 && l.r.store.Reserve.Check() != nil {
-		l.r.leases.abandoned.Store(true) // This may be the very write that filled the disk.
-		l.r.cfg.Wake(Upkeep)
+	r := l.r
+	l.cancel()
+	r.store.Chunks.Release(&l.hold)
+	if l.put.Load() > 0 && r.store.Reserve.Check() != nil {
+		r.leases.abandoned.Store(true) // This may be the very write that filled the disk.
+		r.cfg.Wake(Upkeep)
 	}
-	l.r.leases.mu.Lock()
-	defer l.r.leases.mu.Unlock()
-	delete(l.r.leases.pins, l)
+	r.leases.remove(l)
 }
 
-func (all *leases) pinned() (refs []content.Ref) {
+// leased is some content, and a version that has it, if one is known.
+type leased struct {
+	ref content.Ref
+	dot causal.Dot
+}
+
+func (all *leases) add(l *Lease, pin leased) {
+	if !pin.ref.Stored() {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.pins == nil {
+		all.pins = map[*Lease][]leased{}
+	}
+	all.pins[l] = append(all.pins[l], pin)
+}
+
+func (all *leases) remove(l *Lease) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if pins := all.pins[l]; len(all.demanded[l]) > 0 && pins[len(pins)-1].dot != (causal.Dot{}) {
+		all.read.Add(pins[len(pins)-1].dot)
+		l.r.cfg.Wake(Timers)
+	}
+	delete(all.pins, l)
+	delete(all.demanded, l)
+}
+
+// file returns what a lease has last pinned.
+func (all *leases) file(l *Lease) (last leased) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if pins := all.pins[l]; len(pins) > 0 {
+		last = pins[len(pins)-1]
+	}
+	return last
+}
+
+// noteDemand keeps a chunk for a while, and returns the file that it is of.
+func (all *leases) noteDemand(l *Lease, id content.ChunkID) leased {
+	file := all.file(l)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.demanded == nil {
+		all.demanded = map[*Lease][]content.ChunkID{}
+	}
+	if ids := all.demanded[l]; len(all.pins[l]) > 0 && !slices.Contains(ids, id) {
+		all.demanded[l] = append(ids[max(0, len(ids)+1-keptDemands):], id)
+	}
+	return file
+}
+
+// takeRead returns the versions of which readers have fetched some and then let go.
+func (all *leases) takeRead() (dots causal.Set) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	dots, all.read = all.read, nil
+	return dots
+}
+
+// open returns the versions that are being read or edited.
+func (all *leases) open() (dots causal.Set) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, pins := range all.pins {
-		refs = append(refs, pins...)
+		for _, pin := range pins {
+			if pin.dot != (causal.Dot{}) {
+				dots.Add(pin.dot)
+			}
+		}
+	}
+	return dots
+}
+
+// pinned returns what a collection must keep. Of the passing versions, which can be
+// fetched again, that is only the chunks that are about to be read.
+func (all *leases) pinned(passing causal.Set) (refs []content.Ref) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for l, pins := range all.pins {
+		for _, pin := range pins {
+			if !passing.Has(pin.dot) {
+				refs = append(refs, pin.ref)
+			}
+		}
+		for _, id := range all.demanded[l] {
+			refs = append(refs, content.Ref{ID: id})
+		}
 	}
 	return refs
 }

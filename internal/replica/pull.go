@@ -139,7 +139,7 @@ func (p *puller) pull(f *flow) {
 	pull := &protocol.Pull{
 		Want: want[:min(len(want), maxWanted)], Checkpoints: slices.Concat(r.checkpoints.ids, f.seen),
 		// A device that has nothing lists the folder first, and then fetches from all.
-		Bare:  len(r.book.Content) == 0 && f.lead.Len() > maxGuess || !r.space.fits(0),
+		Bare:  len(r.book.Content) == 0 && f.lead.Len() > maxGuess || !r.space.fits(0) || r.cache.on(),
 		Again: len(f.unmet.Intersect(f.lead)) > 0,
 	}
 	for _, s := range r.committer.behind {

@@ -18,7 +18,8 @@ const (
 	Saved Level = iota
 	// Synced is durable on two members.
 	Synced
-	// All is durable on every online member, and on at least two.
+	// All is durable on every online member, and on at least two. One that keeps a
+	// cache needs only the header.
 	All
 	levelCount
 )
@@ -151,14 +152,16 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 // atLevel reports whether a version, or one that replaced it, has a level, and where.
 func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.DeviceID, bool) {
 	enough := func(ids []circle.DeviceID, bare bool) bool {
-		here := slices.Contains(ids, r.self) || bare && r.book.Frontier.Has(d) && !r.committer.awaits(d)
+		here := slices.Contains(ids, r.self) || (bare || r.wants.excused(d)) && r.book.Frontier.Has(d) && !r.committer.awaits(d)
 		switch level {
 		case Saved:
 			return here
 		case Synced:
 			return len(ids) > 1
 		}
-		return len(ids) > 1 && here && !slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return !slices.Contains(ids, id) })
+		return len(ids) > 1 && here && !slices.ContainsFunc(r.peers.sessions, func(s *Session) bool {
+			return s.member && !slices.Contains(ids, s.peer) && (!s.caches() || !r.book.Peer(s.peer).Headers.Has(d))
+		})
 	}
 	for bare := t.bare.Has(d); ; {
 		if holders := r.book.Holders(d); enough(holders, bare) {

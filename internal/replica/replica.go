@@ -24,7 +24,7 @@ var (
 	ErrRemoved    = errors.New("this device is no longer a member of its circle: join again with a new invite, or found a new circle with `lockbox init`")
 	ErrCatchingUp = errors.New("this device is still catching up: bring another member online, and try again")
 	ErrDamaged    = errors.New("this device's copy is damaged: it is fetched again when a member that has it is online")
-	ErrNotHere    = errors.New("its content is not on this device yet, and no member in reach has it")
+	ErrNotHere    = errors.New("its content is not on this device, and no member in reach has it")
 	ErrClosed     = errors.New("the device has stopped")
 	ErrRebuild    = errors.New("this device's index is damaged: it is rebuilt at the next start")
 )
@@ -44,6 +44,9 @@ type Config struct {
 	// Rand must be safe for concurrent use.
 	Rand      io.Reader
 	Retention folder.Retention
+	// CacheSize, unless zero, bounds the content that is kept besides what is pinned
+	// or needed as a second copy.
+	CacheSize int64
 	// CheckpointAfter, unless zero, is how many needless headers call for a
 	// checkpoint, in place of the usual rule.
 	CheckpointAfter int
@@ -84,6 +87,9 @@ type Replica struct {
 	burst       burst
 	committer   committer
 	wants       wants
+	cache       cache
+	fence       fence
+	pins        pins
 	peers       peers
 	puller      puller
 	catchUp     catchUp
@@ -114,6 +120,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.health.r, r.clock.r, r.archive.r, r.author.r, r.burst.r, r.committer.r = r, r, r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r = r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
+	r.cache.r, r.fence.r, r.pins.r = r, r, r
 
 	var err error
 	r.store, err = store.Open(store.Config{
@@ -132,7 +139,7 @@ func Open(cfg Config) (*Replica, error) {
 		err = r.snapshots.load()
 	}
 	if err == nil {
-		err = r.attic.open()
+		err = errors.Join(r.pins.load(), r.attic.open())
 	}
 	if err != nil {
 		r.snapshots.close()

@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/causal"
 	"lockbox/internal/copies"
+	"lockbox/internal/fetch"
 	"lockbox/internal/lane"
 	"lockbox/internal/protocol"
 )
@@ -98,7 +99,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 			return err
 		}
 	}
-	if d.Ping > 0 {
+	if f.takeVouching(d); d.Ping > 0 {
 		f.pinged, f.pingedAfter = d.Ping, r.committer.started+1
 		r.cfg.Wake(CommitBulk)
 	}
@@ -135,6 +136,9 @@ func (f *flow) takeNews(n *protocol.News) error {
 	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.unproven) > 0 {
 		r.mender.later()
 	}
+	if len(n.Lost) > 0 {
+		r.wants.recount()
+	}
 	f.acknowledge()
 	r.moved.Add(1)
 	r.snapshots.touch()
@@ -156,6 +160,7 @@ func (f *flow) completeReport() {
 	f.noteGain(f.report.Content)
 	f.acknowledge()
 	f.pushBacklog()
+	r.wants.recount()
 	r.snapshots.touch()
 	r.mender.later()
 }
@@ -172,10 +177,11 @@ func (f *flow) noteGain(dots causal.Set) {
 		}
 	}
 	a.prove(safe)
-	if all, _ := r.wants.fetcher.Active(); len(dots) > 0 && all > 0 {
+	if all, _ := r.wants.fetcher.Active(fetch.Spare); len(dots) > 0 && all > 0 {
 		f.wake(lane.Urgent)
 	}
 	r.wants.poke()
+	r.cache.soon()
 }
 
 // answerPing is called whenever this device's report may have become complete.

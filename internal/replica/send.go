@@ -161,7 +161,7 @@ func (s *Session) stamp(l lane.Lane, frame []byte) []byte {
 
 func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 	if l == lane.Urgent {
-		frame = f.appendAsks(f.appendReport(frame))
+		frame = f.appendAsks(f.appendVouching(f.appendReport(frame)))
 	}
 	ship.bytes = len(frame)
 	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < frameTarget/2 || f.pull == nil && len(f.queues[l]) == 0) {
@@ -201,7 +201,9 @@ func (f *flow) appendAsks(frame []byte) []byte {
 		frame, f.pullDue = protocol.AppendPull(frame, f.pullDue), nil
 	}
 	now, waited := r.cfg.Now(), f.source.Waiting()
-	frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, now), true)
+	for l := range lane.Count {
+		frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, l, now), l == lane.Urgent)
+	}
 	if r.wants.fill(f); !r.space.isFull() {
 		frame = protocol.AppendRequests(frame, fetcher.Requests(f.source, now), false)
 	}

@@ -115,6 +115,9 @@ func (s *Session) reset() {
 	s.close()
 }
 
+// caches reports whether the peer keeps only some content.
+func (s *Session) caches() bool { return s.theirs != nil && s.theirs.Caches }
+
 func (s *Session) sayHello() {
 	s.helloDue = true
 	s.link.Wake(lane.Urgent)
@@ -154,6 +157,7 @@ func (s *Session) hello() *protocol.Hello {
 	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.space.short()
+		h.Caches = r.cache.on()
 	}
 	if s.theirs == nil && !h.Refused {
 		return h

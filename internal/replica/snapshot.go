@@ -107,7 +107,11 @@ func (s *snapshots) write(state []byte) error {
 
 func (s *snapshots) sets() []*causal.Set {
 	r := s.r
-	return []*causal.Set{&r.archive.missing, &r.archive.stranded, &r.archive.unproven, &r.wants.damaged, &r.historian.unmeasured, &s.lost}
+	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &r.archive.unproven, &r.wants.damaged, &r.historian.unmeasured, &s.lost}
+	for i := range r.cache.used {
+		sets = append(sets, &r.cache.used[i])
+	}
+	return sets
 }
 
 // freeze returns the state that goes with the rows as they are now. It counts as
@@ -215,7 +219,8 @@ func (s *snapshots) finishLoad() {
 	r.book.Frontier = slices.Clone(a.log.Frontier)
 	r.book.Content = r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing)
 	r.committer = committer{r: r}
-	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content))
+	r.cache.begin()
+	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content).Minus(r.cache.parked))
 	for v := range a.tree.Each(slices.Clone(a.tree.Waiting)) {
 		if r.wants.unqueue(v.Dot) {
 			r.wants.consider(v, nil)

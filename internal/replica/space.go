@@ -35,7 +35,8 @@ type space struct {
 	free, total, written int64
 	measuredAt           time.Time
 	// unfitFree is the least room at which the versions that did not fit are tried again.
-	unfitFree int64
+	// So they are once there is room for unfitSize, which the smallest would take.
+	unfitFree, unfitSize int64
 
 	// kept is the size of the packs after the last collection. Since then, versions
 	// have claimed at most so many bytes more, and let go of about garbage.
@@ -43,7 +44,10 @@ type space struct {
 	quietAt                time.Time
 	// collections counts those that have ended, and demanded is the count wanted.
 	collections, demanded int
-	collecting            bool
+	collecting, urged     bool
+	// passing counts the bytes that readers have fetched since, of versions that are
+	// not wanted here.
+	passing int64
 
 	periodAt time.Time
 	scrubbed int
@@ -93,9 +97,12 @@ func (s *space) room() (free, total int64) {
 }
 
 // fits reports whether so many bytes can be fetched.
-func (s *space) fits(size int64) bool {
+func (s *space) fits(size int64) bool { return size <= s.spare() }
+
+// spare returns the free bytes beyond the margin.
+func (s *space) spare() int64 {
 	free, total := s.room()
-	return size <= free-min(total/20, maxMargin)
+	return free - min(total/20, maxMargin)
 }
 
 func (s *space) fitsHistory(size int64) bool {
@@ -110,7 +117,10 @@ func (s *space) takeBulk() bool {
 }
 
 // noteUnfit is called when a version's content has no room.
-func (s *space) noteUnfit() {
+func (s *space) noteUnfit(size int64) {
+	if size += size / 8; s.unfitSize == 0 || size < s.unfitSize {
+		s.unfitSize = size
+	}
 	free, _ := s.room()
 	s.unfitFree = free + max(free/16, 1)
 	s.due.within(s.r, Upkeep, retryTime)
@@ -186,7 +196,7 @@ func (s *space) work() time.Time {
 	demanded := s.demanded > s.collections
 	s.collecting = demanded
 	r.historian.work(periodic)
-	if demanded || s.collectionDue(periodic && !first) {
+	if demanded || s.urged || s.collectionDue(periodic && !first) {
 		errs = append(errs, s.collect())
 	}
 	if demanded {
@@ -202,7 +212,7 @@ func (s *space) work() time.Time {
 	if periodic && !first {
 		r.health.diskError(s.scrub())
 	}
-	if free, _ := s.room(); len(r.wants.unfit) > 0 && (free >= s.unfitFree || periodic) && !s.full {
+	if free, _ := s.room(); len(r.wants.unfit) > 0 && (free >= s.unfitFree || s.unfitSize > 0 && s.fits(s.unfitSize) || periodic) && !s.full {
 		s.unfitFree = free + max(free/16, 1)
 		r.wants.retryUnfit()
 		r.peers.sayHello()

@@ -24,9 +24,12 @@ type Status struct {
 	// Incoming counts versions that online peers have and that are not here yet.
 	Incoming int
 	// Absent counts the files whose content is not all on this disk.
-	Absent         int
-	StaleEnvelopes int
-	Conflicts      int
+	// Of those, AbsentThin have fewer than two copies, and Unheld have none.
+	Absent, AbsentThin, Unheld int
+	// CacheSize is the Config's, and Stored the bytes of content on this disk.
+	CacheSize, Stored int64
+	StaleEnvelopes    int
+	Conflicts         int
 	// Returning is set while the keys of an earlier tenure are still needed.
 	Returning bool
 	DiskFull  bool
@@ -70,12 +73,15 @@ func (r *Replica) Status() Status {
 	s := Status{
 		State: CatchingUp, Epoch: r.log.Epoch(),
 		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
-		Absent:         a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Len(),
+		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
 		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0, DiskFull: r.space.short(),
 		Unguarded: r.historian.unguardedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
 	}
+	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.leaving)
+	none, one := r.book.Count(absent.Minus(thin))
+	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Len()+one.Len(), none.Len()
 	s.Files, s.Conflicts = a.tree.Count()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning) {
 		s.State = device.State.String()
@@ -105,7 +111,9 @@ func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
 }
 
 // Has reports whether all of v's content is on this disk. Call it inside View.
-func (r *Replica) Has(v *folder.Version) bool { return r.committer.has(v.Dot) }
+func (r *Replica) Has(v *folder.Version) bool {
+	return r.committer.has(v.Dot) || r.fence.leaving.Has(v.Dot)
+}
 
 // OnlyWith counts the current files whose copies elsewhere are all on the given
 // members. Each counts for the first of them that holds it.
@@ -131,8 +139,9 @@ func (r *Replica) OnlyWith(ids []circle.DeviceID) map[circle.DeviceID]int {
 }
 
 // OnlyOn counts the versions that, as far as this device knows, no member but
-// the given one holds.
-func (r *Replica) OnlyOn(id circle.DeviceID) int {
+// the given one holds, and names a few of the files.
+func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
+	const named = 5
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	tree := r.archive.tree
@@ -148,5 +157,11 @@ func (r *Replica) OnlyOn(id circle.DeviceID) int {
 			only = only.Minus(p.Content)
 		}
 	}
-	return only.Len()
+	for _, d := range only.Intersect(tree.Files.Union(tree.Waiting)).Take(named) {
+		if v := tree.Get(d); v != nil && v.Kind != folder.Stub {
+			paths = append(paths, tree.Path(v))
+		}
+	}
+	slices.Sort(paths)
+	return only.Len(), paths
 }

@@ -49,7 +49,7 @@ func (s *stream) Put(id content.ChunkID, sealed []byte) error {
 	s.r.mu.Lock()
 	defer s.r.mu.Unlock()
 	for f := range s.r.peers.flows() {
-		if h := f.session.theirs; len(f.ahead) < maxAhead && (h == nil || !h.Full) {
+		if h := f.session.theirs; len(f.ahead) < maxAhead && (h == nil || !h.Full && !h.Caches) {
 			f.ahead = append(f.ahead, streamed{s, id})
 			f.wake(lane.Bulk)
 		}

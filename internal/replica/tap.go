@@ -27,6 +27,8 @@ const (
 	ContentHeld
 	// CheckpointAdopted reports the checkpoint with the given ID.
 	CheckpointAdopted
+	// ContentDropped reports that a cache has let go of a version's content.
+	ContentDropped
 )
 
 // Event is one step that bears on a promise. Its pointers and slices are valid
@@ -37,7 +39,7 @@ type Event struct {
 	Log   *circle.Log
 	Peer  circle.DeviceID
 	ID    folder.VersionID
-	// Version is set for VersionShown and ContentHeld.
+	// Version is set for VersionShown, ContentHeld and ContentDropped.
 	Version *folder.Version
 	// Envelope holds the very bytes, and Table the one that its wraps are under.
 	Envelope envelope.Envelope

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +23,8 @@ type wants struct {
 	fetcher fetch.Fetcher
 	// The queues, most pressing first. A version may be in the first by mistake.
 	current, large, history causal.Set
+	// recent has those of the first two that are younger than each of recentTimes.
+	recent [len(recentTimes)]causal.Set
 	// unfit has those for which the disk has no room.
 	unfit causal.Set
 	// unchecked has queued versions whose content may be here after all.
@@ -33,6 +34,11 @@ type wants struct {
 	// watching has sets that also get each version that is found damaged.
 	watching []*causal.Set
 	sweepAt  time.Time
+	// patches has the bulk commit that saves each: see notePatch.
+	patches map[causal.Dot]uint64
+	// flows counts those that have started.
+	flows       int
+	flowEndedAt time.Time
 
 	// chunkLost is set, without the lock, when a chunk has failed its check.
 	chunkLost atomic.Bool
@@ -45,23 +51,29 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	if r.committer.has(v.Dot) || v.Kind == folder.Stub && !v.Strike {
 		return
 	}
-	commit, whole := w.fetcher.Try(v.Content)
-	all, _ := w.fetcher.Active()
+	r.cache.forget(v.Dot)
+	commit, found := w.fetcher.Try(v.Content)
+	if x != nil && x.own && !r.snapshots.replaying && found != fetch.Whole {
+		w.notePatch(v.Dot)
+	}
+	all, _ := w.fetcher.Active(fetch.Spare)
 	switch {
-	case whole && (v.Strike || !tree.Stubs.Has(v.Dot)):
+	case found == fetch.Whole && (v.Strike || !tree.Stubs.Has(v.Dot)):
 		w.arrived(v.Dot, commit)
 	case tree.Stubs.Has(v.Dot):
-	case x == nil || x.own || r.snapshots.replaying:
+	case x != nil && x.from != nil && x.notes.Held && all < 2*maxFetches && !tree.Past.Has(v.Dot) && (x.notes.Pushed || tree.Waiting.Has(v.Dot)):
+		w.start(v, x.from.source)
+	case found == fetch.Unsure:
 		w.start(v, nil) // It may be a long walk from whole.
-	case tree.Past.Has(v.Dot):
+	case tree.Past.Has(v.Dot) && !w.damaged.Has(v.Dot):
 		w.history.Add(v.Dot)
 		w.poke()
-	case x.notes.Held && all < 2*maxFetches && (x.notes.Pushed || tree.Waiting.Has(v.Dot)):
-		w.start(v, x.from.source)
 	default:
 		w.current.Add(v.Dot)
+		w.noteAge(v)
 		w.poke()
 	}
+	r.cache.soon()
 	if tree.Waiting.Has(v.Dot) {
 		r.catchUp.noteWaiting(v)
 		for _, ref := range v.Replaces {
@@ -72,8 +84,31 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	}
 }
 
+// notePatch is called with a new version of this device's that builds on content
+// which is not here. It is saved once its own chunks are.
+func (w *wants) notePatch(d causal.Dot) {
+	if w.patches == nil {
+		w.patches = map[causal.Dot]uint64{}
+	}
+	w.patches[d] = w.r.committer.started + 1
+	w.r.cfg.Wake(CommitBulk)
+}
+
+// excused reports whether this disk has all that it needs to of a version that it
+// does not hold.
+func (w *wants) excused(d causal.Dot) bool {
+	if commit, ok := w.patches[d]; ok {
+		return w.r.committer.finished >= commit
+	}
+	return w.r.cache.excuses(d)
+}
+
 func (w *wants) start(v *folder.Version, offered *fetch.Source) {
-	w.fetcher.Start(v.Dot, v.Content, offered)
+	rank := fetch.Offered
+	if offered == nil {
+		rank = w.rank(v)
+	}
+	w.fetcher.Start(v.Dot, v.Content, rank, offered)
 	w.sweepSoon()
 }
 
@@ -81,6 +116,8 @@ func (w *wants) start(v *folder.Version, offered *fetch.Source) {
 func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	r := w.r
 	w.unqueue(d)
+	delete(w.patches, d)
+	r.cache.forget(d)
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
 		r.archive.prove(causal.SetOf(d))
@@ -91,6 +128,9 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 
 func (w *wants) unqueue(d causal.Dot) (was bool) {
 	w.unchecked.Remove(d)
+	for i := range w.recent {
+		w.recent[i].Remove(d)
+	}
 	for _, queue := range [...]*causal.Set{&w.current, &w.large, &w.history, &w.unfit} {
 		was = queue.Remove(d) || was
 	}
@@ -120,6 +160,8 @@ func (w *wants) forget(d causal.Dot) {
 	w.fetcher.Stop(d)
 	w.unqueue(d)
 	w.damaged.Remove(d)
+	delete(w.patches, d)
+	w.r.cache.forget(d)
 }
 
 // poke has the flows look through the queues again.
@@ -133,67 +175,6 @@ func (w *wants) poke() {
 			f.wake(lane.Urgent)
 		}
 	}
-}
-
-// fill starts fetches of what a peer has. What no other peer has goes first.
-func (w *wants) fill(f *flow) {
-	r, tree := w.r, w.r.archive.tree
-	all, large := w.fetcher.Active()
-	if !f.mayOffer || all > maxFetches/2 || r.space.isFull() {
-		return
-	}
-	take := func(queue *causal.Set, n int) (versions []*folder.Version) {
-		offered := queue.Intersect(f.report.Content)
-		rare := offered
-		for _, p := range r.book.Peers {
-			if p != f.report {
-				rare = rare.Minus(p.Content)
-			}
-		}
-		if len(rare) > 0 {
-			offered = rare
-		}
-		for _, d := range offered.Take(n) {
-			if v := tree.Get(d); queue.Remove(d) && v != nil {
-				versions = append(versions, v)
-			}
-		}
-		return versions
-	}
-	found := take(&w.current, 2*step)
-	for _, v := range found {
-		switch {
-		case !w.damaged.Has(v.Dot) && (tree.Past.Has(v.Dot) || v.Superseded && tree.Waiting.Has(v.Dot)):
-			w.history.Add(v.Dot)
-		case v.Content.Size > fetch.Small:
-			w.large.Add(v.Dot)
-		default:
-			w.start(v, nil)
-		}
-	}
-	if len(found) > 0 {
-		f.wake(lane.Urgent)
-		return
-	}
-	more := false
-	found = take(&w.large, max(0, maxLarge-large))
-	if len(found) == 0 && large == 0 && all < step && r.space.fitsHistory(0) {
-		for _, v := range take(&w.history, step) {
-			if v.Content.Size > fetch.Small && slices.ContainsFunc(found, func(v *folder.Version) bool { return v.Content.Size > fetch.Small }) {
-				w.history.Add(v.Dot)
-			} else if r.space.fitsHistory(v.Content.Size) {
-				found = append(found, v)
-			} else {
-				w.unfit.Add(v.Dot)
-				f.wake(lane.Urgent)
-				more = true
-			}
-		}
-	}
-	for _, v := range found {
-		w.start(v, nil)
-	}
-	f.mayOffer = more
 }
 
 // lacking returns the current versions whose content is not here, and would fit.
@@ -217,7 +198,7 @@ func (w *wants) checking() bool { return len(w.unchecked) > 0 || w.fetcher.Walki
 // large refill would do little else.
 func (w *wants) sweepSoon() {
 	if w.sweepAt.IsZero() {
-		all, _ := w.fetcher.Active()
+		all, _ := w.fetcher.Active(fetch.Spare)
 		w.sweepAt = w.r.cfg.Now().Add(time.Duration(all/256) * time.Millisecond)
 		w.r.clock.wakeAt(w.sweepAt)
 	}
@@ -226,6 +207,10 @@ func (w *wants) sweepSoon() {
 func (w *wants) tick() {
 	r := w.r
 	w.fetcher.Tick(r.clock.passed)
+	if read := r.leases.takeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
+		w.unchecked.AddAll(read) // They may be whole now.
+		w.sweepSoon()
+	}
 	if w.sweepAt.IsZero() || !r.clock.passed(w.sweepAt) {
 		return
 	}
@@ -239,16 +224,22 @@ func (w *wants) tick() {
 		}
 	}
 	for _, d := range unfit {
-		w.unfit.Add(d)
-		r.space.noteUnfit()
+		if v := r.archive.tree.Get(d); v != nil {
+			w.unfit.Add(d)
+			r.space.noteUnfit(v.Content.Size)
+		}
+		r.cache.stuck = false
+		r.cache.soon()
 	}
 	for _, d := range w.unchecked.Take(step) {
 		v := r.archive.tree.Get(d)
 		if w.unchecked.Remove(d); v == nil || r.committer.has(d) {
 			w.unqueue(d)
-		} else if _, whole := w.fetcher.Try(v.Content); whole || v.Content.Level > 1 || v.Kind == folder.Stub {
+		} else if _, found := w.fetcher.Try(v.Content); found != fetch.Lacking || v.Kind == folder.Stub {
 			w.unqueue(d)
 			w.consider(v, nil)
+		} else if w.current.Has(d) || w.large.Has(d) {
+			w.noteAge(v)
 		}
 	}
 	if w.checking() {
@@ -263,9 +254,26 @@ func (w *wants) tick() {
 	r.clock.signal(Progress)
 }
 
+// flowEnded is called when a peer is lost, or the epoch has changed. Some copies may
+// no longer count.
+func (w *wants) flowEnded(f *flow) {
+	w.fetcher.RemoveSource(f.source)
+	w.flowEndedAt = w.r.cfg.Now()
+	w.sweepSoon()
+	w.r.cache.soon()
+}
+
+// recount is called when some versions may have lost a copy.
+func (w *wants) recount() {
+	for d := range w.r.book.Thin(w.fetcher.Dots().Minus(w.r.archive.tree.Past)).All() {
+		w.fetcher.Promote(d, fetch.Needed)
+	}
+	w.r.cache.soon()
+}
+
 // retryUnfit is called when the disk has more room than it had.
 func (w *wants) retryUnfit() {
-	w.current, w.unfit = w.current.Union(w.unfit), nil
+	w.current, w.unfit, w.r.space.unfitSize = w.current.Union(w.unfit), nil, 0
 	w.poke()
 }
 
@@ -326,6 +334,7 @@ func (w *wants) requeue(dots causal.Set) {
 		return
 	}
 	w.history.RemoveAll(dots)
+	w.unfit.RemoveAll(dots)
 	w.large.RemoveAll(dots)
 	w.current.AddAll(dots)
 	w.unchecked.AddAll(dots)

@@ -51,7 +51,7 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 		if err := now(it); err != nil {
 			return err
 		}
-		return s.Folder.Walk(ctx, top, true, func(e files.Entry, _ int) error {
+		return s.Folder.Walk(ctx, top, true, func(e files.Entry, _ files.Presence) error {
 			name := strings.TrimPrefix(e.Path[len(root.Path):], "/")
 			if e.IsDir() {
 				return now(s.describe(e, name))

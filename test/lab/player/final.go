@@ -31,7 +31,7 @@ func (l *life) standing() stage.Standing {
 	digest.Write(s.Epoch[:])
 	err := errors.New(s.State)
 	if s.State == stateMember {
-		err = r.Files().Walk(l.ctx, "", true, func(e files.Entry, _ int) error {
+		err = r.Files().Walk(l.ctx, "", true, func(e files.Entry, _ files.Presence) error {
 			if !e.IsDir() {
 				digest.Write(append([]byte(e.Path), e.Content.Sum[:]...))
 			}
@@ -77,7 +77,7 @@ func (l *life) final(ctx context.Context) *record.Final {
 
 func (l *life) list(ctx context.Context, r *running, final *record.Final) error {
 	final.Files, final.Copies = map[string]record.Hash{}, map[string]string{}
-	return r.Files().Walk(ctx, "", true, func(e files.Entry, _ int) error {
+	return r.Files().Walk(ctx, "", true, func(e files.Entry, _ files.Presence) error {
 		if e.IsDir() {
 			return nil
 		}

@@ -1,0 +1,34 @@
+package folder
+
+import "slices"
+
+// Object names a file or directory, wherever it is moved. The zero Object is the root.
+type Object [16]byte
+
+// Object returns the id of m's file or directory.
+func (m *Meta) Object() Object { return m.object() }
+
+// Within reports whether the file or directory that m describes is one of some
+// objects, or lies under one by any name that it now has.
+func (t *Tree) Within(m *Meta, objects map[Object]bool) bool {
+	if len(objects) == 0 {
+		return false
+	} else if objects[m.Object()] {
+		return true
+	}
+	under := func(id DirID) bool {
+		for d := t.dirs[id]; d != nil; d = d.parent {
+			if slices.ContainsFunc(t.group(d), func(twin *dir) bool { return objects[Object(twin.id)] }) {
+				return true
+			}
+		}
+		return false
+	}
+	if m.Kind == Dir {
+		return under(m.Dir)
+	}
+	return slices.ContainsFunc(t.headsOf(m.File).names(), func(l Link) bool { return under(l.Parent) })
+}
+
+// Siblings returns the shown versions of m's file.
+func (t *Tree) Siblings(m *Meta) []*Version { return t.headsOf(m.File) }

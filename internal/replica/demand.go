@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/content"
+	"lockbox/internal/fetch"
+	"lockbox/internal/lane"
+)
+
+const (
+	// maxHorizon bounds what a reader has asked for and not yet read.
+	maxHorizon = 8 << 20
+	// keptDemands is how many of the chunks that a reader last asked for are safe from
+	// collection. They span more than maxHorizon.
+	keptDemands = 192
+	// reconnectTime is how long a read waits for a peer that has just been lost. Each
+	// change of membership ends all flows.
+	reconnectTime = 2 * time.Second
+	// maxTries bounds how often a chunk is fetched and gone again before it is read.
+	maxTries = 4
+)
+
+// Until has the lease's waits for peers end with ctx, or at Interrupt. Call it before
+// the lease is shared.
+func (l *Lease) Until(ctx context.Context) *Lease {
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	return l
+}
+
+// Interrupt ends all waits for peers, now and later.
+func (l *Lease) Interrupt() { l.cancel() }
+
+// Get implements content.Store. A chunk that is absent or damaged is fetched at
+// once, ahead of all other work. The error is ErrNotHere or ErrDamaged if no peer
+// in reach supplies it. It is called without the replica's lock.
+func (l *Lease) Get(id content.ChunkID, buf []byte) (_ []byte, err error) {
+	var first error
+	for range maxTries {
+		if buf, err = (local{l}).Get(id, buf); !errors.Is(err, ErrNotHere) && !errors.Is(err, ErrDamaged) {
+			return buf, err
+		}
+		first = cmp.Or(first, err)
+		if again, err := l.await(id); err != nil {
+			return buf, err
+		} else if !again {
+			break
+		}
+	}
+	if buf, err = (local{l}).Get(id, buf); errors.Is(err, ErrNotHere) {
+		err = l.explain(first)
+	}
+	return buf, err
+}
+
+// await demands a chunk, and reports whether it has come, or may on another try.
+func (l *Lease) await(id content.ChunkID) (again bool, err error) {
+	r := l.r
+	if err := l.awaitRoom(); err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	d, flows := l.demand(id, lane.Urgent), r.wants.flows
+	r.mu.Unlock()
+	select {
+	case <-d.Done:
+	case <-l.ctx.Done():
+		return false, context.Cause(l.ctx)
+	}
+	if !d.Refused {
+		return true, nil
+	}
+	err = r.clock.await(l.ctx, func() (bool, error) {
+		again = r.wants.flows > flows
+		return again || !r.wants.reconnecting(), nil
+	})
+	return again, err
+}
+
+// awaitRoom keeps a reader of more than the disk holds from outrunning collection.
+func (l *Lease) awaitRoom() error {
+	s, turn := &l.r.space, 0
+	return l.r.clock.await(l.ctx, func() (bool, error) {
+		if turn == 0 && s.passing > 1<<20 && s.spare() < 0 {
+			turn = s.collectSoon()
+		}
+		return s.collections >= turn || l.r.health.usable() != nil, nil
+	})
+}
+
+// Demand asks the peers for a chunk. The channel is closed once it is here, or none
+// has supplied it.
+func (l *Lease) Demand(id content.ChunkID) <-chan struct{} {
+	l.r.mu.Lock()
+	defer l.r.mu.Unlock()
+	return l.demand(id, lane.Urgent).Done
+}
+
+func (l *Lease) demand(id content.ChunkID, on lane.Lane) *fetch.Demand {
+	r, file := l.r, l.r.leases.noteDemand(l, id)
+	l.horizon.Store(max(1, min(maxHorizon, r.space.spare()/4)))
+	d, fresh := r.wants.fetcher.Demand(id, file.dot, on)
+	if fresh && (r.cache.parked.Has(file.dot) || r.wants.unfit.Has(file.dot)) {
+		r.cache.noteRead(file.dot, file.ref.Size)
+		r.space.notePassing()
+	}
+	return d
+}
+
+// Horizon implements content.Remote.
+func (l *Lease) Horizon() int64 {
+	if l.ctx.Err() != nil {
+		return 0
+	}
+	return l.horizon.Load()
+}
+
+// Expect implements content.Remote.
+func (l *Lease) Expect(id content.ChunkID, soon bool) {
+	on := lane.Bulk
+	if soon {
+		on = lane.Urgent
+	}
+	if _, here := l.r.store.Chunks.Has(id); !here && l.ctx.Err() == nil && l.awaitRoom() == nil {
+		l.r.mu.Do(func() { l.demand(id, on) })
+	}
+}
+
+// reconnecting reports whether a peer that was in reach may be about to be again.
+func (w *wants) reconnecting() bool {
+	r, until := w.r, w.flowEndedAt.Add(reconnectTime)
+	flows := 0
+	for range r.peers.flows() {
+		flows++
+	}
+	if r.health.usable() != nil || flows == len(r.book.Peers) || !r.cfg.Now().Before(until) {
+		return false
+	}
+	r.clock.signalAt(until)
+	return true
+}
+
+// explain says why some content is not here.
+func (l *Lease) explain(err error) error {
+	r, d := l.r, l.r.leases.file(l).dot
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if stopped := r.health.check(); stopped != nil {
+		return stopped
+	} else if r.committer.has(d) {
+		r.wants.noteDamage()
+		return ErrDamaged
+	} else if r.wants.damaged.Has(d) || errors.Is(err, ErrDamaged) {
+		return ErrDamaged
+	} else if full := r.store.Reserve.Check(); full != nil && r.peers.anyFlow() {
+		return full
+	}
+	return r.wants.whoHas(d)
+}
+
+// whoHas returns ErrNotHere, with the names of a version's holders.
+func (w *wants) whoHas(d causal.Dot) error {
+	var names []string
+	for _, id := range w.r.book.Holders(d) {
+		names = append(names, fmt.Sprintf("%q", w.r.log.Label(id)))
+	}
+	if names == nil {
+		return ErrNotHere
+	}
+	return fmt.Errorf("%w: bring %s online", ErrNotHere, strings.Join(names, " or "))
+}
