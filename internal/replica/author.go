@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/causal"
 	"lockbox/internal/content"
 	"lockbox/internal/envelope"
+	"lockbox/internal/fetch"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 )
@@ -177,8 +178,8 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 		// A version that reuses content stands or falls with it, if it is here.
 		fresh := d.Key != content.Key{}
 		if x.Key = d.Key; !fresh {
-			_, here := r.wants.fetcher.Try(d.Content)
-			x.Shown = !here || !d.Content.Stored()
+			_, found := r.wants.fetcher.Try(d.Content)
+			x.Shown = found != fetch.Whole || !d.Content.Stored()
 		}
 		h := &x.Header
 		a.time = max(a.time+1, now)

@@ -53,7 +53,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	}
 	r.cache.forget(v.Dot)
 	commit, found := w.fetcher.Try(v.Content)
-	if x != nil && x.own && !r.snapshots.replaying && found != fetch.Whole {
+	if x != nil && x.own && !x.Shown && !r.snapshots.replaying && found != fetch.Whole {
 		w.notePatch(v.Dot)
 	}
 	all, _ := w.fetcher.Active(fetch.Spare)
