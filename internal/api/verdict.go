@@ -96,6 +96,9 @@ func (s *Status) obstacles(known device.Safety) (problems []string) {
 		if other.DiskFull {
 			problems = append(problems, "The disk of "+label(known, other.ID)+" is full, so it takes no copies until it has more space.")
 		}
+		if other.Outdated {
+			problems = append(problems, label(known, other.ID)+" runs an older Lockbox, so no files pass between it and this device: upgrade Lockbox on it.")
+		}
 		if other.Disagrees {
 			problems = append(problems, "This device and "+label(known, other.ID)+" do not agree on who is a member, so no files pass between them: "+
 				"compare `lockbox log` on both, and evict a device that signed records which are not yours.")

@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/files"
 	"lockbox/internal/identity"
 	"lockbox/internal/replica"
+	"lockbox/internal/store"
 )
 
 // A Device is a running home. It is safe for concurrent use. One that has been
@@ -110,6 +111,9 @@ func (d *Device) open(m mode) error {
 		// nothing, since it is no member.
 		sign = append(make(ed25519.PrivateKey, ed25519.SeedSize), keys.ID[:]...)
 		close(d.keyDestroyed)
+	}
+	if m != exporting && store.HasOldIndex(h.Disk, keys.Tenure) {
+		h.Logger.Info("this home is in format 1: if the device is a member, it is converted now")
 	}
 	runner := replica.NewRunner()
 	d.replica, err = replica.Open(replica.Config{

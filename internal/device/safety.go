@@ -44,6 +44,8 @@ type Other struct {
 	DiskFull bool
 	// Disagrees says that it is online, yet the two logs stay apart.
 	Disagrees bool
+	// Outdated says that it runs a Lockbox too old to sync with this one.
+	Outdated bool
 }
 
 // Safety is Status with more. While a member is offline it looks at every file.
@@ -69,6 +71,7 @@ func (d *Device) Safety() Safety {
 			Unaware:   !k.online && slices.ContainsFunc(s.Log.Revocations(k.Heads), func(r *circle.Record) bool { return r.Kind == circle.Evict }),
 			DiskFull:  full || s.UnsyncedChanges > 0 && now.Sub(k.fullAt) < fullMemory,
 			Disagrees: !k.apartSince.IsZero() && now.Sub(k.apartSince) > disagreeTime,
+			Outdated:  slices.Contains(s.Outdated, m.ID),
 		})
 		if !k.online {
 			absent = append(absent, m.ID)

@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"lockbox/internal/circle"
@@ -15,6 +16,7 @@ import (
 // one at its next fsync, before it acknowledges anything.
 func (d *Device) watch(guard func() error) error {
 	var logged replica.Status
+	var outdated []circle.DeviceID
 	for {
 		changed := d.replica.Changed(replica.Membership)
 		if err := d.replica.Err(); err != nil {
@@ -27,6 +29,12 @@ func (d *Device) watch(guard func() error) error {
 			d.home.Logger.Info("membership", "state", status.State, "epoch", d.Log().EpochString(), "members", len(d.Log().Members()))
 			logged = status
 		}
+		for _, id := range status.Outdated {
+			if !slices.Contains(outdated, id) {
+				d.home.Logger.Warn("a member runs an older Lockbox, and cannot sync until it is upgraded", "member", log.Label(id))
+			}
+		}
+		outdated = status.Outdated
 		if err := d.retireKeys(status); err != nil {
 			d.home.Logger.Warn("cannot erase old keys yet", "error", err)
 		}

@@ -33,12 +33,13 @@ func (t *Tree) noteRivals(versions []*Version) {
 }
 
 // noteDuplicates is called with a file of the view, whose parts may lie in
-// directories that have merged.
+// directories that have merged. Carriers are left alone: one that is struck with no
+// cut can return, and two devices might each cut a different one.
 func (t *Tree) noteDuplicates(f file) {
 	var edits []*Version
 	for _, p := range f.parts {
 		for _, v := range p.bodies {
-			if v.Role == Edit && v.Content.Stored() && v.link() == p.at {
+			if v.Role == Edit && v.Content.Stored() && v.link() == p.at && v.carried() == nil {
 				edits = append(edits, v)
 			}
 		}
@@ -70,13 +71,18 @@ func (t *Tree) Chores() (drafts []Draft) {
 	}
 	t.revivable = nil
 	var needless []causal.Ref
+	var holds Plan // A carrier of one is cut, or a late twin would hold the name again.
 	for _, dot := range t.chores.Take(strikeSize) {
 		t.chores.Remove(dot)
-		if v := t.Get(dot); v != nil && t.Shown.Has(dot) && t.needless(v) {
+		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
+			continue
+		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dirs[v.Parent]), v.Name).files == nil {
+			holds.strike([]*Version{v})
+		} else if t.needless(v) {
 			needless = append(needless, v.Ref())
 		}
 	}
-	return append(drafts, Strikes(needless)...)
+	return slices.Concat(drafts, holds.Drafts, Strikes(needless))
 }
 
 func (t *Tree) needless(v *Version) bool {
@@ -84,13 +90,8 @@ func (t *Tree) needless(v *Version) bool {
 	if v.Kind == Dir {
 		h = t.dirs[v.Dir].heads
 	}
-	switch o := v.carried(); {
-	case v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dirs[v.Parent]), v.Name).files == nil:
-		return true
-	case o != nil:
-		return slices.ContainsFunc(h, func(twin *Version) bool {
-			return twin.Compare(v.Dot) < 0 && string(AppendMeta(nil, &twin.Meta)) == string(AppendMeta(nil, &v.Meta))
-		})
+	if v.carried() != nil {
+		return slices.ContainsFunc(h, func(twin *Version) bool { return twin.Compare(v.Dot) < 0 && twins(twin, v) })
 	}
 	return h.bodies() == nil
 }

@@ -20,8 +20,10 @@ func (t *Tree) expected(v *Version) (by Removal, ok bool) {
 		t.rows.Delete(k)
 		by, ok = readRemoval(compact.NewReader(b)), true
 	}
-	if o := v.carried(); o != nil && (o.Went != 0 || t.isCut(o.Place)) {
+	if o := v.carried(); v.recalled() {
 		return o.By, true
+	} else if o != nil && !ok {
+		by, ok = t.cutBy(o.Place)
 	}
 	return by, ok || t.forgotten(v.Dot)
 }
@@ -201,9 +203,10 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 	o := v.carried()
 	if o != nil && o.Went > 0 {
 		v.came, v.went = min(o.Went, t.now), min(o.Went, t.now)
+	} else if o != nil && by.Deleted {
+		by.Deleted = !t.succeeded(v, at)
 	}
-	repeated := o != nil && slices.ContainsFunc(t.carriers(o.Place), func(d causal.Dot) bool { return d != v.Dot && (o.Went == 0 || t.Past.Has(d)) })
-	if !v.Kind.hasBody() && v.Kind != Dir || at == (Link{}) || repeated {
+	if !v.Kind.hasBody() && v.Kind != Dir || at == (Link{}) || o != nil && t.leaveToTwin(v) {
 		t.makeStub(v)
 		return
 	}

@@ -78,7 +78,9 @@ func (t *Tree) history(n *node) (out []Revision) {
 	slices.SortFunc(past, func(a, b *Version) int { return ageOrder(b, a) })
 	for _, v := range past {
 		e := NewEntry(v, v.Meta, n.path())
-		if v.Name != n.name {
+		if seen[e.ID] && v.carried() != nil {
+			continue
+		} else if v.Name != n.name {
 			e.Path = t.linkPath(v.link())
 		}
 		if gone := v.deletion(n.path()); v.by.Deleted && v.at.Name == name && !seen[gone.ID] {
@@ -98,6 +100,9 @@ func (v *Version) deletion(path string) Entry {
 		e.Author = v.by.Authors[0]
 	}
 	e.ID = sha256.Sum256(appendLink(binary.AppendVarint(e.Author[:], e.Time), v.at))
+	if v.recalled() {
+		e.ID = v.carried().Grave
+	}
 	return e
 }
 
@@ -140,7 +145,8 @@ func ageOrder(a, b *Version) int {
 	_, _, aTime := a.Byline()
 	_, _, bTime := b.Byline()
 	if a.carried() != nil && b.carried() != nil {
-		return cmp.Or(cmp.Compare(aTime, bTime), cmp.Compare(a.Order, b.Order))
+		// Of two carriers of one version, the last knows what became of it.
+		return cmp.Or(cmp.Compare(aTime, bTime), cmp.Compare(a.carried().Went, b.carried().Went), cmp.Compare(a.Order, b.Order))
 	}
 	return cmp.Or(cmp.Compare(a.era(), b.era()), cmp.Compare(a.Order, b.Order))
 }

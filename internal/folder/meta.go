@@ -57,6 +57,7 @@ func (m *Meta) Validate() error {
 	}
 	switch {
 	case m.Kind == Stub || m.Kind > Cuts || m.Role > Touch || len(x.Cuts) > 0,
+		m.carried() != nil && m.Role != Edit,
 		m.Mode&^modeBits != 0,
 		(m.Kind == Dir) == (m.Dir == DirID{}),
 		m.Kind != File && m.Content != content.Ref{},

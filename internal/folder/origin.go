@@ -25,6 +25,8 @@ type Origin struct {
 	// Went is when a carrier's origin was replaced, if it was, and By what did so.
 	Went int64
 	By   Removal
+	// Grave is the id under which users see that, if it was a deletion.
+	Grave VersionID
 }
 
 // Cut is a place on a line of versions, each of which replaces those before it.
@@ -45,7 +47,9 @@ func readCut(r *compact.Reader) Cut {
 func appendOrigin(b []byte, o *Origin) []byte {
 	b = appendCut(binary.AppendVarint(append(append(b, o.ID[:]...), o.Author[:]...), o.Time), o.Place)
 	if b = binary.AppendVarint(b, o.Went); o.Went != 0 {
-		b = appendRemoval(b, o.By)
+		if b = appendRemoval(b, o.By); o.By.Deleted {
+			b = append(b, o.Grave[:]...)
+		}
 	}
 	return b
 }
@@ -55,6 +59,8 @@ func readOrigin(r *compact.Reader) *Origin {
 	if o.Went != 0 {
 		if o.By = readRemoval(r); len(o.By.Authors) > 2 {
 			r.Fail()
+		} else if o.By.Deleted {
+			o.Grave = VersionID(r.Fixed(len(o.Grave)))
 		}
 	}
 	return o
@@ -96,55 +102,59 @@ func (v *Version) Restate() Draft {
 	return d
 }
 
-// CutDrafts returns the drafts that publish cuts.
-func CutDrafts(cuts []Cut) (drafts []Draft) {
-	for part := range slices.Chunk(cuts, maxCuts) {
-		drafts = append(drafts, Draft{Meta: Meta{Kind: Cuts, Extra: &Extra{Cuts: part}}})
+// Reinstate is Restate for a version that may have been cut, and must count again.
+func (v *Version) Reinstate() (d Draft) {
+	d.Meta = v.Meta
+	d.SetOrigin(v.asOrigin())
+	d.replace([]*Version{v})
+	return d
+}
+
+// recalled reports whether m carries a version that had been replaced already.
+func (m *Meta) recalled() bool { return m.carried() != nil && m.carried().Went != 0 }
+
+// twins reports whether two carriers say the same. When each device saw their
+// origin replaced is no part of that.
+func twins(a, b *Version) bool {
+	encode := func(m Meta) string {
+		o := *m.carried()
+		o.Went = min(max(o.Went, -o.Went), 1)
+		m.SetOrigin(&o)
+		return string(AppendMeta(nil, &m))
 	}
-	return drafts
+	return a.carried() != nil && b.carried() != nil && encode(a.Meta) == encode(b.Meta)
 }
 
 func carrierPrefix(c Cut) string {
 	return string(binary.BigEndian.AppendUint32(append([]byte{carrierRows}, c.Line[:]...), c.N))
 }
 
-// isCut reports whether what stands at a place has been replaced.
-func (t *Tree) isCut(c Cut) bool {
-	n, _ := binary.Uvarint(t.rows.Get(key(cutRows, c.Line[:])))
-	return uint64(c.N) <= n
-}
-
-// Uncut returns those of some cuts that say something new.
-func (t *Tree) Uncut(cuts []Cut) []Cut { return slices.DeleteFunc(cuts, t.isCut) }
+// carriers returns the shown and past carriers of a place.
+func (t *Tree) carriers(c Cut) []*Version { return t.versionsUnder(carrierPrefix(c)) }
 
 // Knows reports whether a carrier of o would say nothing new.
 func (t *Tree) Knows(o *Origin) bool {
-	return len(t.carriers(o.Place)) > 0 || o.Went == 0 && t.isCut(o.Place)
+	return o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return v.carried().ID == o.ID })
 }
 
-// carriers returns the dots of the shown and past carriers of a place.
-func (t *Tree) carriers(c Cut) (dots []causal.Dot) {
-	for k := range t.rows.Scan(carrierPrefix(c), "") {
-		dots = append(dots, lastDot(k))
+// leaveToTwin reports whether a carrier that is being replaced needs no place in
+// history, since another that is shown or past says the same.
+func (t *Tree) leaveToTwin(v *Version) bool {
+	for _, twin := range t.carriers(v.carried().Place) {
+		if twin.Dot != v.Dot && twins(twin, v) {
+			twin.vouched = twin.vouched || v.vouched || twin.Author != v.Author
+			t.Update(twin)
+			return true
+		}
 	}
-	return dots
+	return false
 }
 
-// applyCuts records v's cuts, and returns the shown carriers that they replace.
-// One whose successor is waiting stays until that takes effect.
-func (t *Tree) applyCuts(v *Version) (victims []*Version) {
-	for _, c := range v.extra().Cuts {
-		if t.isCut(c) {
-			continue
-		}
-		t.rows.Put(key(cutRows, c.Line[:]), binary.AppendUvarint(nil, uint64(c.N)))
-		for k := range t.rows.Scan(key(carrierRows, c.Line[:]), "") {
-			if d := lastDot(k); t.Shown.Has(d) {
-				if x := t.Get(d); x != nil && x.carried().Place.N <= c.N && !x.Superseded {
-					victims = append(victims, x)
-				}
-			}
-		}
+// succeeded reports whether something stands in the place of a carrier that has
+// gone from a name. A cut does not say whether it stands for an edit or a deletion.
+func (t *Tree) succeeded(v *Version, at Link) bool {
+	if v.Kind == Dir {
+		return t.dir(v.Dir).exists()
 	}
-	return victims
+	return slices.ContainsFunc(t.claims(key(nameRows, at.Parent[:], at.Name)), func(c claim) bool { return !c.hold && t.Shown.Has(c.dot) })
 }

@@ -11,8 +11,10 @@ import (
 func carrier(v *Version, m Meta) Meta {
 	o := Origin{}
 	o.ID, o.Author, o.Time = v.Byline()
-	// The line is the version's own, so a cut there replaces nothing else.
-	o.Place = Cut{[16]byte(o.ID[:]), 1}
+	// The line is the version's own, so a cut there replaces nothing else. It is the
+	// one that format 1 cut when it brought the version back from an attic.
+	line := sha256.Sum256(append([]byte("lockbox brought back\x00"), o.ID[:]...))
+	o.Place = Cut{[16]byte(line[:]), 1}
 	m.Role = Edit
 	m.SetOrigin(&o)
 	return m
@@ -25,6 +27,9 @@ func (t *Tree) Carriers() (drafts []Draft) {
 			o := m.Extra.Origin
 			m.setNames([]Link{v.at})
 			o.Went, o.By = v.went, Removal{Authors: v.by.Authors, Time: v.by.Time, Deleted: v.by.Deleted}
+			if v.by.Deleted {
+				o.Grave = v.deletion("").ID
+			}
 		} else if old := v.carried(); old != nil {
 			m.Extra.Origin.Place = old.Place
 		}

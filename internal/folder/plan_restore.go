@@ -85,7 +85,7 @@ func (t *Tree) Fallback(v *Version, usable func(*Version) bool) (found []*Versio
 	if !t.Waiting.Has(v.Dot) {
 		past := slices.Concat(t.pastOf(v.File), t.pastAt(t.dir(v.Parent).self[:], v.Name))
 		past = slices.DeleteFunc(past, func(old *Version) bool {
-			return !old.Kind.hasBody() || old.Role != Edit || old.by.Deleted || v.Role != Edit || len(v.Replaces) == 0 || !usable(old)
+			return !old.Kind.hasBody() || old.Role != Edit || old.by.Deleted || v.Role != Edit || len(v.Replaces) == 0 && v.carried() == nil || !usable(old)
 		})
 		if len(past) > 0 {
 			found = append(found, slices.MaxFunc(past, ageOrder))

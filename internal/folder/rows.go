@@ -18,7 +18,7 @@ const (
 	dirRows      = 'd' // directory id: see dir.encode
 	historyRows  = 'h' // directory id, name, 0, dot: the Keepsake of a past version
 	pastRows     = 'p' // file or directory id, dot: nothing
-	cutRows      = 'c' // line: how far it is replaced
+	cutRows      = 'c' // line: its notches
 	carrierRows  = 'o' // line, number, dot: nothing
 )
 

@@ -56,7 +56,13 @@ func (s *suspect) removed(v *Version) bool {
 // Work that the owner did offline looks just like a thief's with the clock turned
 // back, so only the user can tell. With no horizon everything arrived late, and
 // that says nothing.
+//
+// A carrier is dated by whoever wrote it, and may name any author. So one that only
+// the device has written, since that time, is unsure too.
 func (s *suspect) unsure(v *Version) bool {
+	if v.carried() != nil && (v.vouched || v.Time >= s.since) {
+		return v.Author == s.device && !v.vouched && !s.wrote(v)
+	}
 	return v.Author == s.device && s.horizon != 0 && v.came >= s.since && !s.wrote(v)
 }
 

@@ -154,12 +154,12 @@ func likenessOf(m *Meta) likeness { return likeness{m.link(), m.body(), m.Mode, 
 // all has that file's versions.
 func (u *undo) takenUp(v *Version, all []*Version) bool {
 	return slices.ContainsFunc(all, func(later *Version) bool {
-		switch {
-		case later.Order < v.by.order || later.Role > v.Role:
+		switch o := later.carried(); {
+		case later.Order < v.by.order || later.Role > v.Role, o != nil && (!v.recalled() || o.Time < v.by.Time || later == v):
 			return false
 		case u.wrote(later):
 			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot)
-		case later.Kind == Dir:
+		case later.Kind == Dir || o != nil:
 			return true
 		}
 		return slices.ContainsFunc(later.Replaces, func(ref causal.Ref) bool {

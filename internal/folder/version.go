@@ -145,7 +145,9 @@ type Version struct {
 	Superseded bool
 
 	// covering is set on a waiting version that will replace content held here.
-	covering   bool
+	covering bool
+	// vouched is set on a carrier that a second device has written too.
+	vouched    bool
 	came, went int64 // local times of taking effect and of being replaced
 	at         Link  // its file's name when it was replaced
 	by         Removal
@@ -190,7 +192,7 @@ func readDevice(r *compact.Reader) circle.DeviceID {
 func (v *Version) encode() []byte {
 	b := causal.AppendHeader(make([]byte, 0, 320+len(v.Name)), &v.Header)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, v.Order), uint64(v.Segment))
-	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.covering), v.came)
+	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.covering, v.vouched), v.came)
 	if b = binary.AppendVarint(b, v.went); v.went != 0 {
 		b = appendRemoval(appendLink(b, v.at), v.by)
 	}
@@ -204,7 +206,7 @@ func decodeVersion(d causal.Dot, b []byte) *Version {
 	v, r := new(Version), compact.NewReader(b)
 	causal.ReadHeader(r, d, &v.Header)
 	v.Order, v.Segment = r.Uvarint(), uint32(r.Uvarint())
-	r.Flags(&v.Superseded, &v.covering)
+	r.Flags(&v.Superseded, &v.covering, &v.vouched)
 	if v.came, v.went = r.Varint(), r.Varint(); v.went != 0 {
 		v.at, v.by = readLink(r), readRemoval(r)
 	}
@@ -222,7 +224,7 @@ type Draft struct {
 	Replaces []causal.Ref
 	// Needs lists what it builds on and leaves standing, apart from its directory.
 	Needs []causal.Dot
-	// Cuts must be published with it, in a version of their own: see CutDrafts.
+	// Cuts must be published with it, in a version of their own: see CutsAfter.
 	Cuts []Cut
 	// Key is the content key that new chunks were written under. If it is
 	// zero, the version gets a fresh one.

@@ -11,7 +11,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
@@ -37,7 +40,11 @@ type Version struct {
 	Replaces []folder.Cut
 
 	deletedDir bool
-	shownAt    int64 // Unix seconds; zero if it has no mark
+	shown      bool
+	shownAt    uint32 // Unix seconds; zero if it has no mark
+	// by is what replaced it. heir is the last version of its file, and end what has
+	// replaced it last, which differ for the temporary file of a save by rename.
+	by, heir, end *Version
 }
 
 // Index is what one tenure stored.
@@ -53,39 +60,65 @@ type key [16]byte
 
 type mark struct {
 	key     key
-	shownAt int64
+	shownAt uint32
 	place   folder.Cut
+}
+
+// A segment is what one file of an index holds.
+type segment struct {
+	circle   circle.ID
+	versions []*Version
+	marks    []mark
 }
 
 // Read reads an index directory with whichever of the keys open it.
 func Read(fsys disk.FS, dir string, kems []hpke.PrivateKey) (*Index, error) {
-	x, byKey := new(Index), map[key]*Version{}
-	var marks []mark
+	var segments []*segment
+	var decoders errgroup.Group
+	decoders.SetLimit(min(runtime.GOMAXPROCS(0), 8))
 	err := store.EachSegment(fsys, dir, func(_ string, data []byte) error {
-		table, openers, err := shelf.OpenTable(data, kems...)
-		for record := range store.Records(data) {
-			if record.Kind == store.KindMark {
-				marks = readMarks(marks, compact.NewReader(record.Payload))
-			} else if record.Kind != store.KindEnvelope || table == nil {
-				continue
-			} else if v := open(table.Circle, record.Payload, openers); v == nil {
-				continue
-			} else if old := byKey[key(v.ID[:])]; old == nil {
-				x.Circle, x.Versions, byKey[key(v.ID[:])] = table.Circle, append(x.Versions, v), v
+		s := new(segment)
+		segments = append(segments, s)
+		decoders.Go(func() error { return s.decode(data, kems) })
+		return nil
+	})
+	if err = errors.Join(err, decoders.Wait()); err != nil {
+		return nil, err
+	}
+	x, byKey := new(Index), map[key]*Version{}
+	for _, s := range segments {
+		for _, v := range s.versions {
+			if old := byKey[key(v.ID[:])]; old == nil {
+				x.Circle, x.Versions, byKey[key(v.ID[:])] = s.circle, append(x.Versions, v), v
 			} else if v.Kind != folder.Stub {
 				*old = *v
 			}
 		}
-		return err
-	})
-	for _, m := range marks {
-		if v := byKey[m.key]; v != nil {
-			v.shownAt = max(m.shownAt, 1)
-		} else {
-			x.Lost = append(x.Lost, m.place)
+	}
+	for _, s := range segments {
+		for _, m := range s.marks {
+			if v := byKey[m.key]; v != nil {
+				v.shownAt = max(m.shownAt, 1)
+			} else {
+				x.Lost = append(x.Lost, m.place)
+			}
 		}
 	}
-	return x, err
+	return x, nil
+}
+
+func (s *segment) decode(data []byte, kems []hpke.PrivateKey) error {
+	table, openers, err := shelf.OpenTable(data, kems...)
+	for record := range store.Records(data) {
+		if record.Kind == store.KindMark {
+			s.marks = readMarks(s.marks, compact.NewReader(record.Payload))
+		} else if record.Kind != store.KindEnvelope || table == nil {
+			continue
+		} else if v := open(table.Circle, record.Payload, openers); v != nil {
+			s.circle, s.versions = table.Circle, append(s.versions, v)
+		}
+	}
+	return err
 }
 
 func readPlace(r *compact.Reader) folder.Cut {
@@ -94,7 +127,7 @@ func readPlace(r *compact.Reader) folder.Cut {
 
 func readMarks(marks []mark, r *compact.Reader) []mark {
 	for r.More() {
-		m := mark{key(r.Fixed(len(key{}))), int64(r.UpTo(math.MaxUint32)), readPlace(r)}
+		m := mark{key(r.Fixed(len(key{}))), uint32(r.UpTo(math.MaxUint32)), readPlace(r)}
 		if compact.ReadList(r, readPlace); r.OK() {
 			marks = append(marks, m)
 		}
@@ -152,6 +185,8 @@ func (v *Version) readMeta(r *compact.Reader) bool {
 		m.Kind, v.deletedDir, m.Dir = folder.Dir, m.Kind == deletedDir, folder.DirID(r.Fixed(len(m.Dir)))
 	default:
 	}
-	extra.Xattrs, m.Extra = folder.ReadXattrs(r), extra
+	if extra.Xattrs = folder.ReadXattrs(r); extra.Xattrs != nil || extra.Target != "" {
+		m.Extra = extra
+	}
 	return format == 1 && err == nil && r.Finish() == nil && m.Validate() == nil
 }

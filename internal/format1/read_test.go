@@ -70,8 +70,8 @@ func FuzzCarrier(f *testing.F) {
 		} else if replaced {
 			v.Replaces = []folder.Cut{v.Place}
 		}
-		m := (&Index{Versions: []*Version{v}}).Migrate(func(content.Ref) bool { return true }, 1)
-		for _, d := range slices.Concat(m.Current, m.History) {
+		m := (&Index{Versions: []*Version{v}}).Migrate(func(content.Ref) bool { return true }, true, 1)
+		for _, d := range slices.AppendSeq(slices.Collect(m.Current()), m.History()) {
 			if err := folder.ParseMeta(folder.AppendMeta(nil, &d.Meta), new(folder.Meta)); err != nil {
 				t.Errorf("%+v: %v", d.Meta, err)
 			}

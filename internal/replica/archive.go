@@ -191,7 +191,7 @@ func (a *archive) store(list []*arrival) (segment uint32, err error) {
 			return 0, err
 		}
 		items[i], size = x.Item, size+len(x.Envelope.Header)+len(x.Envelope.Body)+len(x.Envelope.Wraps)+256
-		deletions = deletions && (x.Header.Strike || x.own && x.meta.Content.Size == 0 && len(list) > 1 || x.meta.Kind == folder.Deleted)
+		deletions = deletions && (x.Header.Strike || x.own && x.meta.Content.Size == 0 && len(list) > 1 || x.meta.Kind == folder.Deleted || x.meta.Kind == folder.Cuts)
 	}
 	write := func() (err error) {
 		segment, err = a.shelf.Append(w, items)

@@ -21,6 +21,8 @@ type attic struct {
 	r     *Replica
 	dirs  []string
 	tried bool // whatever is still there cannot be brought back for now
+	// unmigrated is set while this tenure's own index of format 1 waits its turn.
+	unmigrated bool
 }
 
 func (t *attic) open() error {
@@ -28,7 +30,9 @@ func (t *attic) open() error {
 	dirs, err := store.IndexDirs(cfg.Disk)
 	old := store.OldIndexDir(cfg.Tenure)
 	if err == nil && slices.Contains(dirs, old) {
-		err = migrate(t.r, old)
+		var done bool
+		done, err = migrateAtOpen(t.r)
+		t.unmigrated = !done
 	}
 	t.dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old || dir == store.IndexDir(cfg.Tenure) })
 	return err
@@ -36,16 +40,22 @@ func (t *attic) open() error {
 
 // returning reports whether files of an earlier tenure may be about to appear.
 func (t *attic) returning() bool {
-	return len(t.dirs) > 0 && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
+	return (len(t.dirs) > 0 || t.unmigrated) && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
 }
 
 // bringBack lets go of the lock meanwhile.
 func (t *attic) bringBack() error {
 	r := t.r
-	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.partial {
+	if len(t.dirs) == 0 && !t.unmigrated || r.catchUp.behind() || r.catchUp.partial {
 		return nil
 	}
 	defer func() { t.tried = true }()
+	if t.unmigrated {
+		if err := migrate(r); err != nil {
+			return t.failed(err)
+		}
+		t.unmigrated = false
+	}
 	for len(t.dirs) > 0 {
 		dir := t.dirs[0]
 		var old *oldFolder
@@ -60,10 +70,7 @@ func (t *attic) bringBack() error {
 			err = unlocked(r, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })
 		}
 		if err != nil {
-			if !errors.Is(err, ErrRemoved) {
-				r.health.diskError(err)
-			}
-			return err
+			return t.failed(err)
 		}
 		t.dirs = t.dirs[1:]
 	}
@@ -71,6 +78,13 @@ func (t *attic) bringBack() error {
 	r.peers.sayHello()
 	r.clock.signal(Membership)
 	return nil
+}
+
+func (t *attic) failed(err error) error {
+	if !errors.Is(err, ErrRemoved) {
+		t.r.health.diskError(err)
+	}
+	return err
 }
 
 func (t *attic) copy(old *oldFolder) error {
@@ -126,7 +140,9 @@ func (t *attic) knows(v *folder.Version) bool {
 // unknown leaves out the carriers that a folder has already, so that copying which
 // was cut short can be taken up again.
 func unknown(tree *folder.Tree, drafts []folder.Draft) []folder.Draft {
-	return slices.DeleteFunc(drafts, func(d folder.Draft) bool {
-		return d.Extra != nil && d.Extra.Origin != nil && tree.Knows(d.Extra.Origin)
-	})
+	return slices.DeleteFunc(drafts, func(d folder.Draft) bool { return isKnown(tree, &d) })
+}
+
+func isKnown(tree *folder.Tree, d *folder.Draft) bool {
+	return d.Extra != nil && d.Extra.Origin != nil && tree.Knows(d.Extra.Origin)
 }

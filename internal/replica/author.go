@@ -123,12 +123,8 @@ func (a *author) writeAll(p pen, drafts []folder.Draft) (*Receipt, error) {
 
 func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
 	r, asked := a.r, len(drafts)
-	var cuts []folder.Cut
-	for i := range drafts {
-		cuts = append(cuts, drafts[i].Cuts...)
-	}
-	if cuts != nil {
-		drafts = slices.Concat(drafts, folder.CutDrafts(cuts))
+	if cuts := r.archive.tree.CutsAfter(drafts); cuts != nil {
+		drafts = slices.Concat(drafts, cuts)
 	}
 	before := a.open
 	made, err := a.seal(p, drafts)
@@ -191,7 +187,7 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 				h.Needs = append(h.Needs, parent)
 			}
 		}
-		err := a.place(on, h)
+		err := a.place(on, h, h.Strike || d.Kind == folder.Cuts)
 		if err == nil && !fresh && !h.Strike {
 			_, err = io.ReadFull(r.cfg.Rand, x.Key[:])
 		}
@@ -213,11 +209,12 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 	return made, nil
 }
 
-// place puts h at the end of a pen's chain.
-func (a *author) place(p pen, h *causal.Signed) error {
+// place puts h at the end of a pen's chain. One that removes versions must not
+// overtake what stands in their place.
+func (a *author) place(p pen, h *causal.Signed, removes bool) error {
 	c := &a.open[p]
 	if c.ended || c.tip.Seq == causal.MaxSeq || p == bulkPen && c.tip.Seq == bulkChain {
-		if last := c.tip.Dot; p != promptPen && last.Seq > 0 && (p == orderedPen || h.Strike) {
+		if last := c.tip.Dot; p != promptPen && last.Seq > 0 && (p == orderedPen || removes) {
 			h.Needs = append(h.Needs, last)
 		}
 		*c = chain{}

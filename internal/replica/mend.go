@@ -203,7 +203,7 @@ func (m *mender) giveUp(dots causal.Set, shownToo bool) error {
 		}
 		var drafts []folder.Draft
 		for _, old := range tree.Fallback(v, usable) {
-			drafts = append(drafts, old.Restate())
+			drafts = append(drafts, old.Reinstate())
 		}
 		if err := m.write(append(drafts, folder.Strikes([]causal.Ref{v.Ref()})...)); err != nil {
 			return err

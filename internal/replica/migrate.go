@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+	"syscall"
 
 	"lockbox/internal/circle"
+	"lockbox/internal/content"
 	"lockbox/internal/disk"
 	"lockbox/internal/folder"
 	"lockbox/internal/format1"
@@ -14,63 +17,116 @@ import (
 	"lockbox/internal/store"
 )
 
-// migrate turns this tenure's index of format 1 into versions of format 2, and then
-// deletes it. A run that is cut short is taken up again by the next. It is called
-// with the lock, as the replica opens.
-func migrate(r *Replica, dir string) error {
-	cfg, tree := &r.cfg, r.archive.tree
-	if partly, err := store.PartlyRemoved(cfg.Disk, dir); err != nil {
-		return err
-	} else if partly {
-		return store.RemoveIndex(cfg.Disk, dir)
+// migrateAtOpen deals with this tenure's index of format 1. It reports false if that
+// has to wait until the device has its membership log again.
+func migrateAtOpen(r *Replica) (done bool, err error) {
+	cfg := &r.cfg
+	switch unusable := r.health.usable(); {
+	case cfg.Salvage || errors.Is(unusable, ErrRemoved):
+		return true, showUnmigrated(r)
+	case unusable != nil:
+		return false, store.ForgoRevert(cfg.Disk, cfg.Tenure)
+	}
+	// Format 1 held back more than its index takes, which is half the room that this needs.
+	if err := r.store.Reserve.Trim(); err != nil {
+		return false, err
+	}
+	return true, migrate(r)
+}
+
+// readMigration returns nil if only the removal of the old index is left to do. It
+// needs no lock.
+func readMigration(r *Replica, alone bool) (m *format1.Migration, filled bool, err error) {
+	cfg, dir := &r.cfg, store.OldIndexDir(r.cfg.Tenure)
+	if partly, err := store.PartlyRemoved(cfg.Disk, dir); partly || err != nil {
+		return nil, false, err
 	}
 	index, err := format1.Read(cfg.Disk, dir, cfg.KEM[:1])
 	if err != nil {
-		return err
+		return nil, false, err
 	}
-	walker := r.stock.Walker(nil)
-	m := index.Migrate(walker.Whole, cfg.Now().UnixNano())
-	filled, err := isFilled(cfg.Disk, dir)
-	if err = errors.Join(err, walker.Err); err != nil {
-		return err
+	filled, err = isFilled(cfg.Disk, dir)
+	walker, erased := r.stock.Walker(nil), false
+	whole := func(ref content.Ref) bool {
+		ok := walker.Whole(ref)
+		erased = erased || !ok
+		return ok
 	}
-	r.catchUp.filled = r.catchUp.filled || filled && (!m.Incomplete || r.catchUp.alone())
-	drafts := slices.Concat(unknown(tree, m.Current), folder.CutDrafts(tree.Uncut(m.Cuts)), unknown(tree, m.History))
-	if cfg.Salvage || r.health.usable() != nil {
-		// A device that is no member wraps nothing, and erases nothing.
-		r.snapshots.unstored, r.catchUp.filledOnDisk = true, filled && !m.Incomplete
-		r.book.Content.AddAll(addUnstored(tree, drafts))
-		return nil
+	noPacks := len(r.store.Chunks.Packs()) == 0
+	m = index.Migrate(whole, alone || filled && !noPacks, cfg.Now().UnixNano())
+	return m, filled && !(noPacks && erased && !alone), errors.Join(err, walker.Err)
+}
+
+// showUnmigrated is for a device that may wrap nothing, and erase nothing.
+func showUnmigrated(r *Replica) error {
+	m, filled, err := readMigration(r, true)
+	if m != nil && err == nil {
+		r.snapshots.unstored, r.catchUp.filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
+		r.book.Content.AddAll(addUnstored(r.archive.tree, m))
 	}
-	for part := range slices.Chunk(drafts, 64*step) {
-		if _, err := r.author.writeAll(bulkPen, part); err != nil {
-			return err
-		} else if r.archive.rows.Unsaved() > maxUnsaved {
-			if err := unlocked(r, func() error { return r.snapshots.save(false) }); err != nil {
-				return err
-			}
+	return err
+}
+
+// migrate turns this tenure's index of format 1 into versions of format 2, and then
+// deletes it. A run that is cut short is taken up again by the next. It lets go of
+// the lock meanwhile.
+func migrate(r *Replica) error {
+	var m *format1.Migration
+	filled, alone := false, r.catchUp.alone()
+	err := unlocked(r, func() (err error) { m, filled, err = readMigration(r, alone); return err })
+	if m != nil && err == nil {
+		r.catchUp.filled = r.catchUp.filled || filled && (!m.Incomplete || alone)
+		if err = carry(r, m.Current()); err == nil {
+			err = carry(r, slices.Values(folder.CutDrafts(r.archive.tree.Uncut(m.Cuts()))))
 		}
+		if err == nil {
+			err = carry(r, m.History())
+		}
+	}
+	if err != nil {
+		return err
 	}
 	return unlocked(r, func() error {
 		r.committer.commit(lane.Bulk)
 		if err := cmp.Or(r.Err(), r.catchUp.saveFilled(), r.snapshots.save(true)); err != nil {
 			return err
 		}
-		return store.RemoveIndex(cfg.Disk, dir)
+		return store.FinishMigration(r.cfg.Disk, r.cfg.Tenure)
 	})
+}
+
+// carry writes the drafts that the folder lacks.
+func carry(r *Replica, drafts iter.Seq[folder.Draft]) error {
+	var batch []folder.Draft
+	flush := func() error {
+		err := r.mender.write(unknown(r.archive.tree, batch))
+		if batch = batch[:0]; err == nil && r.archive.rows.Unsaved() > 4*maxUnsaved {
+			err = unlocked(r, func() error { r.committer.commit(lane.Bulk); return r.snapshots.save(false) })
+		}
+		return err
+	}
+	for d := range drafts {
+		if batch = append(batch, d); len(batch) < step {
+			continue
+		} else if err := flush(); err != nil {
+			return err
+		}
+	}
+	return flush()
 }
 
 // migrationFailed takes back a migration for which the disk has no room, so that the
 // program that wrote the store can still open it. The store is closed.
 func migrationFailed(cfg Config, err error) error {
-	old := store.OldIndexDir(cfg.Tenure)
-	if partly, listErr := store.PartlyRemoved(cfg.Disk, old); !store.IsFull(err) || listErr != nil || partly {
+	if !store.IsFull(err) || !store.HasOldIndex(cfg.Disk, cfg.Tenure) {
 		return err
-	} else if revertErr := store.Revert(cfg.Disk, cfg.Tenure); revertErr != nil {
-		return errors.Join(err, revertErr)
 	}
-	return fmt.Errorf("the disk has no room to convert this home to format 2, and nothing was changed: "+
-		"free about as much as %s takes, and start again: %w", old, err)
+	outcome := "nothing is lost"
+	if reverted, _ := store.Revert(cfg.Disk, cfg.Tenure); reverted { // If not, the next run goes on from here.
+		outcome += ", and the older Lockbox still opens it"
+	}
+	return fmt.Errorf("the disk has no room to convert this home to format 2 (%s): free twice what %s takes, and start again: %w",
+		outcome, store.OldIndexDir(cfg.Tenure), syscall.ENOSPC)
 }
 
 // oldLogCopy reads the log that format 1 kept in its store, if there is one.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
 
 	"lockbox/internal/causal"
@@ -38,8 +39,7 @@ func readOldFolder(r *Replica, dir string) (*oldFolder, error) {
 		if err != nil {
 			return nil, err
 		}
-		m := index.Migrate(walker.Whole, r.cfg.Now().UnixNano())
-		old.circle, old.marks = index.Circle, addUnstored(old.tree, slices.Concat(m.Current, m.History))
+		old.circle, old.marks = index.Circle, addUnstored(old.tree, index.Migrate(walker.Whole, true, r.cfg.Now().UnixNano()))
 		return old, walker.Err
 	}
 	err := store.EachSegment(r.cfg.Disk, dir, func(_ string, data []byte) error {
@@ -74,15 +74,21 @@ func readOldFolder(r *Replica, dir string) (*oldFolder, error) {
 	return old, errors.Join(err, walker.Err)
 }
 
-// addUnstored shows drafts in a tree under made-up headers, and returns their dots.
-func addUnstored(tree *folder.Tree, drafts []folder.Draft) (dots causal.Set) {
-	for i, d := range drafts {
-		v := &folder.Version{Meta: d.Meta}
-		binary.BigEndian.PutUint32(v.Chain[:], uint32(1+i/causal.MaxSeq))
-		v.Seq = uint32(1 + i%causal.MaxSeq)
-		v.ID = sha256.Sum256(folder.AppendMeta(nil, &d.Meta))
-		tree.Add(v, true)
-		dots.Add(v.Dot)
+// addUnstored shows a migration in a tree under made-up headers, and returns their dots.
+func addUnstored(tree *folder.Tree, m *format1.Migration) (dots causal.Set) {
+	i := 0
+	for _, drafts := range []iter.Seq[folder.Draft]{m.Current(), slices.Values(folder.CutDrafts(m.Cuts())), m.History()} {
+		for d := range drafts {
+			if isKnown(tree, &d) {
+				continue
+			}
+			v := &folder.Version{Meta: d.Meta}
+			binary.BigEndian.PutUint32(v.Chain[:], uint32(1+i/causal.MaxSeq))
+			v.Seq, i = uint32(1+i%causal.MaxSeq), i+1
+			v.ID = sha256.Sum256(folder.AppendMeta(nil, &d.Meta))
+			tree.Add(v, true)
+			dots.Add(v.Dot)
+		}
 	}
 	return dots
 }

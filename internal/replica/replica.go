@@ -172,7 +172,9 @@ func (r *Replica) Close() error {
 		r.health.stop(ErrClosed)
 		r.health.err = ErrClosed
 	})
-	r.snapshots.close()
+	if r.snapshots.close(); r.snapshots.unstored {
+		_, _ = store.Revert(r.cfg.Disk, r.cfg.Tenure) // only a courtesy to the older program
+	}
 	return err
 }
 

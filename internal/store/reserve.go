@@ -88,6 +88,16 @@ func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	return nil
 }
 
+// Trim gives up all but what an eviction needs, until the next Refill.
+func (r *Reserve) Trim() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.size <= r.floor {
+		return nil
+	}
+	return r.resize(r.floor)
+}
+
 // probe fails if the disk takes no new file, though it may have free blocks.
 func (r *Reserve) probe() error {
 	const name = reserveName + disk.TempSuffix

@@ -43,12 +43,6 @@ type Store struct {
 // unbroken membership, from an init or a join.
 func IndexDir(tenure [8]byte) string { return OldIndexDir(tenure) + "-2" }
 
-// OldIndexDir is where format 1 kept a tenure's envelopes.
-func OldIndexDir(tenure [8]byte) string { return fmt.Sprintf("%s/%s%x", root, indexPrefix, tenure) }
-
-// IsOldIndex reports whether an index directory is in format 1.
-func IsOldIndex(dir string) bool { return !strings.HasSuffix(dir, "-2") }
-
 // IndexDirs lists the index directories of every tenure. It refuses a store of
 // a newer format.
 func IndexDirs(fsys disk.FS) ([]string, error) {
@@ -75,6 +69,11 @@ func Prepare(fsys disk.FS, tenure [8]byte) error {
 	if err != nil {
 		return err
 	}
+	if slices.Contains(dirs, OldIndexDir(tenure)) {
+		if err := beginMigration(fsys, tenure); err != nil {
+			return err
+		}
+	}
 	if names, _ := fsys.List(root); !slices.Contains(names, path.Base(formatName)) {
 		if err := fsys.Mkdir(root); err != nil {
 			return err
@@ -83,22 +82,11 @@ func Prepare(fsys disk.FS, tenure [8]byte) error {
 		}
 	}
 	for _, dir := range []string{chunkDir, IndexDir(tenure)} {
-		if !slices.Contains(dirs, dir) {
-			if err := fsys.Mkdir(dir); err != nil {
-				return err
-			}
+		if err := fsys.Mkdir(dir); err != nil {
+			return err
 		}
 	}
-	return errors.Join(disk.Remove(fsys, path.Join(root, formatPrefix+"1")), fsys.SyncDir("."))
-}
-
-// Revert gives up a tenure's index in format 2, so that a program which knows only
-// format 1 opens the store again. The store must be closed.
-func Revert(fsys disk.FS, tenure [8]byte) error {
-	if err := RemoveIndex(fsys, IndexDir(tenure)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return disk.Remove(fsys, formatName)
+	return errors.Join(disk.Remove(fsys, oldFormatName), fsys.SyncDir("."))
 }
 
 // Touch durably makes an empty file.

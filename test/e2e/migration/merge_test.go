@@ -1,0 +1,146 @@
+//go:build linux
+
+package migration
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockbox/internal/api"
+)
+
+func packs(t *testing.T, n *node) map[string]string {
+	t.Helper()
+	found := map[string]string{}
+	names, _ := filepath.Glob(n.Home + "/store/chunks/*.pack")
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		must(t, err)
+		found[filepath.Base(name)] = digest(string(data))
+	}
+	return found
+}
+
+func checkMerge(t *testing.T, archive string) {
+	t.Helper()
+	h := thaw(t, archive)
+	for _, name := range members {
+		before := packs(t, h.nodes[name])
+		n := h.up(name)[0]
+		wantView(t, n, h.Views[name])
+		n.Stop()
+		wantSame(t, "the chunks of "+name, packs(t, n), before)
+	}
+	all := h.up(members...)
+	for _, n := range all {
+		wantView(t, n, h.Views["merged"])
+	}
+	added := h.Node("added")
+	all[0].UsePhrase(h.Phrase)
+	added.Join(all[0])
+	added.Up(keepHistory)
+	h.settle(append(all, added)...)
+	wantView(t, added, view{Entries: h.Views["merged"].Entries})
+	for _, n := range all {
+		var report api.Verification
+		if n.JSON(&report, "verify"); report.Checked == 0 || report.Damaged+report.StaleEnvelopes > 0 {
+			t.Errorf("verify on %s gives %+v", n.Name, report)
+		}
+	}
+}
+
+func TestHomesMergeAsTheyWouldHave(t *testing.T) {
+	t.Parallel()
+	checkMerge(t, archive)
+}
+
+func TestNoBodyIsSentAgain(t *testing.T) {
+	t.Parallel()
+	h := thaw(t, archive)
+	size := func(n *node) (total int) {
+		n.ReadDisk(func(path string, data []byte) {
+			if strings.HasSuffix(path, ".pack") {
+				total += len(data)
+			}
+		})
+		return total
+	}
+	before := size(h.nodes["laptop"])
+	laptop := h.up(members...)[1]
+	if grown := size(laptop) - before; before < 12<<10 || grown > 4<<10 {
+		t.Errorf("the laptop's %d bytes of chunks grew by %d", before, grown)
+	}
+}
+
+func TestLateHomesBringNothingBack(t *testing.T) {
+	t.Parallel()
+	h := thaw(t, archive)
+	pair := h.up("desktop", "laptop")
+	desktop, laptop := pair[0], pair[1]
+	desktop.Put("plain", "edited since")
+	laptop.Run("rm", "large")
+	laptop.Run("rm", "-r", "kept")
+	laptop.Run("mv", "tampered", "moved-since")
+	desktop.Run("rm", "-r", "random")
+	h.settle(pair...)
+	// With no history left, only the cuts know of what has gone.
+	for _, n := range pair {
+		n.Run("history", "--purge", "/", "--yes")
+	}
+	outside := func(n *node) map[string]string {
+		files := contents(n)
+		maps.DeleteFunc(files, func(path, _ string) bool { return strings.HasPrefix(path, "random") })
+		return files
+	}
+	want := outside(laptop)
+	want["forest/from-the-drawer"] = "a year old"
+
+	desktop.Stop()
+	late := append(h.up("backup", "drawer"), laptop)
+	h.settle(late...)
+	for _, n := range late {
+		wantSame(t, n.Name, outside(n), want)
+	}
+}
+
+func TestChangesMadeAfterAnEarlyUpgrade(t *testing.T) {
+	t.Parallel()
+	h := thaw(t, archive)
+	drawer := h.up("drawer")[0]
+	drawer.Save("plain", "edited in the drawer")
+	locally(drawer, "rm", "large")
+	locally(drawer, "rm", "notes") // The others have edited it since.
+	drawer.Stop()
+	desktop := h.up("desktop")[0]
+	locally(desktop, "mv", "plain", "followed")
+	desktop.Stop()
+
+	want := h.Views["merged"].contents()
+	delete(want, "plain")
+	delete(want, "large")
+	want["followed"] = "edited in the drawer"
+	for _, n := range h.up(members...) {
+		wantSame(t, n.Name, contents(n), want)
+	}
+}
+
+func TestAThiefOfFormat1IsUndone(t *testing.T) {
+	t.Parallel()
+	h := thaw(t, archive)
+	all := h.up(members...)
+	all[2].Try(nil, "restore", "--device", "lost", "--since", "2001-01-01")
+	h.settle(all...)
+	for _, n := range all {
+		for _, e := range list(n) {
+			if e.ConflictOf == "tampered" || e.ConflictOf == "taken-up" {
+				t.Errorf("%s has %s", n.Name, e.Path)
+			}
+		}
+		if a, b := n.Cat("tampered"), n.Cat("taken-up"); a != "first tampered" || b != "put right" {
+			t.Errorf("%s has %q and %q", n.Name, a, b)
+		}
+	}
+}
