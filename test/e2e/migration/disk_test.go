@@ -100,7 +100,7 @@ func (s *simulated) describe(d *simdisk.Disk) map[string]string {
 			}
 		}
 	}
-	must(s.t, f.Walk(ctx, "", true, func(e files.Entry, _ int) error { found[e.Path] += " is " + e.ID.String(); return nil }))
+	must(s.t, f.Walk(ctx, "", true, func(e files.Entry, _ files.Presence) error { found[e.Path] += " is " + e.ID.String(); return nil }))
 	must(s.t, r.View(func(t *folder.Tree) { found["/"] = fmt.Sprint(t.Files.Len(), t.Past.Len()) }))
 	must(s.t, r.Close())
 	if store.HasOldIndex(d.Mount(), s.keys.Tenure) {
