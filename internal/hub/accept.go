@@ -59,7 +59,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 }
 
 // handshake returns the caller's key and hello, or a nil hello.
-func (s *server) handshake(ctx context.Context, raw net.Conn, turns turns) (*wire.Conn, [32]byte, wire.Message) {
+func (s *server) handshake(ctx context.Context, raw net.Conn, turns *turns) (*wire.Conn, [32]byte, wire.Message) {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/hub/wire"
@@ -21,6 +22,11 @@ const (
 	turnWait     = 2 * time.Second
 	// turnLength ends the turn, though not the handshake, of a client that stalls.
 	turnLength = 500 * time.Millisecond
+	// A hub that starts into a crowd takes only firstDevices until headStart is
+	// over. That is time for the other hubs and an open console to bring the
+	// evictions, which would otherwise wait for a core behind every device.
+	headStart    = 1500 * time.Millisecond
+	firstDevices = 100
 
 	tlsHeader = 5
 	tlsRecord = 16 << 10
@@ -31,11 +37,15 @@ var errNoTurn = errors.New("too many handshakes are waiting")
 // turns holds a token for each handshake under way. Evictions come from hubs and
 // admins, so those have a queue of their own. Anyone can claim a place in it, and
 // at worst makes it as slow as the other.
-type turns struct{ usual, express chan struct{} }
+type turns struct {
+	usual, express chan struct{}
+	opens          time.Time
+	arrivals       atomic.Int64 // in the usual queue
+}
 
-func newTurns() turns {
+func newTurns() *turns {
 	n := turnsPerCore * runtime.GOMAXPROCS(0)
-	return turns{make(chan struct{}, n), make(chan struct{}, n)}
+	return &turns{usual: make(chan struct{}, n), express: make(chan struct{}, n), opens: time.Now().Add(headStart)}
 }
 
 // A replayConn yields some bytes that have been read from it already.
@@ -46,7 +56,7 @@ type replayConn struct {
 
 // take waits for the client's first TLS record, so that a silent client
 // holds no turn, and then for a turn. The caller must end it.
-func (t turns) take(raw net.Conn) (c net.Conn, end func(), err error) {
+func (t *turns) take(raw net.Conn) (c net.Conn, end func(), err error) {
 	first := make([]byte, tlsHeader)
 	if _, err := io.ReadFull(raw, first); err != nil {
 		return nil, nil, err
@@ -62,6 +72,8 @@ func (t turns) take(raw net.Conn) (c net.Conn, end func(), err error) {
 	queue := t.usual
 	if bytes.Contains(first, []byte(wire.Express)) {
 		queue = t.express
+	} else if t.arrivals.Add(1) > firstDevices {
+		time.Sleep(time.Until(t.opens))
 	}
 	select {
 	case queue <- struct{}{}:
