@@ -280,7 +280,15 @@ func (a *archive) prove(dots causal.Set) {
 // lose is called when some stored envelopes prove damaged. Their files stay
 // readable from the index, and peers are asked for them again.
 func (a *archive) lose(dots causal.Set) {
-	if dots = dots.Minus(a.missing); len(dots) == 0 {
+	// A rewrite may have outlived the index that knew a version to have expired.
+	var expired causal.Set
+	for v := range a.tree.Each(dots.Intersect(a.tree.Past)) {
+		if it, _, err := a.shelf.Read(v.Segment, v.Dot); err == nil && it.Envelope.IsStub() {
+			a.r.historian.expire(v)
+			expired.Add(v.Dot)
+		}
+	}
+	if dots = dots.Minus(a.missing).Minus(expired); len(dots) == 0 {
 		return
 	}
 	a.missing.AddAll(dots)

@@ -181,11 +181,15 @@ func (s *snapshots) load() (err error) {
 	r.catchUp.filledOnDisk = r.catchUp.filled
 	s.replaying = true
 	defer func() { s.replaying = false }()
-	if !intact {
+	if held := slices.Clone(r.book.Content); !intact {
 		s.soon()
 		if err := r.wants.recheck(); err != nil {
 			return err
 		}
+		// A collection removes packs too, and it may have freed any version that was
+		// replaced after the snapshot. Only an erasure takes them all.
+		files := held.Intersect(a.tree.Files)
+		intact = len(files) == 0 || len(files.Intersect(r.book.Content)) > 0
 	}
 	saved := a.log.Frontier.Dots()
 	list, err := readCheckpoints(cfg.Disk, dir, cfg.Circle)
