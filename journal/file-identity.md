@@ -1,0 +1,28 @@
+# Files with ids
+
+## The problem
+
+A file was its name. A rename was a deletion and a creation, so an edit made meanwhile on another device stayed under the old name.
+`chmod` wrote a whole version, so it conflicted with an edit and undid a deletion. Hard links could not be expressed.
+
+## Options
+
+| Design | Trouble |
+|---|---|
+| Separate records for name, attributes and content | Three envelopes, with three sets of wraps, for every new file. Small files are the usual case. |
+| One version that says everything, merged field by field | A move that is concurrent with a deletion needs the content, so it must carry it anyway. Which fields changed must be worked out from ancestors, which checkpoints forget. |
+| One version that says everything, with a role and two counters | Chosen. |
+
+An *edit* replaces all that its writer saw. A *move* or *touch* replaces only other moves and touches. The head with the most moves gives
+the name, and the one with the most touches the attributes. Counters need no ancestors, and no clock except to break a tie. A new file
+costs one envelope, as before.
+
+## Editors
+
+"An edit follows a rename" is wrong for the commonest rename. vim and emacs move `f` to `f~`, write a new `f`, and delete `f~`. An edit made
+elsewhere would follow the move into the backup, and be shown under a name that nobody looks at.
+
+So a file that takes a name which this device vacated within the last minute takes the old id, and the backup gets a new one. The other
+way of saving, a temporary file renamed over `f`, becomes an edit of `f`. Both end as an ordinary conflict with the remote edit.
+
+The minute is a clock, but it decides only what this device writes, never how versions merge.
