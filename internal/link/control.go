@@ -69,7 +69,7 @@ func (c *control) expect(n int) time.Duration {
 func (c *control) silent() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.flight > 0 && monotime.Since(c.awaiting) > c.model.RTT()*6/5
+	return c.flight > 0 && monotime.Since(c.awaiting) > min(c.model.RTT(), c.model.Expect(0)*3/2)*6/5
 }
 
 func (c *control) loss() float64 {
