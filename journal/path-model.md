@@ -1,0 +1,57 @@
+# How fast to send
+
+## The problem
+
+Five things were wanted of one sender. A save after an hour's quiet starts at the path's rate. A transfer fills a link that loses 1%.
+It leaves so little queue that a save beside it is quick. It takes 25 to 60% beside a CUBIC download. It follows a tenfold drop in two
+seconds. [QUIC's own Reno](transport.md) meets only the fourth.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| BBR, from the program that the QUIC fork was made for | It is in that program's internal packages, so it cannot be imported. It also learns a rate only from flights that fill the path, and a save is often far smaller than that. Not built. |
+| CUBIC that ignores losses when there is no queue | Fair by construction, but it fills whatever buffer the router has. Reno showed the price: 128 ms for a small save beside a transfer, against 46. Not built. |
+| Always hold 40% of whatever queue there is | It needs no modes. But three such senders hold 120%, and it gives ten downloads no more room than one. Not built. |
+| Delay alone, as [the bulk lane's window](bulk-lane.md) over TCP | It took 16% beside CUBIC behind a large buffer. |
+| **Delay when alone, CUBIC in a crowd** | Chosen: `internal/congestion`. |
+
+## The design
+
+The spread of a train's acknowledgements gives the path's rate, from as few as eight packets. Alone, the window is that rate times the
+empty path's round trip, plus a fixed number of bytes that make a queue of 4 to 16 ms. Losses count only when over 8% of a train goes.
+
+Because those bytes are fixed, the queue grows as our share falls, and has doubled when someone else has half. The sender then **dips**: for a
+round trip it keeps less than the path holds. If the queue goes, the path has become slower. If it stays, it is someone else's, and the sender
+follows CUBIC until two later dips find it gone.
+
+## What went wrong
+
+Percentages are the transfer's share of 50 Mbit/s at 30 ms, beside one download by the kernel's CUBIC (`bench path-crowd`).
+
+| Version | 15 ms of buffer | 50 ms | 200 ms |
+|---|---|---|---|
+| The first (`ceba20d`) | **74** | 33 | **16** |
+| With the two changes below (`5646888`) | 49 | 32 | 41 |
+
+- **A small buffer never holds a doubled queue**, so no dip was ever tried. Now a loss beside a queue longer than ours is also a crowd.
+- **CUBIC is fair only in the long run.** A download's slow start took the whole 200 ms, and we had 7% ten seconds later. Two kernel flows
+  behave alike, but the goal is for half a minute. A sender that was crowded out now grows to 40% of the known rate until its first loss.
+  After that a share over half is cut by more than CUBIC's 30%, and one under 30% by half as much.
+- **A stall looked like a crowd.** On a busy machine a transfer at 1% loss filled 70% instead of 94%. Our reading is that one pause and one stray loss set off CUBIC.
+  On a lossy path, getting the whole known rate now proves that there is no crowd.
+- **A lazy sender looked like a slow path.** In the lab, saves of 30 kB took 100 to 200 ms on paths whose only history was the rush of setup. A train
+  that nothing held back no longer lowers the rate, and one bad spell is forgotten. `office-day` went from 76 to 70 ms at p99, on a busy machine.
+- **Copies to other peers did too.** With three at once, each path seemed a third as fast. All of a device's paths therefore count into one total.
+- **After an outage nothing was sent for 2.6 s.** QUIC doubles its waits, and our probe could not get into its full queue of datagrams. The window is
+  now told to QUIC as a time, so it sets its own timer for the probe.
+
+## Limits
+
+The model's test runs 27 paths on a made-up clock, beside our own rendering of CUBIC. Two corners are outside 25 to 60%, and the test says so. With
+under 20 ms of buffer, or less than a round trip's, the transfer takes up to 75%. Starting second at 200 Mbit/s behind 200 ms, it has 10 to 20% after half a minute.
+
+Six paths that share one uplink do not coordinate their starts. With 9 Mbit/s of saves offered to 30, they sent 1.3 bytes for each that was needed, and the
+last copy's p99 was 2.4 s. That costs *readable*, and the *synced* of a save that follows a large one.
+
+Wi-Fi's jitter, policers and queues that mark packets have not been tried.
