@@ -91,7 +91,7 @@ func (t *Tree) needless(v *Version) bool {
 		h = t.dirs[v.Dir].heads
 	}
 	if v.carried() != nil {
-		return slices.ContainsFunc(h, func(twin *Version) bool { return twin.Compare(v.Dot) < 0 && twins(twin, v) })
+		return slices.ContainsFunc(h, func(twin *Version) bool { return twin.Compare(v.Dot) < 0 && twins(&twin.Meta, &v.Meta) })
 	}
 	return h.bodies() == nil
 }

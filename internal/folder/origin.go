@@ -115,14 +115,14 @@ func (m *Meta) recalled() bool { return m.carried() != nil && m.carried().Went !
 
 // twins reports whether two carriers say the same. When each device saw their
 // origin replaced is no part of that.
-func twins(a, b *Version) bool {
+func twins(a, b *Meta) bool {
 	encode := func(m Meta) string {
 		o := *m.carried()
 		o.Went = min(max(o.Went, -o.Went), 1)
 		m.SetOrigin(&o)
 		return string(AppendMeta(nil, &m))
 	}
-	return a.carried() != nil && b.carried() != nil && encode(a.Meta) == encode(b.Meta)
+	return a.carried() != nil && b.carried() != nil && a.object() == b.object() && encode(*a) == encode(*b)
 }
 
 func carrierPrefix(c Cut) string {
@@ -137,17 +137,26 @@ func (t *Tree) Knows(o *Origin) bool {
 	return o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return v.carried().ID == o.ID })
 }
 
+// Repeats reports whether m is a carrier that has been cut, or has a twin here.
+func (t *Tree) Repeats(m *Meta) bool {
+	o := m.carried()
+	return o != nil && (o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return twins(&v.Meta, m) }))
+}
+
 // leaveToTwin reports whether a carrier that is being replaced needs no place in
 // history, since another that is shown or past says the same.
 func (t *Tree) leaveToTwin(v *Version) bool {
-	for _, twin := range t.carriers(v.carried().Place) {
-		if twin.Dot != v.Dot && twins(twin, v) {
-			twin.vouched = twin.vouched || v.vouched || twin.Author != v.Author
+	leaveTo := func(twin *Version) bool {
+		if twin.Dot == v.Dot || !twins(&twin.Meta, &v.Meta) {
+			return false
+		} else if !twin.vouched && (v.vouched || twin.Author != v.Author) {
+			twin.vouched = true
 			t.Update(twin)
-			return true
 		}
+		return true
 	}
-	return false
+	// A file's heads are the quicker to find.
+	return slices.ContainsFunc(t.headsOf(v.File), leaveTo) || slices.ContainsFunc(t.carriers(v.carried().Place), leaveTo)
 }
 
 // succeeded reports whether something stands in the place of a carrier that has

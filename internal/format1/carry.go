@@ -34,8 +34,9 @@ func (x *Index) Migrate(whole func(content.Ref) bool, damage bool, now int64) *M
 	for _, v := range x.Versions {
 		v.shown = v.Kind != folder.Stub && (damage && v.shownAt != 0 || whole(v.Content))
 	}
-	cuts := replace(x.Versions)
-	trace(x.Versions)
+	sorted := sortByPlace(x.Versions)
+	cuts := sorted.replace()
+	sorted.trace()
 	m := &Migration{now: now, cutsOf: map[*Version][]folder.Cut{}}
 	m.Incomplete = slices.ContainsFunc(x.Lost, func(c folder.Cut) bool { return c.N > cuts[c.Line].n })
 
@@ -104,19 +105,25 @@ func (m *Migration) History() iter.Seq[folder.Draft] { return m.carriers(m.histo
 func (m *Migration) carriers(versions []*Version) iter.Seq[folder.Draft] {
 	return func(yield func(folder.Draft) bool) {
 		for _, v := range versions {
-			if !yield(m.carrier(v)) {
-				return
+			heirs := v.heirs
+			if v.Kind == folder.Dir || heirs == nil {
+				heirs = []*Version{v}
+			}
+			for _, heir := range heirs {
+				if !yield(m.carrier(v, heir)) {
+					return
+				}
 			}
 		}
 	}
 }
 
 // carrier returns the draft that carries v. A current version is a file of its own,
-// with the same id on every device. A replaced one is that file's past.
-func (m *Migration) carrier(v *Version) folder.Draft {
+// with the same id on every device. A replaced one is the past of its heir's.
+func (m *Migration) carrier(v, heir *Version) folder.Draft {
 	d, o := folder.Draft{Meta: v.Meta, Cuts: m.cutsOf[v]}, &folder.Origin{ID: v.ID, Author: v.Author, Time: v.Time, Place: v.Place}
 	if v.Kind != folder.Dir {
-		d.File = folder.FileID(v.heir.ID[:])
+		d.File = heir.file
 	}
 	if next := v.by; next != nil {
 		o.Went = cmp.Or(int64(next.shownAt)*1e9, m.now)

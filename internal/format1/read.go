@@ -9,6 +9,7 @@ package format1
 import (
 	"crypto/hpke"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math"
 	"runtime"
@@ -42,9 +43,11 @@ type Version struct {
 	deletedDir bool
 	shown      bool
 	shownAt    uint32 // Unix seconds; zero if it has no mark
-	// by is what replaced it. heir is the last version of its file, and end what has
-	// replaced it last, which differ for the temporary file of a save by rename.
-	by, heir, end *Version
+	file       folder.FileID
+	// by is what replaced it, and end is where following by leads.
+	by, end *Version
+	// heirs has the last version of each file whose past it is.
+	heirs []*Version
 }
 
 // Index is what one tenure stored.
@@ -140,13 +143,17 @@ func ReadHeader(id circle.ID, e envelope.Envelope) (*Version, error) {
 	r := compact.NewReader(e.Header)
 	format := r.Byte()
 	v := &Version{Author: circle.DeviceID(r.Fixed(len(circle.DeviceID{})))}
-	_, _ = r.Uint64(), r.Uvarint() // the author's run, and its count of versions
+	run, count := r.Uint64(), r.Uvarint()
 	v.Time, v.Place, v.Replaces = int64(r.Uint64()), readPlace(r), compact.ReadList(r, readPlace)
 	body := [sha256.Size]byte(r.Fixed(sha256.Size))
 	if r.Finish() != nil || format != 1 || v.Place.N == 0 || !e.IsStub() && sha256.Sum256(e.Body) != body {
 		return nil, errors.New("a malformed header of format 1")
 	}
 	v.ID = sha256.Sum256(slices.Concat([]byte("lockbox version 1\x00"), id[:], e.Header))
+	// Files that were made together lie together in the table.
+	binary.BigEndian.PutUint64(v.file[:], run^binary.BigEndian.Uint64(v.Author[:]))
+	binary.BigEndian.PutUint32(v.file[4:], uint32(count))
+	copy(v.file[8:], v.ID[:])
 	return v, nil
 }
 

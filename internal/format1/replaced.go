@@ -24,10 +24,16 @@ func sameStretch(a, b folder.Cut) bool {
 	return a.N < second && b.N < second || a.N/length == b.N/length
 }
 
+// lines has versions in the order of their places.
+type lines []*Version
+
+func sortByPlace(versions []*Version) lines {
+	return slices.SortedFunc(slices.Values(versions), func(a, b *Version) int { return byPlace(a, b.Place) })
+}
+
 // replace applies format 1's rules to versions whose shown is set. It fills in their
-// by, and returns the cut of each line that has one.
-func replace(versions []*Version) map[[16]byte]cut {
-	sorted := slices.SortedFunc(slices.Values(versions), func(a, b *Version) int { return byPlace(a, b.Place) })
+// by and end, and returns the cut of each line that has one.
+func (sorted lines) replace() map[[16]byte]cut {
 	var work []*Version
 	for i, v := range sorted {
 		// A cloned disk can put two versions at one place, and then either gives both effect.
@@ -59,28 +65,63 @@ func replace(versions []*Version) map[[16]byte]cut {
 			}
 		}
 	}
+	var path []*Version
+	for _, v := range sorted {
+		for path = path[:0]; v != nil && v.end == nil; v = v.by {
+			v.end, path = v, append(path, v) // which also ends a hostile cycle
+		}
+		for _, v := range slices.Backward(path) {
+			if v.by != nil {
+				v.end = v.by.end
+			}
+		}
+	}
 	return cuts
 }
 
-// trace fills in heir and end.
-func trace(versions []*Version) {
-	named := func(a, b *Version) bool { return a.Parent == b.Parent && a.Name == b.Name }
-	edits := map[*Version]bool{} // the versions that replaced a file of their own name
-	for _, v := range versions {
-		if v.by != nil && v.Kind != folder.Stub && v.Kind != folder.Deleted && named(v, v.by) {
-			edits[v.by] = true
+// forebears returns what v was made from, less the temporary file of a save by rename.
+func (sorted lines) forebears(v *Version) (found []*Version) {
+	for _, c := range append([]folder.Cut{{Line: v.Place.Line, N: v.Place.N - 1}}, v.Replaces...) {
+		i, _ := slices.BinarySearchFunc(sorted, c, func(v *Version, c folder.Cut) int { return cmp.Or(byPlace(v, c), -1) })
+		if c.Line == v.Place.Line && !sameStretch(c, v.Place) || i == 0 {
+			continue
+		} else if old := sorted[i-1]; old.Place.Line == c.Line && sameStretch(old.Place, c) && old.by != nil {
+			found = append(found, old)
 		}
 	}
-	var path []*Version
-	for _, v := range versions {
-		for path = path[:0]; v != nil && v.end == nil; v = v.by {
-			v.heir, v.end, path = v, v, append(path, v) // which also ends a hostile cycle
+	elsewhere := func(old *Version) bool {
+		return old.Kind != folder.Stub && (old.Parent != v.Parent || old.Name != v.Name)
+	}
+	if slices.ContainsFunc(found, func(old *Version) bool {
+		return old.Kind != folder.Stub && old.Kind != folder.Deleted && !elsewhere(old)
+	}) {
+		return slices.DeleteFunc(found, elsewhere)
+	}
+	return found
+}
+
+// maxHeirs bounds how often one version is carried.
+const maxHeirs = 4
+
+// trace fills in the heirs of the replaced versions.
+func (sorted lines) trace() {
+	var current, replaced []*Version
+	for _, v := range sorted {
+		if v.shown && v.by != nil {
+			replaced = append(replaced, v)
+		} else if v.shown && (v.Place.N > 1 || len(v.Replaces) > 0) {
+			current = append(current, v)
 		}
-		for _, v := range slices.Backward(path) {
-			if v.by == nil {
-				continue
-			} else if v.end = v.by.end; named(v, v.by) || !edits[v.by] {
-				v.heir = v.by.heir
+	}
+	slices.SortStableFunc(replaced, func(a, b *Version) int { return cmp.Compare(b.Time, a.Time) })
+	// One that is replaced, and is no file's past, is its own heir.
+	for _, heir := range append(current, replaced...) {
+		if heir.heirs != nil {
+			continue
+		}
+		for work := []*Version{heir}; len(work) > 0; work = work[1:] {
+			if v := work[0]; len(v.heirs) < maxHeirs && !slices.Contains(v.heirs, heir) {
+				v.heirs, work = append(v.heirs, heir), append(work, sorted.forebears(v)...)
 			}
 		}
 	}

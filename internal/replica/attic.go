@@ -140,9 +140,5 @@ func (t *attic) knows(v *folder.Version) bool {
 // unknown leaves out the carriers that a folder has already, so that copying which
 // was cut short can be taken up again.
 func unknown(tree *folder.Tree, drafts []folder.Draft) []folder.Draft {
-	return slices.DeleteFunc(drafts, func(d folder.Draft) bool { return isKnown(tree, &d) })
-}
-
-func isKnown(tree *folder.Tree, d *folder.Draft) bool {
-	return d.Extra != nil && d.Extra.Origin != nil && tree.Knows(d.Extra.Origin)
+	return slices.DeleteFunc(drafts, func(d folder.Draft) bool { return tree.Repeats(&d.Meta) })
 }

@@ -76,11 +76,12 @@ func migrate(r *Replica) error {
 	err := unlocked(r, func() (err error) { m, filled, err = readMigration(r, alone); return err })
 	if m != nil && err == nil {
 		r.catchUp.filled = r.catchUp.filled || filled && (!m.Incomplete || alone)
-		if err = carry(r, m.Current()); err == nil {
-			err = carry(r, slices.Values(folder.CutDrafts(r.archive.tree.Uncut(m.Cuts()))))
+		resumed := len(r.archive.kept()) > 0
+		if err = carry(r, m.Current(), resumed); err == nil {
+			err = carry(r, slices.Values(folder.CutDrafts(r.archive.tree.Uncut(m.Cuts()))), false)
 		}
 		if err == nil {
-			err = carry(r, m.History())
+			err = carry(r, m.History(), resumed)
 		}
 	}
 	if err != nil {
@@ -95,11 +96,14 @@ func migrate(r *Replica) error {
 	})
 }
 
-// carry writes the drafts that the folder lacks.
-func carry(r *Replica, drafts iter.Seq[folder.Draft]) error {
+// carry writes drafts. With sift, it leaves out those that the folder has already.
+func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool) error {
 	var batch []folder.Draft
 	flush := func() error {
-		err := r.mender.write(unknown(r.archive.tree, batch))
+		if sift {
+			batch = unknown(r.archive.tree, batch)
+		}
+		err := r.mender.write(batch)
 		if batch = batch[:0]; err == nil && r.archive.rows.Unsaved() > 4*maxUnsaved {
 			err = unlocked(r, func() error { r.committer.commit(lane.Bulk); return r.snapshots.save(false) })
 		}

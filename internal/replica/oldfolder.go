@@ -79,7 +79,7 @@ func addUnstored(tree *folder.Tree, m *format1.Migration) (dots causal.Set) {
 	i := 0
 	for _, drafts := range []iter.Seq[folder.Draft]{m.Current(), slices.Values(folder.CutDrafts(m.Cuts())), m.History()} {
 		for d := range drafts {
-			if isKnown(tree, &d) {
+			if tree.Repeats(&d.Meta) {
 				continue
 			}
 			v := &folder.Version{Meta: d.Meta}

@@ -3,6 +3,7 @@
 package migration
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -142,5 +143,39 @@ func TestAThiefOfFormat1IsUndone(t *testing.T) {
 		if a, b := n.Cat("tampered"), n.Cat("taken-up"); a != "first tampered" || b != "put right" {
 			t.Errorf("%s has %q and %q", n.Name, a, b)
 		}
+	}
+}
+
+func TestABackupMergesAfterACheckpoint(t *testing.T) {
+	t.Parallel()
+	h := thaw(t, archive)
+	pair := h.up("desktop", "laptop")
+	desktop, laptop := pair[0], pair[1]
+	desktop.Put("plain", "edited since")
+	desktop.Run("rm", "large")
+	desktop.Run("put", h.MakeTree("many", 2200, 1), "many")
+	desktop.Run("rm", "-r", "many")
+	h.settle(pair...)
+	for _, n := range pair {
+		n.Run("history", "--purge", "/", "--yes")
+	}
+	h.Eventually("there is a checkpoint", func() error {
+		if names, _ := filepath.Glob(laptop.Home + "/store/index-*/checkpoints"); names == nil {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	// A device that joins now is told of format 1 only what the checkpoint lists.
+	added := h.Node("added")
+	laptop.UsePhrase(h.Phrase)
+	added.Join(laptop)
+	added.Up(keepHistory)
+	h.settle(desktop, laptop, added)
+	want := look(added).Entries
+	desktop.Stop()
+	backup := h.up("backup")[0]
+	h.settle(backup, laptop, added)
+	for _, n := range []*node{backup, laptop, added} {
+		wantSame(t, n.Name, look(n).Entries, want)
 	}
 }
