@@ -15,18 +15,19 @@ const SocketName = "api.sock"
 // maxSocketPath is the longest socket address that every platform takes.
 const maxSocketPath = 103
 
+const newSocketName = "api.new"
+
 // Listen opens the API socket of a home that the caller has locked, in place
 // of any that a killed device left.
 func Listen(home string) (net.Listener, error) {
-	// The socket is made in a private directory and moved into place, so that
-	// no other user can connect before its mode is set.
-	private := filepath.Join(home, "api.new")
-	if err := errors.Join(os.RemoveAll(private), os.Mkdir(private, 0o700)); err != nil {
+	// No other user can reach the socket before its mode is set. It is moved into
+	// place, so that there is always one. Neither step needs a free block.
+	made, final := filepath.Join(home, newSocketName), filepath.Join(home, SocketName)
+	if err := errors.Join(os.Chmod(home, 0o700), os.RemoveAll(made)); err != nil {
 		return nil, fmt.Errorf("open the API socket: %w", err)
 	}
-	defer os.RemoveAll(private)
 	var l *net.UnixListener
-	err := withSocketPath(private, func(path string) (err error) {
+	err := withSocketPath(home, newSocketName, func(path string) (err error) {
 		l, err = net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
 		return err
 	})
@@ -34,7 +35,6 @@ func Listen(home string) (net.Listener, error) {
 		return nil, fmt.Errorf("open the API socket: %w", err)
 	}
 	l.SetUnlinkOnClose(false)
-	made, final := filepath.Join(private, SocketName), filepath.Join(home, SocketName)
 	ours, err := os.Lstat(made)
 	if err = errors.Join(err, os.Chmod(made, 0o600)); err == nil {
 		err = os.Rename(made, final)
@@ -83,18 +83,18 @@ func (l listener) Close() error {
 }
 
 func dial(ctx context.Context, home string) (conn net.Conn, err error) {
-	err = withSocketPath(home, func(path string) (err error) {
+	err = withSocketPath(home, SocketName, func(path string) (err error) {
 		conn, err = new(net.Dialer).DialContext(ctx, "unix", path)
 		return err
 	})
 	return conn, err
 }
 
-// withSocketPath calls use with an address for the socket in dir, however long
+// withSocketPath calls use with an address for a socket in dir, however long
 // dir's path is.
-func withSocketPath(dir string, use func(path string) error) error {
-	if path := filepath.Join(dir, SocketName); len(path) <= maxSocketPath {
+func withSocketPath(dir, name string, use func(path string) error) error {
+	if path := filepath.Join(dir, name); len(path) <= maxSocketPath {
 		return use(path)
 	}
-	return withShortcut(dir, func(short string) error { return use(filepath.Join(short, SocketName)) })
+	return withShortcut(dir, func(short string) error { return use(filepath.Join(short, name)) })
 }

@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/device"
 	"lockbox/internal/folder"
 	"lockbox/internal/mount"
+	"lockbox/internal/replica"
 )
 
 // upFlags say how a device runs.
@@ -57,6 +58,9 @@ type upCmd struct {
 	upFlags
 }
 
+// maxRebuilds ends a run whose disk keeps damaging the index.
+const maxRebuilds = 3
+
 func (c *upCmd) Run(ctx context.Context, e *env) error {
 	ctx, stop := surviveTerminal(ctx)
 	defer stop()
@@ -69,7 +73,12 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
 	cfg.Retention, cfg.CacheSize = c.retention(), int64(c.CacheSize)
 	return serveLockable(ctx, cfg, func(ctx context.Context, cfg device.Config, ready func(*device.Device)) error {
-		return c.serve(ctx, cfg, &log, ready)
+		err := c.serve(ctx, cfg, &log, ready)
+		for tries := 0; errors.Is(err, replica.ErrRebuild) && tries < maxRebuilds; tries++ {
+			cfg.Logger.Warn("the index is damaged, and is being rebuilt")
+			err = c.serve(ctx, cfg, &log, ready)
+		}
+		return err
 	})
 }
 

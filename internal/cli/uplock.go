@@ -157,6 +157,7 @@ func (l *lifetime) restart() error {
 
 // serve runs the device, and ends it when its latch says so.
 func (l *lifetime) serve(serve serveFunc, cfg device.Config, ready func()) error {
+	ready = sync.OnceFunc(ready)
 	return serve(l.open, cfg, func(d *device.Device) {
 		l.note = lockNote{Home: d.Latch().Home()}
 		l.device.Store(d)

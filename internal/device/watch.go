@@ -17,6 +17,7 @@ import (
 func (d *Device) watch(guard func() error) error {
 	var logged replica.Status
 	var outdated []circle.DeviceID
+	var damaged int
 	for {
 		changed := d.replica.Changed(replica.Membership)
 		if err := d.replica.Err(); err != nil {
@@ -34,7 +35,10 @@ func (d *Device) watch(guard func() error) error {
 				d.home.Logger.Warn("a member runs an older Lockbox, and cannot sync until it is upgraded", "member", log.Label(id))
 			}
 		}
-		outdated = status.Outdated
+		if status.Damaged > damaged {
+			d.home.Logger.Warn("some files are damaged on this disk, and come back only if a member has them: `lockbox verify` names them", "files", status.Damaged)
+		}
+		outdated, damaged = status.Outdated, status.Damaged
 		if err := d.retireKeys(status); err != nil {
 			d.home.Logger.Warn("cannot erase old keys yet", "error", err)
 		}

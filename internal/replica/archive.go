@@ -244,6 +244,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		return v
 	}
 	v.Meta, v.Segment = x.meta, segment
+	r.health.tap(Event{Kind: HeaderEntered, ID: v.ID, Version: v})
 	if a.missing.Remove(d); bodiless {
 		a.missing.Add(d) // unless it turns out to be replaced
 	}

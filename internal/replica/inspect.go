@@ -20,6 +20,13 @@ type Inspection struct {
 	Wraps map[circle.DeviceID][]byte
 }
 
+// Frontier returns the dots of the headers that the device has admitted.
+func Frontier(r *Replica) causal.Set {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.archive.log.Frontier.Dots()
+}
+
 // Inspect reads v's envelope from the disk.
 func (r *Replica) Inspect(v *folder.Version) (Inspection, error) {
 	r.mu.Lock()

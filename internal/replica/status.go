@@ -26,6 +26,8 @@ type Status struct {
 	// Absent counts the files whose content is not all on this disk.
 	// Of those, AbsentThin have fewer than two copies, and Unheld have none.
 	Absent, AbsentThin, Unheld int
+	// Damaged counts the current versions that were whole here, and are not.
+	Damaged int
 	// CacheSize is the Config's, and Stored the bytes of content on this disk.
 	CacheSize, Stored int64
 	StaleEnvelopes    int
@@ -83,6 +85,7 @@ func (r *Replica) Status() Status {
 	none, one := r.book.Count(absent.Minus(thin))
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Len()+one.Len(), none.Len()
 	s.Files, s.Conflicts = a.tree.Count()
+	s.Damaged = r.wants.damaged.Intersect(a.tree.Shown).Len()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning) {
 		s.State = device.State.String()
 	}

@@ -29,6 +29,8 @@ const (
 	CheckpointAdopted
 	// ContentDropped reports that a cache has let go of a version's content.
 	ContentDropped
+	// HeaderEntered reports a version that is new to the folder, whatever becomes of it.
+	HeaderEntered
 )
 
 // Event is one step that bears on a promise. Its pointers and slices are valid
@@ -39,7 +41,7 @@ type Event struct {
 	Log   *circle.Log
 	Peer  circle.DeviceID
 	ID    folder.VersionID
-	// Version is set for VersionShown, ContentHeld and ContentDropped.
+	// Version is set for the kinds that are about one.
 	Version *folder.Version
 	// Envelope holds the very bytes, and Table the one that its wraps are under.
 	Envelope envelope.Envelope

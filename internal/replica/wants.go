@@ -323,6 +323,7 @@ func (w *wants) lose(dots causal.Set) {
 
 func (w *wants) noteDamaged(dots causal.Set) {
 	w.damaged.AddAll(dots)
+	w.r.clock.signal(Membership)
 	for _, s := range w.watching {
 		s.AddAll(dots)
 	}

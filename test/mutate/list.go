@@ -6,7 +6,7 @@ import "lockbox/test/sim"
 func All() []Mutation {
 	return []Mutation{
 		{"ack-before-fsync", sim.Durable, "acknowledges a version without committing it", []Edit{
-			{"replica/commit.go", "err := r.store.Commit(l)", "var err error"}}},
+			{"replica/commit.go", "return r.store.Commit(l)", "return nil"}}},
 		{"no-directory-sync", sim.Durable, "commits a new file without syncing its directory", []Edit{
 			{"store/commit.go", "if !f.named &&", "if false &&"}}},
 		{"ignore-failed-fsync", sim.Durable, "carries on when fsync fails", []Edit{
@@ -16,9 +16,9 @@ func All() []Mutation {
 		{"trust-failed-pages", sim.Durable, "believes the cache after a run was killed in a failing fsync", []Edit{
 			{"store/files.go", "f.handle.DropCache()", ""}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
-			{"replica/receipt.go", "countCopies(holders, onDisk) < 2", "countCopies(holders, onDisk) < 1"}}},
+			{"replica/receipt.go", "\treturn len(ids) > 1\n", "return len(ids) > 0\n"}}},
 		{"sync-waits-for-nothing", sim.Durable, "returns from sync without a second copy", []Edit{
-			{"replica/barrier.go", "!ok && r.catalog.essential(e)", "!ok && false"}}},
+			{"replica/receipt.go", "\tt.addAll(owed)\n", ""}}},
 		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{
 			{"store/collect.go", "g.held[pack] = true", "g.held[pack] = false"}}},
 
@@ -28,7 +28,7 @@ func All() []Mutation {
 		{"no-gate-out", sim.Sealed, "lets frames that were queued before an eviction leave after it", []Edit{
 			{"replica/session.go", "func (u *unconfirmed) wraps() bool {", "func (u *unconfirmed) wraps() bool { return false }\nfunc (u *unconfirmed) _() bool {"}}},
 		{"old-wrapping-keys", sim.Sealed, "goes on wrapping for the members of the epoch before", []Edit{
-			{"replica/membership.go", "r.journal.wrapper = nil", ""}}},
+			{"shelf/shelf.go", "\ts.wrapper = nil\n", ""}}},
 
 		{"undo-eviction", sim.Agreed, "lets the next record cancel a removal", []Edit{
 			{"circle/fold.go", "if f.in.has(r) &&", "if f.in.has(r) && (h.owner || !f.in.has(r+1)) &&"}}},
@@ -38,35 +38,37 @@ func All() []Mutation {
 			{"disk/disk.go", "temp))\n\t}\n", "temp))\n\t}\nreturn nil\n"}}},
 
 		{"keep-old-wraps", sim.Rewrapped, "rewraps, but leaves the old segments on disk", []Edit{
-			{"replica/rewrap.go", "r.store.Index.Remove(nums...)", "r.store.Index.Remove(nums[:0]...)"}}},
+			{"shelf/rewrite.go", "Index.Remove(nums...)", "Index.Remove(nums[:0]...)"}}},
 
 		{"last-writer-wins", sim.Kept, "shows only the newest of concurrent edits", []Edit{
-			{"folder/conflict.go", "slices.SortFunc(heads, nameOrder)", "slices.SortFunc(heads, nameOrder)\nheads = heads[:1]"}}},
+			{"folder/conflict.go", "s.files = gather(parts, name)", "s.files = gather(parts, name)\ns.files = s.files[:min(len(s.files), 1)]"}}},
 		{"absence-is-deletion", sim.Kept, "deletes a file that a peer once held and now lacks", []Edit{
-			{"replica/reconcile.go", "import (", `import ("lockbox/internal/folder"`},
-			{"replica/reconcile.go", "of our copy.", `of our copy.
-				if r := f.session.r; f.lost && e.Content.Stored() {
-					r.mu.Unlock()
-					r.Change(lane.Urgent, func(t *folder.Tree) ([]folder.Draft, error) {
-						plan := t.At(folder.DirID{}).Plan(r.cfg.Rand, 0)
-						err := plan.Remove(t.Path(&e.Version), false)
-						return plan.Drafts, err
-					})
-					r.mu.Lock()
-				}`}}},
-		{"forget-what-was-replaced", sim.Same, "drops the record of a replacement along with old history", []Edit{
-			{"replica/thinning.go", "if len(e.Replaces) == 0 {", "if true {"}}},
+			{"replica/report.go", `"lockbox/internal/lane"`, `"lockbox/internal/lane"; "lockbox/internal/folder"`},
+			{"replica/report.go", "\t\tf.forgetSent()\n", `f.forgetSent()
+				for v := range r.archive.tree.Each(f.remembered.Minus(f.report.Headers).Intersect(r.archive.tree.Files)) {
+					_, _ = r.author.writeAll(promptPen, folder.Strikes([]causal.Ref{v.Ref()}))
+				}
+			`}}},
+		{"checkpoint-too-early", sim.Kept, "leaves a current version out of a checkpoint, and believes it", []Edit{
+			{"replica/checkpoint.go", "a.tree.Shown.Intersect(a.log.Frontier.Dots()))", "a.tree.Shown.Intersect(a.log.Frontier.Dots()).Minus(causal.SetOf(a.tree.Files.Take(1)...)))"},
+			{"replica/checkpoint.go", "if !believed && !v.Superseded {", "if false {"}}},
+		{"forget-what-was-replaced", sim.Same, "keeps showing what a checkpoint has replaced", []Edit{
+			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = by"}}},
+		{"hide-before-content", sim.Durable, "lets a torn save replace the one before", []Edit{
+			{"replica/archive.go", "proven := whole ||", "proven := true ||"}}},
 
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
-			{"replica/witness.go", " || !h.Filled", ""}}},
-		{"erasure-forgotten", sim.Honest, "takes erased content for damage after a restart", []Edit{
-			{"replica/load.go", "r.writeFilled(false)", "nil"}}},
-		{"no-mending", sim.Honest, "lets a stale peer deny what the device's own index names", []Edit{
-			{"replica/catchup.go", "if lacks && !everyone {", "if false {"}}},
+			{"replica/catchup.go", "witnessed || f.whole;", "true;"}}},
+		{"emptiness-forgotten", sim.Honest, "takes a half-refilled store for complete after a restart", []Edit{
+			{"replica/snapshot.go", "r.catchUp.filledOnDisk = r.catchUp.filled", "r.catchUp.filled = true"}}},
 
 		{"reuse-content-key", sim.Opaque, "seals every version under one key", []Edit{
-			{"replica/change.go", "key := d.Key", "key := content.Key{1}"}}},
-		{"plaintext-on-disk", sim.Opaque, "writes a file's name beside its commit mark", []Edit{
-			{"replica/marks.go", "appendMarks(nil, j.owed)", "appendMarks(func() (b []byte) {\nif e := r.catalog.entries[j.owed[0].key]; e != nil {\nb = []byte(e.Name)\n}\nreturn b\n}(), j.owed)"}}},
+			{"replica/author.go", "envelope.Seal(r.cfg.Circle, h, &d.Meta, x.Key,", "envelope.Seal(r.cfg.Circle, h, &d.Meta, func() content.Key { x.Key = content.Key{1}; return x.Key }(),"}}},
+		{"plaintext-on-disk", sim.Opaque, "writes a file's name in the store", []Edit{
+			{"replica/author.go", "x.Envelope = envelopes[i]", `x.Envelope = envelopes[i]
+				if f, err := r.cfg.Disk.Create("store/name"); err == nil {
+					_, _ = f.WriteAt([]byte(x.meta.Name), 0)
+					_ = f.Close()
+				}`}}},
 	}
 }

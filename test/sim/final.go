@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -128,7 +129,7 @@ func (w *world) checkSettled() *problem {
 		return p
 	}
 	for _, d := range survivors {
-		if p := w.checkStore(d, final); p != nil {
+		if p := cmp.Or(w.checkStore(d, final), w.watch.twin.check(d)); p != nil {
 			return p
 		}
 	}

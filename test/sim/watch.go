@@ -19,6 +19,7 @@ type watch struct {
 	commitments map[[32]byte]folder.VersionID
 	chunkKeys   map[[32]byte]content.ChunkID
 	wraps       []storedWrap
+	twin        twin
 }
 
 // An accomplice is a key that a thief admitted after the given eviction was signed.
@@ -35,7 +36,7 @@ type storedWrap struct {
 }
 
 func newWatch() watch {
-	return watch{commitments: map[[32]byte]folder.VersionID{}, chunkKeys: map[[32]byte]content.ChunkID{}}
+	return watch{commitments: map[[32]byte]folder.VersionID{}, chunkKeys: map[[32]byte]content.ChunkID{}, twin: twin{}}
 }
 
 // tap hears the replica's events, often under its lock.
@@ -52,6 +53,8 @@ func (p *process) tap(e replica.Event) {
 		if t := p.w.ledger.texts[e.Version.Content.Sum]; t != nil && !slices.Contains(t.beenOn, p.device) {
 			t.beenOn = append(t.beenOn, p.device)
 		}
+	case replica.HeaderEntered:
+		p.w.watch.twin.enter(e.Version)
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
 	case replica.PushRefused:
