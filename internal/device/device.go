@@ -32,6 +32,7 @@ type Device struct {
 	replica  *replica.Replica
 	runner   *replica.Runner
 	files    *files.Folder
+	ignored  ignored
 	contacts contacts
 	undos    openUndos
 	// net is nil for a device that is offline or has no signing key.
@@ -125,7 +126,10 @@ func (d *Device) open(m mode) error {
 		return err
 	}
 	d.runner = runner
-	d.files = files.New(d.replica, content.NewCodec(keys.ChunkSecret, h.Rand))
+	if err := d.ignored.open(d, m, content.NewCodec(keys.ChunkSecret, h.Rand)); err != nil {
+		return err
+	}
+	d.files = d.ignored.Folder()
 	if m == exporting {
 		return nil
 	}
@@ -143,6 +147,7 @@ func (d *Device) open(m mode) error {
 	}
 	d.watcher.Go(func() { d.stop(d.watch(guard)) })
 	d.watcher.Go(d.followUndos)
+	d.watcher.Go(func() { d.ignored.Run(d.ctx) })
 	return nil
 }
 
@@ -153,7 +158,7 @@ func (d *Device) shutDown() (err error) {
 	defer d.home.unlock()
 	d.stop(errClosed)
 	d.watcher.Wait()
-	err = d.disconnect()
+	err = errors.Join(d.disconnect(), d.ignored.close())
 	if d.runner != nil {
 		d.runner.Stop()
 		err = errors.Join(err, d.replica.Close())

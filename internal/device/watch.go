@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -48,7 +49,7 @@ func (d *Device) watch(guard func() error) error {
 				n.hub.Changed()
 			}
 		case <-d.tick:
-			if err := guard(); err != nil {
+			if err := cmp.Or(guard(), d.ignored.err()); err != nil {
 				return errors.Join(err, d.disconnect())
 			}
 			d.saveContacts()

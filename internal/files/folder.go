@@ -39,6 +39,11 @@ type Folder struct {
 
 	forPrograms bool
 	condition   *condition
+
+	overlay *Overlay // nil for one replica by itself
+	// ignoredBy is the shared replica, if r is the private one of an overlay.
+	ignoredBy *replica.Replica
+	settled   bool // the wait for the device to catch up is over
 }
 
 // New returns r's folder. codec must be that of r's circle.
@@ -76,12 +81,37 @@ type Result struct {
 	// Entry is what the change left at its path, if it wrote a single one.
 	Entry    Entry
 	Replaced []folder.VersionID
-	Receipts []*replica.Receipt
-	// Files and Bytes count the files and links written.
-	Files int
-	Bytes int64
+	Receipts []Receipt
+	// Files and Bytes count the files and links written, and Ignored those of them
+	// that stay on this device.
+	Files, Ignored int
+	Bytes          int64
 	// Undone is the report of Undo.
 	Undone []folder.Undone
+}
+
+// A Receipt stands for a part of a change on its way to being safe.
+type Receipt struct {
+	*replica.Receipt
+	private *replica.Replica
+}
+
+// Ignored reports whether that part stays on this device.
+func (r Receipt) Ignored() bool { return r.private != nil }
+
+func (f *Folder) receipt(r *replica.Receipt) Receipt {
+	if f.ignoredBy != nil {
+		return Receipt{r, f.r}
+	}
+	return Receipt{Receipt: r}
+}
+
+func (res *Result) add(more *Result) {
+	res.Replaced = append(res.Replaced, more.Replaced...)
+	res.Receipts = append(res.Receipts, more.Receipts...)
+	res.Files += more.Files
+	res.Ignored += more.Ignored
+	res.Bytes += more.Bytes
 }
 
 func (res *Result) count(m *folder.Meta) {
@@ -95,7 +125,7 @@ func (res *Result) count(m *folder.Meta) {
 // as it can.
 func (f *Folder) read(ctx context.Context, op, path string, fn func(*folder.Tree) error) error {
 	var err error
-	if !f.forPrograms {
+	if !f.forPrograms && !f.settled {
 		err = f.r.Ready(ctx)
 	}
 	if err == nil {
@@ -113,7 +143,7 @@ func (f *Folder) view(fn func(*folder.Tree) error) (err error) {
 
 // settle gives the device a moment to catch up before a write.
 func (f *Folder) settle(ctx context.Context) error {
-	if f.forPrograms {
+	if f.forPrograms || f.settled {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, writePatience)
@@ -154,7 +184,7 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 			return nil, err
 		}
 		if plan.Kept != nil {
-			res.Receipts = append(res.Receipts, f.r.ReceiptFor(plan.Kept...))
+			res.Receipts = append(res.Receipts, f.receipt(f.r.ReceiptFor(plan.Kept...)))
 		}
 		for _, v := range plan.Kept {
 			res.count(&v.Meta)
@@ -169,7 +199,7 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 	}
 	res.Replaced = plan.Replaced
 	if len(plan.Drafts) > 0 {
-		res.Receipts = append(res.Receipts, receipt)
+		res.Receipts = append(res.Receipts, f.receipt(receipt))
 	}
 	for i := range plan.Drafts {
 		res.count(&plan.Drafts[i].Meta)
@@ -178,6 +208,9 @@ func (f *Folder) apply(l lane.Lane, path string, fn func(*folder.Plan) error) (R
 		path, _ = folder.CleanPath(path)
 		res.Entry = folder.NewEntry(receipt.Versions[i], plan.Drafts[i].Meta, path)
 		res.Entry.Role = folder.Edit
+	}
+	if f.present(&res.Entry); f.ignoredBy != nil {
+		res.Ignored = res.Files
 	}
 	// An import would hold them all. The last is what the change was for.
 	receipt.Versions = slices.Clone(receipt.Versions[max(len(receipt.Versions)-1, 0):])

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lockbox/internal/causal"
@@ -14,15 +15,25 @@ import (
 // History returns the versions of path that this device holds, newest first.
 // The path may have been deleted.
 func (f *Folder) History(ctx context.Context, path string) (history []folder.Revision, err error) {
+	f, done := f.holder(ctx, path)
+	defer done()
 	err = f.read(ctx, "list history of", path, func(t *folder.Tree) (err error) {
 		history, err = t.At(f.dir).History(path)
 		return f.doubt(err)
 	})
+	if f.ignoredBy != nil { // Any other is about to be forgotten.
+		history = slices.DeleteFunc(history, func(r folder.Revision) bool { return !r.Current })
+		for i := range history {
+			f.present(&history[i].Entry)
+		}
+	}
 	return history, err
 }
 
 // Version describes a version in path's history, by its id or the start of it.
 func (f *Folder) Version(ctx context.Context, path, id string) (e Entry, err error) {
+	f, done := f.holder(ctx, path)
+	defer done()
 	err = f.read(ctx, "find version of", path, func(t *folder.Tree) (err error) {
 		e, err = f.version(t, path, id)
 		return err
@@ -32,6 +43,7 @@ func (f *Folder) Version(ctx context.Context, path, id string) (e Entry, err err
 
 func (f *Folder) version(t *folder.Tree, path, id string) (Entry, error) {
 	e, err := t.At(f.dir).Version(path, id)
+	f.present(&e)
 	return e, f.doubt(err)
 }
 

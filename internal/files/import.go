@@ -49,23 +49,39 @@ func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Resu
 	if err := f.settle(ctx); err != nil {
 		return Result{}, err
 	}
-	im := importer{f: f, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
-	im.ctx, im.cancel = context.WithCancel(ctx)
+	im := f.newImporter(ctx)
 	defer im.cancel()
-	close(im.turn)
+	add, sorter := im.add, sorter{Overlay: f.overlay, ctx: ctx, f: f, shares: im}
+	if f.overlay != nil {
+		_ = f.overlay.Publish(ctx) // If that fails, the Result counts the files that are still ignored.
+		add = sorter.add
+	}
 
 	var readErr error
 	for item, err := range items {
 		if readErr = cmp.Or(err, im.ctx.Err()); readErr == nil {
-			readErr = pathError("save", item.Path, im.add(item))
+			readErr = pathError("save", item.Path, add(item))
 		}
 		if readErr != nil {
 			break
 		}
 	}
+	im.drain()
+	ignoredErr := sorter.finish(&im.res)
+	return im.res, cmp.Or(im.err, ignoredErr, readErr)
+}
+
+func (f *Folder) newImporter(ctx context.Context) *importer {
+	im := &importer{f: f, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
+	im.ctx, im.cancel = context.WithCancel(ctx)
+	close(im.turn)
+	return im
+}
+
+// drain waits until every batch has ended.
+func (im *importer) drain() {
 	im.flush()
 	<-im.turn
-	return im.res, cmp.Or(im.err, readErr)
 }
 
 type importer struct {
@@ -99,7 +115,9 @@ type pending struct {
 }
 
 func (im *importer) add(item Item) error {
-	if item.CopyOf != "" {
+	if err := im.ctx.Err(); err != nil {
+		return err
+	} else if item.CopyOf != "" {
 		im.flush() // A plan cannot look up what it writes itself.
 	}
 	if im.open == nil {
@@ -215,10 +233,7 @@ func (im *importer) commit(b *batch) error {
 		}
 		return nil
 	})
-	im.res.Replaced = append(im.res.Replaced, res.Replaced...)
-	im.res.Receipts = append(im.res.Receipts, res.Receipts...)
-	im.res.Files += res.Files
-	im.res.Bytes += res.Bytes
+	im.res.add(&res)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/replica"
@@ -29,7 +30,7 @@ func (f *Folder) lookup(t *folder.Tree, path string) (Entry, error) {
 	if err != nil {
 		return Entry{}, f.doubt(err)
 	}
-	if e.Version != nil {
+	if f.present(&e); e.Version != nil {
 		err = f.r.Doubt(e.Version)
 	}
 	return e, err
@@ -40,11 +41,16 @@ func (f *Folder) list(t *folder.Tree, path string) ([]Entry, error) {
 		return nil, err
 	}
 	entries, err := t.At(f.dir).List(path)
+	for i := range entries {
+		f.present(&entries[i])
+	}
 	return entries, f.doubt(err)
 }
 
 // Stat describes what is at path. It follows no links.
 func (f *Folder) Stat(ctx context.Context, path string) (e Entry, err error) {
+	f, done := f.holder(ctx, path)
+	defer done()
 	err = f.read(ctx, "stat", path, func(t *folder.Tree) (err error) {
 		e, err = f.lookup(t, path)
 		return err
@@ -53,7 +59,14 @@ func (f *Folder) Stat(ctx context.Context, path string) (e Entry, err error) {
 }
 
 // List describes what is in a directory, sorted by name.
-func (f *Folder) List(ctx context.Context, path string) (entries []Entry, err error) {
+func (f *Folder) List(ctx context.Context, path string) ([]Entry, error) {
+	if f.hasIgnored() {
+		return f.overlay.list(ctx, f, path)
+	}
+	return f.listSide(ctx, path)
+}
+
+func (f *Folder) listSide(ctx context.Context, path string) (entries []Entry, err error) {
 	err = f.read(ctx, "list", path, func(t *folder.Tree) (err error) {
 		entries, err = f.list(t, path)
 		return err
@@ -76,13 +89,9 @@ func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(
 }
 
 func (f *Folder) walk(ctx context.Context, dir *Entry, recursive bool, fn func(Entry, Presence) error) error {
-	var entries []Entry
-	err := f.read(ctx, "list", dir.Path, func(t *folder.Tree) (err error) {
-		entries, err = f.In(dir.Dir).list(t, "") // by id, so that a rename meanwhile does no harm
-		return err
-	})
+	entries, err := f.In(dir.Dir).List(ctx, "") // by id, so that a rename meanwhile does no harm
 	if err != nil {
-		return err
+		return pathError("list", dir.Path, errors.Unwrap(err))
 	}
 	for i := 0; i < len(entries) && dir.Path != ""; i++ {
 		e := &entries[i]
@@ -125,6 +134,8 @@ func (f *Folder) Conflicts(ctx context.Context) (copies []Entry, err error) {
 
 // Inspect reads path's stored envelope.
 func (f *Folder) Inspect(ctx context.Context, path string) (Entry, replica.Inspection, error) {
+	f, done := f.holder(ctx, path)
+	defer done()
 	e, err := f.Stat(ctx, path)
 	if err != nil {
 		return Entry{}, replica.Inspection{}, err
@@ -133,6 +144,10 @@ func (f *Folder) Inspect(ctx context.Context, path string) (Entry, replica.Inspe
 		return e, replica.Inspection{}, pathError("inspect", path, fmt.Errorf("it has no envelope of its own: %w", syscall.EISDIR))
 	}
 	in, err := f.r.Inspect(e.Version)
+	if e.Ignored && err == nil { // The private replica's key is this device's alone.
+		self := []circle.DeviceID{e.Author}
+		in = replica.Inspection{Epoch: f.ignoredBy.Log().Epoch(), Recipients: self, Holders: self, Wraps: map[circle.DeviceID][]byte{e.Author: in.Wraps[f.r.Self()]}}
+	}
 	return e, in, pathError("inspect", path, err)
 }
 
@@ -152,6 +167,14 @@ func (f *File) Lend(to *replica.Lease) { to.Inherit(f.lease) }
 // Size is the number of bytes.
 func (f *File) Size() int64 { return f.Content.Size }
 
+// Lease returns what keeps the content, for PutOptions.From. It is nil for a nil File.
+func (f *File) Lease() *replica.Lease {
+	if f == nil {
+		return nil
+	}
+	return f.lease
+}
+
 // Close releases the content. No read may be running.
 func (f *File) Close() error {
 	defer f.lease.Release()
@@ -162,11 +185,15 @@ func (f *File) Close() error {
 // Open opens the file at path. A link is syscall.ELOOP, as with O_NOFOLLOW. Reads
 // of content that is not here wait for a peer, until ctx ends.
 func (f *Folder) Open(ctx context.Context, path string) (*File, error) {
+	f, done := f.holder(ctx, path)
+	defer done()
 	return f.open(ctx, path, func(t *folder.Tree) (Entry, error) { return f.lookup(t, path) })
 }
 
 // OpenVersion opens a version in path's history, by its id or the start of it.
 func (f *Folder) OpenVersion(ctx context.Context, path, id string) (*File, error) {
+	f, done := f.holder(ctx, path)
+	defer done()
 	return f.open(ctx, path, func(t *folder.Tree) (Entry, error) { return f.version(t, path, id) })
 }
 

@@ -16,10 +16,18 @@ var ErrStalled = errors.New("timed out waiting for other devices")
 
 // Wait returns once all of a change has reached level, with the devices that
 // hold all of it. If idle is not zero, it gives up with ErrStalled after that
-// long without progress, but never before the change is on this disk.
+// long without progress, but never before the change is on this disk. What is
+// ignored is only waited for until it is saved, and has no holders.
 func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle time.Duration) (holders []circle.DeviceID, err error) {
-	for i, receipt := range res.Receipts {
-		these, err := f.wait(ctx, receipt, level, idle)
+	first := true
+	for _, receipt := range res.Receipts {
+		if receipt.Ignored() {
+			if _, err := receipt.private.Wait(ctx, receipt.Receipt, replica.Saved); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		these, err := f.wait(ctx, receipt.Receipt, level, idle)
 		if errors.Is(err, ErrStalled) {
 			if _, err := f.Wait(ctx, res, replica.Saved, 0); err != nil {
 				return nil, err
@@ -28,8 +36,8 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 		if err != nil {
 			return nil, err
 		}
-		if i == 0 {
-			holders = slices.Clone(these)
+		if first {
+			holders, first = slices.Clone(these), false
 		}
 		holders = slices.DeleteFunc(holders, func(id circle.DeviceID) bool { return !slices.Contains(these, id) })
 	}
@@ -40,6 +48,15 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 // have and this device lacks.
 func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
 	_, err := f.wait(ctx, f.r.Barrier(level), level, idle)
+	if err != nil || !f.hasIgnored() {
+		return err
+	}
+	// What has just arrived may include rules.
+	r := f.overlay.Private()
+	if err := f.overlay.Publish(ctx); err != nil {
+		return err
+	}
+	_, err = f.Wait(ctx, Result{Receipts: []Receipt{{r.Barrier(replica.Saved), r}, {Receipt: f.r.Barrier(level)}}}, level, idle)
 	return err
 }
 

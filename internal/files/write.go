@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -23,6 +24,9 @@ type PutOptions struct {
 	Exclusive bool
 	// Choose, if set, takes the place of Base.
 	Choose Chooser
+	// From is the lease that holds the content given to Commit, if that came from
+	// LeaseFor or from a File.
+	From *replica.Lease
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
@@ -31,7 +35,7 @@ func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
 
 // Put saves all that r yields as path, making its parents.
 func (f *Folder) Put(ctx context.Context, path string, r io.Reader, opts PutOptions) (Result, error) {
-	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
+	return f.save(ctx, path, opts, func(f *Folder, lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
 		return f.stream(lease, &source{ctx: ctx, rest: r}, f.basis(old))
 	})
 }
@@ -61,7 +65,7 @@ func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit fu
 	base := new(Entry)
 	given := opts.Base
 	opts.Base = base
-	return f.save(ctx, path, opts, func(lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
+	return f.save(ctx, path, opts, func(f *Folder, lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
 		if *base = *old; given != nil {
 			*base = *given
 			if err := f.view(func(t *folder.Tree) error { return pinBase(t, lease, base) }); err != nil {
@@ -88,29 +92,47 @@ func pinBase(t *folder.Tree, lease *replica.Lease, base *Entry) error {
 }
 
 // save has encode store content while the file at path is pinned, and commits it.
-func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode func(*replica.Lease, *Entry) (content.Ref, content.Key, error)) (res Result, err error) {
-	defer func() { err = pathError("save", path, err) }()
-	if err := f.settle(ctx); err != nil {
-		return Result{}, err
+func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode func(*Folder, *replica.Lease, *Entry) (content.Ref, content.Key, error)) (Result, error) {
+	to := intent{base: opts.Base}
+	f, likely, err := f.prepare(ctx, path, to)
+	if err != nil {
+		return Result{}, pathError("save", path, err)
 	}
-	lease := f.Lease().Until(ctx)
+	lease := likely.Lease().Until(ctx)
 	defer lease.Release()
 	var old Entry
-	err = f.view(func(t *folder.Tree) (err error) {
-		old, err = f.pinExisting(t, lease, path)
+	err = likely.view(func(t *folder.Tree) (err error) {
+		old, err = likely.pinExisting(t, lease, path)
 		if old.IsDir() && opts.Base == nil && !opts.Exclusive {
 			return syscall.EISDIR
 		}
 		return err
 	})
 	if err != nil {
-		return Result{}, err
+		return Result{}, pathError("save", path, err)
 	}
-	ref, key, err := encode(lease, &old)
+	ref, key, err := encode(likely, lease, &old)
 	if err != nil {
-		return Result{}, err
+		return Result{}, pathError("save", path, err)
 	}
-	return f.apply(lane.Urgent, path, func(p *folder.Plan) error { return f.put(p, path, opts.write(ref, key), &old, opts.Choose) })
+	if to.base == nil {
+		to.base = &old
+	}
+	return f.commit(ctx, path, to, lease, opts.write(ref, key), func(f *Folder, p *folder.Plan, w folder.Write) error {
+		return f.put(p, path, w, &old, opts.Choose)
+	})
+}
+
+// commit has plan write w, whose content from holds.
+func (f *Folder) commit(ctx context.Context, path string, to intent, from *replica.Lease, w folder.Write, plan func(*Folder, *folder.Plan, folder.Write) error) (Result, error) {
+	return f.writeAt(ctx, "save", path, to, func(f *Folder) (Result, error) {
+		release, err := f.takeIn(from, &w)
+		defer release()
+		if err != nil {
+			return Result{}, err
+		}
+		return f.apply(lane.Urgent, path, func(p *folder.Plan) error { return plan(f, p, w) })
+	})
 }
 
 // pinExisting returns what is at path, or the zero Entry.
@@ -143,7 +165,10 @@ func (f *Folder) put(p *folder.Plan, path string, w folder.Write, old *Entry, ch
 // Commit saves content that was written through a Lease, which the caller must
 // hold until Commit returns. A nil opts.Base replaces whatever is there.
 func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
-	return f.change(ctx, "save", path, func(p *folder.Plan) error { return p.Put(path, opts.write(ref, key)) })
+	from := cmp.Or(opts.From, f.Lease())
+	return f.commit(ctx, path, intent{base: opts.Base}, from, opts.write(ref, key), func(_ *Folder, p *folder.Plan, w folder.Write) error {
+		return p.Put(path, w)
+	})
 }
 
 // Symlink saves a link at path, making its parents.
@@ -153,16 +178,20 @@ func (f *Folder) Symlink(ctx context.Context, path, target string, opts PutOptio
 	}
 	w := opts.write(content.Ref{}, content.Key{})
 	w.Target = target
-	return f.change(ctx, "link", path, func(p *folder.Plan) error { return p.Put(path, w) })
+	return f.create(ctx, "link", path, intent{base: opts.Base}, func(p *folder.Plan) error { return p.Put(path, w) })
 }
 
 // Mkdir makes a directory. With parents it behaves as mkdir -p.
 func (f *Folder) Mkdir(ctx context.Context, path string, attrs Attrs, parents bool) (Result, error) {
-	return f.change(ctx, "make directory", path, func(p *folder.Plan) error { return p.Mkdir(path, attrs, parents) })
+	return f.create(ctx, "make directory", path, intent{dir: true}, func(p *folder.Plan) error { return p.Mkdir(path, attrs, parents) })
 }
 
 // Rename moves a file, link or directory, by the rules of rename(2).
 func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions) (Result, error) {
+	if f.overlay != nil {
+		res, err := f.overlay.rename(ctx, f, from, to, opts)
+		return res, pathError("move "+from+" to", to, err)
+	}
 	return f.change(ctx, "move "+from+" to", to, func(p *folder.Plan) error {
 		return f.doubt(p.Rename(from, to, opts))
 	})
@@ -171,12 +200,20 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 // Link gives the file or link at from another name, by the rules of link(2). to starts
 // from the directory in, unless that is nil.
 func (f *Folder) Link(ctx context.Context, from, to string, in *folder.DirID) (Result, error) {
+	if f.overlay != nil {
+		res, err := f.overlay.link(ctx, f, from, to, in)
+		return res, pathError("link "+from+" as", to, err)
+	}
 	return f.change(ctx, "link "+from+" as", to, func(p *folder.Plan) error { return p.Link(from, to, in) })
 }
 
 // Remove deletes a file, a link or an empty directory, or with recursive a
 // directory and all that is in it.
 func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Result, error) {
+	return f.removeAt(ctx, path, recursive, func(f *Folder) (Result, error) { return f.remove(ctx, path, recursive) })
+}
+
+func (f *Folder) remove(ctx context.Context, path string, recursive bool) (Result, error) {
 	l := lane.Urgent
 	if recursive {
 		l = lane.Bulk
@@ -194,6 +231,10 @@ func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Resul
 // Unlink is Remove for one of a run of names. If nothing short of a failing disk
 // can stop it, it may call sure ahead of the slow part, with the folder locked.
 func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, error) {
+	return f.removeAt(ctx, path, false, func(f *Folder) (Result, error) { return f.unlink(ctx, path, sure) })
+}
+
+func (f *Folder) unlink(ctx context.Context, path string, sure func()) (Result, error) {
 	return f.change(ctx, "remove", path, func(p *folder.Plan) error {
 		err := p.Remove(path, false)
 		if err == nil && len(p.Drafts) == 1 && p.Drafts[0].IsStrike() && f.r.DeletesInBurst() {
@@ -205,6 +246,8 @@ func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, 
 
 // SetAttrs changes attributes.
 func (f *Folder) SetAttrs(ctx context.Context, path string, attrs Attrs) (Result, error) {
+	f, done := f.holder(ctx, path)
+	defer done()
 	return f.change(ctx, "set attributes of", path, func(p *folder.Plan) error { return p.SetAttrs(path, attrs) })
 }
 

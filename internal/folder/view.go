@@ -25,6 +25,8 @@ type Entry struct {
 	Dot    causal.Dot
 	// Version is nil for the root, and for a directory that only its children keep.
 	Version *Version
+	// Ignored says that it stays on this device. A Tree never sets it.
+	Ignored bool
 }
 
 // IsDir reports whether e is a directory.

@@ -48,6 +48,9 @@ func (r *Replica) Lease(l lane.Lane) *Lease {
 	return &Lease{r: r, lane: l, ctx: context.Background(), cancel: func() {}}
 }
 
+// Replica returns the replica whose chunks the lease keeps.
+func (l *Lease) Replica() *Replica { return l.r }
+
 // Put implements content.Store.
 func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
 	on := l.lane

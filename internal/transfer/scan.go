@@ -9,6 +9,9 @@ import (
 	"path"
 	"path/filepath"
 	"runtime"
+	"slices"
+
+	"lockbox/internal/files"
 )
 
 var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
@@ -52,6 +55,10 @@ func scanDir(local, name string) (*Item, []fs.DirEntry) {
 	if err != nil {
 		it.Err = err
 		return it, nil
+	}
+	// The rules go first, so that they apply to the rest.
+	if i := slices.IndexFunc(children, func(e fs.DirEntry) bool { return e.Name() == files.RulesName }); i > 0 {
+		children[0], children[i] = children[i], children[0]
 	}
 	return it, children
 }

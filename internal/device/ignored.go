@@ -1,0 +1,132 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/disk"
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+	"lockbox/internal/identity"
+	"lockbox/internal/replica"
+)
+
+// ignoredDir is laid out as a home, of a circle that has one member and no network.
+// It is outside the store, which may be deleted and refilled.
+const ignoredDir = "ignored"
+
+// ignored runs the replica of the files that stay on this device. Its keys are
+// sealed under the device's own, and are sent nowhere. So an eviction leaves nothing
+// there to rewrap, and the files outlast any change of circle.
+type ignored struct {
+	*files.Overlay
+	d      *Device
+	mode   mode
+	runner *replica.Runner
+	// told is the count that the members have been given.
+	told atomic.Int64
+}
+
+func ignoredSecret(keys *identity.Keys) identity.Secret {
+	return identity.RawKey([32]byte(keys.LocalKey("ignored")))
+}
+
+func (g *ignored) disk() disk.FS { return disk.Sub(g.d.home.Disk, ignoredDir) }
+
+func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
+	g.d, g.mode = d, m
+	var private *replica.Replica
+	keys, err := g.loadKeys()
+	if keys != nil {
+		private, err = g.start(keys)
+	}
+	if err != nil {
+		return fmt.Errorf("open the ignored files (to start without them, move %s out of the home): %w", ignoredDir, err)
+	}
+	g.Overlay = files.NewOverlay(d.replica, private, codec, g.create)
+	return nil
+}
+
+// loadKeys returns nil if nothing has been ignored yet. Keys that are sealed under
+// one of the device's earlier keys are sealed again, before that one is erased.
+func (g *ignored) loadKeys() (keys *identity.Keys, err error) {
+	ours := g.d.keys.Load()
+	for i, kem := range ours.KEMs() {
+		keys, err = identity.Load(g.disk(), identity.KeysFile, ignoredSecret(&identity.Keys{KEM: kem}))
+		if err == nil && i > 0 {
+			return keys, keys.Save(g.disk(), identity.KeysFile, ignoredSecret(ours))
+		} else if !errors.Is(err, identity.ErrLocked) {
+			break
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return keys, err
+}
+
+func (g *ignored) create() (*replica.Replica, error) {
+	h := g.d.home
+	keys, err := identity.Generate(h.Rand, g.d.name)
+	if err != nil {
+		return nil, err
+	}
+	owner, err := identity.Generate(h.Rand, "") // Nobody ever joins or is evicted, so this key is not kept.
+	if err != nil {
+		return nil, err
+	}
+	log, err := circle.NewAt(h.Now().Unix(), keys.Sign, keys.Name, keys.KEM.PublicKey().Bytes(), owner.Sign, nil)
+	if err != nil {
+		return nil, err
+	}
+	keys.Circle = log.ID()
+	// The keys go last, so a crash before that leaves a directory that is made again.
+	for _, step := range []func() error{
+		func() error { return h.Disk.Mkdir(ignoredDir) },
+		func() error { return h.Disk.SyncDir(".") },
+		func() error { return replica.Create(g.disk(), keys.Tenure, log) },
+		func() error { return keys.Save(g.disk(), identity.KeysFile, ignoredSecret(g.d.keys.Load())) },
+	} {
+		if err := step(); err != nil {
+			return nil, fmt.Errorf("make the store of ignored files: %w", err)
+		}
+	}
+	return g.start(keys)
+}
+
+func (g *ignored) start(keys *identity.Keys) (*replica.Replica, error) {
+	h, runner := g.d.home, replica.NewRunner()
+	r, err := replica.Open(replica.Config{
+		Disk: g.disk(), Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(),
+		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None}, Wake: runner.Wake,
+		Salvage: g.mode == exporting, Offline: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if g.runner = runner; g.mode != exporting {
+		runner.Start(r)
+		r.DialsSettled()
+	}
+	return r, nil
+}
+
+// err returns why the replica has stopped, if it has.
+func (g *ignored) err() error {
+	if r := g.Private(); r != nil && r.Err() != nil {
+		return fmt.Errorf("the store of ignored files: %w", r.Err())
+	}
+	return nil
+}
+
+func (g *ignored) close() error {
+	if g.Overlay == nil || g.Private() == nil {
+		return nil
+	}
+	g.runner.Stop()
+	return g.Private().Close()
+}

@@ -1,0 +1,254 @@
+package files
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/pace"
+)
+
+// asideMark is in the name of an ignored file that has made way for a shared one.
+// Whatever the rules say of such a name, the file stays ignored.
+const asideMark = ".ignored-here-"
+
+// A slot is a name in a private directory, or with no name all that is in it.
+type slot struct {
+	dir  folder.DirID
+	name string
+}
+
+// mender keeps the private side in step with the shared one:
+//
+//   - a mirror is where its directory is, and goes with it if it holds nothing;
+//   - a private directory at the path of a shared one is its mirror;
+//   - nothing else is at the path of a shared entry.
+//
+// Changes are noted under the replicas' locks, and mended before the next call
+// on the folder is answered.
+type mender struct {
+	*Overlay
+	wake    chan struct{}
+	pending atomic.Bool
+
+	notes   sync.Mutex
+	slots   map[slot]struct{}
+	mirrors map[folder.DirID]folder.DirID // by the directory that each mirrors
+	shown   map[folder.DirID]folder.DirID // the reverse
+}
+
+// maxSlots is where going through everything takes the place of a list.
+const maxSlots = 1 << 14
+
+func (m *mender) link(dir, mirror folder.DirID) {
+	m.notes.Lock()
+	defer m.notes.Unlock()
+	if m.mirrors == nil {
+		m.mirrors, m.shown = map[folder.DirID]folder.DirID{}, map[folder.DirID]folder.DirID{}
+	}
+	m.mirrors[dir], m.shown[mirror] = mirror, dir
+}
+
+// shownAs returns the id by which users of the folder know a private directory.
+func (m *mender) shownAs(dir folder.DirID) folder.DirID {
+	if id, ok := m.mirrorOf(dir, private); ok {
+		return id
+	}
+	return dir
+}
+
+// mirrorOf returns the other half of a directory and its mirror.
+func (m *mender) mirrorOf(dir folder.DirID, on side) (other folder.DirID, ok bool) {
+	m.notes.Lock()
+	defer m.notes.Unlock()
+	if other, ok = m.mirrors[dir]; on == private {
+		other, ok = m.shown[dir]
+	}
+	return other, ok || dir == folder.DirID{}
+}
+
+func (m *mender) note(at slot) {
+	m.notes.Lock()
+	defer m.notes.Unlock()
+	if m.slots == nil {
+		m.slots = map[slot]struct{}{}
+	} else if len(m.slots) >= maxSlots {
+		clear(m.slots)
+		at = slot{}
+	}
+	m.slots[at] = struct{}{}
+	m.pending.Store(true)
+}
+
+func (m *mender) sharedChanged(dir folder.DirID, name string) {
+	if mirror, ok := m.mirrorOf(dir, shared); ok {
+		if m.note(slot{mirror, name}); name == RulesName {
+			m.publisher.later(rulesSettle)
+		}
+		pace.Poke(m.wake)
+	}
+}
+
+// wrote covers a change of the shared side that came just before a private entry was made.
+func (m *mender) wrote(on side, e *Entry) {
+	if on == private && exists(e) {
+		if _, ok := m.mirrorOf(e.Parent, private); ok {
+			m.note(slot{e.Parent, e.Name})
+		}
+	}
+}
+
+// catchUp mends what has been noted. It takes the overlay's lock.
+func (m *mender) catchUp() {
+	if !m.pending.Load() {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.catchUpLocked()
+}
+
+func (m *mender) catchUpLocked() {
+	m.notes.Lock()
+	slots := m.slots
+	m.slots = nil
+	m.pending.Store(false)
+	m.notes.Unlock()
+	for at := range slots {
+		if err := m.mend(at); err != nil {
+			m.publisher.later(retryDelay) // which mends everything first
+		}
+	}
+}
+
+func (m *mender) mend(at slot) error {
+	var s spot
+	var belongs string // where the directory that it mirrors is
+	err := m.view(func(t trees) (err error) {
+		dir, shown, _ := t.private.DirPath(at.dir)
+		if !shown {
+			return nil
+		} else if s.private, err = t.private.At(at.dir).Lookup(at.name); err != nil {
+			return nil //nolint:nilerr // Nothing is ignored there.
+		}
+		s.path = path.Join(dir, at.name)
+		s.private.Path = s.path
+		s.shared, _ = t.shared.Lookup(s.path)
+		if id, ok := mirrored(&s.private); ok && s.private.IsDir() {
+			m.link(id, s.private.Dir)
+			if now, shown, _ := t.shared.DirPath(id); shown {
+				belongs = now
+			}
+		}
+		return nil
+	})
+	switch e := &s.private; {
+	case err != nil || !exists(e):
+		return err
+	case belongs != "" && belongs != s.path:
+		return m.follow(e, belongs)
+	case e.IsDir() && s.shared.IsDir():
+		return m.mendMirror(&s)
+	case exists(&s.shared):
+		return m.makeRoom(&s)
+	}
+	if _, ok := mirrored(&s.private); ok && s.private.IsDir() {
+		if _, err := m.drop(&s.private); !errors.Is(err, syscall.ENOTEMPTY) {
+			return err
+		}
+		return m.mendIn(&s.private)
+	}
+	return nil
+}
+
+// mendMirror deals with a directory that both sides have.
+func (m *mender) mendMirror(s *spot) error {
+	if id, _ := mirrored(&s.private); id != s.shared.Dir {
+		m.link(s.shared.Dir, s.private.Dir)
+		attrs := Attrs{Xattrs: map[string][]byte{mirrorAttr: s.shared.Dir[:]}}
+		if _, err := m.root(private).SetAttrs(context.Background(), s.path, attrs); err != nil {
+			return err
+		}
+		m.publisher.later(rulesSettle)
+	}
+	return m.mendIn(&s.private)
+}
+
+func (m *mender) mendIn(dir *Entry) error {
+	entries, err := m.root(private).In(dir.Dir).List(context.Background(), "")
+	for i := range entries {
+		err = errors.Join(err, m.mend(slot{dir.Dir, entries[i].Name}))
+	}
+	return err
+}
+
+// follow moves a mirror to where its directory has gone.
+func (m *mender) follow(mirror *Entry, to string) (err error) {
+	var others []slot
+	// The mirror itself may be in the way, and so may another that has yet to follow.
+	if within(to, mirror.Path) {
+		if *mirror, err = m.setAside(mirror); err != nil {
+			return err
+		}
+	}
+	for _, dir := range lineage(to) {
+		if s, _ := m.find(folder.DirID{}, dir); exists(&s.private) && (dir == to || !s.private.IsDir()) {
+			aside, err := m.setAside(&s.private)
+			if err != nil {
+				return err
+			}
+			others = append(others, slot{aside.Parent, aside.Name})
+		}
+	}
+	if err := m.makeWay(private, parentOf(to)); err != nil {
+		return err
+	}
+	moved, err := m.root(private).In(mirror.Parent).Rename(context.Background(), mirror.Name, to, RenameOptions{To: &folder.DirID{}})
+	if err != nil {
+		return err
+	}
+	m.publisher.later(rulesSettle) // Other rules apply there.
+	for _, at := range others {
+		err = errors.Join(err, m.mend(at))
+	}
+	return errors.Join(err, m.mendIn(&moved.Entry))
+}
+
+// makeRoom takes a private entry from the path of a shared one.
+func (m *mender) makeRoom(s *spot) error {
+	e, same := &s.private, false
+	if theirs := &s.shared; !e.IsDir() && theirs.Kind == e.Kind && theirs.Content.Sum == e.Content.Sum && theirs.Target() == e.Target() {
+		// A crash came between publishing it and removing it.
+		_ = m.shared.View(func(*folder.Tree) { same = theirs.Author == m.shared.Self() && len(m.shared.Holders(theirs.Version)) > 0 })
+	}
+	var err error
+	if same {
+		_, err = m.root(private).Remove(context.Background(), e.Path, false)
+	} else if _, mirror := mirrored(e); mirror && e.IsDir() {
+		if _, err = m.drop(e); errors.Is(err, syscall.ENOTEMPTY) {
+			_, err = m.setAside(e)
+		}
+	} else {
+		_, err = m.setAside(e)
+	}
+	return err
+}
+
+func (m *mender) setAside(e *Entry) (Entry, error) {
+	const tagLength, longestExt = 6, 16
+	stem, ext := e.Name, path.Ext(e.Name)
+	if ext == stem || len(ext) > longestExt || e.IsDir() {
+		ext = ""
+	}
+	tail := asideMark + strings.ToLower(rand.Text()[:tagLength]) + ext
+	stem = strings.ToValidUTF8(stem[:min(len(stem)-len(ext), folder.MaxName-len(tail))], "")
+	to := path.Join(parentOf(e.Path), stem+tail)
+	res, err := m.root(private).Rename(context.Background(), e.Path, to, RenameOptions{NoReplace: true})
+	return res.Entry, err
+}

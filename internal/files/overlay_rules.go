@@ -1,0 +1,119 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+	"sync"
+
+	"github.com/git-pkgs/gitignore"
+
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+)
+
+// RulesName is the name of a file that says what to ignore in and below its directory.
+const RulesName = ".lockboxignore"
+
+const (
+	maxRulesSize = 1 << 20
+	cachedRules  = 64
+)
+
+// rules are those in force in one directory.
+type rules struct {
+	matcher *gitignore.Matcher // nil if there are none
+	// unread says that a file of rules cannot be read. It then matches everything,
+	// since a file can be sent later but never taken back.
+	unread bool
+}
+
+// match reports whether a new entry in the rules' directory is to be ignored. A file
+// of rules is ignored only along with its directory.
+func (r rules) match(name string, isDir bool) bool {
+	if !isDir && path.Base(name) == RulesName {
+		if name, isDir = parentOf(name), true; name == "" || r.matcher == nil {
+			return false
+		}
+		return r.matcher.MatchPath(name, true)
+	}
+	return r.unread || r.matcher != nil && r.matcher.MatchPath(name, isDir)
+}
+
+// rulesCache has matchers by the places and sums of the files that they were made from.
+type rulesCache struct {
+	mu sync.Mutex
+	of map[string]*gitignore.Matcher
+}
+
+func (c *rulesCache) get(key string) *gitignore.Matcher {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.of[key]
+}
+
+func (c *rulesCache) put(key string, m *gitignore.Matcher) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.of == nil || len(c.of) >= cachedRules {
+		c.of = map[string]*gitignore.Matcher{}
+	}
+	c.of[key] = m
+}
+
+// rulesIn returns the rules for the entries of a directory, which need not exist.
+func (o *Overlay) rulesIn(dir string) (r rules) {
+	var found []Entry
+	var key strings.Builder
+	lease := o.shared.Lease(lane.Urgent)
+	err := o.shared.View(func(t *folder.Tree) {
+		var at Entry
+		for _, dir := range append([]string{""}, lineage(dir)...) {
+			if dir != "" {
+				if at, _ = t.At(at.Dir).Lookup(path.Base(dir)); !at.IsDir() {
+					break
+				}
+			}
+			if e, _ := t.At(at.Dir).Lookup(RulesName); e.Kind == folder.File {
+				e.Path, found = dir, append(found, e)
+				fmt.Fprintf(&key, "%s\x00%x", dir, e.Content.Sum)
+			}
+		}
+		if r.matcher = o.rules.get(key.String()); r.matcher == nil {
+			for i := range found {
+				lease.Pin(found[i].Content)
+			}
+		}
+	})
+	if err != nil || found == nil || r.matcher != nil {
+		return r // After an error, the change that follows fails too.
+	}
+	defer lease.Release()
+	r.matcher = gitignore.New("")
+	for i := range found {
+		lease.PinEntry(&found[i])
+		text, err := readRules(lease, found[i].Content)
+		r.matcher.AddPatterns(text, found[i].Path)
+		r.unread = r.unread || err != nil
+	}
+	if r.unread {
+		o.publisher.later(retryDelay)
+	} else {
+		o.rules.put(key.String(), r.matcher)
+	}
+	return r
+}
+
+var errRulesTooLarge = errors.New("a file of rules is too large")
+
+func readRules(from content.Store, ref content.Ref) ([]byte, error) {
+	if ref.Size > maxRulesSize {
+		return nil, errRulesTooLarge
+	}
+	r := content.NewReader(from, ref)
+	defer r.Close()
+	return io.ReadAll(io.NewSectionReader(r, 0, ref.Size))
+}
