@@ -18,6 +18,7 @@ type Status struct {
 	HubConnected    bool      `json:"hub_connected"`
 	HubError        string    `json:"hub_error,omitempty"` // why an enrolled device has no hub
 	Files           int       `json:"files"`
+	Ignored         int       `json:"ignored"` // not among Files
 	Unsynced        int       `json:"unsynced"`
 	UnsyncedChanges int       `json:"unsynced_changes"` // deletions and directories too
 	Incoming        int       `json:"incoming"`
@@ -101,6 +102,7 @@ type Invitation struct {
 type EvictionPlan struct {
 	Target    Device    `json:"target"`
 	Warnings  []string  `json:"warnings"`
+	Ignored   int       `json:"ignored"` // files that the target keeps to itself
 	LastWrite time.Time `json:"last_write,omitzero"`
 }
 
@@ -114,6 +116,8 @@ type MembershipChange struct {
 	Epoch   string   `json:"epoch"`
 	Holders []string `json:"holders"`
 	Hub     bool     `json:"hub"`
+	// Ignored counts the files that a device which has left did not hand over.
+	Ignored int `json:"ignored,omitempty"`
 	// Phrase is the new owner phrase, if that is what changed.
 	Phrase string `json:"phrase,omitempty"`
 	// Code is what an admin needs in order to approve a phrase that was forgotten.
@@ -147,6 +151,8 @@ type Entry struct {
 	// Local says that the content is on this disk, and Pinned that it is kept there.
 	Local  bool `json:"local"`
 	Pinned bool `json:"pinned"`
+	// Ignored says that it stays on this device.
+	Ignored bool `json:"ignored"`
 	// Device names the version's author.
 	Device string `json:"device"`
 	// DeviceLabel is the author's Label. A directory's listing leaves it out.
@@ -182,8 +188,10 @@ type Change struct {
 	Bytes int64 `json:"bytes"`
 	// Version is the one that now stands at a single path.
 	Version string `json:"version,omitempty"`
-	// Level is the level that was reached.
-	Level string `json:"level"`
+	// Level is the level that was reached by all but the files that Ignored counts,
+	// which are only saved. It is Saved if nothing else has changed.
+	Level   string `json:"level"`
+	Ignored int    `json:"ignored,omitempty"`
 	// Skipped counts the files of a Checkout that were left alone, being unedited there
 	// and changed in the folder. Conflicts counts those that had changed in both.
 	Skipped   int `json:"skipped,omitempty"`
@@ -230,7 +238,7 @@ const (
 
 // Wait says how long a write waits, and for what.
 type Wait struct {
-	// Level is Synced if empty.
+	// Level is Synced if empty, or Saved for what is ignored.
 	Level string
 	// Timeout bounds the time without progress. If it is nil
 	// the bound is 30 s, and the wait ends early when no member is reachable.

@@ -77,7 +77,7 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		total.Files, total.Bytes = total.Files+change.Files, total.Bytes+change.Bytes
 		total.Skipped, total.Conflicts = total.Skipped+change.Skipped, total.Conflicts+change.Conflicts
 		total.Version, total.Level = cmp.Or(total.Version, change.Version), cmp.Or(total.Level, change.Level)
-		if HasCode(err, CodeWaiting) {
+		if OnlySaved(err) {
 			waiting, total.Level = err, Saved
 		} else if err != nil {
 			cancel(err)

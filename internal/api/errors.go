@@ -6,7 +6,7 @@ import "errors"
 type Error struct {
 	Message string `json:"error"`
 	Code    string `json:"code"`
-	// Saved is the change that is safe here, if Code is CodeWaiting or CodeIncomplete.
+	// Saved is the change that is safe here, if Code is CodeWaiting, CodeIgnored or CodeIncomplete.
 	Saved *Change `json:"saved,omitempty"`
 
 	status int // of the response that a client read it from
@@ -19,6 +19,8 @@ const (
 	// CodeWaiting says that a change is safe on this device, but has not reached
 	// the level that was asked for.
 	CodeWaiting = "waiting"
+	// CodeIgnored is CodeWaiting for files that never will, since they are ignored.
+	CodeIgnored = "ignored"
 	// CodeIncomplete says that an undo did what it could, and that this is not all.
 	CodeIncomplete  = "incomplete"
 	CodeBadRequest  = "bad-request"
@@ -31,3 +33,7 @@ func HasCode(err error, code string) bool {
 	failure, ok := errors.AsType[*Error](err)
 	return ok && failure.Code == code
 }
+
+// OnlySaved reports whether err says that a change is on this device, though not
+// at the level that was asked for.
+func OnlySaved(err error) bool { return HasCode(err, CodeWaiting) || HasCode(err, CodeIgnored) }

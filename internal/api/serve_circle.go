@@ -18,7 +18,7 @@ func (s *server) status(*http.Request) (Status, error) {
 		Device: now.Device.String(), Name: now.Name, Circle: now.Log.ID().String(), State: now.State,
 		Epoch: now.Log.EpochString(), RecipientDigest: hex.EncodeToString(digest[:]), Members: []string{},
 		PeersOnline: now.PeersOnline, HubConnected: now.HubConnected,
-		Files: now.Files, Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
+		Files: now.Files, Ignored: now.Ignored, Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
 		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
 		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,
 		Absent: now.Absent, AbsentUnsynced: now.AbsentThin, Unheld: now.Unheld, Stored: now.Stored, CacheSize: now.CacheSize,
@@ -135,7 +135,7 @@ func (s *server) planEviction(r *http.Request) (EvictionPlan, error) {
 	described := describeDevice(plan.Target)
 	described.Self = target.ID == s.device.ID()
 	return EvictionPlan{
-		Target: described, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
+		Target: described, Ignored: plan.Ignored, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
 	}, err
 }
 
@@ -162,7 +162,9 @@ func (s *server) leave(r *http.Request) (MembershipChange, error) {
 	}
 	s.awaitCompany(r.Context())
 	change, err := s.device.Leave(r.Context())
-	return describeChange(change), err
+	left := describeChange(change)
+	left.Ignored = s.device.Status().Ignored
+	return left, err
 }
 
 func (s *server) phrase(r *http.Request) (MembershipChange, error) {

@@ -86,7 +86,7 @@ func explain(err error) (status int, failure *Error) {
 		if failure.Code == CodeWaiting {
 			return http.StatusGatewayTimeout, failure
 		}
-		if failure.Code == CodeIncomplete {
+		if failure.Code == CodeIncomplete || failure.Code == CodeIgnored {
 			return http.StatusConflict, failure
 		}
 		return http.StatusBadRequest, failure

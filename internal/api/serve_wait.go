@@ -139,7 +139,7 @@ func (s *server) sync(r *http.Request) (Change, error) {
 	}
 	s.awaitCompany(ctx)
 	done, err := s.await(ctx, Change{}, wait, s.files.Sync)
-	if err == nil && s.mount != nil {
+	if done.Ignored = s.device.Status().Ignored; err == nil && s.mount != nil {
 		err = s.mount.Settle(ctx)
 	}
 	return done, err

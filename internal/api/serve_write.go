@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -41,7 +42,7 @@ func (s *server) writeTree(change func(*http.Request) (written, error), takes ..
 		if err != nil {
 			return err
 		}
-		done := Change{Files: result.Files, Bytes: result.Bytes, Skipped: result.skipped, Conflicts: result.conflicts}
+		done := Change{Files: result.Files, Bytes: result.Bytes, Ignored: result.Ignored, Skipped: result.skipped, Conflicts: result.conflicts}
 		if result.Entry.Version != nil {
 			done.Version = result.Entry.ID.String()
 			w.Header().Set("ETag", etag(result.Entry))
@@ -51,6 +52,11 @@ func (s *server) writeTree(change func(*http.Request) (written, error), takes ..
 			_, err := s.files.Wait(ctx, result.Result, level, idle)
 			return err
 		})
+		if err == nil && staysHere(result.Result) {
+			if done.Level = Saved; wait.Level != Saved && r.URL.Query().Has("wait") && done.Ignored > 0 {
+				err = &Error{Code: CodeIgnored, Message: "saved on this device, where it stays: a " + files.RulesName + " file matches it", Saved: &done}
+			}
+		}
 		if err == nil || HasCode(err, CodeWaiting) {
 			err = cmp.Or(leftOver(done), err)
 		}
@@ -59,6 +65,14 @@ func (s *server) writeTree(change func(*http.Request) (written, error), takes ..
 		}
 		return err
 	}).taking(append(takes, "wait", "timeout")...)
+}
+
+// staysHere reports whether a change concerns only what is ignored.
+func staysHere(result files.Result) bool {
+	if result.Ignored > 0 {
+		return result.Ignored == result.Files
+	}
+	return result.Entry.Ignored || len(result.Receipts) > 0 && !slices.ContainsFunc(result.Receipts, func(r files.Receipt) bool { return !r.Ignored() })
 }
 
 // putFile replaces only a version that If-Match names. Any other survives as a

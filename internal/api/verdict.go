@@ -49,6 +49,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Not synced: " + s.whyAbsent(obstacles)
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
+	case s.Ignored > 0:
+		s.Safe, s.Verdict = true, "Safe to close the lid: every file is on at least two devices, apart from "+text.Count(s.Ignored, "ignored file")+" on this one alone."
 	case s.Files == 0:
 		s.Safe, s.Verdict = true, "Safe to close the lid: the folder is empty."
 	default:

@@ -57,6 +57,8 @@ func (c *lsCmd) name(entry api.Entry) string {
 
 func presence(entry api.Entry) string {
 	switch {
+	case entry.Ignored:
+		return "ignored"
 	case entry.Local && entry.Pinned:
 		return "pinned"
 	case entry.Type == "dir":

@@ -135,7 +135,7 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.status
 	}
-	if api.HasCode(err, api.CodeWaiting) {
+	if api.OnlySaved(err) {
 		return exitWaiting
 	}
 	return exitFailed

@@ -59,6 +59,9 @@ func (statusCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		} else if s.Unlock == org.UnlockHub {
 			rows = append(rows, []string{"Unlocking", "needs no hub until " + text.Time(s.OfflineUntil.Local())})
 		}
+		if s.Ignored > 0 {
+			rows = append(rows, []string{"Ignored", text.Count(s.Ignored, "file") + " on this device alone"})
+		}
 		if s.Incoming > 0 {
 			rows = append(rows, []string{"Fetching", text.Count(s.Incoming, "version")})
 		}

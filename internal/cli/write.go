@@ -18,7 +18,7 @@ import (
 
 // waitFlags are the flags of every command that changes the folder.
 type waitFlags struct {
-	Wait    string         `enum:"saved,synced,all" default:"synced" placeholder:"LEVEL" help:"Wait until it is saved (on this disk), synced (on two devices; the default) or on all online devices."`
+	Wait    string         `enum:",saved,synced,all" default:"" placeholder:"LEVEL" help:"Wait until it is saved (on this disk), synced (on two devices; the default) or on all online devices."`
 	Timeout *time.Duration `placeholder:"30s" help:"Give up waiting after this long without progress."`
 }
 
@@ -33,7 +33,7 @@ func (f waitFlags) wait() api.Wait { return api.Wait{Level: f.Wait, Timeout: f.T
 
 // changed reports a write, which has happened even if the wait for others failed.
 func (e *env) changed(change api.Change, err error, forPeople func()) error {
-	if err != nil && !api.HasCode(err, api.CodeWaiting) {
+	if err != nil && !api.OnlySaved(err) {
 		return err
 	}
 	if printErr := e.result(change, forPeople); printErr != nil {
@@ -52,9 +52,12 @@ func (f waitFlags) changeEach(ctx context.Context, e *env, client *api.Client, p
 	stop := e.showProgress(ctx, syncGauge(client))
 	for _, path := range paths {
 		change, err := write(path, wait)
+		total.Ignored += change.Ignored
 		total.Files, total.Version, total.Level = total.Files+change.Files, change.Version, change.Level
 		if api.HasCode(err, api.CodeWaiting) {
 			waiting, wait = err, api.Wait{Level: api.Saved}
+		} else if api.OnlySaved(err) {
+			waiting = err
 		} else if failed = err; failed != nil {
 			break
 		}
@@ -92,8 +95,18 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		e.notef("lockbox: %s had changed in the folder too, and both versions are kept: see `lockbox conflicts`.", text.Count(change.Conflicts, "file"))
 	}
 	return e.changed(change, err, func() {
-		e.printf("%s, %s: %s.", text.Count(change.Files, "file"), text.Bytes(change.Bytes), levelInWords[change.Level])
+		e.printf("%s, %s: %s%s.", text.Count(change.Files, "file"), text.Bytes(change.Bytes), levelInWords[change.Level], exceptIgnored(change))
 	})
+}
+
+func exceptIgnored(change api.Change) string {
+	switch {
+	case change.Ignored == 0:
+		return ""
+	case change.Level == api.Saved:
+		return " (" + text.Count(change.Ignored, "ignored file") + ")"
+	}
+	return ", apart from " + text.Count(change.Ignored, "ignored file") + " on this device alone"
 }
 
 var levelInWords = map[string]string{
@@ -187,7 +200,7 @@ func (c *syncCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	stop()
 	return e.changed(change, err, func() {
 		if err == nil {
-			e.printf("Everything is %s.", levelInWords[change.Level])
+			e.printf("Everything is %s%s.", levelInWords[change.Level], exceptIgnored(change))
 		}
 	})
 }

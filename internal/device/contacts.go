@@ -28,6 +28,8 @@ type contact struct {
 	Heard time.Time `json:"heard,omitzero"`
 	// Heads are those of the newest log of ours that it is known to have on disk.
 	Heads []circle.RecordID `json:"heads"`
+	// Ignored counts the files that it keeps to itself.
+	Ignored int `json:"ignored,omitempty"`
 
 	online     bool
 	fullAt     time.Time // when it last said that its disk is full
@@ -99,6 +101,9 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 			if k.Heard = p.Heard; p.Epoch == log.Epoch() {
 				k.Heads = log.Heads()
 			}
+			if p.Agreed {
+				k.Ignored = p.Ignored
+			}
 			if p.DiskFull {
 				k.fullAt = now
 			}
@@ -107,7 +112,7 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 	}
 	for id, k := range next {
 		old := c.of[id]
-		c.dirty = c.dirty || k.online != old.online || !slices.Equal(k.Heads, old.Heads) || k.online && now.Sub(c.savedAt) > contactsPeriod
+		c.dirty = c.dirty || k.online != old.online || k.Ignored != old.Ignored || !slices.Equal(k.Heads, old.Heads) || k.online && now.Sub(c.savedAt) > contactsPeriod
 	}
 	c.of = next
 	return next

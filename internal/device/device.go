@@ -148,6 +148,7 @@ func (d *Device) open(m mode) error {
 	d.watcher.Go(func() { d.stop(d.watch(guard)) })
 	d.watcher.Go(d.followUndos)
 	d.watcher.Go(func() { d.ignored.Run(d.ctx) })
+	d.watcher.Go(d.ignored.tell)
 	return nil
 }
 

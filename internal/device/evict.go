@@ -31,6 +31,8 @@ type EvictionPlan struct {
 	// OnlyThere counts versions that only the target is known to hold.
 	OnlyThere int
 	onlyPaths []string
+	// Ignored counts the files that the target kept to itself, when it last said.
+	Ignored int
 	// LastWrite is when the target last changed the folder, by its own clock.
 	LastWrite time.Time
 	// Reached counts the members online, other than this one and the target.
@@ -49,6 +51,9 @@ func (d *Device) PlanEviction(ctx context.Context, target circle.DeviceID) (Evic
 	s := d.Status()
 	p := EvictionPlan{Hub: s.HubConnected, LastWrite: d.lastWrite(target)}
 	p.OnlyThere, p.onlyPaths = d.replica.OnlyOn(target)
+	if p.Ignored = d.observe(s.Log, s.Status)[target.String()].Ignored; target == d.id {
+		p.Ignored = s.Ignored
+	}
 	var known bool
 	if p.Target, known = s.Log.Device(target); !known {
 		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
@@ -126,6 +131,9 @@ func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int
 	}
 	if p.OnlyThere > 0 {
 		p.add("Only %s is known to hold %s.", name, someFiles(p.OnlyThere, p.onlyPaths))
+	}
+	if p.Ignored > 0 {
+		p.add("%s has %s, which no other device holds.", name, text.Count(p.Ignored, "ignored file"))
 	}
 	if now.Sub(p.LastWrite) < recentWrite {
 		p.add("%s changed the folder %s. If that was not you, `lockbox restore --device %.8s --since TIME` undoes it.",

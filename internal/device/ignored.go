@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync/atomic"
+	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/identity"
+	"lockbox/internal/pace"
 	"lockbox/internal/replica"
 )
 
@@ -24,11 +25,10 @@ const ignoredDir = "ignored"
 // there to rewrap, and the files outlast any change of circle.
 type ignored struct {
 	*files.Overlay
-	d      *Device
-	mode   mode
-	runner *replica.Runner
-	// told is the count that the members have been given.
-	told atomic.Int64
+	d       *Device
+	mode    mode
+	runner  *replica.Runner
+	changed chan struct{}
 }
 
 func ignoredSecret(keys *identity.Keys) identity.Secret {
@@ -38,7 +38,7 @@ func ignoredSecret(keys *identity.Keys) identity.Secret {
 func (g *ignored) disk() disk.FS { return disk.Sub(g.d.home.Disk, ignoredDir) }
 
 func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
-	g.d, g.mode = d, m
+	g.d, g.mode, g.changed = d, m, make(chan struct{}, 1)
 	var private *replica.Replica
 	keys, err := g.loadKeys()
 	if keys != nil {
@@ -48,6 +48,7 @@ func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
 		return fmt.Errorf("open the ignored files (to start without them, move %s out of the home): %w", ignoredDir, err)
 	}
 	g.Overlay = files.NewOverlay(d.replica, private, codec, g.create)
+	d.replica.SetIgnored(uint32(g.Count()))
 	return nil
 }
 
@@ -111,8 +112,27 @@ func (g *ignored) start(keys *identity.Keys) (*replica.Replica, error) {
 	if g.runner = runner; g.mode != exporting {
 		runner.Start(r)
 		r.DialsSettled()
+		r.Watch(func(folder.DirID, string) { pace.Poke(g.changed) })
 	}
 	return r, nil
+}
+
+// tell keeps the members' count of the ignored files current, until the device stops.
+func (g *ignored) tell() {
+	const pause = 3 * time.Second
+	for done := g.d.ctx.Done(); ; {
+		select {
+		case <-done:
+			return
+		case <-g.changed:
+		}
+		select {
+		case <-done:
+			return
+		case <-time.After(pause):
+			g.d.replica.SetIgnored(uint32(g.Count()))
+		}
+	}
 }
 
 // err returns why the replica has stopped, if it has.

@@ -44,6 +44,9 @@ func (d *Device) Leave(ctx context.Context) (Change, error) {
 func (d *Device) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	const stall = 30 * time.Second
 	d.gather(ctx)
+	if err := d.ignored.Publish(ctx); err != nil {
+		return err
+	}
 	for {
 		draft, err := d.Log().Leave(d.id)
 		if err == nil {

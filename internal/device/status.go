@@ -21,6 +21,8 @@ type Status struct {
 	Log          *circle.Log
 	PeersOnline  int
 	HubConnected bool
+	// Ignored counts the files that stay on this device. Files leaves them out.
+	Ignored int
 	// Addrs is where other devices can dial this one.
 	Addrs []string
 }
@@ -28,7 +30,7 @@ type Status struct {
 // Status returns how the device stands. It counts the files that are not
 // synced, so it is not for polling while writes are under way.
 func (d *Device) Status() Status {
-	s := Status{Device: d.id, Name: d.name}
+	s := Status{Device: d.id, Name: d.name, Ignored: d.ignored.Count()}
 	s.Log, s.Status = d.replicaStatus()
 	if n := d.net.Load(); n != nil {
 		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()

@@ -188,7 +188,7 @@ func TestWaitAloneStallsButSaves(t *testing.T) {
 	if _, err := n.Wait(t.Context(), res, replica.Synced, time.Millisecond); !errors.Is(err, files.ErrStalled) {
 		t.Fatalf("got %v", err)
 	}
-	if _, saved := n.Replica().Reached(res.Receipts[0], replica.Saved); !saved {
+	if _, saved := n.Replica().Reached(res.Receipts[0].Receipt, replica.Saved); !saved {
 		t.Error("the wait ended before the change was saved")
 	}
 }

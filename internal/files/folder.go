@@ -99,6 +99,17 @@ type Receipt struct {
 // Ignored reports whether that part stays on this device.
 func (r Receipt) Ignored() bool { return r.private != nil }
 
+// Latest returns the receipts of a change, after those of earlier ones that they do
+// not cover. What is ignored reaches the disk apart from what is shared.
+func Latest(earlier, change []Receipt) []Receipt {
+	for _, r := range earlier {
+		if !slices.ContainsFunc(change, func(c Receipt) bool { return c.private == r.private }) {
+			change = append(slices.Clip(change), r)
+		}
+	}
+	return change
+}
+
 func (f *Folder) receipt(r *replica.Receipt) Receipt {
 	if f.ignoredBy != nil {
 		return Receipt{r, f.r}

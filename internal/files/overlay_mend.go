@@ -225,7 +225,9 @@ func (m *mender) makeRoom(s *spot) error {
 	e, same := &s.private, false
 	if theirs := &s.shared; !e.IsDir() && theirs.Kind == e.Kind && theirs.Content.Sum == e.Content.Sum && theirs.Target() == e.Target() {
 		// A crash came between publishing it and removing it.
-		_ = m.shared.View(func(*folder.Tree) { same = theirs.Author == m.shared.Self() && len(m.shared.Holders(theirs.Version)) > 0 })
+		_ = m.shared.View(func(*folder.Tree) {
+			same = theirs.Author == m.shared.Self() && len(m.shared.Holders(theirs.Version)) > 0
+		})
 	}
 	var err error
 	if same {
@@ -241,14 +243,20 @@ func (m *mender) makeRoom(s *spot) error {
 }
 
 func (m *mender) setAside(e *Entry) (Entry, error) {
+	to := path.Join(parentOf(e.Path), AsideName(e.Name))
+	res, err := m.root(private).Rename(context.Background(), e.Path, to, RenameOptions{NoReplace: true})
+	return res.Entry, err
+}
+
+func isAside(name string) bool { return strings.Contains(path.Base(name), asideMark) }
+
+// AsideName returns a new name for an ignored file, under which it stays ignored.
+func AsideName(name string) string {
 	const tagLength, longestExt = 6, 16
-	stem, ext := e.Name, path.Ext(e.Name)
-	if ext == stem || len(ext) > longestExt || e.IsDir() {
+	stem, ext := name, path.Ext(name)
+	if ext == stem || len(ext) > longestExt {
 		ext = ""
 	}
 	tail := asideMark + strings.ToLower(rand.Text()[:tagLength]) + ext
-	stem = strings.ToValidUTF8(stem[:min(len(stem)-len(ext), folder.MaxName-len(tail))], "")
-	to := path.Join(parentOf(e.Path), stem+tail)
-	res, err := m.root(private).Rename(context.Background(), e.Path, to, RenameOptions{NoReplace: true})
-	return res.Entry, err
+	return strings.ToValidUTF8(stem[:min(len(stem)-len(ext), folder.MaxName-len(tail))], "") + tail
 }

@@ -30,7 +30,7 @@ func (o *Overlay) sideFor(f *Folder, s *spot, to intent) side {
 		if to.base == nil || s.shared.IsDir() || o.sharedKnows(to.base) {
 			return shared
 		}
-	case exists(&s.private):
+	case exists(&s.private), isAside(s.path) && o.Private() != nil:
 		return private
 	case to.base != nil && o.sharedKnows(to.base), !to.dir && o.vacancies.has(s.path, o.shared.Now()):
 		return shared

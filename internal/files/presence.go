@@ -29,6 +29,9 @@ func (f *Folder) Presence(e *Entry) (p Presence) {
 
 // presence and local need the replica's lock.
 func (f *Folder) presence(e *Entry) Presence {
+	if e.Ignored {
+		return Presence{Copies: 1, Local: true}
+	}
 	return Presence{len(f.r.Holders(e.Version)), f.local(e), f.r.Pinned(e)}
 }
 
@@ -38,7 +41,7 @@ func (f *Folder) local(e *Entry) bool { return !e.Content.Stored() || f.r.Has(e.
 // stands even if some content cannot be fetched now.
 func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 	top, err := f.Stat(ctx, path)
-	if err != nil {
+	if err != nil || top.Ignored { // which is never anywhere else
 		return res, err
 	} else if err := f.r.SetPin(top.Object(), true); err != nil {
 		return res, pathError("pin", path, err)
@@ -48,7 +51,7 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 		var dots causal.Set
 		res, again = Result{}, false
 		err = f.Walk(ctx, path, true, func(e Entry, p Presence) error {
-			if res.count(&e.Meta); e.Content.Stored() {
+			if res.count(&e.Meta); e.Content.Stored() && !e.Ignored {
 				dots.Add(e.Dot)
 				again = again || !p.Local && p.Pinned
 			}

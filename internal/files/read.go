@@ -200,6 +200,9 @@ func (f *Folder) OpenVersion(ctx context.Context, path, id string) (*File, error
 // OpenEntry opens the bytes that e describes, wherever the file has gone since.
 // They must still be in the folder or its history.
 func (f *Folder) OpenEntry(ctx context.Context, e *Entry) (*File, error) {
+	if e.Ignored {
+		f = f.overlay.layer(f, private, f.dir)
+	}
 	return f.open(ctx, e.Path, func(t *folder.Tree) (Entry, error) {
 		if !t.Shown.Has(e.Dot) && !t.Past.Has(e.Dot) {
 			return Entry{}, syscall.ENOENT

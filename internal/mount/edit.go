@@ -33,7 +33,9 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 		if f.source != nil {
 			base = f.source.Content
 		}
-		f.lease = ch.folder.Lease()
+		ch.mu.Lock()
+		f.lease = n.parent.dir.view.LeaseFor(n.name, f.source)
+		ch.mu.Unlock()
 		f.editor = ch.folder.Codec().NewEditor(f.lease, base)
 		f.keptFrom, f.keptTo = 0, base.Size
 	}

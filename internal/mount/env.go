@@ -109,13 +109,9 @@ func (env *env) awaitReady(interrupted <-chan struct{}) fuse.Status {
 	return env.status(err)
 }
 
-func (env *env) awaitDisk(receipts []*replica.Receipt) error {
-	for _, r := range receipts {
-		if _, err := env.folder.Replica().Wait(env.ctx, r, replica.Saved); err != nil {
-			return err
-		}
-	}
-	return nil
+func (env *env) awaitDisk(receipts []files.Receipt) error {
+	_, err := env.folder.Wait(env.ctx, files.Result{Receipts: receipts}, replica.Saved, 0)
+	return err
 }
 
 // openVersion opens v's bytes from a name's history.

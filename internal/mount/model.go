@@ -25,8 +25,9 @@ func (ch *changer) findModel(f *openFile) {
 		return
 	}
 	if model, err := dir.view.Open(ch.ctx, dir.model); err == nil {
-		f.model = model
-		f.editor.Resemble(model.Content)
+		if f.model = model; model.Lease().Replica() == f.lease.Replica() {
+			f.editor.Resemble(model.Content)
+		}
 	}
 	dir.model = ""
 }

@@ -75,7 +75,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 
 func (m *Mount) mount() (server *conn, err error) {
 	err = coverEmpty(m.dir, func() error {
-		m.fs.unwatch = m.fs.folder.Replica().Watch(m.fs.notices.changed)
+		m.fs.unwatch = m.fs.folder.Watch(m.fs.notices.changed)
 		if server, err = serve(m.fs, m.dir); err != nil {
 			m.fs.unwatch()
 			return fmt.Errorf("cannot mount on %s: %w; %s", m.dir, err, installHint)

@@ -11,7 +11,6 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
-	"lockbox/internal/replica"
 )
 
 // A node is an inode that the kernel knows. It is in one of three states:
@@ -37,7 +36,7 @@ type node struct {
 	stored   version // zero until a new file is first saved
 
 	// receipts are those of its last save, which a later fsync waits for.
-	receipts []*replica.Receipt
+	receipts []files.Receipt
 
 	dir  *directory
 	file *openFile // while it is open

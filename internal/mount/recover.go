@@ -105,13 +105,14 @@ func (ds *drafts) recoverDraft(draftName string) error {
 	}
 	beside := state.Rewrite && (err == nil || base.size > 0) || current.IsDir() || !base.sameBytes(&current)
 	var from content.Ref
-	if source, err := ds.openVersion(dir, name, base); err == nil {
+	source, err := ds.openVersion(dir, name, base)
+	if err == nil {
 		defer source.Close()
 		from = source.Content
 	} else if !errors.Is(err, syscall.ENOENT) { // Without its base, what was written is still worth having.
 		return err
 	}
-	lease := ds.folder.Lease()
+	lease := dir.LeaseFor(name, source)
 	defer lease.Release()
 	e := ds.folder.Codec().NewEditor(lease, from)
 	defer e.Close()
@@ -122,9 +123,12 @@ func (ds *drafts) recoverDraft(draftName string) error {
 	if err != nil || current.Kind == folder.File && current.Content.Sum == ref.Sum {
 		return err
 	}
-	opts := files.PutOptions{Attrs: folder.Attrs{Mode: &state.Mode, MTime: &state.MTime}, Base: &current}
+	opts := files.PutOptions{Attrs: folder.Attrs{Mode: &state.Mode, MTime: &state.MTime}, Base: &current, From: lease}
 	if beside {
 		name, opts.Base = unfinishedName(name, time.Unix(0, state.MTime)), &folder.Entry{}
+		if lease.Replica() != ds.folder.Replica() {
+			name = files.AsideName(name) // No rule may match the new name.
+		}
 		ds.log.Warn(`a file was being written when the device last stopped; what it held is beside it, with "unfinished" in the name`)
 	}
 	res, err := dir.Commit(ds.ctx, name, ref, key, opts)

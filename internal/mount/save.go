@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	}
 	defer sv.own(n.parent, n.name)()
 	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
-	e, err := sv.made(n.parent.dir.view.Commit(sv.ctx, n.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base()}))
+	e, err := sv.made(n.parent.dir.view.Commit(sv.ctx, n.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
 	if err != nil {
 		return err
 	}

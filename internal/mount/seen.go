@@ -165,7 +165,7 @@ func (s *seen) rescue(parent *node, name string) error {
 	}
 	defer old.Close()
 	_, err = parent.dir.view.Commit(s.ctx, name, old.Content, content.Key{}, files.PutOptions{
-		Attrs: folder.Attrs{Mode: &old.Mode, MTime: &old.MTime, Xattrs: old.Xattrs()}, Base: &folder.Entry{},
+		Attrs: folder.Attrs{Mode: &old.Mode, MTime: &old.MTime, Xattrs: old.Xattrs()}, Base: &folder.Entry{}, From: old.Lease(),
 	})
 	if err == nil {
 		d.unseen, d.left = nil, version{}

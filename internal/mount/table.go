@@ -13,7 +13,6 @@ import (
 
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
-	"lockbox/internal/replica"
 )
 
 // A table has the nodes that the kernel knows, and keeps them true to the folder.
@@ -34,8 +33,8 @@ type table struct {
 	retries retries
 	// touched is when each directory's entries last changed, if later than its version.
 	touched map[folder.DirID]int64
-	// latest is the last change to a name, which an fsync must cover too.
-	latest []*replica.Receipt
+	// latest is the last change to a shared name and to an ignored one, which an fsync must cover too.
+	latest []files.Receipt
 }
 
 func newTable(env *env, helper []string) *table {
@@ -238,7 +237,7 @@ func (t *table) touchDir(n *node) {
 // made notes a change that succeeded, and passes its outcome on.
 func (t *table) made(r files.Result, err error) (*folder.Entry, error) {
 	if err == nil && len(r.Receipts) > 0 {
-		t.latest = r.Receipts
+		t.latest = files.Latest(t.latest, r.Receipts)
 	}
 	return &r.Entry, err
 }

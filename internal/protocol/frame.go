@@ -64,6 +64,8 @@ type Hello struct {
 	Supports []string `cbor:"9,keyasint,omitempty"`
 	// Caches says that the sender keeps only some of the content that others have.
 	Caches bool `cbor:"10,keyasint,omitempty"`
+	// Ignored counts the files that the sender keeps to itself.
+	Ignored uint32 `cbor:"12,keyasint,omitempty"`
 }
 
 // ErrOutdated means that the peer speaks an earlier protocol.

@@ -15,6 +15,8 @@ const askTime = 500 * time.Millisecond
 
 // peers is who the device is talking to.
 type peers struct {
+	ignored uint32 // see SetIgnored
+
 	sessions []*Session
 	r        *Replica
 	// outdated has the members whose last frame was of an older protocol.
@@ -173,5 +175,16 @@ func (p *peers) tick() {
 		} else if s.flow != nil {
 			s.flow.nudge()
 		}
+	}
+}
+
+// SetIgnored tells the members how many files this device keeps outside the replica,
+// so that whoever evicts it knows what goes with it.
+func (r *Replica) SetIgnored(files uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.peers.ignored != files {
+		r.peers.ignored = files
+		r.peers.sayHello()
 	}
 }

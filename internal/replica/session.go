@@ -157,7 +157,7 @@ func (s *Session) hello() *protocol.Hello {
 	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.space.short()
-		h.Caches = r.cache.on()
+		h.Caches, h.Ignored = r.cache.on(), r.peers.ignored
 	}
 	if s.theirs == nil && !h.Refused {
 		return h

@@ -59,6 +59,8 @@ type PeerStatus struct {
 	// Agreed says that the peer's log is ours, with no record more.
 	Agreed   bool
 	DiskFull bool
+	// Ignored is what it has last given to SetIgnored.
+	Ignored int
 	// Heard is when it last sent a frame.
 	Heard time.Time
 }
@@ -95,7 +97,7 @@ func (r *Replica) Status() Status {
 		}
 		peer := PeerStatus{ID: session.peer, Heard: session.heard}
 		if h := session.theirs; h != nil {
-			peer.Agreed, peer.DiskFull = h.Epoch == s.Epoch, h.Full
+			peer.Agreed, peer.DiskFull, peer.Ignored = h.Epoch == s.Epoch, h.Full, int(h.Ignored)
 			if peer.Epoch, peer.Rewrapped = h.Epoch, h.Rewrapped; h.Ack == s.Epoch {
 				peer.Epoch = s.Epoch
 			}

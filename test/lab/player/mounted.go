@@ -79,7 +79,7 @@ func (f *mountedFile) save(_ context.Context, c change) (files.Result, error) {
 		return files.Result{}, errors.New("the mount made no version")
 	}
 	var result files.Result
-	err = f.r.Replica().View(func(*folder.Tree) { result.Receipts = []*replica.Receipt{f.r.Replica().ReceiptFor(version)} })
+	err = f.r.Replica().View(func(*folder.Tree) { result.Receipts = []files.Receipt{{Receipt: f.r.Replica().ReceiptFor(version)}} })
 	return result, err
 }
 
