@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"sync"
 
+	"lockbox/internal/files"
 	"lockbox/internal/transfer"
 )
 
@@ -63,6 +64,7 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		mu           sync.Mutex
 		total        Change
 		waiting      error
+		ignored      error
 	)
 	stream := func(items <-chan *transfer.Item) {
 		first, ok := <-items
@@ -76,8 +78,13 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		defer mu.Unlock()
 		total.Files, total.Bytes = total.Files+change.Files, total.Bytes+change.Bytes
 		total.Skipped, total.Conflicts = total.Skipped+change.Skipped, total.Conflicts+change.Conflicts
-		total.Version, total.Level = cmp.Or(total.Version, change.Version), cmp.Or(total.Level, change.Level)
-		if OnlySaved(err) {
+		total.Version, total.Ignored = cmp.Or(total.Version, change.Version), total.Ignored+change.Ignored
+		if change.Ignored == 0 || change.Ignored < change.Files {
+			total.Level = cmp.Or(total.Level, change.Level)
+		}
+		if HasCode(err, CodeIgnored) {
+			ignored = err
+		} else if HasCode(err, CodeWaiting) {
 			waiting, total.Level = err, Saved
 		} else if err != nil {
 			cancel(err)
@@ -98,6 +105,13 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 			skipped.Add(it.Err)
 			continue
 		}
+		if path.Base(it.Path) == files.RulesName { // It must be there before any stream brings what it matches.
+			alone := make(chan *transfer.Item, 1)
+			alone <- it
+			close(alone)
+			stream(alone)
+			continue
+		}
 		queue := small
 		if it.WriteData != nil {
 			queue = large
@@ -110,6 +124,9 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 	close(small)
 	close(large)
 	streams.Wait()
+	if total.Ignored > 0 && total.Ignored == total.Files {
+		total.Level, waiting = Saved, cmp.Or(waiting, ignored)
+	}
 	if err := context.Cause(ctx); err != nil {
 		return total, err
 	}

@@ -78,7 +78,8 @@ func (o *Overlay) rulesIn(dir string) (r rules) {
 				}
 			}
 			if e, _ := t.At(at.Dir).Lookup(RulesName); e.Kind == folder.File {
-				e.Path, found = dir, append(found, e)
+				e.Path = dir
+				found = append(found, e)
 				fmt.Fprintf(&key, "%s\x00%x", dir, e.Content.Sum)
 			}
 		}
