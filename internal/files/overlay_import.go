@@ -38,7 +38,7 @@ func (s *sorter) add(item Item) error {
 			return err
 		}
 		// A directory that no rule matches is shared, even if it holds ignored files already.
-		on = side(!exists(&at.shared) && (matched || exists(&at.private) && !(at.private.IsDir() && item.Kind == folder.Dir)))
+		on = side(!exists(&at.shared) && (matched || exists(&at.private) && (!at.private.IsDir() || item.Kind != folder.Dir)))
 	}
 	if !dir.open[on] {
 		s.drain()

@@ -35,10 +35,7 @@ type rules struct {
 // of rules is ignored only along with its directory.
 func (r rules) match(name string, isDir bool) bool {
 	if !isDir && path.Base(name) == RulesName {
-		if name, isDir = parentOf(name), true; name == "" || r.matcher == nil {
-			return false
-		}
-		return r.matcher.MatchPath(name, true)
+		return parentOf(name) != "" && r.matcher != nil && r.matcher.MatchPath(parentOf(name), true)
 	}
 	return r.unread || r.matcher != nil && r.matcher.MatchPath(name, isDir)
 }

@@ -245,7 +245,9 @@ func TestOverlayActsAsOneDirectory(t *testing.T) {
 				f = f.ForPrograms()
 			}
 			pick := func(from ...string) string { return from[r.IntN(len(from))] }
-			name := func() string { return pick("", "", "a/", "b/", "x/", "a/x/", "x/a/", "a/b/") + pick("a", "b", "x", "y") }
+			name := func() string {
+				return pick("", "", "a/", "b/", "x/", "a/x/", "x/a/", "a/b/") + pick("a", "b", "x", "y")
+			}
 			for step := range 600 {
 				p, q := name(), name()
 				var got, want error

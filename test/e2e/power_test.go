@@ -197,3 +197,23 @@ func TestPowerCutsLoseNoAcceptedEviction(t *testing.T) {
 		}
 	}
 }
+
+func TestPowerCutsLoseNoIgnoredFile(t *testing.T) {
+	w := poweredWorld(t)
+	n := w.Circle("laptop")[0]
+	n.Save(".lockboxignore", "build/\n")
+	n.Stop()
+	disks := map[*node]*poweredDisk{n: onPoweredDisk(t, n)}
+	n.Up()
+	for round := range 3 {
+		kept, moved, text := fmt.Sprint("build/kept", round), fmt.Sprint("moved", round), proctest.Random(300<<10)
+		n.Save(kept, text)
+		n.Save("build/"+moved, text)
+		n.Run("mv", "--wait", "saved", "build/"+moved, moved)
+		cutPower(disks, n)
+		n.Up()
+		if s := n.Status(); n.Cat(kept) != text || n.Cat(moved) != text || s.Ignored != round+1 {
+			t.Fatalf("after cut %d a file has changed, or the status is wrong: %+v", round, s)
+		}
+	}
+}

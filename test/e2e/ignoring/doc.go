@@ -1,0 +1,2 @@
+// Package ignoring tests .lockboxignore with real processes.
+package ignoring

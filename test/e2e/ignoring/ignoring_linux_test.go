@@ -1,0 +1,248 @@
+package ignoring
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"lockbox/internal/api"
+	_ "lockbox/internal/cli" // so that a change to the program reruns the tests
+	"lockbox/test/proctest"
+)
+
+func TestMain(m *testing.M) { proctest.Main(m) }
+
+type node = proctest.Node
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// pair returns two devices whose folder has the given rules.
+func pair(t *testing.T, rules string) (w *proctest.World, a, b *node) {
+	t.Parallel()
+	w = proctest.New(t)
+	devices := w.Circle("laptop", "desktop")
+	devices[0].Put(".lockboxignore", rules)
+	w.Settle(devices...)
+	return w, devices[0], devices[1]
+}
+
+// mount starts a stopped device with a mount, and returns a shell that runs there.
+func mount(t *testing.T, w *proctest.World, n *node) (sh func(script string) string) {
+	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil {
+		t.Skipf("/dev/fuse: %v", err)
+	}
+	n.Up("--mount", w.Path("mount"))
+	return func(script string) string {
+		t.Helper()
+		out, err := exec.Command("sh", "-ec", `cd "$1"; `+script, "sh", w.Path("mount")).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v: %s", script, err, out)
+		}
+		return string(out)
+	}
+}
+
+// listing has each path but the rules', with "!" before those that are ignored.
+func listing(n *node) (paths []string) {
+	var entries []api.Entry
+	n.JSON(&entries, "ls", "-R")
+	for _, e := range entries {
+		if e.Ignored {
+			paths = append(paths, "!"+e.Path)
+		} else if filepath.Base(e.Path) != ".lockboxignore" {
+			paths = append(paths, e.Path)
+		}
+	}
+	return paths
+}
+
+func lists(t *testing.T, n *node, want ...string) {
+	t.Helper()
+	if got := listing(n); !slices.Equal(got, want) {
+		t.Fatalf("%s lists %q, want %q", n.Name, got, want)
+	}
+}
+
+func says(t *testing.T, got, want string) {
+	t.Helper()
+	if !strings.Contains(got, want) {
+		t.Fatalf("got %q, want %q in it", got, want)
+	}
+}
+
+func TestNothingIsIgnoredByDefault(t *testing.T) {
+	w, a, b := pair(t, "")
+	a.Put("node_modules/.DS_Store", "1")
+	w.Settle(a, b)
+	lists(t, b, "node_modules", "node_modules/.DS_Store")
+	if _, err := os.Stat(filepath.Join(a.Home, "ignored")); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the home has a store for ignored files: %v", err)
+	}
+}
+
+func TestCommandsSayWhatIsIgnored(t *testing.T) {
+	w, a, b := pair(t, "*.log\n")
+	local := w.WriteFile("local", "text")
+	var change api.Change
+	if a.JSON(&change, "put", local, "a.log"); change.Level != api.Saved || change.Ignored != 1 {
+		t.Errorf("put gave %+v", change)
+	}
+	for _, source := range []string{local, "-"} {
+		if r := a.Try(strings.NewReader("text"), "put", "--wait", "synced", source, "b.log"); r.Status != 3 {
+			t.Errorf("a wait for an ignored file gave %+v", r)
+		} else {
+			says(t, r.Stderr, ".lockboxignore")
+		}
+	}
+	says(t, a.Cat("b.log"), "text")
+	says(t, a.Run("ls", "-l"), "ignored")
+	says(t, a.Run("sync"), "apart from 2 ignored files")
+	says(t, a.Run("status"), "2 ignored files")
+	a.Run("mv", "b.log", "c.log")
+	a.Run("rm", "c.log")
+	a.Save("a.log", "again")
+	var history []api.Revision
+	if a.JSON(&history, "history", "a.log"); len(history) != 1 || a.Try(nil, "restore", "c.log").Status == 0 {
+		t.Errorf("ignored files have a history: %+v", history)
+	}
+	if s := a.Status(); s.Ignored != 1 || s.Unsynced != 0 {
+		t.Errorf("the status is %+v", s)
+	}
+	lists(t, b)
+
+	says(t, a.Try(nil, "leave", "--yes").Stderr, "1 ignored file")
+	a.Stop()
+	a.Run("export", w.Path("all"))
+	says(t, string(w.ReadFile("all/a.log")), "again")
+}
+
+func TestPutOfATreeObeysItsRules(t *testing.T) {
+	w, a, b := pair(t, "")
+	w.WriteFile("p/.lockboxignore", ".*.env\nmods/\n")
+	w.WriteFile("p/.a.env", "secret")
+	w.WriteFile("p/mods/large", proctest.Random(3<<20))
+	w.WriteFile("p/main.c", "code")
+	says(t, a.Run("put", "--wait", "synced", w.Path("p"), "p"), "synced, apart from 2 ignored files")
+	w.Settle(a, b)
+	lists(t, b, "p", "p/main.c")
+	if got := a.Tree("p"); len(got) != len(w.ReadTree(w.Path("p"))) {
+		t.Errorf("get gave %d entries", len(got))
+	}
+}
+
+func TestBuildOnTheMountSendsNothing(t *testing.T) {
+	w, a, b := pair(t, "build/\n*.tmp\n")
+	a.Stop()
+	sh := mount(t, w, a)
+	w.Settle(a, b)
+	source, before := w.MakeTree("source", 1000, 4<<10), a.Status().BytesSent
+	sh(`mkdir build; cp -r ` + source + ` build/tree; diff -r ` + source + ` build/tree
+		echo telltale-content > build/telltale-name; echo more >> build/telltale-name; chmod 700 build/telltale-name
+		ln -s tree build/link; mv build/tree/d1 build/moved; rm -r build/tree/d2; sync build/telltale-name`)
+	a.Run("sync")
+	// A header alone is over 100 bytes.
+	if s := a.Status(); s.BytesSent-before > 8<<10 || s.Ignored != 902 {
+		t.Errorf("%d bytes were sent for %d ignored files", s.BytesSent-before, s.Ignored)
+	}
+	if a.DiskHolds([]byte("telltale")) {
+		t.Error("the home has an ignored file in the clear")
+	}
+	lists(t, b)
+
+	sh(`mkdir build/site; echo page > build/site/index; mv build/site site; echo app > app.tmp; mv app.tmp app
+		exec 3> log.tmp; echo one >&3; mv log.tmp log; echo two >&3; exec 3>&-`)
+	a.Run("sync")
+	w.Settle(a, b)
+	lists(t, b, "app", "log", "site", "site/index")
+	if got := b.Cat("site/index") + b.Cat("app") + b.Cat("log"); got != "page\napp\none\ntwo\n" {
+		t.Errorf("the peer has %q", got)
+	}
+	says(t, sh(`cat build/telltale-name; rm -r build; ls`), "telltale-content\nmore\napp\nlog\nsite\n")
+}
+
+func TestChangingTheRulesDeletesNothing(t *testing.T) {
+	w, a, b := pair(t, "*.log\n")
+	a.Put("notes", "1")
+	a.Save("a.log", "mine")
+	a.Stop()
+	sh := mount(t, w, a)
+	open, err := os.OpenFile(w.Path("mount/a.log"), os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	defer open.Close()
+
+	b.Put(".lockboxignore", "notes\n")
+	w.Eventually("the file that is no longer matched arrives", func() error {
+		if got := listing(b); !slices.Equal(got, []string{"a.log", "notes"}) {
+			return fmt.Errorf("%q", got)
+		}
+		return nil
+	})
+	_, err = open.WriteString(" too")
+	must(t, errors.Join(err, open.Close()))
+	sh(`mv notes notes~; echo 2 > notes; rm notes~`)
+	a.Run("sync")
+	w.Settle(a, b)
+	lists(t, a, "a.log", "notes")
+	says(t, b.Cat("a.log")+b.Cat("notes"), "mine too2\n")
+}
+
+func TestMountKeepsBothFilesOfOnePath(t *testing.T) {
+	w, a, b := pair(t, "*.env\n")
+	a.Stop()
+	sh := mount(t, w, a)
+	sh(`mkdir p; echo mine > p/x.env; cat p/x.env`)
+	a.Run("sync")
+	w.Settle(a, b)
+	b.Put("x", "theirs\n")
+	b.Run("mv", "x", "p/x.env")
+	b.Run("mv", "p", "q")
+	a.Run("sync")
+	says(t, sh(`ls; cat q/x.env q/x.ignored-here-*.env`), "q\ntheirs\nmine\n")
+	b.Run("rm", "-r", "q")
+	a.Run("sync")
+	says(t, sh(`cat q/*; rm -r q; ls; echo end`), "mine\nend")
+	w.Settle(a, b)
+	lists(t, b)
+}
+
+func TestIgnoredFilesOutlastTheStoreAndAnEviction(t *testing.T) {
+	w, a, b := pair(t, "*.log\n")
+	a.Save("d/a.log", "kept")
+	a.Kill()
+	must(t, os.RemoveAll(filepath.Join(a.Home, "store")))
+	a.Up()
+	w.Settle(a, b)
+	says(t, a.Cat("d/a.log"), "kept")
+	var stored api.Inspection
+	if a.JSON(&stored, "inspect", "d/a.log"); !slices.Equal(stored.Recipients, proctest.IDs(a)) {
+		t.Errorf("it is sealed to %q", stored.Recipients)
+	}
+
+	a.Stop()
+	b.Stop()
+	b.Up()
+	r := b.Try(nil, "evict", "laptop", "--yes")
+	says(t, r.Stdout+r.Stderr, "laptop has 1 ignored file")
+	a.Join(b)
+	for range 2 { // The second start has only the new keys.
+		a.Up()
+		w.Settle(a, b)
+		says(t, a.Cat("d/a.log"), "kept")
+		a.Stop()
+	}
+	if slices.Contains(listing(b), "d/a.log") {
+		t.Error("the file was sent")
+	}
+}
