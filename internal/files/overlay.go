@@ -56,7 +56,7 @@ type watcher = func(dir folder.DirID, name string)
 // is then called when the first file is ignored.
 func NewOverlay(shared, private *replica.Replica, codec *content.Codec, create func() (*replica.Replica, error)) *Overlay {
 	o := &Overlay{shared: shared, codec: codec, create: create, watchers: map[*watcher]struct{}{}}
-	o.mender.Overlay, o.mender.wake = o, make(chan struct{}, 1)
+	o.mender.Overlay, o.mender.wake, o.mender.orphans = o, make(chan struct{}, 1), map[slot][2]folder.DirID{}
 	o.publisher.Overlay = o
 	if private != nil {
 		o.adopt(private)
@@ -240,8 +240,11 @@ func (o *Overlay) find(dir folder.DirID, name string) (s spot, err error) {
 // on returns f on one side, where s was found from its directory.
 func (o *Overlay) on(f *Folder, on side, s *spot) *Folder {
 	g := o.layer(f, on, f.dir)
+	if o.Private() == nil || f.dir == (folder.DirID{}) {
+		return g
+	}
 	_ = g.r.View(func(t *folder.Tree) { // The call that follows reports a failure.
-		if _, shown, _ := t.DirPath(f.dir); !shown {
+		if at, shown, _ := t.DirPath(f.dir); !shown || on == private && at != s.base {
 			if e, err := t.Lookup(s.base); err == nil && e.IsDir() {
 				g.dir = e.Dir
 			}

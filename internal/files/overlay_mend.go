@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"lockbox/internal/folder"
+	"lockbox/internal/lane"
 	"lockbox/internal/pace"
 )
 
@@ -34,13 +37,17 @@ type slot struct {
 // on the folder is answered.
 type mender struct {
 	*Overlay
-	wake    chan struct{}
-	pending atomic.Bool
+	wake                chan struct{}
+	pending, hasOrphans atomic.Bool
 
 	notes   sync.Mutex
 	slots   map[slot]struct{}
 	mirrors map[folder.DirID]folder.DirID // by the directory that each mirrors
 	shown   map[folder.DirID]folder.DirID // the reverse
+
+	// orphans has the mirrors whose directories are deleted, and may come back
+	// anywhere. It is under the overlay's lock.
+	orphans map[slot][2]folder.DirID
 }
 
 // maxSlots is where going through everything takes the place of a list.
@@ -92,6 +99,9 @@ func (m *mender) sharedChanged(dir folder.DirID, name string) {
 			m.publisher.later(rulesSettle)
 		}
 		pace.Poke(m.wake)
+	} else if m.hasOrphans.Load() {
+		m.pending.Store(true)
+		pace.Poke(m.wake)
 	}
 }
 
@@ -120,16 +130,32 @@ func (m *mender) catchUpLocked() {
 	m.slots = nil
 	m.pending.Store(false)
 	m.notes.Unlock()
-	for at := range slots {
+	defer func() { m.hasOrphans.Store(len(m.orphans) > 0) }()
+	for _, at := range slices.AppendSeq(m.revived(), maps.Keys(slots)) {
 		if err := m.mend(at); err != nil {
 			m.publisher.later(retryDelay) // which mends everything first
 		}
 	}
 }
 
+// revived returns the orphans whose directories are back.
+func (m *mender) revived() (slots []slot) {
+	if len(m.orphans) > 0 {
+		_ = m.shared.View(func(t *folder.Tree) { // A device that has stopped has nothing to mend.
+			for at, ids := range m.orphans {
+				if t.Lists(ids[0]) || t.Lists(ids[1]) {
+					slots = append(slots, at)
+				}
+			}
+		})
+	}
+	return slots
+}
+
 func (m *mender) mend(at slot) error {
+	delete(m.orphans, at)
 	var s spot
-	var belongs string // where the directory that it mirrors is
+	var belongs string
 	err := m.view(func(t trees) (err error) {
 		dir, shown, _ := t.private.DirPath(at.dir)
 		if !shown {
@@ -142,26 +168,27 @@ func (m *mender) mend(at slot) error {
 		s.shared, _ = t.shared.Lookup(s.path)
 		if id, ok := mirrored(&s.private); ok && s.private.IsDir() {
 			m.link(id, s.private.Dir)
-			if now, shown, _ := t.shared.DirPath(id); shown {
-				belongs = now
-			}
 		}
+		belongs = t.belongs(&s.private)
 		return nil
 	})
 	switch e := &s.private; {
 	case err != nil || !exists(e):
 		return err
 	case belongs != "" && belongs != s.path:
-		return m.follow(e, belongs)
+		return m.follow(e.Dir, belongs)
 	case e.IsDir() && s.shared.IsDir():
 		return m.mendMirror(&s)
 	case exists(&s.shared):
 		return m.makeRoom(&s)
 	}
-	if _, ok := mirrored(&s.private); ok && s.private.IsDir() {
+	if id, ok := mirrored(&s.private); ok && s.private.IsDir() {
 		if _, err := m.drop(&s.private); !errors.Is(err, syscall.ENOTEMPTY) {
 			return err
 		}
+		m.orphans[slot{s.private.Parent, s.private.Name}] = [2]folder.DirID{id, s.private.Dir}
+		m.hasOrphans.Store(true)
+		m.pending.Store(true) // It may be back already.
 		return m.mendIn(&s.private)
 	}
 	return nil
@@ -188,36 +215,51 @@ func (m *mender) mendIn(dir *Entry) error {
 	return err
 }
 
-// follow moves a mirror to where its directory has gone.
-func (m *mender) follow(mirror *Entry, to string) (err error) {
-	var others []slot
-	// The mirror itself may be in the way, and so may another that has yet to follow.
-	if within(to, mirror.Path) {
-		if *mirror, err = m.setAside(mirror); err != nil {
-			return err
+// belongs returns where the directory that e mirrors is, or "" if there is none.
+func (t trees) belongs(e *Entry) string {
+	if id, ok := mirrored(e); ok && e.IsDir() {
+		for _, id := range []folder.DirID{id, e.Dir} { // It may have mirrored another at first.
+			if at, shown, _ := t.shared.DirPath(id); shown {
+				return at
+			}
 		}
 	}
+	return ""
+}
+
+// follow moves a mirror to where its directory has gone. It first clears the way of
+// files, and of mirrors that have yet to follow theirs. So the whole new path is
+// right, and no mirror is moved from there again.
+func (m *mender) follow(mirror folder.DirID, to string) error {
+	var displaced []slot
 	for _, dir := range lineage(to) {
-		if s, _ := m.find(folder.DirID{}, dir); exists(&s.private) && (dir == to || !s.private.IsDir()) {
-			aside, err := m.setAside(&s.private)
-			if err != nil {
-				return err
-			}
-			others = append(others, slot{aside.Parent, aside.Name})
+		var e Entry
+		var belongs string
+		err := m.view(func(t trees) error {
+			e, _ = t.private.Lookup(dir)
+			belongs = t.belongs(&e)
+			return nil
+		})
+		if err == nil && exists(&e) && (!e.IsDir() || belongs != "" && belongs != dir) {
+			e, err = m.setAside(&e)
+			displaced = append(displaced, slot{e.Parent, e.Name})
+		}
+		if err != nil {
+			return err
 		}
 	}
 	if err := m.makeWay(private, parentOf(to)); err != nil {
 		return err
 	}
-	moved, err := m.root(private).In(mirror.Parent).Rename(context.Background(), mirror.Name, to, RenameOptions{To: &folder.DirID{}})
+	moved, err := m.root(private).apply(lane.Urgent, to, func(p *folder.Plan) error { return p.Merge(mirror, to) })
 	if err != nil {
 		return err
 	}
 	m.publisher.later(rulesSettle) // Other rules apply there.
-	for _, at := range others {
+	for _, at := range append(displaced, slot{moved.Entry.Parent, moved.Entry.Name}) {
 		err = errors.Join(err, m.mend(at))
 	}
-	return errors.Join(err, m.mendIn(&moved.Entry))
+	return err
 }
 
 // makeRoom takes a private entry from the path of a shared one.
@@ -234,7 +276,9 @@ func (m *mender) makeRoom(s *spot) error {
 		_, err = m.root(private).Remove(context.Background(), e.Path, false)
 	} else if _, mirror := mirrored(e); mirror && e.IsDir() {
 		if _, err = m.drop(e); errors.Is(err, syscall.ENOTEMPTY) {
-			_, err = m.setAside(e)
+			if *e, err = m.setAside(e); err == nil {
+				err = m.mend(slot{e.Parent, e.Name})
+			}
 		}
 	} else {
 		_, err = m.setAside(e)

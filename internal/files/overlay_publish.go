@@ -114,7 +114,7 @@ func (p *publisher) publish(ctx context.Context, dir string) (res Result, err er
 }
 
 func (r rules) keep(e *Entry) bool {
-	return isAside(e.Name) || r.match(e.Path, e.IsDir())
+	return isAside(e.Name) || e.ConflictOf != "" || r.match(e.Path, e.IsDir())
 }
 
 func (p *publisher) publishDir(ctx context.Context, dir string, r rules, res *Result) error {

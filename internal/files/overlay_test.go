@@ -291,6 +291,45 @@ func TestOverlayActsAsOneDirectory(t *testing.T) {
 	}
 }
 
+// Both devices reshape the folder at once, under ignored files that neither deletes.
+func TestNoRemoteChangeLosesOrSendsAnIgnoredFile(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			a, b := pair(t, "*.o\n")
+			r, ctx := rand.New(rand.NewPCG(seed, 1)), t.Context()
+			pick := func(from ...string) string { return from[r.IntN(len(from))] }
+			name := func() string { return pick("", "", "a/", "b/", "a/b/", "b/a/") + pick("a", "b", "c") }
+			var kept []string
+			for step := range 400 {
+				// Most of these fail, as their paths are random.
+				switch n := []*node{a, b, b}[r.IntN(3)]; r.IntN(10) {
+				case 0, 1:
+					_, _ = n.Mkdir(ctx, name(), files.Attrs{}, true)
+				case 2, 3, 4, 5:
+					_, _ = n.Rename(ctx, name(), name(), files.RenameOptions{})
+				case 6:
+					_, _ = b.Remove(ctx, name(), true)
+				case 7:
+					_, _ = b.Put(ctx, name(), strings.NewReader(""), files.PutOptions{})
+				default:
+					text := fmt.Sprintf("secret%03d", step)
+					if _, err := a.Put(ctx, name()+"/x.o", strings.NewReader(text), files.PutOptions{Exclusive: true}); err == nil {
+						kept = append(kept, text)
+					}
+				}
+				if step%10 < 9 {
+					continue
+				}
+				agree(a, b)
+				ours, theirs := fmt.Sprint(a.tree()), fmt.Sprint(b.tree())
+				if slices.ContainsFunc(kept, func(text string) bool { return strings.Count(ours, text) != 1 }) || strings.Contains(theirs, "secret") {
+					t.Fatalf("step %d: of %q, one device has %s and the other %s", step, kept, ours, theirs)
+				}
+			}
+		})
+	}
+}
+
 func plainTree(t *testing.T, root string) (lines []string) {
 	check(t, filepath.WalkDir(root, func(path string, d os.DirEntry, err error) error {
 		if name := strings.TrimPrefix(path, root+"/"); err != nil || path == root {

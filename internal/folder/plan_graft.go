@@ -13,6 +13,9 @@ func (t *Tree) DirPath(id DirID) (path string, shown, known bool) {
 	return path, known && (d.listed || d == t.root), known
 }
 
+// Lists reports whether a directory is among the entries of another.
+func (t *Tree) Lists(id DirID) bool { return t.dirs[id] != nil && t.dirs[id].listed }
+
 // Graft is Mkdir for a directory that has an id already, in another Tree. It keeps
 // that id, unless a directory in this view has it.
 func (p *Plan) Graft(path string, id DirID, attrs Attrs) error {
@@ -31,4 +34,19 @@ func (p *Plan) Graft(path string, id DirID, attrs Attrs) error {
 	_, err = p.makeDir(n.in, n.name, attrs, d)
 	p.Subject = len(p.Drafts) - 1
 	return err
+}
+
+// Merge moves a directory to a path that may have one already. The two then show as one.
+func (p *Plan) Merge(id DirID, to string) error {
+	dst, err := p.resolve(to, p.t.enterDir)
+	d := p.t.dirs[id]
+	switch {
+	case err != nil:
+		return err
+	case d == nil || d.parent == nil || dst.in == nil:
+		return syscall.EINVAL
+	}
+	src := p.t.child(p.t.group(d.parent), d.name)
+	dst.sub = nil
+	return p.renameDir(&src, &dst)
 }
