@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/text"
 )
 
 // ErrAlone reports that a device cannot hand over its files.
@@ -18,6 +19,9 @@ var ErrAlone = errors.New("no other member is online to take over this device's 
 func (d *Device) PlanLeave() (warnings []string) {
 	if count, paths := d.replica.OnlyOn(d.id); count > 0 {
 		warnings = append(warnings, "Only this device holds "+someFiles(count, paths)+". It leaves once another member has a copy.")
+	}
+	if n := d.ignored.Count(); n > 0 {
+		warnings = append(warnings, "This device has "+text.Count(n, "ignored file")+", which no other will get. `lockbox export` still reads them from this home.")
 	}
 	return warnings
 }

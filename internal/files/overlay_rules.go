@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -89,7 +90,9 @@ func (o *Overlay) rulesIn(dir string) (r rules) {
 	if err != nil || found == nil || r.matcher != nil {
 		return r // After an error, the change that follows fails too.
 	}
-	defer lease.Release()
+	ctx, cancel := context.WithTimeout(context.Background(), writePatience)
+	defer cancel()
+	defer lease.Until(ctx).Release()
 	r.matcher = gitignore.New("")
 	for i := range found {
 		lease.PinEntry(&found[i])

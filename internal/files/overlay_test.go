@@ -35,7 +35,7 @@ func agree(a, b *node) {
 // tree describes all but the rules, as "dir/" or "path=text", with "!" before what is ignored.
 func (n *node) tree() (got []string) {
 	n.tb.Helper()
-	check(n.tb, n.Walk(n.tb.Context(), "/", true, func(e files.Entry, _ int) error {
+	check(n.tb, n.Walk(n.tb.Context(), "/", true, func(e files.Entry, _ files.Presence) error {
 		line := e.Path + "/"
 		if !e.IsDir() {
 			line = e.Path + "=" + n.read(e.Path)
