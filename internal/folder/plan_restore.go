@@ -101,6 +101,8 @@ func (t *Tree) Fallback(v *Version, usable func(*Version) bool) (found []*Versio
 				work = append(work, old)
 			case t.Shown.Has(ref.Dot) && usable(old):
 				found = append(found, old)
+			case t.Past.Has(ref.Dot) && old.File == v.File && old.Role == Edit && !old.by.Deleted && len(t.headsOf(v.File)) == 0 && usable(old):
+				found = append(found, old) // What has replaced it meanwhile was given up too.
 			}
 			seen[ref.Dot] = true
 		}
