@@ -238,7 +238,7 @@ func (s *space) collectionDue(periodic bool) bool {
 	s.kept = min(s.kept, packs)
 	enough, grown := max(minGarbage, s.kept/8), packs-s.kept
 	// Claims are overstated by edits, so growth alone calls for one now and then.
-	unclaimed := grown-s.claimed > enough || grown > max(16*minGarbage, s.kept) || s.short() && grown > 0
+	unclaimed := grown-s.claimed > enough || periodic && grown > max(16*minGarbage, s.kept) || s.short() && grown > 0
 	if unclaimed && r.cfg.Now().Before(s.quietAt) && !s.full {
 		s.due.at, unclaimed = earliest(s.due.at, s.quietAt), false
 	}
