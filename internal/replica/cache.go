@@ -135,7 +135,7 @@ func (c *cache) unkept() causal.Set {
 
 // admits reports whether v may be fetched, and parks it if not.
 func (c *cache) admits(v *folder.Version) bool {
-	if !c.on() || c.counted.Has(v.Dot) || c.r.wants.damaged.Has(v.Dot) {
+	if !c.on() || c.counted.Has(v.Dot) || c.r.wants.damaged.Has(v.Dot) || c.r.Has(v) {
 		return true
 	}
 	if c.r.archive.live(v.Dot) {

@@ -50,6 +50,7 @@ func (c *committer) advance(chain causal.ChainID, l lane.Lane) {
 // hold is called when all of v's content is here.
 func (c *committer) hold(v *folder.Version, l lane.Lane) {
 	c.pending[l].Add(v.Dot)
+	c.r.cache.forget(v.Dot)
 	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
 	c.r.space.claimed += v.Content.Size
 	c.wake(l)

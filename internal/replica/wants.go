@@ -117,7 +117,6 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	r := w.r
 	w.unqueue(d)
 	delete(w.patches, d)
-	r.cache.forget(d)
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
 		r.archive.prove(causal.SetOf(d))

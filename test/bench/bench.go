@@ -59,6 +59,7 @@ var rows = []row{
 	{name: "rewrap-heavy", run: func(s *session) error { return rewrap(s, heavyFolder, 6) }},
 	{name: "catch-up", run: catchUp},
 	{name: "link", run: newDeviceOverLink},
+	{name: "path-demand", run: readsOnDemand},
 	{name: "path-save", run: savesOverPaths},
 	{name: "path-transfer", run: transferOverPaths},
 	{name: "path-crowd", run: transferInCrowd},

@@ -42,6 +42,7 @@ type status struct {
 	State          string `json:"state"`
 	Epoch          string `json:"epoch"`
 	Files          int    `json:"files"`
+	Absent         int    `json:"absent"`
 	PeersOnline    int    `json:"peers_online"`
 	StaleEnvelopes int    `json:"stale_envelopes"`
 	HubConnected   bool   `json:"hub_connected"`
@@ -252,10 +253,10 @@ func (d *device) holds(t tree) error {
 	return nil
 }
 
-// awaitFiles waits until the device has caught up and shows at least n files.
+// awaitFiles waits until the device has caught up and holds at least n files.
 func (d *device) awaitFiles(n int) error {
 	return d.s.until(5*time.Millisecond, func() (bool, error) {
 		st, err := d.status()
-		return st.State == "member" && st.Files >= n, err
+		return st.State == "member" && st.Files-st.Absent >= n, err
 	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -125,7 +126,7 @@ func (w *world) checkSettled() *problem {
 			return problemf(Same, "%v's sync never returns", d)
 		}
 	}
-	if p := w.checkLedger(final, survivors); p != nil {
+	if p := cmp.Or(w.checkLedger(final, survivors), w.checkCaches(final, survivors)); p != nil {
 		return p
 	}
 	for _, d := range survivors {
@@ -203,7 +204,7 @@ func (w *world) checkStore(d *device, final []folder.Entry) (p *problem) {
 	lease := d.proc.replica.Lease(lane.Urgent)
 	defer lease.Release()
 	for _, e := range final {
-		if err := w.checkContent(lease.Local(), e.Content); err != nil {
+		if err := w.checkContent(lease.Local(), e.Content); err != nil && (d.cacheSize == 0 || !errors.Is(err, replica.ErrNotHere)) {
 			return problemf(Honest, "%v reading %s: %v", d, e.Path, err)
 		}
 	}

@@ -33,6 +33,10 @@ type text struct {
 	// beenOn has the devices that have had all of it, and lost is set if none has now.
 	beenOn []*device
 	lost   bool
+	// droppedBy has the caches that have let go of it. secured is set if an honest one
+	// did while it was current.
+	droppedBy []*device
+	secured   bool
 }
 
 // A save is one operation on one device.
@@ -126,6 +130,7 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 		}
 		w.counts["save owed"]++
 		// Content that was elsewhere is owed to whoever saved it, not to who renamed it.
+		// Once a cache has dropped it, playCaches judges its loss.
 		if s.text != nil && !kept[s.text] && !s.absent && !w.savedOver(s, kept) {
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}

@@ -37,6 +37,7 @@ type device struct {
 	// membership, and when it last stopped without a flush.
 	lostAt, killedAt int
 	stolen           *theft
+	caching
 	// indexed are synced saves that its index is known to name: see takeStock.
 	indexed []*save
 }
@@ -163,7 +164,7 @@ func (w *world) config(d *device, fsys disk.FS) replica.Config {
 	return replica.Config{
 		Disk: fsys, Circle: w.circle, Tenure: d.tenure, Sign: d.key, KEM: d.kems,
 		Now:  func() time.Time { return genesis.Add(w.now + d.skew) },
-		Rand: w.bytes, Retention: w.climate.retention, CheckpointAfter: w.climate.checkpointAfter, Wake: func(replica.Job) {},
+		Rand: w.bytes, Retention: w.climate.retention, CacheSize: d.cacheSize, CheckpointAfter: w.climate.checkpointAfter, Wake: func(replica.Job) {},
 	}
 }
 

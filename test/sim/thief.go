@@ -16,12 +16,14 @@ type theft struct {
 	eviction circle.RecordID
 	// forges makes its frames claim whichever epoch their receiver is in.
 	forges bool
+	// asked, unless nil, makes it lie about its copies. It has each peer's last question.
+	asked map[*device]*protocol.Copies
 }
 
 func (w *world) maybeStolen(d *device, eviction circle.RecordID) {
 	if d.stolen == nil && w.oneIn(2) {
 		w.note(d, "stolen")
-		d.stolen, w.ledger.theft = &theft{eviction, w.oneIn(2)}, true
+		d.stolen, w.ledger.theft = &theft{eviction: eviction, forges: w.oneIn(2)}, true
 		w.after(w.upTo(w.climate.gap), w.thiefSigns)
 	}
 }
@@ -40,7 +42,7 @@ func (e *end) tamper(f frame) []byte {
 		f.parsed.Stamp(frame)
 		e.conn.tampered = true
 	}
-	return frame
+	return e.boast(frame, f.parsed.Data)
 }
 
 // thiefSigns has a thief admit an accomplice, evict an honest device, or leave

@@ -49,7 +49,10 @@ func (p *process) tap(e replica.Event) {
 		p.sawLog(e.Log)
 	case replica.EnvelopeSent, replica.EnvelopeAccepted, replica.EnvelopeStored:
 		p.checkEnvelope(e)
+	case replica.ContentDropped:
+		p.checkDrop(e.Version)
 	case replica.ContentHeld:
+		p.dropped.Remove(e.Version.Dot)
 		if t := p.w.ledger.texts[e.Version.Content.Sum]; t != nil && !slices.Contains(t.beenOn, p.device) {
 			t.beenOn = append(t.beenOn, p.device)
 		}
