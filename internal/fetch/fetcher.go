@@ -34,8 +34,8 @@ type Rank uint8
 
 // The ranks.
 const (
-	// Offered is a save that someone may be waiting for.
-	Offered Rank = iota
+	// Awaited is a save that someone may be waiting for.
+	Awaited Rank = iota
 	// Needed has no second copy, or is pinned.
 	Needed
 	Spare

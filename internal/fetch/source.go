@@ -91,12 +91,12 @@ func (x *Fetcher) Requests(s *Source, now time.Time) (ids []content.ChunkID) {
 		return nil
 	}
 	for rank := range rankCount {
-		if rank > Offered && x.reading() {
+		if rank > Awaited && x.reading() {
 			break
 		}
 		for _, small := range [...]bool{true, false} {
 			// A small save does not wait for a window that a reader has filled.
-			room := func() bool { return s.hasRoom() || rank == Offered && small && x.reading() && len(ids) < lookAhead }
+			room := func() bool { return s.hasRoom() || rank == Awaited && small && x.reading() && len(ids) < lookAhead }
 			for i := 0; i < len(x.fetches) && x.active[rank][btoi(!small)] > 0 && room(); i++ {
 				t := x.fetches[i]
 				for len(t.missing) > 0 && t.rank == rank && small == (t.root.Size <= Small) && t.servedBy(s) && room() {

@@ -89,7 +89,7 @@ func (c *catchUp) behind() bool { return c.starting || !c.filled }
 func (c *catchUp) changed() {
 	c.r.cfg.Wake(Snapshot)
 	c.r.mender.soon()
-	c.r.cache.soon()
+	c.r.wants.poke()
 	c.r.clock.signal(Membership)
 }
 

@@ -22,7 +22,7 @@ func (w *wants) noteAge(v *folder.Version) {
 	}
 }
 
-// rank is how pressing a fetch is that nobody has offered.
+// rank is how pressing a fetch is, unless it is of a fresh save.
 func (w *wants) rank(v *folder.Version) fetch.Rank {
 	if w.r.archive.live(v.Dot) && (len(w.r.book.Holders(v.Dot)) < 2 || w.r.pins.versions.Has(v.Dot)) {
 		return fetch.Needed
@@ -77,9 +77,15 @@ func (w *wants) take(queue *causal.Set, among causal.Set, n int) (versions []*fo
 	return versions, any
 }
 
+// paused reports whether only readers are served: the disk is full, or the names
+// have yet to come.
+func (w *wants) paused() bool {
+	return w.r.space.isFull() || !w.r.catchUp.filled && w.r.puller.from != nil
+}
+
 // fill starts fetches of what a peer has.
 func (w *wants) fill(f *flow) {
-	if !f.mayOffer || w.r.space.isFull() {
+	if !f.mayOffer || w.paused() {
 		return
 	}
 	w.guess(f)
@@ -91,7 +97,7 @@ func (w *wants) fill(f *flow) {
 	case len(dots) > 0:
 		f.mayOffer = w.fillSmall(dots) || w.fillLarge(dots, maxLarge-large)
 	default:
-		f.mayOffer = large == 0 && all < step && w.fillHistory(f)
+		f.mayOffer = large == 0 && all < step && !w.r.catchUp.starting && w.fillHistory(f)
 	}
 	if f.mayOffer {
 		f.wake(lane.Urgent)

@@ -103,6 +103,7 @@ func (p *puller) review() {
 	}
 	if f := p.from; f != nil && r.clock.passed(latest(f.askedAt, f.session.heard).Add(silenceTime)) {
 		p.from = nil
+		r.wants.poke()
 	}
 	if p.from != nil || r.space.isFull() && !r.space.mayTryPull() {
 		return
@@ -138,8 +139,8 @@ func (p *puller) pull(f *flow) {
 	want := f.unasked()
 	pull := &protocol.Pull{
 		Want: want[:min(len(want), maxWanted)], Checkpoints: slices.Concat(r.checkpoints.ids, f.seen),
-		// A device that has nothing lists the folder first, and then fetches from all.
-		Bare:  len(r.book.Content) == 0 && f.lead.Len() > maxGuess || !r.space.fits(0) || r.cache.on(),
+		// A device that lacks much lists the folder first, and then fetches from all.
+		Bare:  !r.catchUp.filled && f.lead.Len() > maxGuess || f.lead.Len() > maxPast || !r.space.fits(0) || r.cache.on(),
 		Again: len(f.unmet.Intersect(f.lead)) > 0,
 	}
 	for _, s := range r.committer.behind {
@@ -164,6 +165,7 @@ func (p *puller) answered(f *flow) {
 		p.from = nil
 	}
 	p.r.mender.soon()
+	p.r.wants.poke()
 }
 
 // refused is called when the disk has had no room for what a peer sent.
@@ -172,6 +174,7 @@ func (p *puller) refused(f *flow) { f.asked = nil }
 func (p *puller) drop(f *flow) {
 	if p.from == f {
 		p.from = nil
+		p.r.wants.poke()
 		p.r.clock.wakeAt(p.r.cfg.Now())
 	}
 }

@@ -204,7 +204,7 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	for l := range lane.Count {
 		frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, l, now), l == lane.Urgent)
 	}
-	if r.wants.fill(f); !r.space.isFull() {
+	if r.wants.fill(f); !r.wants.paused() {
 		frame = protocol.AppendRequests(frame, fetcher.Requests(f.source, now), false)
 	}
 	if !waited && f.source.Waiting() {

@@ -62,7 +62,9 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 		w.arrived(v.Dot, commit)
 	case tree.Stubs.Has(v.Dot):
 	case x != nil && x.from != nil && x.notes.Held && all < 2*maxFetches && !tree.Past.Has(v.Dot) && (x.notes.Pushed || tree.Waiting.Has(v.Dot)):
-		w.start(v, x.from.source)
+		if w.start(v, x.from.source); x.lane == lane.Urgent {
+			w.fetcher.Promote(v.Dot, fetch.Awaited)
+		}
 	case found == fetch.Unsure:
 		w.start(v, nil) // It may be a long walk from whole.
 	case tree.Past.Has(v.Dot) && !w.damaged.Has(v.Dot):
@@ -104,11 +106,7 @@ func (w *wants) excused(d causal.Dot) bool {
 }
 
 func (w *wants) start(v *folder.Version, offered *fetch.Source) {
-	rank := fetch.Offered
-	if offered == nil {
-		rank = w.rank(v)
-	}
-	w.fetcher.Start(v.Dot, v.Content, rank, offered)
+	w.fetcher.Start(v.Dot, v.Content, w.rank(v), offered)
 	w.sweepSoon()
 }
 
@@ -165,14 +163,12 @@ func (w *wants) forget(d causal.Dot) {
 
 // poke has the flows look through the queues again.
 func (w *wants) poke() {
-	if len(w.current)+len(w.large)+len(w.history) == 0 {
+	if all, _ := w.fetcher.Active(fetch.Spare); all+len(w.current)+len(w.large)+len(w.history) == 0 {
 		return
 	}
 	for f := range w.r.peers.flows() {
-		if !f.mayOffer {
-			f.mayOffer = true
-			f.wake(lane.Urgent)
-		}
+		f.mayOffer = true
+		f.wake(lane.Urgent)
 	}
 }
 

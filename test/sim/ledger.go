@@ -131,7 +131,7 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 		w.counts["save owed"]++
 		// Content that was elsewhere is owed to whoever saved it, not to who renamed it.
 		// Once a cache has dropped it, playCaches judges its loss.
-		if s.text != nil && !kept[s.text] && !s.absent && !w.savedOver(s, kept) {
+		if s.text != nil && !kept[s.text] && !s.absent && !w.savedOver(s, kept) && (!s.text.lost || !s.text.secured) {
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}
 		for _, old := range s.replaces {
