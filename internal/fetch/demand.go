@@ -44,6 +44,9 @@ func (x *Fetcher) Demand(id content.ChunkID, of causal.Dot, l lane.Lane) (d *Dem
 	return d, true
 }
 
+// Demanded returns the number of demands that have not ended.
+func (x *Fetcher) Demanded() int { return len(x.demands) }
+
 // wait guesses how long the source would take over a demand.
 func (s *Source) wait(d *Demand) time.Duration {
 	wait := s.quickest * time.Duration(1+(len(s.demands[lane.Urgent])+len(s.sent[lane.Urgent]))/8)

@@ -77,6 +77,20 @@ func (c *cache) needed(among causal.Set) causal.Set {
 	return c.scarce(among).Union(among.Intersect(c.r.pins.versions))
 }
 
+// unsure reports whether a member may be about to report for the first time in this
+// run. Until it has, all that it holds may look needed.
+func (c *cache) unsure() bool {
+	r, until, reported := c.r, c.r.catchUp.startedAt.Add(callTime), 0
+	for f := range r.peers.flows() {
+		reported += btoi(f.reported())
+	}
+	if !c.on() || reported == len(r.book.Peers) || !r.cfg.Now().Before(until) {
+		return false
+	}
+	c.due.within(r, Cache, until.Sub(r.cfg.Now()))
+	return true
+}
+
 // excuses reports whether a version that is not held here has no need to be.
 func (c *cache) excuses(d causal.Dot) bool { return c.parked.Has(d) || c.r.fence.leaving.Has(d) }
 

@@ -79,19 +79,23 @@ func (s *space) unkept() causal.Set {
 	return dots
 }
 
-// collectSoon has a collection begin, however little it frees, and returns its number.
-func (s *space) collectSoon() int {
+// collectSoon has a collection begin, however little it frees.
+func (s *space) collectSoon() {
 	s.urged = true
 	s.soon()
-	return s.collections + 1 + btoi(s.collecting)
 }
 
 // notePassing is called when a reader asks for a chunk that is not meant to stay.
 func (s *space) notePassing() {
-	if s.passing += content.MaxChunk; s.passing > max(4<<20, s.spare()) {
-		s.r.cache.shed()
-		s.collectSoon()
+	if s.passing += content.MaxChunk; s.passing > max(1<<20, s.readable()) {
+		s.shed()
 	}
+}
+
+// shed frees what has passed.
+func (s *space) shed() {
+	s.r.cache.shed()
+	s.collectSoon()
 }
 
 // scrub checks a few packs and a segment, so that damage is found while other

@@ -17,8 +17,8 @@ import (
 const (
 	// maxHorizon bounds what a reader has asked for and not yet read.
 	maxHorizon = 8 << 20
-	// keptDemands is how many of the chunks that a reader last asked for are safe from
-	// collection. They span more than maxHorizon.
+	// keptDemands bounds the chunks that are safe from collection because a reader has
+	// asked for them and not read them. They span more than maxHorizon.
 	keptDemands = 192
 	// reconnectTime is how long a read waits for a peer that has just been lost. Each
 	// change of membership ends all flows.
@@ -44,6 +44,9 @@ func (l *Lease) Get(id content.ChunkID, buf []byte) (_ []byte, err error) {
 	var first error
 	for range maxTries {
 		if buf, err = (local{l}).Get(id, buf); !errors.Is(err, ErrNotHere) && !errors.Is(err, ErrDamaged) {
+			if l.horizon.Load() > 0 {
+				l.r.leases.noteRead(l, id)
+			}
 			return buf, err
 		}
 		first = cmp.Or(first, err)
@@ -85,12 +88,15 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 
 // awaitRoom keeps a reader of more than the disk holds from outrunning collection.
 func (l *Lease) awaitRoom() error {
-	s, turn := &l.r.space, 0
-	return l.r.clock.await(l.ctx, func() (bool, error) {
-		if turn == 0 && s.passing > 1<<20 && s.spare() < 0 {
-			turn = s.collectSoon()
+	r, s := l.r, &l.r.space
+	return r.clock.await(l.ctx, func() (bool, error) {
+		coming := int64(r.wants.fetcher.Demanded()) * content.MaxChunk
+		if coming < s.readable() || r.health.usable() != nil || r.cfg.Salvage {
+			return true, nil
+		} else if s.passing > 1<<20 {
+			s.shed()
 		}
-		return s.collections >= turn || l.r.health.usable() != nil, nil
+		return !s.urged && !s.collecting && coming < 1<<20, nil
 	})
 }
 

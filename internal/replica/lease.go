@@ -33,7 +33,7 @@ type Lease struct {
 type leases struct {
 	mu   sync.Mutex
 	pins map[*Lease][]leased
-	// demanded has the chunks that each has last asked peers for.
+	// demanded has the chunks that each has asked peers for, and has yet to read.
 	demanded map[*Lease][]content.ChunkID
 	read     causal.Set
 	// noticed is the last step of the store's growth that space has been told of.
@@ -149,7 +149,7 @@ func (all *leases) add(l *Lease, pin leased) {
 func (all *leases) remove(l *Lease) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if pins := all.pins[l]; len(all.demanded[l]) > 0 && pins[len(pins)-1].dot != (causal.Dot{}) {
+	if pins := all.pins[l]; all.demanded[l] != nil && pins[len(pins)-1].dot != (causal.Dot{}) {
 		all.read.Add(pins[len(pins)-1].dot)
 		l.r.cfg.Wake(Timers)
 	}
@@ -179,6 +179,14 @@ func (all *leases) noteDemand(l *Lease, id content.ChunkID) leased {
 		all.demanded[l] = append(ids[max(0, len(ids)+1-keptDemands):], id)
 	}
 	return file
+}
+
+func (all *leases) noteRead(l *Lease, id content.ChunkID) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if i := slices.Index(all.demanded[l], id); i >= 0 {
+		all.demanded[l] = slices.Delete(all.demanded[l], i, i+1)
+	}
 }
 
 // takeRead returns the versions of which readers have fetched some and then let go.

@@ -37,8 +37,8 @@ func (w *wants) mostPressing(f *flow) (dots causal.Set, rank fetch.Rank) {
 	r := w.r
 	if edits := w.current.Intersect(r.archive.tree.Waiting).Intersect(f.report.Content); len(edits) > 0 {
 		return edits, fetch.Needed
-	} else if r.cache.on() && r.catchUp.starting {
-		return nil, fetch.Spare // Until all have reported, everything looks needed.
+	} else if r.cache.unsure() {
+		return nil, fetch.Spare
 	}
 	offered := w.current.Union(w.large).Intersect(f.report.Content)
 	dots = offered

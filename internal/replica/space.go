@@ -18,6 +18,7 @@ const (
 	// that no version has claimed yet.
 	quietTime = 10 * time.Second
 	// Fetching leaves a twentieth of the disk free, or maxMargin if that is less.
+	// A cache leaves twice that, since dropping takes time.
 	// Fetching history leaves half, or maxHistoryMargin.
 	maxMargin, maxHistoryMargin = 1 << 30, 8 << 30
 )
@@ -102,8 +103,16 @@ func (s *space) fits(size int64) bool { return size <= s.spare() }
 // spare returns the free bytes beyond the margin.
 func (s *space) spare() int64 {
 	free, total := s.room()
-	return free - min(total/20, maxMargin)
+	return free - s.margin(total)
 }
+
+// readable is spare for readers, who may borrow half of the margin.
+func (s *space) readable() int64 {
+	free, total := s.room()
+	return free - s.margin(total)/2
+}
+
+func (s *space) margin(total int64) int64 { return min(total/20, maxMargin) << btoi(s.r.cache.on()) }
 
 func (s *space) fitsHistory(size int64) bool {
 	free, total := s.room()
@@ -144,6 +153,7 @@ func (s *space) finishBatch(b *store.Batch, err error) error {
 		r.mu.Do(func() {
 			s.quietAt = r.cfg.Now().Add(quietTime)
 			s.due.within(r, Upkeep, quietTime)
+			r.cache.soon()
 		})
 	}
 	r.moved.Add(1)

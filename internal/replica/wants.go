@@ -201,10 +201,14 @@ func (w *wants) sweepSoon() {
 
 func (w *wants) tick() {
 	r := w.r
+	demanded := w.fetcher.Demanded()
 	w.fetcher.Tick(r.clock.passed)
 	if read := r.leases.takeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
 		w.unchecked.AddAll(read) // They may be whole now.
 		w.sweepSoon()
+	}
+	if w.fetcher.Demanded() < demanded {
+		r.clock.signal(Progress)
 	}
 	if w.sweepAt.IsZero() || !r.clock.passed(w.sweepAt) {
 		return

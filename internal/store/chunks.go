@@ -14,7 +14,9 @@ import (
 const (
 	chunkDir   = root + "/chunks"
 	packSuffix = ".pack"
-	packSize   = 64 << 20
+	// A pack is finished at a thirty-second of the disk, within these bounds: freeing
+	// part of one takes room for the rest.
+	minPack, maxPack = 1 << 20, 64 << 20
 	// Bulk data is sent on to the disk in steps of this size, one at a time for
 	// each pack. An urgent commit waits behind them, so they are small.
 	writeBackStep = 256 << 10
@@ -32,6 +34,7 @@ type Chunks struct {
 	finished func()
 	due      func()
 	series   series
+	packSize int64
 	// The first tail takes the urgent lane, and the rest share the bulk one.
 	tails [1 + bulkTails]tail
 	turn  atomic.Uint32
@@ -85,7 +88,7 @@ func (c *Chunks) lockTail(l lane.Lane) *tail {
 func (c *Chunks) append(l lane.Lane, records []byte, members []placed, hold *Hold) error {
 	t := c.lockTail(l)
 	defer t.mu.Unlock()
-	if t.active == nil || t.active.size >= packSize {
+	if t.active == nil || t.active.size >= c.packSize {
 		full := t.active != nil
 		if err := t.start(); err != nil {
 			return err

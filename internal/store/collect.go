@@ -14,6 +14,8 @@ const (
 	maxSmallPacks = 16
 )
 
+func (c *Chunks) small(f *file) bool { return f.size < min(smallPack, c.packSize/2) }
+
 // moving stands in for a Hold when a chunk is copied to another pack.
 var moving = new(Hold)
 
@@ -85,7 +87,7 @@ func (g *Collection) Sweep() error {
 		case f.num > g.last || g.held[f.num]:
 		case live[f.num] <= f.size*3/4:
 			doomed = append(doomed, f.num)
-		case f.size < smallPack:
+		case c.small(f):
 			small = append(small, f.num)
 		}
 	}
@@ -150,7 +152,7 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 func (c *Chunks) Crowded() bool {
 	small := 0
 	for _, f := range c.settled() {
-		if f.size < smallPack {
+		if c.small(f) {
 			small++
 		}
 	}

@@ -3,9 +3,13 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -208,4 +212,108 @@ func TestPurgeFreesOneDevicesHistory(t *testing.T) {
 	if a.Cat("notes") != "old" || a.Cat("album/01") != b.Cat("album/01") {
 		t.Error("the history that was left is wrong")
 	}
+}
+
+func TestADamagedCopyIsNoReasonToDropOne(t *testing.T) {
+	w, a, b := pair(t)
+	data := proctest.Random(2 * megabyte)
+	a.Put("f", data)
+	c := cacheOf(w, a, "1kB")
+	c.Run("pin", "f")
+	for _, n := range []*node{a, b} {
+		packs, err := filepath.Glob(filepath.Join(n.Home, "store", "chunks", "*.pack"))
+		must(t, err)
+		for _, pack := range packs {
+			bytes, err := os.ReadFile(pack)
+			must(t, err)
+			clear(bytes[len(bytes)/3 : len(bytes)/2])
+			must(t, os.WriteFile(pack, bytes, 0o600))
+		}
+	}
+	c.Run("unpin", "f")
+	c.Await("has dropped the file", func(s api.Status) bool { return s.Stored < megabyte })
+	c.Stop()
+	b.Stop()
+	if a.Cat("f") != data {
+		t.Error("the file has other bytes")
+	}
+}
+
+func TestTheScarceAndTheRecentComeFirst(t *testing.T) {
+	w, a, b := pair(t)
+	for name, age := range map[string]time.Duration{"old": 900 * time.Hour, "month": 100 * time.Hour, "today": time.Hour, "scarce": 9000 * time.Hour} {
+		then := time.Now().Add(-age)
+		for i := range 4 {
+			must(t, os.MkdirAll(w.Path(name), 0o700))
+			must(t, os.Chtimes(w.WriteFile(fmt.Sprint(name, "/", i), proctest.Random(megabyte+1)), then, then))
+		}
+	}
+	c := w.Node("new")
+	c.Join(a)
+	c.Up()
+	w.Settle(a, b, c)
+	c.Stop()
+	for _, name := range []string{"old", "month", "today"} {
+		a.Run("put", w.Path(name), name)
+	}
+	b.Stop()
+	locally(a, "put", w.Path("scarce"), "scarce")
+	// The new device must hear from b what it has, and b must not get the rest.
+	a.Stop()
+	b.Up()
+	c.Up("--download-limit", "3MB")
+	c.Await("lists what b has", func(s api.Status) bool { return s.Files == 12 })
+	b.Stop()
+	a.Up()
+	var order []string
+	w.Eventually("all is fetched", func() error {
+		var entries []api.Entry
+		c.JSON(&entries, "ls", "-R")
+		here := map[string]int{}
+		for _, e := range entries {
+			if dir, _, ok := strings.Cut(e.Path, "/"); ok && e.Local {
+				if here[dir]++; here[dir] == 4 && !slices.Contains(order, dir) {
+					order = append(order, dir)
+				}
+			}
+		}
+		if len(order) < 4 {
+			return fmt.Errorf("it has %v", order)
+		}
+		return nil
+	})
+	if !slices.Equal(order[2:], []string{"month", "old"}) {
+		t.Errorf("the order was %v", order)
+	}
+}
+
+func TestAReadOutlastsAnEvictionAndEndsWithItsCaller(t *testing.T) {
+	w, a, b := pair(t)
+	film := proctest.Random(6 * megabyte)
+	a.Put("film", film)
+	a.Put("other", proctest.Random(megabyte))
+	c := w.Node("cache")
+	c.Join(a)
+	c.Up("--cache-size", "1kB", "--download-limit", "3MB")
+	c.Run("sync")
+	download, err := c.API.Open(t.Context(), "film", "")
+	must(t, err)
+	defer download.Close()
+	d := w.Node("passing")
+	d.Join(a)
+	a.Run("evict", d.Name, "--yes")
+	if got, err := io.ReadAll(download.ReadCloser); err != nil || string(got) != film {
+		t.Errorf("read %d bytes: %v", len(got), err)
+	}
+
+	a.Pause()
+	b.Pause()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if _, err := c.API.Open(ctx, "other", ""); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a read from frozen peers gave %v", err)
+	}
+	c.Save("notes", "a waiting read holds up nothing")
+	a.Resume()
+	b.Resume()
 }
