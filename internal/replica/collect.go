@@ -18,10 +18,9 @@ func (s *space) collect() error {
 	urged := s.urged
 	s.collecting, s.urged, s.passing = true, false, 0
 	defer func() { s.collections, s.collecting = s.collections+1, false }()
-	unlocked(r, func() error {
-		r.store.Chunks.FinishPacks()
-		return nil
-	})
+	r.mu.Unlock()
+	r.store.Chunks.FinishPacks()
+	r.mu.Lock()
 	if len(r.attic.dirs) > 0 || r.health.usable() != nil || (!r.catchUp.filled || r.catchUp.partial) && !s.full {
 		return nil // chunks may be here ahead of their versions
 	}
@@ -37,18 +36,18 @@ func (s *space) collect() error {
 		passing := s.unkept()
 		roots, pins := r.archive.bodies().Minus(passing).Minus(marked), r.leases.pinned(passing)
 		marked = marked.Union(roots)
-		unlocked(r, func() error {
+		err := unlocked(r, func() error {
 			for v := range r.archive.tree.Each(roots) {
 				marker.Whole(v.Content)
 			}
 			for _, ref := range pins {
 				marker.Whole(ref)
 			}
-			return nil
+			return marker.Err
 		})
-	}
-	if err := errors.Join(marker.Err, r.health.check()); err != nil {
-		return err
+		if err := errors.Join(err, r.health.check()); err != nil {
+			return err
+		}
 	}
 	err := unlocked(r, collection.Sweep)
 	s.kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}

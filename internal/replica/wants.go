@@ -61,7 +61,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	case found == fetch.Whole && (v.Strike || !tree.Stubs.Has(v.Dot)):
 		w.arrived(v.Dot, commit)
 	case tree.Stubs.Has(v.Dot):
-	case x != nil && x.from != nil && x.notes.Held && all < 2*maxFetches && !tree.Past.Has(v.Dot) && (x.notes.Pushed || tree.Waiting.Has(v.Dot)):
+	case all < 2*maxFetches && w.takesOffer(v, x):
 		if w.start(v, x.from.source); x.lane == lane.Urgent {
 			w.fetcher.Promote(v.Dot, fetch.Awaited)
 		}
@@ -84,6 +84,15 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 			}
 		}
 	}
+}
+
+// takesOffer reports whether to fetch v at once from the peer that has sent it.
+func (w *wants) takesOffer(v *folder.Version, x *arrival) bool {
+	tree := w.r.archive.tree
+	if x == nil || x.from == nil || !x.notes.Held || tree.Past.Has(v.Dot) || x.notes.Synced && w.r.cache.on() {
+		return false
+	}
+	return x.notes.Pushed || tree.Waiting.Has(v.Dot)
 }
 
 // notePatch is called with a new version of this device's that builds on content

@@ -4,7 +4,7 @@ import "lockbox/test/sim"
 
 // All returns every mutation.
 func All() []Mutation {
-	return []Mutation{
+	return append([]Mutation{
 		{"ack-before-fsync", sim.Durable, "acknowledges a version without committing it", []Edit{
 			{"replica/commit.go", "return r.store.Commit(l)", "return nil"}}},
 		{"no-directory-sync", sim.Durable, "commits a new file without syncing its directory", []Edit{
@@ -70,5 +70,5 @@ func All() []Mutation {
 					_, _ = f.WriteAt([]byte(x.meta.Name), 0)
 					_ = f.Close()
 				}`}}},
-	}
+	}, dropping()...)
 }
