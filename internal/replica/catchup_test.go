@@ -40,7 +40,7 @@ func (n *node) wantDoubt(path string) {
 	n.w.t.Helper()
 	data, err := n.read(path)
 	var listing error
-	must.Get(0, n.View(func(*folder.Tree) { listing = n.Doubt(nil, "") }))
+	must.Get(0, n.View(func(*folder.Tree) { listing = n.Doubt(nil) }))
 	if state := n.Status().State; !errors.Is(err, ErrCatchingUp) || !errors.Is(listing, ErrCatchingUp) || state != CatchingUp {
 		n.w.t.Fatalf("%s: read %d bytes and %v; a listing gave %v; the state is %s", path, len(data), err, listing, state)
 	}
@@ -301,8 +301,8 @@ func TestDamagedPeerIsNoWitness(t *testing.T) {
 		w.run(time.Second)
 		w.isolate(n[2])
 		n[1].erase("store")
-		if n[0].flip("chunks/*.pack", must.Get(n[0].appendChunk(nil, id))); known {
-			must.Get(0, n[0].scrub())
+		if n[0].flip("chunks/*.pack", must.Get(n[0].stock.Append(nil, id))); known {
+			n[0].scrub()
 			w.settle()
 		}
 		for range 2 {
@@ -390,7 +390,7 @@ func TestHistoryKeepsAVersionUntilItsSuccessorIsDurable(t *testing.T) {
 	n[0].stalled = true
 	n[0].put("file", []byte("newer"))
 	w.now = w.now.Add(2 * folder.DefaultAge)
-	n[0].locked(n[0].thinHistory)
+	n[0].mu.Do(n[0].historian.thin)
 	w.connect(n[0], n[1])
 	w.run(3 * time.Second)
 	if _, err := n[1].read("file"); err != nil && !errors.Is(err, ErrCatchingUp) {
@@ -438,7 +438,7 @@ func TestWitnessWaitsForALinkThatItIsStillFetching(t *testing.T) {
 	w.connect(witness, emptied)
 	w.connect(stale, emptied)
 	w.run(time.Second)
-	if emptied.Doubt(nil, "") == nil {
+	if emptied.Doubt(nil) == nil {
 		emptied.wantNames(1)
 	}
 	slow[0].urgentOnly, slow[1].urgentOnly = false, false

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/causal"
+	"lockbox/internal/content"
+	"lockbox/internal/copies"
 	"lockbox/internal/lane"
 	"lockbox/internal/must"
 	"lockbox/internal/protocol"
@@ -14,8 +17,11 @@ import (
 
 // FuzzMemberFrames has a member say anything at all within a flow.
 func FuzzMemberFrames(f *testing.F) {
-	f.Add(protocol.AppendOffered(protocol.AppendAsk(protocol.AppendPing(nil, 1), protocol.Range{})), true)
-	f.Add(protocol.AppendServed(protocol.AppendSummary(protocol.AppendRequest(nil, protocol.Request{}), protocol.Summary{}), 1), false)
+	f.Add(protocol.AppendPulled(protocol.AppendPull(nil, &protocol.Pull{Again: true})), true)
+	f.Add(protocol.AppendServed(protocol.AppendRequests(nil, []content.ChunkID{{1}}, true), 1), false)
+	f.Add(protocol.AppendAsk(protocol.AppendDigests(protocol.AppendPing(nil, 1), new(copies.Digests)), copies.Ask{Tips: 1}), false)
+	f.Add(protocol.AppendNews(nil, &protocol.News{News: copies.News{Tips: causal.Frontier{{Closed: true}}}, Complete: true}), false)
+	f.Add(protocol.AppendCheckpoint(nil, protocol.CheckpointPart{Bytes: []byte{0, 0, 0}, Last: true}), true)
 	f.Fuzz(func(t *testing.T, messages []byte, bulk bool) {
 		w, n := newWorld(t, "a", "b")
 		n[0].put("file", []byte("text"))
@@ -38,7 +44,7 @@ func FuzzMemberFrames(f *testing.F) {
 // FuzzStoreFiles adds a record with a good checksum and any payload to each
 // kind of file in a store.
 func FuzzStoreFiles(f *testing.F) {
-	for _, kind := range "TEMHLC" {
+	for _, kind := range "TEMKC" {
 		f.Add(byte(kind), []byte("\x01some bytes that are long enough to be taken for an entry"))
 	}
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
@@ -47,7 +53,7 @@ func FuzzStoreFiles(f *testing.F) {
 		must.Get(0, n[0].Close())
 		record := store.AppendRecord(nil, store.Kind(kind), func(b []byte) []byte { return append(b, payload...) })
 		index := store.IndexDir(n[0].cfg.Tenure)
-		for _, name := range []string{index + "/holders", index + "/00000009.seg", "store/chunks/00000009.pack", "store/chunks/00000009.idx"} {
+		for _, name := range []string{index + "/checkpoints", index + "/table.manifest", index + "/00000009.seg", "store/chunks/00000009.pack", "store/chunks/table.manifest"} {
 			must.Get(0, os.WriteFile(filepath.Join(n[0].home, name), record, 0o600))
 		}
 		r, err := Open(n[0].cfg)

@@ -118,7 +118,7 @@ func TestWrapsMustMatchTheMembers(t *testing.T) {
 	n[0].evict(n[2])
 	w.run(time.Second)
 	w.between(n[0], n[1]).frozen = true
-	o := must.Get(n[1].journal.read(n[1].put("file", nil).entries[0]))
+	stored := n[1].stored(n[1].put("file", nil))
 
 	current, stale := must.Get(envelope.NewWrapper(n[1].Log(), n[1].cfg.Sign)), must.Get(envelope.NewWrapper(oldLog, n[1].cfg.Sign))
 	for name, c := range map[string]struct {
@@ -130,9 +130,10 @@ func TestWrapsMustMatchTheMembers(t *testing.T) {
 		"wraps that do not open":   {current, func(e *envelope.Envelope) { clear(e.Wraps) }},
 		"a wrong signature":        {current, func(e *envelope.Envelope) { e.Proof = make([]byte, len(e.Proof)) }},
 	} {
-		e := must.Get(n[1].wrap(c.wrapper, o, EnvelopeSent, n[0].self))
-		c.spoil(&e)
-		frame := protocol.AppendEnvelope(protocol.AppendTable(protocol.BeginData(nil, n[0].Log().Epoch()), c.wrapper.Signed), e)
+		it := stored
+		must.Get(0, n[1].archive.wrap(c.wrapper, &it, EnvelopeSent, n[0].self))
+		c.spoil(&it.Envelope)
+		frame := protocol.AppendParcel(protocol.AppendTable(protocol.BeginData(nil, n[0].Log().Epoch()), c.wrapper.Signed), it.Envelope, protocol.Notes{})
 		s := n[0].Connect(n[1].self, new(pipe))
 		n[0].HubAnswered(true)
 		protocol.Counts{Seq: 1}.Stamp(frame)

@@ -3,12 +3,11 @@ package replica
 import (
 	"crypto/rand"
 	"errors"
-	"math"
 	"slices"
 	"testing"
 	"time"
-	"unique"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
@@ -19,9 +18,15 @@ import (
 	"lockbox/internal/protocol"
 )
 
-// forge pushes versions that n signs but no honest device would make. One with
-// no Meta goes as a stub, and one with no place gets a new line.
-func (n *node) forge(to *node, chunks [][]byte, versions ...folder.Version) (err error) {
+// A forgery is a version that no honest device would make.
+type forgery struct {
+	causal.Signed
+	folder.Meta
+}
+
+// forge pushes versions that n signs. One with no Meta goes as a stub, and one with
+// no number starts a chain.
+func (n *node) forge(to *node, chunks [][]byte, versions ...forgery) (err error) {
 	wrapper := must.Get(envelope.NewWrapper(n.Log(), n.cfg.Sign))
 	s := to.Connect(n.self, new(pipe))
 	defer s.Close()
@@ -37,44 +42,42 @@ func (n *node) forge(to *node, chunks [][]byte, versions ...folder.Version) (err
 		})
 	}
 	for _, v := range versions {
-		if v.Author = unique.Make(n.self); v.Place.N == 0 {
-			v.Place = folder.Place{Line: folder.NewLine(n.self, v.Run, [8]byte(random(8))), N: 1}
+		if v.Seq == 0 {
+			v.Author, v.Nonce, v.Seq = n.self, [8]byte(random(8)), 1
 		}
-		e := []envelope.Envelope{must.Get(envelope.Seal(n.cfg.Circle, &v, content.Key{1}, rand.Reader))}
+		e := []envelope.Envelope{must.Get(envelope.Seal(n.cfg.Circle, &v.Signed, &v.Meta, content.Key{1}, rand.Reader))}
 		envelope.Sign(n.cfg.Sign, []folder.VersionID{v.ID}, e)
 		if e[0].Wraps = must.Get(wrapper.Wrap(v.ID, content.Key{1}, rand.Reader)); v.Kind == folder.Stub {
 			e[0] = e[0].Stub()
 		}
-		send(func(b []byte) []byte { return protocol.AppendEnvelope(b, e[0]) })
+		send(func(b []byte) []byte { return protocol.AppendParcel(b, e[0], protocol.Notes{Loose: true}) })
 	}
 	return err
 }
 
-func (n *node) plant(to *node, chunks [][]byte, versions ...folder.Version) {
+func (n *node) plant(to *node, chunks [][]byte, versions ...forgery) {
 	if err := n.forge(to, chunks, versions...); err != nil {
 		n.w.t.Fatal(err)
 	}
 }
 
-func TestVersionOnAnotherDevicesLineIsRefused(t *testing.T) {
+func TestVersionOnAnotherDevicesChainIsRefused(t *testing.T) {
 	_, n := newWorld(t, "a", "thief")
-	v := folder.Version{Header: n[0].put("f", nil).Versions[0].Header}
-	v.Place.N++
-	if err := n[1].forge(n[0], nil, v); err == nil || len(n[0].catalog.entries) != 1 {
+	v := forgery{Signed: n[0].stored(n[0].put("f", nil)).Header}
+	v.Seq, v.Prev = v.Seq+1, v.ID.Tag()
+	if err := n[1].forge(n[0], nil, v); err == nil || n[0].archive.kept().Len() != 1 {
 		t.Errorf("it was taken, with error %v", err)
 	}
 }
 
-func forged(seq byte, name string, ref content.Ref) folder.Version {
-	return folder.Version{
-		Header: folder.Header{Seq: uint64(seq), Time: int64(seq)},
-		Meta:   folder.Meta{Kind: folder.File, Name: name, Content: ref},
-	}
+func forged(id byte, name string, ref content.Ref) (v forgery) {
+	v.Time, v.Meta = int64(id), folder.Meta{Kind: folder.File, File: folder.FileID{id}, Name: name, Content: ref}
+	return v
 }
 
 // survivors plants versions on one device, evicts their author, and checks that
 // the other device comes to hold them too.
-func survivors(t *testing.T, chunks [][]byte, versions ...folder.Version) {
+func survivors(t *testing.T, chunks [][]byte, versions ...forgery) {
 	w, n := newWorld(t, "a", "b", "thief")
 	w.isolate(n[1])
 	w.isolate(n[2])
@@ -92,13 +95,13 @@ func survivors(t *testing.T, chunks [][]byte, versions ...folder.Version) {
 
 func TestFalseSizesDoNotOverfillAFrame(t *testing.T) {
 	var chunks [][]byte
-	var versions []folder.Version
+	var versions []forgery
 	for i := range byte(15) {
 		chunks = append(chunks, random(content.MaxChunk))
 		v := forged(1+i, string('a'+rune(i)), content.Ref{ID: content.HashChunk(chunks[i]), Size: 1})
 		if i >= 11 { // together these just reach frameTarget, and then overshoot it
 			v.Extra = &folder.Extra{Xattrs: map[string][]byte{"x": random([]int{38, 38, 38, 63}[i-11] << 10)}}
-			v.Replaces = slices.Repeat([]folder.Place{{Line: folder.LineID{99}, N: math.MaxUint32}}, envelope.MaxReplaces)
+			v.Replaces = slices.Repeat([]causal.Ref{{Dot: causal.Dot{Chain: causal.ChainID{99}, Seq: causal.MaxSeq}}}, causal.MaxRefs)
 		}
 		versions = append(versions, v)
 	}
@@ -119,11 +122,11 @@ func TestChunkNamedByANearMissDoesNotSplitTheCircle(t *testing.T) {
 	survivors(t, [][]byte{chunk}, forged(1, "f", content.Ref{ID: id, Size: 1}))
 }
 
-func TestBorrowedRunDoesNotDelayItsOwner(t *testing.T) {
+func TestBorrowedNonceDoesNotDelayItsOwner(t *testing.T) {
 	w, n := newWorld(t, "a", "b", "thief")
 	w.isolate(n[2])
 	v := forged(1, "f", content.Ref{})
-	v.Run, v.Seq = n[1].author.run, math.MaxUint64
+	v.Author, v.Nonce, v.Seq = n[2].self, n[1].stored(n[1].put("first", nil)).Header.Nonce, 1
 	n[2].plant(n[0], nil, v)
 	w.run(time.Second)
 	n[1].put("next", []byte("at once"))
@@ -131,38 +134,11 @@ func TestBorrowedRunDoesNotDelayItsOwner(t *testing.T) {
 	n[0].wantFile("next", []byte("at once"))
 }
 
-// In a quiet folder the last change is long ago, and a version that is never
-// shown must not take effect as of then.
-func TestStubDoesNotAgeHistory(t *testing.T) {
-	w, n := newWorld(t, "a", "thief")
-	a, thief := n[0], n[1]
-	victim := a.put("victim", []byte("precious")).Versions[0]
-	old := thief.put("other", []byte("1")).Versions[0].Place
-	thief.put("other", []byte("2"))
-	w.run(time.Second)
-	w.isolate(thief)
-	w.now = w.now.Add(2 * folder.DefaultAge)
-	thief.plant(a, nil, folder.Version{Header: folder.Header{Run: thief.author.run, Place: old, Replaces: []folder.Place{victim.Place}}})
-	a.evict(thief)
-	for _, step := range []struct {
-		wait time.Duration
-		kept bool
-	}{{0, true}, {folder.DefaultAge / 2, true}, {folder.DefaultAge * 2 / 3, false}} {
-		w.now = w.now.Add(step.wait)
-		w.run(time.Second)
-		a.restart(func() {})
-		w.run(time.Second)
-		if history, _ := a.catalog.tree.At(folder.DirID{}).History("victim"); (len(history) == 1) != step.kept {
-			t.Fatalf("%v later, history has %d versions", step.wait, len(history))
-		}
-	}
-}
-
 func TestEvictionDoesNotQueueBehindAStrangersRecords(t *testing.T) {
 	_, n := newWorld(t, "a", "b")
 	checking, evicted := make(chan struct{}), make(chan struct{})
 	go func() {
-		_ = n[0].extendLog(func(log *circle.Log) (*circle.Log, error) { // it adds nothing, so cannot fail
+		_ = extendLog(n[0].Replica, func(log *circle.Log) (*circle.Log, error) { // it adds nothing, so cannot fail
 			close(checking)
 			<-evicted
 			return log, nil
@@ -190,18 +166,18 @@ func TestLogAlteredOnDiskAdmitsNobody(t *testing.T) {
 
 func TestThiefCannotReplaceAnAbsentDevicesLaterEdits(t *testing.T) {
 	w, n := newWorld(t, "absent", "b", "thief")
-	line := n[0].put("f", []byte("first")).Versions[0].Place.Line
+	first := n[0].put("f", []byte("first")).Versions[0]
 	w.run(time.Second)
 	w.isolate(n[0])
 	w.isolate(n[2])
-	v := forged(1, "f", content.Ref{})
-	v.Kind, v.Replaces = folder.Deleted, []folder.Place{{Line: line, N: math.MaxUint32}}
+	var v forgery
+	for ref := first.Ref(); ref.Seq < 10; ref.Seq++ {
+		v.Strike, v.Replaces = true, append(v.Replaces, ref)
+	}
 	n[2].plant(n[1], nil, v)
 	n[1].evict(n[2])
 	n[0].put("f", []byte("second"))
-	if last := n[0].put("f", []byte("third")).Versions[0]; len(last.Replaces) > 0 {
-		t.Error("each save while away costs a header that is kept for good")
-	}
+	n[0].put("f", []byte("third"))
 	w.connect(n[0], n[1])
 	w.run(2 * time.Second)
 	n[0].wantFile("f", []byte("third"))

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/disk"
 	"lockbox/internal/lane"
 	"lockbox/internal/must"
+	"lockbox/internal/shelf"
 )
 
 // flip changes a bit in the middle of the first copy of part in the store.
@@ -30,9 +31,26 @@ func (n *node) flip(pattern string, part []byte) {
 	n.w.t.Fatal("the bytes to damage are not in the store")
 }
 
-func (n *node) storedBody(receipt *Receipt) []byte {
-	return must.Get(n.journal.read(receipt.entries[0])).envelope.Body
+// stored returns the envelope of a receipt's first version.
+func (n *node) stored(receipt *Receipt) shelf.Item {
+	v := n.archive.tree.Get(receipt.Versions[0].Dot)
+	it, _, err := n.archive.shelf.Read(v.Segment, v.Dot)
+	return must.Get(it, err)
 }
+
+func (n *node) storedBody(receipt *Receipt) []byte { return n.stored(receipt).Envelope.Body }
+
+// scrub reads everything back, as Verify does, and waits for no repair.
+func (n *node) scrub() {
+	must.Get(0, n.store.Chunks.Check(n.store.Chunks.Packs(), func(int, int) bool { return true }))
+	n.mu.Do(func() {
+		must.Get(n.rewrapper.audit(true))
+		must.Get(0, n.wants.recheck())
+	})
+}
+
+// dropIndex has the next run replay every segment.
+func (n *node) dropIndex() { must.Get(0, os.Remove(n.storeFiles("index-*/table.manifest")[0])) }
 
 func TestDamagedChunkIsNamedThenRepaired(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
@@ -40,7 +58,7 @@ func TestDamagedChunkIsNamedThenRepaired(t *testing.T) {
 	id := n[0].put("file", data).Versions[0].Content.ID
 	n[0].put("other", other)
 	w.run(time.Second)
-	n[0].flip("chunks/*.pack", must.Get(n[0].appendChunk(nil, id)))
+	n[0].flip("chunks/*.pack", must.Get(n[0].stock.Append(nil, id)))
 	if _, err := n[0].read("file"); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("a read gave %v", err)
 	}
@@ -76,7 +94,7 @@ func TestEnvelopeDamagedWhileRunningIsFetchedAgain(t *testing.T) {
 	receipt := n[0].put("file", []byte("text"))
 	w.run(time.Second)
 	n[0].flip("index-*/*.seg", n[0].storedBody(receipt))
-	must.Get(0, n[0].scrub())
+	n[0].scrub()
 	n[0].wantLevel(n[0].ReceiptFor(receipt.Versions...), Saved, false)
 	w.settle()
 	w.connectAll()
@@ -96,7 +114,7 @@ func TestSaveCutShortByACrashLeavesThePreviousVersion(t *testing.T) {
 	pack := n[0].storeFiles("chunks/*.pack")[0]
 	durable := must.Get(os.Stat(pack)).Size()
 	n[0].put("file", []byte("new"))
-	n[0].store.Close()
+	n[0].kill()
 	must.Get(0, os.Truncate(pack, durable))
 	n[0].open()
 	w.run(time.Second)
@@ -110,11 +128,11 @@ func TestRepairedVersionWaitsForTheCommitOfItsRepair(t *testing.T) {
 	data := random(1000)
 	receipt := a.put("file", data)
 	w.run(time.Second)
-	a.flip("chunks/*.pack", must.Get(a.appendChunk(nil, receipt.Versions[0].Content.ID)))
+	a.flip("chunks/*.pack", must.Get(a.stock.Append(nil, receipt.Versions[0].Content.ID)))
 	if _, err := a.read("file"); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("a read gave %v", err)
 	}
-	must.Get(0, a.findDamage())
+	a.scrub()
 	w.settle()
 	w.connectAll()
 	a.wantFile("file", data)
@@ -128,11 +146,11 @@ func TestRepairedVersionWaitsForTheCommitOfItsRepair(t *testing.T) {
 // damage flips a bit in the first data chunk that is here of a receipt's version.
 func (n *node) damage(receipt *Receipt) {
 	var first []byte
-	n.newWalker(func(ref content.Ref) {
+	n.stock.Walker(func(ref content.Ref) {
 		if ref.Level == 0 && first == nil {
-			first = must.Get(n.appendChunk(nil, ref.ID))
+			first = must.Get(n.stock.Append(nil, ref.ID))
 		}
-	}).whole(receipt.Versions[0].Content)
+	}).Whole(receipt.Versions[0].Content)
 	n.flip("chunks/*.pack", first)
 }
 
@@ -144,7 +162,7 @@ func TestEnvelopeThatComesBackDoesNotVouchForLostChunks(t *testing.T) {
 	w.isolate(n[1])
 	a.flip("index-*/*.seg", a.storedBody(receipt))
 	a.damage(receipt)
-	must.Get(a.Verify(t.Context()))
+	a.scrub()
 	w.settle()
 	w.connectAll()
 	a.wantLevel(a.ReceiptFor(receipt.Versions...), Synced, true)
@@ -194,12 +212,12 @@ func TestFetchThatEndsDuringASearchForDamageIsSearchedToo(t *testing.T) {
 	w.connectAll()
 
 	receipt := a.put("file", data)
-	w.stepUntil(func() bool { return b.upkeep.written.Load() > 12<<20 })
+	w.stepUntil(func() bool { return b.store.Chunks.Written() > 12<<20 })
 	b.stalled = true
 	b.damage(receipt)
 	must.Get(0, b.store.Chunks.Check(b.store.Chunks.Packs(), func(int, int) bool { return true }))
 	spy.beforeRead = w.settle // of the other file's list
-	must.Get(0, b.refetchDamaged())
+	b.mu.Do(func() { must.Get(0, b.wants.recheck()) })
 	b.stalled = false
 	w.settle()
 	a.wantLevel(receipt, Synced, true)
@@ -214,7 +232,7 @@ func TestRewriteKeepsTheMarkOfALostEnvelope(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(n[1])
 	a.flip("index-*/*.seg", a.storedBody(receipt))
-	must.Get(0, a.scrub())
+	a.scrub()
 	w.settle()
 	a.restart(func() {})
 	w.run(time.Second)
@@ -232,47 +250,26 @@ func TestVersionCompletedAfterARestartIsMarked(t *testing.T) {
 		a.put("file", []byte("old"))
 		w.run(time.Second)
 		receipt := a.put("file", random(3<<20))
-		w.stepUntil(func() bool { return len(b.fetcher.byEntry) > 0 })
+		w.stepUntil(func() bool { return len(b.wants.fetcher.Dots()) > 0 })
 		b.restart(func() {})
 		w.connectAll()
 		a.wantLevel(receipt, Synced, true)
 		if rewritten {
 			b.restart(func() {})
-			b.journal.segments[len(b.journal.segments)-1].withdrawn = true
+			b.archive.shelf.Condemn(b.store.Index.Last())
+			b.Do(Rewrap)
 			w.settle()
 		}
 
 		b.damage(receipt)
 		w.isolate(b)
-		must.Get(b.Verify(t.Context()))
+		b.scrub()
 		b.restart(func() {})
 		w.run(time.Second)
 		if data, err := b.read("file"); !errors.Is(err, ErrDamaged) {
 			t.Errorf("rewritten %v: a read gave %q and %v", rewritten, data, err)
 		}
 	}
-}
-
-func TestRewriteUnderWayDoesNotUndoAWithdrawal(t *testing.T) {
-	w, n := newWorld(t, "a", "b")
-	a := n[0]
-	a.put("file", []byte("synced"))
-	w.run(time.Second)
-	w.isolate(n[1])
-	body := a.storedBody(a.put("file", []byte("never synced")))
-	a.restart(func() { a.flip("index-*/*.seg", body) })
-	a.stalled = true
-	a.journal.segments[0].dead = a.journal.segments[0].size
-	rewrite := must.Get(a.planRewrite())
-	w.connectAll()
-	a.wantFile("file", []byte("synced"))
-	must.Get(0, a.doRewrite(rewrite))
-	a.stalled = false
-	w.run(time.Second)
-
-	a.restart(func() {})
-	w.run(time.Second)
-	a.wantFile("file", []byte("synced"))
 }
 
 func TestDamagedReplacementIsNoCopyOfWhatItReplaced(t *testing.T) {
@@ -284,22 +281,22 @@ func TestDamagedReplacementIsNoCopyOfWhatItReplaced(t *testing.T) {
 	w.isolate(author)
 	second := editor.put("file", random(1000))
 	w.settle()
-	editor.locked(func() { editor.forget(editor.catalog.of(first.Versions[0])) })
+	editor.historian.expire(editor.archive.tree.Get(first.Versions[0].Dot))
 	w.connect(editor, damaged)
 	w.run(time.Second)
 	w.isolate(editor)
 	damaged.damage(second)
-	must.Get(damaged.Verify(t.Context()))
+	damaged.scrub()
 
 	author.evict(editor)
-	for i := range maxRepush { // so that the save is offered, and not pushed
+	for i := range 2 * maxGuess { // so that the save is offered, and not pushed
 		author.put(fmt.Sprint(i), nil)
 	}
 	w.settle()
 	w.connect(author, damaged)
 	w.run(time.Second)
 	_, synced := author.Reached(author.ReceiptFor(first.Versions...), Synced)
-	if e := damaged.catalog.of(first.Versions[0]); synced && (e == nil || !e.whole) {
+	if synced && !damaged.Has(first.Versions[0]) {
 		t.Fatal("the save is called synced, and only its author has it or a whole replacement")
 	}
 	if !synced {
@@ -324,7 +321,7 @@ func TestVersionThatMissedItsMarkGetsOneLater(t *testing.T) {
 			a.kill()
 			a.open()
 		} else {
-			a.journal.finish()
+			a.archive.shelf.Finish()
 			full = true
 			a.Do(CommitUrgent)
 			full = false
@@ -332,7 +329,7 @@ func TestVersionThatMissedItsMarkGetsOneLater(t *testing.T) {
 		w.run(2 * retryTime)
 
 		a.damage(receipt)
-		must.Get(a.Verify(t.Context()))
+		a.scrub()
 		a.restart(func() {})
 		w.run(time.Second)
 		if data, err := a.read("file"); !errors.Is(err, ErrDamaged) {

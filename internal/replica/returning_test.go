@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"lockbox/internal/store"
 )
 
-// hookedDisk asks a function ahead of each call that makes or removes a file.
+// hookedDisk asks a function ahead of each call that makes, syncs or removes a new file.
 type hookedDisk struct {
 	disk.FS
 	before func(call, name string) error
@@ -23,7 +24,8 @@ func (d hookedDisk) Create(name string) (disk.File, error) {
 	if err := d.before("create", name); err != nil {
 		return nil, err
 	}
-	return d.FS.Create(name)
+	f, err := d.FS.Create(name)
+	return hookedFile{f, name}, err
 }
 
 func (d hookedDisk) Remove(name string) error {
@@ -33,6 +35,29 @@ func (d hookedDisk) Remove(name string) error {
 	return d.FS.Remove(name)
 }
 
+type hookedFile struct {
+	disk.File
+	name string
+}
+
+func (d hookedDisk) Sync(files ...disk.File) error {
+	files = slices.Clone(files)
+	for i, f := range files {
+		if hooked, ok := f.(hookedFile); ok {
+			if err := d.before("sync", hooked.name); err != nil {
+				return err
+			}
+			files[i] = hooked.File
+		}
+	}
+	return d.FS.Sync(files...)
+}
+
+func (n *node) mend() {
+	n.mender.soon()
+	n.Do(Mend)
+}
+
 // hook restarts the device on a hookedDisk.
 func (n *node) hook(before func(call, name string) error) {
 	n.restart(func() { n.cfg.Disk = hookedDisk{n.cfg.Disk, before} })
@@ -40,14 +65,14 @@ func (n *node) hook(before func(call, name string) error) {
 
 // kill ends the run with nothing more written.
 func (n *node) kill() {
-	n.locked(func() { n.stop(ErrClosed) })
-	n.store.Close()
+	n.mu.Do(func() { n.health.stop(ErrClosed) })
+	n.snapshots.close()
 	n.w.step()
 }
 
-// rewriteFirst moves the oldest segment's records behind all the others.
+// rewriteFirst writes the oldest segment anew.
 func (n *node) rewriteFirst() {
-	n.journal.segments[0].withdrawn = true
+	n.archive.shelf.Condemn(n.archive.shelf.Numbers(0)[0])
 	n.Do(Rewrap)
 }
 
@@ -153,7 +178,7 @@ func TestReturningDeviceDeniesNoFileThatItHasYetToBringBack(t *testing.T) {
 	if a.readyNow() == nil {
 		t.Error("a read would not wait")
 	}
-	a.Do(Upkeep)
+	a.mend()
 	must.Get(0, a.readyNow())
 	a.wantFile("only here", []byte("text"))
 }
@@ -163,11 +188,11 @@ func TestFilesOfAnEarlierTenureAreNotSyncedUntilBroughtBack(t *testing.T) {
 	barrier := a.Barrier(Synced)
 	w.run(time.Second)
 	for range 2 {
-		if a.settled(Synced) {
+		if a.mayLeave() {
 			t.Error("the device could leave with the only copy")
 		}
 		a.wantLevel(barrier, Synced, false)
-		a.Do(Upkeep)
+		a.mend()
 	}
 	a.stalled = false
 	w.run(time.Second)

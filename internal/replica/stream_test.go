@@ -46,8 +46,8 @@ func TestLargeFileLeavesWhileItIsWrittenAndOnlyOnce(t *testing.T) {
 	p, data := w.between(a, b), random(32<<20)
 	receipt := a.stream("large", data, func() {
 		// A collection falls due while no version claims the chunks.
-		b.upkeep.written.Add(2 * minWritten)
 		w.settle()
+		b.space.soon()
 		b.Do(Upkeep)
 		if p.bytes < 4<<20 {
 			t.Errorf("only %d bytes left during the write", p.bytes)

@@ -81,7 +81,7 @@ func TestSavesInOrderNeverOvertakeABacklog(t *testing.T) {
 	for range 60 {
 		save()
 		w.step()
-		w.now = w.now.Add(holdBack) // a slow link
+		w.now = w.now.Add(overdueTime) // a slow link
 		if files := n[1].Status().Files; files > 0 {
 			if _, err := n[1].read(fmt.Sprint("f", files-1)); err != nil {
 				t.Fatalf("the peer has %d files, but not the first %d: %v", files, files, err)
@@ -121,30 +121,23 @@ func TestCatchingUpCostsWhatChanged(t *testing.T) {
 	}
 }
 
-func TestLateSurveyKeepsAnAnnouncedCopy(t *testing.T) {
-	w, n := newWorld(t, "a", "b", "c")
-	w.run(time.Second)
-	w.between(n[1], n[2]).reset = true
-	w.run(time.Second)
-	late, toC := w.connect(n[1], n[2]), w.between(n[0], n[2])
-	late.urgentOnly = true
-	w.run(time.Second)
-	late.ends[0].flow.survey()
-
-	// c hears that b holds the file, then gets it from a, and only then surveys.
-	toC.frozen = true
-	n[0].put("f", random(10))
-	w.run(pushGrace / 2)
-	toC.frozen, n[2].stalled = false, true
-	w.settle()
-	if n[2].Status().Files != 1 {
-		t.Fatal("c has not got the file")
+func TestCopyThatIsAnnouncedAsDevicesMeetIsCounted(t *testing.T) {
+	for steps := range 8 {
+		w, n := newWorld(t, "a", "b", "c")
+		w.between(n[1], n[2]).reset = true
+		w.run(time.Second)
+		n[0].put("f", random(10))
+		late := w.connect(n[1], n[2])
+		for range steps {
+			w.step()
+		}
+		late.frozen = true
+		w.run(time.Second)
+		late.frozen = false
+		all := n[2].Barrier(All)
+		w.run(time.Second)
+		n[2].wantLevel(all, All, true)
 	}
-	late.ends[1].flow.survey()
-	late.urgentOnly, n[2].stalled = false, false
-	all := n[2].Barrier(All)
-	w.run(10 * time.Second)
-	n[2].wantLevel(all, All, true)
 }
 
 func TestSyncNeverPassesOverADamagedSave(t *testing.T) {
@@ -152,8 +145,8 @@ func TestSyncNeverPassesOverADamagedSave(t *testing.T) {
 	w.isolate(n[1])
 	id := n[0].put("file", random(1000)).Versions[0].Content.ID
 	w.settle()
-	n[0].flip("chunks/*.pack", must.Get(n[0].appendChunk(nil, id)))
-	must.Get(0, n[0].scrub())
+	n[0].flip("chunks/*.pack", must.Get(n[0].stock.Append(nil, id)))
+	n[0].scrub()
 	w.settle()
 	w.connectAll()
 	for _, level := range []Level{Synced, All} {
@@ -182,16 +175,16 @@ func TestCopiesOfALostSegmentAreNotCreditedToTheNext(t *testing.T) {
 	a.put("synced too", random(10))
 	w.run(time.Second)
 	w.isolate(n[1])
-	newest := a.journal.active.num
+	newest := a.archive.shelf.Position()
 	a.restart(func() {
 		must.Get(0, a.cfg.Disk.Remove(fmt.Sprintf("%s/%08d.seg", store.IndexDir(a.cfg.Tenure), newest)))
 	})
 	w.run(time.Second)
 	a.put("alone", random(10))
 	w.settle()
-	a.store.Close() // killed before it saves the holders
+	a.kill() // before it saves what peers hold
 	a.open()
-	if s := a.Status(); s.Files != 1 || s.Unsynced != 1 || a.settled(Synced) {
+	if s := a.Status(); s.Files != 1 || s.Unsynced != 1 || a.mayLeave() {
 		t.Errorf("%d of %d files are unsynced, though no peer has the one file", s.Unsynced, s.Files)
 	}
 }
@@ -208,20 +201,6 @@ func TestBarrierWaitsForWhatPeersHold(t *testing.T) {
 		}
 	}
 	n[0].wantFile("file", data)
-}
-
-func TestBarrierWaitsForTheHeaderThatLinksASuccessor(t *testing.T) {
-	w, n := newWorld(t, "a", "b")
-	n[1].put("file", []byte("first"))
-	w.run(time.Second)
-	link, last := n[0].put("file", []byte("link")), n[0].put("file", []byte("last"))
-	w.run(time.Second)
-	link.entries[0].holders = 0 // as if the peer had only the last so far
-	n[0].catalog.recount(link.entries[0])
-	n[0].wantLevel(last, Synced, true)
-	barrier := n[0].Barrier(Synced)
-	w.settle()
-	n[0].wantLevel(barrier, Synced, false)
 }
 
 func TestManySavesOfOneFileStayBounded(t *testing.T) {
@@ -241,11 +220,14 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 		for _, name := range node.storeFiles("*/*") {
 			size += must.Get(os.Stat(name)).Size()
 		}
-		if len(node.catalog.entries) > 600+i*guarded || size > 30<<20 {
-			t.Errorf("%d versions and %d bytes are kept", len(node.catalog.entries), size)
+		if node.archive.kept().Len() > 600+i*guarded+minNeedless || node.archive.bodies().Len() > 600+i*guarded || size > 30<<20 {
+			t.Errorf("%d versions and %d bytes are kept", node.archive.kept().Len(), size)
 		}
 	}
 }
+
+// mayLeave is the test that Leave makes.
+func (n *node) mayLeave() bool { return len(n.attic.dirs)+len(n.book.Thin(n.archive.owed())) == 0 }
 
 func (n *node) storeFiles(pattern string) []string {
 	return must.Get(filepath.Glob(filepath.Join(n.home, "store", pattern)))

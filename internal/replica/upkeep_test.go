@@ -1,31 +1,58 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 
-	"lockbox/internal/lane"
+	"lockbox/internal/folder"
 )
 
 func TestFullDiskFreesADeletedFileOnlyOnceTheDeletionIsDurable(t *testing.T) {
 	w, nodes := newWorld(t, "full", "peer")
-	n := nodes[0]
+	n, freed, synced := nodes[0], false, false
 	n.put("file", random(1<<20))
-	w.run(time.Second)
+	n.hook(func(call, name string) error {
+		synced = synced || call == "sync" && strings.HasSuffix(name, ".seg")
+		if call == "remove" && strings.HasSuffix(name, ".pack") {
+			if freed = true; !synced {
+				t.Error("the file was given up while a power cut could still undo its deletion")
+			}
+		}
+		return nil
+	})
+	w.connectAll()
+	n.mu.Do(n.space.noteFull)
 	n.remove("file")
-	n.locked(n.noteFull)
-	n.locked(n.thinHistory)
-	if n.upkeep.garbage != 0 {
-		t.Fatal("the file was given up while a power cut could still undo its deletion")
-	}
-
-	n.due[Upkeep] = false
-	n.commit(lane.Urgent)
-	if !n.due[Upkeep] {
-		t.Fatal("the commit did not call for upkeep")
-	}
+	synced = false
 	n.Do(Upkeep)
-	if past := n.catalog.tree.Past(); past != 0 {
-		t.Fatalf("%d replaced versions are still kept", past)
+	w.run(time.Second)
+	if past := n.archive.tree.Past.Len(); past != 0 || !freed {
+		t.Fatalf("%d replaced versions are still kept; freed: %v", past, freed)
+	}
+}
+
+// In a quiet folder the last change is long ago, and history must not age from then.
+func TestHistoryAgesFromTheDeletion(t *testing.T) {
+	w, n := newWorld(t, "a", "thief")
+	a, thief := n[0], n[1]
+	a.put("victim", []byte("precious"))
+	w.run(time.Second)
+	w.now = w.now.Add(2 * folder.DefaultAge)
+	thief.restart(func() { thief.cfg.Now = func() time.Time { return w.now.Add(-2 * folder.DefaultAge) } })
+	thief.remove("victim")
+	w.connectAll()
+	a.evict(thief)
+	for _, step := range []struct {
+		wait time.Duration
+		kept bool
+	}{{0, true}, {folder.DefaultAge / 2, true}, {folder.DefaultAge * 2 / 3, false}} {
+		w.now = w.now.Add(step.wait)
+		w.run(time.Second)
+		a.restart(func() {})
+		w.run(time.Second)
+		if history, _ := a.archive.tree.At(folder.DirID{}).History("victim"); (len(history) > 0) != step.kept {
+			t.Fatalf("%v later, history has %d versions", step.wait, len(history))
+		}
 	}
 }

@@ -27,17 +27,20 @@ type world struct {
 	codec *content.Codec
 	nodes []*node
 	pipes []*pipe
+	// reading is held by a read that runs the world.
+	reading sync.Mutex
 }
 
 type node struct {
 	*Replica
 	w       *world
+	name    string
 	home    string
 	cfg     Config
 	inOrder bool // how it saves
 	stalled bool // it does no jobs
 
-	mu     sync.Mutex
+	waking sync.Mutex
 	due    [JobCount]bool
 	again  [JobCount]time.Time
 	events map[EventKind]int
@@ -65,6 +68,7 @@ func newWorld(t testing.TB, names ...string) (*world, []*node) {
 	var log *circle.Log
 	for _, name := range names {
 		n := w.newNode()
+		n.name = name
 		kem := n.cfg.KEM[0].PublicKey().Bytes()
 		if log == nil {
 			log = must.Get(circle.New(n.cfg.Sign, name, kem, w.owner, nil))
@@ -92,8 +96,8 @@ func (w *world) newNode() *node {
 		Disk: disk.Dir(n.home), Sign: newKey(), KEM: []hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())},
 		Now: func() time.Time { return w.now }, Rand: rand.Reader,
 		Wake: func(job Job) {
-			n.mu.Lock()
-			defer n.mu.Unlock()
+			n.waking.Lock()
+			defer n.waking.Unlock()
 			n.due[job] = true
 		},
 		Tap: func(e Event) { n.events[e.Kind]++ },
@@ -143,7 +147,7 @@ func (w *world) connectAll() {
 }
 
 func (w *world) isolate(n *node) {
-	n.locked(n.resetSessions)
+	n.mu.Do(n.peers.resetAll)
 	w.step()
 }
 
@@ -190,6 +194,12 @@ func (w *world) run(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
 		w.settle()
 	}
+	for _, n := range w.nodes {
+		if err := Check(n.Replica); err != nil {
+			w.t.Helper()
+			w.t.Fatalf("%s: %v", n.name, err)
+		}
+	}
 }
 
 func (n *node) evict(target *node) {
@@ -216,7 +226,11 @@ func (n *node) tryPut(path string, data []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.change(lane.Urgent, n.inOrder, func(t *folder.Tree) ([]folder.Draft, error) {
+	on := promptPen
+	if n.inOrder {
+		on = orderedPen
+	}
+	return n.author.change(on, func(t *folder.Tree) ([]folder.Draft, error) {
 		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
 		err := plan.Put(path, folder.Write{Content: ref, Key: key})
 		return plan.Drafts, err
@@ -225,12 +239,44 @@ func (n *node) tryPut(path string, data []byte) (*Receipt, error) {
 
 func (n *node) put(path string, data []byte) *Receipt { return must.Get(n.tryPut(path, data)) }
 
+// impatient is a lease that lets the world run while it waits for a chunk.
+type impatient struct {
+	*Lease
+	w *world
+}
+
+func (l impatient) Get(id content.ChunkID, buf []byte) ([]byte, error) {
+	buf, first := l.Local().Get(id, buf)
+	if first == nil {
+		return buf, nil
+	}
+	l.w.reading.Lock()
+	defer l.w.reading.Unlock()
+	done := l.Demand(id)
+	l.w.stepUntil(func() bool {
+		select {
+		case <-done:
+			return true
+		default:
+			return false
+		}
+	})
+	buf, err := l.Local().Get(id, buf)
+	if err != nil {
+		err = l.explain(first)
+	}
+	return buf, err
+}
+
 func (n *node) read(path string) (data []byte, err error) {
 	var e folder.Entry
+	lease := n.Lease(lane.Urgent)
+	defer lease.Release()
 	if viewErr := n.View(func(t *folder.Tree) {
 		if e, err = t.At(folder.DirID{}).Lookup(path); err == nil {
-			err = n.Doubt(e.Version, "")
-		} else if doubt := n.Doubt(nil, path); doubt != nil {
+			lease.PinEntry(&e)
+			err = n.Doubt(e.Version)
+		} else if doubt := n.Doubt(nil); doubt != nil {
 			err = doubt
 		}
 	}); viewErr != nil {
@@ -238,7 +284,8 @@ func (n *node) read(path string) (data []byte, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	reader := content.NewReader(n.Lease(lane.Urgent), e.Content)
+	reader := content.NewReader(impatient{lease, n.w}, e.Content)
+	reader.Frugal = true
 	defer reader.Close()
 	return io.ReadAll(io.NewSectionReader(reader, 0, e.Content.Size))
 }

@@ -31,20 +31,9 @@ func (n *node) remove(path string) {
 
 func (n *node) wantNames(want int) {
 	n.w.t.Helper()
-	if entries := must.Get(n.catalog.tree.List("")); len(entries) != want {
+	if entries := must.Get(n.archive.tree.List("")); len(entries) != want {
 		n.w.t.Fatalf("the folder has %d names, want %d", len(entries), want)
 	}
-}
-
-// inMemory counts the entries that the catalog keeps from being collected.
-func (n *node) inMemory() int {
-	reached := map[*entry]bool{}
-	for _, e := range n.catalog.entries {
-		for ; e != nil && !reached[e]; e = e.next {
-			reached[e] = true
-		}
-	}
-	return len(reached)
 }
 
 // editors save data as f, for the i'th time.
@@ -103,8 +92,8 @@ func TestAutosaveLeavesLittleBehind(t *testing.T) {
 					if n != a {
 						guarded = saves * map[bool]int{true: 2, false: 1}[name == "move it aside"]
 					}
-					if got := n.inMemory(); got > saves/5+guarded {
-						t.Errorf("%d versions are kept after %d saves", got, saves)
+					if got := n.archive.bodies().Len(); got > saves/5+guarded || n.archive.tree.Stubs.Len() > minNeedless+got {
+						t.Errorf("%s: %d versions and %d stubs are kept after %d saves", n.name, got, n.archive.tree.Stubs.Len(), saves)
 					}
 				}
 			}
@@ -121,12 +110,12 @@ func TestOldTemporaryFileStaysGone(t *testing.T) {
 	a.put("f", []byte("old"))
 	a.put("left behind", []byte("temporary"))
 	w.settle()
-	// The link is acknowledged, and the device then goes back to a backup.
+	// The rename is acknowledged, and the device then goes back to a backup.
 	backup := t.TempDir()
 	if err := os.CopyFS(backup, os.DirFS(away.home)); err != nil {
 		t.Fatal(err)
 	}
-	link := a.move("left behind", "f").entries[0]
+	link := a.move("left behind", "f").Versions[0]
 	w.settle()
 	autosave(a, 300, editors["rename over it"])
 	away.restart(func() {
@@ -135,87 +124,15 @@ func TestOldTemporaryFileStaysGone(t *testing.T) {
 		}
 	})
 	w.now = w.now.Add(folder.DefaultAge)
-	if w.settle(); b.catalog.entries[link.key()] != nil {
-		t.Fatal("the first link is still kept")
+	a.checkpoints.wanted = true
+	w.connect(a, b)
+	if w.run(10 * time.Second); b.archive.tree.Get(link.Dot) != nil {
+		t.Fatal("the first rename is still kept")
 	}
 	w.connect(b, away)
 	w.run(time.Second)
 	away.wantFile("f", []byte("299"))
 	away.wantNames(1)
-}
-
-// A peer that got the new file without the rename would lose the renamed one.
-func TestLineIsNotReusedAheadOfItsLink(t *testing.T) {
-	w, nodes := newWorld(t, "laptop", "desktop")
-	a := nodes[0]
-	a.inOrder = true
-	a.put("f", []byte("old"))
-	line := a.put("synced", []byte("precious")).Versions[0].Place.Line
-	w.settle()
-	w.between(a, nodes[1]).frozen = true
-	a.move("synced", "f")
-	w.settle()
-	if a.put("early", nil).Versions[0].Place.Line == line {
-		t.Error("the line was reused while a peer had its file and not the rename")
-	}
-	w.between(a, nodes[1]).frozen = false
-	w.settle()
-	if a.put("late", nil).Versions[0].Place.Line != line {
-		t.Error("the line was not reused")
-	}
-}
-
-// A thief can name any number on a line that it has heard of.
-func TestLineIsNotReusedAfterLosingTouch(t *testing.T) {
-	w, nodes := newWorld(t, "laptop", "desktop")
-	a := nodes[0]
-	a.inOrder = true
-	a.put("f", nil)
-	line := a.put("temp", nil).Versions[0].Place.Line
-	a.move("temp", "f")
-	w.settle()
-	w.isolate(a)
-	if a.put("new", nil).Versions[0].Place.Line == line {
-		t.Error("the line was reused")
-	}
-}
-
-func TestLineIsGivenAwayOnce(t *testing.T) {
-	w, nodes := newWorld(t, "laptop")
-	a := nodes[0]
-	a.inOrder = true
-	a.put("f", []byte("opened twice"))
-	base := must.Get(a.catalog.tree.Lookup("f"))
-	a.put("g", nil)
-	a.move("f", "g")
-	a.plan(func(p *folder.Plan) error { return p.Put("f", folder.Write{Base: &base}) })
-	w.settle()
-	if x, y := a.put("x", nil).Versions[0], a.put("y", nil).Versions[0]; x.Place == y.Place {
-		t.Error("two files have one place")
-	}
-}
-
-func TestOutdoneLinkIsOnlyAsSafeAsTheNext(t *testing.T) {
-	w, nodes := newWorld(t, "laptop", "desktop", "server")
-	a := nodes[0]
-	a.inOrder = true
-	w.isolate(a)
-	for _, name := range []string{"f", "g", "temp"} {
-		a.put(name, []byte(name))
-	}
-	first := a.move("temp", "f")
-	w.settle()
-	successor := a.put("f", nil)
-	a.put("temp", nil)
-	next := a.move("temp", "g")
-	w.settle()
-	peer := a.peers.slot(nodes[1].self)
-	successor.entries[0].holders = peer
-	a.wantLevel(first, Synced, false)
-	next.entries[0].holders = a.peers.slot(nodes[2].self)
-	a.wantLevel(first, Synced, false)
-	next.entries[0].holders |= peer
-	a.wantLevel(first, Synced, true)
 }
 
 // BenchmarkAutosave reports what a lone device keeps of 20,000 saves.
@@ -234,8 +151,8 @@ func BenchmarkAutosave(b *testing.B) {
 				n.inOrder = true
 				n.put("f", nil)
 				autosave(n, 20_000, save)
-				b.ReportMetric(float64(len(n.catalog.entries)), "versions")
-				b.ReportMetric(float64(n.journal.size())/1e3, "index-kB")
+				b.ReportMetric(float64(n.archive.kept().Len()), "versions")
+				b.ReportMetric(float64(n.archive.shelf.Size())/1e3, "index-kB")
 				b.ReportMetric((heap()-before)/1e3, "heap-kB")
 			}
 		})
