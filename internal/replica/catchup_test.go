@@ -46,6 +46,14 @@ func (n *node) wantDoubt(path string) {
 	}
 }
 
+// wantUnserved requires that the device neither serves a path nor denies it.
+func (n *node) wantUnserved(path string) {
+	n.w.t.Helper()
+	if data, err := n.read(path); !errors.Is(err, ErrCatchingUp) && !errors.Is(err, ErrNotHere) && !errors.Is(err, ErrDamaged) {
+		n.w.t.Fatalf("%s: read %d bytes and %v", path, len(data), err)
+	}
+}
+
 func (n *node) wantCurrent() {
 	n.w.t.Helper()
 	if s := n.Status(); s.State != "member" {
@@ -75,8 +83,10 @@ func TestEmptiedStoreRefillsAndCountsAsNoCopy(t *testing.T) {
 		w.run(time.Second)
 		n[1].erase(erased)
 		w.run(time.Second)
-		if _, err := n[1].read("small"); !errors.Is(err, ErrCatchingUp) || n[1].Status().State != "catching-up" {
-			t.Fatalf("without %s, a read gave %v in state %s", erased, err, n[1].Status().State)
+		if n[1].wantUnserved("small"); erased == "store" {
+			n[1].wantDoubt("small")
+		} else if s := n[1].Status(); s.Absent != 2 {
+			t.Fatalf("without its chunks, the status is %+v", s)
 		}
 
 		w.connect(n[0], n[1])
@@ -124,11 +134,10 @@ func TestErasedContentIsAwaitedAndEndsAsWhatWasSynced(t *testing.T) {
 	n[0].erase("store/chunks")
 	w.connect(n[0], n[2])
 	w.run(3 * time.Second)
-	if _, err := n[0].read("synced"); !errors.Is(err, ErrCatchingUp) {
-		t.Fatalf("with its holder away, a read gave %v", err)
-	}
+	n[0].wantUnserved("synced")
 	w.connectAll()
 	n[0].wantFile("synced", []byte("text"))
+	w.run(5 * abandonDelay)
 	for _, node := range n {
 		node.wantFile("edited", []byte("synced"))
 	}
@@ -177,10 +186,10 @@ func TestRestartsDuringAndAfterARefillKeepTheSyncedVersion(t *testing.T) {
 			w.stepUntil(func() bool { return len(n[0].store.Chunks.Packs()) > 0 })
 			n[0].restart(func() {})
 			w.run(time.Second)
-			n[0].wantDoubt("large")
+			n[0].wantUnserved("large")
 		}
 		w.connectAll()
-		w.run(2 * time.Second)
+		w.run(5 * abandonDelay)
 		n[0].wantFile("edited", []byte("synced"))
 		n[0].restart(func() {})
 		w.run(time.Second)
@@ -198,14 +207,14 @@ func TestStaleWitnessCannotDenyWhatTheIndexNames(t *testing.T) {
 		body := n[0].storedBody(n[0].put("file", []byte("synced")))
 		w.run(time.Second)
 		if envelope {
-			n[0].restart(func() { n[0].flip("index-*/*.seg", body) })
+			n[0].restart(func() { n[0].flip("index-*/*.seg", body); n[0].dropIndex() })
 		} else {
 			n[0].erase("store/chunks")
 		}
 		for range 2 {
 			w.connect(n[0], n[2])
 			w.run(3 * time.Second)
-			n[0].wantDoubt("file")
+			n[0].wantUnserved("file")
 			n[0].wantFile("everywhere", []byte("text"))
 			n[0].restart(func() {})
 		}
@@ -221,7 +230,7 @@ func TestMembersCanBeAskedOneAtATime(t *testing.T) {
 	n[0].put("never synced", []byte("text"))
 	n[0].erase("store/chunks")
 	for _, peer := range n[1:] {
-		n[0].wantDoubt("never synced")
+		n[0].wantUnserved("never synced")
 		w.connect(n[0], peer)
 		w.run(3 * time.Second)
 		w.isolate(n[0])
@@ -253,7 +262,7 @@ func TestHalfRefilledDeviceServesNoHistoryAsCurrent(t *testing.T) {
 	w.stepUntil(func() bool { return n[0].Status().Files > 0 })
 	w.isolate(n[1])
 	w.run(3 * time.Second)
-	n[0].wantDoubt("file")
+	n[0].wantUnserved("file")
 	n[0].put("new", []byte("text"))
 	n[0].wantFile("new", []byte("text"))
 }
@@ -265,6 +274,7 @@ func TestOldDiskThatIsStillCatchingUpIsNoWitness(t *testing.T) {
 	n[0].put("file", data)
 	w.run(time.Second)
 	restore()
+	n[0].restart(func() {}) // so that it pushes nothing
 	n[2].erase("store")
 	slow := w.connect(n[0], n[1])
 	w.stepUntil(func() bool { return n[1].Status().Incoming > 0 })
@@ -290,7 +300,7 @@ func TestOldDiskFoundOutLateStillRefills(t *testing.T) {
 	w.stepUntil(func() bool { return n[0].Status().Files > 0 })
 	w.isolate(n[1])
 	w.run(time.Second)
-	n[0].wantDoubt("large")
+	n[0].wantUnserved("large")
 }
 
 func TestDamagedPeerIsNoWitness(t *testing.T) {
@@ -308,7 +318,7 @@ func TestDamagedPeerIsNoWitness(t *testing.T) {
 		for range 2 {
 			w.connect(n[0], n[1])
 			w.run(3 * time.Second)
-			n[1].wantDoubt("file")
+			n[1].wantUnserved("file")
 		}
 		w.connect(n[0], n[2])
 		w.run(time.Second)

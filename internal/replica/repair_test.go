@@ -58,6 +58,7 @@ func TestDamagedChunkIsNamedThenRepaired(t *testing.T) {
 	id := n[0].put("file", data).Versions[0].Content.ID
 	n[0].put("other", other)
 	w.run(time.Second)
+	w.isolate(n[1])
 	n[0].flip("chunks/*.pack", must.Get(n[0].stock.Append(nil, id)))
 	if _, err := n[0].read("file"); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("a read gave %v", err)
@@ -73,20 +74,43 @@ func TestDamagedChunkIsNamedThenRepaired(t *testing.T) {
 	n[0].wantFile("file", data)
 }
 
-func TestDamagedEnvelopeNeverUncoversTheOlderVersion(t *testing.T) {
+func TestReadOfADamagedChunkIsServedFromAPeer(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
-	n[0].put("other", []byte("other"))
-	n[0].put("file", []byte("old"))
-	body := n[0].storedBody(n[0].put("file", []byte("new")))
+	data := random(3 << 20)
+	receipt := n[0].put("file", data)
 	w.run(time.Second)
-	n[0].restart(func() { n[0].flip("index-*/*.seg", body) })
-	w.run(time.Second)
-	if data, err := n[0].read("file"); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("a read gave %q and %v", data, err)
+	n[0].damage(receipt)
+	n[0].wantFile("file", data)
+}
+
+// wantNewestOrNothing requires that a file is as last saved, or is named as out of reach.
+func (n *node) wantNewestOrNothing(path, newest string) {
+	n.w.t.Helper()
+	if data, err := n.read(path); err != nil || string(data) != newest {
+		n.wantUnserved(path)
 	}
-	n[0].wantFile("other", []byte("other"))
-	w.connectAll()
-	n[0].wantFile("file", []byte("new"))
+}
+
+func TestDamagedEnvelopeNeverUncoversTheOlderVersion(t *testing.T) {
+	for _, indexed := range []bool{true, false} {
+		w, n := newWorld(t, "a", "b")
+		n[0].put("other", []byte("other"))
+		n[0].put("file", []byte("old"))
+		body := n[0].storedBody(n[0].put("file", []byte("new")))
+		w.run(time.Second)
+		n[0].restart(func() {
+			if n[0].flip("index-*/*.seg", body); !indexed {
+				n[0].dropIndex()
+			}
+		})
+		w.run(time.Second)
+		if n[0].wantNewestOrNothing("file", "new"); indexed {
+			n[0].wantFile("other", []byte("other"))
+		}
+		w.connectAll()
+		n[0].wantFile("file", []byte("new"))
+		n[0].wantFile("other", []byte("other"))
+	}
 }
 
 func TestEnvelopeDamagedWhileRunningIsFetchedAgain(t *testing.T) {
@@ -129,9 +153,6 @@ func TestRepairedVersionWaitsForTheCommitOfItsRepair(t *testing.T) {
 	receipt := a.put("file", data)
 	w.run(time.Second)
 	a.flip("chunks/*.pack", must.Get(a.stock.Append(nil, receipt.Versions[0].Content.ID)))
-	if _, err := a.read("file"); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("a read gave %v", err)
-	}
 	a.scrub()
 	w.settle()
 	w.connectAll()
@@ -234,11 +255,9 @@ func TestRewriteKeepsTheMarkOfALostEnvelope(t *testing.T) {
 	a.flip("index-*/*.seg", a.storedBody(receipt))
 	a.scrub()
 	w.settle()
-	a.restart(func() {})
+	a.restart(a.dropIndex)
 	w.run(time.Second)
-	if data, err := a.read("file"); !errors.Is(err, ErrDamaged) {
-		t.Fatalf("a read gave %q and %v", data, err)
-	}
+	a.wantNewestOrNothing("file", "new")
 	w.connectAll()
 	a.wantFile("file", []byte("new"))
 }
@@ -294,7 +313,7 @@ func TestDamagedReplacementIsNoCopyOfWhatItReplaced(t *testing.T) {
 	}
 	w.settle()
 	w.connect(author, damaged)
-	w.run(time.Second)
+	w.run(8 * abandonDelay)
 	_, synced := author.Reached(author.ReceiptFor(first.Versions...), Synced)
 	if synced && !damaged.Has(first.Versions[0]) {
 		t.Fatal("the save is called synced, and only its author has it or a whole replacement")

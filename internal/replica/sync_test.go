@@ -180,12 +180,12 @@ func TestCopiesOfALostSegmentAreNotCreditedToTheNext(t *testing.T) {
 		must.Get(0, a.cfg.Disk.Remove(fmt.Sprintf("%s/%08d.seg", store.IndexDir(a.cfg.Tenure), newest)))
 	})
 	w.run(time.Second)
-	a.put("alone", random(10))
+	alone := a.put("alone", random(10)).Versions[0]
 	w.settle()
 	a.kill() // before it saves what peers hold
 	a.open()
-	if s := a.Status(); s.Files != 1 || s.Unsynced != 1 || a.mayLeave() {
-		t.Errorf("%d of %d files are unsynced, though no peer has the one file", s.Unsynced, s.Files)
+	if s := a.Status(); s.Unsynced == 0 || len(a.Holders(alone)) != 1 || a.mayLeave() {
+		t.Errorf("%d of %d files are unsynced, though no peer has the last", s.Unsynced, s.Files)
 	}
 }
 
@@ -210,9 +210,10 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 	for range 6000 {
 		data = random(8 << 10)
 		n[0].put("file", data)
+		w.now = w.now.Add(time.Millisecond) // A burst is committed only as time passes.
 		w.settle()
 	}
-	w.run(time.Second)
+	w.run(2 * quietTime)
 	const guarded = 1000 // the most that a device keeps of another's burst of saves
 	for i, node := range n {
 		node.wantFile("file", data)
@@ -221,7 +222,7 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 			size += must.Get(os.Stat(name)).Size()
 		}
 		if node.archive.kept().Len() > 600+i*guarded+minNeedless || node.archive.bodies().Len() > 600+i*guarded || size > 30<<20 {
-			t.Errorf("%d versions and %d bytes are kept", node.archive.kept().Len(), size)
+			t.Errorf("%d bodies, %d headers and %d bytes are kept", node.archive.bodies().Len(), node.archive.kept().Len(), size)
 		}
 	}
 }

@@ -39,8 +39,10 @@ func TestHistoryAgesFromTheDeletion(t *testing.T) {
 	a.put("victim", []byte("precious"))
 	w.run(time.Second)
 	w.now = w.now.Add(2 * folder.DefaultAge)
-	thief.restart(func() { thief.cfg.Now = func() time.Time { return w.now.Add(-2 * folder.DefaultAge) } })
+	w.isolate(thief)
+	w.now = w.now.Add(-2 * folder.DefaultAge)
 	thief.remove("victim")
+	w.now = w.now.Add(2 * folder.DefaultAge)
 	w.connectAll()
 	a.evict(thief)
 	for _, step := range []struct {
