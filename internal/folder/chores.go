@@ -24,10 +24,10 @@ func (t *Tree) noteChores(h heads) {
 }
 
 // noteRivals is called when several files, or deletions, claim a name.
-func (t *Tree) noteRivals(versions []*Version) {
-	for _, v := range versions {
-		if v.Kind == Deleted {
-			t.chores.Add(v.Dot)
+func (t *Tree) noteRivals(claims []claim) {
+	for _, c := range claims {
+		if c.hold {
+			t.chores.Add(c.dot)
 		}
 	}
 }
@@ -54,9 +54,27 @@ func (t *Tree) noteDuplicates(f file) {
 }
 
 func (t *Tree) noteRevival(d *dir) {
-	if !d.exists() && d.ghost != nil && d.visible() {
+	if t.needsRevival(d) {
 		t.revivable = append(t.revivable, d)
 	}
+	if d.broken {
+		if parent, _ := t.wanted(d); parent != d && t.needsRevival(parent) {
+			t.revivable = append(t.revivable, parent)
+		}
+	}
+}
+
+// needsRevival reports whether the view depends on d's ghost, which a device that
+// has no history lacks. It does if d has children, or would but for a broken cycle.
+func (t *Tree) needsRevival(d *dir) bool {
+	if d.exists() || d.ghost == nil {
+		return false
+	} else if b := d.breaker(); b != nil && b.visible() {
+		if parent, _ := t.wanted(b); parent == d {
+			return true
+		}
+	}
+	return d.visible()
 }
 
 // HasChores reports whether Chores may return drafts.
@@ -65,7 +83,7 @@ func (t *Tree) HasChores() bool { return len(t.chores)+len(t.revivable) > 0 }
 // Chores returns some of the drafts that tidy up, and takes them as done.
 func (t *Tree) Chores() (drafts []Draft) {
 	for _, d := range t.revivable {
-		if !d.exists() && d.ghost != nil && d.visible() && !slices.ContainsFunc(drafts, func(made Draft) bool { return made.Dir == d.id }) {
+		if t.needsRevival(d) && !slices.ContainsFunc(drafts, func(made Draft) bool { return made.Dir == d.id }) {
 			drafts = append(drafts, Draft{Meta: *d.ghost})
 		}
 	}
@@ -90,7 +108,9 @@ func (t *Tree) needless(v *Version) bool {
 	if v.Kind == Dir {
 		h = t.dirs[v.Dir].heads
 	}
-	if v.carried() != nil {
+	if t.outlived(v) {
+		return true
+	} else if v.carried() != nil {
 		return slices.ContainsFunc(h, func(twin *Version) bool { return twin.Compare(v.Dot) < 0 && twins(&twin.Meta, &v.Meta) })
 	}
 	return h.bodies() == nil
@@ -140,7 +160,7 @@ func Strikes(refs []causal.Ref) (drafts []Draft) {
 func (t *Tree) Prune() {
 	for _, d := range t.dirs {
 		for d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 &&
-			!t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(pastRows, d.id[:])) {
+			!t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:])) {
 			parent := d.parent
 			t.detach(d)
 			delete(t.dirs, d.id)

@@ -184,7 +184,7 @@ func TestCycleOfMoves(t *testing.T) {
 	if _, err := a.Lookup("a"); err != nil {
 		outer, inner = inner, outer
 	}
-	if a.Files() != 2 || len(a.listing()) != 4 {
+	if files, _ := a.Count(); files != 2 || len(a.listing()) != 4 {
 		t.Fatalf("the folder has %q", a.listing())
 	}
 	a.move(outer+"/"+inner, inner) // must not pull the outer one inside
@@ -227,7 +227,7 @@ func TestUsingAConflictNeverSwapsNames(t *testing.T) {
 				c.want[i] = strings.Replace(c.want[i], "COPY", copyPath, 1)
 			}
 			b.want(c.want...)
-			if b.Conflicts() > 0 && b.copyPath() != copyPath {
+			if b.ConflictCopies() != nil && b.copyPath() != copyPath {
 				t.Errorf("the copy's name changed to %q", b.copyPath())
 			}
 		})
@@ -275,12 +275,13 @@ func TestCopyOfALongName(t *testing.T) {
 func TestPlanBeside(t *testing.T) {
 	a, _ := pair(t, "d/f", "x")
 	beside := func(path, text string) int {
-		drafts, err := a.PlanBeside(a.rand, path, Meta{Kind: File, Content: ref(text)})
-		if err != nil {
-			t.Fatal(err)
+		earlier, before := newDevice(t, "A"), len(a.log)
+		earlier.rand = a.rand
+		earlier.put(path, text)
+		for _, s := range earlier.Strays() {
+			a.do(func(p *Plan) error { return p.Beside(s) })
 		}
-		a.commit(drafts)
-		return len(drafts)
+		return len(a.log) - before
 	}
 	if n := beside("d/f", "old"); n != 0 {
 		t.Errorf("%d drafts for the same bytes", n)

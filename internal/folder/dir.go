@@ -12,6 +12,7 @@ type dir struct {
 	id    DirID
 	heads heads
 	// ghost is what it last was, for as long as it has no version that keeps it alive.
+	// Its Origin says who put it there.
 	ghost   *Meta
 	names   int // that lead to files or links
 	unsaved bool
@@ -66,7 +67,9 @@ func (d *dir) own() (Meta, *Version) {
 	if bodies := d.heads.bodies(); bodies != nil {
 		return d.heads.merge().describe(slices.MinFunc(bodies, timeOrder))
 	} else if d.ghost != nil {
-		return *d.ghost, nil
+		m := *d.ghost
+		m.SetOrigin(nil)
+		return m, nil
 	}
 	return Meta{Kind: Dir, Dir: d.id, Mode: defaultDirMode}, nil
 }
@@ -74,8 +77,12 @@ func (d *dir) own() (Meta, *Version) {
 // changeDir brings d's heads up to date, and returns the name that it had.
 func (t *Tree) changeDir(d *dir, v *Version) Link {
 	was, _ := d.own()
-	if d.heads, d.ghost = t.standing(d.heads, v), nil; !d.exists() && was.Name != "" {
+	if d.exists() {
 		d.ghost = &was
+		d.ghost.SetOrigin(d.heads.most(moves).asOrigin())
+	}
+	if d.heads = t.standing(d.heads, v); d.exists() {
+		d.ghost = nil
 	}
 	t.touch(d)
 	t.reseat(d)
@@ -87,7 +94,7 @@ func (t *Tree) haunt(v *Version) {
 	if d := t.dir(v.Dir); !d.exists() && d.ghost == nil {
 		d.ghost = new(v.Meta)
 		d.ghost.Role = Edit
-		d.ghost.SetOrigin(nil)
+		d.ghost.SetOrigin(v.asOrigin())
 		t.touch(d)
 		t.reseat(d)
 	}
@@ -163,6 +170,9 @@ func (t *Tree) place(d *dir) {
 	}
 	if !d.broken {
 		t.attach(d, parent, name)
+	}
+	if a == d {
+		t.noteRevival(lowest)
 	}
 }
 

@@ -34,10 +34,12 @@ func (t *Tree) forgotten(d causal.Dot) bool { return t.hooks.Forgotten != nil &&
 // as it arrives.
 func (t *Tree) victim(ref causal.Ref, by *Version) *Version {
 	v := t.Named(ref)
-	if v == nil && !t.forgotten(ref.Dot) {
-		t.rows.Put(expectedKey(ref), appendRemoval(nil, by.removal()))
+	if v != nil || t.forgotten(ref.Dot) {
+		return v
+	} else if removal := by.removal(ref, nil); !removal.echo || t.rows.Get(expectedKey(ref)) == nil {
+		t.rows.Put(expectedKey(ref), appendRemoval(nil, removal))
 	}
-	return v
+	return nil
 }
 
 // takeEffect replaces what v replaces, and what the waiting ones among those do
@@ -47,22 +49,27 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	taken := map[causal.Dot]bool{}
 	take := func(old, by *Version) {
 		if !taken[old.Dot] {
-			taken[old.Dot], victims = true, append(victims, removed{old, by.removal()})
+			taken[old.Dot], victims = true, append(victims, removed{old, by.removal(old.Ref(), old)})
 		}
 	}
 	for work := []*Version{v}; len(work) > 0; work = work[1:] {
 		by := work[0]
+		if by.isEcho() {
+			t.noteEcho(by)
+		}
 		for _, ref := range by.Replaces {
-			switch old := t.victim(ref, by); {
+			old := t.victim(ref, by)
+			t.noteReplaced(ref, old, by)
+			switch removal := by.removal(ref, old); {
 			case old == nil:
 			case t.Waiting.Remove(ref.Dot):
-				t.retire(old, old.link(), by.removal(), by)
+				t.retire(old, old.link(), removal, by)
 				work = append(work, old)
 			case t.Shown.Has(ref.Dot):
 				take(old, by)
-			case old.by.Authors == nil && t.Past.Has(ref.Dot):
+			case (old.by.Authors == nil || old.by.echo && !removal.echo) && t.Past.Has(ref.Dot):
 				t.rows.Delete(historyKey(old))
-				t.file(old, old.at, by.removal(), by)
+				t.file(old, old.at, removal, by)
 			}
 		}
 	}
@@ -85,19 +92,14 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 // exchange shows v, which may be nil, in place of the victims. It changes each
 // file once, so that none is seen to vanish and return.
 func (t *Tree) exchange(v *Version, victims []removed) {
-	type object struct {
-		id  [16]byte
-		dir bool
-	}
-	objectOf := func(v *Version) object { return object{v.object(), v.Kind == Dir} }
 	var order []object
 	leaving := map[object][]removed{}
 	if v != nil {
 		t.enter(v)
-		order, leaving[objectOf(v)] = append(order, objectOf(v)), nil
+		order, leaving[v.object()] = append(order, v.object()), nil
 	}
 	for _, old := range victims {
-		o := objectOf(old.Version)
+		o := old.object()
 		if _, ok := leaving[o]; !ok {
 			order = append(order, o)
 		}
@@ -183,7 +185,7 @@ func (t *Tree) changeName(l Link, without, with []claim) {
 		t.relist(d)
 	}
 	if len(after) > len(with) {
-		t.noteRivals(t.claimed(after))
+		t.noteRivals(after)
 	}
 }
 
@@ -214,7 +216,9 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
 	}
 	t.Past.Add(v.Dot)
-	t.rows.Put(pastKey(v), nothing)
+	if t.rows.Put(pastKey(v), nothing); v.Role != Edit && v.Content.Stored() {
+		t.rows.Put(tweakKey(v), nothing)
+	}
 	if t.dir(at.Parent); v.Kind == Dir {
 		t.haunt(v)
 	}

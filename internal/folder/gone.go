@@ -25,7 +25,7 @@ func (w View) Gone(path string) ([]Entry, error) {
 			continue
 		}
 		e := g.everSub(name).entry(joinPath(n.path(), name))
-		if past := w.t.pastOf(e.Dir); past != nil {
+		if past := w.t.pastOf(e.object()); past != nil {
 			grave := slices.MaxFunc(past, ageOrder).deletion("")
 			e.Time, e.Author = grave.Time, grave.Author
 			out = append(out, e)
@@ -50,7 +50,7 @@ type side struct {
 
 // sides describes past versions that were replaced together, best first.
 func sides(versions []*Version) (out []side) {
-	files := map[[16]byte]heads{}
+	files := map[object]heads{}
 	for _, v := range versions {
 		files[v.object()] = append(files[v.object()], v)
 	}

@@ -72,7 +72,7 @@ func (t *Tree) history(n *node) (out []Revision) {
 	}
 	for _, v := range past {
 		if v.Kind.hasBody() && !files[v.File] {
-			files[v.File], past = true, append(past, t.pastOf(v.File)...)
+			files[v.File], past = true, append(past, t.pastOf(v.object())...)
 		}
 	}
 	slices.SortFunc(past, func(a, b *Version) int { return ageOrder(b, a) })
@@ -124,7 +124,7 @@ func (t *Tree) pastAt(g group, name string) (past []*Version) {
 }
 
 // pastOf returns the past versions of a file or directory.
-func (t *Tree) pastOf(id [16]byte) []*Version { return t.versionsUnder(key(pastRows, id[:])) }
+func (t *Tree) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
 
 // pastNames returns the sorted names that have history.
 func (t *Tree) pastNames(g group) (names []string) {

@@ -142,12 +142,10 @@ func TestThiefCannotFlushHistory(t *testing.T) {
 	for name, attack := range map[string]func(thief *device){
 		"plainly":           func(*device) {},
 		"with an old clock": func(thief *device) { thief.skew = -int64(365 * day) },
-		"on the owner's line": func(thief *device) {
-			thief.own[thief.stat("f").Place.Line] = true
-		},
-		"naming a later place": func(thief *device) {
-			e := thief.stat("f")
-			thief.commit([]Draft{{Meta: e.Meta, Replaces: []Place{{e.Place.Line, 1000}}}})
+		"by way of a move": func(thief *device) {
+			thief.move("f", "g")
+			thief.put("g", "junk")
+			thief.move("g", "f")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -166,20 +164,6 @@ func TestThiefCannotFlushHistory(t *testing.T) {
 	}
 }
 
-func TestAgeDoesNotDependOnLoadOrder(t *testing.T) {
-	a, b := pair(t, "f")
-	times := []int64{a.clock, a.clock + int64(100*day)}
-	b.put("f", "new")
-	restarted := newDevice(t, "A")
-	for _, i := range []int{1, 0} {
-		restarted.clock = times[i]
-		restarted.receive(b.log[i])
-	}
-	restarted.clock = times[1] + int64(day)
-	restarted.sweep(Retention{})
-	restarted.wantHistory("f", "new", "old")
-}
-
 func TestHistoryIsThinnedAndEnds(t *testing.T) {
 	a, _ := pair(t, "f")
 	for i := range 100_000 {
@@ -189,7 +173,7 @@ func TestHistoryIsThinnedAndEnds(t *testing.T) {
 		}
 	}
 	a.sweep(Retention{})
-	if n := a.Past(); n < 60 || n > keepNewest+61+25+2 {
+	if n := a.Past.Len(); n < 60 || n > keepNewest+61+25+2 {
 		t.Errorf("%d versions kept", n)
 	}
 	a.sweep(Retention{Bytes: 3*versionCost + 100})
@@ -207,8 +191,8 @@ func TestTemporaryFilesLeaveNoHistory(t *testing.T) {
 		a.move(tmp, "f")
 	}
 	a.wait(2 * time.Minute)
-	if a.sweep(Retention{}); a.Past() != keepNewest+1 {
-		t.Errorf("%d versions kept", a.Past())
+	if a.sweep(Retention{}); a.Past.Len() != keepNewest+1 {
+		t.Errorf("%d versions kept", a.Past.Len())
 	}
 }
 
@@ -216,33 +200,29 @@ func TestOneHugeVersionDoesNotEmptyHistory(t *testing.T) {
 	a, _ := pair(t, "small")
 	a.put("small", "new")
 	huge := ref("huge")
-	huge.Size = 2 * DefaultBytes
+	huge.Size, huge.Level = 2*DefaultBytes, 3
 	a.do(func(p *Plan) error { return p.Put("huge", Write{Content: huge}) })
 	a.move("huge", "renamed")
 	a.remove("renamed")
 	a.sweep(Retention{})
 	a.wantHistory("small", "new", "old")
-	a.wantHistory("renamed", "deleted")
+	if a.Past.Len() != 1 {
+		t.Errorf("history has %d versions, so the huge one's content is still kept", a.Past.Len())
+	}
 }
 
 func TestDeletionHoldsAfterHistoryIsGone(t *testing.T) {
 	a, b := pair(t, "gone", "kept")
-	a.own = map[LineID]bool{} // a new run
 	a.put("gone", "2")
 	a.remove("gone")
 	b.put("kept", "unsynced")
 	a.wait(2 * 365 * day)
 	a.sweep(Retention{})
 
-	restarted := newDevice(t, "A2")
-	for _, v := range a.log {
-		switch {
-		case !a.Replaced(v.Place):
-			restarted.receive(v)
-		case len(v.Replaces) > 0:
-			restarted.receive(Version{Header: v.Header})
-		}
-	}
-	meet(restarted, b)
+	fresh := a.fromCheckpoint("A2")
+	clear(fresh.has)
+	fresh.pull(b)
+	b.pull(a)
+	fresh.want("kept=unsynced")
 	b.want("kept=unsynced")
 }

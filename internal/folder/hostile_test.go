@@ -8,53 +8,54 @@ import (
 	"slices"
 	"testing"
 	"time"
-	"unique"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/circle"
 )
 
-// forge makes a version with any place and Replaces, as an altered client can.
-func (d *device) forge(place Place, m Meta, replaces ...Place) {
-	d.seq++
-	d.clock++
-	h := Header{Author: unique.Make(d.id), Seq: d.seq, Time: d.clock, Place: place, Replaces: replaces}
-	_, _ = d.rand.Read(h.ID[:])
-	d.receive(Version{Header: h, Meta: m})
+// forge makes any version at all, as an altered client can. With no Meta it is a strike.
+func (d *device) forge(m Meta, replaces ...causal.Ref) {
+	d.receive(d.sign(Draft{Meta: m, Replaces: replaces}))
 }
 
-func (d *device) places(paths ...string) (places []Place) {
+func (d *device) refs(paths ...string) (refs []causal.Ref) {
 	for _, path := range paths {
-		places = append(places, d.stat(path).Place)
+		refs = append(refs, d.stat(path).Version.Ref())
 	}
-	return places
+	return refs
 }
 
 func TestUndoFindsWhatAThiefHid(t *testing.T) {
-	note, own := Meta{Kind: File, Name: "note"}, Place{LineID{1}, 1}
-	for name, attack := range map[string]func(a, thief *device, victims []Place){
-		"a version that replaces itself": func(_, thief *device, victims []Place) {
-			thief.forge(own, note, append(victims, own)...)
+	note := Meta{Kind: File, Name: "note", File: FileID{1}}
+	for name, attack := range map[string]func(a, thief *device, victims []causal.Ref){
+		"a strike": func(_, thief *device, victims []causal.Ref) { thief.forge(Meta{}, victims...) },
+		"a stub that a strike replaces": func(_, thief *device, victims []causal.Ref) {
+			stub := thief.sign(Draft{Replaces: victims})
+			stub.Strike = false
+			thief.receive(stub)
+			thief.forge(Meta{}, stub.Ref())
 		},
-		"a version at a replaced place": func(_, thief *device, victims []Place) {
-			thief.forge(Place{thief.stat("edited").Place.Line, 1}, note, victims...)
-		},
-		"notes at their places, which the owner deletes": func(a, thief *device, victims []Place) {
-			for _, place := range victims {
-				thief.forge(place, note)
+		"notes with their ids, which the owner deletes": func(a, thief *device, victims []causal.Ref) {
+			for _, victim := range victims {
+				m := note
+				m.File = thief.Named(victim).object().id
+				thief.forge(m, victim)
 			}
 			meet(a, thief)
 			a.remove("note")
 		},
-		"notes further along their lines, which the owner deletes": func(a, thief *device, victims []Place) {
-			for _, place := range victims {
-				thief.forge(Place{place.Line, secondStretch}, note)
-			}
-			meet(a, thief)
-			a.remove("note")
+		"a note that claims an honest origin": func(_, thief *device, victims []causal.Ref) {
+			m := note
+			m.SetOrigin(&Origin{Author: newID("A"), Time: 1, Place: Cut{N: 1}, Went: 1, By: Removal{Authors: []circle.DeviceID{newID("A")}}})
+			thief.forge(m, victims...)
 		},
-		"a stub that waits for the next edit": func(_, thief *device, victims []Place) {
-			thief.forge(thief.stat("edited").Place, Meta{}, victims...)
+		"a touch of nothing": func(_, thief *device, victims []causal.Ref) {
+			m := note
+			m.Role = Touch
+			thief.forge(m, victims...)
 		},
-		"a note that the owner deletes": func(a, thief *device, victims []Place) {
-			thief.forge(own, note, victims...)
+		"a note that the owner deletes": func(a, thief *device, victims []causal.Ref) {
+			thief.forge(note, victims...)
 			meet(a, thief)
 			a.remove("note")
 		},
@@ -64,7 +65,7 @@ func TestUndoFindsWhatAThiefHid(t *testing.T) {
 			a.put("edited", "new")
 			meet(a, thief)
 			since := thief.clock + 1
-			attack(a, thief, thief.places("f", "d", "d/g"))
+			attack(a, thief, thief.refs("f", "d", "d/g"))
 			meet(a, thief)
 			a.want("edited=new")
 			a.undo(thief, since)
@@ -77,7 +78,7 @@ func TestUndoFindsWhatAThiefHid(t *testing.T) {
 	}
 }
 
-func TestUndoLeavesWhatWasMovedOrEditedSince(t *testing.T) {
+func TestUndoLeavesLaterMovesAndEdits(t *testing.T) {
 	a, b := pair(t, "edited", "moved")
 	since := b.clock + 1
 	b.put("edited", "b")
@@ -86,16 +87,16 @@ func TestUndoLeavesWhatWasMovedOrEditedSince(t *testing.T) {
 	a.move("edited", "renamed")
 	a.put("elsewhere", "a")
 	a.undo(b, since)
-	a.want("renamed=b", "elsewhere=a")
+	a.want("renamed=old", "elsewhere=a")
 }
 
-func TestUndoSeesThroughReusedNumbers(t *testing.T) {
+func TestUndoSeesThroughANewChain(t *testing.T) {
 	a, thief := pair(t, "f")
 	thief.put("early", "honest")
 	meet(a, thief)
 	thief.wait(time.Hour)
 	since := thief.clock
-	thief.skew, thief.seq = -int64(day), 0
+	thief.skew, thief.tip = -int64(day), causal.Dot{}
 	thief.put("f", "junk")
 	meet(a, thief)
 	a.undo(thief, since)
@@ -112,8 +113,8 @@ func TestThiefCannotFlushWhatTheStolenDeviceWrote(t *testing.T) {
 		meet(desktop, laptop)
 		laptop.wait(settleTime)
 	}
-	if desktop.sweep(Retention{Bytes: 1}); desktop.Past() > 4 {
-		t.Errorf("%d versions kept, for two files and three days", desktop.Past())
+	if desktop.sweep(Retention{Bytes: 1}); desktop.Past.Len() > 4 {
+		t.Errorf("%d versions kept, for two files and three days", desktop.Past.Len())
 	}
 	for _, path := range []string{"deleted", "overwritten"} {
 		history, _ := desktop.At(DirID{}).History(path)
@@ -125,14 +126,25 @@ func TestThiefCannotFlushWhatTheStolenDeviceWrote(t *testing.T) {
 	desktop.want("deleted=old", "overwritten=old")
 }
 
+func TestFileWithTheHighestCountsCanStillBeChanged(t *testing.T) {
+	a, _ := pair(t)
+	a.forge(Meta{Kind: File, Name: "f", File: FileID{1}, Touches: math.MaxUint32})
+	a.forge(Meta{Kind: File, Name: "g", File: FileID{2}, Moves: math.MaxUint32})
+	a.chmod("f", 0o600)
+	a.move("g", "h")
+	if a.want("f=", "h="); a.stat("f").Mode != 0o600 {
+		t.Error("the mode stayed as it was")
+	}
+}
+
 func TestNameWithTooManyHeadsCanBeWritten(t *testing.T) {
 	a, _ := pair(t, "f")
 	for i := range 5000 {
-		a.forge(Place{LineID{1, byte(i), byte(i >> 8)}, 1}, Meta{Kind: Deleted, Name: "f", Rank: math.MaxInt16})
+		a.forge(Meta{Kind: Deleted, Name: "f", File: FileID{1, byte(i), byte(i >> 8)}, Rank: math.MaxInt16})
 	}
 	a.put("f", "new")
-	if made := a.log[len(a.log)-1]; len(made.Replaces) > maxReplaced || textOf(&a.stat("f").Meta) != "new" {
-		t.Errorf("the write names %d places, and left %q", len(made.Replaces), a.listing())
+	if made := a.log[len(a.log)-1]; len(made.Replaces) > causal.MaxRefs || textOf(&a.stat("f").Meta) != "new" {
+		t.Errorf("the write names %d versions, and left %q", len(made.Replaces), a.listing())
 	}
 }
 
@@ -140,42 +152,40 @@ func TestNameWithTooManyHeadsCanBeWritten(t *testing.T) {
 // every file back.
 func TestRandomHostileVersions(t *testing.T) {
 	for seed := range uint64(2000) {
-		r := rand.New(rand.NewPCG(seed, 0))
-		a, thief := pair(t, "f", "g", "d/f", "d/e/g")
-		before, since := a.listing(), thief.clock+1
-		lines, dirs := []LineID{{1}, {2}, {3}}, []DirID{{1}, {2}, a.stat("d").Dir, a.stat("d/e").Dir}
-		for _, v := range a.log {
-			lines = append(lines, v.Place.Line)
-		}
-		place := func() Place {
-			return Place{lines[r.IntN(len(lines))], []uint32{1, 2, 3, secondStretch, math.MaxUint32}[r.IntN(5)]}
-		}
-		for range 1 + r.IntN(8) {
-			m := Meta{Kind: []Kind{Stub, File, Dir, Deleted, DeletedDir}[r.IntN(5)], Name: string("fgde"[r.IntN(4)])}
-			m.Rank, m.Parent = []int16{math.MinInt16, 0, 1, math.MaxInt16}[r.IntN(4)], append(dirs, DirID{})[r.IntN(5)]
-			if m.Kind.ofDir() {
-				m.Dir = dirs[r.IntN(len(dirs))]
-			} else if m.Kind == Stub {
-				m = Meta{}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			a, thief := pair(t, "f", "g", "d/f", "d/e/g")
+			before, since := a.listing(), thief.clock+1
+			dirs := []DirID{{1}, {2}, a.stat("d").Dir, a.stat("d/e").Dir}
+			files := []FileID{{1}, a.stat("f").File, a.stat("d/f").File}
+			victim := func() causal.Ref { return thief.log[r.IntN(len(thief.log))].Ref() }
+			for range 1 + r.IntN(8) {
+				m := Meta{Kind: []Kind{Stub, File, Dir, Deleted}[r.IntN(4)], Role: Role(r.IntN(3)), Name: string("fgde"[r.IntN(4)])}
+				m.Rank, m.Parent = []int16{math.MinInt16, 0, 1, math.MaxInt16}[r.IntN(4)], append(dirs, DirID{})[r.IntN(5)]
+				if m.Moves, m.Touches = -r.Uint32N(2), -r.Uint32N(2); m.Kind == Dir {
+					m.Dir = dirs[r.IntN(len(dirs))]
+				} else if m.File = files[r.IntN(len(files))]; m.Kind == Stub {
+					m = Meta{}
+				}
+				thief.forge(m, []causal.Ref{victim(), victim()}[r.IntN(3):]...)
 			}
-			thief.forge(place(), m, []Place{place(), place()}[r.IntN(3):]...)
-		}
-		b := newDevice(t, "C")
-		for _, i := range r.Perm(len(thief.log)) {
-			b.receive(thief.log[i])
-		}
-		a.clock = thief.clock
-		meet(a, b)
-		// A file that is reported as beyond history stays, and may hold a name.
-		beyond := slices.ContainsFunc(a.undo(thief, since), func(u Undone) bool { return u.Action == Beyond })
-		after := describe(walk(t, a.Tree, ""), func(e *Entry) string {
-			if beyond {
-				return cmp.Or(e.ConflictOf, e.Path)
+			b := newDevice(t, "C")
+			for _, i := range r.Perm(len(thief.log)) {
+				b.receive(thief.log[i])
 			}
-			return e.Path
+			a.clock = thief.clock
+			meet(a, b)
+			// A file that is reported as beyond history stays, and may hold a name.
+			beyond := slices.ContainsFunc(a.undo(thief, since), func(u Undone) bool { return u.Action == Beyond })
+			after := summary(walk(t, a.Tree, ""), func(e *Entry) string {
+				if beyond {
+					return cmp.Or(e.ConflictOf, e.Path)
+				}
+				return e.Path
+			})
+			if slices.ContainsFunc(before, func(entry string) bool { return !slices.Contains(after, entry) }) {
+				t.Fatalf("undo left %q, after\n%s", after, a.story())
+			}
 		})
-		if slices.ContainsFunc(before, func(entry string) bool { return !slices.Contains(after, entry) }) {
-			t.Fatalf("seed %d: undo left %q", seed, after)
-		}
 	}
 }

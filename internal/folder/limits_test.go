@@ -15,7 +15,7 @@ func TestPathsPastTheLimitsAreRefusedBeforeAnyWork(t *testing.T) {
 		long:                             nil,
 		long + "/n":                      ErrPathTooLong,
 	} {
-		put, mkdir := NewTree(nil).At(DirID{}).Plan(rand.Reader, 0), NewTree(nil).At(DirID{}).Plan(rand.Reader, 0)
+		put, mkdir := newTree().At(DirID{}).Plan(rand.Reader, 0), newTree().At(DirID{}).Plan(rand.Reader, 0)
 		for p, err := range map[*Plan]error{put: put.Put(path, Write{}), mkdir: mkdir.Mkdir(path, Attrs{}, true)} {
 			if !errors.Is(err, want) || want != nil && len(p.Drafts) > 0 {
 				t.Errorf("%d bytes: got %v and %d drafts, want %v", len(path), err, len(p.Drafts), want)

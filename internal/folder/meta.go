@@ -50,9 +50,13 @@ func (m *Meta) Validate() error {
 		}
 		return nil
 	}
-	for _, link := range m.Names() {
+	names := m.Names()
+	slices.SortFunc(names, compareLinks)
+	for i, link := range names {
 		if err := checkName(link.Name); err != nil {
 			return fmt.Errorf("unusable name: %w", err)
+		} else if i > 0 && link == names[i-1] {
+			return fmt.Errorf("a file has one name twice: %w", syscall.EEXIST)
 		}
 	}
 	switch {
@@ -94,7 +98,7 @@ func AppendMeta(b []byte, m *Meta) []byte {
 	b = binary.AppendVarint(append(b, byte(m.Role)), int64(m.Rank))
 	b = binary.AppendVarint(binary.AppendUvarint(b, uint64(m.Mode)), m.MTime)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Moves)), uint64(m.Touches))
-	id := m.object()
+	id := m.object().id
 	b = appendLink(append(b, id[:]...), m.link())
 	if m.Kind == File {
 		b = content.AppendRef(b, m.Content)

@@ -7,6 +7,10 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
 )
 
 var sampleMetas = []Meta{
@@ -15,7 +19,13 @@ var sampleMetas = []Meta{
 	{Kind: Symlink, Mode: 0o777, Parent: DirID{1}, Name: "l", Extra: &Extra{Target: "../x"}},
 	{Kind: Dir, Mode: 0o7755, Name: "d", Dir: DirID{2}},
 	{Kind: Deleted, Rank: 1, Name: strings.Repeat("n", MaxName)},
-	{Kind: DeletedDir, Name: "d", Dir: DirID{2}},
+	{Kind: Cuts, Extra: &Extra{Cuts: []Cut{{[16]byte{1}, 2}}}},
+	{Kind: File, Role: Move, Moves: 300, Touches: 1, Name: "f", File: FileID{3}, Extra: &Extra{Links: []Link{{DirID{4}, "g"}}}},
+	{Kind: File, Name: "f", Extra: &Extra{Origin: &Origin{Echoes: causal.Ref{Dot: causal.Dot{Seq: 1}, Check: [8]byte{2}}}}},
+	{Kind: File, Name: "f", Extra: &Extra{Origin: &Origin{
+		ID: VersionID{5}, Author: newID("A"), Time: 1, Place: Cut{[16]byte{6}, 7}, Went: 2,
+		By: Removal{Authors: []circle.DeviceID{newID("B")}, Time: 3, Deleted: true},
+	}}},
 }
 
 func TestMetaRoundTrip(t *testing.T) {
@@ -28,16 +38,30 @@ func TestMetaRoundTrip(t *testing.T) {
 }
 
 func TestMetaBytes(t *testing.T) {
-	const want = "0102" + "00" + "ff03" + "00" + "01000000000000000000000000000000" + "016c" + "042e2e2f78"
-	if got := hex.EncodeToString(AppendMeta(nil, &sampleMetas[2])); got != want {
-		t.Errorf("got %s, want %s", got, want)
+	id := func(first string) string { return first + strings.Repeat("00", 15) }
+	// Format, kind, role, rank, mode, time, moves and touches; then the id and the name.
+	for i, want := range map[int]string{
+		2: "0202" + "00" + "00" + "ff03" + "00" + "00" + "00" + id("00") + id("01") + "016c" + "042e2e2f78" + "00",
+		3: "0203" + "00" + "00" + "ed1f" + "00" + "00" + "00" + id("02") + id("00") + "0164" + "00",
+		5: "0205" + "01" + id("01") + "02",
+		6: "0201" + "01" + "00" + "00" + "00" + "ac02" + "01" + id("03") + id("00") + "0166" + hex.EncodeToString(content.AppendRef(nil, content.Ref{})) +
+			"01" + "01" + id("04") + "0167",
+	} {
+		if got := hex.EncodeToString(AppendMeta(nil, &sampleMetas[i])); got != want {
+			t.Errorf("sample %d: got %s, want %s", i, got, want)
+		}
 	}
 }
 
 func TestBadMetaIsRefused(t *testing.T) {
 	bad := []Meta{
 		{Kind: Stub, Name: "a"},
-		{Kind: DeletedDir + 1, Name: "a"},
+		{Kind: Cuts + 1, Name: "a"},
+		{Kind: File, Name: "a", Role: Touch + 1},
+		{Kind: Dir, Name: "a", Dir: DirID{1}, Extra: &Extra{Links: []Link{{Name: "b"}}}},
+		{Kind: File, Name: "a", Extra: &Extra{Links: []Link{{Name: ".."}}}},
+		{Kind: File, Name: "a", Extra: &Extra{Links: []Link{{Name: "a"}}}},
+		{Kind: File, Name: "a", Extra: &Extra{Links: []Link{{Name: "b"}, {Name: "b"}}}},
 		{Kind: Dir, Name: "root"},
 		{Kind: Symlink, Name: "a"},
 		{Kind: Symlink, Name: "a", Extra: &Extra{Target: "a\x00"}},

@@ -22,6 +22,8 @@ type Origin struct {
 	Author circle.DeviceID
 	Time   int64
 	Place  Cut
+	// Echoes is set on an echo, and names its original.
+	Echoes causal.Ref
 	// Went is when a carrier's origin was replaced, if it was, and By what did so.
 	Went int64
 	By   Removal
@@ -51,6 +53,9 @@ func appendOrigin(b []byte, o *Origin) []byte {
 			b = append(b, o.Grave[:]...)
 		}
 	}
+	if b = compact.AppendFlags(b, o.Echoes != causal.Ref{}); o.Echoes != (causal.Ref{}) {
+		b = append(causal.AppendDot(b, o.Echoes.Dot), o.Echoes.Check[:]...)
+	}
 	return b
 }
 
@@ -61,6 +66,12 @@ func readOrigin(r *compact.Reader) *Origin {
 			r.Fail()
 		} else if o.By.Deleted {
 			o.Grave = VersionID(r.Fixed(len(o.Grave)))
+		}
+	}
+	var echo bool
+	if r.Flags(&echo); echo {
+		if o.Echoes = (causal.Ref{Dot: causal.ReadDot(r), Check: [8]byte(r.Fixed(8))}); o.Echoes.Seq == 0 {
+			r.Fail()
 		}
 	}
 	return o

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -30,9 +31,11 @@ type Plan struct {
 
 	View
 	rand    io.Reader
+	salt    [6]byte
 	now     int64
 	made    map[Link]*dir // directories that the drafts make
 	written map[Link]int  // the draft that writes a file
+	parted  []part        // sides of conflicts that the drafts take from their files
 }
 
 // Plan starts a change. rand names new files and directories, and now is the
@@ -44,20 +47,25 @@ func (w View) Plan(rand io.Reader, now int64) *Plan {
 // idSource counts on from a random id, so that files made together lie together
 // in the table.
 type idSource struct {
-	prefix [14]byte
+	prefix [8]byte
 	used   uint16
 }
 
+// newID ends an id with bytes that are drawn for each Plan, since a copy of a running
+// machine counts on from the same place.
 func (p *Plan) newID() (id [16]byte, err error) {
 	s := &p.t.ids
 	if s.used == 0 {
-		if _, err := io.ReadFull(p.rand, s.prefix[:]); err != nil {
-			return id, fmt.Errorf("choosing an id: %w", err)
-		}
+		_, err = io.ReadFull(p.rand, s.prefix[:])
+	}
+	if err == nil && p.salt == [6]byte{} {
+		_, err = io.ReadFull(p.rand, p.salt[:])
+	}
+	if err != nil {
+		return id, fmt.Errorf("choosing an id: %w", err)
 	}
 	s.used++
-	binary.BigEndian.PutUint16(id[copy(id[:], s.prefix[:]):], s.used-1)
-	return id, nil
+	return [16]byte(append(binary.BigEndian.AppendUint16(append(id[:0], s.prefix[:]...), s.used-1), p.salt[:]...)), nil
 }
 
 // Attrs are changes to attributes. What is nil stays as it was.
@@ -157,8 +165,13 @@ func (p *Plan) Put(path string, w Write) error {
 	if p.written == nil {
 		p.written = map[Link]int{}
 	}
+	if d.extra().Links != nil { // Its other names must not be written apart.
+		for _, l := range d.Names() {
+			p.written[Link{p.t.group(p.t.dir(l.Parent))[0].id, l.Name}] = p.Subject
+		}
+	}
 	p.written[at] = p.Subject
-	return d.Validate()
+	return cmp.Or(d.Validate(), p.keepRest())
 }
 
 // draftEdit drafts new bytes for n in place of old, and makes that the subject.
@@ -200,7 +213,7 @@ func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version) {
 			first.rename(&m, to)
 		}
 	} else {
-		m.File = FileID{}
+		m.File, p.parted = FileID{}, append(p.parted, *first)
 	}
 	for i := range old.parts[1:] {
 		victims = append(victims, p.unlink(&old.parts[1+i])...)
@@ -338,7 +351,8 @@ func (p *Plan) strike(victims []*Version) {
 // tweak drafts a move or a touch, which replaces the earlier ones and leaves the
 // bodies standing.
 func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version) int {
-	if m.Role = role; bodies[0].Role == Move { // There is no edit left to build on.
+	overflowed := slices.ContainsFunc(bodies, func(v *Version) bool { return v.Moves > m.Moves || v.Touches > m.Touches })
+	if m.Role = role; bodies[0].Role == Move || overflowed { // There is no edit to build on.
 		m.Role, victims, bodies = Edit, slices.Concat(victims, bodies), nil
 	} else if slices.ContainsFunc(victims, func(v *Version) bool { return v.Role == Move && v.object() == m.object() }) {
 		m.Role = Move
@@ -359,15 +373,17 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 	}
 	if n.isFile() {
 		first := &n.file.parts[0]
-		if first.whole && !n.file.copy && len(n.file.parts) == 1 {
-			p.Subject, p.Replaced = p.tweak(first.meta, Touch, first.bodies, first.tweaks), append(p.Replaced, first.id())
+		if m := first.meta; first.whole && !n.file.copy && len(n.file.parts) == 1 {
+			attrs.apply(&m)
+			p.Subject, p.Replaced = p.tweak(m, Touch, first.bodies, first.tweaks), append(p.Replaced, first.id())
+			return m.Validate()
 		} else if err := p.draftEdit(&n, n.file, nil); err != nil {
 			return err
 		}
 		m := &p.Drafts[p.Subject].Meta
 		m.Content, m.MTime = first.meta.Content, first.meta.MTime
 		attrs.apply(m)
-		return m.Validate()
+		return cmp.Or(m.Validate(), p.keepRest())
 	}
 	for _, d := range n.sub {
 		if d.parent == nil {

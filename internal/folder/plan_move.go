@@ -47,7 +47,7 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 	case dst.sub != nil:
 		return syscall.EISDIR
 	}
-	return p.renameFile(&src, &dst, opts.Base)
+	return cmp.Or(p.renameFile(&src, &dst, opts.Base), p.keepRest())
 }
 
 func (p *Plan) renameFile(src, dst *node, base *Entry) error {
@@ -113,6 +113,7 @@ func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
 func (p *Plan) unlink(f *part) []*Version {
 	p.Replaced = append(p.Replaced, f.id())
 	if !f.whole {
+		p.parted = append(p.parted, *f)
 		return f.bodies
 	} else if others := f.otherNames(); len(others) > 0 {
 		m := f.meta

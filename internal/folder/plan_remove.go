@@ -3,6 +3,8 @@ package folder
 import (
 	"slices"
 	"syscall"
+
+	"lockbox/internal/causal"
 )
 
 // Remove deletes a file, a link or an empty directory, or with recursive a
@@ -27,6 +29,45 @@ func (p *Plan) Remove(path string, recursive bool) error {
 	}
 	p.strike(victims)
 	p.deleteDir(n.sub)
+	return p.keepRest()
+}
+
+// keepRest follows drafts that take one side of a conflict from its file, by one of
+// its names. That side stays under its other names, as a file of its own. The other
+// sides keep the names and attributes that it may have given them.
+func (p *Plan) keepRest() (err error) {
+	for _, f := range p.parted {
+		h := p.t.headsOf(f.meta.File)
+		rest := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool {
+			return slices.ContainsFunc(p.Drafts, func(d Draft) bool { return slices.Contains(d.Replaces, v.Ref()) })
+		})
+		best := slices.MinFunc(h.bodies(), nameOrder)
+		if rest.bodies() != nil && !slices.ContainsFunc(p.Drafts, func(d Draft) bool { return d.File == f.meta.File }) {
+			next := slices.MinFunc(rest.bodies(), nameOrder)
+			was, _ := h.merge().describe(next)
+			now, _ := rest.merge().describe(next)
+			if was.Role = Touch; next.Role != Edit {
+				was.Role = Move
+			}
+			if now.Role = was.Role; string(AppendMeta(nil, &was)) != string(AppendMeta(nil, &now)) {
+				p.draft(&was, nil)
+				p.Drafts[len(p.Drafts)-1].Needs = []causal.Dot{next.Dot}
+			}
+		}
+		if m, names := f.meta, f.otherNames(); len(names) > 0 {
+			if m.File, err = p.newID(); err != nil {
+				return err
+			}
+			s := p.t.slot(p.t.group(p.t.dir(names[0].Parent)), names[0].Name)
+			if m.setNames(names); best.body() == m.body() && !s.files[0].copy {
+				m.Rank, _ = s.outrank(f.bodies)
+			} else {
+				m.Rank = s.underrank(f.bodies, m.Rank)
+			}
+			p.draft(&m, nil)
+		}
+	}
+	p.parted = nil
 	return nil
 }
 

@@ -83,7 +83,7 @@ func (p *Plan) undelete(g group) {
 // if it is waiting, and otherwise its file's last version before it. All are usable.
 func (t *Tree) Fallback(v *Version, usable func(*Version) bool) (found []*Version) {
 	if !t.Waiting.Has(v.Dot) {
-		past := slices.Concat(t.pastOf(v.File), t.pastAt(t.dir(v.Parent).self[:], v.Name))
+		past := slices.Concat(t.pastOf(v.object()), t.pastAt(t.dir(v.Parent).self[:], v.Name))
 		past = slices.DeleteFunc(past, func(old *Version) bool {
 			return !old.Kind.hasBody() || old.Role != Edit || old.by.Deleted || v.Role != Edit || len(v.Replaces) == 0 && v.carried() == nil || !usable(old)
 		})

@@ -115,18 +115,14 @@ func TestAttributesSurviveEditsAndMoves(t *testing.T) {
 	}
 }
 
-func TestNamesThatComeAndGoLeaveOneHeadEach(t *testing.T) {
+func TestNamesThatComeAndGoLeaveNoHead(t *testing.T) {
 	a, _ := pair(t)
 	for range 100 {
 		a.put("lock/pid", "1")
 		a.remove("lock")
 	}
-	heads := 0
-	for range a.Heads() {
-		heads++
-	}
-	if heads != 2 {
-		t.Errorf("%d heads, want 2", heads)
+	if a.tidy(); a.Shown.Len() != 0 || len(a.dirs) != 2 {
+		t.Errorf("%d heads and %d directories are left", a.Shown.Len(), len(a.dirs))
 	}
 }
 
@@ -135,16 +131,18 @@ func TestVersionWaitsForItsContent(t *testing.T) {
 	a.put("f", "2")
 	a.put("f", "3")
 	second, third := a.log[1], a.log[2]
-	meta := third.Meta
-	third.Meta = Meta{}
-	b.Add(&second)
-	b.Add(&third)
+	stub := Version{Header: third.Header}
+	b.Add(&second, false)
+	b.Add(&stub, true)
 	b.want("f=old")
-	third.Meta = meta
-	b.Show(&third)
+	if !b.Outdated(b.stat("f").Version) {
+		t.Error("the file is not known to be outdated")
+	}
+	stub.Meta = third.Meta
+	b.Add(&stub, true)
 	b.want("f=3")
-	b.wantHistory("f", "3", "old")
-	b.Show(&second)
+	b.Show(b.Get(second.Dot))
+	b.check()
 	b.want("f=3")
 	b.wantHistory("f", "3", "2", "old")
 }
@@ -159,7 +157,4 @@ func TestOrphans(t *testing.T) {
 	b.want(lost, lost+"f=x")
 	b.pull(a)
 	b.want("d/", "d/f=x")
-	if above := b.Ancestors(b.stat("d/f").Version); len(above) != 1 || above[0].Name != "d" {
-		t.Errorf("ancestors: %v", above)
-	}
 }

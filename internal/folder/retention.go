@@ -89,7 +89,7 @@ func (t *Tree) Successor(v *Version) *Version {
 	if next := t.Get(v.by.Dot); next != nil && next.Kind != Stub {
 		return next
 	}
-	later := slices.DeleteFunc(slices.Concat(t.pastOf(v.File), t.headsOf(v.File)), func(next *Version) bool { return next.Order <= v.Order })
+	later := slices.DeleteFunc(slices.Concat(t.pastOf(v.object()), t.headsOf(v.File)), func(next *Version) bool { return next.Order <= v.Order })
 	if len(later) == 0 {
 		return nil
 	}

@@ -17,9 +17,12 @@ const (
 	nameRows     = 'n' // directory id, name: the shown versions of the files there
 	dirRows      = 'd' // directory id: see dir.encode
 	historyRows  = 'h' // directory id, name, 0, dot: the Keepsake of a past version
-	pastRows     = 'p' // file or directory id, dot: nothing
+	pastRows     = 'p' // file id, dot: nothing
+	pastDirRows  = 'q' // directory id, dot: nothing
+	tweakRows    = 't' // file id, dot: nothing, for a past move or touch
 	cutRows      = 'c' // line: its notches
 	carrierRows  = 'o' // line, number, dot: nothing
+	echoRows     = 'e' // the original's dot and check, dot: nothing, or ended
 )
 
 var nothing = []byte{0}
@@ -56,15 +59,21 @@ func historyKey(v *Version) string {
 	return key(historyRows, v.at.Parent[:], v.at.Name, "\x00", dotKey(v.Dot))
 }
 
-func pastKey(v *Version) string {
-	id := v.object()
-	return key(pastRows, id[:], dotKey(v.Dot))
+func (o object) pastPrefix() string {
+	if o.dir {
+		return key(pastDirRows, o.id[:])
+	}
+	return key(pastRows, o.id[:])
 }
+
+func tweakKey(v *Version) string { return key(tweakRows, v.File[:], dotKey(v.Dot)) }
+
+func pastKey(v *Version) string { return v.object().pastPrefix() + dotKey(v.Dot) }
 
 // A claim is a shown version in a row of names or of a file.
 type claim struct {
 	dot  causal.Dot
-	hold bool // it is of kind Deleted
+	hold bool // it gives the name no file
 }
 
 func (t *Tree) claims(k string) (claims []claim) {
@@ -84,9 +93,10 @@ func (t *Tree) putClaims(k string, claims []claim) {
 	t.rows.Put(k, b)
 }
 
-func claimsOf(versions []*Version) (claims []claim) {
-	for _, v := range versions {
-		claims = append(claims, claim{v.Dot, v.Kind == Deleted})
+func claimsOf(h heads) (claims []claim) {
+	filed := slices.ContainsFunc(h.bodies(), func(v *Version) bool { return v.Kind.hasBody() })
+	for _, v := range h {
+		claims = append(claims, claim{v.Dot, v.Kind == Deleted || !filed})
 	}
 	return claims
 }

@@ -30,7 +30,7 @@ func (t *Tree) countTree(g group, sign int) {
 func (t *Tree) count(g group, name string, sign int) (contested bool) {
 	c := &t.tally
 	if d := g[0]; len(g) == 1 {
-		if claims := t.claims(key(nameRows, d.id[:], name)); len(claims) == 0 || len(claims) == 1 && d.subs[name] == nil {
+		if claims := t.claims(key(nameRows, d.id[:], name)); countFiles(claims) == 0 || len(claims) == 1 && d.subs[name] == nil {
 			c.files += sign * countFiles(claims)
 			return false
 		}

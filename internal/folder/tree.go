@@ -57,7 +57,7 @@ type Hooks struct {
 
 // NewTree returns a folder that keeps its versions in rows. It is empty until Load.
 func NewTree(rows *table.Table, hooks Hooks) *Tree {
-	t := &Tree{rows: rows, hooks: hooks, root: newDir(DirID{}), tally: tally{contested: map[Link]bool{}}}
+	t := &Tree{rows: rows, hooks: hooks, now: 1, root: newDir(DirID{}), tally: tally{contested: map[Link]bool{}}}
 	t.dirs = map[DirID]*dir{{}: t.root}
 	return t
 }
@@ -172,19 +172,33 @@ func (t *Tree) Withdraw(v *Version) {
 	}
 }
 
-// Expire leaves only the header of a past version.
+// Expire leaves only the header of a past version. The moves and touches of an edit go
+// with it, or they would keep its content at no cost.
 func (t *Tree) Expire(v *Version) {
 	if !t.Past.Remove(v.Dot) {
 		return
 	}
 	t.rows.Delete(historyKey(v))
 	t.rows.Delete(pastKey(v))
-	t.makeStub(v)
+	if t.makeStub(v); !v.Content.Stored() {
+		return
+	} else if v.Role != Edit {
+		t.rows.Delete(tweakKey(v))
+		return
+	}
+	for _, tweak := range t.versionsUnder(key(tweakRows, v.File[:])) {
+		if tweak.Content == v.Content && tweak.went <= v.went {
+			t.Expire(tweak)
+		}
+	}
 }
 
 func (t *Tree) makeStub(v *Version) {
 	if o := v.carried(); o != nil {
 		t.rows.Delete(carrierPrefix(o.Place) + dotKey(v.Dot))
+	}
+	if v.isEcho() {
+		t.rows.Delete(echoPrefix(v.original()) + dotKey(v.Dot))
 	}
 	if t.hooks.Expired != nil {
 		t.hooks.Expired(v)

@@ -1,67 +1,61 @@
 package folder
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-	"unique"
+
+	"lockbox/internal/causal"
 )
 
 var seeds = flag.Int("seeds", 150, "random histories of honest devices to try")
 
-// naiveHeads applies the definition of a head until nothing changes.
-func naiveHeads(all []Version, shown map[VersionID]bool) (heads []*Version) {
-	replaced := map[VersionID]bool{}
-	occupied := map[Place]bool{}
-	for _, v := range all {
-		occupied[v.Place] = occupied[v.Place] || shown[v.ID]
-	}
-	for again := true; again; {
-		again = false
-		for i := range all {
-			by := &all[i]
-			for j := 0; j < len(all) && (occupied[by.Place] || replaced[by.ID]); j++ {
-				v := &all[j]
-				names := func(p Place) bool { return p.Line == v.Place.Line && p.N >= v.Place.N }
-				if !replaced[v.ID] && (names(Place{by.Place.Line, by.Place.N - 1}) || slices.ContainsFunc(by.Replaces, names)) {
-					replaced[v.ID], again = true, true
-				}
-			}
-		}
-	}
-	for i, v := range all {
-		if shown[v.ID] && !replaced[v.ID] {
-			heads = append(heads, &all[i])
+// naiveHeads returns the versions that nothing replaces.
+func naiveHeads(all []Version) (heads []*Version) {
+	for i := range all {
+		v := &all[i]
+		if !v.Strike && !slices.ContainsFunc(all, func(by Version) bool { return slices.Contains(by.Replaces, v.Ref()) }) {
+			heads = append(heads, v)
 		}
 	}
 	return heads
 }
 
-// naiveView works out the view from nothing, by paths, with orphans shown.
-func naiveView(heads []*Version) (view []string) {
-	best := map[DirID]*Version{}
-	for _, v := range heads {
-		if old := best[v.Dir]; v.Kind.ofDir() && (old == nil || dirOrder(v, old) < 0) {
-			best[v.Dir] = v
+// naiveFiles works out from nothing the path and text of each file, with a conflict
+// copy under its file's path. No directory may be in need of revival.
+func naiveFiles(all []*Version) (view []string) {
+	dirs, files := map[DirID]heads{}, map[FileID]heads{}
+	for _, v := range all {
+		if v.Kind == Dir {
+			dirs[v.Dir] = append(dirs[v.Dir], v)
+		} else {
+			files[v.File] = append(files[v.File], v)
 		}
 	}
+	best := func(id DirID) *Version {
+		if dirs[id].bodies() == nil {
+			return nil
+		}
+		return dirs[id].most(moves)
+	}
 	breaks := func(id DirID) bool {
-		for at, steps := best[id].Parent, 0; best[at] != nil && steps <= len(best); at, steps = best[at].Parent, steps+1 {
+		for at, steps := best(id).Parent, 0; best(at) != nil && steps <= len(dirs); at, steps = best(at).Parent, steps+1 {
 			if c := slices.Compare(at[:], id[:]); c <= 0 {
 				return c == 0
 			}
 		}
 		return false
 	}
-	dirs := map[string]bool{}
-	var prefix func(id DirID, live bool) string
-	prefix = func(id DirID, live bool) (path string) {
-		switch v := best[id]; {
+	var prefix func(DirID) string
+	prefix = func(id DirID) (path string) {
+		switch v := best(id); {
 		case id == DirID{}:
 			return ""
 		case v == nil:
@@ -69,131 +63,120 @@ func naiveView(heads []*Version) (view []string) {
 		case breaks(id):
 			path = v.Name + "/"
 		default:
-			path = prefix(v.Parent, live) + v.Name + "/"
+			path = prefix(v.Parent) + v.Name + "/"
 		}
-		if live && !dirs[path] {
-			dirs[path], view = true, append(view, path)
-		}
+		view = append(view, path)
 		return path
 	}
-	for id, v := range best {
-		prefix(id, v.Kind == Dir)
-	}
-	files, held := map[string][]*Version{}, map[string]int16{}
-	for _, v := range heads {
-		if v.Kind == File {
-			path := prefix(v.Parent, true) + v.Name
-			files[path] = append(files[path], v)
+	for id := range dirs {
+		if best(id) != nil {
+			prefix(id)
 		}
 	}
-	for _, v := range heads {
-		// A deletion counts only in a directory that is itself in the view.
-		if v.Kind == Deleted && inView(v.Parent, heads, best, breaks) {
-			path := prefix(v.Parent, false) + v.Name
-			held[path] = max(held[path], v.Rank)
-		}
-	}
-	for path, rivals := range files {
-		slices.SortFunc(rivals, nameOrder)
-		seen := map[string]bool{}
-		for i, v := range rivals {
-			switch text := textOf(&v.Meta); {
-			case seen[text]:
-			case i == 0 && !dirs[path+"/"] && held[path] <= max(v.Rank, 0):
-				seen[text], view = true, append(view, path+"="+text)
-			default:
-				seen[text], view = true, append(view, fmt.Sprintf("%s~%s=%s", path, nameOf(v.Author.Value()), text))
+	for _, h := range files {
+		for _, l := range h.names() {
+			for _, v := range h.bodies() {
+				if v.Kind == File {
+					path := prefix(l.Parent)
+					view = append(view, path+l.Name+"="+textOf(&v.Meta))
+				}
 			}
 		}
 	}
 	slices.Sort(view)
-	return view
+	return slices.Compact(view)
 }
 
-func inView(id DirID, heads []*Version, best map[DirID]*Version, breaks func(DirID) bool) bool {
-	return id == DirID{} || slices.ContainsFunc(heads, func(v *Version) bool {
-		at := v.Parent
-		if v.Kind == Dir {
-			at = v.Dir
-		} else if v.Kind != File {
-			return false
-		}
-		for at != id && best[at] != nil && !breaks(at) {
-			at = best[at].Parent
-		}
-		return at == id
-	})
-}
-
-// checkAgainstTwin feeds versions to a Tree in a random order, withholding some
-// content, and asking for counts and forgetting history along the way.
-func checkAgainstTwin(t *testing.T, rng *rand.Rand, all []Version) []string {
-	tree := NewTree(nameOf)
-	shown := map[VersionID]bool{}
-	versions := slices.Clone(all)
-	added := make([]bool, len(all))
+// replay feeds versions to a Tree in a random order. Some wait for their content, and
+// along the way history expires and the Tree is saved and loaded.
+func replay(t *testing.T, rng *rand.Rand, all []Version) *Tree {
+	tree, added := newTree(), make([]bool, len(all))
 	for _, step := range rng.Perm(2 * len(all)) {
-		i := step / 2
-		if v := &versions[i]; !added[i] {
-			added[i] = true
-			tree.Add(v)
-		} else if v.ID[31]%8 != 0 {
-			shown[v.ID] = true
-			tree.Show(v)
+		if v := all[step/2]; !added[step/2] {
+			added[step/2] = true
+			tree.Add(&v, rng.IntN(2) == 0)
+		} else {
+			tree.Show(tree.Get(v.Dot))
 		}
-		switch rng.IntN(24) {
+		switch rng.IntN(32) {
 		case 0:
 			tree.ShowOrphans(rng.IntN(2) == 0)
 		case 1:
-			for _, v := range tree.Expired(1, Retention{Bytes: 1}, newID("twin")) {
-				tree.Forget(v)
+			for v := range tree.Each(slices.Clone(tree.Past)) {
+				tree.Expire(v)
 			}
-		case 2, 3, 4, 5, 6, 7:
-			tree.Files()
+			tree.Prune()
+		case 2:
+			tree = reloaded(tree)
+		case 3, 4:
+			if err := Check(tree); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 	tree.ShowOrphans(true)
-	entries := walk(t, tree, "")
-	heads := naiveHeads(all, shown)
-	if got, want := describe(entries, shortPath), naiveView(heads); !slices.Equal(got, want) {
+	var want causal.Set
+	for _, v := range naiveHeads(all) {
+		want.Add(v.Dot)
+	}
+	if err := Check(tree); err != nil || !slices.Equal(tree.Shown, want) {
+		t.Fatalf("%v are shown, want %v; %v", tree.Shown, want, err)
+	}
+	files := slices.DeleteFunc(walk(t, tree, ""), func(e Entry) bool { return e.IsDir() })
+	copies := slices.DeleteFunc(slices.Clone(files), func(e Entry) bool { return e.ConflictOf == "" })
+	if n, m := tree.Count(); n != len(files) || m != len(copies) || len(tree.ConflictCopies()) != len(copies) {
+		t.Fatalf("counted %d files and %d copies, want %d and %d", n, m, len(files), len(copies))
+	}
+	return tree
+}
+
+// checkOrders requires that all orders of some versions give one folder, once a device
+// that has them has done its chores.
+func checkOrders(t *testing.T, rng *rand.Rand, all []Version) {
+	d := newDevice(t, "twin")
+	d.Tree, d.log = replay(t, rng, all), slices.Clone(all)
+	other := newDevice(t, "other twin")
+	other.Tree, other.log = replay(t, rng, all), slices.Clone(all)
+	for _, v := range all {
+		d.has[v.ID], other.has[v.ID] = true, true
+	}
+	meet(d, other)
+	fresh := d.fromCheckpoint("fresh")
+	fresh.ShowOrphans(true)
+	if got, want := details(t, fresh.Tree), details(t, d.Tree); !slices.Equal(got, want) {
+		t.Fatalf("the heads alone give\n%q, want\n%q", got, want)
+	}
+	got := summary(walk(t, d.Tree, ""), func(e *Entry) string { return cmp.Or(e.ConflictOf, e.Path) })
+	if want := naiveFiles(naiveHeads(d.log)); !slices.Equal(got, want) {
 		t.Fatalf("the view is\n%q, want\n%q", got, want)
 	}
-	if got := len(slices.Collect(tree.Heads())); got != len(heads) {
-		t.Fatalf("%d heads, want %d", got, len(heads))
-	}
-	files := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.IsDir() })
-	copies := slices.DeleteFunc(slices.Clone(files), func(e Entry) bool { return e.ConflictOf == "" })
-	if tree.Files() != len(files) || tree.Conflicts() != len(copies) || len(tree.ConflictCopies()) != len(copies) {
-		t.Fatalf("counted %d files and %d copies, want %d and %d", tree.Files(), tree.Conflicts(), len(files), len(copies))
-	}
-	return describe(entries, func(e *Entry) string { return e.Path })
 }
 
-func checkOrders(t *testing.T, rng *rand.Rand, all []Version) {
-	first := checkAgainstTwin(t, rng, all)
-	if second := checkAgainstTwin(t, rng, all); !slices.Equal(first, second) {
-		t.Fatalf("two orders give\n%q and\n%q", first, second)
-	}
-}
-
-// wildVersions decodes versions that no honest device would write: shared
-// places, cycles of replacement, and parents that do not exist.
+// wildVersions decodes versions that no honest device would write: any role and
+// counts, ids of mixed kinds, cycles of directories, and parents that do not exist.
 func wildVersions(data []byte) (all []Version) {
 	const size = 10
 	for b := range slices.Chunk(data[:min(len(data)/size, 60)*size], size) {
-		place := func(x byte) Place { return Place{LineID{x % 32}, uint32(x/32%3) + 1} }
-		v := Version{
-			Header: Header{ID: VersionID{0: b[0], 1: byte(len(all)), 31: b[0]}, Time: int64(b[1] % 4), Place: place(b[2])},
-			Meta:   Meta{Kind: []Kind{File, File, Dir, Dir, Deleted, DeletedDir}[b[3]%6], Rank: int16(b[4]%4) - 1, Parent: DirID{b[5] % 6}, Name: string('a' + rune(b[6]%2))},
-		}
-		v.Author = unique.Make(newID(string('A' + rune(b[1]/4%2))))
-		if v.Kind.ofDir() {
+		var v Version
+		v.ID, v.Time, v.Author = VersionID{b[0], byte(len(all))}, int64(b[1]%4), newID(string('A'+rune(b[1]/4%2)))
+		v.Dot = causal.Dot{Chain: causal.ChainID{b[0] % 4}, Seq: uint32(len(all) + 1)}
+		v.Meta = Meta{Kind: []Kind{File, File, Dir, Dir, Deleted, Stub}[b[3]%6], Rank: int16(b[4]%4) - 1, Parent: DirID{b[5] % 6}, Name: string('a' + rune(b[6]%2))}
+		v.Role, v.Moves, v.Touches, v.Mode = Role(b[2]%5%3), uint32(b[2]/8%3), uint32(b[2]/32%3), uint32(b[4])
+		switch v.Kind {
+		case Dir:
 			v.Dir = DirID{b[7]%5 + 1}
-		} else if v.Kind == File {
-			v.Content = ref(fmt.Sprint(b[7] % 3))
+		case Stub:
+			v.Strike, v.Meta = true, Meta{}
+		case File:
+			if v.Content = ref(fmt.Sprint(b[7] % 3)); b[6] > 200 {
+				v.Extra = &Extra{Links: []Link{{DirID{b[6] % 6}, "c"}}}
+			}
+			fallthrough
+		default:
+			v.File = FileID{b[7] / 16}
 		}
-		if b[8]%4 == 0 {
-			v.Replaces = []Place{place(b[9])}
+		if (b[8]%4 == 0 || v.Strike) && len(all) > 0 {
+			v.Replaces = []causal.Ref{all[int(b[9])%len(all)].Ref()}
 		}
 		all = append(all, v)
 	}
@@ -244,18 +227,31 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 			}
 		}
 	}
-	from, to, op := pick(), pick(), rng.IntN(8)
+	from, to, op := pick(), pick(), rng.IntN(11)
 	err := d.try(func(p *Plan) error {
 		switch {
 		case op < 3:
+			for _, e := range before { // Each name of the file gets the new bytes.
+				if old, _ := d.Lookup(to); !parts(d, old) && len(old.Names()) > 1 && e.File == old.File && e.Content == old.Content {
+					want[e.Path] = text
+				}
+			}
 			want[to] = text
 			return p.Put(to, Write{Content: ref(text)})
 		case op < 5:
 			want[to] = ""
 			return p.Mkdir(to, Attrs{}, false)
 		case op < 7 && from != to:
-			carry(from, to)
-			return p.Rename(from, to, RenameOptions{})
+			err := p.Rename(from, to, RenameOptions{})
+			if p.Drafts != nil { // Two names of one file are left alone.
+				carry(from, to)
+			}
+			return err
+		case op == 8:
+			want[to] = want[from]
+			return p.Link(from, to, nil)
+		case op > 8:
+			return p.SetAttrs(to, Attrs{Mode: new(rng.Uint32N(8))})
 		}
 		carry(from, "")
 		return p.Remove(from, true)
@@ -271,37 +267,81 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 			return !shown && text == twin && strings.HasPrefix(path, to+" (conflict ")
 		})
 	}
-	if err == nil && !maps.Equal(got, want) {
-		d.Fatalf("operation %d from %q to %q left\n%q, want\n%q", op, from, to, got, want)
+	// A copy is named after its version, which a change by another of its names replaces.
+	linkedCopy := slices.ContainsFunc(before, func(e Entry) bool { return e.ConflictOf != "" && len(e.Names()) > 1 })
+	if err == nil && !maps.Equal(got, want) && (!linkedCopy || !slices.Equal(untagged(got), untagged(want))) {
+		d.Fatalf("operation %d from %q to %q left\n%q, want\n%q, after\n%s", op, from, to, got, want, d.story())
+	}
+}
+
+// parts reports whether a write to e makes it a file of its own, as one side of a conflict.
+func parts(d *device, e Entry) bool {
+	return e.ConflictOf != "" && slices.ContainsFunc(d.headsOf(e.File).bodies(), func(v *Version) bool { return v.body() != e.body() })
+}
+
+var copyTag = regexp.MustCompile(`from \w+ \w{8}`)
+
+func untagged(texts map[string]string) (out []string) {
+	for path, text := range texts {
+		out = append(out, copyTag.ReplaceAllString(path, "")+"="+text)
+	}
+	slices.Sort(out)
+	return out
+}
+
+func TestUndoOfRandomChanges(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 2))
+			a, thief := pair(t)
+			state := func() []string {
+				return summary(walk(t, a.Tree, ""), func(e *Entry) string { return fmt.Sprintf("%s %o", e.Path, e.Mode) })
+			}
+			for step := range 25 {
+				randomStep([]*device{a, thief}[rng.IntN(2)], rng, fmt.Sprint(step))
+				meet(a, thief)
+			}
+			thief.wait(time.Hour)
+			before, since := state(), thief.clock
+			for step := range 1 + rng.IntN(12) {
+				randomStep(thief, rng, fmt.Sprint("junk", step))
+			}
+			meet(a, thief)
+			for range 2 {
+				a.undo(thief, since)
+				if meet(a, thief); !slices.Equal(state(), before) {
+					t.Fatalf("undo left\n%q, want\n%q, after\n%s", state(), before, a.story())
+				}
+			}
+		})
 	}
 }
 
 func TestHonestDevicesInAnyOrder(t *testing.T) {
-	all := []uint64{1143, 2390, 13004, 16244} // these once found a bug
 	for seed := range uint64(*seeds) {
-		all = append(all, seed)
-	}
-	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 1))
 			devices := []*device{newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")}
 			devices[2].skew = -int64(time.Hour)
 			for step := range 100 {
-				if d := devices[rng.IntN(3)]; rng.IntN(5) == 0 {
+				switch d, op := devices[rng.IntN(3)], rng.IntN(40); {
+				case op < 8:
 					d.pull(devices[rng.IntN(3)])
-				} else {
+				case op < 11:
+					d.tidy()
+				case op == 11:
+					d.Tree = reloaded(d.Tree)
+				case op == 12:
+					d.undo(devices[rng.IntN(3)], d.clock-rng.Int64N(20))
+				case op < 16:
+					path := []string{"a", "b", "c", "a/a", "a/b", "b/c"}[rng.IntN(6)]
+					_ = d.try(func(p *Plan) error { return p.Restore(path, "") }) // it may have no history
+				default:
 					randomStep(d, rng, fmt.Sprint(step))
 				}
+				devices[step%3].check()
 			}
 			meet(devices...)
-			// The rule for shared places must never decide an honest history.
-			taken := map[Place]bool{}
-			for _, v := range devices[0].log {
-				if taken[v.Place] {
-					t.Fatalf("two versions stand at %v", v.Place)
-				}
-				taken[v.Place] = true
-			}
 			checkOrders(t, rng, devices[0].log)
 		})
 	}

@@ -40,7 +40,7 @@ func (p *Plan) Undo(device circle.DeviceID, since int64) []Undone {
 		u.widenHorizon(v)
 	}
 	var touched []*Version
-	met := map[[16]byte]bool{}
+	met := map[object]bool{}
 	for v := range t.Each(kept) {
 		shown := t.Shown.Has(v.Dot)
 		if v.Kind != Cuts && !met[v.object()] && (shown && u.wrote(v) || !shown && u.removed(v)) {
@@ -155,10 +155,12 @@ func likenessOf(m *Meta) likeness { return likeness{m.link(), m.body(), m.Mode, 
 func (u *undo) takenUp(v *Version, all []*Version) bool {
 	return slices.ContainsFunc(all, func(later *Version) bool {
 		switch o := later.carried(); {
-		case later.Order < v.by.order || later.Role > v.Role, o != nil && (!v.recalled() || o.Time < v.by.Time || later == v):
+		case later.Order < v.by.order || later.Role > v.Role || later.isEcho(), o != nil && (!v.recalled() || o.Time < v.by.Time || later == v):
 			return false
 		case u.wrote(later):
-			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot)
+			// Whoever deletes other bytes under another name does not know what they were.
+			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot) && (later.Kind != Dir && later.body() == v.body() ||
+				slices.ContainsFunc(all, func(honest *Version) bool { return !u.wrote(honest) && honest.link() == later.at }))
 		case later.Kind == Dir || o != nil:
 			return true
 		}

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
@@ -119,17 +120,29 @@ func (m *Meta) Names() []Link { return append([]Link{m.link()}, m.extra().Links.
 
 func (m *Meta) link() Link { return Link{m.Parent, m.Name} }
 
+// setNames leaves out any name that is given twice.
 func (m *Meta) setNames(names []Link) {
+	var further []Link
+	for i, l := range names {
+		if i > 0 && !slices.Contains(names[:i], l) {
+			further = append(further, l)
+		}
+	}
 	m.Parent, m.Name = names[0].Parent, names[0].Name
-	m.editExtra(func(x *Extra) { x.Links = names[1:] })
+	m.editExtra(func(x *Extra) { x.Links = further })
 }
 
-// object is the id of the file or directory.
-func (m *Meta) object() [16]byte {
+// An object is a file or a directory. One of each may have the same id.
+type object struct {
+	id  [16]byte
+	dir bool
+}
+
+func (m *Meta) object() object {
 	if m.Kind == Dir {
-		return m.Dir
+		return object{m.Dir, true}
 	}
-	return m.File
+	return object{id: m.File}
 }
 
 // Version is one change to the folder, with what this device notes about it. A
@@ -162,25 +175,34 @@ type Removal struct {
 	// Deleted says that nothing was put in its place.
 	Deleted bool
 	order   uint64
+	// echo says that it only said the version again.
+	echo bool
 }
 
 // ReplacedBy returns the dot of the version that replaced v, if that is known.
 func (v *Version) ReplacedBy() causal.Dot { return v.by.Dot }
 
-func (v *Version) removal() Removal {
-	return Removal{v.Dot, []circle.DeviceID{v.Author}, v.Time, v.Strike || v.Kind == Deleted || v.Kind == Cuts, v.Order}
+// removal describes v as what replaces a version, which is old if it is here.
+func (v *Version) removal(ref causal.Ref, old *Version) Removal {
+	if old != nil {
+		ref = old.original()
+	}
+	return Removal{
+		Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, Time: v.Time, order: v.Order,
+		Deleted: v.Strike || v.Kind == Deleted || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
+	}
 }
 
 func appendRemoval(b []byte, by Removal) []byte {
 	b = compact.AppendList(causal.AppendDot(b, by.Dot), by.Authors, func(b []byte, id circle.DeviceID) []byte { return append(b, id[:]...) })
-	return binary.AppendUvarint(compact.AppendFlags(binary.AppendVarint(b, by.Time), by.Deleted), by.order)
+	return binary.AppendUvarint(compact.AppendFlags(binary.AppendVarint(b, by.Time), by.Deleted, by.echo), by.order)
 }
 
 func readRemoval(r *compact.Reader) (by Removal) {
 	by.Dot = causal.ReadDot(r)
 	by.Authors = compact.ReadList(r, readDevice)
 	by.Time = r.Varint()
-	r.Flags(&by.Deleted)
+	r.Flags(&by.Deleted, &by.echo)
 	by.order = r.Uvarint()
 	return by
 }

@@ -4,14 +4,17 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-	"unique"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/content"
+	"lockbox/internal/table"
 )
 
 // A device stands in for a replica: it gives drafts their headers, and passes
@@ -19,24 +22,24 @@ import (
 type device struct {
 	testing.TB
 	*Tree
-	id     circle.DeviceID
-	rand   *rand.ChaCha8
-	clock  int64
-	skew   int64 // of the times that it signs
-	seq    uint64
-	own    map[LineID]bool
-	vacant []Place   // the ends of its lines that it has linked to
-	log    []Version // as made, without links
-	has    map[VersionID]bool
+	id    circle.DeviceID
+	rand  *rand.ChaCha8
+	clock int64
+	skew  int64 // of the times that it signs
+	tip   causal.Dot
+	log   []Version // as made
+	has   map[VersionID]bool
 }
 
 func nameOf(id circle.DeviceID) string { return strings.TrimRight(string(id[:]), "\x00") }
 
+func newTree() *Tree { return NewTree(table.New(table.Config{}), Hooks{DeviceName: nameOf}) }
+
 func newDevice(tb testing.TB, name string) *device {
 	return &device{
-		TB: tb, id: newID(name), Tree: NewTree(nameOf), rand: rand.NewChaCha8(sha256.Sum256([]byte(name))),
+		TB: tb, id: newID(name), Tree: newTree(), rand: rand.NewChaCha8(sha256.Sum256([]byte(name))),
 		clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
-		own:   map[LineID]bool{}, has: map[VersionID]bool{},
+		has:   map[VersionID]bool{},
 	}
 }
 
@@ -83,32 +86,58 @@ func (d *device) do(fn func(*Plan) error) {
 }
 
 func (d *device) commit(drafts []Draft) {
+	var cuts []Cut
 	for _, draft := range drafts {
-		if err := draft.Validate(); err != nil {
-			d.Fatalf("planned an invalid version: %v", err)
-		}
-		d.seq++
-		d.clock++
-		h := Header{Author: unique.Make(d.id), Seq: d.seq, Time: d.clock + d.skew, Replaces: draft.Replaces}
-		_, _ = d.rand.Read(h.ID[:])
-		placed := false
-		if r := h.Replaces; len(r) == 0 && len(d.vacant) > 0 && draft.Kind == File {
-			h.Place, placed = d.vacant[0].NextStretch()
-			d.vacant = d.vacant[1:]
-		} else if len(r) > 0 && d.own[r[0].Line] && d.Tip(r[0].Line) == r[0].N && !d.Replaced(r[0]) {
-			if h.Place, placed = r[0].Next(); placed {
-				h.Replaces = r[1:]
+		cuts = append(cuts, draft.Cuts...)
+	}
+	for _, draft := range slices.Concat(drafts, CutDrafts(cuts)) {
+		v := d.sign(draft)
+		if !v.Strike {
+			if err := ParseMeta(AppendMeta(nil, &draft.Meta), &v.Meta); err != nil || len(v.Replaces) > causal.MaxRefs {
+				d.Fatalf("planned an invalid version: %+v, %v", draft, err)
 			}
 		}
-		if !placed {
-			h.Place = Place{NewLine(d.id, 0, [8]byte(h.ID[:])), 1}
-			d.own[h.Place.Line] = true
-		}
-		v := Version{Header: h, Meta: draft.Meta}
-		if v.Vacates() && d.Tip(h.Replaces[0].Line) == h.Replaces[0].N && !d.Replaced(h.Replaces[0]) {
-			d.vacant = append(d.vacant, h.Replaces[0])
-		}
 		d.receive(v)
+	}
+}
+
+func (d *device) sign(draft Draft) Version {
+	if d.tip.Seq%causal.MaxSeq == 0 {
+		d.tip = causal.Dot{}
+		_, _ = d.rand.Read(d.tip.Chain[:])
+	}
+	d.tip.Seq++
+	d.clock++
+	h := causal.Header{
+		Author: d.id, Dot: d.tip, Time: d.clock + d.skew, Strike: draft.IsStrike(),
+		Replaces: draft.Replaces, Needs: slices.Concat(draft.Needs, d.Needs(&draft)),
+	}
+	_, _ = d.rand.Read(h.ID[:])
+	return Version{Header: h, Meta: draft.Meta}
+}
+
+// tidy does the chores, and reports whether that wrote anything.
+func (d *device) tidy() bool {
+	before := len(d.log)
+	for rounds := 0; d.HasChores(); rounds++ {
+		if d.commit(d.Chores()); rounds > 100 {
+			d.Fatal("the chores never end")
+		}
+	}
+	return len(d.log) > before
+}
+
+// reloaded returns the Tree that the next run would have.
+func reloaded(t *Tree) *Tree {
+	next := NewTree(t.rows, t.hooks)
+	next.Load(compact.NewReader(t.Save(nil)))
+	return next
+}
+
+func (d *device) check() {
+	if err := Check(d.Tree); err != nil {
+		d.Helper()
+		d.Fatal(err)
 	}
 }
 
@@ -119,8 +148,7 @@ func (d *device) receive(v Version) {
 	d.has[v.ID] = true
 	d.log = append(d.log, v)
 	d.SetNow(d.clock)
-	d.Add(&v)
-	d.Show(&v)
+	d.Add(&v, true)
 }
 
 func (d *device) pull(from *device) {
@@ -130,18 +158,57 @@ func (d *device) pull(from *device) {
 	}
 }
 
-// meet brings devices into step, and checks that they then agree.
+// meet brings devices into step, lets them tidy up, and checks that they then agree.
 func meet(devices ...*device) {
 	first := devices[0]
 	first.Helper()
-	for _, d := range devices {
-		first.pull(d)
-	}
-	for _, d := range devices {
-		if d.pull(first); !slices.Equal(d.listing(), first.listing()) {
-			d.Fatalf("devices disagree:\n%q\n%q", d.listing(), first.listing())
+	for rounds, busy := 0, true; busy; rounds++ {
+		for _, d := range devices {
+			first.pull(d)
+		}
+		busy = false
+		for _, d := range slices.Backward(devices) {
+			d.pull(first)
+			busy = d.tidy() || busy
+		}
+		if rounds > 20 {
+			first.Fatal("the chores never end")
 		}
 	}
+	for _, d := range devices {
+		if d.check(); !slices.Equal(details(d, d.Tree), details(d, first.Tree)) {
+			d.Fatalf("devices disagree:\n%q\n%q", details(d, d.Tree), details(d, first.Tree))
+		}
+	}
+}
+
+// details lists all that a user can see.
+func details(tb testing.TB, t *Tree) []string {
+	tb.Helper()
+	var out []string
+	for _, e := range walk(tb, t, "") {
+		out = append(out, fmt.Sprintf("%s=%s %o %d %v %d %.4s", e.Path, textOf(&e.Meta), e.Mode, e.MTime%1e6, e.Xattrs(), len(e.Names()), e.ID))
+	}
+	return out
+}
+
+// story lists the versions that d has, for the report of a failure.
+func (d *device) story() (s string) {
+	for _, v := range d.log {
+		s += fmt.Sprintf("%v %s kind %d role %d rank %d moves %d id %.2x at %.2x/%s=%s replaces", v.Dot, nameOf(v.Author), v.Kind, v.Role, v.Rank, v.Moves,
+			sha256.Sum256(new(v.object().id)[:]), sha256.Sum256(v.Parent[:]), v.Name, textOf(&v.Meta))
+		for _, ref := range v.Replaces {
+			s += " " + ref.Dot.String()
+		}
+		s += "\n"
+	}
+	return s
+}
+
+func (d *device) link(from, to string) { d.do(func(p *Plan) error { return p.Link(from, to, nil) }) }
+
+func (d *device) chmod(path string, mode uint32) {
+	d.do(func(p *Plan) error { return p.SetAttrs(path, Attrs{Mode: &mode}) })
 }
 
 func (d *device) put(path, text string) { d.putOver(path, text, nil) }
@@ -179,10 +246,22 @@ func (d *device) stat(path string) *Entry {
 }
 
 func (d *device) sweep(r Retention) {
-	for _, v := range d.Expired(d.clock, r, d.id) {
-		d.Forget(v)
+	for _, k := range r.Judge(d.Keepsakes(), d.clock, d.id).Expired {
+		d.Expire(d.Get(k.Dot))
 	}
-	d.DropLinks(func(_, _ *Version) bool { return true })
+	d.Prune()
+}
+
+// fromCheckpoint returns a new device that is given only what d shows.
+func (d *device) fromCheckpoint(name string) *device {
+	fresh, dead := newDevice(d.TB, name), d.Past.Union(d.Stubs)
+	fresh.clock, fresh.hooks.Forgotten = d.clock, dead.Has
+	for _, v := range d.log {
+		if fresh.has[v.ID] = dead.Has(v.Dot); !fresh.has[v.ID] {
+			fresh.receive(v)
+		}
+	}
+	return fresh
 }
 
 // copyPath returns the path of the only conflict copy.
@@ -207,10 +286,10 @@ func walk(tb testing.TB, t *Tree, path string) (all []Entry) {
 		if i > 0 && entries[i-1].Name >= e.Name {
 			tb.Fatalf("%q is listed after %q", e.Name, entries[i-1].Name)
 		}
-		if got, err := t.Lookup(e.Path); err != nil || got != e {
+		if got, err := t.Lookup(e.Path); err != nil || !reflect.DeepEqual(got, e) {
 			tb.Fatalf("%q is listed as %+v, but looks up as %+v, %v", e.Path, e, got, err)
 		}
-		if e.Version != nil && t.Path(e.Version) != e.Path {
+		if e.Version != nil && len(t.headsOf(e.File).names()) < 2 && t.Path(e.Version) != e.Path {
 			tb.Fatalf("%q has the path %q", e.Path, t.Path(e.Version))
 		}
 		if all = append(all, e); e.IsDir() {
@@ -220,7 +299,7 @@ func walk(tb testing.TB, t *Tree, path string) (all []Entry) {
 	return all
 }
 
-func describe(entries []Entry, path func(*Entry) string) (out []string) {
+func summary(entries []Entry, path func(*Entry) string) (out []string) {
 	for _, e := range entries {
 		if e.IsDir() {
 			out = append(out, e.Path+"/")
@@ -234,7 +313,7 @@ func describe(entries []Entry, path func(*Entry) string) (out []string) {
 
 func (d *device) listing() []string {
 	d.Helper()
-	return describe(walk(d, d.Tree, ""), func(e *Entry) string { return e.Path })
+	return summary(walk(d, d.Tree, ""), func(e *Entry) string { return e.Path })
 }
 
 // shortPath writes a conflict copy of f by A as "f~A".
@@ -249,7 +328,7 @@ func shortPath(e *Entry) string {
 func (d *device) want(want ...string) {
 	d.Helper()
 	slices.Sort(want)
-	if got := describe(walk(d, d.Tree, ""), shortPath); !slices.Equal(got, want) {
+	if got := summary(walk(d, d.Tree, ""), shortPath); !slices.Equal(got, want) {
 		d.Fatalf("the folder has\n%q, want\n%q", got, want)
 	}
 }

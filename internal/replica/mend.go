@@ -138,7 +138,7 @@ func (m *mender) restate() error {
 	for _, v := range versions {
 		switch {
 		case a.tree.Shown.Has(v.Dot):
-			d := v.Restate()
+			d := v.Echo()
 			d.Replaces = append(d.Replaces, v.Replaces[:min(len(v.Replaces), causal.MaxRefs-1)]...)
 			drafts = append(drafts, d)
 		case a.tree.Waiting.Has(v.Dot):
