@@ -106,7 +106,7 @@ func (t *Tree) wanted(d *dir) (parent *dir, name string) {
 	case m.Name != "":
 		return t.dir(m.Parent), m.Name
 	case t.orphans:
-		return t.root, "lost-" + hex.EncodeToString(d.id[:8])
+		return t.root, "lost-" + hex.EncodeToString(d.id[8:])
 	}
 	return nil, ""
 }

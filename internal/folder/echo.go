@@ -19,6 +19,9 @@ func (v *Version) Echo() Draft {
 	return d
 }
 
+// Echoed reports whether only an echo has replaced v. To strike v would end that.
+func (v *Version) Echoed() bool { return v.by.echo }
+
 func (m *Meta) isEcho() bool {
 	o := m.extra().Origin
 	return o != nil && o.Echoes != causal.Ref{}

@@ -19,6 +19,9 @@ func (t *Tree) expected(v *Version) (by Removal, ok bool) {
 	if b := t.rows.Get(k); b != nil {
 		t.rows.Delete(k)
 		by, ok = readRemoval(compact.NewReader(b)), true
+		if next := t.Get(by.Dot); next != nil && next.isEcho() && v.isEcho() {
+			by.echo = next.original() == v.original()
+		}
 	}
 	if o := v.carried(); v.recalled() {
 		return o.By, true

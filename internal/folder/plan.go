@@ -197,7 +197,11 @@ func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 			return err
 		}
 	}
-	p.Subject = p.draft(&m, n.claim(&m, victims))
+	victims = n.claim(&m, victims)
+	if m.extra().Links != nil {
+		p.keepPlaces(&m, victims, n.link())
+	}
+	p.Subject = p.draft(&m, victims)
 	p.alsoReplace(base)
 	return nil
 }
@@ -290,6 +294,33 @@ func (n *node) claim(m *Meta, victims []*Version) []*Version {
 	return append(victims, n.slot.holds...)
 }
 
+// keepPlaces ranks m, the next version of a file, so that under each of its names it
+// stays the original or stays a copy. If no rank does both, it keeps the names that it
+// has. It takes claimed, and any name that is new to it. going has its present versions.
+func (p *Plan) keepPlaces(m *Meta, going []*Version, claimed ...Link) {
+	least := int16(math.MinInt16)
+	for _, l := range m.Names() {
+		d := p.t.dirs[l.Parent]
+		if d == nil {
+			continue
+		}
+		s := p.t.slot(p.t.group(d), l.Name)
+		i := slices.IndexFunc(s.files, func(f file) bool {
+			return slices.ContainsFunc(going, func(v *Version) bool { return v.File == m.File && f.has(v) })
+		})
+		if taken := slices.Contains(claimed, l); i > 0 && !taken {
+			m.Rank = s.underrank(going, m.Rank)
+		} else if rank, rivals := s.outrank(going); rivals && (i != 0 || taken || !s.files[0].copy) {
+			least = max(least, rank)
+		}
+	}
+	m.Rank = max(m.Rank, least)
+}
+
+func (f file) has(body *Version) bool {
+	return slices.ContainsFunc(f.parts, func(p part) bool { return p.bodies[0].Dot == body.Dot })
+}
+
 // rivals returns the ranks of the files that will be left once victims are replaced.
 func (s slot) rivals(victims []*Version) (ranks []int16) {
 	going := make(map[causal.Dot]bool, len(victims))
@@ -350,12 +381,15 @@ func (p *Plan) strike(victims []*Version) {
 
 // tweak drafts a move or a touch, which replaces the earlier ones and leaves the
 // bodies standing.
-func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version) int {
+func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version, claimed ...Link) int {
 	overflowed := slices.ContainsFunc(bodies, func(v *Version) bool { return v.Moves > m.Moves || v.Touches > m.Touches })
 	if m.Role = role; bodies[0].Role == Move || overflowed { // There is no edit to build on.
 		m.Role, victims, bodies = Edit, slices.Concat(victims, bodies), nil
 	} else if slices.ContainsFunc(victims, func(v *Version) bool { return v.Role == Move && v.object() == m.object() }) {
 		m.Role = Move
+	}
+	if m.Kind != Dir {
+		p.keepPlaces(&m, slices.Concat(victims, bodies), claimed...)
 	}
 	i := p.draft(&m, victims)
 	for _, v := range bodies[:min(len(bodies), strikeSize)] {

@@ -72,6 +72,7 @@ func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
 	editedHere := slices.ContainsFunc(h.bodies(), func(b *Version) bool {
 		return b.Author == m.moved.Author && !slices.ContainsFunc(v.bodies, func(seen *Version) bool { return seen.Dot == b.Dot })
 	})
-	stillHeld := p.t.Shown.Has(v.bodies[0].Dot) || p.t.Past.Has(v.bodies[0].Dot)
+	d := v.bodies[0].Dot
+	stillHeld := p.t.Shown.Has(d) || p.t.Past.Has(d) && !slices.Contains(p.t.Get(d).by.Authors, m.moved.Author)
 	return v.bodies, m, len(m.names) == 1 && m.names[0] != at && m.moved.Role == Move && !editedHere && stillHeld
 }

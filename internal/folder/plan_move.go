@@ -61,7 +61,7 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 		victims = append(victims, p.unlink(&src.file.parts[1+i])...)
 	}
 	going := slices.Concat(victims, from.bodies)
-	if old.parts != nil {
+	if old.parts != nil && dst.in[0] == src.in[0] && old.parts[0].at.Name == from.at.Name {
 		going = append(going, old.parts[0].bodies...)
 	}
 	if err := p.holdName(src, going); err != nil {
@@ -98,13 +98,17 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 
 // move gives a file another name, in place of old.
 func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
-	for i := range old.parts {
-		victims = append(victims, p.unlink(&old.parts[i])...)
-	}
 	m := from.meta
+	for i := range old.parts {
+		if f := &old.parts[i]; f.meta.File == m.File { // Another of its names shows as a copy.
+			m.setNames(f.otherNames())
+		} else {
+			victims = append(victims, p.unlink(f)...)
+		}
+	}
 	from.rename(&m, dst.link())
 	victims = dst.claim(&m, victims)
-	p.Subject, p.Replaced = p.tweak(m, Move, from.bodies, append(victims, from.tweaks...)), append(p.Replaced, from.id())
+	p.Subject, p.Replaced = p.tweak(m, Move, from.bodies, append(victims, from.tweaks...), dst.link()), append(p.Replaced, from.id())
 	p.noteVacancy(from)
 }
 
@@ -154,7 +158,7 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 	m.Moves++
 	victims := dst.claim(&m, slices.Clone(f.tweaks))
 	m.Rank = max(m.Rank, f.meta.Rank)
-	p.Subject = p.tweak(m, Move, f.bodies, victims)
+	p.Subject = p.tweak(m, Move, f.bodies, victims, dst.link())
 	return m.Validate()
 }
 

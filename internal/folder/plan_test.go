@@ -153,7 +153,7 @@ func TestOrphans(t *testing.T) {
 	b.receive(a.log[1])
 	b.want()
 	b.ShowOrphans(true)
-	lost := fmt.Sprintf("lost-%x/", a.log[0].Dir[:8])
+	lost := fmt.Sprintf("lost-%x/", a.log[0].Dir[8:])
 	b.want(lost, lost+"f=x")
 	b.pull(a)
 	b.want("d/", "d/f=x")

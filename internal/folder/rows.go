@@ -126,6 +126,7 @@ func (t *Tree) Save(b []byte) []byte {
 	for _, s := range t.sets() {
 		b = causal.AppendSet(b, *s)
 	}
+	b = compact.AppendFlags(b, t.orphans)
 	for _, n := range []uint64{t.order, uint64(t.tally.files), uint64(t.tally.copies)} {
 		b = binary.AppendUvarint(b, n)
 	}
@@ -140,6 +141,7 @@ func (t *Tree) Load(r *compact.Reader) {
 	for _, s := range t.sets() {
 		*s = causal.ReadSet(r)
 	}
+	r.Flags(&t.orphans)
 	t.tally.paused = true
 	for k, value := range t.rows.Scan(string(dirRows), "") {
 		d := t.dir(DirID([]byte(k[1:])))

@@ -59,7 +59,7 @@ func naiveFiles(all []*Version) (view []string) {
 		case id == DirID{}:
 			return ""
 		case v == nil:
-			path = fmt.Sprintf("lost-%x/", id[:8])
+			path = fmt.Sprintf("lost-%x/", id[8:])
 		case breaks(id):
 			path = v.Name + "/"
 		default:
@@ -160,16 +160,16 @@ func wildVersions(data []byte) (all []Version) {
 		var v Version
 		v.ID, v.Time, v.Author = VersionID{b[0], byte(len(all))}, int64(b[1]%4), newID(string('A'+rune(b[1]/4%2)))
 		v.Dot = causal.Dot{Chain: causal.ChainID{b[0] % 4}, Seq: uint32(len(all) + 1)}
-		v.Meta = Meta{Kind: []Kind{File, File, Dir, Dir, Deleted, Stub}[b[3]%6], Rank: int16(b[4]%4) - 1, Parent: DirID{b[5] % 6}, Name: string('a' + rune(b[6]%2))}
+		v.Meta = Meta{Kind: []Kind{File, File, Dir, Dir, Deleted, Stub}[b[3]%6], Rank: int16(b[4]%4) - 1, Parent: DirID{15: b[5] % 6}, Name: string('a' + rune(b[6]%2))}
 		v.Role, v.Moves, v.Touches, v.Mode = Role(b[2]%5%3), uint32(b[2]/8%3), uint32(b[2]/32%3), uint32(b[4])
 		switch v.Kind {
 		case Dir:
-			v.Dir = DirID{b[7]%5 + 1}
+			v.Dir = DirID{15: b[7]%5 + 1}
 		case Stub:
 			v.Strike, v.Meta = true, Meta{}
 		case File:
 			if v.Content = ref(fmt.Sprint(b[7] % 3)); b[6] > 200 {
-				v.Extra = &Extra{Links: []Link{{DirID{b[6] % 6}, "c"}}}
+				v.Extra = &Extra{Links: []Link{{DirID{15: b[6] % 6}, "c"}}}
 			}
 			fallthrough
 		default:
@@ -327,6 +327,7 @@ func TestHonestDevicesInAnyOrder(t *testing.T) {
 				switch d, op := devices[rng.IntN(3)], rng.IntN(40); {
 				case op < 8:
 					d.pull(devices[rng.IntN(3)])
+					d.wait(2 * vacancyTime) // Sooner, a write to a name just left takes others' edits back there.
 				case op < 11:
 					d.tidy()
 				case op == 11:

@@ -6,7 +6,7 @@ import "slices"
 type Object [16]byte
 
 // Object returns the id of m's file or directory.
-func (m *Meta) Object() Object { return m.object() }
+func (m *Meta) Object() Object { return m.object().id }
 
 // Within reports whether the file or directory that m describes is one of some
 // objects, or lies under one by any name that it now has.

@@ -174,10 +174,7 @@ func TestFalseCheckpointDestroysNoFile(t *testing.T) {
 				a.write("h1")
 				w.connect(a, away)
 				if w.run(5 * time.Second); signers == 2 && more > 0 { // Nobody could check it.
-					for _, n := range honest {
-						n.plan(func(p *folder.Plan) error { p.Undo(thieves[0].self, since); return nil })
-						w.run(time.Second)
-					}
+					away.plan(func(p *folder.Plan) error { p.Undo(thieves[0].self, since); return nil })
 				}
 				w.wantEverywhere(honest, "f1", "g0", "h1", "w1", "z0")
 			})

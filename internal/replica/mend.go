@@ -143,7 +143,7 @@ func (m *mender) restate() error {
 			drafts = append(drafts, d)
 		case a.tree.Waiting.Has(v.Dot):
 			a.tree.Withdraw(v) // Whoever has its content says it again.
-		case v.ReplacedBy() != causal.Dot{} || v.Strike:
+		case v.ReplacedBy() != causal.Dot{} && !v.Echoed() || v.Strike:
 			struck = append(append(struck, v.Ref()), v.Replaces...)
 		}
 	}
