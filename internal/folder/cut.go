@@ -90,7 +90,7 @@ func (t *Tree) applyCuts(v *Version) (victims []*Version) {
 			list = list[:last]
 		}
 		var b []byte
-		for _, notch := range append(list, notch{c.N, v.removal()}) {
+		for _, notch := range append(list, notch{c.N, v.removal(causal.Ref{}, nil)}) {
 			b = appendRemoval(binary.AppendUvarint(b, uint64(notch.n)), notch.by)
 		}
 		t.rows.Put(key(cutRows, c.Line[:]), b)
