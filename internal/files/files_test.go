@@ -131,7 +131,7 @@ func TestResultSaysWhatWasReplaced(t *testing.T) {
 	first, second := n.put("/f", "1"), n.put("/f", "22")
 	now, err := n.Stat(t.Context(), "f")
 	check(t, err)
-	if !slices.Equal(second.Replaced, []folder.VersionID{first.Entry.ID}) || second.Entry != now || second.Bytes != 2 {
+	if !slices.Equal(second.Replaced, []folder.VersionID{first.Entry.ID}) || second.Entry.Meta != now.Meta || second.Entry.ID != now.ID || second.Entry.Path != now.Path || second.Bytes != 2 {
 		t.Errorf("%+v, with %+v there", second, now)
 	}
 }

@@ -26,7 +26,7 @@ func (t *Tree) noteChores(h heads) {
 // noteRivals is called when several files, or deletions, claim a name.
 func (t *Tree) noteRivals(claims []claim) {
 	for _, c := range claims {
-		if c.hold {
+		if c.hold && !t.chores.Has(c.dot) {
 			t.chores.Add(c.dot)
 		}
 	}
@@ -94,7 +94,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 		t.chores.Remove(dot)
 		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
 			continue
-		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dirs[v.Parent]), v.Name).files == nil {
+		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dir(v.Parent)), v.Name).files == nil {
 			holds.strike([]*Version{v})
 		} else if t.needless(v) {
 			needless = append(needless, v.Ref())

@@ -70,11 +70,17 @@ func (h heads) names() []Link {
 type merged struct {
 	names        []Link
 	moved, attrs *Version
-	tweaks       []*Version // the heads that are not its bodies
+	// moves is moved's count, and one more if it won only by its time, so that the
+	// next version settles the matter.
+	moves  uint32
+	tweaks []*Version // the heads that are not its bodies
 }
 
 func (h heads) merge() merged {
 	m := merged{names: h.names(), moved: h.most(moves), attrs: h.most(touches)}
+	if m.moves = m.moved.Moves; slices.ContainsFunc(h, func(v *Version) bool { return v.Moves == m.moves && v.link() != m.moved.link() }) {
+		m.moves++
+	}
 	if bodies := h.bodies(); len(bodies) < len(h) {
 		m.tweaks = slices.DeleteFunc(slices.Clone(h), func(v *Version) bool { return len(bodies) > 0 && v.Role == bodies[0].Role })
 	}
@@ -94,7 +100,7 @@ func (m merged) describe(body *Version) (Meta, *Version) {
 	if body.Touches == attrs.Touches {
 		attrs = body
 	}
-	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.Rank, face.MTime, m.moved.Moves, attrs.Touches
+	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.Rank, face.MTime, m.moves, attrs.Touches
 	if meta.Parent, meta.Name = m.names[0].Parent, m.names[0].Name; attrs.Kind == body.Kind {
 		meta.Mode = attrs.Mode
 	}

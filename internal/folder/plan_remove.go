@@ -32,43 +32,55 @@ func (p *Plan) Remove(path string, recursive bool) error {
 	return p.keepRest()
 }
 
-// keepRest follows drafts that take one side of a conflict from its file, by one of
-// its names. That side stays under its other names, as a file of its own. The other
-// sides keep the names and attributes that it may have given them.
-func (p *Plan) keepRest() (err error) {
-	for _, f := range p.parted {
-		h := p.t.headsOf(f.meta.File)
-		rest := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool {
-			return slices.ContainsFunc(p.Drafts, func(d Draft) bool { return slices.Contains(d.Replaces, v.Ref()) })
+// keepRest follows drafts that take sides of conflicts from their files.
+func (p *Plan) keepRest() error {
+	for len(p.parted) > 0 {
+		f, names := p.parted[0], p.parted[0].meta.Names()
+		p.parted = slices.DeleteFunc(p.parted, func(same part) bool {
+			if same.bodies[0].Dot != f.bodies[0].Dot {
+				return false
+			}
+			names = slices.DeleteFunc(names, func(l Link) bool { return l == same.at })
+			return true
 		})
-		best := slices.MinFunc(h.bodies(), nameOrder)
-		if rest.bodies() != nil && !slices.ContainsFunc(p.Drafts, func(d Draft) bool { return d.File == f.meta.File }) {
-			next := slices.MinFunc(rest.bodies(), nameOrder)
-			was, _ := h.merge().describe(next)
-			now, _ := rest.merge().describe(next)
-			if was.Role = Touch; next.Role != Edit {
-				was.Role = Move
-			}
-			if now.Role = was.Role; string(AppendMeta(nil, &was)) != string(AppendMeta(nil, &now)) {
-				p.draft(&was, nil)
-				p.Drafts[len(p.Drafts)-1].Needs = []causal.Dot{next.Dot}
-			}
+		if p.keepOtherSides(f.meta.File); len(names) == 0 {
+			continue
 		}
-		if m, names := f.meta, f.otherNames(); len(names) > 0 {
-			if m.File, err = p.newID(); err != nil {
-				return err
-			}
-			s := p.t.slot(p.t.group(p.t.dir(names[0].Parent)), names[0].Name)
-			if m.setNames(names); best.body() == m.body() && !s.files[0].copy {
-				m.Rank, _ = s.outrank(f.bodies)
-			} else {
-				m.Rank = s.underrank(f.bodies, m.Rank)
-			}
-			p.draft(&m, nil)
+		// Under its other names it stays, as a file of its own.
+		m := f.meta
+		m.setNames(names)
+		p.keepPlaces(&m, f.bodies)
+		id, err := p.newID()
+		if err != nil {
+			return err
 		}
+		m.File = id
+		p.draft(&m, nil)
 	}
-	p.parted = nil
 	return nil
+}
+
+// keepOtherSides has what the drafts leave of a file keep the names and attributes
+// that it shows now. If they leave no edit, no move may take its place.
+func (p *Plan) keepOtherSides(id FileID) {
+	h := p.t.headsOf(id)
+	rest := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool {
+		return slices.ContainsFunc(p.Drafts, func(d Draft) bool { return slices.Contains(d.Replaces, v.Ref()) })
+	})
+	if rest.bodies() == nil || slices.ContainsFunc(p.Drafts, func(d Draft) bool { return d.File == id }) {
+		return
+	}
+	next := slices.MinFunc(rest.bodies(), nameOrder)
+	if next.Role != h.bodies()[0].Role {
+		p.strike(rest)
+		return
+	}
+	was, _ := h.merge().describe(next)
+	now, _ := rest.merge().describe(next)
+	if string(AppendMeta(nil, &was)) != string(AppendMeta(nil, &now)) {
+		was.Role = Touch
+		p.Drafts = append(p.Drafts, Draft{Meta: was, Needs: []causal.Dot{next.Dot}})
+	}
 }
 
 // linkedFile is a file with several names, of which some are being deleted.

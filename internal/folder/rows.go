@@ -73,13 +73,15 @@ func pastKey(v *Version) string { return v.object().pastPrefix() + dotKey(v.Dot)
 // A claim is a shown version in a row of names or of a file.
 type claim struct {
 	dot  causal.Dot
-	hold bool // it gives the name no file
+	hold bool  // its file has no bytes to show
+	rank int16 // zero for a hold that keeps nothing empty
 }
 
 func (t *Tree) claims(k string) (claims []claim) {
 	for r := compact.NewReader(t.rows.Get(k)); r.More(); {
 		c := claim{dot: causal.ReadDot(r)}
 		r.Flags(&c.hold)
+		c.rank = int16(r.Varint())
 		claims = append(claims, c)
 	}
 	return claims
@@ -88,15 +90,20 @@ func (t *Tree) claims(k string) (claims []claim) {
 func (t *Tree) putClaims(k string, claims []claim) {
 	var b []byte
 	for _, c := range claims {
-		b = compact.AppendFlags(causal.AppendDot(b, c.dot), c.hold)
+		b = binary.AppendVarint(compact.AppendFlags(causal.AppendDot(b, c.dot), c.hold), int64(c.rank))
 	}
 	t.rows.Put(k, b)
 }
 
 func claimsOf(h heads) (claims []claim) {
-	filed := slices.ContainsFunc(h.bodies(), func(v *Version) bool { return v.Kind.hasBody() })
+	bodies := h.bodies()
+	filed := slices.ContainsFunc(bodies, func(v *Version) bool { return v.Kind.hasBody() })
 	for _, v := range h {
-		claims = append(claims, claim{v.Dot, v.Kind == Deleted || !filed})
+		c := claim{dot: v.Dot, hold: !filed}
+		if bodies != nil && v.Role == bodies[0].Role {
+			c.rank = v.Rank
+		}
+		claims = append(claims, c)
 	}
 	return claims
 }

@@ -29,26 +29,47 @@ func (t *Tree) countTree(g group, sign int) {
 // count reports whether the name has copies.
 func (t *Tree) count(g group, name string, sign int) (contested bool) {
 	c := &t.tally
-	if d := g[0]; len(g) == 1 {
-		if claims := t.claims(key(nameRows, d.id[:], name)); countFiles(claims) == 0 || len(claims) == 1 && d.subs[name] == nil {
-			c.files += sign * countFiles(claims)
-			return false
+	copies := 0
+	if files, held, ok := t.countClaims(g, name); ok {
+		if c.files += sign * files; held {
+			copies = 1
+		}
+	} else {
+		for _, f := range t.slot(g, name).files {
+			if c.files += sign; f.copy {
+				copies++
+			}
+			if sign > 0 {
+				t.noteDuplicates(f)
+			}
 		}
 	}
-	for _, f := range t.slot(g, name).files {
-		if c.files += sign; f.copy {
-			c.copies, contested = c.copies+sign, true
-		}
-		if sign > 0 {
-			t.noteDuplicates(f)
-		}
+	if copies == 0 {
+		return false
 	}
-	if l := (Link{g[0].id, name}); contested && sign > 0 {
+	c.copies += sign * copies
+	if l := (Link{g[0].id, name}); sign > 0 {
 		c.contested[l] = true
 	} else {
 		delete(c.contested, l)
 	}
-	return contested
+	return true
+}
+
+// countClaims reads no version. It succeeds if the name has at most one that is a file.
+func (t *Tree) countClaims(g group, name string) (files int, held, ok bool) {
+	if len(g) > 1 {
+		return 0, false, false
+	}
+	var rank, hold int16
+	for _, c := range t.claims(key(nameRows, g[0].id[:], name)) {
+		if c.hold {
+			hold = max(hold, c.rank)
+		} else {
+			files, rank = files+1, max(c.rank, 0)
+		}
+	}
+	return files, files == 1 && (hold > rank || g[0].subs[name] != nil), files <= 1
 }
 
 // changing runs change, which alters what d holds under name and nothing else.

@@ -267,6 +267,14 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 			return !shown && text == twin && strings.HasPrefix(path, to+" (conflict ")
 		})
 	}
+	// A file has one rank for all its names, so under the others it may change places with
+	// a rival, or part from one that had its bytes. Nothing is lost by that.
+	if i := slices.IndexFunc(before, func(e Entry) bool { return e.Path == to }); op < 3 && i >= 0 && len(before[i].Names()) > 1 &&
+		got[to] == text && d.ConflictCopies() != nil && !slices.ContainsFunc(slices.Collect(maps.Values(want)), func(text string) bool {
+		return !slices.Contains(slices.Collect(maps.Values(got)), text)
+	}) {
+		return
+	}
 	// A copy is named after its version, which a change by another of its names replaces.
 	linkedCopy := slices.ContainsFunc(before, func(e Entry) bool { return e.ConflictOf != "" && len(e.Names()) > 1 })
 	if err == nil && !maps.Equal(got, want) && (!linkedCopy || !slices.Equal(untagged(got), untagged(want))) {

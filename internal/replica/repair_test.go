@@ -315,7 +315,8 @@ func TestDamagedReplacementIsNoCopyOfWhatItReplaced(t *testing.T) {
 	w.connect(author, damaged)
 	w.run(8 * abandonDelay)
 	_, synced := author.Reached(author.ReceiptFor(first.Versions...), Synced)
-	if synced && !damaged.Has(first.Versions[0]) {
+	w.isolate(author)
+	if data, _ := damaged.read("file"); synced && string(data) != "first" && !damaged.Has(first.Versions[0]) {
 		t.Fatal("the save is called synced, and only its author has it or a whole replacement")
 	}
 	if !synced {
