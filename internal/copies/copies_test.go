@@ -124,6 +124,7 @@ func TestLargeReportComesInParts(t *testing.T) {
 	a.begin()
 	b.begin()
 	settle(t, a, b)
+	b.Frontier = a.Frontier
 	if ask := b.Compare(b.Peers[0], a.Digests()); ask.Content != 0 {
 		t.Errorf("content that has not changed is asked for again: %+v", ask)
 	}

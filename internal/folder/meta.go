@@ -100,10 +100,12 @@ func AppendMeta(b []byte, m *Meta) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Moves)), uint64(m.Touches))
 	id := m.object().id
 	b = appendLink(append(b, id[:]...), m.link())
-	if m.Kind == File {
+	switch m.Kind {
+	case File:
 		b = content.AppendRef(b, m.Content)
-	} else if m.Kind == Symlink {
+	case Symlink:
 		b = compact.AppendBytes(b, x.Target)
+	default:
 	}
 	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil)
 	if len(x.Links) > 0 {
@@ -164,13 +166,15 @@ func readMeta(r *compact.Reader) (m Meta) {
 	link := readLink(r)
 	m.Parent, m.Name = link.Parent, link.Name
 	var x Extra
-	if m.Kind == File {
+	switch m.Kind {
+	case File:
 		var err error
 		if m.Content, err = content.ReadRef(r); err != nil {
 			r.Fail()
 		}
-	} else if m.Kind == Symlink {
+	case Symlink:
 		x.Target = string(r.BytesUpTo(MaxTarget))
+	default:
 	}
 	var linked, copied bool
 	if r.Flags(&linked, &copied); linked {

@@ -107,7 +107,7 @@ func (u *undo) rewind(h heads, past []*Version) {
 			u.note(u.t.Path(bad[0]), Removed)
 		}
 	default: // Only its names or attributes were changed.
-		m, _ := heads(slices.Concat(good, lost)).merge().describe(good.bodies()[0])
+		m, _ := slices.Concat(good, lost).merge().describe(good.bodies()[0])
 		if len(lost) == 0 {
 			u.needless = append(u.needless, bad...)
 		} else {

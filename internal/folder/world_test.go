@@ -198,7 +198,7 @@ func (d *device) story() (s string) {
 		s += fmt.Sprintf("%v %s kind %d role %d rank %d moves %d id %.2x at %.2x/%s=%s replaces", v.Dot, nameOf(v.Author), v.Kind, v.Role, v.Rank, v.Moves,
 			sha256.Sum256(new(v.object().id)[:]), sha256.Sum256(v.Parent[:]), v.Name, textOf(&v.Meta))
 		for _, ref := range v.Replaces {
-			s += " " + ref.Dot.String()
+			s += " " + ref.String()
 		}
 		s += "\n"
 	}
