@@ -246,8 +246,7 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		marks := sync.OnceValue(func() causal.Set { return s.marksOf(num, c) })
 		for i := range c.Items {
 			x := &arrival{Item: c.Items[i]}
-			x.own = x.Header.Author == r.self && !x.Received
-			x.Shown = x.Shown || erased && x.own
+			x.own = x.Header.Author == r.self && !x.Received && !erased
 			if s.torn(x, marks) {
 				continue
 			} else if x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil {

@@ -124,6 +124,8 @@ func Open(cfg Config) (*Store, error) {
 		err = fsys.Remove(closedName)
 		if s.unclean = errors.Is(err, fs.ErrNotExist); s.unclean {
 			err = nil
+		} else if err == nil {
+			err = fsys.SyncDir(root)
 		}
 	}
 	if err == nil {

@@ -29,7 +29,10 @@ func (w *world) takeStock() {
 			return
 		}
 		_ = r.View(func(t *folder.Tree) { // a device that is no member has nothing
-			has[d] = slices.DeleteFunc(slices.Clone(l.saves), func(s *save) bool { return s.holders == nil || !shows(t, s) })
+			has[d] = slices.DeleteFunc(slices.Clone(l.saves), func(s *save) bool {
+				v := head(t, s.last.Dot)
+				return s.holders == nil || !shows(t, s) || d == w.anchor && v != nil && !r.Has(v)
+			})
 		})
 	}
 	for _, s := range has[w.anchor] {

@@ -105,7 +105,7 @@ func (w *world) checkSettled() *problem {
 	}
 	survivors := w.survivors()
 	for _, d := range survivors {
-		if p := checkStatus(d, len(survivors) == 1); p != nil {
+		if p := checkStatus(d); p != nil {
 			return p
 		}
 	}
@@ -124,6 +124,11 @@ func (w *world) checkSettled() *problem {
 			return problemf(Durable, "%v has %d changes with one copy", d, n)
 		} else if n == 0 && len(d.proc.barriers) > 0 && len(survivors) > 1 {
 			return problemf(Same, "%v's sync never returns", d)
+		}
+		for _, s := range d.proc.waiting {
+			if len(survivors) > 1 && (!s.absent || !s.text.lost) {
+				return problemf(Durable, "%v is never called synced", s)
+			}
 		}
 	}
 	if p := cmp.Or(w.checkLedger(final, survivors), w.checkCaches(final, survivors)); p != nil {
@@ -170,15 +175,12 @@ func (w *world) lostVersions(d *device) (n int) {
 }
 
 // checkStatus takes a device's word that it is not done, but never that it is.
-func checkStatus(d *device, alone bool) *problem {
+func checkStatus(d *device) *problem {
 	switch s := d.proc.replica.Status(); {
 	case s.State != circle.Member.String() || s.DiskFull || s.Incoming > 0:
 		return problemf(Same, "%v is still %s, with %d incoming and disk full %t", d, s.State, s.Incoming, s.DiskFull)
 	case s.StaleEnvelopes > 0:
 		return problemf(Rewrapped, "%v has %d stale envelopes", d, s.StaleEnvelopes)
-	case alone:
-	case len(d.proc.waiting) > 0:
-		return problemf(Durable, "%v is never called synced", d.proc.waiting[0])
 	}
 	return nil
 }
