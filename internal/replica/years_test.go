@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockbox/internal/must"
+	"lockbox/internal/store"
+)
+
+var (
+	days       = flag.Int("days", 5*365, "how long BenchmarkYears runs")
+	dailySaves = flag.Int("daily-saves", 100, "the saves in each day of BenchmarkYears")
+)
+
+// BenchmarkYears has eight devices restart and save every day, and reports how the
+// metadata on one of them compares with that of the versions which it keeps.
+func BenchmarkYears(b *testing.B) {
+	const files = 2000
+	w, nodes := newWorld(b, "a", "b", "c", "d", "e", "f", "g", "h")
+	rng := rand.New(rand.NewPCG(1, 2))
+	popular := rand.NewZipf(rng, 1.1, 4, files-1)
+	name := func(i uint64) string { return fmt.Sprintf("dir%d/file%d", i%40, i) }
+	for i := range uint64(files) {
+		nodes[0].put(name(i), random(200))
+	}
+	w.run(2 * snapshotDelay)
+	watched := nodes[1]
+	perVersion := float64(watched.metadataSize()) / files
+	for day := 1; day <= *days; day++ {
+		for _, n := range nodes {
+			n.restart(func() {})
+		}
+		w.pipes = nil
+		w.connectAll()
+		for i := range *dailySaves {
+			n := nodes[i*len(nodes) / *dailySaves]
+			if i%10 == 0 {
+				scratch := fmt.Sprint("scratch", day, "-", i)
+				n.put(scratch, random(200))
+				n.remove(scratch)
+			} else {
+				n.put(name(popular.Uint64()), random(200))
+			}
+			if w.now = w.now.Add(8 * time.Hour / time.Duration(*dailySaves)); i%8 == 7 {
+				w.settle()
+			}
+		}
+		w.settle()
+		w.now = w.now.Add(16 * time.Hour)
+		if day%365 == 0 || day == *days {
+			w.run(2 * snapshotDelay)
+			tree := watched.archive.tree
+			size, kept := float64(watched.metadataSize()), tree.Shown.Len()+tree.Past.Len()
+			b.Logf("day %d: %d saves, %d versions kept, %d chains, %.1f MB of metadata, of which %.1f MB for those versions",
+				day, day**dailySaves, kept, len(watched.archive.log.Frontier), size/1e6, float64(kept)*perVersion/1e6)
+			b.ReportMetric(size/(float64(kept)*perVersion), "x-kept")
+		}
+	}
+}
+
+// metadataSize returns the bytes of the segments, the index and the checkpoints.
+func (n *node) metadataSize() (size int64) {
+	must.Get(0, filepath.WalkDir(filepath.Join(n.home, store.IndexDir(n.cfg.Tenure)), func(_ string, e fs.DirEntry, err error) error {
+		if err == nil && !e.IsDir() {
+			size += must.Get(e.Info()).Size()
+		}
+		return err
+	}))
+	return size
+}
