@@ -15,13 +15,19 @@ type benchMountCommand struct {
 	Files   int     `default:"20000" help:"How many small files to use."`
 	Scale   float64 `default:"1" help:"Multiply their number and the 1 GiB by this."`
 	Profile string  `placeholder:"DIR" help:"Save CPU profiles of the devices here. This slows them a little."`
+	NPM     string  `name:"npm" type:"existingdir" placeholder:"PROJECT" help:"In place of the rest, time npm ci of this project in an ignored directory."`
 	JSON    bool    `help:"Print JSON in place of the table."`
 }
 
 func (c benchMountCommand) Run(ctx context.Context) error {
-	report, err := bench.RunMount(ctx, bench.Options{
-		Lockbox: c.Lockbox, Dir: c.Dir, Cores: c.Cores, Scale: c.Scale, ProfileDir: c.Profile, Progress: os.Stderr,
-	}, c.Files)
+	o := bench.Options{Lockbox: c.Lockbox, Dir: c.Dir, Cores: c.Cores, Scale: c.Scale, ProfileDir: c.Profile, Progress: os.Stderr}
+	var report bench.MountReport
+	var err error
+	if c.NPM != "" {
+		report, err = bench.RunIgnored(ctx, o, c.NPM)
+	} else {
+		report, err = bench.RunMount(ctx, o, c.Files)
+	}
 	switch {
 	case err != nil:
 		return err
