@@ -114,7 +114,7 @@ func spell[T fmt.Stringer](values []T) []string {
 }
 
 func (s *server) verify(r *http.Request) (Verification, error) {
-	report, err := s.device.Replica().Verify(r.Context())
+	report, err := s.device.Verify(r.Context())
 	return Verification{
 		Checked: report.Checked, Damaged: report.Damaged, Repaired: report.Repaired, StaleEnvelopes: report.StaleEnvelopes,
 		Unreadable: append([]string{}, report.Lost...),

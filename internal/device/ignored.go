@@ -1,6 +1,7 @@
 package device
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -133,6 +134,18 @@ func (g *ignored) tell() {
 			g.d.replica.SetIgnored(uint32(g.Count()))
 		}
 	}
+}
+
+// Verify is the replica's, and covers the ignored files too.
+func (d *Device) Verify(ctx context.Context) (replica.Report, error) {
+	report, err := d.replica.Verify(ctx)
+	if r := d.ignored.Private(); r != nil && err == nil {
+		var more replica.Report
+		more, err = r.Verify(ctx)
+		report.Checked, report.Damaged, report.Repaired = report.Checked+more.Checked, report.Damaged+more.Damaged, report.Repaired+more.Repaired
+		report.Lost = append(report.Lost, more.Lost...)
+	}
+	return report, err
 }
 
 // err returns why the replica has stopped, if it has.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/folder"
@@ -25,6 +26,7 @@ const (
 type publisher struct {
 	*Overlay
 	running sync.Mutex
+	rounds  atomic.Uint64 // that have ended
 
 	timing sync.Mutex
 	due    time.Time // zero if nothing may have to be published
@@ -94,6 +96,7 @@ func (o *Overlay) Publish(ctx context.Context) error {
 		p.later(rulesSettle)
 		return nil
 	}
+	defer p.rounds.Add(1)
 	o.mender.note(slot{})
 	o.mender.catchUp()
 	err := p.publishIn(ctx, "", new(Result))
@@ -107,6 +110,7 @@ func (o *Overlay) Publish(ctx context.Context) error {
 func (p *publisher) publish(ctx context.Context, dir string) (res Result, err error) {
 	p.running.Lock()
 	defer p.running.Unlock()
+	defer p.rounds.Add(1)
 	if err = p.publishDir(ctx, dir, p.rulesIn(parentOf(dir)), &res); err != nil {
 		p.later(retryDelay)
 	}

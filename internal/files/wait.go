@@ -47,16 +47,22 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 // Sync is Wait for the whole folder. It also fetches whatever online members
 // have and this device lacks.
 func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
-	_, err := f.wait(ctx, f.r.Barrier(level), level, idle)
-	if err != nil || !f.hasIgnored() {
+	if !f.hasIgnored() {
+		_, err := f.wait(ctx, f.r.Barrier(level), level, idle)
 		return err
 	}
-	// What has just arrived may include rules.
-	r := f.overlay.Private()
-	if err := f.overlay.Publish(ctx); err != nil {
+	o := f.overlay
+	before := o.publisher.rounds.Load()
+	if _, err := f.wait(ctx, f.r.Barrier(level), level, idle); err != nil {
+		return err
+	} else if err := o.Publish(ctx); err != nil { // What has just arrived may include rules.
 		return err
 	}
-	_, err = f.Wait(ctx, Result{Receipts: []Receipt{{r.Barrier(replica.Saved), r}, {Receipt: f.r.Barrier(level)}}}, level, idle)
+	rest := Result{Receipts: []Receipt{{o.Private().Barrier(replica.Saved), o.Private()}}}
+	if o.publisher.rounds.Load() != before {
+		rest.Receipts = append(rest.Receipts, Receipt{Receipt: f.r.Barrier(level)})
+	}
+	_, err := f.Wait(ctx, rest, level, idle)
 	return err
 }
 

@@ -246,3 +246,51 @@ func TestIgnoredFilesOutlastTheStoreAndAnEviction(t *testing.T) {
 		t.Error("the file was sent")
 	}
 }
+
+// packs returns the files that hold the content of a device's ignored files, and their size.
+func packs(t *testing.T, n *node) (paths []string, size int64) {
+	paths, err := filepath.Glob(filepath.Join(n.Home, "ignored/store/chunks/*.pack"))
+	must(t, err)
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil { // It may have just been collected.
+			size += info.Size()
+		}
+	}
+	return paths, size
+}
+
+func TestDeletingAnIgnoredFileFreesItsSpace(t *testing.T) {
+	w, a, _ := pair(t, "*.bin\n")
+	a.Save("large.bin", proctest.Random(100<<20))
+	a.Run("rm", "large.bin")
+	w.Eventually("the space is free", func() error {
+		if _, size := packs(t, a); size > 1<<20 {
+			return fmt.Errorf("%d bytes are left", size)
+		}
+		return nil
+	})
+}
+
+func TestDamageToAnIgnoredFileIsNamedAndHoldsUpNothing(t *testing.T) {
+	w, a, b := pair(t, "*.bin\n")
+	a.Save("bad.bin", proctest.Random(20<<10))
+	a.Stop()
+	paths, _ := packs(t, a)
+	data, err := os.ReadFile(paths[0])
+	must(t, err)
+	data[len(data)/2]++
+	must(t, os.WriteFile(paths[0], data, 0o600))
+	a.Up()
+	w.Settle(a, b)
+	a.Save("good.bin", "whole")
+	r := a.Try(nil, "verify")
+	says(t, r.Stdout+r.Stderr, "bad.bin")
+	a.Run("sync")
+
+	a.Put(".lockboxignore", "")
+	says(t, a.Try(nil, "sync").Stderr, "bad.bin")
+	a.Run("rm", "bad.bin")
+	a.Run("sync")
+	w.Settle(a, b)
+	lists(t, b, "good.bin")
+}
