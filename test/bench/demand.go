@@ -3,6 +3,8 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 )
 
@@ -20,18 +22,20 @@ func readsOnDemand(s *session) error {
 	}
 	// Content does not bear on the listing, so there is only enough to keep the fill going.
 	t := s.newTree("folder", usualFolder, func() int { return smallRead })
-	film := s.newFile("folder/film", s.scaled(200<<20))
-	if err := member.load(append(t, film), "saved"); err != nil {
+	films := tree{s.newFile("folder/film", s.scaled(200<<20)), s.newFile("folder/sequel", s.scaled(200<<20))}
+	if err := member.load(append(t, films...), "saved"); err != nil {
 		return err
 	}
 	newcomer, err := member.admit(siteOf(n.Hosts[1]))
 	if err != nil {
 		return err
 	}
+	mount := s.path("mount")
+	s.atEnd((&volume{dir: mount, unmount: newcomer.down}).discard)
 	took, err := timed(func() error {
-		return inOrder(func() error { return newcomer.up() }, func() error { return newcomer.awaitNames(len(t) + 1) })
+		return inOrder(func() error { return newcomer.up("--mount", mount) }, func() error { return newcomer.awaitNames(len(t) + 2) })
 	})
-	s.record(fmt.Sprintf("start to usable, %d files", len(t)+1), "s", took.Seconds()).atMost(3)
+	s.record(fmt.Sprintf("start to usable, %d files", len(t)+2), "s", took.Seconds()).atMost(3)
 	s.record("received by then", "MB", float64(n.Hosts[1].Received.Load())/1e6)
 	if err = errors.Join(err, s.pause(time.Second)); err != nil {
 		return err
@@ -57,9 +61,24 @@ func readsOnDemand(s *session) error {
 	s.record("read 64 KiB during the fill, p50", "ms", reads.percentile(50)).beside(0, millis(floor)).atMost(millis(goal))
 	s.record("read 64 KiB during the fill, p90", "ms", reads.percentile(90)).beside(0, millis(floor)).atMost(millis(goal))
 
-	took, err = timed(func() error { return newcomer.has(film) })
-	s.record(fmt.Sprintf("read %d MiB during the fill, link filled by it", film.size>>20), "%", share(officeLink, film.size, took)).atLeast(90)
-	return err
+	for i, read := range []func(file) error{newcomer.has, func(f file) error { return f.compareFile(filepath.Join(mount, f.path)) }} {
+		took, err := timed(func() error { return read(films[i]) })
+		if err = errors.Join(err, s.pause(time.Second)); err != nil {
+			return err
+		}
+		name := fmt.Sprintf("read %d MiB through the %s, link filled by it", films[i].size>>20, []string{"API", "mount"}[i])
+		s.record(name, "%", share(officeLink, films[i].size, took)).atLeast(90)
+	}
+	return nil
+}
+
+func (f file) compareFile(name string) error {
+	r, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	return f.compare(r)
 }
 
 // awaitNames waits until the device has caught up and shows at least n files.

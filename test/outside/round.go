@@ -35,6 +35,7 @@ var events = map[string]event{
 	"empty-two":        {do: (*run).emptyTwo, first: true},
 	"lose-many":        {do: (*run).loseMany},
 	"interrupt-refill": {do: (*run).interruptRefill},
+	"caches":           {do: (*run).shrinkCaches, first: true, byName: true},
 	"rot":              {do: (*run).rot, first: true},
 
 	"empty-hubs":       {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
