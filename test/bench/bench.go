@@ -70,6 +70,7 @@ var rows = []row{
 	{name: "idle", run: idle},
 	{name: "wide", run: func(s *session) error { return everyCommand(s, usualFolder) }, extra: true},
 	{name: "wide-heavy", run: func(s *session) error { return everyCommand(s, heavyFolder) }, extra: true},
+	{name: "million", run: millionFiles, extra: true},
 	{name: "full", run: fullFolder, extra: true},
 }
 

@@ -90,6 +90,11 @@ func (p *process) memory(field string) int64 {
 	return kiB << 10
 }
 
+// forgetPeak has VmHWM start again from what the process holds now.
+func (p *process) forgetPeak() {
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", p.Pid), []byte("5"), 0) // at worst, an earlier peak counts
+}
+
 // usage is what some work cost a set of processes.
 type usage struct {
 	wall, cpu time.Duration

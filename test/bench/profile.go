@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 )
@@ -24,7 +25,7 @@ func (c circle) profile() (stop func()) {
 	for _, d := range c {
 		wg.Go(func() {
 			for {
-				name := filepath.Join(s.ProfileDir, fmt.Sprintf("%s-%s-%d", s.row, d.name, time.Now().UnixMilli()))
+				name := filepath.Join(s.ProfileDir, fmt.Sprintf("%s-%s-%d", strings.Join(strings.Fields(s.row+" "+s.phase), "_"), d.name, time.Now().UnixMilli()))
 				if err := errors.Join(d.saveProfile("profile?seconds=3", name+".cpu"), d.saveProfile("heap", name+".heap")); err != nil {
 					fmt.Fprintf(s.Progress, "no profile of %s: %v\n", d.name, err)
 					return

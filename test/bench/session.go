@@ -20,6 +20,7 @@ const rowTimeout = 20 * time.Minute
 type session struct {
 	Options
 	row      string
+	phase    string // the part of the row that is running, if it has several
 	ctx      context.Context
 	cancel   context.CancelFunc
 	dir      string
