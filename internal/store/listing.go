@@ -111,7 +111,7 @@ func (c *Chunks) open(rand io.Reader) error {
 		return err
 	}
 	// The ids are hashes of ciphertext, so the table's key need be no secret.
-	t, state, err := table.Open(table.Config{Disk: c.store.fs, Path: path.Join(chunkDir, "table"), Rand: rand})
+	t, state, err := table.Open(table.Config{Disk: c.store.fs, Path: path.Join(chunkDir, "table"), Rand: rand, Scattered: true})
 	if err != nil {
 		return err
 	}

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	blockSize = 4 << 10 // before compression
-	writeSize = 256 << 10
+	// The sizes of a block, before compression.
+	usualBlock, smallBlock = 4 << 10, 1 << 10
+	writeSize              = 256 << 10
 )
 
 // A run is a file of sorted rows, in blocks that are compressed and then sealed
@@ -120,7 +121,7 @@ func (r *run) read(f disk.File, i int) (b block, err error) {
 		start = r.fences[i-1].end
 	}
 	b.data, err = r.open(f, start, r.fences[i].end)
-	b.starts = make([]uint32, 0, 32)
+	b.starts = make([]uint32, 0, len(b.data)/24)
 	for in := compact.NewReader(b.data); in.More(); in.Bytes() {
 		b.starts = append(b.starts, uint32(len(b.data)-in.Len()))
 		in.Bytes()
@@ -156,7 +157,11 @@ func (r *run) load(fsys disk.FS, check bool) error {
 }
 
 // write durably fills a new run, which has at most r.rows rows.
-func (r *run) write(fsys disk.FS, rows iter.Seq[row]) (err error) {
+func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
+	fsys, blockSize := cfg.Disk, usualBlock
+	if cfg.Scattered {
+		blockSize = smallBlock
+	}
 	f, err := fsys.Create(r.name)
 	if err != nil {
 		return err

@@ -125,6 +125,9 @@ func (t *Table) Save(state []byte) error {
 	for _, r := range t.runs[:n] {
 		r.close()
 	}
+	if len(t.frozen) > 0 {
+		t.recent = t.frozen[0].rows
+	}
 	t.runs, t.frozen = append(merged, t.runs[n:]...), nil
 	t.mu.Unlock()
 	if err := t.writeManifest(state); err != nil {
@@ -138,7 +141,7 @@ func (t *Table) mergeable() (n int) {
 	const tiny = 1024 // rows, which cost less to rewrite than to keep apart
 	newer := 0
 	for _, m := range t.frozen {
-		newer += m.rows.Len()
+		newer += len(m.rows)
 	}
 	if newer == 0 {
 		return 0
@@ -165,7 +168,7 @@ func (t *Table) writeRun(n int) (_ []*run, err error) {
 	var sources []cursor
 	var damage error
 	for _, m := range t.frozen {
-		sources, out.rows = append(sources, m.from("")), out.rows+m.rows.Len()
+		sources, out.rows = append(sources, m.all()), out.rows+len(m.rows)
 	}
 	for _, r := range t.runs[:n] {
 		f, err := t.cfg.Disk.Open(r.name)
@@ -184,7 +187,7 @@ func (t *Table) writeRun(n int) (_ []*run, err error) {
 			return b
 		}))
 	}
-	err = t.prepare(out).write(t.cfg.Disk, func(yield func(row) bool) {
+	err = t.prepare(out).write(&t.cfg, func(yield func(row) bool) {
 		for r := range merge(sources) {
 			// A deletion is needed only while an older run may have the row.
 			if (len(r.value) > 0 || n < len(t.runs)) && !yield(r) {

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/tidwall/btree"
-
 	"lockbox/internal/disk"
 )
 
@@ -29,6 +27,8 @@ type Config struct {
 	Path string
 	Key  [32]byte
 	Rand io.Reader
+	// Scattered says that keys are read in no order, so that small blocks pay.
+	Scattered bool
 }
 
 // Table is safe for concurrent use. No value is empty, and none may be changed
@@ -39,17 +39,13 @@ type Table struct {
 	mu     sync.Mutex
 	fresh  *memory
 	frozen []*memory // on their way to the disk, newest first
-	runs   []*run    // newest first
+	// recent repeats the newest rows of the runs, which are the likeliest to be read.
+	recent map[string][]byte
+	runs   []*run // newest first
 	cache  cache
 	err    error
 
 	lastRun uint64 // belongs to whoever is writing a snapshot
-}
-
-// memory holds rows that are in no run. An empty value is a deletion.
-type memory struct {
-	rows  btree.Map[string, []byte]
-	bytes int
 }
 
 // New returns an empty table. One that is never saved needs no Config.
@@ -67,9 +63,12 @@ func (t *Table) Err() error {
 func (t *Table) Get(key string) []byte {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	value, ok := t.fresh.rows.Get(key)
+	value, ok := t.fresh.rows[key]
 	for i := 0; !ok && i < len(t.frozen); i++ {
-		value, ok = t.frozen[i].rows.Get(key)
+		value, ok = t.frozen[i].rows[key]
+	}
+	if !ok {
+		value, ok = t.recent[key]
 	}
 	if !ok && len(t.runs) > 0 {
 		hash := hashKey(key)
@@ -87,14 +86,9 @@ func (t *Table) Get(key string) []byte {
 
 // Put sets the value of key.
 func (t *Table) Put(key string, value []byte) {
-	const overhead = 64
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if old, ok := t.fresh.rows.Set(key, value); ok {
-		t.fresh.bytes += len(value) - len(old)
-	} else {
-		t.fresh.bytes += len(key) + len(value) + overhead
-	}
+	t.fresh.put(key, value)
 }
 
 // Delete removes key.
@@ -136,9 +130,9 @@ type row struct {
 func (t *Table) read(prefix, from string, limit int) (rows []row) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	sources := []cursor{t.fresh.from(from)}
+	sources := []cursor{t.fresh.from(prefix, from)}
 	for _, m := range t.frozen {
-		sources = append(sources, m.from(from))
+		sources = append(sources, m.from(prefix, from))
 	}
 	for _, r := range t.runs {
 		sources = append(sources, r.from(from, t.cached))
@@ -155,17 +149,6 @@ func (t *Table) read(prefix, from string, limit int) (rows []row) {
 
 // A cursor returns its next row, in order, until it has none.
 type cursor func() (row, bool)
-
-func (m *memory) from(key string) cursor {
-	it := m.rows.Iter()
-	ok := it.Seek(key)
-	return func() (r row, found bool) {
-		if found = ok; ok {
-			r, ok = row{it.Key(), it.Value()}, it.Next()
-		}
-		return r, found
-	}
-}
 
 // merge yields each key once, with the value of the first source that has it.
 func merge(sources []cursor) iter.Seq[row] {
@@ -227,5 +210,5 @@ func (t *Table) Rest() {
 	for _, r := range t.runs {
 		r.close()
 	}
-	t.cache = cache{}
+	t.cache, t.recent = cache{}, nil
 }
