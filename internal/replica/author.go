@@ -74,7 +74,7 @@ func (r *Replica) ChangeInOrder(plan func(*folder.Tree) ([]folder.Draft, error))
 
 func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r := a.r
-	r.mu.Lock()
+	r.mu.LockFor(p.lane())
 	defer r.mu.Unlock()
 	if err := r.health.writable(); err != nil {
 		return nil, err

@@ -46,7 +46,7 @@ func Check(r *Replica) error {
 
 // Describe returns a replica's state as text, for the trace of a failed test.
 func Describe(r *Replica) string {
-	if !r.mu.TryLock() {
+	if !r.mu.inner.TryLock() {
 		return "busy"
 	}
 	defer r.mu.Unlock()

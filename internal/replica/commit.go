@@ -91,7 +91,7 @@ func (c *committer) tell(tips []causal.Tip, dots causal.Set) {
 // queued during the fsync forms the next group.
 func (c *committer) commit(l lane.Lane) {
 	r := c.r
-	r.mu.Lock()
+	r.mu.LockFor(l)
 	defer r.mu.Unlock()
 	var tips []causal.Tip
 	for _, s := range c.behind {

@@ -46,7 +46,6 @@ type flow struct {
 type inbound struct {
 	table      *envelope.Table
 	opener     *envelope.Opener
-	verifier   envelope.Verifier
 	checkpoint []byte // its parts so far
 }
 

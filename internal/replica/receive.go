@@ -25,27 +25,29 @@ const (
 // each lane, in order. After an error the caller closes the connection.
 func (s *Session) Receive(l lane.Lane, frame []byte) error { return s.Stage(l, frame)() }
 
-// Stage is Receive in two parts. It hashes and stores the frame's chunks, and
-// may do so for several frames at once. The function that it returns does the
-// rest, and is called in the frames' order.
+// Stage is Receive in two parts. It hashes and stores the frame's chunks and checks
+// its signatures, and may do so for several frames at once. The function that it
+// returns does the rest, and is called in the frames' order.
 func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	r := s.r
 	r.received.Add(int64(len(frame)))
 	parsed, err := protocol.Parse(frame)
 	refused := false
-	if d := parsed.Data; d != nil && len(d.Chunks) > 0 {
-		r.mu.Lock()
+	var signed []*arrival
+	if d := parsed.Data; d != nil && (len(d.Chunks) > 0 || l == lane.Bulk && len(d.Parcels) > 0) {
+		r.mu.LockFor(l)
 		open := s.flowIn(d.Epoch) != nil
-		if open && l == lane.Bulk {
+		if open && l == lane.Bulk && len(d.Chunks) > 0 {
 			refused = !r.space.takeBulk()
 		}
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.
-		if open && !refused {
+		if open && !refused && len(d.Chunks) > 0 {
 			err = putChunks(r, l, d.Chunks)
 		}
 		if open {
 			d.Chunks = nil
+			signed, _ = verifyParcels(r.cfg.Circle, d.Parcels) // open tries again, and reports
 		}
 	}
 	return func() error {
@@ -55,13 +57,13 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		if err != nil && !store.IsFull(err) {
 			return err
 		}
-		return s.receive(l, parsed, refused || err != nil)
+		return s.receive(l, parsed, signed, refused || err != nil)
 	}
 }
 
-func (s *Session) receive(l lane.Lane, parsed protocol.Frame, refused bool) error {
+func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival, refused bool) error {
 	r := s.r
-	r.mu.Lock()
+	r.mu.LockFor(l)
 	fresh, err := s.count(l, parsed.Counts)
 	var f *flow
 	if fresh && parsed.Data != nil {
@@ -76,7 +78,7 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, refused bool) erro
 	}
 
 	d := parsed.Data
-	versions, err := f.open(l, d, log)
+	versions, err := f.open(l, d, signed, log)
 	if err == nil && d.Checkpoint != nil {
 		err = f.takeCheckpointPart(l, d.Checkpoint, log)
 	}
@@ -84,7 +86,7 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, refused bool) erro
 		return err
 	}
 
-	r.mu.Lock()
+	r.mu.LockFor(l)
 	defer r.mu.Unlock()
 	if s.admit(d) != f {
 		return nil
@@ -139,7 +141,8 @@ func (s *Session) admit(d *protocol.Data) *flow {
 
 // open checks d's envelopes: signed by a device of this circle, wrapped by the
 // peer for exactly log's members, and opening with our key. It needs no lock.
-func (f *flow) open(l lane.Lane, d *protocol.Data, log *circle.Log) ([]*arrival, error) {
+// versions is what verifyParcels has returned, or nil.
+func (f *flow) open(l lane.Lane, d *protocol.Data, versions []*arrival, log *circle.Log) (_ []*arrival, err error) {
 	in := &f.inbound[l]
 	if d.Table != nil {
 		table, err := envelope.ParseTable(slices.Clone(d.Table))
@@ -154,19 +157,16 @@ func (f *flow) open(l lane.Lane, d *protocol.Data, log *circle.Log) ([]*arrival,
 		}
 		in.table = table
 	}
-	versions := make([]*arrival, len(d.Parcels))
-	for i, p := range d.Parcels {
-		x := &arrival{notes: p.Notes, from: f, lane: l}
-		x.Shown = p.Synced
-		err := x.Read(log.ID(), p.Envelope)
-		if err == nil {
-			err = x.Unwrap(in.opener)
+	if versions == nil {
+		if versions, err = verifyParcels(log.ID(), d.Parcels); err != nil {
+			return nil, err
 		}
+	}
+	for _, x := range versions {
+		x.from, x.lane = f, l
+		err := x.Unwrap(in.opener)
 		if err == nil && !x.Envelope.IsStub() {
 			err = x.Envelope.Open(x.Key, &x.meta)
-		}
-		if err == nil {
-			err = in.verifier.Verify(x.Envelope, &x.Header.Header)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("a version from the peer: %w", err)
@@ -176,7 +176,24 @@ func (f *flow) open(l lane.Lane, d *protocol.Data, log *circle.Log) ([]*arrival,
 		if _, known := log.Device(x.Header.Author); !known {
 			return nil, errors.New("the peer sent a version by a device that was never in this circle")
 		}
-		versions[i] = x
+	}
+	return versions, nil
+}
+
+// verifyParcels reads headers, and checks that their authors have signed them.
+func verifyParcels(id circle.ID, parcels []protocol.Parcel) ([]*arrival, error) {
+	var verifier envelope.Verifier
+	versions := make([]*arrival, len(parcels))
+	for i, p := range parcels {
+		x := &arrival{notes: p.Notes}
+		x.Shown, versions[i] = p.Synced, x
+		err := x.Read(id, p.Envelope)
+		if err == nil {
+			err = verifier.Verify(x.Envelope, &x.Header.Header)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("a version from the peer: %w", err)
+		}
 	}
 	return versions, nil
 }

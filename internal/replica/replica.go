@@ -5,7 +5,6 @@ import (
 	"crypto/hpke"
 	"errors"
 	"io"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -214,29 +213,6 @@ func (r *Replica) View(f func(*folder.Tree)) error {
 	}
 	f(r.archive.tree)
 	return r.health.check()
-}
-
-type mutex struct{ sync.Mutex }
-
-// Do runs f under the lock.
-func (m *mutex) Do(f func()) {
-	m.Lock()
-	defer m.Unlock()
-	f()
-}
-
-// Yield lets others have the lock, in the middle of long work.
-func (m *mutex) Yield() {
-	m.Unlock()
-	runtime.Gosched()
-	m.Lock()
-}
-
-// unlocked lets go of the lock while f runs.
-func unlocked[T any](r *Replica, f func() T) T {
-	r.mu.Unlock()
-	defer r.mu.Lock()
-	return f()
 }
 
 // step is how many versions long work handles in one hold of the lock.

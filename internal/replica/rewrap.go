@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/causal"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
+	"lockbox/internal/lane"
 	"lockbox/internal/shelf"
 )
 
@@ -46,7 +47,7 @@ func (w *rewrapper) work() time.Time {
 	r, a := w.r, &w.r.archive
 	w.busy.Lock()
 	defer w.busy.Unlock()
-	r.mu.Lock()
+	r.mu.LockFor(lane.Bulk)
 	defer r.mu.Unlock()
 	if r.health.usable() != nil || r.snapshots.unstored {
 		return time.Time{}

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/protocol"
+	"lockbox/internal/shelf"
 	"lockbox/internal/store"
 )
 
@@ -40,6 +41,9 @@ type parcel struct {
 	// content goes along, but for what it shares with bases.
 	content content.Ref
 	bases   []content.Ref
+	// stored is the envelope, if it has been read from place without the lock.
+	place  shelf.Place
+	stored shelf.Item
 }
 
 func (p *shipment) full() bool {
@@ -50,7 +54,7 @@ func (p *shipment) full() bool {
 func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (laden int64) {
 	r, tree := f.r, f.r.archive.tree
 	holders := len(r.book.Holders(v.Dot))
-	next := parcel{version: v, notes: protocol.Notes{
+	next := parcel{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
 		Synced: tree.Shown.Has(v.Dot) && (holders > 1 || holders == 1 && v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
 		Held:   r.committer.has(v.Dot) || pushed && v.Author == r.self && r.wants.fetcher.Finishing(v.Dot),
 		Pushed: pushed,
@@ -72,6 +76,9 @@ func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (la
 	size := 512 + 64*len(r.book.Peers) + 32*(len(v.Replaces)+len(v.Needs))
 	if v.Extra != nil {
 		size += len(folder.AppendMeta(nil, &v.Meta))
+	}
+	if len(p.parcels) == 2 {
+		p.parcels = slices.Grow(p.parcels, maxParcels-2)
 	}
 	p.parcels, p.bytes, p.envelopes = append(p.parcels, next), p.bytes+size+int(laden), p.envelopes+size
 	return laden
@@ -109,7 +116,7 @@ func (s *Session) Next(l lane.Lane, buf []byte) []byte {
 
 func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	r := s.r
-	r.mu.Lock()
+	r.mu.LockFor(l)
 	defer r.mu.Unlock()
 	s.endIfSilenced()
 	if !s.closed && l == lane.Urgent && s.helloDue {
@@ -123,15 +130,17 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	empty := len(frame)
 	var ship shipment
 	frame = f.gather(l, frame, &ship)
-	if slices.ContainsFunc(ship.parcels, func(p parcel) bool { return p.content.Stored() }) {
-		limit := MaxFrame - tableRoom - ship.envelopes
-		frame = unlocked(r, func() []byte { return appendChunks(r, frame, ship.parcels, limit) })
+	if len(ship.parcels) > 0 {
+		frame = unlocked(r, func() []byte {
+			readEnvelopes(ship.parcels)
+			return appendChunks(r, frame, ship.parcels, MaxFrame-tableRoom-ship.envelopes)
+		})
 	}
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
 	wraps := false
-	for _, p := range ship.parcels {
-		if p.version != nil && f.live() {
+	for i := range ship.parcels {
+		if p := &ship.parcels[i]; p.version != nil && f.live() {
 			frame, wraps = f.appendEnvelope(frame, l, p), true
 		}
 	}
@@ -217,7 +226,8 @@ func (f *flow) appendAsks(frame []byte) []byte {
 // that is missing, or would take the frame past limit, is left out, and the peer
 // asks for it. A file's size is only its author's claim.
 func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte {
-	for _, p := range parcels {
+	for i := range parcels {
+		p := &parcels[i]
 		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
 		add := func(ref content.Ref) bool {
 			if len(frame) < end {
@@ -235,10 +245,22 @@ func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte 
 	return frame
 }
 
+// readEnvelopes is called without the lock. It leaves any trouble for appendEnvelope to find.
+func readEnvelopes(parcels []parcel) {
+	for i := range parcels {
+		if p := &parcels[i]; p.version != nil {
+			p.stored, _, _ = p.place.Read(p.version.Dot)
+		}
+	}
+}
+
 // appendEnvelope wraps a version afresh, whatever epoch it is stored under.
-func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p parcel) []byte {
+func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p *parcel) []byte {
 	r, a, v := f.r, &f.r.archive, p.version
-	it, _, err := a.shelf.Read(v.Segment, v.Dot)
+	it, err := p.stored, error(nil)
+	if it.Header.ID != v.ID || it.Envelope.IsStub() && !v.Strike {
+		it, _, err = a.shelf.Read(v.Segment, v.Dot)
+	}
 	if !a.tree.Stubs.Has(v.Dot) && !a.live(v.Dot) && !a.tree.Past.Has(v.Dot) {
 		return frame // It has been forgotten meanwhile.
 	} else if errors.Is(err, store.ErrDamaged) || err == nil && (it.Header.ID != v.ID || it.Envelope.IsStub() && v.Kind != folder.Stub && a.live(v.Dot)) {

@@ -46,7 +46,7 @@ func (s *stream) Put(id content.ChunkID, sealed []byte) error {
 	if err := s.Lease.Put(id, sealed); err != nil || !s.large() {
 		return err
 	}
-	s.r.mu.Lock()
+	s.r.mu.LockFor(lane.Bulk)
 	defer s.r.mu.Unlock()
 	for f := range s.r.peers.flows() {
 		if h := f.session.theirs; len(f.ahead) < maxAhead && (h == nil || !h.Full && !h.Caches) {

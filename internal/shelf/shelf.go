@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
@@ -43,12 +44,12 @@ type Shelf struct {
 	active   *segment   // takes appends; nil until the next one
 	leaving  []*segment // replaced by a rewrite, and perhaps still on the disk
 	wrapper  *envelope.Wrapper
-	// located has the few segments whose records' places are known, newest last.
+
+	// atlases guards every atlas, and located.
+	atlases sync.Mutex
+	// located has the few finished segments that have an atlas, newest last.
 	located []*segment
 }
-
-// maxLocated bounds the finished segments whose records' places are kept.
-const maxLocated = 3
 
 type segment struct {
 	num uint32
@@ -58,9 +59,7 @@ type segment struct {
 	count, dead int
 	size        int64
 
-	table  *envelope.Table // once it has been needed
-	opener *envelope.Opener
-	places map[causal.Dot]store.Loc
+	atlas *atlas // once it has been needed
 }
 
 // usualRecord is about the size of a stored envelope.
@@ -178,24 +177,8 @@ func (s *Shelf) EndEpoch() {
 func (s *Shelf) Finish() {
 	if s.active != nil {
 		s.cfg.Index.Finish()
-		s.remember(s.active)
+		s.keepAtlas(s.active, nil)
 		s.active = nil
-	}
-}
-
-// Rest gives up the memory that reads have taken.
-func (s *Shelf) Rest() {
-	for _, g := range s.segments {
-		if g != s.active {
-			g.places, g.table, g.opener = nil, nil, nil
-		}
-	}
-	s.located = nil
-}
-
-func (s *Shelf) remember(g *segment) {
-	if s.located = append(s.located, g); len(s.located) > maxLocated {
-		s.located[0].places, s.located = nil, s.located[1:]
 	}
 }
 
@@ -213,8 +196,10 @@ func (s *Shelf) Append(w *envelope.Wrapper, items []Item) (uint32, error) {
 		return 0, err
 	}
 	g, start := s.active, uint32(0)
+	s.atlases.Lock()
+	defer s.atlases.Unlock()
 	for i := range items {
-		g.places[items[i].Header.Dot] = store.Loc{File: g.num, Off: base + start, Len: ends[i] - start}
+		g.atlas.places[items[i].Header.Dot] = store.Loc{File: g.num, Off: base + start, Len: ends[i] - start}
 		start = ends[i]
 	}
 	g.count += len(items)
@@ -240,7 +225,7 @@ func (s *Shelf) append(w *envelope.Wrapper, records []byte) (offset uint32, err 
 		if err != nil {
 			return 0, err
 		}
-		s.active = &segment{num: num, epoch: w.Epoch, table: &w.Table, opener: w.Own, places: map[causal.Dot]store.Loc{}}
+		s.active = &segment{num: num, epoch: w.Epoch, atlas: &atlas{&w.Table, w.Own, map[causal.Dot]store.Loc{}}}
 		s.segments = append(s.segments, s.active)
 	}
 	g, length := s.active, len(records)
@@ -252,48 +237,6 @@ func (s *Shelf) append(w *envelope.Wrapper, records []byte) (offset uint32, err 
 	}
 	g.size += int64(len(records))
 	return uint32(g.size) - uint32(length), nil
-}
-
-// Read returns a stored envelope with its key, and the table that it is wrapped
-// under. The error is store.ErrDamaged if it is not there.
-func (s *Shelf) Read(num uint32, d causal.Dot) (Item, *envelope.Table, error) {
-	g := s.find(num)
-	if g == nil {
-		return Item{}, nil, store.ErrDamaged
-	}
-	if g.places == nil {
-		if err := s.locate(g); err != nil {
-			return Item{}, nil, err
-		}
-	}
-	loc, ok := g.places[d]
-	if !ok {
-		return Item{}, nil, store.ErrDamaged
-	}
-	payload, err := s.cfg.Index.Read(loc)
-	if err != nil {
-		return Item{}, nil, err
-	}
-	var it Item
-	if it.parse(s.cfg.Circle, payload) != nil || it.Header.Dot != d || it.Unwrap(g.opener) != nil {
-		return Item{}, nil, store.ErrDamaged
-	}
-	return it, g.table, nil
-}
-
-func (s *Shelf) locate(g *segment) error {
-	c, err := s.cfg.read(g.num)
-	if err != nil {
-		return err
-	}
-	g.table, g.opener, g.places = c.Table, c.opener, make(map[causal.Dot]store.Loc, len(c.Items))
-	for _, it := range c.Items {
-		if _, again := g.places[it.Header.Dot]; !again || !it.Envelope.IsStub() {
-			g.places[it.Header.Dot] = it.loc
-		}
-	}
-	s.remember(g)
-	return nil
 }
 
 // Numbers returns the numbers of the segments that have what was stored from a

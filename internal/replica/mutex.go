@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"lockbox/internal/lane"
+)
+
+// mutex lets a save overtake bulk work. With a plain one, each of the dozen holds
+// that a save needs would queue behind every import, transfer and rewrap.
+type mutex struct {
+	inner sync.Mutex
+	// waiting counts the callers that are blocked in Lock, and served those that were.
+	waiting atomic.Uint32
+	served  uint32
+	// Bulk work lines up at queue. The first in line waits for turn.
+	queue sync.Mutex
+	turn  sync.Cond
+	// lane is that of the holder.
+	lane lane.Lane
+}
+
+func (m *mutex) Lock() {
+	if !m.inner.TryLock() {
+		m.waiting.Add(1)
+		m.inner.Lock()
+		m.waiting.Add(^uint32(0))
+		m.served++
+		m.turn.Signal()
+	}
+	m.lane = lane.Urgent
+}
+
+// LockFor is Lock, but bulk work first lets through the callers that are waiting
+// already. It does not wait for later ones, so it cannot starve.
+func (m *mutex) LockFor(l lane.Lane) {
+	if l == lane.Urgent {
+		m.Lock()
+		return
+	}
+	m.queue.Lock()
+	defer m.queue.Unlock()
+	m.inner.Lock()
+	m.turn.L = &m.inner
+	for before, ahead := m.served, m.waiting.Load(); m.served-before < ahead; {
+		m.turn.Wait()
+	}
+	m.lane = l
+}
+
+func (m *mutex) Unlock() { m.inner.Unlock() }
+
+// Do runs f under the lock.
+func (m *mutex) Do(f func()) {
+	m.Lock()
+	defer m.Unlock()
+	f()
+}
+
+// Yield lets others have the lock, in the middle of long work.
+func (m *mutex) Yield() {
+	m.Unlock()
+	m.LockFor(lane.Bulk)
+}
+
+// unlocked lets go of the lock while f runs.
+func unlocked[T any](r *Replica, f func() T) T {
+	defer r.mu.LockFor(r.mu.lane)
+	r.mu.Unlock()
+	return f()
+}
