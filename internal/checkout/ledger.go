@@ -6,15 +6,13 @@
 package checkout
 
 import (
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"path"
-	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"lukechampine.com/blake3"
 
 	"lockbox/internal/disk"
 )
@@ -63,7 +61,8 @@ func Open(home disk.FS, secret []byte) *Ledger {
 }
 
 func (l *Ledger) digest(out, data []byte) {
-	sum := blake3.Sum256(slices.Concat(l.secret, data))
+	// Every out is far shorter than the sum, so none can be extended.
+	sum := sha256.Sum256(append(append(make([]byte, 0, 256), l.secret...), data...))
 	copy(out, sum[:])
 }
 
@@ -127,7 +126,8 @@ func (l *Ledger) record(local, top string, states map[string]state, got bool) er
 	}
 	for at, s := range states {
 		for _, k := range []key{l.key(path.Join(local, strings.TrimPrefix(at, top)), at), l.key("", at)} {
-			if n := (note{s, got || l.notes[k].got}); n != l.notes[k] {
+			old := l.notes[k]
+			if n := (note{s, got || old.got}); n != old {
 				l.notes[k] = n
 				l.unsaved = append(append(append(l.unsaved, k[:]...), s[:]...), 0)
 				if n.got {

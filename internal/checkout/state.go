@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"lockbox/internal/compact"
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 )
@@ -23,18 +25,21 @@ func (s state) content() [12]byte { return [12]byte(s[:]) }
 func (s state) attrs() [6]byte    { return [6]byte(s[12:]) }
 
 func (l *Ledger) stateOf(e *files.Entry) (s state) {
-	l.digest(s[:12], fmt.Appendf(nil, "content %d %x %s", e.Kind, e.Content.Sum, e.Target()))
+	b := append(append(make([]byte, 0, 128), 'c', byte(e.Kind)), e.Content.Sum[:]...)
+	l.digest(s[:12], append(b, e.Target()...))
 	if e.Kind == folder.Symlink {
 		return s
 	}
-	attrs, xattrs := fmt.Appendf(nil, "attrs %o", e.Mode&0o777), e.Xattrs()
-	for _, name := range slices.Sorted(maps.Keys(xattrs)) {
-		if strings.HasPrefix(name, "user.") {
-			attrs = fmt.Appendf(attrs, " %q %x", name, xattrs[name])
+	b = binary.BigEndian.AppendUint32(append(b[:0], 'a'), e.Mode&0o777)
+	if xattrs := e.Xattrs(); len(xattrs) > 0 {
+		for _, name := range slices.Sorted(maps.Keys(xattrs)) {
+			if strings.HasPrefix(name, "user.") {
+				b = compact.AppendBytes(compact.AppendBytes(b, name), xattrs[name])
+			}
 		}
 	}
-	l.digest(s[12:18], attrs)
-	l.digest(s[18:], fmt.Appendf(nil, "time %d", e.MTime))
+	l.digest(s[12:18], b)
+	l.digest(s[18:], binary.BigEndian.AppendUint64(append(b[:0], 't'), uint64(e.MTime)))
 	return s
 }
 

@@ -22,17 +22,35 @@ func trimWhenIdle(ctx context.Context) {
 // awaitQuiet returns true once the process has all but stopped allocating.
 func awaitQuiet(ctx context.Context) bool {
 	const period, quietBytes = 2 * time.Second, 256 << 10
-	for {
-		before := metric("/gc/heap/allocs:bytes")
+	tick := time.NewTicker(period)
+	defer tick.Stop()
+	for before := metric("/gc/heap/allocs:bytes"); ; {
+		allowGrowth()
 		select {
 		case <-ctx.Done():
 			return false
-		case <-time.After(period):
-		}
-		if metric("/gc/heap/allocs:bytes")-before < quietBytes {
-			return true
+		case <-nextCollection():
+		case <-tick.C:
+			now := metric("/gc/heap/allocs:bytes")
+			if now-before < quietBytes {
+				return true
+			}
+			before = now
 		}
 	}
+}
+
+// allowGrowth sets how far the heap grows between collections. The usual doubling
+// has a small heap collected dozens of times a second, and a large one too seldom.
+func allowGrowth() {
+	const room, smallest = 48 << 20, 4 << 20
+	debug.SetGCPercent(int(max(40, 100*room/max(metric("/gc/heap/live:bytes"), smallest))))
+}
+
+func nextCollection() <-chan struct{} {
+	collected := make(chan struct{})
+	runtime.AddCleanup(new([32]byte), func(c chan struct{}) { close(c) }, collected)
+	return collected
 }
 
 // awaitGrowth returns after the next collection that the heap's growth calls
@@ -46,12 +64,9 @@ func awaitGrowth(ctx context.Context) {
 	debug.SetMemoryLimit(min(limit, held+room))
 	defer debug.SetMemoryLimit(limit)
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-
-	collected := make(chan struct{})
-	runtime.AddCleanup(new([32]byte), func(c chan struct{}) { close(c) }, collected)
 	select {
 	case <-ctx.Done():
-	case <-collected:
+	case <-nextCollection():
 	}
 }
 

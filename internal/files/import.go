@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"slices"
 	"syscall"
 
 	"lockbox/internal/content"
@@ -34,6 +35,8 @@ const (
 	batchItems  = 128
 	batchBytes  = 1 << 20
 	smallFile   = 1 << 20
+	// changeItems bounds how long an import holds up a save.
+	changeItems = 32
 )
 
 // bodyBuffers are shared, because a large put runs several imports at once and
@@ -181,8 +184,11 @@ func (im *importer) flush() {
 		defer close(done)
 		err := im.f.seal(b)
 		<-before
-		if im.err = cmp.Or(im.err, err); im.err == nil {
-			im.err = im.commit(b)
+		im.err = cmp.Or(im.err, err)
+		for items := range slices.Chunk(b.items, changeItems) {
+			if im.err == nil {
+				im.err = im.commit(items)
+			}
 		}
 		if im.err != nil {
 			im.cancel()
@@ -195,7 +201,7 @@ func (im *importer) flush() {
 }
 
 func (f *Folder) seal(b *batch) error {
-	err := f.r.View(func(t *folder.Tree) {
+	err := f.r.ViewFor(lane.Bulk, func(t *folder.Tree) {
 		for i := range b.items {
 			if p := &b.items[i]; p.small {
 				p.old, _ = f.pinExisting(t, b.lease, p.path) // the plan reports a bad path
@@ -218,10 +224,10 @@ func (f *Folder) seal(b *batch) error {
 	})
 }
 
-func (im *importer) commit(b *batch) error {
+func (im *importer) commit(items []pending) error {
 	res, err := im.f.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
-		for i := range b.items {
-			p := &b.items[i]
+		for i := range items {
+			p := &items[i]
 			if p.dir {
 				err = plan.MergeDir(p.path, p.write.Attrs)
 			} else if err = p.takeCopy(plan); err == nil {

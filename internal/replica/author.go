@@ -107,7 +107,7 @@ func (a *author) writeAll(p pen, drafts []folder.Draft) (*Receipt, error) {
 	}
 	for {
 		n, weight := 0, 0
-		for ; n < len(drafts) && n < step && weight < 4*step; n++ {
+		for ; n < len(drafts) && n < step && weight < step; n++ {
 			weight += len(drafts[n].Replaces)
 		}
 		if err := a.write(p, drafts[:n], receipt); err != nil || n == len(drafts) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/store"
@@ -11,7 +12,8 @@ import (
 type health struct {
 	r       *Replica
 	err     error
-	leaving int // calls of Leave that are writing the record
+	stopped atomic.Bool // err is set; for those without the lock
+	leaving int         // calls of Leave that are writing the record
 }
 
 func (h *health) stop(err error) {
@@ -19,6 +21,7 @@ func (h *health) stop(err error) {
 		return
 	}
 	h.err = err
+	h.stopped.Store(true)
 	h.r.peers.resetAll()
 	h.r.clock.signal(Membership)
 }

@@ -34,7 +34,7 @@ func commitJob(l lane.Lane) Job { return CommitUrgent + Job(l) }
 
 // Do does a job, and returns when to do it again unasked, or the zero time.
 func (r *Replica) Do(job Job) (again time.Time) {
-	if r.Err() != nil {
+	if r.health.stopped.Load() {
 		return time.Time{}
 	}
 	switch job {

@@ -205,8 +205,11 @@ func (r *Replica) Watch(fn func(dir folder.DirID, name string)) (stop func()) {
 
 // View calls f under the lock, which holds up all other work. After an error,
 // nothing that f has read is to be believed.
-func (r *Replica) View(f func(*folder.Tree)) error {
-	r.mu.Lock()
+func (r *Replica) View(f func(*folder.Tree)) error { return r.ViewFor(lane.Urgent, f) }
+
+// ViewFor is a View that, for bulk work, lets saves go first.
+func (r *Replica) ViewFor(l lane.Lane, f func(*folder.Tree)) error {
+	r.mu.LockFor(l)
 	defer r.mu.Unlock()
 	if err := r.health.readable(); err != nil {
 		return err

@@ -84,6 +84,7 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	if err != nil {
 		return err
 	}
+	defer unlocked(r, func() error { rewrite.Wait(); return nil }) //nolint:errcheck // There is none.
 	var dots causal.Set
 	if err := unlocked(r, func() (err error) { dots, err = rewrite.Read(); return err }); err != nil {
 		return err
@@ -93,15 +94,17 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	written := false
 	err = unlocked(r, func() (err error) {
 		if written, err = w.write(rewrite, wrapper, needs); err == nil && written {
-			err = rewrite.Sync()
+			if err = rewrite.Sync(); err == nil {
+				err = rewrite.Replace()
+			}
 		}
 		return err
 	})
 	if err != nil || !written {
 		return err
-	} else if err := rewrite.Swap(); err != nil {
-		return err
-	} else if err := unlocked(r, rewrite.Remove); err != nil {
+	}
+	rewrite.Swap()
+	if err := unlocked(r, rewrite.Remove); err != nil {
 		return err
 	}
 	rewrite.End()

@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// bulkPause follows a bulk commit if the next is due already. Back to back, they
+// would keep the disk from the commits that someone waits for.
+const bulkPause = 8 * time.Millisecond
+
 // Runner does a replica's jobs in real time. A job has a goroutine only while
 // it runs, so an idle device has none.
 type Runner struct {
@@ -51,7 +55,11 @@ func (u *Runner) run(job Job) {
 		r := u.replica
 		u.mu.Unlock()
 		again := r.Do(job)
-		u.mu.Lock()
+		if u.mu.Lock(); job == CommitBulk && j.due {
+			u.mu.Unlock()
+			time.Sleep(bulkPause)
+			u.mu.Lock()
+		}
 		if j.timer != nil {
 			j.timer.Stop()
 		}

@@ -40,6 +40,8 @@ func (p Place) Read(d causal.Dot) (Item, *envelope.Table, error) {
 	if g == nil {
 		return Item{}, nil, store.ErrDamaged
 	}
+	g.file.RLock()
+	defer g.file.RUnlock()
 	a, err := s.atlasOf(g)
 	if err != nil {
 		return Item{}, nil, err
@@ -79,7 +81,7 @@ func (s *Shelf) atlasOf(g *segment) (*atlas, error) {
 			a.places[it.Header.Dot] = it.loc
 		}
 	}
-	if c.Table != nil { // or it may only have been caught in the middle of a Swap
+	if c.Table != nil { // or it may only have been caught as it was rewritten
 		s.keepAtlas(g, a)
 	}
 	return a, nil
@@ -96,6 +98,12 @@ func (s *Shelf) keepAtlas(g *segment, a *atlas) {
 	if len(s.located) > maxLocated {
 		s.located[0].atlas, s.located = nil, s.located[1:]
 	}
+}
+
+func (s *Shelf) dropAtlas(g *segment) {
+	s.atlases.Lock()
+	defer s.atlases.Unlock()
+	g.atlas = nil
 }
 
 // Rest gives up the memory that reads have taken.

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"slices"
+	"sync"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
@@ -15,8 +16,8 @@ const maxSmallSegments = 8
 
 // A Rewrite copies what is needed of some neighbouring segments into a new one,
 // under today's wraps. It serves for rewrapping and for compaction. Its steps are
-// Read, Encode, Write, Sync, Swap, Remove and End, and only Swap and End need the
-// use of the Shelf. There is one at a time.
+// Read, Encode, Write, Sync, Replace, Swap, Remove and End, and only Swap and End need the
+// use of the Shelf. There is one at a time. However far it gets, Wait comes last.
 type Rewrite struct {
 	// Epochs says that an input is of another epoch.
 	Epochs bool
@@ -27,9 +28,18 @@ type Rewrite struct {
 	inputs    []*segment
 	items     []Item
 	marks     causal.Set
-	out       segment
+	out       *segment
 	records   []byte
 	successor *store.Successor
+	// next is the segment that the rewrite after this will begin with, if that is plain.
+	next    *segment
+	reading sync.WaitGroup
+}
+
+// readAhead is a segment that one rewrite has read for the next.
+type readAhead struct {
+	segment  *segment
+	contents *Contents
 }
 
 // Plan returns the rewrite that is most needed, or nil. Only segments before
@@ -61,6 +71,9 @@ func (s *Shelf) Plan(epoch circle.Epoch, position uint32, thorough bool) *Rewrit
 				}
 				w.inputs = append(w.inputs, next)
 			}
+			if i += len(w.inputs); w.Epochs && i < len(s.segments) && s.segments[i].epoch != epoch && s.segments[i].size > store.SegmentSize/2 {
+				w.next = s.segments[i]
+			}
 			return w
 		}
 	}
@@ -83,10 +96,20 @@ func (s *Shelf) Condemn(num uint32) {
 
 // Read reads the inputs, and returns the dots that they mention.
 func (w *Rewrite) Read() (dots causal.Set, err error) {
+	s, ahead := w.shelf, w.shelf.ahead
+	if s.ahead = (readAhead{}); w.next != nil {
+		w.reading.Go(func() {
+			if c, err := s.Contents(w.next.num); err == nil {
+				s.ahead = readAhead{w.next, c}
+			}
+		})
+	}
 	for _, g := range w.inputs {
-		c, err := w.shelf.Contents(g.num)
-		if err != nil {
-			return nil, err
+		c := ahead.contents
+		if g != ahead.segment {
+			if c, err = s.Contents(g.num); err != nil {
+				return nil, err
+			}
 		}
 		all, _ := c.Dots()
 		if w.items == nil {
@@ -109,7 +132,7 @@ type Needs struct {
 
 // Encode builds the new segment, with each envelope as wrap returns it.
 func (w *Rewrite) Encode(wrapper *envelope.Wrapper, needs Needs, wrap func(*Item) error) error {
-	w.out = segment{num: w.inputs[0].num, epoch: wrapper.Epoch}
+	w.out = &segment{num: w.inputs[0].num, epoch: wrapper.Epoch}
 	w.records = appendTable(make([]byte, 0, len(w.items)*(usualRecord+len(wrapper.Recipients)*envelope.WrapSize)), wrapper)
 	var whole, headers causal.Set // written so far
 	for i := range w.items {
@@ -156,22 +179,29 @@ func (w *Rewrite) Sync() error {
 	return w.successor.Sync()
 }
 
-// Swap puts the new segment in the place of the first input. Until End, the others
-// still count as stale, but nothing is read from them.
-func (w *Rewrite) Swap() error {
-	s := w.shelf
-	if w.successor != nil {
-		if err := w.successor.Replace(w.out.num); err != nil {
-			return err
-		}
+// Replace gives the new segment the name of the first input. That frees the old one's
+// blocks, which can take milliseconds, so it holds up only those who read it.
+func (w *Rewrite) Replace() error {
+	if w.successor == nil {
+		return nil
 	}
+	g := w.inputs[0]
+	g.file.Lock()
+	defer g.file.Unlock()
+	w.shelf.dropAtlas(g)
+	return w.successor.Replace(g.num)
+}
+
+// Swap has the new segment stand for all the inputs. Until End they still count as
+// stale, but nothing is read from them.
+func (w *Rewrite) Swap() {
+	s := w.shelf
 	first := slices.Index(s.segments, w.inputs[0])
 	s.segments = slices.Delete(s.segments, first, first+len(w.inputs))
 	if w.successor != nil {
-		s.segments = slices.Insert(s.segments, first, new(w.out))
+		s.segments = slices.Insert(s.segments, first, w.out)
 	}
 	s.leaving = w.inputs
-	return nil
 }
 
 // Remove durably deletes the old segments.
@@ -187,3 +217,6 @@ func (w *Rewrite) Remove() error {
 
 // End follows a Remove that has succeeded.
 func (w *Rewrite) End() { w.shelf.leaving = nil }
+
+// Wait returns once the rewrite has no work left running.
+func (w *Rewrite) Wait() { w.reading.Wait() }

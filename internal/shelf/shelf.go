@@ -44,6 +44,7 @@ type Shelf struct {
 	active   *segment   // takes appends; nil until the next one
 	leaving  []*segment // replaced by a rewrite, and perhaps still on the disk
 	wrapper  *envelope.Wrapper
+	ahead    readAhead // belongs to the rewrites
 
 	// atlases guards every atlas, and located.
 	atlases sync.Mutex
@@ -59,6 +60,8 @@ type segment struct {
 	count, dead int
 	size        int64
 
+	// file is held for reading while its atlas is made or used.
+	file  sync.RWMutex
 	atlas *atlas // once it has been needed
 }
 
@@ -251,7 +254,7 @@ func (s *Shelf) Numbers(from uint32) (nums []uint32) {
 }
 
 // Contents reads a whole segment, with the keys of its envelopes. It may be called
-// alongside any method but a rewrite's Swap.
+// alongside any method but a rewrite's Replace.
 func (s *Shelf) Contents(num uint32) (*Contents, error) {
 	c, err := s.cfg.read(num)
 	if err == nil {

@@ -15,6 +15,9 @@ const (
 	reserveName = root + "/reserve"
 	// logRoom is enough to rewrite the membership log and start a segment.
 	logRoom = 64 << 10
+	// singleDeletes is room to delete some 40,000 files one by one. Deleting whole
+	// directories takes far less for each.
+	singleDeletes = 8 << 20
 )
 
 var errFull = fmt.Errorf("this device's disk is full: delete files, run `lockbox history --purge`, or free some space: %w", syscall.ENOSPC)
@@ -69,7 +72,7 @@ func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.floor = logRoom + 2*(logBytes+min(indexBytes, SegmentSize))
-	want := r.floor + logRoom + indexBytes/4
+	want := r.floor + logRoom + min(indexBytes/4, singleDeletes+indexBytes/32)
 	if r.short.Load() {
 		if err := r.resize(want + logRoom); err != nil {
 			return errors.Join(err, r.resize(r.size), r.holdFloor())
