@@ -3,6 +3,7 @@ package causal
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"lockbox/internal/compact"
 )
@@ -31,7 +32,8 @@ func ReadTip(r *compact.Reader) Tip {
 type Frontier []Tip
 
 func (f Frontier) find(c ChainID) (int, bool) {
-	return slices.BinarySearchFunc(f, c, func(t Tip, c ChainID) int { return bytes.Compare(t.Chain[:], c[:]) })
+	i := sort.Search(len(f), func(i int) bool { return f[i].Chain.compare(&c) >= 0 })
+	return i, i < len(f) && f[i].Chain == c
 }
 
 // Tip returns a chain's tip, whose Seq is 0 if the chain is not known.
@@ -40,6 +42,18 @@ func (f Frontier) Tip(c ChainID) Tip {
 		return f[i]
 	}
 	return Tip{Dot: Dot{Chain: c}}
+}
+
+// Next is Tip for chains that are asked about in order. It drops from f the tips
+// before c, which are usually few.
+func (f *Frontier) Next(c ChainID) Tip {
+	if len(*f) > 1 && (*f)[1].Chain == c {
+		*f = (*f)[1:]
+		return (*f)[0]
+	}
+	i, _ := f.find(c)
+	*f = (*f)[i:]
+	return (*f)[:min(len(*f), 1)].Tip(c)
 }
 
 // Has reports whether d is at or before its chain's tip.

@@ -28,11 +28,14 @@ type Dot struct {
 func (d Dot) String() string { return fmt.Sprintf("%x/%d", d.Chain[:3], d.Seq) }
 
 // Compare orders dots by chain, and then along it.
-func (d Dot) Compare(e Dot) int {
-	if d.Chain != e.Chain {
-		return bytes.Compare(d.Chain[:], e.Chain[:])
+func (d Dot) Compare(e Dot) int { return cmp.Or(d.Chain.compare(&e.Chain), cmp.Compare(d.Seq, e.Seq)) }
+
+// compare is bytes.Compare, which for so few bytes is mostly the cost of a call.
+func (c *ChainID) compare(e *ChainID) int {
+	if a, b := binary.BigEndian.Uint64(c[:]), binary.BigEndian.Uint64(e[:]); a != b {
+		return cmp.Compare(a, b)
 	}
-	return cmp.Compare(d.Seq, e.Seq)
+	return cmp.Compare(binary.BigEndian.Uint32(c[8:]), binary.BigEndian.Uint32(e[8:]))
 }
 
 // AppendDot encodes d.
@@ -53,7 +56,13 @@ type Span struct {
 
 // First returns the span's first dot.
 func (s Span) First() Dot { return Dot{s.Chain, s.From} }
-func (s Span) last() Dot  { return Dot{s.Chain, s.To} }
+
+func (s *Span) endsBefore(d *Dot) bool {
+	if s.Chain == d.Chain {
+		return s.To < d.Seq
+	}
+	return s.Chain.compare(&d.Chain) < 0
+}
 
 // Set is a set of dots: spans in order, of which no two touch. Its methods on a
 // pointer change it in place, so a copy that is to last needs slices.Clone.
@@ -61,7 +70,18 @@ type Set []Span
 
 // seek returns the first span that does not end before d.
 func (s Set) seek(d Dot) int {
-	return sort.Search(len(s), func(i int) bool { return s[i].last().Compare(d) >= 0 })
+	return sort.Search(len(s), func(i int) bool { return !s[i].endsBefore(&d) })
+}
+
+// skip returns s from seek(d) on, at a cost that follows how far that is.
+func (s Set) skip(d Dot) Set {
+	for stride := 1; len(s) > 0 && s[0].endsBefore(&d); stride *= 2 {
+		if stride >= len(s) || !s[stride].endsBefore(&d) {
+			return s[1+s[1:min(stride, len(s))].seek(d):]
+		}
+		s = s[stride:]
+	}
+	return s
 }
 
 // Has reports whether d is in s.
@@ -160,7 +180,7 @@ func (s Set) Intersect(t Set) (out Set) {
 		s, t = t, s
 	}
 	for _, a := range s {
-		t = t[t.seek(a.First()):]
+		t = t.skip(a.First())
 		for _, b := range t {
 			if b.Chain != a.Chain || b.From > a.To {
 				break
@@ -174,7 +194,7 @@ func (s Set) Intersect(t Set) (out Set) {
 // Minus returns the dots that are not in t. It is quick if s is small.
 func (s Set) Minus(t Set) (out Set) {
 	for _, a := range s {
-		t = t[t.seek(a.First()):]
+		t = t.skip(a.First())
 		for _, b := range t {
 			if b.Chain != a.Chain || b.From > a.To {
 				break
@@ -192,6 +212,7 @@ func (s Set) Minus(t Set) (out Set) {
 
 // Union returns the dots that are in either.
 func (s Set) Union(t Set) (out Set) {
+	out = slices.Grow(out, max(len(s), len(t)))
 	for len(s)+len(t) > 0 {
 		if len(s) == 0 || len(t) > 0 && t[0].First().Compare(s[0].First()) < 0 {
 			s, t = t, s

@@ -61,15 +61,15 @@ func (d Dir) SyncDir(dir string) error { return portable(syncDir(d.path(dir))) }
 // Sync implements FS. The files are synced side by side, so that several cost
 // little more than one.
 func (Dir) Sync(files ...File) error {
-	if len(files) == 0 {
-		return nil
+	if len(files) == 1 {
+		return portable(files[0].(osFile).sync())
 	}
 	errs := make([]error, len(files))
 	var wg sync.WaitGroup
-	for i := 1; i < len(files); i++ {
-		wg.Go(func() { errs[i] = files[i].(osFile).sync() })
+	// Had this goroutine a file of its own, another would wait for its processor.
+	for i, f := range files {
+		wg.Go(func() { errs[i] = f.(osFile).sync() })
 	}
-	errs[0] = files[0].(osFile).sync()
 	wg.Wait()
 	return portable(errors.Join(errs...))
 }

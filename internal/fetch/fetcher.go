@@ -205,11 +205,17 @@ func (x *Fetcher) Active(rank Rank) (all, large int) {
 
 // Dots returns the versions that are being fetched.
 func (x *Fetcher) Dots() (dots causal.Set) {
+	run := causal.Span{From: 1}
 	for _, t := range x.fetches {
-		if !t.ended {
-			dots.Add(t.dot)
+		if d := t.dot; t.ended {
+			continue
+		} else if d.Chain != run.Chain || d.Seq != run.To+1 {
+			dots.AddSpan(run)
+			run = causal.Span{Chain: d.Chain, From: d.Seq}
 		}
+		run.To = t.dot.Seq
 	}
+	dots.AddSpan(run)
 	return dots
 }
 

@@ -24,7 +24,8 @@ type Plan struct {
 	// Subject is the index of the draft that stands at the last path written,
 	// or -1.
 	Subject int
-	// Replaced lists the versions that users saw, and that the drafts replace.
+	// Replaced lists the versions that users saw, and that the drafts replace,
+	// apart from those inside a directory that is deleted, which may be millions.
 	Replaced []VersionID
 	// Kept lists the versions that made a write needless.
 	Kept []*Version

@@ -102,7 +102,7 @@ func (p *Plan) deleteDir(g group) {
 			for _, f := range s.files {
 				for _, part := range f.parts {
 					id := part.meta.File
-					if p.Replaced = append(p.Replaced, part.id()); len(part.meta.extra().Links) == 0 {
+					if len(part.meta.extra().Links) == 0 {
 						p.strike(slices.Concat(part.bodies, part.tweaks))
 						continue
 					} else if linked[id] == nil {

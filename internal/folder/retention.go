@@ -107,7 +107,11 @@ func (t *Tree) SetCost(v *Version, cost int64) {
 
 // Keepsakes describes all of history. It is safe to call while the Tree changes.
 func (t *Tree) Keepsakes() (all []Keepsake) {
-	seed := maphash.MakeSeed()
+	seed, count := maphash.MakeSeed(), 0
+	for range t.rows.Scan(string(historyRows), "") {
+		count++ // Growing the list would take twice its memory.
+	}
+	all = slices.Grow(all, count+count/32)
 	for k, b := range t.rows.Scan(string(historyRows), "") {
 		all = append(all, decodeKeepsake(lastDot(k), b))
 		all[len(all)-1].name = maphash.String(seed, k[:len(k)-dotKeySize])
@@ -167,14 +171,24 @@ func (v *Verdict) thin(history []Keepsake, now int64) []Keepsake {
 		left, last int32 // last counts from 1, and is -1 once it is an heir
 		period     int64
 	}
-	of := map[uint64]progress{}
-	for _, k := range history {
-		of[k.name] = progress{left: of[k.name].left + 1}
+	// Only a name with more than keepNewest can lose any, and most have fewer.
+	names, of := make([]uint64, len(history)), map[uint64]progress{}
+	for i := range history {
+		names[i] = history[i].name
+	}
+	slices.Sort(names)
+	for i := keepNewest; i < len(names); i++ {
+		if name := names[i]; name == names[i-keepNewest] {
+			of[name] = progress{left: max(of[name].left, keepNewest) + 1}
+		}
 	}
 	kept := history[:0]
 	for _, k := range history {
 		p, period := of[k.name], k.went-k.went%int64(spacing(time.Duration(now-k.went)))
-		if p.left <= keepNewest || period != p.period || p.last == 0 || k.settled() {
+		if p.left == 0 {
+			kept = append(kept, k)
+			continue
+		} else if p.left <= keepNewest || period != p.period || p.last == 0 || k.settled() {
 			kept = append(kept, k)
 			p.last = int32(len(kept))
 		} else if v.Expired = append(v.Expired, k); p.last > 0 {

@@ -60,10 +60,10 @@ func (f *flow) noteTips(tips causal.Frontier) {
 
 // trimLead drops from the lead what has arrived, or never will.
 func (f *flow) trimLead() {
-	now, log := f.r.cfg.Now(), &f.r.archive.log
+	now, tips := f.r.cfg.Now(), f.r.archive.log.Frontier
 	lead := f.lead[:0]
 	for _, s := range f.lead {
-		tip := log.Frontier.Tip(s.Chain)
+		tip := tips.Next(s.Chain)
 		if tip.Seq >= s.From {
 			s.From, f.movedAt = tip.Seq+1, now
 		}
