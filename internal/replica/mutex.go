@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -15,8 +16,9 @@ type mutex struct {
 	waiting atomic.Uint32
 	served  uint32
 	// Bulk work lines up at queue. The first in line waits for turn.
-	queue sync.Mutex
-	turn  sync.Cond
+	queue  sync.Mutex
+	queued atomic.Int32
+	turn   sync.Cond
 	// lane is that of the holder.
 	lane lane.Lane
 }
@@ -39,6 +41,8 @@ func (m *mutex) LockFor(l lane.Lane) {
 		m.Lock()
 		return
 	}
+	m.queued.Add(1)
+	defer m.queued.Add(-1)
 	m.queue.Lock()
 	defer m.queue.Unlock()
 	m.inner.Lock()
@@ -49,7 +53,15 @@ func (m *mutex) LockFor(l lane.Lane) {
 	m.lane = l
 }
 
-func (m *mutex) Unlock() { m.inner.Unlock() }
+// Unlock has bulk work give up its processor to whoever is next. Otherwise the lock
+// would stand idle until the scheduler had woken another, which takes longer than
+// most holds.
+func (m *mutex) Unlock() {
+	handOver := m.lane == lane.Bulk && (m.waiting.Load() > 0 || m.queued.Load() > 0)
+	if m.inner.Unlock(); handOver {
+		runtime.Gosched()
+	}
+}
 
 // Do runs f under the lock.
 func (m *mutex) Do(f func()) {
