@@ -76,7 +76,7 @@ func (m *Model) Expect(n int) time.Duration {
 // RTT returns the latest round trip.
 func (m *Model) RTT() time.Duration { return m.rtt }
 
-// Loss returns the share of the last few thousand packets that were lost. A new
+// Loss returns the share of the last few thousand packets that were lost by chance. A new
 // path counts as lossy until some hundreds have passed.
 func (m *Model) Loss() float64 { return m.lost / m.sent }
 
@@ -194,12 +194,12 @@ func (m *Model) Lost(now, sent time.Duration, size int) {
 		return // an outage says nothing of the path's rate
 	}
 	m.train.lost += size
-	if size > 0 && m.train.lost <= max(3*packet, m.train.bytes/12) { // more is a full queue, not chance
-		m.lost++
+	queue := m.rtt - m.base.get()
+	if size > 0 && m.train.lost <= max(3*packet, m.train.bytes/12) && queue < 3*m.target()+m.packetsTime(m.peak) {
+		m.lost++ // by chance, and not to a full queue
 	}
 	// A loss says that the link is full only if there is a queue. Our own is
 	// short, so a longer one that overflows is being filled by someone else.
-	queue := m.rtt - m.base.get()
 	if m.mode == alone && m.limited && m.standing && !m.unshared(m.window/m.rtt.Seconds()) {
 		m.mode, m.dip = crowded, dip{last: now}
 		m.cubic.start(sent-1, m.window)
