@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
+	"lockbox/internal/copies"
 	"lockbox/internal/disk"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
@@ -212,7 +214,12 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		r.author.endChains()
 		r.catchUp.partial, r.catchUp.asked = true, nil
 	}
+	// Peers' copies on a closed chain were distrusted, and k now says which branch is meant.
+	settled := slices.ContainsFunc(a.closed, func(c causal.ChainID) bool { return covered.Tip(c) > had.Tip(c) })
 	for f := range r.peers.flows() {
+		if settled && f.reported() {
+			f.askDue = &copies.Ask{Content: math.MaxUint32}
+		}
 		f.wake(lane.Urgent)
 	}
 	c.gap = 0
