@@ -292,13 +292,15 @@ func (s *snapshots) marksOf(num uint32, c *shelf.Contents) causal.Set {
 func (s *snapshots) torn(x *arrival, marks func() causal.Set) bool {
 	a, h := &s.r.archive, &x.Header
 	tip := a.log.Frontier.Tip(h.Chain)
-	return h.Seq > tip.Seq+1 && !tip.Closed && !x.Covered && a.tree.Get(h.Dot) == nil && marks().Tip(h.Chain) <= tip.Seq
+	return h.Seq > tip.Seq+1 && !tip.Closed && !x.Covered && a.tree.Get(h.Dot) == nil &&
+		len(marks().Intersect(causal.Set{{Chain: h.Chain, From: tip.Seq + 1, To: causal.MaxSeq}})) == 0
 }
 
 func (s *snapshots) replayOne(x *arrival, segment uint32, saved causal.Set) {
 	a, h := &s.r.archive, &x.Header
 	old, covered := a.tree.Get(h.Dot), a.log.Covered().Has(h.Dot)
 	switch verdict := a.log.Judge(h); {
+	case old != nil && old.ID != h.ID && x.Covered && covered && !a.live(h.Dot): // A checkpoint means this branch.
 	case old != nil && old.ID != h.ID, x.Covered && !covered:
 		return
 	case verdict == causal.Next || verdict == causal.Unready:
