@@ -83,7 +83,10 @@ func (t *Tree) history(n *node) (out []Revision) {
 		} else if v.Name != n.name {
 			e.Path = t.linkPath(v.link())
 		}
-		if gone := v.deletion(n.path()); v.by.Deleted && v.at.Name == name && !seen[gone.ID] {
+		// Dropping a conflict copy, or a file beside another of its name, empties no name.
+		gone := v.deletion(n.path())
+		outlived := len(out) > 0 && out[0].Current && out[0].Kind != Deleted && out[0].Time < gone.Time
+		if v.by.Deleted && v.at.Name == name && !seen[gone.ID] && !outlived {
 			seen[gone.ID], out = true, append(out, Revision{gone, out == nil})
 		}
 		if !seen[e.ID] {

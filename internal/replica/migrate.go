@@ -54,7 +54,7 @@ func readMigration(r *Replica, alone bool) (m *format1.Migration, filled bool, e
 	}
 	noPacks := len(r.store.Chunks.Packs()) == 0
 	m = index.Migrate(whole, alone || filled && !noPacks, cfg.Now().UnixNano())
-	return m, filled && !(noPacks && erased && !alone), errors.Join(err, walker.Err)
+	return m, filled && (!noPacks || !erased || alone), errors.Join(err, walker.Err)
 }
 
 // showUnmigrated is for a device that may wrap nothing, and erase nothing.
