@@ -53,6 +53,14 @@ func (t *Tree) noteDuplicates(f file) {
 	}
 }
 
+// noteUnnamed is called with a carrier that has been replaced. If no header names it,
+// one must: a device that gets only its stub could not tell, and would wait for it.
+func (t *Tree) noteUnnamed(v *Version) {
+	if by := t.Get(v.by.Dot); v.recalled() || by != nil && by.Kind == Cuts {
+		t.chores.Add(v.Dot)
+	}
+}
+
 func (t *Tree) noteRevival(d *dir) {
 	if t.needsRevival(d) {
 		t.revivable = append(t.revivable, d)
@@ -89,16 +97,25 @@ func (t *Tree) Chores() (drafts []Draft) {
 	}
 	t.revivable = nil
 	var needless []causal.Ref
+	var unnamed Draft
 	var holds Plan // A carrier of one is cut, or a late twin would hold the name again.
 	for _, dot := range t.chores.Take(strikeSize) {
 		t.chores.Remove(dot)
-		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
+		if v := t.Get(dot); v == nil || t.Waiting.Has(dot) || !t.Shown.Has(dot) && t.forgotten(dot) {
 			continue
+		} else if !t.Shown.Has(dot) {
+			// It follows the cut, so that everywhere the cut's author answers for it.
+			if unnamed.Replaces = append(unnamed.Replaces, v.Ref()); !v.recalled() && t.Shown.Has(v.by.Dot) && !slices.Contains(unnamed.Needs, v.by.Dot) {
+				unnamed.Needs = append(unnamed.Needs, v.by.Dot)
+			}
 		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dir(v.Parent)), v.Name).files == nil {
 			holds.strike([]*Version{v})
 		} else if t.needless(v) {
 			needless = append(needless, v.Ref())
 		}
+	}
+	if unnamed.Replaces != nil {
+		drafts = append(drafts, unnamed)
 	}
 	return slices.Concat(drafts, holds.Drafts, Strikes(needless))
 }

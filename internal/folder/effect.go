@@ -62,6 +62,9 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 		}
 		for _, ref := range by.Replaces {
 			old := t.victim(ref, by)
+			if old != nil {
+				t.chores.Remove(ref.Dot)
+			}
 			t.noteReplaced(ref, old, by)
 			switch removal := by.removal(ref, old); {
 			case old == nil:
@@ -206,6 +209,9 @@ func countFiles(claims []claim) (n int) {
 func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 	v.went, v.by = t.now, by
 	o := v.carried()
+	if o != nil {
+		t.noteUnnamed(v)
+	}
 	if o != nil && o.Went > 0 {
 		v.came, v.went = min(o.Went, t.now), min(o.Went, t.now)
 	} else if o != nil && by.Deleted {

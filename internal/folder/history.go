@@ -70,9 +70,13 @@ func (t *Tree) history(n *node) (out []Revision) {
 	for _, r := range out {
 		seen[r.ID] = true
 	}
-	for _, v := range past {
+	for i := 0; i < len(past); i++ {
+		v := past[i]
 		if v.Kind.hasBody() && !files[v.File] {
 			files[v.File], past = true, append(past, t.pastOf(v.object())...)
+		}
+		if v.recalled() { // A device on which it was still current may have more of its past.
+			past = append(past, slices.DeleteFunc(t.carriers(v.carried().Place), func(c *Version) bool { return c.recalled() || !t.Past.Has(c.Dot) })...)
 		}
 	}
 	slices.SortFunc(past, func(a, b *Version) int { return ageOrder(b, a) })

@@ -45,7 +45,9 @@ func (h *historian) wrote(versions []*folder.Version) {
 	for _, v := range versions {
 		if v.Strike && (r.space.isFull() || !r.space.fits(0)) {
 			for _, ref := range v.Replaces {
-				h.purged.Add(ref.Dot)
+				if old := r.archive.tree.Get(ref.Dot); old != nil && old.ReplacedBy() == v.Dot {
+					h.purged.Add(ref.Dot)
+				}
 			}
 			r.space.soon()
 		}

@@ -72,7 +72,7 @@ func (s *simulated) copyTo(d *simdisk.Disk) {
 func (s *simulated) open(d *simdisk.Disk) (*replica.Replica, error) {
 	return replica.Open(replica.Config{
 		Disk: d.Mount(), Circle: s.keys.Circle, Tenure: s.keys.Tenure, Sign: s.keys.Sign, KEM: s.keys.KEMs(), Offline: true,
-		Now: func() time.Time { return s.now }, Rand: rand.Reader, Wake: func(replica.Job) {},
+		Now: func() time.Time { return s.now }, Rand: rand.Reader, Retention: retention, Wake: func(replica.Job) {},
 	})
 }
 

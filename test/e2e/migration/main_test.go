@@ -14,10 +14,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"lockbox/internal/api"
 	_ "lockbox/internal/cli" // so that a change to the program reruns the tests
+	"lockbox/internal/folder"
 	"lockbox/test/proctest"
 )
 
@@ -32,6 +34,8 @@ const (
 	// keepHistory stops the archive's history from expiring as the years pass.
 	keepHistory = "--history-days=36500"
 )
+
+var retention = folder.Retention{Age: 36500 * 24 * time.Hour}
 
 func TestMain(m *testing.M) { proctest.Main(m) }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"lockbox/internal/api"
+	"lockbox/internal/folder"
 )
 
 func packs(t *testing.T, n *node) map[string]string {
@@ -178,4 +179,26 @@ func TestABackupMergesAfterACheckpoint(t *testing.T) {
 	for _, n := range []*node{backup, laptop, added} {
 		wantSame(t, n.Name, look(n).Entries, want)
 	}
+}
+
+// Once history is purged, its carriers go on as stubs, which do not say that they are replaced.
+func TestANewDeviceWaitsForNoCarrierThatHasExpired(t *testing.T) {
+	t.Parallel()
+	h := thaw(t, archive)
+	pair := h.up("desktop", "drawer")
+	for _, n := range pair {
+		n.Run("history", "--purge", "/", "--yes")
+	}
+	added := h.Node("added")
+	pair[0].UsePhrase(h.Phrase)
+	added.Join(pair[0])
+	added.Up(keepHistory)
+	h.settle(append(pair, added)...)
+	added.Stop()
+	d := h.start(added)
+	must(t, d.Replica().View(func(tree *folder.Tree) {
+		if len(tree.Waiting) > 0 || len(tree.Stubs) == 0 {
+			t.Errorf("%v are waiting, and %v are stubs", tree.Waiting, tree.Stubs)
+		}
+	}))
 }

@@ -27,6 +27,18 @@ type thief struct {
 	since   time.Time
 }
 
+// start runs a stopped node's device in this process.
+func (h *homes) start(n *node) *device.Device {
+	h.t.Helper()
+	d, err := device.Start(device.Config{
+		Home: n.Home, Listen: n.Addr, Retention: retention,
+		Secret: identity.Passphrase(bytes.TrimSpace(h.ReadFile("unlock"))),
+	})
+	must(h.t, err)
+	h.t.Cleanup(func() { must(h.t, d.Close()) })
+	return d
+}
+
 // steal returns once the drawer and the desktop have migrated and met.
 func steal(t *testing.T) *thief {
 	t.Helper()
@@ -34,9 +46,7 @@ func steal(t *testing.T) *thief {
 	h := thaw(t, archive)
 	met := h.up("desktop", "drawer")
 	met[1].Stop()
-	d, err := device.Start(device.Config{Home: met[1].Home, Listen: met[1].Addr, Secret: identity.Passphrase(bytes.TrimSpace(h.ReadFile("unlock")))})
-	must(t, err)
-	t.Cleanup(func() { must(t, d.Close()) })
+	d := h.start(met[1])
 	must(t, d.Replica().Ready(t.Context()))
 	return &thief{d, h, met[0], time.Now()}
 }
@@ -116,8 +126,7 @@ func TestAForgedCutOfWhatHasYetToComeIsUndone(t *testing.T) {
 	th := steal(t)
 	// The laptop has an edit that nobody else has. Its line is found in a copy of its home.
 	spy := thaw(t, archive)
-	d, err := device.Start(device.Config{Home: spy.Path("laptop"), Listen: spy.nodes["laptop"].Addr, Secret: identity.Passphrase(bytes.TrimSpace(spy.ReadFile("unlock")))})
-	must(t, err)
+	d := spy.start(spy.nodes["laptop"])
 	_, o := (&thief{Device: d, h: spy}).carrier("notes")
 	must(t, d.Close())
 	th.sign(folder.CutDrafts([]folder.Cut{o.Place})...)
