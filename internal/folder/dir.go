@@ -90,8 +90,12 @@ func (t *Tree) changeDir(d *dir, v *Version) Link {
 }
 
 // haunt makes a past version the ghost of a directory of which nothing is known.
+// Carriers come in any order, so of them the newest is taken.
 func (t *Tree) haunt(v *Version) {
-	if d := t.dir(v.Dir); !d.exists() && d.ghost == nil {
+	if v.carried() != nil {
+		v = slices.MaxFunc(append(t.pastOf(v.Dir), v), ageOrder)
+	}
+	if d := t.dir(v.Dir); !d.exists() && (d.ghost == nil || v.recalled()) {
 		d.ghost = new(v.Meta)
 		d.ghost.Role = Edit
 		d.ghost.SetOrigin(v.asOrigin())

@@ -21,58 +21,40 @@ type attic struct {
 	r     *Replica
 	dirs  []string
 	tried bool // whatever is still there cannot be brought back for now
-	// unmigrated is set while this tenure's own index of format 1 waits its turn.
-	unmigrated bool
 }
 
 func (t *attic) open() error {
 	cfg := &t.r.cfg
 	dirs, err := store.IndexDirs(cfg.Disk)
 	old := store.OldIndexDir(cfg.Tenure)
+	migrated := false
 	if err == nil && slices.Contains(dirs, old) {
-		var done bool
-		done, err = migrateAtOpen(t.r)
-		t.unmigrated = !done
+		migrated, err = migrateAtOpen(t.r)
 	}
-	t.dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old || dir == store.IndexDir(cfg.Tenure) })
+	// If it must wait its turn, it keeps its chunks as an attic does.
+	t.dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old && migrated || dir == store.IndexDir(cfg.Tenure) })
 	return err
 }
 
 // returning reports whether files of an earlier tenure may be about to appear.
 func (t *attic) returning() bool {
-	return (len(t.dirs) > 0 || t.unmigrated) && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
+	return len(t.dirs) > 0 && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
 }
 
 // bringBack lets go of the lock meanwhile.
 func (t *attic) bringBack() error {
 	r := t.r
-	if len(t.dirs) == 0 && !t.unmigrated || r.catchUp.behind() || r.catchUp.partial {
+	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.partial {
 		return nil
 	}
 	defer func() { t.tried = true }()
-	if t.unmigrated {
-		if err := migrate(r); err != nil {
-			return t.failed(err)
+	for ; len(t.dirs) > 0; t.dirs = t.dirs[1:] {
+		if err := t.empty(t.dirs[0]); err != nil {
+			if !errors.Is(err, ErrRemoved) {
+				r.health.diskError(err)
+			}
+			return err
 		}
-		t.unmigrated = false
-	}
-	for len(t.dirs) > 0 {
-		dir := t.dirs[0]
-		var old *oldFolder
-		err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir); return err })
-		if err == nil && old != nil {
-			err = t.copy(old)
-		}
-		if err == nil {
-			err = unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
-		}
-		if err == nil {
-			err = unlocked(r, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })
-		}
-		if err != nil {
-			return t.failed(err)
-		}
-		t.dirs = t.dirs[1:]
 	}
 	r.space.garbage++
 	r.peers.sayHello()
@@ -80,9 +62,21 @@ func (t *attic) bringBack() error {
 	return nil
 }
 
-func (t *attic) failed(err error) error {
-	if !errors.Is(err, ErrRemoved) {
-		t.r.health.diskError(err)
+func (t *attic) empty(dir string) error {
+	r := t.r
+	if dir == store.OldIndexDir(r.cfg.Tenure) {
+		return migrate(r, func(bool) error { return r.store.Commit(lane.Bulk) })
+	}
+	var old *oldFolder
+	err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir); return err })
+	if err == nil && old != nil {
+		err = t.copy(old)
+	}
+	if err == nil {
+		err = unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
+	}
+	if err == nil {
+		err = unlocked(r, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })
 	}
 	return err
 }

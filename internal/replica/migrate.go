@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -31,7 +30,18 @@ func migrateAtOpen(r *Replica) (done bool, err error) {
 	if err := r.store.Reserve.Trim(); err != nil {
 		return false, err
 	}
-	return true, migrate(r)
+	// No job runs yet, so their work is done here.
+	return true, migrate(r, func(all bool) error {
+		r.committer.commit(lane.Bulk)
+		err := r.Err()
+		if err == nil && all {
+			err = r.catchUp.saveFilled()
+		}
+		if err == nil {
+			err = r.snapshots.save(all)
+		}
+		return err
+	})
 }
 
 // readMigration returns nil if only the removal of the old index is left to do. It
@@ -69,27 +79,26 @@ func showUnmigrated(r *Replica) error {
 
 // migrate turns this tenure's index of format 1 into versions of format 2, and then
 // deletes it. A run that is cut short is taken up again by the next. It lets go of
-// the lock meanwhile.
-func migrate(r *Replica) error {
+// the lock meanwhile, and to call save, which makes what it has written so far durable.
+func migrate(r *Replica, save func(all bool) error) error {
 	var m *format1.Migration
 	filled, alone := false, r.catchUp.alone()
 	err := unlocked(r, func() (err error) { m, filled, err = readMigration(r, alone); return err })
 	if m != nil && err == nil {
 		r.catchUp.filled = r.catchUp.filled || filled && (!m.Incomplete || alone)
 		resumed := len(r.archive.kept()) > 0
-		if err = carry(r, m.Current(), resumed); err == nil {
-			err = carry(r, slices.Values(folder.CutDrafts(r.archive.tree.Uncut(m.Cuts()))), false)
+		if err = carry(r, m.Current(), resumed, save); err == nil {
+			err = carry(r, slices.Values(folder.CutDrafts(r.archive.tree.Uncut(m.Cuts()))), false, save)
 		}
 		if err == nil {
-			err = carry(r, m.History(), resumed)
+			err = carry(r, m.History(), resumed, save)
 		}
 	}
 	if err != nil {
 		return err
 	}
 	return unlocked(r, func() error {
-		r.committer.commit(lane.Bulk)
-		if err := cmp.Or(r.Err(), r.catchUp.saveFilled(), r.snapshots.save(true)); err != nil {
+		if err := save(true); err != nil {
 			return err
 		}
 		return store.FinishMigration(r.cfg.Disk, r.cfg.Tenure)
@@ -97,7 +106,7 @@ func migrate(r *Replica) error {
 }
 
 // carry writes drafts. With sift, it leaves out those that the folder has already.
-func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool) error {
+func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool, save func(all bool) error) error {
 	var batch []folder.Draft
 	flush := func() error {
 		if sift {
@@ -105,7 +114,7 @@ func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool) error {
 		}
 		err := r.mender.write(batch)
 		if batch = batch[:0]; err == nil && r.archive.rows.Unsaved() > 4*maxUnsaved {
-			err = unlocked(r, func() error { r.committer.commit(lane.Bulk); return r.snapshots.save(false) })
+			err = unlocked(r, func() error { return save(false) })
 		}
 		return err
 	}

@@ -78,7 +78,7 @@ func (r *Replica) Status() Status {
 		State: CatchingUp, Epoch: r.log.Epoch(),
 		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
-		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0 || r.attic.unmigrated, DiskFull: r.space.short(),
+		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0, DiskFull: r.space.short(),
 		Unguarded: r.historian.unguardedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),

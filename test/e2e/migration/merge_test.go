@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"lockbox/internal/api"
 	"lockbox/internal/folder"
+	"lockbox/internal/replica"
 )
 
 func packs(t *testing.T, n *node) map[string]string {
@@ -192,13 +194,12 @@ func TestANewDeviceWaitsForNoCarrierThatHasExpired(t *testing.T) {
 	added := h.Node("added")
 	pair[0].UsePhrase(h.Phrase)
 	added.Join(pair[0])
-	added.Up(keepHistory)
-	h.settle(append(pair, added)...)
-	added.Stop()
 	d := h.start(added)
+	must(t, d.Replica().Ready(t.Context()))
+	must(t, d.Files().Sync(t.Context(), replica.All, time.Minute))
 	must(t, d.Replica().View(func(tree *folder.Tree) {
-		if len(tree.Waiting) > 0 || len(tree.Stubs) == 0 {
-			t.Errorf("%v are waiting, and %v are stubs", tree.Waiting, tree.Stubs)
+		if len(tree.Waiting) > 0 || len(tree.Shown) == 0 {
+			t.Errorf("%v are waiting, and %v are shown", tree.Waiting, tree.Shown)
 		}
 	}))
 }
