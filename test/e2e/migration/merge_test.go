@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -183,14 +184,16 @@ func TestABackupMergesAfterACheckpoint(t *testing.T) {
 	}
 }
 
-// Once history is purged, its carriers go on as stubs, which do not say that they are replaced.
+// Once history expires, its carriers go on as stubs, which do not say that they are replaced.
 func TestANewDeviceWaitsForNoCarrierThatHasExpired(t *testing.T) {
 	t.Parallel()
 	h := thaw(t, archive)
-	pair := h.up("desktop", "drawer")
-	for _, n := range pair {
-		n.Run("history", "--purge", "/", "--yes")
+	for _, n := range h.nodes {
+		n.Serve[slices.Index(n.Serve, keepHistory)] = "--history-days=0"
 	}
+	pair := h.up("desktop", "drawer")
+	stop(pair...)
+	h.up("desktop", "drawer")
 	added := h.Node("added")
 	pair[0].UsePhrase(h.Phrase)
 	added.Join(pair[0])

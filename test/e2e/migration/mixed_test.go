@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lockbox/internal/api"
+	"lockbox/test/proctest"
 )
 
 func TestOldAndNewSayWhichToUpgrade(t *testing.T) {
@@ -43,5 +44,41 @@ func TestOldAndNewSayWhichToUpgrade(t *testing.T) {
 	h.settle(desktop, laptop)
 	if s := desktop.Status(); desktop.Cat("laptop") != "new" || laptop.Cat("desktop") != "new" || strings.Contains(strings.Join(s.Problems, ""), advice) {
 		t.Errorf("after the upgrade: %+v", s)
+	}
+}
+
+func TestAnOldDeviceHearsOfEvictionsFromANewHub(t *testing.T) {
+	needFormat1(t)
+	w := proctest.New(t)
+	fresh := w.Binary
+	w.Binary = *format1
+	org := w.Org(1)
+	devices := org.Circle("user", "old", "lost")
+	devices[1].Stop()
+	hub := org.Hubs[0]
+	hub.Stop()
+	hub.Program, org.Admin.Program = fresh, fresh
+	hub.Up()
+	before := devices[0].Status().Epoch
+	org.Admin.Run("admin", "evict", "user", "lost", "--yes", "--wait")
+	if devices[0].Status().Epoch == before {
+		t.Error("the old device has not heard")
+	}
+}
+
+func TestTheOldProgramOpensWhatTheNewHasOnlyRead(t *testing.T) {
+	needFormat1(t)
+	h := thaw(t, archive)
+	laptop := h.nodes["laptop"]
+	laptop.Run("export", h.Path("exported"))
+	laptop.Program = *format1
+	wantView(t, h.up("laptop")[0], view{Entries: h.Views["laptop"].Entries}) // It thins its history as time passes.
+	laptop.Stop()
+
+	laptop.Program = h.Binary
+	stop(h.up("laptop")...)
+	laptop.Program = *format1
+	if r := laptop.Try(nil, "export", h.Path("again")); r.Status == 0 || !strings.Contains(r.Stderr, "upgrade this one") {
+		t.Errorf("on a migrated home the old program gives %+v", r)
 	}
 }
