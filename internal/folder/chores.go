@@ -57,8 +57,25 @@ func (t *Tree) noteDuplicates(f file) {
 // one must: a device that gets only its stub could not tell, and would wait for it.
 func (t *Tree) noteUnnamed(v *Version) {
 	if by := t.Get(v.by.Dot); v.recalled() || by != nil && by.Kind == Cuts {
-		t.chores.Add(v.Dot)
+		t.unnamed.Add(v.Dot)
 	}
+}
+
+// strikeUnnamed returns a strike of some of those carriers. It follows their cuts, so
+// that everywhere a cut's author answers for it.
+func (t *Tree) strikeUnnamed() []Draft {
+	var d Draft
+	for _, dot := range t.unnamed.Take(strikeSize) {
+		if v := t.Get(dot); t.unnamed.Remove(dot) && v != nil && t.Replaced(dot) && !t.forgotten(dot) {
+			if d.Replaces = append(d.Replaces, v.Ref()); !v.recalled() && t.Shown.Has(v.by.Dot) && !slices.Contains(d.Needs, v.by.Dot) {
+				d.Needs = append(d.Needs, v.by.Dot)
+			}
+		}
+	}
+	if d.Replaces == nil {
+		return nil
+	}
+	return []Draft{d}
 }
 
 func (t *Tree) noteRevival(d *dir) {
@@ -86,7 +103,7 @@ func (t *Tree) needsRevival(d *dir) bool {
 }
 
 // HasChores reports whether Chores may return drafts.
-func (t *Tree) HasChores() bool { return len(t.chores)+len(t.revivable) > 0 }
+func (t *Tree) HasChores() bool { return len(t.chores)+len(t.unnamed)+len(t.revivable) > 0 }
 
 // Chores returns some of the drafts that tidy up, and takes them as done.
 func (t *Tree) Chores() (drafts []Draft) {
@@ -97,27 +114,18 @@ func (t *Tree) Chores() (drafts []Draft) {
 	}
 	t.revivable = nil
 	var needless []causal.Ref
-	var unnamed Draft
 	var holds Plan // A carrier of one is cut, or a late twin would hold the name again.
 	for _, dot := range t.chores.Take(strikeSize) {
 		t.chores.Remove(dot)
-		if v := t.Get(dot); v == nil || t.Waiting.Has(dot) || !t.Shown.Has(dot) && t.forgotten(dot) {
+		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
 			continue
-		} else if !t.Shown.Has(dot) {
-			// It follows the cut, so that everywhere the cut's author answers for it.
-			if unnamed.Replaces = append(unnamed.Replaces, v.Ref()); !v.recalled() && t.Shown.Has(v.by.Dot) && !slices.Contains(unnamed.Needs, v.by.Dot) {
-				unnamed.Needs = append(unnamed.Needs, v.by.Dot)
-			}
 		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dir(v.Parent)), v.Name).files == nil {
 			holds.strike([]*Version{v})
 		} else if t.needless(v) {
 			needless = append(needless, v.Ref())
 		}
 	}
-	if unnamed.Replaces != nil {
-		drafts = append(drafts, unnamed)
-	}
-	return slices.Concat(drafts, holds.Drafts, Strikes(needless))
+	return slices.Concat(drafts, holds.Drafts, Strikes(needless), t.strikeUnnamed())
 }
 
 func (t *Tree) needless(v *Version) bool {

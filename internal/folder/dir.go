@@ -93,7 +93,7 @@ func (t *Tree) changeDir(d *dir, v *Version) Link {
 // Carriers come in any order, so of them the newest is taken.
 func (t *Tree) haunt(v *Version) {
 	if v.carried() != nil {
-		v = slices.MaxFunc(append(t.pastOf(v.Dir), v), ageOrder)
+		v = slices.MaxFunc(append(t.pastOf(v.object()), v), ageOrder)
 	}
 	if d := t.dir(v.Dir); !d.exists() && (d.ghost == nil || v.recalled()) {
 		d.ghost = new(v.Meta)

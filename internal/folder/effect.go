@@ -63,7 +63,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 		for _, ref := range by.Replaces {
 			old := t.victim(ref, by)
 			if old != nil {
-				t.chores.Remove(ref.Dot)
+				t.unnamed.Remove(ref.Dot)
 			}
 			t.noteReplaced(ref, old, by)
 			switch removal := by.removal(ref, old); {

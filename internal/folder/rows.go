@@ -118,7 +118,7 @@ func (t *Tree) claimed(claims []claim) (versions []*Version) {
 }
 
 func (t *Tree) sets() []*causal.Set {
-	return []*causal.Set{&t.Waiting, &t.Shown, &t.Past, &t.Stubs, &t.Strikes, &t.Files, &t.chores}
+	return []*causal.Set{&t.Waiting, &t.Shown, &t.Past, &t.Stubs, &t.Strikes, &t.Files, &t.chores, &t.unnamed}
 }
 
 // Save puts in the table what the Tree has kept back, and appends the rest of

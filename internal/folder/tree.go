@@ -35,6 +35,7 @@ type Tree struct {
 	watchers []*func(DirID, string)
 
 	chores     causal.Set
+	unnamed    causal.Set // see noteUnnamed
 	revivable  []*dir
 	duplicates []Duplicate
 	vacated    map[Link]vacancy

@@ -86,11 +86,7 @@ func (d *device) do(fn func(*Plan) error) {
 }
 
 func (d *device) commit(drafts []Draft) {
-	var cuts []Cut
-	for _, draft := range drafts {
-		cuts = append(cuts, draft.Cuts...)
-	}
-	for _, draft := range slices.Concat(drafts, CutDrafts(cuts)) {
+	for _, draft := range slices.Concat(drafts, d.CutsAfter(drafts)) {
 		v := d.sign(draft)
 		if !v.Strike {
 			if err := ParseMeta(AppendMeta(nil, &draft.Meta), &v.Meta); err != nil || len(v.Replaces) > causal.MaxRefs {

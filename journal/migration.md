@@ -1,0 +1,79 @@
+# Migrating format 1
+
+## The problem
+
+Format 1 is released, and says "replaced" by places on lines. Format 2 says it by naming headers in a closed log, and forgets headers
+at checkpoints. Each device must convert alone, at its own time, holding any subset of the versions, and a backup may convert a year
+after everyone else has forgotten what it holds.
+
+## Options
+
+None of the first three was built. Each fails on paper.
+
+| Option | Why not |
+|---|---|
+| One device converts, and the others refill from it | It loses what only the others have, and needs a network. |
+| Every device derives the same format 2 headers | A header names its predecessor, and devices hold different subsets. Nobody can sign for another author. |
+| Each device saves its files anew, and equal bytes merge | A stale file becomes a conflict, and a deleted one comes back. |
+| **Carriers and cuts** | Chosen. |
+
+A *carrier* is an ordinary version, signed by the converting device, that names the version which it repeats. A *cut* says how far a line
+is replaced, and is never forgotten. *Twins*, the carriers of one version from several devices, collapse to the one with the lowest dot.
+Replacing a carrier publishes its cut, so a twin that comes later is dead on arrival.
+
+## Two departures from the first design
+
+**Format 1's signatures are not carried.** The design wanted only signed headers to replace anything. But a thief holds a member's key,
+and can sign a format 1 header today that names any place, as easily as a cut. Signatures would stop only a false *author*. So the test
+is whether a thief gains anything over ordinary versions, and in the first implementation it did, in four ways:
+
+| A thief writes | What happened | Now |
+|---|---|---|
+| Junk or an ancient twin at a file's place, then its cut | The real carrier was dropped as a repeat: **the file was gone from history too**. | Only a carrier with the same bytes, name and fate is a repeat. |
+| Junk further along a file's line | The user deleted the junk, and that cut deleted the file, in the user's name. | A cut that would take a carrier left standing is not published. |
+| A cut of what an absent laptop has yet to carry | It arrived replaced by nobody, so no undo on another device found it. | A line remembers who cut it how far. |
+| A new file under another's name, or a carrier that only moves a file | Undo passed over it in silence. | A carrier must be an edit. Undo lists as unsure those that only the suspect has written since the time given. |
+
+The last remains weaker than signatures: such a file shows the author that the thief chose, and undo names it but does not remove it.
+Removing would delete the only copy of what an honest laptop wrote before it was stolen. And undoing a device from before its own
+migration also undoes its cuts, so versions that only it knew to be replaced come back beside the current ones.
+
+**A file's id comes from its version, not its line.** A line belongs to one run, so a file that two devices have edited spans several,
+and the id would have to come from the root of its ancestry. Two current versions can share a root under different names: one device
+renamed the file while another edited it. Format 1 shows two files. One id would make them a conflict under one name, and the folder would
+change in the upgrade. With the version's id, devices that hold the same version agree, and where they hold different ones the
+older is cut, so only one id is left. The price: an edit made after the upgrade does not follow a rename that another device made in
+format 1 and had not shared. Both files stay, as they would have in format 1.
+
+The first implementation gave replaced versions their own ids too. History then stopped at a rename, and undo could not see that the owner
+had already put a thief's edit right. A replaced version now has the id of each file that descends from it.
+
+## What the tests found
+
+The oracle is the release itself. It writes three homes that are apart, from fixed and random steps, and then merges copies of them.
+The new program must show the same names, ids, authors and bytes, and at least the same history, alone and merged. In 12 random circles the
+folders always agreed. The histories at first did not, in 4.
+
+- **A version with two successors** was in the past of only one.
+- **A directory that was renamed and then deleted** kept the name under which a stale device had carried it, with its history.
+- **Stubs of carriers blocked new devices.** That a carrier is replaced was said only in its body or in a cut. Once it expired, a new
+  device got a bare header that nothing replaced, and waited for it. A chore now strikes such carriers by name. I wrote this for a hang
+  that had another cause, and my first test of it passed without the fix, because a purge also makes a checkpoint.
+- **That hang** was a home with no log, which converts once it is running. It ran a commit beside the commit job, and lost one's group.
+  It also left its chunks open to collection. It is now emptied as an attic is.
+
+Reading found the rest. Cuts came after all the carriers, on another chain, so a peer showed conflicts or missed files meanwhile: each now
+follows its successor. A cut version never returned if its successor's content died with its author. A store whose chunks were erased cut
+what it could not supply. Taking back a migration on a full disk would have deleted newer saves, had a backup been copied over the
+home. And two devices could each drop a different one of two carriers with equal bytes.
+
+## Cost
+
+[Performance](../docs/performance.md#upgrading) has today's figures. The first run on a million files took 110 s, of which 41 s asked the
+index whether it had each carrier already. Only a resumed run asks now. Format 1 held back more disk than its index took, and giving that
+up first halves the free space that is needed.
+
+Twins are the lasting weakness. Every device sends every other a header for each file, about 1 kB, and each is then struck. A device
+could offer nothing until it has heard what the others carry, but its log must be closed, so it would have to write its carriers again.
+It happens once, saves go on meanwhile, and I left it. Cuts stay for good: one small version for each migrated file that is later
+edited, and 17 bytes for each that is deleted in bulk.
