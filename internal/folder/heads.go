@@ -56,7 +56,7 @@ func (h heads) names() []Link {
 	best := h.most(moves)
 	names := best.Names()
 	for _, v := range h {
-		if v != best && v.Role == Move {
+		if v != best && (v.Role == Move || v.Moves == best.Moves) { // An edit takes in the moves before it.
 			names = append(names, v.extra().Links...)
 		}
 	}

@@ -262,3 +262,6 @@ func (t *Tree) dirPath(d *dir) (path string, rooted bool) {
 	slices.Reverse(parts)
 	return strings.Join(parts, "/"), d == t.root
 }
+
+// NamesOf returns the names that a file or link has now, conflict copies aside.
+func (t *Tree) NamesOf(id FileID) []Link { return t.headsOf(id).names() }

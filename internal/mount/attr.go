@@ -27,9 +27,9 @@ func (n *node) fileType() uint32 {
 }
 
 func (t *table) describe(n *node, out *fuse.Attr) {
-	// One link tells find and its kin not to count subdirectories by it.
+	// A directory's one link tells find and its kin not to count subdirectories by it.
 	*out = fuse.Attr{
-		Ino: n.ino, Mode: n.fileType() | n.mode, Owner: t.owner, Nlink: 1,
+		Ino: n.ino, Mode: n.fileType() | n.mode, Owner: t.owner, Nlink: uint32(n.links),
 		Size: uint64(n.size), Blocks: uint64(n.size+511) / 512,
 	}
 	if n.size > blockSize {
@@ -126,9 +126,11 @@ func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) er
 	if attrs.Mode == nil && attrs.MTime == nil && attrs.Xattrs == nil {
 		return nil
 	}
-	if n.attached() {
-		if _, _, err := a.refresh(n.parent, n.name); err != nil {
-			return err
+	for _, at := range n.spots() {
+		if n.attached() {
+			if _, _, err := a.refresh(at.parent, at.name); err != nil {
+				return err
+			}
 		}
 	}
 	switch {
@@ -137,13 +139,13 @@ func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) er
 		a.setDirty(n.file, true)
 	case n.attached():
 		a.retries.end(in.Pid)
-		defer a.own(n.parent, n.name)()
+		defer a.own(n.spot)()
 		e, err := a.made(n.parent.dir.view.SetAttrs(a.ctx, n.name, attrs))
 		if err != nil {
 			return err
 		}
 		if n.is(e) { // or else new bytes have just slipped in
-			n.stored = versionOf(e)
+			a.ids.settle(n, e)
 		}
 	case a.retries.begin(in.Pid):
 		return syscall.ESTALE

@@ -66,8 +66,8 @@ func (o *opener) release(fh uint64) error {
 	if err != nil && f.writers == 0 && f.changes.refused && (f.changes.rewrite || !n.stored.exists()) {
 		// This is part of a save whose program knows that it failed. Keeping it
 		// would keep the disk full, and later replace a whole version.
-		if n.attached() {
-			o.supersede(n)
+		for n.attached() {
+			o.supersede(n, n.spot)
 		}
 		o.unlink(n)
 	}

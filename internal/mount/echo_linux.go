@@ -51,19 +51,13 @@ type echo struct {
 	warned bool
 }
 
-// An event is about a name in node, or with no name about node itself.
-type event struct {
-	op   echoOp
-	node *node
-	name string
-}
-
 // A scene is what the helper's present step is meant to find.
 type scene struct {
 	op     echoOp
 	path   []*node // from the root to the directory
 	name   string
 	target *node
+	to     spot // where target has moved
 	found  bool // the helper has been given target
 }
 
@@ -78,17 +72,19 @@ func newEcho(t *table, command []string) *echo {
 }
 
 // add is called with the table's lock.
-func (e *echo) add(op echoOp, n *node, name string) {
-	if ev := (event{op, n, name}); e.command != nil && !e.queued[ev] {
-		e.queue, e.queued[ev] = append(e.queue, ev), true
-		pace.Poke(e.wake)
+func (e *echo) add(events ...event) {
+	for _, ev := range events {
+		if e.command != nil && !e.queued[ev] {
+			e.queue, e.queued[ev] = append(e.queue, ev), true
+			pace.Poke(e.wake)
+		}
 	}
 }
 
 // retire tells those who watch n itself that it has lost its name.
 func (e *echo) retire(n *node) {
 	if n.lookups > 0 && (n.dir == nil || n.dir.shown) {
-		e.add(echoRetire, n, "")
+		e.add(event{op: echoRetire, node: n})
 	}
 }
 
@@ -134,16 +130,28 @@ func (e *echo) playNext() bool {
 	delete(e.queued, ev)
 	s, ok := e.stage(ev)
 	e.table.mu.Unlock()
-	if ok {
-		e.play(s)
+	if ok = ok && e.play(s); !ok && ev.op == echoMove {
+		e.table.mu.Lock()
+		defer e.table.mu.Unlock()
+		e.splitMove(ev)
 	}
 	return true
+}
+
+// splitMove tells of a move by its halves. The kernel refuses to repeat one whose new
+// name a program has found already.
+func (e *echo) splitMove(ev event) {
+	n, gone := ev.moved, echoRemove
+	if n.dir != nil {
+		gone = echoRemoveDir
+	}
+	e.queue = slices.Insert(e.queue, 0, event{op: gone, node: ev.node, name: ev.name}, event{op: echoCreate, node: n.parent, name: n.name})
 }
 
 // stage sets the scene for an event, unless nobody can be waiting for it any more.
 func (e *echo) stage(ev event) (s step, ok bool) {
 	n, dir := ev.node, ev.node
-	if e.table.nodes[n.id] != n {
+	if n.lookups == 0 {
 		return s, false
 	}
 	e.scene, s = scene{op: ev.op, name: ev.name}, step{Op: ev.op, Name: ev.name}
@@ -160,6 +168,14 @@ func (e *echo) stage(ev event) (s step, ok bool) {
 		}
 		dir, e.scene.target, e.scene.name = n.parent, n, n.name
 		s.Name, s.Kind = n.name, folder.Dir
+	case ev.op == echoMove:
+		to := ev.moved.spot
+		if !ev.moved.attached() || ev.moved.held() {
+			return s, false
+		} else if _, s.ToPath, ok = trail(to.parent); !ok {
+			return s, false
+		}
+		e.scene.target, e.scene.to, s.ToName = ev.moved, to, to.name
 	case ev.op == echoRemove || ev.op == echoRemoveDir:
 	default:
 		child, err := e.table.child(dir, ev.name)
@@ -172,16 +188,22 @@ func (e *echo) stage(ev event) (s step, ok bool) {
 		}
 		e.table.forget(child, 0)
 	}
+	e.scene.path, s.Path, ok = trail(dir)
+	return s, ok
+}
+
+// trail returns the directories from the root to dir, and the names that lead there.
+func trail(dir *node) (dirs []*node, names []string, ok bool) {
 	for ; dir.parent != nil; dir = dir.parent {
-		if len(s.Path) > 2*folder.MaxDepth { // see path
-			return s, false
+		if len(names) > 2*folder.MaxDepth { // see path
+			return nil, nil, false
 		}
-		s.Path, e.scene.path = append(s.Path, dir.name), append(e.scene.path, dir)
+		names, dirs = append(names, dir.name), append(dirs, dir)
 	}
-	e.scene.path = append(e.scene.path, dir)
-	slices.Reverse(s.Path)
-	slices.Reverse(e.scene.path)
-	return s, true
+	dirs = append(dirs, dir)
+	slices.Reverse(names)
+	slices.Reverse(dirs)
+	return dirs, names, true
 }
 
 // deleted tells a directory that is gone from one that has moved.
@@ -203,8 +225,8 @@ func (e *echo) writeBack() {
 	}
 }
 
-// play has the helper take a step.
-func (e *echo) play(s step) {
+// play has the helper take a step, and reports whether its calls succeeded.
+func (e *echo) play(s step) (taken bool) {
 	s.Root, s.Attic = e.dir, e.attic
 	var err error
 	if e.helper == nil {
@@ -214,7 +236,7 @@ func (e *echo) play(s step) {
 		err = e.helper.enc.Encode(s)
 	}
 	if err == nil {
-		err = e.helper.dec.Decode(new(bool))
+		err = e.helper.dec.Decode(&taken)
 	}
 	if err != nil {
 		if e.dismiss(); !e.table.closing.Load() && !e.warned {
@@ -222,6 +244,7 @@ func (e *echo) play(s step) {
 			e.table.log.Warn("programs that watch the folder may miss changes from other devices", "error", err)
 		}
 	}
+	return taken
 }
 
 func (e *echo) summon() error {

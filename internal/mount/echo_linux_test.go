@@ -37,10 +37,10 @@ func TestWatchersHearOfRemoteChanges(t *testing.T) {
 		`echo 2 > edited`:          {"MODIFY ./edited", "CLOSE_WRITE,CLOSE ./edited"},
 		`chmod 600 mode`:           {"ATTRIB ./mode"},
 		`rm deleted`:               {"DELETE ./deleted"},
-		`mv moved d/there`:         {"DELETE ./moved", "CREATE ./d/there"},
+		`mv moved d/there`:         {"MOVED_FROM ./moved", "MOVED_TO ./d/there"},
 		`ln -s /etc link`:          {"CREATE ./link"},
 		`mkdir fresh`:              {"CREATE,ISDIR ./fresh"},
-		`mv old d/renamed`:         {"DELETE,ISDIR ./old", "CREATE,ISDIR ./d/renamed"},
+		`mv old d/renamed`:         {"MOVED_FROM,ISDIR ./old", "MOVED_TO,ISDIR ./d/renamed"},
 		`rm -r d/doomed`:           {"DELETE ./d/doomed/f", "DELETE,ISDIR ./d/doomed", "DELETE_SELF ./d/doomed/"},
 		`touch "$(printf '\377')"`: {"CREATE ./\xff"},
 	} {

@@ -41,7 +41,7 @@ func (fs *echoFS) answer(in *fuse.InHeader, out *fuse.EntryOut, find func(*node,
 	}
 	n.lookups++
 	out.NodeId = n.id
-	if fs.describe(n, &out.Attr); n.attached() && (n.dir == nil || n.dir.shown) {
+	if fs.describe(n, &out.Attr); n.attached() && (s.op != echoMove || n != s.target) && (n.dir == nil || n.dir.shown) {
 		fs.reveal(n, out)
 		n.lookups--
 	} else if n == s.target && n.dir != nil && s.op == echoRetire {
@@ -68,7 +68,7 @@ func (fs *echoFS) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name st
 		switch {
 		case parent.id == fuse.FUSE_ROOT_ID && name == fs.atticNode.name:
 			return fs.atticNode, nil
-		case about && s.op == echoCreate && !s.found:
+		case about && s.op == echoCreate && !s.found, s.op == echoMove && s.to == spot{parent, name}:
 			return nil, syscall.ENOENT
 		case parent == fs.atticNode:
 			if n := s.target; about && fs.nodes[n.id] == n && !n.attached() && !n.held() {
@@ -97,6 +97,9 @@ func (fs *echoFS) formerly(s *scene, parent *node, name string) (*node, error) {
 	case s.op == echoRemove || s.op == echoRemoveDir:
 		s.found = true
 		return fs.phantom(parent, name, s.op == echoRemoveDir), nil
+	case s.op == echoMove && fs.nodes[s.target.id] == s.target:
+		s.found = true
+		return s.target, nil
 	case s.op == echoRetire && !s.found && fs.nodes[s.target.id] == s.target && !s.target.attached():
 		s.found = true
 		return s.target, nil
@@ -117,7 +120,7 @@ func (fs *echoFS) appear(in *fuse.InHeader, name string, kind folder.Kind, out *
 	})
 }
 
-// vanish lets the kernel remove only what Lookup has made up for the purpose. The
+// vanish lets the kernel remove or move only what Lookup has made up for the purpose. The
 // kernel holds the directory's lock from the one to the other.
 func (fs *echoFS) vanish(in *fuse.InHeader, name string) fuse.Status {
 	return fs.answer(in, nil, func(parent *node, s *scene) (*node, error) {
@@ -161,6 +164,13 @@ func (fs *echoFS) Rmdir(c <-chan struct{}, in *fuse.InHeader, name string) fuse.
 		return fs.vanish(in, name)
 	}
 	return fs.fileSystem.Rmdir(c, in, name)
+}
+
+func (fs *echoFS) Rename(c <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	if fs.fromHelper(&in.InHeader) {
+		return fs.vanish(&in.InHeader, from)
+	}
+	return fs.fileSystem.Rename(c, in, from, to)
 }
 
 func (fs *echoFS) SetAttr(c <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

@@ -281,3 +281,9 @@ func expectSameTree(t *testing.T, got, want string, times bool) {
 		}
 	}
 }
+
+// forgetAll has the kernel drop the names and inodes that nothing is using, as it
+// does when short of memory. That takes root, and only works on a mount point.
+func forgetAll(dir string) {
+	_ = unix.Mount("", dir, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, "")
+}

@@ -17,6 +17,8 @@ type step struct {
 	Op          echoOp
 	Path        []string // of the directory
 	Name        string
+	ToPath      []string // where a move ends
+	ToName      string
 	Kind        folder.Kind
 	Executable  bool
 }
@@ -48,24 +50,42 @@ func openIn(dir int, name string, flags uint64) (int, error) {
 
 // take fails when the folder has changed again, which makes another step.
 func (s *step) take() error {
-	dir, err := unix.Open(s.Root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	root, err := unix.Open(s.Root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = unix.Close(dir) }()
+	defer unix.Close(root)
 	// Only a mount that takes this process for its helper has the attic. Anywhere
 	// else, the calls below would be real.
-	if err := unix.Fstatat(dir, s.Attic, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW); err != nil {
+	if err := unix.Fstatat(root, s.Attic, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
 	}
-	for _, name := range s.Path {
+	return within(root, s.Path, func(dir int) error {
+		if s.Op != echoMove {
+			return s.act(dir)
+		}
+		return within(root, s.ToPath, func(to int) error { return unix.Renameat2(dir, s.Name, to, s.ToName, unix.RENAME_NOREPLACE) })
+	})
+}
+
+// within calls use with the directory at the end of a path.
+func within(dir int, path []string, use func(dir int) error) error {
+	for i, name := range path {
 		next, err := openIn(dir, name, unix.O_PATH|unix.O_DIRECTORY)
-		if err != nil {
+		if i > 0 {
+			_ = unix.Close(dir)
+		}
+		if dir = next; err != nil {
 			return err
 		}
-		_ = unix.Close(dir)
-		dir = next
 	}
+	if len(path) > 0 {
+		defer unix.Close(dir)
+	}
+	return use(dir)
+}
+
+func (s *step) act(dir int) error {
 	switch s.Op {
 	case echoCreate:
 		return errors.Join(s.create(dir), s.write(dir))

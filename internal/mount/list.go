@@ -108,8 +108,10 @@ func (b *browser) snapshot(l *listing) error {
 		}
 	}
 	for f := range b.held {
-		if n := f.node; n.parent == l.dir && n.attached() && n.held() {
-			l.names = append(l.names, n.name)
+		for _, at := range f.node.spots() {
+			if at.parent == l.dir && at.occupant() == f.node && f.node.held() {
+				l.names = append(l.names, at.name)
+			}
 		}
 	}
 	return nil

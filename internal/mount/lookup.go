@@ -57,7 +57,7 @@ func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string,
 	if n.kind == folder.File && !n.held() {
 		closeSource(r.found)
 		r.found, _ = parent.dir.view.Open(b.ctx, name) // The open reports any failure.
-		if b.retries[thread] = r; r.found != nil && !b.reconcile(n, &r.found.Entry) {
+		if b.retries[thread] = r; r.found != nil && !b.reconcile(n, spot{parent, name}, &r.found.Entry) {
 			b.forget(n, 0)
 			n = b.place(parent, name, &r.found.Entry)
 		}

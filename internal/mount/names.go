@@ -44,7 +44,7 @@ func (nm *namer) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name stri
 }
 
 // Mknod makes regular files only. EPERM is the system's word for a kind of file
-// that a file system lacks, here and in Link.
+// that a file system lacks.
 func (nm *namer) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	if in.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return fuse.EPERM
@@ -54,8 +54,48 @@ func (nm *namer) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fu
 	})
 }
 
-func (nm *namer) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse.Status {
-	return fuse.EPERM
+// saveFirst saves the file that find returns, if it has changes. Other devices must
+// get its new name with the bytes written so far.
+func (nm *namer) saveFirst(id uint64, find func(*node) *node) fuse.Status {
+	n, status := nm.enter(id)
+	if !status.Ok() {
+		return status
+	}
+	nm.mu.Unlock()
+	return nm.status(nm.saver.reclaim(func() *node {
+		if source := find(n); source != nil && (source.dirty() || nm.overtaken(source)) {
+			return source
+		}
+		return nil
+	}))
+}
+
+func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	if status := nm.saveFirst(in.Oldnodeid, func(n *node) *node { return n }); !status.Ok() {
+		return status
+	}
+	return nm.changeIn(&in.InHeader, name, func(parent *node) error {
+		n := nm.nodes[in.Oldnodeid]
+		if n.unlinked {
+			return syscall.EPERM // a marker, or the kernel would have refused
+		}
+		nm.recheck(n.spots()...)
+		if !n.attached() {
+			return syscall.ESTALE
+		}
+		defer nm.own(n.spot)()
+		from, _ := nm.elsewhere(n)
+		e, err := nm.made(nm.folder.In(from.dir).Link(nm.ctx, from.name, name, &parent.dir.id))
+		if err != nil {
+			return err
+		}
+		if n.ctime = nm.now(); n.stored.sameBytes(e) { // or else new bytes have just slipped in
+			nm.ids.settle(n, e)
+		}
+		nm.attach(n, spot{parent, name})
+		nm.reveal(n, out)
+		return nil
+	})
 }
 
 // named returns the node that the kernel means by a name that it has looked up.
@@ -64,6 +104,8 @@ func (nm *namer) named(parent *node, name string) (*node, folder.Entry, error) {
 	n, e, err := nm.refresh(parent, name)
 	if n == nil && err == nil {
 		err = syscall.ESTALE
+	} else if n != nil {
+		n.prefer(spot{parent, name})
 	}
 	return n, e, err
 }
@@ -98,7 +140,7 @@ func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bo
 		}
 		nm.seen.leave(nm.seen.programs.of(in.Pid), n, &e)
 	}
-	nm.unlink(n)
+	nm.disown(n, spot{parent, name})
 	return nil
 }
 
@@ -108,27 +150,15 @@ func (nm *namer) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) f
 	if in.Flags&^renameNoReplace != 0 {
 		return fuse.EINVAL
 	}
-	// Other devices must get the new name with the bytes written so far.
-	parent, status := nm.enter(in.NodeId)
-	if !status.Ok() {
+	if status := nm.saveFirst(in.NodeId, func(parent *node) *node { return parent.dir.children[from] }); !status.Ok() {
 		return status
-	}
-	nm.mu.Unlock()
-	err := nm.saver.reclaim(func() *node {
-		if source := parent.dir.children[from]; source != nil && (source.dirty() || nm.overtaken(source)) {
-			return source
-		}
-		return nil
-	})
-	if err != nil {
-		return nm.status(err)
 	}
 	return nm.changeIn(&in.InHeader, from, func(parent *node) error {
 		newParent := nm.nodes[in.Newdir]
 		if !newParent.permits(&in.InHeader, fuse.W_OK|fuse.X_OK) {
 			return syscall.EACCES
 		}
-		defer nm.own(newParent, to)()
+		defer nm.own(spot{newParent, to})()
 		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.Flags == renameNoReplace)
 	})
 }
@@ -162,17 +192,25 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}
-	moved, err := nm.made(parent.dir.view.Rename(nm.ctx, from, to, opts))
+	source := n.slot()
+	if !n.is(&e) { // It is held, and has been moved elsewhere.
+		source, _ = nm.elsewhere(n)
+	}
+	moved, err := nm.made(nm.folder.In(source.dir).Rename(nm.ctx, source.name, to, opts))
 	if err != nil {
 		return err
 	}
 	unseen := nm.seen.leave(by, n, &e)
-	nm.unlink(target)
-	if nm.attach(n, newParent, to); target != nil {
+	at := spot{newParent, to}
+	if nm.detach(n, spot{parent, from}); target != nil && target != n {
+		nm.disown(target, at)
+	}
+	nm.attach(n, at)
+	if n.prefer(at); target != nil {
 		n.offerAsModel()
 	}
 	if n.ctime = nm.now(); n.is(moved) {
-		n.stored = versionOf(moved)
+		nm.ids.settle(n, moved)
 	}
 	if n.kind == folder.File {
 		if nm.seen.replaced(n, versionOf(opts.Base), nm.now()); !unseen {

@@ -65,7 +65,6 @@ func TestUnsupportedFailsPlainly(t *testing.T) {
 		got  error
 		want syscall.Errno
 	}{
-		"a hard link":         {os.Link(f, a.path("link")), syscall.EPERM},
 		"a named pipe":        {unix.Mkfifo(a.path("pipe"), 0o644), syscall.EPERM},
 		"an exchange":         {unix.Renameat2(unix.AT_FDCWD, f, unix.AT_FDCWD, g, unix.RENAME_EXCHANGE), syscall.EINVAL},
 		"a long name":         {os.WriteFile(a.path(strings.Repeat("n", 256)), nil, 0o644), syscall.ENAMETOOLONG},

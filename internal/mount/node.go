@@ -3,8 +3,6 @@
 package mount
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"lockbox/internal/causal"
@@ -15,19 +13,23 @@ import (
 
 // A node is an inode that the kernel knows. It is in one of three states:
 //
-//	attached    its name leads to it
-//	superseded  another version took the name; a save still goes there
-//	unlinked    a program here removed it; it is never saved again
+//	attached    its name leads to it, as do its aliases
+//	superseded  another version took its last name; a save still goes there
+//	unlinked    a program here removed its last name; it is never saved again
 type node struct {
 	id, ino uint64
 	lookups uint64
-	parent  *node
-	name    string
+	spot
+	aliases []spot // the further names that the kernel has found it by
+
+	fileID   folder.FileID
+	identity uint64 // see identityOf; zero until it is saved
 
 	kind     folder.Kind
 	unlinked bool
 	marker   bool // see marker
 	foreign  bool // its bytes were written on another device
+	links    uint16
 	mode     uint32
 	size     int64
 	mtime    int64
@@ -41,6 +43,16 @@ type node struct {
 	dir  *directory
 	file *openFile // while it is open
 }
+
+// A spot is a name in a directory that has a node.
+type spot struct {
+	parent *node
+	name   string
+}
+
+func (at spot) slot() slot { return slot{at.parent.dir.id, at.name} }
+
+func (at spot) occupant() *node { return at.parent.dir.children[at.name] }
 
 type directory struct {
 	id       folder.DirID
@@ -74,40 +86,42 @@ func (v version) base() *folder.Entry {
 	return &folder.Entry{Dot: v.place, Meta: folder.Meta{Kind: folder.File, Content: content.Ref{Sum: v.sum, Size: v.size}}}
 }
 
-// inoOf gives an unchanged file the same inode number on every mount.
-func inoOf(e *folder.Entry) uint64 {
-	sum := sha256.Sum256(slices.Concat(e.Dir[:], e.File[:], e.Content.Sum[:], []byte(e.Target())))
-	return binary.LittleEndian.Uint64(sum[:])>>1 | 2
-}
-
-// adopt takes e's attributes.
-func (n *node) adopt(e *folder.Entry) {
-	n.stored = versionOf(e)
-	n.mode, n.size, n.mtime, n.ctime, n.extra = e.Mode, e.Size(), e.MTime, max(n.ctime, e.Time), e.Extra
-}
-
-// is reports whether e differs from n in attributes at most.
+// is reports whether e differs from n in attributes at most. A file with one name
+// may change its id unnoticed, as an editor's backup does.
 func (n *node) is(e *folder.Entry) bool {
 	switch {
 	case n.kind != e.Kind:
 		return false
 	case n.kind == folder.Dir:
 		return n.dir.id == e.Dir
+	case n.fileID != e.File && (n.links > 1 || len(n.aliases) > 0 || linksOf(e) > 1):
+		return false
 	case n.kind == folder.Symlink:
 		return n.extra.Target == e.Target()
 	}
 	return n.stored.sameBytes(e)
 }
 
-func (n *node) attached() bool { return n.parent != nil && n.parent.dir.children[n.name] == n }
+func linksOf(e *folder.Entry) uint16 {
+	if e.Extra == nil {
+		return 1
+	}
+	return uint16(1 + len(e.Extra.Links))
+}
+
+// spots returns its name, or the last that it had, and its aliases.
+func (n *node) spots() []spot { return append([]spot{n.spot}, n.aliases...) }
+
+// prefer makes at its name, if that is an alias.
+func (n *node) prefer(at spot) {
+	if i := slices.Index(n.aliases, at); i >= 0 {
+		n.spot, n.aliases[i] = at, n.spot
+	}
+}
+
+func (n *node) attached() bool { return n.parent != nil && n.occupant() == n }
 
 // dirty reports whether n has changes that are in no version yet.
 func (n *node) dirty() bool { return n.file != nil && n.file.dirty }
-
-func (n *node) detach() {
-	if n.attached() {
-		delete(n.parent.dir.children, n.name)
-	}
-}
 
 func (n *node) touch(now int64) { n.mtime, n.ctime = now, now }

@@ -4,14 +4,12 @@ package mount
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/pace"
 )
@@ -51,6 +49,7 @@ const (
 	echoAttrs
 	echoRemove
 	echoRemoveDir
+	echoMove
 	echoRetire    // of a file or directory that is itself watched
 	echoWriteBack // no change, but another call that only the helper can make
 )
@@ -87,20 +86,26 @@ func (q *notices) changed(dir folder.DirID, name string) {
 	})
 }
 
-// own mutes the reports about a name that the caller, who has the table's
-// lock, is going to change. That saves waking the notifier for each of the
-// mount's own changes. The caller must defer the result, which catches any other
-// change that was muted too.
-func (t *table) own(parent *node, name string) (done func()) {
-	q := t.notices
+// own mutes the reports about a name that the caller, who has the table's lock, is
+// going to change, and about its node's others. That saves waking the notifier for
+// each of the mount's own changes. The caller must defer the result, which catches
+// any other change that was muted too.
+func (t *table) own(at spot) (done func()) {
+	q, spots := t.notices, []spot{at}
+	if n := at.occupant(); n != nil {
+		spots = n.spots()
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.own = append(q.own, slot{parent.dir.id, name})
+	before := len(q.own)
+	for _, at := range spots {
+		q.own = append(q.own, at.slot())
+	}
 	return func() {
 		q.mu.Lock()
-		q.own = q.own[:len(q.own)-1]
+		q.own = q.own[:before]
 		q.mu.Unlock()
-		t.recheck(parent, name)
+		t.recheck(spots...)
 	}
 }
 
@@ -111,102 +116,12 @@ func (q *notices) barrier() <-chan struct{} {
 	return done
 }
 
-// A notifier tells the kernel and watchers of changes made elsewhere.
-type notifier struct {
-	*table
-	// reviewed is where each directory that has changed elsewhere was then.
-	reviewed map[folder.DirID]slot
-}
-
-// notify keeps the kernel's caches in step with the folder until the mount stops.
-func (nf *notifier) notify(server *conn) {
-	q := nf.notices
-	for {
-		select {
-		case <-nf.ctx.Done():
-			return
-		case <-q.wake:
-		}
-		q.mu.Lock()
-		names, barriers := q.names, q.barriers
-		q.names, q.barriers = nil, nil
-		q.mu.Unlock()
-		for _, at := range slices.SortedFunc(maps.Keys(names), func(a, b slot) int { return cmp.Compare(names[a].last, names[b].last) }) {
-			nf.review(at, names[at].first)
-		}
-		q.mu.Lock()
-		queue := q.queue
-		q.queue = nil
-		q.mu.Unlock()
-		for _, n := range queue {
-			n.send(server)
-		}
-		for _, done := range barriers {
-			close(done)
-		}
-	}
-}
-
-// review queues the notices and events that a change made elsewhere calls for,
-// and moves its directory's time. Nodes numbered above since came after it.
-func (nf *notifier) review(at slot, since uint64) {
-	nf.mu.Lock()
-	defer nf.mu.Unlock()
-	parent, view := nf.dirs[at.dir], nf.folder.In(at.dir)
-	var was *node
-	if parent != nil {
-		was = parent.dir.children[at.name]
-		nf.recheck(parent, at.name)
-	}
-	e, err := view.Stat(nf.ctx, at.name)
-	op := echoCreate
-	switch known := was != nil && was.id < since; {
-	case was != nil && was.held() && (was.dirty() || was.file.masks):
-		return // until it is let go
-	case err != nil && was != nil && was.dir != nil:
-		op = echoRemoveDir
-	case err != nil:
-		op = echoRemove
-	case known && was.attached():
-		op = echoAttrs
-	case known && was.kind == folder.File && e.Kind == folder.File:
-		op = echoWrite
-	}
-	moves := op != echoAttrs && !nf.cameLate(view, &e)
-	if e.IsDir() {
-		moves = moves && nf.reviewed[e.Dir] != at
-		nf.reviewed[e.Dir] = at
-		delete(nf.touched, e.Dir)
-		if n := nf.dirs[e.Dir]; n != nil {
-			if parent != nil && op == echoCreate && !n.attached() {
-				nf.attach(n, parent, at.name) // Those who watch it have followed it here.
-			}
-			n.mtime = e.MTime
-			nf.notices.add(notice{inode: n.id})
-		}
-	}
-	if moves {
-		nf.touched[at.dir] = nf.now()
-	}
-	if parent == nil {
-		return
-	}
-	if parent.ctime = nf.now(); moves {
-		parent.mtime = nf.touched[at.dir]
-	}
-	if nf.notices.add(notice{inode: parent.id}); parent.dir.shown {
-		nf.echo.add(op, parent, at.name)
-	}
-}
-
-// cameLate reports whether e's author set the directory's time after making e,
-// as tar does. A large file can arrive after that, and must not disturb it.
-func (nf *notifier) cameLate(dir *files.Folder, e *folder.Entry) bool {
-	if e.Version == nil {
-		return false
-	}
-	d, err := dir.Stat(nf.ctx, "")
-	return err == nil && d.Version != nil && d.Author == e.Author && d.Time > e.Time
+// An event is about a name in node, or with no name about node itself.
+type event struct {
+	op    echoOp
+	node  *node
+	name  string
+	moved *node // what has left the name
 }
 
 // send ignores failures, which mean that the kernel has nothing to drop.

@@ -117,6 +117,9 @@ func (o *opener) openNode(in *fuse.InHeader, n *node) error {
 		o.retries.end(in.Pid)
 		return nil
 	}
+	if len(n.aliases) > 0 {
+		o.recheck(n.spots()...)
+	}
 	source, err := n.parent.dir.view.Open(o.ctx, n.name)
 	gone := errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.ELOOP)
 	if err != nil && !gone {
@@ -126,7 +129,7 @@ func (o *opener) openNode(in *fuse.InHeader, n *node) error {
 	if !gone {
 		entry = &source.Entry
 	}
-	if !n.attached() || !o.reconcile(n, entry) {
+	if !n.attached() || !o.reconcile(n, n.spot, entry) {
 		closeSource(source)
 		if o.retries.begin(in.Pid) {
 			return syscall.ESTALE

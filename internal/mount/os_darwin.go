@@ -61,7 +61,7 @@ type echo struct{}
 
 func newEcho(*table, []string) *echo { return &echo{} }
 
-func (*echo) add(echoOp, *node, string)   {}
+func (*echo) add(...event)                {}
 func (*echo) retire(*node)                {}
 func (*echo) run(context.Context, string) {}
 func (*echo) writeBack()                  {}

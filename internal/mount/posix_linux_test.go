@@ -13,8 +13,6 @@ import (
 func TestPosix(t *testing.T) {
 	a, b := serialPair(t) // FdLeak counts the whole process's descriptors
 	unsupported := map[string]string{
-		"Link":                "there are no hard links",
-		"LinkUnlinkRename":    "there are no hard links",
 		"FcntlFlockLocksFile": "it expects a process to block itself, which POSIX forbids; see TestLocks",
 	}
 	for name, test := range posixtest.All {

@@ -84,6 +84,12 @@ func (s *side) step(rng *rand.Rand) (op, outcome string) {
 		{"rmdir", 2, func() any { return unix.Rmdir(path) }},
 		{"unlink", 2, func() any { return unix.Unlink(path) }},
 		{"rename", 4, func() any { return unix.Rename(path, other) }},
+		{"link", 3, func() any { return unix.Link(path, other) }},
+		{"same file", 2, func() any {
+			var first, second unix.Stat_t
+			return unix.Lstat(path, &first) == nil && unix.Lstat(other, &second) == nil && first.Ino == second.Ino
+		}},
+		{"forget", 1, func() any { forgetAll(s.root); return nil }},
 		{"symlink", 1, func() any { return unix.Symlink(filepath.Base(to), path) }},
 		{"list", 2, func() any {
 			entries, err := os.ReadDir(filepath.Dir(path))

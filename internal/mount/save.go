@@ -86,18 +86,22 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	if f.stale != nil && f.stale.earlier != nil && f.keptFrom >= f.keptTo {
 		base = *f.stale.earlier // nothing of the unseen version is left in this one
 	}
-	defer sv.own(n.parent, n.name)()
+	defer sv.own(n.spot)()
+	at, moved := sv.elsewhere(n)
 	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
-	e, err := sv.made(n.parent.dir.view.Commit(sv.ctx, n.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
+	e, err := sv.made(sv.folder.In(at.dir).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
 	if err != nil {
 		return err
 	}
 	if base != n.stored {
 		f.stale.earlier = nil
 	}
-	n.stored, n.receipts, n.foreign, f.saved = versionOf(e), sv.latest, false, f.editor != nil
+	sv.ids.settle(n, e)
+	n.receipts, n.foreign, f.saved = sv.latest, false, f.editor != nil
 	sv.setDirty(f, false)
-	sv.attach(n, n.parent, n.name)
+	if f.masks = f.masks || moved; !moved {
+		sv.attach(n, n.spot)
+	}
 	sv.seen.replaced(n, base, sv.now())
 	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
 		sv.seen.saw(h.by, n, sv.now())
@@ -144,8 +148,10 @@ func (sv *saver) letGo(f *openFile) {
 	if _, was := sv.held[f]; was && saved && f.writers == 0 {
 		if delete(sv.held, f); f.masks {
 			f.masks = false
-			sv.recheck(n.parent, n.name)
-			sv.notices.changed(n.parent.dir.id, n.name)
+			for _, at := range n.spots() {
+				sv.recheck(at)
+				sv.notices.changed(at.parent.dir.id, at.name)
+			}
 		}
 	}
 	switch {

@@ -54,20 +54,25 @@ func newSeen(t *table) *seen {
 	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, displaced: map[slot]displacement{}}
 }
 
-func (n *node) slot() slot { return slot{n.parent.dir.id, n.name} }
-
 // saw records that a program knows n's bytes. Another version may have taken
 // the name by now, which is just when the record matters.
 func (s *seen) saw(by program, n *node, now int64) {
 	if !n.unlinked && n.stored.exists() {
-		s.opened.set(n.slot(), sighting{n.stored, dayOf(now), by})
+		for _, at := range n.spots() { // The kernel does not say which it opened.
+			s.opened.set(at.slot(), sighting{n.stored, dayOf(now), by})
+		}
 	}
 }
 
 // replaced records that a program here has saved n over old. Those that knew old
 // may save over n, as they could on a local disk.
 func (s *seen) replaced(n *node, old version, now int64) {
-	at := n.slot()
+	for _, at := range n.spots() {
+		s.replacedAt(at.slot(), n, old, now)
+	}
+}
+
+func (s *seen) replacedAt(at slot, n *node, old version, now int64) {
 	sightings := slices.Clone(s.opened.all(at))
 	d, returned := s.displaced[at]
 	if delete(s.displaced, at); returned && now-d.at <= saveTime {
@@ -90,12 +95,14 @@ func (s *seen) behind(by program, n *node) (version, bool) {
 	if n == nil || n.kind != folder.File || !n.stored.exists() {
 		return version{}, false
 	}
-	sightings := s.opened.all(n.slot())
-	if len(sightings) == 0 {
-		return version{}, false
+	for _, at := range n.spots() {
+		if sightings := s.opened.all(at.slot()); len(sightings) > 0 {
+			if v := by.knows(sightings).version; !v.same(n.stored) && (n.foreign || !s.madeHereFrom(n, v)) {
+				return v, true
+			}
+		}
 	}
-	v := by.knows(sightings).version
-	return v, !v.same(n.stored) && (n.foreign || !s.madeHereFrom(n, v))
+	return version{}, false
 }
 
 // madeHereFrom reports whether only this device has changed the file between v

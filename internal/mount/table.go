@@ -5,7 +5,6 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"syscall"
 
@@ -28,6 +27,7 @@ type table struct {
 	mu      sync.Mutex
 	nodes   map[uint64]*node
 	dirs    map[folder.DirID]*node
+	ids     identities
 	held    map[*openFile]struct{}
 	keeping bool // the keeper is awake
 	retries retries
@@ -41,7 +41,7 @@ func newTable(env *env, helper []string) *table {
 	t := &table{
 		env: env, notices: &notices{wake: make(chan struct{}, 1), clock: &env.lastID}, wakeKeeper: make(chan struct{}, 1),
 		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{}, held: map[*openFile]struct{}{},
-		retries: retries{}, touched: map[folder.DirID]int64{},
+		ids: identities{map[uint64]*node{}, map[uint64]uint64{}}, retries: retries{}, touched: map[folder.DirID]int64{},
 	}
 	t.echo = newEcho(t, helper)
 	root := t.newNode(&folder.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: 0o700, MTime: t.now()}})
@@ -62,8 +62,9 @@ func (t *table) enter(id uint64) (*node, fuse.Status) {
 }
 
 func (t *table) newNode(e *folder.Entry) *node {
-	n := &node{id: t.newID(), ino: inoOf(e), kind: e.Kind}
-	n.adopt(e)
+	n := &node{id: t.newID(), kind: e.Kind}
+	t.adopt(n, e)
+	t.ids.number(n)
 	t.nodes[n.id] = n
 	switch {
 	case e.IsDir():
@@ -74,33 +75,60 @@ func (t *table) newNode(e *folder.Entry) *node {
 		n.mtime = cmp.Or(t.touched[e.Dir], n.mtime)
 	case n.stored.exists():
 		n.foreign = e.Author != t.folder.Replica().Self()
-	default:
-		n.ino = rand.Uint64()>>1 | 2
 	}
 	return n
 }
 
-func (t *table) attach(n, parent *node, name string) {
-	if old := parent.dir.children[name]; old != nil && old != n {
-		t.supersede(old)
-	}
-	n.detach()
-	n.parent, n.name = parent, name
-	parent.dir.children[name] = n
+// adopt gives n e's attributes.
+func (t *table) adopt(n *node, e *folder.Entry) {
+	t.ids.settle(n, e)
+	n.mode, n.size, n.mtime, n.ctime, n.extra = e.Mode, e.Size(), e.MTime, max(n.ctime, e.Time), e.Extra
 }
 
-func (t *table) supersede(n *node) {
-	n.detach()
-	t.notices.add(notice{parent: n.parent.id, name: n.name})
-	t.echo.retire(n)
-}
-
-// unlink records that a program here has removed or replaced n.
-func (t *table) unlink(n *node) {
-	if n == nil {
+// attach gives n a name, beside any that it has.
+func (t *table) attach(n *node, at spot) {
+	old := at.occupant()
+	if old == n || t.nodes[at.parent.id] != at.parent {
 		return
 	}
-	n.detach()
+	at.parent.lookups++ // or it might go with its last child
+	if old != nil {
+		t.supersede(old, at)
+	}
+	at.parent.lookups--
+	if n.attached() {
+		n.aliases = append(n.aliases, at)
+	} else {
+		n.spot = at
+	}
+	at.parent.dir.children[at.name] = n
+}
+
+// detach takes a name from n, if it has it.
+func (t *table) detach(n *node, at spot) {
+	if at.parent == nil || at.occupant() != n {
+		return
+	}
+	delete(at.parent.dir.children, at.name)
+	if last := len(n.aliases) - 1; last >= 0 {
+		n.prefer(at)
+		n.spot, n.aliases = n.aliases[last], n.aliases[:last]
+	}
+	t.forget(at.parent, 0)
+}
+
+// supersede takes a name from n, and from the kernel.
+func (t *table) supersede(n *node, at spot) {
+	t.detach(n, at)
+	t.notices.add(notice{parent: at.parent.id, name: at.name})
+	if t.echo.retire(n); n.attached() {
+		t.notices.add(notice{inode: n.id})
+	}
+}
+
+// unlink records that n, which has no name left, will get none.
+func (t *table) unlink(n *node) {
+	t.ids.drop(n)
 	n.unlinked, n.ctime = true, t.now()
 	if n.file != nil {
 		t.setDirty(n.file, false)
@@ -112,7 +140,7 @@ func (t *table) unlink(n *node) {
 
 // phantom makes a node that stands for nothing in the folder.
 func (t *table) phantom(parent *node, name string, isDir bool) *node {
-	n := &node{id: t.newID(), parent: parent, name: name, kind: folder.File, mode: 0o700, unlinked: true}
+	n := &node{id: t.newID(), spot: spot{parent, name}, links: 1, kind: folder.File, mode: 0o700, unlinked: true}
 	if n.ino, t.nodes[n.id] = n.id, n; isDir {
 		n.kind, n.dir = folder.Dir, &directory{id: parent.dir.id, view: parent.dir.view}
 	}
@@ -131,30 +159,32 @@ func (t *table) refresh(parent *node, name string) (*node, folder.Entry, error) 
 		return n, e, nil
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return nil, e, err
-	case n != nil && !t.reconcile(n, &e):
+	case n != nil && !t.reconcile(n, spot{parent, name}, &e):
 		n = nil
 	}
 	return n, e, nil
 }
 
-// reconcile reports whether the clean, attached n is still e, which stands at its name.
-func (t *table) reconcile(n *node, e *folder.Entry) bool {
+// reconcile reports whether the clean n is still e, which stands at one of its names.
+func (t *table) reconcile(n *node, at spot, e *folder.Entry) bool {
 	if !n.is(e) {
-		t.supersede(n)
+		t.supersede(n, at)
 		return false
 	}
-	if n.stored.place != e.Dot {
-		n.adopt(e)
+	if n.stored.place != e.Dot || n.links != linksOf(e) {
+		t.adopt(n, e)
 		t.checkSearch(n)
-		t.notices.add(notice{inode: n.id, parent: n.parent.id, name: n.name})
+		t.notices.add(notice{inode: n.id, parent: at.parent.id, name: at.name})
 	}
 	return true
 }
 
-func (t *table) recheck(parent *node, name string) {
-	if n := parent.dir.children[name]; n != nil && !n.dirty() {
-		if _, _, err := t.refresh(parent, name); err != nil {
-			t.supersede(n)
+func (t *table) recheck(spots ...spot) {
+	for _, at := range spots {
+		if n := at.occupant(); n != nil && !n.dirty() {
+			if _, _, err := t.refresh(at.parent, at.name); err != nil {
+				t.supersede(n, at)
+			}
 		}
 	}
 }
@@ -173,18 +203,25 @@ func (t *table) child(parent *node, name string) (*node, error) {
 	return t.place(parent, name, &e), nil
 }
 
-// place attaches a node for e. A directory that has moved keeps its node.
+// place attaches a node for e. What has moved, or has another name, keeps its node.
 func (t *table) place(parent *node, name string, e *folder.Entry) *node {
+	parent.lookups++
+	defer func() { parent.lookups-- }()
 	n := t.dirs[e.Dir]
-	if !e.IsDir() || n == nil {
+	if !e.IsDir() {
+		if n = t.ids.find(e); n != nil {
+			t.recheck(n.spot)
+			n = t.ids.find(e)
+		}
+	} else if n != nil && n.attached() {
+		t.supersede(n, n.spot)
+	}
+	if n == nil {
 		n = t.newNode(e)
-	} else if n.stored.place != e.Dot {
-		n.adopt(e)
+	} else if n.stored.place != e.Dot && !n.dirty() {
+		t.adopt(n, e)
 	}
-	if n.attached() {
-		t.supersede(n)
-	}
-	t.attach(n, parent, name)
+	t.attach(n, spot{parent, name})
 	return n
 }
 
@@ -199,13 +236,17 @@ func (t *table) reveal(n *node, out *fuse.EntryOut) {
 	t.describe(n, &out.Attr)
 }
 
+// forget drops references to n. A directory stays for as long as it has a child,
+// which the kernel may know by a name in another.
 func (t *table) forget(n *node, lookups uint64) {
-	if n.lookups -= lookups; n.lookups > 0 {
+	if n.lookups -= lookups; n.lookups > 0 || n.dir != nil && len(n.dir.children) > 0 {
 		return
 	}
-	n.detach()
+	for n.attached() {
+		t.detach(n, n.spot)
+	}
 	delete(t.nodes, n.id)
-	if n.dir != nil && t.dirs[n.dir.id] == n {
+	if t.ids.forget(n); n.dir != nil && t.dirs[n.dir.id] == n {
 		delete(t.dirs, n.dir.id)
 	}
 }
@@ -220,7 +261,7 @@ func (t *table) changeIn(in *fuse.InHeader, name string, change func(parent *nod
 	if !parent.permits(in, fuse.W_OK|fuse.X_OK) {
 		return fuse.EACCES
 	}
-	defer t.own(parent, name)()
+	defer t.own(spot{parent, name})()
 	err := change(parent)
 	if err == nil {
 		t.touchDir(parent)
