@@ -76,7 +76,9 @@ func (e *echo) add(events ...event) {
 	for _, ev := range events {
 		if e.command != nil && !e.queued[ev] {
 			e.queue, e.queued[ev] = append(e.queue, ev), true
-			pace.Poke(e.wake)
+			if pace.Poke(e.wake); ev.moved != nil {
+				ev.moved.lookups++ // The kernel forgets it with its old name.
+			}
 		}
 	}
 }
@@ -130,10 +132,13 @@ func (e *echo) playNext() bool {
 	delete(e.queued, ev)
 	s, ok := e.stage(ev)
 	e.table.mu.Unlock()
-	if ok = ok && e.play(s); !ok && ev.op == echoMove {
+	if ok = ok && e.play(s); ev.moved != nil {
 		e.table.mu.Lock()
 		defer e.table.mu.Unlock()
-		e.splitMove(ev)
+		if !ok {
+			e.splitMove(ev)
+		}
+		e.table.forget(ev.moved, 1)
 	}
 	return true
 }
