@@ -93,6 +93,7 @@ func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse
 			nm.ids.settle(n, e)
 		}
 		nm.attach(n, spot{parent, name})
+		nm.seen.opened.replace(slot{parent.dir.id, name}, nil)
 		nm.reveal(n, out)
 		return nil
 	})

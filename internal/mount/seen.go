@@ -70,6 +70,12 @@ func (s *seen) replaced(n *node, old version, now int64) {
 	for _, at := range n.spots() {
 		s.replacedAt(at.slot(), n, old, now)
 	}
+	if int(n.links) > 1+len(n.aliases) {
+		names, _ := s.folder.NamesOf(s.ctx, n.fileID) // Missing one risks only a conflict copy.
+		for _, l := range names {
+			s.replacedAt(slot{l.Parent, l.Name}, n, old, now)
+		}
+	}
 }
 
 func (s *seen) replacedAt(at slot, n *node, old version, now int64) {
