@@ -20,7 +20,7 @@ watchers see one edit and no temporary file. A deleted directory is not removed,
 inside, which should revive it. It is shown with no links and dropped, and that gives `DELETE_SELF` too. The first version never sent that
 event: it took a directory that can still be described by its id for one that had moved.
 
-A move is reported as a deletion and a creation. The kernel would allow the pair of `MOVED` events, but the folder reports names, not moves.
+A move was at first reported as a deletion and a creation, since the folder reported only names. [With file ids](mount-identity.md) it is a pair of `MOVED` events.
 
 With two devices on loopback, Vite 8.4 served a module that was saved on the other after 32 to 59 ms (six saves, in place and by rename), of
 which 20 are the wait that merges events. An open PCManFM window showed a new file and directory, and dropped a deleted file.

@@ -3,9 +3,22 @@
 // An inode stands for one file's bytes as this machine's programs have left
 // them. New bytes from anywhere else get a new inode, as if renamed into place.
 // So the kernel may cache freely, a program never reads a mix of two versions,
-// and a write replaces exactly the version that was opened.
+// and a write replaces exactly the version that was opened. All of a file's names
+// lead to one inode, which follows it when it moves.
 //
 // Writes collect in a content.Editor, and become a version on close and on
 // fsync. Every other change becomes a version before its system call returns.
 // docs/mount.md lists the differences from POSIX.
+//
+// The table holds the inodes. Every other part shares it, and its lock:
+//
+//	browser     finds and lists names
+//	namer       makes, moves and removes them
+//	attributes  modes, times, sizes and extended attributes
+//	opener      opens, syncs and closes files
+//	fileIO      reads, and writes through the changer
+//	saver       makes a version of an open file
+//	seen        which version each program knows
+//	keeper      saves what stays open, or puts it in drafts
+//	notifier    tells the kernel of changes made elsewhere; echo tells inotify
 package mount

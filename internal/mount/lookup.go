@@ -5,6 +5,7 @@ package mount
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -29,8 +30,10 @@ func (b *browser) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name st
 	if !parent.permits(in, fuse.X_OK) {
 		return fuse.EACCES
 	}
-	if r, ok := b.retries[in.Pid]; ok {
+	if r, ok := b.retries[in.Pid]; ok && (r.missed == spot{} || r.missed == spot{parent, name} && time.Since(r.since) < time.Second) {
 		return b.status(b.lookupAgain(in.Pid, r, parent, name, out))
+	} else if ok {
+		b.retries.end(in.Pid)
 	}
 	n, err := b.child(parent, name)
 	if errors.Is(err, syscall.ENOENT) {
@@ -52,8 +55,11 @@ func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string,
 	n, err := b.child(parent, name)
 	if err != nil {
 		b.retries.end(thread)
+		b.retries[thread] = retry{since: r.since, missed: spot{parent, name}}
 		return err
 	}
+	r.missed = spot{}
+	b.retries[thread] = r
 	if n.kind == folder.File && !n.held() {
 		closeSource(r.found)
 		r.found, _ = parent.dir.view.Open(b.ctx, name) // The open reports any failure.

@@ -16,6 +16,9 @@ type retries map[uint32]retry
 type retry struct {
 	since time.Time
 	found *files.File
+	// missed is the name, if its last lookup found nothing. That may have ended the
+	// call, or the kernel may look once more before it creates the file.
+	missed spot
 }
 
 // retryTime is how long a thread on a busy machine may take to come back.
@@ -28,7 +31,8 @@ func (rs retries) begin(thread uint32) bool {
 			rs.end(other)
 		}
 	}
-	_, again := rs[thread]
+	r, again := rs[thread]
+	again = again && r.missed == spot{}
 	if !again {
 		rs[thread] = retry{since: time.Now()}
 	}
