@@ -29,13 +29,14 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 		ch.rebase(f)
 	}
 	if f.editor == nil {
+		ch.mu.Lock()
+		f.lease = n.parent.dir.view.LeaseFor(n.name, f.source).Until(ch.ctx)
+		ch.mu.Unlock()
 		var base content.Ref
 		if f.source != nil {
 			base = f.source.Content
+			f.source.Lend(f.lease)
 		}
-		ch.mu.Lock()
-		f.lease = n.parent.dir.view.LeaseFor(n.name, f.source)
-		ch.mu.Unlock()
 		f.editor = ch.folder.Codec().NewEditor(f.lease, base)
 		f.keptFrom, f.keptTo = 0, base.Size
 	}
@@ -90,6 +91,10 @@ func (ch *changer) resize(h *handle, size int64) fuse.Status {
 		}
 		if err := e.Truncate(size); err != nil {
 			return err
+		}
+		if size == 0 && f.source != nil && !f.source.Local { // What follows must share no chunk that is not here.
+			e.Close()
+			f.editor = ch.folder.Codec().NewEditor(f.lease, content.Ref{})
 		}
 		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
 		if size != was {

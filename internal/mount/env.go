@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -35,6 +36,7 @@ type env struct {
 	// allows that. The kernel ignores the answer that follows.
 	answerEarly func(request uint64)
 	closing     atomic.Bool
+	lastAbsence atomic.Int64 // the minute in which the log last named a file's holders
 	lastID      atomic.Uint64
 }
 
@@ -71,6 +73,11 @@ func (env *env) status(err error) fuse.Status {
 		return errStopped
 	case errors.Is(err, context.Canceled):
 		return fuse.EINTR
+	case errors.Is(err, replica.ErrNotHere):
+		if minute := time.Now().Unix() / 60; env.lastAbsence.Swap(minute) != minute {
+			env.log.Warn("a program cannot read a file on the mount", "error", withoutName(err))
+		}
+		return fuse.Status(syscall.EHOSTDOWN)
 	case errors.As(err, &errno):
 		return fuse.Status(errno)
 	}

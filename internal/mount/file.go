@@ -29,6 +29,7 @@ type openFile struct {
 	changedAt                 uint64  // orders the saves of a flush
 	failure                   error   // of the last attempt to save it
 	masks                     bool    // the folder has had something else under its name
+	distant                   bool    // some of its bytes were on another device when it was opened
 	kept                      []*node // references that stand in for the kernel's
 	// writer made the latest change. stale, if set, made one without having seen
 	// the version that it changed.
@@ -58,6 +59,7 @@ func (f *openFile) close() {
 
 func (f *openFile) drop() {
 	if f.editor != nil {
+		f.lease.Interrupt()
 		f.editor.Close()
 		f.lease.Release()
 	}
@@ -75,33 +77,61 @@ type fileIO struct {
 	saver   *saver
 }
 
-func (fi *fileIO) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+// interruptGrace is how long a read may still take after a signal. Few programs
+// expect one that they handle to fail the read of a file.
+const interruptGrace = 500 * time.Millisecond
+
+func (fi *fileIO) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	fi.mu.Lock()
 	h := fi.opener.handles[in.Fh]
-	f := h.file
+	f, distant, off := h.file, h.file.distant, int64(in.Offset)
 	if h.earlier != nil && !f.dirty {
 		h.earlier = nil
 		fi.seen.saw(h.by, f.node, fi.now())
 	}
 	fi.mu.Unlock()
+	if !distant {
+		return fi.read(f, buf[:in.Size], off)
+	}
 
+	// It may wait for a peer, and so must be free to outlast the request and its buffer.
+	var result fuse.ReadResult
+	done, own := make(chan fuse.Status, 1), make([]byte, in.Size)
+	go func() {
+		var status fuse.Status
+		result, status = fi.read(f, own, off)
+		done <- status
+	}()
+	for late := (<-chan time.Time)(nil); ; {
+		select {
+		case status := <-done:
+			return result, status
+		case <-interrupted:
+			interrupted, late = nil, time.After(interruptGrace)
+		case <-late:
+			return nil, fuse.EINTR
+		}
+	}
+}
+
+func (fi *fileIO) read(f *openFile, buf []byte, from int64) (fuse.ReadResult, fuse.Status) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	var n int
 	var err error
-	switch buf = buf[:in.Size]; {
+	switch {
 	case f.closed:
 		return nil, errStopped
 	case f.editor != nil:
-		n, err = f.editor.ReadAt(buf, int64(in.Offset))
+		n, err = f.editor.ReadAt(buf, from)
 	case f.source != nil:
-		n, err = f.source.ReadAt(buf, int64(in.Offset))
+		n, err = f.source.ReadAt(buf, from)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fi.status(err)
 	}
 	for off, page := range f.backlog {
-		if at := off - int64(in.Offset); at < int64(n) && -at < int64(len(page)) {
+		if at := off - from; at < int64(n) && -at < int64(len(page)) {
 			copy(buf[max(at, 0):n], page[max(-at, 0):])
 		}
 	}

@@ -175,3 +175,17 @@ func TestRotatedLogGoesOnBeingWritten(t *testing.T) {
 	b.expectFiles(".", "", "late")
 	b.expect("log.1", "late")
 }
+
+func TestLinksAmongIgnoredFiles(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`echo '*.o' > .lockboxignore; mkdir d; printf 1 > f.o; ln f.o d/g.o`)
+	a.expectLinked("1", "f.o", "d/g.o")
+	forgetAll(a.dir)
+	a.sh(`exec 3>> f.o; rm f.o; printf 2 >&3`)
+	a.expectLinked("12", "d/g.o")
+	if err := os.Link(a.path("d/g.o"), a.path("d/synced")); !errors.Is(err, unix.EXDEV) {
+		t.Errorf("a link to a name that syncs gave %v", err)
+	}
+	sync(a, b)
+	b.expectFiles("d")
+}

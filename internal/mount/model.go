@@ -25,7 +25,7 @@ func (ch *changer) findModel(f *openFile) {
 		return
 	}
 	if model, err := dir.view.Open(ch.ctx, dir.model); err == nil {
-		if f.model = model; model.Lease().Replica() == f.lease.Replica() {
+		if f.model = model; model.Local && model.Lease().Replica() == f.lease.Replica() {
 			f.editor.Resemble(model.Content)
 		}
 	}

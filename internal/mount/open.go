@@ -144,7 +144,7 @@ func (o *opener) openNode(in *fuse.InHeader, n *node) error {
 	}
 	o.retries.end(in.Pid)
 	if n.file == nil {
-		n.file = &openFile{node: n, source: source}
+		n.file = &openFile{node: n, source: source, distant: !source.Local}
 	} else {
 		closeSource(source)
 	}

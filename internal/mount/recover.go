@@ -114,6 +114,9 @@ func (ds *drafts) recoverDraft(draftName string) error {
 	}
 	lease := dir.LeaseFor(name, source)
 	defer lease.Release()
+	if lease.Until(ds.ctx); source != nil {
+		source.Lend(lease)
+	}
 	e := ds.folder.Codec().NewEditor(lease, from)
 	defer e.Close()
 	if err := ds.replayDraft(draftName, ends, e, lease); err != nil {
