@@ -26,7 +26,6 @@ number, so the mount remembers the exceptions until it stops: 16 bytes for each 
 - `open` does not say which name it came by, so what a program has seen is noted under all that the kernel knows. That was not enough. With
   links and dropped caches added to the random comparison with a plain directory, one seed in twelve made a conflict copy on a single
   device: a save had not updated the record under a forgotten name. Forty-eight seeds pass since it updates them all.
-- Removing one name of a linked file in conflict removed that version under its other names too.
 - Of two links made apart, one was lost if its device then edited the file, since an edit takes in the moves before it. Such an edit's names now
   count when both sides have changed the names equally often. If the other side has done so more often, the name is still lost, though not the
   file: nothing tells it from a name that the other side removed. That needs a count for each name in the format.

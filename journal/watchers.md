@@ -53,4 +53,7 @@ logind's delay inhibitor gives a few seconds' warning. What to do with them was 
 A shell would take that for Ctrl-Z and give the prompt back, so it is stopped first and continued last. The test found that `script` stops
 itself when its child does, so parents are continued too. Stopping it ahead of the shell was tried, and is worse: it reads the news on waking, and stops then. If the daemon is killed within those seconds, they stay stopped until `kill -CONT`.
 
+On a loaded machine the test hung now and then. `script` had not run between the stop and the waking, so it was not yet stopped when we looked,
+and stopped itself afterwards. Parents that are still running at the waking are now watched for ten seconds.
+
 `TestProgramsPauseForSleep` uses a fake logind on a private bus. No real suspend has been tried since the change.

@@ -13,8 +13,6 @@ type part struct {
 	tweaks []*Version
 	// whole is set unless the id has edits with other bytes too.
 	whole bool
-	// named is set on the parts of the file that has the name, and not on a copy's.
-	named bool
 	at    Link // the name by which it was found
 }
 
@@ -53,9 +51,6 @@ func (t *Tree) slot(g group, name string) (s slot) {
 	if len(s.files) > 0 {
 		rank := max(s.files[0].parts[0].meta.Rank, 0)
 		s.files[0].copy = g.sub(name) != nil || slices.ContainsFunc(s.holds, func(v *Version) bool { return v.Rank > rank })
-		for i := range s.files[0].parts {
-			s.files[0].parts[i].named = !s.files[0].copy
-		}
 	}
 	return s
 }

@@ -116,15 +116,15 @@ func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
 // the caller must replace the versions returned.
 func (p *Plan) unlink(f *part) []*Version {
 	p.Replaced = append(p.Replaced, f.id())
-	if others := f.otherNames(); len(others) > 0 && (f.whole || f.named) {
+	if !f.whole {
+		p.parted = append(p.parted, *f)
+		return f.bodies
+	} else if others := f.otherNames(); len(others) > 0 {
 		m := f.meta
 		m.setNames(others)
 		m.Moves++
 		p.tweak(m, Move, f.bodies, f.tweaks)
 		return nil
-	} else if !f.whole {
-		p.parted = append(p.parted, *f)
-		return f.bodies
 	}
 	return slices.Concat(f.bodies, f.tweaks)
 }
@@ -150,8 +150,8 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 		return syscall.EPERM
 	}
 	f := &src.file.parts[0]
-	if src.file.copy {
-		return fmt.Errorf("a conflict copy takes no further name: %w", syscall.EPERM)
+	if !f.whole || src.file.copy {
+		return fmt.Errorf("a file in conflict takes no further name: %w", syscall.EPERM)
 	}
 	m := f.meta
 	m.setNames(append(m.Names(), dst.link()))

@@ -25,7 +25,9 @@ func withoutContent(t *testing.T, names ...string) (a, b, c *device, content str
 	c.Join(a.Node)
 	c.Up("--mount", c.dir, "--cache-size", "1MiB")
 	c.Run("sync")
-	c.Await("lists the files and has none", func(s api.Status) bool { return s.Absent == len(names) && s.Stored < 1<<20 })
+	c.Await("lists the files and has none", func(s api.Status) bool { return s.Absent == len(names) && s.AbsentUnsynced == 0 })
+	c.Run("history", "--purge", "--yes") // which also frees what it fetched before it knew of the other copies
+	c.Await("has freed them", func(s api.Status) bool { return s.Stored < 1<<20 })
 	return a, b, c, content
 }
 

@@ -93,10 +93,10 @@ func TestLinksMadeAndEditedApart(t *testing.T) {
 	}
 	// Taking one name from a file in conflict changes nothing under the other.
 	first := a.read("two/g")
-	a.sh(`ln two/g two/h; rm two/f two/h`)
+	a.sh(`rm two/f`)
 	sync(a, b)
 	b.expect("two/g", first)
-	b.expectFiles("two", "A", "B")
+	b.sh(`test $(cat two/g* | wc -c) = 2`)
 }
 
 func TestStaleBufferOfALinkedFile(t *testing.T) {

@@ -97,5 +97,6 @@ func describeProcess(thread uint32) (p process) {
 		n, _ := strconv.ParseUint(string(rest[:max(0, bytes.IndexAny(rest, "\t\n"))]), 10, 32)
 		return uint32(n)
 	}
-	return process{number("Tgid"), number("PPid"), number("NSpgid"), number("NSsid"), bytes.Contains(status, []byte("\nState:\tT"))}
+	in := func(state string) bool { return bytes.Contains(status, []byte("\nState:\t"+state)) }
+	return process{number("Tgid"), number("PPid"), number("NSpgid"), number("NSsid"), in("T"), in("R") || in("D")}
 }

@@ -16,7 +16,7 @@ type program [6]uint32
 // process is what the system says of a thread's process.
 type process struct {
 	id, parent, group, session uint32
-	stopped                    bool
+	stopped, running           bool
 }
 
 // programs finds who is behind a request. Asking the system costs about as much

@@ -18,6 +18,8 @@ const (
 	quietTime = 200 * time.Millisecond
 	// delayLimit is within the five seconds that logind allows.
 	delayLimit = 4 * time.Second
+	// After a waking, the parents that are busy are looked at this often, for this long.
+	abovePoll, aboveLimit = 20 * time.Millisecond, 10 * time.Second
 )
 
 // A pauser stops the programs that use the mount while the machine falls asleep.
@@ -101,12 +103,32 @@ func (p *pauser) resume() {
 	for _, id := range slices.Backward(p.stopped) {
 		_ = unix.Kill(int(id), unix.SIGCONT) // fails if it has been killed
 	}
-	for _, id := range p.above {
-		if describeProcess(id).stopped {
-			_ = unix.Kill(int(id), unix.SIGCONT) // likewise
-		}
+	if p.stopped = nil; p.continueAbove() {
+		go func() {
+			for start, waiting := time.Now(), true; waiting; {
+				time.Sleep(abovePoll)
+				p.mu.Lock()
+				if !p.on.Load() && time.Since(start) > aboveLimit {
+					p.above = nil
+				}
+				waiting = !p.on.Load() && p.continueAbove() // The next waking takes over.
+				p.mu.Unlock()
+			}
+		}()
 	}
-	p.stopped, p.above = nil, nil
+}
+
+// continueAbove continues the parents that have stopped. It reports whether any is
+// still running, and so may have yet to hear of its child's stop.
+func (p *pauser) continueAbove() bool {
+	p.above = slices.DeleteFunc(p.above, func(id uint32) bool {
+		parent := describeProcess(id)
+		if parent.stopped {
+			_ = unix.Kill(int(id), unix.SIGCONT) // fails if it has been killed
+		}
+		return !parent.running
+	})
+	return len(p.above) > 0
 }
 
 // followSleep readies the mount for each sleep, until ctx ends.

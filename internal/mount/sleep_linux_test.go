@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -49,6 +50,31 @@ func TestProgramsPauseForSleep(t *testing.T) {
 	if said := job.await("ended with 0"); len(said) > 0 {
 		t.Errorf("the shell said %q", said)
 	}
+}
+
+// A parent such as script stops when it learns that its child has. On a busy machine
+// that can be after the waking.
+func TestParentThatStopsLateIsContinued(t *testing.T) {
+	need(t, "dbus-daemon")
+	w := proctest.New(t)
+	a, logind := newDevice(t, w, "laptop"), w.Logind()
+	a.Env = append(a.Env, logind.Env)
+	a.Init()
+	a.up()
+	job := a.start(`sh -c 'echo began; until [ -e "$0" ]; do : > busy; done; : > "$1"' "$1" "$2" &
+		until [ -e "$2" ]; do :; done; kill -STOP $$; echo ended`, w.Path("enough"), w.Path("child has ended"))
+	job.await("began")
+	released := logind.Inhibited("Pausing the programs that use the folder")
+	logind.Announce(true)
+	w.Eventually("the child is paused", func() error {
+		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", job.Process.Pid))
+		status, err := os.ReadFile("/proc/" + strings.TrimSpace(string(children)) + "/status")
+		return errors.Join(err, errIf(!strings.Contains(string(status), "State:\tT"), "it runs"))
+	})
+	released()
+	w.WriteFile("enough", "")
+	logind.Announce(false)
+	job.await("ended")
 }
 
 func errIf(failed bool, why string) error {
