@@ -12,6 +12,8 @@ answer to an admin and, replayed twice, harmless, so the store needs no transact
 
 ## Spreading updates
 
+This section and the last two describe release 0.1.0. [Keepers](keepers.md) have since replaced them.
+
 Only the third of these was built. The first two were ruled out on paper.
 
 | Option | Why not, or what it cost |
