@@ -175,6 +175,11 @@ var excuses = []struct {
 	{"it was called synced after the heal", syncedAlone, cut(1050, 1150, "a", "b", "c"), alters(note, func(c *trace.Change) { c.SyncedAt = 1151 * second })},
 	{"a hub relays", syncedAlone, all(walls(1, three), killed(1050, 1150, hubs...)), func(t *trace.Trace) { t.Outages[0].Nodes = hubs[:1] }},
 	{"there is one hub", acceptedAlone, all(hubDown, accepted), func(t *trace.Trace) { t.Hubs = hubs[1:] }},
+	{"the writer's clock is ahead", invented, func(t *trace.Trace) {
+		reads(1085, "a", ok, note)(t)
+		r := &t.Reads[len(t.Reads)-1]
+		alters(note, func(c *trace.Change) { r.Start, r.End = c.Start-Slack, c.Start-Slack })(t)
+	}, func(t *trace.Trace) { t.Reads[len(t.Reads)-1].Node = "b" }},
 	{"an edit followed a move", invented, all(changes(1400, "a", trace.Saved, note, redrafted), reads(1450, "a", ok, trace.Item{Path: "moved", Sum: redrafted.Sum})), changes(1400, "b", trace.Saved, note, moved)},
 	{"a destroyed machine may have written it", invented, reads(1150, "b", ok, trace.Item{Path: "note", Sum: "x"}), unrecorded("note")},
 	{"another's write is still on its way", stale, reads(1150, "a", missing, note), func(t *trace.Trace) { t.Reads[0].Node = "b" }},

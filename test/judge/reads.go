@@ -28,7 +28,7 @@ func (j *judge) answers() {
 		if j.refusal(r.Call); j.unrecorded[j.file(r.Path)] {
 			continue
 		}
-		if r.Outcome == trace.OK && !j.written(r.Item, r.End) {
+		if r.Outcome == trace.OK && !j.written(r.Item, r.Node, r.End) {
 			j.fail(invented, r.Round, "%s gave %v by %s at %v", r.Node, r.Item, r.Via, r.End)
 		}
 		if r.Outcome != trace.OK && (r.Outcome != trace.Missing || j.mayBeGone(r)) {
@@ -47,15 +47,18 @@ func (j *judge) answers() {
 	}
 }
 
-// written reports whether, by some time, someone had written a content to a file
-// and given the file that path. An edit may have followed a move.
-func (j *judge) written(item trace.Item, by time.Duration) bool {
+// written reports whether, by some time on a node's clock, someone had written a content to a file
+// and given the file that path. An edit may have followed a move. With no node,
+// nothing is allowed for clocks.
+func (j *judge) written(item trace.Item, node string, by time.Duration) bool {
 	if j.unrecorded[j.file(item.Path)] {
 		return true
 	}
 	w, move := j.wrote[item.Sum], j.cameFrom[item.Path]
-	return w != nil && w.Start <= by &&
-		(w.New.Path == item.Path || j.file(w.New.Path) == j.file(item.Path) && move != nil && move.Start <= by)
+	begun := func(c *trace.Change) bool {
+		return c != nil && (c.Start <= by || node != "" && c.Node != node && c.Start <= by+Slack)
+	}
+	return begun(w) && (w.New.Path == item.Path || j.file(w.New.Path) == j.file(item.Path) && begun(move))
 }
 
 // mayBeGone reports whether anyone had begun to take a read's path away.

@@ -78,7 +78,7 @@ func (j *judge) contested(c *trace.Change) bool {
 func (j *judge) returns(a *trace.Audit) {
 	items := present(a)
 	for item := range items {
-		if !j.written(item, a.End) {
+		if !j.written(item, "", a.End) {
 			j.fail(invented, a.Round, "the folder has %v", item)
 		}
 		for _, c := range j.atPath[item.Path] {
