@@ -185,6 +185,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	checkable := had.Includes(covered)
 	removed := k.Dead().Minus(a.log.Dead())
 	believed := !checkable && (len(k.Signers) > 1 || k.SignedBy(r.self))
+	discredited := !slices.ContainsFunc(k.Signers, func(s causal.Signer) bool { return r.log.Live(s.ID) })
 	if believed {
 		// A chain that was only cut short here is no fork, and k speaks for it.
 		a.stranded.RemoveAll(a.stranded.Intersect(covered).Minus(had).Minus(a.forked()))
@@ -200,7 +201,9 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		}
 	}
 	for v := range tree.Each(tree.Shown.Intersect(removed)) {
-		if !believed && !v.Superseded {
+		// Removed devices are not believed about a save that only this one is known to have.
+		private := discredited && v.Author == r.self && len(r.book.Knowers(v.Dot)) < 2
+		if (!believed || private) && !v.Superseded {
 			a.stranded.Add(v.Dot)
 		}
 	}

@@ -161,7 +161,6 @@ func TestFalseCheckpointDestroysNoFile(t *testing.T) {
 				w.run(time.Second)
 				w.isolate(away)
 				away.write("w1", "z0") // at places that the checkpoint claims
-				since := w.now.UnixNano()
 				falsify(more, thieves[:signers]...)
 				w.run(5 * time.Second)
 				if a.events[CheckpointAdopted] == 0 {
@@ -173,9 +172,7 @@ func TestFalseCheckpointDestroysNoFile(t *testing.T) {
 				}
 				a.write("h1")
 				w.connect(a, away)
-				if w.run(5 * time.Second); signers == 2 && more > 0 { // Nobody could check it.
-					away.plan(func(p *folder.Plan) error { p.Undo(thieves[0].self, since); return nil })
-				}
+				w.run(5 * time.Second)
 				w.wantEverywhere(honest, "f1", "g0", "h1", "w1", "z0")
 			})
 		}

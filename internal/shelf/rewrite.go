@@ -139,7 +139,8 @@ func (w *Rewrite) Encode(wrapper *envelope.Wrapper, needs Needs, wrap func(*Item
 		it := &w.items[i]
 		d := it.Header.Dot
 		switch {
-		case needs.Whole.Has(d) && !it.Envelope.IsStub() && !whole.Has(d):
+		// After a fork, the branch that a checkpoint means may come second.
+		case needs.Whole.Has(d) && !it.Envelope.IsStub() && (!whole.Has(d) || it.Covered):
 			if err := wrap(it); err != nil {
 				return err
 			}
