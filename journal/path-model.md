@@ -35,8 +35,8 @@ Percentages are the transfer's share of 50 Mbit/s at 30 ms, beside one download 
 | With the two changes below (`5646888`) | 49 | 32 | 41 |
 
 - **A small buffer never holds a doubled queue**, so no dip was ever tried. Now a loss beside a queue longer than ours is also a crowd.
-- **CUBIC is fair only in the long run.** A download's slow start took the whole 200 ms, and we had 7% ten seconds later. Two kernel flows
-  behave alike, but the goal is for half a minute. A sender that was crowded out now grows to 40% of the known rate until its first loss.
+- **CUBIC is fair only in the long run.** In the model's test a download's slow start took the whole 200 ms, and we had 9% ten seconds later.
+  A sender that was crowded out now grows to 40% of the known rate until its first loss.
   After that a share over half is cut by more than CUBIC's 30%, and one under 30% by half as much.
 - **A stall looked like a crowd.** On a busy machine a transfer at 1% loss filled 70% instead of 94%. Our reading is that one pause and one stray loss set off CUBIC.
   On a lossy path, getting the whole known rate now proves that there is no crowd.
