@@ -35,7 +35,7 @@ func (t *Tree) noteRivals(claims []claim) {
 // noteDuplicates is called with a file of the view, whose parts may lie in
 // directories that have merged. Carriers are left alone: one that is struck with no
 // cut can return, and two devices might each cut a different one.
-func (t *Tree) noteDuplicates(f file) {
+func (t *naming) noteDuplicates(f file) {
 	var edits []*Version
 	for _, p := range f.parts {
 		for _, v := range p.bodies {
@@ -78,7 +78,7 @@ func (t *Tree) strikeUnnamed() []Draft {
 	return []Draft{d}
 }
 
-func (t *Tree) noteRevival(d *dir) {
+func (t *placing) noteRevival(d *dir) {
 	if t.needsRevival(d) {
 		t.revivable = append(t.revivable, d)
 	}
@@ -91,7 +91,7 @@ func (t *Tree) noteRevival(d *dir) {
 
 // needsRevival reports whether the view depends on d's ghost, which a device that
 // has no history lacks. It does if d has children, or would but for a broken cycle.
-func (t *Tree) needsRevival(d *dir) bool {
+func (t *placing) needsRevival(d *dir) bool {
 	if d.exists() || d.ghost == nil {
 		return false
 	} else if b := d.breaker(); b != nil && b.visible() {
@@ -143,17 +143,17 @@ func (t *Tree) needless(v *Version) bool {
 
 // TakeDuplicates returns the duplicates that have been noted, for the caller to
 // compare. It hands back with KeepDuplicates those that it cannot compare yet.
-func (t *Tree) TakeDuplicates() (found []Duplicate) {
+func (t *naming) TakeDuplicates() (found []Duplicate) {
 	found, t.duplicates = t.duplicates, nil
 	return found
 }
 
 // KeepDuplicates notes duplicates again.
-func (t *Tree) KeepDuplicates(later []Duplicate) { t.duplicates = append(t.duplicates, later...) }
+func (t *naming) KeepDuplicates(later []Duplicate) { t.duplicates = append(t.duplicates, later...) }
 
 // Redundant reports whether nobody would see a change if drop were replaced, given
 // that its bytes are keep's.
-func (t *Tree) Redundant(keep, drop *Version) bool {
+func (t *naming) Redundant(keep, drop *Version) bool {
 	plain := func(v *Version) bool {
 		return t.Shown.Has(v.Dot) && !v.Superseded && len(v.Names()) == 1 &&
 			!slices.ContainsFunc(t.headsOf(v.File), func(h *Version) bool { return h.Role != Edit || h.Moves != v.Moves })
@@ -182,7 +182,7 @@ func Strikes(refs []causal.Ref) (drafts []Draft) {
 }
 
 // Prune drops the deleted directories of which history has nothing left.
-func (t *Tree) Prune() {
+func (t *placing) Prune() {
 	for _, d := range t.dirs {
 		for d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 &&
 			!t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:])) {

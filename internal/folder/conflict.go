@@ -30,7 +30,7 @@ type slot struct {
 	holds []*Version // deletions that keep the name empty
 }
 
-func (t *Tree) slot(g group, name string) (s slot) {
+func (t *records) slot(g group, name string) (s slot) {
 	var parts []part
 	for _, d := range g {
 		versions := t.claimed(t.claims(key(nameRows, d.id[:], name)))
@@ -92,7 +92,7 @@ func gather(parts []part, name string) (files []file) {
 }
 
 // named returns a name's files, with each copy named so as to hide nothing else.
-func (t *Tree) named(g group, name string) []file {
+func (t *naming) named(g group, name string) []file {
 	files := t.slot(g, name).files
 	var taken map[string]bool
 	for i := range files {
@@ -113,14 +113,14 @@ func (t *Tree) named(g group, name string) []file {
 
 // reserves reports whether a copy must avoid name. A deletion counts, or the
 // copy would slip into the place of a file that was just removed.
-func (t *Tree) reserves(g group, name string) bool {
+func (t *records) reserves(g group, name string) bool {
 	return slices.ContainsFunc(g, func(d *dir) bool {
 		return d.subs[name] != nil || t.rows.Get(key(nameRows, d.id[:], name)) != nil
 	})
 }
 
 // ConflictCopies returns every conflict copy, sorted by path.
-func (t *Tree) ConflictCopies() []Entry {
+func (t *naming) ConflictCopies() []Entry {
 	var out []Entry
 	for l := range t.tally.contested {
 		d := t.dirs[l.Parent]

@@ -27,7 +27,7 @@ func looksLikeCopy(name string) bool {
 
 // holdsRefs reports whether g is, or is under, a directory where git takes each file
 // for a ref.
-func (t *Tree) holdsRefs(g group) bool {
+func (t *naming) holdsRefs(g group) bool {
 	for d := g[0]; d.parent != nil; d = d.parent {
 		if d.name != "refs" && d.name != "logs" && d.name != "worktrees" {
 			continue
@@ -41,7 +41,7 @@ func (t *Tree) holdsRefs(g group) bool {
 
 // copyName gives "notes (conflict from laptop 3fa2c1d0).txt". The tag does not
 // depend on which other copies exist. A carrier keeps the one that it had.
-func (t *Tree) copyName(g group, v *Version, name string, attempt int) string {
+func (t *naming) copyName(g group, v *Version, name string, attempt int) string {
 	id, author, _ := v.Byline()
 	seed := id[:]
 	if o := v.carried(); o != nil {
@@ -72,7 +72,7 @@ func refRune(r rune) rune {
 }
 
 // label returns a device's name in a form that any file system accepts.
-func (t *Tree) label(id circle.DeviceID) (name string) {
+func (t *naming) label(id circle.DeviceID) (name string) {
 	if t.hooks.DeviceName != nil {
 		name = t.hooks.DeviceName(id)
 	}
@@ -97,7 +97,7 @@ func clip(s string, n int) string {
 }
 
 // originals returns the names of which name could be a conflict copy.
-func (t *Tree) originals(g group, name string) (out []string) {
+func (t *naming) originals(g group, name string) (out []string) {
 	if !looksLikeCopy(name) {
 		return nil
 	}

@@ -19,7 +19,7 @@ func CutDrafts(cuts []Cut) (drafts []Draft) {
 // CutsAfter returns the drafts that must follow others, to publish their cuts. It
 // leaves out a cut that would also take a carrier which they leave standing: a thief
 // can put junk on any line, and deleting that must delete nothing else.
-func (t *Tree) CutsAfter(drafts []Draft) []Draft {
+func (t *lineage) CutsAfter(drafts []Draft) []Draft {
 	var cuts []Cut
 	var going causal.Set
 	for i := range drafts {
@@ -42,7 +42,7 @@ type notch struct {
 	by Removal
 }
 
-func (t *Tree) notches(line [16]byte) (list []notch) {
+func (t *lineage) notches(line [16]byte) (list []notch) {
 	for r := compact.NewReader(t.rows.Get(key(cutRows, line[:]))); r.More(); {
 		list = append(list, notch{uint32(r.Uvarint()), readRemoval(r)})
 	}
@@ -50,7 +50,7 @@ func (t *Tree) notches(line [16]byte) (list []notch) {
 }
 
 // cutBy returns what has replaced the version at a place, if anything has.
-func (t *Tree) cutBy(c Cut) (Removal, bool) {
+func (t *lineage) cutBy(c Cut) (Removal, bool) {
 	for _, notch := range t.notches(c.Line) {
 		if c.N <= notch.n {
 			return notch.by, true
@@ -59,16 +59,16 @@ func (t *Tree) cutBy(c Cut) (Removal, bool) {
 	return Removal{}, false
 }
 
-func (t *Tree) isCut(c Cut) bool {
+func (t *lineage) isCut(c Cut) bool {
 	_, cut := t.cutBy(c)
 	return cut
 }
 
 // Uncut returns those of some cuts that say something new.
-func (t *Tree) Uncut(cuts []Cut) []Cut { return slices.DeleteFunc(cuts, t.isCut) }
+func (t *lineage) Uncut(cuts []Cut) []Cut { return slices.DeleteFunc(cuts, t.isCut) }
 
 // shownUpTo returns the shown carriers that a cut would take.
-func (t *Tree) shownUpTo(c Cut) (found []*Version) {
+func (t *lineage) shownUpTo(c Cut) (found []*Version) {
 	for k := range t.rows.Scan(key(carrierRows, c.Line[:]), "") {
 		if d := lastDot(k); t.Shown.Has(d) {
 			if v := t.Get(d); v != nil && v.carried().Place.N <= c.N {
@@ -81,7 +81,7 @@ func (t *Tree) shownUpTo(c Cut) (found []*Version) {
 
 // applyCuts records v's cuts, and returns the shown carriers that they replace.
 // One whose successor is waiting stays until that takes effect.
-func (t *Tree) applyCuts(v *Version) (victims []*Version) {
+func (t *lineage) applyCuts(v *Version) (victims []*Version) {
 	for _, c := range v.extra().Cuts {
 		list := t.notches(c.Line)
 		if last := len(list) - 1; last >= 0 && c.N <= list[last].n {

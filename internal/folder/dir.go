@@ -35,7 +35,7 @@ func newDir(id DirID) *dir {
 	return d
 }
 
-func (t *Tree) dir(id DirID) *dir {
+func (t *placing) dir(id DirID) *dir {
 	d := t.dirs[id]
 	if d == nil {
 		d = newDir(id)
@@ -56,7 +56,7 @@ func (d *dir) visible() bool { return d.exists() || !d.empty() }
 func byID(a, b *dir) int { return bytes.Compare(a.id[:], b.id[:]) }
 
 // touch has d saved with the next snapshot.
-func (t *Tree) touch(d *dir) {
+func (t *placing) touch(d *dir) {
 	if !d.unsaved && !t.tally.paused {
 		d.unsaved, t.unsaved = true, append(t.unsaved, d)
 	}
@@ -91,7 +91,7 @@ func (t *Tree) changeDir(d *dir, v *Version) Link {
 
 // haunt makes a past version the ghost of a directory of which nothing is known.
 // Carriers come in any order, so of them the newest is taken.
-func (t *Tree) haunt(v *Version) {
+func (t *placing) haunt(v *Version) {
 	if v.carried() != nil {
 		v = slices.MaxFunc(append(t.pastOf(v.object()), v), ageOrder)
 	}
@@ -105,7 +105,7 @@ func (t *Tree) haunt(v *Version) {
 }
 
 // wanted returns where d's versions put it.
-func (t *Tree) wanted(d *dir) (parent *dir, name string) {
+func (t *placing) wanted(d *dir) (parent *dir, name string) {
 	switch m, _ := d.own(); {
 	case m.Name != "":
 		return t.dir(m.Parent), m.Name
@@ -117,7 +117,7 @@ func (t *Tree) wanted(d *dir) (parent *dir, name string) {
 
 // reseat moves d to where it now belongs. That may open a cycle which was
 // broken further up, so the directory that broke it is placed afresh too.
-func (t *Tree) reseat(d *dir) {
+func (t *placing) reseat(d *dir) {
 	if d == t.root {
 		return
 	}
@@ -151,7 +151,7 @@ func (d *dir) breaker() *dir {
 // place attaches a detached directory. If that would close a cycle, the member
 // with the lowest id goes to the root: unlike a time, that choice does not
 // change when someone touches a member.
-func (t *Tree) place(d *dir) {
+func (t *placing) place(d *dir) {
 	parent, name := t.wanted(d)
 	if parent == nil {
 		return
@@ -180,13 +180,13 @@ func (t *Tree) place(d *dir) {
 	}
 }
 
-func (t *Tree) attach(d, parent *dir, name string) {
+func (t *placing) attach(d, parent *dir, name string) {
 	d.parent, d.name = parent, name
 	t.shelve(d)
 	t.relist(parent)
 }
 
-func (t *Tree) detach(d *dir) {
+func (t *placing) detach(d *dir) {
 	if parent := d.parent; parent != nil {
 		t.unshelve(d)
 		d.parent, d.broken = nil, false
@@ -195,14 +195,14 @@ func (t *Tree) detach(d *dir) {
 }
 
 // relist shows or hides d, and then its parents, as their contents require.
-func (t *Tree) relist(d *dir) {
+func (t *placing) relist(d *dir) {
 	for ; d.parent != nil && d.listed != d.visible(); d = d.parent {
 		t.unshelve(d)
 		t.shelve(d)
 	}
 }
 
-func (t *Tree) shelve(d *dir) {
+func (t *placing) shelve(d *dir) {
 	if !d.visible() {
 		addDir(&d.parent.gone, d)
 		return
@@ -216,7 +216,7 @@ func (t *Tree) shelve(d *dir) {
 	})
 }
 
-func (t *Tree) unshelve(d *dir) {
+func (t *placing) unshelve(d *dir) {
 	if !d.listed {
 		removeDir(d.parent.gone, d)
 		return
@@ -252,7 +252,7 @@ func removeDir(m map[string][]*dir, d *dir) int {
 // ShowOrphans says whether the children of a directory with no head appear,
 // under a placeholder in the root. While versions are still arriving that would
 // only be noise; afterwards it keeps them from being lost to sight.
-func (t *Tree) ShowOrphans(show bool) {
+func (t *placing) ShowOrphans(show bool) {
 	if t.orphans == show {
 		return
 	}

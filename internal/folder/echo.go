@@ -42,7 +42,7 @@ func echoPrefix(original causal.Ref) string {
 // ended is the value of the row of an echo that has outlived its original.
 var ended = []byte{1}
 
-func (t *Tree) outlived(v *Version) bool {
+func (t *lineage) outlived(v *Version) bool {
 	return v.isEcho() && string(t.rows.Get(echoPrefix(v.original())+dotKey(v.Dot))) == string(ended)
 }
 

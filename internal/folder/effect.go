@@ -14,7 +14,7 @@ type removed struct {
 }
 
 // expected returns what replaced v before it arrived, if anything did.
-func (t *Tree) expected(v *Version) (by Removal, ok bool) {
+func (t *lineage) expected(v *Version) (by Removal, ok bool) {
 	k := expectedKey(v.Ref())
 	if b := t.rows.Get(k); b != nil {
 		t.rows.Delete(k)
@@ -31,11 +31,13 @@ func (t *Tree) expected(v *Version) (by Removal, ok bool) {
 	return by, ok || t.forgotten(v.Dot)
 }
 
-func (t *Tree) forgotten(d causal.Dot) bool { return t.hooks.Forgotten != nil && t.hooks.Forgotten(d) }
+func (t *records) forgotten(d causal.Dot) bool {
+	return t.hooks.Forgotten != nil && t.hooks.Forgotten(d)
+}
 
 // victim returns a version that by replaces. If that is not here, it is replaced
 // as it arrives.
-func (t *Tree) victim(ref causal.Ref, by *Version) *Version {
+func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 	v := t.Named(ref)
 	if v != nil || t.forgotten(ref.Dot) {
 		return v
@@ -133,7 +135,7 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 	}
 }
 
-func (t *Tree) enter(v *Version) {
+func (t *records) enter(v *Version) {
 	t.Shown.Add(v.Dot)
 	if v.Kind.hasBody() && v.Role == Edit {
 		t.Files.Add(v.Dot)
@@ -237,7 +239,7 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 }
 
 // file enters a past version in the history of a name.
-func (t *Tree) file(v *Version, at Link, by Removal, next *Version) Keepsake {
+func (t *lineage) file(v *Version, at Link, by Removal, next *Version) Keepsake {
 	v.at, v.by = at, by
 	k := describe(v, next)
 	t.Update(v)
@@ -246,15 +248,15 @@ func (t *Tree) file(v *Version, at Link, by Removal, next *Version) Keepsake {
 }
 
 // Expects reports whether something here replaces a version that has yet to arrive.
-func (t *Tree) Expects(d causal.Dot) bool { return t.hasRows(key(expectedRows, nil, dotKey(d))) }
+func (t *records) Expects(d causal.Dot) bool { return t.hasRows(key(expectedRows, nil, dotKey(d))) }
 
 // Outdated reports whether a later version of v's file is waiting for its content.
-func (t *Tree) Outdated(v *Version) bool {
+func (t *records) Outdated(v *Version) bool {
 	return v.Superseded || v.Role != Edit && slices.ContainsFunc(t.headsOf(v.File), func(h *Version) bool { return h.Superseded })
 }
 
 // Drop removes a version that has been replaced, to make way for another at its dot.
-func (t *Tree) Drop(v *Version) {
+func (t *records) Drop(v *Version) {
 	t.Expire(v)
 	t.Stubs.Remove(v.Dot)
 	t.Strikes.Remove(v.Dot)
@@ -262,6 +264,6 @@ func (t *Tree) Drop(v *Version) {
 }
 
 // Replaced reports whether the version at a dot is known to be past, a stub or forgotten.
-func (t *Tree) Replaced(d causal.Dot) bool {
+func (t *records) Replaced(d causal.Dot) bool {
 	return t.Past.Has(d) || t.Stubs.Has(d) || t.forgotten(d) && !t.Shown.Has(d) && !t.Waiting.Has(d)
 }

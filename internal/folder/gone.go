@@ -69,7 +69,7 @@ func sides(versions []*Version) (out []side) {
 
 // deleted returns what a name's last deletion removed: a file, or each side of a
 // conflict. It returns nil if the name's last file went in another way.
-func (t *Tree) deleted(g group, name string) []side {
+func (t *records) deleted(g group, name string) []side {
 	past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() })
 	if len(past) == 0 {
 		return nil

@@ -10,7 +10,7 @@ import (
 type group []*dir
 
 // group returns the dirs that d is merged with, itself included.
-func (t *Tree) group(d *dir) group {
+func (t *naming) group(d *dir) group {
 	if t.twins == 0 || !d.listed {
 		return d.self[:]
 	}
@@ -64,7 +64,7 @@ func (g group) dirNames(of func(*dir) map[string][]*dir) []string {
 }
 
 // fileNames returns the sorted names that files, links or deletions claim.
-func (t *Tree) fileNames(g group) (out []string) {
+func (t *records) fileNames(g group) (out []string) {
 	for _, d := range g {
 		prefix := key(nameRows, d.id[:])
 		for k := range t.rows.Scan(prefix, "") {

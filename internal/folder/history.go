@@ -48,7 +48,7 @@ func enterEver(g group, name string) (group, error) {
 	return nil, syscall.ENOENT
 }
 
-func (t *Tree) history(n *node) (out []Revision) {
+func (t *naming) history(n *node) (out []Revision) {
 	if n.in == nil {
 		return nil
 	}
@@ -113,7 +113,7 @@ func (v *Version) deletion(path string) Entry {
 	return e
 }
 
-func (t *Tree) versionsUnder(prefix string) (versions []*Version) {
+func (t *records) versionsUnder(prefix string) (versions []*Version) {
 	for k := range t.rows.Scan(prefix, "") {
 		if v := t.Get(lastDot(k)); v != nil {
 			versions = append(versions, v)
@@ -123,7 +123,7 @@ func (t *Tree) versionsUnder(prefix string) (versions []*Version) {
 }
 
 // pastAt returns the past versions of whatever has had a name.
-func (t *Tree) pastAt(g group, name string) (past []*Version) {
+func (t *records) pastAt(g group, name string) (past []*Version) {
 	for _, d := range g {
 		past = append(past, t.versionsUnder(key(historyRows, d.id[:], name, "\x00"))...)
 	}
@@ -131,10 +131,10 @@ func (t *Tree) pastAt(g group, name string) (past []*Version) {
 }
 
 // pastOf returns the past versions of a file or directory.
-func (t *Tree) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
+func (t *records) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
 
 // pastNames returns the sorted names that have history.
-func (t *Tree) pastNames(g group) (names []string) {
+func (t *records) pastNames(g group) (names []string) {
 	for _, d := range g {
 		prefix := key(historyRows, d.id[:])
 		for k := range t.rows.Scan(prefix, "") {

@@ -141,22 +141,22 @@ func carrierPrefix(c Cut) string {
 }
 
 // carriers returns the shown and past carriers of a place.
-func (t *Tree) carriers(c Cut) []*Version { return t.versionsUnder(carrierPrefix(c)) }
+func (t *lineage) carriers(c Cut) []*Version { return t.versionsUnder(carrierPrefix(c)) }
 
 // Knows reports whether a carrier of o would say nothing new.
-func (t *Tree) Knows(o *Origin) bool {
+func (t *lineage) Knows(o *Origin) bool {
 	return o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return v.carried().ID == o.ID })
 }
 
 // Repeats reports whether m is a carrier that has been cut, or has a twin here.
-func (t *Tree) Repeats(m *Meta) bool {
+func (t *lineage) Repeats(m *Meta) bool {
 	o := m.carried()
 	return o != nil && (o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return twins(&v.Meta, m) }))
 }
 
 // leaveToTwin reports whether a carrier that is being replaced needs no place in
 // history, since another that is shown or past says the same.
-func (t *Tree) leaveToTwin(v *Version) bool {
+func (t *lineage) leaveToTwin(v *Version) bool {
 	leaveTo := func(twin *Version) bool {
 		if twin.Dot == v.Dot || !twins(&twin.Meta, &v.Meta) {
 			return false
@@ -172,7 +172,7 @@ func (t *Tree) leaveToTwin(v *Version) bool {
 
 // succeeded reports whether something stands in the place of a carrier that has
 // gone from a name. A cut does not say whether it stands for an edit or a deletion.
-func (t *Tree) succeeded(v *Version, at Link) bool {
+func (t *placing) succeeded(v *Version, at Link) bool {
 	if v.Kind == Dir {
 		return t.dir(v.Dir).exists()
 	}

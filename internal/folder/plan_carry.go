@@ -21,7 +21,7 @@ func carrier(v *Version, m Meta) Meta {
 }
 
 // Carriers returns the whole of t, with its history, as drafts for an empty folder.
-func (t *Tree) Carriers() (drafts []Draft) {
+func (t *naming) Carriers() (drafts []Draft) {
 	add := func(v *Version, m Meta) {
 		if m = carrier(v, m); t.Past.Has(v.Dot) {
 			o := m.Extra.Origin
@@ -77,7 +77,7 @@ type Stray struct {
 
 // Strays returns all that t shows, parents first. A conflict copy has the path of
 // its file, and so stays a copy.
-func (t *Tree) Strays() (strays []Stray) {
+func (t *naming) Strays() (strays []Stray) {
 	var walk func(g group, path string)
 	walk = func(g group, path string) {
 		for _, name := range t.fileNames(g) {

@@ -94,7 +94,7 @@ func (p *Plan) makeDir(g group, name string, attrs Attrs, d *dir) (group, error)
 }
 
 // Needs returns the versions that put d's directories in the folder.
-func (t *Tree) Needs(d *Draft) (dots []causal.Dot) {
+func (t *naming) Needs(d *Draft) (dots []causal.Dot) {
 	if d.IsStrike() || d.Kind == Cuts {
 		return nil
 	}

@@ -4,7 +4,7 @@ import "syscall"
 
 // DirPath returns where a directory is or last was, and whether it is in the view.
 // known is false if the Tree has no place for it.
-func (t *Tree) DirPath(id DirID) (path string, shown, known bool) {
+func (t *naming) DirPath(id DirID) (path string, shown, known bool) {
 	d := t.dirs[id]
 	if d == nil {
 		return "", false, false
@@ -14,7 +14,7 @@ func (t *Tree) DirPath(id DirID) (path string, shown, known bool) {
 }
 
 // Lists reports whether a directory is among the entries of another.
-func (t *Tree) Lists(id DirID) bool { return t.dirs[id] != nil && t.dirs[id].listed }
+func (t *naming) Lists(id DirID) bool { return t.dirs[id] != nil && t.dirs[id].listed }
 
 // Graft is Mkdir for a directory that has an id already, in another Tree. It keeps
 // that id, unless a directory in this view has it.

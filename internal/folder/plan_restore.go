@@ -81,7 +81,7 @@ func (p *Plan) undelete(g group) {
 
 // Fallback returns the versions to save again if v is given up: what it would replace
 // if it is waiting, and otherwise its file's last version before it. All are usable.
-func (t *Tree) Fallback(v *Version, usable func(*Version) bool) (found []*Version) {
+func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Version) {
 	if !t.Waiting.Has(v.Dot) {
 		past := slices.Concat(t.pastOf(v.object()), t.pastAt(t.dir(v.Parent).self[:], v.Name))
 		past = slices.DeleteFunc(past, func(old *Version) bool {

@@ -82,10 +82,12 @@ func decodeKeepsake(d causal.Dot, b []byte) Keepsake {
 }
 
 // Cost returns the space that a past version takes.
-func (t *Tree) Cost(v *Version) int64 { return decodeKeepsake(v.Dot, t.rows.Get(historyKey(v))).Cost }
+func (t *lineage) Cost(v *Version) int64 {
+	return decodeKeepsake(v.Dot, t.rows.Get(historyKey(v))).Cost
+}
 
 // Successor returns the next version of v's file that has not expired, or nil.
-func (t *Tree) Successor(v *Version) *Version {
+func (t *lineage) Successor(v *Version) *Version {
 	if next := t.Get(v.by.Dot); next != nil && next.Kind != Stub {
 		return next
 	}
@@ -97,7 +99,7 @@ func (t *Tree) Successor(v *Version) *Version {
 }
 
 // SetCost records the measured cost of a past version.
-func (t *Tree) SetCost(v *Version, cost int64) {
+func (t *lineage) SetCost(v *Version, cost int64) {
 	if b := t.rows.Get(historyKey(v)); b != nil {
 		k := decodeKeepsake(v.Dot, b)
 		k.Cost, k.Guessed = min(cost, v.Content.Size), false
@@ -106,7 +108,7 @@ func (t *Tree) SetCost(v *Version, cost int64) {
 }
 
 // Keepsakes describes all of history. It is safe to call while the Tree changes.
-func (t *Tree) Keepsakes() (all []Keepsake) {
+func (t *lineage) Keepsakes() (all []Keepsake) {
 	seed, count := maphash.MakeSeed(), 0
 	for range t.rows.Scan(string(historyRows), "") {
 		count++ // Growing the list would take twice its memory.

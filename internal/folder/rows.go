@@ -77,7 +77,7 @@ type claim struct {
 	rank int16 // zero for a hold that keeps nothing empty
 }
 
-func (t *Tree) claims(k string) (claims []claim) {
+func (t *records) claims(k string) (claims []claim) {
 	for r := compact.NewReader(t.rows.Get(k)); r.More(); {
 		c := claim{dot: causal.ReadDot(r)}
 		r.Flags(&c.hold)
@@ -87,7 +87,7 @@ func (t *Tree) claims(k string) (claims []claim) {
 	return claims
 }
 
-func (t *Tree) putClaims(k string, claims []claim) {
+func (t *records) putClaims(k string, claims []claim) {
 	var b []byte
 	for _, c := range claims {
 		b = binary.AppendVarint(compact.AppendFlags(causal.AppendDot(b, c.dot), c.hold), int64(c.rank))
@@ -108,7 +108,7 @@ func claimsOf(h heads) (claims []claim) {
 	return claims
 }
 
-func (t *Tree) claimed(claims []claim) (versions []*Version) {
+func (t *records) claimed(claims []claim) (versions []*Version) {
 	for _, c := range claims {
 		if v := t.Get(c.dot); v != nil {
 			versions = append(versions, v)
@@ -172,7 +172,7 @@ func (d *dir) encode() []byte {
 	return b
 }
 
-func (t *Tree) decodeDir(d *dir, r *compact.Reader) {
+func (t *placing) decodeDir(d *dir, r *compact.Reader) {
 	d.names = int(r.Uvarint())
 	for _, dot := range compact.ReadList(r, causal.ReadDot) {
 		if v := t.Get(dot); v != nil {

@@ -15,9 +15,9 @@ type tally struct {
 }
 
 // Count returns the number of files and links, and how many are conflict copies.
-func (t *Tree) Count() (files, copies int) { return t.tally.files, t.tally.copies }
+func (t *naming) Count() (files, copies int) { return t.tally.files, t.tally.copies }
 
-func (t *Tree) countTree(g group, sign int) {
+func (t *naming) countTree(g group, sign int) {
 	for _, name := range t.fileNames(g) {
 		t.count(g, name, sign)
 	}
@@ -27,7 +27,7 @@ func (t *Tree) countTree(g group, sign int) {
 }
 
 // count reports whether the name has copies.
-func (t *Tree) count(g group, name string, sign int) (contested bool) {
+func (t *naming) count(g group, name string, sign int) (contested bool) {
 	c := &t.tally
 	copies := 0
 	if files, held, ok := t.countClaims(g, name); ok {
@@ -57,7 +57,7 @@ func (t *Tree) count(g group, name string, sign int) (contested bool) {
 }
 
 // countClaims reads no version. It succeeds if the name has at most one that is a file.
-func (t *Tree) countClaims(g group, name string) (files int, held, ok bool) {
+func (t *records) countClaims(g group, name string) (files int, held, ok bool) {
 	if len(g) > 1 {
 		return 0, false, false
 	}
@@ -73,7 +73,7 @@ func (t *Tree) countClaims(g group, name string) (files int, held, ok bool) {
 }
 
 // changing runs change, which alters what d holds under name and nothing else.
-func (t *Tree) changing(d *dir, name string, change func()) {
+func (t *naming) changing(d *dir, name string, change func()) {
 	if t.tally.paused {
 		change()
 		return
@@ -88,7 +88,7 @@ func (t *Tree) changing(d *dir, name string, change func()) {
 
 // changingDir runs change, which lists or unlists d. If d has a twin, their
 // contents merge or part, and are counted afresh.
-func (t *Tree) changingDir(d *dir, change func()) {
+func (t *naming) changingDir(d *dir, change func()) {
 	siblings := func() group { return t.group(d.parent).sub(d.name) }
 	recount := func(sign int) {
 		if t.countTree(siblings(), sign); !d.listed {
@@ -107,7 +107,7 @@ func (t *Tree) changingDir(d *dir, change func()) {
 	}
 }
 
-func (t *Tree) hasRows(prefix string) bool {
+func (t *records) hasRows(prefix string) bool {
 	for range t.rows.Scan(prefix, "") {
 		return true
 	}
@@ -115,7 +115,7 @@ func (t *Tree) hasRows(prefix string) bool {
 }
 
 // account counts a name, and if anyone watches returns its copies.
-func (t *Tree) account(g group, name string, sign int) (copies []shownCopy) {
+func (t *naming) account(g group, name string, sign int) (copies []shownCopy) {
 	if !t.count(g, name, sign) || len(t.watchers) == 0 {
 		return nil
 	}
@@ -136,7 +136,7 @@ type shownCopy struct {
 
 // notifyCopies names only the copies that have come, gone or changed. A watcher
 // looks each one up, at a cost in step with their number.
-func (t *Tree) notifyCopies(g group, before, after []shownCopy) {
+func (t *naming) notifyCopies(g group, before, after []shownCopy) {
 	lists := map[shownCopy]int{}
 	all := slices.Concat(before, after)
 	for _, c := range all {
@@ -149,7 +149,7 @@ func (t *Tree) notifyCopies(g group, before, after []shownCopy) {
 	}
 }
 
-func (t *Tree) notify(g group, name string) {
+func (t *naming) notify(g group, name string) {
 	for _, fn := range t.watchers {
 		for _, d := range g {
 			(*fn)(d.id, name)

@@ -9,39 +9,6 @@ import (
 	"lockbox/internal/table"
 )
 
-// Tree holds a folder's versions and keeps its view up to date.
-type Tree struct {
-	// Each version is in one of these four sets. They and the next two are for
-	// reading only.
-	Waiting, Shown, Past, Stubs causal.Set
-	// Strikes has the stubs that never had a body.
-	Strikes causal.Set
-	// Files has the shown edits of files and links.
-	Files causal.Set
-
-	rows  *table.Table
-	hooks Hooks
-	now   int64
-	order uint64
-
-	// Directories are few, so they stay in memory.
-	dirs    map[DirID]*dir
-	root    *dir
-	unsaved []*dir
-	twins   int // names that two directories have in one parent
-	orphans bool
-
-	tally    tally
-	watchers []*func(DirID, string)
-
-	chores     causal.Set
-	unnamed    causal.Set // see noteUnnamed
-	revivable  []*dir
-	duplicates []Duplicate
-	vacated    map[Link]vacancy
-	ids        idSource
-}
-
 // Hooks tie a Tree to its owner. None may change the Tree, and any may be nil.
 type Hooks struct {
 	// DeviceName names conflict copies.
@@ -58,17 +25,18 @@ type Hooks struct {
 
 // NewTree returns a folder that keeps its versions in rows. It is empty until Load.
 func NewTree(rows *table.Table, hooks Hooks) *Tree {
-	t := &Tree{rows: rows, hooks: hooks, now: 1, root: newDir(DirID{}), tally: tally{contested: map[Link]bool{}}}
+	t := new(Tree)
+	t.rows, t.hooks, t.now, t.root, t.tally.contested = rows, hooks, 1, newDir(DirID{}), map[Link]bool{}
 	t.dirs = map[DirID]*dir{{}: t.root}
 	return t
 }
 
 // SetNow gives the local time of the calls that follow. History is aged by it,
 // because an author's own clock may lie.
-func (t *Tree) SetNow(now int64) { t.now = max(now, 1) }
+func (t *records) SetNow(now int64) { t.now = max(now, 1) }
 
 // Get returns the version at a dot, or nil.
-func (t *Tree) Get(d causal.Dot) *Version {
+func (t *records) Get(d causal.Dot) *Version {
 	if b := t.rows.Get(versionKey(d)); b != nil {
 		return decodeVersion(d, b)
 	}
@@ -76,7 +44,7 @@ func (t *Tree) Get(d causal.Dot) *Version {
 }
 
 // Named returns the version that ref names, or nil.
-func (t *Tree) Named(ref causal.Ref) *Version {
+func (t *records) Named(ref causal.Ref) *Version {
 	if v := t.Get(ref.Dot); v != nil && v.Ref() == ref {
 		return v
 	}
@@ -84,7 +52,7 @@ func (t *Tree) Named(ref causal.Ref) *Version {
 }
 
 // Along yields the versions of a span that the Tree has.
-func (t *Tree) Along(s causal.Span) iter.Seq[*Version] {
+func (t *records) Along(s causal.Span) iter.Seq[*Version] {
 	return func(yield func(*Version) bool) {
 		for k, b := range t.rows.Scan(key(versionRows, s.Chain[:]), versionKey(s.First())) {
 			if d := lastDot(k); d.Seq > s.To || !yield(decodeVersion(d, b)) {
@@ -95,7 +63,7 @@ func (t *Tree) Along(s causal.Span) iter.Seq[*Version] {
 }
 
 // Each yields the versions of a set, which must not change meanwhile.
-func (t *Tree) Each(set causal.Set) iter.Seq[*Version] {
+func (t *records) Each(set causal.Set) iter.Seq[*Version] {
 	return func(yield func(*Version) bool) {
 		for _, s := range set {
 			for v := range t.Along(s) {
@@ -109,11 +77,11 @@ func (t *Tree) Each(set causal.Set) iter.Seq[*Version] {
 
 // Update stores a change to the exported notes of a version that Get has just
 // returned.
-func (t *Tree) Update(v *Version) { t.rows.Put(versionKey(v.Dot), v.encode()) }
+func (t *records) Update(v *Version) { t.rows.Put(versionKey(v.Dot), v.encode()) }
 
 // Covers reports whether v would take the place of other content, that is shown
 // and for which here is true. Such a version should wait for its own.
-func (t *Tree) Covers(v *Version, here func(causal.Dot) bool) bool {
+func (t *records) Covers(v *Version, here func(causal.Dot) bool) bool {
 	v.covering = slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool {
 		old := t.Named(ref)
 		return old != nil && (t.Waiting.Has(ref.Dot) && old.covering ||
@@ -175,7 +143,7 @@ func (t *Tree) Withdraw(v *Version) {
 
 // Expire leaves only the header of a past version. The moves and touches of an edit go
 // with it, or they would keep its content at no cost.
-func (t *Tree) Expire(v *Version) {
+func (t *records) Expire(v *Version) {
 	if !t.Past.Remove(v.Dot) {
 		return
 	}
@@ -194,7 +162,7 @@ func (t *Tree) Expire(v *Version) {
 	}
 }
 
-func (t *Tree) makeStub(v *Version) {
+func (t *records) makeStub(v *Version) {
 	if o := v.carried(); o != nil {
 		t.rows.Delete(carrierPrefix(o.Place) + dotKey(v.Dot))
 	}
@@ -212,7 +180,7 @@ func (t *Tree) makeStub(v *Version) {
 
 // Forget drops a stub, and reports whether it did. One stays for as long as it
 // tells who replaced a version in history.
-func (t *Tree) Forget(v *Version) bool {
+func (t *records) Forget(v *Version) bool {
 	if slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return t.Past.Has(ref.Dot) }) || !t.Stubs.Remove(v.Dot) {
 		return false
 	}
@@ -223,7 +191,7 @@ func (t *Tree) Forget(v *Version) bool {
 
 // OnChange has fn called, until stop is, with each entry of the view that may
 // have changed. It runs in the middle of a change, and must not use the Tree.
-func (t *Tree) OnChange(fn func(dir DirID, name string)) (stop func()) {
+func (t *naming) OnChange(fn func(dir DirID, name string)) (stop func()) {
 	t.watchers = append(t.watchers, &fn)
 	return func() {
 		if i := slices.Index(t.watchers, &fn); i >= 0 {

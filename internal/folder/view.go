@@ -154,7 +154,7 @@ func (n *node) path() string { return joinPath(n.dirPath, n.name) }
 func (n *node) isFile() bool { return n.file.parts != nil }
 func (n *node) found() bool  { return n.sub != nil || n.isFile() }
 
-func (t *Tree) child(g group, name string) node {
+func (t *naming) child(g group, name string) node {
 	n := node{in: g, name: name, sub: g.sub(name), slot: t.slot(g, name)}
 	if n.sub != nil {
 		return n
@@ -179,7 +179,7 @@ func (t *Tree) child(g group, name string) node {
 // A step finds a subdirectory on the way along a path.
 type step func(g group, name string) (group, error)
 
-func (t *Tree) enterDir(g group, name string) (group, error) {
+func (t *naming) enterDir(g group, name string) (group, error) {
 	if sub := g.sub(name); sub != nil {
 		return sub, nil
 	}
@@ -226,7 +226,7 @@ func (w View) existing(path string) (node, error) {
 }
 
 // Path returns where v is shown, or where it was or would be.
-func (t *Tree) Path(v *Version) string {
+func (t *naming) Path(v *Version) string {
 	at := v.link()
 	if d := t.dirs[v.Dir]; v.Kind == Dir && t.Shown.Has(v.Dot) {
 		path, _ := t.dirPath(d)
@@ -244,9 +244,9 @@ func (t *Tree) Path(v *Version) string {
 	return t.linkPath(at)
 }
 
-func (t *Tree) headsOf(id FileID) heads { return t.claimed(t.claims(key(fileRows, id[:]))) }
+func (t *records) headsOf(id FileID) heads { return t.claimed(t.claims(key(fileRows, id[:]))) }
 
-func (t *Tree) linkPath(l Link) (path string) {
+func (t *naming) linkPath(l Link) (path string) {
 	if d := t.dirs[l.Parent]; d != nil {
 		path, _ = t.dirPath(d)
 	}
@@ -254,7 +254,7 @@ func (t *Tree) linkPath(l Link) (path string) {
 }
 
 // dirPath returns d's path, and whether that starts at the root.
-func (t *Tree) dirPath(d *dir) (path string, rooted bool) {
+func (t *naming) dirPath(d *dir) (path string, rooted bool) {
 	var parts []string
 	for ; d.parent != nil; d = d.parent {
 		parts = append(parts, d.name)
@@ -264,4 +264,4 @@ func (t *Tree) dirPath(d *dir) (path string, rooted bool) {
 }
 
 // NamesOf returns the names that a file or link has now, conflict copies aside.
-func (t *Tree) NamesOf(id FileID) []Link { return t.headsOf(id).names() }
+func (t *records) NamesOf(id FileID) []Link { return t.headsOf(id).names() }

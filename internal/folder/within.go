@@ -10,7 +10,7 @@ func (m *Meta) Object() Object { return m.object().id }
 
 // Within reports whether the file or directory that m describes is one of some
 // objects, or lies under one by any name that it now has.
-func (t *Tree) Within(m *Meta, objects map[Object]bool) bool {
+func (t *naming) Within(m *Meta, objects map[Object]bool) bool {
 	if len(objects) == 0 {
 		return false
 	} else if objects[m.Object()] {
@@ -31,4 +31,4 @@ func (t *Tree) Within(m *Meta, objects map[Object]bool) bool {
 }
 
 // Siblings returns the shown versions of m's file.
-func (t *Tree) Siblings(m *Meta) []*Version { return t.headsOf(m.File) }
+func (t *records) Siblings(m *Meta) []*Version { return t.headsOf(m.File) }

@@ -1,0 +1,61 @@
+package folder
+
+import (
+	"lockbox/internal/causal"
+	"lockbox/internal/table"
+)
+
+// A Tree is built in layers. Each embeds the one below, so it can call down and
+// never up.
+
+// records stores the versions, and says which state each is in.
+type records struct {
+	// Each version is in one of these four sets. They and the next two are for
+	// reading only.
+	Waiting, Shown, Past, Stubs causal.Set
+	// Strikes has the stubs that never had a body.
+	Strikes causal.Set
+	// Files has the shown edits of files and links.
+	Files causal.Set
+
+	rows  *table.Table
+	hooks Hooks
+	now   int64
+}
+
+// lineage knows what has replaced a version, by name or by a cut, and what keeping
+// it costs.
+type lineage struct{ records }
+
+// naming says what the folder shows under each name, and tells watchers when that
+// changes.
+type naming struct {
+	lineage
+	// Directories are few, so they stay in memory.
+	dirs  map[DirID]*dir
+	root  *dir
+	twins int // names that two directories have in one parent
+
+	tally      tally
+	watchers   []*func(DirID, string)
+	duplicates []Duplicate
+}
+
+// placing puts each directory in its parent, and breaks cycles.
+type placing struct {
+	naming
+	unsaved   []*dir
+	orphans   bool
+	revivable []*dir
+}
+
+// Tree holds a folder's versions. It gives them effect, and so keeps the view up to
+// date.
+type Tree struct {
+	placing
+	order   uint64
+	chores  causal.Set
+	unnamed causal.Set // see noteUnnamed
+	vacated map[Link]vacancy
+	ids     idSource
+}
