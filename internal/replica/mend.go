@@ -180,7 +180,7 @@ func (m *mender) abandon() error {
 	}
 	var err error
 	if m.rounds++; m.rounds > 2 || len(flows) == 0 {
-		err = m.giveUp(m.suspects, m.rounds > 4 || len(flows) == 0)
+		err = m.giveUp(m.suspects, m.rounds > 4 || len(flows) == 0, m.rounds > 6)
 	}
 	m.ping, m.roundAt = r.peers.ping(), r.cfg.Now()
 	if len(flows) > 0 {
@@ -189,7 +189,9 @@ func (m *mender) abandon() error {
 	return err
 }
 
-func (m *mender) giveUp(dots causal.Set, shownToo bool) error {
+// giveUp takes the last of several saves over one file, which covers the others. With
+// all, it takes any, since a version that has been withdrawn leaves them uncovered.
+func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 	r, a, tree := m.r, &m.r.archive, m.r.archive.tree
 	usable := func(v *folder.Version) bool { return r.committer.has(v.Dot) || len(r.book.Holders(v.Dot)) > 0 }
 	if len(r.book.Peers) > 0 {
@@ -198,7 +200,7 @@ func (m *mender) giveUp(dots causal.Set, shownToo bool) error {
 	}
 	for d := range dots.All() {
 		v := tree.Get(d)
-		if v == nil || !a.unproven.Has(d) || v.Superseded && !tree.Shown.Has(d) || tree.Shown.Has(d) && (!shownToo || v.Superseded) {
+		if v == nil || !a.unproven.Has(d) || v.Superseded && !all || tree.Shown.Has(d) && !shownToo {
 			continue
 		}
 		var drafts []folder.Draft

@@ -90,7 +90,7 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 		return err
 	}
 	shown := dots.Intersect(tree.Shown).Union(dots.Intersect(tree.Past))
-	needs := shelf.Needs{Shown: shown, Whole: shown.Union(dots.Intersect(tree.Waiting)), Headers: dots.Intersect(tree.Stubs)}
+	needs := shelf.Needs{Shown: shown.Minus(a.unproven), Whole: shown.Union(dots.Intersect(tree.Waiting)), Headers: dots.Intersect(tree.Stubs)}
 	written := false
 	err = unlocked(r, func() (err error) {
 		if written, err = w.write(rewrite, wrapper, needs); err == nil && written {

@@ -110,7 +110,7 @@ func (w *world) onDisk(s *save, d *device) error {
 		return err
 	case found == nil:
 		return errors.New("it is not there")
-	case found.Kind == folder.File && !s.absent && !slices.Contains(s.text.droppedBy, d):
+	case found.Kind == folder.File && !s.absent && (s.text == nil || !slices.Contains(s.text.droppedBy, d)):
 		return w.checkContent(r.Lease(lane.Urgent).Local(), found.Content)
 	}
 	return nil
