@@ -250,7 +250,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	}
 	commit, found := r.wants.fetcher.Try(v.Content)
 	whole := found == fetch.Whole && !bodiless
-	proven := whole || x.Shown || a.log.Covered().Has(d)
+	proven := whole || x.Shown || a.log.Covered().Has(d) || len(r.book.Holders(d)) > 1
 	if !proven {
 		a.unproven.Add(d)
 		r.mender.later()
