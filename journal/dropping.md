@@ -12,9 +12,9 @@ Three cheaper rules are kept as mutants in `test/mutate/caches.go`. Each was run
 
 | Rule | Saves | First failure |
 |---|---|---|
-| Ask, but go on vouching meanwhile | two changes to the report for each refusal | MUT1 |
-| Go by the peers' last reports | a round trip, and the peers' reading | MUT2 |
-| One yes | the need for a third device | MUT3 |
+| Ask, but go on vouching meanwhile | two changes to the report for each refusal | seed 2 |
+| Go by the peers' last reports | a round trip, and the peers' reading | seed 12 |
+| One yes | the need for a third device | seed 2 |
 
 The rule as built passed SWEEP.
 
