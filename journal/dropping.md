@@ -16,7 +16,7 @@ Three cheaper rules are kept as mutants in `test/mutate/caches.go`. Each was run
 | Go by the peers' last reports | a round trip, and the peers' reading | seed 12 |
 | One yes | the need for a third device | seed 2 |
 
-The rule as built passed SWEEP.
+The rule as built passed 1,500 schedules of each of the two scenes, with 64,214 drops and 3,045 false yeses from liars.
 
 The check could not simply look for the chunks. A dropped file stays on the disk until the next collection, so two devices
 that drop at the same instant each still find the other's bytes. It leaves out a device that has dropped the version in its current run.

@@ -28,6 +28,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	untold, obstacles := untoldRecords(known), s.obstacles(known)
 	doubts, reliance := absentHolders(known, now)
 	s.Problems = append(s.Problems, slices.Concat(untold, obstacles, doubts)...)
+	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {
+		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies.")
+	}
 	for _, other := range known.Others {
 		if other.Unaware && untold == nil {
 			s.Notes = append(s.Notes, label(known, other.ID)+" may not have heard of an eviction yet. Switch it on, and it does.")
@@ -161,9 +164,6 @@ func absentHolders(known device.Safety, now time.Time) (doubts, reliance []strin
 // whyAbsent speaks of the files that are not here, and have too few copies elsewhere.
 func (s *Status) whyAbsent(obstacles []string) string {
 	sentence := "this device has yet to fetch " + text.Count(s.AbsentUnsynced, "file") + " with no second copy. "
-	if s.Unheld > 0 {
-		sentence += "No member is known to have all of " + text.Count(s.Unheld, "file") + ". "
-	}
 	if s.Incoming == 0 && obstacles == nil {
 		return sentence + "`lockbox ls -lR` shows which."
 	}

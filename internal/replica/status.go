@@ -24,7 +24,7 @@ type Status struct {
 	// Incoming counts versions that online peers have and that are not here yet.
 	Incoming int
 	// Absent counts the files whose content is not all on this disk.
-	// Of those, AbsentThin have fewer than two copies, and Unheld have none.
+	// Of those, AbsentThin have fewer than two copies and are not in Unsynced. Unheld have none.
 	Absent, AbsentThin, Unheld int
 	// Damaged counts the current versions that were whole here, and are not.
 	Damaged int
@@ -84,8 +84,8 @@ func (r *Replica) Status() Status {
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
 	}
 	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.leaving)
-	none, one := r.book.Count(absent.Minus(thin))
-	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Len()+one.Len(), none.Len()
+	none, one := r.book.Count(absent)
+	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
 	s.Files, s.Conflicts = a.tree.Count()
 	s.Damaged = r.wants.damaged.Intersect(a.tree.Shown).Len()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning) {

@@ -195,6 +195,18 @@ func TestWhatOnlyOneDeviceHoldsIsNamed(t *testing.T) {
 	}
 }
 
+func TestANewCircleSaysWhatItsCacheLacked(t *testing.T) {
+	w, a, _ := pair(t)
+	album(a, 3)
+	c := cacheOf(w, a, "3MiB")
+	c.Stop()
+	c.Run("init", "--name", "alone", "--new-circle")
+	c.Up()
+	c.Await("names the files that have no content", func(s api.Status) bool {
+		return !s.Safe && strings.Contains(strings.Join(s.Notes, " "), "the content of 2 files")
+	})
+}
+
 func TestPurgeFreesOneDevicesHistory(t *testing.T) {
 	_, a, b := pair(t)
 	album(a, 4)
