@@ -93,12 +93,16 @@ func padded(n int) int {
 	return (n + step - 1) &^ (step - 1)
 }
 
+// Uncompressed is a Store whose new chunks are not compressed, which saves time
+// and costs space.
+type Uncompressed struct{ Store }
+
 // put seals plain under r.Key, stores it and sets r.ID.
 func put(s Store, r *Ref, plain []byte) error {
 	buf := newChunkBuffer()
 	defer buf.free()
 	body, n := buf[1+headerSize:], 0
-	if r.Level == 0 { // the rest are mostly keys and hashes
+	if _, skip := s.(Uncompressed); r.Level == 0 && !skip { // the rest are mostly keys and hashes
 		n = compress(body, plain)
 	}
 	header := n | compressedBit

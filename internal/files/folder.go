@@ -69,9 +69,6 @@ func (f *Folder) ForPrograms() *Folder {
 // Replica returns the replica under the folder.
 func (f *Folder) Replica() *replica.Replica { return f.r }
 
-// Codec returns the codec that writes the folder's content.
-func (f *Folder) Codec() *content.Codec { return f.codec }
-
 // Lease returns a store for content that will be passed to Commit.
 func (f *Folder) Lease() *replica.Lease { return f.r.Lease(lane.Urgent) }
 

@@ -181,6 +181,15 @@ func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {
 	return f.Lease()
 }
 
+// NewEditor returns an editor that writes through a lease from LeaseFor. What is
+// ignored is never sent, so programs do not wait for it to be compressed.
+func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Editor {
+	if lease.Replica() != f.r {
+		return f.codec.NewEditor(content.Uncompressed{Store: lease}, base)
+	}
+	return f.codec.NewEditor(lease, base)
+}
+
 // takeIn makes a write's content, which from holds, one that f's side holds until
 // release is called. It is sealed anew, so that nothing comes along that the file
 // once had and has no longer.

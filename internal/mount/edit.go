@@ -37,7 +37,7 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 			base = f.source.Content
 			f.source.Lend(f.lease)
 		}
-		f.editor = ch.folder.Codec().NewEditor(f.lease, base)
+		f.editor = ch.folder.NewEditor(f.lease, base)
 		f.keptFrom, f.keptTo = 0, base.Size
 	}
 	f.saved = false
@@ -94,7 +94,7 @@ func (ch *changer) resize(h *handle, size int64) fuse.Status {
 		}
 		if size == 0 && f.source != nil && !f.source.Local { // What follows must share no chunk that is not here.
 			e.Close()
-			f.editor = ch.folder.Codec().NewEditor(f.lease, content.Ref{})
+			f.editor = ch.folder.NewEditor(f.lease, content.Ref{})
 		}
 		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
 		if size != was {

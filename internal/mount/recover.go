@@ -117,7 +117,7 @@ func (ds *drafts) recoverDraft(draftName string) error {
 	if lease.Until(ds.ctx); source != nil {
 		source.Lend(lease)
 	}
-	e := ds.folder.Codec().NewEditor(lease, from)
+	e := ds.folder.NewEditor(lease, from)
 	defer e.Close()
 	if err := ds.replayDraft(draftName, ends, e, lease); err != nil {
 		return err
