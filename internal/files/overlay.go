@@ -37,6 +37,9 @@ type Overlay struct {
 	create  func() (*replica.Replica, error)
 	private atomic.Pointer[replica.Replica] // nil until a file is ignored
 
+	// Until the folder has been searched for rules, any directory may have some.
+	searched, sawRules atomic.Bool
+
 	// mu is read-locked from choosing a replica until that has answered. It is
 	// locked to mend and to publish.
 	mu        sync.RWMutex
@@ -58,6 +61,14 @@ func NewOverlay(shared, private *replica.Replica, codec *content.Codec, create f
 	o := &Overlay{shared: shared, codec: codec, create: create, watchers: map[*watcher]struct{}{}}
 	o.mender.Overlay, o.mender.wake, o.mender.orphans = o, make(chan struct{}, 1), map[slot][2]folder.DirID{}
 	o.publisher.Overlay = o
+	shared.Watch(func(dir folder.DirID, name string) {
+		if name == RulesName {
+			o.sawRules.Store(true)
+		}
+		if o.Private() != nil {
+			o.mender.sharedChanged(dir, name)
+		}
+	})
 	if private != nil {
 		o.adopt(private)
 	}
@@ -99,7 +110,6 @@ func (o *Overlay) adopt(private *replica.Replica) {
 			(*fn)(o.mender.shownAs(dir), name)
 		}
 	})
-	o.shared.Watch(o.mender.sharedChanged)
 	o.private.Store(private)
 	o.mender.note(slot{})
 	o.publisher.later(rulesSettle)
@@ -258,6 +268,12 @@ func (o *Overlay) enter() (leave func()) {
 	o.mender.catchUp()
 	o.mu.RLock()
 	return o.mu.RUnlock
+}
+
+// idle reports whether a change can go straight to f's replica. Choosing a side
+// takes its lock several times, and a save may wait behind an import for each.
+func (o *Overlay) idle() bool {
+	return o == nil || o.searched.Load() && !o.sawRules.Load() && o.Private() == nil
 }
 
 func (f *Folder) hasIgnored() bool { return f.overlay != nil && f.overlay.Private() != nil }

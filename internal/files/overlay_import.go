@@ -27,6 +27,9 @@ type sortedDir struct {
 }
 
 func (s *sorter) add(item Item) error {
+	if s.idle() && path.Base(item.Path) != RulesName {
+		return s.shares.add(item)
+	}
 	name, err := folder.CleanPath(item.Path)
 	if err != nil || name == "" {
 		return s.shares.add(item)

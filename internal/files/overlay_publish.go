@@ -59,6 +59,7 @@ func (p *publisher) dueAt() time.Time {
 
 // Run follows the shared folder and the rules until ctx ends.
 func (o *Overlay) Run(ctx context.Context) {
+	o.search(ctx)
 	for {
 		var timer <-chan time.Time
 		if due := o.publisher.dueAt(); !due.IsZero() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -106,6 +107,26 @@ func (o *Overlay) rulesIn(dir string) (r rules) {
 		o.rules.put(key.String(), r.matcher)
 	}
 	return r
+}
+
+// search looks for rules that were there before the overlay began to watch.
+func (o *Overlay) search(ctx context.Context) {
+	const perLock = 64
+	var dirs []folder.DirID
+	err := o.shared.View(func(t *folder.Tree) { dirs = t.DirIDs() })
+	for part := range slices.Chunk(dirs, perLock) {
+		if err != nil || ctx.Err() != nil || o.sawRules.Load() {
+			return
+		}
+		err = o.shared.View(func(t *folder.Tree) {
+			for _, dir := range part {
+				if _, err := t.At(dir).Lookup(RulesName); err == nil {
+					o.sawRules.Store(true)
+				}
+			}
+		})
+	}
+	o.searched.Store(err == nil)
 }
 
 var errRulesTooLarge = errors.New("a file of rules is too large")

@@ -74,6 +74,13 @@ func TestRulesFollowGit(t *testing.T) {
 	b.shows("d/", "d/out=", "d/top=", "keep.log=", "sub/", "sub/x.md=")
 }
 
+func TestRulesFromAnotherDeviceHold(t *testing.T) {
+	a, b := pair(t, "*.log\n")
+	b.put("b.log", "")
+	agree(a, b)
+	a.shows()
+}
+
 func TestRulesThatCannotBeReadSendNothing(t *testing.T) {
 	a, b := pair(t, strings.Repeat("# too long\n", 200_000))
 	a.put("f", "1")
@@ -192,7 +199,8 @@ func TestLinksStayOnOneSide(t *testing.T) {
 }
 
 func TestImportObeysTheRulesThatItBrings(t *testing.T) {
-	a, b := pair(t, "")
+	a := start(t, nil)
+	b := start(t, a)
 	file := func(path, text string) files.Item {
 		return files.Item{Path: path, Kind: folder.File, Body: strings.NewReader(text)}
 	}

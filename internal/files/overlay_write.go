@@ -78,7 +78,7 @@ func (f *Folder) prepare(ctx context.Context, path string, to intent) (settled, 
 		return nil, nil, err
 	}
 	settled = new(*f)
-	if settled.settled = true; f.overlay == nil {
+	if settled.settled = true; f.overlay.idle() {
 		return settled, settled, nil
 	}
 	likely, err = f.overlay.guess(f, path, to)
@@ -99,7 +99,7 @@ func (f *Folder) writeAt(ctx context.Context, op, path string, to intent, write 
 	o := f.overlay
 	if err := f.settle(ctx); err != nil {
 		return Result{}, pathError(op, path, err)
-	} else if o == nil {
+	} else if o.idle() {
 		res, err = write(f)
 		return res, pathError(op, path, err)
 	}
@@ -173,7 +173,7 @@ func attrsOf(e *Entry) Attrs {
 func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {
 	if source != nil {
 		return source.lease.Replica().Lease(lane.Urgent)
-	} else if f.overlay != nil {
+	} else if !f.overlay.idle() {
 		if g, err := f.overlay.guess(f, path, intent{base: &Entry{}}); err == nil {
 			return g.Lease()
 		}

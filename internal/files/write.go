@@ -188,7 +188,7 @@ func (f *Folder) Mkdir(ctx context.Context, path string, attrs Attrs, parents bo
 
 // Rename moves a file, link or directory, by the rules of rename(2).
 func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions) (Result, error) {
-	if f.overlay != nil {
+	if !f.overlay.idle() {
 		res, err := f.overlay.rename(ctx, f, from, to, opts)
 		return res, pathError("move "+from+" to", to, err)
 	}
@@ -200,7 +200,7 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 // Link gives the file or link at from another name, by the rules of link(2). to starts
 // from the directory in, unless that is nil.
 func (f *Folder) Link(ctx context.Context, from, to string, in *folder.DirID) (Result, error) {
-	if f.overlay != nil {
+	if !f.overlay.idle() {
 		res, err := f.overlay.link(ctx, f, from, to, in)
 		return res, pathError("link "+from+" as", to, err)
 	}

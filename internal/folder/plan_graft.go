@@ -1,6 +1,10 @@
 package folder
 
-import "syscall"
+import (
+	"maps"
+	"slices"
+	"syscall"
+)
 
 // DirPath returns where a directory is or last was, and whether it is in the view.
 // known is false if the Tree has no place for it.
@@ -50,3 +54,6 @@ func (p *Plan) Merge(id DirID, to string) error {
 	dst.sub = nil
 	return p.renameDir(&src, &dst)
 }
+
+// DirIDs returns every directory that the Tree has, shown or not.
+func (t *Tree) DirIDs() []DirID { return slices.Collect(maps.Keys(t.dirs)) }

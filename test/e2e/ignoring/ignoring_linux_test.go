@@ -92,6 +92,16 @@ func TestNothingIsIgnoredByDefault(t *testing.T) {
 	}
 }
 
+func TestRulesHoldFromTheStartOfARun(t *testing.T) {
+	w := proctest.New(t)
+	a := w.Circle("laptop")[0]
+	a.Save("deep/down/.lockboxignore", "*.log")
+	a.Stop()
+	a.Up()
+	a.Save("deep/down/a.log", "")
+	lists(t, a, "deep", "deep/down", "!deep/down/a.log")
+}
+
 func TestCommandsSayWhatIsIgnored(t *testing.T) {
 	w, a, b := pair(t, "*.log\n")
 	local := w.WriteFile("local", "text")
