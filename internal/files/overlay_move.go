@@ -82,7 +82,7 @@ func (m *move) rename(ctx context.Context, opts RenameOptions) (Result, error) {
 	case opts.NoReplace && exists(old):
 		return Result{}, syscall.EEXIST
 	case from.IsDir():
-		if err := m.checkDir(); err != nil {
+		if err := m.checkDir(ctx); err != nil {
 			return Result{}, err
 		}
 	case old.IsDir():
@@ -102,8 +102,8 @@ func (m *move) rename(ctx context.Context, opts RenameOptions) (Result, error) {
 }
 
 // checkDir refuses what neither side could see is wrong with moving a directory.
-// It clears the private side's target for a shared one.
-func (m *move) checkDir() error {
+// It removes an empty target, where the move itself would not.
+func (m *move) checkDir(ctx context.Context) error {
 	switch old := m.dst.shown(); {
 	case within(m.dst.path, m.src.path):
 		return syscall.EINVAL
@@ -121,10 +121,13 @@ func (m *move) checkDir() error {
 			}
 		}
 	}
-	if !m.dst.private.IsDir() {
-		return nil
+	var err error
+	if m.dst.private.IsDir() {
+		_, err = m.drop(&m.dst.private)
 	}
-	_, err := m.drop(&m.dst.private)
+	if err == nil && m.dst.shared.IsDir() && m.src.holder() == private {
+		_, err = m.root(shared).Remove(ctx, m.dst.path, false)
+	}
 	return err
 }
 

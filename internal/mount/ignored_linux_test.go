@@ -1,0 +1,40 @@
+package mount_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// Files here move between the synced and the ignored all the time, and while open.
+func TestRandomOperationsAmongIgnoredFiles(t *testing.T) {
+	need(t)
+	t.Parallel()
+	for seed, rules := range []string{"*\n", "a\ne\n", "/d/*\nb\n", "d/\n", "c\n/e\n", "*\n!d\n!a\n"} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			a, _ := pair(t)
+			mounted, plain, trial := &side{root: a.dir}, &side{root: t.TempDir()}, &side{root: t.TempDir()}
+			for _, s := range []*side{mounted, plain, trial} {
+				defer s.closeAll()
+				must(t, os.WriteFile(filepath.Join(s.root, ".lockboxignore"), []byte(rules), 0o600))
+			}
+			for i := range uint64(3000) {
+				rng := func() *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), i)) }
+				if op, _ := trial.step(rng()); seed > 0 && strings.HasPrefix(op, "link") {
+					continue // which cannot join the two kinds
+				}
+				op, got := mounted.step(rng())
+				if _, want := plain.step(rng()); got != want {
+					t.Fatalf("step %d, %s, gave %s, not %s", i, op, got, want)
+				}
+			}
+			mounted.closeAll()
+			a.Stop()
+			a.up()
+			expectSameTree(t, a.dir, plain.root, false)
+		})
+	}
+}
