@@ -54,7 +54,7 @@ func All() []Mutation {
 			{"replica/checkpoint.go", "if (!believed || private) && !v.Superseded {", "if false && private {"}}},
 		{"forget-what-was-replaced", sim.Same, "keeps showing what a checkpoint has replaced", []Edit{
 			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = by"}}},
-		{"hide-before-content", sim.Durable, "lets a torn save replace the one before", []Edit{
+		{"hide-before-content", sim.Honest, "lets a torn save replace the one before", []Edit{
 			{"replica/archive.go", "proven := whole ||", "proven := true ||"}}},
 
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
