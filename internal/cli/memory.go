@@ -12,11 +12,20 @@ import (
 // ctx ends. The runtime alone keeps the burst's peak for minutes, and twice the
 // live heap for good.
 func trimWhenIdle(ctx context.Context) {
+	// Caches are given up some seconds after their last use, and call for a second trim.
+	const cachesGone = 20 * time.Second
 	for awaitQuiet(ctx) {
-		runtime.GC() // Pooled buffers last two collections.
-		debug.FreeOSMemory()
-		awaitGrowth(ctx)
+		trim()
+		if !awaitGrowth(ctx, time.After(cachesGone)) {
+			trim()
+			awaitGrowth(ctx, nil)
+		}
 	}
+}
+
+func trim() {
+	runtime.GC() // Pooled buffers last two collections.
+	debug.FreeOSMemory()
 }
 
 // awaitQuiet returns true once the process has all but stopped allocating.
@@ -53,11 +62,13 @@ func nextCollection() <-chan struct{} {
 	return collected
 }
 
-// awaitGrowth returns after the next collection that the heap's growth calls
-// for. Meanwhile it stops the one that the runtime forces every two minutes,
+// awaitGrowth returns false at the timeout, and true after the next collection
+// that the heap's growth calls for.
+//
+// Meanwhile it stops the one that the runtime forces every two minutes,
 // which would be much of what an idle device costs. That needs the percentage
 // off, so a memory limit stands in for it.
-func awaitGrowth(ctx context.Context) {
+func awaitGrowth(ctx context.Context, timeout <-chan time.Time) bool {
 	held := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes")
 	room := max(metric("/gc/heap/live:bytes"), 8<<20)
 	limit := debug.SetMemoryLimit(-1)
@@ -67,7 +78,10 @@ func awaitGrowth(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 	case <-nextCollection():
+	case <-timeout:
+		return false
 	}
+	return true
 }
 
 func metric(name string) int64 {

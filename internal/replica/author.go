@@ -74,6 +74,9 @@ func (r *Replica) ChangeInOrder(plan func(*folder.Tree) ([]folder.Draft, error))
 
 func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r := a.r
+	if p == bulkPen {
+		r.snapshots.throttle()
+	}
 	r.mu.LockFor(p.lane())
 	defer r.mu.Unlock()
 	if err := r.health.writable(); err != nil {
@@ -114,7 +117,9 @@ func (a *author) writeAll(p pen, drafts []folder.Draft) (*Receipt, error) {
 			return receipt, err
 		}
 		drafts = drafts[n:]
-		r.mu.Yield()
+		r.mu.Unlock()
+		r.snapshots.throttle()
+		r.mu.LockFor(lane.Bulk)
 		if err := r.health.writable(); err != nil {
 			return receipt, err
 		}

@@ -86,6 +86,9 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival,
 		return err
 	}
 
+	if l == lane.Bulk && len(versions) > 0 {
+		r.snapshots.throttle()
+	}
 	r.mu.LockFor(l)
 	defer r.mu.Unlock()
 	if s.admit(d) != f {

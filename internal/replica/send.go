@@ -29,9 +29,9 @@ type shipment struct {
 	parcels []parcel
 	bytes   int
 	// envelopes is the part of bytes that cannot be left out.
-	envelopes      int
-	served         int
-	pulled, closed bool
+	envelopes        int
+	served, replaced int
+	pulled, closed   bool
 }
 
 // parcel is a version to send, or a lone chunk.
@@ -47,7 +47,7 @@ type parcel struct {
 }
 
 func (p *shipment) full() bool {
-	return p.closed || p.bytes >= frameTarget || len(p.parcels) >= maxParcels
+	return p.closed || p.bytes >= frameTarget || len(p.parcels) >= maxParcels || p.replaced >= 4*maxParcels
 }
 
 // addVersion returns about how many bytes of content go along.
@@ -77,7 +77,7 @@ func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (la
 	if v.Extra != nil {
 		size += len(folder.AppendMeta(nil, &v.Meta))
 	}
-	if len(p.parcels) == 2 {
+	if p.replaced += len(v.Replaces); len(p.parcels) == 2 {
 		p.parcels = slices.Grow(p.parcels, maxParcels-2)
 	}
 	p.parcels, p.bytes, p.envelopes = append(p.parcels, next), p.bytes+size+int(laden), p.envelopes+size

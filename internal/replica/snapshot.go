@@ -43,6 +43,9 @@ type snapshots struct {
 	lost causal.Set
 	// freshLoss is set if this run was the first to find some of them.
 	freshLoss bool
+
+	// writing is held, without the lock, while the rows are written out.
+	writing sync.Mutex
 }
 
 // touch is called after any change that the next run should know of.
@@ -102,7 +105,18 @@ func (s *snapshots) write(state []byte) error {
 	if err := s.r.store.Commit(lane.Bulk); err != nil {
 		return err
 	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	return s.r.archive.rows.Save(state)
+}
+
+// throttle holds up bulk work that has got far ahead of a long write of the index,
+// and so bounds its memory. It is called without the lock.
+func (s *snapshots) throttle() {
+	if s.r.archive.rows.Unsaved() > 8*maxUnsaved {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+	}
 }
 
 func (s *snapshots) sets() []*causal.Set {

@@ -28,7 +28,7 @@ func (m *memory) put(key string, value []byte) {
 		m.rows, m.unordered = map[string][]byte{}, map[string]*[]string{}
 	}
 	old, had := m.rows[key]
-	if m.rows[key], m.bytes = value, m.bytes+len(value)-len(old); had {
+	if m.rows[key], m.bytes = value, m.bytes+cap(value)-cap(old); had {
 		return
 	}
 	keys := m.unordered[firstByte(key)]
