@@ -102,6 +102,7 @@ func (c *Chunks) append(l lane.Lane, records []byte, members []placed, hold *Hol
 		return err
 	}
 	if from, to := int64(off)/writeBackStep, t.active.size/writeBackStep; l == lane.Bulk && to > from {
+		c.store.giveWay()
 		t.active.handle.WriteBack(from*writeBackStep, (to-from)*writeBackStep)
 	}
 	c.written.Add(int64(len(records)))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"lockbox/internal/disk"
 	"lockbox/internal/lane"
@@ -100,7 +101,24 @@ func (s *Store) Commit(l lane.Lane) error {
 	}
 	s.committing[lane.Urgent].Lock()
 	defer s.committing[lane.Urgent].Unlock()
+	if l == lane.Urgent {
+		done := make(chan struct{})
+		s.hurried.Store(&done)
+		defer close(done)
+	}
 	return s.commit(tails...)
+}
+
+// giveWay waits a little for any urgent commit. An fsync is several requests to the
+// disk, one after another, and each would queue behind all the bulk data sent since.
+func (s *Store) giveWay() {
+	const patience = 10 * time.Millisecond
+	if done := s.hurried.Load(); done != nil {
+		select {
+		case <-*done:
+		case <-time.After(patience):
+		}
+	}
 }
 
 // commit is called by one goroutine at a time for each tail. The kernel tells

@@ -36,7 +36,9 @@ type Store struct {
 	// unclean is set if the last run may have died with a write failing.
 	unclean    bool
 	committing [lane.Count]sync.Mutex
-	failure    atomic.Pointer[error]
+	// hurried is closed when the latest urgent commit ends.
+	hurried atomic.Pointer[chan struct{}]
+	failure atomic.Pointer[error]
 }
 
 // IndexDir is the directory of the envelopes stored during one tenure: one
