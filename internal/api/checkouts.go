@@ -68,7 +68,7 @@ func (s *server) putTree(r *http.Request) (written, error) {
 		_, err = s.files.Wait(ctx, result, replica.Saved, 0)
 	}
 	if err == nil {
-		s.noted(put.Saved(top))
+		s.noted(put.Saved())
 	}
 	return written{result, put.Skipped, put.Conflicts}, err
 }

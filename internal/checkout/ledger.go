@@ -9,8 +9,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io/fs"
-	"path"
-	"strings"
 	"sync"
 	"time"
 
@@ -73,6 +71,17 @@ func (l *Ledger) key(local, path string) (k key) {
 	return k
 }
 
+// keys are a file's in a checkout, and the device's.
+type keys [2]key
+
+func (l *Ledger) keys(local, path string) keys { return keys{l.key(local, path), l.key("", path)} }
+
+// A sighting is the state that a file was seen in.
+type sighting struct {
+	keys
+	state
+}
+
 func (l *Ledger) load() error {
 	l.unload.Reset(keepLoaded)
 	if l.notes != nil {
@@ -102,30 +111,30 @@ func (l *Ledger) load() error {
 }
 
 // find returns the note on a file of a checkout, or else the device's.
-func (l *Ledger) find(local, path string) (n note, own, found bool, err error) {
+func (l *Ledger) find(k keys) (n note, own, found bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.load(); err != nil {
 		return n, false, false, err
 	}
-	if n, own = l.notes[l.key(local, path)]; own {
+	if n, own = l.notes[k[0]]; own {
 		return n, true, true, nil
 	}
-	n, found = l.notes[l.key("", path)]
+	n, found = l.notes[k[1]]
 	return n, false, found, nil
 }
 
-// record durably notes the states of a checkout's files, by their paths in the
-// folder, which start with top. What it cannot write it still remembers, and
-// writes with the next.
-func (l *Ledger) record(local, top string, states map[string]state, got bool) error {
+// record durably notes the states of files. What it cannot write it still remembers,
+// and writes with the next.
+func (l *Ledger) record(seen []sighting, got bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.load(); err != nil {
 		return err
 	}
-	for at, s := range states {
-		for _, k := range []key{l.key(path.Join(local, strings.TrimPrefix(at, top)), at), l.key("", at)} {
+	for _, file := range seen {
+		for _, k := range file.keys {
+			s := file.state
 			old := l.notes[k]
 			if n := (note{s, got || old.got}); n != old {
 				l.notes[k] = n

@@ -13,11 +13,13 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 	home, secret := t.TempDir(), make([]byte, 32)
 	const files, rounds = 600, 5
 	for round := range byte(rounds) {
-		states := map[string]state{}
+		l := Open(disk.Dir(home), secret)
+		var seen []sighting
 		for i := range files {
-			states["t/"+strconv.Itoa(i)] = state{round, byte(i)}
+			name := strconv.Itoa(i)
+			seen = append(seen, sighting{l.keys("/copy/"+name, "t/"+name), state{round, byte(i)}})
 		}
-		if err := Open(disk.Dir(home), secret).record("/copy", "t", states, round == 0); err != nil {
+		if err := l.record(seen, round == 0); err != nil {
 			t.Fatal(err)
 		}
 		data, _ := os.ReadFile(filepath.Join(home, fileName))
@@ -28,7 +30,7 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 	l := Open(disk.Dir(home), secret)
 	for i := range files {
 		name := strconv.Itoa(i)
-		if n, own, _, err := l.find("/copy/"+name, "t/"+name); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true}) {
+		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true}) {
 			t.Fatalf("file %d has %v, %v, %v", i, n, own, err)
 		}
 	}

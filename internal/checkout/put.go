@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"path"
 
 	"lockbox/internal/circle"
@@ -25,19 +24,17 @@ type Put struct {
 	// Conflicts the edited ones.
 	Skipped, Conflicts int
 
-	files, dirs map[string]state // choices are made on another goroutine than Admit's
+	files, dirs []sighting // choices are made on another goroutine than Admit's
 	err         error
 }
 
 // Admit prepares an item, whose name is relative to the top, and reports whether
 // it is to be saved.
 func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
-	if p.files == nil {
-		p.files, p.dirs = map[string]state{}, map[string]state{}
-	}
 	at, m := clean(item.Path), merge{Put: p, lone: name == "."}
+	k := p.Ledger.keys(path.Join(p.Local, name), at)
 	var err error
-	if m.base, m.own, m.known, err = p.Ledger.find(path.Join(p.Local, name), at); err != nil {
+	if m.base, m.own, m.known, err = p.Ledger.find(k); err != nil {
 		p.err = err
 		return false
 	}
@@ -48,7 +45,7 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		s := p.Ledger.stateOf(&files.Entry{Meta: folder.Meta{
 			Kind: folder.Dir, Mode: *item.Mode, MTime: *item.MTime, Extra: &folder.Extra{Xattrs: item.Xattrs},
 		}})
-		p.dirs[at] = s
+		p.dirs = append(p.dirs, sighting{k, s})
 		if p.Replace || !m.own || s.attrs() != m.base.attrs() {
 			return true
 		}
@@ -62,7 +59,7 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		s := p.Ledger.stateOf(next)
 		choice := m.choose(now, s)
 		if choice != files.Drop {
-			p.files[at] = s
+			p.files = append(p.files, sighting{k, s})
 		}
 		return choice
 	}
@@ -127,7 +124,6 @@ func (p *Put) Err() error { return p.err }
 
 // Saved notes that all the admitted items are on the device's disk. Noted any
 // sooner, an edit that a crash undid would pass for untouched the next time.
-func (p *Put) Saved(top string) error {
-	maps.Copy(p.files, p.dirs)
-	return p.Ledger.record(p.Local, clean(top), p.files, false)
+func (p *Put) Saved() error {
+	return p.Ledger.record(append(p.files, p.dirs...), false)
 }

@@ -52,15 +52,16 @@ func (l *Ledger) Token(e *files.Entry) string {
 // Got notes that a checkout holds what the tokens describe, by their names below
 // top. With no local path it notes only that the device has seen them.
 func (l *Ledger) Got(local, top string, tokens map[string]string) error {
-	states := make(map[string]state, len(tokens))
+	seen := make([]sighting, 0, len(tokens))
 	for name, token := range tokens {
 		b, err := hex.DecodeString(token)
 		if err != nil || len(b) != stateSize {
 			return fmt.Errorf("%w: %.60q is not a token", syscall.EINVAL, token)
 		}
-		states[clean(path.Join(top, name))] = state(b)
+		at := clean(path.Join(top, name))
+		seen = append(seen, sighting{l.keys(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state(b)})
 	}
-	return l.record(local, clean(top), states, true)
+	return l.record(seen, true)
 }
 
 func clean(name string) string { return path.Clean("/" + name)[1:] }

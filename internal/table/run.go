@@ -169,7 +169,7 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 	var plain, packed, out []byte
 	var written int64
 	seal := func(last bool) {
-		packed = s2.Encode(packed[:cap(packed)], plain)
+		packed = s2.EncodeSnappy(packed[:cap(packed)], plain)
 		out = slices.Grow(out, len(packed)+r.aead.Overhead()) // Seal would leave no room for the next.
 		plain, out = plain[:0], r.aead.Seal(out, nonceAt(r.size), packed, nil)
 		if r.size = written + int64(len(out)); err == nil && (last || len(out) >= writeSize) {

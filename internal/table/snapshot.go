@@ -225,6 +225,6 @@ func (t *Table) sealManifest(plain []byte) error {
 	if _, err := io.ReadFull(t.cfg.Rand, salt[:]); err != nil {
 		return err
 	}
-	sealed := t.cipher(salt).Seal(salt[:], nonceAt(0), s2.Encode(nil, plain), nil)
+	sealed := t.cipher(salt).Seal(salt[:], nonceAt(0), s2.EncodeSnappy(nil, plain), nil)
 	return disk.WriteFile(t.cfg.Disk, t.cfg.Path+manifestSuffix, sealed)
 }
