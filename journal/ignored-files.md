@@ -1,0 +1,83 @@
+# Ignored files
+
+A build tree floods every device: one `npm ci` of 9,027 files sent 32 MB to a peer, and each later one does it again and
+fills history. Ignored files must work like any other, stay encrypted and survive a power cut, with nothing of them sent.
+
+## Where they live
+
+| Option | For | Against |
+|---|---|---|
+| A private chain in the shared replica | One tree, so a rename is one step. | Reports, pushes, pulls, checkpoints, rewrapping and "unsynced" would each have to leave it out. A shared version must never name a private dot, yet it names its directory and what it replaces. Any slip is a leak. `store/` could no longer be deleted and refilled. |
+| **A second replica with no peers** | No session can reach it, so nothing leaks by a slip in the core. Durability, collection, scrubbing and `verify` come with it. | Two trees must show as one, and a move between them is a copy. |
+
+Only the second was built. The first was turned down on reading the code, and has no figures. The shared replica gained
+one field, the count that `evict` shows.
+
+The second replica has keys of its own, sealed under the device's. With the device's own keys it would have needed an attic
+at each new join. As it is, no other device ever has a wrap, so an eviction leaves nothing to rewrap.
+
+## Two trees as one
+
+The private tree has real paths, with a *mirror* of each shared directory above its files.
+
+- Paths alone were the first idea, and are what git does. But a peer that renames a project would leave `node_modules`
+  behind without its rules, and it would all be sent.
+- Hanging private files from shared directories' ids follows renames for free, but has nowhere to show them once the
+  directory is deleted, or the store is empty.
+
+So a mirror has both a path and the id. It even takes that id as its own, and a directory keeps its id when it is published,
+so the mount's inodes and working directories survive either.
+
+A file that changes sides is sealed anew, not copied chunk by chunk. A small edit leaves the old bytes in its chunk, and a
+secret that was cut from a file before it was published must not go with it.
+
+Two tests run random changes: one against a plain directory, and one with a peer reshaping the folder under ignored files.
+A third runs on the mount. With repeated runs of the other tests, they found three faults:
+
+| Fault | Cause |
+|---|---|
+| Two mirrors set each other aside for ever. | After directories swapped names, both stood for the same one. They now merge, and a mirror's whole new path is put right first, so it is never moved twice. |
+| Ignored files vanished from listings. | Their directory was deleted, and came back elsewhere by a concurrent move. Nothing watched that place. Such mirrors are now checked at each change. |
+| A directory took another's mode. | It was renamed over an empty shared one, which stayed. |
+
+## Rules that could have gone the other way
+
+- **Publishing waits two seconds**, and longer while ignored files are being deleted. Editors move the rules away to save
+  them, and `rm -r` may start with them.
+- **Rules that cannot be read match everything.** A file can be sent later, and never taken back.
+- **A synced file that a program moves aside keeps its path synced for ten seconds.** Otherwise saving it in vim would
+  delete it on every other device. Deleting it does not, since that is how a user stops syncing a file.
+- **The synced file wins a shared name.** If the ignored one did, this device would hide a version that it is counted a copy of.
+- **A write succeeds unless a level was asked for.** Failing every `put` and `rm` would not be working normally, and
+  answering "synced" would be false.
+
+## The library
+
+500 random files of one to four patterns, each tried on 74 paths and their parents, against `git check-ignore`:
+
+| Library | Files on which it differs from git |
+|---|---|
+| `git-pkgs/gitignore` 1.4.0 | 0 |
+| `go-git` 5.19.5 | 113 |
+| `sabhiram/go-gitignore` | 129 |
+
+The patterns lean on corners such as `**`, `[!a]` and `[[:alpha:]]`, so everyday files would differ less.
+
+## Speed
+
+`npm ci` of eslint, webpack, express, jest and typescript from a warm cache: 446 packages, 9,027 files and 91 MB. The goal is
+1.5 times the bare disk. The machine had 32 cores and a load of 40 to 280, so only figures in one row compare.
+
+| Seconds, medians | Bare disk | Ignored | Ignored, not compressed | Synced |
+|---|---|---|---|---|
+| Five runs, with a peer | 8.8 | 13.4 | | 16.6 |
+| Four runs, alone | 10.7 | 14.8 | 13.4 | |
+| Five runs, with a peer, later | 10.6 | | 13.6 | 29.1 |
+
+The guess was that signing versions which nobody checks would be the waste. In a profile it was 7% of the time spent
+answering the kernel. Compression was 22%, replies 22%, and finding the side 15%. So what programs write to ignored files
+is no longer compressed (0b1b126), and this tree takes 103 MB of the home in place of 42. The gain is about a tenth,
+which is within this machine's noise, so the profile is the better evidence. The signatures stayed, and the core with them.
+
+A folder with no rules skips the choice of a side. It takes the replica's lock up to four more times for a save, and each
+could wait behind an import.
