@@ -23,7 +23,7 @@ empty path's round trip, plus a fixed number of bytes that make a queue of 4 to 
 
 Because those bytes are fixed, the queue grows as our share falls, and has doubled when someone else has half. The sender then **dips**: for a
 round trip it keeps less than the path holds. If the queue goes, the path has become slower. If it stays, it is someone else's, and the sender
-follows CUBIC until two later dips find it gone.
+follows CUBIC until two later dips in a row find it gone, or six if the rate is below its best.
 
 ## What went wrong
 
@@ -38,8 +38,9 @@ Percentages are the transfer's share of 50 Mbit/s at 30 ms, beside one download 
 - **CUBIC is fair only in the long run.** In the model's test a download's slow start took the whole 200 ms, and we had 9% ten seconds later.
   A sender that was crowded out now grows to 40% of the known rate until its first loss.
   After that a share over half is cut by more than CUBIC's 30%, and one under 30% by half as much.
-- **A stall looked like a crowd.** On a busy machine a transfer at 1% loss filled 70% instead of 94%. Our reading is that one pause and one stray loss set off CUBIC.
-  On a lossy path, getting the whole known rate now proves that there is no crowd.
+- **A stall looked like a crowd.** On a busy machine a transfer at 1% loss filled 70%, and once 31%, instead of 94%. The model's test showed it too (35%), once its sender
+  slept at random: a pause and a stray loss set off CUBIC. Our first cure, to leave CUBIC on reaching the whole known rate, was too weak. Now a path
+  on which CUBIC could not fill a third is never taken for crowded, and that test gives 83%.
 - **A lazy sender looked like a slow path.** In the lab, saves of 30 kB took 100 to 200 ms on paths whose only history was the rush of setup. A train
   that nothing held back no longer lowers the rate, and one bad spell is forgotten. `office-day` went from 76 to 70 ms at p99, on a busy machine.
 - **Copies to other peers did too.** With three at once, each path seemed a third as fast. All of a device's paths therefore count into one total.

@@ -1,6 +1,9 @@
 package congestion
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A dip is a moment with no queue of ours.
 type dip struct {
@@ -10,13 +13,14 @@ type dip struct {
 	window, peak float64       // what to go on with, in a crowd and alone
 	base         time.Duration // as it was before
 	inCrowd      bool
-	drained      bool // the queue went, in a crowd; the next dip must show that again
+	drains       int // how many in a row have found the queue gone
 }
 
-// unshared reports whether a lossy path gives its whole rate. A stall and a stray
-// loss can look like a crowd there, and CUBIC would then leave it mostly empty.
-func (m *Model) unshared(rate float64) bool {
-	return m.Loss() > 0.003 && m.most > 0 && rate > 0.88*m.most
+// lossy reports whether stray losses alone would keep CUBIC below a third of the
+// path. A queue there is a stall and no download's, and to follow CUBIC would leave
+// the path mostly empty.
+func (m *Model) lossy() bool {
+	return m.Loss() > 0.003 && 3*1.22/math.Sqrt(m.Loss())*packet < max(m.most, m.peak)*m.base.get().Seconds()
 }
 
 // keep returns the part of the window that a loss leaves. CUBIC alone can take
@@ -34,7 +38,7 @@ func (m *Model) keep() float64 {
 }
 
 func (m *Model) beginDip(s sample) {
-	m.dip = dip{base: m.base.get(), window: m.window, peak: min(m.peak, s.total), inCrowd: m.mode == crowded, drained: m.dip.drained}
+	m.dip = dip{base: m.base.get(), window: m.window, peak: min(m.peak, s.total), inCrowd: m.mode == crowded, drains: m.dip.drains}
 	if m.mode == crowded {
 		m.dip.peak = s.total
 	}
@@ -58,13 +62,23 @@ func (m *Model) watchDip(a Ack) {
 	if d.last, m.train = a.At, (train{}); m.base.get() < d.base*19/20 {
 		d.last -= dipEvery // base had a queue in it, and may still have
 	}
-	if d.drained = drained && d.inCrowd && !d.drained; drained && !d.drained {
+	if d.drains++; !drained {
+		d.drains = 0
+	}
+	// A small buffer is often empty in a crowd too, so it takes more to show that a
+	// rate below the best is now all that the path has.
+	if drained && (!d.inCrowd || d.drains >= 2 && d.peak > 0.85*m.most || d.drains >= 6) {
+		d.drains, m.calm = 0, 0
 		m.mode, m.peak = alone, d.peak
 		m.setWindow(m.fill(m.window / dipTo / m.base.get().Seconds()))
 		return
 	}
 	m.mode = crowded
 	m.setWindow(d.window)
+	if m.lossy() {
+		m.mode = alone
+		return
+	}
 	if !d.inCrowd {
 		m.claiming = true
 		m.cubic.start(a.At, m.window)

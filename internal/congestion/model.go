@@ -200,7 +200,7 @@ func (m *Model) Lost(now, sent time.Duration, size int) {
 	}
 	// A loss says that the link is full only if there is a queue. Our own is
 	// short, so a longer one that overflows is being filled by someone else.
-	if m.mode == alone && m.limited && m.standing && !m.unshared(m.window/m.rtt.Seconds()) {
+	if m.mode == alone && m.limited && m.standing && !m.lossy() {
 		m.mode, m.dip = crowded, dip{last: now}
 		m.cubic.start(sent-1, m.window)
 	}
@@ -227,8 +227,8 @@ func (m *Model) endTrain(now time.Duration) {
 	case alone:
 		m.steer(now, s, limited)
 	case crowded:
-		if m.unshared(s.rate) && !s.overflowed {
-			m.mode, m.peak, m.standing = alone, s.total, false
+		if m.lossy() {
+			m.mode, m.standing = alone, false
 			m.setWindow(m.fill(s.rate))
 			return
 		}
@@ -241,7 +241,7 @@ func (m *Model) endTrain(now time.Duration) {
 			m.setWindow(min(due, 1.25*m.window))
 			m.cubic.start(now, m.window)
 		}
-		if wait := max(dipEvery, 40*m.rtt); now-m.dip.last > wait || m.dip.drained && now-m.dip.last > wait/3 {
+		if wait := max(dipEvery, 40*m.rtt); now-m.dip.last > wait || m.dip.drains > 0 && now-m.dip.last > wait/3 {
 			m.beginDip(s)
 		}
 	}

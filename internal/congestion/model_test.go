@@ -16,7 +16,9 @@ type bottleneck struct {
 	rtt, buffer time.Duration
 	flows       []*flow
 	now, free   time.Duration
-	dice        *rand.Rand
+	// busy, if set, is the longest that the machine sleeps, every few round trips.
+	busy, wake time.Duration
+	dice       *rand.Rand
 }
 
 // A flow follows a Model, or with none, CUBIC alone.
@@ -48,6 +50,12 @@ func (b *bottleneck) run(d time.Duration) (share int, queue time.Duration) {
 	b.flows[0].got = 0
 	for end := b.now + d; b.now < end; b.now += step {
 		queue += max(b.free-b.now, 0)
+		if b.now < b.wake {
+			continue
+		} else if b.busy > 0 && b.dice.IntN(600) == 0 {
+			b.wake = b.now + time.Duration(b.dice.Int64N(int64(b.busy)))
+			b.free = max(b.free, b.now) + (b.wake-b.now)/2
+		}
 		first := b.dice.IntN(len(b.flows))
 		for _, f := range slices.Concat(b.flows[first:], b.flows[:first]) {
 			f.hear(b.now)
@@ -128,6 +136,16 @@ func TestStallsAreNotTakenForACrowd(t *testing.T) {
 		}
 		if total/30 < 85 {
 			t.Errorf("with stalls of %v, %d%% of the link was filled", stall, total/30)
+		}
+	}
+}
+
+func TestBusyMachineStillUsesALossyLink(t *testing.T) {
+	for busy, least := range map[time.Duration]int{10 * ms: 85, 30 * ms: 70, 60 * ms: 55} {
+		b := &bottleneck{mbit: 100, rtt: 30 * ms, buffer: 50 * ms, loss: 0.01, busy: busy}
+		b.add(true)
+		if share, _ := b.run(30 * time.Second); share < least {
+			t.Errorf("with sleeps of up to %v, %d%% of the link was filled", busy, share)
 		}
 	}
 }
