@@ -91,11 +91,38 @@ Mending that made evictions later. Devices now got in so fast that the admin and
 for a core behind them at every step. Go has no priorities. So a hub that starts into a crowd keeps all but a hundred devices waiting for
 1.5 s. That cost them nothing, as the hubs then work together from the first device on.
 
+## The whole fleet
+
+[Performance](../docs/performance.md#the-whole-fleet) has the figures. These are the verdicts, as first given.
+
+| Run | Verdict |
+|---|---|
+| `blackout.json`, 376d1ad | *Honest* failed, with one violation. |
+| `harrowgate.json`, 376d1ad | *Honest* failed, with four. |
+| `blackout.json`, e0d6760 | All six checks passed. |
+
+All five violations were alike: a device had read bytes "that nobody had written". In each, two operations on one file were due at the same
+instant on two machines, and the read was dated 0.2 to 0.8 ms before the write whose bytes it returned. Contents are never repeated, so the
+write came first and the clocks differed. The lab allows clocks 100 ms, but this rule allowed nothing. It now allows that much between two
+devices, and still nothing on one (e0d6760). Harrowgate's record then passed. It was not run again.
+
+*Agreed*, which had failed 132 times, held in all three runs. The hubs' return to attached went from 95 s to 11 s at p99. 124 of 123,018 devices were never
+welcomed again; we take them for those evicted during the outage, and did not check.
+
+Three things got worse than in [the last fleet](fleet.md), or missed their goals:
+
+- **Seen, through the mass return,** has a p99 of 4.8 s, where it had 3.0 s and the goal is 1 s. The slowest cases are devices that came back with
+  54,000 others. Those attached at about 12,000 a second. The same hubs took 126,000 clients
+  without files in 9 s, logs and all, so we suspect the devices' shared cores. The transport and the core have both changed since, and we did not separate them from the hubs.
+- **Saves in the second in which every hub dies** took up to 1.2 s. No save needs a hub. But 1,800 devices on each machine then redial and ping their members at once. We have no profile of it.
+- **Saves just after the cut-off site returned** had a p99 of 3.0 s, against 0.93 s. The heal itself took 2.2 s to reach every machine. Those devices now also
+  [wait for a hub](asking-first.md) before they sync.
+
 ## Runs that told us nothing
 
 - The first run of the first design had an admin that spoke a later protocol than its hubs, and no eviction went through.
 - The first run at ten times the fleet included the blackout. With 42,000 devices redialling on each machine, nine of thirty machines lost
-  processes, and 71% of the devices that were left had not attached after a minute. The hubs shed nothing and were mostly idle, so it measured the rig. A blackout at that size is still unmeasured.
+  processes, and 71% of the devices that were left had not attached after a minute. The hubs shed nothing and used a third of their cores, so it measured the rig. A blackout at that size is still unmeasured.
 - The admin's own timings of the second such run were not collected. In the first, whose machines were overloaded, the wait for *accepted* had a p99 of 1.4 s.
 
 ## What breaks next
