@@ -40,6 +40,8 @@ its names in one batch, and pairs them by the node. The first version always fel
 kernel forgot the inode within the 20 ms before the event was played. The event now holds a reference. If a program has found the new name first, the
 kernel refuses the rename, and the fallback stands.
 
+Vite, on the other of two devices, served a module 9 to 60 ms after it was saved in place, saved by rename, moved, linked, or edited under its other name (one try each).
+
 ## git
 
 Two commits made apart leave `refs/heads/main (conflict from …)`, and git refuses to fetch or collect while a ref has a space in its name.

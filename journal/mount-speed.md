@@ -89,3 +89,9 @@ record is about 1% of `cp -r`.
 
 At 62e5ba2, on an idle machine, `cp -r` took 0.63 and 0.65 of gocryptfs's time and `rm -r` 0.44 and 0.46. The comparison above had found no gain for `cp -r`, so we
 put most of that down to the machine, and did not run the older build there to confirm it.
+
+## On format 2
+
+The release and c860dda ran in turn, three times, on an idle machine; [the figures](../docs/performance.md#the-mount) are in the manual. `cp -r` took 1.17 to 1.26 of
+gocryptfs's time, and the release 1.17 to 1.24, so the 0.65 above was the machine's. A profile on a busy machine showed no new hot spot: answering took two fifths of the
+device's samples, and half of that was the save. `ls -lR`, `rm -r` and the p99 of a save are slower than in the release, and the causes have not been found.
