@@ -10,6 +10,9 @@ import (
 	"lockbox/internal/compact"
 )
 
+// maxLive bounds the spans of a checkpoint. Two bytes of one take twenty in memory.
+const maxLive = 1 << 22
+
 // Checkpoint says which versions are live at a frontier. It never changes once it
 // has been given to a Log.
 type Checkpoint struct {
@@ -70,7 +73,7 @@ func (k *Checkpoint) Append(b []byte) []byte {
 // different ones have signed them.
 func ParseCheckpoint(id circle.ID, b []byte) (*Checkpoint, error) {
 	r := compact.NewReader(b)
-	k := NewCheckpoint(id, ReadFrontier(r), ReadSet(r))
+	k := NewCheckpoint(id, ReadFrontier(r), readSet(r, maxLive))
 	k.Signers = compact.ReadList(r, func(r *compact.Reader) Signer {
 		return Signer{circle.DeviceID(r.Fixed(len(circle.DeviceID{}))), [ed25519.SignatureSize]byte(r.Fixed(ed25519.SignatureSize))}
 	})

@@ -73,6 +73,35 @@ func (f *Frontier) Put(t Tip) {
 	}
 }
 
+// PutAll is Put for tips that are in order, and are each on a dot or closed. It is
+// linear in the two lists.
+func (f *Frontier) PutAll(tips Frontier) {
+	if len(tips) <= fewSpans {
+		for _, t := range tips {
+			f.Put(t)
+		}
+		return
+	}
+	merged, rest := make(Frontier, 0, len(*f)), *f
+	for _, t := range tips {
+		i, found := rest.find(t.Chain)
+		if merged, rest = append(append(merged, rest[:i]...), t), rest[i:]; found {
+			rest = rest[1:]
+		}
+	}
+	*f = append(merged, rest...)
+}
+
+// Beyond returns the dots of f's chains that come after their tips.
+func (f Frontier) Beyond() (s Set) {
+	for _, t := range f {
+		if t.Seq < MaxSeq {
+			s = append(s, Span{t.Chain, t.Seq + 1, MaxSeq})
+		}
+	}
+	return s
+}
+
 // Dots returns all the dots that f has.
 func (f Frontier) Dots() Set {
 	s := make(Set, 0, len(f))

@@ -3,6 +3,8 @@ package causal
 import (
 	"errors"
 	"slices"
+
+	"lockbox/internal/circle"
 )
 
 // Log says which headers a device has admitted. Its owner stores the headers. The
@@ -93,6 +95,19 @@ func (l *Log) Covered() Set { return l.covered }
 // must not change the set.
 func (l *Log) Dead() Set { return l.dead }
 
+// Overloads reports whether, after adopting k, the checkpoints that one device has
+// signed would be more or larger than an honest one's. Its newest includes the rest.
+func (l *Log) Overloads(k *Checkpoint, signer circle.DeviceID) bool {
+	const perCheckpoint, perTip = maxLive / 16, 4
+	weight := 0
+	for _, held := range l.With(k) {
+		if held.SignedBy(signer) {
+			weight += perCheckpoint + perTip*len(held.Frontier) + len(held.Live)
+		}
+	}
+	return k.SignedBy(signer) && weight > maxLive
+}
+
 // With returns the checkpoints that the log would have after adopting k, or nil
 // if k says nothing new.
 func (l *Log) With(k *Checkpoint) []*Checkpoint {
@@ -111,10 +126,10 @@ func (l *Log) Adopt(k *Checkpoint) (moved []Tip) {
 	for _, t := range k.Frontier {
 		if old := l.Frontier.Tip(t.Chain); t.Seq > old.Seq {
 			t.Closed = old.Closed
-			l.Frontier.Put(t)
 			moved = append(moved, t)
 		}
 	}
+	l.Frontier.PutAll(moved)
 	return moved
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -245,9 +246,11 @@ func AppendSet(b []byte, s Set) []byte {
 }
 
 // ReadSet decodes a set from untrusted input.
-func ReadSet(r *compact.Reader) (s Set) {
+func ReadSet(r *compact.Reader) Set { return readSet(r, math.MaxUint32) }
+
+func readSet(r *compact.Reader, most uint64) (s Set) {
 	var last Span
-	for n := r.Uvarint(); n > 0 && r.OK(); n-- {
+	for n := r.UpTo(most); n > 0 && r.OK(); n-- {
 		gap := uint32(r.UpTo(MaxSeq))
 		first := Dot{last.Chain, last.To + 1 + gap}
 		if gap == 0 {

@@ -151,8 +151,15 @@ func (n *News) Append(b []byte) []byte {
 
 // ReadNews decodes News.
 func ReadNews(r *compact.Reader) News {
-	return News{ReadAsk(r), causal.ReadFrontier(r), causal.ReadSet(r), causal.ReadSet(r)}
+	n := News{ReadAsk(r), causal.ReadFrontier(r), causal.ReadSet(r), causal.ReadSet(r)}
+	if len(n.Tips) > most {
+		r.Fail()
+	}
+	return n
 }
+
+// most bounds the tips of one News, and about as many spans go in one.
+const most = 8192
 
 // maxSpans bounds what a peer can make this device remember.
 const maxSpans = 1 << 22
@@ -168,12 +175,10 @@ func (p *Report) Apply(n *News) bool {
 			setBucket(&p.Content, i, nil)
 		}
 	}
-	for _, t := range n.Tips {
-		beyond := causal.Span{Chain: t.Chain, From: t.Seq + 1, To: causal.MaxSeq}
-		p.Headers.RemoveSpan(beyond)
-		p.Content.RemoveSpan(beyond)
-		p.Headers.AddSpan(causal.Span{Chain: t.Chain, From: 1, To: t.Seq})
-	}
+	beyond := n.Tips.Beyond()
+	p.Headers.RemoveAll(beyond)
+	p.Content.RemoveAll(beyond)
+	p.Headers.AddAll(n.Tips.Dots())
 	p.Content.RemoveAll(n.Lost)
 	p.Content.AddAll(n.Gained)
 	return len(p.Headers)+len(p.Content) <= maxSpans
@@ -192,9 +197,11 @@ func (u *Untold) Empty() bool { return u.cleared == Ask{} && len(u.chains)+len(u
 
 // Note adds chains whose tips have changed, and versions that were gained or lost.
 func (u *Untold) Note(tips []causal.Tip, dots causal.Set) {
+	var chains causal.Set
 	for _, t := range tips {
-		u.chains.Add(causal.Dot{Chain: t.Chain, Seq: 1})
+		chains.Add(causal.Dot{Chain: t.Chain, Seq: 1})
 	}
+	u.chains.AddAll(chains)
 	u.dots.AddAll(dots)
 }
 
@@ -214,7 +221,6 @@ func (b *Book) Answer(u *Untold, ask Ask) {
 // Tell returns as much news as fits a frame. Content is told only after the tips,
 // since a version is no copy without its header.
 func (b *Book) Tell(u *Untold) (n News) {
-	const most = 8192
 	n.Cleared, u.cleared = u.cleared, Ask{}
 	chains := u.chains[:min(len(u.chains), most)]
 	for _, c := range chains {

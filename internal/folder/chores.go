@@ -45,9 +45,12 @@ func (t *naming) noteDuplicates(f file) {
 		}
 	}
 	slices.SortFunc(edits, func(a, b *Version) int { return a.Compare(b.Dot) })
+	recent := map[Duplicate]bool{}
+	for _, d := range t.duplicates[max(0, len(t.duplicates)-len(edits)):] {
+		recent[d] = true
+	}
 	for _, v := range edits {
-		d, recent := Duplicate{edits[0].Dot, v.Dot}, t.duplicates[max(0, len(t.duplicates)-len(edits)):]
-		if v.Content != edits[0].Content && !slices.Contains(recent, d) {
+		if d := (Duplicate{edits[0].Dot, v.Dot}); v.Content != edits[0].Content && !recent[d] {
 			t.duplicates = append(t.duplicates, d)
 		}
 	}

@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"slices"
+
 	"lockbox/internal/causal"
 	"lockbox/internal/compact"
 )
@@ -21,6 +23,11 @@ func (v *Version) Echo() Draft {
 
 // Echoed reports whether only an echo has replaced v. To strike v would end that.
 func (v *Version) Echoed() bool { return v.by.echo }
+
+// EchoedByAuthor is Echoed for an echo that v's own author wrote.
+func (v *Version) EchoedByAuthor() bool {
+	return v.by.echo && slices.Index(v.by.Authors, v.Author) == 0
+}
 
 func (m *Meta) isEcho() bool {
 	o := m.extra().Origin

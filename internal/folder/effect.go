@@ -247,8 +247,19 @@ func (t *lineage) file(v *Version, at Link, by Removal, next *Version) Keepsake 
 	return k
 }
 
-// Expects reports whether something here replaces a version that has yet to arrive.
-func (t *records) Expects(d causal.Dot) bool { return t.hasRows(key(expectedRows, nil, dotKey(d))) }
+// Expected returns those of some versions, yet to arrive, that something here replaces.
+func (t *records) Expected(among causal.Set) (dots causal.Set) {
+	for rest := among; len(rest) > 0; {
+		chain := rest[0].Chain
+		for k := range t.rows.Scan(key(expectedRows, chain[:]), "") {
+			dots.Add(lastDot(k[:1+dotKeySize]))
+		}
+		for len(rest) > 0 && rest[0].Chain == chain {
+			rest = rest[1:]
+		}
+	}
+	return dots.Intersect(among)
+}
 
 // Outdated reports whether a later version of v's file is waiting for its content.
 func (t *records) Outdated(v *Version) bool {

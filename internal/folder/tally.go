@@ -12,6 +12,37 @@ type tally struct {
 	// contested has the names that have copies, in the first dir of their group.
 	contested map[Link]bool
 	paused    bool // while the directories are loaded
+
+	batching bool
+	// open has the crowded names that a batch has yet to count again.
+	open []openName
+}
+
+type openName struct {
+	dir    *dir
+	name   string
+	before []shownCopy
+}
+
+// crowded is the size of a row of claims from which a batch puts off counting it.
+const crowded = 128
+
+// Batch runs changes that do not read the view. Counting a name costs in step with
+// the versions that claim it, so one that has many is counted once, at the end.
+func (t *naming) Batch(changes func()) {
+	outer := t.tally.batching
+	t.tally.batching = true
+	changes()
+	if t.tally.batching = outer; !outer {
+		t.countOpen()
+	}
+}
+
+func (t *naming) countOpen() {
+	for _, o := range t.tally.open {
+		t.changed(t.group(o.dir), o.name, o.before)
+	}
+	t.tally.open = nil
 }
 
 // Count returns the number of files and links, and how many are conflict copies.
@@ -79,8 +110,19 @@ func (t *naming) changing(d *dir, name string, change func()) {
 		return
 	}
 	g := t.group(d)
+	if slices.ContainsFunc(t.tally.open, func(o openName) bool { return o.dir == g[0] && o.name == name }) {
+		change()
+		return
+	}
 	before := t.account(g, name, -1)
-	change()
+	if change(); t.tally.batching && len(t.rows.Get(key(nameRows, d.id[:], name))) >= crowded {
+		t.tally.open = append(t.tally.open, openName{g[0], name, before})
+	} else {
+		t.changed(g, name, before)
+	}
+}
+
+func (t *naming) changed(g group, name string, before []shownCopy) {
 	after := t.account(g, name, +1)
 	t.notify(g, name)
 	t.notifyCopies(g, before, after)
@@ -89,6 +131,7 @@ func (t *naming) changing(d *dir, name string, change func()) {
 // changingDir runs change, which lists or unlists d. If d has a twin, their
 // contents merge or part, and are counted afresh.
 func (t *naming) changingDir(d *dir, change func()) {
+	t.countOpen() // Their groups may be about to change.
 	siblings := func() group { return t.group(d.parent).sub(d.name) }
 	recount := func(sign int) {
 		if t.countTree(siblings(), sign); !d.listed {
@@ -102,7 +145,8 @@ func (t *naming) changingDir(d *dir, change func()) {
 	if twinned {
 		recount(-1)
 	}
-	if t.changing(d.parent, d.name, change); twinned {
+	t.changing(d.parent, d.name, change)
+	if t.countOpen(); twinned {
 		recount(+1)
 	}
 }

@@ -169,7 +169,7 @@ type Version struct {
 // Removal says what replaced a version.
 type Removal struct {
 	Dot causal.Dot // zero for a checkpoint
-	// Authors has the author, or a checkpoint's signers.
+	// Authors has the author and, for an echo, its original's, or a checkpoint's signers.
 	Authors []circle.DeviceID
 	Time    int64
 	// Deleted says that nothing was put in its place.
@@ -187,10 +187,15 @@ func (v *Version) removal(ref causal.Ref, old *Version) Removal {
 	if old != nil {
 		ref = old.original()
 	}
-	return Removal{
+	by := Removal{
 		Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, Time: v.Time, order: v.Order,
 		Deleted: v.Strike || v.Kind == Deleted || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
 	}
+	// Whoever wrote the original answers for what its echo replaces.
+	if o := v.extra().Origin; v.isEcho() && !by.echo && o.Author != v.Author {
+		by.Authors, by.Time = append(by.Authors, o.Author), o.Time
+	}
+	return by
 }
 
 func appendRemoval(b []byte, by Removal) []byte {

@@ -33,7 +33,8 @@ type archive struct {
 	stranded causal.Set
 	// unproven has the versions whose content has never been here, nor on two members.
 	unproven causal.Set
-	closed   []causal.ChainID
+	// closed has the chains that have forked, by their first dots.
+	closed causal.Set
 }
 
 // An arrival is a version on its way into the archive.
@@ -102,6 +103,8 @@ type intake struct {
 	forked   []causal.ChainID
 }
 
+func (in *intake) full() bool { return len(in.accepted) >= 2*step }
+
 func (in *intake) accept(x *arrival) {
 	in.accepted = append(in.accepted, x)
 	in.dots.Add(x.Header.Dot)
@@ -164,12 +167,12 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	}
 	a.tree.SetNow(a.r.cfg.Now().UnixNano())
 	versions := make([]*folder.Version, len(in.accepted))
-	for i, x := range in.accepted {
-		versions[i] = a.enter(x, segment)
-	}
-	for _, t := range in.before {
-		a.r.committer.advance(t.Chain, in.accepted[0].lane)
-	}
+	a.tree.Batch(func() {
+		for i, x := range in.accepted {
+			versions[i] = a.enter(x, segment)
+		}
+	})
+	a.r.committer.advance(in.accepted[0].lane, in.before...)
 	a.r.snapshots.touch()
 	a.r.space.noteGrowth()
 	if a.tree.HasChores() {
@@ -271,11 +274,13 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 func (a *archive) prove(dots causal.Set) {
 	a.unproven.RemoveAll(dots)
 	a.tree.SetNow(a.r.cfg.Now().UnixNano())
-	for d := range dots.Intersect(a.tree.Waiting).All() {
-		if v := a.tree.Get(d); v != nil {
-			a.tree.Show(v)
+	a.tree.Batch(func() {
+		for d := range dots.Intersect(a.tree.Waiting).All() {
+			if v := a.tree.Get(d); v != nil {
+				a.tree.Show(v)
+			}
 		}
-	}
+	})
 }
 
 // lose is called when some stored envelopes prove damaged. Their files stay
@@ -301,9 +306,10 @@ func (a *archive) lose(dots causal.Set) {
 
 // close gives up a chain that has forked. Each side says again what it has of it.
 func (a *archive) close(c causal.ChainID) {
-	if !slices.Contains(a.closed, c) {
+	if first := (causal.Dot{Chain: c, Seq: 1}); !a.closed.Has(first) {
+		a.closed.Add(first)
 		floor := a.log.Floor(c)
-		floor.Closed, a.closed = true, append(a.closed, c)
+		floor.Closed = true
 		a.retract(floor)
 	}
 }
@@ -320,7 +326,7 @@ func (a *archive) retract(to causal.Tip) {
 	r.committer.disown(lost)
 	r.committer.retract(a.log.Frontier.Tip(to.Chain))
 	for _, p := range r.book.Peers {
-		a.distrust(p)
+		a.distrust(p, causal.Set{{Chain: to.Chain}})
 	}
 	r.mender.soon()
 }

@@ -130,7 +130,8 @@ func (c *checkpoints) receive(f *flow, k *causal.Checkpoint, proposal bool) {
 	r := c.r
 	kept := c.keep(k, func() bool {
 		if !proposal || !f.live() {
-			return f.live()
+			// One that an honest member has taken on is never refused, or devices would differ.
+			return f.live() && !r.archive.log.Overloads(k, f.session.peer)
 		}
 		ours := c.compute()
 		if ours == nil || ours.ID != k.ID || len(k.Signers) > 1 || !k.SignedBy(f.session.peer) {
@@ -218,7 +219,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		r.catchUp.partial, r.catchUp.asked = true, nil
 	}
 	// Peers' copies on a closed chain were distrusted, and k now says which branch is meant.
-	settled := slices.ContainsFunc(a.closed, func(c causal.ChainID) bool { return covered.Tip(c) > had.Tip(c) })
+	settled := slices.ContainsFunc(a.closed, func(s causal.Span) bool { return covered.Tip(s.Chain) > had.Tip(s.Chain) })
 	for f := range r.peers.flows() {
 		if settled && f.reported() {
 			f.askDue = &copies.Ask{Content: math.MaxUint32}
@@ -234,9 +235,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 func (c *checkpoints) load(k *causal.Checkpoint) {
 	r, a := c.r, &c.r.archive
 	forked := a.forked()
-	for _, t := range a.log.Adopt(k) {
-		r.committer.advance(t.Chain, lane.Urgent)
-	}
+	r.committer.advance(lane.Urgent, a.log.Adopt(k)...)
 	c.ids = nil
 	for _, k := range a.log.Checkpoints() {
 		c.ids = append(c.ids, k.ID)
@@ -250,9 +249,14 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 }
 
 // forked returns the dots of closed chains that no checkpoint covers.
-func (a *archive) forked() (dots causal.Set) {
-	for _, c := range a.closed {
-		dots.AddSpan(causal.Span{Chain: c, From: a.log.Frontier.Tip(c).Seq + 1, To: causal.MaxSeq})
+func (a *archive) forked() causal.Set { return a.forkedOf(a.closed) }
+
+// forkedOf is forked for the chains that among has.
+func (a *archive) forkedOf(among causal.Set) (dots causal.Set) {
+	for _, s := range among {
+		if a.closed.Has(causal.Dot{Chain: s.Chain, Seq: 1}) {
+			dots.AddSpan(causal.Span{Chain: s.Chain, From: a.log.Frontier.Tip(s.Chain).Seq + 1, To: causal.MaxSeq})
+		}
 	}
 	return dots
 }

@@ -129,15 +129,16 @@ func (s *space) scrub() error {
 }
 
 // equalContent reports whether two contents of one size can be read, and are equal.
-func equalContent(s content.Store, a, b content.Ref) bool {
+// It gives up after so many steps, each over a hole or a megabyte.
+func equalContent(s content.Store, a, b content.Ref, steps int) bool {
 	first, second := content.NewReader(s, a), content.NewReader(s, b)
 	defer first.Close()
 	defer second.Close()
 	first.Frugal, second.Frugal = true, true
 	ours, theirs := make([]byte, min(a.Size, 1<<20)), make([]byte, min(a.Size, 1<<20))
-	for off := int64(0); off < a.Size; {
+	for off := int64(0); off < a.Size; steps-- {
 		end, hole, err := first.Run(off)
-		if other, alsoHole, otherErr := second.Run(off); err != nil || otherErr != nil {
+		if other, alsoHole, otherErr := second.Run(off); err != nil || otherErr != nil || steps == 0 {
 			return false
 		} else if hole && alsoHole {
 			off = min(end, other)

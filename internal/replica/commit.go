@@ -41,10 +41,15 @@ func (c *committer) wake(l lane.Lane) {
 	}
 }
 
-// advance is called when a chain's tip has moved, and its headers are appended.
-func (c *committer) advance(chain causal.ChainID, l lane.Lane) {
-	c.behind.Add(causal.Dot{Chain: chain, Seq: 1})
-	c.wake(l)
+// advance is called when some chains' tips have moved, and their headers are appended.
+func (c *committer) advance(l lane.Lane, tips ...causal.Tip) {
+	var chains causal.Set
+	for _, t := range tips {
+		chains.Add(causal.Dot{Chain: t.Chain, Seq: 1})
+	}
+	if c.behind.AddAll(chains); len(tips) > 0 {
+		c.wake(l)
+	}
 }
 
 // hold is called when all of v's content is here.
@@ -52,7 +57,7 @@ func (c *committer) hold(v *folder.Version, l lane.Lane) {
 	c.pending[l].Add(v.Dot)
 	c.r.cache.forget(v.Dot)
 	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
-	c.r.space.claimed += v.Content.Size
+	addSize(&c.r.space.claimed, v.Content.Size)
 	c.wake(l)
 }
 
@@ -123,17 +128,16 @@ func (c *committer) commit(l lane.Lane) {
 
 func (c *committer) publish(tips []causal.Tip, group causal.Set) {
 	r, book := c.r, &c.r.book
+	var current causal.Set
 	tips = slices.DeleteFunc(tips, func(t causal.Tip) bool {
 		now := r.archive.log.Frontier.Tip(t.Chain)
 		if now == t {
-			c.behind.Remove(causal.Dot{Chain: t.Chain, Seq: 1})
+			current.Add(causal.Dot{Chain: t.Chain, Seq: 1})
 		}
-		if now.Seq < t.Seq || now.Closed != t.Closed || t.Seq <= book.Frontier.Tip(t.Chain).Seq {
-			return true
-		}
-		book.Frontier.Put(t)
-		return false
+		return now.Seq < t.Seq || now.Closed != t.Closed || t.Seq <= book.Frontier.Tip(t.Chain).Seq
 	})
+	c.behind.RemoveAll(current)
+	book.Frontier.PutAll(tips)
 	// A version is no copy unless it can be passed on.
 	var gained causal.Set
 	for _, s := range group.Minus(book.Content).Minus(r.archive.missing) {

@@ -93,7 +93,7 @@ func (n *fence) settle() {
 	for v := range r.archive.tree.Each(n.twice(n.leaving, func(f *flow) causal.Set { return f.yes })) {
 		if !r.pins.covers(v) && !open.Has(v.Dot) {
 			gone.Add(v.Dot)
-			r.space.garbage += v.Content.Size
+			addSize(&r.space.garbage, v.Content.Size)
 			r.health.tap(Event{Kind: ContentDropped, ID: v.ID, Version: v})
 		}
 	}

@@ -31,7 +31,7 @@ func (h *historian) retired(v *folder.Version, k folder.Keepsake) {
 	if h.versions++; k.Guessed {
 		h.unmeasured.Add(v.Dot)
 	} else {
-		h.bytes += k.Cost
+		addSize(&h.bytes, k.Cost)
 	}
 	if k.Guessed || h.versions%64 == 0 || k.Cost > 1<<20 || h.r.cfg.Retention.Age == folder.None {
 		h.r.space.soon()
@@ -95,7 +95,7 @@ func (h *historian) measure() {
 		}
 		tree.SetCost(v, cost)
 		h.unmeasured.Remove(d)
-		h.bytes += cost
+		addSize(&h.bytes, cost)
 	}
 }
 
@@ -156,7 +156,7 @@ func (h *historian) expire(v *folder.Version) {
 	if !r.archive.tree.Past.Has(v.Dot) {
 		return
 	}
-	r.space.garbage += r.archive.tree.Cost(v)
+	addSize(&r.space.garbage, r.archive.tree.Cost(v))
 	r.archive.tree.Expire(v)
 	r.checkpoints.forgetDue = true
 	r.snapshots.touch()

@@ -7,7 +7,6 @@ import (
 
 	"lockbox/internal/causal"
 	"lockbox/internal/folder"
-	"lockbox/internal/lane"
 	"lockbox/internal/store"
 )
 
@@ -104,14 +103,16 @@ func (m *mender) write(drafts []folder.Draft) error {
 // in reach has supplied them. Otherwise they would block their chains for good.
 func (m *mender) giveUpMissing() {
 	a := &m.r.archive
-	for d := range slices.Clone(a.missing).All() {
+	if len(a.missing) == 0 {
+		return
+	}
+	// A false checkpoint can list billions that do not exist, so those are never walked.
+	kept := a.kept()
+	a.missing.RemoveAll(a.tree.Expected(a.missing.Minus(kept)))
+	for d := range a.missing.Intersect(kept).All() {
 		v := a.tree.Get(d)
 		switch {
-		case !a.missing.Has(d):
-		case v == nil:
-			if a.tree.Expects(d) {
-				a.missing.Remove(d)
-			}
+		case !a.missing.Has(d) || v == nil:
 		case v.Kind == folder.Stub && a.tree.Waiting.Has(d):
 		case a.log.Covered().Has(d):
 			if a.missing.Remove(d); a.tree.Shown.Has(d) {
@@ -156,11 +157,19 @@ func (m *mender) restate() error {
 	return err
 }
 
+// doubtful returns the versions that may never be whole. A bare header is one,
+// whatever its sender said of it.
+func (m *mender) doubtful() causal.Set {
+	a := &m.r.archive
+	bare := a.missing.Intersect(a.tree.Waiting)
+	return a.unproven.Union(bare)
+}
+
 // abandon gives up the versions whose content no member has, nor two ever had: their
 // author is gone, or has lost them. What they would have replaced is saved again.
 func (m *mender) abandon() error {
 	r, a := m.r, &m.r.archive
-	none, _ := r.book.Count(a.unproven.Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Minus(r.committer.undurable()))
+	none, _ := r.book.Count(m.doubtful().Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Minus(r.committer.undurable()))
 	flows := slices.Collect(r.peers.flows())
 	if len(none) == 0 || len(flows) < len(r.book.Peers) {
 		m.suspects, m.rounds = nil, 0
@@ -198,9 +207,9 @@ func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 		a.missing.RemoveAll(dots.Minus(a.kept()))
 		r.snapshots.lost.RemoveAll(dots)
 	}
-	for d := range dots.All() {
+	for d := range dots.Intersect(m.doubtful()).All() {
 		v := tree.Get(d)
-		if v == nil || !a.unproven.Has(d) || v.Superseded && !all || tree.Shown.Has(d) && !shownToo {
+		if v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) || v.Superseded && !all || tree.Shown.Has(d) && !shownToo {
 			continue
 		}
 		var drafts []folder.Draft
@@ -212,48 +221,4 @@ func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 		}
 	}
 	return nil
-}
-
-// dropDuplicates frees the content of files that are stored twice. It lets go of the
-// lock meanwhile.
-func (m *mender) dropDuplicates() error {
-	r, tree := m.r, m.r.archive.tree
-	var later []folder.Duplicate
-	defer func() { tree.KeepDuplicates(later) }()
-	var struck []*folder.Version
-	for _, d := range tree.TakeDuplicates() {
-		keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)
-		switch {
-		case keep == nil || drop == nil || !tree.Shown.Has(d.Keep) || drop.Kind == folder.Stub:
-		case !r.book.Content.Has(d.Keep) || len(r.book.Holders(d.Keep)) < min(2, len(r.book.Peers)+1) || !r.committer.has(d.Drop) && tree.Shown.Has(d.Drop):
-			later, m.hopeful = append(later, d), true
-		case !r.committer.has(d.Drop):
-			r.historian.expire(drop) // Whoever struck it has compared them.
-		case sameBytes(r, keep, drop):
-			struck = append(struck, keep, drop)
-		}
-	}
-	var refs []causal.Ref
-	for pair := range slices.Chunk(struck, 2) {
-		if keep, drop := tree.Get(pair[0].Dot), tree.Get(pair[1].Dot); keep != nil && drop != nil && tree.Redundant(keep, drop) {
-			refs = append(refs, drop.Ref())
-		}
-	}
-	err := m.write(folder.Strikes(refs))
-	for pair := range slices.Chunk(struck, 2) {
-		if drop := tree.Get(pair[1].Dot); drop != nil && tree.Shown.Has(pair[0].Dot) {
-			r.historian.expire(drop)
-		}
-	}
-	return err
-}
-
-// sameBytes compares two contents, since a sum is only its author's claim. It lets
-// go of the lock meanwhile.
-func sameBytes(r *Replica, a, b *folder.Version) bool {
-	lease := r.Lease(lane.Bulk)
-	defer lease.Release()
-	lease.Pin(a.Content)
-	lease.Pin(b.Content)
-	return unlocked(r, func() bool { return equalContent(lease.Local(), a.Content, b.Content) })
 }

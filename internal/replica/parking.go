@@ -37,7 +37,7 @@ func (p *parking) add(x *arrival) {
 // release offers whatever can now go on, and reports whether anything has.
 func (p *parking) release(in *intake) (moved bool) {
 	for i := range p.chains {
-		for list := &p.chains[i]; len(*list) > 0 && in.offer((*list)[0]); moved = true {
+		for list := &p.chains[i]; len(*list) > 0 && !in.full() && in.offer((*list)[0]); moved = true {
 			p.bytes -= pop(list).size()
 		}
 	}

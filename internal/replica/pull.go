@@ -52,10 +52,12 @@ type pulling struct {
 }
 
 func (f *flow) noteTips(tips causal.Frontier) {
+	var ahead causal.Set
 	for _, t := range tips {
-		f.lead.RemoveSpan(causal.Span{Chain: t.Chain, From: t.Seq + 1, To: causal.MaxSeq})
-		f.lead.AddSpan(causal.Span{Chain: t.Chain, From: f.r.archive.log.Frontier.Tip(t.Chain).Seq + 1, To: t.Seq})
+		ahead.AddSpan(causal.Span{Chain: t.Chain, From: f.r.archive.log.Frontier.Tip(t.Chain).Seq + 1, To: t.Seq})
 	}
+	f.lead.RemoveAll(tips.Beyond())
+	f.lead.AddAll(ahead)
 }
 
 // trimLead drops from the lead what has arrived, or never will.

@@ -231,7 +231,9 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 		}
 	}
 	if len(versions) > 0 || d.Checkpoint != nil {
-		f.takeVersions(l, versions)
+		if f.takeVersions(l, versions); !f.live() {
+			return nil
+		}
 	}
 	if d.Pulled {
 		r.puller.answered(f)
@@ -258,7 +260,23 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 }
 
 // takeVersions archives the versions that are news, and any that were waiting for them.
+// No honest frame has more than a step of them. Between steps it lets go of the lock,
+// so that an eviction need not wait, and ends the rest.
 func (f *flow) takeVersions(l lane.Lane, versions []*arrival) {
+	for {
+		n := min(len(versions), step)
+		more := f.takeStep(l, versions[:n])
+		if versions = versions[n:]; !more && len(versions) == 0 {
+			return
+		}
+		if f.r.mu.Yield(); !f.live() {
+			return
+		}
+	}
+}
+
+// takeStep reports whether more of the parked versions may be ready.
+func (f *flow) takeStep(l lane.Lane, versions []*arrival) (more bool) {
 	r := f.r
 	in := intake{archive: &r.archive}
 	for _, x := range versions {
@@ -279,11 +297,12 @@ func (f *flow) takeVersions(l lane.Lane, versions []*arrival) {
 	// A full disk acknowledges nothing, and pulls again once it has room.
 	if _, err := in.finish(); err != nil {
 		r.puller.refused(f)
-		return
+		return false
 	}
 	for _, x := range in.accepted {
 		if !x.Covered {
 			x.from.noteSent(x.Header.Dot)
 		}
 	}
+	return in.full()
 }

@@ -120,7 +120,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	if !f.report.Apply(&n.News) {
 		return errors.New("the peer claims to hold too much")
 	}
-	a.distrust(f.report)
+	a.distrust(f.report, n.Gained)
 	if n.Checkpoints != nil {
 		f.checkpoints = n.Checkpoints
 	}
@@ -149,7 +149,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 // completeReport is called when nothing in the peer's report is from before the flow.
 func (f *flow) completeReport() {
 	r := f.r
-	r.archive.distrust(f.report)
+	r.archive.distrust(f.report, r.archive.closed)
 	if !f.report.Headers.Includes(f.remembered) {
 		f.forgetSent()
 		r.snapshots.soon()
@@ -220,8 +220,7 @@ func (a *archive) forks(t causal.Tip) bool {
 }
 
 // distrust takes from a report the copies that may be of another branch of a fork.
-func (a *archive) distrust(p *copies.Report) {
-	for _, c := range a.closed {
-		p.Content.RemoveSpan(causal.Span{Chain: c, From: a.log.Frontier.Tip(c).Seq + 1, To: causal.MaxSeq})
-	}
+// It looks only at the chains that among has.
+func (a *archive) distrust(p *copies.Report, among causal.Set) {
+	p.Content.RemoveAll(a.forkedOf(among))
 }

@@ -165,7 +165,7 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r.store.Index.SkipPast(s.position - 1)
 	for _, t := range a.log.Frontier {
 		if t.Closed {
-			a.closed = append(a.closed, t.Chain)
+			a.closed.Add(causal.Dot{Chain: t.Chain, Seq: 1})
 		}
 	}
 	return packsIntact
@@ -258,15 +258,15 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		}
 		r.rewrapper.auditDue = r.rewrapper.auditDue || c.Flawed && saved != nil
 		marks := sync.OnceValue(func() causal.Set { return s.marksOf(num, c) })
-		for i := range c.Items {
-			x := &arrival{Item: c.Items[i]}
-			x.own = x.Header.Author == r.self && !x.Received && !erased
-			if s.torn(x, marks) {
-				continue
-			} else if x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil {
-				s.replayOne(x, num, saved)
+		a.tree.Batch(func() {
+			for i := range c.Items {
+				x := &arrival{Item: c.Items[i]}
+				x.own = x.Header.Author == r.self && !x.Received && !erased
+				if !s.torn(x, marks) && (x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil) {
+					s.replayOne(x, num, saved)
+				}
 			}
-		}
+		})
 		marked := c.Marks.Minus(a.log.Dead())
 		a.prove(marked)
 		r.wants.damaged.AddAll(marked.Minus(saved).Intersect(a.tree.Shown).Minus(r.committer.undurable()))

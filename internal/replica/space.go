@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/store"
 )
@@ -53,6 +54,9 @@ type space struct {
 	periodAt time.Time
 	scrubbed int
 }
+
+// addSize adds a size that a version states, and stops short of overflowing.
+func addSize(sum *int64, size int64) { *sum = min(*sum+size, content.MaxSize) }
 
 func (s *space) soon() { s.due.within(s.r, Upkeep, 0) }
 

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/content"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+)
+
+// dropDuplicates frees the content of files that are stored twice. It lets go of the
+// lock meanwhile.
+//
+// Either version may be a thief's, which an undo will remove. So the other is never
+// struck: its author says it again with the content that is kept. It leaves history
+// early only if the two have different authors, of whom one is then honest.
+func (m *mender) dropDuplicates() error {
+	r, tree := m.r, m.r.archive.tree
+	var later, ours []folder.Duplicate
+	defer func() { tree.KeepDuplicates(later) }()
+	for _, d := range tree.TakeDuplicates() {
+		keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)
+		shown := tree.Shown.Has(d.Drop)
+		switch {
+		case keep == nil || drop == nil || !tree.Shown.Has(d.Keep) || drop.Kind == folder.Stub:
+		case shown && !r.log.Live(drop.Author), !shown && (!drop.EchoedByAuthor() || keep.Author == drop.Author):
+		case shown && (drop.Author != r.self || !r.committer.has(d.Drop)),
+			!r.book.Content.Has(d.Keep) || len(r.book.Holders(d.Keep)) < min(2, len(r.book.Peers)+1):
+			later, m.hopeful = append(later, d), true
+		case r.committer.has(d.Drop) && !sameBytes(r, keep, drop):
+		case shown:
+			ours = append(ours, d)
+		case tree.Past.Has(d.Drop):
+			r.historian.expire(tree.Get(d.Drop))
+		}
+	}
+	return m.share(ours, &later)
+}
+
+// share replaces this device's duplicates, and adds them to those that are to expire.
+func (m *mender) share(pairs []folder.Duplicate, later *[]folder.Duplicate) error {
+	tree := m.r.archive.tree
+	for some := range slices.Chunk(pairs, step) {
+		var drafts []folder.Draft
+		for _, d := range some {
+			keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)
+			if keep == nil || drop == nil || !tree.Redundant(keep, drop) ||
+				slices.ContainsFunc(drafts, func(made folder.Draft) bool { return made.Replaces[0] == drop.Ref() }) {
+				continue
+			}
+			echo := drop.Echo()
+			echo.Content = keep.Content
+			drafts, *later = append(drafts, echo), append(*later, d)
+		}
+		if err := m.write(drafts); err != nil {
+			return err
+		} else if len(drafts) > 0 {
+			m.soon()
+		}
+		m.r.mu.Yield()
+	}
+	return nil
+}
+
+// sameBytes compares two contents, since a sum is only its author's claim. It lets
+// go of the lock meanwhile.
+func sameBytes(r *Replica, a, b *folder.Version) bool {
+	lease := r.Lease(lane.Bulk)
+	defer lease.Release()
+	lease.Pin(a.Content)
+	lease.Pin(b.Content)
+	return unlocked(r, func() bool {
+		// A tree that repeats its chunks can take years to read.
+		chunks := map[content.ChunkID]bool{}
+		walker := r.stock.Walker(func(ref content.Ref) { chunks[ref.ID] = true })
+		return walker.Whole(a.Content) && walker.Whole(b.Content) && equalContent(lease.Local(), a.Content, b.Content, 2*len(chunks))
+	})
+}
