@@ -44,6 +44,8 @@ Percentages are the transfer's share of 50 Mbit/s at 30 ms, beside one download 
 - **A lazy sender looked like a slow path.** In the lab, saves of 30 kB took 100 to 200 ms on paths whose only history was the rush of setup. A train
   that nothing held back no longer lowers the rate, and one bad spell is forgotten. `office-day` went from 76 to 70 ms at p99, on a busy machine.
 - **Copies to other peers did too.** With three at once, each path seemed a third as fast. All of a device's paths therefore count into one total.
+- **The layer above gave way for us.** With format 2 the share behind 200 ms fell from 43% to 12%. A trace showed a window that was never full: the receiver asks for
+  less when answers are slow, and the download's queue made them slow. It now allows for the link's own round trip.
 - **After an outage nothing was sent for 2.6 s.** QUIC doubles its waits, and our probe could not get into its full queue of datagrams. The window is
   now told to QUIC as a time, so it sets its own timer for the probe.
 

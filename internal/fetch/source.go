@@ -29,6 +29,8 @@ const (
 
 // Source is a peer that can be asked for chunks.
 type Source struct {
+	// RoundTrip, if set, returns that of the link's packets just now.
+	RoundTrip func() time.Duration
 	// Holds reports whether the peer has said that it has a version's content.
 	Holds func(causal.Dot) bool
 	// Wake asks for a call of Requests.
@@ -59,6 +61,15 @@ type request struct {
 	at      time.Time
 	// void is set once the job has been handed back for others to do.
 	void bool
+}
+
+// prompt is how soon an answer can come. A queue that other traffic has built is
+// no reason to ask for less: that would only give it the whole link.
+func (s *Source) prompt() time.Duration {
+	if s.RoundTrip == nil {
+		return s.quickest
+	}
+	return s.quickest + s.RoundTrip()
 }
 
 func (s *Source) hasRoom() bool {
@@ -151,7 +162,7 @@ func (x *Fetcher) Served(s *Source, l lane.Lane, n uint64, refused bool, now tim
 		if s.inFlight -= q.cost; s.quickest == 0 || took < s.quickest {
 			s.quickest = took
 		}
-		if took < s.quickest+queueTime {
+		if took < s.prompt()+queueTime {
 			s.window = min(s.window+q.cost, maxWindow)
 		} else {
 			s.window = max(s.window-q.cost, minWindow)

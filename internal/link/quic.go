@@ -109,6 +109,14 @@ func (c *Conn) RTT() time.Duration {
 	return 0
 }
 
+// RoundTrip returns the recent round trip, or 0 if the Conn is not QUIC.
+func (c *Conn) RoundTrip() time.Duration {
+	if q, ok := c.carrier.(*quicCarrier); ok {
+		return q.RTT()
+	}
+	return 0
+}
+
 // Expect returns how long n bytes should take to be sent and acknowledged, or 0
 // if that is not known.
 func (c *Conn) Expect(n int) time.Duration {

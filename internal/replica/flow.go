@@ -63,6 +63,9 @@ func newFlow(s *Session) *flow {
 		},
 		Wake: func() { f.wake(lane.Urgent) },
 	}
+	if link, ok := s.link.(measuredLink); ok {
+		f.source.RoundTrip = link.RoundTrip
+	}
 	r.wants.fetcher.AddSource(f.source)
 	r.wants.flows++
 	r.wants.recount()

@@ -8,6 +8,8 @@ type measuredLink interface {
 	Expect(n int) time.Duration
 	// Silent reports whether the acknowledgement of packets is overdue.
 	Silent() bool
+	// RoundTrip is that of packets just now, queues included, or 0 if it is not known.
+	RoundTrip() time.Duration
 }
 
 // A hedge says when a save that went to one peer goes to the others regardless.
