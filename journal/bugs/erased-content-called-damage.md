@@ -15,4 +15,7 @@ a time, like a flipped bit.
 stop an offline laptop from listing its folder. An emptied device that reached only a damaged one could still call
 the damaged files missing, until [that was closed too](refill-ended-too-soon.md).
 
-**Test.** `TestEmptiedStoreRefillsAndCountsAsNoCopy`, which now accepts only `catching-up`.
+**Test.** `TestEmptiedStoreRefillsAndCountsAsNoCopy`.
+
+**In format 2** lost content no longer bears on which files exist, so the worse half cannot happen. Such a device lists its folder,
+fetches a file as it is read, and again says `damaged` if no holder is in reach.

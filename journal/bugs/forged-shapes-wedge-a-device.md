@@ -9,5 +9,5 @@ each chunk takes a 128 KiB buffer. Runs were told apart by number alone.
 **What let it in.** No honest device makes these shapes.
 
 **Fix and test.** A write names 1,024 at most, read-ahead counts chunks too, and a run includes its author.
-`TestNameWithTooManyHeadsCanBeWritten`, `TestTinyChunksDoNotFillMemory` and `TestBorrowedRunDoesNotDelayItsOwner`
+`TestNameWithTooManyHeadsCanBeWritten`, `TestTinyChunksDoNotFillMemory` and `TestBorrowedNonceDoesNotDelayItsOwner`
 hold it.

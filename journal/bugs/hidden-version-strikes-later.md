@@ -10,5 +10,5 @@ whatever it named.
 simulator's thief runs the honest code.
 
 **Fix and test.** A line's id commits to its author and run, and the gate in checks it. A version that shares its
-place with a shown one takes effect at once, where undo sees it. `TestVersionOnAnotherDevicesLineIsRefused`,
+place with a shown one takes effect at once, where undo sees it. `TestVersionOnAnotherDevicesChainIsRefused`,
 `TestUndoFindsWhatAThiefHid` and `TestRandomHostileVersions` hold it.

@@ -13,4 +13,4 @@ and too low, so waiting for two copies still ended.
 
 **Fix.** Such an announcement now counts as said in this flow.
 
-**Test.** `TestLateSurveyKeepsAnAnnouncedCopy`.
+**Test.** `TestCopyThatIsAnnouncedAsDevicesMeetIsCounted`.

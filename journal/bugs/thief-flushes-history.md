@@ -12,4 +12,4 @@ which the replica did not.
 
 **Fix and test.** See [history](../history.md) for the first. The clock is now set as a version arrives, headers get
 a mark with that time, and a start replays versions in the order of their marks.
-`TestThiefCannotFlushWhatTheStolenDeviceWrote` and `TestStubDoesNotAgeHistory` hold it.
+`TestThiefCannotFlushWhatTheStolenDeviceWrote` and `TestHistoryAgesFromTheDeletion` hold it.
