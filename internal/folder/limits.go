@@ -23,6 +23,12 @@ func (s pathSize) plus(name string) pathSize { return pathSize{s.depth + 1, s.le
 
 func (s pathSize) allowed() bool { return s.depth <= MaxDepth && s.length-1 <= MaxPath }
 
+// absurd reports whether a path is longer than moves made apart could explain.
+func (s pathSize) absurd() bool { return s.depth > 4*MaxDepth || s.length > 4*MaxPath }
+
+// namesKept is how much of such a path is shown.
+const namesKept = 4
+
 func (w View) measure(path string) (s pathSize) {
 	for d := w.t.dirs[w.dir]; d != nil && d.parent != nil; d = d.parent {
 		s = s.plus(d.name)

@@ -150,17 +150,38 @@ func (t *Tree) Load(r *compact.Reader) {
 	}
 	r.Flags(&t.orphans)
 	t.tally.paused = true
-	for k, value := range t.rows.Scan(string(dirRows), "") {
-		d := t.dir(DirID([]byte(k[1:])))
-		t.decodeDir(d, compact.NewReader(value))
-		t.reseat(d)
-	}
+	t.loadDirs()
 	t.order = r.Uvarint()
 	t.tally = tally{files: int(r.Uvarint()), copies: int(r.Uvarint()), contested: map[Link]bool{}}
 	for _, l := range compact.ReadList(r, readLink) {
 		t.tally.contested[l] = true
 	}
 	t.duplicates = compact.ReadList(r, func(r *compact.Reader) Duplicate { return Duplicate{causal.ReadDot(r), causal.ReadDot(r)} })
+}
+
+// loadDirs places each directory after its parent, so that it need not look for a
+// cycle among all its ancestors.
+func (t *placing) loadDirs() {
+	var all []*dir
+	unplaced := map[*dir]bool{}
+	for k, value := range t.rows.Scan(string(dirRows), "") {
+		d := t.root
+		if id := DirID([]byte(k[1:])); id != d.id {
+			d = newDir(id)
+			t.dirs[id], all, unplaced[d] = d, append(all, d), true
+		}
+		t.decodeDir(d, compact.NewReader(value))
+	}
+	for _, d := range all {
+		var line []*dir
+		for ; unplaced[d]; d, _ = t.wanted(d) {
+			delete(unplaced, d)
+			line = append(line, d)
+		}
+		for _, d := range slices.Backward(line) {
+			t.place(d)
+		}
+	}
 }
 
 func (d *dir) encode() []byte {

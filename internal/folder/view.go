@@ -253,11 +253,16 @@ func (t *naming) linkPath(l Link) (path string) {
 	return joinPath(path, l.Name)
 }
 
-// dirPath returns d's path, and whether that starts at the root.
+// dirPath returns d's path, and whether that starts at the root. Of an absurd one
+// it gives only the end, so that a report on a thief's directories stays linear.
 func (t *naming) dirPath(d *dir) (path string, rooted bool) {
 	var parts []string
-	for ; d.parent != nil; d = d.parent {
-		parts = append(parts, d.name)
+	var size pathSize
+	for ; d.parent != nil && !size.absurd(); d = d.parent {
+		parts, size = append(parts, d.name), size.plus(d.name)
+	}
+	if d.parent != nil {
+		parts = append(parts[:namesKept], "…")
 	}
 	slices.Reverse(parts)
 	return strings.Join(parts, "/"), d == t.root

@@ -163,6 +163,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			return s.member && !slices.Contains(ids, s.peer) && (!s.caches() || !r.book.Peer(s.peer).Headers.Has(d))
 		})
 	}
+	var followed causal.Set // A thief's cut and carrier can replace each other.
 	for bare := t.bare.Has(d); ; {
 		if holders := r.book.Holders(d); enough(holders, bare) {
 			return holders, true
@@ -170,7 +171,8 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			return nil, false
 		}
 		v := r.archive.tree.Get(d)
-		if v != nil && v.ReplacedBy() != (causal.Dot{}) {
+		if v != nil && v.ReplacedBy() != (causal.Dot{}) && !followed.Has(d) {
+			followed.Add(d)
 			d = v.ReplacedBy()
 			bare = !r.author.written.Has(d) || bare
 			continue

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/causal"
+	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/copies"
 	"lockbox/internal/envelope"
@@ -250,4 +251,17 @@ func BenchmarkVersionsClaimingOneName(b *testing.B) {
 		n[0].Watch(func(folder.DirID, string) {})
 		must.Get(0, n[1].say(n[0], n[1].parcels(protocol.Notes{}, crowd(2000)...)))
 	}
+}
+
+func TestCarrierThatReplacesItselfHoldsUpNoWait(t *testing.T) {
+	w, a, b, thief, _ := robbed(t, "f0")
+	w.isolate(b)
+	receipt := a.write("f1")
+	v := forged(1, "f", content.Ref{})
+	v.Author, v.Seq, v.Replaces = thief.self, 1, []causal.Ref{receipt.Versions[0].Ref()}
+	itself := causal.Dot{Chain: causal.ChainOf(v.Author, v.Nonce), Seq: 1}
+	v.SetOrigin(&folder.Origin{Place: folder.Cut{N: 1}, Went: 1, By: folder.Removal{Dot: itself, Authors: []circle.DeviceID{thief.self}}})
+	thief.plant(a, nil, v)
+	w.run(time.Second)
+	a.wantLevel(receipt, Synced, false)
 }
