@@ -70,6 +70,8 @@ key that only an unlocked device has. Three traps turned up on paper:
 Every unlock is on two keepers, so two unbroken accounts would do. All three must answer all the same, in case one is a snapshot.
 A try that got one piece and then failed counts as "yes". That errs on the safe side.
 
+A model that had not written the scheme [has reviewed it](security-review.md#the-second-review-format-2-and-locking).
+
 ## What remains open
 
 - `restore-shares` trusts the hubs' logs and its own ledger. After a blackout, an eviction known only to another admin, or to sleeping devices, is

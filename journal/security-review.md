@@ -44,15 +44,64 @@ of the failures was the third finding.
 Nothing was found in the envelope's cryptography, the membership rule, the invite's binding to TLS, the epoch checks
 of either gate, the API socket, `get`'s handling of paths and links, or the pages' guards.
 
+## The second review: format 2 and locking
+
+Another model that had written none of it read what was added after the first release. It read whole `share`, `unlock`, `hub/vault`, the hub's shares, the
+device's and the command's locking, `causal`, `copies` and the sealing of `table`. It read most of `replica` and `folder`, and parts of `link`, `mend`,
+`content` and `admin`. It did not read `congestion`, the audit of locks, `format1`, or the cache's choice of what to drop.
+
+The question that found the most was: **what does an honest device write, or delete, because of something that a thief signed?** Undo goes by
+authors, so each such chore can pass a thief's work off as the owner's. The second was: what in a message is a count, and is anything walked one by one?
+
+| Found | Before | Now |
+|---|---|---|
+| **A thief's duplicate destroyed the original.** A device struck the one of two equal files with the higher dot, and purged it. Undo then removed the thief's. | The file was gone, and history had only the thief's copy, which a flood can keep out. | Only its author replaces a duplicate, by an echo that shares the kept content. It leaves history early only if the two authors differ. |
+| **One version could hang a device.** A carrier says what replaced it, and could name itself. A cut and a carrier can also replace each other. | A wait for a save, and the thinning of history, followed the ring for ever with the lock held. | Both stop at a version that they have met. |
+| **A checkpoint of invented chains wedged every device for good.** 46 bytes list 4,096 missing versions, and each was looked up, at every start. | 20,000 chains: not done in 50 s. | About 1 s for the whole test. Only what exists is walked. |
+| Checkpoints had no bound in number, and grew tenfold in memory. | Each rewrote the file of all. | A signer may bring 16 of its own, within one weight. What others pass on is never refused, or devices would differ. |
+| A report of invented forks was quadratic. | 49 s for two frames. | 0.4 s. A frame has 8,192 tips at most, and lists are merged, not inserted into. |
+| Versions that claim one name were counted afresh at each arrival, and a frame could hold thousands. | 19 s for 1,024, with an eviction waiting. | 0.8 s for 2,000. A batch counts a crowded name once, and the lock is let go every 256 versions. |
+| Undo's report on a deep chain of directories was quadratic in memory. | 1.15 GB for 3,000 directories. | A path past four times the limit is cut to its end. |
+| Loading directories in the order of their ids could walk all the ancestors of each. | 100,000 deep: the benchmark, with its setting up, was not done in 70 s. | 0.6 s. Parents are placed first. |
+| Two duplicates that repeat a few chunks, to a stated 2^60 bytes, were compared to the end. | The job that makes checkpoints and repairs never returned. | The comparison's steps are bounded by the distinct chunks. |
+| A bare header that was sent as "synced" waited for ever. | No checkpoint was made again. | It is given up like any version that nobody has. |
+| A thief's edit that a fork made an honest device repeat seemed, elsewhere, to be that device's. | Undo said that history was incomplete. | An echo's victims are put down to the original's author too. |
+| Eight stated sizes of 2^60 overflowed the counts that start a collection. | | They saturate. |
+
+Each has a test or benchmark in `replica/stolen_test.go` or `folder/deep_test.go`, which fails or hangs without the fix.
+
+For duplicates, a mark on the kept version was considered. It would be local, so a device that joined later, or rebuilt its index, would still
+remove the file. The echo costs a second header for each duplicate, and one whose author has gone stays stored twice.
+
+A quota on versions at the gate was considered for floods. Survivors must take whatever another has accepted, so it could bind only an author's own
+sessions, and moves and merged directories get round any count by name.
+
+### Where nothing was found
+
+| What | Why it holds |
+|---|---|
+| Shares | One piece is `s` plus a multiple of a hash of `s`, which hides it if the hash is a random oracle. Each use of the keys has its own label. A piece is noted before it leaves, and erased under the same lock as it is given. |
+| The index | Each run and manifest has a random salt, and so its own key. An offset is used once as a nonce. The manifest names each run's salt and size, so runs cannot be swapped or cut. An old manifest with its runs is an old disk. The key comes from the signing key, which is under the share, and is new after a join with a new key. |
+| Ignored files | Their keys are sealed under the device's, so the share guards them too. |
+| Dropping copies | Answers end with the epoch, are numbered, and are checked again as they leave. |
+| QUIC | `CloseWithError` returns after the send queue has ended, as its source shows. Repair shards are resent only through that connection. No session tickets, so no 0-RTT. |
+| Padding | It is Padmé, and a reader refuses any other. A frame is one block that states its size, and is decoded into a fixed buffer. |
+
+Fuzz targets were added for the statements and pieces of shares, guarded keys, allowances, the vault, notices, segments and the ledger of checkouts.
+
 ## What is left
 
-- **Replacing an edit that does not exist yet.** A header may name any number on a line. This is
-  [now closed for a device that knows it has lost touch](bugs/thief-replaced-edits-to-come.md), and open until it does.
-- **No quotas.** Versions, directory depth and the queues for a member that does not read are unbounded. Placing a
-  directory walks its ancestors, so a very deep chain is slow at every start.
+[The threat model](../docs/threat-model.md#what-a-stolen-member-can-leave-behind) has what users should know. Besides:
+
+- **A strike has no origin,** so one that is repeated after a fork loses its author. Mending that changes the header.
+- **A peer can confirm frames that it has not read,** and so avoid the reset at its eviction. What then leaves was sealed before the eviction was seen,
+  and the peer could have had it by reading sooner.
+- **That a checkpoint is disbelieved is durable only with the next snapshot,** a quarter of a second later. After a crash in between, what it denies goes to
+  history under its signer's name, unless another device writes it again.
+- **Millions of invented chains,** given to survivors that are apart, can add up to a checkpoint or a report that is too large to pass on.
+- **The store of ignored files is not given new keys** when a home joins again. Founding it anew would do that, by way of the attic.
 - **Undo trusts dates** between the last honest change and the time given.
-- **Stubs on disk are not verified at start,** since there can be one for each save by rename. One written into a home
-  can hide files there, and peers hang up on it, until the scrub or `verify` drops it.
+- **Stubs on disk are not verified at start.** One written into a home can hide files there, and peers hang up on it.
 - **After damage, a store file is searched for the next record marker,** which can lie inside bytes that a member
   chose. Such a record cannot hold a valid wrap, but could be a stub or a wrongly named chunk.
 - **Floods.** A device has 64 slots for handshakes, and a hub checks as many forged records as it is sent.

@@ -142,6 +142,7 @@ func (h *historian) standsIn(v *folder.Version, unsettled map[causal.Dot]bool) b
 			answer = known
 			break
 		}
+		unsettled[d] = false // until the end is found, which in a thief's ring it never is
 		path, d, answer = append(path, d), next.ReplacedBy(), r.archive.live(d) || next.Strike
 	}
 	for _, d := range path {

@@ -253,9 +253,10 @@ func BenchmarkVersionsClaimingOneName(b *testing.B) {
 	}
 }
 
-func TestCarrierThatReplacesItselfHoldsUpNoWait(t *testing.T) {
+func TestCarrierThatReplacesItselfHoldsUpNothing(t *testing.T) {
 	w, a, b, thief, _ := robbed(t, "f0")
 	w.isolate(b)
+	first := must.Get(a.archive.tree.Lookup("f")).Dot
 	receipt := a.write("f1")
 	v := forged(1, "f", content.Ref{})
 	v.Author, v.Seq, v.Replaces = thief.self, 1, []causal.Ref{receipt.Versions[0].Ref()}
@@ -264,4 +265,7 @@ func TestCarrierThatReplacesItselfHoldsUpNoWait(t *testing.T) {
 	thief.plant(a, nil, v)
 	w.run(time.Second)
 	a.wantLevel(receipt, Synced, false)
+	if a.historian.standsIn(a.archive.tree.Get(first), map[causal.Dot]bool{}) {
+		t.Error("f0 is kept for a replacement that will never be synced")
+	}
 }
