@@ -87,7 +87,7 @@ func TestReadOfADamagedChunkIsServedFromAPeer(t *testing.T) {
 func (n *node) wantNewestOrNothing(path, newest string) {
 	n.w.t.Helper()
 	if data, err := n.read(path); err != nil || string(data) != newest {
-		n.wantUnserved(path)
+		n.wantLost(path)
 	}
 }
 
