@@ -92,8 +92,9 @@ func (t *placing) noteRevival(d *dir) {
 	}
 }
 
-// needsRevival reports whether the view depends on d's ghost, which a device that
-// has no history lacks. It does if d has children, or would but for a broken cycle.
+// needsRevival reports whether a deleted directory must be written again. That is so
+// if it has children, or would but for a broken cycle: a device that has no history
+// could not tell its name.
 func (t *placing) needsRevival(d *dir) bool {
 	if d.exists() || d.ghost == nil {
 		return false

@@ -11,7 +11,7 @@ import (
 type dir struct {
 	id    DirID
 	heads heads
-	// ghost is what it last was, for as long as it has no version that keeps it alive.
+	// ghost keeps the last name and attributes of a directory that has been deleted.
 	// Its Origin says who put it there.
 	ghost   *Meta
 	names   int // that lead to files or links
@@ -89,7 +89,8 @@ func (t *Tree) changeDir(d *dir, v *Version) Link {
 	return was.link()
 }
 
-// haunt makes a past version the ghost of a directory of which nothing is known.
+// haunt takes a deleted directory's name and attributes from a past version, if
+// nothing else is known of it.
 // Carriers come in any order, so of them the newest is taken.
 func (t *placing) haunt(v *Version) {
 	if v.carried() != nil {

@@ -19,5 +19,9 @@
 // of one file that differ are a conflict. Of names and of attributes, those that
 // have been changed most often win.
 //
+// A strike is a version with no body, which only replaces others. A head is a shown
+// version of a file or directory. Origin defines carriers and cuts, which bring in
+// versions from format 1 or from another tenure, and echo.go defines echoes.
+//
 // Check tests the invariants.
 package folder

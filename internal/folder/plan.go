@@ -77,8 +77,8 @@ type Attrs struct {
 	Xattrs map[string][]byte
 }
 
-// apply counts a touch only if more than the time changes. The time goes with the
-// bytes, so it need win over nothing.
+// apply counts a touch only if more than the modification time changes. That time
+// goes with the bytes, so a change to it need not win over another device's touch.
 func (a Attrs) apply(m *Meta) {
 	if !(Attrs{Mode: a.Mode, Xattrs: a.Xattrs}).Describe(m) {
 		m.Touches++

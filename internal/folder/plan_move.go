@@ -182,7 +182,8 @@ func (p *Plan) renameDir(src, dst *node) error {
 	}
 	p.deleteDir(dst.sub)
 	for _, d := range src.sub {
-		// Moving d may open a cycle, and its breaker would then jump.
+		// Moving d may open a cycle, and the directory that was put in the root to break
+		// that cycle would then move as well.
 		if b := d.breaker(); b != nil && !p.drafted(b) {
 			p.draft(new(b.meta()), b.heads)
 		}

@@ -31,7 +31,8 @@ func (t *attic) open() error {
 	if err == nil && slices.Contains(dirs, old) {
 		migrated, err = migrateAtOpen(t.r)
 	}
-	// If it must wait its turn, it keeps its chunks as an attic does.
+	// An index of format 1 that cannot be migrated yet counts as an attic, so that its
+	// chunks are kept.
 	t.dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old && migrated || dir == store.IndexDir(cfg.Tenure) })
 	return err
 }
@@ -41,7 +42,8 @@ func (t *attic) returning() bool {
 	return len(t.dirs) > 0 && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
 }
 
-// bringBack lets go of the lock meanwhile.
+// bringBack saves anew the files that only the attics have, and deletes the attics. It
+// lets go of the lock meanwhile.
 func (t *attic) bringBack() error {
 	r := t.r
 	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.partial {
@@ -96,7 +98,8 @@ func (t *attic) copy(old *oldFolder) error {
 			if !old.marks.Has(s.Body.Dot) {
 				continue // Its content never came here.
 			}
-			// It comes back, so that its damage is named. What it replaced stands beside it.
+			// A damaged file comes back all the same, so that the user hears of the damage.
+			// Its last readable version comes back beside it.
 			for _, v := range old.tree.Fallback(s.Body, whole) {
 				if !t.knows(v) {
 					strays = append(strays, folder.Stray{Entry: folder.NewEntry(v, v.Meta, s.Path), Body: v})

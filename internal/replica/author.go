@@ -176,7 +176,8 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 			on = promptPen
 		}
 		x := &arrival{meta: d.Meta, own: true, lane: on.lane()}
-		// A version that reuses content stands or falls with it, if it is here.
+		// A version that reuses content which is not here, as a move may, takes effect
+		// without it. Any other takes effect after a restart only if its content has survived.
 		fresh := d.Key != content.Key{}
 		if x.Key = d.Key; !fresh {
 			_, found := r.wants.fetcher.Try(d.Content)
@@ -214,8 +215,9 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 	return made, nil
 }
 
-// place puts h at the end of a pen's chain. One that removes versions must not
-// overtake what stands in their place.
+// place puts h at the end of a pen's chain, and starts a new chain if need be. A header
+// that removes versions then needs the old chain's last, or a peer could see the
+// removal before the versions that were written in their place.
 func (a *author) place(p pen, h *causal.Signed, removes bool) error {
 	c := &a.open[p]
 	if c.ended || c.tip.Seq == causal.MaxSeq || p == bulkPen && c.tip.Seq == bulkChain {
@@ -233,8 +235,9 @@ func (a *author) place(p pen, h *causal.Signed, removes bool) error {
 	return nil
 }
 
-// endChains keeps later saves off the chains that are known. A checkpoint names a
-// chain's places by number, so thieves could claim those that are yet to be written.
+// endChains has later saves start new chains, whose ids an evicted device does not
+// know. A checkpoint names headers by chain and number, so thieves could otherwise
+// sign one that declares dead the versions which are yet to be written.
 func (a *author) endChains() {
 	for i := range a.open {
 		a.open[i].ended = true

@@ -20,7 +20,7 @@ const (
 // cache decides what a device with a Config.CacheSize keeps. Content is needed if it
 // is pinned, or fewer than two other members have it. The rest is spare: it is
 // fetched while the cache is under three quarters full, and once the cache is over
-// its size the least recently used goes, by way of the fence.
+// its size the least recently used is dropped, as fence.go describes.
 type cache struct {
 	r   *Replica
 	due alarm
@@ -59,7 +59,8 @@ func (c *cache) begin() {
 	} else if r.store.Chunks.Inventory().Size() < r.cfg.CacheSize/2 {
 		c.parked = nil // It may have been given more room.
 	}
-	// A run that died soon after a drop had yet to note it.
+	// Content that the last run dropped just before it died looks damaged. It counts
+	// as such only if two other members do not have it.
 	r.wants.damaged = c.scarce(r.wants.damaged)
 	c.soon()
 }
@@ -91,7 +92,7 @@ func (c *cache) unsure() bool {
 	return true
 }
 
-// excuses reports whether a version that is not held here has no need to be.
+// excuses reports whether the cache has chosen not to hold a version's content.
 func (c *cache) excuses(d causal.Dot) bool { return c.parked.Has(d) || c.r.fence.leaving.Has(d) }
 
 // use is called when a version is opened or saved here.

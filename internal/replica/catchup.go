@@ -33,18 +33,20 @@ const (
 
 // catchUp knows how much the device may lack, and so which answers it can give.
 //
-// A store that is empty, erased or old is not filled: it may lack anything. That
-// lasts, over restarts too, until the device has all the headers of a peer that is
-// whole, or of every member. A filled store looks complete, but so does an old one,
-// so each run is starting until it has caught up with the peers in reach.
+// A store that is known to be empty, erased or old may lack anything, and is called
+// not filled. That lasts, over restarts too, until the device has all the headers of
+// one peer that says it lacks none, or of every member. A store that has been restored
+// from a backup looks filled, so each run also counts as starting until it has caught
+// up with the peers in reach.
 type catchUp struct {
 	r                    *Replica
 	filled, filledOnDisk bool
 	starting             bool
-	// partial is set from taking on a checkpoint until what it lists has come.
+	// partial is set from adopting a checkpoint until the versions that it lists have come.
 	partial bool
-	// whole is what the device tells its peers: that it is filled and has started,
-	// and that its report says so. owed is what that report has yet to include.
+	// whole is set while the device tells its peers that it lacks no header. For that it
+	// must be filled and have started, and its report must have all the headers that it
+	// had by then. owed has those that the report still lacks.
 	whole bool
 	owed  causal.Set
 	// asked has the members that have supplied all that they could.
@@ -136,7 +138,7 @@ func (c *catchUp) probing() bool {
 	dialled := online == len(r.book.Peers) && r.log.Len() > 0 || !p.settledAt.IsZero()
 	deadline := c.startedAt.Add(askTime)
 	if !c.hubAt.IsZero() {
-		// It introduces members that no earlier dial could have found.
+		// A hub introduces members that no earlier dial could have found.
 		dialled, deadline = online == len(r.book.Peers), c.hubAt.Add(askTime)
 	} else if r.log.Enrolment() != nil && online == 0 {
 		dialled, deadline = false, c.startedAt.Add(hubPatience)

@@ -208,7 +208,8 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 			a.stranded.Add(v.Dot)
 		}
 	}
-	// What it lists, though it covers what replaced that, must be struck again.
+	// A false checkpoint may list a version as live, though it covers the header that
+	// replaced it. Such a version must be struck again.
 	for v := range tree.Each(k.Live.Minus(a.log.Dead()).Intersect(had).Minus(tree.Shown).Minus(tree.Waiting)) {
 		if covered.Has(v.ReplacedBy()) {
 			a.stranded.Add(v.Dot)

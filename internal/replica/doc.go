@@ -14,30 +14,45 @@
 // and background work is asked for with Config.Wake and done by Do. So the
 // simulator drives the same code as a real device.
 //
+// docs/architecture.md defines the terms, such as version, dot, report and flow.
+// Comments here use a few more:
+//
+//	admit     add a header to the log, after all those that it names
+//	shown     in effect, so that users see it; package folder has the other states
+//	durable   on this disk after an fsync
+//	vouch     have a version's content in this device's report
+//	stranded  here, but impossible to pass on, as on a chain that has forked
+//	restate   write a stranded version again, as an echo on a new chain
+//	attic     the index of an earlier tenure, whose files are yet to be brought back
+//	filled    said of a store that is not known to be empty, erased or old
+//
 // A save goes:
 //
+//	lease.go    the writer stores its chunks; stream.go sends a large file's meanwhile
 //	author.go   plan, seal, sign
-//	archive.go  store it, admit it, show it
-//	push.go     queue it for each peer, the quickest first
+//	archive.go  admit it, append it to a segment, show it
+//	push.go     queue it for each peer, the quickest first; hedge.go times the others
 //	send.go     the gate out: wrap for today's members, at the last moment
 //	receive.go  the peer's gate in: check the epoch, verify, and archive it there
+//	parking.go  hold it there if it has overtaken a header that it needs
 //	wants.go    get any chunks that did not come along
-//	commit.go   fsync, then add it to this device's report
+//	commit.go   on each device: fsync, then add it to that device's report
 //	report.go   the author hears that the peer has it
-//	receipt.go  two members have said so: synced
+//	receipt.go  two members' reports have it: synced
 //
 // An eviction goes:
 //
-//	membership.go  write the log, end every flow, reset links with unsent data
+//	membership.go  write the log (logfile.go), end every flow, reset links with unsent wraps
 //	session.go     tell the peers; a new flow starts once both ends agree
-//	rewrap.go      rewrite each segment of an older epoch
+//	report.go      the evicted device's copies no longer count; wants.go replaces them
+//	rewrap.go      rewrite each segment of an older epoch, then tell the peers
 //
 // Content that is not here:
 //
 //	demand.go  a reader asks for chunks, ahead of all else
 //	order.go   the rest is fetched: what has one copy, then the recent, history last
 //	cache.go   with a limit on the cache, what is kept; pins.go has what the user wants
-//	fence.go   a copy is dropped: stop vouching, then ask
+//	fence.go   drop a copy: stop vouching for it, then ask two peers for theirs
 //
 // A start goes:
 //
@@ -45,6 +60,13 @@
 //	report.go    learn what each peer has
 //	pull.go      ask one for the headers that are lacking; feed.go answers
 //	catchup.go   until they are here, refuse the answers that could be wrong
+//
+// In the background, as jobs.go lists:
+//
+//	history.go     let old versions go; collect.go frees their chunks
+//	checkpoint.go  agree with a peer which headers can be forgotten
+//	mend.go        restate what is stranded, and give up content that nobody has
+//	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
 //
 // One mutex guards the state. Once Open has returned it is never held over an
 // fsync, nor while the bodies of files are hashed or copied.

@@ -16,9 +16,9 @@ import (
 const (
 	// answerTime is how long the peers have to read back what is leaving.
 	answerTime = time.Minute
-	// After a refusal the fence stays down for a random time of up to retreatTime, or
+	// After a refusal the device tries no drop for a random time of up to retreatTime, or
 	// two devices that want rid of one file would refuse each other for ever. That
-	// doubles with each refusal in a row, so many times at most.
+	// doubles with each refusal in a row, at most maxRetreats times.
 	retreatTime, maxRetreats = 4 * time.Second, 6
 )
 
@@ -30,7 +30,7 @@ type fence struct {
 	r *Replica
 	// leaving has the versions whose content is here, and is vouched for to nobody.
 	leaving causal.Set
-	// question numbers the one that is about them.
+	// question is the number under which the peers have been asked about them.
 	question uint64
 	until    time.Time // of the wait for answers, or of the retreat
 	retreats int
@@ -56,12 +56,13 @@ func (n *fence) twice(among causal.Set, of func(*flow) causal.Set) (two causal.S
 	return two
 }
 
-// vouchedFor returns those of some versions that are worth asking about.
+// vouchedFor returns those of some versions that two peers in reach report having.
 func (n *fence) vouchedFor(among causal.Set) causal.Set {
 	return n.twice(among, func(f *flow) causal.Set { return f.report.Content })
 }
 
-// raise fences some versions, and asks. None may be leaving already.
+// raise stops vouching for some versions, and asks the peers whether they have them.
+// None may be leaving already.
 func (n *fence) raise(dots causal.Set) {
 	r := n.r
 	if dots = dots.Intersect(r.book.Content); len(dots) == 0 {

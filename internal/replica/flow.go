@@ -30,7 +30,8 @@ type flow struct {
 	source *fetch.Source
 	// mayOffer is set if the peer may have content that is queued here.
 	mayOffer bool
-	// guessed has the versions of which the peer is not to be asked for parts.
+	// guessed has the versions of which the peer is not to be asked for chunks on the
+	// chance that it has some: see wants.guess.
 	guessed causal.Set
 	// requested has the chunks that the peer has asked for, by the lane to answer on.
 	requested [lane.Count][]content.ChunkID

@@ -15,7 +15,7 @@ type measuredLink interface {
 // A hedge says when a save that went to one peer goes to the others regardless.
 type hedge struct {
 	until time.Time
-	// From lookAt on, it is enough that the first peer's link has fallen silent.
+	// The wait ends early if, from lookAt on, the first peer's link is silent.
 	lookAt time.Time
 	first  measuredLink
 }

@@ -35,7 +35,8 @@ func (r *Replica) Leave(record []byte) (left bool, err error) {
 	return err == nil, err
 }
 
-// extendLog first tries extend outside the gate. A stranger can offer seconds of
+// extendLog adds records to the log, makes them durable, and enters the new epoch.
+// It first tries extend without holding r.gate. A stranger can offer seconds of
 // checking that adds nothing, and an eviction must not queue behind that.
 func extendLog(r *Replica, extend func(*circle.Log) (*circle.Log, error)) error {
 	old := r.Log()
@@ -68,7 +69,9 @@ func extendLog(r *Replica, extend func(*circle.Log) (*circle.Log, error)) error 
 	return refused
 }
 
-// enterEpoch moves to a new epoch.
+// enterEpoch makes a log that is on the disk the current one. It ends every flow, and
+// resets the links whose buffers may hold something that must no longer leave. An
+// eviction has been seen once it returns.
 func enterEpoch(r *Replica, log *circle.Log) {
 	shrank := slices.ContainsFunc(r.log.Members(), func(d circle.Device) bool { return !log.Live(d.ID) })
 	r.log = log

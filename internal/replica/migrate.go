@@ -26,7 +26,8 @@ func migrateAtOpen(r *Replica) (done bool, err error) {
 	case unusable != nil:
 		return false, store.ForgoRevert(cfg.Disk, cfg.Tenure)
 	}
-	// Format 1 held back more than its index takes, which is half the room that this needs.
+	// Format 1's reserve is larger than its index, so giving it up frees half of the room
+	// that this needs.
 	if err := r.store.Reserve.Trim(); err != nil {
 		return false, err
 	}
@@ -67,7 +68,8 @@ func readMigration(r *Replica, alone bool) (m *format1.Migration, filled bool, e
 	return m, filled && (!noPacks || !erased || alone), errors.Join(err, walker.Err)
 }
 
-// showUnmigrated is for a device that may wrap nothing, and erase nothing.
+// showUnmigrated shows a folder of format 1 from memory, and leaves its store as it is.
+// It is for a device that is no member, and so may wrap nothing and erase nothing.
 func showUnmigrated(r *Replica) error {
 	m, filled, err := readMigration(r, true)
 	if m != nil && err == nil {

@@ -22,9 +22,9 @@ const (
 	hedgeRate = 8 << 20
 	// assumedLag stands in until a peer's lag is measured.
 	assumedLag = 25 * time.Millisecond
-	// A push takes along the headers that it needs and the peer lacks. If they are
+	// A push takes along the earlier headers that it needs and the peer lacks. If they are
 	// more than maxPast, or than maxGuess before the peer has reported, the peer
-	// pulls them instead. Beyond maxLaden, they leave their content behind.
+	// pulls them instead. If they are more than maxLaden, they go without their content.
 	maxPast, maxGuess, maxLaden = 4096, 64, 16
 	// A peer is behind if its oldest push is overdue by overdueTime, or if more than
 	// maxUnacked bytes are unacknowledged.
@@ -39,7 +39,8 @@ type outbox struct {
 	queues [lane.Count][]outgoing
 	// slow has the chains, by their first dots, that have headers in the bulk queue.
 	slow causal.Set
-	// blocked has those whose past the peer must pull first.
+	// blocked has the chains on which nothing is pushed until the peer has pulled the
+	// headers that it lacks.
 	blocked causal.Set
 
 	// unacked has the urgent pushes that have left, oldest first.

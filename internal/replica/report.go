@@ -146,7 +146,8 @@ func (f *flow) takeNews(n *protocol.News) error {
 	return nil
 }
 
-// completeReport is called when nothing in the peer's report is from before the flow.
+// completeReport is called once the peer has told or confirmed all of its report in
+// this flow.
 func (f *flow) completeReport() {
 	r := f.r
 	r.archive.distrust(f.report, r.archive.closed)
@@ -171,7 +172,7 @@ func (f *flow) noteGain(dots causal.Set) {
 	f.asked.RemoveAll(dots.Intersect(f.asked))
 	var safe causal.Set
 	for v := range a.tree.Each(a.unproven.Intersect(dots)) {
-		// Its author has had it too.
+		// The author had the content when it wrote the version, so one more holder makes two.
 		if v.Author != f.report.ID || len(r.book.Holders(v.Dot)) > 1 {
 			safe.Add(v.Dot)
 		}

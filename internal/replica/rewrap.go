@@ -12,14 +12,15 @@ import (
 	"lockbox/internal/shelf"
 )
 
-// rewrapper rewrites segments: those of other epochs first, and then the wasteful.
+// rewrapper rewrites segments: first those whose wraps are of another epoch, and then
+// those that are mostly envelopes which are no longer needed.
 type rewrapper struct {
 	r *Replica
 	// thorough is set until no segment has any waste.
 	thorough bool
 	// auditDue is set when some segment may have lost an envelope.
 	auditDue bool
-	// scrubDue is one more than the turn of a segment to check, or zero.
+	// scrubDue, unless zero, picks the segment that the scrub is to check next.
 	scrubDue int
 
 	// busy is held while segments are rewritten or audited. It comes before the gate.
@@ -111,7 +112,8 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	return nil
 }
 
-// write wraps and writes behind the gate. It writes nothing if the epoch has moved on.
+// write wraps and writes while it holds r.gate, so that no eviction is seen meanwhile.
+// It writes nothing if the epoch has moved on.
 func (w *rewrapper) write(rewrite *shelf.Rewrite, wrapper *envelope.Wrapper, needs shelf.Needs) (bool, error) {
 	r := w.r
 	r.gate.Lock()

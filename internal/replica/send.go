@@ -34,7 +34,7 @@ type shipment struct {
 	pulled, closed   bool
 }
 
-// parcel is a version to send, or a lone chunk.
+// parcel is a version to send, or a chunk that goes by itself.
 type parcel struct {
 	version *folder.Version
 	notes   protocol.Notes
@@ -84,9 +84,10 @@ func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (la
 	return laden
 }
 
-// wantsContent reports whether v's content is worth sending unasked. That of a file
-// which has been saved again is not. That of one which has merely gone is, if a
-// program wrote it: the states in between must be whole.
+// wantsContent reports whether v's content is worth sending unasked. It is if v is
+// current, or if what replaced v has the same content. It also is if v was written in
+// order and its file has since been deleted or renamed over: the peer passes through
+// each state of the program that wrote it, and must be able to read them.
 func (f *flow) wantsContent(v *folder.Version) bool {
 	tree := f.r.archive.tree
 	if tree.Shown.Has(v.Dot) {

@@ -38,7 +38,7 @@ type Session struct {
 	link Link
 
 	closed  bool
-	cleared bool // the device has asked around since it was last out of contact
+	cleared bool // the device has asked for a newer log since it was last out of contact
 	member  bool
 	dropAt  time.Time
 	heard   time.Time
@@ -142,7 +142,7 @@ func (s *Session) logChanged() {
 	s.startFlow()
 }
 
-// holdTheirs reports whether our log has all that the peer last said it has.
+// holdTheirs reports whether our log has every record that the peer last said it has.
 func (s *Session) holdTheirs() bool {
 	return s.theirs != nil && s.theirs.Epoch != circle.Epoch{} &&
 		!slices.ContainsFunc(s.theirs.Heads, func(id circle.RecordID) bool { return !s.r.log.Has(id) })

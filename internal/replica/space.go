@@ -218,7 +218,7 @@ func (s *space) work() time.Time {
 		r.checkpoints.wanted = true
 		r.mender.soon()
 	}
-	// A complaint from before the refill must not undo it.
+	// The errors are noted first, or one from before the refill would mark the disk full again.
 	for _, err := range errs {
 		r.health.diskError(err)
 	}
