@@ -37,6 +37,28 @@ func TestManySavesApartMakeOneCopy(t *testing.T) {
 	a.want("f=later")
 }
 
+func TestMoveDoesNotOutliveBothSidesOfAConflict(t *testing.T) {
+	for _, editedFirst := range []bool{true, false} {
+		a, b := pair(t, "f")
+		if editedFirst {
+			a.put("f", "a")
+		}
+		if a.move("f", "g"); !editedFirst {
+			c := newDevice(t, "C")
+			c.pull(b)
+			c.put("f", "a")
+			a.pull(c)
+		}
+		b.wait(time.Second)
+		b.put("f", "b")
+		meet(a, b)
+		a.remove(a.copyPath())
+		b.remove("g")
+		meet(a, b)
+		a.want()
+	}
+}
+
 func TestCopiesAreNamedAlikeInAnyOrder(t *testing.T) {
 	writers := []*device{newDevice(t, "laptop"), newDevice(t, "desk"), newDevice(t, "nas")}
 	for i, d := range writers {

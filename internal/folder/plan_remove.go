@@ -75,12 +75,19 @@ func (p *Plan) keepOtherSides(id FileID) {
 		p.strike(rest)
 		return
 	}
+	// Nor may a move of other bytes, if those sides are deleted elsewhere meanwhile.
+	sides := rest.bodies()
+	stale := slices.DeleteFunc(slices.Clone(rest), func(v *Version) bool {
+		return v.Role != Move || slices.ContainsFunc(sides, func(side *Version) bool { return side.body() == v.body() })
+	})
+	rest = slices.DeleteFunc(rest, func(v *Version) bool { return slices.Contains(stale, v) })
 	was, _ := h.merge().describe(next)
 	now, _ := rest.merge().describe(next)
 	if string(AppendMeta(nil, &was)) != string(AppendMeta(nil, &now)) {
 		was.Role = Touch
 		p.Drafts = append(p.Drafts, Draft{Meta: was, Needs: []causal.Dot{next.Dot}})
 	}
+	p.strike(stale)
 }
 
 // linkedFile is a file with several names, of which some are being deleted.
