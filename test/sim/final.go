@@ -135,7 +135,7 @@ func (w *world) checkSettled() *problem {
 		return p
 	}
 	for _, d := range survivors {
-		if p := cmp.Or(w.checkStore(d, final), w.watch.twin.check(d)); p != nil {
+		if p := cmp.Or(w.checkStore(d, final), w.watch.twin.check(d, survivors)); p != nil {
 			return p
 		}
 	}

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"lockbox/internal/causal"
 	"lockbox/internal/folder"
 	"lockbox/internal/must"
@@ -15,15 +17,33 @@ type twinHeader struct {
 	causal.Header
 	// repeats is set on a version that can be replaced by way of the one that it repeats.
 	repeats bool
+	// entered has the devices that have had it, each with its lostAt of that time.
+	entered map[*device]int
 }
 
-func (t twin) enter(v *folder.Version) {
-	t[v.Dot] = twinHeader{v.Header, t[v.Dot].repeats || v.Extra != nil && v.Extra.Origin != nil}
+func (t twin) enter(d *device, v *folder.Version) {
+	h := t[v.Dot]
+	if h.entered == nil {
+		h.entered = map[*device]int{}
+	}
+	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
+	t[v.Dot] = h
+}
+
+// reached reports whether d has had the version since it last lost its disk or its
+// membership, or has its envelope from before.
+func (h twinHeader) reached(d *device) (found bool) {
+	if lostAt, ok := h.entered[d]; ok && lostAt == d.lostAt {
+		return true
+	}
+	must.Get(0, replica.Scan(d.disk.Synced().Mount(), func(s replica.StoredEnvelope) { found = found || s.ID == h.ID }))
+	return found
 }
 
 // check requires that d shows exactly the headers of its frontier that none of them
-// replaces.
-func (t twin) check(d *device) (p *problem) {
+// replaces. A checkpoint can bring into the frontier a version that has reached no
+// survivor. Whether its content was owed is for checkLedger to say.
+func (t twin) check(d *device, survivors []*device) (p *problem) {
 	frontier := replica.Frontier(d.proc.replica)
 	var heads, replaced causal.Set
 	for dot := range frontier.All() {
@@ -43,7 +63,7 @@ func (t twin) check(d *device) (p *problem) {
 			p = problemf(Same, "%v shows %v, which a device that forgets nothing would not", d, back)
 		}
 		for dot := range heads.Minus(tree.Shown).All() {
-			if !t[dot].repeats {
+			if h := t[dot]; !h.repeats && slices.ContainsFunc(survivors, h.reached) {
 				p = problemf(Kept, "%v does not show %v, which no header replaces", d, dot)
 			}
 		}

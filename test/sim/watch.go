@@ -57,7 +57,7 @@ func (p *process) tap(e replica.Event) {
 			t.beenOn = append(t.beenOn, p.device)
 		}
 	case replica.HeaderEntered:
-		p.w.watch.twin.enter(e.Version)
+		p.w.watch.twin.enter(p.device, e.Version)
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
 	case replica.PushRefused:
