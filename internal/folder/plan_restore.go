@@ -97,11 +97,11 @@ func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Ver
 		for _, ref := range work[0].Replaces {
 			switch old := t.Named(ref); {
 			case old == nil || seen[ref.Dot]:
-			case t.Waiting.Has(ref.Dot):
+			case t.Waiting.Has(ref.Dot), !usable(old):
 				work = append(work, old)
-			case t.Shown.Has(ref.Dot) && usable(old):
+			case t.Shown.Has(ref.Dot):
 				found = append(found, old)
-			case t.Past.Has(ref.Dot) && old.File == v.File && old.Role == Edit && !old.by.Deleted && len(t.headsOf(v.File)) == 0 && usable(old):
+			case t.Past.Has(ref.Dot) && old.File == v.File && old.Role == Edit && !old.by.Deleted && !slices.ContainsFunc(t.headsOf(v.File).bodies(), usable):
 				found = append(found, old) // What has replaced it meanwhile was given up too.
 			}
 			seen[ref.Dot] = true

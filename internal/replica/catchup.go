@@ -165,7 +165,11 @@ func (c *catchUp) review() {
 	if len(c.awaited) > 0 {
 		c.awaited = c.awaited.Intersect(a.tree.Waiting)
 		if c.small = c.small.Intersect(c.awaited); !c.behind() {
-			c.awaited = c.awaited.Intersect(r.wants.coming())
+			var offered causal.Set
+			for f := range r.peers.flows() {
+				offered = offered.Union(c.awaited.Intersect(f.report.Content))
+			}
+			c.awaited = offered
 		}
 	}
 	if c.starting && !c.probing() && !c.expectsEdits() && (len(a.doomed()) == 0 || !r.peers.anyFlow()) {

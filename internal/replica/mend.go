@@ -209,7 +209,9 @@ func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 	}
 	for d := range dots.Intersect(m.doubtful()).All() {
 		v := tree.Get(d)
-		if v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) || v.Superseded && !all || tree.Shown.Has(d) && !shownToo {
+		if v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) {
+			continue
+		} else if v.Superseded && !all || tree.Shown.Has(d) && !shownToo || m.peerMustFallBack(v) {
 			continue
 		}
 		var drafts []folder.Draft
@@ -221,4 +223,23 @@ func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 		}
 	}
 	return nil
+}
+
+// peerMustFallBack reports whether the last version before v that anyone has is one of
+// which this device has only the header. Giving v up is then left to a peer.
+func (m *mender) peerMustFallBack(v *folder.Version) bool {
+	r := m.r
+	var seen causal.Set
+	for work := slices.Clone(v.Replaces); len(work) > 0 && seen.Len() < step; work = work[1:] {
+		d, old := work[0].Dot, r.archive.tree.Named(work[0])
+		switch held := len(r.book.Holders(d)) > 0; {
+		case seen.Has(d) || r.committer.has(d):
+		case held && (old == nil || old.Kind == folder.Stub):
+			return true
+		case !held && old != nil:
+			work = append(work, old.Replaces...)
+		}
+		seen.Add(d)
+	}
+	return false
 }

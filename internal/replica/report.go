@@ -131,7 +131,8 @@ func (f *flow) takeNews(n *protocol.News) error {
 		f.noteGain(n.Gained)
 	}
 	if n.Whole && !f.whole {
-		f.goal = slices.Clone(f.lead)
+		// What it could not supply before, it may have now.
+		f.goal, f.asked = slices.Clone(f.lead), nil
 	}
 	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.unproven) > 0 {
 		r.mender.later()

@@ -103,7 +103,7 @@ func (w *world) onDisk(s *save, d *device) error {
 	var found *folder.Version
 	replaced := false
 	err = r.View(func(t *folder.Tree) {
-		replaced, found = t.Replaced(s.last.Dot), head(t, s.last.Dot)
+		replaced, found = t.Replaced(s.last.Dot) || t.Expects(s.last.Dot), head(t, s.last.Dot)
 	})
 	switch {
 	case err != nil || replaced:
