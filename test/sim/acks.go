@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
@@ -103,7 +104,7 @@ func (w *world) onDisk(s *save, d *device) error {
 	var found *folder.Version
 	replaced := false
 	err = r.View(func(t *folder.Tree) {
-		replaced, found = t.Replaced(s.last.Dot) || t.Expects(s.last.Dot), head(t, s.last.Dot)
+		replaced, found = t.Replaced(s.last.Dot) || len(t.Expected(causal.SetOf(s.last.Dot))) > 0, head(t, s.last.Dot)
 	})
 	switch {
 	case err != nil || replaced:
