@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/folder"
@@ -21,6 +22,9 @@ type committer struct {
 	unmarked causal.Set
 	// started and finished count bulk commits.
 	started, finished uint64
+	// streaming is set if bulk data has come in since the last bulk commit began. A
+	// peer's ping asks for such a commit too, but brings nothing to write.
+	streaming atomic.Bool
 }
 
 // undurable returns the versions whose content is here, and not yet durable.
@@ -36,9 +40,17 @@ func (c *committer) awaits(d causal.Dot) bool {
 }
 
 func (c *committer) wake(l lane.Lane) {
-	if l == lane.Bulk || !c.r.burst.muted {
-		c.r.cfg.Wake(commitJob(l))
+	if l == lane.Bulk {
+		c.wakeBulk()
+	} else if !c.r.burst.muted {
+		c.r.cfg.Wake(CommitUrgent)
 	}
+}
+
+// wakeBulk is called for new bulk data, with the lock or without.
+func (c *committer) wakeBulk() {
+	c.streaming.Store(true)
+	c.r.cfg.Wake(CommitBulk)
 }
 
 // advance is called when some chains' tips have moved, and their headers are appended.
@@ -104,6 +116,7 @@ func (c *committer) commit(l lane.Lane) {
 	}
 	if c.committing[l], c.pending[l] = c.pending[l], nil; l == lane.Bulk {
 		c.started++
+		c.streaming.Store(false)
 		c.committing[l], c.pending[lane.Urgent] = c.committing[l].Union(c.pending[lane.Urgent]), slices.Clone(c.pending[lane.Urgent])
 	} else if len(tips)+len(c.committing[l]) == 0 {
 		return

@@ -30,8 +30,6 @@ const (
 // retryTime is the wait before trying a full disk again.
 const retryTime = 5 * time.Second
 
-func commitJob(l lane.Lane) Job { return CommitUrgent + Job(l) }
-
 // Do does a job, and returns when to do it again unasked, or the zero time.
 func (r *Replica) Do(job Job) (again time.Time) {
 	if r.health.stopped.Load() {

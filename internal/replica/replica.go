@@ -124,7 +124,7 @@ func Open(cfg Config) (*Replica, error) {
 	var err error
 	r.store, err = store.Open(store.Config{
 		Disk: cfg.Disk, Tenure: cfg.Tenure, Rand: cfg.Rand,
-		PackFull: func() { cfg.Wake(CommitBulk) }, SaveDue: func() { cfg.Wake(Snapshot) },
+		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },
 	})
 	if err != nil {
 		return nil, migrationFailed(cfg, err)

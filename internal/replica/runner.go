@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// bulkPause follows a bulk commit if the next is due already. Back to back, they
-// would keep the disk from the commits that someone waits for.
+// bulkPause follows a bulk commit if more bulk data came in meanwhile. Back to back,
+// they would keep the disk from the commits that someone waits for.
 const bulkPause = 8 * time.Millisecond
 
 // Runner does a replica's jobs in real time. A job has a goroutine only while
@@ -55,7 +55,7 @@ func (u *Runner) run(job Job) {
 		r := u.replica
 		u.mu.Unlock()
 		again := r.Do(job)
-		if u.mu.Lock(); job == CommitBulk && j.due {
+		if u.mu.Lock(); job == CommitBulk && j.due && r.committer.streaming.Load() {
 			u.mu.Unlock()
 			time.Sleep(bulkPause)
 			u.mu.Lock()
