@@ -4,9 +4,12 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/folder"
 )
 
 // A listing is the names in an open directory when reading it began. Offsets
@@ -15,6 +18,10 @@ import (
 type listing struct {
 	dir   *node
 	names []string // nil until read
+	// entries has what stood at names[2:], or at the first of those. It spares a
+	// second lookup of each, for as long as the folder's count of changes is asOf.
+	entries []folder.Entry
+	asOf    uint64
 }
 
 func (b *browser) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -78,7 +85,7 @@ func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*n
 			}
 			continue
 		}
-		n, err := b.child(dir, e.Name)
+		n, err := b.listed(l, i)
 		if errors.Is(err, syscall.ENOENT) {
 			continue
 		} else if err != nil {
@@ -93,19 +100,47 @@ func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*n
 			break
 		}
 	}
+	if in.Offset >= uint64(len(l.names)) {
+		l.entries = nil
+	}
 	return fuse.OK
 }
 
+// listed returns the node at one of a listing's names.
+func (b *browser) listed(l *listing, i uint64) (*node, error) {
+	if l.asOf != b.notices.changes.Load() {
+		l.entries = nil
+	}
+	if i-2 < uint64(len(l.entries)) && b.trusts(&l.entries[i-2]) {
+		return b.childAs(l.dir, l.names[i], l.entries[i-2], nil)
+	}
+	return b.child(l.dir, l.names[i])
+}
+
+// trusts makes the check that a lookup makes and a listing does not: that no peer
+// is about to replace e.
+func (b *browser) trusts(e *folder.Entry) (sure bool) {
+	if e.Version == nil || e.Ignored {
+		return true
+	}
+	r := b.folder.Replica()
+	_ = r.View(func(*folder.Tree) { sure = r.Doubt(e.Version) == nil }) // The lookup reports any failure.
+	return sure
+}
+
 func (b *browser) snapshot(l *listing) error {
+	asOf := b.notices.changes.Load()
 	entries, err := l.dir.dir.view.List(b.ctx, "")
 	if err != nil {
 		return err
 	}
+	l.asOf, l.entries = asOf, slices.DeleteFunc(entries, func(e folder.Entry) bool {
+		n := l.dir.dir.children[e.Name]
+		return n != nil && n.held()
+	})
 	l.names = append(make([]string, 0, 2+len(entries)), ".", "..")
-	for i := range entries {
-		if n := l.dir.dir.children[entries[i].Name]; n == nil || !n.held() {
-			l.names = append(l.names, entries[i].Name)
-		}
+	for i := range l.entries {
+		l.names = append(l.names, l.entries[i].Name)
 	}
 	for f := range b.held {
 		for _, at := range f.node.spots() {

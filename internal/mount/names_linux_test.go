@@ -77,3 +77,24 @@ func TestUnsupportedFailsPlainly(t *testing.T) {
 	}
 	a.expectFiles(".", "f", "g")
 }
+
+func TestALongListingShowsWhatChangesDuringIt(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`for i in $(seq 1000 1999); do echo old > $i; done`)
+	sync(a, b)
+	dir := b.open(".", os.O_RDONLY)
+	_, err := dir.Readdirnames(1)
+	must(t, err)
+	a.sh(`for i in $(seq 1000 1998); do echo longer > $i; done; rm 1999`)
+	sync(a, b)
+	rest, err := dir.Readdir(-1)
+	must(t, err)
+	for _, info := range rest {
+		if info.Size() != int64(len("longer\n")) {
+			t.Fatalf("%s has %d bytes", info.Name(), info.Size())
+		}
+	}
+	if len(rest) != 998 {
+		t.Errorf("%d more names", len(rest))
+	}
+}

@@ -29,6 +29,8 @@ type notice struct {
 type notices struct {
 	wake  chan struct{}
 	clock *atomic.Uint64
+	// changes counts the folder's reports, even of the mount's own changes.
+	changes atomic.Uint64
 
 	mu       sync.Mutex
 	names    map[slot]report // changed in the folder, and not yet looked at
@@ -71,6 +73,7 @@ func (q *notices) add(n notice) {
 
 // changed is called by the folder, under its lock.
 func (q *notices) changed(dir folder.DirID, name string) {
+	q.changes.Add(1)
 	q.mu.Lock()
 	own := slices.Contains(q.own, slot{dir, name})
 	q.mu.Unlock()

@@ -151,8 +151,13 @@ func (t *table) phantom(parent *node, name string, isDir bool) *node {
 // It returns that node if it still stands, and the folder's entry, which is zero
 // if there is none. A file that is being written keeps its name regardless.
 func (t *table) refresh(parent *node, name string) (*node, folder.Entry, error) {
-	n := parent.dir.children[name]
 	e, err := parent.dir.view.Stat(t.ctx, name)
+	return t.refreshTo(parent, name, e, err)
+}
+
+// refreshTo is refresh, given the folder's present answer about the name.
+func (t *table) refreshTo(parent *node, name string, e folder.Entry, err error) (*node, folder.Entry, error) {
+	n := parent.dir.children[name]
 	switch {
 	case n != nil && n.held() && (n.dirty() || !n.is(&e)):
 		n.file.masks = n.file.masks || n.stored.place != e.Dot
@@ -191,7 +196,13 @@ func (t *table) recheck(spots ...spot) {
 
 // child returns the node at a name, making it if need be.
 func (t *table) child(parent *node, name string) (*node, error) {
-	n, e, err := t.refresh(parent, name)
+	e, err := parent.dir.view.Stat(t.ctx, name)
+	return t.childAs(parent, name, e, err)
+}
+
+// childAs is child, given the folder's present answer about the name.
+func (t *table) childAs(parent *node, name string, e folder.Entry, err error) (*node, error) {
+	n, e, err := t.refreshTo(parent, name, e, err)
 	switch {
 	case n != nil || err != nil:
 		return n, err
