@@ -32,7 +32,7 @@ func (p *Plan) Remove(path string, recursive bool) error {
 	return p.keepRest()
 }
 
-// keepRest follows drafts that take sides of conflicts from their files.
+// keepRest is called after drafting the removal of some sides of conflicts.
 func (p *Plan) keepRest() error {
 	for len(p.parted) > 0 {
 		f, names := p.parted[0], p.parted[0].meta.Names()

@@ -54,7 +54,8 @@ func (h *historian) wrote(versions []*folder.Version) {
 	}
 }
 
-// due keeps the cost of thinning in step with the saves.
+// due reports whether enough has been replaced to be worth thinning again. That keeps
+// the cost of thinning in step with the saves.
 func (h *historian) due() bool {
 	r := h.r
 	room := r.cfg.Retention.Bytes
@@ -99,7 +100,8 @@ func (h *historian) measure() {
 	}
 }
 
-// thin lets go of the lock meanwhile.
+// thin expires the versions that the retention no longer keeps. It lets go of the lock
+// meanwhile.
 func (h *historian) thin() {
 	r, tree := h.r, h.r.archive.tree
 	h.versions, h.bytes, h.spared = 0, 0, false
