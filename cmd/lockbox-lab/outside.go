@@ -22,6 +22,10 @@ type outsideCommand struct {
 	Events  []string      `help:"The rounds' main events, in place of the seed's."`
 	Step    time.Duration `default:"300ms" help:"Mean time between faults."`
 	Mount   bool          `default:"true" negatable:"" help:"Use the mount too, which needs root."`
+	Loss    float64       `help:"The share of packets that each device loses, such as 0.02. It needs nftables."`
+	Disks   bool          `help:"Give each device a disk that is filled and loses power. It needs root."`
+	Caches  bool          `help:"Play the drawn rounds with small caches, where they cost no file both of its copies."`
+	From    string        `type:"existingfile" help:"An earlier release, from which the devices upgrade in the first round."`
 	Dir     string        `default:"." type:"existingdir" help:"Where a failed run leaves its record and logs."`
 }
 
@@ -31,12 +35,18 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 	}
 	var verdict error
 	for seed := c.Seed; seed < c.Seed+c.Seeds && ctx.Err() == nil; seed++ {
-		o := outside.Options{Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step, Mount: c.Mount}
+		o := outside.Options{Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step, Mount: c.Mount, Loss: c.Loss, Disks: c.Disks, From: c.From}
 		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 {
 			o.Hubs = 3
 		}
 		if o.Events == nil {
 			o.Events = outside.Draw(seed, c.Rounds)
+			if c.Caches {
+				o.Events = outside.WithCaches(o.Events)
+			}
+			if c.From != "" {
+				o.Events = append([]string{"upgrade"}, o.Events...)
+			}
 		}
 		if err := os.MkdirAll(o.Logs, 0o700); err != nil {
 			return err

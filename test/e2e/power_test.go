@@ -12,72 +12,28 @@ import (
 	"sync"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"lockbox/internal/api"
 	"lockbox/test/proctest"
 )
 
-// A poweredDisk is an ext4 image whose power can be cut: the kernel then drops
-// whatever it had not been made to write, journal included.
-type poweredDisk struct {
-	t          *testing.T
-	dir, image string
-	bites      bool // a cut has dropped something
-}
-
-// From linux/ext4.h.
-const (
-	ext4Shutdown   = 0x8004587d
-	ext4NoLogFlush = 2
-)
-
 // onPoweredDisk moves a stopped node's home to a disk of its own.
-func onPoweredDisk(t *testing.T, n *node) *poweredDisk {
-	d := &poweredDisk{t: t, dir: n.Home, image: n.Home + ".image"}
-	shell(t, "mkfs.ext4", "-q", "-d", n.Home, d.image, "400M")
-	d.mount()
+func onPoweredDisk(t *testing.T, w *proctest.World, n *node) *proctest.Disk {
+	d := w.Disk(n.Home)
 	t.Cleanup(func() {
-		if _ = unix.Unmount(d.dir, unix.MNT_DETACH); !d.bites && !t.Failed() {
+		if !d.Bites && !t.Failed() {
 			t.Error("no cut lost anything, so they prove nothing")
 		}
 	})
 	return d
 }
 
-func (d *poweredDisk) mount() {
-	shell(d.t, "mount", "-o", "loop,commit=600", d.image, d.dir)
-	must(d.t, os.Chmod(d.dir, 0o700))
-}
-
-func (d *poweredDisk) cut() {
-	canary := filepath.Join(d.dir, "canary")
-	must(d.t, os.WriteFile(canary, []byte("never synced"), 0o600))
-	root, err := os.Open(d.dir)
-	must(d.t, err)
-	defer root.Close()
-	must(d.t, unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, ext4NoLogFlush))
-}
-
-// restore mounts a copy, as another mount namespace may keep the old one alive.
-func (d *poweredDisk) restore() {
-	must(d.t, unix.Unmount(d.dir, unix.MNT_DETACH))
-	shell(d.t, "cp", "--sparse=always", d.image, d.image+".next")
-	must(d.t, os.Rename(d.image+".next", d.image))
-	d.mount()
-	data, _ := os.ReadFile(filepath.Join(d.dir, "canary")) // it may be gone altogether
-	d.bites = d.bites || string(data) != "never synced"
-}
-
 // cutPower takes the nodes down at one instant, and brings their disks back.
-func cutPower(disks map[*node]*poweredDisk, nodes ...*node) {
+func cutPower(disks map[*node]*proctest.Disk, nodes ...*node) {
 	for _, n := range nodes {
 		n.Pause()
 	}
 	for _, n := range nodes {
-		disks[n].cut()
-		n.Kill()
-		disks[n].restore()
+		disks[n].CutPower(n)
 	}
 }
 
@@ -92,10 +48,10 @@ func TestPowerCutsLoseNoSyncedWrite(t *testing.T) {
 	w := poweredWorld(t)
 	devices := w.Circle("writer", "peer")
 	writer, peer := devices[0], devices[1]
-	disks := map[*node]*poweredDisk{}
+	disks := map[*node]*proctest.Disk{}
 	for _, n := range devices {
 		n.Stop()
-		disks[n] = onPoweredDisk(t, n)
+		disks[n] = onPoweredDisk(t, w, n)
 	}
 	var mu sync.Mutex
 	synced := map[string]string{}
@@ -164,11 +120,11 @@ func TestPowerCutsLoseNoAcceptedEviction(t *testing.T) {
 	}
 	// This copy of the admin's home has no ledger to refill the hubs from.
 	auditor := w.Node("auditor")
-	disks := map[*node]*poweredDisk{}
+	disks := map[*node]*proctest.Disk{}
 	copyDir(t, org.Admin.Home, w.Path("admin-before"))
 	for _, hub := range org.Hubs {
 		hub.Stop()
-		disks[hub] = onPoweredDisk(t, hub)
+		disks[hub] = onPoweredDisk(t, w, hub)
 	}
 	for _, lost := range devices[1:] {
 		for _, hub := range org.Hubs {
@@ -203,7 +159,7 @@ func TestPowerCutsLoseNoIgnoredFile(t *testing.T) {
 	n := w.Circle("laptop")[0]
 	n.Save(".lockboxignore", "build/\n")
 	n.Stop()
-	disks := map[*node]*poweredDisk{n: onPoweredDisk(t, n)}
+	disks := map[*node]*proctest.Disk{n: onPoweredDisk(t, w, n)}
 	n.Up()
 	for round := range 3 {
 		kept, moved, text := fmt.Sprint("build/kept", round), fmt.Sprint("moved", round), proctest.Random(300<<10)

@@ -4,6 +4,7 @@
 //	rules.go                the rules, and the check that each belongs to
 //	standing.go, reach.go   who was a member, and who could hear whom
 //	kept.go, same.go        what the folder must hold at an audit
+//	space.go                ignored files, small caches and full disks
 //	honest.go, reads.go     what a client may be told
 //	agreed.go, hubs.go      what devices and hubs may say of the circle
 //	sealed.go, rewrapped.go what an evicted key may get, and give
@@ -86,6 +87,7 @@ func Judge(t *trace.Trace) []Violation {
 			j.returns(a)
 			j.soleWriters(a)
 			j.history(a)
+			j.ignored(a)
 		}
 	}
 	return j.found

@@ -180,7 +180,7 @@ func (j *judge) survives(holders []string, since, until time.Duration, size int)
 func (j *judge) history(a *trace.Audit) {
 	last := j.audit(a.Round - 1)
 	for _, v := range a.Views {
-		if last == nil || v.Answers == nil || j.lostAt(v.Node, last.End) <= a.End {
+		if last == nil || v.Answers == nil || j.lostAt(v.Node, last.End) <= a.End || j.cached(v.Node, a.Round) {
 			continue
 		}
 		i := slices.IndexFunc(last.Views, func(then trace.View) bool { return then.Node == v.Node })

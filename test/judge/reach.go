@@ -26,7 +26,7 @@ func parts(o trace.Outage, node, peer string) bool {
 
 // halts reports whether an outage ends a node's daemon.
 func halts(o trace.Outage, node string) bool {
-	return (o.Kind == "kill" || o.Kind == "stop") && slices.Contains(o.Nodes, node)
+	return (o.Kind == "kill" || o.Kind == "stop" || o.Kind == trace.PowerCut) && slices.Contains(o.Nodes, node)
 }
 
 // apart reports whether faults surely kept a node from hearing from a peer for

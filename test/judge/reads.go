@@ -24,7 +24,11 @@ func (j *judge) answers() {
 			j.refusal(c.Call)
 		}
 	}
+	for _, c := range j.Ignored {
+		j.refusal(c.Call)
+	}
 	for _, r := range reads {
+		j.wholeDevice(r)
 		if j.refusal(r.Call); j.unrecorded[j.file(r.Path)] {
 			continue
 		}

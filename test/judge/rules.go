@@ -31,6 +31,7 @@ var (
 	auditedLost = rule(Kept, "what every member had is lost")
 	shownLost   = rule(Kept, "what a survivor had shown is lost")
 	historyLost = rule(Kept, "a deleted file is not in history")
+	ignoredLost = rule(Kept, "an ignored file is lost")
 	oneCopy     = rule(Kept, "a file lacks two copies after a sync")
 
 	syncedAlone   = rule(Honest, "synced with nobody in reach")
@@ -59,6 +60,7 @@ var (
 	bannedWrap  = rule(Sealed, "a wrap for a key seen evicted")
 	sentUnasked = rule(Sealed, "a restored device sends before it asks")
 	leaked      = rule(Sealed, "an evicted device gets a later write")
+	ignoredLeft = rule(Sealed, "an ignored file leaves its device")
 	intruded    = rule(Sealed, "a thief's change gets in")
 
 	slowRewrap    = rule(Rewrapped, "a rewrap takes over ten minutes")

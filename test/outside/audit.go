@@ -117,6 +117,7 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 	var entries []struct {
 		Path, Type string
 		Copies     int
+		Ignored    bool
 		ConflictOf string `json:"conflict_of"`
 	}
 	m.JSON(&said.Status, "status")
@@ -131,6 +132,10 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 	sums := r.download(func(to string) { m.Run("get", "/", to) })
 	for i, e := range entries {
 		if e.Type == "dir" {
+			continue
+		}
+		if e.Ignored {
+			v.Ignored = append(v.Ignored, trace.Item{Path: e.Path, Sum: sums[e.Path]})
 			continue
 		}
 		var inspected struct {

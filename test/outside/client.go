@@ -59,6 +59,7 @@ func (r *run) addClients(m *machine) {
 	}
 	r.load.repeat(rest/4, r.newClient(m, 2).read)
 	r.load.repeat(2*rest, r.newClient(m, 4).list)
+	r.load.repeat(4*rest, r.newClient(m, 6).saveIgnored)
 	if m.mount != "" {
 		r.load.repeat(rest, r.newClient(m, 5).editSlowly)
 	}

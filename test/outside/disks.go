@@ -8,8 +8,26 @@ import (
 	"path/filepath"
 	"slices"
 
+	"lockbox/internal/api"
 	"lockbox/test/trace"
 )
+
+// giveDisk puts a new machine's home on a disk of its own.
+func (r *run) giveDisk(m *machine) {
+	dir := m.Home + ".disk"
+	r.check(os.Mkdir(dir, 0o700))
+	m.disk, m.Home = r.world.Disk(dir), filepath.Join(dir, "home")
+	m.API = api.NewClient(m.Home)
+}
+
+// fill leaves a machine's disk no room, until the fault is ended.
+func (r *run) fill(m *machine) {
+	r.restore(m)
+	at := len(r.trace.Full)
+	r.trace.Full = append(r.trace.Full, trace.Shortage{Span: trace.Span{Round: r.round, Start: r.now(), End: trace.Forever}, Node: m.Name})
+	free := m.disk.Fill()
+	r.outages = append(r.outages, &outage{index: -1, machine: m, undo: func() { free(); r.trace.Full[at].End = r.now() }})
+}
 
 func (r *run) copyHome(from, to string) {
 	if out, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
@@ -23,7 +41,7 @@ func (r *run) backUp(m *machine) {
 	if r.rotten(m) {
 		return // A later round would put the damage back, and blame the product.
 	}
-	to := fmt.Sprintf("%s.backup-of-round-%d", m.Home, r.round)
+	to := r.world.Path(fmt.Sprintf("%s.backup-of-round-%d", m.Name, r.round))
 	r.copyHome(m.Home, to)
 	m.backups = append(m.backups, to)
 }
@@ -48,10 +66,13 @@ func (r *run) loseDisk(m *machine, old bool) {
 			what += " from " + filepath.Base(backup)
 		}
 	}
-	r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, What: what})
+	r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, Whole: parts[0] == ".", What: what})
 }
 
 func (r *run) noteLoss(m *machine, loss trace.Loss) {
+	if m.disk != nil { // or a power cut would undo the loss
+		r.check(exec.Command("sync", "-f", filepath.Dir(m.Home)).Run())
+	}
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	m.losses.Add(1)

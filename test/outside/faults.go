@@ -9,7 +9,7 @@ import (
 	"lockbox/test/trace"
 )
 
-// An outage is a fault in force. Its index is its place in the trace.
+// An outage is a fault in force. Its index is its place in the trace, or -1 for a full disk.
 type outage struct {
 	index   int
 	machine *machine // nil for a fault of the network
@@ -28,6 +28,10 @@ func (r *run) begin(o trace.Outage, m *machine, do, undo func()) *outage {
 
 func (r *run) end(o *outage) {
 	r.outages = slices.DeleteFunc(r.outages, func(other *outage) bool { return other == o })
+	if o.index < 0 {
+		o.undo()
+		return
+	}
 	r.trace.Outages[o.index].To = r.now()
 	o.undo()
 	r.trace.Outages[o.index].End = r.now()
@@ -56,6 +60,8 @@ func (r *run) kill(m *machine) *outage {
 	kind, halt := "kill", m.Kill
 	if r.rng.IntN(4) == 0 {
 		kind, halt = "stop", m.Stop
+	} else if m.disk != nil && r.rng.IntN(3) > 0 {
+		kind, halt = trace.PowerCut, func() { m.disk.CutPower(m.Node) }
 	}
 	m.running = false
 	return r.begin(trace.Outage{Kind: kind, Nodes: []string{m.Name}}, m, halt, func() { r.start(m) })
@@ -84,6 +90,8 @@ func (r *run) stir() {
 	switch n := r.rng.IntN(9); {
 	case len(r.outages) > r.rng.IntN(3):
 		r.end(pick(r.rng, r.outages))
+	case r.Disks && r.rng.IntN(4) == 0:
+		r.fill(a)
 	case n < 3:
 		r.kill(b)
 	case n < 5:

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,9 @@ type machine struct {
 	hub             bool
 	id              string
 	mount           string
+	disk            *proctest.Disk // nil without Options.Disks
+	cache           []string       // the flags that limit it
+	outdated        atomic.Bool    // it runs Options.From
 	running, paused bool
 	flags           []string // for its next start
 	backups         []string // copies of its home under its present key
@@ -44,6 +48,14 @@ func (r *run) newMachine() *machine {
 	m.Env = append(m.Env, "LOCKBOX_PHRASE_FILE="+r.world.Path("phrase"))
 	if r.Mount {
 		m.mount = m.Home + ".mount"
+	}
+	m.Program = m.Home + ".program"
+	r.install(m, r.program)
+	if r.Disks {
+		r.giveDisk(m)
+	}
+	if r.Loss > 0 {
+		m.LosePackets(r.Loss)
 	}
 	m.http = &http.Client{Timeout: proctest.Patience, Transport: &http.Transport{
 		DisableKeepAlives:     true, // so that no request is ever repeated
@@ -74,11 +86,11 @@ func (c readsOn) Write(p []byte) (int, error) {
 
 func (r *run) start(m *machine) {
 	m.starts.Add(1)
+	flags := slices.Concat(m.flags, m.cache)
 	if m.mount != "" {
-		m.Up(append([]string{"--mount", m.mount}, m.flags...)...)
-	} else {
-		m.Up(m.flags...)
+		flags = append(flags, "--mount", m.mount)
 	}
+	m.Up(flags...)
 	m.running = true
 }
 
@@ -128,6 +140,7 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 var refusals = map[string]trace.Outcome{
 	"403 removed": trace.Removed, "404 not-found": trace.Missing, "500 damaged": trace.Damaged,
 	"403 wrong-phrase": trace.WrongPhrase, "503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
+	"503 not-here": trace.NotHere, "507 no-space": trace.NoSpace,
 }
 
 // get decodes the answer to a GET, and reports whether there was one.
@@ -174,6 +187,10 @@ func complaint(message string) trace.Outcome {
 		return trace.CatchingUp
 	case strings.Contains(message, "no longer a member"):
 		return trace.Removed
+	case strings.Contains(message, "no space left"), strings.Contains(message, "disk is full"):
+		return trace.NoSpace
+	case strings.Contains(message, "not on this device"):
+		return trace.NotHere
 	case strings.Contains(message, "damaged"), strings.Contains(message, "input/output error"):
 		return trace.Damaged
 	}

@@ -5,6 +5,7 @@
 package outside
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -29,6 +30,13 @@ type Options struct {
 	Step time.Duration
 	// Mount has clients use the mount too, which needs root.
 	Mount bool
+	// Loss is the share of packets that each device loses on the way in.
+	Loss float64
+	// Disks gives each device a disk of its own, which needs root. Most kills are
+	// then power cuts, and one of the lesser faults is a full disk.
+	Disks bool
+	// From is an earlier release, which devices run until the event "upgrade".
+	From string
 	// Logs is a directory for the daemons' logs, or empty.
 	Logs string
 }
@@ -42,6 +50,7 @@ type run struct {
 	rng     *rand.Rand
 	began   time.Time
 	round   int
+	program string   // that a new device runs
 	phrases []string // the owner's, oldest first
 	members []*machine
 	removed []*machine
@@ -63,7 +72,7 @@ type run struct {
 
 // Run plays one run and returns its record.
 func Run(o Options) *trace.Trace {
-	r := &run{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now()}
+	r := &run{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), program: cmp.Or(o.From, o.Binary)}
 	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed}
 	if err := proctest.Do(r.play); err != nil {
 		r.trace.Stuck, _, _ = strings.Cut(err.Error(), " logged:\n")
@@ -113,6 +122,7 @@ func (r *run) found() {
 		c.put("api", trace.Item{}, sharedPath(i), []byte(c.token()+"\n"), "")
 	}
 	c.put("api", trace.Item{}, draft, []byte(c.token()+"\n"), "")
+	c.put("api", trace.Item{}, ignoreFile, []byte(ignoredPrefix+"*\n"), "")
 }
 
 // finish leaves nothing running or mounted, however the run ended.

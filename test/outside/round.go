@@ -16,6 +16,8 @@ const (
 	fewestToCut = 3 // members needed to remove one
 	// relayed, before an event's name, has its round played and audited behind a wall.
 	relayed = "relayed-"
+	// cached, before that, has its round played and audited with small caches.
+	cached = "cached-"
 )
 
 // An event happens once in a round, among the lesser faults.
@@ -25,6 +27,8 @@ type event struct {
 	first bool
 	// hubDisks keeps the lesser faults from taking another hub's disk.
 	hubDisks bool
+	// manyDisks says that it takes the disks of two or more devices.
+	manyDisks bool
 	// byName leaves it out of the draw, so that recorded seeds keep their events.
 	byName bool
 }
@@ -32,10 +36,11 @@ type event struct {
 var events = map[string]event{
 	"empty":            {do: func(r *run) { r.replaceDisks(false, pick(r.rng, r.members)) }},
 	"rollback":         {do: func(r *run) { r.replaceDisks(true, pick(r.rng, r.members)) }},
-	"empty-two":        {do: (*run).emptyTwo, first: true},
-	"lose-many":        {do: (*run).loseMany},
+	"empty-two":        {do: (*run).emptyTwo, first: true, manyDisks: true},
+	"lose-many":        {do: (*run).loseMany, manyDisks: true},
 	"interrupt-refill": {do: (*run).interruptRefill},
 	"caches":           {do: (*run).shrinkCaches, first: true, byName: true},
+	"upgrade":          {do: (*run).upgrade, byName: true},
 	"rot":              {do: (*run).rot, first: true},
 
 	"empty-hubs":       {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
@@ -74,6 +79,7 @@ func Draw(seed uint64, rounds int) (names []string) {
 
 // playRound plays one round, and audits it.
 func (r *run) playRound(name string) {
+	name, small := strings.CutPrefix(name, cached)
 	name, walled := strings.CutPrefix(name, relayed)
 	e, known := events[name]
 	if !known {
@@ -84,6 +90,9 @@ func (r *run) playRound(name string) {
 		r.join(r.newMachine(), pick(r.rng, r.members))
 		r.audit()
 		r.round++
+	}
+	if small {
+		r.limitCaches()
 	}
 	if walled && r.org != nil {
 		r.raiseWall()
@@ -104,6 +113,9 @@ func (r *run) playRound(name string) {
 	r.restoreAll()
 	r.audit()
 	r.lowerWall()
+	if small {
+		r.liftCaches()
+	}
 }
 
 func (r *run) makeFaults(e event) {

@@ -21,6 +21,14 @@ func (n *Node) UseLAN() {
 	n.Serve = []string{"up"}
 }
 
+// LosePackets makes a node of an isolated world lose a share of the packets that reach
+// it. It needs nftables.
+func (n *Node) LosePackets(share float64) {
+	n.Shell(fmt.Sprintf(`nft 'table ip lossy {
+		chain input { type filter hook input priority filter; iifname eth0 numgen random mod 10000 < %.0f drop; }
+	}'`, share*10000))
+}
+
 // A NAT says what a router does with UDP, as an nftables rule.
 type NAT string
 

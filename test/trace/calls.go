@@ -25,6 +25,8 @@ const (
 	CatchingUp  Outcome = "catching-up"
 	Removed     Outcome = "removed"
 	Damaged     Outcome = "damaged"
+	NotHere     Outcome = "not-here"
+	NoSpace     Outcome = "no-space"
 	WrongPhrase Outcome = "wrong-phrase"
 	Failed      Outcome = "failed" // no answer, or any other error
 )

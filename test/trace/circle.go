@@ -89,6 +89,8 @@ type Audit struct {
 type View struct {
 	Sighting
 	Files []File
+	// Ignored are the files that it says stay on it. They are not among Files.
+	Ignored []Item `json:",omitempty"`
 	// Wraps has each list of recipients among its Envelopes.
 	Wraps     [][]string
 	Envelopes int

@@ -15,10 +15,19 @@ type Wall struct {
 type Outage struct {
 	Span
 	From, To time.Duration
-	Kind     string // kill, stop, pause, cut or drop
+	Kind     string // kill, stop, PowerCut, pause, cut or drop
 	// Nodes are those affected. A cut parts them from Others; a drop loses only
 	// what they send to Others.
 	Nodes, Others []string
+}
+
+// PowerCut is the Kind of a kill that also drops what the disk had not been made to write.
+const PowerCut = "power cut"
+
+// A Shortage is a time during which a node had too little space.
+type Shortage struct {
+	Span
+	Node string
 }
 
 // A Loss is a stopped node's disk being emptied, damaged or replaced by an older copy.
@@ -27,6 +36,8 @@ type Loss struct {
 	Node string
 	Old  bool
 	What string
+	// Whole says that all of the home went, and not only its store or log.
+	Whole bool `json:",omitempty"`
 	// Rot says that only some bytes were altered.
 	Rot bool `json:",omitempty"`
 }

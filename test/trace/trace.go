@@ -24,6 +24,8 @@ type Trace struct {
 
 	Changes []Change
 	Reads   []Read
+	// Ignored are saves under names that the ignore rules match. Each name is written once.
+	Ignored []Change `json:",omitempty"`
 	// Arrivals are changes turning up on other nodes, whether or not a client asked.
 	Arrivals []Arrival
 	// Unrecorded are paths that a destroyed machine may have changed unheard.
@@ -41,6 +43,9 @@ type Trace struct {
 	Walls   []Wall
 	Outages []Outage
 	Losses  []Loss
+	// Full are the times when disks had no room. Cached are the devices that had a small
+	// cache, each for the whole of its round.
+	Full, Cached []Shortage `json:",omitempty"`
 	// Crashes are nodes stopping when no fault stopped them.
 	Crashes []Call
 	// Stuck says why the run could not go on, if it could not.

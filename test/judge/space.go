@@ -1,0 +1,60 @@
+package judge
+
+import (
+	"slices"
+
+	"lockbox/test/trace"
+)
+
+// ignored checks that each ignored file is on the device that saved it, and on no other.
+func (j *judge) ignored(a *trace.Audit) {
+	for i := range j.Ignored {
+		c := &j.Ignored[i]
+		for _, v := range a.Views {
+			named := func(item trace.Item) bool { return item.Path == c.New.Path }
+			if slices.ContainsFunc(v.Files, func(f trace.File) bool { return named(f.Item) }) || v.Node != c.Node && slices.ContainsFunc(v.Ignored, named) {
+				j.fail(ignoredLeft, a.Round, "%s has %s", v.Node, describe(c))
+			}
+			replaced := slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Whole && l.Node == c.Node && l.Overlaps(c.Start, a.End) })
+			if v.Node == c.Node && c.End < v.Start && succeeded(c.Outcome) && !replaced && !slices.Contains(v.Ignored, c.New) {
+				j.fail(ignoredLost, a.Round, "%s", describe(c))
+			}
+		}
+	}
+}
+
+// cached reports whether a node had a small cache in a round.
+func (j *judge) cached(node string, round int) bool {
+	return slices.ContainsFunc(j.Cached, func(s trace.Shortage) bool { return s.Node == node && s.Round == round })
+}
+
+// full reports whether a device's disk was full during a call.
+func (j *judge) full(c trace.Call) bool {
+	return slices.ContainsFunc(j.Full, func(s trace.Shortage) bool { return s.Node == c.Node && s.Overlaps(c.Start, c.End) })
+}
+
+// absent reports whether an answer may mean that a file's content is on other devices
+// only. The mount has one error for that and for damage.
+func absent(c trace.Call) bool {
+	return c.Outcome == trace.NotHere || c.Outcome == trace.Damaged && c.Via == "mount"
+}
+
+// mayLack reports whether some member may have been out of a device's reach, or lost, at a call.
+func (j *judge) mayLack(c trace.Call) bool {
+	return slices.ContainsFunc(j.peers(c), func(peer string) bool {
+		return !j.linked(c.Node, peer, c.Start-hearing, c.End) || j.lostAt(peer, j.endOf(c.Round-1)) <= c.End
+	})
+}
+
+// wholeDevice checks that a device with no cache can read, by itself, what it held at the last audit.
+func (j *judge) wholeDevice(r trace.Read) {
+	last := j.audit(r.Round - 1)
+	if !absent(r.Call) || last == nil || j.cached(r.Node, r.Round) || j.lostAt(r.Node, last.End) <= r.End || !j.unbroken(r.Node, last.End, r.End) ||
+		j.killed(r.Node, r.Start, r.End) {
+		return
+	}
+	// A device that was removed may bring back its own changes in any later round.
+	if !slices.ContainsFunc(j.atPath[r.Path], func(c *trace.Change) bool { return c.Round >= r.Round || j.stranded(c) }) {
+		j.fail(needlessError, r.Round, "%s had %s at the last audit, and could not read it by %s at %v: %s", r.Node, r.Path, r.Via, r.End, r.Detail)
+	}
+}
