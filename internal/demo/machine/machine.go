@@ -105,7 +105,7 @@ func (m *Machine) Try(stdin io.Reader, args ...string) Result {
 func (m *Machine) Output(stdin io.Reader, args ...string) (string, error) {
 	r := m.Try(stdin, args...)
 	if r.Status != 0 {
-		return "", fmt.Errorf("%s: lockbox %q exited %d: %s", m.Name, args, r.Status, r.Stderr)
+		return "", fmt.Errorf("%s: lockbox %q exited %d: %s%.4000s", m.Name, args, r.Status, r.Stderr, r.Stdout)
 	}
 	return r.Stdout, nil
 }
