@@ -267,6 +267,10 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	if v.Strike {
 		r.checkpoints.noteStub()
 	}
+	// What was lost whole is back, and counts as damaged only until its content is too.
+	if r.snapshots.lost.Remove(d) && !whole && (a.live(d) || a.tree.Past.Has(d)) {
+		r.wants.damaged.Add(d)
+	}
 	return v
 }
 

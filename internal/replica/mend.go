@@ -169,7 +169,8 @@ func (m *mender) doubtful() causal.Set {
 // author is gone, or has lost them. What they would have replaced is saved again.
 func (m *mender) abandon() error {
 	r, a := m.r, &m.r.archive
-	none, _ := r.book.Count(m.doubtful().Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Minus(r.committer.undurable()))
+	doubtful := m.doubtful().Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Union(m.damagedHistory())
+	none, _ := r.book.Count(doubtful.Minus(r.committer.undurable()))
 	flows := slices.Collect(r.peers.flows())
 	if len(none) == 0 || len(flows) < len(r.book.Peers) {
 		m.suspects, m.rounds = nil, 0
@@ -200,12 +201,27 @@ func (m *mender) abandon() error {
 
 // giveUp takes the last of several saves over one file, which covers the others. With
 // all, it takes any, since a version that has been withdrawn leaves them uncovered.
+// damagedHistory returns the past versions whose content has been lost here, and
+// that are let go if no peer has it either.
+func (m *mender) damagedHistory() causal.Set {
+	r := m.r
+	if len(r.book.Peers) == 0 {
+		return nil
+	}
+	return r.wants.damaged.Intersect(r.archive.tree.Past).Minus(r.archive.missing)
+}
+
 func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 	r, a, tree := m.r, &m.r.archive, m.r.archive.tree
 	usable := func(v *folder.Version) bool { return r.committer.has(v.Dot) || len(r.book.Holders(v.Dot)) > 0 }
 	if len(r.book.Peers) > 0 {
 		a.missing.RemoveAll(dots.Minus(a.kept()))
 		r.snapshots.lost.RemoveAll(dots)
+	}
+	if len(r.wants.watching) == 0 { // Verify would call them repaired.
+		for _, v := range slices.Collect(tree.Each(dots.Intersect(m.damagedHistory()))) {
+			r.historian.expire(v)
+		}
 	}
 	for d := range dots.Intersect(m.doubtful()).All() {
 		v := tree.Get(d)

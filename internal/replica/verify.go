@@ -64,8 +64,11 @@ func (w *wants) repairing(found causal.Set) bool {
 		return true
 	}
 	mending := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.isFull()
+	lost := found.Intersect(r.snapshots.lost)
 	for f := range r.peers.flows() {
-		if offered := left.Minus(w.unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.isFull() {
+		if !f.caughtUp() && len(lost.Intersect(f.report.Headers)) > 0 && !r.space.isFull() {
+			return true
+		} else if offered := left.Minus(w.unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.isFull() {
 			w.current.AddAll(offered.Intersect(w.history))
 			w.history.RemoveAll(offered)
 			w.poke()

@@ -144,7 +144,11 @@ func (w *wants) unqueue(d causal.Dot) (was bool) {
 }
 
 // retired is called when v has become history.
-func (w *wants) retired(v *folder.Version) { w.demote(v.Dot) }
+func (w *wants) retired(v *folder.Version) {
+	if w.demote(v.Dot); w.damaged.Has(v.Dot) {
+		w.r.mender.later()
+	}
+}
 
 // demote puts off a version that has been replaced. A small one that is on its way
 // may as well come, or a file that is saved often would never show.
@@ -331,6 +335,7 @@ func (w *wants) lose(dots causal.Set) {
 
 func (w *wants) noteDamaged(dots causal.Set) {
 	w.damaged.AddAll(dots)
+	w.r.mender.later()
 	w.r.clock.signal(Membership)
 	for _, s := range w.watching {
 		s.AddAll(dots)

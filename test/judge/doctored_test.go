@@ -13,17 +13,21 @@ const (
 )
 
 var (
-	noteGone   = ends(left, right, secret)
-	rightGone  = ends(note, left, secret)
-	junkBack   = ends(note, left, right, secret, junk)
-	cutOff     = cut(2000, 2500, "b", "a")
-	hubDown    = paused(1400, 2500, "hub1")
-	theft      = changes(1700, "c", trace.Saved, none, ransom)
-	ransomIn   = all(theft, ends(note, left, right, secret, ransom))
-	forgetful  = lists(map[string]string{"a": "member", "b": "member", "c": "member"})
-	sendsStale = all(restored(1700, "b"), wraps(1710, "b", trace.Sent))
-	moved      = trace.Item{Path: "moved", Sum: note.Sum}
-	redrafted  = trace.Item{Path: "note", Sum: "n2"}
+	noteGone     = ends(left, right, secret)
+	rightGone    = ends(note, left, secret)
+	junkBack     = ends(note, left, right, secret, junk)
+	cutOff       = cut(2000, 2500, "b", "a")
+	hubDown      = paused(1400, 2500, "hub1")
+	theft        = changes(1700, "c", trace.Saved, none, ransom)
+	ransomIn     = all(theft, ends(note, left, right, secret, ransom))
+	forgetful    = lists(map[string]string{"a": "member", "b": "member", "c": "member"})
+	sendsStale   = all(restored(1700, "b"), wraps(1710, "b", trace.Sent))
+	moved        = trace.Item{Path: "moved", Sum: note.Sum}
+	redrafted    = trace.Item{Path: "note", Sum: "n2"}
+	build        = trace.Item{Path: "build", Sum: "i"}
+	noSpace      = changes(2100, "b", trace.NoSpace, none, ransom)
+	noHistory    = says(func(r *trace.Answers) { r.History = map[string][]string{"junk": {}} })
+	droppedAlone = all(cutOff, reads(2100, "b", trace.NotHere, note))
 	// Both holders of the note lose their disks, 80 s apart.
 	lostInTurn = all(noteGone, heldBy(note, "a", "b"), emptied(1110, "a"), emptied(1190, "b"))
 	// The note is on a and c alone when a loses its disk.
@@ -56,6 +60,8 @@ var faults = []fault{
 	{"a survivor had shown it", shownLost, all(noteGone, emptied(1150, "a"), emptied(1150, "c"), reads(1120, "b", ok, note))},
 	{"a deleted file is not in history", historyLost, says(func(r *trace.Answers) { r.History = map[string][]string{"junk": {}} })},
 	{"an evicted holder is counted", oneCopy, inspects(trace.Envelope{Copies: 2, Holders: three})},
+	{"an ignored file is gone", ignoredLost, savesIgnored},
+	{"so too with its device's store", ignoredLost, all(savesIgnored, emptied(1400, "b"))},
 	{"one copy after sync", oneCopy, inspects(trace.Envelope{Copies: 1})},
 	{"unsynced after sync", oneCopy, says(func(r *trace.Answers) { r.Status.Unsynced = 1 })},
 
@@ -87,6 +93,9 @@ var faults = []fault{
 	{"an error with no fault", needlessError, reads(2100, "b", failed, note)},
 	{"a member thinks it is out", needlessError, reads(2100, "b", trace.Removed, note)},
 	{"damage on an empty disk", needlessError, all(emptied(2050, "b"), reads(2100, "b", trace.Damaged, note))},
+	{"content is absent with all in reach", needlessError, all(cachedIn(2, "b"), reads(2100, "b", trace.NotHere, note))},
+	{"a device with no cache has dropped a file", needlessError, droppedAlone},
+	{"no space long after the disk was full", needlessError, all(noSpace, filled(2050, "b"))},
 	{"nowhere to put a file", needlessError, changes(2100, "b", missing, none, ransom)},
 	{"a removed device answers again", unlocked, all(reads(1700, "c", trace.Removed, note), reads(1750, "c", ok, note))},
 	{"status counts other files", miscounted, says(func(r *trace.Answers) { r.Status.Files++ })},
@@ -119,6 +128,8 @@ var faults = []fault{
 	{"an old phrase evicts", usurped, says(func(r *trace.Answers) { r.Usurped = true })},
 
 	{"plaintext", plaintext, func(t *trace.Trace) { t.Audits[1].Plaintext = []string{"a/store/x"} }},
+	{"an ignored file is synced", ignoredLeft, all(savesIgnored, ends(note, left, right, secret, build))},
+	{"an ignored file is on another device", ignoredLeft, all(savesIgnored, func(t *trace.Trace) { t.Audits[1].Views[0].Ignored = []trace.Item{build} })},
 	{"a wrap for the evicted", bannedWrap, wraps(1700, "a", "stored")},
 	{"so too after a restart", bannedWrap, all(killed(1650, 1660, "a"), sees(1670, "a", three), wraps(1700, "a", trace.Sent))},
 	{"a restored device sends a wrap for the evicted", sentUnasked, sendsStale},
@@ -142,6 +153,7 @@ var faults = []fault{
 	{"a search that finds nothing", wrongWraps, says(func(r *trace.Answers) { r.FoundWrap = false })},
 	{"a false claim", falseClaim, claims(1520, "b")},
 	{"complete without a member", falseComplete, all(killed(1450, 1580, "b"), completes)},
+	{"so too if its hub was cut off with it", falseComplete, all(outage(1450, 1580, "cut", []string{"b", "hub1"}, []string{"a", "hub2", trace.Admin}), completes)},
 }
 
 // Each fault breaks its rule, until the excuse is added.
@@ -170,6 +182,12 @@ var excuses = []struct {
 	{"a destroyed machine may have changed it", writeLost, noteGone, unrecorded("note")},
 	{"every member lost its disk", auditedLost, func(t *trace.Trace) { t.Audits[2] = audit(2900, pair) }, all(emptied(2100, "a"), emptied(2100, "b"))},
 	{"the one that showed it lost its disk", shownLost, all(noteGone, reads(1120, "b", ok, note)), emptied(1150, "b")},
+	{"an ignored file is on its device", ignoredLost, savesIgnored, func(t *trace.Trace) {
+		t.Audits[1].Views[1].Ignored, t.Audits[2].Views[1].Ignored = []trace.Item{build}, []trace.Item{build}
+	}},
+	{"an ignored file went with the whole home", ignoredLost, savesIgnored, loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
+	{"a cache keeps no history", historyLost, noHistory, cachedIn(1, "b")},
+	{"it was deleted on a full disk", historyLost, all(noHistory, alters(none, func(c *trace.Change) { c.Span = span(1300) })), filled(1300, "b")},
 	{"history went with the disk", historyLost, says(func(r *trace.Answers) { r.History = map[string][]string{"junk": {}} }), emptied(1400, "b")},
 
 	{"it was called synced after the heal", syncedAlone, cut(1050, 1150, "a", "b", "c"), alters(note, func(c *trace.Change) { c.SyncedAt = 1151 * second })},
@@ -195,6 +213,10 @@ var excuses = []struct {
 	{"its daemon was down", needlessError, reads(2100, "b", failed, note), killed(2090, 2110, "b")},
 	{"it was being removed", needlessError, reads(2100, "b", trace.Removed, note), step(2100, trace.Evict, "b", "a")},
 	{"it catches up after a loss", needlessError, reads(2100, "b", trace.CatchingUp, note), emptied(2050, "b")},
+	{"its disk is full", needlessError, noSpace, filled(2098, "b")},
+	{"it has a cache, and a holder is away", needlessError, droppedAlone, cachedIn(2, "b")},
+	{"its content was erased, and a holder is away", needlessError, all(emptied(2050, "b"), reads(2100, "b", trace.Damaged, note)), cutOff},
+	{"a removed device never had a file", homeErased, loot(), func(t *trace.Trace) { t.Loot[0].Node = "x" }},
 	{"its disk is rotten", needlessError, reads(2100, "b", trace.Damaged, note), rots(2050, "b")},
 	{"it has forgotten its removal", unlocked, all(reads(1700, "c", trace.Removed, note), reads(1750, "c", ok, note)), restored(1720, "c")},
 	{"it has rejoined", unlocked, all(reads(1700, "c", trace.Removed, note), reads(1750, "c", ok, note)), step(1720, trace.Join, "c", "a")},
@@ -231,5 +253,6 @@ var excuses = []struct {
 	{"the thief has rejoined", intruded, ransomIn, step(1800, trace.Join, "c", "a")},
 
 	{"a removed device need not rewrap", falseClaim, claims(1520, "b"), claims(1520, "c")},
+	{"a hub brought its word", falseComplete, all(cut(1450, 1580, "b", "a", "hub1", "hub2", trace.Admin), completes), func(t *trace.Trace) { t.Outages[0].Others = []string{"a", "hub2", trace.Admin} }},
 	{"the member was back in time", falseComplete, all(killed(1450, 1580, "b"), completes), func(t *trace.Trace) { t.Outages[0].To = 1540 * second }},
 }

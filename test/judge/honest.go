@@ -52,7 +52,7 @@ func (j *judge) refusal(c trace.Call) {
 	failed := c.Outcome == trace.Failed || c.Outcome == trace.NoSpace || c.Outcome == trace.NotHere || c.Outcome == trace.Damaged && !rotten
 	switch {
 	case m != nil && m.Start <= c.End+Slack:
-	case c.Outcome == trace.NoSpace && j.full(c), absent(c) && j.mayLack(c):
+	case c.Outcome == trace.NoSpace && j.full(c), j.absent(c) && j.mayLack(c):
 	case c.Outcome == trace.Removed || c.Outcome == trace.WrongPhrase || failed && !down:
 		j.fail(needlessError, c.Round, "%s was a running member, and failed by %s at %v to %v: %s", c.Node, c.Via, c.Start, c.End, c.Detail)
 	case c.Outcome == trace.CatchingUp && !j.started(c):

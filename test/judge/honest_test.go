@@ -253,3 +253,17 @@ func listsAfterEmptying(firstBack, thirdBack time.Duration) doctor {
 		lists(map[string]string{"a": "member", "b": "member", "c": "evicted"}),
 	)
 }
+
+func savesIgnored(t *trace.Trace) {
+	t.Ignored = append(t.Ignored, trace.Change{Call: call(1300, "b", trace.Saved), New: build})
+}
+
+func filled(at time.Duration, node string) doctor {
+	return func(t *trace.Trace) { t.Full = append(t.Full, trace.Shortage{Span: span(at), Node: node}) }
+}
+
+func cachedIn(round int, node string) doctor {
+	return func(t *trace.Trace) {
+		t.Cached = append(t.Cached, trace.Shortage{Span: trace.Span{Round: round}, Node: node})
+	}
+}

@@ -67,7 +67,11 @@ func (j *judge) completions() {
 				continue
 			}
 			for _, v := range j.audit(m.Round - 1).Views {
-				if v.Node != m.Node && j.apart(trace.Admin, v.Node, m.Start, p.End) {
+				// A hub may carry a member's word from one side of a partition to the other.
+				carries := func(hub string) bool {
+					return !j.apart(hub, v.Node, m.Start, p.End) && !j.apart(trace.Admin, hub, m.Start, p.End)
+				}
+				if v.Node != m.Node && j.apart(trace.Admin, v.Node, m.Start, p.End) && !slices.ContainsFunc(j.Hubs, carries) {
 					j.fail(falseComplete, p.Round, "the eviction of %s was complete at %v, though %s had been away", m.Node, p.End, v.Node)
 				}
 			}

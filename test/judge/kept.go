@@ -188,7 +188,7 @@ func (j *judge) history(a *trace.Audit) {
 			continue
 		}
 		for _, f := range last.Views[i].Files {
-			if sums, asked := v.Answers.History[f.Name]; asked && !slices.Contains(sums, f.Sum) {
+			if sums, asked := v.Answers.History[f.Name]; asked && !slices.Contains(sums, f.Sum) && !j.purged(v.Node, f.Item) {
 				j.fail(historyLost, a.Round, "%s has %v in the history of %v", v.Node, sums, f.Item)
 			}
 		}

@@ -117,13 +117,23 @@ func (j *judge) leaks() {
 		got(r.Span, r.Node, r.Sum)
 	}
 	for _, l := range j.Loot {
-		if len(l.Sums) == 0 {
+		if len(l.Sums) == 0 && j.heldAny(l.Node, l.Start) {
 			j.fail(homeErased, l.Round, "%s", l.Node)
 		}
 		for _, sum := range l.Sums {
 			got(l.Span, l.Node, sum)
 		}
 	}
+}
+
+// heldAny reports whether a node is known to have had some content by some time.
+func (j *judge) heldAny(node string, by time.Duration) bool {
+	has := func(c trace.Call) bool { return c.Node == node && c.End <= by && succeeded(c.Outcome) }
+	return slices.ContainsFunc(j.Changes, func(c trace.Change) bool { return has(c.Call) && writes(&c) }) ||
+		slices.ContainsFunc(j.Reads, func(r trace.Read) bool { return has(r.Call) && !r.Listed }) ||
+		slices.ContainsFunc(j.Audits, func(a trace.Audit) bool {
+			return a.End <= by && slices.ContainsFunc(a.Views, func(v trace.View) bool { return v.Node == node })
+		})
 }
 
 // intrusions finds changes that got in from a device that all had seen removed.

@@ -28,15 +28,21 @@ func (j *judge) cached(node string, round int) bool {
 	return slices.ContainsFunc(j.Cached, func(s trace.Shortage) bool { return s.Node == node && s.Round == round })
 }
 
-// full reports whether a device's disk was full during a call.
+// full reports whether a device's disk was full during a call, or too shortly before for it to have noticed.
 func (j *judge) full(c trace.Call) bool {
-	return slices.ContainsFunc(j.Full, func(s trace.Shortage) bool { return s.Node == c.Node && s.Overlaps(c.Start, c.End) })
+	return slices.ContainsFunc(j.Full, func(s trace.Shortage) bool { return s.Node == c.Node && s.Overlaps(c.Start-noticeRoom, c.End) })
+}
+
+// purged reports whether a device deleted a file while its disk was full, which keeps no history there.
+func (j *judge) purged(node string, item trace.Item) bool {
+	return slices.ContainsFunc(j.undid[item.Sum], func(c *trace.Change) bool { return c.Node == node && j.full(c.Call) })
 }
 
 // absent reports whether an answer may mean that a file's content is on other devices
-// only. The mount has one error for that and for damage.
-func absent(c trace.Call) bool {
-	return c.Outcome == trace.NotHere || c.Outcome == trace.Damaged && c.Via == "mount"
+// only. The mount has one error for that and for damage, and erased content is called damage too.
+func (j *judge) absent(c trace.Call) bool {
+	loss := j.wiped(c.Node, -trace.Forever, c.End)
+	return c.Outcome == trace.NotHere || c.Outcome == trace.Damaged && (c.Via == "mount" || loss != nil && loss.Round == c.Round)
 }
 
 // mayLack reports whether some member may have been out of a device's reach, or lost, at a call.
@@ -49,7 +55,7 @@ func (j *judge) mayLack(c trace.Call) bool {
 // wholeDevice checks that a device with no cache can read, by itself, what it held at the last audit.
 func (j *judge) wholeDevice(r trace.Read) {
 	last := j.audit(r.Round - 1)
-	if !absent(r.Call) || last == nil || j.cached(r.Node, r.Round) || j.lostAt(r.Node, last.End) <= r.End || !j.unbroken(r.Node, last.End, r.End) ||
+	if !j.absent(r.Call) || last == nil || j.cached(r.Node, r.Round) || j.lostAt(r.Node, last.End) <= r.End || !j.unbroken(r.Node, last.End, r.End) ||
 		j.killed(r.Node, r.Start, r.End) {
 		return
 	}

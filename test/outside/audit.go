@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -108,12 +109,34 @@ func (r *run) download(command func(to string)) map[string]string {
 	return sums
 }
 
+// verify returns how many versions a member finds damaged. Where content was erased in
+// this round, an old version may have had no other copy. The member then has to let
+// it go by itself, once all have said that they lack it.
+func (r *run) verify(m *machine) (damaged int) {
+	erased := slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return !l.Rot && l.Round == r.round && l.Node == m.Name })
+	r.world.Eventually(m.Name+" has let go of the history that nobody has", func() error {
+		var report struct {
+			Damaged    int
+			Unreadable []string
+		}
+		result := m.Try(nil, "--json", "verify")
+		err := json.Unmarshal([]byte(result.Stdout), &report)
+		current := func(name string) bool { return !strings.HasSuffix(name, "in history)") }
+		if damaged = report.Damaged; err == nil && result.Status == 0 {
+			return nil
+		} else if err != nil || !erased || slices.ContainsFunc(report.Unreadable, current) {
+			r.t.Fatalf("%s fails to verify: %+v", m.Name, result)
+		}
+		return fmt.Errorf("it has %q", report.Unreadable)
+	})
+	return damaged
+}
+
 // view also returns a sample of the member's wraps.
 func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 	const needle = 16
 	start, said := r.now(), &trace.Answers{Inspected: map[string]trace.Envelope{}}
 	var log []struct{ ID string }
-	var verified struct{ Damaged int }
 	var entries []struct {
 		Path, Type string
 		Copies     int
@@ -124,8 +147,7 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 	v = trace.View{Sighting: r.sight(m, r.since(start), said.Status), Answers: said}
 	m.JSON(&log, "log")
 	m.JSON(&entries, "ls", "-R")
-	m.JSON(&verified, "verify")
-	said.Damaged = verified.Damaged
+	said.Damaged = r.verify(m)
 	for _, record := range log {
 		said.Records = append(said.Records, record.ID)
 	}
