@@ -201,6 +201,23 @@ func (m *mender) abandon() error {
 
 // giveUp takes the last of several saves over one file, which covers the others. With
 // all, it takes any, since a version that has been withdrawn leaves them uncovered.
+// forsaken returns the current versions whose content no member has, once all are in
+// reach to say so. Abandon gives up those that were never synced. The rest stay until
+// a user replaces them.
+func (m *mender) forsaken() (dots causal.Set) {
+	r, a := m.r, &m.r.archive
+	if len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || r.space.isFull() {
+		return nil
+	}
+	none, _ := r.book.Count(a.unproven.Union(a.tree.Shown.Intersect(a.tree.Files)))
+	for v := range a.tree.Each(none) {
+		if !v.Superseded {
+			dots.Add(v.Dot)
+		}
+	}
+	return dots
+}
+
 // damagedHistory returns the past versions whose content has been lost here, and
 // that are let go if no peer has it either.
 func (m *mender) damagedHistory() causal.Set {

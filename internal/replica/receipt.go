@@ -221,7 +221,7 @@ func (t *Receipt) crossed(r *Replica) bool {
 		b.answered = true
 		r.puller.hasten()
 	}
-	coming := r.wants.coming().Union(r.committer.undurable())
+	coming := r.wants.coming().Union(r.committer.undurable()).Union(r.mender.forsaken())
 	for f := range r.peers.flows() {
 		if coming = coming.Union(f.lead).Union(f.unasked()); f.hasCheckpoint() || f.outstanding && r.catchUp.partial {
 			return false

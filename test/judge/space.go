@@ -39,10 +39,10 @@ func (j *judge) purged(node string, item trace.Item) bool {
 }
 
 // absent reports whether an answer may mean that a file's content is on other devices
-// only. The mount has one error for that and for damage, and erased content is called damage too.
+// only. Content that was erased here is called damage.
 func (j *judge) absent(c trace.Call) bool {
 	loss := j.wiped(c.Node, -trace.Forever, c.End)
-	return c.Outcome == trace.NotHere || c.Outcome == trace.Damaged && (c.Via == "mount" || loss != nil && loss.Round == c.Round)
+	return c.Outcome == trace.NotHere || c.Outcome == trace.Damaged && loss != nil && loss.Round == c.Round
 }
 
 // mayLack reports whether some member may have been out of a device's reach, or lost, at a call.

@@ -27,8 +27,9 @@ func (r *run) audit() {
 	r.stopLoad()
 	r.retireRemoved()
 	r.await("the members are in touch", func(s, first trace.Status) bool {
-		return s.State == "member" && s.Epoch == first.Epoch && s.PeersOnline >= len(r.members)-1
+		return s.State == "member" && s.Epoch == first.Epoch && s.PeersOnline >= len(r.members)-1 && !s.DiskFull
 	})
+	r.giveUpLost()
 	for _, m := range r.members {
 		if r.rotten(m) {
 			m.Run("verify") // Damage that nobody has read is found no other way.

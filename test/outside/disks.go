@@ -3,10 +3,12 @@ package outside
 import (
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"lockbox/internal/api"
 	"lockbox/test/trace"
@@ -176,4 +178,41 @@ func (r *run) rot() {
 		r.check(os.WriteFile(filepath.Join(store, name), data, 0o600))
 	}
 	r.noteLoss(m, trace.Loss{Span: r.since(start), Rot: true, What: fmt.Sprint(what)})
+}
+
+// giveUpLost does what the manual asks for a file whose every copy went with two
+// disks: it brings back an earlier version, or deletes it. That is not recorded, so
+// the judge takes the file for lost, and decides whether it could be.
+func (r *run) giveUpLost() {
+	const abandonWithin = 30 * time.Second // by the product itself, if it was never synced
+	lost := map[string]bool{}
+	for _, l := range r.trace.Losses {
+		if l.Round == r.round && !slices.Contains(r.trace.Hubs, l.Node) {
+			lost[l.Node] = true
+		}
+	}
+	m := r.members[0]
+	if len(lost) < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
+		return
+	}
+	var entries []struct {
+		Path, Type string
+		Copies     int
+	}
+	m.JSON(&entries, "ls", "-R")
+	for _, e := range entries {
+		if e.Type != "file" || e.Copies > 0 {
+			continue
+		}
+		var versions []struct{ Version string }
+		m.get(&versions, "history/"+e.Path)
+		readable := func(v struct{ Version string }) bool {
+			return m.request(http.MethodGet, "files/"+e.Path, "version="+v.Version, "", nil).outcome == trace.OK
+		}
+		if i := slices.IndexFunc(versions, readable); i >= 0 {
+			m.Run("restore", e.Path, "--version", versions[i].Version)
+		} else {
+			m.Run("rm", e.Path)
+		}
+	}
 }

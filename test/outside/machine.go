@@ -189,7 +189,7 @@ func complaint(message string) trace.Outcome {
 		return trace.Removed
 	case strings.Contains(message, "no space left"), strings.Contains(message, "disk is full"):
 		return trace.NoSpace
-	case strings.Contains(message, "not on this device"):
+	case strings.Contains(message, "not on this device"), strings.Contains(message, "host is down"):
 		return trace.NotHere
 	case strings.Contains(message, "damaged"), strings.Contains(message, "input/output error"):
 		return trace.Damaged
