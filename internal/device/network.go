@@ -59,7 +59,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 			defer g.Look()
 			return r.Connect(peer, c)
 		},
-		Hear: g.Hear,
+		Hear: g.Hear, Moved: g.Hold,
 		DialsSettled: func() {
 			// While the hub may yet answer, its log is the one to wait for.
 			if n.hub == nil || n.hub.Status().Err != nil {

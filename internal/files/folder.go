@@ -156,7 +156,10 @@ func (f *Folder) settle(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
-	_ = f.r.Ready(brief) // whatever else is wrong, the write itself reports
+	// Whatever else is wrong, the write itself reports.
+	if err := f.r.Ready(brief); ctx.Err() == nil && (err == nil || brief.Err() != nil) && f.hasIgnored() {
+		return f.overlay.doubt() // There are rules, and they may be among what has yet to arrive.
+	}
 	return ctx.Err()
 }
 

@@ -290,7 +290,15 @@ func (f *Folder) holder(ctx context.Context, path string) (_ *Folder, done func(
 	}
 	done = o.enter()
 	s, _ := o.find(f.dir, path) // The shared side reports a bad path.
+	if _, mirror := mirrored(&s.private); mirror && s.private.IsDir() && o.doubt() != nil {
+		return o.on(f, shared, &s), done // The shared directory may have yet to arrive.
+	}
 	return o.on(f, s.holder(), &s), done
+}
+
+// doubt says why the shared side may lack any file, if it may.
+func (o *Overlay) doubt() error {
+	return o.root(shared).view(func(*folder.Tree) error { return o.shared.Doubt(nil) })
 }
 
 func (o *Overlay) list(ctx context.Context, f *Folder, name string) ([]Entry, error) {

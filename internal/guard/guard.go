@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/circle"
@@ -61,6 +62,7 @@ type Guard struct {
 	look    chan struct{}
 	inbox   chan letter
 	tasks   sync.WaitGroup
+	cutOff  atomic.Bool // see Hold
 
 	// Only Run's goroutine uses these.
 	members Members
@@ -97,6 +99,13 @@ func New(self circle.DeviceID, log func() *circle.Log, changed func() <-chan str
 // hub's CheckedAt changes. It does not block.
 func (g *Guard) Look() { pace.Poke(g.look) }
 
+// Hold says that the device has lost contact, however lately it has heard from anyone.
+func (g *Guard) Hold() {
+	g.cutOff.Store(true)
+	g.talkFor(0)
+	g.Look()
+}
+
 // Run guards until ctx ends. hub is nil outside an organisation.
 func (g *Guard) Run(ctx context.Context, members Members, hub Hub) {
 	defer g.tasks.Wait()
@@ -128,7 +137,7 @@ func age(t time.Time) time.Duration { return max(time.Since(t), time.Now().Round
 
 // decide holds or frees the device, and returns when it must decide again, or 0.
 func (g *Guard) decide(ctx context.Context) (wait time.Duration) {
-	if age(g.looked) >= leave {
+	if g.cutOff.Swap(false) || age(g.looked) >= leave {
 		g.hold()
 	}
 	g.looked = time.Now()

@@ -148,6 +148,7 @@ func (m *Mesh) followAddresses() {
 	m.local, m.addrs = local, announced(local, m.bound.Port())
 	m.public, m.reflected = netip.AddrPort{}, time.Time{}
 	m.cfg.Logger.Info("the network changed", "addrs", m.addrs)
+	inTouch := false
 	for _, p := range m.peers {
 		p.near = false
 		if s := p.session; s != nil {
@@ -158,6 +159,10 @@ func (m *Mesh) followAddresses() {
 				m.drop(p, errMoved)
 			}
 		}
+		inTouch = inTouch || p.session != nil
+	}
+	if lost && !inTouch && m.cfg.Moved != nil {
+		m.cfg.Moved()
 	}
 	if m.hub != nil {
 		if m.hub.Changed(); lost {

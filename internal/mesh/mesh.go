@@ -45,6 +45,9 @@ type Config struct {
 	// DialsSettled is called when the latest dial to each member has connected
 	// or failed. The first session after a time alone starts new dials to all.
 	DialsSettled func()
+	// Moved, if set, is called when the loss of an address has ended every session,
+	// before any new one starts.
+	Moved func()
 	// Tick, if set, is called every few seconds and must not block. Periodic work
 	// that shares the Mesh's timer costs an idle process no wake-up of its own.
 	Tick func()

@@ -109,6 +109,11 @@ func (r *Replica) TalkFor(d time.Duration) {
 	for _, s := range slices.Clone(r.peers.sessions) {
 		s.endIfSilenced()
 	}
+	if d == 0 { // What it has lately heard, or asked, no longer counts.
+		if r.peers.inContact = (time.Time{}); len(r.peers.sessions) == 0 {
+			r.peers.askUntil = time.Time{}
+		}
+	}
 	r.peers.clear()
 }
 

@@ -317,6 +317,29 @@ func TestWakingOnANewAddressHearsOfAnEvictionFirst(t *testing.T) {
 	}
 }
 
+// What reached a device as it fell asleep is read as it wakes, and is no sign that it is in touch.
+func TestOldFramesDoNotExcuseAMovedDeviceFromAsking(t *testing.T) {
+	t.Parallel()
+	w := proctest.NewIsolated(t)
+	devices := w.Circle("desktop", "sleeper", "lost")
+	desktop, sleeper, lost := devices[0], devices[1], devices[2]
+	sleeper.Stop()
+	sleeper.Up("--listen=:7700")
+	w.Settle(devices...)
+	sleeper.Pause()
+	lost.Put("unread", "1")
+	w.Partition([]*node{desktop}, []*node{lost})
+	sleeper.Move()
+	desktop.Pause() // So its dial neither connects nor fails.
+	asleep := len(sleeper.Log())
+	sleeper.Resume()
+	_, err := sleeper.API.Put(t.Context(), "f", strings.NewReader("1"), api.Wait{Timeout: new(proctest.Patience)})
+	must(t, err)
+	if waited := time.Since(loggedAt(t, sleeper.Log()[asleep:], `msg=connected peer="`+lost.Name)); waited < 400*time.Millisecond {
+		t.Errorf("a file was synced %v after it met one member, without waiting for the other", waited)
+	}
+}
+
 // loggedAt returns the time of the first line that has some text.
 func loggedAt(t *testing.T, log, text string) time.Time {
 	t.Helper()

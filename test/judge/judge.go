@@ -24,7 +24,6 @@ const (
 	rewrapWithin  = 10 * time.Minute
 	copyWithin    = 30 * time.Second // and the time of the transfer
 	durableWithin = 5 * time.Second
-	noticeRoom    = 6 * time.Second // that a full disk has space again
 	// hearing is how long two parties must reach each other before one is taken to
 	// know the other's log.
 	hearing = 5 * time.Second

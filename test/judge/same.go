@@ -78,7 +78,8 @@ func (j *judge) contested(c *trace.Change) bool {
 func (j *judge) returns(a *trace.Audit) {
 	items := present(a)
 	for item := range items {
-		if !j.written(item, "", a.End) {
+		ignorable := func(c trace.Change) bool { return c.New == item } // see ignored
+		if !j.written(item, "", a.End) && !slices.ContainsFunc(j.Ignored, ignorable) {
 			j.fail(invented, a.Round, "the folder has %v", item)
 		}
 		for _, c := range j.atPath[item.Path] {

@@ -10,6 +10,9 @@ import (
 func (j *judge) ignored(a *trace.Audit) {
 	for i := range j.Ignored {
 		c := &j.Ignored[i]
+		if j.unruled(c) {
+			continue
+		}
 		for _, v := range a.Views {
 			named := func(item trace.Item) bool { return item.Path == c.New.Path }
 			if slices.ContainsFunc(v.Files, func(f trace.File) bool { return named(f.Item) }) || v.Node != c.Node && slices.ContainsFunc(v.Ignored, named) {
@@ -23,6 +26,23 @@ func (j *judge) ignored(a *trace.Audit) {
 	}
 }
 
+// unruled reports whether a file was saved on a device that may never have had the
+// rules: no audit has found them, or ignored files, on its present disk.
+// Through the mount it could make no file until it had them.
+func (j *judge) unruled(c *trace.Change) bool {
+	since := -trace.Forever
+	for _, l := range j.Losses {
+		if l.Whole && l.Node == c.Node && l.Start <= c.End {
+			since = l.Start
+		}
+	}
+	return c.Via != "mount" && !slices.ContainsFunc(j.Audits, func(a trace.Audit) bool {
+		return a.Start > since && a.End < c.Start && slices.ContainsFunc(a.Views, func(v trace.View) bool {
+			return v.Node == c.Node && (len(v.Ignored) > 0 || j.unbroken(c.Node, a.End, c.End))
+		})
+	})
+}
+
 // cached reports whether a node had a small cache in a round.
 func (j *judge) cached(node string, round int) bool {
 	return slices.ContainsFunc(j.Cached, func(s trace.Shortage) bool { return s.Node == node && s.Round == round })
@@ -30,7 +50,7 @@ func (j *judge) cached(node string, round int) bool {
 
 // full reports whether a device's disk was full during a call, or too shortly before for it to have noticed.
 func (j *judge) full(c trace.Call) bool {
-	return slices.ContainsFunc(j.Full, func(s trace.Shortage) bool { return s.Node == c.Node && s.Overlaps(c.Start-noticeRoom, c.End) })
+	return slices.ContainsFunc(j.Full, func(s trace.Shortage) bool { return s.Node == c.Node && s.Overlaps(c.Start-trace.NoticeRoom, c.End) })
 }
 
 // purged reports whether a device deleted a file while its disk was full, which keeps no history there.

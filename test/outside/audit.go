@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"lockbox/test/proctest"
 	"lockbox/test/trace"
@@ -27,8 +28,11 @@ func (r *run) audit() {
 	r.stopLoad()
 	r.retireRemoved()
 	r.await("the members are in touch", func(s, first trace.Status) bool {
-		return s.State == "member" && s.Epoch == first.Epoch && s.PeersOnline >= len(r.members)-1 && !s.DiskFull
+		return s.State == "member" && s.Epoch == first.Epoch && s.PeersOnline >= len(r.members)-1
 	})
+	for _, full := range r.trace.Full {
+		time.Sleep(full.End + trace.NoticeRoom - r.now())
+	}
 	r.giveUpLost()
 	for _, m := range r.members {
 		if r.rotten(m) {

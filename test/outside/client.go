@@ -59,7 +59,9 @@ func (r *run) addClients(m *machine) {
 	}
 	r.load.repeat(rest/4, r.newClient(m, 2).read)
 	r.load.repeat(2*rest, r.newClient(m, 4).list)
-	r.load.repeat(4*rest, r.newClient(m, 6).saveIgnored)
+	if slices.Index(r.all, m)%2 == 0 { // A device with ignored files takes no saves while it refills.
+		r.load.repeat(2*rest, r.newClient(m, 6).saveIgnored)
+	}
 	if m.mount != "" {
 		r.load.repeat(rest, r.newClient(m, 5).editSlowly)
 	}

@@ -58,7 +58,9 @@ func (r *run) rest(most time.Duration) { time.Sleep(time.Duration(r.rng.Int64N(i
 func (r *run) kill(m *machine) *outage {
 	r.restore(m)
 	kind, halt := "kill", m.Kill
-	if r.rng.IntN(4) == 0 {
+	// A device that stops with saves that its disk has refused rightly exits with 1.
+	full := slices.ContainsFunc(r.trace.Full, func(s trace.Shortage) bool { return s.Node == m.Name && s.End+trace.NoticeRoom > r.now() })
+	if r.rng.IntN(4) == 0 && !full {
 		kind, halt = "stop", m.Stop
 	} else if m.disk != nil && r.rng.IntN(3) > 0 {
 		kind, halt = trace.PowerCut, func() { m.disk.CutPower(m.Node) }

@@ -140,6 +140,7 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 var refusals = map[string]trace.Outcome{
 	"403 removed": trace.Removed, "404 not-found": trace.Missing, "500 damaged": trace.Damaged,
 	"403 wrong-phrase": trace.WrongPhrase, "503 catching-up": trace.CatchingUp, "504 waiting": trace.Saved,
+	"409 ignored":  trace.Saved, // until the device can read the rules
 	"503 not-here": trace.NotHere, "507 no-space": trace.NoSpace,
 }
 

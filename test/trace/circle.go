@@ -134,7 +134,6 @@ type Status struct {
 	Files           int      `json:"files"`
 	Unsynced        int      `json:"unsynced"`
 	StaleEnvelopes  int      `json:"stale_envelopes"`
-	DiskFull        bool     `json:"disk_full"`
 	Conflicts       int      `json:"conflicts"`
 }
 

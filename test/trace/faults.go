@@ -24,6 +24,9 @@ type Outage struct {
 // PowerCut is the Kind of a kill that also drops what the disk had not been made to write.
 const PowerCut = "power cut"
 
+// NoticeRoom is how long a device may take to notice that a full disk has room again.
+const NoticeRoom = 6 * time.Second
+
 // A Shortage is a time during which a node had too little space.
 type Shortage struct {
 	Span

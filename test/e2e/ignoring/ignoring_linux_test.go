@@ -258,6 +258,24 @@ func TestIgnoredFilesOutlastTheStoreAndAnEviction(t *testing.T) {
 }
 
 // packs returns the files that hold the content of a device's ignored files, and their size.
+func TestEmptiedDeviceNeitherSendsNorListsByItsIgnoredFilesAlone(t *testing.T) {
+	w, a, b := pair(t, "*.log\n")
+	a.Put("d/shared", "1")
+	a.Save("d/a.log", "kept")
+	a.Stop()
+	b.Stop()
+	must(t, os.RemoveAll(filepath.Join(a.Home, "store")))
+	a.Up()
+	says(t, a.Try(nil, "ls", "d").Stderr, "catching up")
+	says(t, a.Try(strings.NewReader("private"), "put", "-", "d/b.log", "--wait=saved").Stderr, "catching up")
+	says(t, a.Cat("d/a.log"), "kept")
+	b.Up()
+	w.Settle(a, b)
+	if got := listing(b); slices.Contains(got, "d/b.log") {
+		t.Errorf("the other device has %q", got)
+	}
+}
+
 func packs(t *testing.T, n *node) (paths []string, size int64) {
 	paths, err := filepath.Glob(filepath.Join(n.Home, "ignored/store/chunks/*.pack"))
 	must(t, err)
