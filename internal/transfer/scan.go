@@ -26,7 +26,9 @@ func Scan(local string) Tree {
 		}
 		var visit func(local, name string, kind fs.FileMode) error
 		visit = func(local, name string, kind fs.FileMode) error {
-			if !kind.IsDir() {
+			if !kind.IsDir() && path.Base(name) == files.RulesName {
+				return now(scanLeaf(local, name, kind)) // Nothing that it may match overtakes it.
+			} else if !kind.IsDir() {
 				return later(func() *Item { return scanLeaf(local, name, kind) })
 			}
 			it, children := scanDir(local, name)

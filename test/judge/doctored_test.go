@@ -197,7 +197,12 @@ var excuses = []struct {
 		reads(1085, "a", ok, note)(t)
 		r := &t.Reads[len(t.Reads)-1]
 		alters(note, func(c *trace.Change) { r.Start, r.End = c.Start-Slack, c.Start-Slack })(t)
-	}, func(t *trace.Trace) { t.Reads[len(t.Reads)-1].Node = "b" }},
+	}, func(t *trace.Trace) { t.Reads[len(t.Reads)-1].Node, t.Skew = "b", Slack }},
+	{"they are on two machines", invented, func(t *trace.Trace) {
+		reads(1085, "b", ok, note)(t)
+		r := &t.Reads[len(t.Reads)-1]
+		alters(note, func(c *trace.Change) { r.Start, r.End = c.Start-Slack, c.Start-Slack })(t)
+	}, func(t *trace.Trace) { t.Skew = Slack }},
 	{"an edit followed a move", invented, all(changes(1400, "a", trace.Saved, note, redrafted), reads(1450, "a", ok, trace.Item{Path: "moved", Sum: redrafted.Sum})), changes(1400, "b", trace.Saved, note, moved)},
 	{"a destroyed machine may have written it", invented, reads(1150, "b", ok, trace.Item{Path: "note", Sum: "x"}), unrecorded("note")},
 	{"another's write is still on its way", stale, reads(1150, "a", missing, note), func(t *trace.Trace) { t.Reads[0].Node = "b" }},

@@ -60,7 +60,7 @@ func (j *judge) written(item trace.Item, node string, by time.Duration) bool {
 	}
 	w, move := j.wrote[item.Sum], j.cameFrom[item.Path]
 	begun := func(c *trace.Change) bool {
-		return c != nil && (c.Start <= by || node != "" && c.Node != node && c.Start <= by+Slack)
+		return c != nil && (c.Start <= by || node != "" && c.Node != node && c.Start <= by+j.Skew)
 	}
 	return begun(w) && (w.New.Path == item.Path || j.file(w.New.Path) == j.file(item.Path) && begun(move))
 }

@@ -122,7 +122,7 @@ func (w *world) checkSettled() *problem {
 	for _, d := range survivors {
 		if n := d.proc.replica.Status().UnsyncedChanges; n > w.lostVersions(d) && len(survivors) > 1 {
 			return problemf(Durable, "%v has %d changes with one copy", d, n)
-		} else if n == 0 && len(d.proc.barriers) > 0 && len(survivors) > 1 {
+		} else if w.lostVersions(d) == 0 && len(d.proc.barriers) > 0 && len(survivors) > 1 {
 			return problemf(Same, "%v's sync never returns", d)
 		}
 		for _, s := range d.proc.waiting {

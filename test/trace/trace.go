@@ -21,6 +21,8 @@ type Trace struct {
 	Hubs    []string
 	// Mbit is each device's bandwidth, or 0 for no limit.
 	Mbit float64 `json:",omitempty"`
+	// Skew is how far two nodes' clocks may differ. It is zero on one machine.
+	Skew time.Duration `json:",omitempty"`
 
 	Changes []Change
 	Reads   []Read

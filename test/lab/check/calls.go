@@ -45,7 +45,7 @@ func (s *story) names(slots []int) []string {
 
 // trace puts the circle's events together into the record that is judged.
 func (s *story) trace() *trace.Trace {
-	t := &trace.Trace{Version: trace.Version, Mbit: s.link.Mbit, Hubs: s.hubs.Hubs, Outages: slices.Clone(s.hubs.Outages), Losses: slices.Clone(s.hubs.Losses)}
+	t := &trace.Trace{Version: trace.Version, Mbit: s.link.Mbit, Skew: s.hubs.Skew, Hubs: s.hubs.Hubs, Outages: slices.Clone(s.hubs.Outages), Losses: slices.Clone(s.hubs.Losses)}
 	s.traceCalls(t)
 	s.traceSteps(t)
 	s.traceFaults(t)

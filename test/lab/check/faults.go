@@ -159,6 +159,9 @@ func (s *story) traceCuts(t *trace.Trace, from, to time.Duration) {
 // outside may have hit any hub.
 func traceHubs(v *Verdict, run *record.Run, outside Outside) *trace.Trace {
 	t := new(trace.Trace)
+	if run.Shards > 1 {
+		t.Skew = judge.Slack
+	}
 	for hub := range run.Hubs {
 		name := fmt.Sprint(record.HubProcess, hub)
 		t.Hubs = append(t.Hubs, name)
