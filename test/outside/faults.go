@@ -63,7 +63,7 @@ func (r *run) kill(m *machine) *outage {
 	if r.rng.IntN(4) == 0 && !full {
 		kind, halt = "stop", m.Stop
 	} else if m.disk != nil && r.rng.IntN(3) > 0 {
-		kind, halt = trace.PowerCut, func() { m.disk.CutPower(m.Node) }
+		kind, halt = trace.PowerCut, func() { m.losses.Add(1); m.disk.CutPower(m.Node) } // No editor outlives it.
 	}
 	m.running = false
 	return r.begin(trace.Outage{Kind: kind, Nodes: []string{m.Name}}, m, halt, func() { r.start(m) })
@@ -92,7 +92,7 @@ func (r *run) stir() {
 	switch n := r.rng.IntN(9); {
 	case len(r.outages) > r.rng.IntN(3):
 		r.end(pick(r.rng, r.outages))
-	case r.Disks && r.rng.IntN(4) == 0:
+	case r.Disks && r.rng.IntN(4) == 0 && !a.outdated.Load(): // The first release loses saves there.
 		r.fill(a)
 	case n < 3:
 		r.kill(b)
