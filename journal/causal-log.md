@@ -58,5 +58,6 @@ code. That found the faults below late, and some of them a small model would hav
 | A thief's back-dated new file survived an undo | New files had been excused, since an import can be overtaken by a later save. They are now excused for a day. | An old end-to-end test |
 | A deleted conflict copy came back | Its rename was left standing. When the other side was deleted elsewhere, the file had no edit, and the rename's bytes counted. | Simulator |
 | The twin missed a version | The check was wrong. A checkpoint listed a version whose only holders were then evicted or emptied, so no survivor had ever had it. | Simulator |
+| A device had a file, and neither reported nor fetched it | A stranded version's header was admitted during the commit of its content. That commit could not report it, and left it to no other. | Simulator |
 
 Most of these are about what a replay may conclude from a disk after a crash. That is the part of the new design to distrust.

@@ -132,6 +132,7 @@ func (c *committer) commit(l lane.Lane) {
 		c.finished++
 	}
 	c.publish(tips, group)
+	c.holdOver(l, group)
 	for f := range r.peers.flows() {
 		f.answerPing()
 	}
@@ -167,6 +168,20 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set) {
 	r.cache.soon()
 	r.moved.Add(1)
 	r.mender.noteProgress()
+}
+
+// holdOver leaves to the next commit the versions whose headers were admitted during
+// this one. Their content was here first, since they had been stranded.
+func (c *committer) holdOver(l lane.Lane, group causal.Set) {
+	r := c.r
+	for _, s := range group {
+		s.From = max(s.From, r.book.Frontier.Tip(s.Chain).Seq+1)
+		s.To = min(s.To, r.archive.log.Frontier.Tip(s.Chain).Seq)
+		if s.From <= s.To && c.behind.Has(causal.Dot{Chain: s.Chain, Seq: 1}) {
+			c.pending[l].AddSpan(s)
+			c.wake(l)
+		}
+	}
 }
 
 // mark appends the marks that are owed. Those that the disk refuses wait for a
