@@ -81,5 +81,8 @@ first packet leaves some milliseconds late, so it was not overdue yet, and 450 k
 
 - **1 MiB at 10 ms and 500 Mbit/s** is 1.6 to 1.8 times its floor. The floor has no device in it. The save is cut, sealed and stored before its one frame starts, and checked
   and synced after that has ended; 1.3 times leaves 8 ms for all that and the headers. The same excess of 14 to 20 ms shows at 150 ms. Sending chunks as they are sealed is the next step.
-- **`office-day`** is close to 1.3. Its slow saves are about 500 kB, with a floor of 60 ms. By estimate, headers and padding add 4 ms, the two devices 5, and the lab's timers 2.
+- **A busy machine** reads as a slow path, since its pauses stretch a train as a queue would. With a load of 100, 1 MiB at 150 ms took twice its floor, and a transfer filled 75 to 88%. The link is a process
+  on that machine too, so we do not know how much of that a real network would show.
+- **A vanished peer** costs a large save a little over two round trips. The second peer's copy is read and sent from the start.
+- **`office-day`** is at 1.32. Its slow saves are about 500 kB, with a floor of 60 ms. By estimate, headers and padding add 4 ms, the two devices 5, and the lab's timers 2.
   The rest are first saves on a path, saves to a peer that has just gone offline, and saves behind the copies of an earlier one.
