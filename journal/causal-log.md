@@ -55,6 +55,8 @@ code. That found the faults below late, and some of them a small model would hav
 | Torn writes took effect | A collection had removed a pack since the index was saved, which looked like an erased store. | Simulator |
 | A healthy chain was cut back | A rewrite dropped the body of an expired version, and a crash brought back the index from before it expired. | Simulator |
 | An emptied device said that a synced file did not exist | A member had reported the header and left, and a staler member then vouched for the store. | Tests ported from the first design |
+| A refilling device denied a file that a checkpoint listed | It had asked a peer that was itself refilling, and never asked again once that peer was whole. | 255,000 schedules |
+| A synced file went into history when a lost save over it was given up | The device that struck the lost save had only a header of the one before, or stopped at an earlier save that was lost too. | The same |
 | A thief's back-dated new file survived an undo | New files had been excused, since an import can be overtaken by a later save. They are now excused for a day. | An old end-to-end test |
 | A deleted conflict copy came back | Its rename was left standing. When the other side was deleted elsewhere, the file had no edit, and the rename's bytes counted. | Simulator |
 | The twin missed a version | The check was wrong. A checkpoint listed a version whose only holders were then evicted or emptied, so no survivor had ever had it. | Simulator |
