@@ -66,6 +66,7 @@ authors, so each such chore can pass a thief's work off as the owner's. The seco
 | Two duplicates that repeat a few chunks, to a stated 2^60 bytes, were compared to the end. | The job that makes checkpoints and repairs never returned. | The comparison's steps are bounded by the distinct chunks. |
 | A bare header that was sent as "synced" waited for ever. | No checkpoint was made again. | It is given up like any version that nobody has. |
 | A thief's edit that a fork made an honest device repeat seemed, elsewhere, to be that device's. | Undo said that history was incomplete. | An echo's victims are put down to the original's author too. |
+| A thief who struck the original of an echo had an honest device strike the echo, as a chore. | Undo passed over the file in silence, once the original had left history. | An echo remembers who ended it. |
 | Eight stated sizes of 2^60 overflowed the counts that start a collection. | | They saturate. |
 
 Each has a test or benchmark in `replica/stolen_test.go` or `folder/deep_test.go`, which fails or hangs without the fix.

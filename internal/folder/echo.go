@@ -46,11 +46,30 @@ func echoPrefix(original causal.Ref) string {
 	return key(echoRows, nil, dotKey(original.Dot), string(original.Check[:]))
 }
 
-// ended is the value of the row of an echo that has outlived its original.
-var ended = []byte{1}
+// ended starts the row of an echo that has outlived its original. What replaced the
+// original follows, the latest by each device. Those devices answer for the echo's
+// end, and not the one whose chore it was.
+const ended = 1
+
+func readEnders(row []byte) (enders []Removal, over bool) {
+	r := compact.NewReader(row)
+	for over = r.Byte() == ended; r.More(); {
+		enders = append(enders, readRemoval(r))
+	}
+	return enders, over
+}
+
+// enders returns what has ended an echo, and whether anything has.
+func (t *lineage) enders(v *Version) ([]Removal, bool) {
+	if !v.isEcho() {
+		return nil, false
+	}
+	return readEnders(t.rows.Get(echoPrefix(v.original()) + dotKey(v.Dot)))
+}
 
 func (t *lineage) outlived(v *Version) bool {
-	return v.isEcho() && string(t.rows.Get(echoPrefix(v.original())+dotKey(v.Dot))) == string(ended)
+	_, over := t.enders(v)
+	return over
 }
 
 // noteEcho is called with an echo, before it replaces anything.
@@ -62,12 +81,15 @@ func (t *Tree) noteEcho(v *Version) {
 	} else if b := t.rows.Get(expectedKey(original)); b != nil {
 		by = readRemoval(compact.NewReader(b))
 	}
-	over := by.Dot != causal.Dot{} && !by.echo
-	for _, state := range t.rows.Scan(echoPrefix(original), "") {
-		over = over || string(state) == string(ended)
+	row := nothing
+	for _, sibling := range t.rows.Scan(echoPrefix(original), "") {
+		if sibling[0] == ended {
+			row = sibling
+			t.chores.Add(v.Dot)
+		}
 	}
-	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), nothing); over {
-		t.endEchoes(original)
+	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), row); by.Dot != (causal.Dot{}) && !by.echo {
+		t.endEchoes(original, by)
 	}
 }
 
@@ -79,13 +101,23 @@ func (t *Tree) noteReplaced(ref causal.Ref, old, by *Version) {
 		return
 	}
 	if !by.isEcho() || by.original() != ref {
-		t.endEchoes(ref)
+		t.endEchoes(ref, by.removal(ref, nil))
 	}
 }
 
-func (t *Tree) endEchoes(original causal.Ref) {
-	for k := range t.rows.Scan(echoPrefix(original), "") {
-		t.rows.Put(k, ended)
+func (t *Tree) endEchoes(original causal.Ref, by Removal) {
+	for k, row := range t.rows.Scan(echoPrefix(original), "") {
+		enders, _ := readEnders(row)
+		latest := by
+		row = []byte{ended}
+		for _, e := range enders {
+			if len(e.Authors) == 0 || len(by.Authors) == 0 || e.Authors[0] != by.Authors[0] {
+				row = appendRemoval(row, e)
+			} else if e.Time > by.Time {
+				latest = e
+			}
+		}
+		t.rows.Put(k, appendRemoval(row, latest))
 		t.chores.Add(lastDot(k))
 	}
 }

@@ -71,6 +71,14 @@ type undo struct {
 	report   []Undone
 }
 
+// removed is the suspect's, and covers an echo that was struck because of a change.
+func (u *undo) removed(v *Version) bool {
+	enders, _ := u.t.enders(v)
+	return u.suspect.removed(v) || v.by.Deleted && slices.ContainsFunc(enders, func(by Removal) bool {
+		return slices.Contains(by.Authors, u.device) && u.dated(by.Time, v.went)
+	})
+}
+
 func (u *undo) note(path string, a Action) { u.report = append(u.report, Undone{path, a}) }
 
 // rewind undoes the changes to one file or directory.

@@ -269,3 +269,25 @@ func TestCarrierThatReplacesItselfHoldsUpNothing(t *testing.T) {
 		t.Error("f0 is kept for a replacement that will never be synced")
 	}
 }
+
+func TestEchoThatAThiefHasEndedIsUndone(t *testing.T) {
+	w, a, b, thief, theft := robbed(t, "f0")
+	original := must.Get(a.archive.tree.Lookup("f")).Version
+	must.Get(0, thief.say(a, func(b []byte) []byte {
+		return protocol.AppendNews(b, &protocol.News{News: copies.News{Tips: causal.Frontier{{Dot: original.Dot, Closed: true}}}})
+	}))
+	w.run(5 * time.Second)
+	for _, n := range []*node{a, b} { // as happens at once to a duplicate
+		n.mu.Do(func() { n.historian.expire(n.archive.tree.Get(original.Dot)) })
+	}
+	var v forgery
+	v.Strike, v.Time, v.Replaces = true, w.now.UnixNano(), []causal.Ref{original.Ref()}
+	thief.plant(a, nil, v)
+	a.evict(thief)
+	w.run(5 * time.Second)
+	if left := b.texts(); left != nil {
+		t.Fatalf("the strike has left %q", left)
+	}
+	b.undo(thief, theft)
+	w.wantEverywhere([]*node{a, b}, "f0")
+}
