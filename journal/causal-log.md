@@ -61,5 +61,7 @@ code. That found the faults below late, and some of them a small model would hav
 | A deleted conflict copy came back | Its rename was left standing. When the other side was deleted elsewhere, the file had no edit, and the rename's bytes counted. | Simulator |
 | The twin missed a version | The check was wrong. A checkpoint listed a version whose only holders were then evicted or emptied, so no survivor had ever had it. | Simulator |
 | A device had a file, and neither reported nor fetched it | A stranded version's header was admitted during the commit of its content. That commit could not report it, and left it to no other. | Simulator |
+| A directory had its name on one device, and was `lost-` on another | Only one device knew the name of the deleted directory. Its disk was full as it wrote the directory again, and the chore was taken as done. | Simulator |
+| A file that nobody had stayed listed, in place of a good one | It had been renamed before its content came. The rename counted as proven, so it was not given up with the save. | Simulator |
 
 Most of these are about what a replay may conclude from a disk after a crash. That is the part of the new design to distrust.

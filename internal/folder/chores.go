@@ -132,6 +132,22 @@ func (t *Tree) Chores() (drafts []Draft) {
 	return slices.Concat(drafts, holds.Drafts, Strikes(needless), t.strikeUnnamed())
 }
 
+// KeepChores takes back drafts from Chores that could not be written.
+func (t *Tree) KeepChores(drafts []Draft) {
+	for i := range drafts {
+		if d := t.dirs[drafts[i].Dir]; d != nil && drafts[i].Kind == Dir {
+			t.revivable = append(t.revivable, d)
+		}
+		for _, ref := range drafts[i].Replaces {
+			if t.Shown.Has(ref.Dot) {
+				t.chores.Add(ref.Dot)
+			} else {
+				t.unnamed.Add(ref.Dot)
+			}
+		}
+	}
+}
+
 func (t *Tree) needless(v *Version) bool {
 	h := t.headsOf(v.File)
 	if v.Kind == Dir {

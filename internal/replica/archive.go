@@ -254,7 +254,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	commit, found := r.wants.fetcher.Try(v.Content)
 	whole := found == fetch.Whole && !bodiless
 	proven := whole || x.Shown || a.log.Covered().Has(d) || len(r.book.Holders(d)) > 1
-	if !proven {
+	if !proven || x.own && !whole && !a.log.Covered().Has(d) && a.borrows(v) {
 		a.unproven.Add(d)
 		r.mender.later()
 	}
@@ -272,6 +272,18 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		r.wants.damaged.Add(d)
 	}
 	return v
+}
+
+// borrows reports whether v has the content of an unproven version, as when that is renamed.
+func (a *archive) borrows(v *folder.Version) bool {
+	lends := func(d causal.Dot) bool {
+		if !a.unproven.Has(d) {
+			return false
+		}
+		old := a.tree.Get(d)
+		return old != nil && old.Content == v.Content
+	}
+	return slices.ContainsFunc(v.Needs, lends) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return lends(ref.Dot) })
 }
 
 // prove gives effect to versions whose content is known to be safe, or here.

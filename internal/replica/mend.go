@@ -75,7 +75,10 @@ func (m *mender) work() time.Time {
 			err = cmp.Or(m.restate(), m.abandon())
 		}
 		for err == nil && a.tree.HasChores() && !r.catchUp.partial {
-			err = m.write(a.tree.Chores())
+			drafts := a.tree.Chores()
+			if err = m.write(drafts); err != nil {
+				a.tree.KeepChores(drafts)
+			}
 			r.mu.Yield()
 		}
 		err = cmp.Or(err, r.attic.bringBack(), m.dropDuplicates())
