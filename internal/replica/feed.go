@@ -126,7 +126,7 @@ func (f *flow) gatherFeed(frame []byte, ship *shipment) []byte {
 		wanted := f.pull.Want.Has(d) || f.r.archive.log.Covered().Has(d)
 		// It may have changed since it was loaded.
 		if v := f.r.archive.tree.Get(d); v != nil && (wanted || f.position(d.Chain) < d.Seq) {
-			ship.addVersion(f, v, f.pull.Bare, false)
+			ship.addVersion(f, v, f.pull.Bare && !f.takesTiny(v), false)
 			f.stubbed = f.stubbed || v.Kind == folder.Stub && !v.Strike && f.r.archive.tree.Stubs.Has(d)
 			if d.Seq == f.position(d.Chain)+1 {
 				f.noteSent(d)
@@ -147,4 +147,12 @@ func (f *flow) gatherFeed(frame []byte, ship *shipment) []byte {
 		}
 	}
 	return frame
+}
+
+// takesTiny reports whether v's content should go along though the peer wants the
+// listing first. Fetching so little would cost it more than the envelope did.
+func (f *flow) takesTiny(v *folder.Version) bool {
+	const tiny = 1 << 10
+	h := f.session.theirs
+	return v.Content.Size <= tiny && h != nil && !h.Full && !h.Caches
 }
