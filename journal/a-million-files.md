@@ -10,8 +10,11 @@ lacked, with two binary searches a chain. At 500,000 files that was 8 s of the n
 with the square. Sets now skip ahead from where they last were, and compare ids as numbers. The cost is still one step a chain for each
 frame, but at 300,000 files it no longer shows in the profile.
 
-The suspicion that ordinary saves pay for large sets was wrong: their CPU was the same in an empty folder and a full one. `status` does grow, by about 3 ms
-for a million files, since it goes through the chains.
+A new device also pulled the listing first and then fetched each content by itself. Contents of up to 1 KiB now come with the listing. A join of a million then cost
+131 s of CPU in all, where 300,000 had cost 52 s.
+
+Whether ordinary saves pay for large sets is not settled. At 200,000 and 300,000 files their CPU was the same in an empty folder and a full one. At a million it rose from
+3.9 to 5.5 ms, and to 6.7 after `rm -r`, though the release's rose too, from 5.3 to 6.5. That was not profiled. `status` goes through the chains, and takes 1.8 ms.
 
 ## Memory had no back-pressure
 
@@ -19,11 +22,14 @@ for a million files, since it goes through the chains.
 Bulk work now waits once 32 MiB are unsaved and a write is under way. Besides that, the plan listed every deleted version for a caller that never read the
 list, and thinning history kept a map entry for every name, though only names with over ten versions can lose one.
 
+With all of this, `rm -r` of a whole million peaked at 287 and 324 MiB, still over the goal of 256.
+
 The collector's rule of doubling suits neither end. A heap of 15 MiB is collected dozens of times a second during an import, and one of 130 MiB reaches 260.
 The heap may now grow by 48 MiB, or by 40% if that is more.
 
 Idle memory was 77 MiB with a live heap of 13. Memory went back to the system once, after two quiet seconds, but the caches are dropped after five and fifteen. There is now a second trim.
-Of the 32 MiB that a device then holds with 20,000 files, 20 are pages of the program itself.
+Of the 32 MiB that a device then holds with 20,000 files, 20 are pages of the program itself. With a million, the hungriest held 97 MiB after 30 s.
+Whether the second trim had run by then was not checked.
 
 A `put` still keeps two notes in memory for each file, for [putting it back](putting-back.md), so its peak grows with the tree.
 
@@ -31,7 +37,7 @@ A `put` still keeps two notes in memory for each file, for [putting it back](put
 
 Each segment of 1 MiB is read, parsed, wrapped, written, synced and renamed, and its directory synced. Parsing and wrapping take about 2.6 µs an
 envelope, and there are some 730 segments, each with two fsyncs. Rewriting several at once would need more of the reserve on a full disk, so only the
-reading of the next overlaps with the rest.
+reading of the next overlaps with the rest. A million took 5.7 s, against the goal of 4.
 
 ## Disk
 

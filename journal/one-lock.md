@@ -33,6 +33,13 @@ that had a load of 60 to 300 on 32 cores, and there the same build took from 1.5
 
 Strict turns leave the lock idle. A trace of one second of import showed 0.48 s in which a goroutine had been woken by an unlock and was not
 yet running: Go queues it behind the unlocker, which carries on, until another thread wakes and steals it. So bulk work now gives up its processor as it unlocks.
+20,000 small files took 1.11 s before that and 0.81 and 0.85 s after, with cheaper notes of local copies in between too.
+
+## During a transfer it is the disk
+
+There a trace showed saves waiting in fsync, and hardly at all for the lock. An fsync is several requests in turn, and each queued behind the bulk data sent
+since the last. Bulk writes now wait, for 10 ms at most, while an urgent commit runs. In two alternating runs the p99 was 18.9 and 18.9 ms without that, and 13.9 and 13.0
+with it. The transfer lasted about 17% longer, under 250 saves a second. On the busy machine the same comparison had shown nothing.
 
 ## The roofline for small files
 
@@ -47,7 +54,7 @@ Thirty times Syncthing is about 0.35 s, or 17 µs a file in every serial stage. 
 
 So the goal needs the sender's lock split, or an import planned and indexed by the directory and not by the file. The release kept
 versions as pointers in maps, where format 2 encodes three rows and makes about twelve lookups for each. That is the price of an index
-on disk, and it is why this row is still slower than the release.
+on disk, and leaves this row about level with the release.
 
 Two smaller causes were removed. The index's unsaved rows were a B-tree, whose comparisons were 7% of the sender's time. They are now a hash map, put in
 order only when a scan may meet them. And the record of local copies formatted and hashed three strings a file under the lock.
