@@ -202,8 +202,6 @@ func (m *mender) abandon() error {
 	return err
 }
 
-// giveUp takes the last of several saves over one file, which covers the others. With
-// all, it takes any, since a version that has been withdrawn leaves them uncovered.
 // forsaken returns the current versions whose content no member has, once all are in
 // reach to say so. Abandon gives up those that were never synced. The rest stay until
 // a user replaces them.
@@ -231,6 +229,8 @@ func (m *mender) damagedHistory() causal.Set {
 	return r.wants.damaged.Intersect(r.archive.tree.Past).Minus(r.archive.missing)
 }
 
+// giveUp takes the last of several saves over one file, which covers the others. With
+// all, it takes any, since a version that has been withdrawn leaves them uncovered.
 func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 	r, a, tree := m.r, &m.r.archive, m.r.archive.tree
 	usable := func(v *folder.Version) bool { return r.committer.has(v.Dot) || len(r.book.Holders(v.Dot)) > 0 }
