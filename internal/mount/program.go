@@ -23,12 +23,14 @@ type process struct {
 // as a request does, so answers are kept, for less time than an id takes to be reused.
 type programs struct {
 	known map[uint32]process
+	// ended is the last one found to have exited. rm -r asks about it for each file.
+	ended uint32
 	since time.Time
 }
 
 func (ps *programs) of(thread uint32) (p program) {
 	if now := time.Now(); now.Sub(ps.since) > time.Second {
-		ps.known, ps.since = map[uint32]process{}, now
+		*ps = programs{known: map[uint32]process{}, since: now}
 	}
 	for i := 0; i < len(p) && thread != 0; i++ {
 		found, ok := ps.known[thread]
@@ -39,6 +41,15 @@ func (ps *programs) of(thread uint32) (p program) {
 		p[i], thread = found.id, found.parent
 	}
 	return p
+}
+
+// exited is p.exited, for a caller that has just used of.
+func (ps *programs) exited(p program) bool {
+	if p[0] != ps.ended && !p.exited() {
+		return false
+	}
+	ps.ended = p[0]
+	return true
 }
 
 func (s *seen) programOf(thread uint32) program {

@@ -58,8 +58,7 @@ func (b block) row(i int) (key, value []byte) {
 // seek returns the first row that is not before key.
 func (b block) seek(key string) int {
 	return sort.Search(len(b.starts), func(i int) bool {
-		k, _ := b.row(i)
-		return string(k) >= key
+		return string(compact.NewReader(b.data[b.starts[i]:]).Bytes()) >= key
 	})
 }
 
