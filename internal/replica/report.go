@@ -194,8 +194,8 @@ func (f *flow) answerPing() {
 	} else if r.wants.checking() {
 		f.checked = false
 		return
-	} else if !f.checked && len(r.committer.undurable()) > 0 {
-		// What the checks have found needs a commit too.
+	} else if !f.checked && len(r.committer.undurable().Minus(r.book.Content)) > 0 {
+		// What the checks have found needs a commit too. What is reported has had one.
 		f.checked, f.pingedAfter = true, r.committer.started+1
 		r.cfg.Wake(CommitBulk)
 		return

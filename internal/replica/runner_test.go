@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,35 +9,61 @@ import (
 	"lockbox/internal/lane"
 )
 
+// pingDuringSave returns a peer that has got a save and a ping, and committed neither.
+func pingDuringSave(t *testing.T) (w *world, peer *node, answered func() bool) {
+	w, n := newWorld(t, "a", "b")
+	w.run(time.Second)
+	n[1].stalled = true
+	n[0].put("file", random(4<<10))
+	barrier := n[0].Barrier(Synced)
+	w.settle()
+	return w, n[1], func() bool {
+		_, ok := n[0].Reached(barrier, Synced)
+		return ok
+	}
+}
+
+func TestAPingTakesOneCommit(t *testing.T) {
+	w, b, answered := pingDuringSave(t)
+	if answered() {
+		t.Fatal("synced before any commit")
+	}
+	b.Do(CommitBulk)
+	if w.settle(); !answered() {
+		t.Error("not synced after the peer's commit")
+	}
+}
+
+type watchedLink struct {
+	Link
+	woken func()
+}
+
+func (l watchedLink) Wake(lane.Lane) { l.woken() }
+
 func TestOnlyBulkDataDelaysTheNextBulkCommit(t *testing.T) {
-	for _, streaming := range []bool{false, true} {
-		w, n := newWorld(t, "a", "b")
-		w.run(time.Second)
-		// A ping that comes while a save is being committed takes two bulk commits.
-		b := n[1]
-		b.stalled = true
-		n[0].put("file", random(4<<10))
-		barrier := n[0].Barrier(Synced)
-		w.settle()
+	for data, want := range map[bool]time.Duration{false: 0, true: bulkPause} {
+		_, b, _ := pingDuringSave(t)
 		synctest.Test(t, func(t *testing.T) {
-			u, wake := &Runner{replica: b.Replica}, b.cfg.Wake
-			b.Replica.cfg.Wake = func(job Job) {
+			u, cfg, before := &Runner{replica: b.Replica}, &b.Replica.cfg, b.committer.finished
+			cfg.Wake = func(job Job) {
 				if job == CommitBulk {
-					if streaming {
-						b.committer.streaming.Store(true)
-					}
 					u.Wake(job)
 				}
 			}
-			start := time.Now()
-			b.committer.wake(lane.Bulk)
-			u.running.Wait()
-			if paused := time.Since(start); paused > 0 != streaming {
-				t.Errorf("with streaming %t, the answer to a ping waited %v", streaming, paused)
+			ask := func() { u.Wake(CommitBulk) } // as another ping does
+			if data {
+				ask = b.committer.wakeBulk
 			}
-			b.Replica.cfg.Wake = wake
+			for f := range b.peers.flows() { // The first commit wakes the link.
+				f.session.link = watchedLink{f.session.link, sync.OnceFunc(ask)}
+			}
+			start := time.Now()
+			b.committer.wakeBulk()
+			u.running.Wait()
+			if paused, commits := time.Since(start), b.committer.finished-before; paused != want || commits != 2 {
+				t.Errorf("with bulk data %t: %d commits, %v apart", data, commits, paused)
+			}
 		})
-		w.settle()
-		n[0].wantLevel(barrier, Synced, true)
 	}
 }
