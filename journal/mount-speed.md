@@ -92,6 +92,45 @@ put most of that down to the machine, and did not run the older build there to c
 
 ## On format 2
 
-The release and c860dda ran in turn, three times, on an idle machine; [the figures](../docs/performance.md#the-mount) are in the manual. `cp -r` took 1.17 to 1.26 of
+The release and c860dda ran in turn, three times, on an idle machine. `cp -r` took 1.17 to 1.26 of
 gocryptfs's time, and the release 1.17 to 1.24, so the 0.65 above was the machine's. A profile on a busy machine showed no new hot spot: answering took two fifths of the
-device's samples, and half of that was the save. `ls -lR`, `rm -r` and the p99 of a save are slower than in the release, and the causes have not been found.
+device's samples, and half of that was the save. But `ls -lR` took 0.24 s against 0.12, `rm -r` 2.0 against 1.6, and the p99 of a save was 11.9 ms against 3.1.
+
+### The slow saves
+
+We suspected burst detection, the index's snapshots, the overlay and the mount's drafts. It was none of them, and no profile would have shown it, because it was a sleep on
+the other device. Printing each slow save in two parts did: writing and closing took about 1 ms, and the `sync` after it mostly 11 to 13. A cluster that tight is a timer.
+
+`sync` pings the peer, which answers after a bulk commit. A `PUT` waits on its own receipt and sends no ping, which is why the API was spared. If the ping came while
+the save was still being committed, the peer took the save for something that a check had just found, and asked for a second bulk commit. And a bulk commit that was due at
+the end of another waited 8 ms, [to leave the disk to small saves](one-lock.md). So the pause that was meant for saves delayed them.
+
+Now only bulk data earns the pause, and a version that is already in the report asks for no second commit. With the first change alone, side by side on a machine with a load near 100,
+saves over 8 ms fell from 430 to 116 in 1,000, and in a second try from about 517 to 222; the release had about 114 there. With both, on the idle machine, the p99 is
+3.7 to 4.0 ms, against the release's 2.7 to 3.4 in turn with it. The API's own p99 is 0.4 ms above the release's in those runs, which is about half of what is left.
+
+Answering a ping with no commit at all, when the report is already complete, could save the peer one more fsync. It was not built: the protocol promises that all the
+peer had is durable, and we had not shown that nothing but the report relies on that.
+
+### Listing and deleting
+
+The release kept every version in memory. Format 2 reads two rows of the index for a name, and decodes the version. The mount did that twice for each name in a listing:
+70 ms to list 10,000 files and 60 ms to look them up again, of 130 ms of answering. A listing now keeps its entries, and uses them until the folder reports any change at all. It
+still asks whether a peer is about to replace each one, as a lookup does. `ls -lR` fell from 0.24 to 0.20 s, while the release took 0.12 and 0.14 in the same two sittings. What is left is the first
+reading of the rows, which is the price of memory that does not grow with the folder.
+
+`rm -r` has no single cause. These are shares of the time spent answering, from one profile on the busy machine:
+
+| | Release | Format 2 |
+|---|---|---|
+| Signing | 39% | 19% |
+| Entering the deletion in the index | not among the top | 19% |
+| Looking the name up, in the mount and again in the plan | about 10% | 20% |
+| Listing the directory | not among the top | 11% |
+| The record of opened files | not among the top | 9% |
+
+That record asked the system, for each file, whether `cp` had exited. It now remembers the answer. A probe of the index also stopped decoding the value that it does not need.
+With those and the listing, `rm -r` took 1.8 to 2.1 s where it had taken 2.0, which is no gain that we can show. A cache of decoded versions was not tried: callers change
+the version that they get, so each would need a copy.
+
+`cp -r` was left alone. It takes as long as in the release, and its profile is the old one: of the reader's 3.8 s, 1.6 went to polling for the next request, 0.5 to replies and 1.3 to the save.

@@ -24,7 +24,7 @@ millisecond becomes a plain queue. Either way each of the dozen waited for sever
   wait for later arrivals, so a stream of saves cannot starve it. This was built, with holds of 32 files.
 
 Work also left the lock: reading envelopes to send, parsing a whole segment to find one, and the rename that ends a rewrap. Signatures are
-checked for four frames at once. Wraps are still made under the lock, so the gate out is as it was. Bulk commits pause for 8 ms when the next is due already.
+checked for four frames at once. Wraps are still made under the lock, so the gate out is as it was. Bulk commits pause for 8 ms when more bulk data has come in meanwhile ([at first, whenever the next was due](mount-speed.md#the-slow-saves)).
 
 Together these took the p99 during an import from 92 to 10 ms, in one run of each. They were not timed one by one: the only machine free for
 that had a load of 60 to 300 on 32 cores, and there the same build took from 1.5 to 3.4 s for the same import.
