@@ -68,7 +68,18 @@ func (f *mountedFile) save(_ context.Context, c change) (files.Result, error) {
 	if c.Verb == plan.Rename {
 		names = append(names, path.Base(plan.Path(c.To)))
 	}
-	made := f.l.tap.capture(names...)
+	var made func() *folder.Version
+	if err := f.r.Replica().View(func(t *folder.Tree) {
+		if e, err := t.Lookup(f.path); err == nil && c.Verb == plan.Delete {
+			names = append(names, e.Dot.String())
+		}
+		made = f.l.tap.capture(names...)
+	}); err != nil {
+		if made != nil {
+			made()
+		}
+		return files.Result{}, err
+	}
 	err := f.change(c)
 	// The mount may answer an unlink from inside the change. A view waits for its end.
 	_ = f.r.Replica().View(func(*folder.Tree) {}) // a removed device has failed the change

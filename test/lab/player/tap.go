@@ -1,6 +1,7 @@
 package player
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -20,7 +21,8 @@ type tap struct {
 	contentKeys map[folder.VersionID]record.Hash
 	saving      int
 	// captures has a place for the next version that this device makes under
-	// each name, since a save through the mount returns none.
+	// each name, since a save through the mount returns none. A deletion has no name,
+	// and is known by the dot that it replaces.
 	captures map[string]**folder.Version
 }
 
@@ -54,9 +56,7 @@ func (t *tap) capture(names ...string) (result func() *folder.Version) {
 	return func() *folder.Version {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		for _, name := range names {
-			delete(t.captures, name)
-		}
+		maps.DeleteFunc(t.captures, func(_ string, place **folder.Version) bool { return place == &version })
 		return version
 	}
 }
@@ -80,6 +80,8 @@ func (l *life) observe(e replica.Event) {
 		l.record(record.Event{Kind: record.Refused})
 	case replica.VersionShown:
 		l.observeShown(e.Version)
+	case replica.HeaderEntered:
+		l.observeStrike(e.Version)
 	case replica.ContentHeld:
 		l.observeHeld(e.Version)
 	case replica.EnvelopeSent, replica.EnvelopeAccepted, replica.EnvelopeStored:
@@ -106,6 +108,16 @@ func (l *life) timed(v *folder.Version) bool {
 func (l *life) observeShown(v *folder.Version) {
 	if place := l.tap.captures[v.Name]; place != nil && l.timed(v) && l.own(v) {
 		*place = v
+	} else if place != nil {
+		l.tap.captures[v.Dot.String()] = place
+	}
+}
+
+func (l *life) observeStrike(v *folder.Version) {
+	for _, ref := range v.Replaces {
+		if place := l.tap.captures[ref.Dot.String()]; place != nil && v.Strike && l.own(v) {
+			*place = v
+		}
 	}
 }
 
