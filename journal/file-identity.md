@@ -25,4 +25,8 @@ elsewhere would follow the move into the backup, and be shown under a name that 
 So a file that takes a name which this device vacated within the last minute takes the old id, and the backup gets a new one. The other
 way of saving, a temporary file renamed over `f`, becomes an edit of `f`. Both end as an ordinary conflict with the remote edit.
 
+At first any move vacated a name. The outside check then renamed `f` to `q` and made an unrelated `f`, and a remote edit of the old file
+turned up as a conflict of the new one. So the rule now needs a name that looks like a backup: `f~`, `f.1`, `.f`, or anything that ends in
+`.tmp`, `.bak`, `.old` or `.orig`. An editor with another habit gets a plain rename, and the remote edit follows its backup.
+
 The minute is a clock, but it decides only what this device writes, never how versions merge.

@@ -2,14 +2,16 @@ package folder
 
 import (
 	"maps"
+	"path"
 	"slices"
+	"strings"
 	"time"
 )
 
 // Editors such as vim and emacs save by moving the file to a backup name and
 // writing a new one. An edit made elsewhere meanwhile must not follow the move, or
 // it would be hidden in the backup, and then deleted with it. So a file that takes
-// a name which this device has just moved another away from takes that one's id,
+// a name from which this device has just set another aside takes that one's id,
 // and the backup gets a new one.
 
 const (
@@ -23,8 +25,23 @@ type vacancy struct {
 	at     int64
 }
 
-func (p *Plan) noteVacancy(from *part) {
+// isBackupOf reports whether a file that is moved to name is being set aside by an
+// editor: to f~ or x.tmp anywhere, or to f.1 or .f beside it.
+func isBackupOf(name, old Link) bool {
+	switch strings.ToLower(path.Ext(name.Name)) {
+	case ".tmp", ".bak", ".old", ".orig":
+		return true
+	}
+	before, after, found := strings.Cut(name.Name, old.Name)
+	marked := strings.IndexAny(after, ".-_ #") == 0 || after == "" && strings.ContainsAny(before, ".~#")
+	return strings.HasSuffix(name.Name, "~") || found && marked && name.Parent == old.Parent
+}
+
+func (p *Plan) noteVacancy(from *part, to Link) {
 	t := p.t
+	if !isBackupOf(to, from.at) {
+		return
+	}
 	if len(t.vacated) >= maxVacancies {
 		maps.DeleteFunc(t.vacated, func(_ Link, v vacancy) bool { return p.now-v.at > int64(time.Second) })
 	}

@@ -109,7 +109,7 @@ func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
 	from.rename(&m, dst.link())
 	victims = dst.claim(&m, victims)
 	p.Subject, p.Replaced = p.tweak(m, Move, from.bodies, append(victims, from.tweaks...), dst.link()), append(p.Replaced, from.id())
-	p.noteVacancy(from)
+	p.noteVacancy(from, dst.link())
 }
 
 // unlink takes from a file the name by which it was found. If that is its last,
