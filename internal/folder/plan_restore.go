@@ -87,6 +87,11 @@ func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Ver
 		past = slices.DeleteFunc(past, func(old *Version) bool {
 			return !old.Kind.hasBody() || old.Role != Edit || old.by.Deleted || v.Role != Edit || len(v.Replaces) == 0 && v.carried() == nil || !usable(old)
 		})
+		if rivals := t.rivals(v, usable); len(rivals) > 0 {
+			// The file lives on in them, so only what v alone was made from would be lost.
+			own := t.ancestors([]*Version{v}).Minus(t.ancestors(rivals))
+			past = slices.DeleteFunc(past, func(old *Version) bool { return !own.Has(old.Dot) })
+		}
 		if len(past) > 0 {
 			found = append(found, slices.MaxFunc(past, ageOrder))
 		}
@@ -109,4 +114,25 @@ func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Ver
 		}
 	}
 	return found
+}
+
+// rivals returns the usable contents that show beside v, as its file or under its name.
+func (t *placing) rivals(v *Version, usable func(*Version) bool) []*Version {
+	beside := slices.Concat(t.headsOf(v.File), t.claimed(t.claims(key(nameRows, v.Parent[:], v.Name))))
+	return slices.DeleteFunc(beside, func(other *Version) bool {
+		return other.Dot == v.Dot || other.Role != Edit || !other.Kind.hasBody() || !usable(other)
+	})
+}
+
+// ancestors returns all that some versions replace, directly or not, as far as the tree has it.
+func (t *placing) ancestors(versions []*Version) (dots causal.Set) {
+	for work := slices.Clone(versions); len(work) > 0; work = work[1:] {
+		for _, ref := range work[0].Replaces {
+			if old := t.Named(ref); old != nil && !dots.Has(ref.Dot) {
+				dots.Add(ref.Dot)
+				work = append(work, old)
+			}
+		}
+	}
+	return dots
 }

@@ -278,6 +278,27 @@ func TestAuthorThatDiesMidwayLeavesThePreviousVersion(t *testing.T) {
 	}
 }
 
+func TestGivingUpASaveBringsBackNothingThatAnotherHasReplaced(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	n[0].put("f", random(1000))
+	w.run(time.Second)
+	w.isolate(n[0])
+	n[0].put("f", random(3<<20))
+	n[1].put("f", random(1000))
+	newest := random(1000)
+	n[1].put("f", newest)
+	w.run(time.Second)
+	w.connect(n[0], n[1]).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(n[0])
+	n[1].evict(n[0])
+	w.run(10 * abandonDelay)
+	n[1].wantFile("f", newest)
+	if s := n[1].Status(); s.Files != 1 {
+		t.Errorf("the folder has %d files", s.Files)
+	}
+}
+
 func TestNewFileWhoseAuthorDiesIsGivenUp(t *testing.T) {
 	w, n := newWorld(t, "author", "b")
 	w.pipes[0].urgentOnly = true

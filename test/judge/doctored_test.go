@@ -188,6 +188,7 @@ var excuses = []struct {
 	{"an ignored file went with the whole home", ignoredLost, savesIgnored, loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
 	{"a cache keeps no history", historyLost, noHistory, cachedIn(1, "b")},
 	{"it was deleted on a full disk", historyLost, all(noHistory, alters(none, func(c *trace.Change) { c.Span = span(1300) })), filled(1300, "b")},
+	{"the survivor had only listed it", shownLost, all(noteGone, reads(1120, "b", ok, note)), func(t *trace.Trace) { t.Reads[0].Listed = true }},
 	{"history went with the disk", historyLost, says(func(r *trace.Answers) { r.History = map[string][]string{"junk": {}} }), emptied(1400, "b")},
 
 	{"it was called synced after the heal", syncedAlone, cut(1050, 1150, "a", "b", "c"), alters(note, func(c *trace.Change) { c.SyncedAt = 1151 * second })},

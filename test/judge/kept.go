@@ -43,10 +43,11 @@ func (j *judge) kept(a *trace.Audit) {
 			}
 		}
 	}
-	// Whatever became of its writer, what a member has shown stays with that member.
+	// Whatever became of its writer, what a member has served stays with that member. A
+	// name in a listing is no sign that it has the content, and nor is a read through a cache.
 	for _, r := range j.Reads {
 		c := j.wrote[r.Sum]
-		if r.Round == a.Round && r.Outcome == trace.OK && c != nil && c.Node != r.Node && lost(r.Item) &&
+		if r.Round == a.Round && r.Outcome == trace.OK && !r.Listed && !j.cached(r.Node, r.Round) && c != nil && c.Node != r.Node && lost(r.Item) &&
 			j.lostAt(r.Node, r.Start) > a.End {
 			j.fail(shownLost, a.Round, "%s, which %s had shown at %v", describe(c), r.Node, r.End)
 		}

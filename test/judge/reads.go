@@ -84,7 +84,8 @@ func (j *judge) knows(r trace.Read, c *trace.Change, others []trace.Read) string
 		return "it had confirmed the change itself"
 	}
 	if c.Node != r.Node && slices.ContainsFunc(others, func(e trace.Read) bool {
-		return e.Outcome == trace.OK && e.Item == c.New && e.End < r.Start && j.unbroken(r.Node, e.Start, r.End)
+		return e.Outcome == trace.OK && e.Item == c.New && e.End < r.Start && j.unbroken(r.Node, e.Start, r.End) &&
+			(!e.Listed && !j.cached(e.Node, e.Round) || j.binding(c)) // or else its only copy may have been lost
 	}) {
 		return "it had already shown the change"
 	}

@@ -118,7 +118,7 @@ func (j *judge) leaks() {
 	}
 	for _, l := range j.Loot {
 		if len(l.Sums) == 0 && j.heldAny(l.Node, l.Start) {
-			j.fail(homeErased, l.Round, "%s", l.Node)
+			j.fail(homeErased, l.Round, "%s: %s", l.Node, l.Detail)
 		}
 		for _, sum := range l.Sums {
 			got(l.Span, l.Node, sum)

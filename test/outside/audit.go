@@ -36,7 +36,7 @@ func (r *run) audit() {
 	r.giveUpLost()
 	for _, m := range r.members {
 		if r.rotten(m) {
-			m.Run("verify") // Damage that nobody has read is found no other way.
+			r.verify(m) // Damage that nobody has read is found no other way.
 		}
 		m.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())
 	}
@@ -87,7 +87,7 @@ func (r *run) retireRemoved() {
 		m.Stop()
 		m.running = false
 		loot := trace.Loot{Span: r.since(r.now()), Node: m.Name}
-		for _, sum := range r.download(func(to string) { m.Try(nil, "export", to) }) {
+		for _, sum := range r.download(func(to string) { loot.Detail = m.Try(nil, "export", to).Stderr }) {
 			loot.Sums = append(loot.Sums, sum)
 		}
 		r.trace.Loot = append(r.trace.Loot, loot)
@@ -114,11 +114,11 @@ func (r *run) download(command func(to string)) map[string]string {
 	return sums
 }
 
-// verify returns how many versions a member finds damaged. Where content was erased in
-// this round, an old version may have had no other copy. The member then has to let
+// verify returns how many versions a member finds damaged. Where content has been
+// erased, an old version may have had no other copy. The member then has to let
 // it go by itself, once all have said that they lack it.
 func (r *run) verify(m *machine) (damaged int) {
-	erased := slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return !l.Rot && l.Round == r.round && l.Node == m.Name })
+	erased := slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return !l.Rot && l.Node == m.Name })
 	r.world.Eventually(m.Name+" has let go of the history that nobody has", func() error {
 		var report struct {
 			Damaged    int

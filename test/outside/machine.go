@@ -124,7 +124,9 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 	resp, err := m.http.Do(req)
 	if err == nil {
 		defer resp.Body.Close()
-		body, err = io.ReadAll(resp.Body)
+		if body, err = io.ReadAll(resp.Body); errors.Is(err, io.ErrUnexpectedEOF) && strings.HasPrefix(route, "files/") && method == http.MethodGet {
+			return answer{outcome: trace.NotHere, detail: err.Error()} // It can only break off, if the rest is elsewhere.
+		}
 	}
 	if err != nil {
 		return answer{outcome: trace.Failed, detail: err.Error()}

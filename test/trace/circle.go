@@ -68,8 +68,9 @@ type Progress Roster
 // fingerprints of keys.
 type Loot struct {
 	Span
-	Node string
-	Sums []string
+	Node   string
+	Sums   []string
+	Detail string `json:",omitempty"` // any complaint
 }
 
 // An Audit ends a round. Its span begins when the last fault was undone.
