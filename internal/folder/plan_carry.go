@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockbox/internal/causal"
+	"lockbox/internal/circle"
 )
 
 // carrier returns m, which describes v, as a version for another log.
@@ -35,6 +36,22 @@ func (t *naming) Carriers() (drafts []Draft) {
 		}
 		drafts = append(drafts, Draft{Meta: m})
 	}
+	// A rename or a change of attributes stands beside the edit that gave the bytes. Its
+	// carrier is a whole version, so that edit becomes history. A conflict copy is named
+	// after its edit, which therefore stays.
+	addFile := func(p *part, isCopy bool) {
+		body := p.bodies[0]
+		if isCopy || p.face == body {
+			add(body, p.meta)
+			return
+		}
+		add(p.face, p.meta)
+		m := carrier(body, body.Meta)
+		m.setNames([]Link{body.link()})
+		_, author, when := p.face.Byline()
+		m.Extra.Origin.Went, m.Extra.Origin.By = when, Removal{Authors: []circle.DeviceID{author}, Time: when}
+		drafts = append(drafts, Draft{Meta: m})
+	}
 	var walk func(group)
 	done := map[causal.Dot]bool{}
 	walk = func(g group) {
@@ -53,7 +70,7 @@ func (t *naming) Carriers() (drafts []Draft) {
 			for _, f := range s.files {
 				if p := &f.parts[0]; !done[p.bodies[0].Dot] {
 					done[p.bodies[0].Dot] = true
-					add(p.bodies[0], p.meta)
+					addFile(p, f.copy)
 				}
 			}
 		}
