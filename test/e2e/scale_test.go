@@ -167,12 +167,12 @@ func TestRewrapStorm(t *testing.T) {
 	}
 }
 
-// killMidRewrap has the kernel kill n as it removes a file of its index, which a
-// rewrap does once it has replaced the first. Watching from here could miss the
+// killMidRewrap has the kernel kill n as a rewrap renames its first new segment over
+// an old one, whose count of links then changes. Watching from here could miss the
 // moment on a busy machine.
 func killMidRewrap(t *testing.T, n *node) {
 	t.Helper()
-	index, err := filepath.Glob(n.Home + "/store/index-*")
+	segments, err := filepath.Glob(n.Home + "/store/index-*/*.seg")
 	must(t, err)
 	watch, err := unix.InotifyInit1(unix.IN_CLOEXEC)
 	must(t, err)
@@ -181,8 +181,10 @@ func killMidRewrap(t *testing.T, n *node) {
 		_, err := unix.FcntlInt(uintptr(watch), setting[0], setting[1])
 		must(t, err)
 	}
-	_, err = unix.InotifyAddWatch(watch, index[0], unix.IN_DELETE|unix.IN_ONESHOT)
-	must(t, err)
+	for _, segment := range segments {
+		_, err = unix.InotifyAddWatch(watch, segment, unix.IN_ATTRIB|unix.IN_ONESHOT)
+		must(t, err)
+	}
 }
 
 func TestForkedCircle(t *testing.T) {
