@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"io"
+	"sync"
 	"testing"
 
 	"lockbox/internal/content"
@@ -20,14 +21,30 @@ func (f interlude) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-// stream saves data, and calls halfway when half of it has been read.
-func (n *node) stream(path string, data []byte, halfway func()) *Receipt {
+// measuredStore notes the size of each distinct chunk that is put.
+type measuredStore struct {
+	content.Store
+	sizes sync.Map
+}
+
+func (s *measuredStore) Put(id content.ChunkID, sealed []byte) error {
+	s.sizes.Store(id, len(sealed))
+	return s.Store.Put(id, sealed)
+}
+
+// stream saves data, and calls halfway when half of it has been read. It also returns
+// the size of the sealed chunks.
+func (n *node) stream(path string, data []byte, halfway func()) (_ *Receipt, sealed int) {
 	lease := n.Lease(lane.Urgent)
 	defer lease.Release()
 	var w folder.Write
 	err := lease.Stream(func(s content.Store) (err error) {
 		body := io.MultiReader(bytes.NewReader(data[:len(data)/2]), interlude(halfway), bytes.NewReader(data[len(data)/2:]))
-		w.Content, w.Key, err = n.w.codec.Write(s, body)
+		measured := &measuredStore{Store: s}
+		w.Content, w.Key, err = n.w.codec.Write(measured, body)
+		for _, size := range measured.sizes.Range {
+			sealed += size.(int)
+		}
 		return err
 	})
 	if err != nil {
@@ -37,14 +54,14 @@ func (n *node) stream(path string, data []byte, halfway func()) *Receipt {
 		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
 		err := plan.Put(path, w)
 		return plan.Drafts, err
-	}))
+	})), sealed
 }
 
 func TestLargeFileLeavesWhileItIsWrittenAndOnlyOnce(t *testing.T) {
 	w, nodes := newWorld(t, "a", "b")
 	a, b := nodes[0], nodes[1]
 	p, data := w.between(a, b), random(32<<20)
-	receipt := a.stream("large", data, func() {
+	receipt, sealed := a.stream("large", data, func() {
 		// A collection falls due while no version claims the chunks.
 		w.settle()
 		b.space.soon()
@@ -56,8 +73,9 @@ func TestLargeFileLeavesWhileItIsWrittenAndOnlyOnce(t *testing.T) {
 	w.settle()
 	a.wantLevel(receipt, Synced, true)
 	b.wantFile("large", data)
-	if p.bytes > len(data)+len(data)/50 {
-		t.Errorf("%d bytes were sent for a file of %d", p.bytes, len(data))
+	// Padding adds a share that varies with the data, so the measure is the sealed size.
+	if sealed > len(data)+len(data)/40 || p.bytes > sealed+len(data)/1000 {
+		t.Errorf("%d bytes were sent for a file of %d, which is %d when sealed", p.bytes, len(data), sealed)
 	}
 }
 
