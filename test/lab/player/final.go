@@ -41,7 +41,7 @@ func (l *life) standing() stage.Standing {
 	standing.Digest = digest.Sum64() | 1
 	unclaimed := len(log.Evicted) > 0 && record.Hash(r.rewrapped.Load()) != log.Epoch
 	waiting := len(log.Members) > 1 && l.unsynced.Load() > 0
-	standing.Busy = standing.Busy || err != nil || s.StaleEnvelopes > 0 || unclaimed || waiting
+	standing.Busy = standing.Busy || err != nil || s.StaleEnvelopes > 0 || s.Incoming > 0 || unclaimed || waiting
 	return standing
 }
 
