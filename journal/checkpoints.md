@@ -38,3 +38,21 @@ file. It is due when the headers that it frees outnumber 2,048 and a quarter of 
 - A thief who signs two headers for one dot, and gets both covered, is not detected for the same reason.
 - A save whose content was lost with its author blocks checkpoints until every member has been asked for it.
 - Each chain leaves a tip of about 30 bytes for good.
+
+## Over time
+
+`BenchmarkYears` in `internal/replica` has eight devices restart every day and make 100 saves a day among 2,000 files of 200 bytes, with a
+file created and deleted in every ten. These are one device's segments, index and checkpoints.
+
+| Day | Saves | Chains | Versions kept | Metadata, MB | Of which those versions need, MB |
+|---|---|---|---|---|---|
+| 73 | 7,300 | 1,169 | 5,075 | 8.4 | 5.7 |
+| 146 | 14,600 | 2,337 | 5,122 | 9.0 | 5.8 |
+| 219 | 21,900 | 3,505 | 5,166 | 10.4 | 5.8 |
+| 292 | 29,200 | 4,673 | 5,220 | 7.7 | 5.9 |
+| 365 | 36,500 | 5,841 | 5,268 | 8.6 | 5.9 |
+| 438 | 43,800 | 7,009 | 5,307 | 9.0 | 6.0 |
+
+It rises and falls with each checkpoint, and shows no trend. The goal was five years and two million saves. All eight devices run on one
+thread here, and this much took 45 minutes on a busy machine, so the rest is unmeasured. Five years would leave 29,000 chains, and
+several operations cost in step with those.
