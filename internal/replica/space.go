@@ -265,7 +265,7 @@ func (s *space) collectionDue(periodic bool) bool {
 func (s *space) refillReserve() error {
 	r := s.r
 	size := s.rewritable()
-	if !s.full && size <= s.reserved {
+	if !s.full && s.reserved > 0 && size <= s.reserved { // An empty store needs room for its log too.
 		return nil
 	}
 	grow := func(n int64) int64 { return n + n/4 + 16<<10 }

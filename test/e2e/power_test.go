@@ -173,3 +173,26 @@ func TestPowerCutsLoseNoIgnoredFile(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptiedDeviceTakesBackItsLogOnAFullDisk(t *testing.T) {
+	w := poweredWorld(t)
+	devices := w.Circle("emptied", "peer")
+	emptied, peer := devices[0], devices[1]
+	peer.Put("f", "1")
+	emptied.Stop()
+	peer.Stop()
+	for _, part := range []string{"store", "identity/log"} {
+		must(t, os.RemoveAll(filepath.Join(emptied.Home, part)))
+	}
+	disk := w.Disk(emptied.Home)
+	emptied.Up()
+	w.Eventually("it has set some space aside", func() error {
+		_, err := os.Stat(filepath.Join(emptied.Home, "store/reserve"))
+		return err
+	})
+	free := disk.Fill()
+	peer.Up()
+	emptied.Await("has its log", func(s api.Status) bool { return len(s.Members) == 2 })
+	free()
+	w.Settle(emptied, peer)
+}
