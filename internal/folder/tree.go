@@ -86,8 +86,20 @@ func (t *records) Covers(v *Version, here func(causal.Dot) bool) bool {
 		old := t.Named(ref)
 		return old != nil && (t.Waiting.Has(ref.Dot) && old.covering ||
 			t.Shown.Has(ref.Dot) && old.Kind == File && old.Content != v.Content && here(ref.Dot))
-	})
+	}) || v.Role == Move && t.followsWaitingEdit(v)
 	return v.covering
+}
+
+// followsWaitingEdit reports whether v renames bytes that wait to take the place of
+// others. Those others must not show under the new name.
+func (t *records) followsWaitingEdit(v *Version) bool {
+	return slices.ContainsFunc(v.Needs, func(d causal.Dot) bool {
+		if !t.Waiting.Has(d) {
+			return false
+		}
+		old := t.Get(d)
+		return old != nil && old.covering && old.File == v.File && old.Content == v.Content
+	})
 }
 
 // Add takes a version that the Tree does not have, or has as a waiting stub. Unless

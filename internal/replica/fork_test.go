@@ -312,3 +312,21 @@ func TestNewFileWhoseAuthorDiesIsGivenUp(t *testing.T) {
 		t.Errorf("a read gave %v", err)
 	}
 }
+
+func TestRenameDoesNotShowBeforeTheEditThatItFollows(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	n[0].put("temp", nil)
+	w.run(time.Second)
+	w.pipes[0].urgentOnly = true
+	data := random(3 << 20)
+	n[0].put("temp", data)
+	n[0].move("temp", "f")
+	w.run(time.Second)
+	if got, err := n[1].read("f"); err == nil && len(got) != len(data) {
+		t.Errorf("it serves %d bytes, which never had that name", len(got))
+	}
+	w.pipes[0].urgentOnly = false
+	w.run(time.Second)
+	n[1].wantFile("f", data)
+	n[1].wantNames(1)
+}

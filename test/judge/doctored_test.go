@@ -234,6 +234,7 @@ var excuses = []struct {
 	{"the deletion went with an evicted device", cameBack, all(junkBack, answered(none, trace.Saved)), alters(none, func(c *trace.Change) { c.Node = "c" })},
 	{"a blind deletion may have met another version", cameBack, all(junkBack, changes(1290, "a", trace.Saved, none, trace.Item{Path: "junk", Sum: "j2"})), alters(none, func(c *trace.Change) { c.Blind = true })},
 	{"its writer was killed", notAsLeft, noteGone, killed(1400, 1410, "a")},
+	{"its name had been moved away from", notAsLeft, all(changes(1400, "a", trace.Saved, none, redrafted), ends(redrafted, moved, left, right, secret), func(t *trace.Trace) { t.Audits[1].Views[0].Files[0].Name += " copy" }), changes(1350, "a", trace.Saved, note, moved)},
 	{"its writer was lost", notAsLeft, noteGone, emptied(1400, "a")},
 	{"another device changed it", notAsLeft, noteGone, changes(1050, "b", trace.Saved, none, redrafted)},
 

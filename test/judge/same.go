@@ -106,6 +106,10 @@ func (j *judge) soleWriters(a *trace.Audit) {
 			j.lostAt(c.Node, c.Start) <= a.End || j.killed(c.Node, c.Start, a.End) || j.wiped(c.Node, -trace.Forever, c.Start) != nil {
 			exempt[file] = true
 		}
+		// A new file under a name that a move has left cannot be told from the one that moved.
+		if c.Old.Path == "" && slices.ContainsFunc(j.atPath[c.New.Path], func(m *trace.Change) bool { return moves(m) && m.Start < c.Start }) {
+			exempt[file] = true
+		}
 		if writer[file] = c.Node; last[file] == nil || last[file].Start <= c.Start {
 			last[file] = c
 		}

@@ -99,6 +99,8 @@ func (s *story) call(o *operation, from, to time.Duration, outcome trace.Outcome
 	if outcome == trace.Failed && o.done != nil {
 		if c.Detail = o.done.Err; o.done.CatchingUp {
 			c.Outcome = trace.CatchingUp
+		} else if o.done.NotHere {
+			c.Outcome = trace.NotHere
 		}
 	}
 	return c

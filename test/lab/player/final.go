@@ -77,8 +77,9 @@ func (l *life) final(ctx context.Context) *record.Final {
 
 func (l *life) list(ctx context.Context, r *running, final *record.Final) error {
 	final.Files, final.Copies = map[string]record.Hash{}, map[string]string{}
-	return r.Files().Walk(ctx, "", true, func(e files.Entry, _ files.Presence) error {
-		if e.IsDir() {
+	return r.Files().Walk(ctx, "", true, func(e files.Entry, where files.Presence) error {
+		// A file that no member holds is left out, so the judge decides whether it could be lost.
+		if e.IsDir() || where.Copies == 0 && !where.Local {
 			return nil
 		}
 		file, data, err := l.client(r).open(ctx, e.Path)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"lockbox/internal/circle"
@@ -65,6 +66,7 @@ func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
 	}
 	if err != nil {
 		outcome.Err, outcome.CatchingUp = err.Error(), errors.Is(err, replica.ErrCatchingUp)
+		outcome.NotHere = errors.Is(err, replica.ErrNotHere) || errors.Is(err, syscall.EHOSTDOWN)
 	}
 	l.record(outcome)
 }

@@ -100,12 +100,14 @@ type Event struct {
 	Miss       bool          `json:"miss,omitempty"`
 	Since      time.Duration `json:"since,omitempty"`       // when the client asked
 	CatchingUp bool          `json:"catching_up,omitempty"` // that is what Err says
-	Late       time.Duration `json:"late,omitempty"`        // how long after it could have the generator began
-	Err        string        `json:"err,omitempty"`
-	Log        *Log          `json:"log,omitempty"`
-	Final      *Final        `json:"final,omitempty"`
-	Run        *Run          `json:"run,omitempty"`
-	Usage      *Usage        `json:"usage,omitempty"`
+	// NotHere says that Err was for content that no member in reach had.
+	NotHere bool          `json:"not_here,omitempty"`
+	Late    time.Duration `json:"late,omitempty"` // how long after it could have the generator began
+	Err     string        `json:"err,omitempty"`
+	Log     *Log          `json:"log,omitempty"`
+	Final   *Final        `json:"final,omitempty"`
+	Run     *Run          `json:"run,omitempty"`
+	Usage   *Usage        `json:"usage,omitempty"`
 }
 
 // Log is a device's view of its circle.
