@@ -36,6 +36,7 @@ func Check(r *Replica) error {
 		{"current, and beyond the frontier for good", tree.Shown.Minus(frontier).Minus(a.stranded)},
 		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.leaving))},
 		{"waiting, though its content is here", tree.Waiting.Intersect(held)},
+		{"reported as held, and yet damaged", r.book.Content.Intersect(w.damaged)},
 	} {
 		if dots := rule.dots.String(); dots != "" {
 			return fmt.Errorf("%s: %s", rule.broken, dots)

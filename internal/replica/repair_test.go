@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
 	"lockbox/internal/lane"
@@ -355,5 +356,21 @@ func TestVersionThatMissedItsMarkGetsOneLater(t *testing.T) {
 		if data, err := a.read("file"); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s: a read gave %q and %v", cause, data, err)
 		}
+	}
+}
+
+func TestRepairThatASnapshotOvertakesIsNoLongerDamage(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	v := n[0].put("file", random(1000)).Versions[0]
+	w.run(time.Second)
+	w.isolate(n[0])
+	n[0].mu.Do(func() { // Its content has just come back, and is not yet committed.
+		n[0].wants.lose(causal.SetOf(v.Dot))
+		n[0].wants.arrived(v.Dot, lane.Bulk)
+	})
+	must.Get(0, n[0].snapshots.save(true))
+	n[0].open() // as after a kill
+	if s := n[0].Status(); s.Damaged != 0 {
+		t.Errorf("%d versions count as damaged, and nothing will fetch them", s.Damaged)
 	}
 }
