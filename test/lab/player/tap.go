@@ -109,13 +109,13 @@ func (l *life) observeShown(v *folder.Version) {
 	if place := l.tap.captures[v.Name]; place != nil && l.timed(v) && l.own(v) {
 		*place = v
 	} else if place != nil {
-		l.tap.captures[v.Dot.String()] = place
+		l.tap.captures[v.String()] = place
 	}
 }
 
 func (l *life) observeStrike(v *folder.Version) {
 	for _, ref := range v.Replaces {
-		if place := l.tap.captures[ref.Dot.String()]; place != nil && v.Strike && l.own(v) {
+		if place := l.tap.captures[ref.String()]; place != nil && v.Strike && l.own(v) {
 			*place = v
 		}
 	}
