@@ -239,3 +239,67 @@ With the previous `catchup.go` it was current at steps 108, 47 and 19. Small fil
 |---|---|
 | `randomStep` in the folder's twin test | Its allowance for files that merge passed any rename that left one entry fewer. It now drops only the renamed file's twin, and 20,000 seeds pass. |
 | `TestWakingOnANewAddressHearsOfAnEvictionFirst` | The lost device was dead, so it could get nothing. It now runs, has not heard, and must hold no file. 96 of 96 runs passed. |
+
+## Format 2
+
+The core was rewritten, and this was its first long run on real processes under faults. The checker had written none of it.
+
+**What the check lacked.** Small caches were tried only with no load. Nothing tried ignored files, an upgrade under load, a full
+disk, a power cut or a lossy link. `--caches`, `--from`, `--disks` and `--loss` add those, and the judge has two rules for ignored files.
+Locking, the undoing of a device's changes, and the moving of directories are still judged only by other tests.
+
+| Code | Runs | Failed | Changes | Reads | Outages | Disks lost | Membership changes |
+|---|---|---|---|---|---|---|---|
+| 37d2ca4, with the check as it was | 16 | 8 | 31,327 | 275,929 | 921 | 89 | 107 |
+| After fixes 1 to 6 below | 96 | 32 | 201,957 | 1,818,827 | 7,744 | 512 | 713 |
+| After 7 and 8 | 69 | 5 | 136,480 | 1,250,000 | 5,567 | 406 | 493 |
+| e582df9, with all eleven fixes, on seeds that had failed | 12 | 0 | 27,711 | 255,711 | 966 | 84 | 80 |
+
+The middle rows ran on five 8-core virtual machines, and up to half of their runs had disks that fill and lose power. About sixty more
+runs served to find causes. A seed does not fix the timing, so the last row's twelve passes are weak evidence alone.
+
+Of the 32 failures, eleven were read in detail, and the rest were put down to the same causes by their kind. Seven of the 32 reported a
+lost write. In the three that were traced, the check's own editor had outlived a power cut. Three others began on the first release with disks
+that fill, where it is known to lose saves. The 81 later runs, which do neither, reported none. No run left a wrap for an evicted key, or logs that differed.
+
+| | What a client saw | Cause | Test |
+|---|---|---|---|
+| 1 | After bytes were altered, `verify` failed for good on files that were whole again. | A version that was lost whole stayed in the set of the lost when a peer supplied it. | `TestVerifyPassesOnceAPeerHasSuppliedWhatWasLostWhole` |
+| 2 | `verify` failed for as long as history kept a version that no member had. | Nothing let go of it. | `TestVerifyPassesOnceAFileThatNobodyHasIsSavedAgain` |
+| 3 | `sync` succeeded on every member while a listed file had no copy, and they showed different folders. | It waited only for content that the device had held, or that was on its way. | The audit of `lose-many` |
+| 4 | A device that woke on a new address synced with the first member to answer, within 4 ms. | Frames that had waited in its sockets counted as recent contact, which excuses it from asking. This explains the one bad run of `TestWakingOnANewAddressHearsOfAnEvictionFirst`, though 60 repeats of that passed. | `TestOldFramesDoNotExcuseAMovedDeviceFromAsking` |
+| 5 | An emptied device synced files that the rules ignore. | It took saves before it had the rules. It now refuses them, if it has ignored files. A new device cannot know, which the manual says. | `TestEmptiedDeviceNeitherSendsNorListsByItsIgnoredFilesAlone` |
+| 6 | It also listed a directory as if its ignored files were all. | The private side answered for a shared directory that had yet to arrive. | The same |
+| 7 | `put` of a tree synced ignored files, in 9 runs of 60. | The rules were read in parallel with the rest, and were overtaken. | `TestPutOfATreeObeysItsRules` |
+| 8 | An obsolete version took a file's name, and the newest edit became a conflict copy. | Giving up a lost save brought back the latest past version, though a living edit had replaced it. | `TestGivingUpASaveBringsBackNothingThatAnotherHasReplaced` |
+| 9 | A device with no store and no log exited when its disk filled. | An empty store set no space aside. | `TestEmptiedDeviceTakesBackItsLogOnAFullDisk` |
+| 10 | A file that was written and then renamed was served empty under its new name. | The rename showed while the edit waited for its content. | `TestRenameDoesNotShowBeforeTheEditThatItFollows` |
+| 11 | `verify` never returned, in five runs, each after erased content and a restart. | A snapshot between a repair and its commit recorded a version as both held and damaged. That was found by reading: no hung process was examined. | `TestRepairThatASnapshotOvertakesIsNoLongerDamage` |
+
+The lab found one more, in four of eight seeds of `corners.json`. A rename followed by a new file of the old name was taken for an editor's
+backup, which undid another device's rename. That rule now holds only for names that look like backups.
+
+**Not explained.** Each was seen once.
+
+- Seed 9006: for a quarter of a second after it had refilled from a member with erased content, a device's mount said that one file did not exist. Twelve more rounds of `empty-two` passed.
+- Seed 10301: a slow editor's save left the version that it had read as a conflict copy.
+- Seed 10305: the search of one disk found no current wrap. It may have raced a rewrite.
+- Seed 8325: a device exited in a round that emptied it, on a disk that fills. That looks like 9, but its log was not kept.
+- Seed 8302: `export` of an evicted device's old home gave nothing. The record now keeps what it said.
+
+**Where the check was wrong, or had to follow the design.** Each of these relaxes the judge, and has had no second reading.
+
+- A name in a listing, or a read through a cache, no longer shows that a device holds the content.
+- "Not here" is a right answer while a member is lost or out of reach, but not for what a device with no cache had at the last audit.
+  Erased content may be called damage on the same terms.
+- `verify` may fail on history that was erased, but has to pass by itself in the end.
+- A hub can carry a member's word across a partition, so an eviction can be complete while the admin and that member are apart.
+- A device that was held before it had any file yields none.
+- A new file under a name that a move has left is not judged as that file.
+- The slow editor outlived power cuts, and then overwrote edits that it had not seen. It now dies with its machine.
+- No disk is filled under the first release, and a device whose disk was just full is killed rather than asked to stop.
+
+One rule was tightened. The 100 ms that it allows for two clocks now applies only to runs across machines.
+
+**Other runs.** `TestPowerCutsLoseNoSyncedWrite` passed 25 times of 25, so its one old failure stays unexplained. For power cuts on separate
+machines, see [Cutting the power](power-cuts.md#format-2).

@@ -27,3 +27,9 @@ About 630 synced writes and three accepted evictions a run, and none was lost in
 ### What that test does not show
 
 Writes that the kernel has handed to the image survive even if no flush followed, so a drive's own cache is not modelled. The simulator covers that: it tears and drops anything that no fsync covered. The processes share a kernel, and peers see a cut as a reset.
+
+## Format 2
+
+Two members ran on two virtual machines, and six clients on each saved files of up to 1.2 MB, about 170 a second in all. The power of
+one or both was cut nine times, and each victim's disk was then read by itself with `export`. All twelve disks had every file that either
+device had called synced by then, 7,654 at the last cut. Hubs were not part of this run.
