@@ -34,4 +34,26 @@ went first, so its first column overstates the gain, and comparisons use the med
   content as well.
 - **Idle was watched for one minute**, and the Go runtime's forced collection comes every two.
 
-[The performance page](../docs/performance.md) compares today's commit with this one.
+## Against format 1 at its end
+
+Commit 6538f8b is the first whole product. It and 62e5ba2 ran alternately, three times each, on
+another idle machine of the same kind. Every run is shown. The baseline's first also paid for a cold machine.
+
+| | Baseline | 62e5ba2 | Medians |
+|---|---|---|---|
+| One save, 5 ms apart, p50, ms | 1.92, 1.93, 1.69 | 1.78, 1.69, 1.83 | within the noise |
+| The same, p99, ms | 2.78, 3.11, 2.59 | 2.92, 2.64, 2.97 | within the noise |
+| A save during an eviction, p99, ms | 29.2, 41.8, 47.4 | 28.6, 36.5, 28.0 | 32% better, and over 25 ms |
+| A save during a join, p50, ms | 2.55, 2.84, 2.70 | 3.39, 3.09, 3.39 | **26% worse** |
+| The same, p99, ms | 22.4, 28.9, 19.5 | 22.6, 18.0, 22.6 | within the noise |
+| 20,000 files of 4 KiB, s | 0.744, 0.730, 0.795 | 0.664, 0.636, 0.689 | 11% better |
+| Their peak memory, MiB | 80, 80, 80 | 138, 140, 140 | **75% worse** |
+| 20,000 mixed files, s | 10.3, 3.69, 3.68 | 2.89, 2.61, 2.53 | 1.4 times faster |
+| Their peak memory, MiB | 472, 476, 457 | 181, 157, 163 | 2.9 times less |
+| Four files of 1 GiB, s | 31.9, 10.3, 10.1 | 4.52, 4.19, 4.10 | 2.5 times faster |
+| Their CPU time, s | 59.8, 32.3, 31.3 | 38.3, 34.8, 34.9 | **8% worse** |
+| Eviction to rewrapped, 20,000 files, s | 0.228, 0.205, 0.192 | 0.206, 0.206, 0.211 | within the noise |
+| Start to current, 200,000 files, s | 1.31, 1.23, 1.20 | 0.789, 0.853, 0.876 | 31% better |
+| Memory at that moment, MiB | 161, 161, 162 | 243, 234, 232 | **45% worse** |
+
+Memory just after a start is higher because the device now answers first, and frees the memory of unlocking and loading only once it is idle.

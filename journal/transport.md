@@ -77,9 +77,43 @@ UDP has no reset from a dead process's kernel, and [the hedge](sending-a-save.md
 every second packet. The others now get a save once the first peer's packets are a fifth of a round trip overdue: 66 kB went from 159 to 80 ms. Looking just once was not enough. A large save's
 first packet leaves some milliseconds late, so it was not overdue yet, and 450 kB stayed at 282 ms until the look was repeated.
 
+## On a busy machine
+
+These runs came before [the published ones](../docs/performance.md#networks). The busy machine had a load of 50 to 300 on its 32 cores. The first table is the p90 in ms of a save
+after a second's quiet, with the goal judged on the idle run.
+
+| Save, round trip, Mbit/s | Loss | Floor | Idle (cba7160) | Syncthing, in that run | | Busy, three runs (d955b95) | Release 0.1.0, busy |
+|---|---|---|---|---|---|---|---|
+| 4 kB, 30 ms, 100 | | 30 | 35 | 52 | met | 55, 45, 58 | 42 |
+| | 1% | | 35 | 52 | met | 58, 43, 53 | 44 |
+| 66 kB, 30 ms, 100 | | 35 | 41 | 64 | met | 65, 51, 57 | 113 |
+| | 1% | | 41 | 146 | met | 70, 54, 64 | 199 |
+| 450 kB, 30 ms, 100 | | 66 | 79 | 92 | met | 99, 90, 111 | 209 |
+| | 1% | | 84 | 862 | met | 106, 89, 110 | 1,222 |
+| 600 kB, 35 ms, 30 | | 195 | 220 | 228 | met | 259, 225, 256 | 307 |
+| | 1% | | 234 | 1,301 | met | 1,989, 237, 277 | 2,128 |
+| 1 MiB, 10 ms, 500 | | 27 | 47 | 42 | **missed** (1.8) | 153, 75, 145 | 107 |
+| | 1% | | 50 | 637 | met | 146, 106, 165 | 1,150 |
+| 1 MiB, 150 ms, 500 | | 167 | 187 | 297 | met | 398, 349, 376 | 656 |
+| | 1% | | 192 | 8,285 | met | 689, 503, 554 | 13,158 |
+| 200 kB, 150 ms, 5 | | 470 | 515 | 628 | met | 537, 527, 546 | 961 |
+| | 1% | | 526 | 2,275 | met | 549, 540, 563 | 2,209 |
+
+The second is a transfer at 100 Mbit/s and 30 ms. Its last column is the first build with QUIC, under a load of 15.
+
+| | Goal | d955b95 | | Release 0.1.0 | ceba20d |
+|---|---|---|---|---|---|
+| A transfer's share of the link at 1% loss, % | 80 | 75, 79, 76 | **missed** when busy | 3, 4, 5 | 94 |
+| A 4 KiB save meanwhile, p90, ms | | 67, 52, 61 | | 143, 120, 132 | 51 |
+| Its share with no loss and 250 ms of buffer, % | 80 | 80, 88, 81 | met | 94, 95, 95 | 95 |
+| A 4 KiB save meanwhile, p90, ms | | 65, 52, 62 | | 59, 53, 66 | 44 |
+
+We had put the transfer's lower share down to the load. That was only part of it: on an idle machine 483ad3c fills 83% with loss and 88% without, which is still
+short of ceba20d's 94 and 95. We have not found which change between them costs the rest.
+
 ## What stops it
 
-- **1 MiB at 10 ms and 500 Mbit/s** is 1.6 to 1.8 times its floor. The floor has no device in it. The save is cut, sealed and stored before its one frame starts, and checked
+- **1 MiB at 10 ms and 500 Mbit/s** is 1.4 to 1.8 times its floor. The floor has no device in it. The save is cut, sealed and stored before its one frame starts, and checked
   and synced after that has ended; 1.3 times leaves 8 ms for all that and the headers. The same excess of 14 to 20 ms shows at 150 ms. Sending chunks as they are sealed is the next step.
 - **A busy machine** reads as a slow path, since its pauses stretch a train as a queue would. With a load of 100, 1 MiB at 150 ms took twice its floor, and a transfer filled 75 to 88%. The link is a process
   on that machine too, so we do not know how much of that a real network would show.
