@@ -17,6 +17,8 @@ const (
 	// content, abandonDelay apart. A device that has what the version would replace
 	// goes first.
 	abandonDelay = 3 * time.Second
+	// patientRounds bounds the wait for that device, which may see no cause to act.
+	patientRounds = 10
 )
 
 // mender writes the versions that no user asks for. Each puts right, by ordinary
@@ -247,7 +249,7 @@ func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
 		v := tree.Get(d)
 		if v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) {
 			continue
-		} else if v.Superseded && !all || tree.Shown.Has(d) && !shownToo || m.peerMustFallBack(v) {
+		} else if v.Superseded && !all || tree.Shown.Has(d) && !shownToo || m.rounds <= patientRounds && m.peerMustFallBack(v) {
 			continue
 		}
 		var drafts []folder.Draft
