@@ -106,8 +106,8 @@ func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Ver
 				work = append(work, old)
 			case t.Shown.Has(ref.Dot):
 				found = append(found, old)
-			case t.Past.Has(ref.Dot) && old.File == v.File && old.Role == Edit && !old.by.Deleted &&
-				(seen[old.by.Dot] || !slices.ContainsFunc(t.headsOf(v.File).bodies(), usable)):
+			case t.Past.Has(ref.Dot) && old.File == work[0].File && old.Role == Edit && !old.by.Deleted &&
+				(seen[old.by.Dot] || !slices.ContainsFunc(t.headsOf(old.File).bodies(), usable)):
 				found = append(found, old) // What has replaced it is lost too.
 			}
 			seen[ref.Dot] = true
