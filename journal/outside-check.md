@@ -254,9 +254,10 @@ Locking, the undoing of a device's changes, and the moving of directories are st
 | After fixes 1 to 6 below | 96 | 32 | 201,957 | 1,818,827 | 7,744 | 512 | 713 |
 | After 7 and 8 | 69 | 5 | 136,480 | 1,250,000 | 5,567 | 406 | 493 |
 | e582df9, with all eleven fixes, on seeds that had failed | 12 | 0 | 27,711 | 255,711 | 966 | 84 | 80 |
+| af1ee92, after the last fixes to the core, on new seeds | 4 | 0 | 8,027 | 62,295 | 298 | 26 | 31 |
 
 The middle rows ran on five 8-core virtual machines, and up to half of their runs had disks that fill and lose power. About sixty more
-runs served to find causes. A seed does not fix the timing, so the last row's twelve passes are weak evidence alone.
+runs served to find causes. A seed does not fix the timing, so the last two rows' sixteen passes are weak evidence alone.
 
 Of the 32 failures, eleven were read in detail, and the rest were put down to the same causes by their kind. Seven of the 32 reported a
 lost write. In the three that were traced, the check's own editor had outlived a power cut. Three others began on the first release with disks
