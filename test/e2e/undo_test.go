@@ -27,16 +27,27 @@ func everywhere(t *testing.T, n *node, path, content string) {
 	must(t, err)
 }
 
-// past returns what each version of a file held, newest first.
-func past(n *node, path string) (versions []string) {
-	var revisions []api.Revision
+// versionsOf lists the versions that history has of a file, newest first.
+func versionsOf(n *node, path string) (revisions []api.Revision) {
 	n.JSON(&revisions, "history", path)
-	for _, r := range revisions {
-		if r.Type == "file" {
-			versions = append(versions, n.Run("cat", path, "--version", r.Version))
-		}
+	return slices.DeleteFunc(revisions, func(r api.Revision) bool { return r.Type != "file" })
+}
+
+// past returns what each version of a file held, newest first. It is only for
+// a history that nothing is thinning, since it reads after it has listed.
+func past(n *node, path string) (versions []string) {
+	for _, r := range versionsOf(n, path) {
+		versions = append(versions, n.Run("cat", path, "--version", r.Version))
 	}
 	return versions
+}
+
+// wantPast checks what the versions of a file held.
+func wantPast(t *testing.T, n *node, path string, want ...string) {
+	t.Helper()
+	if got := past(n, path); !slices.Equal(got, want) {
+		t.Fatalf("the history of %s has %q, want %q", path, got, want)
+	}
 }
 
 func TestNoCommandGuessesBetweenNamesakes(t *testing.T) {
@@ -146,11 +157,12 @@ func TestUndoFailsUnlessItIsDone(t *testing.T) {
 	const days = 24 * time.Hour
 	upWithClock(t, w, a, 31*days)
 	w.Eventually("history has expired", func() error {
-		if versions := past(a, "report"); len(versions) > 1 {
-			return fmt.Errorf("it has %q", versions)
+		if versions := versionsOf(a, "report"); len(versions) > 1 {
+			return fmt.Errorf("it has %+v", versions)
 		}
 		return nil
 	})
+	wantPast(t, a, "report", "thief")
 	undo := func(since string, flags ...string) proctest.Result {
 		return a.Try(nil, append([]string{"restore", "--device=beta", "--wait=saved", "--since", since}, flags...)...)
 	}
@@ -178,11 +190,12 @@ func TestZeroDaysKeepsNoHistory(t *testing.T) {
 			}
 			return nil
 		})
-		if versions := past(a, "note"); used > 20<<20 || len(versions) > 1 {
-			return fmt.Errorf("the home has %d bytes, and the versions %q", used, versions)
+		if versions := versionsOf(a, "note"); used > 20<<20 || len(versions) > 1 {
+			return fmt.Errorf("the home has %d bytes, and the versions %+v", used, versions)
 		}
 		return nil
 	})
+	wantPast(t, a, "note", "2")
 }
 
 func TestNewCircleKeepsNamesAndHistory(t *testing.T) {
