@@ -94,7 +94,6 @@ Fuzz targets were added for the statements and pieces of shares, guarded keys, a
 
 [The threat model](../docs/threat-model.md#what-a-stolen-member-can-leave-behind) has what users should know. Besides:
 
-- **A strike has no origin,** so one that is repeated after a fork loses its author. Mending that changes the header.
 - **A peer can confirm frames that it has not read,** and so avoid the reset at its eviction. What then leaves was sealed before the eviction was seen,
   and the peer could have had it by reading sooner.
 - **That a checkpoint is disbelieved is durable only with the next snapshot,** a quarter of a second later. After a crash in between, what it denies goes to

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/compact"
@@ -45,7 +46,39 @@ type Header struct {
 	Strike bool
 	// Ordered is set on a chain whose content must not fall behind its headers.
 	Ordered bool
+	// Repeats is set if the version only does again what an earlier one did.
+	Repeats *Repeat
 }
+
+// MaxRepeaters bounds the Authors of a Repeat.
+const MaxRepeaters = 32
+
+// Repeat says who answers for a change that a repair has written again.
+type Repeat struct {
+	// Authors has each device that has signed the change, the latest last. Any may have
+	// made up those before it, so none stands in for another.
+	Authors []circle.DeviceID
+	// Time is when the first of them did.
+	Time int64
+}
+
+// NewRepeat keeps the latest of too many authors, so that one who lists others to fill
+// the room is still named.
+func NewRepeat(authors []circle.DeviceID, time int64) *Repeat {
+	return &Repeat{authors[max(0, len(authors)-MaxRepeaters):], time}
+}
+
+// Repeated returns the Repeats of a version that does again what h does.
+func (h *Header) Repeated() *Repeat {
+	if h.Repeats == nil {
+		return &Repeat{[]circle.DeviceID{h.Author}, h.Time}
+	}
+	earlier := slices.DeleteFunc(slices.Clone(h.Repeats.Authors), func(id circle.DeviceID) bool { return id == h.Author })
+	return NewRepeat(append(earlier, h.Author), h.Repeats.Time)
+}
+
+// Names reports whether r, which may be nil, has a device among its Authors.
+func (r *Repeat) Names(id circle.DeviceID) bool { return r != nil && slices.Contains(r.Authors, id) }
 
 // Ref returns the name by which h is replaced.
 func (h *Header) Ref() Ref { return Ref{h.Dot, [8]byte(h.ID[:])} }
@@ -89,7 +122,7 @@ const Format = 2
 
 // appendShared encodes what the signed and the indexed forms have in common.
 func (h *Header) appendShared(b []byte) []byte {
-	b = append(compact.AppendFlags(b, h.Strike, h.Ordered), h.Author[:]...)
+	b = append(compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil), h.Author[:]...)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(h.Time)), uint64(len(h.Replaces)))
 	for _, ref := range h.Replaces {
 		b = append(AppendDot(b, ref.Dot), ref.Check[:]...)
@@ -98,18 +131,30 @@ func (h *Header) appendShared(b []byte) []byte {
 	for _, d := range h.Needs {
 		b = AppendDot(b, d)
 	}
+	if h.Repeats != nil {
+		b = compact.AppendList(b, h.Repeats.Authors, func(b []byte, id circle.DeviceID) []byte { return append(b, id[:]...) })
+		b = binary.BigEndian.AppendUint64(b, uint64(h.Repeats.Time))
+	}
 	return b
 }
 
 func (h *Header) readShared(r *compact.Reader) {
-	r.Flags(&h.Strike, &h.Ordered)
+	var repeats bool
+	r.Flags(&h.Strike, &h.Ordered, &repeats)
 	h.Author, h.Time = circle.DeviceID(r.Fixed(len(h.Author))), int64(r.Uint64())
-	h.Replaces, h.Needs = nil, nil
+	h.Replaces, h.Needs, h.Repeats = nil, nil, nil
 	for n := r.UpTo(MaxRefs); n > 0 && r.OK(); n-- {
 		h.Replaces = append(h.Replaces, Ref{ReadDot(r), [8]byte(r.Fixed(8))})
 	}
 	for n := r.UpTo(MaxRefs); n > 0 && r.OK(); n-- {
 		h.Needs = append(h.Needs, ReadDot(r))
+	}
+	if repeats {
+		h.Repeats = new(Repeat)
+		for n := r.UpTo(MaxRepeaters); n > 0 && r.OK(); n-- {
+			h.Repeats.Authors = append(h.Repeats.Authors, circle.DeviceID(r.Fixed(len(h.Author))))
+		}
+		h.Repeats.Time = int64(r.Uint64())
 	}
 }
 

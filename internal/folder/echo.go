@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockbox/internal/causal"
+	"lockbox/internal/circle"
 	"lockbox/internal/compact"
 )
 
@@ -15,10 +16,48 @@ import (
 // Echo is Restate for a version that is to last no longer than v would have.
 func (v *Version) Echo() Draft {
 	d := v.Restate()
-	if v.Kind != Cuts && v.carried() == nil {
+	if d.Repeats = v.Repeated(); v.Kind != Cuts && v.carried() == nil {
 		d.Extra.Origin.Echoes = v.original()
 	}
 	return d
+}
+
+// StrikeAgain returns the strikes that do again what some versions did, and what was
+// done to them. None of them is shown. Each strike names who answers for it, since a
+// device that never gets the versions may have to undo them.
+func StrikeAgain(versions []*Version) (drafts []Draft) {
+	type deed struct {
+		author circle.DeviceID
+		time   int64
+		order  uint64
+	}
+	index := map[deed]int{}
+	var deeds []Draft
+	add := func(by deed, repeats *causal.Repeat, refs ...causal.Ref) {
+		i, ok := index[by]
+		if !ok {
+			i, index[by], deeds = len(deeds), len(deeds), append(deeds, Draft{Repeats: repeats})
+		}
+		deeds[i].Replaces = append(deeds[i].Replaces, refs...)
+	}
+	for _, v := range versions {
+		own := v.Repeated()
+		if add(deed{v.Author, own.Time, v.Order}, own, v.Replaces...); v.Strike || len(v.by.Authors) == 0 {
+			add(deed{v.Author, own.Time, v.Order}, own, v.Ref())
+			continue
+		}
+		authors := slices.Clone(v.by.Authors)
+		slices.Reverse(authors)
+		add(deed{v.by.Authors[0], v.by.Time, v.by.order}, causal.NewRepeat(authors, v.by.Time), v.Ref())
+	}
+	for _, d := range deeds {
+		slices.SortStableFunc(d.Replaces, func(a, b causal.Ref) int { return a.Compare(b.Dot) })
+		for _, strike := range Strikes(slices.Compact(d.Replaces)) {
+			strike.Repeats = d.Repeats
+			drafts = append(drafts, strike)
+		}
+	}
+	return drafts
 }
 
 // Echoed reports whether only an echo has replaced v. To strike v would end that.

@@ -62,7 +62,7 @@ func appendOrigin(b []byte, o *Origin) []byte {
 func readOrigin(r *compact.Reader) *Origin {
 	o := &Origin{ID: VersionID(r.Fixed(len(VersionID{}))), Author: readDevice(r), Time: r.Varint(), Place: readCut(r), Went: r.Varint()}
 	if o.Went != 0 {
-		if o.By = readRemoval(r); len(o.By.Authors) > 2 {
+		if o.By = readRemoval(r); len(o.By.Authors) > causal.MaxRepeaters {
 			r.Fail()
 		} else if o.By.Deleted {
 			o.Grave = VersionID(r.Fixed(len(o.Grave)))
@@ -160,7 +160,7 @@ func (t *lineage) leaveToTwin(v *Version) bool {
 	leaveTo := func(twin *Version) bool {
 		if twin.Dot == v.Dot || !twins(&twin.Meta, &v.Meta) {
 			return false
-		} else if !twin.vouched && (v.vouched || twin.Author != v.Author) {
+		} else if !twin.vouched && (v.vouched || twin.Author != v.Author && !twin.Repeats.Names(v.Author) && !v.Repeats.Names(twin.Author)) {
 			twin.vouched = true
 			t.Update(twin)
 		}

@@ -37,6 +37,8 @@ func (s *suspect) dated(time, came int64) bool {
 func (s *suspect) wrote(v *Version) bool {
 	if o := v.extra().Origin; o != nil && o.Author == s.device && o.Time >= s.since {
 		return true
+	} else if v.Repeats.Names(s.device) && v.Repeats.Time >= s.since && v.carried() == nil {
+		return true
 	}
 	if v.Author != s.device || v.carried() != nil && len(v.Replaces) == 0 {
 		return false
@@ -60,10 +62,11 @@ func (s *suspect) removed(v *Version) bool {
 // A carrier is dated by whoever wrote it, and may name any author. So one that only
 // the device has written, since that time, is unsure too.
 func (s *suspect) unsure(v *Version) bool {
+	signed := v.Author == s.device || v.Repeats.Names(s.device)
 	if v.carried() != nil && (v.vouched || v.Time >= s.since) {
-		return v.Author == s.device && !v.vouched && !s.wrote(v)
+		return signed && !v.vouched && !s.wrote(v)
 	}
-	return v.Author == s.device && s.horizon != 0 && v.came >= s.since && !s.wrote(v)
+	return signed && s.horizon != 0 && v.came >= s.since && !s.wrote(v)
 }
 
 // unsureDeletion is unsure for what deleted v.

@@ -71,6 +71,21 @@ type undo struct {
 	report   []Undone
 }
 
+// original returns the version that v echoes, if the device wrote that and it is here.
+// An echo's own arrival says nothing of when the change was made.
+func (u *undo) original(v *Version) *Version {
+	if v.isEcho() && v.Repeats.Names(u.device) {
+		if old := u.t.Named(v.original()); old != nil && old.Author == u.device {
+			return old
+		}
+	}
+	return v
+}
+
+func (u *undo) wrote(v *Version) bool { return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) }
+
+func (u *undo) unsure(v *Version) bool { return !u.wrote(v) && u.suspect.unsure(u.original(v)) }
+
 // removed is the suspect's, and covers an echo that was struck because of a change.
 func (u *undo) removed(v *Version) bool {
 	enders, _ := u.t.enders(v)

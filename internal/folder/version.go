@@ -169,7 +169,7 @@ type Version struct {
 // Removal says what replaced a version.
 type Removal struct {
 	Dot causal.Dot // zero for a checkpoint
-	// Authors has the author and, for an echo, its original's, or a checkpoint's signers.
+	// Authors has the author and then those that it repeats, or a checkpoint's signers.
 	Authors []circle.DeviceID
 	Time    int64
 	// Deleted says that nothing was put in its place.
@@ -191,9 +191,10 @@ func (v *Version) removal(ref causal.Ref, old *Version) Removal {
 		Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, Time: v.Time, order: v.Order,
 		Deleted: v.Strike || v.Kind == Deleted || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
 	}
-	// Whoever wrote the original answers for what its echo replaces.
-	if o := v.extra().Origin; v.isEcho() && !by.echo && o.Author != v.Author {
-		by.Authors, by.Time = append(by.Authors, o.Author), o.Time
+	if v.Repeats != nil && !by.echo {
+		all := v.Repeated()
+		slices.Reverse(all.Authors)
+		by.Authors, by.Time = all.Authors, all.Time
 	}
 	return by
 }
@@ -251,6 +252,8 @@ type Draft struct {
 	Replaces []causal.Ref
 	// Needs lists what it builds on and leaves standing, apart from its directory.
 	Needs []causal.Dot
+	// Repeats is set by a repair.
+	Repeats *causal.Repeat
 	// Cuts must be published with it, in a version of their own: see CutsAfter.
 	Cuts []Cut
 	// Key is the content key that new chunks were written under. If it is

@@ -133,35 +133,6 @@ func (m *mender) giveUpMissing() {
 	}
 }
 
-// restate says again what the stranded versions say, and replaces them.
-func (m *mender) restate() error {
-	a := &m.r.archive
-	stranded := slices.Clone(a.stranded)
-	versions := slices.Collect(a.tree.Each(stranded))
-	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
-	var drafts []folder.Draft
-	var struck []causal.Ref
-	for _, v := range versions {
-		switch {
-		case a.tree.Shown.Has(v.Dot):
-			d := v.Echo()
-			d.Replaces = append(d.Replaces, v.Replaces[:min(len(v.Replaces), causal.MaxRefs-1)]...)
-			drafts = append(drafts, d)
-		case a.tree.Waiting.Has(v.Dot):
-			a.tree.Withdraw(v) // Whoever has its content says it again.
-		case v.ReplacedBy() != causal.Dot{} && !v.Echoed() || v.Strike:
-			struck = append(append(struck, v.Ref()), v.Replaces...)
-		}
-	}
-	err := m.write(append(drafts, folder.Strikes(struck)...))
-	if err == nil && len(stranded) > 0 {
-		a.stranded.RemoveAll(stranded)
-		m.r.wants.damaged.RemoveAll(stranded)
-		m.r.checkpoints.forgetDue = true
-	}
-	return err
-}
-
 // doubtful returns the versions that may never be whole. A bare header is one,
 // whatever its sender said of it.
 func (m *mender) doubtful() causal.Set {

@@ -74,6 +74,9 @@ func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (la
 		}
 	}
 	size := 512 + 64*len(r.book.Peers) + 32*(len(v.Replaces)+len(v.Needs))
+	if v.Repeats != nil {
+		size += 32 * len(v.Repeats.Authors)
+	}
 	if v.Extra != nil {
 		size += len(folder.AppendMeta(nil, &v.Meta))
 	}

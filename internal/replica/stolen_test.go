@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -184,26 +185,6 @@ func TestRepetitiveContentIsNotComparedToItsEnd(t *testing.T) {
 	}
 }
 
-func TestEditThatAForkHadRestatedIsStillTheThiefs(t *testing.T) {
-	w, a, b, thief, theft := robbed(t, "f0")
-	w.isolate(b)
-	w.connect(a, thief)
-	dot := thief.write("f by the thief").Versions[0].Dot
-	w.run(time.Second)
-	w.isolate(thief)
-	must.Get(0, thief.say(a, func(b []byte) []byte {
-		return protocol.AppendNews(b, &protocol.News{News: copies.News{Tips: causal.Frontier{{Dot: dot, Closed: true}}}})
-	}))
-	a.evict(thief)
-	w.connect(a, b)
-	w.run(5 * time.Second)
-	b.wantFile("f", []byte("f by the thief"))
-	if got := b.undo(thief, theft); !slices.Equal(got, []folder.Undone{{Path: "f", Action: folder.Restored}}) {
-		t.Errorf("undo reports %v", got)
-	}
-	w.wantEverywhere([]*node{a, b}, "f0")
-}
-
 func TestStatedSizesDoNotStopCollection(t *testing.T) {
 	_, a, _, thief, _ := robbed(t, "f0")
 	for i := range byte(8) {
@@ -273,9 +254,7 @@ func TestCarrierThatReplacesItselfHoldsUpNothing(t *testing.T) {
 func TestEchoThatAThiefHasEndedIsUndone(t *testing.T) {
 	w, a, b, thief, theft := robbed(t, "f0")
 	original := must.Get(a.archive.tree.Lookup("f")).Version
-	must.Get(0, thief.say(a, func(b []byte) []byte {
-		return protocol.AppendNews(b, &protocol.News{News: copies.News{Tips: causal.Frontier{{Dot: original.Dot, Closed: true}}}})
-	}))
+	thief.callForked(a, original.Dot)
 	w.run(5 * time.Second)
 	for _, n := range []*node{a, b} { // as happens at once to a duplicate
 		n.mu.Do(func() { n.historian.expire(n.archive.tree.Get(original.Dot)) })
@@ -290,4 +269,68 @@ func TestEchoThatAThiefHasEndedIsUndone(t *testing.T) {
 	}
 	b.undo(thief, theft)
 	w.wantEverywhere([]*node{a, b}, "f0")
+}
+
+// callForked tells another node that a dot's chain has forked.
+func (n *node) callForked(to *node, d causal.Dot) {
+	must.Get(0, n.say(to, func(b []byte) []byte {
+		return protocol.AppendNews(b, &protocol.News{News: copies.News{Tips: causal.Frontier{{Dot: d, Closed: true}}}})
+	}))
+}
+
+// Only a hears the changes. b hears a's repeats, or a's repeats of those.
+func TestChangeThatAForkHadRestatedIsStillTheThiefs(t *testing.T) {
+	aim := func(n *node, v *forgery) {
+		v.Replaces = []causal.Ref{must.Get(n.archive.tree.Lookup("f")).Version.Ref()}
+	}
+	for name, change := range map[string]func(thief, a *node){
+		"an edit":                  func(thief, _ *node) { thief.write("f1") },
+		"two edits":                func(thief, _ *node) { thief.write("f1", "f2") },
+		"a deletion":               func(thief, _ *node) { thief.remove("f") },
+		"an edit, then a deletion": func(thief, _ *node) { thief.write("f1"); thief.remove("f") },
+		"an edit put down to the owner": func(thief, a *node) {
+			v := forgery{Meta: must.Get(a.archive.tree.Lookup("f")).Meta}
+			v.Time, v.Content = a.w.now.UnixNano(), content.Ref{}
+			v.SetOrigin(&folder.Origin{Author: a.self, Time: 1})
+			aim(a, &v)
+			thief.plant(a, nil, v)
+		},
+		"a deletion put down to a crowd": func(thief, a *node) {
+			var v forgery
+			v.Strike, v.Repeats = true, &causal.Repeat{Time: a.w.now.UnixNano()}
+			for range causal.MaxRepeaters {
+				v.Repeats.Authors = append(v.Repeats.Authors, circle.DeviceID(random(32)))
+			}
+			aim(a, &v)
+			thief.plant(a, nil, v)
+		},
+	} {
+		for forks := 1; forks <= 2; forks++ {
+			t.Run(fmt.Sprint(name, "/", forks), func(t *testing.T) {
+				w, a, b, thief, theft := robbed(t, "f0")
+				w.isolate(b)
+				w.connect(a, thief)
+				before := a.archive.log.Frontier.Dots()
+				change(thief, a)
+				w.run(time.Second)
+				w.isolate(thief)
+				for range forks {
+					for _, s := range a.archive.log.Frontier.Dots().Minus(before) {
+						thief.callForked(a, s.First())
+					}
+					a.mu.Do(func() { must.Get(0, a.mender.restate()) })
+				}
+				a.evict(thief)
+				w.connect(a, b)
+				w.run(5 * time.Second)
+				if slices.Contains(b.texts(), "f0") {
+					t.Fatal("the change has not reached b")
+				}
+				if got := b.undo(thief, theft); !slices.Equal(got, []folder.Undone{{Path: "f", Action: folder.Restored}}) {
+					t.Errorf("undo reports %v", got)
+				}
+				w.wantEverywhere([]*node{a, b}, "f0")
+			})
+		}
+	}
 }

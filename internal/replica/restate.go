@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/folder"
+)
+
+// restate says again what the stranded versions say, and replaces them.
+func (m *mender) restate() error {
+	a := &m.r.archive
+	stranded := slices.Clone(a.stranded)
+	versions := slices.Collect(a.tree.Each(stranded))
+	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
+	var drafts []folder.Draft
+	var struck []*folder.Version
+	for _, v := range versions {
+		switch {
+		case a.tree.Shown.Has(v.Dot):
+			d := v.Echo()
+			d.Replaces = append(d.Replaces, v.Replaces[:min(len(v.Replaces), causal.MaxRefs-1)]...)
+			drafts = append(drafts, d)
+		case a.tree.Waiting.Has(v.Dot):
+			a.tree.Withdraw(v) // Whoever has its content says it again.
+		case v.ReplacedBy() != causal.Dot{} && !v.Echoed() || v.Strike:
+			struck = append(struck, v)
+		}
+	}
+	err := m.write(append(drafts, folder.StrikeAgain(struck)...))
+	if err == nil && len(stranded) > 0 {
+		a.stranded.RemoveAll(stranded)
+		m.r.wants.damaged.RemoveAll(stranded)
+		m.r.checkpoints.forgetDue = true
+	}
+	return err
+}
