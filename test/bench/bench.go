@@ -60,6 +60,7 @@ var rows = []row{
 	{name: "catch-up", run: catchUp},
 	{name: "link", run: newDeviceOverLink},
 	{name: "path-demand", run: readsOnDemand},
+	{name: "path-sources", run: readsFromSeveral},
 	{name: "path-save", run: savesOverPaths},
 	{name: "path-transfer", run: transferOverPaths},
 	{name: "path-crowd", run: transferInCrowd},
@@ -72,6 +73,7 @@ var rows = []row{
 	{name: "wide-heavy", run: func(s *session) error { return everyCommand(s, heavyFolder) }, extra: true},
 	{name: "million", run: millionFiles, extra: true},
 	{name: "full", run: fullFolder, extra: true},
+	{name: "full-join", run: joinToFullFolder, extra: true},
 }
 
 // The number of files in a usual folder and in a heavy one.

@@ -77,25 +77,32 @@ func (c circle) discard() error {
 	return c[0].s.flush()
 }
 
+const fullParts = 10
+
+// fullPart is a tenth of a usual folder at its real size. Nine files in ten are
+// 16 KiB, and the tenth holds the bulk.
+func (s *session) fullPart(i int) tree {
+	const mean = 1_500_000
+	n := 0
+	return s.newTree(fmt.Sprint("part", i), usualFolder/fullParts, func() int {
+		if n++; n%10 > 0 {
+			return 16 << 10
+		}
+		return 10*mean - 9*16<<10
+	})
+}
+
 // fullFolder syncs a usual folder at its real size, 30 GB. It goes in as ten
 // parts, so that the disk need not hold a third copy.
 func fullFolder(s *session) error {
-	const parts, mean = 10, 1_500_000
 	c, err := s.newCircle(2, nil)
 	if err != nil {
 		return err
 	}
 	var all tree
 	var total usage
-	for i := range parts {
-		n := 0
-		// Nine files in ten are 16 KiB, and the tenth holds the bulk.
-		t := s.newTree(fmt.Sprint("part", i), usualFolder/parts, func() int {
-			if n++; n%10 > 0 {
-				return 16 << 10
-			}
-			return 10*mean - 9*16<<10
-		})
+	for i := range fullParts {
+		t := s.fullPart(i)
 		source := s.path("source")
 		if err := s.stage(t, source); err != nil {
 			return err

@@ -2,6 +2,7 @@ package wan
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -37,7 +38,12 @@ type Host struct {
 
 	namespace, tunnel *os.File
 	up, down          Line
+	own               atomic.Pointer[Shape]
 }
+
+// Reshape gives the host a link of its own, in place of the Net's. The round trip
+// between two hosts is the mean of theirs.
+func (h *Host) Reshape(shape Shape) { h.own.Store(&shape) }
 
 // New makes a Net of up to 254 hosts.
 func New(hosts int, shape Shape) (*Net, error) {
@@ -88,13 +94,14 @@ func (n *Net) forward(from *Host) {
 		if size < headerLen || buf[0]>>4 != 4 || index < 0 || index >= len(n.Hosts) {
 			continue
 		}
-		to, shape := n.Hosts[index], *n.shape.Load()
+		to := n.Hosts[index]
+		up, down := *cmp.Or(from.own.Load(), n.shape.Load()), *cmp.Or(to.own.Load(), n.shape.Load())
 		if rule := *n.blocks.Load(); rule != nil && rule(from, to, buf[protocolAt] == udp) {
 			continue
 		}
 		data := bytes.Clone(buf[:size])
-		from.up.Up(shape, size, func(arrived time.Time) {
-			to.down.Down(shape, size, arrived, func(time.Time) {
+		from.up.Up(up, size, func(arrived time.Time) {
+			to.down.Down(down, size, arrived, func(time.Time) {
 				written, _ := to.tunnel.Write(data) // a failure is a lost packet
 				to.Received.Add(int64(written))
 			})
