@@ -159,7 +159,7 @@ func (c *catchUp) probing() bool {
 // review moves on, if it is time.
 func (c *catchUp) review() {
 	r, a := c.r, &c.r.archive
-	if c.behind() || c.partial || !c.met {
+	if c.behind() || c.partial || !c.met || len(r.erasure.dots) > 0 {
 		c.hearPeers()
 	}
 	if len(c.awaited) > 0 {
@@ -224,7 +224,7 @@ func (c *catchUp) hearPeers() {
 			c.noteNews()
 		}
 	}
-	everyone := r.health.usable() == nil && !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !slices.Contains(c.asked, p.ID) })
+	everyone := c.askedEveryone()
 	if c.partial && (witnessed || everyone || len(a.missing) == 0) {
 		c.partial = false
 		r.mender.soon()
@@ -233,6 +233,11 @@ func (c *catchUp) hearPeers() {
 		c.filled, c.owed = true, a.log.Frontier.Dots()
 		c.changed()
 	}
+}
+
+func (c *catchUp) askedEveryone() bool {
+	r := c.r
+	return r.health.usable() == nil && !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !slices.Contains(c.asked, p.ID) })
 }
 
 // saveFilled brings the file up to date. It is called without the lock.

@@ -38,8 +38,8 @@ func (l *Lease) Until(ctx context.Context) *Lease {
 func (l *Lease) Interrupt() { l.cancel() }
 
 // Get implements content.Store. A chunk that is absent or damaged is fetched at
-// once, ahead of all other work. The error is ErrNotHere or ErrDamaged if no peer
-// in reach supplies it. It is called without the replica's lock.
+// once, ahead of all other work. The error is ErrNotHere, ErrDamaged or ErrCatchingUp
+// if no peer in reach supplies it. It is called without the replica's lock.
 func (l *Lease) Get(id content.ChunkID, buf []byte) (_ []byte, err error) {
 	var first error
 	for range maxTries {
@@ -162,6 +162,8 @@ func (l *Lease) explain(err error) error {
 	} else if r.committer.has(d) {
 		r.wants.noteDamage()
 		return ErrDamaged
+	} else if r.erasure.awaited().Has(d) && !r.cfg.Salvage {
+		return ErrCatchingUp
 	} else if r.wants.damaged.Has(d) || errors.Is(err, ErrDamaged) {
 		return ErrDamaged
 	} else if full := r.store.Reserve.Check(); full != nil && r.peers.anyFlow() {

@@ -92,6 +92,7 @@ type Replica struct {
 	peers       peers
 	puller      puller
 	catchUp     catchUp
+	erasure     erasure
 	checkpoints checkpoints
 	mender      mender
 	historian   historian
@@ -119,7 +120,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.health.r, r.clock.r, r.archive.r, r.author.r, r.burst.r, r.committer.r = r, r, r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r = r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
-	r.cache.r, r.fence.r, r.pins.r = r, r, r
+	r.cache.r, r.fence.r, r.pins.r, r.erasure.r = r, r, r, r
 
 	var err error
 	r.store, err = store.Open(store.Config{

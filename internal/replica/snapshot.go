@@ -144,7 +144,10 @@ func (s *snapshots) freeze(position uint32) []byte {
 		b = binary.AppendVarint(b, n)
 	}
 	a.rows.Freeze()
-	return a.shelf.Save(r.store.Chunks.Inventory().Append(b))
+	if b = a.shelf.Save(r.store.Chunks.Inventory().Append(b)); len(r.erasure.dots) > 0 {
+		b = causal.AppendSet(b, r.erasure.dots.Intersect(r.wants.damaged))
+	}
+	return b
 }
 
 // thaw takes in what freeze returned. It reports whether the packs are as they were.
@@ -162,6 +165,9 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r.space.kept, r.space.claimed, r.space.garbage = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
 	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
+	if in.More() {
+		r.erasure.dots = causal.ReadSet(in)
+	}
 	r.store.Index.SkipPast(s.position - 1)
 	for _, t := range a.log.Frontier {
 		if t.Closed {
@@ -219,6 +225,7 @@ func (s *snapshots) load() (err error) {
 	}
 	s.finishLoad()
 	if erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0 && !cfg.Salvage {
+		r.erasure.begin()
 		// Once there is a pack again, nothing else would show what has happened.
 		if err := s.write(s.freeze(a.shelf.Position())); !store.IsFull(err) {
 			return err

@@ -335,6 +335,7 @@ func (w *wants) lose(dots causal.Set) {
 
 func (w *wants) noteDamaged(dots causal.Set) {
 	w.damaged.AddAll(dots)
+	w.r.erasure.dots.RemoveAll(dots)
 	w.r.mender.later()
 	w.r.clock.signal(Membership)
 	for _, s := range w.watching {

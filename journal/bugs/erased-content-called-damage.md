@@ -18,4 +18,6 @@ the damaged files missing, until [that was closed too](refill-ended-too-soon.md)
 **Test.** `TestEmptiedStoreRefillsAndCountsAsNoCopy`.
 
 **In format 2** lost content no longer bears on which files exist, so the worse half cannot happen. Such a device lists its folder,
-fetches a file as it is read, and again says `damaged` if no holder is in reach.
+and fetches a file as it is read. At first it again said `damaged` if no holder was in reach, which sends a user to the wrong remedy. The index
+now keeps the set of versions that went with the packs, and those give `catching-up` until every member has answered:
+`TestErasedContentIsCalledCatchingUpUntilEveryMemberHasAnswered`. Marking the whole store as unfilled, as format 1 did, would have hidden a folder whose names are all known.

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/causal"
+)
+
+// erasure tells content that went with all the packs from damage. The device is being
+// refilled with it, and says that it is catching up while the members in reach lack some.
+type erasure struct {
+	r    *Replica
+	dots causal.Set
+}
+
+// begin is called when a store has been loaded that has lost its packs.
+func (e *erasure) begin() { e.dots = slices.Clone(e.r.wants.damaged) }
+
+// awaited returns the erased versions that a member may yet supply. What every member
+// has said that it lacks is damage from then on.
+func (e *erasure) awaited() causal.Set {
+	r := e.r
+	if len(e.dots) == 0 {
+		return nil
+	}
+	if e.dots = e.dots.Intersect(r.wants.damaged); r.catchUp.askedEveryone() {
+		none, _ := r.book.Count(e.dots)
+		e.dots = e.dots.Minus(none)
+	}
+	return e.dots
+}
+
+// stalled reports whether the refill needs a member that is out of reach.
+func (e *erasure) stalled() bool {
+	left := e.awaited().Intersect(e.r.archive.tree.Shown)
+	for f := range e.r.peers.flows() {
+		left = left.Minus(f.report.Content)
+	}
+	return len(left) > 0
+}

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestErasedContentIsCalledCatchingUpUntilEveryMemberHasAnswered(t *testing.T) {
+	w, n := newWorld(t, "erased", "holder", "stale")
+	n[0].put("everywhere", []byte("first"))
+	w.run(time.Second)
+	w.isolate(n[2])
+	n[0].put("synced", []byte("second"))
+	w.run(time.Second)
+	w.isolate(n[1])
+	n[0].put("only here", []byte("third"))
+	n[0].erase("store/chunks")
+	awaits := func(paths ...string) {
+		t.Helper()
+		w.run(5 * time.Second)
+		for _, path := range paths {
+			if _, err := n[0].read(path); !errors.Is(err, ErrCatchingUp) {
+				t.Fatalf("%s: %v", path, err)
+			}
+		}
+		if s := n[0].Status(); s.State != CatchingUp || s.Damaged > 0 {
+			t.Fatalf("the status is %+v", s)
+		}
+	}
+	awaits("everywhere", "synced", "only here")
+	w.connect(n[0], n[2])
+	awaits("synced", "only here")
+	n[0].wantFile("everywhere", []byte("first"))
+	n[0].restart(func() {})
+	awaits("synced", "only here")
+
+	w.connectAll()
+	w.run(5 * time.Second)
+	n[0].wantFile("synced", []byte("second"))
+	n[0].wantCurrent()
+	if _, err := n[0].read("only here"); err == nil || errors.Is(err, ErrCatchingUp) {
+		t.Errorf("what no member has gives %v", err)
+	}
+}
