@@ -67,6 +67,11 @@ follows its successor. A cut version never returned if its successor's content d
 what it could not supply. Taking back a migration on a full disk would have deleted newer saves, had a backup been copied over the
 home. And two devices could each drop a different one of two carriers with equal bytes.
 
+**A lone device with a damaged envelope** showed the version before as current, and `verify` passed. Format 2 repairs an envelope from its
+index, but format 1 has none. Its mark does survive, with the place and what it replaced, so the device now carries an unreadable stand-in
+there. A device with peers must not: its stand-in would spread as a conflict beside their true carrier. The test also showed that a lone device
+called any carried file with missing chunks "not here", and `verify` passed over it. Those are now damage.
+
 ## Cost
 
 [Performance](../docs/performance.md#upgrading) has today's figures. The first run on a million files took 110 s, of which 41 s asked the

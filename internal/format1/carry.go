@@ -38,7 +38,7 @@ func (x *Index) Migrate(whole func(content.Ref) bool, damage bool, now int64) *M
 	cuts := sorted.replace()
 	sorted.trace()
 	m := &Migration{now: now, cutsOf: map[*Version][]folder.Cut{}}
-	m.Incomplete = slices.ContainsFunc(x.Lost, func(c folder.Cut) bool { return c.N > cuts[c.Line].n })
+	m.Incomplete = slices.ContainsFunc(x.lost, func(k mark) bool { return k.place.N > cuts[k.place.Line].n })
 
 	kept := keptByChildren(x.Versions)
 	for _, v := range x.Versions {

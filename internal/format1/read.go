@@ -54,17 +54,17 @@ type Version struct {
 type Index struct {
 	Circle   circle.ID
 	Versions []*Version
-	// Lost has the places of the versions that were durable, and whose envelopes
-	// are gone.
-	Lost []folder.Cut
+	// lost has the marks of the versions that were durable, and whose envelopes are gone.
+	lost []mark
 }
 
 type key [16]byte
 
 type mark struct {
-	key     key
-	shownAt uint32
-	place   folder.Cut
+	key      key
+	shownAt  uint32
+	place    folder.Cut
+	replaces []folder.Cut
 }
 
 // A segment is what one file of an index holds.
@@ -103,7 +103,7 @@ func Read(fsys disk.FS, dir string, kems []hpke.PrivateKey) (*Index, error) {
 			if v := byKey[m.key]; v != nil {
 				v.shownAt = max(m.shownAt, 1)
 			} else {
-				x.Lost = append(x.Lost, m.place)
+				x.lost = append(x.lost, m)
 			}
 		}
 	}
@@ -130,8 +130,8 @@ func readPlace(r *compact.Reader) folder.Cut {
 
 func readMarks(marks []mark, r *compact.Reader) []mark {
 	for r.More() {
-		m := mark{key(r.Fixed(len(key{}))), uint32(r.UpTo(math.MaxUint32)), readPlace(r)}
-		if compact.ReadList(r, readPlace); r.OK() {
+		m := mark{key(r.Fixed(len(key{}))), uint32(r.UpTo(math.MaxUint32)), readPlace(r), compact.ReadList(r, readPlace)}
+		if r.OK() {
 			marks = append(marks, m)
 		}
 	}

@@ -79,16 +79,22 @@ func (sorted lines) replace() map[[16]byte]cut {
 	return cuts
 }
 
-// forebears returns what v was made from, less the temporary file of a save by rename.
-func (sorted lines) forebears(v *Version) (found []*Version) {
+// before returns the last version on each line that v replaces.
+func (sorted lines) before(v *Version) (found []*Version) {
 	for _, c := range append([]folder.Cut{{Line: v.Place.Line, N: v.Place.N - 1}}, v.Replaces...) {
 		i, _ := slices.BinarySearchFunc(sorted, c, func(v *Version, c folder.Cut) int { return cmp.Or(byPlace(v, c), -1) })
 		if c.Line == v.Place.Line && !sameStretch(c, v.Place) || i == 0 {
 			continue
-		} else if old := sorted[i-1]; old.Place.Line == c.Line && sameStretch(old.Place, c) && old.by != nil {
+		} else if old := sorted[i-1]; old.Place.Line == c.Line && sameStretch(old.Place, c) {
 			found = append(found, old)
 		}
 	}
+	return found
+}
+
+// forebears returns what v was made from, less the temporary file of a save by rename.
+func (sorted lines) forebears(v *Version) []*Version {
+	found := slices.DeleteFunc(sorted.before(v), func(old *Version) bool { return old.by == nil })
 	elsewhere := func(old *Version) bool {
 		return old.Kind != folder.Stub && (old.Parent != v.Parent || old.Name != v.Name)
 	}

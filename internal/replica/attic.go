@@ -70,7 +70,8 @@ func (t *attic) empty(dir string) error {
 		return migrate(r, func(bool) error { return r.store.Commit(lane.Bulk) })
 	}
 	var old *oldFolder
-	err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir); return err })
+	alone := r.catchUp.alone()
+	err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir, alone); return err })
 	if err == nil && old != nil {
 		err = t.copy(old)
 	}
@@ -86,7 +87,10 @@ func (t *attic) empty(dir string) error {
 func (t *attic) copy(old *oldFolder) error {
 	r, tree := t.r, t.r.archive.tree
 	if old.circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {
-		return r.mender.write(unknown(tree, old.tree.Carriers()))
+		if err := r.mender.write(unknown(tree, old.tree.Carriers())); err != nil {
+			return err
+		}
+		return noteBroken(r)
 	}
 	whole := func(v *folder.Version) bool { return r.stock.Walker(nil).Whole(v.Content) }
 	for _, s := range old.tree.Strays() {

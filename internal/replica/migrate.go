@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
@@ -47,7 +48,7 @@ func migrateAtOpen(r *Replica) (done bool, err error) {
 
 // readMigration returns nil if only the removal of the old index is left to do. It
 // needs no lock.
-func readMigration(r *Replica, alone bool) (m *format1.Migration, filled bool, err error) {
+func readMigration(r *Replica, alone, shownOnly bool) (m *format1.Migration, filled bool, err error) {
 	cfg, dir := &r.cfg, store.OldIndexDir(r.cfg.Tenure)
 	if partly, err := store.PartlyRemoved(cfg.Disk, dir); partly || err != nil {
 		return nil, false, err
@@ -55,6 +56,9 @@ func readMigration(r *Replica, alone bool) (m *format1.Migration, filled bool, e
 	index, err := format1.Read(cfg.Disk, dir, cfg.KEM[:1])
 	if err != nil {
 		return nil, false, err
+	}
+	if alone && !shownOnly {
+		index.StandInForLost()
 	}
 	filled, err = isFilled(cfg.Disk, dir)
 	walker, erased := r.stock.Walker(nil), false
@@ -71,7 +75,7 @@ func readMigration(r *Replica, alone bool) (m *format1.Migration, filled bool, e
 // showUnmigrated shows a folder of format 1 from memory, and leaves its store as it is.
 // It is for a device that is no member, and so may wrap nothing and erase nothing.
 func showUnmigrated(r *Replica) error {
-	m, filled, err := readMigration(r, true)
+	m, filled, err := readMigration(r, true, true)
 	if m != nil && err == nil {
 		r.snapshots.unstored, r.catchUp.filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
 		r.book.Content.AddAll(addUnstored(r.archive.tree, m))
@@ -85,7 +89,7 @@ func showUnmigrated(r *Replica) error {
 func migrate(r *Replica, save func(all bool) error) error {
 	var m *format1.Migration
 	filled, alone := false, r.catchUp.alone()
-	err := unlocked(r, func() (err error) { m, filled, err = readMigration(r, alone); return err })
+	err := unlocked(r, func() (err error) { m, filled, err = readMigration(r, alone, false); return err })
 	if m != nil && err == nil {
 		r.catchUp.filled = r.catchUp.filled || filled && (!m.Incomplete || alone)
 		resumed := len(r.archive.kept()) > 0
@@ -96,6 +100,9 @@ func migrate(r *Replica, save func(all bool) error) error {
 			err = carry(r, m.History(), resumed, save)
 		}
 	}
+	if err == nil && alone {
+		err = noteBroken(r)
+	}
 	if err != nil {
 		return err
 	}
@@ -105,6 +112,20 @@ func migrate(r *Replica, save func(all bool) error) error {
 		}
 		return store.FinishMigration(r.cfg.Disk, r.cfg.Tenure)
 	})
+}
+
+// noteBroken calls damaged the files that a lone device has carried without all their
+// content, since no member can supply it. It lets go of the lock meanwhile.
+func noteBroken(r *Replica) error {
+	var broken causal.Set
+	walker, tree := r.stock.Walker(nil), r.archive.tree
+	for _, v := range slices.Collect(tree.Each(tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()))) {
+		if !unlocked(r, func() bool { return walker.Whole(v.Content) }) {
+			broken.Add(v.Dot)
+		}
+	}
+	r.wants.noteDamaged(broken)
+	return walker.Err
 }
 
 // carry writes drafts. With sift, it leaves out those that the folder has already.

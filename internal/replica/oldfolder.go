@@ -24,7 +24,7 @@ type oldFolder struct {
 }
 
 // readOldFolder returns nil if there is nothing to bring back. It needs no lock.
-func readOldFolder(r *Replica, dir string) (*oldFolder, error) {
+func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 	// What is left of it may lack the versions that replaced the rest.
 	if partly, err := store.PartlyRemoved(r.cfg.Disk, dir); partly || err != nil {
 		return nil, err
@@ -38,6 +38,9 @@ func readOldFolder(r *Replica, dir string) (*oldFolder, error) {
 		index, err := format1.Read(r.cfg.Disk, dir, r.cfg.KEM)
 		if err != nil {
 			return nil, err
+		}
+		if alone {
+			index.StandInForLost()
 		}
 		old.circle, old.marks = index.Circle, addUnstored(old.tree, index.Migrate(walker.Whole, true, r.cfg.Now().UnixNano()))
 		return old, walker.Err
