@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 
+	"golang.org/x/term"
+
 	"lockbox/internal/device"
 	"lockbox/internal/transfer"
 )
@@ -31,6 +33,13 @@ func (e *env) showNextStep(m device.Membership) {
 	e.printf("Start the device with `lockbox up --mount ~/Lockbox`.")
 }
 
+// confirmLoss warns, and asks if there is a terminal. Without one it goes on, since
+// the old circle's members keep what they have.
+func (e *env) confirmLoss(warning string) error {
+	e.notef("Warning: %s", warning)
+	return e.confirm(!term.IsTerminal(int(e.stdin.Fd())), "Go on without them?")
+}
+
 type initCmd struct {
 	Name      string `required:"" help:"What to call this device."`
 	Enrol     string `placeholder:"FILE" xor:"enrol" help:"The enrolment that your organisation gave you."`
@@ -49,7 +58,7 @@ func (c *initCmd) Run(e *env) error {
 			return fmt.Errorf("read the enrolment: %w", err)
 		}
 	}
-	cfg.LeaveOrg = c.NoEnrol
+	cfg.LeaveOrg, cfg.Confirm = c.NoEnrol, e.confirmLoss
 	found := device.Init
 	if c.NewCircle {
 		found = device.Refound
@@ -82,6 +91,7 @@ func (c *joinCmd) Run(ctx context.Context, e *env) error {
 			return err
 		}
 	}
+	cfg.Confirm = e.confirmLoss
 	m, err := device.Join(ctx, cfg, c.Code, c.Name, c.KeepKey)
 	if err != nil {
 		return err

@@ -35,6 +35,9 @@ type Config struct {
 	LAN bool
 	// LeaveOrg lets an enrolled home found a circle with no enrolment.
 	LeaveOrg bool
+	// Confirm, if set, is told what a home cannot take into another circle, in a sentence
+	// that is safe to print. An error from it leaves the home as it is.
+	Confirm func(warning string) error
 	// UploadLimit and DownloadLimit are in bytes a second. 0 is no limit.
 	UploadLimit, DownloadLimit int64
 	Retention                  folder.Retention

@@ -2,7 +2,6 @@ package device
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
@@ -106,23 +105,16 @@ func (d *Device) open(m mode) error {
 	d.latch = newLatch(d)
 	d.contacts.load(h.Disk, h.Now())
 	d.loadUndos()
-	sign := keys.Sign
-	if sign == nil {
-		// The replica reads its id from the key's public half, and signs
-		// nothing, since it is no member.
-		sign = append(make(ed25519.PrivateKey, ed25519.SeedSize), keys.ID[:]...)
+	if keys.Sign == nil {
 		close(d.keyDestroyed)
 	}
 	if m != exporting && store.HasOldIndex(h.Disk, keys.Tenure) {
 		h.Logger.Info("this home is in format 1: if the device is a member, it is converted now")
 	}
 	runner := replica.NewRunner()
-	d.replica, err = replica.Open(replica.Config{
-		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
-		Now: h.Now, Rand: h.Rand, Retention: h.Retention, CacheSize: h.CacheSize, Wake: runner.Wake, Tap: h.Tap,
-		Salvage: m == exporting, Offline: m != online,
-	})
-	if err != nil {
+	cfg := h.replicaConfig(keys)
+	cfg.Wake, cfg.Tap, cfg.Salvage, cfg.Offline = runner.Wake, h.Tap, m == exporting, m != online
+	if d.replica, err = replica.Open(cfg); err != nil {
 		return err
 	}
 	d.runner = runner

@@ -76,6 +76,9 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	if old != nil && enrolment == nil && !h.LeaveOrg && oldLog.Enrolment() != nil {
 		return m, "", fmt.Errorf("%s is enrolled in an organisation, as %s, and %w", h.Home, text.Safe(oldLog.Enrolment().Name), ErrEnrolled)
 	}
+	if err := h.confirmMove(old); err != nil {
+		return m, "", err
+	}
 	keys, keysErr := identity.Generate(h.Rand, name)
 	phrase, owner, ownerErr := newOwner(h.Rand)
 	if err := errors.Join(keysErr, ownerErr); err != nil {
@@ -119,6 +122,11 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	}
 	if mayBeMember(old, oldLog) && !code.For(old.Circle) {
 		return Membership{}, fmt.Errorf("%s is in another circle: run `lockbox leave` first, or choose another --home", h.Home)
+	}
+	if old != nil && !code.For(old.Circle) {
+		if err := h.confirmMove(old); err != nil {
+			return Membership{}, err
+		}
 	}
 	keys, retry, err := h.joiningKeys(code, old, keepKey)
 	if err != nil {

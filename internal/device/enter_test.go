@@ -6,7 +6,10 @@ import (
 
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
+	"lockbox/internal/files"
 	"lockbox/internal/replica"
+	"lockbox/internal/shelf"
+	"lockbox/internal/store"
 )
 
 var errCrash = errors.New("crashed")
@@ -97,4 +100,47 @@ func TestHeldDeviceIsAdmittedWithItsFiles(t *testing.T) {
 	child.up().awaitState(circle.Held)
 	child.down().join(a, "child", true)
 	a.reads("note", "on the child")
+}
+
+func TestIgnoredFilesGetNewKeysWithTheDevice(t *testing.T) {
+	c := newCircle(t, "a", "b")
+	a, b := c[0], c[1]
+	b.put("d/"+files.RulesName, "*.log\nout/\n", replica.Synced)
+	b.put("d/old.log", "before", replica.Saved)
+	b.put("d/out/deep/f", "deep", replica.Saved)
+	stolen, _, err := b.ignored.loadKeys()
+	b.check(err)
+	a.evict(b.down())
+	_, err = Join(b.ctx(), b.cfg, a.invite(), "b", false)
+	b.check(err)
+	b.untilItSurvives(func(cfg Config) error {
+		d, err := OpenOffline(cfg)
+		if err == nil {
+			err = d.Close()
+		}
+		return err
+	})
+	settle(a, b.up())
+	b.put("d/new.log", "after", replica.Saved)
+	_, err = a.Files().Rename(a.ctx(), "d", "e", files.RenameOptions{})
+	a.check(err)
+	b.check(errors.Join(a.Files().Sync(a.ctx(), replica.All, 0), b.Files().Sync(b.ctx(), replica.All, 0)))
+	b.reads("e/old.log", "before")
+	b.reads("e/out/deep/f", "deep")
+	b.reads("e/new.log", "after")
+	if keys, _, err := b.ignored.loadKeys(); err != nil || len(keys.OldKEM) > 0 || keys.ID == stolen.ID || a.Status().Files != 1 {
+		t.Fatalf("the old keys are kept, or a file was sent: %v", err)
+	}
+	b.down()
+	dirs, err := store.IndexDirs(b.ignored.disk())
+	b.check(err)
+	for _, dir := range dirs {
+		b.check(store.EachSegment(b.ignored.disk(), dir, func(name string, data []byte) error {
+			c, err := shelf.Parse(0, data, stolen.KEM)
+			if c.Unwrap(); len(c.Items) > 0 {
+				t.Errorf("the stolen key opens %s", name)
+			}
+			return err
+		}))
+	}
 }

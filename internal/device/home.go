@@ -1,6 +1,7 @@
 package device
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,6 +70,19 @@ func (h *home) keys(name string) (*identity.Keys, error) {
 		return h.unguard(guarded)
 	}
 	return keys, err
+}
+
+func (h *home) replicaConfig(keys *identity.Keys) replica.Config {
+	sign := keys.Sign
+	if sign == nil {
+		// The replica reads its id from the key's public half, and signs
+		// nothing, since it is no member.
+		sign = append(make(ed25519.PrivateKey, ed25519.SeedSize), keys.ID[:]...)
+	}
+	return replica.Config{
+		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
+		Now: h.Now, Rand: h.Rand, Retention: h.Retention, CacheSize: h.CacheSize,
+	}
 }
 
 // past returns the keys and log of the home's present or last membership. Both

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"crypto/hpke"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,7 +24,8 @@ const ignoredDir = "ignored"
 
 // ignored runs the replica of the files that stay on this device. Its keys are
 // sealed under the device's own, and are sent nowhere. So an eviction leaves nothing
-// there to rewrap, and the files outlast any change of circle.
+// there to rewrap, and the files outlast any change of circle. When the device gets new
+// keys, so does this replica: it founds a new circle, and takes its files along.
 type ignored struct {
 	*files.Overlay
 	d       *Device
@@ -41,8 +43,11 @@ func (g *ignored) disk() disk.FS { return disk.Sub(g.d.home.Disk, ignoredDir) }
 func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
 	g.d, g.mode, g.changed = d, m, make(chan struct{}, 1)
 	var private *replica.Replica
-	keys, err := g.loadKeys()
-	if keys != nil {
+	keys, stale, err := g.loadKeys()
+	if err == nil && stale && m != exporting {
+		keys, err = g.found(keys.KEMs())
+	}
+	if err == nil && keys != nil {
 		private, err = g.start(keys)
 	}
 	if err != nil {
@@ -53,25 +58,31 @@ func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
 	return nil
 }
 
-// loadKeys returns nil if nothing has been ignored yet. Keys that are sealed under
-// one of the device's earlier keys are sealed again, before that one is erased.
-func (g *ignored) loadKeys() (keys *identity.Keys, err error) {
-	ours := g.d.keys.Load()
-	for i, kem := range ours.KEMs() {
+// loadKeys returns nil if nothing has been ignored yet. Stale keys are sealed under one
+// of the device's earlier keys, which a thief may have.
+func (g *ignored) loadKeys() (keys *identity.Keys, stale bool, err error) {
+	for i, kem := range g.d.keys.Load().KEMs() {
 		keys, err = identity.Load(g.disk(), identity.KeysFile, ignoredSecret(&identity.Keys{KEM: kem}))
-		if err == nil && i > 0 {
-			return keys, keys.Save(g.disk(), identity.KeysFile, ignoredSecret(ours))
-		} else if !errors.Is(err, identity.ErrLocked) {
+		if stale = i > 0; !errors.Is(err, identity.ErrLocked) {
 			break
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, false, nil
 	}
-	return keys, err
+	return keys, stale, err
 }
 
 func (g *ignored) create() (*replica.Replica, error) {
+	keys, err := g.found(nil)
+	if err != nil {
+		return nil, err
+	}
+	return g.start(keys)
+}
+
+// found makes the circle of one. old has the keys that open what is stored already.
+func (g *ignored) found(old []hpke.PrivateKey) (*identity.Keys, error) {
 	h := g.d.home
 	keys, err := identity.Generate(h.Rand, g.d.name)
 	if err != nil {
@@ -85,19 +96,23 @@ func (g *ignored) create() (*replica.Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys.Circle = log.ID()
+	keys.Circle, keys.OldKEM = log.ID(), old
 	// The keys go last, so a crash before that leaves a directory that is made again.
 	for _, step := range []func() error{
 		func() error { return h.Disk.Mkdir(ignoredDir) },
 		func() error { return h.Disk.SyncDir(".") },
 		func() error { return replica.Create(g.disk(), keys.Tenure, log) },
-		func() error { return keys.Save(g.disk(), identity.KeysFile, ignoredSecret(g.d.keys.Load())) },
+		func() error { return g.save(keys) },
 	} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("make the store of ignored files: %w", err)
 		}
 	}
-	return g.start(keys)
+	return keys, nil
+}
+
+func (g *ignored) save(keys *identity.Keys) error {
+	return keys.Save(g.disk(), identity.KeysFile, ignoredSecret(g.d.keys.Load()))
 }
 
 func (g *ignored) start(keys *identity.Keys) (*replica.Replica, error) {
@@ -110,10 +125,19 @@ func (g *ignored) start(keys *identity.Keys) (*replica.Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if g.runner = runner; g.mode != exporting {
-		runner.Start(r)
-		r.DialsSettled()
-		r.Watch(func(folder.DirID, string) { pace.Poke(g.changed) })
+	if g.runner = runner; g.mode == exporting {
+		return r, nil
+	}
+	runner.Start(r)
+	r.DialsSettled()
+	r.Watch(func(folder.DirID, string) { pace.Poke(g.changed) })
+	// Until the files are under the new keys they do not show, and a save at one of their
+	// paths could be shared. If the disk is too full for that, a later start does it.
+	if len(keys.OldKEM) > 0 && r.Ready(g.d.ctx) == nil && !r.Status().Returning {
+		keys.OldKEM = nil
+		if err := g.save(keys); err != nil {
+			h.Logger.Warn("cannot erase the old keys of the ignored files yet", "error", err)
+		}
 	}
 	return r, nil
 }

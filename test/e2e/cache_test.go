@@ -329,3 +329,18 @@ func TestAReadOutlastsAnEvictionAndEndsWithItsCaller(t *testing.T) {
 	a.Resume()
 	b.Resume()
 }
+
+func TestANewCircleSaysWhatACacheCannotBring(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 4)
+	c := cacheOf(w, a, "1MiB")
+	c.Await("holds nothing", func(s api.Status) bool { return s.Absent == 4 })
+	b.Run("pin", "/")
+	for n, want := range map[*node]bool{b: false, c: true} {
+		n.Stop()
+		r := n.Try(nil, "init", "--new-circle", "--name", "again")
+		if warned := strings.Contains(r.Stderr, "lacks the content of 4 files") && strings.Contains(r.Stderr, a.Name); r.Status != 0 || warned != want || !want && r.Stderr != "" {
+			t.Errorf("%s: %+v", n.Name, r)
+		}
+	}
+}
