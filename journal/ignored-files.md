@@ -13,8 +13,9 @@ fills history. Ignored files must work like any other, stay encrypted and surviv
 Only the second was built. The first was turned down on reading the code, and has no figures. The shared replica gained
 one field, the count that `evict` shows.
 
-The second replica has keys of its own, sealed under the device's. With the device's own keys it would have needed an attic
-at each new join. As it is, no other device ever has a wrap, so an eviction leaves nothing to rewrap.
+The second replica has keys of its own, sealed under the device's. No other device ever has a wrap, so an eviction leaves nothing
+to rewrap. At first a new join only sealed those keys again, to spare it an attic. That was wrong: whoever had copied the stolen home could
+open every later ignored file. It now founds a new circle of one, which costs an envelope for each file and copies no content.
 
 ## Two trees as one
 
@@ -50,6 +51,25 @@ A third runs on the mount. With repeated runs of the other tests, they found thr
 - **The synced file wins a shared name.** If the ignored one did, this device would hide a version that it is counted a copy of.
 - **A write succeeds unless a level was asked for.** Failing every `put` and `rm` would not be working normally, and
   answering "synced" would be false.
+
+## Rules that come after their files
+
+A tar stream has no order, and the API shared each file as it came. So a secret that stood before its `.lockboxignore` was sent.
+
+| Option | Why not |
+|---|---|
+| Take the file back when the rules come | It has been sent. |
+| Put all of it on the private side, and publish at the end | Each file is sealed twice, and every user gets a store of ignored files. |
+| Seal each file, and hold the commits in memory | Memory grows with the stream. |
+| Spool the raw stream | A large file takes room twice. |
+| **Spool the small files, and seal the large ones in place** | Chosen. Chunks that no version names reach no peer. |
+
+A stream that is cut short now saves nothing, as the rules may be in the part that is missing. `put` reads a directory before it sends any of it,
+so it promises the order and skips the spool. Two more of the kind were found by asking what else could keep rules from going first: rules that
+are a hard link to a later-saved `.gitignore`, and rules that `put` cannot read, whose directory it used to send regardless.
+
+The mount is the case that remains. `cp -r` closes each file before it names the next, and any of them may be the last. Holding every new file back until
+its writer has gone quiet would add that wait to each save, and still fail for a copy that pauses.
 
 ## The library
 

@@ -56,11 +56,13 @@ func (s *server) got(r *http.Request) (struct{}, error) {
 func (s *server) putTree(r *http.Request) (written, error) {
 	ctx, top, body := r.Context(), r.PathValue("path"), bufio.NewReaderSize(r.Body, streamBuffer)
 	put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Self: s.device.ID(), Local: r.URL.Query().Get("local"), Replace: flag(r, "replace")}
+	sink := transfer.Sink{Folder: s.files, RulesFirst: flag(r, "rules_first")}
 	if put.Local == "" {
-		result, err := transfer.IntoFolder(ctx, s.files, top, body, nil)
+		result, err := sink.Save(ctx, top, body)
 		return written{Result: result}, err
 	}
-	result, err := transfer.IntoFolder(ctx, s.files, top, body, func(name string, item *files.Item) bool { return put.Admit(ctx, name, item) })
+	sink.Admit = func(name string, item *files.Item) bool { return put.Admit(ctx, name, item) }
+	result, err := sink.Save(ctx, top, body)
 	if err == nil {
 		err = put.Err()
 	}

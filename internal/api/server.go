@@ -93,7 +93,7 @@ func (s *server) routes() http.Handler {
 
 		"PUT /v1/files/{path...}":    s.write(s.putFile, bytesBody, conditions),
 		"DELETE /v1/files/{path...}": s.write(s.guarded(remove), conditions, "recursive"),
-		"PUT /v1/tree/{path...}":     s.writeTree(s.putTree, bytesBody, "local", "replace"),
+		"PUT /v1/tree/{path...}":     s.writeTree(s.putTree, bytesBody, "local", "replace", "rules_first"),
 		"POST /v1/got/{path...}":     answer(s.got).taking(bytesBody, "local"),
 		"POST /v1/mkdir/{path...}":   s.write(s.guarded(mkdir), conditions, "parents"),
 		"POST /v1/move/{path...}":    s.write(s.guarded(move), conditions, "to", "replaces"),

@@ -27,6 +27,8 @@ type Item struct {
 	// a Body. It may be an earlier item's.
 	CopyOf string
 	Choose Chooser // optional; not for a directory
+
+	sealed *sealed // a Spool's, in place of a Body
 }
 
 // An import holds at most importDepth batches, each under batchBytes+smallFile.
@@ -44,7 +46,7 @@ const (
 var bodyBuffers pool.Pool[bytes.Buffer]
 
 // Import saves items in order, making parents, and merging with directories
-// that exist. Small files are sealed in parallel and committed in batches. After
+// that exist. Rules apply only to the items after them: see Spool. Small files are sealed in parallel and committed in batches. After
 // an error, the Result tells of what was saved before it. A file that is there
 // already, with the same time and attributes, gets no new version, so repeating
 // an import stores and sends only what is missing.
@@ -131,6 +133,10 @@ func (im *importer) add(item Item) error {
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
 	p.copyOf, p.choose = item.CopyOf, item.Choose
 	switch {
+	case item.sealed != nil:
+		if err := im.adopt(&p.write, item.sealed); err != nil {
+			return err
+		}
 	case item.Kind == folder.File:
 		if err := im.readBody(&p, item.Body); err != nil {
 			return err
@@ -145,6 +151,13 @@ func (im *importer) add(item Item) error {
 		im.flush()
 	}
 	return nil
+}
+
+func (im *importer) adopt(w *folder.Write, body *sealed) (err error) {
+	if w.Content, w.Key = body.ref, body.key; body.lease.Replica() != im.f.r {
+		w.Content, w.Key, err = im.f.reseal(body.lease, im.open.lease, body.ref)
+	}
+	return err
 }
 
 // readBody keeps a small file for later, and stores a large one as it comes.

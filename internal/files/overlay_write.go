@@ -197,10 +197,15 @@ func (f *Folder) takeIn(from *replica.Lease, w *folder.Write) (release func(), e
 	if from == nil || from.Replica() == f.r || !w.Content.Stored() {
 		return func() {}, nil
 	}
-	lease, r := f.Lease(), content.NewReader(from, w.Content)
-	defer r.Close()
-	w.Content, w.Key, err = f.codec.Write(lease, &runs{r: r})
+	lease := f.Lease()
+	w.Content, w.Key, err = f.reseal(from, lease, w.Content)
 	return lease.Release, err
+}
+
+func (f *Folder) reseal(from, to *replica.Lease, ref content.Ref) (content.Ref, content.Key, error) {
+	r := content.NewReader(from, ref)
+	defer r.Close()
+	return f.codec.Write(to, &runs{r: r})
 }
 
 // runs reads content in order, and can skip its holes.

@@ -122,40 +122,53 @@ func storedExtents(ctx context.Context, file *files.File) []Extent {
 	return found.finish(file.Size())
 }
 
-// IntoFolder saves a tar stream as top. It saves all that it can, and then fails if
-// there were items of other kinds. admit, which may be nil, can change an item
-// before it is saved, or return false to leave it out.
-func IntoFolder(ctx context.Context, f *files.Folder, top string, stream io.Reader, admit func(name string, item *files.Item) bool) (files.Result, error) {
-	r := NewTarReader(stream)
+// A Sink saves trees in the folder.
+type Sink struct {
+	Folder *files.Folder
+	// RulesFirst promises that no item comes before the rules that cover it. Without
+	// that, nothing is saved until the stream has ended.
+	RulesFirst bool
+	// Admit, if set, can change an item before it is saved, or return false to leave
+	// it out. The name is relative to the top.
+	Admit func(name string, item *files.Item) bool
+}
+
+// Save saves a tar stream as top. It saves all that it can, and then fails if there
+// were items of other kinds.
+func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Result, error) {
+	r, top := NewTarReader(stream), path.Join(top, ".")
 	var skipped Failures
-	next := func() (files.Item, error) {
-		for {
-			it, err := r.Next()
-			switch {
-			case err != nil:
-				return files.Item{}, err
-			case it.Version != "":
-				return files.Item{}, fmt.Errorf("%w: %s is a stub, with no content", ErrBadStream, it.Path)
-			case it.Err != nil:
-				skipped.Add(it.Err)
-			default:
-				if item := it.forImport(top, r.Body()); admit == nil || admit(it.Path, &item) {
-					return item, nil
-				}
-			}
-		}
-	}
-	first, err := next()
+	first, err := r.nextForImport(top, &skipped)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return files.Result{}, err
 	}
-	if err == nil && first.Kind == folder.File && first.CopyOf == "" && first.Path == path.Join(top, ".") {
+	if err == nil && first.Kind == folder.File && first.CopyOf == "" && first.Path == top && s.admits(top, &first) {
 		// A lone file is a save that someone waits for, not an import.
-		return f.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose})
+		return s.Folder.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose})
 	}
-	result, err := f.Import(ctx, func(yield func(files.Item, error) bool) {
-		for it := first; !errors.Is(err, io.EOF); it, err = next() {
+	items := func(yield func(files.Item, error) bool) {
+		for it := first; !errors.Is(err, io.EOF); it, err = r.nextForImport(top, &skipped) {
 			if !yield(it, err) || err != nil {
+				return
+			}
+		}
+	}
+	if !s.RulesFirst {
+		spool := files.NewSpool(ctx, s.Folder)
+		defer spool.Close()
+		for it, err := range items {
+			if err == nil {
+				err = spool.Add(it)
+			}
+			if err != nil {
+				return files.Result{}, fmt.Errorf("%w (nothing is saved)", err)
+			}
+		}
+		items = spool.Items()
+	}
+	result, err := s.Folder.Import(ctx, func(yield func(files.Item, error) bool) {
+		for it, err := range items {
+			if (err != nil || s.admits(top, &it)) && !yield(it, err) {
 				return
 			}
 		}
@@ -164,6 +177,29 @@ func IntoFolder(ctx context.Context, f *files.Folder, top string, stream io.Read
 		err = fmt.Errorf("%w: %w (the rest is saved)", ErrBadStream, others)
 	}
 	return result, err
+}
+
+func (s Sink) admits(top string, item *files.Item) bool {
+	name := item.Path
+	if top != "." {
+		name = strings.TrimPrefix(name[len(top):], "/")
+	}
+	return s.Admit == nil || s.Admit(cmp.Or(name, "."), item)
+}
+
+func (r *TarReader) nextForImport(top string, skipped *Failures) (files.Item, error) {
+	for {
+		switch it, err := r.Next(); {
+		case err != nil:
+			return files.Item{}, err
+		case it.Version != "":
+			return files.Item{}, fmt.Errorf("%w: %s is a stub, with no content", ErrBadStream, it.Path)
+		case it.Err != nil:
+			skipped.Add(it.Err)
+		default:
+			return it.forImport(top, r.Body()), nil
+		}
+	}
 }
 
 // A loneFile ends only if its stream ends with it.

@@ -26,13 +26,19 @@ func Scan(local string) Tree {
 		}
 		var visit func(local, name string, kind fs.FileMode) error
 		visit = func(local, name string, kind fs.FileMode) error {
-			if !kind.IsDir() && path.Base(name) == files.RulesName {
-				return now(scanLeaf(local, name, kind)) // Nothing that it may match overtakes it.
-			} else if !kind.IsDir() {
+			if !kind.IsDir() {
 				return later(func() *Item { return scanLeaf(local, name, kind) })
 			}
 			it, children := scanDir(local, name)
 			err := now(it)
+			// The rules go first, and nothing that they may match overtakes them.
+			if i := slices.IndexFunc(children, isRules); i >= 0 && err == nil {
+				rules := scanLeaf(filepath.Join(local, files.RulesName), path.Join(name, files.RulesName), 0)
+				if children = slices.Delete(children, i, i+1); rules.Err != nil {
+					children, rules.Err = nil, fmt.Errorf("%w, so the rest of that directory is left out", rules.Err)
+				}
+				err = now(rules)
+			}
 			for _, child := range children {
 				if err != nil {
 					break
@@ -44,6 +50,8 @@ func Scan(local string) Tree {
 		return visit(local, ".", info.Mode().Type())
 	})
 }
+
+func isRules(e fs.DirEntry) bool { return e.Name() == files.RulesName && e.Type().IsRegular() }
 
 func scanDir(local, name string) (*Item, []fs.DirEntry) {
 	it := &Item{Path: name}
@@ -57,10 +65,6 @@ func scanDir(local, name string) (*Item, []fs.DirEntry) {
 	if err != nil {
 		it.Err = err
 		return it, nil
-	}
-	// The rules go first, so that they apply to the rest.
-	if i := slices.IndexFunc(children, func(e fs.DirEntry) bool { return e.Name() == files.RulesName }); i > 0 {
-		children[0], children[i] = children[i], children[0]
 	}
 	return it, children
 }

@@ -1,10 +1,13 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 
 	"lockbox/internal/files"
@@ -38,5 +41,29 @@ func TestScanGivesRulesBeforeWhatTheyMatch(t *testing.T) {
 	}
 	if len(ruled) != dirs {
 		t.Errorf("%d files of rules came, want %d", len(ruled), dirs)
+	}
+}
+
+func TestScanLeavesOutWhatUnreadableRulesMayMatch(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it counts on Linux's longest path")
+	}
+	// A path that is too long cannot be read even by root.
+	const longest = 4095
+	dir := t.TempDir()
+	for len(dir) < longest-len(files.RulesName) {
+		dir = filepath.Join(dir, "abcd")
+	}
+	must(t, os.MkdirAll(dir, 0o700))
+	root, err := os.OpenRoot(dir)
+	must(t, err)
+	defer root.Close()
+	must(t, errors.Join(root.WriteFile(files.RulesName, []byte("key"), 0o600), root.WriteFile("key", nil, 0o600)))
+	var got []string
+	for it, err := range Scan(dir) {
+		got = append(got, fmt.Sprint(it.Path, " ", errors.Join(err, it.Err) != nil))
+	}
+	if !slices.Equal(got, []string{". false", files.RulesName + " true"}) {
+		t.Errorf("got %q", got)
 	}
 }

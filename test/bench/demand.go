@@ -11,7 +11,6 @@ import (
 	"lockbox/test/wan"
 )
 
-
 // readsOnDemand times a new device on a usual folder's worth of names, over a link:
 // until it lists them, and then its reads of files that the fill has yet to reach.
 func readsOnDemand(s *session) error {

@@ -257,7 +257,6 @@ func TestIgnoredFilesOutlastTheStoreAndAnEviction(t *testing.T) {
 	}
 }
 
-// packs returns the files that hold the content of a device's ignored files, and their size.
 func TestEmptiedDeviceNeitherSendsNorListsByItsIgnoredFilesAlone(t *testing.T) {
 	w, a, b := pair(t, "*.log\n")
 	a.Put("d/shared", "1")
@@ -276,6 +275,7 @@ func TestEmptiedDeviceNeitherSendsNorListsByItsIgnoredFilesAlone(t *testing.T) {
 	}
 }
 
+// packs returns the files that hold the content of a device's ignored files, and their size.
 func packs(t *testing.T, n *node) (paths []string, size int64) {
 	paths, err := filepath.Glob(filepath.Join(n.Home, "ignored/store/chunks/*.pack"))
 	must(t, err)
