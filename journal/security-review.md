@@ -94,10 +94,6 @@ Fuzz targets were added for the statements and pieces of shares, guarded keys, a
 
 [The threat model](../docs/threat-model.md#what-a-stolen-member-can-leave-behind) has what users should know. Besides:
 
-- **A peer can confirm frames that it has not read,** and so avoid the reset at its eviction. What then leaves was sealed before the eviction was seen,
-  and the peer could have had it by reading sooner.
-- **That a checkpoint is disbelieved is durable only with the next snapshot,** a quarter of a second later. After a crash in between, what it denies goes to
-  history under its signer's name, unless another device writes it again.
 - **Millions of invented chains,** given to survivors that are apart, can add up to a checkpoint or a report that is too large to pass on.
 - **The store of ignored files is not given new keys** when a home joins again. Founding it anew would do that, by way of the attic.
 - **Undo trusts dates** between the last honest change and the time given.

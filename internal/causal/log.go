@@ -108,6 +108,14 @@ func (l *Log) Overloads(k *Checkpoint, signer circle.DeviceID) bool {
 	return k.SignedBy(signer) && weight > maxLive
 }
 
+// Agrees reports whether two checkpoints say the same. A tip that is covered already may
+// differ in its tag, if its author has signed checkpoints of two branches.
+func (l *Log) Agrees(a, b *Checkpoint) bool {
+	return slices.Equal(a.Live, b.Live) && slices.EqualFunc(a.Frontier, b.Frontier, func(s, t Tip) bool {
+		return s == t || s.Dot == t.Dot && s.Closed == t.Closed && l.covered.Has(s.Dot)
+	})
+}
+
 // With returns the checkpoints that the log would have after adopting k, or nil
 // if k says nothing new.
 func (l *Log) With(k *Checkpoint) []*Checkpoint {

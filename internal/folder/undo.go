@@ -205,9 +205,14 @@ func (u *undo) beyondHistory(h heads, past []*Version) bool {
 	}
 	seen := map[causal.Dot]bool{}
 	for ; len(work) > 0; work = work[1:] {
-		for _, ref := range work[0].Replaces {
+		// An echo names its original, and then what that replaced. The original may never come.
+		repeated := -1
+		if v := work[0]; v.isEcho() && v.Author != u.device {
+			repeated = slices.Index(v.Replaces, v.original())
+		}
+		for i, ref := range work[0].Replaces {
 			switch old := u.t.Named(ref); {
-			case seen[ref.Dot]:
+			case seen[ref.Dot], old == nil && i <= repeated:
 			case old == nil, !u.wrote(old) && old.Kind == Stub:
 				return true
 			case u.wrote(old):

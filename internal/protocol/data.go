@@ -45,6 +45,16 @@ type Data struct {
 	// A Question asks which of some versions the receiver has, as the sender means to
 	// drop them. The Answer has those that are durable, just read back, and staying.
 	Question, Answer *Copies
+
+	// Compare asks for the Sum of some versions that a checkpoint covers.
+	Compare causal.Set
+	Sum     *Sum
+}
+
+// Sum has those of some versions that the sender keeps, and the hash of their ids.
+type Sum struct {
+	Versions causal.Set
+	Digest   [32]byte
 }
 
 // Copies is a Question or an Answer, which has the same Number.
@@ -128,6 +138,8 @@ const (
 	typePong
 	typeQuestion
 	typeAnswer
+	typeCompare
+	typeSum
 )
 
 // maxEnvelope leaves room for the largest Meta and header.
@@ -232,6 +244,16 @@ func AppendQuestion(b []byte, c *Copies) []byte { return message(b, typeQuestion
 // AppendAnswer appends an Answer.
 func AppendAnswer(b []byte, c *Copies) []byte { return message(b, typeAnswer, c.append) }
 
+// AppendCompare appends a request for a Sum.
+func AppendCompare(b []byte, dots causal.Set) []byte {
+	return message(b, typeCompare, func(b []byte) []byte { return causal.AppendSet(b, dots) })
+}
+
+// AppendSum appends a Sum.
+func AppendSum(b []byte, s *Sum) []byte {
+	return message(b, typeSum, func(b []byte) []byte { return appendID(causal.AppendSet(b, s.Versions), s.Digest) })
+}
+
 func parseData(frame *compact.Reader) (*Data, error) {
 	d := &Data{Epoch: circle.Epoch(frame.Fixed(len(circle.Epoch{})))}
 	for frame.More() {
@@ -292,6 +314,10 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Question = &Copies{r.Uvarint(), causal.ReadSet(r)}
 	case typeAnswer:
 		d.Answer = &Copies{r.Uvarint(), causal.ReadSet(r)}
+	case typeCompare:
+		d.Compare = causal.ReadSet(r)
+	case typeSum:
+		d.Sum = &Sum{causal.ReadSet(r), readID[[32]byte](r)}
 	default:
 		r.Rest()
 	}

@@ -56,7 +56,7 @@ func (a *archive) hooks() folder.Hooks {
 			device, _ := r.log.Device(id)
 			return device.Name
 		},
-		Forgotten: func(d causal.Dot) bool { return a.log.Dead().Has(d) },
+		Forgotten: func(d causal.Dot) bool { return a.log.Dead().Has(d) && !r.checkpoints.disputed.Has(d) },
 		Shown: func(v *folder.Version) {
 			r.pins.shown(v)
 			r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v})
@@ -225,6 +225,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	v := a.tree.Get(d)
 	if v != nil && v.ID != x.Header.ID { // A checkpoint means another branch of a fork.
 		a.tree.Drop(v)
+		a.compareAgain(d)
 		v = nil
 	}
 	if a.log.Frontier.Has(d) && !a.log.Dead().Has(d) {
@@ -259,7 +260,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		r.mender.later()
 	}
 	a.tree.Add(v, proven || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Covers(v, r.committer.has) && !x.own)
-	if whole && (v.Strike || !a.tree.Stubs.Has(d)) {
+	if a.noteOtherBranches(v); whole && (v.Strike || !a.tree.Stubs.Has(d)) {
 		r.committer.hold(v, commit)
 	} else {
 		r.wants.consider(v, x)

@@ -1,21 +1,15 @@
 package replica
 
 import (
-	"errors"
-	"io/fs"
 	"math"
-	"path"
 	"slices"
 	"sync"
 	"time"
 
 	"lockbox/internal/causal"
-	"lockbox/internal/circle"
 	"lockbox/internal/copies"
-	"lockbox/internal/disk"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
-	"lockbox/internal/store"
 )
 
 const (
@@ -43,29 +37,13 @@ type checkpoints struct {
 	gap       time.Duration
 	// forgetDue is set when some stubs may be covered.
 	forgetDue bool
+	// disputed has the versions that checkpoints are wrong about, until what says them
+	// again is durable. It is in the checkpoints' file, so no crash makes them believed.
+	disputed causal.Set
 
 	// writing is held from choosing what the file will hold until the log has it. It
 	// comes before the replica's lock.
 	writing sync.Mutex
-}
-
-func checkpointsName(dir string) string { return path.Join(dir, "checkpoints") }
-
-// readCheckpoints skips any that is damaged in both its copies. Peers send it again.
-func readCheckpoints(fsys disk.FS, dir string, id circle.ID) (list []*causal.Checkpoint, err error) {
-	data, err := disk.ReadFile(fsys, checkpointsName(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	var last []byte
-	for record := range store.Records(data) {
-		if slices.Equal(record.Payload, last) {
-			continue
-		} else if k, err := causal.ParseCheckpoint(id, record.Payload); err == nil {
-			list, last = append(list, k), record.Payload
-		}
-	}
-	return list, err
 }
 
 func (c *checkpoints) threshold() int {
@@ -133,8 +111,7 @@ func (c *checkpoints) receive(f *flow, k *causal.Checkpoint, proposal bool) {
 			// One that an honest member has taken on is never refused, or devices would differ.
 			return f.live() && !r.archive.log.Overloads(k, f.session.peer)
 		}
-		ours := c.compute()
-		if ours == nil || ours.ID != k.ID || len(k.Signers) > 1 || !k.SignedBy(f.session.peer) {
+		if ours := c.compute(); ours == nil || !r.archive.log.Agrees(ours, k) || len(k.Signers) > 1 || !k.SignedBy(f.session.peer) {
 			return false
 		}
 		k.Sign(r.cfg.Sign)
@@ -160,14 +137,10 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 	if list == nil {
 		return true
 	}
-	err := unlocked(r, func() error {
-		var data []byte
-		for _, k := range list {
-			record := store.AppendRecord(nil, store.KindCheckpoint, k.Append)
-			data = append(append(data, record...), record...)
-		}
-		return disk.WriteFile(r.cfg.Disk, checkpointsName(store.IndexDir(r.cfg.Tenure)), data)
-	})
+	if !c.checkable(k) {
+		r.author.endChains() // now, or a save made during the write could be one that k denies
+	}
+	err := c.write(list, c.disputed.Union(c.wouldDispute(k)))
 	if r.health.diskError(err); err != nil || r.health.err != nil {
 		return false
 	}
@@ -183,14 +156,8 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		}
 	}
 	had, covered := a.log.Frontier.Dots(), k.Frontier.Dots()
-	checkable := had.Includes(covered)
-	removed := k.Dead().Minus(a.log.Dead())
-	believed := !checkable && (len(k.Signers) > 1 || k.SignedBy(r.self))
-	discredited := !slices.ContainsFunc(k.Signers, func(s causal.Signer) bool { return r.log.Live(s.ID) })
-	if believed {
-		// A chain that was only cut short here is no fork, and k speaks for it.
-		a.stranded.RemoveAll(a.stranded.Intersect(covered).Minus(had).Minus(a.forked()))
-	}
+	checkable, believed, removed := c.checkable(k), c.believes(k), k.Dead().Minus(a.log.Dead())
+	a.stranded.RemoveAll(c.excused(k))
 	c.load(k)
 	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID})
 
@@ -201,20 +168,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 			tree.Remove(v, folder.Removal{})
 		}
 	}
-	for v := range tree.Each(tree.Shown.Intersect(removed)) {
-		// Removed devices are not believed about a save that only this one is known to have.
-		private := discredited && v.Author == r.self && len(r.book.Knowers(v.Dot)) < 2
-		if (!believed || private) && !v.Superseded {
-			a.stranded.Add(v.Dot)
-		}
-	}
-	// A false checkpoint may list a version as live, though it covers the header that
-	// replaced it. Such a version must be struck again.
-	for v := range tree.Each(k.Live.Minus(a.log.Dead()).Intersect(had).Minus(tree.Shown).Minus(tree.Waiting)) {
-		if covered.Has(v.ReplacedBy()) {
-			a.stranded.Add(v.Dot)
-		}
-	}
+	a.stranded.AddAll(c.denied(k, removed, believed).Union(c.revived(k, had)))
 	if !checkable {
 		r.author.endChains()
 		r.catchUp.partial, r.catchUp.asked = true, nil

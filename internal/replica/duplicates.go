@@ -40,8 +40,10 @@ func (m *mender) dropDuplicates() error {
 // share replaces this device's duplicates, and adds them to those that are to expire.
 func (m *mender) share(pairs []folder.Duplicate, later *[]folder.Duplicate) error {
 	tree := m.r.archive.tree
-	for some := range slices.Chunk(pairs, step) {
+	for len(pairs) > 0 {
 		var drafts []folder.Draft
+		some := pairs[:min(len(pairs), step)]
+		pairs = pairs[len(some):]
 		for _, d := range some {
 			keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)
 			if keep == nil || drop == nil || !tree.Redundant(keep, drop) ||
@@ -53,6 +55,7 @@ func (m *mender) share(pairs []folder.Duplicate, later *[]folder.Duplicate) erro
 			drafts, *later = append(drafts, echo), append(*later, d)
 		}
 		if err := m.write(drafts); err != nil {
+			*later = append(*later, pairs...)
 			return err
 		} else if len(drafts) > 0 {
 			m.soon()

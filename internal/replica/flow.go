@@ -21,11 +21,12 @@ type flow struct {
 	// report is what the peer holds, as last heard in this flow or an earlier one.
 	report *copies.Report
 
-	exchange // report.go
-	outbox   // push.go
-	feed     // feed.go
-	pulling  // pull.go
-	vouching // fence.go
+	exchange  // report.go
+	outbox    // push.go
+	feed      // feed.go
+	pulling   // pull.go
+	vouching  // fence.go
+	comparing // compare.go
 
 	source *fetch.Source
 	// mayOffer is set if the peer may have content that is queued here.

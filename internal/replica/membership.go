@@ -81,7 +81,9 @@ func enterEpoch(r *Replica, log *circle.Log) {
 	}
 	for _, s := range slices.Clone(r.peers.sessions) {
 		s.endFlow()
-		if shrank && s.unconfirmed.wraps() || !log.Live(s.peer) && s.unconfirmed.data() {
+		// A thief can confirm frames that are still in this machine's buffers.
+		device, _ := log.Device(s.peer)
+		if u := &s.unconfirmed; shrank && u.wraps() || !log.Live(s.peer) && (u.data() || u.ever() && device.State != circle.Left) {
 			s.reset()
 		}
 	}

@@ -83,9 +83,10 @@ func (m *mender) work() time.Time {
 			}
 			r.mu.Yield()
 		}
-		err = cmp.Or(err, r.attic.bringBack(), m.dropDuplicates())
+		err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack(), m.dropDuplicates())
 		m.due.at = earliest(m.due.at, r.checkpoints.propose())
 	}
+	m.compare(!r.cfg.Salvage && m.calm())
 	if store.IsFull(err) {
 		m.due.at = earliest(m.due.at, r.cfg.Now().Add(retryTime))
 	}

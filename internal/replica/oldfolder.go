@@ -30,7 +30,9 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		return nil, err
 	}
 	var log causal.Log
-	old := &oldFolder{tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: func(d causal.Dot) bool { return log.Dead().Has(d) }})}
+	var disputed causal.Set
+	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !disputed.Has(d) }
+	old := &oldFolder{tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
 	old.tree.SetNow(r.cfg.Now().UnixNano())
 	old.tree.ShowOrphans(true)
 	walker := r.stock.Walker(nil)
@@ -51,8 +53,8 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 			return err
 		} else if old.circle != c.Table.Circle {
 			old.circle = c.Table.Circle
-			list, err := readCheckpoints(r.cfg.Disk, dir, old.circle)
-			if err != nil {
+			var list []*causal.Checkpoint
+			if list, disputed, err = readCheckpoints(r.cfg.Disk, dir, old.circle); err != nil {
 				return err
 			}
 			for _, k := range list {

@@ -107,7 +107,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		f.pong = d.Pong
 		r.mender.noteProgress()
 	}
-	return nil
+	return f.takeComparison(d, &r.mender)
 }
 
 func (f *flow) takeNews(n *protocol.News) error {

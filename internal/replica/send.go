@@ -174,7 +174,7 @@ func (s *Session) stamp(l lane.Lane, frame []byte) []byte {
 
 func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 	if l == lane.Urgent {
-		frame = f.appendAsks(f.appendVouching(f.appendReport(frame)))
+		frame = f.appendAsks(f.appendComparison(f.appendVouching(f.appendReport(frame))))
 	}
 	ship.bytes = len(frame)
 	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < frameTarget/2 || f.pull == nil && len(f.queues[l]) == 0) {

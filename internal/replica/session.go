@@ -65,6 +65,9 @@ func (u *unconfirmed) data() bool {
 	return u[lane.Urgent].lastData > u[lane.Urgent].confirmed || u[lane.Bulk].lastData > u[lane.Bulk].confirmed
 }
 
+// ever is data for a peer whose confirmations are not to be believed.
+func (u *unconfirmed) ever() bool { return u[lane.Urgent].lastData > 0 || u[lane.Bulk].lastData > 0 }
+
 func (u *unconfirmed) wraps() bool {
 	return u[lane.Urgent].lastWraps > u[lane.Urgent].confirmed || u[lane.Bulk].lastWraps > u[lane.Bulk].confirmed
 }

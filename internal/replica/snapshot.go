@@ -212,7 +212,8 @@ func (s *snapshots) load() (err error) {
 		intact = len(files) == 0 || len(files.Intersect(r.book.Content)) > 0
 	}
 	saved := a.log.Frontier.Dots()
-	list, err := readCheckpoints(cfg.Disk, dir, cfg.Circle)
+	list, disputed, err := readCheckpoints(cfg.Disk, dir, cfg.Circle)
+	r.checkpoints.disputed = disputed
 	for _, k := range list {
 		r.checkpoints.load(k)
 	}
@@ -240,6 +241,7 @@ func (s *snapshots) finishLoad() {
 	if s.lost = s.lost.Minus(a.kept()).Minus(a.log.Covered()); len(s.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
 		r.catchUp.filled = false // There is no telling what they replaced.
 	}
+	a.stranded.AddAll(r.checkpoints.disputed.Intersect(a.kept()))
 	// All that Open finds is durable.
 	r.book.Frontier = slices.Clone(a.log.Frontier)
 	r.book.Content = r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing)

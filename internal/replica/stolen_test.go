@@ -55,11 +55,7 @@ func (n *node) parcels(notes protocol.Notes, versions ...forgery) func([]byte) [
 // claim sends a checkpoint that n alone has signed, of chains that do not exist.
 func (n *node) claim(to *node, chains int) {
 	f := inventedChains(chains)
-	k := causal.NewCheckpoint(n.cfg.Circle, f, f.Dots())
-	k.Sign(n.cfg.Sign)
-	must.Get(0, n.say(to, func(b []byte) []byte {
-		return protocol.AppendCheckpoint(b, protocol.CheckpointPart{Bytes: k.Append(nil), Last: true})
-	}))
+	n.assert(to, f, f.Dots())
 }
 
 func inventedChains(n int) (f causal.Frontier) {

@@ -27,6 +27,8 @@ type world struct {
 	codec *content.Codec
 	nodes []*node
 	pipes []*pipe
+	// unmended holds back every node's Mend job.
+	unmended bool
 	// reading is held by a read that runs the world.
 	reading sync.Mutex
 }
@@ -172,7 +174,7 @@ func (w *world) step() (busy bool) {
 	}
 	for _, n := range w.nodes {
 		for job := range JobCount {
-			if !n.stalled && (n.due[job] || !n.again[job].IsZero() && !w.now.Before(n.again[job])) {
+			if !n.stalled && (job != Mend || !w.unmended) && (n.due[job] || !n.again[job].IsZero() && !w.now.Before(n.again[job])) {
 				n.due[job], busy = false, true
 				n.again[job] = n.Do(job)
 			}

@@ -24,6 +24,7 @@ const (
 	KindEnvelope   Kind = 'E'
 	KindMark       Kind = 'M'
 	KindCheckpoint Kind = 'K'
+	KindDisputed   Kind = 'D'
 )
 
 // ErrDamaged reports stored bytes that are missing or fail their check.
