@@ -26,7 +26,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var conns sync.WaitGroup
 	defer conns.Wait()
-	turns := newTurns()
+	turns := newTurns(&s.store.awaited)
 	for {
 		raw, err := listener.Accept()
 		if err != nil {

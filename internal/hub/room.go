@@ -101,7 +101,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	}
 	founded := r.dossier().Log.Len() == 0
 	// In this order a snapshot misses nothing that was appended before it.
-	r.store.adopt(r, next)
+	r.store.adopt(r, next, news)
 	r.store.wal.Append(wire.Encode(0, &wire.Push{Update: news}))
 	r.spread(news, founded, from)
 	if len(news.Records)+len(news.Requests) > 0 {

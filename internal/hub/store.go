@@ -30,6 +30,7 @@ type store struct {
 	buckets [wire.Buckets]bucket
 	circles atomic.Int64
 	users   directory
+	awaited awaited
 }
 
 type bucket struct {
@@ -51,7 +52,7 @@ func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logge
 		defer s.release(r)
 		// An entry that follows damage may lack its parents. Others refill it.
 		next, _, _ := r.dossier().Restore(root, push.Update)
-		s.adopt(r, next)
+		s.adopt(r, next, push.Update)
 		return nil
 	})
 	if err != nil {
@@ -155,7 +156,10 @@ func (s *store) dossier(id circle.ID) *dossier.Dossier {
 }
 
 // adopt makes next the dossier of a room whose lock the caller holds.
-func (s *store) adopt(r *room, next *dossier.Dossier) {
+func (s *store) adopt(r *room, next *dossier.Dossier, news dossier.Update) {
+	if len(next.Evictions) > 0 && len(news.Records)+len(news.Confirmations) > 0 {
+		s.awaited.follow(next)
+	}
 	if old := r.current.Swap(next); old.Log.Len() == 0 && next.Log.Len() > 0 {
 		s.circles.Add(1)
 		s.users.add(next.User(), r)

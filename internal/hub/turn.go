@@ -34,19 +34,23 @@ const (
 
 var errNoTurn = errors.New("too many handshakes are waiting")
 
-// turns holds a token for each handshake under way. Evictions come from hubs and
-// admins, so those have a queue of their own. Anyone can claim a place in it, and
-// at worst makes it as slow as the other.
+// turns holds a token for each handshake under way. Hubs and admins, which bring
+// evictions, have a queue of their own, and share it with the members that have
+// missed one. Anyone can claim a place in it, and at worst makes it as slow as the other.
 type turns struct {
 	usual, express chan struct{}
+	awaited        *awaited
 	opens          time.Time
 	arrivals       atomic.Int64 // in the usual queue
 }
 
-func newTurns() *turns {
+func newTurns(a *awaited) *turns {
 	n := turnsPerCore * runtime.GOMAXPROCS(0)
-	return &turns{usual: make(chan struct{}, n), express: make(chan struct{}, n), opens: time.Now().Add(headStart)}
+	return &turns{usual: make(chan struct{}, n), express: make(chan struct{}, n), awaited: a, opens: time.Now().Add(headStart)}
 }
+
+// crowded reports whether a device might have to wait for its turn.
+func (t *turns) crowded() bool { return len(t.usual) > cap(t.usual)/2 || time.Now().Before(t.opens) }
 
 // A replayConn yields some bytes that have been read from it already.
 type replayConn struct {
@@ -70,7 +74,7 @@ func (t *turns) take(raw net.Conn) (c net.Conn, end func(), err error) {
 		return nil, nil, err
 	}
 	queue := t.usual
-	if bytes.Contains(first, []byte(wire.Express)) {
+	if bytes.Contains(first, []byte(wire.Express)) || t.crowded() && t.awaited.sent(first) {
 		queue = t.express
 	} else if t.arrivals.Add(1) > firstDevices {
 		time.Sleep(time.Until(t.opens))

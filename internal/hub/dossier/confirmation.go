@@ -109,9 +109,17 @@ func Awaited(log *circle.Log, eviction circle.RecordID) []circle.Device {
 	return slices.DeleteFunc(slices.Clone(log.Members()), func(m circle.Device) bool { return !exposed[m.ID] })
 }
 
-// Open reports whether some member has yet to confirm seeing an eviction.
-func (d *Dossier) Open() bool {
-	return slices.ContainsFunc(d.Evictions, func(eviction circle.RecordID) bool {
-		return slices.ContainsFunc(Awaited(d.Log, eviction), func(m circle.Device) bool { return d.Confirmation(eviction, m.ID).Stage < Seen })
-	})
+// Unaware returns the members that have yet to confirm seeing some eviction.
+func (d *Dossier) Unaware() (members []circle.DeviceID) {
+	for _, eviction := range d.Evictions {
+		for _, m := range Awaited(d.Log, eviction) {
+			if d.Confirmation(eviction, m.ID).Stage < Seen && !slices.Contains(members, m.ID) {
+				members = append(members, m.ID)
+			}
+		}
+	}
+	return members
 }
+
+// Open reports whether there are any.
+func (d *Dossier) Open() bool { return len(d.Unaware()) > 0 }

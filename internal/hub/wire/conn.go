@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/circle"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
 )
@@ -115,9 +116,11 @@ func Greet[T any](ctx context.Context, c *Conn, hello Message, learn func([]byte
 // for a newer list instead of sending the hello: a list proves itself.
 func Open[T any](ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hello Message, learn func([]byte)) (*Conn, *T, error) {
 	var hints []string
-	switch hello.(type) {
+	switch hello := hello.(type) {
 	case *Peer, *Admin:
 		hints = []string{Express}
+	case *Attach:
+		hints = []string{AliasOf(hello.Circle, circle.IDOf(key)).hint()}
 	}
 	c, err := Connect(ctx, network, key, hub, reached, hints...)
 	if errors.Is(err, ErrWrongKey) {
