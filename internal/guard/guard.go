@@ -34,6 +34,9 @@ const (
 	overdue = 11 * time.Second
 	// probeTime is how long members have to show that the device is not cut off.
 	probeTime = 2 * time.Second
+	// probeDelay, jittered, is how far into that they are asked. A circle's devices lose
+	// their hub together, and the first one's question is a sign of life to the rest.
+	probeDelay = 600 * time.Millisecond
 )
 
 // Members is the device's sessions with the rest of its circle.
@@ -69,7 +72,8 @@ type Guard struct {
 	hub     Hub
 	looked  time.Time
 	hadHub  bool      // at the last look
-	probed  time.Time // when members were asked for a sign of life, or zero
+	probed  time.Time // since when it has waited for a sign of life, or zero
+	askAt   time.Time // when it will ask for one, or zero once it has
 	held    bool
 	inquiry *inquiry                    // nil unless it is held and has met a member
 	errands map[circle.DeviceID]*errand // members' questions that are with the hub
@@ -183,20 +187,27 @@ func (g *Guard) watch(hasHub bool) (wait time.Duration) {
 		return 0
 	}
 	members, silence := g.members.Contact()
-	switch since := time.Since(g.probed); {
-	case g.probed.IsZero():
-		if g.hadHub || silence >= overdue {
-			// Heartbeats between members are too rare to tell soon enough.
-			for _, id := range members {
-				g.members.Say(id, wire.Encode(probing, &wire.Ping{}))
-			}
-			g.probed, wait = time.Now(), probeTime
+	if g.probed.IsZero() {
+		if !g.hadHub && silence < overdue {
+			return 0
 		}
-	case silence < since:
+		g.probed, g.askAt = time.Now(), time.Now().Add(pace.Jitter(probeDelay))
+	} else if silence < time.Since(g.probed) {
 		g.probed = time.Time{}
-	case since < probeTime:
-		wait = probeTime - since
-	default:
+		return 0
+	}
+	if wait = time.Until(g.askAt); wait > 0 {
+		return wait
+	}
+	if !g.askAt.IsZero() {
+		// Heartbeats between members are too rare to tell soon enough.
+		for _, id := range members {
+			g.members.Say(id, wire.Encode(probing, &wire.Ping{}))
+		}
+		g.askAt = time.Time{}
+		return max(probeTime-time.Since(g.probed), probeTime/2)
+	}
+	if wait = probeTime - time.Since(g.probed); wait <= 0 {
 		g.hold()
 	}
 	return wait

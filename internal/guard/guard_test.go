@@ -27,6 +27,7 @@ type scene struct {
 	mu       sync.Mutex
 	met      bool
 	answers  bool // the member echoes a Ping
+	pinged   int
 	heard    time.Time
 	checked  time.Time
 	until    time.Time
@@ -56,7 +57,7 @@ func (s *scene) Say(_ circle.DeviceID, message []byte) {
 	_, m, _ := wire.Decode(message)
 	if ask, ok := m.(*wire.Ask); ok {
 		s.question = ask
-	} else if s.answers {
+	} else if s.pinged++; s.answers {
 		s.heard = time.Now().Add(time.Millisecond)
 	}
 }
@@ -178,5 +179,21 @@ func TestBeingCutOffHoldsItAndLosingOnlyTheHubDoesNot(t *testing.T) {
 		s.set(func() { s.checked, s.answers = time.Time{}, false })
 		s.pass(probeTime)
 		s.want(false, "cut off from both")
+	})
+}
+
+func TestAMemberThatSpeaksFirstIsNotAskedForASignOfLife(t *testing.T) {
+	play(t, func(s *scene) {
+		s.meet()
+		s.attach()
+		s.pass(time.Second)
+		s.set(func() { s.checked, s.heard = time.Time{}, time.Now().Add(time.Nanosecond) })
+		s.pass(2 * probeTime)
+		s.want(true, "in touch with a member")
+		s.set(func() {
+			if s.pinged > 0 {
+				t.Errorf("it asked %d times", s.pinged)
+			}
+		})
 	})
 }
