@@ -27,6 +27,8 @@ type addresses struct {
 	heard      []string // from other members or the LAN; newest first
 	// near is set if its last session was direct, and neither end has moved since.
 	near bool
+	// overQUIC is set if that session ran over UDP.
+	overQUIC bool
 }
 
 func (a *addresses) candidates() []string {

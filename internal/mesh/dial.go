@@ -51,12 +51,13 @@ func (m *Mesh) startRound(p *peer, now time.Time) {
 	if p.session.working() {
 		hub = nil // only a direct path would be better
 	}
-	lead := directLead
+	// News of a removal takes whichever transport is first.
+	lead, patient := directLead, p.near && p.overQUIC && !m.uninformed(p, now)
 	if p.near {
 		lead = nearLead
 	}
 	m.work.Go(func() {
-		err := m.dialRound(ctx, p, addrs, hub, lead)
+		err := m.dialRound(ctx, p, addrs, hub, lead, patient)
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if ctx.Err() != nil {
@@ -79,7 +80,7 @@ func (m *Mesh) startRound(p *peer, now time.Time) {
 
 // dialRound tries every way to p, the likeliest first, without waiting for one
 // to fail before it starts the next. The hub's turn comes after lead.
-func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, lead time.Duration) error {
+func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, lead time.Duration, patient bool) error {
 	errs := make([]error, len(addrs))
 	var direct sync.WaitGroup
 	failed, allFailed := context.WithTimeout(ctx, lead)
@@ -96,7 +97,7 @@ func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, 
 		direct.Go(func() {
 			select {
 			case <-time.After(time.Duration(i) * stagger):
-				errs[i] = m.dial(ctx, p, addr, func(ctx context.Context) (net.Conn, error) { return m.dialTCP(ctx, addr) })
+				errs[i] = m.dial(ctx, p, addr, func(ctx context.Context) (net.Conn, error) { return m.dialTCP(ctx, addr, patient) })
 			case <-ctx.Done():
 			}
 		})

@@ -18,7 +18,8 @@ import (
 // the same building is best reached over TCP, which costs a third of the CPU and
 // has no time to lose to slow start. For any other, a pong starts a QUIC
 // handshake, and TCP is used only if there is none or that fails. Pings from both
-// ends also open the way through their NATs.
+// ends also open the way through their NATs. A busy machine answers a ping late, so
+// each session's dialler later checks, once, that it chose well.
 
 const (
 	// closeBy is the longest round trip for which TCP is preferred.
@@ -27,6 +28,11 @@ const (
 	pingPace = 250 * time.Millisecond
 	// tcpLead is how long TCP is given to reach a member that is close by.
 	tcpLead = 100 * time.Millisecond
+	// pongLead is how long TCP waits for a member that was last reached over QUIC. A
+	// late pong means a busy machine, which a second handshake would only slow.
+	pongLead = 2 * time.Second
+	// reviewAfter lets whatever made a pong late pass, before a TCP session is doubted.
+	reviewAfter = 30 * time.Second
 	// publicLife is how long our address outside the NAT is believed.
 	publicLife = 20 * time.Second
 )
@@ -101,7 +107,12 @@ func (m *Mesh) takePong(pong link.Pong) {
 		}
 	}
 	for _, p := range m.peers {
-		if p.needsDial() && p.dials != nil && p.shaking == nil && slices.Contains(p.candidates(), addr) && !slices.Contains(p.ponged, addr) {
+		if s := p.session; s.direct() && s.doubted && s.dialled == addr {
+			if s.doubted = false; pong.RTT >= closeBy {
+				s.outdone = true
+				m.work.Go(func() { m.dialQUIC(m.ctx, p, pong.From) })
+			}
+		} else if p.needsDial() && p.dials != nil && p.shaking == nil && slices.Contains(p.candidates(), addr) && !slices.Contains(p.ponged, addr) {
 			ctx := p.dials
 			p.ponged = append(p.ponged, addr)
 			if pong.RTT >= closeBy {
@@ -139,11 +150,19 @@ func (m *Mesh) dialBriefly(ctx context.Context, p *peer, addr string) (answered 
 	return answered
 }
 
-// reconsider tries TCP once, if one slow pong made a member that is close by seem far.
+// reconsider tries the other transport once: TCP if one slow pong made a member
+// that is close by seem far, and QUIC if a far one's pong came too late.
 func (m *Mesh) reconsider(p *peer) {
-	if s := p.session; s.conn.QUIC() && s.dialled != "" && !s.outdone && s.conn.RTT() < closeBy/2 {
+	s := p.session
+	place, pingable := m.pingable(s.dialled)
+	switch {
+	case !pingable || s.outdone:
+	case s.conn.QUIC() && s.conn.RTT() < closeBy/2:
 		s.outdone = true
 		m.work.Go(func() { m.dialBriefly(m.ctx, p, s.dialled) })
+	case !s.conn.QUIC() && !s.reviewed && time.Since(s.began) >= reviewAfter:
+		s.reviewed, s.doubted = true, true
+		m.udp.Ping(place)
 	}
 }
 
@@ -164,13 +183,17 @@ func (m *Mesh) dialQUIC(ctx context.Context, p *peer, addr netip.AddrPort) {
 }
 
 // dialTCP connects, and if the member proves to be far away, leaves time for a pong.
-func (m *Mesh) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+func (m *Mesh) dialTCP(ctx context.Context, addr string, patient bool) (net.Conn, error) {
 	began := time.Now()
 	raw, err := m.cfg.Network.Dial(ctx, addr)
 	if place, ok := m.pingable(addr); ok && err == nil && time.Since(began) >= closeBy {
 		m.udp.Ping(place)
 		m.udp.Ping(place) // one may be lost
-		pace.Sleep(ctx, min(time.Since(began)*3/2+10*time.Millisecond, 2*pingPace))
+		wait := min(time.Since(began)*3/2+10*time.Millisecond, 2*pingPace)
+		if patient {
+			wait = pongLead
+		}
+		pace.Sleep(ctx, wait)
 	}
 	return raw, err
 }

@@ -114,3 +114,32 @@ func TestNewLogCrossesWithinASecondOfAHeal(t *testing.T) {
 		}
 	}
 }
+
+func TestFarMemberWhosePongWasMissedMovesToQUIC(t *testing.T) {
+	inWorld(t, 2, func(w *world, d []*node) {
+		passFrom := time.Now().Add(time.Second)
+		w.addUDP(2*oneWay, func([]byte) bool { return time.Now().After(passFrom) })
+		startAll(w, d)
+		if d[0].mesh.Peers()[0].QUIC {
+			t.Fatal("the session did not begin on TCP")
+		}
+		w.within(reviewAfter+tick, "the session runs on QUIC", func() bool { p := d[0].mesh.Peers()[0]; return p.Online && p.QUIC })
+		w.converse(time.Second, d[0], d[1])
+	})
+}
+
+func TestLatePongsAfterAHealDrawNoTCPSession(t *testing.T) {
+	inWorld(t, 2, func(w *world, d []*node) {
+		w.addUDP(2*oneWay, anything)
+		startAll(w, d)
+		w.setCut(d[0], true)
+		time.Sleep(time.Minute)
+		w.udp.Reshape(wan.Shape{RTT: pongLead * 3 / 4})
+		w.setCut(d[0], false)
+		d[0].mesh.Redial()
+		w.within(10*time.Second, "they have a session", func() bool { return d[0].mesh.Peers()[0].Online })
+		if !d[0].mesh.Peers()[0].QUIC {
+			t.Error("it runs on TCP")
+		}
+	})
+}

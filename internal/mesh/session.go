@@ -53,8 +53,10 @@ type session struct {
 	// it would wait out its back-off, where pings find the way at once.
 	impatient  bool
 	unanswered time.Time // when a note was last found to be so
-	// outdone is set once QUIC has proved to run to a member that is close by.
+	// outdone is set once the other transport has proved to suit the member better.
 	outdone bool
+	// A TCP session is reviewed with one ping, and doubted until its answer.
+	reviewed, doubted bool
 }
 
 func (s *session) confirmed() bool { return s != nil && s.last != nil }
@@ -78,12 +80,12 @@ func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
 	if p.session != nil {
 		p.session.check(time.Now())
 	}
-	better := p.wanted && p.session != nil && p.session.outdone && !conn.QUIC()
+	better := p.wanted && p.session != nil && p.session.outdone && conn.QUIC() != p.session.conn.QUIC()
 	if m.ctx.Err() != nil || !p.needsDial() && !better || addr == "" && p.session.working() {
 		conn.Reset()
 		return
 	}
-	s := &session{conn: conn, relayed: addr == "", dialled: addr}
+	s := &session{conn: conn, relayed: addr == "", dialled: addr, reviewed: better}
 	m.adopt(p, s)
 	m.work.Go(func() { m.serve(p.id, s, func() {}) })
 }
@@ -190,7 +192,7 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 		}
 		if s.last = n; first {
 			greeted()
-			s.suspect, p.near = false, !s.relayed
+			s.suspect, p.near, p.overQUIC = false, !s.relayed, s.conn.QUIC()
 			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed, "quic", s.conn.QUIC())
 		}
 		if m.learn(p) {
