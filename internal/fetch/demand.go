@@ -47,12 +47,14 @@ func (x *Fetcher) Demand(id content.ChunkID, of causal.Dot, l lane.Lane) (d *Dem
 // Demanded returns the number of demands that have not ended.
 func (x *Fetcher) Demanded() int { return len(x.demands) }
 
-// wait guesses how long the source would take over a demand.
+// wait guesses how long the source would take over a demand. A reader needs its chunks in
+// order, so a slow source is of use only for those that it can send as soon as a quick one.
 func (s *Source) wait(d *Demand) time.Duration {
-	wait := s.quickest * time.Duration(1+(len(s.demands[lane.Urgent])+len(s.sent[lane.Urgent]))/8)
+	ahead := (len(s.demands[lane.Urgent]) + len(s.sent[lane.Urgent])) * demandCost
 	if d.lane == lane.Bulk {
-		wait += queueTime * time.Duration(s.inFlight+len(s.demands[lane.Bulk])*demandCost) / time.Duration(s.window)
+		ahead += s.inFlight + len(s.demands[lane.Bulk])*demandCost
 	}
+	wait := s.latency() + s.transfer(ahead+demandCost)
 	if s.stalled {
 		wait += time.Minute
 	}

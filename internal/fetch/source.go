@@ -44,6 +44,7 @@ type Source struct {
 	inFlight int
 	window   int
 	quickest time.Duration
+	pace     pace
 	// waitingSince is when the peer last answered, or was asked after a pause.
 	waitingSince time.Time
 	stalled      bool
@@ -70,6 +71,38 @@ func (s *Source) prompt() time.Duration {
 		return s.quickest
 	}
 	return s.quickest + s.RoundTrip()
+}
+
+// latency is the part of an answer's time that does not depend on its size.
+func (s *Source) latency() time.Duration {
+	if s.RoundTrip != nil {
+		if trip := s.RoundTrip(); trip > 0 && (s.quickest == 0 || trip < s.quickest) {
+			return trip
+		}
+	}
+	return s.quickest
+}
+
+// pace is how fast a source has lately answered bulk requests, while it had some.
+type pace struct {
+	bytes, seconds float64
+	last           time.Time
+}
+
+// note takes answers of which the first could have begun to arrive at from.
+func (p *pace) note(bytes int, from, now time.Time) {
+	const kept = 31.0 / 32
+	busy := max(0, min(now.Sub(from), now.Sub(p.last)))
+	*p = pace{kept*p.bytes + float64(bytes), kept*p.seconds + busy.Seconds(), now}
+}
+
+// transfer guesses how long the source takes to send so many bytes. One that has sent
+// nothing is given a chunk for each round trip.
+func (s *Source) transfer(bytes int) time.Duration {
+	if s.pace.bytes == 0 {
+		return max(s.latency(), time.Millisecond) * time.Duration(bytes/demandCost)
+	}
+	return time.Duration(float64(bytes) / s.pace.bytes * s.pace.seconds * float64(time.Second))
 }
 
 func (s *Source) hasRoom() bool {
@@ -157,6 +190,7 @@ func (x *Fetcher) Served(s *Source, l lane.Lane, n uint64, refused bool, now tim
 		blamed = nil
 	}
 	var touched []*fetch
+	before := s.inFlight
 	for _, q := range answered {
 		took := max(now.Sub(q.at), time.Microsecond)
 		if s.inFlight -= q.cost; s.quickest == 0 || took < s.quickest {
@@ -168,6 +202,9 @@ func (x *Fetcher) Served(s *Source, l lane.Lane, n uint64, refused bool, now tim
 			s.window = max(s.window-q.cost, minWindow)
 		}
 		touched = x.handBack(q, blamed, touched)
+	}
+	if l == lane.Bulk && n > 0 {
+		s.pace.note(before-s.inFlight, answered[0].at.Add(s.latency()), now)
 	}
 	for _, t := range touched {
 		x.advance(t)
