@@ -98,7 +98,7 @@ func (s *server) base(r *http.Request, ids []string) (files.Entry, error) {
 		return now, nil
 	}
 	for _, id := range ids[:min(len(ids), maxBases)] {
-		if e, err := s.files.Version(ctx, name, id); err == nil {
+		if e, err := s.files.History().Version(ctx, name, id); err == nil {
 			return e, nil
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return e, fmt.Errorf("If-Match: %w", err)

@@ -90,7 +90,7 @@ func (s *server) deleted(r *http.Request) (Found, error) {
 // walkEver visits what is under dir, present or deleted. It enters deleted
 // directories only if asked to.
 func (s *server) walkEver(ctx context.Context, dir string, enterDeleted bool, visit func(match)) error {
-	gone, err := s.files.Gone(ctx, dir)
+	gone, err := s.files.History().Gone(ctx, dir)
 	if err != nil {
 		return err
 	}

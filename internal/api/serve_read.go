@@ -68,7 +68,7 @@ func (s *server) conflicts(r *http.Request) ([]Entry, error) {
 }
 
 func (s *server) history(r *http.Request) ([]Revision, error) {
-	past, err := s.files.History(r.Context(), r.PathValue("path"))
+	past, err := s.files.History().Of(r.Context(), r.PathValue("path"))
 	revisions, log := make([]Revision, len(past)), s.device.Log()
 	for i, p := range past {
 		revisions[i] = Revision{s.describeFully(p.Entry, log), time.Unix(0, p.Time).UTC(), p.Current}

@@ -27,7 +27,7 @@ func (s *server) undo(r *http.Request) (result files.Result, err error) {
 		return result, err
 	}
 	if flag(r, "dry_run") {
-		result.Undone, err = s.files.PlanUndo(r.Context(), author.ID, since)
+		result.Undone, err = s.files.History().PlanUndo(r.Context(), author.ID, since)
 	} else {
 		result, err = s.device.Undo(r.Context(), author.ID, since)
 	}

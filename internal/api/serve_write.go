@@ -129,7 +129,7 @@ func move(f *files.Folder, r *http.Request) (files.Result, error) {
 	}
 	var options files.RenameOptions
 	if id := r.URL.Query().Get("replaces"); id != "" {
-		base, err := f.Version(ctx, to, id)
+		base, err := f.History().Version(ctx, to, id)
 		if err != nil {
 			return files.Result{}, err
 		}
@@ -139,5 +139,5 @@ func move(f *files.Folder, r *http.Request) (files.Result, error) {
 }
 
 func restore(f *files.Folder, r *http.Request) (files.Result, error) {
-	return f.Restore(r.Context(), r.PathValue("path"), r.URL.Query().Get("version"))
+	return f.History().Restore(r.Context(), r.PathValue("path"), r.URL.Query().Get("version"))
 }

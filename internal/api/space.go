@@ -17,7 +17,7 @@ func (c *Client) Purge(ctx context.Context, path string) (Purged, error) {
 }
 
 func (s *server) purge(r *http.Request) (Purged, error) {
-	purged, err := s.files.Purge(r.Context(), r.PathValue("path"))
+	purged, err := s.files.History().Purge(r.Context(), r.PathValue("path"))
 	return Purged(purged), err
 }
 

@@ -70,7 +70,7 @@ func (p *Put) deletedElsewhere(ctx context.Context, path string) bool {
 	if _, err := p.Folder.Stat(ctx, path); !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
-	history, err := p.Folder.History(ctx, path)
+	history, err := p.Folder.History().Of(ctx, path)
 	return err == nil && len(history) > 0 && history[0].Author != p.Self
 }
 

@@ -46,7 +46,7 @@ type openUndos struct {
 func (d *Device) Undo(ctx context.Context, author circle.DeviceID, since time.Time) (files.Result, error) {
 	d.undos.mu.Lock()
 	defer d.undos.mu.Unlock()
-	result, err := d.files.Undo(ctx, author, since)
+	result, err := d.files.History().Undo(ctx, author, since)
 	if err != nil || !d.isEvicted(author) {
 		return result, err
 	}
@@ -128,7 +128,7 @@ func (d *Device) repeatUndos(met []circle.DeviceID) ([]circle.DeviceID, error) {
 		if !d.isEvicted(u.Device) {
 			continue
 		}
-		result, err := d.files.Undo(d.ctx, u.Device, u.Since)
+		result, err := d.files.History().Undo(d.ctx, u.Device, u.Since)
 		if err == nil {
 			_, err = d.files.Wait(d.ctx, result, replica.Saved, undoPatience)
 		}

@@ -1,9 +1,6 @@
 package files
 
 import (
-	"errors"
-	"syscall"
-
 	"lockbox/internal/folder"
 )
 
@@ -17,21 +14,8 @@ type condition struct {
 // anyway gives its own error. check must not use the folder.
 func (f *Folder) If(path string, check func(now *Entry) error) *Folder {
 	guarded := *f
-	guarded.condition = &condition{path, check}
+	guarded.shared.condition = &condition{path, check}
 	return &guarded
-}
-
-func (f *Folder) checkCondition(t *folder.Tree) error {
-	if f.condition == nil {
-		return nil
-	}
-	now, err := f.lookup(t, f.condition.path)
-	if errors.Is(err, syscall.ENOENT) {
-		return f.condition.check(nil)
-	} else if err != nil {
-		return err
-	}
-	return f.condition.check(&now)
 }
 
 // A Choice is what becomes of a file or link that is about to be saved.

@@ -147,7 +147,7 @@ func TestOpenFileOutlivesItsName(t *testing.T) {
 	if _, err := n.Open(t.Context(), "f"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("got %v", err)
 	}
-	n.must(n.Restore(t.Context(), "f", ""))
+	n.must(n.History().Restore(t.Context(), "f", ""))
 	n.want("f=first")
 }
 
@@ -171,10 +171,10 @@ func TestUndoAcrossDevices(t *testing.T) {
 	a.spread(a.put("f", "mine"), b)
 	b.put("note", "pay")
 	b.spread(b.put("f", "junk"), a)
-	planned, err := a.PlanUndo(t.Context(), b.device.ID(), time.Time{})
+	planned, err := a.History().PlanUndo(t.Context(), b.device.ID(), time.Time{})
 	check(t, err)
 	a.want("f=junk", "note=pay")
-	res := a.must(a.Undo(t.Context(), b.device.ID(), time.Time{}))
+	res := a.must(a.History().Undo(t.Context(), b.device.ID(), time.Time{}))
 	if !slices.Equal(res.Undone, planned) || len(planned) != 2 {
 		t.Errorf("planned %v, did %v", planned, res.Undone)
 	}

@@ -54,18 +54,15 @@ func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Resu
 	if err := f.settle(ctx); err != nil {
 		return Result{}, err
 	}
-	im := f.newImporter(ctx)
+	im := newImporter(ctx, &f.shared)
 	defer im.cancel()
-	add, sorter := im.add, sorter{Overlay: f.overlay, ctx: ctx, f: f, shares: im}
-	if f.overlay != nil {
-		_ = f.overlay.Publish(ctx) // If that fails, the Result counts the files that are still ignored.
-		add = sorter.add
-	}
+	sorter := sorter{Overlay: f.overlay, ctx: ctx, shares: im}
+	_ = f.overlay.Publish(ctx) // If that fails, the Result counts the files that are still ignored.
 
 	var readErr error
 	for item, err := range items {
 		if readErr = cmp.Or(err, im.ctx.Err()); readErr == nil {
-			readErr = pathError("save", item.Path, add(item))
+			readErr = pathError("save", item.Path, sorter.add(item))
 		}
 		if readErr != nil {
 			break
@@ -76,8 +73,8 @@ func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Resu
 	return im.res, cmp.Or(im.err, ignoredErr, readErr)
 }
 
-func (f *Folder) newImporter(ctx context.Context) *importer {
-	im := &importer{f: f, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
+func newImporter(ctx context.Context, l *layer) *importer {
+	im := &importer{l: l, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
 	im.ctx, im.cancel = context.WithCancel(ctx)
 	close(im.turn)
 	return im
@@ -90,7 +87,7 @@ func (im *importer) drain() {
 }
 
 type importer struct {
-	f      *Folder
+	l      *layer
 	ctx    context.Context
 	cancel func()
 	slots  chan struct{} // one for each batch that has not ended
@@ -127,7 +124,7 @@ func (im *importer) add(item Item) error {
 	}
 	if im.open == nil {
 		im.slots <- struct{}{}
-		im.open = &batch{bodies: bodyBuffers.Get(), lease: im.f.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
+		im.open = &batch{bodies: bodyBuffers.Get(), lease: im.l.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
@@ -154,8 +151,8 @@ func (im *importer) add(item Item) error {
 }
 
 func (im *importer) adopt(w *folder.Write, body *sealed) (err error) {
-	if w.Content, w.Key = body.ref, body.key; body.lease.Replica() != im.f.r {
-		w.Content, w.Key, err = im.f.reseal(body.lease, im.open.lease, body.ref)
+	if w.Content, w.Key = body.ref, body.key; body.lease.Replica() != im.l.r {
+		w.Content, w.Key, err = im.l.reseal(body.lease, im.open.lease, body.ref)
 	}
 	return err
 }
@@ -174,15 +171,15 @@ func (im *importer) readBody(p *pending, body io.Reader) error {
 		return err
 	}
 	p.small = false
-	err = im.f.view(func(t *folder.Tree) (err error) {
-		p.old, err = im.f.pinExisting(t, b.lease, p.path)
+	err = im.l.view(func(t *folder.Tree) (err error) {
+		p.old, err = im.l.pinExisting(t, b.lease, p.path)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	whole := &source{im.ctx, b.bodies.Bytes()[p.from:], body}
-	p.write.Content, p.write.Key, err = im.f.stream(b.lease, whole, im.f.basis(&p.old))
+	p.write.Content, p.write.Key, err = im.l.stream(b.lease, whole, im.l.basis(&p.old))
 	return err
 }
 
@@ -195,7 +192,7 @@ func (im *importer) flush() {
 	im.open, im.turn = nil, done
 	go func() {
 		defer close(done)
-		err := im.f.seal(b)
+		err := b.seal(im.l)
 		<-before
 		im.err = cmp.Or(im.err, err)
 		for items := range slices.Chunk(b.items, changeItems) {
@@ -213,11 +210,11 @@ func (im *importer) flush() {
 	}()
 }
 
-func (f *Folder) seal(b *batch) error {
-	err := f.r.ViewFor(lane.Bulk, func(t *folder.Tree) {
+func (b *batch) seal(l *layer) error {
+	err := l.r.ViewFor(lane.Bulk, func(t *folder.Tree) {
 		for i := range b.items {
 			if p := &b.items[i]; p.small {
-				p.old, _ = f.pinExisting(t, b.lease, p.path) // the plan reports a bad path
+				p.old, _ = l.pinExisting(t, b.lease, p.path) // the plan reports a bad path
 			}
 		}
 	})
@@ -229,7 +226,7 @@ func (f *Folder) seal(b *batch) error {
 		for i := 0; i < len(b.items) && err == nil; i++ {
 			if p := &b.items[i]; p.small && p.to > p.from {
 				body.Reset(b.bodies.Bytes()[p.from:p.to])
-				p.write.Content, p.write.Key, err = f.codec.Write(chunks, &body, f.basis(&p.old))
+				p.write.Content, p.write.Key, err = l.codec.Write(chunks, &body, l.basis(&p.old))
 				err = pathError("save", p.path, err)
 			}
 		}
@@ -238,13 +235,13 @@ func (f *Folder) seal(b *batch) error {
 }
 
 func (im *importer) commit(items []pending) error {
-	res, err := im.f.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
+	res, err := im.l.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
 		for i := range items {
 			p := &items[i]
 			if p.dir {
 				err = plan.MergeDir(p.path, p.write.Attrs)
 			} else if err = p.takeCopy(plan); err == nil {
-				err = im.f.put(plan, p.path, p.write, &p.old, p.choose)
+				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
 			}
 			if err != nil {
 				return pathError("save", p.path, err)

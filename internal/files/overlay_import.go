@@ -11,7 +11,6 @@ import (
 type sorter struct {
 	*Overlay
 	ctx             context.Context
-	f               *Folder
 	shares, ignores *importer // the second is nil until it is needed
 	// dirs has what is known of the directories above the last item.
 	dirs []sortedDir
@@ -27,7 +26,7 @@ type sortedDir struct {
 }
 
 func (s *sorter) add(item Item) error {
-	if s.idle() && path.Base(item.Path) != RulesName {
+	if s.idle() && (path.Base(item.Path) != RulesName || s.start == nil) {
 		return s.shares.add(item)
 	}
 	name, err := folder.CleanPath(item.Path)
@@ -55,7 +54,7 @@ func (s *sorter) add(item Item) error {
 	to := s.shares
 	if on == private {
 		if s.ignores == nil {
-			s.ignores = s.layer(s.f, private, folder.DirID{}).newImporter(s.ctx)
+			s.ignores = newImporter(s.ctx, s.layer(s.shares.l, private, folder.DirID{}))
 		}
 		to = s.ignores
 	}
@@ -114,7 +113,7 @@ func (s *sorter) copyAcross(item *Item, on side) (done func(), err error) {
 		item.Kind, item.Target = folder.Symlink, at.shown().Target()
 		return func() {}, nil
 	}
-	original, err := s.root(at.holder()).Open(s.ctx, at.path)
+	original, err := s.root(at.holder()).openPath(s.ctx, at.path)
 	if err != nil {
 		return nil, err
 	}

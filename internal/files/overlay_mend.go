@@ -1,7 +1,6 @@
 package files
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"maps"
@@ -199,7 +198,7 @@ func (m *mender) mendMirror(s *spot) error {
 	if id, _ := mirrored(&s.private); id != s.shared.Dir {
 		m.link(s.shared.Dir, s.private.Dir)
 		attrs := Attrs{Xattrs: map[string][]byte{mirrorAttr: s.shared.Dir[:]}}
-		if _, err := m.root(private).SetAttrs(context.Background(), s.path, attrs); err != nil {
+		if _, err := m.root(private).setAttrs(s.path, attrs); err != nil {
 			return err
 		}
 		m.publisher.later(rulesSettle)
@@ -208,7 +207,7 @@ func (m *mender) mendMirror(s *spot) error {
 }
 
 func (m *mender) mendIn(dir *Entry) error {
-	entries, err := m.root(private).In(dir.Dir).List(context.Background(), "")
+	entries, err := m.root(private).in(dir.Dir).list("")
 	for i := range entries {
 		err = errors.Join(err, m.mend(slot{dir.Dir, entries[i].Name}))
 	}
@@ -273,7 +272,7 @@ func (m *mender) makeRoom(s *spot) error {
 	}
 	var err error
 	if same {
-		_, err = m.root(private).Remove(context.Background(), e.Path, false)
+		_, err = m.root(private).remove(e.Path, false)
 	} else if _, mirror := mirrored(e); mirror && e.IsDir() {
 		if _, err = m.drop(e); errors.Is(err, syscall.ENOTEMPTY) {
 			if *e, err = m.setAside(e); err == nil {
@@ -288,7 +287,7 @@ func (m *mender) makeRoom(s *spot) error {
 
 func (m *mender) setAside(e *Entry) (Entry, error) {
 	to := path.Join(parentOf(e.Path), AsideName(e.Name))
-	res, err := m.root(private).Rename(context.Background(), e.Path, to, RenameOptions{NoReplace: true})
+	res, err := m.root(private).rename(e.Path, to, RenameOptions{NoReplace: true})
 	return res.Entry, err
 }
 

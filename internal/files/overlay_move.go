@@ -13,17 +13,17 @@ import (
 // A move is a rename or a link, with what both sides have at its ends.
 type move struct {
 	*Overlay
-	f, target *Folder // the directories that the paths start from
+	l, target *layer // the directories that the paths start from
 	from, to  string
 	src, dst  spot
 }
 
-func (o *Overlay) planMove(f *Folder, from, to string, in *folder.DirID) (m move, err error) {
-	if m = (move{Overlay: o, f: f, target: f, from: from, to: to}); in != nil {
-		m.target = f.In(*in)
+func (o *Overlay) planMove(l *layer, from, to string, in *folder.DirID) (m move, err error) {
+	if m = (move{Overlay: o, l: l, target: l, from: from, to: to}); in != nil {
+		m.target = l.in(*in)
 	}
 	err = o.view(func(t trees) (err error) {
-		if m.src, err = t.find(f.dir, from); err == nil && !exists(m.src.shown()) {
+		if m.src, err = t.find(l.dir, from); err == nil && !exists(m.src.shown()) {
 			err = syscall.ENOENT
 		} else if err == nil {
 			m.dst, err = t.find(m.target.dir, to)
@@ -45,17 +45,17 @@ func (m *move) on(on side, plan func(p *folder.Plan, in *folder.DirID) error) (R
 		return Result{}, err
 	}
 	in := m.Overlay.on(m.target, on, &m.dst).dir
-	res, err := m.Overlay.on(m.f, on, &m.src).apply(lane.Urgent, m.to, func(p *folder.Plan) error { return plan(p, &in) })
+	res, err := m.Overlay.on(m.l, on, &m.src).apply(lane.Urgent, m.to, func(p *folder.Plan) error { return plan(p, &in) })
 	m.mender.wrote(on, &res.Entry)
 	return res, err
 }
 
-func (o *Overlay) rename(ctx context.Context, f *Folder, from, to string, opts RenameOptions) (Result, error) {
-	if err := f.settle(ctx); err != nil {
-		return Result{}, err
+func (o *Overlay) rename(ctx context.Context, l *layer, from, to string, opts RenameOptions) (Result, error) {
+	if o.idle() {
+		return l.rename(from, to, opts)
 	}
 	leave := o.enter()
-	m, err := o.planMove(f, from, to, opts.To)
+	m, err := o.planMove(l, from, to, opts.To)
 	var res Result
 	if err == nil {
 		res, err = m.rename(ctx, opts)
@@ -64,7 +64,7 @@ func (o *Overlay) rename(ctx context.Context, f *Folder, from, to string, opts R
 	if err != nil || !res.Entry.Ignored || !res.Entry.IsDir() || o.inIgnoredDir(m.dst.path) {
 		return res, err
 	}
-	if f.forPrograms { // The mount would stand still while the tree is copied.
+	if l.forPrograms { // The mount would stand still while the tree is copied.
 		o.publisher.later(0)
 		return res, nil
 	}
@@ -82,12 +82,12 @@ func (m *move) rename(ctx context.Context, opts RenameOptions) (Result, error) {
 	case opts.NoReplace && exists(old):
 		return Result{}, syscall.EEXIST
 	case from.IsDir():
-		if err := m.checkDir(ctx); err != nil {
+		if err := m.checkDir(); err != nil {
 			return Result{}, err
 		}
 	case old.IsDir():
 		return Result{}, syscall.EISDIR
-	case on == private && m.sideFor(m.f, &m.dst, intent{base: opts.Base}) == shared,
+	case on == private && m.sideFor(m.l, &m.dst, intent{base: opts.Base}) == shared,
 		on == shared && m.dst.holder() == private:
 		return m.cross(ctx, opts)
 	}
@@ -95,7 +95,7 @@ func (m *move) rename(ctx context.Context, opts RenameOptions) (Result, error) {
 		opts.To = in
 		return p.Rename(m.from, m.to, opts)
 	})
-	if err == nil && on == shared && !from.IsDir() && m.f.forPrograms {
+	if err == nil && on == shared && !from.IsDir() && m.l.forPrograms {
 		m.vacancies.add(m.src.path, m.shared.Now())
 	}
 	return res, err
@@ -103,7 +103,7 @@ func (m *move) rename(ctx context.Context, opts RenameOptions) (Result, error) {
 
 // checkDir refuses what neither side could see is wrong with moving a directory.
 // It removes an empty target, where the move itself would not.
-func (m *move) checkDir(ctx context.Context) error {
+func (m *move) checkDir() error {
 	switch old := m.dst.shown(); {
 	case within(m.dst.path, m.src.path):
 		return syscall.EINVAL
@@ -126,7 +126,7 @@ func (m *move) checkDir(ctx context.Context) error {
 		_, err = m.drop(&m.dst.private)
 	}
 	if err == nil && m.dst.shared.IsDir() && m.src.holder() == private {
-		_, err = m.root(shared).Remove(ctx, m.dst.path, false)
+		_, err = m.root(shared).remove(m.dst.path, false)
 	}
 	return err
 }
@@ -158,9 +158,9 @@ func (o *Overlay) drop(dir *Entry) (Result, error) {
 // cross moves a file to the other side. It goes from its own only once it is on the disk there.
 func (m *move) cross(ctx context.Context, opts RenameOptions) (Result, error) {
 	on := m.src.holder()
-	source := m.Overlay.on(m.f, on, &m.src)
+	source := m.Overlay.on(m.l, on, &m.src)
 	var e Entry
-	lease := source.Lease()
+	lease := source.lease()
 	defer lease.Release()
 	err := source.view(func(t *folder.Tree) (err error) {
 		if e, err = source.pinExisting(t, lease, m.from); err == nil && (e.IsDir() || !exists(&e)) {
@@ -184,7 +184,7 @@ func (m *move) cross(ctx context.Context, opts RenameOptions) (Result, error) {
 	}
 	res, err := target.apply(lane.Urgent, m.to, func(p *folder.Plan) error { return p.Put(m.to, w) })
 	if err == nil {
-		_, err = m.f.Wait(ctx, res, replica.Saved, 0)
+		_, err = waitForAll(ctx, m.shared, res, replica.Saved, 0)
 	}
 	if err != nil {
 		return Result{}, err
@@ -204,47 +204,44 @@ func removeIfStill(p *folder.Plan, path string, e *Entry) error {
 
 // link keeps a file's names on one side. Programs meet EXDEV between any two disks,
 // and copy the file.
-func (o *Overlay) link(ctx context.Context, f *Folder, from, to string, in *folder.DirID) (Result, error) {
-	if err := f.settle(ctx); err != nil {
-		return Result{}, err
+func (o *Overlay) link(l *layer, from, to string, in *folder.DirID) (Result, error) {
+	if o.idle() {
+		return l.apply(lane.Urgent, to, func(p *folder.Plan) error { return p.Link(from, to, in) })
 	}
 	defer o.enter()()
-	m, err := o.planMove(f, from, to, in)
+	m, err := o.planMove(l, from, to, in)
 	switch {
 	case err != nil:
 		return Result{}, err
 	case exists(m.dst.shown()):
 		return Result{}, syscall.EEXIST
-	case !m.src.shown().IsDir() && m.sideFor(f, &m.dst, intent{}) != m.src.holder():
+	case !m.src.shown().IsDir() && m.sideFor(l, &m.dst, intent{}) != m.src.holder():
 		return Result{}, syscall.EXDEV
 	}
 	return m.on(m.src.holder(), func(p *folder.Plan, in *folder.DirID) error { return p.Link(from, to, in) })
 }
 
-// removeAt calls remove with f on each side that has something at path.
-func (f *Folder) removeAt(ctx context.Context, path string, recursive bool, remove func(*Folder) (Result, error)) (Result, error) {
-	if !f.hasIgnored() {
-		return remove(f)
-	} else if err := f.settle(ctx); err != nil {
-		return Result{}, pathError("remove", path, err)
+// remove calls remove with the like of l on each side that has something at path.
+func (o *Overlay) remove(l *layer, path string, recursive bool, remove func(*layer) (Result, error)) (Result, error) {
+	if o.Private() == nil {
+		return remove(l)
 	}
-	o := f.overlay
 	defer o.enter()()
-	s, _ := o.find(f.dir, path) // The shared side reports a bad path.
+	s, _ := o.find(l.dir, path) // The shared side reports a bad path.
 	both := s.shared.IsDir() && s.private.IsDir() && s.path != ""
 	if both && !recursive {
 		if _, err := o.drop(&s.private); err != nil {
-			return Result{}, pathError("remove", path, err)
+			return Result{}, err
 		}
 	}
 	if s.holder() == private {
 		o.publisher.putOff() // rm -r may have begun with the rules.
 	}
-	res, err := remove(o.on(f, s.holder(), &s))
+	res, err := remove(o.on(l, s.holder(), &s))
 	if err != nil || !both || !recursive {
 		return res, err
 	}
-	ignored, err := o.root(private).Remove(ctx, s.path, true)
+	ignored, err := o.root(private).remove(s.path, true)
 	res.Receipts = append(res.Receipts, ignored.Receipts...)
 	return res, err
 }

@@ -140,7 +140,7 @@ func (p *publisher) publishDir(ctx context.Context, dir string, r rules, res *Re
 
 // publishIn goes through a directory that both sides have.
 func (p *publisher) publishIn(ctx context.Context, dir string, res *Result) error {
-	entries, err := p.root(private).List(ctx, dir)
+	entries, err := p.root(private).list(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -171,7 +171,7 @@ func (p *publisher) publishIn(ctx context.Context, dir string, res *Result) erro
 // then removes them from the private side. One that is damaged holds up no other.
 func (p *publisher) publishFiles(ctx context.Context, files []Entry, res *Result) (failed error) {
 	from, to := p.root(private), p.root(shared)
-	lease := from.Lease()
+	lease := from.lease()
 	defer lease.Release()
 	writes := map[*Entry]folder.Write{}
 	for i := 0; i < len(files) && ctx.Err() == nil; i++ {
@@ -216,7 +216,7 @@ func (p *publisher) publishFiles(ctx context.Context, files []Entry, res *Result
 	})
 	if err == nil {
 		res.Receipts = append(res.Receipts, made.Receipts...)
-		_, err = to.Wait(context.WithoutCancel(ctx), made, replica.Saved, 0)
+		_, err = waitForAll(context.WithoutCancel(ctx), p.shared, made, replica.Saved, 0)
 	}
 	for i := 0; i < len(ready) && err == nil; i++ {
 		_, err = from.apply(lane.Urgent, "", func(plan *folder.Plan) error { return removeIfStill(plan, ready[i].Path, ready[i]) })

@@ -3,14 +3,9 @@ package files
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
-	"slices"
-	"sync"
 	"syscall"
-	"time"
 
-	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/replica"
@@ -23,7 +18,7 @@ type intent struct {
 }
 
 // sideFor returns the side that takes a write at s.
-func (o *Overlay) sideFor(f *Folder, s *spot, to intent) side {
+func (o *Overlay) sideFor(l *layer, s *spot, to intent) side {
 	switch {
 	case exists(&s.shared):
 		// A writer who has seen no shared version there did not mean to share.
@@ -34,7 +29,7 @@ func (o *Overlay) sideFor(f *Folder, s *spot, to intent) side {
 		return private
 	case to.base != nil && o.sharedKnows(to.base), !to.dir && o.vacancies.has(s.path, o.shared.Now()):
 		return shared
-	case f.forPrograms && o.inIgnoredDir(s.path):
+	case l.forPrograms && o.inIgnoredDir(s.path):
 		return private
 	}
 	return side(o.rulesIn(parentOf(s.path)).match(s.path, to.dir))
@@ -60,59 +55,65 @@ func (o *Overlay) inIgnoredDir(name string) (ignored bool) {
 }
 
 // guess returns the side that would take a write now.
-func (o *Overlay) guess(f *Folder, path string, to intent) (*Folder, error) {
+func (o *Overlay) guess(l *layer, path string, to intent) (*layer, error) {
+	if o.idle() {
+		return l, nil
+	}
 	defer o.enter()()
-	s, err := o.find(f.dir, path)
-	if err != nil || o.sideFor(f, &s, to) == shared {
-		return o.on(f, shared, &s), nil //nolint:nilerr // The write reports it.
+	s, err := o.find(l.dir, path)
+	if err != nil || o.sideFor(l, &s, to) == shared {
+		return o.on(l, shared, &s), nil //nolint:nilerr // The write reports it.
 	} else if err := o.openPrivate(); err != nil {
 		return nil, err
 	}
-	return o.on(f, private, &s), nil
+	return o.on(l, private, &s), nil
 }
 
-// prepare settles before a save. It returns f, which then waits no more, and f on
-// the side that is likely to take the save.
-func (f *Folder) prepare(ctx context.Context, path string, to intent) (settled, likely *Folder, err error) {
-	if err := f.settle(ctx); err != nil {
-		return nil, nil, err
+// prepare is guess for a save that is about to be made. A file that only waits to be
+// published is published first, unless a program would have to wait for that.
+func (o *Overlay) prepare(ctx context.Context, l *layer, path string, to intent) (*layer, error) {
+	likely, err := o.guess(l, path, to)
+	if err == nil && likely.ignoredBy != nil && !l.forPrograms && !o.rulesIn(parentOf(path)).match(path, false) {
+		_ = o.Publish(ctx) // If that fails, the save says that the file is still ignored.
+		return o.guess(l, path, to)
 	}
-	settled = new(*f)
-	if settled.settled = true; f.overlay.idle() {
-		return settled, settled, nil
-	}
-	likely, err = f.overlay.guess(f, path, to)
-	if err == nil && likely.ignoredBy != nil && !f.forPrograms && !f.overlay.rulesIn(parentOf(path)).match(path, false) {
-		_ = f.overlay.Publish(ctx) // If that fails, the save says that the file is still ignored.
-		likely, err = f.overlay.guess(f, path, to)
-	}
-	return settled, likely, err
+	return likely, err
 }
 
-// create is change for a plan that makes one entry with no content.
-func (f *Folder) create(ctx context.Context, op, path string, to intent, fn func(*folder.Plan) error) (Result, error) {
-	return f.writeAt(ctx, op, path, to, func(f *Folder) (Result, error) { return f.apply(lane.Urgent, path, fn) })
+// create makes one entry that has no content.
+func (o *Overlay) create(l *layer, path string, to intent, plan func(*folder.Plan) error) (Result, error) {
+	return o.writeAt(l, path, to, func(l *layer) (Result, error) { return l.apply(lane.Urgent, path, plan) })
 }
 
-// writeAt calls write with f on the side that is to take a change at path.
-func (f *Folder) writeAt(ctx context.Context, op, path string, to intent, write func(*Folder) (Result, error)) (res Result, err error) {
-	o := f.overlay
-	if err := f.settle(ctx); err != nil {
-		return Result{}, pathError(op, path, err)
-	} else if o.idle() {
-		res, err = write(f)
-		return res, pathError(op, path, err)
+// commit has plan write w, whose content from holds.
+func (o *Overlay) commit(l *layer, path string, to intent, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
+	return o.writeAt(l, path, to, func(l *layer) (Result, error) {
+		release, err := l.takeIn(from, &w)
+		defer release()
+		if err != nil {
+			return Result{}, err
+		}
+		return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return plan(l, p, w) })
+	})
+}
+
+// writeAt calls write with the like of l on the side that is to take a change at path.
+func (o *Overlay) writeAt(l *layer, path string, to intent, write func(*layer) (Result, error)) (Result, error) {
+	if o.idle() {
+		return write(l)
 	}
 	defer o.enter()()
-	s, err := o.find(f.dir, path)
-	if err == nil {
-		on := o.sideFor(f, &s, to)
-		if err = o.makeWay(on, parentOf(s.path)); err == nil {
-			res, err = write(o.on(f, on, &s))
-			o.mender.wrote(on, &res.Entry)
-		}
+	s, err := o.find(l.dir, path)
+	if err != nil {
+		return Result{}, err
 	}
-	return res, pathError(op, path, err)
+	on := o.sideFor(l, &s, to)
+	if err := o.makeWay(on, parentOf(s.path)); err != nil {
+		return Result{}, err
+	}
+	res, err := write(o.on(l, on, &s))
+	o.mender.wrote(on, &res.Entry)
+	return res, err
 }
 
 // makeWay gives one side the directories down to dir that only the other has.
@@ -166,100 +167,4 @@ func attrsOf(e *Entry) Attrs {
 	maps.Copy(attrs.Xattrs, e.Xattrs())
 	delete(attrs.Xattrs, mirrorAttr)
 	return attrs
-}
-
-// LeaseFor is Lease for content that starts as source's, or if that is nil is a new
-// file at path. The lease goes to Commit as PutOptions.From.
-func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {
-	if source != nil {
-		return source.lease.Replica().Lease(lane.Urgent)
-	} else if !f.overlay.idle() {
-		if g, err := f.overlay.guess(f, path, intent{base: &Entry{}}); err == nil {
-			return g.Lease()
-		}
-	}
-	return f.Lease()
-}
-
-// NewEditor returns an editor that writes through a lease from LeaseFor. What is
-// ignored is never sent, so programs do not wait for it to be compressed.
-func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Editor {
-	if lease.Replica() != f.r {
-		return f.codec.NewEditor(content.Uncompressed{Store: lease}, base)
-	}
-	return f.codec.NewEditor(lease, base)
-}
-
-// takeIn makes a write's content, which from holds, one that f's side holds until
-// release is called. It is sealed anew, so that nothing comes along that the file
-// once had and has no longer.
-func (f *Folder) takeIn(from *replica.Lease, w *folder.Write) (release func(), err error) {
-	if from == nil || from.Replica() == f.r || !w.Content.Stored() {
-		return func() {}, nil
-	}
-	lease := f.Lease()
-	w.Content, w.Key, err = f.reseal(from, lease, w.Content)
-	return lease.Release, err
-}
-
-func (f *Folder) reseal(from, to *replica.Lease, ref content.Ref) (content.Ref, content.Key, error) {
-	r := content.NewReader(from, ref)
-	defer r.Close()
-	return f.codec.Write(to, &runs{r: r})
-}
-
-// runs reads content in order, and can skip its holes.
-type runs struct {
-	r  *content.Reader
-	at int64
-}
-
-func (s *runs) Read(p []byte) (int, error) {
-	if s.at >= s.r.Size() {
-		return 0, io.EOF
-	}
-	end, _, err := s.r.Run(s.at)
-	if err != nil {
-		return 0, err
-	}
-	n, err := s.r.ReadAt(p[:min(int64(len(p)), end-s.at)], s.at)
-	s.at += int64(n)
-	return n, err
-}
-
-func (s *runs) SkipHole() (n int64) {
-	if s.at < s.r.Size() {
-		if end, hole, err := s.r.Run(s.at); hole && err == nil {
-			n, s.at = end-s.at, end
-		}
-	}
-	return n
-}
-
-// vacancyTime bounds the gap between an editor's moving a file aside and making the
-// new one, which must stay shared even if a rule matches it.
-const vacancyTime = 10 * time.Second
-
-// vacancies is a ring of the paths that programs have last moved shared files from.
-type vacancies struct {
-	mu   sync.Mutex
-	last [16]vacancy
-	next int
-}
-
-type vacancy struct {
-	path string
-	at   time.Time
-}
-
-func (v *vacancies) add(path string, now time.Time) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.last[v.next], v.next = vacancy{path, now}, (v.next+1)%len(v.last)
-}
-
-func (v *vacancies) has(path string, now time.Time) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return slices.ContainsFunc(v.last[:], func(v vacancy) bool { return v.path == path && now.Sub(v.at) < vacancyTime })
 }

@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"lockbox/internal/causal"
-	"lockbox/internal/folder"
 )
 
 // Presence says where an entry's content is.
@@ -22,20 +21,7 @@ type Presence struct {
 var errPinnedAbove = fmt.Errorf("a directory above it is pinned, so unpin that: %w", syscall.EINVAL)
 
 // Presence says where an entry's content is. A removed device knows of none.
-func (f *Folder) Presence(e *Entry) (p Presence) {
-	_ = f.r.View(func(*folder.Tree) { p = f.presence(e) })
-	return p
-}
-
-// presence and local need the replica's lock.
-func (f *Folder) presence(e *Entry) Presence {
-	if e.Ignored {
-		return Presence{Copies: 1, Local: true}
-	}
-	return Presence{len(f.r.Holders(e.Version)), f.local(e), f.r.Pinned(e)}
-}
-
-func (f *Folder) local(e *Entry) bool { return !e.Content.Stored() || f.r.Has(e.Version) }
+func (f *Folder) Presence(e *Entry) Presence { return f.shared.presenceNow(e) }
 
 // Pin keeps a file or tree on this device, and returns once it is here. The pin
 // stands even if some content cannot be fetched now.
@@ -43,7 +29,7 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 	top, err := f.Stat(ctx, path)
 	if err != nil || top.Ignored { // which is never anywhere else
 		return res, err
-	} else if err := f.r.SetPin(top.Object(), true); err != nil {
+	} else if err := f.shared.r.SetPin(top.Object(), true); err != nil {
 		return res, pathError("pin", path, err)
 	}
 	// A file may be replaced while it is on its way.
@@ -59,7 +45,7 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 		})
 		if err != nil {
 			return res, err
-		} else if err := f.r.AwaitPinned(ctx, dots); err != nil {
+		} else if err := f.shared.r.AwaitPinned(ctx, dots); err != nil {
 			return res, pathError("fetch the pinned", path, err)
 		}
 	}
@@ -71,7 +57,7 @@ func (f *Folder) Unpin(ctx context.Context, path string) error {
 	top, err := f.Stat(ctx, path)
 	if err != nil {
 		return err
-	} else if err := f.r.SetPin(top.Object(), false); err != nil {
+	} else if err := f.shared.r.SetPin(top.Object(), false); err != nil {
 		return pathError("unpin", path, err)
 	} else if f.Presence(&top).Pinned {
 		return pathError("unpin", path, errPinnedAbove)

@@ -27,7 +27,7 @@ import (
 // names them and so no peer can get them. A large file is stored only once.
 type Spool struct {
 	ctx     context.Context
-	f       *Folder
+	l       *layer
 	lease   *replica.Lease
 	records *content.Editor
 	out     *bufio.Writer
@@ -60,8 +60,8 @@ const spoolBuffer = 256 << 10
 
 // NewSpool returns a spool for an import into f. It must be closed after that.
 func NewSpool(ctx context.Context, f *Folder) *Spool {
-	s := &Spool{ctx: ctx, f: f, lease: f.r.Lease(lane.Bulk).Until(ctx)}
-	s.records = f.codec.NewEditor(s.lease, content.Ref{})
+	s := &Spool{ctx: ctx, l: &f.shared, lease: f.shared.r.Lease(lane.Bulk).Until(ctx)}
+	s.records = s.l.codec.NewEditor(s.lease, content.Ref{})
 	s.out = bufio.NewWriterSize(io.NewOffsetWriter(s.records, 0), spoolBuffer)
 	return s
 }
@@ -98,13 +98,13 @@ func (s *Spool) readBody(rec *record, body io.Reader) error {
 		return err
 	}
 	var old Entry
-	err := s.f.view(func(t *folder.Tree) error {
-		old, _ = s.f.pinExisting(t, s.lease, rec.Path) // The import reports a bad path.
+	err := s.l.view(func(t *folder.Tree) error {
+		old, _ = s.l.pinExisting(t, s.lease, rec.Path) // The import reports a bad path.
 		return nil
 	})
 	if err == nil {
 		var ref content.Ref
-		ref, rec.Key, err = s.f.codec.Write(s.lease, &source{s.ctx, s.head.Bytes(), body}, s.f.basis(&old))
+		ref, rec.Key, err = s.l.codec.Write(s.lease, &source{s.ctx, s.head.Bytes(), body}, s.l.basis(&old))
 		rec.Ref = content.AppendRef(nil, ref)
 	}
 	return err

@@ -18,7 +18,11 @@ var ErrStalled = errors.New("timed out waiting for other devices")
 // hold all of it. If idle is not zero, it gives up with ErrStalled after that
 // long without progress, but never before the change is on this disk. What is
 // ignored is only waited for until it is saved, and has no holders.
-func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle time.Duration) (holders []circle.DeviceID, err error) {
+func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
+	return waitForAll(ctx, f.shared.r, res, level, idle)
+}
+
+func waitForAll(ctx context.Context, r *replica.Replica, res Result, level replica.Level, idle time.Duration) (holders []circle.DeviceID, err error) {
 	first := true
 	for _, receipt := range res.Receipts {
 		if receipt.Ignored() {
@@ -27,9 +31,9 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 			}
 			continue
 		}
-		these, err := f.wait(ctx, receipt.Receipt, level, idle)
+		these, err := waitFor(ctx, r, receipt.Receipt, level, idle)
 		if errors.Is(err, ErrStalled) {
-			if _, err := f.Wait(ctx, res, replica.Saved, 0); err != nil {
+			if _, err := waitForAll(ctx, r, res, replica.Saved, 0); err != nil {
 				return nil, err
 			}
 		}
@@ -47,39 +51,39 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 // Sync is Wait for the whole folder. It also fetches whatever online members
 // have and this device lacks.
 func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
-	if !f.hasIgnored() {
-		_, err := f.wait(ctx, f.r.Barrier(level), level, idle)
+	r, o := f.shared.r, f.overlay
+	if o.Private() == nil {
+		_, err := waitFor(ctx, r, r.Barrier(level), level, idle)
 		return err
 	}
-	o := f.overlay
 	before := o.publisher.rounds.Load()
-	if _, err := f.wait(ctx, f.r.Barrier(level), level, idle); err != nil {
+	if _, err := waitFor(ctx, r, r.Barrier(level), level, idle); err != nil {
 		return err
 	} else if err := o.Publish(ctx); err != nil { // What has just arrived may include rules.
 		return err
 	}
 	rest := Result{Receipts: []Receipt{{o.Private().Barrier(replica.Saved), o.Private()}}}
 	if o.publisher.rounds.Load() != before {
-		rest.Receipts = append(rest.Receipts, Receipt{Receipt: f.r.Barrier(level)})
+		rest.Receipts = append(rest.Receipts, Receipt{Receipt: r.Barrier(level)})
 	}
 	_, err := f.Wait(ctx, rest, level, idle)
 	return err
 }
 
-func (f *Folder) wait(ctx context.Context, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
+func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
 	if idle <= 0 {
-		return f.r.Wait(ctx, receipt, level)
+		return r.Wait(ctx, receipt, level)
 	}
 	const checks = 8
-	progress := f.r.Progress()
+	progress := r.Progress()
 	for still := 0; still < checks; still++ {
 		slice, cancel := context.WithTimeout(ctx, idle/checks)
-		holders, err := f.r.Wait(slice, receipt, level)
+		holders, err := r.Wait(slice, receipt, level)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return holders, err
 		}
-		if now := f.r.Progress(); now != progress {
+		if now := r.Progress(); now != progress {
 			progress, still = now, -1
 		}
 	}

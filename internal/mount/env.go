@@ -123,10 +123,10 @@ func (env *env) awaitDisk(receipts []files.Receipt) error {
 
 // openVersion opens v's bytes from a name's history.
 func (env *env) openVersion(dir *files.Folder, name string, v version) (*files.File, error) {
-	history, err := dir.History(env.ctx, name)
+	history, err := dir.History().Of(env.ctx, name)
 	for i := range history {
 		if e := &history[i].Entry; e.Kind == folder.File && v.sameBytes(e) {
-			return dir.OpenVersion(env.ctx, name, e.ID.String())
+			return dir.History().Open(env.ctx, name, e.ID.String())
 		}
 	}
 	return nil, cmp.Or(err, error(syscall.ENOENT))

@@ -114,7 +114,7 @@ func (s *seen) behind(by program, n *node) (version, bool) {
 // madeHereFrom reports whether only this device has changed the file between v
 // and n. Where history cannot tell, being wrong costs only a conflict copy.
 func (s *seen) madeHereFrom(n *node, v version) bool {
-	history, _ := n.parent.dir.view.History(s.ctx, n.name)
+	history, _ := n.parent.dir.view.History().Of(s.ctx, n.name)
 	for i := range history {
 		switch r := &history[i]; {
 		case r.Kind != folder.File:

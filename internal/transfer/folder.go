@@ -82,7 +82,7 @@ func (s Source) load(ctx context.Context, e files.Entry, name string) *Item {
 	if it.Size == 0 {
 		return it
 	}
-	if file, err := s.Folder.OpenVersion(ctx, e.Path, it.Version); err == nil {
+	if file, err := s.Folder.History().Open(ctx, e.Path, it.Version); err == nil {
 		defer file.Close()
 		if it.Size > smallFile {
 			it.Extents = storedExtents(ctx, file)
@@ -95,7 +95,7 @@ func (s Source) load(ctx context.Context, e files.Entry, name string) *Item {
 		}
 	}
 	it.WriteData = func(w io.Writer) (int64, error) {
-		file, err := s.Folder.OpenVersion(ctx, e.Path, it.Version)
+		file, err := s.Folder.History().Open(ctx, e.Path, it.Version)
 		if err != nil {
 			return 0, err
 		}

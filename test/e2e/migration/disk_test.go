@@ -88,11 +88,11 @@ func (s *simulated) describe(d *simdisk.Disk) map[string]string {
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	defer cancel()
 	for path := range s.want.History {
-		history, err := f.History(ctx, path)
+		history, err := f.History().Of(ctx, path)
 		must(s.t, err)
 		for _, e := range history {
 			if found[path] += fmt.Sprint(e.ID, e.Current, e.Path); e.Kind == folder.File {
-				file, err := f.OpenVersion(ctx, path, e.ID.String())
+				file, err := f.History().Open(ctx, path, e.ID.String())
 				must(s.t, err)
 				data, err := io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
 				must(s.t, errors.Join(err, file.Close()))

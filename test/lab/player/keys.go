@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/content"
 	"lockbox/internal/envelope"
 	"lockbox/internal/folder"
+	"lockbox/internal/lane"
 	"lockbox/internal/replica"
 	"lockbox/test/lab/record"
 )
@@ -47,7 +48,7 @@ func contentKey(e envelope.Envelope) record.Hash {
 // recordKeys records the keys of a new version, and of the chunks that it does
 // not share with the versions it replaced.
 func (l *life) recordKeys(r *running, op int, v *folder.Version) error {
-	lease := r.Files().Lease()
+	lease := r.Replica().Lease(lane.Urgent)
 	defer lease.Release()
 	var refs []content.Ref
 	err := r.Replica().View(func(t *folder.Tree) {
@@ -85,7 +86,7 @@ func (l *life) recordKeys(r *running, op int, v *folder.Version) error {
 // chunkKeysHeld returns the key of every chunk of every version that a device
 // has, history included.
 func chunkKeysHeld(r *running) (keys []record.Hash, err error) {
-	lease := r.Files().Lease()
+	lease := r.Replica().Lease(lane.Urgent)
 	defer lease.Release()
 	var refs []content.Ref
 	err = r.Replica().View(func(t *folder.Tree) {
