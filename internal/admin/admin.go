@@ -8,14 +8,10 @@
 package admin
 
 import (
-	"context"
-	"crypto/ed25519"
 	"errors"
-	"sync"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/hub/dossier"
-	"lockbox/internal/hub/register"
 	"lockbox/internal/identity"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
@@ -31,28 +27,22 @@ type Config struct {
 // An Admin is safe for concurrent use, and several processes may share a home.
 // It connects to the hubs when first it needs them, and stays connected.
 type Admin struct {
-	home     home
-	key      ed25519.PrivateKey
-	cert     *org.Cert
-	ledger   ledger
-	register *register.Register
-	hasRoot  bool
+	Evictor    *Evictor
+	Phrases    *Phrases
+	Staff      *Staff
+	Fleet      *Fleet
+	Locking    *Locking
+	Colleagues *Colleagues
+	Operator   *Operator
+	base
+}
 
-	placements  placements
-	noticeTurns chan struct{}
-
-	network link.Network
-	ctx     context.Context // ends on Close
-	cancel  context.CancelFunc
-	tasks   sync.WaitGroup
-
-	mu       sync.Mutex
-	list     *org.HubList
-	rival    uint64 // the highest serial that two lists are known to share
-	links    map[org.Hub]*hubLink
-	linked   *org.HubList                   // the list that links follows
-	ordered  []*hubLink                     // in its order
-	dossiers map[circle.ID]*dossier.Dossier // verified already
+// base is what each of an admin's jobs works with.
+type base struct {
+	self  *credentials
+	lists *hubLists
+	pool  *hubPool
+	logs  *library
 }
 
 // Init makes an organisation's root key, its hubs' keys and a first admin, who
@@ -91,62 +81,28 @@ func create(cfg Config, k *keys, list *org.HubList) (*Admin, error) {
 
 // Open unlocks an admin's home.
 func Open(cfg Config) (*Admin, error) {
-	h := newHome(cfg)
-	k, err := h.keys()
+	self, list, err := openCredentials(cfg)
 	if err != nil {
 		return nil, err
 	}
-	a := &Admin{
-		home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir}, network: cfg.Network,
-		noticeTurns: make(chan struct{}, noticesAtOnce), links: map[org.Hub]*hubLink{}, dossiers: map[circle.ID]*dossier.Dossier{},
-	}
-	if a.cert, err = org.ParseCert(k.Cert); err != nil {
-		return nil, err
-	}
-	if a.list, err = ReadHubs(cfg.Home); err != nil {
-		return nil, err
-	}
-	if a.list.Root != a.cert.Root {
-		return nil, errors.New("the home's hub list is another organisation's: restore the home from a backup")
-	}
-	if err := a.openRegister(k); err != nil {
-		return nil, err
-	}
-	a.ctx, a.cancel = context.WithCancel(context.Background())
+	lists := &hubLists{self: self, list: list}
+	pool := newHubPool(self, lists, cfg.Network)
+	b := base{self, lists, pool, &library{self: self, lists: lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{}}}
+	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
+	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
+	a.Staff = &Staff{b, a.Fleet, a.Evictor}
+	a.Operator = &Operator{b, a.Locking}
 	return a, nil
-}
-
-// openRegister also enters what the home knew before it had a register.
-func (a *Admin) openRegister(k *keys) (err error) {
-	if a.register, err = register.Open(a.home.dir, a.cert.Root); err != nil {
-		return err
-	}
-	notices := [][]byte{org.CertNotice(a.cert)}
-	for _, data := range k.Certified {
-		if cert, err := org.DecodeCert(data); err == nil {
-			notices = append(notices, org.CertNotice(cert))
-		}
-	}
-	// A full disk must not keep an admin from looking. They are saved with the next.
-	_, _ = a.register.Take(notices...), a.register.Note(a.list)
-	return nil
 }
 
 // Close drops the connections.
 func (a *Admin) Close() error {
-	a.mu.Lock() // No link starts after this.
-	a.cancel()
-	a.mu.Unlock()
-	a.tasks.Wait()
+	a.pool.close()
 	return nil
 }
 
 // Name returns the admin's name.
-func (a *Admin) Name() string { return a.cert.Name }
+func (a *Admin) Name() string { return a.self.cert.Name }
 
 // Hubs returns the newest hub list known, which names the organisation and its root key.
-func (a *Admin) Hubs() *org.HubList {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.list
-}
+func (a *Admin) Hubs() *org.HubList { return a.lists.Hubs() }

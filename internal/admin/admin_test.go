@@ -74,7 +74,7 @@ func TestOneHubOfThreeEvictsButDoesNotAccept(t *testing.T) {
 		}
 		hubs[0].Stop()
 		hubs[1].Stop()
-		if _, err := o.Admin.Evict(t.Context(), "ann", "away"); !errors.Is(err, admin.ErrNoHub) {
+		if _, err := o.Admin.Evictor.Evict(t.Context(), "ann", "away"); !errors.Is(err, admin.ErrNoHub) {
 			t.Fatal(err)
 		}
 	})
@@ -101,7 +101,7 @@ func TestASignedEvictionIsSentThoughItsCallerHasGone(t *testing.T) {
 				d := o.Circle("ann", "desk", "lost")
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
-				e, err := o.Admin.Evict(impatient{ctx, cancel, filepath.Join(o.Home, "ledger")}, "ann", "lost")
+				e, err := o.Admin.Evictor.Evict(impatient{ctx, cancel, filepath.Join(o.Home, "ledger")}, "ann", "lost")
 				o.Check(err)
 				if o.Pass(time.Minute); e.State != admin.Pending || d[0].Log().Live(d[1].ID) {
 					t.Fatalf("the eviction was %s, and the member has %d records", e.State, d[0].Log().Len())
@@ -115,14 +115,14 @@ func TestNamesNeverPickTheWrongDevice(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "desk", "twin", "Twin")
 		o.Join(d[1], d[0].ID.String())
-		_, err := o.Admin.Evict(t.Context(), "ann", "twin")
+		_, err := o.Admin.Evictor.Evict(t.Context(), "ann", "twin")
 		wantError(t, err, "fits 2 devices")
-		_, err = o.Admin.Evict(t.Context(), "ann", "des")
+		_, err = o.Admin.Evictor.Evict(t.Context(), "ann", "des")
 		wantError(t, err, "has no device")
-		if _, err = o.Admin.Evict(t.Context(), "an", "desk"); !errors.Is(err, admin.ErrNoUser) {
+		if _, err = o.Admin.Evictor.Evict(t.Context(), "an", "desk"); !errors.Is(err, admin.ErrNoUser) {
 			t.Fatal(err)
 		}
-		p, err := o.Admin.Preview(t.Context(), "ann", d[0].ID.String())
+		p, err := o.Admin.Evictor.Preview(t.Context(), "ann", d[0].ID.String())
 		if err != nil || p.Target.Name != "desk" || len(p.Sponsored) != 2 || len(p.Remaining) != 3 || len(p.Warnings) != 2 {
 			t.Fatalf("got %+v, %v", p, err)
 		}
@@ -139,9 +139,9 @@ func TestARepeatedEvictionSparesTheReplacement(t *testing.T) {
 		replacement := o.Join(d[0], "laptop")
 		o.Circle("ann", "Desk") // Her second circle.
 		for _, name := range []string{"laptop", "desk"} {
-			_, err := o.Admin.Evict(t.Context(), "ann", name)
+			_, err := o.Admin.Evictor.Evict(t.Context(), "ann", name)
 			wantError(t, err, "fits 2 devices")
-			_, err = o.Admin.Preview(t.Context(), "ann", name)
+			_, err = o.Admin.Evictor.Preview(t.Context(), "ann", name)
 			wantError(t, err, "fits 2 devices")
 		}
 		if o.Pass(0); !replacement.Connected() || o.Evict("ann", replacement.ID.String()).DeviceID != replacement.ID.String() {
@@ -159,7 +159,7 @@ func TestAnEvictionIsNotCompleteForLackOfMembers(t *testing.T) {
 		o.Evict("ann", "laptop")
 		o.Evict("ann", "desk")
 		o.Evict("ann", "tablet")
-		list, err := o.Admin.Evictions(t.Context(), "ann")
+		list, err := o.Admin.Evictor.Evictions(t.Context(), "ann")
 		o.Check(err)
 		if e := list[0]; e.State != admin.Complete || !e.Seen || e.NeverHeard != nil {
 			t.Errorf("one that all had confirmed became %+v", e)
@@ -167,7 +167,7 @@ func TestAnEvictionIsNotCompleteForLackOfMembers(t *testing.T) {
 		if e := list[1]; e.State != admin.NoMembers || e.Seen || !slices.Equal(e.NeverHeard, []string{"desk", "tablet"}) {
 			t.Errorf("got %+v", e)
 		}
-		report, err := o.Admin.Audit(t.Context())
+		report, err := o.Admin.Fleet.Audit(t.Context())
 		o.Check(err)
 		unheard := slices.DeleteFunc(slices.Clone(report.Rows), func(r admin.Row) bool { return r.Device != "laptop" || r.State != "never heard" })
 		if v, err := report.Check(o.Admin.Hubs().Root); err != nil || v.Evictions != 4 || v.Complete != 1 || len(unheard) != 2 {
@@ -188,13 +188,13 @@ func TestDevicesSearchAndOverview(t *testing.T) {
 		o.Evict("joanna lee", "lost")
 
 		for text, want := range map[string][]admin.User{"ANN": {{"anna", 1}, {"Joanna Lee", 2}}, "lee jo": {{"Joanna Lee", 2}}, "z": {}} {
-			if got, err := o.Admin.Search(t.Context(), text, 5); err != nil || !slices.Equal(got, want) {
+			if got, err := o.Admin.Fleet.Search(t.Context(), text, 5); err != nil || !slices.Equal(got, want) {
 				t.Errorf("%q finds %v, %v", text, got, err)
 			}
 		}
-		all, err := o.Admin.Devices(t.Context(), "")
+		all, err := o.Admin.Fleet.Devices(t.Context(), "")
 		o.Check(err)
-		own, err := o.Admin.Devices(t.Context(), "Joanna Lee")
+		own, err := o.Admin.Fleet.Devices(t.Context(), "Joanna Lee")
 		o.Check(err)
 		if away := own[0]; len(all) != 6 || !slices.Equal(all[:3], own) || away.Online || !away.LastContact.Equal(left) ||
 			away.SponsorName != "desk" || !own[1].Online || own[2].State != "evicted" {
@@ -202,7 +202,7 @@ func TestDevicesSearchAndOverview(t *testing.T) {
 		}
 		o.Ranked(d[0])[1].Stop()
 		o.Pass(2 * time.Second)
-		v, err := o.Admin.Overview(t.Context())
+		v, err := o.Admin.Fleet.Overview(t.Context())
 		if err != nil || v.Users != 3 || v.Devices != 5 || v.Online != 4 || len(v.Open) != 1 || len(v.Disagreeing) != 0 ||
 			len(v.Alone) != 1 || v.Alone[0].User != "anna" || v.Hubs[0].State == v.Hubs[1].State {
 			t.Fatalf("got %+v, %v", v, err)
@@ -214,17 +214,17 @@ func TestARevokedAdminIsRefusedAndItsEvictionsStand(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "a", "b", "c")
 		var file []byte
-		wantError(t, o.Admin.Add("sam", func([]byte) error { return errors.New("disk full") }), "disk full")
-		o.Check(o.Admin.Add("sam", func(f []byte) error { file = f; return nil }))
-		wantError(t, o.Admin.Add("Sam", nil), "already")
+		wantError(t, o.Admin.Colleagues.Add("sam", func([]byte) error { return errors.New("disk full") }), "disk full")
+		o.Check(o.Admin.Colleagues.Add("sam", func(f []byte) error { file = f; return nil }))
+		wantError(t, o.Admin.Colleagues.Add("Sam", nil), "already")
 		sam := o.Keep(admin.Accept(o.Config(t.TempDir()), file))
-		wantError(t, sam.Revoke(t.Context(), "Example"), "needs the root key")
-		wantError(t, o.Admin.Revoke(t.Context(), "Example"), "cannot be revoked")
-		_, err := sam.Evict(t.Context(), "ann", "b")
+		wantError(t, sam.Colleagues.Revoke(t.Context(), "Example"), "needs the root key")
+		wantError(t, o.Admin.Colleagues.Revoke(t.Context(), "Example"), "cannot be revoked")
+		_, err := sam.Evictor.Evict(t.Context(), "ann", "b")
 		o.Check(err)
 
-		o.Check(o.Admin.Revoke(t.Context(), "sam"))
-		_, err = sam.Evict(t.Context(), "ann", "c")
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		_, err = sam.Evictor.Evict(t.Context(), "ann", "c")
 		wantError(t, err, "revoked")
 
 		// Hubs that start again from their first configuration learn of it from the devices.
@@ -237,7 +237,7 @@ func TestARevokedAdminIsRefusedAndItsEvictionsStand(t *testing.T) {
 			h.Start()
 		}
 		o.Pass(3 * time.Second)
-		_, err = o.Keep(admin.Accept(o.Config(t.TempDir()), file)).Evict(t.Context(), "ann", "c")
+		_, err = o.Keep(admin.Accept(o.Config(t.TempDir()), file)).Evictor.Evict(t.Context(), "ann", "c")
 		wantError(t, err, "revoked")
 		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
 		if e := o.Eviction("ann"); e.By != "admin sam" || !d[0].Log().Live(d[2].ID) {
@@ -267,36 +267,36 @@ func TestApprovingAForgottenPhrase(t *testing.T) {
 			}
 		}
 		owners, code := ask(d[0])
-		if v, err := o.Admin.Overview(t.Context()); err != nil || len(v.Requests) != 2 {
+		if v, err := o.Admin.Fleet.Overview(t.Context()); err != nil || len(v.Requests) != 2 {
 			t.Fatalf("the status is %+v, %v", v, err)
 		}
 		wantRows(t, o, "request", "ann/desk//waiting", "ann/stolen//waiting")
 		for _, wrong := range []string{"", "0000", code + "0"} {
-			if _, err := o.Admin.FindRequest(t.Context(), "ann", "", wrong); !errors.Is(err, admin.ErrWrongCode) {
+			if _, err := o.Admin.Phrases.FindRequest(t.Context(), "ann", "", wrong); !errors.Is(err, admin.ErrWrongCode) {
 				t.Fatalf("the code %q gives %v", wrong, err)
 			}
 		}
-		_, err := o.Admin.FindRequest(t.Context(), "ann", "desk", thiefsCode)
+		_, err := o.Admin.Phrases.FindRequest(t.Context(), "ann", "desk", thiefsCode)
 		wantError(t, err, "is from stolen")
-		request, err := o.Admin.FindRequest(t.Context(), "ann", "", strings.ReplaceAll(code, "-", " "))
+		request, err := o.Admin.Phrases.FindRequest(t.Context(), "ann", "", strings.ReplaceAll(code, "-", " "))
 		if err != nil || !slices.Equal(request.Others, []string{"stolen"}) {
 			t.Fatalf("got %+v, %v", request, err)
 		}
-		accepted, err := o.Admin.Approve(t.Context(), request)
+		accepted, err := o.Admin.Phrases.Approve(t.Context(), request)
 		o.Check(err)
 		o.Pass(0)
 		if log := d[0].Log(); !accepted || !log.IsOwner(owners) || log.IsOwner(thiefs) || log.IsOwner(org.KeyOf(d[0].Owner)) || d[2].Requests() != nil {
 			t.Fatal("the wrong keys are the owner's, or a request still shows")
 		}
 		wantRows(t, o, "phrase", "ann/desk/admin Example/forgotten, and approved")
-		_, err = o.Admin.FindRequest(t.Context(), "ann", "", thiefsCode)
+		_, err = o.Admin.Phrases.FindRequest(t.Context(), "ann", "", thiefsCode)
 		wantError(t, err, "no such request")
 
 		_, code = ask(d[1])
-		request, err = o.Admin.FindRequest(t.Context(), "ann", "", code)
+		request, err = o.Admin.Phrases.FindRequest(t.Context(), "ann", "", code)
 		o.Check(err)
 		o.Evict("ann", "stolen")
-		_, err = o.Admin.Approve(t.Context(), request)
+		_, err = o.Admin.Phrases.Approve(t.Context(), request)
 		wantError(t, err, "no such request")
 	})
 }

@@ -22,22 +22,25 @@ type invitation struct {
 	Hubs []byte
 }
 
+// Colleagues adds, lists and revokes admins.
+type Colleagues struct{ base }
+
 // Add certifies another admin, and passes deliver the file for Accept, which
 // holds their private key. If deliver fails, the name stays free.
-func (a *Admin) Add(name string, deliver func(file []byte) error) error {
-	return a.home.locked(func() error {
-		k, err := a.rootKeys()
+func (co *Colleagues) Add(name string, deliver func(file []byte) error) error {
+	return co.self.home.locked(func() error {
+		k, err := co.self.rootKeys()
 		if err != nil {
 			return err
 		}
-		list, err := ReadHubs(string(a.home.dir))
+		list, err := ReadHubs(string(co.self.home.dir))
 		if err != nil {
 			return err
 		}
-		if err := a.register.Refresh(); err != nil {
+		if err := co.self.register.Refresh(); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(a.certified(name), a.register.IsAdmin) {
+		if slices.ContainsFunc(co.certified(name), co.self.register.IsAdmin) {
 			return fmt.Errorf("there is an admin called %q already: choose another name, or revoke that one first", name)
 		}
 		key := org.NewKey()
@@ -48,14 +51,14 @@ func (a *Admin) Add(name string, deliver func(file []byte) error) error {
 		body, err := cbor.Marshal(invitation{Keys: (&keys{Admin: key, Cert: cert.Marshal()}).marshal(), Hubs: list.Marshal()})
 		// Noted first, so that no admin exists who cannot be revoked by name.
 		k.Certified = append(k.Certified, cert.Marshal())
-		if err := errors.Join(err, a.home.saveKeys(k)); err != nil {
+		if err := errors.Join(err, co.self.home.saveKeys(k)); err != nil {
 			return err
 		}
 		if err := deliver(pem.EncodeToMemory(&pem.Block{Type: adminLabel, Bytes: body})); err != nil {
 			k.Certified = k.Certified[:len(k.Certified)-1]
-			return errors.Join(err, a.home.saveKeys(k))
+			return errors.Join(err, co.self.home.saveKeys(k))
 		}
-		return a.register.Take(org.CertNotice(cert))
+		return co.self.register.Take(org.CertNotice(cert))
 	})
 }
 
@@ -88,17 +91,17 @@ func parseInvitation(file []byte) (*keys, *org.HubList, error) {
 
 // Revoke makes the hubs refuse an admin. The records that it signed stay valid.
 // Announce says afterwards which hubs have yet to hear.
-func (a *Admin) Revoke(ctx context.Context, name string) error {
-	return a.publish(ctx, func(d *draft) error {
-		certs := a.certified(name)
+func (co *Colleagues) Revoke(ctx context.Context, name string) error {
+	return co.pool.publish(ctx, func(d *draft) error {
+		certs := co.certified(name)
 		if len(certs) == 0 {
 			return fmt.Errorf("no admin is called %q: `lockbox admin admins` lists them", name)
 		}
 		for _, cert := range certs {
-			if cert.Key == a.cert.Key {
+			if cert.Key == co.self.cert.Key {
 				return errors.New("the admin who holds the root key cannot be revoked")
 			}
-			if a.register.IsAdmin(cert) {
+			if co.self.register.IsAdmin(cert) {
 				d.Revoked = append(d.Revoked, cert.Key)
 			}
 		}
@@ -106,8 +109,8 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 	})
 }
 
-func (a *Admin) certified(name string) []*org.Cert {
-	return slices.DeleteFunc(a.register.Admins(), func(c *org.Cert) bool { return dossier.Fold(c.Name) != dossier.Fold(name) })
+func (co *Colleagues) certified(name string) []*org.Cert {
+	return slices.DeleteFunc(co.self.register.Admins(), func(c *org.Cert) bool { return dossier.Fold(c.Name) != dossier.Fold(name) })
 }
 
 // A Colleague is an admin, past or present.
@@ -119,14 +122,14 @@ type Colleague struct {
 }
 
 // Admins lists the organisation's admins. The error may be a *Partial.
-func (a *Admin) Admins(ctx context.Context) ([]Colleague, error) {
-	partial, err := a.consult(ctx)
+func (co *Colleagues) Admins(ctx context.Context) ([]Colleague, error) {
+	partial, err := co.pool.consult(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var admins []Colleague
-	for _, c := range a.register.Admins() {
-		admins = append(admins, Colleague{c.Name, c.Key.String(), !a.register.IsAdmin(c), c.Key == a.cert.Key})
+	for _, c := range co.self.register.Admins() {
+		admins = append(admins, Colleague{c.Name, c.Key.String(), !co.self.register.IsAdmin(c), c.Key == co.self.cert.Key})
 	}
 	return admins, partial.Err()
 }

@@ -44,18 +44,18 @@ type reply[T any] struct {
 }
 
 // ask makes one call to every hub. It fails only if none answers.
-func ask[T any](ctx context.Context, a *Admin, request wire.Message, n need) ([]reply[T], error) {
-	return each(ctx, a, n, func(ctx context.Context, c *wire.Caller) (*T, error) { return wire.Call[T](ctx, c, request) })
+func ask[T any](ctx context.Context, p *hubPool, request wire.Message, n need) ([]reply[T], error) {
+	return each(ctx, p, n, func(ctx context.Context, c *wire.Caller) (*T, error) { return wire.Call[T](ctx, c, request) })
 }
 
 // each is ask for an exchange of several calls.
-func each[T any](ctx context.Context, a *Admin, n need, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], error) {
-	return insist(ctx, a, 1, func() ([]reply[T], []error) { return round(ctx, a.connect(), n, quorum(a.Hubs()), exchange) })
+func each[T any](ctx context.Context, p *hubPool, n need, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], error) {
+	return insist(ctx, p, 1, func() ([]reply[T], []error) { return round(ctx, p.connect(), n, quorum(p.lists.Hubs()), exchange) })
 }
 
 // insist repeats a round of calls for a while, until it has enough replies. It
 // fails only if there are none.
-func insist[T any](ctx context.Context, a *Admin, enough int, round func() ([]reply[T], []error)) ([]reply[T], error) {
+func insist[T any](ctx context.Context, p *hubPool, enough int, round func() ([]reply[T], []error)) ([]reply[T], error) {
 	for deadline := time.Now().Add(hubWait); ; {
 		replies, failures := round()
 		denied := slices.IndexFunc(failures, func(err error) bool { return wire.Refused(err, wire.Denied) })
@@ -70,7 +70,7 @@ func insist[T any](ctx context.Context, a *Admin, enough int, round func() ([]re
 		default:
 			return nil, fmt.Errorf("%w: %s", ErrNoHub, strings.ReplaceAll(fmt.Sprint(errors.Join(failures...)), "\n", "; "))
 		}
-		for _, l := range a.connect() {
+		for _, l := range p.connect() {
 			pace.Poke(l.nudge)
 		}
 		pace.Sleep(ctx, redialPause)

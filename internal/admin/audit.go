@@ -71,36 +71,36 @@ func (r *Row) fields() []*string {
 
 // Audit makes a report from the verified logs and confirmations. The error may
 // be a *Partial, and then the report says so too.
-func (a *Admin) Audit(ctx context.Context) (*Report, error) {
-	if _, err := a.consult(ctx); err != nil {
+func (fl *Fleet) Audit(ctx context.Context) (*Report, error) {
+	if _, err := fl.pool.consult(ctx); err != nil {
 		return nil, err
 	}
-	c, err := a.takeCensus(ctx)
+	c, err := fl.logs.takeCensus(ctx)
 	if err == nil {
-		err = c.fetch(ctx, a, func(*counted) bool { return true })
+		err = c.fetch(ctx, fl.logs, func(*counted) bool { return true })
 	}
 	if err != nil {
 		return nil, err
 	}
 	var dossiers []*dossier.Dossier
 	for id := range c.circles {
-		if d := a.dossier(id); d.User() != "" {
+		if d := fl.logs.dossier(id); d.User() != "" {
 			dossiers = append(dossiers, d)
 		}
 	}
-	heard, err := a.testify(ctx, evictedHomes(dossiers))
+	heard, err := fl.locking.testify(ctx, evictedHomes(dossiers))
 	if err != nil {
 		return nil, err
 	}
-	rows := []Row{reportRow(a.cert, auditFormat, stamp(time.Now().Unix()))}
+	rows := []Row{reportRow(fl.self.cert, auditFormat, stamp(time.Now().Unix()))}
 	if c.partial != nil {
 		for _, hub := range c.partial.Absent {
 			rows = append(rows, absentRow(hub))
 		}
 	}
-	rows = append(rows, auditRows(auditFormat, dossiers, a.register.Notices())...)
+	rows = append(rows, auditRows(auditFormat, dossiers, fl.self.register.Notices())...)
 	rows = append(rows, heard.rows(dossiers)...)
-	signature := Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(a.key, auditMessage(rows)))}
+	signature := Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(fl.self.key, auditMessage(rows)))}
 	return &Report{append(rows, signature)}, c.partial.Err()
 }
 

@@ -19,7 +19,7 @@ func TestAnAuditReportProvesItself(t *testing.T) {
 		o.Circle("bob", "away", "lost")[0].Stop()
 		o.Evict("=cmd|' /c'", "@b")
 		o.Evict("bob", "lost")
-		report, err := o.Admin.Audit(t.Context())
+		report, err := o.Admin.Fleet.Audit(t.Context())
 		o.Check(err)
 		root := o.Admin.Hubs().Root
 
@@ -78,7 +78,7 @@ func TestNoAuditFromAHubThatMayLackEvictions(t *testing.T) {
 		o.Hubs[0].Start()
 		o.Pass(10 * time.Second)
 		o.Eviction("ann")
-		_, err := o.Admin.Audit(t.Context())
+		_, err := o.Admin.Fleet.Audit(t.Context())
 		wantError(t, err, "start another hub")
 	})
 }

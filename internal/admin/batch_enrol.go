@@ -40,7 +40,7 @@ func enrolmentName(user string) string {
 
 // EnrolAll writes an enrolment into dir for each row of a staff list. A bad row
 // does not stop the others, and a file from an earlier run is left as it is.
-func (a *Admin) EnrolAll(ctx context.Context, list io.Reader, dir string, lifetime time.Duration, dryRun bool) ([]Outcome, error) {
+func (st *Staff) EnrolAll(ctx context.Context, list io.Reader, dir string, lifetime time.Duration, dryRun bool) ([]Outcome, error) {
 	rows, err := sheet.Read(list, "user")
 	if err == nil && !dryRun {
 		err = os.MkdirAll(dir, 0o700)
@@ -57,7 +57,7 @@ func (a *Admin) EnrolAll(ctx context.Context, list io.Reader, dir string, lifeti
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			return a.enrolRows(part, dir, lifetime, dryRun)
+			return st.enrolRows(part, dir, lifetime, dryRun)
 		})
 	}
 	if err := work.Wait(); err != nil || dryRun {
@@ -67,23 +67,23 @@ func (a *Admin) EnrolAll(ctx context.Context, list io.Reader, dir string, lifeti
 }
 
 // enrolRows enrols some users in one notice.
-func (a *Admin) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Duration, dryRun bool) error {
+func (st *Staff) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Duration, dryRun bool) error {
 	var planned []*Outcome
 	var users []string
 	// Files that an older Lockbox wrote are entered as they are: undated, and with no end.
 	unlisted := org.Statement{Kind: org.Enrolled}
 	for _, rows := range byUser {
 		o, path := rows[0], filepath.Join(dir, enrolmentName(rows[0].User))
-		switch old, err := a.readEnrolment(path, o.User); {
+		switch old, err := st.readEnrolment(path, o.User); {
 		case err != nil:
 			o.fail(err)
-		case old == nil && a.hasLeft(o.User):
+		case old == nil && st.hasLeft(o.User):
 			o.fail(fmt.Errorf("%q has been offboarded: remove the row, or if they are back, enrol them by name", o.User))
 		case old == nil:
 			o.Result, o.File = Planned, path
 			planned, users = append(planned, o), append(users, o.User)
 		default:
-			entry := a.register.Entry(old.Cert)
+			entry := st.self.register.Entry(old.Cert)
 			if o.Result, o.File = Already, path; !entry.Open(time.Now()) {
 				o.Warnings = []string{path + " has expired or been ended. Delete it to have a new one written."}
 			}
@@ -96,14 +96,14 @@ func (a *Admin) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Duratio
 		}
 	}
 	if !dryRun && unlisted.Users != nil {
-		if err := a.register.Take(unlisted.SignAsAdmin(a.cert, a.key)); err != nil {
+		if err := st.self.register.Take(unlisted.SignAsAdmin(st.self.cert, st.self.key)); err != nil {
 			return err
 		}
 	}
 	if dryRun || users == nil {
 		return nil
 	}
-	files, err := a.EnrolEach(users, lifetime)
+	files, err := st.EnrolEach(users, lifetime)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (a *Admin) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Duratio
 }
 
 // readEnrolment returns the user's enrolment at path, or nil if there is no file.
-func (a *Admin) readEnrolment(path, user string) (*org.Enrolment, error) {
+func (st *Staff) readEnrolment(path, user string) (*org.Enrolment, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 { // A crash can leave an empty file.
 		return nil, nil
@@ -125,7 +125,7 @@ func (a *Admin) readEnrolment(path, user string) (*org.Enrolment, error) {
 		return nil, err
 	}
 	e, err := org.ParseEnrolment(data)
-	if err != nil || e.Cert.Root != a.cert.Root || dossier.Fold(e.Cert.Name) != dossier.Fold(user) {
+	if err != nil || e.Cert.Root != st.self.cert.Root || dossier.Fold(e.Cert.Name) != dossier.Fold(user) {
 		return nil, fmt.Errorf("%s exists and is not this user's enrolment: move it away", path)
 	}
 	return e, nil

@@ -26,7 +26,7 @@ type Plan struct {
 }
 
 // PlanEvictions finds the device of each row of a list. It changes nothing.
-func (a *Admin) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, error) {
+func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, error) {
 	outcomes, byUser, err := readList(list, "user", "device")
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func (a *Admin) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, error
 			n = quickHubs // A slow hub has had its chance.
 		}
 		p.mu.Unlock()
-		views, partial, err := a.gather(ctx, rows[0].User, n)
+		views, partial, err := ev.logs.gather(ctx, rows[0].User, n)
 		if err != nil && !errors.Is(err, ErrNoUser) && !IsPartial(err) {
 			return err
 		}
@@ -98,13 +98,13 @@ func (p *Plan) eachUser(ctx context.Context, f func(context.Context, []*Outcome)
 
 // EvictAll carries out a plan, and updates its outcomes. It also sends again
 // what an earlier run signed, in case that is still pending.
-func (a *Admin) EvictAll(ctx context.Context, p *Plan) error {
+func (ev *Evictor) EvictAll(ctx context.Context, p *Plan) error {
 	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
 		for _, o := range rows {
 			if o.Result != Planned && o.Result != Already {
 				continue
 			}
-			e, err := a.Evict(ctx, o.User, o.DeviceID)
+			e, err := ev.Evict(ctx, o.User, o.DeviceID)
 			if ctx.Err() != nil || errors.Is(err, ErrNoHub) || wire.Refused(err, wire.Denied) {
 				return errors.Join(err, ctx.Err())
 			} else if err != nil {

@@ -27,7 +27,7 @@ func TestEnrollingAStaffList(t *testing.T) {
 		const list = "Team;User\nx;ann@example.com\nx;../ann\nx;__ann\ny;\ny;ANN@example.com\ny;con\n"
 		dir := filepath.Join(t.TempDir(), "out")
 		enrol := func(dryRun bool) []admin.Outcome {
-			outcomes, err := o.Admin.EnrolAll(t.Context(), strings.NewReader(list), dir, admin.DefaultLifetime, dryRun)
+			outcomes, err := o.Admin.Staff.EnrolAll(t.Context(), strings.NewReader(list), dir, admin.DefaultLifetime, dryRun)
 			o.Check(err)
 			return outcomes
 		}
@@ -55,7 +55,7 @@ func TestRepeatingAListSparesTheReplacement(t *testing.T) {
 		o.Circle("bob", "b1", "b2", "b3")
 		const list = "user,device\nann,laptop\nbob,b2\nbob,b3\nBob,B2\nbob,b9\nzed,pc\n"
 		plan := func() *admin.Plan {
-			p, err := o.Admin.PlanEvictions(t.Context(), strings.NewReader(list))
+			p, err := o.Admin.Evictor.PlanEvictions(t.Context(), strings.NewReader(list))
 			o.Check(err)
 			return p
 		}
@@ -64,15 +64,15 @@ func TestRepeatingAListSparesTheReplacement(t *testing.T) {
 		if o.Pass(0); ann[0].Log().Len() != 2 {
 			t.Fatal("planning changed the log")
 		}
-		o.Check(o.Admin.EvictAll(t.Context(), p))
+		o.Check(o.Admin.Evictor.EvictAll(t.Context(), p))
 		wantResults(t, p.Outcomes, "done done done repeated bad bad")
 
 		o.Pass(0)
 		replacement := o.Join(ann[0], "laptop")
 		p = plan()
-		o.Check(o.Admin.EvictAll(t.Context(), p))
+		o.Check(o.Admin.Evictor.EvictAll(t.Context(), p))
 		wantResults(t, p.Outcomes, "bad already already repeated bad bad")
-		if all, err := o.Admin.Evictions(t.Context(), ""); len(all) != 3 || !replacement.Connected() {
+		if all, err := o.Admin.Evictor.Evictions(t.Context(), ""); len(all) != 3 || !replacement.Connected() {
 			t.Fatalf("the evictions are %+v, %v", all, err)
 		}
 	})
@@ -83,7 +83,7 @@ func TestAListWarnsOfTheLastDevice(t *testing.T) {
 		o.Circle("ann", "only")
 		o.Circle("bob", "b1", "b2") // Neither row alone would leave him with none.
 		o.Circle("cat", "c1", "c2", "c3")
-		p, err := o.Admin.PlanEvictions(t.Context(), strings.NewReader("user,device\nann,only\nbob,b1\nbob,b2\ncat,c3\n"))
+		p, err := o.Admin.Evictor.PlanEvictions(t.Context(), strings.NewReader("user,device\nann,only\nbob,b1\nbob,b2\ncat,c3\n"))
 		o.Check(err)
 		for _, row := range p.Outcomes {
 			if strings.Contains(strings.Join(row.Warnings, " "), "No member would be left") != (row.User != "cat") {

@@ -26,21 +26,21 @@ type counted struct {
 	disputed []dossier.Listing // those that differ from the first
 }
 
-func (a *Admin) takeCensus(ctx context.Context) (*census, error) {
+func (lib *library) takeCensus(ctx context.Context) (*census, error) {
 	c := &census{circles: map[circle.ID]*counted{}}
-	replies, err := each(ctx, a, everyHub, c.read)
+	replies, err := each(ctx, lib.pool, everyHub, c.read)
 	if err != nil {
 		return nil, err
 	}
-	c.partial = absent(a.Hubs(), replies)
+	c.partial = absent(lib.lists.Hubs(), replies)
 	for _, r := range replies {
 		c.hubs = append(c.hubs, r.caller)
 	}
-	if err := c.fetch(ctx, a, func(one *counted) bool { return one.disputed != nil }); err != nil {
+	if err := c.fetch(ctx, lib, func(one *counted) bool { return one.disputed != nil }); err != nil {
 		return nil, err
 	}
 	for id, one := range c.circles {
-		if d := a.dossier(id); one.disputed != nil && d.User() != "" {
+		if d := lib.dossier(id); one.disputed != nil && d.User() != "" {
 			told := append(one.disputed, one.Listing)
 			one.Listing = d.Listing(nil)
 			for _, l := range told {
@@ -87,15 +87,15 @@ func (c *census) add(hub *wire.Caller, listings []dossier.Listing) {
 
 // fetch merges every hub's dossier of some circles. It asks the hubs in turn, so
 // that each sends only what those before it lacked.
-func (c *census) fetch(ctx context.Context, a *Admin, wanted func(*counted) bool) error {
+func (c *census) fetch(ctx context.Context, lib *library, wanted func(*counted) bool) error {
 	for _, hub := range c.hubs {
 		var have []wire.Have
 		for id, one := range c.circles {
 			if wanted(one) && slices.Contains(one.sources, hub) {
-				have = append(have, wire.HaveOf(a.dossier(id)))
+				have = append(have, wire.HaveOf(lib.dossier(id)))
 			}
 		}
-		if err := a.fetchAll(ctx, map[*wire.Caller][]wire.Have{hub: have}); err != nil {
+		if err := lib.fetchAll(ctx, map[*wire.Caller][]wire.Have{hub: have}); err != nil {
 			return err
 		}
 	}

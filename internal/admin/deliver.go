@@ -24,36 +24,17 @@ const (
 	restockEvery = 2 * time.Second
 )
 
-// placements remembers circles' orders of the hubs, which cost a hash for each.
-type placements struct {
-	mu     sync.Mutex
-	list   *org.HubList
-	orders map[circle.ID][]uint8
-}
-
-func (p *placements) order(list *org.HubList, id circle.ID) []uint8 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.list != list {
-		p.list, p.orders = list, map[circle.ID][]uint8{}
-	}
-	if p.orders[id] == nil {
-		p.orders[id] = keepers.Order(list, id)
-	}
-	return p.orders[id]
-}
-
 // deliver calls the first three hubs in a circle's order that can be reached,
 // until as many have answered as make a record accepted.
-func (a *Admin) deliver(ctx context.Context, id circle.ID, request wire.Message) (replies []reply[wire.Done], failures []error) {
+func (p *hubPool) deliver(ctx context.Context, id circle.ID, request wire.Message) (replies []reply[wire.Done], failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	list, links := a.roster()
+	list, links := p.roster()
 	if links == nil {
-		return nil, []error{a.ctx.Err()}
+		return nil, []error{p.ctx.Err()}
 	}
 	results, running := make(chan reply[wire.Done], len(links)), 0
-	order := a.placements.order(list, id)
+	order := p.lists.placements.order(list, id)
 	callNext := func() {
 		if len(order) > 0 {
 			l := links[order[0]]
@@ -83,7 +64,7 @@ func (a *Admin) deliver(ctx context.Context, id circle.ID, request wire.Message)
 				if failures = append(failures, r.err); ctx.Err() == nil {
 					callNext()
 				}
-			} else if !a.accepts(id, r.addr) {
+			} else if !p.lists.accepts(id, r.addr) {
 				defer time.AfterFunc(secondWait, cancel).Stop()
 			} else if replies = append(replies, r); len(replies) >= quorum(list) {
 				cancel()
@@ -98,53 +79,53 @@ func (a *Admin) deliver(ctx context.Context, id circle.ID, request wire.Message)
 // assigned returns a test for the records that a hub should hold: those of the
 // circles that it keeps or, with standIn, for which it is one of the first three
 // that are connected.
-func (a *Admin) assigned(hub org.Hub, standIn bool) func(wire.Ref) bool {
-	list, links := a.roster()
+func (p *hubPool) assigned(hub org.Hub, standIn bool) func(wire.Ref) bool {
+	list, links := p.roster()
 	self := slices.Index(list.Hubs, hub)
 	reachable := func(place uint8) bool { return !standIn || int(place) == self || links[place].up() }
 	return func(ref wire.Ref) bool {
-		return links != nil && self >= 0 && slices.Contains(keepers.InReach(a.placements.order(list, ref.Circle), reachable), uint8(self))
+		return links != nil && self >= 0 && slices.Contains(keepers.InReach(p.lists.placements.order(list, ref.Circle), reachable), uint8(self))
 	}
 }
 
 // stock gives a hub the register, and its part of the ledger.
-func (a *Admin) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+func (p *hubPool) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error {
 	ledger, done := context.WithTimeout(ctx, ledgerLead)
 	notices := make(chan error)
 	go func() {
 		<-ledger.Done()
-		a.noticeTurns <- struct{}{} // Each holder's connection ends with ctx.
-		defer func() { <-a.noticeTurns }()
-		notices <- a.syncNotices(ctx, hub)
+		p.noticeTurns <- struct{}{} // Each holder's connection ends with ctx.
+		defer func() { <-p.noticeTurns }()
+		notices <- p.lists.syncNotices(ctx, hub)
 	}()
-	err := a.stockLedger(ctx, l, hub)
+	err := p.stockLedger(ctx, l, hub)
 	done()
 	return errors.Join(err, <-notices)
 }
 
 // stockLedger gives a hub its part of the ledger: first as a keeper, and then, once
 // the other hubs have had a moment to answer, as a stand-in.
-func (a *Admin) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller) error {
-	if err := a.ledger.refill(ctx, hub, a.assigned(l.hub, false)); err != nil || len(a.Hubs().Hubs) <= keepers.Count {
+func (p *hubPool) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+	if err := p.self.ledger.refill(ctx, hub, p.assigned(l.hub, false)); err != nil || len(p.lists.Hubs().Hubs) <= keepers.Count {
 		return err
 	}
 	trying, cancel := context.WithTimeout(ctx, standInWait)
 	defer cancel()
 	var tries sync.WaitGroup
-	for _, other := range a.connect() {
+	for _, other := range p.connect() {
 		if !other.up() {
 			tries.Go(func() { _, _ = other.get(trying) }) // Its state is what counts.
 		}
 	}
-	if tries.Wait(); a.absentees() == "" {
+	if tries.Wait(); p.absentees() == "" {
 		return nil
 	}
-	return a.ledger.refill(ctx, hub, a.assigned(l.hub, true))
+	return p.self.ledger.refill(ctx, hub, p.assigned(l.hub, true))
 }
 
 // absentees names the hubs that are not connected.
-func (a *Admin) absentees() (addrs string) {
-	for _, l := range a.connect() {
+func (p *hubPool) absentees() (addrs string) {
+	for _, l := range p.connect() {
 		if !l.up() {
 			addrs += l.hub.Addr + " "
 		}
@@ -154,13 +135,13 @@ func (a *Admin) absentees() (addrs string) {
 
 // keepStocked repeats stock whenever the hubs in reach have changed, until the
 // connection ends. It calls stocked after the first time.
-func (a *Admin) keepStocked(ctx context.Context, l *hubLink, hub *wire.Caller, stocked func()) {
+func (p *hubPool) keepStocked(ctx context.Context, l *hubLink, hub *wire.Caller, stocked func()) {
 	var list *org.HubList
 	var absent string
 	for {
-		if now, absentNow := a.Hubs(), a.absentees(); now != list || absentNow != absent {
+		if now, absentNow := p.lists.Hubs(), p.absentees(); now != list || absentNow != absent {
 			list, absent = now, absentNow
-			_ = a.stock(ctx, l, hub) // It is tried on each connection, and Refill reports errors.
+			_ = p.stock(ctx, l, hub) // It is tried on each connection, and Refill reports errors.
 			stocked()
 		}
 		select {

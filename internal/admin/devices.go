@@ -42,12 +42,19 @@ func (d Device) UnseenFor(span time.Duration) bool {
 	return d.State == circle.Member.String() && !d.Online && time.Since(cmp.Or(d.LastContact, d.Joined)) >= span
 }
 
+// Fleet lists, searches and audits the organisation's devices and hubs.
+type Fleet struct {
+	base
+	evictor *Evictor
+	locking *Locking
+}
+
 // Devices lists a user's devices from their verified logs. With no user it
 // lists the whole fleet, on the hubs' word. The error may be a *Partial.
-func (a *Admin) Devices(ctx context.Context, user string) ([]Device, error) {
+func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
 	devices := []Device{}
 	if user == "" {
-		c, err := a.takeCensus(ctx)
+		c, err := fl.logs.takeCensus(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +63,7 @@ func (a *Admin) Devices(ctx context.Context, user string) ([]Device, error) {
 		}
 		return sortedDevices(devices), c.partial.Err()
 	}
-	views, partial, err := a.gather(ctx, user, everyHub)
+	views, partial, err := fl.logs.gather(ctx, user, everyHub)
 	if err != nil {
 		return nil, err
 	}

@@ -29,13 +29,20 @@ const (
 	EnrolmentEnded   = "ended"
 )
 
+// Staff enrols users, and offboards those who leave.
+type Staff struct {
+	base
+	fleet   *Fleet
+	evictor *Evictor
+}
+
 // Enrol is EnrolFor with the default lifetime.
-func (a *Admin) Enrol(user string) ([]byte, error) { return a.EnrolFor(user, DefaultLifetime) }
+func (st *Staff) Enrol(user string) ([]byte, error) { return st.EnrolFor(user, DefaultLifetime) }
 
 // EnrolFor returns a user's enrolment file. It needs no hub, but hubs enforce the
 // lifetime only once they have heard of it: see Announce.
-func (a *Admin) EnrolFor(user string, lifetime time.Duration) ([]byte, error) {
-	files, err := a.EnrolEach([]string{user}, lifetime)
+func (st *Staff) EnrolFor(user string, lifetime time.Duration) ([]byte, error) {
+	files, err := st.EnrolEach([]string{user}, lifetime)
 	if err != nil {
 		return nil, err
 	}
@@ -43,23 +50,23 @@ func (a *Admin) EnrolFor(user string, lifetime time.Duration) ([]byte, error) {
 }
 
 // EnrolEach returns a file for each user, once the register has them all.
-func (a *Admin) EnrolEach(users []string, lifetime time.Duration) (files [][]byte, err error) {
-	if !a.register.IsAdmin(a.cert) {
+func (st *Staff) EnrolEach(users []string, lifetime time.Duration) (files [][]byte, err error) {
+	if !st.self.register.IsAdmin(st.self.cert) {
 		return nil, errors.New("this admin has been revoked")
 	}
 	notice := org.Statement{Kind: org.Enrolled, Time: time.Now().Unix(), Expires: time.Now().Add(lifetime).Unix()}
 	for _, user := range users {
-		e, err := org.Enrol(rand.Reader, a.cert, a.key, user, a.Hubs())
+		e, err := org.Enrol(rand.Reader, st.self.cert, st.self.key, user, st.lists.Hubs())
 		if err != nil {
 			return nil, err
 		}
 		e.Expires = time.Unix(notice.Expires, 0)
 		files, notice.Users = append(files, e.Marshal()), append(notice.Users, org.Enrollee{Name: user, Key: e.Cert.Key})
-		for _, ending := range a.register.Endings(user) { // Another admin's clock may be ahead.
+		for _, ending := range st.self.register.Endings(user) { // Another admin's clock may be ahead.
 			notice.Time = max(notice.Time, ending.Time)
 		}
 	}
-	return files, a.register.Take(notice.SignAsAdmin(a.cert, a.key))
+	return files, st.self.register.Take(notice.SignAsAdmin(st.self.cert, st.self.key))
 }
 
 // An Enrolment is one that the register knows of.
@@ -78,12 +85,12 @@ func (e Enrolment) NeverStarted() bool { return !e.Started && e.State != Enrolme
 
 // Enrolments lists a user's enrolments or, with no user, everyone's. The error
 // may be a *Partial.
-func (a *Admin) Enrolments(ctx context.Context, user string) ([]Enrolment, error) {
-	if _, err := a.consult(ctx); err != nil {
+func (st *Staff) Enrolments(ctx context.Context, user string) ([]Enrolment, error) {
+	if _, err := st.pool.consult(ctx); err != nil {
 		return nil, err
 	}
-	devices, err := a.Devices(ctx, user)
-	known := a.register.Entries(user)
+	devices, err := st.fleet.Devices(ctx, user)
+	known := st.self.register.Entries(user)
 	if len(known) > 0 && errors.Is(err, ErrNoUser) {
 		err = nil
 	}
@@ -126,18 +133,18 @@ type Ending struct {
 // one whose id starts with id, or else all, even those that the register does
 // not list. The error may be a *Partial, and then a circle that only an absent
 // hub knows is shut out until this is run again.
-func (a *Admin) EndEnrolments(ctx context.Context, user, id string) (Ending, error) {
+func (st *Staff) EndEnrolments(ctx context.Context, user, id string) (Ending, error) {
 	if err := org.CheckName(user); err != nil {
 		return Ending{}, err
 	}
-	views, partial, err := a.circlesOf(ctx, user)
+	views, partial, err := st.logs.circlesOf(ctx, user)
 	if err == nil {
-		_, err = a.consult(ctx)
+		_, err = st.pool.consult(ctx)
 	}
 	if err != nil {
 		return Ending{}, err
 	}
-	notice := a.endingOf(org.Ended, user)
+	notice := st.endingOf(org.Ended, user)
 	if id != "" {
 		notice.Earlier = false
 		notice.Keys = slices.DeleteFunc(notice.Keys, func(k org.Key) bool {
@@ -149,11 +156,11 @@ func (a *Admin) EndEnrolments(ctx context.Context, user, id string) (Ending, err
 	}
 	for _, v := range views {
 		// What an offboarding shut out stays out.
-		if last := a.register.Entry(v.Log.Enrolment()).Ending; last == nil || last.Kind != org.Offboarded || a.register.CheckEnded(v.Log) == nil {
+		if last := st.self.register.Entry(v.Log.Enrolment()).Ending; last == nil || last.Kind != org.Offboarded || st.self.register.CheckEnded(v.Log) == nil {
 			notice.Kept = append(notice.Kept, v.Log.ID())
 		}
 	}
-	if err := a.register.Take(notice.SignAsAdmin(a.cert, a.key)); err != nil {
+	if err := st.self.register.Take(notice.SignAsAdmin(st.self.cert, st.self.key)); err != nil {
 		return Ending{}, err
 	}
 	return Ending{user, len(notice.Keys), len(notice.Kept)}, partial.Err()
@@ -161,22 +168,13 @@ func (a *Admin) EndEnrolments(ctx context.Context, user, id string) (Ending, err
 
 // endingOf drafts a notice that ends all of a user's enrolments, and follows
 // every earlier one that does.
-func (a *Admin) endingOf(kind org.NoticeKind, user string) org.Statement {
+func (st *Staff) endingOf(kind org.NoticeKind, user string) org.Statement {
 	notice := org.Statement{Kind: kind, Time: time.Now().Unix(), User: user, Earlier: true}
-	for _, e := range a.register.Entries(user) {
+	for _, e := range st.self.register.Entries(user) {
 		notice.Keys = append(notice.Keys, e.Key)
 	}
-	for _, earlier := range a.register.Endings(user) {
+	for _, earlier := range st.self.register.Endings(user) {
 		notice.Time = max(notice.Time, earlier.Time+1)
 	}
 	return notice
-}
-
-// circlesOf is gather for a user who may have no circle.
-func (a *Admin) circlesOf(ctx context.Context, user string) ([]*view, *Partial, error) {
-	views, partial, err := a.gather(ctx, user, everyHub)
-	if errors.Is(err, ErrNoUser) || IsPartial(err) {
-		err = nil
-	}
-	return views, partial, err
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"lockbox/internal/circle"
-	"lockbox/internal/hub/dossier"
-	"lockbox/internal/hub/wire"
 )
 
 // A Preview says what evicting a device would do.
@@ -21,9 +19,12 @@ type Preview struct {
 	Doubtful  bool     `json:"doubtful,omitempty"` // as in Eviction
 }
 
+// An Evictor evicts devices, and follows each eviction to its end.
+type Evictor struct{ base }
+
 // Preview changes nothing. Evict Target.ID afterwards, so as to get that device.
-func (a *Admin) Preview(ctx context.Context, user, nameOrID string) (*Preview, error) {
-	t, partial, err := a.find(ctx, user, nameOrID)
+func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview, error) {
+	t, partial, err := ev.logs.find(ctx, user, nameOrID)
 	if err != nil {
 		return nil, err
 	}
@@ -69,36 +70,36 @@ func (t target) preview(alsoGoing []string) *Preview {
 // reaches the others when they are back. Evicting a device again signs nothing.
 //
 // The result is Doubtful if an absent hub could know that it is the wrong answer.
-func (a *Admin) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
-	t, partial, err := a.find(ctx, user, nameOrID)
+func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
+	t, partial, err := ev.logs.find(ctx, user, nameOrID)
 	if err != nil {
 		return Eviction{}, err
 	}
-	e, err := a.evict(ctx, t)
+	e, err := ev.evict(ctx, t)
 	e.Partial, e.Doubtful = partial, t.doubtful(nameOrID, partial)
 	return e, err
 }
 
-func (a *Admin) evict(ctx context.Context, t target) (Eviction, error) {
+func (ev *Evictor) evict(ctx context.Context, t target) (Eviction, error) {
 	log, id := t.Log, t.lastEviction()
 	if t.device.State != circle.Evicted {
-		draft, err := log.AdminEvict(t.device.ID, a.cert)
+		draft, err := log.AdminEvict(t.device.ID, ev.self.cert)
 		if err != nil {
 			return Eviction{}, err
 		}
 		draft.Time = time.Now().Unix()
-		if log, err = log.Add(draft, a.key); err != nil {
+		if log, err = log.Add(draft, ev.self.key); err != nil {
 			return Eviction{}, err
 		}
 		id = draft.ID()
 	}
-	hubs, err := a.submit(ctx, log, id)
+	hubs, err := ev.logs.submit(ctx, log, id)
 	if err != nil {
 		return Eviction{}, err
 	}
 	v := *t.view
-	v.Dossier, v.holders = a.dossier(log.ID()), map[circle.RecordID]int{id: hubs}
-	evictions := a.evictions(&v)
+	v.Dossier, v.holders = ev.logs.dossier(log.ID()), map[circle.RecordID]int{id: hubs}
+	evictions := ev.evictions(&v)
 	return evictions[slices.IndexFunc(evictions, func(e Eviction) bool { return e.ID == id.String() })], nil
 }
 
@@ -110,25 +111,4 @@ func (t target) lastEviction() (id circle.RecordID) {
 		}
 	}
 	return id
-}
-
-// submit enters a record in the ledger, sends its log to its keepers, and returns
-// how many have made it durable. Once it is in the ledger it will be delivered,
-// so only a refusal is an error.
-func (a *Admin) submit(ctx context.Context, log *circle.Log, id circle.RecordID) (hubs int, err error) {
-	if err := a.ledger.add(log, id); err != nil {
-		return 0, fmt.Errorf("write the ledger: %w", err)
-	}
-	u := dossier.Update{Circle: log.ID(), Records: log.Since(nil)}
-	replies, err := insist(ctx, a, quorum(a.Hubs()), func() ([]reply[wire.Done], []error) {
-		return a.deliver(ctx, log.ID(), &wire.Submit{Updates: []dossier.Update{u}})
-	})
-	if wire.Refused(err, wire.Denied) {
-		return 0, err
-	}
-	a.merge(u)
-	if len(replies) >= quorum(a.Hubs()) {
-		a.ledger.markAccepted(wire.Ref{Circle: log.ID(), Record: id})
-	}
-	return len(replies), nil
 }

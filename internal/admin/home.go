@@ -135,11 +135,3 @@ func (h home) saveHubs(list *org.HubList) error {
 		return disk.WriteFile(h.dir, hubsFile, list.Marshal())
 	})
 }
-
-func (a *Admin) rootKeys() (*keys, error) {
-	k, err := a.home.keys()
-	if err == nil && len(k.Root) == 0 {
-		err = errors.New("this needs the root key: run it in the home that `lockbox admin init` made")
-	}
-	return k, err
-}

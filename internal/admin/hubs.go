@@ -46,18 +46,24 @@ func findHub(list *org.HubList, addr string) (int, error) {
 	return 0, fmt.Errorf("%s is not in the hub list, which has %q", addr, addrs)
 }
 
+// An Operator configures the hubs, changes their list and refills them.
+type Operator struct {
+	base
+	locking *Locking
+}
+
 // HubConfig returns the file that a listed hub starts from.
-func (a *Admin) HubConfig(addr string) ([]byte, error) {
-	k, err := a.rootKeys()
+func (op *Operator) HubConfig(addr string) ([]byte, error) {
+	k, err := op.self.rootKeys()
 	if err != nil {
 		return nil, err
 	}
-	list := a.Hubs()
+	list := op.lists.Hubs()
 	i, err := findHub(list, addr)
 	if err != nil {
 		return nil, err
 	}
-	for _, change := range a.register.Changes() {
+	for _, change := range op.self.register.Changes() {
 		k.Hubs = append(k.Hubs, hubKey(k.Root, change.Salt, addr))
 	}
 	for _, key := range k.Hubs {
@@ -69,11 +75,11 @@ func (a *Admin) HubConfig(addr string) ([]byte, error) {
 }
 
 // ChangeHubs removes and adds hubs in one new list. An address in both gets a new key.
-func (a *Admin) ChangeHubs(ctx context.Context, remove, add []string) error {
+func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error {
 	// Before, for a hub that has come up since the last change, and after, for this one.
-	a.moveShares(ctx)
-	defer a.moveShares(ctx)
-	return a.publish(ctx, func(d *draft) error {
+	op.locking.moveShares(ctx)
+	defer op.locking.moveShares(ctx)
+	return op.pool.publish(ctx, func(d *draft) error {
 		list := &d.HubList
 		for _, addr := range remove {
 			i, err := findHub(list, addr)
@@ -113,3 +119,24 @@ func keepsLogs(last, next *org.HubList, running []reply[bool]) error {
 	}
 	return nil
 }
+
+// Refill waits until every hub that can be reached holds its part of the ledger, and
+// returns how many those are. Any other call starts the same work, but does not
+// wait for much of it.
+func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
+	var errs []error
+	for _, l := range op.pool.connect() {
+		caller, err := l.get(ctx)
+		if err == nil {
+			err = op.pool.stock(ctx, l, caller)
+		}
+		if errs = append(errs, err); err == nil {
+			hubs++
+		}
+	}
+	return hubs, errors.Join(errs...)
+}
+
+// Announce gives each hub the notices that it lacks, and takes those that this
+// home does. It tries once, and returns nil if every hub has them all on disk.
+func (op *Operator) Announce(ctx context.Context) *Unheard { return op.pool.announce(ctx) }

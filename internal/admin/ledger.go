@@ -123,20 +123,3 @@ func (l ledger) read(ref wire.Ref) (dossier.Update, error) {
 	}
 	return dossier.Update{Circle: log.ID(), Records: log.Since(nil)}, nil
 }
-
-// Refill waits until every hub that can be reached holds its part of the ledger, and
-// returns how many those are. Any other call starts the same work, but does not
-// wait for much of it.
-func (a *Admin) Refill(ctx context.Context) (hubs int, err error) {
-	var errs []error
-	for _, l := range a.connect() {
-		caller, err := l.get(ctx)
-		if err == nil {
-			err = a.stock(ctx, l, caller)
-		}
-		if errs = append(errs, err); err == nil {
-			hubs++
-		}
-	}
-	return hubs, errors.Join(errs...)
-}

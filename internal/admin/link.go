@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/hub/wire"
+	"lockbox/internal/link"
 	"lockbox/internal/org"
 	"lockbox/internal/pace"
 )
@@ -79,73 +79,79 @@ func (l *hubLink) up() bool {
 	return l.caller != nil || l.stocking
 }
 
+// A hubPool keeps a connection to each listed hub, and keeps the hubs stocked from the ledger.
+type hubPool struct {
+	self        *credentials
+	lists       *hubLists
+	network     link.Network
+	noticeTurns chan struct{}
+
+	ctx    context.Context // ends on close
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mu      sync.Mutex
+	links   map[org.Hub]*hubLink
+	linked  *org.HubList // the list that links follows
+	ordered []*hubLink   // in its order
+}
+
+func newHubPool(self *credentials, lists *hubLists, network link.Network) *hubPool {
+	p := &hubPool{self: self, lists: lists, network: network, noticeTurns: make(chan struct{}, noticesAtOnce), links: map[org.Hub]*hubLink{}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+func (p *hubPool) close() {
+	p.mu.Lock() // No link starts after this.
+	p.cancel()
+	p.mu.Unlock()
+	p.tasks.Wait()
+}
+
 // connect returns a link to each listed hub, starting those that are not running.
-func (a *Admin) connect() []*hubLink {
-	_, links := a.roster()
+func (p *hubPool) connect() []*hubLink {
+	_, links := p.roster()
 	return links
 }
 
 // roster is connect, with the list whose order the links have.
-func (a *Admin) roster() (list *org.HubList, links []*hubLink) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.ctx.Err() != nil {
-		return a.list, nil
+func (p *hubPool) roster() (list *org.HubList, links []*hubLink) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if list = p.lists.Hubs(); p.ctx.Err() != nil {
+		return list, nil
 	}
-	if a.linked == a.list {
-		return a.list, a.ordered
+	if p.linked == list {
+		return list, p.ordered
 	}
-	for hub, l := range a.links {
-		if !slices.Contains(a.list.Hubs, hub) {
+	for hub, l := range p.links {
+		if !slices.Contains(list.Hubs, hub) {
 			l.stop()
-			delete(a.links, hub)
+			delete(p.links, hub)
 		}
 	}
-	for _, hub := range a.list.Hubs {
-		if a.links[hub] == nil {
-			ctx, stop := context.WithCancel(a.ctx)
+	for _, hub := range list.Hubs {
+		if p.links[hub] == nil {
+			ctx, stop := context.WithCancel(p.ctx)
 			l := &hubLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
-			a.links[hub] = l
-			a.tasks.Go(func() { a.keep(ctx, l) })
+			p.links[hub] = l
+			p.tasks.Go(func() { p.keep(ctx, l) })
 		}
-		links = append(links, a.links[hub])
+		links = append(links, p.links[hub])
 	}
-	a.linked, a.ordered = a.list, links
-	return a.list, links
+	p.linked, p.ordered = list, links
+	return list, links
 }
 
-// learn takes a hub list that a hub has sent.
-func (a *Admin) learn(data []byte) {
-	if list, err := org.ParseHubList(data); err == nil {
-		a.adopt(list)
-	}
-}
-
-// adopt keeps a list's revocations, and the list if it is newer. What cannot be
-// saved is learnt again next time.
-func (a *Admin) adopt(list *org.HubList) {
-	_ = a.register.Note(list)
-	allowed := a.register.Allows(list)
-	if allowed && list.Replaces(a.Hubs()) {
-		_ = a.home.saveHubs(list)
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if allowed && list.Replaces(a.list) {
-		a.list = list
-	} else if list.Root == a.list.Root && list.Serial >= a.list.Serial && !bytes.Equal(list.Marshal(), a.list.Marshal()) {
-		a.rival = max(a.rival, list.Serial)
-	}
-}
-
-func (a *Admin) keep(ctx context.Context, l *hubLink) {
+func (p *hubPool) keep(ctx context.Context, l *hubLink) {
 	for pause := redialPause; ctx.Err() == nil; pause = min(2*pause, lastRedial) {
 		began := time.Now()
-		hello := &wire.Admin{Hubs: a.Hubs().Marshal(), Cert: a.cert.Marshal()}
-		conn, _, err := wire.Open[wire.Done](ctx, a.network, a.key, l.hub, nil, hello, a.learn)
+		hello := &wire.Admin{Hubs: p.lists.Hubs().Marshal(), Cert: p.self.cert.Marshal()}
+		conn, _, err := wire.Open[wire.Done](ctx, p.network, p.self.key, l.hub, nil, hello, p.lists.learn)
 		slow := time.Since(began) > lateWait
 		if err == nil {
-			err, pause = a.hold(ctx, l, conn), redialPause
+			err, pause = p.hold(ctx, l, conn), redialPause
 			slow = errors.Is(err, os.ErrDeadlineExceeded)
 		}
 		l.set(nil, err, slow)
@@ -159,11 +165,11 @@ func (a *Admin) keep(ctx context.Context, l *hubLink) {
 }
 
 // hold offers a connection for calls until it ends.
-func (a *Admin) hold(ctx context.Context, l *hubLink, conn *wire.Conn) error {
+func (p *hubPool) hold(ctx context.Context, l *hubLink, conn *wire.Conn) error {
 	caller := wire.NewCaller(conn, func(m wire.Message) error {
 		hubs, err := wire.As[wire.Hubs](m, nil)
 		if err == nil {
-			a.learn(hubs.List)
+			p.lists.learn(hubs.List)
 		}
 		return err
 	})
@@ -172,7 +178,7 @@ func (a *Admin) hold(ctx context.Context, l *hubLink, conn *wire.Conn) error {
 	l.mu.Lock()
 	l.stocking = true
 	l.mu.Unlock()
-	a.tasks.Go(func() { a.keepStocked(ctx, l, caller, sync.OnceFunc(func() { close(refilled) })) })
+	p.tasks.Go(func() { p.keepStocked(ctx, l, caller, sync.OnceFunc(func() { close(refilled) })) })
 	select {
 	case <-refilled:
 	case <-time.After(refillWait):

@@ -75,14 +75,14 @@ func (t *testimony) add(signed share.Signed[share.Account]) {
 }
 
 // HasPolicy reports whether an unlock policy is known ever to have been set.
-func (a *Admin) HasPolicy() bool { return a.register.Policy() != nil }
+func (lk *Locking) HasPolicy() bool { return lk.self.register.Policy() != nil }
 
 // testify asks every hub about some homes. It returns nil if there has never been a policy.
-func (a *Admin) testify(ctx context.Context, homes []share.Home) (*testimony, error) {
-	if !a.HasPolicy() {
+func (lk *Locking) testify(ctx context.Context, homes []share.Home) (*testimony, error) {
+	if !lk.HasPolicy() {
 		return nil, nil
 	}
-	replies, err := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Shares, error) {
+	replies, err := each(ctx, lk.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Shares, error) {
 		all := &wire.Shares{}
 		for batch := range slices.Chunk(homes, accountBatch) {
 			page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: batch})
@@ -93,7 +93,7 @@ func (a *Admin) testify(ctx context.Context, homes []share.Home) (*testimony, er
 		}
 		return all, nil
 	})
-	t := &testimony{list: a.Hubs(), accounts: map[share.Home][]share.Signed[share.Account]{}}
+	t := &testimony{list: lk.lists.Hubs(), accounts: map[share.Home][]share.Signed[share.Account]{}}
 	for _, r := range replies {
 		for _, held := range r.value.Held {
 			t.add(held.Account)
@@ -161,11 +161,11 @@ func summarise(f share.Finding, at func(share.Time) string) (state, summary stri
 
 // Locks describes each of a user's devices, or the one that is named. There are
 // none if the organisation has never had a policy. The error may be a *Partial.
-func (a *Admin) Locks(ctx context.Context, user, nameOrID string) ([]Lock, error) {
+func (lk *Locking) Locks(ctx context.Context, user, nameOrID string) ([]Lock, error) {
 	if user == "" {
 		return nil, ErrNoUser
 	}
-	views, partial, err := a.gather(ctx, user, everyHub)
+	views, partial, err := lk.logs.gather(ctx, user, everyHub)
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +186,7 @@ func (a *Admin) Locks(ctx context.Context, user, nameOrID string) ([]Lock, error
 	for _, t := range targets {
 		homes = append(homes, share.HomeOf(t.Log.ID(), t.device.ID))
 	}
-	heard, err := a.testify(ctx, homes)
+	heard, err := lk.testify(ctx, homes)
 	if err != nil || heard == nil {
 		return []Lock{}, err
 	}

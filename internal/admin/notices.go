@@ -26,43 +26,21 @@ func (u *Unheard) Error() string {
 	return fmt.Sprintf("yet to hear of this: %s; a hub does so as soon as it reaches another", strings.Join(u.Hubs, ", "))
 }
 
-// Announce gives each hub the notices that it lacks, and takes those that this
-// home does. It tries once, and returns nil if every hub has them all on disk.
-func (a *Admin) Announce(ctx context.Context) *Unheard {
+// announce is Operator.Announce.
+func (p *hubPool) announce(ctx context.Context) *Unheard {
 	ctx, cancel := context.WithTimeout(ctx, announceWait)
 	defer cancel()
-	replies, _ := round(ctx, a.connect(), everyHub, 1, a.tell)
-	if p := absent(a.Hubs(), replies); p != nil {
-		return &Unheard{Hubs: p.Absent, All: len(p.Absent) == p.Hubs}
+	replies, _ := round(ctx, p.connect(), everyHub, 1, p.lists.tell)
+	if partial := absent(p.lists.Hubs(), replies); partial != nil {
+		return &Unheard{Hubs: partial.Absent, All: len(partial.Absent) == partial.Hubs}
 	}
 	return nil
 }
 
 // consult brings the register up to date, and fails if no hub answers.
-func (a *Admin) consult(ctx context.Context) (*Partial, error) {
-	replies, err := each(ctx, a, everyHub, a.tell)
-	return absent(a.Hubs(), replies), err
-}
-
-func (a *Admin) tell(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
-	if hub.Version1() {
-		return nil, errors.New("a hub runs an older Lockbox: upgrade the hubs first")
-	}
-	return &wire.Done{}, a.syncNotices(ctx, hub)
-}
-
-// syncNotices leaves the same notices here and on a hub, and the list that they call for.
-func (a *Admin) syncNotices(ctx context.Context, hub *wire.Caller) error {
-	if err := errors.Join(a.register.Refresh(), a.register.Sync(ctx, hub)); err != nil {
-		return err
-	}
-	for _, change := range a.register.Changes() {
-		a.adopt(change.List)
-	}
-	if mended, err := a.mend(); err != nil || !mended {
-		return err
-	}
-	return a.register.Sync(ctx, hub)
+func (p *hubPool) consult(ctx context.Context) (*Partial, error) {
+	replies, err := each(ctx, p, everyHub, p.lists.tell)
+	return absent(p.lists.Hubs(), replies), err
 }
 
 // IsWaiting reports whether err is owed only to hubs that are out of reach.

@@ -35,22 +35,22 @@ type Leaver struct {
 }
 
 // PreviewOffboarding says what offboarding a user would do. It changes nothing.
-func (a *Admin) PreviewOffboarding(ctx context.Context, user string) (*Leaver, error) {
+func (st *Staff) PreviewOffboarding(ctx context.Context, user string) (*Leaver, error) {
 	if err := org.CheckName(user); err != nil {
 		return nil, err
 	}
-	if _, err := a.consult(ctx); err != nil {
+	if _, err := st.pool.consult(ctx); err != nil {
 		return nil, err
 	}
-	return a.leaver(ctx, user)
+	return st.leaver(ctx, user)
 }
 
-func (a *Admin) leaver(ctx context.Context, user string) (*Leaver, error) {
-	views, partial, err := a.circlesOf(ctx, user)
+func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
+	views, partial, err := st.logs.circlesOf(ctx, user)
 	if err != nil {
 		return nil, err
 	}
-	entries, endings := a.register.Entries(user), a.register.Endings(user)
+	entries, endings := st.self.register.Entries(user), st.self.register.Endings(user)
 	switch {
 	case len(views)+len(entries)+len(endings) > 0:
 	case partial != nil:
@@ -65,7 +65,7 @@ func (a *Admin) leaver(ctx context.Context, user string) (*Leaver, error) {
 			return d.State == circle.Evicted.String() || d.State == circle.Left.String()
 		})...)
 	}
-	last, returned := a.lastOffboarding(user)
+	last, returned := st.lastOffboarding(user)
 	l.returned, l.shutOut = returned, last != nil && !returned && last == endings[len(endings)-1]
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
 	l.Devices, l.Already = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
@@ -73,42 +73,42 @@ func (a *Admin) leaver(ctx context.Context, user string) (*Leaver, error) {
 }
 
 // lastOffboarding returns a user's last offboarding, if any, and whether they have been enrolled since.
-func (a *Admin) lastOffboarding(user string) (last *org.Notice, returned bool) {
-	for _, n := range a.register.Endings(user) {
+func (st *Staff) lastOffboarding(user string) (last *org.Notice, returned bool) {
+	for _, n := range st.self.register.Endings(user) {
 		if n.Kind == org.Offboarded {
 			last = n
 		}
 	}
-	return last, last != nil && slices.ContainsFunc(a.register.Entries(user), func(e register.Entry) bool {
+	return last, last != nil && slices.ContainsFunc(st.self.register.Entries(user), func(e register.Entry) bool {
 		return e.Time >= last.Time && !slices.Contains(last.Keys, e.Key)
 	})
 }
 
-func (a *Admin) hasLeft(user string) bool {
-	last, returned := a.lastOffboarding(user)
+func (st *Staff) hasLeft(user string) bool {
+	last, returned := st.lastOffboarding(user)
 	return last != nil && !returned
 }
 
 // Offboard ends every enrolment of some people, and then evicts every device
 // that they have, even one that has joined since the preview. The error is a
 // *Partial, an *Unheard or ErrPending if all is signed but hubs are missing.
-func (a *Admin) Offboard(ctx context.Context, leavers ...*Leaver) error {
+func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 	var notices [][]byte
 	for _, l := range leavers {
 		if !l.shutOut {
-			notice := a.endingOf(org.Offboarded, l.User)
+			notice := st.endingOf(org.Offboarded, l.User)
 			notice.Kept = l.circles // Their devices must stay on the hubs to hear of their eviction.
-			notices = append(notices, notice.SignAsAdmin(a.cert, a.key))
+			notices = append(notices, notice.SignAsAdmin(st.self.cert, st.self.key))
 		}
 	}
-	if err := a.register.Take(notices...); err != nil {
+	if err := st.self.register.Take(notices...); err != nil {
 		return err
 	}
-	unheard := a.Announce(ctx)
+	unheard := st.pool.announce(ctx)
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(rowsAtOnce)
 	for _, l := range leavers {
-		work.Go(func() error { return a.evictEvery(ctx, l) })
+		work.Go(func() error { return st.evictEvery(ctx, l) })
 	}
 	if err := work.Wait(); err != nil {
 		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
@@ -127,8 +127,8 @@ func (a *Admin) Offboard(ctx context.Context, leavers ...*Leaver) error {
 
 // evictEvery needs one pass: a join that it does not see is concurrent with the
 // eviction of its sponsor, and so is void.
-func (a *Admin) evictEvery(ctx context.Context, l *Leaver) error {
-	views, partial, err := a.circlesOf(ctx, l.User)
+func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
+	views, partial, err := st.logs.circlesOf(ctx, l.User)
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (a *Admin) evictEvery(ctx context.Context, l *Leaver) error {
 			if d.State == circle.Evicted || d.State == circle.Left {
 				continue
 			}
-			e, err := a.evict(ctx, target{v, d}) // All on the same heads.
+			e, err := st.evictor.evict(ctx, target{v, d}) // All on the same heads.
 			if err != nil {
 				return err
 			}
@@ -149,17 +149,17 @@ func (a *Admin) evictEvery(ctx context.Context, l *Leaver) error {
 }
 
 // PlanOffboarding finds the person in each row of a list. It changes nothing.
-func (a *Admin) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, error) {
+func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, error) {
 	outcomes, byUser, err := readList(list, "user")
 	if err == nil {
-		_, err = a.consult(ctx)
+		_, err = st.pool.consult(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
 	p := &Plan{Outcomes: outcomes, byUser: byUser}
 	return p, p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
-		l, err := a.leaver(ctx, rows[0].User)
+		l, err := st.leaver(ctx, rows[0].User)
 		switch {
 		case errors.Is(err, errStranger) || IsPartial(err):
 			rows[0].fail(err)
@@ -183,14 +183,14 @@ func (a *Admin) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, err
 }
 
 // OffboardAll carries out a plan from PlanOffboarding, and updates its outcomes.
-func (a *Admin) OffboardAll(ctx context.Context, p *Plan) error {
+func (st *Staff) OffboardAll(ctx context.Context, p *Plan) error {
 	var leavers []*Leaver
 	for _, o := range p.Outcomes {
 		if o.Leaver != nil {
 			leavers = append(leavers, o.Leaver)
 		}
 	}
-	err := a.Offboard(ctx, leavers...)
+	err := st.Offboard(ctx, leavers...)
 	for i, o := range p.Outcomes {
 		if o.Result == Planned && (err == nil || IsWaiting(err)) {
 			p.Outcomes[i].Result = Done

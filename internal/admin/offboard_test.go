@@ -14,7 +14,7 @@ import (
 // wantRows checks an audit, and compares its rows of one kind.
 func wantRows(t *testing.T, o *hubtest.Org, kind string, want ...string) {
 	t.Helper()
-	report, err := o.Admin.Audit(t.Context())
+	report, err := o.Admin.Fleet.Audit(t.Context())
 	o.Check(err)
 	_, err = report.Check(o.Admin.Hubs().Root)
 	o.Check(err)
@@ -32,7 +32,7 @@ func wantRows(t *testing.T, o *hubtest.Org, kind string, want ...string) {
 // enrol returns an enrolment that the hubs have heard of.
 func enrol(t *testing.T, o *hubtest.Org, user string, lifetime time.Duration) []byte {
 	t.Helper()
-	file, err := o.Admin.EnrolFor(user, lifetime)
+	file, err := o.Admin.Staff.EnrolFor(user, lifetime)
 	o.Check(err)
 	announce(t, o)
 	return file
@@ -40,7 +40,7 @@ func enrol(t *testing.T, o *hubtest.Org, user string, lifetime time.Duration) []
 
 func announce(t *testing.T, o *hubtest.Org) {
 	t.Helper()
-	if unheard := o.Admin.Announce(t.Context()); unheard != nil && unheard.All {
+	if unheard := o.Admin.Operator.Announce(t.Context()); unheard != nil && unheard.All {
 		t.Fatal(unheard)
 	}
 }
@@ -70,10 +70,10 @@ func wantConnected(t *testing.T, devices ...*hubtest.Device) {
 
 func offboard(t *testing.T, o *hubtest.Org, user string) (*admin.Leaver, error) {
 	t.Helper()
-	l, err := o.Admin.PreviewOffboarding(t.Context(), user)
+	l, err := o.Admin.Staff.PreviewOffboarding(t.Context(), user)
 	o.Check(err)
 	defer o.Pass(time.Second)
-	return l, o.Admin.Offboard(t.Context(), l)
+	return l, o.Admin.Staff.Offboard(t.Context(), l)
 }
 
 // blackout empties every hub, and has the admin refill them.
@@ -87,7 +87,7 @@ func blackout(t *testing.T, o *hubtest.Org) {
 		h.Start()
 	}
 	o.Pass(5 * time.Second)
-	_, err := o.Admin.Refill(t.Context())
+	_, err := o.Admin.Operator.Refill(t.Context())
 	o.Check(err)
 }
 
@@ -119,7 +119,7 @@ func TestALeaverStaysOut(t *testing.T) {
 		wantRefused(t, found(o, "later", file), "offboarded")
 		wantConnected(t, bob, found(o, "rehired", enrol(t, o, "ann", time.Hour)))
 		wantRefused(t, found(o, "still", file), "offboarded")
-		_, err = o.Admin.PreviewOffboarding(t.Context(), "anne")
+		_, err = o.Admin.Staff.PreviewOffboarding(t.Context(), "anne")
 		wantError(t, err, "check the name")
 	})
 }
@@ -151,13 +151,13 @@ func TestAListOfLeaversSparesWhoeverIsBack(t *testing.T) {
 		enrol(t, o, "bob", time.Hour)
 		run := func(want string) {
 			t.Helper()
-			p, err := o.Admin.PlanOffboarding(t.Context(), strings.NewReader("user\nann\nbob\nBOB\nzed\n"))
+			p, err := o.Admin.Staff.PlanOffboarding(t.Context(), strings.NewReader("user\nann\nbob\nBOB\nzed\n"))
 			o.Check(err)
-			o.Check(o.Admin.OffboardAll(t.Context(), p))
+			o.Check(o.Admin.Staff.OffboardAll(t.Context(), p))
 			wantResults(t, p.Outcomes, want)
 		}
 		run("done done repeated bad")
-		outcomes, err := o.Admin.EnrolAll(t.Context(), strings.NewReader("user\nann\ncat\n"), t.TempDir(), time.Hour, false)
+		outcomes, err := o.Admin.Staff.EnrolAll(t.Context(), strings.NewReader("user\nann\ncat\n"), t.TempDir(), time.Hour, false)
 		o.Check(err)
 		wantResults(t, outcomes, "bad done")
 		back := found(o, "a3", enrol(t, o, "ann", time.Hour))
@@ -170,10 +170,10 @@ func TestEndedEnrolmentsKeepTheirCircles(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
 		old, leaked := o.Unlisted("ann"), enrol(t, o, "ann", time.Hour)
 		desk := found(o, "desk", old)
-		list, err := o.Admin.Enrolments(t.Context(), "ann")
+		list, err := o.Admin.Staff.Enrolments(t.Context(), "ann")
 		o.Check(err)
 		end := func(id string) {
-			_, err := o.Admin.EndEnrolments(t.Context(), "ann", id)
+			_, err := o.Admin.Staff.EndEnrolments(t.Context(), "ann", id)
 			o.Check(err)
 			announce(t, o)
 		}
@@ -200,7 +200,7 @@ func TestEnrolmentsExpire(t *testing.T) {
 		late := found(o, "late", bob)
 		wantRefused(t, late, "expired")
 		wantRefused(t, found(o, "second", ann), "expired")
-		list, err := o.Admin.Enrolments(t.Context(), "")
+		list, err := o.Admin.Staff.Enrolments(t.Context(), "")
 		o.Check(err)
 		list = slices.DeleteFunc(list, func(e admin.Enrolment) bool { return !e.NeverStarted() })
 		if len(list) != 2 || list[0].User != "bob" || list[0].State != admin.EnrolmentExpired || list[1].State != admin.EnrolmentOpen {
@@ -215,7 +215,7 @@ func TestEnrolmentsExpire(t *testing.T) {
 		o.Start(desk)
 		o.Pass(5 * time.Second)
 		wantConnected(t, desk)
-		if _, err := o.Admin.Enrolments(t.Context(), "zed"); !errors.Is(err, admin.ErrNoUser) {
+		if _, err := o.Admin.Staff.Enrolments(t.Context(), "zed"); !errors.Is(err, admin.ErrNoUser) {
 			t.Fatal(err)
 		}
 	})

@@ -41,17 +41,17 @@ type HubHealth struct {
 }
 
 // Health asks each hub how it is.
-func (a *Admin) Health(ctx context.Context) []HubHealth {
+func (fl *Fleet) Health(ctx context.Context) []HubHealth {
 	ctx, cancel := context.WithTimeout(ctx, hubWait)
 	defer cancel()
 	for {
-		list, links := a.Hubs(), a.connect()
+		list, links := fl.lists.Hubs(), fl.pool.connect()
 		hubs := make([]HubHealth, len(links))
 		var probes sync.WaitGroup
 		for i, l := range links {
 			probes.Go(func() { hubs[i] = l.health(ctx) })
 		}
-		if probes.Wait(); list == a.Hubs() || ctx.Err() != nil {
+		if probes.Wait(); list == fl.lists.Hubs() || ctx.Err() != nil {
 			return hubs
 		}
 	}
@@ -75,10 +75,10 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 }
 
 // Overview describes the fleet, as far as the hubs that answer know it.
-func (a *Admin) Overview(ctx context.Context) (*Overview, error) {
-	o := &Overview{Hubs: a.Health(ctx), Open: []Eviction{}, Requests: []Request{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
+func (fl *Fleet) Overview(ctx context.Context) (*Overview, error) {
+	o := &Overview{Hubs: fl.Health(ctx), Open: []Eviction{}, Requests: []Request{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
 	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" || h.State == "refilling" }) {
-		o.Partial, o.Uncounted = absent[wire.Done](a.Hubs(), nil), ErrNoHub
+		o.Partial, o.Uncounted = absent[wire.Done](fl.lists.Hubs(), nil), ErrNoHub
 		return o, nil
 	}
 	var c *census
@@ -86,14 +86,14 @@ func (a *Admin) Overview(ctx context.Context) (*Overview, error) {
 	var evictions []Eviction
 	var surveyErr, evictionsErr error
 	var parts sync.WaitGroup
-	parts.Go(func() { c, o.Uncounted = a.takeCensus(ctx) })
-	parts.Go(func() { surveys, surveyErr = ask[wire.Fleet](ctx, a, &wire.Survey{}, everyHub) })
-	parts.Go(func() { evictions, evictionsErr = a.Evictions(ctx, "") })
+	parts.Go(func() { c, o.Uncounted = fl.logs.takeCensus(ctx) })
+	parts.Go(func() { surveys, surveyErr = ask[wire.Fleet](ctx, fl.pool, &wire.Survey{}, everyHub) })
+	parts.Go(func() { evictions, evictionsErr = fl.evictor.Evictions(ctx, "") })
 	parts.Wait()
 	o.Open = append(o.Open, slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() })...)
 	o.Partial, evictionsErr = SplitPartial(evictionsErr)
 	if o.Uncounted = cmp.Or(o.Uncounted, surveyErr, evictionsErr); o.Uncounted != nil {
-		o.Partial = absent[wire.Done](a.Hubs(), nil)
+		o.Partial = absent[wire.Done](fl.lists.Hubs(), nil)
 		return o, ctx.Err()
 	}
 	c.count(o)
@@ -102,7 +102,7 @@ func (a *Admin) Overview(ctx context.Context) (*Overview, error) {
 			o.Disagreeing = append(o.Disagreeing, CircleRef{n.User, n.Circle.String()})
 		}
 	}
-	o.Disagreeing, o.Partial = sortedRefs(o.Disagreeing), cmp.Or(c.partial, o.Partial, absent(a.Hubs(), surveys))
+	o.Disagreeing, o.Partial = sortedRefs(o.Disagreeing), cmp.Or(c.partial, o.Partial, absent(fl.lists.Hubs(), surveys))
 	return o, nil
 }
 

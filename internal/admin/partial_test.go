@@ -30,18 +30,18 @@ func TestAnswersFromSomeHubsSaySo(t *testing.T) {
 		divide(o)
 		o.Cut("admin", "hub1", "hub2")
 		ctx, errs := t.Context(), map[string]error{}
-		_, errs["fleet"] = o.Admin.Devices(ctx, "")
-		_, errs["devices"] = o.Admin.Devices(ctx, "ann")
-		_, errs["unknown user"] = o.Admin.Devices(ctx, "bob")
-		_, errs["unknown device"] = o.Admin.Evict(ctx, "ann", "tablet")
-		_, errs["search"] = o.Admin.Search(ctx, "bob", 5)
-		_, errs["evictions"] = o.Admin.Evictions(ctx, "")
-		overview, err := o.Admin.Overview(ctx)
+		_, errs["fleet"] = o.Admin.Fleet.Devices(ctx, "")
+		_, errs["devices"] = o.Admin.Fleet.Devices(ctx, "ann")
+		_, errs["unknown user"] = o.Admin.Fleet.Devices(ctx, "bob")
+		_, errs["unknown device"] = o.Admin.Evictor.Evict(ctx, "ann", "tablet")
+		_, errs["search"] = o.Admin.Fleet.Search(ctx, "bob", 5)
+		_, errs["evictions"] = o.Admin.Evictor.Evictions(ctx, "")
+		overview, err := o.Admin.Fleet.Overview(ctx)
 		o.Check(err)
-		plan, err := o.Admin.PlanEvictions(ctx, strings.NewReader("user,device\nann,laptop\n"))
+		plan, err := o.Admin.Evictor.PlanEvictions(ctx, strings.NewReader("user,device\nann,laptop\n"))
 		o.Check(err)
 		var report *admin.Report
-		report, errs["audit"] = o.Admin.Audit(ctx)
+		report, errs["audit"] = o.Admin.Fleet.Audit(ctx)
 		errs["status"], errs["plan"] = overview.Partial.Err(), plan.Partial.Err()
 		absent := []string{"hub1:7400", "hub2:7400"}
 		for what, err := range errs {
@@ -52,7 +52,7 @@ func TestAnswersFromSomeHubsSaySo(t *testing.T) {
 		if v, err := report.Check(o.Admin.Hubs().Root); err != nil || !slices.Equal(v.Absent, absent) {
 			t.Errorf("the report's check gives %+v, %v", v, err)
 		}
-		o.Check(o.Admin.EvictAll(ctx, plan))
+		o.Check(o.Admin.Evictor.EvictAll(ctx, plan))
 		if e := o.Evict("ann", "laptop"); !e.Doubtful || !plan.Outcomes[0].Eviction.Doubtful {
 			t.Errorf("evicting by a name that has been reused gives %+v", e)
 		}
@@ -65,13 +65,13 @@ func TestHubsThatDifferAreMergedByUnion(t *testing.T) {
 		o.Cut("c1", "hub1", "hub2")
 		o.Circle("cat", "c1")
 		o.Pass(20 * time.Second)
-		if devices, err := o.Admin.Devices(t.Context(), ""); err != nil || len(devices) != 5 {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); err != nil || len(devices) != 5 {
 			t.Errorf("the fleet is %+v, %v", devices, err)
 		}
-		if users, err := o.Admin.Search(t.Context(), "", 5); err != nil || !slices.Equal(users, []admin.User{{"ann", 2}, {"bob", 1}, {"cat", 1}}) {
+		if users, err := o.Admin.Fleet.Search(t.Context(), "", 5); err != nil || !slices.Equal(users, []admin.User{{"ann", 2}, {"bob", 1}, {"cat", 1}}) {
 			t.Errorf("the users are %+v, %v", users, err)
 		}
-		if v, err := o.Admin.Overview(t.Context()); err != nil || v.Partial != nil || v.Users != 3 || v.Devices != 4 || v.Online != 4 {
+		if v, err := o.Admin.Fleet.Overview(t.Context()); err != nil || v.Partial != nil || v.Users != 3 || v.Devices != 4 || v.Online != 4 {
 			t.Errorf("the status is %+v, %v", v, err)
 		}
 	})
@@ -82,13 +82,13 @@ func TestAHubThatIsBackIsNotAbsent(t *testing.T) {
 		o.Circle("ann", "desk")
 		for range 8 { // At some of these moments the admin is between two redials.
 			o.Hubs[0].Stop()
-			if _, err := o.Admin.Devices(t.Context(), ""); !admin.IsPartial(err) {
+			if _, err := o.Admin.Fleet.Devices(t.Context(), ""); !admin.IsPartial(err) {
 				t.Fatal(err)
 			}
 			o.Pass(10 * time.Second)
 			o.Hubs[0].Start()
 			o.Pass(300 * time.Millisecond)
-			_, err := o.Admin.Devices(t.Context(), "")
+			_, err := o.Admin.Fleet.Devices(t.Context(), "")
 			o.Check(err)
 		}
 	})

@@ -26,13 +26,16 @@ type Request struct {
 	draft *circle.Draft
 }
 
+// Phrases approves users' requests for a new recovery phrase.
+type Phrases struct{ base }
+
 // FindRequest returns the waiting request of a user that has a code. If nameOrID
 // is not empty, it must have come from that device.
-func (a *Admin) FindRequest(ctx context.Context, user, nameOrID, code string) (*Request, error) {
+func (ph *Phrases) FindRequest(ctx context.Context, user, nameOrID, code string) (*Request, error) {
 	if user == "" {
 		return nil, ErrNoUser
 	}
-	views, partial, err := a.gather(ctx, user, everyHub)
+	views, partial, err := ph.logs.gather(ctx, user, everyHub)
 	if err != nil {
 		return nil, err
 	}
@@ -72,22 +75,22 @@ func (a *Admin) FindRequest(ctx context.Context, user, nameOrID, code string) (*
 }
 
 // Approve co-signs a request, and reports whether enough hubs have stored it.
-func (a *Admin) Approve(ctx context.Context, r *Request) (accepted bool, err error) {
+func (ph *Phrases) Approve(ctx context.Context, r *Request) (accepted bool, err error) {
 	// The admin may have thought it over for a while, and the device been evicted meanwhile.
-	if r, err = a.FindRequest(ctx, r.User, r.DeviceID, r.draft.Code()); err != nil {
+	if r, err = ph.FindRequest(ctx, r.User, r.DeviceID, r.draft.Code()); err != nil {
 		return false, err
 	}
 	draft, err := circle.ParseDraft(r.draft.Marshal()) // Dossiers share the original.
 	if err != nil {
 		return false, err
 	}
-	if err := errors.Join(r.log.CheckRequest(draft), draft.Approve(a.cert, a.key)); err != nil {
+	if err := errors.Join(r.log.CheckRequest(draft), draft.Approve(ph.self.cert, ph.self.key)); err != nil {
 		return false, err
 	}
 	log, err := r.log.Add(draft)
 	if err != nil {
 		return false, err
 	}
-	hubs, err := a.submit(ctx, log, draft.ID())
-	return hubs >= quorum(a.Hubs()), err
+	hubs, err := ph.logs.submit(ctx, log, draft.ID())
+	return hubs >= quorum(ph.lists.Hubs()), err
 }

@@ -71,31 +71,31 @@ type Progress struct {
 
 // Evictions lists a user's evictions or, with no user, everyone's, oldest first.
 // The error may be a *Partial.
-func (a *Admin) Evictions(ctx context.Context, user string) ([]Eviction, error) {
-	return a.listEvictions(ctx, user, everyHub)
+func (ev *Evictor) Evictions(ctx context.Context, user string) ([]Eviction, error) {
+	return ev.listEvictions(ctx, user, everyHub)
 }
 
-func (a *Admin) listEvictions(ctx context.Context, user string, n need) ([]Eviction, error) {
-	views, partial, err := a.gather(ctx, user, n)
+func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Eviction, error) {
+	views, partial, err := ev.logs.gather(ctx, user, n)
 	if err != nil {
 		return nil, err
 	}
 	evictions := []Eviction{}
 	for _, v := range views {
-		evictions = append(evictions, a.evictions(v)...)
+		evictions = append(evictions, ev.evictions(v)...)
 	}
 	slices.SortStableFunc(evictions, func(a, b Eviction) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.User, b.User)) })
 	return evictions, partial.Err()
 }
 
-func (a *Admin) evictions(v *view) (evictions []Eviction) {
-	need := quorum(a.Hubs())
+func (ev *Evictor) evictions(v *view) (evictions []Eviction) {
+	need := quorum(ev.lists.Hubs())
 	for _, r := range v.Log.Records() {
 		if r.Kind != circle.Evict {
 			continue
 		}
 		e := v.eviction(r)
-		accepted := e.Hubs >= need || e.Hubs+v.silent >= need && a.ledger.wasAccepted(wire.Ref{Circle: v.Log.ID(), Record: r.ID})
+		accepted := e.Hubs >= need || e.Hubs+v.silent >= need && ev.self.ledger.wasAccepted(wire.Ref{Circle: v.Log.ID(), Record: r.ID})
 		if end := ending(v.Dossier, r.ID); end != "" && (accepted || end == Complete && len(e.Members) > 0) {
 			e.State = end
 		} else if accepted {
@@ -167,12 +167,12 @@ func (e Eviction) Settled() bool {
 
 // Wait returns once an eviction is settled. With an error it still returns the
 // newest that it knows.
-func (a *Admin) Wait(ctx context.Context, e Eviction) (Eviction, error) {
+func (ev *Evictor) Wait(ctx context.Context, e Eviction) (Eviction, error) {
 	for pause := pollEvery; !e.Settled(); pause = min(pause+pollEvery, time.Second) {
 		if !pace.Sleep(ctx, pause) {
 			return e, fmt.Errorf("the eviction is %s, and waits for %q: %w", e.State, e.WaitingFor, ctx.Err())
 		}
-		evictions, err := a.listEvictions(ctx, e.User, quickHubs)
+		evictions, err := ev.listEvictions(ctx, e.User, quickHubs)
 		partial, err := SplitPartial(err)
 		if wire.Refused(err, wire.Denied) {
 			return e, err

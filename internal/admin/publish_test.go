@@ -16,7 +16,7 @@ import (
 func addAdmin(t *testing.T, o *hubtest.Org, name string) *admin.Admin {
 	t.Helper()
 	var file []byte
-	o.Check(o.Admin.Add(name, func(f []byte) error { file = f; return nil }))
+	o.Check(o.Admin.Colleagues.Add(name, func(f []byte) error { file = f; return nil }))
 	announce(t, o)
 	cfg := o.Config(t.TempDir())
 	cfg.Network = o.Host(name)
@@ -48,11 +48,11 @@ func TestAnOldRootHomeUndoesNothing(t *testing.T) {
 			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 				d, sam := o.Circle("ann", "a", "b"), addAdmin(t, o, "sam")
 				restore := backUp(t, o)
-				o.Check(o.Admin.Revoke(t.Context(), "sam"))
-				o.Check(o.Admin.ChangeHubs(t.Context(), nil, []string{"hub4:7400"}))
+				o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+				o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, []string{"hub4:7400"}))
 				o.AddHub("hub4:7400")
 				o.Pass(5 * time.Second)
-				o.Check(o.Admin.ChangeHubs(t.Context(), []string{"hub3:7400"}, nil))
+				o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{"hub3:7400"}, nil))
 				o.Pass(5 * time.Second)
 				o.Hubs[2].Stop()
 
@@ -61,13 +61,13 @@ func TestAnOldRootHomeUndoesNothing(t *testing.T) {
 				want := []string{"hub1:7400", "hub2:7400", "hub4:7400"}
 				for i := range blind {
 					want = append(want, fmt.Sprintf("new%d:7400", i))
-					if err := o.Admin.ChangeHubs(t.Context(), nil, want[len(want)-1:]); !errors.Is(err, admin.ErrUnpublished) {
+					if err := o.Admin.Operator.ChangeHubs(t.Context(), nil, want[len(want)-1:]); !errors.Is(err, admin.ErrUnpublished) {
 						t.Fatal(err)
 					}
 				}
 				o.AddHub("new0:7400") // It carries the old home's list to the others.
 				o.Pass(10 * time.Second)
-				_, err := sam.Evict(t.Context(), "ann", "b")
+				_, err := sam.Evictor.Evict(t.Context(), "ann", "b")
 				if o.Pass(time.Second); err == nil || !d[0].Log().Live(d[1].ID) || slices.Contains(addrs(d[0].SavedHubs()), "hub3:7400") {
 					t.Fatalf("sam's eviction gives %v, and the devices have %q", err, addrs(d[0].SavedHubs()))
 				}
@@ -86,20 +86,20 @@ func TestAnOldRootHomeCanDoAllThatANewOneCan(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
 		restore := backUp(t, o)
 		sam := addAdmin(t, o, "sam")
-		o.Check(o.Admin.ChangeHubs(t.Context(), nil, []string{"hub3:7400"}))
-		want, err := o.Admin.HubConfig("hub3:7400")
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, []string{"hub3:7400"}))
+		want, err := o.Admin.Operator.HubConfig("hub3:7400")
 		o.Check(err)
 
 		restore()
 		announce(t, o)
-		if got, err := o.Admin.HubConfig("hub3:7400"); err != nil || !slices.Equal(got, want) {
+		if got, err := o.Admin.Operator.HubConfig("hub3:7400"); err != nil || !slices.Equal(got, want) {
 			t.Fatalf("the new hub's file differs: %v", err)
 		}
 		o.AddHub("hub3:7400")
 		o.Pass(5 * time.Second)
-		wantError(t, o.Admin.Add("Sam", nil), "already")
-		o.Check(o.Admin.Revoke(t.Context(), "sam"))
-		_, err = sam.Devices(t.Context(), "")
+		wantError(t, o.Admin.Colleagues.Add("Sam", nil), "already")
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		_, err = sam.Fleet.Devices(t.Context(), "")
 		wantError(t, err, "revoked")
 		wantRows(t, o, "admin", "//admin Example/active", "//admin sam/revoked")
 	})
@@ -109,15 +109,15 @@ func TestARevocationNamesTheHubsThatHaveNotHeard(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		sam := addAdmin(t, o, "sam")
 		o.Hubs[2].Stop()
-		o.Check(o.Admin.Revoke(t.Context(), "sam"))
-		if unheard := o.Admin.Announce(t.Context()); unheard == nil || !slices.Equal(unheard.Hubs, []string{"hub3:7400"}) {
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		if unheard := o.Admin.Operator.Announce(t.Context()); unheard == nil || !slices.Equal(unheard.Hubs, []string{"hub3:7400"}) {
 			t.Fatalf("got %+v", unheard)
 		}
 		o.Check(o.Admin.Close())
 		o.Hubs[2].Start()
 		o.Cut("sam", "hub1", "hub2")
 		o.Pass(5 * time.Second)
-		_, err := sam.Admins(t.Context())
+		_, err := sam.Colleagues.Admins(t.Context())
 		wantError(t, err, "revoked")
 	})
 }

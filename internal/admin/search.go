@@ -21,9 +21,9 @@ type User struct {
 
 // Search returns the users whose names contain every word typed, best first.
 // The error may be a *Partial.
-func (a *Admin) Search(ctx context.Context, typed string, limit int) ([]User, error) {
+func (fl *Fleet) Search(ctx context.Context, typed string, limit int) ([]User, error) {
 	typed, limit = strings.ToValidUTF8(typed, ""), min(max(limit, 0), 1000)
-	replies, err := ask[wire.Users](ctx, a, &wire.Search{Text: typed, Limit: uint16(limit)}, everyHub)
+	replies, err := ask[wire.Users](ctx, fl.pool, &wire.Search{Text: typed, Limit: uint16(limit)}, everyHub)
 	if err != nil {
 		return nil, err
 	}
@@ -45,5 +45,5 @@ func (a *Admin) Search(ctx context.Context, typed string, limit int) ([]User, er
 		x, y := text.Key(a.Name), text.Key(b.Name)
 		return cmp.Or(query.Rank(x)-query.Rank(y), strings.Compare(x, y), strings.Compare(dossier.Fold(a.Name), dossier.Fold(b.Name)))
 	})
-	return users[:min(len(users), limit)], absent(a.Hubs(), replies).Err()
+	return users[:min(len(users), limit)], absent(fl.lists.Hubs(), replies).Err()
 }

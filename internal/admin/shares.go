@@ -26,14 +26,17 @@ const (
 	shelfWait = time.Minute
 )
 
+// Locking sets the policy for unlocking devices, and looks after their shares at the hubs.
+type Locking struct{ base }
+
 // Policy returns what the organisation's devices need in order to unlock. The
 // error may be a *Partial.
-func (a *Admin) Policy(ctx context.Context) (string, error) {
-	partial, err := a.consult(ctx)
+func (lk *Locking) Policy(ctx context.Context) (string, error) {
+	partial, err := lk.pool.consult(ctx)
 	if err != nil {
 		return "", err
 	}
-	if a.register.Policy().NeedsHub() {
+	if lk.self.register.Policy().NeedsHub() {
 		return org.UnlockHub, partial.Err()
 	}
 	return org.UnlockLocal, partial.Err()
@@ -41,35 +44,27 @@ func (a *Admin) Policy(ctx context.Context) (string, error) {
 
 // SetPolicy signs a policy and gives it to the hubs. Each device follows it when
 // it is next running and connected. The error may be a *Partial.
-func (a *Admin) SetPolicy(ctx context.Context, unlock string) error {
-	k, err := a.rootKeys()
+func (lk *Locking) SetPolicy(ctx context.Context, unlock string) error {
+	k, err := lk.self.rootKeys()
 	if err != nil {
 		return err
 	}
-	current, err := a.Policy(ctx)
+	current, err := lk.Policy(ctx)
 	if _, failure := SplitPartial(err); failure != nil || current == unlock && err == nil {
 		return failure
 	}
 	policy := org.Statement{Kind: org.Ruled, Time: time.Now().Unix()}
-	if last := a.register.Policy(); last != nil {
+	if last := lk.self.register.Policy(); last != nil {
 		policy.Time = max(policy.Time, last.Time+1)
 	}
 	if unlock == org.UnlockHub {
 		policy.Escrow = share.EscrowKey(k.Root)
 	}
-	if err := a.register.Take(policy.SignAsRoot(a.Hubs(), k.Root)); err != nil {
+	if err := lk.self.register.Take(policy.SignAsRoot(lk.lists.Hubs(), k.Root)); err != nil {
 		return err
 	}
-	_, err = a.Policy(ctx)
+	_, err = lk.Policy(ctx)
 	return err
-}
-
-// accepts reports whether a hub's copy counts towards accepting an eviction. Under
-// the hub policy only the keepers' do, since it is they who erase the share.
-func (a *Admin) accepts(id circle.ID, addr string) bool {
-	list := a.Hubs()
-	return !a.register.Policy().NeedsHub() ||
-		slices.ContainsFunc(keepers.First(a.placements.order(list, id)), func(place uint8) bool { return list.Hubs[place].Addr == addr })
 }
 
 // A restorer remakes pieces with the root key.
@@ -82,21 +77,21 @@ type restorer struct {
 }
 
 // newRestorer first gives the hubs this admin's evictions, which they may have lost.
-func (a *Admin) newRestorer(ctx context.Context) (*restorer, error) {
-	k, err := a.rootKeys()
+func (lk *Locking) newRestorer(ctx context.Context) (*restorer, error) {
+	k, err := lk.self.rootKeys()
 	if err != nil {
 		return nil, err
 	}
-	links := a.connect()
-	replies, err := each(ctx, a, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+	links := lk.pool.connect()
+	replies, err := each(ctx, lk.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
 		for _, l := range links {
 			if l.is(hub) {
-				return &wire.Done{}, a.stock(ctx, l, hub)
+				return &wire.Done{}, lk.pool.stock(ctx, l, hub)
 			}
 		}
 		return nil, errors.New("the hubs have changed: try again")
 	})
-	r := &restorer{root: k.Root, recover: share.Recoverer(k.Root), list: a.Hubs(), hubs: map[org.Key]*wire.Caller{}}
+	r := &restorer{root: k.Root, recover: share.Recoverer(k.Root), list: lk.lists.Hubs(), hubs: map[org.Key]*wire.Caller{}}
 	for _, reply := range replies {
 		if i, err := findHub(r.list, reply.addr); err == nil {
 			r.hubs[r.list.Hubs[i].Key] = reply.caller
@@ -176,8 +171,8 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 // RestoreShares gives each keeper the pieces that it lacks, of every member whose
 // ticket is on any hub. It returns for how many homes it did so. The error may be
 // a *Partial.
-func (a *Admin) RestoreShares(ctx context.Context) (homes int, err error) {
-	r, err := a.newRestorer(ctx)
+func (lk *Locking) RestoreShares(ctx context.Context) (homes int, err error) {
+	r, err := lk.newRestorer(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -207,20 +202,20 @@ func (a *Admin) RestoreShares(ctx context.Context) (homes int, err error) {
 
 // moveShares keeps sleeping devices' shares with their keepers as the hubs change.
 // What it cannot move stays where it is, for RestoreShares.
-func (a *Admin) moveShares(ctx context.Context) {
-	if a.HasPolicy() {
-		_, _ = a.RestoreShares(ctx)
+func (lk *Locking) moveShares(ctx context.Context) {
+	if lk.HasPolicy() {
+		_, _ = lk.RestoreShares(ctx)
 	}
 }
 
 // Release lets a removed device's home unlock once more, within share.ReleaseLasts.
 // The home must have asked a hub. The release is in the register before any piece leaves.
-func (a *Admin) Release(ctx context.Context, user, nameOrID string) (Device, error) {
-	r, err := a.newRestorer(ctx)
+func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, error) {
+	r, err := lk.newRestorer(ctx)
 	if err != nil {
 		return Device{}, err
 	}
-	t, _, err := a.find(ctx, user, nameOrID)
+	t, _, err := lk.logs.find(ctx, user, nameOrID)
 	if err != nil {
 		return Device{}, err
 	}
@@ -236,10 +231,10 @@ func (a *Admin) Release(ctx context.Context, user, nameOrID string) (Device, err
 		return device, fmt.Errorf("%s has not asked a hub since it was removed: have its owner run `lockbox unlock` or `lockbox up` on it, and try again", t.device.Name)
 	}
 	notice := org.Statement{Kind: org.Released, Time: time.Now().Unix(), User: t.User(), Keys: []org.Key{org.Key(t.device.ID)}}
-	if err := a.register.Take(notice.SignAsRoot(r.list, r.root)); err != nil {
+	if err := lk.self.register.Take(notice.SignAsRoot(r.list, r.root)); err != nil {
 		return device, err
 	}
-	if _, err := a.consult(ctx); err != nil {
+	if _, err := lk.pool.consult(ctx); err != nil {
 		return device, err
 	}
 	found[home].sound = nil

@@ -20,13 +20,13 @@ type target struct {
 }
 
 // find does not wait for a slow hub if the others know a member of that name.
-func (a *Admin) find(ctx context.Context, user, nameOrID string) (t target, partial *Partial, err error) {
+func (lib *library) find(ctx context.Context, user, nameOrID string) (t target, partial *Partial, err error) {
 	if user == "" {
 		return target{}, nil, ErrNoUser
 	}
 	for _, n := range []need{quickHubs, everyHub} {
 		var views []*view
-		if views, partial, err = a.gather(ctx, user, n); err == nil {
+		if views, partial, err = lib.gather(ctx, user, n); err == nil {
 			t, err = choose(user, nameOrID, matches(views, nameOrID), partial)
 		}
 		if partial == nil || err == nil && t.device.State == circle.Member {

@@ -77,7 +77,7 @@ func (e *env) withAdmin(open func(admin.Config) (*admin.Admin, error), f func(*a
 func tryHubs(ctx context.Context, a *admin.Admin) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	unheard := a.Announce(ctx)
+	unheard := a.Operator.Announce(ctx)
 	return unheard == nil || !unheard.All
 }
 
@@ -127,7 +127,7 @@ type adminAddCmd struct {
 
 func (c *adminAddCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		if err := a.Add(c.Name, func(file []byte) error { return writePrivate(c.Out, file) }); err != nil {
+		if err := a.Colleagues.Add(c.Name, func(file []byte) error { return writePrivate(c.Out, file) }); err != nil {
 			return err
 		}
 		tryHubs(ctx, a) // Failing that, the hubs learn of the new admin when they first connect.
@@ -157,10 +157,10 @@ type adminRevokeCmd struct {
 
 func (c *adminRevokeCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		if err := a.Revoke(ctx, c.Name); err != nil {
+		if err := a.Colleagues.Revoke(ctx, c.Name); err != nil {
 			return err
 		}
-		if unheard := a.Announce(ctx); unheard != nil {
+		if unheard := a.Operator.Announce(ctx); unheard != nil {
 			return cmp.Or[error](e.result(map[string]any{"revoked": c.Name, "unheard": unheard.Hubs}, func() {
 				e.printf("%s is revoked, but can still act through %s.", c.Name, strings.Join(unheard.Hubs, ", "))
 			}), unheard)
@@ -175,7 +175,7 @@ type adminAdminsCmd struct{}
 
 func (adminAdminsCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		admins, err := a.Admins(ctx)
+		admins, err := a.Colleagues.Admins(ctx)
 		return e.listing(admins, err, []string{"ADMIN", "KEY", "STATE"}, func() (rows [][]string) {
 			for _, one := range admins {
 				state := "active"
@@ -195,7 +195,7 @@ type adminRefillCmd struct{}
 
 func (adminRefillCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		hubs, err := a.Refill(ctx)
+		hubs, err := a.Operator.Refill(ctx)
 		return errors.Join(err, e.result(map[string]int{"hubs": hubs}, func() {
 			e.printf("This admin's whole ledger is on %s.", text.Count(hubs, "hub"))
 		}))

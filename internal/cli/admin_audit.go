@@ -21,7 +21,7 @@ type adminAuditCmd struct {
 
 func (c *adminAuditCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		report, err := a.Audit(ctx)
+		report, err := a.Fleet.Audit(ctx)
 		return answered(err, func() error { return c.write(e, report, a.Hubs().Root.String()) })
 	})
 }

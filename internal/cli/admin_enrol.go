@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"slices"
 	"time"
 
@@ -38,7 +38,7 @@ func (c *adminEnrolCmd) Run(ctx context.Context, e *env) error {
 		if c.From != "" {
 			return c.enrolAll(ctx, e, a, lifetime)
 		}
-		file, err := a.EnrolFor(c.User, lifetime)
+		file, err := a.Staff.EnrolFor(c.User, lifetime)
 		if err != nil {
 			return err
 		}
@@ -62,15 +62,12 @@ func announceEnrolments(ctx context.Context, e *env, a *admin.Admin) {
 }
 
 func (c *adminEnrolCmd) enrolAll(ctx context.Context, e *env, a *admin.Admin, lifetime time.Duration) error {
-	list, err := os.Open(c.From)
+	outcomes, err := readBatch(c.From, func(list io.Reader) ([]admin.Outcome, error) {
+		tryHubs(ctx, a) // It brings word of who has left.
+		return a.Staff.EnrolAll(ctx, list, c.Out, lifetime, c.DryRun)
+	})
 	if err != nil {
 		return err
-	}
-	defer list.Close()
-	tryHubs(ctx, a) // It brings word of who has left.
-	outcomes, err := a.EnrolAll(ctx, list, c.Out, lifetime, c.DryRun)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.From, err)
 	}
 	if warnRows(e, c.From, outcomes); !c.DryRun {
 		announceEnrolments(ctx, e, a)
@@ -97,7 +94,7 @@ type enrolmentsListCmd struct {
 
 func (c *enrolmentsListCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		list, err := a.Enrolments(ctx, c.User)
+		list, err := a.Staff.Enrolments(ctx, c.User)
 		list = slices.DeleteFunc(list, func(one admin.Enrolment) bool { return c.NeverStarted && !one.NeverStarted() })
 		date := func(t time.Time, otherwise string) string {
 			if t.IsZero() {
@@ -125,7 +122,7 @@ type enrolmentsEndCmd struct {
 
 func (c *enrolmentsEndCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		ending, err := a.EndEnrolments(ctx, c.User, c.ID)
+		ending, err := a.Staff.EndEnrolments(ctx, c.User, c.ID)
 		return answered(err, func() error {
 			printErr := e.result(ending, func() {
 				older := ", and any that an older Lockbox wrote"
@@ -137,7 +134,7 @@ func (c *enrolmentsEndCmd) Run(ctx context.Context, e *env) error {
 					e.printf("A circle that only the absent hubs know is shut out. Run this again when they are back.")
 				}
 			})
-			if unheard := a.Announce(ctx); unheard != nil {
+			if unheard := a.Operator.Announce(ctx); unheard != nil {
 				return cmp.Or[error](printErr, unheard)
 			}
 			return printErr

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +36,7 @@ func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
 }
 
 func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) error {
-	preview, err := a.Preview(ctx, c.User, c.Device)
+	preview, err := a.Evictor.Preview(ctx, c.User, c.Device)
 	if err != nil {
 		return err
 	}
@@ -52,7 +51,7 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 	if err := e.confirm(c.Yes, "Evict "+about+"? It keeps what it holds, and gets nothing new."); err != nil {
 		return err
 	}
-	eviction, err := a.Evict(ctx, c.User, d.ID)
+	eviction, err := a.Evictor.Evict(ctx, c.User, d.ID)
 	if err != nil {
 		return err
 	}
@@ -86,7 +85,7 @@ func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []
 		if eviction.Doubtful {
 			doubt = waitError(fmt.Errorf("%s's %s seems to be out already, but too few hubs answer to be sure: `lockbox admin hubs` says why", eviction.User, eviction.Device))
 		} else if c.Wait {
-			if *eviction, err = a.Wait(ctx, *eviction); err != nil {
+			if *eviction, err = a.Evictor.Wait(ctx, *eviction); err != nil {
 				return waitError(err)
 			}
 		}
@@ -98,41 +97,20 @@ func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []
 }
 
 func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
-	list, err := os.Open(c.From)
-	if err != nil {
-		return err
-	}
-	defer list.Close()
-	plan, err := a.PlanEvictions(ctx, list)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.From, err)
-	}
-	warnRows(e, c.From, plan.Outcomes)
-	if c.DryRun {
-		err = plan.Partial.Err()
-	} else {
-		if plan.Partial != nil {
-			e.notef("Check that these are the devices you mean: %v.", plan.Partial)
-		}
-		if !c.Yes && slices.ContainsFunc(plan.Outcomes, func(o admin.Outcome) bool { return o.Result == admin.Planned }) {
-			_ = badRows(e, c.From, plan.Outcomes) // Shown before the question, and returned at the end.
-			if err := e.confirm(false, tally(plan.Outcomes, "evicted")+". Go ahead?"); err != nil {
+	return batch{
+		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "evicted", question: "Go ahead?",
+		columns: []string{"DEVICE", "ID", "RESULT", "STATE"},
+		row: func(o admin.Outcome) []string {
+			return []string{o.Device, fmt.Sprintf("%.16s", o.DeviceID), o.Result, o.State}
+		},
+		plan: a.Evictor.PlanEvictions,
+		carryOut: func(ctx context.Context, plan *admin.Plan) error {
+			if err := a.Evictor.EvictAll(ctx, plan); err != nil {
 				return err
 			}
-		}
-		if err = a.EvictAll(ctx, plan); err == nil {
-			err = c.settleAll(ctx, a, plan.Outcomes)
-		}
-	}
-	printErr := e.result(plan.Outcomes, func() {
-		var rows [][]string
-		for _, o := range plan.Outcomes {
-			rows = append(rows, []string{fmt.Sprint(o.Line), o.User, o.Device, fmt.Sprintf("%.16s", o.DeviceID), o.Result, o.State})
-		}
-		e.table([]string{"LINE", "USER", "DEVICE", "ID", "RESULT", "STATE"}, rows)
-		e.printf("%s.", tally(plan.Outcomes, "evicted"))
-	})
-	return cmp.Or(printErr, badRows(e, c.From, plan.Outcomes), err)
+			return c.settleAll(ctx, a, plan.Outcomes)
+		},
+	}.run(ctx, e)
 }
 
 func (c *adminEvictCmd) settleAll(ctx context.Context, a *admin.Admin, outcomes []admin.Outcome) error {
@@ -175,7 +153,7 @@ type adminEvictionsCmd struct {
 
 func (c *adminEvictionsCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		evictions, err := a.Evictions(ctx, c.User)
+		evictions, err := a.Evictor.Evictions(ctx, c.User)
 		evictions = slices.DeleteFunc(evictions, func(v admin.Eviction) bool { return c.Open && !v.Open() })
 		return e.listing(evictions, err, []string{"USER", "DEVICE", "ID", "BY", "WHEN", "STATE", "WAITING FOR"}, func() (rows [][]string) {
 			for _, v := range evictions {

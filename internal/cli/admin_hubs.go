@@ -19,7 +19,7 @@ type adminHubConfigCmd struct {
 func (c *adminHubConfigCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		tryHubs(ctx, a) // A restored home learns here of the hubs' new keys. At first no hub is up.
-		file, err := a.HubConfig(c.Addr)
+		file, err := a.Operator.HubConfig(c.Addr)
 		if err != nil {
 			return err
 		}
@@ -43,7 +43,7 @@ type hubsListCmd struct{}
 
 func (hubsListCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		hubs := a.Health(ctx)
+		hubs := a.Fleet.Health(ctx)
 		return e.result(hubs, func() { printHubs(e, hubs) })
 	})
 }
@@ -81,11 +81,11 @@ func (c *hubsReplaceCmd) Run(ctx context.Context, e *env) error {
 
 func changeHubs(ctx context.Context, e *env, remove, add []string) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		if err := a.ChangeHubs(ctx, remove, add); err != nil {
+		if err := a.Operator.ChangeHubs(ctx, remove, add); err != nil {
 			return err
 		}
 		unheard := []string{}
-		if u := a.Announce(ctx); u != nil { // A new hub has the list in its file.
+		if u := a.Operator.Announce(ctx); u != nil { // A new hub has the list in its file.
 			unheard = slices.DeleteFunc(u.Hubs, func(addr string) bool { return slices.Contains(add, addr) })
 		}
 		var addrs []string
@@ -100,7 +100,7 @@ func changeHubs(ctx context.Context, e *env, remove, add []string) error {
 			for _, addr := range add {
 				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
 			}
-			if len(add) > 0 && a.HasPolicy() {
+			if len(add) > 0 && a.Locking.HasPolicy() {
 				e.printf("Then run `lockbox admin restore-shares`, which gives it the shares of sleeping devices.")
 			}
 			for _, addr := range remove {
@@ -116,7 +116,7 @@ type adminStatusCmd struct{}
 
 func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		o, err := a.Overview(ctx)
+		o, err := a.Fleet.Overview(ctx)
 		if err != nil {
 			return err
 		}

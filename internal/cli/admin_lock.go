@@ -21,9 +21,9 @@ func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
 		var unlock string
 		var err error
 		if c.Unlock == nil {
-			unlock, err = a.Policy(ctx)
+			unlock, err = a.Locking.Policy(ctx)
 		} else {
-			unlock, err = *c.Unlock, a.SetPolicy(ctx, *c.Unlock)
+			unlock, err = *c.Unlock, a.Locking.SetPolicy(ctx, *c.Unlock)
 		}
 		return answered(err, func() error {
 			return e.result(map[string]string{"unlock": unlock}, func() {
@@ -48,7 +48,7 @@ type adminReleaseCmd struct {
 
 func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		p, err := a.Preview(ctx, c.User, c.Device)
+		p, err := a.Evictor.Preview(ctx, c.User, c.Device)
 		if err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
 		if err := e.confirm(c.Yes, question); err != nil {
 			return err
 		}
-		device, err := a.Release(ctx, c.User, p.Target.ID)
+		device, err := a.Locking.Release(ctx, c.User, p.Target.ID)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ type adminRestoreSharesCmd struct{}
 
 func (adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		homes, err := a.RestoreShares(ctx)
+		homes, err := a.Locking.RestoreShares(ctx)
 		return answered(err, func() error {
 			return e.result(map[string]int{"restored": homes}, func() {
 				e.printf("Restored the shares of %s.", text.Count(homes, "device"))
@@ -96,7 +96,7 @@ func (c *adminLocksCmd) Run(ctx context.Context, e *env) error {
 		}
 	}
 	return e.asAdmin(func(a *admin.Admin) error {
-		locks, err := a.Locks(ctx, c.User, c.Device)
+		locks, err := a.Locking.Locks(ctx, c.User, c.Device)
 		if err == nil && len(locks) == 0 {
 			return errors.New("the hubs keep no record of unlocking, since the policy has always been local: see `lockbox admin policy`")
 		}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 
 	"lockbox/internal/admin"
 	"lockbox/internal/text"
@@ -34,7 +32,7 @@ func (c *adminOffboardCmd) Run(ctx context.Context, e *env) error {
 const offboardWarning = "The devices keep the files that they hold, and Lockbox stops serving them there."
 
 func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Admin) error {
-	l, err := a.PreviewOffboarding(ctx, c.User)
+	l, err := a.Staff.PreviewOffboarding(ctx, c.User)
 	if err != nil {
 		return err
 	}
@@ -48,7 +46,7 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 	if err := e.confirm(c.Yes || l.Already, "This will "+work+". "+offboardWarning+" Go ahead?"); err != nil {
 		return err
 	}
-	if err = a.Offboard(ctx, l); err != nil && !admin.IsWaiting(err) {
+	if err = a.Staff.Offboard(ctx, l); err != nil && !admin.IsWaiting(err) {
 		return err
 	}
 	return cmp.Or(e.result(l, func() {
@@ -60,41 +58,15 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 }
 
 func (c *adminOffboardCmd) offboardAll(ctx context.Context, e *env, a *admin.Admin) error {
-	list, err := os.Open(c.From)
-	if err != nil {
-		return err
-	}
-	defer list.Close()
-	plan, err := a.PlanOffboarding(ctx, list)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.From, err)
-	}
-	if err = plan.Partial.Err(); !c.DryRun {
-		if !c.Yes && slices.ContainsFunc(plan.Outcomes, func(o admin.Outcome) bool { return o.Result == admin.Planned }) {
-			_ = badRows(e, c.From, plan.Outcomes) // Shown before the question, and returned at the end.
-			if err := e.confirm(false, tally(plan.Outcomes, "offboarded")+". "+offboardWarning+" Go ahead?"); err != nil {
-				return err
+	return batch{
+		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "offboarded", question: offboardWarning + " Go ahead?",
+		columns: []string{"DEVICES", "RESULT"},
+		row: func(o admin.Outcome) []string {
+			if o.Leaver == nil {
+				return []string{"", o.Result}
 			}
-		}
-		err = a.OffboardAll(ctx, plan)
-	}
-	printErr := e.result(plan.Outcomes, func() {
-		var rows [][]string
-		for _, o := range plan.Outcomes {
-			devices := ""
-			if o.Leaver != nil {
-				devices = fmt.Sprint(len(o.Leaver.Devices))
-			}
-			rows = append(rows, []string{fmt.Sprint(o.Line), o.User, devices, o.Result})
-		}
-		e.table([]string{"LINE", "USER", "DEVICES", "RESULT"}, rows)
-		e.printf("%s.", tally(plan.Outcomes, "offboarded"))
-	})
-	if bad := badRows(e, c.From, plan.Outcomes); bad != nil && err != nil {
-		e.notef("%v", err)
-		return bad
-	} else if bad != nil {
-		return bad
-	}
-	return cmp.Or(printErr, err)
+			return []string{fmt.Sprint(len(o.Leaver.Devices)), o.Result}
+		},
+		plan: a.Staff.PlanOffboarding, carryOut: a.Staff.OffboardAll,
+	}.run(ctx, e)
 }

@@ -14,51 +14,6 @@ import (
 	"lockbox/internal/text"
 )
 
-// tally sums up what became of a list's rows.
-func tally(outcomes []admin.Outcome, done string) string {
-	counts := map[string]int{}
-	for _, o := range outcomes {
-		counts[o.Result]++
-	}
-	var parts []string
-	for _, kind := range [][2]string{
-		{admin.Done, done}, {admin.Planned, "to be " + done}, {admin.Already, done + " already"}, {admin.Repeated, "repeated"}, {admin.Bad, "bad"},
-	} {
-		if n := counts[kind[0]]; n > 0 {
-			parts = append(parts, fmt.Sprintf("%d %s", n, kind[1]))
-		}
-	}
-	return strings.TrimSuffix(text.Count(len(outcomes), "row")+": "+strings.Join(parts, ", "), ": ")
-}
-
-// warnRows shows each row's warnings.
-func warnRows(e *env, file string, outcomes []admin.Outcome) {
-	for _, o := range outcomes {
-		about := o.User
-		if o.Device != "" {
-			about += "'s " + o.Device
-		}
-		for _, warning := range o.Warnings {
-			e.notef("%s, line %d, %s: %s", file, o.Line, about, warning)
-		}
-	}
-}
-
-// badRows names each bad row, and fails if there is one.
-func badRows(e *env, file string, outcomes []admin.Outcome) error {
-	bad := 0
-	for _, o := range outcomes {
-		if o.Result == admin.Bad {
-			e.notef("%s, line %d: %s", file, o.Line, o.Error)
-			bad++
-		}
-	}
-	if bad > 0 {
-		return fmt.Errorf("left out %s: fix the file and run this again, which repeats nothing", text.Count(bad, "bad row"))
-	}
-	return nil
-}
-
 type adminUsersCmd struct {
 	Text  []string `arg:"" optional:"" help:"Parts of the name."`
 	Limit int      `default:"50" help:"List at most this many, up to 1000."`
@@ -66,7 +21,7 @@ type adminUsersCmd struct {
 
 func (c *adminUsersCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		users, err := a.Search(ctx, strings.Join(c.Text, " "), c.Limit)
+		users, err := a.Fleet.Search(ctx, strings.Join(c.Text, " "), c.Limit)
 		return e.listing(users, err, []string{"USER", "DEVICES"}, func() (rows [][]string) {
 			for _, u := range users {
 				rows = append(rows, []string{u.Name, fmt.Sprint(u.Members)})
@@ -87,7 +42,7 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 		return usageError(fmt.Errorf("--not-seen takes 0 to %d days", maxDays))
 	}
 	return e.asAdmin(func(a *admin.Admin) error {
-		devices, err := a.Devices(ctx, c.User)
+		devices, err := a.Fleet.Devices(ctx, c.User)
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
 			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk()
 		})
@@ -135,7 +90,7 @@ func (c *adminApproveCmd) Run(ctx context.Context, e *env) (err error) {
 		}
 	}
 	return e.asAdmin(func(a *admin.Admin) error {
-		request, err := a.FindRequest(ctx, c.User, c.Device, strings.TrimSpace(c.Code))
+		request, err := a.Phrases.FindRequest(ctx, c.User, c.Device, strings.TrimSpace(c.Code))
 		if err != nil {
 			return err
 		}
@@ -147,7 +102,7 @@ func (c *adminApproveCmd) Run(ctx context.Context, e *env) (err error) {
 		if err != nil {
 			return err
 		}
-		accepted, err := a.Approve(ctx, request)
+		accepted, err := a.Phrases.Approve(ctx, request)
 		if err != nil {
 			return err
 		}

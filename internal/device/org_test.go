@@ -49,8 +49,8 @@ func newOrg(t *testing.T) (helpdesk *admin.Admin, a, b *node) {
 	helpdesk, err = admin.Init(admin.Config{Home: t.TempDir(), Secret: identity.RawKey([32]byte{}), Network: network}, "org", []string{l.Addr().String()})
 	a.check(err)
 	t.Cleanup(func() { _ = helpdesk.Close() })
-	file, fileErr := helpdesk.HubConfig(l.Addr().String())
-	enrolment, enrolErr := helpdesk.Enrol("user")
+	file, fileErr := helpdesk.Operator.HubConfig(l.Addr().String())
+	enrolment, enrolErr := helpdesk.Staff.Enrol("user")
 	a.check(errors.Join(fileErr, enrolErr))
 
 	var running sync.WaitGroup
@@ -71,9 +71,9 @@ func TestJoinSyncAndAdminEvictionThroughAHub(t *testing.T) {
 	helpdesk, a, b := newOrg(t)
 	a.put("note", "relayed", replica.Synced)
 	b.reads("note", "relayed")
-	eviction, err := helpdesk.Evict(a.ctx(), "user", "b")
+	eviction, err := helpdesk.Evictor.Evict(a.ctx(), "user", "b")
 	a.check(err)
-	_, err = helpdesk.Wait(a.ctx(), eviction)
+	_, err = helpdesk.Evictor.Wait(a.ctx(), eviction)
 	a.check(err)
 	if s := a.Status(); s.Log.Live(b.ID()) || s.StaleEnvelopes > 0 {
 		t.Errorf("after a complete eviction: %+v", s)
@@ -109,7 +109,7 @@ func TestAStaleMemberHearsBeforeItTalksToTheThief(t *testing.T) {
 			helpdesk, a, thief := newOrg(t)
 			a.down()
 			thief.down()
-			_, err := helpdesk.Evict(a.ctx(), "user", "b")
+			_, err := helpdesk.Evictor.Evict(a.ctx(), "user", "b")
 			a.check(err)
 
 			hubAddr, open := helpdesk.Hubs().Hubs[0].Addr, make(chan struct{})
@@ -121,7 +121,7 @@ func TestAStaleMemberHearsBeforeItTalksToTheThief(t *testing.T) {
 			a.eventually("heard", func() bool { return !a.Log().Live(thief.ID()) })
 			thief.awaitState(circle.Evicted)
 			thief.down()
-			enrolment, err := helpdesk.Enrol("thief")
+			enrolment, err := helpdesk.Staff.Enrol("thief")
 			a.check(err)
 			_, _, err = Refound(thief.cfg, "loot", enrolment)
 			a.check(err)
@@ -139,9 +139,9 @@ func TestForgottenPhraseWorksOnceApproved(t *testing.T) {
 	_, err = a.Invite(phrase)
 	wantErr(t, err, circle.ErrWrongPhrase)
 
-	request, err := helpdesk.FindRequest(a.ctx(), "user", "a", code)
+	request, err := helpdesk.Phrases.FindRequest(a.ctx(), "user", "a", code)
 	a.check(err)
-	_, err = helpdesk.Approve(a.ctx(), request)
+	_, err = helpdesk.Phrases.Approve(a.ctx(), request)
 	a.check(err)
 	b.eventually("took the new phrase", func() bool { _, err := b.Invite(phrase); return err == nil })
 	_, err = b.Invite(b.phrase)

@@ -69,7 +69,7 @@ func TestAKillAtAnyStepOfAChangeOfPolicy(t *testing.T) {
 			a.down().cfg.Disk = d
 			a.up().eventually("reached the hub", func() bool { return a.Status().HubConnected })
 			d.left.Store(steps)
-			a.check(helpdesk.SetPolicy(a.ctx(), policy))
+			a.check(helpdesk.Locking.SetPolicy(a.ctx(), policy))
 			a.eventually("changed over or died", func() bool { return d.left.Load() < 0 || a.Latch().NeedsHub() == (policy == org.UnlockHub) })
 			if done := a.Latch().NeedsHub() == (policy == org.UnlockHub); steps == 0 && done || steps == most-1 && !done {
 				t.Fatalf("with %d steps, done is %v", steps, done)
@@ -85,10 +85,10 @@ func TestAStaleHubCannotTurnThePolicyOff(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	var old *wire.Policy
 	for _, policy := range []string{org.UnlockHub, org.UnlockLocal, org.UnlockHub} {
-		a.check(helpdesk.SetPolicy(a.ctx(), policy))
+		a.check(helpdesk.Locking.SetPolicy(a.ctx(), policy))
 		a.eventually("followed the policy", func() bool { return a.Latch().NeedsHub() == (policy == org.UnlockHub) })
 	}
-	report, err := helpdesk.Audit(a.ctx())
+	report, err := helpdesk.Fleet.Audit(a.ctx())
 	a.check(err)
 	for _, row := range report.Rows {
 		if n, err := org.ParsePolicy(decodeEvidence(row.Evidence), helpdesk.Hubs().Root); err == nil && !n.NeedsHub() {

@@ -160,7 +160,7 @@ func TestADeviceGetsItsLostLogBack(t *testing.T) {
 
 func TestAnotherOrganisationsCircleIsRefused(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
-		file, err := o.Keep(admin.Init(o.Config(t.TempDir()), "Other", []string{"hub1:7400"})).Enrol("ann")
+		file, err := o.Keep(admin.Init(o.Config(t.TempDir()), "Other", []string{"hub1:7400"})).Staff.Enrol("ann")
 		o.Check(err)
 		enrolment, err := org.ParseEnrolment(file)
 		o.Check(err)
@@ -220,7 +220,7 @@ func TestHubsAreReplacedWithoutDowntime(t *testing.T) {
 		d := o.Circle("ann", "a", "b", "away")
 		d[2].Stop()
 		old := o.Ranked(d[0])[0]
-		o.Check(o.Admin.ChangeHubs(t.Context(), []string{old.Addr}, []string{"hub3:7400"}))
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{old.Addr}, []string{"hub3:7400"}))
 		o.AddHub("hub3:7400")
 		for range 200 {
 			if o.Pass(50 * time.Millisecond); !d[0].Answered.Load() {
@@ -241,7 +241,7 @@ func TestTheOnlyHubGetsANewKey(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "a")[0]
 		o.Hubs[0].Stop()
-		if err := o.Admin.ChangeHubs(t.Context(), []string{"hub1:7400"}, []string{"hub1:7400"}); err != admin.ErrUnpublished { //nolint:errorlint // It is not wrapped.
+		if err := o.Admin.Operator.ChangeHubs(t.Context(), []string{"hub1:7400"}, []string{"hub1:7400"}); err != admin.ErrUnpublished { //nolint:errorlint // It is not wrapped.
 			t.Fatal(err)
 		}
 		o.AddHub("hub1:7400")
@@ -338,7 +338,7 @@ func TestAMemberThatWillNotMergeShowsAsDisagreeing(t *testing.T) {
 		o.Check(err)
 		defer wire.NewCaller(conn, func(wire.Message) error { return nil }).Stop()
 		o.Pass(time.Minute)
-		if v, err := o.Admin.Overview(t.Context()); err != nil || len(v.Disagreeing) != 1 || v.Disagreeing[0].User != "ann" {
+		if v, err := o.Admin.Fleet.Overview(t.Context()); err != nil || len(v.Disagreeing) != 1 || v.Disagreeing[0].User != "ann" {
 			t.Fatalf("got %+v, %v", v, err)
 		}
 	})
@@ -346,9 +346,9 @@ func TestAMemberThatWillNotMergeShowsAsDisagreeing(t *testing.T) {
 
 func TestAnEnrolmentOlderThanTheHubListWorksAtOnce(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
-		enrolment, err := o.Admin.Enrol("ann")
+		enrolment, err := o.Admin.Staff.Enrol("ann")
 		o.Check(err)
-		o.Check(o.Admin.ChangeHubs(t.Context(), nil, []string{"hub2:7400"}))
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, []string{"hub2:7400"}))
 		d, err := hubtest.Found("a", enrolment)
 		o.Check(err)
 		if o.Start(d); !d.Connected() || d.SavedHubs().Serial != 2 {

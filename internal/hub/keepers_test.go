@@ -41,12 +41,12 @@ func expectShares(t *testing.T, o *hubtest.Org, founders []*hubtest.Device) {
 			shares[h.Addr]++
 		}
 	}
-	for _, h := range o.Admin.Health(t.Context()) {
+	for _, h := range o.Admin.Fleet.Health(t.Context()) {
 		if h.Circles != shares[h.Addr] {
 			t.Fatalf("%+v should hold %d circles", h, shares[h.Addr])
 		}
 	}
-	if devices, err := o.Admin.Devices(t.Context(), ""); err != nil || len(devices) < len(founders) {
+	if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); err != nil || len(devices) < len(founders) {
 		t.Fatalf("the fleet has %d devices, %v", len(devices), err)
 	}
 }
@@ -70,7 +70,7 @@ func TestSharesFollowTheListAndNoCircleIsLost(t *testing.T) {
 		founders := population(o, 30)
 		for i := range 4 {
 			addr := fmt.Sprintf("new%d:7400", i)
-			o.Check(o.Admin.ChangeHubs(t.Context(), nil, []string{addr}))
+			o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, []string{addr}))
 			o.AddHub(addr)
 		}
 		o.Pass(2 * time.Minute)
@@ -79,7 +79,7 @@ func TestSharesFollowTheListAndNoCircleIsLost(t *testing.T) {
 		o.Pass(2 * time.Minute)
 		expectShares(t, o, founders)
 		for _, h := range o.Hubs[:6] {
-			o.Check(o.Admin.ChangeHubs(t.Context(), []string{h.Addr}, nil))
+			o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{h.Addr}, nil))
 			h.Stop()
 			o.Pass(time.Second)
 		}
@@ -92,14 +92,14 @@ func TestAHubStaysWhileItMayHaveALastCopy(t *testing.T) {
 		hubs := o.Ranked(population(o, 1)[0])
 		hubs[1].Stop()
 		hubs[2].Stop()
-		if o.Admin.ChangeHubs(t.Context(), []string{hubs[0].Addr}, nil) == nil {
+		if o.Admin.Operator.ChangeHubs(t.Context(), []string{hubs[0].Addr}, nil) == nil {
 			t.Fatal("the only running keeper was removed")
 		}
-		o.Check(o.Admin.ChangeHubs(t.Context(), []string{hubs[1].Addr, hubs[2].Addr}, nil))
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{hubs[1].Addr, hubs[2].Addr}, nil))
 		o.Pass(time.Second)
-		o.Check(o.Admin.ChangeHubs(t.Context(), []string{hubs[0].Addr}, nil))
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{hubs[0].Addr}, nil))
 		hubs[0].Stop()
-		if devices, err := o.Admin.Devices(t.Context(), ""); len(devices) != 1 {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); len(devices) != 1 {
 			t.Fatalf("the fleet is %v, %v", devices, err)
 		}
 	})
@@ -272,7 +272,7 @@ func TestTheNewestEvictionIsRefilledFirst(t *testing.T) {
 		o.Hubs[0].Stop()
 		o.Hubs[0].Empty()
 		restart(o, o.Hubs[0])
-		o.Keep(admin.Open(o.Config(o.Home))).Health(t.Context())
+		o.Keep(admin.Open(o.Config(o.Home))).Fleet.Health(t.Context())
 		o.Start(stale)
 		expectTruth(t, o, stale, stolen)
 	})

@@ -104,23 +104,23 @@ func TestALoneHubDoesNotPassForTheWholeFleet(t *testing.T) {
 		o.Hubs[1].Stop()
 		o.Hubs[2].Stop()
 		restart(o, o.Hubs[0])
-		if devices, err := o.Admin.Devices(t.Context(), ""); err == nil {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); err == nil {
 			t.Errorf("it listed the fleet as %v", devices)
 		}
-		if _, err := o.Admin.Devices(t.Context(), "bob"); err == nil || errors.Is(err, admin.ErrNoUser) {
+		if _, err := o.Admin.Fleet.Devices(t.Context(), "bob"); err == nil || errors.Is(err, admin.ErrNoUser) {
 			t.Errorf("of a user that it lacks, it said %v", err)
 		}
-		if devices, err := o.Admin.Devices(t.Context(), "ann"); len(devices) != 2 {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), "ann"); len(devices) != 2 {
 			t.Errorf("of a user that it has, it said %v, %v", devices, err)
 		}
 		o.Hubs[1].Start()
 		o.Pass(5 * time.Second)
-		if devices, err := o.Admin.Devices(t.Context(), ""); err == nil {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); err == nil {
 			t.Errorf("with one hub still absent, two that restarted listed the fleet as %v", devices)
 		}
 		o.Hubs[2].Start()
 		o.Pass(5 * time.Second)
-		if devices, err := o.Admin.Devices(t.Context(), ""); len(devices) != 2 {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); len(devices) != 2 {
 			t.Errorf("with every hub up, the fleet is %v, %v", devices, err)
 		}
 	})
@@ -132,12 +132,12 @@ func TestHubsThatStartedApartListTheFleetOnceTheyMeet(t *testing.T) {
 		o.Cut("hub1", "hub2")
 		restart(o, o.Hubs...)
 		o.Pass(5 * time.Second)
-		if devices, err := o.Admin.Devices(t.Context(), ""); err == nil {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); err == nil {
 			t.Errorf("apart, they listed the fleet as %v", devices)
 		}
 		o.Heal()
 		o.Pass(10 * time.Second)
-		if devices, err := o.Admin.Devices(t.Context(), ""); len(devices) != 2 {
+		if devices, err := o.Admin.Fleet.Devices(t.Context(), ""); len(devices) != 2 {
 			t.Errorf("after the heal, the fleet is %v, %v", devices, err)
 		}
 	})
@@ -155,7 +155,7 @@ func TestTheLedgerAndTheDevicesRefillEmptiedHubs(t *testing.T) {
 		}
 		restart(o, o.Hubs...)
 		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
-		if users, err := o.Admin.Search(t.Context(), "", 10); len(users) != 3 {
+		if users, err := o.Admin.Fleet.Search(t.Context(), "", 10); len(users) != 3 {
 			t.Fatalf("the hubs know %v, %v", users, err)
 		}
 		if o.Pass(0); o.Eviction("bob").State != admin.Complete || !bob[0].Connected() {
@@ -193,7 +193,7 @@ func TestAcceptedWaitsForTwoDisksButDevicesDoNot(t *testing.T) {
 		gate <- struct{}{}
 		result := make(chan admin.Eviction, 1)
 		go func() {
-			e, _ := o.Admin.Evict(t.Context(), "ann", "b")
+			e, _ := o.Admin.Evictor.Evict(t.Context(), "ann", "b")
 			result <- e
 		}()
 		if o.Pass(2 * time.Second); len(result) > 0 || d[0].Log().Live(d[1].ID) {
@@ -216,7 +216,7 @@ func TestRefillWaitsForTheDisk(t *testing.T) {
 		a := o.Keep(admin.Open(o.Config(o.Home)))
 		result := make(chan error, 1)
 		go func() {
-			_, err := a.Refill(t.Context())
+			_, err := a.Operator.Refill(t.Context())
 			result <- err
 		}()
 		if o.Pass(5 * time.Second); len(result) > 0 {
@@ -236,7 +236,7 @@ func TestAStuckDiskOnOneHubOfTwoLeavesAnEvictionPending(t *testing.T) {
 		o.Circle("bob", "c") // The stuck disk now has something to write.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		e, err := o.Admin.Evict(ctx, "ann", "b")
+		e, err := o.Admin.Evictor.Evict(ctx, "ann", "b")
 		if o.Pass(0); err != nil || ctx.Err() != nil || e.State != admin.Pending || d[0].Log().Live(d[1].ID) {
 			t.Errorf("it is %q, with %v and %v, and a has %d records", e.State, err, ctx.Err(), d[0].Log().Len())
 		}
@@ -258,7 +258,7 @@ func TestNoAuditFromAnEmptiedHubBesideOneThatIsStuck(t *testing.T) {
 		o.Hubs[0].Empty()
 		restart(o, o.Hubs[0])
 		o.Pass(5 * time.Second)
-		if _, err := o.Keep(admin.Open(o.Config(o.Home))).Audit(t.Context()); err == nil {
+		if _, err := o.Keep(admin.Open(o.Config(o.Home))).Fleet.Audit(t.Context()); err == nil {
 			t.Error("a report was signed on the emptied hub's word")
 		}
 	})

@@ -38,13 +38,13 @@ func (c console) search(r *http.Request) (page, error) {
 	if strings.TrimSpace(data.Query) == "" {
 		return show("search", data), nil
 	}
-	users, err := c.admin.Search(r.Context(), data.Query, searchRows+1)
+	users, err := c.admin.Fleet.Search(r.Context(), data.Query, searchRows+1)
 	data.Users, data.More, data.Nobody = users[:min(len(users), searchRows)], len(users) > searchRows, len(users) == 0 && err == nil
 	return page{Template: "search", Live: true, Data: data, Problem: err}, nil
 }
 
 func (c console) fleet(r *http.Request) (page, error) {
-	o, err := c.admin.Overview(r.Context())
+	o, err := c.admin.Fleet.Overview(r.Context())
 	if err != nil {
 		return page{}, err
 	}
@@ -66,7 +66,7 @@ func (c console) fleet(r *http.Request) (page, error) {
 }
 
 func (c console) audit(w http.ResponseWriter, r *http.Request) error {
-	report, err := c.admin.Audit(r.Context())
+	report, err := c.admin.Fleet.Audit(r.Context())
 	if _, err = admin.SplitPartial(err); err != nil { // A partial report says so itself.
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 // unlocked answers whether a device has been unlocked since it was lost.
 func (c console) unlocked(r *http.Request) (page, error) {
 	query := r.URL.Query()
-	locks, err := c.admin.Locks(r.Context(), query.Get("user"), query.Get("device"))
+	locks, err := c.admin.Locking.Locks(r.Context(), query.Get("user"), query.Get("device"))
 	partial, err := admin.SplitPartial(err)
 	if err != nil {
 		return page{}, err

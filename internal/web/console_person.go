@@ -24,7 +24,7 @@ func (c console) rosterOf(ctx context.Context, user string) (roster, error) {
 	if user == "" { // to the admin, that would mean everyone
 		return roster{}, admin.ErrNoUser
 	}
-	devices, err := c.admin.Devices(ctx, user)
+	devices, err := c.admin.Fleet.Devices(ctx, user)
 	partial, err := admin.SplitPartial(err)
 	alike, labels := map[string]int{}, map[string]string{}
 	for _, d := range devices {
@@ -83,8 +83,8 @@ func (c console) person(r *http.Request) (page, error) {
 	if data.roster, err = c.rosterOf(r.Context(), data.User); err != nil {
 		return page{}, err
 	}
-	if c.admin.HasPolicy() {
-		locks, err := c.admin.Locks(r.Context(), data.User, "")
+	if c.admin.Locking.HasPolicy() {
+		locks, err := c.admin.Locking.Locks(r.Context(), data.User, "")
 		if _, err = admin.SplitPartial(err); err != nil {
 			return page{}, err
 		}
@@ -92,7 +92,7 @@ func (c console) person(r *http.Request) (page, error) {
 			data.Locks[l.DeviceID] = l
 		}
 	}
-	evictions, err := c.admin.Evictions(r.Context(), data.User)
+	evictions, err := c.admin.Evictor.Evictions(r.Context(), data.User)
 	partial, err := admin.SplitPartial(err)
 	for _, e := range slices.Backward(evictions) {
 		if e.ID == query.Get("eviction") {
@@ -107,7 +107,7 @@ func (c console) person(r *http.Request) (page, error) {
 // plan returns what an eviction would do, and the mark of that.
 func (c console) plan(r *http.Request) (*admin.Preview, string, error) {
 	query := r.URL.Query()
-	p, err := c.admin.Preview(r.Context(), query.Get("user"), query.Get("device"))
+	p, err := c.admin.Evictor.Preview(r.Context(), query.Get("user"), query.Get("device"))
 	if err != nil {
 		return nil, "", err
 	}
@@ -137,7 +137,7 @@ func (c console) evict(r *http.Request) (string, error) {
 	p, marked, err := c.plan(r)
 	var e admin.Eviction
 	if err = cmp.Or(err, drawnFor(r, marked)); err == nil {
-		e, err = c.admin.Evict(r.Context(), p.Target.User, p.Target.ID)
+		e, err = c.admin.Evictor.Evict(r.Context(), p.Target.User, p.Target.ID)
 	}
 	switch {
 	case errors.Is(err, admin.ErrNoHub):

@@ -26,7 +26,7 @@ func leaverMark(l *admin.Leaver) string {
 }
 
 func (c console) leaver(r *http.Request) (page, error) {
-	l, err := c.admin.PreviewOffboarding(r.Context(), r.URL.Query().Get("user"))
+	l, err := c.admin.Staff.PreviewOffboarding(r.Context(), r.URL.Query().Get("user"))
 	if err != nil {
 		return page{}, err
 	}
@@ -37,14 +37,14 @@ func (c console) leaver(r *http.Request) (page, error) {
 }
 
 func (c console) offboard(r *http.Request) (string, error) {
-	l, err := c.admin.PreviewOffboarding(r.Context(), r.URL.Query().Get("user"))
+	l, err := c.admin.Staff.PreviewOffboarding(r.Context(), r.URL.Query().Get("user"))
 	if err != nil {
 		return "", fmt.Errorf("they were not offboarded: %w", err)
 	}
 	if err := drawnFor(r, leaverMark(l)); err != nil {
 		return "", err
 	}
-	if err = c.admin.Offboard(r.Context(), l); admin.IsWaiting(err) {
+	if err = c.admin.Staff.Offboard(r.Context(), l); admin.IsWaiting(err) {
 		return address("offboard", "user", l.User, "done", "waiting"), nil
 	}
 	return address("offboard", "user", l.User), err
@@ -75,11 +75,11 @@ func (c console) approve(r *http.Request) (string, error) {
 	if r.PostForm.Get("sure") == "" {
 		return "", errors.New("nothing was approved: first confirm that you know who is calling")
 	}
-	request, err := c.admin.FindRequest(r.Context(), query.Get("user"), query.Get("device"), r.PostForm.Get("code"))
+	request, err := c.admin.Phrases.FindRequest(r.Context(), query.Get("user"), query.Get("device"), r.PostForm.Get("code"))
 	if err != nil {
 		return "", fmt.Errorf("nothing was approved: %w", err)
 	}
-	accepted, err := c.admin.Approve(r.Context(), request)
+	accepted, err := c.admin.Phrases.Approve(r.Context(), request)
 	if !accepted {
 		return address("person", "user", request.User, "done", "waiting"), err
 	}
@@ -98,7 +98,7 @@ func (c console) devices(r *http.Request) (page, error) {
 	if err != nil || days < 0 || days > maxUnseenDays {
 		return page{}, fmt.Errorf("give a number of days from 0 to %d", maxUnseenDays)
 	}
-	all, err := c.admin.Devices(r.Context(), "")
+	all, err := c.admin.Fleet.Devices(r.Context(), "")
 	partial, err := admin.SplitPartial(err)
 	members := func(keep func(admin.Device) bool) (kept []admin.Device) {
 		for _, d := range all {
@@ -130,11 +130,11 @@ func (c console) devices(r *http.Request) (page, error) {
 }
 
 func (c console) staff(r *http.Request) (page, error) {
-	admins, err := c.admin.Admins(r.Context())
+	admins, err := c.admin.Colleagues.Admins(r.Context())
 	if _, err = admin.SplitPartial(err); err != nil {
 		return page{}, err
 	}
-	enrolments, err := c.admin.Enrolments(r.Context(), "")
+	enrolments, err := c.admin.Staff.Enrolments(r.Context(), "")
 	partial, err := admin.SplitPartial(err)
 	enrolments = slices.DeleteFunc(enrolments, func(e admin.Enrolment) bool { return !e.NeverStarted() })
 	return page{Template: "staff", Problem: partial.Err(), Data: struct {

@@ -71,7 +71,7 @@ func TestConsoleFollowsAnEviction(t *testing.T) {
 func person(i int) string { return fmt.Sprintf("user%05d@example.com", i) }
 
 func found(a *admin.Admin, user string, kem []byte) (*circle.Log, error) {
-	file, err := a.Enrol(user)
+	file, err := a.Staff.Enrol(user)
 	if err != nil {
 		return nil, err
 	}

@@ -90,7 +90,7 @@ func (o *Org) AddHub(addr string) *Hub {
 	h := &Hub{Addr: addr, org: o}
 	h.Host, _, _ = net.SplitHostPort(addr)
 	var err error
-	h.file, err = o.Admin.HubConfig(addr)
+	h.file, err = o.Admin.Operator.HubConfig(addr)
 	o.Check(err)
 	h.Empty()
 	h.Start()
@@ -132,7 +132,7 @@ func (o *Org) Ranked(d *Device) (hubs []*Hub) {
 // The first sponsors the others.
 func (o *Org) Circle(user string, names ...string) []*Device {
 	o.t.Helper()
-	enrolment, err := o.Admin.Enrol(user)
+	enrolment, err := o.Admin.Staff.Enrol(user)
 	o.Check(err)
 	founder, err := Found(names[0], enrolment)
 	o.Check(err)
@@ -150,7 +150,7 @@ func (o *Org) Unlisted(user string) []byte {
 	o.t.Helper()
 	home := o.t.TempDir()
 	o.Check(os.CopyFS(home, os.DirFS(o.Home)))
-	file, err := o.Keep(admin.Open(o.Config(home))).Enrol(user)
+	file, err := o.Keep(admin.Open(o.Config(home))).Staff.Enrol(user)
 	o.Check(err)
 	return file
 }
@@ -174,7 +174,7 @@ func (o *Org) Start(d *Device) {
 // Evict evicts as the admin, and lets the news spread as far as it can at once.
 func (o *Org) Evict(user, device string) admin.Eviction {
 	o.t.Helper()
-	e, err := o.Admin.Evict(o.t.Context(), user, device)
+	e, err := o.Admin.Evictor.Evict(o.t.Context(), user, device)
 	o.Check(err)
 	o.Pass(0)
 	return e
@@ -183,7 +183,7 @@ func (o *Org) Evict(user, device string) admin.Eviction {
 // Eviction returns a user's only eviction.
 func (o *Org) Eviction(user string) admin.Eviction {
 	o.t.Helper()
-	evictions, err := o.Admin.Evictions(o.t.Context(), user)
+	evictions, err := o.Admin.Evictor.Evictions(o.t.Context(), user)
 	if _, err = admin.SplitPartial(err); err != nil || len(evictions) != 1 {
 		o.t.Fatalf("the evictions of %s are %+v, %v", user, evictions, err)
 	}

@@ -132,7 +132,7 @@ func (l *hubLoad) start() {
 	l.check(err)
 	l.Cleanup(func() { _ = l.admin.Close() })
 	for _, hub := range l.hubs {
-		file, err := l.admin.HubConfig(hub.Addr)
+		file, err := l.admin.Operator.HubConfig(hub.Addr)
 		l.check(err)
 		path := l.world.Path(hub.Name + ".trunk")
 		if *loadTrunk {
@@ -150,7 +150,7 @@ func (l *hubLoad) start() {
 
 func (l *hubLoad) awaitCircles(n int) {
 	l.world.Eventually("every hub is ready with every circle", func() error {
-		hubs := l.admin.Health(l.Context())
+		hubs := l.admin.Fleet.Health(l.Context())
 		if slices.ContainsFunc(hubs, func(h admin.HubHealth) bool { return h.State != "ready" || h.Circles != n }) {
 			return fmt.Errorf("they are %+v", hubs)
 		}
@@ -176,7 +176,7 @@ func (l *hubLoad) found() {
 }
 
 func (l *hubLoad) foundOne(ctx context.Context, i int) error {
-	enrolment, err := l.admin.Enrol(loadUser(i))
+	enrolment, err := l.admin.Staff.Enrol(loadUser(i))
 	if err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func (l *hubLoad) connect() {
 		var worst time.Duration
 		for ; storm.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			start := time.Now()
-			l.admin.Health(storm)
+			l.admin.Fleet.Health(storm)
 			worst = max(worst, time.Since(start))
 		}
 		slowest <- worst
@@ -253,12 +253,12 @@ func (l *hubLoad) evict() {
 	for i := range *loadEvictions {
 		time.Sleep(time.Until(due(i)))
 		work.Go(func() error {
-			e, err := l.admin.Evict(l.Context(), loadUser(i), "d3")
+			e, err := l.admin.Evictor.Evict(l.Context(), loadUser(i), "d3")
 			if err == nil && e.State == admin.Pending {
 				err = fmt.Errorf("%s's eviction is pending", e.User)
 			}
 			if err == nil {
-				_, err = l.admin.Wait(l.Context(), e)
+				_, err = l.admin.Evictor.Wait(l.Context(), e)
 			}
 			return err
 		})
@@ -292,13 +292,13 @@ func (l *hubLoad) helpdesk() {
 		name string
 		run  func() error
 	}{
-		{"first-lookup", func() error { _, err := a.Devices(ctx, loadUser(1)); return err }},
-		{"search", func() error { _, err := a.Search(ctx, "r1", 20); return err }},
-		{"evictions", func() error { _, err := a.Evictions(ctx, ""); return err }},
-		{"overview", func() error { _, err := a.Overview(ctx); return err }},
-		{"all-devices", func() error { _, err := a.Devices(ctx, ""); return err }},
+		{"first-lookup", func() error { _, err := a.Fleet.Devices(ctx, loadUser(1)); return err }},
+		{"search", func() error { _, err := a.Fleet.Search(ctx, "r1", 20); return err }},
+		{"evictions", func() error { _, err := a.Evictor.Evictions(ctx, ""); return err }},
+		{"overview", func() error { _, err := a.Fleet.Overview(ctx); return err }},
+		{"all-devices", func() error { _, err := a.Fleet.Devices(ctx, ""); return err }},
 		{"audit", func() (err error) {
-			if report, err = a.Audit(ctx); err == nil {
+			if report, err = a.Fleet.Audit(ctx); err == nil {
 				err = report.WriteCSV(&file)
 			}
 			return err
@@ -309,9 +309,9 @@ func (l *hubLoad) helpdesk() {
 			for i := range *loadEvictions {
 				list += loadUser(len(l.circles)-1-i) + ",d3\n"
 			}
-			plan, err := a.PlanEvictions(ctx, strings.NewReader(list))
+			plan, err := a.Evictor.PlanEvictions(ctx, strings.NewReader(list))
 			if err == nil {
-				err = a.EvictAll(ctx, plan)
+				err = a.Evictor.EvictAll(ctx, plan)
 			}
 			if err == nil && slices.ContainsFunc(plan.Outcomes, func(o admin.Outcome) bool { return o.State != admin.Accepted }) {
 				err = errors.New("a row of the list was not accepted")

@@ -38,7 +38,7 @@ func BenchmarkUnlock(b *testing.B) {
 	*loadCircles = (2**sleepers + 8) / 9
 	l.start()
 	l.found()
-	l.check(l.admin.SetPolicy(l.Context(), org.UnlockHub))
+	l.check(l.admin.Locking.SetPolicy(l.Context(), org.UnlockHub))
 	var fleet []*sleeper
 	l.timed("deposit", func() { fleet = l.deposit() })
 

@@ -1,13 +1,10 @@
 package locking
 
 import (
-	"crypto/rand"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,181 +12,9 @@ import (
 
 	"lockbox/internal/admin"
 	"lockbox/internal/api"
-	"lockbox/internal/circle"
 	"lockbox/internal/disk"
 	"lockbox/internal/hub/vault"
-	"lockbox/internal/share"
-	"lockbox/test/proctest"
 )
-
-// An office is an organisation under the hub policy, with one user.
-type office struct {
-	*proctest.World
-	*proctest.Org
-	t               *testing.T
-	laptop, desktop *node
-	home            share.Home // the laptop's
-	secret          string     // the content of the file "plans"
-}
-
-func newOffice(t *testing.T, hubs int) *office {
-	w := proctest.New(t)
-	o := &office{World: w, Org: w.Org(hubs), t: t, secret: rand.Text()}
-	devices := o.Org.Circle("ana", "laptop", "desktop")
-	o.laptop, o.desktop = devices[0], devices[1]
-	o.laptop.Put("plans", o.secret)
-	s := o.laptop.Status()
-	id, _ := hex.DecodeString(s.Circle + s.Device)
-	o.home = share.HomeOf(circle.ID(id), circle.DeviceID(id[32:]))
-	o.policy("hub", o.laptop, o.desktop)
-	o.awaitPieces(min(hubs, 3))
-	return o
-}
-
-func (o *office) policy(unlock string, followers ...*node) {
-	o.Admin.Run("admin", "policy", "--unlock", unlock)
-	for _, n := range followers {
-		n.Await("follows the policy", func(s api.Status) bool { return s.Unlock == unlock })
-	}
-}
-
-func (o *office) evict() {
-	var e admin.Eviction
-	if o.Admin.JSON(&e, "admin", "evict", "ana", "laptop", "--yes"); e.State == admin.Pending {
-		o.t.Fatalf("the eviction is %+v", e)
-	}
-}
-
-func (o *office) stop(nodes ...*node) {
-	for _, n := range nodes {
-		n.Kill()
-	}
-}
-
-func (o *office) start(nodes ...*node) {
-	for _, n := range nodes {
-		n.Up()
-	}
-}
-
-// replace replaces a stopped node's home with a copy of a directory, or with nothing.
-func (o *office) replace(n *node, with string) {
-	must(o.t, os.RemoveAll(n.Home))
-	if with != "" {
-		o.copy(with, n.Home)
-	}
-}
-
-func (o *office) copy(from, to string) string {
-	must(o.t, filepath.WalkDir(from, func(path string, d os.DirEntry, err error) error {
-		if target := to + strings.TrimPrefix(path, from); err == nil && d.IsDir() {
-			return os.MkdirAll(target, 0o700)
-		} else if err == nil && d.Type().IsRegular() {
-			data, _ := os.ReadFile(path) // A temporary file may go meanwhile.
-			return os.WriteFile(target, data, 0o600)
-		}
-		return err
-	}))
-	return to
-}
-
-// holders returns the hubs that have a piece of the laptop's share. It looks at
-// copies, since opening a vault may write to it.
-func (o *office) holders() (hubs []*node) {
-	for _, hub := range o.Hubs {
-		if _, err := os.Stat(hub.Home + "/shares"); err != nil {
-			continue
-		}
-		dir := o.t.TempDir()
-		o.copy(hub.Home+"/shares", dir+"/shares")
-		if e, _ := vault.New(disk.Dir(dir)).Get(o.home); e != nil && e.Piece != nil {
-			hubs = append(hubs, hub)
-		}
-	}
-	return hubs
-}
-
-func (o *office) awaitPieces(n int) {
-	o.Eventually(fmt.Sprint(n, " hubs hold pieces"), func() error {
-		if got := len(o.holders()); got != n {
-			return fmt.Errorf("%d do", got)
-		}
-		return nil
-	})
-}
-
-// lock asks about the laptop. A hub may be down.
-func (o *office) lock(lost time.Time) admin.Lock {
-	o.t.Helper()
-	var locks []admin.Lock
-	r := o.Admin.Try(nil, "--json", "admin", "locks", "ana", "laptop", "--since", lost.Format(time.RFC3339Nano))
-	if err := json.Unmarshal([]byte(r.Stdout), &locks); err != nil || len(locks) != 1 {
-		o.t.Fatalf("admin locks gave %+v", r)
-	}
-	return locks[0]
-}
-
-func (o *office) awaitLock(state string) {
-	o.Eventually("the laptop counts as "+state, func() error {
-		if l := o.lock(time.Now()); l.State != state {
-			return errors.New(l.Summary)
-		}
-		return nil
-	})
-}
-
-// steal locks the laptop, and copies its disk to a machine that has its secret too.
-func (o *office) steal() *node {
-	o.laptop.Run("lock")
-	thief := o.Node("thief")
-	o.copy(o.laptop.Home, thief.Home)
-	return thief
-}
-
-// opensNothing tries the home in the ways that the program opens one.
-func (o *office) opensNothing(thief *node) {
-	o.t.Helper()
-	out := o.Path("loot")
-	if r := thief.Try(nil, "export", out); r.Status == 0 || !strings.Contains(r.Stderr, "hubs") {
-		o.t.Fatalf("export gave %+v", r)
-	}
-	if _, err := os.Stat(out); err == nil {
-		o.t.Fatal("export wrote something")
-	}
-	thief.Up()
-	awaitLocked(o.World, thief)
-	refuses(o.t, thief, "locked", "cat", "plans")
-	thief.Stop()
-}
-
-func (o *office) unlocks(n *node) {
-	o.t.Helper()
-	o.Eventually(n.Name+" unlocks", func() error { return n.Machine.Run("unlock") })
-	if got := n.Cat("plans"); got != o.secret {
-		o.t.Fatalf("the file holds %q", got)
-	}
-}
-
-// ownerGetsIn releases the evicted laptop, which takes its files back into the circle.
-func (o *office) ownerGetsIn() {
-	o.t.Helper()
-	o.Eventually("the laptop is released", func() error {
-		refuses(o.t, o.laptop, "", "unlock")
-		return o.Admin.Machine.Run("admin", "release", "ana", "laptop", "--yes")
-	})
-	o.laptop.Run("unlock")
-	if left := len(o.holders()); left > 0 {
-		o.t.Errorf("%d hubs still hold a piece of the release", left)
-	}
-	o.laptop.Stop()
-	o.laptop.Run("export", o.Path("returned"))
-	if got, err := os.ReadFile(o.Path("returned/plans")); string(got) != o.secret {
-		o.t.Fatalf("the owner got %q: %v", got, err)
-	}
-	o.laptop.Join(o.desktop)
-	o.laptop.Up()
-	o.laptop.Await("is under the policy again", func(s api.Status) bool { return s.State == "member" && s.Unlock == "hub" })
-}
 
 func TestAStolenDiskAndItsSecretOpenNothing(t *testing.T) {
 	t.Parallel()

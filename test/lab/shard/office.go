@@ -34,7 +34,7 @@ func openOffice(s *shard, network *faultnet.Switch) (*office, error) {
 		for _, c := range circles {
 			users = append(users, c.User())
 		}
-		files, err := a.EnrolEach(users, admin.DefaultLifetime)
+		files, err := a.Staff.EnrolEach(users, admin.DefaultLifetime)
 		if err != nil {
 			return nil, errors.Join(err, a.Close())
 		}
@@ -64,7 +64,7 @@ func (o *office) evictOnTime(ctx context.Context) {
 }
 
 func (o *office) evict(ctx context.Context, c *plan.Circle, step plan.Step) error {
-	_, err := o.Evict(ctx, c.User(), c.Name(step.On))
+	_, err := o.Evictor.Evict(ctx, c.User(), c.Name(step.On))
 	return err
 }
 
@@ -84,6 +84,6 @@ func (d *Desk) HubConfig(address string, file *[]byte) (err error) {
 	if d.s.office == nil {
 		return errNoOffice
 	}
-	*file, err = d.s.office.HubConfig(address)
+	*file, err = d.s.office.Operator.HubConfig(address)
 	return err
 }

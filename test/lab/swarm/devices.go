@@ -39,14 +39,14 @@ func (r *Run) playAdmin(ctx context.Context) error {
 	}
 	defer a.Close()
 	until(ctx, r.at(idleFrom))
-	a.Health(ctx) // As an open console would have, it connects.
+	a.Fleet.Health(ctx) // As an open console would have, it connects.
 	var f figures
 	var evictions sync.WaitGroup
 	for circle := range r.Circles {
 		if due, evicted, _ := r.due(circle); evicted {
 			evictions.Go(func() {
 				until(ctx, due)
-				e, err := a.Evict(ctx, user(circle), stolen)
+				e, err := a.Evictor.Evict(ctx, user(circle), stolen)
 				f.wait("eviction to accepted, ms", due, time.Now(), err == nil && e.State != admin.Pending)
 			})
 		}
@@ -121,7 +121,7 @@ func (r *Run) enrol(circles []int) (files [][]byte, err error) {
 		for _, circle := range batch {
 			users = append(users, user(circle))
 		}
-		more, err := a.EnrolEach(users, admin.DefaultLifetime)
+		more, err := a.Staff.EnrolEach(users, admin.DefaultLifetime)
 		if files = append(files, more...); err != nil {
 			return nil, err
 		}
@@ -136,7 +136,7 @@ func (r *Run) announce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for a.Announce(ctx) != nil && time.Now().Before(r.at(-10)) {
+	for a.Operator.Announce(ctx) != nil && time.Now().Before(r.at(-10)) {
 		pace.Sleep(ctx, time.Second)
 	}
 	return a.Close()

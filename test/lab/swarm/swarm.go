@@ -116,7 +116,7 @@ func (s Setting) Prepare() error {
 	}
 	defer a.Close()
 	for hub, addr := range addrs {
-		file, err := a.HubConfig(addr)
+		file, err := a.Operator.HubConfig(addr)
 		if err == nil {
 			err = os.WriteFile(s.config(hub), file, 0o600)
 		}

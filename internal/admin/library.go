@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,16 +31,26 @@ type view struct {
 	silent  int                     // hubs that did not answer
 }
 
+// A library holds the circles' logs that have been fetched and verified, and adds to them.
+type library struct {
+	self  *credentials
+	lists *hubLists
+	pool  *hubPool
+
+	mu       sync.Mutex
+	dossiers map[circle.ID]*dossier.Dossier
+}
+
 // gather returns a user's circles or, with no user, all that have evictions.
-func (a *Admin) gather(ctx context.Context, user string, n need) ([]*view, *Partial, error) {
-	replies, err := each(ctx, a, n, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+func (lib *library) gather(ctx context.Context, user string, n need) ([]*view, *Partial, error) {
+	replies, err := each(ctx, lib.pool, n, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
 		return readIndex(ctx, hub, user)
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	partial := absent(a.Hubs(), replies)
-	views, err := a.views(ctx, user, replies)
+	partial := absent(lib.lists.Hubs(), replies)
+	views, err := lib.views(ctx, user, replies)
 	switch {
 	case err != nil || len(views) > 0 || user == "":
 	case partial != nil:
@@ -51,7 +62,7 @@ func (a *Admin) gather(ctx context.Context, user string, n need) ([]*view, *Part
 }
 
 // views fetches and verifies what some hubs' indexes list.
-func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Index]) ([]*view, error) {
+func (lib *library) views(ctx context.Context, user string, replies []reply[wire.Index]) ([]*view, error) {
 	views := map[circle.ID]*view{}
 	sources := map[dossier.Digest]bool{}
 	wants := map[*wire.Caller][]wire.Have{}
@@ -59,16 +70,16 @@ func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Ind
 		for _, entry := range r.value.Entries {
 			v := views[entry.Circle]
 			if v == nil {
-				v = &view{holders: map[circle.RecordID]int{}, silent: len(a.Hubs().Hubs) - len(replies)}
+				v = &view{holders: map[circle.RecordID]int{}, silent: len(lib.lists.Hubs().Hubs) - len(replies)}
 				views[entry.Circle] = v
 			}
 			v.online = append(v.online, entry.Online...)
 			for _, id := range entry.Evictions {
-				if a.accepts(entry.Circle, r.addr) {
+				if lib.lists.accepts(entry.Circle, r.addr) {
 					v.holders[id]++
 				}
 			}
-			have := wire.HaveOf(a.dossier(entry.Circle))
+			have := wire.HaveOf(lib.dossier(entry.Circle))
 			if user != "" { // The digest covers last contacts only roughly.
 				have.Digest = dossier.Digest{}
 			}
@@ -77,11 +88,11 @@ func (a *Admin) views(ctx context.Context, user string, replies []reply[wire.Ind
 			}
 		}
 	}
-	if err := a.fetchAll(ctx, wants); err != nil {
+	if err := lib.fetchAll(ctx, wants); err != nil {
 		return nil, err
 	}
 	for id, v := range views {
-		if v.Dossier = a.dossier(id); v.User() == "" || user != "" && dossier.Fold(v.User()) != dossier.Fold(user) {
+		if v.Dossier = lib.dossier(id); v.User() == "" || user != "" && dossier.Fold(v.User()) != dossier.Fold(user) {
 			delete(views, id)
 		}
 	}
@@ -112,7 +123,7 @@ func readIndex(ctx context.Context, hub *wire.Caller, user string) (*wire.Index,
 }
 
 // fetchAll asks each hub for the rest of some dossiers, and merges the answers.
-func (a *Admin) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have) error {
+func (lib *library) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(fetchesAtOnce)
 	for hub, wanted := range wants {
@@ -121,7 +132,7 @@ func (a *Admin) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have
 			fetches.Go(func() error {
 				return wire.FetchAll(ctx, hub, batch, func(updates []dossier.Update) {
 					for _, u := range updates {
-						a.merge(u)
+						lib.merge(u)
 					}
 				})
 			})
@@ -133,10 +144,10 @@ func (a *Admin) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have
 	return nil
 }
 
-func (a *Admin) dossier(id circle.ID) *dossier.Dossier {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if d := a.dossiers[id]; d != nil {
+func (lib *library) dossier(id circle.ID) *dossier.Dossier {
+	lib.mu.Lock()
+	defer lib.mu.Unlock()
+	if d := lib.dossiers[id]; d != nil {
 		return d
 	}
 	return dossier.New(id)
@@ -144,18 +155,48 @@ func (a *Admin) dossier(id circle.ID) *dossier.Dossier {
 
 // merge verifies an update outside the lock. What fails is left out, so one
 // bad hub cannot keep an admin from using the others.
-func (a *Admin) merge(u dossier.Update) *dossier.Dossier {
+func (lib *library) merge(u dossier.Update) *dossier.Dossier {
 	for {
-		old := a.dossier(u.Circle)
-		next, _, _ := old.Merge(a.cert.Root, u)
-		a.mu.Lock()
-		current := a.dossiers[u.Circle]
+		old := lib.dossier(u.Circle)
+		next, _, _ := old.Merge(lib.self.cert.Root, u)
+		lib.mu.Lock()
+		current := lib.dossiers[u.Circle]
 		if current == nil || current == old {
-			a.dossiers[u.Circle] = next
+			lib.dossiers[u.Circle] = next
 		}
-		a.mu.Unlock()
+		lib.mu.Unlock()
 		if current == nil || current == old {
 			return next
 		}
 	}
+}
+
+// circlesOf is gather for a user who may have no circle.
+func (lib *library) circlesOf(ctx context.Context, user string) ([]*view, *Partial, error) {
+	views, partial, err := lib.gather(ctx, user, everyHub)
+	if errors.Is(err, ErrNoUser) || IsPartial(err) {
+		err = nil
+	}
+	return views, partial, err
+}
+
+// submit enters a record in the ledger, sends its log to its keepers, and returns
+// how many have made it durable. Once it is in the ledger it will be delivered,
+// so only a refusal is an error.
+func (lib *library) submit(ctx context.Context, log *circle.Log, id circle.RecordID) (hubs int, err error) {
+	if err := lib.self.ledger.add(log, id); err != nil {
+		return 0, fmt.Errorf("write the ledger: %w", err)
+	}
+	u := dossier.Update{Circle: log.ID(), Records: log.Since(nil)}
+	replies, err := insist(ctx, lib.pool, quorum(lib.lists.Hubs()), func() ([]reply[wire.Done], []error) {
+		return lib.pool.deliver(ctx, log.ID(), &wire.Submit{Updates: []dossier.Update{u}})
+	})
+	if wire.Refused(err, wire.Denied) {
+		return 0, err
+	}
+	lib.merge(u)
+	if len(replies) >= quorum(lib.lists.Hubs()) {
+		lib.self.ledger.markAccepted(wire.Ref{Circle: log.ID(), Record: id})
+	}
+	return len(replies), nil
 }
