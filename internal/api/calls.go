@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // Status returns the device's status.
@@ -115,64 +113,6 @@ func (c *Client) Inspect(ctx context.Context, path string) (Inspection, error) {
 // Verify checks the whole store, and repairs it from peers.
 func (c *Client) Verify(ctx context.Context) (Verification, error) {
 	return post[Verification](ctx, c, "verify", nil)
-}
-
-// write makes a change. With an error of CodeWaiting it still returns the change.
-func (c *Client) write(ctx context.Context, method, route string, query url.Values, wait Wait, body io.Reader) (Change, error) {
-	if query == nil {
-		query = url.Values{}
-	}
-	if wait.Level != "" {
-		query.Set("wait", wait.Level)
-	}
-	if wait.Timeout != nil {
-		query.Set("timeout", wait.Timeout.String())
-	}
-	req := request(ctx, method, route, query, body)
-	maps.Copy(req.Header, c.condition)
-	change, err := call[Change](c, req)
-	if failure, ok := errors.AsType[*Error](err); ok && failure.Saved != nil {
-		change = *failure.Saved
-	}
-	return change, err
-}
-
-// Put saves a file, making its parents.
-func (c *Client) Put(ctx context.Context, path string, content io.Reader, wait Wait) (Change, error) {
-	return c.write(ctx, http.MethodPut, at("files", path), nil, wait, content)
-}
-
-// Remove deletes a file or link, or if recursive a whole directory.
-func (c *Client) Remove(ctx context.Context, path string, recursive bool, wait Wait) (Change, error) {
-	return c.write(ctx, http.MethodDelete, at("files", path), url.Values{"recursive": {strconv.FormatBool(recursive)}}, wait, nil)
-}
-
-// Mkdir makes a directory.
-func (c *Client) Mkdir(ctx context.Context, path string, parents bool, wait Wait) (Change, error) {
-	return c.write(ctx, http.MethodPost, at("mkdir", path), url.Values{"parents": {strconv.FormatBool(parents)}}, wait, nil)
-}
-
-// Move renames from, or moves it into to if that is a directory.
-func (c *Client) Move(ctx context.Context, from, to string, wait Wait) (Change, error) {
-	return c.write(ctx, http.MethodPost, at("move", from), url.Values{"to": {to}}, wait, nil)
-}
-
-// Restore brings back a version. With none it undeletes the path, or else
-// brings back the version before the current one.
-func (c *Client) Restore(ctx context.Context, path, version string, wait Wait) (Change, error) {
-	return c.write(ctx, http.MethodPost, at("restore", path), url.Values{"version": {version}}, wait, nil)
-}
-
-// Undo puts back everything that a device has changed since a time.
-func (c *Client) Undo(ctx context.Context, device string, since time.Time, dryRun bool, wait Wait) (Change, error) {
-	query := url.Values{"device": {device}, "since": {since.Format(time.RFC3339Nano)}, "dry_run": {strconv.FormatBool(dryRun)}}
-	return c.write(ctx, http.MethodPost, "undo", query, wait, nil)
-}
-
-// Sync returns when the device's changes have a level, and it lacks nothing
-// that an online member has.
-func (c *Client) Sync(ctx context.Context, wait Wait) (Change, error) {
-	return c.write(ctx, http.MethodPost, "sync", nil, wait, nil)
 }
 
 // Open reads a file: the given version, or the current one if that is empty.

@@ -54,7 +54,7 @@ func (c *Client) GetTree(ctx context.Context, top string) transfer.Tree {
 
 // PutTree saves a file or tree as top. It saves every item that it can read, and then
 // fails if there were others. Each directory's rules must be its first item, as with Scan.
-func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, from Checkout, wait Wait, progress *transfer.Progress) (Change, error) {
+func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, from Checkout, progress *transfer.Progress) (Change, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var (
@@ -73,7 +73,7 @@ func (c *Client) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		}
 		body := &tarBody{first: first, rest: items, progress: progress, fail: cancel}
 		query := url.Values{"local": {from.Local}, "replace": {strconv.FormatBool(from.Replace)}, "rules_first": {"true"}}
-		change, err := c.write(ctx, http.MethodPut, at("tree", top), query, wait, body)
+		change, err := c.write(ctx, http.MethodPut, at("tree", top), query, body)
 		mu.Lock()
 		defer mu.Unlock()
 		total.Files, total.Bytes = total.Files+change.Files, total.Bytes+change.Bytes

@@ -33,7 +33,7 @@ func (c *Client) Got(ctx context.Context, top, local string, states map[string]s
 	return err
 }
 
-func (s *server) got(r *http.Request) (struct{}, error) {
+func (s *writer) got(r *http.Request) (struct{}, error) {
 	const batch, longest = 1 << 16, 64 << 10
 	lines, tokens := bufio.NewReaderSize(r.Body, longest), map[string]string{}
 	for {
@@ -53,7 +53,7 @@ func (s *server) got(r *http.Request) (struct{}, error) {
 	}
 }
 
-func (s *server) putTree(r *http.Request) (written, error) {
+func (s *writer) putTree(r *http.Request) (written, error) {
 	ctx, top, body := r.Context(), r.PathValue("path"), bufio.NewReaderSize(r.Body, streamBuffer)
 	put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Self: s.device.ID(), Local: r.URL.Query().Get("local"), Replace: flag(r, "replace")}
 	sink := transfer.Sink{Folder: s.files, RulesFirst: flag(r, "rules_first")}
@@ -76,7 +76,7 @@ func (s *server) putTree(r *http.Request) (written, error) {
 }
 
 // noted logs the ledger's failure, which is no reason to fail a save or a read.
-func (s *server) noted(err error) {
+func (s *writer) noted(err error) {
 	if err != nil {
 		s.logger.Warn("what get and put have seen is not on disk yet", "err", err)
 	}

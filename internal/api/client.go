@@ -20,7 +20,6 @@ var ErrNotRunning = errors.New("the device is not running")
 // Client calls one device's API. It is safe for concurrent use.
 type Client struct {
 	transport *http.Transport
-	condition http.Header // see If
 }
 
 // NewClient returns a client for the device in home. It connects when used.

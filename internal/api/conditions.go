@@ -77,7 +77,7 @@ func (p precondition) guard(f *files.Folder, path string) *files.Folder {
 }
 
 // guarded is a change that honours the request's precondition.
-func (s *server) guarded(change func(*files.Folder, *http.Request) (files.Result, error)) func(*http.Request) (files.Result, error) {
+func (s *writer) guarded(change func(*files.Folder, *http.Request) (files.Result, error)) func(*http.Request) (files.Result, error) {
 	return func(r *http.Request) (files.Result, error) {
 		p, err := parsePrecondition(r)
 		if err != nil {
@@ -92,7 +92,7 @@ const maxBases = 16
 
 // base returns the version that a PUT with these tags replaces: the current one if
 // it is among them, or else the first that is known. The zero Entry means none.
-func (s *server) base(r *http.Request, ids []string) (files.Entry, error) {
+func (s *writer) base(r *http.Request, ids []string) (files.Entry, error) {
 	ctx, name := r.Context(), r.PathValue("path")
 	if now, err := s.files.Stat(ctx, name); err == nil && slices.Contains(ids, now.ID.String()) {
 		return now, nil

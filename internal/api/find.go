@@ -45,7 +45,7 @@ type match struct {
 	rank    int
 }
 
-func (s *server) search(r *http.Request) (Found, error) {
+func (s *reader) search(r *http.Request) (Found, error) {
 	const longest = 1000
 	typed := r.URL.Query().Get("q")
 	if len(typed) > longest {
@@ -71,7 +71,7 @@ func (s *server) search(r *http.Request) (Found, error) {
 	return s.found(r, matches)
 }
 
-func (s *server) deleted(r *http.Request) (Found, error) {
+func (s *reader) deleted(r *http.Request) (Found, error) {
 	var matches []match
 	err := s.walkEver(r.Context(), r.PathValue("path"), false, func(m match) {
 		if !m.present {
@@ -89,7 +89,7 @@ func (s *server) deleted(r *http.Request) (Found, error) {
 
 // walkEver visits what is under dir, present or deleted. It enters deleted
 // directories only if asked to.
-func (s *server) walkEver(ctx context.Context, dir string, enterDeleted bool, visit func(match)) error {
+func (s *reader) walkEver(ctx context.Context, dir string, enterDeleted bool, visit func(match)) error {
 	gone, err := s.files.History().Gone(ctx, dir)
 	if err != nil {
 		return err
@@ -112,7 +112,7 @@ func (s *server) walkEver(ctx context.Context, dir string, enterDeleted bool, vi
 	return ctx.Err()
 }
 
-func (s *server) found(r *http.Request, matches []match) (Found, error) {
+func (s *reader) found(r *http.Request, matches []match) (Found, error) {
 	from, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("from"), "0"))
 	if err != nil || from < 0 {
 		return Found{}, badRequest("from must be a count of entries to skip")
@@ -126,7 +126,7 @@ func (s *server) found(r *http.Request, matches []match) (Found, error) {
 }
 
 // describeFully adds to describe what would cost too much in a long listing.
-func (s *server) describeFully(e files.Entry, log *circle.Log) Entry {
+func (s *reader) describeFully(e files.Entry, log *circle.Log) Entry {
 	entry := describe(e, s.files.Presence(&e), log)
 	entry.DeviceLabel = log.Label(e.Author)
 	return entry

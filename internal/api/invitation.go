@@ -19,7 +19,7 @@ func (c *Client) InviteOutcome(ctx context.Context, code string) (InviteOutcome,
 	return post[InviteOutcome](ctx, c, "invitation", Invitation{Code: code})
 }
 
-func (s *server) inviteOutcome(r *http.Request) (InviteOutcome, error) {
+func (s *circleServer) inviteOutcome(r *http.Request) (InviteOutcome, error) {
 	asked, err := readJSON[Invitation](r)
 	if err != nil {
 		return InviteOutcome{}, err
@@ -29,7 +29,7 @@ func (s *server) inviteOutcome(r *http.Request) (InviteOutcome, error) {
 		return InviteOutcome{}, badRequest("%v", err)
 	}
 	outcome := InviteOutcome{State: "void"}
-	if usedBy, refusal := s.device.InviteOutcome(code); usedBy != nil {
+	if usedBy, refusal := s.device.Owner().InviteOutcome(code); usedBy != nil {
 		outcome = InviteOutcome{State: "joined", Device: usedBy.String()}
 	} else if refusal == nil {
 		outcome.State = "waiting"

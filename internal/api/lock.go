@@ -29,11 +29,9 @@ const (
 var errLocked = errors.New("this device is locked: run `lockbox unlock`")
 
 // lock answers before the device stops, and only if nothing would be lost.
-func (s *server) lock(w http.ResponseWriter, r *http.Request) error {
-	if s.mount != nil {
-		if err := s.mount.Flush(r.Context()); err != nil {
-			return fmt.Errorf("the device has not locked, because an open file cannot be saved: %w", err)
-		}
+func (s *circleServer) lock(w http.ResponseWriter, r *http.Request) error {
+	if err := s.mount.Flush(r.Context()); err != nil {
+		return fmt.Errorf("the device has not locked, because an open file cannot be saved: %w", err)
 	}
 	defer s.device.Latch().Want(device.Asked)
 	return accepted(w)
@@ -48,7 +46,7 @@ func accepted(w http.ResponseWriter) error {
 	return nil
 }
 
-func (s *server) unlock(r *http.Request) (struct{}, error) {
+func (s *circleServer) unlock(r *http.Request) (struct{}, error) {
 	key, err := readJSON[device.Key](r)
 	if err == nil && key.Share != nil {
 		s.device.Latch().Continue(&key)

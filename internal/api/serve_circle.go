@@ -11,7 +11,14 @@ import (
 	"lockbox/internal/org"
 )
 
-func (s *server) status(*http.Request) (Status, error) {
+// circleServer answers the calls about the device and its circle.
+type circleServer struct {
+	device  *device.Device
+	mount   Mount
+	company company
+}
+
+func (s *circleServer) status(*http.Request) (Status, error) {
 	now := s.device.Safety()
 	digest := now.Log.RecipientDigest()
 	status := Status{
@@ -36,9 +43,7 @@ func (s *server) status(*http.Request) (Status, error) {
 			status.HubError = err.Error()
 		}
 	}
-	if s.mount != nil {
-		status.addMount(s.mount)
-	}
+	status.addMount(s.mount)
 	for _, other := range now.Others {
 		if other.Heard.After(status.LastHeard) {
 			status.LastHeard = other.Heard
@@ -59,7 +64,7 @@ func describeDevice(d circle.Device) Device {
 	return described
 }
 
-func (s *server) devices(*http.Request) ([]Device, error) {
+func (s *circleServer) devices(*http.Request) ([]Device, error) {
 	devices, paths := []Device{}, map[circle.DeviceID]string{}
 	for _, peer := range s.device.Peers() {
 		if paths[peer.ID] = "direct"; peer.Relayed {
@@ -79,7 +84,7 @@ func (s *server) devices(*http.Request) ([]Device, error) {
 	return devices, nil
 }
 
-func (s *server) log(*http.Request) ([]Record, error) {
+func (s *circleServer) log(*http.Request) ([]Record, error) {
 	records, log := []Record{}, s.device.Log()
 	depth := map[string]int{}
 	for _, r := range log.Records() {
@@ -105,8 +110,8 @@ func (s *server) log(*http.Request) ([]Record, error) {
 	return records, nil
 }
 
-func (s *server) find(nameOrID string) (circle.Device, error) {
-	d, err := s.device.Find(nameOrID)
+func findDevice(on *device.Device, nameOrID string) (circle.Device, error) {
+	d, err := on.Find(nameOrID)
 	if err != nil {
 		return d, badRequest("%v", err)
 	}
@@ -117,21 +122,21 @@ func describeChange(change device.Change) MembershipChange {
 	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub}
 }
 
-func (s *server) invite(r *http.Request) (Invitation, error) {
+func (s *circleServer) invite(r *http.Request) (Invitation, error) {
 	req, err := readJSON[ownerRequest](r)
 	if err != nil {
 		return Invitation{}, err
 	}
-	code, err := s.device.Invite(req.Phrase)
+	code, err := s.device.Owner().Invite(req.Phrase)
 	return Invitation{Code: code}, err
 }
 
-func (s *server) planEviction(r *http.Request) (EvictionPlan, error) {
-	target, err := s.find(r.URL.Query().Get("device"))
+func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
+	target, err := findDevice(s.device, r.URL.Query().Get("device"))
 	if err != nil {
 		return EvictionPlan{}, err
 	}
-	plan, err := s.device.PlanEviction(r.Context(), target.ID)
+	plan, err := s.device.Owner().PlanEviction(r.Context(), target.ID)
 	described := describeDevice(plan.Target)
 	described.Self = target.ID == s.device.ID()
 	return EvictionPlan{
@@ -139,35 +144,35 @@ func (s *server) planEviction(r *http.Request) (EvictionPlan, error) {
 	}, err
 }
 
-func (s *server) evict(r *http.Request) (MembershipChange, error) {
+func (s *circleServer) evict(r *http.Request) (MembershipChange, error) {
 	req, err := readJSON[ownerRequest](r)
 	if err != nil {
 		return MembershipChange{}, err
 	}
-	target, err := s.find(req.Device)
+	target, err := findDevice(s.device, req.Device)
 	if err != nil {
 		return MembershipChange{}, err
 	}
-	change, err := s.device.Evict(r.Context(), target.ID, req.Phrase)
+	change, err := s.device.Owner().Evict(r.Context(), target.ID, req.Phrase)
 	return describeChange(change), err
 }
 
-func (s *server) rewrapped(r *http.Request) (struct{}, error) {
+func (s *circleServer) rewrapped(r *http.Request) (struct{}, error) {
 	return struct{}{}, s.device.WaitRewrapped(r.Context())
 }
 
-func (s *server) leave(r *http.Request) (MembershipChange, error) {
-	if err := s.flushMount(r.Context()); err != nil {
+func (s *circleServer) leave(r *http.Request) (MembershipChange, error) {
+	if err := s.mount.Flush(r.Context()); err != nil {
 		return MembershipChange{}, err
 	}
-	s.awaitCompany(r.Context())
-	change, err := s.device.Leave(r.Context())
+	s.company.gather(r.Context())
+	change, err := s.device.Owner().Leave(r.Context())
 	left := describeChange(change)
 	left.Ignored = s.device.Status().Ignored
 	return left, err
 }
 
-func (s *server) phrase(r *http.Request) (MembershipChange, error) {
+func (s *circleServer) phrase(r *http.Request) (MembershipChange, error) {
 	req, err := readJSON[ownerRequest](r)
 	if err != nil {
 		return MembershipChange{}, err
@@ -176,15 +181,15 @@ func (s *server) phrase(r *http.Request) (MembershipChange, error) {
 		return MembershipChange{}, badRequest("give either phrase or forgotten, and nothing else")
 	}
 	if req.Forgotten {
-		phrase, code, err := s.device.ForgotPhrase(r.Context())
+		phrase, code, err := s.device.Owner().ForgotPhrase(r.Context())
 		return MembershipChange{Epoch: s.device.Log().EpochString(), Holders: []string{}, Phrase: phrase, Code: code}, err
 	}
-	phrase, change, err := s.device.ReplacePhrase(r.Context(), req.Phrase)
+	phrase, change, err := s.device.Owner().ReplacePhrase(r.Context(), req.Phrase)
 	described := describeChange(change)
 	described.Phrase = phrase
 	return described, err
 }
 
-func (s *server) planLeave(*http.Request) (LeavePlan, error) {
-	return LeavePlan{append([]string{}, s.device.PlanLeave()...)}, nil
+func (s *circleServer) planLeave(*http.Request) (LeavePlan, error) {
+	return LeavePlan{append([]string{}, s.device.Owner().PlanLeave()...)}, nil
 }

@@ -93,7 +93,7 @@ func (w *watchedReader) finish() (err error) {
 	return err
 }
 
-func (s *server) getFile(w http.ResponseWriter, r *http.Request) error {
+func (s *reader) getFile(w http.ResponseWriter, r *http.Request) error {
 	p, err := parsePrecondition(r)
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (s *server) getFile(w http.ResponseWriter, r *http.Request) error {
 
 // getTree sends a tar stream. With stubs, it leaves out the content of large and
 // unreadable files, for the client to fetch side by side.
-func (s *server) getTree(w http.ResponseWriter, r *http.Request) error {
+func (s *reader) getTree(w http.ResponseWriter, r *http.Request) error {
 	frugal, done, err := s.downloads.start()
 	if err != nil {
 		return err

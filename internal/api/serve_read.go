@@ -10,10 +10,20 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"lockbox/internal/checkout"
 	"lockbox/internal/circle"
+	"lockbox/internal/device"
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 )
+
+// reader answers the calls that read the folder.
+type reader struct {
+	device    *device.Device
+	files     *files.Folder
+	checkouts *checkout.Ledger
+	downloads downloads
+}
 
 var kindNames = map[folder.Kind]string{
 	folder.File: "file", folder.Dir: "dir", folder.Symlink: "symlink", folder.Deleted: "deleted",
@@ -41,7 +51,7 @@ func nameOf(id circle.DeviceID, log *circle.Log) string {
 
 // list writes its array as it walks, so that a listing of any length takes little
 // memory, and the client reads while the device writes.
-func (s *server) list(w http.ResponseWriter, r *http.Request) error {
+func (s *reader) list(w http.ResponseWriter, r *http.Request) error {
 	out, log := newLazyResponse(w, "application/json"), s.device.Log()
 	buffered := bufio.NewWriterSize(out, 32<<10)
 	entries, separator := json.NewEncoder(buffered), ""
@@ -58,7 +68,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	return out.finish(err)
 }
 
-func (s *server) conflicts(r *http.Request) ([]Entry, error) {
+func (s *reader) conflicts(r *http.Request) ([]Entry, error) {
 	copies, err := s.files.Conflicts(r.Context())
 	entries, log := make([]Entry, len(copies)), s.device.Log()
 	for i, e := range copies {
@@ -67,7 +77,7 @@ func (s *server) conflicts(r *http.Request) ([]Entry, error) {
 	return entries, err
 }
 
-func (s *server) history(r *http.Request) ([]Revision, error) {
+func (s *reader) history(r *http.Request) ([]Revision, error) {
 	past, err := s.files.History().Of(r.Context(), r.PathValue("path"))
 	revisions, log := make([]Revision, len(past)), s.device.Log()
 	for i, p := range past {
@@ -80,7 +90,7 @@ func (s *server) history(r *http.Request) ([]Revision, error) {
 	return revisions, err
 }
 
-func (s *server) inspect(r *http.Request) (Inspection, error) {
+func (s *reader) inspect(r *http.Request) (Inspection, error) {
 	e, stored, err := s.files.Inspect(r.Context(), r.PathValue("path"))
 	if err != nil {
 		return Inspection{}, err
@@ -113,7 +123,7 @@ func spell[T fmt.Stringer](values []T) []string {
 	return spelt
 }
 
-func (s *server) verify(r *http.Request) (Verification, error) {
+func (s *reader) verify(r *http.Request) (Verification, error) {
 	report, err := s.device.Verify(r.Context())
 	return Verification{
 		Checked: report.Checked, Damaged: report.Damaged, Repaired: report.Repaired, StaleEnvelopes: report.StaleEnvelopes,

@@ -13,7 +13,7 @@ import (
 	"lockbox/internal/text"
 )
 
-func (s *server) undo(r *http.Request) (result files.Result, err error) {
+func (s *writer) undo(r *http.Request) (result files.Result, err error) {
 	query := r.URL.Query()
 	since, err := time.Parse(time.RFC3339, query.Get("since"))
 	if err != nil {
@@ -22,14 +22,14 @@ func (s *server) undo(r *http.Request) (result files.Result, err error) {
 	if now := s.device.Replica().Now(); since.After(now) {
 		return result, badRequest("%s is in the future, so nothing was undone: it is now %s", text.Time(since), text.Time(now.In(since.Location())))
 	}
-	author, err := s.find(query.Get("device"))
+	author, err := findDevice(s.device, query.Get("device"))
 	if err != nil {
 		return result, err
 	}
 	if flag(r, "dry_run") {
 		result.Undone, err = s.files.History().PlanUndo(r.Context(), author.ID, since)
 	} else {
-		result, err = s.device.Undo(r.Context(), author.ID, since)
+		result, err = s.device.Undoer().Undo(r.Context(), author.ID, since)
 	}
 	// A device that has not heard may have taken changes after the eviction, so such
 	// a time is a mistake only if it finds none.

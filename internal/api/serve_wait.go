@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"lockbox/internal/device"
 	"lockbox/internal/files"
 	"lockbox/internal/replica"
 )
@@ -49,9 +50,12 @@ func parseWait(r *http.Request) (Wait, error) {
 // after that long without progress.
 type waiter func(ctx context.Context, level replica.Level, idle time.Duration) error
 
+// company waits for the other members, for as long as there is hope of them.
+type company struct{ device *device.Device }
+
 // await reports CodeWaiting only for what is on this disk, however long that takes.
-func (s *server) await(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
-	done, err := s.awaitPeers(ctx, done, wait, run)
+func (c company) await(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
+	done, err := c.awaitPeers(ctx, done, wait, run)
 	if !HasCode(err, CodeWaiting) {
 		return done, err
 	}
@@ -62,7 +66,7 @@ func (s *server) await(ctx context.Context, done Change, wait Wait, run waiter) 
 }
 
 // awaitPeers runs a wait under the request's bounds, and words its failure.
-func (s *server) awaitPeers(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
+func (c company) awaitPeers(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
 	idle := defaultTimeout
 	if wait.Timeout != nil {
 		idle = max(*wait.Timeout, time.Nanosecond)
@@ -71,7 +75,7 @@ func (s *server) awaitPeers(ctx context.Context, done Change, wait Wait, run wai
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(nil)
 		// Most waits are over before the timer fires, and so cost no goroutine.
-		defer time.AfterFunc(peerCheck, func() { cancel(s.untilAlone(ctx)) }).Stop()
+		defer time.AfterFunc(peerCheck, func() { cancel(c.untilAlone(ctx)) }).Stop()
 	}
 	err := run(ctx, levels[wait.Level], idle)
 	switch cause := context.Cause(ctx); {
@@ -90,14 +94,14 @@ func (s *server) awaitPeers(ctx context.Context, done Change, wait Wait, run wai
 }
 
 // untilAlone returns why a wait for others is hopeless, once it is.
-func (s *server) untilAlone(ctx context.Context) error {
+func (c company) untilAlone(ctx context.Context) error {
 	tick := time.NewTicker(peerCheck)
 	defer tick.Stop()
 	for connected := time.Now(); ; {
 		switch {
-		case len(s.device.Online()) > 0:
+		case len(c.device.Online()) > 0:
 			connected = time.Now()
-		case len(s.device.Log().Members()) == 1:
+		case len(c.device.Log().Members()) == 1:
 			return errOnlyMember
 		case time.Since(connected) > dialGrace:
 			return errUnreachable
@@ -110,14 +114,14 @@ func (s *server) untilAlone(ctx context.Context) error {
 	}
 }
 
-// awaitCompany gives members a moment to connect. Without it, a sync just after
+// gather gives members a moment to connect. Without it, a sync just after
 // a start would find nobody online, and so nothing to fetch.
-func (s *server) awaitCompany(ctx context.Context) {
+func (c company) gather(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, dialGrace)
 	defer cancel()
 	for {
-		changed := s.device.Replica().Changed(replica.Membership)
-		if len(s.device.Online()) > 0 || len(s.device.Log().Members()) == 1 {
+		changed := c.device.Replica().Changed(replica.Membership)
+		if len(c.device.Online()) > 0 || len(c.device.Log().Members()) == 1 {
 			return
 		}
 		select {
@@ -128,26 +132,19 @@ func (s *server) awaitCompany(ctx context.Context) {
 	}
 }
 
-func (s *server) sync(r *http.Request) (Change, error) {
+func (s *writer) sync(r *http.Request) (Change, error) {
 	ctx := r.Context()
 	wait, err := parseWait(r)
 	if err == nil {
-		err = s.flushMount(ctx)
+		err = s.mount.Flush(ctx)
 	}
 	if err != nil {
 		return Change{}, err
 	}
-	s.awaitCompany(ctx)
-	done, err := s.await(ctx, Change{}, wait, s.files.Sync)
-	if done.Ignored = s.device.Status().Ignored; err == nil && s.mount != nil {
+	s.company.gather(ctx)
+	done, err := s.company.await(ctx, Change{}, wait, s.files.Sync)
+	if done.Ignored = s.device.Status().Ignored; err == nil {
 		err = s.mount.Settle(ctx)
 	}
 	return done, err
-}
-
-func (s *server) flushMount(ctx context.Context) error {
-	if s.mount == nil {
-		return nil
-	}
-	return s.mount.Flush(ctx)
 }

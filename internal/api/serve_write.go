@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"path"
 	"slices"
@@ -12,14 +13,26 @@ import (
 	"syscall"
 	"time"
 
+	"lockbox/internal/checkout"
+	"lockbox/internal/device"
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/replica"
 )
 
+// writer answers the calls that change the folder, or what the device keeps of it.
+type writer struct {
+	device    *device.Device
+	files     *files.Folder
+	checkouts *checkout.Ledger
+	mount     Mount
+	company   company
+	logger    *slog.Logger
+}
+
 // write makes a handler that changes the folder, and answers once the change
 // has reached the level that the request asks for. takes is as for taking.
-func (s *server) write(change func(*http.Request) (files.Result, error), takes ...string) handler {
+func (s *writer) write(change func(*http.Request) (files.Result, error), takes ...string) handler {
 	return s.writeTree(func(r *http.Request) (written, error) {
 		result, err := change(r)
 		return written{Result: result}, err
@@ -32,7 +45,7 @@ type written struct {
 	skipped, conflicts int
 }
 
-func (s *server) writeTree(change func(*http.Request) (written, error), takes ...string) handler {
+func (s *writer) writeTree(change func(*http.Request) (written, error), takes ...string) handler {
 	return handler(func(w http.ResponseWriter, r *http.Request) error {
 		wait, err := parseWait(r)
 		if err != nil {
@@ -48,7 +61,7 @@ func (s *server) writeTree(change func(*http.Request) (written, error), takes ..
 			w.Header().Set("ETag", etag(result.Entry))
 		}
 		done.report(result.Undone)
-		done, err = s.await(r.Context(), done, wait, func(ctx context.Context, level replica.Level, idle time.Duration) error {
+		done, err = s.company.await(r.Context(), done, wait, func(ctx context.Context, level replica.Level, idle time.Duration) error {
 			_, err := s.files.Wait(ctx, result.Result, level, idle)
 			return err
 		})
@@ -77,7 +90,7 @@ func staysHere(result files.Result) bool {
 
 // putFile replaces only a version that If-Match names. Any other survives as a
 // conflict copy, where refusing would leave the client holding an unsaved edit.
-func (s *server) putFile(r *http.Request) (files.Result, error) {
+func (s *writer) putFile(r *http.Request) (files.Result, error) {
 	p, err := parsePrecondition(r)
 	if err != nil {
 		return files.Result{}, err

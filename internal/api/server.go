@@ -13,7 +13,6 @@ import (
 
 	"lockbox/internal/checkout"
 	"lockbox/internal/device"
-	"lockbox/internal/files"
 	"lockbox/internal/text"
 )
 
@@ -30,25 +29,24 @@ type Mount interface {
 	Err() error
 }
 
-type server struct {
-	device *device.Device
-	files  *files.Folder
-	mount  Mount // nil if there is none
-	logger *slog.Logger
+type noMount struct{}
 
-	checkouts *checkout.Ledger
-	downloads downloads
-}
+func (noMount) Flush(context.Context) error                 { return nil }
+func (noMount) Settle(context.Context) error                { return nil }
+func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
+func (noMount) Err() error                                  { return nil }
 
 // Serve answers calls on l until ctx ends. When it returns, no call is using the
 // device any more. The mount may be nil.
 func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, log *slog.Logger) error {
-	s := &server{device: d, files: d.Files(), mount: mount, logger: log, checkouts: checkout.Open(d.Disk(), d.LocalKey("checkouts"))}
+	if mount == nil {
+		mount = noMount{}
+	}
 	ctx, stop := context.WithCancel(ctx)
 	door := newDoor(ctx, l)
 	httpServer := &http.Server{
 		ConnState:   door.track,
-		Handler:     s.routes(),
+		Handler:     routes(d, mount, log),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
@@ -61,45 +59,49 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 	return nil
 }
 
-func (s *server) routes() http.Handler {
+func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
+	checkouts := checkout.Open(d.Disk(), d.LocalKey("checkouts"))
+	circle := &circleServer{d, mount, company{d}}
+	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log}
+	reads := &reader{device: d, files: d.Files(), checkouts: checkouts}
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
-		"GET /v1/status":    answer(s.status).taking(),
-		"GET /v1/devices":   answer(s.devices).taking(),
-		"GET /v1/log":       answer(s.log).taking(),
-		"POST /v1/invite":   answer(s.invite).taking(jsonBody),
-		"GET /v1/evict":     answer(s.planEviction).taking("device"),
-		"POST /v1/evict":    answer(s.evict).taking(jsonBody),
-		"GET /v1/rewrapped": answer(s.rewrapped).taking(),
-		"POST /v1/lock":     handler(s.lock).taking(),
-		"POST /v1/unlock":   answer(s.unlock).taking(jsonBody),
-		"GET /v1/leave":     answer(s.planLeave).taking(),
-		"POST /v1/leave":    answer(s.leave).taking(),
-		"POST /v1/phrase":   answer(s.phrase).taking(jsonBody),
+		"GET /v1/status":    answer(circle.status).taking(),
+		"GET /v1/devices":   answer(circle.devices).taking(),
+		"GET /v1/log":       answer(circle.log).taking(),
+		"POST /v1/invite":   answer(circle.invite).taking(jsonBody),
+		"GET /v1/evict":     answer(circle.planEviction).taking("device"),
+		"POST /v1/evict":    answer(circle.evict).taking(jsonBody),
+		"GET /v1/rewrapped": answer(circle.rewrapped).taking(),
+		"POST /v1/lock":     handler(circle.lock).taking(),
+		"POST /v1/unlock":   answer(circle.unlock).taking(jsonBody),
+		"GET /v1/leave":     answer(circle.planLeave).taking(),
+		"POST /v1/leave":    answer(circle.leave).taking(),
+		"POST /v1/phrase":   answer(circle.phrase).taking(jsonBody),
 
-		"GET /v1/files/{path...}":   handler(s.getFile).taking("version"),
-		"GET /v1/tree/{path...}":    handler(s.getTree).taking("stubs"),
-		"GET /v1/list/{path...}":    handler(s.list).taking("recursive"),
-		"GET /v1/history/{path...}": answer(s.history).taking(),
-		"GET /v1/inspect/{path...}": answer(s.inspect).taking(),
-		"GET /v1/search":            answer(s.search).taking("q", "from"),
-		"GET /v1/deleted/{path...}": answer(s.deleted).taking("from"),
-		"POST /v1/invitation":       answer(s.inviteOutcome).taking(jsonBody),
-		"GET /v1/conflicts":         answer(s.conflicts).taking(),
-		"POST /v1/purge/{path...}":  answer(s.purge).taking(),
-		"POST /v1/pin/{path...}":    answer(s.pin).taking(),
-		"POST /v1/unpin/{path...}":  answer(s.unpin).taking(),
-		"POST /v1/verify":           answer(s.verify).taking(),
+		"GET /v1/files/{path...}":   handler(reads.getFile).taking("version"),
+		"GET /v1/tree/{path...}":    handler(reads.getTree).taking("stubs"),
+		"GET /v1/list/{path...}":    handler(reads.list).taking("recursive"),
+		"GET /v1/history/{path...}": answer(reads.history).taking(),
+		"GET /v1/inspect/{path...}": answer(reads.inspect).taking(),
+		"GET /v1/search":            answer(reads.search).taking("q", "from"),
+		"GET /v1/deleted/{path...}": answer(reads.deleted).taking("from"),
+		"POST /v1/invitation":       answer(circle.inviteOutcome).taking(jsonBody),
+		"GET /v1/conflicts":         answer(reads.conflicts).taking(),
+		"POST /v1/purge/{path...}":  answer(writes.purge).taking(),
+		"POST /v1/pin/{path...}":    answer(writes.pin).taking(),
+		"POST /v1/unpin/{path...}":  answer(writes.unpin).taking(),
+		"POST /v1/verify":           answer(reads.verify).taking(),
 
-		"PUT /v1/files/{path...}":    s.write(s.putFile, bytesBody, conditions),
-		"DELETE /v1/files/{path...}": s.write(s.guarded(remove), conditions, "recursive"),
-		"PUT /v1/tree/{path...}":     s.writeTree(s.putTree, bytesBody, "local", "replace", "rules_first"),
-		"POST /v1/got/{path...}":     answer(s.got).taking(bytesBody, "local"),
-		"POST /v1/mkdir/{path...}":   s.write(s.guarded(mkdir), conditions, "parents"),
-		"POST /v1/move/{path...}":    s.write(s.guarded(move), conditions, "to", "replaces"),
-		"POST /v1/restore/{path...}": s.write(s.guarded(restore), conditions, "version"),
-		"POST /v1/undo":              s.write(s.undo, "device", "since", "dry_run"),
-		"POST /v1/sync":              answer(s.sync).taking("wait", "timeout"),
+		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
+		"DELETE /v1/files/{path...}": writes.write(writes.guarded(remove), conditions, "recursive"),
+		"PUT /v1/tree/{path...}":     writes.writeTree(writes.putTree, bytesBody, "local", "replace", "rules_first"),
+		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
+		"POST /v1/mkdir/{path...}":   writes.write(writes.guarded(mkdir), conditions, "parents"),
+		"POST /v1/move/{path...}":    writes.write(writes.guarded(move), conditions, "to", "replaces"),
+		"POST /v1/restore/{path...}": writes.write(writes.guarded(restore), conditions, "version"),
+		"POST /v1/undo":              writes.write(writes.undo, "device", "since", "dry_run"),
+		"POST /v1/sync":              answer(writes.sync).taking("wait", "timeout"),
 	} {
 		mux.Handle(pattern, handle)
 	}

@@ -16,7 +16,7 @@ func (c *Client) Purge(ctx context.Context, path string) (Purged, error) {
 	return post[Purged](ctx, c, at("purge", path), nil)
 }
 
-func (s *server) purge(r *http.Request) (Purged, error) {
+func (s *writer) purge(r *http.Request) (Purged, error) {
 	purged, err := s.files.History().Purge(r.Context(), r.PathValue("path"))
 	return Purged(purged), err
 }
@@ -38,13 +38,13 @@ func (c *Client) Unpin(ctx context.Context, path string) error {
 	return err
 }
 
-func (s *server) pin(r *http.Request) (Pinned, error) {
-	s.awaitCompany(r.Context())
+func (s *writer) pin(r *http.Request) (Pinned, error) {
+	s.company.gather(r.Context())
 	res, err := s.files.Pin(r.Context(), r.PathValue("path"))
 	return Pinned{res.Files, res.Bytes}, err
 }
 
-func (s *server) unpin(r *http.Request) (struct{}, error) {
+func (s *writer) unpin(r *http.Request) (struct{}, error) {
 	return struct{}{}, s.files.Unpin(r.Context(), r.PathValue("path"))
 }
 

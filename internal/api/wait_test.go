@@ -49,10 +49,10 @@ func TestSavedIsNeverSaidBeforeTheFsync(t *testing.T) {
 
 	for name, wait := range map[string]api.Wait{"alone": {}, "timed out": {Timeout: new(time.Duration)}} {
 		for call, do := range map[string]func() (api.Change, error){
-			"put": func() (api.Change, error) { return client.Put(ctx, "f", strings.NewReader(name), wait) },
+			"put": func() (api.Change, error) { return client.Change(wait).Put(ctx, "f", strings.NewReader(name)) },
 			"sync": func() (api.Change, error) {
 				must.Get(d.Files().Put(ctx, "g", strings.NewReader(name), files.PutOptions{}))
-				return client.Sync(ctx, wait)
+				return client.Change(wait).Sync(ctx)
 			},
 		} {
 			var released atomic.Bool

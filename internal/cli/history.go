@@ -88,7 +88,7 @@ type restoreCmd struct {
 func (c *restoreCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	switch {
 	case c.Path != "" && c.Device == "" && c.Since == "" && !c.DryRun:
-		change, err := client.Restore(ctx, c.Path, c.Version, c.wait())
+		change, err := client.Change(c.wait()).Restore(ctx, c.Path, c.Version)
 		return e.changed(change, err, func() { e.printf("Restored %s: %s.", c.Path, levelInWords[change.Level]) })
 	case c.Path == "" && c.Version == "" && c.Device != "" && c.Since != "":
 		return c.undo(ctx, e, client)
@@ -102,7 +102,7 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 		return usageError(err)
 	}
 	stop := e.showProgress(ctx, syncGauge(client))
-	change, err := client.Undo(ctx, c.Device, since, c.DryRun, c.wait())
+	change, err := client.Change(c.wait()).Undo(ctx, c.Device, since, c.DryRun)
 	stop()
 	if api.HasCode(err, api.CodeIncomplete) {
 		return errors.Join(e.result(change, func() { listUndone(e, change) }), err)

@@ -82,10 +82,10 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	var err error
 	stop := e.showProgress(ctx, copyGauge(&progress, c.size, syncGauge(client)))
 	if c.Local == "-" {
-		change, err = client.Put(ctx, c.Path, io.TeeReader(e.stdin, &progress), c.wait())
+		change, err = client.Change(c.wait()).Put(ctx, c.Path, io.TeeReader(e.stdin, &progress))
 	} else {
 		from := api.Checkout{Local: checkoutName(c.Local), Replace: c.Replace}
-		change, err = client.PutTree(ctx, c.target(), transfer.Scan(c.Local), from, c.wait(), &progress)
+		change, err = client.Change(c.wait()).PutTree(ctx, c.target(), transfer.Scan(c.Local), from, &progress)
 	}
 	stop()
 	if change.Skipped > 0 {
@@ -157,7 +157,7 @@ func (c *mvCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		moved[name] = from
 	}
 	return c.changeEach(ctx, e, client, sources, func(from string, wait api.Wait) (api.Change, error) {
-		return client.Move(ctx, from, to, wait)
+		return client.Change(wait).Move(ctx, from, to)
 	})
 }
 
@@ -170,7 +170,7 @@ type rmCmd struct {
 
 func (c *rmCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return c.changeEach(ctx, e, client, c.Paths, func(path string, wait api.Wait) (api.Change, error) {
-		change, err := client.Remove(ctx, path, c.Recursive, wait)
+		change, err := client.Change(wait).Remove(ctx, path, c.Recursive)
 		if c.Force && api.HasCode(err, api.CodeNotFound) {
 			err = nil
 		}
@@ -186,7 +186,7 @@ type mkdirCmd struct {
 
 func (c *mkdirCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return c.changeEach(ctx, e, client, c.Paths, func(path string, wait api.Wait) (api.Change, error) {
-		return client.Mkdir(ctx, path, c.Parents, wait)
+		return client.Change(wait).Mkdir(ctx, path, c.Parents)
 	})
 }
 
@@ -196,7 +196,7 @@ type syncCmd struct {
 
 func (c *syncCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	stop := e.showProgress(ctx, syncGauge(client))
-	change, err := client.Sync(ctx, c.wait())
+	change, err := client.Change(c.wait()).Sync(ctx)
 	stop()
 	return e.changed(change, err, func() {
 		if err == nil {

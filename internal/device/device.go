@@ -33,7 +33,8 @@ type Device struct {
 	files    *files.Folder
 	ignored  ignored
 	contacts contacts
-	undos    openUndos
+	undoer   *Undoer
+	owner    Owner
 	// net is nil for a device that is offline or has no signing key.
 	net atomic.Pointer[network]
 
@@ -42,10 +43,6 @@ type Device struct {
 	watcher sync.WaitGroup
 	tick    chan struct{}
 	close   func() error
-	// keyDestroyed is closed once a device that left has erased its signing key.
-	// From then on, leave says who had its leave.
-	keyDestroyed chan struct{}
-	leave        Change
 }
 
 // errClosed is the cause of an orderly stop.
@@ -82,7 +79,8 @@ func start(cfg Config, m mode) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{home: h, tick: make(chan struct{}, 1), keyDestroyed: make(chan struct{})}
+	d := &Device{home: h, tick: make(chan struct{}, 1)}
+	d.owner = Owner{d: d, keyDestroyed: make(chan struct{})}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
 	if err := d.open(m); err != nil {
@@ -104,9 +102,8 @@ func (d *Device) open(m mode) error {
 	d.keys.Store(keys)
 	d.latch = newLatch(d)
 	d.contacts.load(h.Disk, h.Now())
-	d.loadUndos()
 	if keys.Sign == nil {
-		close(d.keyDestroyed)
+		close(d.owner.keyDestroyed)
 	}
 	if m != exporting && store.HasOldIndex(h.Disk, keys.Tenure) {
 		h.Logger.Info("this home is in format 1: if the device is a member, it is converted now")
@@ -122,6 +119,8 @@ func (d *Device) open(m mode) error {
 		return err
 	}
 	d.files = d.ignored.Folder()
+	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LocalKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
+	d.undoer.load()
 	if m == exporting {
 		return nil
 	}
@@ -138,7 +137,7 @@ func (d *Device) open(m mode) error {
 		d.replica.DialsSettled()
 	}
 	d.watcher.Go(func() { d.stop(d.watch(guard)) })
-	d.watcher.Go(d.followUndos)
+	d.watcher.Go(func() { d.undoer.follow(d.ctx) })
 	d.watcher.Go(func() { d.ignored.Run(d.ctx) })
 	d.watcher.Go(d.ignored.tell)
 	return nil

@@ -57,11 +57,11 @@ func TestMistakesLoseNothing(t *testing.T) {
 
 	other, _ := circle.NewPhrase(rand.Reader)
 	for phrase, want := range map[string]error{other: circle.ErrWrongPhrase, "nonsense": circle.ErrMistyped} {
-		_, err = a.Invite(phrase)
+		_, err = a.Owner().Invite(phrase)
 		wantErr(t, err, want)
-		_, err = a.Evict(a.ctx(), b.ID(), phrase)
+		_, err = a.Owner().Evict(a.ctx(), b.ID(), phrase)
 		wantErr(t, err, want)
-		_, _, err = a.ReplacePhrase(a.ctx(), phrase)
+		_, _, err = a.Owner().ReplacePhrase(a.ctx(), phrase)
 		wantErr(t, err, want)
 	}
 
@@ -99,7 +99,7 @@ func TestEvictionWarnsAndSpreads(t *testing.T) {
 	lost.put("note", "by lost", replica.Synced)
 	settle(a, lost, child)
 
-	plan, err := a.PlanEviction(a.ctx(), lost.ID())
+	plan, err := a.Owner().PlanEviction(a.ctx(), lost.ID())
 	a.check(err)
 	warnings := strings.Join(plan.Warnings, "\n")
 	if len(plan.Sponsored) != 1 || plan.Reached != 1 || !strings.Contains(warnings, "admitted child") || !strings.Contains(warnings, "restore --device") {
@@ -114,7 +114,7 @@ func TestEvictionWarnsAndSpreads(t *testing.T) {
 		t.Errorf("evicting again: %+v", again)
 	}
 	lost.awaitState(circle.Evicted)
-	_, err = lost.Invite(lost.phrase)
+	_, err = lost.Owner().Invite(lost.phrase)
 	wantErr(t, err, circle.ErrNotMember)
 }
 
@@ -150,11 +150,11 @@ func TestLeaveHandsOverFilesAndThenDestroysTheKey(t *testing.T) {
 	a, b := c[0].down(), c[1]
 	b.put("note", "last words", replica.Saved)
 	b.eventually("was alone", func() bool { return b.Status().PeersOnline == 0 })
-	_, err := b.Leave(b.ctx())
+	_, err := b.Owner().Leave(b.ctx())
 	wantErr(t, err, ErrAlone)
 
 	settle(a.up(), b)
-	_, err = b.Leave(b.ctx())
+	_, err = b.Owner().Leave(b.ctx())
 	b.check(err)
 	b.eventually("destroyed its key", func() bool { return b.keysOnDisk().Sign == nil })
 	if a.Log().Live(b.ID()) {
@@ -186,14 +186,14 @@ func TestRemovedHomeFoundsANewCircleWithItsFiles(t *testing.T) {
 func TestReplacedPhraseStopsWorkingEverywhere(t *testing.T) {
 	c := newCircle(t, "a", "b")
 	a, b := c[0], c[1]
-	phrase, _, err := a.ReplacePhrase(a.ctx(), a.phrase)
+	phrase, _, err := a.Owner().ReplacePhrase(a.ctx(), a.phrase)
 	a.check(err)
 	settle(a, b)
-	_, err = b.Invite(b.phrase)
+	_, err = b.Owner().Invite(b.phrase)
 	wantErr(t, err, circle.ErrWrongPhrase)
 	b.phrase = phrase
 	newNode(t).join(b, "c", false).awaitState(circle.Member)
-	_, _, err = a.ForgotPhrase(a.ctx())
+	_, _, err = a.Owner().ForgotPhrase(a.ctx())
 	wantText(t, err, "no admin")
 }
 
@@ -231,6 +231,6 @@ func TestWaitFailsIfTheRewrapStopsTheDevice(t *testing.T) {
 	a.cfg.Disk = home
 	a.up()
 	home.on.Store(true)
-	_, _ = a.Evict(a.ctx(), lost.down().ID(), a.phrase) // the disk may fail before it answers
+	_, _ = a.Owner().Evict(a.ctx(), lost.down().ID(), a.phrase) // the disk may fail before it answers
 	wantErr(t, a.WaitRewrapped(a.ctx()), errStuck)
 }

@@ -43,42 +43,42 @@ type EvictionPlan struct {
 }
 
 // PlanEviction gathers the newest log in reach, and describes an eviction.
-func (d *Device) PlanEviction(ctx context.Context, target circle.DeviceID) (EvictionPlan, error) {
-	if _, err := d.signingKey(d.Log()); err != nil {
+func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (EvictionPlan, error) {
+	if _, err := o.signingKey(o.d.Log()); err != nil {
 		return EvictionPlan{}, err
 	}
-	d.gather(ctx)
-	s := d.Status()
-	p := EvictionPlan{Hub: s.HubConnected, LastWrite: d.lastWrite(target)}
-	p.OnlyThere, p.onlyPaths = d.replica.OnlyOn(target)
-	if p.Ignored = d.observe(s.Log, s.Status)[target.String()].Ignored; target == d.id {
+	o.gather(ctx)
+	s := o.d.Status()
+	p := EvictionPlan{Hub: s.HubConnected, LastWrite: o.lastWrite(target)}
+	p.OnlyThere, p.onlyPaths = o.d.replica.OnlyOn(target)
+	if p.Ignored = o.d.observe(s.Log, s.Status)[target.String()].Ignored; target == o.d.id {
 		p.Ignored = s.Ignored
 	}
 	var known bool
 	if p.Target, known = s.Log.Device(target); !known {
 		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
 	}
-	p.Reached = len(slices.DeleteFunc(d.Online(), func(id circle.DeviceID) bool { return id == target }))
+	p.Reached = len(slices.DeleteFunc(o.d.Online(), func(id circle.DeviceID) bool { return id == target }))
 	remaining := 0
 	for _, m := range s.Log.Members() {
 		if m.ID == target {
 			continue
 		}
-		if remaining++; m.Sponsor == target && m.ID != d.id {
+		if remaining++; m.Sponsor == target && m.ID != o.d.id {
 			p.Sponsored = append(p.Sponsored, m)
 		}
 	}
-	if s.State == replica.CatchingUp && target != d.id {
+	if s.State == replica.CatchingUp && target != o.d.id {
 		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
 	}
-	p.warn(s.Log, d.id, remaining, d.home.Now())
+	p.warn(s.Log, o.d.id, remaining, o.d.home.Now())
 	return p, nil
 }
 
 // gather gives absent members and the hub a moment to report records. Those in
 // session have already sent theirs.
-func (d *Device) gather(ctx context.Context) {
-	n := d.net.Load()
+func (o *Owner) gather(ctx context.Context) {
+	n := o.d.net.Load()
 	if n == nil {
 		return
 	}
@@ -89,12 +89,12 @@ func (d *Device) gather(ctx context.Context) {
 	if n.hub != nil && n.hub.Connected() {
 		_ = n.hub.Flush(ctx)
 	}
-	_ = d.replica.Ready(ctx)
+	_ = o.d.replica.Ready(ctx)
 }
 
 // lastWrite returns the time of the newest current version by a device.
-func (d *Device) lastWrite(by circle.DeviceID) (last time.Time) {
-	_ = d.replica.View(func(tree *folder.Tree) { // a device that cannot look gives no warning
+func (o *Owner) lastWrite(by circle.DeviceID) (last time.Time) {
+	_ = o.d.replica.View(func(tree *folder.Tree) { // a device that cannot look gives no warning
 		// One device wrote all of a span, and its last is the newest.
 		for _, s := range tree.Shown.Union(tree.Strikes) {
 			if v := tree.Get(causal.Dot{Chain: s.Chain, Seq: s.To}); v != nil {
@@ -151,23 +151,23 @@ func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int
 
 // Evict removes a device, and returns once this one has seen that. It needs no
 // network. Evicting a device again changes nothing.
-func (d *Device) Evict(ctx context.Context, target circle.DeviceID, phrase string) (Change, error) {
-	log := d.Log()
-	member, owner, err := d.authority(log, phrase)
+func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string) (Change, error) {
+	log := o.d.Log()
+	member, owner, err := o.authority(log, phrase)
 	if err != nil {
 		return Change{}, err
 	}
 	defer clear(owner)
 	if dev, _ := log.Device(target); dev.State != circle.Evicted {
-		draft, err := log.Evict(target, d.id, org.KeyOf(owner))
+		draft, err := log.Evict(target, o.d.id, org.KeyOf(owner))
 		if err == nil {
-			err = d.record(draft, member, owner)
+			err = o.record(draft, member, owner)
 		}
 		if err != nil {
 			return Change{}, err
 		}
 	}
-	return d.spread(ctx), nil
+	return o.spread(ctx), nil
 }
 
 // WaitRewrapped returns once this device and every member online hold nothing

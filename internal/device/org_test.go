@@ -134,24 +134,24 @@ func TestAStaleMemberHearsBeforeItTalksToTheThief(t *testing.T) {
 
 func TestForgottenPhraseWorksOnceApproved(t *testing.T) {
 	helpdesk, a, b := newOrg(t)
-	phrase, code, err := a.ForgotPhrase(a.ctx())
+	phrase, code, err := a.Owner().ForgotPhrase(a.ctx())
 	a.check(err)
-	_, err = a.Invite(phrase)
+	_, err = a.Owner().Invite(phrase)
 	wantErr(t, err, circle.ErrWrongPhrase)
 
 	request, err := helpdesk.Phrases.FindRequest(a.ctx(), "user", "a", code)
 	a.check(err)
 	_, err = helpdesk.Phrases.Approve(a.ctx(), request)
 	a.check(err)
-	b.eventually("took the new phrase", func() bool { _, err := b.Invite(phrase); return err == nil })
-	_, err = b.Invite(b.phrase)
+	b.eventually("took the new phrase", func() bool { _, err := b.Owner().Invite(phrase); return err == nil })
+	_, err = b.Owner().Invite(b.phrase)
 	wantErr(t, err, circle.ErrWrongPhrase)
 }
 
 func TestHubAloneLetsALeaverDestroyItsKey(t *testing.T) {
 	_, a, b := newOrg(t)
 	a.down()
-	_, err := b.Leave(b.ctx())
+	_, err := b.Owner().Leave(b.ctx())
 	b.check(err)
 	b.eventually("destroyed its key", func() bool { return b.keysOnDisk().Sign == nil })
 	a.up().eventually("heard of the leave", func() bool { return !a.Log().Live(b.ID()) })

@@ -31,13 +31,26 @@ type Change struct {
 	Hub bool
 }
 
+// Owner signs the changes of membership that a device's owner asks for, and sees them
+// spread. It is safe for concurrent use.
+type Owner struct {
+	d *Device
+	// keyDestroyed is closed once a device that left has erased its signing key.
+	// From then on, leave says who had its leave.
+	keyDestroyed chan struct{}
+	leave        Change
+}
+
+// Owner returns the device's.
+func (d *Device) Owner() *Owner { return &d.owner }
+
 // signingKey returns the device's key, if it may sign as a member.
-func (d *Device) signingKey(log *circle.Log) (ed25519.PrivateKey, error) {
-	key := d.keys.Load().Sign
-	switch _, known := log.Device(d.id); {
+func (o *Owner) signingKey(log *circle.Log) (ed25519.PrivateKey, error) {
+	key := o.d.keys.Load().Sign
+	switch _, known := log.Device(o.d.id); {
 	case !known:
 		return nil, errors.New("this device has lost its membership log: let it reach another member, and try again")
-	case key == nil || !log.Live(d.id):
+	case key == nil || !log.Live(o.d.id):
 		return nil, fmt.Errorf("%w: run this on a member, or return with `lockbox join`", circle.ErrNotMember)
 	}
 	return key, nil
@@ -45,8 +58,8 @@ func (d *Device) signingKey(log *circle.Log) (ed25519.PrivateKey, error) {
 
 // authority returns the two keys behind an owner's record. The caller erases
 // the owner key.
-func (d *Device) authority(log *circle.Log, phrase string) (member, owner ed25519.PrivateKey, err error) {
-	if member, err = d.signingKey(log); err != nil {
+func (o *Owner) authority(log *circle.Log, phrase string) (member, owner ed25519.PrivateKey, err error) {
+	if member, err = o.signingKey(log); err != nil {
 		return nil, nil, err
 	}
 	if owner, err = circle.OwnerKey(phrase); err != nil {
@@ -59,14 +72,14 @@ func (d *Device) authority(log *circle.Log, phrase string) (member, owner ed2551
 }
 
 // Invite returns a code that admits one device within invite.Lifetime.
-func (d *Device) Invite(phrase string) (string, error) {
-	log := d.Log()
-	_, owner, err := d.authority(log, phrase)
+func (o *Owner) Invite(phrase string) (string, error) {
+	log := o.d.Log()
+	_, owner, err := o.authority(log, phrase)
 	if err != nil {
 		return "", err
 	}
 	var code invite.Code
-	n := d.net.Load()
+	n := o.d.net.Load()
 	if n == nil {
 		err = errOffline
 	} else if err = log.RoomFor(circle.DeviceID{}); err == nil {
@@ -87,50 +100,50 @@ func (d *Device) Invite(phrase string) (string, error) {
 }
 
 // ReplacePhrase revokes the owner phrase, and returns a new one.
-func (d *Device) ReplacePhrase(ctx context.Context, old string) (string, Change, error) {
-	log := d.Log()
-	member, owner, err := d.authority(log, old)
+func (o *Owner) ReplacePhrase(ctx context.Context, old string) (string, Change, error) {
+	log := o.d.Log()
+	member, owner, err := o.authority(log, old)
 	if err != nil {
 		return "", Change{}, err
 	}
 	defer clear(owner)
-	phrase, next, err := newOwner(d.home.Rand)
+	phrase, next, err := newOwner(o.d.home.Rand)
 	if err != nil {
 		return "", Change{}, err
 	}
 	defer clear(next)
-	draft, err := log.Phrase(org.KeyOf(next), d.id, org.KeyOf(owner))
+	draft, err := log.Phrase(org.KeyOf(next), o.d.id, org.KeyOf(owner))
 	if err == nil {
-		err = d.record(draft, next, member, owner)
+		err = o.record(draft, next, member, owner)
 	}
 	if err != nil {
 		return "", Change{}, err
 	}
-	return phrase, d.spread(ctx), nil
+	return phrase, o.spread(ctx), nil
 }
 
 // ForgotPhrase leaves a request with a hub, and returns the phrase that will be
 // the owner's once an admin approves it, and the code that they need for that.
-func (d *Device) ForgotPhrase(ctx context.Context) (phrase, code string, err error) {
-	log := d.Log()
-	member, err := d.signingKey(log)
+func (o *Owner) ForgotPhrase(ctx context.Context) (phrase, code string, err error) {
+	log := o.d.Log()
+	member, err := o.signingKey(log)
 	if err != nil {
 		return "", "", err
 	}
-	client := d.Hub()
+	client := o.d.Hub()
 	if client == nil {
 		return "", "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
 	}
-	phrase, next, err := newOwner(d.home.Rand)
+	phrase, next, err := newOwner(o.d.home.Rand)
 	if err != nil {
 		return "", "", err
 	}
 	defer clear(next)
-	draft, err := log.ForgottenPhrase(org.KeyOf(next), d.id)
+	draft, err := log.ForgottenPhrase(org.KeyOf(next), o.d.id)
 	if err != nil {
 		return "", "", err
 	}
-	if err := d.sign(draft, next, member); err != nil {
+	if err := o.sign(draft, next, member); err != nil {
 		return "", "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
@@ -149,32 +162,32 @@ func newOwner(rand io.Reader) (phrase string, key ed25519.PrivateKey, err error)
 }
 
 // sign dates a draft and signs it.
-func (d *Device) sign(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
-	draft.Time = d.home.Now().Unix()
+func (o *Owner) sign(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
+	draft.Time = o.d.home.Now().Unix()
 	return draft.Sign(keys...)
 }
 
 // record signs a draft, and returns once this device has seen it.
-func (d *Device) record(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
-	if err := d.sign(draft, keys...); err != nil {
+func (o *Owner) record(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
+	if err := o.sign(draft, keys...); err != nil {
 		return err
 	}
-	return d.replica.Merge([][]byte{draft.Marshal()})
+	return o.d.replica.Merge([][]byte{draft.Marshal()})
 }
 
 // spread waits a moment for the log to reach those who are online, and reports
 // who has it.
-func (d *Device) spread(ctx context.Context) Change {
-	c := Change{Epoch: d.Log().EpochString()}
+func (o *Owner) spread(ctx context.Context) Change {
+	c := Change{Epoch: o.d.Log().EpochString()}
 	ctx, cancel := context.WithTimeout(ctx, spreadWait)
 	defer cancel()
 	onHub := make(chan bool)
 	go func() {
-		client := d.Hub()
+		client := o.d.Hub()
 		onHub <- client != nil && client.Connected() && client.Flush(ctx) == nil
 	}()
-	_ = d.await(ctx, func() bool { // running out of time only shortens the list
-		s, waiting := d.Status(), false
+	_ = o.d.await(ctx, func() bool { // running out of time only shortens the list
+		s, waiting := o.d.Status(), false
 		for _, p := range s.Peers {
 			switch {
 			case !s.Log.Live(p.ID) || slices.Contains(c.Holders, p.ID):
@@ -189,6 +202,15 @@ func (d *Device) spread(ctx context.Context) Change {
 		return !waiting
 	})
 	c.Hub = <-onHub
-	d.observe(d.replicaStatus())
+	o.d.observe(o.d.replicaStatus())
 	return c
+}
+
+// InviteOutcome is invite.Desk.Outcome, for a code that Invite made.
+func (o *Owner) InviteOutcome(code invite.Code) (usedBy *circle.DeviceID, err error) {
+	n := o.d.net.Load()
+	if n == nil {
+		return nil, errOffline
+	}
+	return n.desk.Outcome(code)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -34,59 +35,69 @@ type openUndo struct {
 	Covered []circle.DeviceID
 }
 
-// openUndos is safe for concurrent use. Its lock is held while an undo runs.
-type openUndos struct {
-	mu    sync.Mutex
-	list  []openUndo
-	added chan struct{}
+// An Undoer takes back other devices' changes, and remembers the undos that are open.
+// It is safe for concurrent use.
+type Undoer struct {
+	replica *replica.Replica
+	files   *files.Folder
+	disk    disk.FS
+	key     []byte
+	logger  *slog.Logger
+	added   chan struct{}
+
+	mu   sync.Mutex // held while an undo runs
+	list []openUndo
 }
+
+// Undoer returns the device's.
+func (d *Device) Undoer() *Undoer { return d.undoer }
 
 // Undo takes back what a device has done since a time. If that device is evicted,
 // this one goes on to take back what other members bring of it later.
-func (d *Device) Undo(ctx context.Context, author circle.DeviceID, since time.Time) (files.Result, error) {
-	d.undos.mu.Lock()
-	defer d.undos.mu.Unlock()
-	result, err := d.files.History().Undo(ctx, author, since)
-	if err != nil || !d.isEvicted(author) {
+func (x *Undoer) Undo(ctx context.Context, author circle.DeviceID, since time.Time) (files.Result, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	result, err := x.files.History().Undo(ctx, author, since)
+	if err != nil || !x.isEvicted(author) {
 		return result, err
 	}
-	i := slices.IndexFunc(d.undos.list, func(u openUndo) bool { return u.Device == author })
+	i := slices.IndexFunc(x.list, func(u openUndo) bool { return u.Device == author })
 	if i < 0 {
-		d.undos.list = append(d.undos.list, openUndo{Device: author, Since: since})
-	} else if since.Before(d.undos.list[i].Since) {
-		d.undos.list[i] = openUndo{Device: author, Since: since}
+		x.list = append(x.list, openUndo{Device: author, Since: since})
+	} else if since.Before(x.list[i].Since) {
+		x.list[i] = openUndo{Device: author, Since: since}
 	}
 	select {
-	case d.undos.added <- struct{}{}:
+	case x.added <- struct{}{}:
 	default:
 	}
-	if err := d.saveUndos(); err != nil {
+	if err := x.save(); err != nil {
 		return result, fmt.Errorf("the undo is made, but may not go on after a restart: %w", err)
 	}
 	return result, nil
 }
 
-func (d *Device) isEvicted(id circle.DeviceID) bool {
-	dev, known := d.Log().Device(id)
+func (x *Undoer) isEvicted(id circle.DeviceID) bool {
+	dev, known := x.replica.Log().Device(id)
 	return known && dev.State == circle.Evicted
 }
 
-// followUndos runs until the device stops.
-func (d *Device) followUndos() {
+// follow runs until ctx ends.
+func (x *Undoer) follow(ctx context.Context) {
 	var met []circle.DeviceID
-	for d.ctx.Err() == nil {
-		changed := d.replica.Changed(replica.Membership)
+	for ctx.Err() == nil {
+		changed := x.replica.Changed(replica.Membership)
 		var retry <-chan time.Time
 		var err error
-		if met, err = d.repeatUndos(met); err != nil {
-			d.home.Logger.Debug("cannot go on with an undo yet", "error", err)
+		if met, err = x.repeat(ctx, met); err != nil {
+			x.logger.Debug("cannot go on with an undo yet", "error", err)
 			retry = time.After(undoPatience)
 		}
 		select {
 		case <-changed:
-		case <-d.undos.added:
+		case <-x.added:
 		case <-retry:
-		case <-d.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 }
@@ -97,8 +108,8 @@ func without(ids, drop []circle.DeviceID) []circle.DeviceID {
 }
 
 // agreed returns the online members that have this device's log.
-func (d *Device) agreed() (ids []circle.DeviceID) {
-	for _, p := range d.replica.Status().Peers {
+func (x *Undoer) agreed() (ids []circle.DeviceID) {
+	for _, p := range x.replica.Status().Peers {
 		if p.Agreed {
 			ids = append(ids, p.ID)
 		}
@@ -106,89 +117,88 @@ func (d *Device) agreed() (ids []circle.DeviceID) {
 	return ids
 }
 
-// repeatUndos runs the open undos again if a member is online that one has yet to
+// repeat runs the open undos again if a member is online that one has yet to
 // cover, or that was not there last time, and may have met an absent one since. It
 // returns the members that were there throughout.
-func (d *Device) repeatUndos(met []circle.DeviceID) ([]circle.DeviceID, error) {
-	open, err := d.closeUndos()
+func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.DeviceID, error) {
+	open, err := x.prune()
 	if len(open) == 0 || err != nil {
 		return nil, err
 	}
-	online := d.agreed()
+	online := x.agreed()
 	if len(without(online, met)) == 0 && !slices.ContainsFunc(open, func(u openUndo) bool { return len(without(online, u.Covered)) > 0 }) {
 		return online, nil
 	}
-	if err := d.files.Sync(d.ctx, replica.Saved, undoPatience); err != nil {
+	if err := x.files.Sync(ctx, replica.Saved, undoPatience); err != nil {
 		return nil, err
 	}
-	online = without(online, without(online, d.agreed()))
-	d.undos.mu.Lock()
-	defer d.undos.mu.Unlock()
-	for i, u := range d.undos.list {
-		if !d.isEvicted(u.Device) {
+	online = without(online, without(online, x.agreed()))
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i, u := range x.list {
+		if !x.isEvicted(u.Device) {
 			continue
 		}
-		result, err := d.files.History().Undo(d.ctx, u.Device, u.Since)
+		result, err := x.files.History().Undo(ctx, u.Device, u.Since)
 		if err == nil {
-			_, err = d.files.Wait(d.ctx, result, replica.Saved, undoPatience)
+			_, err = x.files.Wait(ctx, result, replica.Saved, undoPatience)
 		}
 		if err != nil {
 			return nil, err
 		}
 		if len(result.Undone) > 0 {
-			d.home.Logger.Info("went on with an undo", "device", u.Device, "steps", len(result.Undone))
+			x.logger.Info("went on with an undo", "device", u.Device, "steps", len(result.Undone))
 		}
-		d.undos.list[i].Covered = append(u.Covered, without(online, u.Covered)...)
+		x.list[i].Covered = append(u.Covered, without(online, u.Covered)...)
 	}
-	return online, d.saveUndos()
+	return online, x.save()
 }
 
-// closeUndos drops the undos that have covered every member, or whose device is
+// prune drops the undos that have covered every member, or whose device is
 // back, and returns the rest.
-func (d *Device) closeUndos() ([]openUndo, error) {
+func (x *Undoer) prune() ([]openUndo, error) {
 	var others []circle.DeviceID
-	for _, m := range d.Log().Members() {
-		if m.ID != d.id {
+	for _, m := range x.replica.Log().Members() {
+		if m.ID != x.replica.Self() {
 			others = append(others, m.ID)
 		}
 	}
-	d.undos.mu.Lock()
-	defer d.undos.mu.Unlock()
-	n := len(d.undos.list)
-	d.undos.list = slices.DeleteFunc(d.undos.list, func(u openUndo) bool {
-		return !d.isEvicted(u.Device) || len(without(others, u.Covered)) == 0
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	n := len(x.list)
+	x.list = slices.DeleteFunc(x.list, func(u openUndo) bool {
+		return !x.isEvicted(u.Device) || len(without(others, u.Covered)) == 0
 	})
-	if len(d.undos.list) < n {
-		return slices.Clone(d.undos.list), d.saveUndos()
+	if len(x.list) < n {
+		return slices.Clone(x.list), x.save()
 	}
-	return slices.Clone(d.undos.list), nil
+	return slices.Clone(x.list), nil
 }
 
-// undosTag keeps someone who can write to the home from having files deleted.
-func (d *Device) undosTag(data []byte) []byte {
-	mac := hmac.New(sha256.New, d.LocalKey(undosFile))
+// tag keeps someone who can write to the home from having files deleted.
+func (x *Undoer) tag(data []byte) []byte {
+	mac := hmac.New(sha256.New, x.key)
 	mac.Write(data)
 	return mac.Sum(nil)
 }
 
-func (d *Device) saveUndos() error {
-	if len(d.undos.list) == 0 {
-		return disk.Remove(d.home.Disk, undosFile)
+func (x *Undoer) save() error {
+	if len(x.list) == 0 {
+		return disk.Remove(x.disk, undosFile)
 	}
-	data, err := json.Marshal(d.undos.list)
+	data, err := json.Marshal(x.list)
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(d.home.Disk, undosFile, append(d.undosTag(data), data...))
+	return disk.WriteFile(x.disk, undosFile, append(x.tag(data), data...))
 }
 
-func (d *Device) loadUndos() {
-	d.undos.added = make(chan struct{}, 1)
-	data, err := disk.ReadFile(d.home.Disk, undosFile)
+func (x *Undoer) load() {
+	data, err := disk.ReadFile(x.disk, undosFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	if len(data) < sha256.Size || !hmac.Equal(data[:sha256.Size], d.undosTag(data[sha256.Size:])) || json.Unmarshal(data[sha256.Size:], &d.undos.list) != nil {
-		d.home.Logger.Warn("the note of an unfinished undo is unreadable: run `lockbox restore --device` again once every member has been online")
+	if len(data) < sha256.Size || !hmac.Equal(data[:sha256.Size], x.tag(data[sha256.Size:])) || json.Unmarshal(data[sha256.Size:], &x.list) != nil {
+		x.logger.Warn("the note of an unfinished undo is unreadable: run `lockbox restore --device` again once every member has been online")
 	}
 }

@@ -71,7 +71,7 @@ func (d *Device) retireKeys(status replica.Status) error {
 	switch self, _ := d.Log().Device(d.id); {
 	case len(keys.OldKEM) > 0 && self.State == circle.Member && !status.Returning:
 		keys.OldKEM = nil
-	case keys.Sign != nil && self.State == circle.Left && d.leaveIsKnown():
+	case keys.Sign != nil && self.State == circle.Left && d.owner.leaveIsKnown():
 		keys.Sign = nil
 	default:
 		return nil
@@ -84,6 +84,6 @@ func (d *Device) retireKeys(status replica.Status) error {
 	if unlock(); keys.Sign != nil {
 		return nil
 	}
-	defer close(d.keyDestroyed)
+	defer close(d.owner.keyDestroyed)
 	return d.disconnect()
 }

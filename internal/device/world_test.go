@@ -62,7 +62,7 @@ func (n *node) init(name string, enrolment []byte) *node {
 
 func (n *node) invite() string {
 	n.t.Helper()
-	code, err := n.Invite(n.phrase)
+	code, err := n.Owner().Invite(n.phrase)
 	n.check(err)
 	return code
 }
@@ -144,7 +144,7 @@ func (n *node) reads(path, want string) {
 
 func (n *node) evict(target *node) Change {
 	n.t.Helper()
-	c, err := n.Evict(n.ctx(), target.ID(), n.phrase)
+	c, err := n.Owner().Evict(n.ctx(), target.ID(), n.phrase)
 	n.check(err)
 	return c
 }

@@ -47,7 +47,7 @@ func start(tb testing.TB, sponsor *node) *node {
 		_, n.phrase, err = device.Init(cfg, "first", nil)
 	} else {
 		var code string
-		code, err = sponsor.device.Invite(sponsor.phrase)
+		code, err = sponsor.device.Owner().Invite(sponsor.phrase)
 		check(tb, err)
 		_, err = device.Join(tb.Context(), cfg, code, "second", false)
 	}

@@ -256,7 +256,7 @@ func TestRenameOverAFileThatKeepsArriving(t *testing.T) {
 	go func() {
 		defer close(done)
 		for i := 0; ctx.Err() == nil; i++ {
-			if _, err := b.API.Put(t.Context(), "f", strings.NewReader(fmt.Sprint("B", i)), api.Wait{Level: api.Saved}); err != nil {
+			if _, err := b.API.Change(api.Wait{Level: api.Saved}).Put(t.Context(), "f", strings.NewReader(fmt.Sprint("B", i))); err != nil {
 				t.Error(err)
 			}
 		}

@@ -67,10 +67,10 @@ func TestTreeImportedOnBothIsStoredOnce(t *testing.T) {
 
 func TestSavingBesideConflictCopiesTellsOnlyOfTheFile(t *testing.T) {
 	a, b := pair(t, "inotifywait")
-	stale, err := a.API.Put(t.Context(), "f", strings.NewReader("0"), api.Wait{Level: api.Saved})
+	stale, err := a.API.Change(api.Wait{Level: api.Saved}).Put(t.Context(), "f", strings.NewReader("0"))
 	must(t, err)
 	for i := range 3 {
-		_, err := a.API.If(stale.Version).Put(t.Context(), "f", strings.NewReader(fmt.Sprint(i+1)), api.Wait{Level: api.Saved})
+		_, err := a.API.Change(api.Wait{Level: api.Saved}).If(stale.Version).Put(t.Context(), "f", strings.NewReader(fmt.Sprint(i+1)))
 		must(t, err)
 	}
 	sync(a, b)

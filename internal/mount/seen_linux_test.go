@@ -62,7 +62,7 @@ func TestAnotherProgramsReadExcusesNoSave(t *testing.T) {
 // Each save says which one it was made from. All must lead to a file that is left.
 func TestNoSaveIsLostToAFileThatKeepsArriving(t *testing.T) {
 	a, b := pair(t)
-	first, err := b.API.Put(t.Context(), "f", strings.NewReader("0"), api.Wait{Level: api.Saved})
+	first, err := b.API.Change(api.Wait{Level: api.Saved}).Put(t.Context(), "f", strings.NewReader("0"))
 	must(t, err)
 	sync(b, a)
 	ctx, stop := context.WithCancel(t.Context())
@@ -73,7 +73,7 @@ func TestNoSaveIsLostToAFileThatKeepsArriving(t *testing.T) {
 		defer func() { remote <- from }()
 		for i, last, change := 0, "0", first; ctx.Err() == nil; i++ {
 			save := fmt.Sprint("B", i)
-			if change, err = b.API.If(change.Version).Put(context.Background(), "f", strings.NewReader(save), api.Wait{Level: api.Saved}); err != nil {
+			if change, err = b.API.Change(api.Wait{Level: api.Saved}).If(change.Version).Put(context.Background(), "f", strings.NewReader(save)); err != nil {
 				t.Error(err)
 				return
 			}

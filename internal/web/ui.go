@@ -164,7 +164,7 @@ func (u ui) planUndo(r *http.Request) (since time.Time, change api.Change, marke
 	if since, err = parseLocalTime(query.Get("since")); err != nil {
 		return since, change, "", err
 	}
-	change, err = u.client.Undo(r.Context(), query.Get("device"), since, true, saved)
+	change, err = u.client.Change(saved).Undo(r.Context(), query.Get("device"), since, true)
 	facts := make([]string, len(change.Undone))
 	for i, step := range change.Undone {
 		facts[i] = step.Action + " " + step.Path
@@ -203,7 +203,7 @@ func (u ui) undo(r *http.Request) (string, error) {
 		err = drawnFor(r, marked)
 	}
 	if err == nil {
-		_, err = u.client.Undo(r.Context(), r.URL.Query().Get("device"), since, false, saved)
+		_, err = u.client.Change(saved).Undo(r.Context(), r.URL.Query().Get("device"), since, false)
 	}
 	return address("", "done", "undone"), err
 }

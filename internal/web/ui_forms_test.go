@@ -189,18 +189,18 @@ func TestTheDeviceChecksAFormsVersionAgain(t *testing.T) {
 	t.Parallel()
 	laptop := proctest.New(t).Circle("laptop")[0]
 	ctx, client := t.Context(), laptop.API
-	seen, err := client.Put(ctx, "f", strings.NewReader("seen"), saved)
+	seen, err := client.Change(saved).Put(ctx, "f", strings.NewReader("seen"))
 	check(t, err)
 	laptop.Save("f", "unseen")
 	for _, version := range []string{seen.Version, ""} {
-		if _, err := client.If(version).Restore(ctx, "f", seen.Version, saved); !api.IsStale(err) {
+		if _, err := client.Change(saved).If(version).Restore(ctx, "f", seen.Version); !api.IsStale(err) {
 			t.Errorf("restoring over %q: %v", version, err)
 		}
 	}
 	wantContent(t, laptop, "f", "unseen")
 
 	laptop.Save("copy", "copy")
-	_, err = client.MoveOver(ctx, "copy", "f", seen.Version, saved)
+	_, err = client.Change(saved).MoveOver(ctx, "copy", "f", seen.Version)
 	if check(t, err); laptop.Status().Conflicts != 1 {
 		t.Error("the unseen edit was replaced")
 	}

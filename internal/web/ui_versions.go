@@ -61,7 +61,7 @@ func (u ui) restore(r *http.Request) (string, error) {
 	if err = cmp.Or(err, drawnFor(r, p.For)); err != nil {
 		return "", err
 	}
-	_, err = u.client.If(p.Now.Version).Restore(r.Context(), p.Path, r.URL.Query().Get("version"), saved)
+	_, err = u.client.Change(saved).If(p.Now.Version).Restore(r.Context(), p.Path, r.URL.Query().Get("version"))
 	return address("history", "at", u.hide(p.Path), "done", "restored"), asStale(err)
 }
 
@@ -121,11 +121,11 @@ func (u ui) resolve(r *http.Request) (string, error) {
 	switch err = cmp.Or(err, drawnFor(r, c.For())); {
 	case err != nil:
 	case query.Get("keep") != "copy":
-		_, err = u.client.If(c.Version).Remove(ctx, c.ExactPath(), false, saved)
+		_, err = u.client.Change(saved).If(c.Version).Remove(ctx, c.ExactPath(), false)
 	case c.Kept.Type == "dir" || !c.Kept.Current:
 		err = errors.New("a directory has that name; rename the directory first")
 	default:
-		_, err = u.client.If(c.Version).MoveOver(ctx, c.ExactPath(), p.Path, c.Kept.Version, saved)
+		_, err = u.client.Change(saved).If(c.Version).MoveOver(ctx, c.ExactPath(), p.Path, c.Kept.Version)
 	}
 	if err != nil {
 		return "", fmt.Errorf("the conflict of %s: %w", p.Path, asStale(err))

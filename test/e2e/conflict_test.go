@@ -35,7 +35,7 @@ func TestManySavesApartMakeOneCopy(t *testing.T) {
 	saveOften := func(n *node) func() {
 		return func() {
 			for i := range 500 {
-				_, err := n.API.Put(t.Context(), "f", strings.NewReader(fmt.Sprint(n.Name, i)), saved)
+				_, err := n.API.Change(saved).Put(t.Context(), "f", strings.NewReader(fmt.Sprint(n.Name, i)))
 				must(t, err)
 			}
 		}

@@ -81,7 +81,7 @@ func TestFullDisk(t *testing.T) {
 	locally(roomy, "rm", "late")
 	full.Exec("rm", full.Home+"/filler")
 	w.Eventually("the disk takes files again", func() error {
-		_, err := full.API.Put(t.Context(), "new", strings.NewReader("3"), saved)
+		_, err := full.API.Change(saved).Put(t.Context(), "new", strings.NewReader("3"))
 		return err
 	})
 }
@@ -202,7 +202,7 @@ func TestEndlessSavesStayWithinTheHistoryBound(t *testing.T) {
 	empty, last := diskUse(n), ""
 	for range saves {
 		last = proctest.Random(size)
-		_, err := n.API.Put(t.Context(), "f", strings.NewReader(last), saved)
+		_, err := n.API.Change(saved).Put(t.Context(), "f", strings.NewReader(last))
 		must(t, err)
 	}
 	w.Eventually("the store has shrunk", func() error {

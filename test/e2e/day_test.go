@@ -57,7 +57,7 @@ func TestADayOnASmallDisk(t *testing.T) {
 	}
 	put := func(path string, content io.Reader) {
 		expect(path, content, func(r io.Reader) {
-			_, err := a.API.Put(t.Context(), path, r, api.Wait{})
+			_, err := a.API.Change(api.Wait{}).Put(t.Context(), path, r)
 			must(t, err)
 		})
 	}

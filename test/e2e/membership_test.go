@@ -333,7 +333,7 @@ func TestOldFramesDoNotExcuseAMovedDeviceFromAsking(t *testing.T) {
 	desktop.Pause() // So its dial neither connects nor fails.
 	asleep := len(sleeper.Log())
 	sleeper.Resume()
-	_, err := sleeper.API.Put(t.Context(), "f", strings.NewReader("1"), api.Wait{Timeout: new(proctest.Patience)})
+	_, err := sleeper.API.Change(api.Wait{Timeout: new(proctest.Patience)}).Put(t.Context(), "f", strings.NewReader("1"))
 	must(t, err)
 	if waited := time.Since(loggedAt(t, sleeper.Log()[asleep:], `msg=connected peer="`+lost.Name)); waited < 400*time.Millisecond {
 		t.Errorf("a file was synced %v after it met one member, without waiting for the other", waited)

@@ -64,7 +64,7 @@ func TestNothingLeadsOutOfTheFolderOrTheTarget(t *testing.T) {
 			t.Errorf("put %q: %+v", name, r)
 		}
 	}
-	if _, err := a.API.Put(t.Context(), "nul\x00", strings.NewReader("x"), saved); err == nil {
+	if _, err := a.API.Change(saved).Put(t.Context(), "nul\x00", strings.NewReader("x")); err == nil {
 		t.Error("a name with a NUL was saved")
 	}
 

@@ -75,7 +75,7 @@ func TestPowerCutsLoseNoSyncedWrite(t *testing.T) {
 						size += 1 << 20
 					}
 					content := proctest.Random(size)
-					if _, err := writer.API.Put(ctx, path, strings.NewReader(content), api.Wait{Timeout: new(proctest.Patience)}); err != nil {
+					if _, err := writer.API.Change(api.Wait{Timeout: new(proctest.Patience)}).Put(ctx, path, strings.NewReader(content)); err != nil {
 						return
 					}
 					mu.Lock()

@@ -87,7 +87,7 @@ func editUntil(t *testing.T, n *node) (stop func() (map[string]string, int)) {
 		for ; err == nil && ctx.Err() == nil; i++ {
 			name := fmt.Sprint("edits/", i%200)
 			edits[name] = fmt.Sprint("edit ", i)
-			_, err = n.API.Put(t.Context(), name, strings.NewReader(edits[name]), saved)
+			_, err = n.API.Change(saved).Put(t.Context(), name, strings.NewReader(edits[name]))
 			time.Sleep(5 * time.Millisecond) // The pace of the load.
 		}
 		done <- err

@@ -23,7 +23,7 @@ func moment() string { return time.Now().Format(time.RFC3339Nano) }
 // everywhere saves a file, and waits until every online member has it.
 func everywhere(t *testing.T, n *node, path, content string) {
 	t.Helper()
-	_, err := n.API.Put(t.Context(), path, strings.NewReader(content), api.Wait{Level: api.All, Timeout: new(proctest.Patience)})
+	_, err := n.API.Change(api.Wait{Level: api.All, Timeout: new(proctest.Patience)}).Put(t.Context(), path, strings.NewReader(content))
 	must(t, err)
 }
 

@@ -74,12 +74,12 @@ func (l *life) take(ctx context.Context, step plan.Step) error {
 	case target.State == circle.Evicted || target.State == circle.Left:
 		return nil
 	case step.Do == plan.Leave:
-		_, err = r.Leave(ctx)
+		_, err = r.Owner().Leave(ctx)
 		return err
 	}
 	phrase, err := l.phrase()
 	if err == nil {
-		_, err = r.Evict(ctx, target.ID, phrase)
+		_, err = r.Owner().Evict(ctx, target.ID, phrase)
 	}
 	return err
 }
@@ -166,7 +166,7 @@ func (d *Desk) Invite(sponsor faultnet.Party, invite *Invite) error {
 		invite.Members = append(invite.Members, member.ID)
 	}
 	if invite.Phrase, err = l.phrase(); err == nil {
-		invite.Code, err = r.Invite(invite.Phrase)
+		invite.Code, err = r.Owner().Invite(invite.Phrase)
 	}
 	return err
 }
