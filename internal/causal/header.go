@@ -48,6 +48,8 @@ type Header struct {
 	Ordered bool
 	// Repeats is set if the version only does again what an earlier one did.
 	Repeats *Repeat
+	// GivesUp is set on a strike that is no deletion: no member had the content of what it replaces.
+	GivesUp bool
 }
 
 // MaxRepeaters bounds the Authors of a Repeat.
@@ -122,7 +124,7 @@ const Format = 2
 
 // appendShared encodes what the signed and the indexed forms have in common.
 func (h *Header) appendShared(b []byte) []byte {
-	b = append(compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil), h.Author[:]...)
+	b = append(compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil, h.GivesUp), h.Author[:]...)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(h.Time)), uint64(len(h.Replaces)))
 	for _, ref := range h.Replaces {
 		b = append(AppendDot(b, ref.Dot), ref.Check[:]...)
@@ -140,7 +142,9 @@ func (h *Header) appendShared(b []byte) []byte {
 
 func (h *Header) readShared(r *compact.Reader) {
 	var repeats bool
-	r.Flags(&h.Strike, &h.Ordered, &repeats)
+	if r.Flags(&h.Strike, &h.Ordered, &repeats, &h.GivesUp); h.GivesUp && !h.Strike {
+		r.Fail()
+	}
 	h.Author, h.Time = circle.DeviceID(r.Fixed(len(h.Author))), int64(r.Uint64())
 	h.Replaces, h.Needs, h.Repeats = nil, nil, nil
 	for n := r.UpTo(MaxRefs); n > 0 && r.OK(); n-- {

@@ -42,7 +42,10 @@ func StrikeAgain(versions []*Version) (drafts []Draft) {
 	}
 	for _, v := range versions {
 		own := v.Repeated()
-		if add(deed{v.Author, own.Time, v.Order}, own, v.Replaces...); v.Strike || len(v.by.Authors) == 0 {
+		if v.GivesUp {
+			drafts = append(drafts, Draft{Replaces: slices.Clone(v.Replaces), Repeats: own, GivesUp: true})
+			continue
+		} else if add(deed{v.Author, own.Time, v.Order}, own, v.Replaces...); v.Strike || len(v.by.Authors) == 0 {
 			add(deed{v.Author, own.Time, v.Order}, own, v.Ref())
 			continue
 		}
@@ -127,7 +130,7 @@ func (t *Tree) noteEcho(v *Version) {
 			t.chores.Add(v.Dot)
 		}
 	}
-	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), row); by.Dot != (causal.Dot{}) && !by.echo {
+	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), row); by.Dot != (causal.Dot{}) && !by.echo && !t.givesUp(by.Dot) {
 		t.endEchoes(original, by)
 	}
 }
@@ -139,7 +142,7 @@ func (t *Tree) noteReplaced(ref causal.Ref, old, by *Version) {
 	} else if old != nil && !old.by.echo {
 		return
 	}
-	if !by.isEcho() || by.original() != ref {
+	if !by.GivesUp && (!by.isEcho() || by.original() != ref) {
 		t.endEchoes(ref, by.removal(ref, nil))
 	}
 }

@@ -78,6 +78,8 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			case (old.by.Authors == nil || old.by.echo && !removal.echo) && t.Past.Has(ref.Dot):
 				t.rows.Delete(historyKey(old))
 				t.file(old, old.at, removal, by)
+			default:
+				t.noteReplacer(old, by.Dot)
 			}
 		}
 	}
@@ -86,7 +88,9 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	}
 	switch {
 	case v.Strike:
-		t.Strikes.Add(v.Dot)
+		if t.Strikes.Add(v.Dot); v.GivesUp {
+			t.GiveUps.Add(v.Dot)
+		}
 		t.Stubs.Add(v.Dot)
 		t.Update(v)
 		v = nil

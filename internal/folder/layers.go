@@ -18,6 +18,9 @@ type records struct {
 	// Files has the shown edits of files and links.
 	Files causal.Set
 
+	// GiveUps has the strikes that give versions up, until the owner removes them.
+	GiveUps causal.Set
+
 	rows  *table.Table
 	hooks Hooks
 	now   int64

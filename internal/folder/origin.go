@@ -113,14 +113,6 @@ func (v *Version) Restate() Draft {
 	return d
 }
 
-// Reinstate is Restate for a version that may have been cut, and must count again.
-func (v *Version) Reinstate() (d Draft) {
-	d.Meta = v.Meta
-	d.SetOrigin(v.asOrigin())
-	d.replace([]*Version{v})
-	return d
-}
-
 // recalled reports whether m carries a version that had been replaced already.
 func (m *Meta) recalled() bool { return m.carried() != nil && m.carried().Went != 0 }
 

@@ -118,7 +118,7 @@ func (t *records) claimed(claims []claim) (versions []*Version) {
 }
 
 func (t *Tree) sets() []*causal.Set {
-	return []*causal.Set{&t.Waiting, &t.Shown, &t.Past, &t.Stubs, &t.Strikes, &t.Files, &t.chores, &t.unnamed}
+	return []*causal.Set{&t.Waiting, &t.Shown, &t.Past, &t.Stubs, &t.Strikes, &t.Files, &t.chores, &t.unnamed, &t.GiveUps}
 }
 
 // Save puts in the table what the Tree has kept back, and appends the rest of

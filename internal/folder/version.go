@@ -164,6 +164,8 @@ type Version struct {
 	came, went int64 // local times of taking effect and of being replaced
 	at         Link  // its file's name when it was replaced
 	by         Removal
+	// alsoBy has the other versions that have replaced it.
+	alsoBy []causal.Dot
 }
 
 // Removal says what replaced a version.
@@ -220,9 +222,12 @@ func readDevice(r *compact.Reader) circle.DeviceID {
 func (v *Version) encode() []byte {
 	b := causal.AppendHeader(make([]byte, 0, 320+len(v.Name)), &v.Header)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, v.Order), uint64(v.Segment))
-	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.covering, v.vouched), v.came)
+	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.covering, v.vouched, v.alsoBy != nil), v.came)
 	if b = binary.AppendVarint(b, v.went); v.went != 0 {
 		b = appendRemoval(appendLink(b, v.at), v.by)
+	}
+	if v.alsoBy != nil {
+		b = compact.AppendList(b, v.alsoBy, causal.AppendDot)
 	}
 	if v.Kind != Stub {
 		b = AppendMeta(b, &v.Meta)
@@ -234,9 +239,13 @@ func decodeVersion(d causal.Dot, b []byte) *Version {
 	v, r := new(Version), compact.NewReader(b)
 	causal.ReadHeader(r, d, &v.Header)
 	v.Order, v.Segment = r.Uvarint(), uint32(r.Uvarint())
-	r.Flags(&v.Superseded, &v.covering, &v.vouched)
+	var also bool
+	r.Flags(&v.Superseded, &v.covering, &v.vouched, &also)
 	if v.came, v.went = r.Varint(), r.Varint(); v.went != 0 {
 		v.at, v.by = readLink(r), readRemoval(r)
+	}
+	if also {
+		v.alsoBy = compact.ReadList(r, causal.ReadDot)
 	}
 	if r.More() {
 		v.Meta = readMeta(r)
@@ -259,6 +268,8 @@ type Draft struct {
 	// Key is the content key that new chunks were written under. If it is
 	// zero, the version gets a fresh one.
 	Key content.Key
+	// GivesUp makes a strike give up what it replaces: see GiveUps.
+	GivesUp bool
 }
 
 // IsStrike reports whether d does nothing but replace.

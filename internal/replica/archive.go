@@ -175,7 +175,7 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	a.r.committer.advance(in.accepted[0].lane, in.before...)
 	a.r.snapshots.touch()
 	a.r.space.noteGrowth()
-	if a.tree.HasChores() {
+	if a.tree.HasChores() || len(a.tree.GiveUps) > 0 {
 		a.r.mender.soon()
 	}
 	return versions, a.r.health.check()
@@ -255,11 +255,12 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	commit, found := r.wants.fetcher.Try(v.Content)
 	whole := found == fetch.Whole && !bodiless
 	proven := whole || x.Shown || a.log.Covered().Has(d) || len(r.book.Holders(d)) > 1
-	if !proven || x.own && !whole && !a.log.Covered().Has(d) && a.borrows(v) {
+	if !proven || !x.Received && !whole && !a.log.Covered().Has(d) && a.borrows(v) {
 		a.unproven.Add(d)
 		r.mender.later()
 	}
-	a.tree.Add(v, proven || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Covers(v, r.committer.has) && !x.own)
+	a.tree.Add(v, proven || x.Refill || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Covers(v, r.committer.has) && !x.own)
+	a.strandIfUnexplained(v)
 	if a.noteOtherBranches(v); whole && (v.Strike || !a.tree.Stubs.Has(d)) {
 		r.committer.hold(v, commit)
 	} else {

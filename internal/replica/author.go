@@ -186,7 +186,7 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 		h := &x.Header
 		a.time = max(a.time+1, now)
 		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), on == orderedPen
-		h.Repeats = d.Repeats
+		h.Repeats, h.GivesUp = d.Repeats, d.GivesUp
 		if h.Needs = slices.Concat(d.Needs, r.archive.tree.Needs(d)); !h.Strike {
 			if err := d.Validate(); err != nil {
 				return nil, err

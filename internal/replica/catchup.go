@@ -227,6 +227,7 @@ func (c *catchUp) hearPeers() {
 	everyone := c.askedEveryone()
 	if c.partial && (witnessed || everyone || len(a.missing) == 0) {
 		c.partial = false
+		r.checkpoints.spareDoomed()
 		r.mender.soon()
 	}
 	if !c.filled && (witnessed && !c.promised(false) && len(r.snapshots.lost) == 0 || everyone && !c.probing()) && r.puller.from == nil && !r.space.isFull() {
@@ -264,6 +265,7 @@ func (r *Replica) Ready(ctx context.Context) error {
 	c := &r.catchUp
 	return r.clock.await(ctx, func() (bool, error) {
 		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.starting || !c.filled && c.probing() || !c.behind() && r.attic.returning()) {
+			r.clock.lookAt = earliest(r.clock.lookAt, r.clock.next) // probing may end by a deadline alone
 			return false, nil
 		}
 		return true, r.health.readable()

@@ -64,7 +64,7 @@ func (c *checkpoints) noteStub() {
 // that is unsettled. Until a version is synced, what it replaced still counts.
 func (c *checkpoints) compute() *causal.Checkpoint {
 	r, a := c.r, &c.r.archive
-	if r.catchUp.behind() || len(a.tree.Waiting)+len(a.missing)+len(a.stranded)+len(a.unproven)+len(r.committer.behind)+len(a.doomed()) > 0 {
+	if r.catchUp.behind() || len(a.tree.Waiting)+len(a.tree.GiveUps)+len(a.missing)+len(a.stranded)+len(a.unproven)+len(r.committer.behind)+len(a.doomed()) > 0 {
 		return nil
 	} else if _, one := r.book.Count(a.tree.Shown); len(one) > 0 && len(r.book.Peers) > 0 {
 		return nil
@@ -169,6 +169,9 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		}
 	}
 	a.stranded.AddAll(c.denied(k, removed, believed).Union(c.revived(k, had)))
+	for v := range tree.Each(tree.Past.Union(tree.Stubs).Minus(covered)) {
+		a.strandIfUnexplained(v)
+	}
 	if !checkable {
 		r.author.endChains()
 		r.catchUp.partial, r.catchUp.asked = true, nil
@@ -203,6 +206,15 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 	c.forgetDue = true
 }
 
+// strandIfUnexplained has a version struck again if checkpoints have forgotten what
+// replaced it, and do not cover it themselves. Their signers had only the later header.
+func (a *archive) strandIfUnexplained(v *folder.Version) {
+	if by := v.ReplacedBy(); by != (causal.Dot{}) && a.log.Dead().Has(by) && !a.log.Covered().Has(v.Dot) {
+		a.stranded.Add(v.Dot)
+		a.r.mender.soon()
+	}
+}
+
 // forked returns the dots of closed chains that no checkpoint covers.
 func (a *archive) forked() causal.Set { return a.forkedOf(a.closed) }
 
@@ -214,6 +226,22 @@ func (a *archive) forkedOf(among causal.Set) (dots causal.Set) {
 		}
 	}
 	return dots
+}
+
+// spareDoomed is called when peers have sent what they can of all that the checkpoints
+// list. If some of it is lost, any doomed version may be the last one left of its file.
+// So they are said again, at the risk of a needless conflict copy or an undone deletion.
+func (c *checkpoints) spareDoomed() {
+	a := &c.r.archive
+	lost := a.missing.Minus(a.kept())
+	if len(lost.Minus(a.tree.Expected(lost))) == 0 {
+		return
+	}
+	for v := range a.tree.Each(a.doomed()) {
+		if !v.Superseded {
+			a.stranded.Add(v.Dot)
+		}
+	}
 }
 
 // removeDoomed puts in history what checkpoints have replaced. Undoing the changes

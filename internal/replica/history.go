@@ -132,8 +132,8 @@ func (h *historian) thin() {
 // since what has replaced it is not synced. unsettled remembers the answers.
 func (h *historian) standsIn(v *folder.Version, unsettled map[causal.Dot]bool) bool {
 	r := h.r
-	if r.book.Content.Has(v.Dot) && r.archive.unproven.Has(v.ReplacedBy()) {
-		return true // It comes back if that is given up.
+	if r.losses.mayFallBackTo(v) {
+		return true
 	} else if len(r.book.Holders(v.Dot)) < 2 && v.Author == r.self || !r.book.Content.Has(v.Dot) || len(r.book.Peers) == 0 {
 		return false
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lockbox/internal/causal"
@@ -10,16 +9,8 @@ import (
 	"lockbox/internal/store"
 )
 
-const (
-	// mendDelay is how long the mender leaves things that usually settle by themselves.
-	mendDelay = time.Second
-	// A version is given up once every member has twice said that it lacks the
-	// content, abandonDelay apart. A device that has what the version would replace
-	// goes first.
-	abandonDelay = 3 * time.Second
-	// patientRounds bounds the wait for that device, which may see no cause to act.
-	patientRounds = 10
-)
+// mendDelay is how long the mender leaves things that usually settle by themselves.
+const mendDelay = time.Second
 
 // mender writes the versions that no user asks for. Each puts right, by ordinary
 // means that every device accepts, something that has gone wrong here.
@@ -28,12 +19,6 @@ type mender struct {
 	due alarm
 	// hopeful is set while something waits for a commit or for a peer's word.
 	hopeful bool
-
-	// suspects had no copy anywhere when ping was sent, and in the rounds before.
-	suspects causal.Set
-	ping     uint64
-	rounds   int
-	roundAt  time.Time
 }
 
 func (m *mender) soon()  { m.due.within(m.r, Mend, 0) }
@@ -67,14 +52,14 @@ func (m *mender) work() time.Time {
 	if r.puller.from == nil && !r.catchUp.partial {
 		r.checkpoints.removeDoomed()
 	}
-	if r.checkpoints.forgetDue {
+	if r.checkpoints.forgetDue && len(a.tree.GiveUps) == 0 {
 		r.checkpoints.forget()
 	}
 	var err error
 	if m.hopeful = !m.calm(); !m.hopeful && !r.cfg.Salvage {
 		if r.peers.anyFlow() || len(r.book.Peers) == 0 {
 			m.giveUpMissing()
-			err = cmp.Or(m.restate(), m.abandon())
+			err = cmp.Or(m.restate(), r.losses.recover(), r.losses.abandon())
 		}
 		for err == nil && a.tree.HasChores() && !r.catchUp.partial {
 			drafts := a.tree.Chores()
@@ -132,124 +117,4 @@ func (m *mender) giveUpMissing() {
 			a.retract(to)
 		}
 	}
-}
-
-// doubtful returns the versions that may never be whole. A bare header is one,
-// whatever its sender said of it.
-func (m *mender) doubtful() causal.Set {
-	a := &m.r.archive
-	bare := a.missing.Intersect(a.tree.Waiting)
-	return a.unproven.Union(bare)
-}
-
-// abandon gives up the versions whose content no member has, nor two ever had: their
-// author is gone, or has lost them. What they would have replaced is saved again.
-func (m *mender) abandon() error {
-	r, a := m.r, &m.r.archive
-	doubtful := m.doubtful().Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Union(m.damagedHistory())
-	none, _ := r.book.Count(doubtful.Minus(r.committer.undurable()))
-	flows := slices.Collect(r.peers.flows())
-	if len(none) == 0 || len(flows) < len(r.book.Peers) {
-		m.suspects, m.rounds = nil, 0
-		return nil
-	}
-	if m.hopeful = true; r.wants.checking() {
-		m.later()
-		return nil
-	} else if slices.ContainsFunc(flows, func(f *flow) bool { return f.pong < m.ping || !f.whole }) {
-		return nil
-	} else if next := m.roundAt.Add(abandonDelay); r.cfg.Now().Before(next) && len(flows) > 0 {
-		m.due.at = earliest(m.due.at, next)
-		return nil
-	}
-	if m.suspects = m.suspects.Intersect(none); len(m.suspects) == 0 {
-		m.suspects, m.rounds = none, 0
-	}
-	var err error
-	if m.rounds++; m.rounds > 2 || len(flows) == 0 {
-		err = m.giveUp(m.suspects, m.rounds > 4 || len(flows) == 0, m.rounds > 6)
-	}
-	m.ping, m.roundAt = r.peers.ping(), r.cfg.Now()
-	if len(flows) > 0 {
-		m.due.at = earliest(m.due.at, m.roundAt.Add(abandonDelay))
-	}
-	return err
-}
-
-// forsaken returns the current versions whose content no member has, once all are in
-// reach to say so. Abandon gives up those that were never synced. The rest stay until
-// a user replaces them.
-func (m *mender) forsaken() (dots causal.Set) {
-	r, a := m.r, &m.r.archive
-	if len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || r.space.isFull() {
-		return nil
-	}
-	none, _ := r.book.Count(a.unproven.Union(a.tree.Shown.Intersect(a.tree.Files)))
-	for v := range a.tree.Each(none) {
-		if !v.Superseded {
-			dots.Add(v.Dot)
-		}
-	}
-	return dots
-}
-
-// damagedHistory returns the past versions whose content has been lost here, and
-// that are let go if no peer has it either.
-func (m *mender) damagedHistory() causal.Set {
-	r := m.r
-	if len(r.book.Peers) == 0 {
-		return nil
-	}
-	return r.wants.damaged.Intersect(r.archive.tree.Past).Minus(r.archive.missing)
-}
-
-// giveUp takes the last of several saves over one file, which covers the others. With
-// all, it takes any, since a version that has been withdrawn leaves them uncovered.
-func (m *mender) giveUp(dots causal.Set, shownToo, all bool) error {
-	r, a, tree := m.r, &m.r.archive, m.r.archive.tree
-	usable := func(v *folder.Version) bool { return r.committer.has(v.Dot) || len(r.book.Holders(v.Dot)) > 0 }
-	if len(r.book.Peers) > 0 {
-		a.missing.RemoveAll(dots.Minus(a.kept()))
-		r.snapshots.lost.RemoveAll(dots)
-	}
-	if len(r.wants.watching) == 0 { // Verify would call them repaired.
-		for _, v := range slices.Collect(tree.Each(dots.Intersect(m.damagedHistory()))) {
-			r.historian.expire(v)
-		}
-	}
-	for d := range dots.Intersect(m.doubtful()).All() {
-		v := tree.Get(d)
-		if v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) {
-			continue
-		} else if v.Superseded && !all || tree.Shown.Has(d) && !shownToo || m.rounds <= patientRounds && m.peerMustFallBack(v) {
-			continue
-		}
-		var drafts []folder.Draft
-		for _, old := range tree.Fallback(v, usable) {
-			drafts = append(drafts, old.Reinstate())
-		}
-		if err := m.write(append(drafts, folder.Strikes([]causal.Ref{v.Ref()})...)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// peerMustFallBack reports whether the last version before v that anyone has is one of
-// which this device has only the header. Giving v up is then left to a peer.
-func (m *mender) peerMustFallBack(v *folder.Version) bool {
-	r := m.r
-	var seen causal.Set
-	for work := slices.Clone(v.Replaces); len(work) > 0 && seen.Len() < step; work = work[1:] {
-		d, old := work[0].Dot, r.archive.tree.Named(work[0])
-		switch held := len(r.book.Holders(d)) > 0; {
-		case seen.Has(d) || r.committer.has(d):
-		case held && (old == nil || old.Kind == folder.Stub):
-			return true
-		case !held && old != nil:
-			work = append(work, old.Replaces...)
-		}
-		seen.Add(d)
-	}
-	return false
 }

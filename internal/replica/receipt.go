@@ -164,8 +164,14 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		})
 	}
 	var followed causal.Set // A thief's cut and carrier can replace each other.
+	// A power cut can leave a member with a version, and without the headers that lead to it.
+	informed := func(ids []circle.DeviceID) []circle.DeviceID {
+		return slices.DeleteFunc(ids, func(id circle.DeviceID) bool {
+			return id != r.self && len(followed) > 0 && !r.book.Peer(id).Headers.Includes(followed.Intersect(r.archive.log.Frontier.Dots()))
+		})
+	}
 	for bare := t.bare.Has(d); ; {
-		if holders := r.book.Holders(d); enough(holders, bare) {
+		if holders := informed(r.book.Holders(d)); enough(holders, bare) {
 			return holders, true
 		} else if r.archive.live(d) || level == Saved && r.committer.awaits(d) {
 			return nil, false
@@ -178,7 +184,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			continue
 		}
 		// A deletion is held along with its header. So is whatever a checkpoint removes.
-		knowers := r.book.Knowers(d)
+		knowers := informed(r.book.Knowers(d))
 		if r.archive.stranded.Has(d) {
 			return nil, false
 		} else if !r.archive.log.Frontier.Has(d) && v != nil { // It has been said again.
@@ -221,7 +227,7 @@ func (t *Receipt) crossed(r *Replica) bool {
 		b.answered = true
 		r.puller.hasten()
 	}
-	coming := r.wants.coming().Union(r.committer.undurable()).Union(r.mender.forsaken())
+	coming := r.wants.coming().Union(r.committer.undurable()).Union(r.losses.forsaken())
 	for f := range r.peers.flows() {
 		if coming = coming.Union(f.lead).Union(f.unasked()); f.hasCheckpoint() || f.outstanding && r.catchUp.partial {
 			return false

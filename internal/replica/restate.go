@@ -28,7 +28,13 @@ func (m *mender) restate() error {
 			struck = append(struck, v)
 		}
 	}
-	err := m.write(append(drafts, folder.StrikeAgain(struck)...))
+	for _, d := range folder.StrikeAgain(struck) {
+		// Every device hears from a checkpoint what that has removed.
+		if d.Replaces = slices.DeleteFunc(d.Replaces, func(ref causal.Ref) bool { return a.log.Dead().Has(ref.Dot) }); len(d.Replaces) > 0 {
+			drafts = append(drafts, d)
+		}
+	}
+	err := m.write(drafts)
 	if err == nil && len(stranded) > 0 {
 		a.stranded.RemoveAll(stranded)
 		m.r.wants.damaged.RemoveAll(stranded)

@@ -24,19 +24,22 @@ type Item struct {
 	Shown bool
 	// Received says that a peer sent it, so that missing content is no torn write.
 	Received bool
+	// Refill says that it came to a store that was not filled. The device may have shown it
+	// before it lost its disk, so it does not wait for its content.
+	Refill bool
 
 	loc store.Loc
 }
 
 func (it *Item) append(b []byte) []byte {
 	return store.AppendRecord(b, store.KindEnvelope, func(b []byte) []byte {
-		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Shown, it.Received))
+		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Shown, it.Received, it.Refill))
 	})
 }
 
 func (it *Item) parse(id circle.ID, payload []byte) error {
 	r := compact.NewReader(payload)
-	r.Flags(&it.Covered, &it.Shown, &it.Received)
+	r.Flags(&it.Covered, &it.Shown, &it.Received, &it.Refill)
 	return it.Read(id, r.Rest())
 }
 

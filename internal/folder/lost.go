@@ -1,0 +1,156 @@
+package folder
+
+import (
+	"slices"
+
+	"lockbox/internal/causal"
+)
+
+// A save whose content no member has is given up, by a strike that says so. Such a
+// strike is no deletion. One rule undoes the harm, on whichever device is able to:
+// a version whose content exists is saved again once all that replaced it is lost.
+
+// GiveUps returns the drafts that give versions up.
+func GiveUps(refs []causal.Ref) []Draft {
+	drafts := Strikes(refs)
+	for i := range drafts {
+		drafts[i].GivesUp = true
+	}
+	return drafts
+}
+
+func (t *records) givesUp(d causal.Dot) bool {
+	v := t.Get(d)
+	return v != nil && v.GivesUp
+}
+
+// maxReplacers bounds what a version remembers of those that have replaced it.
+const maxReplacers = 8
+
+// noteReplacer is called when by replaces a version that has been replaced before.
+func (t *records) noteReplacer(old *Version, by causal.Dot) {
+	if by != old.by.Dot && len(old.alsoBy) < maxReplacers && !slices.Contains(old.alsoBy, by) {
+		old.alsoBy = append(old.alsoBy, by)
+		t.Update(old)
+	}
+}
+
+// A loss works out which versions are lost. usable reports whether the content of a
+// version exists.
+type loss struct {
+	t      *records
+	usable func(*Version) bool
+	lost   map[causal.Dot]bool
+}
+
+func (l *loss) whole(v *Version) bool { return v.Kind != Stub && l.usable(v) }
+
+// isLost reports whether the version at a dot has left nothing: it gives another up,
+// or has no content and is uncovered.
+func (l *loss) isLost(d causal.Dot) bool {
+	if lost, known := l.lost[d]; known {
+		return lost
+	}
+	l.lost[d] = false // A thief's cut and carrier can replace each other.
+	v := l.t.Get(d)
+	l.lost[d] = v != nil && (v.GivesUp || !v.Strike && v.went != 0 && !l.whole(v) && l.uncovered(v))
+	return l.lost[d]
+}
+
+// uncovered reports whether all that has replaced v is lost. A checkpoint only
+// repeats what some version has done, so it does not count.
+func (l *loss) uncovered(v *Version) bool {
+	stands := func(d causal.Dot) bool { return d != causal.Dot{} && !l.isLost(d) }
+	return !stands(v.by.Dot) && !slices.ContainsFunc(v.alsoBy, stands)
+}
+
+// Fallback returns the usable versions that are to be saved again if v is lost, or if v
+// is a strike that gives others up.
+func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Version) {
+	l := loss{&t.records, usable, map[causal.Dot]bool{v.Dot: true}}
+	seen, gap := map[causal.Dot]bool{}, false
+	for work := []*Version{v}; len(work) > 0; work = work[1:] {
+		gap = gap || work[0].carried() != nil
+		for _, ref := range work[0].Replaces {
+			switch old := t.Named(ref); {
+			case old == nil:
+				gap = true
+			case seen[ref.Dot] || old.Strike || !l.uncovered(old):
+			case l.whole(old):
+				seen[ref.Dot], found = true, append(found, old)
+			default:
+				seen[ref.Dot], l.lost[ref.Dot], work = true, true, append(work, old)
+			}
+		}
+	}
+	if gap && found == nil && t.Shown.Has(v.Dot) && v.Role == Edit && v.Kind.hasBody() {
+		return t.lastInHistory(v, usable)
+	}
+	return found
+}
+
+// lastInHistory stands in for the versions that v replaces, when it is a carrier or a
+// checkpoint has forgotten some of them. It returns nothing if the file lives on beside v.
+func (t *placing) lastInHistory(v *Version, usable func(*Version) bool) []*Version {
+	useful := func(old *Version) bool {
+		return old.Dot != v.Dot && old.Kind.hasBody() && old.Role == Edit && usable(old)
+	}
+	if slices.ContainsFunc(t.headsOf(v.File), useful) {
+		return nil
+	}
+	past := slices.Concat(t.pastOf(v.object()), t.pastAt(t.dir(v.Parent).self[:], v.Name))
+	past = slices.DeleteFunc(past, func(old *Version) bool { return !useful(old) || old.by.Deleted && old.by.Dot != causal.Dot{} })
+	if len(past) == 0 {
+		return nil
+	}
+	return []*Version{slices.MaxFunc(past, ageOrder)}
+}
+
+// Rebased returns a draft that says again what a move or a touch does, with the bytes of
+// a usable edit of its file in place of its own. It reports false if there is no such edit.
+func (t *placing) Rebased(v *Version, usable func(*Version) bool) (Draft, bool) {
+	for _, edit := range t.headsOf(v.File) {
+		if v.Role != Edit && edit.Role == Edit && edit.Kind == v.Kind && edit.Content != v.Content && usable(edit) {
+			d := t.Reinstatement(v)
+			d.Content, d.Needs = edit.Content, []causal.Dot{edit.Dot}
+			return d, true
+		}
+	}
+	return Draft{}, false
+}
+
+// Reinstatement returns a draft that saves v again. If v was given up itself, and what
+// it had replaced has been saved again meanwhile, the draft replaces that too.
+func (t *placing) Reinstatement(v *Version) Draft {
+	d := Draft{Meta: v.Meta}
+	d.SetOrigin(v.asOrigin())
+	d.replace([]*Version{v})
+	var before causal.Set
+	for _, h := range t.headsOf(v.File) {
+		if h.extra().Origin == nil || h.Role != Edit || v.Role != Edit || h.Dot == v.Dot {
+			continue
+		} else if before == nil {
+			before = t.ancestors(v)
+		}
+		if slices.ContainsFunc(h.Replaces, func(ref causal.Ref) bool {
+			old := t.Named(ref)
+			return old != nil && before.Has(ref.Dot) && old.body() == h.body()
+		}) {
+			d.replace([]*Version{h})
+		}
+	}
+	return d
+}
+
+// ancestors returns all that v replaces, directly or not, as far as the tree has it.
+func (t *records) ancestors(v *Version) (dots causal.Set) {
+	for work := []*Version{v}; len(work) > 0; work = work[1:] {
+		for _, ref := range work[0].Replaces {
+			if old := t.Named(ref); old != nil && !dots.Has(ref.Dot) {
+				dots.Add(ref.Dot)
+				work = append(work, old)
+			}
+		}
+	}
+	return dots
+}

@@ -1,0 +1,227 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/fetch"
+	"lockbox/internal/folder"
+)
+
+// abandonDelay parts the rounds in which every member says what it lacks.
+const abandonDelay = 3 * time.Second
+
+// The rounds after which a version is given up. A device on which it waits goes first,
+// since that has what it would replace. The last of several saves over one file goes
+// before the others, since it covers them.
+const (
+	waitingRounds = 2
+	shownRounds   = 4
+	coveredRounds = 6
+)
+
+// losses gives up the saves whose content no member has, nor two ever had: their author
+// is gone, or has lost them. folder.Fallback says what is saved again in their place.
+type losses struct {
+	r *Replica
+	// suspects had no copy anywhere when ping was sent, and in the rounds before.
+	suspects causal.Set
+	ping     uint64
+	rounds   int
+	roundAt  time.Time
+	// recovered has the give-ups for which this device has done its part.
+	recovered causal.Set
+}
+
+// doubtful returns the versions that may never be whole. A bare header is one,
+// whatever its sender said of it.
+func (l *losses) doubtful() causal.Set {
+	a := &l.r.archive
+	return a.unproven.Union(a.missing.Intersect(a.tree.Waiting))
+}
+
+// abandon asks the members about the doubtful versions, and in the end gives them up.
+func (l *losses) abandon() error {
+	r, a, m := l.r, &l.r.archive, &l.r.mender
+	doubtful := l.doubtful().Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Union(l.damagedHistory()).Union(l.outrun())
+	none, _ := r.book.Count(doubtful.Minus(r.committer.undurable()))
+	flows := slices.Collect(r.peers.flows())
+	if len(none) == 0 || len(flows) < len(r.book.Peers) {
+		l.suspects, l.rounds = nil, 0
+		return nil
+	}
+	if m.hopeful = true; r.wants.checking() {
+		m.later()
+		return nil
+	} else if slices.ContainsFunc(flows, func(f *flow) bool { return f.pong < l.ping || !f.whole }) {
+		return nil
+	} else if next := l.roundAt.Add(abandonDelay); r.cfg.Now().Before(next) && len(flows) > 0 {
+		m.due.at = earliest(m.due.at, next)
+		return nil
+	}
+	var err error
+	if l.suspects = l.suspects.Intersect(none); len(l.suspects) == 0 {
+		// The content of a rename may have come with the version that it renames.
+		l.suspects, l.rounds = none, 0
+		r.wants.requeue(none.Intersect(a.unproven))
+	} else if len(flows) == 0 {
+		err = l.giveUp(true, true)
+	} else if l.rounds >= waitingRounds {
+		err = l.giveUp(l.rounds >= shownRounds, l.rounds >= coveredRounds)
+	}
+	l.rounds++
+	l.ping, l.roundAt = r.peers.ping(), r.cfg.Now()
+	if len(flows) > 0 {
+		m.due.at = earliest(m.due.at, l.roundAt.Add(abandonDelay))
+	} else if l.rounds == 1 {
+		m.soon()
+	}
+	return err
+}
+
+// forsaken returns the current versions whose content no member has, once all are in
+// reach to say so. Abandon gives up those that were never synced. The rest stay until
+// a user replaces them.
+func (l *losses) forsaken() (dots causal.Set) {
+	r, a := l.r, &l.r.archive
+	if len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || r.space.isFull() {
+		return nil
+	}
+	none, _ := r.book.Count(a.unproven.Union(a.tree.Shown.Intersect(a.tree.Files)))
+	for v := range a.tree.Each(none) {
+		if !v.Superseded {
+			dots.Add(v.Dot)
+		}
+	}
+	return dots
+}
+
+// damagedHistory returns the past versions whose content has been lost here, and
+// that are let go if no peer has it either.
+func (l *losses) damagedHistory() causal.Set {
+	r := l.r
+	if len(r.book.Peers) == 0 {
+		return nil
+	}
+	return r.wants.damaged.Intersect(r.archive.tree.Past).Minus(r.archive.missing)
+}
+
+// outrun returns the moves and touches whose bytes nobody has, though their files have
+// others. They would count as unsynced for good.
+func (l *losses) outrun() (dots causal.Set) {
+	tree := l.r.archive.tree
+	none, _ := l.r.book.Count(tree.Shown.Minus(tree.Files).Minus(l.r.committer.undurable()))
+	for v := range tree.Each(none) {
+		if _, ok := tree.Rebased(v, l.usable); ok {
+			dots.Add(v.Dot)
+		}
+	}
+	return dots
+}
+
+// giveUp may let go of the lock.
+func (l *losses) giveUp(shownToo, coveredToo bool) error {
+	r, a, tree, dots := l.r, &l.r.archive, l.r.archive.tree, l.suspects
+	if len(r.book.Peers) > 0 {
+		a.missing.RemoveAll(dots.Minus(a.kept()))
+		r.snapshots.lost.RemoveAll(dots)
+	}
+	if len(r.wants.watching) == 0 { // Verify would call them repaired.
+		for _, v := range slices.Collect(tree.Each(dots.Intersect(l.damagedHistory()))) {
+			r.historian.expire(v)
+		}
+	}
+	var rebased []folder.Draft
+	for v := range tree.Each(dots.Intersect(tree.Shown).Minus(tree.Files)) {
+		if d, ok := tree.Rebased(v, l.usable); ok {
+			rebased = append(rebased, d)
+		}
+	}
+	if err := r.mender.write(rebased); err != nil {
+		return err
+	}
+	for d := range dots.Intersect(l.doubtful()).All() {
+		v := tree.Get(d)
+		if v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) {
+			continue
+		} else if v.Superseded && !coveredToo || tree.Shown.Has(d) && !shownToo {
+			continue
+		}
+		drafts := append(l.reinstate(tree.Fallback(v, l.usable)), folder.GiveUps([]causal.Ref{v.Ref()})...)
+		if err := r.mender.write(drafts); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *losses) here(v *folder.Version) bool {
+	if l.r.committer.has(v.Dot) {
+		return true
+	}
+	_, found := l.r.wants.fetcher.Try(v.Content)
+	return found == fetch.Whole
+}
+
+func (l *losses) usable(v *folder.Version) bool { return len(l.r.book.Holders(v.Dot)) > 0 || l.here(v) }
+
+func (l *losses) reinstate(versions []*folder.Version) (drafts []folder.Draft) {
+	for _, v := range versions {
+		drafts = append(drafts, l.r.archive.tree.Reinstatement(v))
+	}
+	return drafts
+}
+
+// recover saves again what this device has and the author of a give-up had not: an
+// earlier version, or the very one, if this device was out of the circle just then. A
+// give-up is seen to until every member has its header, so that each gets its turn
+// before a checkpoint hides it. It may let go of the lock.
+func (l *losses) recover() error {
+	r, tree := l.r, l.r.archive.tree
+	if len(tree.GiveUps) == 0 {
+		return nil
+	} else if r.mender.hopeful = true; r.wants.checking() || r.catchUp.partial {
+		r.mender.later()
+		return nil
+	}
+	for d := range tree.GiveUps.Minus(l.recovered).All() {
+		if strike := tree.Get(d); strike != nil {
+			found := slices.DeleteFunc(tree.Fallback(strike, l.usable), func(v *folder.Version) bool { return !l.here(v) })
+			if err := r.mender.write(l.reinstate(found)); err != nil {
+				return err
+			}
+		}
+		l.recovered.Add(d)
+	}
+	done := l.recovered.Intersect(r.archive.log.Frontier.Dots())
+	for _, p := range r.book.Peers {
+		done = done.Intersect(p.Headers)
+	}
+	if done = done.Union(l.recovered.Minus(r.archive.log.Frontier.Dots())); len(done) > 0 {
+		tree.GiveUps.RemoveAll(done)
+		l.recovered.RemoveAll(done)
+		r.checkpoints.forgetDue = true
+		r.snapshots.touch()
+		r.mender.later()
+	}
+	return nil
+}
+
+// mayFallBackTo reports whether a past version whose content is here may be needed,
+// since what has replaced it may be lost.
+func (l *losses) mayFallBackTo(v *folder.Version) bool {
+	r, a := l.r, &l.r.archive
+	if len(a.unproven)+len(a.tree.GiveUps) == 0 || !r.committer.has(v.Dot) {
+		return false
+	}
+	for range step {
+		d := v.ReplacedBy()
+		if a.unproven.Has(d) || a.tree.GiveUps.Has(d) {
+			return true
+		} else if v = a.tree.Get(d); v == nil || r.committer.has(d) {
+			return false
+		}
+	}
+	return true
+}
