@@ -101,18 +101,23 @@ func (w *world) onDisk(s *save, d *device) error {
 	if err != nil {
 		return fmt.Errorf("it would not start: %w", err)
 	}
-	var found *folder.Version
-	replaced := false
+	var edit *folder.Version
+	there := true
 	err = r.View(func(t *folder.Tree) {
-		replaced, found = t.Replaced(s.last.Dot) || len(t.Expected(causal.SetOf(s.last.Dot))) > 0, head(t, s.last.Dot)
+		for _, dot := range [...]causal.Dot{s.last.Dot, s.edit} {
+			there = there && (dot == causal.Dot{} || t.Shown.Has(dot) || t.Replaced(dot) || len(t.Expected(causal.SetOf(dot))) > 0)
+		}
+		if len(t.Expected(causal.SetOf(s.edit))) == 0 {
+			edit = head(t, s.edit)
+		}
 	})
 	switch {
-	case err != nil || replaced:
+	case err != nil:
 		return err
-	case found == nil:
+	case !there:
 		return errors.New("it is not there")
-	case found.Kind == folder.File && !s.absent && (s.text == nil || !slices.Contains(s.text.droppedBy, d)):
-		return w.checkContent(r.Lease(lane.Urgent).Local(), found.Content)
+	case edit != nil && !s.absent && !slices.Contains(s.text.droppedBy, d):
+		return w.checkContent(r.Lease(lane.Urgent).Local(), edit.Content)
 	}
 	return nil
 }

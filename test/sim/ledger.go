@@ -58,6 +58,8 @@ type save struct {
 	thiefs  bool
 	receipt *replica.Receipt
 	last    causal.Header // its last version
+	// edit is the last version that gives its text. A change to another file may follow it.
+	edit causal.Dot
 
 	saved   bool
 	holders []circle.DeviceID // once it has been called synced
@@ -83,6 +85,11 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 	s.by, s.byID, s.at, s.thiefs, s.receipt = p.device, p.id(), l.tick(), p.stolen != nil, receipt
 	s.proc = p
 	s.last = receipt.Versions[len(receipt.Versions)-1].Header
+	for _, v := range receipt.Versions {
+		if s.text != nil && l.texts[v.Content.Sum] == s.text {
+			s.edit = v.Dot
+		}
+	}
 	w.note(p.device, s.what, s.path, s.last.ID.String()[:6])
 	if l.saves = append(l.saves, s); !s.thiefs {
 		p.waiting = append(p.waiting, s)

@@ -153,6 +153,7 @@ func (p *process) end(power bool) {
 	w, d := p.w, p.device
 	if d.proc, d.killedAt = nil, w.ledger.tick(); power {
 		d.disk.CutPower()
+		w.watch.twin.cutPower(d)
 	} else {
 		d.disk.Kill()
 	}

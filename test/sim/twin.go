@@ -30,6 +30,17 @@ func (t twin) enter(d *device, v *folder.Version) {
 	t[v.Dot] = h
 }
 
+// cutPower forgets that d has had the versions which its disk has not kept.
+func (t twin) cutPower(d *device) {
+	ids := map[causal.ID]bool{}
+	must.Get(0, replica.Scan(d.disk.Synced().Mount(), func(s replica.StoredEnvelope) { ids[s.ID] = true }))
+	for _, h := range t {
+		if !ids[h.ID] {
+			delete(h.entered, d)
+		}
+	}
+}
+
 // reached reports whether d has had the version since it last lost its disk or its
 // membership, or has its envelope from before.
 func (h twinHeader) reached(d *device) (found bool) {

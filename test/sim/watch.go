@@ -53,20 +53,23 @@ func (p *process) tap(e replica.Event) {
 		p.checkDrop(e.Version)
 	case replica.ContentHeld:
 		p.dropped.Remove(e.Version.Dot)
+		p.w.tracef("%v holds %.6s", p.device, e.Version.ID)
 		if t := p.w.ledger.texts[e.Version.Content.Sum]; t != nil && !slices.Contains(t.beenOn, p.device) {
 			t.beenOn = append(t.beenOn, p.device)
 		}
 	case replica.HeaderEntered:
 		p.w.watch.twin.enter(p.device, e.Version)
+		if v := e.Version; p.w.trace != nil {
+			p.w.tracef("%v enters %.6s kind %d role %d %s file %.2x sum %.2x at %v replacing %v",
+				p.device, v.ID, v.Kind, v.Role, v.Name, v.File[14:], v.Content.Sum[:], v.Dot, v.Replaces)
+		}
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
 	case replica.PushRefused:
 		p.w.note(p.device, "refuse push")
 	case replica.VersionShown:
 		v := e.Version
-		if p.w.trace != nil {
-			p.w.tracef("%v shows %.6s kind %d role %d %s at %v replacing %v", p.device, v.ID, v.Kind, v.Role, v.Name, v.Dot, v.Replaces)
-		}
+		p.w.tracef("%v shows %.6s", p.device, v.ID)
 		if other, used := p.w.watch.chunkKeys[v.Content.Key]; used && other != v.Content.ID {
 			p.w.fail(Opaque, "two chunks are encrypted under one key")
 		}
