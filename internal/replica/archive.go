@@ -291,6 +291,11 @@ func (a *archive) borrows(v *folder.Version) bool {
 // prove gives effect to versions whose content is known to be safe, or here.
 func (a *archive) prove(dots causal.Set) {
 	a.unproven.RemoveAll(dots)
+	a.show(dots)
+}
+
+// show gives effect to those of some versions that are waiting.
+func (a *archive) show(dots causal.Set) {
 	a.tree.SetNow(a.r.cfg.Now().UnixNano())
 	a.tree.Batch(func() {
 		for d := range dots.Intersect(a.tree.Waiting).All() {

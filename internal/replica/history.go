@@ -142,7 +142,7 @@ func (h *historian) standsIn(v *folder.Version, unsettled map[causal.Dot]bool) b
 	for d := v.ReplacedBy(); d != (causal.Dot{}) && len(r.book.Holders(d)) < 2; {
 		known, ok := unsettled[d]
 		next := r.archive.tree.Get(d)
-		if ok || next == nil {
+		if ok || next == nil || next.Strike && len(r.book.Knowers(d)) > 1 {
 			answer = known
 			break
 		}

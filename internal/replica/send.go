@@ -58,6 +58,7 @@ func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (la
 		Synced: tree.Shown.Has(v.Dot) && (holders > 1 || holders == 1 && v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
 		Held:   r.committer.has(v.Dot) || pushed && v.Author == r.self && r.wants.fetcher.Finishing(v.Dot),
 		Pushed: pushed,
+		Waits:  tree.Waiting.Has(v.Dot),
 		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),
 	}}
 	if !bare && next.notes.Held && v.Content.Stored() && v.Role == folder.Edit && f.wantsContent(v) {

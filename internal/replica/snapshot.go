@@ -224,6 +224,9 @@ func (s *snapshots) load() (err error) {
 	if err != nil {
 		return err
 	}
+	if !intact {
+		a.show(a.tree.Waiting) // What they waited to replace is no longer here.
+	}
 	s.finishLoad()
 	if erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0 && !cfg.Salvage {
 		r.erasure.begin()

@@ -24,8 +24,8 @@ type Item struct {
 	Shown bool
 	// Received says that a peer sent it, so that missing content is no torn write.
 	Received bool
-	// Refill says that it came to a store that was not filled. The device may have shown it
-	// before it lost its disk, so it does not wait for its content.
+	// Refill says that it came to a store that was not filled, from one where it had taken
+	// effect. It may have been synced, so it does not wait for its content.
 	Refill bool
 
 	loc store.Loc
