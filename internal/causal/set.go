@@ -65,6 +65,13 @@ func (s *Span) endsBefore(d *Dot) bool {
 	return s.Chain.compare(&d.Chain) < 0
 }
 
+func (s *Span) startsBefore(t *Span) bool {
+	if s.Chain == t.Chain {
+		return s.From < t.From
+	}
+	return s.Chain.compare(&t.Chain) < 0
+}
+
 // Set is a set of dots: spans in order, of which no two touch. Its methods on a
 // pointer change it in place, so a copy that is to last needs slices.Clone.
 type Set []Span
@@ -175,27 +182,53 @@ func (s Set) Take(n int) (dots []Dot) {
 	return dots
 }
 
+// common returns how many spans s and t begin with alike. Most large sets that meet
+// are nearly equal, as two devices' frontiers are.
+func (s Set) common(t Set) (n int) {
+	for most := min(len(s), len(t)); n < most && s[n] == t[n]; {
+		n++
+	}
+	return n
+}
+
 // Intersect returns the dots that are in both. It is quick if either is small.
 func (s Set) Intersect(t Set) (out Set) {
 	if len(s) > len(t) {
 		s, t = t, s
 	}
-	for _, a := range s {
+	for len(s) > 0 {
+		a := s[0]
 		t = t.skip(a.First())
+		if n := s.common(t); n > 0 {
+			out, s, t = append(out, s[:n]...), s[n:], t[n:]
+			continue
+		}
 		for _, b := range t {
 			if b.Chain != a.Chain || b.From > a.To {
 				break
 			}
 			out = append(out, Span{a.Chain, max(a.From, b.From), min(a.To, b.To)})
 		}
+		s = s[1:]
 	}
 	return out
 }
 
 // Minus returns the dots that are not in t. It is quick if s is small.
 func (s Set) Minus(t Set) (out Set) {
-	for _, a := range s {
-		t = t.skip(a.First())
+	for len(s) > 0 {
+		a := s[0]
+		if t = t.skip(a.First()); len(t) == 0 || t[0].Chain != a.Chain {
+			n := len(s)
+			if len(t) > 0 {
+				n -= len(s.skip(Dot{Chain: t[0].Chain}))
+			}
+			out, s = append(out, s[:n]...), s[n:]
+			continue
+		} else if n := s.common(t); n > 0 {
+			s, t = s[n:], t[n:]
+			continue
+		}
 		for _, b := range t {
 			if b.Chain != a.Chain || b.From > a.To {
 				break
@@ -204,7 +237,7 @@ func (s Set) Minus(t Set) (out Set) {
 			}
 			a.From = b.To + 1
 		}
-		if a.From <= a.To {
+		if s = s[1:]; a.From <= a.To {
 			out = append(out, a)
 		}
 	}
@@ -215,7 +248,7 @@ func (s Set) Minus(t Set) (out Set) {
 func (s Set) Union(t Set) (out Set) {
 	out = slices.Grow(out, max(len(s), len(t)))
 	for len(s)+len(t) > 0 {
-		if len(s) == 0 || len(t) > 0 && t[0].First().Compare(s[0].First()) < 0 {
+		if len(s) == 0 || len(t) > 0 && t[0].startsBefore(&s[0]) {
 			s, t = t, s
 		}
 		if n := len(out) - 1; n >= 0 && out[n].Chain == s[0].Chain && out[n].To+1 >= s[0].From {

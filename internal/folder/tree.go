@@ -53,7 +53,16 @@ func (t *records) Named(ref causal.Ref) *Version {
 
 // Along yields the versions of a span that the Tree has.
 func (t *records) Along(s causal.Span) iter.Seq[*Version] {
+	const short = 16 // A scan reads a block of every run, where a lookup reads one in all.
 	return func(yield func(*Version) bool) {
+		if s.To < s.From+short {
+			for d := range (causal.Set{s}).All() {
+				if v := t.Get(d); v != nil && !yield(v) {
+					return
+				}
+			}
+			return
+		}
 		for k, b := range t.rows.Scan(key(versionRows, s.Chain[:]), versionKey(s.First())) {
 			if d := lastDot(k); d.Seq > s.To || !yield(decodeVersion(d, b)) {
 				return

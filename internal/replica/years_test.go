@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +28,9 @@ func BenchmarkYears(b *testing.B) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	popular := rand.NewZipf(rng, 1.1, 4, files-1)
 	name := func(i uint64) string { return fmt.Sprintf("dir%d/file%d", i%40, i) }
+	for _, n := range nodes {
+		n.cfg.Tap = nil
+	}
 	for i := range uint64(files) {
 		nodes[0].put(name(i), random(200))
 	}
@@ -33,11 +38,7 @@ func BenchmarkYears(b *testing.B) {
 	watched := nodes[1]
 	perVersion := float64(watched.metadataSize()) / files
 	for day := 1; day <= *days; day++ {
-		for _, n := range nodes {
-			n.restart(func() {})
-		}
-		w.pipes = nil
-		w.connectAll()
+		w.restartAll()
 		for i := range *dailySaves {
 			n := nodes[i*len(nodes) / *dailySaves]
 			if i%10 == 0 {
@@ -48,19 +49,65 @@ func BenchmarkYears(b *testing.B) {
 				n.put(name(popular.Uint64()), random(200))
 			}
 			if w.now = w.now.Add(8 * time.Hour / time.Duration(*dailySaves)); i%8 == 7 {
-				w.settle()
+				w.settleApart()
 			}
 		}
-		w.settle()
+		w.settleApart()
 		w.now = w.now.Add(16 * time.Hour)
-		if day%365 == 0 || day == *days {
+		if day%73 == 0 || day == *days {
 			w.run(2 * snapshotDelay)
 			tree := watched.archive.tree
 			size, kept := float64(watched.metadataSize()), tree.Shown.Len()+tree.Past.Len()
-			b.Logf("day %d: %d saves, %d versions kept, %d chains, %.1f MB of metadata, of which %.1f MB for those versions",
+			fmt.Printf("day %d: %d saves, %d versions kept, %d chains, %.1f MB of metadata, of which %.1f MB for those versions\n",
 				day, day**dailySaves, kept, len(watched.archive.log.Frontier), size/1e6, float64(kept)*perVersion/1e6)
 			b.ReportMetric(size/(float64(kept)*perVersion), "x-kept")
 		}
+	}
+}
+
+// restartAll restarts the devices side by side, and connects them.
+func (w *world) restartAll() {
+	var restarting sync.WaitGroup
+	for _, n := range w.nodes {
+		restarting.Go(func() {
+			must.Get(0, n.Close())
+			n.open()
+		})
+	}
+	restarting.Wait()
+	w.pipes = nil
+	for i, a := range w.nodes {
+		for _, b := range w.nodes[:i] {
+			w.connect(a, b)
+		}
+	}
+	w.settleApart()
+	w.now = w.now.Add(time.Second)
+	w.settleApart()
+}
+
+// settleApart is settle with each device's jobs, and then each connection's frames, on a
+// goroutine of its own.
+func (w *world) settleApart() {
+	var busy atomic.Bool
+	for busy.Store(true); busy.Swap(false); {
+		var running sync.WaitGroup
+		for _, n := range w.nodes {
+			running.Go(func() {
+				for alone := (&world{t: w.t, now: w.now, nodes: []*node{n}}); alone.step(); {
+					busy.Store(true)
+				}
+			})
+		}
+		running.Wait()
+		for _, p := range w.pipes {
+			running.Go(func() {
+				for alone := (&world{t: w.t, pipes: []*pipe{p}}); alone.step(); {
+					busy.Store(true)
+				}
+			})
+		}
+		running.Wait()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/klauspost/compress/s2"
 
@@ -44,24 +45,6 @@ type fence struct {
 	end int64
 }
 
-// A block is rows one after another: a key and a value, each after its length.
-type block struct {
-	data   []byte
-	starts []uint32
-}
-
-func (b block) row(i int) (key, value []byte) {
-	in := compact.NewReader(b.data[b.starts[i]:])
-	return in.Bytes(), in.Bytes()
-}
-
-// seek returns the first row that is not before key.
-func (b block) seek(key string) int {
-	return sort.Search(len(b.starts), func(i int) bool {
-		return string(compact.NewReader(b.data[b.starts[i]:]).Bytes()) >= key
-	})
-}
-
 // A blockReader returns a block of a run, or an empty one if it cannot.
 type blockReader func(*run, int) block
 
@@ -72,10 +55,8 @@ func (r *run) seek(key string) int {
 func (r *run) get(key string, read blockReader) ([]byte, bool) {
 	if n := r.seek(key); n < len(r.fences) {
 		b := read(r, n)
-		if i := b.seek(key); i < len(b.starts) {
-			if k, value := b.row(i); string(k) == key {
-				return value, true
-			}
+		if i := b.seek(key); i < len(b.rows) && b.key(i) == key {
+			return b.value(i), true
 		}
 	}
 	return nil, false
@@ -85,16 +66,15 @@ func (r *run) from(key string, read blockReader) cursor {
 	var b block
 	next, i := r.seek(key), 0
 	return func() (row, bool) {
-		for ; i == len(b.starts); next++ {
+		for ; i == len(b.rows); next++ {
 			if next == len(r.fences) {
 				return row{}, false
 			}
 			b = read(r, next)
 			i, key = b.seek(key), ""
 		}
-		k, value := b.row(i)
 		i++
-		return row{string(k), value}, true
+		return row{b.key(i - 1), b.value(i - 1)}, true
 	}
 }
 
@@ -114,18 +94,17 @@ func (r *run) open(f disk.File, start, end int64) ([]byte, error) {
 	return s2.Decode(nil, packed)
 }
 
-func (r *run) read(f disk.File, i int) (b block, err error) {
-	var start int64
-	if i > 0 {
-		start = r.fences[i-1].end
+// start returns the offset of a block.
+func (r *run) start(i int) int64 {
+	if i == 0 {
+		return 0
 	}
-	b.data, err = r.open(f, start, r.fences[i].end)
-	b.starts = make([]uint32, 0, len(b.data)/24)
-	for in := compact.NewReader(b.data); in.More(); in.Bytes() {
-		b.starts = append(b.starts, uint32(len(b.data)-in.Len()))
-		in.Bytes()
-	}
-	return b, err
+	return r.fences[i-1].end
+}
+
+func (r *run) read(f disk.File, i int) (block, error) {
+	data, err := r.open(f, r.start(i), r.fences[i].end)
+	return parseBlock(data), err
 }
 
 // load reads the footer, and with check every block too.
@@ -150,7 +129,7 @@ func (r *run) load(fsys disk.FS, check bool) error {
 		return errors.Join(ErrDamaged, err)
 	}
 	for i := 0; check && err == nil && i < len(r.fences); i++ {
-		_, err = r.read(f, i)
+		_, err = r.open(f, r.start(i), r.fences[i].end)
 	}
 	return err
 }
@@ -181,7 +160,7 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 	var key string
 	endBlock := func() {
 		seal(false)
-		r.fences = append(r.fences, fence{key, r.size})
+		r.fences = append(r.fences, fence{strings.Clone(key), r.size})
 	}
 	for row := range rows {
 		key = row.key

@@ -130,6 +130,7 @@ type row struct {
 func (t *Table) read(prefix, from string, limit int) (rows []row) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	rows = make([]row, 0, limit)
 	sources := []cursor{t.fresh.from(prefix, from)}
 	for _, m := range t.frozen {
 		sources = append(sources, m.from(prefix, from))
@@ -177,7 +178,7 @@ func merge(sources []cursor) iter.Seq[row] {
 }
 
 // smallRun is the size below which a run soon fits the cache, and keeps no descriptor.
-const smallRun = 1 << 20
+const smallRun = 128 << 10
 
 // cached reads a block for a caller that holds the lock.
 func (t *Table) cached(r *run, i int) block {
