@@ -1,10 +1,11 @@
-// Package pace has the two steps that the shells' loops share: resting for a
+// Package pace has the steps that the shells' loops share: starting, resting for a
 // time, and being woken.
 package pace
 
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
 )
 
@@ -29,3 +30,12 @@ func Poke(c chan<- struct{}) {
 
 // Jitter returns a random time between half of d and half as much again.
 func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// GrowStack is the first call of a new goroutine that a save waits for. Left to itself
+// the stack would double several times, with ever more frames to move.
+//
+//go:noinline
+func GrowStack() {
+	var room [10 << 10]byte
+	runtime.KeepAlive(&room)
+}

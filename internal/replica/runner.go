@@ -3,6 +3,8 @@ package replica
 import (
 	"sync"
 	"time"
+
+	"lockbox/internal/pace"
 )
 
 // bulkPause follows a bulk commit if more bulk data came in meanwhile. Back to back,
@@ -47,6 +49,7 @@ func (u *Runner) Wake(job Job) {
 }
 
 func (u *Runner) run(job Job) {
+	pace.GrowStack()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	j := &u.jobs[job]
