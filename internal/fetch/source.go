@@ -59,6 +59,7 @@ type request struct {
 	// claimed says that the source had reported the first fetch's version.
 	claimed bool
 	cost    int
+	load    int // the costs of all that was asked for then, its own included
 	at      time.Time
 	// void is set once the job has been handed back for others to do.
 	void bool
@@ -126,6 +127,7 @@ func (s *Source) send(l lane.Lane, q *request) {
 		s.waitingSince = q.at
 	}
 	q.source, s.sent[l], s.inFlight = s, append(s.sent[l], q), s.inFlight+q.cost
+	q.load = s.inFlight
 }
 
 // Requests fills a source's window, by rank, and in each with small files first.
@@ -196,10 +198,11 @@ func (x *Fetcher) Served(s *Source, l lane.Lane, n uint64, refused bool, now tim
 		if s.inFlight -= q.cost; s.quickest == 0 || took < s.quickest {
 			s.quickest = took
 		}
-		if took < s.prompt()+queueTime {
+		if due := s.prompt() + queueTime; took < due {
 			s.window = min(s.window+q.cost, maxWindow)
 		} else {
-			s.window = max(s.window-q.cost, minWindow)
+			// Late answers come a window at a time, so a cut for each would leave the link idle.
+			s.window = max(min(s.window, int(float64(q.load)*float64(due)/float64(took))), minWindow)
 		}
 		touched = x.handBack(q, blamed, touched)
 	}
