@@ -55,11 +55,14 @@ type Model struct {
 	claiming bool // it has been crowded out, and has lost no packet since
 	pacer    pacer
 	lastAck  time.Duration
+
+	pressing, unbooked int           // bytes: still to send, and sent
+	turn               time.Duration // when the Uplink lets it go on
 }
 
 // New returns the model of a path of which only a round trip is known.
 func New(uplink *Uplink, now, rtt time.Duration) *Model {
-	m := &Model{uplink: uplink, rtt: rtt, window: firstWindow, calm: calmToProbe, lastAck: now, sent: 100, lost: 1}
+	m := &Model{uplink: uplink, rtt: rtt, window: firstWindow, dip: dip{last: now}, calm: calmToProbe, lastAck: now, sent: 100, lost: 1}
 	m.base.add(now, rtt)
 	m.peak = firstWindow / m.fill(1)
 	return m
@@ -106,7 +109,12 @@ func (m *Model) pace() float64 {
 }
 
 // NextSend returns the earliest time for the next packet.
-func (m *Model) NextSend() time.Duration { return m.pacer.next }
+func (m *Model) NextSend() time.Duration {
+	if m.pressing > 0 {
+		return m.pacer.next
+	}
+	return max(m.pacer.next, m.turn)
+}
 
 // Sent notes a packet. flight is all that is on its way, the packet included.
 func (m *Model) Sent(now time.Duration, size, flight int) {
@@ -117,6 +125,7 @@ func (m *Model) Sent(now time.Duration, size, flight int) {
 	const fade = 1 - 1.0/2000
 	m.sent, m.lost = m.sent*fade+1, m.lost*fade
 	m.pacer.spend(now, size, m.pace())
+	m.take(now, size)
 	m.limited = m.limited || float64(flight) >= m.window*3/4
 	if m.mode == dipping && m.dip.since == 0 {
 		m.dip.since = now
@@ -152,7 +161,9 @@ type Ack struct {
 
 // Acked takes an acknowledgement.
 func (m *Model) Acked(a Ack) {
-	m.lastAck = a.At
+	if m.lastAck = a.At; a.Flight == 0 && m.pacer.next+m.base.get()/2 < a.At {
+		m.pressing = 0 // what is left was guessed too high
+	}
 	total := m.uplink.add(a.Bytes)
 	// A receiver holds a lone packet's acknowledgement back for company.
 	if held := a.Packets == 1 && a.Flight == 0; held {
@@ -226,6 +237,7 @@ func (m *Model) endTrain(now time.Duration) {
 	switch m.mode {
 	case alone:
 		m.steer(now, s, limited)
+		m.uplink.measured(m, s, s.last > m.base.get()+m.target()/2)
 	case crowded:
 		if m.lossy() {
 			m.mode, m.standing = alone, false

@@ -1,15 +1,6 @@
 package congestion
 
-import (
-	"sync/atomic"
-	"time"
-)
-
-// An Uplink counts what all of a device's paths deliver. A path that is slow only
-// because the device is also sending elsewhere is then not remembered as slow.
-type Uplink struct{ delivered atomic.Int64 }
-
-func (u *Uplink) add(n int) int64 { return u.delivered.Add(int64(n)) }
+import "time"
 
 const (
 	minTrain = 8 * packet
@@ -85,7 +76,10 @@ func (f *floor) get() time.Duration { return max(min(f.now, f.before), time.Micr
 // A pacer spreads packets out. It lets them catch up after a timer that ran late.
 type pacer struct{ next time.Duration }
 
+// lateness is how late a timer may usually run.
+const lateness = 2 * time.Millisecond
+
 func (p *pacer) spend(now time.Duration, size int, rate float64) {
-	const lateness, burst = 2 * time.Millisecond, 16 * packet
+	const burst = 16 * packet
 	p.next = max(p.next, now-max(lateness, min(seconds(burst/rate), 4*lateness))) + seconds(float64(size)/rate)
 }

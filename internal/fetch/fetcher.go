@@ -234,6 +234,9 @@ func (x *Fetcher) Walking() bool {
 	})
 }
 
+// Walkable reports whether Sweep has a walk to go on with.
+func (x *Fetcher) Walkable() bool { return slices.ContainsFunc(x.fetches, (*fetch).walkable) }
+
 func (t *fetch) walkable() bool { return len(t.missing) == 0 && len(t.stack) > 0 && !t.hopeless }
 
 func (t *fetch) complete() bool { return len(t.stack)+len(t.missing)+t.inFlight == 0 && !t.hopeless }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -14,6 +15,12 @@ import (
 // silent. QUIC's own probes double their waits, which would outlast a partition.
 const probePace = 250 * time.Millisecond
 
+const (
+	// ackDelay is how long QUIC holds back the acknowledgement of a lone packet.
+	ackDelay  = 25 * time.Millisecond
+	maxPacket = 1452
+)
+
 // A control is a path's model in the shape that QUIC calls.
 type control struct {
 	mu    sync.Mutex
@@ -25,13 +32,14 @@ type control struct {
 	sent     []monotime.Time
 	flight   quiccc.ByteCount
 	awaiting monotime.Time // since when there has been a flight and no ack
+	paired   monotime.Time // since when it has had two packets, which are acknowledged at once; or 0
 	lastSent monotime.Time
 	// stalled sends a probe, in case QUIC has nothing else to send.
 	stalled *time.Timer
 }
 
-func newControl(uplink *congestion.Uplink, rtt time.Duration, stalled func()) *control {
-	c := &control{model: congestion.New(uplink, 0, rtt), zero: monotime.Now()}
+func newControl(uplink *congestion.Uplink, zero monotime.Time, rtt time.Duration, stalled func()) *control {
+	c := &control{model: congestion.New(uplink, monotime.Since(zero), rtt), zero: zero}
 	c.stalled = time.AfterFunc(time.Hour, func() {
 		c.mu.Lock()
 		wait := monotime.Until(c.probeAt())
@@ -53,6 +61,14 @@ func (c *control) stop() {
 	defer c.mu.Unlock()
 	c.flight = 0
 	c.stalled.Stop()
+	c.model.Close()
+}
+
+// press is the model's Press.
+func (c *control) press(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.model.Press(monotime.Since(c.zero), n)
 }
 
 func (c *control) probeAt() monotime.Time {
@@ -69,7 +85,7 @@ func (c *control) expect(n int) time.Duration {
 func (c *control) silent() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.flight > 0 && monotime.Since(c.awaiting) > min(c.model.RTT(), c.model.Expect(0)*3/2)*6/5
+	return c.flight > 0 && monotime.Since(cmp.Or(c.paired, c.awaiting.Add(ackDelay))) > min(c.model.RTT(), c.model.Expect(0)*3/2)*6/5
 }
 
 func (c *control) loss() float64 {
@@ -93,7 +109,9 @@ func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, numbe
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.flight == 0 {
-		c.awaiting = now
+		c.awaiting, c.paired = now, 0
+	} else if c.paired == 0 {
+		c.paired = now
 	}
 	if c.flight == 0 || now.Sub(c.lastSent) >= probePace/2 {
 		c.stalled.Reset(probePace)
@@ -120,8 +138,10 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 	}
 	c.flight = flight - quiccc.ByteCount(ack.Bytes)
 	if len(acked) > 0 {
-		c.awaiting = now
 		newest := acked[len(acked)-1].PacketNumber
+		if c.awaiting, c.paired = now, 0; c.flight > maxPacket {
+			c.paired = now
+		}
 		if sent, known := c.sentAt(newest); known {
 			ack.Sent, ack.Flight = sent, int(c.flight)
 			c.model.Acked(ack)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/monotime"
 	"golang.org/x/time/rate"
 
 	"lockbox/internal/congestion"
@@ -29,6 +30,7 @@ type Endpoint struct {
 	tls       *tls.Config
 	config    *quic.Config
 	uplink    congestion.Uplink
+	zero      monotime.Time // of the uplink's clock
 	up, down  *Limit
 	pinger
 }
@@ -40,7 +42,7 @@ func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit)
 	// Beyond these, a dialler must show that it is at its address before it costs us anything.
 	unproven := rate.NewLimiter(16, 64)
 	e := &Endpoint{
-		socket: socket, tls: config(key, ProtoSync), up: up, down: down, pinger: newPinger(),
+		socket: socket, tls: config(key, ProtoSync), up: up, down: down, pinger: newPinger(), zero: monotime.Now(),
 		transport: &quic.Transport{Conn: socket, StatelessResetKey: &resets, VerifySourceAddress: func(net.Addr) bool { return !unproven.Allow() }},
 	}
 	// A save must fit the first window. Under a limit, a larger one would only be a burst.

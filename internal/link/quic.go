@@ -35,7 +35,7 @@ func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
 		out.SetPriority(int8(l), false)
 		q.out[l] = out
 	}
-	q.control = newControl(&e.uplink, conn.ConnectionStats().MinRTT, func() { _ = conn.SendDatagram([]byte{0}) })
+	q.control = newControl(&e.uplink, e.zero, conn.ConnectionStats().MinRTT, func() { _ = conn.SendDatagram([]byte{0}) })
 	conn.SetCongestionControl(q.control)
 	q.urgent = mend.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
 	q.out[lane.Urgent] = q.urgent
@@ -93,6 +93,8 @@ func (q *quicCarrier) write(h header, body []byte, _ *sync.WaitGroup) error {
 	_, err := q.out[h.lane()].Write(append(*piece, body...))
 	return err
 }
+
+func (q *quicCarrier) press(n int) { q.control.press(n) }
 
 func (q *quicCarrier) closeWrite() { _ = q.urgent.Close() } // if this fails, so does the reader
 

@@ -32,6 +32,9 @@ func (c *Conn) sendUrgent() {
 		for sent := true; sent; {
 			frame := nextFrame(session, lane.Urgent)
 			if sent = frame != nil; sent {
+				if s, ok := session.(Yielder); !ok || !s.Spare() {
+					c.carrier.press(len(*frame))
+				}
 				sent = c.sendUrgentFrame(*frame)
 				frameBuffers[lane.Urgent].Put(frame)
 			}
@@ -181,6 +184,7 @@ func (c *Conn) writeNotes() {
 	c.notes = nil
 	c.mu.Unlock()
 	for _, note := range notes {
+		c.carrier.press(len(note))
 		c.writePiece(header{kind: kindNote, size: len(note)}, note)
 	}
 }

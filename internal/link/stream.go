@@ -18,6 +18,8 @@ type carrier interface {
 	// write may leave work running on tasks. Calls for one lane never overlap,
 	// and nor do any if the lanes are joined.
 	write(h header, body []byte, tasks *sync.WaitGroup) error
+	// press says that someone waits for the next n urgent bytes.
+	press(n int)
 	closeWrite()
 	// reset ends the connection. No unsent byte leaves once it has returned.
 	reset()
@@ -65,6 +67,7 @@ func (s *stream) write(h header, body []byte, tasks *sync.WaitGroup) error {
 	return err
 }
 
+func (*stream) press(int)          {}
 func (s *stream) closeWrite()      { _ = s.CloseWrite() } // if this fails, so does the reader
 func (s *stream) reset()           { Reset(s.Conn) }
 func (s *stream) arrivals() uint64 { return s.sock.reads.Load() }

@@ -1,6 +1,22 @@
 package replica
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/lane"
+)
+
+const (
+	// tinySave is the largest content that goes to all peers at once. A larger
+	// one goes to the quickest first, so that the copies do not share an uplink
+	// while someone waits.
+	tinySave = 16 << 10
+	// The others' turn comes when the first acknowledges, or should have. A link
+	// that does not know its rate is taken to carry this many bytes a second.
+	hedgeRate = 8 << 20
+)
 
 // A measuredLink is a Link that knows how its packets fare.
 type measuredLink interface {
@@ -12,28 +28,70 @@ type measuredLink interface {
 	RoundTrip() time.Duration
 }
 
-// A hedge says when a save that went to one peer goes to the others regardless.
+// A hedge says when a save that went to quicker peers goes to another regardless.
 type hedge struct {
 	until time.Time
-	// The wait ends early if, from lookAt on, the first peer's link is silent.
-	lookAt time.Time
-	first  measuredLink
+	// The wait ends early if, from lookAt on, the quicker peers' links are all silent.
+	lookAt  time.Time
+	quicker []measuredLink
 }
 
-func (f *flow) hedge(now time.Time, size int64) hedge {
-	lag := f.expectedLag(now)
-	if link, ok := f.session.link.(measuredLink); ok && link.Expect(0) > 0 {
-		return hedge{now.Add(lag + 2*link.Expect(int(size))), now.Add(link.Expect(0) * 5 / 4), link}
+// inTurn calls push for each flow, with how long it is to hold back a save of this size.
+func (p *peers) inTurn(size int64, l lane.Lane, push func(*flow, hedge)) {
+	if size <= tinySave || l == lane.Bulk {
+		for f := range p.flows() {
+			push(f, hedge{})
+		}
+		return
 	}
-	return hedge{until: now.Add(2*lag + time.Duration(size)*time.Second/hedgeRate)}
+	now := p.r.cfg.Now()
+	flows := slices.SortedStableFunc(p.flows(), func(a, b *flow) int { return cmp.Compare(a.expectedWait(now), b.expectedWait(now)) })
+	var wait hedge
+	for i, f := range flows {
+		link := f.measured()
+		lag := f.expectedLag(now)
+		switch push(f, wait); {
+		case len(flows[0].blocked) > 0:
+		case i == 0 && link == nil:
+			wait.until = now.Add(2*lag + time.Duration(size)*time.Second/hedgeRate)
+		case i == 0:
+			wait = hedge{now.Add(lag + 2*link.Expect(int(size))), now.Add(link.Expect(0) * 6 / 5), []measuredLink{link}}
+		case link != nil && wait.quicker != nil:
+			wait.quicker = append(wait.quicker, link)
+		}
+	}
+}
+
+// measured returns the flow's link, or nil if it knows nothing of its packets.
+func (f *flow) measured() measuredLink {
+	if link, ok := f.session.link.(measuredLink); ok && link.Expect(0) > 0 {
+		return link
+	}
+	return nil
+}
+
+// expectedWait is how soon the peer would acknowledge an empty save, which has to
+// follow the copies of earlier ones.
+func (f *flow) expectedWait(now time.Time) time.Duration {
+	if len(f.blocked) > 0 {
+		return time.Hour
+	}
+	wait, backlog := f.expectedLag(now), f.unackedBytes
+	for _, o := range f.queues[lane.Urgent][:min(len(f.queues[lane.Urgent]), maxParcels)] {
+		backlog += o.size
+	}
+	if link := f.measured(); link != nil && link.Silent() {
+		wait += overdueTime
+	}
+	return wait + time.Duration(backlog)*time.Second/hedgeRate
 }
 
 func (h hedge) over(r *Replica) bool {
-	if h.first != nil && r.clock.passed(h.lookAt) {
-		if h.first.Silent() {
+	if h.quicker != nil && r.clock.passed(h.lookAt) {
+		if !slices.ContainsFunc(h.quicker, func(l measuredLink) bool { return !l.Silent() }) {
 			return true
 		}
-		r.clock.wakeAt(r.cfg.Now().Add(max(h.first.Expect(0)/8, 2*time.Millisecond)))
+		r.clock.wakeAt(r.cfg.Now().Add(max(h.quicker[0].Expect(0)/16, time.Millisecond)))
 	}
 	return r.clock.passed(h.until)
 }

@@ -13,13 +13,6 @@ import (
 )
 
 const (
-	// tinySave is the largest content that goes to all peers at once. A larger
-	// one goes to the quickest first, so that the copies do not share an uplink
-	// while someone waits.
-	tinySave = 16 << 10
-	// The others' turn comes when the first acknowledges, or should have. A link
-	// that does not know its rate is taken to carry this many bytes a second.
-	hedgeRate = 8 << 20
 	// assumedLag stands in until a peer's lag is measured.
 	assumedLag = 25 * time.Millisecond
 	// A push takes along the earlier headers that it needs and the peer lacks. If they are
@@ -51,6 +44,7 @@ type outbox struct {
 
 type outgoing struct {
 	dot  causal.Dot
+	size int64 // of the content that may go along
 	bare bool  // leave the content behind
 	wait hedge // unless another peer acknowledges first
 }
@@ -71,31 +65,7 @@ func laden(v *folder.Version) int64 {
 
 // push sends a new version to every peer, without waiting for the local commit.
 func (p *peers) push(v *folder.Version, l lane.Lane) {
-	first, wait := p.hedge(laden(v), l)
-	for f := range p.flows() {
-		if f == first {
-			f.push(v, l, hedge{})
-		} else {
-			f.push(v, l, wait)
-		}
-	}
-}
-
-// hedge picks the peer that gets a save at once, and says when the others do.
-func (p *peers) hedge(size int64, l lane.Lane) (first *flow, wait hedge) {
-	if size <= tinySave || l == lane.Bulk {
-		return nil, hedge{}
-	}
-	now := p.r.cfg.Now()
-	for f := range p.flows() {
-		if len(f.blocked) == 0 && (first == nil || f.expectedLag(now) < first.expectedLag(now)) {
-			first = f
-		}
-	}
-	if first == nil {
-		return nil, hedge{}
-	}
-	return first, first.hedge(now, size)
+	p.inTurn(laden(v), l, func(f *flow, wait hedge) { f.push(v, l, wait) })
 }
 
 // position returns how much of a chain the peer has, or soon will.
@@ -123,9 +93,9 @@ func (f *flow) push(v *folder.Version, l lane.Lane, wait hedge) {
 		l, wait = lane.Bulk, hedge{}
 	}
 	for _, p := range past {
-		f.enqueue(l, outgoing{dot: p.Dot, bare: !p.Ordered && (behind || len(past) > maxLaden)})
+		f.enqueue(l, outgoing{dot: p.Dot, size: laden(p), bare: !p.Ordered && (behind || len(past) > maxLaden)})
 	}
-	f.enqueue(l, outgoing{v.Dot, behind && !v.Ordered, wait})
+	f.enqueue(l, outgoing{v.Dot, laden(v), behind && !v.Ordered, wait})
 	if l == lane.Bulk {
 		f.wake(l)
 	} else if !f.r.burst.muted {
@@ -189,8 +159,12 @@ func (f *flow) nudge() {
 }
 
 func (f *flow) due(o outgoing) bool {
-	return o.wait.until.IsZero() || slices.ContainsFunc(f.r.book.Peers, func(p *copies.Report) bool { return p.Headers.Has(o.dot) }) ||
-		o.wait.over(f.r)
+	return o.wait.until.IsZero() || f.r.peers.acknowledged(o.dot) || o.wait.over(f.r)
+}
+
+// acknowledged reports whether any peer has said that it has a header.
+func (p *peers) acknowledged(d causal.Dot) bool {
+	return slices.ContainsFunc(p.r.book.Peers, func(report *copies.Report) bool { return report.Headers.Has(d) })
 }
 
 func (f *flow) expectedLag(now time.Time) time.Duration {

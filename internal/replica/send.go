@@ -32,6 +32,8 @@ type shipment struct {
 	envelopes        int
 	served, replaced int
 	pulled, closed   bool
+	// copies is the content of versions that another peer has already, and firsts the rest.
+	copies, firsts int64
 }
 
 // parcel is a version to send, or a chunk that goes by itself.
@@ -119,11 +121,17 @@ func (s *Session) Next(l lane.Lane, buf []byte) []byte {
 	}
 }
 
+// Spare reports whether nobody waits for the urgent frame that Next last returned.
+// Call it from the same goroutine.
+func (s *Session) Spare() bool { return s.spare }
+
 func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	r := s.r
 	r.mu.LockFor(l)
 	defer r.mu.Unlock()
-	s.endIfSilenced()
+	if s.endIfSilenced(); l == lane.Urgent {
+		s.spare = false
+	}
 	if !s.closed && l == lane.Urgent && s.helloDue {
 		return s.stamp(l, protocol.AppendHello(buf, s.hello())), false
 	}
@@ -159,7 +167,9 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	if r.health.check() != nil || !f.live() || len(frame) == empty {
 		return nil, len(ship.parcels) > 0
 	}
-	s.stamp(l, frame)
+	if s.stamp(l, frame); l == lane.Urgent {
+		s.spare = ship.copies > 0 && ship.firsts <= tinySave && ship.served == 0
+	}
 	s.unconfirmed[l].lastData = s.sent[l]
 	if wraps {
 		s.unconfirmed[l].lastWraps = s.sent[l]
@@ -204,6 +214,11 @@ func (f *flow) shipPush(l lane.Lane, o outgoing, ship *shipment) {
 	if v := f.r.archive.tree.Get(o.dot); v != nil && f.r.archive.sendable(v) {
 		if size := ship.addVersion(f, v, o.bare, true); l == lane.Urgent {
 			f.unacked, f.unackedBytes = append(f.unacked, unacked{o.dot, size, f.r.cfg.Now()}), f.unackedBytes+size
+			if f.r.peers.acknowledged(o.dot) {
+				ship.copies += size
+			} else {
+				ship.firsts += size
+			}
 		}
 	}
 }

@@ -45,6 +45,7 @@ type Session struct {
 
 	sent, got   [lane.Count]uint32
 	unconfirmed unconfirmed
+	spare       bool
 
 	helloDue, refuse bool
 	theirs           *protocol.Hello // their last, without its records

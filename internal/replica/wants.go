@@ -205,10 +205,14 @@ func (w *wants) checking() bool { return len(w.unchecked) > 0 || w.fetcher.Walki
 // sweepSoon has the fetches looked over soon. The more there are, the later, or a
 // large refill would do little else.
 func (w *wants) sweepSoon() {
-	if w.sweepAt.IsZero() {
-		all, _ := w.fetcher.Active(fetch.Spare)
-		w.sweepAt = w.r.cfg.Now().Add(time.Duration(all/256) * time.Millisecond)
-		w.r.clock.wakeAt(w.sweepAt)
+	all, _ := w.fetcher.Active(fetch.Spare)
+	w.sweepWithin(time.Duration(all/256) * time.Millisecond)
+}
+
+func (w *wants) sweepWithin(delay time.Duration) {
+	if at := w.r.cfg.Now().Add(delay); w.sweepAt.IsZero() || at.Before(w.sweepAt) {
+		w.sweepAt = at
+		w.r.clock.wakeAt(at)
 	}
 }
 
@@ -254,8 +258,10 @@ func (w *wants) tick() {
 			w.noteAge(v)
 		}
 	}
-	if w.checking() {
+	if len(w.unchecked) > 0 || w.fetcher.Walkable() {
 		w.sweepSoon()
+	} else if w.checking() {
+		w.sweepWithin(50 * time.Millisecond) // it waits for a peer
 	}
 	if len(unserved)+len(unfit) > 0 {
 		w.poke()
