@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 )
 
@@ -36,21 +37,25 @@ type hedge struct {
 	quicker []measuredLink
 }
 
-// inTurn calls push for each flow, with how long it is to hold back a save of this size.
-func (p *peers) inTurn(size int64, l lane.Lane, push func(*flow, hedge)) {
+// push sends a new version to every peer, without waiting for the local commit.
+func (p *peers) push(v *folder.Version, l lane.Lane) {
+	size, lead := laden(v), p.claimLead(v)
 	if size <= tinySave || l == lane.Bulk {
 		for f := range p.flows() {
-			push(f, hedge{})
+			f.push(v, l, hedge{}, nil)
 		}
 		return
 	}
 	now := p.r.cfg.Now()
-	flows := slices.SortedStableFunc(p.flows(), func(a, b *flow) int { return cmp.Compare(a.expectedWait(now), b.expectedWait(now)) })
+	flows := p.byWait(now)
+	if lead != nil {
+		flows = slices.Insert(slices.DeleteFunc(flows, func(f *flow) bool { return f == lead.flow }), 0, lead.flow)
+	}
 	var wait hedge
 	for i, f := range flows {
-		link := f.measured()
-		lag := f.expectedLag(now)
-		switch push(f, wait); {
+		link, lag := f.measured(), f.expectedLag(now)
+		f.push(v, l, wait, lead)
+		switch lead = nil; {
 		case len(flows[0].blocked) > 0:
 		case i == 0 && link == nil:
 			wait.until = now.Add(2*lag + time.Duration(size)*time.Second/hedgeRate)
@@ -60,6 +65,11 @@ func (p *peers) inTurn(size int64, l lane.Lane, push func(*flow, hedge)) {
 			wait.quicker = append(wait.quicker, link)
 		}
 	}
+}
+
+// byWait returns the flows, the quickest first.
+func (p *peers) byWait(now time.Time) []*flow {
+	return slices.SortedStableFunc(p.flows(), func(a, b *flow) int { return cmp.Compare(a.expectedWait(now), b.expectedWait(now)) })
 }
 
 // measured returns the flow's link, or nil if it knows nothing of its packets.

@@ -23,6 +23,7 @@ type Lease struct {
 	lane lane.Lane
 	hold store.Hold
 	put  atomic.Int64
+	lead *lead // set while Stream runs
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -119,7 +120,9 @@ func (l *Lease) Inherit(other *Lease) { l.r.leases.add(l, l.r.leases.file(other)
 // Release lets go of all that the lease put or pinned.
 func (l *Lease) Release() {
 	r := l.r
-	l.cancel()
+	if l.cancel(); l.lead != nil {
+		l.lead.over.Store(true)
+	}
 	r.store.Chunks.Release(&l.hold)
 	if l.put.Load() > 0 && r.store.Reserve.Check() != nil {
 		r.leases.abandoned.Store(true) // This may be the very write that filled the disk.

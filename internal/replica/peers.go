@@ -19,6 +19,7 @@ type peers struct {
 
 	sessions []*Session
 	r        *Replica
+	lead     *lead // see currentLead
 	// outdated has the members whose last frame was of an older protocol.
 	outdated []circle.DeviceID
 

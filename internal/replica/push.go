@@ -47,6 +47,7 @@ type outgoing struct {
 	size int64 // of the content that may go along
 	bare bool  // leave the content behind
 	wait hedge // unless another peer acknowledges first
+	lead *lead
 }
 
 type unacked struct {
@@ -63,11 +64,6 @@ func laden(v *folder.Version) int64 {
 	return v.Content.Size
 }
 
-// push sends a new version to every peer, without waiting for the local commit.
-func (p *peers) push(v *folder.Version, l lane.Lane) {
-	p.inTurn(laden(v), l, func(f *flow, wait hedge) { f.push(v, l, wait) })
-}
-
 // position returns how much of a chain the peer has, or soon will.
 func (f *flow) position(c causal.ChainID) uint32 { return max(f.report.Headers.Tip(c), f.sent.Tip(c)) }
 
@@ -78,7 +74,7 @@ func (f *flow) noteSent(d causal.Dot) {
 func (f *flow) forgetSent() { f.sent, f.blocked = nil, nil }
 
 // push queues a version, after whatever it needs that the peer lacks.
-func (f *flow) push(v *folder.Version, l lane.Lane, wait hedge) {
+func (f *flow) push(v *folder.Version, l lane.Lane, wait hedge, lead *lead) {
 	first := causal.Dot{Chain: v.Chain, Seq: 1}
 	if f.blocked.Has(first) || f.position(v.Chain) >= v.Seq {
 		return
@@ -95,7 +91,7 @@ func (f *flow) push(v *folder.Version, l lane.Lane, wait hedge) {
 	for _, p := range past {
 		f.enqueue(l, outgoing{dot: p.Dot, size: laden(p), bare: !p.Ordered && (behind || len(past) > maxLaden)})
 	}
-	f.enqueue(l, outgoing{v.Dot, laden(v), behind && !v.Ordered, wait})
+	f.enqueue(l, outgoing{v.Dot, laden(v), behind && !v.Ordered, wait, lead})
 	if l == lane.Bulk {
 		f.wake(l)
 	} else if !f.r.burst.muted {
@@ -145,7 +141,7 @@ func (f *flow) pushBacklog() {
 	for p, c := range r.author.open {
 		if c.tip.Seq > f.position(c.tip.Chain) && r.archive.log.Frontier.Has(c.tip.Dot) {
 			if v := r.archive.tree.Get(c.tip.Dot); v != nil {
-				f.push(v, pen(p).lane(), hedge{})
+				f.push(v, pen(p).lane(), hedge{}, nil)
 			}
 		}
 	}

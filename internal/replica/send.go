@@ -43,6 +43,7 @@ type parcel struct {
 	// content goes along, but for what it shares with bases.
 	content content.Ref
 	bases   []content.Ref
+	led     []content.ChunkID // these have gone ahead
 	// stored is the envelope, if it has been read from place without the lock.
 	place  shelf.Place
 	stored shelf.Item
@@ -196,7 +197,12 @@ func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 		frame = f.gatherFeed(frame, ship)
 	}
 	for q := &f.queues[l]; len(*q) > 0 && !ship.full() && f.due((*q)[0]); {
-		f.shipPush(l, pop(q), ship)
+		if l == lane.Bulk || !(*q)[0].lead.ship(ship, leadStep) {
+			f.shipPush(l, pop(q), ship)
+		}
+	}
+	if lead := f.r.peers.currentLead(); l == lane.Urgent && lead != nil && lead.flow == f && len(ship.parcels) == 0 {
+		lead.ship(ship, 0)
 	}
 	if l == lane.Bulk && len(f.queues[l]) == 0 {
 		f.slow = nil
@@ -212,8 +218,13 @@ func (f *flow) shipPush(l lane.Lane, o outgoing, ship *shipment) {
 		return
 	}
 	if v := f.r.archive.tree.Get(o.dot); v != nil && f.r.archive.sendable(v) {
-		if size := ship.addVersion(f, v, o.bare, true); l == lane.Urgent {
-			f.unacked, f.unackedBytes = append(f.unacked, unacked{o.dot, size, f.r.cfg.Now()}), f.unackedBytes+size
+		size, at := ship.addVersion(f, v, o.bare, true), f.r.cfg.Now()
+		if lead := o.lead; lead != nil {
+			ship.parcels[len(ship.parcels)-1].led = lead.ids[:lead.sent]
+			size, at = size-size*int64(lead.early)/int64(len(lead.ids)), lead.pushed
+		}
+		if l == lane.Urgent {
+			f.unacked, f.unackedBytes = append(f.unacked, unacked{o.dot, size, at}), f.unackedBytes+size
 			if f.r.peers.acknowledged(o.dot) {
 				ship.copies += size
 			} else {
@@ -250,7 +261,7 @@ func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte 
 		p := &parcels[i]
 		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
 		add := func(ref content.Ref) bool {
-			if len(frame) < end {
+			if len(frame) < end && !slices.Contains(p.led, ref.ID) {
 				frame, _ = protocol.AppendChunk(frame, func(b []byte) ([]byte, error) { return r.stock.Append(b, ref.ID) })
 			}
 			return len(frame) < end

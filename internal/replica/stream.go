@@ -32,7 +32,7 @@ type streamed struct {
 }
 
 // Stream gives fill a store for the content of one file that is about to be
-// saved. Once that is no longer small, peers are sent it while fill runs.
+// saved. Peers are sent it while fill runs: the quickest, or if it is large, all.
 func (l *Lease) Stream(fill func(content.Store) error) error {
 	s := &stream{local: local{l}}
 	defer s.end()
@@ -42,9 +42,14 @@ func (l *Lease) Stream(fill func(content.Store) error) error {
 func (s *stream) large() bool { return s.size.Load() > 2*fetch.Small }
 
 func (s *stream) Put(id content.ChunkID, sealed []byte) error {
-	s.size.Add(int64(len(sealed)))
-	if err := s.Lease.Put(id, sealed); err != nil || !s.large() {
+	size := s.size.Add(int64(len(sealed)))
+	if err := s.Lease.Put(id, sealed); err != nil || size < leadFrom {
 		return err
+	} else if !s.large() {
+		if s.lane == lane.Urgent {
+			s.r.mu.Do(func() { s.r.peers.offerLead(s.Lease, id, size) })
+		}
+		return nil
 	}
 	s.r.mu.LockFor(lane.Bulk)
 	defer s.r.mu.Unlock()

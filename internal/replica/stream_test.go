@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 	"testing"
+	"time"
 
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
@@ -90,6 +91,44 @@ func TestEvictionEndsAStreamToTheEvicted(t *testing.T) {
 	})
 	w.settle()
 	b.wantFile("large", data)
+	if sent := p.bytes - before; sent > content.MaxChunk/4 {
+		t.Errorf("%d bytes passed after the eviction", sent)
+	}
+}
+
+func TestSaveLeavesForOnePeerWhileItIsWrittenAndOnlyOnce(t *testing.T) {
+	w, nodes := newWorld(t, "a", "b", "c")
+	a := nodes[0]
+	toB, toC := w.between(a, nodes[1]), w.between(a, nodes[2])
+	toB.bytes, toC.bytes = 0, 0
+	_, sealed := a.stream("save", random(600_000), func() {
+		if w.settle(); max(toB.bytes, toC.bytes) < leadFrom/2 || min(toB.bytes, toC.bytes) > 1000 {
+			t.Errorf("%d and %d bytes left during the write", toB.bytes, toC.bytes)
+		}
+	})
+	if w.settle(); min(toB.bytes, toC.bytes) < sealed || max(toB.bytes, toC.bytes) > sealed+20_000 {
+		t.Errorf("%d and %d bytes were sent for %d", toB.bytes, toC.bytes, sealed)
+	}
+}
+
+func TestEvictionEndsALeadToTheEvicted(t *testing.T) {
+	w, nodes := newWorld(t, "a", "b", "lost")
+	a, b, lost := nodes[0], nodes[1], nodes[2]
+	p, data := w.between(a, lost), random(600_000)
+	for f := range a.peers.flows() {
+		if f.lag = time.Second; f.session.peer == lost.self {
+			f.lag = time.Microsecond
+		}
+	}
+	before := p.bytes
+	a.stream("save", data, func() {
+		if a.peers.lead.flow.session.peer != lost.self {
+			t.Error("the lead is for another peer")
+		}
+		a.evict(lost)
+	})
+	w.settle()
+	b.wantFile("save", data)
 	if sent := p.bytes - before; sent > content.MaxChunk/4 {
 		t.Errorf("%d bytes passed after the eviction", sent)
 	}
