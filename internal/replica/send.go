@@ -268,12 +268,34 @@ func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte 
 		}
 		if p.content.Level == 0 && p.content.Stored() && p.bases == nil {
 			add(p.content)
+		} else if p.content.Size > fetch.Small && p.version != nil {
+			for _, ref := range smallChange(&r.stock, p.content, p.bases) {
+				add(ref)
+			}
 		} else if p.content.Stored() {
 			r.stock.Diff(p.content, p.bases, add)
 		}
 	}
 	r.moved.Add(1)
 	return frame
+}
+
+// smallChange returns the chunks by which a large content differs from its bases. If
+// they are too many to go along, it returns only the first lists: the peer has to
+// ask for the rest anyway, and later saves would wait behind whatever went now.
+func smallChange(stock *fetch.Stock, ref content.Ref, bases []content.Ref) (chunks []content.Ref) {
+	var size int64
+	stock.Diff(ref, bases, func(r content.Ref) bool {
+		if chunks = append(chunks, r); r.Level == 0 {
+			size += r.Size
+		}
+		return size <= fetch.Small && len(chunks) <= 16*maxParcels
+	})
+	if size > fetch.Small || len(chunks) > 16*maxParcels {
+		chunks = slices.DeleteFunc(chunks, func(r content.Ref) bool { return r.Level == 0 })
+		return chunks[:min(len(chunks), 8)]
+	}
+	return chunks
 }
 
 // readEnvelopes is called without the lock. It leaves any trouble for appendEnvelope to find.

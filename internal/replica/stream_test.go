@@ -133,3 +133,14 @@ func TestEvictionEndsALeadToTheEvicted(t *testing.T) {
 		t.Errorf("%d bytes passed after the eviction", sent)
 	}
 }
+
+func TestRewrittenLargeFileLeavesTheUrgentLaneFree(t *testing.T) {
+	_, nodes := newWorld(t, "a", "b")
+	a := nodes[0]
+	a.put("large", random(3<<19))
+	a.w.settle()
+	a.put("large", random(3<<19))
+	if frame := a.peers.sessions[0].Next(lane.Urgent, nil); len(frame) == 0 || len(frame) > tinySave {
+		t.Errorf("the push has %d bytes", len(frame))
+	}
+}
