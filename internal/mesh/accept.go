@@ -20,63 +20,73 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
-func (m *Mesh) acceptAll() {
-	for m.ctx.Err() == nil {
-		raw, err := m.listener.Accept()
+// An acceptor takes incoming connections as far as their greetings. It is safe for
+// concurrent use.
+type acceptor struct {
+	*shell
+	// serve runs a connection to its end, and calls greeted at the peer's first note.
+	serve func(id circle.DeviceID, s *session, greeted func())
+	slots chan struct{} // bounds the connections that are not yet sessions
+}
+
+func (a *acceptor) acceptAll() {
+	for a.ctx.Err() == nil {
+		raw, err := a.port.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			m.cfg.Logger.Warn("cannot accept a connection", "err", err)
+			a.cfg.Logger.Warn("cannot accept a connection", "err", err)
 			time.Sleep(acceptPause)
 			continue
 		}
-		m.handshakes <- struct{}{} // Close frees the slots
-		m.work.Go(func() { m.answer(raw, false) })
+		a.slots <- struct{}{} // Close frees the slots
+		a.work.Go(func() { a.answer(raw, false) })
 	}
 }
 
-// Accept takes a connection that a hub relays from another device.
-func (m *Mesh) Accept(raw net.Conn) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.log != nil && m.ctx.Err() == nil {
-		select {
-		case m.handshakes <- struct{}{}:
-			m.work.Go(func() { m.answer(raw, true) })
-			return
-		default:
-		}
-	}
-	link.Reset(raw)
+func (a *acceptor) acceptQUIC(conn *link.Conn, id [32]byte) {
+	a.slots <- struct{}{} // Close frees the slots
+	a.work.Go(func() { a.awaitGreeting(id, &session{conn: conn}, a.slot()) })
 }
 
-// answer serves an incoming connection. It holds one of the handshake slots
-// until the connection has become a session.
-func (m *Mesh) answer(raw net.Conn, relayed bool) {
-	freeSlot := m.slot()
+// acceptRelayed reports whether there was room for the connection.
+func (a *acceptor) acceptRelayed(raw net.Conn) bool {
+	select {
+	case a.slots <- struct{}{}:
+		a.work.Go(func() { a.answer(raw, true) })
+		return true
+	default:
+		return false
+	}
+}
+
+// answer serves an incoming connection. It holds one of the slots until the
+// connection has become a session.
+func (a *acceptor) answer(raw net.Conn, relayed bool) {
+	freeSlot := a.slot()
 	defer freeSlot()
-	t, id, err := link.Server(m.ctx, raw, m.cfg.Key, link.ProtoSync, link.ProtoInvite)
+	t, id, err := link.Server(a.ctx, raw, a.cfg.Key, link.ProtoSync, link.ProtoInvite)
 	if err != nil {
-		m.cfg.Logger.Debug("refused a connection", "from", raw.RemoteAddr(), "err", err)
+		a.cfg.Logger.Debug("refused a connection", "from", raw.RemoteAddr(), "err", err)
 		return
 	}
 	if t.ConnectionState().NegotiatedProtocol == link.ProtoInvite {
-		defer context.AfterFunc(m.ctx, func() { link.Reset(t) })()
+		defer context.AfterFunc(a.ctx, func() { link.Reset(t) })()
 		defer t.Close()
-		m.cfg.Invite(m.ctx, t, id)
+		a.cfg.Invite(a.ctx, t, id)
 		return
 	}
-	m.awaitGreeting(id, &session{conn: link.NewConn(t, m.up, m.down), relayed: relayed}, freeSlot)
+	a.awaitGreeting(id, &session{conn: link.NewConn(t, a.port.up, a.port.down), relayed: relayed}, freeSlot)
 }
 
-// slot returns the function that gives back a handshake slot, once.
-func (m *Mesh) slot() func() { return sync.OnceFunc(func() { <-m.handshakes }) }
+// slot returns the function that gives back a slot, once.
+func (a *acceptor) slot() func() { return sync.OnceFunc(func() { <-a.slots }) }
 
-func (m *Mesh) awaitGreeting(id circle.DeviceID, s *session, freeSlot func()) {
+func (a *acceptor) awaitGreeting(id circle.DeviceID, s *session, freeSlot func()) {
 	defer freeSlot()
-	ctx, cancel := context.WithTimeout(m.ctx, greetingTimeout)
+	ctx, cancel := context.WithTimeout(a.ctx, greetingTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, s.conn.Reset)
-	m.serve(id, s, func() { keep(); cancel(); freeSlot() })
+	a.serve(id, s, func() { keep(); cancel(); freeSlot() })
 }

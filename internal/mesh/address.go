@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -71,87 +70,26 @@ func usable(addrs []string) []string {
 	return kept
 }
 
-func (m *Mesh) listen(lastPort uint16) (err error) {
-	addr := m.cfg.Listen
-	if addr == "" {
-		addr = ":0"
-	}
-	if host, port, _ := net.SplitHostPort(addr); port == "0" && lastPort != 0 {
-		m.listener, _ = m.cfg.Network.Listen(net.JoinHostPort(host, strconv.Itoa(int(lastPort)))) // if it is taken, any will do
-	}
-	if m.listener == nil {
-		if m.listener, err = m.cfg.Network.Listen(addr); err != nil {
-			return fmt.Errorf("%w; choose another address with --listen", err)
-		}
-	}
-	if m.bound, err = netip.ParseAddrPort(m.listener.Addr().String()); err != nil {
-		_ = m.listener.Close()
-		return fmt.Errorf("read the listener's address: %w", err)
-	}
-	m.addrs = []string{m.bound.String()}
-	if m.bound.Addr().IsUnspecified() {
-		m.local = localAddrs()
-		m.addrs = announced(m.local, m.bound.Port())
-	}
-	return nil
-}
-
 // Addr returns the address that the listener is bound to.
-func (m *Mesh) Addr() string { return m.bound.String() }
+func (m *Mesh) Addr() string { return m.port.bound.String() }
 
 // Addrs returns the addresses at which others can dial this device.
-func (m *Mesh) Addrs() []string {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return slices.Clone(m.addrs)
-}
-
-// localAddrs returns the machine's addresses, IPv4 first, or nil if it cannot tell.
-func localAddrs() []netip.Addr {
-	nets, _ := net.InterfaceAddrs()
-	var ips []netip.Addr
-	for _, n := range nets {
-		if prefix, err := netip.ParsePrefix(n.String()); err == nil {
-			ips = append(ips, prefix.Addr().Unmap())
-		}
-	}
-	slices.SortFunc(ips, netip.Addr.Compare)
-	return ips
-}
-
-// announced picks the addresses that mean something on another machine. Each
-// family gets half the places, since either can have many.
-func announced(local []netip.Addr, port uint16) []string {
-	var addrs []string
-	count := map[bool]int{}
-	for _, ip := range local {
-		if ip.IsGlobalUnicast() && count[ip.Is4()] < maxAddrs/2 {
-			count[ip.Is4()]++
-			addrs = append(addrs, netip.AddrPortFrom(ip, port).String())
-		}
-	}
-	if len(addrs) == 0 {
-		return []string{net.JoinHostPort("127.0.0.1", strconv.Itoa(int(port)))}
-	}
-	return addrs
-}
+func (m *Mesh) Addrs() []string { return m.port.inside() }
 
 // followAddresses reacts to a change of network. Sessions from an address that
 // is still ours are left alone: a new VPN or container bridge breaks nothing.
 func (m *Mesh) followAddresses() {
-	m.wakeLoop() // the network coming back is often the first sign of a wake-up
+	m.wake() // the network coming back is often the first sign of a wake-up
 	local := localAddrs()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if local == nil || m.ctx.Err() != nil || slices.Equal(local, m.local) {
+	changed, lost := m.port.move(local)
+	if !changed || m.ctx.Err() != nil {
 		return
 	}
-	lost := slices.ContainsFunc(m.local, func(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !slices.Contains(local, ip) })
-	m.local, m.addrs = local, announced(local, m.bound.Port())
-	m.public, m.reflected = netip.AddrPort{}, time.Time{}
-	m.cfg.Logger.Info("the network changed", "addrs", m.addrs)
+	m.cfg.Logger.Info("the network changed", "addrs", m.port.inside())
 	inTouch := false
-	for _, p := range m.peers {
+	for _, p := range m.roster.peers {
 		p.near = false
 		if s := p.session; s != nil {
 			from, err := netip.ParseAddrPort(s.conn.LocalAddr().String())
@@ -172,17 +110,17 @@ func (m *Mesh) followAddresses() {
 		}
 	}
 	if m.beacon != nil {
-		m.beacon.Announce(m.addrs)
+		m.beacon.Announce(m.port.inside())
 	}
-	m.gossip()
-	m.hurryAll()
+	m.gossip.tellAll()
+	m.rota.hurryAll()
 }
 
 func (m *Mesh) startBeacon() {
-	if !m.cfg.LAN || m.bound.Addr().IsLoopback() {
+	if !m.cfg.LAN || m.port.bound.Addr().IsLoopback() {
 		return
 	}
-	beacon, err := lan.Start(m.log.ID(), m.self, m.addrs, m.sighted)
+	beacon, err := lan.Start(m.roster.log.ID(), m.roster.self, m.port.inside(), m.sighted)
 	if err != nil {
 		m.cfg.Logger.Warn("LAN discovery is off", "err", err)
 	}
@@ -194,10 +132,10 @@ func (m *Mesh) startBeacon() {
 func (m *Mesh) sighted(is func(circle.DeviceID) bool, addrs []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, p := range m.peers {
+	for _, p := range m.roster.peers {
 		if p.needsDial() && is(p.id) && p.hear(addrs) && time.Since(p.sighted) >= time.Second {
 			p.sighted = time.Now()
-			m.hurry(p)
+			m.rota.hurry(p)
 		}
 	}
 }

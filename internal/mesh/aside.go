@@ -15,7 +15,7 @@ const asideMark = 0xff
 func (m *Mesh) Say(id circle.DeviceID, message []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p := m.peers[id]; p != nil && p.wanted && p.session.confirmed() {
+	if p := m.roster.peers[id]; p.online() {
 		p.session.conn.Note(append([]byte{asideMark}, message...))
 	}
 }
@@ -37,8 +37,8 @@ func (m *Mesh) Contact() (members []circle.DeviceID, silence time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now, silence := time.Now(), math.MaxInt64
-	for _, p := range m.peers {
-		if p.wanted && p.session.confirmed() {
+	for _, p := range m.roster.peers {
+		if p.online() {
 			members, silence = append(members, p.id), min(silence, p.session.check(now))
 		}
 	}

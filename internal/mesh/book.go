@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/disk"
@@ -100,61 +101,50 @@ func Remembered(fsys disk.FS) (Book, error) {
 func (m *Mesh) Book() Book {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	book := m.book()
-	book[m.self] = m.addrs
+	book := m.roster.book()
+	book[m.roster.self] = m.port.inside()
 	return book
-}
-
-func (m *Mesh) book() Book {
-	book := Book{}
-	for _, p := range m.peers {
-		if p.wanted {
-			book[p.id] = p.candidates()
-		}
-	}
-	return book
-}
-
-// recall makes peers of the book's devices, unless the home has since founded
-// another circle.
-func (m *Mesh) recall(id circle.ID) {
-	f, _ := parseBook(m.saved) // Listen wrote these bytes
-	if f.Circle != "" && f.Circle != id.String() {
-		return
-	}
-	for id, addrs := range f.book() {
-		if id != m.self && len(addrs) > 0 {
-			p := m.peer(id)
-			p.wanted, p.best, p.own = true, addrs[0], addrs
-		}
-	}
 }
 
 // save writes the book in the background, if it has changed.
 func (m *Mesh) save() {
-	if m.saving || m.ctx.Err() != nil {
-		return
+	f := bookFile{Circle: m.roster.log.ID().String(), Port: m.port.bound.Port()}
+	f.setBook(m.roster.book())
+	m.scribe.write(f)
+}
+
+// A scribe keeps the book on disk. It is safe for concurrent use.
+type scribe struct {
+	*shell
+	mu      sync.Mutex
+	next    *bookFile // waits to be written
+	writing bool
+	saved   []byte // as last read or written; whoever is writing owns it
+}
+
+func (s *scribe) write(f bookFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next = &f; !s.writing && s.ctx.Err() == nil {
+		s.writing = true
+		s.work.Go(s.writeAll)
 	}
-	m.saving = true
-	m.work.Go(func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		for {
-			f := bookFile{Circle: m.log.ID().String(), Port: m.bound.Port()}
-			f.setBook(m.book())
-			data := f.marshal()
-			if bytes.Equal(data, m.saved) {
-				break
-			}
-			m.mu.Unlock()
-			err := disk.WriteFile(m.cfg.Disk, bookName, data)
-			m.mu.Lock()
-			if err != nil {
-				m.cfg.Logger.Warn("cannot save the peers' addresses", "err", err)
-				break
-			}
-			m.saved = data
+}
+
+func (s *scribe) writeAll() {
+	for {
+		s.mu.Lock()
+		f := s.next
+		s.next, s.writing = nil, f != nil
+		s.mu.Unlock()
+		if f == nil {
+			return
+		} else if data := f.marshal(); bytes.Equal(data, s.saved) {
+			continue
+		} else if err := disk.WriteFile(s.cfg.Disk, bookName, data); err != nil {
+			s.cfg.Logger.Warn("cannot save the peers' addresses", "err", err)
+		} else {
+			s.saved = data
 		}
-		m.saving = false
-	})
+	}
 }

@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -36,68 +39,42 @@ var ErrNoAddress = errors.New("no address is known")
 // ErrOtherDevice means that another key answered at a member's address.
 var ErrOtherDevice = errors.New("another device answers there")
 
-func (m *Mesh) startRound(p *peer, now time.Time) {
-	if p.dials == nil {
-		p.dials, p.stop = context.WithCancel(m.ctx)
-	}
-	if p.missing.IsZero() {
-		p.missing = now
-	}
-	p.round++
-	p.pending, p.began, p.due = true, now, now.Add(p.pace(now))
-	p.ponged = nil
-	m.ping(p, now)
-	ctx, round, addrs, hub := p.dials, p.round, p.candidates(), m.hub
-	if p.session.working() {
-		hub = nil // only a direct path would be better
-	}
-	// News of a removal takes whichever transport is first.
-	lead, patient := directLead, p.near && p.overQUIC && !m.uninformed(p, now)
-	if p.near {
-		lead = nearLead
-	}
-	m.work.Go(func() {
-		err := m.dialRound(ctx, p, addrs, hub, lead, patient)
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if ctx.Err() != nil {
-			return // connected, or no longer wanted
-		}
-		if errors.Is(err, link.ErrProtocol) && !errors.Is(p.err, link.ErrProtocol) {
-			m.cfg.Logger.Warn("cannot sync with a member", "peer", p.id, "err", err)
-		}
-		if p.err = err; round == p.round {
-			due := p.due
-			p.backOff(time.Now())
-			if p.pending = false; due.Before(p.due) {
-				p.due = due
-			}
-			m.settle()
-			m.wakeLoop()
-		}
-	})
+// A dialler makes the attempts to connect to one peer, and keeps them out of each
+// other's way. It is safe for concurrent use.
+type dialler struct {
+	*shell
+	id circle.DeviceID
+	// offer takes a connection that was dialled at addr or, if that is empty, through the relay.
+	offer func(conn *link.Conn, addr string)
+	// working reports whether the peer has a session that is not suspect.
+	working func() bool
+
+	// shaking is set while a direct attempt is in its handshake, and is closed when that ends.
+	shaking  atomic.Pointer[chan struct{}]
+	relaying atomic.Bool // an attempt through the hub is under way
 }
 
-// dialRound tries every way to p, the likeliest first, without waiting for one
-// to fail before it starts the next. The hub's turn comes after lead.
-func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, lead time.Duration, patient bool) error {
+// dialRound tries every way to the peer, the likeliest first, without waiting for one
+// to fail before it starts the next.
+func (d *dialler) dialRound(r round) error {
+	ctx, addrs := r.ctx, r.addrs
 	errs := make([]error, len(addrs))
 	var direct sync.WaitGroup
-	failed, allFailed := context.WithTimeout(ctx, lead)
+	failed, allFailed := context.WithTimeout(ctx, r.lead)
 	defer allFailed()
 	var relay sync.WaitGroup
 	var relayErr error
-	if hub != nil {
+	if r.hub != nil {
 		relay.Go(func() {
 			<-failed.Done()
-			relayErr = m.dialRelay(ctx, p, hub)
+			relayErr = d.dialRelay(ctx, r.hub)
 		})
 	}
 	for i, addr := range addrs {
 		direct.Go(func() {
 			select {
 			case <-time.After(time.Duration(i) * stagger):
-				errs[i] = m.dial(ctx, p, addr, func(ctx context.Context) (net.Conn, error) { return m.dialTCP(ctx, addr, patient) })
+				errs[i] = d.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) { return d.dialTCP(ctx, addr, r.patient) })
 			case <-ctx.Done():
 			}
 		})
@@ -105,7 +82,7 @@ func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, 
 	direct.Wait()
 	allFailed()
 	relay.Wait()
-	m.awaitQUIC(ctx, p)
+	d.awaitQUIC(ctx)
 	if len(addrs) == 0 {
 		return errors.Join(ErrNoAddress, relayErr)
 	}
@@ -114,31 +91,20 @@ func (m *Mesh) dialRound(ctx context.Context, p *peer, addrs []string, hub Hub, 
 
 // dialRelay tries the hub, which costs it two handshakes and a socket, unless
 // an earlier round is still trying it.
-func (m *Mesh) dialRelay(ctx context.Context, p *peer, hub Hub) error {
-	m.awaitHandshake(ctx, p)
-	m.mu.Lock()
-	needless := p.relaying || p.session.working() || ctx.Err() != nil
-	p.relaying = p.relaying || !needless
-	m.mu.Unlock()
-	if needless {
+func (d *dialler) dialRelay(ctx context.Context, hub Hub) error {
+	d.awaitHandshake(ctx)
+	if d.working() || ctx.Err() != nil || !d.relaying.CompareAndSwap(false, true) {
 		return nil
 	}
-	defer func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		p.relaying = false
-	}()
-	return m.dial(ctx, p, "", func(ctx context.Context) (net.Conn, error) { return hub.DialRelay(ctx, p.id) })
+	defer d.relaying.Store(false)
+	return d.dial(ctx, "", func(ctx context.Context) (net.Conn, error) { return hub.DialRelay(ctx, d.id) })
 }
 
-// awaitHandshake lets a direct handshake with p finish, for handshakeLead at most.
-func (m *Mesh) awaitHandshake(ctx context.Context, p *peer) {
-	m.mu.Lock()
-	shaking := p.shaking
-	m.mu.Unlock()
-	if shaking != nil {
+// awaitHandshake lets a direct handshake finish, for handshakeLead at most.
+func (d *dialler) awaitHandshake(ctx context.Context) {
+	if shaking := d.shaking.Load(); shaking != nil {
 		select {
-		case <-shaking:
+		case <-*shaking:
 		case <-time.After(handshakeLead):
 		case <-ctx.Done():
 		}
@@ -146,34 +112,42 @@ func (m *Mesh) awaitHandshake(ctx context.Context, p *peer) {
 }
 
 // beginHandshake waits for its turn, and has other attempts wait until end is called.
-func (m *Mesh) beginHandshake(ctx context.Context, p *peer) (end func()) {
-	m.awaitHandshake(ctx, p)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.markHandshake(p)
+func (d *dialler) beginHandshake(ctx context.Context) (end func()) {
+	d.awaitHandshake(ctx)
+	return d.markHandshake()
 }
 
 // awaitQUIC keeps a round open for a handshake that a pong has started.
-func (m *Mesh) awaitQUIC(ctx context.Context, p *peer) {
-	if m.udp != nil {
-		m.awaitHandshake(ctx, p)
+func (d *dialler) awaitQUIC(ctx context.Context) {
+	if d.port.udp != nil {
+		d.awaitHandshake(ctx)
 	}
 }
 
-func (m *Mesh) markHandshake(p *peer) (end func()) {
+func (d *dialler) markHandshake() (end func()) {
 	shaking := make(chan struct{})
-	p.shaking = shaking
+	d.shaking.Store(&shaking)
 	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if close(shaking); p.shaking == shaking {
-			p.shaking = nil
-		}
+		d.shaking.CompareAndSwap(&shaking, nil)
+		close(shaking)
+	}
+}
+
+// busy reports whether a direct attempt is in its handshake. d may be nil.
+func (d *dialler) busy() bool { return d != nil && d.shaking.Load() != nil }
+
+// follow dials where a pong came from, in the background.
+func (d *dialler) follow(ctx context.Context, pong link.Pong) {
+	if pong.RTT >= closeBy {
+		end := d.markHandshake()
+		d.work.Go(func() { defer end(); d.dialQUIC(ctx, pong.From) })
+	} else {
+		d.work.Go(func() { d.dialCloseBy(ctx, pong.From) })
 	}
 }
 
 // dial makes one attempt, at addr or, if that is empty, through the relay.
-func (m *Mesh) dial(ctx context.Context, p *peer, addr string, connect func(context.Context) (net.Conn, error)) error {
+func (d *dialler) dial(ctx context.Context, addr string, connect func(context.Context) (net.Conn, error)) error {
 	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	raw, err := connect(connectCtx)
 	cancel()
@@ -181,17 +155,17 @@ func (m *Mesh) dial(ctx context.Context, p *peer, addr string, connect func(cont
 		return err
 	}
 	if addr != "" {
-		defer m.beginHandshake(ctx, p)()
+		defer d.beginHandshake(ctx)()
 	}
 	if ctx.Err() != nil {
 		link.Reset(raw) // crypto/tls would make its keys before it looked
 		return ctx.Err()
 	}
-	t, err := handshake(ctx, raw, m.cfg.Key, p.id)
+	t, err := handshake(ctx, raw, d.cfg.Key, d.id)
 	if err != nil {
 		return fmt.Errorf("%s: %w", raw.RemoteAddr(), err)
 	}
-	m.offer(p, link.NewConn(t, m.up, m.down), addr)
+	d.offer(link.NewConn(t, d.port.up, d.port.down), addr)
 	return nil
 }
 
@@ -214,4 +188,61 @@ func Probe(ctx context.Context, network link.Network, addr string, id circle.Dev
 	defer link.Reset(raw)
 	_, err = handshake(ctx, raw, org.NewKey(), id)
 	return err
+}
+
+// dialCloseBy gives the round's own TCP dial a moment, then tries another, in
+// case a partition has just ended, and only then QUIC.
+func (d *dialler) dialCloseBy(ctx context.Context, addr netip.AddrPort) {
+	pace.Sleep(ctx, tcpLead)
+	if d.awaitHandshake(ctx); ctx.Err() != nil {
+		return
+	}
+	if !d.dialBriefly(ctx, addr.String()) {
+		defer d.beginHandshake(ctx)()
+		d.dialQUIC(ctx, addr)
+	}
+}
+
+// dialBriefly tries TCP for tcpLead, and reports whether anything answered.
+func (d *dialler) dialBriefly(ctx context.Context, addr string) (answered bool) {
+	_ = d.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, tcpLead)
+		defer cancel()
+		raw, err := d.cfg.Network.Dial(ctx, addr)
+		answered = err == nil
+		return raw, err
+	}) // a round reports why TCP fails
+	return answered
+}
+
+func (d *dialler) dialQUIC(ctx context.Context, addr netip.AddrPort) {
+	if ctx.Err() != nil {
+		return
+	}
+	conn, id, err := d.port.udp.Dial(ctx, addr)
+	if err == nil && id != d.id {
+		conn.Reset()
+		err = ErrOtherDevice
+	}
+	if err == nil {
+		d.offer(conn, addr.String())
+	} else if ctx.Err() == nil {
+		d.cfg.Logger.Debug("cannot connect over QUIC", "peer", d.id, "err", fmt.Errorf("%s: %w", addr, err))
+	}
+}
+
+// dialTCP connects, and if the member proves to be far away, leaves time for a pong.
+func (d *dialler) dialTCP(ctx context.Context, addr string, patient bool) (net.Conn, error) {
+	began := time.Now()
+	raw, err := d.cfg.Network.Dial(ctx, addr)
+	if place, ok := d.port.pingable(addr); ok && err == nil && time.Since(began) >= closeBy {
+		d.port.udp.Ping(place)
+		d.port.udp.Ping(place) // one may be lost
+		wait := min(time.Since(began)*3/2+10*time.Millisecond, 2*pingPace)
+		if patient {
+			wait = pongLead
+		}
+		pace.Sleep(ctx, wait)
+	}
+	return raw, err
 }

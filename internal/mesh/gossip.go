@@ -45,18 +45,31 @@ func parseNote(b []byte) (*note, error) {
 	return n, nil
 }
 
-func (m *Mesh) tell(p *peer) {
-	n := note{Run: m.run, Number: p.session.greeting}
+// A gossip exchanges addresses over the sessions. The Mesh's lock guards it.
+type gossip struct {
+	*shell
+	roster    *roster
+	hurry     func(*peer) // has a peer dialled at once
+	run       uint64      // tells this run's greetings from those of earlier runs
+	greetings uint64
+	recheck   time.Time // when the answers to the last notes are due
+}
+
+// greet returns the number of a new connection's greeting.
+func (g *gossip) greet() uint64 {
+	g.greetings++
+	return g.greetings
+}
+
+func (g *gossip) tell(p *peer) {
+	n := note{Run: g.run, Number: p.session.greeting}
 	if p.wanted {
-		if n.Addrs = m.addrs; m.public.IsValid() {
-			n.Addrs = usable(append(slices.Clip(m.addrs[:min(len(m.addrs), maxAddrs-1)]), m.public.String()))
-		}
-		if m.bound.Addr().IsUnspecified() {
-			n.Port = m.bound.Port()
+		if n.Addrs = g.port.told(); g.port.everywhere() {
+			n.Port = g.port.bound.Port()
 		}
 	}
-	for _, other := range m.peers {
-		if other != p && len(other.own) > 0 && len(n.Others) < maxOthers && m.log.Live(p.id) && m.log.Live(other.id) {
+	for _, other := range g.roster.peers {
+		if other != p && len(other.own) > 0 && len(n.Others) < maxOthers && g.roster.log.Live(p.id) && g.roster.log.Live(other.id) {
 			n.Others = append(n.Others, sighting{ID: other.id, Addrs: other.own})
 		}
 	}
@@ -67,12 +80,12 @@ func (m *Mesh) tell(p *peer) {
 	p.session.conn.Note(b)
 }
 
-func (m *Mesh) gossip() {
-	for _, p := range m.peers {
+func (g *gossip) tellAll() {
+	for _, p := range g.roster.peers {
 		if p.wanted && p.session != nil {
-			if m.tell(p); p.session.impatient && m.recheck.IsZero() {
-				m.recheck = time.Now().Add(noteTime)
-				m.wakeLoop()
+			if g.tell(p); p.session.impatient && g.recheck.IsZero() {
+				g.recheck = time.Now().Add(noteTime)
+				g.wake()
 			}
 		}
 	}
@@ -80,14 +93,14 @@ func (m *Mesh) gossip() {
 
 // learn takes the addresses in p's last note, and reports whether p's own have
 // changed. Only those are passed on, so gossip cannot loop.
-func (m *Mesh) learn(p *peer) bool {
+func (g *gossip) learn(p *peer) bool {
 	s := p.session
 	if !p.wanted {
 		return false
 	}
 	for _, seen := range s.last.Others {
-		if other := m.peers[seen.ID]; other != nil && other.needsDial() && other.hear(seen.Addrs) {
-			m.hurry(other)
+		if other := g.roster.peers[seen.ID]; other != nil && other.needsDial() && other.hear(seen.Addrs) {
+			g.hurry(other)
 		}
 	}
 	if !s.relayed {
@@ -108,7 +121,7 @@ func (m *Mesh) learn(p *peer) bool {
 		return false
 	}
 	if p.own = s.last.Addrs; s.relayed {
-		m.hurry(p)
+		g.hurry(p)
 	}
 	return true
 }

@@ -2,8 +2,6 @@ package mesh
 
 import (
 	"time"
-
-	"lockbox/internal/pace"
 )
 
 const (
@@ -51,18 +49,14 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 				m.cfg.Tick()
 			}
 		}
-		if !m.recheck.IsZero() && !now.Before(m.recheck) {
-			m.recheck = time.Time{}
+		if !m.gossip.recheck.IsZero() && !now.Before(m.gossip.recheck) {
+			m.gossip.recheck = time.Time{}
 			m.checkSessions(now)
 		}
-		next := earlier(m.recheck, earlier(m.dialDue(now), lastTick.Add(tick)))
+		next := earlier(m.gossip.recheck, earlier(m.rota.dialDue(now), lastTick.Add(tick)))
 		m.mu.Unlock()
 		timer.Reset(next.Sub(now))
 	}
-}
-
-func (m *Mesh) wakeLoop() {
-	pace.Poke(m.poke)
 }
 
 // wakeUp starts afresh. The peers gave up on our sessions while we slept, and
@@ -72,19 +66,19 @@ func (m *Mesh) wakeUp() {
 	if m.hub != nil {
 		m.hub.Redial()
 	}
-	for _, p := range m.peers {
+	for _, p := range m.roster.peers {
 		p.near = false
 		p.stopDials()
 		m.drop(p, errSlept)
 	}
-	m.hurryAll()
+	m.rota.hurryAll()
 	if m.beacon != nil {
 		m.beacon.Ask()
 	}
 }
 
 func (m *Mesh) checkSessions(now time.Time) {
-	for _, p := range m.peers {
+	for _, p := range m.roster.peers {
 		s := p.session
 		if s == nil {
 			continue

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"lockbox/internal/disk"
 	"lockbox/internal/lan"
 	"lockbox/internal/link"
+	"lockbox/internal/pace"
 )
 
 // Config is what a Mesh needs. Its functions must not call back into the Mesh,
@@ -73,47 +73,33 @@ type Hub interface {
 	Redial()
 }
 
-// A Mesh is safe for concurrent use. While idle it has a few goroutines, and
-// one more for each session.
-type Mesh struct {
-	cfg      Config
-	self     circle.DeviceID
-	run      uint64 // tells this run's greetings from those of earlier runs
-	listener net.Listener
-	udp      *link.Endpoint // nil if there is none
-	bound    netip.AddrPort
-	up, down *link.Limit
-
-	ctx        context.Context
-	cancel     context.CancelFunc
-	work       sync.WaitGroup
-	poke       chan struct{} // makes the loop look at the peers' due times again
-	handshakes chan struct{} // bounds the incoming connections that are not yet sessions
-
-	mu        sync.Mutex
-	hub       Hub
-	beacon    *lan.Beacon
-	log       *circle.Log
-	peers     map[circle.DeviceID]*peer
-	local     []netip.Addr // the machine's addresses, if we listen on them all
-	addrs     []string
-	public    netip.AddrPort // where a hub sees our UDP port
-	reflected time.Time      // when it last said so
-	recheck   time.Time      // when the answers to the last gossip are due
-	greetings uint64
-	asked     time.Time // when a session last ended a time alone
-	removal   time.Time // when the log last removed a peer
-	saved     []byte    // the book, as last read or written
-	saving    bool
+// A shell is what all of a Mesh's parts share. It does not change after Listen.
+type shell struct {
+	cfg  Config
+	port *port
+	ctx  context.Context // ends with Close
+	work sync.WaitGroup
+	poke chan struct{}
 }
 
-// A peer is a device that we want a session with, or have one with.
-type peer struct {
-	id      circle.DeviceID
-	wanted  bool // a member, or remembered from a log that we no longer hold
-	session *session
-	addresses
-	schedule
+// wake makes the loop look at the due times again.
+func (s *shell) wake() { pace.Poke(s.poke) }
+
+// A Mesh decides which connection is each peer's session, and tells its parts of
+// what happens. It is safe for concurrent use. While idle it has a few goroutines,
+// and one more for each session.
+type Mesh struct {
+	*shell
+	cancel   context.CancelFunc
+	acceptor acceptor
+	scribe   scribe
+
+	mu     sync.Mutex
+	roster roster
+	rota   rota
+	gossip gossip
+	hub    Hub
+	beacon *lan.Beacon
 }
 
 // Listen opens the listener and reads the remembered addresses. Nothing is
@@ -122,22 +108,20 @@ func Listen(cfg Config) (*Mesh, error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	m := &Mesh{
-		cfg: cfg, self: circle.IDOf(cfg.Key), run: rand.Uint64(),
-		up: link.NewLimit(cfg.Upload), down: link.NewLimit(cfg.Download),
-		poke: make(chan struct{}, 1), handshakes: make(chan struct{}, maxHandshakes),
-		peers: map[circle.DeviceID]*peer{},
-	}
 	file, err := readBook(cfg.Disk)
 	if err != nil {
 		return nil, err
 	}
-	if err := m.listen(file.Port); err != nil {
+	s := &shell{cfg: cfg, poke: make(chan struct{}, 1)}
+	if s.port, err = openPort(&cfg, file.Port); err != nil {
 		return nil, err
 	}
-	m.listenUDP()
-	m.saved = file.marshal()
-	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m := &Mesh{shell: s, scribe: scribe{shell: s, saved: file.marshal()}}
+	s.ctx, m.cancel = context.WithCancel(context.Background())
+	m.acceptor = acceptor{shell: s, serve: m.serve, slots: make(chan struct{}, maxHandshakes)}
+	m.roster = roster{self: circle.IDOf(cfg.Key), peers: map[circle.DeviceID]*peer{}}
+	m.rota = rota{shell: s, roster: &m.roster, launch: m.launch}
+	m.gossip = gossip{shell: s, roster: &m.roster, hurry: m.rota.hurry, run: rand.Uint64()}
 	return m, nil
 }
 
@@ -145,24 +129,25 @@ func Listen(cfg Config) (*Mesh, error) {
 func (m *Mesh) Start(hub Hub) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.hub = hub
+	m.hub, m.rota.hub = hub, hub
 	changed := m.cfg.Changed()
 	log := m.cfg.Log()
-	m.recall(log.ID())
+	file, _ := parseBook(m.scribe.saved) // Listen wrote these bytes
+	m.roster.recall(file, log.ID())
 	m.followLog(log)
-	m.dialDue(time.Now())
-	m.settle()
+	m.rota.dialDue(time.Now())
+	m.rota.settle()
 	m.startBeacon()
-	if m.bound.Addr().IsUnspecified() {
+	if m.port.everywhere() {
 		m.work.Go(func() {
 			if err := watchAddresses(m.ctx, m.followAddresses); err != nil {
 				m.cfg.Logger.Warn("cannot watch for a change of network", "err", err)
 			}
 		})
 	}
-	m.work.Go(m.acceptAll)
-	if m.udp != nil {
-		m.work.Go(func() { m.udp.Serve(m.ctx, m.takePong, m.acceptQUIC) })
+	m.work.Go(m.acceptor.acceptAll)
+	if m.port.udp != nil {
+		m.work.Go(func() { m.port.udp.Serve(m.ctx, m.takePong, m.acceptor.acceptQUIC) })
 	}
 	m.work.Go(func() { m.loop(changed) })
 }
@@ -173,11 +158,11 @@ const closeWait = 500 * time.Millisecond
 // Close ends every session and waits for every goroutine.
 func (m *Mesh) Close() error {
 	m.cancel()
-	_ = m.listener.Close() // fails only if it is closed already
+	_ = m.port.listener.Close() // fails only if it is closed already
 	m.mu.Lock()
 	beacon := m.beacon
 	m.beacon = nil
-	for _, p := range m.peers {
+	for _, p := range m.roster.peers {
 		if s := p.session; s != nil {
 			s.conn.Close()
 			defer time.AfterFunc(closeWait, s.conn.Reset).Stop()
@@ -188,8 +173,8 @@ func (m *Mesh) Close() error {
 		beacon.Close()
 	}
 	m.work.Wait()
-	if m.udp != nil {
-		_ = m.udp.Close() // fails only if it is closed already
+	if m.port.udp != nil {
+		_ = m.port.udp.Close() // fails only if it is closed already
 	}
 	return nil
 }
@@ -210,7 +195,7 @@ func (m *Mesh) Peers() []Peer {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var peers []Peer
-	for _, p := range m.peers {
+	for _, p := range m.roster.peers {
 		if !p.wanted {
 			continue
 		}
@@ -229,8 +214,7 @@ func (m *Mesh) Peers() []Peer {
 func (m *Mesh) Online(id circle.DeviceID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p := m.peers[id]
-	return p != nil && p.wanted && p.session.confirmed()
+	return m.roster.peers[id].online()
 }
 
 // Introduce says that a member is online, perhaps at addrs. The addresses need
@@ -239,11 +223,11 @@ func (m *Mesh) Online(id circle.DeviceID) bool {
 func (m *Mesh) Introduce(id circle.DeviceID, addrs []string, arrivedLater bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.log == nil {
+	if m.roster.log == nil {
 		return
 	}
 	m.followLog(m.cfg.Log()) // a hub sends a join and its introduction together
-	p := m.peers[id]
+	p := m.roster.peers[id]
 	if p == nil || !p.wanted {
 		return
 	}
@@ -252,7 +236,7 @@ func (m *Mesh) Introduce(id circle.DeviceID, addrs []string, arrivedLater bool) 
 		p.near = false
 	}
 	if p.introduced = addrs; p.needsDial() {
-		if m.hurry(p); arrivedLater {
+		if m.rota.hurry(p); arrivedLater {
 			p.due = time.Now().Add(arrivalLead)
 		}
 	}
@@ -263,62 +247,33 @@ func (m *Mesh) Introduce(id circle.DeviceID, addrs []string, arrivedLater bool) 
 func (m *Mesh) Redial() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.hurryAll()
+	m.rota.hurryAll()
 }
 
-// followLog decides whom to dial. A remembered peer is dropped only when the
-// log says that it was removed: a log that never heard of it is lost or old,
-// and that peer is the way to a newer one.
+// Accept takes a connection that a hub relays from another device.
+func (m *Mesh) Accept(raw net.Conn) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.roster.log == nil || m.ctx.Err() != nil || !m.acceptor.acceptRelayed(raw) {
+		link.Reset(raw)
+	}
+}
+
+// followLog acts on a change of the members.
 func (m *Mesh) followLog(log *circle.Log) {
-	if log == m.log {
+	if log == m.roster.log {
 		return
 	}
-	m.log = log
-	for _, d := range log.Members() {
-		if d.ID != m.self {
-			m.peer(d.ID).wanted = true
-		}
-	}
-	for _, p := range m.peers {
-		if m.removed(p.id) {
-			if p.wanted {
-				m.removal = time.Now()
-			}
-			p.wanted, p.addresses = false, addresses{}
-			p.stopDials()
-			m.forget(p)
-		}
-	}
-	for _, p := range m.peers {
+	m.roster.follow(log)
+	for _, p := range m.roster.peers {
 		if p.session.confirmed() {
-			m.learn(p) // its last note may be from, or about, a device that we only now know
+			m.gossip.learn(p) // its last note may be from, or about, a device that we only now know
 		}
 	}
-	m.gossip()
-	m.hurryAll()
+	m.gossip.tellAll()
+	m.rota.hurryAll()
 	m.save()
 	if m.beacon != nil {
 		m.beacon.Ask()
-	}
-}
-
-func (m *Mesh) removed(id circle.DeviceID) bool {
-	_, known := m.log.Device(id)
-	return known && !m.log.Live(id)
-}
-
-func (m *Mesh) peer(id circle.DeviceID) *peer {
-	p := m.peers[id]
-	if p == nil {
-		p = &peer{id: id}
-		m.peers[id] = p
-	}
-	return p
-}
-
-// forget drops a peer if there is no reason left to keep it.
-func (m *Mesh) forget(p *peer) {
-	if !p.wanted && p.session == nil {
-		delete(m.peers, p.id)
 	}
 }

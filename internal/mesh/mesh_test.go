@@ -72,7 +72,7 @@ func TestLateGreetingOfACrossedDialIsRefused(t *testing.T) {
 		w.check(err)
 		c, err := handshake(w.t.Context(), raw, d[1].key, d[0].id)
 		w.check(err)
-		greeting, err := cbor.Marshal(note{Run: d[1].mesh.run, Number: 0})
+		greeting, err := cbor.Marshal(note{Run: d[1].mesh.gossip.run, Number: 0})
 		w.check(err)
 		late := link.NewConn(c, nil, nil)
 		late.Note(greeting)
@@ -235,7 +235,7 @@ func TestStrangersCannotCrowdOutMembers(t *testing.T) {
 		}
 		time.Sleep(2 * connectTime)
 		d[0].mesh.mu.Lock()
-		held := len(d[0].mesh.peers)
+		held := len(d[0].mesh.roster.peers)
 		d[0].mesh.mu.Unlock()
 		if _, used := d[0].count(d[1]); held > maxStrangers+1 || used != 1 {
 			t.Errorf("%d peers held; the member went through %d sessions", held, used)

@@ -41,11 +41,6 @@ type schedule struct {
 	dials   context.Context
 	stop    context.CancelFunc
 	err     error
-
-	// shaking is set while a direct attempt is in its handshake, and is closed
-	// when that ends.
-	shaking  chan struct{}
-	relaying bool // an attempt through the hub is under way
 }
 
 func (s *schedule) pace(now time.Time) time.Duration {
@@ -71,66 +66,4 @@ func (s *schedule) stopDials() {
 		s.stop()
 	}
 	s.dials, s.stop, s.pending = nil, nil, false
-}
-
-// needsDial reports whether a new connection could be better than what p has.
-func (p *peer) needsDial() bool { return p.wanted && !p.session.direct() }
-
-func (m *Mesh) hurry(p *peer) {
-	p.due, p.delay, p.missing = time.Time{}, firstDelay, time.Now()
-	m.wakeLoop()
-}
-
-func (m *Mesh) hurryAll() {
-	for _, p := range m.peers {
-		if p.needsDial() {
-			m.hurry(p)
-		}
-	}
-}
-
-// dialDue starts the rounds that are due, and returns when the next one is.
-func (m *Mesh) dialDue(now time.Time) (next time.Time) {
-	for _, p := range m.peers {
-		if !p.needsDial() || m.ctx.Err() != nil {
-			continue
-		}
-		if !m.nextRound(p, now).After(now) {
-			m.startRound(p, now)
-		}
-		next = earlier(next, earlier(m.pingDue(p, now), m.nextRound(p, now)))
-	}
-	return next
-}
-
-// nextRound is p's due time, changed by what is known of p just now.
-func (m *Mesh) nextRound(p *peer, now time.Time) time.Time {
-	switch {
-	case p.due.IsZero():
-	case p.pending && p.shaking == nil && m.uninformed(p, now):
-		return earlier(p.due, p.began.Add(knockPace))
-	case m.goneFromHub(p, now):
-		return later(p.due, p.began.Add(idlePace))
-	}
-	return p.due
-}
-
-// goneFromHub reports whether our hub has lost p too, and p has nothing urgent to hear.
-func (m *Mesh) goneFromHub(p *peer, now time.Time) bool {
-	return m.hub != nil && now.Sub(p.missing) >= absentAfter && !m.uninformed(p, now) && m.hub.Absent(p.id)
-}
-
-// uninformed reports whether p has been silent since before a recent removal.
-func (m *Mesh) uninformed(p *peer, now time.Time) bool {
-	return now.Sub(m.removal) < eagerFor && p.alive.Before(m.removal) && !p.session.working()
-}
-
-// settle reports that no dial is outstanding, if that is so.
-func (m *Mesh) settle() {
-	for _, p := range m.peers {
-		if p.wanted && !p.session.working() && (p.pending || p.due.IsZero()) {
-			return
-		}
-	}
-	m.cfg.DialsSettled()
 }

@@ -73,6 +73,34 @@ func (s *session) check(now time.Time) time.Duration {
 	return silence
 }
 
+// launch runs a round of dials in the background.
+func (m *Mesh) launch(p *peer, r round) {
+	if p.dialler == nil {
+		p.dialler = &dialler{
+			shell: m.shell, id: p.id,
+			offer: func(conn *link.Conn, addr string) { m.offer(p, conn, addr) },
+			working: func() bool {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				return p.session.working()
+			},
+		}
+	}
+	m.work.Go(func() {
+		err := p.dialler.dialRound(r)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if r.ctx.Err() != nil {
+			return // connected, or no longer wanted
+		}
+		if errors.Is(err, link.ErrProtocol) && !errors.Is(p.err, link.ErrProtocol) {
+			m.cfg.Logger.Warn("cannot sync with a member", "peer", p.id, "err", err)
+		}
+		p.err = err
+		m.rota.ended(p, r)
+	})
+}
+
 // offer makes a connection that we dialled the session, if it is still needed.
 func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
 	m.mu.Lock()
@@ -96,76 +124,37 @@ func (m *Mesh) admit(id circle.DeviceID, s *session, n *note) error {
 		return err
 	}
 	m.followLog(m.cfg.Log())
-	p := m.peer(id)
+	p := m.roster.peer(id)
 	if old := p.session; old != nil {
 		old.check(time.Now())
 		late := old.confirmed() && old.last.Run == n.Run && old.last.Number > n.Number
-		crossed := !old.confirmed() && !old.suspect && bytes.Compare(m.self[:], id[:]) < 0
+		crossed := !old.confirmed() && !old.suspect && bytes.Compare(m.roster.self[:], id[:]) < 0
 		if late || crossed {
 			return errSuperseded
 		}
-	} else if !p.wanted {
-		m.makeRoomForStranger()
+	} else if spare := m.roster.spareStranger(); !p.wanted && spare != nil {
+		m.drop(spare, errCrowded) // so that idle strangers cannot lock out a member who joined while we were away
 	}
 	m.adopt(p, s)
 	return nil
 }
 
-// makeRoomForStranger drops the oldest, so that idle strangers cannot lock out
-// a member who joined while we were away.
-func (m *Mesh) makeRoomForStranger() {
-	var oldest *peer
-	count := 0
-	for _, p := range m.peers {
-		if !p.wanted && p.session != nil {
-			if count++; oldest == nil || p.session.began.Before(oldest.session.began) {
-				oldest = p
-			}
-		}
-	}
-	if count >= maxStrangers {
-		m.drop(oldest, errCrowded)
-	}
-}
-
 func (m *Mesh) adopt(p *peer, s *session) {
-	m.askAround(p)
+	m.rota.askAround(p)
 	if p.session != nil {
 		p.session.conn.Reset()
 	}
-	m.greetings++
-	p.session, s.began, s.greeting = s, time.Now(), m.greetings
+	p.session, s.began, s.greeting = s, time.Now(), m.gossip.greet()
 	if !s.relayed {
-		_, elsewhere := m.pingable(s.conn.RemoteAddr().String())
+		_, elsewhere := m.port.pingable(s.conn.RemoteAddr().String())
 		s.impatient = elsewhere && !s.conn.QUIC()
 		p.stopDials()
 		p.due, p.missing = time.Time{}, time.Time{}
 	}
-	m.tell(p)
+	m.gossip.tell(p)
 	s.conn.Attach(m.cfg.Connect(p.id, s.conn))
-	m.settle()
-	m.wakeLoop()
-}
-
-// askAround dials every other member if first is about to end a time alone:
-// first may be a thief, whose eviction they know of. The back-offs are left as
-// they are, or two peers that keep hanging up would set each other off.
-func (m *Mesh) askAround(first *peer) {
-	now := time.Now()
-	if m.removed(first.id) || m.removed(m.self) || now.Sub(m.asked) < eagerPace {
-		return
-	}
-	for _, p := range m.peers {
-		if p.wanted && p.session.working() {
-			return
-		}
-	}
-	m.asked = now
-	for _, p := range m.peers {
-		if !p.justDialled(now) {
-			p.due = time.Time{}
-		}
-	}
+	m.rota.settle()
+	m.wake()
 }
 
 // serve runs a connection to its end. It calls greeted at the peer's first note.
@@ -186,7 +175,7 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 				return err
 			}
 		}
-		p := m.peers[id]
+		p := m.roster.peers[id]
 		if p == nil || p.session != s {
 			return errSuperseded
 		}
@@ -195,15 +184,15 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 			s.suspect, p.near, p.overQUIC = false, !s.relayed, s.conn.QUIC()
 			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed, "quic", s.conn.QUIC())
 		}
-		if m.learn(p) {
-			m.gossip()
+		if m.gossip.learn(p) {
+			m.gossip.tellAll()
 		}
 		m.save()
 		return nil
 	})
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p := m.peers[id]; p != nil && p.session == s {
+	if p := m.roster.peers[id]; p != nil && p.session == s {
 		m.drop(p, err)
 	}
 }
@@ -219,14 +208,14 @@ func (m *Mesh) drop(p *peer, why error) {
 		m.report(p, "disconnected", "why", why)
 	}
 	p.session, p.err, p.missing = nil, why, now
-	if s.confirmed() && m.removed(m.self) {
+	if s.confirmed() && m.roster.removed(m.roster.self) {
 		p.missing = now.Add(-eagerFor) // it has heard us out, and will hang up again
 	} else if now.Sub(s.began) >= soundAfter {
 		p.delay = 0
 	}
 	p.backOff(now)
-	m.forget(p)
-	m.wakeLoop()
+	m.roster.forget(p)
+	m.wake()
 }
 
 func (m *Mesh) report(p *peer, event string, args ...any) {

@@ -1,0 +1,168 @@
+package mesh
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// A rota decides when each peer is pinged and dialled. The Mesh's lock guards it.
+type rota struct {
+	*shell
+	roster *roster
+	hub    Hub // nil for a circle without one
+	// launch starts a round's attempts, and has ended called if they all fail.
+	launch func(*peer, round)
+	asked  time.Time // when a session last ended a time alone
+}
+
+// A round is one try at every way to a peer.
+type round struct {
+	ctx    context.Context
+	number int
+	addrs  []string
+	hub    Hub           // nil if the relay is not to be tried
+	lead   time.Duration // before it is
+	// patient has TCP wait long for a pong.
+	patient bool
+}
+
+func (r *rota) begin(p *peer, now time.Time) {
+	if p.dials == nil {
+		p.dials, p.stop = context.WithCancel(r.ctx)
+	}
+	if p.missing.IsZero() {
+		p.missing = now
+	}
+	p.round++
+	p.pending, p.began, p.due = true, now, now.Add(p.pace(now))
+	p.ponged = nil
+	r.ping(p, now)
+	next := round{ctx: p.dials, number: p.round, addrs: p.candidates(), hub: r.hub, lead: directLead}
+	if p.session.working() {
+		next.hub = nil // only a direct path would be better
+	}
+	if p.near {
+		// News of a removal takes whichever transport is first.
+		next.lead, next.patient = nearLead, p.overQUIC && !r.roster.uninformed(p, now)
+	}
+	r.launch(p, next)
+}
+
+// ended schedules what follows a round that brought no better session.
+func (r *rota) ended(p *peer, last round) {
+	if last.number != p.round {
+		return
+	}
+	due := p.due
+	p.backOff(time.Now())
+	if p.pending = false; due.Before(p.due) {
+		p.due = due
+	}
+	r.settle()
+	r.wake()
+}
+
+func (r *rota) hurry(p *peer) {
+	p.due, p.delay, p.missing = time.Time{}, firstDelay, time.Now()
+	r.wake()
+}
+
+func (r *rota) hurryAll() {
+	for _, p := range r.roster.peers {
+		if p.needsDial() {
+			r.hurry(p)
+		}
+	}
+}
+
+// dialDue starts the rounds that are due, and returns when the next one is.
+func (r *rota) dialDue(now time.Time) (next time.Time) {
+	for _, p := range r.roster.peers {
+		if !p.needsDial() || r.ctx.Err() != nil {
+			continue
+		}
+		if !r.nextRound(p, now).After(now) {
+			r.begin(p, now)
+		}
+		next = earlier(next, earlier(r.pingDue(p, now), r.nextRound(p, now)))
+	}
+	return next
+}
+
+// nextRound is p's due time, changed by what is known of p just now.
+func (r *rota) nextRound(p *peer, now time.Time) time.Time {
+	switch {
+	case p.due.IsZero():
+	case p.pending && !p.dialler.busy() && r.roster.uninformed(p, now):
+		return earlier(p.due, p.began.Add(knockPace))
+	case r.goneFromHub(p, now):
+		return later(p.due, p.began.Add(idlePace))
+	}
+	return p.due
+}
+
+// goneFromHub reports whether our hub has lost p too, and p has nothing urgent to hear.
+func (r *rota) goneFromHub(p *peer, now time.Time) bool {
+	return r.hub != nil && now.Sub(p.missing) >= absentAfter && !r.roster.uninformed(p, now) && r.hub.Absent(p.id)
+}
+
+// settle reports that no dial is outstanding, if that is so.
+func (r *rota) settle() {
+	for _, p := range r.roster.peers {
+		if p.wanted && !p.session.working() && (p.pending || p.due.IsZero()) {
+			return
+		}
+	}
+	r.cfg.DialsSettled()
+}
+
+func (r *rota) ping(p *peer, now time.Time) {
+	p.pinged = now
+	for _, addr := range p.candidates() {
+		r.port.ping(addr)
+	}
+	if r.port.udp != nil && r.hub != nil && p.session.working() && r.eager(p, now) {
+		// The session is relayed, perhaps because our NAT has changed our port.
+		r.port.askPublic(r.hub.Remote(), now)
+	}
+}
+
+// eager reports whether p may well be back at any moment.
+func (r *rota) eager(p *peer, now time.Time) bool {
+	return now.Sub(p.missing) < eagerFor && !r.goneFromHub(p, now)
+}
+
+// pingDue pings p between rounds, and returns when it next will, if it will.
+func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
+	if r.port.udp == nil || p.began.Before(p.missing) || !r.eager(p, now) ||
+		!slices.ContainsFunc(p.candidates(), func(addr string) bool { _, ok := r.port.pingable(addr); return ok }) {
+		return time.Time{}
+	}
+	// One beat serves all peers, so that they cost one wake-up.
+	if beat := now.Truncate(pingPace); p.pinged.Before(beat) {
+		r.ping(p, now)
+	}
+	return now.Add(now.Truncate(pingPace).Add(pingPace).Sub(now))
+}
+
+// askAround dials every other member if first is about to end a time alone:
+// first may be a thief, whose eviction they know of. The back-offs are left as
+// they are, or two peers that keep hanging up would set each other off.
+func (r *rota) askAround(first *peer) {
+	now := time.Now()
+	if r.roster.removed(first.id) || r.roster.removed(r.roster.self) || now.Sub(r.asked) < eagerPace {
+		return
+	}
+	for _, p := range r.roster.peers {
+		if p.wanted && p.session.working() {
+			return
+		}
+	}
+	r.asked = now
+	for _, p := range r.roster.peers {
+		if !p.justDialled(now) {
+			p.due = time.Time{}
+		}
+	}
+}
