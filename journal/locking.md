@@ -53,9 +53,28 @@ agree with each other that the laptop is a member.
 | Keep pieces in memory only | The same. |
 | Have each file name its own birth time | Chosen. No program can set it, so a copy gives itself away. |
 
-With that check taken out, the case "all are restored" of `TestAStolenDiskAndItsSecretOpenNothing` exports the file. It does not see a
-snapshot of a whole disk, for which the first rule is the only defence. Dropping copied pieces outright would be simpler, but moving a hub to a
+With that check taken out, the case "all are restored" of `TestAStolenDiskAndItsSecretOpenNothing` exports the file. Dropping copied pieces outright would be simpler, but moving a hub to a
 bigger disk would then cost every sleeper its spare. So they are doubted until the other two keepers vouch for theirs.
+
+## Snapshots
+
+A snapshot of a whole disk keeps its files' births. With two keepers rolled back and a third that had been down for the eviction, all three gave up their pieces.
+We first wrote that off as the same as a power cut. It is so only on the hubs that were rolled back: the third had talked to them *after* the snapshot, and so had
+every hub that is no keeper.
+
+| Option | Verdict |
+|---|---|
+| Count erasures, and tell the other hubs | The keeper that was down never hears the one count that matters. |
+| Count beats | A hub that runs alone for long enough counts past what it lost. |
+| A counter in a TPM | A virtual one is rolled back with the machine. |
+| Sign the time every 10 s, and remember when this disk says that the hub was down | Chosen. A mark from inside such a gap proves a rollback, however late it is shown. |
+
+The marks are signed, or one bad hub could strand every sleeper by making one up. A rollback changes a number that is mixed into each file's birth, so the
+rule for copies does the rest, and no file is rewritten. `TestKeepersThatAreRolledBackReleaseNothing` gets all three pieces without it.
+
+What is left, no design can see. If every hub that heard from them since is rolled back too, or out of reach, all the disks in reach hold just what they would after a power cut
+at the snapshot. Whatever unlocks after that cut unlocks here, so the only defence is the first rule above: to strand the fleet after every power cut.
+The half minute is ours: up to 10 s each to make a mark, fetch it and save it.
 
 ## Saying "no" honestly
 

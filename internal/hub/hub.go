@@ -118,7 +118,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.peers, s.relay, s.desk = newPeers(s), newRelay(s), newDesk(s)
-	s.shares = &shares{s, vault.New(cfg.Disk)}
+	marks, err := vault.OpenMarks(cfg.Disk, key)
+	if err != nil {
+		return err
+	}
+	s.shares = &shares{s, vault.New(cfg.Disk, marks.Era), marks}
 	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers, &s.metrics, s.log); err != nil {
 		return err
 	}
@@ -143,6 +147,7 @@ func Run(ctx context.Context, cfg Config) error {
 		parts.Go(func() { s.followRegister(ctx) })
 		parts.Go(func() { s.shares.follow(ctx, s.shares.adviseAll) })
 		parts.Go(func() { s.shares.follow(ctx, s.shares.sweep) })
+		parts.Go(func() { s.shares.makeMarks(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })
 		parts.Go(func() { s.peers.regroup(ctx) })
 		parts.Go(func() { s.peers.recheck(ctx) })

@@ -221,6 +221,9 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		return nil
 	})
 	defer caller.Stop()
+	if err := p.shares.swapMarks(ctx, l, caller); err != nil {
+		return err
+	}
 	p.change(func() { l.out.Store(caller); l.failed = false })
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.pullNotices(ctx, caller, notices) })
@@ -232,11 +235,17 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		return later.serve(ctx, func(offered []wire.Have) error { return p.pullInTurn(ctx, l, caller, offered) })
 	})
 	tasks.Go(func() error {
-		select {
-		case <-caller.Done():
-			return caller.Err()
-		case <-ctx.Done():
-			return ctx.Err()
+		for {
+			select {
+			case <-time.After(markEvery):
+				if err := p.shares.swapMarks(ctx, l, caller); err != nil {
+					return err
+				}
+			case <-caller.Done():
+				return caller.Err()
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 	})
 	return tasks.Wait()

@@ -67,6 +67,8 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		reply(p.store.fetch(m.Have))
 	case *wire.Share:
 		reply(p.share(l, m))
+	case *wire.Marks:
+		reply(answer(p.shares.showMarks(l, m)))
 	case *wire.Witness:
 		p.running.Go(func() { reply(answer(p.shares.testify(m.Home))) })
 	case *wire.Handover:

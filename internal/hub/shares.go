@@ -23,6 +23,7 @@ var errNoPiece = wire.Refuse(wire.Unreachable, "it has no piece of this home's s
 type shares struct {
 	*server
 	vault *vault.Vault
+	marks *vault.Marks
 }
 
 func now() share.Time { return share.At(time.Now()) }
@@ -44,6 +45,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	}
 	r := s.store.open(m.Home.Circle)
 	defer s.store.release(r)
+	s.peers.awaitWitnesses(ctx)
 	verdict := s.peers.consult(ctx, r)
 	s.clearDoubt(ctx, m.Home)
 	release, refusal := &wire.Release{}, errNoPiece

@@ -2,7 +2,8 @@
 //
 // A file is replaced whole, so an erased piece is in no file, and none is kept in
 // memory. Each names its own time of birth, by which a copy or a restored backup
-// is told from the file that the hub last wrote.
+// is told from the file that the hub last wrote. A disk that is rolled back whole is
+// found out by its Marks.
 package vault
 
 import (
@@ -34,7 +35,7 @@ const (
 // An Entry is what a hub has on one home.
 type Entry struct {
 	_       struct{} `cbor:",toarray"`
-	Born    int64    // of the file
+	Born    int64    // of the file, XOR the era
 	Account share.Account
 	Ticket  share.Signed[share.Ticket]
 	Piece   *share.Piece
@@ -53,11 +54,12 @@ func (e *Entry) Sound() bool { return e.Piece != nil && !e.Doubted && e.Once == 
 // A Vault is safe for concurrent use.
 type Vault struct {
 	fsys  disk.FS
+	era   func() int64
 	locks [Shelves]sync.Mutex
 }
 
-// New returns the vault in a hub's home.
-func New(fsys disk.FS) *Vault { return &Vault{fsys: fsys} }
+// New returns the vault in a hub's home. A file of another era counts as a copy.
+func New(fsys disk.FS, era func() int64) *Vault { return &Vault{fsys: fsys, era: era} }
 
 func shelfName(shelf uint8) string { return fmt.Sprintf("%s/%02x", dir, shelf) }
 
@@ -96,7 +98,8 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 	lock := &v.locks[h.Circle[0]]
 	lock.Lock()
 	defer lock.Unlock()
-	e, copied, err := v.read(h)
+	era := v.era()
+	e, copied, err := v.read(h, era)
 	if err != nil {
 		return fmt.Errorf("read a share: %w", err)
 	}
@@ -118,7 +121,7 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 	}
 	if err == nil {
 		e.Account.Holds = e.Piece != nil
-		err = disk.WriteNewborn(v.fsys, fileName(h), e.marshal)
+		err = disk.WriteNewborn(v.fsys, fileName(h), func(born int64) []byte { e.Born = born ^ era; return seal(e) })
 	}
 	if err != nil {
 		return fmt.Errorf("write a share: %w", err)
@@ -126,29 +129,35 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 	return nil
 }
 
-func (e *Entry) marshal(born int64) []byte {
-	e.Born = born
-	data := append([]byte{version}, must.Get(cbor.Marshal(e))...)
+// seal returns the content of a file.
+func seal(v any) []byte {
+	data := append([]byte{version}, must.Get(cbor.Marshal(v))...)
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
+// unseal reverses seal, and reports whether the content is undamaged.
+func unseal(data []byte, v any) (bool, error) {
+	end := len(data) - crc32.Size
+	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return false, nil
+	}
+	if data[0] > version {
+		return false, org.ErrNewer
+	}
+	return cbor.Unmarshal(data[1:end], v) == nil, nil
+}
+
 // read returns nil for a file that is absent or damaged. Either is a lost piece.
-func (v *Vault) read(h share.Home) (e *Entry, copied bool, err error) {
+func (v *Vault) read(h share.Home, era int64) (e *Entry, copied bool, err error) {
 	data, born, err := disk.ReadWithBirth(v.fsys, fileName(h))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	} else if err != nil {
 		return nil, false, err
 	}
-	end := len(data) - crc32.Size
-	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return nil, false, nil
+	e = new(Entry)
+	if ok, err := unseal(data, e); !ok || e.Account.Home != h {
+		return nil, false, err
 	}
-	if data[0] > version {
-		return nil, false, org.ErrNewer
-	}
-	if e = new(Entry); cbor.Unmarshal(data[1:end], e) != nil || e.Account.Home != h {
-		return nil, false, nil
-	}
-	return e, e.Born != born, nil
+	return e, e.Born != born^era, nil
 }

@@ -14,7 +14,7 @@ import (
 // FuzzEntry replaces a home's file with any bytes that have a good checksum.
 func FuzzEntry(f *testing.F) {
 	fsys, home := disk.Dir(f.TempDir()), share.HomeOf([32]byte{1}, [32]byte{2})
-	v := New(fsys)
+	v := New(fsys, func() int64 { return 0 })
 	must.Get(0, v.Update(home, func(e *Entry, _ bool) bool { e.Piece = new(share.Piece); return true }))
 	seed := must.Get(disk.ReadFile(fsys, fileName(home)))
 	f.Add(seed[:len(seed)-crc32.Size])

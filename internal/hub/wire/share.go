@@ -72,6 +72,13 @@ type Testimony struct {
 	Whole bool     // which is the share itself
 }
 
+// Marks is a call between hubs, and its answer.
+type Marks struct {
+	_     struct{}                 `cbor:",toarray"`
+	Mine  share.Signed[share.Mark] // the sender's latest
+	Yours share.Signed[share.Mark] // the receiver's, as the sender has kept it
+}
+
 // ListShares is an admin's call for what a hub has on some homes.
 type ListShares struct {
 	_       struct{}     `cbor:",toarray"`

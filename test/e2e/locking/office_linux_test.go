@@ -101,11 +101,16 @@ func (o *office) holders() (hubs []*node) {
 		}
 		dir := o.t.TempDir()
 		o.copy(hub.Home+"/shares", dir+"/shares")
-		if e, _ := vault.New(disk.Dir(dir)).Get(o.home); e != nil && e.Piece != nil {
+		if e, _ := o.entry(dir); e != nil && e.Piece != nil {
 			hubs = append(hubs, hub)
 		}
 	}
 	return hubs
+}
+
+// entry returns what a hub's home has on the laptop. No disk here is rolled back whole.
+func (o *office) entry(home string) (*vault.Entry, error) {
+	return vault.New(disk.Dir(home), func() int64 { return 0 }).Get(o.home)
 }
 
 func (o *office) awaitPieces(n int) {

@@ -13,7 +13,6 @@ import (
 	"lockbox/internal/admin"
 	"lockbox/internal/api"
 	"lockbox/internal/disk"
-	"lockbox/internal/hub/vault"
 )
 
 func TestAStolenDiskAndItsSecretOpenNothing(t *testing.T) {
@@ -233,11 +232,11 @@ func TestOneKeeperIsDownOrRestored(t *testing.T) {
 	o.laptop.Run("lock")
 	o.stop(o.Hubs[0])
 	o.replace(o.Hubs[0], o.copy(o.Hubs[0].Home, o.Path("backup")))
-	_, err := vault.New(disk.Dir(o.Hubs[0].Home)).Get(o.home) // Later looks then write nothing.
+	_, err := o.entry(o.Hubs[0].Home) // Later looks then write nothing.
 	must(t, err)
 	o.start(o.Hubs[0])
 	o.Eventually("the doubt is settled", func() error {
-		if e, _ := vault.New(disk.Dir(o.Hubs[0].Home)).Get(o.home); e == nil || e.Doubted {
+		if e, _ := o.entry(o.Hubs[0].Home); e == nil || e.Doubted {
 			return errors.New("it is not")
 		}
 		return nil
