@@ -198,9 +198,9 @@ func (s *series) read(loc Loc, buf []byte) ([]byte, Record, error) {
 	return buf, Record{}, ErrDamaged
 }
 
-// readFrom returns what a file holds now from an offset on, reusing buf. A file
-// that is gone holds nothing.
-func (s *series) readFrom(num uint32, from int64, buf []byte) ([]byte, error) {
+// readFrom returns what a file holds now from an offset on, up to limit bytes, reusing
+// buf. A file that is gone holds nothing.
+func (s *series) readFrom(num uint32, from, limit int64, buf []byte) ([]byte, error) {
 	// Counting as a user keeps remove from deleting the file while it is open.
 	f, err := s.acquire(num)
 	if errors.Is(err, ErrDamaged) {
@@ -221,7 +221,7 @@ func (s *series) readFrom(num uint32, from int64, buf []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	size = max(0, size-from)
+	size = min(max(0, size-from), limit)
 	buf = slices.Grow(buf[:0], int(size))[:size]
 	n, err := handle.ReadAt(buf, from)
 	if errors.Is(err, io.EOF) {

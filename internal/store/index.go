@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -42,7 +43,7 @@ func (x *Index) Segments() []uint32 { return x.series.numbers() }
 
 // ReadSegment returns the bytes of a segment, reusing buf.
 func (x *Index) ReadSegment(num uint32, buf []byte) ([]byte, error) {
-	return x.series.readFrom(num, 0, buf)
+	return x.series.readFrom(num, 0, math.MaxInt64, buf)
 }
 
 // Read returns the payload of the record at loc.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lockbox/internal/compact"
+	"lockbox/internal/content"
 	"lockbox/internal/disk"
 	"lockbox/internal/lane"
 	"lockbox/internal/table"
@@ -18,6 +19,8 @@ const (
 	maxUnsaved = 4 << 20
 	// minUnlisted is how much the next run may as well read from the packs.
 	minUnlisted = 1 << 20
+	// Open reads packs in windows, so that a start after a crash needs little memory.
+	listWindow, listOverlap = 4 << 20, 2 * content.MaxChunk
 )
 
 func (c *Chunks) list(key chunkKey, loc Loc) {
@@ -132,26 +135,44 @@ func (c *Chunks) open(rand io.Reader) error {
 			continue
 		}
 		if err = c.series.adopt(f, true, c.store.unclean); err == nil {
-			data, err = c.series.readFrom(f.num, from, data)
+			data, err = c.listRest(f, from, data)
 		}
 		if err != nil {
 			return err
 		}
-		c.unlisted += int64(len(data))
-		f.sound = from
-		for r := range Records(data) {
-			if from+int64(r.Off) == f.sound {
-				f.sound += int64(r.Len)
-			}
-			if id, _, ok := splitChunk(r); ok {
-				c.list(keyOf(id), Loc{f.num, uint32(from) + r.Off, r.Len})
-			}
-		}
+		c.unlisted += f.size - from
 		if f.sound < f.size {
 			c.unlisted += minUnlisted // or every run would find the flaw afresh
 		}
 	}
 	return c.removeOldListings()
+}
+
+// listRest lists the chunks of a pack from an offset on, and notes its first flaw.
+// It reads a window at a time, into buf.
+func (c *Chunks) listRest(f *file, from int64, buf []byte) (_ []byte, err error) {
+	for f.sound = from; from < f.size; {
+		// No record that starts in the window is longer than the overlap.
+		if buf, err = c.series.readFrom(f.num, from, listWindow+listOverlap, buf); err != nil {
+			return buf, err
+		}
+		next := from + listWindow
+		for r := range Records(buf) {
+			if r.Off >= listWindow {
+				break
+			}
+			start := from + int64(r.Off)
+			if start == f.sound {
+				f.sound += int64(r.Len)
+			}
+			if id, _, ok := splitChunk(r); ok {
+				c.list(keyOf(id), Loc{f.num, uint32(start), r.Len})
+			}
+			next = max(next, start+int64(r.Len))
+		}
+		from = next
+	}
+	return buf, nil
 }
 
 // removeOldListings deletes what format 1 had in place of the table.

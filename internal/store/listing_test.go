@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"syscall"
 	"testing"
 
@@ -43,5 +44,52 @@ func TestListingWaitsForMovedChunks(t *testing.T) {
 	}
 	if n := readable(open(t, home), kept); n != len(kept) {
 		t.Fatalf("%d of %d chunks are left", n, len(kept))
+	}
+}
+
+// widestRead notes the longest single read of any file.
+type widestRead struct {
+	disk.Dir
+	most int
+}
+
+type watchedFile struct {
+	disk.File
+	disk *widestRead
+}
+
+func (d *widestRead) Open(name string) (disk.File, error) {
+	f, err := d.Dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return watchedFile{f, d}, nil
+}
+
+func (d *widestRead) Sync(...disk.File) error { return nil }
+
+func (f watchedFile) ReadAt(p []byte, off int64) (int, error) {
+	f.disk.most = max(f.disk.most, len(p))
+	return f.File.ReadAt(p, off)
+}
+
+func TestUnlistedPacksAreReadAWindowAtATime(t *testing.T) {
+	home := t.TempDir()
+	s := open(t, home)
+	s.Chunks.packSize = maxPack
+	chunks := putChunks(s, 1000, nil)
+	name := home + "/store/chunks/00000001.pack"
+	data := must.Get(os.ReadFile(name))
+	data[listWindow] ^= 1 // in the record that lies across two windows
+	must.Get(0, os.WriteFile(name, data, 0o600))
+
+	watched := &widestRead{Dir: disk.Dir(home)}
+	again := must.Get(Open(config(watched)))
+	defer again.Close()
+	if n := readable(again, chunks); n != len(chunks)-1 || watched.most > len(data)/2 {
+		t.Errorf("%d of %d chunks are readable, after a read of %d bytes", n, len(chunks), watched.most)
+	}
+	if first, second := again.Chunks.series.files[1], again.Chunks.series.files[2]; first.sound > listWindow || second.sound != second.size {
+		t.Errorf("the packs are sound up to %d and %d", first.sound, second.sound)
 	}
 }

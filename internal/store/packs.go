@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"lockbox/internal/content"
@@ -63,7 +64,7 @@ func (c *Chunks) Check(packs []uint32, more func(checked, damaged int) bool) err
 	var data []byte
 	for _, num := range packs {
 		var err error
-		if data, err = c.series.readFrom(num, 0, data); err != nil {
+		if data, err = c.series.readFrom(num, 0, math.MaxInt64, data); err != nil {
 			return err
 		}
 		damaged := 0
