@@ -1,7 +1,10 @@
 package proctest
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
 	"syscall"
 )
 
@@ -26,8 +29,24 @@ func (n *Node) Kill() {
 	n.world.check(n.Machine.Kill())
 }
 
-// Pause freezes the daemon with its connections open.
-func (n *Node) Pause() { n.signal(pauseSignal) }
+// Pause freezes the daemon with its connections open. The signal goes to one thread,
+// and the rest run on until that one has its turn, so Pause waits for them all.
+func (n *Node) Pause() {
+	n.world.t.Helper()
+	n.signal(pauseSignal)
+	n.world.Eventually(n.Name+" is frozen", func() error {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID()))
+		for _, thread := range threads {
+			if status, _ := os.ReadFile(thread); awake.Match(status) { // It may have ended.
+				return fmt.Errorf("%s shows that it is not", thread)
+			}
+		}
+		return err
+	})
+}
+
+// awake leaves out a thread that waits for a disk, which will stop as it returns.
+var awake = regexp.MustCompile(`(?m)^State:\s+[RS]`)
 
 // Resume undoes Pause.
 func (n *Node) Resume() { n.signal(resumeSignal) }
