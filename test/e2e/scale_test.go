@@ -25,6 +25,11 @@ func TestStaleWriter(t *testing.T) {
 	devices := w.Circle("desktop", "stale", "lost")
 	desktop, stale, lost := devices[0], devices[1], devices[2]
 	source := w.MakeTree("notes", 300, 1024)
+	// A late pong makes a member seem far away, and the session would then be over QUIC.
+	stale.Stop()
+	desktop.Shell(`nft 'table ip tcponly { chain in { type filter hook input priority 0; meta l4proto udp drop; }; }'`)
+	stale.Up()
+	w.Settle(devices...)
 	lost.Kill()
 
 	// The stale writer's pushes get through, and only bare TCP acknowledgements
