@@ -25,6 +25,8 @@ type mountedFile struct {
 	mounted
 	path string
 	file *os.File // nil if there was none
+	// before is the version that was at the path just before the file was opened.
+	before folder.VersionID
 }
 
 func (m mounted) local(path string) string {
@@ -33,7 +35,18 @@ func (m mounted) local(path string) string {
 
 func (m mounted) create(path string) openFile { return &mountedFile{mounted: m, path: path} }
 
+// versionAt returns the zero id if there is no file.
+func (m mounted) versionAt(path string) (id folder.VersionID) {
+	_ = m.r.Replica().View(func(t *folder.Tree) { // A removed device has none.
+		if e, err := t.Lookup(path); err == nil {
+			id = e.ID
+		}
+	})
+	return id
+}
+
 func (m mounted) open(_ context.Context, path string) (openFile, []byte, error) {
+	before := m.versionAt(path)
 	file, err := os.OpenFile(m.local(path), os.O_RDWR, 0)
 	if err != nil {
 		return nil, nil, m.explain(err)
@@ -42,7 +55,7 @@ func (m mounted) open(_ context.Context, path string) (openFile, []byte, error) 
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	return &mountedFile{m, path, file}, data, nil
+	return &mountedFile{m, path, file, before}, data, nil
 }
 
 // explain gives back the error that the mount can only turn into an errno. A
@@ -86,6 +99,9 @@ func (f *mountedFile) save(_ context.Context, c change) (files.Result, error) {
 	version := made()
 	if err != nil {
 		return files.Result{}, f.explain(err)
+	} else if version == nil && c.Verb == plan.Delete && f.versionAt(f.path) != f.before {
+		// Removing a file that is open for writing spares a version that has come since.
+		return files.Result{}, errChanged
 	} else if version == nil {
 		return files.Result{}, errors.New("the mount made no version")
 	}

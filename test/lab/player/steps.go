@@ -30,6 +30,7 @@ type rejoin struct {
 // takeSteps carries out the membership steps that fall to this device and that
 // no earlier life finished.
 func (l *life) takeSteps() {
+	var left chan struct{} // closed once the last leave so far is over
 	for i, step := range l.circle.Steps {
 		doer := step.On
 		if step.Do == plan.Evict {
@@ -40,11 +41,20 @@ func (l *life) takeSteps() {
 			continue
 		}
 		over := make(chan struct{})
-		if step.Do == plan.Rejoin {
-			l.rejoins = append(l.rejoins, rejoin{step.At, over})
+		var after chan struct{}
+		switch step.Do {
+		case plan.Leave:
+			left = over
+		case plan.Rejoin:
+			// A leave waits for its files to be handed over. A rejoin that overtook it
+			// would find nothing to do, and the device would end outside the circle.
+			l.rejoins, after = append(l.rejoins, rejoin{step.At, over}), left
 		}
 		l.work(func() {
 			defer close(over)
+			if after != nil {
+				<-after
+			}
 			try := func(ctx context.Context) error { return l.take(ctx, step) }
 			note := func(at time.Duration, refusal string) {
 				l.record(record.Event{Kind: record.Stepped, At: at, Op: i, Err: refusal})
