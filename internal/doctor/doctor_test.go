@@ -8,11 +8,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 
 	"lockbox/internal/circle"
 	"lockbox/internal/link"
 	"lockbox/internal/mesh"
+	"lockbox/test/bubble"
 )
 
 // faults is a network whose addresses are named after what happens there.
@@ -53,7 +53,7 @@ func (f faults) Dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func TestEachFaultIsToldApart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, key, _ := ed25519.GenerateKey(nil)
 		id := circle.IDOf(key)
 		book := mesh.Book{id: {string(Failed)}}

@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockbox/test/bubble"
+
 	dns "golang.org/x/net/dns/dnsmessage"
 )
 
@@ -75,7 +77,7 @@ func startStation(t *testing.T, sighted func(sighting)) (w *wire, stop func()) {
 
 func TestStationFallsSilentAndSaysGoodbye(t *testing.T) {
 	for network, goodbyes := range map[string]int{"192.168.1.7/24": 1, "10.0.0.9/8": 0} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w, stop := startStation(t, nil)
 			responses, questions := w.sentWithin(time.Hour)
 			if len(responses) < 2 || len(responses) > 8 || len(questions) < 2 {
@@ -103,7 +105,7 @@ func TestStationFallsSilentAndSaysGoodbye(t *testing.T) {
 }
 
 func TestStationAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var seen []sighting
 		w, _ := startStation(t, func(s sighting) { seen = append(seen, s) })
 		w.sentWithin(time.Hour)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/test/bubble"
 )
 
 // An end is a Conn with a scripted Session.
@@ -152,7 +153,7 @@ func exchange(t *testing.T, a, b *end, count int) {
 }
 
 func TestUrgentPassesBulkThatTheReceiverCannotTake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a, b := overPipe(t, nil, nil)
 		const count, size = 64, 512 << 10
 		a.push(lane.Bulk, frames(count, size)...)
@@ -173,7 +174,7 @@ func TestUrgentPassesBulkThatTheReceiverCannotTake(t *testing.T) {
 }
 
 func TestBulkYieldsToAWholeBurstOfUrgentFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a, b := overPipe(t, nil, nil)
 		a.push(lane.Urgent, frames(100, 10)...)
 		synctest.Wait() // the reader is stuck on the first, and the writer on the next
@@ -195,7 +196,7 @@ func TestLimits(t *testing.T) {
 	for _, direction := range []string{"upload", "download"} {
 		for l, laneName := range []string{"urgent", "bulk"} {
 			t.Run(direction+"/"+laneName, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					up, down := NewLimit(rate), (*Limit)(nil)
 					if direction == "download" {
 						up, down = down, up
@@ -259,7 +260,7 @@ func TestResetDiscardsWhatTheKernelHolds(t *testing.T) {
 }
 
 func TestHeartbeats(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a, b := overPipe(t, nil, nil)
 		for range 30 {
 			time.Sleep(2 * time.Second)

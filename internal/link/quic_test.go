@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/test/bubble"
 	"lockbox/test/wan"
 )
 
@@ -41,7 +42,7 @@ func (p *farPair) endpoint(t *testing.T, at netip.AddrPort, key byte, up, down *
 
 // overQUIC runs test in a bubble. The limits apply to what a sends to b.
 func overQUIC(t *testing.T, shape wan.Shape, up, down int64, test func(*testing.T, *farPair)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := &farPair{pongs: make(chan Pong, 9), accepted: make(chan *Conn)}
 		p.Reshape(shape)
 		p.Passes = func(data []byte, from, _ netip.AddrPort) bool {

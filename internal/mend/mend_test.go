@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lockbox/test/bubble"
 )
 
 // A lossyPath drops the datagrams that drop picks, counting from 0.
@@ -58,7 +60,7 @@ func TestEveryByteArrivesAndStrayLossesAreNotResent(t *testing.T) {
 		"bursts":       {func(i int) bool { return i%400 < 20 }, 20_000, size / 10},
 		"all lost":     {func(int) bool { return true }, size, size * 11 / 10},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			a, b, reliable := pair(t, c.drop)
 			want := make([]byte, size)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(want)
@@ -82,7 +84,7 @@ func TestEveryByteArrivesAndStrayLossesAreNotResent(t *testing.T) {
 }
 
 func TestWriterWaitsForTheReader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a, b, _ := pair(t, func(int) bool { return false })
 		go func() { _, _ = a.Write(make([]byte, 10*MinWindow)) }()
 		if synctest.Wait(); b.err != nil || b.held > MinWindow || b.held < MinWindow/2 {

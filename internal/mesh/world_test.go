@@ -23,6 +23,7 @@ import (
 	"lockbox/internal/lane"
 	"lockbox/internal/link"
 	"lockbox/internal/org"
+	"lockbox/test/bubble"
 	"lockbox/test/wan"
 )
 
@@ -49,7 +50,7 @@ func key(n int) ed25519.PrivateKey {
 
 // inWorld runs test on a circle of n devices, none of them started.
 func inWorld(t *testing.T, n int, test func(*world, []*node)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := &world{t: t, owner: key(200), listeners: map[string]*listener{}, cut: map[*node]bool{}}
 		for range n {
 			w.join()

@@ -3,10 +3,10 @@ package replica
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/test/bubble"
 )
 
 // pingDuringSave returns a peer that has got a save and a ping, and committed neither.
@@ -44,7 +44,7 @@ func (l watchedLink) Wake(lane.Lane) { l.woken() }
 func TestOnlyBulkDataDelaysTheNextBulkCommit(t *testing.T) {
 	for data, want := range map[bool]time.Duration{false: 0, true: bulkPause} {
 		_, b, _ := pingDuringSave(t)
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			u, cfg, before := &Runner{replica: b.Replica}, &b.Replica.cfg, b.committer.finished
 			cfg.Wake = func(job Job) {
 				if job == CommitBulk {

@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/hub"
 	"lockbox/internal/hub/keepers"
 	"lockbox/internal/identity"
+	"lockbox/test/bubble"
 )
 
 // An Org is an admin on the host "admin", and hubs on "hub1", "hub2" and so on.
@@ -43,7 +44,7 @@ type Hub struct {
 // Run runs a test on a fake clock, with hubs that are ready.
 func Run(t *testing.T, hubs int, test func(*testing.T, *Org)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := &Org{Network: NewNetwork(t.Context()), t: t, Home: t.TempDir()}
 		var addrs []string
 		for i := range hubs {

@@ -3,8 +3,9 @@ package wan
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"lockbox/test/bubble"
 )
 
 // burst sends count packets of 1,250 bytes from each sender to one receiver, and
@@ -34,7 +35,7 @@ func TestDelayRateAndQueue(t *testing.T) {
 		"senders share the way in":   {2, 20, 40, 55},
 		"whose queue is bounded too": {4, 40, 90, 105},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			if got, last := burst(shape, c.senders, c.count); got != c.arrive || last != time.Duration(c.lastMillis)*time.Millisecond {
 				t.Errorf("%s: %d packets arrived, the last after %v", name, got, last)
 			}
@@ -43,7 +44,7 @@ func TestDelayRateAndQueue(t *testing.T) {
 }
 
 func TestLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		if got, _ := burst(Shape{Loss: 0.1}, 1, 20_000); got < 17_700 || got > 18_300 {
 			t.Errorf("%d packets of 20,000 arrived", got)
 		}
