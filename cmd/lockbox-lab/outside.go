@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/test/judge"
+	"lockbox/test/mutate"
 	"lockbox/test/outside"
 	"lockbox/test/trace"
 )
@@ -26,6 +27,8 @@ type outsideCommand struct {
 	Disks   bool          `help:"Give each device a disk that is filled and loses power. It needs root."`
 	Caches  bool          `help:"Play the drawn rounds with small caches, where they cost no file both of its copies."`
 	From    string        `type:"existingfile" help:"An earlier release, from which the devices upgrade in the first round."`
+	Locks   bool          `help:"Lock and unlock devices, as one of the lesser faults."`
+	Liar    string        `type:"existingdir" placeholder:"CHECKOUT" help:"Build a program that lies about its copies from this checkout, for one member to run in every other round."`
 	Dir     string        `default:"." type:"existingdir" help:"Where a failed run leaves its record and logs."`
 }
 
@@ -33,9 +36,23 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 	if c.Record != "" {
 		return c.rejudge()
 	}
+	var liar string
+	if c.Liar != "" {
+		dir, err := os.MkdirTemp("", "lockbox-liar-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		if liar, err = mutate.Liar().Build(ctx, c.Liar, "./cmd/lockbox", dir); err != nil {
+			return err
+		}
+	}
 	var verdict error
 	for seed := c.Seed; seed < c.Seed+c.Seeds && ctx.Err() == nil; seed++ {
-		o := outside.Options{Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step, Mount: c.Mount, Loss: c.Loss, Disks: c.Disks, From: c.From}
+		o := outside.Options{
+			Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step,
+			Mount: c.Mount, Loss: c.Loss, Disks: c.Disks, Locks: c.Locks, From: c.From, Liar: liar,
+		}
 		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 {
 			o.Hubs = 3
 		}
@@ -43,6 +60,9 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 			o.Events = outside.Draw(seed, c.Rounds)
 			if c.Caches {
 				o.Events = outside.WithCaches(o.Events)
+			}
+			if liar != "" {
+				o.Events = outside.WithLiar(seed, o.Events)
 			}
 			if c.From != "" {
 				o.Events = append([]string{"upgrade"}, o.Events...)

@@ -28,6 +28,10 @@ var (
 	noSpace      = changes(2100, "b", trace.NoSpace, none, ransom)
 	noHistory    = says(func(r *trace.Answers) { r.History = map[string][]string{"junk": {}} })
 	droppedAlone = all(cutOff, reads(2100, "b", trace.NotHere, note))
+	// A cache has dropped an old file, and one of the two other members is out of its reach.
+	oneAway  = all(changes(20, "a", trace.Synced, none, ransom), cachedIn(1, "b"), cut(1000, 1090, "b", "a"), reads(1050, "b", trace.NotHere, ransom))
+	unpinned = all(cachedIn(1, "b"), pins(note), holding(left, right, secret))
+	liedTo   = all(noteGone, lies, cachedIn(1, "a"), cachedIn(1, "b"))
 	// Both holders of the note lose their disks, 80 s apart.
 	lostInTurn = all(noteGone, heldBy(note, "a", "b"), emptied(1110, "a"), emptied(1190, "b"))
 	// The note is on a and c alone when a loses its disk.
@@ -62,6 +66,10 @@ var faults = []fault{
 	{"an evicted holder is counted", oneCopy, inspects(trace.Envelope{Copies: 2, Holders: three})},
 	{"an ignored file is gone", ignoredLost, savesIgnored},
 	{"so too with its device's store", ignoredLost, all(savesIgnored, emptied(1400, "b"))},
+	{"one liar costs a file", writeLost, liedTo},
+	{"a liar and a lost disk cost a whole device's file", writeLost, all(noteGone, lies, cachedIn(1, "b"), emptied(1150, "b"))},
+	{"a file is on one disk", oneCopy, holding(left, right, secret)},
+	{"a pinned file is dropped", pinLost, unpinned},
 	{"one copy after sync", oneCopy, inspects(trace.Envelope{Copies: 1})},
 	{"unsynced after sync", oneCopy, says(func(r *trace.Answers) { r.Status.Unsynced = 1 })},
 
@@ -95,6 +103,10 @@ var faults = []fault{
 	{"damage on an empty disk", needlessError, all(emptied(2050, "b"), reads(2100, "b", trace.Damaged, note))},
 	{"content is absent with all in reach", needlessError, all(cachedIn(2, "b"), reads(2100, "b", trace.NotHere, note))},
 	{"a device with no cache has dropped a file", needlessError, droppedAlone},
+	{"so too with its own save", needlessError, all(cut(1100, 1190, "a", "b"), reads(1150, "a", trace.NotHere, note))},
+	{"a pinned file is not here", needlessError, all(droppedAlone, cachedIn(2, "b"), pins(note))},
+	{"a file is out of reach with one member", needlessError, oneAway},
+	{"a locked device answers", whileLocked, all(outage(2050, 2150, trace.Lock, []string{"b"}, nil), reads(2100, "b", ok, note))},
 	{"no space long after the disk was full", needlessError, all(noSpace, filled(2050, "b"))},
 	{"nowhere to put a file", needlessError, changes(2100, "b", missing, none, ransom)},
 	{"a removed device answers again", unlocked, all(reads(1700, "c", trace.Removed, note), reads(1750, "c", ok, note))},
@@ -186,6 +198,10 @@ var excuses = []struct {
 		t.Audits[1].Views[1].Ignored, t.Audits[2].Views[1].Ignored = []trace.Item{build}, []trace.Item{build}
 	}},
 	{"an ignored file went with the whole home", ignoredLost, savesIgnored, loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
+	{"a liar's fellow lost its disk", writeLost, liedTo, emptied(1150, "b")},
+	{"its second holder lied", writeLost, all(noteGone, emptied(1110, "a")), lies},
+	{"each file is on two disks", oneCopy, holding(left, right, secret), holding(note, left, right, secret)},
+	{"the pin went with the disk", pinLost, unpinned, emptied(1400, "b")},
 	{"a cache keeps no history", historyLost, noHistory, cachedIn(1, "b")},
 	{"it was deleted on a full disk", historyLost, all(noHistory, alters(none, func(c *trace.Change) { c.Span = span(1300) })), filled(1300, "b")},
 	{"the survivor had only listed it", shownLost, all(noteGone, reads(1120, "b", ok, note)), func(t *trace.Trace) { t.Reads[0].Listed = true }},
@@ -220,7 +236,10 @@ var excuses = []struct {
 	{"it was being removed", needlessError, reads(2100, "b", trace.Removed, note), step(2100, trace.Evict, "b", "a")},
 	{"it catches up after a loss", needlessError, reads(2100, "b", trace.CatchingUp, note), emptied(2050, "b")},
 	{"its disk is full", needlessError, noSpace, filled(2098, "b")},
-	{"it has a cache, and a holder is away", needlessError, droppedAlone, cachedIn(2, "b")},
+	{"it has a cache, and both holders are away", needlessError, oneAway, paused(1040, 1060, "c")},
+	{"one holder is away, and the other lies", needlessError, oneAway, lies},
+	{"it has a cache, and a new version's writer is away", needlessError, oneAway, changes(1040, "a", trace.Saved, ransom, trace.Item{Path: ransom.Path, Sum: "r2"})},
+	{"a thief's old home had yet to refill", homeErased, loot(), restored(1800, "c")},
 	{"its content was erased, and a holder is away", needlessError, all(emptied(2050, "b"), reads(2100, "b", trace.Damaged, note)), cutOff},
 	{"a removed device never had a file", homeErased, loot(), func(t *trace.Trace) { t.Loot[0].Node = "x" }},
 	{"its disk is rotten", needlessError, reads(2100, "b", trace.Damaged, note), rots(2050, "b")},

@@ -68,7 +68,7 @@ func (j *judge) started(c trace.Call) bool {
 		slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Node == c.Node && before(l.Span) })
 }
 
-// lockouts checks that a device which has said that it is removed answers no more.
+// lockouts checks that a device which is locked, or has said that it is removed, answers no more.
 func (j *judge) lockouts() {
 	var calls []trace.Call
 	for _, r := range j.Reads {
@@ -80,6 +80,12 @@ func (j *judge) lockouts() {
 	slices.SortFunc(calls, func(a, b trace.Call) int { return cmp.Compare(a.Start, b.Start) })
 	said := map[string]trace.Call{}
 	for _, c := range calls {
+		locked := func(o trace.Outage) bool {
+			return o.Kind == trace.Lock && slices.Contains(o.Nodes, c.Node) && o.From < c.Start && c.End < o.To
+		}
+		if succeeded(c.Outcome) && slices.ContainsFunc(j.Outages, locked) {
+			j.fail(whileLocked, c.Round, "%s answered %s by %s at %v", c.Node, c.Outcome, c.Via, c.Start)
+		}
 		last, knew := said[c.Node]
 		knew = knew && j.unbroken(c.Node, last.Start, c.End)
 		switch {

@@ -262,6 +262,27 @@ func filled(at time.Duration, node string) doctor {
 	return func(t *trace.Trace) { t.Full = append(t.Full, trace.Shortage{Span: span(at), Node: node}) }
 }
 
+// holding has a census find the whole folder on a, and some of it on b.
+func holding(onB ...trace.Item) doctor {
+	return func(t *trace.Trace) {
+		held := map[string][]string{"a": {note.Sum, left.Sum, right.Sum, secret.Sum}, "b": nil}
+		for _, item := range onB {
+			held["b"] = append(held["b"], item.Sum)
+		}
+		t.Audits[1].Held = held
+	}
+}
+
+// pins has the last cache pin a file.
+func pins(item trace.Item) doctor {
+	return func(t *trace.Trace) { t.Cached[len(t.Cached)-1].Pinned = item.Path }
+}
+
+// lies has c lie about its copies until it is evicted.
+func lies(t *trace.Trace) {
+	t.Memberships = slices.Insert(t.Memberships, 3, trace.Membership{Span: span(1010), Kind: trace.Lie, Node: "c", Device: "c", By: "c"})
+}
+
 func cachedIn(round int, node string) doctor {
 	return func(t *trace.Trace) {
 		t.Cached = append(t.Cached, trace.Shortage{Span: trace.Span{Round: round}, Node: node})

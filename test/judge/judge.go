@@ -88,6 +88,7 @@ func Judge(t *trace.Trace) []Violation {
 			j.soleWriters(a)
 			j.history(a)
 			j.ignored(a)
+			j.census(a)
 		}
 	}
 	return j.found

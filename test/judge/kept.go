@@ -98,7 +98,8 @@ func (j *judge) owed(c *trace.Change, until time.Duration) bool {
 	returned := func(node string) bool {
 		return slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
 			return m.Kind == trace.Join && m.Node == node && m.Start > syncedAt(c) && m.End < until &&
-				j.wiped(node, c.Start, m.End) == nil && j.lostAt(node, m.End) > min(until, j.endOf(m.Round))
+				j.wiped(node, c.Start, m.End) == nil && j.outdone(node, c.Start) > until &&
+				j.lostAt(node, m.End) > min(until, j.endOf(m.Round))
 		})
 	}
 	return j.lasts(c, until) || j.durable(c) && returned(c.Node) || j.copied(c, until, returned)
@@ -119,7 +120,7 @@ func (j *judge) lasts(c *trace.Change, until time.Duration) bool {
 	}
 	if c.Node != "" {
 		m := j.removal(c.Node, c.Start)
-		if (m == nil || m.Start > until || m.HandedOver && m.End > c.End) && j.wiped(c.Node, c.Start, until) == nil {
+		if (m == nil || m.Start > until || m.HandedOver && m.End > c.End) && j.wiped(c.Node, c.Start, until) == nil && j.outdone(c.Node, c.Start) > until {
 			return true
 		}
 	}
@@ -155,7 +156,7 @@ func (j *judge) survives(holders []string, since, until time.Duration, size int)
 	var queue []holding
 	firstLoss := trace.Forever
 	for _, node := range holders {
-		queue = append(queue, holding{node, since, j.lostAt(node, since)})
+		queue = append(queue, holding{node, since, j.holdsUntil(node, since)})
 		firstLoss = min(firstLoss, j.lostAt(node, since))
 	}
 	for seen := map[holding]bool{}; len(queue) > 0; queue = queue[1:] {
@@ -169,7 +170,7 @@ func (j *judge) survives(holders []string, since, until time.Duration, size int)
 		for _, from := range j.moments(max(h.from, firstLoss), h.to-need) {
 			for _, node := range j.nodes {
 				if node != h.node && from+need < h.to && j.together(h.node, node, from, from+need) {
-					queue = append(queue, holding{node, from + need, j.lostAt(node, from)})
+					queue = append(queue, holding{node, from + need, j.holdsUntil(node, from)})
 				}
 			}
 		}

@@ -24,9 +24,9 @@ func parts(o trace.Outage, node, peer string) bool {
 		slices.Contains(o.Nodes, peer) && slices.Contains(o.Others, node)
 }
 
-// halts reports whether an outage ends a node's daemon.
+// halts reports whether an outage ends a node's daemon, or all that it had in memory.
 func halts(o trace.Outage, node string) bool {
-	return (o.Kind == "kill" || o.Kind == "stop" || o.Kind == trace.PowerCut) && slices.Contains(o.Nodes, node)
+	return (o.Kind == "kill" || o.Kind == "stop" || o.Kind == trace.PowerCut || o.Kind == trace.Lock) && slices.Contains(o.Nodes, node)
 }
 
 // apart reports whether faults surely kept a node from hearing from a peer for

@@ -28,7 +28,7 @@ func (j *judge) answers() {
 		j.refusal(c.Call)
 	}
 	for _, r := range reads {
-		j.wholeDevice(r)
+		j.availability(r)
 		if j.refusal(r.Call); j.unrecorded[j.file(r.Path)] {
 			continue
 		}
@@ -80,7 +80,7 @@ func (j *judge) mayBeGone(r trace.Read) bool {
 // knows says why the device that answered a read must have had a change, or
 // returns nothing if it need not have.
 func (j *judge) knows(r trace.Read, c *trace.Change, others []trace.Read) string {
-	if c.Node == r.Node && c.End < r.Start && j.unbroken(r.Node, c.Start, r.End) && j.durable(c) {
+	if c.Node == r.Node && c.End < r.Start && j.unbroken(r.Node, c.Start, r.End) && j.durable(c) && (j.outdone(c.Node, c.Start) > r.End || j.binding(c)) {
 		return "it had confirmed the change itself"
 	}
 	if c.Node != r.Node && slices.ContainsFunc(others, func(e trace.Read) bool {

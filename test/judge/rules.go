@@ -32,6 +32,7 @@ var (
 	shownLost   = rule(Kept, "what a survivor had shown is lost")
 	historyLost = rule(Kept, "a deleted file is not in history")
 	ignoredLost = rule(Kept, "an ignored file is lost")
+	pinLost     = rule(Kept, "a pinned file is not on its device")
 	oneCopy     = rule(Kept, "a file lacks two copies after a sync")
 
 	syncedAlone   = rule(Honest, "synced with nobody in reach")
@@ -40,6 +41,7 @@ var (
 	stale         = rule(Honest, "an answer older than the device knew")
 	needlessError = rule(Honest, "an error with no cause")
 	unlocked      = rule(Honest, "a removed device answers again")
+	whileLocked   = rule(Honest, "a locked device answers")
 	miscounted    = rule(Honest, "status and the folder differ")
 	staleRoster   = rule(Honest, "hubs forget a change")
 	guessedRoster = rule(Honest, "emptied hubs list the fleet")

@@ -103,7 +103,7 @@ func (j *judge) soleWriters(a *trace.Audit) {
 		}
 		file := j.file(cmp.Or(c.New.Path, c.Old.Path))
 		if other, changed := writer[file]; changed && other != c.Node || !succeeded(c.Outcome) ||
-			j.lostAt(c.Node, c.Start) <= a.End || j.killed(c.Node, c.Start, a.End) || j.wiped(c.Node, -trace.Forever, c.Start) != nil {
+			j.holdsUntil(c.Node, c.Start) <= a.End || j.killed(c.Node, c.Start, a.End) || j.wiped(c.Node, -trace.Forever, c.Start) != nil {
 			exempt[file] = true
 		}
 		// A new file under a name that a move has left cannot be told from the one that moved.

@@ -126,13 +126,16 @@ func (j *judge) leaks() {
 	}
 }
 
-// heldAny reports whether a node is known to have had some content by some time.
+// heldAny reports whether a node is known to have had some content on the disk that it
+// had at some time. A backup may be of a home that had yet to refill.
 func (j *judge) heldAny(node string, by time.Duration) bool {
-	has := func(c trace.Call) bool { return c.Node == node && c.End <= by && succeeded(c.Outcome) }
+	has := func(c trace.Call) bool {
+		return c.Node == node && c.End <= by && succeeded(c.Outcome) && j.wiped(node, c.Start, by) == nil
+	}
 	return slices.ContainsFunc(j.Changes, func(c trace.Change) bool { return has(c.Call) && writes(&c) }) ||
 		slices.ContainsFunc(j.Reads, func(r trace.Read) bool { return has(r.Call) && !r.Listed }) ||
 		slices.ContainsFunc(j.Audits, func(a trace.Audit) bool {
-			return a.End <= by && slices.ContainsFunc(a.Views, func(v trace.View) bool { return v.Node == node })
+			return a.End <= by && j.wiped(node, a.End, by) == nil && slices.ContainsFunc(a.Views, func(v trace.View) bool { return v.Node == node })
 		})
 }
 

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/test/trace"
 )
@@ -72,15 +73,77 @@ func (j *judge) mayLack(c trace.Call) bool {
 	})
 }
 
-// wholeDevice checks that a device with no cache can read, by itself, what it held at the last audit.
-func (j *judge) wholeDevice(r trace.Read) {
+// availability checks that a file which could not be read need not have been in reach.
+func (j *judge) availability(r trace.Read) {
 	last := j.audit(r.Round - 1)
-	if !j.absent(r.Call) || last == nil || j.cached(r.Node, r.Round) || j.lostAt(r.Node, last.End) <= r.End || !j.unbroken(r.Node, last.End, r.End) ||
-		j.killed(r.Node, r.Start, r.End) {
+	if !j.absent(r.Call) || last == nil || j.killed(r.Node, r.Start, r.End) || !j.member(r.Node, r.End+Slack) {
 		return
 	}
 	// A device that was removed may bring back its own changes in any later round.
-	if !slices.ContainsFunc(j.atPath[r.Path], func(c *trace.Change) bool { return c.Round >= r.Round || j.stranded(c) }) {
-		j.fail(needlessError, r.Round, "%s had %s at the last audit, and could not read it by %s at %v: %s", r.Node, r.Path, r.Via, r.End, r.Detail)
+	changes := slices.DeleteFunc(slices.Clone(j.atPath[r.Path]), func(c *trace.Change) bool { return c.Round < r.Round && !j.stranded(c) })
+	foreign := slices.ContainsFunc(changes, func(c *trace.Change) bool { return c.Node != r.Node || c.Round != r.Round || !writes(c) })
+	keeps := !j.cached(r.Node, r.Round) || j.pinned(r.Node, r.Round) == r.Path
+	intact := j.lostAt(r.Node, last.End) > r.End && j.unbroken(r.Node, last.End, r.End)
+	away := slices.DeleteFunc(j.peers(r.Call), func(peer string) bool {
+		return j.together(r.Node, peer, r.Start-hearing, r.End) && j.lostAt(peer, last.End) > r.End
+	})
+	switch {
+	case keeps && intact && !foreign:
+		j.fail(needlessError, r.Round, "%s had %s, and could not read it by %s at %v: %s", r.Node, r.Path, r.Via, r.End, r.Detail)
+	case intact && len(changes) == 0 && len(away) < 2:
+		j.fail(needlessError, r.Round, "%s could not read %s by %s at %v, with only %v away: %s", r.Node, r.Path, r.Via, r.End, away, r.Detail)
+	}
+}
+
+// pinned returns the file that a node's cache had to keep in a round, if any.
+func (j *judge) pinned(node string, round int) string {
+	if i := slices.IndexFunc(j.Cached, func(s trace.Shortage) bool { return s.Node == node && s.Round == round }); i >= 0 {
+		return j.Cached[i].Pinned
+	}
+	return ""
+}
+
+// outdone returns when, from time t on, two members had first failed in a round in which
+// a node had a cache. It may have dropped any file on their word. That may be Forever.
+func (j *judge) outdone(node string, t time.Duration) time.Duration {
+	for _, s := range j.Cached {
+		if s.Node != node || j.endOf(s.Round) < t {
+			continue
+		}
+		var failures []time.Duration
+		for _, other := range j.nodes {
+			if at := j.lostAt(other, j.endOf(s.Round-1)); j.member(other, j.endOf(s.Round-1)) && at <= j.endOf(s.Round) {
+				failures = append(failures, at)
+			}
+		}
+		if slices.Sort(failures); len(failures) > 1 {
+			return max(t, failures[1])
+		}
+	}
+	return trace.Forever
+}
+
+// holdsUntil returns for how long a node answers for what it held at time t.
+func (j *judge) holdsUntil(node string, t time.Duration) time.Duration {
+	return min(j.lostAt(node, t), j.outdone(node, t))
+}
+
+// census checks the copies that were found on the members' disks.
+func (j *judge) census(a *trace.Audit) {
+	if a.Held == nil {
+		return
+	}
+	for item := range present(a) {
+		var holders []string
+		for node, sums := range a.Held {
+			if slices.Contains(sums, item.Sum) {
+				holders = append(holders, node)
+			} else if j.pinned(node, a.Round) == item.Path && j.lostAt(node, j.endOf(a.Round-1)) > a.End {
+				j.fail(pinLost, a.Round, "%s lacks %v", node, item)
+			}
+		}
+		if len(holders) < 2 {
+			j.fail(oneCopy, a.Round, "only the disks of %v have %v", holders, item)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func (m Mutation) Apply(root string) (map[string]string, error) {
 		}
 		source := cmp.Or(sources[path], string(data))
 		if n := strings.Count(source, e.Old); n != 1 {
-			return nil, fmt.Errorf("mutation %s: internal/%s has %q %d times, not once: update test/mutate/list.go", m.Name, e.File, e.Old, n)
+			return nil, fmt.Errorf("mutation %s: internal/%s has %q %d times, not once: update test/mutate", m.Name, e.File, e.Old, n)
 		}
 		sources[path] = strings.Replace(source, e.Old, e.New, 1)
 	}
@@ -70,7 +70,7 @@ func (t Trial) Run(ctx context.Context, m Mutation) (*sim.Failure, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	program, err := t.build(ctx, m, dir)
+	program, err := m.Build(ctx, t.Root, "./cmd/lockbox-lab", dir)
 	if err != nil {
 		return nil, err
 	}
@@ -89,8 +89,9 @@ func (t Trial) Run(ctx context.Context, m Mutation) (*sim.Failure, error) {
 	return report.Failures[0], nil
 }
 
-func (t Trial) build(ctx context.Context, m Mutation, dir string) (program string, err error) {
-	sources, err := m.Apply(t.Root)
+// Build compiles one of a checkout's commands into dir, with the mutation in it.
+func (m Mutation) Build(ctx context.Context, root, command, dir string) (program string, err error) {
+	sources, err := m.Apply(root)
 	if err != nil {
 		return "", err
 	}
@@ -107,10 +108,10 @@ func (t Trial) build(ctx context.Context, m Mutation, dir string) (program strin
 		return "", err
 	}
 	program = filepath.Join(dir, "mutant.exe")
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", program, "./cmd/lockbox-lab")
-	build.Dir = t.Root
+	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", program, command)
+	build.Dir = root
 	if out, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build mutant %s from the checkout in %s: %w\n%s", m.Name, t.Root, err, out)
+		return "", fmt.Errorf("build mutant %s from the checkout in %s: %w\n%s", m.Name, root, err, out)
 	}
 	return program, nil
 }

@@ -9,7 +9,7 @@ import (
 // Building every mutant takes minutes, so that is left to lockbox-lab mutate.
 // This keeps the list from rotting as the product changes.
 func TestMutationsStillApply(t *testing.T) {
-	for _, m := range All() {
+	for _, m := range append(All(), Liar()) {
 		sources, err := m.Apply("../..")
 		if err != nil {
 			t.Error(err)

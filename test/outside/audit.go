@@ -3,7 +3,6 @@ package outside
 import (
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -86,15 +85,20 @@ func (r *run) retireRemoved() {
 		}
 		m.Stop()
 		m.running = false
-		loot := trace.Loot{Span: r.since(r.now()), Node: m.Name}
-		for _, sum := range r.download(func(to string) { loot.Detail = m.Try(nil, "export", to).Stderr }) {
-			loot.Sums = append(loot.Sums, sum)
-		}
-		r.trace.Loot = append(r.trace.Loot, loot)
+		r.trace.Loot = append(r.trace.Loot, r.export(m))
 		if held {
 			r.join(m, r.members[0])
 		}
 	}
+}
+
+// export returns all that a stopped home yields.
+func (r *run) export(m *machine) trace.Loot {
+	loot := trace.Loot{Span: r.since(r.now()), Node: m.Name}
+	for _, sum := range r.download(func(to string) { loot.Detail = m.Try(nil, "export", to).Stderr }) {
+		loot.Sums = append(loot.Sums, sum)
+	}
+	return loot
 }
 
 // download has a command write out a tree, and returns each file's sum by path.
@@ -139,7 +143,6 @@ func (r *run) verify(m *machine) (damaged int) {
 
 // view also returns a sample of the member's wraps.
 func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
-	const needle = 16
 	start, said := r.now(), &trace.Answers{Inspected: map[string]trace.Envelope{}}
 	var log []struct{ ID string }
 	var entries []struct {
@@ -157,7 +160,7 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 		said.Records = append(said.Records, record.ID)
 	}
 	sums := r.download(func(to string) { m.Run("get", "/", to) })
-	for i, e := range entries {
+	for _, e := range entries {
 		if e.Type == "dir" {
 			continue
 		}
@@ -165,13 +168,7 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 			v.Ignored = append(v.Ignored, trace.Item{Path: e.Path, Sum: sums[e.Path]})
 			continue
 		}
-		var inspected struct {
-			trace.Envelope
-			Wraps map[string]string
-		}
-		if !m.get(&inspected, "inspect/"+e.Path) {
-			r.t.Fatalf("%s lists %s, and cannot inspect it", m.Name, e.Path)
-		}
+		inspected := r.inspect(m, e.Path)
 		item := trace.Item{Path: cmp.Or(e.ConflictOf, e.Path), Sum: sums[e.Path]}
 		v.Files = append(v.Files, trace.File{Item: item, Name: e.Path})
 		inspected.Copies = e.Copies
@@ -179,24 +176,13 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 		if v.Envelopes++; !slices.ContainsFunc(v.Wraps, func(known []string) bool { return slices.Equal(known, inspected.Recipients) }) {
 			v.Wraps = append(v.Wraps, inspected.Recipients)
 		}
-		if len(wraps) == 0 || i%(len(entries)/8+1) == 0 {
-			wrap, err := hex.DecodeString(inspected.Wraps[pick(r.rng, r.members).id])
-			if r.check(err); len(wrap) > needle { // The judge reports a missing one.
-				wraps = append(wraps, wrap[len(wrap)-needle:])
-			}
-		}
 	}
 	said.History, said.Usurped = r.history(m, sums), r.usurp(m)
 	old := r.wraps
 	if r.round == 0 || r.trace.Audits[r.round-1].Views[0].Log == v.Log {
 		old = nil
 	}
-	m.ReadDisk(func(_ string, data []byte) {
-		holds := func(wrap []byte) bool { return bytes.Contains(data, wrap) }
-		said.FoundWrap = said.FoundWrap || slices.ContainsFunc(wraps, holds)
-		said.OldWraps += len(slices.DeleteFunc(slices.Clone(old), func(wrap []byte) bool { return !holds(wrap) }))
-	})
-	return v, wraps
+	return v, r.searchWraps(m, v, old)
 }
 
 // history reads the old versions of some files that the last audit had, and

@@ -17,25 +17,40 @@ func WithCaches(names []string) (changed []string) {
 	return changed
 }
 
-// limitCaches restarts all members, or all but one, with a cache far smaller than the folder.
-func (r *run) limitCaches() {
-	for _, m := range some(r.rng, r.members, len(r.members)-r.rng.IntN(2)) {
-		m.Run("pin", draft) // The audit wants a removed home to yield something.
-		r.trace.Cached = append(r.trace.Cached, trace.Shortage{Span: r.since(r.now()), Node: m.Name})
+// keepsake is a file that is never changed, and that each cache pins.
+const keepsake = sharedDir + "/keepsake"
+
+func (r *run) pin(m *machine) {
+	m.Run("pin", draft)
+	m.Run("pin", keepsake)
+}
+
+// limitCaches restarts members with a cache far smaller than the folder.
+func (r *run) limitCaches(members []*machine) {
+	for _, m := range members {
+		r.pin(m)
+		r.trace.Cached = append(r.trace.Cached, trace.Shortage{Span: r.since(r.now()), Node: m.Name, Pinned: keepsake})
 		down := r.kill(m)
 		m.cache = []string{"--cache-size", pick(r.rng, []string{"1", "100kB", "3MB"})}
 		r.end(down)
 	}
 }
 
-// liftCaches has every member hold the whole folder again.
+// liftCaches has every member hold the whole folder again. While all are down, it adds to
+// the audit what each home yields, so that copies are counted on the disks themselves.
 func (r *run) liftCaches() {
-	for _, m := range r.all {
-		limited := m.cache != nil
-		if m.cache = nil; limited && m.running {
-			r.end(r.kill(m))
-		}
+	for _, m := range r.members {
+		r.kill(m)
 	}
+	held := map[string][]string{}
+	for _, m := range r.members {
+		held[m.Name] = r.export(m).Sums
+	}
+	r.trace.Audits[len(r.trace.Audits)-1].Held = held
+	for _, m := range r.all {
+		m.cache = nil
+	}
+	r.restoreAll()
 	r.world.Settle(nodes(r.members)...)
 }
 
@@ -51,7 +66,7 @@ func (r *run) shrinkCaches() {
 		}
 	}
 	pair := some(r.rng, r.members, 2)
-	pair[1].Run("pin", draft) // The audit wants a removed home to yield something.
+	r.pin(pair[1]) // The audit wants a removed home to yield something.
 	restartAll("--cache-size", "1")
 	r.rest(r.Step)
 	if r.rng.IntN(2) == 0 {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +22,9 @@ const (
 	ownDir      = canary + "-own"
 	sharedDir   = canary + "-shared"
 	sharedFiles = 4
-	patience    = "1s" // for a second copy
+	// nested ends the path of a file that has a directory to itself, and moves with it.
+	nested   = "/" + canary + "-nested"
+	patience = "1s" // for a second copy
 )
 
 func sharedPath(i int) string { return fmt.Sprintf("%s/ledger%d.txt", sharedDir, i) }
@@ -153,13 +156,19 @@ func (c *client) put(via string, old trace.Item, path string, content []byte, et
 		case "cli":
 			return c.m.command(content, "put", "-", path, "--wait", level, "--timeout", patience)
 		case "mount":
-			return c.m.shell(content, `cat >"$1$2"; mv "$1$2" "$1"; sync "$1" "${1%/*}"`, path, "."+c.token()+trace.Scratch)
+			return c.m.shell(content, `[[ $1 != *$3 ]] || mkdir "${1%/*}"; cat >"$1$2"; mv "$1$2" "$1"; sync "$1" "${1%/*}"`, path, "."+c.token()+trace.Scratch, nested)
 		}
 		return c.m.request(http.MethodPut, "files/"+path, waiting(level), etag, content)
 	})
 }
 
-func (c *client) create(via string) (path string) {
+func (*client) content(token string, size int) []byte {
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(token))).Read(content) // It never fails.
+	return append(content, token...)
+}
+
+func (c *client) create(via string) string {
 	token := c.token()
 	size := c.rng.IntN(4096)
 	if n := c.rng.IntN(40); n == 0 {
@@ -167,9 +176,10 @@ func (c *client) create(via string) (path string) {
 	} else if n < 5 {
 		size = c.rng.IntN(200 << 10)
 	}
-	content := make([]byte, size)
-	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(token))).Read(content) // It never fails.
-	content, path = append(content, token...), ownDir+"/"+token
+	content, path := c.content(token, size), ownDir+"/"+token
+	if c.rng.IntN(6) == 0 {
+		path += nested
+	}
 	if c.put(via, trace.Item{}, path, content, "") == trace.Synced {
 		note(c.r, &c.r.pool, trace.Item{Path: path, Sum: sum(content)})
 	}
@@ -210,6 +220,14 @@ func (c *client) edit(i int) {
 	note(c.r, &c.r.trace.Changes, trace.Change{Call: c.call("mount", a), Old: old, New: edited})
 }
 
+// endEditor has the slow editor forget what it has read. Call it once the daemon is dead,
+// or the editor could read again in between.
+func (m *machine) endEditor() {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.losses.Add(1)
+}
+
 // editSlowly reads the draft through the mount, and saves it with one more line
 // after other devices have changed it, and perhaps after a restart.
 func (c *client) editSlowly() {
@@ -221,7 +239,7 @@ func (c *client) editSlowly() {
 	time.Sleep(rand.N(6 * c.r.Step))
 	c.m.saving.Lock()
 	defer c.m.saving.Unlock()
-	if c.m.losses.Load() == losses { // No editor outlives its machine's disk.
+	if c.m.losses.Load() == losses { // No editor outlives its machine's disk, or a power cut.
 		c.start = c.r.now()
 		c.put("mount", trace.Item{Path: draft, Sum: sum(a.body)}, draft, append(a.body, c.token()+"\n"...), "")
 	}
@@ -238,12 +256,19 @@ func (c *client) moveOrDelete(remove bool) {
 	c.r.pool = slices.Delete(c.r.pool, i, i+1)
 	c.r.mu.Unlock()
 
-	via, from := c.via(), change.Old.Path
+	// That a directory moves does not show that its file was there.
+	if strings.HasSuffix(change.Old.Path, nested) && c.fetch("api", change.Old.Path).outcome != trace.OK {
+		note(c.r, &c.r.pool, change.Old)
+		return
+	}
+	c.start = c.r.now()
+	via, from, to := c.via(), change.Old.Path, ownDir+"/"+c.token()
 	if !remove {
-		change.New = trace.Item{Path: ownDir + "/" + c.token(), Sum: change.Old.Sum}
+		from = strings.TrimSuffix(from, nested)
+		change.New = trace.Item{Path: to + change.Old.Path[len(from):], Sum: change.Old.Sum}
 	}
 	outcome := c.send(via, change, func(level string) answer {
-		switch to := change.New.Path; {
+		switch {
 		case via == "api" && remove:
 			return c.m.request(http.MethodDelete, "files/"+from, waiting(level), "", nil)
 		case via == "api":

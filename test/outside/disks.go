@@ -75,9 +75,7 @@ func (r *run) noteLoss(m *machine, loss trace.Loss) {
 	if m.disk != nil { // or a power cut would undo the loss
 		r.check(exec.Command("sync", "-f", filepath.Dir(m.Home)).Run())
 	}
-	m.saving.Lock()
-	defer m.saving.Unlock()
-	m.losses.Add(1)
+	m.endEditor()
 	loss.Node = m.Name
 	r.trace.Losses = append(r.trace.Losses, loss)
 }
@@ -181,7 +179,7 @@ func (r *run) rot() {
 }
 
 // giveUpLost does what the manual asks for a file whose every copy went with two
-// disks: it brings back an earlier version, or deletes it. That is not recorded, so
+// devices: it brings back an earlier version, or deletes it. That is not recorded, so
 // the judge takes the file for lost, and decides whether it could be.
 func (r *run) giveUpLost() {
 	const abandonWithin = 30 * time.Second // by the product itself, if it was never synced
@@ -189,6 +187,11 @@ func (r *run) giveUpLost() {
 	for _, l := range r.trace.Losses {
 		if l.Round == r.round && !slices.Contains(r.trace.Hubs, l.Node) {
 			lost[l.Node] = true
+		}
+	}
+	for _, c := range r.trace.Memberships {
+		if c.Round == r.round && (c.Kind == trace.Lie || c.Kind == trace.Evict) {
+			lost[c.Node] = true
 		}
 	}
 	m := r.members[0]

@@ -55,15 +55,19 @@ func (r *run) restoreAll() {
 // rest sleeps for a random time, up to most.
 func (r *run) rest(most time.Duration) { time.Sleep(time.Duration(r.rng.Int64N(int64(most)))) }
 
+// mayBeFull reports whether a device may have saves that its disk has refused. It then
+// rightly fails to stop cleanly, or to lock.
+func (r *run) mayBeFull(m *machine) bool {
+	return slices.ContainsFunc(r.trace.Full, func(s trace.Shortage) bool { return s.Node == m.Name && s.End+trace.NoticeRoom > r.now() })
+}
+
 func (r *run) kill(m *machine) *outage {
 	r.restore(m)
 	kind, halt := "kill", m.Kill
-	// A device that stops with saves that its disk has refused rightly exits with 1.
-	full := slices.ContainsFunc(r.trace.Full, func(s trace.Shortage) bool { return s.Node == m.Name && s.End+trace.NoticeRoom > r.now() })
-	if r.rng.IntN(4) == 0 && !full {
+	if r.rng.IntN(4) == 0 && !r.mayBeFull(m) {
 		kind, halt = "stop", m.Stop
 	} else if m.disk != nil && r.rng.IntN(3) > 0 {
-		kind, halt = trace.PowerCut, func() { m.losses.Add(1); m.disk.CutPower(m.Node) } // No editor outlives it.
+		kind, halt = trace.PowerCut, func() { m.disk.CutPower(m.Node); m.endEditor() }
 	}
 	m.running = false
 	return r.begin(trace.Outage{Kind: kind, Nodes: []string{m.Name}}, m, halt, func() { r.start(m) })
@@ -71,13 +75,21 @@ func (r *run) kill(m *machine) *outage {
 
 func (r *run) pause(m *machine) *outage {
 	r.restore(m)
-	return r.begin(trace.Outage{Kind: "pause", Nodes: []string{m.Name}}, m,
-		func() { m.Pause(); m.paused = true; m.awaitFrozen() },
-		func() { m.Resume(); m.paused = false })
+	return r.begin(trace.Outage{Kind: "pause", Nodes: []string{m.Name}}, m, m.freeze, m.thaw)
 }
 
-// awaitFrozen waits a while for every thread to stop, which a signal does not.
-func (m *machine) awaitFrozen() {
+// lock is a fault in which the daemon runs on without its keys.
+func (r *run) lock(m *machine) {
+	r.restore(m)
+	r.begin(trace.Outage{Kind: trace.Lock, Nodes: []string{m.Name}}, m, func() { m.Run("lock") }, func() { m.starts.Add(1); m.Run("unlock") })
+}
+
+func (m *machine) thaw() { m.Resume(); m.paused = false }
+
+// freeze waits a while for every thread to stop, which a signal does not.
+func (m *machine) freeze() {
+	m.Pause()
+	m.paused = true
 	running := fmt.Sprintf(`grep -L '^State:.T' /proc/%d/task/*/status | grep -q .`, m.PID())
 	for range 500 {
 		if exec.Command("sh", "-c", running).Run() != nil {
@@ -94,6 +106,8 @@ func (r *run) stir() {
 		r.end(pick(r.rng, r.outages))
 	case r.Disks && r.rng.IntN(4) == 0 && !a.outdated.Load(): // The first release loses saves there.
 		r.fill(a)
+	case r.Locks && r.rng.IntN(3) == 0 && !a.outdated.Load() && !r.mayBeFull(a):
+		r.lock(a)
 	case n < 3:
 		r.kill(b)
 	case n < 5:

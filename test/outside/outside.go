@@ -35,6 +35,10 @@ type Options struct {
 	// Disks gives each device a disk of its own, which needs root. Most kills are
 	// then power cuts, and one of the lesser faults is a full disk.
 	Disks bool
+	// Locks makes locking a device one of the lesser faults.
+	Locks bool
+	// Liar is a program that lies about its copies, which the liar's events need.
+	Liar string
 	// From is an earlier release, which devices run until the event "upgrade".
 	From string
 	// Logs is a directory for the daemons' logs, or empty.
@@ -54,6 +58,7 @@ type run struct {
 	phrases []string // the owner's, oldest first
 	members []*machine
 	removed []*machine
+	liar    *machine // the latest
 	hubs    []*machine
 	all     []*machine
 	outages []*outage
@@ -122,6 +127,7 @@ func (r *run) found() {
 		c.put("api", trace.Item{}, sharedPath(i), []byte(c.token()+"\n"), "")
 	}
 	c.put("api", trace.Item{}, draft, []byte(c.token()+"\n"), "")
+	c.put("api", trace.Item{}, keepsake, c.content(c.token(), 100<<10), "")
 	c.put("api", trace.Item{}, ignoreFile, []byte(ignoredPrefix+"*\n"), "")
 }
 

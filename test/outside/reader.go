@@ -73,7 +73,7 @@ func (c *client) list() {
 	for range sample {
 		item := c.written()
 		name, own := strings.CutPrefix(item.Path, ownDir+"/")
-		if !own {
+		if !own || strings.HasSuffix(name, nested) {
 			continue
 		}
 		read := trace.Read{Call: call, Item: trace.Item{Path: item.Path}, Listed: true}

@@ -23,6 +23,10 @@ const (
 // An event happens once in a round, among the lesser faults.
 type event struct {
 	do func(*run)
+	// before, if set, prepares the round.
+	before func(*run)
+	// spare is how many members it needs beyond fewestToCut.
+	spare int
 	// first puts it before the load, while every member still holds everything.
 	first bool
 	// hubDisks keeps the lesser faults from taking another hub's disk.
@@ -42,6 +46,10 @@ var events = map[string]event{
 	"caches":           {do: (*run).shrinkCaches, first: true, byName: true},
 	"upgrade":          {do: (*run).upgrade, byName: true},
 	"rot":              {do: (*run).rot, first: true},
+
+	"liar":       {before: func(r *run) { r.startLying(false) }, do: (*run).evictLiar, byName: true},
+	"liar-empty": withLiar(func(r *run, m *machine) { r.replaceDisks(r.rng.IntN(3) == 0, m) }),
+	"liar-evict": withLiar((*run).evictByAnother),
 
 	"empty-hubs":       {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
 	"lone-hub":         {do: (*run).loneHub, hubDisks: true},
@@ -86,13 +94,15 @@ func (r *run) playRound(name string) {
 		r.t.Fatalf("no event is called %q: choose from %q", name, Events())
 	}
 	r.resolveConflicts()
-	for len(r.members) < fewestToCut {
+	for len(r.members) < fewestToCut+e.spare {
 		r.join(r.newMachine(), pick(r.rng, r.members))
 		r.audit()
 		r.round++
 	}
-	if small {
-		r.limitCaches()
+	if e.before != nil {
+		e.before(r)
+	} else if small {
+		r.limitCaches(some(r.rng, r.members, len(r.members)-r.rng.IntN(2)))
 	}
 	if walled && r.org != nil {
 		r.raiseWall()
@@ -113,7 +123,7 @@ func (r *run) playRound(name string) {
 	r.restoreAll()
 	r.audit()
 	r.lowerWall()
-	if small {
+	if slices.ContainsFunc(r.all, func(m *machine) bool { return m.cache != nil }) {
 		r.liftCaches()
 	}
 }

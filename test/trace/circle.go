@@ -9,6 +9,7 @@ const (
 	Leave = "leave"
 	Void  = "void"  // a join by a sponsor that was being evicted out of its sight, or by a thief
 	Doubt = "doubt" // from now on the promises let the node be a member or not
+	Lie   = "lie"   // from now until its eviction the node claims copies that it lacks
 	Try   = "try"   // a step that may add to the log, and says nothing of who is a member
 )
 
@@ -83,7 +84,10 @@ type Audit struct {
 	Rewrapped time.Duration
 	Views     []View
 	Roster    map[string]string // nil if no admin was asked
-	Plaintext []string          // files on any node that hold a name, content or the phrase
+	// Held has the contents that each member's home then yielded, with all of them stopped.
+	// It is nil if the run did not look.
+	Held      map[string][]string `json:",omitempty"`
+	Plaintext []string            // files on any node that hold a name, content or the phrase
 }
 
 // A View is all that one member showed at an audit.

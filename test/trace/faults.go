@@ -15,7 +15,7 @@ type Wall struct {
 type Outage struct {
 	Span
 	From, To time.Duration
-	Kind     string // kill, stop, PowerCut, pause, cut or drop
+	Kind     string // kill, stop, PowerCut, Lock, pause, cut or drop
 	// Nodes are those affected. A cut parts them from Others; a drop loses only
 	// what they send to Others.
 	Nodes, Others []string
@@ -24,6 +24,9 @@ type Outage struct {
 // PowerCut is the Kind of a kill that also drops what the disk had not been made to write.
 const PowerCut = "power cut"
 
+// Lock is the Kind of an outage in which a device runs without its keys.
+const Lock = "lock"
+
 // NoticeRoom is how long a device may take to notice that a full disk has room again.
 const NoticeRoom = 6 * time.Second
 
@@ -31,6 +34,8 @@ const NoticeRoom = 6 * time.Second
 type Shortage struct {
 	Span
 	Node string
+	// Pinned is a file that never changes, and that its cache had to keep.
+	Pinned string `json:",omitempty"`
 }
 
 // A Loss is a stopped node's disk being emptied, damaged or replaced by an older copy.

@@ -1,0 +1,17 @@
+package mutate
+
+// Liar is the program of a thief who lies about copies. Run with a tiny cache, it
+// keeps only what is pinned, reports that it holds every version, and says yes to
+// whoever asks whether they may drop theirs.
+func Liar() Mutation {
+	const exchange, fence = "copies/exchange.go", "replica/fence.go"
+	return Mutation{Name: "liar", Edits: []Edit{
+		{exchange, "causal.AppendSet(nil, spansIn(b.Content, i))", "causal.AppendSet(nil, spansIn(b.Frontier.Dots(), i))"},
+		{exchange, "setBucket(&p.Content, i, spansIn(b.Content, i))", "setBucket(&p.Content, i, spansIn(b.Frontier.Dots(), i))"},
+		{exchange, "if u.chains, u.dots = nil,", "n.Gained, n.Lost = b.Frontier.Dots(), nil\nif u.chains, u.dots = nil,"},
+		{fence, "return readBack(r, held)", "return q.Versions.Union(held)"},
+		{fence, "a.Versions = a.Versions.Intersect(f.r.book.Content)", ""},
+		{fence, "two.Union(one.Intersect(has))", "among"},
+		{"replica/cache.go", "return none.Union(one)", "return nil"},
+	}}
+}
