@@ -81,7 +81,9 @@ func (r *run) pause(m *machine) *outage {
 // lock is a fault in which the daemon runs on without its keys.
 func (r *run) lock(m *machine) {
 	r.restore(m)
-	r.begin(trace.Outage{Kind: trace.Lock, Nodes: []string{m.Name}}, m, func() { m.Run("lock") }, func() { m.starts.Add(1); m.Run("unlock") })
+	r.begin(trace.Outage{Kind: trace.Lock, Nodes: []string{m.Name}}, m,
+		func() { m.Run("lock"); m.locked = true },
+		func() { m.starts.Add(1); m.Run("unlock"); m.locked = false })
 }
 
 func (m *machine) thaw() { m.Resume(); m.paused = false }

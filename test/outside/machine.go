@@ -33,6 +33,7 @@ type machine struct {
 	cache           []string       // the flags that limit it
 	outdated        atomic.Bool    // it runs Options.From
 	running, paused bool
+	locked          bool
 	flags           []string // for its next start
 	backups         []string // copies of its home under its present key
 	starts, losses  atomic.Int64

@@ -57,7 +57,7 @@ func (r *run) evict() {
 }
 
 func (r *run) evictOn(by, target *machine) {
-	if by.paused {
+	if by.paused || by.locked {
 		r.restore(by)
 	}
 	start := r.now()
