@@ -254,6 +254,9 @@ var excuses = []struct {
 	{"a blind deletion may have met another version", cameBack, all(junkBack, changes(1290, "a", trace.Saved, none, trace.Item{Path: "junk", Sum: "j2"})), alters(none, func(c *trace.Change) { c.Blind = true })},
 	{"its writer was killed", notAsLeft, noteGone, killed(1400, 1410, "a")},
 	{"its name had been moved away from", notAsLeft, all(changes(1400, "a", trace.Saved, none, redrafted), ends(redrafted, moved, left, right, secret), func(t *trace.Trace) { t.Audits[1].Views[0].Files[0].Name += " copy" }), changes(1350, "a", trace.Saved, note, moved)},
+	{"two of its programs edited it at once", notAsLeft,
+		all(changes(1400, "a", trace.Saved, note, redrafted), changes(1410, "a", trace.Saved, note, trace.Item{Path: "note", Sum: "n3"}), ends(redrafted, trace.Item{Path: "note", Sum: "n3"}, left, right, secret)),
+		last(func(c *trace.Change) { c.Start = 1400 * second })},
 	{"its writer was lost", notAsLeft, noteGone, emptied(1400, "a")},
 	{"another device changed it", notAsLeft, noteGone, changes(1050, "b", trace.Saved, none, redrafted)},
 

@@ -110,6 +110,11 @@ func (j *judge) soleWriters(a *trace.Audit) {
 		if c.Old.Path == "" && slices.ContainsFunc(j.atPath[c.New.Path], func(m *trace.Change) bool { return moves(m) && m.Start < c.Start }) {
 			exempt[file] = true
 		}
+		// Two programs on one device that edit one version at once get a conflict copy too.
+		raced := func(d *trace.Change) bool { return d != c && d.Old == c.Old && d.Overlaps(c.Start, c.End) }
+		if slices.ContainsFunc(j.undid[c.Old.Sum], raced) {
+			exempt[file] = true
+		}
 		if writer[file] = c.Node; last[file] == nil || last[file].Start <= c.Start {
 			last[file] = c
 		}
