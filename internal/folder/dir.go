@@ -94,7 +94,8 @@ func (t *Tree) changeDir(d *dir, v *Version) Link {
 // Carriers come in any order, so of them the newest is taken.
 func (t *placing) haunt(v *Version) {
 	if v.carried() != nil {
-		v = slices.MaxFunc(append(t.pastOf(v.object()), v), ageOrder)
+		others := slices.DeleteFunc(t.pastOf(v.object()), func(old *Version) bool { return old.Dot == v.Dot }) // v's own row is yet to be written
+		v = slices.MaxFunc(append(others, v), ageOrder)
 	}
 	if d := t.dir(v.Dir); !d.exists() && (d.ghost == nil || v.recalled()) {
 		d.ghost = new(v.Meta)

@@ -50,6 +50,7 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 // takeEffect replaces what v replaces, and what the waiting ones among those do
 // in turn. v enters the view, unless it is a strike or has been replaced by gone.
 func (t *Tree) takeEffect(v *Version, gone *Removal) {
+	t.inVain = t.inVain || t.movesWait && v.covering
 	var victims []removed
 	taken := map[causal.Dot]bool{}
 	take := func(old, by *Version) {
@@ -116,6 +117,7 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 			order = append(order, o)
 		}
 		leaving[o] = append(leaving[o], old)
+		t.inVain = t.inVain || old.Superseded && !t.hadWaited(old.by.Dot)
 		t.Shown.Remove(old.Dot)
 		t.Files.Remove(old.Dot)
 	}

@@ -24,6 +24,9 @@ type records struct {
 	rows  *table.Table
 	hooks Hooks
 	now   int64
+	// inVain is set if some version may wait though it covers nothing, and movesWait if a
+	// move may be among those that wait.
+	inVain, movesWait bool
 }
 
 // lineage knows what has replaced a version, by name or by a cut, and what keeping

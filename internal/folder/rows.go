@@ -149,6 +149,7 @@ func (t *Tree) Load(r *compact.Reader) {
 		*s = causal.ReadSet(r)
 	}
 	r.Flags(&t.orphans)
+	t.inVain = true
 	t.tally.paused = true
 	t.loadDirs()
 	t.order = r.Uvarint()

@@ -88,29 +88,6 @@ func (t *records) Each(set causal.Set) iter.Seq[*Version] {
 // returned.
 func (t *records) Update(v *Version) { t.rows.Put(versionKey(v.Dot), v.encode()) }
 
-// Covers reports whether v would take the place of other content, that is shown
-// and for which here is true. Such a version should wait for its own.
-func (t *records) Covers(v *Version, here func(causal.Dot) bool) bool {
-	v.covering = slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool {
-		old := t.Named(ref)
-		return old != nil && (t.Waiting.Has(ref.Dot) && old.covering ||
-			t.Shown.Has(ref.Dot) && old.Kind == File && old.Content != v.Content && here(ref.Dot))
-	}) || v.Role == Move && t.followsWaitingEdit(v)
-	return v.covering
-}
-
-// followsWaitingEdit reports whether v renames bytes that wait to take the place of
-// others. Those others must not show under the new name.
-func (t *records) followsWaitingEdit(v *Version) bool {
-	return slices.ContainsFunc(v.Needs, func(d causal.Dot) bool {
-		if !t.Waiting.Has(d) {
-			return false
-		}
-		old := t.Get(d)
-		return old != nil && old.covering && old.File == v.File && old.Content == v.Content
-	})
-}
-
 // Add takes a version that the Tree does not have, or has as a waiting stub. Unless
 // it has been replaced already, it is shown if show is set and it has a body or is
 // a strike, and otherwise waits.
@@ -121,6 +98,7 @@ func (t *Tree) Add(v *Version, show bool) {
 	}
 	v.came = t.now
 	if by, ok := t.expected(v); ok {
+		t.inVain = t.inVain || t.Waiting.Has(by.Dot)
 		t.Waiting.Remove(v.Dot)
 		t.takeEffect(v, &by)
 	} else if v.Strike || show && v.Kind != Stub {

@@ -172,6 +172,7 @@ func (in *intake) finish() ([]*folder.Version, error) {
 			versions[i] = a.enter(x, segment)
 		}
 	})
+	a.endVainWaits(false)
 	a.r.committer.advance(in.accepted[0].lane, in.before...)
 	a.r.snapshots.touch()
 	a.r.space.noteGrowth()
@@ -304,6 +305,19 @@ func (a *archive) show(dots causal.Set) {
 			}
 		}
 	})
+	a.endVainWaits(false)
+}
+
+// endVainWaits shows the versions that wait though what they would hide has gone. That
+// looks at all that wait, so unless all is set, a long list is left to the mender.
+func (a *archive) endVainWaits(all bool) {
+	switch {
+	case !a.tree.MayWaitInVain() || a.r.snapshots.replaying:
+	case all || a.tree.Waiting.Len() <= step:
+		a.tree.Batch(func() { a.tree.ShowUncovering(a.r.committer.has) })
+	default:
+		a.r.mender.later()
+	}
 }
 
 // lose is called when some stored envelopes prove damaged. Their files stay

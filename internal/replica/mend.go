@@ -52,7 +52,7 @@ func (m *mender) work() time.Time {
 	if r.puller.from == nil && !r.catchUp.partial {
 		r.checkpoints.removeDoomed()
 	}
-	if r.checkpoints.forgetDue && len(a.tree.GiveUps) == 0 {
+	if a.endVainWaits(true); r.checkpoints.forgetDue && len(a.tree.GiveUps) == 0 {
 		r.checkpoints.forget()
 	}
 	var err error

@@ -85,7 +85,7 @@ func (p *process) checkAnswers() {
 			if p.shown[s] = shows(t, s); p.shown[s] {
 				continue
 			}
-			if p.w.counts["answer withheld"]++; r.Doubt(nil) == nil && !t.Waiting.Has(s.last.Dot) {
+			if p.w.counts["answer withheld"]++; r.Doubt(nil) == nil && !listedWhileWaiting(t, s) {
 				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {
@@ -95,6 +95,13 @@ func (p *process) checkAnswers() {
 			}
 		}
 	}))
+}
+
+// listedWhileWaiting reports whether a save waits for its content, and its file or its
+// name is in the folder meanwhile.
+func listedWhileWaiting(t *folder.Tree, s *save) bool {
+	v := t.Get(s.last.Dot)
+	return t.Waiting.Has(s.last.Dot) && (s.text == nil || slices.ContainsFunc(list(t, ""), func(e folder.Entry) bool { return e.File == v.File || e.Name == v.Name }))
 }
 
 // answering reports whether a client would be answered without waiting.

@@ -117,6 +117,11 @@ func (w *world) savedOver(s *save, kept map[*text]bool) bool {
 	return false
 }
 
+// movedAgain reports whether another save has renamed the text that s did.
+func (w *world) movedAgain(s *save) bool {
+	return slices.ContainsFunc(w.ledger.saves, func(other *save) bool { return other != s && other.text == s.text && other.moved != causal.Dot{} })
+}
+
 // checkLedger holds the final folder to what users did.
 func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem {
 	kept := map[*text]bool{}
@@ -126,7 +131,7 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 	for grew := true; grew; {
 		grew = false
 		for _, t := range w.ledger.texts {
-			if !kept[t] && (t.deleted || slices.ContainsFunc(t.replacedBy, func(by *text) bool { return kept[by] || by.lost })) {
+			if !kept[t] && (t.deleted || slices.ContainsFunc(t.replacedBy, func(by *text) bool { return kept[by] || by.lost && len(by.beenOn) > 1 })) {
 				kept[t], grew = true, true
 			}
 		}
@@ -138,12 +143,14 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 		w.counts["save owed"]++
 		// Content that was elsewhere is owed to whoever saved it, not to who renamed it.
 		// Once a cache has dropped it, playCaches judges its loss.
-		if s.text != nil && !kept[s.text] && !s.absent && !w.savedOver(s, kept) && (!s.text.lost || !s.text.secured) {
+		if s.text != nil && !kept[s.text] && !s.absent && (s.holders != nil || !w.savedOver(s, kept)) && (!s.text.lost || !s.text.secured) {
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}
 		for _, old := range s.replaces {
 			if i := slices.IndexFunc(final, func(e folder.Entry) bool { return e.Dot == old.Dot }); i >= 0 && old.Dot != s.moved {
 				return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, final[i].Path)
+			} else if i >= 0 && old.Path != s.path && final[i].Path == old.Path && !w.movedAgain(s) {
+				return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 			}
 		}
 	}
