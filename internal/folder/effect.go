@@ -19,7 +19,9 @@ func (t *lineage) expected(v *Version) (by Removal, ok bool) {
 	if b := t.rows.Get(k); b != nil {
 		t.rows.Delete(k)
 		by, ok = readRemoval(compact.NewReader(b)), true
-		if next := t.Get(by.Dot); next != nil && next.isEcho() && v.isEcho() {
+		if t.Waiting.Has(by.Dot) { // It takes v's place only once it takes effect.
+			by, ok, v.Superseded = Removal{}, false, true
+		} else if next := t.Get(by.Dot); next != nil && next.isEcho() && v.isEcho() {
 			by.echo = next.original() == v.original()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
+	"lockbox/internal/compact"
 	"lockbox/internal/table"
 )
 
@@ -98,7 +99,6 @@ func (t *Tree) Add(v *Version, show bool) {
 	}
 	v.came = t.now
 	if by, ok := t.expected(v); ok {
-		t.inVain = t.inVain || t.Waiting.Has(by.Dot)
 		t.Waiting.Remove(v.Dot)
 		t.takeEffect(v, &by)
 	} else if v.Strike || show && v.Kind != Stub {
@@ -108,9 +108,11 @@ func (t *Tree) Add(v *Version, show bool) {
 		t.Waiting.Add(v.Dot)
 		t.Update(v)
 		for _, ref := range v.Replaces {
-			if old := t.victim(ref, v); old != nil && !old.Superseded {
+			if old := t.Named(ref); old != nil && !old.Superseded {
 				old.Superseded = true
 				t.Update(old)
+			} else if old == nil && t.rows.Get(expectedKey(ref)) == nil {
+				t.victim(ref, v)
 			}
 		}
 	}
@@ -135,9 +137,15 @@ func (t *Tree) Remove(v *Version, by Removal) {
 
 // Withdraw makes a waiting version past without giving it effect.
 func (t *Tree) Withdraw(v *Version) {
-	if t.Waiting.Remove(v.Dot) {
-		t.retire(v, v.link(), Removal{}, nil)
+	if !t.Waiting.Remove(v.Dot) {
+		return
 	}
+	for _, ref := range v.Replaces {
+		if b := t.rows.Get(expectedKey(ref)); b != nil && readRemoval(compact.NewReader(b)).Dot == v.Dot {
+			t.rows.Delete(expectedKey(ref))
+		}
+	}
+	t.retire(v, v.link(), Removal{}, nil)
 }
 
 // Expire leaves only the header of a past version. The moves and touches of an edit go

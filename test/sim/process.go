@@ -153,7 +153,7 @@ func (p *process) end(power bool) {
 	w, d := p.w, p.device
 	if d.proc, d.killedAt = nil, w.ledger.tick(); power {
 		d.disk.CutPower()
-		w.watch.twin.cutPower(d)
+		w.watch.twin.forgetTorn(d)
 	} else {
 		d.disk.Kill()
 	}
@@ -185,6 +185,9 @@ func (w *world) start(d *device) {
 	} else if err != nil {
 		p.stopped(err)
 		return
+	}
+	if d.cutBack {
+		w.watch.twin.forgetTorn(d)
 	}
 	p.replica, d.cutBack = r, false
 	p.redial(0)

@@ -30,8 +30,9 @@ func (t twin) enter(d *device, v *folder.Version) {
 	t[v.Dot] = h
 }
 
-// cutPower forgets that d has had the versions which its disk has not kept.
-func (t twin) cutPower(d *device) {
+// forgetTorn forgets that d has had the versions which a power cut or a failed fsync has
+// kept from its disk.
+func (t twin) forgetTorn(d *device) {
 	ids := map[causal.ID]bool{}
 	must.Get(0, replica.Scan(d.disk.Synced().Mount(), func(s replica.StoredEnvelope) { ids[s.ID] = true }))
 	for _, h := range t {
