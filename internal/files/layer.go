@@ -159,7 +159,7 @@ func (l *layer) presence(e *Entry) Presence {
 	if e.Ignored {
 		return Presence{Copies: 1, Local: true}
 	}
-	return Presence{len(l.r.Holders(e.Version)), l.local(e), l.r.Pinned(e)}
+	return Presence{len(l.r.Holders(e.Version)), l.local(e), l.r.Pins().Has(e)}
 }
 
 func (l *layer) local(e *Entry) bool { return !e.Content.Stored() || l.r.Has(e.Version) }

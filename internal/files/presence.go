@@ -29,7 +29,7 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 	top, err := f.Stat(ctx, path)
 	if err != nil || top.Ignored { // which is never anywhere else
 		return res, err
-	} else if err := f.shared.r.SetPin(top.Object(), true); err != nil {
+	} else if err := f.shared.r.Pins().Set(top.Object(), true); err != nil {
 		return res, pathError("pin", path, err)
 	}
 	// A file may be replaced while it is on its way.
@@ -45,7 +45,7 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 		})
 		if err != nil {
 			return res, err
-		} else if err := f.shared.r.AwaitPinned(ctx, dots); err != nil {
+		} else if err := f.shared.r.Pins().Await(ctx, dots); err != nil {
 			return res, pathError("fetch the pinned", path, err)
 		}
 	}
@@ -57,7 +57,7 @@ func (f *Folder) Unpin(ctx context.Context, path string) error {
 	top, err := f.Stat(ctx, path)
 	if err != nil {
 		return err
-	} else if err := f.shared.r.SetPin(top.Object(), false); err != nil {
+	} else if err := f.shared.r.Pins().Set(top.Object(), false); err != nil {
 		return pathError("unpin", path, err)
 	} else if f.Presence(&top).Pinned {
 		return pathError("unpin", path, errPinnedAbove)

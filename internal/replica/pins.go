@@ -20,8 +20,8 @@ const pinsName = "store/pins"
 
 var errNoRoom = fmt.Errorf("this device's disk has no room for it: %w", syscall.ENOSPC)
 
-// pins is the files and trees that the user wants on this device.
-type pins struct {
+// Pins is the files and trees that the user wants on this device.
+type Pins struct {
 	r *Replica
 	// saving is held to change objects. It comes before the replica's lock.
 	saving  sync.Mutex
@@ -30,7 +30,7 @@ type pins struct {
 	versions, unsorted causal.Set
 }
 
-func (p *pins) load() error {
+func (p *Pins) load() error {
 	data, err := disk.ReadFile(p.r.cfg.Disk, pinsName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -43,7 +43,7 @@ func (p *pins) load() error {
 	return err
 }
 
-func (p *pins) sortAll() {
+func (p *Pins) sortAll() {
 	if p.unsorted = p.r.archive.tree.Shown.Union(p.r.archive.tree.Waiting); len(p.objects) == 0 {
 		p.versions, p.unsorted = nil, nil
 	}
@@ -51,7 +51,7 @@ func (p *pins) sortAll() {
 }
 
 // shown is called with each version that enters the view.
-func (p *pins) shown(v *folder.Version) {
+func (p *Pins) shown(v *folder.Version) {
 	if len(p.objects) == 0 {
 		return
 	} else if v.Kind == folder.Dir && v.Moves > 0 {
@@ -62,7 +62,7 @@ func (p *pins) shown(v *folder.Version) {
 }
 
 // sort lets go of the lock meanwhile.
-func (p *pins) sort() {
+func (p *Pins) sort() {
 	r, tree := p.r, p.r.archive.tree
 	for len(p.unsorted) > 0 {
 		for _, d := range p.unsorted.Take(step) {
@@ -84,13 +84,16 @@ func (p *pins) sort() {
 	p.versions = p.versions.Intersect(tree.Shown.Union(tree.Waiting))
 }
 
-func (p *pins) covers(v *folder.Version) bool {
+func (p *Pins) covers(v *folder.Version) bool {
 	return p.r.archive.live(v.Dot) && p.r.archive.tree.Within(&v.Meta, p.objects)
 }
 
-// SetPin durably says whether a file or tree is to be kept on this device.
-func (r *Replica) SetPin(o folder.Object, pinned bool) error {
-	p := &r.pins
+// Pins returns what the device has been told to keep.
+func (r *Replica) Pins() *Pins { return &r.pins }
+
+// Set durably says whether a file or tree is to be kept on this device.
+func (p *Pins) Set(o folder.Object, pinned bool) error {
+	r := p.r
 	p.saving.Lock()
 	defer p.saving.Unlock()
 	objects := map[folder.Object]bool{o: true}
@@ -111,19 +114,20 @@ func (r *Replica) SetPin(o folder.Object, pinned bool) error {
 	return nil
 }
 
-// Pinned reports whether an entry is pinned, or lies in a tree that is. Call it
+// Has reports whether an entry is pinned, or lies in a tree that is. Call it
 // inside View.
-func (r *Replica) Pinned(e *folder.Entry) bool { return r.archive.tree.Within(&e.Meta, r.pins.objects) }
+func (p *Pins) Has(e *folder.Entry) bool { return p.r.archive.tree.Within(&e.Meta, p.objects) }
 
-// AwaitPinned returns once those of some versions that are pinned are durably here.
+// Await returns once those of some versions that are pinned are durably here.
 // If some cannot come, it fails once the rest have.
-func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
+func (p *Pins) Await(ctx context.Context, dots causal.Set) error {
+	r := p.r
 	return r.clock.await(ctx, func() (bool, error) {
-		if err := r.health.usable(); err != nil || len(r.pins.unsorted) > 0 {
+		if err := r.health.usable(); err != nil || len(p.unsorted) > 0 {
 			return false, err
 		}
 		w := &r.wants
-		switch left := dots.Intersect(r.pins.versions).Intersect(r.archive.tree.Shown).Minus(r.book.Content); {
+		switch left := dots.Intersect(p.versions).Intersect(r.archive.tree.Shown).Minus(r.book.Content); {
 		case len(left) == 0:
 			return true, nil
 		case r.space.isFull():

@@ -88,7 +88,7 @@ type Replica struct {
 	wants       wants
 	cache       cache
 	fence       fence
-	pins        pins
+	pins        Pins
 	peers       peers
 	puller      puller
 	catchUp     catchUp

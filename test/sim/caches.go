@@ -68,7 +68,7 @@ func (w *world) pin() {
 		defer lease.Release()
 		if e, ok := p.pickFile(lease); ok {
 			w.note(p.device, "pin", e.Path)
-			p.do(0, claimStore, func() { _ = p.replica.SetPin(e.Object(), !w.oneIn(3)) }) // A crash may cut it short.
+			p.do(0, claimStore, func() { _ = p.replica.Pins().Set(e.Object(), !w.oneIn(3)) }) // A crash may cut it short.
 		}
 	})
 }
@@ -171,7 +171,7 @@ func (w *world) checkCaches(final []folder.Entry, survivors []*device) *problem 
 		for _, d := range survivors {
 			r, pinned := d.proc.replica, false
 			var claims []circle.DeviceID
-			must.Get(0, r.View(func(*folder.Tree) { pinned, claims = r.Pinned(&e), r.Holders(e.Version) }))
+			must.Get(0, r.View(func(*folder.Tree) { pinned, claims = r.Pins().Has(&e), r.Holders(e.Version) }))
 			if pinned && !slices.Contains(holders, d) {
 				return problemf(Same, "%v lacks %s, which it has pinned", d, e.Path)
 			} else if !pinned && len(claims) > 2 && claims[0] == d.id() && !counted[t] {
