@@ -1,0 +1,74 @@
+# Giving up a save
+
+## The problem
+
+A header can reach a device whose content never does: the laptop that wrote it dies or is evicted in between. Such a version must not
+stay for ever, so once every member has said that it lacks the content, one device *gives it up*. At first that meant an ordinary
+strike, together with new versions of whatever that one device thought had come before.
+
+At 3cd7860, 57 of 1,053,351 simulated schedules failed. Three fixes, each a further special case of that guess, cleared 22. Of the 35 left,
+16 ended without a saved file and 11 served the version before a synced one. Each special case had been right for the seed that
+prompted it, so the model was at fault.
+
+## What the 35 turned out to be
+
+The seeds were replayed at 3cd7860, with a trace that gives each version's file, sum and victims, cut down to one file's story. The causes are model-labelled.
+
+| Cause | Seeds | Change |
+|---|---|---|
+| A device that believed an eviction gave up a save, and the author came back with it. The strike deleted the only copy. | 10206077, 16209085, 17104200 | The strike says that it is no deletion. |
+| The guess of what came before missed a version: the second of two victims, a move, or one that had arrived late. | 15700897, 15811955, 16008499 | One walk, below. |
+| A rename's content had come with the version that it renamed, and nobody noticed. | 12809010 | Suspects are looked for on the disk before the first round. |
+| History expired a version that was not yet durable, though the save over it was lost. | 15602334 | Such a version is kept. |
+| A checkpoint removed an old version, and the one that it listed in its place was then lost with both its holders. | 13302202, 14305855, 16405017, 16811297, 17408932, 18510130 | What it would remove is written again. |
+| A repair struck again what a checkpoint had removed, which made that look deleted. | 13705444 | It leaves those out. |
+| A refilled device got old content first, and a synced edit then waited behind it. | 10 of the 11 `honest` | A refill waits only where its source does. |
+| The same, after the packs were erased. | 12407565 | Nothing waits behind content that is gone. |
+| A checkpoint covered a deletion, but not the version that it deleted. | 11112043 | That version is struck again. |
+| A save was called synced by way of a successor, on a device that a power cut had left without the headers between. | 13302130 | Such a device does not count. |
+| A move's own bytes were lost, though its file had others. It counted as unsynced for good. | 17000285 | It is written again with the file's bytes. |
+| A rename of lost content counted as proven after a replay. | 16209360 | It is as unproven as its source. |
+| A client that waited for a refill was not woken by the deadline. In the simulator, which polls, it showed as a busy loop. | 14402126 | It is woken. |
+| The check was wrong: it read the content of a change to another file, or counted a header that a power cut had taken. | 11007417, 15811025, 17007359, 10302089 | The check. |
+
+The first three rows and 16008499 were cleared by the new rule without each trace being read to its end. Seeds move with most changes,
+so a seed that passes proves little. The scripted tests in `replica/lost_test.go` and the counts below are the evidence.
+
+## The rule
+
+> A version whose content exists is saved again once all that replaced it is lost.
+
+A version is lost if it has been given up, or if it has no content and all that replaced it is lost in turn. The rule needs two things
+that the old model lacked: a flag on the strike, and a list of *all* that replaced a version, where history had kept only the first.
+
+| Option | Why not |
+|---|---|
+| More cases in the guess | It had five, and the one device that guesses may have only a header of the earlier version. It then had to wait for a peer to go first, and for a bounded time in case that peer saw no cause to act. |
+| A strike that withdraws the version without giving it effect | A device on which it had already shown would differ from one on which it waited, until a repair that may never come. |
+| Never give up | A file stays unreadable, `sync` never returns, and no checkpoint can be made. |
+| Any device that has the content applies the rule | Chosen. Two that do so at once write equal bytes, which merge. The giver still goes first, so that the file never vanishes in the usual case. |
+
+A checkpoint waits until every member has the strike's header, or a member that was away would never learn that it was no deletion.
+
+## Where it errs, it keeps too much
+
+If a checkpoint lists a version that nobody has any more, its name is lost with it. A device cannot tell which of the versions that the
+checkpoint removes was its predecessor, so it writes them all again. That can undo a deletion or make a needless conflict copy. It takes the loss
+of every copy of a synced version, while a device that was away is half-way through catching up.
+
+## Wrong guesses
+
+- *Skip the versions whose file still has another head.* That head may be the other side of a conflict, and seed 16811297 lost its file again.
+- *A refilling device should never wait for content.* An existing test showed the cost: a new laptop could not read a file whose last save had
+  died half-sent. The sender knows which case it is, and now says so.
+- *A waiting version's late victim may as well be replaced at once.* If the waiting version is then withdrawn, the file is gone on that one device.
+  It was put aside as too rare to matter, and was one of the two failures in the next 256,000 schedules.
+- *The simulator would have shown a name that is empty while its version waits.* Its excuse for a waiting version let that through. The outside
+  check found it, and a second reader found the excuse.
+
+## Result
+
+| Commit | Schedules | Failed |
+|---|---|---|
+| 3cd7860, the old model | 1,053,351 | 57 |
+| The new rule, with four of the simulator's excuses narrowed | 256,000 | 2: the late victim, and the check's fault after a failed fsync |
