@@ -30,3 +30,20 @@ turned up as a conflict of the new one. So the rule now needs a name that looks 
 `.tmp`, `.bak`, `.old` or `.orig`. An editor with another habit gets a plain rename, and the remote edit follows its backup.
 
 The minute is a clock, but it decides only what this device writes, never how versions merge.
+
+## Names made apart
+
+At first a further name counted if a move gave it, or an edit with as many moves as the winner. Three things lost a name. An edit takes in
+the move that made a link, so the link fell to any device with one move more. A link whose file then lost its first name, as in a mail
+delivery, became the first name, and competed as a rename. And a link counted as a move, so it could beat a rename.
+
+A head that lacks a name may have removed it or never heard of it, and counts cannot tell which.
+
+| Design | Trouble |
+|---|---|
+| An edit leaves such a move standing | The move keeps the old bytes for good. |
+| Each name has a tag, under a version vector | Exact, but a plan would need its device's id, and every list of names a second list beside it. |
+| A file that has had several names lists those that it has lost | Chosen. It costs 9 bytes a lost name, and other files nothing. |
+
+A link no longer counts as a move, and every name stays unless a head lists it as lost. The list keeps the names that a standing edit still
+has, and 16 more. So it errs only towards keeping: an edit from a device that has missed more than 16 renames brings an old name back.

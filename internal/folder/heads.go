@@ -48,16 +48,18 @@ func moves(v *Version) uint32   { return v.Moves }
 func touches(v *Version) uint32 { return v.Touches }
 
 // names returns the names under which the file is shown. Of moves made apart one
-// wins, but no further name that any of them gives is lost.
+// wins, but no further name is lost unless someone has removed it.
 func (h heads) names() []Link {
 	if h.bodies() == nil {
 		return nil
 	}
 	best := h.most(moves)
-	names := best.Names()
+	names, lost := best.Names(), h.unlinked()
 	for _, v := range h {
-		if v != best && (v.Role == Move || v.Moves == best.Moves) { // An edit takes in the moves before it.
-			names = append(names, v.extra().Links...)
+		for _, l := range v.links() {
+			if v != best && (lost == nil || lost[l.hash()] <= v.Moves) {
+				names = append(names, l)
+			}
 		}
 	}
 	first, rest := names[0], names[1:]
@@ -69,6 +71,7 @@ func (h heads) names() []Link {
 // merged is what a file's heads agree on, whichever of its edits is meant.
 type merged struct {
 	names        []Link
+	unlinked     []Unlinked
 	moved, attrs *Version
 	// moves is moved's count, and one more if it won only by its time, so that the
 	// next version settles the matter.
@@ -77,7 +80,7 @@ type merged struct {
 }
 
 func (h heads) merge() merged {
-	m := merged{names: h.names(), moved: h.most(moves), attrs: h.most(touches)}
+	m := merged{names: h.names(), unlinked: listUnlinked(h.unlinked()), moved: h.most(moves), attrs: h.most(touches)}
 	if m.moves = m.moved.Moves; slices.ContainsFunc(h, func(v *Version) bool { return v.Moves == m.moves && v.link() != m.moved.link() }) {
 		m.moves++
 	}
@@ -104,8 +107,8 @@ func (m merged) describe(body *Version) (Meta, *Version) {
 	if meta.Parent, meta.Name = m.names[0].Parent, m.names[0].Name; attrs.Kind == body.Kind {
 		meta.Mode = attrs.Mode
 	}
-	if body.Extra != nil || attrs.Extra != nil || len(m.names) > 1 {
-		meta.editExtra(func(x *Extra) { x.Xattrs, x.Links, x.Origin = attrs.Xattrs(), m.names[1:], nil })
+	if body.Extra != nil || attrs.Extra != nil || len(m.names) > 1 || m.unlinked != nil {
+		meta.editExtra(func(x *Extra) { x.Xattrs, x.Links, x.Unlinked, x.Origin = attrs.Xattrs(), m.names[1:], m.unlinked, nil })
 	}
 	return meta, face
 }

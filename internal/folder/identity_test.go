@@ -2,6 +2,8 @@ package folder
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -41,6 +43,52 @@ func TestChangesMadeApartMerge(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNamesMadeApartAllSurvive(t *testing.T) {
+	// Each script's steps are "ln from to", "mv from to", "rm name" and "put name".
+	run := func(d *device, script string) {
+		for step := range strings.SplitSeq(script, ", ") {
+			switch w := strings.Fields(step); w[0] {
+			case "ln":
+				d.link(w[1], w[2])
+			case "mv":
+				d.move(w[1], w[2])
+			case "rm":
+				d.remove(w[1])
+			default:
+				d.put(w[1], "old")
+			}
+		}
+	}
+	for _, c := range [][4]string{
+		{"put f", "ln f g, put f", "ln f h, ln f i", "f g h i"},
+		{"put f", "ln f g, put f", "mv f h, mv h i", "g i"},
+		{"put f", "ln f g, rm f", "ln f h, rm f", "g h"},
+		{"put f", "ln f g, rm f, put g", "ln f h, rm f, mv h i", "g i"},
+		{"put f", "mv f g", "ln f h", "g h"},
+		{"ln f g", "rm g", "ln f h", "f h"},
+		{"ln f g", "rm g", "put f", "f"},
+		{"ln f g", "mv g h", "put g", "f h"},
+		{"ln f g", "rm f", "ln g h, put h", "g h"},
+		{"ln f g, rm g", "ln f g", "mv f h", "g h"},
+		{"ln f g, put f", "rm g" + strings.Repeat(", mv f h, mv h f", 2*recentUnlinked), "put f", "f"},
+	} {
+		for _, lead := range []time.Duration{-time.Hour, time.Hour} {
+			t.Run(fmt.Sprint(c, lead), func(t *testing.T) {
+				a, b := pair(t, "f")
+				run(a, c[0])
+				meet(a, b)
+				a.skew = int64(lead)
+				run(a, c[1])
+				run(b, c[2])
+				meet(a, b)
+				want := strings.Fields(strings.ReplaceAll(c[3]+" ", " ", "=old "))
+				a.want(want...)
+				a.fromCheckpoint("C").want(want...)
+			})
+		}
 	}
 }
 

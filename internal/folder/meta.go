@@ -65,7 +65,8 @@ func (m *Meta) Validate() error {
 		m.Mode&^modeBits != 0,
 		(m.Kind == Dir) == (m.Dir == DirID{}),
 		m.Kind != File && m.Content != content.Ref{},
-		!m.Kind.hasBody() && len(x.Links) > 0,
+		!m.Kind.hasBody() && len(x.Links)+len(x.Unlinked) > 0,
+		len(x.Unlinked) > maxUnlinked,
 		m.Content.Size < 0:
 		return fmt.Errorf("fields do not fit the kind of version: %w", syscall.EINVAL)
 	case (m.Kind == Symlink) == (x.Target == "") || strings.ContainsRune(x.Target, 0):
@@ -107,12 +108,15 @@ func AppendMeta(b []byte, m *Meta) []byte {
 		b = compact.AppendBytes(b, x.Target)
 	default:
 	}
-	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil)
+	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil, len(x.Unlinked) > 0)
 	if len(x.Links) > 0 {
 		b = compact.AppendList(b, x.Links, appendLink)
 	}
 	if x.Origin != nil {
 		b = appendOrigin(b, x.Origin)
+	}
+	if len(x.Unlinked) > 0 {
+		b = compact.AppendList(b, x.Unlinked, appendUnlinked)
 	}
 	if len(x.Xattrs) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(x.Xattrs)) {
@@ -176,8 +180,8 @@ func readMeta(r *compact.Reader) (m Meta) {
 		x.Target = string(r.BytesUpTo(MaxTarget))
 	default:
 	}
-	var linked, copied bool
-	if r.Flags(&linked, &copied); linked {
+	var linked, copied, unlinked bool
+	if r.Flags(&linked, &copied, &unlinked); linked {
 		if x.Links = compact.ReadList(r, readLink); x.Links == nil {
 			r.Fail()
 		}
@@ -185,7 +189,12 @@ func readMeta(r *compact.Reader) (m Meta) {
 	if copied {
 		x.Origin = readOrigin(r)
 	}
-	if x.Xattrs = ReadXattrs(r); x.Target != "" || linked || copied || x.Xattrs != nil {
+	if unlinked {
+		if x.Unlinked = compact.ReadList(r, readUnlinked); x.Unlinked == nil {
+			r.Fail()
+		}
+	}
+	if x.Xattrs = ReadXattrs(r); x.Target != "" || linked || copied || unlinked || x.Xattrs != nil {
 		m.Extra = new(x)
 	}
 	return m

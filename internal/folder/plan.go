@@ -235,8 +235,7 @@ func (p *part) id() VersionID {
 func (p *part) rename(m *Meta, to Link) {
 	names := m.Names()
 	names[slices.Index(names, p.at)] = to
-	m.setNames(names)
-	m.Moves++
+	p.relink(m, names)
 }
 
 // link is where a new name at n goes.

@@ -56,7 +56,7 @@ func (p *Plan) noteVacancy(from *part, to Link) {
 func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err error) {
 	at := n.link()
 	if m.Moves, m.Touches = 0, 0; m.Extra != nil {
-		m.setNames([]Link{at})
+		m.editExtra(func(x *Extra) { x.Links, x.Unlinked = nil, nil })
 	}
 	m.Parent, m.Name = at.Parent, at.Name
 	if m.File, err = p.newID(); err != nil {

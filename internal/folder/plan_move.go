@@ -101,7 +101,7 @@ func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
 	m := from.meta
 	for i := range old.parts {
 		if f := &old.parts[i]; f.meta.File == m.File { // Another of its names shows as a copy.
-			m.setNames(f.otherNames())
+			f.relink(&m, f.otherNames())
 		} else {
 			victims = append(victims, p.unlink(f)...)
 		}
@@ -121,8 +121,7 @@ func (p *Plan) unlink(f *part) []*Version {
 		return f.bodies
 	} else if others := f.otherNames(); len(others) > 0 {
 		m := f.meta
-		m.setNames(others)
-		m.Moves++
+		f.relink(&m, others)
 		p.tweak(m, Move, f.bodies, f.tweaks)
 		return nil
 	}
@@ -155,7 +154,6 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 	}
 	m := f.meta
 	m.setNames(append(m.Names(), dst.link()))
-	m.Moves++
 	victims := dst.claim(&m, slices.Clone(f.tweaks))
 	m.Rank = max(m.Rank, f.meta.Rank)
 	p.Subject = p.tweak(m, Move, f.bodies, victims, dst.link())

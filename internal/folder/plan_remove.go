@@ -132,8 +132,7 @@ func (p *Plan) deleteDir(g group) {
 		if m := f.meta; len(f.left) == 0 {
 			p.strike(p.t.headsOf(m.File))
 		} else {
-			m.setNames(f.left)
-			m.Moves++
+			f.relink(&m, f.left)
 			p.tweak(m, Move, f.bodies, f.tweaks)
 		}
 	}

@@ -72,7 +72,8 @@ type Meta struct {
 	Name   string
 	Dir    DirID  // a directory's own id
 	File   FileID // that of any other kind
-	// Moves and Touches count the changes of name and of attributes so far.
+	// Moves and Touches count the changes of name and of attributes so far. A further
+	// name changes none.
 	Moves, Touches uint32
 	// Content is a File's bytes.
 	Content content.Ref
@@ -82,11 +83,12 @@ type Meta struct {
 
 // Extra is the part of Meta that few versions have.
 type Extra struct {
-	Target string // a Symlink's
-	Xattrs map[string][]byte
-	Links  []Link // a file's further names
-	Origin *Origin
-	Cuts   []Cut
+	Target   string // a Symlink's
+	Xattrs   map[string][]byte
+	Links    []Link // a file's further names
+	Unlinked []Unlinked
+	Origin   *Origin
+	Cuts     []Cut
 }
 
 var noExtra Extra
@@ -104,7 +106,7 @@ func (m *Meta) editExtra(edit func(*Extra)) {
 	if edit(&x); len(x.Xattrs) == 0 {
 		x.Xattrs = nil
 	}
-	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Cuts) > 0 {
+	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Unlinked)+len(x.Cuts) > 0 {
 		m.Extra = new(x)
 	}
 }
