@@ -12,6 +12,7 @@ import (
 // Check tests the Tree's invariants. It reads everything, and is for tests.
 func Check(t *Tree) error {
 	var all, placed causal.Set
+	t.Settle()
 	for k, b := range t.rows.Scan(string(versionRows), "") {
 		v := decodeVersion(lastDot(k), b)
 		if all.Add(v.Dot); v.Kind == Cuts {
@@ -36,10 +37,8 @@ func Check(t *Tree) error {
 		for _, v := range d.heads {
 			placed.Add(v.Dot)
 		}
-		if d.parent == nil {
-			t.countTree(d.self[:], +1)
-		}
 	}
+	t.countAll()
 	recounted := t.tally
 	t.tally = counted
 	switch {

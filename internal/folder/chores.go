@@ -16,8 +16,9 @@ type Duplicate struct{ Keep, Drop causal.Dot }
 
 // noteChores is called with a file's or a directory's new heads.
 func (t *Tree) noteChores(h heads) {
+	bodiless := h.bodies() == nil
 	for _, v := range h {
-		if v.Role == Touch && len(h.bodies()) == 0 || len(h) > 1 && v.carried() != nil {
+		if v.Role == Touch && bodiless || len(h) > 1 && v.carried() != nil {
 			t.chores.Add(v.Dot)
 		}
 	}
@@ -106,14 +107,31 @@ func (t *placing) needsRevival(d *dir) bool {
 	return d.visible()
 }
 
-// HasChores reports whether Chores may return drafts.
-func (t *Tree) HasChores() bool { return len(t.chores)+len(t.unnamed)+len(t.revivable) > 0 }
+// HasChores reports whether Chores may return drafts. They wait for any backlog.
+func (t *Tree) HasChores() bool {
+	return len(t.chores)+len(t.unnamed)+len(t.revivable) > 0 && t.Backlog() == 0
+}
 
 // Chores returns some of the drafts that tidy up, and takes them as done.
 func (t *Tree) Chores() (drafts []Draft) {
+	revived, objects, names := map[*dir]bool{}, map[object]heads{}, map[Link]bool{}
+	headsOf := func(v *Version) heads {
+		if v.Kind == Dir {
+			return t.dirs[v.Dir].heads
+		} else if objects[v.object()] == nil {
+			objects[v.object()] = t.headsOf(v.File)
+		}
+		return objects[v.object()]
+	}
+	empty := func(l Link) bool {
+		if _, known := names[l]; !known {
+			names[l] = t.slot(t.group(t.dir(l.Parent)), l.Name).files == nil
+		}
+		return names[l]
+	}
 	for _, d := range t.revivable {
-		if t.needsRevival(d) && !slices.ContainsFunc(drafts, func(made Draft) bool { return made.Dir == d.id }) {
-			drafts = append(drafts, Draft{Meta: *d.ghost})
+		if t.needsRevival(d) && !revived[d] {
+			drafts, revived[d] = append(drafts, Draft{Meta: *d.ghost}), true
 		}
 	}
 	t.revivable = nil
@@ -123,9 +141,9 @@ func (t *Tree) Chores() (drafts []Draft) {
 		t.chores.Remove(dot)
 		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
 			continue
-		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && t.slot(t.group(t.dir(v.Parent)), v.Name).files == nil {
+		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
-		} else if t.needless(v) {
+		} else if t.needless(v, headsOf(v)) {
 			needless = append(needless, v.Ref())
 		}
 	}
@@ -148,11 +166,7 @@ func (t *Tree) KeepChores(drafts []Draft) {
 	}
 }
 
-func (t *Tree) needless(v *Version) bool {
-	h := t.headsOf(v.File)
-	if v.Kind == Dir {
-		h = t.dirs[v.Dir].heads
-	}
+func (t *Tree) needless(v *Version, h heads) bool {
 	if t.outlived(v) {
 		return true
 	} else if v.carried() != nil {

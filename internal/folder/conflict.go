@@ -122,6 +122,7 @@ func (t *records) reserves(g group, name string) bool {
 // ConflictCopies returns every conflict copy, sorted by path.
 func (t *naming) ConflictCopies() []Entry {
 	var out []Entry
+	t.recount()
 	for l := range t.tally.contested {
 		d := t.dirs[l.Parent]
 		dirPath, ok := t.dirPath(d)

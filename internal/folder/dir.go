@@ -9,8 +9,9 @@ import (
 // A dir is everything that names one DirID. Following parent from any dir
 // always ends, because cycles are broken as they form.
 type dir struct {
-	id    DirID
-	heads heads
+	id     DirID
+	heads  heads
+	stands bool // the heads have a body
 	// ghost keeps the last name and attributes of a directory that has been deleted.
 	// Its Origin says who put it there.
 	ghost   *Meta
@@ -19,6 +20,7 @@ type dir struct {
 
 	parent *dir // nil for the root and for a hidden orphan
 	name   string
+	ancestry
 	index  int  // in the parent's subs or gone
 	listed bool // in subs, not gone
 	broken bool // hung from the root to break a cycle
@@ -32,6 +34,7 @@ type dir struct {
 func newDir(id DirID) *dir {
 	d := &dir{id: id}
 	d.self[0] = d
+	d.sum()
 	return d
 }
 
@@ -46,8 +49,10 @@ func (t *placing) dir(id DirID) *dir {
 	return d
 }
 
+func (d *dir) setHeads(h heads) { d.heads, d.stands = h, h.bodies() != nil }
+
 // exists reports whether d stands in its own right, not just for its children.
-func (d *dir) exists() bool { return d.heads.bodies() != nil }
+func (d *dir) exists() bool { return d.stands }
 
 func (d *dir) empty() bool { return d.names == 0 && len(d.subs) == 0 }
 
@@ -75,13 +80,13 @@ func (d *dir) own() (Meta, *Version) {
 }
 
 // changeDir brings d's heads up to date, and returns the name that it had.
-func (t *Tree) changeDir(d *dir, v *Version) Link {
+func (t *Tree) changeDir(d *dir, entering heads) Link {
 	was, _ := d.own()
 	if d.exists() {
 		d.ghost = &was
 		d.ghost.SetOrigin(d.heads.most(moves).asOrigin())
 	}
-	if d.heads = t.standing(d.heads, v); d.exists() {
+	if d.setHeads(t.standing(d.heads, entering)); d.exists() {
 		d.ghost = nil
 	}
 	t.touch(d)
@@ -142,10 +147,8 @@ func (t *placing) reseat(d *dir) {
 
 // breaker returns the directory above d that breaks a cycle, if there is one.
 func (d *dir) breaker() *dir {
-	for a := d.parent; a != nil; a = a.parent {
-		if a.broken {
-			return a
-		}
+	if d.depth() > 1 && d.ancestor(1).broken {
+		return d.ancestor(1)
 	}
 	return nil
 }
@@ -157,33 +160,23 @@ func (t *placing) place(d *dir) {
 	parent, name := t.wanted(d)
 	if parent == nil {
 		return
-	}
-	if parent != d && len(d.subs)+len(d.gone) == 0 { // Nothing is below d, so there is no cycle to look for.
+	} else if parent.ancestor(0) != d {
 		t.attach(d, parent, name)
 		return
 	}
-	lowest, a := d, parent
-	for ; a != nil && a != d; a = a.parent {
-		if byID(a, lowest) < 0 {
-			lowest = a
-		}
-	}
-	if a == d {
-		t.detach(lowest)
-		own, _ := lowest.own()
-		t.attach(lowest, t.root, own.Name)
-		lowest.broken = true
-	}
-	if !d.broken {
+	lowest := parent.expose().lowest
+	t.detach(lowest)
+	own, _ := lowest.own()
+	t.attach(lowest, t.root, own.Name)
+	if lowest.broken = true; !d.broken {
 		t.attach(d, parent, name)
 	}
-	if a == d {
-		t.noteRevival(lowest)
-	}
+	t.noteRevival(lowest)
 }
 
 func (t *placing) attach(d, parent *dir, name string) {
-	d.parent, d.name = parent, name
+	d.setParent(parent)
+	d.name = name
 	t.shelve(d)
 	t.relist(parent)
 }
@@ -191,7 +184,8 @@ func (t *placing) attach(d, parent *dir, name string) {
 func (t *placing) detach(d *dir) {
 	if parent := d.parent; parent != nil {
 		t.unshelve(d)
-		d.parent, d.broken = nil, false
+		d.setParent(nil)
+		d.broken = false
 		t.relist(parent)
 	}
 }

@@ -124,17 +124,18 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 		t.Files.Remove(old.Dot)
 	}
 	for i, o := range order {
-		entering := v
-		if i > 0 {
-			entering = nil
+		var entering []*Version
+		if i == 0 && v != nil && v.Kind != Cuts {
+			entering = []*Version{v}
 		}
-		var at Link
-		if o.dir {
-			at = t.changeDir(t.dir(o.id), entering)
-		} else {
-			at = t.changeFile(o.id, entering)
-		}
+		at, made := t.change(o, entering)
 		for _, old := range leaving[o] {
+			if !made {
+				at = old.link()
+			}
+			if t.Backlog() > 0 {
+				t.lingering[old.Dot] = true
+			}
 			t.retire(old.Version, at, old.by, v)
 		}
 	}
@@ -154,55 +155,61 @@ func (t *records) enter(v *Version) {
 	t.Update(v)
 }
 
-// standing returns the heads that are still shown, and v unless it is nil.
-func (t *Tree) standing(before heads, v *Version) heads {
-	after := slices.DeleteFunc(slices.Clone(before), func(h *Version) bool { return !t.Shown.Has(h.Dot) })
-	if v != nil && v.Kind != Cuts {
-		after = append(after, v)
+// change brings an object's heads up to date, unless that is put off. It returns the
+// name that the object had.
+func (t *Tree) change(o object, entering []*Version) (was Link, made bool) {
+	if t.putOff(o, entering) {
+		return was, false
+	} else if o.dir {
+		return t.changeDir(t.dir(o.id), entering), true
 	}
+	old := t.claims(key(fileRows, o.id[:]))
+	before := heads(t.claimed(old))
+	from := before.names()
+	if t.changeFile(o.id, old, before, from, entering); len(from) > 0 {
+		was = from[0]
+	}
+	return was, true
+}
+
+// standing returns the heads that are still shown, and those that are entering.
+func (t *Tree) standing(before, entering heads) heads {
+	after := append(slices.DeleteFunc(slices.Clone(before), func(h *Version) bool { return !t.Shown.Has(h.Dot) }), entering...)
 	t.noteChores(after)
 	return after
 }
 
-// changeFile brings a file's rows up to date, and returns the name that it had.
-func (t *Tree) changeFile(id FileID, v *Version) (was Link) {
-	k := key(fileRows, id[:])
-	old := t.claims(k)
-	before := heads(t.claimed(old))
-	after := t.standing(before, v)
-	claims, from, to := claimsOf(after), before.names(), after.names()
-	t.putClaims(k, claims)
+// changeFile brings a file's rows up to date. They have the claims old, of the heads
+// before, under the names from.
+func (t *Tree) changeFile(id FileID, old []claim, before heads, from []Link, entering heads) {
+	after := t.standing(before, entering)
+	claims, to := claimsOf(after), after.names()
+	t.putClaims(key(fileRows, id[:]), claims)
 	for _, l := range to {
-		t.changeName(l, old, claims)
+		t.reclaim(l, id, old, claims)
 	}
 	for _, l := range from {
 		if !slices.Contains(to, l) {
-			t.changeName(l, old, nil)
+			t.reclaim(l, id, old, nil)
 		}
 	}
-	if len(from) > 0 {
-		return from[0]
-	}
-	return Link{}
 }
 
-func (t *Tree) changeName(l Link, without, with []claim) {
+func (t *Tree) changeName(l Link, without, with []claim) (after []claim) {
 	d, k := t.dir(l.Parent), key(nameRows, l.Parent[:], l.Name)
 	before := t.claims(k)
 	gone := make(map[claim]bool, len(without))
 	for _, c := range without {
 		gone[c] = true
 	}
-	after := append(slices.DeleteFunc(slices.Clone(before), func(c claim) bool { return gone[c] }), with...)
+	after = append(slices.DeleteFunc(slices.Clone(before), func(c claim) bool { return gone[c] }), with...)
 	t.changing(d, l.Name, func() { t.putClaims(k, after) })
 	if delta := min(countFiles(after), 1) - min(countFiles(before), 1); delta != 0 {
 		d.names += delta
 		t.touch(d)
 		t.relist(d)
 	}
-	if len(after) > len(with) {
-		t.noteRivals(after)
-	}
+	return after
 }
 
 func countFiles(claims []claim) (n int) {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"iter"
 	"maps"
 	"slices"
 )
@@ -15,6 +16,60 @@ func (t *naming) group(d *dir) group {
 		return d.self[:]
 	}
 	return t.group(d.parent).sub(d.name)
+}
+
+// maxTwins bounds a group that is handy.
+const maxTwins = 64
+
+// handy is group at a bounded cost. It returns nil for a directory that is absurdly
+// deep, or is in one that has merged with a crowd.
+func (t *naming) handy(d *dir) group {
+	if d == nil || (pathSize{depth: d.depth()}).absurd() {
+		return nil
+	}
+	return t.narrowGroup(d)
+}
+
+func (t *naming) narrowGroup(d *dir) group {
+	if t.twins == 0 || !d.listed {
+		return d.self[:]
+	} else if g := t.narrowGroup(d.parent); g != nil && t.narrow(g, d.name) {
+		return g.sub(d.name)
+	}
+	return nil
+}
+
+// narrow reports whether few enough of g's subdirectories have a name.
+func (t *naming) narrow(g group, name string) bool {
+	n := 0
+	for _, d := range g {
+		n += len(d.subs[name])
+	}
+	return n <= min(maxTwins, t.crowd)
+}
+
+// byName yields each name in g, in order, with the members that have something under it.
+// The first member is always among them, since it stands for the group.
+func (t *records) byName(g group) iter.Seq2[string, group] {
+	return func(yield func(string, group) bool) {
+		having := map[string]group{}
+		for _, d := range g {
+			for _, name := range slices.AppendSeq(t.fileNames(d.self[:]), maps.Keys(d.subs)) {
+				if some := having[name]; some == nil && d != g[0] {
+					having[name] = group{g[0], d}
+				} else if some == nil {
+					having[name] = g[:1:1]
+				} else if some[len(some)-1] != d {
+					having[name] = append(some, d)
+				}
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(having)) {
+			if !yield(name, having[name]) {
+				return
+			}
+		}
+	}
 }
 
 // sub returns the subdirectory called name, or nil. The result is good only

@@ -27,6 +27,11 @@ type records struct {
 	// inVain is set if some version may wait though it covers nothing, and movesWait if a
 	// move may be among those that wait.
 	inVain, movesWait bool
+	crowd             int // MaxCrowd, but for tests
+	// lingering has the replaced versions that may be in rows which Settle has yet to
+	// change. miscounted is set once one has lost the Meta by which it was counted.
+	lingering  map[causal.Dot]bool
+	miscounted bool
 }
 
 // lineage knows what has replaced a version, by name or by a cut, and what keeping
@@ -59,6 +64,7 @@ type placing struct {
 // date.
 type Tree struct {
 	placing
+	backlog backlog
 	order   uint64
 	chores  causal.Set
 	unnamed causal.Set // see noteUnnamed

@@ -124,6 +124,7 @@ func (t *Tree) sets() []*causal.Set {
 // Save puts in the table what the Tree has kept back, and appends the rest of
 // its state. The caller freezes the table before anything else changes.
 func (t *Tree) Save(b []byte) []byte {
+	t.Settle()
 	for _, d := range t.unsaved {
 		if d.unsaved = false; t.dirs[d.id] == d {
 			t.rows.Put(key(dirRows, d.id[:]), d.encode())
@@ -160,28 +161,18 @@ func (t *Tree) Load(r *compact.Reader) {
 	t.duplicates = compact.ReadList(r, func(r *compact.Reader) Duplicate { return Duplicate{causal.ReadDot(r), causal.ReadDot(r)} })
 }
 
-// loadDirs places each directory after its parent, so that it need not look for a
-// cycle among all its ancestors.
 func (t *placing) loadDirs() {
 	var all []*dir
-	unplaced := map[*dir]bool{}
 	for k, value := range t.rows.Scan(string(dirRows), "") {
 		d := t.root
 		if id := DirID([]byte(k[1:])); id != d.id {
 			d = newDir(id)
-			t.dirs[id], all, unplaced[d] = d, append(all, d), true
+			t.dirs[id], all = d, append(all, d)
 		}
 		t.decodeDir(d, compact.NewReader(value))
 	}
 	for _, d := range all {
-		var line []*dir
-		for ; unplaced[d]; d, _ = t.wanted(d) {
-			delete(unplaced, d)
-			line = append(line, d)
-		}
-		for _, d := range slices.Backward(line) {
-			t.place(d)
-		}
+		t.place(d)
 	}
 }
 
@@ -196,12 +187,13 @@ func (d *dir) encode() []byte {
 
 func (t *placing) decodeDir(d *dir, r *compact.Reader) {
 	d.names = int(r.Uvarint())
+	var h heads
 	for _, dot := range compact.ReadList(r, causal.ReadDot) {
 		if v := t.Get(dot); v != nil {
-			d.heads = append(d.heads, v)
+			h = append(h, v)
 		}
 	}
-	if r.More() {
+	if d.setHeads(h); r.More() {
 		d.ghost = new(readMeta(r))
 	}
 }

@@ -13,6 +13,13 @@ type tally struct {
 	contested map[Link]bool
 	paused    bool // while the directories are loaded
 
+	// stale is set if keeping count has become dear, and is left to the next Settle. That
+	// is so in a directory that is not handy, or once merging has counted far more names
+	// than the folder has. missed has the names that have changed uncounted.
+	stale   bool
+	counted int
+	missed  map[*dir][]string
+
 	batching bool
 	// open has the crowded names that a batch has yet to count again.
 	open []openName
@@ -46,15 +53,55 @@ func (t *naming) countOpen() {
 }
 
 // Count returns the number of files and links, and how many are conflict copies.
-func (t *naming) Count() (files, copies int) { return t.tally.files, t.tally.copies }
+// They may be out until the Tree is Settled.
+func (t *naming) Count() (files, copies int) { return max(t.tally.files, 0), max(t.tally.copies, 0) }
 
 func (t *naming) countTree(g group, sign int) {
-	for _, name := range t.fileNames(g) {
-		t.count(g, name, sign)
+	for _, d := range g {
+		for _, name := range t.tally.missed[d] {
+			t.notify(g[:1], name)
+		}
+		delete(t.tally.missed, d)
 	}
-	for _, name := range g.dirNames(subsOf) {
-		t.countTree(g.sub(name), sign)
+	for name, some := range t.byName(g) {
+		t.count(some, name, sign)
+		if t.tally.counted += len(some); some.sub(name) != nil {
+			t.countTree(some.sub(name), sign)
+		}
 	}
+}
+
+func (t *naming) countAll() {
+	var tops []*dir
+	for _, d := range t.dirs {
+		if d.parent == nil {
+			tops = append(tops, d)
+		}
+	}
+	for _, d := range slices.SortedFunc(slices.Values(tops), byID) {
+		t.countTree(d.self[:], +1)
+	}
+}
+
+// recount counts afresh if the tally is stale, and returns how many names it has met.
+func (t *naming) recount() (names int) {
+	if t.tally.stale {
+		t.tally = tally{contested: map[Link]bool{}, missed: t.tally.missed}
+		t.countAll()
+		names, t.tally.counted, t.tally.missed = t.tally.counted, 0, nil
+	}
+	return names
+}
+
+// miss notes that what d holds under a name has changed, and has not been counted.
+func (t *naming) miss(d *dir, name string) {
+	if t.tally.stale = true; len(t.watchers) == 0 {
+		return
+	} else if t.tally.missed == nil {
+		t.tally.missed = map[*dir][]string{}
+	}
+	t.tally.missed[d] = append(t.tally.missed[d], name)
+	t.notify(d.self[:], name)
 }
 
 // count reports whether the name has copies.
@@ -109,8 +156,12 @@ func (t *naming) changing(d *dir, name string, change func()) {
 		change()
 		return
 	}
-	g := t.group(d)
-	if slices.ContainsFunc(t.tally.open, func(o openName) bool { return o.dir == g[0] && o.name == name }) {
+	g := t.handy(d)
+	if g == nil {
+		change()
+		t.miss(d, name)
+		return
+	} else if slices.ContainsFunc(t.tally.open, func(o openName) bool { return o.dir == g[0] && o.name == name }) {
 		change()
 		return
 	}
@@ -131,16 +182,27 @@ func (t *naming) changed(g group, name string, before []shownCopy) {
 // changingDir runs change, which lists or unlists d. If d has a twin, their
 // contents merge or part, and are counted afresh.
 func (t *naming) changingDir(d *dir, change func()) {
+	if t.tally.paused {
+		change()
+		return
+	}
 	t.countOpen() // Their groups may be about to change.
-	siblings := func() group { return t.group(d.parent).sub(d.name) }
+	parent := t.handy(d.parent)
+	if parent == nil || !t.narrow(parent, d.name) || t.crowdedIn(parent, d.name) {
+		change()
+		t.miss(d.parent, d.name)
+		return
+	}
 	recount := func(sign int) {
-		if t.countTree(siblings(), sign); !d.listed {
+		if t.countTree(parent.sub(d.name), sign); !d.listed {
 			t.countTree(d.self[:], sign)
 		}
 	}
-	twinned := !t.tally.paused && slices.ContainsFunc(siblings(), func(s *dir) bool { return s != d })
+	twinned := slices.ContainsFunc(parent.sub(d.name), func(s *dir) bool { return s != d })
 	if twinned && d.empty() && len(t.tally.contested) == 0 && !t.hasRows(key(nameRows, d.id[:])) {
 		twinned = false // nothing is counted differently
+	} else if twinned && (t.tally.stale || t.tally.counted > 4*(t.tally.files+len(t.dirs))+t.crowd*t.crowd) {
+		twinned, t.tally.stale = false, true
 	}
 	if twinned {
 		recount(-1)

@@ -28,6 +28,7 @@ type Hooks struct {
 func NewTree(rows *table.Table, hooks Hooks) *Tree {
 	t := new(Tree)
 	t.rows, t.hooks, t.now, t.root, t.tally.contested = rows, hooks, 1, newDir(DirID{}), map[Link]bool{}
+	t.crowd, t.lingering = MaxCrowd, map[causal.Dot]bool{}
 	t.dirs = map[DirID]*dir{{}: t.root}
 	return t
 }
@@ -179,6 +180,7 @@ func (t *records) makeStub(v *Version) {
 	if t.hooks.Expired != nil {
 		t.hooks.Expired(v)
 	}
+	t.miscounted = t.miscounted || t.lingering[v.Dot]
 	stub := *v
 	stub.Meta, stub.at = Meta{}, Link{}
 	t.Stubs.Add(v.Dot)

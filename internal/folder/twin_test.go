@@ -91,6 +91,9 @@ func naiveFiles(all []*Version) (view []string) {
 // along the way history expires and the Tree is saved and loaded.
 func replay(t *testing.T, rng *rand.Rand, all []Version) *Tree {
 	tree, added := newTree(), make([]bool, len(all))
+	if rng.IntN(2) == 0 {
+		tree.crowd = 1 + rng.IntN(2)
+	}
 	for _, step := range rng.Perm(2 * len(all)) {
 		if v := all[step/2]; !added[step/2] {
 			added[step/2] = true
@@ -115,6 +118,7 @@ func replay(t *testing.T, rng *rand.Rand, all []Version) *Tree {
 		}
 	}
 	tree.ShowOrphans(true)
+	tree.crowd = MaxCrowd
 	var want causal.Set
 	for _, v := range naiveHeads(all) {
 		want.Add(v.Dot)

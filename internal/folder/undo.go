@@ -34,6 +34,7 @@ type Undone struct {
 // report is sorted by path.
 func (p *Plan) Undo(device circle.DeviceID, since int64) []Undone {
 	t := p.t
+	t.Settle()
 	u := undo{Plan: p, suspect: suspect{device: device, since: since}}
 	kept := t.Shown.Union(t.Past)
 	for v := range t.Each(kept) {

@@ -235,7 +235,11 @@ func (t *naming) Path(v *Version) string {
 		at = v.at
 	} else if names := t.headsOf(v.File).names(); t.Shown.Has(v.Dot) && names != nil {
 		at = names[0]
-		for _, f := range t.named(t.group(t.dirs[at.Parent]), at.Name) {
+		g := t.handy(t.dirs[at.Parent])
+		if g == nil || t.crowdedIn(g, at.Name) {
+			return t.linkPath(at) // Naming the copies for each of a crowd would take too long.
+		}
+		for _, f := range t.named(g, at.Name) {
 			if slices.ContainsFunc(f.parts, func(p part) bool { return p.meta.File == v.File && p.meta.body() == v.body() }) {
 				at.Name = f.name
 			}

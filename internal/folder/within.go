@@ -9,7 +9,8 @@ type Object [16]byte
 func (m *Meta) Object() Object { return m.object().id }
 
 // Within reports whether the file or directory that m describes is one of some
-// objects, or lies under one by any name that it now has.
+// objects, or lies under one by any name that it now has. One that is in no handy
+// directory lies under the root alone.
 func (t *naming) Within(m *Meta, objects map[Object]bool) bool {
 	if len(objects) == 0 {
 		return false
@@ -17,8 +18,21 @@ func (t *naming) Within(m *Meta, objects map[Object]bool) bool {
 		return true
 	}
 	under := func(id DirID) bool {
-		for d := t.dirs[id]; d != nil; d = d.parent {
-			if slices.ContainsFunc(t.group(d), func(twin *dir) bool { return objects[Object(twin.id)] }) {
+		g := t.handy(t.dirs[id])
+		if g == nil {
+			return t.dirs[id] != nil && objects[Object{}]
+		}
+		line := []*dir{g[0]}
+		for d := g[0].parent; d != nil; d = d.parent {
+			line = append(line, d)
+		}
+		for _, d := range slices.Backward(line) {
+			if !d.listed {
+				g = d.self[:]
+			} else {
+				g = g.sub(d.name)
+			}
+			if slices.ContainsFunc(g, func(twin *dir) bool { return objects[Object(twin.id)] }) {
 				return true
 			}
 		}
@@ -27,7 +41,11 @@ func (t *naming) Within(m *Meta, objects map[Object]bool) bool {
 	if m.Kind == Dir {
 		return under(m.Dir)
 	}
-	return slices.ContainsFunc(t.headsOf(m.File).names(), func(l Link) bool { return under(l.Parent) })
+	names := m.Names()
+	if !t.isCrowded(key(fileRows, m.File[:])) {
+		names = t.NamesOf(m.File)
+	}
+	return slices.ContainsFunc(names, func(l Link) bool { return under(l.Parent) })
 }
 
 // Siblings returns the shown versions of m's file.

@@ -95,6 +95,7 @@ func (d *device) commit(drafts []Draft) {
 		}
 		d.receive(v)
 	}
+	d.Settle()
 }
 
 func (d *device) sign(draft Draft) Version {
@@ -126,6 +127,7 @@ func (d *device) tidy() bool {
 // reloaded returns the Tree that the next run would have.
 func reloaded(t *Tree) *Tree {
 	next := NewTree(t.rows, t.hooks)
+	next.crowd = t.crowd
 	next.Load(compact.NewReader(t.Save(nil)))
 	return next
 }
@@ -152,6 +154,7 @@ func (d *device) pull(from *device) {
 	for _, v := range from.log {
 		d.receive(v)
 	}
+	d.Settle()
 }
 
 // meet brings devices into step, lets them tidy up, and checks that they then agree.

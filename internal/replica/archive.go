@@ -176,6 +176,7 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	a.r.committer.advance(in.accepted[0].lane, in.before...)
 	a.r.snapshots.touch()
 	a.r.space.noteGrowth()
+	a.r.mender.noteBacklog()
 	if a.tree.HasChores() || len(a.tree.GiveUps) > 0 {
 		a.r.mender.soon()
 	}
@@ -318,6 +319,7 @@ func (a *archive) endVainWaits(all bool) {
 	default:
 		a.r.mender.later()
 	}
+	a.r.mender.noteBacklog()
 }
 
 // lose is called when some stored envelopes prove damaged. Their files stay

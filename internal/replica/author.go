@@ -88,7 +88,12 @@ func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) 
 	} else if err != nil {
 		return new(Receipt), err
 	}
-	return a.writeAll(p, drafts)
+	backlog := r.archive.tree.Backlog()
+	receipt, err := a.writeAll(p, drafts)
+	if r.archive.tree.Backlog() != backlog {
+		r.archive.tree.Settle() // A user sees their own change at once.
+	}
+	return receipt, err
 }
 
 // writeAll may let go of the lock, if the pen is for bulk.

@@ -19,6 +19,8 @@ type mender struct {
 	due alarm
 	// hopeful is set while something waits for a commit or for a peer's word.
 	hopeful bool
+	// restUntil is when the tree may next be settled: see settle.go.
+	restUntil time.Time
 }
 
 func (m *mender) soon()  { m.due.within(m.r, Mend, 0) }
@@ -49,7 +51,7 @@ func (m *mender) work() time.Time {
 	if !m.due.rung(r.cfg.Now()) {
 		return m.due.at
 	}
-	if r.puller.from == nil && !r.catchUp.partial {
+	if m.settle(); r.puller.from == nil && !r.catchUp.partial {
 		r.checkpoints.removeDoomed()
 	}
 	if a.endVainWaits(true); r.checkpoints.forgetDue && len(a.tree.GiveUps) == 0 {
@@ -75,6 +77,7 @@ func (m *mender) work() time.Time {
 	if store.IsFull(err) {
 		m.due.at = earliest(m.due.at, r.cfg.Now().Add(retryTime))
 	}
+	m.noteBacklog()
 	r.puller.review()
 	r.catchUp.review()
 	r.clock.signal(Progress)

@@ -35,6 +35,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 	old := &oldFolder{tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
 	old.tree.SetNow(r.cfg.Now().UnixNano())
 	old.tree.ShowOrphans(true)
+	defer old.tree.Settle()
 	walker := r.stock.Walker(nil)
 	if store.IsOldIndex(dir) {
 		index, err := format1.Read(r.cfg.Disk, dir, r.cfg.KEM)

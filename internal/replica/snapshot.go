@@ -63,7 +63,12 @@ func (s *snapshots) soon() { s.due.within(s.r, Snapshot, time.Second/4) }
 func (s *snapshots) work() (again time.Time) {
 	r := s.r
 	var due, idle bool
-	r.mu.Do(func() { due, idle = s.due.rung(r.cfg.Now()), r.archive.rows.Unsaved() <= maxUnsaved })
+	r.mu.Do(func() {
+		due, idle = s.due.rung(r.cfg.Now()), r.archive.rows.Unsaved() <= maxUnsaved
+		if due && !r.mender.settle() { // Saving would settle it.
+			due, s.due.at = false, r.mender.restUntil
+		}
+	})
 	err := cmp.Or(r.catchUp.saveFilled(), r.store.Chunks.Save(false))
 	if due && err == nil {
 		err = s.save(idle)
@@ -240,6 +245,7 @@ func (s *snapshots) load() (err error) {
 
 func (s *snapshots) finishLoad() {
 	r, a := s.r, &s.r.archive
+	a.tree.Settle()
 	frontier := a.log.Frontier.Dots()
 	if s.lost = s.lost.Minus(a.kept()).Minus(a.log.Covered()); len(s.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
 		r.catchUp.filled = false // There is no telling what they replaced.

@@ -32,12 +32,22 @@ func (n *node) say(to *node, fill func([]byte) []byte) error {
 
 // parcels fills a frame with versions that n signs, each on a chain of its own.
 func (n *node) parcels(notes protocol.Notes, versions ...forgery) func([]byte) []byte {
+	return n.parcelsAfter(nil, notes, versions...)
+}
+
+// parcelsAfter is parcels, but unless last is nil they follow that header, and it follows them.
+func (n *node) parcelsAfter(last *causal.Signed, notes protocol.Notes, versions ...forgery) func([]byte) []byte {
 	wrapper := must.Get(envelope.NewWrapper(n.Log(), n.cfg.Sign))
 	ids, envelopes := make([]folder.VersionID, len(versions)), make([]envelope.Envelope, len(versions))
 	for i, v := range versions {
 		v.Author, v.Nonce, v.Seq = n.self, [8]byte(random(8)), 1
+		if last != nil && last.Seq%causal.MaxSeq > 0 {
+			v.Nonce, v.Seq, v.Prev = last.Nonce, last.Seq+1, last.ID.Tag()
+		}
 		envelopes[i] = must.Get(envelope.Seal(n.cfg.Circle, &v.Signed, &v.Meta, content.Key{1}, rand.Reader))
-		ids[i] = v.ID
+		if ids[i] = v.ID; last != nil {
+			*last = v.Signed
+		}
 	}
 	envelope.Sign(n.cfg.Sign, ids, envelopes)
 	return func(b []byte) []byte {
@@ -218,15 +228,6 @@ func TestEvictionDoesNotWaitForTheEndOfAFrame(t *testing.T) {
 	<-evicted
 	if files := a.Status().Files; files > sent {
 		t.Errorf("all %d versions were entered before the eviction", sent)
-	}
-}
-
-func BenchmarkVersionsClaimingOneName(b *testing.B) {
-	for b.Loop() {
-		_, n := newWorld(b, "a", "thief")
-		n[0].w.isolate(n[1])
-		n[0].Watch(func(folder.DirID, string) {})
-		must.Get(0, n[1].say(n[0], n[1].parcels(protocol.Notes{}, crowd(2000)...)))
 	}
 }
 
