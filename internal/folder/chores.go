@@ -99,12 +99,19 @@ func (t *placing) noteRevival(d *dir) {
 func (t *placing) needsRevival(d *dir) bool {
 	if d.exists() || d.ghost == nil {
 		return false
-	} else if b := d.breaker(); b != nil && b.visible() {
+	}
+	b := t.brokenChild(d)
+	return b != nil && b.visible() || d.visible()
+}
+
+// brokenChild returns the directory that would be in d, had it not broken a cycle.
+func (t *placing) brokenChild(d *dir) *dir {
+	if b := d.breaker(); b != nil {
 		if parent, _ := t.wanted(b); parent == d {
-			return true
+			return b
 		}
 	}
-	return d.visible()
+	return nil
 }
 
 // HasChores reports whether Chores may return drafts. They wait for any backlog.
@@ -218,7 +225,7 @@ func Strikes(refs []causal.Ref) (drafts []Draft) {
 // Prune drops the deleted directories of which history has nothing left.
 func (t *placing) Prune() {
 	for _, d := range t.dirs {
-		for d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 &&
+		for d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 && t.brokenChild(d) == nil &&
 			!t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:])) {
 			parent := d.parent
 			t.detach(d)
