@@ -101,3 +101,30 @@ which is within this machine's noise, so the profile is the better evidence. The
 
 A folder with no rules skips the choice of a side. It takes the replica's lock up to four more times for a save, and each
 could wait behind an import.
+
+## Simulating the folder
+
+The simulator calls the replica directly, in one goroutine, so nothing in `files` was ever under its faults. It cannot call `files`: a move between
+the two sides waits for an fsync, an import starts goroutines, and a read waits for a peer, all by blocking.
+
+| Option | Verdict |
+|---|---|
+| Make `files` a state machine | Each call would become a set of steps, and the mount and the API would need the blocking form on top again. |
+| Random calls on real devices | Two such tests existed. They cannot cut the power inside a call, and a seed does not repeat. |
+| **One goroutine for each call, in a `testing/synctest` bubble** | Chosen: `test/foldersim`. The bubble says when the call is at rest, and the seed then picks a job or a power cut. Time is fake. |
+
+The bubble needs a `testing.T`, so this is a test and no part of `lockbox-lab sim`. It does not count a wait for a mutex as rest, so a device has one call at a time, and
+publishing is one of the calls. Races between calls stay with `TestWritesSurviveBeingPublished`.
+
+The model is a map from paths to saves. Each call must do to a device's listing what it does to the map. A save that the rules have always matched may show on no
+other device, one that was durable may not be lost, and in the end all show the same. Its first 600 schedules, of 150 steps each, found five faults that the older tests had not:
+
+| Fault | Cause | Now |
+|---|---|---|
+| **After a power cut, ignored files were sent.** | The two sides commit apart. The files had reached the disk, and the rules saved just before them had not. | Rules are first used once they are durable: one wait for each change of rules. |
+| Ignored files were missing from listings, or showed under `lost-ID` with another directory's. | A private directory had a shared one's id, but a crash had taken its attribute or its place. | The id alone makes it follow. One with no place is never published. |
+| A user moved what was left of a deleted directory, and it jumped back. | It still mirrored the directory, which a later save revived. | The move revives the directory at the new name. To an ignored name it gives `EXDEV`, and `mv` copies. |
+| A rename inside such a directory was made, and reported as failed. | It tried to publish under a parent that was gone. | It does not. |
+| Files that no rule matched stayed ignored until the next start. | Nothing looked again when their directory came back. | It does. |
+
+A save that a power cut has torn is listed for a moment after the start, without its bytes. The model excuses that, as it was never called saved.

@@ -1,6 +1,8 @@
 package files
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"maps"
@@ -24,6 +26,10 @@ const asideMark = ".ignored-here-"
 type slot struct {
 	dir  folder.DirID
 	name string
+}
+
+func (a slot) compare(b slot) int {
+	return cmp.Or(bytes.Compare(a.dir[:], b.dir[:]), strings.Compare(a.name, b.name))
 }
 
 // mender keeps the private side in step with the shared one:
@@ -130,7 +136,7 @@ func (m *mender) catchUpLocked() {
 	m.pending.Store(false)
 	m.notes.Unlock()
 	defer func() { m.hasOrphans.Store(len(m.orphans) > 0) }()
-	for _, at := range slices.AppendSeq(m.revived(), maps.Keys(slots)) {
+	for _, at := range slices.SortedFunc(slices.Values(slices.AppendSeq(m.revived(), maps.Keys(slots))), slot.compare) {
 		if err := m.mend(at); err != nil {
 			m.publisher.later(retryDelay) // which mends everything first
 		}
@@ -144,6 +150,7 @@ func (m *mender) revived() (slots []slot) {
 			for at, ids := range m.orphans {
 				if t.Lists(ids[0]) || t.Lists(ids[1]) {
 					slots = append(slots, at)
+					m.publisher.later(rulesSettle) // It may be back without its rules.
 				}
 			}
 		})
@@ -216,11 +223,16 @@ func (m *mender) mendIn(dir *Entry) error {
 
 // belongs returns where the directory that e mirrors is, or "" if there is none.
 func (t trees) belongs(e *Entry) string {
-	if id, ok := mirrored(e); ok && e.IsDir() {
-		for _, id := range []folder.DirID{id, e.Dir} { // It may have mirrored another at first.
-			if at, shown, _ := t.shared.DirPath(id); shown {
-				return at
-			}
+	if !e.IsDir() {
+		return ""
+	}
+	ids := []folder.DirID{e.Dir} // It may have mirrored another at first, or a crash may have taken its attribute.
+	if id, ok := mirrored(e); ok {
+		ids = []folder.DirID{id, e.Dir}
+	}
+	for _, id := range ids {
+		if at, shown, _ := t.shared.DirPath(id); shown {
+			return at
 		}
 	}
 	return ""

@@ -82,7 +82,9 @@ func (m *move) rename(ctx context.Context, opts RenameOptions) (Result, error) {
 	case opts.NoReplace && exists(old):
 		return Result{}, syscall.EEXIST
 	case from.IsDir():
-		if err := m.checkDir(); err != nil {
+		if _, mirror := mirrored(from); mirror && on == private {
+			return m.moveRemnant(opts)
+		} else if err := m.checkDir(); err != nil {
 			return Result{}, err
 		}
 	case old.IsDir():
@@ -91,14 +93,33 @@ func (m *move) rename(ctx context.Context, opts RenameOptions) (Result, error) {
 		on == shared && m.dst.holder() == private:
 		return m.cross(ctx, opts)
 	}
-	res, err := m.on(on, func(p *folder.Plan, in *folder.DirID) error {
-		opts.To = in
-		return p.Rename(m.from, m.to, opts)
-	})
+	res, err := m.within(on, opts)
 	if err == nil && on == shared && !from.IsDir() && m.l.forPrograms {
 		m.vacancies.add(m.src.path, m.shared.Now())
 	}
 	return res, err
+}
+
+// moveRemnant moves the mirror of a deleted directory, and brings the directory back
+// there. Otherwise the mirror would return to it, were it revived in its old place. Where
+// nothing may be shared, programs copy the files as they would between disks.
+func (m *move) moveRemnant(opts RenameOptions) (Result, error) {
+	if m.inIgnoredDir(m.dst.path) || m.rulesIn(parentOf(m.dst.path)).match(m.dst.path, true) {
+		return Result{}, syscall.EXDEV
+	} else if err := m.checkDir(); err != nil {
+		return Result{}, err
+	} else if err := m.makeWay(shared, m.src.path); err != nil {
+		return Result{}, err
+	}
+	m.publisher.later(rulesSettle)
+	return m.within(shared, opts)
+}
+
+func (m *move) within(on side, opts RenameOptions) (Result, error) {
+	return m.on(on, func(p *folder.Plan, in *folder.DirID) error {
+		opts.To = in
+		return p.Rename(m.from, m.to, opts)
+	})
 }
 
 // checkDir refuses what neither side could see is wrong with moving a directory.

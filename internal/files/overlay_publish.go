@@ -112,14 +112,18 @@ func (p *publisher) publish(ctx context.Context, dir string) (res Result, err er
 	p.running.Lock()
 	defer p.running.Unlock()
 	defer p.rounds.Add(1)
-	if err = p.publishDir(ctx, dir, p.rulesIn(parentOf(dir)), &res); err != nil {
+	if s, _ := p.find(folder.DirID{}, parentOf(dir)); !s.shared.IsDir() { // Another device has deleted it.
+		return res, nil
+	} else if err = p.publishDir(ctx, dir, p.rulesIn(parentOf(dir)), &res); err != nil {
 		p.later(retryDelay)
 	}
 	return res, err
 }
 
+// keep reports whether a private entry stays so. A directory with no version has lost its
+// place to a power cut, and with that the rules above it.
 func (r rules) keep(e *Entry) bool {
-	return isAside(e.Name) || e.ConflictOf != "" || r.match(e.Path, e.IsDir())
+	return isAside(e.Name) || e.Version == nil || e.ConflictOf != "" || r.match(e.Path, e.IsDir())
 }
 
 func (p *publisher) publishDir(ctx context.Context, dir string, r rules, res *Result) error {

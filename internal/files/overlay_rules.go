@@ -3,18 +3,19 @@ package files
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/git-pkgs/gitignore"
 
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
+	"lockbox/internal/replica"
 )
 
 // RulesName is the name of a file that says what to ignore in and below its directory.
@@ -23,6 +24,8 @@ const RulesName = ".lockboxignore"
 const (
 	maxRulesSize = 1 << 20
 	cachedRules  = 64
+	// diskPatience bounds the wait for new rules to be durable, which a full disk could make endless.
+	diskPatience = 10 * time.Second
 )
 
 // rules are those in force in one directory.
@@ -42,7 +45,7 @@ func (r rules) match(name string, isDir bool) bool {
 	return r.unread || r.matcher != nil && r.matcher.MatchPath(name, isDir)
 }
 
-// rulesCache has matchers by the places and sums of the files that they were made from.
+// rulesCache has matchers by the places and versions of the files that they were made from.
 type rulesCache struct {
 	mu sync.Mutex
 	of map[string]*gitignore.Matcher
@@ -66,6 +69,8 @@ func (c *rulesCache) put(key string, m *gitignore.Matcher) {
 // rulesIn returns the rules for the entries of a directory, which need not exist.
 func (o *Overlay) rulesIn(dir string) (r rules) {
 	var found []Entry
+	var versions []*folder.Version
+	var saved *replica.Receipt
 	var key strings.Builder
 	lease := o.shared.Lease(lane.Urgent)
 	err := o.shared.View(func(t *folder.Tree) {
@@ -79,13 +84,17 @@ func (o *Overlay) rulesIn(dir string) (r rules) {
 			if e, _ := t.At(at.Dir).Lookup(RulesName); e.Kind == folder.File {
 				e.Path = dir
 				found = append(found, e)
-				fmt.Fprintf(&key, "%s\x00%x", dir, e.Content.Sum)
+				key.WriteString(dir + "\x00" + string(e.ID[:]))
 			}
 		}
 		if r.matcher = o.rules.get(key.String()); r.matcher == nil {
 			for i := range found {
 				lease.Pin(found[i].Content)
+				if o.shared.Has(found[i].Version) {
+					versions = append(versions, found[i].Version)
+				}
 			}
+			saved = o.shared.ReceiptFor(versions...)
 		}
 	})
 	if err != nil || found == nil || r.matcher != nil {
@@ -101,7 +110,11 @@ func (o *Overlay) rulesIn(dir string) (r rules) {
 		r.matcher.AddPatterns(text, found[i].Path)
 		r.unread = r.unread || err != nil
 	}
-	if r.unread {
+	// The two sides reach the disk apart. If a power cut kept a file and took its rules,
+	// the next start would publish it.
+	brief, cancel := context.WithTimeout(context.Background(), diskPatience)
+	defer cancel()
+	if _, err := o.shared.Wait(brief, saved, replica.Saved); r.unread || err != nil {
 		o.publisher.later(retryDelay)
 	} else {
 		o.rules.put(key.String(), r.matcher)

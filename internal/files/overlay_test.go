@@ -185,6 +185,31 @@ func TestIgnoredFilesFollowTheirDirectory(t *testing.T) {
 	a.shows()
 }
 
+func TestIgnoredFilesOfADeletedDirectoryStayWhereTheyAreMoved(t *testing.T) {
+	a, b := pair(t, "*.o\nout/\n")
+	for _, dir := range []string{"p", "q", "r"} {
+		a.put(dir+"/x.c", "")
+		a.put(dir+"/out/x.o", dir)
+	}
+	a.put("r/"+files.RulesName, "log\n")
+	a.put("r/log", "")
+	agree(a, b)
+	for _, dir := range []string{"p", "q", "r"} {
+		b.must(b.Remove(t.Context(), dir, true))
+	}
+	agree(a, b)
+	a.mv("p/out", "p/kept")
+	if _, err := a.Rename(t.Context(), "q", "out", files.RenameOptions{}); !errors.Is(err, syscall.EXDEV) {
+		t.Errorf("moving it to an ignored name gave %v", err)
+	}
+	a.mv("q", "moved")
+	agree(a, b)
+	b.put("q/new", "")
+	b.put("r/new", "")
+	agree(a, b)
+	a.shows("moved/", "!moved/out/", "!moved/out/x.o=q", "!p/", "!p/kept/", "!p/kept/x.o=p", "q/", "q/new=", "r/", "r/log=", "r/new=", "!r/out/", "!r/out/x.o=r")
+}
+
 func TestLinksStayOnOneSide(t *testing.T) {
 	a, _ := pair(t, "*.o\n")
 	a.put("a.o", "1")

@@ -1,0 +1,346 @@
+package foldersim
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lockbox/internal/files"
+	"lockbox/internal/folder"
+	"lockbox/internal/replica"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first schedule")
+	seeds     = flag.Uint64("seeds", 16, "how many to run")
+)
+
+func TestSchedules(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := &schedule{world: newWorld(t, seed), ctx: t.Context(), rules: map[token][]string{}, saves: map[token]*save{}, vacated: map[string]bool{}, last: 100}
+				s.run()
+			})
+		})
+	}
+}
+
+// A schedule makes random calls on the devices, among random frames and faults. No frame
+// moves during a call, so the model knows what the call saw.
+type schedule struct {
+	*world
+	ctx   context.Context
+	last  token
+	rules map[token][]string
+	saves map[token]*save
+	// vacated has the paths that files were moved from. An editor that saves so keeps its file shared.
+	vacated map[string]bool
+}
+
+// A save is what is owed to one token.
+type save struct {
+	by *device
+	// secret says that the rules have matched it at each moment when it could be published.
+	secret bool
+	// durable says that a wait for the disk has returned, and replaced that some call was
+	// made on it that removes it.
+	durable, replaced bool
+}
+
+func (s *schedule) run() {
+	defer func() {
+		for _, d := range s.devices {
+			s.cutPower(d)
+		}
+	}()
+	s.settle()
+	for range 150 {
+		switch d, dice := s.devices[s.IntN(len(s.devices))], s.IntN(100); {
+		case dice < 3:
+			s.note("%s is cut off", d.name)
+			s.isolate(d)
+		case dice < 5:
+			s.release(s.look(d))
+			s.cutPower(d)
+			s.restart(d)
+		case dice < 15:
+			s.note("all connect")
+			s.connectAll()
+		case dice < 20:
+			s.note("all settle")
+			s.settle()
+		default:
+			s.act(d)
+		}
+		for range s.IntN(3) * s.IntN(30) {
+			s.step()
+		}
+	}
+	s.finish()
+}
+
+func (s *schedule) settle() {
+	s.connectAll()
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
+		s.step()
+	}
+}
+
+// restart checks that a power cut has not left a secret without its rules.
+func (s *schedule) restart(d *device) {
+	for s.start(d); s.doJob(d); {
+	}
+	v := s.look(d)
+	for name, e := range v {
+		if matched, unsure := v.matches(name, s.rules); e.token != 0 && s.saves[e.token].secret && !s.saves[e.token].replaced && !matched && !unsure && !strings.HasPrefix(name, "lost-") {
+			s.fail("no rule matches %s any more in %v", name, v)
+		}
+	}
+}
+
+// look lists a device, and checks that it has no secret but its own, and shares none.
+// It returns nil if the device is catching up.
+func (s *schedule) look(d *device) view {
+	v := view{}
+	err := d.Folder().ForPrograms().Walk(s.ctx, "", true, func(e files.Entry, p files.Presence) error {
+		v[e.Path] = entry{token(e.Size()), e.Ignored, !p.Local}
+		if x := s.saves[token(e.Size())]; x != nil && x.secret && (!e.Ignored || x.by != d) {
+			s.fail("%s shows %s (%d), which is %s's secret", d.name, e.Path, e.Size(), x.by.name)
+		}
+		return nil
+	})
+	if errors.Is(err, replica.ErrCatchingUp) {
+		return nil
+	}
+	s.check(err)
+	return v
+}
+
+func pick[T any](s *schedule, from ...T) T { return from[s.IntN(len(from))] }
+
+// name is often one that the device has.
+func (s *schedule) name(v view) string {
+	have := slices.DeleteFunc(slices.Sorted(maps.Keys(v)), func(name string) bool {
+		return path.Base(name) == files.RulesName || madeUp(name)
+	})
+	if len(have) > 0 && s.IntN(2) == 0 {
+		return pick(s, have...)
+	}
+	return pick(s, "", "", "a/", "b/", "x/", "a/x/", "a/b/") + pick(s, "a", "b", "x", "f.o", "g.o", "f.c")
+}
+
+func (s *schedule) text(t token) string {
+	text := strings.Join(s.rules[t], "\n") + "\n#"
+	return text + strings.Repeat(fmt.Sprint(t), int(t))[:int(t)-len(text)]
+}
+
+func (s *schedule) newToken(d *device, name string) token {
+	if s.last++; path.Base(name) == files.RulesName {
+		s.rules[s.last] = pick(s, []string{"*.o"}, []string{"*.o", "x"}, []string{"x/"}, []string{"*.o", "x/"}, []string{})
+	}
+	s.saves[s.last] = &save{by: d}
+	return s.last
+}
+
+// An action is a call, and what the model makes of it.
+type action struct {
+	about string
+	call  func() (files.Result, error)
+	after view
+	ok    bool
+	// made are its saves, by path, and moved where it has put what was there already.
+	made        map[string]token
+	from, moved string
+}
+
+func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
+	a.after, a.made = maps.Clone(before), map[string]token{}
+	p, q, kind := s.name(before), s.name(before), pick(s, "put", "put", "put", "rules", "mkdir", "mv", "mv", "mv", "rm", "rm -r", "import", "publish")
+	switch kind {
+	case "rules":
+		p = pick(s, "", "", "a/", "b/", "a/x/") + files.RulesName
+		fallthrough
+	case "put":
+		t := s.newToken(d, p)
+		a.ok, a.made[p], q = a.after.put(p, t), t, fmt.Sprint(t, s.rules[t])
+		a.call = func() (files.Result, error) { return f.Put(s.ctx, p, strings.NewReader(s.text(t)), files.PutOptions{}) }
+	case "mkdir":
+		a.ok, a.call = a.after.mkdir(p), func() (files.Result, error) { return f.Mkdir(s.ctx, p, files.Attrs{}, false) }
+	case "mv":
+		s.vacated[p] = true
+		a.ok, a.from, a.moved, a.call = a.after.rename(p, q), p, q, func() (files.Result, error) { return f.Rename(s.ctx, p, q, files.RenameOptions{}) }
+	case "rm", "rm -r":
+		a.ok, a.call = a.after.remove(p, kind == "rm -r"), func() (files.Result, error) { return f.Remove(s.ctx, p, kind == "rm -r") }
+	case "import":
+		if p = pick(s, "a", "b", "a/b"); maps.Clone(before).put(p+"/x/f.c", 1) && !before.isDir(p+"/f.o") {
+			names := []string{p + "/f.o", p + "/x/f.c", p + "/" + files.RulesName}
+			for _, name := range names {
+				a.made[name] = s.newToken(d, name)
+				a.ok = a.after.put(name, a.made[name])
+			}
+			q, a.call = fmt.Sprint(a.made, s.rules[s.last]), func() (files.Result, error) { return s.importLate(f, names, a.made) }
+			break
+		}
+		fallthrough
+	default:
+		kind, a.ok, a.call = "publish", true, func() (files.Result, error) { return files.Result{}, d.Publish(s.ctx) }
+	}
+	a.about = fmt.Sprint(kind, " ", p, " ", q)
+	return a
+}
+
+func (s *schedule) importLate(f *files.Folder, names []string, made map[string]token) (files.Result, error) {
+	spool := files.NewSpool(s.ctx, f)
+	defer spool.Close()
+	for _, name := range names {
+		if err := spool.Add(files.Item{Path: name, Kind: folder.File, Body: strings.NewReader(s.text(made[name]))}); err != nil {
+			return files.Result{}, err
+		}
+	}
+	return f.Import(s.ctx, spool.Items())
+}
+
+// act makes one call, during which the power may fail.
+func (s *schedule) act(d *device) {
+	before, f, by := s.look(d), d.Folder(), "a command"
+	if before == nil {
+		return
+	} else if s.IntN(2) == 0 {
+		f, by = f.ForPrograms(), "a program"
+	}
+	a, waits, cut := s.choose(d, f, before), s.IntN(2) == 0, false
+	s.note("%s, %s: %s", d.name, by, a.about)
+	s.release(before)
+	err := s.call(func() error {
+		res, err := a.call()
+		if err == nil && waits {
+			_, err = f.Wait(s.ctx, res, replica.Saved, 0)
+		}
+		return err
+	}, func() {
+		if !cut && s.IntN(60) == 0 {
+			cut = true
+			s.cutPower(d)
+		} else if cut || !s.doJob(d) {
+			time.Sleep(tick)
+		}
+	})
+	if a.ok && !errors.Is(err, syscall.EXDEV) {
+		s.owe(before, &a, waits && err == nil)
+	}
+	if s.note("  gave %v", err); cut {
+		s.restart(d)
+	} else if after := s.look(d); after != nil && !errors.Is(err, replica.ErrCatchingUp) {
+		s.compare(before, after, &a, err)
+	}
+}
+
+// release ends the secrecy of the ignored files that no rule matches.
+func (s *schedule) release(v view) {
+	for name, e := range v {
+		if matched, _ := v.matches(name, s.rules); e.token != 0 && !matched {
+			s.saves[e.token].secret = false
+		}
+	}
+}
+
+// owe notes what a call has done to the promises, whether or not it got to its end.
+func (s *schedule) owe(before view, a *action, durable bool) {
+	left := slices.Collect(maps.Values(a.after.tokens()))
+	for _, e := range before {
+		if e.token != 0 && !slices.Contains(left, e.token) {
+			s.saves[e.token].replaced = true
+		}
+	}
+	for name, t := range a.made {
+		_, existed := before[name]
+		matched, unsure := a.after.matches(name, s.rules)
+		if s.saves[t].durable = durable; !existed && matched && !unsure && !s.vacated[name] && path.Base(name) != files.RulesName && !a.after.hasMadeUpNames() {
+			s.saves[t].secret = true
+		}
+	}
+	if old, ok := before[a.moved]; ok && !old.ignored && old.token != 0 {
+		s.saves[a.after[a.moved].token].secret = false // It is shared, as what it replaces was.
+	}
+	s.release(a.after)
+	if len(a.made) > 1 { // An import may get no further than its rules.
+		midway := maps.Clone(before)
+		for name, t := range a.made {
+			if path.Base(name) == files.RulesName {
+				midway.put(name, t)
+			}
+		}
+		s.release(midway)
+	}
+}
+
+func (s *schedule) compare(before, after view, a *action, err error) {
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(a.after))) {
+		// A deleted directory stays only for the sake of the ignored files in it.
+		if _, stays := after[name]; !stays && a.after[name].ignored && a.after.isDir(name) && !a.after.hasChildren(name) {
+			delete(a.after, name)
+		}
+	}
+	if before.hasTorn() || before.hasMadeUpNames() || after.hasMadeUpNames() || errors.Is(err, syscall.EXDEV) && before[a.from].ignored && maps.Equal(before, after) {
+		return
+	} else if (err == nil) != a.ok || !maps.Equal(after.tokens(), a.after.tokens()) {
+		s.fail("from %v\nthe call gave %v and %v\nwant success %t and %v", before, err, after, a.ok, a.after.tokens())
+	}
+	for name := range a.made {
+		old, existed := before[name]
+		if matched, unsure := after.matches(name, s.rules); a.ok && after[name].ignored && (existed && !old.ignored || !existed && !matched && !unsure && !after[path.Dir(name)].ignored) {
+			s.fail("%s is ignored in %v", name, after)
+		}
+	}
+}
+
+// finish has the devices meet, and checks all that is owed.
+func (s *schedule) finish() {
+	for range 3 {
+		for _, d := range s.devices {
+			s.settle()
+			s.release(s.look(d))
+			s.check(s.call(func() error { return d.Folder().Sync(s.ctx, replica.All, time.Minute) }, s.step))
+		}
+	}
+	s.settle()
+	found, first := map[token]bool{}, s.look(s.devices[0])
+	for _, d := range s.devices {
+		v := s.look(d)
+		if v == nil || !maps.Equal(v.shared(), first.shared()) {
+			s.fail("%s has %v\nand the first %v", d.name, v, first)
+		}
+		for name, e := range v {
+			if e.token == 0 {
+				continue
+			}
+			found[e.token] = true
+			if matched, _ := v.matches(name, s.rules); e.ignored && !matched && !v[path.Dir(name)].ignored && !madeUp(name) {
+				s.fail("%s keeps %s to itself in %v", d.name, name, v)
+			}
+			file, err := d.Folder().Open(s.ctx, name)
+			s.check(err)
+			text, err := io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
+			if s.check(errors.Join(err, file.Close())); string(text) != s.text(e.token) {
+				s.fail("%s has the wrong bytes in %s", d.name, name)
+			}
+		}
+	}
+	for t, x := range s.saves {
+		if x.durable && !x.replaced && !found[t] {
+			s.fail("%s's save %d is lost, from %v", x.by.name, t, first)
+		}
+	}
+}
