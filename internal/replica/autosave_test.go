@@ -63,6 +63,28 @@ func autosave(n *node, saves int, save func(*node, int, []byte)) {
 	}
 }
 
+// checkpointNow has a checkpoint made, however few headers it lets the devices forget.
+func (n *node) checkpointNow() {
+	n.checkpoints.wanted = true
+	n.mender.soon()
+	n.w.run(10 * time.Second)
+}
+
+// outliveHistory lets all history expire, and then has a device propose a checkpoint.
+func (w *world) outliveHistory(proposer *node) {
+	w.now = w.now.Add(folder.DefaultAge + upkeepPeriod)
+	w.run(2 * quietTime)
+	proposer.checkpointNow()
+}
+
+// wantAtMost bounds the versions that the device keeps, bare headers included.
+func (n *node) wantAtMost(versions int) {
+	n.w.t.Helper()
+	if got := n.archive.kept().Len(); got > versions {
+		n.w.t.Errorf("%s keeps %d versions, %d of them bare headers, and not at most %d", n.name, got, n.archive.tree.Stubs.Len(), versions)
+	}
+}
+
 func TestAutosaveLeavesLittleBehind(t *testing.T) {
 	const saves = 600
 	for name, save := range editors {
@@ -77,6 +99,7 @@ func TestAutosaveLeavesLittleBehind(t *testing.T) {
 			w.isolate(away)
 			autosave(a, saves, save)
 			w.connectAll()
+			a.checkpointNow()
 			for _, restart := range []bool{false, true} {
 				for _, n := range nodes {
 					if restart {
@@ -88,16 +111,15 @@ func TestAutosaveLeavesLittleBehind(t *testing.T) {
 					n.wantFile("f", fmt.Append(nil, saves-1))
 					n.wantNames(1)
 					// Any of the laptop's saves may be its owner's last, so the others guard them.
-					guarded := 0
-					if n != a {
-						guarded = saves * map[bool]int{true: 2, false: 1}[name == "move it aside"]
-					}
-					if got := n.archive.bodies().Len(); got > saves/5+guarded || n.archive.tree.Stubs.Len() > minNeedless+got {
-						t.Errorf("%s: %d versions and %d stubs are kept after %d saves", n.name, got, n.archive.tree.Stubs.Len(), saves)
-					}
+					// One that was moved aside is a version under each name, and a deletion.
+					n.wantAtMost(saves/5 + btoi(n != a)*saves*(1+2*btoi(name == "move it aside")))
 				}
 			}
 			b.wantLevel(b.Barrier(Saved), Saved, true)
+			w.outliveHistory(a)
+			for _, n := range nodes {
+				n.wantAtMost(1)
+			}
 		})
 	}
 }

@@ -225,6 +225,13 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 			t.Errorf("%d bodies, %d headers and %d bytes are kept", node.archive.bodies().Len(), node.archive.kept().Len(), size)
 		}
 	}
+	// Only the guard, and headers that wait for the next checkpoint, may go beyond 600.
+	n[0].checkpointNow()
+	n[0].wantAtMost(600)
+	n[1].wantAtMost(600 + guarded)
+	w.outliveHistory(n[0])
+	n[0].wantAtMost(1)
+	n[1].wantAtMost(1)
 }
 
 // mayLeave is the test that Leave makes.
