@@ -61,3 +61,10 @@ has kept the autosave, as an ordinary step.
 - A device that missed a dropped link may, in an undo, bring back a file that was renamed before the theft.
 - An altered client could arrange its own links in a cycle, so that a restart undoes its own deletions. This was reasoned
   out and not tried.
+
+## A process id that is used again
+
+A sighting named its program by process id, and outlives it. A later `mv` with that id inherited it, and so made a needless conflict copy, or replaced a version that its
+shell had never read. A build wraps 32,768 ids in seconds, and every reboot starts them again. The id now carries ten bits of the process's start time, in the bits that Linux leaves free.
+The inode of a pidfd would be exact, but only from Linux 6.9. `/proc/PID/stat` has the start time everywhere, yet waits for an exec that may be waiting for the mount. So a close, which an exec
+makes, does not read it, and any other request gives up after half a second.

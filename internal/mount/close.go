@@ -16,7 +16,7 @@ func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := o.handle(in.Fh)
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	if !h.written || !h.endsSave(o.seen.programOf(in.Pid)) {
+	if !h.written || !h.endsSave(o.seen.closerOf(in.Pid)) {
 		return fuse.OK
 	}
 	err := o.saver.saveLocked(h.file)
@@ -27,12 +27,12 @@ func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 // endsSave reports whether the file is whole when a program closes its copy of h.
 // It is not when a child that the writer starts does, nor when one of several
 // programs that write to it in turn does. Any doubt is settled by Release.
-func (h *handle) endsSave(closer program) bool {
+func (h *handle) endsSave(closer life) bool {
 	writer := cmp.Or(h.writer, h.by)
-	if closer[0] == writer[0] {
-		return closer[0] == h.by[0] || h.file.changes.onlyAppends() || h.by.exited()
+	if closer.is(writer[0]) {
+		return closer.is(h.by[0]) || h.file.changes.onlyAppends() || h.by.exited()
 	}
-	return closer[0] == h.by[0] && writer.exited()
+	return closer.is(h.by[0]) && writer.exited()
 }
 
 func (o *opener) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {

@@ -127,7 +127,7 @@ func (o *opened) put(name nameHash, sightings []sighting) {
 func (o *opened) add(name nameHash, s sighting) {
 	excess := len(o.last[name]) - maxSightings
 	o.put(name, append(slices.DeleteFunc(o.last[name], func(old sighting) bool {
-		if old.by[0] == s.by[0] || (old.by[1] == s.by[1] || excess >= 0) && old.by.exited() {
+		if old.by[0].is(s.by[0]) || (old.by[1].is(s.by[1]) || excess >= 0) && old.by.exited() {
 			excess--
 			return true
 		}
@@ -170,7 +170,7 @@ func (o *opened) record(name nameHash, s sighting) {
 	b = append(binary.BigEndian.AppendUint32(b, s.place.Seq), s.sum[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(s.size)), s.day)
 	for _, id := range s.by {
-		b = binary.BigEndian.AppendUint32(b, id)
+		b = binary.BigEndian.AppendUint32(b, uint32(id))
 	}
 	o.pending = o.aead.Seal(slices.Grow(o.pending, recordSize), nil, b, nil) // Seal alone would copy them all
 }
@@ -180,7 +180,7 @@ func parseSighting(b []byte) (nameHash, sighting) {
 	v := version{place, [16]byte(b[36:]), int64(binary.BigEndian.Uint64(b[52:]))}
 	s := sighting{version: v, day: binary.BigEndian.Uint32(b[60:])}
 	for i := range s.by {
-		s.by[i] = binary.BigEndian.Uint32(b[64+4*i:])
+		s.by[i] = life(binary.BigEndian.Uint32(b[64+4*i:]))
 	}
 	return nameHash(b), s
 }

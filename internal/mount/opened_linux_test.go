@@ -81,7 +81,7 @@ func TestOpenedStaysSmallAndSealed(t *testing.T) {
 
 func TestOpenedKeepsWhatARunningProgramSaw(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
-	loadOpened(t, home, 1, testNow).set(at, sighting{numbered(1), dayOf(testNow), program{uint32(os.Getpid())}})
+	loadOpened(t, home, 1, testNow).set(at, sighting{numbered(1), dayOf(testNow), program{life(os.Getpid())}})
 	if _, ok := loadOpened(t, home, 1, testNow+int64(365*24*time.Hour)).get(at); !ok {
 		t.Error("it was forgotten after a year")
 	}
@@ -130,5 +130,19 @@ func BenchmarkOpenedRewrite(b *testing.B) {
 		if err := o.rewrite(); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestAProgramInheritsNothingFromOneThatHadItsID(t *testing.T) {
+	var ps programs
+	self := ps.of(uint32(os.Getpid()))
+	if self[0].id() != uint32(os.Getpid()) || self[0]>>idBits == 0 || self != new(programs).of(uint32(os.Getpid())) {
+		t.Fatalf("this process is %x", self)
+	}
+	shell, other := lifeOf(7, 1), lifeOf(8, 1)
+	mv, earlier := program{lifeOf(100, 2), shell}, program{lifeOf(100, 1), other}
+	read := []sighting{{version: numbered(1), by: program{lifeOf(99, 1), shell}}, {version: numbered(2), by: earlier}}
+	if got := mv.knows(read).version; got != numbered(1) {
+		t.Errorf("mv saves from %v, which its shell never read", got)
 	}
 }

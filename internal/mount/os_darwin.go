@@ -56,6 +56,14 @@ func describeProcess(id uint32) process {
 	return process{id: id, parent: uint32(info.Eproc.Ppid)}
 }
 
+func findLife(id uint32) life {
+	info, err := unix.SysctlKinfoProc("kern.proc.pid", int(id))
+	if err != nil {
+		return life(id)
+	}
+	return lifeOf(id, uint64(info.Proc.P_starttime.Nano()/1e6))
+}
+
 // echo does nothing here. See the one for Linux.
 type echo struct{}
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -99,4 +100,26 @@ func describeProcess(thread uint32) (p process) {
 	}
 	in := func(state string) bool { return bytes.Contains(status, []byte("\nState:\t"+state)) }
 	return process{number("Tgid"), number("PPid"), number("NSpgid"), number("NSsid"), in("T"), in("R") || in("D")}
+}
+
+// findLife has to read stat. So it gives up on a process that is in the middle of an exec.
+func findLife(id uint32) life {
+	const startField = 19 // after the name
+	found := make(chan life, 1)
+	go func() {
+		stat, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(id), 10) + "/stat")
+		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+		if len(fields) <= startField {
+			found <- life(id)
+			return
+		}
+		started, _ := strconv.ParseUint(string(fields[startField]), 10, 64)
+		found <- lifeOf(id, started)
+	}()
+	select {
+	case l := <-found:
+		return l
+	case <-time.After(time.Second / 2):
+		return life(id)
+	}
 }

@@ -9,9 +9,26 @@ import (
 	"time"
 )
 
-// A program is a process id followed by those of its nearest ancestors. It is
-// zero for a process that this one cannot see.
-type program [6]uint32
+// A program is a process followed by its nearest ancestors. It is zero for a process
+// that this one cannot see.
+type program [6]life
+
+// A life is a process id and, in the bits that no id uses, a digest of when the process
+// started. That tells it from another that has had its id. The digest is zero if not known.
+type life uint32
+
+const idBits = 22
+
+func lifeOf(id uint32, started uint64) life {
+	const digests = 1<<(32-idBits) - 1
+	return life(id) | life(1+started%digests)<<idBits
+}
+
+func (l life) id() uint32 { return uint32(l) & (1<<idBits - 1) }
+
+func (l life) is(other life) bool {
+	return l == other || l.id() == other.id() && (l>>idBits == 0 || other>>idBits == 0)
+}
 
 // process is what the system says of a thread's process.
 type process struct {
@@ -23,24 +40,46 @@ type process struct {
 // as a request does, so answers are kept, for less time than an id takes to be reused.
 type programs struct {
 	known map[uint32]process
+	lives map[uint32]life
 	// ended is the last one found to have exited. rm -r asks about it for each file.
-	ended uint32
+	ended life
 	since time.Time
 }
 
-func (ps *programs) of(thread uint32) (p program) {
+func (ps *programs) process(thread uint32) process {
 	if now := time.Now(); now.Sub(ps.since) > time.Second {
-		*ps = programs{known: map[uint32]process{}, since: now}
+		*ps = programs{known: map[uint32]process{}, lives: map[uint32]life{}, since: now}
 	}
+	found, ok := ps.known[thread]
+	if !ok {
+		found = describeProcess(thread)
+		ps.known[thread] = found
+	}
+	return found
+}
+
+func (ps *programs) of(thread uint32) (p program) {
 	for i := 0; i < len(p) && thread != 0; i++ {
-		found, ok := ps.known[thread]
-		if !ok {
-			found = describeProcess(thread)
-			ps.known[thread] = found
+		found := ps.process(thread)
+		if p[i], thread = ps.lives[found.id], found.parent; p[i] == 0 && found.id != 0 {
+			p[i] = findLife(found.id)
+			ps.lives[found.id] = p[i]
 		}
-		p[i], thread = found.id, found.parent
 	}
 	return p
+}
+
+func (s *seen) programOf(thread uint32) program {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.programs.of(thread)
+}
+
+// closerOf is programOf for a close, which may be part of an exec. It gives only the id.
+func (s *seen) closerOf(thread uint32) life {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return life(s.programs.process(thread).id)
 }
 
 // exited is p.exited, for a caller that has just used of.
@@ -52,14 +91,8 @@ func (ps *programs) exited(p program) bool {
 	return true
 }
 
-func (s *seen) programOf(thread uint32) program {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.programs.of(thread)
-}
-
 func (p program) exited() bool {
-	return p[0] == 0 || errors.Is(syscall.Kill(int(p[0]), 0), syscall.ESRCH)
+	return p[0] == 0 || errors.Is(syscall.Kill(int(p[0].id()), 0), syscall.ESRCH)
 }
 
 // knows picks, from a name's sightings, the one that p's save would be made from.
@@ -71,11 +104,11 @@ func (p program) knows(sightings []sighting) sighting {
 		if id == 0 {
 			break
 		}
-		if i := slices.IndexFunc(sightings, func(s sighting) bool { return s.by[0] == id }); i >= 0 {
+		if i := slices.IndexFunc(sightings, func(s sighting) bool { return s.by[0].is(id) }); i >= 0 {
 			return sightings[i]
 		}
 		for _, s := range slices.Backward(sightings) {
-			if slices.Contains(s.by[:], id) {
+			if slices.ContainsFunc(s.by[:], id.is) {
 				return s
 			}
 		}

@@ -139,7 +139,7 @@ func (s *seen) leave(by program, n *node, e *folder.Entry) (unseen bool) {
 		d.unseen = new(*e)
 	}
 	for _, other := range s.opened.all(at) {
-		if other.by[0] != by[0] && !s.programs.exited(other.by) {
+		if !other.by[0].is(by[0]) && !s.programs.exited(other.by) {
 			d.readers = append(d.readers, other)
 		}
 	}

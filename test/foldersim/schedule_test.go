@@ -12,12 +12,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/replica"
+	"lockbox/test/bubble"
 )
 
 var (
@@ -29,7 +29,7 @@ func TestSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s := &schedule{world: newWorld(t, seed), ctx: t.Context(), rules: map[token][]string{}, saves: map[token]*save{}, vacated: map[string]bool{}, last: 100}
 				s.run()
 			})
