@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -122,11 +123,13 @@ func (p *pauser) resume() {
 // still running, and so may have yet to hear of its child's stop.
 func (p *pauser) continueAbove() bool {
 	p.above = slices.DeleteFunc(p.above, func(id uint32) bool {
+		// One that is only asking after its children is shown as asleep, but waits on nothing.
+		waitsOn, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id))
 		parent := describeProcess(id)
 		if parent.stopped {
 			_ = unix.Kill(int(id), unix.SIGCONT) // fails if it has been killed
 		}
-		return !parent.running
+		return !parent.running && string(waitsOn) != "0"
 	})
 	return len(p.above) > 0
 }
