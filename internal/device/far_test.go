@@ -11,11 +11,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lockbox/internal/files"
 	"lockbox/internal/replica"
+	"lockbox/test/bubble"
 	"lockbox/test/wan"
 )
 
@@ -34,7 +34,7 @@ func farAddr(i int) netip.AddrPort {
 
 // farApart runs test on a circle whose paths have carried nothing but greetings.
 func farApart(t *testing.T, devices int, shape wan.Shape, test func(*farCircle)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &farCircle{}
 		c.Reshape(shape)
 		c.Passes = func(_ []byte, from, to netip.AddrPort) bool {
