@@ -50,4 +50,9 @@ History goes through the fence too. Dropping it freely would be simpler, but a c
   only as reports came. A cache that got the reports first, and then declined the content, kept the old file. One schedule in 2,500 found it.
 - **Large fetches could fill the disk with their halves**, since each checked for room alone. Each now reserves its own.
 
+- **A writer outran the dropping.** The day's test failed in 5 runs of 70 with a full disk. A trace of the free space showed the cache four times over its
+  size for half a second with nothing leaving, and then two photos of 2.5 MB took what readers had left of the margin. A larger margin would only move the
+  limit: copying 60 MB to a 40 MB disk failed outright. Writers now wait at half the margin while a drop, a collection or a handover is under way.
+  A drop that was called off because its file had been opened also counted as a refusal, and stopped all drops for up to 4 s. It no longer does.
+
 The edit and the halves were found by reading the code, and the first three faults by tests on real processes or while making those pass.

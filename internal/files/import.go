@@ -124,7 +124,7 @@ func (im *importer) add(item Item) error {
 	}
 	if im.open == nil {
 		im.slots <- struct{}{}
-		im.open = &batch{bodies: bodyBuffers.Get(), lease: im.l.r.Lease(lane.Bulk), items: make([]pending, 0, batchItems)}
+		im.open = &batch{bodies: bodyBuffers.Get(), lease: im.l.r.Lease(lane.Bulk).Until(im.ctx), items: make([]pending, 0, batchItems)}
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}

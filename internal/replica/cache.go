@@ -38,13 +38,16 @@ type cache struct {
 	usedBytes int64
 	// stuck is set if the last look found nothing that should and could go.
 	stuck bool
+	// changes counts the calls of soon. barrenAt is its value at the start of the last
+	// look, if that found the disk short of room and began no drop.
+	changes, barrenAt int
 }
 
 func (c *cache) on() bool { return c.r.cfg.CacheSize > 0 }
 
 // soon is called whenever what is needed, or what is here, may have changed.
 func (c *cache) soon() {
-	if c.on() || len(c.r.pins.unsorted) > 0 {
+	if c.changes++; c.on() || len(c.r.pins.unsorted) > 0 {
 		c.due.within(c.r, Cache, reviewDelay)
 	}
 }
@@ -227,7 +230,8 @@ type tenant struct {
 
 // trim starts to drop what the cache has no room for. It lets go of the lock meanwhile.
 func (c *cache) trim() {
-	r, tree := c.r, c.r.archive.tree
+	r, tree, changes := c.r, c.r.archive.tree, c.changes
+	c.barrenAt = -1
 	held := r.book.Content.Intersect(r.archive.bodies())
 	spare := held.Minus(c.needed(held))
 	fresh := spare.Minus(c.counted)
@@ -266,6 +270,9 @@ func (c *cache) trim() {
 	}
 	if r.fence.raise(victims); excess > 0 && len(open.Intersect(vouched)) > 0 {
 		c.due.at = earliest(c.due.at, r.cfg.Now().Add(retryTime)) // They may be closed by then.
+	}
+	if shortfall > 0 && len(r.fence.leaving) == 0 && !r.space.urged {
+		c.barrenAt = changes
 	}
 }
 

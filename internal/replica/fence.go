@@ -90,8 +90,8 @@ func (n *fence) settle() {
 		return
 	}
 	var gone causal.Set
-	open := r.leases.open()
-	for v := range r.archive.tree.Each(n.twice(n.leaving, func(f *flow) causal.Set { return f.yes })) {
+	open, granted := r.leases.open(), n.twice(n.leaving, func(f *flow) causal.Set { return f.yes })
+	for v := range r.archive.tree.Each(granted) {
 		if !r.pins.covers(v) && !open.Has(v.Dot) {
 			gone.Add(v.Dot)
 			addSize(&r.space.garbage, v.Content.Size)
@@ -112,20 +112,25 @@ func (n *fence) settle() {
 	for _, f := range flows {
 		f.questionDue, f.awaited, f.yes = nil, 0, nil
 	}
-	if n.until = (time.Time{}); len(n.leaving) == 0 {
-		n.retreats = 0
-		return
+	kept := n.leaving
+	if granted.Includes(kept) { // Any that are left have been opened or pinned meanwhile.
+		n.until, n.retreats = time.Time{}, 0
+	} else {
+		n.retreat()
 	}
+	n.leaving = nil
+	for v := range r.archive.tree.Each(kept) {
+		r.wants.consider(v, nil)
+	}
+}
+
+func (n *fence) retreat() {
+	r := n.r
 	var chance [1]byte
 	_, _ = io.ReadFull(r.cfg.Rand, chance[:]) // At worst the next try collides too.
 	n.until = r.cfg.Now().Add(retreatTime << n.retreats / 256 * time.Duration(1+int(chance[0])))
 	n.retreats = min(n.retreats+1, maxRetreats)
 	r.cache.due.at = earliest(r.cache.due.at, n.until)
-	kept := n.leaving
-	n.leaving = nil
-	for v := range r.archive.tree.Each(kept) {
-		r.wants.consider(v, nil)
-	}
 }
 
 // answer reads back what the peers have asked about. It lets go of the lock meanwhile.

@@ -54,6 +54,7 @@ func (l *Lease) Replica() *Replica { return l.r }
 
 // Put implements content.Store.
 func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
+	l.awaitRoomToWrite()
 	on := l.lane
 	if l.put.Add(int64(len(sealed))) > fetch.Small+fetch.Small/16 {
 		on = lane.Bulk
@@ -80,6 +81,7 @@ type batch struct {
 }
 
 func (b *batch) Put(id content.ChunkID, sealed []byte) error {
+	b.awaitRoomToWrite()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.size += len(sealed); b.err == nil {

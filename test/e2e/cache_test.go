@@ -172,6 +172,29 @@ func TestASmallDiskReadsAFileThatIsLargerThanItself(t *testing.T) {
 	}
 }
 
+// The peers are slower than the writer, so without waiting it would fill the disk.
+func TestASmallDiskWritesMoreThanItHolds(t *testing.T) {
+	t.Parallel()
+	w := proctest.NewIsolated(t)
+	a, c := w.Circle("a", "b")[0], w.Node("small")
+	c.LimitDisk(40 * megabyte)
+	c.Join(a)
+	c.Up("--cache-size", "16MiB", "--upload-limit", "40MB")
+	c.Await("has both peers", func(s api.Status) bool { return s.State == "member" && s.PeersOnline == 2 })
+	c.Run("sync", "--wait=all", patient)
+	source := w.MakeTree("photos", 30, 2*megabyte)
+	locally(c, "put", source, "as a tree")
+	for i := range 30 {
+		c.Save(fmt.Sprint("singly/", i), proctest.Random(2*megabyte))
+	}
+	c.Run("sync", "--wait=all", patient)
+	wantTree(t, a.Tree("as a tree"), w.ReadTree(source))
+
+	// What cannot be dropped still fills it.
+	a.Stop()
+	wantFailure(t, c.Try(nil, "put", w.MakeTree("more", 30, 2*megabyte), "more", "--wait=saved"), 1, "no space")
+}
+
 func TestWhatOnlyOneDeviceHoldsIsNamed(t *testing.T) {
 	w, a, b := pair(t)
 	b.Stop()
