@@ -130,7 +130,7 @@ func (t *Tree) noteEcho(v *Version) {
 			t.chores.Add(v.Dot)
 		}
 	}
-	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), row); by.Dot != (causal.Dot{}) && !by.echo && !t.givesUp(by.Dot) {
+	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), row); by.Dot != (causal.Dot{}) && !by.echo && !t.GivesUp(by.Dot) {
 		t.endEchoes(original, by)
 	}
 }

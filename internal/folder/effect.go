@@ -52,7 +52,7 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 // takeEffect replaces what v replaces, and what the waiting ones among those do
 // in turn. v enters the view, unless it is a strike or has been replaced by gone.
 func (t *Tree) takeEffect(v *Version, gone *Removal) {
-	t.inVain = t.inVain || t.movesWait && v.covering
+	t.inVain = t.inVain || t.movesWait && v.hiding
 	var victims []removed
 	taken := map[causal.Dot]bool{}
 	take := func(old, by *Version) {

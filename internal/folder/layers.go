@@ -24,7 +24,7 @@ type records struct {
 	rows  *table.Table
 	hooks Hooks
 	now   int64
-	// inVain is set if some version may wait though it covers nothing, and movesWait if a
+	// inVain is set if some version may wait though it hides nothing, and movesWait if a
 	// move may be among those that wait.
 	inVain, movesWait bool
 	crowd             int // MaxCrowd, but for tests

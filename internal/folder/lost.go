@@ -19,7 +19,11 @@ func GiveUps(refs []causal.Ref) []Draft {
 	return drafts
 }
 
-func (t *records) givesUp(d causal.Dot) bool {
+// GivesUp reports whether the version at a dot is a strike that gives others up.
+func (t *records) GivesUp(d causal.Dot) bool {
+	if !t.Strikes.Has(d) {
+		return false
+	}
 	v := t.Get(d)
 	return v != nil && v.GivesUp
 }
@@ -38,7 +42,7 @@ func (t *records) noteReplacer(old *Version, by causal.Dot) {
 // A loss works out which versions are lost. usable reports whether the content of a
 // version exists.
 type loss struct {
-	t      *records
+	t      *lineage
 	usable func(*Version) bool
 	lost   map[causal.Dot]bool
 }
@@ -46,36 +50,57 @@ type loss struct {
 func (l *loss) whole(v *Version) bool { return v.Kind != Stub && l.usable(v) }
 
 // isLost reports whether the version at a dot has left nothing: it gives another up,
-// or has no content and is uncovered.
+// or has no content and was replaced in vain.
 func (l *loss) isLost(d causal.Dot) bool {
 	if lost, known := l.lost[d]; known {
 		return lost
 	}
 	l.lost[d] = false // A thief's cut and carrier can replace each other.
 	v := l.t.Get(d)
-	l.lost[d] = v != nil && (v.GivesUp || !v.Strike && v.went != 0 && !l.whole(v) && l.uncovered(v))
+	l.lost[d] = v != nil && (v.GivesUp || !v.Strike && v.went != 0 && !l.whole(v) && l.replacedInVain(v))
 	return l.lost[d]
 }
 
-// uncovered reports whether all that has replaced v is lost. A checkpoint only
-// repeats what some version has done, so it does not count.
-func (l *loss) uncovered(v *Version) bool {
-	stands := func(d causal.Dot) bool { return d != causal.Dot{} && !l.isLost(d) }
-	return !stands(v.by.Dot) && !slices.ContainsFunc(v.alsoBy, stands)
+// replacedInVain reports whether all that has replaced v is lost. If a checkpoint says
+// that v is replaced, then one of the versions under it did so, and must be among those.
+func (l *loss) replacedInVain(v *Version) bool {
+	explained := !l.t.forgotten(v.Dot)
+	for _, d := range append([]causal.Dot{v.by.Dot}, v.alsoBy...) {
+		if d == (causal.Dot{}) {
+			continue
+		} else if !l.isLost(d) {
+			return false
+		}
+		explained = explained || l.t.hooks.Covered != nil && l.t.hooks.Covered(d)
+	}
+	return explained
+}
+
+// echoes returns the usable echoes of a version that only lost versions have ended, or
+// will end as they are given up.
+func (l *loss) echoes(original causal.Ref) []*Version {
+	return slices.DeleteFunc(l.t.versionsUnder(echoPrefix(original)), func(e *Version) bool {
+		enders, over := l.t.enders(e)
+		struck := over && e.by.Deleted && e.alsoBy == nil
+		return !l.whole(e) || !l.t.Shown.Has(e.Dot) && !struck || slices.ContainsFunc(enders, func(by Removal) bool { return !l.isLost(by.Dot) })
+	})
 }
 
 // Fallback returns the usable versions that are to be saved again if v is lost, or if v
 // is a strike that gives others up.
 func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Version) {
-	l := loss{&t.records, usable, map[causal.Dot]bool{v.Dot: true}}
+	l := loss{&t.lineage, usable, map[causal.Dot]bool{v.Dot: true}}
 	seen, gap := map[causal.Dot]bool{}, false
 	for work := []*Version{v}; len(work) > 0; work = work[1:] {
 		gap = gap || work[0].carried() != nil
 		for _, ref := range work[0].Replaces {
-			switch old := t.Named(ref); {
+			switch old, echoes := t.Named(ref), l.echoes(ref); {
+			case seen[ref.Dot]:
+			case len(echoes) > 0:
+				seen[ref.Dot], found = true, append(found, echoes...)
 			case old == nil:
 				gap = true
-			case seen[ref.Dot] || old.Strike || !l.uncovered(old):
+			case old.Strike || !l.replacedInVain(old):
 			case l.whole(old):
 				seen[ref.Dot], found = true, append(found, old)
 			default:

@@ -16,6 +16,8 @@ type Hooks struct {
 	DeviceName func(circle.DeviceID) string
 	// Forgotten reports whether a checkpoint says that a version is replaced.
 	Forgotten func(causal.Dot) bool
+	// Covered reports whether a checkpoint speaks for a version, as current or as replaced.
+	Covered func(causal.Dot) bool
 	// Shown is called with each version that enters the view.
 	Shown func(*Version)
 	// Retired is called with each version that becomes past.
@@ -144,6 +146,9 @@ func (t *Tree) Withdraw(v *Version) {
 	for _, ref := range v.Replaces {
 		if b := t.rows.Get(expectedKey(ref)); b != nil && readRemoval(compact.NewReader(b)).Dot == v.Dot {
 			t.rows.Delete(expectedKey(ref))
+		} else if old := t.Named(ref); old != nil && t.Shown.Has(ref.Dot) {
+			old.Superseded = false
+			t.Update(old)
 		}
 	}
 	t.retire(v, v.link(), Removal{}, nil)

@@ -159,8 +159,8 @@ type Version struct {
 	// Superseded says that a version which replaces it has been admitted.
 	Superseded bool
 
-	// covering is set on a waiting version that will replace content held here.
-	covering bool
+	// hiding is set on a waiting version that will replace content held here.
+	hiding bool
 	// vouched is set on a carrier that a second device has written too.
 	vouched    bool
 	came, went int64 // local times of taking effect and of being replaced
@@ -185,6 +185,9 @@ type Removal struct {
 
 // ReplacedBy returns the dot of the version that replaced v, if that is known.
 func (v *Version) ReplacedBy() causal.Dot { return v.by.Dot }
+
+// AlsoReplacedBy returns some of the others that have replaced v.
+func (v *Version) AlsoReplacedBy() []causal.Dot { return v.alsoBy }
 
 // removal describes v as what replaces a version, which is old if it is here.
 func (v *Version) removal(ref causal.Ref, old *Version) Removal {
@@ -224,7 +227,7 @@ func readDevice(r *compact.Reader) circle.DeviceID {
 func (v *Version) encode() []byte {
 	b := causal.AppendHeader(make([]byte, 0, 320+len(v.Name)), &v.Header)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, v.Order), uint64(v.Segment))
-	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.covering, v.vouched, v.alsoBy != nil), v.came)
+	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.hiding, v.vouched, v.alsoBy != nil), v.came)
 	if b = binary.AppendVarint(b, v.went); v.went != 0 {
 		b = appendRemoval(appendLink(b, v.at), v.by)
 	}
@@ -242,7 +245,7 @@ func decodeVersion(d causal.Dot, b []byte) *Version {
 	causal.ReadHeader(r, d, &v.Header)
 	v.Order, v.Segment = r.Uvarint(), uint32(r.Uvarint())
 	var also bool
-	r.Flags(&v.Superseded, &v.covering, &v.vouched, &also)
+	r.Flags(&v.Superseded, &v.hiding, &v.vouched, &also)
 	if v.came, v.went = r.Varint(), r.Varint(); v.went != 0 {
 		v.at, v.by = readLink(r), readRemoval(r)
 	}

@@ -11,7 +11,7 @@ func everywhere(causal.Dot) bool { return true }
 // await gives d a version whose content has not come.
 func (d *device) await(v Version) {
 	d.has[v.ID] = true
-	d.Add(&v, !d.Covers(&v, everywhere))
+	d.Add(&v, !d.Hides(&v, everywhere))
 	if !d.Waiting.Has(v.Dot) {
 		d.Fatal("the version does not wait")
 	}
@@ -30,9 +30,9 @@ func TestEditWaitsNoLongerThanWhatItWouldHide(t *testing.T) {
 	b.await(a.log[len(a.log)-1])
 	b.do(func(p *Plan) error { return p.Remove("f", false) })
 	if !b.MayWaitInVain() {
-		t.Fatal("the tree has not noticed that the edit covers nothing")
+		t.Fatal("the tree has not noticed that the edit hides nothing")
 	}
-	b.ShowUncovering(everywhere)
+	b.EndVainWaits(b.id, everywhere)
 	b.wantText("f", "new")
 }
 

@@ -56,7 +56,11 @@ func (a *archive) hooks() folder.Hooks {
 			device, _ := r.log.Device(id)
 			return device.Name
 		},
-		Forgotten: func(d causal.Dot) bool { return a.log.Dead().Has(d) && !r.checkpoints.disputed.Has(d) },
+		Forgotten: func(d causal.Dot) bool {
+			c := &r.checkpoints
+			return a.log.Dead().Has(d) && !c.disputed.Has(d) && (!r.snapshots.replaying || !c.doomed.Has(d))
+		},
+		Covered: func(d causal.Dot) bool { return a.log.Covered().Has(d) },
 		Shown: func(v *folder.Version) {
 			r.pins.shown(v)
 			r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v})
@@ -261,7 +265,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		a.unproven.Add(d)
 		r.mender.later()
 	}
-	a.tree.Add(v, proven || x.Refill || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Covers(v, r.committer.has) && !x.own)
+	a.tree.Add(v, proven || x.Refill || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Hides(v, r.committer.has) && !x.own)
 	a.strandIfUnexplained(v)
 	if a.noteOtherBranches(v); whole && (v.Strike || !a.tree.Stubs.Has(d)) {
 		r.committer.hold(v, commit)
@@ -315,7 +319,7 @@ func (a *archive) endVainWaits(all bool) {
 	switch {
 	case !a.tree.MayWaitInVain() || a.r.snapshots.replaying:
 	case all || a.tree.Waiting.Len() <= step:
-		a.tree.Batch(func() { a.tree.ShowUncovering(a.r.committer.has) })
+		a.tree.Batch(func() { a.tree.EndVainWaits(a.r.self, a.r.committer.has) })
 	default:
 		a.r.mender.later()
 	}

@@ -135,6 +135,9 @@ func (t *attic) knows(v *folder.Version) bool {
 	if ours != nil && ours.ID == v.ID && a.live(v.Dot) {
 		t.r.wants.requeue(causal.SetOf(v.Dot).Minus(t.r.book.Content)) // Its content may be nowhere else.
 	}
+	if ours != nil && a.tree.Stubs.Has(v.Dot) && a.tree.GivesUp(ours.ReplacedBy()) && ours.AlsoReplacedBy() == nil {
+		return false // Only its header ever came, and history has let go of that.
+	}
 	return ours != nil && ours.ID == v.ID || ours == nil && a.log.Covered().Has(v.Dot)
 }
 

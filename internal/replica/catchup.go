@@ -213,9 +213,11 @@ func (c *catchUp) expectsEdits() bool {
 
 func (c *catchUp) hearPeers() {
 	r, a := c.r, &c.r.archive
-	witnessed := false
+	// A supplier is a witness that has all the headers under the checkpoints.
+	witnessed, supplied := false, false
 	for f := range r.peers.flows() {
 		if f.caughtUp() {
+			supplied = supplied || c.partial && f.whole && f.report.Headers.Includes(a.log.Covered())
 			if c.met, witnessed = true, witnessed || f.whole; !slices.Contains(c.asked, f.session.peer) {
 				c.asked = append(c.asked, f.session.peer)
 			}
@@ -225,7 +227,7 @@ func (c *catchUp) hearPeers() {
 		}
 	}
 	everyone := c.askedEveryone()
-	if c.partial && (witnessed || everyone || len(a.missing) == 0) {
+	if c.partial && ((supplied || everyone) && r.puller.from == nil || len(a.missing) == 0) {
 		c.partial = false
 		r.checkpoints.spareDoomed()
 		r.mender.soon()

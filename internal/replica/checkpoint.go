@@ -37,9 +37,7 @@ type checkpoints struct {
 	gap       time.Duration
 	// forgetDue is set when some stubs may be covered.
 	forgetDue bool
-	// disputed has the versions that checkpoints are wrong about, until what says them
-	// again is durable. It is in the checkpoints' file, so no crash makes them believed.
-	disputed causal.Set
+	exceptions
 
 	// writing is held from choosing what the file will hold until the log has it. It
 	// comes before the replica's lock.
@@ -137,10 +135,12 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 	if list == nil {
 		return true
 	}
+	e := exceptions{c.disputed.Union(c.wouldDispute(k)), r.archive.doomed()}
 	if !c.checkable(k) {
 		r.author.endChains() // now, or a save made during the write could be one that k denies
+		e.doomed = e.doomed.Union(r.archive.tree.Shown.Intersect(k.Dead()))
 	}
-	err := c.write(list, c.disputed.Union(c.wouldDispute(k)))
+	err := c.write(list, e)
 	if r.health.diskError(err); err != nil || r.health.err != nil {
 		return false
 	}
@@ -228,13 +228,29 @@ func (a *archive) forkedOf(among causal.Set) (dots causal.Set) {
 	return dots
 }
 
+// lacksListed reports whether a checkpoint lists a version of which nothing is here.
+func (c *checkpoints) lacksListed() bool {
+	a := &c.r.archive
+	lacking := a.missing.Minus(a.kept())
+	return len(lacking.Minus(a.tree.Expected(lacking))) > 0
+}
+
+// resume is called after a replay, which may have ended half-way through taking on a
+// checkpoint.
+func (c *checkpoints) resume() {
+	if r := c.r; len(r.archive.doomed()) > 0 && c.lacksListed() {
+		r.catchUp.partial = true
+	} else if !r.catchUp.partial {
+		c.removeDoomed()
+	}
+}
+
 // spareDoomed is called when peers have sent what they can of all that the checkpoints
 // list. If some of it is lost, any doomed version may be the last one left of its file.
 // So they are said again, at the risk of a needless conflict copy or an undone deletion.
 func (c *checkpoints) spareDoomed() {
 	a := &c.r.archive
-	lost := a.missing.Minus(a.kept())
-	if len(lost.Minus(a.tree.Expected(lost))) == 0 {
+	if !c.lacksListed() {
 		return
 	}
 	for v := range a.tree.Each(a.doomed()) {

@@ -1,17 +1,10 @@
 package replica
 
 import (
-	"errors"
-	"io/fs"
-	"path"
 	"slices"
 
 	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/compact"
-	"lockbox/internal/disk"
 	"lockbox/internal/lane"
-	"lockbox/internal/store"
 )
 
 // checkable reports whether the device has every header that k covers. Like the next
@@ -90,50 +83,8 @@ func (c *checkpoints) closeDisputes() error {
 	}
 	err := unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
 	if err == nil {
-		err = c.write(r.archive.log.Checkpoints(), nil)
+		err = c.write(r.archive.log.Checkpoints(), exceptions{doomed: c.doomed})
 	}
 	r.health.diskError(err)
 	return err
-}
-
-func checkpointsName(dir string) string { return path.Join(dir, "checkpoints") }
-
-// write replaces the file. The caller holds c.writing, and the lock, which it lets go of
-// meanwhile.
-func (c *checkpoints) write(list []*causal.Checkpoint, disputed causal.Set) error {
-	r := c.r
-	err := unlocked(r, func() error {
-		var data []byte
-		twice := func(record []byte) { data = append(append(data, record...), record...) }
-		for _, k := range list {
-			twice(store.AppendRecord(nil, store.KindCheckpoint, k.Append))
-		}
-		if len(disputed) > 0 {
-			twice(store.AppendRecord(nil, store.KindDisputed, func(b []byte) []byte { return causal.AppendSet(b, disputed) }))
-		}
-		return disk.WriteFile(r.cfg.Disk, checkpointsName(store.IndexDir(r.cfg.Tenure)), data)
-	})
-	if err == nil {
-		c.disputed = disputed
-	}
-	return err
-}
-
-// readCheckpoints skips any that is damaged in both its copies. Peers send it again.
-func readCheckpoints(fsys disk.FS, dir string, id circle.ID) (list []*causal.Checkpoint, disputed causal.Set, err error) {
-	data, err := disk.ReadFile(fsys, checkpointsName(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, nil
-	}
-	var last []byte
-	for record := range store.Records(data) {
-		if record.Kind == store.KindDisputed {
-			disputed = causal.ReadSet(compact.NewReader(record.Payload))
-		} else if slices.Equal(record.Payload, last) {
-			continue
-		} else if k, err := causal.ParseCheckpoint(id, record.Payload); err == nil {
-			list, last = append(list, k), record.Payload
-		}
-	}
-	return list, disputed, err
 }

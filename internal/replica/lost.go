@@ -14,11 +14,11 @@ const abandonDelay = 3 * time.Second
 
 // The rounds after which a version is given up. A device on which it waits goes first,
 // since that has what it would replace. The last of several saves over one file goes
-// before the others, since it covers them.
+// before the others, since it takes them along.
 const (
-	waitingRounds = 2
-	shownRounds   = 4
-	coveredRounds = 6
+	waitingRounds    = 2
+	shownRounds      = 4
+	supersededRounds = 6
 )
 
 // losses gives up the saves whose content no member has, nor two ever had: their author
@@ -44,7 +44,7 @@ func (l *losses) doubtful() causal.Set {
 // abandon asks the members about the doubtful versions, and in the end gives them up.
 func (l *losses) abandon() error {
 	r, a, m := l.r, &l.r.archive, &l.r.mender
-	doubtful := l.doubtful().Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Union(l.damagedHistory()).Union(l.outrun())
+	doubtful := l.doubtful().Union(a.missing.Minus(a.kept())).Union(r.snapshots.lost).Union(l.damagedHistory()).Union(l.emptyMoves())
 	none, _ := r.book.Count(doubtful.Minus(r.committer.undurable()))
 	flows := slices.Collect(r.peers.flows())
 	if len(none) == 0 || len(flows) < len(r.book.Peers) {
@@ -54,7 +54,7 @@ func (l *losses) abandon() error {
 	if m.hopeful = true; r.wants.checking() {
 		m.later()
 		return nil
-	} else if slices.ContainsFunc(flows, func(f *flow) bool { return f.pong < l.ping || !f.whole }) {
+	} else if slices.ContainsFunc(flows, func(f *flow) bool { return !f.reported() || f.pong < l.ping || !f.whole || f.session.patching() }) || l.patching() {
 		return nil
 	} else if next := l.roundAt.Add(abandonDelay); r.cfg.Now().Before(next) && len(flows) > 0 {
 		m.due.at = earliest(m.due.at, next)
@@ -68,7 +68,7 @@ func (l *losses) abandon() error {
 	} else if len(flows) == 0 {
 		err = l.giveUp(true, true)
 	} else if l.rounds >= waitingRounds {
-		err = l.giveUp(l.rounds >= shownRounds, l.rounds >= coveredRounds)
+		err = l.giveUp(l.rounds >= shownRounds, l.rounds >= supersededRounds)
 	}
 	l.rounds++
 	l.ping, l.roundAt = r.peers.ping(), r.cfg.Now()
@@ -78,6 +78,18 @@ func (l *losses) abandon() error {
 		m.soon()
 	}
 	return err
+}
+
+// patching reports whether a save of this device's lacks only room. It has changed part of
+// a file that is elsewhere, so every chunk exists though no member has them all.
+func (l *losses) patching() bool {
+	r := l.r
+	for v := range r.archive.tree.Each(r.archive.unproven.Intersect(r.wants.unfit)) {
+		if v.Author == r.self {
+			return true
+		}
+	}
+	return false
 }
 
 // forsaken returns the current versions whose content no member has, once all are in
@@ -107,9 +119,9 @@ func (l *losses) damagedHistory() causal.Set {
 	return r.wants.damaged.Intersect(r.archive.tree.Past).Minus(r.archive.missing)
 }
 
-// outrun returns the moves and touches whose bytes nobody has, though their files have
+// emptyMoves returns the moves and touches whose bytes nobody has, though their files have
 // others. They would count as unsynced for good.
-func (l *losses) outrun() (dots causal.Set) {
+func (l *losses) emptyMoves() (dots causal.Set) {
 	tree := l.r.archive.tree
 	none, _ := l.r.book.Count(tree.Shown.Minus(tree.Files).Minus(l.r.committer.undurable()))
 	for v := range tree.Each(none) {
@@ -121,7 +133,7 @@ func (l *losses) outrun() (dots causal.Set) {
 }
 
 // giveUp may let go of the lock.
-func (l *losses) giveUp(shownToo, coveredToo bool) error {
+func (l *losses) giveUp(shownToo, supersededToo bool) error {
 	r, a, tree, dots := l.r, &l.r.archive, l.r.archive.tree, l.suspects
 	if len(r.book.Peers) > 0 {
 		a.missing.RemoveAll(dots.Minus(a.kept()))
@@ -141,15 +153,18 @@ func (l *losses) giveUp(shownToo, coveredToo bool) error {
 	if err := r.mender.write(rebased); err != nil {
 		return err
 	}
-	for d := range dots.Intersect(l.doubtful()).All() {
-		v := tree.Get(d)
-		if v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) {
-			continue
-		} else if v.Superseded && !coveredToo || tree.Shown.Has(d) && !shownToo {
-			continue
+	for left := dots.Intersect(l.doubtful()); len(left) > 0; r.mu.Yield() {
+		var earlier []*folder.Version
+		var lost []causal.Ref
+		for _, d := range left.Take(step) {
+			v := tree.Get(d)
+			if left.Remove(d); v == nil || !a.unproven.Has(d) && (v.Kind != folder.Stub || !tree.Waiting.Has(d)) {
+				continue
+			} else if (supersededToo || !v.Superseded) && (shownToo || !tree.Shown.Has(d)) {
+				earlier, lost = append(earlier, tree.Fallback(v, l.usable)...), append(lost, v.Ref())
+			}
 		}
-		drafts := append(l.reinstate(tree.Fallback(v, l.usable)), folder.GiveUps([]causal.Ref{v.Ref()})...)
-		if err := r.mender.write(drafts); err != nil {
+		if err := r.mender.write(append(l.reinstate(earlier), folder.GiveUps(lost)...)); err != nil {
 			return err
 		}
 	}
@@ -167,8 +182,12 @@ func (l *losses) here(v *folder.Version) bool {
 func (l *losses) usable(v *folder.Version) bool { return len(l.r.book.Holders(v.Dot)) > 0 || l.here(v) }
 
 func (l *losses) reinstate(versions []*folder.Version) (drafts []folder.Draft) {
+	var seen causal.Set
 	for _, v := range versions {
-		drafts = append(drafts, l.r.archive.tree.Reinstatement(v))
+		if !seen.Has(v.Dot) {
+			seen.Add(v.Dot)
+			drafts = append(drafts, l.r.archive.tree.Reinstatement(v))
+		}
 	}
 	return drafts
 }
@@ -186,19 +205,21 @@ func (l *losses) recover() error {
 		return nil
 	}
 	for d := range tree.GiveUps.Minus(l.recovered).All() {
-		if strike := tree.Get(d); strike != nil {
+		// A replay brings up old ones, which were seen to before their checkpoint.
+		if strike := tree.Get(d); strike != nil && !r.archive.log.Covered().Has(d) {
 			found := slices.DeleteFunc(tree.Fallback(strike, l.usable), func(v *folder.Version) bool { return !l.here(v) })
 			if err := r.mender.write(l.reinstate(found)); err != nil {
 				return err
 			}
 		}
 		l.recovered.Add(d)
+		r.mu.Yield()
 	}
 	done := l.recovered.Intersect(r.archive.log.Frontier.Dots())
 	for _, p := range r.book.Peers {
 		done = done.Intersect(p.Headers)
 	}
-	if done = done.Union(l.recovered.Minus(r.archive.log.Frontier.Dots())); len(done) > 0 {
+	if done = done.Union(l.recovered.Minus(r.archive.log.Frontier.Dots().Minus(r.archive.log.Covered()))); len(done) > 0 {
 		tree.GiveUps.RemoveAll(done)
 		l.recovered.RemoveAll(done)
 		r.checkpoints.forgetDue = true

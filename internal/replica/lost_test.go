@@ -1,11 +1,20 @@
 package replica
 
 import (
+	"bytes"
+	"crypto/hpke"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
 
+	"lockbox/internal/circle"
+	"lockbox/internal/content"
+	"lockbox/internal/disk"
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
 	"lockbox/internal/must"
 )
 
@@ -99,21 +108,237 @@ func TestRefilledDeviceDoesNotServeTheVersionBeforeASyncedOne(t *testing.T) {
 	w.wantEverywhere(n, large)
 }
 
-func TestFileSurvivesACheckpointWhoseVersionsAreLost(t *testing.T) {
-	w, n := newWorld(t, "a", "b", "away")
-	a, b, away := n[0], n[1], n[2]
-	a.write("f0")
+func TestSaveThatWasGivenUpIsNotCalledSynced(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("f0")
 	w.run(time.Second)
-	w.isolate(away)
-	a.write("f1")
-	a.write("f2", "g0")
-	a.remove("g")
+	w.isolate(author)
+	receipt := author.write("f" + string(random(3<<20)))
 	w.run(time.Second)
-	w.checkpoint(a)
-	w.connect(a, away)
-	w.stepUntil(func() bool { return away.catchUp.partial })
-	w.isolate(away)
-	a.erase("store")
-	b.erase("store")
-	w.wantEverywhere(n, "f0")
+	author.damage(receipt)
+	w.connectAll()
+	w.run(10 * abandonDelay)
+	b.wantFile("f", []byte("f0"))
+	if author.wantLevel(receipt, Synced, false); !errors.Is(receipt.Err(), ErrLost) {
+		t.Errorf("whoever waits is told %v", receipt.Err())
+	}
+}
+
+func TestGiveUpDoesNotUndoWhatACheckpointRemoved(t *testing.T) {
+	for _, deleted := range []bool{true, false} {
+		t.Run(fmt.Sprint("deleted ", deleted), func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "away", "author")
+			a, b, away, author := n[0], n[1], n[2], n[3]
+			a.write("f0")
+			w.run(time.Second)
+			w.isolate(away)
+			w.isolate(author)
+			a.write("f1")
+			a.write("f2")
+			want := []string{"f2"}
+			if deleted {
+				a.remove("f")
+				want = nil
+			}
+			w.ageHistory()
+			w.checkpoint(a)
+			w.connect(a, away)
+			w.run(5 * time.Second)
+			w.connect(b, away)
+			headerOnly(author, b, "f")
+			b.evict(author)
+			w.wantEverywhere(n[:3], want...)
+		})
+	}
+}
+
+func TestTornWriteStaysIgnored(t *testing.T) {
+	for _, deleted := range []bool{true, false} {
+		t.Run(fmt.Sprint("deleted ", deleted), func(t *testing.T) {
+			w, n := newWorld(t, "a", "b")
+			a := n[0]
+			a.write("f0")
+			w.run(time.Second)
+			w.isolate(a)
+			a.stalled = true
+			sizes := map[string]int64{}
+			for _, name := range a.storeFiles("chunks/*.pack") {
+				sizes[name] = must.Get(os.Stat(name)).Size()
+			}
+			a.write("f1")
+			a.kill()
+			for _, name := range a.storeFiles("chunks/*.pack") {
+				must.Get(0, os.Truncate(name, sizes[name]))
+			}
+			a.open()
+			a.stalled = false
+			w.run(10 * time.Second)
+			a.wantFile("f", []byte("f0"))
+			if deleted {
+				a.remove("f")
+			} else {
+				a.write("f2")
+			}
+			w.run(time.Minute)
+			for _, e := range must.Get(a.archive.tree.List("")) {
+				if _, err := a.read(e.Path); err != nil {
+					t.Errorf("%s is listed: %v", e.Path, err)
+				}
+			}
+		})
+	}
+}
+
+func TestEchoOutlivesALostSaveOverItsOriginal(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	d := b.write("f0").Versions[0].Dot
+	w.run(time.Second)
+	w.isolate(author)
+	b.mu.Do(func() {
+		b.archive.stranded.Add(d)
+		must.Get(0, b.mender.restate())
+		b.historian.expire(b.archive.tree.Get(d))
+	})
+	w.run(time.Second)
+	headerOnly(author, b, "f")
+	if got, err := b.read("f"); err != nil {
+		t.Errorf("before the give-up: read %q and %v", got, err)
+	}
+	b.evict(author)
+	w.wantEverywhere(n[1:], "f0")
+}
+
+// ageHistory lets all that has been replaced expire.
+func (w *world) ageHistory() {
+	w.run(time.Second)
+	w.now = w.now.Add(folder.DefaultAge + 2*time.Hour)
+	w.run(5 * time.Second)
+}
+
+type tightDisk struct {
+	disk.FS
+	free *int64
+}
+
+func (d tightDisk) Space() (int64, int64, error) { return *d.free, 100 << 20, nil }
+
+func TestSavedEditOfAnAbsentFileIsNotGivenUpForWantOfRoom(t *testing.T) {
+	w, n := newWorld(t, "server", "laptop")
+	server, laptop := n[0], n[1]
+	serverFree, laptopFree := int64(90<<20), int64(8<<20)
+	server.restart(func() { server.cfg.Disk = tightDisk{server.cfg.Disk, &serverFree} })
+	laptop.restart(func() { laptop.cfg.Disk = tightDisk{laptop.cfg.Disk, &laptopFree} })
+	w.connectAll()
+	data := random(10 << 20)
+	base := server.put("f", data).Versions[0]
+	w.run(10 * time.Second)
+	if laptop.Status().Absent != 1 {
+		t.Fatal("the file fits")
+	}
+	serverFree = 4 << 20 // inside the margin, for a while
+	w.run(2 * time.Second)
+	copy(data[5<<20:], random(2<<20))
+	lease := laptop.Lease(lane.Urgent)
+	lease.Pin(base.Content)
+	editor := w.codec.NewEditor(impatient{lease, w}, base.Content)
+	must.Get(editor.WriteAt(data[5<<20:7<<20], 5<<20))
+	ref, key, err := editor.Commit()
+	editor.Close()
+	must.Get(0, err)
+	receipt := must.Get(laptop.author.change(promptPen, func(t *folder.Tree) ([]folder.Draft, error) {
+		plan := t.At(folder.DirID{}).Plan(rand.Reader, w.now.UnixNano())
+		err := plan.Put("f", folder.Write{Content: ref, Key: key})
+		return plan.Drafts, err
+	}))
+	lease.Release()
+	w.run(time.Second)
+	laptop.wantLevel(receipt, Saved, true)
+	w.run(time.Minute)
+	serverFree = 90 << 20
+	w.run(time.Minute)
+	if got, err := server.read("f"); !bytes.Equal(got, data) {
+		_, synced := laptop.Reached(receipt, Synced)
+		t.Fatalf("the edit is gone (%v), and is called synced: %v", err, synced)
+	}
+}
+
+func TestImportIsGivenUpInFewStrikes(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	const files = 6000
+	lease := author.Lease(lane.Bulk)
+	var refs []content.Ref
+	var keys []content.Key
+	for range files {
+		ref, key, err := w.codec.Write(lease, bytes.NewReader(random(2000)))
+		refs, keys = append(refs, must.Get(ref, err)), append(keys, key)
+	}
+	must.Get(author.Change(lane.Bulk, func(t *folder.Tree) ([]folder.Draft, error) {
+		plan := t.At(folder.DirID{}).Plan(rand.Reader, w.now.UnixNano())
+		for i := range files {
+			must.Get(0, plan.Put(fmt.Sprint(i), folder.Write{Content: refs[i], Key: keys[i]}))
+		}
+		return plan.Drafts, nil
+	}))
+	lease.Release()
+	w.run(time.Second)
+	w.connect(author, b)
+	w.stepUntil(func() bool { return b.archive.tree.Shown.Len() == files })
+	w.isolate(author)
+	b.evict(author)
+	lost := b.archive.unproven.Len()
+	w.run(time.Minute)
+	if strikes := b.archive.tree.Strikes.Len(); lost < files/2 || len(b.archive.unproven) > 0 || strikes > lost/step+1 {
+		t.Errorf("%d were lost, and %d are left after %d strikes", lost, b.archive.unproven.Len(), strikes)
+	}
+}
+
+func TestRebuiltIndexOfALoneDeviceDoesNotActOnAnOldGiveUp(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	b.write("f0")
+	w.run(time.Second)
+	headerOnly(author, b, "f")
+	b.evict(author)
+	w.run(10 * abandonDelay)
+	for i := range 30 { // The reinstatement and the first saves after it are thinned out.
+		b.write(fmt.Sprint("f", i+1))
+		w.run(100 * time.Millisecond)
+	}
+	b.remove("f")
+	w.run(time.Second)
+	w.now = w.now.Add(2 * time.Hour)
+	w.run(5 * time.Second)
+	w.checkpoint(b)
+	b.mu.Do(b.rewrapper.compact)
+	w.run(2 * snapshotDelay)
+	w.wantEverywhere(n[1:])
+}
+
+func TestGivenUpSaveReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint("late ", late), func(t *testing.T) {
+			w, n := newWorld(t, "b", "author")
+			b, author := n[0], n[1]
+			large := headerOnly(author, b, "f")
+			b.evict(author)
+			w.run(10 * abandonDelay)
+			if late {
+				w.ageHistory()
+			}
+			author.restart(func() {
+				old := author.cfg.KEM
+				author.cfg.Sign, author.cfg.Tenure = newKey(), [8]byte{1}
+				author.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, old...)
+				log := b.Log()
+				log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(author.cfg.Sign), "again", author.cfg.KEM[0].PublicKey().Bytes(), b.self, w.ownerKey())), author.cfg.Sign, b.cfg.Sign, w.owner))
+				must.Get(0, b.Merge(log.Since(b.Log().Heads())))
+				must.Get(0, WriteLog(author.cfg.Disk, log))
+			})
+			w.wantEverywhere(n, large)
+		})
+	}
 }

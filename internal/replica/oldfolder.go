@@ -30,8 +30,8 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		return nil, err
 	}
 	var log causal.Log
-	var disputed causal.Set
-	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !disputed.Has(d) }
+	var except exceptions
+	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !except.disputed.Has(d) }
 	old := &oldFolder{tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
 	old.tree.SetNow(r.cfg.Now().UnixNano())
 	old.tree.ShowOrphans(true)
@@ -55,7 +55,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		} else if old.circle != c.Table.Circle {
 			old.circle = c.Table.Circle
 			var list []*causal.Checkpoint
-			if list, disputed, err = readCheckpoints(r.cfg.Disk, dir, old.circle); err != nil {
+			if list, except, err = readCheckpoints(r.cfg.Disk, dir, old.circle); err != nil {
 				return err
 			}
 			for _, k := range list {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -35,6 +36,8 @@ type Receipt struct {
 	bare    causal.Set
 	last    causal.Dot
 	barrier *barrier
+	// lost is set once one of them has been given up.
+	lost bool
 }
 
 // barrier marks the point up to which a caller wants what the peers hold.
@@ -102,11 +105,19 @@ func (a *archive) owed() causal.Set {
 func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (holders []circle.DeviceID, err error) {
 	err = r.clock.await(ctx, func() (ok bool, err error) {
 		if holders, ok = receipt.reached(r, level); !ok {
-			err = r.health.usable()
+			err = cmp.Or(r.health.usable(), receipt.Err())
 		}
 		return ok, err
 	})
 	return holders, err
+}
+
+// Err returns ErrLost if the last Wait or Reached has found that a version will never be synced.
+func (t *Receipt) Err() error {
+	if t.lost {
+		return ErrLost
+	}
+	return nil
 }
 
 // Reached is Wait without the waiting.
@@ -170,8 +181,16 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			return id != r.self && len(followed) > 0 && !r.book.Peer(id).Headers.Includes(followed.Intersect(r.archive.log.Frontier.Dots()))
 		})
 	}
+	var others []causal.Dot // that have replaced the followed ones too
 	for bare := t.bare.Has(d); ; {
-		if holders := informed(r.book.Holders(d)); enough(holders, bare) {
+		if len(followed) > 0 && r.archive.tree.GivesUp(d) {
+			if len(others) == 0 {
+				t.lost = len(r.archive.tree.GiveUps.Minus(r.losses.recovered)) == 0
+				return nil, false
+			}
+			d, others = others[0], others[1:]
+			continue
+		} else if holders := informed(r.book.Holders(d)); enough(holders, bare) {
 			return holders, true
 		} else if r.archive.live(d) || level == Saved && r.committer.awaits(d) {
 			return nil, false
@@ -179,7 +198,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		v := r.archive.tree.Get(d)
 		if v != nil && v.ReplacedBy() != (causal.Dot{}) && !followed.Has(d) {
 			followed.Add(d)
-			d = v.ReplacedBy()
+			d, others = v.ReplacedBy(), append(others, v.AlsoReplacedBy()...)
 			bare = !r.author.written.Has(d) || bare
 			continue
 		}

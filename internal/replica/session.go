@@ -122,6 +122,9 @@ func (s *Session) reset() {
 // caches reports whether the peer keeps only some content.
 func (s *Session) caches() bool { return s.theirs != nil && s.theirs.Caches }
 
+// patching is losses.patching for the peer.
+func (s *Session) patching() bool { return s.theirs != nil && s.theirs.Patching }
+
 func (s *Session) sayHello() {
 	s.helloDue = true
 	s.link.Wake(lane.Urgent)
@@ -161,6 +164,7 @@ func (s *Session) hello() *protocol.Hello {
 	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.space.short()
+		h.Patching = r.losses.patching()
 		h.Caches, h.Ignored = r.cache.on(), r.peers.ignored
 	}
 	if s.theirs == nil && !h.Refused {

@@ -217,8 +217,8 @@ func (s *snapshots) load() (err error) {
 		intact = len(files) == 0 || len(files.Intersect(r.book.Content)) > 0
 	}
 	saved := a.log.Frontier.Dots()
-	list, disputed, err := readCheckpoints(cfg.Disk, dir, cfg.Circle)
-	r.checkpoints.disputed = disputed
+	list, exceptions, err := readCheckpoints(cfg.Disk, dir, cfg.Circle)
+	r.checkpoints.exceptions = exceptions
 	for _, k := range list {
 		r.checkpoints.load(k)
 	}
@@ -233,6 +233,7 @@ func (s *snapshots) load() (err error) {
 		a.show(a.tree.Waiting) // What they waited to replace is no longer here.
 	}
 	s.finishLoad()
+	r.checkpoints.resume()
 	if erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0 && !cfg.Salvage {
 		r.erasure.begin()
 		// Once there is a pack again, nothing else would show what has happened.

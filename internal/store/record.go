@@ -25,6 +25,7 @@ const (
 	KindMark       Kind = 'M'
 	KindCheckpoint Kind = 'K'
 	KindDisputed   Kind = 'D'
+	KindDoomed     Kind = 'G'
 )
 
 // ErrDamaged reports stored bytes that are missing or fail their check.

@@ -25,8 +25,10 @@ func (p *process) checkReceipts() {
 			}
 		}
 		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
-		if !ok {
-			return false
+		if lost := s.receipt.Err() != nil; lost && !s.absent && !p.rotten {
+			w.fail(Durable, "%v was called lost on a sound disk", s)
+		} else if !ok {
+			return lost
 		}
 		w.note(p.device, "synced", s.last.ID.String()[:6])
 		if s.holders = holders; len(holders) < 2 || holders[0] == holders[1] || slices.ContainsFunc(holders, func(id circle.DeviceID) bool { return !p.seen.Live(id) }) {
@@ -60,8 +62,10 @@ func (p *process) sync(level replica.Level) {
 func (p *process) checkBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b barrier) bool {
 		_, ok := p.replica.Reached(b.receipt, b.level)
-		if !ok {
-			return false
+		if lost := b.receipt.Err() != nil; lost && !p.rotten && !p.erased && !slices.ContainsFunc(p.w.ledger.saves, func(s *save) bool { return s.absent }) {
+			p.w.fail(Durable, "%v's sync said that a change was lost, on a sound disk", p.device)
+		} else if !ok {
+			return lost
 		}
 		var covered []*save
 		_ = p.replica.View(func(t *folder.Tree) { // a removed device reaches no level
