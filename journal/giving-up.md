@@ -66,9 +66,27 @@ of every copy of a synced version, while a device that was away is half-way thro
 - *The simulator would have shown a name that is empty while its version waits.* Its excuse for a waiting version let that through. The outside
   check found it, and a second reader found the excuse.
 
+## What a reading found that the simulator had not
+
+The new code had passed all but 2 of 256,000 schedules when someone else read it. They confirmed ten bugs with tests, nine of which are fixed.
+
+| Bug | Why the simulator missed it |
+|---|---|
+| A second stale device ended the wait for a checkpoint's versions, so all that the checkpoint removed came back. No fault was needed. | It looks for a deleted *version* coming back, and an echo is a new version. |
+| A give-up brought back a version that a checkpoint had removed; so did an old give-up after an index was rebuilt. | The same. |
+| A kill just after a checkpoint forgot that its versions had yet to come. | It needs the kill within 0.25 s, and the loss of both holders. |
+| A given-up save was called synced, since its receipt followed the strike. The waiter now gets an error. | Its check of the disks took any replacing header for a copy. |
+| A torn write showed again once its file was deleted. A lost save ended an echo. | The first heals when it is given up, and only the end is judged. |
+| A patch to an absent file was given up while both disks lacked the room to complete it. | Its saves are never patches of absent files. |
+| An author who rejoined after 30 days dropped the only copy. | A rejoined device is owed nothing. |
+
+Two are left. A lost save over a deleted name lets a conflict copy take that name, which loses nothing. And once a checkpoint has forgotten a
+give-up, a device that rejoins cannot tell its half-sent save from one that was synced and later deleted, and does not bring it back.
+
 ## Result
 
 | Commit | Schedules | Failed |
 |---|---|---|
 | 3cd7860, the old model | 1,053,351 | 57 |
 | The new rule, with four of the simulator's excuses narrowed | 256,000 | 2: the late victim, and the check's fault after a failed fsync |
+| With the reading's fixes | 287,921 | 0 |

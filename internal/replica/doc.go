@@ -25,6 +25,9 @@
 //	restate   write a stranded version again, as an echo on a new chain
 //	attic     the index of an earlier tenure, whose files are yet to be brought back
 //	filled    said of a store that is not known to be empty, erased or old
+//	unproven  said of a version whose content has never been here, nor on two members
+//	doomed    removed by a checkpoint, and shown until what that lists in its place has come
+//	partial   said of a device that has a checkpoint, but not yet all that it lists
 //
 // A save goes:
 //
@@ -65,7 +68,8 @@
 //
 //	history.go     let old versions go; collect.go frees their chunks
 //	checkpoint.go  agree with a peer which headers can be forgotten
-//	mend.go        restate what is stranded, and give up content that nobody has
+//	mend.go        the versions that no user asks for; restate.go repeats what is stranded
+//	lost.go        give up the saves whose content nobody has, and bring back the earlier ones
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
 //
 // One mutex guards the state. Once Open has returned it is never held over an
