@@ -82,12 +82,6 @@ func (t *tail) dirty(flushes []flush) []flush {
 	return flushes
 }
 
-func (t *tail) unsynced() bool {
-	t.series.mu.Lock()
-	defer t.series.mu.Unlock()
-	return slices.ContainsFunc(t.open, func(f *file) bool { return f.synced < f.size })
-}
-
 // Commit makes durable all that was appended to the index, and every chunk put
 // on lane l or a more urgent one. An urgent commit never waits for a bulk one.
 // After an error the store takes no more commits.
@@ -107,8 +101,7 @@ func (s *Store) Commit(l lane.Lane) error {
 	}
 	s.committing[lane.Urgent].Lock()
 	defer s.committing[lane.Urgent].Unlock()
-	// The directories of an import are committed at once too, and nobody waits for them.
-	if l == lane.Urgent && s.Chunks.tails[0].unsynced() {
+	if l == lane.Urgent {
 		done := make(chan struct{})
 		s.hurried.Store(&done)
 		defer close(done)
@@ -116,7 +109,7 @@ func (s *Store) Commit(l lane.Lane) error {
 	return s.commit(tails...)
 }
 
-// giveWay waits a little for the commit of a save. An fsync is several requests to the
+// giveWay waits a little for any urgent commit. An fsync is several requests to the
 // disk, one after another, and each would queue behind all the bulk data sent since.
 func (s *Store) giveWay() {
 	const patience = 10 * time.Millisecond

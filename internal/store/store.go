@@ -36,7 +36,7 @@ type Store struct {
 	// unclean is set if the last run may have died with a write failing.
 	unclean    bool
 	committing [lane.Count]sync.Mutex
-	// hurried is closed when the latest urgent commit of chunks ends.
+	// hurried is closed when the latest urgent commit ends.
 	hurried atomic.Pointer[chan struct{}]
 	failure atomic.Pointer[error]
 }
