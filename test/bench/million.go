@@ -10,11 +10,15 @@ import (
 	"time"
 )
 
+func (s *session) millionTree() tree {
+	const files, size = 1_000_000, 200
+	return s.newTree("folder", files, func() int { return size })
+}
+
 // millionFiles follows a folder of a million tiny files on three devices, from its
 // import to its removal.
 func millionFiles(s *session) error {
-	const files, size = 1_000_000, 200
-	t := s.newTree("folder", files, func() int { return size })
+	t := s.millionTree()
 	source, err := os.MkdirTemp(s.MemoryDir, "lb-bench-")
 	if err != nil {
 		return err

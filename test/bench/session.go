@@ -14,7 +14,7 @@ import (
 )
 
 // rowTimeout ends a row whose system has stopped making progress.
-const rowTimeout = 20 * time.Minute
+const rowTimeout = 40 * time.Minute
 
 // A session is one run of one row.
 type session struct {

@@ -12,7 +12,7 @@ import (
 const peakGoalMiB = 256
 
 func smallFiles(s *session) error {
-	_, err := s.transfer(s.smallTree("folder", usualFolder), 2, s.Syncthing, 20)
+	_, err := s.transfer(s.smallTree("folder", usualFolder), 2, s.Syncthing, 30)
 	return err
 }
 

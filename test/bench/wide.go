@@ -42,10 +42,10 @@ func (v *survey) command(name string, runs int, d *device, args ...string) {
 }
 
 // everyCommand times each command, the API and the mount on a pair of devices
-// with a folder of that many small files. A command's time includes starting
+// that hold a tree. A command's time includes starting
 // its process, which the figure for `version` shows alone.
-func everyCommand(s *session, files int) error {
-	t, source := s.smallTree("folder", files), s.path("source")
+func everyCommand(s *session, t tree) error {
+	source := s.path("source")
 	if err := s.stage(t, source); err != nil {
 		return err
 	}
