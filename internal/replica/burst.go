@@ -65,6 +65,6 @@ func (b *burst) release() {
 	b.due = time.Time{}
 	b.r.cfg.Wake(CommitUrgent)
 	for f := range b.r.peers.flows() {
-		f.nudge()
+		f.outbox.nudge()
 	}
 }

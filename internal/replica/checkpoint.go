@@ -94,7 +94,7 @@ func (c *checkpoints) propose() time.Time {
 	}
 	for f := range r.peers.flows() {
 		if f.reported() && slices.Equal(f.report.Headers, k.Frontier.Dots()) {
-			f.queueCheckpoint(k, true)
+			f.feed.queueCheckpoint(k, true)
 		}
 	}
 	return c.proposeAt

@@ -16,6 +16,8 @@ const checkpointPart = 256 << 10
 // feed is the answer to the peer's pull: the checkpoints that it lacks, and then
 // the versions, in the order that this device admitted them.
 type feed struct {
+	r       *Replica
+	flow    *flow
 	pull    *protocol.Pull // nil if there is none to answer
 	planned bool
 	parts   []protocol.CheckpointPart
@@ -42,57 +44,51 @@ func (c *cursors) Pop() any {
 	return nil
 }
 
-func (f *flow) takePull(p *protocol.Pull) {
+func (e *feed) take(p *protocol.Pull) {
 	if p.Again {
-		f.forgetSent()
-		for _, queue := range f.queues {
-			for _, o := range queue { // These are yet to leave, and are no use without their past.
-				f.blocked.Add(causal.Dot{Chain: o.dot.Chain, Seq: 1})
-			}
-		}
-		f.queues, f.slow, f.unacked, f.unackedBytes = [lane.Count][]outgoing{}, nil, nil, 0
+		e.flow.outbox.startOver()
 	}
-	f.sent.AddAll(p.Have)
-	f.pull, f.planned, f.cursors = p, false, nil
-	f.wake(lane.Bulk)
+	e.flow.outbox.sent.AddAll(p.Have)
+	e.pull, e.planned, e.cursors = p, false, nil
+	e.flow.wake(lane.Bulk)
 }
 
-func (f *flow) queueCheckpoint(k *causal.Checkpoint, proposal bool) {
+func (e *feed) queueCheckpoint(k *causal.Checkpoint, proposal bool) {
 	for part := range slices.Chunk(k.Append(nil), checkpointPart) {
-		f.parts = append(f.parts, protocol.CheckpointPart{Bytes: part, Proposal: proposal})
+		e.parts = append(e.parts, protocol.CheckpointPart{Bytes: part, Proposal: proposal})
 	}
-	f.parts[len(f.parts)-1].Last = true
-	f.wake(lane.Bulk)
+	e.parts[len(e.parts)-1].Last = true
+	e.flow.wake(lane.Bulk)
 }
 
-func (f *flow) planFeed() {
-	a := &f.r.archive
+func (e *feed) plan() {
+	a := &e.r.archive
 	for _, k := range a.log.Checkpoints() {
-		if !slices.Contains(f.pull.Checkpoints, k.ID) {
-			f.pull.Checkpoints = append(f.pull.Checkpoints, k.ID)
-			f.queueCheckpoint(k, false)
+		if !slices.Contains(e.pull.Checkpoints, k.ID) {
+			e.pull.Checkpoints = append(e.pull.Checkpoints, k.ID)
+			e.queueCheckpoint(k, false)
 		}
 	}
 	frontier := a.log.Frontier.Dots()
-	dots := frontier.Minus(f.report.Headers).Minus(f.sent).Union(f.pull.Want.Intersect(frontier)).Intersect(a.kept())
-	f.sent.AddAll(a.log.Covered())
-	f.planned, f.stubbed, f.pull.Want = true, false, f.pull.Want.Intersect(dots)
+	dots := frontier.Minus(e.flow.report.Headers).Minus(e.flow.outbox.sent).Union(e.pull.Want.Intersect(frontier)).Intersect(a.kept())
+	e.flow.outbox.sent.AddAll(a.log.Covered())
+	e.planned, e.stubbed, e.pull.Want = true, false, e.pull.Want.Intersect(dots)
 	for len(dots) > 0 {
 		n := 1
 		for n < len(dots) && dots[n].Chain == dots[0].Chain {
 			n++
 		}
-		if c := (cursor{rest: dots[:n:n]}); f.advance(&c) {
-			f.cursors = append(f.cursors, c)
+		if c := (cursor{rest: dots[:n:n]}); e.advance(&c) {
+			e.cursors = append(e.cursors, c)
 		}
 		dots = dots[n:]
 	}
-	heap.Init(&f.cursors)
+	heap.Init(&e.cursors)
 }
 
 // advance loads a cursor's next version, and reports whether it has one.
-func (f *flow) advance(c *cursor) bool {
-	a := &f.r.archive
+func (e *feed) advance(c *cursor) bool {
+	a := &e.r.archive
 	for len(c.rest) > 0 {
 		d := c.rest[0].First()
 		if c.rest[0].From++; c.rest[0].From > c.rest[0].To {
@@ -100,7 +96,7 @@ func (f *flow) advance(c *cursor) bool {
 		}
 		if c.next = a.tree.Get(d); c.next != nil && a.sendable(c.next) {
 			return true
-		} else if !a.log.Covered().Has(d) && !f.pull.Want.Has(d) {
+		} else if !a.log.Covered().Has(d) && !e.pull.Want.Has(d) {
 			break // The peer could admit nothing further along.
 		}
 	}
@@ -112,38 +108,38 @@ func (a *archive) sendable(v *folder.Version) bool {
 	return a.log.Frontier.Has(v.Dot) && (!a.missing.Has(v.Dot) || v.Kind == folder.Stub && a.tree.Waiting.Has(v.Dot))
 }
 
-// gatherFeed adds the next of the feed to a shipment, or to the frame.
-func (f *flow) gatherFeed(frame []byte, ship *shipment) []byte {
-	if f.pull != nil && !f.planned {
-		f.planFeed()
+// gather adds the next of the feed to a shipment, or to the frame.
+func (e *feed) gather(frame []byte, ship *shipment) []byte {
+	if e.pull != nil && !e.planned {
+		e.plan()
 	}
-	if len(f.parts) > 0 {
+	if len(e.parts) > 0 {
 		ship.closed = true
-		return protocol.AppendCheckpoint(frame, pop(&f.parts))
+		return protocol.AppendCheckpoint(frame, pop(&e.parts))
 	}
-	for len(f.cursors) > 0 && !ship.full() {
-		d := f.cursors[0].next.Dot
-		wanted := f.pull.Want.Has(d) || f.r.archive.log.Covered().Has(d)
+	for len(e.cursors) > 0 && !ship.full() {
+		d := e.cursors[0].next.Dot
+		wanted := e.pull.Want.Has(d) || e.r.archive.log.Covered().Has(d)
 		// It may have changed since it was loaded.
-		if v := f.r.archive.tree.Get(d); v != nil && (wanted || f.position(d.Chain) < d.Seq) {
-			ship.addVersion(f, v, f.pull.Bare && !f.takesTiny(v), false)
-			f.stubbed = f.stubbed || v.Kind == folder.Stub && !v.Strike && f.r.archive.tree.Stubs.Has(d)
-			if d.Seq == f.position(d.Chain)+1 {
-				f.noteSent(d)
+		if v := e.r.archive.tree.Get(d); v != nil && (wanted || e.flow.outbox.position(d.Chain) < d.Seq) {
+			ship.addVersion(e.flow, v, e.pull.Bare && !e.takesTiny(v), false)
+			e.stubbed = e.stubbed || v.Kind == folder.Stub && !v.Strike && e.r.archive.tree.Stubs.Has(d)
+			if d.Seq == e.flow.outbox.position(d.Chain)+1 {
+				e.flow.outbox.noteSent(d)
 			}
 		}
-		if f.advance(&f.cursors[0]) {
-			heap.Fix(&f.cursors, 0)
+		if e.advance(&e.cursors[0]) {
+			heap.Fix(&e.cursors, 0)
 		} else {
-			heap.Pop(&f.cursors)
+			heap.Pop(&e.cursors)
 		}
 	}
-	if f.pull != nil && len(f.cursors) == 0 {
-		if f.cursors, f.pull.Want = nil, nil; f.stubbed {
-			f.planned = false
-			f.wake(lane.Bulk)
+	if e.pull != nil && len(e.cursors) == 0 {
+		if e.cursors, e.pull.Want = nil, nil; e.stubbed {
+			e.planned = false
+			e.flow.wake(lane.Bulk)
 		} else {
-			f.pull, ship.pulled = nil, true
+			e.pull, ship.pulled = nil, true
 		}
 	}
 	return frame
@@ -151,8 +147,8 @@ func (f *flow) gatherFeed(frame []byte, ship *shipment) []byte {
 
 // takesTiny reports whether v's content should go along though the peer wants the
 // listing first. Fetching so little would cost it more than the envelope did.
-func (f *flow) takesTiny(v *folder.Version) bool {
+func (e *feed) takesTiny(v *folder.Version) bool {
 	const tiny = 1 << 10
-	h := f.session.theirs
+	h := e.flow.session.theirs
 	return v.Content.Size <= tiny && h != nil && !h.Full && !h.Caches
 }

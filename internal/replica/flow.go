@@ -22,11 +22,12 @@ type flow struct {
 	report *copies.Report
 
 	exchange  // report.go
-	outbox    // push.go
-	feed      // feed.go
 	pulling   // pull.go
 	vouching  // fence.go
 	comparing // compare.go
+
+	outbox outbox
+	feed   feed
 
 	source *fetch.Source
 	// mayOffer is set if the peer may have content that is queued here.
@@ -55,6 +56,7 @@ func newFlow(s *Session) *flow {
 	r := s.r
 	f := &flow{r: r, session: s, epoch: r.log.Epoch(), report: r.book.Peer(s.peer)}
 	f.exchange = exchange{digestsDue: true, pong: r.peers.pings}
+	f.outbox, f.feed = outbox{r: r, flow: f}, feed{r: r, flow: f}
 	f.source = &fetch.Source{
 		Holds: func(d causal.Dot) bool { return f.report.Content.Has(d) },
 		Lacks: func(d causal.Dot, claimed bool) {
@@ -72,7 +74,7 @@ func newFlow(s *Session) *flow {
 	r.wants.flows++
 	r.wants.recount()
 	r.clock.signal(Progress)
-	f.pushBacklog()
+	f.outbox.pushBacklog()
 	f.wake(lane.Urgent)
 	return f
 }

@@ -42,7 +42,7 @@ func (p *peers) push(v *folder.Version, l lane.Lane) {
 	size, lead := laden(v), p.claimLead(v)
 	if size <= tinySave || l == lane.Bulk {
 		for f := range p.flows() {
-			f.push(v, l, hedge{}, nil)
+			f.outbox.push(v, l, hedge{}, nil)
 		}
 		return
 	}
@@ -53,10 +53,10 @@ func (p *peers) push(v *folder.Version, l lane.Lane) {
 	}
 	var wait hedge
 	for i, f := range flows {
-		link, lag := f.measured(), f.expectedLag(now)
-		f.push(v, l, wait, lead)
+		link, lag := f.measured(), f.outbox.expectedLag(now)
+		f.outbox.push(v, l, wait, lead)
 		switch lead = nil; {
-		case len(flows[0].blocked) > 0:
+		case len(flows[0].outbox.blocked) > 0:
 		case i == 0 && link == nil:
 			wait.until = now.Add(2*lag + time.Duration(size)*time.Second/hedgeRate)
 		case i == 0:
@@ -69,7 +69,7 @@ func (p *peers) push(v *folder.Version, l lane.Lane) {
 
 // byWait returns the flows, the quickest first.
 func (p *peers) byWait(now time.Time) []*flow {
-	return slices.SortedStableFunc(p.flows(), func(a, b *flow) int { return cmp.Compare(a.expectedWait(now), b.expectedWait(now)) })
+	return slices.SortedStableFunc(p.flows(), func(a, b *flow) int { return cmp.Compare(a.outbox.expectedWait(now), b.outbox.expectedWait(now)) })
 }
 
 // measured returns the flow's link, or nil if it knows nothing of its packets.
@@ -82,15 +82,15 @@ func (f *flow) measured() measuredLink {
 
 // expectedWait is how soon the peer would acknowledge an empty save, which has to
 // follow the copies of earlier ones.
-func (f *flow) expectedWait(now time.Time) time.Duration {
-	if len(f.blocked) > 0 {
+func (b *outbox) expectedWait(now time.Time) time.Duration {
+	if len(b.blocked) > 0 {
 		return time.Hour
 	}
-	wait, backlog := f.expectedLag(now), f.unackedBytes
-	for _, o := range f.queues[lane.Urgent][:min(len(f.queues[lane.Urgent]), maxParcels)] {
+	wait, backlog := b.expectedLag(now), b.unackedBytes
+	for _, o := range b.queues[lane.Urgent][:min(len(b.queues[lane.Urgent]), maxParcels)] {
 		backlog += o.size
 	}
-	if link := f.measured(); link != nil && link.Silent() {
+	if link := b.flow.measured(); link != nil && link.Silent() {
 		wait += overdueTime
 	}
 	return wait + time.Duration(backlog)*time.Second/hedgeRate

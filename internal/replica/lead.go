@@ -37,7 +37,7 @@ type lead struct {
 // offerLead is called with each chunk that a save has stored, and all their bytes so far.
 func (p *peers) offerLead(from *Lease, id content.ChunkID, size int64) {
 	if from.lead == nil && p.currentLead() == nil {
-		if flows := p.byWait(p.r.cfg.Now()); len(flows) > 0 && flows[0].takesLead() {
+		if flows := p.byWait(p.r.cfg.Now()); len(flows) > 0 && flows[0].outbox.takesLead() {
 			from.lead = &lead{flow: flows[0]}
 			p.lead = from.lead
 		}
@@ -50,9 +50,9 @@ func (p *peers) offerLead(from *Lease, id content.ChunkID, size int64) {
 	}
 }
 
-func (f *flow) takesLead() bool {
-	h := f.session.theirs
-	return len(f.blocked)+len(f.slow) == 0 && !f.behind() && (h == nil || !h.Full)
+func (b *outbox) takesLead() bool {
+	h := b.flow.session.theirs
+	return len(b.blocked)+len(b.slow) == 0 && !b.behind() && (h == nil || !h.Full)
 }
 
 func (p *peers) currentLead() *lead {

@@ -179,7 +179,7 @@ func (p *peers) tick() {
 		if !s.dropAt.IsZero() && p.r.clock.passed(s.dropAt) {
 			s.reset()
 		} else if s.flow != nil {
-			s.flow.nudge()
+			s.flow.outbox.nudge()
 		}
 	}
 }

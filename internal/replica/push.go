@@ -27,6 +27,8 @@ const (
 
 // outbox is what a flow sends unasked.
 type outbox struct {
+	r    *Replica
+	flow *flow
 	// sent has the headers that are queued or have left, each with all before it.
 	sent   causal.Set
 	queues [lane.Count][]outgoing
@@ -65,57 +67,70 @@ func laden(v *folder.Version) int64 {
 }
 
 // position returns how much of a chain the peer has, or soon will.
-func (f *flow) position(c causal.ChainID) uint32 { return max(f.report.Headers.Tip(c), f.sent.Tip(c)) }
-
-func (f *flow) noteSent(d causal.Dot) {
-	f.sent.AddSpan(causal.Span{Chain: d.Chain, From: 1, To: d.Seq})
+func (b *outbox) position(c causal.ChainID) uint32 {
+	return max(b.flow.report.Headers.Tip(c), b.sent.Tip(c))
 }
 
-func (f *flow) forgetSent() { f.sent, f.blocked = nil, nil }
+func (b *outbox) noteSent(d causal.Dot) {
+	b.sent.AddSpan(causal.Span{Chain: d.Chain, From: 1, To: d.Seq})
+}
+
+func (b *outbox) forgetSent() { b.sent, b.blocked = nil, nil }
+
+// startOver is called when what was sent has not all been admitted.
+func (b *outbox) startOver() {
+	b.forgetSent()
+	for _, queue := range b.queues {
+		for _, o := range queue { // These are yet to leave, and are no use without their past.
+			b.blocked.Add(causal.Dot{Chain: o.dot.Chain, Seq: 1})
+		}
+	}
+	b.queues, b.slow, b.unacked, b.unackedBytes = [lane.Count][]outgoing{}, nil, nil, 0
+}
 
 // push queues a version, after whatever it needs that the peer lacks.
-func (f *flow) push(v *folder.Version, l lane.Lane, wait hedge, lead *lead) {
+func (b *outbox) push(v *folder.Version, l lane.Lane, wait hedge, lead *lead) {
 	first := causal.Dot{Chain: v.Chain, Seq: 1}
-	if f.blocked.Has(first) || f.position(v.Chain) >= v.Seq {
+	if b.blocked.Has(first) || b.position(v.Chain) >= v.Seq {
 		return
 	}
-	past, ok := f.lackedPast(v)
+	past, ok := b.lackedPast(v)
 	if !ok {
-		f.blocked.Add(first)
+		b.blocked.Add(first)
 		return
 	}
-	behind := l == lane.Urgent && f.behind()
-	if v.Ordered && (behind || len(past) > maxGuess) || f.slow.Has(first) {
+	behind := l == lane.Urgent && b.behind()
+	if v.Ordered && (behind || len(past) > maxGuess) || b.slow.Has(first) {
 		l, wait = lane.Bulk, hedge{}
 	}
 	for _, p := range past {
-		f.enqueue(l, outgoing{dot: p.Dot, size: laden(p), bare: !p.Ordered && (behind || len(past) > maxLaden)})
+		b.enqueue(l, outgoing{dot: p.Dot, size: laden(p), bare: !p.Ordered && (behind || len(past) > maxLaden)})
 	}
-	f.enqueue(l, outgoing{v.Dot, laden(v), behind && !v.Ordered, wait, lead})
+	b.enqueue(l, outgoing{v.Dot, laden(v), behind && !v.Ordered, wait, lead})
 	if l == lane.Bulk {
-		f.wake(l)
-	} else if !f.r.burst.muted {
-		f.nudge()
+		b.flow.wake(l)
+	} else if !b.r.burst.muted {
+		b.nudge()
 	}
 }
 
-func (f *flow) enqueue(l lane.Lane, o outgoing) {
-	if f.queues[l] = append(f.queues[l], o); l == lane.Bulk {
-		f.slow.Add(causal.Dot{Chain: o.dot.Chain, Seq: 1})
+func (b *outbox) enqueue(l lane.Lane, o outgoing) {
+	if b.queues[l] = append(b.queues[l], o); l == lane.Bulk {
+		b.slow.Add(causal.Dot{Chain: o.dot.Chain, Seq: 1})
 	}
-	f.noteSent(o.dot)
+	b.noteSent(o.dot)
 }
 
 // lackedPast returns what v needs and the peer lacks, in the order of admission.
-func (f *flow) lackedPast(v *folder.Version) (past []*folder.Version, ok bool) {
-	a, limit := &f.r.archive, maxGuess
-	if f.reported() {
+func (b *outbox) lackedPast(v *folder.Version) (past []*folder.Version, ok bool) {
+	a, limit := &b.r.archive, maxGuess
+	if b.flow.reported() {
 		limit = maxPast
 	}
 	var taken causal.Set
 	for work := append(v.Past(), causal.Dot{Chain: v.Chain, Seq: v.Seq - 1}); len(work) > 0; work = work[1:] {
 		d := work[0]
-		s := causal.Span{Chain: d.Chain, From: max(f.position(d.Chain), taken.Tip(d.Chain)) + 1, To: d.Seq}
+		s := causal.Span{Chain: d.Chain, From: max(b.position(d.Chain), taken.Tip(d.Chain)) + 1, To: d.Seq}
 		if s.From > s.To || !a.log.Frontier.Has(d) {
 			continue
 		}
@@ -135,27 +150,27 @@ func (f *flow) lackedPast(v *folder.Version) (past []*folder.Version, ok bool) {
 }
 
 // pushBacklog pushes what this run has lately written and the peer lacks.
-func (f *flow) pushBacklog() {
-	r := f.r
-	f.blocked = nil
+func (b *outbox) pushBacklog() {
+	r := b.r
+	b.blocked = nil
 	for p, c := range r.author.open {
-		if c.tip.Seq > f.position(c.tip.Chain) && r.archive.log.Frontier.Has(c.tip.Dot) {
+		if c.tip.Seq > b.position(c.tip.Chain) && r.archive.log.Frontier.Has(c.tip.Dot) {
 			if v := r.archive.tree.Get(c.tip.Dot); v != nil {
-				f.push(v, pen(p).lane(), hedge{}, nil)
+				b.push(v, pen(p).lane(), hedge{}, nil)
 			}
 		}
 	}
 }
 
 // nudge wakes the urgent lane if the first of its queue may go.
-func (f *flow) nudge() {
-	if q := f.queues[lane.Urgent]; len(q) > 0 && f.due(q[0]) {
-		f.wake(lane.Urgent)
+func (b *outbox) nudge() {
+	if q := b.queues[lane.Urgent]; len(q) > 0 && b.due(q[0]) {
+		b.flow.wake(lane.Urgent)
 	}
 }
 
-func (f *flow) due(o outgoing) bool {
-	return o.wait.until.IsZero() || f.r.peers.acknowledged(o.dot) || o.wait.over(f.r)
+func (b *outbox) due(o outgoing) bool {
+	return o.wait.until.IsZero() || b.r.peers.acknowledged(o.dot) || o.wait.over(b.r)
 }
 
 // acknowledged reports whether any peer has said that it has a header.
@@ -163,34 +178,34 @@ func (p *peers) acknowledged(d causal.Dot) bool {
 	return slices.ContainsFunc(p.r.book.Peers, func(report *copies.Report) bool { return report.Headers.Has(d) })
 }
 
-func (f *flow) expectedLag(now time.Time) time.Duration {
-	lag := cmp.Or(f.lag, assumedLag)
-	if len(f.unacked) > 0 {
-		return max(lag, now.Sub(f.unacked[0].at))
+func (b *outbox) expectedLag(now time.Time) time.Duration {
+	lag := cmp.Or(b.lag, assumedLag)
+	if len(b.unacked) > 0 {
+		return max(lag, now.Sub(b.unacked[0].at))
 	}
 	return lag
 }
 
-func (f *flow) behind() bool {
-	return f.unackedBytes > maxUnacked || f.expectedLag(f.r.cfg.Now()) > 2*cmp.Or(f.lag, assumedLag)+overdueTime
+func (b *outbox) behind() bool {
+	return b.unackedBytes > maxUnacked || b.expectedLag(b.r.cfg.Now()) > 2*cmp.Or(b.lag, assumedLag)+overdueTime
 }
 
 // acknowledge crosses off the pushes whose headers the peer now has.
-func (f *flow) acknowledge() {
-	now, any := f.r.cfg.Now(), false
-	for ; len(f.unacked) > 0 && (f.report.Headers.Has(f.unacked[0].dot) || !f.r.archive.log.Frontier.Has(f.unacked[0].dot)); any = true {
-		u := pop(&f.unacked)
-		f.unackedBytes -= u.size
+func (b *outbox) acknowledge() {
+	now, any := b.r.cfg.Now(), false
+	for ; len(b.unacked) > 0 && (b.flow.report.Headers.Has(b.unacked[0].dot) || !b.r.archive.log.Frontier.Has(b.unacked[0].dot)); any = true {
+		u := pop(&b.unacked)
+		b.unackedBytes -= u.size
 		sample := max(time.Microsecond, now.Sub(u.at)-time.Duration(u.size)*time.Second/(2*hedgeRate))
-		if f.lag == 0 || sample < f.lag {
-			f.lag = (cmp.Or(f.lag, sample) + sample) / 2
+		if b.lag == 0 || sample < b.lag {
+			b.lag = (cmp.Or(b.lag, sample) + sample) / 2
 		} else if !any {
-			f.lag += (min(sample, f.lag+overdueTime) - f.lag) / 8
+			b.lag += (min(sample, b.lag+overdueTime) - b.lag) / 8
 		}
 	}
-	for other := range f.r.peers.flows() {
-		if any && other != f {
-			other.nudge()
+	for other := range b.r.peers.flows() {
+		if any && other != b.flow {
+			other.outbox.nudge()
 		}
 	}
 }

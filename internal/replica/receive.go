@@ -239,7 +239,7 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 		r.puller.answered(f)
 	}
 	if d.Pull != nil {
-		f.takePull(d.Pull)
+		f.feed.take(d.Pull)
 	}
 	if d.Served > 0 {
 		if err := r.wants.fetcher.Served(f.source, l, d.Served, refused, r.cfg.Now()); err != nil {
@@ -301,7 +301,7 @@ func (f *flow) takeStep(l lane.Lane, versions []*arrival) (more bool) {
 	}
 	for _, x := range in.accepted {
 		if !x.Covered {
-			x.from.noteSent(x.Header.Dot)
+			x.from.outbox.noteSent(x.Header.Dot)
 		}
 	}
 	return in.full()

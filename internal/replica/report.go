@@ -140,7 +140,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	if len(n.Lost) > 0 {
 		r.wants.recount()
 	}
-	f.acknowledge()
+	f.outbox.acknowledge()
 	r.moved.Add(1)
 	r.snapshots.touch()
 	r.mender.noteProgress()
@@ -153,15 +153,15 @@ func (f *flow) completeReport() {
 	r := f.r
 	r.archive.distrust(f.report, r.archive.closed)
 	if !f.report.Headers.Includes(f.remembered) {
-		f.forgetSent()
+		f.outbox.forgetSent()
 		r.snapshots.soon()
 	}
 	f.reportedAt, f.remembered = r.cfg.Now(), nil
 	f.lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
 	f.goal = slices.Clone(f.lead)
 	f.noteGain(f.report.Content)
-	f.acknowledge()
-	f.pushBacklog()
+	f.outbox.acknowledge()
+	f.outbox.pushBacklog()
 	r.wants.recount()
 	r.snapshots.touch()
 	r.mender.later()

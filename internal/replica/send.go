@@ -163,7 +163,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	}
 	if ship.pulled {
 		frame = protocol.AppendPulled(frame)
-		f.pushBacklog()
+		f.outbox.pushBacklog()
 	}
 	if r.health.check() != nil || !f.live() || len(frame) == empty {
 		return nil, len(ship.parcels) > 0
@@ -189,23 +189,23 @@ func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 		frame = f.appendAsks(f.appendComparison(f.appendVouching(f.appendReport(frame))))
 	}
 	ship.bytes = len(frame)
-	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < frameTarget/2 || f.pull == nil && len(f.queues[l]) == 0) {
+	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < frameTarget/2 || f.feed.pull == nil && len(f.outbox.queues[l]) == 0) {
 		ship.addChunk(pop(&f.requested[l]))
 		ship.served++
 	}
-	if l == lane.Bulk && (f.pull != nil || len(f.parts) > 0) && !ship.full() {
-		frame = f.gatherFeed(frame, ship)
+	if l == lane.Bulk && (f.feed.pull != nil || len(f.feed.parts) > 0) && !ship.full() {
+		frame = f.feed.gather(frame, ship)
 	}
-	for q := &f.queues[l]; len(*q) > 0 && !ship.full() && f.due((*q)[0]); {
+	for q := &f.outbox.queues[l]; len(*q) > 0 && !ship.full() && f.outbox.due((*q)[0]); {
 		if l == lane.Bulk || !(*q)[0].lead.ship(ship, leadStep) {
-			f.shipPush(l, pop(q), ship)
+			f.outbox.ship(l, pop(q), ship)
 		}
 	}
 	if lead := f.r.peers.currentLead(); l == lane.Urgent && lead != nil && lead.flow == f && len(ship.parcels) == 0 {
 		lead.ship(ship, 0)
 	}
-	if l == lane.Bulk && len(f.queues[l]) == 0 {
-		f.slow = nil
+	if l == lane.Bulk && len(f.outbox.queues[l]) == 0 {
+		f.outbox.slow = nil
 	}
 	for l == lane.Bulk && len(f.ahead) > 0 && !ship.full() {
 		ship.addChunk(pop(&f.ahead).id)
@@ -213,19 +213,19 @@ func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 	return frame
 }
 
-func (f *flow) shipPush(l lane.Lane, o outgoing, ship *shipment) {
-	if f.report.Headers.Has(o.dot) {
+func (b *outbox) ship(l lane.Lane, o outgoing, ship *shipment) {
+	if b.flow.report.Headers.Has(o.dot) {
 		return
 	}
-	if v := f.r.archive.tree.Get(o.dot); v != nil && f.r.archive.sendable(v) {
-		size, at := ship.addVersion(f, v, o.bare, true), f.r.cfg.Now()
+	if v := b.r.archive.tree.Get(o.dot); v != nil && b.r.archive.sendable(v) {
+		size, at := ship.addVersion(b.flow, v, o.bare, true), b.r.cfg.Now()
 		if lead := o.lead; lead != nil {
 			ship.parcels[len(ship.parcels)-1].led = lead.ids[:lead.sent]
 			size, at = size-size*int64(lead.early)/int64(len(lead.ids)), lead.pushed
 		}
 		if l == lane.Urgent {
-			f.unacked, f.unackedBytes = append(f.unacked, unacked{o.dot, size, at}), f.unackedBytes+size
-			if f.r.peers.acknowledged(o.dot) {
+			b.unacked, b.unackedBytes = append(b.unacked, unacked{o.dot, size, at}), b.unackedBytes+size
+			if b.r.peers.acknowledged(o.dot) {
 				ship.copies += size
 			} else {
 				ship.firsts += size

@@ -116,8 +116,8 @@ func TestEvictionEndsALeadToTheEvicted(t *testing.T) {
 	a, b, lost := nodes[0], nodes[1], nodes[2]
 	p, data := w.between(a, lost), random(600_000)
 	for f := range a.peers.flows() {
-		if f.lag = time.Second; f.session.peer == lost.self {
-			f.lag = time.Microsecond
+		if f.outbox.lag = time.Second; f.session.peer == lost.self {
+			f.outbox.lag = time.Microsecond
 		}
 	}
 	before := p.bytes

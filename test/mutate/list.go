@@ -44,7 +44,7 @@ func All() []Mutation {
 			{"folder/conflict.go", "s.files = gather(parts, name)", "s.files = gather(parts, name)\ns.files = s.files[:min(len(s.files), 1)]"}}},
 		{"absence-is-deletion", sim.Kept, "deletes a file that a peer once held and now lacks", []Edit{
 			{"replica/report.go", `"lockbox/internal/lane"`, `"lockbox/internal/lane"; "lockbox/internal/folder"`},
-			{"replica/report.go", "\t\tf.forgetSent()\n", `f.forgetSent()
+			{"replica/report.go", "\t\tf.outbox.forgetSent()\n", `f.outbox.forgetSent()
 				for v := range r.archive.tree.Each(f.remembered.Minus(f.report.Headers).Intersect(r.archive.tree.Files)) {
 					_, _ = r.author.writeAll(promptPen, folder.Strikes([]causal.Ref{v.Ref()}))
 				}
