@@ -36,17 +36,13 @@ const (
 type Chooser func(now, next *Entry) Choice
 
 // adjust makes w follow the choice, and reports whether it is to be saved.
-func (choose Chooser) adjust(p *folder.Plan, path string, w *folder.Write) bool {
+func (choose Chooser) adjust(now *Entry, w *folder.Write) bool {
 	next := Entry{Meta: folder.Meta{Kind: folder.File, Content: w.Content, Extra: &folder.Extra{Target: w.Target, Xattrs: w.Xattrs}}}
 	if w.Target != "" {
 		next.Kind = folder.Symlink
 	}
 	if w.Mode != nil {
 		next.Mode = *w.Mode
-	}
-	var now *Entry
-	if e, err := p.Lookup(path); err == nil { // The write reports any other error.
-		now = &e
 	}
 	switch choose(now, &next) {
 	case Drop:

@@ -8,6 +8,7 @@ package files
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"time"
 
@@ -105,15 +106,28 @@ func (f *Folder) writing(ctx context.Context, op, path string, fn func() (Result
 	return res, pathError(op, path, err)
 }
 
+// ended is a context that waits for nothing.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
 // settle gives the device a moment to catch up before a write.
 func (f *Folder) settle(ctx context.Context) error {
 	if f.shared.forPrograms {
 		return nil
 	}
-	brief, cancel := context.WithTimeout(ctx, writePatience)
-	defer cancel()
+	err := f.shared.r.Ready(ended) // Setting a timer wakes a thread, which a save would wait for.
+	if errors.Is(err, context.Canceled) {
+		brief, cancel := context.WithTimeout(ctx, writePatience)
+		defer cancel()
+		if err = f.shared.r.Ready(brief); brief.Err() != nil {
+			err = nil
+		}
+	}
 	// Whatever else is wrong, the write itself reports.
-	if err := f.shared.r.Ready(brief); ctx.Err() == nil && (err == nil || brief.Err() != nil) && f.overlay.Private() != nil {
+	if err == nil && ctx.Err() == nil && f.overlay.Private() != nil {
 		return f.overlay.doubt() // There are rules, and they may be among what has yet to arrive.
 	}
 	return ctx.Err()

@@ -203,13 +203,17 @@ func (l *layer) pinExisting(t *folder.Tree, lease *replica.Lease, path string) (
 // this device's own later writes, as a local disk would, but not a version that
 // came from another device meanwhile, which nobody here has seen.
 func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, choose Chooser) error {
-	if choose != nil && !choose.adjust(p, path, &w) {
+	var now *Entry
+	if choose != nil || w.Base == nil {
+		if e, err := p.Lookup(path); err == nil { // The write reports any other error.
+			now = new(e)
+		}
+	}
+	if choose != nil && !choose.adjust(now, &w) {
 		return nil
 	}
-	if w.Base == nil {
-		if now, err := p.Lookup(path); err == nil && now.ID != old.ID && now.Author != l.r.Self() {
-			w.Base = old
-		}
+	if w.Base == nil && now != nil && now.ID != old.ID && now.Author != l.r.Self() {
+		w.Base = old
 	}
 	return p.Put(path, w)
 }

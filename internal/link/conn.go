@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/internal/pace"
 )
 
 const (
@@ -227,6 +228,7 @@ func (c *Conn) start(t *task) {
 	}
 	t.active = true
 	c.tasks.Go(func() {
+		pace.GrowStack()
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for t.again && c.ctx.Err() == nil {
