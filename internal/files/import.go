@@ -37,8 +37,6 @@ const (
 	batchItems  = 128
 	batchBytes  = 1 << 20
 	smallFile   = 1 << 20
-	// changeItems bounds how long an import holds up a save.
-	changeItems = 32
 )
 
 // bodyBuffers are shared, because a large put runs several imports at once and
@@ -195,7 +193,7 @@ func (im *importer) flush() {
 		err := b.seal(im.l)
 		<-before
 		im.err = cmp.Or(im.err, err)
-		for items := range slices.Chunk(b.items, changeItems) {
+		for items := range slices.Chunk(b.items, b.lease.Stride()) {
 			if im.err == nil {
 				im.err = im.commit(items)
 			}

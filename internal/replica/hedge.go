@@ -40,6 +40,9 @@ type hedge struct {
 // push sends a new version to every peer, without waiting for the local commit.
 func (p *peers) push(v *folder.Version, l lane.Lane) {
 	size, lead := laden(v), p.claimLead(v)
+	if size > 0 && l == lane.Urgent {
+		p.r.stride.noteSave(p.r.cfg.Now())
+	}
 	if size <= tinySave || l == lane.Bulk {
 		for f := range p.flows() {
 			f.outbox.push(v, l, hedge{}, nil)

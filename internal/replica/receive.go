@@ -260,11 +260,17 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 }
 
 // takeVersions archives the versions that are news, and any that were waiting for them.
-// No honest frame has more than a step of them. Between steps it lets go of the lock,
-// so that an eviction need not wait, and ends the rest.
+// Between steps it lets go of the lock, so that a save or an eviction need not wait. An
+// eviction ends the rest.
 func (f *flow) takeVersions(l lane.Lane, versions []*arrival) {
+	now, most := f.r.cfg.Now(), step
+	if l == lane.Bulk {
+		most = f.r.stride.versions(now, step)
+	} else if slices.ContainsFunc(versions, func(x *arrival) bool { return x.meta.Content.Stored() }) {
+		f.r.stride.noteSave(now)
+	}
 	for {
-		n := min(len(versions), step)
+		n := min(len(versions), most)
 		more := f.takeStep(l, versions[:n])
 		if versions = versions[n:]; !more && len(versions) == 0 {
 			return

@@ -75,6 +75,7 @@ type Replica struct {
 	moved          atomic.Uint64
 	sent, received atomic.Int64
 	leases         leases
+	stride         stride
 
 	mu   mutex
 	log  *circle.Log

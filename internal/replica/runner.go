@@ -7,10 +7,6 @@ import (
 	"lockbox/internal/pace"
 )
 
-// bulkPause follows a bulk commit if more bulk data came in meanwhile. Back to back,
-// they would keep the disk from the commits that someone waits for.
-const bulkPause = 8 * time.Millisecond
-
 // Runner does a replica's jobs in real time. A job has a goroutine only while
 // it runs, so an idle device has none.
 type Runner struct {
@@ -60,7 +56,7 @@ func (u *Runner) run(job Job) {
 		again := r.Do(job)
 		if u.mu.Lock(); job == CommitBulk && j.due && r.committer.streaming.Load() {
 			u.mu.Unlock()
-			time.Sleep(bulkPause)
+			time.Sleep(r.stride.pause(r.Now()))
 			u.mu.Lock()
 		}
 		if j.timer != nil {

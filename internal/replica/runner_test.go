@@ -42,7 +42,7 @@ type watchedLink struct {
 func (l watchedLink) Wake(lane.Lane) { l.woken() }
 
 func TestOnlyBulkDataDelaysTheNextBulkCommit(t *testing.T) {
-	for data, want := range map[bool]time.Duration{false: 0, true: bulkPause} {
+	for data, want := range map[bool]time.Duration{false: 0, true: longBulkPause} {
 		_, b, _ := pingDuringSave(t)
 		bubble.Test(t, func(t *testing.T) {
 			u, cfg, before := &Runner{replica: b.Replica}, &b.Replica.cfg, b.committer.finished

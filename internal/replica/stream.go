@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"lockbox/internal/content"
@@ -17,12 +18,17 @@ import (
 const (
 	// maxAhead bounds the chunks that wait for one peer. It asks for the rest.
 	maxAhead = 1 << 16
+	// aheadStep is how many are queued in one hold of the lock: about a frame.
+	aheadStep = 8
 )
 
 // stream is the store of one large write.
 type stream struct {
 	local
 	size atomic.Int64
+
+	mu       sync.Mutex
+	unqueued []streamed
 }
 
 // streamed is a chunk that a flow may send unasked.
@@ -51,15 +57,29 @@ func (s *stream) Put(id content.ChunkID, sealed []byte) error {
 		}
 		return nil
 	}
+	chunks := s.gather(id)
+	if chunks == nil {
+		return nil
+	}
 	s.r.mu.LockFor(lane.Bulk)
 	defer s.r.mu.Unlock()
 	for f := range s.r.peers.flows() {
 		if h := f.session.theirs; len(f.ahead) < maxAhead && (h == nil || !h.Full && !h.Caches) {
-			f.ahead = append(f.ahead, streamed{s, id})
+			f.ahead = append(f.ahead, chunks...)
 			f.wake(lane.Bulk)
 		}
 	}
 	return nil
+}
+
+// gather returns the chunks that are due to be queued, if there are enough.
+func (s *stream) gather(id content.ChunkID) (due []streamed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unqueued = append(s.unqueued, streamed{s, id}); len(s.unqueued) == aheadStep {
+		due, s.unqueued = s.unqueued, nil
+	}
+	return due
 }
 
 // end leaves what has not gone yet for the peers to ask for.
