@@ -12,48 +12,68 @@ import (
 // Most keys are never scanned before they are saved, so a key is put in order only
 // when a scan might meet it.
 type memory struct {
-	rows  map[string][]byte
+	rows  []row // as they came, which is nearly in order and so quick to sort
+	index map[string]int32
 	bytes int
+	// expected is how many rows to make room for.
+	expected int
 
 	ordered btree.Set[string]
-	// unordered has the other keys, by their first bytes.
-	unordered map[string]*[]string
+	// unordered has the other rows, by their keys' first bytes.
+	unordered map[byte]*[]int32
 }
 
-func firstByte(key string) string { return key[:min(len(key), 1)] }
+func firstByte(key string) byte {
+	if key == "" {
+		return 0
+	}
+	return key[0]
+}
+
+func (m *memory) get(key string) ([]byte, bool) {
+	if m == nil || m.unordered[firstByte(key)] == nil { // A miss in the index would be a miss in the processor's cache.
+		return nil, false
+	}
+	i, ok := m.index[key]
+	if !ok {
+		return nil, false
+	}
+	return m.rows[i].value, true
+}
 
 func (m *memory) put(key string, value []byte) {
 	const overhead = 64
-	if m.rows == nil {
-		m.rows, m.unordered = map[string][]byte{}, map[string]*[]string{}
+	if m.index == nil {
+		m.rows, m.index, m.unordered = make([]row, 0, m.expected), make(map[string]int32, m.expected), map[byte]*[]int32{}
 	}
-	old, had := m.rows[key]
-	if m.rows[key], m.bytes = value, m.bytes+cap(value)-cap(old); had {
+	if i, had := m.index[key]; had {
+		m.rows[i].value, m.bytes = value, m.bytes+cap(value)-cap(m.rows[i].value)
 		return
 	}
-	keys := m.unordered[firstByte(key)]
-	if keys == nil {
-		keys = new([]string)
-		m.unordered[firstByte(key)] = keys
+	i, like := int32(len(m.rows)), m.unordered[firstByte(key)]
+	if like == nil {
+		like = new([]int32)
+		m.unordered[firstByte(key)] = like
 	}
-	*keys, m.bytes = append(*keys, key), m.bytes+len(key)+overhead
+	m.rows, m.index[key], *like = append(m.rows, row{key, value}), i, append(*like, i)
+	m.bytes += len(key) + cap(value) + overhead
 }
 
 // from returns the rows from a key on. It may leave out those without the prefix.
 func (m *memory) from(prefix, key string) cursor {
-	for first, keys := range m.unordered {
-		if strings.HasPrefix(first, firstByte(prefix)) {
-			for _, k := range *keys {
-				m.ordered.Insert(k)
+	for first, like := range m.unordered {
+		if prefix == "" || first == prefix[0] {
+			for _, i := range *like {
+				m.ordered.Insert(m.rows[i].key)
 			}
-			*keys = nil
+			*like = nil
 		}
 	}
 	it := m.ordered.Iter()
 	ok := it.Seek(key)
 	return func() (r row, found bool) {
 		if found = ok; ok {
-			r, ok = row{it.Key(), m.rows[it.Key()]}, it.Next()
+			r, ok = m.rows[m.index[it.Key()]], it.Next()
 		}
 		return r, found
 	}
@@ -61,14 +81,18 @@ func (m *memory) from(prefix, key string) cursor {
 
 // all returns every row. It may run alongside from, once m is frozen.
 func (m *memory) all() cursor {
-	rows := make([]row, 0, len(m.rows))
-	for key, value := range m.rows {
-		rows = append(rows, row{key, value})
+	var groups [256][]int32
+	for i := range m.rows {
+		first := firstByte(m.rows[i].key)
+		groups[first] = append(groups[first], int32(i))
 	}
-	slices.SortFunc(rows, func(a, b row) int { return strings.Compare(a.key, b.key) })
+	for _, group := range groups {
+		slices.SortFunc(group, func(a, b int32) int { return strings.Compare(m.rows[a].key, m.rows[b].key) })
+	}
+	order := slices.Concat(groups[:]...)
 	return func() (r row, found bool) {
-		if found = len(rows) > 0; found {
-			r, rows = rows[0], rows[1:]
+		if found = len(order) > 0; found {
+			r, order = m.rows[order[0]], order[1:]
 		}
 		return r, found
 	}

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/klauspost/compress/s2"
 
@@ -119,19 +118,31 @@ func (r *run) load(fsys disk.FS, check bool) error {
 	}
 	footer, err := r.open(f, r.footer, r.size)
 	in := compact.NewReader(footer)
-	r.filter = slices.Clone(in.Bytes())
-	for end := int64(0); in.More(); end = r.fences[len(r.fences)-1].end {
-		if r.fences = append(r.fences, fence{string(in.Bytes()), int64(in.UpTo(uint64(r.footer)))}); r.fences[len(r.fences)-1].end < end {
-			in.Fail()
-		}
-	}
-	if in.Finish() != nil || len(r.filter) < lineBytes {
+	if r.filter = slices.Clone(in.Bytes()); !r.readFences(in.Rest()) || len(r.filter) < lineBytes {
 		return errors.Join(ErrDamaged, err)
 	}
 	for i := 0; check && err == nil && i < len(r.fences); i++ {
 		_, err = r.open(f, r.start(i), r.fences[i].end)
 	}
 	return err
+}
+
+// readFences gives the fences one string for all their keys. One each would be spread
+// over the heap, and keep far more of it in use.
+func (r *run) readFences(encoded []byte) bool {
+	text, in := string(encoded), compact.NewReader(encoded)
+	var fences []fence
+	for last := int64(0); in.More(); {
+		size := len(in.Bytes())
+		keyEnd := len(text) - in.Len()
+		f := fence{text[keyEnd-size : keyEnd], int64(in.UpTo(uint64(r.footer)))}
+		if f.end < last {
+			return false
+		}
+		fences, last = append(fences, f), f.end
+	}
+	r.fences = slices.Clone(fences)
+	return in.OK()
 }
 
 // write durably fills a new run, which has at most r.rows rows.
@@ -144,7 +155,7 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 	if err != nil {
 		return err
 	}
-	var plain, packed, out []byte
+	var plain, packed, out, fences []byte
 	var written int64
 	seal := func(last bool) {
 		packed = s2.EncodeSnappy(packed[:cap(packed)], plain)
@@ -160,7 +171,7 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 	var key string
 	endBlock := func() {
 		seal(false)
-		r.fences = append(r.fences, fence{strings.Clone(key), r.size})
+		fences = binary.AppendUvarint(compact.AppendBytes(fences, key), uint64(r.size))
 	}
 	for row := range rows {
 		key = row.key
@@ -175,10 +186,8 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 	if len(plain) > 0 {
 		endBlock()
 	}
-	r.footer, plain = r.size, compact.AppendBytes(plain, []byte(r.filter))
-	for _, f := range r.fences {
-		plain = binary.AppendUvarint(compact.AppendBytes(plain, f.key), uint64(f.end))
-	}
+	r.footer, plain = r.size, append(compact.AppendBytes(plain, []byte(r.filter)), fences...)
+	r.readFences(fences)
 	if seal(true); err == nil {
 		err = fsys.Sync(f)
 	}

@@ -26,6 +26,8 @@ const (
 	// one. So a row is rewritten once each time that the table grows fourfold.
 	mergeRatio = 3
 	maxRuns    = 12
+	// A busy table is likely to take as many rows again, and makes room for up to this many.
+	maxExpected = 48 << 10
 	// Open reads through runs up to this size, so that most damage is met while
 	// the owner can still rebuild in silence.
 	checkedSize = 16 << 20
@@ -102,7 +104,7 @@ func (t *Table) Freeze() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.fresh.bytes > 0 {
-		t.frozen, t.fresh = slices.Insert(t.frozen, 0, t.fresh), new(memory)
+		t.frozen, t.fresh = slices.Insert(t.frozen, 0, t.fresh), &memory{expected: min(len(t.fresh.rows), maxExpected)}
 	}
 }
 
@@ -126,7 +128,7 @@ func (t *Table) Save(state []byte) error {
 		r.close()
 	}
 	if len(t.frozen) > 0 {
-		t.recent = t.frozen[0].rows
+		t.recent = t.frozen[0]
 	}
 	t.runs, t.frozen = append(merged, t.runs[n:]...), nil
 	t.mu.Unlock()

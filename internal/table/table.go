@@ -40,7 +40,7 @@ type Table struct {
 	fresh  *memory
 	frozen []*memory // on their way to the disk, newest first
 	// recent repeats the newest rows of the runs, which are the likeliest to be read.
-	recent map[string][]byte
+	recent *memory
 	runs   []*run // newest first
 	cache  cache
 	err    error
@@ -63,12 +63,12 @@ func (t *Table) Err() error {
 func (t *Table) Get(key string) []byte {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	value, ok := t.fresh.rows[key]
+	value, ok := t.fresh.get(key)
 	for i := 0; !ok && i < len(t.frozen); i++ {
-		value, ok = t.frozen[i].rows[key]
+		value, ok = t.frozen[i].get(key)
 	}
 	if !ok {
-		value, ok = t.recent[key]
+		value, ok = t.recent.get(key)
 	}
 	if !ok && len(t.runs) > 0 {
 		hash := hashKey(key)
@@ -211,5 +211,5 @@ func (t *Table) Rest() {
 	for _, r := range t.runs {
 		r.close()
 	}
-	t.cache, t.recent = cache{}, nil
+	t.cache, t.recent, t.fresh.expected = cache{}, nil, 0
 }
