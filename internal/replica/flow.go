@@ -38,6 +38,8 @@ type flow struct {
 	// requested has the chunks that the peer has asked for, by the lane to answer on.
 	requested [lane.Count][]content.ChunkID
 	ahead     []streamed
+	// filledAt is when the last full bulk frame left.
+	filledAt time.Time
 	// parked has the peer's versions that came before others that they need.
 	parked parking
 

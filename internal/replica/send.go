@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/content"
@@ -18,6 +19,10 @@ import (
 const (
 	// A frame takes no more versions or chunks once it has this many bytes.
 	frameTarget = 384 << 10
+	// A bulk lane that asks for frames less than quickFrames apart would spend much of its
+	// time waiting for the lock, and gets larger ones. Any larger, and a requested chunk
+	// might not fit.
+	quickFrames, largeFrameTarget = 2 * time.Millisecond, 704 << 10
 	// maxParcels bounds the time that one frame holds the lock.
 	maxParcels = 64
 	// tableRoom is what a table can add to a frame, in the largest circle.
@@ -26,8 +31,8 @@ const (
 
 // shipment is what a frame will carry besides its short messages.
 type shipment struct {
-	parcels []parcel
-	bytes   int
+	parcels       []parcel
+	bytes, target int
 	// envelopes is the part of bytes that cannot be left out.
 	envelopes        int
 	served, replaced int
@@ -50,7 +55,7 @@ type parcel struct {
 }
 
 func (p *shipment) full() bool {
-	return p.closed || p.bytes >= frameTarget || len(p.parcels) >= maxParcels || p.replaced >= 4*maxParcels
+	return p.closed || p.bytes >= p.target || len(p.parcels) >= maxParcels || p.replaced >= 4*maxParcels
 }
 
 // addVersion returns about how many bytes of content go along.
@@ -142,7 +147,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	}
 	frame = protocol.BeginData(buf, f.epoch)
 	empty := len(frame)
-	var ship shipment
+	ship := shipment{target: f.frameTarget(l)}
 	frame = f.gather(l, frame, &ship)
 	if len(ship.parcels) > 0 {
 		frame = unlocked(r, func() []byte {
@@ -171,6 +176,9 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	if s.stamp(l, frame); l == lane.Urgent {
 		s.spare = ship.copies > 0 && ship.firsts <= tinySave && ship.served == 0
 	}
+	if l == lane.Bulk && ship.full() {
+		f.filledAt = r.cfg.Now()
+	}
 	s.unconfirmed[l].lastData = s.sent[l]
 	if wraps {
 		s.unconfirmed[l].lastWraps = s.sent[l]
@@ -184,12 +192,19 @@ func (s *Session) stamp(l lane.Lane, frame []byte) []byte {
 	return frame
 }
 
+func (f *flow) frameTarget(l lane.Lane) int {
+	if l == lane.Bulk && f.filledAt.Add(quickFrames).After(f.r.cfg.Now()) {
+		return largeFrameTarget
+	}
+	return frameTarget
+}
+
 func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 	if l == lane.Urgent {
 		frame = f.appendAsks(f.appendComparison(f.appendVouching(f.appendReport(frame))))
 	}
 	ship.bytes = len(frame)
-	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < frameTarget/2 || f.feed.pull == nil && len(f.outbox.queues[l]) == 0) {
+	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < ship.target/2 || f.feed.pull == nil && len(f.outbox.queues[l]) == 0) {
 		ship.addChunk(pop(&f.requested[l]))
 		ship.served++
 	}

@@ -118,7 +118,7 @@ func (s *snapshots) write(state []byte) error {
 // throttle holds up bulk work that has got far ahead of a long write of the index,
 // and so bounds its memory. It is called without the lock.
 func (s *snapshots) throttle() {
-	if s.r.archive.rows.Unsaved() > 8*maxUnsaved {
+	if s.r.archive.rows.Unsaved() > 5*maxUnsaved {
 		s.writing.Lock()
 		defer s.writing.Unlock()
 	}
