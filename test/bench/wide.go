@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -34,6 +35,7 @@ func (v *survey) time(name string, runs int, step func() error) {
 		})
 	}
 	v.s.record(name, "ms", w.percentile(50))
+	fmt.Fprintf(v.s.Progress, "  %s: %.2f ms\n", name, w.percentile(50))
 }
 
 // command times a lockbox command, which prints to nowhere.
@@ -133,7 +135,7 @@ func (v *survey) membership(c circle, t tree) {
 	v.time("a new device, start to current", 1, func() error {
 		return inOrder(func() error { return third.up() }, func() error { return third.awaitFiles(len(t)) })
 	})
-	v.do(func() error { return slices.Concat(c, circle{third}).holds(t) })
+	v.do(func() error { return slices.Concat(c, circle{third}).settle() })
 	v.command("evict --wait", 1, c[0], "evict", c[1].name, "--yes", "--wait")
 	v.command("phrase", 1, c[0], "phrase")
 	v.do(func() error { return circle{c[0], third}.settle() })
