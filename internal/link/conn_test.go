@@ -309,13 +309,14 @@ func feed(t *testing.T, wire []byte) error {
 
 func TestBadPiecesEndTheConnection(t *testing.T) {
 	for name, wire := range map[string][]byte{
-		"unknown kind":     piece(header{kind: 9, size: 1}),
-		"oversized frame":  piece(header{kindUrgent, 1, MaxFrame}),
-		"oversized note":   piece(header{kindNote, MaxNote + 1, 0}),
-		"changed length":   append(piece(header{kindBulk, 1, 5}), piece(header{kindBulk, 1, 9})...),
-		"ack of no bytes":  piece(header{kindAck, ackLen, 0}),
-		"over credit":      bytes.Repeat(piece(header{kindBulk, maxPiece, 0}), credit/maxPiece+1),
-		"tiny over credit": bytes.Repeat(piece(header{kindBulk, 1, 0}), credit/frameCost+1),
+		"too many stripes": piece(header{size: 1, width: maxStripes + 1}),
+		"unopened stripes": piece(header{size: 1, width: 1}),
+		"oversized frame":  piece(header{kind: kindUrgent, size: 1, rest: MaxFrame}),
+		"oversized note":   piece(header{kind: kindNote, size: MaxNote + 1, rest: 0}),
+		"changed length":   append(piece(header{kind: kindBulk, size: 1, rest: 5}), piece(header{kind: kindBulk, size: 1, rest: 9})...),
+		"ack of no bytes":  piece(header{kind: kindAck, size: ackLen, rest: 0}),
+		"over credit":      bytes.Repeat(piece(header{kind: kindBulk, size: maxPiece, rest: 0}), credit/maxPiece+1),
+		"tiny over credit": bytes.Repeat(piece(header{kind: kindBulk, size: 1, rest: 0}), credit/frameCost+1),
 	} {
 		if err := feed(t, wire); !errors.Is(err, errMalformed) {
 			t.Errorf("%s: ended with %v", name, err)
@@ -324,8 +325,8 @@ func TestBadPiecesEndTheConnection(t *testing.T) {
 }
 
 func FuzzPieces(f *testing.F) {
-	f.Add(append(piece(header{kindUrgent, 2, 1}), piece(header{kindUrgent, 1, 0})...))
-	f.Add(append(piece(header{kindBulk, 2, 0}), piece(header{kindNote, 3, 0})...))
+	f.Add(append(piece(header{kind: kindUrgent, size: 2, rest: 1}), piece(header{kind: kindUrgent, size: 1, rest: 0})...))
+	f.Add(append(piece(header{kind: kindBulk, size: 2, rest: 0}), piece(header{kind: kindNote, size: 3, rest: 0})...))
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		if feed(t, wire) == nil {
 			t.Error("the connection ended without a cause")

@@ -10,7 +10,7 @@ import (
 
 // A sync connection is a stream of pieces, each after an eight-byte header:
 //
-//	kind (1 byte) | length (3) | bytes of the same frame still to come (4)
+//	stripes (6 bits) | kind (2 bits) | length (3) | bytes of the same frame still to come (4)
 //
 // docs/formats/link.md has the whole protocol.
 const (
@@ -44,16 +44,17 @@ var errMalformed = errors.New("the peer broke the link protocol")
 type header struct {
 	kind       byte
 	size, rest int
+	width      int // how many stripes the body is dealt over; 0 if it follows the header
 }
 
 func (h header) put(b *[pieceHeaderLen]byte) {
-	binary.BigEndian.PutUint32(b[:], uint32(h.kind)<<24|uint32(h.size))
+	binary.BigEndian.PutUint32(b[:], uint32(h.width)<<26|uint32(h.kind)<<24|uint32(h.size))
 	binary.BigEndian.PutUint32(b[4:], uint32(h.rest))
 }
 
 func parseHeader(b *[pieceHeaderLen]byte) (header, error) {
 	rest := binary.BigEndian.Uint32(b[4:])
-	h := header{kind: b[0], size: int(binary.BigEndian.Uint32(b[:]) & 0xffffff), rest: int(min(rest, MaxFrame+1))}
+	h := header{kind: b[0] & 3, width: int(b[0] >> 2), size: int(binary.BigEndian.Uint32(b[:]) & 0xffffff), rest: int(min(rest, MaxFrame+1))}
 	var ok bool
 	switch h.kind {
 	case kindUrgent, kindBulk:
@@ -63,7 +64,7 @@ func parseHeader(b *[pieceHeaderLen]byte) (header, error) {
 	case kindNote:
 		ok = h.size <= MaxNote && rest == 0
 	}
-	if !ok {
+	if !ok || h.width > maxStripes {
 		return h, fmt.Errorf("%w: piece header %x", errMalformed, *b)
 	}
 	return h, nil

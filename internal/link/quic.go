@@ -80,7 +80,7 @@ func (q *quicCarrier) reader(l lane.Lane) (io.Reader, error) {
 	return q.accept()
 }
 
-func (*quicCarrier) fill(r io.Reader, body []byte) error {
+func (*quicCarrier) fill(r io.Reader, _ header, body []byte) error {
 	_, err := io.ReadFull(r, body)
 	return err
 }

@@ -63,7 +63,7 @@ func (c *Conn) receive(l lane.Lane, r io.Reader, note func([]byte) error) error 
 		if err != nil {
 			return err
 		}
-		if !c.joined && h.lane() != l {
+		if !c.joined && (h.lane() != l || h.width > 0) {
 			return fmt.Errorf("%w: a piece on the wrong stream", errMalformed)
 		}
 		whole, err := c.readPiece(r, h, &frames[h.kind])
@@ -100,7 +100,7 @@ func (c *Conn) readPiece(r io.Reader, h header, p *partial) (*[]byte, error) {
 	}
 	buf, have := p.buf, len(*p.buf)
 	*buf = (*buf)[:have+h.size]
-	err := c.carrier.fill(r, (*buf)[have:])
+	err := c.carrier.fill(r, h, (*buf)[have:])
 	if p.rest = h.rest; err != nil || h.rest > 0 {
 		return nil, err
 	}

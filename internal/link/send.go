@@ -33,7 +33,9 @@ func (c *Conn) sendUrgent() {
 			frame := nextFrame(session, lane.Urgent)
 			if sent = frame != nil; sent {
 				if s, ok := session.(Yielder); !ok || !s.Spare() {
-					c.carrier.press(len(*frame))
+					if c.carrier.press(len(*frame)); len(*frame) >= stripeFrom {
+						c.widen()
+					}
 				}
 				sent = c.sendUrgentFrame(*frame)
 				frameBuffers[lane.Urgent].Put(frame)
@@ -53,7 +55,7 @@ func (c *Conn) sendUrgentFrame(frame []byte) bool {
 	for len(frame) > 0 {
 		n := c.up.step(min(len(frame), maxPiece/4))
 		c.up.pay(c.ctx, lane.Urgent, n)
-		if !c.write(header{kindUrgent, n, len(frame) - n}, frame[:n]) {
+		if !c.write(header{kind: kindUrgent, size: n, rest: len(frame) - n}, frame[:n]) {
 			return false
 		}
 		frame = frame[n:]
@@ -104,7 +106,7 @@ func (c *Conn) sendBulkFrame(frame []byte) bool {
 		c.up.pay(c.ctx, lane.Bulk, n)
 		c.gate <- struct{}{}
 		<-c.gate
-		h := header{kindBulk, n, len(frame) - n}
+		h := header{kind: kindBulk, size: n, rest: len(frame) - n}
 		c.mu.Lock()
 		c.window.send(h.cost(), time.Now())
 		c.mu.Unlock()

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -26,6 +27,8 @@ type acceptor struct {
 	*shell
 	// serve runs a connection to its end, and calls greeted at the peer's first note.
 	serve func(id circle.DeviceID, s *session, greeted func())
+	// conn returns a member's connection, or nil.
+	conn  func(circle.DeviceID) *link.Conn
 	slots chan struct{} // bounds the connections that are not yet sessions
 }
 
@@ -66,18 +69,31 @@ func (a *acceptor) acceptRelayed(raw net.Conn) bool {
 func (a *acceptor) answer(raw net.Conn, relayed bool) {
 	freeSlot := a.slot()
 	defer freeSlot()
-	t, id, err := link.Server(a.ctx, raw, a.cfg.Key, link.ProtoSync, link.ProtoInvite)
+	t, id, err := link.Server(a.ctx, raw, a.cfg.Key, link.ProtoSync, link.ProtoInvite, link.ProtoStripe)
 	if err != nil {
 		a.cfg.Logger.Debug("refused a connection", "from", raw.RemoteAddr(), "err", err)
 		return
 	}
-	if t.ConnectionState().NegotiatedProtocol == link.ProtoInvite {
+	switch t.ConnectionState().NegotiatedProtocol {
+	case link.ProtoInvite:
 		defer context.AfterFunc(a.ctx, func() { link.Reset(t) })()
 		defer t.Close()
 		a.cfg.Invite(a.ctx, t, id)
-		return
+	case link.ProtoStripe:
+		a.takeStripe(id, t)
+	default:
+		a.awaitGreeting(id, &session{conn: link.NewConn(t, a.port.up, a.port.down), relayed: relayed}, freeSlot)
 	}
-	a.awaitGreeting(id, &session{conn: link.NewConn(t, a.port.up, a.port.down), relayed: relayed}, freeSlot)
+}
+
+func (a *acceptor) takeStripe(id circle.DeviceID, t *tls.Conn) {
+	ctx, cancel := context.WithTimeout(a.ctx, greetingTimeout)
+	defer cancel()
+	if conn := a.conn(id); conn == nil {
+		link.Reset(t)
+	} else if err := conn.TakeStripe(ctx, t); err != nil {
+		a.cfg.Logger.Debug("refused a stripe", "peer", id, "err", err)
+	}
 }
 
 // slot returns the function that gives back a slot, once.

@@ -161,7 +161,7 @@ func (d *dialler) dial(ctx context.Context, addr string, connect func(context.Co
 		link.Reset(raw) // crypto/tls would make its keys before it looked
 		return ctx.Err()
 	}
-	t, err := handshake(ctx, raw, d.cfg.Key, d.id)
+	t, err := handshake(ctx, raw, d.cfg.Key, d.id, link.ProtoSync)
 	if err != nil {
 		return fmt.Errorf("%s: %w", raw.RemoteAddr(), err)
 	}
@@ -169,8 +169,8 @@ func (d *dialler) dial(ctx context.Context, addr string, connect func(context.Co
 	return nil
 }
 
-func handshake(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, want circle.DeviceID) (*tls.Conn, error) {
-	t, id, err := link.Client(ctx, raw, key, link.ProtoSync)
+func handshake(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, want circle.DeviceID, proto string) (*tls.Conn, error) {
+	t, id, err := link.Client(ctx, raw, key, proto)
 	if err == nil && id != want {
 		link.Reset(t)
 		return nil, ErrOtherDevice
@@ -186,7 +186,7 @@ func Probe(ctx context.Context, network link.Network, addr string, id circle.Dev
 		return err
 	}
 	defer link.Reset(raw)
-	_, err = handshake(ctx, raw, org.NewKey(), id)
+	_, err = handshake(ctx, raw, org.NewKey(), id, link.ProtoSync)
 	return err
 }
 

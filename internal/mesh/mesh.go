@@ -93,6 +93,7 @@ type Mesh struct {
 	cancel   context.CancelFunc
 	acceptor acceptor
 	scribe   scribe
+	striped  chan struct{} // has a token for each session that has opened stripes
 
 	mu     sync.Mutex
 	roster roster
@@ -116,9 +117,9 @@ func Listen(cfg Config) (*Mesh, error) {
 	if s.port, err = openPort(&cfg, file.Port); err != nil {
 		return nil, err
 	}
-	m := &Mesh{shell: s, scribe: scribe{shell: s, saved: file.marshal()}}
+	m := &Mesh{shell: s, striped: make(chan struct{}, maxStriped), scribe: scribe{shell: s, saved: file.marshal()}}
 	s.ctx, m.cancel = context.WithCancel(context.Background())
-	m.acceptor = acceptor{shell: s, serve: m.serve, slots: make(chan struct{}, maxHandshakes)}
+	m.acceptor = acceptor{shell: s, serve: m.serve, conn: m.conn, slots: make(chan struct{}, maxHandshakes)}
 	m.roster = roster{self: circle.IDOf(cfg.Key), peers: map[circle.DeviceID]*peer{}}
 	m.rota = rota{shell: s, roster: &m.roster, launch: m.launch}
 	m.gossip = gossip{shell: s, roster: &m.roster, hurry: m.rota.hurry, run: rand.Uint64()}
@@ -211,10 +212,15 @@ func (m *Mesh) Peers() []Peer {
 }
 
 // Online reports whether there is a session with a member.
-func (m *Mesh) Online(id circle.DeviceID) bool {
+func (m *Mesh) Online(id circle.DeviceID) bool { return m.conn(id) != nil }
+
+func (m *Mesh) conn(id circle.DeviceID) *link.Conn {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.roster.peers[id].online()
+	if p := m.roster.peers[id]; p.online() {
+		return p.session.conn
+	}
+	return nil
 }
 
 // Introduce says that a member is online, perhaps at addrs. The addresses need

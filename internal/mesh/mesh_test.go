@@ -1,12 +1,15 @@
 package mesh
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,7 +73,7 @@ func TestLateGreetingOfACrossedDialIsRefused(t *testing.T) {
 		startAll(w, d)
 		raw, err := d[1].Dial(w.t.Context(), d[0].addr)
 		w.check(err)
-		c, err := handshake(w.t.Context(), raw, d[1].key, d[0].id)
+		c, err := handshake(w.t.Context(), raw, d[1].key, d[0].id, link.ProtoSync)
 		w.check(err)
 		greeting, err := cbor.Marshal(note{Run: d[1].mesh.gossip.run, Number: 0})
 		w.check(err)
@@ -258,6 +261,39 @@ func TestRelayThenDirect(t *testing.T) {
 		locked(d[1], func() bool { d[1].nat = false; return true })
 		w.within(idlePace+connectTime, "the path is direct", func() bool { return !relayed() })
 		w.converse(connectTime, d[0], d[1])
+	})
+}
+
+// countingRelay counts the streams that it opens.
+type countingRelay struct {
+	relay
+	streams *atomic.Int64
+}
+
+func (r countingRelay) DialRelay(ctx context.Context, id circle.DeviceID) (net.Conn, error) {
+	r.streams.Add(1)
+	return r.relay.DialRelay(ctx, id)
+}
+
+func TestRelayedSessionOpensStripesForLargeFramesOnly(t *testing.T) {
+	inWorld(t, 2, func(w *world, d []*node) {
+		var streams atomic.Int64
+		for _, n := range d {
+			n.nat = true
+			n.start(countingRelay{relay{n}, &streams})
+		}
+		w.converse(time.Second, d[0], d[1])
+		time.Sleep(time.Minute)
+		before := streams.Load()
+		for _, letter := range []string{"a", "b", "c"} {
+			word := strings.Repeat(letter, 300_000)
+			d[0].say(word)
+			w.within(time.Second, "the frame arrives", func() bool { return d[1].heard(d[0]) == word })
+			time.Sleep(10 * time.Minute)
+		}
+		if _, used := d[1].count(d[0]); before > 2 || streams.Load()-before != 24 || used != 1 {
+			t.Errorf("%d streams, then %d more, in %d sessions", before, streams.Load()-before, used)
+		}
 	})
 }
 

@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"errors"
 	"time"
 
@@ -24,6 +26,8 @@ import (
 
 const (
 	maxStrangers = 16
+	// maxStriped leaves room for a session with every member, among the streams that a hub allows.
+	maxStriped = 3
 	// answerTime is how long an unanswered greeting still counts as on its way.
 	answerTime = 3 * time.Second
 	// noteTime is how long an impatient session waits for the answer to a note.
@@ -150,6 +154,14 @@ func (m *Mesh) adopt(p *peer, s *session) {
 		s.impatient = elsewhere && !s.conn.QUIC()
 		p.stopDials()
 		p.due, p.missing = time.Time{}, time.Time{}
+	} else if hub := m.hub; hub != nil {
+		s.conn.Spread(func(ctx context.Context) (*tls.Conn, error) {
+			raw, err := hub.DialRelay(ctx, p.id)
+			if err != nil {
+				return nil, err
+			}
+			return handshake(ctx, raw, m.cfg.Key, p.id, link.ProtoStripe)
+		}, m.striped)
 	}
 	m.gossip.tell(p)
 	s.conn.Attach(m.cfg.Connect(p.id, s.conn))
