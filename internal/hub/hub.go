@@ -54,6 +54,8 @@ type Limits struct {
 	CirclesPerUser int
 	AdminPerMinute int // evictions from one admin; further ones wait
 	RelayMbit      int // relayed in all, shared equally among busy circles
+	// Stripes is how many relayed streams there may be before a pair is refused a third.
+	Stripes int
 }
 
 func (l Limits) withDefaults() Limits {
@@ -62,6 +64,7 @@ func (l Limits) withDefaults() Limits {
 		CirclesPerUser: cmp.Or(l.CirclesPerUser, 64),
 		AdminPerMinute: cmp.Or(l.AdminPerMinute, 3000),
 		RelayMbit:      cmp.Or(l.RelayMbit, 1000),
+		Stripes:        cmp.Or(l.Stripes, min(4000, descriptors()/40)),
 	}
 }
 

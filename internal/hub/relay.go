@@ -19,7 +19,7 @@ const (
 	drainTimeout = 5 * time.Second
 	// inviteStream is how long a newcomer's stream lasts.
 	inviteStream = time.Minute
-	// streamsPerDevice allows two lanes to every other member, twice over.
+	// streamsPerDevice allows a session with every other member, and three sets of stripes.
 	streamsPerDevice = 4 * circle.MaxMembers
 	// quantum is the most that a circle relays in one turn: a TLS record.
 	quantum = 16 << 10
@@ -114,7 +114,7 @@ func (r *relay) connect(ctx context.Context, c *wire.Conn, room *room, from, to 
 	r.ringing[ring.Token] = st
 	r.mu.Unlock()
 	defer r.pickUp(ring.Token, to)
-	if refusal := room.ring(st, ring); refusal != nil {
+	if refusal := room.ring(st, ring, r.metrics.streams.Load() >= int64(r.limits.Stripes)); refusal != nil {
 		return refusal
 	}
 	defer room.hangUp(st)
@@ -192,18 +192,24 @@ func (r *relay) copy(ctx context.Context, room *room, dst, src wire.Stream) {
 	}
 }
 
-// ring registers a stream between two online members, and rings the second.
-func (r *room) ring(st *stream, m *wire.Ring) *wire.Refusal {
+// ring registers a stream between two online members, and rings the second. A
+// crowded hub keeps its room for sessions, of which a pair needs two at most.
+func (r *room) ring(st *stream, m *wire.Ring, crowded bool) *wire.Refusal {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.present(st.from) || !r.present(st.to) {
 		return wire.ErrAbsent
 	}
-	open := 0
+	open, alike := 0, 0
 	for _, other := range r.streams {
 		if other.from == st.from {
-			open++
+			if open++; other.to == st.to {
+				alike++
+			}
 		}
+	}
+	if crowded && alike >= 2 && st.from != st.to {
+		return wire.Refuse(wire.Full, "the hub has no room for stripes")
 	}
 	if open >= streamsPerDevice {
 		return wire.Refuse(wire.Full, "this device has too many relayed streams")

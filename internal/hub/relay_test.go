@@ -83,6 +83,21 @@ func TestANewcomerReachesItsSponsorUntilTheInviteExpires(t *testing.T) {
 	})
 }
 
+func TestCrowdedRelayRefusesStripesButNotSessions(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Limits.Stripes = 5
+		restart(o, o.Hubs...)
+		d := o.Circle("ann", "a", "b", "c")
+		for range o.Limits.Stripes {
+			stream(t, o, d[0], d[1])
+		}
+		if _, err := d[0].DialRelay(t.Context(), d[1].ID); !wire.Refused(err, wire.Full) {
+			t.Errorf("one stripe too many ended with %v", err)
+		}
+		stream(t, o, d[0], d[2])
+	})
+}
+
 type counter struct{ atomic.Int64 }
 
 func (c *counter) Write(p []byte) (int, error) { c.Add(int64(len(p))); return len(p), nil }
