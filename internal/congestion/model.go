@@ -137,7 +137,7 @@ func (m *Model) resume(now time.Duration) {
 	if m.mode == crowded && now-m.lastAck < time.Second {
 		return
 	}
-	m.mode, m.dip, m.standing = alone, dip{last: now}, false
+	m.mode, m.dip, m.standing, m.rtt = alone, dip{last: now}, false, m.base.get()
 	// One bad spell may have been a busy machine, and too fast a start costs less than too slow a one.
 	next := m.peak
 	if m.before == 0 {
@@ -247,6 +247,12 @@ func (m *Model) endTrain(now time.Duration) {
 		// CUBIC's own cuts would take many round trips to follow a falling rate.
 		if s.overflowed {
 			m.setWindow(min(m.window, 1.5*s.rate*m.rtt.Seconds()))
+		}
+		// What looked like the start of a crowd may have been the path becoming slower.
+		if s.overflowed && s.total < m.peak/4 && (m.dip.base == 0 || m.claiming) {
+			m.beginDip(s)
+			m.dip.inCrowd = false
+			return
 		}
 		// Steering by delay has been giving way, and CUBIC would be slow to win it back.
 		if due := 0.4 * m.peak * s.least.Seconds(); m.claiming && limited && due > m.window {

@@ -177,6 +177,22 @@ func TestSharesWithCUBICAndNoticesItsEnd(t *testing.T) {
 	}
 }
 
+func TestDropInRateIsNotTakenForACrowd(t *testing.T) {
+	for i := range time.Duration(400) {
+		stall, phase := (1+i%4)*3*ms, (1+i/4)*ms
+		b := &bottleneck{mbit: 100, rtt: 30 * ms, buffer: 50 * ms}
+		b.add(true)
+		b.run(time.Second)
+		b.free += stall // a queue that is not the sender's own
+		b.run(phase)
+		b.mbit /= 10
+		b.run(2 * time.Second)
+		if share, queue := b.run(time.Second); share < 80 || queue > 20*ms {
+			t.Errorf("after a stall of %v, and %v: %d%% filled, with %v of queue", stall, phase, share, queue)
+		}
+	}
+}
+
 func TestFollowsTheRateDownAndUp(t *testing.T) {
 	paths(func(b *bottleneck) {
 		if b.mbit < 50 {
