@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockbox/internal/lane"
+	"lockbox/test/bubble"
 )
 
 // A tappedStripe is a stripe's sending socket.
@@ -37,7 +38,7 @@ type stripedPair struct {
 }
 
 func overStripes(t *testing.T, test func(*testing.T, *stripedPair)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := &stripedPair{budget: make(chan struct{}, 1)}
 		x, y := net.Pipe()
 		client, server := secure(t, x, y)

@@ -66,5 +66,7 @@ func (m *Mesh) reconsider(p *peer) {
 	case !s.conn.QUIC() && !s.reviewed && time.Since(s.began) >= reviewAfter:
 		s.reviewed, s.doubted = true, true
 		m.port.udp.Ping(place)
+	case s.doubted && time.Since(s.began) < reviewAfter+4*tick:
+		m.port.udp.Ping(place) // the last may have been lost
 	}
 }

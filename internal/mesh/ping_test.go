@@ -128,6 +128,15 @@ func TestFarMemberWhosePongWasMissedMovesToQUIC(t *testing.T) {
 	})
 }
 
+func TestReviewOfATCPSessionOutlastsALostPing(t *testing.T) {
+	inWorld(t, 2, func(w *world, d []*node) {
+		passFrom := time.Now().Add(reviewAfter + 2*tick)
+		w.addUDP(2*oneWay, func([]byte) bool { return time.Now().After(passFrom) })
+		startAll(w, d)
+		w.within(reviewAfter+4*tick, "the session runs on QUIC", func() bool { p := d[0].mesh.Peers()[0]; return p.Online && p.QUIC })
+	})
+}
+
 func TestLatePongsAfterAHealDrawNoTCPSession(t *testing.T) {
 	inWorld(t, 2, func(w *world, d []*node) {
 		w.addUDP(2*oneWay, anything)

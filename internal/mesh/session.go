@@ -59,7 +59,7 @@ type session struct {
 	unanswered time.Time // when a note was last found to be so
 	// outdone is set once the other transport has proved to suit the member better.
 	outdone bool
-	// A TCP session is reviewed with one ping, and doubted until its answer.
+	// A TCP session is reviewed with a few pings, and doubted until an answer.
 	reviewed, doubted bool
 }
 
