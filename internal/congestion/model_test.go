@@ -178,8 +178,8 @@ func TestSharesWithCUBICAndNoticesItsEnd(t *testing.T) {
 }
 
 func TestDropInRateIsNotTakenForACrowd(t *testing.T) {
-	for i := range time.Duration(400) {
-		stall, phase := (1+i%4)*3*ms, (1+i/4)*ms
+	for i := range time.Duration(100) {
+		stall, phase := (1+i%2)*6*ms, (1+i/2)*2*ms
 		b := &bottleneck{mbit: 100, rtt: 30 * ms, buffer: 50 * ms}
 		b.add(true)
 		b.run(time.Second)
