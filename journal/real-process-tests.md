@@ -21,3 +21,22 @@ device runs inside the test with an offset, serving the same socket to the same 
 
 **Scaled down.** A 30 GB copy over a lossy link is tried as 512 MiB with an outage and a kill. A file is saved 4,000 times
 and not 100,000, and ten minutes of idling are three seconds.
+
+## Tests that failed now and then
+
+One failure refuses a release, so the suite was run again and again: whole, on a machine with five times more work than cores, and by
+package on nodes of eight cores. Reading the tests for sleeps and bounds found little, and one fault that it did suggest, the late `SIGSTOP`,
+was dismissed as too unlikely shortly before it happened. Repeating them found everything else. No test was loosened or given a retry.
+
+| Test | How often | Cause | Whose fault |
+|---|---|---|---|
+| `TestZeroDaysKeepsNoHistory` | 2 of 3 whole runs before its fix | It listed history and then read each version, while waiting for those to go. | The test. It waits on the listing, and then reads. |
+| `TestADayOnASmallDisk` | 5 of 70 | Writers outran the cache's dropping. See [Dropping a copy](dropping.md). | The product |
+| `TestLargeTransferResumesInBoundedMemory` | 1 of 15 | After a crash each 64 MB pack was read whole, into a buffer that then grew. The first guess, a late change of the collector's pace, was wrong: its trace showed 145 MB live a second after the start. | The product. It reads 4 MiB at a time. |
+| `TestParentThatStopsLateIsContinued` | once | The kernel shows a process as asleep inside a `waitpid` that will not block: 55 of 80,000 looks at a spinning shell. The mount then stopped watching it. | The product. It also asks what the process waits on. |
+| `internal/mesh`, with `-race` | 3 of 208 | Go's runtime runs a fake clock's timers on several threads in one race context, and the detector crashed. | The runtime. `test/bubble` keeps to one processor, which makes the hub's tests three times slower under `-race`. |
+| `TestStaleWriter` | 2 of 17 | A late pong put the session on QUIC, and its fault is built for TCP. | The test. It drops UDP first. |
+| `TestOldFramesDoNotExcuseAMovedDeviceFromAsking` | 1 of 15 | `SIGSTOP` goes to one thread, and the others finished a handshake before that one ran. | The harness. `Pause` waits for every thread. |
+| `TestSmoke`, `TestSmokeInShards` | 2 of 24 on two crowded cores | A leave took over seven seconds, so the rejoin found a member and did nothing. | The lab. A rejoin waits for the leave. |
+| `TestSmoke/mount` | once | Another device's edit came between opening a file for writing and removing it. The mount spares that edit, and makes no version. | The lab. It starts again, if the file has changed. |
+| `TestPromisesHoldFromOutside` | once | Probably two clients of one device saving over one version, which makes a conflict copy. The record was not kept. | The judge |
