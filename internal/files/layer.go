@@ -296,6 +296,7 @@ func (l *layer) remove(path string, recursive bool) (Result, error) {
 				return err // what has yet to arrive would stay
 			}
 		}
+		p.Pause = l.r.Pause
 		return p.Remove(path, recursive)
 	})
 }

@@ -96,14 +96,27 @@ type linkedFile struct {
 	left []Link
 }
 
+// namesPerPause is how many names the removal of a tree takes between calls of Pause.
+const namesPerPause = 512
+
 // deleteDir deletes all that is under g, children first.
 func (p *Plan) deleteDir(g group) {
 	linked := map[FileID]*linkedFile{}
 	var met []*linkedFile
 	var walk func(group)
 	var dirs []*Version
+	names, walked := 0, map[*dir]bool{}
 	walk = func(g group) {
+		// During a pause g may change, and a directory may move to where the walk has yet to go.
+		g = slices.DeleteFunc(slices.Clone(g), func(d *dir) bool { return walked[d] })
+		for _, d := range g {
+			walked[d] = true
+		}
 		for _, name := range p.t.fileNames(g) {
+			// What becomes of a file with several names is decided at the end, from all of them.
+			if names++; names%namesPerPause == 0 && p.Pause != nil && met == nil {
+				p.Pause()
+			}
 			s := p.t.slot(g, name)
 			p.strike(s.holds)
 			for _, f := range s.files {
