@@ -44,6 +44,7 @@ type Model struct {
 	calm     int           // how many samples in a row have not reached the path's rate
 	train    train
 	standing bool // the last train met a longer queue than ours, and few losses
+	outrun   bool // it had few losses, and well under the best rate
 
 	sent, lost float64 // packets, fading with age
 
@@ -137,7 +138,7 @@ func (m *Model) resume(now time.Duration) {
 	if m.mode == crowded && now-m.lastAck < time.Second {
 		return
 	}
-	m.mode, m.dip, m.standing, m.rtt = alone, dip{last: now}, false, m.base.get()
+	m.mode, m.dip, m.standing, m.outrun, m.rtt = alone, dip{last: now}, false, false, m.base.get()
 	// One bad spell may have been a busy machine, and too fast a start costs less than too slow a one.
 	next := m.peak
 	if m.before == 0 {
@@ -206,12 +207,13 @@ func (m *Model) Lost(now, sent time.Duration, size int) {
 	}
 	m.train.lost += size
 	queue := m.rtt - m.base.get()
-	if size > 0 && m.train.lost <= max(3*packet, m.train.bytes/12) && queue < 3*m.target()+m.packetsTime(m.peak) {
+	full := queue >= 3*m.target()+m.packetsTime(m.peak) || m.mode == crowded && queue > m.target()
+	if size > 0 && m.train.lost <= max(3*packet, m.train.bytes/12) && !full {
 		m.lost++ // by chance, and not to a full queue
 	}
 	// A loss says that the link is full only if there is a queue. Our own is
 	// short, so a longer one that overflows is being filled by someone else.
-	if m.mode == alone && m.limited && m.standing && !m.lossy() {
+	if m.mode == alone && m.limited && (m.standing || m.outrun && queue > m.target()*3/2) && !m.lossy() {
 		m.mode, m.dip = crowded, dip{last: now}
 		m.cubic.start(sent-1, m.window)
 	}
@@ -234,6 +236,7 @@ func (m *Model) endTrain(now time.Duration) {
 		return
 	}
 	m.standing = !s.overflowed && s.least > m.base.get()+m.target()*3/2+m.packetsTime(m.peak)
+	m.outrun = !s.overflowed && limited && s.total < 0.8*m.most
 	switch m.mode {
 	case alone:
 		m.steer(now, s, limited)

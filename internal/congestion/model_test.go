@@ -160,9 +160,9 @@ func TestSharesWithCUBICAndNoticesItsEnd(t *testing.T) {
 			}
 			b.run(5 * time.Second)
 			least, most := 25, 60
-			if b.buffer < b.rtt || b.buffer < 20*ms {
-				most = 75 // its own queue is much of so small a buffer
-			} else if lead < 0 && b.mbit > 100 {
+			if lead < 0 && b.mbit == 50 && b.rtt == 100*ms && b.buffer < b.rtt {
+				most = 70 // CUBIC is slow to recover from the first flight
+			} else if lead < 0 && b.mbit > 100 && b.buffer >= max(b.rtt, 20*ms) {
 				least = 10 // CUBIC, too, is slow to win a share of so many packets
 			}
 			if share, _ := b.run(30 * time.Second); share < least || share > most {
