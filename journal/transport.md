@@ -51,7 +51,7 @@ The 434 was the model's, not repair's. In another run on a very busy machine tha
 KCP's repair packets show what they are worth on a fast path. On a slow one it floods the router and resends the flood, and with 15 ms of buffer it
 left the download only 25%. Pacing it would mean writing the same model, for a protocol whose acknowledgements anyone on the way can forge. Reno
 cures the quiet and not the loss. The model cures both, but each loss near a save's end still costs a round trip, and on a long path that
-alone is twice the floor. So **model and repair** won. Striped TCP was not built: it only divides the cost of slow start and of loss by the number of sockets.
+alone is twice the floor. So **model and repair** won. Striped TCP only divides the cost of slow start and of loss by the number of sockets, so it serves [the relay](relay.md#slow-start-on-both-legs) alone.
 
 The price is the library. `quic-go` has no way to replace its congestion control, so Lockbox uses Hysteria's fork, `apernet/quic-go`. It is pinned to a commit, is three
 minor versions behind, and links uTLS, which we do not call. Only `link/control.go` needs the fork.
@@ -76,6 +76,12 @@ that the peer has confirmed can still leave. It is encrypted to that peer, which
 UDP has no reset from a dead process's kernel, and [the hedge](sending-a-save.md) waited for twice the peer's lag plus the save at 8 MiB/s. The link knows sooner, since QUIC acknowledges
 every second packet. The others now get a save once the first peer's packets are a fifth of a round trip overdue: 66 kB went from 159 to 80 ms. Looking just once was not enough. A large save's
 first packet leaves some milliseconds late, so it was not overdue yet, and 450 kB stayed at 282 ms until the look was repeated.
+
+The limit is that fifth of a round trip, a whole one, and the floor: 102 ms for 450 kB, against a goal of 126. Three things kept it from there.
+
+- All the other peers got the save at once, and shared the uplink: 182 ms among five devices. Now only the next quickest does, and it takes 107 on a made-up clock.
+- That failed at first, since a lone packet's acknowledgement is held back for 25 ms, and so every peer that had just been sent a report looked silent. Silence now counts from the second packet.
+- Real processes took either 116 or 130 ms. *Overdue* was measured against the last round trip, which a second earlier had had the previous save's queue in it. After a quiet spell it is now the empty path's: 113.
 
 ## On a busy machine
 
@@ -108,15 +114,12 @@ The second is a transfer at 100 Mbit/s and 30 ms. Its last column is the first b
 | Its share with no loss and 250 ms of buffer, % | 80 | 80, 88, 81 | met | 94, 95, 95 | 95 |
 | A 4 KiB save meanwhile, p90, ms | | 65, 52, 62 | | 59, 53, 66 | 44 |
 
-We had put the transfer's lower share down to the load. That was only part of it: on an idle machine 483ad3c fills 83% with loss and 88% without, which is still
-short of ceba20d's 94 and 95. We have not found which change between them costs the rest.
+We had put the transfer's lower share down to the load. It was [the receiver's window of requests](path-model.md#what-went-wrong).
 
 ## What stops it
 
-- **1 MiB at 10 ms and 500 Mbit/s** is 1.4 to 1.8 times its floor. The floor has no device in it. The save is cut, sealed and stored before its one frame starts, and checked
-  and synced after that has ended; 1.3 times leaves 8 ms for all that and the headers. The same excess of 14 to 20 ms shows at 150 ms. Sending chunks as they are sealed is the next step.
-- **A busy machine** reads as a slow path, since its pauses stretch a train as a queue would. With a load of 100, 1 MiB at 150 ms took twice its floor, and a transfer filled 75 to 88%. The link is a process
+- **The floor has no headers in it.** Padding adds 2%, and QUIC, UDP and IP 4%. A transfer cannot pass 96% of the link.
+- **Nor has it any device**, apart from one fsync. [The trace of a save](sending-a-save.md#what-the-slow-saves-waited-for) has 3 to 5 ms of them and of the link's timers.
+- **A busy machine** reads as a slow path, since its pauses stretch a train as a queue would. With a load of 100, 1 MiB at 150 ms took twice its floor. The link is a process
   on that machine too, so we do not know how much of that a real network would show.
-- **A vanished peer** costs a large save a little over two round trips. The second peer's copy is read and sent from the start.
-- **`office-day`** is at 1.32. Its slow saves are about 500 kB, with a floor of 60 ms. By estimate, headers and padding add 4 ms, the two devices 5, and the lab's timers 2.
-  The rest are first saves on a path, saves to a peer that has just gone offline, and saves behind the copies of an earlier one.
+- **A relay** is TCP, with [limits of its own](relay.md#slow-start-on-both-legs).
