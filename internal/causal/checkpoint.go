@@ -16,11 +16,13 @@ const maxLive = 1 << 22
 // Checkpoint says which versions are live at a frontier. It never changes once it
 // has been given to a Log.
 type Checkpoint struct {
-	// ID covers the circle, the frontier and what is live, but not the signatures.
+	// ID covers the circle, the frontier and the two sets, but not the signatures.
 	ID       ID
 	Frontier Frontier
 	Live     Set
-	Signers  []Signer
+	// Pending has the live versions that may never be whole.
+	Pending Set
+	Signers []Signer
 }
 
 // Signer is a device that computed a checkpoint.
@@ -30,14 +32,14 @@ type Signer struct {
 }
 
 // NewCheckpoint returns a checkpoint that nobody has signed.
-func NewCheckpoint(id circle.ID, f Frontier, live Set) *Checkpoint {
-	k := &Checkpoint{Frontier: f, Live: live}
+func NewCheckpoint(id circle.ID, f Frontier, live, pending Set) *Checkpoint {
+	k := &Checkpoint{Frontier: f, Live: live, Pending: pending}
 	k.ID = sha256.Sum256(k.appendBody(append([]byte("lockbox checkpoint 2\x00"), id[:]...)))
 	return k
 }
 
 func (k *Checkpoint) appendBody(b []byte) []byte {
-	return AppendSet(AppendFrontier(b, k.Frontier), k.Live)
+	return AppendSet(AppendSet(AppendFrontier(b, k.Frontier), k.Live), k.Pending)
 }
 
 func (k *Checkpoint) signed() []byte {
@@ -73,11 +75,12 @@ func (k *Checkpoint) Append(b []byte) []byte {
 // different ones have signed them.
 func ParseCheckpoint(id circle.ID, b []byte) (*Checkpoint, error) {
 	r := compact.NewReader(b)
-	k := NewCheckpoint(id, ReadFrontier(r), readSet(r, maxLive))
+	k := NewCheckpoint(id, ReadFrontier(r), readSet(r, maxLive), readSet(r, maxLive))
 	k.Signers = compact.ReadList(r, func(r *compact.Reader) Signer {
 		return Signer{circle.DeviceID(r.Fixed(len(circle.DeviceID{}))), [ed25519.SignatureSize]byte(r.Fixed(ed25519.SignatureSize))}
 	})
-	if n := len(k.Signers); r.Finish() != nil || n == 0 || n > 2 || n == 2 && k.Signers[0].ID == k.Signers[1].ID || !k.Frontier.Dots().Includes(k.Live) {
+	if n := len(k.Signers); r.Finish() != nil || n == 0 || n > 2 || n == 2 && k.Signers[0].ID == k.Signers[1].ID ||
+		!k.Frontier.Dots().Includes(k.Live) || !k.Live.Includes(k.Pending) {
 		return nil, errors.New("a checkpoint is malformed")
 	}
 	for _, s := range k.Signers {

@@ -13,8 +13,8 @@ type Log struct {
 	// Frontier is for reading, and for filling a Log that is being loaded.
 	Frontier Frontier
 
-	checkpoints   []*Checkpoint
-	covered, dead Set
+	checkpoints            []*Checkpoint
+	covered, dead, pending Set
 }
 
 // A Verdict is what a Log makes of a header.
@@ -95,6 +95,10 @@ func (l *Log) Covered() Set { return l.covered }
 // must not change the set.
 func (l *Log) Dead() Set { return l.dead }
 
+// Pending returns the dots that are pending in every checkpoint that covers them. The
+// caller must not change the set.
+func (l *Log) Pending() Set { return l.pending }
+
 // Overloads reports whether, after adopting k, the checkpoints that one device has
 // signed would be more or larger than an honest one's. Its newest includes the rest.
 func (l *Log) Overloads(k *Checkpoint, signer circle.DeviceID) bool {
@@ -102,16 +106,16 @@ func (l *Log) Overloads(k *Checkpoint, signer circle.DeviceID) bool {
 	weight := 0
 	for _, held := range l.With(k) {
 		if held.SignedBy(signer) {
-			weight += perCheckpoint + perTip*len(held.Frontier) + len(held.Live)
+			weight += perCheckpoint + perTip*len(held.Frontier) + len(held.Live) + len(held.Pending)
 		}
 	}
 	return k.SignedBy(signer) && weight > maxLive
 }
 
-// Agrees reports whether two checkpoints say the same. A tip that is covered already may
-// differ in its tag, if its author has signed checkpoints of two branches.
-func (l *Log) Agrees(a, b *Checkpoint) bool {
-	return slices.Equal(a.Live, b.Live) && slices.EqualFunc(a.Frontier, b.Frontier, func(s, t Tip) bool {
+// SameTips reports whether two checkpoints have one frontier. A tip that is covered already
+// may differ in its tag, if its author has signed checkpoints of two branches.
+func (l *Log) SameTips(a, b *Checkpoint) bool {
+	return slices.EqualFunc(a.Frontier, b.Frontier, func(s, t Tip) bool {
 		return s == t || s.Dot == t.Dot && s.Closed == t.Closed && l.covered.Has(s.Dot)
 	})
 }
@@ -131,6 +135,13 @@ func (l *Log) Adopt(k *Checkpoint) (moved []Tip) {
 		l.checkpoints = with
 	}
 	l.covered, l.dead = l.covered.Union(k.Frontier.Dots()), l.dead.Union(k.Dead())
+	l.pending = nil
+	for _, held := range l.checkpoints {
+		l.pending = l.pending.Union(held.Pending)
+	}
+	for i := 0; i < len(l.checkpoints) && len(l.pending) > 0; i++ {
+		l.pending = l.pending.Minus(l.checkpoints[i].Frontier.Dots().Minus(l.checkpoints[i].Pending))
+	}
 	for _, t := range k.Frontier {
 		if old := l.Frontier.Tip(t.Chain); t.Seq > old.Seq {
 			t.Closed = old.Closed

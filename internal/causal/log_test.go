@@ -84,7 +84,7 @@ func randomCheckpoint(rng *rand.Rand) *Checkpoint {
 			live.Add(d)
 		}
 	}
-	return NewCheckpoint(testCircle, f, live)
+	return NewCheckpoint(testCircle, f, live, nil)
 }
 
 func TestCheckpointsCommute(t *testing.T) {
@@ -122,7 +122,7 @@ func TestCheckpointsCommute(t *testing.T) {
 }
 
 func signedCheckpoint(live Set, signers ...byte) []byte {
-	k := NewCheckpoint(testCircle, Frontier{{Dot: Dot{ChainID{1}, 3}, Tag: Tag{2}}}, live)
+	k := NewCheckpoint(testCircle, Frontier{{Dot: Dot{ChainID{1}, 3}, Tag: Tag{2}}}, live, nil)
 	for _, seed := range signers {
 		k.Sign(seededKey(seed))
 	}

@@ -167,9 +167,15 @@ func (t *placing) Reinstatement(v *Version) Draft {
 	return d
 }
 
-// ancestors returns all that v replaces, directly or not, as far as the tree has it.
-func (t *records) ancestors(v *Version) (dots causal.Set) {
-	for work := []*Version{v}; len(work) > 0; work = work[1:] {
+// BehindGiveUps returns the give-ups and all that they replace, directly or not. A device
+// needs those headers to find what it must save again.
+func (t *records) BehindGiveUps() causal.Set {
+	return t.ancestors(slices.Collect(t.Each(t.GiveUps))...).Union(t.GiveUps)
+}
+
+// ancestors returns all that some versions replace, directly or not, as far as the tree has it.
+func (t *records) ancestors(work ...*Version) (dots causal.Set) {
+	for ; len(work) > 0; work = work[1:] {
 		for _, ref := range work[0].Replaces {
 			if old := t.Named(ref); old != nil && !dots.Has(ref.Dot) {
 				dots.Add(ref.Dot)

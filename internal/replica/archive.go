@@ -260,8 +260,9 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	}
 	commit, found := r.wants.fetcher.Try(v.Content)
 	whole := found == fetch.Whole && !bodiless
-	proven := whole || x.Shown || a.log.Covered().Has(d) || len(r.book.Holders(d)) > 1
-	if !proven || !x.Received && !whole && !a.log.Covered().Has(d) && a.borrows(v) {
+	vouched := a.log.Covered().Has(d) && !a.log.Pending().Has(d)
+	proven := whole || x.Shown || vouched || len(r.book.Holders(d)) > 1
+	if !proven || !x.Received && !whole && !vouched && a.borrows(v) {
 		a.unproven.Add(d)
 		r.mender.later()
 	}

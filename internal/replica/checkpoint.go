@@ -58,23 +58,10 @@ func (c *checkpoints) noteStub() {
 	}
 }
 
-// compute returns a checkpoint of what this device has, or nil if it has anything
-// that is unsettled. Until a version is synced, what it replaced still counts.
-func (c *checkpoints) compute() *causal.Checkpoint {
-	r, a := c.r, &c.r.archive
-	if r.catchUp.behind() || len(a.tree.Waiting)+len(a.tree.GiveUps)+len(a.missing)+len(a.stranded)+len(a.unproven)+len(r.committer.behind)+len(a.doomed()) > 0 {
-		return nil
-	} else if _, one := r.book.Count(a.tree.Shown); len(one) > 0 && len(r.book.Peers) > 0 {
-		return nil
-	}
-	return causal.NewCheckpoint(r.cfg.Circle, slices.Clone(a.log.Frontier), a.tree.Shown.Intersect(a.log.Frontier.Dots()))
-}
-
 // propose makes a checkpoint if one is due, and returns when to try again. It lets
 // go of the lock if the device is alone, and so signs by itself.
 func (c *checkpoints) propose() time.Time {
-	r, a := c.r, &c.r.archive
-	needless := a.tree.Stubs.Minus(a.log.Dead()).Len()
+	r, needless := c.r, c.needless()
 	if c.wanted = c.wanted && needless > 0; needless < c.threshold() && !c.wanted && len(c.ids) < 2 {
 		c.proposeAt, c.gap = time.Time{}, 0
 		return time.Time{}
@@ -85,7 +72,7 @@ func (c *checkpoints) propose() time.Time {
 	}
 	c.gap = min(max(c.gap+c.gap/2, proposalGap), time.Hour)
 	c.proposeAt = r.cfg.Now().Add(c.gap)
-	k := c.compute()
+	k := c.compute(c.patient())
 	if k == nil {
 		return c.proposeAt
 	}
@@ -109,7 +96,7 @@ func (c *checkpoints) receive(f *flow, k *causal.Checkpoint, proposal bool) {
 			// One that an honest member has taken on is never refused, or devices would differ.
 			return f.live() && !r.archive.log.Overloads(k, f.session.peer)
 		}
-		if ours := c.compute(); ours == nil || !r.archive.log.Agrees(ours, k) || len(k.Signers) > 1 || !k.SignedBy(f.session.peer) {
+		if len(k.Signers) > 1 || !k.SignedBy(f.session.peer) || !c.agrees(k) {
 			return false
 		}
 		k.Sign(r.cfg.Sign)
@@ -162,7 +149,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID})
 
 	tree.SetNow(r.cfg.Now().UnixNano())
-	a.prove(k.Live.Minus(a.log.Dead()))
+	a.prove(k.Live.Minus(k.Pending).Minus(a.log.Dead()))
 	for v := range tree.Each(tree.Waiting.Intersect(removed)) {
 		if v = tree.Get(v.Dot); v != nil && v.Superseded {
 			tree.Remove(v, folder.Removal{})
@@ -231,7 +218,7 @@ func (a *archive) forkedOf(among causal.Set) (dots causal.Set) {
 // lacksListed reports whether a checkpoint lists a version of which nothing is here.
 func (c *checkpoints) lacksListed() bool {
 	a := &c.r.archive
-	lacking := a.missing.Minus(a.kept())
+	lacking := a.missing.Minus(a.kept()).Minus(a.log.Pending())
 	return len(lacking.Minus(a.tree.Expected(lacking))) > 0
 }
 
@@ -286,7 +273,7 @@ func (c *checkpoints) removeDoomed() {
 func (c *checkpoints) forget() {
 	r, a := c.r, &c.r.archive
 	c.forgetDue = false
-	for stubs := a.tree.Stubs.Intersect(a.log.Dead()).Minus(a.stranded); len(stubs) > 0; r.mu.Yield() {
+	for stubs := a.tree.Stubs.Intersect(a.log.Dead()).Minus(a.stranded).Minus(a.tree.BehindGiveUps()); len(stubs) > 0; r.mu.Yield() {
 		var gone causal.Set
 		for _, d := range stubs.Take(step) {
 			if v := a.tree.Get(d); stubs.Remove(d) && v != nil && a.tree.Forget(v) {

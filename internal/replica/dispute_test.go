@@ -16,7 +16,7 @@ import (
 
 // assert sends a checkpoint that n alone has signed.
 func (n *node) assert(to *node, f causal.Frontier, live causal.Set) {
-	k := causal.NewCheckpoint(n.cfg.Circle, f, live)
+	k := causal.NewCheckpoint(n.cfg.Circle, f, live, nil)
 	k.Sign(n.cfg.Sign)
 	must.Get(0, n.say(to, func(b []byte) []byte {
 		return protocol.AppendCheckpoint(b, protocol.CheckpointPart{Bytes: k.Append(nil), Last: true})
@@ -145,5 +145,60 @@ func TestDuplicatesAreStillFreedAfterAFullDisk(t *testing.T) {
 		if len(contents) != files {
 			t.Errorf("%s stores %d contents for %d files", n.name, len(contents), files)
 		}
+	}
+}
+
+func TestVersionThatNobodyHasDelaysNoCheckpointForGood(t *testing.T) {
+	for _, kind := range []string{"a bare header", "a listed dot", "a give-up", "a save from a drawer", "a save by a thief"} {
+		t.Run(kind, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "new", "away", "author")
+			a, b, fresh, away, author := n[0], n[1], n[2], n[3], n[4]
+			w.isolate(fresh)
+			f0 := a.write("f0").Versions[0]
+			w.run(time.Second)
+			w.isolate(author)
+			want, v := "f0", forgery{}
+			switch v.Replaces = []causal.Ref{f0.Ref()}; kind {
+			case "a bare header":
+				author.plant(a, nil, v)
+			case "a listed dot":
+				author.claim(a, 1)
+			case "a give-up":
+				w.isolate(away)
+				v.Strike, v.GivesUp, v.Replaces = true, true, []causal.Ref{{Dot: inventedChains(1)[0].Dot}}
+				author.plant(a, nil, v)
+			default:
+				w.connect(author, a).urgentOnly = true
+				want = "f" + string(random(3<<20))
+				author.write(want, "x0")
+				author.remove("x")
+			}
+			w.run(2 * time.Second)
+			w.isolate(author)
+			w.isolate(away)
+			if kind != "a save from a drawer" {
+				a.evict(author)
+				want = "f0"
+			}
+
+			a.Replica.cfg.CheckpointAfter = 1
+			for range overdue {
+				a.write("g0")
+				a.remove("g")
+			}
+			strikes := slices.Clone(a.archive.tree.Strikes.Intersect(a.author.written))
+			if w.run(time.Minute); !b.archive.log.Dead().Includes(strikes) {
+				t.Fatalf("no checkpoint was made:\n%s", Describe(a.Replica))
+			}
+			a.wantFile("f", []byte("f0"))
+			b.wantFile("f", []byte("f0"))
+			w.connect(a, away)
+			w.run(time.Minute)
+			away.wantFile("f", []byte("f0"))
+			if want == "f0" {
+				n = n[:4]
+			}
+			w.wantEverywhere(n, want)
+		})
 	}
 }

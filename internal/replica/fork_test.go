@@ -140,7 +140,7 @@ func falsify(more uint32, thieves ...*node) {
 	for i := range frontier {
 		frontier[i].Seq += more
 	}
-	k := causal.NewCheckpoint(thieves[0].cfg.Circle, frontier, nil)
+	k := causal.NewCheckpoint(thieves[0].cfg.Circle, frontier, nil, nil)
 	for _, thief := range thieves {
 		k.Sign(thief.cfg.Sign)
 	}
@@ -187,7 +187,7 @@ func TestFalseCheckpointBringsNoDeletedFileBack(t *testing.T) {
 	a.remove("g")
 	w.run(time.Second)
 	frontier := slices.Clone(thief.archive.log.Frontier)
-	k := causal.NewCheckpoint(thief.cfg.Circle, frontier, thief.archive.bodies())
+	k := causal.NewCheckpoint(thief.cfg.Circle, frontier, thief.archive.bodies(), nil)
 	k.Sign(thief.cfg.Sign)
 	thief.checkpoints.keep(k, func() bool { return true })
 	thief.archive.stranded = nil

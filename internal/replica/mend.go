@@ -54,7 +54,7 @@ func (m *mender) work() time.Time {
 	if m.settle(); r.puller.from == nil && !r.catchUp.partial {
 		r.checkpoints.removeDoomed()
 	}
-	if a.endVainWaits(true); r.checkpoints.forgetDue && len(a.tree.GiveUps) == 0 {
+	if a.endVainWaits(true); r.checkpoints.forgetDue {
 		r.checkpoints.forget()
 	}
 	var err error

@@ -148,7 +148,7 @@ func TestBareHeaderCalledSyncedDoesNotStopCheckpoints(t *testing.T) {
 	must.Get(0, errors.Join(thief.say(a, bare), thief.say(b, bare)))
 	a.evict(thief)
 	w.run(10 * abandonDelay)
-	if a.checkpoints.compute() == nil {
+	if a.checkpoints.compute(true) == nil {
 		t.Errorf("no checkpoint can be made: %v is waiting", a.archive.tree.Waiting)
 	}
 	w.wantEverywhere([]*node{a, b}, "f0")

@@ -50,7 +50,7 @@ func All() []Mutation {
 				}
 			`}}},
 		{"checkpoint-too-early", sim.Kept, "leaves a current version out of a checkpoint, and believes it", []Edit{
-			{"replica/checkpoint.go", "a.tree.Shown.Intersect(a.log.Frontier.Dots()))", "a.tree.Shown.Intersect(a.log.Frontier.Dots()).Minus(causal.SetOf(a.tree.Files.Take(1)...)))"},
+			{"replica/pending.go", "Frontier), live, pending)", "Frontier), live.Minus(causal.SetOf(a.tree.Files.Minus(pending).Take(1)...)), pending)"},
 			{"replica/dispute.go", "if (!believed || private) && !v.Superseded {", "if false && private {"}}},
 		{"forget-what-was-replaced", sim.Same, "keeps showing what a checkpoint has replaced", []Edit{
 			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = by"}}},
