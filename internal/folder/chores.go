@@ -177,7 +177,8 @@ func (t *Tree) needless(v *Version, h heads) bool {
 	if t.outlived(v) {
 		return true
 	} else if v.carried() != nil {
-		return slices.ContainsFunc(h, func(twin *Version) bool { return twin.Compare(v.Dot) < 0 && twins(&twin.Meta, &v.Meta) })
+		// Twins show as one, so those in a crowd can stay.
+		return len(h) < t.crowd && slices.ContainsFunc(h, func(twin *Version) bool { return twin.Compare(v.Dot) < 0 && twins(&twin.Meta, &v.Meta) })
 	}
 	return h.bodies() == nil
 }

@@ -95,16 +95,19 @@ func gather(parts []part, name string) (files []file) {
 func (t *naming) named(g group, name string) []file {
 	files := t.slot(g, name).files
 	var taken map[string]bool
+	var tried map[string]int // by the first choice, which the carriers of a line share
 	for i := range files {
 		f := &files[i]
 		if !f.copy {
 			continue
 		}
 		if taken == nil {
-			taken = map[string]bool{}
+			taken, tried = map[string]bool{}, map[string]int{}
 		}
-		for attempt := 1; f.name == name || taken[f.name] || t.reserves(g, f.name); attempt++ {
-			f.name = t.copyName(g, f.parts[0].bodies[0], name, attempt)
+		first := t.copyName(g, f.parts[0].bodies[0], name, 1)
+		for f.name = first; f.name == name || taken[f.name] || t.reserves(g, f.name); {
+			tried[first]++
+			f.name = t.copyName(g, f.parts[0].bodies[0], name, 1+tried[first])
 		}
 		taken[f.name] = true
 	}

@@ -11,6 +11,9 @@ import (
 // have taken them. So changes to one that is crowded are put off, and Settle makes them
 // all in one pass. Until then the view has it as it was.
 
+// So are changes in a deleted directory that is absurdly deep, since each can show or hide
+// all the deleted ones above it.
+
 // MaxCrowd is the number of versions from which a file, directory or name is crowded.
 const MaxCrowd = 512
 
@@ -47,12 +50,18 @@ func (t *records) crowdedIn(g group, name string) bool {
 	return slices.ContainsFunc(g, func(d *dir) bool { return t.isCrowded(key(nameRows, d.id[:], name)) })
 }
 
+func (d *dir) isDeepGhost() bool { return d != nil && !d.exists() && d.absurd() }
+
+func (t *Tree) dirIsDear(d *dir, entering heads) bool {
+	return len(d.heads) >= t.crowd || d.parent.isDeepGhost() || slices.ContainsFunc(entering, func(v *Version) bool { return t.dirs[v.Parent].isDeepGhost() })
+}
+
 // putOff reports whether it has noted a change to an object, in place of making it.
 func (t *Tree) putOff(o object, entering []*Version) bool {
 	b := &t.backlog
 	late := b.object[o]
 	if late == nil {
-		if o.dir && len(t.dir(o.id).heads) < t.crowd || !o.dir && !t.isCrowded(key(fileRows, o.id[:])) {
+		if o.dir && !t.dirIsDear(t.dir(o.id), entering) || !o.dir && !t.isCrowded(key(fileRows, o.id[:])) {
 			return false
 		}
 		if late = (&lateObject{object: o}); !o.dir {
@@ -73,7 +82,7 @@ func (t *Tree) reclaim(l Link, id FileID, without, with []claim) {
 	b, k := &t.backlog, key(nameRows, l.Parent[:], l.Name)
 	late := b.name[l]
 	if late == nil {
-		if !t.isCrowded(k) {
+		if !t.isCrowded(k) && !t.dirs[l.Parent].isDeepGhost() {
 			if after := t.changeName(l, without, with); len(after) > len(with) {
 				t.noteRivals(after)
 			}

@@ -88,30 +88,28 @@ func echoPrefix(original causal.Ref) string {
 	return key(echoRows, nil, dotKey(original.Dot), string(original.Check[:]))
 }
 
-// ended starts the row of an echo that has outlived its original. What replaced the
-// original follows, the latest by each device. Those devices answer for the echo's
-// end, and not the one whose chore it was.
-const ended = 1
+func endedKey(original causal.Ref) string { return string(endedRows) + echoPrefix(original)[1:] }
 
-func readEnders(row []byte) (enders []Removal, over bool) {
-	r := compact.NewReader(row)
-	for over = r.Byte() == ended; r.More(); {
-		enders = append(enders, readRemoval(r))
-	}
-	return enders, over
-}
-
-// enders returns what has ended an echo, and whether anything has.
-func (t *lineage) enders(v *Version) ([]Removal, bool) {
+// enders returns what has replaced an echo's original, the latest by each device. Those
+// devices answer for the echo's end, and not the one whose chore it was.
+func (t *lineage) enders(v *Version) []Removal {
 	if !v.isEcho() {
-		return nil, false
+		return nil
 	}
-	return readEnders(t.rows.Get(echoPrefix(v.original()) + dotKey(v.Dot)))
+	return t.endersOf(v.original())
 }
 
-func (t *lineage) outlived(v *Version) bool {
-	_, over := t.enders(v)
-	return over
+func (t *lineage) endersOf(original causal.Ref) []Removal {
+	return compact.ReadList(compact.NewReader(t.rows.Get(endedKey(original))), readRemoval)
+}
+
+func (t *lineage) outlived(v *Version) bool { return t.enders(v) != nil }
+
+// forgetEcho is called when an echo becomes a stub.
+func (t *records) forgetEcho(v *Version) {
+	if t.rows.Delete(echoPrefix(v.original()) + dotKey(v.Dot)); !t.hasRows(echoPrefix(v.original())) {
+		t.rows.Delete(endedKey(v.original()))
+	}
 }
 
 // noteEcho is called with an echo, before it replaces anything.
@@ -123,14 +121,10 @@ func (t *Tree) noteEcho(v *Version) {
 	} else if b := t.rows.Get(expectedKey(original)); b != nil {
 		by = readRemoval(compact.NewReader(b))
 	}
-	row := nothing
-	for _, sibling := range t.rows.Scan(echoPrefix(original), "") {
-		if sibling[0] == ended {
-			row = sibling
-			t.chores.Add(v.Dot)
-		}
+	if t.outlived(v) {
+		t.chores.Add(v.Dot)
 	}
-	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), row); by.Dot != (causal.Dot{}) && !by.echo && !t.GivesUp(by.Dot) {
+	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), nothing); by.Dot != (causal.Dot{}) && !by.echo && !t.GivesUp(by.Dot) {
 		t.endEchoes(original, by)
 	}
 }
@@ -148,18 +142,22 @@ func (t *Tree) noteReplaced(ref causal.Ref, old, by *Version) {
 }
 
 func (t *Tree) endEchoes(original causal.Ref, by Removal) {
-	for k, row := range t.rows.Scan(echoPrefix(original), "") {
-		enders, _ := readEnders(row)
-		latest := by
-		row = []byte{ended}
-		for _, e := range enders {
-			if len(e.Authors) == 0 || len(by.Authors) == 0 || e.Authors[0] != by.Authors[0] {
-				row = appendRemoval(row, e)
-			} else if e.Time > by.Time {
-				latest = e
-			}
-		}
-		t.rows.Put(k, appendRemoval(row, latest))
-		t.chores.Add(lastDot(k))
+	if !t.hasRows(echoPrefix(original)) {
+		return
 	}
+	enders := t.endersOf(original)
+	if enders == nil {
+		for k := range t.rows.Scan(echoPrefix(original), "") {
+			t.chores.Add(lastDot(k))
+		}
+	}
+	i := slices.IndexFunc(enders, func(e Removal) bool {
+		return len(e.Authors) > 0 && len(by.Authors) > 0 && e.Authors[0] == by.Authors[0]
+	})
+	if i < 0 {
+		enders = append(enders, by)
+	} else if enders[i].Time <= by.Time {
+		enders[i] = by
+	}
+	t.rows.Put(endedKey(original), compact.AppendList(nil, enders, appendRemoval))
 }

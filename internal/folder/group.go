@@ -24,7 +24,7 @@ const maxTwins = 64
 // handy is group at a bounded cost. It returns nil for a directory that is absurdly
 // deep, or is in one that has merged with a crowd.
 func (t *naming) handy(d *dir) group {
-	if d == nil || (pathSize{depth: d.depth()}).absurd() {
+	if d == nil || d.absurd() {
 		return nil
 	}
 	return t.narrowGroup(d)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -113,9 +114,13 @@ func (v *Version) deletion(path string) Entry {
 	return e
 }
 
-func (t *records) versionsUnder(prefix string) (versions []*Version) {
+func (t *records) versionsUnder(prefix string) []*Version { return t.firstUnder(prefix, math.MaxInt) }
+
+func (t *records) firstUnder(prefix string, most int) (versions []*Version) {
 	for k := range t.rows.Scan(prefix, "") {
-		if v := t.Get(lastDot(k)); v != nil {
+		if len(versions) == most {
+			break
+		} else if v := t.Get(lastDot(k)); v != nil {
 			versions = append(versions, v)
 		}
 	}

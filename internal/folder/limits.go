@@ -26,6 +26,9 @@ func (s pathSize) allowed() bool { return s.depth <= MaxDepth && s.length-1 <= M
 // absurd reports whether a path is longer than moves made apart could explain.
 func (s pathSize) absurd() bool { return s.depth > 4*MaxDepth || s.length > 4*MaxPath }
 
+// absurd goes by depth alone.
+func (d *dir) absurd() bool { return pathSize{depth: d.depth()}.absurd() }
+
 // namesKept is how much of such a path is shown.
 const namesKept = 4
 

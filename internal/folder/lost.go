@@ -80,8 +80,8 @@ func (l *loss) replacedInVain(v *Version) bool {
 // will end as they are given up.
 func (l *loss) echoes(original causal.Ref) []*Version {
 	return slices.DeleteFunc(l.t.versionsUnder(echoPrefix(original)), func(e *Version) bool {
-		enders, over := l.t.enders(e)
-		struck := over && e.by.Deleted && e.alsoBy == nil
+		enders := l.t.enders(e)
+		struck := enders != nil && e.by.Deleted && e.alsoBy == nil
 		return !l.whole(e) || !l.t.Shown.Has(e.Dot) && !struck || slices.ContainsFunc(enders, func(by Removal) bool { return !l.isLost(by.Dot) })
 	})
 }

@@ -132,8 +132,11 @@ func carrierPrefix(c Cut) string {
 	return string(binary.BigEndian.AppendUint32(append([]byte{carrierRows}, c.Line[:]...), c.N))
 }
 
-// carriers returns the shown and past carriers of a place.
-func (t *lineage) carriers(c Cut) []*Version { return t.versionsUnder(carrierPrefix(c)) }
+// maxCarriers is more than honest devices write of one place.
+const maxCarriers = 64
+
+// carriers returns the shown and past carriers of a place, or some of a thief's flood.
+func (t *lineage) carriers(c Cut) []*Version { return t.firstUnder(carrierPrefix(c), maxCarriers) }
 
 // Knows reports whether a carrier of o would say nothing new.
 func (t *lineage) Knows(o *Origin) bool {
@@ -159,7 +162,8 @@ func (t *lineage) leaveToTwin(v *Version) bool {
 		return true
 	}
 	// A file's heads are the quicker to find.
-	return slices.ContainsFunc(t.headsOf(v.File), leaveTo) || slices.ContainsFunc(t.carriers(v.carried().Place), leaveTo)
+	return !t.isCrowded(key(fileRows, v.File[:])) && slices.ContainsFunc(t.headsOf(v.File), leaveTo) ||
+		slices.ContainsFunc(t.carriers(v.carried().Place), leaveTo)
 }
 
 // succeeded reports whether something stands in the place of a carrier that has

@@ -22,7 +22,8 @@ const (
 	tweakRows    = 't' // file id, dot: nothing, for a past move or touch
 	cutRows      = 'c' // line: its notches
 	carrierRows  = 'o' // line, number, dot: nothing
-	echoRows     = 'e' // the original's dot and check, dot: nothing, or ended
+	echoRows     = 'e' // the original's dot and check, dot: nothing
+	endedRows    = 'E' // the original's dot and check: what has replaced it, while it has echoes
 )
 
 var nothing = []byte{0}

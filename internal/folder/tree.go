@@ -180,7 +180,7 @@ func (t *records) makeStub(v *Version) {
 		t.rows.Delete(carrierPrefix(o.Place) + dotKey(v.Dot))
 	}
 	if v.isEcho() {
-		t.rows.Delete(echoPrefix(v.original()) + dotKey(v.Dot))
+		t.forgetEcho(v)
 	}
 	if t.hooks.Expired != nil {
 		t.hooks.Expired(v)

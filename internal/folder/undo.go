@@ -89,8 +89,7 @@ func (u *undo) unsure(v *Version) bool { return !u.wrote(v) && u.suspect.unsure(
 
 // removed is the suspect's, and covers an echo that was struck because of a change.
 func (u *undo) removed(v *Version) bool {
-	enders, _ := u.t.enders(v)
-	return u.suspect.removed(v) || v.by.Deleted && slices.ContainsFunc(enders, func(by Removal) bool {
+	return u.suspect.removed(v) || v.by.Deleted && slices.ContainsFunc(u.t.enders(v), func(by Removal) bool {
 		return slices.Contains(by.Authors, u.device) && u.dated(by.Time, v.went)
 	})
 }

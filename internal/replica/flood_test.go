@@ -39,8 +39,18 @@ func nested(i int) folder.Meta {
 
 // floods has the i'th of n versions of each kind. None replaces another.
 var floods = map[string]func(i, n int) folder.Meta{
-	"files of one name":         func(i, _ int) folder.Meta { return floodFile(i, folder.DirID{}, "crowded", i) },
-	"versions of one file":      func(i, _ int) folder.Meta { return floodFile(0, folder.DirID{}, "crowded", i) },
+	"files of one name":    func(i, _ int) folder.Meta { return floodFile(i, folder.DirID{}, "crowded", i) },
+	"versions of one file": func(i, _ int) folder.Meta { return floodFile(0, folder.DirID{}, "crowded", i) },
+	"echoes of one version": func(i, _ int) folder.Meta {
+		m := floodFile(0, folder.DirID{}, "crowded", i)
+		m.SetOrigin(&folder.Origin{Echoes: causal.Ref{Dot: causal.Dot{Seq: 1}}})
+		return m
+	},
+	"carriers of one version": func(i, _ int) folder.Meta {
+		m := floodFile(0, folder.DirID{}, "crowded", i)
+		m.SetOrigin(&folder.Origin{Place: folder.Cut{N: 1}, Went: int64(i % 2)})
+		return m
+	},
 	"versions of one directory": func(i, _ int) folder.Meta { return floodDir(0, folder.DirID{}, fmt.Sprint(i)) },
 	"directories of one name": func(i, _ int) folder.Meta {
 		if i%2 == 0 {
