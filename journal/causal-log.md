@@ -34,7 +34,7 @@ ordinary versions, so no other device needs a rule.
 | Wait for the content | A new device lists nothing until it has everything, and files on demand cannot work. |
 | Wait only if it would hide content that is here, and it is not known to be synced | Chosen. |
 
-A waiting version whose content is nowhere would block checkpoints for good. So once every member has twice said that it lacks the
+A waiting version whose content is nowhere would wait for good. So once every member has twice said that it lacks the
 content, the version is [given up](giving-up.md) and what it replaced is saved again. That needs every member to answer: a laptop in a drawer delays it.
 
 ## What was not done

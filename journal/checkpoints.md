@@ -29,14 +29,44 @@ Its frontier has each tip's hash, so a fork at the tip is seen.
 
 ## When one is made
 
-Only when every current version is synced and nothing is waiting. Otherwise a checkpoint could forget the last readable version of a
+When every current version is synced and nothing is waiting. Otherwise a checkpoint could forget the last readable version of a
 file. It is due when the headers that it frees outnumber 2,048 and a quarter of what is kept, so its cost stays in step with the saves.
+
+## Versions that nobody in reach has
+
+Such a version is given up only when every member has been asked. So a laptop in a drawer, with one bare header from a thief or one save
+that it had half sent, stopped checkpoints for as long as it lay there.
+
+| Option | Trouble |
+|---|---|
+| Give it up sooner | The absent member may have it, and have called it synced. |
+| Stop the frontier short of it | Whatever replaces a version beyond the frontier must be kept too, and the two signers must agree on all of that. |
+| Cover it, and say that it is pending | Chosen. It adds a set to the format. |
+
+A pending version is live and not vouched for, and what it would replace stays live. This is done only at eight times the usual number of
+needless headers, since the plain checkpoint is the better tested. With that wait taken out, 12,000 schedules of the simulator passed.
+
+## A fork under a checkpoint
+
+A thief signs two versions for one dot, gives one to each of two devices, and lists the dot as live under a later tip. Neither has the hashes
+between, so their frontiers agree and their folders differ. A new device can be given another version even under an honest checkpoint.
+
+A hash of the live ids in the checkpoint was the first idea. But a thief signs any hash, and a device that lacks one version can check
+nothing. So members compare with each other: a hash of up to 4,096 ids at a time, halved on a difference, and once for each version and
+member. The one that finds a difference writes its version again. That names the dot with another id, which has the other do the same.
+
+The test found two more faults. Checkpoints of two branches left tips with different tags, so the survivors never signed another. And undo
+took the echo of a thief's new file for an edit of something beyond history, and left it.
+
+## A crash after a false checkpoint
+
+The checkpoint was durable at once, and the disbelief only with the next snapshot. Writing the echoes first would need no new record, but
+holds up the link for as long as a million of them take. So the disputed dots go in the checkpoints' own file, by the same rename, and
+leave it once their echoes are durable. That also survives the loss of the index.
 
 ## Limits that remain
 
-- A fork below a checkpoint cannot be seen, since the hashes there are gone. The returning branch's versions go into history.
-- A thief who signs two headers for one dot, and gets both covered, is not detected for the same reason.
-- A save whose content was lost with its author blocks checkpoints until every member has been asked for it.
+- On a device that cannot check a checkpoint, another branch's version at a dot that it makes dead goes into history.
 - Each chain leaves a tip of about 30 bytes for good.
 
 ## Over time

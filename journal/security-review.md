@@ -90,12 +90,24 @@ sessions, and moves and merged directories get round any count by name.
 
 Fuzz targets were added for the statements and pieces of shares, guarded keys, allowances, the vault, notices, segments and the ledger of checkouts.
 
+## What the second review left
+
+**A repeat lost its author.** A strike had no origin, so one written again after a fork was put down to the device that repeated it. An echo
+had one, but passed on whatever origin the thief had claimed. A repair's header now lists every device that has signed the change. One name
+would not do, since the thief can put another's there. The list keeps the latest 32, so stuffing it does not push the thief out.
+
+**A peer could confirm frames that it had not read.** Confirmations decide one thing: whether a link is reset at an eviction. Copies and
+drops go by reports and answers, so nothing was lost or called safe. But an eviction was called seen while frames for the thief could still
+leave. A confirmation that proved reading would need a secret in each frame. Instead an evicted peer's link is always reset, and it hears of
+its removal when it dials again. A member that stays can lie in the same way, and gets only what it could ask for.
+
+[Checkpoints](checkpoints.md) and [floods](floods.md) have the rest.
+
 ## What is left
 
 [The threat model](../docs/threat-model.md#what-a-stolen-member-can-leave-behind) has what users should know. Besides:
 
 - **Millions of invented chains,** given to survivors that are apart, can add up to a checkpoint or a report that is too large to pass on.
-- **The store of ignored files is not given new keys** when a home joins again. Founding it anew would do that, by way of the attic.
 - **Undo trusts dates** between the last honest change and the time given.
 - **Stubs on disk are not verified at start.** One written into a home can hide files there, and peers hang up on it.
 - **After damage, a store file is searched for the next record marker,** which can lie inside bytes that a member
