@@ -2,9 +2,11 @@ package files_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"testing"
 
+	"lockbox/internal/content"
 	"lockbox/internal/files"
 	"lockbox/internal/replica"
 )
@@ -15,6 +17,23 @@ func BenchmarkPut(b *testing.B) {
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		n.must(n.Put(b.Context(), "d/f", bytes.NewReader(data[i%1000_000:][:4096]), files.PutOptions{}))
+	}
+}
+
+// BenchmarkIgnoredTree times what the mount does for each file of a build, deep in an
+// ignored directory.
+func BenchmarkIgnoredTree(b *testing.B) {
+	n := start(b, nil)
+	n.put("work/site/"+files.RulesName, "node_modules/")
+	dir := n.must(n.Mkdir(b.Context(), "work/site/node_modules/package/lib/rules", files.Attrs{}, true))
+	f := n.ForPrograms().In(dir.Entry.Dir)
+	for i := 0; b.Loop(); i++ {
+		name := fmt.Sprint(i)
+		for range 4 {
+			_, _ = f.Stat(b.Context(), name)
+		}
+		f.LeaseFor(name, nil).Release()
+		n.must(f.Commit(b.Context(), name, content.Ref{}, content.Key{}, files.PutOptions{Base: &files.Entry{}}))
 	}
 }
 

@@ -199,13 +199,27 @@ func (o *Overlay) doubt() error {
 	return o.root(shared).view(func(*folder.Tree) error { return o.shared.Doubt(nil) })
 }
 
+// onlyPrivate reports whether the shared side has nothing in or below a directory. Then
+// a build that works there need not have its paths followed from the root on both sides.
+func (o *Overlay) onlyPrivate(dir folder.DirID) (only bool) {
+	if _, mirror := o.mender.mirrorOf(dir, private); !mirror && o.Private() != nil {
+		_ = o.view(func(t trees) error { // The call that follows reports a failure.
+			only = t.private.Lists(dir) && !t.shared.Lists(dir) && o.shared.Doubt(nil) == nil
+			return nil
+		})
+	}
+	return only
+}
+
 // holder returns the like of l on the side that has path, which is the shared one if
 // neither does. That holds until done is called.
 func (o *Overlay) holder(l *layer, path string) (_ *layer, done func()) {
 	if o.Private() == nil {
 		return l, func() {}
 	}
-	done = o.enter()
+	if done = o.enter(); o.onlyPrivate(l.dir) {
+		return o.layer(l, private, l.dir), done
+	}
 	s, _ := o.find(l.dir, path) // The shared side reports a bad path.
 	if _, mirror := mirrored(&s.private); mirror && s.private.IsDir() && o.doubt() != nil {
 		return o.on(l, shared, &s), done // The shared directory may have yet to arrive.

@@ -35,6 +35,11 @@ func (o *Overlay) sideFor(l *layer, s *spot, to intent) side {
 	return side(o.rulesIn(parentOf(s.path)).match(s.path, to.dir))
 }
 
+// keepsPrivate reports, where that is quickly known, that sideFor would choose the private side.
+func (o *Overlay) keepsPrivate(l *layer, to intent) bool {
+	return l.forPrograms && o.onlyPrivate(l.dir) && (to.base == nil || !o.sharedKnows(to.base))
+}
+
 func (o *Overlay) sharedKnows(e *Entry) (known bool) {
 	if e.Dot.Seq != 0 {
 		_ = o.shared.View(func(t *folder.Tree) { known = t.Get(e.Dot) != nil }) // The write reports a failure.
@@ -60,6 +65,9 @@ func (o *Overlay) guess(l *layer, path string, to intent) (*layer, error) {
 		return l, nil
 	}
 	defer o.enter()()
+	if o.keepsPrivate(l, to) {
+		return o.layer(l, private, l.dir), nil
+	}
 	s, err := o.find(l.dir, path)
 	if err != nil || o.sideFor(l, &s, to) == shared {
 		return o.on(l, shared, &s), nil //nolint:nilerr // The write reports it.
@@ -103,6 +111,9 @@ func (o *Overlay) writeAt(l *layer, path string, to intent, write func(*layer) (
 		return write(l)
 	}
 	defer o.enter()()
+	if o.keepsPrivate(l, to) {
+		return write(o.layer(l, private, l.dir))
+	}
 	s, err := o.find(l.dir, path)
 	if err != nil {
 		return Result{}, err

@@ -168,6 +168,7 @@ type action struct {
 func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 	a.after, a.made = maps.Clone(before), map[string]token{}
 	p, q, kind := s.name(before), s.name(before), pick(s, "put", "put", "put", "rules", "mkdir", "mv", "mv", "mv", "rm", "rm -r", "import", "publish")
+	inside := s.IntN(2) == 0
 	switch kind {
 	case "rules":
 		p = pick(s, "", "", "a/", "b/", "a/x/") + files.RulesName
@@ -175,9 +176,15 @@ func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 	case "put":
 		t := s.newToken(d, p)
 		a.ok, a.made[p], q = a.after.put(p, t), t, fmt.Sprint(t, s.rules[t])
-		a.call = func() (files.Result, error) { return f.Put(s.ctx, p, strings.NewReader(s.text(t)), files.PutOptions{}) }
+		a.call = func() (files.Result, error) {
+			f, name := s.inside(f, p, inside)
+			return f.Put(s.ctx, name, strings.NewReader(s.text(t)), files.PutOptions{})
+		}
 	case "mkdir":
-		a.ok, a.call = a.after.mkdir(p), func() (files.Result, error) { return f.Mkdir(s.ctx, p, files.Attrs{}, false) }
+		a.ok, a.call = a.after.mkdir(p), func() (files.Result, error) {
+			f, name := s.inside(f, p, inside)
+			return f.Mkdir(s.ctx, name, files.Attrs{}, false)
+		}
 	case "mv":
 		s.vacated[p] = true
 		a.ok, a.from, a.moved, a.call = a.after.rename(p, q), p, q, func() (files.Result, error) { return f.Rename(s.ctx, p, q, files.RenameOptions{}) }
@@ -199,6 +206,14 @@ func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 	}
 	a.about = fmt.Sprint(kind, " ", p, " ", q)
 	return a
+}
+
+// inside starts a path from its directory, as the mount does, if that is wanted and there.
+func (s *schedule) inside(f *files.Folder, name string, wanted bool) (*files.Folder, string) {
+	if dir, err := f.ForPrograms().Stat(s.ctx, path.Dir(name)); wanted && err == nil && dir.IsDir() {
+		return f.In(dir.Dir), path.Base(name)
+	}
+	return f, name
 }
 
 func (s *schedule) importLate(f *files.Folder, names []string, made map[string]token) (files.Result, error) {

@@ -156,8 +156,10 @@ func (w *world) start(d *device) {
 		w.check(err)
 	}
 	d.Overlay = files.NewOverlay(d.shared.Replica, d.private.Replica, content.NewCodec([32]byte{1}, d.entropy), func() (*replica.Replica, error) {
+		if err := errors.Join(home.Mkdir("ignored"), home.SyncDir("."), replica.Create(ignored, d.private.cfg.Tenure, d.private.log)); err != nil {
+			return nil, err
+		}
 		d.hasPrivate = true
-		must.Get(0, errors.Join(home.Mkdir("ignored"), home.SyncDir("."), replica.Create(ignored, d.private.cfg.Tenure, d.private.log)))
 		return d.private.open(ignored)
 	})
 }
