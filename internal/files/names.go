@@ -2,10 +2,8 @@ package files
 
 import (
 	"context"
-	"errors"
 	"syscall"
 
-	"lockbox/internal/causal"
 	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
@@ -49,22 +47,13 @@ func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Resul
 	})
 }
 
-// ErrOther means that a name has more than the version that Unlink was to remove, or another.
-var ErrOther = errors.New("another version is there")
-
 // Unlink is Remove for one of a run of names. If nothing short of a failing disk
 // can stop it, it may call sure ahead of the slow part, with the folder locked.
-//
-// Unless only is zero, it gives ErrOther for anything but that one version. This spares
-// a caller that expects it a lookup of its own.
-func (f *Folder) Unlink(ctx context.Context, path string, only causal.Dot, sure func()) (Result, error) {
+func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, error) {
 	unlink := func(l *layer) (Result, error) {
 		return l.apply(lane.Urgent, path, func(p *folder.Plan) error {
 			err := p.Remove(path, false)
-			struck := err == nil && len(p.Drafts) == 1 && p.Drafts[0].IsStrike()
-			if only != (causal.Dot{}) && (!struck || len(p.Drafts[0].Replaces) != 1 || p.Drafts[0].Replaces[0].Dot != only) {
-				return ErrOther
-			} else if struck && l.r.DeletesInBurst() {
+			if err == nil && len(p.Drafts) == 1 && p.Drafts[0].IsStrike() && l.r.DeletesInBurst() {
 				sure()
 			}
 			return err

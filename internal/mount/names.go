@@ -8,7 +8,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"lockbox/internal/causal"
 	"lockbox/internal/content"
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
@@ -121,19 +120,6 @@ func (nm *namer) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.S
 }
 
 func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bool) error {
-	// rm wakes and sends its next name while this deletion is signed.
-	by, sure := nm.seen.programs.of(in.Pid), func() { nm.answerEarly(in.Unique) }
-	if n := parent.dir.children[name]; n != nil && n.kind == folder.File && n.file == nil && n.links == 1 && n.stored.exists() && !wantDir {
-		if _, unseen := nm.seen.behind(by, n); !unseen {
-			if _, err := nm.made(parent.dir.view.Unlink(nm.ctx, name, n.stored.place, sure)); !errors.Is(err, files.ErrOther) {
-				if err == nil {
-					nm.seen.leave(by, n, &folder.Entry{})
-					nm.disown(n, spot{parent, name})
-				}
-				return err
-			}
-		}
-	}
 	n, e, err := nm.named(parent, name)
 	if errors.Is(err, syscall.ESTALE) && e.Kind == folder.File && !wantDir {
 		// It arrived after the kernel looked. ESTALE would not do: the kernel
@@ -148,10 +134,12 @@ func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bo
 	}
 	// A file that is being written may have no version yet, or hide another's.
 	if !n.held() || (n.stored.exists() && n.is(&e)) {
-		if _, err := nm.made(parent.dir.view.Unlink(nm.ctx, name, causal.Dot{}, sure)); err != nil {
+		// rm then wakes and sends its next name while this deletion is signed.
+		sure := func() { nm.answerEarly(in.Unique) }
+		if _, err := nm.made(parent.dir.view.Unlink(nm.ctx, name, sure)); err != nil {
 			return err
 		}
-		nm.seen.leave(by, n, &e)
+		nm.seen.leave(nm.seen.programs.of(in.Pid), n, &e)
 	}
 	nm.disown(n, spot{parent, name})
 	return nil
