@@ -117,14 +117,16 @@ The bubble needs a `testing.T`, so this is a test and no part of `lockbox-lab si
 publishing is one of the calls. Races between calls stay with `TestWritesSurviveBeingPublished`.
 
 The model is a map from paths to saves. Each call must do to a device's listing what it does to the map. A save that the rules have always matched may show on no
-other device, one that was durable may not be lost, and in the end all show the same. Its first 600 schedules, of 150 steps each, found five faults that the older tests had not:
+other device, one that was durable may not be lost, and in the end all show the same. Its first 2,000 schedules, of 150 steps each, found six faults that the older tests had not:
 
 | Fault | Cause | Now |
 |---|---|---|
 | **After a power cut, ignored files were sent.** | The two sides commit apart. The files had reached the disk, and the rules saved just before them had not. | Rules are first used once they are durable: one wait for each change of rules. |
+| **An ignored file was overwritten by a save at another path.** | Its directory had been deleted, and set aside for a shared file. A save revived the directory, so the mirror went back, just in time to be saved over. | What is set aside becomes a plain directory. |
 | Ignored files were missing from listings, or showed under `lost-ID` with another directory's. | A private directory had a shared one's id, but a crash had taken its attribute or its place. | The id alone makes it follow. One with no place is never published. |
 | A user moved what was left of a deleted directory, and it jumped back. | It still mirrored the directory, which a later save revived. | The move revives the directory at the new name. To an ignored name it gives `EXDEV`, and `mv` copies. |
 | A rename inside such a directory was made, and reported as failed. | It tried to publish under a parent that was gone. | It does not. |
 | Files that no rule matched stayed ignored until the next start. | Nothing looked again when their directory came back. | It does. |
 
-A save that a power cut has torn is listed for a moment after the start, without its bytes. The model excuses that, as it was never called saved.
+A save that a power cut has torn is listed for a second after the start, without its bytes, so the model waits that long. It does not compare listings that have conflict copies or
+other made-up names, nor while an edit waits for its content. The other checks hold then too. With the same seed, five runs of a failing schedule failed alike, but keys and made-up names are still random.

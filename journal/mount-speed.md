@@ -134,3 +134,22 @@ With those and the listing, `rm -r` took 1.8 to 2.1 s where it had taken 2.0, wh
 the version that they get, so each would need a copy.
 
 `cp -r` was left alone. It takes as long as in the release, and its profile is the old one: of the reader's 3.8 s, 1.6 went to polling for the next request, 0.5 to replies and 1.3 to the save.
+
+## Counting requests
+
+A count of the kernel's requests, for 1,000 files, shows nothing left to remove. `cp -r` sends 1,030 `LOOKUP`s and 1,000 each of `CREATE`, `WRITE`, `FLUSH` and `RELEASE`. `rm -r` sends 1,000 `UNLINK`s and
+no lookup. `npm ci` of 10,806 files sends 87,000 requests, and half of them are lookups: 25,000 of missing names, and 19,000 of names that exist.
+
+In an ignored directory each of those followed its path from the root on both sides, which was a fifth of the time spent answering. A directory that only the private side has now answers by itself.
+`BenchmarkIgnoredTree` went from 143 to 169 µs a file to 100 to 130, in three alternating pairs. Letting the kernel cache missing names was not tried: a `put` could then be followed by "not found".
+
+`rm -r` looks each name up twice, in the mount and in the plan. Commit RMCOMMIT let the plan check the version instead. On 50,000 files, in five alternating runs at a load of 130 to 250:
+
+| Medians | `rm -r` | The device's CPU | `ls -lR` | The device's CPU |
+|---|---|---|---|---|
+| The release | 10.0 s | 7.4 s | 1.3 s | 0.67 s |
+| Format 2 | 14.5 s | 11.7 s | 1.7 s | 0.92 s |
+| With one lookup | 12.7 s | 11.0 s | 1.7 s | 0.94 s |
+
+The times ranged from 12 to 19 s either way, and 6% of CPU did not pay for a second way to delete a file, so it was taken back. The rest of the gap is the index: entering the deletion is a fifth of the answering, and
+listing a ninth. Three quarters of the answering in `ls -lR` is reading two rows for each name. Closing either gap needs a change to the index, not to the mount.

@@ -35,6 +35,26 @@ Pausing the fill was expected to matter, and with one peer it does not: the read
 for a second peer that lacks the file and shares the downlink, which was not measured. The shorter queue lets a read start sooner. It was
 not taken, as the goal is met and it has not been tried on lossy paths. With the machine's load at four times its cores, the read as built fell to 65%.
 
+## At full size
+
+The claim that content does not bear on the listing had not been tried. With 30.4 GB behind the 20,000 names, on a tmpfs, the new device had received
+the same 13.6 MB when it became usable, in each of four runs.
+
+## Members of different speeds
+
+With members at 5, 30 and 100 Mbit/s, a film was read at 45 to 47% of the link, half of what the quick member gives alone. A read-ahead went to whichever
+source had the emptiest window, and every window starts at 1 MiB. That is 1.7 s of the slow link, while the reader's 8 MB last 0.7 s. A reader needs its chunks in order, so it stalled on each.
+
+| Option | Verdict |
+|---|---|
+| Ask only the quickest member | Two members behind slow uplinks would give the speed of one. |
+| Ask again elsewhere when the reader reaches a late chunk | It sends bytes twice, and still stalls for a round trip. Not built. |
+| **Measure each member's pace, and ask whichever would deliver the chunk first** | Chosen: 89 to 91%. A member that has sent nothing is given one chunk a round trip. |
+
+In the model of `TestSlowMembersDoNotHoldUpAReader`, two slow members made a 14 s film take 93 s, and now cost under 5%. Two equal members take under 60% of the time of one.
+
+With one member, later runs gave 85 to 88% where the first had given 92%, which looked like a cost of this change. Builds from before and after it, side by side under a heavier load, all gave 76 to 86%. So we put it down to the load.
+
 ## Reads that failed for no good reason
 
 - Every change of membership ends all flows, and a read in that instant found nobody to ask. It now waits up to 2 s for a peer that has just been lost.

@@ -25,6 +25,9 @@ A move was at first reported as a deletion and a creation, since the folder repo
 With two devices on loopback, Vite 8.4 served a module that was saved on the other after 32 to 59 ms (six saves, in place and by rename), of
 which 20 are the wait that merges events. An open PCManFM window showed a new file and directory, and dropped a deleted file.
 
+Thunar and PCManFM were then left open under Xvfb, beside `gio monitor` (Debian 12's builds), while the other device created, edited, renamed, moved and deleted files and directories, and imported 500 files.
+GIO gave the expected event for each of the nine changes, with renames as renames, and 500 creations. Its watch on one file outlasted two edits. Screenshots of both windows showed the new names without a reload.
+
 Looking at each arriving name, for its event and its directory's time, raised the receiver's CPU for 5,000 small files from 0.84–0.90 s to
 1.11–1.25 s (three runs each, on a busy machine). Only directories that a program has looked up get events, so a first sync does not replay the whole tree.
 

@@ -287,12 +287,42 @@ func (m *mender) makeRoom(s *spot) error {
 		_, err = m.root(private).remove(e.Path, false)
 	} else if _, mirror := mirrored(e); mirror && e.IsDir() {
 		if _, err = m.drop(e); errors.Is(err, syscall.ENOTEMPTY) {
-			if *e, err = m.setAside(e); err == nil {
-				err = m.mend(slot{e.Parent, e.Name})
-			}
+			err = m.dissolve(e, path.Join(parentOf(e.Path), AsideName(e.Name)))
 		}
 	} else {
 		_, err = m.setAside(e)
+	}
+	return err
+}
+
+// dissolve moves what a mirror holds to a new, plain directory. The mirror itself would go
+// back once a save revived its directory, and that save could then overwrite its files.
+func (m *mender) dissolve(mirror *Entry, to string) error {
+	l := m.root(private)
+	entries, err := l.list(mirror.Path)
+	if err == nil {
+		_, err = l.apply(lane.Urgent, to, func(p *folder.Plan) error { return p.Mkdir(to, attrsOf(mirror), false) })
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		e := &entries[i]
+		var belongs string
+		err = m.view(func(t trees) error {
+			*e, _ = t.private.Lookup(e.Path) // with the attribute that a listing hides
+			belongs = t.belongs(e)
+			return nil
+		})
+		switch _, mirror := mirrored(e); {
+		case err != nil:
+		case belongs != "":
+			err = m.follow(e.Dir, belongs)
+		case mirror && e.IsDir():
+			err = m.dissolve(e, path.Join(to, e.Name))
+		default:
+			_, err = l.rename(e.Path, path.Join(to, e.Name), RenameOptions{})
+		}
+	}
+	if err == nil {
+		_, err = m.drop(mirror)
 	}
 	return err
 }

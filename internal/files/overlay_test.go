@@ -210,6 +210,22 @@ func TestIgnoredFilesOfADeletedDirectoryStayWhereTheyAreMoved(t *testing.T) {
 	a.shows("moved/", "!moved/out/", "!moved/out/x.o=q", "!p/", "!p/kept/", "!p/kept/x.o=p", "q/", "q/new=", "r/", "r/log=", "r/new=", "!r/out/", "!r/out/x.o=r")
 }
 
+func TestDirectoryThatWasSetAsideIsNotOverwrittenInItsOldPlace(t *testing.T) {
+	a, b := pair(t, "*.o\n")
+	a.put("d/sub/x.c", "")
+	a.put("d/sub/x.o", "first")
+	agree(a, b)
+	b.must(b.Remove(t.Context(), "d", true))
+	b.put("d", "a file")
+	agree(a, b)
+	a.must(a.Remove(t.Context(), "d", false))
+	a.put("d/sub/x.c", "")
+	a.put("d/sub/x.o", "second")
+	if got := fmt.Sprint(a.tree()); !strings.Contains(got, "/sub/x.o=first") || !strings.Contains(got, "!d/sub/x.o=second") {
+		t.Errorf("the folder has %s", got)
+	}
+}
+
 func TestLinksStayOnOneSide(t *testing.T) {
 	a, _ := pair(t, "*.o\n")
 	a.put("a.o", "1")

@@ -45,11 +45,6 @@ func madeUp(name string) bool {
 
 func (v view) hasMadeUpNames() bool { return slices.ContainsFunc(slices.Collect(maps.Keys(v)), madeUp) }
 
-// hasTorn reports whether a power cut has left an ignored file's name without its bytes.
-// That save was never durable, and is about to be given up.
-func (v view) hasTorn() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(v)), func(e entry) bool { return e.ignored && e.absent })
-}
 
 // put makes the parents too. It and the other changes report whether they can be made.
 func (v view) put(name string, t token) bool {

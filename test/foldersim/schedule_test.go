@@ -100,7 +100,12 @@ func (s *schedule) settle() {
 
 // restart checks that a power cut has not left a secret without its rules.
 func (s *schedule) restart(d *device) {
-	for s.start(d); s.doJob(d); {
+	s.start(d)
+	// By then it has given up the saves that were torn.
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
+		if !s.doJob(d) {
+			time.Sleep(tick)
+		}
 	}
 	v := s.look(d)
 	for name, e := range v {
@@ -238,6 +243,8 @@ func (s *schedule) act(d *device) {
 	a, waits, cut := s.choose(d, f, before), s.IntN(2) == 0, false
 	s.note("%s, %s: %s", d.name, by, a.about)
 	s.release(before)
+	var arriving bool // An edit that waits for its content may show during the call.
+	s.check(d.shared.View(func(t *folder.Tree) { arriving = len(t.Waiting) > 0 }))
 	err := s.call(func() error {
 		res, err := a.call()
 		if err == nil && waits {
@@ -257,7 +264,7 @@ func (s *schedule) act(d *device) {
 	}
 	if s.note("  gave %v", err); cut {
 		s.restart(d)
-	} else if after := s.look(d); after != nil && !errors.Is(err, replica.ErrCatchingUp) {
+	} else if after := s.look(d); after != nil && !arriving && !errors.Is(err, replica.ErrCatchingUp) {
 		s.compare(before, after, &a, err)
 	}
 }
@@ -308,7 +315,7 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 			delete(a.after, name)
 		}
 	}
-	if before.hasTorn() || before.hasMadeUpNames() || after.hasMadeUpNames() || errors.Is(err, syscall.EXDEV) && before[a.from].ignored && maps.Equal(before, after) {
+	if before.hasMadeUpNames() || after.hasMadeUpNames() || errors.Is(err, syscall.EXDEV) && before[a.from].ignored && maps.Equal(before, after) {
 		return
 	} else if (err == nil) != a.ok || !maps.Equal(after.tokens(), a.after.tokens()) {
 		s.fail("from %v\nthe call gave %v and %v\nwant success %t and %v", before, err, after, a.ok, a.after.tokens())
