@@ -117,6 +117,11 @@ func (w *world) savedOver(s *save, kept map[*text]bool) bool {
 	return false
 }
 
+// repeats reports whether v is a repair's copy of another version.
+func repeats(v *folder.Version, id folder.VersionID) bool {
+	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id
+}
+
 // movedAgain reports whether another save has renamed the text that s did.
 func (w *world) movedAgain(s *save) bool {
 	return slices.ContainsFunc(w.ledger.saves, func(other *save) bool { return other != s && other.text == s.text && other.moved != causal.Dot{} })
@@ -136,6 +141,12 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 			}
 		}
 	}
+	// Repairs may bring back a replaced version only if a synced one has been lost.
+	nothingLost := !w.ledger.theft && !slices.ContainsFunc(w.devices, func(d *device) bool { return d.rotten }) &&
+		!slices.ContainsFunc(w.ledger.saves, func(s *save) bool { return s.holders != nil && !w.owed(s, survivors) })
+	if nothingLost {
+		w.counts["schedule with nothing lost"]++
+	}
 	for _, s := range w.ledger.saves {
 		if !w.owed(s, survivors) {
 			continue
@@ -147,6 +158,9 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}
 		for _, old := range s.replaces {
+			if nothingLost && s.holders != nil && old.Dot != s.moved && slices.ContainsFunc(final, func(e folder.Entry) bool { return repeats(e.Version, old.ID) }) {
+				return problemf(Same, "%v replaced %.6s, which has been written again", s, old.ID)
+			}
 			if i := slices.IndexFunc(final, func(e folder.Entry) bool { return e.Dot == old.Dot }); i >= 0 && old.Dot != s.moved {
 				return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, final[i].Path)
 			} else if i >= 0 && old.Path != s.path && final[i].Path == old.Path && !w.movedAgain(s) {
