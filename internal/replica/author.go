@@ -44,6 +44,20 @@ type author struct {
 	time int64
 	// written has all that this run has written.
 	written causal.Set
+	// unsent has what earlier runs wrote, and no member had all of as this one began.
+	unsent causal.Set
+}
+
+// begin is called once the archive is loaded. An edit or a move of a file that is elsewhere
+// is in no report, and yet this device may be all that has it.
+func (a *author) begin() {
+	r := a.r
+	none, _ := r.book.Count(r.archive.tree.Shown)
+	for v := range r.archive.tree.Each(none) {
+		if v.Author == r.self {
+			a.unsent.Add(v.Dot)
+		}
+	}
 }
 
 type chain struct {

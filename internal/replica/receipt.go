@@ -96,7 +96,7 @@ func (t *Receipt) addOwed(r *Replica) {
 // those that it has written, or whose content it has or had.
 func (a *archive) owed() causal.Set {
 	r := a.r
-	ours := r.book.Content.Union(r.committer.undurable()).Union(r.author.written).Union(r.wants.damaged).Union(a.stranded)
+	ours := r.book.Content.Union(r.committer.undurable()).Union(r.author.written).Union(r.author.unsent).Union(r.wants.damaged).Union(a.stranded)
 	return a.tree.Shown.Union(a.tree.Strikes.Minus(a.log.Covered()).Intersect(a.log.Frontier.Dots())).Intersect(ours)
 }
 

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockbox/internal/folder"
+	"lockbox/internal/lane"
+	"lockbox/internal/must"
+)
+
+// absentFile returns a circle whose laptop has no room for the server's file f.
+func absentFile(t *testing.T) (w *world, server, laptop *node, base *folder.Version, data []byte) {
+	w, n := newWorld(t, "server", "laptop")
+	server, laptop = n[0], n[1]
+	free := int64(8 << 20)
+	laptop.restart(func() { laptop.cfg.Disk = tightDisk{laptop.cfg.Disk, &free} })
+	w.connectAll()
+	data = random(5 << 20)
+	base = server.put("f", data).Versions[0]
+	if w.run(10 * time.Second); laptop.Status().Absent != 1 {
+		t.Fatal("the file fits")
+	}
+	return w, server, laptop, base, data
+}
+
+// patchOffline edits a part of f, and goes offline before it saves.
+func (n *node) patchOffline(base *folder.Version, data []byte) {
+	w, lease := n.w, n.Lease(lane.Urgent)
+	defer lease.Release()
+	lease.Pin(base.Content)
+	copy(data[2<<20:], random(100))
+	editor := w.codec.NewEditor(impatient{lease, w}, base.Content)
+	defer editor.Close()
+	must.Get(editor.WriteAt(data[2<<20:][:100], 2<<20))
+	ref, key, err := editor.Commit()
+	must.Get(0, err)
+	w.isolate(n)
+	receipt := n.plan(func(p *folder.Plan) error { return p.Put("f", folder.Write{Content: ref, Key: key}) })
+	w.stepUntil(func() bool { _, saved := n.Reached(receipt, Saved); return saved })
+}
+
+func TestUnsyncedChangeToAnAbsentFileIsStillOwedAfterARestart(t *testing.T) {
+	for _, renamed := range []bool{false, true} {
+		t.Run(fmt.Sprint("renamed ", renamed), func(t *testing.T) {
+			w, _, laptop, base, data := absentFile(t)
+			if renamed {
+				w.isolate(laptop)
+				laptop.move("f", "g")
+			} else {
+				laptop.patchOffline(base, data)
+			}
+			laptop.restart(func() {})
+			w.run(5 * time.Second)
+			if s := laptop.Status(); s.UnsyncedChanges != 1 {
+				t.Errorf("%d changes are unsynced, want 1", s.UnsyncedChanges)
+			}
+			laptop.wantLevel(laptop.Barrier(Synced), Synced, false)
+			laptop.wantLevel(laptop.Barrier(Saved), Saved, true)
+		})
+	}
+}
