@@ -209,6 +209,8 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 		if x.Key = d.Key; !fresh {
 			_, found := r.wants.fetcher.Try(d.Content)
 			x.Shown = found != fetch.Whole || !d.Content.Stored()
+		} else {
+			x.Refill = a.patches(d)
 		}
 		h := &x.Header
 		a.time = max(a.time+1, now)
@@ -241,6 +243,16 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 		x.Envelope = envelopes[i]
 	}
 	return made, nil
+}
+
+// patches reports whether d changes part of a file that is elsewhere. A replay must not
+// take what it lacks for a torn write.
+func (a *author) patches(d *folder.Draft) bool {
+	if !slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool { return !a.r.committer.has(ref.Dot) }) {
+		return false
+	}
+	_, found := a.r.wants.fetcher.Try(d.Content)
+	return found != fetch.Whole
 }
 
 // place puts h at the end of a pen's chain, and starts a new chain if need be. A header

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -59,5 +60,19 @@ func TestUnsyncedChangeToAnAbsentFileIsStillOwedAfterARestart(t *testing.T) {
 			laptop.wantLevel(laptop.Barrier(Synced), Synced, false)
 			laptop.wantLevel(laptop.Barrier(Saved), Saved, true)
 		})
+	}
+}
+
+func TestSavedEditOfAnAbsentFileSurvivesAKill(t *testing.T) {
+	w, server, laptop, base, data := absentFile(t)
+	old := bytes.Clone(data)
+	laptop.patchOffline(base, data)
+	laptop.kill()
+	laptop.open()
+	w.run(5 * time.Second)
+	w.connect(server, laptop).urgentOnly = true
+	w.run(5 * time.Second)
+	if got, err := laptop.read("f"); !bytes.Equal(got, data) {
+		t.Fatalf("read %v, and the bytes from before the edit: %v", err, bytes.Equal(got, old))
 	}
 }

@@ -25,7 +25,8 @@ type Item struct {
 	// Received says that a peer sent it, so that missing content is no torn write.
 	Received bool
 	// Refill says that it came to a store that was not filled, from one where it had taken
-	// effect. It may have been synced, so it does not wait for its content.
+	// effect. It may have been synced, so it does not wait for its content. Nor does an
+	// edit, made here, of a file that is elsewhere.
 	Refill bool
 
 	loc store.Loc
