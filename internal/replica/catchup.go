@@ -172,7 +172,7 @@ func (c *catchUp) review() {
 			c.awaited = offered
 		}
 	}
-	if c.starting && !c.probing() && !c.expectsEdits() && (len(a.doomed()) == 0 || !r.peers.anyFlow()) {
+	if c.starting && !c.probing() && !c.expectsEdits() && !c.expectsRemovals() {
 		c.starting, c.owed = false, a.log.Frontier.Dots()
 		c.changed()
 	}
@@ -209,6 +209,12 @@ func (c *catchUp) promised(inReach bool) bool {
 func (c *catchUp) expectsEdits() bool {
 	return len(c.small) > 0 && !c.r.space.isFull() && c.r.peers.anyFlow() && len(c.small.Intersect(c.r.wants.coming())) > 0 &&
 		!c.r.clock.passed(c.r.peers.lastHeard.Add(silenceTime))
+}
+
+// expectsRemovals reports whether doomed versions are about to go. While the device is
+// partial they wait for a member that may be out of reach for long.
+func (c *catchUp) expectsRemovals() bool {
+	return !c.partial && c.r.peers.anyFlow() && len(c.r.archive.doomed()) > 0
 }
 
 func (c *catchUp) hearPeers() {

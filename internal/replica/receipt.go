@@ -252,5 +252,5 @@ func (t *Receipt) crossed(r *Replica) bool {
 			return false
 		}
 	}
-	return len(coming.Intersect(b.awaited)) == 0 && (len(r.archive.doomed()) == 0 || !r.peers.anyFlow())
+	return len(coming.Intersect(b.awaited)) == 0 && !r.catchUp.expectsRemovals()
 }

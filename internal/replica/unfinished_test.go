@@ -76,3 +76,36 @@ func TestSavedEditOfAnAbsentFileSurvivesAKill(t *testing.T) {
 		t.Fatalf("read %v, and the bytes from before the edit: %v", err, bytes.Equal(got, old))
 	}
 }
+
+// staleCircle returns a circle whose last two devices have missed a checkpoint. It has
+// replaced f and deleted g.
+func staleCircle(t *testing.T) (w *world, a, away, stale *node) {
+	w, n := newWorld(t, "a", "b", "away", "stale")
+	a, away, stale = n[0], n[2], n[3]
+	a.write("f0", "g0")
+	w.run(time.Second)
+	w.isolate(away)
+	w.isolate(stale)
+	a.write("f1", "f2")
+	a.remove("g")
+	w.ageHistory()
+	w.checkpoint(a)
+	return w, a, away, stale
+}
+
+func TestHalfTakenCheckpointAndAStalePeerDoNotBlockCommands(t *testing.T) {
+	w, a, away, stale := staleCircle(t)
+	w.connect(a, away)
+	w.stepUntil(func() bool { return away.catchUp.partial })
+	w.isolate(away)
+	away.restart(func() {})
+	w.connect(away, stale)
+	w.run(time.Minute)
+	if err := away.readyNow(); err != nil {
+		t.Fatalf("commands still wait: %v", err)
+	}
+	barrier := away.Barrier(Synced)
+	w.run(time.Minute)
+	away.wantLevel(barrier, Synced, true)
+	w.wantEverywhere(w.nodes, "f2")
+}
