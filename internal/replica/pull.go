@@ -104,8 +104,7 @@ func (p *puller) review() {
 		f.trimLead()
 	}
 	if f := p.from; f != nil && r.clock.passed(latest(f.askedAt, f.session.heard).Add(silenceTime)) {
-		p.from = nil
-		r.wants.poke()
+		p.stopWaiting()
 	}
 	if p.from != nil || r.space.isFull() && !r.space.mayTryPull() {
 		return
@@ -175,10 +174,16 @@ func (p *puller) refused(f *flow) { f.asked = nil }
 
 func (p *puller) drop(f *flow) {
 	if p.from == f {
-		p.from = nil
-		p.r.wants.poke()
+		p.stopWaiting()
 		p.r.clock.wakeAt(p.r.cfg.Now())
 	}
+}
+
+// stopWaiting gives up on an answer, and wakes what has stood back for it.
+func (p *puller) stopWaiting() {
+	p.from = nil
+	p.r.mender.soon()
+	p.r.wants.poke()
 }
 
 // hasten is called when someone is waiting, or the disk has room again.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"testing"
 	"time"
 
@@ -108,4 +110,21 @@ func TestHalfTakenCheckpointAndAStalePeerDoNotBlockCommands(t *testing.T) {
 	w.run(time.Minute)
 	away.wantLevel(barrier, Synced, true)
 	w.wantEverywhere(w.nodes, "f2")
+}
+
+func TestCheckpointTakesEffectThoughItsSenderIsLostBeforeTheEndOfThePull(t *testing.T) {
+	w, a, away, _ := staleCircle(t)
+	for i := range 4 * maxParcels {
+		a.put(fmt.Sprint("later", i), nil)
+	}
+	w.run(time.Second)
+	p := w.connect(a, away)
+	w.stepUntil(func() bool { return away.events[CheckpointAdopted] > 0 && !away.catchUp.partial })
+	p.frozen = true
+	w.run(time.Second)
+	w.isolate(away)
+	w.run(time.Minute)
+	if _, err := away.read("g"); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("reading the deleted file gave %v, and %d versions are doomed", err, away.archive.doomed().Len())
+	}
 }
