@@ -225,7 +225,7 @@ func (c *checkpoints) lacksListed() bool {
 // resume is called after a replay, which may have ended half-way through taking on a
 // checkpoint.
 func (c *checkpoints) resume() {
-	if r := c.r; len(r.archive.doomed()) > 0 && c.lacksListed() {
+	if r := c.r; c.lacksListed() {
 		r.catchUp.partial = true
 	} else if !r.catchUp.partial {
 		c.removeDoomed()

@@ -128,3 +128,23 @@ func TestCheckpointTakesEffectThoughItsSenderIsLostBeforeTheEndOfThePull(t *test
 		t.Fatalf("reading the deleted file gave %v, and %d versions are doomed", err, away.archive.doomed().Len())
 	}
 }
+
+func TestKillAfterACheckpointDoesNotMakeADeviceWhole(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "away", "stale")
+	a, away, stale := n[0], n[2], n[3]
+	w.isolate(away)
+	a.write("f0", "g0")
+	w.run(time.Second)
+	w.isolate(stale)
+	a.write("f1", "f2")
+	a.remove("g")
+	w.ageHistory()
+	w.checkpoint(a)
+	w.connect(a, away)
+	w.stepUntil(func() bool { return away.catchUp.partial })
+	away.kill()
+	away.open()
+	w.connect(away, stale)
+	w.run(time.Minute)
+	w.wantEverywhere(n, "f2")
+}
