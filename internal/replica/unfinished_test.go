@@ -148,3 +148,17 @@ func TestKillAfterACheckpointDoesNotMakeADeviceWhole(t *testing.T) {
 	w.run(time.Minute)
 	w.wantEverywhere(n, "f2")
 }
+
+func TestRefillIsNotEndedByAPeerFromBeforeItsCheckpoint(t *testing.T) {
+	w, a, empty, stale := staleCircle(t)
+	empty.erase("store")
+	w.connect(a, empty)
+	w.stepUntil(func() bool { return empty.catchUp.partial })
+	w.isolate(empty)
+	w.connect(empty, stale)
+	w.run(time.Minute)
+	if _, err := empty.read("f"); !errors.Is(err, ErrCatchingUp) {
+		t.Fatalf("reading a file that has always been there gave %v", err)
+	}
+	w.wantEverywhere(w.nodes, "f2")
+}
