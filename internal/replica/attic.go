@@ -97,8 +97,9 @@ func (t *attic) copy(old *oldFolder) error {
 		if old.circle == r.cfg.Circle && t.knows(s.Body) {
 			continue
 		}
-		strays := []folder.Stray{s}
-		if !unlocked(r, func() bool { return whole(s.Body) }) {
+		// The circle has the rest of a file of which this device has edited a part.
+		strays, patch := []folder.Stray{s}, old.circle == r.cfg.Circle && old.patches[s.Body.Content] && !old.marks.Has(s.Body.Dot)
+		if !patch && !unlocked(r, func() bool { return whole(s.Body) }) {
 			if !old.marks.Has(s.Body.Dot) {
 				continue // Its content never came here.
 			}
@@ -121,7 +122,12 @@ func (t *attic) copy(old *oldFolder) error {
 			if err != nil {
 				return err
 			} else if n := len(made.Versions); n > 0 && i == 0 && !whole(s.Body) {
-				r.wants.damaged.Add(made.Versions[n-1].Dot)
+				if d := made.Versions[n-1].Dot; patch {
+					r.archive.unproven.Add(d)
+					r.snapshots.soon()
+				} else {
+					r.wants.damaged.Add(d)
+				}
 			}
 		}
 	}

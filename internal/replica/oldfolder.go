@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/causal"
 	"lockbox/internal/circle"
+	"lockbox/internal/content"
 	"lockbox/internal/folder"
 	"lockbox/internal/format1"
 	"lockbox/internal/shelf"
@@ -21,6 +22,8 @@ type oldFolder struct {
 	circle circle.ID
 	tree   *folder.Tree
 	marks  causal.Set
+	// patches has the content of the edits, made here, of files that were elsewhere.
+	patches map[content.Ref]bool
 }
 
 // readOldFolder returns nil if there is nothing to bring back. It needs no lock.
@@ -32,7 +35,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 	var log causal.Log
 	var except exceptions
 	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !except.disputed.Has(d) }
-	old := &oldFolder{tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
+	old := &oldFolder{patches: map[content.Ref]bool{}, tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
 	old.tree.SetNow(r.cfg.Now().UnixNano())
 	old.tree.ShowOrphans(true)
 	defer old.tree.Settle()
@@ -68,7 +71,10 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 			if !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
 				continue
 			} else if had == nil || had.Kind == folder.Stub && old.tree.Waiting.Has(v.Dot) {
-				old.tree.Add(v, it.Shown || walker.Whole(v.Content))
+				if it.Refill && !it.Received {
+					old.patches[v.Content] = true
+				}
+				old.tree.Add(v, it.Shown || old.patches[v.Content] || walker.Whole(v.Content))
 			}
 		}
 		for v := range old.tree.Each(c.Marks.Intersect(old.tree.Waiting)) {

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"crypto/hpke"
 	"errors"
 	"fmt"
 	"io/fs"
 	"testing"
 	"time"
 
+	"lockbox/internal/circle"
 	"lockbox/internal/folder"
 	"lockbox/internal/lane"
 	"lockbox/internal/must"
@@ -161,4 +163,28 @@ func TestRefillIsNotEndedByAPeerFromBeforeItsCheckpoint(t *testing.T) {
 		t.Fatalf("reading a file that has always been there gave %v", err)
 	}
 	w.wantEverywhere(w.nodes, "f2")
+}
+
+func TestEditOfAnAbsentFileReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
+	w, b, author, base, data := absentFile(t)
+	author.patchOffline(base, data)
+	b.evict(author)
+	w.run(time.Second)
+	author.restart(func() {
+		old := author.cfg.KEM
+		author.cfg.Sign, author.cfg.Tenure = newKey(), [8]byte{1}
+		author.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, old...)
+		log := b.Log()
+		log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(author.cfg.Sign), "again", author.cfg.KEM[0].PublicKey().Bytes(), b.self, w.ownerKey())), author.cfg.Sign, b.cfg.Sign, w.owner))
+		must.Get(0, b.Merge(log.Since(b.Log().Heads())))
+		must.Get(0, WriteLog(author.cfg.Disk, log))
+	})
+	w.connectAll()
+	w.run(time.Minute)
+	for _, e := range must.Get(b.archive.tree.List("")) {
+		if got, _ := b.read(e.Path); bytes.Equal(got, data) {
+			return
+		}
+	}
+	t.Fatalf("the edit is gone; attics %v", author.attic.dirs)
 }
