@@ -266,7 +266,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		a.unproven.Add(d)
 		r.mender.later()
 	}
-	a.tree.Add(v, proven || x.Refill || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Hides(v, r.committer.has) && !x.own)
+	a.tree.Add(v, proven || x.Eager || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Hides(v, r.committer.has) && !x.own)
 	a.strandIfUnexplained(v)
 	if a.noteOtherBranches(v); whole && (v.Strike || !a.tree.Stubs.Has(d)) {
 		r.committer.hold(v, commit)
@@ -293,6 +293,25 @@ func (a *archive) borrows(v *folder.Version) bool {
 		return old != nil && old.Content == v.Content
 	}
 	return slices.ContainsFunc(v.Needs, lends) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return lends(ref.Dot) })
+}
+
+// madeHere reports whether this device wrote v's content, though another may have renamed it.
+func (a *archive) madeHere(v *folder.Version) bool {
+	for work, steps := []*folder.Version{v}, 0; len(work) > 0 && steps < step; work, steps = work[1:], steps+1 {
+		if work[0].Author == a.r.self {
+			return true
+		}
+		sources := slices.Clone(work[0].Needs)
+		for _, ref := range work[0].Replaces {
+			sources = append(sources, ref.Dot)
+		}
+		for _, d := range sources {
+			if old := a.tree.Get(d); old != nil && old.Content == v.Content {
+				work = append(work, old)
+			}
+		}
+	}
+	return false
 }
 
 // prove gives effect to versions whose content is known to be safe, or here.

@@ -210,7 +210,7 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 			_, found := r.wants.fetcher.Try(d.Content)
 			x.Shown = found != fetch.Whole || !d.Content.Stored()
 		} else {
-			x.Refill = a.patches(d)
+			x.Eager = a.patches(d)
 		}
 		h := &x.Header
 		a.time = max(a.time+1, now)

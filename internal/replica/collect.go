@@ -17,7 +17,7 @@ func (s *space) collect() error {
 	r := s.r
 	urged := s.urged
 	s.collecting, s.urged, s.passing = true, false, 0
-	defer func() { s.collections, s.collecting = s.collections+1, false }()
+	defer func() { s.collecting = false }()
 	r.mu.Unlock()
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
@@ -51,7 +51,7 @@ func (s *space) collect() error {
 	}
 	err := unlocked(r, collection.Sweep)
 	s.kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}
-	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.collections && !freeing {
+	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.served && !freeing {
 		s.unfitFree = max(s.unfitFree, free+max(free/16, 1)) // It was their own chunks that went.
 	}
 	if freeing && r.cache.on() {
@@ -71,7 +71,7 @@ func (s *space) unkept() causal.Set {
 	r := s.r
 	dots := r.wants.unfit.Union(r.cache.unkept())
 	for v := range r.archive.tree.Each(dots.Intersect(r.archive.unproven)) {
-		if v.Author == r.self {
+		if r.archive.madeHere(v) {
 			dots.Remove(v.Dot)
 		}
 	}

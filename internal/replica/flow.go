@@ -84,6 +84,7 @@ func newFlow(s *Session) *flow {
 func (f *flow) end() {
 	f.r.wants.flowEnded(f)
 	f.r.puller.drop(f)
+	f.r.mender.noteProgress()
 }
 
 func (f *flow) wake(l lane.Lane) { f.session.link.Wake(l) }

@@ -228,7 +228,7 @@ func (r *Replica) Purge(ctx context.Context, choose func(*folder.Tree) (causal.S
 	before, turn := r.space.used(), r.space.demandCollection()
 	r.mu.Unlock()
 	err = r.clock.await(ctx, func() (bool, error) {
-		if r.space.collections >= turn && !r.rewrapper.thorough {
+		if r.space.served >= turn && !r.rewrapper.thorough {
 			p = Purged{dots.Len(), max(0, before-r.space.used())}
 			return true, nil
 		}

@@ -85,7 +85,7 @@ func (l *losses) abandon() error {
 func (l *losses) patching() bool {
 	r := l.r
 	for v := range r.archive.tree.Each(r.archive.unproven.Intersect(r.wants.unfit)) {
-		if v.Author == r.self {
+		if r.archive.madeHere(v) {
 			return true
 		}
 	}

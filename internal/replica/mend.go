@@ -70,7 +70,9 @@ func (m *mender) work() time.Time {
 			}
 			r.mu.Yield()
 		}
-		err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack(), m.dropDuplicates())
+		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack()); !r.catchUp.partial {
+			err = cmp.Or(err, m.dropDuplicates())
+		}
 		m.due.at = earliest(m.due.at, r.checkpoints.propose())
 	}
 	m.compare(!r.cfg.Salvage && m.calm())

@@ -71,7 +71,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 			if !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
 				continue
 			} else if had == nil || had.Kind == folder.Stub && old.tree.Waiting.Has(v.Dot) {
-				if it.Refill && !it.Received {
+				if it.Eager && !it.Received {
 					old.patches[v.Content] = true
 				}
 				old.tree.Add(v, it.Shown || old.patches[v.Content] || walker.Whole(v.Content))

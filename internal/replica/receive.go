@@ -286,7 +286,7 @@ func (f *flow) takeStep(l lane.Lane, versions []*arrival) (more bool) {
 	r := f.r
 	in := intake{archive: &r.archive}
 	for _, x := range versions {
-		if x.Received, x.Refill = true, !r.catchUp.filled && !x.notes.Waits; !x.Envelope.IsStub() {
+		if x.Received, x.Eager = true, !r.catchUp.filled && !x.notes.Waits; !x.Envelope.IsStub() {
 			table := f.inbound[l].table
 			r.health.tap(Event{Kind: EnvelopeAccepted, Epoch: table.Epoch, Peer: f.session.peer, ID: x.Header.ID, Envelope: x.Envelope, Table: table})
 		}

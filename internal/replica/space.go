@@ -44,9 +44,9 @@ type space struct {
 	// have claimed at most so many bytes more, and let go of about garbage.
 	kept, claimed, garbage int64
 	quietAt                time.Time
-	// collections counts those that have ended, and demanded is the count wanted.
-	collections, demanded int
-	collecting, urged     bool
+	// demanded counts the calls of demandCollection, and served those that have been seen to.
+	demanded, served  int
+	collecting, urged bool
 	// passing counts the bytes that readers have fetched since, of versions that are
 	// not wanted here.
 	passing int64
@@ -177,11 +177,9 @@ func (s *space) noteGrowth() {
 // used returns the bytes of the packs and segments.
 func (s *space) used() int64 { return s.r.store.Chunks.Inventory().Size() + s.r.archive.shelf.Size() }
 
-// demandCollection has a collection begin soon, and returns its number.
+// demandCollection has a collection begin soon. It is over once served reaches the result.
 func (s *space) demandCollection() int {
-	if s.demanded = s.collections + 1; s.collecting {
-		s.demanded++
-	}
+	s.demanded++
 	s.soon()
 	return s.demanded
 }
@@ -207,13 +205,14 @@ func (s *space) work() time.Time {
 	if r.wants.chunkLost.Swap(false) {
 		errs = append(errs, r.wants.recheck())
 	}
-	demanded := s.demanded > s.collections
+	turn, demanded := s.demanded, s.demanded > s.served
 	s.collecting = demanded
 	r.historian.work(periodic)
 	if demanded || s.urged || s.collectionDue(periodic && !first) {
 		errs = append(errs, s.collect())
 	}
 	if demanded {
+		s.served = turn
 		r.rewrapper.compact()
 		r.checkpoints.wanted = true
 		r.mender.soon()

@@ -154,6 +154,12 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 	if p := r.book.Peer(id); p != nil {
 		current := tree.Shown.Union(tree.Waiting).Union(p.Headers.Minus(r.archive.log.Frontier.Dots()))
 		only = current.Intersect(p.Content).Minus(r.book.Content).Minus(r.committer.undurable())
+		// An edit of a file that is elsewhere is in no report, though its author has the new part.
+		for v := range tree.Each(r.archive.unproven.Intersect(current).Minus(only)) {
+			if v.Author == id {
+				only.Add(v.Dot)
+			}
+		}
 	} else if id == r.self {
 		only = r.archive.owed()
 	}

@@ -24,23 +24,23 @@ type Item struct {
 	Shown bool
 	// Received says that a peer sent it, so that missing content is no torn write.
 	Received bool
-	// Refill says that it came to a store that was not filled, from one where it had taken
-	// effect. It may have been synced, so it does not wait for its content. Nor does an
-	// edit, made here, of a file that is elsewhere.
-	Refill bool
+	// Eager says that it does not wait for its content, though that is not known to be safe.
+	// Either it came to a store that was not filled, from one where it had taken effect, or
+	// it was made here, as an edit of a file that is elsewhere.
+	Eager bool
 
 	loc store.Loc
 }
 
 func (it *Item) append(b []byte) []byte {
 	return store.AppendRecord(b, store.KindEnvelope, func(b []byte) []byte {
-		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Shown, it.Received, it.Refill))
+		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Shown, it.Received, it.Eager))
 	})
 }
 
 func (it *Item) parse(id circle.ID, payload []byte) error {
 	r := compact.NewReader(payload)
-	r.Flags(&it.Covered, &it.Shown, &it.Received, &it.Refill)
+	r.Flags(&it.Covered, &it.Shown, &it.Received, &it.Eager)
 	return it.Read(id, r.Rest())
 }
 
