@@ -109,22 +109,25 @@ func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Ver
 		}
 	}
 	if gap && found == nil && t.Shown.Has(v.Dot) && v.Role == Edit && v.Kind.hasBody() {
-		return t.lastInHistory(v, usable)
+		return t.lastInHistory(v, &l)
 	}
 	return found
 }
 
 // lastInHistory stands in for the versions that v replaces, when it is a carrier or a
 // checkpoint has forgotten some of them. It returns nothing if the file lives on beside v.
-func (t *placing) lastInHistory(v *Version, usable func(*Version) bool) []*Version {
+func (t *placing) lastInHistory(v *Version, l *loss) []*Version {
 	useful := func(old *Version) bool {
-		return old.Dot != v.Dot && old.Kind.hasBody() && old.Role == Edit && usable(old)
+		return old.Dot != v.Dot && old.Kind.hasBody() && old.Role == Edit && l.usable(old)
 	}
 	if slices.ContainsFunc(t.headsOf(v.File), useful) {
 		return nil
 	}
 	past := slices.Concat(t.pastOf(v.object()), t.pastAt(t.dir(v.Parent).self[:], v.Name))
-	past = slices.DeleteFunc(past, func(old *Version) bool { return !useful(old) || old.by.Deleted && old.by.Dot != causal.Dot{} })
+	past = slices.DeleteFunc(past, func(old *Version) bool {
+		next := t.Get(old.by.Dot)
+		return !useful(old) || old.by.Deleted && old.by.Dot != causal.Dot{} || next != nil && next.Kind.hasBody() && !l.isLost(next.Dot)
+	})
 	if len(past) == 0 {
 		return nil
 	}

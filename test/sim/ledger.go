@@ -117,9 +117,10 @@ func (w *world) savedOver(s *save, kept map[*text]bool) bool {
 	return false
 }
 
-// repeats reports whether v is a repair's copy of another version.
+// repeats reports whether v is a repair's copy of another version. A carrier is not: a
+// device that joins again brings back whatever the members in reach have never had.
 func repeats(v *folder.Version, id folder.VersionID) bool {
-	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id
+	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id && v.Extra.Origin.Place.N == 0
 }
 
 // movedAgain reports whether another save has renamed the text that s did.
