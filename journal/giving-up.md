@@ -83,6 +83,14 @@ The new code had passed all but 2 of 256,000 schedules when someone else read it
 Two are left. A lost save over a deleted name lets a conflict copy take that name, which loses nothing. And once a checkpoint has forgotten a
 give-up, a device that rejoins cannot tell its half-sent save from one that was synced and later deleted, and does not bring it back.
 
+A second reader then confirmed seven more, and all are fixed. Three were in edits of a file whose content is elsewhere: after a restart such an edit
+counted as synced, after a kill it was taken for a torn write, and a rejoin dropped it. Four were in being half-way through a checkpoint. Both are states
+that the simulator seldom or never enters.
+
+The simulator now also refuses a replaced version that a repair has written again, in the four schedules of five where no synced save has lost all its holders.
+That at once found one more: the fall-back on history by name chose a version that a sound save had replaced. It also showed that a device which
+joins again, and meets only a stale member, can bring back an old version as a conflict copy. That loses nothing, and is excused.
+
 ## Result
 
 | Commit | Schedules | Failed |
