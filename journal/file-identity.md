@@ -47,3 +47,7 @@ A head that lacks a name may have removed it or never heard of it, and counts ca
 
 A link no longer counts as a move, and every name stays unless a head lists it as lost. The list keeps the names that a standing edit still
 has, and 16 more. So it errs only towards keeping: an edit from a device that has missed more than 16 renames brings an old name back.
+
+`TestHonestDevicesInAnyOrder` with `-seeds 2500` failed two seeds before this change, and three after. In each, a file with several names is in
+conflict, and a change by one name makes it merge or swap places with a rival under another. No bytes are lost. The likely cause is that a file
+has one rank for all its names. This is open.

@@ -43,6 +43,8 @@ machine, before (at 8351801) and after.
 | Echoes of one version | | | 428 | 126 | 120 |
 | Carriers of one version | | | 3,531 | 929 | 465 |
 
+Undoing 16,000 takes 0.5 to 1.1 s for the floods of one name, and 2.8 s for the deep directories.
+
 ## Wrong guesses
 
 - Moves of deep directories were expected to be quadratic, and this flood of them was not: each move cuts the chain short.
@@ -55,4 +57,5 @@ machine, before (at 8351801) and after.
 
 - One pass holds the lock for about 40 µs a version, so an eviction can wait over a second behind a crowd of 32,000.
 - Looking up one conflict copy names them all, so a program that looks up each of a crowd takes quadratic time.
-- Each cut scans its line's carriers, and each new chain is inserted in sorted lists. Floods of those were not measured.
+- Each new chain is inserted in sorted lists. With a chain for each version, one costs 27 µs at 8,000 and 49 µs at 32,000.
+- Each cut scans its line's carriers. A flood of those was not measured.

@@ -199,3 +199,28 @@ func TestFilesOfAnEarlierTenureAreNotSyncedUntilBroughtBack(t *testing.T) {
 	a.wantLevel(barrier, Synced, true)
 	peer.wantFile("only here", []byte("text"))
 }
+
+func TestReturningDeviceSaysThatItsNewestVersionIsDamaged(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	w.isolate(a)
+	a.write("f0")
+	newest := a.put("f", random(1000))
+	w.run(time.Second)
+	a.damage(newest)
+	a.scrub()
+	a.restart(func() { a.cfg.Tenure[0]++ })
+	w.connectAll()
+	var reads []string
+	for _, e := range must.Get(a.archive.tree.List("")) {
+		if data, err := a.read(e.Path); errors.Is(err, ErrDamaged) {
+			reads = append(reads, "damaged")
+		} else {
+			reads = append(reads, string(data))
+		}
+	}
+	if slices.Sort(reads); !slices.Equal(reads, []string{"damaged", "f0"}) {
+		t.Errorf("its files read as %q", reads)
+	}
+	w.wantEverywhere(n, "f0")
+}
