@@ -284,5 +284,6 @@ var excuses = []struct {
 
 	{"a removed device need not rewrap", falseClaim, claims(1520, "b"), claims(1520, "c")},
 	{"a hub brought its word", falseComplete, all(cut(1450, 1580, "b", "a", "hub1", "hub2", trace.Admin), completes), func(t *trace.Trace) { t.Outages[0].Others = []string{"a", "hub2", trace.Admin} }},
+	{"the member was evicted too", falseComplete, all(killed(1450, 1580, "b"), completes), step(1520, trace.Evict, "b", "a")},
 	{"the member was back in time", falseComplete, all(killed(1450, 1580, "b"), completes), func(t *trace.Trace) { t.Outages[0].To = 1540 * second }},
 }

@@ -71,7 +71,7 @@ func (j *judge) completions() {
 				carries := func(hub string) bool {
 					return !j.apart(hub, v.Node, m.Start, p.End) && !j.apart(trace.Admin, hub, m.Start, p.End)
 				}
-				if v.Node != m.Node && j.apart(trace.Admin, v.Node, m.Start, p.End) && !slices.ContainsFunc(j.Hubs, carries) {
+				if j.member(v.Node, p.End) && j.apart(trace.Admin, v.Node, m.Start, p.End) && !slices.ContainsFunc(j.Hubs, carries) {
 					j.fail(falseComplete, p.Round, "the eviction of %s was complete at %v, though %s had been away", m.Node, p.End, v.Node)
 				}
 			}
