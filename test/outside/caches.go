@@ -25,14 +25,18 @@ func (r *run) pin(m *machine) {
 	m.Run("pin", keepsake)
 }
 
-// limitCaches restarts members with a cache far smaller than the folder.
+// limitCaches restarts members with a cache far smaller than the folder. They start
+// together, so that their drops race.
 func (r *run) limitCaches(members []*machine) {
+	var down []*outage
 	for _, m := range members {
 		r.pin(m)
 		r.trace.Cached = append(r.trace.Cached, trace.Shortage{Span: r.since(r.now()), Node: m.Name, Pinned: keepsake})
-		down := r.kill(m)
+		down = append(down, r.kill(m))
 		m.cache = []string{"--cache-size", pick(r.rng, []string{"1", "100kB", "3MB"})}
-		r.end(down)
+	}
+	for _, o := range down {
+		r.end(o)
 	}
 }
 

@@ -31,11 +31,15 @@ func (r *run) startLying(honestKeeper bool) {
 	r.liar.cache = []string{"--cache-size", "1"}
 	r.end(down)
 	r.install(r.liar, r.Binary) // for its next start
-	if honestKeeper {
-		r.limitCaches(some(r.rng, r.members, len(r.members)-1))
-	} else {
-		r.limitCaches(r.members)
+	honest := some(r.rng, r.members, len(r.members))
+	if r.rng.IntN(2) == 0 { // Each side then has only the liar's word that it may drop a file.
+		one, rest := nodes(honest[:1]), nodes(honest[1:])
+		r.sever(trace.Outage{Kind: "drop", Nodes: names(one), Others: names(rest)}, between(one, rest))
 	}
+	if honestKeeper {
+		honest = honest[1:]
+	}
+	r.limitCaches(honest)
 }
 
 func (r *run) evictLiar() {
