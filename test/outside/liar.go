@@ -2,9 +2,13 @@ package outside
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/test/trace"
 )
+
+// aloneWithLiar outlasts a starting device's wait for its hubs, after which it syncs.
+const aloneWithLiar = 8 * time.Second
 
 // WithLiar has a member lie about its copies in every other round.
 func WithLiar(seed uint64, names []string) []string {
@@ -33,8 +37,9 @@ func (r *run) startLying(honestKeeper bool) {
 	r.install(r.liar, r.Binary) // for its next start
 	honest := some(r.rng, r.members, len(r.members))
 	if r.rng.IntN(2) == 0 { // Each side then has only the liar's word that it may drop a file.
-		one, rest := nodes(honest[:1]), nodes(honest[1:])
+		one, rest := nodes(honest[:1]), nodes(slices.Concat(honest[1:], r.hubs))
 		r.sever(trace.Outage{Kind: "drop", Nodes: names(one), Others: names(rest)}, between(one, rest))
+		defer time.Sleep(aloneWithLiar)
 	}
 	if honestKeeper {
 		honest = honest[1:]
