@@ -246,7 +246,7 @@ The core was rewritten, and this was its first long run on real processes under 
 
 **What the check lacked.** Small caches were tried only with no load. Nothing tried ignored files, an upgrade under load, a full
 disk, a power cut or a lossy link. `--caches`, `--from`, `--disks` and `--loss` add those, and the judge has two rules for ignored files.
-Locking, the undoing of a device's changes, and the moving of directories are still judged only by other tests.
+Locking and the moving of directories came [later](#a-liar-locks-and-directories).
 
 | Code | Runs | Failed | Changes | Reads | Outages | Disks lost | Membership changes |
 |---|---|---|---|---|---|---|---|
@@ -280,15 +280,9 @@ that fill, where it is known to lose saves. The 81 later runs, which do neither,
 The lab found one more, in four of eight seeds of `corners.json`. A rename followed by a new file of the old name was taken for an editor's
 backup, which undid another device's rename. That rule now holds only for names that look like backups.
 
-**Not explained.** Each was seen once.
+Five more failures were each seen once. They were [traced later](#five-failures-seen-once).
 
-- Seed 9006: for a quarter of a second after it had refilled from a member with erased content, a device's mount said that one file did not exist. Twelve more rounds of `empty-two` passed.
-- Seed 10301: a slow editor's save left the version that it had read as a conflict copy.
-- Seed 10305: the search of one disk found no current wrap. It may have raced a rewrite.
-- Seed 8325: a device exited in a round that emptied it, on a disk that fills. That looks like 9, but its log was not kept.
-- Seed 8302: `export` of an evicted device's old home gave nothing. The record now keeps what it said.
-
-**Where the check was wrong, or had to follow the design.** Each of these relaxes the judge, and has had no second reading.
+**Where the check was wrong, or had to follow the design.** Each of these relaxes the judge. They have since had [a second reading](#second-readings).
 
 - A name in a listing, or a read through a cache, no longer shows that a device holds the content.
 - "Not here" is a right answer while a member is lost or out of reach, but not for what a device with no cache had at the last audit.
@@ -304,3 +298,88 @@ One rule was tightened. The 100 ms that it allows for two clocks now applies onl
 
 **Other runs.** `TestPowerCutsLoseNoSyncedWrite` passed 25 times of 25, so its one old failure stays unexplained. For power cuts on separate
 machines, see [Cutting the power](power-cuts.md#format-2).
+
+## A liar, locks and directories
+
+The promises and the manual were listed again, by a checker that had written none of the product, and compared with what the judge could see.
+
+| Promise | What was missing | Now |
+|---|---|---|
+| One liar leaves a file one copy, and the eviction restores the second | No member lied. | `--liar` |
+| Two members hold each file, with caches too | The audit believed the product's own count. | All members are stopped together and exported. |
+| The same, during the faults | Any one member away excused "not here". | An unchanged file needs two away. |
+| A pin keeps a file | Files were pinned, but that was not judged. | The pinned file must be in the export, and readable when cut off. |
+| A device can read its own save | A file that changed in the round was exempt. | Only another device's change exempts it. |
+| A locked device answers nothing, and loses nothing | Nothing locked. | `--locks` |
+| A directory moves as one | No client moved one. | One new file in six has a directory to itself, and moves with it. |
+
+Still left to other tests: `restore --device`, the hub policy for unlocking, the thinning of history, the size of a cache, hard links, two
+liars, a save into a directory that is being moved, and what `evict` and `leave` say of files that only one device holds.
+
+**How the liar is made.** The lab's thief alters frames inside one process. Doing that from outside would need a second
+implementation of the transport, and a switch in the product would ship the lie. So the liar is the real program, built with seven
+substitutions, as the simulator's mutants are. Only this way was built. In one look at a run, it had 2 of 66 files, and the others counted it for all of them.
+
+Two broken builds were tried as the honest members:
+
+| Build | Runs | Caught |
+|---|---|---|
+| Drops a copy once one member reports it and says yes | 2 | 2 |
+| Needs two reports, but only one yes | 7 | 1 |
+
+The second loses a file only if two honest members let go within one round trip. Leaving each of them alone with the liar was meant to force that, and
+did not: a device that has restarted counts no copy on a member that it has yet to reach. The simulator catches that build, and this check should not be relied on to.
+
+**What it found.** The first two needed the moved directories and the stricter test, and not the liar.
+
+| What a client saw | Cause | Seen |
+|---|---|---|
+| After an upgrade and a refill, `ls -R`, `get /` and `export` silently left out most of the folder, for good. | The carrier of a moved directory first came as a bare header. That stub was then taken for the directory's last state, and its zero id made it the root's. | Seeds 23000, 23004 and 27007 |
+| A deleted file stayed in a peer's history beyond its 30 days, for ever. | The deletion counted as unsynced once its author had forgotten it. | The stricter `TestAutosaveLeavesLittleBehind`: 377 versions stayed |
+
+The check was wrong four times. It took the move of an emptied directory for a move of its file (30001), asked a locked device to evict (25010), and
+waited for a second evicted device to rewrap (26014). And it let no file with one writing device have a conflict copy, though two clients there
+may edit one version at once. That last failed `TestPromisesHoldFromOutside` once; the record was not kept, so the cause is inferred from its message.
+
+## Five failures seen once
+
+Four of the five records were still on disk. Waiting for fresh seeds would not have done: of the five, only the first came again. What worked was to read the
+record for a guess, and then to force that case.
+
+| Seed | Whose | Cause | How sure |
+|---|---|---|---|
+| 9006 | The product's | A rename over a file waited for its content, though what it had covered was gone. So an emptied device that refilled from a member with erased content had nothing under the name. | It came again in seed 30015, and in 2 of 18 forced rounds, where the tree was printed. After the fix, 0 of 33. |
+| 10301 | The product's | The mount knew programs by their process ids alone. A `mv` that got the id of one that had exited inherited what that had seen, and its save became a conflict. | Forcing the id gives the same symptom every time. The record has no ids, so for that run it is inferred. |
+| 8325 | The product's | Fault 9 above. | Filling the disk just after it was emptied gave the same record on the commit before that fix, in the second round, with the daemon's reason. Twelve such rounds pass after it. |
+| 8302 | The check's | The thief's backup had been taken 0.7 s after its store was erased, while it was cut off with another emptied device. It had nothing to yield. | Read from the record. The rule now looks only at what the present disk is known to have held. |
+| 10305 | The check's | Every compaction makes new wraps, and `verify` lets one start. The check took its sample after `verify`, and searched the disk later. | Read from the code; not reproduced. The device is now frozen for the search, which is repeated if the sample has changed. |
+
+The first guess for 10301 was that an editor had outlived a power cut. That run had none. But the gap was real, as the editor was ended before the cut and could read again in between, so it is closed.
+
+## Second readings
+
+| Check | Verdict |
+|---|---|
+| The 100 ms for clocks | Sound. It only lets a read precede the write of the very bytes that it returned, and no fault could make those up. The differences seen were under 1 ms, so it is generous. |
+| A listing, or a read through a cache, does not show that a device holds the content | Sound. |
+| "Not here" while a member is away | Too wide, and narrowed as above. A download that breaks off also counts as "not here", so that is narrowed with it. |
+| `verify` may fail on erased history at first | Sound, but wider than it need be: an erasure in any earlier round allows it. |
+| A hub carries a member's word; a held device yields nothing; no history after a deletion on a full disk | Sound. |
+| A new file under a name that a move has left | It exempts the moved file too from the rule on sole writers. `kept` still covers both. |
+| The simulator's twin, and its barrier | Sound. The barrier's excuse opens the disks. `forgetTorn` also forgets a header that was wrongly dropped before the cut, which the ledger still catches if it was acknowledged. |
+| The simulator's other excuses | Four were looser than format 1's. Any waiting version excused "no such file", which is seed 9006. A lost save with one copy excused the synced one under it. So did any later save at the path. And a rename could be undone unseen. None decided any of 10,000 schedules, and all four are now narrowed. |
+| `TestAutosaveLeavesLittleBehind` | Its bound on bare headers was 2,048, and it makes about 1,800 at most, so that could not fail. It again bounds all versions together: 120, plus on a peer what the guard keeps of 600 saves. Once history has expired, each device must keep one. |
+| `TestManySavesOfOneFileStayBounded` | The same: 600 after a checkpoint, plus the guard's 1,000 on the peer, and then one. Peers do keep more than in format 1, [by design](history.md#one-a-day-was-not-enough). Both tests now ask for the checkpoint. |
+| `TestRewrapStorm`'s trigger | As strict. It still fails unless the kill leaves both old and new wraps. |
+| `TestLargeFileLeavesWhileItIsWrittenAndOnlyOnce` | In all it allows 2.6% over the file's size, where it allowed 2%. But bytes that are sent twice may now be only 0.1%, which is what it is for. |
+| The mount's watchers | Stricter: a move must be heard as a move. |
+| The mount's links | Looser. `TestLinksMadeAndEditedApart` dropped a link to a file in conflict, which is now refused, and counts two bytes where it named both contents. |
+| Sharing a link with CUBIC | Looser, in the commit that changed the controller: 25 to 60% became up to 75% behind a small buffer, and as little as 10% on a fast link. Those are the product's limits, and not the test's noise. |
+| The lab's wait for content | Sound. It only delays the end, and the same judge follows. |
+| `wantLost` | It let erased content be called damaged, where the release said `catching-up`. The product has since gone back to that. |
+| `TestZeroDaysKeepsNoHistory`, `TestUndoFailsUnlessItIsDone`, `Pause` | Stricter. |
+| `TestStaleWriter` on TCP alone; fake clocks on one processor under the race detector | As strict in what they assert. The second tries fewer interleavings. |
+| The lab's rejoin after a leave, and its repeated deletion | Sound. A deletion is repeated only if the file has changed. |
+
+**Parsers.** Coverage of all fuzz targets showed which new parsers none reached. Six targets were added: the API's tags and bodies, a hub's contacts, the saved reports
+of copies, format 1's marks, and the rules for ignoring. About 25 s of each found nothing. The mount's drafts and the note of an undo are authenticated before they are parsed, and have none.
