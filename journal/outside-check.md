@@ -325,7 +325,7 @@ Two broken builds were tried as the honest members:
 | Build | Runs | Caught |
 |---|---|---|
 | Drops a copy once one member reports it and says yes | 2 | 2 |
-| Needs two reports, but only one yes | 7 | 1 |
+| Needs two reports, but only one yes | 6 | 1 |
 
 The second loses a file only if two honest members let go within one round trip. Leaving each of them alone with the liar was meant to force that, and
 did not: a device that has restarted counts no copy on a member that it has yet to reach. The simulator catches that build, and this check should not be relied on to.
@@ -374,7 +374,7 @@ The first guess for 10301 was that an editor had outlived a power cut. That run 
 | `TestLargeFileLeavesWhileItIsWrittenAndOnlyOnce` | In all it allows 2.6% over the file's size, where it allowed 2%. But bytes that are sent twice may now be only 0.1%, which is what it is for. |
 | The mount's watchers | Stricter: a move must be heard as a move. |
 | The mount's links | Looser. `TestLinksMadeAndEditedApart` dropped a link to a file in conflict, which is now refused, and counts two bytes where it named both contents. |
-| Sharing a link with CUBIC | Looser, in the commit that changed the controller: 25 to 60% became up to 75% behind a small buffer, and as little as 10% on a fast link. Those are the product's limits, and not the test's noise. |
+| Sharing a link with CUBIC | Looser, in the commit that changed the controller: 25 to 60% became up to 75% behind a small buffer, and as little as 10% on a fast link. Those were the product's limits. The upper one has since come back to 60%, but for one path with 70%. |
 | The lab's wait for content | Sound. It only delays the end, and the same judge follows. |
 | `wantLost` | It let erased content be called damaged, where the release said `catching-up`. The product has since gone back to that. |
 | `TestZeroDaysKeepsNoHistory`, `TestUndoFailsUnlessItIsDone`, `Pause` | Stricter. |
