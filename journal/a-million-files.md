@@ -29,9 +29,35 @@ The heap may now grow by 48 MiB, or by 40% if that is more.
 
 Idle memory was 77 MiB with a live heap of 13. Memory went back to the system once, after two quiet seconds, but the caches are dropped after five and fifteen. There is now a second trim.
 Of the 32 MiB that a device then holds with 20,000 files, 20 are pages of the program itself. With a million, the hungriest held 97 MiB after 30 s.
-Whether the second trim had run by then was not checked.
+Sampling it showed that the trims had run. Of the 83 MiB that the importing device held on five cores, 22 were the program, 21 were live, 9 were the runtime's own, and 31 were
+free space in spans that a few survivors kept in use. What is live is the runs' filters (6 MiB) and fences (5), and 10,000 directories (8). A device that had only received the files
+held 58. The fences now share one string for each run. The directories' objects would have to move too, and Go's collector moves nothing.
+
+Bulk work now waits at 20 MiB of unsaved rows, which took the peak of `rm -r` to 241 MiB.
 
 A `put` still keeps two notes in memory for each file, for [putting it back](putting-back.md), so its peak grows with the tree.
+
+## Long plans
+
+Timing every command on a million files found none whose cost grows with the folder when it touches one file. The worst gap was not a wait of its own: `rm -r` planned the whole
+tree in one hold of the lock, and no save or eviction could pass meanwhile. The plan now pauses every 512 names. That is safe because a strike names the versions that it
+saw, and the strikes were already written in steps.
+
+`restore` of a tree and `restore --device` still plan in one hold, which for a million files is some 20 and 30 s. They cannot simply pause, since the history that they have chosen could expire meanwhile.
+
+## Five years
+
+Every run starts a chain, and no chain is ever forgotten, so the frontier grows for good: by 16 chains a day with eight devices that restart daily and write both prompt and ordered saves. I took that for
+the reason why `BenchmarkYears` was slow. At 120 days it was a tenth. Most was the hourly upkeep, whose scans opened a small run afresh for every block, allocated every key, and read a block of every run to
+find one version. Those are mended, and sets that are nearly equal are now compared a stretch at a time.
+
+A day of all eight devices took 1.0 s at first and 1.5 s in the fifth year, with 29,201 chains. Their tips are in the index and twice in the file of checkpoints, and metadata rose by about a megabyte a year. It met the goal throughout, but at that
+rate would pass it in about the seventh year. Forgetting a chain needs a checkpoint that can close one for good, which the format lacks.
+
+## Migrating
+
+A profile of 200,000 files had nothing cheap. Two thirds of the CPU is one goroutine that writes each file as an import would, and saves the index between batches. The memory is format 1's index, which is read
+whole because it is in no order.
 
 ## Rewrapping
 
