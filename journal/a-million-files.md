@@ -45,6 +45,9 @@ saw, and the strikes were already written in steps.
 
 `restore` of a tree and `restore --device` still plan in one hold, which for a million files is some 20 and 30 s. They cannot simply pause, since the history that they have chosen could expire meanwhile.
 
+With 5 ms added to each fsync, a start took 8.5 s where it otherwise took 0.5. It syncs every segment, in case a killed run or a restored backup has left one in the page cache, and did so one after another.
+Trusting the mark of a clean stop would have missed the backup. It now syncs sixteen side by side.
+
 ## Five years
 
 Every run starts a chain, and no chain is ever forgotten, so the frontier grows for good: by 16 chains a day with eight devices that restart daily and write both prompt and ordered saves. I took that for

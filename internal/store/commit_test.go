@@ -1,12 +1,38 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"lockbox/internal/disk"
 	"lockbox/internal/lane"
 	"lockbox/internal/must"
 )
+
+// countingDisk notes how many files each Sync is given.
+type countingDisk struct {
+	disk.FS
+	synced []int
+}
+
+func (d *countingDisk) Sync(files ...disk.File) error {
+	d.synced = append(d.synced, len(files))
+	return d.FS.Sync(files...)
+}
+
+func TestOpenSyncsEverySegmentAndManyAtOnce(t *testing.T) {
+	home := t.TempDir()
+	s := open(t, home)
+	for range 20 {
+		must.Get(s.Index.Start())
+		must.Get(s.Index.Append([]byte("left by a killed run")))
+	}
+	counting := &countingDisk{FS: disk.Dir(home)}
+	must.Get(Open(config(counting))).Close()
+	if !slices.Equal(counting.synced, []int{16, 4}) {
+		t.Errorf("synced %v files at a time", counting.synced)
+	}
+}
 
 func TestFailedCommitLeavesNothingForTheNextRun(t *testing.T) {
 	home := t.TempDir()

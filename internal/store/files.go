@@ -230,22 +230,32 @@ func (s *series) readFrom(num uint32, from, limit int64, buf []byte) ([]byte, er
 	return buf[:n], err
 }
 
-// adopt records the size of a file from an earlier run. With flush it makes
-// the file durable, since a killed run may have left it in the page cache. That
+// adopt records the sizes of files from an earlier run. With flush it makes
+// them durable, since a killed run may have left them in the page cache. That
 // run may also have used up the report of a failed write, so with reread only
 // what comes from the disk is believed.
-func (s *series) adopt(f *file, flush, reread bool) error {
-	if _, err := s.acquire(f.num); err != nil {
-		return err
+func (s *series) adopt(flush, reread bool, files ...*file) error {
+	var handles []disk.File
+	for _, f := range files {
+		if _, err := s.acquire(f.num); err != nil {
+			return err
+		}
+		defer s.release(f)
+		size, err := f.handle.Size()
+		if err != nil {
+			return err
+		}
+		f.size, f.synced, handles = size, size, append(handles, f.handle)
 	}
-	defer s.release(f)
-	size, err := f.handle.Size()
-	if err == nil && flush {
-		if err = s.fs.Sync(f.handle); reread {
-			f.handle.DropCache()
+	if !flush {
+		return nil
+	}
+	err := s.fs.Sync(handles...)
+	if reread {
+		for _, handle := range handles {
+			handle.DropCache()
 		}
 	}
-	f.size, f.synced = size, size
 	return err
 }
 

@@ -30,8 +30,9 @@ func (x *Index) open(dir string) error {
 	if err := x.series.open(x.store.fs, dir, segmentSuffix); err != nil {
 		return err
 	}
-	for _, f := range x.series.sorted() {
-		if err := x.series.adopt(f, true, x.store.unclean); err != nil {
+	const together = 16 // A million files have a thousand segments, and a slow disk takes long over each.
+	for files := range slices.Chunk(x.series.sorted(), together) {
+		if err := x.series.adopt(true, x.store.unclean, files...); err != nil {
 			return err
 		}
 	}

@@ -127,14 +127,14 @@ func (c *Chunks) open(rand io.Reader) error {
 	}
 	var data []byte
 	for _, f := range c.series.sorted() {
-		if err := c.series.adopt(f, false, false); err != nil {
+		if err := c.series.adopt(false, false, f); err != nil {
 			return err
 		}
 		from := listed[f.num]
 		if f.listed, f.sound = f.size, f.size; from >= f.size {
 			continue
 		}
-		if err = c.series.adopt(f, true, c.store.unclean); err == nil {
+		if err = c.series.adopt(true, c.store.unclean, f); err == nil {
 			data, err = c.listRest(f, from, data)
 		}
 		if err != nil {
