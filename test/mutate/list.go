@@ -12,7 +12,7 @@ func All() []Mutation {
 		{"ignore-failed-fsync", sim.Durable, "carries on when fsync fails", []Edit{
 			{"store/commit.go", "fsys.Sync(handles...)", "func() error { _ = fsys.Sync(handles...); return nil }()"}}},
 		{"trust-the-cache", sim.Durable, "vouches for what a killed run left unsynced", []Edit{
-			{"store/files.go", "err == nil && flush", "false"}}},
+			{"store/files.go", "if !flush {", "if true {"}}},
 		{"trust-failed-pages", sim.Durable, "believes the cache after a run was killed in a failing fsync", []Edit{
 			{"store/files.go", "handle.DropCache()", "_ = handle"}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
