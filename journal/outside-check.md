@@ -324,8 +324,8 @@ Two broken builds were tried as the honest members:
 
 | Build | Runs | Caught |
 |---|---|---|
-| Drops a copy once one member reports it and says yes | 2 | 2 |
-| Needs two reports, but only one yes | 6 | 1 |
+| Drops a copy once one member reports it and says yes | 2 | 2, as `sync` never ended: files had one copy, and in one run a file had none |
+| Needs two reports, but only one yes | 6 | 1, with a file lost |
 
 The second loses a file only if two honest members let go within one round trip. Leaving each of them alone with the liar was meant to force that, and
 did not: a device that has restarted counts no copy on a member that it has yet to reach. The simulator catches that build, and this check should not be relied on to.
@@ -376,7 +376,8 @@ The first guess for 10301 was that an editor had outlived a power cut. That run 
 | The mount's links | Looser. `TestLinksMadeAndEditedApart` dropped a link to a file in conflict, which is now refused, and counts two bytes where it named both contents. |
 | Sharing a link with CUBIC | Looser, in the commit that changed the controller: 25 to 60% became up to 75% behind a small buffer, and as little as 10% on a fast link. Those were the product's limits. The upper one has since come back to 60%, but for one path with 70%. |
 | The lab's wait for content | Sound. It only delays the end, and the same judge follows. |
-| `wantLost` | It let erased content be called damaged, where the release said `catching-up`. The product has since gone back to that. |
+| `wantLost` | It let erased content be called damaged, where the release said `catching-up`. The product has since gone back to that, and the five tests of erased content demand it again. |
+| `test/foldersim`, while an edit waits for its content | Looser. No call is compared with the model while any version waits, even one of another file. |
 | `TestZeroDaysKeepsNoHistory`, `TestUndoFailsUnlessItIsDone`, `Pause` | Stricter. |
 | `TestStaleWriter` on TCP alone; fake clocks on one processor under the race detector | As strict in what they assert. The second tries fewer interleavings. |
 | The lab's rejoin after a leave, and its repeated deletion | Sound. A deletion is repeated only if the file has changed. |

@@ -91,7 +91,7 @@ func TestEmptiedStoreRefillsAndCountsAsNoCopy(t *testing.T) {
 		w.run(time.Second)
 		n[1].erase(erased)
 		w.run(time.Second)
-		if n[1].wantLost("small"); erased == "store" {
+		if n[1].wantUnserved("small"); erased == "store" {
 			n[1].wantDoubt("small")
 		} else if s := n[1].Status(); s.Absent != 2 {
 			t.Fatalf("without its chunks, the status is %+v", s)
@@ -142,7 +142,7 @@ func TestErasedContentIsAwaitedAndEndsAsWhatWasSynced(t *testing.T) {
 	n[0].erase("store/chunks")
 	w.connect(n[0], n[2])
 	w.run(3 * time.Second)
-	n[0].wantLost("synced")
+	n[0].wantUnserved("synced")
 	w.connectAll()
 	n[0].wantFile("synced", []byte("text"))
 	w.run(5 * abandonDelay)
@@ -194,7 +194,7 @@ func TestRestartsDuringAndAfterARefillKeepTheSyncedVersion(t *testing.T) {
 			w.stepUntil(func() bool { return len(n[0].store.Chunks.Packs()) > 0 })
 			n[0].restart(func() {})
 			w.run(time.Second)
-			n[0].wantLost("large")
+			n[0].wantUnserved("large")
 		}
 		w.connectAll()
 		w.run(5 * abandonDelay)
@@ -222,7 +222,7 @@ func TestStaleWitnessCannotDenyWhatTheIndexNames(t *testing.T) {
 		for range 2 {
 			w.connect(n[0], n[2])
 			w.run(3 * time.Second)
-			n[0].wantLost("file")
+			n[0].wantUnserved("file")
 			if n[0].wantNewestOrNothing("everywhere", "text"); !envelope {
 				n[0].wantFile("everywhere", []byte("text"))
 			}
@@ -240,7 +240,7 @@ func TestMembersCanBeAskedOneAtATime(t *testing.T) {
 	n[0].put("never synced", []byte("text"))
 	n[0].erase("store/chunks")
 	for _, peer := range n[1:] {
-		n[0].wantLost("never synced")
+		n[0].wantUnserved("never synced")
 		w.connect(n[0], peer)
 		w.run(3 * time.Second)
 		w.isolate(n[0])
