@@ -38,6 +38,15 @@ func (v view) hasChildren(dir string) bool {
 	return false
 }
 
+func (v view) hasFiles(dir string) bool {
+	for name, e := range v {
+		if e.token != 0 && under(name, dir) {
+			return true
+		}
+	}
+	return false
+}
+
 // madeUp reports whether a device chose the name. Such names depend on what else is there.
 func madeUp(name string) bool {
 	return strings.Contains(name, "conflict") || strings.Contains(name, ".ignored-here-") || strings.HasPrefix(name, "lost-")

@@ -315,6 +315,11 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 			delete(a.after, name)
 		}
 	}
+	for name := range a.made {
+		if before[name].ignored && before.isDir(name) && after[name].token != 0 && !before.hasFiles(name) {
+			return // Such a directory may go as the call begins.
+		}
+	}
 	if before.hasMadeUpNames() || after.hasMadeUpNames() || errors.Is(err, syscall.EXDEV) && before[a.from].ignored && maps.Equal(before, after) {
 		return
 	} else if (err == nil) != a.ok || !maps.Equal(after.tokens(), a.after.tokens()) {
