@@ -141,7 +141,7 @@ A count of the kernel's requests, for 1,000 files, shows nothing left to remove.
 no lookup. `npm ci` of 10,806 files sends 87,000 requests, and half of them are lookups: 25,000 of missing names, and 19,000 of names that exist.
 
 In an ignored directory each of those followed its path from the root on both sides, which was a fifth of the time spent answering. A directory that only the private side has now answers by itself.
-`BenchmarkIgnoredTree` went from 143 to 169 µs a file to 100 to 130, in three alternating pairs. Letting the kernel cache missing names was not tried: a `put` could then be followed by "not found".
+`BenchmarkIgnoredTree` went from 143 to 169 µs a file to 100 to 130, in three alternating pairs. `npm ci` took 1.47 times the bare disk before and 1.19 after (medians of five), but the first was being profiled, and the load differed. Letting the kernel cache missing names was not tried: a `put` could then be followed by "not found".
 
 `rm -r` looks each name up twice, in the mount and in the plan. Commit b9cd29c let the plan check the version instead. On 50,000 files, in five alternating runs at a load of 130 to 250:
 
