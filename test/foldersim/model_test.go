@@ -54,7 +54,6 @@ func madeUp(name string) bool {
 
 func (v view) hasMadeUpNames() bool { return slices.ContainsFunc(slices.Collect(maps.Keys(v)), madeUp) }
 
-
 // put makes the parents too. It and the other changes report whether they can be made.
 func (v view) put(name string, t token) bool {
 	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {

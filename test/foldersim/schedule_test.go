@@ -59,12 +59,14 @@ type save struct {
 	durable, replaced bool
 }
 
+func (s *schedule) end() {
+	for _, d := range s.devices {
+		s.cutPower(d)
+	}
+}
+
 func (s *schedule) run() {
-	defer func() {
-		for _, d := range s.devices {
-			s.cutPower(d)
-		}
-	}()
+	defer s.end()
 	s.settle()
 	for range 150 {
 		switch d, dice := s.devices[s.IntN(len(s.devices))], s.IntN(100); {

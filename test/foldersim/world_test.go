@@ -212,8 +212,9 @@ func (w *world) connectAll() {
 }
 
 // doJob does one of a device's jobs, if any is due.
-func (w *world) doJob(d *device) bool {
-	members := d.members()
+func (w *world) doJob(d *device) bool { return w.doJobOf(d.members()...) }
+
+func (w *world) doJobOf(members ...*member) bool {
 	for _, i := range w.Perm(len(members) * int(replica.JobCount)) {
 		m, job := members[i%len(members)], replica.Job(i/len(members))
 		m.mu.Lock()

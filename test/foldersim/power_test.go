@@ -1,0 +1,74 @@
+package foldersim
+
+import (
+	"strings"
+	"testing"
+
+	"lockbox/internal/files"
+	"lockbox/internal/replica"
+	"lockbox/test/bubble"
+)
+
+// scene runs fn on several seeds, since they decide what a power cut leaves.
+func scene(t *testing.T, fn func(s *schedule, a, b *device)) {
+	for seed := range uint64(6) {
+		bubble.Test(t, func(t *testing.T) {
+			s := &schedule{world: newWorld(t, seed), ctx: t.Context()}
+			defer s.end()
+			s.settle()
+			fn(s, s.devices[0], s.devices[1])
+		})
+	}
+}
+
+// put leaves the shared side's jobs undone for as long as it can.
+func (s *schedule) put(d *device, name, text string, wait bool) {
+	s.check(s.call(func() error {
+		res, err := d.Folder().Put(s.ctx, name, strings.NewReader(text), files.PutOptions{})
+		if err == nil && wait {
+			_, err = d.Folder().Wait(s.ctx, res, replica.Saved, 0)
+		}
+		return err
+	}, func() {
+		if !s.doJobOf(d.members()[1:]...) {
+			s.step()
+		}
+	}))
+}
+
+func (s *schedule) wantIgnored(d *device, name string) {
+	s.settle()
+	s.check(s.call(func() error { return d.Publish(s.ctx) }, s.step))
+	if v := s.look(d); !v[name].ignored {
+		s.fail("%s is not ignored in %v", name, v)
+	}
+}
+
+func TestRulesReachTheDiskBeforeWhatTheyMatch(t *testing.T) {
+	scene(t, func(s *schedule, a, _ *device) {
+		s.isolate(a)
+		s.put(a, files.RulesName, "key", false)
+		s.put(a, "key", "secret", true)
+		s.cutPower(a)
+		s.start(a)
+		s.wantIgnored(a, "key")
+	})
+}
+
+func TestADirectoryThatWasBeingPublishedFollowsAMove(t *testing.T) {
+	scene(t, func(s *schedule, a, b *device) {
+		s.put(a, files.RulesName, "d/", true)
+		s.put(a, "d/key", "secret", true)
+		s.put(a, files.RulesName, "key", true)
+		s.check(s.call(func() error { return a.Publish(s.ctx) }, s.step))
+		for s.doJobOf(a.shared) || s.doJob(b) || s.moveFrame() {
+		}
+		s.cutPower(a)
+		s.check(s.call(func() error {
+			_, err := b.Folder().Rename(s.ctx, "d", "e", files.RenameOptions{})
+			return err
+		}, func() { s.doJob(b) }))
+		s.start(a)
+		s.wantIgnored(a, "e/key")
+	})
+}
