@@ -295,24 +295,33 @@ func (a *archive) borrows(v *folder.Version) bool {
 	return slices.ContainsFunc(v.Needs, lends) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return lends(ref.Dot) })
 }
 
-// madeHere reports whether this device wrote v's content, though another may have renamed it.
-func (a *archive) madeHere(v *folder.Version) bool {
-	for work, steps := []*folder.Version{v}, 0; len(work) > 0 && steps < step; work, steps = work[1:], steps+1 {
-		if work[0].Author == a.r.self {
-			return true
+// maker returns the device that wrote v's content, though another may have renamed it.
+func (a *archive) maker(v *folder.Version) circle.DeviceID {
+	for range step {
+		source := a.source(v)
+		if source == nil {
+			break
 		}
-		sources := slices.Clone(work[0].Needs)
-		for _, ref := range work[0].Replaces {
-			sources = append(sources, ref.Dot)
-		}
-		for _, d := range sources {
-			if old := a.tree.Get(d); old != nil && old.Content == v.Content {
-				work = append(work, old)
-			}
+		v = source
+	}
+	return v.Author
+}
+
+// source returns the version whose content v has taken over, or nil.
+func (a *archive) source(v *folder.Version) *folder.Version {
+	dots := slices.Clone(v.Needs)
+	for _, ref := range v.Replaces {
+		dots = append(dots, ref.Dot)
+	}
+	for i := 0; i < len(dots) && v.Content.Stored(); i++ {
+		if old := a.tree.Get(dots[i]); old != nil && old.Content == v.Content {
+			return old
 		}
 	}
-	return false
+	return nil
 }
+
+func (a *archive) madeHere(v *folder.Version) bool { return a.maker(v) == a.r.self }
 
 // prove gives effect to versions whose content is known to be safe, or here.
 func (a *archive) prove(dots causal.Set) {

@@ -173,8 +173,8 @@ func (f *flow) noteGain(dots causal.Set) {
 	f.asked.RemoveAll(dots.Intersect(f.asked))
 	var safe causal.Set
 	for v := range a.tree.Each(a.unproven.Intersect(dots)) {
-		// The author had the content when it wrote the version, so one more holder makes two.
-		if v.Author != f.report.ID || len(r.book.Holders(v.Dot)) > 1 {
+		// Its maker had the content, so one more holder makes two. Who renames it need not have.
+		if len(r.book.Holders(v.Dot)) > 1 || v.Author != f.report.ID && a.maker(v) != f.report.ID {
 			safe.Add(v.Dot)
 		}
 	}
