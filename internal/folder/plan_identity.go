@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"lockbox/internal/causal"
 )
 
 // Editors such as vim and emacs save by moving the file to a backup name and
@@ -70,7 +72,8 @@ func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err
 	m.Moves, m.Touches = backup.Moves+1, backup.Touches+1
 	m.File, backup.File = backup.File, m.File
 	backup.SetOrigin(face.asOrigin())
-	p.draft(&backup, nil)
+	i := p.draft(&backup, nil)
+	p.Drafts[i].Needs = []causal.Dot{left[0].Dot} // It is no safer than its source.
 	return slices.Concat(victims, left, moved.tweaks), nil
 }
 

@@ -28,3 +28,13 @@ func TestRenameIsNotProvenByTheOneDeviceThatHasItsContent(t *testing.T) {
 		}
 	}
 }
+
+func TestLostSaveThatAnEditorSetsAsideIsGivenUp(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	headerOnly(author, b, "f")
+	b.move("f", "f~")
+	b.write("f1")
+	b.evict(author)
+	w.wantEverywhere(n[1:], "f1")
+}
