@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/causal"
+	"lockbox/internal/circle"
 	"lockbox/internal/fetch"
 	"lockbox/internal/folder"
 )
@@ -180,6 +181,13 @@ func (l *losses) here(v *folder.Version) bool {
 }
 
 func (l *losses) usable(v *folder.Version) bool { return len(l.r.book.Holders(v.Dot)) > 0 || l.here(v) }
+
+// restsOn reports whether v is whole nowhere, and replaces content that only the given member has.
+func (l *losses) restsOn(v *folder.Version, id circle.DeviceID) bool {
+	return !l.usable(v) && slices.ContainsFunc(l.r.archive.tree.Fallback(v, l.usable), func(old *folder.Version) bool {
+		return slices.Equal(l.r.book.Holders(old.Dot), []circle.DeviceID{id})
+	})
+}
 
 func (l *losses) reinstate(versions []*folder.Version) (drafts []folder.Draft) {
 	var seen causal.Set

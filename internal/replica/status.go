@@ -154,9 +154,10 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 	if p := r.book.Peer(id); p != nil {
 		current := tree.Shown.Union(tree.Waiting).Union(p.Headers.Minus(r.archive.log.Frontier.Dots()))
 		only = current.Intersect(p.Content).Minus(r.book.Content).Minus(r.committer.undurable())
-		// An edit of a file that is elsewhere is in no report, though its author has the new part.
+		// An edit of a file that is elsewhere is in no report, though its author has the new part,
+		// and the holders of what it replaces have the rest.
 		for v := range tree.Each(r.archive.unproven.Intersect(current).Minus(only)) {
-			if v.Author == id {
+			if v.Author == id || tree.Shown.Has(v.Dot) && r.losses.restsOn(v, id) {
 				only.Add(v.Dot)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,4 +188,12 @@ func TestEditOfAnAbsentFileReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
 		}
 	}
 	t.Fatalf("the edit is gone; attics %v", author.attic.dirs)
+}
+
+func TestEvictionWarnsOfAFileThatIsHereOnlyAsAnEdit(t *testing.T) {
+	_, server, laptop, base, data := absentFile(t)
+	laptop.patchOffline(base, data)
+	if count, paths := laptop.OnlyOn(server.self); count != 1 || !slices.Equal(paths, []string{"f"}) {
+		t.Fatalf("%d versions and %q are only on the server, want f", count, paths)
+	}
 }
