@@ -94,11 +94,15 @@ func (t *attic) copy(old *oldFolder) error {
 	}
 	whole := func(v *folder.Version) bool { return r.stock.Walker(nil).Whole(v.Content) }
 	for _, s := range old.tree.Strays() {
-		if old.circle == r.cfg.Circle && t.knows(s.Body) {
-			continue
-		}
 		// The circle has the rest of a file of which this device has edited a part.
 		strays, patch := []folder.Stray{s}, old.circle == r.cfg.Circle && old.patches[s.Body.Content] && !old.marks.Has(s.Body.Dot)
+		if patch && t.halfSent(s.Body) {
+			if err := r.losses.giveUpOne(s.Body.Dot); err != nil {
+				return err
+			}
+		} else if old.circle == r.cfg.Circle && t.knows(s.Body) {
+			continue
+		}
 		if !patch && !unlocked(r, func() bool { return whole(s.Body) }) {
 			if !old.marks.Has(s.Body.Dot) {
 				continue // Its content never came here.
@@ -132,6 +136,15 @@ func (t *attic) copy(old *oldFolder) error {
 		}
 	}
 	return nil
+}
+
+// halfSent reports whether the circle has a version's header, and no member its content,
+// though no user has replaced it. Nobody would ask this device for its part under the new key.
+func (t *attic) halfSent(v *folder.Version) bool {
+	a := &t.r.archive
+	ours := a.tree.Named(v.Ref())
+	return ours != nil && !t.r.losses.usable(ours) &&
+		(a.live(v.Dot) && a.unproven.Has(v.Dot) || a.tree.GivesUp(ours.ReplacedBy()) && ours.AlsoReplacedBy() == nil)
 }
 
 // knows reports whether the circle has had a version, whatever has become of it.

@@ -172,6 +172,16 @@ func (l *losses) giveUp(shownToo, supersededToo bool) error {
 	return nil
 }
 
+// giveUpOne gives up a version at once, unless it has been replaced. It may let go of the lock.
+func (l *losses) giveUpOne(d causal.Dot) error {
+	a := &l.r.archive
+	if !a.live(d) {
+		return nil
+	}
+	v := a.tree.Get(d)
+	return l.r.mender.write(append(l.reinstate(a.tree.Fallback(v, l.usable)), folder.GiveUps([]causal.Ref{v.Ref()})...))
+}
+
 func (l *losses) here(v *folder.Version) bool {
 	if l.r.committer.has(v.Dot) {
 		return true

@@ -171,15 +171,7 @@ func TestEditOfAnAbsentFileReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
 	author.patchOffline(base, data)
 	b.evict(author)
 	w.run(time.Second)
-	author.restart(func() {
-		old := author.cfg.KEM
-		author.cfg.Sign, author.cfg.Tenure = newKey(), [8]byte{1}
-		author.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, old...)
-		log := b.Log()
-		log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(author.cfg.Sign), "again", author.cfg.KEM[0].PublicKey().Bytes(), b.self, w.ownerKey())), author.cfg.Sign, b.cfg.Sign, w.owner))
-		must.Get(0, b.Merge(log.Since(b.Log().Heads())))
-		must.Get(0, WriteLog(author.cfg.Disk, log))
-	})
+	author.joinAgain(b)
 	w.connectAll()
 	w.run(time.Minute)
 	for _, e := range must.Get(b.archive.tree.List("")) {
@@ -195,5 +187,40 @@ func TestEvictionWarnsOfAFileThatIsHereOnlyAsAnEdit(t *testing.T) {
 	laptop.patchOffline(base, data)
 	if count, paths := laptop.OnlyOn(server.self); count != 1 || !slices.Equal(paths, []string{"f"}) {
 		t.Fatalf("%d versions and %q are only on the server, want f", count, paths)
+	}
+}
+
+// joinAgain starts a new tenure for an evicted device.
+func (n *node) joinAgain(inviter *node) {
+	w := n.w
+	n.restart(func() {
+		n.cfg.Sign, n.cfg.Tenure = newKey(), [8]byte{1}
+		n.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, n.cfg.KEM...)
+		log := inviter.Log()
+		log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), "again", n.cfg.KEM[0].PublicKey().Bytes(), inviter.self, w.ownerKey())), n.cfg.Sign, inviter.cfg.Sign, w.owner))
+		must.Get(0, inviter.Merge(log.Since(inviter.Log().Heads())))
+		must.Get(0, WriteLog(n.cfg.Disk, log))
+	})
+}
+
+func TestHalfSentEditOfAnAbsentFileReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		t.Run(fmt.Sprint("given up ", givenUp), func(t *testing.T) {
+			w, b, author, base, data := absentFile(t)
+			author.patchOffline(base, data)
+			w.connect(author, b).urgentOnly = true
+			w.stepUntil(func() bool { return len(b.archive.tree.Waiting) > 0 })
+			w.isolate(author)
+			b.evict(author)
+			if givenUp {
+				w.run(10 * abandonDelay)
+			}
+			author.joinAgain(b)
+			w.connectAll()
+			w.run(time.Minute)
+			if !slices.Contains(b.texts(), string(data)) {
+				t.Fatal("the edit is gone")
+			}
+		})
 	}
 }
