@@ -7,7 +7,7 @@ import (
 
 // Restore writes an earlier version of path as a new one. With no id it takes
 // the newest that differs from what is there, and for a directory it brings
-// back everything deleted under it.
+// back everything deleted under it. Either way it passes over saves that were given up.
 func (p *Plan) Restore(path, id string) error {
 	if id != "" {
 		e, err := p.Version(path, id)
@@ -28,7 +28,7 @@ func (p *Plan) Restore(path, id string) error {
 		return nil
 	}
 	for _, r := range history {
-		if r.Kind.hasBody() && !r.Current && (!n.isFile() || r.body() != n.file.parts[0].meta.body()) {
+		if r.Kind.hasBody() && !r.Current && !p.t.GivesUp(r.Version.by.Dot) && (!n.isFile() || r.body() != n.file.parts[0].meta.body()) {
 			return p.putBack(path, &r.Entry)
 		}
 	}
@@ -53,7 +53,7 @@ func (p *Plan) undelete(g group) {
 			continue
 		}
 		var rank int16
-		for i, s := range p.t.deleted(g, name) {
+		for i, s := range slices.DeleteFunc(p.t.deleted(g, name), func(s side) bool { return p.t.GivesUp(s.by.Dot) }) {
 			m, victims := s.meta, []*Version(nil)
 			if len(p.t.headsOf(m.File)) > 0 { // It lives on under another name.
 				m.File = FileID(s.ID[:])

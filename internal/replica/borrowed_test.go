@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lockbox/internal/folder"
 )
 
 func TestRenameIsNotProvenByTheOneDeviceThatHasItsContent(t *testing.T) {
@@ -37,4 +39,27 @@ func TestLostSaveThatAnEditorSetsAsideIsGivenUp(t *testing.T) {
 	b.write("f1")
 	b.evict(author)
 	w.wantEverywhere(n[1:], "f1")
+}
+
+func TestRestorePassesOverASaveThatWasGivenUp(t *testing.T) {
+	for _, c := range []struct {
+		lost, restored string
+		want           []string
+	}{{"f", "f", []string{"f0"}}, {"t", "", []string{"f1", "g0"}}} {
+		t.Run(c.lost, func(t *testing.T) {
+			w, n := newWorld(t, "author", "b")
+			author, b := n[0], n[1]
+			b.write("f0", "f1")
+			if c.restored == "" {
+				b.write("g0")
+				b.remove("g")
+			}
+			w.run(time.Second)
+			headerOnly(author, b, c.lost)
+			b.evict(author)
+			w.run(10 * abandonDelay)
+			b.plan(func(p *folder.Plan) error { return p.Restore(c.restored, "") })
+			w.wantEverywhere(n[1:], c.want...)
+		})
+	}
 }
