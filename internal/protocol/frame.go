@@ -66,7 +66,7 @@ type Hello struct {
 	Caches bool `cbor:"10,keyasint,omitempty"`
 	// Ignored counts the files that the sender keeps to itself.
 	Ignored uint32 `cbor:"12,keyasint,omitempty"`
-	// Patching says that a save of the sender's lacks only room, so that none is to be given up.
+	// Patching says that a save of the sender's lacks only room or a link, so that none is to be given up.
 	Patching bool `cbor:"13,keyasint,omitempty"`
 }
 

@@ -81,16 +81,33 @@ func (l *losses) abandon() error {
 	return err
 }
 
-// patching reports whether a save of this device's lacks only room. It has changed part of
-// a file that is elsewhere, so every chunk exists though no member has them all.
+// patching reports whether a save of this device's lacks only room, or a member that is out
+// of reach. It has changed part of a file that is elsewhere, so every chunk exists though
+// no member has them all.
 func (l *losses) patching() bool {
-	r := l.r
-	for v := range r.archive.tree.Each(r.archive.unproven.Intersect(r.wants.unfit)) {
+	r, a := l.r, &l.r.archive
+	stuck := a.unproven.Intersect(r.wants.unfit)
+	if len(slices.Collect(r.peers.flows())) < len(r.book.Peers) {
+		unheld, _ := r.book.Count(a.unproven.Intersect(r.author.written.Union(r.author.unsent)).Minus(r.wants.damaged))
+		stuck = stuck.Union(unheld)
+	}
+	for v := range a.tree.Each(stuck) {
 		if r.archive.madeHere(v) {
 			return true
 		}
 	}
 	return false
+}
+
+// announce tells the peers when patching has begun or ended.
+func (l *losses) announce() {
+	now := l.patching()
+	l.r.mender.hopeful = l.r.mender.hopeful || len(l.r.archive.unproven) > 0
+	for f := range l.r.peers.flows() {
+		if f.session.toldPatching != now {
+			f.session.sayHello()
+		}
+	}
 }
 
 // forsaken returns the current versions whose content no member has, once all are in

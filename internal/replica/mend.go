@@ -75,6 +75,7 @@ func (m *mender) work() time.Time {
 		}
 		m.due.at = earliest(m.due.at, r.checkpoints.propose())
 	}
+	r.losses.announce()
 	m.compare(!r.cfg.Salvage && m.calm())
 	if store.IsFull(err) {
 		m.due.at = earliest(m.due.at, r.cfg.Now().Add(retryTime))

@@ -48,6 +48,7 @@ type Session struct {
 	spare       bool
 
 	helloDue, refuse bool
+	toldPatching     bool
 	theirs           *protocol.Hello // their last, without its records
 	// told is the pair of epochs, ours and theirs, that records were sent for.
 	told [2]circle.Epoch
@@ -164,7 +165,8 @@ func (s *Session) hello() *protocol.Hello {
 	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.space.short()
-		h.Patching = r.losses.patching()
+		s.toldPatching = r.losses.patching()
+		h.Patching = s.toldPatching
 		h.Caches, h.Ignored = r.cache.on(), r.peers.ignored
 	}
 	if s.theirs == nil && !h.Refused {

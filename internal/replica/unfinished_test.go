@@ -224,3 +224,27 @@ func TestHalfSentEditOfAnAbsentFileReturnsWithAnAuthorThatJoinsAgain(t *testing.
 		})
 	}
 }
+
+func TestEditOfAnAbsentFileIsNotGivenUpWhileItsAuthorCannotReachTheRest(t *testing.T) {
+	w, n := newWorld(t, "server", "second", "laptop", "tablet")
+	server, laptop, tablet := n[0], n[2], n[3]
+	for _, small := range n[2:] {
+		small.restart(func() { small.cfg.CacheSize = 1 << 20 })
+	}
+	data := random(5 << 20)
+	base := server.put("f", data).Versions[0]
+	w.run(time.Second)
+	w.connectAll()
+	w.run(10 * time.Second)
+	if laptop.Status().Absent != 1 || tablet.Status().Absent != 1 {
+		t.Fatal("the file is here")
+	}
+	laptop.patchOffline(base, data)
+	w.connect(laptop, tablet)
+	w.run(time.Minute)
+	w.connectAll()
+	w.run(time.Minute)
+	if got, err := server.read("f"); !bytes.Equal(got, data) {
+		t.Fatalf("the edit is gone: %v", err)
+	}
+}
