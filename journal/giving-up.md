@@ -87,6 +87,11 @@ A second reader then confirmed seven more, and all are fixed. Three were in edit
 counted as synced, after a kill it was taken for a torn write, and a rejoin dropped it. Four were in being half-way through a checkpoint. Both are states
 that the simulator seldom or never enters.
 
+A third reader confirmed six, all fixed. Renaming or backing up a half-sent file made it count as safe, `restore` chose a given-up save, and three more
+lay in edits of absent files. So the readings found 10, 7 and 6, and none has yet found nothing. An edit of an absent file is the next thing to remodel:
+no member holds it whole, so it is in no report, and each of giving up, collection, eviction, replay and rejoining has needed its own rule for it.
+A report that could say "I have my part of this" would replace those rules, and the simulator should make such edits.
+
 The simulator now also refuses a replaced version that a repair has written again, in the four schedules of five where no synced save has lost all its holders.
 That at once found one more: the fall-back on history by name chose a version that a sound save had replaced. It also showed that a device which
 joins again, and meets only a stale member, can bring back an old version as a conflict copy. That loses nothing, and is excused.
