@@ -93,18 +93,20 @@ for a core behind them at every step. Go has no priorities. So a hub that starts
 
 ## The whole fleet
 
-[Performance](../docs/performance.md#the-whole-fleet) has the figures. These are the verdicts, as first given.
+[Performance](../docs/performance.md#the-whole-fleet) has the figures of the last two runs. These are the verdicts, as first given.
 
 | Run | Verdict |
 |---|---|
 | `blackout.json`, 376d1ad | *Honest* failed, with one violation. |
 | `harrowgate.json`, 376d1ad | *Honest* failed, with four. |
 | `blackout.json`, e0d6760 | All six checks passed. |
+| `harrowgate.json`, 71ac591 | All six checks passed. |
+| A fifth of `blackout.json`, 71ac591 | All six checks passed. |
 
 All five violations were alike: a device had read bytes "that nobody had written". In each, two operations on one file were due at the same
 instant on two machines, and the read was dated 0.2 to 0.8 ms before the write whose bytes it returned. Contents are never repeated, so the
 write came first and the clocks differed. The lab allows clocks 100 ms, but this rule allowed nothing. It now allows that much between two
-devices, and still nothing on one (e0d6760). Harrowgate's record then passed. It was not run again.
+devices, and still nothing on one (e0d6760). Harrowgate's record then passed, and so did a later run. The rest of this section is about the first three runs.
 
 *Agreed*, which had failed 132 times, held in all three runs. The hubs' return to attached went from 95 s to 11 s at p99. 124 of 123,018 devices were never
 welcomed again; we take them for those evicted during the outage, and did not check.
@@ -117,6 +119,8 @@ Three things got worse than in [the last fleet](fleet.md), or missed their goals
 - **Saves in the second in which every hub dies** took up to 1.2 s. No save needs a hub. But 1,800 devices on each machine then redial and ping their members at once. We have no profile of it.
 - **Saves just after the cut-off site returned** had a p99 of 3.0 s, against 0.93 s. The heal itself took 2.2 s to reach every machine. Those devices now also
   [wait for a hub](asking-first.md) before they sync.
+
+[The second round](mass-return.md#the-second-round) takes those up.
 
 ## Runs that told us nothing
 

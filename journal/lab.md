@@ -66,3 +66,11 @@ and `TestClocksMayDifferALittle` hold them.
 A second reader then found the first of those corrections too loose. A destroyed *thief* excused the honest device that it was to evict, and a destroyed device could stay
 listed although it had been evicted. Both now fail. That a stranded device is left out of the checks is still looser than the workload format, since a deaf thief
 has no folder to compare; the report counts them. Another reader saw that a false claim to have rewrapped was only scanned again, and so could never fail a run. It now does.
+
+## A file that nobody holds
+
+`corners.json` with seed 3 evicts both holders of a file. The members go on listing it, with no copies, and the lab's last listing stopped at it. The lab was wrong: the name is
+true, the product says that the content is not here, and whether the loss is excused is for the judge. The listing leaves such a file out (8e5c2cc), and the seed has since passed five times.
+
+A sixth run failed, at a load average of 338 on 32 cores. Joins took so long that planned kills and later joins of the same device overtook them, and some devices ended
+not running. The lab retries a step, but does not put a device's overlapping joins in order. We read that from the refusals in the record, and did not reproduce it.

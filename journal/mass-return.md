@@ -62,6 +62,41 @@ follow a device from network to network.
 The whole fleet, at 2,600 devices a machine, then had a p99 of 3.0 s, where 2,221 devices on one such machine had 1.0 s and 35,779 on fourteen had 2.8 s. So some of the wait
 does grow with the fleet, as the hubs' part would. We did not measure what gathering the news of devices (a629b72) saves.
 
+## The second round
+
+With keepers and QUIC, *seen* had a p99 of 4.8 s (376d1ad), and saves a p99 of 540 ms in the 10 s in which every hub died (e0d6760).
+
+**What the record showed.** Every one of the slowest heals began at the return. In the nine slowest circles the last member heard when it attached to a hub, or just before.
+Devices attached at a flat 12,000 a second for four seconds. We took that for the hubs' queue, and for the cause.
+
+| Change | Why | Outcome |
+|---|---|---|
+| A device's first TLS record has a hint, which only those who know its circle's id can recognise. A crowded hub lets the members that lack an eviction go first. | It is the way that we had not found above. A fresh nonce keeps a stranger from following the device. The hub tries 1,024 hashes at most. | Of the logs that changed after the return, 88% did so within 2 s, as before (86%). The p99 went from 4.8 to 4.7 s. |
+| A device that loses its hub waits 0.3 to 0.9 s before it asks its members for a sign of life, and not at all if one has asked first | All of them asked all the others in the same instant. | The hubs' death cost 700 devices 0.6 CPU seconds in the next two seconds, and had cost 1.8. Saves' p99 was 84 ms at a fifth of the fleet, where each machine has as many devices. With half the hubs it went from 157 to 85 ms. |
+| TCP waits 2 s for a pong from a member last reached over QUIC, and a TCP session is reviewed after 30 s | A busy machine answers a ping late. Up to half of the pairs on a loaded machine shook hands twice, and stayed on TCP for good. The earlier fleets were probably in part off the packet link too. | No gain in *seen*. With 3,900 devices its worst was 4.8 s before all three changes, 6.5 s after, and 7.2 s without the wait. Those are single runs of 44 evictions, with one slow machine in three. |
+
+**So the guess was wrong, or at most half right.** The hubs' queue is real, and the hint gets round it in a test. But the tail was on the devices' machines. Their processes got about five of their
+eight cores for four seconds, and we take the rest to have gone on the tunnels that carry their packets. The tail follows the machine:
+
+| Machines, by when 90% of their devices had attached | Number | Their last log to change, median and worst |
+|---|---|---|
+| Within 4 s | 25 | 1.9 and 4.6 s |
+| In 4 to 5 s | 30 | 2.8 and 5.4 s |
+| Later, up to 8.3 s | 13 | 4.7 and 7.8 s |
+
+A return costs a device about 50 ms of CPU on a busy machine, where it cost 35 before QUIC. A profile has no large item: 13% TLS, 14% the collector, 8% the lab's link and 5% the file of contacts.
+780 such devices on five cores need several seconds in any order, and Go cannot put the urgent ones first. That rise is the likeliest reason why 3.0 s became 4.8 s, but we did not run the two builds side by side.
+
+To take the sharing out, we ran a return and 100 evictions with 72 devices to a core, and 8,900 on one hub, which is near a hub's share in the fleet. *Seen* had a p50 of 0.24 s and a p99 of 0.94 s,
+and the worst heal took 0.99 s. That is one run, with no other keeper to ask, and we have none like it without the hint. The whole fleet at that density needs 2,500 cores.
+
+Two things were built and dropped:
+
+- **Reviewing a TCP session at its first tick.** The moves to QUIC then fell in the very storm that had made the pongs late. One setup took 72 s where the old build's took 21, on a machine too busy to be sure of the cause.
+- **The higher key waits when pings cross.** QUIC dials for each session went from 1.7 to 1.5, which is within the noise, and we could not make a test fail without it.
+
+One thing got worse, and was not traced: saves in the first 10 s, as 30% of the devices vanish, had a p99 of 624 ms, against 328.
+
 ## Wrong turns
 
 - Two runs side by side on one busy disk made the new build look worse at the median, 6.1 s against 2.6. Seeing an eviction takes several fsyncs, and the slowest
