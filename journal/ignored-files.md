@@ -129,4 +129,4 @@ other device, one that was durable may not be lost, and in the end all show the 
 | Files that no rule matched stayed ignored until the next start. | Nothing looked again when their directory came back. | It does. |
 
 A save that a power cut has torn is listed for a second after the start, without its bytes, so the model waits that long. It does not compare listings that have conflict copies or
-other made-up names, nor while an edit waits for its content. The other checks hold then too. With the same seed, five runs of a failing schedule failed alike, but keys and made-up names are still random.
+other made-up names, nor if an edit that was waiting for its content shows during the call. The other checks hold then too. With the same seed, five runs of a failing schedule failed alike, but keys and made-up names are still random.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/replica"
@@ -245,8 +246,7 @@ func (s *schedule) act(d *device) {
 	a, waits, cut := s.choose(d, f, before), s.IntN(2) == 0, false
 	s.note("%s, %s: %s", d.name, by, a.about)
 	s.release(before)
-	var arriving bool // An edit that waits for its content may show during the call.
-	s.check(d.shared.View(func(t *folder.Tree) { arriving = len(t.Waiting) > 0 }))
+	waiting := s.waiting(d) // An edit that waits for its content may show during the call.
 	err := s.call(func() error {
 		res, err := a.call()
 		if err == nil && waits {
@@ -266,9 +266,14 @@ func (s *schedule) act(d *device) {
 	}
 	if s.note("  gave %v", err); cut {
 		s.restart(d)
-	} else if after := s.look(d); after != nil && !arriving && !errors.Is(err, replica.ErrCatchingUp) {
+	} else if after := s.look(d); after != nil && s.waiting(d).Includes(waiting) && !errors.Is(err, replica.ErrCatchingUp) {
 		s.compare(before, after, &a, err)
 	}
+}
+
+func (s *schedule) waiting(d *device) (dots causal.Set) {
+	s.check(d.shared.View(func(t *folder.Tree) { dots = slices.Clone(t.Waiting) }))
+	return dots
 }
 
 // release ends the secrecy of the ignored files that no rule matches.
