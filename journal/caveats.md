@@ -55,15 +55,13 @@ is model-labelled. A clear refusal, a stated size and a delay are not listed.
 | The cuts of a large file can give it away to an evicted device | A new secret for cuts in each epoch. The first edit of each large file after an eviction would send all of it. |
 | Compression can leak a secret that lies beside chosen text | No compression, which triples the size of source trees. |
 | Bytes that a small edit overwrote stay in their chunk | Sealing such a chunk afresh once the version before has left history, on every member. |
-| A device that rejoins keeps its old wraps until it has caught up | Rewrapping the old index before it is brought back. |
-| If the header of a newer version was damaged, a device that rejoins brings back the older in silence | Keeping the loss, which its marks show, as damage in the new tenure. |
 | Damage to a version that missed its mark looks like a save cut short | Making the mark durable before the answer, which is a second fsync in every save. |
 | A member can change the ignore rules, and so have files sent | Each device's user agreeing to the change. Until then that device would not sync what the others expect. |
 | A sleep just after a lock is confirmed finds the keys in memory | Confirming from the new process, with logind's delay carried over to it. |
 | A home's share never changes, so keys from an allowance open later copies of that home | New keys at the end of each allowance. |
 | A revoked admin's record counts if a member delivers it, and their enrolment if no hub has heard of it | A hub's signature on each. Devices of the first release could not check it, and would disagree about the members. |
 | A thief's cuts of carriers, and one chain for each version, still cost more than linear time | See [floods](floods.md#what-is-left). |
-| The root's mode and times, a directory's implicit times and some inode numbers change at a restart | Storing them on the device. |
+| A directory's implicit times and some inode numbers change at a restart | Storing them on the device. |
 | Times outside 1678 to 2262 are clamped, and owners and access times are not kept | Wider fields, and more of them. |
 
 ## These were faults
@@ -83,3 +81,6 @@ is model-labelled. A clear refusal, a stated size and a delay are not listed.
 | Many versions of one name, and deep or merged directories, cost quadratic time | [They are linear](floods.md). |
 | Ignored files kept their keys when a home joined again | They get new ones. |
 | Keepers that were rolled back gave out an evicted device's share | [Other hubs' marks expose them](locking.md#snapshots). |
+| A device that rejoined kept its old wraps until it had caught up | It first wraps the old index for itself alone. Today's table would not do: the index may be of another circle, and each eviction would mean doing it again. A segment that its keys do not open is left, since the right keys may be put back. |
+| If the header of a newer version was damaged, a device that rejoined brought back the older in silence | Its mark counts as damage until `verify` has told of it. Treating it as any lost header would not do: those are given up seconds after every member has answered, which is silence again. |
+| The root's mode and modification time changed at a restart | The home keeps them. |

@@ -134,8 +134,16 @@ type Wrapper struct {
 // NewWrapper makes a table for exactly log's members, of which the signer must
 // be one.
 func NewWrapper(log *circle.Log, signer ed25519.PrivateKey) (*Wrapper, error) {
-	members := log.Members()
-	w := &Wrapper{Table: Table{Circle: log.ID(), Epoch: log.Epoch(), Sender: circle.IDOf(signer)}}
+	return newWrapper(log.ID(), log.Epoch(), log.Members(), signer)
+}
+
+// NewOwnWrapper makes a table for the signer alone. It is of no epoch, so no peer takes it.
+func NewOwnWrapper(id circle.ID, signer ed25519.PrivateKey, kem hpke.PublicKey) (*Wrapper, error) {
+	return newWrapper(id, circle.Epoch{}, []circle.Device{{ID: circle.IDOf(signer), KEM: kem.Bytes()}}, signer)
+}
+
+func newWrapper(id circle.ID, epoch circle.Epoch, members []circle.Device, signer ed25519.PrivateKey) (*Wrapper, error) {
+	w := &Wrapper{Table: Table{Circle: id, Epoch: epoch, Sender: circle.IDOf(signer)}}
 	b := slices.Concat([]byte(tableLabel), []byte{format}, w.Circle[:], w.Epoch[:], w.Sender[:])
 	b = binary.AppendUvarint(b, uint64(len(members)))
 	for i, m := range members {

@@ -143,6 +143,9 @@ func (t *lineage) Knows(o *Origin) bool {
 	return o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return v.carried().ID == o.ID })
 }
 
+// HasHad reports whether the version at a place has been carried or cut.
+func (t *lineage) HasHad(c Cut) bool { return t.isCut(c) || len(t.carriers(c)) > 0 }
+
 // Repeats reports whether m is a carrier that has been cut, or has a twin here.
 func (t *lineage) Repeats(m *Meta) bool {
 	o := m.carried()

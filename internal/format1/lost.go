@@ -17,8 +17,25 @@ import (
 // A mark does not say what its version was. So the file takes the name of what that
 // replaced, or a made-up one at the top of the folder.
 func (x *Index) StandInForLost() {
+	if lost := x.currentLost(); len(lost) > 0 {
+		sorted := sortByPlace(x.Versions)
+		for _, k := range lost {
+			x.Versions = append(x.Versions, sorted.standIn(k))
+		}
+	}
+}
+
+// LostPlaces returns the places of the current versions whose envelopes are gone.
+func (x *Index) LostPlaces() (places []folder.Cut) {
+	for _, k := range x.currentLost() {
+		places = append(places, k.place)
+	}
+	return places
+}
+
+func (x *Index) currentLost() (lost []mark) {
 	if len(x.lost) == 0 {
-		return
+		return nil
 	}
 	replaced := map[[16]byte]uint32{}
 	note := func(place folder.Cut, replaces []folder.Cut) {
@@ -34,12 +51,13 @@ func (x *Index) StandInForLost() {
 	for _, k := range x.lost {
 		note(k.place, k.replaces)
 	}
-	sorted, done := sortByPlace(x.Versions), map[key]bool{}
+	done := map[key]bool{}
 	for _, k := range x.lost {
 		if k.place.N > replaced[k.place.Line] && !done[k.key] {
-			x.Versions, done[k.key] = append(x.Versions, sorted.standIn(k)), true
+			lost, done[k.key] = append(lost, k), true
 		}
 	}
+	return lost
 }
 
 func (sorted lines) standIn(k mark) *Version {

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"math"
 	"syscall"
 	"time"
@@ -134,6 +135,10 @@ func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) er
 		}
 	}
 	switch {
+	case n.id == fuse.FUSE_ROOT_ID:
+		if err := a.root.save(*cmp.Or(attrs.Mode, &n.mode), *cmp.Or(attrs.MTime, &n.mtime)); err != nil {
+			return err
+		}
 	case n.dirty() || n.unlinked || n.parent == nil:
 	case n.file != nil && n.file.masks && a.overtaken(n):
 		a.setDirty(n.file, true)

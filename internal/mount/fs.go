@@ -75,6 +75,9 @@ func (fs *fileSystem) stop(server *conn) {
 	fs.cancel()
 	fs.mu.Lock()
 	fs.seen.opened.close()
+	if root := fs.nodes[fuse.FUSE_ROOT_ID]; root != nil {
+		_ = fs.root.save(root.mode, root.mtime) // Only an implicit time can be new, and a full disk may refuse it.
+	}
 	open := map[uint64]*openFile{}
 	for _, h := range fs.handles {
 		open[h.file.node.id] = h.file

@@ -138,3 +138,22 @@ func TestNoPlaintextOnDisk(t *testing.T) {
 		t.Errorf("B has %d markers, or a log has the name", n)
 	}
 }
+
+func TestRootKeepsItsModeAndTime(t *testing.T) {
+	a, _ := pair(t)
+	state := func() string { return a.sh(`stat -c '%a %y' "$1"`, a.dir) }
+	a.sh(`chmod 751 "$1" && touch -d 2001-02-03 "$1"`, a.dir)
+	set := state()
+	a.kill()
+	if a.up(); state() != set {
+		t.Errorf("after a kill the root has %q, want %q", state(), set)
+	}
+	a.write("f", "moves the time")
+	a.Stop()
+	a.up()
+	moved := state()
+	a.Stop()
+	if a.up(); state() != moved || moved == set || moved[:3] != "751" {
+		t.Errorf("the root had %q, then %q, and now has %q", set, moved, state())
+	}
+}

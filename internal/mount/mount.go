@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"lockbox/internal/files"
 	"lockbox/internal/folder"
 	"lockbox/internal/replica"
@@ -52,6 +54,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	if opts.Key != nil {
 		fs.drafts.sealer = newSealer(opts.Key)
 		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafts.sealer, fs.now()))
+		fs.root.load(opts.Home, fs.nodes[fuse.FUSE_ROOT_ID])
 		fs.drafts.findDrafts()
 		recovered = fs.drafts.recoverDrafts()
 	}

@@ -31,6 +31,7 @@ type table struct {
 	held    map[*openFile]struct{}
 	keeping bool // the keeper is awake
 	retries retries
+	root    rootRecord
 	// touched is when each directory's entries last changed, if later than its version.
 	touched map[folder.DirID]int64
 	// latest is the last change to a shared name and to an ignored one, which an fsync must cover too.

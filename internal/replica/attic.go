@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"lockbox/internal/causal"
 	"lockbox/internal/folder"
@@ -21,6 +22,9 @@ type attic struct {
 	r     *Replica
 	dirs  []string
 	tried bool // whatever is still there cannot be brought back for now
+	// resealed is set once they hold no wrap for another device: see reseal.go.
+	resealed bool
+	resealAt time.Time // after a failure
 }
 
 func (t *attic) open() error {
@@ -73,7 +77,9 @@ func (t *attic) empty(dir string) error {
 	alone := r.catchUp.alone()
 	err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir, alone); return err })
 	if err == nil && old != nil {
-		err = t.copy(old)
+		if err = t.copy(old); err == nil {
+			err = r.forfeits.add(old.lost.Union(t.unknownPlaces(old)))
+		}
 	}
 	if err == nil {
 		err = unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
@@ -158,6 +164,16 @@ func (t *attic) knows(v *folder.Version) bool {
 		return false // Only its header ever came, and history has let go of that.
 	}
 	return ours != nil && ours.ID == v.ID || ours == nil && a.log.Covered().Has(v.Dot)
+}
+
+// unknownPlaces returns made-up dots for the lost versions of format 1 that the circle has not had.
+func (t *attic) unknownPlaces(old *oldFolder) (dots causal.Set) {
+	for _, c := range old.lostPlaces {
+		if old.circle != t.r.cfg.Circle || !t.r.archive.tree.HasHad(c) {
+			dots.Add(causal.Dot{Chain: causal.ChainID(c.Line[4:]), Seq: 1})
+		}
+	}
+	return dots
 }
 
 // unknown leaves out the carriers that a folder has already, so that copying which

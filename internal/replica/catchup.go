@@ -316,5 +316,5 @@ func (r *Replica) Doubt(v *folder.Version) error {
 func (r *Replica) Incomplete() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost) > 0
+	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost)+len(r.forfeits.left()) > 0
 }

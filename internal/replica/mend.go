@@ -76,6 +76,8 @@ func (m *mender) work() time.Time {
 		m.due.at = earliest(m.due.at, r.checkpoints.propose())
 	}
 	r.losses.announce()
+	again := r.attic.reseal()
+	m.due.at = earliest(m.due.at, again)
 	m.compare(!r.cfg.Salvage && m.calm())
 	if store.IsFull(err) {
 		m.due.at = earliest(m.due.at, r.cfg.Now().Add(retryTime))

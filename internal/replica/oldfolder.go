@@ -22,6 +22,9 @@ type oldFolder struct {
 	circle circle.ID
 	tree   *folder.Tree
 	marks  causal.Set
+	// lost has the versions that were durable, and of which no header is left.
+	lost       causal.Set
+	lostPlaces []folder.Cut // in format 1
 	// patches has the content of the edits, made here, of files that were elsewhere.
 	patches map[content.Ref]bool
 }
@@ -47,13 +50,17 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		}
 		if alone {
 			index.StandInForLost()
+		} else {
+			old.lostPlaces = index.LostPlaces()
 		}
 		old.circle, old.marks = index.Circle, addUnstored(old.tree, index.Migrate(walker.Whole, true, r.cfg.Now().UnixNano()))
 		return old, walker.Err
 	}
+	var found causal.Set
 	err := store.EachSegment(r.cfg.Disk, dir, func(_ string, data []byte) error {
 		c, err := shelf.Parse(0, data, r.cfg.KEM...)
 		if err != nil || c.Table == nil {
+			old.lost.AddAll(shelf.Marks(data))
 			return err
 		} else if old.circle != c.Table.Circle {
 			old.circle = c.Table.Circle
@@ -68,7 +75,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		c.Unwrap()
 		for _, it := range c.Items {
 			v, had := &folder.Version{Header: it.Header.Header}, old.tree.Get(it.Header.Dot)
-			if !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
+			if found.Add(v.Dot); !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
 				continue
 			} else if had == nil || had.Kind == folder.Stub && old.tree.Waiting.Has(v.Dot) {
 				if it.Eager && !it.Received {
@@ -83,7 +90,9 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		old.marks.AddAll(c.Marks)
 		return nil
 	})
-	return old, errors.Join(err, walker.Err)
+	earlier, earlierErr := readForfeits(r.cfg.Disk, dir)
+	old.lost = old.lost.Union(old.marks).Union(earlier).Minus(found).Minus(log.Dead())
+	return old, errors.Join(err, earlierErr, walker.Err)
 }
 
 // addUnstored shows a migration in a tree under made-up headers, and returns their dots.

@@ -103,6 +103,7 @@ type Replica struct {
 	rewrapper   rewrapper
 	snapshots   snapshots
 	attic       attic
+	forfeits    forfeits
 }
 
 // Create starts the store of a new circle's first device, which is complete
@@ -123,7 +124,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.health.r, r.clock.r, r.archive.r, r.author.r, r.burst.r, r.committer.r = r, r, r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
-	r.cache.r, r.fence.r, r.pins.r, r.erasure.r = r, r, r, r
+	r.cache.r, r.fence.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r, r
 
 	var err error
 	r.store, err = store.Open(store.Config{
@@ -142,7 +143,7 @@ func Open(cfg Config) (*Replica, error) {
 		err = r.snapshots.load()
 	}
 	if err == nil {
-		err = errors.Join(r.pins.load(), r.attic.open())
+		err = errors.Join(r.pins.load(), r.forfeits.load(), r.attic.open())
 	}
 	if err != nil {
 		r.snapshots.close()

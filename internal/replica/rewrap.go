@@ -92,6 +92,7 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	}
 	shown := dots.Intersect(tree.Shown).Union(dots.Intersect(tree.Past))
 	needs := shelf.Needs{Shown: shown.Minus(a.unproven), Whole: shown.Union(dots.Intersect(tree.Waiting)), Headers: dots.Intersect(tree.Stubs)}
+	needs.Shown = needs.Shown.Union(dots.Intersect(r.snapshots.lost)) // Their marks are all that shows the loss.
 	written := false
 	err = unlocked(r, func() (err error) {
 		if written, err = w.write(rewrite, wrapper, needs); err == nil && written {

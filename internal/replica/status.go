@@ -87,7 +87,7 @@ func (r *Replica) Status() Status {
 	none, one := r.book.Count(absent)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
 	s.Files, s.Conflicts = a.tree.Count()
-	s.Damaged = r.wants.damaged.Intersect(a.tree.Shown).Minus(r.erasure.awaited()).Len()
+	s.Damaged = r.wants.damaged.Intersect(a.tree.Shown).Minus(r.erasure.awaited()).Len() + r.forfeits.left().Len()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning && !r.erasure.stalled()) {
 		s.State = device.State.String()
 	}

@@ -52,7 +52,11 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	err = r.clock.await(ctx, func() (bool, error) { return !r.wants.repairing(found), r.health.usable() })
-	r.mu.Do(func() { report.tally(r, found) })
+	r.mu.Do(func() {
+		if report.tally(r, found); err == nil {
+			r.forfeits.tell(&report)
+		}
+	})
 	return report, err
 }
 

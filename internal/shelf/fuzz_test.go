@@ -29,7 +29,7 @@ func FuzzSegment(f *testing.F) {
 	for record := range store.Records(appendMark(it.append(nil), causal.SetOf(causal.Dot{Seq: 1}))) {
 		f.Add(byte(record.Kind), record.Payload)
 	}
-	table := appendTable(nil, w)
+	table := AppendTable(nil, w)
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		c, err := Parse(1, store.AppendRecord(slices.Clone(table), store.Kind(kind), func(b []byte) []byte { return append(b, payload...) }), kem)
 		if err != nil {

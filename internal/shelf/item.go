@@ -70,9 +70,9 @@ func appendMark(b []byte, dots causal.Set) []byte {
 	return store.AppendRecord(b, store.KindMark, func(b []byte) []byte { return causal.AppendSet(b, dots) })
 }
 
-// appendTable starts a segment. The table is written twice, since every
+// AppendTable starts a segment. The table is written twice, since every
 // envelope in the file depends on it.
-func appendTable(b []byte, w *envelope.Wrapper) []byte {
+func AppendTable(b []byte, w *envelope.Wrapper) []byte {
 	for range 2 {
 		b = store.AppendRecord(b, store.KindTable, func(b []byte) []byte { return append(b, w.Signed...) })
 	}
@@ -150,6 +150,16 @@ func Parse(num uint32, data []byte, kems ...hpke.PrivateKey) (c *Contents, err e
 	}
 	c.Flawed = c.Flawed || intact != len(data)
 	return c, nil
+}
+
+// Marks returns the marks of a segment, even one whose table is unreadable.
+func Marks(data []byte) (dots causal.Set) {
+	for record := range store.Records(data) {
+		if record.Kind == store.KindMark {
+			dots.AddAll(causal.ReadSet(compact.NewReader(record.Payload)))
+		}
+	}
+	return dots
 }
 
 // Unwrap sets the key of each item, and drops those that do not open.

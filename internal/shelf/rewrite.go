@@ -133,7 +133,7 @@ type Needs struct {
 // Encode builds the new segment, with each envelope as wrap returns it.
 func (w *Rewrite) Encode(wrapper *envelope.Wrapper, needs Needs, wrap func(*Item) error) error {
 	w.out = &segment{num: w.inputs[0].num, epoch: wrapper.Epoch}
-	w.records = appendTable(make([]byte, 0, len(w.items)*(usualRecord+len(wrapper.Recipients)*envelope.WrapSize)), wrapper)
+	w.records = AppendTable(make([]byte, 0, len(w.items)*(usualRecord+len(wrapper.Recipients)*envelope.WrapSize)), wrapper)
 	var whole, headers causal.Set // written so far
 	for i := range w.items {
 		it := &w.items[i]

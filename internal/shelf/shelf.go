@@ -233,7 +233,7 @@ func (s *Shelf) append(w *envelope.Wrapper, records []byte) (offset uint32, err 
 	}
 	g, length := s.active, len(records)
 	if g.size == 0 {
-		records = append(appendTable(nil, w), records...)
+		records = append(AppendTable(nil, w), records...)
 	}
 	if _, err := s.cfg.Index.Append(records); err != nil {
 		return 0, err

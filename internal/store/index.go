@@ -118,7 +118,10 @@ type Successor struct {
 	size  int64
 }
 
-func (x *Index) successorName() string { return path.Join(x.series.dir, "next"+disk.TempSuffix) }
+// SuccessorName is where a segment of an index directory is written before it replaces another.
+func SuccessorName(dir string) string { return path.Join(dir, "next"+disk.TempSuffix) }
+
+func (x *Index) successorName() string { return SuccessorName(x.series.dir) }
 
 // WriteSuccessor writes a whole segment. The caller must call Sync next.
 func (x *Index) WriteSuccessor(records []byte) (*Successor, error) {

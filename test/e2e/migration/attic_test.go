@@ -3,12 +3,15 @@
 package migration
 
 import (
+	"fmt"
 	"maps"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"lockbox/internal/api"
+	"lockbox/internal/disk"
+	"lockbox/internal/replica"
 )
 
 func stored(n *node) map[string]string {
@@ -96,4 +99,42 @@ func TestANewCircleKeepsTheFiles(t *testing.T) {
 		t.Errorf("the drawer has %d versions of a file, and %q, want 3 and %q", len(history), got, want.contents())
 	}
 	wantNoOldIndex(t, drawer)
+}
+
+func TestARejoinRewrapsAloneAndTellsOfWhatIsLost(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged ", damaged), func(t *testing.T) {
+			t.Parallel()
+			h := thaw(t, archive)
+			all, lost := h.up(members...), h.nodes["lost"]
+			if damaged {
+				h.damageEnvelope(lost, "only-on-lost")
+			}
+			all[0].UsePhrase(h.Phrase)
+			lost.Join(all[0])
+			for _, n := range all {
+				n.Stop()
+			}
+			lost.Up()
+			h.Eventually("the old index is wrapped for its device alone", func() error {
+				own, others := 0, 0
+				err := replica.Scan(disk.Dir(lost.Home), func(e replica.StoredEnvelope) {
+					if len(e.Table.Recipients) == 1 {
+						own++
+					} else {
+						others++
+					}
+				})
+				if err == nil && (own == 0 || others > 0) {
+					err = fmt.Errorf("%d envelopes are, and %d are not", own, others)
+				}
+				return err
+			})
+			h.settle(append(h.up(members...), lost)...)
+			r := lost.Try(nil, "verify")
+			if (r.Status != 0) != damaged || strings.Contains(r.Stdout, "name unknown") != damaged || !damaged && lost.Cat("only-on-lost") != "nowhere else" {
+				t.Errorf("verify gave %+v", r)
+			}
+		})
+	}
 }

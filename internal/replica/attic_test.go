@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"crypto/hpke"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lockbox/internal/circle"
+	"lockbox/internal/must"
+	"lockbox/internal/store"
+)
+
+// joinAgain has a sponsor evict the device and admit it under new keys. It is left unconnected.
+func (n *node) joinAgain(sponsor *node) {
+	w := n.w
+	sponsor.evict(n)
+	n.restart(func() {
+		n.cfg.Sign = newKey()
+		n.cfg.Tenure[0]++
+		n.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, n.cfg.KEM...)
+		log := sponsor.Log()
+		join := must.Get(log.Join(circle.IDOf(n.cfg.Sign), "again", n.cfg.KEM[0].PublicKey().Bytes(), sponsor.self, w.ownerKey()))
+		log = must.Get(log.Add(join, n.cfg.Sign, sponsor.cfg.Sign, w.owner))
+		must.Get(0, sponsor.Merge(log.Since(sponsor.Log().Heads())))
+		must.Get(0, WriteLog(n.cfg.Disk, log))
+	})
+}
+
+// wrapsForOthers counts the stored envelopes that are wrapped for any other key.
+func (n *node) wrapsForOthers() (count int) {
+	must.Get(0, Scan(n.cfg.Disk, func(e StoredEnvelope) {
+		if !slices.Equal(e.Table.Recipients, []circle.DeviceID{n.self}) {
+			count++
+		}
+	}))
+	return count
+}
+
+func TestReturningDeviceRewrapsBeforeItHasCaughtUp(t *testing.T) {
+	w, n := newWorld(t, "b", "a")
+	b, a := n[0], n[1]
+	a.write("f0")
+	w.run(time.Second)
+	w.isolate(a)
+	a.restart(func() {})
+	a.write("f1")
+	a.write("g0")
+	w.run(time.Second)
+	temp := a.home + "/" + store.SuccessorName(store.IndexDir(a.cfg.Tenure))
+	must.Get(0, os.WriteFile(temp, must.Get(os.ReadFile(a.storeFiles("index-*/*.seg")[0])), 0o600))
+	a.joinAgain(b)
+
+	// The disk fills after one segment.
+	creations, full := 0, true
+	a.hook(func(call, name string) error {
+		if call == "create" && strings.HasSuffix(temp, name) {
+			if creations++; creations > 100 {
+				full = false
+				t.Error("the device tries again without a pause")
+			} else if creations > 1 && full {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	w.run(2 * retryTime)
+	if a.wrapsForOthers() == 0 {
+		t.Fatal("the full disk stopped nothing")
+	}
+	full = false
+	w.run(2 * retryTime)
+	if _, err := os.Stat(temp); err == nil || a.wrapsForOthers() > 0 || !a.Status().Returning {
+		t.Fatalf("%d old wraps are left; the half-written segment gives %v", a.wrapsForOthers(), err)
+	}
+	a.restart(func() { a.cfg.KEM = a.cfg.KEM[:1] })
+	w.wantEverywhere(n, "f0", "f1", "g0") // What comes back replaces nothing.
+	if damaged := a.Status().Damaged; damaged > 0 {
+		t.Errorf("%d are called damaged", damaged)
+	}
+}
+
+func TestAtticIsNotRewrappedWithoutItsKeys(t *testing.T) {
+	w, n := newWorld(t, "b", "a")
+	b, a := n[0], n[1]
+	w.isolate(a)
+	a.write("f0")
+	w.run(time.Second)
+	a.joinAgain(b)
+	keys := a.cfg.KEM
+	a.restart(func() { a.cfg.KEM = keys[:1] })
+	w.run(time.Second)
+	a.restart(func() { a.cfg.KEM = keys })
+	w.wantEverywhere(n, "f0")
+}
+
+func TestReturningDeviceSaysThatItHasLostAHeader(t *testing.T) {
+	for _, name := range []string{"plain", "synced", "rewrapped", "rewritten", "twice"} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "b", "a")
+			b, a := n[0], n[1]
+			text, want := "f1", 0
+			if name != "synced" {
+				text, want = "f0", 1
+				w.isolate(a)
+			}
+			a.write("f0")
+			newest := a.write("f1")
+			w.run(time.Second)
+			w.isolate(a)
+			header := a.stored(newest).Envelope.Header
+			a.restart(func() { a.flip("index-*/*.seg", header) })
+			if name == "rewritten" {
+				a.restart(a.dropIndex)
+				a.rewriteFirst()
+			}
+			if a.joinAgain(b); name == "rewrapped" {
+				w.run(time.Second)
+			}
+			if w.wantEverywhere(n, text); name == "twice" {
+				w.isolate(a)
+				a.joinAgain(b)
+			}
+			a.restart(func() {})
+			w.wantEverywhere(n, text)
+			for range 2 {
+				status, report := a.Status(), must.Get(a.Verify(t.Context()))
+				if status.Damaged != want || report.Damaged-report.Repaired != want || len(report.Lost) != want {
+					t.Fatalf("the status counts %d as damaged, and verify says %+v; want %d", status.Damaged, report, want)
+				}
+				want = 0 // It has been told.
+				a.restart(func() {})
+			}
+		})
+	}
+}

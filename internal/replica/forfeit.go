@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+
+	"lockbox/internal/causal"
+	"lockbox/internal/compact"
+	"lockbox/internal/disk"
+	"lockbox/internal/store"
+)
+
+// forfeits are the versions that were durable in an attic, and of which only the marks
+// were left. Their files may have come back at older versions, and nothing says which. So
+// they count as damage until a member supplies them, or Verify has told the user.
+type forfeits struct {
+	r    *Replica
+	dots causal.Set
+}
+
+func forfeitsName(dir string) string { return path.Join(dir, "forfeits") }
+
+func readForfeits(fsys disk.FS, dir string) (causal.Set, error) {
+	data, err := disk.ReadFile(fsys, forfeitsName(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if record, ok := store.ParseRecord(data); ok {
+		return causal.ReadSet(compact.NewReader(record.Payload)), nil
+	}
+	return causal.SetOf(causal.Dot{Seq: 1}), nil // It is damaged, but had at least one.
+}
+
+func (f *forfeits) load() (err error) {
+	f.dots, err = readForfeits(f.r.cfg.Disk, store.IndexDir(f.r.cfg.Tenure))
+	return err
+}
+
+// left returns those that the circle has not had.
+func (f *forfeits) left() causal.Set { return f.unknown(f.dots) }
+
+func (f *forfeits) unknown(dots causal.Set) causal.Set {
+	if len(dots) == 0 {
+		return nil
+	}
+	a := &f.r.archive
+	return dots.Minus(a.kept()).Minus(a.log.Covered())
+}
+
+// add is durable when it returns. It lets go of the lock meanwhile.
+func (f *forfeits) add(dots causal.Set) error {
+	if dots = f.unknown(dots); len(dots) == 0 {
+		return nil
+	}
+	cfg, all := &f.r.cfg, f.dots.Union(dots)
+	data := store.AppendRecord(nil, store.KindMark, func(b []byte) []byte { return causal.AppendSet(b, all) })
+	err := unlocked(f.r, func() error { return disk.WriteFile(cfg.Disk, forfeitsName(store.IndexDir(cfg.Tenure)), data) })
+	if err == nil {
+		f.dots = all
+	}
+	return err
+}
+
+// tell adds them to a report, and forgets them unless an attic may yet add more. It lets
+// go of the lock meanwhile.
+func (f *forfeits) tell(report *Report) {
+	r := f.r
+	if n := f.left().Len(); n > 0 {
+		report.Damaged += n
+		report.Lost = append(report.Lost, forfeitNotice)
+	}
+	if len(f.dots) > 0 && len(r.attic.dirs) == 0 && !r.cfg.Salvage {
+		f.dots = nil
+		// At worst, the next run tells of them again.
+		_ = unlocked(r, func() error { return disk.Remove(r.cfg.Disk, forfeitsName(store.IndexDir(r.cfg.Tenure))) })
+	}
+}
+
+const forfeitNotice = "(name unknown) a change from before this device last joined is lost, and its file may be missing or older; this is said once"
