@@ -63,6 +63,7 @@ is model-labelled. A clear refusal, a stated size and a delay are not listed.
 | A thief's cuts of carriers, and one chain for each version, still cost more than linear time | See [floods](floods.md#what-is-left). |
 | A directory's implicit times and some inode numbers change at a restart | Storing them on the device. |
 | Times outside 1678 to 2262 are clamped, and owners and access times are not kept | Wider fields, and more of them. |
+| Moving or changing a hard-linked file can turn a conflict copy under another of its names into the original | A rank for each name, in the format. A file has one, so winning one name can win another. No bytes are lost. With `-seeds 2500`, `TestHonestDevicesInAnyOrder` shows it in seeds 742, 1422, 1985 and 2102. |
 
 ## These were faults
 

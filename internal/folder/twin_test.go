@@ -265,7 +265,7 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 		got[e.Path] = textOf(&e.Meta)
 	}
 	// Files with the same bytes rightly become one when they meet under a name.
-	if twin := got[to]; op >= 5 && op < 7 && twin != "" && len(got) == len(want)-1 {
+	if twin := got[to]; (op >= 5 && op < 7 || op == 8) && twin != "" && len(got) == len(want)-1 {
 		maps.DeleteFunc(want, func(path, text string) bool {
 			_, shown := got[path]
 			return !shown && text == twin && strings.HasPrefix(path, to+" (conflict ")

@@ -108,13 +108,13 @@ func TestARejoinRewrapsAloneAndTellsOfWhatIsLost(t *testing.T) {
 			h := thaw(t, archive)
 			all, lost := h.up(members...), h.nodes["lost"]
 			if damaged {
+				// A copy of the same home tells which version that is.
+				h.Views["lost"] = look(thaw(t, archive).up("founded")[0])
 				h.damageEnvelope(lost, "only-on-lost")
 			}
 			all[0].UsePhrase(h.Phrase)
 			lost.Join(all[0])
-			for _, n := range all {
-				n.Stop()
-			}
+			stop(all...)
 			lost.Up()
 			h.Eventually("the old index is wrapped for its device alone", func() error {
 				own, others := 0, 0
