@@ -14,8 +14,8 @@ import (
 	"lockbox/internal/store"
 )
 
-// joinAgain has a sponsor evict the device and admit it under new keys. It is left unconnected.
-func (n *node) joinAgain(sponsor *node) {
+// evictAndRejoin has a sponsor evict the device and admit it under new keys. It is left unconnected.
+func (n *node) evictAndRejoin(sponsor *node) {
 	w := n.w
 	sponsor.evict(n)
 	n.restart(func() {
@@ -52,7 +52,7 @@ func TestReturningDeviceRewrapsBeforeItHasCaughtUp(t *testing.T) {
 	w.run(time.Second)
 	temp := a.home + "/" + store.SuccessorName(store.IndexDir(a.cfg.Tenure))
 	must.Get(0, os.WriteFile(temp, must.Get(os.ReadFile(a.storeFiles("index-*/*.seg")[0])), 0o600))
-	a.joinAgain(b)
+	a.evictAndRejoin(b)
 
 	// The disk fills after one segment.
 	creations, full := 0, true
@@ -89,7 +89,7 @@ func TestAtticIsNotRewrappedWithoutItsKeys(t *testing.T) {
 	w.isolate(a)
 	a.write("f0")
 	w.run(time.Second)
-	a.joinAgain(b)
+	a.evictAndRejoin(b)
 	keys := a.cfg.KEM
 	a.restart(func() { a.cfg.KEM = keys[:1] })
 	w.run(time.Second)
@@ -117,12 +117,12 @@ func TestReturningDeviceSaysThatItHasLostAHeader(t *testing.T) {
 				a.restart(a.dropIndex)
 				a.rewriteFirst()
 			}
-			if a.joinAgain(b); name == "rewrapped" {
+			if a.evictAndRejoin(b); name == "rewrapped" {
 				w.run(time.Second)
 			}
 			if w.wantEverywhere(n, text); name == "twice" {
 				w.isolate(a)
-				a.joinAgain(b)
+				a.evictAndRejoin(b)
 			}
 			a.restart(func() {})
 			w.wantEverywhere(n, text)
