@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/hpke"
 	"os"
 	"slices"
 	"strings"
@@ -14,20 +13,10 @@ import (
 	"lockbox/internal/store"
 )
 
-// evictAndRejoin has a sponsor evict the device and admit it under new keys. It is left unconnected.
+// evictAndRejoin leaves the device unconnected.
 func (n *node) evictAndRejoin(sponsor *node) {
-	w := n.w
 	sponsor.evict(n)
-	n.restart(func() {
-		n.cfg.Sign = newKey()
-		n.cfg.Tenure[0]++
-		n.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, n.cfg.KEM...)
-		log := sponsor.Log()
-		join := must.Get(log.Join(circle.IDOf(n.cfg.Sign), "again", n.cfg.KEM[0].PublicKey().Bytes(), sponsor.self, w.ownerKey()))
-		log = must.Get(log.Add(join, n.cfg.Sign, sponsor.cfg.Sign, w.owner))
-		must.Get(0, sponsor.Merge(log.Since(sponsor.Log().Heads())))
-		must.Get(0, WriteLog(n.cfg.Disk, log))
-	})
+	n.joinAgain(sponsor)
 }
 
 // wrapsForOthers counts the stored envelopes that are wrapped for any other key.

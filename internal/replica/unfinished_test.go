@@ -194,7 +194,7 @@ func TestEvictionWarnsOfAFileThatIsHereOnlyAsAnEdit(t *testing.T) {
 func (n *node) joinAgain(inviter *node) {
 	w := n.w
 	n.restart(func() {
-		n.cfg.Sign, n.cfg.Tenure = newKey(), [8]byte{1}
+		n.cfg.Sign, n.cfg.Tenure = newKey(), [8]byte{n.cfg.Tenure[0] + 1}
 		n.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, n.cfg.KEM...)
 		log := inviter.Log()
 		log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), "again", n.cfg.KEM[0].PublicKey().Bytes(), inviter.self, w.ownerKey())), n.cfg.Sign, inviter.cfg.Sign, w.owner))
