@@ -21,7 +21,7 @@ func TestASmallSwarmSeesEveryEviction(t *testing.T) {
 	}
 	lockbox := filepath.Join(dir, "lockbox")
 	host := fmt.Sprintf("127.%d.%d.1", 1+rand.N(250), rand.N(250)) // Its ports are this test's alone.
-	setting := []string{"--dir", filepath.Join(dir, "org"), "--hosts", host, "--circles", "70", "--evictions", "5", "--step", "100ms", "--ramp", "3s", "--tail", "10s"}
+	setting := []string{"--dir", filepath.Join(dir, "org"), "--hosts", host, "--circles", "70", "--evictions", "5", "--step", "100ms", "--ramp", "3s", "--patient", "--tail", "2m"}
 	run(command(t, append([]string{"swarm", "prepare"}, setting...)...))
 	run(exec.CommandContext(t.Context(), "go", "build", "-o", lockbox, "../lockbox"))
 	run(command(t, append([]string{"swarm", "run", "--lockbox", lockbox, "--homes", dir, "--out", dir}, setting...)...))

@@ -46,14 +46,22 @@ func (r *Run) playAdmin(ctx context.Context) error {
 		if due, evicted, _ := r.due(circle); evicted {
 			evictions.Go(func() {
 				until(ctx, due)
-				e, err := a.Evictor.Evict(ctx, user(circle), stolen)
-				f.wait("eviction to accepted, ms", due, time.Now(), err == nil && e.State != admin.Pending)
+				accepted := evict(ctx, a, circle)
+				for !accepted && r.Patient && time.Now().Before(r.end()) && pace.Sleep(ctx, time.Second) {
+					accepted = evict(ctx, a, circle)
+				}
+				f.wait("eviction to accepted, ms", due, time.Now(), accepted)
 			})
 		}
 	}
 	evictions.Wait()
 	until(ctx, r.end())
 	return f.write(r.Out, "admin")
+}
+
+func evict(ctx context.Context, a *admin.Admin, circle int) (accepted bool) {
+	e, err := a.Evictor.Evict(ctx, user(circle), stolen)
+	return err == nil && e.State != admin.Pending
 }
 
 // A member is a device that is online, and the times at which hubs welcomed it.
@@ -160,7 +168,7 @@ func (r *Run) Devices(ctx context.Context, process int) error {
 			return err
 		}
 		circles.Go(func() {
-			r.playCircle(ctx, circle, members)
+			r.playCircle(ctx, circle, members, lost)
 			r.judge(&f, circle, members, lost)
 		})
 	}
@@ -168,7 +176,7 @@ func (r *Run) Devices(ctx context.Context, process int) error {
 	return f.write(r.Out, fmt.Sprint("devices", process))
 }
 
-func (r *Run) playCircle(ctx context.Context, circle int, members []*member) {
+func (r *Run) playCircle(ctx context.Context, circle int, members []*member, lost *hubtest.Device) {
 	start := func() {
 		for _, m := range members {
 			m.Start(ctx, link.TCP{})
@@ -176,7 +184,8 @@ func (r *Run) playCircle(ctx context.Context, circle int, members []*member) {
 	}
 	until(ctx, r.at(-10).Add(-r.Ramp*time.Duration(r.Circles-circle)/time.Duration(r.Circles)))
 	start()
-	if _, _, away := r.due(circle); away {
+	_, evicted, away := r.due(circle)
+	if away {
 		until(ctx, r.at(awayAt))
 		for _, m := range members {
 			m.Stop()
@@ -184,7 +193,15 @@ func (r *Run) playCircle(ctx context.Context, circle int, members []*member) {
 		until(ctx, r.at(returnAt))
 		start()
 	}
-	until(ctx, r.end())
+	behind := func(m *member) bool {
+		_, back := m.around(r.at(returnAt))
+		return back.hub == "" || evicted && m.Log().Live(lost.ID)
+	}
+	if !r.Patient {
+		until(ctx, r.end())
+	}
+	for time.Now().Before(r.end()) && slices.ContainsFunc(members, behind) && pace.Sleep(ctx, r.Step) {
+	}
 }
 
 func (r *Run) judge(f *figures, circle int, members []*member, lost *hubtest.Device) {

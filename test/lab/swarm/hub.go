@@ -91,7 +91,7 @@ func (h *hubProcess) refill(ctx context.Context, f *figures, scene string, limit
 	f.add(scene+": CPU until ready, s", h.cpu())
 }
 
-func (r *Run) playHub(ctx context.Context, hub int) error {
+func (r *Run) playHub(ctx, tail context.Context, hub int) error {
 	name := fmt.Sprint("hub", hub)
 	log, err := os.Create(filepath.Join(r.Out, name+".log"))
 	if err != nil {
@@ -142,13 +142,13 @@ func (r *Run) playHub(ctx context.Context, hub int) error {
 	if err = errors.Join(err, restart(killAt, returnAt)); err != nil {
 		return err
 	}
-	h.refill(ctx, &f, "blackout", r.end())
-	until(ctx, r.end().Add(-time.Second))
+	h.refill(tail, &f, "blackout", r.end())
+	until(tail, r.end().Add(-time.Second))
 	f.add("blackout: CPU to the end, s", h.cpu())
 	f.add("blackout: peak memory, MiB", h.peakMiB())
 	for _, metric := range []string{"devices", "circles", "pulled_total", "handshakes_total", "shed_total", "unsure_total"} {
 		f.add("blackout: "+metric, h.metric(metric))
 	}
-	until(ctx, r.end().Add(time.Second))
+	until(tail, r.end().Add(time.Second))
 	return f.write(r.Out, name)
 }

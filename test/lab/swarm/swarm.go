@@ -53,7 +53,11 @@ type Setting struct {
 	Tail        time.Duration `default:"45s" help:"How long the run goes on after the blackout."`
 	NoBlackout  bool          `help:"End before the blackout, in which devices that share cores may starve each other."`
 	Step        time.Duration `default:"1s" hidden:""`
-	Dir         string        `required:"" type:"path" help:"The organisation that prepare makes, copied to every machine."`
+	// Patient is for one machine that may be too busy to keep to the script. The admin
+	// repeats an eviction until it is accepted, and the run ends as soon as every device
+	// is back and has seen it, so that Tail can be long.
+	Patient bool   `hidden:""`
+	Dir     string `required:"" type:"path" help:"The organisation that prepare makes, copied to every machine."`
 }
 
 // Check refuses a setting that the script cannot follow.
@@ -63,6 +67,8 @@ func (s Setting) Check() error {
 		return errors.New("the script needs three hubs, and a circle for each process")
 	case s.HubMachines > 0 && s.HubMachines+2 > len(s.Hosts):
 		return errors.New("no machine is left for the devices or the admin")
+	case s.Patient && (len(s.Hosts) > 1 || s.processes() > 1 || s.NoBlackout):
+		return errors.New("a patient run needs all its devices in one process, and the blackout")
 	case s.Evictions+s.away() > s.Circles:
 		return errors.New("there are more evictions than circles")
 	}
@@ -152,21 +158,28 @@ func until(ctx context.Context, t time.Time) bool { return pace.Sleep(ctx, time.
 // calls Devices.
 func (r *Run) Play(ctx context.Context, child func(ctx context.Context, process int) *exec.Cmd) error {
 	parts, ctx := errgroup.WithContext(ctx)
+	tail, endTail := context.WithCancel(ctx) // A patient run's devices end it.
+	defer endTail()
 	for hub := range r.Hubs {
 		if r.hubMachine(hub) == r.Machine {
-			parts.Go(func() error { return r.playHub(ctx, hub) })
+			parts.Go(func() error { return r.playHub(ctx, tail, hub) })
 		}
 	}
 	for process := range r.processes() {
 		if r.deviceMachine(process) == r.Machine {
-			parts.Go(child(ctx, process).Run)
+			parts.Go(func() error {
+				if r.Patient {
+					defer endTail()
+				}
+				return child(ctx, process).Run()
+			})
 		}
 	}
 	if r.Machine >= r.HubMachines {
 		parts.Go(func() error { return r.announce(ctx) })
 	}
 	if r.Machine == len(r.Hosts)-1 {
-		parts.Go(func() error { return r.playAdmin(ctx) })
+		parts.Go(func() error { return r.playAdmin(tail) })
 	}
 	return parts.Wait()
 }
