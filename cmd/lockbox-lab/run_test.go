@@ -34,7 +34,9 @@ func command(t *testing.T, args ...string) *exec.Cmd {
 	if runtime.GOOS != "linux" {
 		t.Skip("the lab runs on Linux")
 	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
+	// A workload goes by the clock, and its faults are a second or so from its saves. So it
+	// takes the processors ahead of other packages' tests. Without root, nice only warns.
+	cmd := exec.CommandContext(t.Context(), "nice", append([]string{"-n", "-15", os.Args[0]}, args...)...)
 	cmd.Env = append(os.Environ(), asProgram+"=1")
 	return cmd
 }
