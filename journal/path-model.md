@@ -51,10 +51,10 @@ Percentages are the transfer's share of 50 Mbit/s at 30 ms, beside one download 
 - **The layer above left the link idle.** A transfer filled 87% where the release filled 94%, and we had blamed QUIC's headers. Sampled twice a second, the link was
   full and then a quarter empty, every 1.4 s. The receiver's window of requests shrank by one request for each late answer, and late answers come a whole window
   at a time, so it fell to its minimum. It is now cut in proportion to the lateness: 95%, and 94% with loss, where it had been 83%.
-- **A small buffer let us out of the crowd too easily.** With 15 ms, seven runs gave 50 to 66%. A trace had the sender alone for up to half of the time, at 70%. Overflows were
+- **A small buffer let us out of the crowd too easily.** With 15 ms, six runs gave 50 to 66%. A trace had the sender alone for up to half of the time, at 70%. Overflows were
   counted as stray losses, which made the path seem lossy, and the way back in needed a whole train's queue to be 12 ms. Overflows no longer count, and a loss at a
   queue is a crowd if the rate is under 80% of the best. Five runs then gave 39 to 56%.
-- **A drop in rate was sometimes a crowd**, for 13 s, with small saves at 80 ms instead of 43. It took a stall just before the drop: 48 of 300 timings in the model's test.
+- **A drop in rate was sometimes a crowd**, for 13 s, with small saves at 80 ms instead of 43. It took a stall just before the drop: 52 of 297 timings in the model's test.
   Leaving the crowd whenever the rate collapsed cured that, and cost a fair share: 19% behind 200 ms. Now a collapse at the start of a crowd only brings a dip forward, and one drained dip ends it.
 - **A larger first window** (320 KiB for 256, with fewer repair packets) was meant for first saves. It left the office's at 61 ms, and took a day at home from 1.24 times
   the floor to 1.47, since it overflows a router at 30 Mbit/s. Not kept.
