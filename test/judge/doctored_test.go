@@ -257,6 +257,9 @@ var excuses = []struct {
 	{"two of its programs edited it at once", notAsLeft,
 		all(changes(1400, "a", trace.Saved, note, redrafted), changes(1410, "a", trace.Saved, note, trace.Item{Path: "note", Sum: "n3"}), ends(redrafted, trace.Item{Path: "note", Sum: "n3"}, left, right, secret)),
 		last(func(c *trace.Change) { c.Start = 1400 * second })},
+	{"it was there before the run, and its writer never saw it", notAsLeft,
+		all(changes(1400, "a", trace.Saved, none, redrafted), ends(redrafted, note, left, right, secret)),
+		alters(note, func(c *trace.Change) { c.Node = "" })},
 	{"its writer was lost", notAsLeft, noteGone, emptied(1400, "a")},
 	{"another device changed it", notAsLeft, noteGone, changes(1050, "b", trace.Saved, none, redrafted)},
 

@@ -110,6 +110,10 @@ func (j *judge) soleWriters(a *trace.Audit) {
 		if c.Old.Path == "" && slices.ContainsFunc(j.atPath[c.New.Path], func(m *trace.Change) bool { return moves(m) && m.Start < c.Start }) {
 			exempt[file] = true
 		}
+		// A device that is catching up can save over a name that it has yet to hear of.
+		if c.Old.Path == "" && last[file] == nil && slices.ContainsFunc(j.atPath[c.New.Path], func(d *trace.Change) bool { return d.Node == "" }) {
+			exempt[file] = true
+		}
 		// Two programs on one device that edit one version at once get a conflict copy too.
 		raced := func(d *trace.Change) bool { return d != c && d.Old == c.Old && d.Overlaps(c.Start, c.End) }
 		if slices.ContainsFunc(j.undid[c.Old.Sum], raced) {
