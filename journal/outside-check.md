@@ -341,6 +341,9 @@ The check was wrong four times. It took the move of an emptied directory for a m
 waited for a second evicted device to rewrap (26014). And it let no file with one writing device have a conflict copy, though two clients there
 may edit one version at once. That last failed `TestPromisesHoldFromOutside` once; the record was not kept, so the cause is inferred from its message.
 
+Once, the check had to follow the product. `sync` now fails when a change that it waits for is given up, where it used to succeed. In seed 28013 a device's content was
+erased under load, and its `sync` said so. The audit now allows that one message once, in a round that lost a device. This relaxes the check, and has had no second reading.
+
 ## Five failures seen once
 
 Four of the five records were still on disk. Waiting for fresh seeds would not have done: of the five, only the first came again. What worked was to read the

@@ -37,7 +37,7 @@ func (r *run) audit() {
 		if r.rotten(m) {
 			r.verify(m) // Damage that nobody has read is found no other way.
 		}
-		m.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())
+		r.sync(m)
 	}
 	r.await("the members have rewrapped", func(s, _ trace.Status) bool { return s.StaleEnvelopes == 0 })
 	a.Rewrapped = r.now() - a.Start
@@ -53,6 +53,18 @@ func (r *run) audit() {
 	}
 	a.Plaintext, a.End = r.plaintext(), r.now()
 	r.trace.Audits = append(r.trace.Audits, a)
+}
+
+// sync has a member sync. If a device was lost with the only copy of a change, it may say
+// so first, and must then succeed. The judge decides whether that change could be lost.
+func (r *run) sync(m *machine) {
+	command := []string{"sync", "--wait", "all", "--timeout", proctest.Patience.String()}
+	result := m.Try(nil, command...)
+	if r.devicesLost() > 0 && strings.Contains(result.Stderr, "a change was lost before it was synced") {
+		m.Run(command...)
+	} else if result.Status != 0 {
+		r.t.Fatalf("%s fails to sync: %+v", m.Name, result)
+	}
 }
 
 func (r *run) await(what string, holds func(s, first trace.Status) bool) {

@@ -178,11 +178,8 @@ func (r *run) rot() {
 	r.noteLoss(m, trace.Loss{Span: r.since(start), Rot: true, What: fmt.Sprint(what)})
 }
 
-// giveUpLost does what the manual asks for a file whose every copy went with two
-// devices: it brings back an earlier version, or deletes it. That is not recorded, so
-// the judge takes the file for lost, and decides whether it could be.
-func (r *run) giveUpLost() {
-	const abandonWithin = 30 * time.Second // by the product itself, if it was never synced
+// devicesLost counts the devices that have lost their disks, lied or been evicted in this round.
+func (r *run) devicesLost() int {
 	lost := map[string]bool{}
 	for _, l := range r.trace.Losses {
 		if l.Round == r.round && !slices.Contains(r.trace.Hubs, l.Node) {
@@ -194,8 +191,16 @@ func (r *run) giveUpLost() {
 			lost[c.Node] = true
 		}
 	}
+	return len(lost)
+}
+
+// giveUpLost does what the manual asks for a file whose every copy went with two
+// devices: it brings back an earlier version, or deletes it. That is not recorded, so
+// the judge takes the file for lost, and decides whether it could be.
+func (r *run) giveUpLost() {
+	const abandonWithin = 30 * time.Second // by the product itself, if it was never synced
 	m := r.members[0]
-	if len(lost) < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
+	if r.devicesLost() < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
 		return
 	}
 	var entries []struct {
