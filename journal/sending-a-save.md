@@ -68,6 +68,8 @@ real clock that had only cost a core.
 What is left is a gap of a millisecond while the first block is read and cut, the peer's fsync, and the link's own timers.
 
 **Sessions on TCP.** When a machine is too busy to answer pings, a distant pair settles on TCP, and a review moves it 30 s later. The review's one ping could be lost, so it is now repeated.
+TCP cannot tell that a peer has vanished, so such a save waited for twice the peer's lag. In the lab's first seconds a few took 670 ms. The two whose logs we read had a TCP session each, and we infer a lag
+left over from setup. No more than 50 ms of it is now believed. A few tiny saves also took 390 and 670 ms then, which that does not explain.
 
 **Left alone.** A small save that follows a large one within its sending time waits for it, because a device's changes show in order. A path's first large save has a window of 256 KiB, small
 packets and repair shards, and takes 3 to 6 ms more.

@@ -17,6 +17,9 @@ const (
 	// The others' turn comes when the first acknowledges, or should have. A link
 	// that does not know its rate is taken to carry this many bytes a second.
 	hedgeRate = 8 << 20
+	// Such a link cannot say that it is silent either, and its lag may date from a
+	// busy moment, so no more than this is believed.
+	maxHedgeLag = 50 * time.Millisecond
 )
 
 // A measuredLink is a Link that knows how its packets fare.
@@ -61,7 +64,7 @@ func (p *peers) push(v *folder.Version, l lane.Lane) {
 		switch lead = nil; {
 		case len(flows[0].outbox.blocked) > 0:
 		case i == 0 && link == nil:
-			wait.until = now.Add(2*lag + time.Duration(size)*time.Second/hedgeRate)
+			wait.until = now.Add(2*min(lag, maxHedgeLag) + time.Duration(size)*time.Second/hedgeRate)
 		case i == 0:
 			wait = hedge{now.Add(lag + 2*link.Expect(int(size))), now.Add(link.Expect(0) * 6 / 5), []measuredLink{link}}
 		case link != nil && wait.quicker != nil:
