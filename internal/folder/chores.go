@@ -14,6 +14,9 @@ import (
 // is stored twice.
 type Duplicate struct{ Keep, Drop causal.Dot }
 
+// noted has the duplicates that the owner has yet to compare.
+type noted struct{ duplicates []Duplicate }
+
 // noteChores is called with a file's or a directory's new heads.
 func (t *Tree) noteChores(h heads) {
 	bodiless := h.bodies() == nil
@@ -185,13 +188,13 @@ func (t *Tree) needless(v *Version, h heads) bool {
 
 // TakeDuplicates returns the duplicates that have been noted, for the caller to
 // compare. It hands back with KeepDuplicates those that it cannot compare yet.
-func (t *naming) TakeDuplicates() (found []Duplicate) {
-	found, t.duplicates = t.duplicates, nil
+func (n *noted) TakeDuplicates() (found []Duplicate) {
+	found, n.duplicates = n.duplicates, nil
 	return found
 }
 
 // KeepDuplicates notes duplicates again.
-func (t *naming) KeepDuplicates(later []Duplicate) { t.duplicates = append(t.duplicates, later...) }
+func (n *noted) KeepDuplicates(later []Duplicate) { n.duplicates = append(n.duplicates, later...) }
 
 // Redundant reports whether nobody would see a change if drop were replaced, given
 // that its bytes are keep's.

@@ -24,10 +24,7 @@ type records struct {
 	rows  *table.Table
 	hooks Hooks
 	now   int64
-	// inVain is set if some version may wait though it hides nothing, and movesWait if a
-	// move may be among those that wait.
-	inVain, movesWait bool
-	crowd             int // MaxCrowd, but for tests
+	crowd int // MaxCrowd, but for tests
 	// lingering has the replaced versions that may be in rows which Settle has yet to
 	// change. miscounted is set once one has lost the Meta by which it was counted.
 	lingering  map[causal.Dot]bool
@@ -36,7 +33,12 @@ type records struct {
 
 // lineage knows what has replaced a version, by name or by a cut, and what keeping
 // it costs.
-type lineage struct{ records }
+type lineage struct {
+	records
+	// inVain is set if some version may wait though it hides nothing, and movesWait if a
+	// move may be among those that wait.
+	inVain, movesWait bool
+}
 
 // naming says what the folder shows under each name, and tells watchers when that
 // changes.
@@ -47,9 +49,9 @@ type naming struct {
 	root  *dir
 	twins int // names that two directories have in one parent
 
-	tally      tally
-	watchers   []*func(DirID, string)
-	duplicates []Duplicate
+	tally    tally
+	watchers []*func(DirID, string)
+	noted
 }
 
 // placing puts each directory in its parent, and breaks cycles.

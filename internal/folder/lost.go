@@ -20,7 +20,7 @@ func GiveUps(refs []causal.Ref) []Draft {
 }
 
 // GivesUp reports whether the version at a dot is a strike that gives others up.
-func (t *records) GivesUp(d causal.Dot) bool {
+func (t *lineage) GivesUp(d causal.Dot) bool {
 	if !t.Strikes.Has(d) {
 		return false
 	}
@@ -32,7 +32,7 @@ func (t *records) GivesUp(d causal.Dot) bool {
 const maxReplacers = 8
 
 // noteReplacer is called when by replaces a version that has been replaced before.
-func (t *records) noteReplacer(old *Version, by causal.Dot) {
+func (t *lineage) noteReplacer(old *Version, by causal.Dot) {
 	if by != old.by.Dot && len(old.alsoBy) < maxReplacers && !slices.Contains(old.alsoBy, by) {
 		old.alsoBy = append(old.alsoBy, by)
 		t.Update(old)
@@ -172,12 +172,12 @@ func (t *placing) Reinstatement(v *Version) Draft {
 
 // BehindGiveUps returns the give-ups and all that they replace, directly or not. A device
 // needs those headers to find what it must save again.
-func (t *records) BehindGiveUps() causal.Set {
+func (t *lineage) BehindGiveUps() causal.Set {
 	return t.ancestors(slices.Collect(t.Each(t.GiveUps))...).Union(t.GiveUps)
 }
 
 // ancestors returns all that some versions replace, directly or not, as far as the tree has it.
-func (t *records) ancestors(work ...*Version) (dots causal.Set) {
+func (t *lineage) ancestors(work ...*Version) (dots causal.Set) {
 	for ; len(work) > 0; work = work[1:] {
 		for _, ref := range work[0].Replaces {
 			if old := t.Named(ref); old != nil && !dots.Has(ref.Dot) {

@@ -13,7 +13,7 @@ import (
 
 // Hides reports whether v would take the place of other content, that is shown
 // and for which here is true. Such a version should wait for its own.
-func (t *records) Hides(v *Version, here func(causal.Dot) bool) bool {
+func (t *lineage) Hides(v *Version, here func(causal.Dot) bool) bool {
 	differs := func(old *Version) bool {
 		return t.Shown.Has(old.Dot) && old.Kind == File && old.Content != v.Content && here(old.Dot)
 	}
@@ -30,7 +30,7 @@ func (t *records) Hides(v *Version, here func(causal.Dot) bool) bool {
 
 // followsWaitingEdit reports whether v renames bytes that wait to take the place of
 // others. Those others must not show under the new name.
-func (t *records) followsWaitingEdit(v *Version) bool {
+func (t *lineage) followsWaitingEdit(v *Version) bool {
 	return slices.ContainsFunc(v.Needs, func(d causal.Dot) bool {
 		if !t.Waiting.Has(d) {
 			return false
@@ -41,13 +41,13 @@ func (t *records) followsWaitingEdit(v *Version) bool {
 }
 
 // hadWaited reports whether the version at a dot is stored as one that hides others.
-func (t *records) hadWaited(d causal.Dot) bool {
+func (t *lineage) hadWaited(d causal.Dot) bool {
 	v := t.Get(d)
 	return v != nil && v.hiding
 }
 
 // MayWaitInVain reports whether EndVainWaits may have something to do.
-func (t *records) MayWaitInVain() bool { return t.inVain }
+func (t *lineage) MayWaitInVain() bool { return t.inVain }
 
 // EndVainWaits gives effect to the waiting versions that no longer hide anything, but for
 // those by self: a crash has torn them, and they were never saved.

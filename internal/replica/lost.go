@@ -268,14 +268,18 @@ func (l *losses) recover() error {
 // since what has replaced it may be lost.
 func (l *losses) mayFallBackTo(v *folder.Version) bool {
 	r, a := l.r, &l.r.archive
-	if len(a.unproven)+len(a.tree.GiveUps) == 0 || !r.committer.has(v.Dot) {
+	if !r.committer.has(v.Dot) {
 		return false
 	}
 	for range step {
 		d := v.ReplacedBy()
-		if a.unproven.Has(d) || a.tree.GiveUps.Has(d) {
+		if a.tree.GiveUps.Has(d) || a.unproven.Has(d) {
 			return true
-		} else if v = a.tree.Get(d); v == nil || r.committer.has(d) {
+		} else if r.committer.has(d) {
+			return false
+		} else if a.live(d) {
+			return len(r.book.Holders(d)) == 0 // A peer may think it unproven.
+		} else if v = a.tree.Get(d); v == nil {
 			return false
 		}
 	}

@@ -25,7 +25,7 @@ func (p *process) checkReceipts() {
 			}
 		}
 		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
-		if lost := s.receipt.Err() != nil; lost && !s.absent && !p.rotten {
+		if lost := s.receipt.Err() != nil; lost && !s.bare && !p.rotten {
 			w.fail(Durable, "%v was called lost on a sound disk", s)
 		} else if !ok {
 			return lost
@@ -62,7 +62,7 @@ func (p *process) sync(level replica.Level) {
 func (p *process) checkBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b barrier) bool {
 		_, ok := p.replica.Reached(b.receipt, b.level)
-		if lost := b.receipt.Err() != nil; lost && !p.rotten && !p.erased && !slices.ContainsFunc(p.w.ledger.saves, func(s *save) bool { return s.absent }) {
+		if lost := b.receipt.Err() != nil; lost && !p.rotten && !p.erased && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) {
 			p.w.fail(Durable, "%v's sync said that a change was lost, on a sound disk", p.device)
 		} else if !ok {
 			return lost
@@ -79,6 +79,12 @@ func (p *process) checkBarriers() {
 		}
 		return true
 	})
+}
+
+// mayHaveLost reports whether s is a save of this device's that reused content which was
+// not here, or that an earlier run never got to the disk.
+func (p *process) mayHaveLost(s *save) bool {
+	return s.by == p.device && (s.bare || s.proc != p && !s.saved)
 }
 
 // holder returns the device with an id, unless it has been lost since a save.

@@ -50,6 +50,8 @@ type save struct {
 	moved causal.Dot
 	// absent is set if that version's content was not on the device.
 	absent bool
+	// bare is set if that is so of any version that it wrote.
+	bare bool
 
 	by      *device
 	proc    *process
@@ -86,7 +88,7 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 	s.proc = p
 	s.last = receipt.Versions[len(receipt.Versions)-1].Header
 	for _, v := range receipt.Versions {
-		if s.text != nil && l.texts[v.Content.Sum] == s.text {
+		if s.bare = s.bare || s.absent || !p.replica.Has(v); s.text != nil && l.texts[v.Content.Sum] == s.text {
 			s.edit = v.Dot
 		}
 	}
@@ -142,9 +144,11 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 			}
 		}
 	}
-	// Repairs may bring back a replaced version only if a synced one has been lost.
+	// Repairs may bring back a replaced version only if a synced one has been lost, or
+	// if another save over it has been given up.
 	nothingLost := !w.ledger.theft && !slices.ContainsFunc(w.devices, func(d *device) bool { return d.rotten }) &&
 		!slices.ContainsFunc(w.ledger.saves, func(s *save) bool { return s.holders != nil && !w.owed(s, survivors) })
+	fallenBack := w.watch.twin.underGiveUps()
 	if nothingLost {
 		w.counts["schedule with nothing lost"]++
 	}
@@ -159,7 +163,8 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
 		}
 		for _, old := range s.replaces {
-			if nothingLost && s.holders != nil && old.Dot != s.moved && slices.ContainsFunc(final, func(e folder.Entry) bool { return repeats(e.Version, old.ID) }) {
+			if nothingLost && s.holders != nil && old.Dot != s.moved && !fallenBack.Has(old.Dot) &&
+				slices.ContainsFunc(final, func(e folder.Entry) bool { return repeats(e.Version, old.ID) }) {
 				return problemf(Same, "%v replaced %.6s, which has been written again", s, old.ID)
 			}
 			if i := slices.IndexFunc(final, func(e folder.Entry) bool { return e.Dot == old.Dot }); i >= 0 && old.Dot != s.moved {

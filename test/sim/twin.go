@@ -42,6 +42,23 @@ func (t twin) forgetTorn(d *device) {
 	}
 }
 
+// underGiveUps returns all that has been given up, and what those versions replaced.
+func (t twin) underGiveUps() (dots causal.Set) {
+	var work []causal.Ref
+	for _, h := range t {
+		if h.GivesUp {
+			work = append(work, h.Replaces...)
+		}
+	}
+	for ; len(work) > 0; work = work[1:] {
+		if d := work[0].Dot; !dots.Has(d) {
+			dots.Add(d)
+			work = append(work, t[d].Replaces...)
+		}
+	}
+	return dots
+}
+
 // reached reports whether d has had the version since it last lost its disk or its
 // membership, or has its envelope from before.
 func (h twinHeader) reached(d *device) (found bool) {
