@@ -71,6 +71,13 @@ What is left is a gap of a millisecond while the first block is read and cut, th
 TCP cannot tell that a peer has vanished, so such a save waited for twice the peer's lag. In the lab's first seconds a few took 670 ms. The two whose logs we read had a TCP session each, and we infer a lag
 left over from setup. No more than 50 ms of it is now believed. A few tiny saves also took 390 and 670 ms then, which that does not explain.
 
+**None of this showed in `office-day` itself.** On idle machines of 8 cores, three seeds gave 1.35, 1.27 and 1.30 times the floor (c5f0fd4). The build before these changes (b45ddb7) then gave 1.26, 1.51 and 1.27
+on the same machines. In each pair the worse run was the one whose generator was later, at 3.6 to 5.6 ms against 1.7 to 3.1 at p99, so the machine's noise is larger than the gain. *Readable* p99 was 158 to 162 ms against 142 to 163,
+so copies that take turns may have cost it 15 ms.
+
+The sum for a save at the p99, 430 kB with a floor of 54.4 ms, is 2.2 ms of padding and headers, and the 5 ms that even the median save is over its floor: the two devices, the read before it, and the lab's timers.
+That is 1.13. Each further 0.14% of saves that stall for any reason adds a millisecond, so the rest is about 1% of all saves. We have traced those only on a busy machine, where most coincided with its stalls.
+
 **Left alone.** A small save that follows a large one within its sending time waits for it, because a device's changes show in order. A path's first large save has a window of 256 KiB, small
 packets and repair shards, and takes 3 to 6 ms more.
 

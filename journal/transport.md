@@ -116,6 +116,9 @@ The second is a transfer at 100 Mbit/s and 30 ms. Its last column is the first b
 
 We had put the transfer's lower share down to the load. It was [the receiver's window of requests](path-model.md#what-went-wrong).
 
+Three later runs (e5befd9) shared three cores of that machine among several rows. Six figures that are met when idle were missed: 1 MiB at 150 ms took 332 to 340 ms three times, and at 10 ms with loss 56 and 62.
+600 kB with loss once took 1,589 ms, as TCP would; we believe that its session began on TCP, but did not keep the log. Beside a download behind 15 ms of buffer, one run of four took 63%.
+
 ## What stops it
 
 - **The floor has no headers in it.** Padding adds 2%, and QUIC, UDP and IP 4%. A transfer cannot pass 96% of the link.
