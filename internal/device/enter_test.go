@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"lockbox/internal/circle"
@@ -17,11 +18,11 @@ var errCrash = errors.New("crashed")
 // crashing is a disk on which the process dies after so many changes of names.
 type crashing struct {
 	disk.FS
-	left int
+	left atomic.Int64
 }
 
 func (c *crashing) step(do func() error) error {
-	if c.left--; c.left < 0 {
+	if c.left.Add(-1) < 0 {
 		return errCrash
 	}
 	return do()
@@ -41,7 +42,9 @@ func (n *node) untilItSurvives(command func(Config) error) {
 	n.t.Helper()
 	for steps := 0; ; steps++ {
 		cfg := n.cfg
-		cfg.Disk = &crashing{disk.Dir(cfg.Home), steps}
+		dying := &crashing{FS: disk.Dir(cfg.Home)}
+		dying.left.Store(int64(steps))
+		cfg.Disk = dying
 		if err := command(cfg); !errors.Is(err, errCrash) {
 			n.check(err)
 			if steps < 4 {
