@@ -40,8 +40,10 @@ was dismissed as too unlikely shortly before it happened. Repeating them found e
 | `TestSmoke`, `TestSmokeInShards` | 2 of 24 on two crowded cores | A leave took over seven seconds, so the rejoin found a member and did nothing. | The lab. A rejoin waits for the leave. |
 | `TestSmoke/mount` | once | Another device's edit came between opening a file for writing and removing it. The mount spares that edit, and makes no version. | The lab. It starts again, if the file has changed. |
 | `TestPromisesHoldFromOutside` | once | Probably two clients of one device saving over one version, which makes a conflict copy. The record was not kept. | The judge |
-| `TestASmallSwarmSeesEveryEviction` | 1 of 5 whole runs | Its script goes by the clock. Half the devices were not yet connected when it began, an eviction was refused, and the run ended ten seconds after the blackout. | The test. The admin repeats a refused eviction, and the run ends when all are back. Six copies at once then passed on one core. |
+| `TestASmallSwarmSeesEveryEviction` | 1 of 6 whole runs | Its script goes by the clock. Half the devices were not yet connected when it began, an eviction was refused, and the run ended ten seconds after the blackout. | The test. The admin repeats a refused eviction, and the run ends when all are back. Six copies at once then passed on one core. |
 | `TestSmoke/processes` | 1 of 12 on starved cores | A device that had just rejoined saved a file that it had yet to hear of, and the judge took it for the only writer. | The judge |
+| `TestAnOfflineAllowance` | once | It asked for the status at the instant that the device unlocked, which ends the calls under way. | The test. It waits as the tests of locking do. |
+| `TestIgnoredFilesGetNewKeysWithTheDevice` | once | A data race on the counter of the test's own failing disk. | The test |
 
 **Not cured.** The smoke workload goes by the clock too, and allows no failed operation. On starved cores, in 1 run of 12, a restored device could
 not read three files whose only other holder in reach is emptied five seconds later. That is a right answer if the reads came that late, which was not

@@ -56,15 +56,19 @@ func refuses(t *testing.T, n *node, say string, args ...string) {
 	}
 }
 
-// awaitLocked allows for the calls that a lock cuts short.
-func awaitLocked(w *proctest.World, n *node) {
-	w.Eventually(n.Name+" is locked", func() error {
+// awaitAcrossLock is Await that allows for the calls that locking or unlocking cuts short.
+func awaitAcrossLock(w *proctest.World, n *node, description string, holds func(api.Status) bool) {
+	w.Eventually(n.Name+" "+description, func() error {
 		s, err := n.Machine.Status()
-		if err == nil && s.State != api.StateLocked {
-			err = errors.New(s.State)
+		if err == nil && !holds(s) {
+			err = fmt.Errorf("its status is %+v", s)
 		}
 		return err
 	})
+}
+
+func awaitLocked(w *proctest.World, n *node) {
+	awaitAcrossLock(w, n, "is locked", func(s api.Status) bool { return s.State == api.StateLocked })
 }
 
 // secrets returns by name all that must not outlast a lock in a home's processes.

@@ -192,5 +192,5 @@ func (o *office) ownerGetsIn() {
 	}
 	o.laptop.Join(o.desktop)
 	o.laptop.Up()
-	o.laptop.Await("is under the policy again", func(s api.Status) bool { return s.State == "member" && s.Unlock == "hub" })
+	awaitAcrossLock(o.World, o.laptop, "is under the policy again", func(s api.Status) bool { return s.State == "member" && s.Unlock == "hub" })
 }

@@ -190,7 +190,7 @@ func TestAnOfflineAllowance(t *testing.T) {
 	o.laptop.Up()
 	awaitLocked(o.World, o.laptop)
 	o.start(o.Hubs...)
-	o.laptop.Await("unlocks", func(s api.Status) bool { return s.State == "member" })
+	awaitAcrossLock(o.World, o.laptop, "unlocks", func(s api.Status) bool { return s.State == "member" })
 	o.laptop.Run("lock")
 	o.awaitLock(admin.Locked)
 }
