@@ -102,4 +102,17 @@ joins again, and meets only a stale member, can bring back an old version as a c
 |---|---|---|
 | 3cd7860, the old model | 1,053,351 | 57 |
 | The new rule, with four of the simulator's excuses narrowed | 256,000 | 2: the late victim, and the check's fault after a failed fsync |
-| With the reading's fixes | 287,921 | 0 |
+| With the first reading's fixes | 287,921 | 0 |
+| c5f0fd4, with two more readings' fixes and two new checks | 321,473 | 7: an expired version that was needed, and six that the new checks refused wrongly |
+| e5e5b65 | 1,011,781 | 16 |
+
+None of the 16 lost a file. Their causes, model-labelled:
+
+| Seeds | Cause | |
+|---|---|---|
+| 52209799, 55217014 | Nothing woke the giving up once a patch stopped holding it off. | fixed |
+| 52514333, 52910636 | A chain that damage had cut back was not pulled again while the link lasted, so a deletion stayed unsynced. | fixed |
+| 51303873, 53103274, 53401501, 51209682, 53506883 | A change with no content was called lost, because a later save over it was. | fixed |
+| 50912876, 53102735, 53301923 | A lost carrier fell back on another file's history, as a needless conflict copy. | fixed |
+| 50614347, 54505038, 50714197 | The check refused a true "lost" from an emptied device, and a rename that a thief had deleted. | the check |
+| 50613592 | A device refilled from one that had lost a synced edit's content and so had it waiting. It served the version before, as its source did. | open |

@@ -115,12 +115,12 @@ func (t *placing) Fallback(v *Version, usable func(*Version) bool) (found []*Ver
 }
 
 // lastInHistory stands in for the versions that v replaces, when it is a carrier or a
-// checkpoint has forgotten some of them. It returns nothing if the file lives on beside v.
+// checkpoint has forgotten some of them. It returns nothing if v's file or name has other content.
 func (t *placing) lastInHistory(v *Version, l *loss) []*Version {
 	useful := func(old *Version) bool {
 		return old.Dot != v.Dot && old.Kind.hasBody() && old.Role == Edit && l.usable(old)
 	}
-	if slices.ContainsFunc(t.headsOf(v.File), useful) {
+	if slices.ContainsFunc(slices.Concat(t.headsOf(v.File), t.claimed(t.claims(key(nameRows, v.Parent[:], v.Name)))), useful) {
 		return nil
 	}
 	past := slices.Concat(t.pastOf(v.object()), t.pastAt(t.dir(v.Parent).self[:], v.Name))

@@ -400,5 +400,10 @@ func (a *archive) retract(to causal.Tip) {
 	for _, p := range r.book.Peers {
 		a.distrust(p, causal.Set{{Chain: to.Chain}})
 	}
+	for f := range r.peers.flows() {
+		if f.reported() { // The peer may still have what has been cut off here.
+			f.lead = f.lead.Union(lost.Intersect(f.report.Headers))
+		}
+	}
 	r.mender.soon()
 }

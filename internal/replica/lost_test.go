@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/causal"
 	"lockbox/internal/circle"
 	"lockbox/internal/content"
 	"lockbox/internal/disk"
@@ -341,4 +342,18 @@ func TestGivenUpSaveReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
 			w.wantEverywhere(n, large)
 		})
 	}
+}
+
+func TestChainThatIsCutBackIsPulledAgain(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, b := n[0], n[1]
+	first := a.write("f0").Versions[0]
+	last := a.write("g0", "h0").Versions[0]
+	w.run(time.Second)
+	b.mu.Do(func() { b.archive.retract(causal.Tip{Dot: first.Dot, Tag: first.ID.Tag()}) })
+	w.run(time.Minute)
+	if !b.archive.log.Frontier.Has(last.Dot) {
+		t.Error("the headers are not asked for while the link lasts")
+	}
+	w.wantEverywhere(n, "f0", "g0", "h0")
 }

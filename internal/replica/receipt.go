@@ -182,9 +182,14 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		})
 	}
 	var others []causal.Dot // that have replaced the followed ones too
-	for bare := t.bare.Has(d); ; {
+	for first, bare := d, t.bare.Has(d); ; {
 		if len(followed) > 0 && r.archive.tree.GivesUp(d) {
-			if len(others) == 0 {
+			if len(others) == 0 && t.bare.Has(first) && r.archive.tree.Stubs.Has(first) && followed.Len() > 1 {
+				// It had no content to lose, and only a later save over it has been given up.
+				knowers := r.book.Knowers(first)
+				d = first
+				return knowers, enough(knowers, true)
+			} else if len(others) == 0 {
 				t.lost = len(r.archive.tree.GiveUps.Minus(r.losses.recovered)) == 0
 				return nil, false
 			}

@@ -215,6 +215,9 @@ func (s *Session) hear(h *protocol.Hello) error {
 		s.rebuttal, s.told = rebuttal, [2]circle.Epoch{}
 		s.sayHello()
 	}
+	if s.patching() && !h.Patching {
+		r.mender.later()
+	}
 	news := s.theirs == nil || s.theirs.Epoch != h.Epoch
 	if s.theirs = h; news && h.Epoch != r.log.Epoch() {
 		s.sayHello()

@@ -291,6 +291,7 @@ func (w *wants) recount() {
 
 // retryUnfit is called when the disk has more room than it had.
 func (w *wants) retryUnfit() {
+	w.r.mender.later() // A save that lacked room may prove to be lost.
 	w.current, w.unfit, w.r.space.unfitSize = w.current.Union(w.unfit), nil, 0
 	w.poke()
 }

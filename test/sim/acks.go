@@ -62,7 +62,7 @@ func (p *process) sync(level replica.Level) {
 func (p *process) checkBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b barrier) bool {
 		_, ok := p.replica.Reached(b.receipt, b.level)
-		if lost := b.receipt.Err() != nil; lost && !p.rotten && !p.erased && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) {
+		if lost := b.receipt.Err() != nil; lost && !p.rotten && p.lostAt == 0 && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) {
 			p.w.fail(Durable, "%v's sync said that a change was lost, on a sound disk", p.device)
 		} else if !ok {
 			return lost

@@ -169,7 +169,7 @@ func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem 
 			}
 			if i := slices.IndexFunc(final, func(e folder.Entry) bool { return e.Dot == old.Dot }); i >= 0 && old.Dot != s.moved {
 				return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, final[i].Path)
-			} else if i >= 0 && old.Path != s.path && final[i].Path == old.Path && !w.movedAgain(s) {
+			} else if i >= 0 && old.Path != s.path && final[i].Path == old.Path && !s.text.deleted && !w.movedAgain(s) {
 				return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 			}
 		}
