@@ -113,6 +113,7 @@ None of the 16 lost a file. Their causes, model-labelled:
 | 52209799, 55217014 | Nothing woke the giving up once a patch stopped holding it off. | fixed |
 | 52514333, 52910636 | A chain that damage had cut back was not pulled again while the link lasted, so a deletion stayed unsynced. | fixed |
 | 51303873, 53103274, 53401501, 51209682, 53506883 | A change with no content was called lost, because a later save over it was. | fixed |
-| 50912876, 53102735, 53301923 | A lost carrier fell back on another file's history, as a needless conflict copy. | fixed |
+| 50912876, 53102735 | A lost carrier fell back on another file's history, as a needless conflict copy. | fixed |
 | 50614347, 54505038, 50714197 | The check refused a true "lost" from an emptied device, and a rename that a thief had deleted. | the check |
+| 53301923 | A give-up made a needless conflict copy of a version that a rejoined device had carried in. | not traced; the seed has moved |
 | 50613592 | A device refilled from one that had lost a synced edit's content and so had it waiting. It served the version before, as its source did. | open |
