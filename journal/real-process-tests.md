@@ -48,3 +48,9 @@ was dismissed as too unlikely shortly before it happened. Repeating them found e
 **Not cured.** The smoke workload goes by the clock too, and allows no failed operation. On starved cores, in 1 run of 12, a restored device could
 not read three files whose only other holder in reach is emptied five seconds later. That is a right answer if the reads came that late, which was not
 confirmed. The workload's limits are unchanged, and the test runs it at a higher priority than other tests, which needs root.
+
+`TestACacheKeepsWhatWasLastRead` failed once in about fifty runs: a file that had just been read never became local. The likely cause is a read of a
+file that has been dropped but not yet collected. It asks no peer for anything, and only a read that has asked makes the device look at the file again
+(`leases.remove`). That is neither confirmed nor fixed.
+
+**Two cores.** `test/run` passes on two cores in 18 minutes. It uses 30 minutes of processor time, so waiting less would not bring it under ten.
