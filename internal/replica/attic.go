@@ -107,7 +107,10 @@ func (t *attic) copy(old *oldFolder) error {
 				return err
 			}
 		} else if old.circle == r.cfg.Circle && t.knows(s.Body) {
-			continue
+			// A name that the circle has never heard of comes back too, beside the one that it has.
+			if move := s.Version; move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !unlocked(r, func() bool { return whole(s.Body) }) {
+				continue
+			}
 		}
 		if !patch && !unlocked(r, func() bool { return whole(s.Body) }) {
 			if !old.marks.Has(s.Body.Dot) {

@@ -248,3 +248,19 @@ func TestEditOfAnAbsentFileIsNotGivenUpWhileItsAuthorCannotReachTheRest(t *testi
 		t.Fatalf("the edit is gone: %v", err)
 	}
 }
+
+func TestRenameByAnEvictedDeviceReturnsWithIt(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, b := n[0], n[1]
+	b.write("t0", "u0")
+	b.move("u", "v")
+	w.run(time.Second)
+	w.isolate(b)
+	b.move("t", "f")
+	w.run(time.Second)
+	a.move("v", "w")
+	a.evict(b)
+	b.joinAgain(a)
+	w.wantEverywhere(n, "t0", "t0", "u0")
+	a.wantFile("f", []byte("t0"))
+}
