@@ -46,7 +46,9 @@ saw, and the strikes were already written in steps.
 `restore` of a tree and `restore --device` still plan in one hold, which for a million files is some 20 and 30 s. They cannot simply pause, since the history that they have chosen could expire meanwhile.
 
 With 5 ms added to each fsync, a start took 8.5 s where it otherwise took 0.5. It syncs every segment, in case a killed run or a restored backup has left one in the page cache, and did so one after another.
-Trusting the mark of a clean stop would have missed the backup. It now syncs sixteen side by side.
+Trusting the mark of a clean stop would have missed the backup. It now syncs sixteen side by side, and takes 1.3 s.
+
+The longest wait left is a new device's, once the tree has been removed and restored: on two cores it took 207 and 281 s at 71ac591, and 380 and 332 s at e0b7821, on a busy machine. That was not profiled.
 
 ## Five years
 

@@ -93,3 +93,13 @@ for a second after it has made or received a save.
 
 During an eviction half is the disk. A device that hears of one writes its log twice, with four fsyncs in turn, and sends nothing until both ends have it. The row has under a hundred saves, so its
 p99 is the save that met that stall. Shortening it would mean sending before the eviction is on disk. During a transfer, two devices fill one disk's queue.
+
+## On a crowded host
+
+One series of the comparison, at e0b7821, met a host whose other tenants kept the virtual machine's processors waiting for 4 to 295 s in each run, against under 1 s in the published one.
+The release's first run was cut short. In seconds:
+
+| | Lockbox | Release | Baseline | Syncthing |
+|---|---|---|---|---|
+| Small files | 1.53, 1.35, 1.14 | 0.80, 1.06 | 2.88, 1.25, 1.31 | 20.4, 21.1, 21.5 |
+| Mixed files | 6.25, 5.05, 5.61 | 4.30, 4.14 | 22.4, 8.19, 4.40 | 22.8, 21.3, 15.7 |
