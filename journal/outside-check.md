@@ -342,7 +342,7 @@ waited for a second evicted device to rewrap (26014). And it let no file with on
 may edit one version at once. That last failed `TestPromisesHoldFromOutside` once; the record was not kept, so the cause is inferred from its message.
 
 Once, the check had to follow the product. `sync` now fails when a change that it waits for is given up, where it used to succeed. In seed 28013 a device's content was
-erased under load, and its `sync` said so. The audit now allows that one message once, in a round that lost a device. This relaxes the check, and has had no second reading.
+erased under load, and its `sync` said so. The audit now allows that one message once, in a round that lost a device. This relaxes the check. Its second reader wrote that change to `sync`.
 
 ## Five failures seen once
 
@@ -380,10 +380,39 @@ The first guess for 10301 was that an editor had outlived a power cut. That run 
 | Sharing a link with CUBIC | Looser, in the commit that changed the controller: 25 to 60% became up to 75% behind a small buffer, and as little as 10% on a fast link. Those were the product's limits. The upper one has since come back to 60%, but for one path with 70%. |
 | The lab's wait for content | Sound. It only delays the end, and the same judge follows. |
 | `wantLost` | It let erased content be called damaged, where the release said `catching-up`. The product has since gone back to that, and the five tests of erased content demand it again. |
-| `test/foldersim`, while an edit waits for its content | Looser. No call is compared with the model while any version waits, even one of another file. |
+| `test/foldersim`, while an edit waits for its content | It was looser, as no call was compared with the model while any version waited. Now only a call during which one stops waiting is left out. |
+| The simulator: a version that returns beside a give-up | Looser. It excuses every ancestor of a version that was given up, even if it takes the file's name, as in fault 8. The promises allow only a conflict copy. |
+| The simulator: `sync` says that a change was lost | Sound for reused content and torn saves. It is wide in allowing that for good on a device that has once lost its disk. |
+| The judge: a save over a file from before the run | Sound. It does not require that the device was catching up, but another rule judges a wrong "no such file". |
+| `TestASmallSwarmSeesEveryEviction` | The same results are asserted. It allows two minutes where it allowed ten seconds, and repeats a refused eviction, so it no longer notices either. |
+| A link onto the same bytes in the folder's random test; the waits across an unlock | Sound. |
 | `TestZeroDaysKeepsNoHistory`, `TestUndoFailsUnlessItIsDone`, `Pause` | Stricter. |
 | `TestStaleWriter` on TCP alone; fake clocks on one processor under the race detector | As strict in what they assert. The second tries fewer interleavings. |
 | The lab's rejoin after a leave, and its repeated deletion | Sound. A deletion is repeated only if the file has changed. |
 
 **Parsers.** Coverage of all fuzz targets showed which new parsers none reached. Six targets were added: the API's tags and bodies, a hub's contacts, the saved reports
 of copies, format 1's marks, and the rules for ignoring. About 25 s of each found nothing. The mount's drafts and the note of an undo are authenticated before they are parsed, and have none.
+
+## The last runs of format 2
+
+All were on fresh seeds, and none was run again. The first row spans the day's fixes, to both the product and the check.
+
+| Code | Runs | Failed | Changes | Reads | Outages | Disks lost | Membership changes |
+|---|---|---|---|---|---|---|---|
+| b45ddb7 to c48e5e7, in every mode, 40 of them with a liar | 171 | 13 | 353,142 | 2,861,692 | 14,504 | 966 | 1,548 |
+| 84d7b62, seeds 40001 to 40016 | 16 | 1 | 37,077 | 259,929 | 1,407 | 97 | 155 |
+
+Of the sixteen, three had `--liar`, five `--caches`, five `--disks`, five `--loss`, three `--from` and three `--locks`. Their homes were in memory, for the reason in the third row below. A power cut there
+still drops what ext4 had not written to its image. The scripts for the 47 known faults of the first release also pass on 84d7b62.
+
+Six of the fourteen failures are described above. These are the rest:
+
+| Seed | Whose | What happened | State |
+|---|---|---|---|
+| 34008 | The product's | A device that had yet to hear of its eviction saved by rename. The temporary file reached the others and the rename did not. After it rejoined, the bytes were there only under the temporary name. | Fixed by 84d7b62. |
+| 29036 | The product's, it seems | Appends through the mount were refused on a full disk. The log then says that the closed file could not be saved. Once there was room, the old bytes showed under the name on another device, and the newer edits as a conflict copy. Nothing was lost. That a refused write leaves the file to be saved is inferred: in one direct try the write was accepted. | **Open.** |
+| 29034, 28028, 34014, 28031 | The machine's | `verify` found and repaired a few versions after a sync. The machine's disk had fallen to 6.4 GB free, and under 8 GB no history is fetched. A file that is erased and then replaced stays damaged until it is. A direct try gave 2 such versions on a crowded disk, and none on a roomy one. The last of the four followed a rollback, and is put down to this by its time and kind. | The check needs 8 GB free, or half of the disk. |
+| 34007 | The check's | A liar and a lost disk took both copies of some conflict copies. Ordinary files then stood under their names. The audit restores such files by name, and its length shows that it got that far. | **Open:** it should delete a lost conflict copy. |
+| 40001 | The check's | Both holders of a file lost their content together, which is allowed to lose it. One of them then renamed the listed file. The judge held that the new name had to last. | **Open:** a move should bind only while its content does. The record still fails. |
+
+Apart from that name in 34008, and the files that the broken root hid, no run lost a write that was owed. None left a wrap for an evicted key, or ended with logs that differed. A seed does not fix the timing, and the product changed until minutes before the last sixteen, so they are weak evidence alone.
