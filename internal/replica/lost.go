@@ -227,6 +227,10 @@ func (l *losses) reinstate(versions []*folder.Version) (drafts []folder.Draft) {
 	return drafts
 }
 
+// begin is called after a replay. That brings up old give-ups, which were seen to before
+// their checkpoint.
+func (l *losses) begin() { l.recovered = l.r.archive.tree.GiveUps.Intersect(l.r.archive.log.Covered()) }
+
 // recover saves again what this device has and the author of a give-up had not: an
 // earlier version, or the very one, if this device was out of the circle just then. A
 // give-up is seen to until every member has its header, so that each gets its turn
@@ -240,8 +244,7 @@ func (l *losses) recover() error {
 		return nil
 	}
 	for d := range tree.GiveUps.Minus(l.recovered).All() {
-		// A replay brings up old ones, which were seen to before their checkpoint.
-		if strike := tree.Get(d); strike != nil && !r.archive.log.Covered().Has(d) {
+		if strike := tree.Get(d); strike != nil {
 			found := slices.DeleteFunc(tree.Fallback(strike, l.usable), func(v *folder.Version) bool { return !l.here(v) })
 			if err := r.mender.write(l.reinstate(found)); err != nil {
 				return err

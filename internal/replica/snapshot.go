@@ -258,6 +258,7 @@ func (s *snapshots) finishLoad() {
 	r.committer = committer{r: r}
 	r.wants.damaged.RemoveAll(r.book.Content) // A snapshot may have come between a repair and its commit.
 	r.author.begin()
+	r.losses.begin()
 	r.cache.begin()
 	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content).Minus(r.cache.parked))
 	for v := range a.tree.Each(slices.Clone(a.tree.Waiting)) {

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,8 +43,7 @@ type node struct {
 	inOrder bool // how it saves
 	stalled bool // it does no jobs
 
-	waking sync.Mutex
-	due    [JobCount]bool
+	due    [JobCount]atomic.Bool
 	again  [JobCount]time.Time
 	events map[EventKind]int
 }
@@ -98,9 +98,7 @@ func (w *world) newNode() *node {
 		Disk: disk.Dir(n.home), Sign: newKey(), KEM: []hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())},
 		Now: func() time.Time { return w.now }, Rand: rand.Reader,
 		Wake: func(job Job) {
-			n.waking.Lock()
-			defer n.waking.Unlock()
-			n.due[job] = true
+			n.due[job].Store(true)
 		},
 		Tap: func(e Event) { n.events[e.Kind]++ },
 	}
@@ -174,8 +172,8 @@ func (w *world) step() (busy bool) {
 	}
 	for _, n := range w.nodes {
 		for job := range JobCount {
-			if !n.stalled && (job != Mend || !w.unmended) && (n.due[job] || !n.again[job].IsZero() && !w.now.Before(n.again[job])) {
-				n.due[job], busy = false, true
+			if !n.stalled && (job != Mend || !w.unmended) && (n.due[job].Swap(false) || !n.again[job].IsZero() && !w.now.Before(n.again[job])) {
+				busy = true
 				n.again[job] = n.Do(job)
 			}
 		}
