@@ -104,7 +104,8 @@ joins again, and meets only a stale member, can bring back an old version as a c
 | The new rule, with four of the simulator's excuses narrowed | 256,000 | 2: the late victim, and the check's fault after a failed fsync |
 | With the first reading's fixes | 287,921 | 0 |
 | c5f0fd4, with two more readings' fixes and two new checks | 321,473 | 7: an expired version that was needed, and six that the new checks refused wrongly |
-| e5e5b65 | 1,011,781 | 16 |
+| e5e5b65 | 1,011,781 | 16, below |
+| 84d7b62, with their fixes | 376,169 | 1: a given-up save did not return, because its give-up came under a checkpoint. That is fixed since. |
 
 None of the 16 lost a file. Their causes, model-labelled:
 

@@ -51,6 +51,12 @@ confirmed. The workload's limits are unchanged, and the test runs it at a higher
 
 `TestACacheKeepsWhatWasLastRead` failed once in about fifty runs: a file that had just been read never became local. The likely cause is a read of a
 file that has been dropped but not yet collected. It asks no peer for anything, and only a read that has asked makes the device look at the file again
-(`leases.remove`). That is neither confirmed nor fixed.
+(`leases.remove`). That guess is not confirmed, and [a full disk](#the-disk-under-the-tests) explains the run better.
 
 **Two cores.** `test/run` passes on two cores in 18 minutes. It uses 30 minutes of processor time, so waiting less would not bring it under ten.
+
+## The disk under the tests
+
+Two failures that nothing could repeat fell in the same ten minutes: a cache that kept nothing, and a large save that a replica never fetched.
+The machine's disk was nearly full of build cache then. The second fails with the same message when `Space` is made to report 0.9 GB, and the first
+showed `Stored:0`, as a cache does inside the disk's margin. So the tests need 10 GB free.
