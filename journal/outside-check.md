@@ -416,3 +416,7 @@ Six of the fourteen failures are described above. These are the rest:
 | 40001 | The check's | Both holders of a file lost their content together, which is allowed to lose it. One of them then renamed the listed file. The judge held that the new name had to last. | **Open:** a move should bind only while its content does. The record still fails. |
 
 Apart from that name in 34008, and the files that the broken root hid, no run lost a write that was owed. None left a wrap for an evicted key, or ended with logs that differed. A seed does not fix the timing, and the product changed until minutes before the last sixteen, so they are weak evidence alone.
+
+Seed 29036 has since been reproduced and fixed. A small write on a full disk is never refused by itself, since it stays in memory. It is refused when it must first
+read the rest of its page, which was absent on that cached device. `TestRefusedWriteMakesNoVersion` gets the same from a damaged chunk. The file now
+counts as changed only if its editor has taken something.

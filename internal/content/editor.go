@@ -42,6 +42,8 @@ type Editor struct {
 	base    *Reader
 	folding *folding // lies between base and edits, if not nil
 	edits   *overlay
+
+	changes int
 }
 
 // folding is an overlay that no longer changes, on its way into the tree.
@@ -60,6 +62,9 @@ func (c *Codec) NewEditor(s Store, base Ref) *Editor {
 
 // Size returns the present number of bytes.
 func (e *Editor) Size() int64 { return e.edits.size }
+
+// Changes returns a count that moves with each write or truncation, unless it has failed whole.
+func (e *Editor) Changes() int { return e.changes }
 
 // ReadAt implements io.ReaderAt.
 func (e *Editor) ReadAt(p []byte, off int64) (int, error) {
@@ -82,7 +87,7 @@ func (e *Editor) WriteAt(p []byte, off int64) (n int, err error) {
 		if err = e.makeRoom(); err == nil {
 			var m int
 			m, err = e.edits.write(p[n:min(len(p), n+blockSize)], off+int64(n))
-			n += m
+			n, e.changes = n+m, e.changes+min(m, 1)
 		}
 	}
 	return n, err
@@ -96,7 +101,11 @@ func (e *Editor) Truncate(size int64) error {
 	if !e.shrunk && size < e.committed.Size/2 {
 		e.shrunk, e.bases = true, nil
 	}
-	return e.edits.truncate(size)
+	err := e.edits.truncate(size)
+	if err == nil {
+		e.changes++
+	}
+	return err
 }
 
 // Resemble names another file whose chunks the next version may reuse, wherever

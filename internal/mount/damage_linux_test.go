@@ -69,6 +69,38 @@ func TestDamageIsNeverServed(t *testing.T) {
 	b.expect("f", want)
 }
 
+func TestRefusedWriteMakesNoVersion(t *testing.T) {
+	a, b := pair(t)
+	a.write("f", string(noise(6<<20)))
+	sync(a, b)
+	a.Stop()
+	b.Stop()
+	flipBitInLargestFile(t, filepath.Join(b.Home, "store"))
+	b.up()
+	f := b.open("f", os.O_RDWR)
+	var off int64
+	for one := make([]byte, 1); ; off += 4096 {
+		if _, err := f.ReadAt(one, off); errors.Is(err, unix.EIO) {
+			break
+		} else if err != nil {
+			t.Fatalf("no damage was met before %d: %v", off, err)
+		}
+	}
+	// A write of part of a block needs the rest of it.
+	if _, err := f.WriteAt([]byte("new"), off+1); !errors.Is(err, unix.EIO) {
+		t.Fatalf("writing into the damage gave %v", err)
+	}
+	a.up()
+	a.write("f", "newer")
+	sync(a, b)
+	must(t, f.Close())
+	sync(b, a)
+	a.expect("f", "newer")
+	if names, err := os.ReadDir(a.path("")); err != nil || len(names) != 1 {
+		t.Errorf("the folder has %v: %v", names, err)
+	}
+}
+
 func flipBitInLargestFile(t *testing.T, root string) {
 	var name string
 	var largest []byte

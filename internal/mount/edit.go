@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,9 +40,10 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 		f.keptFrom, f.keptTo = 0, base.Size
 	}
 	f.saved = false
+	before := f.editor.Changes()
 	err := change(f.editor)
-	if errors.Is(err, syscall.EFBIG) {
-		return ch.status(err) // refused before anything changed
+	if err != nil && f.editor.Changes() == before {
+		return ch.status(err) // Saving the old bytes now would put them over any newer ones.
 	}
 
 	ch.mu.Lock()
