@@ -104,3 +104,8 @@ One thing got worse, and was not traced: saves in the first 10 s, as 30% of the 
 - Making every message between hubs wait 10 ms for company broke three tests, one of them because a hub briefly said that a new user had no devices. Only news of who is online
   waits now, and only above 50 arrivals a second.
 - The shorter patience was first applied to admins too. An admin's heartbeat waits for an echo that may be behind a long listing, so they keep the 20 s.
+
+## Not explained
+
+In the whole fleet at 71ac591, synced p99 was 1.47 times the floor's, where the run before had 1.31. Its first 10 s had a p99 of 624 ms, against 328.
+Neither was traced. A fifth of the blackout, on the same code and with as many devices to a machine, gave 1.30.
