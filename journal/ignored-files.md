@@ -64,6 +64,9 @@ A tar stream has no order, and the API shared each file as it came. So a secret 
 | Spool the raw stream | A large file takes room twice. |
 | **Spool the small files, and seal the large ones in place** | Chosen. Chunks that no version names reach no peer. |
 
+At first every small file was spooled, so a stream of them took room twice: 158 MB of chunks for 20,000 files of 4 KiB, which filled the disk of a
+test that had always had room. After its first 8 MiB the spool now seals in place all but the tiniest. That is done one file at a time, and was not timed.
+
 A stream that is cut short now saves nothing, as the rules may be in the part that is missing. `put` reads a directory before it sends any of it,
 so it promises the order and skips the spool. Two more of the kind were found by asking what else could keep rules from going first: rules that
 are a hard link to a later-saved `.gitignore`, and rules that `put` cannot read, whose directory it used to send regardless.

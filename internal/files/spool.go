@@ -56,7 +56,12 @@ type spooledRules struct {
 // Names need not be UTF-8.
 var recordDecoding = must.Get(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode())
 
-const spoolBuffer = 256 << 10
+const (
+	spoolBuffer = 256 << 10
+	// A body in a record takes room twice. Once the records pass maxInline bytes, only a
+	// body smaller than tinyFile goes in one.
+	maxInline, tinyFile = 8 << 20, 512
+)
 
 // NewSpool returns a spool for an import into f. It must be closed after that.
 func NewSpool(ctx context.Context, f *Folder) *Spool {
@@ -92,8 +97,12 @@ func (s *Spool) readBody(rec *record, body io.Reader) error {
 	if body == nil {
 		return nil
 	}
+	limit := int64(smallFile)
+	if s.size > maxInline {
+		limit = tinyFile
+	}
 	s.head.Reset()
-	if n, err := s.head.ReadFrom(io.LimitReader(body, smallFile)); err != nil || n < smallFile {
+	if n, err := s.head.ReadFrom(io.LimitReader(body, limit)); err != nil || n < limit {
 		rec.Data = s.head.Bytes()
 		return err
 	}
