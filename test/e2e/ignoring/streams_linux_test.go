@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -67,6 +68,26 @@ func TestStreamObeysRulesThatComeAfterItsFiles(t *testing.T) {
 		t.Errorf("%d bytes were sent, and %d files are ignored", s.BytesSent-before, s.Ignored)
 	}
 	if a.Cat("p/mods/large") != secret || b.Cat("p/again") != film || a.Cat("p/not-utf8-\xff.env")+a.Cat("p/sub/x.o") != "1object" {
+		t.Error("a file has changed")
+	}
+}
+
+func TestStreamOfSmallFilesTakesRoomOnce(t *testing.T) {
+	const count, size = 800, 50 << 10
+	w, a, b := pair(t, "")
+	var files []string
+	for i := range count {
+		files = append(files, fmt.Sprint("f", i), proctest.Random(size))
+	}
+	secret := proctest.Random(size)
+	if status := putStream(t, a, "p", archive(t, append(files, "late.env", secret, ".lockboxignore", "*.env\n")...)); status != http.StatusOK {
+		t.Fatalf("the stream gave %d", status)
+	}
+	if s := a.Status(); s.Stored > count*size*3/2 || s.Ignored != 1 {
+		t.Errorf("%d bytes are stored for %d, and %d files are ignored", s.Stored, count*size, s.Ignored)
+	}
+	w.Settle(a, b)
+	if last := len(files) - 2; a.Cat("p/late.env") != secret || b.Cat("p/"+files[last]) != files[last+1] || b.Cat("p/f0") != files[1] {
 		t.Error("a file has changed")
 	}
 }
