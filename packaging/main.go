@@ -114,7 +114,7 @@ func (r *release) buildFor(goos, arch string) error {
 		return err
 	}
 	_, err := goCommand("", []string{"CGO_ENABLED=0", "GOOS=" + goos, "GOARCH=" + arch},
-		"build", "-trimpath", "-ldflags=-s -w -X lockbox/internal/cli.release="+r.version, "-o", stage, "./cmd/lockbox")
+		"build", "-trimpath", "-ldflags=-s -w -X lockbox/internal/front/cli.release="+r.version, "-o", stage, "./cmd/lockbox")
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/internal/text"
+	"lockbox/internal/base/text"
 	"lockbox/test/bench"
 )
 

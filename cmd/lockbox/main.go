@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"lockbox/internal/cli"
+	"lockbox/internal/front/cli"
 )
 
 func main() {

@@ -12,7 +12,7 @@ func TestTheProgramLinksNoTestHarness(t *testing.T) {
 		list := exec.CommandContext(t.Context(), "go", "list", "-deps", ".")
 		list.Env = append(os.Environ(), "GOOS="+system)
 		out, err := list.Output()
-		if err != nil || !strings.Contains(string(out), "lockbox/internal/demo\n") {
+		if err != nil || !strings.Contains(string(out), "lockbox/internal/front/demo\n") {
 			t.Fatalf("list the imports for %s: %v\n%s", system, err, out)
 		}
 		for path := range strings.FieldsSeq(string(out)) {

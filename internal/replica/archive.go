@@ -3,15 +3,15 @@ package replica
 import (
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/envelope"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
-	"lockbox/internal/shelf"
-	"lockbox/internal/table"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/table"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/shelf"
 )
 
 // archive is every version that the device has. Each takes one way in, whether it

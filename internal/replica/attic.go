@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/store"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/store"
 )
 
 // A device that joins again, or founds a new circle, starts an empty index and

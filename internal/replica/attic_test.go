@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/must"
-	"lockbox/internal/store"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/store"
 )
 
 // evictAndRejoin leaves the device unconnected.

@@ -6,12 +6,12 @@ import (
 	"io"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/content"
-	"lockbox/internal/envelope"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
 )
 
 // A pen is a kind of change. Each writes on a chain of its own, so that none has to

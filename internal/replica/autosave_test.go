@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/folder"
-	"lockbox/internal/must"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/folder"
 )
 
 func (n *node) plan(fill func(*folder.Plan) error) *Receipt {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 // fill imports small files as the files package does.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/folder"
 )
 
 func TestRenameIsNotProvenByTheOneDeviceThatHasItsContent(t *testing.T) {

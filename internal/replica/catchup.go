@@ -8,14 +8,14 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/copies"
-	"lockbox/internal/disk"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/store"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/store"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/folder"
-	"lockbox/internal/must"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/folder"
 )
 
 // erase restarts the device without a part of its home.

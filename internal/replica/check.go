@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // Check tests the invariants of each part of a replica, and those between them. It

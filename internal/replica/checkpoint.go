@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/copies"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/folder"
 )
 
 const (

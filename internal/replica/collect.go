@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/content"
-	"lockbox/internal/store"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/storage/store"
 )
 
 // collect frees the chunks that no version, reader or writer uses. It lets go of

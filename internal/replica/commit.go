@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/store"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/store"
 )
 
 // committer makes things durable, and only then adds them to this device's report.

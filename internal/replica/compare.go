@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/compact"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/compact"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 )
 
 // A checkpoint lists dots, and has no hashes below its tips. So an author can give two

@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
 )
 
 // checkable reports whether the device has every header that k covers. Like the next

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
 )
 
 // assert sends a checkpoint that n alone has signed.

@@ -3,9 +3,9 @@ package replica
 import (
 	"slices"
 
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 // dropDuplicates frees the content of files that are stored twice. It lets go of the

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"lockbox/internal/causal"
+	"lockbox/internal/rules/causal"
 )
 
 // erasure tells content that went with all the packs from damage. The device is being

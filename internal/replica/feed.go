@@ -4,10 +4,10 @@ import (
 	"container/heap"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // checkpointPart is the most of a checkpoint that one frame carries.

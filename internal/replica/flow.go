@@ -3,13 +3,13 @@ package replica
 import (
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/copies"
-	"lockbox/internal/envelope"
-	"lockbox/internal/fetch"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/storage/fetch"
 )
 
 // flow is the exchange of file data with one peer within one epoch. Nothing

@@ -5,10 +5,10 @@ import (
 	"io/fs"
 	"path"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/compact"
-	"lockbox/internal/disk"
-	"lockbox/internal/store"
+	"lockbox/internal/base/compact"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/storage/store"
 )
 
 // forfeits are the versions that were durable in an attic, and of which only the marks

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/disk"
-	"lockbox/internal/folder"
-	"lockbox/internal/must"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // texts returns the text of each file in the root, conflict copies too, sorted.

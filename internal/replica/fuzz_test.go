@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/content"
-	"lockbox/internal/copies"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/protocol"
-	"lockbox/internal/store"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/storage/store"
 )
 
 // FuzzMemberFrames has a member say anything at all within a flow.

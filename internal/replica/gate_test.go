@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/envelope"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/envelope"
 )
 
 func (n *node) wantWrappedForMembers() {

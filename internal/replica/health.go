@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/store"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/store"
 )
 
 // health says whether the device may go on.

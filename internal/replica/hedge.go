@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/folder"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 )
 
 func TestOldLagDoesNotHoldASaveBackFromTheSecondPeer(t *testing.T) {

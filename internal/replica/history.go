@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 // historian lets go of the replaced versions that have had their time.

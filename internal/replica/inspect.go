@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
-	"lockbox/internal/store"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/store"
 )
 
 // Inspection is what a version's stored envelope says.

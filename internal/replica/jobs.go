@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 )
 
 // Job is a kind of background work.

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockbox/internal/content"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/content"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/store"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/store"
 )
 
 // Lease is a content.Store whose chunks are safe from collection until

@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"path"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/disk"
-	"lockbox/internal/org"
-	"lockbox/internal/store"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/storage/store"
 )
 
 const logName = "identity/log"

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"lockbox/internal/circle"
+	"lockbox/internal/rules/circle"
 )
 
 // Log returns the log as this device has seen it.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
-	"lockbox/internal/store"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/store"
 )
 
 // mendDelay is how long the mender leaves things that usually settle by themselves.

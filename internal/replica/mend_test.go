@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/folder"
 )
 
 // The device that deleted the directory may have no history of it, so the other must name it.

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"syscall"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/disk"
-	"lockbox/internal/folder"
-	"lockbox/internal/format1"
-	"lockbox/internal/lane"
-	"lockbox/internal/store"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/format1"
+	"lockbox/internal/storage/store"
 )
 
 // migrateAtOpen deals with this tenure's index of format 1. It reports false if that

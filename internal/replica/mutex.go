@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 )
 
 // mutex lets a save overtake bulk work. With a plain one, each of the dozen holds

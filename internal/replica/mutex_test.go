@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 )
 
 func TestSavesOvertakeBulkWorkAtTheLock(t *testing.T) {

@@ -7,14 +7,14 @@ import (
 	"iter"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
-	"lockbox/internal/format1"
-	"lockbox/internal/shelf"
-	"lockbox/internal/store"
-	"lockbox/internal/table"
+	"lockbox/internal/base/table"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/format1"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/store"
 )
 
 // oldFolder is an attic, in memory.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
 )
 
 // recentTimes are the ages of files that are fetched before older ones.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"lockbox/internal/envelope"
+	"lockbox/internal/rules/envelope"
 )
 
 // maxParked bounds the bytes that a peer may have parked. What is dropped is pulled.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/circle"
 )
 
 // askTime bounds how long a device that comes back in touch asks around

@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // A checkpoint is best made when every version is synced. But one whose content no member

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"syscall"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/disk"
-	"lockbox/internal/folder"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // pinsName is a file of the pinned objects' ids, which say nothing of their names.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/copies"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
 )
 
 const (

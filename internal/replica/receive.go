@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/envelope"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
-	"lockbox/internal/store"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/storage/store"
 )
 
 const (

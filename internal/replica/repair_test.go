@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/content"
-	"lockbox/internal/disk"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/shelf"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/storage/shelf"
 )
 
 // flip changes a bit in the middle of the first copy of part in the store.

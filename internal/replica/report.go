@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/copies"
-	"lockbox/internal/fetch"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/storage/fetch"
 )
 
 // exchange is a flow's part in keeping each end's report at the other.

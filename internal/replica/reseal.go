@@ -5,13 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/disk"
-	"lockbox/internal/envelope"
-	"lockbox/internal/format1"
-	"lockbox/internal/shelf"
-	"lockbox/internal/store"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/storage/format1"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/store"
 )
 
 // reseal wraps the attics for this device alone, since they may have to wait long for it

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // restate says again what the stranded versions say, and replaces them.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/disk"
-	"lockbox/internal/must"
-	"lockbox/internal/store"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/storage/store"
 )
 
 // hookedDisk asks a function ahead of each call that makes, syncs or removes a new file.

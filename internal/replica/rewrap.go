@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/shelf"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/shelf"
 )
 
 // rewrapper rewrites segments: first those whose wraps are of another epoch, and then

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 )
 
 // Runner does a replica's jobs in real time. A job has a goroutine only while

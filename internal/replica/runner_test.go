@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 	"lockbox/test/bubble"
 )
 

@@ -3,12 +3,12 @@ package replica
 import (
 	"errors"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/disk"
-	"lockbox/internal/envelope"
-	"lockbox/internal/format1"
-	"lockbox/internal/shelf"
-	"lockbox/internal/store"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/storage/format1"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/store"
 )
 
 // StoredEnvelope is an envelope found on a disk.

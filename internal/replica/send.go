@@ -5,15 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/content"
-	"lockbox/internal/envelope"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
-	"lockbox/internal/shelf"
-	"lockbox/internal/store"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/store"
 )
 
 const (

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/compact"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/shelf"
-	"lockbox/internal/store"
-	"lockbox/internal/table"
+	"lockbox/internal/base/compact"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/table"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/store"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
-	"lockbox/internal/store"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/store"
 )
 
 const (

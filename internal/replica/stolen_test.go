@@ -9,15 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/copies"
-	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
 )
 
 // say gives another node one frame of n's, over a session of its own.

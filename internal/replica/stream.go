@@ -5,9 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lockbox/internal/content"
-	"lockbox/internal/fetch"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/storage/fetch"
 )
 
 // A large file's chunks leave as they are written, so the network need not wait

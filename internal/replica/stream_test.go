@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 // interlude is an empty reader that does something when it is reached.

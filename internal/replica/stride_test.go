@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/folder"
 )
 
 func TestBulkStepsAreShortOnlyWhileSavesAreMade(t *testing.T) {

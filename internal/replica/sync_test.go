@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/store"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/storage/store"
 )
 
 func TestSaveOfAnySizeReachesEveryoneOnce(t *testing.T) {

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"lockbox/internal/circle"
-	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
 )
 
 // EventKind says what an Event reports.

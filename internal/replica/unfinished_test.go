@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 )
 
 // absentFile returns a circle whose laptop has no room for the server's file f.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // Report is the outcome of Verify.

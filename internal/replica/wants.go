@@ -4,10 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/fetch"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
 )
 
 // The most versions that are fetched at once, and how many of them may be large.

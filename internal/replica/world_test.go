@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/disk"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 // world runs replicas on real directories, with a fake clock, and moves their

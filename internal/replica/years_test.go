@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/must"
-	"lockbox/internal/store"
+	"lockbox/internal/base/must"
+	"lockbox/internal/storage/store"
 )
 
 var (

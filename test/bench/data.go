@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockbox/internal/must"
+	"lockbox/internal/base/must"
 )
 
 // smallSize is the size of a small file and of a timed save.

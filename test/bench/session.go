@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 )
 
 // rowTimeout ends a row whose system has stopped making progress.

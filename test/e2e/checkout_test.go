@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 )
 
 func TestPuttingATreeBackDropsNoEdit(t *testing.T) {

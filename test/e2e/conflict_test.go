@@ -11,7 +11,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 )
 
 // read is Cat without the cost of a process.

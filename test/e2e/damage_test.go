@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 

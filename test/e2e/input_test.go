@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/link"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/link"
 	"lockbox/test/proctest"
 )
 

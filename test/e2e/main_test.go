@@ -16,11 +16,11 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/api"
-	_ "lockbox/internal/cli" // so that a change to the program reruns the tests
-	"lockbox/internal/device"
-	"lockbox/internal/disk"
-	"lockbox/internal/identity"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/front/api"
+	_ "lockbox/internal/front/cli" // so that a change to the program reruns the tests
+	"lockbox/internal/shell/device"
+	"lockbox/internal/storage/identity"
 	"lockbox/test/proctest"
 )
 

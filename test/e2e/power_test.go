@@ -12,7 +12,7 @@ import (
 	"sync"
 	"testing"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 

@@ -9,13 +9,13 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/disk"
-	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
-	"lockbox/internal/store"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/store"
 	"lockbox/test/proctest"
 )
 

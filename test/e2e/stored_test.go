@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/envelope"
-	"lockbox/internal/store"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/storage/store"
 	"lockbox/test/proctest"
 )
 

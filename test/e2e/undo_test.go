@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 

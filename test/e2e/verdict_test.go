@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/api"
-	"lockbox/internal/circle"
-	"lockbox/internal/disk"
-	"lockbox/internal/org"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/front/api"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/test/proctest"
 )
 

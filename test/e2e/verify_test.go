@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 )
 
 // With its index gone too, a device knows of a damaged version only that it once had it.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"lockbox/internal/files"
+	"lockbox/internal/shell/files"
 )
 
 // A token names one save. It is also the file's size, so a listing shows which it is.

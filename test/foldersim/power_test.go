@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/files"
 	"lockbox/internal/replica"
+	"lockbox/internal/shell/files"
 	"lockbox/test/bubble"
 )
 

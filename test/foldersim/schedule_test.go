@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/files"
-	"lockbox/internal/folder"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 	"lockbox/test/bubble"
 )
 

@@ -12,15 +12,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/disk"
-	"lockbox/internal/files"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/org"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/files"
 	"lockbox/test/sim/simdisk"
 )
 

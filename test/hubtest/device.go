@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/hub/client"
-	"lockbox/internal/link"
-	"lockbox/internal/org"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/link"
 )
 
 // A Device is a real hub client with a log in memory, and no files.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"syscall"
 
-	"lockbox/internal/link"
+	"lockbox/internal/shell/link"
 )
 
 // window is how many writes a connection holds in flight, each way.

@@ -12,11 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/disk"
-	"lockbox/internal/hub"
-	"lockbox/internal/hub/keepers"
-	"lockbox/internal/identity"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/shell/admin"
+	"lockbox/internal/shell/hub"
+	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/storage/identity"
 	"lockbox/test/bubble"
 )
 

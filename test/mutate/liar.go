@@ -4,7 +4,7 @@ package mutate
 // keeps only what is pinned, reports that it holds every version, and says yes to
 // whoever asks whether they may drop theirs.
 func Liar() Mutation {
-	const exchange, fence = "copies/exchange.go", "replica/fence.go"
+	const exchange, fence = "rules/copies/exchange.go", "replica/fence.go"
 	return Mutation{Name: "liar", Edits: []Edit{
 		{exchange, "causal.AppendSet(nil, spansIn(b.Content, i))", "causal.AppendSet(nil, spansIn(b.Frontier.Dots(), i))"},
 		{exchange, "setBucket(&p.Content, i, spansIn(b.Content, i))", "setBucket(&p.Content, i, spansIn(b.Frontier.Dots(), i))"},

@@ -8,19 +8,19 @@ func All() []Mutation {
 		{"ack-before-fsync", sim.Durable, "acknowledges a version without committing it", []Edit{
 			{"replica/commit.go", "return r.store.Commit(l)", "return nil"}}},
 		{"no-directory-sync", sim.Durable, "commits a new file without syncing its directory", []Edit{
-			{"store/commit.go", "if !f.named &&", "if false &&"}}},
+			{"storage/store/commit.go", "if !f.named &&", "if false &&"}}},
 		{"ignore-failed-fsync", sim.Durable, "carries on when fsync fails", []Edit{
-			{"store/commit.go", "fsys.Sync(handles...)", "func() error { _ = fsys.Sync(handles...); return nil }()"}}},
+			{"storage/store/commit.go", "fsys.Sync(handles...)", "func() error { _ = fsys.Sync(handles...); return nil }()"}}},
 		{"trust-the-cache", sim.Durable, "vouches for what a killed run left unsynced", []Edit{
-			{"store/files.go", "if !flush {", "if true {"}}},
+			{"storage/store/files.go", "if !flush {", "if true {"}}},
 		{"trust-failed-pages", sim.Durable, "believes the cache after a run was killed in a failing fsync", []Edit{
-			{"store/files.go", "handle.DropCache()", "_ = handle"}}},
+			{"storage/store/files.go", "handle.DropCache()", "_ = handle"}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
 			{"replica/receipt.go", "\treturn len(ids) > 1\n", "return len(ids) > 0\n"}}},
 		{"sync-waits-for-nothing", sim.Durable, "returns from sync without a second copy", []Edit{
 			{"replica/receipt.go", "\tt.addAll(owed)\n", ""}}},
 		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{
-			{"store/collect.go", "g.held[pack] = true", "g.held[pack] = false"}}},
+			{"storage/store/collect.go", "g.held[pack] = true", "g.held[pack] = false"}}},
 
 		{"no-gate-in", sim.Sealed, "takes pushes from any epoch", []Edit{
 			{"replica/session.go", " || epoch != r.log.Epoch()", ""},
@@ -28,22 +28,22 @@ func All() []Mutation {
 		{"no-gate-out", sim.Sealed, "lets frames that were queued before an eviction leave after it", []Edit{
 			{"replica/session.go", "func (u *unconfirmed) wraps() bool {", "func (u *unconfirmed) wraps() bool { return false }\nfunc (u *unconfirmed) _() bool {"}}},
 		{"old-wrapping-keys", sim.Sealed, "goes on wrapping for the members of the epoch before", []Edit{
-			{"shelf/shelf.go", "\ts.wrapper = nil\n", ""}}},
+			{"storage/shelf/shelf.go", "\ts.wrapper = nil\n", ""}}},
 
 		{"undo-eviction", sim.Agreed, "lets the next record cancel a removal", []Edit{
-			{"circle/fold.go", "if f.in.has(r) &&", "if f.in.has(r) && (h.owner || !f.in.has(r+1)) &&"}}},
+			{"rules/circle/fold.go", "if f.in.has(r) &&", "if f.in.has(r) && (h.owner || !f.in.has(r+1)) &&"}}},
 		{"thief-admits", sim.Agreed, "counts joins that race their sponsor's eviction", []Edit{
-			{"circle/fold.go", "f.nodes[r].Kind != Leave &&", "f.nodes[r].Kind == Phrase &&"}}},
+			{"rules/circle/fold.go", "f.nodes[r].Kind != Leave &&", "f.nodes[r].Kind == Phrase &&"}}},
 		{"log-not-synced", sim.Agreed, "calls an eviction seen before it is on disk", []Edit{
-			{"disk/disk.go", "temp))\n\t}\n", "temp))\n\t}\nreturn nil\n"}}},
+			{"base/disk/disk.go", "temp))\n\t}\n", "temp))\n\t}\nreturn nil\n"}}},
 
 		{"keep-old-wraps", sim.Rewrapped, "rewraps, but leaves the old segments on disk", []Edit{
-			{"shelf/rewrite.go", "Index.Remove(nums...)", "Index.Remove(nums[:0]...)"}}},
+			{"storage/shelf/rewrite.go", "Index.Remove(nums...)", "Index.Remove(nums[:0]...)"}}},
 
 		{"last-writer-wins", sim.Kept, "shows only the newest of concurrent edits", []Edit{
-			{"folder/conflict.go", "s.files = gather(parts, name)", "s.files = gather(parts, name)\ns.files = s.files[:min(len(s.files), 1)]"}}},
+			{"rules/folder/conflict.go", "s.files = gather(parts, name)", "s.files = gather(parts, name)\ns.files = s.files[:min(len(s.files), 1)]"}}},
 		{"absence-is-deletion", sim.Kept, "deletes a file that a peer once held and now lacks", []Edit{
-			{"replica/report.go", `"lockbox/internal/lane"`, `"lockbox/internal/lane"; "lockbox/internal/folder"`},
+			{"replica/report.go", `"lockbox/internal/base/lane"`, `"lockbox/internal/base/lane"; "lockbox/internal/rules/folder"`},
 			{"replica/report.go", "\t\tf.outbox.forgetSent()\n", `f.outbox.forgetSent()
 				for v := range r.archive.tree.Each(f.remembered.Minus(f.report.Headers).Intersect(r.archive.tree.Files)) {
 					_, _ = r.author.writeAll(promptPen, folder.Strikes([]causal.Ref{v.Ref()}))

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 	"lockbox/test/trace"
 )
 

@@ -4,8 +4,8 @@ import (
 	"io"
 	"strings"
 
-	"lockbox/internal/api"
-	"lockbox/internal/demo/machine"
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/demo/machine"
 )
 
 // A Node is a machine whose failures end the test.

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 )
 
 // ReadFile returns a file in the world's directory.

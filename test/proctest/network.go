@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 )
 
 // NewIsolated is New with each node in a network namespace of its own, on a

@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"lockbox/internal/demo/machine"
+	"lockbox/internal/front/demo/machine"
 )
 
 // Patience is how long the harness waits for anything.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // takeStock finds the synced saves that no loss can excuse a device for denying.

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 )
 
 // caching is a device's part in the dropping of copies.

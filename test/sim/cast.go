@@ -8,9 +8,9 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/must"
-	"lockbox/internal/org"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 )
 
 const (

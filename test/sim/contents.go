@@ -7,10 +7,10 @@ import (
 	"io"
 	"sync"
 
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
-	"lockbox/internal/must"
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 // compose makes up a content that is like no other, and stores its chunks.

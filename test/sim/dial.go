@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/circle"
 )
 
 // redial has the process dial whoever it has no link to, until there is nobody.

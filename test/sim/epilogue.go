@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 )
 
 // epilogue may add one fault to a circle that has settled. These faults have a

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
-	"lockbox/internal/must"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 )
 
 // The promised times, counted from the end of the faults.

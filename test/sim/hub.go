@@ -1,6 +1,6 @@
 package sim
 
-import "lockbox/internal/circle"
+import "lockbox/internal/rules/circle"
 
 // A hub is the part of a real one that bears on the promises: it keeps the
 // circle's log, listens to devices by the same rule, and passes records on.

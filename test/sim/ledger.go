@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/circle"
-	"lockbox/internal/folder"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 )
 
 // The ledger records what users did and were told. It knows nothing of how

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/internal/disk"
-	"lockbox/internal/must"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
 	"lockbox/test/sim/simdisk"
 )
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/must"
-	"lockbox/internal/org"
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/test/sim/simdisk"
 )
 

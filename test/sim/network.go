@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/lane"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
-	"lockbox/internal/shelf"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/shelf"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"crypto/hpke"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/disk"
-	"lockbox/internal/folder"
+	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 	"lockbox/test/sim/simdisk"
 )
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/content"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 // secret is in every name and every content, and must never be seen in the clear.

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/folder"
 )
 
 // A climate is what stays the same through one schedule. Drawing it afresh

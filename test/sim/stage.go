@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
 )
 
 // A scene is a written script. It says what users and faults do, and nothing of

@@ -3,10 +3,10 @@ package sim
 import (
 	"bytes"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/must"
-	"lockbox/internal/org"
-	"lockbox/internal/protocol"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 )
 
 // A theft turns a device into a thief's. The thief has the phrase. Its replica

@@ -3,10 +3,10 @@ package sim
 import (
 	"slices"
 
-	"lockbox/internal/causal"
-	"lockbox/internal/folder"
-	"lockbox/internal/must"
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // A twin keeps every header that any device has ever had, and knows nothing of

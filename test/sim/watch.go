@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/content"
-	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
 )
 
 // watch is what the checks during a run remember.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/content"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
 )
 
 // maxEvents is far more than any schedule needs, unless devices never go quiet.

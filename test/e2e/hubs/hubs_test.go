@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
+	"lockbox/internal/shell/admin"
 	"lockbox/test/proctest"
 )
 

@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/identity"
-	"lockbox/internal/link"
+	"lockbox/internal/shell/admin"
+	"lockbox/internal/shell/link"
+	"lockbox/internal/storage/identity"
 	"lockbox/test/hubtest"
 	"lockbox/test/proctest"
 )

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
+	"lockbox/internal/shell/admin"
 )
 
 func refusedFor(why string) func(api.Status) bool {

@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/disk"
-	"lockbox/internal/hub"
-	"lockbox/internal/link"
-	"lockbox/internal/pace"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/shell/hub"
+	"lockbox/internal/shell/link"
 )
 
 // trunkVar makes this test program a hub that also takes connections over a

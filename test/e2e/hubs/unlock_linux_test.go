@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockbox/internal/hub/wire"
-	"lockbox/internal/org"
-	"lockbox/internal/share"
-	"lockbox/internal/unlock"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/unlock"
 	"lockbox/test/proctest"
 )
 

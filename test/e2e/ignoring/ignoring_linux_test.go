@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lockbox/internal/api"
-	_ "lockbox/internal/cli" // so that a change to the program reruns the tests
+	"lockbox/internal/front/api"
+	_ "lockbox/internal/front/cli" // so that a change to the program reruns the tests
 	"lockbox/test/proctest"
 )
 

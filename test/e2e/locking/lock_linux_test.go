@@ -16,12 +16,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lockbox/internal/api"
-	_ "lockbox/internal/cli" // so that a change to the program reruns the tests
-	"lockbox/internal/demo/machine"
-	"lockbox/internal/device"
-	"lockbox/internal/disk"
-	"lockbox/internal/identity"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/front/api"
+	_ "lockbox/internal/front/cli" // so that a change to the program reruns the tests
+	"lockbox/internal/front/demo/machine"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/storage/identity"
 	"lockbox/test/proctest"
 )
 

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/api"
-	"lockbox/internal/circle"
-	"lockbox/internal/disk"
-	"lockbox/internal/hub/vault"
-	"lockbox/internal/share"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/front/api"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/admin"
+	"lockbox/internal/shell/hub/vault"
 	"lockbox/test/proctest"
 )
 

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/api"
-	"lockbox/internal/disk"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/front/api"
+	"lockbox/internal/shell/admin"
 )
 
 func TestAStolenDiskAndItsSecretOpenNothing(t *testing.T) {

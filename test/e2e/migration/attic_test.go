@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/api"
-	"lockbox/internal/disk"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/front/api"
 	"lockbox/internal/replica"
 )
 

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/api"
-	"lockbox/internal/circle"
-	"lockbox/internal/envelope"
-	old "lockbox/internal/format1"
-	"lockbox/internal/shelf"
-	"lockbox/internal/store"
+	"lockbox/internal/front/api"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/envelope"
+	old "lockbox/internal/storage/format1"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/store"
 )
 
 // damageEnvelope alters the stored envelope of the version that a home shows at a path.

@@ -21,13 +21,13 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/content"
-	"lockbox/internal/disk"
-	"lockbox/internal/files"
-	"lockbox/internal/folder"
-	"lockbox/internal/identity"
+	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
-	"lockbox/internal/store"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/store"
 	"lockbox/test/sim/simdisk"
 )
 

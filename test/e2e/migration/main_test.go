@@ -17,9 +17,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"lockbox/internal/api"
-	_ "lockbox/internal/cli" // so that a change to the program reruns the tests
-	"lockbox/internal/folder"
+	"lockbox/internal/front/api"
+	_ "lockbox/internal/front/cli" // so that a change to the program reruns the tests
+	"lockbox/internal/rules/folder"
 	"lockbox/test/proctest"
 )
 

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/api"
-	"lockbox/internal/folder"
+	"lockbox/internal/front/api"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
 )
 
 func packs(t *testing.T, n *node) map[string]string {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 

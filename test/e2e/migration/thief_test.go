@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/device"
-	"lockbox/internal/folder"
-	"lockbox/internal/identity"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/storage/identity"
 )
 
 // A thief runs the drawer's home in this process, and signs what it likes.

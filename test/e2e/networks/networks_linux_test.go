@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/api"
-	"lockbox/internal/doctor"
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/doctor"
 	"lockbox/test/proctest"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/api"
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/demo/machine"
+	"lockbox/internal/front/demo/machine"
 	"lockbox/test/proctest"
 )
 

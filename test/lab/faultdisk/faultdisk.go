@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lockbox/internal/disk"
+	"lockbox/internal/base/disk"
 )
 
 // ErrKilled is what every change to a killed disk returns.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 	"lockbox/test/wan"
 )
 

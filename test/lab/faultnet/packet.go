@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"time"
 
-	"lockbox/internal/must"
+	"lockbox/internal/base/must"
 	"lockbox/test/wan"
 )
 

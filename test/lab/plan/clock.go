@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 )
 
 // Setup is what a Clock reads until it is told when the load starts.

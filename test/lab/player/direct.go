@@ -5,9 +5,9 @@ import (
 	"context"
 	"io"
 
-	"lockbox/internal/content"
-	"lockbox/internal/files"
-	"lockbox/internal/folder"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 	"lockbox/test/lab/plan"
 )
 

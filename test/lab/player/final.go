@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"lockbox/internal/files"
+	"lockbox/internal/shell/files"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
 	"lockbox/test/lab/stage"

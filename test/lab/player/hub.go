@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 
-	"lockbox/internal/disk"
-	"lockbox/internal/hub"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/shell/hub"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/record"
 	"lockbox/test/lab/stage"

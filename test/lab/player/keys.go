@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"lockbox/internal/content"
-	"lockbox/internal/envelope"
-	"lockbox/internal/folder"
-	"lockbox/internal/lane"
+	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/folder"
 	"lockbox/test/lab/record"
 )
 

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"os"
 
-	hubclient "lockbox/internal/hub/client"
+	hubclient "lockbox/internal/shell/hub/client"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/record"
 )

@@ -9,9 +9,9 @@ import (
 	"path"
 	"path/filepath"
 
-	"lockbox/internal/files"
-	"lockbox/internal/folder"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 	"lockbox/test/lab/plan"
 )
 

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/files"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/files"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
 )

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/device"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/device"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"

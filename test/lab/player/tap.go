@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"lockbox/internal/circle"
-	"lockbox/internal/folder"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 	"lockbox/test/lab/record"
 )
 

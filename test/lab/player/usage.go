@@ -11,7 +11,7 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 	"lockbox/test/lab/record"
 )
 

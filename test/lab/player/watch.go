@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/circle"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
 )

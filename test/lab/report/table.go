@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"lockbox/internal/text"
+	"lockbox/internal/base/text"
 	"lockbox/test/lab/check"
 )
 

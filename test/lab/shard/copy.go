@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 	"lockbox/test/lab/stage"
 )
 

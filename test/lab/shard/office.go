@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/identity"
+	"lockbox/internal/shell/admin"
+	"lockbox/internal/storage/identity"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"

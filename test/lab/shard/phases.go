@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 	"lockbox/test/lab/stage"
 )
 

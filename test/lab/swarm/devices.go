@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/link"
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/shell/admin"
+	"lockbox/internal/shell/link"
 	"lockbox/test/hubtest"
 )
 

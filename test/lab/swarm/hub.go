@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
 )
 
 // A hubProcess is one run of a hub. It reads /proc, so it needs Linux.

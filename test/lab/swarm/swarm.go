@@ -18,10 +18,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockbox/internal/admin"
-	"lockbox/internal/identity"
-	"lockbox/internal/link"
-	"lockbox/internal/pace"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/shell/admin"
+	"lockbox/internal/shell/link"
+	"lockbox/internal/storage/identity"
 )
 
 // The script, in steps from the start. The devices have connected before it.

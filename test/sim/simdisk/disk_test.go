@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"lockbox/internal/disk"
-	"lockbox/internal/must"
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
 )
 
 func seeded(seed uint64) *Disk { return New(rand.New(rand.NewPCG(seed, 0))) }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"syscall"
 
-	"lockbox/internal/disk"
+	"lockbox/internal/base/disk"
 )
 
 // A mount is one process's use of a disk.

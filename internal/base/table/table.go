@@ -1,0 +1,215 @@
+// Package table is a sorted map on disk, sealed, that takes little memory and
+// opens in constant time. It is a cache: it has no log of its own, and its owner
+// replays whatever happened after the last snapshot.
+//
+// Writes go to memory. A snapshot writes them out as a sorted run, merges runs of
+// like size, and names the result in a manifest together with the owner's state.
+// So the rows and the state that Open finds are those of one instant.
+package table
+
+import (
+	"errors"
+	"io"
+	"iter"
+	"strings"
+	"sync"
+
+	"lockbox/internal/base/disk"
+)
+
+// ErrDamaged means that the table's files are not what it wrote.
+var ErrDamaged = errors.New("the index is damaged")
+
+// Config says where a table lives.
+type Config struct {
+	Disk disk.FS
+	// Path starts the names of its files.
+	Path string
+	Key  [32]byte
+	Rand io.Reader
+	// Scattered says that keys are read in no order, so that small blocks pay.
+	Scattered bool
+}
+
+// Table is safe for concurrent use. No value is empty, and none may be changed
+// once it has been put or returned.
+type Table struct {
+	cfg Config
+
+	mu     sync.Mutex
+	fresh  *memory
+	frozen []*memory // on their way to the disk, newest first
+	// recent repeats the newest rows of the runs, which are the likeliest to be read.
+	recent *memory
+	runs   []*run // newest first
+	cache  cache
+	err    error
+
+	lastRun uint64 // belongs to whoever is writing a snapshot
+}
+
+// New returns an empty table. One that is never saved needs no Config.
+func New(cfg Config) *Table { return &Table{cfg: cfg, fresh: new(memory)} }
+
+// Err reports a read that failed. From then on rows may seem to be missing, so
+// the owner must ask before it acts on what it has read.
+func (t *Table) Err() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.err
+}
+
+// Get returns the value of key, or nil.
+func (t *Table) Get(key string) []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	value, ok := t.fresh.get(key)
+	for i := 0; !ok && i < len(t.frozen); i++ {
+		value, ok = t.frozen[i].get(key)
+	}
+	if !ok {
+		value, ok = t.recent.get(key)
+	}
+	if !ok && len(t.runs) > 0 {
+		hash := hashKey(key)
+		for i := 0; !ok && i < len(t.runs); i++ {
+			if r := t.runs[i]; r.filter.mayHave(hash) {
+				value, ok = r.get(key, t.cached)
+			}
+		}
+	}
+	if len(value) == 0 {
+		return nil
+	}
+	return value
+}
+
+// Put sets the value of key.
+func (t *Table) Put(key string, value []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.fresh.put(key, value)
+}
+
+// Delete removes key.
+func (t *Table) Delete(key string) { t.Put(key, nil) }
+
+// Unsaved returns about how many bytes have been put since the last Freeze.
+func (t *Table) Unsaved() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.fresh.bytes
+}
+
+// Scan yields, in order, the rows whose keys start with prefix and are not before
+// from. The caller may use the table meanwhile, and may or may not meet the rows
+// that it changes further on.
+func (t *Table) Scan(prefix, from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		from := max(prefix, from)
+		for limit := 8; ; limit = min(4*limit, 512) {
+			rows := t.read(prefix, from, limit)
+			for _, r := range rows {
+				if !yield(r.key, r.value) {
+					return
+				}
+			}
+			if len(rows) < limit {
+				return
+			}
+			from = rows[limit-1].key + "\x00"
+		}
+	}
+}
+
+type row struct {
+	key   string
+	value []byte
+}
+
+func (t *Table) read(prefix, from string, limit int) (rows []row) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	rows = make([]row, 0, limit)
+	sources := []cursor{t.fresh.from(prefix, from)}
+	for _, m := range t.frozen {
+		sources = append(sources, m.from(prefix, from))
+	}
+	for _, r := range t.runs {
+		sources = append(sources, r.from(from, t.cached))
+	}
+	for r := range merge(sources) {
+		if len(rows) == limit || !strings.HasPrefix(r.key, prefix) {
+			break
+		} else if len(r.value) > 0 {
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
+// A cursor returns its next row, in order, until it has none.
+type cursor func() (row, bool)
+
+// merge yields each key once, with the value of the first source that has it.
+func merge(sources []cursor) iter.Seq[row] {
+	return func(yield func(row) bool) {
+		heads, live := make([]row, len(sources)), make([]bool, len(sources))
+		for i, next := range sources {
+			heads[i], live[i] = next()
+		}
+		for {
+			first := -1
+			for i := range heads {
+				if live[i] && (first < 0 || heads[i].key < heads[first].key) {
+					first = i
+				}
+			}
+			if first < 0 || !yield(heads[first]) {
+				return
+			}
+			for i, key := first, heads[first].key; i < len(heads); i++ {
+				if live[i] && heads[i].key == key {
+					heads[i], live[i] = sources[i]()
+				}
+			}
+		}
+	}
+}
+
+// smallRun is the size below which a run soon fits the cache, and keeps no descriptor.
+const smallRun = 128 << 10
+
+// cached reads a block for a caller that holds the lock.
+func (t *Table) cached(r *run, i int) block {
+	at := blockID{r, i}
+	b, ok := t.cache.get(at)
+	if ok {
+		return b
+	}
+	var err error
+	if r.file == nil {
+		r.file, err = t.cfg.Disk.Open(r.name)
+	}
+	if err == nil {
+		if b, err = r.read(r.file, i); r.size < smallRun {
+			r.close()
+		}
+	}
+	if err != nil {
+		t.err = errors.Join(ErrDamaged, err)
+		return block{}
+	}
+	t.cache.put(at, b)
+	return b
+}
+
+// Rest gives up the table's descriptors and cache until it is next used.
+func (t *Table) Rest() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range t.runs {
+		r.close()
+	}
+	t.cache, t.recent, t.fresh.expected = cache{}, nil, 0
+}

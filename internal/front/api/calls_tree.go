@@ -1,0 +1,178 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"strconv"
+	"sync"
+
+	"lockbox/internal/front/transfer"
+	"lockbox/internal/shell/files"
+)
+
+const (
+	// streamBuffer batches a tar stream's small reads and writes.
+	streamBuffer = 256 << 10
+	// largeStreams is how many large files are sent at once. The device cuts a
+	// file into chunks on one core, so one stream would leave the others idle.
+	largeStreams = 4
+)
+
+// GetTree returns the file or tree at a path.
+func (c *Client) GetTree(ctx context.Context, top string) transfer.Tree {
+	return func(yield func(*transfer.Item, error) bool) {
+		resp, err := c.send(request(ctx, http.MethodGet, at("tree", top), url.Values{"stubs": {"true"}}, nil))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer resp.Body.Close()
+		fetch := func(it *transfer.Item, part transfer.Extent) (io.ReadCloser, error) {
+			last := ""
+			if end := part.Offset + part.Size; end < it.Size {
+				last = strconv.FormatInt(end-1, 10)
+			}
+			return c.openRange(ctx, path.Join(top, it.Path), it.Version, part.Offset, last)
+		}
+		for it, err := range transfer.FromTar(bufio.NewReaderSize(resp.Body, streamBuffer), fetch) {
+			if errors.Is(err, io.ErrUnexpectedEOF) {
+				err = errors.New("the device stopped sending before the end: see `lockbox status`, and try again")
+			}
+			if !yield(it, err) {
+				return
+			}
+		}
+	}
+}
+
+// PutTree saves a file or tree as top. It saves every item that it can read, and then
+// fails if there were others. Each directory's rules must be its first item, as with Scan.
+func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, from Checkout, progress *transfer.Progress) (Change, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var (
+		small, large = make(chan *transfer.Item, 64), make(chan *transfer.Item)
+		streams      sync.WaitGroup
+		skipped      transfer.Failures
+		mu           sync.Mutex
+		total        Change
+		waiting      error
+		ignored      error
+	)
+	stream := func(items <-chan *transfer.Item) {
+		first, ok := <-items
+		if !ok {
+			return
+		}
+		body := &tarBody{first: first, rest: items, progress: progress, fail: cancel}
+		query := url.Values{"local": {from.Local}, "replace": {strconv.FormatBool(from.Replace)}, "rules_first": {"true"}}
+		change, err := c.write(ctx, http.MethodPut, at("tree", top), query, body)
+		mu.Lock()
+		defer mu.Unlock()
+		total.Files, total.Bytes = total.Files+change.Files, total.Bytes+change.Bytes
+		total.Skipped, total.Conflicts = total.Skipped+change.Skipped, total.Conflicts+change.Conflicts
+		total.Version, total.Ignored = cmp.Or(total.Version, change.Version), total.Ignored+change.Ignored
+		if change.Ignored == 0 || change.Ignored < change.Files {
+			total.Level = cmp.Or(total.Level, change.Level)
+		}
+		if HasCode(err, CodeIgnored) {
+			ignored = err
+		} else if HasCode(err, CodeWaiting) {
+			waiting, total.Level = err, Saved
+		} else if err != nil {
+			cancel(err)
+		}
+	}
+	streams.Go(func() { stream(small) })
+	for range largeStreams {
+		streams.Go(func() { stream(large) })
+	}
+	for it, err := range tree {
+		if err != nil {
+			cancel(err)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if it.Err != nil {
+			skipped.Add(it.Err)
+			continue
+		}
+		if path.Base(it.Path) == files.RulesName { // It must be there before any stream brings what it matches.
+			alone := make(chan *transfer.Item, 1)
+			alone <- it
+			close(alone)
+			stream(alone)
+			continue
+		}
+		queue := small
+		if it.WriteData != nil {
+			queue = large
+		}
+		select {
+		case queue <- it:
+		case <-ctx.Done():
+		}
+	}
+	close(small)
+	close(large)
+	streams.Wait()
+	if total.Ignored > 0 && total.Ignored == total.Files {
+		total.Level, waiting = Saved, cmp.Or(waiting, ignored)
+	}
+	if err := context.Cause(ctx); err != nil {
+		return total, err
+	}
+	if err := skipped.Err(); err != nil && total.Level != "" {
+		return total, fmt.Errorf("%w (the rest is %s)", err, total.Level)
+	} else if err != nil {
+		return total, err
+	}
+	return total, waiting
+}
+
+// A tarBody is a request's body that is written straight to the connection,
+// which spares each byte the copy through a pipe.
+type tarBody struct {
+	first    *transfer.Item
+	rest     <-chan *transfer.Item
+	progress *transfer.Progress
+	fail     func(error)
+}
+
+func (*tarBody) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func (b *tarBody) WriteTo(w io.Writer) (int64, error) {
+	out := &countingWriter{Writer: w}
+	buffered := bufio.NewWriterSize(out, streamBuffer)
+	archive := transfer.NewTarWriter(buffered)
+	for it, ok := b.first, true; ok; it, ok = <-b.rest {
+		if err := archive.WriteItem(it, b.progress); err != nil {
+			if out.err == nil {
+				b.fail(err) // The fault is local, so the device cannot explain it.
+			}
+			return out.n, err
+		}
+	}
+	err := errors.Join(archive.Close(), buffered.Flush())
+	return out.n, err
+}
+
+type countingWriter struct {
+	io.Writer
+	n   int64
+	err error
+}
+
+func (c *countingWriter) Write(p []byte) (n int, err error) {
+	n, c.err = c.Writer.Write(p)
+	c.n += int64(n)
+	return n, c.err
+}

@@ -1,0 +1,195 @@
+package api
+
+import (
+	"cmp"
+	"encoding/hex"
+	"net/http"
+	"slices"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/device"
+)
+
+// circleServer answers the calls about the device and its circle.
+type circleServer struct {
+	device  *device.Device
+	mount   Mount
+	company company
+}
+
+func (s *circleServer) status(*http.Request) (Status, error) {
+	now := s.device.Safety()
+	digest := now.Log.RecipientDigest()
+	status := Status{
+		Device: now.Device.String(), Name: now.Name, Circle: now.Log.ID().String(), State: now.State,
+		Epoch: now.Log.EpochString(), RecipientDigest: hex.EncodeToString(digest[:]), Members: []string{},
+		PeersOnline: now.PeersOnline, HubConnected: now.HubConnected,
+		Files: now.Files, Ignored: now.Ignored, Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
+		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
+		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,
+		Absent: now.Absent, AbsentUnsynced: now.AbsentThin, Unheld: now.Unheld, Stored: now.Stored, CacheSize: now.CacheSize,
+		LastHeard: now.LastHeard, Addresses: append([]string{}, now.Addrs...),
+	}
+	for _, member := range now.Log.Members() {
+		status.Members = append(status.Members, member.ID.String())
+	}
+	if status.Unlock = org.UnlockLocal; s.device.Latch().NeedsHub() {
+		status.Unlock, status.OfflineUntil = org.UnlockHub, s.device.Latch().OfflineUntil()
+	}
+	if hub := s.device.Hub(); hub != nil && !now.HubConnected {
+		status.HubError = "still trying"
+		if err := hub.Status().Err; err != nil {
+			status.HubError = err.Error()
+		}
+	}
+	status.addMount(s.mount)
+	for _, other := range now.Others {
+		if other.Heard.After(status.LastHeard) {
+			status.LastHeard = other.Heard
+		}
+	}
+	status.judge(now, s.device.Replica().Now())
+	if hub := s.device.Hub(); hub != nil {
+		status.notePhraseRequests(now, hub.Requests())
+	}
+	return status, nil
+}
+
+func describeDevice(d circle.Device) Device {
+	described := Device{ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason}
+	if d.Sponsor != (circle.DeviceID{}) {
+		described.Sponsor = d.Sponsor.String()
+	}
+	return described
+}
+
+func (s *circleServer) devices(*http.Request) ([]Device, error) {
+	devices, paths := []Device{}, map[circle.DeviceID]string{}
+	for _, peer := range s.device.Peers() {
+		if paths[peer.ID] = "direct"; peer.Relayed {
+			paths[peer.ID] = "relay"
+		}
+	}
+	infos, log := s.device.Devices(), s.device.Log()
+	for _, info := range infos {
+		d := describeDevice(info.Device)
+		if d.Online, d.Self = info.Online, info.Self; d.Online {
+			d.Path, d.Relayed = paths[info.ID], paths[info.ID] == "relay"
+		}
+		d.Label, d.Joined = log.Label(info.ID), log.Joined(info.ID)
+		d.LastHeard = info.Heard
+		devices = append(devices, d)
+	}
+	return devices, nil
+}
+
+func (s *circleServer) log(*http.Request) ([]Record, error) {
+	records, log := []Record{}, s.device.Log()
+	depth := map[string]int{}
+	for _, r := range log.Records() {
+		record := Record{
+			ID: r.ID.String(), Kind: r.Kind.String(), Subject: r.Subject.String(), Parents: spell(r.Parents),
+			Name: nameOf(r.Subject, log), By: nameOf(r.Member, log), Time: r.Date(),
+		}
+		if record.By != "" {
+			record.Member = r.Member.String()
+		}
+		if r.Cert != nil && r.Kind != circle.Found {
+			record.By, record.Member = "admin "+r.Cert.Name, ""
+		}
+		for _, parent := range record.Parents {
+			depth[record.ID] = max(depth[record.ID], depth[parent]+1)
+		}
+		records = append(records, record)
+	}
+	// The log keeps the order of arrival, but equal logs should read the same.
+	slices.SortFunc(records, func(a, b Record) int {
+		return cmp.Or(cmp.Compare(depth[a.ID], depth[b.ID]), cmp.Compare(a.ID, b.ID))
+	})
+	return records, nil
+}
+
+func findDevice(on *device.Device, nameOrID string) (circle.Device, error) {
+	d, err := on.Find(nameOrID)
+	if err != nil {
+		return d, badRequest("%v", err)
+	}
+	return d, nil
+}
+
+func describeChange(change device.Change) MembershipChange {
+	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub}
+}
+
+func (s *circleServer) invite(r *http.Request) (Invitation, error) {
+	req, err := readJSON[ownerRequest](r)
+	if err != nil {
+		return Invitation{}, err
+	}
+	code, err := s.device.Owner().Invite(req.Phrase)
+	return Invitation{Code: code}, err
+}
+
+func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
+	target, err := findDevice(s.device, r.URL.Query().Get("device"))
+	if err != nil {
+		return EvictionPlan{}, err
+	}
+	plan, err := s.device.Owner().PlanEviction(r.Context(), target.ID)
+	described := describeDevice(plan.Target)
+	described.Self = target.ID == s.device.ID()
+	return EvictionPlan{
+		Target: described, Ignored: plan.Ignored, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
+	}, err
+}
+
+func (s *circleServer) evict(r *http.Request) (MembershipChange, error) {
+	req, err := readJSON[ownerRequest](r)
+	if err != nil {
+		return MembershipChange{}, err
+	}
+	target, err := findDevice(s.device, req.Device)
+	if err != nil {
+		return MembershipChange{}, err
+	}
+	change, err := s.device.Owner().Evict(r.Context(), target.ID, req.Phrase)
+	return describeChange(change), err
+}
+
+func (s *circleServer) rewrapped(r *http.Request) (struct{}, error) {
+	return struct{}{}, s.device.WaitRewrapped(r.Context())
+}
+
+func (s *circleServer) leave(r *http.Request) (MembershipChange, error) {
+	if err := s.mount.Flush(r.Context()); err != nil {
+		return MembershipChange{}, err
+	}
+	s.company.gather(r.Context())
+	change, err := s.device.Owner().Leave(r.Context())
+	left := describeChange(change)
+	left.Ignored = s.device.Status().Ignored
+	return left, err
+}
+
+func (s *circleServer) phrase(r *http.Request) (MembershipChange, error) {
+	req, err := readJSON[ownerRequest](r)
+	if err != nil {
+		return MembershipChange{}, err
+	}
+	if req.Device != "" || req.Forgotten && req.Phrase != "" {
+		return MembershipChange{}, badRequest("give either phrase or forgotten, and nothing else")
+	}
+	if req.Forgotten {
+		phrase, code, err := s.device.Owner().ForgotPhrase(r.Context())
+		return MembershipChange{Epoch: s.device.Log().EpochString(), Holders: []string{}, Phrase: phrase, Code: code}, err
+	}
+	phrase, change, err := s.device.Owner().ReplacePhrase(r.Context(), req.Phrase)
+	described := describeChange(change)
+	described.Phrase = phrase
+	return described, err
+}
+
+func (s *circleServer) planLeave(*http.Request) (LeavePlan, error) {
+	return LeavePlan{append([]string{}, s.device.Owner().PlanLeave()...)}, nil
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+func (s *writer) undo(r *http.Request) (result files.Result, err error) {
+	query := r.URL.Query()
+	since, err := time.Parse(time.RFC3339, query.Get("since"))
+	if err != nil {
+		return result, badRequest("since must be an RFC 3339 time")
+	}
+	if now := s.device.Replica().Now(); since.After(now) {
+		return result, badRequest("%s is in the future, so nothing was undone: it is now %s", text.Time(since), text.Time(now.In(since.Location())))
+	}
+	author, err := findDevice(s.device, query.Get("device"))
+	if err != nil {
+		return result, err
+	}
+	if flag(r, "dry_run") {
+		result.Undone, err = s.files.History().PlanUndo(r.Context(), author.ID, since)
+	} else {
+		result, err = s.device.Undoer().Undo(r.Context(), author.ID, since)
+	}
+	// A device that has not heard may have taken changes after the eviction, so such
+	// a time is a mistake only if it finds none.
+	found := slices.ContainsFunc(result.Undone, func(step folder.Undone) bool { return step.Action != folder.Unsure })
+	if at := evictedAt(s.device.Log(), author); err == nil && !found && !at.IsZero() && since.After(at.Add(time.Second)) {
+		err = badRequest("nothing was undone: %s is after the eviction of %s, at %s; give the time when you last had it",
+			text.Time(since), text.Safe(author.Name), text.Time(at.In(since.Location())))
+	}
+	return result, err
+}
+
+// evictedAt returns the date of an evicted device's last eviction, if it has one.
+func evictedAt(log *circle.Log, d circle.Device) (at time.Time) {
+	for _, r := range log.Records() {
+		if d.State == circle.Evicted && r.Kind == circle.Evict && r.Subject == d.ID && r.Date().After(at) {
+			at = r.Date()
+		}
+	}
+	return at
+}
+
+// report adds an undo's steps to a change.
+func (c *Change) report(steps []folder.Undone) {
+	for _, step := range steps {
+		if step.Action == folder.Unsure {
+			c.Unsure = append(c.Unsure, step.Path)
+		} else {
+			c.Undone = append(c.Undone, Undone{Path: step.Path, Action: string(step.Action)})
+		}
+	}
+	c.Unsure = slices.Compact(c.Unsure)
+}
+
+// leftOver fails if a change is an undo that cannot bring everything back.
+func leftOver(done Change) error {
+	var paths []string
+	for _, step := range done.Undone {
+		if step.Action == string(folder.Beyond) {
+			paths = append(paths, text.Safe(step.Path))
+		}
+	}
+	if paths = slices.Compact(paths); paths == nil {
+		return nil
+	}
+	const shown = 10
+	count := text.Count(len(paths), "path")
+	if len(paths) > shown {
+		paths = append(paths[:shown], "...")
+	}
+	return &Error{Code: CodeIncomplete, Saved: &done, Message: fmt.Sprintf(
+		"the undo is incomplete: this device's history may lack what %s held before (%s); `lockbox history PATH` on another device may have it",
+		count, strings.Join(paths, ", "))}
+}

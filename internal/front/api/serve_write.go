@@ -1,0 +1,156 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"lockbox/internal/front/checkout"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/files"
+)
+
+// writer answers the calls that change the folder, or what the device keeps of it.
+type writer struct {
+	device    *device.Device
+	files     *files.Folder
+	checkouts *checkout.Ledger
+	mount     Mount
+	company   company
+	logger    *slog.Logger
+}
+
+// write makes a handler that changes the folder, and answers once the change
+// has reached the level that the request asks for. takes is as for taking.
+func (s *writer) write(change func(*http.Request) (files.Result, error), takes ...string) handler {
+	return s.writeTree(func(r *http.Request) (written, error) {
+		result, err := change(r)
+		return written{Result: result}, err
+	}, takes...)
+}
+
+// written adds to a result the counts of a checkout.Put.
+type written struct {
+	files.Result
+	skipped, conflicts int
+}
+
+func (s *writer) writeTree(change func(*http.Request) (written, error), takes ...string) handler {
+	return handler(func(w http.ResponseWriter, r *http.Request) error {
+		wait, err := parseWait(r)
+		if err != nil {
+			return err
+		}
+		result, err := change(r)
+		if err != nil {
+			return err
+		}
+		done := Change{Files: result.Files, Bytes: result.Bytes, Ignored: result.Ignored, Skipped: result.skipped, Conflicts: result.conflicts}
+		if result.Entry.Version != nil {
+			done.Version = result.Entry.ID.String()
+			w.Header().Set("ETag", etag(result.Entry))
+		}
+		done.report(result.Undone)
+		done, err = s.company.await(r.Context(), done, wait, func(ctx context.Context, level replica.Level, idle time.Duration) error {
+			_, err := s.files.Wait(ctx, result.Result, level, idle)
+			return err
+		})
+		if err == nil && staysHere(result.Result) {
+			if done.Level = Saved; wait.Level != Saved && r.URL.Query().Has("wait") && done.Ignored > 0 {
+				err = &Error{Code: CodeIgnored, Message: "saved on this device, where it stays: a " + files.RulesName + " file matches it", Saved: &done}
+			}
+		}
+		if err == nil || HasCode(err, CodeWaiting) {
+			err = cmp.Or(leftOver(done), err)
+		}
+		if err == nil {
+			writeJSON(w, http.StatusOK, done)
+		}
+		return err
+	}).taking(append(takes, "wait", "timeout")...)
+}
+
+// staysHere reports whether a change concerns only what is ignored.
+func staysHere(result files.Result) bool {
+	if result.Ignored > 0 {
+		return result.Ignored == result.Files
+	}
+	return result.Entry.Ignored || len(result.Receipts) > 0 && !slices.ContainsFunc(result.Receipts, func(r files.Receipt) bool { return !r.Ignored() })
+}
+
+// putFile replaces only a version that If-Match names. Any other survives as a
+// conflict copy, where refusing would leave the client holding an unsaved edit.
+func (s *writer) putFile(r *http.Request) (files.Result, error) {
+	p, err := parsePrecondition(r)
+	if err != nil {
+		return files.Result{}, err
+	}
+	name, options := r.PathValue("path"), files.PutOptions{}
+	if p.match.given && !p.match.any {
+		base, err := s.base(r, p.match.strong)
+		if err != nil {
+			return files.Result{}, err
+		}
+		options.Base, p.match = &base, tags{}
+	}
+	return p.guard(s.files, name).Put(r.Context(), name, r.Body, options)
+}
+
+func remove(f *files.Folder, r *http.Request) (files.Result, error) {
+	ctx, name, recursive := r.Context(), r.PathValue("path"), flag(r, "recursive")
+	if !recursive {
+		// A failure here is left to Remove, which waits less for a catch-up.
+		if e, err := f.Stat(ctx, name); err == nil && e.IsDir() {
+			return files.Result{}, fmt.Errorf("%s: %w: delete it recursively, with `lockbox rm -r`", name, syscall.EISDIR)
+		}
+	}
+	return f.Remove(ctx, name, recursive)
+}
+
+func mkdir(f *files.Folder, r *http.Request) (files.Result, error) {
+	return f.Mkdir(r.Context(), r.PathValue("path"), files.Attrs{}, flag(r, "parents"))
+}
+
+// move follows mv(1).
+func move(f *files.Folder, r *http.Request) (files.Result, error) {
+	ctx, from, to := r.Context(), r.PathValue("path"), r.URL.Query().Get("to")
+	if to == "" {
+		return files.Result{}, badRequest("the path to move to is missing")
+	}
+	source, err := f.Stat(ctx, from)
+	if err != nil {
+		return files.Result{}, err
+	}
+	target, err := f.Stat(ctx, to)
+	switch {
+	case err == nil && target.IsDir():
+		to = path.Join(target.Path, source.Name)
+	case errors.Is(err, replica.ErrCatchingUp):
+		return files.Result{}, err // It may be a directory.
+	case strings.HasSuffix(to, "/."), strings.HasSuffix(to, "/") && (err == nil || source.Kind != folder.Dir):
+		return files.Result{}, fmt.Errorf("%s: %w", to, syscall.ENOTDIR)
+	}
+	var options files.RenameOptions
+	if id := r.URL.Query().Get("replaces"); id != "" {
+		base, err := f.History().Version(ctx, to, id)
+		if err != nil {
+			return files.Result{}, err
+		}
+		options.Base = &base
+	}
+	return f.Rename(ctx, from, to, options)
+}
+
+func restore(f *files.Folder, r *http.Request) (files.Result, error) {
+	return f.History().Restore(r.Context(), r.PathValue("path"), r.URL.Query().Get("version"))
+}

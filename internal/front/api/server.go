@@ -1,0 +1,167 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"strings"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/checkout"
+	"lockbox/internal/shell/device"
+)
+
+// A Mount holds writes that the folder has not been given yet.
+type Mount interface {
+	// Flush saves the files that programs still have open.
+	Flush(context.Context) error
+	// Settle returns once programs can see every change that has arrived.
+	Settle(context.Context) error
+	// Unsaved returns the paths of the files that Flush would save: those that
+	// programs hold open, and those whose last save failed, with one such failure.
+	Unsaved() (open, failed []string, why error)
+	// Err says what keeps the mount from working, if anything does.
+	Err() error
+}
+
+type noMount struct{}
+
+func (noMount) Flush(context.Context) error                 { return nil }
+func (noMount) Settle(context.Context) error                { return nil }
+func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
+func (noMount) Err() error                                  { return nil }
+
+// Serve answers calls on l until ctx ends. When it returns, no call is using the
+// device any more. The mount may be nil.
+func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, log *slog.Logger) error {
+	if mount == nil {
+		mount = noMount{}
+	}
+	ctx, stop := context.WithCancel(ctx)
+	door := newDoor(ctx, l)
+	httpServer := &http.Server{
+		ConnState:   door.track,
+		Handler:     routes(d, mount, log),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	defer door.open.Wait()
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
+	if err := httpServer.Serve(door); ctx.Err() == nil {
+		return fmt.Errorf("serve the API: %w", err)
+	}
+	return nil
+}
+
+func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
+	checkouts := checkout.Open(d.Disk(), d.LocalKey("checkouts"))
+	circle := &circleServer{d, mount, company{d}}
+	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log}
+	reads := &reader{device: d, files: d.Files(), checkouts: checkouts}
+	mux := http.NewServeMux()
+	for pattern, handle := range map[string]handler{
+		"GET /v1/status":    answer(circle.status).taking(),
+		"GET /v1/devices":   answer(circle.devices).taking(),
+		"GET /v1/log":       answer(circle.log).taking(),
+		"POST /v1/invite":   answer(circle.invite).taking(jsonBody),
+		"GET /v1/evict":     answer(circle.planEviction).taking("device"),
+		"POST /v1/evict":    answer(circle.evict).taking(jsonBody),
+		"GET /v1/rewrapped": answer(circle.rewrapped).taking(),
+		"POST /v1/lock":     handler(circle.lock).taking(),
+		"POST /v1/unlock":   answer(circle.unlock).taking(jsonBody),
+		"GET /v1/leave":     answer(circle.planLeave).taking(),
+		"POST /v1/leave":    answer(circle.leave).taking(),
+		"POST /v1/phrase":   answer(circle.phrase).taking(jsonBody),
+
+		"GET /v1/files/{path...}":   handler(reads.getFile).taking("version"),
+		"GET /v1/tree/{path...}":    handler(reads.getTree).taking("stubs"),
+		"GET /v1/list/{path...}":    handler(reads.list).taking("recursive"),
+		"GET /v1/history/{path...}": answer(reads.history).taking(),
+		"GET /v1/inspect/{path...}": answer(reads.inspect).taking(),
+		"GET /v1/search":            answer(reads.search).taking("q", "from"),
+		"GET /v1/deleted/{path...}": answer(reads.deleted).taking("from"),
+		"POST /v1/invitation":       answer(circle.inviteOutcome).taking(jsonBody),
+		"GET /v1/conflicts":         answer(reads.conflicts).taking(),
+		"POST /v1/purge/{path...}":  answer(writes.purge).taking(),
+		"POST /v1/pin/{path...}":    answer(writes.pin).taking(),
+		"POST /v1/unpin/{path...}":  answer(writes.unpin).taking(),
+		"POST /v1/verify":           answer(reads.verify).taking(),
+
+		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
+		"DELETE /v1/files/{path...}": writes.write(writes.guarded(remove), conditions, "recursive"),
+		"PUT /v1/tree/{path...}":     writes.writeTree(writes.putTree, bytesBody, "local", "replace", "rules_first"),
+		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
+		"POST /v1/mkdir/{path...}":   writes.write(writes.guarded(mkdir), conditions, "parents"),
+		"POST /v1/move/{path...}":    writes.write(writes.guarded(move), conditions, "to", "replaces"),
+		"POST /v1/restore/{path...}": writes.write(writes.guarded(restore), conditions, "version"),
+		"POST /v1/undo":              writes.write(writes.undo, "device", "since", "dry_run"),
+		"POST /v1/sync":              answer(writes.sync).taking("wait", "timeout"),
+	} {
+		mux.Handle(pattern, handle)
+	}
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return handler(func(w http.ResponseWriter, r *http.Request) error {
+		// The mux would redirect these, and to another route if it could.
+		parts := strings.Split(r.URL.Path, "/")
+		if slices.Contains(parts, "..") {
+			return badRequest(`a path in the folder cannot contain ".."`)
+		}
+		if slices.Contains(parts, ".") || strings.Contains(r.URL.Path, "//") {
+			r.URL.Path, r.URL.RawPath = tidy(parts), ""
+		}
+		if refuse, pattern := mux.Handler(r); pattern == "" {
+			out := newLazyResponse(w, "")
+			refuse.ServeHTTP(out, r)
+			return out.finish(nil)
+		}
+		mux.ServeHTTP(w, r)
+		return nil
+	})
+}
+
+// tidy joins a URL's path without the parts that change nothing. It keeps a
+// final slash, which an empty path needs.
+func tidy(parts []string) string {
+	idle := func(part string) bool { return part == "" || part == "." }
+	end := ""
+	if idle(parts[len(parts)-1]) {
+		end = "/"
+	}
+	return "/" + strings.Join(slices.DeleteFunc(parts, idle), "/") + end
+}
+
+// A handler fails only before it has written anything.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := h(w, r); err != nil {
+		status, failure := explain(err)
+		failure.Message = text.Safe(shorten(failure.Message)) // JSON would lose the bytes of a name that is not UTF-8.
+		writeJSON(w, status, failure)
+	}
+}
+
+// answer makes a handler of a function whose result is sent as JSON.
+func answer[T any](f func(*http.Request) (T, error)) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		value, err := f(r)
+		if err == nil {
+			writeJSON(w, http.StatusOK, value)
+		}
+		return err
+	}
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // It fails only if the client has gone.
+}

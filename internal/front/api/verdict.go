@@ -1,0 +1,183 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// longSilence is how long a member may be away before its copies stop being a
+// reason to say that all is well.
+const longSilence = 7 * 24 * time.Hour
+
+// judge fills in Safe, Verdict, Problems and Notes from the rest of the status,
+// and from what the device knows of the others.
+func (s *Status) judge(known device.Safety, now time.Time) {
+	s.Problems, s.Notes = []string{}, []string{}
+	if s.State != circle.Member.String() && s.State != replica.CatchingUp {
+		s.Verdict = "This device is out of its circle (" + s.State + "). Its files are kept: see `lockbox join` and `lockbox export`."
+		return
+	}
+	untold, obstacles := untoldRecords(known), s.obstacles(known)
+	doubts, reliance := absentHolders(known, now)
+	s.Problems = append(s.Problems, slices.Concat(untold, obstacles, doubts)...)
+	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {
+		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies.")
+	}
+	for _, other := range known.Others {
+		if other.Unaware && untold == nil {
+			s.Notes = append(s.Notes, label(known, other.ID)+" may not have heard of an eviction yet. Switch it on, and it does.")
+		}
+	}
+	for _, id := range known.HistoryFull {
+		s.Notes = append(s.Notes, "History is at its bound for what "+label(known, id)+" wrote and then replaced: it keeps the earlier versions, and only some of the later.")
+	}
+	switch {
+	case untold != nil:
+		s.Verdict = "Not safe to close the lid: " + untold[0]
+	case s.State == replica.CatchingUp:
+		s.Verdict = "Catching up: this device does not have the whole folder yet."
+	case s.Unsynced > 0:
+		s.Verdict = "Not synced: " + text.Count(s.Unsynced, "file") + " only on this device. " + s.whyUnsynced(obstacles)
+	case s.UnsyncedChanges > 0:
+		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
+	case s.AbsentUnsynced > 0:
+		s.Verdict = "Not synced: " + s.whyAbsent(obstacles)
+	case doubts != nil:
+		s.Verdict = "Not sure: " + doubts[0]
+	case s.Ignored > 0:
+		s.Safe, s.Verdict = true, "Safe to close the lid: every file is on at least two devices, apart from "+text.Count(s.Ignored, "ignored file")+" on this one alone."
+	case s.Files == 0:
+		s.Safe, s.Verdict = true, "Safe to close the lid: the folder is empty."
+	default:
+		s.Safe, s.Verdict = true, "Safe to close the lid: every file is on at least two devices."
+		for _, sentence := range reliance {
+			s.Verdict += " " + sentence
+		}
+	}
+	s.Notes = append(s.Notes, reliance...)
+}
+
+// notePhraseRequests warns of each other member that is asking for a new phrase.
+func (s *Status) notePhraseRequests(known device.Safety, requests []wire.Asking) {
+	for _, r := range requests {
+		if !known.Log.Live(r.Device) {
+			continue
+		}
+		if s.PhraseRequests = append(s.PhraseRequests, r.Device.String()); r.Device == known.Device {
+			s.Notes = append(s.Notes, "This device has asked for a new owner phrase, which no admin has approved yet.")
+			continue
+		}
+		s.Problems = append(s.Problems, label(known, r.Device)+" has asked an admin for a new owner phrase. "+
+			"If that was not you, evict it and tell your helpdesk. `lockbox phrase` with your phrase cancels the request.")
+	}
+}
+
+func label(known device.Safety, id circle.DeviceID) string { return text.Safe(known.Log.Label(id)) }
+
+func untoldRecords(known device.Safety) (problems []string) {
+	const advice = " Keep this one running until one is in reach."
+	for _, r := range known.Untold {
+		if r.Kind == circle.Phrase {
+			problems = append(problems, "No other device or hub is known to have the new phrase, so the old one still works there."+advice)
+		} else {
+			problems = append(problems, "No other device or hub is known to have the eviction of "+label(known, r.Subject)+", so they may go on syncing with it."+advice)
+		}
+	}
+	return slices.Compact(problems)
+}
+
+// obstacles says what keeps changes from being saved or copied, though the
+// devices can reach each other.
+func (s *Status) obstacles(known device.Safety) (problems []string) {
+	for _, other := range known.Others {
+		if other.DiskFull {
+			problems = append(problems, "The disk of "+label(known, other.ID)+" is full, so it takes no copies until it has more space.")
+		}
+		if other.Outdated {
+			problems = append(problems, label(known, other.ID)+" runs an older Lockbox, so no files pass between it and this device: upgrade Lockbox on it.")
+		}
+		if other.Disagrees {
+			problems = append(problems, "This device and "+label(known, other.ID)+" do not agree on who is a member, so no files pass between them: "+
+				"compare `lockbox log` on both, and evict a device that signed records which are not yours.")
+		}
+	}
+	if s.DiskFull {
+		problems = append(problems, "This device's disk is full: nothing new is saved or fetched until you free some space.")
+	}
+	return append(problems, s.mountProblems...)
+}
+
+// addMount counts and names the files that the mount has yet to save.
+func (s *Status) addMount(m Mount) {
+	const listed, named = 100, 3
+	open, failed, why := m.Unsaved()
+	all := slices.Concat(failed, open)
+	s.HeldOpen, s.Unsynced, s.Unsaved = len(open), s.Unsynced+len(all), all[:min(len(all), listed)]
+	name := func(paths []string) string {
+		if len(paths) > named {
+			paths = append(paths[:named:named], "…")
+		}
+		return " (" + text.Safe(strings.Join(paths, ", ")) + ")"
+	}
+	if failed != nil {
+		s.mountProblems = append(s.mountProblems, "Changes to "+text.Count(len(failed), "file")+name(failed)+
+			" cannot be saved, and are lost if this device stops first: "+text.Safe(why.Error())+".")
+	}
+	if open != nil {
+		s.mountProblems = append(s.mountProblems, "A program holds "+text.Count(len(open), "file")+" open"+name(open)+
+			" with changes that are not saved yet: close it, or run `lockbox sync`.")
+	}
+	if err := m.Err(); err != nil {
+		s.mountProblems = append(s.mountProblems, "On this device, "+text.Safe(err.Error())+".")
+	}
+}
+
+// absentHolders names the offline members that second copies depend on: those
+// that have been silent for long, and the rest.
+func absentHolders(known device.Safety, now time.Time) (doubts, reliance []string) {
+	for _, other := range known.Others {
+		if other.SoleCopies == 0 {
+			continue
+		}
+		heard := "was last heard from " + text.Ago(other.Heard, now)
+		if other.Heard.IsZero() {
+			heard = "has not been heard from since this device started"
+		}
+		sentence := fmt.Sprintf("The second copy of %s is on %s, which is offline and %s.", text.Count(other.SoleCopies, "file"), label(known, other.ID), heard)
+		if now.Sub(other.Heard) > longSilence {
+			doubts = append(doubts, sentence+" Switch it on, or evict it if it is gone.")
+		} else {
+			reliance = append(reliance, sentence)
+		}
+	}
+	return doubts, reliance
+}
+
+// whyAbsent speaks of the files that are not here, and have too few copies elsewhere.
+func (s *Status) whyAbsent(obstacles []string) string {
+	sentence := "this device has yet to fetch " + text.Count(s.AbsentUnsynced, "file") + " with no second copy. "
+	if s.Incoming == 0 && obstacles == nil {
+		return sentence + "`lockbox ls -lR` shows which."
+	}
+	return sentence + s.whyUnsynced(obstacles)
+}
+
+func (s *Status) whyUnsynced(obstacles []string) string {
+	switch {
+	case len(s.Members) == 1:
+		return "Add a second with `lockbox invite`."
+	case obstacles != nil:
+		return obstacles[0]
+	case s.PeersOnline == 0:
+		return "No other is reachable: `lockbox doctor` says why."
+	}
+	return "`lockbox sync` waits until that is done."
+}

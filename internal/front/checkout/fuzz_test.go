@@ -1,0 +1,23 @@
+package checkout
+
+import (
+	"testing"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+)
+
+// FuzzLedger starts from any file. What is noted afterwards must outlast a restart.
+func FuzzLedger(f *testing.F) {
+	home, secret := disk.Dir(f.TempDir()), make([]byte, 32)
+	f.Add(make([]byte, noteSize+1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		must.Get(0, disk.WriteFile(home, fileName, data))
+		l := Open(home, secret)
+		file := sighting{l.keys("/copy", "f"), state{1}}
+		must.Get(0, l.record([]sighting{file}, true))
+		if n, own, _, err := Open(home, secret).find(file.keys); err != nil || !own || n.state != file.state {
+			t.Fatalf("the note reads %v, %v", n, err)
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package checkout
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+const stateSize = 24
+
+// A state is three digests: of content, of mode and extended attributes, and of
+// the modification time. It covers only what a copy on a local disk keeps.
+type state [stateSize]byte
+
+func (s state) content() [12]byte { return [12]byte(s[:]) }
+func (s state) attrs() [6]byte    { return [6]byte(s[12:]) }
+
+func (l *Ledger) stateOf(e *files.Entry) (s state) {
+	b := append(append(make([]byte, 0, 128), 'c', byte(e.Kind)), e.Content.Sum[:]...)
+	l.digest(s[:12], append(b, e.Target()...))
+	if e.Kind == folder.Symlink {
+		return s
+	}
+	b = binary.BigEndian.AppendUint32(append(b[:0], 'a'), e.Mode&0o777)
+	if xattrs := e.Xattrs(); len(xattrs) > 0 {
+		for _, name := range slices.Sorted(maps.Keys(xattrs)) {
+			if strings.HasPrefix(name, "user.") {
+				b = compact.AppendBytes(compact.AppendBytes(b, name), xattrs[name])
+			}
+		}
+	}
+	l.digest(s[12:18], b)
+	l.digest(s[18:], binary.BigEndian.AppendUint64(append(b[:0], 't'), uint64(e.MTime)))
+	return s
+}
+
+// Token returns what a client hands to Got, once it has written e out.
+func (l *Ledger) Token(e *files.Entry) string {
+	s := l.stateOf(e)
+	return hex.EncodeToString(s[:])
+}
+
+// Got notes that a checkout holds what the tokens describe, by their names below
+// top. With no local path it notes only that the device has seen them.
+func (l *Ledger) Got(local, top string, tokens map[string]string) error {
+	seen := make([]sighting, 0, len(tokens))
+	for name, token := range tokens {
+		b, err := hex.DecodeString(token)
+		if err != nil || len(b) != stateSize {
+			return fmt.Errorf("%w: %.60q is not a token", syscall.EINVAL, token)
+		}
+		at := clean(path.Join(top, name))
+		seen = append(seen, sighting{l.keys(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state(b)})
+	}
+	return l.record(seen, true)
+}
+
+func clean(name string) string { return path.Clean("/" + name)[1:] }

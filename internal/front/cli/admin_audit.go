@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/admin"
+)
+
+type adminAuditCmd struct {
+	Out string `placeholder:"FILE" help:"Write it here: as JSON if the name ends in .json, or else as CSV. Default: standard output, as CSV unless --json."`
+}
+
+func (c *adminAuditCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		report, err := a.Fleet.Audit(ctx)
+		return answered(err, func() error { return c.write(e, report, a.Hubs().Root.String()) })
+	})
+}
+
+func (c *adminAuditCmd) write(e *env, report *admin.Report, root string) error {
+	write := report.WriteCSV
+	if c.Out == "" && e.json || strings.EqualFold(filepath.Ext(c.Out), ".json") {
+		write = report.WriteJSON
+	}
+	if c.Out == "" {
+		return write(e.stdout)
+	}
+	var file bytes.Buffer
+	if err := write(&file); err != nil {
+		return err
+	}
+	if err := writePrivate(c.Out, file.Bytes()); err != nil {
+		return err
+	}
+	return e.result(map[string]string{"file": c.Out, "root": root}, func() {
+		e.printf("Anyone can check it with `lockbox admin check-audit %s --root %s`.", c.Out, root)
+	})
+}
+
+type adminCheckAuditCmd struct {
+	File string `arg:"" help:"The report, as CSV or JSON."`
+	Root string `placeholder:"KEY" help:"The organisation's root key, from 'admin status'. Default: that of the admin's home."`
+}
+
+func (c *adminCheckAuditCmd) Run(e *env) error {
+	root, err := c.rootKey(e)
+	if err != nil {
+		return err
+	}
+	data, err := os.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	report, err := admin.ParseReport(data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	v, err := report.Check(root)
+	if err != nil {
+		return fmt.Errorf("%s fails the check: %w", c.File, err)
+	}
+	err = e.result(v, func() {
+		e.printf("The report by %s of %s is genuine: %s, %d complete, with %s.",
+			v.By, v.Time, text.Count(v.Evictions, "eviction"), v.Complete, text.Count(v.Confirmations, "signed rewrap"))
+	})
+	if err == nil && len(v.Absent) > 0 {
+		return waitError(fmt.Errorf("the report is partial: it was made without %s", strings.Join(v.Absent, ", ")))
+	}
+	return err
+}
+
+func (c *adminCheckAuditCmd) rootKey(e *env) (org.Key, error) {
+	if c.Root != "" {
+		key, err := hex.DecodeString(c.Root)
+		if err != nil || len(key) != len(org.Key{}) {
+			return org.Key{}, usageError(errors.New("--root takes the 64 hexadecimal digits that `lockbox admin status` shows"))
+		}
+		return org.Key(key), nil
+	}
+	home, err := e.home(adminRole)
+	if err != nil {
+		return org.Key{}, err
+	}
+	list, err := admin.ReadHubs(home)
+	if err != nil {
+		return org.Key{}, usageError(errors.New("this is not an admin's home, so give the organisation's root key with --root"))
+	}
+	return list.Root, nil
+}

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/shell/admin"
+)
+
+type adminEvictCmd struct {
+	User    string        `arg:"" optional:"" help:"The device's owner."`
+	Device  string        `arg:"" optional:"" help:"The device's name, or its id."`
+	From    string        `placeholder:"CSV" help:"Evict every row of this file, by its 'user' and 'device' columns."`
+	Yes     bool          `help:"Do not ask for confirmation."`
+	DryRun  bool          `help:"Say what would happen, and sign nothing."`
+	Wait    bool          `help:"Return when every online member has rewrapped."`
+	Timeout time.Duration `default:"10m" help:"How long --wait waits."`
+}
+
+func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
+	if c.From == "" && c.Device == "" || c.From != "" && c.User != "" {
+		return usageError(errors.New("give either a user and a device, or a list with --from"))
+	}
+	return e.asAdmin(func(a *admin.Admin) error {
+		if c.From != "" {
+			return c.evictAll(ctx, e, a)
+		}
+		return c.evictOne(ctx, e, a)
+	})
+}
+
+func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) error {
+	preview, err := a.Evictor.Preview(ctx, c.User, c.Device)
+	if err != nil {
+		return err
+	}
+	d := preview.Target
+	about := fmt.Sprintf("%s's %s (%.16s, last contact: %s)", d.User, d.Name, d.ID, hubContact(d.Online, d.LastContact))
+	for _, warning := range preview.Warnings {
+		e.notef("%s", warning)
+	}
+	if c.DryRun {
+		return cmp.Or(e.result(preview, func() { e.printf("This would evict %s.", about) }), preview.Partial.Err())
+	}
+	if err := e.confirm(c.Yes, "Evict "+about+"? It keeps what it holds, and gets nothing new."); err != nil {
+		return err
+	}
+	eviction, err := a.Evictor.Evict(ctx, c.User, d.ID)
+	if err != nil {
+		return err
+	}
+	eviction.Doubtful = eviction.Doubtful || preview.Doubtful
+	waitErr := c.settle(ctx, a, []*admin.Eviction{&eviction})
+	return errors.Join(waitErr, e.result(eviction, func() {
+		switch {
+		case eviction.Doubtful:
+			e.printf("The hubs in reach know %s as %s already. If another device has that name now, it has NOT been evicted.", about, d.State)
+			return
+		case eviction.State == admin.NoMembers:
+			e.printf("%s's %s is evicted.", d.User, d.Name)
+		default:
+			e.printf("The eviction of %s's %s is %s.", d.User, d.Name, eviction.State)
+		}
+		if short := shortfall(eviction); short != "" {
+			e.printf("%s", short)
+		}
+		if len(eviction.WaitingFor) > 0 {
+			e.printf("Still to rewrap: %s. `lockbox admin evictions` follows it.", awaited(eviction))
+		}
+	}))
+}
+
+// settle waits if asked to, and fails if an eviction is not as far on as asked.
+func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []*admin.Eviction) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	var doubt error
+	for _, eviction := range evictions {
+		if eviction.Doubtful {
+			doubt = waitError(fmt.Errorf("%s's %s seems to be out already, but too few hubs answer to be sure: `lockbox admin hubs` says why", eviction.User, eviction.Device))
+		} else if c.Wait {
+			if *eviction, err = a.Evictor.Wait(ctx, *eviction); err != nil {
+				return waitError(err)
+			}
+		}
+		if eviction.State == admin.Pending {
+			return errors.Join(doubt, admin.ErrPending)
+		}
+	}
+	return doubt
+}
+
+func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
+	return batch{
+		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "evicted", question: "Go ahead?",
+		columns: []string{"DEVICE", "ID", "RESULT", "STATE"},
+		row: func(o admin.Outcome) []string {
+			return []string{o.Device, fmt.Sprintf("%.16s", o.DeviceID), o.Result, o.State}
+		},
+		plan: a.Evictor.PlanEvictions,
+		carryOut: func(ctx context.Context, plan *admin.Plan) error {
+			if err := a.Evictor.EvictAll(ctx, plan); err != nil {
+				return err
+			}
+			return c.settleAll(ctx, a, plan.Outcomes)
+		},
+	}.run(ctx, e)
+}
+
+func (c *adminEvictCmd) settleAll(ctx context.Context, a *admin.Admin, outcomes []admin.Outcome) error {
+	var evictions []*admin.Eviction
+	for _, o := range outcomes {
+		if o.Eviction != nil {
+			evictions = append(evictions, o.Eviction)
+		}
+	}
+	err := c.settle(ctx, a, evictions)
+	for i, o := range outcomes {
+		if o.Eviction != nil {
+			outcomes[i].State = o.Eviction.State
+		}
+	}
+	return err
+}
+
+// awaited names the members that have not rewrapped.
+func awaited(eviction admin.Eviction) string {
+	var names []string
+	for _, m := range eviction.Members {
+		switch m.Name = m.Label; {
+		case m.Stage == "rewrapped":
+		case !m.Online:
+			names = append(names, fmt.Sprintf("%s (offline; last contact: %s)", m.Name, hubContact(false, m.LastContact)))
+		case m.Stage == "seen":
+			names = append(names, m.Name+" (seen)")
+		default:
+			names = append(names, m.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+type adminEvictionsCmd struct {
+	User string `arg:"" optional:"" help:"Only this user's."`
+	Open bool   `help:"Only those that are not complete."`
+}
+
+func (c *adminEvictionsCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		evictions, err := a.Evictor.Evictions(ctx, c.User)
+		evictions = slices.DeleteFunc(evictions, func(v admin.Eviction) bool { return c.Open && !v.Open() })
+		return e.listing(evictions, err, []string{"USER", "DEVICE", "ID", "BY", "WHEN", "STATE", "WAITING FOR"}, func() (rows [][]string) {
+			for _, v := range evictions {
+				made := ""
+				if !v.Time.IsZero() {
+					made = text.Ago(v.Time, time.Now())
+				}
+				rows = append(rows, []string{v.User, v.Device, v.DeviceID[:16], v.By, made, v.State, strings.TrimSpace(awaited(v) + " " + shortfall(v))})
+			}
+			return rows
+		})
+	})
+}
+
+// shortfall says what an eviction will never achieve, if anything.
+func shortfall(eviction admin.Eviction) string {
+	var parts []string
+	if eviction.State == admin.NoMembers {
+		parts = append(parts, "No member remains.")
+	}
+	if len(eviction.NeverHeard) > 0 {
+		parts = append(parts, "Never heard before being removed: "+strings.Join(eviction.NeverHeard, ", ")+".")
+	}
+	return strings.Join(parts, " ")
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/shell/admin"
+)
+
+type adminHubConfigCmd struct {
+	Addr string `arg:"" help:"The hub's address, as listed."`
+	Out  string `required:"" placeholder:"FILE" help:"Where to write it. It holds the hub's key."`
+}
+
+func (c *adminHubConfigCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		tryHubs(ctx, a) // A restored home learns here of the hubs' new keys. At first no hub is up.
+		file, err := a.Operator.HubConfig(c.Addr)
+		if err != nil {
+			return err
+		}
+		if err := writePrivate(c.Out, file); err != nil {
+			return err
+		}
+		return e.result(map[string]string{"hub": c.Addr, "file": c.Out}, func() {
+			e.printf("Copy %s to that machine, and run `lockbox hub --config FILE` there.", c.Out)
+		})
+	})
+}
+
+type adminHubsCmd struct {
+	List    hubsListCmd    `cmd:"" default:"1" help:"Show each hub's health."`
+	Add     hubsAddCmd     `cmd:"" help:"Add a hub to the list."`
+	Remove  hubsRemoveCmd  `cmd:"" help:"Take a hub off the list, which revokes its key."`
+	Replace hubsReplaceCmd `cmd:"" help:"Swap one hub for another, or give it a new key."`
+}
+
+type hubsListCmd struct{}
+
+func (hubsListCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		hubs := a.Fleet.Health(ctx)
+		return e.result(hubs, func() { printHubs(e, hubs) })
+	})
+}
+
+func printHubs(e *env, hubs []admin.HubHealth) {
+	var rows [][]string
+	for _, h := range hubs {
+		rows = append(rows, []string{h.Addr, h.State, fmt.Sprint(h.Devices), fmt.Sprint(h.Circles), fmt.Sprint(h.Peers), h.Error})
+	}
+	e.table([]string{"HUB", "STATE", "DEVICES", "CIRCLES", "PEERS"}, rows)
+}
+
+type hubsAddCmd struct {
+	Addr []string `arg:"" help:"The new hub's host and port."`
+}
+
+func (c *hubsAddCmd) Run(ctx context.Context, e *env) error { return changeHubs(ctx, e, nil, c.Addr) }
+
+type hubsRemoveCmd struct {
+	Addr []string `arg:"" help:"The hub's address, as listed."`
+}
+
+func (c *hubsRemoveCmd) Run(ctx context.Context, e *env) error {
+	return changeHubs(ctx, e, c.Addr, nil)
+}
+
+type hubsReplaceCmd struct {
+	Old string `arg:"" help:"The hub's address, as listed."`
+	New string `arg:"" help:"The new hub's address, which may be the same."`
+}
+
+func (c *hubsReplaceCmd) Run(ctx context.Context, e *env) error {
+	return changeHubs(ctx, e, []string{c.Old}, []string{c.New})
+}
+
+func changeHubs(ctx context.Context, e *env, remove, add []string) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		if err := a.Operator.ChangeHubs(ctx, remove, add); err != nil {
+			return err
+		}
+		unheard := []string{}
+		if u := a.Operator.Announce(ctx); u != nil { // A new hub has the list in its file.
+			unheard = slices.DeleteFunc(u.Hubs, func(addr string) bool { return slices.Contains(add, addr) })
+		}
+		var addrs []string
+		for _, hub := range a.Hubs().Hubs {
+			addrs = append(addrs, hub.Addr)
+		}
+		return e.result(map[string]any{"serial": a.Hubs().Serial, "hubs": addrs, "unheard": unheard}, func() {
+			e.printf("List %d has %s, and is on its way to the devices.", a.Hubs().Serial, text.Count(len(addrs), "hub"))
+			if len(unheard) > 0 {
+				e.printf("Yet to hear of it: %s. A hub does so as soon as it reaches another.", strings.Join(unheard, ", "))
+			}
+			for _, addr := range add {
+				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
+			}
+			if len(add) > 0 && a.Locking.HasPolicy() {
+				e.printf("Then run `lockbox admin restore-shares`, which gives it the shares of sleeping devices.")
+			}
+			for _, addr := range remove {
+				if !slices.Contains(add, addr) {
+					e.printf("Stop %s once its devices have left, which takes a few seconds.", addr)
+				}
+			}
+		})
+	})
+}
+
+type adminStatusCmd struct{}
+
+func (adminStatusCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		o, err := a.Fleet.Overview(ctx)
+		if err != nil {
+			return err
+		}
+		list := a.Hubs()
+		if o.Uncounted != nil {
+			return fmt.Errorf("%w: `lockbox admin hubs` says more", o.Uncounted)
+		}
+		var asking []admin.CircleRef
+		for _, r := range o.Requests {
+			asking = append(asking, admin.CircleRef{User: r.User})
+		}
+		return cmp.Or(e.result(struct {
+			Organisation string `json:"organisation"`
+			Root         string `json:"root"`
+			*admin.Overview
+		}{list.Org, list.Root.String(), o}, func() {
+			e.table(nil, [][]string{
+				{"Organisation", list.Org},
+				{"Root key", list.Root.String()},
+				{"Users", fmt.Sprint(o.Users)},
+				{"Devices", fmt.Sprintf("%d, of which %d online", o.Devices, o.Online)},
+				{"Open evictions", fmt.Sprint(len(o.Open))},
+				{"Asking for a new phrase", someUsers(asking)},
+				{"Circles that disagree", someUsers(o.Disagreeing)},
+				{"Circles of one device", someUsers(o.Alone)},
+			})
+			e.printf("")
+			printHubs(e, o.Hubs)
+		}), o.Partial.Err())
+	})
+}
+
+// someUsers counts circles, and names the first few.
+func someUsers(circles []admin.CircleRef) string {
+	const few = 5
+	out, separator := fmt.Sprint(len(circles)), ": "
+	for _, c := range circles[:min(len(circles), few)] {
+		out, separator = out+separator+c.User, ", "
+	}
+	if len(circles) > few {
+		out += " and more (see --json)"
+	}
+	return out
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/admin"
+)
+
+type adminPolicyCmd struct {
+	Unlock *string `enum:"local,hub" placeholder:"local|hub" help:"What a device needs in order to unlock: its own secret, or that and its share from the hubs."`
+}
+
+func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		var unlock string
+		var err error
+		if c.Unlock == nil {
+			unlock, err = a.Locking.Policy(ctx)
+		} else {
+			unlock, err = *c.Unlock, a.Locking.SetPolicy(ctx, *c.Unlock)
+		}
+		return answered(err, func() error {
+			return e.result(map[string]string{"unlock": unlock}, func() {
+				if unlock == org.UnlockHub {
+					e.printf("The unlock policy is hub: a device needs its share from the hubs, as well as its own secret.")
+				} else {
+					e.printf("The unlock policy is local: a device needs only its own secret.")
+				}
+				if c.Unlock != nil {
+					e.printf("Each device changes over when it is next unlocked and connected.")
+				}
+			})
+		})
+	})
+}
+
+type adminReleaseCmd struct {
+	User   string `arg:"" help:"Whose device it is."`
+	Device string `arg:"" help:"The removed device's name or id."`
+	Yes    bool   `short:"y" help:"Do not ask for confirmation."`
+}
+
+func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		p, err := a.Evictor.Preview(ctx, c.User, c.Device)
+		if err != nil {
+			return err
+		}
+		question := fmt.Sprintf("Let %s's %s (%s) unlock? Whoever has it and its unlock secret can then read all that it holds.",
+			p.Target.User, p.Target.Name, text.ShortID(p.Target.ID))
+		if err := e.confirm(c.Yes, question); err != nil {
+			return err
+		}
+		device, err := a.Locking.Release(ctx, c.User, p.Target.ID)
+		if err != nil {
+			return err
+		}
+		return e.result(device, func() {
+			e.printf("%s can unlock once in the next %.0f hours. Its owner runs `lockbox join` or `lockbox export` on it.", device.Name, share.ReleaseLasts.Hours())
+		})
+	})
+}
+
+type adminRestoreSharesCmd struct{}
+
+func (adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		homes, err := a.Locking.RestoreShares(ctx)
+		return answered(err, func() error {
+			return e.result(map[string]int{"restored": homes}, func() {
+				e.printf("Restored the shares of %s.", text.Count(homes, "device"))
+				e.printf("If every hub lost a device's share, it must first try to unlock. Run this again for those that wake later.")
+			})
+		})
+	})
+}
+
+type adminLocksCmd struct {
+	User   string `arg:"" help:"Whose devices to show."`
+	Device string `arg:"" optional:"" help:"Only this one, by name or id."`
+	Since  string `placeholder:"TIME" help:"When the device was lost, such as 3h, 2d or '2027-01-05 14:30'. Answers whether it has been unlocked since."`
+}
+
+func (c *adminLocksCmd) Run(ctx context.Context, e *env) error {
+	var lost time.Time
+	if c.Since != "" {
+		var err error
+		if lost, err = parseTime(c.Since, time.Now()); err != nil {
+			return usageError(err)
+		}
+	}
+	return e.asAdmin(func(a *admin.Admin) error {
+		locks, err := a.Locking.Locks(ctx, c.User, c.Device)
+		if err == nil && len(locks) == 0 {
+			return errors.New("the hubs keep no record of unlocking, since the policy has always been local: see `lockbox admin policy`")
+		}
+		for i := range locks {
+			if !lost.IsZero() {
+				locks[i] = locks[i].Since(lost)
+			}
+		}
+		return answered(err, func() error {
+			return e.result(locks, func() {
+				for _, l := range locks {
+					if e.printf("%s (%s)", l.Device, text.ShortID(l.DeviceID)); !lost.IsZero() {
+						e.printf("  Unlocked since %s: %s.", text.Time(lost), l.UnlockedSince)
+					}
+					e.printf("  %s", l.Summary)
+				}
+				e.printf("\n%s", admin.NotCovered)
+			})
+		})
+	})
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/shell/admin"
+)
+
+type adminOffboardCmd struct {
+	User   string `arg:"" optional:"" help:"Who is leaving."`
+	From   string `placeholder:"CSV" help:"Offboard everyone in the 'user' column of this file."`
+	Yes    bool   `help:"Do not ask for confirmation."`
+	DryRun bool   `help:"Say what would happen, and sign nothing."`
+}
+
+func (c *adminOffboardCmd) Run(ctx context.Context, e *env) error {
+	if (c.User == "") == (c.From == "") {
+		return usageError(errors.New("give either a user, or a list with --from"))
+	}
+	return e.asAdmin(func(a *admin.Admin) error {
+		if c.From != "" {
+			return c.offboardAll(ctx, e, a)
+		}
+		return c.offboardOne(ctx, e, a)
+	})
+}
+
+const offboardWarning = "The devices keep the files that they hold, and Lockbox stops serving them there."
+
+func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Admin) error {
+	l, err := a.Staff.PreviewOffboarding(ctx, c.User)
+	if err != nil {
+		return err
+	}
+	for _, d := range l.Devices {
+		e.notef("To be evicted: %s (%.16s, last contact: %s)", d.Name, d.ID, hubContact(d.Online, d.LastContact))
+	}
+	work := fmt.Sprintf("evict %s of %s, and end all their enrolments", text.Count(len(l.Devices), "device"), l.User)
+	if c.DryRun {
+		return cmp.Or(e.result(l, func() { e.printf("This would %s.", work) }), l.Partial.Err())
+	}
+	if err := e.confirm(c.Yes || l.Already, "This will "+work+". "+offboardWarning+" Go ahead?"); err != nil {
+		return err
+	}
+	if err = a.Staff.Offboard(ctx, l); err != nil && !admin.IsWaiting(err) {
+		return err
+	}
+	return cmp.Or(e.result(l, func() {
+		e.printf("Evicted %s of %s, whose enrolments are ended.", text.Count(len(l.Evictions), "device"), l.User)
+		if err != nil {
+			e.printf("Run this again when every hub answers.")
+		}
+	}), err)
+}
+
+func (c *adminOffboardCmd) offboardAll(ctx context.Context, e *env, a *admin.Admin) error {
+	return batch{
+		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "offboarded", question: offboardWarning + " Go ahead?",
+		columns: []string{"DEVICES", "RESULT"},
+		row: func(o admin.Outcome) []string {
+			if o.Leaver == nil {
+				return []string{"", o.Result}
+			}
+			return []string{fmt.Sprint(len(o.Leaver.Devices)), o.Result}
+		},
+		plan: a.Staff.PlanOffboarding, carryOut: a.Staff.OffboardAll,
+	}.run(ctx, e)
+}

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/shell/admin"
+)
+
+type adminUsersCmd struct {
+	Text  []string `arg:"" optional:"" help:"Parts of the name."`
+	Limit int      `default:"50" help:"List at most this many, up to 1000."`
+}
+
+func (c *adminUsersCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		users, err := a.Fleet.Search(ctx, strings.Join(c.Text, " "), c.Limit)
+		return e.listing(users, err, []string{"USER", "DEVICES"}, func() (rows [][]string) {
+			for _, u := range users {
+				rows = append(rows, []string{u.Name, fmt.Sprint(u.Members)})
+			}
+			return rows
+		})
+	})
+}
+
+type adminDevicesCmd struct {
+	User     string   `arg:"" optional:"" help:"Only this user's."`
+	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
+	Unsynced bool     `help:"Only members that have files which are on no other device."`
+}
+
+func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
+	if inRange := c.NotSeen == nil || *c.NotSeen >= 0 && *c.NotSeen <= maxDays; !inRange {
+		return usageError(fmt.Errorf("--not-seen takes 0 to %d days", maxDays))
+	}
+	return e.asAdmin(func(a *admin.Admin) error {
+		devices, err := a.Fleet.Devices(ctx, c.User)
+		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
+			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk()
+		})
+		header := []string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR", "CIRCLE", "VERSION", "SYSTEM", "UNSYNCED"}
+		return e.listing(devices, err, header, func() (rows [][]string) {
+			for _, d := range devices {
+				unsynced := "?"
+				if d.Unsynced != nil {
+					unsynced = fmt.Sprint(*d.Unsynced)
+				}
+				if !d.Asked.IsZero() {
+					d.Reason = "asks for a new phrase"
+				}
+				rows = append(rows, []string{
+					d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Circle[:8],
+					cmp.Or(d.Version, "?"), cmp.Or(d.System, "?"), unsynced, d.Reason,
+				})
+			}
+			return rows
+		})
+	})
+}
+
+func hubContact(online bool, last time.Time) string {
+	if online {
+		return "online"
+	}
+	return text.Ago(last, time.Now())
+}
+
+type adminApproveCmd struct {
+	User   string `arg:"" help:"Who asked. Make sure that it was they, since a thief can ask too."`
+	Code   string `help:"The eight digits that their device showed, as they read them out. Asked for if left out."`
+	Device string `placeholder:"NAME_OR_ID" help:"Approve only a request from this device."`
+	Yes    bool   `help:"Do not ask for confirmation."`
+}
+
+func (c *adminApproveCmd) Run(ctx context.Context, e *env) (err error) {
+	if c.Code == "" {
+		c.Code, err = e.ask("The code that the caller reads out: ", func() (string, error) { return bufio.NewReader(e.stdin).ReadString('\n') })
+		if errors.Is(err, errNoTerminal) {
+			return usageError(errors.New("give the code that `lockbox phrase --forgotten` showed the caller, with --code"))
+		} else if err != nil {
+			return err
+		}
+	}
+	return e.asAdmin(func(a *admin.Admin) error {
+		request, err := a.Phrases.FindRequest(ctx, c.User, c.Device, strings.TrimSpace(c.Code))
+		if err != nil {
+			return err
+		}
+		if len(request.Others) > 0 {
+			e.notef("Also asking: %s. Evict any device that the user did not ask from.", strings.Join(request.Others, ", "))
+		}
+		err = e.confirm(c.Yes, fmt.Sprintf("Whoever holds %s (%.16s) will own %s's circle, and can evict all its other devices. A thief who holds it has the code too. Are you sure who is calling?",
+			request.Device, request.DeviceID, request.User))
+		if err != nil {
+			return err
+		}
+		accepted, err := a.Phrases.Approve(ctx, request)
+		if err != nil {
+			return err
+		}
+		err = e.result(request, func() {
+			e.printf("Approved the new phrase that %s chose on %s (%.16s).", request.User, request.Device, request.DeviceID)
+		})
+		if err == nil && !accepted {
+			return admin.ErrPending
+		}
+		return err
+	})
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"golang.org/x/term"
+
+	"lockbox/internal/front/transfer"
+	"lockbox/internal/shell/device"
+)
+
+// deviceConfig returns what every use of a device's home starts from.
+func (e *env) deviceConfig() (device.Config, error) {
+	home, err := e.home(deviceRole)
+	return device.Config{Home: home, Version: version(), Secret: e.secret(), Logger: slog.New(slog.DiscardHandler)}, err
+}
+
+// joined is the result of init and join.
+type joined struct {
+	Circle string `json:"circle"`
+	Device string `json:"device"`
+	Phrase string `json:"phrase,omitempty"`
+}
+
+func (e *env) showNextStep(m device.Membership) {
+	if m.Kept {
+		e.printf("The files that were in this home are kept.")
+	}
+	e.printf("Start the device with `lockbox up --mount ~/Lockbox`.")
+}
+
+// confirmLoss warns, and asks if there is a terminal. Without one it goes on, since
+// the old circle's members keep what they have.
+func (e *env) confirmLoss(warning string) error {
+	e.notef("Warning: %s", warning)
+	return e.confirm(!term.IsTerminal(int(e.stdin.Fd())), "Go on without them?")
+}
+
+type initCmd struct {
+	Name      string `required:"" help:"What to call this device."`
+	Enrol     string `placeholder:"FILE" xor:"enrol" help:"The enrolment that your organisation gave you."`
+	NoEnrol   bool   `xor:"enrol" help:"Found the circle outside the organisation that this home was in."`
+	NewCircle bool   `help:"Found a circle even though this home is in one, and take its files and history along. For when the phrase is lost."`
+}
+
+func (c *initCmd) Run(e *env) error {
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	var enrolment []byte
+	if c.Enrol != "" {
+		if enrolment, err = os.ReadFile(c.Enrol); err != nil {
+			return fmt.Errorf("read the enrolment: %w", err)
+		}
+	}
+	cfg.LeaveOrg, cfg.Confirm = c.NoEnrol, e.confirmLoss
+	found := device.Init
+	if c.NewCircle {
+		found = device.Refound
+	}
+	m, phrase, err := found(cfg, c.Name, enrolment)
+	if err != nil {
+		return err
+	}
+	return e.result(joined{m.Circle.String(), m.Device.String(), phrase}, func() {
+		e.printf("Founded a circle, with %s as its first device.\n", c.Name)
+		e.showPhrase(phrase)
+		e.printf("")
+		e.showNextStep(m)
+	})
+}
+
+type joinCmd struct {
+	Code    string `arg:"" optional:"" help:"What 'lockbox invite' printed on a member. Leave it out to be asked: other users of this machine can see a command line."`
+	Name    string `required:"" help:"What to call this device."`
+	KeepKey bool   `help:"On a removed or held device, keep its key. Only do so if it was never out of your hands."`
+}
+
+func (c *joinCmd) Run(ctx context.Context, e *env) error {
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	if c.Code == "" {
+		if c.Code, err = e.inviteCode(); err != nil {
+			return err
+		}
+	}
+	cfg.Confirm = e.confirmLoss
+	m, err := device.Join(ctx, cfg, c.Code, c.Name, c.KeepKey)
+	if err != nil {
+		return err
+	}
+	return e.result(joined{Circle: m.Circle.String(), Device: m.Device.String()}, func() {
+		e.printf("%s has joined the circle.", c.Name)
+		e.showNextStep(m)
+	})
+}
+
+type exportCmd struct {
+	Local string `arg:"" help:"The directory to write the files to, in the clear."`
+	Path  string `default:"/" help:"Export only this part of the folder."`
+}
+
+func (c *exportCmd) Run(ctx context.Context, e *env) error {
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	d, err := device.OpenForExport(cfg)
+	if errors.Is(err, device.ErrInUse) {
+		return fmt.Errorf("%w; while it runs, `lockbox get` does the same", err)
+	} else if err != nil {
+		return err
+	}
+	unknownSize := func(context.Context) int64 { return 0 }
+	err = e.extract(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), c.Path, c.Local, nil, unknownSize)
+	if d.Files().Replica().Incomplete() {
+		err = errors.Join(err, errors.New("this home had not caught up, or is damaged, so files may be missing or old: run `lockbox up` near another member, or export from one"))
+	}
+	return errors.Join(err, d.Close())
+}

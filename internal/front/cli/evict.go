@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+	"lockbox/internal/shell/device"
+)
+
+type evictCmd struct {
+	Device string `arg:"" name:"name-or-id" help:"The device to evict."`
+	Yes    bool   `short:"y" help:"Do not ask for confirmation."`
+	Wait   bool   `help:"Return once every online member has rewrapped its files."`
+}
+
+// Run evicts through the running device, or else opens the home itself: a lost
+// laptop should never have to wait for a daemon.
+func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if _, err := client.Status(ctx); !errors.Is(err, api.ErrNotRunning) {
+		return c.evict(ctx, e, client)
+	}
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	d, err := device.OpenOffline(cfg)
+	if err != nil {
+		return err
+	}
+	l, err := api.Listen(cfg.Home)
+	if err != nil {
+		return errors.Join(err, d.Close())
+	}
+	e.notef("This device is not running, so the others will hear of this only after `lockbox up`.")
+	serving, stop := context.WithCancel(ctx)
+	served := make(chan error, 1)
+	go func() { served <- api.Serve(serving, l, d, nil, cfg.Logger) }()
+	err = c.evict(ctx, e, client)
+	stop()
+	return errors.Join(err, <-served, d.Close())
+}
+
+func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error {
+	plan, err := client.PlanEviction(ctx, c.Device)
+	if err != nil {
+		return err
+	}
+	target := plan.Target
+	for _, warning := range plan.Warnings {
+		e.notef("Warning: %s", warning)
+	}
+	question := fmt.Sprintf("Evict %s (%s)? It keeps what it holds, and gets nothing new.", target.Name, text.ShortID(target.ID))
+	if err := e.confirm(c.Yes, question); err != nil {
+		return err
+	}
+	phrase, err := e.ownerPhrase()
+	if err != nil {
+		return err
+	}
+	change, err := client.Evict(ctx, target.ID, phrase)
+	if err != nil {
+		return err
+	}
+	var waitErr error
+	wait := c.Wait && !target.Self // a device that is out of its circle hears no more
+	if wait {
+		stop := e.showProgress(ctx, timeGauge("waiting for online members to rewrap"))
+		waitErr = client.WaitRewrapped(ctx)
+		stop()
+	}
+	err = e.result(change, func() {
+		e.printf("Evicted %s. %s", target.Name, whoKnows(change))
+		if wait && waitErr == nil {
+			e.printf("Every online member has rewrapped its files.")
+		}
+	})
+	if waitErr != nil {
+		return waitError(fmt.Errorf("the eviction stands, but the wait for rewrapping ended: %w", waitErr))
+	}
+	return err
+}

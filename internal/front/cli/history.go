@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+)
+
+type historyCmd struct {
+	Path  string `arg:"" optional:"" help:"A path in the folder, even a deleted one."`
+	Purge bool   `help:"Forget this device's history of the path and all under it, or of the whole folder, and free its space."`
+	Yes   bool   `short:"y" help:"With --purge: do not ask for confirmation."`
+}
+
+func (c *historyCmd) purge(ctx context.Context, e *env, client *api.Client) error {
+	question := "Forget the old and deleted versions of " + cmp.Or(c.Path, "the whole folder") + "? This device can then neither restore them nor undo changes to them."
+	if err := e.confirm(c.Yes, question); err != nil {
+		return err
+	}
+	purged, err := client.Purge(ctx, c.Path)
+	if err != nil {
+		return err
+	}
+	return e.result(purged, func() {
+		e.printf("Forgot %s and freed %s. Other devices keep their own history.", text.Count(purged.Versions, "version"), text.Bytes(purged.Bytes))
+	})
+}
+
+func (c *historyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if c.Purge {
+		return c.purge(ctx, e, client)
+	} else if c.Path == "" || c.Yes {
+		return usageError(errors.New("use either `history PATH` or `history --purge [PATH] [--yes]`"))
+	}
+	revisions, err := client.History(ctx, c.Path)
+	if err != nil {
+		return err
+	}
+	return e.result(revisions, func() {
+		rows := make([][]string, len(revisions))
+		for i, r := range revisions {
+			rows[i] = []string{text.ShortID(r.Version), localTime(r.Time), r.Device, sizeOf(r.Entry), r.ExactPath()}
+			if r.Current {
+				rows[i] = append(rows[i], "(current)")
+			}
+		}
+		e.table([]string{"VERSION", "SAVED", "ON", "SIZE", "PATH"}, rows)
+	})
+}
+
+type conflictsCmd struct{}
+
+func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	copies, err := client.Conflicts(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(copies, func() {
+		if len(copies) == 0 {
+			e.printf("No conflicts.")
+			return
+		}
+		rows := make([][]string, len(copies))
+		for i, c := range copies {
+			rows[i] = []string{c.ExactConflictOf(), c.ExactPath(), c.Device, localTime(c.MTime)}
+		}
+		e.table([]string{"FILE", "CONFLICT COPY", "WRITTEN ON", "MODIFIED"}, rows)
+		e.printf("\nTo keep a copy, `lockbox mv` it over the file. To drop it, `lockbox rm` it.")
+	})
+}
+
+type restoreCmd struct {
+	Path    string `arg:"" optional:"" help:"A deleted file or directory to bring back, or a file to take back one version."`
+	Version string `placeholder:"ID" help:"Bring back this version from the path's history."`
+	Device  string `placeholder:"NAME_OR_ID" help:"In place of a path: undo everything that this device changed."`
+	Since   string `placeholder:"TIME" help:"With --device: from when, such as 3h, 2d, 2027-01-05 or '2027-01-05 14:30'."`
+	DryRun  bool   `short:"n" help:"With --device: list what would change, and change nothing."`
+	waitFlags
+}
+
+func (c *restoreCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	switch {
+	case c.Path != "" && c.Device == "" && c.Since == "" && !c.DryRun:
+		change, err := client.Change(c.wait()).Restore(ctx, c.Path, c.Version)
+		return e.changed(change, err, func() { e.printf("Restored %s: %s.", c.Path, levelInWords[change.Level]) })
+	case c.Path == "" && c.Version == "" && c.Device != "" && c.Since != "":
+		return c.undo(ctx, e, client)
+	}
+	return usageError(errors.New("use either `restore PATH [--version ID]` or `restore --device NAME --since TIME [--dry-run]`"))
+}
+
+func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error {
+	since, err := parseTime(c.Since, time.Now())
+	if err != nil {
+		return usageError(err)
+	}
+	stop := e.showProgress(ctx, syncGauge(client))
+	change, err := client.Change(c.wait()).Undo(ctx, c.Device, since, c.DryRun)
+	stop()
+	if api.HasCode(err, api.CodeIncomplete) {
+		return errors.Join(e.result(change, func() { listUndone(e, change) }), err)
+	}
+	return e.changed(change, err, func() {
+		listUndone(e, change)
+		switch count := text.Count(len(change.Undone), "change"); {
+		case len(change.Undone) == 0:
+			e.printf("Nothing that %s changed since %s is left to undo.", c.Device, localTime(since))
+		case c.DryRun:
+			e.printf("That would undo %s since %s. Run it again without --dry-run to do so.", count, localTime(since))
+		default:
+			e.printf("Undid %s since %s: %s.", count, localTime(since), levelInWords[change.Level])
+		}
+	})
+}
+
+func listUndone(e *env, change api.Change) {
+	rows := make([][]string, len(change.Undone))
+	for i, step := range change.Undone {
+		rows[i] = []string{step.Action, step.Path}
+	}
+	for _, path := range change.Unsure {
+		rows = append(rows, []string{"unsure", path})
+	}
+	e.table(nil, rows)
+	if len(change.Unsure) > 0 {
+		e.printf("A change marked unsure stays, since it is dated before that time, but it arrived afterwards. If it is not yours, undo from an earlier time.")
+	}
+}
+
+// parseTime reads a moment in now's time zone, or a span of time before now.
+func parseTime(s string, now time.Time) (time.Time, error) {
+	if ago, err := time.ParseDuration(s); err == nil && ago >= 0 {
+		return now.Add(-ago), nil
+	}
+	if count, ok := strings.CutSuffix(s, "d"); ok {
+		if days, err := strconv.ParseUint(count, 10, 16); err == nil {
+			return now.AddDate(0, 0, -int(days)), nil
+		}
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05 -07:00", "2006-01-02T15:04 -07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if t, err := time.ParseInLocation(layout, strings.Replace(s, " ", "T", 1), now.Location()); err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%q is not a time: write it as 3h, 2d, 2027-01-05 or '2027-01-05 14:30'", s)
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+
+	"github.com/gofrs/flock"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/shell/hub"
+	"lockbox/internal/shell/link"
+)
+
+type hubCmd struct {
+	Config  string `required:"" placeholder:"FILE" help:"The file that 'admin hub-config' wrote."`
+	Listen  string `placeholder:"ADDR" help:"Where to listen. Default: the port of the hub's listed address."`
+	Metrics string `placeholder:"ADDR" help:"Serve /metrics and /healthz over HTTP here."`
+	Verbose bool   `help:"Also log each refused connection."`
+
+	MaxDevices     limit `placeholder:"N" help:"Send further devices to other hubs. Default: 60000, or 90% of the limit on open files."`
+	CirclesPerUser limit `placeholder:"N" help:"How many circles one user may found. Default: 64."`
+	AdminPerMinute limit `placeholder:"N" help:"Slow down an admin who evicts more in a minute. Default: 3000."`
+	RelayMbit      limit `placeholder:"N" help:"The most to relay, in Mbit/s, shared equally among circles. Default: 1000."`
+}
+
+// A limit is a count that was left out, or else is at least 1. A 0 would pass for
+// "none", and get the default.
+type limit uint32
+
+func (l *limit) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 10, 31)
+	if err != nil || n == 0 {
+		return fmt.Errorf("%q is not a limit: give a whole number from 1, or leave it out for the default", text)
+	}
+	*l = limit(n)
+	return nil
+}
+
+func (c *hubCmd) Run(ctx context.Context, e *env) error {
+	file, err := os.ReadFile(c.Config)
+	if err != nil {
+		return err
+	}
+	if _, _, err := hub.ParseFile(file); err != nil {
+		return fmt.Errorf("%s: %w", c.Config, err)
+	}
+	home, err := e.home(hubRole)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(home, 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(home, "lock"))
+	if locked, err := lock.TryLock(); err != nil {
+		return err
+	} else if !locked {
+		return fmt.Errorf("another process is running in %s: stop it, or choose another --home", home)
+	}
+	defer lock.Close()
+	debug.SetGCPercent(hub.GCPercent)
+	return hub.Run(ctx, hub.Config{
+		File: file, Disk: disk.Dir(home), Listen: c.Listen, Metrics: c.Metrics, Network: link.Internet{}, Logger: c.logger(e),
+		Limits: hub.Limits{
+			Devices: int(c.MaxDevices), CirclesPerUser: int(c.CirclesPerUser),
+			AdminPerMinute: int(c.AdminPerMinute), RelayMbit: int(c.RelayMbit),
+		},
+	})
+}
+
+func (c *hubCmd) logger(e *env) *slog.Logger {
+	options := &slog.HandlerOptions{}
+	if c.Verbose {
+		options.Level = slog.LevelDebug
+	}
+	if e.json {
+		return slog.New(slog.NewJSONHandler(e.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(e.stderr, options))
+}

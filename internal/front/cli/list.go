@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"strconv"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+)
+
+type lsCmd struct {
+	Path      string `arg:"" optional:"" help:"A directory or file; the whole folder by default."`
+	Recursive bool   `short:"R" help:"List subdirectories too."`
+	Long      bool   `short:"l" help:"Show sizes, times, how many devices hold a copy, and whether this one does."`
+}
+
+func (c *lsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if e.json {
+		listing, err := client.ListJSON(ctx, c.Path, c.Recursive)
+		if err != nil {
+			return err
+		}
+		defer listing.Close()
+		_, err = io.Copy(e.stdout, listing)
+		return err
+	}
+	entries, err := client.List(ctx, c.Path, c.Recursive)
+	if err != nil {
+		return err
+	}
+	var header []string
+	if c.Long {
+		header = []string{"SIZE", "MODIFIED", "COPIES", "HERE", "PATH"}
+	}
+	rows := make([][]string, len(entries))
+	for i, entry := range entries {
+		if c.Long {
+			rows[i] = []string{sizeOf(entry), localTime(entry.MTime), strconv.Itoa(entry.Copies), presence(entry)}
+		}
+		rows[i] = append(rows[i], c.name(entry))
+	}
+	e.table(header, rows)
+	return nil
+}
+
+func (c *lsCmd) name(entry api.Entry) string {
+	switch {
+	case entry.Type == "dir":
+		return entry.ExactPath() + "/"
+	case entry.Type == "symlink" && c.Long:
+		return entry.ExactPath() + " -> " + entry.Target
+	}
+	return entry.ExactPath()
+}
+
+func presence(entry api.Entry) string {
+	switch {
+	case entry.Ignored:
+		return "ignored"
+	case entry.Local && entry.Pinned:
+		return "pinned"
+	case entry.Type == "dir":
+		return "-"
+	case entry.Local:
+		return "yes"
+	}
+	return "no"
+}
+
+func sizeOf(entry api.Entry) string {
+	if entry.Type != "file" {
+		return entry.Type
+	}
+	return text.Bytes(entry.Size)
+}
+
+func localTime(t time.Time) string { return text.Time(t.Local()) }

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/device"
+)
+
+type lockCmd struct{}
+
+func (lockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	s, err := client.Lock(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(s, func() { e.printf("%s", s.Verdict) })
+}
+
+// An allowance is a duration that may also be written in days.
+type allowance time.Duration
+
+func (a *allowance) UnmarshalText(b []byte) error {
+	d, err := time.ParseDuration(string(b))
+	if days, ok := strings.CutSuffix(string(b), "d"); ok {
+		var n uint64
+		n, err = strconv.ParseUint(days, 10, 16)
+		d = time.Duration(n) * 24 * time.Hour
+	}
+	if err != nil || d < 0 || d > share.MaxAllowance {
+		return fmt.Errorf("%q is not a time such as 36h or 14d, of %.0f days at most", b, share.MaxAllowance.Hours()/24)
+	}
+	*a = allowance(d)
+	return nil
+}
+
+type unlockCmd struct {
+	OfflineFor *allowance `placeholder:"DURATION" help:"Under the hub policy, let this device unlock without a hub for so long, such as 36h or 14d. Admins see it. 0 ends it."`
+}
+
+// Run gets the key in this process, so that a failed try leaves nothing in the device's.
+func (c *unlockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	s, err := client.Status(ctx)
+	if err == nil && s.State == api.StateLocking {
+		s, err = client.Lock(ctx)
+	}
+	if err == nil && (s.State == api.StateLocked || c.OfflineFor != nil) {
+		if err = c.unlock(ctx, e, client); err == nil {
+			s, err = client.Status(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return e.result(s, func() {
+		switch e.printf("This device is unlocked."); {
+		case s.State != "member" && s.State != "catching-up":
+			e.printf("It is no longer a member. Stop it without locking it, and then run `lockbox join` or `lockbox export`.")
+		case !s.OfflineUntil.IsZero():
+			e.printf("Until %s it unlocks without a hub. If it is lost before then, evicting it does not seal its files.", text.Time(s.OfflineUntil.Local()))
+		}
+	})
+}
+
+func (c *unlockCmd) unlock(ctx context.Context, e *env, client *api.Client) error {
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	key, err := device.Unlock(ctx, cfg, (*time.Duration)(c.OfflineFor))
+	if err != nil {
+		return err
+	}
+	return client.Unlock(ctx, key)
+}

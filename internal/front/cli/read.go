@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"sync"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/transfer"
+)
+
+type getCmd struct {
+	Path  string `arg:"" help:"A file or directory in the folder."`
+	Local string `arg:"" help:"Where to write it. Files of the same name there are replaced."`
+}
+
+func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if c.Local == "-" {
+		return e.copyOut(ctx, client, c.Path, "", e.stdout)
+	}
+	if isStream(c.Local) {
+		f, err := os.OpenFile(c.Local, os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(e.copyOut(ctx, client, c.Path, "", f), f.Close())
+	}
+	var mu sync.Mutex
+	states, lone := map[string]string{}, false
+	wrote := func(it *transfer.Item) {
+		mu.Lock()
+		defer mu.Unlock()
+		states[it.Path], lone = it.State, lone || it.Path == "." && !it.Mode.IsDir()
+	}
+	defer func() {
+		local := c.Local
+		if lone && isDir(local) {
+			local = filepath.Join(local, path.Base(c.Path))
+		}
+		if len(states) > 0 {
+			e.noteGot(ctx, client, c.Path, checkoutName(local), states)
+		}
+	}()
+	return e.extract(ctx, client.GetTree(ctx, c.Path), c.Path, c.Local, wrote, func(ctx context.Context) (total int64) {
+		entries, _ := client.List(ctx, c.Path, true) // Without a total there is only no bar.
+		for _, entry := range entries {
+			total += entry.Size
+		}
+		return total
+	})
+}
+
+// extract writes the tree from a path in the folder out to the local disk.
+func (e *env) extract(ctx context.Context, tree transfer.Tree, from, local string, wrote func(*transfer.Item), size func(context.Context) int64) error {
+	if local == "" {
+		return usageError(errors.New("the local path is empty"))
+	}
+	x := transfer.Extraction{Wrote: wrote, Warn: func(message string) { e.notef("lockbox: %s", message) }}
+	stop := e.showProgress(ctx, copyGauge(&x.Progress, size, nil))
+	err := x.Run(tree, local, path.Base(from))
+	stop()
+	if err != nil {
+		return err
+	}
+	files, bytes := x.Files.Load(), x.Bytes.Load()
+	return e.result(map[string]int64{"files": files, "bytes": bytes}, func() {
+		e.printf("%s, %s: written to %s.", text.Count(int(files), "file"), text.Bytes(bytes), local)
+	})
+}
+
+func isDir(local string) bool {
+	info, err := os.Stat(local)
+	return err == nil && info.IsDir()
+}
+
+// isStream reports whether a local path is to be written to, and not replaced:
+// a device, a pipe, or a name such as /dev/stdout wherever it leads.
+func isStream(local string) bool {
+	info, err := os.Stat(local)
+	dir := filepath.Dir(local)
+	return err == nil && !info.IsDir() && (!info.Mode().IsRegular() || dir == "/dev" || dir == "/dev/fd")
+}
+
+type catCmd struct {
+	Path    string `arg:"" help:"A file in the folder."`
+	Version string `placeholder:"ID" help:"Print this version from the file's history."`
+}
+
+func (c *catCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	return e.copyOut(ctx, client, c.Path, c.Version, e.stdout)
+}
+
+func (e *env) copyOut(ctx context.Context, client *api.Client, path, version string, to io.Writer) error {
+	content, err := client.Open(ctx, path, version)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	_, err = io.CopyBuffer(struct{ io.Writer }{to}, content, make([]byte, 256<<10))
+	if err == nil && version == "" {
+		e.noteGot(ctx, client, path, "", map[string]string{".": content.State})
+	}
+	return err
+}
+
+// noteGot tells the device what has been copied out, even after an interruption.
+func (e *env) noteGot(ctx context.Context, client *api.Client, path, local string, states map[string]string) {
+	if err := client.Got(context.WithoutCancel(ctx), path, local, states); err != nil {
+		e.notef("lockbox: a later put may not know what this copy started from: %v", err)
+	}
+}
+
+// checkoutName returns the one name of a local path, however it is spelt.
+func checkoutName(local string) string {
+	if absolute, err := filepath.Abs(local); err == nil {
+		local = absolute
+	}
+	if resolved, err := filepath.EvalSymlinks(local); err == nil {
+		local = resolved
+	}
+	return filepath.ToSlash(local)
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/service"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/storage/identity"
+)
+
+type serviceCmd struct {
+	Install   serviceInstallCmd   `cmd:"" help:"Start the device now and at each login, with the flags of 'up'."`
+	Uninstall serviceUninstallCmd `cmd:"" help:"Stop the device, and no longer start it at login."`
+}
+
+type serviceInstallCmd struct {
+	upFlags
+}
+
+func (c *serviceInstallCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	home, err := e.home(deviceRole)
+	if err != nil {
+		return err
+	}
+	spec, err := c.spec(home)
+	if err != nil {
+		return err
+	}
+	_, statusErr := client.Status(ctx)
+	if err := e.unlockUnattended(disk.Dir(home), statusErr == nil); err != nil {
+		return err
+	}
+	file, err := service.Install(spec)
+	if err != nil {
+		return err
+	}
+	return e.result(map[string]string{"file": file}, func() {
+		e.printf("The device now starts at login, by %s.", file)
+		if statusErr == nil {
+			e.printf("If you started `lockbox up` by hand, stop it and the service takes over.")
+		}
+	})
+}
+
+// spec returns the command that runs the device as it would run from here.
+func (c *serviceInstallCmd) spec(home string) (spec service.Spec, err error) {
+	program, err := os.Executable()
+	if err != nil {
+		return spec, err
+	}
+	if c.Mount != "" {
+		if c.Mount, err = filepath.Abs(c.Mount); err != nil {
+			return spec, err
+		}
+	}
+	spec.Command = append([]string{program, "up", "--home=" + home}, c.args()...)
+	if file := os.Getenv(identity.UnlockFileVar); file != "" {
+		file, err = filepath.Abs(file)
+		spec.Env = []string{identity.UnlockFileVar + "=" + file}
+	}
+	return spec, err
+}
+
+// args spells out the flags that are set.
+func (f upFlags) args() (args []string) {
+	add := func(name string, value any, set bool) {
+		if set {
+			args = append(args, fmt.Sprintf("--%s=%v", name, value))
+		}
+	}
+	add("listen", f.Listen, f.Listen != "")
+	add("mount", f.Mount, f.Mount != "")
+	add("no-lan", f.NoLAN, f.NoLAN)
+	add("upload-limit", f.UploadLimit, f.UploadLimit != 0)
+	add("download-limit", f.DownloadLimit, f.DownloadLimit != 0)
+	if f.HistoryDays != nil {
+		add("history-days", *f.HistoryDays, true)
+	}
+	if f.HistorySize != nil {
+		add("history-size", *f.HistorySize, true)
+	}
+	return args
+}
+
+// unlockUnattended makes sure that a home opens with nobody there to ask, moving
+// it from its passphrase to the system keyring if need be.
+func (e *env) unlockUnattended(home disk.FS, running bool) error {
+	errNobody := errors.New("a service cannot ask for a passphrase")
+	unattended := func() identity.Secret {
+		return identity.Unlock(identity.User{Ask: func(string) ([]byte, error) { return nil, errNobody }, Interrupted: e.interrupted})
+	}
+	_, err := identity.Load(home, identity.KeysFile, unattended())
+	switch _, guarded := errors.AsType[*identity.Guarded](err); {
+	case guarded: // The local secret has opened it.
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return device.ErrNoDevice
+	case !errors.Is(err, errNobody):
+		return err
+	case running:
+		return errors.New("this home must move from its passphrase to the system keyring: stop `lockbox up`, and run this again")
+	}
+	if err = identity.Reseal(home, identity.KeysFile, e.secret(), unattended()); err == nil {
+		e.notef("The system keyring now unlocks this home, in place of its passphrase.")
+	}
+	return err
+}
+
+type serviceUninstallCmd struct{}
+
+func (serviceUninstallCmd) Run(e *env) error {
+	file, err := service.Uninstall()
+	if err != nil {
+		return err
+	}
+	return e.result(map[string]string{"file": file}, func() { e.printf("Stopped the device, and removed %s.", file) })
+}

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/mount"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/device"
+)
+
+// upFlags say how a device runs.
+type upFlags struct {
+	Listen        string    `placeholder:"ADDR" help:"Where to listen for other devices. By default, the port used last time."`
+	Mount         string    `placeholder:"DIR" help:"Show the folder in this directory."`
+	NoLAN         bool      `name:"no-lan" help:"Do not look for other devices on the local network."`
+	UploadLimit   byteSize  `placeholder:"RATE" help:"Send at most this many bytes a second, such as 2MB."`
+	DownloadLimit byteSize  `placeholder:"RATE" help:"Receive at most this many bytes a second."`
+	CacheSize     byteSize  `placeholder:"SIZE" help:"Keep at most this much content, such as 20GB, besides what is pinned or needed as a second copy. By default, all that fits."`
+	HistoryDays   *uint16   `placeholder:"30" help:"How many days old versions stay restorable. 0 keeps none."`
+	HistorySize   *byteSize `placeholder:"SIZE" help:"The space that old versions may take, such as 20GB."`
+}
+
+func (f upFlags) retention() (r folder.Retention) {
+	if f.HistoryDays != nil {
+		r.Age = cmp.Or(time.Duration(*f.HistoryDays)*24*time.Hour, folder.None)
+	}
+	if f.HistorySize != nil {
+		r.Bytes = cmp.Or(int64(*f.HistorySize), folder.None)
+	}
+	return r
+}
+
+// A byteSize is a number of bytes that is written with a unit.
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	n, err := humanize.ParseBytes(strings.TrimSuffix(string(text), "/s"))
+	if err != nil || n > 1<<62 {
+		return fmt.Errorf("%q is not a size such as 500kB, 2MB or 1GiB", text)
+	}
+	*b = byteSize(n)
+	return nil
+}
+
+type upCmd struct {
+	upFlags
+}
+
+// maxRebuilds ends a run whose disk keeps damaging the index.
+const maxRebuilds = 3
+
+func (c *upCmd) Run(ctx context.Context, e *env) error {
+	ctx, stop := surviveTerminal(ctx)
+	defer stop()
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	var log upLog
+	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e.stderr)
+	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
+	cfg.Retention, cfg.CacheSize = c.retention(), int64(c.CacheSize)
+	return serveLockable(ctx, cfg, func(ctx context.Context, cfg device.Config, ready func(*device.Device)) error {
+		err := c.serve(ctx, cfg, &log, ready)
+		for tries := 0; errors.Is(err, replica.ErrRebuild) && tries < maxRebuilds; tries++ {
+			cfg.Logger.Warn("the index is damaged, and is being rebuilt")
+			err = c.serve(ctx, cfg, &log, ready)
+		}
+		return err
+	})
+}
+
+func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready func(*device.Device)) (err error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	d, err := device.Start(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	log.members.Store(new(d.Log))
+
+	var mounted api.Mount
+	if c.Mount != "" {
+		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
+			Home: cfg.Home, Key: d.LocalKey("opened"), Logger: cfg.Logger,
+			Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true,
+		})
+		if startErr != nil {
+			return startErr
+		}
+		defer func() { err = errors.Join(err, m.Close()) }()
+		mounted = m
+	}
+	l, err := api.Listen(cfg.Home)
+	if err != nil {
+		return err
+	}
+	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
+	ready(d)
+
+	go trimWhenIdle(ctx)
+	served := make(chan error, 1)
+	go func() { served <- api.Serve(ctx, l, d, mounted, cfg.Logger) }()
+	select {
+	case err := <-served:
+		return err
+	case <-d.Done():
+		stop()
+		return errors.Join(d.Err(), <-served)
+	}
+}
+
+// surviveTerminal makes the closing of the terminal an orderly stop, unless nohup
+// is in force, and keeps a log that nobody reads any more from killing the process.
+// Both last until it exits, since a shell and the kernel each send a hang-up.
+func surviveTerminal(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+		return signal.NotifyContext(ctx, syscall.SIGHUP)
+	}
+	return context.WithCancel(ctx)
+}
+
+// mountHelperCmd is the process that a mount starts for itself.
+type mountHelperCmd struct{}
+
+func (mountHelperCmd) Run(e *env) error { return mount.RunHelper(e.stdin, e.stdout) }

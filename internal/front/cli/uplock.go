@@ -1,0 +1,289 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/logind"
+	"lockbox/internal/shell/unlock"
+)
+
+const (
+	// lockedVar passes a lockNote from a process that had keys to the one that replaces it.
+	lockedVar = "LOCKBOX_LOCKED"
+	// evictedGrace is how long anything may hold up the lock of an evicted device.
+	evictedGrace = 3 * time.Second
+
+	firstLockedPause = time.Second
+	lastLockedPause  = 15 * time.Second
+)
+
+var (
+	errLocking   = errors.New("the device is locking: try again")
+	errUnlocking = errors.New("the device is being unlocked already")
+)
+
+// A lockNote is all that survives a lock. Nothing in it is secret.
+type lockNote struct {
+	Home   share.Home
+	Why    device.Reason
+	Unsent share.Signed[share.Locked]
+	Socket uintptr // the descriptor of the API's listener, or 0
+}
+
+func (n lockNote) environ() []string {
+	return append(os.Environ(), lockedVar+"="+string(must.Get(json.Marshal(n))))
+}
+
+func (n lockNote) listen(home string) (net.Listener, error) {
+	if n.Socket == 0 {
+		return api.Listen(home)
+	}
+	return api.Inherit(home, os.NewFile(n.Socket, api.SocketName))
+}
+
+func (n lockNote) verdict() string {
+	switch n.Why {
+	case device.Evicted:
+		return "Locked, because this device is no longer a member. If that is a mistake, run `lockbox unlock`, and then ask an admin to release it."
+	case device.Sleep:
+		return "Locked, because the machine went to sleep. Nothing syncs until `lockbox unlock`."
+	}
+	return "Locked. Nothing syncs until `lockbox unlock`."
+}
+
+// A serveFunc runs a device until ctx ends. It calls ready once the device answers.
+type serveFunc func(ctx context.Context, cfg device.Config, ready func(*device.Device)) error
+
+// A lifetime is one image of `lockbox up`: perhaps locked at first, and then
+// unlocked at most once. To lock, it replaces itself with a fresh image.
+type lifetime struct {
+	cfg device.Config
+	// open ends when the device is to lock or stop.
+	open        context.Context
+	lock        context.CancelFunc
+	why         atomic.Pointer[device.Reason]
+	device      atomic.Pointer[device.Device]
+	note        lockNote
+	followSleep func()
+
+	// The watcher outlasts the device, to answer for it until the next image does.
+	watcher      sync.WaitGroup
+	watching     context.Context
+	stopWatching context.CancelFunc
+}
+
+// serveLockable runs a device, and returns when it stops. Locking does not return.
+func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err error) {
+	l := &lifetime{cfg: cfg}
+	l.open, l.lock = context.WithCancel(ctx)
+	defer l.lock()
+	l.watching, l.stopWatching = context.WithCancel(context.Background())
+	defer l.watcher.Wait()
+	defer l.stopWatching()
+	l.followSleep = sync.OnceFunc(func() {
+		go logind.Follow(ctx, "Locking the folder", func() { l.sleep(ctx) }, func() {})
+	})
+	if inherited := os.Getenv(lockedVar); inherited != "" {
+		if err = errors.Join(json.Unmarshal([]byte(inherited), &l.note), os.Unsetenv(lockedVar)); err == nil {
+			err = l.stayLocked(serve, nil)
+		}
+	} else {
+		err = l.serve(serve, cfg, func() {})
+	}
+	if refusal, ok := errors.AsType[*unlock.Refusal](err); ok && l.why.Load() == nil {
+		if l.note.Home = refusal.Home; refusal.Removed {
+			l.want(device.Evicted)
+		} else {
+			err = l.stayLocked(serve, refusal)
+		}
+	}
+	if l.why.Load() == nil || ctx.Err() != nil {
+		return err
+	}
+	if err != nil {
+		cfg.Logger.Warn("locking after a failure", "error", err)
+	}
+	return l.restart()
+}
+
+func (l *lifetime) want(why device.Reason) {
+	l.why.CompareAndSwap(nil, &why)
+	l.lock()
+}
+
+// sleep holds the machine up until the image is replaced, which closes the inhibitor.
+func (l *lifetime) sleep(ctx context.Context) {
+	if d := l.device.Load(); d == nil {
+		l.want(device.Sleep)
+	} else if d.Latch().NeedsHub() {
+		d.Latch().Want(device.Sleep)
+	} else {
+		return
+	}
+	<-ctx.Done()
+}
+
+func (l *lifetime) restart() error {
+	note := l.note
+	note.Why = *l.why.Load()
+	if d := l.device.Load(); d != nil {
+		note.Unsent = d.Latch().Unsent()
+	}
+	note.Socket = 0
+	socket, _ := api.Bequeath(l.cfg.Home) // Without it the device only seems to be down for a moment.
+	l.stopWatching()
+	l.watcher.Wait()
+	if err := restart(note, socket); err != nil {
+		return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", err)
+	}
+	return nil
+}
+
+// serve runs the device, and ends it when its latch says so.
+func (l *lifetime) serve(serve serveFunc, cfg device.Config, ready func()) error {
+	ready = sync.OnceFunc(ready)
+	return serve(l.open, cfg, func(d *device.Device) {
+		l.note = lockNote{Home: d.Latch().Home()}
+		l.device.Store(d)
+		ready()
+		l.watcher.Go(func() { l.watch(l.watching, d) })
+	})
+}
+
+func (l *lifetime) watch(ctx context.Context, d *device.Device) {
+	for guarded := d.Latch().Guarded(); ; {
+		select {
+		case <-guarded:
+			l.followSleep()
+			guarded = nil
+		case why := <-d.Latch().Wanted():
+			listener, err := api.Listen(l.cfg.Home)
+			if l.want(why); why == device.Evicted {
+				defer time.AfterFunc(evictedGrace, func() { _ = l.restart(); os.Exit(exitFailed) }).Stop()
+			}
+			if err == nil {
+				status := api.LockedStatus(d.Log(), d.ID(), api.StateLocking, "Saving what is open, and locking.")
+				api.ServeLocked(ctx, listener, func() api.Status { return status }, func(*device.Key) error { return errLocking })
+			}
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// An attempt is a key, and where to say how the start with it went.
+type attempt struct {
+	cfg     device.Config
+	outcome chan error
+}
+
+// stayLocked answers as a locked device until it is given a key, and then runs
+// the device. After a refusal at the start, it also keeps asking the hubs itself.
+func (l *lifetime) stayLocked(serve serveFunc, refusal *unlock.Refusal) error {
+	home, err := device.Hold(l.cfg, l.note.Home)
+	if err != nil {
+		return err
+	}
+	defer home.Release()
+	listener, err := l.note.listen(l.cfg.Home)
+	if err != nil {
+		return err
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	locked, unlocked := context.WithCancel(l.open)
+	defer unlocked()
+
+	note, attempts := l.note, make(chan attempt)
+	offer := func(key *device.Key) error {
+		cfg, err := l.cfg.With(key)
+		if err != nil {
+			return &api.Error{Code: api.CodeBadRequest, Message: err.Error()}
+		}
+		outcome := make(chan error, 1)
+		select {
+		case attempts <- attempt{cfg, outcome}:
+			return <-outcome
+		case <-locked.Done():
+			return errUnlocking
+		}
+	}
+	var waiting atomic.Pointer[unlock.Refusal]
+	if waiting.Store(refusal); refusal != nil {
+		l.followSleep() // This image has the local secret.
+		tasks.Go(func() { l.keepAsking(locked, &waiting, offer) })
+	}
+	status := func() api.Status {
+		s := api.LockedStatus(home.Log(), note.Home.Device, api.StateLocked, note.verdict())
+		if refusal := waiting.Load(); refusal != nil {
+			s.Verdict, s.HubError = text.Safe("Locked, and still asking the hubs: "+refusal.Error()+"."), refusal.Error()
+		}
+		s.OfflineUntil = home.OfflineUntil()
+		return s
+	}
+	l.cfg.Logger.Info("locked", "verdict", strings.TrimSuffix(status().Verdict, "."))
+	tasks.Go(func() { api.ServeLocked(locked, listener, status, offer) })
+	tasks.Go(func() { tendLocked(locked, home, note.Unsent) })
+
+	select {
+	case a := <-attempts:
+		if a.cfg.Key.Share != nil {
+			l.followSleep()
+		}
+		home.Release()
+		answer := func(err error) { a.outcome <- err; unlocked() }
+		err = l.serve(serve, a.cfg, func() { answer(nil) })
+		if l.device.Load() == nil {
+			answer(cmp.Or(err, errLocking))
+			l.want(cmp.Or(note.Why, device.Asked)) // The key has been in this image.
+		}
+		return err
+	case <-locked.Done():
+		return nil
+	}
+}
+
+// keepAsking unlocks a device that was started while its hubs were out of reach.
+func (l *lifetime) keepAsking(ctx context.Context, waiting *atomic.Pointer[unlock.Refusal], offer func(*device.Key) error) {
+	for pause := firstLockedPause; pace.Sleep(ctx, pace.Jitter(pause)); pause = min(2*pause, lastLockedPause) {
+		key, err := device.Unlock(ctx, l.cfg, nil)
+		switch refusal, refused := errors.AsType[*unlock.Refusal](err); {
+		case err == nil:
+			_ = offer(key) // A failed start is logged.
+			return
+		case refused && refusal.Removed:
+			l.want(device.Evicted)
+		case refused:
+			waiting.Store(refusal)
+		}
+	}
+}
+
+// tendLocked tells the hubs of the lock, and erases an allowance when it ends.
+func tendLocked(ctx context.Context, home *device.Locked, unsent share.Signed[share.Locked]) {
+	for pause := firstLockedPause; ; pause = min(2*pause, lastLockedPause) {
+		if unsent != nil && home.Report(ctx, unsent) == nil {
+			unsent = nil
+		}
+		if home.OfflineUntil().IsZero() && unsent == nil || !pace.Sleep(ctx, pace.Jitter(pause)) {
+			return
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+)
+
+type inspectCmd struct {
+	Path string `arg:"" help:"A file in the folder."`
+}
+
+func (c *inspectCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	found, err := client.Inspect(ctx, c.Path)
+	if err != nil {
+		return err
+	}
+	devices, err := client.Devices(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(found, func() {
+		e.table(nil, [][]string{
+			{"Version", found.Version},
+			{"Epoch", found.Epoch},
+			{"Readable by", namesOf(found.Recipients, devices)},
+			{"Held by", namesOf(found.Holders, devices)},
+		})
+	})
+}
+
+type verifyCmd struct{}
+
+func (verifyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	stop := e.showProgress(ctx, timeGauge("checking every stored byte"))
+	report, err := client.Verify(ctx)
+	stop()
+	if err != nil {
+		return err
+	}
+	err = e.result(report, func() {
+		e.printf("Checked %s: %d damaged, %d repaired, %d not yet rewrapped.",
+			text.Count(report.Checked, "object"), report.Damaged, report.Repaired, report.StaleEnvelopes)
+		for _, path := range report.Unreadable {
+			e.printf("Still damaged: %s", path)
+		}
+	})
+	if err == nil && report.Damaged > report.Repaired {
+		err = fmt.Errorf("could not repair %s: bring another device online, and verify again",
+			text.Count(report.Damaged-report.Repaired, "object"))
+	}
+	return err
+}

@@ -1,0 +1,184 @@
+package demo
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/demo/machine"
+)
+
+const (
+	folderFiles = 1000
+	staleFiles  = 300
+)
+
+// A chapter's steps run in order, until one fails.
+type chapter struct {
+	title string
+	steps []step
+}
+
+type step = func() error
+
+func (d *demo) story() []chapter {
+	devices := append(d.survivors(), d.laptop)
+	documents, notes := newTree("documents", folderFiles, 4096), newTree("notes", staleFiles, 1024)
+	up := func(m *machine.Machine) error { return m.Up() }
+	return []chapter{
+		{"Start three hubs, and a circle of four devices for Ada", []step{
+			func() error { return d.admin.StartOrg(d.hubs) },
+			func() error { return d.admin.Enrol("ada", d.path("ada.enrol"), devices) },
+			d.check("joined", "desktop, server, laptop and tablet are members", func() (bool, error) {
+				s, err := d.tablet.Status()
+				return len(s.Members) == len(devices), err
+			}),
+		}},
+		{fmt.Sprintf("Save a folder of %d files on the laptop", folderFiles), []step{
+			d.put(d.laptop, documents, "all"),
+			d.check("synced", "the desktop reads the same bytes", d.holds(d.desktop, documents)),
+			d.check("opaque", "the desktop's disk shows neither the folder's name nor a file's bytes", func() (bool, error) {
+				found, err := d.desktop.DiskHolds([]byte(documents.name), documents.files[0][:32])
+				return !found, err
+			}),
+		}},
+		{"The tablet is switched off. The laptop is lost, and the helpdesk evicts it", []step{
+			each((*machine.Machine).Kill, d.tablet, d.laptop),
+			func() error { return d.admin.Run("admin", "evict", "ada", "laptop", "--yes") },
+			each(d.awaitRewrap, d.desktop, d.server),
+			d.check("rewrapped", "desktop and server have rewrapped every file off the laptop's key", sealedFor(d.survivors(), documents.name, d.desktop, d.server)),
+		}},
+		{fmt.Sprintf("The tablet, which has not heard, saves %d files out of everyone's reach", staleFiles), []step{
+			each((*machine.Machine).Kill, d.others()...),
+			each(up, d.tablet),
+			d.put(d.tablet, notes, "saved"),
+			d.check("stale", "they are still wrapped for the laptop, and only on the tablet", sealedFor(devices, notes.name, d.tablet)),
+		}},
+		{"The tablet comes back in touch", []step{
+			each(up, d.others()...),
+			func() error { return machine.Settle(d.survivors()...) },
+			d.check("agreed", "it has learnt of the eviction", func() (bool, error) {
+				ours, err := d.tablet.Status()
+				theirs, theirErr := d.server.Status()
+				return ours.RecipientDigest == theirs.RecipientDigest, errors.Join(err, theirErr)
+			}),
+			d.check("kept", "all its files have reached the server", d.holds(d.server, notes)),
+			d.check("sealed", "each member has wrapped all its files for those three and no other", sealedFor(d.survivors(), "", d.survivors()...)),
+		}},
+		{"Someone switches the lost laptop on", []step{
+			each(up, d.laptop),
+			func() error {
+				return d.laptop.Await("has heard", func(s api.Status) bool { return s.State == "evicted" })
+			},
+			d.check("refused", "it learns that it is evicted, and refuses to show files", func() (bool, error) {
+				return d.laptop.Try(nil, "ls").Status != 0, nil
+			}),
+			d.laptop.Kill,
+			func() error { return d.laptop.Run("export", d.path("loot")) },
+			d.check("excluded", "its own keys open only what it already held, and none of the tablet's new files", func() (bool, error) {
+				loot, err := os.ReadDir(d.path("loot"))
+				return len(loot) == 1 && loot[0].Name() == documents.name, err
+			}),
+		}},
+	}
+}
+
+func each(do func(*machine.Machine) error, machines ...*machine.Machine) step {
+	return func() (err error) {
+		for i := 0; i < len(machines) && err == nil; i++ {
+			err = do(machines[i])
+		}
+		return err
+	}
+}
+
+func (d *demo) check(name, claim string, holds func() (bool, error)) step {
+	return func() error {
+		if ok, err := holds(); err != nil {
+			return fmt.Errorf("check %s: %w", name, err)
+		} else if !ok {
+			return fmt.Errorf("check %s failed; it should be that %s", name, claim)
+		}
+		d.outcome.Checks[name] = true
+		d.say("  ok  %s", claim)
+		return nil
+	}
+}
+
+func (d *demo) survivors() []*machine.Machine {
+	return []*machine.Machine{d.desktop, d.server, d.tablet}
+}
+
+// others are everyone that could tell the tablet of the eviction.
+func (d *demo) others() []*machine.Machine {
+	return slices.Concat(d.hubs, []*machine.Machine{d.desktop, d.server})
+}
+
+func (d *demo) awaitRewrap(m *machine.Machine) error {
+	return m.Await("has rewrapped", func(s api.Status) bool { return !slices.Contains(s.Members, d.laptop.ID) && s.StaleEnvelopes == 0 })
+}
+
+// sealedFor tests that the holders have wrapped every file in a directory for
+// exactly the recipients.
+func sealedFor(recipients []*machine.Machine, dir string, holders ...*machine.Machine) func() (bool, error) {
+	return func() (bool, error) {
+		var ids []string
+		for _, m := range recipients {
+			ids = append(ids, m.ID)
+		}
+		slices.Sort(ids)
+		for _, m := range holders {
+			envelopes, err := m.Envelopes(dir)
+			if len(envelopes) == 0 || slices.ContainsFunc(envelopes, func(e api.Inspection) bool { return !slices.Equal(e.Recipients, ids) }) {
+				return false, err
+			}
+		}
+		return true, nil
+	}
+}
+
+// A tree is a directory of random files, which are named by their index.
+type tree struct {
+	name  string
+	files [][]byte
+}
+
+func newTree(name string, files, size int) tree {
+	data := make([]byte, files*size)
+	_, _ = rand.Read(data) // It never fails.
+	return tree{name, slices.Collect(slices.Chunk(data, size))}
+}
+
+func (d *demo) put(m *machine.Machine, t tree, wait string) step {
+	return func() error {
+		err := os.Mkdir(d.path(t.name), 0o700)
+		for i := 0; i < len(t.files) && err == nil; i++ {
+			err = os.WriteFile(d.path(fmt.Sprint(t.name, "/", i)), t.files[i], 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		return m.Run("put", d.path(t.name), t.name, "--wait", wait, "--timeout", machine.Patience.String())
+	}
+}
+
+// holds tests that a device gives back every file of a tree.
+func (d *demo) holds(m *machine.Machine, t tree) func() (bool, error) {
+	return func() (bool, error) {
+		got := d.path(t.name + "-on-" + m.Name)
+		if err := m.Run("get", t.name, got); err != nil {
+			return false, err
+		}
+		for i, want := range t.files {
+			if data, err := fs.ReadFile(os.DirFS(got), fmt.Sprint(i)); !bytes.Equal(data, want) {
+				return false, err
+			}
+		}
+		return true, nil
+	}
+}

@@ -1,0 +1,100 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
+)
+
+// withoutContent returns a circle of three, of which c has none of the named files on its disk.
+func withoutContent(t *testing.T, names ...string) (a, b, c *device, content string) {
+	t.Helper()
+	a, b = pair(t)
+	content = proctest.Random(3 << 20)
+	for _, name := range names {
+		a.write(name, name+content)
+	}
+	sync(a, b)
+	c = newDevice(t, a.world, "small")
+	c.Join(a.Node)
+	c.Up("--mount", c.dir, "--cache-size", "1MiB")
+	c.Run("sync")
+	c.Await("lists the files and has none", func(s api.Status) bool { return s.Absent == len(names) && s.AbsentUnsynced == 0 })
+	c.Run("history", "--purge", "--yes") // which also frees what it fetched before it knew of the other copies
+	c.Await("has freed them", func(s api.Status) bool { return s.Stored < 1<<20 })
+	return a, b, c, content
+}
+
+func TestFilesThatAreNotHereWorkLikeOthers(t *testing.T) {
+	a, b, c, content := withoutContent(t, "read", "appended", "patched", "cut", "moved", "kept open")
+	open := c.open("kept open", os.O_RDONLY)
+	a.write("kept open", "replaced")
+	c.expect("read", "read"+content)
+	c.sh(`printf more >> appended; printf P 1<> patched; truncate -s 2000000 cut; mv moved there; ln there linked`)
+	sync(c, a, b)
+	for _, d := range []*device{b, c} {
+		d.expect("appended", "appended"+content+"more")
+		d.expect("patched", "Patched"+content)
+		d.expect("cut", ("cut" + content)[:2000000])
+		d.expectLinked("moved"+content, "there", "linked")
+	}
+	old := make([]byte, len(content))
+	if _, err := open.ReadAt(old, int64(len("kept open"))); err != nil || string(old) != content {
+		t.Errorf("the open file no longer has its bytes: %v", err)
+	}
+}
+
+func TestFileThatNobodyInReachHas(t *testing.T) {
+	a, b, c, content := withoutContent(t, "read", "patched", "overwritten", "removed")
+	a.Stop()
+	b.Stop()
+	if got, err := os.ReadFile(c.path("read")); !errors.Is(err, syscall.EHOSTDOWN) || len(got) > 0 {
+		t.Errorf("reading gave %d bytes and %v", len(got), err)
+	}
+	f := c.open("patched", os.O_WRONLY)
+	_, err := f.WriteAt([]byte("P"), 0)
+	if err = errors.Join(err, f.Close()); !errors.Is(err, syscall.EHOSTDOWN) {
+		t.Errorf("a write into it gave %v", err)
+	}
+	c.write("overwritten", "overwritten"+content) // the bytes that it had, in chunks that must be new
+	c.sh(`rm removed; ls -l`)
+	forgetAll(c.dir)
+	c.expect("overwritten", "overwritten"+content)
+
+	a.up()
+	b.up()
+	a.world.Settle(a.Node, b.Node, c.Node)
+	sync(c, a, b)
+	c.expect("read", "read"+content)
+	if got := b.read("patched"); got[1:] != "atched"+content {
+		t.Error("the write that failed has damaged the file")
+	}
+}
+
+func TestWaitForContentCanBeInterrupted(t *testing.T) {
+	a, b, c, _ := withoutContent(t, "buffered", "direct")
+	c.write("here", "x")
+	c.Stop()
+	c.Up("--mount", c.dir, "--cache-size", "1MiB", "--download-limit", "20kB")
+	a.world.Settle(a.Node, b.Node, c.Node)
+	for _, script := range []string{`dd if=direct iflag=direct bs=1M`, `cat buffered`} {
+		reader := c.start(`exec ` + script + ` > /dev/null`)
+		before := c.Status().BytesReceived
+		c.world.Eventually("the program waits in a read", func() error {
+			call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", reader.Process.Pid))
+			return errors.Join(err, errIf(!strings.HasPrefix(string(call), fmt.Sprint(syscall.SYS_READ, " ")), string(call)))
+		})
+		c.expect("here", "x")
+		must(t, reader.Process.Signal(syscall.SIGTERM))
+		err := reader.Wait()
+		if got := c.Status().BytesReceived - before; !reader.ProcessState.Sys().(syscall.WaitStatus).Signaled() || got > 800_000 {
+			t.Errorf("%s ended with %v, after %d bytes had come", script, err, got)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/content"
+)
+
+// A changer applies changes to the bytes of open files.
+type changer struct{ *table }
+
+// setID are the bits that a write by anyone but root clears.
+const setID = syscall.S_ISUID | syscall.S_ISGID
+
+// edit runs a change to a file's bytes.
+func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Status {
+	f, n := h.file, h.file.node
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed || ch.closing.Load() {
+		return errStopped
+	}
+	if f.saved {
+		ch.rebase(f)
+	}
+	if f.editor == nil {
+		ch.mu.Lock()
+		f.lease = n.parent.dir.view.LeaseFor(n.name, f.source).Until(ch.ctx)
+		ch.mu.Unlock()
+		var base content.Ref
+		if f.source != nil {
+			base = f.source.Content
+			f.source.Lend(f.lease)
+		}
+		f.editor = ch.folder.NewEditor(f.lease, base)
+		f.keptFrom, f.keptTo = 0, base.Size
+	}
+	f.saved = false
+	before := f.editor.Changes()
+	err := change(f.editor)
+	if err != nil && f.editor.Changes() == before {
+		return ch.status(err) // Saving the old bytes now would put them over any newer ones.
+	}
+
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	n.size = f.editor.Size()
+	n.touch(ch.now())
+	ch.setDirty(f, !n.unlinked)
+	if f.writer = h; h.earlier != nil {
+		f.stale = h
+	}
+	ch.findModel(f)
+	if n.mode&setID != 0 && ch.owner.Uid != 0 {
+		n.mode &^= setID
+		ch.notices.add(notice{inode: n.id})
+	}
+	if h.direct && f.handles > 1 {
+		ch.notices.add(notice{inode: n.id, pages: true})
+	}
+	return ch.status(err)
+}
+
+// rebase lets go of the chunks that earlier saves needed, or a database that
+// stays open would keep every version of itself from being collected.
+func (ch *changer) rebase(f *openFile) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	n := f.node
+	source, err := n.parent.dir.view.Open(ch.ctx, n.name)
+	if err != nil {
+		return // the editor will do
+	}
+	if !n.is(&source.Entry) {
+		closeSource(source)
+		return
+	}
+	f.drop()
+	f.source = source
+}
+
+func (ch *changer) resize(h *handle, size int64) fuse.Status {
+	return ch.edit(h, func(e *content.Editor) error {
+		f, was := h.file, e.Size()
+		if err := f.applyBacklog(); err != nil {
+			return err
+		}
+		if err := e.Truncate(size); err != nil {
+			return err
+		}
+		if size == 0 && f.source != nil && !f.source.Local { // What follows must share no chunk that is not here.
+			e.Close()
+			f.editor = ch.folder.NewEditor(f.lease, content.Ref{})
+		}
+		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
+		if size != was {
+			f.changes.cleared(span{min(size, was), content.MaxSize})
+			f.changes.rewrite = f.changes.rewrite || size == 0
+		}
+		return nil
+	})
+}

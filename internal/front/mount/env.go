@@ -1,0 +1,133 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// env is what every part of a mount needs, and none has to lock.
+type env struct {
+	folder *files.Folder
+	home   string
+	log    *slog.Logger
+	owner  fuse.Owner
+
+	// ctx ends when the mount stops.
+	ctx    context.Context
+	cancel context.CancelFunc
+	noWait context.Context // has ended
+
+	coherentDirectIO bool // the kernel drops cached pages under a direct write
+	// answerEarly tells the kernel that a request has succeeded, where the system
+	// allows that. The kernel ignores the answer that follows.
+	answerEarly func(request uint64)
+	closing     atomic.Bool
+	lastAbsence atomic.Int64 // the minute in which the log last named a file's holders
+	lastID      atomic.Uint64
+}
+
+func newEnv(f *files.Folder, opts Options) *env {
+	env := &env{
+		folder: f.ForPrograms(), home: opts.Home, log: opts.Logger,
+		owner:       fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
+		answerEarly: func(uint64) {},
+	}
+	env.ctx, env.cancel = context.WithCancel(context.Background())
+	noWait, cancel := context.WithCancel(env.ctx)
+	cancel()
+	env.noWait = noWait
+	return env
+}
+
+func (env *env) newID() uint64 {
+	return env.lastID.Add(1)
+}
+
+func (env *env) now() int64 { return env.folder.Replica().Now().UnixNano() }
+
+const errStopped = fuse.Status(syscall.ENOTCONN)
+
+// status is what a program is told of err.
+func (env *env) status(err error) fuse.Status {
+	var errno syscall.Errno
+	switch {
+	case err == nil:
+		return fuse.OK
+	case errors.Is(err, replica.ErrCatchingUp):
+		return fuse.EAGAIN
+	case errors.Is(err, replica.ErrRemoved), env.ctx.Err() != nil:
+		return errStopped
+	case errors.Is(err, context.Canceled):
+		return fuse.EINTR
+	case errors.Is(err, replica.ErrNotHere):
+		if minute := time.Now().Unix() / 60; env.lastAbsence.Swap(minute) != minute {
+			env.log.Warn("a program cannot read a file on the mount", "error", withoutName(err))
+		}
+		return fuse.Status(syscall.EHOSTDOWN)
+	case errors.As(err, &errno):
+		return fuse.Status(errno)
+	}
+	env.log.Error("a request on the mount failed", "error", withoutName(err))
+	return fuse.EIO
+}
+
+// withoutName keeps file names out of the log.
+func withoutName(err error) error {
+	if named, ok := errors.AsType[*os.PathError](err); ok {
+		return named.Err
+	}
+	return err
+}
+
+// awaitReady waits while the device catches up. It does so outside the lock, so
+// that the waiting program can be interrupted.
+func (env *env) awaitReady(interrupted <-chan struct{}) fuse.Status {
+	r := env.folder.Replica()
+	err := r.Ready(env.noWait)
+	if errors.Is(err, context.Canceled) {
+		ctx, cancel := context.WithCancel(env.ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-interrupted:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		err = r.Ready(ctx)
+	}
+	if errors.Is(err, replica.ErrCatchingUp) {
+		return fuse.OK // what is here can be read
+	}
+	return env.status(err)
+}
+
+func (env *env) awaitDisk(receipts []files.Receipt) error {
+	_, err := env.folder.Wait(env.ctx, files.Result{Receipts: receipts}, replica.Saved, 0)
+	return err
+}
+
+// openVersion opens v's bytes from a name's history.
+func (env *env) openVersion(dir *files.Folder, name string, v version) (*files.File, error) {
+	history, err := dir.History().Of(env.ctx, name)
+	for i := range history {
+		if e := &history[i].Entry; e.Kind == folder.File && v.sameBytes(e) {
+			return dir.History().Open(env.ctx, name, e.ID.String())
+		}
+	}
+	return nil, cmp.Or(err, error(syscall.ENOENT))
+}

@@ -1,0 +1,249 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/shell/files"
+)
+
+// An openFile is a node's bytes, shared by all its handles.
+type openFile struct {
+	node *node
+
+	// These are under the table's lock.
+	handles, writers, mappers int
+	dirty                     bool
+	dirtySince                time.Time
+	changedAt                 uint64  // orders the saves of a flush
+	failure                   error   // of the last attempt to save it
+	masks                     bool    // the folder has had something else under its name
+	distant                   bool    // some of its bytes were on another device when it was opened
+	kept                      []*node // references that stand in for the kernel's
+	// writer made the latest change. stale, if set, made one without having seen
+	// the version that it changed.
+	writer, stale *handle
+
+	mu     sync.RWMutex
+	source *files.File // keeps the opened version's content; nil for a new file
+	model  *files.File // likewise for a file that a new one may resemble
+	lease  *replica.Lease
+	editor *content.Editor // nil until the first change
+	saved  bool            // the editor's bytes are all in a version
+	closed bool
+	// kept is the range of the opened bytes that has been neither overwritten
+	// from the start nor cut off.
+	keptFrom, keptTo int64
+	changes          changes
+	draft            *draft
+	// backlog holds, by offset, pages of a mapping that the editor had no room for.
+	// The kernel offers each only once, and has nobody to tell of a failure.
+	backlog map[int64][]byte
+}
+
+func (f *openFile) close() {
+	f.drop()
+	f.closed = true
+}
+
+func (f *openFile) drop() {
+	if f.editor != nil {
+		f.lease.Interrupt()
+		f.editor.Close()
+		f.lease.Release()
+	}
+	closeSource(f.source)
+	closeSource(f.model)
+	f.source, f.model, f.lease, f.editor = nil, nil, nil, nil
+}
+
+// fileIO answers the requests that read and write bytes.
+type fileIO struct {
+	*table
+	seen    *seen
+	opener  *opener
+	changer *changer
+	saver   *saver
+}
+
+// interruptGrace is how long a read may still take after a signal. Few programs
+// expect one that they handle to fail the read of a file.
+const interruptGrace = 500 * time.Millisecond
+
+func (fi *fileIO) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	fi.mu.Lock()
+	h := fi.opener.handles[in.Fh]
+	f, distant, off := h.file, h.file.distant, int64(in.Offset)
+	if h.earlier != nil && !f.dirty {
+		h.earlier = nil
+		fi.seen.saw(h.by, f.node, fi.now())
+	}
+	fi.mu.Unlock()
+	if !distant {
+		return fi.read(f, buf[:in.Size], off)
+	}
+
+	// It may wait for a peer, and so must be free to outlast the request and its buffer.
+	var result fuse.ReadResult
+	done, own := make(chan fuse.Status, 1), make([]byte, in.Size)
+	go func() {
+		var status fuse.Status
+		result, status = fi.read(f, own, off)
+		done <- status
+	}()
+	for late := (<-chan time.Time)(nil); ; {
+		select {
+		case status := <-done:
+			return result, status
+		case <-interrupted:
+			interrupted, late = nil, time.After(interruptGrace)
+		case <-late:
+			return nil, fuse.EINTR
+		}
+	}
+}
+
+func (fi *fileIO) read(f *openFile, buf []byte, from int64) (fuse.ReadResult, fuse.Status) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	var n int
+	var err error
+	switch {
+	case f.closed:
+		return nil, errStopped
+	case f.editor != nil:
+		n, err = f.editor.ReadAt(buf, from)
+	case f.source != nil:
+		n, err = f.source.ReadAt(buf, from)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fi.status(err)
+	}
+	for off, page := range f.backlog {
+		if at := off - from; at < int64(n) && -at < int64(len(page)) {
+			copy(buf[max(at, 0):n], page[max(-at, 0):])
+		}
+	}
+	return fuse.ReadResultData(buf[:n]), fuse.OK
+}
+
+// applyBacklog must succeed before any other change, and before a save.
+func (f *openFile) applyBacklog() error {
+	for off, page := range f.backlog {
+		if _, err := f.editor.WriteAt(page, off); err != nil {
+			return err
+		}
+		delete(f.backlog, off)
+	}
+	return nil
+}
+
+// write returns how much of p it has taken.
+func (f *openFile) write(p []byte, off int64, mapped bool) (n int, err error) {
+	if err = f.applyBacklog(); err == nil {
+		n, err = f.editor.WriteAt(p, off)
+	}
+	if err == nil || !mapped {
+		return n, err
+	}
+	if f.backlog == nil {
+		f.backlog = map[int64][]byte{}
+	}
+	for page := range slices.Chunk(p, os.Getpagesize()) {
+		f.backlog[off] = slices.Clone(page)
+		off += int64(len(page))
+	}
+	return len(p), nil
+}
+
+func (fi *fileIO) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
+	h, off, done := fi.opener.handle(in.Fh), int64(in.Offset), 0
+	status := fi.changer.edit(h, func(e *content.Editor) (err error) {
+		c, size, mapped := &h.file.changes, e.Size(), in.WriteFlags&fuse.WRITE_CACHE != 0
+		for i := 0; i < len(parts) && err == nil; i++ {
+			var n int
+			n, err = h.file.write(parts[i], off+int64(done), mapped)
+			done += n
+		}
+		c.wrote(span{off, off + int64(done)}, size)
+		c.mapped, c.refused = c.mapped || mapped, c.refused || err != nil && !errors.Is(err, syscall.EFBIG)
+		if !mapped && in.Pid != h.thread {
+			h.writer, h.thread = fi.seen.programOf(in.Pid), in.Pid
+		}
+		if h.written = true; off <= h.file.keptFrom {
+			h.file.keptFrom = max(h.file.keptFrom, off+int64(done))
+		}
+		return err
+	})
+	if done > 0 {
+		status = fuse.OK // a short write; the next one meets the error
+	}
+	return uint32(done), status
+}
+
+// truncate is ftruncate(2), or truncate(2), which makes a version at once.
+func (fi *fileIO) truncate(in *fuse.SetAttrIn) fuse.Status {
+	if fh, ok := in.GetFh(); ok {
+		return fi.changer.resize(fi.opener.handle(fh), int64(in.Size))
+	}
+	var opened fuse.OpenOut
+	h, status := fi.opener.open(&in.InHeader, syscall.O_RDWR, &opened)
+	if !status.Ok() {
+		return status
+	}
+	if status = fi.changer.resize(h, int64(in.Size)); status.Ok() {
+		h.file.mu.Lock()
+		if status = fi.status(fi.saver.saveLocked(h.file)); !status.Ok() && h.file.changes.written == nil {
+			h.file.changes.refused, h.file.changes.rewrite = true, true // so that it does not take effect later
+		}
+		h.file.mu.Unlock()
+	}
+	_ = fi.opener.release(opened.Fh) // any failure is the one above
+	return status
+}
+
+// The modes of Linux's fallocate(2).
+const (
+	keepSize  = 0x01
+	punchHole = 0x02
+	zeroRange = 0x10
+)
+
+// Fallocate reserves nothing, since what a write will need is not known before it.
+func (fi *fileIO) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	switch {
+	case in.Mode&^(keepSize|punchHole|zeroRange) != 0:
+		return fuse.ENOTSUP
+	case in.Mode == keepSize:
+		return fuse.OK
+	}
+	h, end := fi.opener.handle(in.Fh), int64(in.Offset+in.Length)
+	return fi.changer.edit(h, func(e *content.Editor) error {
+		h.written = true
+		if err := h.file.applyBacklog(); err != nil {
+			return err
+		}
+		if in.Mode&(punchHole|zeroRange) != 0 {
+			if err := zero(e, h.file.lease, span{int64(in.Offset), end}); err != nil {
+				return err
+			}
+			h.file.changes.cleared(span{int64(in.Offset), end})
+		}
+		if in.Mode&keepSize == 0 && end > e.Size() {
+			h.file.changes.cleared(span{e.Size(), content.MaxSize})
+			return e.Truncate(end)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,101 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/folder"
+)
+
+// held reports whether n is open for writing or has unsaved changes. Its name
+// then leads to it, whatever arrives from other devices.
+func (n *node) held() bool { return n.file != nil && (n.file.dirty || n.file.writers > 0) }
+
+func (t *table) hold(f *openFile) {
+	t.held[f] = struct{}{}
+	if !t.keeping {
+		t.keeping = true
+		pace.Poke(t.wakeKeeper)
+	}
+}
+
+// heldFiles returns them in the order of their last writes.
+func (t *table) heldFiles() []*openFile {
+	return slices.SortedFunc(maps.Keys(t.held), func(a, b *openFile) int { return cmp.Compare(a.changedAt, b.changedAt) })
+}
+
+// holdsIn reports whether n is a directory with a file that the folder may not know of.
+func (t *table) holdsIn(n *node) bool {
+	if n == nil || n.dir == nil {
+		return false
+	}
+	for f := range t.held {
+		if f.node.parent == n && f.node.attached() {
+			return true
+		}
+	}
+	return false
+}
+
+// overtaken reports whether n has kept its name from a version or a deletion
+// that came from elsewhere.
+func (t *table) overtaken(n *node) bool {
+	if n == nil || !n.held() || !n.attached() || !n.stored.exists() {
+		return false
+	}
+	e, err := n.parent.dir.view.Stat(t.ctx, n.name)
+	return (err == nil || errors.Is(err, syscall.ENOENT)) && !n.is(&e)
+}
+
+// logSuffixes name the files that a database keeps beside itself, and replays
+// into whatever file has its name.
+var logSuffixes = [...]string{"-wal", "-shm", "-journal", ".wal"}
+
+// overtakenDatabase returns the overtaken file, if any, whose log has this name.
+func (t *table) overtakenDatabase(parent *node, name string) *node {
+	for _, suffix := range logSuffixes {
+		if db, ok := strings.CutSuffix(name, suffix); ok && t.overtaken(parent.dir.children[db]) {
+			return parent.dir.children[db]
+		}
+	}
+	return nil
+}
+
+// path is n's, as programs here see it.
+func (n *node) path() string {
+	var names []string
+	// Directories that have moved may form a ring until the kernel looks again.
+	for ; n.parent != nil && len(names) <= 2*folder.MaxDepth; n = n.parent {
+		names = append(names, n.name)
+	}
+	slices.Reverse(names)
+	return strings.Join(names, "/")
+}
+
+// checkLimits refuses a new file at once, if its first save would be refused.
+func (n *node) checkLimits(name string) error {
+	path := strings.TrimPrefix(n.path()+"/"+name, "/")
+	if len(path) > folder.MaxPath || strings.Count(path, "/") >= folder.MaxDepth {
+		return folder.ErrPathTooLong
+	}
+	return nil
+}
+
+func (t *table) setDirty(f *openFile, dirty bool) {
+	if !dirty {
+		f.dirty, f.failure, f.stale = false, nil, nil
+		return
+	}
+	if f.changedAt = t.newID(); !f.dirty {
+		f.dirty, f.dirtySince = true, time.Now()
+		t.hold(f)
+	}
+}

@@ -1,0 +1,156 @@
+package mount
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"lockbox/internal/rules/folder"
+)
+
+// A step is one event, as the helper is told of it.
+type step struct {
+	Root, Attic string
+	Op          echoOp
+	Path        []string // of the directory
+	Name        string
+	ToPath      []string // where a move ends
+	ToName      string
+	Kind        folder.Kind
+	Executable  bool
+}
+
+// RunHelper is the whole work of the process that Options.Helper starts, with its
+// standard input and output. See echo.
+func RunHelper(in io.Reader, out io.Writer) error {
+	runtime.LockOSThread() // The mount knows it by its thread.
+	steps, answers := gob.NewDecoder(in), gob.NewEncoder(out)
+	err := answers.Encode(uint32(unix.Gettid()))
+	for err == nil {
+		var s step
+		if err = steps.Decode(&s); err == nil {
+			err = answers.Encode(s.take() == nil)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// openIn never leaves the mount, whatever a name has turned into meanwhile.
+func openIn(dir int, name string, flags uint64) (int, error) {
+	return unix.Openat2(dir, name, &unix.OpenHow{
+		Flags: flags | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
+	})
+}
+
+// take fails when the folder has changed again, which makes another step.
+func (s *step) take() error {
+	root, err := unix.Open(s.Root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(root)
+	// Only a mount that takes this process for its helper has the attic. Anywhere
+	// else, the calls below would be real.
+	if err := unix.Fstatat(root, s.Attic, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return err
+	}
+	return within(root, s.Path, func(dir int) error {
+		if s.Op != echoMove {
+			return s.act(dir)
+		}
+		return within(root, s.ToPath, func(to int) error { return unix.Renameat2(dir, s.Name, to, s.ToName, unix.RENAME_NOREPLACE) })
+	})
+}
+
+// within calls use with the directory at the end of a path.
+func within(dir int, path []string, use func(dir int) error) error {
+	for i, name := range path {
+		next, err := openIn(dir, name, unix.O_PATH|unix.O_DIRECTORY)
+		if i > 0 {
+			_ = unix.Close(dir)
+		}
+		if dir = next; err != nil {
+			return err
+		}
+	}
+	if len(path) > 0 {
+		defer unix.Close(dir)
+	}
+	return use(dir)
+}
+
+func (s *step) act(dir int) error {
+	switch s.Op {
+	case echoCreate:
+		return errors.Join(s.create(dir), s.write(dir))
+	case echoWrite:
+		return s.write(dir)
+	case echoAttrs:
+		return s.touch(dir, unix.UTIME_NOW)
+	case echoRemove:
+		return unix.Unlinkat(dir, s.Name, 0)
+	case echoRemoveDir:
+		return unix.Unlinkat(dir, s.Name, unix.AT_REMOVEDIR)
+	case echoRetire:
+		return s.retire(dir)
+	default:
+		return using(dir, ".", unix.O_RDONLY, unix.Syncfs)
+	}
+}
+
+func using(dir int, name string, flags uint64, use func(fd int) error) error {
+	fd, err := openIn(dir, name, flags)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(fd), unix.Close(fd))
+}
+
+func (s *step) create(dir int) error {
+	switch s.Kind {
+	case folder.Dir:
+		return unix.Mkdirat(dir, s.Name, 0o700)
+	case folder.Symlink:
+		return unix.Symlinkat("echo", dir, s.Name)
+	default:
+		return unix.Mknodat(dir, s.Name, unix.S_IFREG|0o600, 0)
+	}
+}
+
+// touch gives IN_ATTRIB, or IN_MODIFY if it leaves the access time alone.
+func (s *step) touch(dir int, atime int64) error {
+	times := []unix.Timespec{{Nsec: unix.UTIME_NOW}, {Nsec: unix.UTIME_NOW}}
+	if atime == unix.UTIME_OMIT {
+		times[0].Nsec = unix.UTIME_OMIT
+	}
+	return using(dir, s.Name, unix.O_PATH, func(fd int) error { return unix.UtimesNanoAt(fd, "", times, unix.AT_EMPTY_PATH) })
+}
+
+func (s *step) write(dir int) error {
+	if s.Kind == folder.Dir {
+		return nil
+	}
+	err := s.touch(dir, unix.UTIME_OMIT)
+	if err != nil || s.Kind != folder.File || s.Executable { // A file that is open for writing cannot be run.
+		return err
+	}
+	return using(dir, s.Name, unix.O_WRONLY|unix.O_NONBLOCK, func(int) error { return nil })
+}
+
+func (s *step) retire(dir int) error {
+	if s.Kind != folder.Dir {
+		return errors.Join(s.touch(dir, unix.UTIME_OMIT), unix.Unlinkat(dir, s.Name, 0))
+	}
+	// The first look finds it with no links, and the second drops it. Removing it
+	// would stop a program that is inside from saving there, which revives it.
+	look := func() error { return using(dir, s.Name, unix.O_PATH, func(int) error { return nil }) }
+	err := look()
+	_ = look()
+	return err
+}

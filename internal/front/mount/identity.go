@@ -1,0 +1,134 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+
+	"lockbox/internal/rules/folder"
+)
+
+// identities finds a file's node, whichever name leads to it, and numbers the nodes.
+type identities struct {
+	nodes map[uint64]*node
+	// numbers has the inode number for each identity that has no node, where the two
+	// differ. So a file that was changed here keeps its number while it is mounted.
+	numbers map[uint64]uint64
+}
+
+// identityOf stands for a directory, or for a file with certain bytes. It is the
+// inode number too, which so follows a file over renames and restarts.
+func identityOf(e *folder.Entry) uint64 {
+	b := append(append(append(make([]byte, 0, 64), e.Dir[:]...), e.File[:]...), e.Content.Sum[:]...)
+	sum := sha256.Sum256(append(b, e.Target()...))
+	return inodeNumber(binary.LittleEndian.Uint64(sum[:]))
+}
+
+func inodeNumber(random uint64) uint64 { return random>>1 | 2 }
+
+func (ids *identities) find(e *folder.Entry) *node {
+	if n := ids.nodes[identityOf(e)]; n != nil && n.fileID == e.File && n.is(e) {
+		return n
+	}
+	return nil
+}
+
+// number gives a new node its inode number.
+func (ids *identities) number(n *node) {
+	n.ino = cmp.Or(ids.numbers[n.identity], n.identity, inodeNumber(rand.Uint64()))
+	delete(ids.numbers, n.identity)
+}
+
+// settle records that n holds e's bytes.
+func (ids *identities) settle(n *node, e *folder.Entry) {
+	n.stored, n.fileID, n.links = versionOf(e), e.File, linksOf(e)
+	if !n.stored.exists() && !e.IsDir() {
+		return
+	}
+	identity := identityOf(e)
+	if n.identity != identity && n.identity != 0 {
+		if ids.drop(n); n.ino == n.identity {
+			ids.numbers[n.identity] = inodeNumber(rand.Uint64()) // in case those bytes return
+		}
+	}
+	if n.identity = identity; !e.IsDir() {
+		ids.nodes[identity] = n
+	}
+}
+
+// drop reports whether n was the node of its identity.
+func (ids *identities) drop(n *node) bool {
+	if ids.nodes[n.identity] != n {
+		return false
+	}
+	delete(ids.nodes, n.identity)
+	return true
+}
+
+func (ids *identities) forget(n *node) {
+	if ids.drop(n) && n.ino != n.identity {
+		ids.numbers[n.identity] = n.ino
+	}
+}
+
+// elsewhere returns the name of n's file, if it has left n's own and has n's bytes.
+func (t *table) elsewhere(n *node) (at slot, ok bool) {
+	has := func(at slot) bool {
+		e, err := t.folder.In(at.dir).Stat(t.ctx, at.name)
+		return err == nil && n.is(&e)
+	}
+	if !n.stored.exists() || has(n.slot()) {
+		return n.slot(), false
+	}
+	var names []folder.Link
+	if n.dir == nil {
+		names, _ = t.folder.NamesOf(t.ctx, n.fileID) // The caller's next step meets any error.
+	} else if e, err := n.dir.view.Stat(t.ctx, ""); err == nil {
+		names = e.Names()
+	}
+	for _, l := range names {
+		if at := (slot{l.Parent, l.Name}); has(at) {
+			return at, true
+		}
+	}
+	return n.slot(), false
+}
+
+// disown records that a program here has taken a name from n. If the file has
+// others, what is still written to it goes there.
+func (t *table) disown(n *node, at spot) {
+	if t.detach(n, at); n.links > 1 && !n.attached() {
+		names, _ := t.folder.NamesOf(t.ctx, n.fileID)
+		for _, l := range names {
+			if other := (spot{t.dirNode(l.Parent), l.Name}); other.parent != nil && other != at && other.occupant() == nil {
+				t.attach(n, other)
+				break
+			}
+		}
+	}
+	if !n.attached() {
+		t.unlink(n)
+		return
+	}
+	n.links, n.ctime = max(1, n.links-1), t.now()
+	t.recheck(n.spot)
+}
+
+// dirNode returns a directory's node, though the kernel may not know it, or nil.
+func (t *table) dirNode(id folder.DirID) *node {
+	e, err := t.folder.In(id).Stat(t.ctx, "")
+	if n := t.dirs[e.Dir]; err == nil && n != nil {
+		return n
+	} else if err != nil {
+		return nil
+	}
+	if parent := t.dirNode(e.Parent); parent != nil {
+		if n, err := t.child(parent, e.Name); err == nil && n.dir != nil {
+			return n
+		}
+	}
+	return nil
+}

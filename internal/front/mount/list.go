@@ -1,0 +1,153 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/folder"
+)
+
+// A listing is the names in an open directory when reading it began. Offsets
+// are indexes, so they hold while entries come and go. The kernel sends one
+// request at a time for each open directory.
+type listing struct {
+	dir   *node
+	names []string // nil until read
+	// entries has what stood at names[2:], or at the first of those. It spares a
+	// second lookup of each, for as long as the folder's count of changes is asOf.
+	entries []folder.Entry
+	asOf    uint64
+}
+
+func (b *browser) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	n, status := b.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer b.mu.Unlock()
+	if !n.permits(&in.InHeader, fuse.R_OK) {
+		return fuse.EACCES
+	}
+	out.Fh = b.newID()
+	b.listings[out.Fh] = &listing{dir: n}
+	return fuse.OK
+}
+
+func (b *browser) ReleaseDir(in *fuse.ReleaseIn) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.listings, in.Fh)
+}
+
+func (b *browser) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return b.list(interrupted, in, func(_ *node, e fuse.DirEntry) bool { return out.AddDirEntry(e) })
+}
+
+func (b *browser) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return b.list(interrupted, in, func(n *node, e fuse.DirEntry) bool {
+		entry := out.AddDirLookupEntry(e)
+		if entry != nil && n != nil {
+			b.reveal(n, entry)
+		}
+		return entry != nil
+	})
+}
+
+// list offers entries until add refuses one. The node is nil for "." and "..".
+func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*node, fuse.DirEntry) bool) fuse.Status {
+	if status := b.awaitReady(interrupted); !status.Ok() {
+		return status
+	}
+	dir, status := b.enter(in.NodeId)
+	if !status.Ok() {
+		return status
+	}
+	defer b.mu.Unlock()
+	l := b.listings[in.Fh]
+	if in.Offset == 0 || l.names == nil {
+		if err := b.snapshot(l); err != nil {
+			return b.status(err)
+		}
+	}
+	for i := in.Offset; i < uint64(len(l.names)); i++ {
+		e := fuse.DirEntry{Name: l.names[i], Off: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}
+		if i < 2 {
+			if i == 1 && dir.parent != nil {
+				e.Ino = dir.parent.ino
+			}
+			if !add(nil, e) {
+				break
+			}
+			continue
+		}
+		n, err := b.listed(l, i)
+		if errors.Is(err, syscall.ENOENT) {
+			continue
+		} else if err != nil {
+			if i > in.Offset {
+				break // the kernel must get the references already counted
+			}
+			return b.status(err)
+		}
+		e.Mode, e.Ino = n.fileType(), n.ino
+		added := add(n, e)
+		if b.forget(n, 0); !added {
+			break
+		}
+	}
+	if in.Offset >= uint64(len(l.names)) {
+		l.entries = nil
+	}
+	return fuse.OK
+}
+
+// listed returns the node at one of a listing's names.
+func (b *browser) listed(l *listing, i uint64) (*node, error) {
+	if l.asOf != b.notices.changes.Load() {
+		l.entries = nil
+	}
+	if i-2 < uint64(len(l.entries)) && b.trusts(&l.entries[i-2]) {
+		return b.childAs(l.dir, l.names[i], l.entries[i-2], nil)
+	}
+	return b.child(l.dir, l.names[i])
+}
+
+// trusts makes the check that a lookup makes and a listing does not: that no peer
+// is about to replace e.
+func (b *browser) trusts(e *folder.Entry) (sure bool) {
+	if e.Version == nil || e.Ignored {
+		return true
+	}
+	r := b.folder.Replica()
+	_ = r.View(func(*folder.Tree) { sure = r.Doubt(e.Version) == nil }) // The lookup reports any failure.
+	return sure
+}
+
+func (b *browser) snapshot(l *listing) error {
+	asOf := b.notices.changes.Load()
+	entries, err := l.dir.dir.view.List(b.ctx, "")
+	if err != nil {
+		return err
+	}
+	l.asOf, l.entries = asOf, slices.DeleteFunc(entries, func(e folder.Entry) bool {
+		n := l.dir.dir.children[e.Name]
+		return n != nil && n.held()
+	})
+	l.names = append(make([]string, 0, 2+len(entries)), ".", "..")
+	for i := range l.entries {
+		l.names = append(l.names, l.entries[i].Name)
+	}
+	for f := range b.held {
+		for _, at := range f.node.spots() {
+			if at.parent == l.dir && at.occupant() == f.node && f.node.held() {
+				l.names = append(l.names, at.name)
+			}
+		}
+	}
+	return nil
+}

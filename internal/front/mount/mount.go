@@ -1,0 +1,233 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// emptyPoll is how often a directory with files in it is looked at again.
+const emptyPoll = time.Second
+
+// Mount is a mounted folder. Its methods are safe for concurrent use.
+type Mount struct {
+	fs      *fileSystem
+	opts    Options
+	dir     string
+	absent  atomic.Pointer[error] // why the folder is not mounted, while it should be
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	err     error // from stopping
+}
+
+// Start mounts f on dir, which is made if need be. A mount that a killed daemon
+// left there is cleared first. If dir has files in it, mounting waits until they
+// are gone. The folder stays mounted until Close, or until the device is no
+// longer a member.
+func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
+	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
+	m := &Mount{fs: newFileSystem(f, opts), opts: opts, cancel: func() {}, stopped: make(chan struct{})}
+	if !isMember(f) {
+		// Not an error: the device must still run, to say what happened to it.
+		opts.Logger.Warn("not mounting, because this device is no longer a member")
+		close(m.stopped)
+		return m, nil
+	}
+	var err error
+	if m.dir, err = prepare(dir, opts.Home); err != nil {
+		return nil, err
+	}
+	fs, recovered := m.fs, true
+	if opts.Key != nil {
+		fs.drafts.sealer = newSealer(opts.Key)
+		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafts.sealer, fs.now()))
+		fs.root.load(opts.Home, fs.nodes[fuse.FUSE_ROOT_ID])
+		fs.drafts.findDrafts()
+		recovered = fs.drafts.recoverDrafts()
+	}
+	server, err := m.mount()
+	if err != nil && !errors.Is(err, errNotEmpty) {
+		fs.seen.opened.close()
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	m.cancel = cancel
+	go func() {
+		defer close(m.stopped)
+		if server = cmp.Or(server, m.awaitEmpty(ctx, err)); server != nil {
+			m.err = m.run(ctx, server, recovered)
+		} else {
+			fs.seen.opened.close()
+		}
+	}()
+	return m, nil
+}
+
+func (m *Mount) mount() (server *conn, err error) {
+	err = coverEmpty(m.dir, func() error {
+		m.fs.unwatch = m.fs.folder.Watch(m.fs.notices.changed)
+		if server, err = serve(m.fs, m.dir); err != nil {
+			m.fs.unwatch()
+			return fmt.Errorf("cannot mount on %s: %w; %s", m.dir, err, installHint)
+		}
+		return nil
+	})
+	if err == nil {
+		m.absent.Store(nil)
+		m.fs.log.Info("mounted", "dir", m.dir)
+	} else if was := m.absent.Swap(&err); errors.Is(err, errNotEmpty) && was == nil {
+		m.fs.log.Error("the folder is not mounted, but goes on syncing", "error", err)
+	}
+	return server, err
+}
+
+// awaitEmpty tries to mount for as long as files are in the way.
+func (m *Mount) awaitEmpty(ctx context.Context, err error) (server *conn) {
+	for errors.Is(err, errNotEmpty) && isMember(m.fs.folder) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(emptyPoll):
+			server, err = m.mount()
+		}
+	}
+	return server
+}
+
+func isMember(f *files.Folder) bool {
+	return !errors.Is(f.Replica().View(func(*folder.Tree) {}), replica.ErrRemoved)
+}
+
+// run keeps the kernel's caches true until it is time to unmount.
+func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
+	fs := m.fs
+	defer fs.unwatch()
+	defer server.close()
+	var notifier, workers sync.WaitGroup
+	notifier.Go(func() { fs.notifier.notify(server) })
+	defer notifier.Wait()
+	working, stopWork := context.WithCancel(fs.ctx)
+	awake, wake := context.WithCancel(ctx) // Stopping needs the helper, which may be paused.
+	workers.Go(func() { fs.keeper.keep(working, recovered) })
+	workers.Go(func() { fs.echo.run(working, m.dir) })
+	if m.opts.FollowSleep {
+		workers.Go(func() { server.followSleep(awake, fs.keeper) })
+	}
+
+	removed := m.awaitEnd(ctx, server)
+	// Programs that are still inside reach the file system until it is closed.
+	// Their writes are refused first, so that none is accepted and then lost.
+	fs.closing.Store(true)
+	wake()
+	stopWork()
+	workers.Wait()
+	var err error
+	if removed {
+		fs.log.Warn("unmounting, because this device is no longer a member", "dir", m.dir)
+	}
+	select {
+	case <-server.unmounted():
+		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
+		m.absent.Store(new(errors.New("it was unmounted from outside: restart the device to mount it again")))
+	default:
+		if err = detach(m.dir); err != nil {
+			err = fmt.Errorf("unmount %s: %w", m.dir, err)
+		}
+	}
+	if !removed {
+		err = errors.Join(err, fs.saver.saveAll(context.WithoutCancel(ctx)))
+	}
+	fs.stop(server)
+	return err
+}
+
+// awaitEnd reports whether the mount ends because the device was removed.
+func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
+	for {
+		changed := m.fs.folder.Replica().Changed(replica.Membership)
+		if !isMember(m.fs.folder) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			m.fs.keeper.collectMapped()
+			return false
+		case <-server.unmounted():
+			return false
+		}
+	}
+}
+
+// Flush makes a version of each file that has been written and not yet saved.
+func (m *Mount) Flush(ctx context.Context) error {
+	if m.fs.closing.Load() {
+		return nil
+	}
+	m.fs.keeper.collectMapped()
+	return m.fs.saver.saveAll(ctx)
+}
+
+// Settle waits until the kernel has dropped what earlier changes made stale.
+func (m *Mount) Settle(ctx context.Context) error {
+	if m.absent.Load() != nil {
+		return nil
+	}
+	select {
+	case <-m.fs.notices.barrier():
+	case <-m.stopped:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
+}
+
+// Unsaved returns the paths of the files that Flush would save: those that
+// programs hold open, and those whose last save failed, with one such failure.
+func (m *Mount) Unsaved() (open, failed []string, why error) {
+	m.fs.mu.Lock()
+	defer m.fs.mu.Unlock()
+	for _, f := range m.fs.heldFiles() {
+		switch {
+		case !f.dirty:
+		case f.failure != nil:
+			failed, why = append(failed, f.node.path()), withoutName(f.failure)
+		default:
+			open = append(open, f.node.path())
+		}
+	}
+	return open, failed, why
+}
+
+// Err says what keeps the mount from working, if anything does.
+func (m *Mount) Err() error {
+	if absent := m.absent.Load(); absent != nil {
+		return fmt.Errorf("the folder is not mounted: %w", *absent)
+	}
+	m.fs.mu.Lock()
+	defer m.fs.mu.Unlock()
+	if err := m.fs.drafts.failure; err != nil {
+		return fmt.Errorf("what was being written when the device last stopped cannot be saved yet: %w", err)
+	}
+	return nil
+}
+
+// Close saves the open files and unmounts. Call it before closing the device.
+func (m *Mount) Close() error {
+	m.cancel()
+	<-m.stopped
+	return m.err
+}

@@ -1,0 +1,223 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// A namer answers the requests that make, move and remove names.
+type namer struct {
+	*table
+	seen  *seen
+	saver *saver
+}
+
+// create answers a request that makes one new entry.
+func (nm *namer) create(in *fuse.InHeader, name string, out *fuse.EntryOut, add func(*files.Folder) (files.Result, error)) fuse.Status {
+	return nm.changeIn(in, name, func(parent *node) error {
+		e, err := nm.made(add(parent.dir.view))
+		if err == nil {
+			nm.reveal(nm.place(parent, name, e), out)
+		}
+		return err
+	})
+}
+
+func (nm *namer) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return nm.create(&in.InHeader, name, out, func(dir *files.Folder) (files.Result, error) {
+		return dir.Mkdir(nm.ctx, name, folder.Attrs{Mode: &in.Mode}, false)
+	})
+}
+
+func (nm *namer) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return nm.create(in, name, out, func(dir *files.Folder) (files.Result, error) {
+		return dir.Symlink(nm.ctx, name, target, files.PutOptions{Exclusive: true})
+	})
+}
+
+// Mknod makes regular files only. EPERM is the system's word for a kind of file
+// that a file system lacks.
+func (nm *namer) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if in.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return fuse.EPERM
+	}
+	return nm.create(&in.InHeader, name, out, func(dir *files.Folder) (files.Result, error) {
+		return dir.Commit(nm.ctx, name, content.Ref{}, content.Key{}, files.PutOptions{Attrs: folder.Attrs{Mode: &in.Mode}, Exclusive: true})
+	})
+}
+
+// saveFirst saves the file that find returns, if it has changes. Other devices must
+// get its new name with the bytes written so far.
+func (nm *namer) saveFirst(id uint64, find func(*node) *node) fuse.Status {
+	n, status := nm.enter(id)
+	if !status.Ok() {
+		return status
+	}
+	nm.mu.Unlock()
+	return nm.status(nm.saver.reclaim(func() *node {
+		if source := find(n); source != nil && (source.dirty() || nm.overtaken(source)) {
+			return source
+		}
+		return nil
+	}))
+}
+
+func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	if status := nm.saveFirst(in.Oldnodeid, func(n *node) *node { return n }); !status.Ok() {
+		return status
+	}
+	return nm.changeIn(&in.InHeader, name, func(parent *node) error {
+		n := nm.nodes[in.Oldnodeid]
+		if n.unlinked {
+			return syscall.EPERM // a marker, or the kernel would have refused
+		}
+		nm.recheck(n.spots()...)
+		if !n.attached() {
+			return syscall.ESTALE
+		}
+		defer nm.own(n.spot)()
+		from, _ := nm.elsewhere(n)
+		e, err := nm.made(nm.folder.In(from.dir).Link(nm.ctx, from.name, name, &parent.dir.id))
+		if err != nil {
+			return err
+		}
+		if n.ctime = nm.now(); n.stored.sameBytes(e) { // or else new bytes have just slipped in
+			nm.ids.settle(n, e)
+		}
+		nm.attach(n, spot{parent, name})
+		nm.seen.opened.replace(slot{parent.dir.id, name}, nil)
+		nm.reveal(n, out)
+		return nil
+	})
+}
+
+// named returns the node that the kernel means by a name that it has looked up.
+// Here and elsewhere, ESTALE makes it look again and repeat the request.
+func (nm *namer) named(parent *node, name string) (*node, folder.Entry, error) {
+	n, e, err := nm.refresh(parent, name)
+	if n == nil && err == nil {
+		err = syscall.ESTALE
+	} else if n != nil {
+		n.prefer(spot{parent, name})
+	}
+	return n, e, err
+}
+
+func (nm *namer) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return nm.changeIn(in, name, func(parent *node) error { return nm.remove(in, parent, name, false) })
+}
+
+func (nm *namer) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return nm.changeIn(in, name, func(parent *node) error { return nm.remove(in, parent, name, true) })
+}
+
+func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bool) error {
+	n, e, err := nm.named(parent, name)
+	if errors.Is(err, syscall.ESTALE) && e.Kind == folder.File && !wantDir {
+		// It arrived after the kernel looked. ESTALE would not do: the kernel
+		// repeats a call only once, and may be late again.
+		n = nm.place(parent, name, &e)
+		defer nm.forget(n, 0)
+	} else if err != nil {
+		return err
+	}
+	if nm.holdsIn(n) {
+		return syscall.ENOTEMPTY
+	}
+	// A file that is being written may have no version yet, or hide another's.
+	if !n.held() || (n.stored.exists() && n.is(&e)) {
+		// rm then wakes and sends its next name while this deletion is signed.
+		sure := func() { nm.answerEarly(in.Unique) }
+		if _, err := nm.made(parent.dir.view.Unlink(nm.ctx, name, sure)); err != nil {
+			return err
+		}
+		nm.seen.leave(nm.seen.programs.of(in.Pid), n, &e)
+	}
+	nm.disown(n, spot{parent, name})
+	return nil
+}
+
+const renameNoReplace = 1
+
+func (nm *namer) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	if in.Flags&^renameNoReplace != 0 {
+		return fuse.EINVAL
+	}
+	if status := nm.saveFirst(in.NodeId, func(parent *node) *node { return parent.dir.children[from] }); !status.Ok() {
+		return status
+	}
+	return nm.changeIn(&in.InHeader, from, func(parent *node) error {
+		newParent := nm.nodes[in.Newdir]
+		if !newParent.permits(&in.InHeader, fuse.W_OK|fuse.X_OK) {
+			return syscall.EACCES
+		}
+		defer nm.own(spot{newParent, to})()
+		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.Flags == renameNoReplace)
+	})
+}
+
+func (nm *namer) rename(by program, parent *node, from string, newParent *node, to string, noReplace bool) error {
+	n, e, err := nm.named(parent, from)
+	if err != nil {
+		return err
+	}
+	target, old, err := nm.refresh(newParent, to)
+	if err != nil {
+		return err
+	}
+	if target == nil && old.Kind == folder.File {
+		target = nm.place(newParent, to, &old) // as in remove
+		defer nm.forget(target, 0)
+	}
+	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
+	switch earlier, stale := nm.seen.behind(by, target); {
+	case nm.holdsIn(target):
+		return syscall.ENOTEMPTY
+	case target == nil && old.Kind != folder.Stub:
+		return syscall.ESTALE // the kernel does not know what it would replace
+	case target == nil && n.kind == folder.File:
+		if err := nm.seen.rescue(newParent, to); err != nil {
+			return err
+		}
+		opts.NoReplace = false
+	case stale:
+		opts.Base = earlier.base()
+	case target != nil && target.held():
+		opts.Base = target.stored.base()
+	}
+	source := n.slot()
+	if !n.is(&e) { // It is held, and has been moved elsewhere.
+		source, _ = nm.elsewhere(n)
+	}
+	moved, err := nm.made(nm.folder.In(source.dir).Rename(nm.ctx, source.name, to, opts))
+	if err != nil {
+		return err
+	}
+	unseen := nm.seen.leave(by, n, &e)
+	at := spot{newParent, to}
+	if nm.detach(n, spot{parent, from}); target != nil && target != n {
+		nm.disown(target, at)
+	}
+	nm.attach(n, at)
+	if n.prefer(at); target != nil {
+		n.offerAsModel()
+	}
+	if n.ctime = nm.now(); n.is(moved) {
+		nm.ids.settle(n, moved)
+	}
+	if n.kind == folder.File {
+		if nm.seen.replaced(n, versionOf(opts.Base), nm.now()); !unseen {
+			nm.seen.saw(by, n, nm.now())
+		}
+	}
+	nm.touchDir(newParent)
+	return nil
+}

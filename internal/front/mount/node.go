@@ -1,0 +1,127 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// A node is an inode that the kernel knows. It is in one of three states:
+//
+//	attached    its name leads to it, as do its aliases
+//	superseded  another version took its last name; a save still goes there
+//	unlinked    a program here removed its last name; it is never saved again
+type node struct {
+	id, ino uint64
+	lookups uint64
+	spot
+	aliases []spot // the further names that the kernel has found it by
+
+	fileID   folder.FileID
+	identity uint64 // see identityOf; zero until it is saved
+
+	kind     folder.Kind
+	unlinked bool
+	marker   bool // see marker
+	foreign  bool // its bytes were written on another device
+	links    uint16
+	mode     uint32
+	size     int64
+	mtime    int64
+	ctime    int64
+	extra    *folder.Extra
+	stored   version // zero until a new file is first saved
+
+	// receipts are those of its last save, which a later fsync waits for.
+	receipts []files.Receipt
+
+	dir  *directory
+	file *openFile // while it is open
+}
+
+// A spot is a name in a directory that has a node.
+type spot struct {
+	parent *node
+	name   string
+}
+
+func (at spot) slot() slot { return slot{at.parent.dir.id, at.name} }
+
+func (at spot) occupant() *node { return at.parent.dir.children[at.name] }
+
+type directory struct {
+	id       folder.DirID
+	view     *files.Folder
+	children map[string]*node
+	// shown says that a program has looked it up, and so may be watching it.
+	shown bool
+	model string // the name of a large file that a new one may be a copy of
+}
+
+// A version is as much of an Entry as says what a save replaces.
+type version struct {
+	place causal.Dot
+	sum   [16]byte
+	size  int64
+}
+
+func versionOf(e *folder.Entry) version { return version{e.Dot, e.Content.Sum, e.Content.Size} }
+
+func (v version) exists() bool { return v.place.Seq != 0 }
+
+func (v version) same(other version) bool { return v.sum == other.sum && v.size == other.size }
+
+func (v version) sameBytes(e *folder.Entry) bool {
+	return v.sum == e.Content.Sum && v.size == e.Content.Size
+}
+
+// base describes v as the file that a writer saw. A new file counts as an empty
+// one, so that it is saved even if a directory has taken its name.
+func (v version) base() *folder.Entry {
+	return &folder.Entry{Dot: v.place, Meta: folder.Meta{Kind: folder.File, Content: content.Ref{Sum: v.sum, Size: v.size}}}
+}
+
+// is reports whether e differs from n in attributes at most. A file with one name
+// may change its id unnoticed, as an editor's backup does.
+func (n *node) is(e *folder.Entry) bool {
+	switch {
+	case n.kind != e.Kind:
+		return false
+	case n.kind == folder.Dir:
+		return n.dir.id == e.Dir
+	case n.fileID != e.File && (n.links > 1 || len(n.aliases) > 0 || linksOf(e) > 1):
+		return false
+	case n.kind == folder.Symlink:
+		return n.extra.Target == e.Target()
+	}
+	return n.stored.sameBytes(e)
+}
+
+func linksOf(e *folder.Entry) uint16 {
+	if e.Extra == nil {
+		return 1
+	}
+	return uint16(1 + len(e.Extra.Links))
+}
+
+// spots returns its name, or the last that it had, and its aliases.
+func (n *node) spots() []spot { return append([]spot{n.spot}, n.aliases...) }
+
+// prefer makes at its name, if that is an alias.
+func (n *node) prefer(at spot) {
+	if i := slices.Index(n.aliases, at); i >= 0 {
+		n.spot, n.aliases[i] = at, n.spot
+	}
+}
+
+func (n *node) attached() bool { return n.parent != nil && n.occupant() == n }
+
+// dirty reports whether n has changes that are in no version yet.
+func (n *node) dirty() bool { return n.file != nil && n.file.dirty }
+
+func (n *node) touch(now int64) { n.mtime, n.ctime = now, now }

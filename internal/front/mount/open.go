@@ -1,0 +1,189 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// A handle is one open(2) of a file.
+type handle struct {
+	file     *openFile
+	by       program
+	writes   bool
+	mappable bool // for writing
+	direct   bool
+
+	// earlier, under the table's lock, is what the program last saw, while
+	// the version that it opened for writing is one that it has not.
+	earlier *version
+
+	// These are under the file's lock.
+	written bool    // since it was last closed
+	writer  program // the last to write
+	thread  uint32  // of that program
+}
+
+// An opener answers the requests that open, sync and close files.
+type opener struct {
+	*table
+	seen    *seen
+	saver   *saver
+	changer *changer
+	handles map[uint64]*handle
+}
+
+func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return o.changeIn(&in.InHeader, name, func(parent *node) error {
+		// The kernel has just found nothing there. What has arrived since is
+		// treated as if it came a moment later, and survives as a conflict copy.
+		o.retries.end(in.Pid)
+		if err := parent.checkLimits(name); err != nil {
+			return err
+		}
+		if err := o.seen.rescue(parent, name); err != nil {
+			return err
+		}
+		now := o.now()
+		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
+		n.file = &openFile{node: n}
+		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
+		n.file.writer = o.addHandle(n.file, &handle{by: o.seen.programs.of(in.Pid)}, in.Flags, &out.OpenOut)
+		o.setDirty(n.file, true)
+		o.reveal(n, &out.EntryOut)
+		return nil
+	})
+}
+
+func (o *opener) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if status := o.awaitReady(interrupted); !status.Ok() {
+		return status
+	}
+	h, status := o.open(&in.InHeader, in.Flags, out)
+	if status.Ok() && in.Flags&syscall.O_TRUNC != 0 {
+		if status = o.changer.resize(h, 0); !status.Ok() {
+			_ = o.release(out.Fh) // nothing was changed, so nothing is saved
+		}
+	}
+	return status
+}
+
+func (o *opener) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (*handle, fuse.Status) {
+	n, status := o.enter(in.NodeId)
+	if !status.Ok() {
+		return nil, status
+	}
+	defer o.mu.Unlock()
+	if !n.permits(in, accessFor(flags)) {
+		return nil, fuse.EACCES
+	}
+	if err := o.openNode(in, n); err != nil {
+		return nil, o.status(err)
+	}
+	h := &handle{by: o.seen.programs.of(in.Pid)}
+	if accessFor(flags)&fuse.W_OK == 0 {
+		n.offerAsModel()
+		if n.file.stale == nil { // or else what shows is the unsaved writes, and not the version under them
+			o.seen.saw(h.by, n, o.now())
+		}
+	} else if earlier, stale := o.seen.behind(h.by, n); stale {
+		h.earlier = &earlier
+	} else {
+		o.seen.saw(h.by, n, o.now())
+	}
+	return o.addHandle(n.file, h, flags, out), fuse.OK
+}
+
+func accessFor(flags uint32) (access uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access |= fuse.R_OK
+	}
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
+		access |= fuse.W_OK
+	}
+	return access
+}
+
+// openNode gives n an openFile. It checks n against the folder, so that an open
+// never gets an old version just because a notice is still on its way.
+func (o *opener) openNode(in *fuse.InHeader, n *node) error {
+	if n.file != nil && (n.unlinked || n.held() && n.attached()) {
+		o.retries.end(in.Pid)
+		return nil
+	}
+	if len(n.aliases) > 0 {
+		o.recheck(n.spots()...)
+	}
+	source, err := n.parent.dir.view.Open(o.ctx, n.name)
+	gone := errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.ELOOP)
+	if err != nil && !gone {
+		return err
+	}
+	entry := &folder.Entry{}
+	if !gone {
+		entry = &source.Entry
+	}
+	if !n.attached() || !o.reconcile(n, n.spot, entry) {
+		closeSource(source)
+		if o.retries.begin(in.Pid) {
+			return syscall.ESTALE
+		}
+		// The file changes faster than it can be opened. What the kernel looked
+		// up during this very call is as good an answer as any.
+		if source = o.retries.take(in.Pid, n); source == nil && n.file == nil {
+			if source, err = o.openVersion(n.parent.dir.view, n.name, n.stored); err != nil {
+				return err
+			}
+		}
+	}
+	o.retries.end(in.Pid)
+	if n.file == nil {
+		n.file = &openFile{node: n, source: source, distant: !source.Local}
+	} else {
+		closeSource(source)
+	}
+	return nil
+}
+
+func closeSource(f *files.File) {
+	if f != nil {
+		_ = f.Close() // it only releases
+	}
+}
+
+func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *fuse.OpenOut) *handle {
+	h.file, h.writes, h.mappable = f, accessFor(flags)&fuse.W_OK != 0, flags&syscall.O_ACCMODE == syscall.O_RDWR
+	// Bytes that are only being written need no copy in the page cache.
+	h.direct = o.coherentDirectIO && flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.handles == 0 &&
+		(f.node.size == 0 || flags&syscall.O_TRUNC != 0)
+	out.Fh, out.OpenFlags = o.newID(), 0
+	if h.earlier == nil || !h.mappable { // A read from the cache would go unnoticed.
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	if h.direct {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if f.handles++; h.writes {
+		f.writers++
+		o.hold(f)
+	} else {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	if h.mappable {
+		f.mappers++
+	}
+	o.handles[out.Fh] = h
+	return h
+}
+
+func (o *opener) handle(fh uint64) *handle {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.handles[fh]
+}

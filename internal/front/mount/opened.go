@@ -1,0 +1,244 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+const (
+	// openedName carries the format's version, so a newer one is never touched.
+	openedName = "opened-2"
+	// A restart forgets what a program that has exited opened more than openedDays ago.
+	openedDays = 30
+
+	sightingSize = 64 + 4*len(program{})
+	recordSize   = sealing + sightingSize
+	sealing      = 12 + 16
+	// The file is rewritten once it has spareRecords more than twice what it needs.
+	spareRecords = 4096
+	// Past maxSightings of a name, those by programs that have exited are dropped.
+	maxSightings = 8
+)
+
+// opened remembers the version that each program last saw under each name, in
+// a file of sealed records that docs/formats/identity.md describes.
+//
+// An editor can outlive the daemon, but not the kernel. So a record is written
+// before the program gets its answer, and is never synced. A failed write fails
+// no request, since files must be readable on a full disk.
+type opened struct {
+	last  map[nameHash][]sighting // oldest first
+	count int
+
+	log     *slog.Logger
+	aead    cipher.AEAD
+	path    string
+	file    *os.File // nil if nothing outlasts the mount
+	size    int64
+	pending []byte // records that are not in the file yet
+	failed  bool   // the file may lack something, until close rewrites it
+}
+
+type nameHash [16]byte
+
+type sighting struct {
+	version        // zero once the name is forgotten
+	day     uint32 // since 1970
+	by      program
+}
+
+func (at slot) hash() nameHash {
+	sum := sha256.Sum256(append(append(make([]byte, 0, len(at.dir)+folder.MaxName), at.dir[:]...), at.name...))
+	return nameHash(sum[:16])
+}
+
+func dayOf(now int64) uint32 { return uint32(now / int64(24*time.Hour)) }
+
+func newSealer(key []byte) cipher.AEAD {
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key))))
+}
+
+// load takes up what earlier runs recorded in home. It skips records that are
+// damaged, or were sealed before the device rejoined with new keys.
+func (o *opened) load(home string, aead cipher.AEAD, now int64) (err error) {
+	o.aead, o.path = aead, filepath.Join(home, openedName)
+	first := filepath.Join(home, "opened-1") // whose records name no program
+	firstSize, err := o.read(first, sealing+64, now)
+	if err == nil {
+		o.size, err = o.read(o.path, recordSize, now)
+	}
+	if err == nil {
+		o.file, err = os.OpenFile(o.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err == nil && firstSize > 0 {
+		if err = o.rewrite(); err == nil {
+			err = os.Remove(first)
+		}
+	}
+	return err
+}
+
+// read returns the size of a file's whole records.
+func (o *opened) read(path string, each int, now int64) (int64, error) {
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return 0, err
+	}
+	data = data[:len(data)-len(data)%each]
+	for record := range slices.Chunk(data, each) {
+		var plain [sightingSize]byte
+		if _, err := o.aead.Open(plain[:0], nil, record, nil); err != nil {
+			continue
+		}
+		if name, s := parseSighting(plain[:]); !s.exists() {
+			o.put(name, nil)
+		} else if s.day+openedDays >= dayOf(now) || !s.by.exited() {
+			o.add(name, s)
+		}
+	}
+	return int64(len(data)), nil
+}
+
+func (o *opened) all(at slot) []sighting { return o.last[at.hash()] }
+
+func (o *opened) put(name nameHash, sightings []sighting) {
+	o.count += len(sightings) - len(o.last[name])
+	if o.last[name] = sightings; len(sightings) == 0 {
+		delete(o.last, name)
+	}
+}
+
+// add makes s the latest, and drops the sightings that nothing could now pick.
+func (o *opened) add(name nameHash, s sighting) {
+	excess := len(o.last[name]) - maxSightings
+	o.put(name, append(slices.DeleteFunc(o.last[name], func(old sighting) bool {
+		if old.by[0].is(s.by[0]) || (old.by[1].is(s.by[1]) || excess >= 0) && old.by.exited() {
+			excess--
+			return true
+		}
+		return false
+	}), s))
+}
+
+func (o *opened) set(at slot, s sighting) {
+	name := at.hash()
+	if old := o.last[name]; len(old) == 0 || old[len(old)-1] != s {
+		o.add(name, s)
+		o.record(name, s)
+		o.flush()
+	}
+}
+
+// replace sets all of a name's sightings. Forgetting them need not reach the
+// file at once: losing that risks only a conflict copy.
+func (o *opened) replace(at slot, sightings []sighting) {
+	name := at.hash()
+	if slices.Equal(o.last[name], sightings) {
+		return
+	}
+	o.put(name, sightings)
+	o.record(name, sighting{})
+	for _, s := range sightings {
+		o.record(name, s)
+	}
+	if len(sightings) > 0 || len(o.pending) >= 64*recordSize {
+		o.flush()
+	}
+}
+
+func (o *opened) record(name nameHash, s sighting) {
+	if o.file == nil {
+		return
+	}
+	b := append(append(make([]byte, 0, sightingSize), name[:]...), s.place.Chain[:]...)
+	b = append(b, 0, 0, 0, 0) // as long as a line of format 1, whose records still give their sums
+	b = append(binary.BigEndian.AppendUint32(b, s.place.Seq), s.sum[:]...)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(s.size)), s.day)
+	for _, id := range s.by {
+		b = binary.BigEndian.AppendUint32(b, uint32(id))
+	}
+	o.pending = o.aead.Seal(slices.Grow(o.pending, recordSize), nil, b, nil) // Seal alone would copy them all
+}
+
+func parseSighting(b []byte) (nameHash, sighting) {
+	place := causal.Dot{Chain: causal.ChainID(b[16:]), Seq: binary.BigEndian.Uint32(b[32:])}
+	v := version{place, [16]byte(b[36:]), int64(binary.BigEndian.Uint64(b[52:]))}
+	s := sighting{version: v, day: binary.BigEndian.Uint32(b[60:])}
+	for i := range s.by {
+		s.by[i] = life(binary.BigEndian.Uint32(b[64+4*i:]))
+	}
+	return nameHash(b), s
+}
+
+func (o *opened) flush() {
+	if o.file == nil {
+		return
+	}
+	_, err := o.file.WriteAt(o.pending, o.size)
+	if err == nil {
+		o.size += int64(len(o.pending))
+	}
+	o.pending = o.pending[:0]
+	if err == nil && !o.failed && o.size > int64((2*o.count+spareRecords)*recordSize) {
+		err = o.rewrite()
+	}
+	o.report(err)
+}
+
+// rewrite leaves one record for each sighting.
+func (o *opened) rewrite() error {
+	for name, sightings := range o.last {
+		for _, s := range sightings {
+			o.record(name, s)
+		}
+	}
+	records := o.pending
+	o.pending = nil
+	temp := o.path + disk.TempSuffix
+	f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(records); err == nil {
+		err = os.Rename(temp, o.path)
+	}
+	if err != nil {
+		return errors.Join(err, f.Close(), os.Remove(temp))
+	}
+	old := o.file
+	o.file, o.size = f, int64(len(records))
+	return old.Close()
+}
+
+func (o *opened) report(err error) {
+	if err != nil && !o.failed {
+		o.failed = true
+		o.log.Warn("cannot record which files were opened; after a restart, reload any that are still in an editor", "error", err)
+	}
+}
+
+func (o *opened) close() {
+	if o.file == nil {
+		return
+	}
+	if o.flush(); o.failed {
+		_ = o.rewrite() // the warning stands
+	}
+	o.report(o.file.Close())
+	o.file = nil
+}

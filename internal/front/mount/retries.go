@@ -1,0 +1,55 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"time"
+
+	"lockbox/internal/shell/files"
+)
+
+// retries holds the threads that were just told ESTALE, on which the kernel looks
+// the name up again and repeats the call. It does so only once, so the version
+// that the second lookup finds is kept for the open that follows.
+type retries map[uint32]retry
+
+type retry struct {
+	since time.Time
+	found *files.File
+	// missed is the name, if its last lookup found nothing. That may have ended the
+	// call, or the kernel may look once more before it creates the file.
+	missed spot
+}
+
+// retryTime is how long a thread on a busy machine may take to come back.
+const retryTime = 30 * time.Second
+
+// begin reports whether the thread may be told ESTALE.
+func (rs retries) begin(thread uint32) bool {
+	for other, r := range rs {
+		if time.Since(r.since) > retryTime {
+			rs.end(other)
+		}
+	}
+	r, again := rs[thread]
+	again = again && r.missed == spot{}
+	if !again {
+		rs[thread] = retry{since: time.Now()}
+	}
+	return !again
+}
+
+func (rs retries) end(thread uint32) {
+	closeSource(rs[thread].found)
+	delete(rs, thread)
+}
+
+// take ends a retry, and returns n's bytes if its lookup kept them.
+func (rs retries) take(thread uint32, n *node) *files.File {
+	if found := rs[thread].found; found != nil && n.is(&found.Entry) {
+		delete(rs, thread)
+		return found
+	}
+	rs.end(thread)
+	return nil
+}

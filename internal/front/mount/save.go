@@ -1,0 +1,177 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// A saver makes versions of open files.
+type saver struct {
+	*table
+	seen   *seen
+	drafts *drafts
+}
+
+// save makes a version of f, if it has changed.
+func (sv *saver) save(f *openFile) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer sv.letGo(f)
+	return sv.saveLocked(f)
+}
+
+func (sv *saver) saveLocked(f *openFile) error {
+	sv.mu.Lock()
+	dirty := f.dirty
+	sv.mu.Unlock()
+	if !dirty {
+		return nil
+	}
+	if f.closed {
+		return replica.ErrRemoved
+	}
+	// A database goes ahead of its log, or other devices would replay the log into
+	// theirs. Its name is the shorter, so the two locks have one order.
+	err := sv.reclaim(func() *node {
+		if strings.HasSuffix(f.node.name, "-shm") {
+			return nil // only an index, which would bring the database back without its log
+		}
+		return sv.overtakenDatabase(f.node.parent, f.node.name)
+	})
+	var ref content.Ref
+	var key content.Key
+	if err == nil {
+		ref, key, err = f.seal()
+	}
+	sv.mu.Lock()
+	if err == nil && f.dirty { // unless unlinked meanwhile
+		err = sv.commit(f, ref, key)
+	}
+	f.failure = err
+	sv.mu.Unlock()
+	if err == nil {
+		f.changes = changes{}
+		sv.drafts.dropDraft(f)
+	}
+	return err
+}
+
+// seal stores f's present bytes.
+func (f *openFile) seal() (content.Ref, content.Key, error) {
+	switch err := f.applyBacklog(); {
+	case err != nil:
+		return content.Ref{}, content.Key{}, err
+	case f.editor != nil:
+		return f.editor.Commit()
+	case f.source != nil:
+		return f.source.Content, content.Key{}, nil
+	}
+	return content.Ref{}, content.Key{}, nil
+}
+
+// commit is called with both locks.
+func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
+	n := f.node
+	base := n.stored
+	if f.stale != nil && f.stale.earlier != nil && f.keptFrom >= f.keptTo {
+		base = *f.stale.earlier // nothing of the unseen version is left in this one
+	}
+	defer sv.own(n.spot)()
+	at, moved := sv.elsewhere(n)
+	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
+	e, err := sv.made(sv.folder.In(at.dir).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
+	if err != nil {
+		return err
+	}
+	if base != n.stored {
+		f.stale.earlier = nil
+	}
+	sv.ids.settle(n, e)
+	n.receipts, n.foreign, f.saved = sv.latest, false, f.editor != nil
+	sv.setDirty(f, false)
+	if f.masks = f.masks || moved; !moved {
+		sv.attach(n, n.spot)
+	}
+	sv.seen.replaced(n, base, sv.now())
+	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
+		sv.seen.saw(h.by, n, sv.now())
+	}
+	return nil
+}
+
+// saveAll saves the changed files, in the order of their last writes.
+func (sv *saver) saveAll(ctx context.Context) error {
+	sv.mu.Lock()
+	open := sv.heldFiles()
+	sv.mu.Unlock()
+	var failed error
+	for _, f := range open {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := sv.save(f); err != nil {
+			failed = errors.Join(failed, fmt.Errorf("save a file that was written on the mount: %w", withoutName(err)))
+		}
+	}
+	return failed
+}
+
+// reclaim saves an overtaken file as it stands, so that the folder has it under
+// its name and the other version beside it. It is called with no lock of n's.
+func (sv *saver) reclaim(find func() *node) error {
+	sv.mu.Lock()
+	n := find()
+	if n == nil {
+		sv.mu.Unlock()
+		return nil
+	}
+	f := n.file
+	sv.setDirty(f, true)
+	sv.mu.Unlock()
+	return sv.save(f)
+}
+
+// letGo frees as much of f as nothing needs any more. It is called with f's lock.
+func (sv *saver) letGo(f *openFile) {
+	sv.mu.Lock()
+	n, saved, idle := f.node, !f.dirty, !f.dirty && f.handles == 0
+	if _, was := sv.held[f]; was && saved && f.writers == 0 {
+		if delete(sv.held, f); f.masks {
+			f.masks = false
+			for _, at := range n.spots() {
+				sv.recheck(at)
+				sv.notices.changed(at.parent.dir.id, at.name)
+			}
+		}
+	}
+	switch {
+	case idle && n.file == f:
+		n.file = nil
+		for _, kept := range f.kept {
+			sv.forget(kept, 1)
+		}
+		f.kept = nil
+	case !saved && f.handles == 0 && f.kept == nil:
+		// The kernel may now forget the file, which exists nowhere else.
+		f.kept = []*node{n, n.parent}
+		n.lookups++
+		n.parent.lookups++
+	}
+	sv.mu.Unlock()
+	if saved {
+		sv.drafts.dropDraft(f)
+	}
+	if idle {
+		f.close()
+	}
+}

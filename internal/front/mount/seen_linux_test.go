@@ -1,0 +1,104 @@
+package mount_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lockbox/internal/front/api"
+)
+
+func TestAnotherProgramsReadExcusesNoSave(t *testing.T) {
+	a, b := pair(t)
+	const read, readByChild = `read -r buffer < f`, `buffer=$(cat f)`
+	cases := []struct {
+		name, open, other, save string
+		want                    []string
+	}{
+		{"in place", read, `cat f`, `echo A > f`, []string{"A\n", "B\n"}},
+		{"by rename", read, `cat f`, `echo A > new; mv new f`, []string{"A\n", "B\n"}},
+		{"moving it aside", read, `cat f`, `mv f f~; echo A > f; rm f~`, []string{"A\n", "B\n"}},
+		{"read by a child", readByChild, `cat f`, `echo A > f`, []string{"A\n", "B\n"}},
+		{"its own child reads", read, `true`, `cat f; echo A > f`, []string{"A\n", "B\n"}},
+		{"many readers", read, `for i in $(seq 30); do sh -c 'cat f; true'; done`, `echo A > f`, []string{"A\n", "B\n"}},
+		{"the other edits", read, `sed -i s/B/BC/ f`, `echo A > f`, []string{"A\n", "BC\n"}},
+		{"the other moves it aside", read, `c=$(cat f); mv f f~; echo ${c}C > f; rm f~`, `echo A > f`, []string{"A\n", "BC\n"}},
+		{"after an append", read, `true`, `echo C >> f; echo A > f`, []string{"A\n", "B\nC\n"}},
+		{"reloaded", read, `cat f`, read + `; echo A > f`, []string{"A\n"}},
+		{"reloaded for update", read, `cat f`, `exec 3<> f; read -r buffer <&3; echo A > f; exec 3>&-`, []string{"A\n"}},
+		{"reloaded, then edited here", read, `true`, read + `; sed -i s/B/C/ f; echo D > g; rm f; mv g f; echo A > f`, []string{"A\n"}},
+	}
+	for _, c := range cases {
+		b.sh(`mkdir "$1"; echo original > "$1/f"`, c.name)
+	}
+	sync(b, a)
+	var editors []*program
+	for _, c := range cases {
+		editor := a.start(`cd /; exec sh -e`)
+		editor.do(fmt.Sprintf(`cd "%s"; %s; cd /`, a.path(c.name), c.open))
+		editors = append(editors, editor)
+		b.write(c.name+"/f", "B\n")
+	}
+	sync(b, a)
+	for _, c := range cases {
+		a.sh(`cd "$1"; `+c.other, c.name)
+	}
+	a.Stop()
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	for i, c := range cases {
+		editors[i].do(fmt.Sprintf(`cd "%s"; %s`, a.path(c.name), c.save))
+	}
+	sync(a, b)
+	for _, c := range cases {
+		b.expectFiles(c.name, c.want...)
+	}
+}
+
+// Each save says which one it was made from. All must lead to a file that is left.
+func TestNoSaveIsLostToAFileThatKeepsArriving(t *testing.T) {
+	a, b := pair(t)
+	first, err := b.API.Change(api.Wait{Level: api.Saved}).Put(t.Context(), "f", strings.NewReader("0"))
+	must(t, err)
+	sync(b, a)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	remote := make(chan map[string]string, 1)
+	go func() {
+		from := map[string]string{}
+		defer func() { remote <- from }()
+		for i, last, change := 0, "0", first; ctx.Err() == nil; i++ {
+			save := fmt.Sprint("B", i)
+			if change, err = b.API.Change(api.Wait{Level: api.Saved}).If(change.Version).Put(context.Background(), "f", strings.NewReader(save)); err != nil {
+				t.Error(err)
+				return
+			}
+			from[save], last = last, save
+		}
+	}()
+	from := map[string]string{}
+	for i := range 500 {
+		save := fmt.Sprint("A", i)
+		from[save] = a.read("f")
+		a.write("new", save)
+		must(t, syscall.Rename(a.path("new"), a.path("f")))
+	}
+	stop()
+	maps.Copy(from, <-remote)
+	sync(a, b)
+	left, _ := filepath.Glob(a.path("*"))
+	for _, path := range left {
+		for v := a.read(filepath.Base(path)); v != ""; {
+			next := from[v]
+			delete(from, v)
+			v = next
+		}
+	}
+	if len(from) > 0 {
+		t.Errorf("these saves, each with the one that it was made from, are lost: %.500v", from)
+	}
+}

@@ -1,0 +1,152 @@
+// Package service has the system start a command when its user logs in, through
+// systemd on Linux and launchd on macOS.
+package service
+
+import (
+	"errors"
+	"fmt"
+	"html"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"lockbox/internal/base/disk"
+)
+
+// Spec is what to start.
+type Spec struct {
+	// Command starts with the program's absolute path.
+	Command []string
+	// Env holds NAME=VALUE pairs.
+	Env []string
+}
+
+// A manager is a system's keeper of services.
+type manager struct {
+	file        string
+	render      func(Spec) string
+	start, stop [][]string
+}
+
+func currentManager() (*manager, error) {
+	switch runtime.GOOS {
+	case "linux":
+		config, err := os.UserConfigDir()
+		systemctl := func(args ...string) []string { return append([]string{"systemctl", "--user"}, args...) }
+		return &manager{
+			file:   filepath.Join(config, "systemd", "user", "lockbox.service"),
+			render: systemdUnit,
+			start:  [][]string{systemctl("daemon-reload"), systemctl("enable", "lockbox.service"), systemctl("restart", "lockbox.service")},
+			stop:   [][]string{systemctl("disable", "--now", "lockbox.service")},
+		}, err
+	case "darwin":
+		home, err := os.UserHomeDir()
+		file := filepath.Join(home, "Library", "LaunchAgents", "lockbox.plist")
+		return &manager{
+			file: file,
+			render: func(spec Spec) string {
+				return launchdAgent(spec, filepath.Join(home, "Library", "Logs", "lockbox.log"))
+			},
+			start: [][]string{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}},
+			stop:  [][]string{{"launchctl", "unload", "-w", file}},
+		}, err
+	}
+	return nil, errors.New("only systemd and launchd are supported: have this system's own scheduler run `lockbox up` at login")
+}
+
+// Install starts the command now and at each login, in place of any installed
+// before. It returns the file that it wrote.
+func Install(spec Spec) (file string, err error) {
+	m, err := currentManager()
+	if err != nil {
+		return "", err
+	}
+	dir, name := filepath.Split(m.file)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	if err := disk.WriteFile(disk.Dir(dir), name, []byte(m.render(spec))); err != nil {
+		return "", err
+	}
+	if err := run(m.start); err != nil {
+		return "", fmt.Errorf("wrote %s, but could not start it: run this again in a login session (%w)", m.file, err)
+	}
+	return m.file, nil
+}
+
+// Uninstall undoes Install, and returns the file that it removed.
+func Uninstall() (file string, err error) {
+	m, err := currentManager()
+	if err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(m.file); errors.Is(err, fs.ErrNotExist) {
+		return "", errors.New("no service is installed")
+	}
+	if err := run(m.stop); err != nil {
+		return "", err
+	}
+	return m.file, os.Remove(m.file)
+}
+
+func run(commands [][]string) error {
+	for _, command := range commands {
+		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w: %s", strings.Join(command, " "), err, strings.TrimSpace(string(out)))
+		}
+	}
+	return nil
+}
+
+func systemdUnit(spec Spec) string {
+	// systemd takes Go's quoting, and expands % everywhere and $ in commands.
+	quote := func(words []string) string {
+		quoted := make([]string, len(words))
+		for i, word := range words {
+			quoted[i] = strings.ReplaceAll(strconv.Quote(word), "%", "%%")
+		}
+		return strings.Join(quoted, " ")
+	}
+	return fmt.Sprintf(`[Unit]
+Description=Lockbox
+Documentation=man:lockbox(1)
+# The keyring may start later than this does, so keep trying.
+StartLimitIntervalSec=0
+
+[Service]
+ExecStart=%s
+Environment=%s
+Restart=on-failure
+RestartSec=10
+
+[Install]
+WantedBy=default.target
+`, strings.ReplaceAll(quote(spec.Command), "$", "$$"), quote(spec.Env))
+}
+
+// launchdAgent names a log, since launchd would discard the output.
+func launchdAgent(spec Spec, log string) string {
+	var command, env strings.Builder
+	for _, word := range spec.Command {
+		fmt.Fprintf(&command, "<string>%s</string>", html.EscapeString(word))
+	}
+	for _, pair := range spec.Env {
+		name, value, _ := strings.Cut(html.EscapeString(pair), "=")
+		fmt.Fprintf(&env, "<key>%s</key><string>%s</string>", name, value)
+	}
+	return fmt.Sprintf(`<?xml version="1.0" encoding="UTF-8"?>
+<plist version="1.0"><dict>
+<key>Label</key><string>lockbox</string>
+<key>ProgramArguments</key><array>%s</array>
+<key>EnvironmentVariables</key><dict>%s</dict>
+<key>StandardOutPath</key><string>%[3]s</string>
+<key>StandardErrorPath</key><string>%[3]s</string>
+<key>RunAtLoad</key><true/>
+<key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
+</dict></plist>
+`, &command, &env, html.EscapeString(log))
+}

@@ -1,0 +1,173 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"lockbox/internal/shell/files"
+)
+
+var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
+
+// Scan returns the file or tree at a local path. It follows a link at the top,
+// and none below.
+func Scan(local string) Tree {
+	return readAhead(func(now func(*Item) error, later func(func() *Item) error) error {
+		info, err := os.Stat(local)
+		if err != nil {
+			return err
+		}
+		var visit func(local, name string, kind fs.FileMode) error
+		visit = func(local, name string, kind fs.FileMode) error {
+			if !kind.IsDir() {
+				return later(func() *Item { return scanLeaf(local, name, kind) })
+			}
+			it, children := scanDir(local, name)
+			err := now(it)
+			// The rules go first, and nothing that they may match overtakes them.
+			if i := slices.IndexFunc(children, isRules); i >= 0 && err == nil {
+				rules := scanLeaf(filepath.Join(local, files.RulesName), path.Join(name, files.RulesName), 0)
+				if children = slices.Delete(children, i, i+1); rules.Err != nil {
+					children, rules.Err = nil, fmt.Errorf("%w, so the rest of that directory is left out", rules.Err)
+				}
+				err = now(rules)
+			}
+			for _, child := range children {
+				if err != nil {
+					break
+				}
+				err = visit(filepath.Join(local, child.Name()), path.Join(name, child.Name()), child.Type())
+			}
+			return err
+		}
+		return visit(local, ".", info.Mode().Type())
+	})
+}
+
+func isRules(e fs.DirEntry) bool { return e.Name() == files.RulesName && e.Type().IsRegular() }
+
+func scanDir(local, name string) (*Item, []fs.DirEntry) {
+	it := &Item{Path: name}
+	f, err := it.describe(local)
+	if err != nil {
+		it.Err = err
+		return it, nil
+	}
+	defer f.Close()
+	children, err := f.ReadDir(-1)
+	if err != nil {
+		it.Err = err
+		return it, nil
+	}
+	return it, children
+}
+
+func scanLeaf(local, name string, kind fs.FileMode) *Item {
+	it := &Item{Path: name}
+	switch kind {
+	case 0:
+		it.Err = it.readFile(local)
+	case fs.ModeSymlink:
+		it.Err = it.readLink(local)
+	default:
+		it.Err = fmt.Errorf("%s: %w", local, errUnsupported)
+	}
+	return it
+}
+
+// describe opens a file or directory and fills in its attributes.
+func (it *Item) describe(local string) (*os.File, error) {
+	f, err := os.OpenFile(local, os.O_RDONLY|neverBlock, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil {
+		it.Mode, it.MTime = portableMode(info.Mode(), runtime.GOOS), info.ModTime()
+		if it.Mode.IsRegular() {
+			it.Size = info.Size()
+		}
+		it.Xattrs, err = getXattrs(f)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", local, err), f.Close())
+	}
+	return f, nil
+}
+
+func (it *Item) readFile(local string) error {
+	f, err := it.describe(local)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	switch {
+	case !it.Mode.IsRegular():
+		return fmt.Errorf("%s: %w", local, errUnsupported)
+	case it.Size > smallFile:
+		it.Extents = fileExtents(f, it.Size)
+		it.WriteData = func(w io.Writer) (int64, error) { return it.copyFile(w, local) }
+		return nil
+	}
+	// The spare byte shows a file that is longer than it claims, as in /proc.
+	data := make([]byte, it.Size+1)
+	n, err := f.Read(data)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if it.Data = data[:n]; int64(n) != it.Size {
+		rest, err := io.ReadAll(f)
+		if err != nil {
+			return err
+		}
+		it.Data = append(it.Data, rest...)
+		it.Size = int64(len(it.Data))
+	}
+	return nil
+}
+
+func (it *Item) copyFile(w io.Writer, local string) (int64, error) {
+	f, err := os.Open(local)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	if it.Extents == nil {
+		return copyLarge(w, f)
+	}
+	n, err := it.eachExtent(func(e Extent) (int64, error) { return copyLarge(w, io.NewSectionReader(f, e.Offset, e.Size)) })
+	if err != nil {
+		return n, err
+	}
+	info, err := f.Stat()
+	if err == nil && (info.Size() != it.Size || !info.ModTime().Equal(it.MTime)) { // Its holes may have moved.
+		err = fmt.Errorf("%s changed while it was read: try again once nothing writes to it", local)
+	}
+	return n, err
+}
+
+// portableMode returns the mode to save for a local one. Windows has no bits for
+// other users, and reports every file as open to all.
+func portableMode(mode fs.FileMode, system string) fs.FileMode {
+	if system == "windows" {
+		mode &^= 0o022
+	}
+	return mode & (fs.ModeType | fs.ModePerm)
+}
+
+func (it *Item) readLink(local string) error {
+	info, err := os.Lstat(local)
+	if err != nil {
+		return err
+	}
+	it.Mode, it.MTime = fs.ModeSymlink|fs.ModePerm, info.ModTime()
+	it.Target, err = os.Readlink(local)
+	return err
+}

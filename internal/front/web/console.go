@@ -1,0 +1,79 @@
+package web
+
+import (
+	"html/template"
+	"net/http"
+	"slices"
+	"strings"
+
+	"lockbox/internal/shell/admin"
+)
+
+const searchRows = 20
+
+// Console returns the helpdesk's site, which acts as a.
+func Console(a *admin.Admin) http.Handler {
+	c, s := console{a}, newSite("console", template.FuncMap{"admin": a.Name})
+	s.page("/{$}", c.search)
+	s.page("/person", c.person)
+	s.form("/evict", c.preview, c.evict)
+	s.form("/offboard", c.leaver, c.offboard)
+	s.form("/phrase", c.request, c.approve)
+	s.page("/unlocked", c.unlocked)
+	s.page("/devices", c.devices)
+	s.page("/staff", c.staff)
+	s.page("/fleet", c.fleet)
+	s.download("/audit", c.audit)
+	return s
+}
+
+type console struct{ admin *admin.Admin }
+
+func (c console) search(r *http.Request) (page, error) {
+	data := struct {
+		Query        string
+		Users        []admin.User
+		More, Nobody bool
+	}{Query: r.URL.Query().Get("q")}
+	if strings.TrimSpace(data.Query) == "" {
+		return show("search", data), nil
+	}
+	users, err := c.admin.Fleet.Search(r.Context(), data.Query, searchRows+1)
+	data.Users, data.More, data.Nobody = users[:min(len(users), searchRows)], len(users) > searchRows, len(users) == 0 && err == nil
+	return page{Template: "search", Live: true, Data: data, Problem: err}, nil
+}
+
+func (c console) fleet(r *http.Request) (page, error) {
+	o, err := c.admin.Fleet.Overview(r.Context())
+	if err != nil {
+		return page{}, err
+	}
+	slices.Reverse(o.Open)
+	p := page{Template: "fleet", Live: true, Data: struct {
+		*admin.Overview
+		Refused            bool
+		Open               window[admin.Eviction]
+		Disagreeing, Alone window[admin.CircleRef]
+		Requests           window[admin.Request]
+	}{
+		o, slices.ContainsFunc(o.Hubs, func(h admin.HubHealth) bool { return h.State == "refused" }),
+		windowOf(r, "open", o.Open), windowOf(r, "disagreeing", o.Disagreeing), windowOf(r, "alone", o.Alone), windowOf(r, "requests", o.Requests),
+	}}
+	if o.Uncounted == nil {
+		p.Problem = o.Partial.Err()
+	}
+	return p, nil
+}
+
+func (c console) audit(w http.ResponseWriter, r *http.Request) error {
+	report, err := c.admin.Fleet.Audit(r.Context())
+	if _, err = admin.SplitPartial(err); err != nil { // A partial report says so itself.
+		return err
+	}
+	name, write := "lockbox-audit.csv", report.WriteCSV
+	if r.URL.Query().Get("format") == "json" {
+		name, write = "lockbox-audit.json", report.WriteJSON
+	}
+	attach(w, name, write)
+	return nil
+}

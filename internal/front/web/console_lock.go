@@ -1,0 +1,33 @@
+package web
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"lockbox/internal/shell/admin"
+)
+
+// unlocked answers whether a device has been unlocked since it was lost.
+func (c console) unlocked(r *http.Request) (page, error) {
+	query := r.URL.Query()
+	locks, err := c.admin.Locking.Locks(r.Context(), query.Get("user"), query.Get("device"))
+	partial, err := admin.SplitPartial(err)
+	if err != nil {
+		return page{}, err
+	} else if len(locks) != 1 {
+		return page{}, errors.New("the hubs keep no record of unlocking that device")
+	}
+	data := struct {
+		admin.Lock
+		Lost, Zone, NotCovered string
+	}{locks[0], query.Get("lost"), time.Now().Format("MST"), admin.NotCovered}
+	if data.Lost != "" {
+		lost, err := parseLocalTime(data.Lost)
+		if err != nil {
+			return page{}, err
+		}
+		data.Lock = data.Since(lost)
+	}
+	return page{Template: "unlocked", Data: data, Problem: partial.Err()}, nil
+}

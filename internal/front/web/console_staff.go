@@ -1,0 +1,144 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"lockbox/internal/shell/admin"
+)
+
+const (
+	unseenDays    = 30
+	maxUnseenDays = 3650
+)
+
+func leaverMark(l *admin.Leaver) string {
+	facts := []string{l.User, strconv.Itoa(l.Enrolments)}
+	for _, d := range l.Devices {
+		facts = append(facts, d.ID)
+	}
+	return mark(facts...)
+}
+
+func (c console) leaver(r *http.Request) (page, error) {
+	l, err := c.admin.Staff.PreviewOffboarding(r.Context(), r.URL.Query().Get("user"))
+	if err != nil {
+		return page{}, err
+	}
+	return page{Template: "offboard", Problem: l.Partial.Err(), Data: struct {
+		*admin.Leaver
+		For string
+	}{l, leaverMark(l)}}, nil
+}
+
+func (c console) offboard(r *http.Request) (string, error) {
+	l, err := c.admin.Staff.PreviewOffboarding(r.Context(), r.URL.Query().Get("user"))
+	if err != nil {
+		return "", fmt.Errorf("they were not offboarded: %w", err)
+	}
+	if err := drawnFor(r, leaverMark(l)); err != nil {
+		return "", err
+	}
+	if err = c.admin.Staff.Offboard(r.Context(), l); admin.IsWaiting(err) {
+		return address("offboard", "user", l.User, "done", "waiting"), nil
+	}
+	return address("offboard", "user", l.User), err
+}
+
+// request draws the form that approves a new phrase. The code says which request
+// it is for, so it needs no mark.
+func (c console) request(r *http.Request) (page, error) {
+	query := r.URL.Query()
+	roster, err := c.rosterOf(r.Context(), query.Get("user"))
+	if err != nil {
+		return page{}, err
+	}
+	asking := slices.DeleteFunc(slices.Clone(roster.devices), func(d admin.Device) bool { return d.Asked.IsZero() })
+	i := slices.IndexFunc(asking, func(d admin.Device) bool { return d.ID == query.Get("device") })
+	if i < 0 {
+		return page{}, cmp.Or(roster.partial.Err(), errors.New("that device has no request waiting"))
+	}
+	return page{Template: "phrase", Problem: roster.partial.Err(), Data: struct {
+		Device admin.Device
+		Asking []admin.Device
+		Labels map[string]string
+	}{asking[i], asking, roster.Labels}}, nil
+}
+
+func (c console) approve(r *http.Request) (string, error) {
+	query := r.URL.Query()
+	if r.PostForm.Get("sure") == "" {
+		return "", errors.New("nothing was approved: first confirm that you know who is calling")
+	}
+	request, err := c.admin.Phrases.FindRequest(r.Context(), query.Get("user"), query.Get("device"), r.PostForm.Get("code"))
+	if err != nil {
+		return "", fmt.Errorf("nothing was approved: %w", err)
+	}
+	accepted, err := c.admin.Phrases.Approve(r.Context(), request)
+	if !accepted {
+		return address("person", "user", request.User, "done", "waiting"), err
+	}
+	return address("person", "user", request.User, "done", "approved"), err
+}
+
+// A build is the members that run one version.
+type build struct {
+	Version string
+	Members int
+}
+
+func (c console) devices(r *http.Request) (page, error) {
+	query := r.URL.Query()
+	days, err := strconv.Atoi(cmp.Or(query.Get("days"), strconv.Itoa(unseenDays)))
+	if err != nil || days < 0 || days > maxUnseenDays {
+		return page{}, fmt.Errorf("give a number of days from 0 to %d", maxUnseenDays)
+	}
+	all, err := c.admin.Fleet.Devices(r.Context(), "")
+	partial, err := admin.SplitPartial(err)
+	members := func(keep func(admin.Device) bool) (kept []admin.Device) {
+		for _, d := range all {
+			if d.State == "member" && keep(d) {
+				kept = append(kept, d)
+			}
+		}
+		return kept
+	}
+	counts := map[string]int{}
+	chosen := members(func(d admin.Device) bool {
+		counts[d.Version]++
+		return query.Has("version") && d.Version == query.Get("version")
+	})
+	var builds []build
+	for version, n := range counts {
+		builds = append(builds, build{version, n})
+	}
+	slices.SortFunc(builds, func(a, b build) int { return cmp.Or(b.Members-a.Members, cmp.Compare(a.Version, b.Version)) })
+	unseen := members(func(d admin.Device) bool { return d.UnseenFor(time.Duration(days) * 24 * time.Hour) })
+	return page{Template: "devices", Problem: partial.Err(), Data: struct {
+		Days                   int
+		Builds                 window[build]
+		Chosen, AtRisk, Unseen window[admin.Device]
+	}{
+		days, windowOf(r, "builds", builds),
+		windowOf(r, "chosen", chosen), windowOf(r, "risk", members(admin.Device.AtRisk)), windowOf(r, "unseen", unseen),
+	}}, err
+}
+
+func (c console) staff(r *http.Request) (page, error) {
+	admins, err := c.admin.Colleagues.Admins(r.Context())
+	if _, err = admin.SplitPartial(err); err != nil {
+		return page{}, err
+	}
+	enrolments, err := c.admin.Staff.Enrolments(r.Context(), "")
+	partial, err := admin.SplitPartial(err)
+	enrolments = slices.DeleteFunc(enrolments, func(e admin.Enrolment) bool { return !e.NeverStarted() })
+	return page{Template: "staff", Problem: partial.Err(), Data: struct {
+		Admins       []admin.Colleague
+		NeverStarted window[admin.Enrolment]
+	}{admins, windowOf(r, "from", enrolments)}}, err
+}

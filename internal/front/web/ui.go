@@ -1,0 +1,209 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"html/template"
+	"net/http"
+	"slices"
+	"time"
+
+	"lockbox/internal/front/api"
+)
+
+// UI returns the site for the user of the device that client calls.
+func UI(client *api.Client) http.Handler {
+	u := ui{client, newVeil()}
+	s := newSite("ui", template.FuncMap{"hide": u.hide})
+	s.page("/{$}", u.overview)
+	s.page("/log", u.log)
+	s.form("/add", u.invitation, u.invite)
+	s.form("/remove", u.removal, u.remove)
+	s.form("/undo", u.undoing, u.undo)
+	s.form("/files", u.files, u.search)
+	s.page("/deleted", u.deleted)
+	s.download("/download", u.download)
+	s.form("/history", u.history, u.restore)
+	s.form("/conflicts", u.conflicts, u.resolve)
+	return s
+}
+
+type ui struct {
+	client *api.Client
+	veil
+}
+
+// saved is how long the page waits for a change. The overview tells the rest.
+var saved = api.Wait{Level: api.Saved}
+
+func (u ui) overview(r *http.Request) (page, error) {
+	status, err := u.client.Status(r.Context())
+	if err != nil {
+		return page{}, err
+	}
+	devices, err := u.client.Devices(r.Context())
+	slices.SortStableFunc(devices, func(a, b api.Device) int {
+		return cmp.Or(trueFirst(a.Self, b.Self), trueFirst(a.State == "member", b.State == "member"), cmp.Compare(a.Name, b.Name))
+	})
+	return page{Template: "overview", Live: true, Data: struct {
+		api.Status
+		Devices []api.Device
+	}{status, devices}}, err
+}
+
+func (u ui) log(r *http.Request) (page, error) {
+	records, err := u.client.Log(r.Context())
+	if err != nil {
+		return page{}, err
+	}
+	devices, err := u.client.Devices(r.Context())
+	labels := map[string]string{}
+	for _, d := range devices {
+		labels[d.ID] = d.Label
+	}
+	for i, record := range records {
+		records[i].Name, records[i].By = cmp.Or(labels[record.Subject], record.Name), cmp.Or(labels[record.Member], record.By)
+	}
+	return page{Template: "log", Live: true, Data: layOut(records)}, err
+}
+
+// device returns the one with an id, and all of them.
+func (u ui) device(ctx context.Context, id string) (api.Device, []api.Device, error) {
+	devices, err := u.client.Devices(ctx)
+	if err != nil {
+		return api.Device{}, nil, err
+	}
+	i := slices.IndexFunc(devices, func(d api.Device) bool { return d.ID == id })
+	if i < 0 {
+		return api.Device{}, nil, errors.New("this circle has no such device")
+	}
+	return devices[i], devices, nil
+}
+
+func (u ui) invite(r *http.Request) (string, error) {
+	invitation, err := u.client.Invite(r.Context(), r.PostFormValue("phrase"))
+	return address("add", "code", u.hide(invitation.Code)), err
+}
+
+// invitation asks for the phrase, or follows the code that it gave.
+func (u ui) invitation(r *http.Request) (page, error) {
+	code, err := u.reveal(r.URL.Query().Get("code"))
+	if err != nil || code == "" {
+		return show("add", nil), err
+	}
+	outcome, err := u.client.InviteOutcome(r.Context(), code)
+	var joined api.Device
+	if err == nil && outcome.Device != "" {
+		joined, _, err = u.device(r.Context(), outcome.Device)
+	}
+	return page{Template: "code", Live: true, Data: struct {
+		Code, State string
+		Joined      api.Device
+	}{code, outcome.State, joined}}, err
+}
+
+type removal struct {
+	Target   api.Device
+	Warnings []string
+	Last     bool // of the members
+	For      string
+}
+
+func (u ui) planRemoval(r *http.Request) (removal, error) {
+	plan, err := u.client.PlanEviction(r.Context(), r.URL.Query().Get("device"))
+	if err != nil {
+		return removal{}, err
+	}
+	target, devices, err := u.device(r.Context(), plan.Target.ID)
+	var members []string
+	for _, d := range devices {
+		if d.State == "member" {
+			members = append(members, d.ID)
+		}
+	}
+	slices.Sort(members)
+	return removal{target, plan.Warnings, slices.Equal(members, []string{target.ID}), mark(append(members, target.State)...)}, err
+}
+
+func (u ui) removal(r *http.Request) (page, error) {
+	plan, err := u.planRemoval(r)
+	return show("remove", plan), err
+}
+
+func (u ui) remove(r *http.Request) (string, error) {
+	plan, err := u.planRemoval(r)
+	if err = cmp.Or(err, drawnFor(r, plan.For)); err != nil {
+		return "", fmt.Errorf("the device was not removed: %w", err)
+	}
+	change, err := u.client.Evict(r.Context(), plan.Target.ID, r.PostFormValue("phrase"))
+	switch {
+	case err == nil && (change.Hub || len(change.Holders) > 0):
+		return address("", "done", "removed"), nil
+	case err == nil || api.HasCode(err, api.CodeWaiting):
+		return address("", "done", "removed-here"), nil
+	case api.HasCode(err, api.CodeWrongPhrase):
+		return "", fmt.Errorf("the device was not removed: %w", err)
+	}
+	return "", fmt.Errorf("the device may not have been removed: %w", err)
+}
+
+// parseLocalTime reads the value of a datetime-local input.
+func parseLocalTime(value string) (time.Time, error) {
+	t, err := time.ParseInLocation("2006-01-02T15:04", value, time.Local)
+	if err != nil {
+		return t, errors.New("give both a date and a time")
+	}
+	return t, nil
+}
+
+// planUndo returns what undoing would do, with an error too if that is not enough.
+func (u ui) planUndo(r *http.Request) (since time.Time, change api.Change, marked string, err error) {
+	query := r.URL.Query()
+	if since, err = parseLocalTime(query.Get("since")); err != nil {
+		return since, change, "", err
+	}
+	change, err = u.client.Change(saved).Undo(r.Context(), query.Get("device"), since, true)
+	facts := make([]string, len(change.Undone))
+	for i, step := range change.Undone {
+		facts[i] = step.Action + " " + step.Path
+	}
+	slices.Sort(facts)
+	return since, change, mark(facts...), err
+}
+
+// undoing asks for a time, and then shows what would change.
+func (u ui) undoing(r *http.Request) (page, error) {
+	query := r.URL.Query()
+	device, _, err := u.device(r.Context(), query.Get("device"))
+	data := struct {
+		Device           api.Device
+		Since, Zone, For string
+		Changes          int
+		Planned          bool
+		Steps            window[api.Undone]
+	}{Device: device, Since: query.Get("since"), Zone: time.Now().Format("MST")}
+	if err != nil || data.Since == "" {
+		return show("undo", data), err
+	}
+	_, change, marked, problem := u.planUndo(r)
+	steps := change.Undone
+	for _, path := range change.Unsure {
+		steps = append(steps, api.Undone{Path: path, Action: "unsure"})
+	}
+	data.Changes = len(change.Undone)
+	data.Planned, data.Steps, data.For = problem == nil, windowOf(r, "from", steps), marked
+	return page{Template: "undo", Data: data, Problem: problem}, nil
+}
+
+func (u ui) undo(r *http.Request) (string, error) {
+	since, _, marked, err := u.planUndo(r)
+	if err == nil || api.HasCode(err, api.CodeIncomplete) {
+		err = drawnFor(r, marked)
+	}
+	if err == nil {
+		_, err = u.client.Change(saved).Undo(r.Context(), r.URL.Query().Get("device"), since, false)
+	}
+	return address("", "done", "undone"), err
+}

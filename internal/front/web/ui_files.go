@@ -1,0 +1,89 @@
+package web
+
+import (
+	"io"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+)
+
+// at returns the path that a link stands for.
+func (u ui) at(r *http.Request) (string, error) { return u.reveal(r.URL.Query().Get("at")) }
+
+// trail returns the paths that lead down to p, p included.
+func trail(p string) (paths []string) {
+	for ; p != "" && p != "."; p = path.Dir(p) {
+		paths = append(paths, p)
+	}
+	slices.Reverse(paths)
+	return paths
+}
+
+// search is posted, so that what was typed is in no address in the clear.
+func (u ui) search(r *http.Request) (string, error) {
+	return address("files", "q", u.hide(strings.TrimSpace(r.PostFormValue("q")))), nil
+}
+
+// files shows a directory, or what a search found.
+func (u ui) files(r *http.Request) (page, error) {
+	typed, err := u.reveal(r.URL.Query().Get("q"))
+	if err != nil {
+		return page{}, err
+	}
+	if typed != "" {
+		found, err := u.client.Search(r.Context(), typed, start(r, "from"))
+		return show("found", struct {
+			Typed string
+			Found window[api.Revision]
+		}{typed, windowOfFound(r, found)}), err
+	}
+	dir, err := u.at(r)
+	if err != nil {
+		return page{}, err
+	}
+	entries, err := u.client.List(r.Context(), dir, false)
+	text.SortNaturally(entries, (*api.Entry).ExactPath)
+	slices.SortStableFunc(entries, func(a, b api.Entry) int { return trueFirst(a.Type == "dir", b.Type == "dir") })
+	return show("files", struct {
+		Path    string
+		Trail   []string
+		Entries window[api.Entry]
+	}{dir, trail(dir), windowOf(r, "from", entries)}), err
+}
+
+func (u ui) deleted(r *http.Request) (page, error) {
+	dir, err := u.at(r)
+	if err != nil {
+		return page{}, err
+	}
+	found, err := u.client.Deleted(r.Context(), dir, start(r, "from"))
+	return show("deleted", struct {
+		Path  string
+		Found window[api.Revision]
+	}{dir, windowOfFound(r, found)}), err
+}
+
+func windowOfFound(r *http.Request, found api.Found) window[api.Revision] {
+	return windowAt(r, "from", found.Entries, start(r, "from"), found.Total)
+}
+
+func (u ui) download(w http.ResponseWriter, r *http.Request) error {
+	file, err := u.at(r)
+	if err != nil {
+		return err
+	}
+	body, err := u.client.Open(r.Context(), file, r.URL.Query().Get("version"))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	attach(w, path.Base(file), func(w io.Writer) error {
+		_, err := io.Copy(w, body)
+		return err
+	})
+	return nil
+}

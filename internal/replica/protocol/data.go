@@ -1,0 +1,326 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"math"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/envelope"
+)
+
+// Data is a frame's messages, by type. They count only within their Epoch, and
+// take effect in the order of these fields.
+type Data struct {
+	Epoch circle.Epoch
+	// Table comes once on each lane, before the first envelope.
+	Table  []byte
+	Chunks [][]byte
+
+	// Digests opens the exchange of reports. Ask answers it, and News answers that.
+	Digests *copies.Digests
+	Ask     *copies.Ask
+	News    *News
+
+	// Checkpoint is the next part of one. A frame that has it has no Parcels.
+	Checkpoint *CheckpointPart
+	Parcels    []Parcel
+	// Pulled says that the receiver's Pull has been answered in full.
+	Pulled bool
+	Pull   *Pull
+
+	// Served says that this many more of the requests for this lane have been
+	// answered, in order, with whatever the sender had.
+	Served uint64
+	// Requests are to be answered on the bulk lane, and Demands on the urgent one.
+	Requests, Demands []content.ChunkID
+
+	// A Ping is answered by an equal Pong, once all that the sender had by then is
+	// durable and in its report.
+	Ping, Pong uint64
+
+	// A Question asks which of some versions the receiver has, as the sender means to
+	// drop them. The Answer has those that are durable, just read back, and staying.
+	Question, Answer *Copies
+
+	// Compare asks for the Sum of some versions that a checkpoint covers.
+	Compare causal.Set
+	Sum     *Sum
+}
+
+// Sum has those of some versions that the sender keeps, and the hash of their ids.
+type Sum struct {
+	Versions causal.Set
+	Digest   [32]byte
+}
+
+// Copies is a Question or an Answer, which has the same Number.
+type Copies struct {
+	Number   uint64
+	Versions causal.Set
+}
+
+func (c *Copies) append(b []byte) []byte {
+	return causal.AppendSet(binary.AppendUvarint(b, c.Number), c.Versions)
+}
+
+// News is a change to the sender's report of what it durably holds.
+type News struct {
+	copies.News
+	// Checkpoints, if not nil, names all of the sender's checkpoints.
+	Checkpoints []causal.ID
+	// Complete says that the report now answers the receiver's Ask in full.
+	Complete bool
+	// Whole says that the sender knows of no header that it lacks, and that its
+	// store is not known to be old or empty.
+	Whole bool
+}
+
+// Parcel is a version in transit.
+type Parcel struct {
+	Envelope []byte
+	Notes
+}
+
+// Notes are what a sender says of a version.
+type Notes struct {
+	// Synced says that its content has been on two members.
+	Synced bool
+	// Held says that the sender has its content, if not yet durably.
+	Held bool
+	// Pushed says that it is fresh from its author, so someone may be waiting.
+	Pushed bool
+	// Loose says that the sender lacks a header that it names.
+	Loose bool
+	// Waits says that it has not taken effect at the sender, for want of its content.
+	Waits bool
+}
+
+// Pull asks for all the headers that the sender lacks.
+type Pull struct {
+	// Have is what the sender has admitted beyond its report.
+	Have causal.Set
+	// Want asks for these versions as well.
+	Want causal.Set
+	// Checkpoints names those that the sender needs no copy of.
+	Checkpoints []causal.ID
+	// Bare asks that no content be sent along.
+	Bare bool
+	// Again says that what was sent before did not all arrive.
+	Again bool
+}
+
+// CheckpointPart is some bytes of an encoded checkpoint.
+type CheckpointPart struct {
+	Bytes []byte
+	Last  bool
+	// Proposal asks the receiver to compute the checkpoint too, and sign it.
+	Proposal bool
+}
+
+// A message is a type, a length of three bytes, and a body. A reader skips the
+// types that it does not know.
+const (
+	typeTable = 1 + iota
+	typeChunk
+	typeParcel
+	typeServed
+	typeRequests
+	typeDemands
+	typeDigests
+	typeAsk
+	typeNews
+	typePull
+	typePulled
+	typeCheckpoint
+	typePing
+	typePong
+	typeQuestion
+	typeAnswer
+	typeCompare
+	typeSum
+)
+
+// maxEnvelope leaves room for the largest Meta and header.
+const maxEnvelope = 320 << 10
+
+// BeginData starts a data frame, which goes on with the Append functions and
+// then needs its Counts.
+func BeginData(b []byte, epoch circle.Epoch) []byte { return append(begin(b, kindData), epoch[:]...) }
+
+func message(b []byte, kind byte, fill func([]byte) []byte) []byte {
+	start := len(b)
+	b = fill(append(b, 0, 0, 0, 0))
+	binary.BigEndian.PutUint32(b[start:], uint32(kind)<<24|uint32(len(b)-start-4))
+	return b
+}
+
+func number(b []byte, kind byte, n uint64) []byte {
+	return message(b, kind, func(b []byte) []byte { return binary.AppendUvarint(b, n) })
+}
+
+// AppendTable appends a signed wrap table.
+func AppendTable(b, table []byte) []byte {
+	return message(b, typeTable, func(b []byte) []byte { return append(b, table...) })
+}
+
+// AppendChunk appends the chunk that fill appends, or nothing if fill fails.
+func AppendChunk(b []byte, fill func([]byte) ([]byte, error)) (_ []byte, err error) {
+	start := len(b)
+	b = message(b, typeChunk, func(b []byte) []byte {
+		b, err = fill(b)
+		return b
+	})
+	if err != nil {
+		return b[:start], err
+	}
+	return b, nil
+}
+
+// AppendParcel appends an envelope that is wrapped under the lane's table.
+func AppendParcel(b []byte, e envelope.Envelope, n Notes) []byte {
+	return message(b, typeParcel, func(b []byte) []byte {
+		return e.Append(compact.AppendFlags(b, n.Synced, n.Held, n.Pushed, n.Loose, n.Waits))
+	})
+}
+
+// AppendServed appends a count of answered requests.
+func AppendServed(b []byte, n int) []byte { return number(b, typeServed, uint64(n)) }
+
+// AppendRequests appends requests or, if urgent, demands.
+func AppendRequests(b []byte, ids []content.ChunkID, urgent bool) []byte {
+	if len(ids) == 0 {
+		return b
+	}
+	kind := byte(typeRequests)
+	if urgent {
+		kind = typeDemands
+	}
+	return message(b, kind, func(b []byte) []byte { return compact.AppendList(b, ids, appendID) })
+}
+
+func appendID[ID ~[32]byte](b []byte, id ID) []byte { return append(b, id[:]...) }
+func readID[ID ~[32]byte](r *compact.Reader) ID     { return ID(r.Fixed(32)) }
+
+// AppendDigests appends the digests of the sender's report.
+func AppendDigests(b []byte, d *copies.Digests) []byte { return message(b, typeDigests, d.Append) }
+
+// AppendAsk appends an Ask.
+func AppendAsk(b []byte, a copies.Ask) []byte { return message(b, typeAsk, a.Append) }
+
+// AppendNews appends News.
+func AppendNews(b []byte, n *News) []byte {
+	return message(b, typeNews, func(b []byte) []byte {
+		return compact.AppendList(compact.AppendFlags(n.Append(b), n.Complete, n.Whole), n.Checkpoints, appendID)
+	})
+}
+
+// AppendPull appends a Pull.
+func AppendPull(b []byte, p *Pull) []byte {
+	return message(b, typePull, func(b []byte) []byte {
+		b = compact.AppendList(causal.AppendSet(causal.AppendSet(b, p.Have), p.Want), p.Checkpoints, appendID)
+		return compact.AppendFlags(b, p.Bare, p.Again)
+	})
+}
+
+// AppendPulled appends the end of the answer to a Pull.
+func AppendPulled(b []byte) []byte { return number(b, typePulled, 1) }
+
+// AppendCheckpoint appends part of a checkpoint.
+func AppendCheckpoint(b []byte, p CheckpointPart) []byte {
+	return message(b, typeCheckpoint, func(b []byte) []byte { return append(compact.AppendFlags(b, p.Last, p.Proposal), p.Bytes...) })
+}
+
+// AppendPing appends a Ping.
+func AppendPing(b []byte, n uint64) []byte { return number(b, typePing, n) }
+
+// AppendPong appends a Pong.
+func AppendPong(b []byte, n uint64) []byte { return number(b, typePong, n) }
+
+// AppendQuestion appends a Question.
+func AppendQuestion(b []byte, c *Copies) []byte { return message(b, typeQuestion, c.append) }
+
+// AppendAnswer appends an Answer.
+func AppendAnswer(b []byte, c *Copies) []byte { return message(b, typeAnswer, c.append) }
+
+// AppendCompare appends a request for a Sum.
+func AppendCompare(b []byte, dots causal.Set) []byte {
+	return message(b, typeCompare, func(b []byte) []byte { return causal.AppendSet(b, dots) })
+}
+
+// AppendSum appends a Sum.
+func AppendSum(b []byte, s *Sum) []byte {
+	return message(b, typeSum, func(b []byte) []byte { return appendID(causal.AppendSet(b, s.Versions), s.Digest) })
+}
+
+func parseData(frame *compact.Reader) (*Data, error) {
+	d := &Data{Epoch: circle.Epoch(frame.Fixed(len(circle.Epoch{})))}
+	for frame.More() {
+		head := binary.BigEndian.Uint32(frame.Fixed(4))
+		size := int(head & (1<<24 - 1))
+		if size > frame.Len() {
+			return nil, compact.ErrMalformed
+		}
+		r := compact.NewReader(frame.Fixed(size))
+		if d.read(byte(head>>24), r); r.Finish() != nil {
+			return nil, compact.ErrMalformed
+		}
+	}
+	return d, frame.Finish()
+}
+
+func (d *Data) read(kind byte, r *compact.Reader) {
+	if kind == typeChunk && r.Len() > content.MaxChunk || kind == typeParcel && r.Len() > maxEnvelope {
+		r.Fail()
+	}
+	switch kind {
+	case typeTable:
+		d.Table = r.Rest()
+	case typeChunk:
+		d.Chunks = append(d.Chunks, r.Rest())
+	case typeParcel:
+		var n Notes
+		r.Flags(&n.Synced, &n.Held, &n.Pushed, &n.Loose, &n.Waits)
+		d.Parcels = append(d.Parcels, Parcel{r.Rest(), n})
+	case typeServed:
+		d.Served += r.UpTo(math.MaxUint32)
+	case typeRequests:
+		d.Requests = append(d.Requests, compact.ReadList(r, readID[content.ChunkID])...)
+	case typeDemands:
+		d.Demands = append(d.Demands, compact.ReadList(r, readID[content.ChunkID])...)
+	case typeDigests:
+		d.Digests = copies.ReadDigests(r)
+	case typeAsk:
+		d.Ask = new(copies.ReadAsk(r))
+	case typeNews:
+		d.News = &News{News: copies.ReadNews(r)}
+		r.Flags(&d.News.Complete, &d.News.Whole)
+		d.News.Checkpoints = compact.ReadList(r, readID[causal.ID])
+	case typePull:
+		d.Pull = &Pull{Have: causal.ReadSet(r), Want: causal.ReadSet(r), Checkpoints: compact.ReadList(r, readID[causal.ID])}
+		r.Flags(&d.Pull.Bare, &d.Pull.Again)
+	case typePulled:
+		d.Pulled = r.Uvarint() > 0
+	case typeCheckpoint:
+		d.Checkpoint = new(CheckpointPart)
+		r.Flags(&d.Checkpoint.Last, &d.Checkpoint.Proposal)
+		d.Checkpoint.Bytes = r.Rest()
+	case typePing:
+		d.Ping = r.Uvarint()
+	case typePong:
+		d.Pong = r.Uvarint()
+	case typeQuestion:
+		d.Question = &Copies{r.Uvarint(), causal.ReadSet(r)}
+	case typeAnswer:
+		d.Answer = &Copies{r.Uvarint(), causal.ReadSet(r)}
+	case typeCompare:
+		d.Compare = causal.ReadSet(r)
+	case typeSum:
+		d.Sum = &Sum{causal.ReadSet(r), readID[[32]byte](r)}
+	default:
+		r.Rest()
+	}
+}

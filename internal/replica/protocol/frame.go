@@ -1,0 +1,125 @@
+// Package protocol encodes the frames that two devices exchange in a session.
+// It decides nothing: see package replica. docs/formats/sync.md has the bytes.
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/circle"
+)
+
+const (
+	// Version is the protocol that this release speaks.
+	Version = 2
+	// MaxFrame bounds a frame.
+	MaxFrame = 2 << 20
+
+	kindHello = 1
+	kindData  = 2
+)
+
+// Counts opens every frame.
+type Counts struct {
+	// Seq numbers the frames of one lane, from 1.
+	Seq uint32
+	// Got says how many frames the sender has received on each lane.
+	Got [lane.Count]uint32
+}
+
+const countsSize = 4 + 4*int(lane.Count)
+
+// Stamp writes c into a frame begun by AppendHello or BeginData.
+func (c Counts) Stamp(frame []byte) {
+	binary.BigEndian.PutUint32(frame, c.Seq)
+	for l, got := range c.Got {
+		binary.BigEndian.PutUint32(frame[4+4*l:], got)
+	}
+}
+
+// Hello states the sender's membership log. It is sent first, and again
+// whenever a field changes. It is the only frame that crosses epochs. A reader
+// skips the fields that it does not know.
+type Hello struct {
+	Epoch   circle.Epoch      `cbor:"1,keyasint"`
+	Heads   []circle.RecordID `cbor:"2,keyasint,omitempty"`
+	Records [][]byte          `cbor:"3,keyasint,omitempty"`
+	// Ack is the receiver's last stated epoch, if the sender's disk has every
+	// record of it.
+	Ack circle.Epoch `cbor:"4,keyasint"`
+	// Ready says that the sender has asked around for a newer log.
+	Ready bool `cbor:"5,keyasint,omitempty"`
+	// Rewrapped says that the sender keeps no wrap from before Epoch.
+	Rewrapped bool `cbor:"6,keyasint,omitempty"`
+	// Refused says that the sender dropped data from another epoch.
+	Refused bool `cbor:"7,keyasint,omitempty"`
+	// Full says that the sender's disk has no room for more copies.
+	Full bool `cbor:"8,keyasint,omitempty"`
+	// Supports names the later additions to the protocol that the sender knows.
+	Supports []string `cbor:"9,keyasint,omitempty"`
+	// Caches says that the sender keeps only some of the content that others have.
+	Caches bool `cbor:"10,keyasint,omitempty"`
+	// Ignored counts the files that the sender keeps to itself.
+	Ignored uint32 `cbor:"12,keyasint,omitempty"`
+	// Patching says that a save of the sender's lacks only room or a link, so that none is to be given up.
+	Patching bool `cbor:"13,keyasint,omitempty"`
+}
+
+// ErrOutdated means that the peer speaks an earlier protocol.
+var ErrOutdated = errors.New("the peer runs an older Lockbox, which cannot sync with this one: upgrade that device")
+
+// AppendHello appends a whole frame, which still needs its Counts.
+func AppendHello(b []byte, h *Hello) []byte {
+	body, err := cbor.Marshal(h)
+	if err != nil {
+		panic(err) // a Hello holds nothing that cannot be encoded
+	}
+	return append(begin(b, kindHello), body...)
+}
+
+func begin(b []byte, kind byte) []byte {
+	return append(append(b, make([]byte, countsSize)...), Version, kind)
+}
+
+// Frame is a parsed frame: a Hello or Data. It aliases its bytes.
+type Frame struct {
+	Counts
+	Hello *Hello
+	Data  *Data
+}
+
+// Parse decodes a frame.
+func Parse(b []byte) (Frame, error) {
+	var f Frame
+	r := compact.NewReader(b)
+	f.Seq = binary.BigEndian.Uint32(r.Fixed(4))
+	for l := range f.Got {
+		f.Got[l] = binary.BigEndian.Uint32(r.Fixed(4))
+	}
+	version, kind := r.Byte(), r.Byte()
+	var err error
+	switch {
+	case version > Version:
+		return f, fmt.Errorf("the peer speaks sync protocol %d and this device speaks %d: upgrade this device", version, Version)
+	case version == 1:
+		return f, ErrOutdated
+	case len(b) > MaxFrame || version != Version:
+		err = compact.ErrMalformed
+	case kind == kindHello:
+		f.Hello = new(Hello)
+		err = cbor.Unmarshal(r.Rest(), f.Hello)
+	case kind == kindData:
+		f.Data, err = parseData(r)
+	default:
+		err = compact.ErrMalformed
+	}
+	if err != nil {
+		return Frame{}, fmt.Errorf("sync frame: %w", err)
+	}
+	return f, nil
+}

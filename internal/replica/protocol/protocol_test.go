@@ -1,0 +1,121 @@
+package protocol
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/envelope"
+)
+
+func encode(d *Data) []byte {
+	b := BeginData(nil, d.Epoch)
+	if d.Table != nil {
+		b = AppendTable(b, d.Table)
+	}
+	for _, chunk := range d.Chunks {
+		b, _ = AppendChunk(b, func(b []byte) ([]byte, error) { return append(b, chunk...), nil })
+	}
+	if d.Digests != nil {
+		b = AppendDigests(b, d.Digests)
+	}
+	if d.Ask != nil {
+		b = AppendAsk(b, *d.Ask)
+	}
+	if d.News != nil {
+		b = AppendNews(b, d.News)
+	}
+	if d.Checkpoint != nil {
+		b = AppendCheckpoint(b, *d.Checkpoint)
+	}
+	for _, p := range d.Parcels {
+		b = message(b, typeParcel, func(b []byte) []byte {
+			return append(compact.AppendFlags(b, p.Synced, p.Held, p.Pushed, p.Loose), p.Envelope...)
+		})
+	}
+	if d.Pulled {
+		b = AppendPulled(b)
+	}
+	if d.Pull != nil {
+		b = AppendPull(b, d.Pull)
+	}
+	b = AppendRequests(AppendRequests(b, d.Requests, false), d.Demands, true)
+	return AppendPong(AppendPing(AppendServed(b, int(d.Served)), d.Ping), d.Pong)
+}
+
+var (
+	dots = causal.Set{{Chain: causal.ChainID{1}, From: 2, To: 3}, {Chain: causal.ChainID{1}, From: 9, To: 9}}
+	tips = causal.Frontier{{Dot: causal.Dot{Chain: causal.ChainID{1}, Seq: 9}, Tag: causal.Tag{2}, Closed: true}}
+
+	sample = &Data{
+		Epoch: circle.Epoch{1}, Table: []byte("table"), Chunks: [][]byte{[]byte("chunk")},
+		Digests: (&copies.Book{Frontier: tips, Content: dots}).Digests(), Ask: &copies.Ask{Tips: 1, Content: 1 << 31},
+		News: &News{
+			News:        copies.News{Cleared: copies.Ask{Tips: 2}, Tips: tips, Lost: dots[:1], Gained: dots[1:]},
+			Checkpoints: []causal.ID{{3}}, Whole: true,
+		},
+		Checkpoint: &CheckpointPart{Bytes: []byte("part"), Last: true},
+		Parcels:    []Parcel{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
+		Pull:       &Pull{Have: dots[:1], Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},
+		Requests:   []content.ChunkID{{5}}, Demands: []content.ChunkID{{6}, {7}},
+		Pulled: true, Served: 3, Ping: 4, Pong: 5,
+	}
+)
+
+func TestFramesRoundTrip(t *testing.T) {
+	counts := Counts{Seq: 7, Got: [2]uint32{8, 9}}
+	hello := &Hello{Epoch: circle.Epoch{1}, Heads: []circle.RecordID{{2}}, Records: [][]byte{{3}}, Ready: true}
+	for frame, want := range map[*[]byte]Frame{
+		new(encode(sample)):          {Counts: counts, Data: sample},
+		new(AppendHello(nil, hello)): {Counts: counts, Hello: hello},
+	} {
+		counts.Stamp(*frame)
+		if got, err := Parse(*frame); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v and %v, want %+v", got, err, want)
+		}
+	}
+}
+
+func TestNewerProtocolIsNamed(t *testing.T) {
+	frame := encode(sample)
+	frame[countsSize]++
+	if _, err := Parse(frame); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOlderProtocolIsNamed(t *testing.T) {
+	frame := encode(sample)
+	frame[countsSize] = 1
+	if _, err := Parse(frame); !errors.Is(err, ErrOutdated) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestUnknownMessagesAreSkipped(t *testing.T) {
+	e, notes := envelope.Envelope{Header: []byte("header")}, Notes{Held: true, Loose: true}
+	frame, err := Parse(AppendParcel(number(BeginData(nil, circle.Epoch{}), 200, 1), e, notes))
+	if want := (&Data{Parcels: []Parcel{{e.Append(nil), notes}}}); err != nil || !reflect.DeepEqual(frame.Data, want) {
+		t.Errorf("got %+v and %v", frame.Data, err)
+	}
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add(encode(sample))
+	f.Add(AppendHello(nil, &Hello{Records: [][]byte{{1}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frame, err := Parse(data)
+		if err != nil || frame.Data == nil || frame.Data.Served >= 1<<32 {
+			return
+		}
+		if again, err := Parse(encode(frame.Data)); err != nil || !reflect.DeepEqual(again.Data, frame.Data) {
+			t.Errorf("%+v came back as %+v and %v", frame.Data, again.Data, err)
+		}
+	})
+}

@@ -1,0 +1,108 @@
+// Package copies knows which members durably hold which versions. It does no I/O.
+//
+// Each device publishes a report: its frontier of headers, and the set of versions
+// whose content it has as well. Both list only what a commit has made durable. A
+// copy is a version in the second set, and copies are counted among current
+// members alone. What a peer says replaces what it said before.
+package copies
+
+import (
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// Report is what a peer has said that it holds.
+type Report struct {
+	ID      circle.DeviceID
+	Headers causal.Set
+	Content causal.Set
+}
+
+// Book has this device's report and those of the other members. It is not safe
+// for concurrent use.
+type Book struct {
+	Self     circle.DeviceID
+	Frontier causal.Frontier
+	Content  causal.Set
+	// Peers is in the order of the circle's members.
+	Peers []*Report
+}
+
+// SetMembers drops the reports of devices that are no longer members, and starts
+// one for each that is new.
+func (b *Book) SetMembers(members []circle.Device) {
+	var peers []*Report
+	for _, m := range members {
+		if p := b.Peer(m.ID); p != nil {
+			peers = append(peers, p)
+		} else if m.ID != b.Self {
+			peers = append(peers, &Report{ID: m.ID})
+		}
+	}
+	b.Peers = peers
+}
+
+// Peer returns another member's report, and nil for anyone else.
+func (b *Book) Peer(id circle.DeviceID) *Report {
+	if i := slices.IndexFunc(b.Peers, func(p *Report) bool { return p.ID == id }); i >= 0 {
+		return b.Peers[i]
+	}
+	return nil
+}
+
+// Holders returns the members that have a copy, this device first.
+func (b *Book) Holders(d causal.Dot) []circle.DeviceID {
+	return b.those(b.Content.Has(d), func(p *Report) bool { return p.Content.Has(d) })
+}
+
+// Knowers returns the members that have a header, this device first.
+func (b *Book) Knowers(d causal.Dot) []circle.DeviceID {
+	return b.those(b.Frontier.Has(d), func(p *Report) bool { return p.Headers.Has(d) })
+}
+
+func (b *Book) those(self bool, test func(*Report) bool) (ids []circle.DeviceID) {
+	if self {
+		ids = append(ids, b.Self)
+	}
+	for _, p := range b.Peers {
+		if test(p) {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// Count splits some versions into those with no copy, and those with just one.
+func (b *Book) Count(among causal.Set) (none, one causal.Set) {
+	none, one = among.Minus(b.Content), among.Intersect(b.Content)
+	for _, p := range b.Peers {
+		none, one = none.Minus(p.Content), one.Minus(p.Content).Union(none.Intersect(p.Content))
+	}
+	return none, one
+}
+
+// Thin returns those of some versions that have fewer than two copies.
+func (b *Book) Thin(among causal.Set) causal.Set {
+	none, one := b.Count(among)
+	return none.Union(one)
+}
+
+// Append encodes the peers' reports. Their frontiers are nearly this device's, so
+// only the differences are kept.
+func (b *Book) Append(out []byte, frontier causal.Set) []byte {
+	return compact.AppendList(out, b.Peers, func(out []byte, p *Report) []byte {
+		out = causal.AppendSet(append(out, p.ID[:]...), frontier.Minus(p.Headers))
+		return causal.AppendSet(causal.AppendSet(out, p.Headers.Minus(frontier)), p.Content)
+	})
+}
+
+// Load decodes what Append wrote.
+func (b *Book) Load(r *compact.Reader, frontier causal.Set) {
+	b.Peers = compact.ReadList(r, func(r *compact.Reader) *Report {
+		id := circle.DeviceID(r.Fixed(len(circle.DeviceID{})))
+		return &Report{id, frontier.Minus(causal.ReadSet(r)).Union(causal.ReadSet(r)), causal.ReadSet(r)}
+	})
+}

@@ -1,0 +1,65 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Check tests the Tree's invariants. It reads everything, and is for tests.
+func Check(t *Tree) error {
+	var all, placed causal.Set
+	t.Settle()
+	for k, b := range t.rows.Scan(string(versionRows), "") {
+		v := decodeVersion(lastDot(k), b)
+		if all.Add(v.Dot); v.Kind == Cuts {
+			placed.Add(v.Dot)
+		}
+		if err := checkVersion(t, v); err != nil {
+			return fmt.Errorf("version %v: %w", v.Dot, err)
+		}
+	}
+	if t.Waiting.Len()+t.Shown.Len()+t.Past.Len()+t.Stubs.Len() != all.Len() || !slices.Equal(all, t.Waiting.Union(t.Shown).Union(t.Past).Union(t.Stubs)) {
+		return errors.New("some version is not in exactly one state")
+	}
+	placed = placed.Intersect(t.Shown)
+	for k := range t.rows.Scan(string(fileRows), "") {
+		for _, c := range t.claims(k) {
+			placed.Add(c.dot)
+		}
+	}
+	counted := t.tally
+	t.tally = tally{contested: map[Link]bool{}}
+	for _, d := range t.dirs {
+		for _, v := range d.heads {
+			placed.Add(v.Dot)
+		}
+	}
+	t.countAll()
+	recounted := t.tally
+	t.tally = counted
+	switch {
+	case !slices.Equal(placed, t.Shown):
+		return errors.New("the heads of files and directories are not the shown versions")
+	case counted.files != recounted.files || counted.copies != recounted.copies || !maps.Equal(counted.contested, recounted.contested):
+		return fmt.Errorf("the tally is %v, and should be %v", counted, recounted)
+	}
+	return nil
+}
+
+func checkVersion(t *Tree, v *Version) error {
+	switch {
+	case t.Stubs.Has(v.Dot) && v.Kind != Stub, v.Kind == Stub && (t.Shown.Has(v.Dot) || t.Past.Has(v.Dot)):
+		return errors.New("its Meta does not fit its state")
+	case t.Past.Has(v.Dot) != (v.Kind != Stub && t.rows.Get(historyKey(v)) != nil):
+		return errors.New("history does not list it just while it is past")
+	case t.Shown.Has(v.Dot) && slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool {
+		return t.Named(ref) != nil && (t.Shown.Has(ref.Dot) || t.Waiting.Has(ref.Dot))
+	}):
+		return errors.New("it is shown, and so is something that it replaces")
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"lockbox/internal/rules/circle"
+)
+
+const (
+	copyMarker = " (conflict from "
+	// refMarker takes its place among git's refs. git stops at a ref whose name has
+	// a space, and takes one without for a branch or tag, whose commits it keeps.
+	refMarker   = "-conflict-from-"
+	maxCopyExt  = 32
+	maxCopyFrom = 40
+)
+
+func looksLikeCopy(name string) bool {
+	return strings.Contains(name, copyMarker) || strings.Contains(name, refMarker)
+}
+
+// holdsRefs reports whether g is, or is under, a directory where git takes each file
+// for a ref.
+func (t *naming) holdsRefs(g group) bool {
+	for d := g[0]; d.parent != nil; d = d.parent {
+		if d.name != "refs" && d.name != "logs" && d.name != "worktrees" {
+			continue
+		}
+		if repo := t.group(d.parent); repo.sub("objects") != nil && repo.sub("refs") != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// copyName gives "notes (conflict from laptop 3fa2c1d0).txt". The tag does not
+// depend on which other copies exist. A carrier keeps the one that it had.
+func (t *naming) copyName(g group, v *Version, name string, attempt int) string {
+	id, author, _ := v.Byline()
+	seed := id[:]
+	if o := v.carried(); o != nil {
+		seed = o.Place.Line[:]
+	}
+	sum := sha256.Sum256(slices.Concat(seed, []byte(name)))
+	label := fmt.Sprintf("%s %x", t.label(author), sum[:4])
+	if attempt > 1 {
+		label += fmt.Sprint(" ", attempt)
+	}
+	if t.holdsRefs(g) {
+		label = refMarker + strings.Map(refRune, label)
+		return clip(name, MaxName-len(label)) + label
+	}
+	stem, ext := name, ""
+	if i := strings.LastIndexByte(stem, '.'); i > 0 && len(stem)-i <= maxCopyExt {
+		stem, ext = stem[:i], stem[i:]
+	}
+	label = copyMarker + label + ")"
+	return clip(stem, MaxName-len(label)-len(ext)) + label + ext
+}
+
+func refRune(r rune) rune {
+	if unicode.IsLetter(r) || unicode.IsDigit(r) {
+		return r
+	}
+	return '-'
+}
+
+// label returns a device's name in a form that any file system accepts.
+func (t *naming) label(id circle.DeviceID) (name string) {
+	if t.hooks.DeviceName != nil {
+		name = t.hooks.DeviceName(id)
+	}
+	name = strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) || strings.ContainsRune(`/\:*?"<>|()`, r) {
+			return '_'
+		}
+		return r
+	}, name)
+	return cmp.Or(clip(name, maxCopyFrom), id.String()[:8])
+}
+
+// clip cuts s to at most n bytes, without splitting a character.
+func clip(s string, n int) string {
+	if len(s) <= n {
+		return s
+	}
+	for least := n - (utf8.UTFMax - 1); n > least && !utf8.RuneStart(s[n]); {
+		n--
+	}
+	return s[:n]
+}
+
+// originals returns the names of which name could be a conflict copy.
+func (t *naming) originals(g group, name string) (out []string) {
+	if !looksLikeCopy(name) {
+		return nil
+	}
+	marker := copyMarker
+	if t.holdsRefs(g) {
+		marker = refMarker
+	}
+	for at := 0; ; at++ {
+		i := strings.Index(name[at:], marker)
+		if i < 0 {
+			break
+		}
+		if at += i; marker == refMarker {
+			out = append(out, name[:at])
+		} else if _, ext, ok := strings.Cut(name[at:], ")"); ok {
+			out = append(out, name[:at]+ext)
+		}
+	}
+	if out != nil && len(name) > MaxName-utf8.UTFMax { // the stem may have been cut
+		for l := range t.tally.contested {
+			if l.Parent == g[0].id && strings.HasPrefix(l.Name, name[:strings.Index(name, marker)]) {
+				out = append(out, l.Name)
+			}
+		}
+		slices.Sort(out)
+	}
+	return out
+}

@@ -1,0 +1,100 @@
+package folder
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+)
+
+// CutDrafts returns the drafts that publish cuts.
+func CutDrafts(cuts []Cut) (drafts []Draft) {
+	for part := range slices.Chunk(cuts, maxCuts) {
+		drafts = append(drafts, Draft{Meta: Meta{Kind: Cuts, Extra: &Extra{Cuts: part}}})
+	}
+	return drafts
+}
+
+// CutsAfter returns the drafts that must follow others, to publish their cuts. It
+// leaves out a cut that would also take a carrier which they leave standing: a thief
+// can put junk on any line, and deleting that must delete nothing else.
+func (t *lineage) CutsAfter(drafts []Draft) []Draft {
+	var cuts []Cut
+	var going causal.Set
+	for i := range drafts {
+		cuts = append(cuts, drafts[i].Cuts...)
+	}
+	for i := 0; i < len(drafts) && cuts != nil; i++ {
+		for _, ref := range drafts[i].Replaces {
+			going.Add(ref.Dot)
+		}
+	}
+	return CutDrafts(slices.DeleteFunc(cuts, func(c Cut) bool {
+		return going != nil && slices.ContainsFunc(t.shownUpTo(c), func(v *Version) bool { return !going.Has(v.Dot) })
+	}))
+}
+
+// A notch is how far one device's cuts have taken a line. A line's row lists them,
+// lowest first, so that a carrier which arrives later is put down to whoever cut it.
+type notch struct {
+	n  uint32
+	by Removal
+}
+
+func (t *lineage) notches(line [16]byte) (list []notch) {
+	for r := compact.NewReader(t.rows.Get(key(cutRows, line[:]))); r.More(); {
+		list = append(list, notch{uint32(r.Uvarint()), readRemoval(r)})
+	}
+	return list
+}
+
+// cutBy returns what has replaced the version at a place, if anything has.
+func (t *lineage) cutBy(c Cut) (Removal, bool) {
+	for _, notch := range t.notches(c.Line) {
+		if c.N <= notch.n {
+			return notch.by, true
+		}
+	}
+	return Removal{}, false
+}
+
+func (t *lineage) isCut(c Cut) bool {
+	_, cut := t.cutBy(c)
+	return cut
+}
+
+// Uncut returns those of some cuts that say something new.
+func (t *lineage) Uncut(cuts []Cut) []Cut { return slices.DeleteFunc(cuts, t.isCut) }
+
+// shownUpTo returns the shown carriers that a cut would take.
+func (t *lineage) shownUpTo(c Cut) (found []*Version) {
+	for k := range t.rows.Scan(key(carrierRows, c.Line[:]), "") {
+		if d := lastDot(k); t.Shown.Has(d) {
+			if v := t.Get(d); v != nil && v.carried().Place.N <= c.N {
+				found = append(found, v)
+			}
+		}
+	}
+	return found
+}
+
+// applyCuts records v's cuts, and returns the shown carriers that they replace.
+// One whose successor is waiting stays until that takes effect.
+func (t *lineage) applyCuts(v *Version) (victims []*Version) {
+	for _, c := range v.extra().Cuts {
+		list := t.notches(c.Line)
+		if last := len(list) - 1; last >= 0 && c.N <= list[last].n {
+			continue
+		} else if last >= 0 && list[last].by.Authors[0] == v.Author {
+			list = list[:last]
+		}
+		var b []byte
+		for _, notch := range append(list, notch{c.N, v.removal(causal.Ref{}, nil)}) {
+			b = appendRemoval(binary.AppendUvarint(b, uint64(notch.n)), notch.by)
+		}
+		t.rows.Put(key(cutRows, c.Line[:]), b)
+		victims = append(victims, slices.DeleteFunc(t.shownUpTo(c), func(x *Version) bool { return x.Superseded })...)
+	}
+	return victims
+}

@@ -1,0 +1,179 @@
+package folder
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// Origin says which earlier version a version repeats, as a restore does. Undo
+// holds that version's author to account for it.
+//
+// A version whose Origin has a Place is a carrier: it brings in a version from
+// before this log began, in format 1 or in another tenure. Users see a carrier
+// under its origin's id, author and time. Several devices may each carry one
+// version, at any time, so it cannot be replaced by name. It is replaced by a Cut.
+type Origin struct {
+	ID     VersionID
+	Author circle.DeviceID
+	Time   int64
+	Place  Cut
+	// Echoes is set on an echo, and names its original.
+	Echoes causal.Ref
+	// Went is when a carrier's origin was replaced, if it was, and By what did so.
+	Went int64
+	By   Removal
+	// Grave is the id under which users see that, if it was a deletion.
+	Grave VersionID
+}
+
+// Cut is a place on a line of versions, each of which replaces those before it.
+// As part of a version of kind Cuts, it says that all up to it are replaced.
+type Cut struct {
+	Line [16]byte
+	N    uint32 // from 1
+}
+
+func appendCut(b []byte, c Cut) []byte {
+	return binary.AppendUvarint(append(b, c.Line[:]...), uint64(c.N))
+}
+
+func readCut(r *compact.Reader) Cut {
+	return Cut{[16]byte(r.Fixed(16)), uint32(r.UpTo(math.MaxUint32))}
+}
+
+func appendOrigin(b []byte, o *Origin) []byte {
+	b = appendCut(binary.AppendVarint(append(append(b, o.ID[:]...), o.Author[:]...), o.Time), o.Place)
+	if b = binary.AppendVarint(b, o.Went); o.Went != 0 {
+		if b = appendRemoval(b, o.By); o.By.Deleted {
+			b = append(b, o.Grave[:]...)
+		}
+	}
+	if b = compact.AppendFlags(b, o.Echoes != causal.Ref{}); o.Echoes != (causal.Ref{}) {
+		b = append(causal.AppendDot(b, o.Echoes.Dot), o.Echoes.Check[:]...)
+	}
+	return b
+}
+
+func readOrigin(r *compact.Reader) *Origin {
+	o := &Origin{ID: VersionID(r.Fixed(len(VersionID{}))), Author: readDevice(r), Time: r.Varint(), Place: readCut(r), Went: r.Varint()}
+	if o.Went != 0 {
+		if o.By = readRemoval(r); len(o.By.Authors) > causal.MaxRepeaters {
+			r.Fail()
+		} else if o.By.Deleted {
+			o.Grave = VersionID(r.Fixed(len(o.Grave)))
+		}
+	}
+	var echo bool
+	if r.Flags(&echo); echo {
+		if o.Echoes = (causal.Ref{Dot: causal.ReadDot(r), Check: [8]byte(r.Fixed(8))}); o.Echoes.Seq == 0 {
+			r.Fail()
+		}
+	}
+	return o
+}
+
+// SetOrigin gives m an Origin, or with nil none.
+func (m *Meta) SetOrigin(o *Origin) { m.editExtra(func(x *Extra) { x.Origin = o }) }
+
+// carried returns the Origin of a carrier, and nil for any other version.
+func (m *Meta) carried() *Origin {
+	if o := m.extra().Origin; o != nil && o.Place.N > 0 {
+		return o
+	}
+	return nil
+}
+
+// Byline returns the id, author and time that users see.
+func (v *Version) Byline() (VersionID, circle.DeviceID, int64) {
+	if o := v.carried(); o != nil {
+		return o.ID, o.Author, o.Time
+	}
+	return v.ID, v.Author, v.Time
+}
+
+// asOrigin returns the Origin of a version that repeats v.
+func (v *Version) asOrigin() *Origin {
+	if o := v.extra().Origin; o != nil {
+		return &Origin{ID: o.ID, Author: o.Author, Time: o.Time}
+	}
+	return &Origin{ID: v.ID, Author: v.Author, Time: v.Time}
+}
+
+// Restate returns a draft that says again what v does, and replaces it.
+func (v *Version) Restate() Draft {
+	d := Draft{Meta: v.Meta, Replaces: []causal.Ref{v.Ref()}}
+	if v.Kind != Cuts && v.carried() == nil {
+		d.SetOrigin(v.asOrigin())
+	}
+	return d
+}
+
+// recalled reports whether m carries a version that had been replaced already.
+func (m *Meta) recalled() bool { return m.carried() != nil && m.carried().Went != 0 }
+
+// twins reports whether two carriers say the same. When each device saw their
+// origin replaced is no part of that.
+func twins(a, b *Meta) bool {
+	encode := func(m Meta) string {
+		o := *m.carried()
+		o.Went = min(max(o.Went, -o.Went), 1)
+		m.SetOrigin(&o)
+		return string(AppendMeta(nil, &m))
+	}
+	return a.carried() != nil && b.carried() != nil && a.object() == b.object() && encode(*a) == encode(*b)
+}
+
+func carrierPrefix(c Cut) string {
+	return string(binary.BigEndian.AppendUint32(append([]byte{carrierRows}, c.Line[:]...), c.N))
+}
+
+// maxCarriers is more than honest devices write of one place.
+const maxCarriers = 64
+
+// carriers returns the shown and past carriers of a place, or some of a thief's flood.
+func (t *lineage) carriers(c Cut) []*Version { return t.firstUnder(carrierPrefix(c), maxCarriers) }
+
+// Knows reports whether a carrier of o would say nothing new.
+func (t *lineage) Knows(o *Origin) bool {
+	return o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return v.carried().ID == o.ID })
+}
+
+// HasHad reports whether the version at a place has been carried or cut.
+func (t *lineage) HasHad(c Cut) bool { return t.isCut(c) || len(t.carriers(c)) > 0 }
+
+// Repeats reports whether m is a carrier that has been cut, or has a twin here.
+func (t *lineage) Repeats(m *Meta) bool {
+	o := m.carried()
+	return o != nil && (o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return twins(&v.Meta, m) }))
+}
+
+// leaveToTwin reports whether a carrier that is being replaced needs no place in
+// history, since another that is shown or past says the same.
+func (t *lineage) leaveToTwin(v *Version) bool {
+	leaveTo := func(twin *Version) bool {
+		if twin.Dot == v.Dot || !twins(&twin.Meta, &v.Meta) {
+			return false
+		} else if !twin.vouched && (v.vouched || twin.Author != v.Author && !twin.Repeats.Names(v.Author) && !v.Repeats.Names(twin.Author)) {
+			twin.vouched = true
+			t.Update(twin)
+		}
+		return true
+	}
+	// A file's heads are the quicker to find.
+	return !t.isCrowded(key(fileRows, v.File[:])) && slices.ContainsFunc(t.headsOf(v.File), leaveTo) ||
+		slices.ContainsFunc(t.carriers(v.carried().Place), leaveTo)
+}
+
+// succeeded reports whether something stands in the place of a carrier that has
+// gone from a name. A cut does not say whether it stands for an edit or a deletion.
+func (t *placing) succeeded(v *Version, at Link) bool {
+	if v.Kind == Dir {
+		return t.dir(v.Dir).exists()
+	}
+	return slices.ContainsFunc(t.claims(key(nameRows, at.Parent[:], at.Name)), func(c claim) bool { return !c.hold && t.Shown.Has(c.dot) })
+}

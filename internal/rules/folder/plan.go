@@ -1,0 +1,441 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"syscall"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+)
+
+// A Plan works out the drafts for a change, without altering the view. Any
+// number of Put, Mkdir and MergeDir calls may share a Plan; every other operation needs
+// its own. After an error the Plan is of no further use.
+type Plan struct {
+	// Drafts are in the order in which they should be shown.
+	Drafts []Draft
+	// Subject is the index of the draft that stands at the last path written,
+	// or -1.
+	Subject int
+	// Replaced lists the versions that users saw, and that the drafts replace,
+	// apart from those inside a directory that is deleted, which may be millions.
+	Replaced []VersionID
+	// Kept lists the versions that made a write needless.
+	Kept []*Version
+	// Pause, if set, is called now and then as a large tree is removed. It may let the
+	// Tree change. What is then saved where the removal has already been survives.
+	Pause func()
+
+	View
+	rand    io.Reader
+	salt    [6]byte
+	now     int64
+	made    map[Link]*dir // directories that the drafts make
+	written map[Link]int  // the draft that writes a file
+	parted  []part        // sides of conflicts that the drafts take from their files
+}
+
+// Plan starts a change. rand names new files and directories, and now is the
+// default modification time.
+func (w View) Plan(rand io.Reader, now int64) *Plan {
+	return &Plan{View: w, Subject: -1, rand: rand, now: now}
+}
+
+// idSource counts on from a random id, so that files made together lie together
+// in the table.
+type idSource struct {
+	prefix [8]byte
+	used   uint16
+}
+
+// newID ends an id with bytes that are drawn for each Plan, since a copy of a running
+// machine counts on from the same place.
+func (p *Plan) newID() (id [16]byte, err error) {
+	s := &p.t.ids
+	if s.used == 0 {
+		_, err = io.ReadFull(p.rand, s.prefix[:])
+	}
+	if err == nil && p.salt == [6]byte{} {
+		_, err = io.ReadFull(p.rand, p.salt[:])
+	}
+	if err != nil {
+		return id, fmt.Errorf("choosing an id: %w", err)
+	}
+	s.used++
+	return [16]byte(append(binary.BigEndian.AppendUint16(append(id[:0], s.prefix[:]...), s.used-1), p.salt[:]...)), nil
+}
+
+// Attrs are changes to attributes. What is nil stays as it was.
+type Attrs struct {
+	Mode  *uint32
+	MTime *int64 // Unix nanoseconds
+	// Xattrs takes the place of all the extended attributes.
+	Xattrs map[string][]byte
+}
+
+// apply counts a touch only if more than the modification time changes. That time
+// goes with the bytes, so a change to it need not win over another device's touch.
+func (a Attrs) apply(m *Meta) {
+	if !(Attrs{Mode: a.Mode, Xattrs: a.Xattrs}).Describe(m) {
+		m.Touches++
+	}
+	if a.Mode != nil {
+		m.Mode = *a.Mode & modeBits
+	}
+	if a.MTime != nil {
+		m.MTime = *a.MTime
+	}
+	if a.Xattrs != nil {
+		m.editExtra(func(x *Extra) { x.Xattrs = maps.Clone(a.Xattrs) })
+	}
+}
+
+// Describe reports whether m already has the attributes that a sets.
+func (a Attrs) Describe(m *Meta) bool {
+	return (a.Mode == nil || *a.Mode&modeBits == m.Mode) && (a.MTime == nil || *a.MTime == m.MTime) &&
+		(a.Xattrs == nil || maps.EqualFunc(a.Xattrs, m.Xattrs(), bytes.Equal))
+}
+
+// Write is a new file or, if Target is set, a new link.
+type Write struct {
+	Content content.Ref
+	Key     content.Key
+	Target  string
+	Attrs
+	// Base is the version that the writer saw; any other survives as a conflict
+	// copy. The zero Entry means that it saw none, and nil that it replaces
+	// whatever is there.
+	Base *Entry
+	// Exclusive refuses a name that is taken.
+	Exclusive bool
+	// UnlessSame makes no version if that content and modification time, and
+	// the other attributes given, are there already.
+	UnlessSame bool
+
+	origin *Origin
+}
+
+func (w *Write) repeats(m *Meta) bool {
+	return w.Content == m.Content && w.Target == m.Target() && w.MTime != nil && w.Describe(m)
+}
+
+// Put writes at path, making its parents. The new version takes the name, even
+// from one that it does not replace.
+func (p *Plan) Put(path string, w Write) error {
+	if err := p.checkLimits(path); err != nil {
+		return err
+	}
+	n, err := p.resolve(path, p.makeParent)
+	if err != nil {
+		return err
+	}
+	if n.in == nil {
+		return syscall.EISDIR
+	}
+	at := Link{n.in[0].id, n.name}
+	earlier, again := p.written[at]
+	opened := w.Base != nil && w.Base.Kind.hasBody()
+	switch {
+	case w.Exclusive && (n.found() || again || p.made[at] != nil):
+		return syscall.EEXIST
+	case p.made[at] != nil, n.sub != nil && !opened: // an open file is saved even so, as a copy
+		return syscall.EISDIR
+	case w.UnlessSame && !again && n.isFile() && w.repeats(&n.file.parts[0].meta):
+		p.Kept, p.Subject = append(p.Kept, n.file.parts[0].face), -1
+		return nil
+	case again:
+		p.Subject = earlier
+	default:
+		if err := p.draftEdit(&n, n.replacedBy(w.Base), w.Base); err != nil {
+			return err
+		}
+	}
+	d := &p.Drafts[p.Subject]
+	if w.Target != "" {
+		d.Kind, d.Mode = Symlink, linkMode
+	} else if d.Kind != File {
+		d.Kind, d.Mode = File, defaultFileMode
+	}
+	d.Content, d.Key, d.MTime = w.Content, w.Key, p.now
+	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, w.origin })
+	w.apply(&d.Meta)
+	if p.written == nil {
+		p.written = map[Link]int{}
+	}
+	if d.extra().Links != nil { // Its other names must not be written apart.
+		for _, l := range d.Names() {
+			p.written[Link{p.t.group(p.t.dir(l.Parent))[0].id, l.Name}] = p.Subject
+		}
+	}
+	p.written[at] = p.Subject
+	return cmp.Or(d.Validate(), p.keepRest())
+}
+
+// draftEdit drafts new bytes for n in place of old, and makes that the subject.
+// The draft has the id, names and attributes that carry over, and the caller fills
+// in the rest.
+func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
+	var m Meta
+	var victims []*Version
+	switch {
+	case old.parts != nil:
+		m, victims = p.takeOver(old, n)
+	case n.isFile(): // a conflict, which shows under all of the file's names
+		m = n.file.parts[0].meta
+		if n.file.copy {
+			m = Meta{Kind: m.Kind, Mode: m.Mode}
+		}
+	case base != nil && base.Kind == File && base.Mode != 0:
+		m = Meta{Kind: File, Mode: base.Mode}
+		m.editExtra(func(x *Extra) { x.Xattrs = base.Xattrs() })
+	}
+	if m.File == (FileID{}) {
+		if victims, err = p.identify(n, &m, victims); err != nil {
+			return err
+		}
+	}
+	victims = n.claim(&m, victims)
+	if m.extra().Links != nil {
+		p.keepPlaces(&m, victims, n.link())
+	}
+	p.Subject = p.draft(&m, victims)
+	p.alsoReplace(base)
+	return nil
+}
+
+// takeOver returns what a new version of old at n starts from, and the versions
+// that it replaces. It has no id if it must become a file of its own.
+func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version) {
+	first := &old.parts[0]
+	m, victims = first.meta, slices.Clone(first.bodies)
+	p.Replaced = append(p.Replaced, first.id())
+	if to := n.link(); first.at.Name == to.Name || first.whole {
+		if victims = append(victims, first.tweaks...); first.at.Name != to.Name {
+			first.rename(&m, to)
+		}
+	} else {
+		m.File, p.parted = FileID{}, append(p.parted, *first)
+	}
+	for i := range old.parts[1:] {
+		victims = append(victims, p.unlink(&old.parts[1+i])...)
+	}
+	return m, victims
+}
+
+func (p *part) id() VersionID {
+	id, _, _ := p.face.Byline()
+	return id
+}
+
+// rename gives m, which describes p, another name for the one that p was found by.
+func (p *part) rename(m *Meta, to Link) {
+	names := m.Names()
+	names[slices.Index(names, p.at)] = to
+	p.relink(m, names)
+}
+
+// link is where a new name at n goes.
+func (n *node) link() Link {
+	if n.isFile() {
+		return Link{n.file.parts[0].at.Parent, n.name}
+	}
+	return Link{n.in.home().id, n.name}
+}
+
+// replacedBy returns the file that a write to n replaces, if its writer saw base.
+func (n *node) replacedBy(base *Entry) file {
+	if base == nil || n.isFile() && n.file.is(base) {
+		return n.file
+	}
+	for _, f := range n.slot.files {
+		if f.is(base) {
+			return f
+		}
+	}
+	return file{}
+}
+
+// is reports whether f has base's bytes. The sum covers the size, so a caller
+// need not remember that.
+func (f file) is(base *Entry) bool {
+	m := &f.parts[0].meta
+	return m.Kind == base.Kind && m.Content.Sum == base.Content.Sum && m.Target() == base.Target()
+}
+
+// alsoReplace makes the subject replace a base that is no longer shown here.
+// The version that replaced it may not have reached every device.
+func (p *Plan) alsoReplace(base *Entry) {
+	if base == nil || !base.Kind.hasBody() || p.t.Shown.Has(base.Dot) || p.t.Waiting.Has(base.Dot) {
+		return
+	}
+	if v := p.t.Get(base.Dot); v != nil {
+		d := &p.Drafts[p.Subject]
+		d.Replaces, p.Replaced = append(d.Replaces, v.Ref()), append(p.Replaced, v.ID)
+	}
+}
+
+// claim ranks m above the files at n that are not among the victims. It returns
+// those together with the deletions of that name, which m replaces too.
+func (n *node) claim(m *Meta, victims []*Version) []*Version {
+	m.Rank = 0
+	for _, f := range n.slot.files {
+		m.Rank = max(m.Rank, f.parts[0].meta.Rank)
+	}
+	for _, v := range n.slot.holds {
+		m.Rank = max(m.Rank, v.Rank)
+	}
+	if rank, ok := n.slot.outrank(victims); ok {
+		m.Rank = max(m.Rank, rank)
+	}
+	return append(victims, n.slot.holds...)
+}
+
+// keepPlaces ranks m, the next version of a file, so that under each of its names it
+// stays the original or stays a copy. If no rank does both, it keeps the names that it
+// has. It takes claimed, and any name that is new to it. going has its present versions.
+func (p *Plan) keepPlaces(m *Meta, going []*Version, claimed ...Link) {
+	least := int16(math.MinInt16)
+	for _, l := range m.Names() {
+		d := p.t.dirs[l.Parent]
+		if d == nil {
+			continue
+		}
+		s := p.t.slot(p.t.group(d), l.Name)
+		i := slices.IndexFunc(s.files, func(f file) bool {
+			return slices.ContainsFunc(going, func(v *Version) bool { return v.File == m.File && f.has(v) })
+		})
+		if taken := slices.Contains(claimed, l); i > 0 && !taken {
+			m.Rank = s.underrank(going, m.Rank)
+		} else if rank, rivals := s.outrank(going); rivals && (i != 0 || taken || !s.files[0].copy) {
+			least = max(least, rank)
+		}
+	}
+	m.Rank = max(m.Rank, least)
+}
+
+func (f file) has(body *Version) bool {
+	return slices.ContainsFunc(f.parts, func(p part) bool { return p.bodies[0].Dot == body.Dot })
+}
+
+// rivals returns the ranks of the files that will be left once victims are replaced.
+func (s slot) rivals(victims []*Version) (ranks []int16) {
+	going := make(map[causal.Dot]bool, len(victims))
+	for _, v := range victims {
+		going[v.Dot] = true
+	}
+	for _, f := range s.files {
+		if p := &f.parts[0]; !going[p.bodies[0].Dot] {
+			ranks = append(ranks, p.meta.Rank)
+		}
+	}
+	return ranks
+}
+
+// outrank returns a positive rank above the rivals', and whether there are any.
+func (s slot) outrank(victims []*Version) (int16, bool) {
+	ranks := s.rivals(victims)
+	return min(slices.Max(append(ranks, 0)), math.MaxInt16-1) + 1, ranks != nil
+}
+
+// underrank lowers rank below the rivals'.
+func (s slot) underrank(victims []*Version, rank int16) int16 {
+	for _, rival := range s.rivals(victims) {
+		rank = min(rank, max(rival, math.MinInt16+1)-1)
+	}
+	return rank
+}
+
+// draft adds a draft, and returns its index. Victims beyond what one header can
+// name, which only a hostile device makes, are struck first.
+func (p *Plan) draft(m *Meta, victims []*Version) int {
+	if extra := len(victims) - strikeSize; extra > 0 {
+		p.strike(victims[strikeSize:])
+		victims = victims[:strikeSize]
+	}
+	p.Drafts = append(p.Drafts, Draft{Meta: *m})
+	p.Drafts[len(p.Drafts)-1].replace(victims)
+	return len(p.Drafts) - 1
+}
+
+func (d *Draft) replace(victims []*Version) {
+	for _, v := range victims {
+		if d.Replaces = append(d.Replaces, v.Ref()); v.carried() != nil {
+			d.Cuts = append(d.Cuts, v.carried().Place)
+		}
+	}
+}
+
+// strike replaces versions with nothing. Strikes that follow each other share a draft.
+func (p *Plan) strike(victims []*Version) {
+	for part := range slices.Chunk(victims, strikeSize) {
+		if n := len(p.Drafts) - 1; n < 0 || !p.Drafts[n].IsStrike() || len(p.Drafts[n].Replaces)+len(part) > strikeSize {
+			p.Drafts = append(p.Drafts, Draft{})
+		}
+		p.Drafts[len(p.Drafts)-1].replace(part)
+	}
+}
+
+// tweak drafts a move or a touch, which replaces the earlier ones and leaves the
+// bodies standing.
+func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version, claimed ...Link) int {
+	overflowed := slices.ContainsFunc(bodies, func(v *Version) bool { return v.Moves > m.Moves || v.Touches > m.Touches })
+	if m.Role = role; bodies[0].Role == Move || overflowed { // There is no edit to build on.
+		m.Role, victims, bodies = Edit, slices.Concat(victims, bodies), nil
+	} else if slices.ContainsFunc(victims, func(v *Version) bool { return v.Role == Move && v.object() == m.object() }) {
+		m.Role = Move
+	}
+	if m.Kind != Dir {
+		p.keepPlaces(&m, slices.Concat(victims, bodies), claimed...)
+	}
+	i := p.draft(&m, victims)
+	for _, v := range bodies[:min(len(bodies), strikeSize)] {
+		p.Drafts[i].Needs = append(p.Drafts[i].Needs, v.Dot)
+	}
+	return i
+}
+
+// SetAttrs changes attributes. The root has none, and takes any change quietly,
+// because tar and rsync set them on the directory that they write into.
+func (p *Plan) SetAttrs(path string, attrs Attrs) error {
+	n, err := p.existing(path)
+	if err != nil {
+		return err
+	}
+	if n.isFile() {
+		first := &n.file.parts[0]
+		if m := first.meta; first.whole && !n.file.copy && len(n.file.parts) == 1 {
+			attrs.apply(&m)
+			p.Subject, p.Replaced = p.tweak(m, Touch, first.bodies, first.tweaks), append(p.Replaced, first.id())
+			return m.Validate()
+		} else if err := p.draftEdit(&n, n.file, nil); err != nil {
+			return err
+		}
+		m := &p.Drafts[p.Subject].Meta
+		m.Content, m.MTime = first.meta.Content, first.meta.MTime
+		attrs.apply(m)
+		return cmp.Or(m.Validate(), p.keepRest())
+	}
+	for _, d := range n.sub {
+		if d.parent == nil {
+			continue
+		}
+		m := d.meta()
+		attrs.apply(&m)
+		if err := m.Validate(); err != nil {
+			return err
+		}
+		if own, _ := d.own(); d.exists() && own.link() == m.link() {
+			p.Subject = p.tweak(m, Touch, d.heads.bodies(), d.heads.merge().tweaks)
+		} else {
+			p.Subject = p.draft(&m, d.heads)
+		}
+	}
+	return nil
+}

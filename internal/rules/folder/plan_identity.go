@@ -1,0 +1,98 @@
+package folder
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Editors such as vim and emacs save by moving the file to a backup name and
+// writing a new one. An edit made elsewhere meanwhile must not follow the move, or
+// it would be hidden in the backup, and then deleted with it. So a file that takes
+// a name from which this device has just set another aside takes that one's id,
+// and the backup gets a new one.
+
+const (
+	vacancyTime  = time.Minute
+	maxVacancies = 256
+)
+
+// A vacancy is what was moved away from a name.
+type vacancy struct {
+	bodies []*Version
+	at     int64
+}
+
+// isBackupOf reports whether a file that is moved to name is being set aside by an
+// editor: to f~ or x.tmp anywhere, or to f.1 or .f beside it.
+func isBackupOf(name, old Link) bool {
+	switch strings.ToLower(path.Ext(name.Name)) {
+	case ".tmp", ".bak", ".old", ".orig":
+		return true
+	}
+	before, after, found := strings.Cut(name.Name, old.Name)
+	marked := strings.IndexAny(after, ".-_ #") == 0 || after == "" && strings.ContainsAny(before, ".~#")
+	return strings.HasSuffix(name.Name, "~") || found && marked && name.Parent == old.Parent
+}
+
+func (p *Plan) noteVacancy(from *part, to Link) {
+	t := p.t
+	if !isBackupOf(to, from.at) {
+		return
+	}
+	if len(t.vacated) >= maxVacancies {
+		maps.DeleteFunc(t.vacated, func(_ Link, v vacancy) bool { return p.now-v.at > int64(time.Second) })
+	}
+	if t.vacated == nil || len(t.vacated) >= 4*maxVacancies {
+		t.vacated = map[Link]vacancy{}
+	}
+	t.vacated[from.at] = vacancy{from.bodies, p.now}
+}
+
+// identify gives m an id, and n as its only name. It adds to victims what m then
+// replaces.
+func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err error) {
+	at := n.link()
+	if m.Moves, m.Touches = 0, 0; m.Extra != nil {
+		m.editExtra(func(x *Extra) { x.Links, x.Unlinked = nil, nil })
+	}
+	m.Parent, m.Name = at.Parent, at.Name
+	if m.File, err = p.newID(); err != nil {
+		return nil, err
+	}
+	left, moved, ok := p.vacancyAt(at)
+	if !ok || n.isFile() {
+		return victims, nil
+	}
+	backup, face := moved.describe(left[0])
+	m.Moves, m.Touches = backup.Moves+1, backup.Touches+1
+	m.File, backup.File = backup.File, m.File
+	backup.SetOrigin(face.asOrigin())
+	i := p.draft(&backup, nil)
+	p.Drafts[i].Needs = []causal.Dot{left[0].Dot} // It is no safer than its source.
+	return slices.Concat(victims, left, moved.tweaks), nil
+}
+
+// vacancyAt returns the versions that have just left a name, and their file, if
+// nothing but other devices' edits has happened to that since.
+func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
+	v, ok := p.t.vacated[at]
+	if !ok || time.Duration(p.now-v.at).Abs() > vacancyTime {
+		return nil, m, false
+	}
+	h := p.t.headsOf(v.bodies[0].File)
+	if h.bodies() == nil {
+		return nil, m, false
+	}
+	m = h.merge()
+	editedHere := slices.ContainsFunc(h.bodies(), func(b *Version) bool {
+		return b.Author == m.moved.Author && !slices.ContainsFunc(v.bodies, func(seen *Version) bool { return seen.Dot == b.Dot })
+	})
+	d := v.bodies[0].Dot
+	stillHeld := p.t.Shown.Has(d) || p.t.Past.Has(d) && !slices.Contains(p.t.Get(d).by.Authors, m.moved.Author)
+	return v.bodies, m, len(m.names) == 1 && m.names[0] != at && m.moved.Role == Move && !editedHere && stillHeld
+}

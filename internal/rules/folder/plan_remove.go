@@ -1,0 +1,177 @@
+package folder
+
+import (
+	"slices"
+	"syscall"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Remove deletes a file, a link or an empty directory, or with recursive a
+// directory and all that is in it.
+func (p *Plan) Remove(path string, recursive bool) error {
+	n, err := p.existing(path)
+	switch {
+	case err != nil:
+		return err
+	case n.in == nil:
+		return syscall.EBUSY
+	case !recursive && !n.sub.empty():
+		return syscall.ENOTEMPTY
+	}
+	p.keepParent(&n)
+	var victims, going []*Version
+	for i := range n.file.parts {
+		victims, going = append(victims, p.unlink(&n.file.parts[i])...), append(going, n.file.parts[i].bodies...)
+	}
+	if err := p.holdName(&n, going); err != nil {
+		return err
+	}
+	p.strike(victims)
+	p.deleteDir(n.sub)
+	return p.keepRest()
+}
+
+// keepRest is called after drafting the removal of some sides of conflicts.
+func (p *Plan) keepRest() error {
+	for len(p.parted) > 0 {
+		f, names := p.parted[0], p.parted[0].meta.Names()
+		p.parted = slices.DeleteFunc(p.parted, func(same part) bool {
+			if same.bodies[0].Dot != f.bodies[0].Dot {
+				return false
+			}
+			names = slices.DeleteFunc(names, func(l Link) bool { return l == same.at })
+			return true
+		})
+		if p.keepOtherSides(f.meta.File); len(names) == 0 {
+			continue
+		}
+		// Under its other names it stays, as a file of its own.
+		m := f.meta
+		m.setNames(names)
+		p.keepPlaces(&m, f.bodies)
+		id, err := p.newID()
+		if err != nil {
+			return err
+		}
+		m.File = id
+		p.draft(&m, nil)
+	}
+	return nil
+}
+
+// keepOtherSides has what the drafts leave of a file keep the names and attributes
+// that it shows now. If they leave no edit, no move may take its place.
+func (p *Plan) keepOtherSides(id FileID) {
+	h := p.t.headsOf(id)
+	rest := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool {
+		return slices.ContainsFunc(p.Drafts, func(d Draft) bool { return slices.Contains(d.Replaces, v.Ref()) })
+	})
+	if rest.bodies() == nil || slices.ContainsFunc(p.Drafts, func(d Draft) bool { return d.File == id }) {
+		return
+	}
+	next := slices.MinFunc(rest.bodies(), nameOrder)
+	if next.Role != h.bodies()[0].Role {
+		p.strike(rest)
+		return
+	}
+	// Nor may a move of other bytes, if those sides are deleted elsewhere meanwhile.
+	sides := rest.bodies()
+	stale := slices.DeleteFunc(slices.Clone(rest), func(v *Version) bool {
+		return v.Role != Move || slices.ContainsFunc(sides, func(side *Version) bool { return side.body() == v.body() })
+	})
+	rest = slices.DeleteFunc(rest, func(v *Version) bool { return slices.Contains(stale, v) })
+	was, _ := h.merge().describe(next)
+	now, _ := rest.merge().describe(next)
+	if string(AppendMeta(nil, &was)) != string(AppendMeta(nil, &now)) {
+		was.Role = Touch
+		p.Drafts = append(p.Drafts, Draft{Meta: was, Needs: []causal.Dot{next.Dot}})
+	}
+	p.strike(stale)
+}
+
+// linkedFile is a file with several names, of which some are being deleted.
+type linkedFile struct {
+	part
+	left []Link
+}
+
+// namesPerPause is how many names the removal of a tree takes between calls of Pause.
+const namesPerPause = 512
+
+// deleteDir deletes all that is under g, children first.
+func (p *Plan) deleteDir(g group) {
+	linked := map[FileID]*linkedFile{}
+	var met []*linkedFile
+	var walk func(group)
+	var dirs []*Version
+	names, walked := 0, map[*dir]bool{}
+	walk = func(g group) {
+		// During a pause g may change, and a directory may move to where the walk has yet to go.
+		g = slices.DeleteFunc(slices.Clone(g), func(d *dir) bool { return walked[d] })
+		for _, d := range g {
+			walked[d] = true
+		}
+		for _, name := range p.t.fileNames(g) {
+			// What becomes of a file with several names is decided at the end, from all of them.
+			if names++; names%namesPerPause == 0 && p.Pause != nil && met == nil {
+				p.Pause()
+			}
+			s := p.t.slot(g, name)
+			p.strike(s.holds)
+			for _, f := range s.files {
+				for _, part := range f.parts {
+					id := part.meta.File
+					if len(part.meta.extra().Links) == 0 {
+						p.strike(slices.Concat(part.bodies, part.tweaks))
+						continue
+					} else if linked[id] == nil {
+						linked[id] = &linkedFile{part, part.meta.Names()}
+						met = append(met, linked[id])
+					}
+					linked[id].left = slices.DeleteFunc(linked[id].left, func(l Link) bool { return l == part.at })
+				}
+			}
+		}
+		for _, name := range g.dirNames(subsOf) {
+			walk(g.sub(name))
+		}
+		for _, d := range g {
+			dirs = append(dirs, d.heads...)
+		}
+	}
+	walk(g)
+	for _, f := range met {
+		if m := f.meta; len(f.left) == 0 {
+			p.strike(p.t.headsOf(m.File))
+		} else {
+			f.relink(&m, f.left)
+			p.tweak(m, Move, f.bodies, f.tweaks)
+		}
+	}
+	p.strike(dirs)
+}
+
+// holdName keeps n's name empty when the given versions leave it. Otherwise a
+// conflict copy would slip in, and a file that was just removed would seem to be
+// there still.
+func (p *Plan) holdName(n *node, going []*Version) (err error) {
+	rank, rivals := n.slot.outrank(going)
+	if rivals || !n.file.copy && looksLikeCopy(n.name) {
+		m := Meta{Kind: Deleted, Rank: rank, MTime: p.now, Parent: n.in.home().id, Name: n.name}
+		m.File, err = p.newID()
+		p.draft(&m, n.slot.holds)
+	}
+	return err
+}
+
+// keepParent makes n's directory stand in its own right if only its children
+// keep it alive, so that it does not vanish when the last of them leaves. That
+// goes for each member of a merged directory, since any may be holding a name.
+func (p *Plan) keepParent(n *node) {
+	for _, d := range n.in {
+		if !d.exists() && d.parent != nil {
+			p.draft(new(d.meta()), d.heads)
+		}
+	}
+}

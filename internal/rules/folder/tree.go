@@ -1,0 +1,215 @@
+package folder
+
+import (
+	"iter"
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/base/table"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// Hooks tie a Tree to its owner. None may change the Tree, and any may be nil.
+type Hooks struct {
+	// DeviceName names conflict copies.
+	DeviceName func(circle.DeviceID) string
+	// Forgotten reports whether a checkpoint says that a version is replaced.
+	Forgotten func(causal.Dot) bool
+	// Covered reports whether a checkpoint speaks for a version, as current or as replaced.
+	Covered func(causal.Dot) bool
+	// Shown is called with each version that enters the view.
+	Shown func(*Version)
+	// Retired is called with each version that becomes past.
+	Retired func(*Version, Keepsake)
+	// Expired is called with each version that becomes a stub, while it has its Meta.
+	Expired func(*Version)
+}
+
+// NewTree returns a folder that keeps its versions in rows. It is empty until Load.
+func NewTree(rows *table.Table, hooks Hooks) *Tree {
+	t := new(Tree)
+	t.rows, t.hooks, t.now, t.root, t.tally.contested = rows, hooks, 1, newDir(DirID{}), map[Link]bool{}
+	t.crowd, t.lingering = MaxCrowd, map[causal.Dot]bool{}
+	t.dirs = map[DirID]*dir{{}: t.root}
+	return t
+}
+
+// SetNow gives the local time of the calls that follow. History is aged by it,
+// because an author's own clock may lie.
+func (t *records) SetNow(now int64) { t.now = max(now, 1) }
+
+// Get returns the version at a dot, or nil.
+func (t *records) Get(d causal.Dot) *Version {
+	if b := t.rows.Get(versionKey(d)); b != nil {
+		return decodeVersion(d, b)
+	}
+	return nil
+}
+
+// Named returns the version that ref names, or nil.
+func (t *records) Named(ref causal.Ref) *Version {
+	if v := t.Get(ref.Dot); v != nil && v.Ref() == ref {
+		return v
+	}
+	return nil
+}
+
+// Along yields the versions of a span that the Tree has.
+func (t *records) Along(s causal.Span) iter.Seq[*Version] {
+	const short = 16 // A scan reads a block of every run, where a lookup reads one in all.
+	return func(yield func(*Version) bool) {
+		if s.To < s.From+short {
+			for d := range (causal.Set{s}).All() {
+				if v := t.Get(d); v != nil && !yield(v) {
+					return
+				}
+			}
+			return
+		}
+		for k, b := range t.rows.Scan(key(versionRows, s.Chain[:]), versionKey(s.First())) {
+			if d := lastDot(k); d.Seq > s.To || !yield(decodeVersion(d, b)) {
+				return
+			}
+		}
+	}
+}
+
+// Each yields the versions of a set, which must not change meanwhile.
+func (t *records) Each(set causal.Set) iter.Seq[*Version] {
+	return func(yield func(*Version) bool) {
+		for _, s := range set {
+			for v := range t.Along(s) {
+				if !yield(v) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Update stores a change to the exported notes of a version that Get has just
+// returned.
+func (t *records) Update(v *Version) { t.rows.Put(versionKey(v.Dot), v.encode()) }
+
+// Add takes a version that the Tree does not have, or has as a waiting stub. Unless
+// it has been replaced already, it is shown if show is set and it has a body or is
+// a strike, and otherwise waits.
+func (t *Tree) Add(v *Version, show bool) {
+	if v.Order == 0 {
+		t.order++
+		v.Order = t.order
+	}
+	v.came = t.now
+	if by, ok := t.expected(v); ok {
+		t.Waiting.Remove(v.Dot)
+		t.takeEffect(v, &by)
+	} else if v.Strike || show && v.Kind != Stub {
+		t.Waiting.Remove(v.Dot)
+		t.takeEffect(v, nil)
+	} else {
+		t.Waiting.Add(v.Dot)
+		t.Update(v)
+		for _, ref := range v.Replaces {
+			if old := t.Named(ref); old != nil && !old.Superseded {
+				old.Superseded = true
+				t.Update(old)
+			} else if old == nil && t.rows.Get(expectedKey(ref)) == nil {
+				t.victim(ref, v)
+			}
+		}
+	}
+}
+
+// Show gives effect to a waiting version that has its body.
+func (t *Tree) Show(v *Version) {
+	if v.Kind != Stub && t.Waiting.Remove(v.Dot) {
+		v.came = t.now
+		t.takeEffect(v, nil)
+	}
+}
+
+// Remove replaces a waiting or shown version with nothing, as a checkpoint does.
+func (t *Tree) Remove(v *Version, by Removal) {
+	if t.Waiting.Remove(v.Dot) {
+		t.takeEffect(v, &by)
+	} else if t.Shown.Has(v.Dot) {
+		t.exchange(nil, []removed{{v, by}})
+	}
+}
+
+// Withdraw makes a waiting version past without giving it effect.
+func (t *Tree) Withdraw(v *Version) {
+	if !t.Waiting.Remove(v.Dot) {
+		return
+	}
+	for _, ref := range v.Replaces {
+		if b := t.rows.Get(expectedKey(ref)); b != nil && readRemoval(compact.NewReader(b)).Dot == v.Dot {
+			t.rows.Delete(expectedKey(ref))
+		} else if old := t.Named(ref); old != nil && t.Shown.Has(ref.Dot) {
+			old.Superseded = false
+			t.Update(old)
+		}
+	}
+	t.retire(v, v.link(), Removal{}, nil)
+}
+
+// Expire leaves only the header of a past version. The moves and touches of an edit go
+// with it, or they would keep its content at no cost.
+func (t *records) Expire(v *Version) {
+	if !t.Past.Remove(v.Dot) {
+		return
+	}
+	t.rows.Delete(historyKey(v))
+	t.rows.Delete(pastKey(v))
+	if t.makeStub(v); !v.Content.Stored() {
+		return
+	} else if v.Role != Edit {
+		t.rows.Delete(tweakKey(v))
+		return
+	}
+	for _, tweak := range t.versionsUnder(key(tweakRows, v.File[:])) {
+		if tweak.Content == v.Content && tweak.went <= v.went {
+			t.Expire(tweak)
+		}
+	}
+}
+
+func (t *records) makeStub(v *Version) {
+	if o := v.carried(); o != nil {
+		t.rows.Delete(carrierPrefix(o.Place) + dotKey(v.Dot))
+	}
+	if v.isEcho() {
+		t.forgetEcho(v)
+	}
+	if t.hooks.Expired != nil {
+		t.hooks.Expired(v)
+	}
+	t.miscounted = t.miscounted || t.lingering[v.Dot]
+	stub := *v
+	stub.Meta, stub.at = Meta{}, Link{}
+	t.Stubs.Add(v.Dot)
+	t.Update(&stub)
+}
+
+// Forget drops a stub, and reports whether it did. One stays for as long as it
+// tells who replaced a version in history.
+func (t *records) Forget(v *Version) bool {
+	if slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return t.Past.Has(ref.Dot) }) || !t.Stubs.Remove(v.Dot) {
+		return false
+	}
+	t.Strikes.Remove(v.Dot)
+	t.rows.Delete(versionKey(v.Dot))
+	return true
+}
+
+// OnChange has fn called, until stop is, with each entry of the view that may
+// have changed. It runs in the middle of a change, and must not use the Tree.
+func (t *naming) OnChange(fn func(dir DirID, name string)) (stop func()) {
+	t.watchers = append(t.watchers, &fn)
+	return func() {
+		if i := slices.Index(t.watchers, &fn); i >= 0 {
+			t.watchers = slices.Delete(t.watchers, i, i+1)
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package folder
+
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// An Action is what Undo does to a path.
+type Action string
+
+// The actions of Undo.
+const (
+	Restored Action = "restore"
+	Removed  Action = "remove"
+	// Beyond means that history no longer has all that was there before.
+	Beyond Action = "beyond-history"
+	// Unsure means that a change stays, though its date may be false.
+	Unsure Action = "unsure"
+)
+
+// Undone reports one effect of Undo.
+type Undone struct {
+	Path   string
+	Action Action
+}
+
+// Undo takes back what a device has done since a time: what it
+// replaced returns, and what it made is deleted. Anything that another device
+// has changed afterwards is left alone, unless that only brought back an earlier
+// one of the changes. Undo covers the whole folder, and reads every version. The
+// report is sorted by path.
+func (p *Plan) Undo(device circle.DeviceID, since int64) []Undone {
+	t := p.t
+	t.Settle()
+	u := undo{Plan: p, suspect: suspect{device: device, since: since}}
+	kept := t.Shown.Union(t.Past)
+	for v := range t.Each(kept) {
+		u.widenHorizon(v)
+	}
+	var touched []*Version
+	met := map[object]bool{}
+	for v := range t.Each(kept) {
+		shown := t.Shown.Has(v.Dot)
+		if v.Kind != Cuts && !met[v.object()] && (shown && u.wrote(v) || !shown && u.removed(v)) {
+			met[v.object()], touched = true, append(touched, v)
+		} else if shown && u.unsure(v) && v.Kind != Cuts || !shown && u.unsureDeletion(v) {
+			u.note(t.Path(v), Unsure)
+		}
+	}
+	// A directory returns before its files, and goes after them.
+	slices.SortStableFunc(touched, func(a, b *Version) int { return cmp.Compare(b.Kind/Dir, a.Kind/Dir) })
+	for _, v := range touched {
+		h := t.headsOf(v.File)
+		if v.Kind == Dir {
+			h = t.dirs[v.Dir].heads
+		}
+		u.rewind(h, t.pastOf(v.object()))
+	}
+	slices.Reverse(u.needless)
+	p.strike(u.needless)
+	slices.SortStableFunc(u.report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
+	return slices.Compact(u.report)
+}
+
+type undo struct {
+	*Plan
+	suspect
+	needless []*Version
+	report   []Undone
+}
+
+// original returns the version that v echoes, if the device wrote that and it is here.
+// An echo's own arrival says nothing of when the change was made.
+func (u *undo) original(v *Version) *Version {
+	if v.isEcho() && v.Repeats.Names(u.device) {
+		if old := u.t.Named(v.original()); old != nil && old.Author == u.device {
+			return old
+		}
+	}
+	return v
+}
+
+func (u *undo) wrote(v *Version) bool { return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) }
+
+func (u *undo) unsure(v *Version) bool { return !u.wrote(v) && u.suspect.unsure(u.original(v)) }
+
+// removed is the suspect's, and covers an echo that was struck because of a change.
+func (u *undo) removed(v *Version) bool {
+	return u.suspect.removed(v) || v.by.Deleted && slices.ContainsFunc(u.t.enders(v), func(by Removal) bool {
+		return slices.Contains(by.Authors, u.device) && u.dated(by.Time, v.went)
+	})
+}
+
+func (u *undo) note(path string, a Action) { u.report = append(u.report, Undone{path, a}) }
+
+// rewind undoes the changes to one file or directory.
+func (u *undo) rewind(h heads, past []*Version) {
+	var bad, good heads
+	for _, v := range h {
+		if u.wrote(v) {
+			bad = append(bad, v)
+		} else {
+			good = append(good, v)
+		}
+	}
+	all := slices.Concat(past, h)
+	lost := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || !u.removed(v) || u.takenUp(v, all) })
+	hasEdit := func(list []*Version) bool {
+		return slices.ContainsFunc(list, func(v *Version) bool { return v.Role == Edit })
+	}
+	if !hasEdit(lost) && !hasEdit(good) && u.beyondHistory(h, past) {
+		// The nearest that history has is better than what the device left.
+		last := slices.MaxFunc(all, ageOrder)
+		u.note(u.t.Path(last), Beyond)
+		earlier := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || v.Role != Edit })
+		if len(earlier) == 0 {
+			return
+		}
+		lost = append(lost, slices.MaxFunc(earlier, ageOrder))
+	}
+	switch {
+	case hasEdit(lost):
+		u.restore(sides(lost), bad, good)
+	case len(bad) == 0:
+	case good.bodies() == nil || bad.bodies() != nil && bad.bodies()[0].Role == Edit:
+		if u.needless = append(u.needless, bad...); bad[0].Kind != Deleted {
+			u.note(u.t.Path(bad[0]), Removed)
+		}
+	default: // Only its names or attributes were changed.
+		m, _ := slices.Concat(good, lost).merge().describe(good.bodies()[0])
+		if len(lost) == 0 {
+			u.needless = append(u.needless, bad...)
+		} else {
+			m.SetOrigin(lost[0].asOrigin())
+			u.tweak(m, lost[0].Role, good.bodies(), bad)
+		}
+		u.note(u.t.linkPath(m.link()), Restored)
+	}
+}
+
+// restore brings back what was lost, in place of the bad heads.
+func (u *undo) restore(lost []side, bad, good heads) {
+	if now := slices.Concat(bad, good); len(lost) == 1 && len(now) == 1 && likenessOf(&lost[0].meta) == likenessOf(&now[0].Meta) {
+		return
+	}
+	going := bad
+	for _, s := range lost {
+		m := s.meta
+		if m.Kind.hasBody() {
+			rivals := u.t.slot(u.t.group(u.t.dir(m.Parent)), m.Name)
+			rivals.files = slices.DeleteFunc(rivals.files, func(f file) bool { return u.wrote(f.parts[0].face) })
+			m.Rank = rivals.underrank(going, m.Rank)
+		}
+		m.SetOrigin(s.asOrigin())
+		u.draft(&m, append(bad, s.Version))
+		bad = nil
+		if u.note(u.t.linkPath(m.link()), Restored); u.unsure(s.Version) {
+			u.note(u.t.linkPath(m.link()), Unsure)
+		}
+	}
+}
+
+// A likeness is all that a user can see of a version.
+type likeness struct {
+	link  Link
+	body  body
+	mode  uint32
+	mtime int64
+}
+
+func likenessOf(m *Meta) likeness { return likeness{m.link(), m.body(), m.Mode, m.MTime} }
+
+// takenUp reports whether another device has since changed the file that lost v.
+// all has that file's versions.
+func (u *undo) takenUp(v *Version, all []*Version) bool {
+	return slices.ContainsFunc(all, func(later *Version) bool {
+		switch o := later.carried(); {
+		case later.Order < v.by.order || later.Role > v.Role || later.isEcho(), o != nil && (!v.recalled() || o.Time < v.by.Time || later == v):
+			return false
+		case u.wrote(later):
+			// Whoever deletes other bytes under another name does not know what they were.
+			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot) && (later.Kind != Dir && later.body() == v.body() ||
+				slices.ContainsFunc(all, func(honest *Version) bool { return !u.wrote(honest) && honest.link() == later.at }))
+		case later.Kind == Dir || o != nil:
+			return true
+		}
+		return slices.ContainsFunc(later.Replaces, func(ref causal.Ref) bool {
+			old := u.t.Named(ref)
+			return ref == v.Ref() || old == nil || u.wrote(old)
+		})
+	})
+}
+
+// beyondHistory reports whether the changes being undone began with a version that
+// history no longer has, rather than with nothing.
+func (u *undo) beyondHistory(h heads, past []*Version) bool {
+	work := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool { return !u.wrote(v) })
+	if len(past) > 0 && len(h) == 0 {
+		if last := slices.MaxFunc(past, ageOrder); u.wrote(last) && u.removed(last) {
+			work = append(work, last)
+		}
+	}
+	seen := map[causal.Dot]bool{}
+	for ; len(work) > 0; work = work[1:] {
+		// An echo names its original, and then what that replaced. The original may never come.
+		repeated := -1
+		if v := work[0]; v.isEcho() && v.Author != u.device {
+			repeated = slices.Index(v.Replaces, v.original())
+		}
+		for i, ref := range work[0].Replaces {
+			switch old := u.t.Named(ref); {
+			case seen[ref.Dot], old == nil && i <= repeated:
+			case old == nil, !u.wrote(old) && old.Kind == Stub:
+				return true
+			case u.wrote(old):
+				seen[ref.Dot], work = true, append(work, old)
+			}
+		}
+	}
+	return false
+}

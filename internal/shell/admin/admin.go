@@ -1,0 +1,108 @@
+// Package admin is what an organisation's admins do: enrol users, evict lost
+// devices, follow each eviction to its end, and choose the hubs.
+//
+// An admin takes no hub's word for a record or a confirmation. It asks every
+// hub that it can reach, merges and verifies what they hold, and counts for
+// itself how many have stored an eviction. What it signs goes first into its
+// own ledger, from which it refills any hub that lacks it.
+package admin
+
+import (
+	"errors"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/link"
+	"lockbox/internal/storage/identity"
+)
+
+// Config says where an admin's home is and how to reach the hubs.
+type Config struct {
+	Home    string
+	Secret  identity.Secret
+	Network link.Network
+}
+
+// An Admin is safe for concurrent use, and several processes may share a home.
+// It connects to the hubs when first it needs them, and stays connected.
+type Admin struct {
+	Evictor    *Evictor
+	Phrases    *Phrases
+	Staff      *Staff
+	Fleet      *Fleet
+	Locking    *Locking
+	Colleagues *Colleagues
+	Operator   *Operator
+	base
+}
+
+// base is what each of an admin's jobs works with.
+type base struct {
+	self  *credentials
+	lists *hubLists
+	pool  *hubPool
+	logs  *library
+}
+
+// Init makes an organisation's root key, its hubs' keys and a first admin, who
+// has the organisation's name.
+func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
+	if len(hubAddrs) == 0 {
+		return nil, errors.New("an organisation needs at least one hub")
+	}
+	k := &keys{Root: org.NewKey(), Admin: org.NewKey()}
+	cert, err := org.CertifyAdmin(k.Root, name, org.KeyOf(k.Admin))
+	if err != nil {
+		return nil, err
+	}
+	k.Cert, k.Certified = cert.Marshal(), [][]byte{cert.Marshal()}
+	draft := org.HubList{Org: name, Serial: 1}
+	for _, addr := range hubAddrs {
+		key := org.NewKey()
+		if err := addHub(&draft, addr, key); err != nil {
+			return nil, err
+		}
+		k.Hubs = append(k.Hubs, key)
+	}
+	list, err := draft.Sign(k.Root)
+	if err != nil {
+		return nil, err
+	}
+	return create(cfg, k, list)
+}
+
+func create(cfg Config, k *keys, list *org.HubList) (*Admin, error) {
+	if err := newHome(cfg).create(k, list); err != nil {
+		return nil, err
+	}
+	return Open(cfg)
+}
+
+// Open unlocks an admin's home.
+func Open(cfg Config) (*Admin, error) {
+	self, list, err := openCredentials(cfg)
+	if err != nil {
+		return nil, err
+	}
+	lists := &hubLists{self: self, list: list}
+	pool := newHubPool(self, lists, cfg.Network)
+	b := base{self, lists, pool, &library{self: self, lists: lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{}}}
+	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
+	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
+	a.Staff = &Staff{b, a.Fleet, a.Evictor}
+	a.Operator = &Operator{b, a.Locking}
+	return a, nil
+}
+
+// Close drops the connections.
+func (a *Admin) Close() error {
+	a.pool.close()
+	return nil
+}
+
+// Name returns the admin's name.
+func (a *Admin) Name() string { return a.self.cert.Name }
+
+// Hubs returns the newest hub list known, which names the organisation and its root key.
+func (a *Admin) Hubs() *org.HubList { return a.lists.Hubs() }

@@ -1,0 +1,135 @@
+package admin
+
+import (
+	"context"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+const adminLabel = "LOCKBOX ADMIN"
+
+// invitation is the content of the file that makes someone an admin.
+type invitation struct {
+	_    struct{} `cbor:",toarray"`
+	Keys []byte
+	Hubs []byte
+}
+
+// Colleagues adds, lists and revokes admins.
+type Colleagues struct{ base }
+
+// Add certifies another admin, and passes deliver the file for Accept, which
+// holds their private key. If deliver fails, the name stays free.
+func (co *Colleagues) Add(name string, deliver func(file []byte) error) error {
+	return co.self.home.locked(func() error {
+		k, err := co.self.rootKeys()
+		if err != nil {
+			return err
+		}
+		list, err := ReadHubs(string(co.self.home.dir))
+		if err != nil {
+			return err
+		}
+		if err := co.self.register.Refresh(); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(co.certified(name), co.self.register.IsAdmin) {
+			return fmt.Errorf("there is an admin called %q already: choose another name, or revoke that one first", name)
+		}
+		key := org.NewKey()
+		cert, err := org.CertifyAdmin(k.Root, name, org.KeyOf(key))
+		if err != nil {
+			return err
+		}
+		body, err := cbor.Marshal(invitation{Keys: (&keys{Admin: key, Cert: cert.Marshal()}).marshal(), Hubs: list.Marshal()})
+		// Noted first, so that no admin exists who cannot be revoked by name.
+		k.Certified = append(k.Certified, cert.Marshal())
+		if err := errors.Join(err, co.self.home.saveKeys(k)); err != nil {
+			return err
+		}
+		if err := deliver(pem.EncodeToMemory(&pem.Block{Type: adminLabel, Bytes: body})); err != nil {
+			k.Certified = k.Certified[:len(k.Certified)-1]
+			return errors.Join(err, co.self.home.saveKeys(k))
+		}
+		return co.self.register.Take(org.CertNotice(cert))
+	})
+}
+
+// Accept makes an admin's home from the file that Add delivered.
+func Accept(cfg Config, file []byte) (*Admin, error) {
+	k, list, err := parseInvitation(file)
+	if err != nil {
+		return nil, err
+	}
+	return create(cfg, k, list)
+}
+
+func parseInvitation(file []byte) (*keys, *org.HubList, error) {
+	errForeign := errors.New("not a new admin's file: ask for one from `lockbox admin add`")
+	var in invitation
+	if block, _ := pem.Decode(file); block == nil || block.Type != adminLabel || cbor.Unmarshal(block.Bytes, &in) != nil {
+		return nil, nil, errForeign
+	}
+	k, err := parseKeys(in.Keys)
+	if err != nil {
+		return nil, nil, err
+	}
+	cert, certErr := org.ParseCert(k.Cert)
+	list, listErr := org.ParseHubList(in.Hubs)
+	if certErr != nil || listErr != nil || cert.Key != org.KeyOf(k.Admin) || !list.IsAdmin(cert) {
+		return nil, nil, errors.Join(errForeign, certErr, listErr)
+	}
+	return k, list, nil
+}
+
+// Revoke makes the hubs refuse an admin. The records that it signed stay valid.
+// Announce says afterwards which hubs have yet to hear.
+func (co *Colleagues) Revoke(ctx context.Context, name string) error {
+	return co.pool.publish(ctx, func(d *draft) error {
+		certs := co.certified(name)
+		if len(certs) == 0 {
+			return fmt.Errorf("no admin is called %q: `lockbox admin admins` lists them", name)
+		}
+		for _, cert := range certs {
+			if cert.Key == co.self.cert.Key {
+				return errors.New("the admin who holds the root key cannot be revoked")
+			}
+			if co.self.register.IsAdmin(cert) {
+				d.Revoked = append(d.Revoked, cert.Key)
+			}
+		}
+		return nil
+	})
+}
+
+func (co *Colleagues) certified(name string) []*org.Cert {
+	return slices.DeleteFunc(co.self.register.Admins(), func(c *org.Cert) bool { return dossier.Fold(c.Name) != dossier.Fold(name) })
+}
+
+// A Colleague is an admin, past or present.
+type Colleague struct {
+	Name    string `json:"admin"`
+	Key     string `json:"key"`
+	Revoked bool   `json:"revoked"`
+	Self    bool   `json:"self"`
+}
+
+// Admins lists the organisation's admins. The error may be a *Partial.
+func (co *Colleagues) Admins(ctx context.Context) ([]Colleague, error) {
+	partial, err := co.pool.consult(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var admins []Colleague
+	for _, c := range co.self.register.Admins() {
+		admins = append(admins, Colleague{c.Name, c.Key.String(), !co.self.register.IsAdmin(c), c.Key == co.self.cert.Key})
+	}
+	return admins, partial.Err()
+}

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// hubWait is how long a call keeps trying while too few hubs answer.
+	hubWait = 3 * time.Second
+	// stragglerWait is how long a call in a hurry waits for more answers, once it has enough.
+	stragglerWait = 150 * time.Millisecond
+	// lateWait is the same for any other call, which also allows twice the time so far.
+	lateWait = 2 * time.Second
+	// secondWait is how long a call that has one answer waits for another. A hub
+	// whose disk is stuck keeps up its heartbeat, and gets as long as a silent one.
+	secondWait = wire.Silence
+)
+
+// A need says which hubs' answers a call waits for.
+type need uint8
+
+const (
+	everyHub  need = iota // one at least, and all that answer in good time
+	quickHubs             // one at least, and all that are just behind the second with something to tell
+)
+
+// quorum returns how many hubs must hold a record for it to be accepted.
+func quorum(list *org.HubList) int { return min(2, len(list.Hubs)) }
+
+type reply[T any] struct {
+	addr   string
+	caller *wire.Caller
+	value  *T
+	err    error
+}
+
+// ask makes one call to every hub. It fails only if none answers.
+func ask[T any](ctx context.Context, p *hubPool, request wire.Message, n need) ([]reply[T], error) {
+	return each(ctx, p, n, func(ctx context.Context, c *wire.Caller) (*T, error) { return wire.Call[T](ctx, c, request) })
+}
+
+// each is ask for an exchange of several calls.
+func each[T any](ctx context.Context, p *hubPool, n need, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], error) {
+	return insist(ctx, p, 1, func() ([]reply[T], []error) { return round(ctx, p.connect(), n, quorum(p.lists.Hubs()), exchange) })
+}
+
+// insist repeats a round of calls for a while, until it has enough replies. It
+// fails only if there are none.
+func insist[T any](ctx context.Context, p *hubPool, enough int, round func() ([]reply[T], []error)) ([]reply[T], error) {
+	for deadline := time.Now().Add(hubWait); ; {
+		replies, failures := round()
+		denied := slices.IndexFunc(failures, func(err error) bool { return wire.Refused(err, wire.Denied) })
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case len(replies) == 0 && denied >= 0:
+			return nil, failures[denied]
+		case len(replies) < enough && denied < 0 && time.Now().Before(deadline):
+		case len(replies) > 0:
+			return replies, nil
+		default:
+			return nil, fmt.Errorf("%w: %s", ErrNoHub, strings.ReplaceAll(fmt.Sprint(errors.Join(failures...)), "\n", "; "))
+		}
+		for _, l := range p.connect() {
+			pace.Poke(l.nudge)
+		}
+		pace.Sleep(ctx, redialPause)
+	}
+}
+
+func call[T any](ctx context.Context, l *hubLink, exchange func(context.Context, *wire.Caller) (*T, error)) reply[T] {
+	r := reply[T]{addr: l.hub.Addr}
+	if r.caller, r.err = l.get(ctx); r.err == nil {
+		r.value, r.err = exchange(ctx, r.caller)
+	}
+	return r
+}
+
+// round calls every hub at once.
+func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exchange func(context.Context, *wire.Caller) (*T, error)) (replies []reply[T], failures []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, began := make(chan reply[T], len(links)), time.Now()
+	for _, l := range links {
+		go func() { results <- call(ctx, l, exchange) }()
+	}
+	limit := time.NewTimer(0) // ends the wait for more answers
+	defer func() { limit.Stop() }()
+	wait := func(d time.Duration) { limit.Stop(); limit = time.AfterFunc(d, cancel) }
+	telling := 0
+	for range links {
+		r := <-results
+		if r.err != nil {
+			failures = append(failures, r.err)
+			continue
+		}
+		if replies = append(replies, r); len(replies) < quorum {
+			wait(secondWait)
+		} else if len(replies) == quorum {
+			wait(lateWait + 2*time.Since(began))
+		}
+		// Most hubs hold nothing of any one user, and are the first to say so.
+		if index, ok := any(r.value).(*wire.Index); ok && n == quickHubs && len(index.Entries) > 0 {
+			if telling++; telling == quorum {
+				wait(stragglerWait)
+			}
+		}
+	}
+	return replies, failures
+}

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/admin/sheet"
+)
+
+// ParseReport reads a report in either form. It verifies nothing.
+func ParseReport(data []byte) (*Report, error) {
+	r := &Report{}
+	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
+		if err := r.readJSON(data); err != nil {
+			return nil, fmt.Errorf("not an audit report: %w", err)
+		}
+	} else if err := r.readCSV(data); err != nil {
+		return nil, fmt.Errorf("not an audit report, or one that a spreadsheet has saved again: use the file as it was written: %w", err)
+	}
+	return r, nil
+}
+
+// add refuses rows that are too empty to be real, which would take far more
+// memory than their file does.
+func (r *Report) add(row Row) error {
+	const hexID = 64
+	if len(r.Rows) > org.MaxHubs && len(row.Circle)+len(row.DeviceID)+len(row.MemberID)+len(row.Evidence) < hexID {
+		return fmt.Errorf("row %d names no id, and has no evidence", len(r.Rows)+1)
+	}
+	r.Rows = append(r.Rows, row)
+	return nil
+}
+
+func (r *Report) readCSV(data []byte) error {
+	headed := false
+	err := sheet.ReadExact(bytes.NewReader(data), func(cells []string) error {
+		if !headed {
+			if headed = slices.Equal(cells, auditHeader); !headed {
+				return errors.New("its headings differ")
+			}
+			return nil
+		}
+		var row Row
+		for i, field := range row.fields() {
+			*field = cells[i]
+		}
+		return r.add(row)
+	})
+	if err == nil && !headed {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func (r *Report) readJSON(data []byte) error {
+	in := json.NewDecoder(bytes.NewReader(data))
+	in.DisallowUnknownFields() // They would be text that nobody has checked.
+	expect := func(tokens ...json.Token) error {
+		for _, want := range tokens {
+			if got, _ := in.Token(); got != want {
+				return errors.New("it has something other than rows")
+			}
+		}
+		return nil
+	}
+	if err := expect(json.Delim('{'), "rows", json.Delim('[')); err != nil {
+		return err
+	}
+	for in.More() {
+		var row Row
+		if err := in.Decode(&row); err != nil {
+			return err
+		}
+		if err := r.add(row); err != nil {
+			return err
+		}
+	}
+	if err := expect(json.Delim(']'), json.Delim('}')); err != nil {
+		return err
+	}
+	if len(bytes.TrimSpace(data[in.InputOffset():])) > 0 {
+		return errors.New("text follows its end")
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// A Device is one that a circle's log knows, in any state.
+type Device struct {
+	User        string    `json:"user"`
+	Circle      string    `json:"circle"`
+	ID          string    `json:"id"`
+	Name        string    `json:"name"`
+	State       string    `json:"state"`
+	Joined      time.Time `json:"joined,omitzero"` // by its sponsor's clock
+	Sponsor     string    `json:"sponsor,omitempty"`
+	SponsorName string    `json:"sponsor_name,omitempty"`
+	Reason      string    `json:"reason,omitempty"`
+	Online      bool      `json:"online"`
+	LastContact time.Time `json:"last_contact,omitzero"`
+	// These three are the device's own word, as of its last contact. One that runs
+	// the first release gives none.
+	Version  string `json:"version,omitempty"`
+	System   string `json:"system,omitempty"`
+	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy
+	// Asked is when it asked for a new owner phrase that awaits an admin, by its clock.
+	Asked time.Time `json:"phrase_asked,omitzero"`
+}
+
+// AtRisk reports whether the device is a member with files that no other has.
+func (d Device) AtRisk() bool {
+	return d.State == circle.Member.String() && d.Unsynced != nil && *d.Unsynced > 0
+}
+
+// UnseenFor reports whether the device is a member that no hub has heard from for so long.
+func (d Device) UnseenFor(span time.Duration) bool {
+	return d.State == circle.Member.String() && !d.Online && time.Since(cmp.Or(d.LastContact, d.Joined)) >= span
+}
+
+// Fleet lists, searches and audits the organisation's devices and hubs.
+type Fleet struct {
+	base
+	evictor *Evictor
+	locking *Locking
+}
+
+// Devices lists a user's devices from their verified logs. With no user it
+// lists the whole fleet, on the hubs' word. The error may be a *Partial.
+func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
+	devices := []Device{}
+	if user == "" {
+		c, err := fl.logs.takeCensus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, one := range c.circles {
+			devices = append(devices, describe(one.Listing)...)
+		}
+		return sortedDevices(devices), c.partial.Err()
+	}
+	views, partial, err := fl.logs.gather(ctx, user, everyHub)
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range views {
+		devices = append(devices, v.devices()...)
+	}
+	return sortedDevices(devices), partial.Err()
+}
+
+func sortedDevices(devices []Device) []Device {
+	slices.SortFunc(devices, func(a, b Device) int {
+		return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Circle, b.Circle), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
+	})
+	return devices
+}
+
+func (v *view) devices() []Device { return describe(v.Listing(v.online)) }
+
+func describe(l dossier.Listing) (devices []Device) {
+	id := l.Circle.String()
+	for _, d := range l.Devices {
+		device := Device{
+			User: l.User, Circle: id, ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason,
+			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined),
+		}
+		if c := d.Condition; c != nil {
+			device.Version, device.System, device.Unsynced = c.Version, c.System, new(int(c.Unsynced))
+		}
+		if d.Asked != 0 { // A thief's wild date must not hide the request.
+			device.Asked = cmp.Or(when(d.Asked), when(1))
+		}
+		if i := slices.IndexFunc(l.Devices, func(s dossier.Listed) bool { return s.ID == d.Sponsor }); i >= 0 {
+			device.Sponsor, device.SponsorName = d.Sponsor.String(), l.Devices[i].Name
+		}
+		devices = append(devices, device)
+	}
+	return devices
+}
+
+func lastContact(online bool, unix int64) time.Time {
+	if online {
+		unix = time.Now().Unix()
+	}
+	return when(unix)
+}
+
+// when returns the zero time for a time that was not given or cannot be shown.
+func when(unix int64) time.Time {
+	if unix <= 0 || unix >= 1<<36 {
+		return time.Time{}
+	}
+	return time.Unix(unix, 0).UTC()
+}

@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+)
+
+// A Preview says what evicting a device would do.
+type Preview struct {
+	Target    Device   `json:"target"`
+	Sponsored []Device `json:"sponsored"` // members that it admitted, which stay
+	Remaining []Device `json:"remaining"`
+	Warnings  []string `json:"warnings"` // the partial view among them
+	Partial   *Partial `json:"partial,omitempty"`
+	Doubtful  bool     `json:"doubtful,omitempty"` // as in Eviction
+}
+
+// An Evictor evicts devices, and follows each eviction to its end.
+type Evictor struct{ base }
+
+// Preview changes nothing. Evict Target.ID afterwards, so as to get that device.
+func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview, error) {
+	t, partial, err := ev.logs.find(ctx, user, nameOrID)
+	if err != nil {
+		return nil, err
+	}
+	p := t.preview(nil)
+	if p.Partial, p.Doubtful = partial, t.doubtful(nameOrID, partial); partial != nil {
+		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
+	}
+	return p, nil
+}
+
+// preview says what follows if the target goes, along with some other devices.
+func (t target) preview(alsoGoing []string) *Preview {
+	p := &Preview{Sponsored: []Device{}, Remaining: []Device{}, Warnings: []string{}}
+	warn := func(format string, args ...any) { p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...)) }
+	id := t.device.ID.String()
+	for _, d := range t.devices() {
+		if d.ID == id {
+			p.Target = d
+		} else if d.State == circle.Member.String() && !slices.Contains(alsoGoing, d.ID) {
+			p.Remaining = append(p.Remaining, d)
+			if d.Sponsor == id {
+				p.Sponsored = append(p.Sponsored, d)
+				warn("It admitted %s, which stays a member. Evict that too if its owner does not know it.", t.Log.Label(decodeID(d.ID)))
+			}
+		}
+	}
+	switch {
+	case t.device.State == circle.Evicted:
+		p.Warnings = []string{"It has been evicted already."}
+	case len(p.Remaining) == 0:
+		warn("No member would be left, and no other device has the files.")
+	case len(p.Remaining) == 1:
+		warn("One member would be left, so files would have a single copy until another joins.")
+	}
+	if t.device.State == circle.Member && len(p.Remaining) > 0 && !slices.ContainsFunc(p.Remaining, func(d Device) bool { return d.Online }) {
+		warn("No other member is online. Each learns of the eviction when it returns.")
+	}
+	return p
+}
+
+// Evict signs an eviction on the newest log that the hubs hold, and returns
+// once it is accepted. If too few hubs answer it returns it as pending, and it
+// reaches the others when they are back. Evicting a device again signs nothing.
+//
+// The result is Doubtful if an absent hub could know that it is the wrong answer.
+func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
+	t, partial, err := ev.logs.find(ctx, user, nameOrID)
+	if err != nil {
+		return Eviction{}, err
+	}
+	e, err := ev.evict(ctx, t)
+	e.Partial, e.Doubtful = partial, t.doubtful(nameOrID, partial)
+	return e, err
+}
+
+func (ev *Evictor) evict(ctx context.Context, t target) (Eviction, error) {
+	log, id := t.Log, t.lastEviction()
+	if t.device.State != circle.Evicted {
+		draft, err := log.AdminEvict(t.device.ID, ev.self.cert)
+		if err != nil {
+			return Eviction{}, err
+		}
+		draft.Time = time.Now().Unix()
+		if log, err = log.Add(draft, ev.self.key); err != nil {
+			return Eviction{}, err
+		}
+		id = draft.ID()
+	}
+	hubs, err := ev.logs.submit(ctx, log, id)
+	if err != nil {
+		return Eviction{}, err
+	}
+	v := *t.view
+	v.Dossier, v.holders = ev.logs.dossier(log.ID()), map[circle.RecordID]int{id: hubs}
+	evictions := ev.evictions(&v)
+	return evictions[slices.IndexFunc(evictions, func(e Eviction) bool { return e.ID == id.String() })], nil
+}
+
+// lastEviction returns the newest record that evicts the target, or zero.
+func (t target) lastEviction() (id circle.RecordID) {
+	for _, r := range t.Log.Records() {
+		if r.Kind == circle.Evict && r.Subject == t.device.ID {
+			id = r.ID
+		}
+	}
+	return id
+}

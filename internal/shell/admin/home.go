@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/gofrs/flock"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/storage/identity"
+)
+
+const (
+	keysFile    = "admin-keys"
+	hubsFile    = "hubs"
+	lockFile    = "admin-lock"
+	keysVersion = 1
+)
+
+// keys is the sealed part of a home. Only the first admin's has the last three.
+type keys struct {
+	_         struct{} `cbor:",toarray"`
+	Admin     ed25519.PrivateKey
+	Cert      []byte
+	Root      ed25519.PrivateKey
+	Hubs      []ed25519.PrivateKey
+	Certified [][]byte // every admin's certificate
+}
+
+func (k *keys) marshal() []byte {
+	body, _ := cbor.Marshal(k) // Byte strings always encode.
+	return append([]byte{keysVersion}, body...)
+}
+
+func parseKeys(data []byte) (*keys, error) {
+	if len(data) > 0 && data[0] > keysVersion {
+		return nil, fmt.Errorf("admin keys: %w", org.ErrNewer)
+	}
+	k := &keys{}
+	malformed := func(key ed25519.PrivateKey) bool { return len(key) != ed25519.PrivateKeySize }
+	if len(data) == 0 || data[0] != keysVersion || cbor.Unmarshal(data[1:], k) != nil ||
+		malformed(k.Admin) || len(k.Root) > 0 && malformed(k.Root) || slices.ContainsFunc(k.Hubs, malformed) {
+		return nil, errors.New("these are not an admin's keys")
+	}
+	return k, nil
+}
+
+type home struct {
+	dir    disk.Dir
+	secret identity.Secret
+}
+
+func newHome(cfg Config) home { return home{disk.Dir(cfg.Home), cfg.Secret} }
+
+// locked runs f while nobody else, in any process, changes the keys or the list.
+func (h home) locked(f func() error) error {
+	lock := flock.New(filepath.Join(string(h.dir), lockFile))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(f(), lock.Unlock())
+}
+
+// create writes the keys last: a home without them can be made again.
+func (h home) create(k *keys, list *org.HubList) error {
+	if err := os.MkdirAll(string(h.dir), 0o700); err != nil {
+		return err
+	}
+	return h.locked(func() error {
+		names, err := h.dir.List(".")
+		switch {
+		case err != nil:
+			return err
+		case slices.Contains(names, keysFile):
+			return fmt.Errorf("%s is an admin's home already: choose another with --home", h.dir)
+		case slices.Contains(names, "identity") || slices.Contains(names, "logs"):
+			return fmt.Errorf("%s is a device's or a hub's home: choose another with --home", h.dir)
+		}
+		if err := errors.Join(h.dir.Mkdir(ledgerDir), disk.WriteFile(h.dir, hubsFile, list.Marshal())); err != nil {
+			return err
+		}
+		return h.saveKeys(k)
+	})
+}
+
+func notAHome(dir string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not an admin's home: run `lockbox admin init` or `lockbox admin accept`, or name one with --home", dir)
+	}
+	return err
+}
+
+func (h home) keys() (*keys, error) {
+	sealed, err := disk.ReadFile(h.dir, keysFile)
+	if err != nil {
+		return nil, notAHome(string(h.dir), err)
+	}
+	plain, err := identity.Open(h.secret, sealed)
+	if err != nil {
+		return nil, err
+	}
+	return parseKeys(plain)
+}
+
+func (h home) saveKeys(k *keys) error {
+	sealed, err := identity.Seal(h.secret, k.marshal())
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(h.dir, keysFile, sealed)
+}
+
+// ReadHubs returns the hub list of an admin's home, which need not be unlocked.
+func ReadHubs(dir string) (*org.HubList, error) {
+	data, err := disk.ReadFile(disk.Dir(dir), hubsFile)
+	if err != nil {
+		return nil, notAHome(dir, err)
+	}
+	return org.ParseHubList(data)
+}
+
+// saveHubs keeps a list, unless another process has saved a newer one.
+func (h home) saveHubs(list *org.HubList) error {
+	return h.locked(func() error {
+		if saved, err := ReadHubs(string(h.dir)); err != nil || !list.Replaces(saved) {
+			return err
+		}
+		return disk.WriteFile(h.dir, hubsFile, list.Marshal())
+	})
+}

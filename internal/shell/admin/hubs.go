@@ -1,0 +1,142 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub"
+	"lockbox/internal/shell/hub/keepers"
+)
+
+// hubKey derives the key of a hub that is added, so that any copy of the root
+// key's home, however old, can configure it.
+func hubKey(root ed25519.PrivateKey, salt []byte, addr string) ed25519.PrivateKey {
+	mac := hmac.New(sha256.New, root.Seed())
+	mac.Write(slices.Concat([]byte("lockbox hub key\x00"), salt, []byte(addr)))
+	return ed25519.NewKeyFromSeed(mac.Sum(nil))
+}
+
+func addHub(list *org.HubList, addr string, key ed25519.PrivateKey) error {
+	host, port, err := net.SplitHostPort(addr)
+	if n, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || n == 0 || host == "" {
+		return fmt.Errorf("%q is not a hub's address: give a host and a port, such as hub1.example.com:7400", addr)
+	}
+	if _, err := findHub(list, addr); err == nil {
+		return fmt.Errorf("%s is in the hub list already", addr)
+	}
+	list.Hubs = append(list.Hubs, org.Hub{Addr: addr, Key: org.KeyOf(key)})
+	return nil
+}
+
+func findHub(list *org.HubList, addr string) (int, error) {
+	var addrs []string
+	for i, h := range list.Hubs {
+		if addrs = append(addrs, h.Addr); h.Addr == addr {
+			return i, nil
+		}
+	}
+	return 0, fmt.Errorf("%s is not in the hub list, which has %q", addr, addrs)
+}
+
+// An Operator configures the hubs, changes their list and refills them.
+type Operator struct {
+	base
+	locking *Locking
+}
+
+// HubConfig returns the file that a listed hub starts from.
+func (op *Operator) HubConfig(addr string) ([]byte, error) {
+	k, err := op.self.rootKeys()
+	if err != nil {
+		return nil, err
+	}
+	list := op.lists.Hubs()
+	i, err := findHub(list, addr)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range op.self.register.Changes() {
+		k.Hubs = append(k.Hubs, hubKey(k.Root, change.Salt, addr))
+	}
+	for _, key := range k.Hubs {
+		if org.KeyOf(key) == list.Hubs[i].Key {
+			return hub.MarshalFile(key, list), nil
+		}
+	}
+	return nil, fmt.Errorf("this home lacks the key of %s: give it a new one with `lockbox admin hubs replace`", addr)
+}
+
+// ChangeHubs removes and adds hubs in one new list. An address in both gets a new key.
+func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error {
+	// Before, for a hub that has come up since the last change, and after, for this one.
+	op.locking.moveShares(ctx)
+	defer op.locking.moveShares(ctx)
+	return op.pool.publish(ctx, func(d *draft) error {
+		list := &d.HubList
+		for _, addr := range remove {
+			i, err := findHub(list, addr)
+			if err != nil {
+				return err
+			}
+			d.change.Retired = append(d.change.Retired, list.Hubs[i].Key)
+			list.Hubs = slices.Delete(list.Hubs, i, i+1)
+		}
+		for _, addr := range add {
+			if err := addHub(list, addr, hubKey(d.root, d.change.Salt, addr)); err != nil {
+				return err
+			}
+			d.change.Added = append(d.change.Added, list.Hubs[len(list.Hubs)-1])
+		}
+		if len(list.Hubs) == 0 {
+			return errors.New("that is the last hub: add another first")
+		}
+		return nil
+	})
+}
+
+// keepsLogs refuses a list that drops a running hub, unless every circle has a
+// keeper that stays and is steady. Hubs take nothing from one that is unlisted,
+// so what it alone holds would go with it.
+func keepsLogs(last, next *org.HubList, running []reply[bool]) error {
+	doubtful, leaving := len(last.Hubs), ""
+	for _, r := range running {
+		if _, dropped := findHub(next, r.addr); dropped != nil {
+			leaving = r.addr
+		} else if steady := *r.value; steady {
+			doubtful--
+		}
+	}
+	if leaving != "" && doubtful >= len(keepers.First(last.Hubs)) {
+		return fmt.Errorf("no other hub is ready to take over some circles from %s: let the others connect and refill, add one, or first remove those that are gone for good", leaving)
+	}
+	return nil
+}
+
+// Refill waits until every hub that can be reached holds its part of the ledger, and
+// returns how many those are. Any other call starts the same work, but does not
+// wait for much of it.
+func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
+	var errs []error
+	for _, l := range op.pool.connect() {
+		caller, err := l.get(ctx)
+		if err == nil {
+			err = op.pool.stock(ctx, l, caller)
+		}
+		if errs = append(errs, err); err == nil {
+			hubs++
+		}
+	}
+	return hubs, errors.Join(errs...)
+}
+
+// Announce gives each hub the notices that it lacks, and takes those that this
+// home does. It tries once, and returns nil if every hub has them all on disk.
+func (op *Operator) Announce(ctx context.Context) *Unheard { return op.pool.announce(ctx) }

@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	ledgerDir      = "ledger"
+	acceptedSuffix = ".accepted"
+	checkBatch     = 10_000
+	refillBatch    = 128
+)
+
+// A ledger keeps each record that the admin has signed, in a file of its own
+// with the whole log, so that even an empty hub can take it. Files never
+// change, and their names say what they hold, so processes need no lock and
+// comparing with a hub reads none of them.
+type ledger struct{ fsys disk.Dir }
+
+func entryName(ref wire.Ref) string {
+	return fmt.Sprintf("%s/%v-%v", ledgerDir, ref.Circle, ref.Record)
+}
+
+func (l ledger) add(log *circle.Log, record circle.RecordID) error {
+	// Two processes may sign the same record in the same second.
+	temp := ledgerDir + "/" + rand.Text()
+	return disk.WriteFileVia(l.fsys, temp, entryName(wire.Ref{Circle: log.ID(), Record: record}), log.Marshal())
+}
+
+// markAccepted remembers that enough hubs stored a record, for when they are
+// out of reach. Without the mark the record merely looks pending then.
+func (l ledger) markAccepted(ref wire.Ref) {
+	if f, err := l.fsys.Create(entryName(ref) + acceptedSuffix); err == nil {
+		_ = f.Close()
+	}
+}
+
+func (l ledger) wasAccepted(ref wire.Ref) bool {
+	_, err := disk.ReadFile(l.fsys, entryName(ref)+acceptedSuffix)
+	return err == nil
+}
+
+func (l ledger) refs() (refs []wire.Ref, err error) {
+	names, err := l.fsys.List(ledgerDir)
+	for _, name := range names {
+		if ids, err := hex.DecodeString(strings.Replace(name, "-", "", 1)); err == nil && len(ids) == 64 {
+			refs = append(refs, wire.Ref{Circle: circle.ID(ids[:32]), Record: circle.RecordID(ids[32:])})
+		}
+	}
+	return refs, err
+}
+
+// refill gives a hub the entries that it should hold and lacks. A damaged
+// entry does not hold up the others.
+func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.Ref) bool) (damaged error) {
+	refs, err := l.refs()
+	if err != nil {
+		return err
+	}
+	refs = slices.DeleteFunc(refs, func(ref wire.Ref) bool { return !wanted(ref) })
+	var missing []wire.Ref
+	for batch := range slices.Chunk(refs, checkBatch) {
+		answer, err := wire.Call[wire.Missing](ctx, hub, &wire.Check{Records: batch})
+		if err != nil {
+			return err
+		}
+		missing = append(missing, answer.Records...)
+	}
+	for batch := range slices.Chunk(l.newestFirst(missing), refillBatch) {
+		submit := &wire.Submit{}
+		for _, ref := range batch {
+			if !wanted(ref) { // Its keepers have come back meanwhile.
+				continue
+			}
+			if u, err := l.read(ref); err != nil {
+				damaged = errors.Join(damaged, fmt.Errorf("%s: %w", entryName(ref), err))
+			} else {
+				submit.Updates = append(submit.Updates, u)
+			}
+		}
+		if _, err := wire.Call[wire.Done](ctx, hub, submit); err != nil {
+			return err
+		}
+	}
+	return damaged
+}
+
+// newestFirst sorts entries so that those which members may not have seen do
+// not wait behind years of others.
+func (l ledger) newestFirst(refs []wire.Ref) []wire.Ref {
+	written := make(map[wire.Ref]time.Time, len(refs))
+	for _, ref := range refs {
+		if info, err := os.Stat(filepath.Join(string(l.fsys), entryName(ref))); err == nil { // Reading reports the error.
+			written[ref] = info.ModTime()
+		}
+	}
+	slices.SortFunc(refs, func(a, b wire.Ref) int { return written[b].Compare(written[a]) })
+	return refs
+}
+
+func (l ledger) read(ref wire.Ref) (dossier.Update, error) {
+	data, err := disk.ReadFile(l.fsys, entryName(ref))
+	if err != nil {
+		return dossier.Update{}, err
+	}
+	log, err := circle.Load(data)
+	if err != nil {
+		return dossier.Update{}, err
+	}
+	return dossier.Update{Circle: log.ID(), Records: log.Since(nil)}, nil
+}

@@ -1,0 +1,200 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/register"
+)
+
+// ErrPending means that a record is signed, but not yet accepted.
+var ErrPending = errors.New("signed, but not yet on two hubs; the next admin command that reaches them passes it on")
+
+var errStranger = errors.New("nobody of that name has a device or a listed enrolment")
+
+// A Leaver is someone to offboard.
+type Leaver struct {
+	User       string     `json:"user"`
+	Devices    []Device   `json:"devices"`    // to be evicted
+	Enrolments int        `json:"enrolments"` // listed, and to be ended
+	Already    bool       `json:"already"`    // there is nothing left to do
+	Evictions  []Eviction `json:"evictions"`  // that Offboard made
+	Partial    *Partial   `json:"partial,omitempty"`
+
+	circles  [][32]byte
+	shutOut  bool // an offboarding covers every enrolment
+	returned bool // enrolled again after one
+}
+
+// PreviewOffboarding says what offboarding a user would do. It changes nothing.
+func (st *Staff) PreviewOffboarding(ctx context.Context, user string) (*Leaver, error) {
+	if err := org.CheckName(user); err != nil {
+		return nil, err
+	}
+	if _, err := st.pool.consult(ctx); err != nil {
+		return nil, err
+	}
+	return st.leaver(ctx, user)
+}
+
+func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
+	views, partial, err := st.logs.circlesOf(ctx, user)
+	if err != nil {
+		return nil, err
+	}
+	entries, endings := st.self.register.Entries(user), st.self.register.Endings(user)
+	switch {
+	case len(views)+len(entries)+len(endings) > 0:
+	case partial != nil:
+		return nil, fmt.Errorf("user %q was not found, but %w", user, partial)
+	default:
+		return nil, fmt.Errorf("%q: %w; check the name, or run `lockbox admin enrolments end` for one that an older Lockbox wrote", user, errStranger)
+	}
+	l := &Leaver{User: user, Devices: []Device{}, Evictions: []Eviction{}, Partial: partial}
+	for _, v := range views {
+		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
+		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool {
+			return d.State == circle.Evicted.String() || d.State == circle.Left.String()
+		})...)
+	}
+	last, returned := st.lastOffboarding(user)
+	l.returned, l.shutOut = returned, last != nil && !returned && last == endings[len(endings)-1]
+	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
+	l.Devices, l.Already = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
+	return l, nil
+}
+
+// lastOffboarding returns a user's last offboarding, if any, and whether they have been enrolled since.
+func (st *Staff) lastOffboarding(user string) (last *org.Notice, returned bool) {
+	for _, n := range st.self.register.Endings(user) {
+		if n.Kind == org.Offboarded {
+			last = n
+		}
+	}
+	return last, last != nil && slices.ContainsFunc(st.self.register.Entries(user), func(e register.Entry) bool {
+		return e.Time >= last.Time && !slices.Contains(last.Keys, e.Key)
+	})
+}
+
+func (st *Staff) hasLeft(user string) bool {
+	last, returned := st.lastOffboarding(user)
+	return last != nil && !returned
+}
+
+// Offboard ends every enrolment of some people, and then evicts every device
+// that they have, even one that has joined since the preview. The error is a
+// *Partial, an *Unheard or ErrPending if all is signed but hubs are missing.
+func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
+	var notices [][]byte
+	for _, l := range leavers {
+		if !l.shutOut {
+			notice := st.endingOf(org.Offboarded, l.User)
+			notice.Kept = l.circles // Their devices must stay on the hubs to hear of their eviction.
+			notices = append(notices, notice.SignAsAdmin(st.self.cert, st.self.key))
+		}
+	}
+	if err := st.self.register.Take(notices...); err != nil {
+		return err
+	}
+	unheard := st.pool.announce(ctx)
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(rowsAtOnce)
+	for _, l := range leavers {
+		work.Go(func() error { return st.evictEvery(ctx, l) })
+	}
+	if err := work.Wait(); err != nil {
+		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
+	}
+	var partial *Partial
+	for _, l := range leavers {
+		if partial = cmp.Or(partial, l.Partial); slices.ContainsFunc(l.Evictions, func(e Eviction) bool { return e.State == Pending }) {
+			return ErrPending
+		}
+	}
+	if partial == nil && unheard != nil {
+		return unheard
+	}
+	return partial.Err()
+}
+
+// evictEvery needs one pass: a join that it does not see is concurrent with the
+// eviction of its sponsor, and so is void.
+func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
+	views, partial, err := st.logs.circlesOf(ctx, l.User)
+	if err != nil {
+		return err
+	}
+	l.Partial = partial
+	for _, v := range views {
+		for _, d := range v.Log.Devices() {
+			if d.State == circle.Evicted || d.State == circle.Left {
+				continue
+			}
+			e, err := st.evictor.evict(ctx, target{v, d}) // All on the same heads.
+			if err != nil {
+				return err
+			}
+			l.Evictions = append(l.Evictions, e)
+		}
+	}
+	return nil
+}
+
+// PlanOffboarding finds the person in each row of a list. It changes nothing.
+func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, error) {
+	outcomes, byUser, err := readList(list, "user")
+	if err == nil {
+		_, err = st.pool.consult(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Outcomes: outcomes, byUser: byUser}
+	return p, p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
+		l, err := st.leaver(ctx, rows[0].User)
+		switch {
+		case errors.Is(err, errStranger) || IsPartial(err):
+			rows[0].fail(err)
+		case err != nil:
+			return err
+		case l.returned:
+			rows[0].fail(fmt.Errorf("%q was offboarded and has been enrolled again: if they have left again, offboard them by name", l.User))
+		default:
+			if rows[0].Result, rows[0].Leaver = Planned, l; l.Already {
+				rows[0].Result = Already
+			}
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.Partial = cmp.Or(p.Partial, l.Partial)
+		}
+		for _, o := range rows[1:] {
+			o.Result = Repeated
+		}
+		return nil
+	})
+}
+
+// OffboardAll carries out a plan from PlanOffboarding, and updates its outcomes.
+func (st *Staff) OffboardAll(ctx context.Context, p *Plan) error {
+	var leavers []*Leaver
+	for _, o := range p.Outcomes {
+		if o.Leaver != nil {
+			leavers = append(leavers, o.Leaver)
+		}
+	}
+	err := st.Offboard(ctx, leavers...)
+	for i, o := range p.Outcomes {
+		if o.Result == Planned && (err == nil || IsWaiting(err)) {
+			p.Outcomes[i].Result = Done
+		}
+	}
+	return err
+}

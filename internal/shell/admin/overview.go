@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"lockbox/internal/shell/hub/wire"
+)
+
+// An Overview is the fleet at a glance.
+type Overview struct {
+	Users       int         `json:"users"`
+	Circles     int         `json:"circles"`
+	Devices     int         `json:"devices"` // members
+	Online      int         `json:"online"`
+	Open        []Eviction  `json:"open"`            // evictions that are not complete
+	Requests    []Request   `json:"phrase_requests"` // that await an admin, newest first
+	Disagreeing []CircleRef `json:"disagreeing"`     // an online member's log stays different from its hub's
+	Alone       []CircleRef `json:"alone"`           // down to one member
+	Hubs        []HubHealth `json:"hubs"`
+	Partial     *Partial    `json:"partial,omitempty"`
+	Uncounted   error       `json:"-"` // why no hub gave the figures, if none did
+}
+
+// A CircleRef names a circle.
+type CircleRef struct {
+	User   string `json:"user"`
+	Circle string `json:"circle"`
+}
+
+// HubHealth describes one listed hub.
+type HubHealth struct {
+	Addr    string `json:"addr"`
+	State   string `json:"state"` // ready, refilling, down, or refused if it turns this admin away
+	Error   string `json:"error,omitempty"`
+	Devices int    `json:"devices"`
+	Circles int    `json:"circles"`
+	Peers   int    `json:"peers"`
+}
+
+// Health asks each hub how it is.
+func (fl *Fleet) Health(ctx context.Context) []HubHealth {
+	ctx, cancel := context.WithTimeout(ctx, hubWait)
+	defer cancel()
+	for {
+		list, links := fl.lists.Hubs(), fl.pool.connect()
+		hubs := make([]HubHealth, len(links))
+		var probes sync.WaitGroup
+		for i, l := range links {
+			probes.Go(func() { hubs[i] = l.health(ctx) })
+		}
+		if probes.Wait(); list == fl.lists.Hubs() || ctx.Err() != nil {
+			return hubs
+		}
+	}
+}
+
+func (l *hubLink) health(ctx context.Context) HubHealth {
+	caller, err := l.get(ctx)
+	var h *wire.Health
+	if err == nil {
+		h, err = wire.Call[wire.Health](ctx, caller, &wire.Probe{})
+	}
+	switch {
+	case err == nil && !h.Ready:
+		return HubHealth{Addr: l.hub.Addr, State: "refilling", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
+	case wire.Refused(err, wire.Denied):
+		return HubHealth{Addr: l.hub.Addr, State: "refused", Error: err.Error()}
+	case err != nil:
+		return HubHealth{Addr: l.hub.Addr, State: "down", Error: err.Error()}
+	}
+	return HubHealth{Addr: l.hub.Addr, State: "ready", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
+}
+
+// Overview describes the fleet, as far as the hubs that answer know it.
+func (fl *Fleet) Overview(ctx context.Context) (*Overview, error) {
+	o := &Overview{Hubs: fl.Health(ctx), Open: []Eviction{}, Requests: []Request{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
+	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" || h.State == "refilling" }) {
+		o.Partial, o.Uncounted = absent[wire.Done](fl.lists.Hubs(), nil), ErrNoHub
+		return o, nil
+	}
+	var c *census
+	var surveys []reply[wire.Fleet]
+	var evictions []Eviction
+	var surveyErr, evictionsErr error
+	var parts sync.WaitGroup
+	parts.Go(func() { c, o.Uncounted = fl.logs.takeCensus(ctx) })
+	parts.Go(func() { surveys, surveyErr = ask[wire.Fleet](ctx, fl.pool, &wire.Survey{}, everyHub) })
+	parts.Go(func() { evictions, evictionsErr = fl.evictor.Evictions(ctx, "") })
+	parts.Wait()
+	o.Open = append(o.Open, slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() })...)
+	o.Partial, evictionsErr = SplitPartial(evictionsErr)
+	if o.Uncounted = cmp.Or(o.Uncounted, surveyErr, evictionsErr); o.Uncounted != nil {
+		o.Partial = absent[wire.Done](fl.lists.Hubs(), nil)
+		return o, ctx.Err()
+	}
+	c.count(o)
+	for _, r := range surveys { // Each knows only of its own devices.
+		for _, n := range r.value.Disagreeing {
+			o.Disagreeing = append(o.Disagreeing, CircleRef{n.User, n.Circle.String()})
+		}
+	}
+	o.Disagreeing, o.Partial = sortedRefs(o.Disagreeing), cmp.Or(c.partial, o.Partial, absent(fl.lists.Hubs(), surveys))
+	return o, nil
+}
+
+func sortedRefs(list []CircleRef) []CircleRef {
+	slices.SortFunc(list, func(a, b CircleRef) int { return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Circle, b.Circle)) })
+	return slices.Compact(list)
+}

@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// ErrUnpublished means that a new hub list is saved here, but no hub has it.
+var ErrUnpublished = errors.New("the new list is saved here, but no hub has it yet; the next admin command that reaches one passes it on")
+
+var errNothingToMend = errors.New("the list lacks nothing")
+
+// A draft is the next hub list, and how it differs on purpose from the last.
+type draft struct {
+	org.HubList
+	last   *org.HubList
+	change org.Statement
+	root   ed25519.PrivateKey
+	stale  bool // the last list lacks what another has said, or shares its serial
+}
+
+// publish signs the next hub list, and gives it to the hubs of the last one.
+func (p *hubPool) publish(ctx context.Context, edit func(*draft) error) error {
+	if _, err := p.self.rootKeys(); err != nil {
+		return err
+	}
+	// A home restored from a backup learns here of what it missed. The hubs may
+	// all be down, which is one reason to change them; then mend follows later.
+	reached, _ := each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*bool, error) {
+		err := errors.Join(p.lists.syncNotices(ctx, hub), p.lists.offer(ctx, hub, p.lists.Hubs()))
+		_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
+		return new(unsteady == nil), err
+	})
+	next, err := p.lists.relist(func(d *draft) error {
+		if err := edit(d); err != nil {
+			return err
+		}
+		return keepsLogs(d.last, &d.HubList, reached)
+	})
+	if err != nil {
+		return err
+	}
+	defer p.lists.adopt(next)
+	if len(reached) > 0 {
+		_, err = each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+			return &wire.Done{}, p.lists.offer(ctx, hub, next)
+		})
+	}
+	if err != nil || len(reached) == 0 {
+		return ErrUnpublished
+	}
+	return nil
+}

@@ -1,0 +1,245 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/shell/hub/vault"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	shelvesAtOnce = 8
+	// shelfWait ends the wait for a hub whose disk is stuck.
+	shelfWait = time.Minute
+)
+
+// Locking sets the policy for unlocking devices, and looks after their shares at the hubs.
+type Locking struct{ base }
+
+// Policy returns what the organisation's devices need in order to unlock. The
+// error may be a *Partial.
+func (lk *Locking) Policy(ctx context.Context) (string, error) {
+	partial, err := lk.pool.consult(ctx)
+	if err != nil {
+		return "", err
+	}
+	if lk.self.register.Policy().NeedsHub() {
+		return org.UnlockHub, partial.Err()
+	}
+	return org.UnlockLocal, partial.Err()
+}
+
+// SetPolicy signs a policy and gives it to the hubs. Each device follows it when
+// it is next running and connected. The error may be a *Partial.
+func (lk *Locking) SetPolicy(ctx context.Context, unlock string) error {
+	k, err := lk.self.rootKeys()
+	if err != nil {
+		return err
+	}
+	current, err := lk.Policy(ctx)
+	if _, failure := SplitPartial(err); failure != nil || current == unlock && err == nil {
+		return failure
+	}
+	policy := org.Statement{Kind: org.Ruled, Time: time.Now().Unix()}
+	if last := lk.self.register.Policy(); last != nil {
+		policy.Time = max(policy.Time, last.Time+1)
+	}
+	if unlock == org.UnlockHub {
+		policy.Escrow = share.EscrowKey(k.Root)
+	}
+	if err := lk.self.register.Take(policy.SignAsRoot(lk.lists.Hubs(), k.Root)); err != nil {
+		return err
+	}
+	_, err = lk.Policy(ctx)
+	return err
+}
+
+// A restorer remakes pieces with the root key.
+type restorer struct {
+	root    ed25519.PrivateKey
+	recover func(share.Ticket) (share.Share, error)
+	list    *org.HubList
+	hubs    map[org.Key]*wire.Caller // those that answer
+	partial *Partial
+}
+
+// newRestorer first gives the hubs this admin's evictions, which they may have lost.
+func (lk *Locking) newRestorer(ctx context.Context) (*restorer, error) {
+	k, err := lk.self.rootKeys()
+	if err != nil {
+		return nil, err
+	}
+	links := lk.pool.connect()
+	replies, err := each(ctx, lk.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+		for _, l := range links {
+			if l.is(hub) {
+				return &wire.Done{}, lk.pool.stock(ctx, l, hub)
+			}
+		}
+		return nil, errors.New("the hubs have changed: try again")
+	})
+	r := &restorer{root: k.Root, recover: share.Recoverer(k.Root), list: lk.lists.Hubs(), hubs: map[org.Key]*wire.Caller{}}
+	for _, reply := range replies {
+		if i, err := findHub(r.list, reply.addr); err == nil {
+			r.hubs[r.list.Hubs[i].Key] = reply.caller
+		}
+	}
+	r.partial = absent(r.list, replies)
+	return r, err
+}
+
+func (l *hubLink) is(caller *wire.Caller) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.caller == caller
+}
+
+// A lodged is one home's ticket, and the hubs that have a sound piece.
+type lodged struct {
+	signed share.Signed[share.Ticket]
+	ticket share.Ticket
+	sound  []org.Key
+}
+
+// tickets gathers the tickets that a question asks for.
+func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[share.Home]*lodged, error) {
+	found := map[share.Home]*lodged{}
+	question.Tickets = true
+	for key, hub := range r.hubs {
+		page, err := wire.Call[wire.Shares](ctx, hub, &question)
+		if err != nil {
+			return nil, err
+		}
+		for _, held := range page.Held {
+			t, err := held.Ticket.Open()
+			if err != nil {
+				continue
+			}
+			if found[t.Home] == nil {
+				found[t.Home] = &lodged{signed: held.Ticket, ticket: t}
+			}
+			if held.Testimony.Sound && held.Testimony.Whole == share.Unsplit(r.list) {
+				found[t.Home].sound = append(found[t.Home].sound, key)
+			}
+		}
+	}
+	return found, nil
+}
+
+// deposit gives pieces to the keepers that lack them, and adds those that take them to sound.
+func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, once bool) (changed map[share.Home]bool, err error) {
+	batches, changed := map[org.Key][]share.Deposit{}, map[share.Home]bool{}
+	for home, l := range homes {
+		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(l.ticket) })
+		for _, hub := range keepers.Of(r.list, home.Circle) {
+			if r.hubs[hub.Key] == nil || !once && slices.Contains(l.sound, hub.Key) {
+				continue
+			}
+			if s, err := secret(); err == nil { // A device that sealed nonsense harms only itself.
+				batches[hub.Key] = append(batches[hub.Key], s.Deposit(r.list, l.signed, home, hub.Key))
+			}
+		}
+	}
+	for hub, deposits := range batches {
+		signed := share.Sign(share.Restoration{Root: r.list.Root, Hub: hub, Once: once, Deposits: deposits}, r.root)
+		restored, err := wire.Call[wire.Restored](ctx, r.hubs[hub], &wire.Restore{Restoration: signed})
+		if err != nil {
+			return nil, err
+		}
+		for _, home := range restored.Homes {
+			if l := homes[home]; l != nil {
+				l.sound, changed[home] = append(l.sound, hub), true
+			}
+		}
+	}
+	return changed, nil
+}
+
+// RestoreShares gives each keeper the pieces that it lacks, of every member whose
+// ticket is on any hub. It returns for how many homes it did so. The error may be
+// a *Partial.
+func (lk *Locking) RestoreShares(ctx context.Context) (homes int, err error) {
+	r, err := lk.newRestorer(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var mu sync.Mutex
+	shelves, ctx := errgroup.WithContext(ctx)
+	shelves.SetLimit(shelvesAtOnce)
+	for shelf := range vault.Shelves {
+		shelves.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, shelfWait)
+			defer cancel()
+			found, err := r.tickets(ctx, wire.ListShares{Shelf: uint8(shelf)})
+			if err != nil {
+				return err
+			}
+			changed, err := r.deposit(ctx, found, false)
+			mu.Lock()
+			defer mu.Unlock()
+			homes += len(changed)
+			return err
+		})
+	}
+	if err := shelves.Wait(); err != nil {
+		return homes, fmt.Errorf("a hub failed while shares were being restored; try again: %w", err)
+	}
+	return homes, r.partial.Err()
+}
+
+// moveShares keeps sleeping devices' shares with their keepers as the hubs change.
+// What it cannot move stays where it is, for RestoreShares.
+func (lk *Locking) moveShares(ctx context.Context) {
+	if lk.HasPolicy() {
+		_, _ = lk.RestoreShares(ctx)
+	}
+}
+
+// Release lets a removed device's home unlock once more, within share.ReleaseLasts.
+// The home must have asked a hub. The release is in the register before any piece leaves.
+func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, error) {
+	r, err := lk.newRestorer(ctx)
+	if err != nil {
+		return Device{}, err
+	}
+	t, _, err := lk.logs.find(ctx, user, nameOrID)
+	if err != nil {
+		return Device{}, err
+	}
+	device, home := t.preview(nil).Target, share.HomeOf(t.Log.ID(), t.device.ID)
+	if t.device.State == circle.Member {
+		return device, fmt.Errorf("%s is a member, and needs no release: if it cannot unlock, run `lockbox admin restore-shares`", t.device.Name)
+	}
+	found, err := r.tickets(ctx, wire.ListShares{Homes: []share.Home{home}})
+	if err != nil {
+		return device, err
+	}
+	if maps.DeleteFunc(found, func(h share.Home, _ *lodged) bool { return h != home }); len(found) == 0 {
+		return device, fmt.Errorf("%s has not asked a hub since it was removed: have its owner run `lockbox unlock` or `lockbox up` on it, and try again", t.device.Name)
+	}
+	notice := org.Statement{Kind: org.Released, Time: time.Now().Unix(), User: t.User(), Keys: []org.Key{org.Key(t.device.ID)}}
+	if err := lk.self.register.Take(notice.SignAsRoot(r.list, r.root)); err != nil {
+		return device, err
+	}
+	if _, err := lk.pool.consult(ctx); err != nil {
+		return device, err
+	}
+	found[home].sound = nil
+	if _, err = r.deposit(ctx, found, true); err == nil && len(found[home].sound) < share.Needed(r.list) {
+		err = fmt.Errorf("%w: too few of its keepers took the release, so try again when they are back", ErrNoHub)
+	}
+	return device, err
+}

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// minPrefix is the fewest digits of an id that name a device.
+const minPrefix = 8
+
+// A target is a device in the circle that knows it.
+type target struct {
+	*view
+	device circle.Device
+}
+
+// find does not wait for a slow hub if the others know a member of that name.
+func (lib *library) find(ctx context.Context, user, nameOrID string) (t target, partial *Partial, err error) {
+	if user == "" {
+		return target{}, nil, ErrNoUser
+	}
+	for _, n := range []need{quickHubs, everyHub} {
+		var views []*view
+		if views, partial, err = lib.gather(ctx, user, n); err == nil {
+			t, err = choose(user, nameOrID, matches(views, nameOrID), partial)
+		}
+		if partial == nil || err == nil && t.device.State == circle.Member {
+			break
+		}
+	}
+	return t, partial, err
+}
+
+// matches returns the devices that a name, an id or the start of an id could mean.
+func matches(views []*view, nameOrID string) (found []target) {
+	want := dossier.Fold(nameOrID)
+	for _, v := range views {
+		for _, d := range v.Log.Devices() {
+			if d.ID.String() == want {
+				found = slices.DeleteFunc(found, func(t target) bool { return t.device.ID != d.ID })
+			} else if dossier.Fold(d.Name) != want && (len(want) < minPrefix || !strings.HasPrefix(d.ID.String(), want)) ||
+				len(found) > 0 && found[0].device.ID.String() == want {
+				continue // A thief could name a device after another's id.
+			}
+			found = append(found, target{v, d})
+		}
+	}
+	return found
+}
+
+// choose returns the only match. It never guesses between two devices, even if
+// one is out already: a replacement often takes a lost laptop's name, and a
+// command that is repeated would hit it.
+func choose(user, nameOrID string, found []target, partial *Partial) (target, error) {
+	switch {
+	case len(found) == 0 && partial != nil:
+		return target{}, fmt.Errorf("no device %q of %q was found, but %w", nameOrID, user, partial)
+	case len(found) == 0:
+		return target{}, fmt.Errorf("%q has no device %q: `lockbox admin devices` lists them", user, nameOrID)
+	case slices.ContainsFunc(found, func(t target) bool { return t.device.ID != found[0].device.ID }):
+		return target{}, fmt.Errorf("%q fits %d devices of %q: give one's id, %s", nameOrID, len(found), user, ids(found))
+	}
+	// One key can be in several circles. Where it is a member comes first.
+	return found[max(0, slices.IndexFunc(found, func(t target) bool { return t.device.State == circle.Member }))], nil
+}
+
+func ids(targets []target) string {
+	var list []string
+	for _, t := range targets {
+		about := t.device.State.String()
+		if joined := t.Log.Joined(t.device.ID); !joined.IsZero() {
+			about += ", joined " + joined.Local().Format("2 Jan 2006 15:04 MST")
+		}
+		list = append(list, fmt.Sprintf("%.16s (%s)", t.device.ID, about))
+	}
+	return strings.Join(list, " or ")
+}
+
+// doubtful reports whether a device that someone wants out seems to be out
+// already, while an absent hub could know that a replacement has taken its name,
+// or that it has joined again.
+func (t target) doubtful(nameOrID string, partial *Partial) bool {
+	byName := dossier.Fold(t.device.Name) == dossier.Fold(nameOrID)
+	return partial != nil && t.device.State != circle.Member && (byName || 2*len(partial.Absent) >= partial.Hubs)
+}

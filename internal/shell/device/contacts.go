@@ -1,0 +1,144 @@
+package device
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+)
+
+const (
+	contactsFile    = "contacts"
+	contactsVersion = 1
+	// contactsPeriod is how stale the saved time of a member that stays online
+	// may grow, so that an idle device seldom writes.
+	contactsPeriod = 10 * time.Minute
+	// hubContact stands for the organisation's hubs among the members' ids.
+	hubContact = "hub"
+)
+
+// A contact is what this device last learnt from a member or a hub.
+type contact struct {
+	Heard time.Time `json:"heard,omitzero"`
+	// Heads are those of the newest log of ours that it is known to have on disk.
+	Heads []circle.RecordID `json:"heads"`
+	// Ignored counts the files that it keeps to itself.
+	Ignored int `json:"ignored,omitempty"`
+
+	online     bool
+	fullAt     time.Time // when it last said that its disk is full
+	apartSince time.Time // since when it has been online with another log
+}
+
+// contacts remembers who was in touch, and what they knew, across restarts. Losing
+// it, or its latest changes, only makes the device more cautious.
+type contacts struct {
+	mu      sync.Mutex
+	of      map[string]contact // by id
+	dirty   bool
+	savedAt time.Time
+}
+
+type savedContacts struct {
+	Version  int                `json:"version"`
+	Contacts map[string]contact `json:"contacts"`
+}
+
+func (c *contacts) load(home disk.FS, now time.Time) {
+	c.of, c.savedAt = map[string]contact{}, now
+	var saved savedContacts
+	if data, err := disk.ReadFile(home, contactsFile); err == nil && json.Unmarshal(data, &saved) == nil && saved.Version == contactsVersion {
+		maps.Copy(c.of, saved.Contacts)
+	}
+}
+
+// save writes what has changed. Only one goroutine calls it at a time.
+func (c *contacts) save(home disk.FS, now time.Time) error {
+	c.mu.Lock()
+	if !c.dirty {
+		c.mu.Unlock()
+		return nil
+	}
+	data, err := json.Marshal(savedContacts{contactsVersion, c.of})
+	c.dirty, c.savedAt = false, now
+	c.mu.Unlock()
+	if err == nil {
+		err = disk.WriteFile(home, contactsFile, data)
+	}
+	if err != nil {
+		c.mu.Lock()
+		c.dirty = true
+		c.mu.Unlock()
+	}
+	return err
+}
+
+// observe notes who is in touch now, and returns all that is known. The status
+// must be of that log. onHub says that a hub has the log on disk.
+func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now time.Time) map[string]contact {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := map[string]contact{hubContact: c.of[hubContact]}
+	if onHub {
+		next[hubContact] = contact{Heads: log.Heads()}
+	}
+	for _, m := range log.Members() {
+		k := c.of[m.ID.String()]
+		i := slices.IndexFunc(s.Peers, func(p replica.PeerStatus) bool { return p.ID == m.ID })
+		if k.online = i >= 0; !k.online || s.Peers[i].Agreed {
+			k.apartSince = time.Time{}
+		} else if k.apartSince.IsZero() {
+			k.apartSince = now
+		}
+		if k.online {
+			p := s.Peers[i]
+			if k.Heard = p.Heard; p.Epoch == log.Epoch() {
+				k.Heads = log.Heads()
+			}
+			if p.Agreed {
+				k.Ignored = p.Ignored
+			}
+			if p.DiskFull {
+				k.fullAt = now
+			}
+		}
+		next[m.ID.String()] = k
+	}
+	for id, k := range next {
+		old := c.of[id]
+		c.dirty = c.dirty || k.online != old.online || k.Ignored != old.Ignored || !slices.Equal(k.Heads, old.Heads) || k.online && now.Sub(c.savedAt) > contactsPeriod
+	}
+	c.of = next
+	return next
+}
+
+func (c *contacts) hubHas(log *circle.Log) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Equal(c.of[hubContact].Heads, log.Heads())
+}
+
+// observe brings the contacts up to date with a status.
+func (d *Device) observe(log *circle.Log, s replica.Status) map[string]contact {
+	onHub := false
+	if hub := d.Hub(); hub != nil && hub.Connected() && !d.contacts.hubHas(log) {
+		ended, end := context.WithCancel(context.Background())
+		end() // so that Flush answers without waiting
+		onHub = hub.Flush(ended) == nil
+	}
+	return d.contacts.observe(log, s, onHub, d.home.Now())
+}
+
+// saveContacts is called at each tick, and when the device stops.
+func (d *Device) saveContacts() {
+	d.observe(d.replicaStatus())
+	if err := d.contacts.save(d.home.Disk, d.home.Now()); err != nil {
+		d.home.Logger.Debug("cannot save when members were last heard from", "error", err)
+	}
+}

@@ -1,0 +1,213 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/gofrs/flock"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/shell/files"
+	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/store"
+)
+
+// A Device is a running home. It is safe for concurrent use. One that has been
+// removed from its circle keeps running, so that it can say so.
+type Device struct {
+	home     *home
+	id       circle.DeviceID
+	name     string
+	keys     atomic.Pointer[identity.Keys] // replaced under saving
+	saving   sync.Mutex
+	latch    *Latch
+	replica  *replica.Replica
+	runner   *replica.Runner
+	files    *files.Folder
+	ignored  ignored
+	contacts contacts
+	undoer   *Undoer
+	owner    Owner
+	// net is nil for a device that is offline or has no signing key.
+	net atomic.Pointer[network]
+
+	ctx     context.Context // ends when the device must stop
+	stop    context.CancelCauseFunc
+	watcher sync.WaitGroup
+	tick    chan struct{}
+	close   func() error
+}
+
+// errClosed is the cause of an orderly stop.
+var errClosed = errors.New("the device has stopped")
+
+// A mode says how much of a device runs.
+type mode int
+
+const (
+	exporting mode = iota
+	offline
+	online
+)
+
+// Start unlocks a home and runs it until Close.
+func Start(cfg Config) (*Device, error) { return start(cfg, online) }
+
+// OpenOffline is Start with no network.
+func OpenOffline(cfg Config) (*Device, error) { return start(cfg, offline) }
+
+// OpenForExport lets whatever a home holds be read, even if the device has been
+// removed or has not caught up. No work runs in the background, and nothing is
+// written to the disk.
+func OpenForExport(cfg Config) (*Device, error) {
+	cfg.Disk = disk.Overlay(disk.Dir(cfg.Home))
+	return start(cfg, exporting)
+}
+
+func start(cfg Config, m mode) (*Device, error) {
+	h, err := lockHome(cfg)
+	if m == exporting && errors.Is(err, syscall.EROFS) { // A backup may lack the lock file.
+		h, err = &home{cfg.withDefaults(), flock.New("")}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	d := &Device{home: h, tick: make(chan struct{}, 1)}
+	d.owner = Owner{d: d, keyDestroyed: make(chan struct{})}
+	d.ctx, d.stop = context.WithCancelCause(context.Background())
+	d.close = sync.OnceValue(d.shutDown)
+	if err := d.open(m); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (d *Device) open(m mode) error {
+	h := d.home
+	keys, err := h.keys(identity.KeysFile)
+	if err != nil {
+		return err
+	}
+	if keys == nil {
+		return fmt.Errorf("%s: %w", h.Home, ErrNoDevice)
+	}
+	d.id, d.name = keys.ID, keys.Name
+	d.keys.Store(keys)
+	d.latch = newLatch(d)
+	d.contacts.load(h.Disk, h.Now())
+	if keys.Sign == nil {
+		close(d.owner.keyDestroyed)
+	}
+	if m != exporting && store.HasOldIndex(h.Disk, keys.Tenure) {
+		h.Logger.Info("this home is in format 1: if the device is a member, it is converted now")
+	}
+	runner := replica.NewRunner()
+	cfg := h.replicaConfig(keys)
+	cfg.Wake, cfg.Tap, cfg.Salvage, cfg.Offline = runner.Wake, h.Tap, m == exporting, m != online
+	if d.replica, err = replica.Open(cfg); err != nil {
+		return err
+	}
+	d.runner = runner
+	if err := d.ignored.open(d, m, content.NewCodec(keys.ChunkSecret, h.Rand)); err != nil {
+		return err
+	}
+	d.files = d.ignored.Folder()
+	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LocalKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
+	d.undoer.load()
+	if m == exporting {
+		return nil
+	}
+	runner.Start(d.replica)
+	guard, err := h.guard()
+	if err != nil {
+		return err
+	}
+	if m == online && keys.Sign != nil {
+		if err := d.connect(keys); err != nil {
+			return err
+		}
+	} else {
+		d.replica.DialsSettled()
+	}
+	d.watcher.Go(func() { d.stop(d.watch(guard)) })
+	d.watcher.Go(func() { d.undoer.follow(d.ctx) })
+	d.watcher.Go(func() { d.ignored.Run(d.ctx) })
+	d.watcher.Go(d.ignored.tell)
+	return nil
+}
+
+// Close stops the device and releases its home. It may be called again.
+func (d *Device) Close() error { return d.close() }
+
+func (d *Device) shutDown() (err error) {
+	defer d.home.unlock()
+	d.stop(errClosed)
+	d.watcher.Wait()
+	err = errors.Join(d.disconnect(), d.ignored.close())
+	if d.runner != nil {
+		d.runner.Stop()
+		err = errors.Join(err, d.replica.Close())
+	}
+	if d.latch != nil {
+		d.latch.close()
+	}
+	return err
+}
+
+// Done is closed when the device has been closed, or has failed and should be.
+func (d *Device) Done() <-chan struct{} { return d.ctx.Done() }
+
+// Err returns the failure that closed Done, or nil if there was none.
+func (d *Device) Err() error {
+	if err := context.Cause(d.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+// ID returns the device's id.
+func (d *Device) ID() circle.DeviceID { return d.id }
+
+// Name returns the device's name.
+func (d *Device) Name() string { return d.name }
+
+// LocalKey returns a key for sealing what stays in this home.
+func (d *Device) LocalKey(use string) []byte { return d.keys.Load().LocalKey(use) }
+
+// Disk returns the home's files.
+func (d *Device) Disk() disk.FS { return d.home.Disk }
+
+// Files returns the device's folder.
+func (d *Device) Files() *files.Folder { return d.files }
+
+// Replica returns the device's deciding core.
+func (d *Device) Replica() *replica.Replica { return d.replica }
+
+// Log returns the membership log as it is on disk.
+func (d *Device) Log() *circle.Log { return d.replica.Log() }
+
+// await returns once done is true. It asks again at each change of membership,
+// of the peers or of their progress in rewrapping.
+func (d *Device) await(ctx context.Context, done func() bool) error {
+	for {
+		changed := d.replica.Changed(replica.Membership)
+		// A replica that has stopped has no peers and no work left, which looks like success.
+		if finished, err := done(), d.replica.Err(); finished || err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.ctx.Done():
+			return context.Cause(d.ctx)
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/invite"
+	"lockbox/internal/shell/mesh"
+	"lockbox/internal/storage/identity"
+)
+
+// ErrKeyDestroyed reports that a device which left cannot return with its key.
+var ErrKeyDestroyed = errors.New("this device destroyed its key when it left: join without --keep-key")
+
+// ErrEnrolled reports that a new circle would fall out of the old one's organisation.
+var ErrEnrolled = errors.New("a new circle needs an enrolment to stay in it: add --enrol FILE, with the file that you had or a new one from your admin, or --no-enrol to leave the organisation")
+
+// Membership is the outcome of founding or joining a circle.
+type Membership struct {
+	Circle circle.ID
+	Device circle.DeviceID
+	// Kept says that the home had been a member before, and has kept its files.
+	Kept bool
+}
+
+// Init founds a circle, and returns its owner phrase, which nothing stores. The
+// enrolment is nil outside an organisation. A removed device's home keeps its
+// files. A member's home is refused: see Refound.
+func Init(cfg Config, name string, enrolment []byte) (Membership, string, error) {
+	return found(cfg, name, enrolment, false)
+}
+
+// Refound is Init for any home, even a member's. It is the way out when the
+// phrase is lost and no admin can help. The old circle is not told.
+func Refound(cfg Config, name string, enrolment []byte) (Membership, string, error) {
+	return found(cfg, name, enrolment, true)
+}
+
+func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m Membership, phrase string, err error) {
+	if err := org.CheckName(name); err != nil {
+		return m, "", err
+	}
+	var enrolment *org.Enrolment
+	var hubs *org.HubList
+	if enrolmentFile != nil {
+		if enrolment, err = org.ParseEnrolment(enrolmentFile); err != nil {
+			return m, "", fmt.Errorf("read the enrolment: %w", err)
+		}
+		if end := enrolment.Expires; !end.IsZero() && cfg.withDefaults().Now().After(end) {
+			return m, "", fmt.Errorf("that enrolment expired on %s: ask an admin for a new one", end.Local().Format("2 Jan 2006 15:04 MST"))
+		}
+		hubs = enrolment.Hubs
+	}
+	h, err := makeHome(cfg)
+	if err != nil {
+		return m, "", err
+	}
+	defer h.unlock()
+	old, oldLog, err := h.past()
+	if err != nil {
+		return m, "", err
+	}
+	if mayBeMember(old, oldLog) && !evenIfMember {
+		return m, "", fmt.Errorf("%s is already in a circle: start it with `lockbox up`, or add --new-circle to take its files into a new one", h.Home)
+	}
+	// No home keeps the enrolment's key, with which a thief could found circles in
+	// the user's name.
+	if old != nil && enrolment == nil && !h.LeaveOrg && oldLog.Enrolment() != nil {
+		return m, "", fmt.Errorf("%s is enrolled in an organisation, as %s, and %w", h.Home, text.Safe(oldLog.Enrolment().Name), ErrEnrolled)
+	}
+	if err := h.confirmMove(old); err != nil {
+		return m, "", err
+	}
+	keys, keysErr := identity.Generate(h.Rand, name)
+	phrase, owner, ownerErr := newOwner(h.Rand)
+	if err := errors.Join(keysErr, ownerErr); err != nil {
+		return m, "", err
+	}
+	defer clear(owner)
+	log, err := circle.NewAt(h.Now().Unix(), keys.Sign, name, keys.KEM.PublicKey().Bytes(), owner, enrolment)
+	if err != nil {
+		return m, "", err
+	}
+	keys.Circle = log.ID()
+	m, err = h.enter(keys, old, hubs, nil, func() error { return replica.Create(h.Disk, keys.Tenure, log) })
+	return m, phrase, err
+}
+
+// mayBeMember is true of a home that has lost its log, as well as of a live one.
+func mayBeMember(keys *identity.Keys, log *circle.Log) bool {
+	if keys == nil || keys.Sign == nil {
+		return false
+	}
+	self, known := log.Device(keys.ID)
+	return !known || self.State == circle.Member
+}
+
+// Join enters the circle that a code invites to. A home that has been a member
+// keeps its files, and gets a new key unless keepKey is set. After an error the
+// home's keys, log and files are as they were.
+func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) (Membership, error) {
+	code, err := invite.ParseCode(codeText)
+	if err = errors.Join(err, org.CheckName(name)); err != nil {
+		return Membership{}, err
+	}
+	h, err := makeHome(cfg)
+	if err != nil {
+		return Membership{}, err
+	}
+	defer h.unlock()
+	old, oldLog, err := h.past()
+	if err != nil {
+		return Membership{}, err
+	}
+	if mayBeMember(old, oldLog) && !code.For(old.Circle) {
+		return Membership{}, fmt.Errorf("%s is in another circle: run `lockbox leave` first, or choose another --home", h.Home)
+	}
+	if old != nil && !code.For(old.Circle) {
+		if err := h.confirmMove(old); err != nil {
+			return Membership{}, err
+		}
+	}
+	keys, retry, err := h.joiningKeys(code, old, keepKey)
+	if err != nil {
+		return Membership{}, err
+	}
+	keys.Name = name
+	n := invite.Newcomer{
+		Key: keys.Sign, KEM: keys.KEM.PublicKey().Bytes(), Name: name, Network: h.Network,
+		Relay: func(ctx context.Context, hubs []string, ticket [16]byte) (net.Conn, error) {
+			return client.DialInvite(ctx, h.Network, hubs, ticket)
+		},
+		Keep: func(id circle.ID) error {
+			keys.Circle = id
+			return keys.Save(h.Disk, identity.JoiningFile, h.Secret)
+		},
+	}
+	// A lost laptop that turns up may never have heard of its eviction, so the
+	// sponsor is asked. A kept key's join must also follow its removal.
+	if keepKey && !retry || !keepKey && mayBeMember(old, oldLog) {
+		n.Former = old.ID
+	}
+	log, welcome, err := n.Join(ctx, code)
+	if err != nil {
+		return Membership{}, err
+	}
+	var hubs *org.HubList
+	if len(welcome.Hubs) > 0 {
+		hubs, err = org.ParseHubList(welcome.Hubs)
+	}
+	if err = errors.Join(err, checkHubs(hubs, log)); err != nil {
+		return Membership{}, fmt.Errorf("from the inviting device: %w", err)
+	}
+	self, _ := log.Device(keys.ID)
+	keys.Circle, keys.Name, keys.ChunkSecret = log.ID(), self.Name, welcome.ChunkSecret
+	return h.enter(keys, old, hubs, welcome.Addrs, func() error { return replica.WriteLog(h.Disk, log) })
+}
+
+// joiningKeys returns the keys to offer. If an earlier try was cut short after
+// it had signed, its keys may be a member's, and so they are offered again.
+func (h *home) joiningKeys(code invite.Code, old *identity.Keys, keepKey bool) (keys *identity.Keys, retry bool, err error) {
+	switch {
+	case keepKey && old == nil:
+		return nil, false, errors.New("this home has no key to keep: join without --keep-key")
+	case keepKey && old.Sign == nil:
+		return nil, false, ErrKeyDestroyed
+	}
+	earlier, err := h.keys(identity.JoiningFile)
+	if err != nil {
+		return nil, false, err
+	}
+	if earlier != nil && code.For(earlier.Circle) && keepKey == (old != nil && earlier.ID == old.ID) {
+		return earlier, true, nil
+	}
+	if keys, err = identity.Generate(h.Rand, ""); err == nil && keepKey {
+		keys.ID, keys.Sign, keys.KEM = old.ID, old.Sign, old.KEM
+		keys.Circle, keys.Ticket = old.Circle, old.Ticket // A join that fails must not leave them unguarded.
+	}
+	return keys, false, err
+}
+
+// enter makes keys the home's own. They take over every key that can open the
+// store, and they replace the old ones last, in one step, so a crash at any
+// point leaves a home that can open its files and run the command again.
+func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book, writeLog func() error) (Membership, error) {
+	keys.Ticket = nil // No keeper has a piece for this membership until the device has run.
+	switch {
+	case old != nil && old.ID == keys.ID:
+		keys.OldKEM = old.OldKEM
+	case old != nil:
+		keys.OldKEM = old.KEMs()
+	}
+	for _, step := range []func() error{
+		func() error { return keys.Save(h.Disk, identity.JoiningFile, h.Secret) },
+		func() error { return h.saveHubs(hubs) },
+		func() error { return mesh.Remember(h.Disk, book) },
+		writeLog,
+		func() error { return h.Disk.Rename(identity.JoiningFile, identity.KeysFile) },
+		func() error { return h.Disk.SyncDir(path.Dir(identity.KeysFile)) },
+	} {
+		if err := step(); err != nil {
+			return Membership{}, err
+		}
+	}
+	return Membership{Circle: keys.Circle, Device: keys.ID, Kept: old != nil}, nil
+}

@@ -1,0 +1,186 @@
+package device
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/org"
+)
+
+// gatherWait bounds the search for a newer log, which must never hold up an
+// eviction for long.
+const gatherWait = time.Second
+
+// recentWrite is how lately a device must have written for its eviction to
+// suggest undoing that.
+const recentWrite = 7 * 24 * time.Hour
+
+// An EvictionPlan is what the owner should know before evicting a device.
+type EvictionPlan struct {
+	Target circle.Device
+	// Sponsored are the members that the target admitted. They stay members.
+	Sponsored []circle.Device
+	// OnlyThere counts versions that only the target is known to hold.
+	OnlyThere int
+	onlyPaths []string
+	// Ignored counts the files that the target kept to itself, when it last said.
+	Ignored int
+	// LastWrite is when the target last changed the folder, by its own clock.
+	LastWrite time.Time
+	// Reached counts the members online, other than this one and the target.
+	Reached int
+	Hub     bool
+	// Warnings put the above in sentences, safe to print.
+	Warnings []string
+}
+
+// PlanEviction gathers the newest log in reach, and describes an eviction.
+func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (EvictionPlan, error) {
+	if _, err := o.signingKey(o.d.Log()); err != nil {
+		return EvictionPlan{}, err
+	}
+	o.gather(ctx)
+	s := o.d.Status()
+	p := EvictionPlan{Hub: s.HubConnected, LastWrite: o.lastWrite(target)}
+	p.OnlyThere, p.onlyPaths = o.d.replica.OnlyOn(target)
+	if p.Ignored = o.d.observe(s.Log, s.Status)[target.String()].Ignored; target == o.d.id {
+		p.Ignored = s.Ignored
+	}
+	var known bool
+	if p.Target, known = s.Log.Device(target); !known {
+		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
+	}
+	p.Reached = len(slices.DeleteFunc(o.d.Online(), func(id circle.DeviceID) bool { return id == target }))
+	remaining := 0
+	for _, m := range s.Log.Members() {
+		if m.ID == target {
+			continue
+		}
+		if remaining++; m.Sponsor == target && m.ID != o.d.id {
+			p.Sponsored = append(p.Sponsored, m)
+		}
+	}
+	if s.State == replica.CatchingUp && target != o.d.id {
+		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
+	}
+	p.warn(s.Log, o.d.id, remaining, o.d.home.Now())
+	return p, nil
+}
+
+// gather gives absent members and the hub a moment to report records. Those in
+// session have already sent theirs.
+func (o *Owner) gather(ctx context.Context) {
+	n := o.d.net.Load()
+	if n == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, gatherWait)
+	defer cancel()
+	n.mesh.Redial()
+	// An eviction stands on whatever log there is, so failures here do not matter.
+	if n.hub != nil && n.hub.Connected() {
+		_ = n.hub.Flush(ctx)
+	}
+	_ = o.d.replica.Ready(ctx)
+}
+
+// lastWrite returns the time of the newest current version by a device.
+func (o *Owner) lastWrite(by circle.DeviceID) (last time.Time) {
+	_ = o.d.replica.View(func(tree *folder.Tree) { // a device that cannot look gives no warning
+		// One device wrote all of a span, and its last is the newest.
+		for _, s := range tree.Shown.Union(tree.Strikes) {
+			if v := tree.Get(causal.Dot{Chain: s.Chain, Seq: s.To}); v != nil {
+				if _, author, at := v.Byline(); author == by && time.Unix(0, at).After(last) {
+					last = time.Unix(0, at)
+				}
+			}
+		}
+	})
+	return last
+}
+
+func (p *EvictionPlan) add(format string, args ...any) {
+	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
+}
+
+// someFiles counts files, and names those that it is given.
+func someFiles(count int, paths []string) string {
+	if len(paths) == 0 {
+		return text.Count(count, "file")
+	} else if len(paths) < count {
+		paths = append(paths, "…")
+	}
+	return text.Count(count, "file") + " (" + text.Safe(strings.Join(paths, ", ")) + ")"
+}
+
+func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int, now time.Time) {
+	name := text.Safe(log.Label(p.Target.ID))
+	if p.Target.ID == self {
+		p.add("%s is this device. It will stop serving the folder.", name)
+	}
+	for _, m := range p.Sponsored {
+		p.add("%s admitted %s (%.8s), which stays a member. Evict it too if it is not yours.", name, text.Safe(m.Name), m.ID)
+	}
+	if p.OnlyThere > 0 {
+		p.add("Only %s is known to hold %s.", name, someFiles(p.OnlyThere, p.onlyPaths))
+	}
+	if p.Ignored > 0 {
+		p.add("%s has %s, which no other device holds.", name, text.Count(p.Ignored, "ignored file"))
+	}
+	if now.Sub(p.LastWrite) < recentWrite {
+		p.add("%s changed the folder %s. If that was not you, `lockbox restore --device %.8s --since TIME` undoes it.",
+			name, text.Ago(p.LastWrite, now), p.Target.ID)
+	}
+	switch {
+	case remaining == 0:
+		p.add("No member will be left. `lockbox init` on this home then starts a new circle with the same files.")
+	case remaining == 1:
+		p.add("One member will be left, so no file has a second copy until you add a device.")
+	case p.Reached == 0 && !p.Hub:
+		p.add("No other member or hub is in reach. Until they hear of this, they go on syncing with %s.", name)
+	}
+}
+
+// Evict removes a device, and returns once this one has seen that. It needs no
+// network. Evicting a device again changes nothing.
+func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string) (Change, error) {
+	log := o.d.Log()
+	member, owner, err := o.authority(log, phrase)
+	if err != nil {
+		return Change{}, err
+	}
+	defer clear(owner)
+	if dev, _ := log.Device(target); dev.State != circle.Evicted {
+		draft, err := log.Evict(target, o.d.id, org.KeyOf(owner))
+		if err == nil {
+			err = o.record(draft, member, owner)
+		}
+		if err != nil {
+			return Change{}, err
+		}
+	}
+	return o.spread(ctx), nil
+}
+
+// WaitRewrapped returns once this device and every member online hold nothing
+// from an earlier epoch. It fails if this device stops or is removed, since it can
+// then tell nothing.
+func (d *Device) WaitRewrapped(ctx context.Context) error {
+	err := d.await(ctx, func() bool {
+		s := d.Status()
+		behind := func(p replica.PeerStatus) bool { return s.Log.Live(p.ID) && (p.Epoch != s.Epoch || !p.Rewrapped) }
+		return !s.Log.Live(d.id) || rewrapped(s.Status, s.Epoch) && !slices.ContainsFunc(s.Peers, behind)
+	})
+	if err == nil && !d.Log().Live(d.id) {
+		return replica.ErrRemoved
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+package device
+
+import (
+	"context"
+	"crypto/hpke"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+	"lockbox/internal/storage/identity"
+)
+
+// ignoredDir is laid out as a home, of a circle that has one member and no network.
+// It is outside the store, which may be deleted and refilled.
+const ignoredDir = "ignored"
+
+// ignored runs the replica of the files that stay on this device. Its keys are
+// sealed under the device's own, and are sent nowhere. So an eviction leaves nothing
+// there to rewrap, and the files outlast any change of circle. When the device gets new
+// keys, so does this replica: it founds a new circle, and takes its files along.
+type ignored struct {
+	*files.Overlay
+	d       *Device
+	mode    mode
+	runner  *replica.Runner
+	changed chan struct{}
+}
+
+func ignoredSecret(keys *identity.Keys) identity.Secret {
+	return identity.RawKey([32]byte(keys.LocalKey("ignored")))
+}
+
+func (g *ignored) disk() disk.FS { return disk.Sub(g.d.home.Disk, ignoredDir) }
+
+func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
+	g.d, g.mode, g.changed = d, m, make(chan struct{}, 1)
+	var private *replica.Replica
+	keys, stale, err := g.loadKeys()
+	if err == nil && stale && m != exporting {
+		keys, err = g.found(keys.KEMs())
+	}
+	if err == nil && keys != nil {
+		private, err = g.start(keys)
+	}
+	if err != nil {
+		return fmt.Errorf("open the ignored files (to start without them, move %s out of the home): %w", ignoredDir, err)
+	}
+	g.Overlay = files.NewOverlay(d.replica, private, codec, g.create)
+	d.replica.SetIgnored(uint32(g.Count()))
+	return nil
+}
+
+// loadKeys returns nil if nothing has been ignored yet. Stale keys are sealed under one
+// of the device's earlier keys, which a thief may have.
+func (g *ignored) loadKeys() (keys *identity.Keys, stale bool, err error) {
+	for i, kem := range g.d.keys.Load().KEMs() {
+		keys, err = identity.Load(g.disk(), identity.KeysFile, ignoredSecret(&identity.Keys{KEM: kem}))
+		if stale = i > 0; !errors.Is(err, identity.ErrLocked) {
+			break
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	}
+	return keys, stale, err
+}
+
+func (g *ignored) create() (*replica.Replica, error) {
+	keys, err := g.found(nil)
+	if err != nil {
+		return nil, err
+	}
+	return g.start(keys)
+}
+
+// found makes the circle of one. old has the keys that open what is stored already.
+func (g *ignored) found(old []hpke.PrivateKey) (*identity.Keys, error) {
+	h := g.d.home
+	keys, err := identity.Generate(h.Rand, g.d.name)
+	if err != nil {
+		return nil, err
+	}
+	owner, err := identity.Generate(h.Rand, "") // Nobody ever joins or is evicted, so this key is not kept.
+	if err != nil {
+		return nil, err
+	}
+	log, err := circle.NewAt(h.Now().Unix(), keys.Sign, keys.Name, keys.KEM.PublicKey().Bytes(), owner.Sign, nil)
+	if err != nil {
+		return nil, err
+	}
+	keys.Circle, keys.OldKEM = log.ID(), old
+	// The keys go last, so a crash before that leaves a directory that is made again.
+	for _, step := range []func() error{
+		func() error { return h.Disk.Mkdir(ignoredDir) },
+		func() error { return h.Disk.SyncDir(".") },
+		func() error { return replica.Create(g.disk(), keys.Tenure, log) },
+		func() error { return g.save(keys) },
+	} {
+		if err := step(); err != nil {
+			return nil, fmt.Errorf("make the store of ignored files: %w", err)
+		}
+	}
+	return keys, nil
+}
+
+func (g *ignored) save(keys *identity.Keys) error {
+	return keys.Save(g.disk(), identity.KeysFile, ignoredSecret(g.d.keys.Load()))
+}
+
+func (g *ignored) start(keys *identity.Keys) (*replica.Replica, error) {
+	h, runner := g.d.home, replica.NewRunner()
+	r, err := replica.Open(replica.Config{
+		Disk: g.disk(), Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(),
+		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None}, Wake: runner.Wake,
+		Salvage: g.mode == exporting, Offline: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if g.runner = runner; g.mode == exporting {
+		return r, nil
+	}
+	runner.Start(r)
+	r.DialsSettled()
+	r.Watch(func(folder.DirID, string) { pace.Poke(g.changed) })
+	// Until the files are under the new keys they do not show, and a save at one of their
+	// paths could be shared. If the disk is too full for that, a later start does it.
+	if len(keys.OldKEM) > 0 && r.Ready(g.d.ctx) == nil && !r.Status().Returning {
+		keys.OldKEM = nil
+		if err := g.save(keys); err != nil {
+			h.Logger.Warn("cannot erase the old keys of the ignored files yet", "error", err)
+		}
+	}
+	return r, nil
+}
+
+// tell keeps the members' count of the ignored files current, until the device stops.
+func (g *ignored) tell() {
+	const pause = 3 * time.Second
+	for done := g.d.ctx.Done(); ; {
+		select {
+		case <-done:
+			return
+		case <-g.changed:
+		}
+		select {
+		case <-done:
+			return
+		case <-time.After(pause):
+			g.d.replica.SetIgnored(uint32(g.Count()))
+		}
+	}
+}
+
+// Verify is the replica's, and covers the ignored files too.
+func (d *Device) Verify(ctx context.Context) (replica.Report, error) {
+	report, err := d.replica.Verify(ctx)
+	if r := d.ignored.Private(); r != nil && err == nil {
+		var more replica.Report
+		more, err = r.Verify(ctx)
+		report.Checked, report.Damaged, report.Repaired = report.Checked+more.Checked, report.Damaged+more.Damaged, report.Repaired+more.Repaired
+		report.Lost = append(report.Lost, more.Lost...)
+	}
+	return report, err
+}
+
+// err returns why the replica has stopped, if it has.
+func (g *ignored) err() error {
+	if r := g.Private(); r != nil && r.Err() != nil {
+		return fmt.Errorf("the store of ignored files: %w", r.Err())
+	}
+	return nil
+}
+
+func (g *ignored) close() error {
+	if g.Overlay == nil || g.Private() == nil {
+		return nil
+	}
+	g.runner.Stop()
+	return g.Private().Close()
+}

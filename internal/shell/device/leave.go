@@ -1,0 +1,79 @@
+package device
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
+)
+
+// ErrAlone reports that a device cannot hand over its files.
+var ErrAlone = errors.New("no other member is online to take over this device's files: start one, and try again")
+
+// PlanLeave returns what the owner should know before Leave, in sentences that are
+// safe to print.
+func (o *Owner) PlanLeave() (warnings []string) {
+	if count, paths := o.d.replica.OnlyOn(o.d.id); count > 0 {
+		warnings = append(warnings, "Only this device holds "+someFiles(count, paths)+". It leaves once another member has a copy.")
+	}
+	if n := o.d.ignored.Count(); n > 0 {
+		warnings = append(warnings, "This device has "+text.Count(n, "ignored file")+", which no other will get. `lockbox export` still reads them from this home.")
+	}
+	return warnings
+}
+
+// Leave removes this device once other members hold all that it does. When one
+// of them or a hub has the leave, now or later, the signing key is destroyed.
+func (o *Owner) Leave(ctx context.Context) (Change, error) {
+	key, err := o.signingKey(o.d.Log())
+	if err != nil {
+		return Change{}, err
+	}
+	if err := o.handOver(ctx, key); err != nil {
+		return Change{}, err
+	}
+	select {
+	case <-o.keyDestroyed:
+		return o.leave, nil
+	case <-time.After(2 * spreadWait):
+		return Change{Epoch: o.d.Log().EpochString()}, nil
+	}
+}
+
+// handOver records the leave once nothing is on this device alone.
+func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
+	const stall = 30 * time.Second
+	o.gather(ctx)
+	if err := o.d.ignored.Publish(ctx); err != nil {
+		return err
+	}
+	for {
+		draft, err := o.d.Log().Leave(o.d.id)
+		if err == nil {
+			err = o.sign(draft, key)
+		}
+		if err != nil {
+			return err
+		}
+		if left, err := o.d.replica.Leave(draft.Marshal()); left || err != nil {
+			return err
+		}
+		if len(o.d.Online()) == 0 {
+			return ErrAlone
+		}
+		if err := o.d.files.Sync(ctx, replica.Synced, stall); err != nil {
+			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)
+		}
+	}
+}
+
+// leaveIsKnown reports whether another member or a hub has this device's leave
+// on disk, or there is nobody to tell.
+func (o *Owner) leaveIsKnown() bool {
+	o.leave = o.spread(o.d.ctx)
+	return o.leave.Hub || len(o.leave.Holders) > 0 || len(o.d.Log().Members()) == 0 && o.d.Log().Enrolment() == nil
+}

@@ -1,0 +1,46 @@
+package device
+
+import (
+	"strings"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/identity"
+)
+
+// confirmMove asks before a home that lacks some of its folder enters another circle,
+// where nobody can supply the rest. keys are nil for a new home.
+func (h *home) confirmMove(keys *identity.Keys) error {
+	if keys == nil || h.Confirm == nil {
+		return nil
+	}
+	cfg := h.replicaConfig(keys)
+	cfg.Disk, cfg.Salvage, cfg.Offline, cfg.Wake = disk.Overlay(disk.Dir(h.Home)), true, true, func(replica.Job) {}
+	r, err := replica.Open(cfg)
+	if err != nil {
+		return h.Confirm("This home's files cannot be checked: " + text.Safe(err.Error()) + ".")
+	}
+	defer r.Close()
+	const advice = " To keep everything, start this device near another member and run `lockbox pin /`, or use a member that has it all."
+	if n := r.Status().Absent; n > 0 {
+		return h.Confirm("This device lacks the content of " + text.Count(n, "file") + ", which will be lost to the new circle." + advice + otherMembers(r.Log(), keys.ID))
+	} else if r.Incomplete() {
+		return h.Confirm("This device has not caught up, so files may be lost to the new circle." + advice + otherMembers(r.Log(), keys.ID))
+	}
+	return nil
+}
+
+func otherMembers(log *circle.Log, self circle.DeviceID) string {
+	var names []string
+	for _, d := range log.Devices() {
+		if d.State == circle.Member && d.ID != self {
+			names = append(names, text.Safe(log.Label(d.ID)))
+		}
+	}
+	if names == nil {
+		return ""
+	}
+	return " Keep the homes of " + strings.Join(names, " and ") + " until you have what you need from them: `lockbox export` reads one."
+}

@@ -1,0 +1,158 @@
+package device
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/guard"
+	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/invite"
+	"lockbox/internal/shell/link"
+	"lockbox/internal/shell/mesh"
+	"lockbox/internal/storage/identity"
+)
+
+var errOffline = errors.New("this device is not on the network: start it with `lockbox up`")
+
+// network is all that holds a device's connections.
+type network struct {
+	mesh    *mesh.Mesh
+	desk    *invite.Desk
+	hub     *client.Client // nil outside an organisation
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+func (d *Device) connect(keys *identity.Keys) error {
+	h, r, n := d.home, d.replica, &network{}
+	hubs, err := Hubs(h.Disk)
+	if err == nil {
+		err = checkHubs(hubs, r.Log())
+	}
+	if err != nil {
+		// Without its hubs a device would not hear of an admin's evictions.
+		return fmt.Errorf("%w; copy the file %q from another member's home", err, hubsFile)
+	}
+	n.desk = &invite.Desk{Key: keys.Sign, Rand: h.Rand, Now: h.Now, Log: r.Log, Merge: r.Merge, Welcome: func() invite.Welcome {
+		w := invite.Welcome{ChunkSecret: keys.ChunkSecret, Addrs: n.mesh.Book()}
+		if n.hub != nil {
+			w.Hubs = n.hub.Hubs().Marshal()
+		}
+		return w
+	}}
+	g := guard.New(d.id, r.Log, func() <-chan struct{} { return r.Changed(replica.Membership) }, r.TalkFor)
+	n.mesh, err = mesh.Listen(mesh.Config{
+		Key: keys.Sign, Listen: h.Listen, Network: h.Network, Disk: h.Disk, LAN: h.LAN, Logger: h.Logger,
+		Upload: h.UploadLimit, Download: h.DownloadLimit,
+		Log:     r.Log,
+		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
+		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
+			defer g.Look()
+			return r.Connect(peer, c)
+		},
+		Hear: g.Hear, Moved: g.Hold,
+		DialsSettled: func() {
+			// While the hub may yet answer, its log is the one to wait for.
+			if n.hub == nil || n.hub.Status().Err != nil {
+				r.DialsSettled()
+			}
+		},
+		Tick: func() {
+			g.Look()
+			select {
+			case d.tick <- struct{}{}:
+			default:
+			}
+		},
+		Invite: func(ctx context.Context, c *tls.Conn, peer circle.DeviceID) {
+			if err := n.desk.Serve(ctx, c, peer); err != nil {
+				h.Logger.Info("a join did not go through", "error", err)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
+	if hubs == nil {
+		n.mesh.Start(nil)
+		n.running.Go(func() { g.Run(ctx, n.mesh, nil) })
+	} else {
+		n.hub = d.newHubClient(n.mesh, g, keys, hubs)
+		n.mesh.Start(n.hub)
+		n.running.Go(func() { g.Run(ctx, n.mesh, n.hub) })
+		n.running.Go(func() { n.hub.Run(ctx) })
+		n.running.Go(func() { d.latch.follow(ctx, n.hub) })
+	}
+	d.net.Store(n)
+	return nil
+}
+
+func (d *Device) newHubClient(m *mesh.Mesh, g *guard.Guard, keys *identity.Keys, hubs *org.HubList) *client.Client {
+	h, r := d.home, d.replica
+	return client.New(client.Config{
+		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
+		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: g.Look,
+		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
+		Condition: func() dossier.Condition {
+			return dossier.Condition{Version: cmp.Or(h.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH, Unsynced: uint32(r.Status().Unsynced)}
+		},
+		SaveHubs: func(newer *org.HubList) {
+			if err := h.saveHubs(newer); err != nil {
+				h.Logger.Warn("cannot save the new list of hubs", "error", err)
+			}
+		},
+		Guarded: d.latch.NeedsHub, Policy: d.latch.advise,
+		Addrs: m.Addrs, Introduce: m.Introduce, Relayed: m.Accept,
+	})
+}
+
+func rewrapped(s replica.Status, epoch circle.Epoch) bool {
+	return s.Epoch == epoch && s.StaleEnvelopes == 0
+}
+
+// disconnect ends every connection and invite, for good.
+func (d *Device) disconnect() error {
+	n := d.net.Swap(nil)
+	if n == nil {
+		return nil
+	}
+	n.stop()
+	n.running.Wait()
+	n.desk.Close()
+	return n.mesh.Close()
+}
+
+// Addr returns the address that the device listens on, if it does.
+func (d *Device) Addr() string {
+	if n := d.net.Load(); n != nil {
+		return n.mesh.Addr()
+	}
+	return ""
+}
+
+// Peers returns what is known of the way to each other member.
+func (d *Device) Peers() []mesh.Peer {
+	if n := d.net.Load(); n != nil {
+		return n.mesh.Peers()
+	}
+	return nil
+}
+
+// Hub returns the device's connection to its organisation, or nil if it has none.
+func (d *Device) Hub() *client.Client {
+	if n := d.net.Load(); n != nil {
+		return n.hub
+	}
+	return nil
+}

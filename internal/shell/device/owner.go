@@ -1,0 +1,216 @@
+package device
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/invite"
+)
+
+const (
+	// spreadWait bounds how long a change of membership waits to learn who else
+	// has it. The change stands either way.
+	spreadWait = 2 * time.Second
+	// stragglerWait is what is left of that once one other member has it.
+	stragglerWait = 200 * time.Millisecond
+)
+
+// A Change is a change of membership that is durable on this device.
+type Change struct {
+	Epoch string
+	// Holders are the other members known to have it on disk.
+	Holders []circle.DeviceID
+	// Hub says that a hub has it on disk.
+	Hub bool
+}
+
+// Owner signs the changes of membership that a device's owner asks for, and sees them
+// spread. It is safe for concurrent use.
+type Owner struct {
+	d *Device
+	// keyDestroyed is closed once a device that left has erased its signing key.
+	// From then on, leave says who had its leave.
+	keyDestroyed chan struct{}
+	leave        Change
+}
+
+// Owner returns the device's.
+func (d *Device) Owner() *Owner { return &d.owner }
+
+// signingKey returns the device's key, if it may sign as a member.
+func (o *Owner) signingKey(log *circle.Log) (ed25519.PrivateKey, error) {
+	key := o.d.keys.Load().Sign
+	switch _, known := log.Device(o.d.id); {
+	case !known:
+		return nil, errors.New("this device has lost its membership log: let it reach another member, and try again")
+	case key == nil || !log.Live(o.d.id):
+		return nil, fmt.Errorf("%w: run this on a member, or return with `lockbox join`", circle.ErrNotMember)
+	}
+	return key, nil
+}
+
+// authority returns the two keys behind an owner's record. The caller erases
+// the owner key.
+func (o *Owner) authority(log *circle.Log, phrase string) (member, owner ed25519.PrivateKey, err error) {
+	if member, err = o.signingKey(log); err != nil {
+		return nil, nil, err
+	}
+	if owner, err = circle.OwnerKey(phrase); err != nil {
+		return nil, nil, err
+	}
+	if !log.IsOwner(org.KeyOf(owner)) {
+		return nil, nil, circle.ErrWrongPhrase
+	}
+	return member, owner, nil
+}
+
+// Invite returns a code that admits one device within invite.Lifetime.
+func (o *Owner) Invite(phrase string) (string, error) {
+	log := o.d.Log()
+	_, owner, err := o.authority(log, phrase)
+	if err != nil {
+		return "", err
+	}
+	var code invite.Code
+	n := o.d.net.Load()
+	if n == nil {
+		err = errOffline
+	} else if err = log.RoomFor(circle.DeviceID{}); err == nil {
+		code, err = n.desk.Open(owner) // which takes over the key
+	}
+	if err != nil {
+		clear(owner)
+		return "", err
+	}
+	code.Addrs = n.mesh.Addrs()
+	if n.hub != nil {
+		// The circle's devices fail over in this order, so three cover two hubs down.
+		code.Hubs = n.hub.HubAddrs()
+		code.Hubs = code.Hubs[:min(len(code.Hubs), 3)]
+		n.hub.Invite(code.Ticket(), time.Now().Add(invite.Lifetime))
+	}
+	return code.String(), nil
+}
+
+// ReplacePhrase revokes the owner phrase, and returns a new one.
+func (o *Owner) ReplacePhrase(ctx context.Context, old string) (string, Change, error) {
+	log := o.d.Log()
+	member, owner, err := o.authority(log, old)
+	if err != nil {
+		return "", Change{}, err
+	}
+	defer clear(owner)
+	phrase, next, err := newOwner(o.d.home.Rand)
+	if err != nil {
+		return "", Change{}, err
+	}
+	defer clear(next)
+	draft, err := log.Phrase(org.KeyOf(next), o.d.id, org.KeyOf(owner))
+	if err == nil {
+		err = o.record(draft, next, member, owner)
+	}
+	if err != nil {
+		return "", Change{}, err
+	}
+	return phrase, o.spread(ctx), nil
+}
+
+// ForgotPhrase leaves a request with a hub, and returns the phrase that will be
+// the owner's once an admin approves it, and the code that they need for that.
+func (o *Owner) ForgotPhrase(ctx context.Context) (phrase, code string, err error) {
+	log := o.d.Log()
+	member, err := o.signingKey(log)
+	if err != nil {
+		return "", "", err
+	}
+	client := o.d.Hub()
+	if client == nil {
+		return "", "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
+	}
+	phrase, next, err := newOwner(o.d.home.Rand)
+	if err != nil {
+		return "", "", err
+	}
+	defer clear(next)
+	draft, err := log.ForgottenPhrase(org.KeyOf(next), o.d.id)
+	if err != nil {
+		return "", "", err
+	}
+	if err := o.sign(draft, next, member); err != nil {
+		return "", "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if err := client.RequestPhrase(ctx, draft.Marshal()); err != nil {
+		return "", "", fmt.Errorf("no hub took the request (`lockbox doctor` says why): %w", err)
+	}
+	return phrase, draft.Code(), nil
+}
+
+func newOwner(rand io.Reader) (phrase string, key ed25519.PrivateKey, err error) {
+	if phrase, err = circle.NewPhrase(rand); err == nil {
+		key, err = circle.OwnerKey(phrase)
+	}
+	return phrase, key, err
+}
+
+// sign dates a draft and signs it.
+func (o *Owner) sign(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
+	draft.Time = o.d.home.Now().Unix()
+	return draft.Sign(keys...)
+}
+
+// record signs a draft, and returns once this device has seen it.
+func (o *Owner) record(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
+	if err := o.sign(draft, keys...); err != nil {
+		return err
+	}
+	return o.d.replica.Merge([][]byte{draft.Marshal()})
+}
+
+// spread waits a moment for the log to reach those who are online, and reports
+// who has it.
+func (o *Owner) spread(ctx context.Context) Change {
+	c := Change{Epoch: o.d.Log().EpochString()}
+	ctx, cancel := context.WithTimeout(ctx, spreadWait)
+	defer cancel()
+	onHub := make(chan bool)
+	go func() {
+		client := o.d.Hub()
+		onHub <- client != nil && client.Connected() && client.Flush(ctx) == nil
+	}()
+	_ = o.d.await(ctx, func() bool { // running out of time only shortens the list
+		s, waiting := o.d.Status(), false
+		for _, p := range s.Peers {
+			switch {
+			case !s.Log.Live(p.ID) || slices.Contains(c.Holders, p.ID):
+			case p.Epoch != s.Epoch:
+				waiting = true
+			default:
+				if c.Holders = append(c.Holders, p.ID); len(c.Holders) == 1 {
+					time.AfterFunc(stragglerWait, cancel)
+				}
+			}
+		}
+		return !waiting
+	})
+	c.Hub = <-onHub
+	o.d.observe(o.d.replicaStatus())
+	return c
+}
+
+// InviteOutcome is invite.Desk.Outcome, for a code that Invite made.
+func (o *Owner) InviteOutcome(code invite.Code) (usedBy *circle.DeviceID, err error) {
+	n := o.d.net.Load()
+	if n == nil {
+		return nil, errOffline
+	}
+	return n.desk.Outcome(code)
+}

@@ -1,0 +1,87 @@
+package device
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+)
+
+const (
+	// disagreeTime is far longer than two connected members take to swap logs.
+	disagreeTime = 15 * time.Second
+	// fullMemory spans the gap between a full member's tries to fetch a file.
+	fullMemory = time.Minute
+)
+
+// Safety is what a device knows of the others that its files and its evictions
+// rest on.
+type Safety struct {
+	Status
+	// Untold are the evictions and changes of phrase that were signed here, and
+	// that no other member or hub is known to have.
+	Untold []*circle.Record
+	// Others has every other member.
+	Others []Other
+	// HistoryFull lists the devices some of whose replaced versions history has
+	// no room to guard.
+	HistoryFull []circle.DeviceID
+}
+
+// Other is what this device knows of another member.
+type Other struct {
+	ID     circle.DeviceID
+	Online bool
+	// Heard is when it was last in touch, and zero if that is not known.
+	Heard time.Time
+	// SoleCopies counts the files whose other copies are all on members that are
+	// offline, of which this one was heard from last.
+	SoleCopies int
+	// Unaware says that it is not known to have heard of every eviction.
+	Unaware bool
+	// DiskFull says that it has lately refused something for want of space.
+	DiskFull bool
+	// Disagrees says that it is online, yet the two logs stay apart.
+	Disagrees bool
+	// Outdated says that it runs a Lockbox too old to sync with this one.
+	Outdated bool
+}
+
+// Safety is Status with more. While a member is offline it looks at every file.
+func (d *Device) Safety() Safety {
+	s, now := Safety{Status: d.Status()}, d.home.Now()
+	known := d.observe(s.Log, s.Status.Status)
+	var told []circle.RecordID
+	for _, k := range known {
+		told = append(told, k.Heads...)
+	}
+	if len(s.Log.Members()) > 1 || s.Log.Enrolment() != nil {
+		s.Untold = slices.DeleteFunc(s.Log.Revocations(told), func(r *circle.Record) bool { return r.Member != d.id || r.Cert != nil })
+	}
+	var absent []circle.DeviceID
+	for _, m := range s.Log.Members() {
+		if m.ID == d.id {
+			continue
+		}
+		k := known[m.ID.String()]
+		full := slices.ContainsFunc(s.Peers, func(p replica.PeerStatus) bool { return p.ID == m.ID && p.DiskFull })
+		s.Others = append(s.Others, Other{
+			ID: m.ID, Online: k.online, Heard: k.Heard,
+			Unaware:   !k.online && slices.ContainsFunc(s.Log.Revocations(k.Heads), func(r *circle.Record) bool { return r.Kind == circle.Evict }),
+			DiskFull:  full || s.UnsyncedChanges > 0 && now.Sub(k.fullAt) < fullMemory,
+			Disagrees: !k.apartSince.IsZero() && now.Sub(k.apartSince) > disagreeTime,
+			Outdated:  slices.Contains(s.Outdated, m.ID),
+		})
+		if !k.online {
+			absent = append(absent, m.ID)
+		}
+	}
+	slices.SortStableFunc(absent, func(a, b circle.DeviceID) int { return known[b.String()].Heard.Compare(known[a.String()].Heard) })
+	sole := d.replica.OnlyWith(absent)
+	for i := range s.Others {
+		s.Others[i].SoleCopies = sole[s.Others[i].ID]
+	}
+	s.HistoryFull = d.replica.Status().Unguarded
+	return s
+}

@@ -1,0 +1,204 @@
+package device
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/files"
+)
+
+const (
+	undosFile = "undos-1"
+	// undoPatience bounds a wait without progress, and spaces the tries after one.
+	undoPatience = 30 * time.Second
+)
+
+// An openUndo is the undo of an evicted device's changes, of which members that
+// were away may still bring more. A member takes no more once it has heard of the
+// eviction, so the undo ends when each has handed over what it has.
+type openUndo struct {
+	Device circle.DeviceID
+	Since  time.Time
+	// Covered has the members whose versions were all here at a run of the undo.
+	Covered []circle.DeviceID
+}
+
+// An Undoer takes back other devices' changes, and remembers the undos that are open.
+// It is safe for concurrent use.
+type Undoer struct {
+	replica *replica.Replica
+	files   *files.Folder
+	disk    disk.FS
+	key     []byte
+	logger  *slog.Logger
+	added   chan struct{}
+
+	mu   sync.Mutex // held while an undo runs
+	list []openUndo
+}
+
+// Undoer returns the device's.
+func (d *Device) Undoer() *Undoer { return d.undoer }
+
+// Undo takes back what a device has done since a time. If that device is evicted,
+// this one goes on to take back what other members bring of it later.
+func (x *Undoer) Undo(ctx context.Context, author circle.DeviceID, since time.Time) (files.Result, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	result, err := x.files.History().Undo(ctx, author, since)
+	if err != nil || !x.isEvicted(author) {
+		return result, err
+	}
+	i := slices.IndexFunc(x.list, func(u openUndo) bool { return u.Device == author })
+	if i < 0 {
+		x.list = append(x.list, openUndo{Device: author, Since: since})
+	} else if since.Before(x.list[i].Since) {
+		x.list[i] = openUndo{Device: author, Since: since}
+	}
+	select {
+	case x.added <- struct{}{}:
+	default:
+	}
+	if err := x.save(); err != nil {
+		return result, fmt.Errorf("the undo is made, but may not go on after a restart: %w", err)
+	}
+	return result, nil
+}
+
+func (x *Undoer) isEvicted(id circle.DeviceID) bool {
+	dev, known := x.replica.Log().Device(id)
+	return known && dev.State == circle.Evicted
+}
+
+// follow runs until ctx ends.
+func (x *Undoer) follow(ctx context.Context) {
+	var met []circle.DeviceID
+	for ctx.Err() == nil {
+		changed := x.replica.Changed(replica.Membership)
+		var retry <-chan time.Time
+		var err error
+		if met, err = x.repeat(ctx, met); err != nil {
+			x.logger.Debug("cannot go on with an undo yet", "error", err)
+			retry = time.After(undoPatience)
+		}
+		select {
+		case <-changed:
+		case <-x.added:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// without returns the ids that are not among those to drop.
+func without(ids, drop []circle.DeviceID) []circle.DeviceID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id circle.DeviceID) bool { return slices.Contains(drop, id) })
+}
+
+// agreed returns the online members that have this device's log.
+func (x *Undoer) agreed() (ids []circle.DeviceID) {
+	for _, p := range x.replica.Status().Peers {
+		if p.Agreed {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// repeat runs the open undos again if a member is online that one has yet to
+// cover, or that was not there last time, and may have met an absent one since. It
+// returns the members that were there throughout.
+func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.DeviceID, error) {
+	open, err := x.prune()
+	if len(open) == 0 || err != nil {
+		return nil, err
+	}
+	online := x.agreed()
+	if len(without(online, met)) == 0 && !slices.ContainsFunc(open, func(u openUndo) bool { return len(without(online, u.Covered)) > 0 }) {
+		return online, nil
+	}
+	if err := x.files.Sync(ctx, replica.Saved, undoPatience); err != nil {
+		return nil, err
+	}
+	online = without(online, without(online, x.agreed()))
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i, u := range x.list {
+		if !x.isEvicted(u.Device) {
+			continue
+		}
+		result, err := x.files.History().Undo(ctx, u.Device, u.Since)
+		if err == nil {
+			_, err = x.files.Wait(ctx, result, replica.Saved, undoPatience)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(result.Undone) > 0 {
+			x.logger.Info("went on with an undo", "device", u.Device, "steps", len(result.Undone))
+		}
+		x.list[i].Covered = append(u.Covered, without(online, u.Covered)...)
+	}
+	return online, x.save()
+}
+
+// prune drops the undos that have covered every member, or whose device is
+// back, and returns the rest.
+func (x *Undoer) prune() ([]openUndo, error) {
+	var others []circle.DeviceID
+	for _, m := range x.replica.Log().Members() {
+		if m.ID != x.replica.Self() {
+			others = append(others, m.ID)
+		}
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	n := len(x.list)
+	x.list = slices.DeleteFunc(x.list, func(u openUndo) bool {
+		return !x.isEvicted(u.Device) || len(without(others, u.Covered)) == 0
+	})
+	if len(x.list) < n {
+		return slices.Clone(x.list), x.save()
+	}
+	return slices.Clone(x.list), nil
+}
+
+// tag keeps someone who can write to the home from having files deleted.
+func (x *Undoer) tag(data []byte) []byte {
+	mac := hmac.New(sha256.New, x.key)
+	mac.Write(data)
+	return mac.Sum(nil)
+}
+
+func (x *Undoer) save() error {
+	if len(x.list) == 0 {
+		return disk.Remove(x.disk, undosFile)
+	}
+	data, err := json.Marshal(x.list)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(x.disk, undosFile, append(x.tag(data), data...))
+}
+
+func (x *Undoer) load() {
+	data, err := disk.ReadFile(x.disk, undosFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if len(data) < sha256.Size || !hmac.Equal(data[:sha256.Size], x.tag(data[sha256.Size:])) || json.Unmarshal(data[sha256.Size:], &x.list) != nil {
+		x.logger.Warn("the note of an unfinished undo is unreadable: run `lockbox restore --device` again once every member has been online")
+	}
+}

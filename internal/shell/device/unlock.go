@@ -1,0 +1,212 @@
+package device
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/unlock"
+	"lockbox/internal/storage/identity"
+)
+
+const (
+	// unlockPatience allows for a network that is coming up, or hubs in a storm.
+	unlockPatience = 5 * time.Second
+	// allowanceWait is all that the hubs get if the home can do without them.
+	allowanceWait = 700 * time.Millisecond
+)
+
+// ErrLocalPolicy reports an offline allowance for a home that needs none.
+var ErrLocalPolicy = errors.New("this home unlocks without a hub already: an offline allowance is only for an organisation's `hub` policy")
+
+// A Key opens one home, and asks nobody.
+type Key struct {
+	Local []byte       `json:"local"`           // from identity.Export
+	Share *share.Share `json:"share,omitempty"` // under the hub policy
+	Spell share.Spell  `json:"spell"`
+	// Released says that the root key let a removed device unlock.
+	Released bool `json:"released,omitempty"`
+}
+
+// Unlock gets a home's key from its local secret and, under the hub policy, its
+// keepers. With offline set, it replaces the home's allowance with one of that
+// length. It does not need the home's lock. The error may be an *unlock.Refusal.
+func Unlock(ctx context.Context, cfg Config, offline *time.Duration) (*Key, error) {
+	cfg = cfg.withDefaults()
+	_, err := identity.Load(cfg.Disk, identity.KeysFile, cfg.Secret)
+	key := &Key{Spell: share.NewSpell()}
+	switch guarded, ok := errors.AsType[*identity.Guarded](err); {
+	case ok:
+		key, err = cfg.fetchShare(ctx, guarded, offline)
+	case errors.Is(err, fs.ErrNotExist):
+		err = fmt.Errorf("%s: %w", cfg.Home, ErrNoDevice)
+	case err == nil && offline != nil:
+		err = ErrLocalPolicy
+	}
+	if err != nil {
+		return nil, err
+	}
+	key.Local = identity.Export(cfg.Secret)
+	return key, nil
+}
+
+// With returns a configuration that opens the home with a key.
+func (c Config) With(key *Key) (_ Config, err error) {
+	c.Secret, err = identity.Import(key.Local)
+	c.Key = key
+	return c, err
+}
+
+// fetchShare tries the hubs first even with an allowance, so that they have a
+// record, and so that an evicted home hears of it.
+func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *time.Duration) (*Key, error) {
+	hubs, err := c.keepers(g.Home())
+	if err != nil {
+		return nil, err
+	}
+	allowance, err := unlock.Allowed(c.Disk, c.Now())
+	if err != nil {
+		return nil, err
+	}
+	key := &Key{Spell: share.NewSpell()}
+	r := unlock.Request{Asker: g.Asker, Spell: key.Spell, Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits, Patience: unlockPatience}
+	if log, err := replica.ReadLog(c.Disk, g.Home().Circle); err == nil { // Only a hub that has lost the circle needs it.
+		r.Plea.Records = log.Since(nil)
+	}
+	if offline != nil {
+		r.Offline = *offline
+	} else if allowance != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, allowanceWait)
+		defer cancel()
+		r.Offline, r.Patience = min(allowance.Until.Sub(c.Now()), share.MaxAllowance), 0
+	}
+	s, released, err := hubs.Fetch(ctx, r)
+	refusal, _ := errors.AsType[*unlock.Refusal](err)
+	switch {
+	case err == nil && released:
+		// A removed device serves no files, so its owner needs the home again, to join or export.
+		err = unlock.Allow(c.Disk, g.Asker, s, unlock.Allowance{Until: c.Now().Add(share.ReleaseLasts), Released: true})
+	case err == nil && offline == nil:
+	case err == nil && *offline == 0:
+		err = unlock.Disallow(c.Disk)
+	case err == nil:
+		err = unlock.Allow(c.Disk, g.Asker, s, unlock.Allowance{Until: c.Now().Add(*offline)})
+	case allowance == nil:
+	case refusal != nil && refusal.Removed && !allowance.Released:
+		err = errors.Join(err, unlock.Disallow(c.Disk))
+	case offline == nil:
+		released = allowance.Released
+		s, err = allowance.Share(g.Asker)
+	}
+	key.Share, key.Released = &s, released
+	return key, err
+}
+
+// keepers returns the way to a home's hubs, for use while the device is not running.
+func (c Config) keepers(home share.Home) (unlock.Hubs, error) {
+	list, err := Hubs(c.Disk)
+	if err == nil && list == nil {
+		err = fmt.Errorf("the list of hubs is missing; copy the file %q from another member's home", hubsFile)
+	}
+	var mu sync.Mutex
+	return unlock.Hubs{
+		Network: c.Network, Home: home,
+		List: func() *org.HubList { mu.Lock(); defer mu.Unlock(); return list },
+		Learn: func(data []byte) {
+			mu.Lock()
+			defer mu.Unlock()
+			if newer := list.Successor(data); newer != nil {
+				list = newer
+				_ = disk.WriteFileVia(c.Disk, hubsFile+rand.Text()+disk.TempSuffix, hubsFile, data) // Or it is learnt again.
+			}
+		},
+	}, err
+}
+
+// unguard opens keys that need the share, which it fetches at most once.
+func (h *home) unguard(g *identity.Guarded) (*identity.Keys, error) {
+	if h.Key == nil || h.Key.Share == nil {
+		key, err := h.fetchShare(context.Background(), g, nil)
+		if err != nil {
+			return nil, err
+		}
+		h.Key = key
+	}
+	return g.Open(*h.Key.Share)
+}
+
+// sealed reports whether the disk holds no key that the local secret alone opens.
+// An init or a join that was cut short may have left some.
+func (h *home) sealed() bool {
+	_, err := identity.Load(h.Disk, identity.KeysFile, h.Secret)
+	_, guarded := errors.AsType[*identity.Guarded](err)
+	names, err := h.Disk.List(path.Dir(identity.KeysFile))
+	return guarded && err == nil && !slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, path.Base(identity.JoiningFile))
+	})
+}
+
+// A Locked is a home that is held without its keys, so that no other device starts in it.
+type Locked struct {
+	home *home
+	who  share.Home
+}
+
+// Hold takes a home's lock, and opens nothing.
+func Hold(cfg Config, who share.Home) (*Locked, error) {
+	h, err := lockHome(cfg)
+	return &Locked{h, who}, err
+}
+
+// Release gives the home up.
+func (l *Locked) Release() { l.home.unlock() }
+
+// Log returns the membership log, which is not secret. It is empty if it is lost.
+func (l *Locked) Log() *circle.Log {
+	log, err := replica.ReadLog(l.home.Disk, l.who.Circle)
+	if err != nil {
+		return circle.Empty(l.who.Circle)
+	}
+	return log
+}
+
+// OfflineUntil returns the end of the home's allowance, and erases one that has ended.
+func (l *Locked) OfflineUntil() time.Time { return l.home.offlineUntil() }
+
+func (h *home) offlineUntil() time.Time {
+	switch allowance, err := unlock.Allowed(h.Disk, h.Now()); {
+	case err != nil:
+		h.Logger.Warn("cannot read or erase the offline allowance", "error", err)
+		return h.Now() // The share may be there still.
+	case allowance != nil:
+		return allowance.Until
+	}
+	return time.Time{}
+}
+
+// Report gives the hubs the word that Device.Close could not deliver.
+func (l *Locked) Report(ctx context.Context, word share.Signed[share.Locked]) error {
+	return l.home.report(ctx, l.who, word)
+}
+
+func (h *home) report(ctx context.Context, who share.Home, word share.Signed[share.Locked]) error {
+	hubs, err := h.keepers(who)
+	if err != nil {
+		return err
+	}
+	return hubs.Report(ctx, word)
+}

@@ -1,0 +1,59 @@
+package files
+
+import (
+	"lockbox/internal/rules/folder"
+)
+
+type condition struct {
+	path  string
+	check func(now *Entry) error
+}
+
+// If returns the same folder, except that a change is made only if check accepts
+// what is at path in that very step: nil for nothing. A change that would fail
+// anyway gives its own error. check must not use the folder.
+func (f *Folder) If(path string, check func(now *Entry) error) *Folder {
+	guarded := *f
+	guarded.shared.condition = &condition{path, check}
+	return &guarded
+}
+
+// A Choice is what becomes of a file or link that is about to be saved.
+type Choice int
+
+// The choices.
+const (
+	Replace        Choice = iota // it replaces what is there
+	ReplaceContent               // likewise, but the mode and extended attributes stay
+	KeepBoth                     // what is there survives, as a conflict copy
+	Drop                         // nothing is saved
+	Undecided                    // as if there were no Chooser
+)
+
+// A Chooser is shown what is at a path, nil for nothing, and the kind, content
+// and attributes that are to be saved there. Its choice takes effect in the same
+// step. It must not use the folder.
+type Chooser func(now, next *Entry) Choice
+
+// adjust makes w follow the choice, and reports whether it is to be saved.
+func (choose Chooser) adjust(now *Entry, w *folder.Write) bool {
+	next := Entry{Meta: folder.Meta{Kind: folder.File, Content: w.Content, Extra: &folder.Extra{Target: w.Target, Xattrs: w.Xattrs}}}
+	if w.Target != "" {
+		next.Kind = folder.Symlink
+	}
+	if w.Mode != nil {
+		next.Mode = *w.Mode
+	}
+	switch choose(now, &next) {
+	case Drop:
+		return false
+	case KeepBoth:
+		w.Base = &Entry{}
+	case ReplaceContent:
+		w.Base, w.Mode, w.Xattrs = now, nil, nil
+	case Replace:
+		w.Base = now
+	case Undecided:
+	}
+	return true
+}

@@ -1,0 +1,141 @@
+// Package files is the folder as programs use it: blocking operations on paths,
+// built from a replica, the planners of package folder and a content codec.
+//
+// Errors about a path are *fs.PathError, and wrap a syscall.Errno or one of the
+// replica's errors. A device that is still catching up never says that a file
+// is missing.
+package files
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+)
+
+type (
+	// Entry describes a file, link or directory.
+	Entry = folder.Entry
+	// Attrs are changes to attributes.
+	Attrs = folder.Attrs
+	// RenameOptions qualify a rename.
+	RenameOptions = folder.RenameOptions
+)
+
+// writePatience is how long a write waits for the device to catch up. Going
+// ahead loses nothing: at worst the write becomes a conflict.
+const writePatience = 2 * time.Second
+
+// Folder is what a device shows: the shared files, and the ignored ones over them. It waits
+// for the device to catch up, and has the overlay choose the layer that answers. It is safe
+// for concurrent use.
+type Folder struct {
+	shared  layer
+	overlay *Overlay
+}
+
+// New returns r's folder, in which nothing is ignored. codec must be that of r's circle.
+func New(r *replica.Replica, codec *content.Codec) *Folder {
+	return NewOverlay(r, nil, codec, nil).Folder()
+}
+
+// In returns the same folder with paths relative to a directory, wherever that
+// has moved. Writing there revives the directory if it has been deleted.
+func (f *Folder) In(dir folder.DirID) *Folder {
+	in := *f
+	in.shared.dir = dir
+	return &in
+}
+
+// ForPrograms returns the same folder as a file system needs it. It never waits
+// for the device to catch up, though it still refuses to give an answer that the
+// device doubts. Its changes reach each peer in order.
+func (f *Folder) ForPrograms() *Folder {
+	mounted := *f
+	mounted.shared.forPrograms = true
+	return &mounted
+}
+
+// Replica returns the replica of the shared files.
+func (f *Folder) Replica() *replica.Replica { return f.shared.r }
+
+// Watch has fn called with each entry that may have changed, until stop is. fn
+// must not use the folder.
+func (f *Folder) Watch(fn func(dir folder.DirID, name string)) (stop func()) {
+	return f.overlay.watch(fn)
+}
+
+// reading runs fn once the device has caught up as far as it can.
+func reading[T any](ctx context.Context, f *Folder, op, path string, fn func() (T, error)) (answer T, err error) {
+	if !f.shared.forPrograms {
+		err = f.shared.r.Ready(ctx)
+	}
+	if err == nil {
+		answer, err = fn()
+	}
+	return answer, pathError(op, path, err)
+}
+
+// readingAt is reading on the layer that has path.
+func readingAt[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (T, error) {
+	return reading(ctx, f, op, path, func() (T, error) {
+		l, done := f.overlay.holder(&f.shared, path)
+		defer done()
+		return fn(l)
+	})
+}
+
+// inTree runs fn under the lock of a layer's replica.
+func inTree[T any](l *layer, fn func(*folder.Tree) (T, error)) (answer T, err error) {
+	err = l.view(func(t *folder.Tree) (err error) {
+		answer, err = fn(t)
+		return err
+	})
+	return answer, err
+}
+
+// writing settles, and then runs fn.
+func (f *Folder) writing(ctx context.Context, op, path string, fn func() (Result, error)) (res Result, err error) {
+	if err = f.settle(ctx); err == nil {
+		res, err = fn()
+	}
+	return res, pathError(op, path, err)
+}
+
+// ended is a context that waits for nothing.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// settle gives the device a moment to catch up before a write.
+func (f *Folder) settle(ctx context.Context) error {
+	if f.shared.forPrograms {
+		return nil
+	}
+	err := f.shared.r.Ready(ended) // Setting a timer wakes a thread, which a save would wait for.
+	if errors.Is(err, context.Canceled) {
+		brief, cancel := context.WithTimeout(ctx, writePatience)
+		defer cancel()
+		if err = f.shared.r.Ready(brief); brief.Err() != nil {
+			err = nil
+		}
+	}
+	// Whatever else is wrong, the write itself reports.
+	if err == nil && ctx.Err() == nil && f.overlay.Private() != nil {
+		return f.overlay.doubt() // There are rules, and they may be among what has yet to arrive.
+	}
+	return ctx.Err()
+}
+
+func pathError(op, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: op, Path: path, Err: err}
+}

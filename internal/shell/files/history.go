@@ -1,0 +1,124 @@
+package files
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+)
+
+// History is the versions that this device keeps after they are replaced or deleted.
+// Ignored files have none.
+type History struct{ f *Folder }
+
+// History returns the folder's history, with the same paths and conditions.
+func (f *Folder) History() History { return History{f} }
+
+// Of returns the versions of path that this device holds, newest first.
+// The path may have been deleted.
+func (h History) Of(ctx context.Context, path string) ([]folder.Revision, error) {
+	return readingAt(ctx, h.f, "list history of", path, func(l *layer) ([]folder.Revision, error) {
+		history, err := inTree(l, func(t *folder.Tree) ([]folder.Revision, error) {
+			history, err := t.At(l.dir).History(path)
+			return history, l.doubt(err)
+		})
+		if l.ignoredBy != nil { // Any other is about to be forgotten.
+			history = slices.DeleteFunc(history, func(r folder.Revision) bool { return !r.Current })
+			for i := range history {
+				l.present(&history[i].Entry)
+			}
+		}
+		return history, err
+	})
+}
+
+// Version describes a version in path's history, by its id or the start of it.
+func (h History) Version(ctx context.Context, path, id string) (Entry, error) {
+	return readingAt(ctx, h.f, "find version of", path, func(l *layer) (Entry, error) {
+		return inTree(l, func(t *folder.Tree) (Entry, error) { return l.version(t, path, id) })
+	})
+}
+
+// Open opens such a version.
+func (h History) Open(ctx context.Context, path, id string) (*File, error) {
+	return readingAt(ctx, h.f, "open", path, func(l *layer) (*File, error) {
+		return l.open(ctx, func(t *folder.Tree) (Entry, error) { return l.version(t, path, id) })
+	})
+}
+
+// Gone lists what has been deleted from one directory and is still in history.
+// The directory may itself be deleted. Each entry describes what would come back,
+// with the Time and Author of its deletion.
+func (h History) Gone(ctx context.Context, path string) ([]Entry, error) {
+	l := &h.f.shared
+	return reading(ctx, h.f, "list deletions in", path, func() ([]Entry, error) {
+		return inTree(l, func(t *folder.Tree) ([]Entry, error) {
+			if err := l.r.Doubt(nil); err != nil {
+				return nil, err
+			}
+			return t.At(l.dir).Gone(path)
+		})
+	})
+}
+
+// Restore saves a version in path's history as a new one. With no id it takes
+// the newest that differs from what is there, and for a directory it brings
+// back everything deleted under it.
+func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
+	l := &h.f.shared
+	return h.f.writing(ctx, "restore", path, func() (Result, error) {
+		return l.apply(lane.Urgent, path, func(p *folder.Plan) error {
+			if id == "" { // the choice takes all of the history
+				if err := l.r.Doubt(nil); err != nil {
+					return err
+				}
+			}
+			return p.Restore(path, id)
+		})
+	})
+}
+
+// Undo takes back, across the whole folder, what a device has done since a time
+// by its own clock. The zero time means all that it has ever done.
+func (h History) Undo(ctx context.Context, device circle.DeviceID, since time.Time) (Result, error) {
+	var report []folder.Undone
+	res, err := h.f.writing(ctx, "undo changes in", "/", func() (Result, error) {
+		return h.f.shared.apply(lane.Bulk, "/", func(p *folder.Plan) (err error) {
+			report, err = h.planUndo(p, device, since)
+			return err
+		})
+	})
+	res.Undone = report
+	return res, err
+}
+
+// PlanUndo reports what Undo would do.
+func (h History) PlanUndo(ctx context.Context, device circle.DeviceID, since time.Time) ([]folder.Undone, error) {
+	l := &h.f.shared
+	return reading(ctx, h.f, "undo changes in", "/", func() ([]folder.Undone, error) {
+		return inTree(l, func(t *folder.Tree) ([]folder.Undone, error) {
+			return h.planUndo(t.At(l.dir).Plan(nil, 0), device, since)
+		})
+	})
+}
+
+func (h History) planUndo(p *folder.Plan, device circle.DeviceID, since time.Time) ([]folder.Undone, error) {
+	if err := h.f.shared.r.Doubt(nil); err != nil {
+		return nil, err
+	}
+	// Unlike UnixNano, Sub saturates for times out of range.
+	return p.Undo(device, int64(since.Sub(time.Unix(0, 0)))), nil
+}
+
+// Purge forgets this device's history of path and of all under it, and returns once
+// the space is free. Other devices keep theirs.
+func (h History) Purge(ctx context.Context, path string) (replica.Purged, error) {
+	l := &h.f.shared
+	purged, err := l.r.Purge(ctx, func(t *folder.Tree) (causal.Set, error) { return t.At(l.dir).PastUnder(path) })
+	return purged, pathError("purge history of", path, err)
+}

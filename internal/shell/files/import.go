@@ -1,0 +1,267 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"slices"
+	"syscall"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/pool"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+)
+
+// An Item is one file, link or directory of an import.
+type Item struct {
+	Path string
+	Kind folder.Kind
+	Attrs
+	Target string    // a link's
+	Body   io.Reader // a file's; read to its end before the next item
+	// CopyOf is the path of a file or link whose content a file takes, in place of
+	// a Body. It may be an earlier item's.
+	CopyOf string
+	Choose Chooser // optional; not for a directory
+
+	sealed *sealed // a Spool's, in place of a Body
+}
+
+// An import holds at most importDepth batches, each under batchBytes+smallFile.
+const (
+	importDepth = 8
+	batchItems  = 128
+	batchBytes  = 1 << 20
+	smallFile   = 1 << 20
+)
+
+// bodyBuffers are shared, because a large put runs several imports at once and
+// each seldom fills its depth.
+var bodyBuffers pool.Pool[bytes.Buffer]
+
+// Import saves items in order, making parents, and merging with directories
+// that exist. Rules apply only to the items after them: see Spool. Small files are sealed in parallel and committed in batches. After
+// an error, the Result tells of what was saved before it. A file that is there
+// already, with the same time and attributes, gets no new version, so repeating
+// an import stores and sends only what is missing.
+func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Result, error) {
+	if err := f.settle(ctx); err != nil {
+		return Result{}, err
+	}
+	im := newImporter(ctx, &f.shared)
+	defer im.cancel()
+	sorter := sorter{Overlay: f.overlay, ctx: ctx, shares: im}
+	_ = f.overlay.Publish(ctx) // If that fails, the Result counts the files that are still ignored.
+
+	var readErr error
+	for item, err := range items {
+		if readErr = cmp.Or(err, im.ctx.Err()); readErr == nil {
+			readErr = pathError("save", item.Path, sorter.add(item))
+		}
+		if readErr != nil {
+			break
+		}
+	}
+	im.drain()
+	ignoredErr := sorter.finish(&im.res)
+	return im.res, cmp.Or(im.err, ignoredErr, readErr)
+}
+
+func newImporter(ctx context.Context, l *layer) *importer {
+	im := &importer{l: l, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
+	im.ctx, im.cancel = context.WithCancel(ctx)
+	close(im.turn)
+	return im
+}
+
+// drain waits until every batch has ended.
+func (im *importer) drain() {
+	im.flush()
+	<-im.turn
+}
+
+type importer struct {
+	l      *layer
+	ctx    context.Context
+	cancel func()
+	slots  chan struct{} // one for each batch that has not ended
+	open   *batch
+	turn   chan struct{} // closed when every flushed batch has ended
+
+	// These belong to the batch whose turn it is.
+	res Result
+	err error
+}
+
+type batch struct {
+	lease  *replica.Lease
+	bodies *bytes.Buffer // of the small files
+	items  []pending
+}
+
+type pending struct {
+	path     string
+	dir      bool
+	copyOf   string
+	choose   Chooser
+	write    folder.Write
+	old      Entry
+	small    bool
+	from, to int // in bodies
+}
+
+func (im *importer) add(item Item) error {
+	if err := im.ctx.Err(); err != nil {
+		return err
+	} else if item.CopyOf != "" {
+		im.flush() // A plan cannot look up what it writes itself.
+	}
+	if im.open == nil {
+		im.slots <- struct{}{}
+		im.open = &batch{bodies: bodyBuffers.Get(), lease: im.l.r.Lease(lane.Bulk).Until(im.ctx), items: make([]pending, 0, batchItems)}
+	}
+	b := im.open
+	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
+	p.copyOf, p.choose = item.CopyOf, item.Choose
+	switch {
+	case item.sealed != nil:
+		if err := im.adopt(&p.write, item.sealed); err != nil {
+			return err
+		}
+	case item.Kind == folder.File:
+		if err := im.readBody(&p, item.Body); err != nil {
+			return err
+		}
+	case item.Kind == folder.Symlink && item.Target != "":
+		p.write.Target = item.Target
+	case !p.dir:
+		return syscall.EINVAL
+	}
+	b.items = append(b.items, p)
+	if !p.small || len(b.items) == batchItems || b.bodies.Len() >= batchBytes {
+		im.flush()
+	}
+	return nil
+}
+
+func (im *importer) adopt(w *folder.Write, body *sealed) (err error) {
+	if w.Content, w.Key = body.ref, body.key; body.lease.Replica() != im.l.r {
+		w.Content, w.Key, err = im.l.reseal(body.lease, im.open.lease, body.ref)
+	}
+	return err
+}
+
+// readBody keeps a small file for later, and stores a large one as it comes.
+func (im *importer) readBody(p *pending, body io.Reader) error {
+	if body == nil {
+		return nil
+	}
+	b := im.open
+	if p.from = b.bodies.Len(); p.from == 0 {
+		b.bodies.Grow(batchBytes + smallFile + bytes.MinRead) // left to double, it would end up twice as large
+	}
+	n, err := b.bodies.ReadFrom(io.LimitReader(body, smallFile))
+	if p.to = b.bodies.Len(); err != nil || n < smallFile {
+		return err
+	}
+	p.small = false
+	err = im.l.view(func(t *folder.Tree) (err error) {
+		p.old, err = im.l.pinExisting(t, b.lease, p.path)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	whole := &source{im.ctx, b.bodies.Bytes()[p.from:], body}
+	p.write.Content, p.write.Key, err = im.l.stream(b.lease, whole, im.l.basis(&p.old))
+	return err
+}
+
+// flush seals the open batch in the background, and commits it in its turn.
+func (im *importer) flush() {
+	b, before, done := im.open, im.turn, make(chan struct{})
+	if b == nil {
+		return
+	}
+	im.open, im.turn = nil, done
+	go func() {
+		defer close(done)
+		err := b.seal(im.l)
+		<-before
+		im.err = cmp.Or(im.err, err)
+		for items := range slices.Chunk(b.items, b.lease.Stride()) {
+			if im.err == nil {
+				im.err = im.commit(items)
+			}
+		}
+		if im.err != nil {
+			im.cancel()
+		}
+		b.lease.Release()
+		b.bodies.Reset()
+		bodyBuffers.Put(b.bodies)
+		<-im.slots
+	}()
+}
+
+func (b *batch) seal(l *layer) error {
+	err := l.r.ViewFor(lane.Bulk, func(t *folder.Tree) {
+		for i := range b.items {
+			if p := &b.items[i]; p.small {
+				p.old, _ = l.pinExisting(t, b.lease, p.path) // the plan reports a bad path
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return b.lease.Batch(func(chunks content.Store) (err error) {
+		var body bytes.Reader
+		for i := 0; i < len(b.items) && err == nil; i++ {
+			if p := &b.items[i]; p.small && p.to > p.from {
+				body.Reset(b.bodies.Bytes()[p.from:p.to])
+				p.write.Content, p.write.Key, err = l.codec.Write(chunks, &body, l.basis(&p.old))
+				err = pathError("save", p.path, err)
+			}
+		}
+		return err
+	})
+}
+
+func (im *importer) commit(items []pending) error {
+	res, err := im.l.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
+		for i := range items {
+			p := &items[i]
+			if p.dir {
+				err = plan.MergeDir(p.path, p.write.Attrs)
+			} else if err = p.takeCopy(plan); err == nil {
+				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
+			}
+			if err != nil {
+				return pathError("save", p.path, err)
+			}
+		}
+		return nil
+	})
+	im.res.add(&res)
+	return err
+}
+
+func (p *pending) takeCopy(plan *folder.Plan) error {
+	if p.copyOf == "" {
+		return nil
+	}
+	original, err := plan.Lookup(p.copyOf)
+	if original.IsDir() {
+		err = syscall.EISDIR
+	}
+	p.write.Content, p.write.Target = original.Content, original.Target()
+	if len(p.write.Xattrs) == 0 {
+		p.write.Xattrs = original.Xattrs()
+	}
+	return pathError("copy", p.copyOf, err)
+}

@@ -1,0 +1,310 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+)
+
+// A layer is the folder of one replica by itself, seen from one of its directories.
+// It knows of no rules, and never waits for the device to catch up. The methods that
+// take a tree need the replica's lock.
+type layer struct {
+	r     *replica.Replica
+	codec *content.Codec
+	dir   folder.DirID
+
+	forPrograms bool
+	condition   *condition
+	// ignoredBy is the shared replica, if r is the private one.
+	ignoredBy *replica.Replica
+}
+
+func (l *layer) in(dir folder.DirID) *layer {
+	in := *l
+	in.dir = dir
+	return &in
+}
+
+func (l *layer) lease() *replica.Lease { return l.r.Lease(lane.Urgent) }
+
+func (l *layer) view(fn func(*folder.Tree) error) (err error) {
+	if viewErr := l.r.View(func(t *folder.Tree) { err = fn(t) }); viewErr != nil {
+		return viewErr
+	}
+	return err
+}
+
+// apply plans and makes a change in one step, whose subject will be at path.
+func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (Result, error) {
+	var plan *folder.Plan
+	var res Result
+	change := l.r.ChangeInOrder
+	if !l.forPrograms {
+		change = func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
+			return l.r.Change(on, plan)
+		}
+	}
+	receipt, err := change(func(t *folder.Tree) ([]folder.Draft, error) {
+		plan = t.At(l.dir).Plan(l.r.Rand(), l.r.Now().UnixNano())
+		if err := fn(plan); err != nil {
+			return nil, l.doubt(err)
+		}
+		if err := l.checkCondition(t); err != nil {
+			return nil, err
+		}
+		if plan.Kept != nil {
+			res.Receipts = append(res.Receipts, l.receipt(l.r.ReceiptFor(plan.Kept...)))
+		}
+		for _, v := range plan.Kept {
+			res.count(&v.Meta)
+		}
+		if len(plan.Drafts) == 0 {
+			res.Entry, _ = plan.Lookup(path)
+		}
+		return plan.Drafts, nil
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	res.Replaced = plan.Replaced
+	if len(plan.Drafts) > 0 {
+		res.Receipts = append(res.Receipts, l.receipt(receipt))
+	}
+	for i := range plan.Drafts {
+		res.count(&plan.Drafts[i].Meta)
+	}
+	if i := plan.Subject; i >= 0 {
+		path, _ = folder.CleanPath(path)
+		res.Entry = folder.NewEntry(receipt.Versions[i], plan.Drafts[i].Meta, path)
+		res.Entry.Role = folder.Edit
+	}
+	if l.present(&res.Entry); l.ignoredBy != nil {
+		res.Ignored = res.Files
+	}
+	// An import would hold them all. The last is what the change was for.
+	receipt.Versions = slices.Clone(receipt.Versions[max(len(receipt.Versions)-1, 0):])
+	return res, nil
+}
+
+func (l *layer) receipt(r *replica.Receipt) Receipt {
+	if l.ignoredBy != nil {
+		return Receipt{r, l.r}
+	}
+	return Receipt{Receipt: r}
+}
+
+func (l *layer) checkCondition(t *folder.Tree) error {
+	if l.condition == nil {
+		return nil
+	}
+	now, err := l.lookup(t, l.condition.path)
+	if errors.Is(err, syscall.ENOENT) {
+		return l.condition.check(nil)
+	} else if err != nil {
+		return err
+	}
+	return l.condition.check(&now)
+}
+
+// doubt replaces "not found" with the reason, if any, why the device cannot be
+// sure of that. It needs the replica's lock.
+func (l *layer) doubt(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		if why := l.r.Doubt(nil); why != nil {
+			return why
+		}
+	}
+	return err
+}
+
+func (l *layer) lookup(t *folder.Tree, path string) (Entry, error) {
+	e, err := t.At(l.dir).Lookup(path)
+	if err != nil {
+		return Entry{}, l.doubt(err)
+	}
+	if l.present(&e); e.Version != nil {
+		err = l.r.Doubt(e.Version)
+	}
+	return e, err
+}
+
+func (l *layer) version(t *folder.Tree, path, id string) (Entry, error) {
+	e, err := t.At(l.dir).Version(path, id)
+	l.present(&e)
+	return e, l.doubt(err)
+}
+
+// present makes an entry of the private replica fit to be shown.
+func (l *layer) present(e *Entry) {
+	if l.ignoredBy == nil || e.Kind == folder.Stub {
+		return
+	}
+	e.Ignored, e.Author = true, l.ignoredBy.Self()
+	if _, ok := mirrored(e); ok && e.IsDir() {
+		e.Extra = nil
+	}
+}
+
+// presence and local need the replica's lock.
+func (l *layer) presence(e *Entry) Presence {
+	if e.Ignored {
+		return Presence{Copies: 1, Local: true}
+	}
+	return Presence{len(l.r.Holders(e.Version)), l.local(e), l.r.Pins().Has(e)}
+}
+
+func (l *layer) local(e *Entry) bool { return !e.Content.Stored() || l.r.Has(e.Version) }
+
+func (l *layer) open(ctx context.Context, find func(*folder.Tree) (Entry, error)) (*File, error) {
+	file := &File{lease: l.lease().Until(ctx)}
+	err := l.view(func(t *folder.Tree) (err error) {
+		switch file.Entry, err = find(t); {
+		case err != nil:
+			return err
+		case file.IsDir():
+			return syscall.EISDIR
+		case file.Kind == folder.Symlink:
+			return syscall.ELOOP
+		}
+		file.lease.PinEntry(&file.Entry)
+		file.Local = l.local(&file.Entry)
+		return nil
+	})
+	if err != nil {
+		file.lease.Release()
+		return nil, err
+	}
+	file.Reader = content.NewReader(file.lease, file.Content)
+	return file, nil
+}
+
+// pinExisting returns what is at path, or the zero Entry.
+func (l *layer) pinExisting(t *folder.Tree, lease *replica.Lease, path string) (Entry, error) {
+	e, err := t.At(l.dir).Lookup(path)
+	if errors.Is(err, syscall.ENOENT) {
+		return Entry{}, nil
+	}
+	if e.Content.Stored() {
+		lease.PinEntry(&e)
+	}
+	return e, err
+}
+
+// put plans a write that began when old was at path. With no Base, it replaces
+// this device's own later writes, as a local disk would, but not a version that
+// came from another device meanwhile, which nobody here has seen.
+func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, choose Chooser) error {
+	var now *Entry
+	if choose != nil || w.Base == nil {
+		if e, err := p.Lookup(path); err == nil { // The write reports any other error.
+			now = new(e)
+		}
+	}
+	if choose != nil && !choose.adjust(now, &w) {
+		return nil
+	}
+	if w.Base == nil && now != nil && now.ID != old.ID && now.Author != l.r.Self() {
+		w.Base = old
+	}
+	return p.Put(path, w)
+}
+
+// basis returns the content that a whole new one may share chunks with. One that is
+// not all here would leave the new one incomplete.
+func (l *layer) basis(old *Entry) content.Ref {
+	if !old.Content.Stored() || !l.presenceNow(old).Local {
+		return content.Ref{}
+	}
+	return old.Content
+}
+
+// stream stores a whole content, which peers may start to receive meanwhile.
+func (l *layer) stream(lease *replica.Lease, r io.Reader, base content.Ref) (ref content.Ref, key content.Key, err error) {
+	err = lease.Stream(func(s content.Store) error {
+		ref, key, err = l.codec.Write(s, r, base)
+		return err
+	})
+	return ref, key, err
+}
+
+// takeIn makes a write's content, which from holds, one that this layer holds until
+// release is called. It is sealed anew, so that nothing comes along that the file
+// once had and has no longer.
+func (l *layer) takeIn(from *replica.Lease, w *folder.Write) (release func(), err error) {
+	if from == nil || from.Replica() == l.r || !w.Content.Stored() {
+		return func() {}, nil
+	}
+	lease := l.lease()
+	w.Content, w.Key, err = l.reseal(from, lease, w.Content)
+	return lease.Release, err
+}
+
+func (l *layer) reseal(from, to *replica.Lease, ref content.Ref) (content.Ref, content.Key, error) {
+	r := content.NewReader(from, ref)
+	defer r.Close()
+	return l.codec.Write(to, &runs{r: r})
+}
+
+func (l *layer) stat(path string) (e Entry, err error) {
+	err = l.view(func(t *folder.Tree) (err error) {
+		e, err = l.lookup(t, path)
+		return err
+	})
+	return e, err
+}
+
+func (l *layer) list(path string) (entries []Entry, err error) {
+	err = l.view(func(t *folder.Tree) (err error) {
+		if err = l.r.Doubt(nil); err == nil {
+			entries, err = t.At(l.dir).List(path)
+		}
+		return err
+	})
+	for i := range entries {
+		l.present(&entries[i])
+	}
+	return entries, err
+}
+
+func (l *layer) openPath(ctx context.Context, path string) (*File, error) {
+	return l.open(ctx, func(t *folder.Tree) (Entry, error) { return l.lookup(t, path) })
+}
+
+// presenceNow is presence for a caller without the lock. A removed device knows of none.
+func (l *layer) presenceNow(e *Entry) (p Presence) {
+	_ = l.r.View(func(*folder.Tree) { p = l.presence(e) })
+	return p
+}
+
+func (l *layer) remove(path string, recursive bool) (Result, error) {
+	on := lane.Urgent
+	if recursive {
+		on = lane.Bulk
+	}
+	return l.apply(on, path, func(p *folder.Plan) error {
+		if e, err := p.Lookup(path); recursive && err == nil && e.IsDir() {
+			if err := l.r.Doubt(nil); err != nil {
+				return err // what has yet to arrive would stay
+			}
+		}
+		p.Pause = l.r.Pause
+		return p.Remove(path, recursive)
+	})
+}
+
+func (l *layer) rename(from, to string, opts RenameOptions) (Result, error) {
+	return l.apply(lane.Urgent, to, func(p *folder.Plan) error { return p.Rename(from, to, opts) })
+}
+
+func (l *layer) setAttrs(path string, attrs Attrs) (Result, error) {
+	return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.SetAttrs(path, attrs) })
+}

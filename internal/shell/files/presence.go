@@ -1,0 +1,66 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Presence says where an entry's content is.
+type Presence struct {
+	// Copies is the number of members that hold it.
+	Copies int
+	// Local says that it is all on this disk, as that of a directory always is.
+	Local bool
+	// Pinned says that it is kept here, by its own pin or that of a directory above.
+	Pinned bool
+}
+
+var errPinnedAbove = fmt.Errorf("a directory above it is pinned, so unpin that: %w", syscall.EINVAL)
+
+// Presence says where an entry's content is. A removed device knows of none.
+func (f *Folder) Presence(e *Entry) Presence { return f.shared.presenceNow(e) }
+
+// Pin keeps a file or tree on this device, and returns once it is here. The pin
+// stands even if some content cannot be fetched now.
+func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
+	top, err := f.Stat(ctx, path)
+	if err != nil || top.Ignored { // which is never anywhere else
+		return res, err
+	} else if err := f.shared.r.Pins().Set(top.Object(), true); err != nil {
+		return res, pathError("pin", path, err)
+	}
+	// A file may be replaced while it is on its way.
+	for again := true; again; {
+		var dots causal.Set
+		res, again = Result{}, false
+		err = f.Walk(ctx, path, true, func(e Entry, p Presence) error {
+			if res.count(&e.Meta); e.Content.Stored() && !e.Ignored {
+				dots.Add(e.Dot)
+				again = again || !p.Local && p.Pinned
+			}
+			return nil
+		})
+		if err != nil {
+			return res, err
+		} else if err := f.shared.r.Pins().Await(ctx, dots); err != nil {
+			return res, pathError("fetch the pinned", path, err)
+		}
+	}
+	return res, nil
+}
+
+// Unpin undoes Pin. Pins further down stay.
+func (f *Folder) Unpin(ctx context.Context, path string) error {
+	top, err := f.Stat(ctx, path)
+	if err != nil {
+		return err
+	} else if err := f.shared.r.Pins().Set(top.Object(), false); err != nil {
+		return pathError("unpin", path, err)
+	} else if f.Presence(&top).Pinned {
+		return pathError("unpin", path, errPinnedAbove)
+	}
+	return nil
+}

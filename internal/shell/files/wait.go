@@ -1,0 +1,91 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+)
+
+// ErrStalled means that a wait ended because nothing was moving. The device goes
+// on trying.
+var ErrStalled = errors.New("timed out waiting for other devices")
+
+// Wait returns once all of a change has reached level, with the devices that
+// hold all of it. If idle is not zero, it gives up with ErrStalled after that
+// long without progress, but never before the change is on this disk. What is
+// ignored is only waited for until it is saved, and has no holders.
+func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
+	return waitForAll(ctx, f.shared.r, res, level, idle)
+}
+
+func waitForAll(ctx context.Context, r *replica.Replica, res Result, level replica.Level, idle time.Duration) (holders []circle.DeviceID, err error) {
+	first := true
+	for _, receipt := range res.Receipts {
+		if receipt.Ignored() {
+			if _, err := receipt.private.Wait(ctx, receipt.Receipt, replica.Saved); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		these, err := waitFor(ctx, r, receipt.Receipt, level, idle)
+		if errors.Is(err, ErrStalled) {
+			if _, err := waitForAll(ctx, r, res, replica.Saved, 0); err != nil {
+				return nil, err
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if first {
+			holders, first = slices.Clone(these), false
+		}
+		holders = slices.DeleteFunc(holders, func(id circle.DeviceID) bool { return !slices.Contains(these, id) })
+	}
+	return holders, nil
+}
+
+// Sync is Wait for the whole folder. It also fetches whatever online members
+// have and this device lacks.
+func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
+	r, o := f.shared.r, f.overlay
+	if o.Private() == nil {
+		_, err := waitFor(ctx, r, r.Barrier(level), level, idle)
+		return err
+	}
+	before := o.publisher.rounds.Load()
+	if _, err := waitFor(ctx, r, r.Barrier(level), level, idle); err != nil {
+		return err
+	} else if err := o.Publish(ctx); err != nil { // What has just arrived may include rules.
+		return err
+	}
+	rest := Result{Receipts: []Receipt{{o.Private().Barrier(replica.Saved), o.Private()}}}
+	if o.publisher.rounds.Load() != before {
+		rest.Receipts = append(rest.Receipts, Receipt{Receipt: r.Barrier(level)})
+	}
+	_, err := f.Wait(ctx, rest, level, idle)
+	return err
+}
+
+func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
+	if idle <= 0 {
+		return r.Wait(ctx, receipt, level)
+	}
+	const checks = 8
+	progress := r.Progress()
+	for still := 0; still < checks; still++ {
+		slice, cancel := context.WithTimeout(ctx, idle/checks)
+		holders, err := r.Wait(slice, receipt, level)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return holders, err
+		}
+		if now := r.Progress(); now != progress {
+			progress, still = now, -1
+		}
+	}
+	return nil, ErrStalled
+}

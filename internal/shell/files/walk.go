@@ -1,0 +1,65 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lockbox/internal/rules/folder"
+)
+
+// Walk calls fn with what is under path, parents first, or with path itself if that is no
+// directory. fn may use the folder, which may change from one directory to the next.
+func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(Entry, Presence) error) error {
+	top, err := f.Stat(ctx, path)
+	if err != nil {
+		return err
+	}
+	w := walker{ctx, f, recursive, fn}
+	if top.IsDir() {
+		return w.enter(&top)
+	}
+	return w.visit([]Entry{top})
+}
+
+type walker struct {
+	ctx       context.Context
+	f         *Folder
+	recursive bool
+	fn        func(Entry, Presence) error
+}
+
+func (w *walker) enter(dir *Entry) error {
+	entries, err := w.f.In(dir.Dir).List(w.ctx, "") // by id, so that a rename meanwhile does no harm
+	if err != nil {
+		return pathError("list", dir.Path, errors.Unwrap(err))
+	}
+	for i := 0; i < len(entries) && dir.Path != ""; i++ {
+		e := &entries[i]
+		if e.Path = dir.Path + "/" + e.Path; e.ConflictOf != "" {
+			e.ConflictOf = dir.Path + "/" + e.ConflictOf
+		}
+	}
+	return w.visit(entries)
+}
+
+func (w *walker) visit(entries []Entry) error {
+	const perLock = 1024
+	for part := range slices.Chunk(entries, perLock) {
+		where := make([]Presence, len(part))
+		err := w.f.shared.r.View(func(*folder.Tree) {
+			for i := range part {
+				where[i] = w.f.shared.presence(&part[i])
+			}
+		})
+		for i := 0; i < len(part) && err == nil; i++ {
+			if err = w.fn(part[i], where[i]); err == nil && w.recursive && part[i].IsDir() {
+				err = w.enter(&part[i])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

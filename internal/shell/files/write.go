@@ -1,0 +1,132 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"syscall"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+)
+
+// PutOptions qualify a write.
+type PutOptions struct {
+	Attrs
+	// Base is the version that the writer opened. Any other survives, as a
+	// conflict copy. The zero Entry means that the writer saw no file. If Base
+	// is nil, the write replaces what is there when it starts.
+	Base *Entry
+	// Exclusive refuses a name that is taken.
+	Exclusive bool
+	// Choose, if set, takes the place of Base.
+	Choose Chooser
+	// From is the lease that holds the content given to Commit, if that came from
+	// LeaseFor or from a File.
+	From *replica.Lease
+}
+
+func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
+	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Exclusive: o.Exclusive}
+}
+
+// Put saves all that r yields as path, making its parents.
+func (f *Folder) Put(ctx context.Context, path string, r io.Reader, opts PutOptions) (Result, error) {
+	return f.save(ctx, path, opts, func(l *layer, lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
+		return l.stream(lease, &source{ctx: ctx, rest: r}, l.basis(old))
+	})
+}
+
+// Edit saves path as edit leaves it, at a cost in step with the edit. The editor
+// starts with opts.Base's bytes, or else with those at path, which may be
+// missing. Of two concurrent edits, one becomes a conflict copy.
+func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit func(e *content.Editor, size int64) error) (Result, error) {
+	base := new(Entry)
+	given := opts.Base
+	opts.Base = base
+	return f.save(ctx, path, opts, func(l *layer, lease *replica.Lease, old *Entry) (content.Ref, content.Key, error) {
+		if *base = *old; given != nil {
+			*base = *given
+			if err := l.view(func(t *folder.Tree) error { return pinBase(t, lease, base) }); err != nil {
+				return content.Ref{}, content.Key{}, err
+			}
+		}
+		e := l.codec.NewEditor(lease, base.Content)
+		defer e.Close()
+		if err := edit(e, e.Size()); err != nil {
+			return content.Ref{}, content.Key{}, err
+		}
+		return e.Commit()
+	})
+}
+
+var errBaseGone = errors.New("the version to edit is no longer in history; start from the current one")
+
+func pinBase(t *folder.Tree, lease *replica.Lease, base *Entry) error {
+	if base.Version != nil && !t.Shown.Has(base.Dot) && !t.Past.Has(base.Dot) {
+		return errBaseGone
+	}
+	lease.PinEntry(base)
+	return nil
+}
+
+// save has encode store content while the file at path is pinned, and commits it.
+func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode func(*layer, *replica.Lease, *Entry) (content.Ref, content.Key, error)) (Result, error) {
+	return f.writing(ctx, "save", path, func() (Result, error) {
+		to := intent{base: opts.Base}
+		likely, err := f.overlay.prepare(ctx, &f.shared, path, to)
+		if err != nil {
+			return Result{}, err
+		}
+		lease := likely.lease().Until(ctx)
+		defer lease.Release()
+		old, err := inTree(likely, func(t *folder.Tree) (Entry, error) { return likely.pinExisting(t, lease, path) })
+		if err != nil {
+			return Result{}, err
+		} else if old.IsDir() && opts.Base == nil && !opts.Exclusive {
+			return Result{}, syscall.EISDIR
+		}
+		ref, key, err := encode(likely, lease, &old)
+		if err != nil {
+			return Result{}, err
+		}
+		to.base = cmp.Or(to.base, &old)
+		return f.overlay.commit(&f.shared, path, to, lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+			return l.put(p, path, w, &old, opts.Choose)
+		})
+	})
+}
+
+// LeaseFor returns a store for content that starts as source's, or if that is nil is a new
+// file at path. The lease goes to Commit as PutOptions.From.
+func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {
+	if source != nil {
+		return source.lease.Replica().Lease(lane.Urgent)
+	} else if l, err := f.overlay.guess(&f.shared, path, intent{base: &Entry{}}); err == nil {
+		return l.lease()
+	}
+	return f.shared.lease()
+}
+
+// NewEditor returns an editor that writes through a lease from LeaseFor. What is
+// ignored is never sent, so programs do not wait for it to be compressed.
+func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Editor {
+	if lease.Replica() != f.shared.r {
+		return f.shared.codec.NewEditor(content.Uncompressed{Store: lease}, base)
+	}
+	return f.shared.codec.NewEditor(lease, base)
+}
+
+// Commit saves content that was written through a lease, which the caller must
+// hold until Commit returns. A nil opts.Base replaces whatever is there.
+func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
+	return f.writing(ctx, "save", path, func() (Result, error) {
+		from := cmp.Or(opts.From, f.shared.lease())
+		return f.overlay.commit(&f.shared, path, intent{base: opts.Base}, from, opts.write(ref, key), func(_ *layer, p *folder.Plan, w folder.Write) error {
+			return p.Put(path, w)
+		})
+	})
+}

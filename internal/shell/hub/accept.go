@@ -1,0 +1,136 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
+)
+
+const (
+	helloTimeout = 8 * time.Second
+	acceptPause  = 100 * time.Millisecond
+
+	backlog = 2 * wire.MaxFrame
+)
+
+// accept serves connections until ctx ends, and waits for them.
+func (s *server) accept(ctx context.Context, listener net.Listener) {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	turns := newTurns(&s.store.awaited)
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() != nil {
+				return
+			}
+			s.log.Warn("cannot accept a connection", "err", err)
+			pace.Sleep(ctx, acceptPause)
+			continue
+		}
+		conns.Go(func() {
+			c, key, hello := s.handshake(ctx, raw, turns)
+			if hello == nil {
+				_ = raw.Close()
+				return
+			}
+			// A new goroutine leaves behind the deep stack of the handshake.
+			conns.Go(func() {
+				defer context.AfterFunc(ctx, c.Close)()
+				if err := s.serve(ctx, c, key, hello); err != nil {
+					s.metrics.refusals[err.Code].Add(1)
+					s.log.Debug("refused", "from", c.RemoteAddr().String(), "reason", err.Reason)
+					c.Finish(err)
+					return
+				}
+				c.Close()
+			})
+		})
+	}
+}
+
+// handshake returns the caller's key and hello, or a nil hello.
+func (s *server) handshake(ctx context.Context, raw net.Conn, turns *turns) (*wire.Conn, [32]byte, wire.Message) {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	paced, endTurn, err := turns.take(raw)
+	if err != nil {
+		if errors.Is(err, errNoTurn) {
+			s.metrics.shed.Add(1)
+		}
+		return nil, [32]byte{}, nil
+	}
+	defer endTurn()
+	s.metrics.handshakes.Add(1)
+	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub, link.ProtoHub1)
+	if err != nil {
+		return nil, key, nil
+	}
+	c := wire.NewConn(secure, backlog)
+	c.ReadLimit = wire.MaxHello
+	_, hello, _ := c.Read()
+	c.ReadLimit = wire.MaxFrame
+	return c, key, hello
+}
+
+// serve runs one connection to its end, and returns its last word, if any.
+func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) *wire.Refusal {
+	switch hello := hello.(type) {
+	case *wire.Attach:
+		s.exchangeLists(c, hello.Hubs)
+		return s.serveDevice(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Peer:
+		s.exchangeLists(c, hello.Hubs)
+		return s.peers.serve(ctx, c, org.Key(key))
+	case *wire.Admin:
+		s.exchangeLists(c, hello.Hubs)
+		return s.desk.serve(ctx, c, org.Key(key), hello.Cert)
+	case *wire.Unlock:
+		s.exchangeLists(c, hello.Hubs)
+		return s.shares.unlock(ctx, c, org.Key(key), hello)
+	case *wire.Entrust:
+		s.exchangeLists(c, hello.Hubs)
+		s.peers.follow()
+		return s.shares.entrust(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Latched:
+		return s.shares.report(c, hello)
+	case *wire.Dial:
+		return s.relay.dial(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Knock:
+		return s.relay.knock(ctx, c, hello.Ticket)
+	case *wire.Answer:
+		return s.relay.answer(c, circle.DeviceID(key), hello.Token)
+	case *wire.Probe:
+		c.Write(0, &wire.Health{Hubs: s.list.get().Marshal(), Ready: s.unready() == nil})
+		return nil
+	}
+	return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
+}
+
+// unready says why the hub should not be counted on yet, or returns nil.
+func (s *server) unready() *wire.Refusal {
+	if !s.ready.Load() {
+		return errRefilling
+	}
+	return s.unlisted()
+}
+
+var errRefilling = wire.Refuse(wire.Refilling, "it is refilling from the other hubs")
+
+// unlisted says why the hub takes no devices or admins, or returns nil.
+func (s *server) unlisted() *wire.Refusal {
+	if !s.list.get().IsHub(org.KeyOf(s.key)) {
+		return wire.Refuse(wire.Full, "it has been removed from the hub list")
+	}
+	return nil
+}

@@ -1,0 +1,347 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// Every one of these waits is jittered, so that a dead hub's devices do not
+// arrive at the next all at once.
+const (
+	lostPause    = 300 * time.Millisecond
+	unknownPause = 2 * time.Second // the device has no log, and nor has the hub
+	deniedPause  = time.Minute
+	firstReturn  = 10 * time.Second // before trying a hub that the circle prefers
+	lastReturn   = time.Minute
+)
+
+// askPause follows a hub's refusal to vouch.
+const askPause = 250 * time.Millisecond
+
+// LogConnected is what a device logs, with the address, when a hub welcomes it.
+const LogConnected = "connected to a hub"
+
+// An attachment is a connection on which a hub has answered a device's hello.
+type attachment struct {
+	hub    org.Hub
+	conn   *wire.Conn
+	first  *wire.Log
+	caller *wire.Caller
+	began  time.Time
+	events chan wire.Message // Log, Welcome, Checked and the Beat that ends a quiet spell, in order
+
+	silence *time.Timer // fires when a beat is overdue
+
+	// What the hub knows. Only Run's goroutine uses these.
+	heads     []circle.RecordID
+	epoch     circle.Epoch // last reported
+	member    bool
+	guarded   bool
+	checked   time.Time                         // began, once it has sent Checked
+	confirmed map[circle.RecordID]dossier.Stage // nil until it is welcomed
+	addrs     []string
+	list      *org.HubList
+}
+
+// Run keeps the connection until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	defer c.tasks.Wait()
+	var last org.Hub // the hub whose silence ended the last connection, if one did
+	for ctx.Err() == nil {
+		a, err := c.attach(ctx, func() []org.Hub { return keepers.Rank(c.Hubs(), c.cfg.Circle) }, last, true)
+		for a != nil {
+			last = a.hub
+			a, err = c.serve(ctx, a)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			last = org.Hub{}
+		}
+		c.update(func() { c.current, c.online, c.err = nil, nil, err })
+		c.setChecked(time.Time{})
+		c.cfg.Answered(false)
+		if err != nil && ctx.Err() == nil {
+			c.cfg.Logger.Info("lost the hub", "err", err)
+			c.rest(ctx, err)
+		}
+	}
+}
+
+// rest waits before the next attempt: for long, unless the log changes, if the
+// hubs have no place for this device.
+func (c *Client) rest(ctx context.Context, err error) {
+	pause, log := lostPause, c.cfg.Log()
+	if wire.Refused(err, wire.Denied) {
+		if pause = deniedPause; log.Len() == 0 {
+			pause = unknownPause
+		}
+	}
+	for wake := time.After(pace.Jitter(pause)); c.cfg.Log().Epoch() == log.Epoch(); {
+		select {
+		case <-c.changed:
+			continue
+		case <-wake:
+		case <-c.redial:
+		case <-ctx.Done():
+		}
+		return
+	}
+}
+
+// serve runs an attachment until it ends, or a better one is ready to follow
+// it. With neither a successor nor an error, the device wants to redial.
+func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) {
+	notices, stop := context.WithCancel(ctx)
+	a.events, a.silence = make(chan wire.Message), time.NewTimer(time.Hour)
+	a.silence.Stop() // Beats begin with the welcome.
+	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
+	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
+	c.take(a, a.first)
+	a.first = nil
+
+	var other move
+	defer other.abandon()
+	wait := firstReturn
+	retry := time.After(pace.Jitter(wait))
+	for {
+		if list := c.Hubs(); list != a.list {
+			a.conn.Send(&wire.Hubs{List: list.Marshal()})
+			if a.list, wait = list, firstReturn; !list.IsHub(a.hub.Key) {
+				wait = unknownPause
+			}
+			retry = time.After(pace.Jitter(wait))
+		}
+		c.report(a)
+		select {
+		case m := <-a.events:
+			if _, back := m.(*wire.Beat); back && other.fleeing {
+				other.abandon()
+				retry = time.After(pace.Jitter(wait))
+			}
+			c.take(a, m)
+			if _, welcome := m.(*wire.Welcome); welcome && c.cfg.Condition != nil && !a.conn.Version1() {
+				c.tasks.Go(func() { c.reportCondition(notices, a) })
+			}
+		case <-a.silence.C:
+			// The hub may only have paused, so it is kept until another has answered.
+			c.setChecked(time.Time{})
+			other.abandon()
+			other = c.startMove(notices, slices.DeleteFunc(keepers.Rank(c.Hubs(), c.cfg.Circle), func(h org.Hub) bool { return h == a.hub }))
+			other.fleeing = true
+		case <-c.changed:
+		case <-retry:
+			if other.result == nil {
+				other = c.startMove(notices, c.preferredTo(a.hub))
+			}
+		case next := <-other.result:
+			if other = (move{}); next != nil {
+				return next, nil
+			}
+			wait = min(2*wait, lastReturn)
+			retry = time.After(pace.Jitter(wait))
+		case <-a.caller.Done():
+			return nil, a.caller.Err()
+		case <-c.redial:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (a *attachment) close() {
+	if a != nil {
+		a.conn.Close()
+	}
+}
+
+// preferredTo returns the hubs that rank above one.
+func (c *Client) preferredTo(hub org.Hub) []org.Hub {
+	hubs := keepers.Rank(c.Hubs(), c.cfg.Circle)
+	if i := slices.Index(hubs, hub); i >= 0 {
+		return hubs[:i]
+	}
+	return hubs
+}
+
+// A move is a search for another hub, while the current one is kept. The zero
+// value is none.
+type move struct {
+	result  chan *attachment // nil if no hub answered
+	cancel  context.CancelFunc
+	fleeing bool // the current hub has gone quiet
+}
+
+func (c *Client) startMove(ctx context.Context, hubs []org.Hub) move {
+	if len(hubs) == 0 {
+		return move{}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan *attachment, 1)
+	c.tasks.Go(func() {
+		defer cancel()
+		a, _ := c.attach(ctx, func() []org.Hub { return hubs }, org.Hub{}, false) // Run reports the lack of any hub.
+		result <- a
+	})
+	return move{result: result, cancel: cancel}
+}
+
+func (m *move) abandon() {
+	if m.result != nil {
+		m.cancel()
+		(<-m.result).close()
+	}
+	*m = move{}
+}
+
+// notice takes a message on the connection's reading goroutine.
+func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Beat:
+		a.silence.Reset(wire.Quiet)
+		if c.CheckedAt().IsZero() {
+			a.pass(serving, m)
+		}
+	case *wire.Log, *wire.Welcome, *wire.Checked, *wire.Requests:
+		a.pass(serving, m)
+	case *wire.Policy:
+		if c.cfg.Policy != nil {
+			c.cfg.Policy(m)
+		}
+	case *wire.Stored:
+		c.update(func() { c.stored = m.Heads })
+	case *wire.Hubs:
+		c.Learn(m.List)
+	case *wire.Members:
+		c.introduce(m.Online)
+	case *wire.Ring:
+		c.tasks.Go(func() { c.answer(run, m) })
+	default:
+		return wire.ErrUnexpected
+	}
+	return nil
+}
+
+func (a *attachment) pass(ctx context.Context, m wire.Message) {
+	select {
+	case a.events <- m:
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) take(a *attachment, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Requests:
+		c.update(func() { c.asking = m.Asking })
+	case *wire.Checked:
+		if a.member {
+			a.checked = a.began
+			c.setChecked(a.checked)
+		}
+	case *wire.Beat:
+		c.setChecked(a.checked)
+	case *wire.Log:
+		if len(m.Records) > 0 {
+			if err := c.cfg.Merge(m.Records); err != nil {
+				// The device may lack an eviction, so this is no answer.
+				c.cfg.Logger.Warn("cannot take a hub's records", "hub", a.hub.Addr, "err", err)
+				a.member = false
+				a.conn.Close()
+				return
+			}
+		}
+		a.heads, a.member = m.Heads, m.Member
+	case *wire.Welcome:
+		a.confirmed = map[circle.RecordID]dossier.Stage{}
+		for _, confirmation := range m.Confirmed {
+			a.confirmed[confirmation.Eviction] = confirmation.Stage
+		}
+		if !a.member {
+			return
+		}
+		c.update(func() {
+			c.current, c.err, c.asking = a, nil, nil
+			for _, t := range c.invites {
+				a.offer(t)
+			}
+		})
+		if !a.conn.Version1() {
+			a.silence.Reset(wire.Quiet)
+		}
+		c.cfg.Answered(true)
+		c.cfg.Logger.Info(LogConnected, "hub", a.hub.Addr)
+	}
+}
+
+// report tells the hub whatever it does not know about the device.
+func (c *Client) report(a *attachment) {
+	log := c.cfg.Log()
+	if log.Epoch() != a.epoch {
+		a.conn.Send(&wire.Log{Heads: log.Heads(), Records: log.Since(a.heads)})
+		a.epoch = log.Epoch()
+	}
+	if !a.member || a.confirmed == nil {
+		return
+	}
+	if addrs := c.cfg.Addrs(); !slices.Equal(addrs, a.addrs) {
+		a.conn.Send(&wire.Announce{Addrs: addrs})
+		a.addrs = slices.Clone(addrs)
+	}
+	if !a.guarded && c.cfg.Guarded != nil && c.cfg.Guarded() && !a.conn.Version1() {
+		a.conn.Send(&wire.Guarded{})
+		a.guarded = true
+	}
+	if confirmations := c.confirm(a, log); confirmations != nil {
+		a.conn.Send(&wire.Confirm{Confirmations: confirmations})
+	}
+}
+
+func (c *Client) confirm(a *attachment, log *circle.Log) (confirmations []dossier.Confirmation) {
+	var stage dossier.Stage
+	for _, r := range log.Records() {
+		if r.Kind != circle.Evict || a.confirmed[r.ID] == dossier.Rewrapped {
+			continue
+		}
+		if stage == 0 {
+			if stage = dossier.Seen; c.cfg.Rewrapped(log.Epoch()) {
+				stage = dossier.Rewrapped
+			}
+		}
+		if a.confirmed[r.ID] >= stage {
+			continue
+		}
+		a.confirmed[r.ID] = stage
+		if slices.ContainsFunc(dossier.Awaited(log, r.ID), func(m circle.Device) bool { return m.ID == circle.IDOf(c.cfg.Key) }) {
+			confirmations = append(confirmations, dossier.Confirm(c.cfg.Key, r.ID, stage, time.Now().Unix()))
+		}
+	}
+	return confirmations
+}
+
+// introduce passes on the members that are new in the list, or have moved.
+func (c *Client) introduce(online []wire.Introduction) {
+	c.mu.Lock()
+	before := c.online
+	c.online = online
+	c.mu.Unlock()
+	self, arrived := circle.IDOf(c.cfg.Key), int64(math.MaxInt64)
+	if i := slices.IndexFunc(online, func(who wire.Introduction) bool { return who.Device == self }); i >= 0 {
+		arrived = online[i].Stamp
+	}
+	for _, who := range online {
+		known := slices.ContainsFunc(before, func(old wire.Introduction) bool { return old.Device == who.Device && old.Stamp == who.Stamp })
+		if !known && who.Device != self {
+			c.cfg.Introduce(who.Device, who.Addrs[:min(len(who.Addrs), wire.MaxAddrs+1)], who.Stamp > arrived)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package hub
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// noteCondition keeps what a device says of itself, if that is news.
+func (s *session) noteCondition(c *dossier.Condition) {
+	old := s.room.dossier().Contact(s.device).Condition
+	if !c.Valid() || c.Same(old) {
+		return
+	}
+	now := time.Now()
+	if c.Stamp = now.UnixNano(); old != nil { // Another hub's clock may be ahead.
+		c.Stamp = max(c.Stamp, old.Stamp+1)
+	}
+	_ = s.room.merge(dossier.Update{Contacts: []dossier.Contact{{Device: s.device, Time: now.Unix(), Condition: c}}}, nil) // A contact is never refused.
+}
+
+// tellRequests says which members are asking for a new phrase, unless the device
+// knows. The caller holds the room's lock.
+func (s *session) tellRequests(d *dossier.Dossier) {
+	var asking []wire.Asking
+	for _, r := range d.Requests {
+		asking = append(asking, wire.Asking{Device: r.Member, Time: r.Time})
+	}
+	if !s.conn.Version1() && !slices.Equal(asking, s.requests) {
+		s.requests = asking
+		s.conn.Send(&wire.Requests{Asking: asking})
+	}
+}

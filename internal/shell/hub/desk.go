@@ -1,0 +1,238 @@
+package hub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	callsAtOnce = 256
+	maxSearch   = 1000
+	// An admin's heartbeat waits for an echo, which may be behind long listings.
+	adminPatience = 5 * wire.Heartbeat
+	// disagreeAfter is far longer than a member takes to merge a change.
+	disagreeAfter = 10 * time.Second
+)
+
+// desk answers admins.
+type desk struct {
+	*server
+
+	mu         sync.Mutex
+	allowances map[org.Key]*rate.Limiter
+}
+
+func newDesk(s *server) *desk { return &desk{server: s, allowances: map[org.Key]*rate.Limiter{}} }
+
+func (d *desk) allowance(admin org.Key) *rate.Limiter {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.allowances[admin] == nil {
+		d.allowances[admin] = rate.NewLimiter(rate.Limit(d.limits.AdminPerMinute)/60, d.limits.AdminPerMinute)
+	}
+	return d.allowances[admin]
+}
+
+func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes []byte) *wire.Refusal {
+	notAdmin := wire.Refuse(wire.Denied, "this admin has been revoked, or belongs to another organisation")
+	cert, err := org.ParseCert(certBytes)
+	if err != nil || cert.Key != key || !d.register.IsAdmin(cert) {
+		return notAdmin
+	}
+	if refusal := d.unlisted(); refusal != nil {
+		return refusal
+	}
+	c.Patience = adminPatience
+	c.Write(0, &wire.Done{})
+	ctx, cancel := context.WithCancel(ctx)
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
+	defer func() { cancel(); _ = calls.Wait() }()
+	for told := d.list.get(); ; {
+		call, m, err := c.Read()
+		if err != nil {
+			return nil
+		}
+		if hubs, ok := m.(*wire.Hubs); ok {
+			d.list.learn(hubs.List)
+		}
+		if list := d.list.get(); list != told {
+			c.Send(&wire.Hubs{List: list.Marshal()})
+			told = list
+		}
+		if !d.register.IsAdmin(cert) {
+			return notAdmin
+		}
+		switch m.(type) {
+		case *wire.Ping:
+			c.Send(m)
+			continue
+		case *wire.List, *wire.Search, *wire.Survey:
+			if c.Version1() { // It would take this hub's share for the whole fleet.
+				c.Write(call, wire.Refuse(wire.Denied, "the hubs run a newer Lockbox: upgrade this one to list or search the fleet"))
+				continue
+			}
+		}
+		calls.Go(func() error {
+			c.Write(call, answer(d.handle(ctx, cert, m)))
+			return nil
+		})
+	}
+}
+
+func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wire.Message, error) {
+	switch m := m.(type) {
+	case *wire.Hubs:
+		return &wire.Done{}, nil
+	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
+		reply, err := d.register.Answer(m)
+		d.list.catchUp()
+		// No admin goes unlisted, and all that the reply names is then durable.
+		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
+	case *wire.Submit:
+		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
+	case *wire.Find:
+		index := d.find(m)
+		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.store.wal.Wait(ctx))
+	case *wire.Fetch:
+		return d.store.fetch(m.Have), nil
+	case *wire.Steady:
+		if ro := d.peers.follow(); d.peers.steady.Load() != ro {
+			return nil, errors.New("it has yet to take over its share from the other hubs")
+		}
+		return &wire.Done{}, d.store.wal.Wait(ctx)
+	case *wire.Check:
+		held := func(ref wire.Ref) bool {
+			r := d.store.find(ref.Circle)
+			return r != nil && r.queued().Has(ref.Record)
+		}
+		missing := slices.DeleteFunc(m.Records, held)
+		return &wire.Missing{Records: missing}, d.store.wal.Wait(ctx)
+	case *wire.ListShares:
+		return d.shares.listShares(m)
+	case *wire.Restore:
+		return d.shares.restore(ctx, admin, m)
+	case *wire.Search:
+		users := d.store.users.search(m.Text, min(int(m.Limit), maxSearch))
+		return &wire.Users{Users: users}, d.doubt(len(users) == 0)
+	case *wire.List:
+		return d.listings(m.From), d.doubt(true)
+	case *wire.Survey:
+		return d.survey(), d.doubt(true)
+	case *wire.Probe:
+		return &wire.Health{
+			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil,
+			Devices: int(d.devices.Load()), Circles: int(d.store.circles.Load()), Peers: d.peers.connected(),
+		}, nil
+	}
+	return nil, wire.ErrUnexpected
+}
+
+// doubt refuses an answer that claims to leave nothing out, if this hub cannot
+// know that. It still shows the circles that it has, so that evictions go on and
+// can be followed.
+func (d *desk) doubt(claimsAll bool) error {
+	if claimsAll && !d.peers.whole.Load() {
+		return errors.New("every hub in reach has restarted, and may lack what the absent ones hold: start another hub, remove any that is gone for good, or name a user that these know")
+	}
+	return nil
+}
+
+// submit returns nil once every record is durable here. The logs are checked side
+// by side, since in a storm each goroutine gets only its share of the cores.
+func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Update) error {
+	var merges errgroup.Group
+	merges.SetLimit(callsAtOnce)
+	for _, u := range updates {
+		if err := d.allowance(admin.Key).Wait(ctx); err != nil {
+			return errors.Join(err, merges.Wait())
+		}
+		merges.Go(func() error { return d.merge(admin, u) })
+	}
+	if err := merges.Wait(); err != nil {
+		return err
+	}
+	return d.store.wal.Wait(ctx)
+}
+
+func (d *desk) merge(admin *org.Cert, u dossier.Update) error {
+	if !d.register.IsAdmin(admin) {
+		return fmt.Errorf("the admin %q has been revoked", admin.Name)
+	}
+	r := d.store.open(u.Circle)
+	defer d.store.release(r)
+	err := r.merge(dossier.Update{Records: u.Records}, nil)
+	// No copy of this hub's disk from now on has a piece for an evicted device.
+	if err = errors.Join(err, d.shares.eraseRemoved(r.dossier().Log)); err != nil {
+		return err
+	}
+	d.metrics.submissions.Add(1)
+	d.log.Info("admin submitted records", "admin", admin.Name, "user", r.dossier().User(),
+		"circle", r.id.String(), "epoch", r.dossier().Log.EpochString())
+	return nil
+}
+
+func (d *desk) find(m *wire.Find) *wire.Index {
+	index := &wire.Index{}
+	add := func(r *room) {
+		// Taking the room's lock afterwards means that all in this dossier has
+		// been queued for the disk.
+		current := r.dossier()
+		index.Entries = append(index.Entries, wire.Entry{
+			Circle: r.id, Digest: current.Digest, Evictions: current.Evictions, Online: r.onlineMembers(),
+		})
+	}
+	if m.User != "" {
+		for _, r := range d.store.users.circlesOf(m.User) {
+			add(r)
+		}
+		return index
+	}
+	index.Next = d.store.page(m.From, func(r *room) bool {
+		wanted := len(r.dossier().Evictions) > 0
+		if wanted {
+			add(r)
+		}
+		return wanted
+	})
+	return index
+}
+
+func (d *desk) listings(from uint16) *wire.Listings {
+	page := &wire.Listings{}
+	page.Next = d.store.page(from, func(r *room) bool {
+		page.Circles = append(page.Circles, r.dossier().Listing(r.onlineMembers()))
+		return true
+	})
+	return page
+}
+
+func (d *desk) survey() *wire.Fleet {
+	fleet := &wire.Fleet{Users: len(d.store.users.all()), Circles: int(d.store.circles.Load())}
+	then := time.Now().Add(-disagreeAfter)
+	for r := range d.store.all {
+		current := r.dossier()
+		members := len(current.Log.Members())
+		fleet.Devices += members
+		fleet.Online += len(r.onlineMembers())
+		if members == 1 {
+			fleet.Alone = append(fleet.Alone, wire.Named{Circle: r.id, User: current.User()})
+		}
+		if r.disagrees(then) {
+			fleet.Disagreeing = append(fleet.Disagreeing, wire.Named{Circle: r.id, User: current.User()})
+		}
+	}
+	return fleet
+}

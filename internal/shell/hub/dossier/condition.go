@@ -1,0 +1,64 @@
+package dossier
+
+import (
+	"errors"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+)
+
+const maxConditionText = 64
+
+// A Condition is what a device says of itself, for admins. Nothing proves it.
+type Condition struct {
+	_        struct{} `cbor:",toarray"`
+	Version  string
+	System   string
+	Unsynced uint32 // files of which it has the only copy
+	Stamp    int64  // when a hub heard this, in Unix nanoseconds; the later wins
+}
+
+// Valid reports whether the texts are short and fit to print.
+func (c *Condition) Valid() bool {
+	return max(len(c.Version), len(c.System)) <= maxConditionText && org.CheckName(c.Version) == nil && org.CheckName(c.System) == nil
+}
+
+// Same reports whether two conditions, which may be nil, differ only in their stamps.
+func (c *Condition) Same(other *Condition) bool {
+	return c == other || c != nil && other != nil && c.Version == other.Version && c.System == other.System && c.Unsynced == other.Unsynced
+}
+
+// Follows reports whether c is later than other. Either may be nil.
+func (c *Condition) Follows(other *Condition) bool {
+	return c != nil && (other == nil || c.Stamp > other.Stamp)
+}
+
+// A Contact says when a hub last heard from a device. It is a hub's word only.
+type Contact struct {
+	Device    circle.DeviceID
+	Time      int64      // Unix seconds
+	Condition *Condition // nil if the device has never said
+}
+
+// MarshalCBOR writes an array, which has a third element only if there is a condition.
+func (c Contact) MarshalCBOR() ([]byte, error) {
+	if c.Condition == nil {
+		return cbor.Marshal([]any{c.Device, c.Time})
+	}
+	return cbor.Marshal([]any{c.Device, c.Time, c.Condition})
+}
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (c *Contact) UnmarshalCBOR(data []byte) error {
+	var fields []cbor.RawMessage
+	err := cbor.Unmarshal(data, &fields)
+	if err != nil || len(fields) < 2 {
+		return errors.Join(errors.New("malformed contact"), err)
+	}
+	for i, into := range []any{&c.Device, &c.Time, &c.Condition}[:min(len(fields), 3)] {
+		err = errors.Join(err, cbor.Unmarshal(fields[i], into))
+	}
+	return err
+}

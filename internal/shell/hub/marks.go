@@ -1,0 +1,67 @@
+package hub
+
+import (
+	"context"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// markEvery is how often a hub makes a mark, and how often it asks for the others'.
+	markEvery = 10 * time.Second
+	// witnessWait is how long a starting hub keeps its pieces back for hubs that have
+	// not answered yet, and may know of a rollback.
+	witnessWait = time.Second
+)
+
+// makeMarks runs until ctx ends.
+func (s *shares) makeMarks(ctx context.Context) {
+	for ok := true; ok; ok = pace.Sleep(ctx, markEvery) {
+		if err := s.marks.Advance(s.list.get()); err != nil {
+			_ = s.failed(err) // The last mark stands.
+		}
+	}
+}
+
+// showMarks answers another hub.
+func (s *shares) showMarks(l *peerLink, m *wire.Marks) (*wire.Marks, error) {
+	reply := &wire.Marks{}
+	reply.Mine, reply.Yours = s.marks.Show(l.hub.Key)
+	if !s.marks.Check(m.Yours) {
+		return reply, nil
+	}
+	s.log.Warn("this hub's disk has been rolled back, so its pieces of unlock shares are in doubt", "witness", l.hub.Addr)
+	return reply, s.marks.Advance(s.list.get())
+}
+
+// swapMarks asks another hub. Only an answer's mark is kept, since only an answer
+// shows that the one before has been checked.
+func (s *shares) swapMarks(ctx context.Context, l *peerLink, peer *wire.Caller) error {
+	question := &wire.Marks{}
+	question.Mine, question.Yours = s.marks.Show(l.hub.Key)
+	theirs, err := wire.Call[wire.Marks](ctx, peer, question)
+	if err != nil {
+		return err
+	}
+	s.marks.Keep(l.hub.Key, theirs.Mine)
+	_, err = s.showMarks(l, theirs)
+	return err
+}
+
+// awaitWitnesses returns once every other hub has answered, or has had long enough.
+func (p *peers) awaitWitnesses(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, p.began.Add(witnessWait))
+	defer cancel()
+	for ctx.Err() == nil {
+		changed := p.watch()
+		if p.connected() >= len(p.roster.Load().links)-1 {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

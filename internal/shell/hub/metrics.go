@@ -1,0 +1,90 @@
+package hub
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	runtimemetrics "runtime/metrics"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/shell/hub/wire"
+)
+
+type metrics struct {
+	records, rejected, pulled, submissions, relayed, shed, streams, unsure, handshakes atomic.Int64
+
+	refusals [wire.Unreachable + 1]atomic.Int64 // by code
+}
+
+// exposition returns the metrics in Prometheus's text format. Its client library
+// would be linked into every device as well, and is a large part of a program.
+func (s *server) exposition() (out []byte) {
+	describe := func(name, help string) {
+		kind := "gauge"
+		if strings.HasSuffix(name, "_total") {
+			kind = "counter"
+		}
+		out = fmt.Appendf(out, "# HELP lockbox_hub_%[1]s %s\n# TYPE lockbox_hub_%[1]s %[3]s\n", name, help, kind)
+	}
+	m, ready := &s.metrics, 0
+	if s.unready() == nil {
+		ready = 1
+	}
+	process := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	runtimemetrics.Read(process)
+	for _, metric := range []struct {
+		name  string
+		value any
+		help  string
+	}{
+		{"ready", ready, "1 if the hub is listed, and has refilled from the hubs in reach."},
+		{"devices", s.devices.Load(), "Devices connected to this hub."},
+		{"devices_limit", s.limits.Devices, "Devices that this hub will take."},
+		{"circles", s.store.circles.Load(), "Circles whose logs this hub holds."},
+		{"peers", s.peers.connected(), "Other hubs that this one is connected to."},
+		{"list_serial", s.list.get().Serial, "Serial number of the hub list in use."},
+		{"memory_bytes", process[0].Value.Uint64() - process[1].Value.Uint64(), "Memory held from the system."},
+		{"relay_streams", m.streams.Load(), "Streams being relayed."},
+		{"relay_bytes_total", m.relayed.Load(), "Bytes relayed."},
+		{"records_total", m.records.Load(), "Membership records taken."},
+		{"rejected_total", m.rejected.Load(), "Messages with a record or statement that was left out."},
+		{"pulled_total", m.pulled.Load(), "Circles pulled from other hubs because they differed."},
+		{"admin_submissions_total", m.submissions.Load(), "Logs submitted by admins."},
+		{"unsure_total", m.unsure.Load(), "Devices taken without word from enough of their circle's keepers."},
+		{"handshakes_total", m.handshakes.Load(), "TLS handshakes begun."},
+		{"shed_total", m.shed.Load(), "Connections dropped before their handshake, under load."},
+	} {
+		describe(metric.name, metric.help)
+		out = fmt.Appendf(out, "lockbox_hub_%s %d\n", metric.name, metric.value)
+	}
+	describe("refusals_total", "Connections refused, by reason.")
+	for i, reason := range []string{"refilling", "full", "denied", "unreachable"} {
+		out = fmt.Appendf(out, "lockbox_hub_refusals_total{reason=%q} %d\n", reason, m.refusals[int(wire.Refilling)+i].Load())
+	}
+	return out
+}
+
+// serveStatus serves metrics and a health check until ctx ends.
+func (s *server) serveStatus(ctx context.Context, listener net.Listener) error {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		_, _ = w.Write(s.exposition())
+	})
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if refusal := s.unready(); refusal != nil {
+			http.Error(w, refusal.Reason, http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(w, "ready")
+	})
+	web := &http.Server{Handler: mux, ReadHeaderTimeout: helloTimeout, IdleTimeout: 2 * time.Minute}
+	defer context.AfterFunc(ctx, func() { _ = web.Close() })()
+	if err := web.Serve(listener); ctx.Err() == nil {
+		return fmt.Errorf("serve metrics: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package hub
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// bellPause gathers the notices of a long staff list into a few pulls.
+	bellPause = 250 * time.Millisecond
+	// noticeTurnLength ends the turn, though not the pull, of a hub that stalls.
+	noticeTurnLength = 2 * time.Second
+)
+
+// followRegister tells the other hubs whenever the register has grown.
+func (s *server) followRegister(ctx context.Context) {
+	for {
+		select {
+		case <-s.register.Changed():
+		case <-ctx.Done():
+			return
+		}
+		s.list.catchUp()
+		s.peers.toAll(&wire.CompareNotices{Sum: s.register.Sum()})
+		pace.Sleep(ctx, bellPause)
+	}
+}
+
+// A bell holds the sum of another hub's register, as last told.
+type bell struct {
+	rung chan struct{}
+	sum  atomic.Pointer[org.NoticeID]
+}
+
+func (b *bell) ring(sum org.NoticeID) {
+	b.sum.Store(&sum)
+	pace.Poke(b.rung)
+}
+
+// pullNotices takes another hub's notices, at once and each time the bell rings.
+// Links take turns, or a hub would fetch the same notices from every other.
+func (p *peers) pullNotices(ctx context.Context, peer *wire.Caller, b *bell) error {
+	for {
+		select {
+		case p.noticeTurn <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		release := sync.OnceFunc(func() { <-p.noticeTurn })
+		expiry := time.AfterFunc(noticeTurnLength, release)
+		var err error
+		if sum := b.sum.Load(); sum == nil || *sum != p.register.Sum() {
+			err = p.register.Pull(ctx, peer)
+		}
+		expiry.Stop()
+		if release(); err != nil {
+			return err
+		}
+		select {
+		case <-b.rung:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// checkEnrolment refuses a circle that is new to the hub, if its enrolment has
+// been ended or has expired.
+func (s *server) checkEnrolment(d *session, first *circle.Log, v verdict) *wire.Refusal {
+	err := cmp.Or(s.register.CheckEnded(first), s.register.CheckNew(first, time.Now(), v == sure))
+	if err == nil {
+		return nil
+	}
+	s.log.Warn("refused a new circle", "user", first.Enrolment().Name, "device", d.device.String(), "err", err)
+	return wire.Refuse(wire.Denied, err.Error())
+}
+
+// barred refuses a member of a circle that got in at a hub which had not heard
+// that its enrolment was ended. Others pass, to be shown what removed them.
+func (s *server) barred(d *session) *wire.Refusal {
+	if log := d.room.dossier().Log; log.Live(d.device) {
+		if err := s.register.CheckEnded(log); err != nil {
+			return wire.Refuse(wire.Denied, err.Error())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package hub
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// pullsAtOnce hides the round trips. With few at once, a circle that two hubs
+	// offer is seldom fetched from both.
+	pullsAtOnce = 4
+	pullBatch   = 32
+	// relistEvery is how often a share is compared again, though nothing should
+	// have been missed.
+	relistEvery = 5 * time.Minute
+	// disagreePause follows a refusal from a hub that has another list.
+	disagreePause = 250 * time.Millisecond
+)
+
+// keepShare takes what another hub holds of this one's share, and again
+// whenever the share changes.
+func (p *peers) keepShare(ctx context.Context, l *peerLink, peer *wire.Caller) error {
+	for {
+		select {
+		case <-l.relist:
+		default:
+		}
+		ro, pause := p.roster.Load(), pace.Jitter(relistEvery)
+		switch whole, err := p.pullShare(ctx, l, peer, ro); {
+		case wire.Refused(err, wire.Refilling):
+			pause = disagreePause
+		case err != nil:
+			return err
+		default:
+			p.change(func() { l.vouched, l.pulled, l.caughtUp = whole || l.vouched && l.pulled == ro, ro, true })
+		}
+		select {
+		case <-time.After(pause):
+		case <-l.relist:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// pullShare fetches the circles with open evictions first. It reports whether
+// the other hub was whole.
+func (p *peers) pullShare(ctx context.Context, l *peerLink, peer *wire.Caller, ro *roster) (whole bool, err error) {
+	var open, rest []wire.Have
+	whole = true
+	for from := uint16(0); ; {
+		page, err := wire.Call[wire.Holdings](ctx, peer, &wire.Share{Roster: ro.digest, From: from})
+		if err != nil {
+			return false, err
+		}
+		open, rest, whole = append(open, page.Open...), append(rest, page.Rest...), whole && page.Whole
+		if page.Next <= from {
+			break
+		}
+		from = page.Next
+	}
+	if err := p.pull(ctx, l, peer, open); err != nil {
+		return false, err
+	}
+	return whole, p.pullInTurn(ctx, l, peer, rest)
+}
+
+// pullInTurn is pull for circles that can wait.
+func (p *peers) pullInTurn(ctx context.Context, l *peerLink, peer *wire.Caller, offered []wire.Have) error {
+	offered = slices.DeleteFunc(offered, p.store.matches)
+	// Another hub may be offering the same circles, in the same order.
+	rand.Shuffle(len(offered), func(i, j int) { offered[i], offered[j] = offered[j], offered[i] })
+	for batch := range slices.Chunk(offered, pullBatch) {
+		select {
+		case p.pulls <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		err := p.pull(ctx, l, peer, batch)
+		if <-p.pulls; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pull fetches and verifies the dossiers that differ from those offered.
+func (p *peers) pull(ctx context.Context, l *peerLink, peer *wire.Caller, offered []wire.Have) error {
+	var have []wire.Have
+	for _, h := range offered {
+		if !p.store.matches(h) {
+			have = append(have, wire.HaveOf(p.store.dossier(h.Circle)))
+		}
+	}
+	return wire.FetchAll(ctx, peer, have, func(updates []dossier.Update) {
+		p.metrics.pulled.Add(int64(len(updates)))
+		var merges errgroup.Group
+		merges.SetLimit(runtime.GOMAXPROCS(0))
+		for _, u := range updates {
+			merges.Go(func() error { p.store.mergeFrom(l, u); return nil })
+		}
+		_ = merges.Wait()
+	})
+}
+
+// wants is the circles of which another hub has records that this one lacks.
+type wants struct {
+	added chan struct{}
+
+	mu      sync.Mutex
+	offered map[circle.ID]wire.Have
+}
+
+func newWants() *wants {
+	return &wants{added: make(chan struct{}, 1), offered: map[circle.ID]wire.Have{}}
+}
+
+func (w *wants) add(h wire.Have) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.offered[h.Circle] = h
+	pace.Poke(w.added)
+}
+
+// serve passes on what is added, until that fails or ctx ends.
+func (w *wants) serve(ctx context.Context, pull func([]wire.Have) error) error {
+	for {
+		select {
+		case <-w.added:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		w.mu.Lock()
+		offered := w.offered
+		w.offered = map[circle.ID]wire.Have{}
+		w.mu.Unlock()
+		if err := pull(slices.Collect(maps.Values(offered))); err != nil {
+			return err
+		}
+	}
+}

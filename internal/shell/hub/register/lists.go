@@ -1,0 +1,116 @@
+package register
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"lockbox/internal/rules/org"
+)
+
+// lists is what the root key has said, in all the hub lists that it has signed.
+// A home that was restored from a backup signs lists that leave some of it out.
+type lists struct {
+	admins  map[org.Key]*org.Cert
+	revoked map[org.Key]bool // admins
+	retired map[org.Key]bool // hubs
+	changes []*org.Notice    // of kind Relisted, by serial
+	policy  *org.Notice      // the last of kind Ruled
+}
+
+func newLists() lists {
+	return lists{admins: map[org.Key]*org.Cert{}, revoked: map[org.Key]bool{}, retired: map[org.Key]bool{}}
+}
+
+func (l *lists) add(n *org.Notice) {
+	if n.Admin != nil {
+		l.admins[n.Admin.Key] = n.Admin
+		return
+	}
+	for _, key := range n.List.Revoked {
+		l.revoked[key] = true
+	}
+	if n.Kind == org.Ruled && (l.policy == nil || Compare(n, l.policy) > 0) {
+		l.policy = n
+	}
+	if n.Kind == org.Relisted {
+		for _, key := range n.Retired {
+			l.retired[key] = true
+		}
+		l.changes = append(l.changes, n)
+		slices.SortFunc(l.changes, func(a, b *org.Notice) int { return cmp.Or(cmp.Compare(a.List.Serial, b.List.Serial), Compare(a, b)) })
+	}
+}
+
+func (l *lists) isRetired(h org.Hub) bool { return l.retired[h.Key] }
+
+// IsAdmin reports whether a verified certificate names an admin whom no list has revoked.
+func (r *Register) IsAdmin(c *org.Cert) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return c.Role == org.Admin && c.Root == r.root && !r.lists.revoked[c.Key]
+}
+
+// Policy returns the newest unlock policy, or nil if none has been set.
+func (r *Register) Policy() *org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.lists.policy
+}
+
+// Admins returns every certificate that is known, revoked or not, by name.
+func (r *Register) Admins() []*org.Cert {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(r.lists.admins), func(a, b *org.Cert) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key[:], b.Key[:]))
+	})
+}
+
+// Note keeps a list's revocations, whatever its serial.
+func (r *Register) Note(list *org.HubList) error {
+	r.mu.RLock()
+	news := list.Root == r.root && slices.ContainsFunc(list.Revoked, func(k org.Key) bool { return !r.lists.revoked[k] })
+	r.mu.RUnlock()
+	if !news {
+		return nil
+	}
+	return r.Take(org.ListNotice(list))
+}
+
+// Allows reports whether a list brings back no hub that has been removed.
+func (r *Register) Allows(list *org.HubList) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return !slices.ContainsFunc(list.Hubs, r.lists.isRetired)
+}
+
+// Changes returns the notices of kind Relisted, by serial.
+func (r *Register) Changes() []*org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Clone(r.lists.changes)
+}
+
+// Amend returns an unsigned successor of list, which has every change and
+// revocation that is known, and reports whether list lacked any.
+func (r *Register) Amend(list *org.HubList) (next org.HubList, differs bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	next = org.HubList{Org: list.Org, Serial: list.Serial + 1, Hubs: slices.DeleteFunc(slices.Clone(list.Hubs), r.lists.isRetired)}
+	for _, change := range slices.Backward(r.lists.changes) {
+		next.Serial = max(next.Serial, change.List.Serial+1)
+		for _, hub := range change.Added {
+			taken := slices.ContainsFunc(next.Hubs, func(h org.Hub) bool { return h.Addr == hub.Addr })
+			if !taken && !r.lists.isRetired(hub) && len(next.Hubs) < org.MaxHubs {
+				next.Hubs = append(next.Hubs, hub)
+			}
+		}
+	}
+	if len(next.Hubs) == 0 { // Two homes have removed them all between them.
+		next.Hubs = slices.Clone(list.Hubs)
+	}
+	next.Revoked = slices.SortedFunc(maps.Keys(r.lists.revoked), func(a, b org.Key) int { return bytes.Compare(a[:], b[:]) })
+	return next, !slices.Equal(next.Hubs, list.Hubs) || len(next.Revoked) > len(list.Revoked)
+}

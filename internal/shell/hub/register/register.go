@@ -1,0 +1,155 @@
+// Package register keeps an organisation's notices: who its admins are, which of
+// them and of its hubs are revoked, and who is enrolled until when.
+//
+// Every hub and every admin holds them all. They merge by union, and each answer
+// is a function of the set, so no copy that is old can undo anything.
+package register
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/org"
+)
+
+// A Register is safe for concurrent use, and several processes may share its
+// directory. Reading it never waits for the disk.
+type Register struct {
+	root org.Key
+
+	changed chan struct{}
+
+	saving chan struct{} // full while the shelf is in use
+	shelf  shelf
+
+	mu      sync.RWMutex
+	notices map[org.NoticeID]*org.Notice
+	unsaved [][]byte
+	ids     []byte // sorted, end to end; nil when out of date
+	sum     org.NoticeID
+	lists   lists
+	roll    roll
+}
+
+// Open reads the register in a home, and makes one if there is none.
+func Open(home disk.FS, root org.Key) (*Register, error) {
+	r := &Register{
+		root: root, changed: make(chan struct{}, 1), saving: make(chan struct{}, 1), shelf: shelf{home, map[string]bool{}},
+		notices: map[org.NoticeID]*org.Notice{}, lists: newLists(), roll: newRoll(),
+	}
+	return r, r.Refresh()
+}
+
+// Refresh reads what other processes have saved.
+func (r *Register) Refresh() error {
+	r.saving <- struct{}{}
+	defer func() { <-r.saving }()
+	return r.shelf.read(func(b batch) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, data := range b.Notices {
+			if n, err := org.DecodeNotice(data); err == nil && n.Root() == r.root {
+				r.add(n, b.Heard)
+			}
+		}
+	})
+}
+
+// Take verifies some notices, and returns once the valid ones are durable. They
+// take effect even if they cannot be saved.
+func (r *Register) Take(notices ...[]byte) (err error) {
+	for _, data := range notices {
+		if r.get(org.IDOfNotice(data)) != nil {
+			continue
+		}
+		n, bad := org.ParseNotice(data)
+		if bad != nil || n.Root() != r.root {
+			err = cmp.Or(bad, errors.New("a notice is another organisation's"))
+			continue
+		}
+		r.mu.Lock()
+		if r.add(n, time.Now().Unix()) {
+			r.unsaved = append(r.unsaved, n.Marshal())
+		}
+		r.mu.Unlock()
+	}
+	return errors.Join(err, r.save())
+}
+
+func (r *Register) add(n *org.Notice, heard int64) (news bool) {
+	if r.notices[n.ID] != nil {
+		return false
+	}
+	r.notices[n.ID], r.ids = n, nil
+	r.lists.add(n)
+	r.roll.add(n, heard)
+	pace.Poke(r.changed)
+	return true
+}
+
+// save writes all that is unsaved as one file, so callers that wait share a sync.
+func (r *Register) save() error {
+	r.saving <- struct{}{}
+	defer func() { <-r.saving }()
+	r.mu.RLock()
+	unsaved := r.unsaved
+	r.mu.RUnlock()
+	if len(unsaved) == 0 {
+		return nil
+	}
+	if err := r.shelf.write(batch{Heard: time.Now().Unix(), Notices: unsaved}); err != nil {
+		return fmt.Errorf("save the register: %w", err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unsaved = r.unsaved[len(unsaved):]
+	return nil
+}
+
+func (r *Register) get(id org.NoticeID) *org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.notices[id]
+}
+
+// Notices returns them all, in the order of Compare.
+func (r *Register) Notices() []*org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(r.notices), Compare)
+}
+
+// Compare orders notices by date, in the same way everywhere.
+func Compare(a, b *org.Notice) int {
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.ID[:], b.ID[:]))
+}
+
+// Changed wakes one receiver when a notice has been added.
+func (r *Register) Changed() <-chan struct{} { return r.changed }
+
+// Sum returns the digest of the register.
+func (r *Register) Sum() org.NoticeID {
+	_, sum := r.index()
+	return sum
+}
+
+// index returns every id, sorted and end to end, and the digest of that.
+func (r *Register) index() (ids []byte, sum org.NoticeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ids == nil {
+		for _, id := range slices.SortedFunc(maps.Keys(r.notices), func(a, b org.NoticeID) int { return bytes.Compare(a[:], b[:]) }) {
+			r.ids = append(r.ids, id[:]...)
+		}
+		r.sum = org.IDOfNotice(r.ids)
+	}
+	return r.ids, r.sum
+}

@@ -1,0 +1,142 @@
+package register
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// An Entry is what the register knows of one enrolment.
+type Entry struct {
+	org.Enrollee
+	By            string
+	Time, Expires int64       // Unix seconds; 0 if unknown, and for never
+	Ending        *org.Notice // the last that ended it, if any
+
+	heard int64 // when this register first held it
+}
+
+// Expired reports whether the enrolment's time is up.
+func (e Entry) Expired(now time.Time) bool { return e.Expires != 0 && now.Unix() > e.Expires }
+
+// Open reports whether the enrolment can found a circle.
+func (e Entry) Open(now time.Time) bool { return e.Ending == nil && !e.Expired(now) }
+
+// roll holds the enrolments and their endings, by folded name.
+type roll struct {
+	entries map[string][]Entry
+	endings map[string][]*org.Notice // in order
+}
+
+func newRoll() roll { return roll{map[string][]Entry{}, map[string][]*org.Notice{}} }
+
+func (l *roll) add(n *org.Notice, heard int64) {
+	switch n.Kind {
+	case org.Enrolled:
+		for _, u := range n.Users {
+			name, e := dossier.Fold(u.Name), Entry{Enrollee: u, By: n.Admin.Name, Time: n.Time, Expires: n.Expires, heard: heard}
+			i := slices.IndexFunc(l.entries[name], func(old Entry) bool { return old.Key == u.Key })
+			if i < 0 {
+				l.entries[name] = append(l.entries[name], e)
+			} else if stricter(e, l.entries[name][i]) {
+				l.entries[name][i] = e
+			}
+		}
+	case org.Ended, org.Offboarded:
+		name := dossier.Fold(n.User)
+		l.endings[name] = append(l.endings[name], n)
+		slices.SortFunc(l.endings[name], Compare)
+	default:
+	}
+}
+
+// stricter chooses between two notices of one key, so that a second extends nothing.
+func stricter(a, b Entry) bool {
+	return cmp.Or(cmp.Compare(uint64(a.Expires-1), uint64(b.Expires-1)), cmp.Compare(a.Time, b.Time), cmp.Compare(a.By, b.By)) < 0
+}
+
+// entry describes an enrolment, even one that no notice has announced.
+func (l *roll) entry(u org.Enrollee) Entry {
+	name, e := dossier.Fold(u.Name), Entry{Enrollee: u}
+	if i := slices.IndexFunc(l.entries[name], func(e Entry) bool { return e.Key == u.Key }); i >= 0 {
+		e = l.entries[name][i]
+	}
+	for _, n := range l.endings[name] {
+		if slices.Contains(n.Keys, u.Key) || n.Earlier && e.Time < n.Time {
+			e.Ending = n
+		}
+	}
+	return e
+}
+
+// Entry describes the enrolment that has a certificate. By is empty if no notice
+// has announced it.
+func (r *Register) Entry(user *org.Cert) Entry {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.roll.entry(org.Enrollee{Name: user.Name, Key: user.Key})
+}
+
+// Entries returns a user's enrolments or, with no user, everyone's, by name and date.
+func (r *Register) Entries(user string) (entries []Entry) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	chosen := r.roll.entries
+	if name := dossier.Fold(user); user != "" {
+		chosen = map[string][]Entry{name: chosen[name]}
+	}
+	for _, own := range chosen {
+		for _, e := range own {
+			entries = append(entries, r.roll.entry(e.Enrollee))
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Time, b.Time), bytes.Compare(a.Key[:], b.Key[:]))
+	})
+	return entries
+}
+
+// Endings returns the notices that have ended enrolments of a user, oldest first.
+func (r *Register) Endings(user string) []*org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Clone(r.roll.endings[dossier.Fold(user)])
+}
+
+// CheckEnded refuses a circle whose enrolment has been ended, unless the ending
+// keeps it. It reads no clock, so it holds however late a hub hears.
+func (r *Register) CheckEnded(log *circle.Log) error {
+	switch n := r.Entry(log.Enrolment()).Ending; {
+	case n == nil || slices.Contains(n.Kept, [32]byte(log.ID())):
+		return nil
+	case n.Kind == org.Offboarded:
+		return fmt.Errorf("the admin %s has offboarded this user", n.Admin.Name)
+	default:
+		return fmt.Errorf("the admin %s has ended this circle's enrolment: ask for a new one, and run `lockbox init --new-circle --enrol FILE`", n.Admin.Name)
+	}
+}
+
+// CheckNew refuses a circle that is new to a hub, if its enrolment has expired.
+//
+// The founder chooses the date in the first record, so that can condemn a circle
+// but not clear it. Yet a hub that has lost its disk, or is not sure of its
+// fellows, meets old circles as new ones, and has only that date to go by.
+func (r *Register) CheckNew(log *circle.Log, now time.Time, sure bool) error {
+	e := r.Entry(log.Enrolment())
+	if !e.Expired(now) || e.Ending != nil { // The ending has named the circles that count.
+		return nil
+	}
+	watched := sure && e.heard <= e.Expires
+	renewed := slices.ContainsFunc(r.Entries(e.Name), func(other Entry) bool { return other.Time >= e.Expires && other.Open(now) })
+	if log.Records()[0].Time <= e.Expires && (!watched || renewed) {
+		return nil
+	}
+	return fmt.Errorf("this circle's enrolment expired on %s, before a hub had seen the circle: ask an admin to enrol you again",
+		time.Unix(e.Expires, 0).UTC().Format("2 Jan 2006"))
+}

@@ -1,0 +1,95 @@
+package register
+
+import (
+	"context"
+	"slices"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	idSize     = len(org.NoticeID{})
+	fetchBatch = 2048
+)
+
+// Pull takes the notices that a hub holds and r lacks.
+func (r *Register) Pull(ctx context.Context, hub *wire.Caller) error {
+	_, err := r.pull(ctx, hub)
+	return err
+}
+
+// Sync is Pull for an admin, and returns once the hub also has all of r on disk.
+func (r *Register) Sync(ctx context.Context, hub *wire.Caller) error {
+	lacked, err := r.pull(ctx, hub)
+	for err == nil && len(lacked) > 0 {
+		page := r.page(lacked)
+		_, err = wire.Call[wire.Done](ctx, hub, page)
+		lacked = lacked[len(page.Notices):]
+	}
+	return err
+}
+
+// pull also returns the ids of the notices that the hub lacks.
+func (r *Register) pull(ctx context.Context, hub *wire.Caller) (lacked []org.NoticeID, err error) {
+	if hub.Version1() { // It keeps no register.
+		return nil, nil
+	}
+	ours, sum := r.index()
+	answer, err := wire.Call[wire.NoticeIDs](ctx, hub, &wire.CompareNotices{Sum: sum})
+	if err != nil || answer.Equal {
+		return nil, err
+	}
+	if len(answer.IDs)%idSize != 0 {
+		return nil, wire.ErrUnexpected
+	}
+	theirs := map[org.NoticeID]bool{}
+	var wanted []org.NoticeID
+	for id := range slices.Chunk(answer.IDs, idSize) {
+		if theirs[org.NoticeID(id)] = true; r.get(org.NoticeID(id)) == nil {
+			wanted = append(wanted, org.NoticeID(id))
+		}
+	}
+	for id := range slices.Chunk(ours, idSize) {
+		if !theirs[org.NoticeID(id)] {
+			lacked = append(lacked, org.NoticeID(id))
+		}
+	}
+	for len(wanted) > 0 {
+		page, err := wire.Call[wire.Notices](ctx, hub, &wire.FetchNotices{IDs: wanted[:min(len(wanted), fetchBatch)]})
+		if err != nil {
+			return nil, err
+		}
+		_ = r.Take(page.Notices...) // A bad notice is left out, and an unsaved one is saved with the next.
+		wanted = wanted[min(max(len(page.Notices), 1), len(wanted)):]
+	}
+	return lacked, nil
+}
+
+// page returns the first of some notices, as many as fit.
+func (r *Register) page(ids []org.NoticeID) *wire.Notices {
+	page := &wire.Notices{}
+	for size := 0; size < wire.Page && len(ids) > 0 && len(page.Notices) < fetchBatch; ids = ids[1:] {
+		if n := r.get(ids[0]); n != nil {
+			page.Notices, size = append(page.Notices, n.Marshal()), size+len(n.Marshal())
+		}
+	}
+	return page
+}
+
+// Answer serves the calls that Pull and Sync make.
+func (r *Register) Answer(call wire.Message) (wire.Message, error) {
+	switch m := call.(type) {
+	case *wire.CompareNotices:
+		ids, sum := r.index()
+		if sum == m.Sum {
+			ids = nil
+		}
+		return &wire.NoticeIDs{Equal: sum == m.Sum, IDs: ids}, nil
+	case *wire.FetchNotices:
+		return r.page(m.IDs), nil
+	case *wire.Notices:
+		return &wire.Done{}, r.Take(m.Notices...)
+	}
+	return nil, wire.ErrUnexpected
+}

@@ -1,0 +1,332 @@
+package hub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// devicePatience is just over the device's own. Its peers must hear that it
+	// has gone before they ask for relays to it.
+	devicePatience = wire.Silence + time.Second
+	// deviceFrame holds circle.MaxStanding records of the usual size twice over.
+	deviceFrame = 4 << 20
+	// contactEvery bounds how old a last contact is after a hub has crashed.
+	contactEvery = time.Hour
+	strangerTime = time.Minute
+
+	// A device that talks faster is made to wait. The allowance is each
+	// device's own, or a thief could use up its owner's.
+	messagesPerSecond = 20
+	messageBurst      = 100
+)
+
+var errNotMember = wire.Refuse(wire.Denied, "this device is not a member of a circle that the hub knows")
+
+var errUnsure = wire.Refuse(wire.Refilling, "the hub cannot reach enough of the circle's keepers")
+
+// A session is one device's connection.
+type session struct {
+	conn    *wire.Conn
+	device  circle.DeviceID
+	room    *room
+	seated  atomic.Bool  // it has a place in the room
+	unsure  atomic.Bool  // it has yet to be sent Checked
+	guarded atomic.Bool  // its keys need its share
+	asking  atomic.Int32 // vouchers that it waits for
+
+	// The room's lock guards these.
+	heads    []circle.RecordID // what it has, or has been sent
+	reported []circle.RecordID
+	differs  time.Time // since when its log has not been ours, or zero
+	addrs    []string
+	stamp    int64
+	requests []wire.Asking // as last sent
+
+	tickets []wire.Token // the relay's lock guards these
+}
+
+// tell sends what the device may know of a log, and reports whether it is a member.
+func (s *session) tell(log *circle.Log) bool {
+	m := &wire.Log{Records: log.Tell(s.device, s.heads), Member: log.Live(s.device)}
+	if m.Member {
+		s.heads = log.Heads()
+	} else {
+		s.heads = slices.DeleteFunc(slices.Clone(s.heads), func(id circle.RecordID) bool { return !log.Has(id) })
+	}
+	m.Heads = s.heads
+	s.conn.Send(m)
+	s.compare(log)
+	return m.Member
+}
+
+// report notes the heads that the device says it has.
+func (s *session) report(log *circle.Log, heads []circle.RecordID) {
+	for _, id := range heads {
+		if log.Has(id) && !slices.Contains(s.heads, id) {
+			s.heads = append(s.heads, id)
+		}
+	}
+	s.reported = heads
+	s.compare(log)
+}
+
+func (s *session) compare(log *circle.Log) {
+	if slices.Equal(s.reported, log.Heads()) {
+		s.differs = time.Time{}
+	} else if s.differs.IsZero() {
+		s.differs = time.Now()
+	}
+}
+
+func (s *session) welcome(d *dossier.Dossier) {
+	m := &wire.Welcome{}
+	for _, eviction := range d.Evictions {
+		if c := d.Confirmation(eviction, s.device); c.Stage != 0 {
+			m.Confirmed = append(m.Confirmed, c)
+		}
+	}
+	s.conn.Send(m)
+	s.tellRequests(d)
+}
+
+func (s *session) introduction() wire.Introduction {
+	return wire.Introduction{Device: s.device, Stamp: s.stamp, Addrs: s.addrs}
+}
+
+// reachable returns the announced addresses that are well formed, and the
+// first one's port at the address that the hub sees.
+func reachable(announced []string, seen net.Addr) (addrs []string) {
+	for _, addr := range announced {
+		if _, _, err := net.SplitHostPort(addr); err == nil && len(addr) <= wire.MaxAddr && len(addrs) < wire.MaxAddrs {
+			addrs = append(addrs, addr)
+		}
+	}
+	if from, err := netip.ParseAddrPort(seen.String()); err == nil && addrs != nil {
+		_, port, _ := net.SplitHostPort(addrs[0])
+		if public := net.JoinHostPort(from.Addr().Unmap().String(), port); !slices.Contains(addrs, public) {
+			addrs = append(addrs, public)
+		}
+	}
+	return addrs
+}
+
+func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.DeviceID, hello *wire.Attach) *wire.Refusal {
+	if refusal := s.unlisted(); refusal != nil {
+		return refusal
+	}
+	defer s.devices.Add(-1)
+	if s.devices.Add(1) > int64(s.limits.Devices) {
+		return wire.Refuse(wire.Full, "it has all the devices that it can hold")
+	}
+	c.ReadLimit = deviceFrame
+	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
+	d.room = s.store.open(hello.Circle)
+	defer s.store.release(d.room)
+	verdict := s.peers.consult(ctx, d.room)
+	if verdict == tooSoon {
+		return errRefilling
+	}
+	if refusal := s.admit(ctx, d, verdict); refusal != nil {
+		return refusal
+	}
+	defer d.room.touch(device)
+	defer d.room.leave(d)
+	defer s.relay.closeInvites(d)
+	if verdict != sure {
+		s.metrics.unsure.Add(1)
+	}
+	switch {
+	case c.Version1():
+	case verdict == sure:
+		c.Send(&wire.Checked{})
+	default:
+		d.unsure.Store(true)
+		pace.Poke(s.peers.doubts)
+	}
+	s.shares.advise(ctx, d)
+	c.Patience = devicePatience
+	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
+	for {
+		// A device that only changes hubs is no news to the disk of every hub.
+		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)) > contactEvery {
+			d.room.touch(device)
+		}
+		call, m, err := c.Read()
+		if err != nil || allowance.Wait(ctx) != nil {
+			return nil
+		}
+		if refusal := cmp.Or(s.handle(ctx, d, call, m), s.barred(d)); refusal != nil {
+			return refusal
+		}
+		if !d.seated.Load() {
+			return errNotMember
+		}
+	}
+}
+
+// admit seats a device. One that is no member in the hub's log gets a single
+// chance to show records that make it one.
+func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.Refusal {
+	if refusal := s.barred(d); refusal != nil {
+		return refusal
+	}
+	if d.room.enter(d) {
+		return nil
+	}
+	offer, err := s.awaitLog(d)
+	if err != nil {
+		return wire.Refuse(wire.Unreachable, "the device did not send its log")
+	}
+	if refusal := s.found(d, offer.Records, verdict); refusal != nil {
+		return refusal
+	}
+	refusal := s.handle(ctx, d, 0, offer)
+	d.room.touch(d.device)
+	if refusal = cmp.Or(refusal, s.barred(d)); refusal != nil || d.room.enter(d) {
+		return refusal
+	}
+	// A device whose void join never spread can learn that in no other way.
+	if proof := d.room.dossier().Log.Rebut(d.device, offer.Heads, offer.Records); proof != nil {
+		d.conn.Send(&wire.Log{Heads: offer.Heads, Records: proof})
+	}
+	return errNotMember
+}
+
+// awaitLog reads a device's Log. A hub list and a heartbeat may come first.
+func (s *server) awaitLog(d *session) (*wire.Log, error) {
+	// A stranger must not keep a device's place by sending a byte now and then.
+	defer time.AfterFunc(strangerTime, d.conn.Close).Stop()
+	for range 3 {
+		_, m, err := d.conn.Read()
+		switch m := m.(type) {
+		case *wire.Hubs:
+			s.list.learn(m.List)
+		case *wire.Ping:
+			d.conn.Write(0, m)
+		default:
+			return wire.As[wire.Log](m, err)
+		}
+	}
+	return nil, wire.ErrUnexpected
+}
+
+// found takes the log of a circle that is new to the hub, if it may have a room.
+// After a blackout its devices all bring it at once, and one check is enough.
+func (s *server) found(d *session, records [][]byte, verdict verdict) *wire.Refusal {
+	d.room.founding.Lock()
+	defer d.room.founding.Unlock()
+	if d.room.dossier().Log.Len() > 0 {
+		return nil
+	}
+	first, _, err := dossier.New(d.room.id).Merge(s.store.root, dossier.Update{Records: records[:min(len(records), 1)]})
+	switch {
+	case errors.Is(err, dossier.ErrForeign):
+		return wire.Refuse(wire.Denied, err.Error())
+	case first.Log.Len() == 0:
+		return errNotMember
+	case len(s.store.users.circlesOf(first.User())) >= s.limits.CirclesPerUser:
+		s.log.Warn("a user has too many circles", "user", first.User(), "device", d.device.String())
+		return wire.Refuse(wire.Denied, fmt.Sprintf("the user has %d circles already: ask an admin", s.limits.CirclesPerUser))
+	}
+	if refusal := s.checkEnrolment(d, first.Log, verdict); refusal != nil {
+		return refusal
+	}
+	if log, _ := first.Log.Hear(d.device, records); log.Live(d.device) { // The offer is heard again, errors and all.
+		d.room.found(d.device, log)
+	}
+	return nil
+}
+
+func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Message) *wire.Refusal {
+	var err error
+	switch m := m.(type) {
+	case *wire.Ping:
+		if d.conn.Version1() {
+			d.conn.Write(0, m)
+		}
+	case *wire.Ask:
+		s.vouch(ctx, d, call, m)
+	case *wire.Log:
+		err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records})
+		if s.store.holds(ctx, d.room, m.Heads) {
+			d.conn.Write(0, &wire.Stored{Heads: m.Heads})
+		}
+	case *wire.Confirm:
+		own := slices.DeleteFunc(m.Confirmations, func(c dossier.Confirmation) bool { return c.Device != d.device })
+		err = d.room.hear(d, nil, dossier.Update{Confirmations: own})
+	case *wire.Request:
+		d.conn.Write(call, answer(&wire.Done{}, s.request(ctx, d, m.Draft)))
+	case *wire.Report:
+		d.noteCondition(&m.Condition)
+	case *wire.Guarded:
+		if !d.guarded.Swap(true) {
+			s.peers.running.Go(func() { s.shares.advise(ctx, d) })
+		}
+	case *wire.Announce:
+		d.room.announce(d, reachable(m.Addrs, d.conn.RemoteAddr()))
+	case *wire.Hubs:
+		s.list.learn(m.List)
+	case *wire.Invite:
+		s.relay.openInvite(d, m)
+	default:
+		return wire.Refuse(wire.Denied, wire.ErrUnexpected.Error())
+	}
+	if err != nil {
+		s.metrics.rejected.Add(1)
+		s.log.Warn("left out part of what a device sent", "circle", d.room.id.String(), "device", d.device.String(), "err", err)
+	}
+	return nil
+}
+
+// vouch answers on a goroutine of its own, so that a slow keeper holds up none
+// of the device's records.
+func (s *server) vouch(ctx context.Context, d *session, call uint64, ask *wire.Ask) {
+	if d.asking.Load() >= circle.MaxMembers {
+		d.conn.Write(call, wire.Refuse(wire.Full, "this device has asked for too many vouchers at once"))
+		return
+	}
+	d.asking.Add(1)
+	s.peers.running.Go(func() {
+		defer d.asking.Add(-1)
+		r := s.store.open(d.room.id)
+		defer s.store.release(r)
+		if s.peers.consult(ctx, r) == sure {
+			d.conn.Write(call, wire.Vouch(s.key, r.dossier().Log, ask))
+		} else {
+			d.conn.Write(call, errUnsure)
+		}
+	})
+}
+
+func (s *server) request(ctx context.Context, d *session, draft []byte) error {
+	if err := d.room.hear(d, nil, dossier.Update{Requests: [][]byte{draft}}); err != nil {
+		return err
+	}
+	if err := d.room.dossier().CheckHeld(draft); err != nil {
+		return err
+	}
+	return s.store.wal.Wait(ctx)
+}
+
+// answer returns m, or a refusal if there is an error.
+func answer(m wire.Message, err error) wire.Message {
+	if err != nil {
+		return wire.Refuse(wire.Denied, err.Error())
+	}
+	return m
+}

@@ -1,0 +1,237 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/shell/hub/vault"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// pleaEvery keeps a home that asks again and again from wearing the disk.
+const pleaEvery = 10 * time.Second
+
+var errNoPiece = wire.Refuse(wire.Unreachable, "it has no piece of this home's share")
+
+// shares keeps pieces of devices' unlock shares, and gives them back.
+type shares struct {
+	*server
+	vault *vault.Vault
+	marks *vault.Marks
+}
+
+func now() share.Time { return share.At(time.Now()) }
+
+// failed turns the disk's failure into an answer.
+func (s *shares) failed(err error) *wire.Refusal {
+	s.log.Error("the store of shares has failed", "err", err)
+	return wire.Refuse(wire.Full, "its disk has failed")
+}
+
+// unlock answers a locked home. A piece leaves only after the note of that is durable.
+func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wire.Unlock) *wire.Refusal {
+	if refusal := s.unlisted(); refusal != nil {
+		return refusal
+	}
+	offline := time.Duration(m.Offline) * time.Second
+	if offline > share.MaxAllowance {
+		return wire.Refuse(wire.Denied, "that offline allowance is too long")
+	}
+	r := s.store.open(m.Home.Circle)
+	defer s.store.release(r)
+	s.peers.awaitWitnesses(ctx)
+	verdict := s.peers.consult(ctx, r)
+	s.clearDoubt(ctx, m.Home)
+	release, refusal := &wire.Release{}, errNoPiece
+	err := s.vault.Update(m.Home, func(e *vault.Entry, _ bool) bool {
+		device, known := r.dossier().Log.Device(m.Home.Device)
+		release.Removed = known && device.State != circle.Member
+		ticket, _ := e.Ticket.Peek() // Without one, no key is the asker's.
+		switch {
+		case e.Piece == nil || ticket.Asker != asker:
+			return false
+		case e.Once > now():
+			release.Piece, release.Once = e.Piece, true
+			e.Erase()
+		case !known || release.Removed || e.Once != 0:
+			return false
+		case verdict != sure || e.Doubted:
+			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
+			return false
+		default:
+			release.Piece = e.Piece
+		}
+		if e.Account.Released, e.Account.Offline = (share.Opening{Spell: m.Spell.Name(), Time: now()}), 0; offline > 0 {
+			e.Account.Offline = share.At(time.Now().Add(offline))
+		}
+		return true
+	})
+	if err != nil {
+		return s.failed(err)
+	}
+	if c.Write(0, release); release.Piece != nil {
+		return nil
+	}
+	if release.Removed {
+		refusal = wire.Refuse(wire.Denied, "this device is no longer a member")
+	}
+	if denied := s.hearPlea(c, r, asker, m.Home, verdict); denied != nil {
+		return denied
+	}
+	return refusal
+}
+
+// hearPlea keeps a refused home's ticket for the root key. After a blackout the
+// home may also be the only one to bring its circle's log.
+func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home, verdict verdict) *wire.Refusal {
+	defer time.AfterFunc(strangerTime, c.Close).Stop()
+	c.ReadLimit = deviceFrame
+	_, m, err := c.Read()
+	plea, err := wire.As[wire.Plea](m, err)
+	if err != nil {
+		return errNoPiece
+	}
+	if t, err := openTicket(plea.Ticket); err != nil || t.Home != home || t.Asker != asker {
+		return wire.Refuse(wire.Denied, "the ticket is not this home's")
+	}
+	if refusal := s.found(&session{device: home.Device, room: r}, plea.Records, verdict); refusal != nil {
+		return refusal
+	}
+	if _, known := r.dossier().Log.Device(home.Device); !known {
+		return errNoPiece
+	}
+	err = s.vault.Update(home, func(e *vault.Entry, _ bool) bool {
+		if e.Ticket != nil && time.Since(e.Account.Refused.Time()) < pleaEvery {
+			return false
+		}
+		if e.Account.Refused = now(); e.Piece == nil {
+			e.Ticket = plea.Ticket
+		}
+		return true
+	})
+	if err != nil {
+		return s.failed(err)
+	}
+	return nil
+}
+
+func openTicket(signed share.Signed[share.Ticket]) (share.Ticket, error) {
+	if len(signed) > share.MaxTicket {
+		return share.Ticket{}, errors.New("the ticket is too long")
+	}
+	return signed.Open()
+}
+
+// entrust takes a piece from a running device, or gives it up.
+func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.DeviceID, m *wire.Entrust) *wire.Refusal {
+	if m.Home.Device != device {
+		return wire.Refuse(wire.Denied, "that share is another device's")
+	}
+	running := func(e *vault.Entry) { e.Account.Running = share.Opening{Spell: m.Spell.Name(), Time: now()} }
+	if m.Deposit != nil {
+		if t, err := m.Deposit.Ticket.Peek(); err != nil || t.Home != m.Home {
+			return wire.Refuse(wire.Denied, "the ticket is not this home's")
+		}
+		if _, refusal := s.deposit(ctx, *m.Deposit, false, running); refusal != nil {
+			return refusal
+		}
+	} else if err := s.vault.Update(m.Home, func(e *vault.Entry, known bool) bool { e.Erase(); running(e); return known }); err != nil {
+		return s.failed(err)
+	}
+	c.Write(0, &wire.Done{})
+	return nil
+}
+
+// deposit stores a member's piece or, with once, a removed device's.
+func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also func(*vault.Entry)) (home share.Home, refusal *wire.Refusal) {
+	t, err := openTicket(d.Ticket)
+	if err != nil || len(d.Keepers) > keepers.Count {
+		return home, wire.Refuse(wire.Denied, "the deposit is malformed")
+	}
+	r := s.store.open(t.Home.Circle)
+	defer s.store.release(r)
+	if s.unlisted() != nil || !r.placement().keeps(nil) {
+		return home, wire.Refuse(wire.Refilling, "it is not one of the circle's keepers")
+	}
+	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
+	err = s.vault.Update(t.Home, func(e *vault.Entry, _ bool) bool {
+		live := r.dossier().Log.Live(t.Home.Device)
+		if !live && !once {
+			refusal = errNotMember
+			return false
+		}
+		if e.Ticket, e.Piece, e.Once, e.Doubted, e.Account.Keepers = d.Ticket, &d.Piece, 0, false, d.Keepers; !live {
+			e.Once = share.At(time.Now().Add(share.ReleaseLasts))
+		}
+		also(e)
+		return true
+	})
+	if err != nil {
+		return home, s.failed(err)
+	}
+	return t.Home, refusal
+}
+
+// report notes that a home has locked. It may have been evicted.
+func (s *shares) report(c *wire.Conn, m *wire.Latched) *wire.Refusal {
+	locked, err := m.Locked.Open()
+	if err != nil || len(m.Locked) > share.MaxTicket {
+		return wire.Refuse(wire.Denied, "the report is not signed by its device")
+	}
+	kept := false
+	err = s.vault.Update(locked.Home, func(e *vault.Entry, known bool) bool {
+		if kept = known; !known || slices.Equal(e.Account.Locked, m.Locked) {
+			return false
+		}
+		e.Account.Locked, e.Account.Heard = m.Locked, now()
+		return true
+	})
+	if err != nil {
+		return s.failed(err)
+	} else if !kept {
+		return errNoPiece
+	}
+	c.Write(0, &wire.Done{})
+	return nil
+}
+
+func isGone(d circle.Device) bool { return d.State == circle.Evicted || d.State == circle.Left }
+
+// eraseRemoved returns once the pieces of a log's evicted and departed devices
+// are durably gone.
+func (s *shares) eraseRemoved(log *circle.Log) (err error) {
+	for _, d := range log.Devices() {
+		if isGone(d) {
+			err = errors.Join(err, s.erase(share.HomeOf(log.ID(), d.ID)))
+		}
+	}
+	return err
+}
+
+// erase spares a piece that the root key has released.
+func (s *shares) erase(home share.Home) error {
+	return s.vault.Update(home, func(e *vault.Entry, _ bool) bool {
+		if e.Piece == nil || e.Once > now() {
+			return false
+		}
+		e.Erase()
+		return true
+	})
+}
+
+// logChanged erases in the background, so it may be called under a room's lock.
+func (s *shares) logChanged(log *circle.Log) {
+	if slices.ContainsFunc(log.Devices(), isGone) {
+		s.peers.running.Go(func() {
+			if err := s.eraseRemoved(log); err != nil {
+				_ = s.failed(err) // The piece is refused all the same, and the next sweep tries again.
+			}
+		})
+	}
+}

@@ -1,0 +1,71 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/vault"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// listShares answers an admin.
+func (s *shares) listShares(m *wire.ListShares) (page *wire.Shares, err error) {
+	homes := m.Homes
+	if len(homes) == 0 {
+		if homes, err = s.vault.Homes(m.Shelf); err != nil {
+			return nil, err
+		}
+	}
+	page = &wire.Shares{}
+	for _, home := range homes {
+		e, err := s.vault.Get(home)
+		switch {
+		case err != nil:
+			return nil, err
+		case e == nil:
+		case !m.Tickets:
+			e.Account.Hub = org.KeyOf(s.key)
+			page.Held = append(page.Held, wire.Held{Account: share.Sign(e.Account, s.key)})
+		// The root key is not asked to remake what no keeper may hold.
+		case e.Ticket != nil && (len(m.Homes) > 0 || !s.knowsRemoved(home)):
+			page.Held = append(page.Held, wire.Held{Ticket: e.Ticket, Testimony: testimony(e)})
+		}
+	}
+	return page, nil
+}
+
+func (s *shares) knowsRemoved(home share.Home) bool {
+	device, _ := s.store.dossier(home.Circle).Log.Device(home.Device)
+	return isGone(device)
+}
+
+// restore takes pieces that the root key has remade.
+func (s *shares) restore(ctx context.Context, admin *org.Cert, m *wire.Restore) (*wire.Restored, error) {
+	r, err := m.Restoration.Open()
+	if err != nil || r.Root != s.store.root || r.Hub != org.KeyOf(s.key) {
+		return nil, errors.New("only the root key can restore shares")
+	}
+	s.peers.follow() // The list may have changed a moment ago.
+	restored := &wire.Restored{}
+	var mu sync.Mutex
+	var deposits errgroup.Group
+	deposits.SetLimit(homesAtOnce)
+	for _, d := range r.Deposits {
+		deposits.Go(func() error {
+			if home, refusal := s.deposit(ctx, d, r.Once, func(*vault.Entry) {}); refusal == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				restored.Homes = append(restored.Homes, home)
+			}
+			return nil
+		})
+	}
+	_ = deposits.Wait()
+	s.log.Info("the root key restored shares", "admin", admin.Name, "homes", len(restored.Homes), "removed_devices_too", r.Once)
+	return restored, nil
+}

@@ -1,0 +1,163 @@
+// Package vault is a hub's store of unlock shares: one small file for each home.
+//
+// A file is replaced whole, so an erased piece is in no file, and none is kept in
+// memory. Each names its own time of birth, by which a copy or a restored backup
+// is told from the file that the hub last wrote. A disk that is rolled back whole is
+// found out by its Marks.
+package vault
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+)
+
+const (
+	dir     = "shares"
+	version = 1
+	// Shelves is the number of directories, one for each first byte of a circle's id.
+	Shelves = 256
+)
+
+// An Entry is what a hub has on one home.
+type Entry struct {
+	_       struct{} `cbor:",toarray"`
+	Born    int64    // of the file, XOR the era
+	Account share.Account
+	Ticket  share.Signed[share.Ticket]
+	Piece   *share.Piece
+	// Once is the time until which a removed home may have the piece, one time.
+	Once share.Time
+	// Doubted says that the piece came from a copy, and may have been erased since.
+	Doubted bool
+}
+
+// Erase forgets the piece, and the ticket from which the root key could remake it.
+func (e *Entry) Erase() { e.Ticket, e.Piece, e.Once, e.Doubted = nil, nil, 0, false }
+
+// Sound reports whether there is a piece that a member may have.
+func (e *Entry) Sound() bool { return e.Piece != nil && !e.Doubted && e.Once == 0 }
+
+// A Vault is safe for concurrent use.
+type Vault struct {
+	fsys  disk.FS
+	era   func() int64
+	locks [Shelves]sync.Mutex
+}
+
+// New returns the vault in a hub's home. A file of another era counts as a copy.
+func New(fsys disk.FS, era func() int64) *Vault { return &Vault{fsys: fsys, era: era} }
+
+func shelfName(shelf uint8) string { return fmt.Sprintf("%s/%02x", dir, shelf) }
+
+func fileName(h share.Home) string {
+	return fmt.Sprintf("%s/%x%x", shelfName(h.Circle[0]), h.Circle[:], h.Device[:])
+}
+
+// Homes lists those on one shelf.
+func (v *Vault) Homes(shelf uint8) (homes []share.Home, err error) {
+	names, err := v.fsys.List(shelfName(shelf))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if id, err := hex.DecodeString(name); err == nil && len(id) == 64 {
+			homes = append(homes, share.HomeOf([32]byte(id), [32]byte(id[32:])))
+		}
+	}
+	return homes, err
+}
+
+// Get returns a home's entry, or nil.
+func (v *Vault) Get(h share.Home) (found *Entry, err error) {
+	err = v.Update(h, func(e *Entry, known bool) bool {
+		if known {
+			found = e
+		}
+		return false
+	})
+	return found, err
+}
+
+// Update passes a home's entry, or a new one, to change. If that returns true,
+// Update returns once the entry is durable. Updates of one home never overlap.
+func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) error {
+	lock := &v.locks[h.Circle[0]]
+	lock.Lock()
+	defer lock.Unlock()
+	era := v.era()
+	e, copied, err := v.read(h, era)
+	if err != nil {
+		return fmt.Errorf("read a share: %w", err)
+	}
+	known := e != nil
+	if !known {
+		e = &Entry{Account: share.Account{Home: h}}
+	}
+	if !known || copied {
+		e.Account.Since, e.Doubted = share.At(time.Now()), e.Piece != nil
+	}
+	if copied && e.Once != 0 {
+		e.Erase()
+	}
+	if !change(e, known) && !copied {
+		return nil
+	}
+	if !known {
+		err = errors.Join(v.fsys.Mkdir(dir), v.fsys.Mkdir(shelfName(h.Circle[0])), v.fsys.SyncDir(dir), v.fsys.SyncDir(path.Dir(dir)))
+	}
+	if err == nil {
+		e.Account.Holds = e.Piece != nil
+		err = disk.WriteNewborn(v.fsys, fileName(h), func(born int64) []byte { e.Born = born ^ era; return seal(e) })
+	}
+	if err != nil {
+		return fmt.Errorf("write a share: %w", err)
+	}
+	return nil
+}
+
+// seal returns the content of a file.
+func seal(v any) []byte {
+	data := append([]byte{version}, must.Get(cbor.Marshal(v))...)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+// unseal reverses seal, and reports whether the content is undamaged.
+func unseal(data []byte, v any) (bool, error) {
+	end := len(data) - crc32.Size
+	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return false, nil
+	}
+	if data[0] > version {
+		return false, org.ErrNewer
+	}
+	return cbor.Unmarshal(data[1:end], v) == nil, nil
+}
+
+// read returns nil for a file that is absent or damaged. Either is a lost piece.
+func (v *Vault) read(h share.Home, era int64) (e *Entry, copied bool, err error) {
+	data, born, err := disk.ReadWithBirth(v.fsys, fileName(h))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	e = new(Entry)
+	if ok, err := unseal(data, e); !ok || e.Account.Home != h {
+		return nil, false, err
+	}
+	return e, e.Born != born^era, nil
+}

@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// Admin is an admin's hello. The hub answers Done, and then takes calls.
+type Admin struct {
+	_    struct{} `cbor:",toarray"`
+	Hubs []byte
+	Cert []byte
+}
+
+// Probe is a hello that anyone may send, or an admin's call. Health answers it.
+type Probe struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Health describes a hub. A stranger gets only the first two fields.
+type Health struct {
+	_       struct{} `cbor:",toarray"`
+	Hubs    []byte
+	Ready   bool
+	Devices int
+	Circles int
+	Peers   int // other hubs that it is connected to
+}
+
+// Steady is a call that a hub refuses unless it holds its whole share under its
+// newest list.
+type Steady struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Find asks for one user's circles, or with no user for a page of the circles
+// that have evictions.
+type Find struct {
+	_    struct{} `cbor:",toarray"`
+	User string
+	From uint16 // the first bucket
+}
+
+// Index answers Find, once all that it mentions is durable.
+type Index struct {
+	_       struct{} `cbor:",toarray"`
+	Entries []Entry
+	Next    uint16 // the bucket to go on from, or 0 at the end
+}
+
+// An Entry is what a hub holds of one circle.
+type Entry struct {
+	_         struct{} `cbor:",toarray"`
+	Circle    circle.ID
+	Digest    dossier.Digest
+	Evictions []circle.RecordID
+	Online    []circle.DeviceID
+}
+
+// Fetch asks for the rest of some dossiers, in ascending order of circle.
+type Fetch struct {
+	_    struct{} `cbor:",toarray"`
+	Have []Have
+}
+
+// Submit hands records to a hub. Done means that all of them are durable.
+type Submit struct {
+	_       struct{} `cbor:",toarray"`
+	Updates []dossier.Update
+}
+
+// Check asks which of some records a hub lacks.
+type Check struct {
+	_       struct{} `cbor:",toarray"`
+	Records []Ref
+}
+
+// A Ref names a record.
+type Ref struct {
+	_      struct{} `cbor:",toarray"`
+	Circle circle.ID
+	Record circle.RecordID
+}
+
+// Missing answers Check.
+type Missing struct {
+	_       struct{} `cbor:",toarray"`
+	Records []Ref
+}
+
+// Search asks for users whose names contain some text.
+type Search struct {
+	_     struct{} `cbor:",toarray"`
+	Text  string
+	Limit uint16
+}
+
+// Users answers Search, best match first.
+type Users struct {
+	_     struct{} `cbor:",toarray"`
+	Users []User
+}
+
+// A User is someone who has founded a circle.
+type User struct {
+	_       struct{} `cbor:",toarray"`
+	Name    string
+	Circles []Headcount
+}
+
+// A Headcount is the size of one of a user's circles.
+type Headcount struct {
+	_       struct{} `cbor:",toarray"`
+	Circle  circle.ID
+	Records int
+	Members int
+}
+
+// List asks for a page of every circle's devices.
+type List struct {
+	_    struct{} `cbor:",toarray"`
+	From uint16
+}
+
+// Listings answers List.
+type Listings struct {
+	_       struct{} `cbor:",toarray"`
+	Circles []dossier.Listing
+	Next    uint16
+}
+
+// Survey asks for the state of the fleet.
+type Survey struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Fleet answers Survey.
+type Fleet struct {
+	_           struct{} `cbor:",toarray"`
+	Users       int
+	Circles     int
+	Devices     int // members
+	Online      int
+	Alone       []Named // circles with one member
+	Disagreeing []Named // circles with a member on this hub whose log stays different
+}
+
+// Named is a circle and its user.
+type Named struct {
+	_      struct{} `cbor:",toarray"`
+	Circle circle.ID
+	User   string
+}

@@ -1,0 +1,270 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/link"
+)
+
+const (
+	// A hub sends its devices a Beat every BeatEvery. One that has had none for
+	// Quiet looks for another hub, so a pause of a second moves nobody.
+	BeatEvery = 2 * time.Second
+	Quiet     = BeatEvery + 1300*time.Millisecond
+	// Whoever dials sends a Ping every Heartbeat, and hangs up after Silence.
+	Heartbeat = 4 * time.Second
+	Silence   = 7500 * time.Millisecond
+
+	connectTimeout = 3 * time.Second
+	writeTimeout   = 15 * time.Second
+	writeStep      = 256 << 10
+	linger         = 10 * time.Millisecond
+)
+
+// Express is offered among the protocols by hubs and admins, and never chosen. It
+// puts their handshakes in a queue apart from the devices'.
+const Express = "lockbox-express"
+
+// ErrWrongKey means that something other than the listed hub answered.
+var ErrWrongKey = errors.New("what answers there does not hold that hub's key: check the address, and that the hub runs with its newest configuration")
+
+// Conn carries messages. One goroutine reads, and any may send. An idle Conn
+// has no buffer or goroutine of its own.
+type Conn struct {
+	// The reading goroutine may change these between reads.
+	ReadLimit int
+	Patience  time.Duration // how long the other end may be silent
+
+	tls      *tls.Conn
+	version1 bool
+
+	mu      sync.Mutex
+	queue   bytes.Buffer
+	backlog int
+	writing bool
+	closing bool // close once the queue is empty
+}
+
+// NewConn returns a connection that is closed when more than backlog bytes
+// wait to be sent on it.
+func NewConn(c *tls.Conn, backlog int) *Conn {
+	version1 := c.ConnectionState().NegotiatedProtocol == link.ProtoHub1
+	return &Conn{tls: c, version1: version1, ReadLimit: MaxFrame, Patience: Silence, backlog: backlog}
+}
+
+// Connect dials a hub and checks its key, unless that is zero. It calls
+// reached, if not nil, before and after the TLS handshake. A Conn comes with ErrWrongKey.
+func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hints ...string) (*Conn, error) {
+	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := network.Dial(link.ToServer(dialling), hub.Addr)
+	if err != nil {
+		return nil, err
+	}
+	if reached != nil {
+		reached()
+	}
+	if ctx.Err() != nil {
+		return nil, errors.Join(ctx.Err(), raw.Close())
+	}
+	host, _, _ := net.SplitHostPort(hub.Addr) // It has just been dialled.
+	secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub1}, hints...)...)
+	if err != nil {
+		return nil, err
+	}
+	if reached != nil {
+		reached()
+	}
+	c := NewConn(secure, 2*MaxFrame)
+	if hub.Key != (org.Key{}) && hub.Key != theirs {
+		return c, ErrWrongKey
+	}
+	return c, nil
+}
+
+// Greet sends a hello and returns the answer. A hub list that comes first goes
+// to learn. On an error, which a Refusal is, the connection is closed.
+func Greet[T any](ctx context.Context, c *Conn, hello Message, learn func([]byte)) (*T, error) {
+	stop := context.AfterFunc(ctx, c.Close)
+	c.Write(0, hello)
+	_, m, err := c.Read()
+	for hubs, ok := m.(*Hubs); ok && learn != nil; hubs, ok = m.(*Hubs) {
+		learn(hubs.List)
+		_, m, err = c.Read()
+	}
+	if !stop() {
+		return nil, ctx.Err()
+	}
+	answer, err := As[T](m, err)
+	if err != nil {
+		c.Close()
+	}
+	return answer, err
+}
+
+// Open is Connect and Greet. If the hub's key is not the listed one, it asks
+// for a newer list instead of sending the hello: a list proves itself.
+func Open[T any](ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hello Message, learn func([]byte)) (*Conn, *T, error) {
+	var hints []string
+	switch hello := hello.(type) {
+	case *Peer, *Admin:
+		hints = []string{Express}
+	case *Attach:
+		hints = []string{AliasOf(hello.Circle, circle.IDOf(key)).hint()}
+	}
+	c, err := Connect(ctx, network, key, hub, reached, hints...)
+	if errors.Is(err, ErrWrongKey) {
+		if health, err := Greet[Health](ctx, c, &Probe{}, nil); err == nil && learn != nil {
+			learn(health.Hubs)
+		}
+		c.Close()
+	}
+	var answer *T
+	if err == nil {
+		answer, err = Greet[T](ctx, c, hello, learn)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("hub %s: %w", hub.Addr, err)
+	}
+	return c, answer, nil
+}
+
+// patient renews the deadline with each read, so a large frame may be slow.
+type patient struct{ *Conn }
+
+func (p patient) Read(b []byte) (int, error) {
+	_ = p.tls.SetReadDeadline(time.Now().Add(p.Patience)) // A closed connection fails the read too.
+	return p.tls.Read(b)
+}
+
+// Read returns the next message.
+func (c *Conn) Read() (call uint64, m Message, err error) {
+	frame, err := link.ReadFrame(patient{c}, nil, c.ReadLimit)
+	if err != nil {
+		return 0, nil, err
+	}
+	return Decode(frame)
+}
+
+// Send queues a message and never blocks. Failure shows as a failed Read.
+func (c *Conn) Send(m Message) { c.SendFrame(Encode(0, m)) }
+
+// SendFrame is Send for a message that is encoded already.
+func (c *Conn) SendFrame(frame []byte) {
+	if c.enqueue(frame) {
+		go c.drain()
+	}
+}
+
+// SendSoon is SendFrame for a frame that can wait a moment for company. It
+// leaves with the next frame that cannot, at the latest.
+func (c *Conn) SendSoon(frame []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if first := c.queue.Len() == 0; c.push(frame) && first {
+		time.AfterFunc(linger, c.flush)
+	}
+}
+
+func (c *Conn) flush() {
+	c.mu.Lock()
+	mine := c.claim()
+	c.mu.Unlock()
+	if mine {
+		c.drain()
+	}
+}
+
+// Write is Send for a caller that can wait, which saves a goroutine.
+func (c *Conn) Write(call uint64, m Message) {
+	if c.enqueue(Encode(call, m)) {
+		c.drain()
+	}
+}
+
+// Finish sends a last message and then closes the connection.
+func (c *Conn) Finish(m Message) {
+	c.Write(0, m)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closing = true; !c.writing {
+		c.Close()
+	}
+}
+
+// enqueue reports whether the caller must drain the queue.
+func (c *Conn) enqueue(frame []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.push(frame) && c.claim()
+}
+
+// push queues a frame, unless too much is waiting already.
+func (c *Conn) push(frame []byte) bool {
+	if c.queue.Len() > c.backlog {
+		c.Close()
+		return false
+	}
+	_ = link.WriteFrame(&c.queue, frame) // A Buffer takes every write.
+	return true
+}
+
+// claim makes the caller the one to drain the queue, if nobody is.
+func (c *Conn) claim() bool {
+	idle := !c.writing
+	c.writing = true
+	return idle
+}
+
+func (c *Conn) drain() {
+	for {
+		c.mu.Lock()
+		data := c.queue.Bytes()
+		c.queue, c.writing = bytes.Buffer{}, len(data) > 0
+		if len(data) == 0 && c.closing {
+			c.Close()
+		}
+		c.mu.Unlock()
+		if len(data) == 0 {
+			return
+		}
+		for ; len(data) > 0; data = data[min(len(data), writeStep):] {
+			_ = c.tls.SetWriteDeadline(time.Now().Add(writeTimeout))
+			if _, err := c.tls.Write(data[:min(len(data), writeStep)]); err != nil {
+				c.Close()
+				break
+			}
+		}
+	}
+}
+
+// Close closes the socket without blocking. It may be called more than once.
+func (c *Conn) Close() { _ = c.tls.NetConn().Close() }
+
+// Version1 reports whether the other end knows only the protocol's first version.
+func (c *Conn) Version1() bool { return c.version1 }
+
+// RemoteAddr returns where the other end appears to be.
+func (c *Conn) RemoteAddr() net.Addr { return c.tls.RemoteAddr() }
+
+// Stream gives up the connection for plain bytes. Nothing may be queued on it.
+func (c *Conn) Stream() Stream {
+	_ = c.tls.SetDeadline(time.Time{})
+	return Stream{c.tls}
+}
+
+// A Stream is one end of a relayed stream.
+type Stream struct{ *tls.Conn }
+
+// Close does not block, as closing a TLS connection may.
+func (s Stream) Close() error { return s.NetConn().Close() }

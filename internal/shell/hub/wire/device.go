@@ -1,0 +1,152 @@
+package wire
+
+import (
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// Limits on what a device announces.
+const (
+	MaxAddrs   = 16
+	MaxAddr    = 255
+	MaxInvites = 8
+)
+
+// A Token names an invite or a relayed stream. It cannot be guessed.
+type Token = [16]byte
+
+// Attach is a device's hello. The hub answers with Log.
+type Attach struct {
+	_      struct{} `cbor:",toarray"`
+	Hubs   []byte   // the device's list, or its ListDigest
+	Circle circle.ID
+	Heads  []circle.RecordID
+	Addrs  []string
+}
+
+// ListDigest stands for a hub list, which can be longer than a whole handshake.
+func ListDigest(list *org.HubList) []byte {
+	sum := dossier.Sum(list.Marshal())
+	return sum[:]
+}
+
+// Log goes both ways, whenever the sender's log has changed.
+type Log struct {
+	_       struct{} `cbor:",toarray"`
+	Heads   []circle.RecordID
+	Records [][]byte
+	Member  bool // from a hub: false asks for the device's records, once
+}
+
+// Welcome follows the first Log that calls the device a member.
+type Welcome struct {
+	_         struct{}               `cbor:",toarray"`
+	Confirmed []dossier.Confirmation // what it need not confirm again
+}
+
+// Checked follows Welcome, unless the hub could not ask the circle's keepers.
+// It says that the device has now been sent all that they hold.
+type Checked struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Beat is the hub's heartbeat. The device answers every second one with Ping.
+type Beat struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Stored tells a device that the records up to these heads are durable.
+type Stored struct {
+	_     struct{} `cbor:",toarray"`
+	Heads []circle.RecordID
+}
+
+// Announce replaces the addresses that a device listens on.
+type Announce struct {
+	_     struct{} `cbor:",toarray"`
+	Addrs []string
+}
+
+// Members lists the members that are connected to any hub.
+type Members struct {
+	_      struct{} `cbor:",toarray"`
+	Online []Introduction
+}
+
+// An Introduction says where to find a device.
+type Introduction struct {
+	_      struct{} `cbor:",toarray"`
+	Device circle.DeviceID
+	Stamp  int64 // changes when it reconnects or moves; 0 if it has gone
+	Addrs  []string
+}
+
+// Confirm reports a device's progress with evictions.
+type Confirm struct {
+	_             struct{} `cbor:",toarray"`
+	Confirmations []dossier.Confirmation
+}
+
+// Request is a call that leaves a new phrase for an admin to approve. Done
+// means that it is durable.
+type Request struct {
+	_     struct{} `cbor:",toarray"`
+	Draft []byte
+}
+
+// Invite lets whoever knows the ticket reach the device for a while.
+type Invite struct {
+	_       struct{} `cbor:",toarray"`
+	Ticket  Token
+	Seconds uint16
+}
+
+// Dial is the hello of a stream to be relayed to another member. After Done
+// the connection carries the stream's bytes.
+type Dial struct {
+	_      struct{} `cbor:",toarray"`
+	Circle circle.ID
+	Peer   circle.DeviceID
+}
+
+// Knock is Dial for a newcomer with an invite.
+type Knock struct {
+	_      struct{} `cbor:",toarray"`
+	Ticket Token
+}
+
+// Ring asks a device to pick up a stream at a hub. Hubs pass it to each other.
+type Ring struct {
+	_      struct{} `cbor:",toarray"`
+	Circle circle.ID
+	Device circle.DeviceID
+	Hub    string
+	Token  Token
+}
+
+// Answer is the hello that picks a stream up.
+type Answer struct {
+	_     struct{} `cbor:",toarray"`
+	Token Token
+}
+
+// Report gives a device's condition, at first and when it has changed.
+type Report struct {
+	_         struct{} `cbor:",toarray"`
+	Condition dossier.Condition
+}
+
+// Requests lists the members that await an admin's approval of a new phrase. A
+// hub sends it after Welcome if there are any, and whenever they change.
+type Requests struct {
+	_      struct{} `cbor:",toarray"`
+	Asking []Asking
+}
+
+// Asking is one request, without the draft that would give its code away.
+type Asking struct {
+	_      struct{} `cbor:",toarray"`
+	Device circle.DeviceID
+	Time   int64 // by its clock
+}

@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"bytes"
+	"testing"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+func TestExactBytes(t *testing.T) {
+	got := Encode(300, &Invite{Ticket: Token{15: 7}, Seconds: 600})
+	want := "\x13\xac\x02\x82\x50" + string(make([]byte, 15)) + "\x07\x19\x02\x58"
+	if string(got) != want {
+		t.Fatalf("got %x, want %x", got, want)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range kinds {
+		f.Add(Encode(1, m))
+	}
+	f.Add(Encode(0, &Push{Update: dossier.Update{Circle: circle.ID{1}, Records: [][]byte{{1}}, Confirmations: []dossier.Confirmation{{Stage: 1}}}}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		call, m, err := Decode(frame)
+		if err != nil {
+			return
+		}
+		first := Encode(call, m)
+		if call, m, err = Decode(first); err != nil || !bytes.Equal(Encode(call, m), first) {
+			t.Fatalf("%x does not survive a round trip: %v", first, err)
+		}
+	})
+}

@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+)
+
+// Unlock is a locked home's hello, under its asker's key. The hub answers Release.
+type Unlock struct {
+	_       struct{} `cbor:",toarray"`
+	Hubs    []byte   // as in Attach
+	Home    share.Home
+	Spell   share.Spell
+	Offline uint32 // seconds for which the home means to keep the share on its disk
+}
+
+// Release answers Unlock. If it has no piece, the home sends a Plea.
+type Release struct {
+	_       struct{} `cbor:",toarray"`
+	Piece   *share.Piece
+	Once    bool // the root key has allowed this one release
+	Removed bool // the device is not a member
+}
+
+// Plea leaves with a hub all that the root key needs to let a home unlock.
+type Plea struct {
+	_       struct{} `cbor:",toarray"`
+	Ticket  share.Signed[share.Ticket]
+	Records [][]byte
+}
+
+// Entrust is a running device's hello to a keeper, which answers Done. With no
+// deposit, it takes the piece back.
+type Entrust struct {
+	_       struct{} `cbor:",toarray"`
+	Hubs    []byte
+	Home    share.Home
+	Spell   share.Spell
+	Deposit *share.Deposit
+}
+
+// Latched is the hello, from anyone, that says that a home has locked.
+type Latched struct {
+	_      struct{} `cbor:",toarray"`
+	Locked share.Signed[share.Locked]
+}
+
+// Policy tells a device the organisation's newest policy, and which of its
+// keepers have no sound piece of its share.
+type Policy struct {
+	_       struct{} `cbor:",toarray"`
+	Notice  []byte   // empty if the hub knows of none
+	Lacking []org.Key
+}
+
+// Guarded follows Welcome from a device whose keys need its share. The hub answers
+// with Policy, even if it has lost the policy itself.
+type Guarded struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Witness asks another hub about its piece of one share.
+type Witness struct {
+	_    struct{} `cbor:",toarray"`
+	Home share.Home
+}
+
+// Testimony answers Witness.
+type Testimony struct {
+	_     struct{} `cbor:",toarray"`
+	Sound bool     // it holds a piece, in the very file that it last wrote
+	Whole bool     // which is the share itself
+}
+
+// Marks is a call between hubs, and its answer.
+type Marks struct {
+	_     struct{}                 `cbor:",toarray"`
+	Mine  share.Signed[share.Mark] // the sender's latest
+	Yours share.Signed[share.Mark] // the receiver's, as the sender has kept it
+}
+
+// ListShares is an admin's call for what a hub has on some homes.
+type ListShares struct {
+	_       struct{}     `cbor:",toarray"`
+	Homes   []share.Home // if there are none, all those on Shelf
+	Shelf   uint8        // the first byte of their circles' ids
+	Tickets bool         // tickets are wanted, and not signed accounts
+}
+
+// Shares answers ListShares.
+type Shares struct {
+	_    struct{} `cbor:",toarray"`
+	Held []Held
+}
+
+// Held is what a hub has on one home, apart from the piece.
+type Held struct {
+	_         struct{} `cbor:",toarray"`
+	Account   share.Signed[share.Account]
+	Ticket    share.Signed[share.Ticket]
+	Testimony Testimony
+}
+
+// Restore is the root key's call that deposits pieces. Restored answers it.
+type Restore struct {
+	_           struct{} `cbor:",toarray"`
+	Restoration share.Signed[share.Restoration]
+}
+
+// Restored lists the homes whose pieces are now durable.
+type Restored struct {
+	_     struct{} `cbor:",toarray"`
+	Homes []share.Home
+}

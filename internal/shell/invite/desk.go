@@ -1,0 +1,190 @@
+package invite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/link"
+)
+
+// Lifetime is how long a code is good for.
+const Lifetime = 10 * time.Minute
+
+// maxInvites bounds the invites that a desk remembers. Spent ones are kept only
+// to tell a latecomer why its code does not work.
+const maxInvites = 64
+
+// A Desk is a sponsor's side of its invites. It keeps them in memory alone.
+// Set the exported fields before use; after that it is safe for concurrent use.
+type Desk struct {
+	Key  ed25519.PrivateKey
+	Rand io.Reader
+	Now  func() time.Time
+	Log  func() *circle.Log
+	// Merge returns once the records are durable and in Log.
+	Merge   func(records [][]byte) error
+	Welcome func() Welcome
+
+	mu      sync.Mutex
+	invites []*invite
+}
+
+type invite struct {
+	secret  [16]byte
+	expires time.Time
+	timer   *time.Timer
+	owner   ed25519.PrivateKey // nil once used or expired
+	usedBy  *circle.DeviceID
+}
+
+func (v *invite) forgetOwner() {
+	v.timer.Stop()
+	clear(v.owner)
+	v.owner = nil
+}
+
+// Open starts an invite, and returns its code, which has no addresses yet. The
+// desk takes over the owner key, and erases it after one use or Lifetime.
+func (d *Desk) Open(owner ed25519.PrivateKey) (Code, error) {
+	log, self := d.Log(), circle.IDOf(d.Key)
+	id := log.ID()
+	code := Code{circle: fingerprintOf("circle", id[:]), sponsor: fingerprintOf("sponsor", self[:])}
+	if _, err := io.ReadFull(d.Rand, code.secret[:]); err != nil {
+		return Code{}, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.invites) == maxInvites {
+		d.invites[0].forgetOwner()
+		d.invites = d.invites[1:]
+	}
+	// A timer stands still while a laptop sleeps, and the wall clock can be set
+	// back. The invite ends with whichever runs out first.
+	v := &invite{secret: code.secret, expires: d.Now().Round(0).Add(Lifetime), owner: owner}
+	v.timer = time.AfterFunc(Lifetime, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		v.forgetOwner()
+	})
+	d.invites = append(d.invites, v)
+	return code, nil
+}
+
+// Close ends every invite.
+func (d *Desk) Close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, v := range d.invites {
+		v.forgetOwner()
+	}
+}
+
+// Serve answers one newcomer, whose key is peer. It returns nil if it admitted it.
+func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { link.Reset(c) })()
+
+	var h hello
+	bound, err := binding(c)
+	if err = errors.Join(err, receive(c, &h, maxRequest)); err != nil {
+		return err
+	}
+	v, draft, err := d.draft(h, bound, peer)
+	o := offer{Refusal: refusalOf(err)}
+	if draft != nil {
+		o.Draft = draft.Marshal()
+	}
+	if err = errors.Join(err, send(c, o)); err != nil {
+		return err
+	}
+	var signed consent
+	if err := receive(c, &signed, maxRequest); err != nil {
+		return err
+	}
+	if err := d.admit(v, draft, signed, peer); err != nil {
+		return errors.Join(err, send(c, admission{Refusal: refusalOf(err)}))
+	}
+	return send(c, admission{Log: d.Log().Marshal(), Welcome: d.Welcome()})
+}
+
+// draft finds the invite that h proves, and writes the record for it. There is
+// no record if the peer is back because its first admission never reached it.
+func (d *Desk) draft(h hello, bound []byte, peer circle.DeviceID) (*invite, *circle.Draft, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, v := range d.invites {
+		if !hmac.Equal(h.Proof, proof(v.secret, bound)) {
+			continue
+		}
+		log := d.Log()
+		switch err := d.check(v, log, peer); {
+		case err != nil:
+			return nil, nil, err
+		case log.Live(h.Former):
+			return nil, nil, ErrMember
+		case log.Live(peer):
+			return v, nil, nil
+		}
+		draft, err := log.Join(peer, h.Name, h.KEM, circle.IDOf(d.Key), org.KeyOf(v.owner))
+		if err != nil {
+			return nil, nil, err
+		}
+		draft.Time = d.Now().Unix()
+		return v, draft, nil
+	}
+	return nil, nil, ErrUnknown
+}
+
+// check says whether the invite can admit peer now.
+func (d *Desk) check(v *invite, log *circle.Log, peer circle.DeviceID) error {
+	switch {
+	case v.usedBy != nil && *v.usedBy == peer && log.Live(peer):
+		return nil
+	case v.usedBy != nil:
+		return ErrUsed
+	case v.owner == nil || !d.Now().Before(v.expires):
+		v.forgetOwner()
+		return ErrExpired
+	case !log.Live(circle.IDOf(d.Key)) || !log.IsOwner(org.KeyOf(v.owner)):
+		return ErrVoid
+	}
+	return nil
+}
+
+// admit spends the invite. The lock is held throughout, so that of two
+// newcomers with one code only the first gets in.
+func (d *Desk) admit(v *invite, offered *circle.Draft, c consent, peer circle.DeviceID) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.check(v, d.Log(), peer); err != nil {
+		return err
+	}
+	if offered != nil && v.usedBy == nil {
+		record, err := circle.ParseDraft(c.Draft)
+		if err != nil || record.ID() != offered.ID() {
+			return errors.New("the newcomer signed another record than the one offered")
+		}
+		if err := record.Sign(d.Key, v.owner); err != nil {
+			return err
+		}
+		if err := d.Merge([][]byte{record.Marshal()}); err != nil {
+			return fmt.Errorf("record the join: %w", err)
+		}
+	}
+	v.usedBy = &peer
+	v.forgetOwner()
+	if !d.Log().Live(peer) {
+		return ErrVoid
+	}
+	return nil
+}

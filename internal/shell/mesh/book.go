@@ -1,0 +1,150 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/circle"
+)
+
+const (
+	// bookName is at the top of the home, so it outlives a lost log or store.
+	bookName    = "peers.json"
+	bookVersion = 1
+)
+
+// A Book says where devices were last found.
+type Book = map[circle.DeviceID][]string
+
+type bookFile struct {
+	Version int                 `json:"version"`
+	Circle  string              `json:"circle,omitempty"` // empty until the first run after a join
+	Port    uint16              `json:"port,omitempty"`
+	Peers   map[string][]string `json:"peers"`
+}
+
+func readBook(fsys disk.FS) (bookFile, error) {
+	data, err := disk.ReadFile(fsys, bookName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return bookFile{}, fmt.Errorf("read remembered addresses: %w", err)
+	}
+	return parseBook(data)
+}
+
+// parseBook takes a damaged book for an empty one: it holds only hints, and a
+// device that starts without them is still found by its peers.
+func parseBook(data []byte) (bookFile, error) {
+	var f bookFile
+	err := json.Unmarshal(data, &f)
+	if f.Version > bookVersion {
+		return bookFile{}, fmt.Errorf("%s is in format %d, from a newer Lockbox; upgrade this one", bookName, f.Version)
+	}
+	if err != nil {
+		f = bookFile{}
+	}
+	return f, nil
+}
+
+func (f bookFile) marshal() []byte {
+	f.Version = bookVersion
+	data, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		panic(err) // strings and numbers only
+	}
+	return append(data, '\n')
+}
+
+func (f bookFile) book() Book {
+	book := Book{}
+	for name, addrs := range f.Peers {
+		if id, err := hex.DecodeString(name); err == nil && len(id) == len(circle.DeviceID{}) {
+			book[circle.DeviceID(id)] = usable(addrs)
+		}
+	}
+	return book
+}
+
+func (f *bookFile) setBook(book Book) {
+	f.Peers = map[string][]string{}
+	for id, addrs := range book {
+		if len(addrs) > 0 {
+			f.Peers[id.String()] = addrs
+		}
+	}
+}
+
+// Remember replaces the remembered addresses of a home that is not running. A
+// newcomer calls it with its sponsor's Book.
+func Remember(fsys disk.FS, book Book) error {
+	f, err := readBook(fsys)
+	if err != nil {
+		return err
+	}
+	f.Circle = ""
+	f.setBook(book)
+	return disk.WriteFile(fsys, bookName, f.marshal())
+}
+
+// Remembered returns the addresses that a home has on disk.
+func Remembered(fsys disk.FS) (Book, error) {
+	f, err := readBook(fsys)
+	return f.book(), err
+}
+
+// Book returns where the members are, this device included.
+func (m *Mesh) Book() Book {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	book := m.roster.book()
+	book[m.roster.self] = m.port.inside()
+	return book
+}
+
+// save writes the book in the background, if it has changed.
+func (m *Mesh) save() {
+	f := bookFile{Circle: m.roster.log.ID().String(), Port: m.port.bound.Port()}
+	f.setBook(m.roster.book())
+	m.scribe.write(f)
+}
+
+// A scribe keeps the book on disk. It is safe for concurrent use.
+type scribe struct {
+	*shell
+	mu      sync.Mutex
+	next    *bookFile // waits to be written
+	writing bool
+	saved   []byte // as last read or written; whoever is writing owns it
+}
+
+func (s *scribe) write(f bookFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next = &f; !s.writing && s.ctx.Err() == nil {
+		s.writing = true
+		s.work.Go(s.writeAll)
+	}
+}
+
+func (s *scribe) writeAll() {
+	for {
+		s.mu.Lock()
+		f := s.next
+		s.next, s.writing = nil, f != nil
+		s.mu.Unlock()
+		if f == nil {
+			return
+		} else if data := f.marshal(); bytes.Equal(data, s.saved) {
+			continue
+		} else if err := disk.WriteFile(s.cfg.Disk, bookName, data); err != nil {
+			s.cfg.Logger.Warn("cannot save the peers' addresses", "err", err)
+		} else {
+			s.saved = data
+		}
+	}
+}

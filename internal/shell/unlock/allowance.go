@@ -1,0 +1,63 @@
+package unlock
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/share"
+)
+
+const (
+	allowanceFile    = "identity/offline"
+	allowanceVersion = 1
+	allowanceHeader  = 10
+)
+
+// An Allowance is the share, kept on the home's disk under the local secret alone.
+type Allowance struct {
+	Until time.Time
+	// Released says that the root key gave it to a removed device. It ends at the next lock.
+	Released bool
+
+	data []byte
+}
+
+// Allow writes an allowance.
+func Allow(home disk.FS, asker ed25519.PrivateKey, s share.Share, a Allowance) error {
+	header := binary.BigEndian.AppendUint64([]byte{allowanceVersion, 0}, uint64(share.At(a.Until)))
+	if a.Released {
+		header[1] = 1
+	}
+	return disk.WriteFile(home, allowanceFile, s.Wrap(asker.Seed(), header))
+}
+
+// Allowed returns the home's allowance, or nil. It needs no secret, and erases
+// one that has ended. After an error the share may still be on the disk.
+func Allowed(home disk.FS, now time.Time) (*Allowance, error) {
+	data, err := disk.ReadFile(home, allowanceFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, disk.Discard(home, allowanceFile+disk.TempSuffix)
+	} else if err != nil {
+		return nil, err
+	}
+	if len(data) > allowanceHeader && data[0] == allowanceVersion {
+		if until := share.Time(binary.BigEndian.Uint64(data[2:])).Time(); now.Before(until) {
+			return &Allowance{Until: until, Released: data[1] == 1, data: data}, nil
+		}
+	}
+	return nil, Disallow(home)
+}
+
+// Disallow erases any allowance.
+func Disallow(home disk.FS) error {
+	return errors.Join(disk.Discard(home, allowanceFile+disk.TempSuffix), disk.Remove(home, allowanceFile))
+}
+
+// Share opens the allowance.
+func (a *Allowance) Share(asker ed25519.PrivateKey) (share.Share, error) {
+	return share.Unwrap(asker.Seed(), a.data[:allowanceHeader], a.data[allowanceHeader:])
+}

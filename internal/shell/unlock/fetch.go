@@ -1,0 +1,221 @@
+// Package unlock is a device's side of the hub unlock policy: it fetches the
+// share from the keepers, deposits it with them, and tells them of a lock.
+// None of that needs a running device.
+package unlock
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
+)
+
+const (
+	// hedge is how long two keepers have before the next hub is asked too.
+	hedge = 300 * time.Millisecond
+	// reach is how many hubs are asked at most. Those after the keepers may have
+	// kept the circle before hubs were added.
+	reach      = 3 * keepers.Count
+	roundTime  = 6 * time.Second
+	useUpTime  = time.Second
+	roundPause = 500 * time.Millisecond
+)
+
+// Hubs reaches one home's keepers. It is safe for concurrent use.
+type Hubs struct {
+	Network link.Network
+	Home    share.Home
+	// List returns the newest list, and Learn is given any that a hub sends.
+	List  func() *org.HubList
+	Learn func([]byte)
+}
+
+// A Request is what a locked home asks with.
+type Request struct {
+	Asker   ed25519.PrivateKey
+	Spell   share.Spell
+	Offline time.Duration
+	Plea    wire.Plea
+	Fits    func(share.Share) bool
+	// Patience is how long to go on starting new rounds.
+	Patience time.Duration
+}
+
+// A Refusal reports that the hubs did not give a home its share.
+type Refusal struct {
+	Home    share.Home
+	Removed bool // a hub says that the device is not a member
+	lost    bool // a keeper has no piece
+	reasons map[string]error
+}
+
+func (r *Refusal) Error() string {
+	if r.Removed {
+		return "this device has been removed from its circle, so the hubs do not unlock it: if that was a mistake, ask an admin for `lockbox admin release`"
+	}
+	advice := "connect to the network and try again"
+	if r.lost {
+		advice = "if this lasts, ask an admin to run `lockbox admin restore-shares`"
+	}
+	var reasons []string
+	for _, addr := range slices.Sorted(maps.Keys(r.reasons)) {
+		reasons = append(reasons, r.reasons[addr].Error())
+	}
+	return fmt.Sprintf("this home needs its share from the organisation's hubs, and too few gave it: %s (%s)", advice, strings.Join(reasons, "; "))
+}
+
+// A fetch gathers pieces over several rounds.
+type fetch struct {
+	Hubs
+	Request
+	pieces  map[org.Key]share.Piece
+	once    bool
+	refusal Refusal
+}
+
+// Fetch returns the share, and whether the root key allowed it to a removed
+// device. The error is a *Refusal, unless ctx has ended.
+func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, err error) {
+	f := &fetch{Hubs: h, Request: r, pieces: map[org.Key]share.Piece{}, refusal: Refusal{Home: h.Home, reasons: map[string]error{}}}
+	for deadline := time.Now().Add(r.Patience); ; {
+		list := h.List()
+		if s, ok := f.round(ctx, list); ok {
+			if f.once {
+				f.useUp(ctx, list)
+			}
+			return s, f.once, nil
+		}
+		if ctx.Err() != nil {
+			return s, false, ctx.Err()
+		}
+		if h.List().Replaces(list) {
+			continue
+		}
+		if f.refusal.Removed || time.Now().After(deadline) {
+			return s, false, &f.refusal
+		}
+		pace.Sleep(ctx, pace.Jitter(roundPause))
+	}
+}
+
+// useUp takes the rest of a release's pieces, so that none is left for a second unlock.
+func (f *fetch) useUp(ctx context.Context, list *org.HubList) {
+	ctx, cancel := context.WithTimeout(ctx, useUpTime)
+	defer cancel()
+	for _, hub := range keepers.Of(list, f.Home.Circle) {
+		if _, has := f.pieces[hub.Key]; !has {
+			if c, _, err := f.open(ctx, list, hub); err == nil {
+				c.Close()
+			}
+		}
+	}
+}
+
+type answer struct {
+	hub     org.Hub
+	release *wire.Release
+	err     error
+}
+
+// round asks two hubs at once, and the next whenever one fails or is slow.
+func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	defer cancel()
+	queue := keepers.Rank(list, f.Home.Circle)
+	kept := slices.Clone(keepers.First(queue))
+	queue = slices.DeleteFunc(queue[:min(len(queue), reach)], func(h org.Hub) bool { _, has := f.pieces[h.Key]; return has })
+	answers, running := make(chan answer, len(queue)), 0
+	askNext := func() {
+		if len(queue) > 0 {
+			hub := queue[0]
+			queue, running = queue[1:], running+1
+			asking.Go(func() { answers <- f.ask(ctx, list, hub) })
+		}
+	}
+	askNext()
+	askNext()
+	// Under load a hedge only adds to it, so each waits twice as long as the last.
+	for wait, slow := hedge, time.After(hedge); running > 0; {
+		select {
+		case <-slow:
+			askNext()
+			wait *= 2
+			slow = time.After(wait)
+		case a := <-answers:
+			if running--; a.err != nil {
+				f.refusal.Removed = f.refusal.Removed || a.release != nil && a.release.Removed
+				if slices.Contains(kept, a.hub) {
+					f.refusal.reasons[a.hub.Addr], f.refusal.lost = a.err, f.refusal.lost || a.release != nil
+				}
+				askNext()
+				continue
+			}
+			delete(f.refusal.reasons, a.hub.Addr)
+			f.pieces[a.hub.Key], f.once = *a.release.Piece, f.once || a.release.Once
+			if s, ok := share.Combine(f.pieces, f.Fits); ok {
+				return s, true
+			}
+			if running == 0 {
+				askNext()
+			}
+		}
+	}
+	return share.Share{}, false
+}
+
+func (f *fetch) open(ctx context.Context, list *org.HubList, hub org.Hub) (*wire.Conn, *wire.Release, error) {
+	hello := &wire.Unlock{Hubs: wire.ListDigest(list), Home: f.Home, Spell: f.Spell, Offline: uint32((f.Offline + time.Second - 1) / time.Second)}
+	return wire.Open[wire.Release](ctx, f.Network, f.Asker, hub, nil, hello, f.Learn)
+}
+
+func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub) answer {
+	c, release, err := f.open(ctx, list, hub)
+	if err != nil {
+		return answer{hub: hub, err: err}
+	}
+	defer c.Close()
+	if release.Piece == nil {
+		if _, err = wire.Greet[wire.Done](ctx, c, &f.Plea, nil); err == nil {
+			err = wire.ErrUnexpected
+		}
+		err = fmt.Errorf("hub %s: %w", hub.Addr, err)
+	}
+	return answer{hub, release, err}
+}
+
+// tell sends each of some hubs a hello, and returns those that did not answer Done.
+func (h Hubs) tell(ctx context.Context, key ed25519.PrivateKey, hubs []org.Hub, hello func(org.Hub) wire.Message) (failed []org.Hub, err error) {
+	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	defer cancel()
+	errs := make([]error, len(hubs))
+	var calls sync.WaitGroup
+	for i, hub := range hubs {
+		calls.Go(func() {
+			var c *wire.Conn
+			if c, _, errs[i] = wire.Open[wire.Done](ctx, h.Network, key, hub, nil, hello(hub), h.Learn); errs[i] == nil {
+				c.Close()
+			}
+		})
+	}
+	calls.Wait()
+	for i, hub := range hubs {
+		if errs[i] != nil {
+			failed = append(failed, hub)
+		}
+	}
+	return failed, errors.Join(errs...)
+}

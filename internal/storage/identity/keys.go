@@ -1,0 +1,172 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/hpke"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
+)
+
+// The sealed files of a device's home.
+const (
+	// KeysFile holds the keys in use.
+	KeysFile = "identity/keys"
+	// JoiningFile holds the keys offered in a join whose outcome is not known.
+	JoiningFile = "identity/joining"
+)
+
+const keysVersion = 1
+
+var errMalformed = errors.New("the key file does not hold a device's keys: check that this is a device's home")
+
+// Keys is all that a device cannot get back from its peers.
+type Keys struct {
+	ID circle.DeviceID
+	// Sign is nil once the device has left its circle.
+	Sign ed25519.PrivateKey
+	KEM  hpke.PrivateKey
+	// OldKEM opens what a returning device has not yet rewrapped.
+	OldKEM []hpke.PrivateKey
+	Circle circle.ID
+	// Tenure tells one spell of membership from the next.
+	Tenure [8]byte
+	// ChunkSecret keys the chunker, so that chunk sizes say nothing about
+	// content. A circle's members share it.
+	ChunkSecret [32]byte
+	Name        string
+	// Ticket is set under the hub policy, and makes Save guard the keys.
+	Ticket share.Signed[share.Ticket]
+}
+
+// Generate returns new keys with a new tenure and chunk secret, and no circle.
+func Generate(rand io.Reader, name string) (*Keys, error) {
+	var signSeed, kemSeed [32]byte
+	k := &Keys{Name: name}
+	for _, b := range [][]byte{signSeed[:], kemSeed[:], k.Tenure[:], k.ChunkSecret[:]} {
+		if _, err := io.ReadFull(rand, b); err != nil {
+			return nil, fmt.Errorf("make keys: %w", err)
+		}
+	}
+	k.Sign = ed25519.NewKeyFromSeed(signSeed[:])
+	k.ID = circle.IDOf(k.Sign)
+	var err error
+	k.KEM, err = hpke.MLKEM768X25519().NewPrivateKey(kemSeed[:])
+	return k, err
+}
+
+// KEMs returns every key-encapsulation key, the current one first.
+func (k *Keys) KEMs() []hpke.PrivateKey { return append([]hpke.PrivateKey{k.KEM}, k.OldKEM...) }
+
+// LocalKey returns 32 bytes that no other device can derive, for one use.
+func (k *Keys) LocalKey(use string) []byte {
+	return must.Get(hkdf.Key(sha256.New, must.Get(k.KEM.Bytes()), nil, "lockbox/1 local "+use, 32))
+}
+
+// keysRecord follows a version byte inside the seal.
+type keysRecord struct {
+	_           struct{} `cbor:",toarray"`
+	ID          circle.DeviceID
+	SignSeed    []byte
+	KEMSeeds    [][]byte
+	Circle      circle.ID
+	Tenure      [8]byte
+	ChunkSecret [32]byte
+	Name        string
+}
+
+// Save seals the keys and durably replaces the named file with them.
+func (k *Keys) Save(home disk.FS, name string, with Secret) error {
+	plain, err := k.marshal()
+	if err != nil {
+		return err
+	}
+	defer clear(plain)
+	if k.Ticket != nil {
+		if plain, err = k.guard(plain); err != nil {
+			return err
+		}
+	}
+	sealed, err := Seal(with, plain)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(home.Mkdir(path.Dir(name)), home.SyncDir(".")); err == nil {
+		err = disk.WriteFile(home, name, sealed)
+	}
+	if err != nil {
+		return fmt.Errorf("save keys: %w", err)
+	}
+	return nil
+}
+
+// Load reads what Save wrote. The error matches fs.ErrNotExist only if the
+// home has no such file, and is a *Guarded if the keys also need a share.
+func Load(home disk.FS, name string, with Secret) (*Keys, error) {
+	sealed, err := disk.ReadFile(home, name)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := Open(with, sealed)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(plain)
+	if len(plain) > 0 && plain[0] == guardedVersion {
+		return nil, parseGuarded(plain[1:])
+	}
+	return parseKeys(plain)
+}
+
+func (k *Keys) marshal() ([]byte, error) {
+	rec := keysRecord{ID: k.ID, Circle: k.Circle, Tenure: k.Tenure, ChunkSecret: k.ChunkSecret, Name: k.Name}
+	if k.Sign != nil {
+		rec.SignSeed = k.Sign.Seed()
+	}
+	for _, kem := range k.KEMs() {
+		seed, err := kem.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		rec.KEMSeeds = append(rec.KEMSeeds, seed)
+	}
+	body, err := cbor.Marshal(rec)
+	return append([]byte{keysVersion}, body...), err
+}
+
+func parseKeys(plain []byte) (*Keys, error) {
+	if len(plain) > 0 && plain[0] > keysVersion {
+		return nil, fmt.Errorf("the keys are in format %d, from a newer Lockbox: upgrade this one", plain[0])
+	}
+	var rec keysRecord
+	if len(plain) == 0 || plain[0] != keysVersion || cbor.Unmarshal(plain[1:], &rec) != nil || len(rec.KEMSeeds) == 0 {
+		return nil, errMalformed
+	}
+	k := &Keys{ID: rec.ID, Circle: rec.Circle, Tenure: rec.Tenure, ChunkSecret: rec.ChunkSecret, Name: rec.Name}
+	switch len(rec.SignSeed) {
+	case 0:
+	case ed25519.SeedSize:
+		k.Sign = ed25519.NewKeyFromSeed(rec.SignSeed)
+	default:
+		return nil, errMalformed
+	}
+	for _, seed := range rec.KEMSeeds {
+		kem, err := hpke.MLKEM768X25519().NewPrivateKey(seed)
+		if err != nil {
+			return nil, errMalformed
+		}
+		k.OldKEM = append(k.OldKEM, kem)
+	}
+	k.KEM, k.OldKEM = k.OldKEM[0], k.OldKEM[1:]
+	return k, nil
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"lockbox/internal/rules/content"
+)
+
+// placed is a chunk and where it lies.
+type placed struct {
+	key chunkKey
+	Loc
+}
+
+// contents returns the chunks of the given packs, in the order that they lie.
+func (c *Chunks) contents(packs ...uint32) map[uint32][]placed {
+	found := make(map[uint32][]placed, len(packs))
+	for _, num := range packs {
+		found[num] = nil
+	}
+	c.each(func(p placed) {
+		if list, ok := found[p.File]; ok {
+			found[p.File] = append(list, p)
+		}
+	})
+	for _, list := range found {
+		slices.SortFunc(list, func(a, b placed) int { return int(a.Off) - int(b.Off) })
+	}
+	return found
+}
+
+// each visits every chunk that is listed throughout the call.
+func (c *Chunks) each(visit func(placed)) {
+	for key, value := range c.table.Scan("", "") {
+		loc, _ := decodeLoc(value)
+		visit(placed{chunkKey([]byte(key)), loc})
+	}
+}
+
+// settled returns the packs that are finished and durable, oldest first.
+func (c *Chunks) settled() []*file {
+	files := c.series.sorted()
+	c.series.mu.Lock()
+	defer c.series.mu.Unlock()
+	return slices.DeleteFunc(files, func(f *file) bool {
+		for l := range c.tails {
+			if slices.Contains(c.tails[l].open, f) {
+				return true
+			}
+		}
+		return !f.named && f.users > 0 // just made, and about to join a tail
+	})
+}
+
+// Packs returns the numbers of all packs, oldest first.
+func (c *Chunks) Packs() []uint32 { return c.series.numbers() }
+
+// Check reads the chunks of the given packs from the disk and compares each
+// with its hash. It drops those that fail. After each pack it calls more with
+// that pack's counts, and stops if that returns false.
+func (c *Chunks) Check(packs []uint32, more func(checked, damaged int) bool) error {
+	contents := c.contents(packs...)
+	var data []byte
+	for _, num := range packs {
+		var err error
+		if data, err = c.series.readFrom(num, 0, math.MaxInt64, data); err != nil {
+			return err
+		}
+		damaged := 0
+		for _, p := range contents[num] {
+			id, sealed, ok := splitChunk(RecordAt(data, p.Off))
+			if (!ok || keyOf(id) != p.key || content.HashChunk(sealed) != id) && c.drop(p.key, p.Loc) {
+				damaged++
+			}
+		}
+		if !more(len(contents[num]), damaged) {
+			break
+		}
+	}
+	return nil
+}

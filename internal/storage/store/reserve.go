@@ -1,0 +1,185 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"lockbox/internal/base/disk"
+)
+
+const (
+	reserveName = root + "/reserve"
+	// logRoom is enough to rewrite the membership log and start a segment.
+	logRoom = 64 << 10
+	// singleDeletes is room to delete some 40,000 files one by one. Deleting whole
+	// directories takes far less for each.
+	singleDeletes = 8 << 20
+)
+
+var errFull = fmt.Errorf("this device's disk is full: delete files, run `lockbox history --purge`, or free some space: %w", syscall.ENOSPC)
+
+// IsFull reports whether err means that the disk or a quota is full.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Reserve is space held back so that a full disk can still record an eviction,
+// rewrap, and delete files. Once any of it is spent, the store takes no new
+// content until Refill succeeds.
+type Reserve struct {
+	fs    disk.FS
+	short atomic.Bool
+	// spending counts the writes that space has just been given up for.
+	spending atomic.Int32
+
+	mu   sync.Mutex
+	size int64
+	// floor is the part that deletes leave for evictions.
+	floor int64
+}
+
+func (r *Reserve) open(fsys disk.FS) error {
+	r.fs = fsys
+	f, err := fsys.Open(reserveName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	r.size, err = f.Size()
+	r.floor = min(r.size, logRoom+2*SegmentSize, r.size/2+logRoom)
+	return err
+}
+
+// Check fails while the reserve is short.
+func (r *Reserve) Check() error {
+	if r.short.Load() {
+		return errFull
+	}
+	return nil
+}
+
+// MarkShort stops new content until Refill finds room.
+func (r *Reserve) MarkShort() { r.short.Store(true) }
+
+// Refill sizes the reserve for an index and a log of the given sizes: room to
+// rewrite the log and a segment, and to delete every file. If the reserve was short, the disk must
+// have some room beyond it as well.
+func (r *Reserve) Refill(indexBytes, logBytes int64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.floor = logRoom + 2*(logBytes+min(indexBytes, SegmentSize))
+	want := r.floor + logRoom + min(indexBytes/4, singleDeletes+indexBytes/32)
+	if r.short.Load() {
+		if err := r.resize(want + logRoom); err != nil {
+			return errors.Join(err, r.resize(r.size), r.holdFloor())
+		}
+		if err := r.probe(); err != nil {
+			return errors.Join(err, r.resize(want))
+		}
+	} else if r.size >= want {
+		return nil
+	}
+	if err := r.resize(want); err != nil {
+		r.short.Store(IsFull(err))
+		return errors.Join(err, r.resize(r.size))
+	}
+	r.short.Store(false)
+	return nil
+}
+
+// Trim gives up all but what an eviction needs, until the next Refill.
+func (r *Reserve) Trim() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.size <= r.floor {
+		return nil
+	}
+	return r.resize(r.floor)
+}
+
+// probe fails if the disk takes no new file, though it may have free blocks.
+func (r *Reserve) probe() error {
+	const name = reserveName + disk.TempSuffix
+	f, err := r.fs.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), r.fs.Remove(name))
+}
+
+// holdFloor takes back the evictions' part, so that other programs do not.
+func (r *Reserve) holdFloor() error {
+	if r.size >= r.floor {
+		return nil
+	} else if r.spending.Load() > 0 {
+		return errFull
+	}
+	if err := r.resize(r.floor); err != nil {
+		return errors.Join(err, r.resize(r.size))
+	}
+	return nil
+}
+
+// protect is called before a write that a full disk allows, but that must not
+// take the evictions' part.
+func (r *Reserve) protect() error {
+	if !r.short.Load() {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.holdFloor()
+}
+
+// ForEviction runs write, and if the disk is full, again with the whole
+// reserve given up.
+func (r *Reserve) ForEviction(write func() error) error {
+	return r.spend(func() int64 { return 0 }, write)
+}
+
+// ForDeletion is like ForEviction, but gives up little more than the size of the
+// write, since other programs may take the rest, and leaves enough for an eviction.
+func (r *Reserve) ForDeletion(size int, write func() error) error {
+	const slack = 8 << 10
+	return r.spend(func() int64 { return min(r.size, max(r.floor, r.size-int64(size)-slack)) }, write)
+}
+
+func (r *Reserve) spend(keep func() int64, write func() error) error {
+	err := write()
+	if !IsFull(err) {
+		return err
+	}
+	r.spending.Add(1)
+	defer r.spending.Add(-1)
+	r.short.Store(true)
+	r.mu.Lock()
+	err = r.resize(keep())
+	r.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return write()
+}
+
+func (r *Reserve) resize(size int64) error {
+	f, err := r.fs.Open(reserveName)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = r.fs.Create(reserveName)
+	}
+	if err != nil {
+		return err
+	}
+	if size > r.size {
+		err = f.Allocate(size)
+	} else {
+		err = f.Truncate(size)
+	}
+	if err == nil {
+		r.size = size
+	}
+	return errors.Join(err, f.Close())
+}

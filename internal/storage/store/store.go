@@ -1,0 +1,182 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
+)
+
+const (
+	root        = "store"
+	indexPrefix = "index-"
+	// The format is the name of an empty file, which no flipped bit can change.
+	formatPrefix = "format-"
+	format       = 2
+	formatName   = root + "/" + formatPrefix + "2"
+	closedName   = root + "/closed"
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	Chunks  Chunks
+	Index   Index
+	Reserve Reserve
+
+	fs disk.FS
+	// unclean is set if the last run may have died with a write failing.
+	unclean    bool
+	committing [lane.Count]sync.Mutex
+	// hurried is closed when the latest urgent commit ends.
+	hurried atomic.Pointer[chan struct{}]
+	failure atomic.Pointer[error]
+}
+
+// IndexDir is the directory of the envelopes stored during one tenure: one
+// unbroken membership, from an init or a join.
+func IndexDir(tenure [8]byte) string { return OldIndexDir(tenure) + "-2" }
+
+// IndexDirs lists the index directories of every tenure. It refuses a store of
+// a newer format.
+func IndexDirs(fsys disk.FS) ([]string, error) {
+	names, err := fsys.List(root)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var dirs []string
+	for _, name := range names {
+		if strings.HasPrefix(name, indexPrefix) {
+			dirs = append(dirs, path.Join(root, name))
+		}
+		if number, ok := strings.CutPrefix(name, formatPrefix); ok && number != "1" && number != strconv.Itoa(format) {
+			return nil, fmt.Errorf("the store has format %q and was written by a newer Lockbox: upgrade this one", number)
+		}
+	}
+	return dirs, nil
+}
+
+// Prepare makes the directories of a tenure, if they are missing. From then on a
+// program that knows only format 1 refuses the store.
+func Prepare(fsys disk.FS, tenure [8]byte) error {
+	dirs, err := IndexDirs(fsys)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(dirs, OldIndexDir(tenure)) {
+		if err := beginMigration(fsys, tenure); err != nil {
+			return err
+		}
+	}
+	if names, _ := fsys.List(root); !slices.Contains(names, path.Base(formatName)) {
+		if err := fsys.Mkdir(root); err != nil {
+			return err
+		} else if err := Touch(fsys, formatName); err != nil {
+			return err
+		}
+	}
+	for _, dir := range []string{chunkDir, IndexDir(tenure)} {
+		if err := fsys.Mkdir(dir); err != nil {
+			return err
+		}
+	}
+	return errors.Join(disk.Remove(fsys, oldFormatName), fsys.SyncDir("."))
+}
+
+// Touch durably makes an empty file.
+func Touch(fsys disk.FS, name string) error {
+	f, err := fsys.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), fsys.SyncDir(path.Dir(name)))
+}
+
+// Config is what a Store takes from its owner. The functions must not block.
+type Config struct {
+	Disk   disk.FS
+	Tenure [8]byte
+	Rand   io.Reader
+	// PackFull is called when a pack fills up and awaits a bulk Commit.
+	PackFull func()
+	// SaveDue is called when the table of chunks awaits Chunks.Save.
+	SaveDue func()
+}
+
+// Open opens a tenure's store, which may be missing. All that it finds is
+// durable when it returns.
+func Open(cfg Config) (*Store, error) {
+	fsys, tenure := cfg.Disk, cfg.Tenure
+	s := &Store{fs: fsys}
+	s.Chunks.store, s.Chunks.finished, s.Chunks.due, s.Index.store = s, cfg.PackFull, cfg.SaveDue, s
+	s.Chunks.packSize = maxPack
+	if _, total, err := fsys.Space(); err == nil && total > 0 {
+		s.Chunks.packSize = min(max(total/32, minPack), maxPack)
+	}
+	err := Prepare(fsys, tenure)
+	if err == nil {
+		err = fsys.Remove(closedName)
+		if s.unclean = errors.Is(err, fs.ErrNotExist); s.unclean {
+			err = nil
+		} else if err == nil {
+			err = fsys.SyncDir(root)
+		}
+	}
+	if err == nil {
+		err = s.Reserve.open(fsys)
+	}
+	if err == nil {
+		err = s.Chunks.open(cfg.Rand)
+	}
+	if err == nil {
+		err = s.Index.open(IndexDir(tenure))
+	}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	return s, nil
+}
+
+// Rest closes the descriptors that no writer or reader is using.
+func (s *Store) Rest() {
+	s.Chunks.series.closeIdle()
+	s.Index.series.closeIdle()
+	s.Chunks.table.Rest()
+}
+
+// Close closes every file and commits nothing. The store must be out of use.
+func (s *Store) Close() {
+	if s.Chunks.table != nil {
+		s.Chunks.table.Rest()
+	}
+	for _, series := range []*series{&s.Chunks.series, &s.Index.series} {
+		for _, f := range series.sorted() {
+			series.mu.Lock()
+			if f.handle != nil {
+				_ = f.handle.Close() // nothing unsynced was promised to anyone
+			}
+			series.mu.Unlock()
+		}
+	}
+}
+
+// Unclean reports whether the last run ended without MarkClosed.
+func (s *Store) Unclean() bool { return s.unclean }
+
+// MarkClosed spares the next run from reading past the page cache. The caller
+// has committed everything, and writes no more.
+func (s *Store) MarkClosed() {
+	// It speaks only of the cache, so it need not outlast a power cut.
+	if f, err := s.fs.Create(closedName); err == nil {
+		_ = f.Close()
+	}
+}
