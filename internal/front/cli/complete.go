@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"path"
@@ -69,7 +70,7 @@ func (c *completeCmd) Run(ctx context.Context, e *env, client *api.Client) error
 	typed := c.Words[len(c.Words)-1]
 	words, value := expected(newParser(new(root)).Model.Node, c.Words[:len(c.Words)-1], typed)
 	if value != nil {
-		words = valuesOf(ctx, client, value, typed)
+		words = e.valuesOf(ctx, client, value, typed)
 	}
 	for _, word := range words {
 		if strings.HasPrefix(word, typed) && text.Safe(word) == word {
@@ -116,13 +117,17 @@ func expected(node *kong.Node, before []string, typed string) (words []string, v
 }
 
 // valuesOf offers nothing that a device which is not running would have to say.
-func valuesOf(ctx context.Context, client *api.Client, value *kong.Value, typed string) (words []string) {
+func (e *env) valuesOf(ctx context.Context, client *api.Client, value *kong.Value, typed string) (words []string) {
 	switch {
 	case value.Enum != "":
 		return value.EnumSlice()
-	case value.Name == "path":
+	case value.Tag.Has("folder"):
 		dir, _ := path.Split(typed)
-		entries, _ := client.List(ctx, dir, false)
+		meant, err := e.folderPath(ctx, cmp.Or(dir, "."))
+		if err != nil {
+			return nil
+		}
+		entries, _ := client.List(ctx, meant, false)
 		for _, entry := range entries {
 			word := dir + path.Base(entry.ExactPath())
 			if entry.Type == "dir" {

@@ -104,7 +104,7 @@ func (c *joinCmd) Run(ctx context.Context, e *env) error {
 
 type exportCmd struct {
 	Local string `arg:"" help:"The directory to write the files to, in the clear."`
-	Path  string `default:"/" help:"Export only this part of the folder."`
+	Path  string `default:"/" folder:"" help:"Export only this part of the folder."`
 }
 
 func (c *exportCmd) Run(ctx context.Context, e *env) error {

@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -14,13 +14,17 @@ import (
 )
 
 type historyCmd struct {
-	Path  string `arg:"" optional:"" help:"A path in the folder, even a deleted one."`
+	Path  string `arg:"" optional:"" folder:"" help:"A path in the folder, even a deleted one."`
 	Purge bool   `help:"Forget this device's history of the path and all under it, or of the whole folder, and free its space."`
 	Yes   bool   `short:"y" help:"With --purge: do not ask for confirmation."`
 }
 
 func (c *historyCmd) purge(ctx context.Context, e *env, client *api.Client) error {
-	question := "Forget the old and deleted versions of " + cmp.Or(c.Path, "the whole folder") + "? This device can then neither restore them nor undo changes to them."
+	what := c.Path
+	if path.Clean("/"+what) == "/" {
+		what = "the whole folder"
+	}
+	question := "Forget the old and deleted versions of " + what + "? This device can then neither restore them nor undo changes to them."
 	if err := e.confirm(c.Yes, question); err != nil {
 		return err
 	}
@@ -44,9 +48,9 @@ func (c *historyCmd) Run(ctx context.Context, e *env, client *api.Client) error 
 		return err
 	}
 	return e.result(revisions, func() {
-		rows := make([][]string, len(revisions))
+		rows, show := make([][]string, len(revisions)), pathPrinter()
 		for i, r := range revisions {
-			rows[i] = []string{text.ShortID(r.Version), localTime(r.Time), r.Device, sizeOf(r.Entry), r.ExactPath()}
+			rows[i] = []string{text.ShortID(r.Version), localTime(r.Time), r.Device, sizeOf(r.Entry), show(r.ExactPath())}
 			if r.Current {
 				rows[i] = append(rows[i], "(current)")
 			}
@@ -67,9 +71,9 @@ func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			e.printf("No conflicts.")
 			return
 		}
-		rows := make([][]string, len(copies))
+		rows, show := make([][]string, len(copies)), pathPrinter()
 		for i, c := range copies {
-			rows[i] = []string{c.ExactConflictOf(), c.ExactPath(), c.Device, localTime(c.MTime)}
+			rows[i] = []string{show(c.ExactConflictOf()), show(c.ExactPath()), c.Device, localTime(c.MTime)}
 		}
 		e.table([]string{"FILE", "CONFLICT COPY", "WRITTEN ON", "MODIFIED"}, rows)
 		e.printf("\nTo keep a copy, `lockbox mv` it over the file. To drop it, `lockbox rm` it.")
@@ -77,7 +81,7 @@ func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 }
 
 type restoreCmd struct {
-	Path    string `arg:"" optional:"" help:"A deleted file or directory to bring back, or a file to take back one version."`
+	Path    string `arg:"" optional:"" folder:"" help:"A deleted file or directory to bring back, or a file to take back one version."`
 	Version string `placeholder:"ID" help:"Bring back this version from the path's history."`
 	Device  string `placeholder:"NAME_OR_ID" help:"In place of a path: undo everything that this device changed."`
 	Since   string `placeholder:"TIME" help:"With --device: from when, such as 3h, 2d, 2027-01-05 or '2027-01-05 14:30'."`
@@ -121,12 +125,12 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 }
 
 func listUndone(e *env, change api.Change) {
-	rows := make([][]string, len(change.Undone))
+	rows, show := make([][]string, len(change.Undone)), pathPrinter()
 	for i, step := range change.Undone {
-		rows[i] = []string{step.Action, step.Path}
+		rows[i] = []string{step.Action, show(step.Path)}
 	}
 	for _, path := range change.Unsure {
-		rows = append(rows, []string{"unsure", path})
+		rows = append(rows, []string{"unsure", show(path)})
 	}
 	e.table(nil, rows)
 	if len(change.Unsure) > 0 {

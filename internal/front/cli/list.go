@@ -11,7 +11,7 @@ import (
 )
 
 type lsCmd struct {
-	Path      string `arg:"" optional:"" help:"A directory or file; the whole folder by default."`
+	Path      string `arg:"" optional:"" default:"." folder:"" help:"A directory or file. By default the current directory of the mount, or else the whole folder."`
 	Recursive bool   `short:"R" help:"List subdirectories too."`
 	Long      bool   `short:"l" help:"Show sizes, times, how many devices hold a copy, and whether this one does."`
 }
@@ -34,12 +34,12 @@ func (c *lsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if c.Long {
 		header = []string{"SIZE", "MODIFIED", "COPIES", "HERE", "PATH"}
 	}
-	rows := make([][]string, len(entries))
+	rows, show := make([][]string, len(entries)), pathPrinter()
 	for i, entry := range entries {
 		if c.Long {
 			rows[i] = []string{sizeOf(entry), localTime(entry.MTime), strconv.Itoa(entry.Copies), presence(entry)}
 		}
-		rows[i] = append(rows[i], c.name(entry))
+		rows[i] = append(rows[i], show(c.name(entry)))
 	}
 	e.table(header, rows)
 	return nil

@@ -8,7 +8,7 @@ import (
 )
 
 type pinCmd struct {
-	Path string `arg:"" help:"A file or directory in the folder, or / for all of it."`
+	Path string `arg:"" folder:"" help:"A file or directory in the folder, or / for all of it."`
 }
 
 func (c *pinCmd) Run(ctx context.Context, e *env, client *api.Client) error {
@@ -24,7 +24,7 @@ func (c *pinCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 }
 
 type unpinCmd struct {
-	Path string `arg:"" help:"A file or directory that was pinned."`
+	Path string `arg:"" folder:"" help:"A file or directory that was pinned."`
 }
 
 func (c *unpinCmd) Run(ctx context.Context, e *env, client *api.Client) error {

@@ -15,7 +15,7 @@ import (
 )
 
 type getCmd struct {
-	Path  string `arg:"" help:"A file or directory in the folder."`
+	Path  string `arg:"" folder:"" help:"A file or directory in the folder."`
 	Local string `arg:"" help:"Where to write it. Files of the same name there are replaced."`
 }
 
@@ -87,7 +87,7 @@ func isStream(local string) bool {
 }
 
 type catCmd struct {
-	Path    string `arg:"" help:"A file in the folder."`
+	Path    string `arg:"" folder:"" help:"A file in the folder."`
 	Version string `placeholder:"ID" help:"Print this version from the file's history."`
 }
 

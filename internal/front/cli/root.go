@@ -125,7 +125,7 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 	e.interrupted = ctx.Done()
 	parsed.BindTo(ctx, (*context.Context)(nil))
 
-	if err = parsed.BindSingletonProvider(e.client); err == nil {
+	if err = errors.Join(parsed.BindSingletonProvider(e.client), e.resolvePaths(ctx, parsed.Selected())); err == nil {
 		err = parsed.Run(e)
 	}
 	if err == nil {

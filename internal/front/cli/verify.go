@@ -9,7 +9,7 @@ import (
 )
 
 type inspectCmd struct {
-	Path string `arg:"" help:"A file in the folder."`
+	Path string `arg:"" folder:"" help:"A file in the folder."`
 }
 
 func (c *inspectCmd) Run(ctx context.Context, e *env, client *api.Client) error {
@@ -43,8 +43,9 @@ func (verifyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	err = e.result(report, func() {
 		e.printf("Checked %s: %d damaged, %d repaired, %d not yet rewrapped.",
 			text.Count(report.Checked, "object"), report.Damaged, report.Repaired, report.StaleEnvelopes)
+		show := pathPrinter()
 		for _, path := range report.Unreadable {
-			e.printf("Still damaged: %s", path)
+			e.printf("Still damaged: %s", show(path))
 		}
 	})
 	if err == nil && report.Damaged > report.Repaired {

@@ -71,7 +71,7 @@ func (f waitFlags) changeEach(ctx context.Context, e *env, client *api.Client, p
 
 type putCmd struct {
 	Local   string `arg:"" help:"A local file or directory, or - for standard input."`
-	Path    string `arg:"" help:"Its path in the folder. A file goes inside a path that ends in /."`
+	Path    string `arg:"" folder:"" help:"Its path in the folder. A file goes inside a path that ends in /."`
 	Replace bool   `help:"Overwrite even a version that this device has not seen."`
 	waitFlags
 }
@@ -136,7 +136,7 @@ func (c *putCmd) size(ctx context.Context) (total int64) {
 }
 
 type mvCmd struct {
-	Paths []string `arg:"" name:"path" help:"What to move, and then its new name or a directory to move it into."`
+	Paths []string `arg:"" name:"path" folder:"" help:"What to move, and then its new name or a directory to move it into."`
 	waitFlags
 }
 
@@ -162,7 +162,7 @@ func (c *mvCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 }
 
 type rmCmd struct {
-	Paths     []string `arg:"" name:"path" help:"What to delete."`
+	Paths     []string `arg:"" name:"path" folder:"" help:"What to delete."`
 	Recursive bool     `short:"r" help:"Delete directories, with all that they hold."`
 	Force     bool     `short:"f" help:"Ignore paths that do not exist."`
 	waitFlags
@@ -179,7 +179,7 @@ func (c *rmCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 }
 
 type mkdirCmd struct {
-	Paths   []string `arg:"" name:"path" help:"The directories to make."`
+	Paths   []string `arg:"" name:"path" folder:"" help:"The directories to make."`
 	Parents bool     `short:"p" help:"Make parents too, and accept a directory that exists."`
 	waitFlags
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"lockbox/internal/front/place"
 	"lockbox/internal/rules/folder"
 )
 
@@ -32,7 +33,7 @@ func answerBytes(value, dest []byte) (uint32, fuse.Status) {
 }
 
 func (a *attributes) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if !strings.HasPrefix(name, userXattr) {
+	if !strings.HasPrefix(name, userXattr) && name != place.Attr {
 		return 0, fuse.ENOTSUP // ls then stops asking about each file
 	}
 	n, status := a.enter(in.NodeId)
@@ -40,11 +41,24 @@ func (a *attributes) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string,
 		return 0, status
 	}
 	defer a.mu.Unlock()
+	if name == place.Attr {
+		return a.answerPlace(n, dest)
+	}
 	value, ok := n.xattrs()[name]
 	if !ok {
 		return 0, fuse.ENOATTR
 	}
 	return answerBytes(value, dest)
+}
+
+// answerPlace tells a command where in the folder a directory is.
+func (a *attributes) answerPlace(n *node, dest []byte) (uint32, fuse.Status) {
+	for up, depth := n, 0; up.parent != nil; up, depth = up.parent, depth+1 {
+		if !up.attached() || depth > folder.MaxDepth { // Its path may lead to another by now.
+			return 0, fuse.Status(syscall.ESTALE)
+		}
+	}
+	return answerBytes(place.Place{Home: a.home, Path: "/" + n.path()}.Marshal(), dest)
 }
 
 func (a *attributes) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {

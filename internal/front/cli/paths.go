@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path"
+	"reflect"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/place"
+)
+
+// resolvePaths rewrites a command's arguments that are tagged `folder`, so that
+// each names what the user meant. See folderPath.
+func (e *env) resolvePaths(ctx context.Context, command *kong.Node) error {
+	values := command.Positional
+	for _, flag := range command.Flags {
+		values = append(values, flag.Value)
+	}
+	var paths []reflect.Value
+	for _, v := range values {
+		if !v.Tag.Has("folder") {
+			continue
+		} else if !v.IsSlice() {
+			paths = append(paths, v.Target)
+			continue
+		}
+		for i := range v.Target.Len() {
+			paths = append(paths, v.Target.Index(i))
+		}
+	}
+	for _, v := range paths {
+		resolved, err := e.folderPath(ctx, v.String())
+		if err != nil {
+			return err
+		}
+		v.SetString(resolved)
+	}
+	return nil
+}
+
+// folderPath returns the path in the folder that an argument means. One that leads
+// into the mount means what it does to any other program. Any other starts at the
+// folder's top. Where those could be two files, it fails.
+func (e *env) folderPath(ctx context.Context, typed string) (string, error) {
+	if typed == "" {
+		return "", nil
+	}
+	inside := false
+	if !path.IsAbs(typed) {
+		cwd, err := place.Of(".")
+		if err != nil {
+			return "", fmt.Errorf("cannot tell what %s means in this directory, since %w: change to it again, or start the path with /", typed, err)
+		}
+		inside = cwd != nil
+	}
+	found, err := place.Find(typed)
+	switch {
+	case found == nil && !inside:
+		return typed, nil
+	case err != nil:
+		return "", err
+	case found == nil:
+		return "", fmt.Errorf("%s leads out of the folder", typed)
+	}
+	home, err := e.home(deviceRole)
+	if err != nil {
+		return "", err
+	} else if !sameFile(home, found.Home) {
+		return "", fmt.Errorf("%s is in the folder of another home: add --home %s", typed, found.Home)
+	}
+	if literal := path.Clean("/" + typed); !inside && literal != found.Path && hasPath(ctx, api.NewClient(home), wayIn(typed)) {
+		return "", fmt.Errorf("%s could mean %s or %s in the folder: run this inside the mount, with a path from there", typed, found.Path, literal)
+	}
+	if _, name := path.Split(typed); (name == "" || name == "." || name == "..") && found.Path != "/" {
+		return found.Path + "/", nil // It names a directory, which a file can be put into.
+	}
+	return found.Path, nil
+}
+
+// wayIn returns the shortest start of a local path that leads into a mount.
+func wayIn(local string) string {
+	for i, c := range []byte(local) {
+		if c == '/' {
+			if p, _ := place.Of(local[:i+1]); p != nil {
+				return local[:i]
+			}
+		}
+	}
+	return local
+}
+
+func hasPath(ctx context.Context, client *api.Client, path string) bool {
+	_, err := client.List(ctx, path, false)
+	return err == nil
+}
+
+func sameFile(a, b string) bool {
+	first, _ := os.Stat(a)
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second)
+}
+
+// pathPrinter returns how to print a path of the folder so that it can be typed again
+// here: below the mount's top, that takes a leading slash.
+func pathPrinter() func(string) string {
+	if cwd, _ := place.Of("."); cwd != nil && cwd.Path != "/" {
+		return func(p string) string { return "/" + strings.TrimPrefix(p, "/") }
+	}
+	return func(p string) string { return p }
+}
