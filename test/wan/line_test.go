@@ -50,3 +50,36 @@ func TestLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestPolicerAndMTU(t *testing.T) {
+	for shape, arrive := range map[Shape]int{{Policer: 10}: 101, {MTU: 1249}: 0, {MTU: 1250}: 500} {
+		bubble.Test(t, func(t *testing.T) {
+			if got, _ := burst(shape, 1, 500); got != arrive {
+				t.Errorf("%+v: %d packets arrived", shape, got)
+			}
+		})
+	}
+}
+
+func TestJitterKeepsTheOrderAndReorderDoesNot(t *testing.T) {
+	for shape, overtakes := range map[Shape]bool{{Jitter: 20 * time.Millisecond}: false, {Reorder: 0.1}: true} {
+		bubble.Test(t, func(t *testing.T) {
+			var line Line
+			arrived, start := make(chan int, 500), time.Now()
+			var longest atomic.Int64
+			for i := range cap(arrived) {
+				sent := time.Now()
+				line.Up(shape, 1250, func(time.Time) { longest.Store(max(longest.Load(), int64(time.Since(sent)))); arrived <- i })
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(time.Until(start.Add(time.Minute)))
+			overtaken := false
+			for i := range cap(arrived) {
+				overtaken = <-arrived != i || overtaken
+			}
+			if d := time.Duration(longest.Load()); overtaken != overtakes || d < 9*time.Millisecond || d > 10*time.Millisecond {
+				t.Errorf("%+v: overtaken is %v, and the longest delay %v", shape, overtaken, d)
+			}
+		})
+	}
+}
