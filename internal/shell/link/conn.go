@@ -79,6 +79,7 @@ type Conn struct {
 	closing    *time.Timer // set by Close
 	closeCause error
 	pulse      pulse
+	watch      stallWatch
 }
 
 func newConn(under carrier, joined bool, up, down *Limit) *Conn {

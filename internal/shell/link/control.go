@@ -17,8 +17,10 @@ const probePace = 250 * time.Millisecond
 
 const (
 	// ackDelay is how long QUIC holds back the acknowledgement of a lone packet.
-	ackDelay  = 25 * time.Millisecond
-	maxPacket = 1452
+	ackDelay = 25 * time.Millisecond
+	// maxPacket is the size that every path must carry for QUIC to run at all. QUIC could
+	// discover a larger one, to gain 1% of the link, but would keep it when the MTU falls.
+	maxPacket = 1200
 )
 
 // A control is a path's model in the shape that QUIC calls.
@@ -34,6 +36,7 @@ type control struct {
 	awaiting monotime.Time // since when there has been a flight and no ack
 	paired   monotime.Time // since when it has had two packets, which are acknowledged at once; or 0
 	lastSent monotime.Time
+	backlog  backlog
 	// stalled sends a probe, in case QUIC has nothing else to send.
 	stalled *time.Timer
 }
@@ -88,6 +91,18 @@ func (c *control) silent() bool {
 	return c.flight > 0 && monotime.Since(cmp.Or(c.paired, c.awaiting.Add(ackDelay))) > min(c.model.RTT(), c.model.Expect(0)*3/2)*6/5
 }
 
+func (c *control) progress() progress {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.flight == 0:
+		return delivered
+	case c.backlog.stalled(monotime.Since(c.zero), c.model.RTT()):
+		return stalled
+	}
+	return moving
+}
+
 func (c *control) loss() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -123,6 +138,7 @@ func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, numbe
 		c.sent = append(c.sent, now)
 	}
 	c.flight, c.lastSent = flight, now
+	c.backlog.sent(now.Sub(c.zero), int(size))
 	c.model.Sent(now.Sub(c.zero), int(size), int(flight))
 }
 
@@ -135,6 +151,7 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 	ack := congestion.Ack{At: now.Sub(c.zero), RTT: c.stats.LatestRTT(), Packets: len(acked)}
 	for _, p := range acked {
 		ack.Bytes += int(p.BytesAcked)
+		c.backlog.acked(int(p.BytesAcked))
 	}
 	c.flight = flight - quiccc.ByteCount(ack.Bytes)
 	if len(acked) > 0 {

@@ -48,7 +48,7 @@ func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit)
 	// A save must fit the first window. Under a limit, a larger one would only be a burst.
 	first, most := uint64(down.within(MaxFrame)), uint64(down.within(2*credit))
 	e.config = &quic.Config{
-		InitialPacketSize:          1200, // fits any tunnel; QUIC finds out what more would
+		InitialPacketSize: maxPacket, DisablePathMTUDiscovery: true,
 		MaxIdleTimeout:             time.Minute,
 		InitialStreamReceiveWindow: first, InitialConnectionReceiveWindow: first * uint64(lane.Count),
 		MaxStreamReceiveWindow: most, MaxConnectionReceiveWindow: most * uint64(lane.Count),

@@ -6,6 +6,8 @@ package link
 import (
 	"context"
 	"net"
+	"net/netip"
+	"syscall"
 )
 
 // A Network makes stream connections. Addresses are "host:port".
@@ -18,9 +20,30 @@ type Network interface {
 // off, because every protocol above it has heartbeats.
 type TCP struct{}
 
-// Dial connects to addr.
+// These segments fill the smallest packet that IPv6, and IPv4, lets a path demand.
+const (
+	usualSegment = 1220
+	leastSegment = 536
+)
+
+type leastKey struct{}
+
+// WithLeastPackets makes TCP's Dial use the smallest segments, for a path that has dropped larger ones.
+func WithLeastPackets(ctx context.Context) context.Context {
+	return context.WithValue(ctx, leastKey{}, true)
+}
+
+// Dial connects to addr, with packets that still fit when a VPN comes up.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	d := net.Dialer{KeepAlive: -1}
+	d := net.Dialer{KeepAlive: -1, Control: func(_, resolved string, socket syscall.RawConn) error {
+		switch place, err := netip.ParseAddrPort(resolved); {
+		case err == nil && place.Addr().IsLoopback():
+			return nil
+		case ctx.Value(leastKey{}) != nil:
+			return limitSegments(socket, leastSegment)
+		}
+		return limitSegments(socket, usualSegment)
+	}}
 	return d.DialContext(ctx, "tcp", addr)
 }
 

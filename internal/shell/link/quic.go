@@ -96,6 +96,8 @@ func (q *quicCarrier) write(h header, body []byte, _ *sync.WaitGroup) error {
 
 func (q *quicCarrier) press(n int) { q.control.press(n) }
 
+func (q *quicCarrier) progress() progress { return q.control.progress() }
+
 func (q *quicCarrier) closeWrite() { _ = q.urgent.Close() } // if this fails, so does the reader
 
 // reset returns once QUIC has stopped, and has dropped all that it might resend.

@@ -194,5 +194,8 @@ func (c *Conn) writeNotes() {
 // writePiece needs the turn. It leaves a failure for the reader to find, which
 // first delivers whatever the peer sent before hanging up.
 func (c *Conn) writePiece(h header, body []byte) bool {
+	if h.kind != kindAck { // or each heartbeat would cost an idle device more wake-ups
+		c.watchProgress()
+	}
 	return c.ctx.Err() == nil && c.carrier.write(h, body, &c.tasks) == nil
 }

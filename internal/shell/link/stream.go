@@ -25,6 +25,7 @@ type carrier interface {
 	reset()
 	// arrivals is a count that changes with every sign of life.
 	arrivals() uint64
+	progress() progress
 	LocalAddr() net.Addr
 	RemoteAddr() net.Addr
 }
@@ -94,6 +95,8 @@ func (s *stream) reset() {
 	Reset(s.Conn)
 	s.comb.empty(true)
 }
+
+func (s *stream) progress() progress { return tcpProgress(s.Conn) }
 
 func (*stream) press(int)          {}
 func (s *stream) closeWrite()      { _ = s.CloseWrite() } // if this fails, so does the reader

@@ -74,6 +74,10 @@ func (d *dialler) dialRound(r round) error {
 		direct.Go(func() {
 			select {
 			case <-time.After(time.Duration(i) * stagger):
+				if r.racing {
+					errs[i] = d.race(ctx, addr)
+					return
+				}
 				errs[i] = d.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) { return d.dialTCP(ctx, addr, r.patient) })
 			case <-ctx.Done():
 			}
@@ -87,6 +91,18 @@ func (d *dialler) dialRound(r round) error {
 		return errors.Join(ErrNoAddress, relayErr)
 	}
 	return errors.Join(append(errs, relayErr)...)
+}
+
+// race dials TCP with the smallest packets, and waits for no other attempt. A QUIC
+// handshake runs beside it if a ping is answered.
+func (d *dialler) race(ctx context.Context, addr string) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := d.cfg.Network.Dial(link.WithLeastPackets(ctx), addr)
+	if err != nil {
+		return err
+	}
+	return d.finish(ctx, raw, addr)
 }
 
 // dialRelay tries the hub, which costs it two handshakes and a socket, unless
@@ -157,6 +173,11 @@ func (d *dialler) dial(ctx context.Context, addr string, connect func(context.Co
 	if addr != "" {
 		defer d.beginHandshake(ctx)()
 	}
+	return d.finish(ctx, raw, addr)
+}
+
+// finish runs the handshake on raw, and offers the result.
+func (d *dialler) finish(ctx context.Context, raw net.Conn, addr string) error {
 	if ctx.Err() != nil {
 		link.Reset(raw) // crypto/tls would make its keys before it looked
 		return ctx.Err()

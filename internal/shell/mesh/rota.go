@@ -25,6 +25,8 @@ type round struct {
 	lead   time.Duration // before it is
 	// patient has TCP wait long for a pong.
 	patient bool
+	// racing has TCP and QUIC tried at once, since the path may have stopped carrying either.
+	racing bool
 }
 
 func (r *rota) begin(p *peer, now time.Time) {
@@ -46,6 +48,7 @@ func (r *rota) begin(p *peer, now time.Time) {
 		// News of a removal takes whichever transport is first.
 		next.lead, next.patient = nearLead, p.overQUIC && !r.roster.uninformed(p, now)
 	}
+	next.racing = p.session.stuck()
 	r.launch(p, next)
 }
 

@@ -53,6 +53,7 @@ type session struct {
 	greeting uint64 // the number of ours
 	last     *note  // the peer's latest, or nil before its greeting
 	suspect  bool
+	stalled  bool // it is suspect because its data does not get through
 	// impatient is set for direct TCP to another machine. After a short partition
 	// it would wait out its back-off, where pings find the way at once.
 	impatient  bool
@@ -65,6 +66,7 @@ type session struct {
 
 func (s *session) confirmed() bool { return s != nil && s.last != nil }
 func (s *session) working() bool   { return s != nil && !s.suspect }
+func (s *session) stuck() bool     { return s != nil && s.stalled && !s.relayed }
 func (s *session) direct() bool    { return s.working() && !s.relayed }
 
 // check keeps the heartbeat going, and returns how long the peer has been silent.
@@ -73,7 +75,8 @@ func (s *session) check(now time.Time) time.Duration {
 	if s.impatient && s.last != nil && s.conn.Unanswered(now) >= noteTime {
 		s.unanswered = now // what the peer sends next does not show that our own back-off is over
 	}
-	s.suspect = silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime || now.Sub(s.unanswered) < 2*tick
+	s.stalled = s.conn.Stalled()
+	s.suspect = s.stalled || silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime || now.Sub(s.unanswered) < 2*tick
 	return silence
 }
 
@@ -163,6 +166,13 @@ func (m *Mesh) adopt(p *peer, s *session) {
 			return handshake(ctx, raw, m.cfg.Key, p.id, link.ProtoStripe)
 		}, m.striped)
 	}
+	s.conn.OnStall(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if s.check(time.Now()); p.session == s && s.stalled {
+			m.rota.hurry(p)
+		}
+	})
 	m.gossip.tell(p)
 	s.conn.Attach(m.cfg.Connect(p.id, s.conn))
 	m.rota.settle()
