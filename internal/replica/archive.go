@@ -389,16 +389,13 @@ func (a *archive) close(c causal.ChainID) {
 // retract strands what a chain has beyond a tip.
 func (a *archive) retract(to causal.Tip) {
 	r := a.r
-	lost := causal.Set{a.log.Retract(to)}
-	if lost[0].From > lost[0].To {
-		lost = nil
-	}
+	lost := a.log.Retract(to).Set()
 	a.stranded.AddAll(lost)
 	a.missing.RemoveAll(lost)
 	r.committer.disown(lost)
 	r.committer.retract(a.log.Frontier.Tip(to.Chain))
 	for _, p := range r.book.Peers {
-		a.distrust(p, causal.Set{{Chain: to.Chain}})
+		a.distrust(p, causal.SetOf(causal.Dot{Chain: to.Chain, Seq: 1}))
 	}
 	for f := range r.peers.flows() {
 		if f.reported() { // The peer may still have what has been cut off here.

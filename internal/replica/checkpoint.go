@@ -164,7 +164,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		r.catchUp.partial, r.catchUp.asked = true, nil
 	}
 	// Peers' copies on a closed chain were distrusted, and k now says which branch is meant.
-	settled := slices.ContainsFunc(a.closed, func(s causal.Span) bool { return covered.Tip(s.Chain) > had.Tip(s.Chain) })
+	settled := slices.ContainsFunc(a.closed, func(s causal.Part) bool { return covered.Tip(s.Chain) > had.Tip(s.Chain) })
 	for f := range r.peers.flows() {
 		if settled && f.reported() {
 			f.askDue = &copies.Ask{Content: math.MaxUint32}

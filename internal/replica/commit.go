@@ -154,7 +154,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set) {
 	book.Frontier.PutAll(tips)
 	// A version is no copy unless it can be passed on.
 	var gained causal.Set
-	for _, s := range group.Minus(book.Content).Minus(r.archive.missing) {
+	for s := range group.Minus(book.Content).Minus(r.archive.missing).Spans() {
 		s.To = min(s.To, book.Frontier.Tip(s.Chain).Seq)
 		gained.AddSpan(s)
 	}
@@ -174,7 +174,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set) {
 // this one. Their content was here first, since they had been stranded.
 func (c *committer) holdOver(l lane.Lane, group causal.Set) {
 	r := c.r
-	for _, s := range group {
+	for s := range group.Spans() {
 		s.From = max(s.From, r.book.Frontier.Tip(s.Chain).Seq+1)
 		s.To = min(s.To, r.archive.log.Frontier.Tip(s.Chain).Seq)
 		if s.From <= s.To && c.behind.Has(causal.Dot{Chain: s.Chain, Seq: 1}) {

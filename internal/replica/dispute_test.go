@@ -40,7 +40,7 @@ func TestForkUnderACheckpointIsFound(t *testing.T) {
 				w.run(time.Second)
 				w.isolate(branch)
 				beyond := causal.Tip{Dot: causal.Dot{Chain: d.Chain, Seq: d.Seq + 1}, Tag: tags[i]}
-				branch.assert(honest[i], causal.Frontier{beyond}, causal.Set{{Chain: d.Chain, From: 1, To: d.Seq}})
+				branch.assert(honest[i], causal.Frontier{beyond}, causal.SetOfSpans(causal.Span{Chain: d.Chain, From: 1, To: d.Seq}))
 			}
 			w.run(time.Second)
 			honest[0].evict(thief)

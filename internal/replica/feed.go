@@ -73,15 +73,10 @@ func (e *feed) plan() {
 	dots := frontier.Minus(e.flow.report.Headers).Minus(e.flow.outbox.sent).Union(e.pull.Want.Intersect(frontier)).Intersect(a.kept())
 	e.flow.outbox.sent.AddAll(a.log.Covered())
 	e.planned, e.stubbed, e.pull.Want = true, false, e.pull.Want.Intersect(dots)
-	for len(dots) > 0 {
-		n := 1
-		for n < len(dots) && dots[n].Chain == dots[0].Chain {
-			n++
-		}
-		if c := (cursor{rest: dots[:n:n]}); e.advance(&c) {
+	for _, part := range dots {
+		if c := (cursor{rest: causal.Set{part}}); e.advance(&c) {
 			e.cursors = append(e.cursors, c)
 		}
-		dots = dots[n:]
 	}
 	heap.Init(&e.cursors)
 }
@@ -90,10 +85,8 @@ func (e *feed) plan() {
 func (e *feed) advance(c *cursor) bool {
 	a := &e.r.archive
 	for len(c.rest) > 0 {
-		d := c.rest[0].First()
-		if c.rest[0].From++; c.rest[0].From > c.rest[0].To {
-			c.rest = c.rest[1:]
-		}
+		d := c.rest.First()
+		c.rest.Remove(d)
 		if c.next = a.tree.Get(d); c.next != nil && a.sendable(c.next) {
 			return true
 		} else if !a.log.Covered().Has(d) && !e.pull.Want.Has(d) {

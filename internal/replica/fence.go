@@ -71,7 +71,7 @@ func (n *fence) raise(dots causal.Set) {
 		r.cache.due.at = earliest(r.cache.due.at, n.until)
 		return
 	}
-	n.leaving, n.until = dots[:min(len(dots), maxWanted)], r.cfg.Now().Add(answerTime)
+	n.leaving, n.until = dots.Head(maxWanted), r.cfg.Now().Add(answerTime)
 	r.committer.disown(n.leaving)
 	n.question++
 	for f := range r.peers.flows() {

@@ -27,7 +27,7 @@ func (c *checkpoints) compute(patient bool) *causal.Checkpoint {
 	if _, one := r.book.Count(a.tree.Shown); len(r.book.Peers) > 0 {
 		thin = thin.Union(one)
 	}
-	if patient && len(thin)+len(a.tree.GiveUps) > 0 || len(pending) > maxWanted || !pending.Includes(a.missing) || len(c.inReach(thin)) > 0 {
+	if patient && len(thin)+len(a.tree.GiveUps) > 0 || pending.CountSpans() > maxWanted || !pending.Includes(a.missing) || len(c.inReach(thin)) > 0 {
 		return nil
 	}
 	live, lost := c.standIns(pending)

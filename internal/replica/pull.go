@@ -64,13 +64,13 @@ func (f *flow) noteTips(tips causal.Frontier) {
 func (f *flow) trimLead() {
 	now, tips := f.r.cfg.Now(), f.r.archive.log.Frontier
 	lead := f.lead[:0]
-	for _, s := range f.lead {
-		tip := tips.Next(s.Chain)
+	for _, part := range f.lead { // A lead has no gaps.
+		tip, s := tips.Next(part.Chain), causal.Span{Chain: part.Chain, From: part.First().Seq, To: part.Last().Seq}
 		if tip.Seq >= s.From {
 			s.From, f.movedAt = tip.Seq+1, now
 		}
 		if s.From <= s.To && !tip.Closed {
-			lead = append(lead, s)
+			lead = append(lead, s.Set()...)
 		}
 	}
 	if f.lead, f.goal = lead, f.goal.Intersect(lead); len(lead) == 0 {
@@ -139,7 +139,7 @@ func (p *puller) pull(f *flow) {
 	r, a := p.r, &p.r.archive
 	want := f.unasked()
 	pull := &protocol.Pull{
-		Want: want[:min(len(want), maxWanted)], Checkpoints: slices.Concat(r.checkpoints.ids, f.seen),
+		Want: want.Head(maxWanted), Checkpoints: slices.Concat(r.checkpoints.ids, f.seen),
 		// A device that lacks much lists the folder first, and then fetches from all.
 		Bare:  !r.catchUp.filled && f.lead.Len() > maxGuess || f.lead.Len() > maxPast || !r.space.fits(0) || r.cache.on(),
 		Again: len(f.unmet.Intersect(f.lead)) > 0,

@@ -222,7 +222,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 // run's strikes.
 func (t *Receipt) restatedAt(r *Replica, level Level) (holders []circle.DeviceID, ok bool) {
 	a := &r.archive
-	for _, s := range r.author.written.Intersect(a.tree.Strikes).Intersect(a.log.Frontier.Dots()) {
+	for s := range r.author.written.Intersect(a.tree.Strikes).Intersect(a.log.Frontier.Dots()).Spans() {
 		if holders, ok = t.atLevel(r, causal.Dot{Chain: s.Chain, Seq: s.To}, level); !ok {
 			break
 		}

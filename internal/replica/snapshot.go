@@ -329,7 +329,7 @@ func (s *snapshots) torn(x *arrival, marks func() causal.Set) bool {
 	a, h := &s.r.archive, &x.Header
 	tip := a.log.Frontier.Tip(h.Chain)
 	return h.Seq > tip.Seq+1 && !tip.Closed && !x.Covered && a.tree.Get(h.Dot) == nil &&
-		len(marks().Intersect(causal.Set{{Chain: h.Chain, From: tip.Seq + 1, To: causal.MaxSeq}})) == 0
+		len(marks().Intersect(causal.Frontier{tip}.Beyond())) == 0
 }
 
 func (s *snapshots) replayOne(x *arrival, segment uint32, saved causal.Set) {

@@ -50,19 +50,19 @@ func encode(d *Data) []byte {
 }
 
 var (
-	dots = causal.Set{{Chain: causal.ChainID{1}, From: 2, To: 3}, {Chain: causal.ChainID{1}, From: 9, To: 9}}
+	dots = causal.SetOfSpans(causal.Span{Chain: causal.ChainID{1}, From: 2, To: 3}, causal.Span{Chain: causal.ChainID{1}, From: 9, To: 9})
 	tips = causal.Frontier{{Dot: causal.Dot{Chain: causal.ChainID{1}, Seq: 9}, Tag: causal.Tag{2}, Closed: true}}
 
 	sample = &Data{
 		Epoch: circle.Epoch{1}, Table: []byte("table"), Chunks: [][]byte{[]byte("chunk")},
 		Digests: (&copies.Book{Frontier: tips, Content: dots}).Digests(), Ask: &copies.Ask{Tips: 1, Content: 1 << 31},
 		News: &News{
-			News:        copies.News{Cleared: copies.Ask{Tips: 2}, Tips: tips, Lost: dots[:1], Gained: dots[1:]},
+			News:        copies.News{Cleared: copies.Ask{Tips: 2}, Tips: tips, Lost: dots, Gained: tips.Dots()},
 			Checkpoints: []causal.ID{{3}}, Whole: true,
 		},
 		Checkpoint: &CheckpointPart{Bytes: []byte("part"), Last: true},
 		Parcels:    []Parcel{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
-		Pull:       &Pull{Have: dots[:1], Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},
+		Pull:       &Pull{Have: tips.Dots(), Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},
 		Requests:   []content.ChunkID{{5}}, Demands: []content.ChunkID{{6}, {7}},
 		Pulled: true, Served: 3, Ping: 4, Pong: 5,
 	}

@@ -10,8 +10,8 @@ import (
 	"lockbox/internal/rules/circle"
 )
 
-// maxLive bounds the spans of a checkpoint. Two bytes of one take twenty in memory.
-const maxLive = 1 << 22
+// maxLive bounds the memory of a checkpoint's sets, which can be many times their encoding.
+const maxLive = 80 << 20
 
 // Checkpoint says which versions are live at a frontier. It never changes once it
 // has been given to a Log.

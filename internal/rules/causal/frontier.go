@@ -76,7 +76,7 @@ func (f *Frontier) Put(t Tip) {
 // PutAll is Put for tips that are in order, and are each on a dot or closed. It is
 // linear in the two lists.
 func (f *Frontier) PutAll(tips Frontier) {
-	if len(tips) <= fewSpans {
+	if len(tips) <= fewChains {
 		for _, t := range tips {
 			f.Put(t)
 		}
@@ -96,7 +96,7 @@ func (f *Frontier) PutAll(tips Frontier) {
 func (f Frontier) Beyond() (s Set) {
 	for _, t := range f {
 		if t.Seq < MaxSeq {
-			s = append(s, Span{t.Chain, t.Seq + 1, MaxSeq})
+			s = append(s, solid(Span{t.Chain, t.Seq + 1, MaxSeq}))
 		}
 	}
 	return s
@@ -107,7 +107,7 @@ func (f Frontier) Dots() Set {
 	s := make(Set, 0, len(f))
 	for _, t := range f {
 		if t.Seq > 0 {
-			s = append(s, Span{t.Chain, 1, t.Seq})
+			s = append(s, solid(Span{t.Chain, 1, t.Seq}))
 		}
 	}
 	return s

@@ -102,11 +102,11 @@ func (l *Log) Pending() Set { return l.pending }
 // Overloads reports whether, after adopting k, the checkpoints that one device has
 // signed would be more or larger than an honest one's. Its newest includes the rest.
 func (l *Log) Overloads(k *Checkpoint, signer circle.DeviceID) bool {
-	const perCheckpoint, perTip = maxLive / 16, 4
+	const perCheckpoint, perTip = maxLive / 16, 80
 	weight := 0
 	for _, held := range l.With(k) {
 		if held.SignedBy(signer) {
-			weight += perCheckpoint + perTip*len(held.Frontier) + len(held.Live) + len(held.Pending)
+			weight += perCheckpoint + perTip*len(held.Frontier) + held.Live.Size() + held.Pending.Size()
 		}
 	}
 	return k.SignedBy(signer) && weight > maxLive

@@ -130,14 +130,14 @@ func signedCheckpoint(live Set, signers ...byte) []byte {
 }
 
 func TestBadCheckpointIsRefused(t *testing.T) {
-	live := Set{{ChainID{1}, 2, 3}}
+	live := SetOfSpans(Span{ChainID{1}, 2, 3})
 	good := signedCheckpoint(live, 1, 2)
-	if k, err := ParseCheckpoint(testCircle, good); err != nil || !k.SignedBy(circle.IDOf(seededKey(2))) || !slices.Equal(k.Dead(), Set{{ChainID{1}, 1, 1}}) {
+	if k, err := ParseCheckpoint(testCircle, good); err != nil || !k.SignedBy(circle.IDOf(seededKey(2))) || !slices.Equal(k.Dead(), SetOfSpans(Span{ChainID{1}, 1, 1})) {
 		t.Fatalf("got %+v and %v", k, err)
 	} else if _, err := ParseCheckpoint(circle.ID{1}, good); err == nil {
 		t.Error("it passed in another circle")
 	}
-	bad := [][]byte{signedCheckpoint(live), signedCheckpoint(live, 1, 1), signedCheckpoint(live, 1, 2, 3), signedCheckpoint(Set{{ChainID{1}, 2, 4}}, 1)}
+	bad := [][]byte{signedCheckpoint(live), signedCheckpoint(live, 1, 1), signedCheckpoint(live, 1, 2, 3), signedCheckpoint(SetOfSpans(Span{ChainID{1}, 2, 4}), 1)}
 	for i := range good {
 		bad = append(bad, good[:i], slices.Concat(good[:i], []byte{good[i] ^ 1<<(i%8)}, good[i+1:]))
 	}
@@ -159,7 +159,7 @@ func FuzzHeader(f *testing.F) {
 }
 
 func FuzzCheckpoint(f *testing.F) {
-	f.Add(signedCheckpoint(Set{{ChainID{1}, 2, 3}}, 1, 2))
+	f.Add(signedCheckpoint(SetOfSpans(Span{ChainID{1}, 2, 3}), 1, 2))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if k, err := ParseCheckpoint(testCircle, data); err == nil && !bytes.Equal(k.Append(nil), data) {
 			t.Errorf("accepted %+v", k)

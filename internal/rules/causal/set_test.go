@@ -2,6 +2,7 @@ package causal
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -19,8 +20,8 @@ func (n naive) where(keep func(Dot) bool) naive {
 	return out
 }
 
-// set builds the one Set that has n's dots, with none of Set's own methods.
-func (n naive) set() (s Set) {
+// spans uses none of Set's own methods.
+func (n naive) spans() (s []Span) {
 	for _, d := range slices.SortedFunc(maps.Keys(n), Dot.Compare) {
 		if last := len(s) - 1; last >= 0 && s[last].Chain == d.Chain && s[last].To+1 == d.Seq {
 			s[last].To++
@@ -31,11 +32,24 @@ func (n naive) set() (s Set) {
 	return s
 }
 
-// randomDot keeps to the two ends of three chains.
+// set builds a Set, and checks that it has n's dots.
+func (n naive) set() Set {
+	spans := n.spans()
+	s := SetOfSpans(spans...)
+	if !slices.Equal(slices.Collect(s.Spans()), spans) || s.CountSpans() != len(spans) {
+		panic(fmt.Sprintf("the set of %v is %v", spans, s))
+	}
+	return s
+}
+
+// randomDot keeps to the two ends of three chains, and to where one word of bits meets the next.
 func randomDot(rng *rand.Rand) Dot {
 	d := Dot{ChainID{byte(rng.IntN(3))}, 1 + rng.Uint32N(24)}
-	if rng.IntN(4) == 0 {
+	switch rng.IntN(8) {
+	case 0, 1:
 		d.Seq = MaxSeq + 1 - d.Seq
+	case 2:
+		d.Seq += 2*wordBits - 12
 	}
 	return d
 }
@@ -45,12 +59,21 @@ func randomDots(rng *rand.Rand) naive {
 	for range []int{0, 2, 20, 200}[rng.IntN(4)] {
 		n[randomDot(rng)] = true
 	}
+	for range rng.IntN(3) {
+		d := randomDot(rng)
+		for end := min(d.Seq+rng.Uint32N(200), MaxSeq); d.Seq <= end; d.Seq++ {
+			n[d] = true
+		}
+	}
+	for range rng.IntN(2) * rng.IntN(30) {
+		n[Dot{ChainID{byte(rng.IntN(40))}, 1}] = true
+	}
 	return n
 }
 
 func TestSetAlgebraAgreesWithAMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
-	for range 3000 {
+	for range 1500 {
 		a, b := randomDots(rng), randomDots(rng)
 		s, u, either := a.set(), b.set(), maps.Clone(a)
 		maps.Copy(either, b)
@@ -106,11 +129,35 @@ func TestSetChangesAgreeWithAMap(t *testing.T) {
 }
 
 func FuzzReadSet(f *testing.F) {
-	f.Add(AppendSet(nil, Set{{ChainID{1}, 1, 2}, {ChainID{1}, 4, MaxSeq}, {ChainID{2}, 7, 7}}))
+	f.Add(AppendSet(nil, SetOfSpans(Span{ChainID{1}, 1, 2}, Span{ChainID{1}, 4, MaxSeq}, Span{ChainID{2}, 7, 7})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := compact.NewReader(data)
 		if s := ReadSet(r); r.Finish() == nil && (!bytes.Equal(AppendSet(nil, s), data) || !slices.Equal(s.Union(nil), s) || s.Has(Dot{})) {
 			t.Errorf("accepted %v", s)
+		}
+	})
+}
+
+// BenchmarkScatteredSet changes and combines the versions of a million files, of which every
+// other one has been edited.
+func BenchmarkScatteredSet(b *testing.B) {
+	var all, odd Set
+	for c := range 1000 {
+		chain := ChainID{byte(c >> 8), byte(c)}
+		all.AddSpan(Span{chain, 1, 1000})
+		for seq := uint32(1); seq < 1000; seq += 2 {
+			odd.Add(Dot{chain, seq})
+		}
+	}
+	b.Run("change", func(b *testing.B) {
+		for b.Loop() {
+			odd.Add(Dot{Seq: 2})
+			odd.Remove(Dot{Seq: 2})
+		}
+	})
+	b.Run("minus", func(b *testing.B) {
+		for b.Loop() {
+			all.Minus(odd)
 		}
 	})
 }

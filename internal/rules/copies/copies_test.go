@@ -29,7 +29,7 @@ func (e *end) change() {
 	switch n := e.rng.IntN(10); {
 	case n < 3:
 		tip.Seq = e.rng.Uint32N(8)
-		dots = e.Content.Intersect(causal.Set{{Chain: tip.Chain, From: tip.Seq + 1, To: causal.MaxSeq}})
+		dots = e.Content.Intersect(causal.SetOfSpans(causal.Span{Chain: tip.Chain, From: tip.Seq + 1, To: causal.MaxSeq}))
 		e.Frontier.Put(tip)
 		e.Content.RemoveAll(dots)
 		e.untold.Note([]causal.Tip{tip}, nil)
@@ -119,7 +119,7 @@ func TestLargeReportComesInParts(t *testing.T) {
 	for i := range 20_000 {
 		c := causal.ChainID{byte(i >> 8), byte(i)}
 		a.Frontier = append(a.Frontier, causal.Tip{Dot: causal.Dot{Chain: c, Seq: 3}})
-		a.Content = append(a.Content, causal.Span{Chain: c, From: 1, To: 1}, causal.Span{Chain: c, From: 3, To: 3})
+		a.Content = append(a.Content, causal.SetOf(causal.Dot{Chain: c, Seq: 1}, causal.Dot{Chain: c, Seq: 3})...)
 	}
 	a.begin()
 	b.begin()
@@ -132,7 +132,7 @@ func TestLargeReportComesInParts(t *testing.T) {
 
 func TestCopiesAreCountedAmongMembers(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
-	all := causal.Set{{From: 1, To: 200}}
+	all := causal.SetOfSpans(causal.Span{From: 1, To: 200})
 	some := func() (s causal.Set) {
 		for d := range all.All() {
 			if rng.IntN(3) == 0 {
@@ -167,7 +167,7 @@ func TestCopiesAreCountedAmongMembers(t *testing.T) {
 }
 
 func FuzzNews(f *testing.F) {
-	dots := causal.Set{{From: 1, To: 2}}
+	dots := causal.SetOfSpans(causal.Span{From: 1, To: 2})
 	f.Add((&News{Ask{1, 2}, causal.Frontier{{Dot: causal.Dot{Seq: 2}}}, dots, dots}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, p := compact.NewReader(data), Report{Headers: slices.Clone(dots), Content: slices.Clone(dots)}

@@ -161,8 +161,8 @@ func ReadNews(r *compact.Reader) News {
 // most bounds the tips of one News, and about as many spans go in one.
 const most = 8192
 
-// maxSpans bounds what a peer can make this device remember.
-const maxSpans = 1 << 22
+// maxReport bounds the memory that a peer can make this device spend on it.
+const maxReport = 80 << 20
 
 // Apply takes in news from the peer. It reports false if the report has grown
 // past any honest size.
@@ -181,7 +181,7 @@ func (p *Report) Apply(n *News) bool {
 	p.Headers.AddAll(n.Tips.Dots())
 	p.Content.RemoveAll(n.Lost)
 	p.Content.AddAll(n.Gained)
-	return len(p.Headers)+len(p.Content) <= maxSpans
+	return p.Headers.Size()+p.Content.Size() <= maxReport
 }
 
 // Untold is what one peer has yet to be told of this device's report. It says only
@@ -230,9 +230,9 @@ func (b *Book) Tell(u *Untold) (n News) {
 		return n
 	}
 	count := 0
-	for ; count < len(u.dots) && len(n.Gained)+len(n.Lost) < most; count++ {
-		span := u.dots[count : count+1]
-		n.Gained, n.Lost = append(n.Gained, span.Intersect(b.Content)...), append(n.Lost, span.Minus(b.Content)...)
+	for spans := 0; count < len(u.dots) && spans < most; count++ {
+		gained, lost := u.dots[count:count+1].Intersect(b.Content), u.dots[count:count+1].Minus(b.Content)
+		n.Gained, n.Lost, spans = append(n.Gained, gained...), append(n.Lost, lost...), spans+gained.CountSpans()+lost.CountSpans()
 	}
 	if u.chains, u.dots = nil, u.dots[count:]; len(u.dots) == 0 {
 		u.dots = nil

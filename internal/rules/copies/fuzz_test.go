@@ -9,8 +9,8 @@ import (
 )
 
 func FuzzBook(f *testing.F) {
-	frontier := causal.Set{{From: 1, To: 9}}
-	saved := Book{Peers: []*Report{{Headers: causal.Set{{From: 1, To: 12}}, Content: causal.Set{{From: 2, To: 3}}}}}
+	frontier := causal.SetOfSpans(causal.Span{From: 1, To: 9})
+	saved := Book{Peers: []*Report{{Headers: causal.SetOfSpans(causal.Span{From: 1, To: 12}), Content: causal.SetOfSpans(causal.Span{From: 2, To: 3})}}}
 	f.Add(saved.Append(nil, frontier))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Book

@@ -264,13 +264,9 @@ func (t *lineage) file(v *Version, at Link, by Removal, next *Version) Keepsake 
 
 // Expected returns those of some versions, yet to arrive, that something here replaces.
 func (t *records) Expected(among causal.Set) (dots causal.Set) {
-	for rest := among; len(rest) > 0; {
-		chain := rest[0].Chain
-		for k := range t.rows.Scan(key(expectedRows, chain[:]), "") {
+	for _, part := range among {
+		for k := range t.rows.Scan(key(expectedRows, part.Chain[:]), "") {
 			dots.Add(lastDot(k[:1+dotKeySize]))
-		}
-		for len(rest) > 0 && rest[0].Chain == chain {
-			rest = rest[1:]
 		}
 	}
 	return dots.Intersect(among)

@@ -60,7 +60,7 @@ func (t *records) Along(s causal.Span) iter.Seq[*Version] {
 	const short = 16 // A scan reads a block of every run, where a lookup reads one in all.
 	return func(yield func(*Version) bool) {
 		if s.To < s.From+short {
-			for d := range (causal.Set{s}).All() {
+			for d := range s.Set().All() {
 				if v := t.Get(d); v != nil && !yield(v) {
 					return
 				}
@@ -78,7 +78,7 @@ func (t *records) Along(s causal.Span) iter.Seq[*Version] {
 // Each yields the versions of a set, which must not change meanwhile.
 func (t *records) Each(set causal.Set) iter.Seq[*Version] {
 	return func(yield func(*Version) bool) {
-		for _, s := range set {
+		for s := range set.Spans() {
 			for v := range t.Along(s) {
 				if !yield(v) {
 					return

@@ -9,7 +9,6 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/org"
@@ -95,9 +94,9 @@ func (o *Owner) gather(ctx context.Context) {
 // lastWrite returns the time of the newest current version by a device.
 func (o *Owner) lastWrite(by circle.DeviceID) (last time.Time) {
 	_ = o.d.replica.View(func(tree *folder.Tree) { // a device that cannot look gives no warning
-		// One device wrote all of a span, and its last is the newest.
-		for _, s := range tree.Shown.Union(tree.Strikes) {
-			if v := tree.Get(causal.Dot{Chain: s.Chain, Seq: s.To}); v != nil {
+		// One device wrote all of a chain, and its last is the newest.
+		for _, part := range tree.Shown.Union(tree.Strikes) {
+			if v := tree.Get(part.Last()); v != nil {
 				if _, author, at := v.Byline(); author == by && time.Unix(0, at).After(last) {
 					last = time.Unix(0, at)
 				}
