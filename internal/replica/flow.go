@@ -76,6 +76,7 @@ func newFlow(s *Session) *flow {
 	r.wants.flows++
 	r.wants.recount()
 	r.clock.signal(Progress)
+	r.health.tap(Event{Kind: FlowStarted, Epoch: f.epoch, Peer: s.peer})
 	f.outbox.pushBacklog()
 	f.wake(lane.Urgent)
 	return f

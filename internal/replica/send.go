@@ -351,5 +351,6 @@ func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p *parcel) []byte {
 	if !f.tableSent[l] && !it.Envelope.IsStub() {
 		frame, f.tableSent[l] = protocol.AppendTable(frame, w.Signed), true
 	}
+	r.health.tap(Event{Kind: VersionSent, Peer: f.session.peer, ID: v.ID, Version: v})
 	return protocol.AppendParcel(frame, it.Envelope, p.notes)
 }

@@ -31,6 +31,10 @@ const (
 	ContentDropped
 	// HeaderEntered reports a version that is new to the folder, whatever becomes of it.
 	HeaderEntered
+	// FlowStarted reports that file data may now pass to Peer.
+	FlowStarted
+	// VersionSent reports a version, or its header alone, put in a frame for Peer.
+	VersionSent
 )
 
 // Event is one step that bears on a promise. Its pointers and slices are valid

@@ -44,6 +44,8 @@ type Verdict struct {
 	// Synced, Floor and Readable are of the timed saves; Other is of the rest.
 	Synced, Floor, Readable, Other []Wait
 	Seen, Rewrapped                []Wait
+	// Slow has the timed saves that took more than twice their floors.
+	Slow []SlowSave
 	// SeenInReach leaves out the members that were away at the time.
 	SeenInReach []Wait
 	// Healed is from when two members with different logs reach each other
@@ -128,6 +130,7 @@ func (v *Verdict) deal(shard *record.Shard, stories []*story) error {
 func (v *Verdict) add(part *Verdict) {
 	v.Violations = append(v.Violations, part.Violations...)
 	v.Synced = append(v.Synced, part.Synced...)
+	v.Slow = append(v.Slow, part.Slow...)
 	v.Floor = append(v.Floor, part.Floor...)
 	v.Readable = append(v.Readable, part.Readable...)
 	v.Other = append(v.Other, part.Other...)

@@ -299,3 +299,21 @@ func TestADestroyedDeviceMustStillBeEvicted(t *testing.T) {
 		t.Errorf("an evicted device ended as a member unnoticed: %v", err)
 	}
 }
+
+func TestASlowSaveIsSplitIntoStages(t *testing.T) {
+	r := goodRun(t)
+	r.add(20.5, 0, record.Event{Kind: record.Flowing, Peer: key1})
+	r.add(20.6, 0, record.Event{Kind: record.Sent, Peer: key1, Version: stolenVersion})
+	r.add(20.75, 0, record.Event{Kind: record.Sent, Peer: key1, Version: editVersion})
+	r.add(20.875, 1, record.Event{Kind: record.Shown, Version: editVersion})
+	r.add(25, 0, record.Event{Kind: record.Flowing, Peer: key1})
+	s := newStory(plan.New(r.Workload).Circles[0], plan.Link{})
+	if s.events = r.Events; s.index() != nil {
+		t.Fatal("the record is not of this plan")
+	}
+	const ms = time.Millisecond
+	slow := SlowSave{Spent: s.stages(s.ops[0])}
+	if want := [Stages]time.Duration{Connecting: 5500 * ms, Queued: 250 * ms, Travelling: 125 * ms, Confirming: 125 * ms}; slow.Spent != want || slow.Cause() != Connecting {
+		t.Errorf("spent %v, most of it in %v", slow.Spent, slow.Cause())
+	}
+}

@@ -35,9 +35,11 @@ type device struct {
 	shard  *record.Shard
 	events []*record.Event
 	logs   []*record.Event
-	shown  map[record.Hash]time.Duration
-	final  *record.Final
-	gone   bool // with its machine
+	// sending has its Flowing and Sent events.
+	sending []*record.Event
+	shown   map[record.Hash]time.Duration
+	final   *record.Final
+	gone    bool // with its machine
 	// stranded is set if the device that was to evict it is gone.
 	stranded bool
 }
@@ -189,6 +191,8 @@ func (d *device) file(e *record.Event) {
 	switch e.Kind {
 	case record.Logged:
 		d.logs = append(d.logs, e)
+	case record.Flowing, record.Sent:
+		d.sending = append(d.sending, e)
 	case record.Ended:
 		d.final = e.Final
 	case record.Shown:

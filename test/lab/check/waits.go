@@ -46,13 +46,16 @@ func (s *story) timeSaves() {
 		for _, slot := range peers {
 			readable = max(readable, s.devices[slot].shows(o))
 		}
-		floor := s.link.RTT() + s.link.Transfer(o.Bytes)
+		floor := s.link.RTT() + s.link.Jitter() + s.link.Transfer(o.Bytes)
 		if shard := s.devices[o.Slot].shard; shard != nil {
 			floor += shard.Fsync
 		}
 		s.Synced = append(s.Synced, wait(synced))
 		s.Floor = append(s.Floor, wait(o.Due+floor))
 		s.Readable = append(s.Readable, wait(readable))
+		if o.saved() && synced != Never && synced-o.Due > 2*floor {
+			s.Slow = append(s.Slow, SlowSave{wait(synced), s.stages(o)})
+		}
 	}
 }
 

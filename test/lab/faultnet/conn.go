@@ -3,6 +3,7 @@ package faultnet
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -103,7 +104,8 @@ func (c *conn) Write(p []byte) (int, error) {
 		}
 		data := p[sent:min(len(p), sent+segmentSize)]
 		gone := c.host.up.reserve(c.host.transfer(len(data)))
-		if err := c.enqueue(segment{bytes.Clone(data), gone.Add(c.host.sw.Plan.Link.RTT() / 2)}); err != nil {
+		link := c.host.sw.Plan.Link
+		if err := c.enqueue(segment{bytes.Clone(data), gone.Add((link.RTT() + rand.N(link.Jitter()+1)) / 2)}); err != nil {
 			return sent, err
 		}
 		sent += len(data)

@@ -56,7 +56,7 @@ func (h *Host) shape() wan.Shape {
 	if !h.party.IsDevice() {
 		link.Mbit = 0
 	}
-	return wan.Shape{RTT: link.RTT(), Mbit: link.Mbit, Loss: link.Loss}
+	return wan.Shape{RTT: link.RTT(), Mbit: link.Mbit, Loss: link.Loss, Jitter: link.Jitter()}
 }
 
 func (h *Host) passes(peer Party) bool {

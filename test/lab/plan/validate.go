@@ -46,7 +46,7 @@ func within[T ~float64 | ~int](v, low, high T) bool { return low <= v && v <= hi
 func (w *Workload) Validate() error {
 	var p problems
 	p.need(within(w.Duration, 0, maxSeconds) && within(w.Settle, 0, maxSeconds), "duration_s and settle_s must be from 0 to %.0f", maxSeconds)
-	p.need(w.Link.RTTMillis >= 0 && w.Link.Mbit >= 0, "link: rtt_ms and mbit_s cannot be negative")
+	p.need(w.Link.RTTMillis >= 0 && w.Link.Mbit >= 0 && w.Link.JitterMillis >= 0, "link: rtt_ms, mbit_s and jitter_ms cannot be negative")
 	p.need(w.Link.Loss >= 0 && w.Link.Loss < 1, "link: loss is a share, from 0 to below 1")
 	free := map[string]int{}
 	for _, g := range w.Groups {

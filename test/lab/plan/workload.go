@@ -50,10 +50,15 @@ type Link struct {
 	Mbit      float64 `json:"mbit_s"`
 	// Loss is the share of packets lost each way.
 	Loss float64 `json:"loss,omitempty"`
+	// JitterMillis is the most that is added to a round trip at random. Packets stay in order.
+	JitterMillis float64 `json:"jitter_ms,omitempty"`
 }
 
 // RTT is the round trip between any two parties.
 func (l Link) RTT() time.Duration { return Seconds(l.RTTMillis / 1000).Time() }
+
+// Jitter is the most that is added to a round trip.
+func (l Link) Jitter() time.Duration { return Seconds(l.JitterMillis / 1000).Time() }
 
 // Transfer is how long n bytes occupy a device's link.
 func (l Link) Transfer(n int) time.Duration {

@@ -78,6 +78,12 @@ func (l *life) observe(e replica.Event) {
 		l.recordLog(e.Log)
 	case replica.PushRefused:
 		l.record(record.Event{Kind: record.Refused})
+	case replica.FlowStarted:
+		l.record(record.Event{Kind: record.Flowing, Peer: record.Short(e.Peer)})
+	case replica.VersionSent:
+		if l.timed(e.Version) && l.own(e.Version) {
+			l.record(record.Event{Kind: record.Sent, Version: record.Short(e.ID), Peer: record.Short(e.Peer)})
+		}
 	case replica.VersionShown:
 		l.observeShown(e.Version)
 	case replica.HeaderEntered:

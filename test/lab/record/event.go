@@ -53,12 +53,14 @@ const (
 	Seeded Kind = "seeded" // Contents, of the setup files in order
 	// Began is written before a save can have any effect, so a kill never
 	// hides one: Op, Size and Content of the file afterwards, Base.
-	Began  Kind = "began"
-	Read   Kind = "read"   // Op, Since, then Content or Miss; saves read what they replace, too
-	Done   Kind = "done"   // Op, Late, then Version for a save, or Miss, or Err
-	Saved  Kind = "saved"  // Op, which is durable here; only on devices that the plan kills
-	Synced Kind = "synced" // Op, Holders
-	Shown  Kind = "shown"  // Version
+	Began   Kind = "began"
+	Read    Kind = "read"    // Op, Since, then Content or Miss; saves read what they replace, too
+	Done    Kind = "done"    // Op, Late, then Version for a save, or Miss, or Err
+	Saved   Kind = "saved"   // Op, which is durable here; only on devices that the plan kills
+	Synced  Kind = "synced"  // Op, Holders
+	Shown   Kind = "shown"   // Version
+	Flowing Kind = "flowing" // Peer, with which file data may now pass
+	Sent    Kind = "sent"    // Version, the device's own, which has left for Peer
 	// Stepped is a membership step, timed from the attempt that worked: Op is
 	// its index. A refused attempt has Err.
 	Stepped Kind = "stepped"
@@ -91,6 +93,7 @@ type Event struct {
 	Content    Hash          `json:"content,omitempty"`
 	Base       Hash          `json:"base,omitempty"` // the content that the client opened
 	Version    Hash          `json:"version,omitempty"`
+	Peer       Hash          `json:"peer,omitempty"`    // its key
 	Holders    []int         `json:"holders,omitempty"` // slots
 	Contents   []Hash        `json:"contents,omitempty"`
 	Recipients []Hash        `json:"recipients,omitempty"`

@@ -52,6 +52,7 @@ type Report struct {
 	Violations   int               `json:"violations"`
 	SomeErrors   []string          `json:"first_errors"`
 	SomeFailures []check.Violation `json:"first_violations"`
+	Causes       []Cause           `json:"slow_saves_by_cause"`
 	Slowest      []string          `json:"slowest_saves"`
 	SlowestReads []string          `json:"slowest_readable"`
 	SlowestSeen  []string          `json:"slowest_seen"`
@@ -70,6 +71,7 @@ type Spread struct {
 	Never int     `json:"never"`
 	P50   float64 `json:"p50"`
 	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
 }
 
@@ -90,8 +92,8 @@ func New(v *check.Verdict, shards []*record.Shard, outside check.Outside) *Repor
 		Rewrapped: spread(v.Rewrapped), Healed: spread(v.Healed), Late: spread(v.Late),
 		HubKilled: spread(failovers(v.Plan, shards, outside, plan.Kill)), HubFrozen: spread(failovers(v.Plan, shards, outside, plan.Pause)),
 		Operations: v.Ops, Misses: v.Misses, Refusals: v.Refusals, Errors: len(v.Errors), Violations: len(v.Violations),
-		SomeErrors: first(v.Errors), Slowest: slowest(v.Plan, v.Synced), SlowestReads: slowest(v.Plan, v.Readable),
-		SlowestSeen: slowest(v.Plan, v.Seen), SlowestHeals: slowest(v.Plan, v.Healed),
+		SomeErrors: first(v.Errors), Causes: causes(v), Slowest: slowest(v.Plan, v.Synced, v.Slow), SlowestReads: slowest(v.Plan, v.Readable, nil),
+		SlowestSeen: slowest(v.Plan, v.Seen, nil), SlowestHeals: slowest(v.Plan, v.Healed, nil),
 		Approximated: approximations(v, shards[0].Run),
 		Usage:        usage(shards, v.Plan.Duration.Time()), verdict: v, outside: outside,
 	}
@@ -136,8 +138,8 @@ func spread(waits []check.Wait) Spread {
 	}
 	slices.Sort(took)
 	finite, _ := slices.BinarySearch(took, check.Never)
-	rank := func(percent int) float64 { return millis(took[(len(took)*percent+99)/100-1]) }
-	return Spread{Count: len(took), Never: len(took) - finite, P50: rank(50), P99: rank(99), Max: rank(100)}
+	rank := func(permille int) float64 { return millis(took[(len(took)*permille+999)/1000-1]) }
+	return Spread{Count: len(took), Never: len(took) - finite, P50: rank(500), P99: rank(990), P999: rank(999), Max: rank(1000)}
 }
 
 // split sorts waits by when they began, into steps that cover the load.
@@ -152,7 +154,7 @@ func split(waits []check.Wait, step, end time.Duration) [][]check.Wait {
 }
 
 // slowest names the longest waits, to be looked up in the record.
-func slowest(p *plan.Plan, waits []check.Wait) []string {
+func slowest(p *plan.Plan, waits []check.Wait, slow []check.SlowSave) []string {
 	waits = slices.Clone(waits)
 	slices.SortStableFunc(waits, func(a, b check.Wait) int { return cmp.Compare(b.Took, a.Took) })
 	lines := []string{}
@@ -166,7 +168,7 @@ func slowest(p *plan.Plan, waits []check.Wait) []string {
 		if c.Scene != nil {
 			line += " (" + c.Scene.Name + ")"
 		}
-		lines = append(lines, line)
+		lines = append(lines, line+stagesOf(slow, w))
 	}
 	return lines
 }

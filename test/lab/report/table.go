@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -13,8 +14,8 @@ import (
 func (r *Report) Table() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s, seed %d: %d circles, %d devices, %d machine(s)\n\n", text.Safe(r.Workload), r.Seed, r.Circles, r.Devices, r.Machines)
-	const row = "%-18s %8v %10s %10s %10s %7v\n"
-	fmt.Fprintf(&b, row, "wait (ms)", "count", "p50", "p99", "max", "never")
+	const row = "%-18s %8v %10s %10s %10s %10s %7v\n"
+	fmt.Fprintf(&b, row, "wait (ms)", "count", "p50", "p99", "p99.9", "max", "never")
 	for _, line := range []struct {
 		name string
 		Spread
@@ -23,7 +24,14 @@ func (r *Report) Table() string {
 		{"rewrapped", r.Rewrapped}, {"healed", r.Healed}, {"hub killed", r.HubKilled}, {"hub frozen", r.HubFrozen},
 		{"other saves", r.Other}, {"generator late", r.Late},
 	} {
-		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P99), figure(line.Max), line.Never)
+		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P99), figure(line.P999), figure(line.Max), line.Never)
+	}
+	const cause = "%-18s %8v %10s %10s   %s\n"
+	if len(r.Causes) > 0 {
+		fmt.Fprintf(&b, "\n"+cause, "over twice floor", "count", "p50", "max", "scene")
+	}
+	for _, c := range first(r.Causes) {
+		fmt.Fprintf(&b, cause, c.Stage, c.Synced.Count, figure(c.Synced.P50), figure(c.Synced.Max), text.Safe(cmp.Or(c.Scene, "-")))
 	}
 	fmt.Fprintf(&b, "\n%d operations, %d misses, %d pushes refused, %d errors\n", r.Operations, r.Misses, r.Refusals, r.Errors)
 	for _, e := range r.SomeErrors {
