@@ -175,7 +175,7 @@ func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
 	receipt.Versions = append(receipt.Versions, versions[:asked]...)
 	for i, v := range versions {
 		a.written.Add(v.Dot)
-		r.cache.use(v.Dot, v.Content.Size)
+		r.cache.worked(v)
 		receipt.add(v.Dot, made[i].Shown)
 		r.peers.push(v, made[i].lane)
 	}

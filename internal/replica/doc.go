@@ -54,7 +54,8 @@
 //
 //	demand.go  a reader asks for chunks, ahead of all else
 //	order.go   the rest is fetched: what has one copy, then the recent, history last
-//	cache.go   with a limit on the cache, what is kept; pins.go has what the user wants
+//	cache.go   with a limit on the cache, what is fetched; pins.go has what the user wants
+//	trim.go    what goes when the cache is over its size
 //	fence.go   drop a copy: stop vouching for it, then ask two peers for theirs
 //
 // A start goes:

@@ -94,16 +94,11 @@ func (n *fence) settle() {
 	for v := range r.archive.tree.Each(granted) {
 		if !r.pins.covers(v) && !open.Has(v.Dot) {
 			gone.Add(v.Dot)
-			addSize(&r.space.garbage, v.Content.Size)
 			r.health.tap(Event{Kind: ContentDropped, ID: v.ID, Version: v})
 		}
 	}
-	if n.leaving.RemoveAll(gone); len(gone) > 0 {
-		r.cache.parked.AddAll(gone)
-		r.cache.counted.RemoveAll(gone)
-		r.snapshots.soon()
-		r.space.collectSoon()
-	}
+	n.leaving.RemoveAll(gone)
+	r.cache.drop(gone)
 	flows := slices.Collect(r.peers.flows())
 	if len(n.leaving) > 0 && r.cfg.Now().Before(n.until) && slices.ContainsFunc(flows, func(f *flow) bool { return f.awaited > 0 }) {
 		r.cache.due.at = earliest(r.cache.due.at, n.until)

@@ -43,7 +43,7 @@ func (h *historian) retired(v *folder.Version, k folder.Keepsake) {
 func (h *historian) wrote(versions []*folder.Version) {
 	r := h.r
 	for _, v := range versions {
-		if v.Strike && (r.space.isFull() || !r.space.fits(0)) {
+		if v.Strike && (r.space.isFull() || r.space.spare() < 0) {
 			for _, ref := range v.Replaces {
 				if old := r.archive.tree.Get(ref.Dot); old != nil && old.ReplacedBy() == v.Dot {
 					h.purged.Add(ref.Dot)

@@ -113,7 +113,7 @@ func (l *Lease) Pin(ref content.Ref) { l.r.leases.add(l, leased{ref: ref}) }
 // what is not here. Call it inside View.
 func (l *Lease) PinEntry(e *folder.Entry) {
 	l.r.leases.add(l, leased{e.Content, e.Dot})
-	l.r.cache.use(e.Dot, e.Content.Size)
+	l.r.cache.opened(e.Version)
 }
 
 // Inherit has the lease pin what another does.

@@ -4,47 +4,57 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"slices"
 	"sync"
 	"syscall"
 
-	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/cache"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
-
-// pinsName is a file of the pinned objects' ids, which say nothing of their names.
-const pinsName = "store/pins"
 
 var errNoRoom = fmt.Errorf("this device's disk has no room for it: %w", syscall.ENOSPC)
 
 // Pins is the files and trees that the user wants on this device.
 type Pins struct {
 	r *Replica
-	// saving is held to change objects. It comes before the replica's lock.
-	saving  sync.Mutex
+	// saving is held to write list. It comes before the replica's lock.
+	saving sync.Mutex
+	list   cache.Pins
+	// objects and names are list's index.
 	objects map[folder.Object]bool
+	names   map[string]bool
+	// moved is set if list may lag behind the folder, and unsaved if the disk lags behind list.
+	moved, unsaved bool
+	// lost is set from finding the stored list damaged until it is next written.
+	lost bool
+	// kept has the files that Keep was last given.
+	kept map[folder.Object]bool
 	// versions has those that lie under a pin, but for the unsorted, which may or may not.
 	versions, unsorted causal.Set
 }
 
 func (p *Pins) load() error {
-	data, err := disk.ReadFile(p.r.cfg.Disk, pinsName)
-	if errors.Is(err, fs.ErrNotExist) {
+	list, stale, err := readPins(p.r.cfg.Disk, p.r.cfg.KEM)
+	if p.lost = errors.Is(err, errPinsUnreadable); p.lost {
 		return nil
 	}
-	p.objects = map[folder.Object]bool{}
-	for size := len(folder.Object{}); len(data) >= size; data = data[size:] {
-		p.objects[folder.Object(data)] = true
-	}
-	p.sortAll()
+	p.adopt(list)
+	p.moved, p.unsaved = len(list) > 0, stale
 	return err
 }
 
+func (p *Pins) adopt(list cache.Pins) {
+	p.list = list
+	p.objects, p.names = list.Index()
+	p.sortAll()
+}
+
+// sorting reports whether versions may be out of date.
+func (p *Pins) sorting() bool { return len(p.unsorted) > 0 || p.moved }
+
 func (p *Pins) sortAll() {
-	if p.unsorted = p.r.archive.tree.Shown.Union(p.r.archive.tree.Waiting); len(p.objects) == 0 {
+	if p.unsorted = p.r.archive.tree.Shown.Union(p.r.archive.tree.Waiting); len(p.objects)+len(p.kept) == 0 {
 		p.versions, p.unsorted = nil, nil
 	}
 	p.r.cache.due.within(p.r, Cache, 0)
@@ -52,18 +62,37 @@ func (p *Pins) sortAll() {
 
 // shown is called with each version that enters the view.
 func (p *Pins) shown(v *folder.Version) {
-	if len(p.objects) == 0 {
+	if len(p.list) == 0 && !p.kept[v.Object()] {
 		return
 	} else if v.Kind == folder.Dir && v.Moves > 0 {
 		p.sortAll()
 	}
+	p.moved = p.moved || p.objects[v.Object()] || p.names[v.Name] ||
+		slices.ContainsFunc(v.Names(), func(l folder.Link) bool { return p.names[l.Name] })
 	p.unsorted.Add(v.Dot)
 	p.r.cache.soon()
+}
+
+// follow brings the list up to date with the folder. It lets go of the lock meanwhile.
+func (p *Pins) follow() {
+	r := p.r
+	if p.moved {
+		p.moved = false
+		if next, changed := p.list.Follow(r.archive.tree); changed {
+			p.adopt(next)
+			p.unsaved = true
+		}
+	}
+	if p.unsaved {
+		// If the disk refuses, the list that it has still leads to the same files.
+		_ = unlocked(r, func() error { return p.change(func(list cache.Pins) cache.Pins { return list }) })
+	}
 }
 
 // sort lets go of the lock meanwhile.
 func (p *Pins) sort() {
 	r, tree := p.r, p.r.archive.tree
+	p.follow()
 	for len(p.unsorted) > 0 {
 		for _, d := range p.unsorted.Take(step) {
 			v := tree.Get(d)
@@ -85,32 +114,70 @@ func (p *Pins) sort() {
 }
 
 func (p *Pins) covers(v *folder.Version) bool {
-	return p.r.archive.live(v.Dot) && p.r.archive.tree.Within(&v.Meta, p.objects)
+	return p.r.archive.live(v.Dot) && (p.kept[v.Object()] || p.r.archive.tree.Within(&v.Meta, p.objects))
 }
 
 // Pins returns what the device has been told to keep.
 func (r *Replica) Pins() *Pins { return &r.pins }
 
-// Set durably says whether a file or tree is to be kept on this device.
-func (p *Pins) Set(o folder.Object, pinned bool) error {
+// Keep has a cache hold some files that the device itself needs, in place of those of
+// the last call. That is not stored, and Has does not count it as a pin.
+func (p *Pins) Keep(files []folder.FileID) {
+	r := p.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	before := p.kept
+	p.kept = map[folder.Object]bool{}
+	for _, id := range files {
+		p.kept[id] = true
+	}
+	for _, these := range [...]map[folder.Object]bool{before, p.kept} {
+		for id := range these {
+			if before[id] != p.kept[id] {
+				for _, v := range r.archive.tree.Siblings(&folder.Meta{File: id}) {
+					p.unsorted.Add(v.Dot)
+				}
+			}
+		}
+	}
+	r.cache.soon()
+}
+
+// Add durably has the file or tree at a clean path kept on this device.
+func (p *Pins) Add(path string, o folder.Object) error {
+	return p.change(func(list cache.Pins) cache.Pins { return list.With(path, o) })
+}
+
+// Remove undoes Add, and reports whether there was anything to undo. o is what stands
+// at the path, or nil.
+func (p *Pins) Remove(path string, o *folder.Object) (found bool, err error) {
+	err = p.change(func(list cache.Pins) cache.Pins {
+		list, found = list.Without(path, o)
+		return list
+	})
+	return found, err
+}
+
+// change stores an edit of the list, and then adopts it. It is called without the lock.
+func (p *Pins) change(edit func(cache.Pins) cache.Pins) error {
 	r := p.r
 	p.saving.Lock()
 	defer p.saving.Unlock()
-	objects := map[folder.Object]bool{o: true}
-	if maps.Copy(objects, p.objects); !pinned {
-		delete(objects, o)
+	var before, list cache.Pins
+	r.mu.Do(func() { before, list, p.unsaved = p.list, edit(p.list), false })
+	sealed, err := sealPins(list, r.cfg.KEM[0], r.cfg.Rand)
+	if err == nil {
+		err = r.store.Reserve.ForDeletion(len(sealed), func() error { return writePins(r.cfg.Disk, sealed) })
 	}
-	var data []byte
-	for _, o := range slices.SortedFunc(maps.Keys(objects), func(a, b folder.Object) int { return slices.Compare(a[:], b[:]) }) {
-		data = append(data, o[:]...)
-	}
-	if err := r.store.Reserve.ForDeletion(len(data), func() error { return disk.WriteFile(r.cfg.Disk, pinsName, data) }); err != nil {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		p.unsaved = true
 		return fmt.Errorf("record the pin: %w", err)
+	} else if p.lost = false; !slices.EqualFunc(before, list, slices.Equal) {
+		p.adopt(list)
+		p.moved = len(list) > 0
 	}
-	r.mu.Do(func() {
-		p.objects = objects
-		p.sortAll()
-	})
 	return nil
 }
 
@@ -123,7 +190,7 @@ func (p *Pins) Has(e *folder.Entry) bool { return p.r.archive.tree.Within(&e.Met
 func (p *Pins) Await(ctx context.Context, dots causal.Set) error {
 	r := p.r
 	return r.clock.await(ctx, func() (bool, error) {
-		if err := r.health.usable(); err != nil || len(p.unsorted) > 0 {
+		if err := r.health.usable(); err != nil || p.sorting() {
 			return false, err
 		}
 		w := &r.wants

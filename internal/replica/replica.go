@@ -88,7 +88,7 @@ type Replica struct {
 	burst       burst
 	committer   committer
 	wants       wants
-	cache       cache
+	cache       cacher
 	fence       fence
 	pins        Pins
 	peers       peers

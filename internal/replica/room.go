@@ -14,7 +14,7 @@ func (l *Lease) awaitRoomToWrite() {
 }
 
 // holdsWriters reports whether writers should wait, and if so sees that something wakes them.
-func (c *cache) holdsWriters() bool {
+func (c *cacher) holdsWriters() bool {
 	r := c.r
 	switch {
 	case r.space.readable() >= 0 || r.health.usable() != nil || r.cfg.Salvage:
@@ -31,7 +31,7 @@ func (c *cache) holdsWriters() bool {
 
 // handingOver reports whether current files are here only until two peers, which are
 // in reach and take everything, have fetched them.
-func (c *cache) handingOver() bool {
+func (c *cacher) handingOver() bool {
 	r, takers := c.r, 0
 	for f := range r.peers.flows() {
 		h := f.session.theirs

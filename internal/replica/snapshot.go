@@ -127,10 +127,7 @@ func (s *snapshots) throttle() {
 func (s *snapshots) sets() []*causal.Set {
 	r := s.r
 	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &r.archive.unproven, &r.wants.damaged, &r.historian.unmeasured, &s.lost}
-	for i := range r.cache.used {
-		sets = append(sets, &r.cache.used[i])
-	}
-	return sets
+	return append(sets, r.cache.recency.Sets()...)
 }
 
 // freeze returns the state that goes with the rows as they are now. It counts as

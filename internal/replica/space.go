@@ -102,7 +102,10 @@ func (s *space) room() (free, total int64) {
 }
 
 // fits reports whether so many bytes can be fetched.
-func (s *space) fits(size int64) bool { return size <= s.spare() }
+func (s *space) fits(size int64) bool {
+	_, total := s.room()
+	return size <= s.spare()-s.r.cache.ownRoom(total, s.r.cache.bytes)
+}
 
 // spare returns the free bytes beyond the margin.
 func (s *space) spare() int64 {

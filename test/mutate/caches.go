@@ -9,7 +9,7 @@ func dropping() []Mutation {
 	return []Mutation{
 		{"no-fence", sim.Durable, "goes on vouching for a copy while it asks to drop it", []Edit{
 			{fence, raise, ""},
-			{fence, "r.cache.parked.AddAll(gone)", "r.cache.parked.AddAll(gone)\nr.committer.disown(gone)"},
+			{fence, "r.cache.drop(gone)", "r.cache.drop(gone)\nr.committer.disown(gone)"},
 			{"replica/check.go", "r.cache.parked.Union(r.fence.leaving))}", "r.cache.parked)}"}}},
 		{"remembered-answers", sim.Durable, "drops a copy on what the peers last reported", []Edit{
 			{fence, raise, raise + "\ndefer n.settle()"},

@@ -68,7 +68,13 @@ func (w *world) pin() {
 		defer lease.Release()
 		if e, ok := p.pickFile(lease); ok {
 			w.note(p.device, "pin", e.Path)
-			p.do(0, claimStore, func() { _ = p.replica.Pins().Set(e.Object(), !w.oneIn(3)) }) // A crash may cut it short.
+			p.do(0, claimStore, func() { // A crash may cut it short.
+				if w.oneIn(3) {
+					_, _ = p.replica.Pins().Remove(e.Path, new(e.Object()))
+				} else {
+					_ = p.replica.Pins().Add(e.Path, e.Object())
+				}
+			})
 		}
 	})
 }

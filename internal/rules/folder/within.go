@@ -3,7 +3,7 @@ package folder
 import "slices"
 
 // Object names a file or directory, wherever it is moved. The zero Object is the root.
-type Object [16]byte
+type Object = [16]byte
 
 // Object returns the id of m's file or directory.
 func (m *Meta) Object() Object { return m.object().id }
@@ -32,7 +32,7 @@ func (t *naming) Within(m *Meta, objects map[Object]bool) bool {
 			} else {
 				g = g.sub(d.name)
 			}
-			if slices.ContainsFunc(g, func(twin *dir) bool { return objects[Object(twin.id)] }) {
+			if slices.ContainsFunc(g, func(twin *dir) bool { return objects[twin.id] }) {
 				return true
 			}
 		}
@@ -50,3 +50,20 @@ func (t *naming) Within(m *Meta, objects map[Object]bool) bool {
 
 // Siblings returns the shown versions of m's file.
 func (t *records) Siblings(m *Meta) []*Version { return t.headsOf(m.File) }
+
+// ObjectAt returns the id of what stands at a path.
+func (t *Tree) ObjectAt(path string) (Object, bool) {
+	e, err := t.Lookup(path)
+	return e.Object(), err == nil
+}
+
+// PathOf returns where a file or directory now is, unless it has been deleted.
+func (t *naming) PathOf(o Object) (string, bool) {
+	if d := t.dirs[DirID(o)]; d != nil {
+		path, rooted := t.dirPath(d)
+		return path, rooted && (d.visible() || d == t.root)
+	} else if names := t.NamesOf(FileID(o)); len(names) > 0 {
+		return t.linkPath(names[0]), true
+	}
+	return "", false
+}

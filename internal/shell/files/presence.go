@@ -2,10 +2,13 @@ package files
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // Presence says where an entry's content is.
@@ -29,7 +32,7 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 	top, err := f.Stat(ctx, path)
 	if err != nil || top.Ignored { // which is never anywhere else
 		return res, err
-	} else if err := f.shared.r.Pins().Set(top.Object(), true); err != nil {
+	} else if err := f.shared.r.Pins().Add(top.Path, top.Object()); err != nil {
 		return res, pathError("pin", path, err)
 	}
 	// A file may be replaced while it is on its way.
@@ -52,14 +55,25 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 	return res, nil
 }
 
-// Unpin undoes Pin. Pins further down stay.
+// Unpin undoes Pin, even if the file has been deleted. Pins further down stay.
 func (f *Folder) Unpin(ctx context.Context, path string) error {
-	top, err := f.Stat(ctx, path)
+	clean, err := folder.CleanPath(path)
 	if err != nil {
-		return err
-	} else if err := f.shared.r.Pins().Set(top.Object(), false); err != nil {
 		return pathError("unpin", path, err)
-	} else if f.Presence(&top).Pinned {
+	}
+	var object *folder.Object
+	top, missing := f.Stat(ctx, path)
+	if missing == nil {
+		object = new(top.Object())
+	} else if !errors.Is(missing, fs.ErrNotExist) {
+		return missing
+	}
+	switch found, err := f.shared.r.Pins().Remove(clean, object); {
+	case err != nil:
+		return pathError("unpin", path, err)
+	case missing != nil && !found:
+		return missing
+	case missing == nil && f.Presence(&top).Pinned:
 		return pathError("unpin", path, errPinnedAbove)
 	}
 	return nil

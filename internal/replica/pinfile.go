@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/hpke"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"io/fs"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/cache"
+)
+
+const (
+	// pinsName is outside the store, since no peer could refill it.
+	pinsName = "pins"
+	// format2Pins has only the pinned objects' ids, in the clear.
+	format2Pins = "store/pins"
+)
+
+var errPinsUnreadable = errors.New("the list of pins is damaged")
+
+func pinsCipher(kem hpke.PrivateKey) cipher.AEAD {
+	return must.Get(chacha20poly1305.NewX(must.Get(hkdf.Key(sha256.New, must.Get(kem.Bytes()), nil, "lockbox/1 local pins", 32))))
+}
+
+// readPins takes a device's keys, newest first. The file is stale if it is of format 2,
+// or sealed under an earlier key.
+func readPins(home disk.FS, keys []hpke.PrivateKey) (pins cache.Pins, stale bool, err error) {
+	const nonce = chacha20poly1305.NonceSizeX
+	data, err := disk.ReadFile(home, pinsName)
+	if errors.Is(err, fs.ErrNotExist) {
+		if data, err = disk.ReadFile(home, format2Pins); errors.Is(err, fs.ErrNotExist) {
+			return nil, false, nil
+		}
+		for size := len(cache.Object{}); len(data) >= size; data = data[size:] {
+			pins = append(pins, cache.Pin{{Object: cache.Object(data)}})
+		}
+		return pins, true, err
+	} else if err != nil {
+		return nil, false, err
+	}
+	for i := 0; i < len(keys) && len(data) >= nonce; i++ {
+		if plain, err := pinsCipher(keys[i]).Open(nil, data[:nonce], data[nonce:], nil); err == nil {
+			pins, err = cache.ParsePins(plain)
+			return pins, i > 0, err
+		}
+	}
+	return nil, false, errPinsUnreadable
+}
+
+func sealPins(pins cache.Pins, key hpke.PrivateKey, rand io.Reader) ([]byte, error) {
+	nonce := make([]byte, chacha20poly1305.NonceSizeX)
+	_, err := io.ReadFull(rand, nonce)
+	return pinsCipher(key).Seal(nonce, nonce, pins.Marshal(), nil), err
+}
+
+func writePins(home disk.FS, sealed []byte) error {
+	if err := disk.WriteFile(home, pinsName, sealed); err != nil {
+		return err
+	}
+	return disk.Discard(home, format2Pins)
+}
