@@ -85,7 +85,9 @@ func printExamination(e *env, r *doctor.Report) {
 			}
 		}
 	}
-	if len(r.Hubs) > 0 {
+	if r.Proxy != "" {
+		e.printf("\nHubs, through the proxy %s or else directly", text.Safe(r.Proxy))
+	} else if len(r.Hubs) > 0 {
 		e.printf("\nHubs")
 	}
 	for _, probe := range r.Hubs {

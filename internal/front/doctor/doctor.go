@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/client"
@@ -28,8 +29,10 @@ type Report struct {
 	State        string   `json:"state,omitempty"`
 	Addresses    []string `json:"addresses"`
 	HubConnected bool     `json:"hub_connected"`
-	Peers        []Peer   `json:"peers"`
-	Hubs         []Probe  `json:"hubs"`
+	// Proxy is the host and port of the web proxy on the way to the hubs, if there is one.
+	Proxy string  `json:"proxy,omitempty"`
+	Peers []Peer  `json:"peers"`
+	Hubs  []Probe `json:"hubs"`
 	// Problems are the device's own, and those of the network that belong to no
 	// single peer or hub.
 	Problems []string `json:"problems"`
@@ -52,6 +55,8 @@ type Probe struct {
 	Address string  `json:"address"`
 	Outcome Outcome `json:"outcome"`
 	Detail  string  `json:"detail"`
+	// proxy says what went wrong on the way through a web proxy, if that was tried.
+	proxy string
 }
 
 // An Outcome is how a probe ended.
@@ -68,6 +73,7 @@ const (
 	OtherDevice  Outcome = "other-device"
 	OtherVersion Outcome = "other-version"
 	NotLockbox   Outcome = "not-lockbox"
+	Proxy        Outcome = "proxy"
 	Failed       Outcome = "failed"
 )
 
@@ -89,48 +95,50 @@ func (r *Report) Examine(ctx context.Context, network link.Network, book mesh.Bo
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var probes sync.WaitGroup
-	start := func(into *Probe, addr string, try func(link.Network) error) {
-		probes.Go(func() {
-			w := &witness{Network: network}
-			err := try(w)
-			*into = Probe{Address: addr, Outcome: classify(err, w.connected)}
-			if into.Detail = details[into.Outcome]; into.Outcome == Failed {
-				into.Detail = err.Error()
-			}
-		})
+	start := func(into *Probe, addr string, try func() error) {
+		probes.Go(func() { *into = explain(addr, try()) })
 	}
 	for i := range r.Peers {
 		p := &r.Peers[i]
 		p.Probes = make([]Probe, len(book[p.Key]))
 		for j, addr := range book[p.Key] {
-			start(&p.Probes[j], addr, func(n link.Network) error { return mesh.Probe(ctx, n, addr, p.Key) })
+			start(&p.Probes[j], addr, func() error { return mesh.Probe(ctx, network, addr, p.Key) })
 		}
 	}
 	r.Hubs = []Probe{}
 	if hubs != nil {
 		r.Hubs = make([]Probe, len(hubs.Hubs))
 		for i, h := range hubs.Hubs {
-			start(&r.Hubs[i], h.Addr, func(n link.Network) error { return client.Probe(ctx, n, hubs, h.Addr) })
+			if n, ok := network.(link.ProxyNetwork); ok {
+				if proxy, _ := n.Proxy(h.Addr); proxy != nil { // The probe reports a bad setting.
+					r.Proxy = proxy.Host
+				}
+			}
+			start(&r.Hubs[i], h.Addr, func() error { return client.Probe(ctx, network, hubs, h.Addr) })
 		}
 	}
 	probes.Wait()
 	r.judge()
 }
 
-// A witness notes whether a probe got as far as a connection.
-type witness struct {
-	link.Network
-	connected bool
+// explain describes how a probe ended.
+func explain(addr string, err error) Probe {
+	if both, ok := errors.AsType[link.BothWays](err); ok {
+		p := explain(addr, both.Direct)
+		p.Outcome, p.proxy = Proxy, text.Safe(both.Proxied.Error())
+		p.Detail = p.proxy + "; and directly: " + p.Detail
+		return p
+	}
+	p := Probe{Address: addr, Outcome: classify(err)}
+	if p.Detail = details[p.Outcome]; p.Outcome == Failed {
+		p.Detail = err.Error()
+	}
+	return p
 }
 
-func (w *witness) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	c, err := w.Network.Dial(ctx, addr)
-	w.connected = err == nil
-	return c, err
-}
-
-func classify(err error, connected bool) Outcome {
+func classify(err error) Outcome {
 	const wsaRefused = syscall.Errno(10061) // Windows has its own number
+	op, _ := errors.AsType[*net.OpError](err)
 	timeout, _ := errors.AsType[net.Error](err)
 	switch {
 	case err == nil:
@@ -149,10 +157,10 @@ func classify(err error, connected bool) Outcome {
 		return NoRoute
 	case timeout == nil || !timeout.Timeout():
 		return Failed
-	case connected:
-		return Frozen
+	case op != nil && op.Op == "dial":
+		return Silent
 	}
-	return Silent
+	return Frozen
 }
 
 func answers(probes []Probe) bool {
@@ -172,7 +180,13 @@ func (r *Report) judge() {
 	problem(!r.Running, "This device is not running. Start it with `lockbox up`.")
 	problem(removed, "This device is out of its circle ("+r.State+"), so members and hubs turn it away. See `lockbox join`.")
 	problem(local && absent, "This device listens on loopback only, so no other machine can dial it. Check its network, and --listen.")
-	problem(len(r.Hubs) > 0 && !answers(r.Hubs), "No hub answers, so there is no relay and no news of evictions by an admin. Check this machine's network, then tell the helpdesk.")
+	if len(r.Hubs) > 0 && !answers(r.Hubs) {
+		advice := "Check this machine's network, then tell the helpdesk."
+		if i := slices.IndexFunc(r.Hubs, func(p Probe) bool { return p.Outcome == Proxy }); i >= 0 {
+			advice = "The attempt failed " + r.Hubs[i].proxy + ". Check HTTPS_PROXY, then ask whoever runs the proxy."
+		}
+		problem(true, "No hub answers, so there is no relay and no news of evictions by an admin. "+advice)
+	}
 	problem(answers(r.Hubs) && r.Running && !removed && !r.HubConnected, "A hub answers, but this device is not connected to it. If that lasts a minute, the log of `lockbox up` gives the hub's reason.")
 	for i := range r.Peers {
 		r.Peers[i].Verdict = r.verdict(r.Peers[i], removed)

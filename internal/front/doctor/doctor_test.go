@@ -5,11 +5,13 @@ import (
 	"crypto/ed25519"
 	"io"
 	"net"
+	"net/url"
 	"strings"
 	"syscall"
 	"testing"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/link"
 	"lockbox/internal/shell/mesh"
 	"lockbox/test/bubble"
@@ -71,4 +73,30 @@ func TestEachFaultIsToldApart(t *testing.T) {
 			t.Errorf("%+v", r)
 		}
 	})
+}
+
+// A guardedOffice has a proxy that refuses every password, and no direct way out.
+type guardedOffice struct{ link.Network }
+
+func (guardedOffice) Proxy(string) (*url.URL, error) {
+	return url.Parse("http://ada:secret@proxy:3128")
+}
+
+func (guardedOffice) Dial(_ context.Context, addr string) (net.Conn, error) {
+	if addr != "proxy:3128" {
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	}
+	near, far := net.Pipe()
+	go io.Copy(io.Discard, far)                       //nolint:errcheck // The probe hangs up.
+	go io.WriteString(far, "HTTP/1.1 407 No\r\n\r\n") //nolint:errcheck // Likewise.
+	return near, nil
+}
+
+func TestAProxyThatRefusesIsNamed(t *testing.T) {
+	r := Report{Running: true, State: "member"}
+	r.Examine(t.Context(), guardedOffice{}, nil, &org.HubList{Hubs: []org.Hub{{Addr: "hub:443"}}})
+	said := strings.Join(r.Problems, " ")
+	if r.Hubs[0].Outcome != Proxy || !strings.Contains(said, "proxy:3128: it refuses the user and password") || strings.Contains(said+r.Hubs[0].Detail, "secret") {
+		t.Errorf("%+v", r)
+	}
 }

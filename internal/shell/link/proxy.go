@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpproxy"
@@ -19,74 +20,164 @@ import (
 	"lockbox/internal/base/pace"
 )
 
-// proxyLead is how long a proxy has before the direct way is tried too. A laptop
-// takes its settings home, where the office's proxy is out of reach.
-const proxyLead = 300 * time.Millisecond
+const (
+	// proxyLead is how long a proxy has before the direct way is tried too. A laptop
+	// takes its settings home, where the office's proxy is out of reach.
+	proxyLead = 300 * time.Millisecond
+	// connectTimeout bounds a TCP connection to a server or a proxy.
+	connectTimeout = 3 * time.Second
+)
 
-type serverKey struct{}
+var errProxyForm = errors.New("HTTPS_PROXY must look like http://user:password@host:port")
 
-// ToServer marks a dial as one to a server, which a web proxy may carry.
-func ToServer(ctx context.Context) context.Context { return context.WithValue(ctx, serverKey{}, true) }
+// A ProxyError says why the way through a web proxy failed.
+type ProxyError struct {
+	Proxy string // its host and port, never its password
+	Err   error
+}
 
-// Dial connects to addr. A dial that ToServer has marked follows HTTPS_PROXY and NO_PROXY.
-func (n Internet) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	proxy, err := httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: addr})
-	if ctx.Value(serverKey{}) == nil || proxy == nil || err != nil {
-		return n.TCP.Dial(ctx, addr)
+func (e *ProxyError) Error() string { return fmt.Sprintf("through the proxy %s: %v", e.Proxy, e.Err) }
+func (e *ProxyError) Unwrap() error { return e.Err }
+
+// A ProxyNetwork may have a web proxy on the way to a server.
+type ProxyNetwork interface {
+	Network
+	// Proxy returns the proxy for addr, or nil. Its error is a *ProxyError.
+	Proxy(addr string) (*url.URL, error)
+}
+
+// Proxy follows HTTPS_PROXY and NO_PROXY.
+func (Internet) Proxy(addr string) (*url.URL, error) {
+	settings := httpproxy.FromEnvironment()
+	setting := settings.HTTPSProxy
+	if setting == "" {
+		return nil, nil
 	}
-	type outcome struct {
-		conn net.Conn
-		err  error
+	settings.HTTPSProxy = "proxy" // The library drops a setting that it cannot read, so it is asked only about NO_PROXY.
+	if used, err := settings.ProxyFunc()(&url.URL{Scheme: "https", Host: addr}); used == nil {
+		return nil, err
 	}
-	outcomes := make(chan outcome)
+	return parseProxy(setting)
+}
+
+// parseProxy takes all before the last @ for the user and password, since people
+// paste passwords without escaping their # or /.
+func parseProxy(setting string) (*url.URL, error) {
+	scheme, rest, hasScheme := strings.Cut(setting, "://")
+	if !hasScheme || strings.Contains(scheme, ":") {
+		scheme, rest = "http", setting
+	}
+	at := strings.LastIndex(rest, "@")
+	proxy, err := url.Parse(scheme + "://" + rest[at+1:])
+	if err != nil || proxy.Hostname() == "" {
+		return nil, &ProxyError{"in HTTPS_PROXY", errProxyForm} // The setting may show a password.
+	}
+	if proxy.Scheme != "http" && proxy.Scheme != "https" {
+		return nil, &ProxyError{proxy.Host, errProxyForm}
+	}
+	if at >= 0 {
+		user, password, _ := strings.Cut(rest[:at], ":")
+		proxy.User = url.UserPassword(unescape(user), unescape(password))
+	}
+	return proxy, nil
+}
+
+func unescape(s string) string {
+	if plain, err := url.PathUnescape(s); err == nil {
+		return plain
+	}
+	return s
+}
+
+// Reach connects to a server, directly and through the network's proxy if it has one.
+// The first way on which prove succeeds wins: a firewall's block page answers a
+// connection as readily as the server would. prove may run twice at once. It must
+// return when its context ends, and close its connection if it fails.
+func Reach(ctx context.Context, network Network, addr string, prove func(context.Context, net.Conn) (*tls.Conn, error)) (*tls.Conn, error) {
+	direct := func(ctx context.Context) (*tls.Conn, error) {
+		raw, err := dialBriefly(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return prove(ctx, raw)
+	}
+	var proxy *url.URL
+	var proxyErr error
+	if n, ok := network.(ProxyNetwork); ok {
+		proxy, proxyErr = n.Proxy(addr)
+	}
+	if proxy == nil {
+		conn, err := direct(ctx)
+		if err != nil && proxyErr != nil {
+			err = BothWays{proxyErr, err}
+		}
+		return conn, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	lead, endLead := context.WithCancel(ctx)
+	proxied := make(chan *tls.Conn)
 	go func() {
-		conn, err := n.tunnel(ctx, proxy, addr)
-		if err != nil {
-			endLead()
-			err = fmt.Errorf("through the proxy %s: %w", proxy.Host, err)
+		var conn *tls.Conn
+		raw, err := tunnel(ctx, network, proxy, addr)
+		if err == nil {
+			conn, err = prove(ctx, raw)
 		}
-		outcomes <- outcome{conn, err}
+		if err == nil {
+			cancel()
+		} else {
+			proxyErr = &ProxyError{proxy.Host, err}
+		}
+		endLead()
+		proxied <- conn
 	}()
-	go func() {
-		defer endLead()
-		pace.Sleep(lead, proxyLead)
-		conn, err := n.TCP.Dial(ctx, addr)
-		outcomes <- outcome{conn, err}
-	}()
-	first := <-outcomes
-	if first.err == nil {
+	pace.Sleep(lead, proxyLead)
+	conn, err := direct(ctx)
+	if err == nil {
 		cancel()
 	}
-	second := <-outcomes
-	switch {
-	case first.err != nil && second.err != nil:
-		return nil, errors.Join(first.err, second.err)
-	case first.err == nil && second.err == nil:
-		Reset(second.conn)
+	switch other := <-proxied; {
+	case err != nil && other == nil:
+		return nil, BothWays{proxyErr, err}
+	case err != nil:
+		return other, nil
+	case other != nil:
+		Reset(other)
 	}
-	return cmp.Or(first.conn, second.conn), nil
+	return conn, nil
+}
+
+// BothWays is the error of a Reach that had a proxy to try.
+type BothWays struct{ Proxied, Direct error }
+
+func (e BothWays) Error() string   { return fmt.Sprintf("%v; and directly: %v", e.Proxied, e.Direct) }
+func (e BothWays) Unwrap() []error { return []error{e.Proxied, e.Direct} }
+
+func dialBriefly(ctx context.Context, network Network, addr string) (net.Conn, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return network.Dial(ctx, addr)
 }
 
 // tunnel asks a proxy for a connection to addr.
-func (n Internet) tunnel(ctx context.Context, proxy *url.URL, addr string) (net.Conn, error) {
+func tunnel(ctx context.Context, network Network, proxy *url.URL, addr string) (net.Conn, error) {
 	port := map[string]string{"http": "80", "https": "443"}[proxy.Scheme]
-	if port == "" {
-		return nil, errors.New("HTTPS_PROXY must start with http:// or https://")
-	}
-	raw, err := n.TCP.Dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), port)))
+	raw, err := dialBriefly(ctx, network, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), port)))
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	conn, keep := raw, context.AfterFunc(ctx, func() { Reset(raw) })
 	if proxy.Scheme == "https" {
 		conn = tls.Client(raw, &tls.Config{ServerName: proxy.Hostname()})
 	}
 	err = connect(conn, proxy.User, addr)
 	if !keep() {
-		err = ctx.Err()
+		err = fmt.Errorf("it did not answer: %w", ctx.Err())
 	}
 	if err != nil {
 		Reset(raw)
@@ -107,7 +198,9 @@ func connect(conn net.Conn, user *url.Userinfo, addr string) error {
 	// A TLS server says nothing until it is spoken to, so the buffer takes no byte of its.
 	const maxAnswer = 64 << 10
 	answer, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxAnswer)), request) //nolint:bodyclose // the body is the tunnel
-	if err == nil && answer.StatusCode != http.StatusOK {
+	if err == nil && answer.StatusCode == http.StatusProxyAuthRequired {
+		err = errors.New("it refuses the user and password in HTTPS_PROXY (407)")
+	} else if err == nil && answer.StatusCode != http.StatusOK {
 		err = fmt.Errorf("it answered %d %s", answer.StatusCode, http.StatusText(answer.StatusCode))
 	}
 	return err

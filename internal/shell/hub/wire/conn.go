@@ -25,10 +25,9 @@ const (
 	Heartbeat = 4 * time.Second
 	Silence   = 7500 * time.Millisecond
 
-	connectTimeout = 3 * time.Second
-	writeTimeout   = 15 * time.Second
-	writeStep      = 256 << 10
-	linger         = 10 * time.Millisecond
+	writeTimeout = 15 * time.Second
+	writeStep    = 256 << 10
+	linger       = 10 * time.Millisecond
 )
 
 // Express is offered among the protocols by hubs and admins, and never chosen. It
@@ -62,34 +61,44 @@ func NewConn(c *tls.Conn, backlog int) *Conn {
 	return &Conn{tls: c, version1: version1, ReadLimit: MaxFrame, Patience: Silence, backlog: backlog}
 }
 
-// Connect dials a hub and checks its key, unless that is zero. It calls
-// reached, if not nil, before and after the TLS handshake. A Conn comes with ErrWrongKey.
-func Connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hints ...string) (*Conn, error) {
-	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	raw, err := network.Dial(link.ToServer(dialling), hub.Addr)
+// connect dials a hub and checks its key, unless that is zero. It calls reached
+// before and after each TLS handshake. From a server with another key it asks for a
+// newer hub list, since a list proves itself. Either function may be nil, and no two
+// calls of them overlap.
+func connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), learn func([]byte), hints ...string) (*Conn, error) {
+	var calling sync.Mutex
+	note := func() {
+		calling.Lock()
+		defer calling.Unlock()
+		if reached != nil {
+			reached()
+		}
+	}
+	host, _, _ := net.SplitHostPort(hub.Addr) // The dial reports a bad address.
+	secure, err := link.Reach(ctx, network, hub.Addr, func(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
+		if note(); ctx.Err() != nil {
+			return nil, errors.Join(ctx.Err(), raw.Close())
+		}
+		secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub1}, hints...)...)
+		if err != nil {
+			return nil, err
+		}
+		if note(); hub.Key == (org.Key{}) || hub.Key == theirs {
+			return secure, nil
+		}
+		other := NewConn(secure, MaxHello)
+		defer other.Close()
+		if health, err := Greet[Health](ctx, other, &Probe{}, nil); err == nil && learn != nil {
+			calling.Lock()
+			defer calling.Unlock()
+			learn(health.Hubs)
+		}
+		return nil, ErrWrongKey
+	})
 	if err != nil {
 		return nil, err
 	}
-	if reached != nil {
-		reached()
-	}
-	if ctx.Err() != nil {
-		return nil, errors.Join(ctx.Err(), raw.Close())
-	}
-	host, _, _ := net.SplitHostPort(hub.Addr) // It has just been dialled.
-	secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub1}, hints...)...)
-	if err != nil {
-		return nil, err
-	}
-	if reached != nil {
-		reached()
-	}
-	c := NewConn(secure, 2*MaxFrame)
-	if hub.Key != (org.Key{}) && hub.Key != theirs {
-		return c, ErrWrongKey
-	}
-	return c, nil
+	return NewConn(secure, 2*MaxFrame), nil
 }
 
 // Greet sends a hello and returns the answer. A hub list that comes first goes
@@ -112,8 +121,8 @@ func Greet[T any](ctx context.Context, c *Conn, hello Message, learn func([]byte
 	return answer, err
 }
 
-// Open is Connect and Greet. If the hub's key is not the listed one, it asks
-// for a newer list instead of sending the hello: a list proves itself.
+// Open connects to a hub, and greets it once it has proved its key. It calls
+// reached, if not nil, before and after each TLS handshake.
 func Open[T any](ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hello Message, learn func([]byte)) (*Conn, *T, error) {
 	var hints []string
 	switch hello := hello.(type) {
@@ -122,13 +131,7 @@ func Open[T any](ctx context.Context, network link.Network, key ed25519.PrivateK
 	case *Attach:
 		hints = []string{AliasOf(hello.Circle, circle.IDOf(key)).hint()}
 	}
-	c, err := Connect(ctx, network, key, hub, reached, hints...)
-	if errors.Is(err, ErrWrongKey) {
-		if health, err := Greet[Health](ctx, c, &Probe{}, nil); err == nil && learn != nil {
-			learn(health.Hubs)
-		}
-		c.Close()
-	}
+	c, err := connect(ctx, network, key, hub, reached, learn, hints...)
 	var answer *T
 	if err == nil {
 		answer, err = Greet[T](ctx, c, hello, learn)
