@@ -28,6 +28,10 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	untold, obstacles := untoldRecords(known), s.obstacles(known)
 	doubts, reliance := absentHolders(known, now)
 	s.Problems = append(s.Problems, slices.Concat(untold, obstacles, doubts)...)
+	for _, id := range known.Cloned {
+		s.Problems = append(s.Problems, "Two machines are running as "+label(known, id)+": its home has been copied. They sync in turns, and count as one copy. "+
+			"If both are yours, stop one, move its home away and join it as a new device. If not, evict "+label(known, id)+".")
+	}
 	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {
 		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies.")
 	}

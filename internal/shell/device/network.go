@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"lockbox/internal/replica"
@@ -147,6 +148,19 @@ func (d *Device) Peers() []mesh.Peer {
 		return n.mesh.Peers()
 	}
 	return nil
+}
+
+// cloned returns the members, this one included, that run on two machines at once.
+func (d *Device) cloned() []circle.DeviceID {
+	n := d.net.Load()
+	if n == nil {
+		return nil
+	}
+	ids := n.mesh.Cloned()
+	if n.hub != nil && n.hub.Cloned() && !slices.Contains(ids, d.id) {
+		ids = append(ids, d.id)
+	}
+	return ids
 }
 
 // Hub returns the device's connection to its organisation, or nil if it has none.

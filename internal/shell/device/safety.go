@@ -27,6 +27,8 @@ type Safety struct {
 	// HistoryFull lists the devices some of whose replaced versions history has
 	// no room to guard.
 	HistoryFull []circle.DeviceID
+	// Cloned lists the members, this one included, whose key is in use on two machines.
+	Cloned []circle.DeviceID
 }
 
 // Other is what this device knows of another member.
@@ -50,7 +52,7 @@ type Other struct {
 
 // Safety is Status with more. While a member is offline it looks at every file.
 func (d *Device) Safety() Safety {
-	s, now := Safety{Status: d.Status()}, d.home.Now()
+	s, now := Safety{Status: d.Status(), Cloned: d.cloned()}, d.home.Now()
 	known := d.observe(s.Log, s.Status.Status)
 	var told []circle.RecordID
 	for _, k := range known {

@@ -161,7 +161,7 @@ func (r *room) enter(s *session) bool {
 	}
 	s.welcome(d)
 	if old := r.session(s.device); old != nil {
-		old.conn.Close()
+		go old.conn.Finish(errReplaced) // If the device hears this, it has a clone.
 		r.sessions = slices.DeleteFunc(r.sessions, func(other *session) bool { return other == old })
 	}
 	r.sessions = append(r.sessions, s)

@@ -37,6 +37,8 @@ const (
 
 var errNotMember = wire.Refuse(wire.Denied, "this device is not a member of a circle that the hub knows")
 
+var errReplaced = wire.Refuse(wire.Replaced, "another connection has come with this device's key")
+
 var errUnsure = wire.Refuse(wire.Refilling, "the hub cannot reach enough of the circle's keepers")
 
 // A session is one device's connection.

@@ -88,6 +88,7 @@ func (m *Mesh) followAddresses() {
 		return
 	}
 	m.cfg.Logger.Info("the network changed", "addrs", m.port.inside())
+	m.gossip.newRun()
 	inTouch := false
 	for _, p := range m.roster.peers {
 		p.near = false

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -25,7 +26,13 @@ func (m *Mesh) hearAside(id circle.DeviceID, note []byte) bool {
 	if len(note) == 0 || note[0] != asideMark {
 		return false
 	}
-	if m.cfg.Hear != nil && m.Online(id) {
+	switch {
+	case !m.Online(id):
+	case bytes.HasPrefix(note, cloneNote):
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.toldOfClone = time.Now()
+	case m.cfg.Hear != nil:
 		m.cfg.Hear(id, note[1:])
 	}
 	return true

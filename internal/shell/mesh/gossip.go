@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -55,6 +57,14 @@ type gossip struct {
 	recheck   time.Time // when the answers to the last notes are due
 }
 
+// newRun is called at the start, and whenever this machine may be a copy of a running
+// one: after a sleep, and on a new address. A copy's crypto/rand is seeded anew.
+func (g *gossip) newRun() {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // It never fails.
+	g.run = binary.BigEndian.Uint64(b[:])
+}
+
 // greet returns the number of a new connection's greeting.
 func (g *gossip) greet() uint64 {
 	g.greetings++
@@ -62,7 +72,7 @@ func (g *gossip) greet() uint64 {
 }
 
 func (g *gossip) tell(p *peer) {
-	n := note{Run: g.run, Number: p.session.greeting}
+	n := note{Run: p.session.run, Number: p.session.greeting}
 	if p.wanted {
 		if n.Addrs = g.port.told(); g.port.everywhere() {
 			n.Port = g.port.bound.Port()

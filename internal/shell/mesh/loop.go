@@ -63,6 +63,7 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 // the log may have changed, so none of them may carry another byte.
 func (m *Mesh) wakeUp() {
 	m.cfg.Logger.Info("woke from sleep; reconnecting")
+	m.gossip.newRun()
 	if m.hub != nil {
 		m.hub.Redial()
 	}

@@ -9,7 +9,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -101,6 +100,8 @@ type Mesh struct {
 	gossip gossip
 	hub    Hub
 	beacon *lan.Beacon
+	// toldOfClone is when a member last said that another machine has this one's key.
+	toldOfClone time.Time
 }
 
 // Listen opens the listener and reads the remembered addresses. Nothing is
@@ -122,7 +123,8 @@ func Listen(cfg Config) (*Mesh, error) {
 	m.acceptor = acceptor{shell: s, serve: m.serve, conn: m.conn, slots: make(chan struct{}, maxHandshakes)}
 	m.roster = roster{self: circle.IDOf(cfg.Key), peers: map[circle.DeviceID]*peer{}}
 	m.rota = rota{shell: s, roster: &m.roster, launch: m.launch}
-	m.gossip = gossip{shell: s, roster: &m.roster, hurry: m.rota.hurry, run: rand.Uint64()}
+	m.gossip = gossip{shell: s, roster: &m.roster, hurry: m.rota.hurry}
+	m.gossip.newRun()
 	return m, nil
 }
 

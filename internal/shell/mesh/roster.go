@@ -12,6 +12,7 @@ type peer struct {
 	wanted  bool // a member, or remembered from a log that we no longer hold
 	session *session
 	dialler *dialler // nil until it is first dialled
+	runs    runs
 	addresses
 	schedule
 }

@@ -46,14 +46,14 @@ var (
 )
 
 type session struct {
-	conn     *link.Conn
-	relayed  bool
-	dialled  string // the address, if we dialled it directly
-	began    time.Time
-	greeting uint64 // the number of ours
-	last     *note  // the peer's latest, or nil before its greeting
-	suspect  bool
-	stalled  bool // it is suspect because its data does not get through
+	conn          *link.Conn
+	relayed       bool
+	dialled       string // the address, if we dialled it directly
+	began         time.Time
+	run, greeting uint64 // as in our greeting
+	last          *note  // the peer's latest, or nil before its greeting
+	suspect       bool
+	stalled       bool // it is suspect because its data does not get through
 	// impatient is set for direct TCP to another machine. After a short partition
 	// it would wait out its back-off, where pings find the way at once.
 	impatient  bool
@@ -136,7 +136,7 @@ func (m *Mesh) admit(id circle.DeviceID, s *session, n *note) error {
 		old.check(time.Now())
 		late := old.confirmed() && old.last.Run == n.Run && old.last.Number > n.Number
 		crossed := !old.confirmed() && !old.suspect && bytes.Compare(m.roster.self[:], id[:]) < 0
-		if late || crossed {
+		if late || crossed || p.outOfTurn(n, time.Now()) {
 			return errSuperseded
 		}
 	} else if spare := m.roster.spareStranger(); !p.wanted && spare != nil {
@@ -151,7 +151,7 @@ func (m *Mesh) adopt(p *peer, s *session) {
 	if p.session != nil {
 		p.session.conn.Reset()
 	}
-	p.session, s.began, s.greeting = s, time.Now(), m.gossip.greet()
+	p.session, s.began, s.run, s.greeting = s, time.Now(), m.gossip.run, m.gossip.greet()
 	if !s.relayed {
 		_, elsewhere := m.port.pingable(s.conn.RemoteAddr().String())
 		s.impatient = elsewhere && !s.conn.QUIC()
@@ -203,6 +203,7 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 		}
 		if s.last = n; first {
 			greeted()
+			m.noteRun(p, n)
 			s.suspect, p.near, p.overQUIC = false, !s.relayed, s.conn.QUIC()
 			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed, "quic", s.conn.QUIC())
 		}

@@ -81,6 +81,7 @@ type Client struct {
 	progress chan struct{}     // closed when current or stored changes
 	invites  []ticket
 	asking   []wire.Asking
+	replaced [2]time.Time // when a hub last put another connection with our key in our place, and before that
 }
 
 // A ticket is an invite that is open.
@@ -123,6 +124,14 @@ func (c *Client) Status() Status {
 		return Status{Err: c.err}
 	}
 	return Status{Hub: c.current.hub.Addr}
+}
+
+// Cloned reports whether another machine keeps coming to the hub with this device's key.
+// Once may be an attempt of its own that was given up.
+func (c *Client) Cloned() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.replaced[1]) < time.Minute
 }
 
 // CheckedAt returns when the device asked for the connection over which it has

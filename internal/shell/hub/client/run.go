@@ -22,6 +22,7 @@ const (
 	lostPause    = 300 * time.Millisecond
 	unknownPause = 2 * time.Second // the device has no log, and nor has the hub
 	deniedPause  = time.Minute
+	clonePause   = 5 * time.Second  // so that two machines with one key take turns
 	firstReturn  = 10 * time.Second // before trying a hub that the circle prefers
 	lastReturn   = time.Minute
 )
@@ -67,7 +68,11 @@ func (c *Client) Run(ctx context.Context) {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			last = org.Hub{}
 		}
-		c.update(func() { c.current, c.online, c.err = nil, nil, err })
+		c.update(func() {
+			if c.current, c.online, c.err = nil, nil, err; wire.Refused(err, wire.Replaced) {
+				c.replaced = [2]time.Time{time.Now(), c.replaced[0]}
+			}
+		})
 		c.setChecked(time.Time{})
 		c.cfg.Answered(false)
 		if err != nil && ctx.Err() == nil {
@@ -85,6 +90,8 @@ func (c *Client) rest(ctx context.Context, err error) {
 		if pause = deniedPause; log.Len() == 0 {
 			pause = unknownPause
 		}
+	} else if c.Cloned() {
+		pause = clonePause
 	}
 	for wake := time.After(pace.Jitter(pause)); c.cfg.Log().Epoch() == log.Epoch(); {
 		select {

@@ -110,6 +110,7 @@ const (
 	Full                        // ask another hub
 	Denied                      // every hub would say the same
 	Unreachable                 // the other end of a relay is not there
+	Replaced                    // a newer connection has the same key
 )
 
 // Refusal answers a hello or a call that the hub will not serve.
