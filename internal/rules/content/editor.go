@@ -41,14 +41,14 @@ type Editor struct {
 
 	base    *Reader
 	folding *folding // lies between base and edits, if not nil
-	edits   *overlay
+	edits   *delta
 
 	changes int
 }
 
-// folding is an overlay that no longer changes, on its way into the tree.
+// folding is a delta that no longer changes, on its way into the tree.
 type folding struct {
-	edits *overlay
+	edits *delta
 	done  chan struct{}
 	root  Ref
 	err   error
@@ -57,7 +57,7 @@ type folding struct {
 // NewEditor returns an Editor whose bytes start as base's.
 func (c *Codec) NewEditor(s Store, base Ref) *Editor {
 	r := NewReader(s, base)
-	return &Editor{codec: c, store: s, committed: base, base: r, edits: newOverlay(s, r, base.Size)}
+	return &Editor{codec: c, store: s, committed: base, base: r, edits: newDelta(s, r, base.Size)}
 }
 
 // Size returns the present number of bytes.
@@ -208,7 +208,7 @@ func (e *Editor) makeRoom() error {
 		return e.spill()
 	}
 	f := &folding{edits: e.edits, done: make(chan struct{})}
-	e.folding, e.edits = f, newOverlay(e.store, f.edits, f.edits.size)
+	e.folding, e.edits = f, newDelta(e.store, f.edits, f.edits.size)
 	go func(w writer, base *Reader) {
 		defer close(f.done)
 		f.root, f.err = foldEdits(w, f.edits, base)

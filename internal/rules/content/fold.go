@@ -6,12 +6,12 @@ import (
 	"slices"
 )
 
-// A fold makes the tree for an overlay on a stored base. It gives the same
+// A fold makes the tree for a delta on a stored base. It gives the same
 // shape and sums as writing the whole file would, but takes over each subtree
 // that the changes cannot have affected without opening it.
 type fold struct {
 	writer
-	edits *overlay
+	edits *delta
 	base  *Reader
 	old   cursor
 	// pages holds the numbers of the dirty pages not yet passed, in order.
@@ -61,7 +61,7 @@ func (d *detour) step(old cursor, at int64) error {
 	return nil
 }
 
-func foldEdits(w writer, edits *overlay, base *Reader) (Ref, error) {
+func foldEdits(w writer, edits *delta, base *Reader) (Ref, error) {
 	f := fold{
 		writer: w, edits: edits, base: base, old: base.cursor,
 		pages: slices.Sorted(maps.Keys(edits.dirty)), steady: base.Size(),

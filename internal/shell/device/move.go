@@ -17,7 +17,7 @@ func (h *home) confirmMove(keys *identity.Keys) error {
 		return nil
 	}
 	cfg := h.replicaConfig(keys)
-	cfg.Disk, cfg.Salvage, cfg.Offline, cfg.Wake = disk.Overlay(disk.Dir(h.Home)), true, true, func(replica.Job) {}
+	cfg.Disk, cfg.Salvage, cfg.Offline, cfg.Wake = disk.CopyOnWrite(disk.Dir(h.Home)), true, true, func(replica.Job) {}
 	r, err := replica.Open(cfg)
 	if err != nil {
 		return h.Confirm("This home's files cannot be checked: " + text.Safe(err.Error()) + ".")

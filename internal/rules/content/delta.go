@@ -11,8 +11,8 @@ type page [pageSize]byte
 
 var pages = sync.Pool{New: func() any { return new(page) }}
 
-// An overlay is a file described as changes to the one below it.
-type overlay struct {
+// A delta is a file described as changes to the one below it.
+type delta struct {
 	store Store
 	below io.ReaderAt
 	// floor is how much of below still shows. Truncation lowers it for good.
@@ -32,13 +32,13 @@ type dirtyPage struct {
 	nth   int
 }
 
-func newOverlay(s Store, below io.ReaderAt, size int64) *overlay {
-	return &overlay{store: s, below: below, floor: size, size: size}
+func newDelta(s Store, below io.ReaderAt, size int64) *delta {
+	return &delta{store: s, below: below, floor: size, size: size}
 }
 
 // ReadAt fills p, with zeros beyond the end. It is safe for concurrent use
-// while nothing changes the overlay.
-func (o *overlay) ReadAt(p []byte, off int64) (int, error) {
+// while nothing changes the delta.
+func (o *delta) ReadAt(p []byte, off int64) (int, error) {
 	for done := 0; done < len(p); {
 		at := off + int64(done)
 		n := min(len(p)-done, pageSize-int(at%pageSize))
@@ -59,12 +59,12 @@ func (o *overlay) ReadAt(p []byte, off int64) (int, error) {
 	return len(p), nil
 }
 
-func (o *overlay) isDirty(number int64) bool {
+func (o *delta) isDirty(number int64) bool {
 	_, ok := o.dirty[number]
 	return ok
 }
 
-func (o *overlay) readDirty(d dirtyPage, p []byte, within int) error {
+func (o *delta) readDirty(d dirtyPage, p []byte, within int) error {
 	if d.bytes != nil {
 		copy(p, d.bytes[within:])
 		return nil
@@ -78,7 +78,7 @@ func (o *overlay) readDirty(d dirtyPage, p []byte, within int) error {
 	return err
 }
 
-func (o *overlay) readBelow(p []byte, off int64) error {
+func (o *delta) readBelow(p []byte, off int64) error {
 	shown := max(0, min(int64(len(p)), o.floor-off))
 	clear(p[shown:])
 	if shown == 0 {
@@ -88,7 +88,7 @@ func (o *overlay) readBelow(p []byte, off int64) error {
 	return err
 }
 
-func (o *overlay) write(p []byte, off int64) (done int, err error) {
+func (o *delta) write(p []byte, off int64) (done int, err error) {
 	for done < len(p) {
 		within := int(off % pageSize)
 		bytes, err := o.page(off/pageSize, within == 0 && len(p)-done >= pageSize)
@@ -104,7 +104,7 @@ func (o *overlay) write(p []byte, off int64) (done int, err error) {
 
 // page returns a page to change. If the caller will overwrite all of it, its
 // present bytes are not fetched.
-func (o *overlay) page(number int64, overwrite bool) (*page, error) {
+func (o *delta) page(number int64, overwrite bool) (*page, error) {
 	d, known := o.dirty[number]
 	if d.bytes != nil {
 		return d.bytes, nil
@@ -126,7 +126,7 @@ func (o *overlay) page(number int64, overwrite bool) (*page, error) {
 	return bytes, nil
 }
 
-func (o *overlay) neighbours(number int64) (n int) {
+func (o *delta) neighbours(number int64) (n int) {
 	if o.isDirty(number - 1) {
 		n++
 	}
@@ -136,7 +136,7 @@ func (o *overlay) neighbours(number int64) (n int) {
 	return n
 }
 
-func (o *overlay) truncate(size int64) error {
+func (o *delta) truncate(size int64) error {
 	if size < o.size {
 		if last := size / pageSize; size%pageSize != 0 && o.isDirty(last) {
 			bytes, err := o.page(last, false)
@@ -157,15 +157,15 @@ func (o *overlay) truncate(size int64) error {
 	return nil
 }
 
-func (o *overlay) recycle(d dirtyPage) {
+func (o *delta) recycle(d dirtyPage) {
 	if d.bytes != nil {
 		pages.Put(d.bytes)
 		o.resident--
 	}
 }
 
-// free recycles the pages. The overlay must not be used again.
-func (o *overlay) free() {
+// free recycles the pages. The delta must not be used again.
+func (o *delta) free() {
 	for _, d := range o.dirty {
 		o.recycle(d)
 	}

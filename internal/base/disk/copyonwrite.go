@@ -9,11 +9,11 @@ import (
 	"sync"
 )
 
-// Overlay returns d as a file system that only ever reads the disk. What is
+// CopyOnWrite returns d as a file system that only ever reads the disk. What is
 // written stays in memory, so it suits opening a home, and not running one.
-func Overlay(d Dir) FS { return &overlay{dir: d, changed: map[string]*patched{}} }
+func CopyOnWrite(d Dir) FS { return &cowFS{dir: d, changed: map[string]*patched{}} }
 
-type overlay struct {
+type cowFS struct {
 	dir     Dir
 	mu      sync.Mutex
 	changed map[string]*patched // nil for a name that has been removed
@@ -32,46 +32,46 @@ type patch struct {
 	data []byte
 }
 
-func (o *overlay) find(name string) (*patched, error) {
-	if p, ok := o.changed[name]; p != nil {
+func (c *cowFS) find(name string) (*patched, error) {
+	if p, ok := c.changed[name]; p != nil {
 		return p, nil
 	} else if ok {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
-	info, err := os.Stat(o.dir.path(name))
+	info, err := os.Stat(c.dir.path(name))
 	if err != nil {
 		return nil, err
 	}
-	o.changed[name] = &patched{under: o.dir.path(name), kept: info.Size(), size: info.Size()}
-	return o.changed[name], nil
+	c.changed[name] = &patched{under: c.dir.path(name), kept: info.Size(), size: info.Size()}
+	return c.changed[name], nil
 }
 
-func (o *overlay) Create(name string) (File, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.changed[name] = new(patched)
-	return overlayFile{patched: o.changed[name]}, nil
+func (c *cowFS) Create(name string) (File, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.changed[name] = new(patched)
+	return cowFile{patched: c.changed[name]}, nil
 }
 
-func (o *overlay) Open(name string) (File, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	p, err := o.find(name)
-	f := overlayFile{patched: p}
+func (c *cowFS) Open(name string) (File, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p, err := c.find(name)
+	f := cowFile{patched: p}
 	if err == nil && p.under != "" {
 		f.file, err = os.Open(p.under)
 	}
 	return f, err
 }
 
-func (o *overlay) List(dir string) ([]string, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	names, err := o.dir.List(dir)
-	if err != nil && (!os.IsNotExist(err) || o.changed[dir] == nil) {
+func (c *cowFS) List(dir string) ([]string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	names, err := c.dir.List(dir)
+	if err != nil && (!os.IsNotExist(err) || c.changed[dir] == nil) {
 		return nil, err
 	}
-	for name, p := range o.changed {
+	for name, p := range c.changed {
 		if base := path.Base(name); path.Dir(name) == dir {
 			if names = slices.DeleteFunc(names, func(n string) bool { return n == base }); p != nil {
 				names = append(names, base)
@@ -82,42 +82,42 @@ func (o *overlay) List(dir string) ([]string, error) {
 	return names, nil
 }
 
-func (o *overlay) Mkdir(dir string) error {
-	_, err := o.Create(dir)
+func (c *cowFS) Mkdir(dir string) error {
+	_, err := c.Create(dir)
 	return err
 }
 
-func (o *overlay) Rename(from, to string) error {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	p, err := o.find(from)
+func (c *cowFS) Rename(from, to string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p, err := c.find(from)
 	if err == nil {
-		o.changed[from], o.changed[to] = nil, p
+		c.changed[from], c.changed[to] = nil, p
 	}
 	return err
 }
 
-func (o *overlay) Remove(name string) error {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	_, err := o.find(name)
+func (c *cowFS) Remove(name string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.find(name)
 	if err == nil {
-		o.changed[name] = nil
+		c.changed[name] = nil
 	}
 	return err
 }
 
-func (o *overlay) Space() (free, total int64, err error) { return o.dir.Space() }
+func (c *cowFS) Space() (free, total int64, err error) { return c.dir.Space() }
 
-func (*overlay) SyncDir(string) error { return nil }
-func (*overlay) Sync(...File) error   { return nil }
+func (*cowFS) SyncDir(string) error { return nil }
+func (*cowFS) Sync(...File) error   { return nil }
 
-type overlayFile struct {
+type cowFile struct {
 	*patched
 	file *os.File // nil if the disk has none of it
 }
 
-func (f overlayFile) ReadAt(b []byte, off int64) (n int, err error) {
+func (f cowFile) ReadAt(b []byte, off int64) (n int, err error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if n = int(max(0, min(int64(len(b)), f.size-off))); n < len(b) {
@@ -170,7 +170,7 @@ func (p *patched) Allocate(size int64) error {
 func (*patched) WriteBack(_, _ int64) {}
 func (*patched) DropCache()           {}
 
-func (f overlayFile) Close() error {
+func (f cowFile) Close() error {
 	if f.file == nil {
 		return nil
 	}
