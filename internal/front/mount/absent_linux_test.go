@@ -98,3 +98,44 @@ func TestWaitForContentCanBeInterrupted(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeToAFileThatCannotComeIsRefusedAtOnce(t *testing.T) {
+	a, b, c, content := withoutContent(t, "log", "source")
+	a.write("log", "log2"+content)
+	c.write("target", "mine")
+	sync(a, b, c)
+	a.Stop()
+	b.Stop()
+	f := c.open("log", os.O_WRONLY|os.O_APPEND)
+	_, appended := f.WriteString("a line")
+	must(t, f.Close())
+	for what, err := range map[string]error{
+		"append":      appended,
+		"extend":      os.Truncate(c.path("log"), 4<<20),
+		"rename over": os.Rename(c.path("source"), c.path("target")),
+	} {
+		if !errors.Is(err, syscall.EHOSTDOWN) {
+			t.Errorf("%s gave %v", what, err)
+		}
+	}
+	if _, err := c.API.Change(api.Wait{Level: api.Saved}).Restore(t.Context(), "log", ""); err == nil || !strings.Contains(err.Error(), "online") {
+		t.Errorf("restoring a version that is not here gave %v", err)
+	}
+	c.expect("target", "mine")
+	if s := c.Status(); s.Unsynced != 0 {
+		t.Errorf("the refused changes have left %d files unsynced", s.Unsynced)
+	}
+}
+
+func TestEditOfAFileThatWasNotHereIsWholeOnItsAuthor(t *testing.T) {
+	a, b, c, content := withoutContent(t, "log")
+	f := c.open("log", os.O_WRONLY|os.O_APPEND)
+	_, err := f.WriteString("a line")
+	must(t, err)
+	a.Stop()
+	b.Stop()
+	must(t, errors.Join(f.Sync(), f.Close()))
+	c.Stop()
+	c.Up("--mount", c.dir, "--cache-size", "1MiB")
+	c.expect("log", "log"+content+"a line")
+}

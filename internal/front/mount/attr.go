@@ -86,13 +86,13 @@ func (a *attributes) answerAttr(id uint64, out *fuse.AttrOut, change func(*node)
 	return a.status(err)
 }
 
-func (a *attributes) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+func (a *attributes) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	// Owners are not stored. Root's tar and rsync set them all the same.
 	if uid, ok := in.GetUID(); ok && uid != a.owner.Uid && a.owner.Uid != 0 {
 		return fuse.EPERM
 	}
 	if _, ok := in.GetSize(); ok {
-		if status := a.fileIO.truncate(in); !status.Ok() {
+		if status := a.fileIO.truncate(interrupted, in); !status.Ok() {
 			return status
 		}
 	}

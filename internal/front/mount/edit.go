@@ -83,7 +83,12 @@ func (ch *changer) rebase(f *openFile) {
 	f.source = source
 }
 
-func (ch *changer) resize(h *handle, size int64) fuse.Status {
+func (ch *changer) resize(interrupted <-chan struct{}, h *handle, size int64) fuse.Status {
+	if size > 0 {
+		if status := ch.fetch(interrupted, h.file); !status.Ok() {
+			return status
+		}
+	}
 	return ch.edit(h, func(e *content.Editor) error {
 		f, was := h.file, e.Size()
 		if err := f.applyBacklog(); err != nil {
@@ -94,7 +99,7 @@ func (ch *changer) resize(h *handle, size int64) fuse.Status {
 		}
 		if size == 0 && f.source != nil && !f.source.Local { // What follows must share no chunk that is not here.
 			e.Close()
-			f.editor = ch.folder.NewEditor(f.lease, content.Ref{})
+			f.editor, f.whole = ch.folder.NewEditor(f.lease, content.Ref{}), true
 		}
 		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
 		if size != was {

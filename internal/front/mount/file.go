@@ -41,6 +41,7 @@ type openFile struct {
 	lease  *replica.Lease
 	editor *content.Editor // nil until the first change
 	saved  bool            // the editor's bytes are all in a version
+	whole  bool            // source has been fetched, or is no longer built on
 	closed bool
 	// kept is the range of the opened bytes that has been neither overwritten
 	// from the start nor cut off.
@@ -167,8 +168,11 @@ func (f *openFile) write(p []byte, off int64, mapped bool) (n int, err error) {
 	return len(p), nil
 }
 
-func (fi *fileIO) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
+func (fi *fileIO) Writev(interrupted <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
 	h, off, done := fi.opener.handle(in.Fh), int64(in.Offset), 0
+	if status := fi.changer.fetch(interrupted, h.file); !status.Ok() {
+		return 0, status
+	}
 	status := fi.changer.edit(h, func(e *content.Editor) (err error) {
 		c, size, mapped := &h.file.changes, e.Size(), in.WriteFlags&fuse.WRITE_CACHE != 0
 		for i := 0; i < len(parts) && err == nil; i++ {
@@ -193,16 +197,16 @@ func (fi *fileIO) Writev(_ <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (u
 }
 
 // truncate is ftruncate(2), or truncate(2), which makes a version at once.
-func (fi *fileIO) truncate(in *fuse.SetAttrIn) fuse.Status {
+func (fi *fileIO) truncate(interrupted <-chan struct{}, in *fuse.SetAttrIn) fuse.Status {
 	if fh, ok := in.GetFh(); ok {
-		return fi.changer.resize(fi.opener.handle(fh), int64(in.Size))
+		return fi.changer.resize(interrupted, fi.opener.handle(fh), int64(in.Size))
 	}
 	var opened fuse.OpenOut
 	h, status := fi.opener.open(&in.InHeader, syscall.O_RDWR, &opened)
 	if !status.Ok() {
 		return status
 	}
-	if status = fi.changer.resize(h, int64(in.Size)); status.Ok() {
+	if status = fi.changer.resize(interrupted, h, int64(in.Size)); status.Ok() {
 		h.file.mu.Lock()
 		if status = fi.status(fi.saver.saveLocked(h.file)); !status.Ok() && h.file.changes.written == nil {
 			h.file.changes.refused, h.file.changes.rewrite = true, true // so that it does not take effect later
@@ -221,7 +225,7 @@ const (
 )
 
 // Fallocate reserves nothing, since what a write will need is not known before it.
-func (fi *fileIO) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+func (fi *fileIO) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	switch {
 	case in.Mode&^(keepSize|punchHole|zeroRange) != 0:
 		return fuse.ENOTSUP
@@ -229,6 +233,9 @@ func (fi *fileIO) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status
 		return fuse.OK
 	}
 	h, end := fi.opener.handle(in.Fh), int64(in.Offset+in.Length)
+	if status := fi.changer.fetch(interrupted, h.file); !status.Ok() {
+		return status
+	}
 	return fi.changer.edit(h, func(e *content.Editor) error {
 		h.written = true
 		if err := h.file.applyBacklog(); err != nil {

@@ -147,11 +147,16 @@ func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bo
 
 const renameNoReplace = 1
 
-func (nm *namer) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+func (nm *namer) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	if in.Flags&^renameNoReplace != 0 {
 		return fuse.EINVAL
 	}
 	if status := nm.saveFirst(in.NodeId, func(parent *node) *node { return parent.dir.children[from] }); !status.Ok() {
+		return status
+	}
+	release, status := nm.fetchSource(interrupted, in, from, to)
+	defer release()
+	if !status.Ok() {
 		return status
 	}
 	return nm.changeIn(&in.InHeader, from, func(parent *node) error {

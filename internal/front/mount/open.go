@@ -67,7 +67,7 @@ func (o *opener) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	}
 	h, status := o.open(&in.InHeader, in.Flags, out)
 	if status.Ok() && in.Flags&syscall.O_TRUNC != 0 {
-		if status = o.changer.resize(h, 0); !status.Ok() {
+		if status = o.changer.resize(interrupted, h, 0); !status.Ok() {
 			_ = o.release(out.Fh) // nothing was changed, so nothing is saved
 		}
 	}

@@ -108,7 +108,11 @@ func (ds *drafts) recoverDraft(draftName string) error {
 	source, err := ds.openVersion(dir, name, base)
 	if err == nil {
 		defer source.Close()
-		from = source.Content
+		if from = source.Content; !source.Local {
+			if err := source.Keep()(ds.ctx); err != nil {
+				return err
+			}
+		}
 	} else if !errors.Is(err, syscall.ENOENT) { // Without its base, what was written is still worth having.
 		return err
 	}

@@ -15,8 +15,8 @@ type File struct {
 	lease *replica.Lease
 }
 
-// Lend has a lease read the file's content as the File does.
-func (f *File) Lend(to *replica.Lease) { to.Inherit(f.lease) }
+// Lend has a writer's lease keep the file's content.
+func (f *File) Lend(to *replica.Lease) { to.Keep(&f.Entry) }
 
 // Size is the number of bytes.
 func (f *File) Size() int64 { return f.Content.Size }

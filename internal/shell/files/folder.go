@@ -101,7 +101,7 @@ func inTree[T any](l *layer, fn func(*folder.Tree) (T, error)) (answer T, err er
 // writing settles, and then runs fn.
 func (f *Folder) writing(ctx context.Context, op, path string, fn func() (Result, error)) (res Result, err error) {
 	if err = f.settle(ctx); err == nil {
-		res, err = fn()
+		res, err = f.shared.fetchingFirst(ctx, fn)
 	}
 	return res, pathError(op, path, err)
 }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -58,7 +59,7 @@ func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (R
 		if err := fn(plan); err != nil {
 			return nil, l.doubt(err)
 		}
-		if err := l.checkCondition(t); err != nil {
+		if err := cmp.Or(l.checkCondition(t), l.requireWhole(plan)); err != nil {
 			return nil, err
 		}
 		if plan.Kept != nil {
@@ -195,6 +196,7 @@ func (l *layer) pinExisting(t *folder.Tree, lease *replica.Lease, path string) (
 	}
 	if e.Content.Stored() {
 		lease.PinEntry(&e)
+		lease.Keep(&e)
 	}
 	return e, err
 }

@@ -42,7 +42,7 @@ func (f *Folder) Put(ctx context.Context, path string, r io.Reader, opts PutOpti
 
 // Edit saves path as edit leaves it, at a cost in step with the edit. The editor
 // starts with opts.Base's bytes, or else with those at path, which may be
-// missing. Of two concurrent edits, one becomes a conflict copy.
+// missing, and are fetched first if they are not here. Of two concurrent edits, one becomes a conflict copy.
 func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit func(e *content.Editor, size int64) error) (Result, error) {
 	base := new(Entry)
 	given := opts.Base
@@ -51,6 +51,11 @@ func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit fu
 		if *base = *old; given != nil {
 			*base = *given
 			if err := l.view(func(t *folder.Tree) error { return pinBase(t, lease, base) }); err != nil {
+				return content.Ref{}, content.Key{}, err
+			}
+		}
+		if base.Content.Stored() && (base.Version == nil || !l.presenceNow(base).Local) {
+			if err := lease.Fetch(base); err != nil {
 				return content.Ref{}, content.Key{}, err
 			}
 		}
@@ -70,6 +75,7 @@ func pinBase(t *folder.Tree, lease *replica.Lease, base *Entry) error {
 		return errBaseGone
 	}
 	lease.PinEntry(base)
+	lease.Keep(base)
 	return nil
 }
 

@@ -1,0 +1,66 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"context"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// A change to a file that is not here waits until all of it is. These wait under no
+// lock, so that other programs go on and the waiting one can be interrupted.
+
+// fetch is called before a change that keeps some of a file's bytes.
+func (ch *changer) fetch(interrupted <-chan struct{}, f *openFile) fuse.Status {
+	f.mu.RLock()
+	if f.whole || f.source == nil || f.source.Local {
+		f.mu.RUnlock()
+		return fuse.OK
+	}
+	fetch := f.source.Keep()
+	f.mu.RUnlock()
+	status := ch.interruptibly(interrupted, fetch)
+	if status.Ok() {
+		f.mu.Lock()
+		f.whole = true
+		f.mu.Unlock()
+	}
+	return status
+}
+
+// fetchSource is called before a rename. If that saves a file's bytes over another
+// file's, they are here from then until release is called.
+func (nm *namer) fetchSource(interrupted <-chan struct{}, in *fuse.RenameIn, from, to string) (release func(), _ fuse.Status) {
+	release = func() {}
+	parent, status := nm.enter(in.NodeId)
+	if !status.Ok() {
+		return release, status
+	}
+	view, over := parent.dir.view, nm.nodes[in.Newdir].dir.children[to] != nil
+	if nm.mu.Unlock(); !over {
+		return release, fuse.OK
+	}
+	source, err := view.Open(nm.ctx, from)
+	if err != nil {
+		return release, fuse.OK // It has no bytes, or the rename will say what is wrong.
+	} else if !source.Local {
+		status = nm.interruptibly(interrupted, source.Keep())
+	}
+	return func() { closeSource(source) }, status
+}
+
+// interruptibly runs wait, whose context ends a little after a signal: see interruptGrace.
+func (env *env) interruptibly(interrupted <-chan struct{}, wait func(context.Context) error) fuse.Status {
+	ctx, cancel := context.WithCancel(env.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-interrupted:
+			time.AfterFunc(interruptGrace, cancel)
+		case <-ctx.Done():
+		}
+	}()
+	return env.status(wait(ctx))
+}

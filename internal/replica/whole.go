@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
+)
+
+// A save is whole on its author's disk. One that shared chunks with a file that is
+// elsewhere would depend on other devices keeping them, and nothing could make them.
+// So a writer fetches all that it builds on first.
+
+// ErrNoRoomToEdit refuses a change to a file that is elsewhere, and too large to fetch.
+var ErrNoRoomToEdit = fmt.Errorf("a file is fetched whole before it is changed, and this disk has no room for it: "+
+	"free some space, or change it on a device that has it: %w", syscall.ENOSPC)
+
+// An AbsentError refuses a change that reuses content which is not all here. The writer
+// may fetch the Entries, and plan the change again.
+type AbsentError struct{ Entries []folder.Entry }
+
+func (*AbsentError) Error() string { return ErrNotHere.Error() }
+func (*AbsentError) Unwrap() error { return ErrNotHere }
+
+// RequireWhole returns an *AbsentError if some of the drafts give a file bytes that are
+// neither new nor here. A move or a touch gives it none. Call it from the plan of a Change.
+func (r *Replica) RequireWhole(drafts []folder.Draft) error {
+	var absent []folder.Entry
+	for i := range drafts {
+		d := &drafts[i]
+		if d.Role != folder.Edit || d.Key != (content.Key{}) {
+			continue
+		} else if _, found := r.wants.fetcher.Try(d.Content); found == fetch.Lacking {
+			absent = append(absent, folder.Entry{Meta: d.Meta, Dot: r.archive.tree.Source(d)})
+		}
+	}
+	if absent == nil {
+		return nil
+	}
+	return &AbsentError{absent}
+}
+
+// Keep is PinEntry for a writer. A cache lets go of what a reader has read, but of nothing
+// that is pinned under no version's name.
+func (l *Lease) Keep(e *folder.Entry) {
+	l.Pin(e.Content)
+	l.r.leases.add(l, leased{e.Content, e.Dot})
+}
+
+// Fetch brings all of an entry's content to this disk, and keeps it until Release. It
+// fails as a read would, or at once with ErrNoRoomToEdit.
+func (l *Lease) Fetch(e *folder.Entry) error {
+	l.Keep(e)
+	lacking, size, err := l.lacking(e.Content)
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	fits := false
+	if l.r.mu.Do(func() { fits = size <= l.r.space.readable() }); !fits {
+		return ErrNoRoomToEdit
+	}
+	var buf []byte
+	ahead := 0
+	for i, id := range lacking {
+		for ahead = max(ahead, i+1); ahead < len(lacking) && int64(ahead-i)*content.MaxChunk < l.Horizon(); ahead++ {
+			l.Expect(lacking[ahead], false)
+		}
+		if buf, err = l.Get(id, buf); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lacking fetches the lists under root, a level at a time, and returns the other chunks
+// that are not here, with their size.
+func (l *Lease) lacking(root content.Ref) (ids []content.ChunkID, size int64, err error) {
+	// A reference may name part of a list, so lists are told apart by all of it.
+	met := map[content.Ref]bool{}
+	for level := []content.Ref{root}; len(level) > 0; {
+		var lists []content.Ref
+		for _, ref := range level {
+			if !ref.Stored() || met[ref] {
+				continue
+			} else if ref.Level > 0 {
+				met[ref], lists = true, append(lists, ref)
+			} else if _, here := l.r.store.Chunks.Has(ref.ID); !here {
+				met[ref], ids, size = true, append(ids, ref.ID), size+ref.Size
+			}
+		}
+		level = nil
+		for batch := range slices.Chunk(lists, keptDemands/2) {
+			for _, list := range batch[1:] {
+				l.Expect(list.ID, true)
+			}
+			for _, list := range batch {
+				sealed, err := l.Get(list.ID, nil)
+				if err != nil {
+					return nil, 0, err
+				}
+				children, err := content.Children(list, sealed)
+				if err != nil {
+					return nil, 0, err
+				}
+				level = append(level, children...)
+			}
+		}
+	}
+	return ids, size, nil
+}

@@ -1,0 +1,56 @@
+package files
+
+import (
+	"context"
+	"errors"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+)
+
+// maxFetchRounds bounds how often a change is planned again because it has come to reuse
+// other content that is not here.
+const maxFetchRounds = 4
+
+// fetchingFirst runs a change, after fetching whatever it turns out to reuse.
+func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)) (Result, error) {
+	res, err := change()
+	absent, ok := errors.AsType[*replica.AbsentError](err)
+	if !ok {
+		return res, err
+	}
+	lease := l.lease().Until(ctx)
+	defer lease.Release()
+	for round := 0; ok && round < maxFetchRounds; round++ {
+		for i := range absent.Entries {
+			if err := lease.Fetch(&absent.Entries[i]); err != nil {
+				return Result{}, err
+			}
+		}
+		res, err = change()
+		absent, ok = errors.AsType[*replica.AbsentError](err)
+	}
+	return res, err
+}
+
+// requireWhole refuses a plan whose subject reuses content that is not here. Its other
+// drafts only keep what the folder has already, such as an editor's backup or a deleted
+// tree, and must not fail for want of it. They take effect once two members have them.
+func (l *layer) requireWhole(p *folder.Plan) error {
+	if p.Subject < 0 {
+		return nil
+	}
+	return l.r.RequireWhole(p.Drafts[p.Subject:][:1])
+}
+
+// Keep has all of the file's content stay on this disk until Close, once it is here. It
+// returns a function that fetches it, which may run while the file is being closed.
+func (f *File) Keep() (fetch func(context.Context) error) {
+	f.lease.Keep(&f.Entry)
+	return func(ctx context.Context) error {
+		lease := f.lease.Replica().Lease(lane.Urgent).Until(ctx)
+		defer lease.Release()
+		return lease.Fetch(&f.Entry)
+	}
+}
