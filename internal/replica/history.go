@@ -28,7 +28,7 @@ type historian struct {
 
 // retired is called when v has been replaced.
 func (h *historian) retired(v *folder.Version, k folder.Keepsake) {
-	if h.versions++; k.Guessed {
+	if h.versions++; k.Guessed || k.Cost > 0 && h.takesNoRoom(v.Dot) {
 		h.unmeasured.Add(v.Dot)
 	} else {
 		addSize(&h.bytes, k.Cost)
@@ -36,6 +36,11 @@ func (h *historian) retired(v *folder.Version, k folder.Keepsake) {
 	if k.Guessed || h.versions%64 == 0 || k.Cost > 1<<20 || h.r.cfg.Retention.Age == folder.None {
 		h.r.space.soon()
 	}
+}
+
+// takesNoRoom reports whether a past version's content is not here, and will not be fetched.
+func (h *historian) takesNoRoom(d causal.Dot) bool {
+	return h.r.cfg.CacheSize > 0 && !h.r.committer.has(d)
 }
 
 // wrote is called with this device's new versions. A deletion on a full disk is
@@ -75,6 +80,11 @@ func (h *historian) measure() {
 		dots.Remove(d)
 		v := tree.Get(d)
 		if v == nil || !tree.Past.Has(d) {
+			h.unmeasured.Remove(d)
+			continue
+		}
+		if h.takesNoRoom(d) {
+			tree.SetCost(v, 0)
 			h.unmeasured.Remove(d)
 			continue
 		}

@@ -116,9 +116,6 @@ func (l *Lease) PinEntry(e *folder.Entry) {
 	l.r.cache.opened(e.Version)
 }
 
-// Inherit has the lease pin what another does.
-func (l *Lease) Inherit(other *Lease) { l.r.leases.add(l, l.r.leases.file(other)) }
-
 // Release lets go of all that the lease put or pinned.
 func (l *Lease) Release() {
 	r := l.r
