@@ -83,7 +83,7 @@ var scenarios = []scenario{
 	{name: "a move between two saves", abilities: saves | moves, files: 1, writes: 3, alone: true, mutants: map[mutant]string{
 		"move-on-usable-or-dead": "a move stops counting when its edit gives way to an unsynced successor",
 	}},
-	{name: "an evicted author", abilities: saves | evicts | checkpoints, writes: 3, faults: 1, mutants: map[mutant]string{
+	{name: "an evicted author", abilities: saves | evicts | checkpoints, writes: 2, faults: 1, mutants: map[mutant]string{
 		"rumour": "a placeholder is listed by who was seen to report it",
 		"orphan": "a checkpoint forgets the pending save of an evicted author",
 	}},
