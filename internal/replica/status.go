@@ -12,6 +12,9 @@ import (
 // CatchingUp is the State of a member that may not have everything yet.
 const CatchingUp = "catching-up"
 
+// smallFile is what a disk that is not called full has room for.
+const smallFile = 1 << 20
+
 // Status is a summary of the replica at one instant.
 type Status struct {
 	// State is CatchingUp, or what the log says of this device.
@@ -34,7 +37,17 @@ type Status struct {
 	Conflicts         int
 	// Returning is set while the keys of an earlier tenure are still needed.
 	Returning bool
-	DiskFull  bool
+	// DiskFull says that nothing more can be fetched, and Refusing that nothing can be saved either.
+	DiskFull, Refusing bool
+	// Unfit counts the files that wait for room on this disk, and UnfitPaths names a few.
+	Unfit      int
+	UnfitPaths []string
+	// PinnedAbsent counts the pinned files that are not here, and PinsLost says that the
+	// stored pins were damaged.
+	PinnedAbsent int
+	PinsLost     bool
+	// SecondCopies counts the files that a cache holds because fewer than two others do.
+	SecondCopies int
 	// Unguarded has the devices that have replaced more of their own versions than
 	// history has room to guard.
 	Unguarded []circle.DeviceID
@@ -78,7 +91,8 @@ func (r *Replica) Status() Status {
 		State: CatchingUp, Epoch: r.log.Epoch(),
 		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
-		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0, DiskFull: r.space.short(),
+		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0,
+		DiskFull: r.space.full || r.space.short() && !r.space.fits(smallFile), Refusing: r.space.full, PinsLost: r.pins.lost,
 		Unguarded: r.historian.unguardedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
@@ -86,6 +100,14 @@ func (r *Replica) Status() Status {
 	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.leaving)
 	none, one := r.book.Count(absent)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
+	unfit := absent.Intersect(r.wants.unfit)
+	s.Unfit, s.UnfitPaths = unfit.Len(), somePaths(a.tree, unfit)
+	if len(r.pins.list) > 0 {
+		s.PinnedAbsent = absent.Intersect(r.pins.versions).Len()
+	}
+	if r.cache.on() {
+		s.SecondCopies = r.cache.scarce(a.tree.Files.Intersect(r.book.Content)).Len()
+	}
 	s.Files, s.Conflicts = a.tree.Count()
 	s.Damaged = r.wants.damaged.Intersect(a.tree.Shown).Minus(r.erasure.awaited()).Len() + r.forfeits.left().Len()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning && !r.erasure.stalled()) {
@@ -143,10 +165,9 @@ func (r *Replica) OnlyWith(ids []circle.DeviceID) map[circle.DeviceID]int {
 	return counts
 }
 
-// OnlyOn counts the versions that, as far as this device knows, no member but
-// the given one holds, and names a few of the files.
+// OnlyOn counts the files that, as far as this device knows, no member but
+// the given one holds, and names a few.
 func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
-	const named = 5
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	tree := r.archive.tree
@@ -169,11 +190,19 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 			only = only.Minus(p.Content)
 		}
 	}
-	for _, d := range only.Intersect(tree.Files.Union(tree.Waiting)).Take(named) {
+	// A header that has yet to come may be a file's. Moves, directories and deletions are not.
+	only = only.Intersect(tree.Files.Union(tree.Waiting)).Union(only.Minus(r.archive.log.Frontier.Dots()))
+	return only.Len(), somePaths(tree, only)
+}
+
+// somePaths names a few of some versions.
+func somePaths(tree *folder.Tree, dots causal.Set) (paths []string) {
+	const named = 5
+	for _, d := range dots.Take(named) {
 		if v := tree.Get(d); v != nil && v.Kind != folder.Stub {
 			paths = append(paths, tree.Path(v))
 		}
 	}
 	slices.Sort(paths)
-	return only.Len(), paths
+	return paths
 }

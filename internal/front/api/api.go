@@ -36,6 +36,9 @@ type Status struct {
 	Absent         int `json:"absent"`
 	AbsentUnsynced int `json:"absent_unsynced"`
 	Unheld         int `json:"unheld"`
+	// Unfit counts those that wait for room on this disk, and PinnedAbsent those that are pinned.
+	Unfit        int `json:"unfit"`
+	PinnedAbsent int `json:"pinned_absent"`
 	// Stored is the space that content takes here, history included.
 	Stored    int64 `json:"stored"`
 	CacheSize int64 `json:"cache_size,omitempty"`
@@ -102,6 +105,7 @@ type Invitation struct {
 type EvictionPlan struct {
 	Target    Device    `json:"target"`
 	Warnings  []string  `json:"warnings"`
+	Effects   []string  `json:"effects"`
 	Ignored   int       `json:"ignored"` // files that the target keeps to itself
 	LastWrite time.Time `json:"last_write,omitzero"`
 }

@@ -29,6 +29,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
 		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,
 		Absent: now.Absent, AbsentUnsynced: now.AbsentThin, Unheld: now.Unheld, Stored: now.Stored, CacheSize: now.CacheSize,
+		Unfit: now.Unfit, PinnedAbsent: now.PinnedAbsent,
 		LastHeard: now.LastHeard, Addresses: append([]string{}, now.Addrs...),
 	}
 	for _, member := range now.Log.Members() {
@@ -140,7 +141,8 @@ func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
 	described := describeDevice(plan.Target)
 	described.Self = target.ID == s.device.ID()
 	return EvictionPlan{
-		Target: described, Ignored: plan.Ignored, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
+		Effects: plan.Effects,
+		Target:  described, Ignored: plan.Ignored, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
 	}, err
 }
 

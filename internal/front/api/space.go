@@ -32,6 +32,12 @@ func (c *Client) Pin(ctx context.Context, path string) (Pinned, error) {
 	return post[Pinned](ctx, c, at("pin", path), nil)
 }
 
+// StartPin is Pin that returns once the pin is stored.
+func (c *Client) StartPin(ctx context.Context, path string) error {
+	_, err := c.Change(Wait{Level: Saved}).write(ctx, http.MethodPost, at("pin", path), nil, nil)
+	return err
+}
+
 // Unpin undoes Pin.
 func (c *Client) Unpin(ctx context.Context, path string) error {
 	_, err := post[struct{}](ctx, c, at("unpin", path), nil)
@@ -39,6 +45,13 @@ func (c *Client) Unpin(ctx context.Context, path string) error {
 }
 
 func (s *writer) pin(r *http.Request) (Pinned, error) {
+	switch r.URL.Query().Get("wait") {
+	case Saved:
+		return Pinned{}, s.files.StartPin(r.Context(), r.PathValue("path"))
+	case "":
+	default:
+		return Pinned{}, badRequest("a pin waits for its content, or with wait=saved for nothing")
+	}
 	s.company.gather(r.Context())
 	res, err := s.files.Pin(r.Context(), r.PathValue("path"))
 	return Pinned{res.Files, res.Bytes}, err

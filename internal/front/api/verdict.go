@@ -21,8 +21,12 @@ const longSilence = 7 * 24 * time.Hour
 // and from what the device knows of the others.
 func (s *Status) judge(known device.Safety, now time.Time) {
 	s.Problems, s.Notes = []string{}, []string{}
-	if s.State != circle.Member.String() && s.State != replica.CatchingUp {
-		s.Verdict = "This device is out of its circle (" + s.State + "). Its files are kept: see `lockbox join` and `lockbox export`."
+	if !s.Serving() {
+		kept := "Its files are kept"
+		if s.Absent > 0 {
+			kept = fmt.Sprintf("It has the content of %d of its %s, and only the names of the rest", s.Files-s.Absent, text.Count(s.Files, "file"))
+		}
+		s.Verdict = "This device is out of its circle (" + s.State + "). " + kept + ": see `lockbox join` and `lockbox export`."
 		return
 	}
 	untold, obstacles := untoldRecords(known), s.obstacles(known)
@@ -32,6 +36,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Problems = append(s.Problems, "Two machines are running as "+label(known, id)+": its home has been copied. They sync in turns, and count as one copy. "+
 			"If both are yours, stop one, move its home away and join it as a new device. If not, evict "+label(known, id)+".")
 	}
+	s.judgeSpace(known)
 	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {
 		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies.")
 	}
@@ -53,20 +58,28 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	case s.UnsyncedChanges > 0:
 		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
 	case s.AbsentUnsynced > 0:
-		s.Verdict = "Not synced: " + s.whyAbsent(obstacles)
+		s.Verdict = "Not synced: " + s.whyAbsent(append(unfitFiles(known), obstacles...))
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
-	case s.Ignored > 0:
-		s.Safe, s.Verdict = true, "Safe to close the lid: every file is on at least two devices, apart from "+text.Count(s.Ignored, "ignored file")+" on this one alone."
-	case s.Files == 0:
-		s.Safe, s.Verdict = true, "Safe to close the lid: the folder is empty."
+	case s.PinnedAbsent > 0:
+		s.Verdict = "Not ready to go offline: " + s.AwaitedPins()
 	default:
-		s.Safe, s.Verdict = true, "Safe to close the lid: every file is on at least two devices."
-		for _, sentence := range reliance {
-			s.Verdict += " " + sentence
-		}
+		s.Safe, s.Verdict = true, strings.Join(append([]string{"Safe to close the lid: " + s.whySafe()}, reliance...), " ")
 	}
 	s.Notes = append(s.Notes, reliance...)
+}
+
+func (s *Status) whySafe() string {
+	why := "every file is on at least two devices."
+	if s.Ignored > 0 {
+		why = "every file is on at least two devices, apart from " + text.Count(s.Ignored, "ignored file") + " on this one alone."
+	} else if s.Files == 0 {
+		why = "the folder is empty."
+	}
+	if s.Incoming > 0 {
+		why += " Changes from the others are still arriving."
+	}
+	return why
 }
 
 // notePhraseRequests warns of each other member that is asking for a new phrase.
@@ -103,7 +116,7 @@ func untoldRecords(known device.Safety) (problems []string) {
 func (s *Status) obstacles(known device.Safety) (problems []string) {
 	for _, other := range known.Others {
 		if other.DiskFull {
-			problems = append(problems, "The disk of "+label(known, other.ID)+" is full, so it takes no copies until it has more space.")
+			problems = append(problems, "The disk of "+label(known, other.ID)+" is full, or too full for some files, which get no copy there until it has more space.")
 		}
 		if other.Outdated {
 			problems = append(problems, label(known, other.ID)+" runs an older Lockbox, so no files pass between it and this device: upgrade Lockbox on it.")
@@ -113,7 +126,7 @@ func (s *Status) obstacles(known device.Safety) (problems []string) {
 				"compare `lockbox log` on both, and evict a device that signed records which are not yours.")
 		}
 	}
-	if s.DiskFull {
+	if known.Refusing {
 		problems = append(problems, "This device's disk is full: nothing new is saved or fetched until you free some space.")
 	}
 	return append(problems, s.mountProblems...)
@@ -121,22 +134,16 @@ func (s *Status) obstacles(known device.Safety) (problems []string) {
 
 // addMount counts and names the files that the mount has yet to save.
 func (s *Status) addMount(m Mount) {
-	const listed, named = 100, 3
+	const listed = 100
 	open, failed, why := m.Unsaved()
 	all := slices.Concat(failed, open)
 	s.HeldOpen, s.Unsynced, s.Unsaved = len(open), s.Unsynced+len(all), all[:min(len(all), listed)]
-	name := func(paths []string) string {
-		if len(paths) > named {
-			paths = append(paths[:named:named], "…")
-		}
-		return " (" + text.Safe(strings.Join(paths, ", ")) + ")"
-	}
 	if failed != nil {
-		s.mountProblems = append(s.mountProblems, "Changes to "+text.Count(len(failed), "file")+name(failed)+
+		s.mountProblems = append(s.mountProblems, "Changes to "+text.Files(len(failed), failed)+
 			" cannot be saved, and are lost if this device stops first: "+text.Safe(why.Error())+".")
 	}
 	if open != nil {
-		s.mountProblems = append(s.mountProblems, "A program holds "+text.Count(len(open), "file")+" open"+name(open)+
+		s.mountProblems = append(s.mountProblems, "A program holds "+text.Count(len(open), "file")+" open"+text.Naming(len(open), open)+
 			" with changes that are not saved yet: close it, or run `lockbox sync`.")
 	}
 	if err := m.Err(); err != nil {

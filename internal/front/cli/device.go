@@ -28,7 +28,7 @@ type joined struct {
 
 func (e *env) showNextStep(m device.Membership) {
 	if m.Kept {
-		e.printf("The files that were in this home are kept.")
+		e.printf("The files whose content was in this home are kept.")
 	}
 	e.printf("Start the device with `lockbox up --mount ~/Lockbox`.")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
@@ -52,7 +53,7 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 	for _, warning := range plan.Warnings {
 		e.notef("Warning: %s", warning)
 	}
-	question := fmt.Sprintf("Evict %s (%s)? It keeps what it holds, and gets nothing new.", target.Name, text.ShortID(target.ID))
+	question := fmt.Sprintf("%s Evict %s (%s)?", strings.Join(plan.Effects, " "), target.Name, text.ShortID(target.ID))
 	if err := e.confirm(c.Yes, question); err != nil {
 		return err
 	}

@@ -63,6 +63,8 @@ func presence(entry api.Entry) string {
 		return "pinned"
 	case entry.Type == "dir":
 		return "-"
+	case entry.Pinned:
+		return "awaited"
 	case entry.Local:
 		return "yes"
 	}

@@ -80,6 +80,9 @@ func (f upFlags) args() (args []string) {
 	add("no-lan", f.NoLAN, f.NoLAN)
 	add("upload-limit", f.UploadLimit, f.UploadLimit != 0)
 	add("download-limit", f.DownloadLimit, f.DownloadLimit != 0)
+	if f.CacheSize != nil {
+		add("cache-size", *f.CacheSize, true)
+	}
 	if f.HistoryDays != nil {
 		add("history-days", *f.HistoryDays, true)
 	}

@@ -27,9 +27,9 @@ type upFlags struct {
 	NoLAN         bool      `name:"no-lan" help:"Do not look for other devices on the local network."`
 	UploadLimit   byteSize  `placeholder:"RATE" help:"Send at most this many bytes a second, such as 2MB."`
 	DownloadLimit byteSize  `placeholder:"RATE" help:"Receive at most this many bytes a second."`
-	CacheSize     byteSize  `placeholder:"SIZE" help:"Keep at most this much content, such as 20GB, besides what is pinned or needed as a second copy. By default, all that fits."`
-	HistoryDays   *uint16   `placeholder:"30" help:"How many days old versions stay restorable. 0 keeps none."`
-	HistorySize   *byteSize `placeholder:"SIZE" help:"The space that old versions may take, such as 20GB."`
+	CacheSize     *byteSize `placeholder:"SIZE" help:"Keep at most this much content, such as 20GB, besides what is pinned or needed as a second copy. 0 keeps all that fits, as a new device does. It is remembered."`
+	HistoryDays   *uint16   `placeholder:"30" help:"How many days old versions stay restorable. 0 keeps none. It is remembered."`
+	HistorySize   *byteSize `placeholder:"SIZE" help:"The space that old versions may take, such as 20GB. It is remembered."`
 }
 
 func (f upFlags) retention() (r folder.Retention) {
@@ -71,7 +71,9 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 	var log upLog
 	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e.stderr)
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
-	cfg.Retention, cfg.CacheSize = c.retention(), int64(c.CacheSize)
+	if cfg.Retention = c.retention(); c.CacheSize != nil {
+		cfg.CacheSize = cmp.Or(int64(*c.CacheSize), device.NoCache)
+	}
 	return serveLockable(ctx, cfg, func(ctx context.Context, cfg device.Config, ready func(*device.Device)) error {
 		err := c.serve(ctx, cfg, &log, ready)
 		for tries := 0; errors.Is(err, replica.ErrRebuild) && tries < maxRebuilds; tries++ {

@@ -36,7 +36,9 @@ func (s *site) form(path string, draw drawer, act action) {
 		next, err := s.forms.submit(r, act)
 		if err != nil {
 			p := draw.orError(r)
-			p.Refusal = err
+			if p.Refusal = err; p.Problem != nil && p.Problem.Error() == err.Error() {
+				p.Problem = nil
+			}
 			s.render(w, p)
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
 
@@ -16,13 +17,14 @@ import (
 // UI returns the site for the user of the device that client calls.
 func UI(client *api.Client) http.Handler {
 	u := ui{client, newVeil()}
-	s := newSite("ui", template.FuncMap{"hide": u.hide})
+	s := newSite("ui", template.FuncMap{"hide": u.hide, "sentence": sentence})
 	s.page("/{$}", u.overview)
 	s.page("/log", u.log)
 	s.form("/add", u.invitation, u.invite)
 	s.form("/remove", u.removal, u.remove)
 	s.form("/undo", u.undoing, u.undo)
 	s.form("/files", u.files, u.search)
+	s.form("/pin", u.files, u.pin)
 	s.page("/deleted", u.deleted)
 	s.download("/download", u.download)
 	s.form("/history", u.history, u.restore)
@@ -33,6 +35,14 @@ func UI(client *api.Client) http.Handler {
 type ui struct {
 	client *api.Client
 	veil
+}
+
+// command finds what the device's sentences quote for typing.
+var command = regexp.MustCompile("`(lockbox [^`]*|--[a-z-]+)`")
+
+// sentence sets one of the device's sentences for a page.
+func sentence(s string) template.HTML {
+	return template.HTML(command.ReplaceAllString(template.HTMLEscapeString(s), "<code>$1</code>"))
 }
 
 // saved is how long the page waits for a change. The overview tells the rest.
@@ -50,7 +60,8 @@ func (u ui) overview(r *http.Request) (page, error) {
 	return page{Template: "overview", Live: true, Data: struct {
 		api.Status
 		Devices []api.Device
-	}{status, devices}}, err
+		Now     time.Time
+	}{status, devices, time.Now()}}, err
 }
 
 func (u ui) log(r *http.Request) (page, error) {
@@ -105,10 +116,10 @@ func (u ui) invitation(r *http.Request) (page, error) {
 }
 
 type removal struct {
-	Target   api.Device
-	Warnings []string
-	Last     bool // of the members
-	For      string
+	Target            api.Device
+	Warnings, Effects []string
+	Last              bool // of the members
+	For               string
 }
 
 func (u ui) planRemoval(r *http.Request) (removal, error) {
@@ -124,7 +135,7 @@ func (u ui) planRemoval(r *http.Request) (removal, error) {
 		}
 	}
 	slices.Sort(members)
-	return removal{target, plan.Warnings, slices.Equal(members, []string{target.ID}), mark(append(members, target.State)...)}, err
+	return removal{target, plan.Warnings, plan.Effects, slices.Equal(members, []string{target.ID}), mark(append(members, target.State)...)}, err
 }
 
 func (u ui) removal(r *http.Request) (page, error) {
@@ -161,7 +172,7 @@ func parseLocalTime(value string) (time.Time, error) {
 // planUndo returns what undoing would do, with an error too if that is not enough.
 func (u ui) planUndo(r *http.Request) (since time.Time, change api.Change, marked string, err error) {
 	query := r.URL.Query()
-	if since, err = parseLocalTime(query.Get("since")); err != nil {
+	if since, err = parseLocalTime(r.FormValue("since")); err != nil {
 		return since, change, "", err
 	}
 	change, err = u.client.Change(saved).Undo(r.Context(), query.Get("device"), since, true)
@@ -183,7 +194,7 @@ func (u ui) undoing(r *http.Request) (page, error) {
 		Changes          int
 		Planned          bool
 		Steps            window[api.Undone]
-	}{Device: device, Since: query.Get("since"), Zone: time.Now().Format("MST")}
+	}{Device: device, Since: r.FormValue("since"), Zone: time.Now().Format("MST")}
 	if err != nil || data.Since == "" {
 		return show("undo", data), err
 	}
@@ -197,9 +208,14 @@ func (u ui) undoing(r *http.Request) (page, error) {
 	return page{Template: "undo", Data: data, Problem: problem}, nil
 }
 
+// undo goes by the time on the screen. The list on the page binds it only if that is
+// still the time for which it was drawn.
 func (u ui) undo(r *http.Request) (string, error) {
 	since, _, marked, err := u.planUndo(r)
-	if err == nil || api.HasCode(err, api.CodeIncomplete) {
+	if api.HasCode(err, api.CodeIncomplete) {
+		err = nil
+	}
+	if err == nil && r.FormValue("since") == r.URL.Query().Get("since") {
 		err = drawnFor(r, marked)
 	}
 	if err == nil {

@@ -45,6 +45,10 @@ func (u ui) files(r *http.Request) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
+	status, err := u.client.Status(r.Context())
+	if err != nil {
+		return page{}, err
+	}
 	entries, err := u.client.List(r.Context(), dir, false)
 	text.SortNaturally(entries, (*api.Entry).ExactPath)
 	slices.SortStableFunc(entries, func(a, b api.Entry) int { return trueFirst(a.Type == "dir", b.Type == "dir") })
@@ -52,7 +56,20 @@ func (u ui) files(r *http.Request) (page, error) {
 		Path    string
 		Trail   []string
 		Entries window[api.Entry]
-	}{dir, trail(dir), windowOf(r, "from", entries)}), err
+		Awaited string
+	}{dir, trail(dir), windowOf(r, "from", entries), status.AwaitedPins()}), err
+}
+
+// pin does not wait for the content. The pages say what has yet to arrive.
+func (u ui) pin(r *http.Request) (string, error) {
+	query := r.URL.Query()
+	file, err := u.reveal(query.Get("file"))
+	if err == nil && query.Has("off") {
+		err = u.client.Unpin(r.Context(), file)
+	} else if err == nil {
+		err = u.client.StartPin(r.Context(), file)
+	}
+	return address("files", "at", query.Get("at"), "from", query.Get("from")), err
 }
 
 func (u ui) deleted(r *http.Request) (page, error) {
@@ -61,10 +78,14 @@ func (u ui) deleted(r *http.Request) (page, error) {
 		return page{}, err
 	}
 	found, err := u.client.Deleted(r.Context(), dir, start(r, "from"))
+	var p past
+	if err == nil && dir != "" && found.Total > 0 {
+		p, err = u.pastOf(r.Context(), dir)
+	}
 	return show("deleted", struct {
-		Path  string
-		Found window[api.Revision]
-	}{dir, windowOfFound(r, found)}), err
+		Path, For string
+		Found     window[api.Revision]
+	}{dir, p.For, windowOfFound(r, found)}), err
 }
 
 func windowOfFound(r *http.Request, found api.Found) window[api.Revision] {

@@ -9,7 +9,7 @@ import (
 	"lockbox/test/proctest"
 )
 
-const rowNames = `"[" + [...document.querySelectorAll("li > div > :first-child")].map(e => e.innerText) + "]"`
+const rowNames = `"[" + [...document.querySelectorAll("li > div:first-child > :first-child")].map(e => e.innerText) + "]"`
 
 func TestUISearchesAndOrdersFiles(t *testing.T) {
 	t.Parallel()

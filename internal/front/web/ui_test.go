@@ -23,7 +23,7 @@ func TestUIOverviewFollowsTheDevice(t *testing.T) {
 	devices[1].Stop()
 	devices[2].Stop()
 	laptop.Run("mkdir", "empty", "--wait", "saved")
-	b.sees("Keep the lid open", "1 change only", "No other device is online")
+	b.sees("Keep the lid open", "1 change only", "No other is reachable")
 	laptop.Save("note", "only here")
 	b.sees("1 file only")
 	b.until("document.activeElement.ariaLabel", "Remove desktop")

@@ -48,12 +48,18 @@ func (u ui) pastAt(r *http.Request) (past, error) {
 
 func (u ui) history(r *http.Request) (page, error) {
 	p, err := u.pastAt(r)
+	var gone api.Found
+	isDir := err == nil && u.isDir(r.Context(), p.Path)
+	if isDir {
+		gone, err = u.client.Deleted(r.Context(), p.Path, 0)
+	}
 	return show("history", struct {
 		past
 		Trail   []string
 		Deleted bool
+		Gone    int
 		Window  window[api.Revision]
-	}{p, trail(path.Dir(p.Path)), !p.Now.Current && len(p.Revisions) > 0 && p.Revisions[0].Type == "deleted", windowOf(r, "from", p.Revisions)}), err
+	}{p, trail(path.Dir(p.Path)), !isDir && !p.Now.Current && len(p.Revisions) > 0 && p.Revisions[0].Type == "deleted", gone.Total, windowOf(r, "from", p.Revisions)}), err
 }
 
 func (u ui) restore(r *http.Request) (string, error) {
@@ -61,8 +67,19 @@ func (u ui) restore(r *http.Request) (string, error) {
 	if err = cmp.Or(err, drawnFor(r, p.For)); err != nil {
 		return "", err
 	}
-	_, err = u.client.Change(saved).If(p.Now.Version).Restore(r.Context(), p.Path, r.URL.Query().Get("version"))
+	change, version := u.client.Change(saved), r.URL.Query().Get("version")
+	if version != "" || !u.isDir(r.Context(), p.Path) { // Filling a directory replaces nothing.
+		change = change.If(p.Now.Version)
+	}
+	_, err = change.Restore(r.Context(), p.Path, version)
 	return address("history", "at", u.hide(p.Path), "done", "restored"), asStale(err)
+}
+
+// isDir reports whether a directory stands at a path. One that only its contents keep
+// there has no current version in its history.
+func (u ui) isDir(ctx context.Context, dir string) bool {
+	entries, err := u.client.List(ctx, dir, false)
+	return err == nil && (len(entries) != 1 || entries[0].ExactPath() != dir)
 }
 
 // asStale explains a change that arrived between the check of a form and its action.
@@ -122,7 +139,7 @@ func (u ui) resolve(r *http.Request) (string, error) {
 	case err != nil:
 	case query.Get("keep") != "copy":
 		_, err = u.client.Change(saved).If(c.Version).Remove(ctx, c.ExactPath(), false)
-	case c.Kept.Type == "dir" || !c.Kept.Current:
+	case u.isDir(ctx, p.Path):
 		err = errors.New("a directory has that name; rename the directory first")
 	default:
 		_, err = u.client.Change(saved).If(c.Version).MoveOver(ctx, c.ExactPath(), p.Path, c.Kept.Version)

@@ -40,8 +40,9 @@ type Config struct {
 	Confirm func(warning string) error
 	// UploadLimit and DownloadLimit are in bytes a second. 0 is no limit.
 	UploadLimit, DownloadLimit int64
-	Retention                  folder.Retention
-	// CacheSize, unless zero, lets the device drop content that two others have.
+	// CacheSize lets the device drop content that two others have. Where it or a field
+	// of Retention is zero, the last run's holds.
+	Retention folder.Retention
 	CacheSize int64
 	Logger    *slog.Logger
 	// Tap receives the replica's audit stream.

@@ -98,6 +98,9 @@ func (d *Device) open(m mode) error {
 	if keys == nil {
 		return fmt.Errorf("%s: %w", h.Home, ErrNoDevice)
 	}
+	if err := h.recallLimits(); err != nil {
+		return err
+	}
 	d.id, d.name = keys.ID, keys.Name
 	d.keys.Store(keys)
 	d.latch = newLatch(d)

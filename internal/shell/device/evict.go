@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"lockbox/internal/base/text"
@@ -39,6 +38,8 @@ type EvictionPlan struct {
 	Hub     bool
 	// Warnings put the above in sentences, safe to print.
 	Warnings []string
+	// Effects says in the same way what any such eviction does.
+	Effects []string
 }
 
 // PlanEviction gathers the newest log in reach, and describes an eviction.
@@ -67,11 +68,34 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 			p.Sponsored = append(p.Sponsored, m)
 		}
 	}
+	if target == o.d.id && s.Absent > 0 {
+		p.add("%s", absentWarning(s.Absent))
+	}
 	if s.State == replica.CatchingUp && target != o.d.id {
 		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
 	}
+	p.Effects = effects(remaining, o.d.latch.NeedsHub())
 	p.warn(s.Log, o.d.id, remaining, o.d.home.Now())
 	return p, nil
+}
+
+func effects(remaining int, hubPolicy bool) []string {
+	if remaining == 0 {
+		return []string{
+			"Your circle ends, and this device stops serving the folder. No device is left to add another.",
+			"The files whose content is on it stay there. `lockbox export` gets them out, and `lockbox init --new-circle` starts again with them.",
+		}
+	}
+	keeps := "It keeps the files that it already has. Nothing can erase them from afar."
+	if hubPolicy {
+		keeps = "It keeps the files that it already has, unless it follows the hub policy and stays locked until the hubs have this. An admin can tell whether it did."
+	}
+	return []string{
+		"It gets nothing new from any device that has heard of this.",
+		keeps,
+		"If it turns up again, you can add it back with a new code.",
+		"Afterwards you can undo its changes, as far back as history goes.",
+	}
 }
 
 // gather gives absent members and the hub a moment to report records. Those in
@@ -110,16 +134,6 @@ func (p *EvictionPlan) add(format string, args ...any) {
 	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 }
 
-// someFiles counts files, and names those that it is given.
-func someFiles(count int, paths []string) string {
-	if len(paths) == 0 {
-		return text.Count(count, "file")
-	} else if len(paths) < count {
-		paths = append(paths, "…")
-	}
-	return text.Count(count, "file") + " (" + text.Safe(strings.Join(paths, ", ")) + ")"
-}
-
 func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int, now time.Time) {
 	name := text.Safe(log.Label(p.Target.ID))
 	if p.Target.ID == self {
@@ -129,7 +143,7 @@ func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int
 		p.add("%s admitted %s (%.8s), which stays a member. Evict it too if it is not yours.", name, text.Safe(m.Name), m.ID)
 	}
 	if p.OnlyThere > 0 {
-		p.add("Only %s is known to hold %s.", name, someFiles(p.OnlyThere, p.onlyPaths))
+		p.add("Only %s is known to hold %s.", name, text.Files(p.OnlyThere, p.onlyPaths))
 	}
 	if p.Ignored > 0 {
 		p.add("%s has %s, which no other device holds.", name, text.Count(p.Ignored, "ignored file"))

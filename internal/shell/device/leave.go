@@ -18,12 +18,20 @@ var ErrAlone = errors.New("no other member is online to take over this device's 
 // safe to print.
 func (o *Owner) PlanLeave() (warnings []string) {
 	if count, paths := o.d.replica.OnlyOn(o.d.id); count > 0 {
-		warnings = append(warnings, "Only this device holds "+someFiles(count, paths)+". It leaves once another member has a copy.")
+		warnings = append(warnings, "Only this device holds "+text.Files(count, paths)+". It leaves once another member has a copy.")
+	}
+	if absent := o.d.replica.Status().Absent; absent > 0 {
+		warnings = append(warnings, absentWarning(absent))
 	}
 	if n := o.d.ignored.Count(); n > 0 {
 		warnings = append(warnings, "This device has "+text.Count(n, "ignored file")+", which no other will get. `lockbox export` still reads them from this home.")
 	}
 	return warnings
+}
+
+// absentWarning is for a device that is about to lose its way to the others' content.
+func absentWarning(files int) string {
+	return "This device lacks the content of " + text.Count(files, "file") + ", which it cannot fetch once it is out of the circle. To take the whole folder along, run `lockbox pin /` first."
 }
 
 // Leave removes this device once other members hold all that it does. When one

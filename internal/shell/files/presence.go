@@ -26,14 +26,20 @@ var errPinnedAbove = fmt.Errorf("a directory above it is pinned, so unpin that: 
 // Presence says where an entry's content is. A removed device knows of none.
 func (f *Folder) Presence(e *Entry) Presence { return f.shared.presenceNow(e) }
 
-// Pin keeps a file or tree on this device, and returns once it is here. The pin
-// stands even if some content cannot be fetched now.
-func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
+// StartPin has a file or tree kept on this device from now on.
+func (f *Folder) StartPin(ctx context.Context, path string) error {
 	top, err := f.Stat(ctx, path)
 	if err != nil || top.Ignored { // which is never anywhere else
+		return err
+	}
+	return pathError("pin", path, f.shared.r.Pins().Add(top.Path, top.Object()))
+}
+
+// Pin is StartPin that returns once the content is here. The pin stands even if some
+// cannot be fetched now.
+func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
+	if err := f.StartPin(ctx, path); err != nil {
 		return res, err
-	} else if err := f.shared.r.Pins().Add(top.Path, top.Object()); err != nil {
-		return res, pathError("pin", path, err)
 	}
 	// A file may be replaced while it is on its way.
 	for again := true; again; {

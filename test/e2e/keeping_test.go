@@ -1,0 +1,197 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
+)
+
+func awaitPinned(w *proctest.World, n *node, path string) {
+	w.Eventually(path+" is pinned and here", func() error {
+		if e := entryAt(n, path); !e.Pinned || !e.Local {
+			return fmt.Errorf("it is %+v", e)
+		}
+		return nil
+	})
+}
+
+func says(sentences []string, part string) bool {
+	return slices.ContainsFunc(sentences, func(s string) bool { return strings.Contains(s, part) })
+}
+
+func TestAPinHoldsAName(t *testing.T) {
+	w, a, _ := pair(t)
+	a.Put("talks/secret-deck", proctest.Random(2*megabyte))
+	c := cacheOf(w, a, "1MiB")
+	c.Run("pin", "talks/secret-deck")
+	remake := func(path string, rm ...string) {
+		a.Run(append([]string{"rm", "-r"}, rm...)...)
+		c.Run("sync")
+		a.Put(path, proctest.Random(2*megabyte))
+		c.Run("sync")
+		awaitPinned(w, c, path)
+	}
+	remake("talks/secret-deck", "talks/secret-deck")
+	remake("talks/secret-deck", "talks")
+	a.Run("mv", "talks/secret-deck", "final")
+	c.Run("sync")
+	awaitPinned(w, c, "final")
+	c.Run("pin", "final") // which returns once the pins have followed the move
+	remake("final", "final")
+	if c.DiskHolds([]byte("secret-deck")) {
+		t.Error("a pinned name is on the disk in the clear")
+	}
+
+	a.Run("rm", "final")
+	c.Run("sync")
+	c.Run("unpin", "final")
+	a.Put("final", "new")
+	if c.Run("sync"); entryAt(c, "final").Pinned {
+		t.Error("the name is still pinned")
+	}
+	wantFailure(t, c.Try(nil, "unpin", "never"), 1, "no such file")
+}
+
+func TestSizesAndPinsOutlastTheFlagsAndTheStore(t *testing.T) {
+	w, a, _ := pair(t)
+	album(a, 4)
+	c := cacheOf(w, a, "1MiB")
+	c.Run("pin", "album/01")
+	c.Stop()
+	must(t, os.RemoveAll(filepath.Join(c.Home, "store")))
+	c.Up("--history-days", "0")
+	c.Run("sync")
+	awaitPinned(w, c, "album/01")
+	c.Stop()
+	c.Up()
+	c.Put("note", "old")
+	c.Put("note", "new")
+	w.Eventually("there is still no history", func() error {
+		var history []api.Revision
+		if c.JSON(&history, "history", "note"); len(history) != 1 {
+			return fmt.Errorf("it has %d versions", len(history))
+		}
+		return nil
+	})
+	if s := c.Status(); s.CacheSize != megabyte || s.Absent != 3 {
+		t.Errorf("with no flags: %+v", s)
+	}
+
+	c.Stop()
+	must(t, os.WriteFile(filepath.Join(c.Home, "pins"), []byte(proctest.Random(99)), 0o600))
+	c.Up("--cache-size", "0")
+	c.Await("has every file, and reports its lost pins", func(s api.Status) bool {
+		return s.CacheSize == 0 && s.Absent == 0 && says(s.Problems, "pins is damaged")
+	})
+}
+
+func TestHistoryDoesNotFillACache(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	a := w.Circle("alpha")[0]
+	c := cacheOf(w, a, "4MiB")
+	original := proctest.Random(megabyte)
+	a.Put("drawing", original)
+	first := entryAt(a, "drawing").Version
+	for i := range 40 {
+		writer := []*node{a, c}[i/2%2]
+		writer.Run("sync")
+		writer.Put("drawing", proctest.Random(megabyte))
+	}
+	awaitStored(c, 12*megabyte)
+	// What the file was before a flood is what undoing the flood needs.
+	if a.Stop(); c.Run("cat", "drawing", "--version", first) != original {
+		t.Error("the first version has other bytes")
+	}
+}
+
+func TestSecondCopiesLeaveRoomForOwnSaves(t *testing.T) {
+	t.Parallel()
+	w := proctest.NewIsolated(t)
+	a, c := w.Circle("desktop")[0], w.Node("laptop")
+	c.LimitDisk(100 * megabyte)
+	c.Join(a)
+	c.Up("--cache-size", "18MiB")
+	for i := range 40 {
+		a.Save(fmt.Sprint("photos/", i), proctest.Random(3*megabyte))
+	}
+	c.Await("has fetched what it will, and says why", func(s api.Status) bool {
+		return s.Files == 40 && s.Unfit == s.Absent && s.Unfit > 0 && says(s.Notes, "until the circle has three devices")
+	})
+	c.Put("talk", proctest.Random(18*megabyte))
+}
+
+func TestOneFileThatDoesNotFitIsNamed(t *testing.T) {
+	t.Parallel()
+	w := proctest.NewIsolated(t)
+	a, c := w.Circle("desktop")[0], w.Node("laptop")
+	c.LimitDisk(32 * megabyte)
+	c.Join(a)
+	c.Up()
+	a.Save("video", proctest.Random(48*megabyte))
+	c.Await("names the file, and does not call the disk full", func(s api.Status) bool {
+		return !s.DiskFull && s.Unfit == 1 && len(s.Problems) == 1 && strings.Contains(s.Verdict, "no room to fetch 1 file (video)")
+	})
+	c.Put("note", "fits")
+}
+
+func TestLeavingWithoutTheContent(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 3)
+	for i := range 3 {
+		a.Run("mv", fmt.Sprintf("album/%02d", i), fmt.Sprint("album/photo", i))
+	}
+	c := cacheOf(w, a, "1MiB")
+	d := w.Node("other")
+	d.Join(a)
+	d.Up("--cache-size", "1MiB")
+	d.Run("sync")
+	if r := c.Try(nil, "leave", "--yes"); r.Status != 0 || !strings.Contains(r.Stderr, "lacks the content of 3 files") {
+		t.Errorf("leave: %+v", r)
+	}
+	if verdict := c.Status().Verdict; !strings.Contains(verdict, "the content of 0 of its 3 files") {
+		t.Errorf("status says %q", verdict)
+	}
+	plan, err := d.API.PlanEviction(t.Context(), "beta")
+	if must(t, err); says(plan.Warnings, "is known to hold") {
+		t.Errorf("alpha has every file, but evicting beta warns %q", plan.Warnings)
+	}
+	w.Settle(a, b)
+	b.Stop()
+	a.Run("leave", "--yes")
+	d.Await("has heard that alpha left", func(s api.Status) bool { return len(s.Members) == 2 })
+	plan, err = d.API.PlanEviction(t.Context(), "beta")
+	if must(t, err); !says(plan.Warnings, "is known to hold 3 files") {
+		t.Errorf("evicting the last holder warns %q", plan.Warnings)
+	}
+}
+
+func TestAScanLeavesTheDaysWork(t *testing.T) {
+	w, a, b := pair(t)
+	photos := album(a, 16)
+	a.Put("notes/read", proctest.Random(50_000))
+	c := cacheOf(w, a, "12MiB")
+	for i := range 8 {
+		c.Put(fmt.Sprint("notes/", i), proctest.Random(50_000))
+	}
+	for range 2 {
+		c.Tree("notes")
+	}
+	c.Run("sync", "--wait", "all")
+	for i := range len(photos) {
+		c.Cat(fmt.Sprintf("album/%02d", i))
+	}
+	awaitLocal(w, c, "album/03", false)
+	awaitStored(c, 16*megabyte)
+	a.Stop()
+	b.Stop()
+	c.Run("get", "notes", w.Path("notes"))
+}
