@@ -90,7 +90,8 @@ document.addEventListener("click", (event) => {
     last &&
     click.at - last.at < doubleClick.ms &&
     Math.hypot(click.x - last.x, click.y - last.y) < doubleClick.pixels;
-  const submits = event.target instanceof Element && event.target.closest("form button, button[form]");
+  const submits =
+    event.target instanceof Element && event.target.closest("form button, button[form]");
   if (submits && (again || event.detail > 1)) event.preventDefault();
 });
 
