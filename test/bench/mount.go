@@ -36,7 +36,7 @@ func (r MountReport) WriteTable(w io.Writer) error {
 			verdict = "MISSED"
 		}
 		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%.2f\tat most %g: %s\n",
-			f.Work, round(f.MountMS), f.Reference, round(f.OtherMS), f.MountMS/f.OtherMS, f.Goal, verdict)
+			f.Work, Round(f.MountMS), f.Reference, Round(f.OtherMS), f.MountMS/f.OtherMS, f.Goal, verdict)
 	}
 	return t.Flush()
 }

@@ -103,7 +103,7 @@ func (r *Report) WriteTable(w io.Writer) error {
 		if f.Met != nil {
 			goal += map[bool]string{true: ": met", false: ": MISSED"}[*f.Met]
 		}
-		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", f.Row, f.Name, f.Unit, round(f.Lockbox), round(f.Syncthing), round(f.Floor), goal)
+		fmt.Fprintf(t, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", f.Row, f.Name, f.Unit, Round(f.Lockbox), Round(f.Syncthing), Round(f.Floor), goal)
 	}
 	for _, row := range rows {
 		if err, failed := r.Failed[row.name]; failed {
@@ -113,8 +113,8 @@ func (r *Report) WriteTable(w io.Writer) error {
 	return t.Flush()
 }
 
-// round keeps three significant digits, and every digit before the point.
-func round(v float64) string {
+// Round keeps three significant digits, and every digit before the point.
+func Round(v float64) string {
 	if v <= 0 {
 		return "-"
 	}
