@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"lockbox/internal/shell/files"
+	"lockbox/internal/rules/ignore"
 )
 
 // A token names one save. It is also the file's size, so a listing shows which it is.
@@ -103,16 +103,13 @@ func (v view) rename(from, to string) bool {
 	return true
 }
 
-// matches reports whether the shared rules above a file match it or one of its
+// matches reports whether the rules above a file match it or one of its
 // directories. A pattern is a name or a glob, and with a final slash matches only a
 // directory. unsure says that some of those rules are not on the device.
 func (v view) matches(name string, rules map[token][]string) (matched, unsure bool) {
 	parts := strings.Split(name, "/")
 	for i := range parts {
-		e := v[path.Join(path.Join(parts[:i]...), files.RulesName)]
-		if e.ignored {
-			continue
-		}
+		e := v[path.Join(path.Join(parts[:i]...), ignore.FileName)]
 		unsure = unsure || e.absent
 		for _, pattern := range rules[e.token] {
 			for j := i; j < len(parts); j++ {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 	"lockbox/test/bubble"
 )
@@ -24,9 +25,9 @@ func scene(t *testing.T, fn func(s *schedule, a, b *device)) {
 // put leaves the shared side's jobs undone for as long as it can.
 func (s *schedule) put(d *device, name, text string, wait bool) {
 	s.check(s.call(func() error {
-		res, err := d.Folder().Put(s.ctx, name, strings.NewReader(text), files.PutOptions{})
+		res, err := d.files.Put(s.ctx, name, strings.NewReader(text), files.PutOptions{})
 		if err == nil && wait {
-			_, err = d.Folder().Wait(s.ctx, res, replica.Saved, 0)
+			_, err = d.files.Wait(s.ctx, res, replica.Saved, 0)
 		}
 		return err
 	}, func() {
@@ -38,16 +39,15 @@ func (s *schedule) put(d *device, name, text string, wait bool) {
 
 func (s *schedule) wantIgnored(d *device, name string) {
 	s.settle()
-	s.check(s.call(func() error { return d.Publish(s.ctx) }, s.step))
 	if v := s.look(d); !v[name].ignored {
 		s.fail("%s is not ignored in %v", name, v)
 	}
 }
 
-func TestRulesReachTheDiskBeforeWhatTheyMatch(t *testing.T) {
+func TestFileStaysIgnoredIfAPowerCutTakesItsRules(t *testing.T) {
 	scene(t, func(s *schedule, a, _ *device) {
 		s.isolate(a)
-		s.put(a, files.RulesName, "key", false)
+		s.put(a, ignore.FileName, "key", false)
 		s.put(a, "key", "secret", true)
 		s.cutPower(a)
 		s.start(a)
@@ -55,20 +55,43 @@ func TestRulesReachTheDiskBeforeWhatTheyMatch(t *testing.T) {
 	})
 }
 
-func TestADirectoryThatWasBeingPublishedFollowsAMove(t *testing.T) {
+func TestADirectoryThatWasBeingSentFollowsAMove(t *testing.T) {
 	scene(t, func(s *schedule, a, b *device) {
-		s.put(a, files.RulesName, "d/", true)
+		s.put(a, ignore.FileName, "d/", true)
 		s.put(a, "d/key", "secret", true)
-		s.put(a, files.RulesName, "key", true)
-		s.check(s.call(func() error { return a.Publish(s.ctx) }, s.step))
+		s.put(a, ignore.FileName, "key", true)
+		s.check(s.call(func() error {
+			_, _, err := a.files.Unignore(s.ctx, "d")
+			return err
+		}, s.step))
 		for s.doJobOf(a.shared) || s.doJob(b) || s.moveFrame() {
 		}
 		s.cutPower(a)
 		s.check(s.call(func() error {
-			_, err := b.Folder().Rename(s.ctx, "d", "e", files.RenameOptions{})
+			_, err := b.files.Rename(s.ctx, "d", "e", files.RenameOptions{})
 			return err
 		}, func() { s.doJob(b) }))
 		s.start(a)
 		s.wantIgnored(a, "e/key")
+	})
+}
+
+func TestIgnoredFileIsNotDrawnToWhereItsDirectoryWasDeleted(t *testing.T) {
+	scene(t, func(s *schedule, a, b *device) {
+		s.put(a, ignore.FileName, "key", true)
+		s.put(a, "d/code", "", true)
+		s.put(a, "d/key", "secret", true)
+		s.settle()
+		s.isolate(a)
+		s.check(s.call(func() error {
+			_, err := b.files.Rename(s.ctx, "d", "e", files.RenameOptions{})
+			if err == nil {
+				_, err = b.files.Remove(s.ctx, "e", true)
+			}
+			return err
+		}, func() { s.doJob(b) }))
+		s.wantIgnored(a, "d/key")
+		s.put(a, "e/code", "", true)
+		s.wantIgnored(a, "d/key")
 	})
 }

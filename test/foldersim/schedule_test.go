@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 	"lockbox/test/bubble"
 )
@@ -31,7 +32,7 @@ func TestSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				s := &schedule{world: newWorld(t, seed), ctx: t.Context(), rules: map[token][]string{}, saves: map[token]*save{}, vacated: map[string]bool{}, last: 100}
+				s := &schedule{world: newWorld(t, seed), ctx: t.Context(), rules: map[token][]string{}, saves: map[token]*save{}, vacated: map[string]bool{}, removed: map[string]bool{}, last: 100}
 				s.run()
 			})
 		})
@@ -48,12 +49,14 @@ type schedule struct {
 	saves map[token]*save
 	// vacated has the paths that files were moved from. An editor that saves so keeps its file shared.
 	vacated map[string]bool
+	// removed has those that ignored files were deleted from. A program that saves so keeps its file ignored.
+	removed map[string]bool
 }
 
 // A save is what is owed to one token.
 type save struct {
 	by *device
-	// secret says that the rules have matched it at each moment when it could be published.
+	// secret says that it was ignored when it was made, and that its user has not sent it.
 	secret bool
 	// durable says that a wait for the disk has returned, and replaced that some call was
 	// made on it that removes it.
@@ -75,7 +78,6 @@ func (s *schedule) run() {
 			s.note("%s is cut off", d.name)
 			s.isolate(d)
 		case dice < 5:
-			s.release(s.look(d))
 			s.cutPower(d)
 			s.restart(d)
 		case dice < 15:
@@ -101,7 +103,7 @@ func (s *schedule) settle() {
 	}
 }
 
-// restart checks that a power cut has not left a secret without its rules.
+// restart checks that a power cut has sent no secret.
 func (s *schedule) restart(d *device) {
 	s.start(d)
 	// By then it has given up the saves that were torn.
@@ -110,19 +112,14 @@ func (s *schedule) restart(d *device) {
 			time.Sleep(tick)
 		}
 	}
-	v := s.look(d)
-	for name, e := range v {
-		if matched, unsure := v.matches(name, s.rules); e.token != 0 && s.saves[e.token].secret && !s.saves[e.token].replaced && !matched && !unsure && !strings.HasPrefix(name, "lost-") {
-			s.fail("no rule matches %s any more in %v", name, v)
-		}
-	}
+	s.look(d)
 }
 
 // look lists a device, and checks that it has no secret but its own, and shares none.
 // It returns nil if the device is catching up.
 func (s *schedule) look(d *device) view {
 	v := view{}
-	err := d.Folder().ForPrograms().Walk(s.ctx, "", true, func(e files.Entry, p files.Presence) error {
+	err := d.files.ForPrograms().Walk(s.ctx, "", true, func(e files.Entry, p files.Presence) error {
 		v[e.Path] = entry{token(e.Size()), e.Ignored, !p.Local}
 		if x := s.saves[token(e.Size())]; x != nil && x.secret && (!e.Ignored || x.by != d) {
 			s.fail("%s shows %s (%d), which is %s's secret", d.name, e.Path, e.Size(), x.by.name)
@@ -141,7 +138,7 @@ func pick[T any](s *schedule, from ...T) T { return from[s.IntN(len(from))] }
 // name is often one that the device has.
 func (s *schedule) name(v view) string {
 	have := slices.DeleteFunc(slices.Sorted(maps.Keys(v)), func(name string) bool {
-		return path.Base(name) == files.RulesName || madeUp(name)
+		return path.Base(name) == ignore.FileName || madeUp(name)
 	})
 	if len(have) > 0 && s.IntN(2) == 0 {
 		return pick(s, have...)
@@ -155,7 +152,7 @@ func (s *schedule) text(t token) string {
 }
 
 func (s *schedule) newToken(d *device, name string) token {
-	if s.last++; path.Base(name) == files.RulesName {
+	if s.last++; path.Base(name) == ignore.FileName {
 		s.rules[s.last] = pick(s, []string{"*.o"}, []string{"*.o", "x"}, []string{"x/"}, []string{"*.o", "x/"}, []string{})
 	}
 	s.saves[s.last] = &save{by: d}
@@ -171,15 +168,16 @@ type action struct {
 	// made are its saves, by path, and moved where it has put what was there already.
 	made        map[string]token
 	from, moved string
+	unignored   string
 }
 
 func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 	a.after, a.made = maps.Clone(before), map[string]token{}
-	p, q, kind := s.name(before), s.name(before), pick(s, "put", "put", "put", "rules", "mkdir", "mv", "mv", "mv", "rm", "rm -r", "import", "publish")
+	p, q, kind := s.name(before), s.name(before), pick(s, "put", "put", "put", "rules", "mkdir", "mv", "mv", "mv", "rm", "rm -r", "import", "unignore")
 	inside := s.IntN(2) == 0
 	switch kind {
 	case "rules":
-		p = pick(s, "", "", "a/", "b/", "a/x/") + files.RulesName
+		p = pick(s, "", "", "a/", "b/", "a/x/") + ignore.FileName
 		fallthrough
 	case "put":
 		t := s.newToken(d, p)
@@ -197,10 +195,11 @@ func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 		s.vacated[p] = true
 		a.ok, a.from, a.moved, a.call = a.after.rename(p, q), p, q, func() (files.Result, error) { return f.Rename(s.ctx, p, q, files.RenameOptions{}) }
 	case "rm", "rm -r":
+		s.removed[p] = s.removed[p] || before[p].ignored
 		a.ok, a.call = a.after.remove(p, kind == "rm -r"), func() (files.Result, error) { return f.Remove(s.ctx, p, kind == "rm -r") }
 	case "import":
 		if p = pick(s, "a", "b", "a/b"); maps.Clone(before).put(p+"/x/f.c", 1) && !before.isDir(p+"/f.o") {
-			names := []string{p + "/f.o", p + "/x/f.c", p + "/" + files.RulesName}
+			names := []string{p + "/f.o", p + "/x/f.c", p + "/" + ignore.FileName}
 			for _, name := range names {
 				a.made[name] = s.newToken(d, name)
 				a.ok = a.after.put(name, a.made[name])
@@ -210,7 +209,11 @@ func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 		}
 		fallthrough
 	default:
-		kind, a.ok, a.call = "publish", true, func() (files.Result, error) { return files.Result{}, d.Publish(s.ctx) }
+		_, found := before[p]
+		kind, a.ok, a.unignored, a.call = "unignore", found, p, func() (files.Result, error) {
+			res, _, err := f.Unignore(s.ctx, p)
+			return res, err
+		}
 	}
 	a.about = fmt.Sprint(kind, " ", p, " ", q)
 	return a
@@ -237,7 +240,7 @@ func (s *schedule) importLate(f *files.Folder, names []string, made map[string]t
 
 // act makes one call, during which the power may fail.
 func (s *schedule) act(d *device) {
-	before, f, by := s.look(d), d.Folder(), "a command"
+	before, f, by := s.look(d), d.files, "a command"
 	if before == nil {
 		return
 	} else if s.IntN(2) == 0 {
@@ -245,10 +248,13 @@ func (s *schedule) act(d *device) {
 	}
 	a, waits, cut := s.choose(d, f, before), s.IntN(2) == 0, false
 	s.note("%s, %s: %s", d.name, by, a.about)
-	s.release(before)
+	s.release(before, &a)
 	waiting := s.waiting(d) // An edit that waits for its content may show during the call.
 	err := s.call(func() error {
 		res, err := a.call()
+		if err == nil {
+			err = f.SendMoved(s.ctx)
+		}
 		if err == nil && waits {
 			_, err = f.Wait(s.ctx, res, replica.Saved, 0)
 		}
@@ -276,11 +282,19 @@ func (s *schedule) waiting(d *device) (dots causal.Set) {
 	return dots
 }
 
-// release ends the secrecy of the ignored files that no rule matches.
-func (s *schedule) release(v view) {
-	for name, e := range v {
-		if matched, _ := v.matches(name, s.rules); e.token != 0 && !matched {
+// release ends the secrecy of the ignored files that a call asks to send. Nothing else does.
+func (s *schedule) release(before view, a *action) {
+	for name, e := range before {
+		if e.token == 0 || !e.ignored {
+			continue
+		}
+		matched, unsure := before.matches(name, s.rules)
+		if a.unignored != "" && under(name, a.unignored) && !matched {
 			s.saves[e.token].secret = false
+		} else if a.from != "" && under(name, a.from) && before[a.from].ignored && (matched || unsure || madeUp(name)) {
+			if still, _ := a.after.matches(a.moved+name[len(a.from):], s.rules); !still {
+				s.saves[e.token].secret = false
+			}
 		}
 	}
 }
@@ -294,24 +308,14 @@ func (s *schedule) owe(before view, a *action, durable bool) {
 		}
 	}
 	for name, t := range a.made {
-		_, existed := before[name]
+		old, existed := before[name]
 		matched, unsure := a.after.matches(name, s.rules)
-		if s.saves[t].durable = durable; !existed && matched && !unsure && !s.vacated[name] && path.Base(name) != files.RulesName && !a.after.hasMadeUpNames() {
+		if s.saves[t].durable = durable; (old.ignored && old.token != 0 || !existed && matched && !unsure && !s.vacated[name]) && path.Base(name) != ignore.FileName && !a.after.hasMadeUpNames() {
 			s.saves[t].secret = true
 		}
 	}
-	if old, ok := before[a.moved]; ok && !old.ignored && old.token != 0 {
+	if old, ok := before[a.moved]; a.moved != a.from && a.after[a.moved].token != 0 && (ok && !old.ignored || !ok && s.vacated[a.moved]) {
 		s.saves[a.after[a.moved].token].secret = false // It is shared, as what it replaces was.
-	}
-	s.release(a.after)
-	if len(a.made) > 1 { // An import may get no further than its rules.
-		midway := maps.Clone(before)
-		for name, t := range a.made {
-			if path.Base(name) == files.RulesName {
-				midway.put(name, t)
-			}
-		}
-		s.release(midway)
 	}
 }
 
@@ -334,8 +338,13 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 	}
 	for name := range a.made {
 		old, existed := before[name]
-		if matched, unsure := after.matches(name, s.rules); a.ok && after[name].ignored && (existed && !old.ignored || !existed && !matched && !unsure && !after[path.Dir(name)].ignored) {
+		if matched, unsure := after.matches(name, s.rules); a.ok && after[name].ignored && (existed && !old.ignored || !existed && !matched && !unsure && !after[path.Dir(name)].ignored && !s.vacated[name] && !s.removed[name]) {
 			s.fail("%s is ignored in %v", name, after)
+		}
+	}
+	for name, e := range after {
+		if matched, unsure := after.matches(name, s.rules); a.unignored != "" && under(name, a.unignored) && e.token != 0 && e.ignored && !matched && !unsure {
+			s.fail("%s is still ignored in %v", name, after)
 		}
 	}
 }
@@ -345,8 +354,7 @@ func (s *schedule) finish() {
 	for range 3 {
 		for _, d := range s.devices {
 			s.settle()
-			s.release(s.look(d))
-			s.check(s.call(func() error { return d.Folder().Sync(s.ctx, replica.All, time.Minute) }, s.step))
+			s.check(s.call(func() error { return d.files.Sync(s.ctx, replica.All, time.Minute) }, s.step))
 		}
 	}
 	s.settle()
@@ -361,10 +369,7 @@ func (s *schedule) finish() {
 				continue
 			}
 			found[e.token] = true
-			if matched, _ := v.matches(name, s.rules); e.ignored && !matched && !v[path.Dir(name)].ignored && !madeUp(name) {
-				s.fail("%s keeps %s to itself in %v", d.name, name, v)
-			}
-			file, err := d.Folder().Open(s.ctx, name)
+			file, err := d.files.Open(s.ctx, name)
 			s.check(err)
 			text, err := io.ReadAll(io.NewSectionReader(file, 0, file.Size()))
 			if s.check(errors.Join(err, file.Close())); string(text) != s.text(e.token) {

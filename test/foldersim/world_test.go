@@ -21,6 +21,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/files"
+	"lockbox/internal/shell/ignored"
 	"lockbox/test/sim/simdisk"
 )
 
@@ -36,7 +37,7 @@ type world struct {
 
 // A device has a shared replica, and a private one once it has ignored a file.
 type device struct {
-	*files.Overlay
+	files           *files.Folder
 	name            string
 	disk            *simdisk.Disk
 	entropy         *entropy
@@ -149,19 +150,20 @@ func (m *member) open(home disk.FS) (_ *replica.Replica, err error) {
 
 func (w *world) start(d *device) {
 	home := d.disk.Mount()
-	ignored := disk.Sub(home, "ignored")
+	apart := disk.Sub(home, "ignored")
 	_, err := d.shared.open(home)
 	if w.check(err); d.hasPrivate {
-		_, err = d.private.open(ignored)
+		_, err = d.private.open(apart)
 		w.check(err)
 	}
-	d.Overlay = files.NewOverlay(d.shared.Replica, d.private.Replica, content.NewCodec([32]byte{1}, d.entropy), func() (*replica.Replica, error) {
-		if err := errors.Join(home.Mkdir("ignored"), home.SyncDir("."), replica.Create(ignored, d.private.cfg.Tenure, d.private.log)); err != nil {
+	store := ignored.New(d.shared.Replica, d.private.Replica, func() (*replica.Replica, error) {
+		if err := errors.Join(home.Mkdir("ignored"), home.SyncDir("."), replica.Create(apart, d.private.cfg.Tenure, d.private.log)); err != nil {
 			return nil, err
 		}
 		d.hasPrivate = true
-		return d.private.open(ignored)
+		return d.private.open(apart)
 	})
+	d.files = files.Of(store, content.NewCodec([32]byte{1}, d.entropy))
 }
 
 func (d *device) members() []*member {

@@ -43,6 +43,8 @@ type Status struct {
 	Stored    int64 `json:"stored"`
 	CacheSize int64 `json:"cache_size,omitempty"`
 
+	Ignoring
+
 	// PhraseRequests are the ids of the members that are asking an admin for a new owner phrase.
 	PhraseRequests []string `json:"phrase_requests,omitempty"`
 	// Unlock is what this home needs in order to unlock: "local" or "hub". A locked device does not say.
@@ -196,6 +198,8 @@ type Change struct {
 	// which are only saved. It is Saved if nothing else has changed.
 	Level   string `json:"level"`
 	Ignored int    `json:"ignored,omitempty"`
+	// Covered counts the files and directories that Unignore has left ignored, as a rule covers them.
+	Covered int `json:"covered,omitempty"`
 	// Skipped counts the files of a Checkout that were left alone, being unedited there
 	// and changed in the folder. Conflicts counts those that had changed in both.
 	Skipped   int `json:"skipped,omitempty"`

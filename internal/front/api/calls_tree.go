@@ -14,7 +14,6 @@ import (
 	"sync"
 
 	"lockbox/internal/front/transfer"
-	"lockbox/internal/shell/files"
 )
 
 const (
@@ -105,7 +104,7 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 			skipped.Add(it.Err)
 			continue
 		}
-		if path.Base(it.Path) == files.RulesName { // It must be there before any stream brings what it matches.
+		if it.Rules {
 			alone := make(chan *transfer.Item, 1)
 			alone <- it
 			close(alone)

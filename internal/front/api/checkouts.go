@@ -72,7 +72,7 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	if err == nil {
 		s.noted(put.Saved())
 	}
-	return written{result, put.Skipped, put.Conflicts}, err
+	return written{Result: result, skipped: put.Skipped, conflicts: put.Conflicts}, err
 }
 
 // noted logs the ledger's failure, which is no reason to fail a save or a read.

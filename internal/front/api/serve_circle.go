@@ -54,6 +54,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 	if hub := s.device.Hub(); hub != nil {
 		status.notePhraseRequests(now, hub.Requests())
 	}
+	status.noteIgnoring(s.device.IgnoreReport())
 	return status, nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/front/checkout"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/files"
 )
@@ -39,10 +40,10 @@ func (s *writer) write(change func(*http.Request) (files.Result, error), takes .
 	}, takes...)
 }
 
-// written adds to a result the counts of a checkout.Put.
+// written adds to a result the counts of a checkout.Put, or of an Unignore.
 type written struct {
 	files.Result
-	skipped, conflicts int
+	skipped, conflicts, covered int
 }
 
 func (s *writer) writeTree(change func(*http.Request) (written, error), takes ...string) handler {
@@ -55,7 +56,7 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 		if err != nil {
 			return err
 		}
-		done := Change{Files: result.Files, Bytes: result.Bytes, Ignored: result.Ignored, Skipped: result.skipped, Conflicts: result.conflicts}
+		done := Change{Files: result.Files, Bytes: result.Bytes, Ignored: result.Ignored, Skipped: result.skipped, Conflicts: result.conflicts, Covered: result.covered}
 		if result.Entry.Version != nil {
 			done.Version = result.Entry.ID.String()
 			w.Header().Set("ETag", etag(result.Entry))
@@ -67,7 +68,7 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 		})
 		if err == nil && staysHere(result.Result) {
 			if done.Level = Saved; wait.Level != Saved && r.URL.Query().Has("wait") && done.Ignored > 0 {
-				err = &Error{Code: CodeIgnored, Message: "saved on this device, where it stays: a " + files.RulesName + " file matches it", Saved: &done}
+				err = &Error{Code: CodeIgnored, Message: "saved on this device, where it stays: it is ignored, by a " + ignore.FileName + " file or an earlier one", Saved: &done}
 			}
 		}
 		if err == nil || HasCode(err, CodeWaiting) {

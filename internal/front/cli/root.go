@@ -45,6 +45,7 @@ type root struct {
 	Mkdir     mkdirCmd     `cmd:"" group:"Files" help:"Make a directory."`
 	Pin       pinCmd       `cmd:"" group:"Files" help:"Fetch a file or tree, and keep it on this device."`
 	Unpin     unpinCmd     `cmd:"" group:"Files" help:"Let a pinned file or tree leave the cache again."`
+	Unignore  unignoreCmd  `cmd:"" group:"Files" help:"Sync the ignored files that no rule covers any more."`
 	History   historyCmd   `cmd:"" group:"Files" help:"List a path's versions."`
 	Restore   restoreCmd   `cmd:"" group:"Files" help:"Bring back a version, or undo what a device changed."`
 	Conflicts conflictsCmd `cmd:"" group:"Files" help:"List the conflict copies."`

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -134,7 +136,7 @@ func (ds *drafts) recoverDraft(draftName string) error {
 	if beside {
 		name, opts.Base = unfinishedName(name, time.Unix(0, state.MTime)), &folder.Entry{}
 		if lease.Replica() != ds.folder.Replica() {
-			name = files.AsideName(name) // No rule may match the new name.
+			name = ignore.AsideName(name, rand.Text()) // No rule may match the new name.
 		}
 		ds.log.Warn(`a file was being written when the device last stopped; what it held is beside it, with "unfinished" in the name`)
 	}

@@ -35,6 +35,8 @@ type Item struct {
 	State string
 	// CopyOf is the path of an earlier item, to which this one is a hard link.
 	CopyOf string
+	// Rules says that it holds ignore rules, or links to them. It must be saved before any later item.
+	Rules bool
 
 	// A file's content is in Data, unless WriteData is set. That writes the bytes
 	// of the Extents one after the other, or the whole file if they are nil.

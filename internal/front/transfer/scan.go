@@ -11,33 +11,39 @@ import (
 	"runtime"
 	"slices"
 
-	"lockbox/internal/shell/files"
+	"lockbox/internal/rules/ignore"
 )
 
 var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
 
 // Scan returns the file or tree at a local path. It follows a link at the top,
 // and none below.
-func Scan(local string) Tree {
+func Scan(top string) Tree {
 	return readAhead(func(now func(*Item) error, later func(func() *Item) error) error {
-		info, err := os.Stat(local)
+		info, err := os.Stat(top)
 		if err != nil {
 			return err
 		}
+		early := map[string]bool{} // the items that have gone ahead, as rules
 		var visit func(local, name string, kind fs.FileMode) error
 		visit = func(local, name string, kind fs.FileMode) error {
-			if !kind.IsDir() {
+			if early[name] {
+				return nil
+			} else if !kind.IsDir() {
 				return later(func() *Item { return scanLeaf(local, name, kind) })
 			}
 			it, children := scanDir(local, name)
 			err := now(it)
 			// The rules go first, and nothing that they may match overtakes them.
-			if i := slices.IndexFunc(children, isRules); i >= 0 && err == nil {
-				rules := scanLeaf(filepath.Join(local, files.RulesName), path.Join(name, files.RulesName), 0)
-				if children = slices.Delete(children, i, i+1); rules.Err != nil {
-					children, rules.Err = nil, fmt.Errorf("%w, so the rest of that directory is left out", rules.Err)
+			if slices.ContainsFunc(children, isRules) {
+				for _, rules := range scanRules(top, path.Join(name, ignore.FileName), 0) {
+					if rules.Err != nil {
+						children, rules.Err = nil, fmt.Errorf("%w, so the rest of that directory is left out", rules.Err)
+					}
+					if err == nil && (!early[rules.Path] || rules.Err != nil) {
+						early[rules.Path], err = true, now(rules)
+					}
 				}
-				err = now(rules)
 			}
 			for _, child := range children {
 				if err != nil {
@@ -47,11 +53,37 @@ func Scan(local string) Tree {
 			}
 			return err
 		}
-		return visit(local, ".", info.Mode().Type())
+		return visit(top, ".", info.Mode().Type())
 	})
 }
 
-func isRules(e fs.DirEntry) bool { return e.Name() == files.RulesName && e.Type().IsRegular() }
+func isRules(e fs.DirEntry) bool { return e.Name() == ignore.FileName && !e.IsDir() }
+
+// scanRules returns a rules file, after whatever it leads to inside the tree if it is a link.
+func scanRules(top, name string, hops int) []*Item {
+	local := filepath.Join(top, filepath.FromSlash(name))
+	info, err := os.Lstat(local)
+	if hops > 0 && (err != nil || info.IsDir() || !isPlain(top, path.Dir(name))) {
+		return nil // The folder then cannot read the rules, and says so.
+	} else if err != nil {
+		return []*Item{{Path: name, Err: err}}
+	}
+	it := scanLeaf(local, name, info.Mode().Type())
+	it.Rules = true
+	if to := path.Join(path.Dir(name), it.Target); it.Target != "" && !path.IsAbs(it.Target) && filepath.IsLocal(to) && hops < ignore.MaxLinks {
+		return append(scanRules(top, to, hops+1), it)
+	}
+	return []*Item{it}
+}
+
+// isPlain reports whether a directory of the tree is reached by no link.
+func isPlain(top, dir string) bool {
+	if dir == "." {
+		return true
+	}
+	info, err := os.Lstat(filepath.Join(top, filepath.FromSlash(dir)))
+	return err == nil && info.IsDir() && isPlain(top, path.Dir(dir))
+}
 
 func scanDir(local, name string) (*Item, []fs.DirEntry) {
 	it := &Item{Path: name}

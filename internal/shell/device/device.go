@@ -31,7 +31,7 @@ type Device struct {
 	replica  *replica.Replica
 	runner   *replica.Runner
 	files    *files.Folder
-	ignored  ignored
+	ignored  ignoredFiles
 	contacts contacts
 	undoer   *Undoer
 	owner    Owner
@@ -118,10 +118,10 @@ func (d *Device) open(m mode) error {
 		return err
 	}
 	d.runner = runner
-	if err := d.ignored.open(d, m, content.NewCodec(keys.ChunkSecret, h.Rand)); err != nil {
+	if err := d.ignored.open(d, m); err != nil {
 		return err
 	}
-	d.files = d.ignored.Folder()
+	d.files = files.Of(d.ignored.Store, content.NewCodec(keys.ChunkSecret, h.Rand))
 	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LocalKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
 	d.undoer.load()
 	if m == exporting {
@@ -141,7 +141,7 @@ func (d *Device) open(m mode) error {
 	}
 	d.watcher.Go(func() { d.stop(d.watch(guard)) })
 	d.watcher.Go(func() { d.undoer.follow(d.ctx) })
-	d.watcher.Go(func() { d.ignored.Run(d.ctx) })
+	d.watcher.Go(func() { d.files.Run(d.ctx) })
 	d.watcher.Go(d.ignored.tell)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/store"
@@ -108,7 +109,7 @@ func TestHeldDeviceIsAdmittedWithItsFiles(t *testing.T) {
 func TestIgnoredFilesGetNewKeysWithTheDevice(t *testing.T) {
 	c := newCircle(t, "a", "b")
 	a, b := c[0], c[1]
-	b.put("d/"+files.RulesName, "*.log\nout/\n", replica.Synced)
+	b.put("d/"+ignore.FileName, "*.log\nout/\n", replica.Synced)
 	b.put("d/old.log", "before", replica.Saved)
 	b.put("d/out/deep/f", "deep", replica.Saved)
 	stolen, _, err := b.ignored.loadKeys()

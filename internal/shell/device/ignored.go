@@ -12,9 +12,8 @@ import (
 	"lockbox/internal/base/pace"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/shell/files"
+	"lockbox/internal/shell/ignored"
 	"lockbox/internal/storage/identity"
 )
 
@@ -22,12 +21,12 @@ import (
 // It is outside the store, which may be deleted and refilled.
 const ignoredDir = "ignored"
 
-// ignored runs the replica of the files that stay on this device. Its keys are
+// ignoredFiles runs the replica of the files that stay on this device. Its keys are
 // sealed under the device's own, and are sent nowhere. So an eviction leaves nothing
 // there to rewrap, and the files outlast any change of circle. When the device gets new
 // keys, so does this replica: it founds a new circle, and takes its files along.
-type ignored struct {
-	*files.Overlay
+type ignoredFiles struct {
+	*ignored.Store
 	d       *Device
 	mode    mode
 	runner  *replica.Runner
@@ -38,9 +37,9 @@ func ignoredSecret(keys *identity.Keys) identity.Secret {
 	return identity.RawKey([32]byte(keys.LocalKey("ignored")))
 }
 
-func (g *ignored) disk() disk.FS { return disk.Sub(g.d.home.Disk, ignoredDir) }
+func (g *ignoredFiles) disk() disk.FS { return disk.Sub(g.d.home.Disk, ignoredDir) }
 
-func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
+func (g *ignoredFiles) open(d *Device, m mode) error {
 	g.d, g.mode, g.changed = d, m, make(chan struct{}, 1)
 	var private *replica.Replica
 	keys, stale, err := g.loadKeys()
@@ -53,14 +52,14 @@ func (g *ignored) open(d *Device, m mode, codec *content.Codec) error {
 	if err != nil {
 		return fmt.Errorf("open the ignored files (to start without them, move %s out of the home): %w", ignoredDir, err)
 	}
-	g.Overlay = files.NewOverlay(d.replica, private, codec, g.create)
+	g.Store = ignored.New(d.replica, private, g.create)
 	d.replica.SetIgnored(uint32(g.Count()))
 	return nil
 }
 
 // loadKeys returns nil if nothing has been ignored yet. Stale keys are sealed under one
 // of the device's earlier keys, which a thief may have.
-func (g *ignored) loadKeys() (keys *identity.Keys, stale bool, err error) {
+func (g *ignoredFiles) loadKeys() (keys *identity.Keys, stale bool, err error) {
 	for i, kem := range g.d.keys.Load().KEMs() {
 		keys, err = identity.Load(g.disk(), identity.KeysFile, ignoredSecret(&identity.Keys{KEM: kem}))
 		if stale = i > 0; !errors.Is(err, identity.ErrLocked) {
@@ -73,7 +72,7 @@ func (g *ignored) loadKeys() (keys *identity.Keys, stale bool, err error) {
 	return keys, stale, err
 }
 
-func (g *ignored) create() (*replica.Replica, error) {
+func (g *ignoredFiles) create() (*replica.Replica, error) {
 	keys, err := g.found(nil)
 	if err != nil {
 		return nil, err
@@ -82,7 +81,7 @@ func (g *ignored) create() (*replica.Replica, error) {
 }
 
 // found makes the circle of one. old has the keys that open what is stored already.
-func (g *ignored) found(old []hpke.PrivateKey) (*identity.Keys, error) {
+func (g *ignoredFiles) found(old []hpke.PrivateKey) (*identity.Keys, error) {
 	h := g.d.home
 	keys, err := identity.Generate(h.Rand, g.d.name)
 	if err != nil {
@@ -111,11 +110,11 @@ func (g *ignored) found(old []hpke.PrivateKey) (*identity.Keys, error) {
 	return keys, nil
 }
 
-func (g *ignored) save(keys *identity.Keys) error {
+func (g *ignoredFiles) save(keys *identity.Keys) error {
 	return keys.Save(g.disk(), identity.KeysFile, ignoredSecret(g.d.keys.Load()))
 }
 
-func (g *ignored) start(keys *identity.Keys) (*replica.Replica, error) {
+func (g *ignoredFiles) start(keys *identity.Keys) (*replica.Replica, error) {
 	h, runner := g.d.home, replica.NewRunner()
 	r, err := replica.Open(replica.Config{
 		Disk: g.disk(), Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(),
@@ -143,7 +142,7 @@ func (g *ignored) start(keys *identity.Keys) (*replica.Replica, error) {
 }
 
 // tell keeps the members' count of the ignored files current, until the device stops.
-func (g *ignored) tell() {
+func (g *ignoredFiles) tell() {
 	const pause = 3 * time.Second
 	for done := g.d.ctx.Done(); ; {
 		select {
@@ -160,6 +159,9 @@ func (g *ignored) tell() {
 	}
 }
 
+// IgnoreReport says where the folder is at odds with its ignore rules.
+func (d *Device) IgnoreReport() ignored.Report { return d.ignored.Report() }
+
 // Verify is the replica's, and covers the ignored files too.
 func (d *Device) Verify(ctx context.Context) (replica.Report, error) {
 	report, err := d.replica.Verify(ctx)
@@ -173,15 +175,15 @@ func (d *Device) Verify(ctx context.Context) (replica.Report, error) {
 }
 
 // err returns why the replica has stopped, if it has.
-func (g *ignored) err() error {
+func (g *ignoredFiles) err() error {
 	if r := g.Private(); r != nil && r.Err() != nil {
 		return fmt.Errorf("the store of ignored files: %w", r.Err())
 	}
 	return nil
 }
 
-func (g *ignored) close() error {
-	if g.Overlay == nil || g.Private() == nil {
+func (g *ignoredFiles) close() error {
+	if g.Store == nil || g.Private() == nil {
 		return nil
 	}
 	g.runner.Stop()

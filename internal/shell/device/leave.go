@@ -56,7 +56,7 @@ func (o *Owner) Leave(ctx context.Context) (Change, error) {
 func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	const stall = 30 * time.Second
 	o.gather(ctx)
-	if err := o.d.ignored.Publish(ctx); err != nil {
+	if err := o.d.files.SendMoved(ctx); err != nil {
 		return err
 	}
 	for {

@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -24,7 +25,7 @@ func BenchmarkPut(b *testing.B) {
 // ignored directory.
 func BenchmarkIgnoredTree(b *testing.B) {
 	n := start(b, nil)
-	n.put("work/site/"+files.RulesName, "node_modules/")
+	n.put("work/site/"+ignore.FileName, "node_modules/")
 	dir := n.must(n.Mkdir(b.Context(), "work/site/node_modules/package/lib/rules", files.Attrs{}, true))
 	f := n.ForPrograms().In(dir.Entry.Dir)
 	for i := 0; b.Loop(); i++ {

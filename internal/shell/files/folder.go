@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/ignored"
 )
 
 type (
@@ -30,17 +31,34 @@ type (
 // ahead loses nothing: at worst the write becomes a conflict.
 const writePatience = 2 * time.Second
 
-// Folder is what a device shows: the shared files, and the ignored ones over them. It waits
-// for the device to catch up, and has the overlay choose the layer that answers. It is safe
+// Folder is what a device shows: the synced files and the ignored ones. It waits for the
+// device to catch up, and has an ignored.Store choose the layer that answers. It is safe
 // for concurrent use.
 type Folder struct {
 	shared  layer
-	overlay *Overlay
+	ignored *ignored.Store
+	outbox  *outbox
 }
 
 // New returns r's folder, in which nothing is ignored. codec must be that of r's circle.
 func New(r *replica.Replica, codec *content.Codec) *Folder {
-	return NewOverlay(r, nil, codec, nil).Folder()
+	return Of(ignored.New(r, nil, nil), codec)
+}
+
+// Of returns the folder of a store's two sides.
+func Of(store *ignored.Store, codec *content.Codec) *Folder {
+	shared := layer{r: store.Replica(ignored.Shared), codec: codec}
+	own := shared
+	own.forPrograms = true
+	return &Folder{shared, store, &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}}
+}
+
+func (f *Folder) at(place ignored.Place) *layer { return f.shared.on(f.ignored, place) }
+
+// holder returns the layer that has path. That holds until done is called.
+func (f *Folder) holder(path string) (_ *layer, done func()) {
+	place, done := f.ignored.Holder(f.shared.dir, path)
+	return f.at(place), done
 }
 
 // In returns the same folder with paths relative to a directory, wherever that
@@ -66,7 +84,7 @@ func (f *Folder) Replica() *replica.Replica { return f.shared.r }
 // Watch has fn called with each entry that may have changed, until stop is. fn
 // must not use the folder.
 func (f *Folder) Watch(fn func(dir folder.DirID, name string)) (stop func()) {
-	return f.overlay.watch(fn)
+	return f.ignored.Watch(fn)
 }
 
 // reading runs fn once the device has caught up as far as it can.
@@ -83,7 +101,7 @@ func reading[T any](ctx context.Context, f *Folder, op, path string, fn func() (
 // readingAt is reading on the layer that has path.
 func readingAt[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (T, error) {
 	return reading(ctx, f, op, path, func() (T, error) {
-		l, done := f.overlay.holder(&f.shared, path)
+		l, done := f.holder(path)
 		defer done()
 		return fn(l)
 	})
@@ -127,8 +145,8 @@ func (f *Folder) settle(ctx context.Context) error {
 		}
 	}
 	// Whatever else is wrong, the write itself reports.
-	if err == nil && ctx.Err() == nil && f.overlay.Private() != nil {
-		return f.overlay.doubt() // There are rules, and they may be among what has yet to arrive.
+	if err == nil && ctx.Err() == nil {
+		return f.ignored.Doubt()
 	}
 	return ctx.Err()
 }

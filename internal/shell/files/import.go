@@ -54,20 +54,19 @@ func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Resu
 	}
 	im := newImporter(ctx, &f.shared)
 	defer im.cancel()
-	sorter := sorter{Overlay: f.overlay, ctx: ctx, shares: im}
-	_ = f.overlay.Publish(ctx) // If that fails, the Result counts the files that are still ignored.
+	split := newSplitImport(ctx, f, im)
 
 	var readErr error
 	for item, err := range items {
 		if readErr = cmp.Or(err, im.ctx.Err()); readErr == nil {
-			readErr = pathError("save", item.Path, sorter.add(item))
+			readErr = pathError("save", item.Path, split.add(item))
 		}
 		if readErr != nil {
 			break
 		}
 	}
 	im.drain()
-	ignoredErr := sorter.finish(&im.res)
+	ignoredErr := split.finish(&im.res)
 	return im.res, cmp.Or(im.err, ignoredErr, readErr)
 }
 

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/ignored"
 )
 
 // A layer is the folder of one replica by itself, seen from one of its directories.
@@ -29,11 +30,17 @@ type layer struct {
 	ignoredBy *replica.Replica
 }
 
-func (l *layer) in(dir folder.DirID) *layer {
-	in := *l
-	in.dir = dir
-	return &in
+// on returns the like of a shared layer at a place.
+func (l *layer) on(store *ignored.Store, place ignored.Place) *layer {
+	like := *l
+	if like.dir = place.Dir; place.Side == ignored.Private {
+		like.r, like.ignoredBy = store.Private(), l.r
+	}
+	return &like
 }
+
+// side returns the side whose content a lease holds. l must be a shared layer.
+func (l *layer) side(lease *replica.Lease) ignored.Side { return lease.Replica() != l.r }
 
 func (l *layer) lease() *replica.Lease { return l.r.Lease(lane.Urgent) }
 
@@ -150,7 +157,7 @@ func (l *layer) present(e *Entry) {
 		return
 	}
 	e.Ignored, e.Author = true, l.ignoredBy.Self()
-	if _, ok := mirrored(e); ok && e.IsDir() {
+	if ignored.IsMirror(e) {
 		e.Extra = nil
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/ignored"
 )
 
 // Symlink saves a link at path, making its parents.
@@ -17,33 +18,40 @@ func (f *Folder) Symlink(ctx context.Context, path, target string, opts PutOptio
 	w := opts.write(content.Ref{}, content.Key{})
 	w.Target = target
 	return f.writing(ctx, "link", path, func() (Result, error) {
-		return f.overlay.create(&f.shared, path, intent{base: opts.Base}, func(p *folder.Plan) error { return p.Put(path, w) })
+		return f.create(path, f.intent(opts.Base), func(p *folder.Plan) error { return p.Put(path, w) })
 	})
 }
 
 // Mkdir makes a directory. With parents it behaves as mkdir -p.
 func (f *Folder) Mkdir(ctx context.Context, path string, attrs Attrs, parents bool) (Result, error) {
 	return f.writing(ctx, "make directory", path, func() (Result, error) {
-		return f.overlay.create(&f.shared, path, intent{dir: true}, func(p *folder.Plan) error { return p.Mkdir(path, attrs, parents) })
+		return f.create(path, ignored.Intent{Dir: true}, func(p *folder.Plan) error { return p.Mkdir(path, attrs, parents) })
 	})
 }
 
-// Rename moves a file, link or directory, by the rules of rename(2).
-func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions) (Result, error) {
-	return f.writing(ctx, "move "+from+" to", to, func() (Result, error) { return f.overlay.rename(ctx, &f.shared, from, to, opts) })
+// create makes one entry that has no content.
+func (f *Folder) create(path string, to ignored.Intent, plan func(*folder.Plan) error) (Result, error) {
+	return f.writeAt(path, to, func(l *layer) (Result, error) { return l.apply(lane.Urgent, path, plan) })
 }
 
-// Link gives the file or link at from another name, by the rules of link(2). to starts
-// from the directory in, unless that is nil.
-func (f *Folder) Link(ctx context.Context, from, to string, in *folder.DirID) (Result, error) {
-	return f.writing(ctx, "link "+from+" as", to, func() (Result, error) { return f.overlay.link(&f.shared, from, to, in) })
+// remove calls remove with each layer that has something to delete at path.
+func (f *Folder) remove(path string, recursive bool, remove func(*layer) (Result, error)) (res Result, err error) {
+	condition := f.shared.condition // It concerns what shows, which goes first.
+	err = f.ignored.Remove(ignored.Removal{Dir: f.shared.dir, Name: path, Recursive: recursive, ByProgram: f.shared.forPrograms}, func(place ignored.Place) error {
+		l := f.at(place)
+		l.condition, condition = condition, nil
+		gone, err := remove(l)
+		res.add(&gone)
+		return err
+	})
+	return res, err
 }
 
 // Remove deletes a file, a link or an empty directory, or with recursive a
 // directory and all that is in it.
 func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Result, error) {
 	return f.writing(ctx, "remove", path, func() (Result, error) {
-		return f.overlay.remove(&f.shared, path, recursive, func(l *layer) (Result, error) { return l.remove(path, recursive) })
+		return f.remove(path, recursive, func(l *layer) (Result, error) { return l.remove(path, recursive) })
 	})
 }
 
@@ -59,13 +67,13 @@ func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, 
 			return err
 		})
 	}
-	return f.writing(ctx, "remove", path, func() (Result, error) { return f.overlay.remove(&f.shared, path, false, unlink) })
+	return f.writing(ctx, "remove", path, func() (Result, error) { return f.remove(path, false, unlink) })
 }
 
 // SetAttrs changes attributes.
 func (f *Folder) SetAttrs(ctx context.Context, path string, attrs Attrs) (Result, error) {
 	return f.writing(ctx, "set attributes of", path, func() (Result, error) {
-		l, done := f.overlay.holder(&f.shared, path)
+		l, done := f.holder(path)
 		defer done()
 		return l.setAttrs(path, attrs)
 	})

@@ -2,12 +2,17 @@ package files
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
 	"syscall"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/ignored"
 )
 
 // Stat describes what is at path. It follows no links.
@@ -17,12 +22,39 @@ func (f *Folder) Stat(ctx context.Context, path string) (Entry, error) {
 
 // List describes what is in a directory, sorted by name.
 func (f *Folder) List(ctx context.Context, path string) ([]Entry, error) {
-	return readingAt(ctx, f, "list", path, func(l *layer) ([]Entry, error) { return f.overlay.list(l, path) })
+	return readingAt(ctx, f, "list", path, func(l *layer) ([]Entry, error) {
+		entries, err := l.list(path)
+		if err != nil || l.ignoredBy != nil {
+			return entries, err
+		}
+		mirror, ok := f.ignored.Mirror(l.dir, path)
+		if !ok {
+			return entries, nil
+		}
+		more, err := f.at(mirror).list(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		entries = append(entries, more...)
+		slices.SortStableFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+		return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Name == b.Name }), nil
+	})
 }
 
 // NamesOf returns the names that a file or link has now, wherever it has moved.
 func (f *Folder) NamesOf(ctx context.Context, id folder.FileID) ([]folder.Link, error) {
-	return reading(ctx, f, "find the names of", "a file", func() ([]folder.Link, error) { return f.overlay.namesOf(id) })
+	return reading(ctx, f, "find the names of", "a file", func() ([]folder.Link, error) {
+		find := func(t *folder.Tree) ([]folder.Link, error) { return t.NamesOf(id), nil }
+		names, err := inTree(&f.shared, find)
+		if err != nil || names != nil || f.ignored.Private() == nil {
+			return names, err
+		}
+		names, err = inTree(f.at(ignored.Place{Side: ignored.Private}), find)
+		for i := range names {
+			names[i].Parent = f.ignored.ShownAs(names[i].Parent)
+		}
+		return names, err
+	})
 }
 
 // Conflicts returns every conflict copy in the whole folder, sorted by path.
@@ -60,7 +92,7 @@ func (f *Folder) Open(ctx context.Context, path string) (*File, error) {
 // They must still be in the folder or its history.
 func (f *Folder) OpenEntry(ctx context.Context, e *Entry) (*File, error) {
 	return reading(ctx, f, "open", e.Path, func() (*File, error) {
-		return f.overlay.root(side(e.Ignored)).open(ctx, func(t *folder.Tree) (Entry, error) {
+		return f.at(ignored.Place{Side: ignored.Side(e.Ignored)}).open(ctx, func(t *folder.Tree) (Entry, error) {
 			if !t.Shown.Has(e.Dot) && !t.Past.Has(e.Dot) {
 				return Entry{}, syscall.ENOENT
 			}

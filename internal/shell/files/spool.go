@@ -20,6 +20,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 )
 
 // A Spool holds back the items of an import that come in no known order, so that the
@@ -46,11 +47,19 @@ type record struct {
 	Key                  content.Key
 }
 
-// spooledRules are an item that has the name of rules, and where its record is.
+// spooledRules are an item that holds rules or links to them, and where its record is.
 type spooledRules struct {
-	depth  int
-	at     int64
-	copyOf string
+	depth          int // of the directory that they apply to
+	at             int64
+	copyOf, linkTo string
+}
+
+func (rec *record) asRules(depth int, at int64) spooledRules {
+	r := spooledRules{depth: depth, at: at, copyOf: rec.CopyOf}
+	if rec.Kind == folder.Symlink {
+		r.linkTo = path.Join(path.Dir(rec.Path), rec.Target)
+	}
+	return r
 }
 
 // Names need not be UTF-8.
@@ -83,15 +92,13 @@ func (s *Spool) Add(item Item) error {
 	if err := cmp.Or(s.ctx.Err(), s.readBody(&rec, item.Body)); err != nil {
 		return pathError("save", item.Path, err)
 	}
-	if rec.isRules() {
-		s.rules = append(s.rules, spooledRules{strings.Count(path.Join("/", rec.Path), "/"), s.size, rec.CopyOf})
+	if rec.Kind != folder.Dir && path.Base(rec.Path) == ignore.FileName {
+		s.rules = append(s.rules, rec.asRules(strings.Count(path.Join("/", rec.Path), "/"), s.size))
 	}
 	n, err := s.out.Write(must.Get(cbor.Marshal(&rec)))
 	s.size += int64(n)
 	return pathError("save", item.Path, err)
 }
-
-func (rec *record) isRules() bool { return rec.Kind != folder.Dir && path.Base(rec.Path) == RulesName }
 
 func (s *Spool) readBody(rec *record, body io.Reader) error {
 	if body == nil {
@@ -123,7 +130,11 @@ func (s *Spool) readBody(rec *record, body io.Reader) error {
 func (s *Spool) Items() iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		var originals map[string]int64
+		first := map[int64]bool{}
 		err := s.out.Flush()
+		if err == nil {
+			err = s.findTargets(first)
+		}
 		if err == nil {
 			originals, err = s.findOriginals()
 		}
@@ -135,7 +146,7 @@ func (s *Spool) Items() iter.Seq2[Item, error] {
 			}
 		}
 		if err == nil {
-			err = s.each(0, func(rec *record, _ int64) bool { return rec.isRules() || yield(s.item(rec)) })
+			err = s.each(0, func(rec *record, at int64) bool { return first[at] || yield(s.item(rec)) })
 		}
 		if err != nil {
 			yield(Item{}, err)
@@ -154,6 +165,28 @@ func (s *Spool) each(from int64, fn func(rec *record, at int64) bool) error {
 			return err
 		}
 	}
+}
+
+// findTargets puts ahead of the rules the items that their links lead to, and adds all their offsets to first.
+func (s *Spool) findTargets(first map[int64]bool) (err error) {
+	for hop, last := 0, s.rules; len(last) > 0 && err == nil; hop++ {
+		depths := map[string]int{}
+		for _, r := range last {
+			if first[r.at] = true; r.linkTo != "" && hop < ignore.MaxLinks {
+				depths[r.linkTo] = min(r.depth, cmp.Or(depths[r.linkTo], r.depth))
+			}
+		}
+		if last = nil; len(depths) > 0 {
+			err = s.each(0, func(rec *record, at int64) bool {
+				if depth, wanted := depths[rec.Path]; wanted && rec.Kind != folder.Dir && !first[at] {
+					last = append(last, rec.asRules(depth, at))
+				}
+				return true
+			})
+			s.rules = slices.Concat(last, s.rules)
+		}
+	}
+	return err
 }
 
 // findOriginals returns where the files are of which some rules are a copy.

@@ -51,23 +51,17 @@ func waitForAll(ctx context.Context, r *replica.Replica, res Result, level repli
 // Sync is Wait for the whole folder. It also fetches whatever online members
 // have and this device lacks.
 func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
-	r, o := f.shared.r, f.overlay
-	if o.Private() == nil {
-		_, err := waitFor(ctx, r, r.Barrier(level), level, idle)
+	if err := f.SendMoved(ctx); err != nil {
 		return err
 	}
-	before := o.publisher.rounds.Load()
+	r := f.shared.r
 	if _, err := waitFor(ctx, r, r.Barrier(level), level, idle); err != nil {
 		return err
-	} else if err := o.Publish(ctx); err != nil { // What has just arrived may include rules.
+	} else if r = f.ignored.Private(); r != nil {
+		_, err = r.Wait(ctx, r.Barrier(replica.Saved), replica.Saved)
 		return err
 	}
-	rest := Result{Receipts: []Receipt{{o.Private().Barrier(replica.Saved), o.Private()}}}
-	if o.publisher.rounds.Load() != before {
-		rest.Receipts = append(rest.Receipts, Receipt{Receipt: r.Barrier(level)})
-	}
-	_, err := f.Wait(ctx, rest, level, idle)
-	return err
+	return nil
 }
 
 func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/ignored"
 )
 
 // PutOptions qualify a write.
@@ -82,11 +83,11 @@ func pinBase(t *folder.Tree, lease *replica.Lease, base *Entry) error {
 // save has encode store content while the file at path is pinned, and commits it.
 func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode func(*layer, *replica.Lease, *Entry) (content.Ref, content.Key, error)) (Result, error) {
 	return f.writing(ctx, "save", path, func() (Result, error) {
-		to := intent{base: opts.Base}
-		likely, err := f.overlay.prepare(ctx, &f.shared, path, to)
+		place, err := f.ignored.Guess(f.shared.dir, path, f.intent(opts.Base))
 		if err != nil {
 			return Result{}, err
 		}
+		likely := f.at(place)
 		lease := likely.lease().Until(ctx)
 		defer lease.Release()
 		old, err := inTree(likely, func(t *folder.Tree) (Entry, error) { return likely.pinExisting(t, lease, path) })
@@ -99,8 +100,7 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 		if err != nil {
 			return Result{}, err
 		}
-		to.base = cmp.Or(to.base, &old)
-		return f.overlay.commit(&f.shared, path, to, lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+		return f.commit(path, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
 			return l.put(p, path, w, &old, opts.Choose)
 		})
 	})
@@ -111,8 +111,8 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {
 	if source != nil {
 		return source.lease.Replica().Lease(lane.Urgent)
-	} else if l, err := f.overlay.guess(&f.shared, path, intent{base: &Entry{}}); err == nil {
-		return l.lease()
+	} else if place, err := f.ignored.Guess(f.shared.dir, path, f.intent(&Entry{})); err == nil {
+		return f.at(place).lease()
 	}
 	return f.shared.lease()
 }
@@ -120,7 +120,7 @@ func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {
 // NewEditor returns an editor that writes through a lease from LeaseFor. What is
 // ignored is never sent, so programs do not wait for it to be compressed.
 func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Editor {
-	if lease.Replica() != f.shared.r {
+	if f.shared.side(lease) == ignored.Private {
 		return f.shared.codec.NewEditor(content.Uncompressed{Store: lease}, base)
 	}
 	return f.shared.codec.NewEditor(lease, base)
@@ -131,8 +131,35 @@ func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Edit
 func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
 	return f.writing(ctx, "save", path, func() (Result, error) {
 		from := cmp.Or(opts.From, f.shared.lease())
-		return f.overlay.commit(&f.shared, path, intent{base: opts.Base}, from, opts.write(ref, key), func(_ *layer, p *folder.Plan, w folder.Write) error {
+		return f.commit(path, opts.Base, from, opts.write(ref, key), func(_ *layer, p *folder.Plan, w folder.Write) error {
 			return p.Put(path, w)
 		})
 	})
+}
+
+// commit has plan write w, whose content from holds, on the layer that takes it.
+func (f *Folder) commit(path string, base *Entry, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
+	to := f.intent(base)
+	to.Begun = f.shared.side(from)
+	return f.writeAt(path, to, func(l *layer) (Result, error) {
+		release, err := l.takeIn(from, &w)
+		defer release()
+		if err != nil {
+			return Result{}, err
+		}
+		return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return plan(l, p, w) })
+	})
+}
+
+func (f *Folder) intent(base *Entry) ignored.Intent {
+	return ignored.Intent{Base: base, ByProgram: f.shared.forPrograms}
+}
+
+// writeAt calls write with the layer that is to take a change at path.
+func (f *Folder) writeAt(path string, to ignored.Intent, write func(*layer) (Result, error)) (res Result, err error) {
+	err = f.ignored.Write(f.shared.dir, path, to, func(place ignored.Place) (err error) {
+		res, err = write(f.at(place))
+		return err
+	})
+	return res, err
 }

@@ -193,12 +193,12 @@ func TestChangingTheRulesDeletesNothing(t *testing.T) {
 	defer open.Close()
 
 	b.Put(".lockboxignore", "notes\n")
-	w.Eventually("the file that is no longer matched arrives", func() error {
-		if got := listing(b); !slices.Equal(got, []string{"a.log", "notes"}) {
-			return fmt.Errorf("%q", got)
-		}
-		return nil
-	})
+	w.Settle(a, b)
+	lists(t, b, "notes")
+	says(t, a.Run("status"), "No rule covers 1 ignored file (a.log)")
+	says(t, a.Run("status"), "matches 1 synced file (notes)")
+	says(t, a.Run("unignore", "/", "--wait", "all"), "1 file")
+	lists(t, b, "a.log", "notes")
 	_, err = open.WriteString(" too")
 	must(t, errors.Join(err, open.Close()))
 	sh(`mv notes notes~; echo 2 > notes; rm notes~`)
@@ -316,7 +316,7 @@ func TestDamageToAnIgnoredFileIsNamedAndHoldsUpNothing(t *testing.T) {
 	a.Run("sync")
 
 	a.Put(".lockboxignore", "")
-	says(t, a.Try(nil, "sync").Stderr, "bad.bin")
+	says(t, a.Try(nil, "unignore", "/").Stderr, "bad.bin")
 	a.Run("rm", "bad.bin")
 	a.Run("sync")
 	w.Settle(a, b)

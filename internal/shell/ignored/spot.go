@@ -1,4 +1,4 @@
-package files
+package ignored
 
 import (
 	"errors"
@@ -10,13 +10,6 @@ import (
 	"lockbox/internal/rules/folder"
 )
 
-// mirrorAttr is the extended attribute in which a mirror names its directory.
-const mirrorAttr = "lockbox.mirror"
-
-func mirrored(e *Entry) (id folder.DirID, ok bool) {
-	return id, copy(id[:], e.Xattrs()[mirrorAttr]) == len(id)
-}
-
 // A spot is what the two sides have at a path. What is missing is zero.
 type spot struct {
 	path            string // from the root
@@ -27,10 +20,10 @@ type spot struct {
 func exists(e *Entry) bool { return e.Kind != folder.Stub }
 
 // holder returns the side whose entry shows.
-func (s *spot) holder() side { return side(!exists(&s.shared) && exists(&s.private)) }
+func (s *spot) holder() Side { return Side(!exists(&s.shared) && exists(&s.private)) }
 
-func (s *spot) entry(on side) *Entry {
-	if on == private {
+func (s *spot) entry(on Side) *Entry {
+	if on == Private {
 		return &s.private
 	}
 	return &s.shared
@@ -41,6 +34,7 @@ func (s *spot) shown() *Entry { return s.entry(s.holder()) }
 // trees are the two sides under their locks. private may be nil.
 type trees struct{ shared, private *folder.Tree }
 
+// dirPath returns where a directory of either side shows, or last did.
 func (t trees) dirPath(id folder.DirID) (string, error) {
 	at, shown, known := t.shared.DirPath(id)
 	if !shown && t.private != nil {

@@ -14,6 +14,7 @@ import (
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -21,7 +22,7 @@ import (
 func pair(t *testing.T, rules string) (a, b *node) {
 	a = start(t, nil)
 	b = start(t, a)
-	a.spread(a.put(files.RulesName, rules), b)
+	a.spread(a.put(ignore.FileName, rules), b)
 	return a, b
 }
 
@@ -43,7 +44,7 @@ func (n *node) tree() (got []string) {
 		if e.Ignored {
 			line = "!" + line
 		}
-		if e.Name != files.RulesName {
+		if e.Name != ignore.FileName {
 			got = append(got, line)
 		}
 		return nil
@@ -65,7 +66,7 @@ func (n *node) mv(from, to string) files.Result {
 
 func TestRulesFollowGit(t *testing.T) {
 	a, b := pair(t, "# logs\n*.log\n!keep.log\n/top\nout/\n!out/back\n")
-	a.put("sub/"+files.RulesName, "!again.log\n*\n!*.md\n")
+	a.put("sub/"+ignore.FileName, "!again.log\n*\n!*.md\n")
 	for _, name := range []string{"a.log", "keep.log", "top", "d/top", "d/out", "out/back", "sub/x", "sub/x.md"} {
 		a.put(name, "")
 	}
@@ -86,7 +87,13 @@ func TestRulesThatCannotBeReadSendNothing(t *testing.T) {
 	a.put("f", "1")
 	agree(a, b)
 	b.shows()
-	a.put(files.RulesName, "")
+	if faults := a.report().Faults; len(faults) != 1 || faults[0].Path != ignore.FileName || !faults[0].Unread {
+		t.Errorf("the faults are %v", faults)
+	}
+	a.put(ignore.FileName, "")
+	agree(a, b)
+	b.shows()
+	a.unignore("f")
 	agree(a, b)
 	b.shows("f=1")
 }
@@ -95,7 +102,7 @@ func TestSyncedFileStaysSynced(t *testing.T) {
 	a, b := pair(t, "")
 	a.put("a.log", "1")
 	a.put("out/old", "1")
-	a.put(files.RulesName, "*.log\n*~\n*.tmp\nout\n")
+	a.put(ignore.FileName, "*.log\n*~\n*.tmp\nout\n")
 	a.put("out/new", "1")
 	a.put("out/old", "2")
 	a.put("a.tmp", "2")
@@ -121,11 +128,11 @@ func TestSaveByRenameKeepsAFileIgnored(t *testing.T) {
 	b.shows()
 }
 
-func TestRenamingOutPublishes(t *testing.T) {
+func TestRenamingOutSends(t *testing.T) {
 	a, b := pair(t, "build/\n")
 	large := strings.Repeat("0123456789", 300_000)
 	a.put("build/app", large)
-	a.put("build/site/"+files.RulesName, "*.map\n")
+	a.put("build/site/"+ignore.FileName, "*.map\n")
 	a.put("build/site/js/a.js", "1")
 	a.put("build/site/js/a.map", "1")
 	a.spread(a.mv("build/app", "app"), b)
@@ -148,7 +155,7 @@ func TestBothSidesOfOnePathSurvive(t *testing.T) {
 	b.mv("x", "x.env")
 	b.mv("o", "out")
 	agree(a, b)
-	b.put(files.RulesName, "out\n")
+	b.put(ignore.FileName, "out\n")
 	agree(a, b)
 	got := a.tree()
 	if len(got) != 5 || !strings.HasPrefix(got[4], "!x.ignored-here-") || !strings.HasSuffix(got[4], ".env=mine") {
@@ -161,7 +168,7 @@ func TestBothSidesOfOnePathSurvive(t *testing.T) {
 func TestIgnoredFilesFollowTheirDirectory(t *testing.T) {
 	a, b := pair(t, "")
 	for _, dir := range []string{"p", "q"} {
-		a.put(dir+"/src/"+files.RulesName, "*.o\n")
+		a.put(dir+"/src/"+ignore.FileName, "*.o\n")
 		a.put(dir+"/src/x.o", dir)
 	}
 	agree(a, b)
@@ -191,7 +198,7 @@ func TestIgnoredFilesOfADeletedDirectoryStayWhereTheyAreMoved(t *testing.T) {
 		a.put(dir+"/x.c", "")
 		a.put(dir+"/out/x.o", dir)
 	}
-	a.put("r/"+files.RulesName, "log\n")
+	a.put("r/"+ignore.FileName, "log\n")
 	a.put("r/log", "")
 	agree(a, b)
 	for _, dir := range []string{"p", "q", "r"} {
@@ -207,7 +214,7 @@ func TestIgnoredFilesOfADeletedDirectoryStayWhereTheyAreMoved(t *testing.T) {
 	b.put("q/new", "")
 	b.put("r/new", "")
 	agree(a, b)
-	a.shows("moved/", "!moved/out/", "!moved/out/x.o=q", "!p/", "!p/kept/", "!p/kept/x.o=p", "q/", "q/new=", "r/", "r/log=", "r/new=", "!r/out/", "!r/out/x.o=r")
+	a.shows("moved/", "!moved/out/", "!moved/out/x.o=q", "!p/", "!p/kept/", "!p/kept/x.o=p", "q/", "q/new=", "r/", "!r/log=", "r/new=", "!r/out/", "!r/out/x.o=r")
 }
 
 func TestDirectoryThatWasSetAsideIsNotOverwrittenInItsOldPlace(t *testing.T) {
@@ -247,7 +254,7 @@ func TestImportObeysTheRulesThatItBrings(t *testing.T) {
 	}
 	res := a.must(a.Import(t.Context(), func(yield func(files.Item, error) bool) {
 		for _, item := range []files.Item{
-			{Path: "p", Kind: folder.Dir}, file("p/"+files.RulesName, "mods/\n*.o\n"), {Path: "p/mods", Kind: folder.Dir},
+			{Path: "p", Kind: folder.Dir}, file("p/"+ignore.FileName, "mods/\n*.o\n"), {Path: "p/mods", Kind: folder.Dir},
 			file("p/mods/m/i.js", "1"), file("p/new/a.o", "2"), file("p/new/a.c", "3"), {Path: "p/copy", Kind: folder.File, CopyOf: "p/new/a.o"},
 		} {
 			yield(item, nil)
@@ -260,7 +267,7 @@ func TestImportObeysTheRulesThatItBrings(t *testing.T) {
 	b.shows("p/", "p/copy=2", "p/new/", "p/new/a.c=3")
 }
 
-func TestWritesSurviveBeingPublished(t *testing.T) {
+func TestWritesSurviveBeingUnignored(t *testing.T) {
 	a, b := pair(t, "*.o\n")
 	var writers sync.WaitGroup
 	for i := range 4 {
@@ -276,16 +283,17 @@ func TestWritesSurviveBeingPublished(t *testing.T) {
 			}
 		})
 	}
-	a.put(files.RulesName, "")
-	agree(a, b)
+	a.put(ignore.FileName, "")
+	a.unignore("")
 	writers.Wait()
+	a.unignore("") // A first save may have begun under the old rules.
 	agree(a, b)
 	b.shows("d/", "d/0.o=199", "d/1.o=199", "d/2.o=199", "d/3.o=199")
 }
 
 // Whichever side has what, the folder must answer as a plain directory does, and the
 // peer must have exactly what is not marked as ignored.
-func TestOverlayActsAsOneDirectory(t *testing.T) {
+func TestTwoSidesActAsOneDirectory(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			a, b := pair(t, "")
@@ -300,7 +308,7 @@ func TestOverlayActsAsOneDirectory(t *testing.T) {
 			for step := range 600 {
 				p, q := name(), name()
 				var got, want error
-				op := pick("put", "put", "mkdir", "mkdir", "mv", "mv", "mv", "rm", "rm", "rm -r", "rules")
+				op := pick("put", "put", "mkdir", "mkdir", "mv", "mv", "mv", "rm", "rm", "rm -r", "rules", "unignore")
 				switch at := filepath.Join(plain, p); op {
 				case "put":
 					if want = os.WriteFile(at, fmt.Append(nil, step), 0o600); !errors.Is(want, syscall.ENOENT) {
@@ -322,13 +330,16 @@ func TestOverlayActsAsOneDirectory(t *testing.T) {
 						want = os.RemoveAll(at)
 					}
 					_, got = f.Remove(ctx, p, true)
+				case "unignore":
+					_, want = os.Lstat(at)
+					_, _, got = f.Unignore(ctx, p)
 				default:
-					a.put(files.RulesName, pick("x\ny\n", "x\ny\n", "x/\n", "/a/*\n", "*\n!a\n", ""))
+					a.put(ignore.FileName, pick("x\ny\n", "x\ny\n", "x/\n", "/a/*\n", "*\n!a\n", ""))
 				}
 				if (got == nil) != (want == nil) {
 					t.Fatalf("step %d: %s %s %s gave %v, want %v", step, op, p, q, got, want)
 				}
-				if step%20 == 0 {
+				if check(t, f.SendMoved(ctx)); step%20 == 0 {
 					agree(a, b)
 					b.shows(slices.DeleteFunc(a.tree(), func(line string) bool { return line[0] == '!' })...)
 				}

@@ -1,0 +1,87 @@
+// Package ignore says which names a folder's ignore rules cover. It does no I/O.
+//
+// Rules have git's syntax. Wherever they are in doubt they cover more rather than
+// less, since a file can be sent later but never taken back.
+package ignore
+
+import (
+	"path"
+	"slices"
+
+	"github.com/git-pkgs/gitignore"
+	"golang.org/x/text/unicode/norm"
+)
+
+// FileName is the name of a file that says what to ignore in and below its directory.
+const FileName = ".lockboxignore"
+
+// A Level is one directory's rules file and its conflict copies.
+type Level struct {
+	Dir string // "" for the root
+	// Texts come from Decode. The first is that of the file itself.
+	Texts [][]byte
+	// Unread says that the file, or a copy, cannot be read.
+	Unread bool
+	// Via has the paths that the file leads to, if it is a symbolic link.
+	Via []string
+}
+
+// Rules are those in force in one directory. The zero value covers only the names that
+// AsideName makes. They are safe for concurrent use.
+type Rules struct {
+	// matchers has one for the files themselves, and one for each conflict copy in its file's place.
+	matchers []*gitignore.Matcher
+	unread   bool
+	via      []string
+}
+
+// Compile joins the levels from the root down to a directory.
+func Compile(levels []Level) (r Rules) {
+	with := func(level int, text []byte) *gitignore.Matcher {
+		m := gitignore.New("")
+		for i, l := range levels {
+			if i == level {
+				m.AddPatterns(text, norm.NFC.String(l.Dir))
+			} else if len(l.Texts) > 0 {
+				m.AddPatterns(l.Texts[0], norm.NFC.String(l.Dir))
+			}
+		}
+		return m
+	}
+	if len(levels) > 0 {
+		r.matchers = append(r.matchers, with(-1, nil))
+	}
+	for i, l := range levels {
+		r.unread, r.via = r.unread || l.Unread, append(r.via, l.Via...)
+		for _, text := range l.Texts[min(1, len(l.Texts)):] {
+			r.matchers = append(r.matchers, with(i, text))
+		}
+	}
+	return r
+}
+
+// Empty reports whether there is no rules file in or above the directory.
+func (r Rules) Empty() bool { return r.matchers == nil }
+
+// ComeFrom reports whether a file holds rules, or a link to them.
+func (r Rules) ComeFrom(name string) bool {
+	return path.Base(name) == FileName || slices.Contains(r.via, name)
+}
+
+// Match reports whether a pattern matches an entry of the directory, given by its path from
+// the root. A file that holds rules matches only along with its directory.
+func (r Rules) Match(name string, isDir bool) bool {
+	if !isDir && r.ComeFrom(name) {
+		if name, isDir = path.Dir(name), true; name == "." {
+			return false
+		}
+	}
+	name = norm.NFC.String(name) // An accent may be typed one way, and be in a name the other.
+	return slices.ContainsFunc(r.matchers, func(m *gitignore.Matcher) bool { return m.MatchPath(name, isDir) })
+}
+
+// Cover reports whether a new entry is to be ignored: a pattern matches it, or some
+// rules cannot be read, or its name is from AsideName.
+func (r Rules) Cover(name string, isDir bool) bool {
+	return r.Match(name, isDir) || r.unread && (isDir || !r.ComeFrom(name)) || isAside(name)
+}

@@ -1,0 +1,86 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/ignored"
+)
+
+// A splitImport hands each item to the importer of the side that takes it.
+type splitImport struct {
+	ctx             context.Context
+	f               *Folder
+	sorter          *ignored.Sorter
+	shares, ignores *importer // the second is nil until it is needed
+}
+
+func newSplitImport(ctx context.Context, f *Folder, shares *importer) *splitImport {
+	s := &splitImport{ctx: ctx, f: f, shares: shares}
+	s.sorter = f.ignored.NewSorter(s.drain)
+	return s
+}
+
+func (s *splitImport) add(item Item) error {
+	on, err := s.sorter.Sort(item.Path, item.Kind == folder.Dir)
+	if err != nil {
+		return err
+	}
+	if item.CopyOf != "" && s.f.ignored.Private() != nil {
+		done, err := s.copyAcross(&item, on)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	if on == ignored.Shared {
+		return s.shares.add(item)
+	} else if s.ignores == nil {
+		s.ignores = newImporter(s.ctx, s.f.at(ignored.Place{Side: ignored.Private}))
+	}
+	return s.ignores.add(item)
+}
+
+// drain waits until the items so far are in the folder.
+func (s *splitImport) drain() {
+	if s.shares.drain(); s.ignores != nil {
+		s.ignores.drain()
+	}
+}
+
+// copyAcross gives a copy a body of its own if its original is on the other side.
+func (s *splitImport) copyAcross(item *Item, on ignored.Side) (done func(), err error) {
+	s.drain()
+	name := item.CopyOf
+	holder, leave := s.f.holder(name)
+	defer leave()
+	e, err := holder.stat(name)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && ignored.Side(e.Ignored) == on {
+		return func() {}, nil // The item's plan makes the copy, or says why not.
+	} else if err != nil {
+		return nil, err
+	}
+	if item.CopyOf = ""; e.Kind == folder.Symlink {
+		item.Kind, item.Target = folder.Symlink, e.Target()
+		return func() {}, nil
+	}
+	original, err := holder.openPath(s.ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	item.Body = &runs{r: original.Reader}
+	return func() { _ = original.Close() }, nil // It only releases.
+}
+
+// finish adds what the private side has saved to the shared side's outcome.
+func (s *splitImport) finish(res *Result) error {
+	if s.ignores == nil {
+		return nil
+	}
+	defer s.ignores.cancel()
+	s.ignores.drain()
+	res.add(&s.ignores.res)
+	return s.ignores.err
+}

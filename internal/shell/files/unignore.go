@@ -1,0 +1,174 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/ignored"
+)
+
+// Unignore syncs the ignored files at and under path that no rule covers. covered counts
+// the ignored files and directories that stay. After an error, the Result tells of those that went.
+func (f *Folder) Unignore(ctx context.Context, path string) (res Result, covered int, err error) {
+	res, err = reading(ctx, f, "unignore", path, func() (Result, error) {
+		uncovered, err := f.ignored.Select(f.shared.dir, path)
+		if covered = uncovered.Covered; err != nil {
+			return Result{}, err
+		}
+		return f.outbox.send(ctx, uncovered)
+	})
+	return res, covered, err
+}
+
+// SendMoved returns once the ignored directories that programs have moved out of the rules'
+// cover are shared. What cannot be sent stays ignored.
+func (f *Folder) SendMoved(ctx context.Context) error { return f.outbox.flush(ctx) }
+
+// Run does the folder's background work until ctx ends.
+func (f *Folder) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { f.ignored.Run(ctx) })
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.outbox.wake:
+			_ = f.SendMoved(ctx) // `status` names what stays.
+		}
+	}
+}
+
+// An outbox moves ignored files to the shared side, at their user's wish.
+type outbox struct {
+	store  *ignored.Store
+	shared *layer
+	wake   chan struct{}
+
+	flushing sync.Mutex
+	mu       sync.Mutex
+	queue    []ignored.Selection
+}
+
+func (o *outbox) add(sel ignored.Selection) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.queue = append(o.queue, sel)
+	pace.Poke(o.wake)
+}
+
+func (o *outbox) flush(ctx context.Context) (failed error) {
+	o.flushing.Lock()
+	defer o.flushing.Unlock()
+	o.mu.Lock()
+	queue := o.queue
+	o.queue = nil
+	o.mu.Unlock()
+	for _, sel := range queue {
+		if _, err := o.send(ctx, sel); ctx.Err() != nil {
+			o.add(sel) // Only this caller has given up.
+			failed = ctx.Err()
+		} else {
+			failed = errors.Join(failed, err)
+		}
+	}
+	return failed
+}
+
+func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, failed error) {
+	for _, dir := range sel.Dirs {
+		if receipt, err := o.store.ShareDir(dir); err != nil {
+			return res, err
+		} else if receipt != nil {
+			res.Receipts = append(res.Receipts, Receipt{Receipt: receipt})
+		}
+	}
+	for picks := range slices.Chunk(sel.Files, batchItems) {
+		if ctx.Err() != nil {
+			return res, ctx.Err()
+		}
+		private := o.shared.on(o.store, ignored.Place{Side: ignored.Private})
+		b := parcel{from: private, to: o.shared, source: private.lease(), target: o.shared.lease(), sealed: map[parcelKey]*folder.Write{}}
+		failed = errors.Join(failed, b.send(ctx, o.store, picks, &res))
+	}
+	return res, failed
+}
+
+// A parcel is some files on their way to the shared side.
+type parcel struct {
+	from, to       *layer
+	source, target *replica.Lease
+	sealed         map[parcelKey]*folder.Write // nil for one that could not be
+	failed         error
+}
+
+type parcelKey struct {
+	id   folder.VersionID
+	path string
+}
+
+// send seals the files while the folder is in use, and again with it held if one has changed.
+// They go from the private side once they are on the disk. One that is damaged holds up no other.
+func (b *parcel) send(ctx context.Context, store *ignored.Store, picks []ignored.Pick, res *Result) error {
+	defer b.source.Release()
+	defer b.target.Release()
+	files, err := store.Locate(picks)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(files) && ctx.Err() == nil; i++ {
+		b.seal(&files[i])
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err = store.HandOver(picks, func(files []Entry) error {
+		files = slices.DeleteFunc(files, func(e Entry) bool { return b.seal(&e) == nil })
+		made, err := b.to.apply(lane.Urgent, "", func(plan *folder.Plan) (err error) {
+			for i := 0; i < len(files) && err == nil; i++ {
+				err = plan.Put(files[i].Path, *b.seal(&files[i]))
+			}
+			return err
+		})
+		if err == nil {
+			res.add(&made)
+			_, err = waitForAll(context.WithoutCancel(ctx), b.to.r, made, replica.Saved, 0)
+		}
+		for i := 0; i < len(files) && err == nil; i++ {
+			_, err = b.from.apply(lane.Urgent, "", func(plan *folder.Plan) error { return removeIfStill(plan, files[i].Path, &files[i]) })
+		}
+		return err
+	})
+	return errors.Join(b.failed, err)
+}
+
+// seal returns the write that makes e on the shared side, or nil if there can be none.
+func (b *parcel) seal(e *Entry) *folder.Write {
+	key := parcelKey{e.ID, e.Path}
+	if w, ok := b.sealed[key]; ok {
+		return w
+	}
+	var now Entry
+	err := b.from.view(func(t *folder.Tree) error {
+		now, _ = b.from.pinExisting(t, b.source, e.Path)
+		return nil
+	})
+	if err == nil && now.ID != e.ID {
+		return nil // It is sealed when the folder is held.
+	}
+	w := &folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(e), Base: &Entry{}}
+	if err == nil && e.Content.Stored() {
+		w.Content, w.Key, err = b.to.reseal(b.source, b.target, e.Content)
+	}
+	if err != nil {
+		w, b.failed = nil, errors.Join(b.failed, pathError("sync", e.Path, err))
+	}
+	b.sealed[key] = w
+	return w
+}

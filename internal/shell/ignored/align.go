@@ -1,0 +1,237 @@
+package ignored
+
+import (
+	"crypto/rand"
+	"errors"
+	"path"
+	"syscall"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+)
+
+// align restores, at and below one private slot, what mirrors promises.
+func (m *mirrors) align(at slot) error {
+	delete(m.orphans, at)
+	var s spot
+	var belongs string
+	err := m.sides.view(func(t trees) (err error) {
+		dir, shown, _ := t.private.DirPath(at.dir)
+		if !shown {
+			return nil
+		} else if s.private, err = t.private.At(at.dir).Lookup(at.name); err != nil {
+			return nil //nolint:nilerr // Nothing is ignored there.
+		}
+		s.path = path.Join(dir, at.name)
+		s.private.Path = s.path
+		s.shared, _ = t.shared.Lookup(s.path)
+		if id, ok := mirrored(&s.private); ok {
+			m.link(id, s.private.Dir)
+		}
+		belongs = t.belongs(&s.private)
+		return nil
+	})
+	switch e := &s.private; {
+	case err != nil || !exists(e):
+		return err
+	case belongs != "" && belongs != s.path:
+		return m.follow(e.Dir, belongs)
+	case e.IsDir() && s.shared.IsDir():
+		return m.pair(&s)
+	case exists(&s.shared):
+		return m.makeRoom(&s)
+	}
+	if id, ok := mirrored(&s.private); ok {
+		if err := m.sides.drop(s.path); !errors.Is(err, syscall.ENOTEMPTY) {
+			return err
+		}
+		m.orphans[slot{s.private.Parent, s.private.Name}] = [2]folder.DirID{id, s.private.Dir}
+		m.hasOrphans.Store(true)
+		m.pending.Store(true) // It may be back already.
+		return m.alignIn(s.private.Dir)
+	}
+	return nil
+}
+
+// pair makes a private directory the mirror of the shared one at its path.
+func (m *mirrors) pair(s *spot) error {
+	if id, _ := mirrored(&s.private); id != s.shared.Dir {
+		m.link(s.shared.Dir, s.private.Dir)
+		attrs := folder.Attrs{Xattrs: map[string][]byte{mirrorAttr: s.shared.Dir[:]}}
+		if _, err := m.sides.change(Private, func(p *folder.Plan) error { return p.SetAttrs(s.path, attrs) }); err != nil {
+			return err
+		}
+	}
+	return m.alignIn(s.private.Dir)
+}
+
+func (m *mirrors) alignIn(dir folder.DirID) error {
+	entries, err := m.sides.list(Private, dir)
+	for i := range entries {
+		err = errors.Join(err, m.align(slot{dir, entries[i].Name}))
+	}
+	return err
+}
+
+// belongs returns where the directory that e mirrors is, or "" if there is none.
+func (t trees) belongs(e *Entry) string {
+	if !e.IsDir() {
+		return ""
+	}
+	ids := []folder.DirID{e.Dir} // It may have mirrored another at first, or a crash may have taken its attribute.
+	if id, ok := mirrored(e); ok {
+		ids = []folder.DirID{id, e.Dir}
+	}
+	for _, id := range ids {
+		if at, shown, _ := t.shared.DirPath(id); shown {
+			return at
+		}
+	}
+	return ""
+}
+
+// lookup returns the private entry at a path, and where it belongs.
+func (m *mirrors) lookup(name string) (e Entry, belongs string, err error) {
+	err = m.sides.view(func(t trees) error {
+		e, _ = t.private.Lookup(name)
+		belongs = t.belongs(&e)
+		return nil
+	})
+	return e, belongs, err
+}
+
+// follow moves a mirror to where its directory has gone. It first clears the way of
+// files, and of mirrors that have yet to follow theirs. So the whole new path is
+// right, and no mirror is moved from there again.
+func (m *mirrors) follow(mirror folder.DirID, to string) error {
+	var displaced []slot
+	for _, dir := range lineage(to) {
+		e, belongs, err := m.lookup(dir)
+		if err == nil && exists(&e) && (!e.IsDir() || belongs != "" && belongs != dir) {
+			aside := asidePath(dir)
+			err = m.rename(dir, aside)
+			displaced = append(displaced, slot{e.Parent, path.Base(aside)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := m.makeWay(Private, parentOf(to)); err != nil {
+		return err
+	}
+	moved, err := m.sides.change(Private, func(p *folder.Plan) error { return p.Merge(mirror, to) })
+	if err != nil {
+		return err
+	}
+	for _, at := range append(displaced, slot{moved.Parent, moved.Name}) {
+		err = errors.Join(err, m.align(at))
+	}
+	return err
+}
+
+// makeRoom takes a private entry from the path of a shared one.
+func (m *mirrors) makeRoom(s *spot) (err error) {
+	if m.wasHandedOver(s) {
+		_, err = m.sides.change(Private, func(p *folder.Plan) error { return p.Remove(s.path, false) })
+	} else if !IsMirror(&s.private) {
+		err = m.rename(s.path, asidePath(s.path))
+	} else if err = m.sides.drop(s.path); errors.Is(err, syscall.ENOTEMPTY) {
+		err = m.dissolve(&s.private, asidePath(s.path))
+	}
+	return err
+}
+
+// wasHandedOver reports whether a crash came between sharing a file and removing it from the private side.
+func (m *mirrors) wasHandedOver(s *spot) (same bool) {
+	if ours, theirs, r := &s.private, &s.shared, m.sides.shared; !ours.IsDir() && theirs.Kind == ours.Kind && theirs.Content.Sum == ours.Content.Sum && theirs.Target() == ours.Target() {
+		_ = r.View(func(*folder.Tree) { same = theirs.Author == r.Self() && len(r.Holders(theirs.Version)) > 0 })
+	}
+	return same
+}
+
+// dissolve moves what a mirror holds to a new, plain directory. The mirror itself would go
+// back once a save revived its directory, and that save could then overwrite its files.
+func (m *mirrors) dissolve(mirror *Entry, to string) error {
+	entries, err := m.sides.list(Private, mirror.Dir)
+	if err == nil {
+		_, err = m.sides.change(Private, func(p *folder.Plan) error { return p.Mkdir(to, AttrsOf(mirror), false) })
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		var e Entry
+		var belongs string
+		switch e, belongs, err = m.lookup(path.Join(mirror.Path, entries[i].Name)); {
+		case err != nil || !exists(&e):
+		case belongs != "":
+			err = m.follow(e.Dir, belongs)
+		case IsMirror(&e):
+			err = m.dissolve(&e, path.Join(to, e.Name))
+		default:
+			err = m.rename(e.Path, path.Join(to, e.Name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return m.sides.drop(mirror.Path)
+}
+
+// release makes a plain directory of an orphan. Otherwise a save that revived its directory,
+// somewhere else, would draw the orphan there and could overwrite its files.
+func (m *mirrors) release(dir string) error {
+	e, _, err := m.lookup(dir)
+	if err != nil || !IsMirror(&e) {
+		return err
+	}
+	e.Path = asidePath(dir)
+	if err := m.rename(dir, e.Path); err != nil {
+		return err
+	}
+	return m.dissolve(&e, dir)
+}
+
+func (m *mirrors) rename(from, to string) error {
+	_, err := m.sides.change(Private, func(p *folder.Plan) error { return p.Rename(from, to, folder.RenameOptions{NoReplace: true}) })
+	return err
+}
+
+func asidePath(name string) string {
+	return path.Join(parentOf(name), ignore.AsideName(path.Base(name), rand.Text()))
+}
+
+// makeWay gives one side the directories down to dir that only the other has. Both must exist.
+func (m *mirrors) makeWay(on Side, dir string) error {
+	if s, err := m.sides.find(folder.DirID{}, dir); err != nil || s.entry(on).IsDir() {
+		return err
+	}
+	for _, dir := range lineage(dir) {
+		s, err := m.sides.find(folder.DirID{}, dir)
+		switch from := s.entry(!on); {
+		case err != nil:
+			return err
+		case s.entry(on).IsDir():
+		case from.IsDir():
+			if err := m.graft(on, from); err != nil && !errors.Is(err, syscall.EEXIST) {
+				return err
+			}
+		case exists(s.shown()):
+			return syscall.ENOTDIR
+		}
+	}
+	return nil
+}
+
+// graft makes on one side a directory of the other. It keeps its id, so that
+// programs that are inside it notice nothing.
+func (m *mirrors) graft(on Side, dir *Entry) error {
+	attrs := AttrsOf(dir)
+	if on == Private {
+		attrs.Xattrs = map[string][]byte{mirrorAttr: dir.Dir[:]}
+	}
+	made, err := m.sides.change(on, func(p *folder.Plan) error { return p.Graft(dir.Path, dir.Dir, attrs) })
+	if err == nil && on == Private {
+		m.link(dir.Dir, made.Dir)
+	} else if err == nil {
+		m.note(slot{dir.Parent, dir.Name})
+	}
+	return err
+}

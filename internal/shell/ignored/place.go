@@ -1,0 +1,236 @@
+package ignored
+
+import (
+	"path"
+	"slices"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+)
+
+// A Place is where a call goes: a side, and the id that the directory from which the
+// call's path starts has on that side.
+type Place struct {
+	Side Side
+	Dir  folder.DirID
+}
+
+// place returns the Place on one side of a spot that was found from dir.
+func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
+	if s.Private() == nil || dir == (folder.DirID{}) {
+		return Place{on, dir}
+	}
+	_ = s.Replica(on).View(func(t *folder.Tree) { // The call that follows reports a failure.
+		if base, shown, _ := t.DirPath(dir); !shown || on == Private && base != at.base {
+			if e, err := t.Lookup(at.base); err == nil && e.IsDir() {
+				dir = e.Dir
+			}
+		}
+	})
+	return Place{on, dir}
+}
+
+// onlyPrivate returns the path of a directory in and below which the shared side has nothing.
+// A build that works there need not have its paths followed from the root on both sides.
+func (s *Store) onlyPrivate(dir folder.DirID) (at string, only bool) {
+	if _, mirror := s.mirrors.other(dir, Private); !mirror && s.Private() != nil {
+		_ = s.sides.view(func(t trees) error { // The call that follows reports a failure.
+			if only = t.private.Lists(dir) && !t.shared.Lists(dir) && s.sides.shared.Doubt(nil) == nil; only {
+				at, _, _ = t.private.DirPath(dir)
+			}
+			return nil
+		})
+	}
+	return at, only
+}
+
+// Holder returns the side that has name, which is the shared one if neither does. That
+// holds until done is called.
+func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
+	if s.Private() == nil {
+		return Place{Shared, dir}, func() {}
+	}
+	done = s.enter()
+	if _, only := s.onlyPrivate(dir); only {
+		return Place{Private, dir}, done
+	}
+	at, _ := s.sides.find(dir, name) // The shared side reports a bad path.
+	if IsMirror(&at.private) && s.sides.doubt() != nil {
+		return s.place(Shared, dir, &at), done // The shared directory may have yet to arrive.
+	}
+	return s.place(at.holder(), dir, &at), done
+}
+
+// Mirror returns where the ignored entries of a shared directory are, if it has any.
+func (s *Store) Mirror(dir folder.DirID, name string) (_ Place, ok bool) {
+	if s.Private() == nil {
+		return Place{}, false
+	}
+	at, err := s.sides.find(dir, name)
+	return s.place(Private, dir, &at), err == nil && at.private.IsDir()
+}
+
+// An Intent is what a change means to leave at a path.
+type Intent struct {
+	Dir bool
+	// Base is the version that the writer saw, if it says. The zero Entry means no file.
+	Base *Entry
+	// Begun is the side that the writer's content was first given to.
+	Begun Side
+	// ByProgram is set for the mount, where editors save in several steps.
+	ByProgram bool
+}
+
+// sideFor returns the side that takes a write. A new version of a file goes where the file
+// is or was, and only a new file is left to the rules.
+func (s *Store) sideFor(at *spot, to Intent) Side {
+	knownBase := s.sides.knows(to.Base)
+	switch {
+	case exists(&at.shared):
+		if to.Base == nil || at.shared.IsDir() || knownBase {
+			return Shared
+		}
+		// This writer did not mean to share, unless its user has sent the file meanwhile.
+		if sent := to.Base.Dot.Seq != 0 && at.shared.Author == s.sides.shared.Self(); to.Begun == Private && !sent {
+			return Private
+		}
+	case exists(&at.private):
+		return Private
+	case knownBase:
+		return Shared
+	case to.Begun == Private:
+		return Private
+	default:
+		if on, ok := s.vacancies.find(at.path, s.sides.shared.Now()); ok && !to.Dir {
+			return on
+		} else if to.ByProgram && slices.ContainsFunc(ignore.Originals(at.path), s.isIgnored) {
+			return Private
+		} else if _, stranded := s.orphaned(parentOf(at.path)); stranded {
+			return Private
+		}
+	}
+	return Side(s.covered(at.path, to.Dir))
+}
+
+func (s *Store) covered(name string, isDir bool) bool {
+	return s.rules.in(parentOf(name)).Cover(name, isDir)
+}
+
+// isIgnored reports whether an ignored file is at a path, or has just been.
+func (s *Store) isIgnored(name string) bool {
+	at, _ := s.sides.find(folder.DirID{}, name) // A bad path has no file.
+	if exists(at.shown()) {
+		return at.holder() == Private && !at.private.IsDir()
+	}
+	on, ok := s.vacancies.find(name, s.sides.shared.Now())
+	return ok && on == Private
+}
+
+// orphaned reports whether dir is or lies in a directory that another device has deleted, whose
+// rules went with it. stranded says that it is also in a directory that was ignored there. A
+// build that still runs in that must not bring the project back.
+func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
+	if s.mirrors.hasOrphans.Load() {
+		_ = s.sides.view(func(t trees) error { // The write reports a failure.
+			for _, dir := range lineage(dir) {
+				at, _ := t.find(folder.DirID{}, dir)
+				stranded = stranded || orphaned && at.private.IsDir() && !IsMirror(&at.private)
+				orphaned = orphaned || IsMirror(&at.private) && !exists(&at.shared)
+			}
+			return nil
+		})
+	}
+	return orphaned, stranded
+}
+
+// choose returns the side that takes a write, and the spot unless it was not needed.
+func (s *Store) choose(dir folder.DirID, name string, to Intent) (Side, *spot, error) {
+	if base, only := s.onlyPrivate(dir); only && !s.sides.knows(to.Base) && (to.Begun == Private || s.covered(path.Join(base, name), to.Dir)) {
+		return Private, nil, nil
+	}
+	at, err := s.sides.find(dir, name)
+	if err != nil {
+		return Shared, nil, err
+	}
+	return s.sideFor(&at, to), &at, nil
+}
+
+// Guess returns the place that would take a write now.
+func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
+	if s.idle() {
+		return Place{Shared, dir}, nil
+	}
+	defer s.enter()()
+	on, at, _ := s.choose(dir, name, to) // The write reports a bad path.
+	if at == nil {
+		return Place{on, dir}, nil
+	} else if on == Private {
+		if err := s.openPrivate(); err != nil {
+			return Place{}, err
+		}
+	}
+	return s.place(on, dir, at), nil
+}
+
+// Write calls write with the place that is to take a change, once that has the parents.
+func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place) error) error {
+	if s.idle() {
+		return write(Place{Shared, dir})
+	}
+	defer s.enter()()
+	on, at, err := s.choose(dir, name, to)
+	if err != nil {
+		return err
+	} else if at == nil {
+		return write(Place{on, dir})
+	} else if err := s.makeWay(on, parentOf(at.path)); err != nil {
+		return err
+	}
+	return write(s.place(on, dir, at))
+}
+
+// makeWay gives one side the directories down to dir that only the other has.
+func (s *Store) makeWay(on Side, dir string) error {
+	if on == Private {
+		if err := s.openPrivate(); err != nil {
+			return err
+		}
+	}
+	if s.Private() == nil || dir == "" {
+		return nil
+	}
+	return s.mirrors.makeWay(on, dir)
+}
+
+// A Removal deletes a file, a link or a directory.
+type Removal struct {
+	Dir                  folder.DirID
+	Name                 string
+	Recursive, ByProgram bool
+}
+
+// Remove calls remove with each side that has something to delete, the one that shows first.
+func (s *Store) Remove(r Removal, remove func(Place) error) error {
+	if s.Private() == nil {
+		return remove(Place{Shared, r.Dir})
+	}
+	defer s.enter()()
+	at, _ := s.sides.find(r.Dir, r.Name) // The shared side reports a bad path.
+	places := []Place{s.place(at.holder(), r.Dir, &at)}
+	if both := at.shared.IsDir() && at.private.IsDir() && at.path != ""; both && r.Recursive {
+		places = append(places, s.place(Private, r.Dir, &at))
+	} else if both {
+		if err := s.sides.drop(at.path); err != nil {
+			return err
+		}
+	}
+	if r.ByProgram && at.holder() == Private && !at.private.IsDir() { // git and tar save by deleting a file and making it again.
+		s.vacancies.add(at.path, Private, s.sides.shared.Now())
+	}
+	for _, place := range places {
+		if err := remove(place); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package ignored
+
+import (
+	"path"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+)
+
+// A Sorter chooses the side for each item of an import. It reads the rules once for a
+// directory, and looks an item up only if it may be ignored.
+type Sorter struct {
+	store *Store
+	drain func()
+	// dirs has what is known of the directories above the last item.
+	dirs []sortedDir
+	// stale says that the last item holds rules.
+	stale bool
+}
+
+type sortedDir struct {
+	path  string
+	rules ignore.Rules
+	// mixed says that the private side may have something there.
+	mixed bool
+	// open says which sides have it, or will make it.
+	open map[Side]bool
+}
+
+// NewSorter returns a Sorter. drain must return once the items so far are in the folder.
+func (s *Store) NewSorter(drain func()) *Sorter { return &Sorter{store: s, drain: drain} }
+
+// Sort returns the side that takes the next item, once that side has its parents.
+func (s *Sorter) Sort(name string, isDir bool) (Side, error) {
+	if s.stale {
+		s.drain()
+		s.dirs, s.stale = nil, false
+	}
+	if s.store.idle() && (path.Base(name) != ignore.FileName || s.store.start == nil) {
+		return Shared, nil
+	}
+	name, err := folder.CleanPath(name)
+	if err != nil || name == "" {
+		return Shared, nil //nolint:nilerr // The item's plan reports a bad path.
+	}
+	dir, on := s.dir(parentOf(name)), Shared
+	if covered := dir.rules.Cover(name, isDir); covered || dir.mixed {
+		at, err := s.store.sides.find(folder.DirID{}, name)
+		if err != nil {
+			return on, err
+		}
+		// A directory that no rule covers is shared, even if it holds ignored files already.
+		on = Side(!exists(&at.shared) && (covered || exists(&at.private) && (!at.private.IsDir() || !isDir)))
+	}
+	if !dir.open[on] {
+		s.drain()
+		defer s.store.enter()()
+		if err := s.store.makeWay(on, dir.path); err != nil {
+			return on, err
+		}
+		dir.open[on] = true
+	}
+	if s.stale = !isDir && dir.rules.ComeFrom(name); on == Private && isDir {
+		s.dirs = append(s.dirs, sortedDir{path: name, rules: dir.rules, open: map[Side]bool{Private: true}})
+	}
+	return on, nil
+}
+
+func (s *Sorter) dir(name string) *sortedDir {
+	for len(s.dirs) > 0 {
+		if last := &s.dirs[len(s.dirs)-1]; last.path == name {
+			return last
+		} else if within(name, last.path) {
+			break
+		}
+		s.dirs = s.dirs[:len(s.dirs)-1]
+	}
+	d := sortedDir{path: name, rules: s.store.rules.in(name), open: map[Side]bool{Shared: true}}
+	if s.store.Private() != nil {
+		at, _ := s.store.sides.find(folder.DirID{}, name) // The item's plan reports a bad path.
+		d.mixed = exists(&at.private) || !exists(&at.shared)
+		d.open[Shared] = !exists(&at.private) || at.shared.IsDir()
+	}
+	s.dirs = append(s.dirs, d)
+	return &s.dirs[len(s.dirs)-1]
+}

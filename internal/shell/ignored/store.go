@@ -1,0 +1,167 @@
+// Package ignored keeps a device's ignored files apart from its synced ones, and says
+// which of the two a path belongs to. It moves no content: package files does that.
+//
+// The folder has two sides. The shared one is the circle's replica. The private one is a
+// second replica with no peers, so nothing that a session can reach knows of it. Both have
+// their files at the paths that users see.
+//
+// A file is ignored if it is on the private side. The rules choose the side once, when the
+// file is made, and no change to them moves it. Only its user does.
+package ignored
+
+import (
+	"context"
+	"sync"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+)
+
+// Entry describes a file, link or directory.
+type Entry = folder.Entry
+
+// A Store joins the two sides. It is safe for concurrent use.
+type Store struct {
+	sides *sides
+	start func() (*replica.Replica, error)
+
+	// mu is read-locked from choosing a side until that has answered. It is locked to
+	// move mirrors, and to hand files over to the shared side.
+	mu        sync.RWMutex
+	mirrors   *mirrors
+	rules     *rulebook
+	review    *review
+	vacancies vacancies
+
+	opening  sync.Mutex
+	watching sync.Mutex
+	watchers map[*watcher]struct{}
+}
+
+type watcher = func(dir folder.DirID, name string)
+
+// New joins two replicas. private is nil if there is none yet, and start is then
+// called when the first file is ignored. With neither, nothing ever is.
+func New(shared, private *replica.Replica, start func() (*replica.Replica, error)) *Store {
+	s := &Store{sides: &sides{shared: shared}, start: start, watchers: map[*watcher]struct{}{}}
+	s.mirrors, s.rules = newMirrors(s.sides), newRulebook(s.sides)
+	s.review = newReview(s.sides, s.rules)
+	shared.Watch(func(dir folder.DirID, name string) {
+		s.rules.changed(dir, name)
+		s.review.changed(Shared, dir, name)
+		if s.Private() != nil {
+			s.mirrors.sharedChanged(dir, name)
+		}
+	})
+	if private != nil {
+		s.adopt(private)
+	}
+	return s
+}
+
+// Replica returns one side. The private one is nil until a file is ignored.
+func (s *Store) Replica(on Side) *replica.Replica { return s.sides.replica(on) }
+
+// Private is Replica(Private).
+func (s *Store) Private() *replica.Replica { return s.sides.private.Load() }
+
+// Count returns the number of ignored files and links.
+func (s *Store) Count() (n int) {
+	if r := s.Private(); r != nil {
+		_ = r.View(func(t *folder.Tree) { n, _ = t.Count() }) // A replica that has stopped stops the device.
+	}
+	return n
+}
+
+func (s *Store) openPrivate() error {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if s.Private() != nil {
+		return nil
+	}
+	r, err := s.start()
+	if err == nil {
+		s.adopt(r)
+	}
+	return err
+}
+
+func (s *Store) adopt(private *replica.Replica) {
+	private.Watch(func(dir folder.DirID, name string) {
+		s.mirrors.privateChanged(dir, name)
+		s.review.changed(Private, dir, name)
+		if name == ignore.FileName {
+			s.review.restart(Private)
+		}
+		s.watching.Lock()
+		defer s.watching.Unlock()
+		for fn := range s.watchers {
+			(*fn)(s.ShownAs(dir), name)
+		}
+	})
+	s.sides.private.Store(private)
+	s.mirrors.note(slot{})
+}
+
+// Watch has fn called with each entry of either side that may have changed, until stop
+// is. fn must not use the folder.
+func (s *Store) Watch(fn func(dir folder.DirID, name string)) (stop func()) {
+	unwatch := s.sides.shared.Watch(fn)
+	s.watching.Lock()
+	defer s.watching.Unlock()
+	s.watchers[&fn] = struct{}{}
+	return func() {
+		unwatch()
+		s.watching.Lock()
+		defer s.watching.Unlock()
+		delete(s.watchers, &fn)
+	}
+}
+
+// ShownAs returns the id by which users of the folder know a private directory.
+func (s *Store) ShownAs(dir folder.DirID) folder.DirID {
+	if id, ok := s.mirrors.other(dir, Private); ok {
+		return id
+	}
+	return dir
+}
+
+// Run does the background work until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { s.rules.run(ctx) })
+	running.Go(func() { s.review.run(ctx) })
+	for s.mirrors.await(ctx) {
+		s.catchUp()
+	}
+	running.Wait()
+}
+
+// catchUp brings the mirrors up to date, so that no call sees the sides disagree.
+func (s *Store) catchUp() {
+	if s.mirrors.pending.Load() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.mirrors.catchUp()
+	}
+}
+
+// enter keeps files from changing sides until leave is called.
+func (s *Store) enter() (leave func()) {
+	s.catchUp()
+	s.mu.RLock()
+	return s.mu.RUnlock
+}
+
+// idle reports whether a change can go straight to the shared side. Choosing a side
+// takes its lock several times, and a save may wait behind an import for each.
+func (s *Store) idle() bool { return s.Private() == nil && (s.start == nil || s.rules.none()) }
+
+// Doubt says why the rules may not all be here yet, on a device that is known to have some.
+func (s *Store) Doubt() error {
+	if s.Private() == nil {
+		return nil
+	}
+	return s.sides.doubt()
+}
