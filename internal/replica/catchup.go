@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"path"
@@ -29,6 +30,8 @@ const (
 	// A member that is first reached within lateContact of the start makes the device
 	// catch up as if it had been reached in time.
 	lateContact = 15 * time.Second
+	// nearTime is ample for a handshake on a LAN.
+	nearTime = 80 * time.Millisecond
 )
 
 // catchUp knows how much the device may lack, and so which answers it can give.
@@ -143,7 +146,7 @@ func (c *catchUp) probing() bool {
 	} else if r.log.Enrolment() != nil && online == 0 {
 		dialled, deadline = false, c.startedAt.Add(hubPatience)
 	}
-	if !dialled && !r.clock.passed(deadline) {
+	if !dialled && !c.metAllPresent() && !r.clock.passed(deadline) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
@@ -152,8 +155,39 @@ func (c *catchUp) probing() bool {
 		mayBeMember := s.member || !r.log.Live(r.self) || !known && r.cfg.Now().Before(c.startedAt.Add(lateContact))
 		f := s.flow
 		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.filled && !f.whole && !r.clock.passed(f.reportedAt.Add(silenceTime))
-		return mayBeMember && pending && !r.clock.passed(s.heard.Add(silenceTime))
+		return mayBeMember && pending && !c.levelWith(s) && !r.clock.passed(s.heard.Add(silenceTime))
 	})
+}
+
+// metAllPresent reports whether there is a session with each member that a hub says is
+// online, and any other that is close by has had time to answer.
+func (c *catchUp) metAllPresent() bool {
+	r := c.r
+	met := r.peers.onlineIDs()
+	return r.peers.present != nil && len(met) > 0 &&
+		!slices.ContainsFunc(r.peers.present, func(id circle.DeviceID) bool { return id != r.self && !slices.Contains(met, id) }) &&
+		r.clock.passed(c.startedAt.Add(nearTime))
+}
+
+// summary is a digest of the headers and checkpoints that this device has, or nil if it
+// knows that something is still to come.
+func (c *catchUp) summary() []byte {
+	r, a := c.r, &c.r.archive
+	if !c.filled || c.partial || len(a.missing)+len(a.tree.Waiting) > 0 {
+		return nil
+	}
+	b := causal.AppendFrontier(nil, r.book.Frontier)
+	for _, id := range r.checkpoints.ids {
+		b = append(b, id[:]...)
+	}
+	sum := sha256.Sum256(b)
+	return sum[:16]
+}
+
+// levelWith reports whether a peer's hello has just shown that it has nothing for this
+// device. That is known a round trip before its report is, and gives way to the report.
+func (c *catchUp) levelWith(s *Session) bool {
+	return s.flow != nil && !s.flow.compared && c.r.peers.before(s.levelAt.Add(askTime))
 }
 
 // review moves on, if it is time.
@@ -227,6 +261,8 @@ func (c *catchUp) hearPeers() {
 			if c.met, witnessed = true, witnessed || f.whole; !slices.Contains(c.asked, f.session.peer) {
 				c.asked = append(c.asked, f.session.peer)
 			}
+		} else if c.levelWith(f.session) {
+			c.met = true
 		} else if len(f.goal) > 0 && !f.noted {
 			f.noted = true
 			c.noteNews()
@@ -272,6 +308,9 @@ func (c *catchUp) saveFilled() (err error) {
 func (r *Replica) Ready(ctx context.Context) error {
 	c := &r.catchUp
 	return r.clock.await(ctx, func() (bool, error) {
+		if r.peers.wanted != nil && len(r.book.Peers) > 0 && !r.peers.anyFlow() {
+			r.peers.wanted()
+		}
 		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.starting || !c.filled && c.probing() || !c.behind() && r.attic.returning()) {
 			r.clock.lookAt = earliest(r.clock.lookAt, r.clock.next) // probing may end by a deadline alone
 			return false, nil

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -42,6 +43,7 @@ type Session struct {
 	member  bool
 	dropAt  time.Time
 	heard   time.Time
+	levelAt time.Time // when the peer's summary was found equal to ours
 
 	sent, got   [lane.Count]uint32
 	unconfirmed unconfirmed
@@ -168,6 +170,9 @@ func (s *Session) hello() *protocol.Hello {
 		s.toldPatching = r.losses.patching()
 		h.Patching = s.toldPatching
 		h.Caches, h.Ignored = r.cache.on(), r.peers.ignored
+		if s.sent[lane.Urgent] == 0 && r.catchUp.whole {
+			h.Summary = r.catchUp.summary()
+		}
 	}
 	if s.theirs == nil && !h.Refused {
 		return h
@@ -217,6 +222,9 @@ func (s *Session) hear(h *protocol.Hello) error {
 	}
 	if s.patching() && !h.Patching {
 		r.mender.later()
+	}
+	if h.Summary != nil && r.catchUp.starting && bytes.Equal(h.Summary, r.catchUp.summary()) {
+		s.levelAt = r.cfg.Now()
 	}
 	news := s.theirs == nil || s.theirs.Epoch != h.Epoch
 	if s.theirs = h; news && h.Epoch != r.log.Epoch() {

@@ -66,6 +66,8 @@ type Hello struct {
 	Caches bool `cbor:"10,keyasint,omitempty"`
 	// Ignored counts the files that the sender keeps to itself.
 	Ignored uint32 `cbor:"12,keyasint,omitempty"`
+	// Summary, in a first hello, is a digest of the sender's frontier and checkpoints, if it lacks nothing.
+	Summary []byte `cbor:"20,keyasint,omitempty"`
 	// Patching says that a save of the sender's lacks only room or a link, so that none is to be given up.
 	Patching bool `cbor:"13,keyasint,omitempty"`
 }

@@ -9,11 +9,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/guard"
+	"lockbox/internal/shell/clearance"
 	"lockbox/internal/shell/hub/client"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/invite"
@@ -50,17 +51,24 @@ func (d *Device) connect(keys *identity.Keys) error {
 		}
 		return w
 	}}
-	g := guard.New(d.id, r.Log, func() <-chan struct{} { return r.Changed(replica.Membership) }, r.TalkFor)
+	watch := clearance.New(d.id, r)
+	r.WhenWanted(watch.Want)
+	n.desk.Admitted = func(newcomer circle.DeviceID) { watch.Joined(newcomer, time.Now()) }
 	n.mesh, err = mesh.Listen(mesh.Config{
 		Key: keys.Sign, Listen: h.Listen, Network: h.Network, Disk: h.Disk, LAN: h.LAN, Logger: h.Logger,
 		Upload: h.UploadLimit, Download: h.DownloadLimit,
 		Log:     r.Log,
 		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
 		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
-			defer g.Look()
+			defer watch.Look()
 			return r.Connect(peer, c)
 		},
-		Hear: g.Hear, Moved: g.Hold,
+		Hear: watch.Hear, Moved: watch.Hold, Reached: watch.Prompt,
+		Datagram: func(b []byte) {
+			if n.hub != nil {
+				n.hub.HearDatagram(b)
+			}
+		},
 		DialsSettled: func() {
 			// While the hub may yet answer, its log is the one to wait for.
 			if n.hub == nil || n.hub.Status().Err != nil {
@@ -68,7 +76,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 			}
 		},
 		Tick: func() {
-			g.Look()
+			watch.Look()
 			select {
 			case d.tick <- struct{}{}:
 			default:
@@ -83,15 +91,18 @@ func (d *Device) connect(keys *identity.Keys) error {
 	if err != nil {
 		return err
 	}
+	if self, _ := r.Log().Device(d.id); r.Log().Live(self.Sponsor) && !n.mesh.Joined().IsZero() {
+		watch.Joined(self.Sponsor, n.mesh.Joined())
+	}
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
 	if hubs == nil {
 		n.mesh.Start(nil)
-		n.running.Go(func() { g.Run(ctx, n.mesh, nil) })
+		n.running.Go(func() { watch.Run(ctx, n.mesh, nil) })
 	} else {
-		n.hub = d.newHubClient(n.mesh, g, keys, hubs)
+		n.hub = d.newHubClient(n.mesh, watch, keys, hubs)
 		n.mesh.Start(n.hub)
-		n.running.Go(func() { g.Run(ctx, n.mesh, n.hub) })
+		n.running.Go(func() { watch.Run(ctx, n.mesh, n.hub) })
 		n.running.Go(func() { n.hub.Run(ctx) })
 		n.running.Go(func() { d.latch.follow(ctx, n.hub) })
 	}
@@ -99,11 +110,11 @@ func (d *Device) connect(keys *identity.Keys) error {
 	return nil
 }
 
-func (d *Device) newHubClient(m *mesh.Mesh, g *guard.Guard, keys *identity.Keys, hubs *org.HubList) *client.Client {
+func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identity.Keys, hubs *org.HubList) *client.Client {
 	h, r := d.home, d.replica
 	return client.New(client.Config{
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
-		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: g.Look,
+		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: watch.Look, Present: r.HubLists,
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
 		Condition: func() dossier.Condition {
 			return dossier.Condition{Version: cmp.Or(h.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH, Unsynced: uint32(r.Status().Unsynced)}
@@ -114,7 +125,7 @@ func (d *Device) newHubClient(m *mesh.Mesh, g *guard.Guard, keys *identity.Keys,
 			}
 		},
 		Guarded: d.latch.NeedsHub, Policy: d.latch.advise,
-		Addrs: m.Addrs, Introduce: m.Introduce, Relayed: m.Accept,
+		Addrs: m.Addrs, Introduce: m.Introduce, Relayed: m.Accept, SendDatagram: m.SendDatagram(),
 	})
 }
 

@@ -142,8 +142,8 @@ func Run(ctx context.Context, cfg Config) error {
 		var parts sync.WaitGroup
 		parts.Go(func() { s.accept(ctx, listener) })
 		parts.Go(func() {
-			if err := link.Reflect(ctx, s.network, listener.Addr().String()); err != nil {
-				s.log.Warn("cannot listen on UDP, so more devices behind NATs will be relayed", "err", err)
+			if err := s.serveUDP(ctx, listener.Addr().String()); err != nil {
+				s.log.Warn("cannot listen on UDP, so devices will come back more slowly, and more of those behind NATs will be relayed", "err", err)
 			}
 		})
 		parts.Go(func() { s.followList(ctx) })

@@ -33,6 +33,8 @@ type Desk struct {
 	// Merge returns once the records are durable and in Log.
 	Merge   func(records [][]byte) error
 	Welcome func() Welcome
+	// Admitted, if set, is called once for each join, and not when a newcomer comes back for its welcome.
+	Admitted func(circle.DeviceID)
 
 	mu      sync.Mutex
 	invites []*invite
@@ -179,6 +181,9 @@ func (d *Desk) admit(v *invite, offered *circle.Draft, c consent, peer circle.De
 		}
 		if err := d.Merge([][]byte{record.Marshal()}); err != nil {
 			return fmt.Errorf("record the join: %w", err)
+		}
+		if d.Admitted != nil {
+			d.Admitted(peer)
 		}
 	}
 	v.usedBy = &peer

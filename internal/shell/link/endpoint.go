@@ -25,6 +25,10 @@ import (
 // An Endpoint is a device's UDP socket. All its QUIC connections and its pings
 // use that one port, so a way through a NAT that a ping has opened serves them too.
 type Endpoint struct {
+	// Datagram, if set before Serve, takes what a server answers to Send. It must
+	// neither block nor keep the bytes.
+	Datagram func([]byte)
+
 	socket    net.PacketConn
 	transport *quic.Transport
 	tls       *tls.Config
@@ -58,7 +62,7 @@ func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit)
 	return e
 }
 
-// Dial follows a Pong from addr. It returns a connection, and the key that the other end proved it holds. The
+// Dial returns a connection to addr, and the key that the other end proved it holds. The
 // caller must call the connection's Serve or Reset. ctx covers the handshake only.
 func (e *Endpoint) Dial(ctx context.Context, addr netip.AddrPort) (*Conn, [32]byte, error) {
 	conn, err := e.transport.Dial(ctx, net.UDPAddrFromAddrPort(addr), e.tls, e.config)
@@ -68,36 +72,24 @@ func (e *Endpoint) Dial(ctx context.Context, addr netip.AddrPort) (*Conn, [32]by
 	return e.adopt(conn)
 }
 
-// listenFor is how long after a ping handshakes are taken. For the rest of the
-// time the port is deaf to QUIC, which also spares a listener's 170 kB.
-const listenFor = 15 * time.Second
-
 // Serve answers pings, and passes on pongs and incoming connections, until ctx
 // ends. accept must call the connection's Serve or Reset, or see that they are.
 func (e *Endpoint) Serve(ctx context.Context, pong func(Pong), accept func(*Conn, [32]byte)) {
-	var (
-		listening sync.WaitGroup
-		deafen    *time.Timer
-	)
-	defer listening.Wait()
-	read := func(b []byte) (int, net.Addr, error) { return e.transport.ReadNonQUICPacket(ctx, b) }
-	answer := func(b []byte, to net.Addr) (int, error) {
-		if deafen == nil || !deafen.Stop() {
-			listening.Wait()
-			listener, err := e.transport.Listen(e.tls, e.config)
-			if err != nil {
-				return 0, err
-			}
-			open, shut := context.WithCancel(ctx)
-			deafen = time.AfterFunc(listenFor, shut)
-			listening.Go(func() { e.acceptAll(open, listener, accept) })
-		}
-		deafen.Reset(listenFor)
-		return e.transport.WriteTo(b, to)
+	listener, err := e.transport.Listen(e.tls, e.config)
+	if err != nil {
+		return // it has been closed
 	}
-	_ = answerPings(read, answer, func(p echo) { // it fails only at the end
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	listening.Go(func() { e.acceptAll(ctx, listener, accept) })
+	read := func(b []byte) (int, net.Addr, error) { return e.transport.ReadNonQUICPacket(ctx, b) }
+	_ = answerPings(read, e.transport.WriteTo, func(p echo) { // it fails only at the end
 		if p.Nonce == e.nonce {
 			pong(Pong{p.Target.addr(), p.Seen.addr(), time.Since(e.born) - time.Duration(p.Sent)})
+		}
+	}, func(datagram []byte, _ func([]byte)) {
+		if e.Datagram != nil {
+			e.Datagram(datagram)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -21,6 +22,11 @@ type echo struct {
 }
 
 var pingMark, pongMark = [4]byte{0, 'l', 'b', 1}, [4]byte{0, 'l', 'b', 2}
+
+// datagramMark starts a datagram whose other bytes are the caller's.
+var datagramMark = []byte{0, 'l', 'b', 3}
+
+const maxDatagram = 1200
 
 type place struct {
 	IP   [16]byte
@@ -39,13 +45,17 @@ func (e echo) marshal() []byte {
 	return b.Bytes()
 }
 
-// answerPings reads until it fails. It answers pings, and passes pongs on.
-func answerPings(read func([]byte) (int, net.Addr, error), write func([]byte, net.Addr) (int, error), pong func(echo)) error {
-	buf := make([]byte, binary.Size(echo{}))
+// answerPings reads until it fails. It answers pings, and passes on pongs and other datagrams.
+func answerPings(read func([]byte) (int, net.Addr, error), write func([]byte, net.Addr) (int, error), pong func(echo), other DatagramHandler) error {
+	buf := make([]byte, maxDatagram)
 	for {
 		n, from, err := read(buf)
 		if err != nil {
 			return err
+		}
+		if datagram, ok := bytes.CutPrefix(buf[:n], datagramMark); ok {
+			other(datagram, func(b []byte) { _, _ = write(slices.Concat(datagramMark, b), from) }) // a failure is a lost packet
+			continue
 		}
 		var e echo
 		sender, isUDP := from.(*net.UDPAddr)
@@ -62,9 +72,14 @@ func answerPings(read func([]byte) (int, net.Addr, error), write func([]byte, ne
 	}
 }
 
+// A DatagramHandler takes what Endpoint.Send has sent. It must neither block nor keep
+// the bytes, and may call reply later.
+type DatagramHandler func(datagram []byte, reply func([]byte))
+
 // Reflect answers pings at addr until ctx ends, so that devices behind a NAT can
-// learn where they appear to be. On a network without UDP it does nothing.
-func Reflect(ctx context.Context, network Network, addr string) error {
+// learn where they appear to be, and passes on their datagrams. On a network without
+// UDP it does nothing.
+func Reflect(ctx context.Context, network Network, addr string, handle DatagramHandler) error {
 	packets, ok := network.(PacketNetwork)
 	if !ok {
 		return nil
@@ -75,7 +90,7 @@ func Reflect(ctx context.Context, network Network, addr string) error {
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	for !errors.Is(err, net.ErrClosed) { // Windows fails a read for an oversized packet
-		err = answerPings(socket.ReadFrom, socket.WriteTo, func(echo) {})
+		err = answerPings(socket.ReadFrom, socket.WriteTo, func(echo) {}, handle)
 	}
 	return nil
 }
@@ -92,6 +107,11 @@ type Pong struct {
 	From netip.AddrPort // what was pinged
 	Seen netip.AddrPort // where the ping appeared to come from
 	RTT  time.Duration
+}
+
+// Send sends a server one datagram, of at most 1,196 bytes.
+func (e *Endpoint) Send(addr netip.AddrPort, datagram []byte) {
+	_, _ = e.transport.WriteTo(slices.Concat(datagramMark, datagram), net.UDPAddrFromAddrPort(addr)) // a failure is a lost packet
 }
 
 // Ping sends one ping. An answer comes through Serve.

@@ -91,7 +91,7 @@ func (m *Mesh) followAddresses() {
 	m.gossip.newRun()
 	inTouch := false
 	for _, p := range m.roster.peers {
-		p.near = false
+		p.near, p.expected = false, true
 		if s := p.session; s != nil {
 			from, err := netip.ParseAddrPort(s.conn.LocalAddr().String())
 			// QUIC does not know which of our addresses its dials leave from.
@@ -105,6 +105,7 @@ func (m *Mesh) followAddresses() {
 	if lost && !inTouch && m.cfg.Moved != nil {
 		m.cfg.Moved()
 	}
+	m.reached()
 	if m.hub != nil {
 		if m.hub.Changed(); lost {
 			m.hub.Redial()

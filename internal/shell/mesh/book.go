@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/circle"
@@ -27,6 +29,10 @@ type bookFile struct {
 	Circle  string              `json:"circle,omitempty"` // empty until the first run after a join
 	Port    uint16              `json:"port,omitempty"`
 	Peers   map[string][]string `json:"peers"`
+	// Far has the peers that were last reached over QUIC.
+	Far []string `json:"far,omitempty"`
+	// Joined is when Remember wrote the book. The first run drops it.
+	Joined time.Time `json:"joined,omitzero"`
 }
 
 func readBook(fsys disk.FS) (bookFile, error) {
@@ -86,7 +92,7 @@ func Remember(fsys disk.FS, book Book) error {
 	if err != nil {
 		return err
 	}
-	f.Circle = ""
+	f.Circle, f.Far, f.Joined = "", nil, time.Now()
 	f.setBook(book)
 	return disk.WriteFile(fsys, bookName, f.marshal())
 }
@@ -96,6 +102,9 @@ func Remembered(fsys disk.FS) (Book, error) {
 	f, err := readBook(fsys)
 	return f.book(), err
 }
+
+// Joined returns when the home entered its circle, if this is its first run since, or else zero.
+func (m *Mesh) Joined() time.Time { return m.joined }
 
 // Book returns where the members are, this device included.
 func (m *Mesh) Book() Book {
@@ -110,6 +119,12 @@ func (m *Mesh) Book() Book {
 func (m *Mesh) save() {
 	f := bookFile{Circle: m.roster.log.ID().String(), Port: m.port.bound.Port()}
 	f.setBook(m.roster.book())
+	for _, p := range m.roster.peers {
+		if p.wanted && p.overQUIC {
+			f.Far = append(f.Far, p.id.String())
+		}
+	}
+	slices.Sort(f.Far)
 	m.scribe.write(f)
 }
 

@@ -24,6 +24,7 @@ const (
 	connectTimeout = 5 * time.Second
 	stagger        = 25 * time.Millisecond  // between the addresses of a round
 	directLead     = 250 * time.Millisecond // before the relay is tried too
+	guessLead      = 150 * time.Millisecond // before TCP is tried beside a guess
 	// nearLead replaces directLead for a peer that is near. Silence there is more
 	// likely a lost packet, or a lost peer, than a NAT.
 	nearLead = 2500 * time.Millisecond
@@ -51,7 +52,8 @@ type dialler struct {
 
 	// shaking is set while a direct attempt is in its handshake, and is closed when that ends.
 	shaking  atomic.Pointer[chan struct{}]
-	relaying atomic.Bool // an attempt through the hub is under way
+	guess    atomic.Pointer[guess] // until a pong comes
+	relaying atomic.Bool           // an attempt through the hub is under way
 }
 
 // dialRound tries every way to the peer, the likeliest first, without waiting for one
@@ -70,10 +72,14 @@ func (d *dialler) dialRound(r round) error {
 			relayErr = d.dialRelay(ctx, r.hub)
 		})
 	}
+	var lead time.Duration
+	if r.guess.IsValid() {
+		lead = guessLead
+	}
 	for i, addr := range addrs {
 		direct.Go(func() {
 			select {
-			case <-time.After(time.Duration(i) * stagger):
+			case <-time.After(lead + time.Duration(i)*stagger):
 				if r.racing {
 					errs[i] = d.race(ctx, addr)
 					return
@@ -152,8 +158,30 @@ func (d *dialler) markHandshake() (end func()) {
 // busy reports whether a direct attempt is in its handshake. d may be nil.
 func (d *dialler) busy() bool { return d != nil && d.shaking.Load() != nil }
 
+// A guess is a QUIC handshake that has not waited for a pong.
+type guess struct {
+	addr   netip.AddrPort
+	began  time.Time
+	ctx    context.Context // ends with the attempt
+	cancel context.CancelFunc
+}
+
+func (d *dialler) guessQUIC(ctx context.Context, addr netip.AddrPort) {
+	g := &guess{addr: addr, began: time.Now()}
+	g.ctx, g.cancel = context.WithCancel(ctx)
+	d.guess.Store(g)
+	d.work.Go(func() { defer g.cancel(); d.dialQUIC(g.ctx, addr) })
+}
+
 // follow dials where a pong came from, in the background.
 func (d *dialler) follow(ctx context.Context, pong link.Pong) {
+	if g := d.guess.Swap(nil); g != nil && g.ctx.Err() == nil && g.addr == pong.From {
+		if time.Since(g.began)-pong.RTT < hurriedPace { // The guess left with the ping, so it has got through too.
+			context.AfterFunc(g.ctx, d.markHandshake())
+			return
+		}
+		g.cancel()
+	}
 	if pong.RTT >= closeBy {
 		end := d.markHandshake()
 		d.work.Go(func() { defer end(); d.dialQUIC(ctx, pong.From) })

@@ -68,7 +68,7 @@ func (m *Mesh) wakeUp() {
 		m.hub.Redial()
 	}
 	for _, p := range m.roster.peers {
-		p.near = false
+		p.near, p.expected = false, true
 		p.stopDials()
 		m.drop(p, errSlept)
 	}

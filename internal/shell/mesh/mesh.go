@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -47,6 +48,12 @@ type Config struct {
 	// Moved, if set, is called when the loss of an address has ended every session,
 	// before any new one starts.
 	Moved func()
+	// Reached, if set, is called at a sign that a time alone is over: a new address, or
+	// the first pong. It must not block.
+	Reached func()
+	// Datagram, if set, takes what a hub answers to SendDatagram. It must neither block
+	// nor keep the bytes.
+	Datagram func([]byte)
 	// Tick, if set, is called every few seconds and must not block. Periodic work
 	// that shares the Mesh's timer costs an idle process no wake-up of its own.
 	Tick func()
@@ -92,6 +99,7 @@ type Mesh struct {
 	cancel   context.CancelFunc
 	acceptor acceptor
 	scribe   scribe
+	joined   time.Time
 	striped  chan struct{} // has a token for each session that has opened stripes
 
 	mu     sync.Mutex
@@ -118,7 +126,7 @@ func Listen(cfg Config) (*Mesh, error) {
 	if s.port, err = openPort(&cfg, file.Port); err != nil {
 		return nil, err
 	}
-	m := &Mesh{shell: s, striped: make(chan struct{}, maxStriped), scribe: scribe{shell: s, saved: file.marshal()}}
+	m := &Mesh{shell: s, joined: file.Joined, striped: make(chan struct{}, maxStriped), scribe: scribe{shell: s, saved: file.marshal()}}
 	s.ctx, m.cancel = context.WithCancel(context.Background())
 	m.acceptor = acceptor{shell: s, serve: m.serve, conn: m.conn, slots: make(chan struct{}, maxHandshakes)}
 	m.roster = roster{self: circle.IDOf(cfg.Key), peers: map[circle.DeviceID]*peer{}}
@@ -137,6 +145,9 @@ func (m *Mesh) Start(hub Hub) {
 	log := m.cfg.Log()
 	file, _ := parseBook(m.scribe.saved) // Listen wrote these bytes
 	m.roster.recall(file, log.ID())
+	if m.port.udp != nil {
+		m.work.Go(func() { m.port.udp.Serve(m.ctx, m.takePong, m.acceptor.acceptQUIC) })
+	}
 	m.followLog(log)
 	m.rota.dialDue(time.Now())
 	m.rota.settle()
@@ -149,9 +160,6 @@ func (m *Mesh) Start(hub Hub) {
 		})
 	}
 	m.work.Go(m.acceptor.acceptAll)
-	if m.port.udp != nil {
-		m.work.Go(func() { m.port.udp.Serve(m.ctx, m.takePong, m.acceptor.acceptQUIC) })
-	}
 	m.work.Go(func() { m.loop(changed) })
 }
 
@@ -256,6 +264,23 @@ func (m *Mesh) Redial() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.rota.hurryAll()
+}
+
+// Hurry says that someone is waiting for a session. If there is none, the end of a
+// gap in the network is looked for more often.
+func (m *Mesh) Hurry() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rota.wanted = time.Now()
+	m.wake()
+}
+
+// SendDatagram returns the function that sends a hub a datagram, or nil if there is no UDP.
+func (m *Mesh) SendDatagram() func(netip.AddrPort, []byte) {
+	if m.port.udp == nil {
+		return nil
+	}
+	return m.port.udp.Send
 }
 
 // Accept takes a connection that a hub relays from another device.

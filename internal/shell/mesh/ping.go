@@ -21,6 +21,9 @@ const (
 	closeBy = 3 * time.Millisecond
 	// pingPace bounds the time to notice that a partition has ended.
 	pingPace = 250 * time.Millisecond
+	// For hurryFor after someone has waited, a device that has been alone for less than
+	// gapTime pings each member's last address every hurriedPace.
+	hurriedPace, hurryFor, gapTime = 25 * time.Millisecond, 10 * time.Second, time.Minute
 	// tcpLead is how long TCP is given to reach a member that is close by.
 	tcpLead = 100 * time.Millisecond
 	// pongLead is how long TCP waits for a member that was last reached over QUIC. A
@@ -47,9 +50,17 @@ func (m *Mesh) takePong(pong link.Pong) {
 				m.work.Go(func() { p.dialler.dialQUIC(m.ctx, pong.From) })
 			}
 		} else if p.needsDial() && p.dials != nil && !p.dialler.busy() && slices.Contains(p.candidates(), addr) && !slices.Contains(p.ponged, addr) {
-			p.ponged = append(p.ponged, addr)
+			if p.ponged = append(p.ponged, addr); m.roster.alone() {
+				m.reached()
+			}
 			p.dialler.follow(p.dials, pong)
 		}
+	}
+}
+
+func (m *Mesh) reached() {
+	if m.cfg.Reached != nil {
+		m.cfg.Reached()
 	}
 }
 

@@ -69,6 +69,7 @@ func (o *port) listenUDP(cfg *Config) {
 		return
 	}
 	o.udp = link.NewEndpoint(socket, cfg.Key, o.up, o.down)
+	o.udp.Datagram = cfg.Datagram
 }
 
 // everywhere reports whether the port is open on all the machine's addresses.

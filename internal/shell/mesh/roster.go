@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"lockbox/internal/rules/circle"
@@ -41,6 +42,7 @@ func (r *roster) recall(f bookFile, id circle.ID) {
 		if id != r.self && len(addrs) > 0 {
 			p := r.peer(id)
 			p.wanted, p.best, p.own = true, addrs[0], addrs
+			p.overQUIC, p.expected = slices.Contains(f.Far, id.String()), true
 		}
 	}
 }
@@ -75,6 +77,16 @@ func (r *roster) removed(id circle.DeviceID) bool {
 // uninformed reports whether p has been silent since before a recent removal.
 func (r *roster) uninformed(p *peer, now time.Time) bool {
 	return now.Sub(r.removal) < eagerFor && p.alive.Before(r.removal) && !p.session.working()
+}
+
+// alone reports whether no member has a session that works.
+func (r *roster) alone() bool {
+	for _, p := range r.peers {
+		if p.wanted && p.session.working() {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *roster) peer(id circle.DeviceID) *peer {

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -14,6 +15,7 @@ type rota struct {
 	// launch starts a round's attempts, and has ended called if they all fail.
 	launch func(*peer, round)
 	asked  time.Time // when a session last ended a time alone
+	wanted time.Time // when someone last waited for one
 }
 
 // A round is one try at every way to a peer.
@@ -27,6 +29,8 @@ type round struct {
 	patient bool
 	// racing has TCP and QUIC tried at once, since the path may have stopped carrying either.
 	racing bool
+	// guess, if set, is dialled over QUIC at once, which saves the round trip of a ping.
+	guess netip.AddrPort
 }
 
 func (r *rota) begin(p *peer, now time.Time) {
@@ -49,6 +53,10 @@ func (r *rota) begin(p *peer, now time.Time) {
 		next.lead, next.patient = nearLead, p.overQUIC && !r.roster.uninformed(p, now)
 	}
 	next.racing = p.session.stuck()
+	if place, ok := r.port.pingable(p.best); ok && p.overQUIC && p.expected && p.session == nil {
+		next.guess = place
+	}
+	p.expected = false
 	r.launch(p, next)
 }
 
@@ -143,10 +151,17 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 		return time.Time{}
 	}
 	// One beat serves all peers, so that they cost one wake-up.
-	if beat := now.Truncate(pingPace); p.pinged.Before(beat) {
-		r.ping(p, now)
+	pace := pingPace
+	if now.Sub(r.wanted) < hurryFor && now.Sub(p.missing) < gapTime && r.roster.alone() {
+		pace = hurriedPace
 	}
-	return now.Add(now.Truncate(pingPace).Add(pingPace).Sub(now))
+	if p.pinged.Before(now.Truncate(pingPace)) {
+		r.ping(p, now)
+	} else if p.pinged.Before(now.Truncate(pace)) {
+		p.pinged = now
+		r.port.ping(p.best)
+	}
+	return now.Add(now.Truncate(pace).Add(pace).Sub(now))
 }
 
 // askAround dials every other member if first is about to end a time alone:
@@ -154,13 +169,8 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 // they are, or two peers that keep hanging up would set each other off.
 func (r *rota) askAround(first *peer) {
 	now := time.Now()
-	if r.roster.removed(first.id) || r.roster.removed(r.roster.self) || now.Sub(r.asked) < eagerPace {
+	if r.roster.removed(first.id) || r.roster.removed(r.roster.self) || now.Sub(r.asked) < eagerPace || !r.roster.alone() {
 		return
-	}
-	for _, p := range r.roster.peers {
-		if p.wanted && p.session.working() {
-			return
-		}
 	}
 	r.asked = now
 	for _, p := range r.roster.peers {

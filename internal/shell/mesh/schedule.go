@@ -36,11 +36,14 @@ type schedule struct {
 	alive   time.Time     // when a session last heard from the peer
 	pinged  time.Time
 	ponged  []string // the addresses that have answered a ping in this round
-	round   int      // the latest round's number
-	pending bool     // the latest round has not ended
-	dials   context.Context
-	stop    context.CancelFunc
-	err     error
+	// expected is set if this device has ended the last session itself, or been away,
+	// so that the peer is probably where it was.
+	expected bool
+	round    int  // the latest round's number
+	pending  bool // the latest round has not ended
+	dials    context.Context
+	stop     context.CancelFunc
+	err      error
 }
 
 func (s *schedule) pace(now time.Time) time.Duration {

@@ -93,6 +93,9 @@ func (m *Mesh) launch(p *peer, r round) {
 			},
 		}
 	}
+	if r.guess.IsValid() {
+		p.dialler.guessQUIC(r.ctx, r.guess)
+	}
 	m.work.Go(func() {
 		err := p.dialler.dialRound(r)
 		m.mu.Lock()
@@ -156,7 +159,7 @@ func (m *Mesh) adopt(p *peer, s *session) {
 		_, elsewhere := m.port.pingable(s.conn.RemoteAddr().String())
 		s.impatient = elsewhere && !s.conn.QUIC()
 		p.stopDials()
-		p.due, p.missing = time.Time{}, time.Time{}
+		p.due, p.missing, p.expected = time.Time{}, time.Time{}, false
 	} else if hub := m.hub; hub != nil {
 		s.conn.Spread(func(ctx context.Context) (*tls.Conn, error) {
 			raw, err := hub.DialRelay(ctx, p.id)
@@ -234,7 +237,7 @@ func (m *Mesh) drop(p *peer, why error) {
 	if s.confirmed() && m.roster.removed(m.roster.self) {
 		p.missing = now.Add(-eagerFor) // it has heard us out, and will hang up again
 	} else if now.Sub(s.began) >= soundAfter {
-		p.delay = 0
+		p.delay, p.expected = 0, p.expected || errors.Is(why, link.ErrReset)
 	}
 	p.backOff(now)
 	m.roster.forget(p)

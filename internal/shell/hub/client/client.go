@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -57,6 +58,10 @@ type Config struct {
 	// Introduce says that a member has come online or moved, and whether it did
 	// so later than this device. It must not block.
 	Introduce func(peer circle.DeviceID, addrs []string, later bool)
+	// Present, if set, takes the members that a hub says are online.
+	Present func([]circle.DeviceID)
+	// SendDatagram, if set, sends a Query. The reply is to be passed to HearDatagram.
+	SendDatagram func(netip.AddrPort, []byte)
 	// Relayed takes an incoming stream, on a goroutine that Run waits for.
 	Relayed func(net.Conn)
 }
@@ -67,6 +72,8 @@ type Client struct {
 	cfg     Config
 	changed chan struct{}
 	redial  chan struct{}
+	hurry   chan struct{}
+	queries sync.Map // from wire.QueryID to query
 	tasks   sync.WaitGroup
 
 	learning sync.Mutex // orders the calls of SaveHubs
@@ -101,7 +108,7 @@ func New(cfg Config) *Client {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Client{
 		cfg: cfg, hubs: cfg.Hubs, progress: make(chan struct{}),
-		changed: make(chan struct{}, 1), redial: make(chan struct{}, 1),
+		changed: make(chan struct{}, 1), redial: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 	}
 }
 
@@ -112,6 +119,14 @@ func (c *Client) Changed() { pace.Poke(c.changed) }
 // Redial drops the connection, which a sleep or a change of network has
 // probably broken, and makes another at once. It does not block.
 func (c *Client) Redial() { pace.Poke(c.redial) }
+
+// Hurry says that someone is waiting for a hub's answer, so a hub that is silent gets
+// only a few round trips before the next is tried beside it. It does not block.
+func (c *Client) Hurry() {
+	if !c.Connected() {
+		pace.Poke(c.hurry)
+	}
+}
 
 // Connected reports whether a hub has welcomed the device.
 func (c *Client) Connected() bool { return c.Status().Hub != "" }

@@ -19,6 +19,8 @@ const (
 	// or has and is slow to answer.
 	unreachedStagger = 300 * time.Millisecond
 	reachedStagger   = 2500 * time.Millisecond
+	// While someone waits, the latter has three round trips and urgentSlack.
+	urgentSlack = 50 * time.Millisecond
 	// When the hubs come back after a failed round, a whole fleet may be queueing
 	// at them. A second attempt would only double the work, so these are longer.
 	stormUnreachedStagger = time.Second
@@ -49,14 +51,16 @@ type search struct {
 	running  map[*attempt]bool
 	latest   *attempt
 	storm    bool // hubs have answered again after a failed round, or have shed an attempt
+	urgent   bool // someone is waiting
 	online   bool // some attempt has reached a hub
 }
 
 // An attempt is one try of one hub.
 type attempt struct {
 	hub       org.Hub
-	reached   bool      // its connection has been accepted
-	since     time.Time // when it last made progress
+	reached   bool          // its connection has been accepted
+	since     time.Time     // when it last made progress
+	trip      time.Duration // how long its connection took
 	preferred bool
 	noted     chan struct{} // the search has heard of its progress
 	abandon   context.CancelFunc
@@ -74,9 +78,9 @@ type outcome struct {
 func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.Hub, persistent bool) (*attachment, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	redial := c.redial
+	redial, hurry := c.redial, c.hurry
 	if !persistent {
-		redial = nil
+		redial, hurry = nil, nil
 	}
 	outcomes := make(chan outcome)
 	s := &search{next: time.NewTimer(0), since: time.Now(), silent: silent, round: firstRound(hubs(), persistent), running: map[*attempt]bool{}}
@@ -106,6 +110,12 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.H
 			}
 			if !persistent && len(s.running) == 0 && s.started >= s.round {
 				return nil, o.err
+			}
+		case <-hurry:
+			if a := s.latest; !s.urgent && s.started < s.round {
+				if s.urgent = true; s.running[a] {
+					s.next.Reset(s.stagger(a) - time.Since(a.since))
+				}
 			}
 		case <-redial:
 			s.since, s.round, s.online, s.storm = time.Now(), firstRound(hubs(), true), false, false
@@ -138,7 +148,7 @@ func (s *search) start(hubs []org.Hub) *attempt {
 	if s.started > 0 && s.started%(2*len(hubs)) == 0 {
 		s.online, s.storm = false, false // Two whole rounds have failed, so whatever it reached was not working.
 	}
-	a := &attempt{hub: hubs[s.started%len(hubs)], preferred: s.started%len(hubs) == 0, noted: make(chan struct{}, 1)}
+	a := &attempt{hub: hubs[s.started%len(hubs)], since: time.Now(), preferred: s.started%len(hubs) == 0, noted: make(chan struct{}, 1)}
 	if s.started++; s.started < s.round {
 		s.next.Reset(s.stagger(a))
 	} else {
@@ -172,6 +182,9 @@ func (s *search) reach(a *attempt) {
 	if s.online = true; first && s.started > s.round && !a.preferred {
 		s.restart()
 		return
+	}
+	if !a.reached {
+		a.trip = time.Since(a.since)
 	}
 	a.reached, a.since, s.latest = true, time.Now(), a
 	for other := range s.running {
@@ -209,6 +222,8 @@ func (s *search) note(o outcome) {
 // stagger returns how long an attempt has to itself.
 func (s *search) stagger(a *attempt) time.Duration {
 	switch patient := s.storm && a.preferred; {
+	case a.reached && s.urgent && !s.storm:
+		return min(3*a.trip+urgentSlack, reachedStagger)
 	case a.reached && patient:
 		return stormReachedStagger
 	case a.reached:

@@ -341,6 +341,13 @@ func (c *Client) introduce(online []wire.Introduction) {
 	before := c.online
 	c.online = online
 	c.mu.Unlock()
+	if c.cfg.Present != nil {
+		var ids []circle.DeviceID
+		for _, who := range online {
+			ids = append(ids, who.Device)
+		}
+		c.cfg.Present(ids)
+	}
 	self, arrived := circle.IDOf(c.cfg.Key), int64(math.MaxInt64)
 	if i := slices.IndexFunc(online, func(who wire.Introduction) bool { return who.Device == self }); i >= 0 {
 		arrived = online[i].Stamp

@@ -1,4 +1,4 @@
-package guard
+package clearance
 
 import (
 	"context"
@@ -9,29 +9,33 @@ import (
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/test/hubtest"
 )
 
-// A scene is a guard, with one member and a hub that the test plays.
+// A scene is a Watch, with one member and a hub that the test plays.
 type scene struct {
-	*Guard
+	*Watch
 	t      *testing.T
 	hubKey ed25519.PrivateKey
 	hubs   *org.HubList
 	device *hubtest.Device
 	peer   *hubtest.Device
 
-	mu       sync.Mutex
-	met      bool
-	answers  bool // the member echoes a Ping
-	pinged   int
-	heard    time.Time
-	checked  time.Time
-	until    time.Time
-	question *wire.Ask // as put to the member
+	mu        sync.Mutex
+	met       bool
+	answers   bool // the member echoes a Ping
+	pinged    int
+	heard     time.Time
+	checked   time.Time
+	until     time.Time
+	pairUntil time.Time
+	queried   [keepers.Count]chan []circle.RecordID
+	question  *wire.Ask // as put to the member
 }
 
 func (s *scene) set(change func()) {
@@ -73,6 +77,54 @@ func (s *scene) Ask(ctx context.Context, _ *wire.Ask) (*wire.Voucher, error) {
 	return nil, ctx.Err()
 }
 
+func (s *scene) Query(ctx context.Context, nth int) ([]circle.RecordID, error) {
+	reply := make(chan []circle.RecordID, 1)
+	s.mu.Lock()
+	s.queried[nth] = reply
+	s.mu.Unlock()
+	select {
+	case heads := <-reply:
+		return heads, nil
+	case <-s.t.Context().Done(): // It ignores ctx, so that an answer can come late.
+		return nil, ctx.Err()
+	}
+}
+
+// lastQuery returns where to put the answer to the latest query to a keeper, or nil.
+func (s *scene) lastQuery(nth int) chan []circle.RecordID {
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queried[nth]
+}
+
+func (s *scene) Log() *circle.Log                    { return s.device.Log() }
+func (*scene) Changed(replica.Topic) <-chan struct{} { return nil }
+func (*scene) HubVouched()                           {}
+func (*scene) Hurry()                                {}
+
+func (s *scene) TalkFor(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.until = time.Now().Add(d)
+}
+
+func (s *scene) TalkTo(_ circle.DeviceID, d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pairUntil = time.Now().Add(d)
+}
+
+func (s *scene) wantPair(talks bool, when string) {
+	s.t.Helper()
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Now().Before(s.pairUntil) != talks {
+		s.t.Fatalf("%s: it talks to the newcomer: %v", when, !talks)
+	}
+}
+
 func (s *scene) Hubs() *org.HubList { return s.hubs }
 
 // pass lets time go by with the device awake.
@@ -104,11 +156,7 @@ func play(t *testing.T, test func(*scene)) {
 		d[0].Stop()
 		d[1].Stop()
 		s.hubs = must.Get(org.HubList{Org: "Example", Hubs: []org.Hub{{Addr: "hub:1", Key: org.KeyOf(s.hubKey)}}}.Sign(org.NewKey()))
-		s.Guard = New(d[0].ID, d[0].Log, func() <-chan struct{} { return nil }, func(d time.Duration) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.until = time.Now().Add(d)
-		})
+		s.Watch = New(d[0].ID, s)
 		go s.Run(t.Context(), s, s)
 		test(s)
 	})
@@ -196,4 +244,68 @@ func TestAMemberThatSpeaksFirstIsNotAskedForASignOfLife(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestOnlyAFreshAnswerToAQueryCounts(t *testing.T) {
+	play(t, func(s *scene) {
+		late := s.lastQuery(0)
+		s.pass(queryLife)
+		late <- s.Log().Heads()
+		s.want(false, "on an answer that was held up")
+
+		s.Prompt()
+		before := s.lastQuery(0)
+		s.Hold()
+		synctest.Wait()
+		before <- s.Log().Heads()
+		s.want(false, "on an answer to a query from before it moved")
+
+		newer := must.Get(s.peer.Admit("c")).Log()
+		s.lastQuery(0) <- newer.Heads()
+		s.want(false, "while it lacks a record that the hub has")
+		if err := s.device.Merge(newer.Since(nil)); err != nil {
+			t.Fatal(err)
+		}
+		s.Look()
+		s.want(true, "with the record")
+		s.pass(probeTime)
+		s.want(false, "once it has found neither a member nor a connection to a hub")
+	})
+}
+
+func TestOtherKeepersAreAskedSoonOrAtOnceIfSomeoneWaits(t *testing.T) {
+	play(t, func(s *scene) {
+		if s.lastQuery(0) == nil || s.lastQuery(1) != nil {
+			t.Fatal("it did not begin with the first keeper alone")
+		}
+		s.Want()
+		s.lastQuery(2) <- s.Log().Heads()
+		s.want(true, "on the third keeper's answer")
+		s.Hold()
+		before := s.lastQuery(1)
+		s.pass(wantTime)
+		if s.lastQuery(1) == before {
+			t.Fatal("it did not ask again")
+		}
+	})
+}
+
+func TestASponsorTalksToItsNewcomerAlone(t *testing.T) {
+	for name, end := range map[string]func(*scene){
+		"a sleep":             func(s *scene) { time.Sleep(leave); s.Look() },
+		"a move":              func(s *scene) { s.Hold() },
+		"a minute":            func(s *scene) { s.pass(JoinTime) },
+		"an earlier meeting":  func(s *scene) { s.meet(); s.pass(Patience + overlap) },
+		"a clock that is off": func(s *scene) { s.Joined(s.peer.ID, time.Now().Add(time.Hour)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.Joined(s.peer.ID, time.Now())
+				s.wantPair(true, "after the join")
+				s.want(false, "after the join")
+				end(s)
+				s.wantPair(false, "after "+name)
+			})
+		})
+	}
 }

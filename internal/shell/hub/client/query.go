@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/shell/hub/wire"
+)
+
+var (
+	errNoQuery   = errors.New("there is no such keeper, or no UDP")
+	errUnchecked = errors.New("the hub could not ask the circle's keepers")
+)
+
+// A query is one that awaits its reply.
+type query struct {
+	exchange *wire.Exchange
+	reply    chan *wire.Reply
+}
+
+// Query sends one datagram to the circle's nth keeper, and merges the records that come
+// back. It returns the heads of the hub's log after it had asked the other keepers. A
+// datagram that is lost shows only as the end of ctx.
+func (c *Client) Query(ctx context.Context, nth int) ([]circle.RecordID, error) {
+	hubs := keepers.Of(c.Hubs(), c.cfg.Circle)
+	if c.cfg.SendDatagram == nil || nth >= len(hubs) {
+		return nil, errNoQuery
+	}
+	places, err := resolve(ctx, hubs[nth].Addr)
+	if err != nil {
+		return nil, err
+	}
+	datagram, exchange, err := wire.SealQuery(c.cfg.Key, hubs[nth].Key, c.cfg.Circle, c.cfg.Log().Heads())
+	if err != nil {
+		return nil, err
+	}
+	id, q := wire.QueryIDOf(datagram), query{exchange, make(chan *wire.Reply, 1)}
+	c.queries.Store(id, q)
+	defer c.queries.Delete(id)
+	for _, place := range places {
+		c.cfg.SendDatagram(place, datagram)
+	}
+	select {
+	case reply := <-q.reply:
+		return reply.Heads, c.takeReply(reply)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Client) takeReply(reply *wire.Reply) error {
+	if len(reply.Records) > 0 {
+		if err := c.cfg.Merge(reply.Records); err != nil {
+			return err
+		}
+	}
+	if !reply.Checked {
+		return errUnchecked
+	}
+	if reply.Online != nil && c.cfg.Present != nil {
+		c.cfg.Present(reply.Online)
+	}
+	return nil
+}
+
+// HearDatagram takes what may be the reply to a Query. It does not block.
+func (c *Client) HearDatagram(datagram []byte) {
+	if waiting, ok := c.queries.Load(wire.QueryIDOf(datagram)); ok {
+		q := waiting.(query)
+		if reply := q.exchange.OpenReply(datagram); reply != nil {
+			select {
+			case q.reply <- reply:
+			default:
+			}
+		}
+	}
+}
+
+// resolve returns a hub's first address of each family.
+func resolve(ctx context.Context, addr string) (places []netip.AddrPort, err error) {
+	host, service, _ := net.SplitHostPort(addr) // The port is then empty.
+	port, err := strconv.ParseUint(service, 10, 16)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for _, ip := range ips {
+		if ip = ip.Unmap(); !slices.ContainsFunc(places, func(p netip.AddrPort) bool { return p.Addr().Is4() == ip.Is4() }) {
+			places = append(places, netip.AddrPortFrom(ip, uint16(port)))
+		}
+	}
+	return places, err
+}
