@@ -189,7 +189,9 @@ func (w *Watch) decide(ctx context.Context) (wait time.Duration) {
 		wait = w.watch(ctx, !checked.IsZero())
 	}
 	if w.held() {
-		wait = w.inquire(ctx, checked)
+		if wait = w.inquire(ctx, checked); !w.held() {
+			w.Look() // It may have neither a hub nor a member.
+		}
 	}
 	if w.hadHub = !checked.IsZero(); !w.held() {
 		w.core.TalkFor(leave)

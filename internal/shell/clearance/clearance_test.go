@@ -292,7 +292,7 @@ func TestOtherKeepersAreAskedSoonOrAtOnceIfSomeoneWaits(t *testing.T) {
 
 func TestASponsorTalksToItsNewcomerAlone(t *testing.T) {
 	for name, end := range map[string]func(*scene){
-		"a sleep":             func(s *scene) { time.Sleep(leave); s.Look() },
+		"a sleep":             func(s *scene) { s.pass(Patience); time.Sleep(leave); s.Look() },
 		"a move":              func(s *scene) { s.Hold() },
 		"a minute":            func(s *scene) { s.pass(JoinTime) },
 		"an earlier meeting":  func(s *scene) { s.meet(); s.pass(Patience + overlap) },

@@ -114,7 +114,12 @@ func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identi
 	h, r := d.home, d.replica
 	return client.New(client.Config{
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
-		Log: r.Log, Merge: r.Merge, Answered: r.HubAnswered, Contact: watch.Look, Present: r.HubLists,
+		Log: r.Log, Merge: r.Merge, Contact: watch.Look, Present: r.HubLists,
+		Answered: func(answered bool) {
+			if r.HubAnswered(answered); answered {
+				m.HubAttached()
+			}
+		},
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
 		Condition: func() dossier.Condition {
 			return dossier.Condition{Version: cmp.Or(h.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH, Unsynced: uint32(r.Status().Unsynced)}

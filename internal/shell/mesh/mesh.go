@@ -71,6 +71,8 @@ type Hub interface {
 	DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn, error)
 	// Absent reports whether a hub is connected, and says that peer is not.
 	Absent(peer circle.DeviceID) bool
+	// Attached names the connected hub, or returns "".
+	Attached() string
 	// Remote returns the IP address and port of the connected hub, or "".
 	Remote() string
 	// Changed says that Addrs has changed. It does not block.
@@ -264,6 +266,21 @@ func (m *Mesh) Redial() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.rota.hurryAll()
+}
+
+// HubAttached says that the device has come to a hub. Only that hub's heartbeats are
+// watched, so a session that this device had another hub relay is replaced.
+func (m *Mesh) HubAttached() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.roster.peers {
+		if s := p.session; s != nil && s.relay != "" {
+			s.stranded = s.relay != m.hub.Attached()
+			if s.check(time.Now()); s.stranded {
+				m.rota.hurry(p)
+			}
+		}
+	}
 }
 
 // Hurry says that someone is waiting for a session. If there is none, the end of a

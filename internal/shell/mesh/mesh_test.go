@@ -8,6 +8,7 @@ import (
 	"net"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -423,6 +424,36 @@ func FuzzBook(f *testing.F) {
 		for _, addrs := range file.book() {
 			if !slices.Equal(addrs, usable(addrs)) {
 				t.Errorf("kept %q", addrs)
+			}
+		}
+	})
+}
+
+// A movingRelay is a device that changes hubs.
+type movingRelay struct {
+	relay
+	hub *atomic.Int64
+}
+
+func (r movingRelay) Attached() string { return strconv.FormatInt(r.hub.Load(), 10) }
+
+func TestRelayedSessionFollowsTheDeviceToAnotherHub(t *testing.T) {
+	inWorld(t, 2, func(w *world, d []*node) {
+		var hub atomic.Int64
+		for _, n := range d {
+			n.nat = true
+			n.start(movingRelay{relay{n}, &hub})
+		}
+		for moves := range 3 {
+			time.Sleep(time.Minute)
+			hub.Store(int64(moves / 2))
+			for _, n := range d {
+				n.mesh.HubAttached()
+			}
+			time.Sleep(10 * oneWay)
+			w.converse(time.Second, d[0], d[1])
+			if _, used := d[0].count(d[1]); used != 1+moves/2 {
+				t.Fatalf("%d sessions after %d changes of hub", used, moves/2)
 			}
 		}
 	})

@@ -48,7 +48,9 @@ func (r *rota) begin(p *peer, now time.Time) {
 	if p.session.working() {
 		next.hub = nil // only a direct path would be better
 	}
-	if p.near {
+	if p.session != nil && p.session.stranded {
+		next.lead = 0
+	} else if p.near {
 		// News of a removal takes whichever transport is first.
 		next.lead, next.patient = nearLead, p.overQUIC && !r.roster.uninformed(p, now)
 	}

@@ -49,6 +49,8 @@ type session struct {
 	conn          *link.Conn
 	relayed       bool
 	dialled       string // the address, if we dialled it directly
+	relay         string // the hub, if we dialled it through one
+	stranded      bool   // this device has left that hub
 	began         time.Time
 	run, greeting uint64 // as in our greeting
 	last          *note  // the peer's latest, or nil before its greeting
@@ -76,7 +78,7 @@ func (s *session) check(now time.Time) time.Duration {
 		s.unanswered = now // what the peer sends next does not show that our own back-off is over
 	}
 	s.stalled = s.conn.Stalled()
-	s.suspect = s.stalled || silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime || now.Sub(s.unanswered) < 2*tick
+	s.suspect = s.stalled || s.stranded || silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime || now.Sub(s.unanswered) < 2*tick
 	return silence
 }
 
@@ -124,6 +126,9 @@ func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
 		return
 	}
 	s := &session{conn: conn, relayed: addr == "", dialled: addr, reviewed: better}
+	if s.relayed {
+		s.relay = m.hub.Attached()
+	}
 	m.adopt(p, s)
 	m.work.Go(func() { m.serve(p.id, s, func() {}) })
 }
@@ -207,7 +212,7 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 		if s.last = n; first {
 			greeted()
 			m.noteRun(p, n)
-			s.suspect, p.near, p.overQUIC = false, !s.relayed, s.conn.QUIC()
+			s.suspect, p.near, p.overQUIC = s.stranded, !s.relayed, s.conn.QUIC()
 			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed, "quic", s.conn.QUIC())
 		}
 		if m.gossip.learn(p) {

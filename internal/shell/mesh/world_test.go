@@ -297,6 +297,7 @@ func (r relay) DialRelay(_ context.Context, id circle.DeviceID) (net.Conn, error
 }
 
 func (relay) Absent(circle.DeviceID) bool { return false }
+func (relay) Attached() string            { return "hub" }
 func (relay) Remote() string              { return "" }
 func (relay) Changed()                    {}
 func (relay) Redial()                     {}

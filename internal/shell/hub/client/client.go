@@ -131,6 +131,9 @@ func (c *Client) Hurry() {
 // Connected reports whether a hub has welcomed the device.
 func (c *Client) Connected() bool { return c.Status().Hub != "" }
 
+// Attached returns the listed address of the connected hub, or "".
+func (c *Client) Attached() string { return c.Status().Hub }
+
 // Status describes the connection.
 func (c *Client) Status() Status {
 	c.mu.Lock()

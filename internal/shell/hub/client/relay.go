@@ -24,7 +24,8 @@ const (
 )
 
 // DialRelay opens a stream to a member through the hub. It fails at once, with
-// no traffic, unless the hub has said that the member is online.
+// no traffic, unless the hub has said that the member is online. It gives up if
+// the device leaves that hub.
 func (c *Client) DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn, error) {
 	c.mu.Lock()
 	a := c.current
@@ -35,6 +36,9 @@ func (c *Client) DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn,
 	if !c.Online(peer) {
 		return nil, wire.ErrAbsent
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(a.serving, cancel)()
 	return openStream(ctx, c.cfg.Network, c.cfg.Key, a.hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
 }
 

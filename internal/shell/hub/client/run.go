@@ -35,12 +35,13 @@ const LogConnected = "connected to a hub"
 
 // An attachment is a connection on which a hub has answered a device's hello.
 type attachment struct {
-	hub    org.Hub
-	conn   *wire.Conn
-	first  *wire.Log
-	caller *wire.Caller
-	began  time.Time
-	events chan wire.Message // Log, Welcome, Checked and the Beat that ends a quiet spell, in order
+	hub     org.Hub
+	conn    *wire.Conn
+	first   *wire.Log
+	caller  *wire.Caller
+	began   time.Time
+	serving context.Context   // ends with the attachment
+	events  chan wire.Message // Log, Welcome, Checked and the Beat that ends a quiet spell, in order
 
 	silence *time.Timer // fires when a beat is overdue
 
@@ -109,7 +110,7 @@ func (c *Client) rest(ctx context.Context, err error) {
 // it. With neither a successor nor an error, the device wants to redial.
 func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) {
 	notices, stop := context.WithCancel(ctx)
-	a.events, a.silence = make(chan wire.Message), time.NewTimer(time.Hour)
+	a.serving, a.events, a.silence = notices, make(chan wire.Message), time.NewTimer(time.Hour)
 	a.silence.Stop() // Beats begin with the welcome.
 	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
 	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
