@@ -16,22 +16,21 @@ func CutDrafts(cuts []Cut) (drafts []Draft) {
 	return drafts
 }
 
-// CutsAfter returns the drafts that must follow others, to publish their cuts. It
-// leaves out a cut that would also take a carrier which they leave standing: a thief
-// can put junk on any line, and deleting that must delete nothing else.
+// CutsAfter returns the drafts that must follow others, to publish their cuts. It leaves
+// out a cut that would also take a different carrier from those that they replace: a thief
+// can put junk on any line, and deleting that must delete nothing else. A twin is no
+// different carrier, and goes too, whether it came before the drafts were planned or since.
 func (t *lineage) CutsAfter(drafts []Draft) []Draft {
 	var cuts []Cut
-	var going causal.Set
+	going := map[gist]bool{}
 	for i := range drafts {
 		cuts = append(cuts, drafts[i].Cuts...)
-	}
-	for i := 0; i < len(drafts) && cuts != nil; i++ {
-		for _, ref := range drafts[i].Replaces {
-			going.Add(ref.Dot)
+		for _, g := range drafts[i].gists {
+			going[g] = true
 		}
 	}
 	return CutDrafts(slices.DeleteFunc(cuts, func(c Cut) bool {
-		return going != nil && slices.ContainsFunc(t.shownUpTo(c), func(v *Version) bool { return !going.Has(v.Dot) })
+		return len(going) > 0 && slices.ContainsFunc(t.shownUpTo(c), func(v *Version) bool { return !going[v.gist()] })
 	}))
 }
 

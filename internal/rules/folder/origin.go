@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -116,16 +117,21 @@ func (v *Version) Restate() Draft {
 // recalled reports whether m carries a version that had been replaced already.
 func (m *Meta) recalled() bool { return m.carried() != nil && m.carried().Went != 0 }
 
-// twins reports whether two carriers say the same. When each device saw their
-// origin replaced is no part of that.
+// A gist is a hash of what a carrier says. When its device saw the origin replaced is no
+// part of that.
+type gist [16]byte
+
+func (m *Meta) gist() gist {
+	said, o := *m, *m.carried()
+	o.Went = min(max(o.Went, -o.Went), 1)
+	said.SetOrigin(&o)
+	sum := sha256.Sum256(AppendMeta(nil, &said))
+	return gist(sum[:])
+}
+
+// twins reports whether two versions are carriers that say the same.
 func twins(a, b *Meta) bool {
-	encode := func(m Meta) string {
-		o := *m.carried()
-		o.Went = min(max(o.Went, -o.Went), 1)
-		m.SetOrigin(&o)
-		return string(AppendMeta(nil, &m))
-	}
-	return a.carried() != nil && b.carried() != nil && a.object() == b.object() && encode(*a) == encode(*b)
+	return a.carried() != nil && b.carried() != nil && a.object() == b.object() && a.gist() == b.gist()
 }
 
 func carrierPrefix(c Cut) string {

@@ -367,7 +367,7 @@ func (p *Plan) draft(m *Meta, victims []*Version) int {
 func (d *Draft) replace(victims []*Version) {
 	for _, v := range victims {
 		if d.Replaces = append(d.Replaces, v.Ref()); v.carried() != nil {
-			d.Cuts = append(d.Cuts, v.carried().Place)
+			d.Cuts, d.gists = append(d.Cuts, v.carried().Place), append(d.gists, v.gist())
 		}
 	}
 }

@@ -270,6 +270,8 @@ type Draft struct {
 	Repeats *causal.Repeat
 	// Cuts must be published with it, in a version of their own: see CutsAfter.
 	Cuts []Cut
+	// gists are those of the carriers that it replaces.
+	gists []gist
 	// Key is the content key that new chunks were written under. If it is
 	// zero, the version gets a fresh one.
 	Key content.Key
