@@ -50,4 +50,42 @@ has, and 16 more. So it errs only towards keeping: an edit from a device that ha
 
 `TestHonestDevicesInAnyOrder` with `-seeds 2500` failed two seeds before this change, and three after. In each, a file with several names is in
 conflict, and a change by one name makes it merge or swap places with a rival under another. No bytes are lost. The likely cause is that a file
-has one rank for all its names. This is open.
+has one rank for all its names. [Ranks by name](#a-rank-for-each-name) ended that.
+
+## A file in conflict
+
+The sides of a conflict are edits with one id, so a move or a touch would speak for the copy too. The planner avoided that by writing the *file* anew: a rename
+gave it a new id, and `chmod` was an edit. An edit made elsewhere then brought the old name back, or conflicted with a change of mode.
+
+| Design | Trouble |
+|---|---|
+| The copy moves with the file | `mv f g` renames a second file, and vim's `f~` takes the copy along. |
+| Copies get their own ids when they are first seen | Every conflict is written by every device, and conflicts can breed. |
+| A move lists the sides that stay behind | A new rule in the view, and a list that later edits must carry on. |
+| The copies get their own ids when the file is moved, linked or touched | Chosen. |
+
+The copy is written as an echo, which already means "this goes if its original is deleted or edited meanwhile". Its id is derived, so two devices that both rename the file agree.
+
+## A rank for each name
+
+With one rank, a file cannot be ahead of one rival under `f` and behind another under `g` once its time changes. Raising the rivals by touches was the option without a new
+field. It cascades through their other names, and has no solution when a link claims a name from a file that is ahead elsewhere. So a version lists the names under which its
+rank differs. The random test lost its excuse for swapped names, and passes 2,500 seeds without it.
+
+## Putting a version back
+
+Three faults had one cause: a version that was written again was a new one in every way.
+
+- It had a new time, so restored sides of a conflict changed places, and a new id, so the copy changed its name. It now keeps its *stand*. Ordering by the origin's time
+  would have needed no field, but would have renamed files in folders that exist.
+- An undo merged an edit, a move and a touch into one version with the edit's origin. That laundered the thief's rename, and a second undo could not see it. Naming the
+  thief as the origin fails when two devices have made the parts. Each version now comes back by itself.
+- A deletion that keeps a name empty had no history, so its copy came back as the file.
+
+The random undo test had never met a conflict or a first undo that was too late. With both, 13 of 1,000 seeds still failed after those fixes. Some lost a file: one that only a move kept alive
+was not restored at all, and the strikes and restores of the first undo were taken for the owner's own later changes. 4,000 seeds now pass.
+
+## Open files, and devices that join again
+
+The mount followed a rename only to a name that had the bytes which the program opened. It now follows the id. A returning device placed its files by their old paths, and
+gave each name of a linked file its own copy. It now looks for the file's id, and then for the nearest directory's.

@@ -82,3 +82,12 @@ Twins are the lasting weakness. Every device sends every other a header for each
 could offer nothing until it has heard what the others carry, but its log must be closed, so it would have to write its carriers again.
 It happens once, saves go on meanwhile, and I left it. Cuts stay for good: one small version for each migrated file that is later
 edited, and 17 bytes for each that is deleted in bulk.
+
+## Deleted files that came back
+
+`rm -r` of 20,000 files, while two upgraded devices first met, left about a thousand of them. I suspected the chore that strikes twins, and the order of strikes
+and cuts on the wire. It was the guard in the second row of the table above. A long deletion is planned first and written in steps. A twin that arrived in between was "a
+carrier left standing", so the cut was withheld, and the twin kept the file alive. Any stale plan could do that, an undo's or an import's too.
+
+The guard now asks whether the cut would take a carrier that *says something else*. Deciding at the time of planning would have done as well for one shown twin, but not for
+a twin that was admitted before the plan and shown after it. The draft keeps a hash of what it replaces, since the chore may have made a stub of that by then.

@@ -44,6 +44,28 @@ func TestEditArrivesWhileOpen(t *testing.T) {
 	}
 }
 
+func TestOpenFileIsRenamedAndEditedElsewhere(t *testing.T) {
+	a, b := serialPair(t)
+	must(t, os.Mkdir(a.path("old"), 0o755))
+	must(t, os.Mkdir(a.path("new"), 0o755))
+	a.write("old/f", "base")
+	sync(a, b)
+	f := a.open("old/f", os.O_WRONLY|os.O_APPEND)
+	must(t, os.Rename(b.path("old/f"), b.path("new/g")))
+	b.write("new/g", "from B")
+	sync(b, a)
+	for _, text := range []string{" A1", " A2"} {
+		_, err := f.WriteString(text)
+		must(t, errors.Join(err, f.Sync()))
+	}
+	must(t, f.Close())
+	sync(a, b)
+	for _, d := range []*device{a, b} {
+		d.expectFiles("old")
+		d.expectFiles("new", "base A1 A2", "from B")
+	}
+}
+
 func TestStaleBuffer(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*device){

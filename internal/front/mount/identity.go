@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"lockbox/internal/rules/folder"
 )
@@ -95,6 +96,23 @@ func (t *table) elsewhere(n *node) (at slot, ok bool) {
 		}
 	}
 	return n.slot(), false
+}
+
+// destination returns the name under which n is saved, and whether that is not its own. A
+// file that has been renamed elsewhere is followed even if it has other bytes there, which
+// makes a conflict under the new name.
+func (t *table) destination(n *node) (at slot, moved bool) {
+	own := n.slot()
+	if at, moved = t.elsewhere(n); moved || !n.stored.exists() || folder.LooksLikeCopy(own.name) {
+		return at, moved
+	}
+	names, _ := t.folder.NamesOf(t.ctx, n.fileID) // The save meets any error.
+	if len(names) == 0 || slices.ContainsFunc(names, func(l folder.Link) bool {
+		return l.Name == own.name && (l.Parent == own.dir || t.dirNode(l.Parent) == n.parent)
+	}) {
+		return own, false
+	}
+	return slot{names[0].Parent, names[0].Name}, true
 }
 
 // disown records that a program here has taken a name from n. If the file has

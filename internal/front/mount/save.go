@@ -87,7 +87,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		base = *f.stale.earlier // nothing of the unseen version is left in this one
 	}
 	defer sv.own(n.spot)()
-	at, moved := sv.elsewhere(n)
+	at, moved := sv.destination(n)
 	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
 	e, err := sv.made(sv.folder.In(at.dir).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
 	if err != nil {

@@ -151,7 +151,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 		t.chores.Remove(dot)
 		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
 			continue
-		} else if v.Kind == Deleted && !looksLikeCopy(v.Name) && empty(v.link()) {
+		} else if v.Kind == Deleted && !LooksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
 		} else if t.needless(v, headsOf(v)) {
 			needless = append(needless, v.Ref())

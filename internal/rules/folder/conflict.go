@@ -49,8 +49,7 @@ func (t *records) slot(g group, name string) (s slot) {
 		s.files = gather(parts, name)
 	}
 	if len(s.files) > 0 {
-		rank := max(s.files[0].parts[0].meta.Rank, 0)
-		s.files[0].copy = g.sub(name) != nil || slices.ContainsFunc(s.holds, func(v *Version) bool { return v.Rank > rank })
+		s.files[0].copy = g.sub(name) != nil || s.held() > max(s.files[0].parts[0].rank(), 0)
 	}
 	return s
 }
@@ -78,7 +77,7 @@ func (s *slot) addParts(parts []part, h heads, at Link) []part {
 
 // gather makes one file of the parts that have the same bytes.
 func gather(parts []part, name string) (files []file) {
-	slices.SortFunc(parts, func(a, b part) int { return nameOrder(a.face, b.face) })
+	slices.SortFunc(parts, partOrder)
 	index := map[body]int{}
 	for _, p := range parts {
 		i, ok := index[p.meta.body()]

@@ -21,7 +21,8 @@ const (
 	maxCopyFrom = 40
 )
 
-func looksLikeCopy(name string) bool {
+// LooksLikeCopy reports whether a conflict copy could have a name.
+func LooksLikeCopy(name string) bool {
 	return strings.Contains(name, copyMarker) || strings.Contains(name, refMarker)
 }
 
@@ -40,15 +41,11 @@ func (t *naming) holdsRefs(g group) bool {
 }
 
 // copyName gives "notes (conflict from laptop 3fa2c1d0).txt". The tag does not
-// depend on which other copies exist. A carrier keeps the one that it had.
+// depend on which other copies exist.
 func (t *naming) copyName(g group, v *Version, name string, attempt int) string {
-	id, author, _ := v.Byline()
-	seed := id[:]
-	if o := v.carried(); o != nil {
-		seed = o.Place.Line[:]
-	}
-	sum := sha256.Sum256(slices.Concat(seed, []byte(name)))
-	label := fmt.Sprintf("%s %x", t.label(author), sum[:4])
+	stand := v.stand()
+	sum := sha256.Sum256([]byte(stand.Tag + name))
+	label := fmt.Sprintf("%s %x", t.label(stand.Author), sum[:4])
 	if attempt > 1 {
 		label += fmt.Sprint(" ", attempt)
 	}
@@ -98,7 +95,7 @@ func clip(s string, n int) string {
 
 // originals returns the names of which name could be a conflict copy.
 func (t *naming) originals(g group, name string) (out []string) {
-	if !looksLikeCopy(name) {
+	if !LooksLikeCopy(name) {
 		return nil
 	}
 	marker := copyMarker

@@ -234,7 +234,7 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 	} else if o != nil && by.Deleted {
 		by.Deleted = !t.succeeded(v, at)
 	}
-	if !v.Kind.hasBody() && v.Kind != Dir || at == (Link{}) || o != nil && t.leaveToTwin(v) {
+	if v.Kind == Stub || v.Kind == Cuts || at == (Link{}) || o != nil && t.leaveToTwin(v) {
 		t.makeStub(v)
 		return
 	}

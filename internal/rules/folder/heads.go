@@ -10,17 +10,6 @@ import (
 // heads are the shown versions of one file or directory.
 type heads []*Version
 
-// nameOrder ranks the claims on a name, best first. Time only picks which of
-// two surviving versions looks like the original.
-func nameOrder(a, b *Version) int { return cmp.Or(cmp.Compare(b.Rank, a.Rank), timeOrder(a, b)) }
-
-// timeOrder puts the newest first.
-func timeOrder(a, b *Version) int {
-	aID, _, aTime := a.Byline()
-	bID, _, bTime := b.Byline()
-	return cmp.Or(cmp.Compare(bTime, aTime), bytes.Compare(aID[:], bID[:]), a.Compare(b.Dot))
-}
-
 func compareLinks(a, b Link) int {
 	return cmp.Or(bytes.Compare(a.Parent[:], b.Parent[:]), strings.Compare(a.Name, b.Name))
 }
@@ -107,8 +96,10 @@ func (m merged) describe(body *Version) (Meta, *Version) {
 	if meta.Parent, meta.Name = m.names[0].Parent, m.names[0].Name; attrs.Kind == body.Kind {
 		meta.Mode = attrs.Mode
 	}
-	if body.Extra != nil || attrs.Extra != nil || len(m.names) > 1 || m.unlinked != nil {
-		meta.editExtra(func(x *Extra) { x.Xattrs, x.Links, x.Unlinked, x.Origin = attrs.Xattrs(), m.names[1:], m.unlinked, nil })
+	if body.Extra != nil || attrs.Extra != nil || len(m.names) > 1 || m.unlinked != nil || face.Extra != nil {
+		meta.editExtra(func(x *Extra) {
+			x.Xattrs, x.Links, x.Unlinked, x.Ranks, x.Origin = attrs.Xattrs(), m.names[1:], m.unlinked, face.extra().Ranks, nil
+		})
 	}
 	return meta, face
 }

@@ -132,7 +132,8 @@ func (t *records) pastAt(g group, name string) (past []*Version) {
 	for _, d := range g {
 		past = append(past, t.versionsUnder(key(historyRows, d.id[:], name, "\x00"))...)
 	}
-	return past
+	// A deletion that kept the name empty is kept only for undoing.
+	return slices.DeleteFunc(past, func(v *Version) bool { return v.Kind == Deleted })
 }
 
 // pastOf returns the past versions of a file or directory.
@@ -208,6 +209,11 @@ func (w View) PastUnder(path string) (dots causal.Set, err error) {
 	for _, r := range history {
 		if w.t.Past.Has(r.Dot) {
 			dots.Add(r.Dot)
+		}
+	}
+	for _, d := range n.in {
+		for k := range w.t.rows.Scan(key(historyRows, d.id[:], n.name, "\x00"), "") {
+			dots.Add(lastDot(k))
 		}
 	}
 	for work := slices.Clone(n.ever()); len(work) > 0; work = work[1:] {

@@ -110,6 +110,55 @@ func TestUndoAThief(t *testing.T) {
 	a.want(want...)
 }
 
+func TestSecondUndoFinishesOneThatWasTooLate(t *testing.T) {
+	a, thief := pair(t, "edited", "deleted")
+	early := thief.clock + 1
+	thief.move("edited", "x91")
+	thief.mkdir("loot")
+	thief.move("deleted", "loot/deleted")
+	late := thief.clock + 1
+	thief.put("x91", "pay")
+	thief.remove("loot/deleted")
+	meet(a, thief)
+	a.undo(thief, late)
+	a.want("x91=old", "loot/", "loot/deleted=old")
+	a.undo(thief, early)
+	a.want("edited=old", "deleted=old")
+}
+
+func TestUndoLeavesEachSideOfAConflictUnderItsName(t *testing.T) {
+	a, thief := pair(t, "d/1", "d/2", "d/3", "d/4")
+	for _, path := range []string{"d/1", "d/2", "d/3", "d/4", "d/5", "d/6"} {
+		a.put(path, "a")
+		thief.put(path, "b")
+		thief.skew = int64(time.Second) - thief.skew
+	}
+	meet(a, thief)
+	a.put("d/1", "final")
+	a.remove("d/2")
+	meet(a, thief)
+	thief.skew = 0
+	thief.wait(time.Hour)
+	before, since := a.listing(), thief.clock
+	thief.remove("d")
+	meet(a, thief)
+	if a.undo(thief, since); !slices.Equal(a.listing(), before) {
+		t.Errorf("the folder has\n%q, want\n%q", a.listing(), before)
+	}
+}
+
+func TestUndoBringsBackAFileThatOnlyAMoveKept(t *testing.T) {
+	a, thief := pair(t, "f")
+	a.move("f", "g")
+	thief.remove("f")
+	meet(a, thief)
+	since := thief.clock + 1
+	thief.put("g", "junk")
+	meet(a, thief)
+	a.undo(thief, since)
+	a.want("g=old")
+}
+
 func TestUndoSeesThroughAClockTurnedBack(t *testing.T) {
 	a, thief := pair(t, "f")
 	thief.put("early", "honest")

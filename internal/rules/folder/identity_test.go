@@ -46,6 +46,82 @@ func TestChangesMadeApartMerge(t *testing.T) {
 	}
 }
 
+func TestFileWithAConflictCopyKeepsItsIdentity(t *testing.T) {
+	edit := func(d *device, _ string) { d.put("f", "edit") }
+	move := func(d *device, _ string) { d.move("f", "g") }
+	chmod := func(d *device, _ string) { d.chmod("f", 0o700) }
+	for name, c := range map[string]struct {
+		first, second func(d *device, copyPath string)
+		want          []string
+	}{
+		"an edit follows a rename":       {move, edit, []string{"g=edit", "f~A=a"}},
+		"a mode joins an edit":           {chmod, edit, []string{"f=edit", "f~A=a"}},
+		"a mode follows a rename":        {chmod, move, []string{"g=b", "f~A=a"}},
+		"both rename it":                 {move, move, []string{"g=b", "f~A=a"}},
+		"a mode keeps nothing alive":     {chmod, func(d *device, _ string) { d.remove("f") }, []string{"f~A=a"}},
+		"an edit reaches a further name": {func(d *device, _ string) { d.link("f", "g") }, edit, []string{"f=edit", "g=edit", "f~A=a"}},
+		"the copy stays deleted":         {move, (*device).remove, []string{"g=b"}},
+		"the copy is moved away":         {move, func(d *device, c string) { d.move(c, "h") }, []string{"g=b", "h=a"}},
+		"the copy is moved over it":      {move, func(d *device, c string) { d.move(c, "f") }, []string{"g=a"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for turn := range 4 {
+				a, b := pair(t, "f")
+				a.put("f", "a")
+				b.wait(time.Second)
+				b.put("f", "b")
+				meet(a, b)
+				copyPath, both := a.copyPath(), []*device{a, b}
+				both[turn/2].skew = int64(time.Hour)
+				c.first(both[turn%2], copyPath)
+				c.second(both[1-turn%2], copyPath)
+				meet(a, b)
+				if a.want(c.want...); a.ConflictCopies() != nil && a.copyPath() != copyPath {
+					t.Errorf("the copy's name changed to %q", a.copyPath())
+				}
+				a.fromCheckpoint("C").want(c.want...)
+			}
+		})
+	}
+}
+
+func TestLinkedFileIsTheOriginalUnderOneNameAndACopyUnderAnother(t *testing.T) {
+	a, b, c := newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")
+	a.put("f", "oldest")
+	b.wait(time.Second)
+	b.put("f", "linked")
+	b.link("f", "g")
+	c.wait(time.Minute)
+	c.put("g", "newest")
+	meet(a, b, c)
+	b.want("f=linked", "f~A=oldest", "g=newest", "g~B=linked")
+	b.put("f", "edited")
+	b.chmod("f", 0o700)
+	meet(a, b, c)
+	a.want("f=edited", "f~A=oldest", "g=newest", "g~B=edited")
+}
+
+func TestStraysFollowWhatHasBeenRenamed(t *testing.T) {
+	a, laptop := pair(t, "work/f", "work/g", "work/gone/h", "mine")
+	laptop.put("work/f", "f2")
+	laptop.put("work/g", "g2")
+	laptop.put("work/gone/h", "h2")
+	laptop.put("work/new/i", "i")
+	laptop.link("work/new/i", "j")
+	laptop.move("mine", "moved")
+	laptop.put("moved", "mine2")
+	a.move("work", "done")
+	a.move("done/g", "g")
+	a.remove("done/gone")
+	for range 2 { // The second time there is nothing left to do.
+		for _, s := range laptop.Strays() {
+			a.do(func(p *Plan) error { return p.Beside(s) })
+		}
+	}
+	a.put("j", "i2")
+	a.want("done/", "done/f=old", "done/f~B=f2", "g=old", "g~B=g2", "done/gone/", "done/gone/h=h2", "done/new/", "done/new/i=i2", "j=i2", "mine=old", "moved=mine2")
+}
+
 func TestNamesMadeApartAllSurvive(t *testing.T) {
 	// Each script's steps are "ln from to", "mv from to", "rm name" and "put name".
 	run := func(d *device, script string) {

@@ -28,6 +28,7 @@ const (
 
 const (
 	metaFormat      = 2
+	rankedFormat    = 3 // for a Meta with Ranks or a Stand
 	modeBits        = 0o7777
 	defaultFileMode = 0o644
 	defaultDirMode  = 0o755
@@ -65,8 +66,8 @@ func (m *Meta) Validate() error {
 		m.Mode&^modeBits != 0,
 		(m.Kind == Dir) == (m.Dir == DirID{}),
 		m.Kind != File && m.Content != content.Ref{},
-		!m.Kind.hasBody() && len(x.Links)+len(x.Unlinked) > 0,
-		len(x.Unlinked) > maxUnlinked,
+		!m.Kind.hasBody() && len(x.Links)+len(x.Unlinked)+len(x.Ranks) > 0,
+		len(x.Unlinked) > maxUnlinked || len(x.Ranks) > MaxLinks,
 		m.Content.Size < 0:
 		return fmt.Errorf("fields do not fit the kind of version: %w", syscall.EINVAL)
 	case (m.Kind == Symlink) == (x.Target == "") || strings.ContainsRune(x.Target, 0):
@@ -93,7 +94,7 @@ func (m *Meta) Validate() error {
 // describes.
 func AppendMeta(b []byte, m *Meta) []byte {
 	x := m.extra()
-	if b = append(b, metaFormat, byte(m.Kind)); m.Kind == Cuts {
+	if b = append(b, x.format(), byte(m.Kind)); m.Kind == Cuts {
 		return compact.AppendList(b, x.Cuts, appendCut)
 	}
 	b = binary.AppendVarint(append(b, byte(m.Role)), int64(m.Rank))
@@ -108,7 +109,7 @@ func AppendMeta(b []byte, m *Meta) []byte {
 		b = compact.AppendBytes(b, x.Target)
 	default:
 	}
-	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil, len(x.Unlinked) > 0)
+	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil, len(x.Unlinked) > 0, len(x.Ranks) > 0)
 	if len(x.Links) > 0 {
 		b = compact.AppendList(b, x.Links, appendLink)
 	}
@@ -118,12 +119,23 @@ func AppendMeta(b []byte, m *Meta) []byte {
 	if len(x.Unlinked) > 0 {
 		b = compact.AppendList(b, x.Unlinked, appendUnlinked)
 	}
+	if len(x.Ranks) > 0 {
+		b = compact.AppendList(b, x.Ranks, appendNameRank)
+	}
 	if len(x.Xattrs) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(x.Xattrs)) {
 			b = compact.AppendBytes(compact.AppendBytes(b, name), x.Xattrs[name])
 		}
 	}
 	return b
+}
+
+// format returns the oldest format that has all of x's fields.
+func (x *Extra) format() byte {
+	if len(x.Ranks) > 0 || x.Origin != nil && x.Origin.Stand != nil {
+		return rankedFormat
+	}
+	return metaFormat
 }
 
 func appendLink(b []byte, l Link) []byte {
@@ -137,7 +149,7 @@ func readLink(r *compact.Reader) Link {
 // ParseMeta decodes and validates all of b. It keeps no reference to b, and
 // leaves m alone on an error.
 func ParseMeta(b []byte, m *Meta) error {
-	if len(b) > 0 && b[0] > metaFormat {
+	if len(b) > 0 && b[0] > rankedFormat {
 		return ErrNewerMeta
 	}
 	r := compact.NewReader(b)
@@ -152,9 +164,12 @@ func ParseMeta(b []byte, m *Meta) error {
 }
 
 func readMeta(r *compact.Reader) (m Meta) {
-	if r.Byte() != metaFormat {
-		r.Fail()
-	}
+	format := r.Byte()
+	defer func() {
+		if format != m.extra().format() {
+			r.Fail()
+		}
+	}()
 	if m.Kind = Kind(r.Byte()); m.Kind == Cuts {
 		m.editExtra(func(x *Extra) { x.Cuts = compact.ReadList(r, readCut) })
 		return m
@@ -180,8 +195,8 @@ func readMeta(r *compact.Reader) (m Meta) {
 		x.Target = string(r.BytesUpTo(MaxTarget))
 	default:
 	}
-	var linked, copied, unlinked bool
-	if r.Flags(&linked, &copied, &unlinked); linked {
+	var linked, copied, unlinked, ranked bool
+	if r.Flags(&linked, &copied, &unlinked, &ranked); linked {
 		if x.Links = compact.ReadList(r, readLink); x.Links == nil {
 			r.Fail()
 		}
@@ -194,7 +209,12 @@ func readMeta(r *compact.Reader) (m Meta) {
 			r.Fail()
 		}
 	}
-	if x.Xattrs = ReadXattrs(r); x.Target != "" || linked || copied || unlinked || x.Xattrs != nil {
+	if ranked {
+		if x.Ranks = compact.ReadList(r, readNameRank); x.Ranks == nil {
+			r.Fail()
+		}
+	}
+	if x.Xattrs = ReadXattrs(r); x.Target != "" || linked || copied || unlinked || ranked || x.Xattrs != nil {
 		m.Extra = new(x)
 	}
 	return m

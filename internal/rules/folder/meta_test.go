@@ -26,6 +26,8 @@ var sampleMetas = []Meta{
 		ID: VersionID{5}, Author: newID("A"), Time: 1, Place: Cut{[16]byte{6}, 7}, Went: 2,
 		By: Removal{Authors: []circle.DeviceID{newID("B")}, Time: 3, Deleted: true},
 	}}},
+	{Kind: File, Name: "f", Extra: &Extra{Links: []Link{{Name: "g"}}, Ranks: []NameRank{{[8]byte{1}, -2}}}},
+	{Kind: File, Name: "f", Extra: &Extra{Origin: &Origin{Stand: &Stand{"tag", newID("A"), 4}}}},
 }
 
 func TestMetaRoundTrip(t *testing.T) {
@@ -76,7 +78,7 @@ func TestBadMetaIsRefused(t *testing.T) {
 			t.Errorf("accepted %+v", m)
 		}
 	}
-	if err := ParseMeta([]byte{metaFormat + 1, 1}, new(Meta)); !errors.Is(err, ErrNewerMeta) {
+	if err := ParseMeta([]byte{rankedFormat + 1, 1}, new(Meta)); !errors.Is(err, ErrNewerMeta) {
 		t.Errorf("a newer format gives %v", err)
 	}
 }

@@ -30,6 +30,8 @@ type Origin struct {
 	By   Removal
 	// Grave is the id under which users see that, if it was a deletion.
 	Grave VersionID
+	// Stand, if set, is the place in a conflict that the version takes over.
+	Stand *Stand
 }
 
 // Cut is a place on a line of versions, each of which replaces those before it.
@@ -54,8 +56,11 @@ func appendOrigin(b []byte, o *Origin) []byte {
 			b = append(b, o.Grave[:]...)
 		}
 	}
-	if b = compact.AppendFlags(b, o.Echoes != causal.Ref{}); o.Echoes != (causal.Ref{}) {
+	if b = compact.AppendFlags(b, o.Echoes != causal.Ref{}, o.Stand != nil); o.Echoes != (causal.Ref{}) {
 		b = append(causal.AppendDot(b, o.Echoes.Dot), o.Echoes.Check[:]...)
+	}
+	if o.Stand != nil {
+		b = appendStand(b, o.Stand)
 	}
 	return b
 }
@@ -69,11 +74,14 @@ func readOrigin(r *compact.Reader) *Origin {
 			o.Grave = VersionID(r.Fixed(len(o.Grave)))
 		}
 	}
-	var echo bool
-	if r.Flags(&echo); echo {
+	var echo, stands bool
+	if r.Flags(&echo, &stands); echo {
 		if o.Echoes = (causal.Ref{Dot: causal.ReadDot(r), Check: [8]byte(r.Fixed(8))}); o.Echoes.Seq == 0 {
 			r.Fail()
 		}
+	}
+	if stands {
+		o.Stand = readStand(r)
 	}
 	return o
 }
@@ -105,11 +113,18 @@ func (v *Version) asOrigin() *Origin {
 	return &Origin{ID: v.ID, Author: v.Author, Time: v.Time}
 }
 
+// inPlace is asOrigin for a version that also takes v's place in any conflict.
+func (v *Version) inPlace() *Origin {
+	o := v.asOrigin()
+	o.Stand = new(v.stand())
+	return o
+}
+
 // Restate returns a draft that says again what v does, and replaces it.
 func (v *Version) Restate() Draft {
 	d := Draft{Meta: v.Meta, Replaces: []causal.Ref{v.Ref()}}
 	if v.Kind != Cuts && v.carried() == nil {
-		d.SetOrigin(v.asOrigin())
+		d.SetOrigin(v.inPlace())
 	}
 	return d
 }
@@ -183,3 +198,6 @@ func (t *placing) succeeded(v *Version, at Link) bool {
 	}
 	return slices.ContainsFunc(t.claims(key(nameRows, at.Parent[:], at.Name)), func(c claim) bool { return !c.hold && t.Shown.Has(c.dot) })
 }
+
+// isPutBack reports whether v only puts an earlier version back in its place.
+func (v *Version) isPutBack() bool { return v.extra().Origin != nil && v.Extra.Origin.Stand != nil }

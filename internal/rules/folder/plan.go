@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"syscall"
 
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 )
 
@@ -281,77 +279,6 @@ func (p *Plan) alsoReplace(base *Entry) {
 	}
 }
 
-// claim ranks m above the files at n that are not among the victims. It returns
-// those together with the deletions of that name, which m replaces too.
-func (n *node) claim(m *Meta, victims []*Version) []*Version {
-	m.Rank = 0
-	for _, f := range n.slot.files {
-		m.Rank = max(m.Rank, f.parts[0].meta.Rank)
-	}
-	for _, v := range n.slot.holds {
-		m.Rank = max(m.Rank, v.Rank)
-	}
-	if rank, ok := n.slot.outrank(victims); ok {
-		m.Rank = max(m.Rank, rank)
-	}
-	return append(victims, n.slot.holds...)
-}
-
-// keepPlaces ranks m, the next version of a file, so that under each of its names it
-// stays the original or stays a copy. If no rank does both, it keeps the names that it
-// has. It takes claimed, and any name that is new to it. going has its present versions.
-func (p *Plan) keepPlaces(m *Meta, going []*Version, claimed ...Link) {
-	least := int16(math.MinInt16)
-	for _, l := range m.Names() {
-		d := p.t.dirs[l.Parent]
-		if d == nil {
-			continue
-		}
-		s := p.t.slot(p.t.group(d), l.Name)
-		i := slices.IndexFunc(s.files, func(f file) bool {
-			return slices.ContainsFunc(going, func(v *Version) bool { return v.File == m.File && f.has(v) })
-		})
-		if taken := slices.Contains(claimed, l); i > 0 && !taken {
-			m.Rank = s.underrank(going, m.Rank)
-		} else if rank, rivals := s.outrank(going); rivals && (i != 0 || taken || !s.files[0].copy) {
-			least = max(least, rank)
-		}
-	}
-	m.Rank = max(m.Rank, least)
-}
-
-func (f file) has(body *Version) bool {
-	return slices.ContainsFunc(f.parts, func(p part) bool { return p.bodies[0].Dot == body.Dot })
-}
-
-// rivals returns the ranks of the files that will be left once victims are replaced.
-func (s slot) rivals(victims []*Version) (ranks []int16) {
-	going := make(map[causal.Dot]bool, len(victims))
-	for _, v := range victims {
-		going[v.Dot] = true
-	}
-	for _, f := range s.files {
-		if p := &f.parts[0]; !going[p.bodies[0].Dot] {
-			ranks = append(ranks, p.meta.Rank)
-		}
-	}
-	return ranks
-}
-
-// outrank returns a positive rank above the rivals', and whether there are any.
-func (s slot) outrank(victims []*Version) (int16, bool) {
-	ranks := s.rivals(victims)
-	return min(slices.Max(append(ranks, 0)), math.MaxInt16-1) + 1, ranks != nil
-}
-
-// underrank lowers rank below the rivals'.
-func (s slot) underrank(victims []*Version, rank int16) int16 {
-	for _, rival := range s.rivals(victims) {
-		rank = min(rank, max(rival, math.MinInt16+1)-1)
-	}
-	return rank
-}
-
 // draft adds a draft, and returns its index. Victims beyond what one header can
 // name, which only a hostile device makes, are struck first.
 func (p *Plan) draft(m *Meta, victims []*Version) int {
@@ -410,8 +337,9 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 	}
 	if n.isFile() {
 		first := &n.file.parts[0]
-		if m := first.meta; first.whole && !n.file.copy && len(n.file.parts) == 1 {
+		if m := first.meta; !n.file.copy {
 			attrs.apply(&m)
+			p.separate(first)
 			p.Subject, p.Replaced = p.tweak(m, Touch, first.bodies, first.tweaks), append(p.Replaced, first.id())
 			return m.Validate()
 		} else if err := p.draftEdit(&n, n.file, nil); err != nil {

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -80,67 +79,9 @@ func (t *naming) Carriers() (drafts []Draft) {
 	}
 	walk(t.root.self[:])
 	for v := range t.Each(t.Past) {
-		add(v, v.Meta)
+		if v.Kind != Deleted {
+			add(v, v.Meta)
+		}
 	}
 	return drafts
-}
-
-// Stray is a file, link or directory of another tenure's folder.
-type Stray struct {
-	Entry
-	// Body is the version that gave its bytes.
-	Body *Version
-}
-
-// Strays returns all that t shows, parents first. A conflict copy has the path of
-// its file, and so stays a copy.
-func (t *naming) Strays() (strays []Stray) {
-	var walk func(g group, path string)
-	walk = func(g group, path string) {
-		for _, name := range t.fileNames(g) {
-			for _, f := range t.slot(g, name).files {
-				f.copy = false
-				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0]})
-			}
-		}
-		for _, name := range g.dirNames(subsOf) {
-			sub := g.sub(name)
-			if bodies := sub.home().heads.bodies(); bodies != nil {
-				strays = append(strays, Stray{sub.entry(joinPath(path, name)), bodies[0]})
-			}
-			walk(sub, joinPath(path, name))
-		}
-	}
-	walk(t.root.self[:], "")
-	return strays
-}
-
-// Beside puts a stray at its path, making parents, and replacing nothing. A file
-// that is there keeps the name. There are no drafts if the same bytes are there, or
-// if the folder has had the stray before.
-func (p *Plan) Beside(s Stray) error {
-	m := carrier(s.Body, s.Meta)
-	if o := s.Body.carried(); o != nil && p.t.Knows(o) || p.t.Knows(m.Extra.Origin) && len(s.Names()) == 1 {
-		return nil
-	}
-	enter := func(g group, name string) (group, error) {
-		if sub := g.sub(name); sub != nil {
-			return sub, nil
-		}
-		return p.makeDir(g, name, Attrs{}, nil)
-	}
-	n, err := p.resolve(s.Path, enter)
-	switch {
-	case err != nil || n.in == nil || s.IsDir() && n.sub != nil || !s.IsDir() && n.replacedBy(&s.Entry).parts != nil:
-		return err
-	case s.IsDir():
-		_, err = p.makeDir(n.in, n.name, Attrs{Mode: &m.Mode, Xattrs: m.Xattrs()}, nil)
-		p.Drafts[len(p.Drafts)-1].SetOrigin(m.Extra.Origin)
-		return err
-	}
-	m.setNames([]Link{{n.in.home().id, n.name}})
-	id := sha256.Sum256(slices.Concat(m.Extra.Origin.ID[:], []byte(s.Path)))
-	m.File, m.Rank = FileID(id[:]), n.slot.underrank(nil, 0)
-	p.draft(&m, nil)
-	return m.Validate()
 }

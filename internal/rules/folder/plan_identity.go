@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"crypto/sha256"
 	"maps"
 	"path"
 	"slices"
@@ -95,4 +96,43 @@ func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
 	d := v.bodies[0].Dot
 	stillHeld := p.t.Shown.Has(d) || p.t.Past.Has(d) && !slices.Contains(p.t.Get(d).by.Authors, m.moved.Author)
 	return v.bodies, m, len(m.names) == 1 && m.names[0] != at && m.moved.Role == Move && !editedHere && stillHeld
+}
+
+// The sides of a conflict share an id, so a move or a touch would speak for them all. The
+// side that leads keeps the id, since that is the file which other devices go on editing.
+// The others are first given ids of their own, where they stand.
+
+// leads reports whether f comes first among the sides of its file.
+func (p *Plan) leads(f *part) bool {
+	return f.whole || p.sidesOf(f)[0].bodies[0].Dot == f.bodies[0].Dot
+}
+
+func (p *Plan) sidesOf(f *part) []part {
+	sides := new(slot).addParts(nil, p.t.headsOf(f.meta.File), f.at)
+	slices.SortFunc(sides, partOrder)
+	return sides
+}
+
+// separate makes f, which leads, the only side of its file. Each of the others is echoed,
+// so it still goes if another device has deleted or edited it meanwhile. Devices that
+// separate one side agree on its id.
+func (p *Plan) separate(f *part) {
+	if f.whole {
+		return
+	}
+	for _, side := range p.sidesOf(f)[1:] {
+		body := side.bodies[0]
+		d, original := body.Echo(), body.original()
+		origin := *d.Extra.Origin
+		if origin.Stand != nil {
+			origin.Stand = &Stand{origin.Stand.Tag, origin.Stand.Author, side.face.stand().Time}
+		}
+		id := sha256.Sum256(append(causal.AppendDot(slices.Clone(body.File[:]), original.Dot), original.Check[:]...))
+		d.Meta = side.meta
+		d.File = FileID(id[:])
+		d.SetOrigin(&origin)
+		d.replace(side.bodies[1:min(len(side.bodies), strikeSize)])
+		p.Drafts = append(p.Drafts, d)
+	}
+	f.whole = true
 }

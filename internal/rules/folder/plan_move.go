@@ -69,7 +69,9 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 	}
 	_, _, vacated := p.vacancyAt(dst.link())
 	linked := len(from.meta.Names()) > 1 || old.parts != nil && len(old.parts[0].meta.Names()) > 1
-	if from.whole && (linked || old.parts == nil && (!vacated || p.t.vacated[dst.link()].bodies[0].File == from.meta.File)) {
+	overOwnSide := !from.whole && slices.ContainsFunc(old.parts, func(f part) bool { return f.meta.File == from.meta.File })
+	if p.leads(from) && !overOwnSide && (linked || old.parts == nil && (!vacated || p.t.vacated[dst.link()].bodies[0].File == from.meta.File)) {
+		p.separate(from)
 		p.move(from, dst, old, victims)
 		p.alsoReplace(base)
 		return nil
@@ -149,9 +151,10 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 		return syscall.EPERM
 	}
 	f := &src.file.parts[0]
-	if !f.whole || src.file.copy {
-		return fmt.Errorf("a file in conflict takes no further name: %w", syscall.EPERM)
+	if src.file.copy {
+		return fmt.Errorf("a conflict copy takes no further name: %w", syscall.EPERM)
 	}
+	p.separate(f)
 	m := f.meta
 	m.setNames(append(m.Names(), dst.link()))
 	victims := dst.claim(&m, slices.Clone(f.tweaks))

@@ -22,6 +22,9 @@ func (p *Plan) Remove(path string, recursive bool) error {
 	p.keepParent(&n)
 	var victims, going []*Version
 	for i := range n.file.parts {
+		if f := &n.file.parts[i]; len(f.otherNames()) > 0 && p.leads(f) {
+			p.separate(f) // It lives on under those, and keeps its id.
+		}
 		victims, going = append(victims, p.unlink(&n.file.parts[i])...), append(going, n.file.parts[i].bodies...)
 	}
 	if err := p.holdName(&n, going); err != nil {
@@ -55,6 +58,7 @@ func (p *Plan) keepRest() error {
 			return err
 		}
 		m.File = id
+		m.SetOrigin(f.bodies[0].inPlace())
 		p.draft(&m, nil)
 	}
 	return nil
@@ -81,10 +85,11 @@ func (p *Plan) keepOtherSides(id FileID) {
 		return v.Role != Move || slices.ContainsFunc(sides, func(side *Version) bool { return side.body() == v.body() })
 	})
 	rest = slices.DeleteFunc(rest, func(v *Version) bool { return slices.Contains(stale, v) })
-	was, _ := h.merge().describe(next)
+	was, face := h.merge().describe(next)
 	now, _ := rest.merge().describe(next)
 	if string(AppendMeta(nil, &was)) != string(AppendMeta(nil, &now)) {
 		was.Role = Touch
+		was.SetOrigin(face.inPlace())
 		p.Drafts = append(p.Drafts, Draft{Meta: was, Needs: []causal.Dot{next.Dot}})
 	}
 	p.strike(stale)
@@ -157,7 +162,7 @@ func (p *Plan) deleteDir(g group) {
 // there still.
 func (p *Plan) holdName(n *node, going []*Version) (err error) {
 	rank, rivals := n.slot.outrank(going)
-	if rivals || !n.file.copy && looksLikeCopy(n.name) {
+	if rivals || !n.file.copy && LooksLikeCopy(n.name) {
 		m := Meta{Kind: Deleted, Rank: rank, MTime: p.now, Parent: n.in.home().id, Name: n.name}
 		m.File, err = p.newID()
 		p.draft(&m, n.slot.holds)

@@ -76,3 +76,20 @@ func (p *Plan) undelete(g group) {
 		}
 	}
 }
+
+// bringBack writes past versions of one file or directory again, in place of victims. Each
+// comes back by itself and names its own origin, so that an undo can still tell who renamed
+// the file from who wrote it. adjust may change each Meta.
+func (p *Plan) bringBack(past, victims heads, adjust func(*Meta)) {
+	// On the way, no device sees the file under an older name, or a touch of nothing.
+	turn := [...]int{Move: 0, Edit: 1, Touch: 2}
+	for _, v := range slices.SortedStableFunc(slices.Values(past), func(a, b *Version) int { return turn[a.Role] - turn[b.Role] }) {
+		m := v.Meta
+		adjust(&m)
+		m.SetOrigin(v.inPlace())
+		i := p.draft(&m, append(slices.Clip(victims), v))
+		if victims = nil; v.Role != Edit {
+			p.Drafts[i].Needs = v.Needs
+		}
+	}
+}

@@ -134,20 +134,21 @@ func (t *naming) count(g group, name string, sign int) (contested bool) {
 	return true
 }
 
-// countClaims reads no version. It succeeds if the name has at most one that is a file.
+// countClaims reads no version. It succeeds if the name has at most one that is a file,
+// and no deletion competes with that.
 func (t *records) countClaims(g group, name string) (files int, held, ok bool) {
 	if len(g) > 1 {
 		return 0, false, false
 	}
-	var rank, hold int16
+	var hold int16
 	for _, c := range t.claims(key(nameRows, g[0].id[:], name)) {
 		if c.hold {
 			hold = max(hold, c.rank)
 		} else {
-			files, rank = files+1, max(c.rank, 0)
+			files++
 		}
 	}
-	return files, files == 1 && (hold > rank || g[0].subs[name] != nil), files <= 1
+	return files, files == 1 && g[0].subs[name] != nil, files == 0 || files == 1 && hold == 0
 }
 
 // changing runs change, which alters what d holds under name and nothing else.

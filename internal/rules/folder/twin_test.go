@@ -232,12 +232,13 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 		}
 	}
 	from, to, op := pick(), pick(), rng.IntN(11)
+	var shared string // the bytes of a file that is edited under several names
 	err := d.try(func(p *Plan) error {
 		switch {
 		case op < 3:
 			for _, e := range before { // Each name of the file gets the new bytes.
 				if old, _ := d.Lookup(to); !parts(d, old) && len(old.Names()) > 1 && e.File == old.File && e.Content == old.Content {
-					want[e.Path] = text
+					want[e.Path], shared = text, textOf(&e.Meta)
 				}
 			}
 			want[to] = text
@@ -271,13 +272,12 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 			return !shown && text == twin && strings.HasPrefix(path, to+" (conflict ")
 		})
 	}
-	// A file has one rank for all its names, so under the others it may change places with
-	// a rival, or part from one that had its bytes. Nothing is lost by that.
-	if i := slices.IndexFunc(before, func(e Entry) bool { return e.Path == to }); op < 3 && i >= 0 && len(before[i].Names()) > 1 &&
-		got[to] == text && d.ConflictCopies() != nil && !slices.ContainsFunc(slices.Collect(maps.Values(want)), func(text string) bool {
-		return !slices.Contains(slices.Collect(maps.Values(got)), text)
-	}) {
-		return
+	// Under its other names, an edited file parts from any other that had its bytes.
+	if shared != "" && !slices.Equal(untagged(got), untagged(want)) && len(got) > len(want) {
+		maps.DeleteFunc(got, func(path, text string) bool {
+			_, wanted := want[path]
+			return !wanted && (text == shared || text == got[to]) && LooksLikeCopy(path)
+		})
 	}
 	// A copy is named after its version, which a change by another of its names replaces.
 	linkedCopy := slices.ContainsFunc(before, func(e Entry) bool { return e.ConflictOf != "" && len(e.Names()) > 1 })
@@ -291,7 +291,7 @@ func parts(d *device, e Entry) bool {
 	return e.ConflictOf != "" && slices.ContainsFunc(d.headsOf(e.File).bodies(), func(v *Version) bool { return v.body() != e.body() })
 }
 
-var copyTag = regexp.MustCompile(`from \w+ \w{8}`)
+var copyTag = regexp.MustCompile(`from \w+ \w{8}( \d)?`)
 
 func untagged(texts map[string]string) (out []string) {
 	for path, text := range texts {
@@ -310,15 +310,21 @@ func TestUndoOfRandomChanges(t *testing.T) {
 				return summary(walk(t, a.Tree, ""), func(e *Entry) string { return fmt.Sprintf("%s %o", e.Path, e.Mode) })
 			}
 			for step := range 25 {
-				randomStep([]*device{a, thief}[rng.IntN(2)], rng, fmt.Sprint(step))
-				meet(a, thief)
-			}
-			thief.wait(time.Hour)
-			before, since := state(), thief.clock
-			for step := range 1 + rng.IntN(12) {
-				randomStep(thief, rng, fmt.Sprint("junk", step))
+				if randomStep([]*device{a, thief}[rng.IntN(2)], rng, fmt.Sprint(step)); seed%2 == 0 || rng.IntN(4) == 0 {
+					meet(a, thief)
+				}
 			}
 			meet(a, thief)
+			thief.wait(time.Hour)
+			before, since := state(), thief.clock
+			var times []int64
+			for step := range 1 + rng.IntN(12) {
+				times = append(times, thief.clock+1)
+				randomStep(thief, rng, fmt.Sprint("junk", step))
+			}
+			if meet(a, thief); seed%4 < 2 { // The owner's first guess at the time may be too late.
+				a.undo(thief, times[rng.IntN(len(times))])
+			}
 			for range 2 {
 				a.undo(thief, since)
 				if meet(a, thief); !slices.Equal(state(), before) {

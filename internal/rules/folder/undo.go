@@ -46,7 +46,7 @@ func (p *Plan) Undo(device circle.DeviceID, since int64) []Undone {
 		shown := t.Shown.Has(v.Dot)
 		if v.Kind != Cuts && !met[v.object()] && (shown && u.wrote(v) || !shown && u.removed(v)) {
 			met[v.object()], touched = true, append(touched, v)
-		} else if shown && u.unsure(v) && v.Kind != Cuts || !shown && u.unsureDeletion(v) {
+		} else if shown && u.unsure(v) && v.Kind != Cuts || !shown && v.Kind != Deleted && u.unsureDeletion(v) {
 			u.note(t.Path(v), Unsure)
 		}
 	}
@@ -107,7 +107,7 @@ func (u *undo) rewind(h heads, past []*Version) {
 		}
 	}
 	all := slices.Concat(past, h)
-	lost := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || !u.removed(v) || u.takenUp(v, all) })
+	lost := slices.DeleteFunc(slices.Clone(heads(past)), func(v *Version) bool { return u.wrote(v) || !u.removed(v) || u.takenUp(v, all) })
 	hasEdit := func(list []*Version) bool {
 		return slices.ContainsFunc(list, func(v *Version) bool { return v.Role == Edit })
 	}
@@ -122,8 +122,8 @@ func (u *undo) rewind(h heads, past []*Version) {
 		lost = append(lost, slices.MaxFunc(earlier, ageOrder))
 	}
 	switch {
-	case hasEdit(lost):
-		u.restore(sides(lost), bad, good)
+	case hasEdit(lost), lost.bodies() != nil && good.bodies() == nil: // A move alone can keep a file alive.
+		u.restore(lost, bad, good)
 	case len(bad) == 0:
 	case good.bodies() == nil || bad.bodies() != nil && bad.bodies()[0].Role == Edit:
 		if u.needless = append(u.needless, bad...); bad[0].Kind != Deleted {
@@ -134,33 +134,63 @@ func (u *undo) rewind(h heads, past []*Version) {
 		if len(lost) == 0 {
 			u.needless = append(u.needless, bad...)
 		} else {
-			m.SetOrigin(lost[0].asOrigin())
-			u.tweak(m, lost[0].Role, good.bodies(), bad)
+			u.bringBack(lost, bad, func(*Meta) {})
 		}
+		u.holdAgain(&m, bad[0].Order)
 		u.note(u.t.linkPath(m.link()), Restored)
 	}
 }
 
-// restore brings back what was lost, in place of the bad heads.
-func (u *undo) restore(lost []side, bad, good heads) {
-	if now := slices.Concat(bad, good); len(lost) == 1 && len(now) == 1 && likenessOf(&lost[0].meta) == likenessOf(&now[0].Meta) {
+// restore brings back what was lost, in place of the bad heads. It yields the name to any
+// file that has taken it since.
+func (u *undo) restore(lost, bad, good heads) {
+	shown := sides(lost)
+	if now := slices.Concat(bad, good); len(shown) == 1 && len(now) == 1 && likenessOf(&shown[0].meta) == likenessOf(&now[0].Meta) {
 		return
 	}
-	going := bad
-	for _, s := range lost {
-		m := s.meta
-		if m.Kind.hasBody() {
-			rivals := u.t.slot(u.t.group(u.t.dir(m.Parent)), m.Name)
-			rivals.files = slices.DeleteFunc(rivals.files, func(f file) bool { return u.wrote(f.parts[0].face) })
-			m.Rank = rivals.underrank(going, m.Rank)
+	at := shown[0].meta.link()
+	var newcomers slot
+	if shown[0].Kind != Dir {
+		newcomers = u.newcomers(at, shown[0].by.order)
+	}
+	if shown[0].Kind == Deleted {
+		if len(newcomers.files) == 0 {
+			u.bringBack(lost, bad, func(*Meta) {})
 		}
-		m.SetOrigin(s.asOrigin())
-		u.draft(&m, append(bad, s.Version))
-		bad = nil
-		if u.note(u.t.linkPath(m.link()), Restored); u.unsure(s.Version) {
-			u.note(u.t.linkPath(m.link()), Unsure)
+		return
+	}
+	u.bringBack(lost, bad, func(m *Meta) {
+		if rank := newcomers.underrank(bad, m.rankAt(at)); rank != m.rankAt(at) {
+			m.setRank(rank)
+		}
+	})
+	u.holdAgain(&shown[0].meta, shown[0].by.order)
+	u.note(u.t.linkPath(at), Restored)
+	if slices.ContainsFunc(shown, func(s side) bool { return u.unsure(s.Version) }) {
+		u.note(u.t.linkPath(at), Unsure)
+	}
+}
+
+// holdAgain is called with a file that returns to its names, which it left at the admission
+// numbered order. If it was a conflict copy of a name that was kept empty, a chore has since
+// struck the deletion that did so, and that must return too.
+func (u *undo) holdAgain(m *Meta, order uint64) {
+	for _, l := range m.Names() {
+		for _, v := range u.t.versionsUnder(key(historyRows, l.Parent[:], l.Name, "\x00")) {
+			if v.Kind == Deleted && v.by.Deleted && v.Order < order && order < v.by.order && !u.wrote(v) && !u.removed(v) &&
+				len(u.newcomers(l, order).files) == 0 && len(u.t.headsOf(v.File)) == 0 {
+				u.bringBack(heads{v}, nil, func(*Meta) {})
+			}
 		}
 	}
+}
+
+// newcomers returns the files that other devices have put under a name since an admission.
+func (u *undo) newcomers(l Link, order uint64) slot {
+	return slot{files: slices.DeleteFunc(u.t.slot(u.t.group(u.t.dir(l.Parent)), l.Name).files, func(f file) bool {
+		face := f.parts[0].face
+		return u.wrote(face) || face.Order < order || face.isPutBack()
+	})}
 }
 
 // A likeness is all that a user can see of a version.
@@ -181,9 +211,15 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 		case later.Order < v.by.order || later.Role > v.Role || later.isEcho(), o != nil && (!v.recalled() || o.Time < v.by.Time || later == v):
 			return false
 		case u.wrote(later):
-			// Whoever deletes other bytes under another name does not know what they were.
+			// Whoever deletes other bytes under another name, or something made anew, does not
+			// know what was there. An undo strikes a move, and leaves its file.
+			if later.Role == Edit && len(later.Replaces) == 0 || later.Role != Edit && slices.ContainsFunc(all, u.t.isShown) {
+				return false
+			}
 			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot) && (later.Kind != Dir && later.body() == v.body() ||
 				slices.ContainsFunc(all, func(honest *Version) bool { return !u.wrote(honest) && honest.link() == later.at }))
+		case later.isPutBack():
+			return slices.Contains(later.Replaces, v.Ref())
 		case later.Kind == Dir || o != nil:
 			return true
 		}
@@ -222,3 +258,5 @@ func (u *undo) beyondHistory(h heads, past []*Version) bool {
 	}
 	return false
 }
+
+func (t *records) isShown(v *Version) bool { return t.Shown.Has(v.Dot) }

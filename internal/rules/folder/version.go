@@ -87,6 +87,7 @@ type Extra struct {
 	Xattrs   map[string][]byte
 	Links    []Link // a file's further names
 	Unlinked []Unlinked
+	Ranks    []NameRank // for the names under which Meta.Rank does not hold
 	Origin   *Origin
 	Cuts     []Cut
 }
@@ -106,7 +107,7 @@ func (m *Meta) editExtra(edit func(*Extra)) {
 	if edit(&x); len(x.Xattrs) == 0 {
 		x.Xattrs = nil
 	}
-	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Unlinked)+len(x.Cuts) > 0 {
+	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Unlinked)+len(x.Ranks)+len(x.Cuts) > 0 {
 		m.Extra = new(x)
 	}
 }

@@ -51,6 +51,9 @@ func (f file) entry(dirPath string) Entry {
 	}
 	if f.copy {
 		e.Name, e.ConflictOf = f.name, joinPath(dirPath, p.at.Name)
+		if o := p.face.extra().Origin; o != nil && o.Stand != nil {
+			e.Author, e.Time = o.Stand.Author, o.Stand.Time
+		}
 	}
 	return e
 }

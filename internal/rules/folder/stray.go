@@ -1,0 +1,114 @@
+package folder
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Stray is a file, link or directory of another tenure's folder.
+type Stray struct {
+	Entry
+	// Body is the version that gave its bytes.
+	Body *Version
+	// in is the directory that had it.
+	in *strayDir
+	// first is the path of the first of its names.
+	first string
+}
+
+// A strayDir is a directory of another tenure's folder. The root's is nil.
+type strayDir struct {
+	in   *strayDir
+	name string
+	dirs []DirID
+}
+
+// Strays returns all that t shows, parents first. A conflict copy has the path of
+// its file, and so stays a copy.
+func (t *naming) Strays() (strays []Stray) {
+	var walk func(g group, in *strayDir, path string)
+	walk = func(g group, in *strayDir, path string) {
+		for _, name := range t.fileNames(g) {
+			for _, f := range t.slot(g, name).files {
+				f.copy = false
+				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.linkPath(f.parts[0].meta.link())})
+			}
+		}
+		for _, name := range g.dirNames(subsOf) {
+			sub, next := g.sub(name), &strayDir{in: in, name: name}
+			if bodies := sub.home().heads.bodies(); bodies != nil {
+				strays = append(strays, Stray{Entry: sub.entry(joinPath(path, name)), Body: bodies[0], in: in})
+			}
+			for _, d := range sub {
+				next.dirs = append(next.dirs, d.id)
+			}
+			walk(sub, next, joinPath(path, name))
+		}
+	}
+	walk(t.root.self[:], nil, "")
+	return strays
+}
+
+// whereabouts returns the place in this folder that a stray's has become: that of its file
+// or of the nearest directory above it, if those have been moved here.
+func (p *Plan) whereabouts(s *Stray) (View, string) {
+	if h := p.t.headsOf(s.File); !s.IsDir() && h.bodies() != nil {
+		if now := h.merge(); now.moves > s.Moves && !slices.Contains(now.names, s.link()) {
+			return p.t.At(now.names[0].Parent), now.names[0].Name
+		}
+	}
+	if s.in == nil {
+		return p.View, s.Path
+	}
+	path := s.Name
+	for in := s.in; in != nil; in, path = in.in, joinPath(in.name, path) {
+		if i := slices.IndexFunc(in.dirs, p.t.Lists); i >= 0 {
+			return p.t.At(in.dirs[i]), path
+		}
+	}
+	return p.View, path
+}
+
+// Beside puts a stray where its file or directory now is, making parents, and replacing
+// nothing. A file that is there keeps the name. There are no drafts if the same bytes are
+// there, or if the folder has had the stray before.
+func (p *Plan) Beside(s Stray) error {
+	m := carrier(s.Body, s.Meta)
+	if o := s.Body.carried(); o != nil && p.t.Knows(o) || p.t.Knows(m.Extra.Origin) && len(s.Names()) == 1 || s.IsDir() && p.t.Lists(s.Dir) {
+		return nil
+	}
+	enter := func(g group, name string) (group, error) {
+		if sub := g.sub(name); sub != nil {
+			return sub, nil
+		}
+		return p.makeDir(g, name, Attrs{}, nil)
+	}
+	view, path := p.whereabouts(&s)
+	n, err := view.resolve(path, enter)
+	switch {
+	case err != nil || n.in == nil || s.IsDir() && n.sub != nil || !s.IsDir() && n.replacedBy(&s.Entry).parts != nil:
+		return err
+	case s.IsDir():
+		_, err = p.makeDir(n.in, n.name, Attrs{Mode: &m.Mode, Xattrs: m.Xattrs()}, nil)
+		p.Drafts[len(p.Drafts)-1].SetOrigin(m.Extra.Origin)
+		return err
+	}
+	at, rank := Link{n.in.home().id, n.name}, n.slot.underrank(nil, 0)
+	id := sha256.Sum256(slices.Concat(m.Extra.Origin.ID[:], []byte(s.first)))
+	if h := p.t.headsOf(FileID(id[:])); len(h.bodies()) == 1 { // It has come back under another of its names.
+		merged := h.merge()
+		m, _ = merged.describe(h.bodies()[0])
+		m.Role = Move
+		m.setNames(append(m.Names(), at))
+		m.editExtra(func(x *Extra) { x.Ranks = append(slices.Clip(x.Ranks), NameRank{at.hash(), rank}) })
+		p.Drafts[p.draft(&m, merged.tweaks)].Needs = []causal.Dot{h.bodies()[0].Dot}
+		return m.Validate()
+	}
+	m.File = FileID(id[:])
+	m.setNames([]Link{at})
+	m.setRank(rank)
+	p.draft(&m, nil)
+	return m.Validate()
+}
