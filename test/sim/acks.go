@@ -25,7 +25,7 @@ func (p *process) checkReceipts() {
 			}
 		}
 		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
-		if lost := s.receipt.Err() != nil; lost && !s.bare && !p.rotten {
+		if lost := s.receipt.Err() != nil; lost && s.borrowed == nil && !p.rotten {
 			w.fail(Durable, "%v was called lost on a sound disk", s)
 		} else if !ok {
 			return lost
@@ -84,7 +84,7 @@ func (p *process) checkBarriers() {
 // mayHaveLost reports whether s is a save of this device's that reused content which was
 // not here, or that an earlier run never got to the disk.
 func (p *process) mayHaveLost(s *save) bool {
-	return s.by == p.device && (s.bare || s.proc != p && !s.saved)
+	return s.by == p.device && (s.borrowed != nil || s.proc != p && !s.saved)
 }
 
 // holder returns the device with an id, unless it has been lost since a save.
@@ -126,7 +126,7 @@ func (w *world) onDisk(s *save, d *device) error {
 		return err
 	case !there:
 		return errors.New("it is not there")
-	case edit != nil && !s.absent && !slices.Contains(s.text.droppedBy, d):
+	case edit != nil && !slices.Contains(s.borrowed, s.text) && !slices.Contains(s.text.droppedBy, d):
 		return w.checkContent(r.Lease(lane.Urgent).Local(), edit.Content)
 	}
 	return nil

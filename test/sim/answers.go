@@ -72,11 +72,8 @@ func head(t *folder.Tree, d causal.Dot) *folder.Version {
 // the folder without the save, or serve what the save replaced. An edit that waits
 // for its content is listed already, by the name that it edits.
 func (p *process) checkAnswers() {
-	owed := p.indexed
-	if !p.w.ledger.theft { // a thief's device can pose as filled
-		owed = slices.Concat(owed, p.w.ledger.everywhere)
-	}
-	if owed = slices.DeleteFunc(slices.Clone(owed), func(s *save) bool { return p.shown[s] }); len(owed) == 0 || p.stolen != nil || !p.answering() {
+	owed := slices.Concat(p.indexed, p.w.ledger.everywhere)
+	if owed = slices.DeleteFunc(owed, func(s *save) bool { return p.shown[s] }); len(owed) == 0 || p.stolen != nil || !p.answering() {
 		return
 	}
 	r := p.replica
@@ -89,7 +86,7 @@ func (p *process) checkAnswers() {
 				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {
-				if v := head(t, old.Dot); v != nil && old.Dot != s.moved && r.Doubt(v) == nil {
+				if v := head(t, old.Dot); v != nil && !s.keeps(old) && r.Doubt(v) == nil {
 					p.w.fail(Honest, "%v serves %.6s, though %v replaced it and was synced", p.device, old.ID, s)
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
 
@@ -38,6 +39,7 @@ func playCaches(s stage) {
 	s.rest()
 	deck := []func(*world){
 		(*world).put, (*world).put, (*world).put, (*world).putMany, (*world).putStale, (*world).read, (*world).read, (*world).rename,
+		(*world).edit, (*world).edit, (*world).edit, (*world).clash, (*world).link, (*world).restore, (*world).undo, (*world).resolve, (*world).sleep,
 		(*world).remove, (*world).pin, (*world).crashNow, (*world).crashAtWrite, (*world).restart, (*world).pause,
 		(*world).partition, (*world).heal, (*world).heal, (*world).cutLink,
 	}
@@ -54,6 +56,7 @@ func playCaches(s stage) {
 		w.after(0, func() { pick(w, deck)(w) })
 		w.run(w.upTo(w.climate.gap))
 	}
+	w.lull()
 	w.settle()
 	for _, save := range w.ledger.saves {
 		if t := save.text; faults < 2 && t != nil && t.lost && t.secured {
@@ -64,9 +67,7 @@ func playCaches(s stage) {
 
 func (w *world) pin() {
 	w.onWriter(func(p *process) {
-		lease := p.replica.Lease(lane.Urgent)
-		defer lease.Release()
-		if e, ok := p.pickFile(lease); ok {
+		if e, ok := p.pickFile(); ok {
 			w.note(p.device, "pin", e.Path)
 			p.do(0, claimStore, func() { // A crash may cut it short.
 				if w.oneIn(3) {
@@ -102,7 +103,7 @@ func (w *world) loseOne() {
 func (w *world) lie() {
 	if d := w.victim(); d != nil {
 		w.note(d, "lie")
-		d.stolen, w.ledger.theft = &theft{asked: map[*device]*protocol.Copies{}}, true
+		d.stolen = &theft{asked: map[*device]*protocol.Copies{}}
 	}
 }
 
@@ -120,7 +121,12 @@ func (e *end) boast(frame []byte, d *protocol.Data) []byte {
 		news := *d.News
 		news.Lost, news.Gained = nil, nil
 		for _, s := range e.w.ledger.saves {
-			news.Gained.Add(s.last.Dot)
+			if s.receipt != nil {
+				news.Gained.Add(s.last.Dot)
+			}
+			if s.text != nil {
+				s.text.boasted = true
+			}
 		}
 		frame = protocol.AppendNews(frame, &news)
 	}
@@ -141,25 +147,43 @@ func (p *process) checkDrop(v *folder.Version) {
 		p.dropped, p.droppedIn = nil, p
 	}
 	p.dropped.Add(v.Dot)
-	if t.droppedBy = append(t.droppedBy, p.device); p.stolen != nil || t.deleted || t.replacedBy != nil {
+	if t.droppedBy = append(t.droppedBy, p.device); p.stolen != nil {
 		return
 	}
 	var others []*device
-	excused := 0
+	var excuses []excuse
 	for _, d := range w.devices {
 		switch {
 		case d == p.device || !p.seen.Live(d.id()):
 		case d.stolen != nil || w.now < d.lostUntil:
-			excused++
-		case len(others) < 2 && (d.droppedIn != d.proc || !d.dropped.Has(v.Dot)):
-			if r, err := replica.Open(w.config(d, d.disk.Synced().Mount())); err == nil && w.checkContent(r.Lease(lane.Urgent).Local(), v.Content) == nil {
-				others = append(others, d)
-			}
+			excuses = append(excuses, droppedOnAFalseYes)
+		case len(others) == 2:
+		case (d.droppedIn != d.proc || !d.dropped.Has(v.Dot)) && w.hasDurably(d, v.Content):
+			others = append(others, d)
+		case t.removedOn(d, w.watch.twin):
+			excuses = append(excuses, droppedAsReplaced)
 		}
 	}
-	if t.secured = true; len(others)+excused < 2 {
+	if t.secured = true; len(others)+len(excuses) < 2 {
 		w.fail(Durable, "%v dropped %.6s, which only %v keep", p.device, v.ID, others)
+		return
 	}
+	for _, e := range excuses[:2-len(others)] {
+		w.excuse(e)
+	}
+}
+
+func (w *world) hasDurably(d *device, ref content.Ref) bool {
+	r, err := replica.Open(w.config(d, d.disk.Synced().Mount()))
+	return err == nil && w.checkContent(r.Lease(lane.Urgent).Local(), ref) == nil
+}
+
+// removedOn reports whether d has had a save that takes t away.
+func (t *text) removedOn(d *device, headers twin) bool {
+	return slices.ContainsFunc(t.removals, func(r removal) bool {
+		_, entered := headers[r.by.last.Dot].entered[d]
+		return entered || r.by.by == d
+	})
 }
 
 // checkCaches wants two copies of each file, and no cache over its size.

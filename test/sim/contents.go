@@ -15,7 +15,7 @@ import (
 
 // compose makes up a content that is like no other, and stores its chunks.
 // It is a small edit of old if that is large.
-func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Write, t *text, err error) {
+func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Write, err error) {
 	var data []byte
 	if before := w.ledger.texts[old.Sum]; old.Size > 100<<10 && before != nil && !w.oneIn(3) {
 		data = bytes.Clone(before.data)
@@ -29,13 +29,12 @@ func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Wri
 		_, _ = w.bytes.Read(data[:size])
 	}
 	copy(data, fmt.Sprintf("%s %08d", secret, w.ledger.tick()))
-	stage := &staging{lease: lease, chunks: map[content.ChunkID][]byte{}}
+	stage := newStaging(lease)
 	if write.Content, write.Key, err = w.codec.Write(stage, bytes.NewReader(data), old); err == nil {
 		err = stage.flush(write.Content)
 	}
-	t = &text{data: data}
-	w.ledger.texts[write.Content.Sum] = t
-	return write, t, err
+	w.ledger.texts[write.Content.Sum] = newText(data)
+	return write, err
 }
 
 // staging collects the chunks of a write, which the codec may seal on several
@@ -46,7 +45,16 @@ type staging struct {
 	chunks map[content.ChunkID][]byte
 }
 
+func newStaging(lease *replica.Lease) *staging {
+	return &staging{lease: lease, chunks: map[content.ChunkID][]byte{}}
+}
+
 func (s *staging) Get(id content.ChunkID, buf []byte) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sealed, ok := s.chunks[id]; ok {
+		return append(buf[:0], sealed...), nil
+	}
 	return s.lease.Local().Get(id, buf)
 }
 

@@ -47,7 +47,7 @@ func (p *process) dial(d *device) {
 	if !p.alive() || q == nil || q.replica == nil || d.side != p.side || slices.Contains(p.barred, d) || (p.held|q.held)&claimCPU != 0 || !p.wants(d) {
 		return
 	}
-	c := &conn{}
+	c := &conn{opened: p.w.now}
 	a, b := &end{process: p, conn: c, peer: q.id()}, &end{process: q, conn: c, peer: p.id()}
 	a.other, b.other, c.ends = b, a, [2]*end{a, b}
 	p.w.note(p.device, "connect", d)
@@ -101,6 +101,7 @@ func (w *world) dropConns(p *process) {
 // rewire follows a change of sides: links that are cut time out, unless the
 // partition heals first, and the others carry on.
 func (w *world) rewire() {
+	w.stirred = w.now
 	for _, c := range w.conns {
 		a, b := c.ends[0], c.ends[1]
 		for l := range lane.Count {

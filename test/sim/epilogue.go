@@ -27,7 +27,7 @@ func (w *world) epilogue() {
 // rot damages one byte of a home, which has to be found and fetched again.
 func (w *world) rot(d *device) {
 	w.note(d, "rot", d.disk.Rot())
-	d.rotten = true
+	d.rotten, d.damagedAt = true, w.ledger.tick()
 	d.proc.crash(true)
 	w.settle()
 }

@@ -121,7 +121,7 @@ func (w *world) fillDisk() {
 	full.Full = 1 + full.Used() + w.rng.Int64N(1<<w.rng.IntN(14))
 	w.after(w.upTo(30*time.Second), func() {
 		// A process that stopped for want of space may not have been noticed yet.
-		d.fuse.blown, full.Full = true, 0
+		d.fuse.blown, full.Full, w.stirred = true, 0, w.now
 		w.note(d, "free disk")
 	})
 }
@@ -130,7 +130,10 @@ func (w *world) pause() {
 	if p := w.running(); p != nil && p.held&claimCPU == 0 {
 		w.note(p.device, "pause")
 		p.held |= claimCPU
-		w.after(w.upTo(heartbeat), func() { p.release(claimCPU) })
+		w.after(w.upTo(heartbeat), func() {
+			w.stirred = w.now
+			p.release(claimCPU)
+		})
 	}
 }
 
@@ -166,4 +169,5 @@ func (w *world) sleep() {
 	}
 	w.note(nil, "sleep")
 	w.now += pick(w, []time.Duration{61 * time.Minute, 25 * time.Hour, 31 * 24 * time.Hour})
+	w.stirred = w.now
 }

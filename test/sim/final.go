@@ -115,7 +115,9 @@ func (w *world) checkSettled() *problem {
 			return problemf(Same, "%v shows %v and %v shows %v", d, names(theirs), w.anchor, names(final))
 		}
 	}
-	final, p := w.readable(files(final), survivors)
+	var used []excuse
+	excused := func(e excuse) { used = append(used, e) }
+	final, p := w.readable(files(final), survivors, excused)
 	if p != nil {
 		return p
 	}
@@ -126,12 +128,16 @@ func (w *world) checkSettled() *problem {
 			return problemf(Same, "%v's sync never returns", d)
 		}
 		for _, s := range d.proc.waiting {
-			if len(survivors) > 1 && (!s.absent || !s.text.lost) {
+			if len(survivors) > 1 && !slices.ContainsFunc(s.borrowed, func(t *text) bool { return t.lost }) {
 				return problemf(Durable, "%v is never called synced", s)
 			}
 		}
 	}
-	if p := cmp.Or(w.checkLedger(final, survivors), w.checkCaches(final, survivors)); p != nil {
+	end := ending{
+		ledger: &w.ledger, final: final, headers: w.watch.twin.within(replica.Frontier(w.anchor.proc.replica)), excused: excused,
+		owed: slices.DeleteFunc(slices.Clone(w.ledger.saves), func(s *save) bool { return !w.owed(s, survivors) }),
+	}
+	if p := cmp.Or(end.check(), w.checkCaches(final, survivors)); p != nil {
 		return p
 	}
 	for _, d := range survivors {
@@ -139,27 +145,49 @@ func (w *world) checkSettled() *problem {
 			return p
 		}
 	}
+	w.counts["save owed"] += len(end.owed)
+	for _, e := range used {
+		w.excuse(e)
+	}
 	return nil
 }
 
-// readable leaves out the files whose content no survivor has. Each must have been
-// on two devices, of which none is left with its disk. What it replaced is then
-// history, and no longer owed.
-func (w *world) readable(final []folder.Entry, survivors []*device) (left []folder.Entry, _ *problem) {
+// readable leaves out the files whose content no survivor has. Whether one of them was
+// owed is for the ending to say.
+func (w *world) readable(final []folder.Entry, survivors []*device, excused func(excuse)) (left []folder.Entry, _ *problem) {
 	for _, e := range final {
-		t := w.ledger.texts[e.Content.Sum]
-		if slices.ContainsFunc(survivors, func(d *device) bool {
-			return w.checkContent(d.proc.replica.Lease(lane.Urgent).Local(), e.Content) == nil
-		}) {
+		if slices.ContainsFunc(survivors, func(d *device) bool { return !d.proc.lacks(e.Content) }) {
 			left = append(left, e)
-		} else if t == nil || len(t.beenOn) < 2 && !w.ledger.theft && !slices.ContainsFunc(t.beenOn, func(d *device) bool { return d.rotten || d.erased }) {
-			return nil, problemf(Honest, "%s is listed, though nobody has its content and it was never on two devices", e.Path)
-		} else {
-			w.counts["lost with both copies"]++
-			t.lost = true
+			continue
 		}
+		t := w.ledger.textOf(e)
+		why := t.whyListed(len(e.Version.Replaces) == 0 && w.anchor.seen.Live(e.Version.Author))
+		if why == "" {
+			return nil, problemf(Honest, "%s is listed, though nobody has its content and it was never on two devices", e.Path)
+		}
+		excused(why)
+		t.lost = true
 	}
 	return left, nil
+}
+
+// whyListed returns the excuse, if there is one, for listing a text that nobody has. awaited
+// says that it replaces nothing, and that its author is a member.
+func (t *text) whyListed(awaited bool) excuse {
+	switch {
+	case t == nil:
+		return ""
+	case len(t.beenOn) > 1 || t.alone:
+		return lostWithItsHolders
+	case t.boasted:
+		return lostToALie
+	}
+	for d, held := range t.beenOn {
+		if awaited && max(d.damagedAt, d.lostAt) > held.at {
+			return placeholder
+		}
+	}
+	return ""
 }
 
 // lostVersions counts the versions that d shows, and whose content readable has excused.

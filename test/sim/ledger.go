@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
@@ -18,25 +19,47 @@ type ledger struct {
 	saves []*save
 	// everywhere are synced saves that every device has had: see takeStock.
 	everywhere []*save
-	theft      bool
 }
 
 func newLedger() ledger { return ledger{texts: map[[16]byte]*text{}} }
 
 func (l *ledger) tick() int { l.clock++; return l.clock }
 
+func (l *ledger) textOf(e folder.Entry) *text { return l.texts[e.Content.Sum] }
+
 // A text is a content, under whatever names it comes to have.
 type text struct {
-	data       []byte
-	deleted    bool
-	replacedBy []*text
-	// beenOn has the devices that have had all of it, and lost is set if none has now.
-	beenOn []*device
-	lost   bool
+	data []byte
+	// removals are the saves that took it from a name, whether or not they lasted.
+	removals []removal
+	// beenOn has the devices that have had all of it, each with when it last came to.
+	beenOn map[*device]holding
+	// alone is set if the only member of a circle has held it, and boasted if a thief
+	// has claimed to. Either can pass for a second copy.
+	alone, boasted bool
+	// lost is set if it is listed at the end, and no survivor has it.
+	lost bool
 	// droppedBy has the caches that have let go of it. secured is set if an honest one
 	// did while it was current.
 	droppedBy []*device
 	secured   bool
+}
+
+// A holding is when a device came to have all of a text, by both of the world's clocks.
+type holding struct {
+	at    int
+	since time.Duration
+}
+
+func newText(data []byte) *text { return &text{data: data, beenOn: map[*device]holding{}} }
+
+// maySeemSynced reports whether a device could have grounds to call t synced.
+func (t *text) maySeemSynced() bool { return len(t.beenOn) > 1 || t.alone || t.boasted }
+
+// A removal is a save that replaced or deleted what an entry showed.
+type removal struct {
+	by  *save
+	old folder.Entry
 }
 
 // A save is one operation on one device.
@@ -46,20 +69,21 @@ type save struct {
 	// replaces are the files that it visibly took away. mayReplace is a base
 	// that it named, which may have been gone already.
 	replaces, mayReplace []folder.Entry
-	// moved is the version that it renamed, which may go on standing for the file.
-	moved causal.Dot
-	// absent is set if that version's content was not on the device.
-	absent bool
-	// bare is set if that is so of any version that it wrote.
-	bare bool
+	// source is the file that it renamed, linked or touched, whose version may go on standing.
+	source *folder.Entry
+	// brings are the texts that a restore or an undo has saved again.
+	brings []*text
+	// borrowed are the texts that its versions name, and that were not on the device.
+	borrowed []*text
 
-	by      *device
-	proc    *process
-	byID    circle.DeviceID
-	at      int
-	thiefs  bool
-	receipt *replica.Receipt
-	last    causal.Header // its last version
+	by       *device
+	proc     *process
+	byID     circle.DeviceID
+	at       int
+	thiefs   bool
+	receipt  *replica.Receipt // nil if its device crashed meanwhile
+	versions causal.Set
+	last     causal.Header // its last version
 	// edit is the last version that gives its text. A change to another file may follow it.
 	edit causal.Dot
 
@@ -71,29 +95,39 @@ func (s *save) String() string {
 	return fmt.Sprintf("%v's %s of %s (%.6s)", s.by, s.what, s.path, s.last.ID)
 }
 
+// keeps reports whether the save may leave an entry's version standing, under another name.
+func (s *save) keeps(old folder.Entry) bool {
+	return s.source != nil && s.source.Dot == old.Dot || len(old.Names()) > 1 && (s.text == nil || s.source != nil)
+}
+
 // enter records a save. It has no receipt if its device crashed meanwhile.
 func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 	l := &w.ledger
+	s.by, s.byID, s.proc, s.at, s.thiefs = p.device, p.id(), p, l.tick(), p.stolen != nil
 	for _, e := range slices.Concat(s.replaces, s.mayReplace) {
-		if old := l.texts[e.Content.Sum]; s.text == nil {
-			old.deleted = true
-		} else if old != s.text {
-			old.replacedBy = append(old.replacedBy, s.text)
+		if old := l.textOf(e); old != s.text {
+			old.removals = append(old.removals, removal{s, e})
 		}
 	}
+	l.saves = append(l.saves, s)
 	if !p.alive() {
 		return
 	}
-	s.by, s.byID, s.at, s.thiefs, s.receipt = p.device, p.id(), l.tick(), p.stolen != nil, receipt
-	s.proc = p
-	s.last = receipt.Versions[len(receipt.Versions)-1].Header
+	s.receipt, s.last = receipt, receipt.Versions[len(receipt.Versions)-1].Header
 	for _, v := range receipt.Versions {
-		if s.bare = s.bare || s.absent || !p.replica.Has(v); s.text != nil && l.texts[v.Content.Sum] == s.text {
+		s.versions.Add(v.Dot)
+		t := l.texts[v.Content.Sum]
+		if t != nil && t == s.text {
 			s.edit = v.Dot
 		}
+		if t != nil && p.lacks(v.Content) {
+			s.borrowed = append(s.borrowed, t)
+		}
 	}
-	w.note(p.device, s.what, s.path, s.last.ID.String()[:6])
-	if l.saves = append(l.saves, s); !s.thiefs {
+	if w.note(p.device, s.what, s.path, s.last.ID.String()[:6]); s.borrowed != nil {
+		w.counts["change to an absent file"]++
+	}
+	if !s.thiefs {
 		p.waiting = append(p.waiting, s)
 	}
 }
@@ -101,78 +135,6 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 // owed reports whether a save has to have lasted, given who is left.
 func (w *world) owed(s *save, survivors []*device) bool {
 	survives := func(id circle.DeviceID) bool { return slices.Contains(survivors, w.holder(id, s)) }
-	return !s.thiefs && (slices.ContainsFunc(s.holders, survives) || survives(s.byID) && (s.saved || s.by.killedAt < s.at))
-}
-
-// savedOver reports whether s's device, in the same run, went on to save over its
-// path, and then crashed with some of the saves in between not yet on its disk.
-func (w *world) savedOver(s *save, kept map[*text]bool) bool {
-	torn := false
-	for _, later := range w.ledger.saves {
-		if later.at > s.at && later.proc == s.proc && later.path == s.path && later.text != nil {
-			if torn && kept[later.text] {
-				return true
-			}
-			torn = torn || !later.saved
-		}
-	}
-	return false
-}
-
-// repeats reports whether v is a repair's copy of another version. A carrier is not: a
-// device that joins again brings back whatever the members in reach have never had.
-func repeats(v *folder.Version, id folder.VersionID) bool {
-	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id && v.Extra.Origin.Place.N == 0
-}
-
-// movedAgain reports whether another save has renamed the text that s did.
-func (w *world) movedAgain(s *save) bool {
-	return slices.ContainsFunc(w.ledger.saves, func(other *save) bool { return other != s && other.text == s.text && other.moved != causal.Dot{} })
-}
-
-// checkLedger holds the final folder to what users did.
-func (w *world) checkLedger(final []folder.Entry, survivors []*device) *problem {
-	kept := map[*text]bool{}
-	for _, e := range final {
-		kept[w.ledger.texts[e.Content.Sum]] = true
-	}
-	for grew := true; grew; {
-		grew = false
-		for _, t := range w.ledger.texts {
-			if !kept[t] && (t.deleted || slices.ContainsFunc(t.replacedBy, func(by *text) bool { return kept[by] || by.lost && len(by.beenOn) > 1 })) {
-				kept[t], grew = true, true
-			}
-		}
-	}
-	// Repairs may bring back a replaced version only if a synced one has been lost, or
-	// if another save over it has been given up.
-	nothingLost := !w.ledger.theft && !slices.ContainsFunc(w.devices, func(d *device) bool { return d.rotten }) &&
-		!slices.ContainsFunc(w.ledger.saves, func(s *save) bool { return s.holders != nil && !w.owed(s, survivors) })
-	fallenBack := w.watch.twin.underGiveUps()
-	if nothingLost {
-		w.counts["schedule with nothing lost"]++
-	}
-	for _, s := range w.ledger.saves {
-		if !w.owed(s, survivors) {
-			continue
-		}
-		w.counts["save owed"]++
-		// Content that was elsewhere is owed to whoever saved it, not to who renamed it.
-		// Once a cache has dropped it, playCaches judges its loss.
-		if s.text != nil && !kept[s.text] && !s.absent && (s.holders != nil || !w.savedOver(s, kept)) && (!s.text.lost || !s.text.secured) {
-			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
-		}
-		for _, old := range s.replaces {
-			if nothingLost && s.holders != nil && old.Dot != s.moved && !fallenBack.Has(old.Dot) &&
-				slices.ContainsFunc(final, func(e folder.Entry) bool { return repeats(e.Version, old.ID) }) {
-				return problemf(Same, "%v replaced %.6s, which has been written again", s, old.ID)
-			}
-			if i := slices.IndexFunc(final, func(e folder.Entry) bool { return e.Dot == old.Dot }); i >= 0 && old.Dot != s.moved {
-				return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, final[i].Path)
-			} else if i >= 0 && old.Path != s.path && final[i].Path == old.Path && !s.text.deleted && !w.movedAgain(s) {
-				return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
-			}
-		}
-	}
-	return nil
+	return s.receipt != nil && !s.thiefs &&
+		(slices.ContainsFunc(s.holders, survives) || survives(s.byID) && (s.saved || s.by.killedAt < s.at))
 }

@@ -74,7 +74,7 @@ func (w *world) loseDisk(d *device, kind loss) {
 	switch {
 	case kind == erasedContent:
 		w.note(d, "erased content")
-		d.erased = true
+		d.damagedAt = d.lostAt
 		d.disk = d.disk.Synced()
 		fsys := d.disk.Mount()
 		for name := range d.disk.Files() {

@@ -23,7 +23,8 @@ const (
 
 // A conn is a connection. Its lanes overtake each other freely.
 type conn struct {
-	ends [2]*end
+	ends   [2]*end
+	opened time.Duration
 	// garbled is set once a frame is lost or out of place. TCP would not let
 	// that happen, but a replica must do nothing worse than hang up.
 	garbled bool

@@ -23,10 +23,10 @@ type device struct {
 	// barred are the devices that it cannot connect to, even on its own side.
 	barred []*device
 
-	disk           *simdisk.Disk
-	backup         *simdisk.Disk
-	fuse           fuse
-	rotten, erased bool
+	disk   *simdisk.Disk
+	backup *simdisk.Disk
+	fuse   fuse
+	rotten bool
 	// cutBack is set from a failed fsync until a run has opened the store again.
 	cutBack bool
 	proc    *process // nil while it is down
@@ -37,6 +37,8 @@ type device struct {
 	// membership, and when it last stopped without a flush.
 	lostAt, killedAt int
 	stolen           *theft
+	// damagedAt is that clock when content was last erased or damaged on its disk.
+	damagedAt int
 	caching
 	// indexed are synced saves that its index is known to name: see takeStock.
 	indexed []*save

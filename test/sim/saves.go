@@ -15,9 +15,24 @@ import (
 // secret is in every name and every content, and must never be seen in the clear.
 const secret = "TOPSECRET"
 
+// The operations that the checks tell apart.
+const (
+	renames  = "rename"
+	restores = "restore"
+	undoes   = "undo"
+)
+
 // path draws from few enough names that devices often collide.
 func (w *world) path() string {
 	return pick(w, []string{"", "", secret + "-a/", secret + "-b/", secret + "-a/" + secret + "-c/"}) + fmt.Sprint(secret, w.rng.IntN(3))
+}
+
+// newPath is as often a name that no file has had.
+func (w *world) newPath() string {
+	if w.oneIn(2) {
+		return w.path()
+	}
+	return fmt.Sprint(secret, "-new", w.ledger.tick())
 }
 
 // onWriter runs a call on a device that thinks itself a member, thief or not.
@@ -54,7 +69,7 @@ func fileAt(t *folder.Tree, path string) []folder.Entry {
 func (w *world) put() {
 	w.onWriter(func(p *process) {
 		path := w.path()
-		if e, ok := p.pickFile(nil); ok && w.oneIn(2) {
+		if e, ok := p.pickFile(); ok && w.oneIn(2) {
 			path = e.Path
 		}
 		p.put(lane.Urgent, path, nil)
@@ -88,12 +103,13 @@ func (w *world) putMany() {
 	})
 }
 
-func (p *process) pickFile(lease *replica.Lease) (e folder.Entry, ok bool) {
-	_ = p.replica.View(func(t *folder.Tree) { // a removed device has no files
-		if e = pick(p.w, files(list(t, ""))); lease != nil {
-			lease.PinEntry(&e)
-		}
-	})
+func (p *process) files() (all []folder.Entry) {
+	_ = p.replica.View(func(t *folder.Tree) { all = files(list(t, "")) }) // a removed device has no files
+	return all
+}
+
+func (p *process) pickFile() (e folder.Entry, ok bool) {
+	e = pick(p.w, p.files())
 	return e, e.Path != ""
 }
 
@@ -107,7 +123,7 @@ func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
 			lease.Pin(old)
 		}
 	})
-	write, text, err := w.compose(lease, old)
+	write, err := w.compose(lease, old)
 	if write.Base = base; err != nil {
 		p.refused(err)
 		lease.Release()
@@ -115,13 +131,7 @@ func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
 	}
 	finish := func() {
 		defer lease.Release()
-		p.change(l, &save{what: "put", path: path, text: text}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-			if s.replaces = fileAt(t, path); base != nil {
-				s.replaces = slices.DeleteFunc(s.replaces, func(e folder.Entry) bool { return e.ID != base.ID })
-				s.mayReplace = []folder.Entry{*base}
-			}
-			return plan.Put(path, write)
-		})
+		p.save(l, "put", path, write)
 	}
 	if w.Scene == "" && w.oneIn(6) {
 		if w.oneIn(16) {
@@ -140,37 +150,47 @@ func (p *process) put(l lane.Lane, path string, base *folder.Entry) {
 	}
 }
 
-func (w *world) remove() {
-	w.onWriter(func(p *process) { p.remove(func(t *folder.Tree) string { return pick(w, list(t, "")).Path }) })
+// save makes a version of content that has been stored.
+func (p *process) save(l lane.Lane, what, path string, write folder.Write) {
+	ledger := &p.w.ledger
+	p.change(l, &save{what: what, path: path, text: ledger.texts[write.Content.Sum]}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		if s.replaces = fileAt(t, path); write.Base != nil {
+			s.replaces = slices.DeleteFunc(s.replaces, func(e folder.Entry) bool { return e.ID != write.Base.ID })
+			s.mayReplace = []folder.Entry{*write.Base}
+		}
+		return plan.Put(path, write)
+	})
 }
 
-func (p *process) remove(choose func(*folder.Tree) string) {
-	p.change(lane.Urgent, &save{what: "remove"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-		s.path = choose(t)
-		s.replaces = append(fileAt(t, s.path), files(list(t, s.path))...)
-		return plan.Remove(s.path, true)
+// pickPath returns the path of a file or a directory.
+func (p *process) pickPath() (e folder.Entry) {
+	_ = p.replica.View(func(t *folder.Tree) { e = pick(p.w, list(t, "")) }) // Change reports the same error
+	return e
+}
+
+func (w *world) remove() { w.onWriter(func(p *process) { p.remove(p.pickPath().Path) }) }
+
+func (p *process) remove(path string) {
+	p.change(lane.Urgent, &save{what: "remove", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		s.replaces = append(fileAt(t, path), files(list(t, path))...)
+		return plan.Remove(path, true)
 	})
 }
 
 // rename moves a file, perhaps over another, or a directory.
 func (w *world) rename() {
 	w.onWriter(func(p *process) {
-		p.change(lane.Urgent, &save{what: "rename", path: w.path()}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-			from := pick(w, list(t, ""))
-			if from.IsDir() {
-				s.path = pick(w, []string{secret + "-a", secret + "-b", secret + "-a/" + secret + "-c", secret + "-b/" + secret + "-a"})
-			} else if s.text = w.ledger.texts[from.Content.Sum]; from.Path != s.path {
-				s.replaces, s.moved, s.absent = append(fileAt(t, s.path), from), from.Dot, p.lacks(from)
-			}
-			w.tracef("%v renames %s", p.device, from.Path)
-			return plan.Rename(from.Path, s.path, folder.RenameOptions{})
-		})
+		from, to := p.pickPath(), w.newPath()
+		if from.IsDir() {
+			to = pick(w, []string{secret + "-a", secret + "-b", secret + "-a/" + secret + "-c", secret + "-b/" + secret + "-a"})
+		}
+		p.renameFile(from.Path, to)
 	})
 }
 
-// lacks reports whether some of a file's content is not on the device.
-func (p *process) lacks(e folder.Entry) bool {
-	return p.w.checkContent(p.replica.Lease(lane.Urgent).Local(), e.Content) != nil
+// lacks reports whether some of a content is not on the device.
+func (p *process) lacks(ref content.Ref) bool {
+	return p.w.checkContent(p.replica.Lease(lane.Urgent).Local(), ref) != nil
 }
 
 // autosave is an editor that writes a temporary file and renames it, a few times.
@@ -190,10 +210,10 @@ func (p *process) autosave(path string, times int) {
 }
 
 func (p *process) renameFile(old, path string) {
-	p.change(lane.Urgent, &save{what: "rename", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-		for _, from := range fileAt(t, old) {
-			s.text, s.replaces, s.moved = p.w.ledger.texts[from.Content.Sum], append(fileAt(t, path), from), from.Dot
-			s.absent = p.lacks(from)
+	p.w.tracef("%v renames %s", p.device, old)
+	p.change(lane.Urgent, &save{what: renames, path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		if p.w.ledger.startFrom(s, fileAt(t, old)); s.source != nil {
+			s.replaces = append(fileAt(t, path), *s.source)
 		}
 		return plan.Rename(old, path, folder.RenameOptions{})
 	})
@@ -204,6 +224,7 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 	if !p.alive() {
 		return
 	}
+	blank := *s
 	now, planned := p.replica.Now().UnixNano(), false
 	change := func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
 		if l == lane.Urgent && p.replica.Self()[0]%2 == 1 {
@@ -216,6 +237,11 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 		if fill(t, plan, s) != nil {
 			return nil, nil // a random path is often no place for this operation
 		}
+		if plan.Subject >= 0 {
+			if err := p.replica.RequireWhole(plan.Drafts[plan.Subject:][:1]); err != nil {
+				return nil, err
+			}
+		}
 		planned = len(plan.Drafts) > 0
 		return plan.Drafts, nil
 	})
@@ -223,7 +249,9 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 	if planned && (err == nil || !p.alive()) {
 		p.w.enter(p, s, receipt)
 	}
-	if err != nil {
+	if absent, ok := errors.AsType[*replica.AbsentError](err); ok {
+		p.wholeFirst(absent, func() { p.change(l, &blank, fill) })
+	} else if err != nil {
 		p.refused(err)
 	}
 }
@@ -232,49 +260,5 @@ func (p *process) refused(err error) {
 	p.w.note(p.device, "save refused", err)
 	if p.alive() && p.working() && !p.fuse.blown && p.disk.Full == 0 && !p.replica.Status().DiskFull {
 		p.w.fail(Running, "%v refused a save: %v", p.device, err)
-	}
-}
-
-func (w *world) read() {
-	w.onWriter(func(p *process) {
-		lease := p.replica.Lease(lane.Urgent)
-		if e, ok := p.pickFile(lease); ok {
-			w.note(p.device, "read", e.Path)
-			p.opened = append(p.opened, e)
-			p.read(lease, e, maxDemands)
-		}
-	})
-}
-
-// maxDemands is more than the chunks of any file.
-const maxDemands = 32
-
-// read reads a file, and asks the peers for each chunk that is not here. It may
-// fail for want of one, and in no other way.
-func (p *process) read(lease *replica.Lease, e folder.Entry, demands int) {
-	store := &noting{Store: lease.Local()}
-	err := p.w.checkContent(store, e.Content)
-	if errors.Is(err, replica.ErrNotHere) && demands > 0 {
-		p.w.counts["read on demand"]++
-		p.await(lease.Demand(store.absent), func() {
-			if _, err := store.Get(store.absent, nil); err != nil {
-				demands = 1
-			}
-			p.read(lease, e, demands-1)
-		})
-		return
-	}
-	if lease.Release(); err != nil && !errors.Is(err, replica.ErrNotHere) {
-		p.w.fail(Honest, "%v reading %s: %v", p.device, e.Path, err)
-	}
-}
-
-// await calls then once done is closed.
-func (p *process) await(done <-chan struct{}, then func()) {
-	select {
-	case <-done:
-		then()
-	default:
-		p.w.after(100*time.Millisecond, func() { p.do(0, 0, func() { p.await(done, then) }) })
 	}
 }

@@ -8,9 +8,10 @@ import (
 // Each scene is the heart of a failure that a random search met about once in
 // 100,000 schedules.
 var scenes = map[string]scene{
-	// These two are random scripts instead: see caches.go.
-	"three-caches": {devices: 3, takes: 60, script: playCaches},
-	"four-caches":  {devices: 4, takes: 40, stall: 50, script: playCaches},
+	// These three are random scripts instead, and random schedules play them too.
+	"working-apart": {devices: 3, takes: 60, script: playApart},
+	"three-caches":  {devices: 3, takes: 60, script: playCaches},
+	"four-caches":   {devices: 4, takes: 40, stall: 50, script: playCaches},
 
 	// Device 2 refills from device 1, which has only just refilled. Both must know
 	// that the first save was replaced, though the one between has expired.

@@ -49,6 +49,13 @@ var actions = []action{
 	{6, true, (*world).remove},
 	{6, true, (*world).rename},
 	{5, true, (*world).autosave},
+	{6, true, (*world).edit},
+	{4, true, (*world).link},
+	{2, true, (*world).touch},
+	{8, true, (*world).clash},
+	{3, true, (*world).resolve},
+	{4, true, (*world).restore},
+	{2, true, (*world).undo},
 	{3, false, (*world).read},
 	{3, true, (*world).sync},
 
@@ -97,5 +104,35 @@ func (w *world) play() {
 	w.after(w.upTo(2*time.Second), step)
 	for left > 0 && w.failure == nil {
 		w.run(time.Second)
+	}
+	if w.oneIn(2) {
+		w.lull()
+	}
+}
+
+// playApart is a random script for a few files, which devices change in every way while
+// they part and meet. No device fails, so nothing but the changes explains the outcome.
+func playApart(s stage) {
+	w := s.w
+	w.climate.gap, w.climate.large = 100*time.Millisecond, false
+	w.climate.retention = pick(w, []folder.Retention{{}, w.climate.retention})
+	deck := []func(*world){(*world).clash, (*world).clash, (*world).clash}
+	for _, do := range []func(*world){
+		(*world).putTwice, (*world).putStale, (*world).edit, (*world).rename, (*world).remove, (*world).autosave,
+		(*world).link, (*world).touch, (*world).resolve, (*world).restore, (*world).undo, (*world).sleep,
+	} {
+		if w.oneIn(2) {
+			deck = append(deck, do)
+		}
+	}
+	s.save(0, "0", "-a/1")
+	for range 2 + w.rng.IntN(4) {
+		w.run(w.upTo(time.Minute))
+		w.partition()
+		for range 1 + w.rng.IntN(3) {
+			pick(w, deck)(w)
+			w.run(w.upTo(w.climate.gap))
+		}
+		w.heal()
 	}
 }

@@ -90,6 +90,9 @@ func Run(s Schedule, trace io.Writer) Result {
 		if s.Scene != "" {
 			w.perform(scenes[s.Scene])
 			return
+		} else if w.oneIn(3) {
+			w.perform(scenes[pick(w, []string{"working-apart", "working-apart", "three-caches", "four-caches"})])
+			return
 		}
 		w.found(2+w.rng.IntN(maxFounders-1), w.oneIn(2))
 		w.begin(pick(w, w.devices))

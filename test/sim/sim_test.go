@@ -19,6 +19,7 @@ func TestFixedSeeds(t *testing.T) {
 	report := sweep(t, Sweep{First: 1, Seeds: 120})
 	// Passing means little unless the schedules got into trouble.
 	for _, what := range []string{
+		"append", "patch", "link", "chmod", "restore", "undo", "conflict resolved", "edit of an absent file", "change to an absent file",
 		"synced", "save owed", "check of a disk", "rename", "remove", "join", "rejoin", "evict", "admin evict", "leave",
 		"stolen", "thief admits", "refuse push", "kill", "power cut", "failed fsync", "fill disk", "old disk",
 		"empty disk", "partition", "drop frame", "duplicate frame", "reorder frames", "rot", "evict on full disks",

@@ -72,7 +72,7 @@ func (s stage) rename(device int, from, to string) {
 }
 
 func (s stage) remove(device int, path string) {
-	s.on(device, func(p *process) { p.remove(func(*folder.Tree) string { return hidden(path) }) })
+	s.on(device, func(p *process) { p.remove(hidden(path)) })
 }
 
 // sync starts `lockbox sync`, and syncAll `lockbox sync --wait all`. Each has to return.
@@ -124,6 +124,7 @@ func (s stage) rest() { s.w.run(20 * time.Second) }
 func (s stage) sleep() {
 	s.w.note(nil, "sleep")
 	s.w.now += 25 * time.Hour
+	s.w.stirred = s.w.now
 }
 
 // soon takes steps at some point in the next few round trips and fsyncs, which

@@ -23,7 +23,7 @@ type theft struct {
 func (w *world) maybeStolen(d *device, eviction circle.RecordID) {
 	if d.stolen == nil && w.oneIn(2) {
 		w.note(d, "stolen")
-		d.stolen, w.ledger.theft = &theft{eviction: eviction, forges: w.oneIn(2)}, true
+		d.stolen = &theft{eviction: eviction, forges: w.oneIn(2)}
 		w.after(w.upTo(w.climate.gap), w.thiefSigns)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"lockbox/internal/base/must"
@@ -17,6 +18,7 @@ type twinHeader struct {
 	causal.Header
 	// repeats is set on a version that can be replaced by way of the one that it repeats.
 	repeats bool
+	sum     [16]byte // of its content
 	// entered has the devices that have had it, each with its lostAt of that time.
 	entered map[*device]int
 }
@@ -26,7 +28,10 @@ func (t twin) enter(d *device, v *folder.Version) {
 	if h.entered == nil {
 		h.entered = map[*device]int{}
 	}
-	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
+	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
+	if v.Kind == folder.File {
+		h.sum = v.Content.Sum
+	}
 	t[v.Dot] = h
 }
 
@@ -42,21 +47,11 @@ func (t twin) forgetTorn(d *device) {
 	}
 }
 
-// underGiveUps returns all that has been given up, and what those versions replaced.
-func (t twin) underGiveUps() (dots causal.Set) {
-	var work []causal.Ref
-	for _, h := range t {
-		if h.GivesUp {
-			work = append(work, h.Replaces...)
-		}
-	}
-	for ; len(work) > 0; work = work[1:] {
-		if d := work[0].Dot; !dots.Has(d) {
-			dots.Add(d)
-			work = append(work, t[d].Replaces...)
-		}
-	}
-	return dots
+// within returns the headers at some dots.
+func (t twin) within(dots causal.Set) twin {
+	part := maps.Clone(t)
+	maps.DeleteFunc(part, func(d causal.Dot, _ twinHeader) bool { return !dots.Has(d) })
+	return part
 }
 
 // reached reports whether d has had the version since it last lost its disk or its

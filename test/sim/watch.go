@@ -54,8 +54,9 @@ func (p *process) tap(e replica.Event) {
 	case replica.ContentHeld:
 		p.dropped.Remove(e.Version.Dot)
 		p.w.tracef("%v holds %.6s", p.device, e.Version.ID)
-		if t := p.w.ledger.texts[e.Version.Content.Sum]; t != nil && !slices.Contains(t.beenOn, p.device) {
-			t.beenOn = append(t.beenOn, p.device)
+		if t := p.w.ledger.texts[e.Version.Content.Sum]; t != nil {
+			t.beenOn[p.device] = holding{p.w.ledger.tick(), p.w.now}
+			t.alone = t.alone || p.seen != nil && len(p.seen.Members()) == 1
 		}
 	case replica.HeaderEntered:
 		p.w.watch.twin.enter(p.device, e.Version)
@@ -83,7 +84,11 @@ func (p *process) sawLog(log *circle.Log) {
 	if p.seen != nil && slices.ContainsFunc(p.seen.Heads(), func(id circle.RecordID) bool { return !log.Has(id) }) {
 		w.fail(Agreed, "%v has forgotten a record that it had seen", p.device)
 	}
-	p.seen = log
+	p.seen, w.stirred = log, w.now
+	for _, t := range w.ledger.texts {
+		_, held := t.beenOn[p.device]
+		t.alone = t.alone || held && len(log.Members()) == 1
+	}
 	for _, a := range w.watch.accomplices {
 		if log.Has(a.eviction) && log.Live(a.id) {
 			w.fail(Agreed, "%v counts a device that a thief admitted", p.device)

@@ -32,6 +32,8 @@ type world struct {
 
 	climate  climate
 	settling bool
+	// stirred is when the sides, the clock, an epoch or a free disk last changed, or a pause ended.
+	stirred time.Duration
 	members
 	devices []*device
 	conns   []*conn

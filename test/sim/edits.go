@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+)
+
+// An operation is something that a user does to one file.
+type operation func(*process, folder.Entry)
+
+// onFile does an operation to a random file of a random device.
+func (w *world) onFile(op operation) {
+	w.onWriter(func(p *process) {
+		if e, ok := p.pickFile(); ok {
+			op(p, e)
+		}
+	})
+}
+
+func (w *world) edit()    { w.onFile((*process).edit) }
+func (w *world) link()    { w.onFile((*process).link) }
+func (w *world) touch()   { w.onFile((*process).touch) }
+func (w *world) resolve() { w.onWriter((*process).resolve) }
+
+// clash has two devices change one file at once, each in any way. A file that
+// has a conflict copy already is the likeliest.
+func (w *world) clash() {
+	var path string
+	w.onWriter(func(p *process) {
+		all := p.files()
+		if path = pick(w, all).Path; w.oneIn(2) {
+			if i := slices.IndexFunc(all, func(e folder.Entry) bool { return e.ConflictOf != "" }); i >= 0 {
+				path = all[i].ConflictOf
+			}
+		}
+	})
+	rename := func(p *process, e folder.Entry) { p.renameFile(e.Path, w.newPath()) }
+	put := func(p *process, e folder.Entry) { p.put(lane.Urgent, e.Path, nil) }
+	remove := func(p *process, e folder.Entry) { p.remove(e.Path) }
+	for range 2 {
+		op := pick(w, []operation{put, put, rename, rename, remove, (*process).edit, (*process).link, (*process).touch})
+		w.onWriter(func(p *process) {
+			all := p.files()
+			if i := slices.IndexFunc(all, func(e folder.Entry) bool { return e.Path == path }); i >= 0 {
+				op(p, all[i])
+			}
+		})
+	}
+}
+
+// edit appends to a file or changes a few bytes of it, without having read it. As
+// package files does, it first fetches what is not here.
+func (p *process) edit(base folder.Entry) {
+	w, lease := p.w, p.replica.Lease(lane.Urgent)
+	_ = p.replica.View(func(*folder.Tree) { lease.Keep(&base) }) // Change reports the same error
+	if p.lacks(base.Content) {
+		w.counts["edit of an absent file"]++
+	}
+	p.fetch(lease, base, func(whole bool) {
+		defer lease.Release()
+		if !whole {
+			return
+		}
+		what, old := "append", w.ledger.textOf(base).data
+		patch, at := fmt.Appendf(nil, "%s %08d", secret, w.ledger.tick()), len(old)
+		if w.oneIn(2) {
+			what, at = "patch", len(patch)*w.rng.IntN(len(old)/len(patch))
+		}
+		data := slices.Concat(old[:at], patch, old[min(len(old), at+len(patch)):])
+		stage := newStaging(lease)
+		editor := w.codec.NewEditor(stage, base.Content)
+		defer editor.Close()
+		write := folder.Write{Base: &base}
+		_, err := editor.WriteAt(bytes.Clone(patch), int64(at))
+		if err == nil {
+			write.Content, write.Key, err = editor.Commit()
+		}
+		if err == nil {
+			err = stage.flush(write.Content)
+		}
+		if err != nil {
+			p.refused(err)
+			return
+		}
+		w.ledger.texts[write.Content.Sum] = newText(data)
+		p.save(lane.Urgent, what, base.Path, write)
+	})
+}
+
+func (p *process) link(e folder.Entry) {
+	to := p.w.newPath()
+	p.change(lane.Urgent, &save{what: "link", path: to}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		p.w.ledger.startFrom(s, fileAt(t, e.Path))
+		return plan.Link(e.Path, to, nil)
+	})
+}
+
+func (p *process) touch(e folder.Entry) {
+	mode := uint32(0o600 + p.w.rng.IntN(64))
+	p.change(lane.Urgent, &save{what: "chmod", path: e.Path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		p.w.ledger.startFrom(s, fileAt(t, e.Path))
+		return plan.SetAttrs(e.Path, folder.Attrs{Mode: &mode})
+	})
+}
+
+// startFrom notes the file, if there is one, whose names or attributes a save changes.
+func (l *ledger) startFrom(s *save, found []folder.Entry) {
+	for _, e := range found {
+		s.source, s.text = &e, l.textOf(e)
+	}
+}
+
+// resolve ends a conflict, by deleting the copy or by renaming it over the file.
+func (p *process) resolve() {
+	e := pick(p.w, slices.DeleteFunc(p.files(), func(e folder.Entry) bool { return e.ConflictOf == "" }))
+	if e.Path == "" {
+		return
+	}
+	if p.w.counts["conflict resolved"]++; p.w.oneIn(2) {
+		p.remove(e.Path)
+	} else {
+		p.renameFile(e.Path, e.ConflictOf)
+	}
+}
+
+// restore brings back the previous version of a path, or any that its history has.
+func (w *world) restore() {
+	w.onWriter(func(p *process) {
+		path, id := pick(w, w.ledger.saves).pathOr(w.path()), ""
+		_ = p.replica.View(func(t *folder.Tree) { // Change reports the same error
+			if history, _ := t.At(folder.DirID{}).History(path); len(history) > 0 && w.oneIn(2) {
+				id = pick(w, history).ID.String()
+			}
+		})
+		p.change(lane.Urgent, &save{what: restores, path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+			if err := errors.Join(p.replica.Doubt(nil), plan.Restore(path, id)); err != nil {
+				return err
+			}
+			if s.brings = w.ledger.givenBy(plan.Drafts); plan.Subject >= 0 {
+				s.text, s.replaces = w.ledger.texts[plan.Drafts[plan.Subject].Content.Sum], fileAt(t, path)
+			}
+			return nil
+		})
+	})
+}
+
+func (s *save) pathOr(other string) string {
+	if s == nil || s.path == "" {
+		return other
+	}
+	return s.path
+}
+
+// undo takes back all that some device has done, or its last few seconds.
+func (w *world) undo() {
+	w.onWriter(func(p *process) {
+		suspect, since := pick(w, w.devices), int64(0)
+		if w.oneIn(2) {
+			since = genesis.Add(w.now + suspect.skew - w.upTo(20*w.climate.gap)).UnixNano()
+		}
+		p.change(lane.Bulk, &save{what: undoes, path: "/"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+			if err := p.replica.Doubt(nil); err != nil {
+				return err
+			}
+			plan.Undo(suspect.id(), since)
+			s.mayReplace, s.brings = replacedBy(plan.Drafts, t), w.ledger.givenBy(plan.Drafts)
+			for _, e := range s.mayReplace {
+				if !w.ledger.mayUndo(suspect.id(), e) {
+					w.fail(Kept, "%v undoes %v, and takes %s, which is none of its doing", p.device, suspect, e.Path)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// replacedBy returns the files whose bytes some drafts replace.
+func replacedBy(drafts []folder.Draft, t *folder.Tree) []folder.Entry {
+	var victims []*folder.Version
+	for _, d := range drafts {
+		for _, ref := range d.Replaces {
+			victims = append(victims, t.Named(ref))
+		}
+	}
+	return slices.DeleteFunc(files(list(t, "")), func(e folder.Entry) bool {
+		return !slices.ContainsFunc(victims, func(v *folder.Version) bool {
+			return v != nil && v.File == e.File && v.Content == e.Content && (v.Role == folder.Edit || v.Dot == e.Dot)
+		})
+	})
+}
+
+// givenBy returns the texts that some drafts give to files.
+func (l *ledger) givenBy(drafts []folder.Draft) (texts []*text) {
+	for _, d := range drafts {
+		if d.Kind == folder.File && d.Role == folder.Edit {
+			texts = append(texts, l.texts[d.Content.Sum])
+		}
+	}
+	return texts
+}
+
+// mayUndo reports whether a device has signed an entry, or had a hand in its bytes or names.
+func (l *ledger) mayUndo(suspect circle.DeviceID, e folder.Entry) bool {
+	t := l.textOf(e)
+	return e.Author == suspect || e.Version.Author == suspect || slices.ContainsFunc(l.saves, func(s *save) bool {
+		return s.byID == suspect && (s.text == t || slices.Contains(s.brings, t) || s.what == undoes || s.source != nil && s.source.File == e.File ||
+			slices.ContainsFunc(s.replaces, func(old folder.Entry) bool { return old.File == e.File }))
+	})
+}
+
+// wholeFirst has a change that reuses content fetch it first, and then try again, as package files does.
+func (p *process) wholeFirst(absent *replica.AbsentError, again func()) {
+	lease, e := p.replica.Lease(lane.Urgent), absent.Entries[0]
+	_ = p.replica.View(func(*folder.Tree) { lease.Keep(&e) }) // The second try reports the same error.
+	p.w.counts["fetch before a change"]++
+	p.fetch(lease, e, func(whole bool) {
+		if whole {
+			again()
+		}
+		lease.Release()
+	})
+}

@@ -1,0 +1,31 @@
+package sim
+
+// An excuse is a reason why something that looks like a broken promise is none. Each is tied
+// to one version and to the fault or the rival change that explains it. A sweep counts
+// their uses, and excuses_test.go has for each a record that it must not cover.
+type excuse string
+
+const (
+	// To rename a file that is elsewhere promises nothing of its bytes. Nor does an undo, until it is synced.
+	namedAbsent excuse = "named a file that was elsewhere"
+	// A cache let go of the text while two others held it, and both were then lost.
+	droppedThenLost excuse = "dropped, and both other copies lost"
+	// An undo or a move named content that was elsewhere, and was never called synced.
+	replacementNeverWhole excuse = "named content that never came"
+	// Another save changed the names of the same file, and may have won.
+	renamedTwice excuse = "renamed by another save too"
+	// A file is listed with no content, since each device that held it has lost it.
+	lostWithItsHolders excuse = "lost with all that held it"
+	// As that, but the second copy was a thief's claim.
+	lostToALie excuse = "lost, and its second copy a lie"
+	// A new file is listed while its author is a member, though its only copy is gone.
+	placeholder excuse = "listed for an author that lost it"
+	// A read found content not here, and no member that had it was steadily in reach.
+	outOfReach excuse = "read with no holder in reach"
+	// A cache counted on a copy that a thief claimed, or on a disk that had just been lost.
+	droppedOnAFalseYes excuse = "dropped on the word of a thief or a lost disk"
+	// A cache counted on a member that has since replaced the version.
+	droppedAsReplaced excuse = "dropped as a holder replaced it"
+)
+
+func (w *world) excuse(e excuse) { w.counts["excuse: "+string(e)]++ }

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// An ending is the record of a schedule that has settled, as the last checks see it.
+type ending struct {
+	*ledger
+	// final has the files that all survivors show, and of which one has the content.
+	final []folder.Entry
+	// headers has those that the survivors have admitted.
+	headers twin
+	owed    []*save
+	// excused is told of each excuse that is used.
+	excused func(excuse)
+}
+
+// check holds the final folder to what users did.
+func (e *ending) check() *problem {
+	accounted := e.accounted()
+	for _, s := range e.owed {
+		if p := e.checkText(s, accounted); p != nil {
+			return p
+		}
+		for _, old := range s.replaces {
+			if p := e.checkGone(s, old); p != nil {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// accounted returns the texts that are in the folder, or were rightly taken from it.
+func (e *ending) accounted() map[*text]bool {
+	accounted := map[*text]bool{}
+	for _, f := range e.final {
+		accounted[e.textOf(f)] = true
+	}
+	for grew := true; grew; {
+		grew = false
+		for _, t := range e.texts {
+			if !accounted[t] && e.removed(t, 0, accounted) {
+				accounted[t], grew = true, true
+			}
+		}
+	}
+	return accounted
+}
+
+// removed reports whether saves made since some time have deleted t, or replaced it
+// with a text that is accounted for.
+func (e *ending) removed(t *text, since int, accounted map[*text]bool) bool {
+	unlinked := 0
+	for _, r := range t.removals {
+		by := r.by.text
+		switch {
+		case r.by.at < since:
+		case len(r.old.Names()) > 1 && r.by.keeps(r.old):
+			if unlinked++; unlinked > 1 && e.tookEffect(r) {
+				return true
+			}
+		case e.tookEffect(r) && (by == nil || accounted[by] || by.lost && by.maySeemSynced()):
+			return true
+		}
+	}
+	return false
+}
+
+// tookEffect reports whether the survivors have a header by which a removal replaces its
+// text. One that was torn, or refused as a thief's, explains nothing.
+func (e *ending) tookEffect(r removal) bool {
+	for dot, h := range e.headers {
+		own := r.by.versions.Has(dot) || r.by.receipt == nil && h.Author == r.by.byID
+		if (own || h.repeats) && slices.ContainsFunc(h.Replaces, func(ref causal.Ref) bool {
+			return ref.Dot == r.old.Dot || e.headers[ref.Dot].sum == r.old.Content.Sum
+		}) {
+			return true
+		}
+		if own && len(r.old.Names()) > 1 {
+			return true // It takes one name of several, and so need replace nothing.
+		}
+	}
+	return false
+}
+
+// checkText requires what a save left to be there still, unless other saves took it. What
+// it brought back, only later ones can have.
+func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
+	for _, t := range append([]*text{s.text}, s.brings...) {
+		there := slices.ContainsFunc(e.final, func(f folder.Entry) bool { return e.textOf(f) == t })
+		switch {
+		case t == nil, there, accounted[t] && (s.brings == nil || e.removed(t, s.at, accounted)):
+		case slices.Contains(s.borrowed, t) && (s.source != nil || s.holders == nil):
+			e.excused(namedAbsent)
+		case t.lost && t.secured:
+			e.excused(droppedThenLost)
+		default:
+			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)
+		}
+	}
+	return nil
+}
+
+// checkGone requires what a save took away to have stayed away.
+func (e *ending) checkGone(s *save, old folder.Entry) *problem {
+	for _, f := range e.final {
+		switch {
+		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old):
+			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
+		case s.keeps(old):
+		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || e.broughtBack(e.textOf(old)) || s.holders == nil):
+		case s.neverWhole():
+			e.excused(replacementNeverWhole)
+		default:
+			return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, f.Path)
+		}
+	}
+	return nil
+}
+
+// neverWhole reports whether the save names a text that it lacked, and that no two devices went on to hold.
+func (s *save) neverWhole() bool {
+	return s.holders == nil && s.borrowed != nil
+}
+
+// repeats reports whether v is another version written again. A carrier is not: a
+// device that joins again brings back whatever the members in reach have never had.
+func repeats(v *folder.Version, id folder.VersionID) bool {
+	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id && v.Extra.Origin.Place.N == 0
+}
+
+// broughtBack reports whether a user has asked for a text again.
+func (e *ending) broughtBack(t *text) bool {
+	return slices.ContainsFunc(e.saves, func(s *save) bool { return slices.Contains(s.brings, t) })
+}
+
+// namedAgain reports whether another save has changed the names of a file that s did.
+func (e *ending) namedAgain(s *save, old folder.Entry) bool {
+	again := slices.ContainsFunc(e.saves, func(other *save) bool {
+		return other != s && (other.source != nil && other.source.File == old.File || other.what == undoes && other.at > s.at)
+	})
+	if again {
+		e.excused(renamedTwice)
+	}
+	return again
+}
