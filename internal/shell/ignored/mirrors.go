@@ -169,7 +169,11 @@ func (m *mirrors) strays() (dirs []string) {
 		_ = m.sides.view(func(t trees) error { // A device that has stopped has nothing to align.
 			for at, ids := range m.orphans {
 				ours, _, _ := t.private.DirPath(ids[1])
-				if theirs, shown, known := t.shared.DirPath(ids[0]); known && !shown && theirs != ours && m.sides.shared.Doubt(nil) == nil {
+				elsewhere := func(id folder.DirID) bool {
+					theirs, shown, known := t.shared.DirPath(id)
+					return known && !shown && theirs != ours
+				}
+				if slices.ContainsFunc(ids[:], elsewhere) && m.sides.shared.Doubt(nil) == nil {
 					dirs = append(dirs, ours)
 					delete(m.orphans, at)
 				}
