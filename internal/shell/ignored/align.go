@@ -1,6 +1,7 @@
 package ignored
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"path"
@@ -41,11 +42,12 @@ func (m *mirrors) align(at slot) error {
 	case exists(&s.shared):
 		return m.makeRoom(&s)
 	}
-	if id, ok := mirrored(&s.private); ok {
+	// A power cut may have taken a mirror's version, and left only its id.
+	if id, ok := mirrored(&s.private); ok || s.private.IsDir() && s.private.Version == nil {
 		if err := m.sides.drop(s.path); !errors.Is(err, syscall.ENOTEMPTY) {
 			return err
 		}
-		m.orphans[slot{s.private.Parent, s.private.Name}] = [2]folder.DirID{id, s.private.Dir}
+		m.orphans[slot{s.private.Parent, s.private.Name}] = [2]folder.DirID{cmp.Or(id, s.private.Dir), s.private.Dir}
 		m.hasOrphans.Store(true)
 		m.pending.Store(true) // It may be back already.
 		return m.alignIn(s.private.Dir)
@@ -179,7 +181,7 @@ func (m *mirrors) dissolve(mirror *Entry, to string) error {
 // somewhere else, would draw the orphan there and could overwrite its files.
 func (m *mirrors) release(dir string) error {
 	e, _, err := m.lookup(dir)
-	if err != nil || !IsMirror(&e) {
+	if err != nil || !e.IsDir() {
 		return err
 	}
 	e.Path = asidePath(dir)
