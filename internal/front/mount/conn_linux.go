@@ -55,7 +55,7 @@ var buffers = sync.Pool{New: func() any { return new(messageBuffers) }}
 // newConn serves fs on the descriptor of a new mount, which it takes over.
 func newConn(fd int, fs *fileSystem) (*conn, error) {
 	c := &conn{
-		log: fs.log, protocol: fuse.NewProtocolServer(newEchoFS(fs), fs.options()),
+		log: fs.log, protocol: fuse.NewProtocolServer(newInotifyFS(fs), fs.options()),
 		// While it still blocks, which keeps it out of the runtime's poller.
 		device: os.NewFile(uintptr(fd), "/dev/fuse"), done: make(chan struct{}),
 	}

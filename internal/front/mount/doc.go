@@ -20,5 +20,6 @@
 //	saver       makes a version of an open file
 //	seen        which version each program knows
 //	keeper      saves what stays open, or puts it in drafts
-//	notifier    tells the kernel of changes made elsewhere; echo tells inotify
+//	notifier    tells the kernel of changes made elsewhere
+//	inotifier   tells the programs that watch for them
 package mount

@@ -14,7 +14,7 @@ import (
 // A step is one event, as the helper is told of it.
 type step struct {
 	Root, Attic string
-	Op          echoOp
+	Op          eventOp
 	Path        []string // of the directory
 	Name        string
 	ToPath      []string // where a move ends
@@ -24,7 +24,7 @@ type step struct {
 }
 
 // RunHelper is the whole work of the process that Options.Helper starts, with its
-// standard input and output. See echo.
+// standard input and output. See inotifier.
 func RunHelper(in io.Reader, out io.Writer) error {
 	runtime.LockOSThread() // The mount knows it by its thread.
 	steps, answers := gob.NewDecoder(in), gob.NewEncoder(out)
@@ -61,7 +61,7 @@ func (s *step) take() error {
 		return err
 	}
 	return within(root, s.Path, func(dir int) error {
-		if s.Op != echoMove {
+		if s.Op != eventMove {
 			return s.act(dir)
 		}
 		return within(root, s.ToPath, func(to int) error { return unix.Renameat2(dir, s.Name, to, s.ToName, unix.RENAME_NOREPLACE) })
@@ -87,17 +87,17 @@ func within(dir int, path []string, use func(dir int) error) error {
 
 func (s *step) act(dir int) error {
 	switch s.Op {
-	case echoCreate:
+	case eventCreate:
 		return errors.Join(s.create(dir), s.write(dir))
-	case echoWrite:
+	case eventWrite:
 		return s.write(dir)
-	case echoAttrs:
+	case eventAttrs:
 		return s.touch(dir, unix.UTIME_NOW)
-	case echoRemove:
+	case eventRemove:
 		return unix.Unlinkat(dir, s.Name, 0)
-	case echoRemoveDir:
+	case eventRemoveDir:
 		return unix.Unlinkat(dir, s.Name, unix.AT_REMOVEDIR)
-	case echoRetire:
+	case eventRetire:
 		return s.retire(dir)
 	default:
 		return using(dir, ".", unix.O_RDONLY, unix.Syncfs)
@@ -117,7 +117,7 @@ func (s *step) create(dir int) error {
 	case folder.Dir:
 		return unix.Mkdirat(dir, s.Name, 0o700)
 	case folder.Symlink:
-		return unix.Symlinkat("echo", dir, s.Name)
+		return unix.Symlinkat("unused", dir, s.Name)
 	default:
 		return unix.Mknodat(dir, s.Name, unix.S_IFREG|0o600, 0)
 	}

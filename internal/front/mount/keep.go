@@ -58,7 +58,7 @@ func (k *keeper) collectMapped() {
 	mapped := slices.ContainsFunc(k.heldFiles(), func(f *openFile) bool { return f.mappers > 0 })
 	k.mu.Unlock()
 	if mapped {
-		k.echo.writeBack()
+		k.inotify.writeBack()
 	}
 }
 

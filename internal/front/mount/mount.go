@@ -122,7 +122,7 @@ func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 	working, stopWork := context.WithCancel(fs.ctx)
 	awake, wake := context.WithCancel(ctx) // Stopping needs the helper, which may be paused.
 	workers.Go(func() { fs.keeper.keep(working, recovered) })
-	workers.Go(func() { fs.echo.run(working, m.dir) })
+	workers.Go(func() { fs.inotify.run(working, m.dir) })
 	if m.opts.FollowSleep {
 		workers.Go(func() { server.followSleep(awake, fs.keeper) })
 	}

@@ -42,18 +42,18 @@ type notices struct {
 // A report says when a name first and last changed, among the ids of nodes.
 type report struct{ first, last uint64 }
 
-// An echoOp is a kind of change that watchers are told of.
-type echoOp uint8
+// An eventOp is a kind of change that watchers are told of.
+type eventOp uint8
 
 const (
-	echoCreate echoOp = iota
-	echoWrite
-	echoAttrs
-	echoRemove
-	echoRemoveDir
-	echoMove
-	echoRetire    // of a file or directory that is itself watched
-	echoWriteBack // no change, but another call that only the helper can make
+	eventCreate eventOp = iota
+	eventWrite
+	eventAttrs
+	eventRemove
+	eventRemoveDir
+	eventMove
+	eventRetire    // of a file or directory that is itself watched
+	eventWriteBack // no change, but another call that only the helper can make
 )
 
 func (q *notices) post(add func()) {
@@ -121,7 +121,7 @@ func (q *notices) barrier() <-chan struct{} {
 
 // An event is about a name in node, or with no name about node itself.
 type event struct {
-	op    echoOp
+	op    eventOp
 	node  *node
 	name  string
 	moved *node // what has left the name

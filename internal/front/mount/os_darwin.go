@@ -64,12 +64,12 @@ func findLife(id uint32) life {
 	return lifeOf(id, uint64(info.Proc.P_starttime.Nano()/1e6))
 }
 
-// echo does nothing here. See the one for Linux.
-type echo struct{}
+// An inotifier does nothing here. See the one for Linux.
+type inotifier struct{}
 
-func newEcho(*table, []string) *echo { return &echo{} }
+func newInotifier(*table, []string) *inotifier { return &inotifier{} }
 
-func (*echo) add(...event)                {}
-func (*echo) retire(*node)                {}
-func (*echo) run(context.Context, string) {}
-func (*echo) writeBack()                  {}
+func (*inotifier) add(...event)                {}
+func (*inotifier) retire(*node)                {}
+func (*inotifier) run(context.Context, string) {}
+func (*inotifier) writeBack()                  {}

@@ -115,18 +115,18 @@ func (nf *notifier) look(at slot, names map[slot]report, moves map[slot]*move) {
 	}
 	m := moves[at]
 	if m == nil {
-		nf.echo.add(review(at)...)
+		nf.inotify.add(review(at)...)
 		return
 	}
 	events := append(review(m.from.slot()), review(m.to.slot())...)
 	if len(events) == 2 && m.to.parent.watchable() {
 		if n, err := nf.child(m.to.parent, m.to.name); n == m.node {
-			events = []event{{op: echoMove, node: m.from.parent, name: m.from.name, moved: n}}
+			events = []event{{op: eventMove, node: m.from.parent, name: m.from.name, moved: n}}
 		} else if err == nil {
 			nf.forget(n, 0)
 		}
 	}
-	nf.echo.add(events...)
+	nf.inotify.add(events...)
 }
 
 // review queues the notices that a change made elsewhere calls for, moves its
@@ -140,26 +140,26 @@ func (nf *notifier) review(at slot, since uint64) []event {
 		nf.recheck(spot{parent, at.name})
 	}
 	e, err := view.Stat(nf.ctx, at.name)
-	op := echoCreate
+	op := eventCreate
 	switch known := was != nil && was.id < since; {
 	case was != nil && was.held() && (was.dirty() || was.file.masks):
 		return nil // until it is let go
 	case err != nil && was != nil && was.dir != nil:
-		op = echoRemoveDir
+		op = eventRemoveDir
 	case err != nil:
-		op = echoRemove
+		op = eventRemove
 	case known && parent.dir.children[at.name] == was:
-		op = echoAttrs
+		op = eventAttrs
 	case known && was.kind == folder.File && e.Kind == folder.File:
-		op = echoWrite
+		op = eventWrite
 	}
-	moves := op != echoAttrs && !nf.cameLate(view, &e)
+	moves := op != eventAttrs && !nf.cameLate(view, &e)
 	if e.IsDir() {
 		moves = moves && nf.reviewed[e.Dir] != at
 		nf.reviewed[e.Dir] = at
 		delete(nf.touched, e.Dir)
 		if n := nf.dirs[e.Dir]; n != nil {
-			if parent != nil && op == echoCreate && !n.attached() {
+			if parent != nil && op == eventCreate && !n.attached() {
 				nf.attach(n, spot{parent, at.name}) // Those who watch it have followed it here.
 			}
 			n.mtime = e.MTime

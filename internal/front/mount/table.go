@@ -18,7 +18,7 @@ import (
 type table struct {
 	*env
 	notices    *notices
-	echo       *echo
+	inotify    *inotifier
 	wakeKeeper chan struct{}
 
 	// mu guards the nodes, all below, and the state of the parts that share the
@@ -44,7 +44,7 @@ func newTable(env *env, helper []string) *table {
 		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{}, held: map[*openFile]struct{}{},
 		ids: identities{map[uint64]*node{}, map[uint64]uint64{}}, retries: retries{}, touched: map[folder.DirID]int64{},
 	}
-	t.echo = newEcho(t, helper)
+	t.inotify = newInotifier(t, helper)
 	root := t.newNode(&folder.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: 0o700, MTime: t.now()}})
 	root.ino, root.lookups = fuse.FUSE_ROOT_ID, 1 // the first id given out
 	root.dir.shown = true
@@ -122,7 +122,7 @@ func (t *table) detach(n *node, at spot) {
 func (t *table) supersede(n *node, at spot) {
 	t.detach(n, at)
 	t.notices.add(notice{parent: at.parent.id, name: at.name})
-	if t.echo.retire(n); n.attached() {
+	if t.inotify.retire(n); n.attached() {
 		t.notices.add(notice{inode: n.id})
 	}
 }

@@ -9,49 +9,49 @@ import (
 	"lockbox/internal/rules/folder"
 )
 
-// echoFS answers the helper's requests, and passes on everyone else's. Nothing
+// inotifyFS answers the helper's requests, and passes on everyone else's. Nothing
 // that the helper asks for changes the folder.
-type echoFS struct {
+type inotifyFS struct {
 	*fileSystem
 	atticNode *node
 }
 
-func newEchoFS(fs *fileSystem) *echoFS {
-	attic := fs.phantom(fs.nodes[fuse.FUSE_ROOT_ID], fs.echo.attic, true)
+func newInotifyFS(fs *fileSystem) *inotifyFS {
+	attic := fs.phantom(fs.nodes[fuse.FUSE_ROOT_ID], fs.inotify.attic, true)
 	attic.lookups, attic.unlinked = 1, false
-	return &echoFS{fs, attic}
+	return &inotifyFS{fs, attic}
 }
 
-func (fs *echoFS) fromHelper(in *fuse.InHeader) bool {
-	return in.Pid != 0 && in.Pid == fs.echo.thread.Load()
+func (fs *inotifyFS) fromHelper(in *fuse.InHeader) bool {
+	return in.Pid != 0 && in.Pid == fs.inotify.thread.Load()
 }
 
 // answer runs a request of the helper's under the lock, and gives it the node
 // that results. The kernel may not cache that, so nobody else is given it too.
-func (fs *echoFS) answer(in *fuse.InHeader, out *fuse.EntryOut, find func(*node, *scene) (*node, error)) fuse.Status {
+func (fs *inotifyFS) answer(in *fuse.InHeader, out *fuse.EntryOut, find func(*node, *scene) (*node, error)) fuse.Status {
 	parent, status := fs.enter(in.NodeId)
 	if !status.Ok() {
 		return status
 	}
 	defer fs.mu.Unlock()
-	s := &fs.echo.scene
+	s := &fs.inotify.scene
 	n, err := find(parent, s)
 	if err != nil || out == nil {
 		return fs.status(err)
 	}
 	n.lookups++
 	out.NodeId = n.id
-	if fs.describe(n, &out.Attr); n.attached() && (s.op != echoMove || n != s.target) && (n.dir == nil || n.dir.shown) {
+	if fs.describe(n, &out.Attr); n.attached() && (s.op != eventMove || n != s.target) && (n.dir == nil || n.dir.shown) {
 		fs.reveal(n, out)
 		n.lookups--
-	} else if n == s.target && n.dir != nil && s.op == echoRetire {
+	} else if n == s.target && n.dir != nil && s.op == eventRetire {
 		out.Nlink = 0 // The kernel reports it deleted as soon as it drops the name.
 	}
 	return fuse.OK
 }
 
 // about reports whether a name is the one that the scene is about.
-func (fs *echoFS) about(s *scene, parent *node, name string) bool {
+func (fs *inotifyFS) about(s *scene, parent *node, name string) bool {
 	dir := fs.atticNode
 	if s.path != nil {
 		dir = s.path[len(s.path)-1]
@@ -59,7 +59,7 @@ func (fs *echoFS) about(s *scene, parent *node, name string) bool {
 	return parent == dir && name == s.name
 }
 
-func (fs *echoFS) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *inotifyFS) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if !fs.fromHelper(in) {
 		return fs.fileSystem.Lookup(interrupted, in, name, out)
 	}
@@ -68,7 +68,7 @@ func (fs *echoFS) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name st
 		switch {
 		case parent.id == fuse.FUSE_ROOT_ID && name == fs.atticNode.name:
 			return fs.atticNode, nil
-		case about && s.op == echoCreate && !s.found, s.op == echoMove && s.to == spot{parent, name}:
+		case about && s.op == eventCreate && !s.found, s.op == eventMove && s.to == spot{parent, name}:
 			return nil, syscall.ENOENT
 		case parent == fs.atticNode:
 			if n := s.target; about && fs.nodes[n.id] == n && !n.attached() && !n.held() {
@@ -86,7 +86,7 @@ func (fs *echoFS) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name st
 }
 
 // formerly returns what the helper must find under a name that is now empty.
-func (fs *echoFS) formerly(s *scene, parent *node, name string) (*node, error) {
+func (fs *inotifyFS) formerly(s *scene, parent *node, name string) (*node, error) {
 	for i, dir := range s.path {
 		if i > 0 && s.path[i-1] == parent && dir.name == name && fs.nodes[dir.id] == dir && !dir.attached() && !dir.unlinked {
 			return dir, nil
@@ -94,13 +94,13 @@ func (fs *echoFS) formerly(s *scene, parent *node, name string) (*node, error) {
 	}
 	switch {
 	case !fs.about(s, parent, name):
-	case s.op == echoRemove || s.op == echoRemoveDir:
+	case s.op == eventRemove || s.op == eventRemoveDir:
 		s.found = true
-		return fs.phantom(parent, name, s.op == echoRemoveDir), nil
-	case s.op == echoMove && fs.nodes[s.target.id] == s.target:
+		return fs.phantom(parent, name, s.op == eventRemoveDir), nil
+	case s.op == eventMove && fs.nodes[s.target.id] == s.target:
 		s.found = true
 		return s.target, nil
-	case s.op == echoRetire && !s.found && fs.nodes[s.target.id] == s.target && !s.target.attached():
+	case s.op == eventRetire && !s.found && fs.nodes[s.target.id] == s.target && !s.target.attached():
 		s.found = true
 		return s.target, nil
 	}
@@ -108,7 +108,7 @@ func (fs *echoFS) formerly(s *scene, parent *node, name string) (*node, error) {
 }
 
 // appear answers a creation with what is there already.
-func (fs *echoFS) appear(in *fuse.InHeader, name string, kind folder.Kind, out *fuse.EntryOut) fuse.Status {
+func (fs *inotifyFS) appear(in *fuse.InHeader, name string, kind folder.Kind, out *fuse.EntryOut) fuse.Status {
 	return fs.answer(in, out, func(parent *node, s *scene) (*node, error) {
 		s.found = true
 		n, err := fs.child(parent, name)
@@ -122,7 +122,7 @@ func (fs *echoFS) appear(in *fuse.InHeader, name string, kind folder.Kind, out *
 
 // vanish lets the kernel remove or move only what Lookup has made up for the purpose. The
 // kernel holds the directory's lock from the one to the other.
-func (fs *echoFS) vanish(in *fuse.InHeader, name string) fuse.Status {
+func (fs *inotifyFS) vanish(in *fuse.InHeader, name string) fuse.Status {
 	return fs.answer(in, nil, func(parent *node, s *scene) (*node, error) {
 		if !s.found || !fs.about(s, parent, name) {
 			return nil, syscall.EPERM
@@ -131,49 +131,49 @@ func (fs *echoFS) vanish(in *fuse.InHeader, name string) fuse.Status {
 	})
 }
 
-func (fs *echoFS) Mknod(c <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *inotifyFS) Mknod(c <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	if fs.fromHelper(&in.InHeader) {
 		return fs.appear(&in.InHeader, name, folder.File, out)
 	}
 	return fs.fileSystem.Mknod(c, in, name, out)
 }
 
-func (fs *echoFS) Mkdir(c <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *inotifyFS) Mkdir(c <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	if fs.fromHelper(&in.InHeader) {
 		return fs.appear(&in.InHeader, name, folder.Dir, out)
 	}
 	return fs.fileSystem.Mkdir(c, in, name, out)
 }
 
-func (fs *echoFS) Symlink(c <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *inotifyFS) Symlink(c <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
 	if fs.fromHelper(in) {
 		return fs.appear(in, name, folder.Symlink, out)
 	}
 	return fs.fileSystem.Symlink(c, in, target, name, out)
 }
 
-func (fs *echoFS) Unlink(c <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (fs *inotifyFS) Unlink(c <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	if fs.fromHelper(in) {
 		return fs.vanish(in, name)
 	}
 	return fs.fileSystem.Unlink(c, in, name)
 }
 
-func (fs *echoFS) Rmdir(c <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (fs *inotifyFS) Rmdir(c <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	if fs.fromHelper(in) {
 		return fs.vanish(in, name)
 	}
 	return fs.fileSystem.Rmdir(c, in, name)
 }
 
-func (fs *echoFS) Rename(c <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+func (fs *inotifyFS) Rename(c <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	if fs.fromHelper(&in.InHeader) {
 		return fs.vanish(&in.InHeader, from)
 	}
 	return fs.fileSystem.Rename(c, in, from, to)
 }
 
-func (fs *echoFS) SetAttr(c <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+func (fs *inotifyFS) SetAttr(c <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if fs.fromHelper(&in.InHeader) {
 		return fs.answerAttr(in.NodeId, out, func(*node) error { return nil })
 	}
@@ -181,7 +181,7 @@ func (fs *echoFS) SetAttr(c <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrO
 }
 
 // Open gives the helper handle 0, which nobody else gets.
-func (fs *echoFS) Open(c <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+func (fs *inotifyFS) Open(c <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if fs.fromHelper(&in.InHeader) {
 		out.Fh, out.OpenFlags = 0, fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH
 		return fuse.OK
@@ -189,14 +189,14 @@ func (fs *echoFS) Open(c <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fu
 	return fs.fileSystem.Open(c, in, out)
 }
 
-func (fs *echoFS) Flush(c <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+func (fs *inotifyFS) Flush(c <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if in.Fh == 0 {
 		return fuse.OK
 	}
 	return fs.fileSystem.Flush(c, in)
 }
 
-func (fs *echoFS) Release(c <-chan struct{}, in *fuse.ReleaseIn) {
+func (fs *inotifyFS) Release(c <-chan struct{}, in *fuse.ReleaseIn) {
 	if in.Fh != 0 {
 		fs.fileSystem.Release(c, in)
 	}

@@ -18,19 +18,19 @@ import (
 )
 
 const (
-	// echoDelay lets a run of changes to one name become one event.
-	echoDelay = 20 * time.Millisecond
+	// eventDelay lets a run of changes to one name become one event.
+	eventDelay = 20 * time.Millisecond
 	// helperIdle is how long the helper process outlives its last step.
 	helperIdle = 10 * time.Second
 )
 
-// echo tells inotify of changes that were not made through the mount. The kernel
+// An inotifier tells inotify of changes that were not made through the mount. The kernel
 // reports only system calls, so a helper process makes the calls that would have
-// had the same effect, and echoFS answers them without changing anything.
+// had the same effect, and inotifyFS answers them without changing anything.
 //
 // It must be another process. A thread of this one that is killed while it waits
 // for its own mount would keep /dev/fuse open, and so wait for ever.
-type echo struct {
+type inotifier struct {
 	table   *table
 	command []string
 	// attic names a directory in the root that only the helper can find. In it
@@ -53,7 +53,7 @@ type echo struct {
 
 // A scene is what the helper's present step is meant to find.
 type scene struct {
-	op     echoOp
+	op     eventOp
 	path   []*node // from the root to the directory
 	name   string
 	target *node
@@ -67,16 +67,16 @@ type helper struct {
 	dec *gob.Decoder
 }
 
-func newEcho(t *table, command []string) *echo {
-	return &echo{table: t, command: command, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
+func newInotifier(t *table, command []string) *inotifier {
+	return &inotifier{table: t, command: command, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
 }
 
 // add is called with the table's lock.
-func (e *echo) add(events ...event) {
+func (in *inotifier) add(events ...event) {
 	for _, ev := range events {
-		if e.command != nil && !e.queued[ev] {
-			e.queue, e.queued[ev] = append(e.queue, ev), true
-			if pace.Poke(e.wake); ev.moved != nil {
+		if in.command != nil && !in.queued[ev] {
+			in.queue, in.queued[ev] = append(in.queue, ev), true
+			if pace.Poke(in.wake); ev.moved != nil {
 				ev.moved.lookups++ // The kernel forgets it with its old name.
 			}
 		}
@@ -84,116 +84,116 @@ func (e *echo) add(events ...event) {
 }
 
 // retire tells those who watch n itself that it has lost its name.
-func (e *echo) retire(n *node) {
+func (in *inotifier) retire(n *node) {
 	if n.lookups > 0 && (n.dir == nil || n.dir.shown) {
-		e.add(event{op: echoRetire, node: n})
+		in.add(event{op: eventRetire, node: n})
 	}
 }
 
 // run plays events until ctx ends.
-func (e *echo) run(ctx context.Context, dir string) {
-	e.mu.Lock()
-	e.dir = dir
-	e.mu.Unlock()
+func (in *inotifier) run(ctx context.Context, dir string) {
+	in.mu.Lock()
+	in.dir = dir
+	in.mu.Unlock()
 	for ctx.Err() == nil {
 		var idle <-chan time.Time
-		if e.thread.Load() != 0 {
+		if in.thread.Load() != 0 {
 			idle = time.After(helperIdle)
 		}
 		select {
 		case <-ctx.Done():
 		case <-idle:
-			e.mu.Lock()
-			e.dismiss()
-			e.mu.Unlock()
-		case <-e.wake:
-			time.Sleep(echoDelay)
-			for ctx.Err() == nil && e.playNext() {
+			in.mu.Lock()
+			in.dismiss()
+			in.mu.Unlock()
+		case <-in.wake:
+			time.Sleep(eventDelay)
+			for ctx.Err() == nil && in.playNext() {
 			}
 		}
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.ended = true
-	e.dismiss()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.ended = true
+	in.dismiss()
 }
 
-func (e *echo) playNext() bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.table.mu.Lock()
-	if len(e.queue) == 0 {
-		e.queue, e.queued, e.scene = nil, map[event]bool{}, scene{}
-		e.table.mu.Unlock()
+func (in *inotifier) playNext() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.table.mu.Lock()
+	if len(in.queue) == 0 {
+		in.queue, in.queued, in.scene = nil, map[event]bool{}, scene{}
+		in.table.mu.Unlock()
 		return false
 	}
-	ev := e.queue[0]
-	e.queue = e.queue[1:]
-	delete(e.queued, ev)
-	s, ok := e.stage(ev)
-	e.table.mu.Unlock()
-	if ok = ok && e.play(s); ev.moved != nil {
-		e.table.mu.Lock()
-		defer e.table.mu.Unlock()
+	ev := in.queue[0]
+	in.queue = in.queue[1:]
+	delete(in.queued, ev)
+	s, ok := in.stage(ev)
+	in.table.mu.Unlock()
+	if ok = ok && in.play(s); ev.moved != nil {
+		in.table.mu.Lock()
+		defer in.table.mu.Unlock()
 		if !ok {
-			e.splitMove(ev)
+			in.splitMove(ev)
 		}
-		e.table.forget(ev.moved, 1)
+		in.table.forget(ev.moved, 1)
 	}
 	return true
 }
 
 // splitMove tells of a move by its halves. The kernel refuses to repeat one whose new
 // name a program has found already.
-func (e *echo) splitMove(ev event) {
-	n, gone := ev.moved, echoRemove
+func (in *inotifier) splitMove(ev event) {
+	n, gone := ev.moved, eventRemove
 	if n.dir != nil {
-		gone = echoRemoveDir
+		gone = eventRemoveDir
 	}
-	e.queue = slices.Insert(e.queue, 0, event{op: gone, node: ev.node, name: ev.name}, event{op: echoCreate, node: n.parent, name: n.name})
+	in.queue = slices.Insert(in.queue, 0, event{op: gone, node: ev.node, name: ev.name}, event{op: eventCreate, node: n.parent, name: n.name})
 }
 
 // stage sets the scene for an event, unless nobody can be waiting for it any more.
-func (e *echo) stage(ev event) (s step, ok bool) {
+func (in *inotifier) stage(ev event) (s step, ok bool) {
 	n, dir := ev.node, ev.node
 	if n.lookups == 0 {
 		return s, false
 	}
-	e.scene, s = scene{op: ev.op, name: ev.name}, step{Op: ev.op, Name: ev.name}
+	in.scene, s = scene{op: ev.op, name: ev.name}, step{Op: ev.op, Name: ev.name}
 	switch {
-	case ev.op == echoRetire && (n.attached() || n.held()):
+	case ev.op == eventRetire && (n.attached() || n.held()):
 		return s, false
-	case ev.op == echoRetire && n.dir == nil:
-		e.scene.target, e.scene.name = n, strconv.FormatUint(n.id, 10)
-		s.Path, s.Name = []string{e.attic}, e.scene.name
+	case ev.op == eventRetire && n.dir == nil:
+		in.scene.target, in.scene.name = n, strconv.FormatUint(n.id, 10)
+		s.Path, s.Name = []string{in.attic}, in.scene.name
 		return s, true
-	case ev.op == echoRetire:
-		if !e.table.deleted(n) {
+	case ev.op == eventRetire:
+		if !in.table.deleted(n) {
 			return s, false
 		}
-		dir, e.scene.target, e.scene.name = n.parent, n, n.name
+		dir, in.scene.target, in.scene.name = n.parent, n, n.name
 		s.Name, s.Kind = n.name, folder.Dir
-	case ev.op == echoMove:
+	case ev.op == eventMove:
 		to := ev.moved.spot
 		if !ev.moved.attached() || ev.moved.held() {
 			return s, false
 		} else if _, s.ToPath, ok = trail(to.parent); !ok {
 			return s, false
 		}
-		e.scene.target, e.scene.to, s.ToName = ev.moved, to, to.name
-	case ev.op == echoRemove || ev.op == echoRemoveDir:
+		in.scene.target, in.scene.to, s.ToName = ev.moved, to, to.name
+	case ev.op == eventRemove || ev.op == eventRemoveDir:
 	default:
-		child, err := e.table.child(dir, ev.name)
+		child, err := in.table.child(dir, ev.name)
 		if err != nil {
 			return s, false
 		}
-		if s.Kind, s.Executable = child.kind, child.mode&0o111 != 0; ev.op == echoCreate && child.file != nil {
+		if s.Kind, s.Executable = child.kind, child.mode&0o111 != 0; ev.op == eventCreate && child.file != nil {
 			// Creating it would cut the name from the open file, as /proc shows it.
-			s.Op, e.scene.op = echoWrite, echoWrite
+			s.Op, in.scene.op = eventWrite, eventWrite
 		}
-		e.table.forget(child, 0)
+		in.table.forget(child, 0)
 	}
-	e.scene.path, s.Path, ok = trail(dir)
+	in.scene.path, s.Path, ok = trail(dir)
 	return s, ok
 }
 
@@ -221,42 +221,42 @@ func (t *table) deleted(n *node) bool {
 }
 
 // writeBack has the kernel send the pages that programs have changed through mappings.
-func (e *echo) writeBack() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.command != nil && e.dir != "" && !e.ended {
-		e.play(step{Op: echoWriteBack})
-		pace.Poke(e.wake) // to start the wait for dismissing the helper
+func (in *inotifier) writeBack() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.command != nil && in.dir != "" && !in.ended {
+		in.play(step{Op: eventWriteBack})
+		pace.Poke(in.wake) // to start the wait for dismissing the helper
 	}
 }
 
 // play has the helper take a step, and reports whether its calls succeeded.
-func (e *echo) play(s step) (taken bool) {
-	s.Root, s.Attic = e.dir, e.attic
+func (in *inotifier) play(s step) (taken bool) {
+	s.Root, s.Attic = in.dir, in.attic
 	var err error
-	if e.helper == nil {
-		err = e.summon()
+	if in.helper == nil {
+		err = in.summon()
 	}
 	if err == nil {
-		err = e.helper.enc.Encode(s)
+		err = in.helper.enc.Encode(s)
 	}
 	if err == nil {
-		err = e.helper.dec.Decode(&taken)
+		err = in.helper.dec.Decode(&taken)
 	}
 	if err != nil {
-		if e.dismiss(); !e.table.closing.Load() && !e.warned {
-			e.warned = true
-			e.table.log.Warn("programs that watch the folder may miss changes from other devices", "error", err)
+		if in.dismiss(); !in.table.closing.Load() && !in.warned {
+			in.warned = true
+			in.table.log.Warn("programs that watch the folder may miss changes from other devices", "error", err)
 		}
 	}
 	return taken
 }
 
-func (e *echo) summon() error {
-	cmd := exec.Command(e.command[0], e.command[1:]...)
+func (in *inotifier) summon() error {
+	cmd := exec.Command(in.command[0], in.command[1:]...)
 	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1"}, "/"
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of the terminal's signals
-	in, err := cmd.StdinPipe()
+	steps, err := cmd.StdinPipe()
 	if err != nil {
 		return err
 	}
@@ -267,19 +267,19 @@ func (e *echo) summon() error {
 	if err != nil {
 		return err
 	}
-	e.helper = &helper{cmd, gob.NewEncoder(in), gob.NewDecoder(out)}
+	in.helper = &helper{cmd, gob.NewEncoder(steps), gob.NewDecoder(out)}
 	var thread uint32
-	err = e.helper.dec.Decode(&thread)
-	e.thread.Store(thread)
+	err = in.helper.dec.Decode(&thread)
+	in.thread.Store(thread)
 	return err
 }
 
 // dismiss ends the helper, which is between steps or has failed.
-func (e *echo) dismiss() {
-	if h := e.helper; h != nil {
+func (in *inotifier) dismiss() {
+	if h := in.helper; h != nil {
 		_ = h.cmd.Process.Kill()
-		e.thread.Store(0) // before the id is free for another
+		in.thread.Store(0) // before the id is free for another
 		_ = h.cmd.Wait()
-		e.helper = nil
+		in.helper = nil
 	}
 }
