@@ -42,6 +42,7 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 	f.saved = false
 	before := f.editor.Changes()
 	err := change(f.editor)
+	ch.budget.count(f)
 	if err != nil && f.editor.Changes() == before {
 		return ch.status(err) // Saving the old bytes now would put them over any newer ones.
 	}

@@ -35,6 +35,7 @@ type env struct {
 	// answerEarly tells the kernel that a request has succeeded, where the system
 	// allows that. The kernel ignores the answer that follows.
 	answerEarly func(request uint64)
+	budget      budget
 	closing     atomic.Bool
 	lastAbsence atomic.Int64 // the minute in which the log last named a file's holders
 	lastID      atomic.Uint64
@@ -44,7 +45,7 @@ func newEnv(f *files.Folder, opts Options) *env {
 	env := &env{
 		folder: f.ForPrograms(), home: opts.Home, log: opts.Logger,
 		owner:       fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
-		answerEarly: func(uint64) {},
+		answerEarly: func(uint64) {}, budget: budget{held: map[*openFile]int64{}},
 	}
 	env.ctx, env.cancel = context.WithCancel(context.Background())
 	noWait, cancel := context.WithCancel(env.ctx)

@@ -116,8 +116,10 @@ func (fi *fileIO) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buf []byte)
 }
 
 func (fi *fileIO) read(f *openFile, buf []byte, from int64) (fuse.ReadResult, fuse.Status) {
+	_ = fi.budget.makeRoom() // A full disk fails only writes.
 	f.mu.RLock()
 	defer f.mu.RUnlock()
+	defer fi.budget.count(f)
 	var n int
 	var err error
 	switch {
@@ -173,8 +175,12 @@ func (fi *fileIO) Writev(interrupted <-chan struct{}, in *fuse.WriteIn, parts []
 	if status := fi.changer.fetch(interrupted, h.file); !status.Ok() {
 		return 0, status
 	}
+	noRoom := fi.budget.makeRoom()
 	status := fi.changer.edit(h, func(e *content.Editor) (err error) {
 		c, size, mapped := &h.file.changes, e.Size(), in.WriteFlags&fuse.WRITE_CACHE != 0
+		if !mapped { // see backlog
+			err = noRoom
+		}
 		for i := 0; i < len(parts) && err == nil; i++ {
 			var n int
 			n, err = h.file.write(parts[i], off+int64(done), mapped)

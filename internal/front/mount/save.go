@@ -173,5 +173,6 @@ func (sv *saver) letGo(f *openFile) {
 	}
 	if idle {
 		f.close()
+		sv.budget.count(f)
 	}
 }

@@ -198,6 +198,11 @@ func (e *Editor) makeRoom() error {
 	if e.edits.resident < maxResident {
 		return nil
 	}
+	return e.storePages()
+}
+
+// storePages spills the pages that are in memory, or starts to fold them.
+func (e *Editor) storePages() error {
 	if err := e.settle(); err != nil {
 		return err
 	}
