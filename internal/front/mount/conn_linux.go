@@ -30,6 +30,7 @@ const (
 	threadOffset  = 32
 	opFsync       = 20
 	opFsyncDir    = 30
+	opInterrupt   = 36
 )
 
 // A conn carries messages between /dev/fuse and go-fuse's protocol server.
@@ -59,6 +60,7 @@ func newConn(fd int, fs *fileSystem) (*conn, error) {
 		// While it still blocks, which keeps it out of the runtime's poller.
 		device: os.NewFile(uintptr(fd), "/dev/fuse"), done: make(chan struct{}),
 	}
+	c.pauser = pauser{log: fs.log, command: fs.inotify.command, interrupt: c.interrupt, active: map[uint64]uint32{}}
 	if runtime.NumCPU() > 1 {
 		c.spin = spinTime
 	}
@@ -151,15 +153,25 @@ func (c *conn) receive(buf []byte) (request []byte, err error) {
 }
 
 func (c *conn) answer(request, buf []byte) {
-	if c.pauser.on.Load() {
-		defer c.pauser.admit(binary.NativeEndian.Uint32(request[threadOffset:]))()
-	}
+	id := binary.NativeEndian.Uint64(request[8:])
+	c.pauser.admit(id, binary.NativeEndian.Uint32(request[threadOffset:]))
+	defer c.pauser.answered(id)
 	n, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{buf})
 	if !status.Ok() {
-		_ = c.send(buf[:outHeaderSize], -int32(status), binary.NativeEndian.Uint64(request[8:]))
+		_ = c.send(buf[:outHeaderSize], -int32(status), id)
 	} else if n > 0 {
 		_ = c.write(buf[:n]) // fails if the request's program has gone
 	}
+}
+
+// interrupt does what the kernel does for a request whose program has a signal. The kernel
+// sends nothing for one that reads ahead, though a program may be waiting for that too.
+func (c *conn) interrupt(request uint64) {
+	message := make([]byte, inHeaderSize+8)
+	binary.NativeEndian.PutUint32(message, uint32(len(message)))
+	binary.NativeEndian.PutUint32(message[4:], opInterrupt)
+	binary.NativeEndian.PutUint64(message[inHeaderSize:], request)
+	c.protocol.HandleRequest([][]byte{message}, [][]byte{make([]byte, outHeaderSize)}) // It may have been answered since.
 }
 
 // send fills in the header of a message, and writes it.

@@ -4,7 +4,10 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"os/exec"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -21,17 +24,68 @@ type step struct {
 	ToName      string
 	Kind        folder.Kind
 	Executable  bool
+	// Paused, if set, is the whole step: a process that the helper is to continue if its input ends.
+	Paused uint32
+}
+
+// A helper is a running process that takes steps.
+type helper struct {
+	cmd    *exec.Cmd
+	enc    *gob.Encoder
+	dec    *gob.Decoder
+	thread uint32
+}
+
+func startHelper(command []string) (*helper, error) {
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1"}, "/"
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of the terminal's signals
+	steps, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	answers, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
+	h := &helper{cmd: cmd, enc: gob.NewEncoder(steps), dec: gob.NewDecoder(answers)}
+	if err := h.dec.Decode(&h.thread); err != nil {
+		h.kill()
+		return nil, err
+	}
+	return h, nil
+}
+
+// ask reports whether the step's calls succeeded.
+func (h *helper) ask(s step) (taken bool, err error) {
+	if err = h.enc.Encode(s); err == nil {
+		err = h.dec.Decode(&taken)
+	}
+	return taken, err
+}
+
+func (h *helper) kill() {
+	_ = h.cmd.Process.Kill()
+	_ = h.cmd.Wait()
 }
 
 // RunHelper is the whole work of the process that Options.Helper starts, with its
-// standard input and output. See inotifier.
+// standard input and output. See inotifier and pauser.
 func RunHelper(in io.Reader, out io.Writer) error {
 	runtime.LockOSThread() // The mount knows it by its thread.
 	steps, answers := gob.NewDecoder(in), gob.NewEncoder(out)
 	err := answers.Encode(uint32(unix.Gettid()))
 	for err == nil {
 		var s step
-		if err = steps.Decode(&s); err == nil {
+		if err = steps.Decode(&s); err == nil && s.Paused != 0 {
+			// A service manager signals what is left of a service as soon as the device dies.
+			signal.Ignore(unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE)
+			defer unix.Kill(int(s.Paused), unix.SIGCONT) //nolint:errcheck // It may have been killed.
+			err = answers.Encode(true)
+		} else if err == nil {
 			err = answers.Encode(s.take() == nil)
 		}
 	}

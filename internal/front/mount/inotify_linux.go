@@ -3,9 +3,7 @@ package mount
 import (
 	"context"
 	"crypto/rand"
-	"encoding/gob"
 	"errors"
-	"os/exec"
 	"slices"
 	"strconv"
 	"sync"
@@ -59,12 +57,6 @@ type scene struct {
 	target *node
 	to     spot // where target has moved
 	found  bool // the helper has been given target
-}
-
-type helper struct {
-	cmd *exec.Cmd
-	enc *gob.Encoder
-	dec *gob.Decoder
 }
 
 func newInotifier(t *table, command []string) *inotifier {
@@ -235,13 +227,12 @@ func (in *inotifier) play(s step) (taken bool) {
 	s.Root, s.Attic = in.dir, in.attic
 	var err error
 	if in.helper == nil {
-		err = in.summon()
+		if in.helper, err = startHelper(in.command); err == nil {
+			in.thread.Store(in.helper.thread)
+		}
 	}
 	if err == nil {
-		err = in.helper.enc.Encode(s)
-	}
-	if err == nil {
-		err = in.helper.dec.Decode(&taken)
+		taken, err = in.helper.ask(s)
 	}
 	if err != nil {
 		if in.dismiss(); !in.table.closing.Load() && !in.warned {
@@ -252,34 +243,11 @@ func (in *inotifier) play(s step) (taken bool) {
 	return taken
 }
 
-func (in *inotifier) summon() error {
-	cmd := exec.Command(in.command[0], in.command[1:]...)
-	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1"}, "/"
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of the terminal's signals
-	steps, err := cmd.StdinPipe()
-	if err != nil {
-		return err
-	}
-	out, err := cmd.StdoutPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		return err
-	}
-	in.helper = &helper{cmd, gob.NewEncoder(steps), gob.NewDecoder(out)}
-	var thread uint32
-	err = in.helper.dec.Decode(&thread)
-	in.thread.Store(thread)
-	return err
-}
-
 // dismiss ends the helper, which is between steps or has failed.
 func (in *inotifier) dismiss() {
-	if h := in.helper; h != nil {
-		_ = h.cmd.Process.Kill()
+	if in.helper != nil {
 		in.thread.Store(0) // before the id is free for another
-		_ = h.cmd.Wait()
+		in.helper.kill()
 		in.helper = nil
 	}
 }

@@ -3,10 +3,11 @@ package mount
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,9 @@ const (
 	quietTime = 200 * time.Millisecond
 	// delayLimit is within the five seconds that logind allows.
 	delayLimit = 4 * time.Second
+	// A request that still waits for another device after waitLimit is interrupted. That may take
+	// two rounds of interruptGrace, since the kernel asks again for what it failed to read ahead.
+	waitLimit = 1500 * time.Millisecond
 	// After a waking, the parents that are busy are looked at this often, for this long.
 	abovePoll, aboveLimit = 20 * time.Millisecond, 10 * time.Second
 )
@@ -28,30 +32,55 @@ const (
 // To suspend, the kernel freezes every process. One that waits for the mount
 // cannot be frozen until it has its answer, and this process, which would answer,
 // has been frozen already. A stopped process freezes at once.
+//
+// Should this process die meanwhile, a helper continues them.
 type pauser struct {
-	on atomic.Bool
+	log     *slog.Logger
+	command []string // the helper's
+	// interrupt acts on a request as a signal to its program does.
+	interrupt func(request uint64)
 
 	mu      sync.Mutex
-	stopped []uint32 // parents first
+	on      bool
+	active  map[uint64]uint32 // the threads of the requests that have no answer yet
+	last    time.Time         // when one was last answered, while on
+	stopped []uint32          // parents first
 	// above are their parents. Some, such as script, stop when their child does.
 	above  []uint32
-	active int
-	last   time.Time
+	helper *helper
 }
 
-// admit stops the process behind a request, which takes effect once its system
-// call has been answered. The caller must call done after answering.
-func (p *pauser) admit(thread uint32) (done func()) {
+// admit is called with each request, and answered afterwards. While the machine falls asleep it
+// stops the process behind it, which takes effect once its system call has been answered.
+func (p *pauser) admit(request uint64, thread uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.on.Load() && thread != 0 {
+	if p.active[request] = thread; p.on && thread != 0 {
 		p.stop(describeProcess(thread))
 	}
-	p.active++
-	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.active, p.last = p.active-1, time.Now()
+}
+
+func (p *pauser) answered(request uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if delete(p.active, request); p.on {
+		p.last = time.Now()
+	}
+}
+
+// entrust has the helper continue some processes, the last first, if this one dies.
+func (p *pauser) entrust(ids ...uint32) {
+	var err error
+	if p.helper == nil && p.command != nil {
+		p.helper, err = startHelper(p.command)
+	}
+	for _, id := range ids {
+		if err == nil && p.helper != nil && id > 1 {
+			_, err = p.helper.ask(step{Paused: id})
+		}
+	}
+	if err != nil {
+		p.log.Warn("programs that are paused for sleep will stay so if the device dies before waking", "error", err)
 	}
 }
 
@@ -75,7 +104,10 @@ func (p *pauser) stop(proc process) {
 		child = parent
 	}
 	parent := describeProcess(proc.parent) // before it can follow suit
-	if unix.Kill(int(proc.id), unix.SIGSTOP) == nil {
+	if !parent.stopped {
+		p.entrust(parent.id)
+	}
+	if p.entrust(proc.id); unix.Kill(int(proc.id), unix.SIGSTOP) == nil {
 		p.stopped = append(p.stopped, proc.id)
 		if parent.id > 1 && !parent.stopped {
 			p.above = append(p.above, parent.id)
@@ -83,16 +115,28 @@ func (p *pauser) stop(proc process) {
 	}
 }
 
-// pause returns once the mount is quiet, or at a deadline.
-func (p *pauser) pause(deadline time.Time) {
-	p.on.Store(true)
-	for time.Now().Before(deadline) {
+// pause returns once the mount is quiet, or after delayLimit.
+func (p *pauser) pause() {
+	start := time.Now()
+	p.mu.Lock()
+	p.on = true
+	for _, thread := range p.active {
+		if thread != 0 {
+			p.stop(describeProcess(thread))
+		}
+	}
+	p.mu.Unlock()
+	for time.Since(start) < delayLimit {
 		time.Sleep(quietTime)
 		p.mu.Lock()
-		quiet := p.active == 0 && time.Since(p.last) >= quietTime
+		waiting, idle := slices.Collect(maps.Keys(p.active)), time.Since(p.last)
 		p.mu.Unlock()
-		if quiet {
+		if len(waiting) == 0 && idle >= quietTime {
 			return
+		} else if time.Since(start) >= waitLimit {
+			for _, request := range waiting {
+				p.interrupt(request)
+			}
 		}
 	}
 }
@@ -100,19 +144,22 @@ func (p *pauser) pause(deadline time.Time) {
 func (p *pauser) resume() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.on.Store(false)
+	p.on = false
 	for _, id := range slices.Backward(p.stopped) {
 		_ = unix.Kill(int(id), unix.SIGCONT) // fails if it has been killed
 	}
-	if p.stopped = nil; p.continueAbove() {
+	if p.helper != nil {
+		defer p.helper.kill()
+	}
+	if p.stopped, p.helper = nil, nil; p.continueAbove() {
 		go func() {
 			for start, waiting := time.Now(), true; waiting; {
 				time.Sleep(abovePoll)
 				p.mu.Lock()
-				if !p.on.Load() && time.Since(start) > aboveLimit {
+				if !p.on && time.Since(start) > aboveLimit {
 					p.above = nil
 				}
-				waiting = !p.on.Load() && p.continueAbove() // The next waking takes over.
+				waiting = !p.on && p.continueAbove() // The next waking takes over.
 				p.mu.Unlock()
 			}
 		}()
@@ -138,7 +185,7 @@ func (p *pauser) continueAbove() bool {
 func (c *conn) followSleep(ctx context.Context, k *keeper) {
 	defer c.pauser.resume()
 	logind.Follow(ctx, "Pausing the programs that use the folder", func() {
-		c.pauser.pause(time.Now().Add(delayLimit))
+		c.pauser.pause()
 		k.keepAll(0) // The battery may not last.
 	}, c.pauser.resume)
 }

@@ -83,3 +83,58 @@ func errIf(failed bool, why string) error {
 	}
 	return nil
 }
+
+func (p *program) awaitStopped(w *proctest.World, want bool) {
+	p.t.Helper()
+	w.Eventually(fmt.Sprint("the program's being stopped is ", want), func() error {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Process.Pid))
+		return errors.Join(err, errIf(strings.Contains(string(status), "State:\tT") != want, "it is not"))
+	})
+}
+
+func TestProgramThatWaitsForAFilePausesForSleep(t *testing.T) {
+	need(t, "dbus-daemon")
+	a, b, c, content := withoutContent(t, "film")
+	logind := a.world.Logind()
+	c.Stop()
+	c.Env = append(c.Env, logind.Env)
+	c.Up("--mount", c.dir, "--cache-size", "1MiB")
+	c.Run("sync")
+	released := logind.Inhibited("Pausing the programs that use the folder")
+	reader := c.start(`exec 3< film; echo open; read -r go; exec cat <&3 > "$1"`, a.world.Path("copy"))
+	reader.await("open")
+	a.Pause()
+	b.Pause()
+	fmt.Fprintln(reader.in)
+	a.world.Eventually("the read waits", func() error {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", reader.Process.Pid))
+		return errors.Join(err, errIf(!strings.Contains(string(stat), "(cat) D") && !strings.Contains(string(stat), "(cat) S"), "it does not"))
+	})
+	logind.Announce(true)
+	released()
+	reader.awaitStopped(a.world, true)
+	a.Resume()
+	b.Resume()
+	c.Run("sync")
+	logind.Announce(false)
+	if reader.finish(); string(a.world.ReadFile("copy")) != "film"+content {
+		t.Error("the program has read other bytes")
+	}
+}
+
+func TestPausedProgramsGoOnIfTheDeviceDies(t *testing.T) {
+	need(t, "dbus-daemon")
+	w := proctest.New(t)
+	a, logind := newDevice(t, w, "laptop"), w.Logind()
+	a.Env = append(a.Env, logind.Env)
+	a.Init()
+	a.up()
+	job := a.start(`echo began; while true > busy; do :; done 2> /dev/null; echo ended`)
+	job.await("began")
+	released := logind.Inhibited("Pausing the programs that use the folder")
+	logind.Announce(true)
+	job.awaitStopped(w, true)
+	released()
+	a.kill()
+	job.await("ended")
+}
