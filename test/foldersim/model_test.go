@@ -136,3 +136,8 @@ func (v view) shared() view {
 	maps.DeleteFunc(shared, func(_ string, e entry) bool { return e.ignored })
 	return shared
 }
+
+// hasRulesInConflict reports whether the device may cover more than matches says.
+func (v view) hasRulesInConflict() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(v)), func(name string) bool { return strings.Contains(name, ignore.FileName+" (conflict") })
+}

@@ -291,7 +291,7 @@ func (s *schedule) release(before view, a *action) {
 		matched, unsure := before.matches(name, s.rules)
 		if a.unignored != "" && under(name, a.unignored) && !matched {
 			s.saves[e.token].secret = false
-		} else if a.from != "" && under(name, a.from) && before[a.from].ignored && (matched || unsure || madeUp(name)) {
+		} else if a.from != "" && under(name, a.from) && before[a.from].ignored && (matched || unsure || madeUp(name) || before.hasRulesInConflict()) {
 			if still, _ := a.after.matches(a.moved+name[len(a.from):], s.rules); !still {
 				s.saves[e.token].secret = false
 			}
