@@ -20,6 +20,8 @@
 //	saver       makes a version of an open file
 //	seen        which version each program knows
 //	keeper      saves what stays open, or puts it in drafts
+//	budget      bounds the memory of the open files
+//	dirTimes    keeps directories' times across runs
 //	notifier    tells the kernel of changes made elsewhere
 //	inotifier   tells the programs that watch for them
 package mount

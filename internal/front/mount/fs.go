@@ -37,6 +37,7 @@ type fileSystem struct {
 	drafts   *drafts
 	keeper   *keeper
 	notifier *notifier
+	dirTimes *dirTimes
 	unwatch  func()
 }
 
@@ -54,7 +55,7 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 		attributes: &attributes{t, fileIO}, opener: opener, fileIO: fileIO,
 		unanswered: unanswered{fuse.NewDefaultRawFileSystem()},
 		seen:       seen, saver: saver, drafts: drafts, keeper: &keeper{t, saver, drafts},
-		notifier: &notifier{t, map[folder.DirID]slot{}},
+		notifier: &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
 	}
 }
 

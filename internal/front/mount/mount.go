@@ -53,6 +53,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	fs, recovered := m.fs, true
 	if opts.Key != nil {
 		fs.drafts.sealer = newSealer(opts.Key)
+		fs.dirTimes.sealer = fs.drafts.sealer
 		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafts.sealer, fs.now()))
 		fs.root.load(opts.Home, fs.nodes[fuse.FUSE_ROOT_ID])
 		fs.drafts.findDrafts()
@@ -79,6 +80,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 func (m *Mount) mount() (server *conn, err error) {
 	err = coverEmpty(m.dir, func() error {
 		m.fs.unwatch = m.fs.folder.Watch(m.fs.notices.changed)
+		m.fs.dirTimes.load()
 		if server, err = serve(m.fs, m.dir); err != nil {
 			m.fs.unwatch()
 			return fmt.Errorf("cannot mount on %s: %w; %s", m.dir, err, installHint)
@@ -122,6 +124,7 @@ func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 	working, stopWork := context.WithCancel(fs.ctx)
 	awake, wake := context.WithCancel(ctx) // Stopping needs the helper, which may be paused.
 	workers.Go(func() { fs.keeper.keep(working, recovered) })
+	workers.Go(func() { fs.dirTimes.keep(working) })
 	workers.Go(func() { fs.inotify.run(working, m.dir) })
 	if m.opts.FollowSleep {
 		workers.Go(func() { server.followSleep(awake, fs.keeper) })
