@@ -14,6 +14,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/base/pool"
 	"lockbox/internal/rules/folder"
 )
 
@@ -121,6 +122,12 @@ func (ds *drafts) beginDraft(f *openFile, d *draft) error {
 	return errors.Join(home.SyncDir(draftsName), home.SyncDir("."))
 }
 
+// draftBuffers has room for the largest record. Thousands of drafts may be written in one tick.
+var draftBuffers pool.Pool[struct {
+	read          [maxTransfer]byte
+	plain, sealed [maxTransfer + 4096]byte
+}]
+
 // appendDraft writes the clears, and then the bytes that the written ranges have now.
 func (ds *drafts) appendDraft(f *openFile, d *draft, path string, clears, written []span) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -128,8 +135,9 @@ func (ds *drafts) appendDraft(f *openFile, d *draft, path string, clears, writte
 		return err
 	}
 	defer file.Close()
-	out := bufio.NewWriterSize(file, maxTransfer)
-	var plain, sealed []byte
+	b := draftBuffers.Get()
+	defer draftBuffers.Put(b)
+	out, plain, sealed := bufio.NewWriterSize(file, 32<<10), b.plain[:], b.sealed[:]
 	add := func(r draftRecord, tail []byte) error {
 		plain = append(must.Get(binary.Append(plain[:0], binary.BigEndian, r)), tail...)
 		sealed = binary.BigEndian.AppendUint32(sealed[:0], uint32(len(plain)+ds.sealer.Overhead()))
@@ -143,7 +151,7 @@ func (ds *drafts) appendDraft(f *openFile, d *draft, path string, clears, writte
 			return err
 		}
 	}
-	size, buf := f.editor.Size(), make([]byte, maxTransfer)
+	size, buf := f.editor.Size(), b.read[:]
 	for _, s := range written {
 		for from, end := s.from, min(s.to, size); from < end; from += maxTransfer {
 			part := buf[:min(maxTransfer, end-from)]

@@ -68,6 +68,7 @@ func (k *keeper) keepAll(age time.Duration) {
 	held := k.heldFiles()
 	k.mu.Unlock()
 	for _, f := range held {
+		_ = k.budget.makeRoom() // A full disk fails the save or the draft too.
 		k.keepFile(f, age)
 	}
 }
@@ -92,4 +93,5 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 		k.mu.Unlock()
 	}
 	k.saver.letGo(f)
+	k.budget.count(f) // Writing a draft reads the file.
 }

@@ -46,7 +46,7 @@ func (b *budget) exceeds(limit int64) bool {
 	return b.total > limit
 }
 
-// makeRoom is called before a read or a write, with no lock. Over the budget, it has the
+// makeRoom is called before a file is read or written, with no lock. Over the budget, it has the
 // files that take most move their changes to the store, sealed, until a quarter is free.
 // It fails only if that leaves no room.
 func (b *budget) makeRoom() (failed error) {
