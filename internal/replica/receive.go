@@ -155,7 +155,7 @@ func (f *flow) open(l lane.Lane, d *protocol.Data, versions []*arrival, log *cir
 		if table.Sender != f.session.peer || !table.Matches(log) {
 			return nil, errors.New("the peer's wraps are not for exactly this circle's members")
 		}
-		if in.opener, err = table.Opener(f.r.self, f.r.cfg.KEM[0]); err != nil {
+		if in.opener, err = table.Opener(f.r.self, f.r.cfg.inbox()); err != nil {
 			return nil, err
 		}
 		in.table = table

@@ -38,9 +38,11 @@ type Config struct {
 	// another is not trusted to replace anything: see attic.go.
 	Tenure [8]byte
 	Sign   ed25519.PrivateKey
-	// KEM has the current key first, then those of earlier tenures.
+	// KEM has the key that the store is wrapped for, and then any earlier ones.
 	KEM []hpke.PrivateKey
-	Now func() time.Time
+	// Inbox is the device's key in the log, unless that is KEM[0].
+	Inbox hpke.PrivateKey
+	Now   func() time.Time
 	// Rand must be safe for concurrent use.
 	Rand      io.Reader
 	Retention folder.Retention
@@ -126,7 +128,10 @@ func Open(cfg Config) (*Replica, error) {
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.fence.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r, r
 
-	var err error
+	err := rekey(r)
+	if err != nil {
+		return nil, err
+	}
 	r.store, err = store.Open(store.Config{
 		Disk: cfg.Disk, Tenure: cfg.Tenure, Rand: cfg.Rand,
 		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },

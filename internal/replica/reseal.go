@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"crypto/hpke"
 	"errors"
 	"time"
 
@@ -57,7 +58,7 @@ func resealIndex(r *Replica, dir string) error {
 // resealSegment keeps only what could be read. Damaged bytes may hold wraps too.
 func resealSegment(r *Replica, data []byte, old bool) (out []byte, err error) {
 	table, openers, err := shelf.OpenTable(data, r.cfg.KEM...)
-	if err != nil || table != nil && table.Sender == r.self && len(table.Recipients) == 1 {
+	if err != nil || table != nil && table.Sender == r.self && len(table.Recipients) == 1 && opensWith(data, old, table, r.cfg.KEM[0]) {
 		return data, err
 	}
 	var w *envelope.Wrapper
@@ -86,6 +87,23 @@ func resealSegment(r *Replica, data []byte, old bool) (out []byte, err error) {
 		}
 	}
 	return out, nil
+}
+
+// opensWith reports whether a segment's wraps, if it has any, are for a key.
+func opensWith(data []byte, old bool, table *envelope.Table, kem hpke.PrivateKey) bool {
+	for record := range store.Records(data) {
+		if record.Kind != store.KindEnvelope {
+			continue
+		}
+		if _, e, id, err := splitStored(table.Circle, record.Payload, old); err == nil && !e.IsStub() {
+			opener, err := table.Opener(table.Sender, kem)
+			if err == nil {
+				_, err = opener.Unwrap(id, e.Wraps)
+			}
+			return err == nil
+		}
+	}
+	return true
 }
 
 // splitStored reads an envelope's record. Only in format 2 does it start with a byte of flags.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"path"
@@ -186,9 +185,8 @@ func (s *snapshots) load() (err error) {
 	if a.shelf, err = shelf.Open(shelf.Config{Index: &r.store.Index, Circle: cfg.Circle, Sign: cfg.Sign, KEM: cfg.KEM[0]}); err != nil {
 		return err
 	}
-	key := sha256.Sum256(slices.Concat([]byte("lockbox index key 2\x00"), cfg.Sign.Seed(), cfg.Tenure[:]))
 	var state []byte
-	if a.rows, state, err = table.Open(table.Config{Disk: cfg.Disk, Path: path.Join(dir, "table"), Key: key, Rand: cfg.Rand}); err != nil {
+	if a.rows, state, err = table.Open(table.Config{Disk: cfg.Disk, Path: path.Join(dir, "table"), Key: cfg.indexKey(), Rand: cfg.Rand}); err != nil {
 		return err
 	} else if state != nil && state[0] != stateFormat {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")

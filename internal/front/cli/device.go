@@ -16,7 +16,7 @@ import (
 // deviceConfig returns what every use of a device's home starts from.
 func (e *env) deviceConfig() (device.Config, error) {
 	home, err := e.home(deviceRole)
-	return device.Config{Home: home, Version: version(), Secret: e.secret(), Logger: slog.New(slog.DiscardHandler)}, err
+	return device.Config{Home: home, Version: version(), Secret: e.secret(), Reseal: resealMount, Logger: slog.New(slog.DiscardHandler)}, err
 }
 
 // joined is the result of init and join.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/mount"
 	"lockbox/internal/replica"
@@ -56,6 +58,8 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 
 type upCmd struct {
 	upFlags
+	// socket holds calls while the device restarts with new keys.
+	socket net.Listener
 }
 
 // maxRebuilds ends a run whose disk keeps damaging the index.
@@ -75,12 +79,18 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 		cfg.CacheSize = cmp.Or(int64(*c.CacheSize), device.NoCache)
 	}
 	return serveLockable(ctx, cfg, func(ctx context.Context, cfg device.Config, ready func(*device.Device)) error {
-		err := c.serve(ctx, cfg, &log, ready)
-		for tries := 0; errors.Is(err, replica.ErrRebuild) && tries < maxRebuilds; tries++ {
-			cfg.Logger.Warn("the index is damaged, and is being rebuilt")
-			err = c.serve(ctx, cfg, &log, ready)
+		for rebuilds := 0; ; {
+			err := c.serve(ctx, cfg, &log, ready)
+			if renewal, ok := errors.AsType[*device.Renewal](err); ok {
+				if cfg, err = cfg.With(renewal.Key); err != nil {
+					return err
+				}
+			} else if rebuilds++; errors.Is(err, replica.ErrRebuild) && rebuilds <= maxRebuilds {
+				cfg.Logger.Warn("the index is damaged, and is being rebuilt")
+			} else {
+				return err
+			}
 		}
-		return err
 	})
 }
 
@@ -97,7 +107,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	var mounted api.Mount
 	if c.Mount != "" {
 		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
-			Home: cfg.Home, Key: d.LocalKey("opened"), Logger: cfg.Logger,
+			Home: cfg.Home, Key: d.LocalKey(mountKey), Logger: cfg.Logger,
 			Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true,
 		})
 		if startErr != nil {
@@ -106,9 +116,11 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 		defer func() { err = errors.Join(err, m.Close()) }()
 		mounted = m
 	}
-	l, err := api.Listen(cfg.Home)
-	if err != nil {
-		return err
+	l := c.socket
+	if c.socket = nil; l == nil {
+		if l, err = api.Listen(cfg.Home); err != nil {
+			return err
+		}
 	}
 	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
 	ready(d)
@@ -120,9 +132,19 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	case err := <-served:
 		return err
 	case <-d.Done():
+		if _, ok := errors.AsType[*device.Renewal](d.Err()); ok {
+			c.socket, _ = api.Listen(cfg.Home) // Without it the device only seems to be down for a moment.
+		}
 		stop()
 		return errors.Join(d.Err(), <-served)
 	}
+}
+
+// mountKey names the local key under which the mount keeps its files.
+const mountKey = "opened"
+
+func resealMount(home disk.FS, from, to func(use string) []byte) error {
+	return mount.Rekey(home, from(mountKey), to(mountKey))
 }
 
 // surviveTerminal makes the closing of the terminal an orderly stop, unless nohup

@@ -167,24 +167,20 @@ func (l *lifetime) serve(serve serveFunc, cfg device.Config, ready func()) error
 }
 
 func (l *lifetime) watch(ctx context.Context, d *device.Device) {
-	for guarded := d.Latch().Guarded(); ; {
-		select {
-		case <-guarded:
-			l.followSleep()
-			guarded = nil
-		case why := <-d.Latch().Wanted():
-			listener, err := api.Listen(l.cfg.Home)
-			if l.want(why); why == device.Evicted {
-				defer time.AfterFunc(evictedGrace, func() { _ = l.restart(); os.Exit(exitFailed) }).Stop()
-			}
-			if err == nil {
-				status := api.LockedStatus(d.Log(), d.ID(), api.StateLocking, "Saving what is open, and locking.")
-				api.ServeLocked(ctx, listener, func() api.Status { return status }, func(*device.Key) error { return errLocking })
-			}
-			return
-		case <-ctx.Done():
-			return
+	if d.Latch().NeedsHub() {
+		l.followSleep()
+	}
+	select {
+	case why := <-d.Latch().Wanted():
+		listener, err := api.Listen(l.cfg.Home)
+		if l.want(why); why == device.Evicted {
+			defer time.AfterFunc(evictedGrace, func() { _ = l.restart(); os.Exit(exitFailed) }).Stop()
 		}
+		if err == nil {
+			status := api.LockedStatus(d.Log(), d.ID(), api.StateLocking, "Saving what is open, and locking.")
+			api.ServeLocked(ctx, listener, func() api.Status { return status }, func(*device.Key) error { return errLocking })
+		}
+	case <-ctx.Done():
 	}
 }
 

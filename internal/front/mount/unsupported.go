@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/shell/files"
 )
 
@@ -17,6 +18,9 @@ type Mount struct{}
 func Start(string, *files.Folder, Options) (*Mount, error) {
 	return nil, fmt.Errorf("there is no mount on %s: run without --mount, and use put, get and cat", runtime.GOOS)
 }
+
+// Rekey does nothing.
+func Rekey(disk.FS, []byte, []byte) error { return nil }
 
 // Flush does nothing.
 func (*Mount) Flush(context.Context) error { return nil }

@@ -137,6 +137,18 @@ func NewWrapper(log *circle.Log, signer ed25519.PrivateKey) (*Wrapper, error) {
 	return newWrapper(log.ID(), log.Epoch(), log.Members(), signer)
 }
 
+// NewStoreWrapper is NewWrapper with the signer's own wraps under a key of its choice.
+// No peer opens those, so none can tell.
+func NewStoreWrapper(log *circle.Log, signer ed25519.PrivateKey, own hpke.PublicKey) (*Wrapper, error) {
+	members := slices.Clone(log.Members())
+	for i := range members {
+		if members[i].ID == circle.IDOf(signer) {
+			members[i].KEM = own.Bytes()
+		}
+	}
+	return newWrapper(log.ID(), log.Epoch(), members, signer)
+}
+
 // NewOwnWrapper makes a table for the signer alone. It is of no epoch, so no peer takes it.
 func NewOwnWrapper(id circle.ID, signer ed25519.PrivateKey, kem hpke.PublicKey) (*Wrapper, error) {
 	return newWrapper(id, circle.Epoch{}, []circle.Device{{ID: circle.IDOf(signer), KEM: kem.Bytes()}}, signer)

@@ -14,6 +14,7 @@ import (
 const (
 	enrolmentLabel = "LOCKBOX ENROLMENT"
 	expiresHeader  = "Expires"
+	unlockHeader   = "Unlock"
 )
 
 // An Enrolment lets its holder found a circle in one user's name. Key signs
@@ -26,6 +27,9 @@ type Enrolment struct {
 	// Expires is zero for never. It is not signed, and only spares the holder from
 	// founding a circle that the hubs would refuse: they go by a notice.
 	Expires time.Time
+	// Guarded says that the hub policy was on, so that a home which reaches no hub is not
+	// made without a share. It is not signed either.
+	Guarded bool
 }
 
 // Enrol makes an enrolment on the authority of an admin's certificate and key.
@@ -49,9 +53,12 @@ func (e *Enrolment) Marshal() []byte {
 	b.AddBytes(e.Key.Seed())
 	addNested(&b, e.Cert.Marshal())
 	b.AddBytes(e.Hubs.Marshal())
-	block := &pem.Block{Type: enrolmentLabel, Bytes: b.BytesOrPanic()}
+	block := &pem.Block{Type: enrolmentLabel, Bytes: b.BytesOrPanic(), Headers: map[string]string{}}
 	if !e.Expires.IsZero() {
-		block.Headers = map[string]string{expiresHeader: e.Expires.UTC().Format(time.RFC3339)}
+		block.Headers[expiresHeader] = e.Expires.UTC().Format(time.RFC3339)
+	}
+	if e.Guarded {
+		block.Headers[unlockHeader] = UnlockHub
 	}
 	return pem.EncodeToMemory(block)
 }
@@ -69,6 +76,7 @@ func ParseEnrolment(data []byte) (*Enrolment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("enrolment: %w", err)
 	}
+	e.Guarded = block.Headers[unlockHeader] == UnlockHub
 	return e, nil
 }
 

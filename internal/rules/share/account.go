@@ -62,10 +62,10 @@ type Opening struct {
 
 // Locked is a device's word that a spell has ended. Only its sealed key can sign it.
 type Locked struct {
-	_       struct{} `cbor:",toarray"`
 	Home    Home
 	Spell   SpellName
 	Offline Time // the end of the allowance that is on its disk, if one is
+	Seal    Seal
 }
 
 func (Locked) domain() string     { return "lockbox share locked\x00" }
@@ -73,7 +73,6 @@ func (l Locked) signer() [32]byte { return l.Home.Device }
 
 // An Account is all that one hub says of one home. Its times are the hub's.
 type Account struct {
-	_    struct{} `cbor:",toarray"`
 	Hub  org.Key
 	Home Home
 	// Since is when the hub began this account. It may have lost an earlier one.
@@ -87,6 +86,7 @@ type Account struct {
 	Refused  Time    // when the home last asked and got nothing
 	Locked   Signed[Locked]
 	Heard    Time // when Locked first arrived
+	Seal     Seal
 }
 
 func (Account) domain() string     { return "lockbox share account\x00" }
@@ -112,6 +112,7 @@ type Finding struct {
 	Covered Time
 	Pieces  int // hubs that hold one
 	Absent  int // hubs that may have an account, and did not answer
+	Seal    Seal
 }
 
 // Judge weighs accounts whose signatures are good. Each keeper, and each of the
@@ -135,6 +136,7 @@ func Judge(list *org.HubList, id circle.ID, answered func(org.Key) bool, account
 		if a.Released.Time > f.Released {
 			f.Released, f.Offline = a.Released.Time, a.Offline
 		}
+		f.Seal = f.Seal.Merge(a.Seal)
 		if f.Refused = max(f.Refused, a.Refused); a.Holds {
 			f.Pieces++
 		}

@@ -26,13 +26,13 @@ type Home struct {
 
 // A Ticket is signed by a device while it is unlocked, for use while it is not.
 type Ticket struct {
-	_    struct{} `cbor:",toarray"`
 	Home Home
 	// Asker may ask for the pieces. Its private half is sealed under the local
 	// secret alone, so holding it proves that secret.
-	Asker  org.Key
-	Escrow []byte // the share, sealed to the root key
-	Policy int64  // the time of the policy that it follows. No older one undoes it.
+	Asker      org.Key
+	Escrow     []byte // the share, sealed to the root key
+	Policy     int64  // the time of the policy that it follows. No older one undoes it.
+	Generation Generation
 }
 
 func (Ticket) domain() string     { return "lockbox share ticket\x00" }

@@ -60,7 +60,7 @@ func (st *Staff) EnrolEach(users []string, lifetime time.Duration) (files [][]by
 		if err != nil {
 			return nil, err
 		}
-		e.Expires = time.Unix(notice.Expires, 0)
+		e.Expires, e.Guarded = time.Unix(notice.Expires, 0), st.self.register.Policy().NeedsHub()
 		files, notice.Users = append(files, e.Marshal()), append(notice.Users, org.Enrollee{Name: user, Key: e.Cert.Key})
 		for _, ending := range st.self.register.Endings(user) { // Another admin's clock may be ahead.
 			notice.Time = max(notice.Time, ending.Time)

@@ -128,10 +128,10 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[s
 			if err != nil {
 				continue
 			}
-			if found[t.Home] == nil {
+			if known := found[t.Home]; known == nil || t.Generation > known.ticket.Generation {
 				found[t.Home] = &lodged{signed: held.Ticket, ticket: t}
 			}
-			if held.Testimony.Sound && held.Testimony.Whole == share.Unsplit(r.list) {
+			if t.Generation == found[t.Home].ticket.Generation && held.Testimony.Sound && held.Testimony.Whole == share.Unsplit(r.list) {
 				found[t.Home].sound = append(found[t.Home].sound, key)
 			}
 		}

@@ -35,6 +35,8 @@ type Device struct {
 	contacts contacts
 	undoer   *Undoer
 	owner    Owner
+	// superseded is set under saving. It says that the disk has newer keys than these.
+	superseded atomic.Bool
 	// net is nil for a device that is offline or has no signing key.
 	net atomic.Pointer[network]
 
@@ -111,6 +113,11 @@ func (d *Device) open(m mode) error {
 	if m != exporting && store.HasOldIndex(h.Disk, keys.Tenure) {
 		h.Logger.Info("this home is in format 1: if the device is a member, it is converted now")
 	}
+	if m != exporting {
+		if err := h.resealLocal(keys); err != nil {
+			return err
+		}
+	}
 	runner := replica.NewRunner()
 	cfg := h.replicaConfig(keys)
 	cfg.Wake, cfg.Tap, cfg.Salvage, cfg.Offline = runner.Wake, h.Tap, m == exporting, m != online
@@ -122,7 +129,7 @@ func (d *Device) open(m mode) error {
 		return err
 	}
 	d.files = files.Of(d.ignored.Store, content.NewCodec(keys.ChunkSecret, h.Rand))
-	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LocalKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
+	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LastingKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
 	d.undoer.load()
 	if m == exporting {
 		return nil
@@ -183,6 +190,9 @@ func (d *Device) Name() string { return d.name }
 
 // LocalKey returns a key for sealing what stays in this home.
 func (d *Device) LocalKey(use string) []byte { return d.keys.Load().LocalKey(use) }
+
+// LastingKey is a LocalKey that outlasts a Renewal, for digests that cannot be made again.
+func (d *Device) LastingKey(use string) []byte { return d.keys.Load().LastingKey(use) }
 
 // Disk returns the home's files.
 func (d *Device) Disk() disk.FS { return d.home.Disk }

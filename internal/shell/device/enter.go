@@ -7,13 +7,16 @@ import (
 	"net"
 	"path"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/client"
 	"lockbox/internal/shell/invite"
 	"lockbox/internal/shell/mesh"
+	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
 )
 
@@ -90,7 +93,24 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 		return m, "", err
 	}
 	keys.Circle = log.ID()
-	m, err = h.enter(keys, old, hubs, nil, func() error { return replica.Create(h.Disk, keys.Tenure, log) })
+	ctx := context.Background()
+	e, err := h.approach(ctx, hubs, share.HomeOf(keys.Circle, keys.ID), log, enrolment != nil && enrolment.Guarded)
+	if err == nil {
+		err = h.checkDeparture(old, oldLog, e)
+	}
+	if err != nil {
+		return m, "", err
+	}
+	leave, err := h.depart(ctx, old, oldLog)
+	if err == nil {
+		err = h.prepare(ctx, keys, old, e, log)
+	}
+	if err != nil {
+		return m, "", err
+	}
+	if m, err = h.enter(keys, old, hubs, nil, func() error { return replica.Create(h.Disk, keys.Tenure, log) }); err == nil {
+		leave()
+	}
 	return m, phrase, err
 }
 
@@ -133,13 +153,20 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		return Membership{}, err
 	}
 	keys.Name = name
+	var e *entrance
 	n := invite.Newcomer{
 		Key: keys.Sign, KEM: keys.KEM.PublicKey().Bytes(), Name: name, Network: h.Network,
 		Relay: func(ctx context.Context, hubs []string, ticket [16]byte) (net.Conn, error) {
 			return client.DialInvite(ctx, h.Network, hubs, ticket)
 		},
-		Keep: func(id circle.ID) error {
+		Keep: func(id circle.ID, terms invite.Terms) (err error) {
 			keys.Circle = id
+			if e, err = h.consider(ctx, keys, terms); err == nil {
+				err = h.checkDeparture(old, oldLog, *e)
+			}
+			if err != nil || e.policy.NeedsHub() { // The keepers take no share until the join is signed.
+				return err
+			}
 			return keys.Save(h.Disk, identity.JoiningFile, h.Secret)
 		},
 	}
@@ -161,7 +188,27 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	}
 	self, _ := log.Device(keys.ID)
 	keys.Circle, keys.Name, keys.ChunkSecret = log.ID(), self.Name, welcome.ChunkSecret
+	if e == nil { // An earlier try was admitted.
+		if e, err = h.consider(ctx, keys, invite.Terms{Hubs: welcome.Hubs, Guarded: keys.Ticket != nil}); err != nil {
+			return Membership{}, err
+		}
+	}
+	if err := h.prepare(ctx, keys, old, *e, log); err != nil {
+		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so evict that on a member, and join again with a new invite", err, text.ShortID(keys.ID.String()))
+	}
 	return h.enter(keys, old, hubs, welcome.Addrs, func() error { return replica.WriteLog(h.Disk, log) })
+}
+
+// consider is approach for a sponsor's terms.
+func (h *home) consider(ctx context.Context, keys *identity.Keys, terms invite.Terms) (_ *entrance, err error) {
+	var list *org.HubList
+	if len(terms.Hubs) > 0 {
+		if list, err = org.ParseHubList(terms.Hubs); err != nil {
+			return nil, fmt.Errorf("from the inviting device: %w", err)
+		}
+	}
+	e, err := h.approach(ctx, list, share.HomeOf(keys.Circle, keys.ID), nil, terms.Guarded)
+	return &e, err
 }
 
 // joiningKeys returns the keys to offer. If an earlier try was cut short after
@@ -181,23 +228,29 @@ func (h *home) joiningKeys(code invite.Code, old *identity.Keys, keepKey bool) (
 		return earlier, true, nil
 	}
 	if keys, err = identity.Generate(h.Rand, ""); err == nil && keepKey {
-		keys.ID, keys.Sign, keys.KEM = old.ID, old.Sign, old.KEM
+		keys.ID, keys.Sign, keys.KEM, keys.Own, keys.Generation = old.ID, old.Sign, old.KEM, old.Own, old.Generation
 		keys.Circle, keys.Ticket = old.Circle, old.Ticket // A join that fails must not leave them unguarded.
 	}
 	return keys, false, err
 }
 
-// enter makes keys the home's own. They take over every key that can open the
-// store, and they replace the old ones last, in one step, so a crash at any
-// point leaves a home that can open its files and run the command again.
-func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book, writeLog func() error) (Membership, error) {
-	keys.Ticket = nil // No keeper has a piece for this membership until the device has run.
+// prepare has keys take over every key that can open the store, and follow the policy.
+func (h *home) prepare(ctx context.Context, keys, old *identity.Keys, e entrance, log *circle.Log) error {
 	switch {
-	case old != nil && old.ID == keys.ID:
+	case old != nil && old.ID == keys.ID && !e.policy.NeedsHub():
 		keys.OldKEM = old.OldKEM
 	case old != nil:
 		keys.OldKEM = old.KEMs()
 	}
+	if keys.Ticket = nil; !e.policy.NeedsHub() {
+		return nil
+	}
+	return e.guard(ctx, h, keys, log)
+}
+
+// enter makes keys the home's own. They replace the old ones last, in one step, so a
+// crash at any point leaves a home that can open its files and run the command again.
+func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book, writeLog func() error) (Membership, error) {
 	for _, step := range []func() error{
 		func() error { return keys.Save(h.Disk, identity.JoiningFile, h.Secret) },
 		func() error { return h.saveHubs(hubs) },
@@ -210,5 +263,6 @@ func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book
 			return Membership{}, err
 		}
 	}
+	_ = errors.Join(disk.Discard(h.Disk, identity.NextFile), unlock.Forget(h.Disk)) // They open only the old keys.
 	return Membership{Circle: keys.Circle, Device: keys.ID, Kept: old != nil}, nil
 }

@@ -66,7 +66,9 @@ func (h *home) keys(name string) (*identity.Keys, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // an absent file is a usual state of a home
 	}
-	if guarded, ok := errors.AsType[*identity.Guarded](err); ok {
+	if guarded, ok := errors.AsType[*identity.Guarded](err); ok && name == identity.JoiningFile {
+		return h.unguardJoining(guarded), nil
+	} else if ok {
 		return h.unguard(guarded)
 	}
 	return keys, err
@@ -79,10 +81,14 @@ func (h *home) replicaConfig(keys *identity.Keys) replica.Config {
 		// nothing, since it is no member.
 		sign = append(make(ed25519.PrivateKey, ed25519.SeedSize), keys.ID[:]...)
 	}
-	return replica.Config{
+	cfg := replica.Config{
 		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
 		Now: h.Now, Rand: h.Rand, Retention: h.Retention, CacheSize: h.CacheSize,
 	}
+	if keys.Own != nil {
+		cfg.Inbox = keys.KEM
+	}
+	return cfg
 }
 
 // past returns the keys and log of the home's present or last membership. Both

@@ -43,24 +43,19 @@ const (
 type Latch struct {
 	d       *Device
 	spell   atomic.Pointer[share.Spell]
-	advice  atomic.Pointer[wire.Policy] // the newest, until it has been acted on
+	advice  atomic.Pointer[wire.Policy] // the newest
 	advised chan struct{}
 	wanted  chan Reason
-	guarded chan struct{}
-	guard   func() // closes guarded
 	evicted sync.Once
+	next    *identity.Keys // of a renewal that awaits the keepers; only follow uses it
 	// unsent is the signed word of the lock, until Close has delivered it.
 	unsent atomic.Pointer[share.Signed[share.Locked]]
 }
 
 func newLatch(d *Device) *Latch {
-	l := &Latch{d: d, advised: make(chan struct{}, 1), wanted: make(chan Reason, 1), guarded: make(chan struct{})}
-	l.guard = sync.OnceFunc(func() { close(l.guarded) })
+	l := &Latch{d: d, advised: make(chan struct{}, 1), wanted: make(chan Reason, 1)}
 	if l.spell.Store(new(share.NewSpell())); d.home.Key != nil {
 		l.Continue(d.home.Key)
-	}
-	if l.NeedsHub() {
-		l.guard()
 	}
 	return l
 }
@@ -74,9 +69,6 @@ func (l *Latch) Home() share.Home { return share.HomeOf(l.d.keys.Load().Circle, 
 // NeedsHub reports whether the keys on the disk need the hubs' share.
 func (l *Latch) NeedsHub() bool { return l.d.keys.Load().Ticket != nil }
 
-// Guarded is closed when NeedsHub is first true.
-func (l *Latch) Guarded() <-chan struct{} { return l.guarded }
-
 // OfflineUntil returns the end of the home's allowance, or zero.
 func (l *Latch) OfflineUntil() time.Time {
 	if !l.NeedsHub() {
@@ -86,7 +78,10 @@ func (l *Latch) OfflineUntil() time.Time {
 }
 
 // Continue takes on the spell of a key that was fetched while the device ran.
-func (l *Latch) Continue(key *Key) { l.spell.Store(&key.Spell) }
+func (l *Latch) Continue(key *Key) {
+	l.spell.Store(&key.Spell)
+	pace.Poke(l.advised) // An allowance may have ended.
+}
 
 // Want asks for the device to be locked. It does not block.
 func (l *Latch) Want(why Reason) {
@@ -111,10 +106,33 @@ func (l *Latch) Unsent() share.Signed[share.Locked] {
 		return *word
 	}
 	keys := l.d.keys.Load()
-	if keys.Ticket == nil || keys.Sign == nil || !l.d.home.sealed() {
+	if keys.Ticket == nil || keys.Sign == nil || l.renewed() || !l.d.home.sealed() {
 		return nil
 	}
-	return share.Sign(share.Locked{Home: l.Home(), Spell: l.spell.Load().Name(), Offline: share.At(l.OfflineUntil())}, keys.Sign)
+	return share.Sign(share.Locked{Home: l.Home(), Spell: l.spell.Load().Name(), Offline: share.At(l.OfflineUntil()), Seal: l.seal(keys)}, keys.Sign)
+}
+
+// renewed reports whether the device has stopped only to start again.
+func (l *Latch) renewed() bool {
+	_, ok := errors.AsType[*Renewal](l.d.Err())
+	return ok
+}
+
+// seal says whether anything on the disk opens without the share of the keys in use.
+func (l *Latch) seal(keys *identity.Keys) share.Seal {
+	if unlock.Exposed(l.d.home.Disk) {
+		return share.Seal{Broken: keys.Generation}
+	} else if l.d.runner == nil || l.d.superseded.Load() { // The store is not known to be under the newest keys.
+		return share.Seal{}
+	}
+	return share.Seal{Closed: keys.Generation}
+}
+
+// Sealed reports whether evicting the device would leave no key to its disk.
+func (l *Latch) Sealed() bool { return l.NeedsHub() && l.seal(l.d.keys.Load()).Intact() }
+
+func (l *Latch) depositor(keys *identity.Keys) unlock.Depositor {
+	return unlock.Depositor{Key: keys.Sign, Spell: *l.spell.Load(), Share: keys.Share(), Ticket: keys.Ticket, Seal: l.seal(keys)}
 }
 
 // notice locks a guarded device that a log evicts.
@@ -171,7 +189,7 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 		}
 		err := l.obey(ctx, hubs, m)
 		if hub.Changed(); err == nil {
-			l.advice.CompareAndSwap(m, nil)
+			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice})
 		} else if ctx.Err() == nil {
 			if pause == firstRetry {
 				l.d.home.Logger.Warn("cannot leave the unlock share with every keeper yet", "error", err)
@@ -185,60 +203,45 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 // back only once the keys do without it. So a kill at any step loses nothing.
 func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) error {
 	keys, h := l.d.keys.Load(), l.d.home
-	if keys.Sign == nil {
+	if keys.Sign == nil || l.d.ctx.Err() != nil {
 		return nil
-	}
-	deposit := func(ticket share.Signed[share.Ticket], want func(org.Key) bool) (bool, error) {
-		return hubs.Deposit(ctx, keys.Sign, *l.spell.Load(), keys.Share(), ticket, want)
 	}
 	held, _ := keys.Ticket.Peek() // Without one, any policy is newer.
 	policy, err := org.ParsePolicy(m.Notice, hubs.List().Root)
-	switch news := err == nil && policy.Time > held.Policy; {
-	case news && policy.NeedsHub():
-		ticket, err := keys.NewTicket(policy.Escrow, policy.Time)
-		if err != nil {
-			return err
-		}
-		enough, err := deposit(ticket, func(org.Key) bool { return true })
-		if !enough {
-			return err
-		}
-		if keys.Ticket == nil { // An allowance is left from an earlier membership or policy.
-			if err := unlock.Disallow(h.Disk); err != nil {
-				return err
-			}
-		}
-		if err := l.save(ticket); err != nil {
-			return err
-		}
-		l.guard()
-		l.notice(l.d.Log())
-		h.Logger.Info("this home now needs the hubs to unlock")
-		return nil // The hub will name any keeper that was missed.
+	current := err == nil && policy.Time >= held.Policy
+	switch news := current && policy.Time > held.Policy; {
+	case current && policy.NeedsHub() && !l.Sealed() && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
+		return l.renew(ctx, hubs, policy)
 	case keys.Ticket == nil:
 		return nil
+	case news && policy.NeedsHub(): // It was off for a while, unheard.
+		return l.save(func(keys *identity.Keys) error { return keys.SignTicket(policy) })
 	case news:
-		if err := l.save(nil); err != nil {
+		d := l.depositor(keys)
+		d.Seal = share.Seal{Broken: keys.Generation}
+		if enough, err := hubs.Deposit(ctx, d, unlock.Everyone); !enough { // Admins must not go on taking it to be sealed.
+			return err
+		}
+		if err := l.save(func(keys *identity.Keys) error { keys.Ticket = nil; return nil }); err != nil {
 			return err
 		}
 		h.Logger.Info("this home now unlocks without a hub")
-		_ = unlock.Disallow(h.Disk)                        // It holds nothing that the keys file does not.
-		_ = hubs.Withdraw(ctx, keys.Sign, *l.spell.Load()) // A piece that stays opens nothing.
+		l.next = nil
+		_ = errors.Join(unlock.Forget(h.Disk), disk.Discard(h.Disk, identity.NextFile)) // They hold nothing that the keys file does not.
+		_ = hubs.Withdraw(ctx, d)                                                       // A piece that stays opens nothing.
 		return nil
 	}
-	_, err = deposit(keys.Ticket, func(hub org.Key) bool { return slices.Contains(m.Lacking, hub) })
+	_, err = hubs.Deposit(ctx, l.depositor(keys), func(hub org.Key) bool { return slices.Contains(m.Lacking, hub) })
 	return err
 }
 
-// save rewrites the keys with a ticket, or with none.
-func (l *Latch) save(ticket share.Signed[share.Ticket]) error {
+// save rewrites the keys with a change.
+func (l *Latch) save(change func(*identity.Keys) error) error {
 	d, h := l.d, l.d.home
 	d.saving.Lock()
 	defer d.saving.Unlock()
 	keys := *d.keys.Load()
-	keys.Ticket = ticket
-	// An unfinished join may hold the same keys, with no guard.
-	err := errors.Join(disk.Discard(h.Disk, identity.JoiningFile), disk.Discard(h.Disk, identity.JoiningFile+disk.TempSuffix))
+	err := change(&keys)
 	if err == nil {
 		err = keys.Save(h.Disk, identity.KeysFile, h.Secret)
 	}

@@ -1,16 +1,20 @@
 package device
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
 )
@@ -56,21 +60,22 @@ func TestAKillAtAnyStepOfAChangeOfPolicy(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	a.put("note", "kept", replica.Saved)
 	follow := func(policy string) {
-		a.eventually("followed the policy", func() bool { return a.Latch().NeedsHub() == (policy == org.UnlockHub) })
+		a.await("followed the policy", func() bool { return a.Latch().NeedsHub() == (policy == org.UnlockHub) })
 		if a.guardedOnDisk() != (policy == org.UnlockHub) {
 			t.Fatalf("its disk does not follow the policy %s", policy)
 		}
 	}
-	const most = 12 // steps, which is more than either change takes
+	const most = 24 // steps, which is more than either change takes
 	for steps := range int64(most) {
 		for _, policy := range []string{org.UnlockHub, org.UnlockLocal} {
 			d := &dying{FS: disk.Dir(a.cfg.Home)}
 			d.left.Store(1 << 30)
 			a.down().cfg.Disk = d
 			a.up().eventually("reached the hub", func() bool { return a.Status().HubConnected })
+			a.cfg.Disk = nil // for the start after a renewal
 			d.left.Store(steps)
 			a.check(helpdesk.Locking.SetPolicy(a.ctx(), policy))
-			a.eventually("changed over or died", func() bool { return d.left.Load() < 0 || a.Latch().NeedsHub() == (policy == org.UnlockHub) })
+			a.await("changed over or died", func() bool { return d.left.Load() < 0 || a.Latch().NeedsHub() == (policy == org.UnlockHub) })
 			if done := a.Latch().NeedsHub() == (policy == org.UnlockHub); steps == 0 && done || steps == most-1 && !done {
 				t.Fatalf("with %d steps, done is %v", steps, done)
 			}
@@ -81,12 +86,51 @@ func TestAKillAtAnyStepOfAChangeOfPolicy(t *testing.T) {
 	}
 }
 
+func TestAKillAtAnyStepOfARenewal(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	a.put("note", "kept", replica.Saved)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	for steps, done := int64(0), false; !done; steps++ {
+		a.awaitSealed()
+		for _, span := range []time.Duration{time.Hour, 0} {
+			_, err := Unlock(a.ctx(), a.down().cfg, &span)
+			a.check(err)
+		}
+		d := &dying{FS: disk.Dir(a.cfg.Home)}
+		d.left.Store(1 << 30)
+		gate := &gated{a.cfg.Network, make(chan struct{})}
+		cfg := a.cfg
+		key, err := Unlock(a.ctx(), cfg, nil)
+		a.check(err)
+		a.cfg.Disk, a.cfg.Network, a.cfg.Key = d, gate, key
+		a.up()
+		d.left.Store(steps)
+		close(gate.open)
+		a.eventually("was renewed or died", func() bool { return d.left.Load() < 0 || a.Err() != nil })
+		done = a.down().latch.renewed()
+		a.cfg = cfg
+		a.up().awaitSealed()
+		a.reads("note", "kept")
+	}
+}
+
+// gated is a network on which nothing is dialled until open is closed.
+type gated struct {
+	link.Network
+	open chan struct{}
+}
+
+func (g *gated) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	<-g.open
+	return g.Network.Dial(ctx, addr)
+}
+
 func TestAStaleHubCannotTurnThePolicyOff(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	var old *wire.Policy
 	for _, policy := range []string{org.UnlockHub, org.UnlockLocal, org.UnlockHub} {
 		a.check(helpdesk.Locking.SetPolicy(a.ctx(), policy))
-		a.eventually("followed the policy", func() bool { return a.Latch().NeedsHub() == (policy == org.UnlockHub) })
+		a.await("followed the policy", func() bool { return a.Latch().NeedsHub() == (policy == org.UnlockHub) })
 	}
 	report, err := helpdesk.Fleet.Audit(a.ctx())
 	a.check(err)

@@ -18,6 +18,7 @@ import (
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
 )
@@ -83,6 +84,9 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	}
 	key := &Key{Spell: share.NewSpell()}
 	r := unlock.Request{Asker: g.Asker, Spell: key.Spell, Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits, Patience: unlockPatience}
+	if next := c.nextKeys(); next != nil {
+		r.Fits = func(s share.Share) bool { return g.Fits(s) || next.Fits(s) }
+	}
 	if log, err := replica.ReadLog(c.Disk, g.Home().Circle); err == nil { // Only a hub that has lost the circle needs it.
 		r.Plea.Records = log.Since(nil)
 	}
@@ -122,19 +126,26 @@ func (c Config) keepers(home share.Home) (unlock.Hubs, error) {
 	if err == nil && list == nil {
 		err = fmt.Errorf("the list of hubs is missing; copy the file %q from another member's home", hubsFile)
 	}
+	return hubsAt(c.Network, home, list, func(newer []byte) {
+		_ = disk.WriteFileVia(c.Disk, hubsFile+rand.Text()+disk.TempSuffix, hubsFile, newer) // Or it is learnt again.
+	}), err
+}
+
+// hubsAt starts from a list of hubs, and passes any newer one to learnt.
+func hubsAt(network link.Network, home share.Home, list *org.HubList, learnt func([]byte)) unlock.Hubs {
 	var mu sync.Mutex
 	return unlock.Hubs{
-		Network: c.Network, Home: home,
+		Network: network, Home: home,
 		List: func() *org.HubList { mu.Lock(); defer mu.Unlock(); return list },
 		Learn: func(data []byte) {
 			mu.Lock()
 			defer mu.Unlock()
 			if newer := list.Successor(data); newer != nil {
 				list = newer
-				_ = disk.WriteFileVia(c.Disk, hubsFile+rand.Text()+disk.TempSuffix, hubsFile, data) // Or it is learnt again.
+				learnt(data)
 			}
 		},
-	}, err
+	}
 }
 
 // unguard opens keys that need the share, which it fetches at most once.
@@ -146,7 +157,26 @@ func (h *home) unguard(g *identity.Guarded) (*identity.Keys, error) {
 		}
 		h.Key = key
 	}
+	if next := h.nextKeys(); next != nil && next.Fits(*h.Key.Share) {
+		// Any allowance has just been made for the new share, and must stay.
+		g = next
+		if err := errors.Join(h.Disk.Rename(identity.NextFile, identity.KeysFile), h.Disk.SyncDir(path.Dir(identity.KeysFile))); err != nil {
+			return nil, err
+		}
+	}
 	return g.Open(*h.Key.Share)
+}
+
+// unguardJoining returns the keys of an unfinished join, or nil if their share is not to be had.
+func (h *home) unguardJoining(g *identity.Guarded) *identity.Keys {
+	hubs, err := h.keepers(g.Home())
+	if err != nil {
+		return nil
+	}
+	r := unlock.Request{Asker: g.Asker, Spell: share.NewSpell(), Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits}
+	s, _, _ := hubs.Fetch(context.Background(), r) // Without it, the keys do not open.
+	keys, _ := g.Open(s)
+	return keys
 }
 
 // sealed reports whether the disk holds no key that the local secret alone opens.

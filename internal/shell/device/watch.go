@@ -69,8 +69,10 @@ func (d *Device) retireKeys(status replica.Status) error {
 	defer unlock()
 	keys := *d.keys.Load()
 	switch self, _ := d.Log().Device(d.id); {
+	case d.superseded.Load():
+		return nil
 	case len(keys.OldKEM) > 0 && self.State == circle.Member && !status.Returning:
-		keys.OldKEM = nil
+		keys.OldKEM, keys.Renewing = nil, false
 	case keys.Sign != nil && self.State == circle.Left && d.owner.leaveIsKnown():
 		keys.Sign = nil
 	default:

@@ -122,6 +122,8 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		return &wire.Missing{Records: missing}, d.store.wal.Wait(ctx)
 	case *wire.ListShares:
 		return d.shares.listShares(m)
+	case *wire.ListSeals:
+		return d.shares.listSeals(m)
 	case *wire.Restore:
 		return d.shares.restore(ctx, admin, m)
 	case *wire.Search:

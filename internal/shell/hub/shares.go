@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/vault"
 	"lockbox/internal/shell/hub/wire"
@@ -69,6 +70,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		}
 		if e.Account.Released, e.Account.Offline = (share.Opening{Spell: m.Spell.Name(), Time: now()}), 0; offline > 0 {
 			e.Account.Offline = share.At(time.Now().Add(offline))
+		}
+		if offline > 0 || release.Once {
+			e.Account.Seal = e.Account.Seal.Merge(share.Seal{Broken: ticket.Generation})
 		}
 		return true
 	})
@@ -133,7 +137,12 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	if m.Home.Device != device {
 		return wire.Refuse(wire.Denied, "that share is another device's")
 	}
-	running := func(e *vault.Entry) { e.Account.Running = share.Opening{Spell: m.Spell.Name(), Time: now()} }
+	if refusal := s.hearRecords(ctx, m.Home, m.Records); refusal != nil {
+		return refusal
+	}
+	running := func(e *vault.Entry) {
+		e.Account.Running, e.Account.Seal = share.Opening{Spell: m.Spell.Name(), Time: now()}, e.Account.Seal.Merge(m.Seal)
+	}
 	if m.Deposit != nil {
 		if t, err := m.Deposit.Ticket.Peek(); err != nil || t.Home != m.Home {
 			return wire.Refuse(wire.Denied, "the ticket is not this home's")
@@ -145,6 +154,43 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 		return s.failed(err)
 	}
 	c.Write(0, &wire.Done{})
+	return nil
+}
+
+// hearRecords takes the log from a home that has just entered or left its circle, and is not running.
+func (s *shares) hearRecords(ctx context.Context, home share.Home, records [][]byte) *wire.Refusal {
+	if len(records) == 0 {
+		return nil
+	}
+	d := &session{device: home.Device, room: s.store.open(home.Circle)}
+	defer s.store.release(d.room)
+	if refusal := s.found(d, records, s.peers.consult(ctx, d.room)); refusal != nil {
+		return refusal
+	}
+	_ = d.room.hear(d, nil, dossier.Update{Records: records}) // A deposit needs only the device's own standing.
+	if err := s.store.wal.Wait(ctx); err != nil {
+		return s.failed(err)
+	}
+	return s.barred(d)
+}
+
+// tellPolicy answers a home that is about to enter a circle.
+func (s *shares) tellPolicy(c *wire.Conn, m *wire.AskPolicy) *wire.Refusal {
+	if refusal := s.unlisted(); refusal != nil {
+		return refusal
+	}
+	if first, _, _ := dossier.New(m.Circle).Merge(s.store.root, dossier.Update{Records: m.Founding[:min(len(m.Founding), 1)]}); first.Log.Len() > 0 {
+		if err := s.register.CheckEnded(first.Log); err != nil {
+			return wire.Refuse(wire.Denied, err.Error())
+		}
+	}
+	answer := &wire.Policy{}
+	if policy := s.register.Policy(); policy != nil {
+		answer.Notice = policy.Marshal()
+	} else if !s.ready.Load() {
+		return errRefilling
+	}
+	c.Write(0, answer)
 	return nil
 }
 
@@ -189,7 +235,7 @@ func (s *shares) report(c *wire.Conn, m *wire.Latched) *wire.Refusal {
 		if kept = known; !known || slices.Equal(e.Account.Locked, m.Locked) {
 			return false
 		}
-		e.Account.Locked, e.Account.Heard = m.Locked, now()
+		e.Account.Locked, e.Account.Heard, e.Account.Seal = m.Locked, now(), e.Account.Seal.Merge(locked.Seal)
 		return true
 	})
 	if err != nil {

@@ -39,6 +39,24 @@ func (s *shares) listShares(m *wire.ListShares) (page *wire.Shares, err error) {
 	return page, nil
 }
 
+// listSeals answers an admin who lists the fleet.
+func (s *shares) listSeals(m *wire.ListSeals) (*wire.Seals, error) {
+	homes, err := s.vault.Homes(m.Shelf)
+	if err != nil {
+		return nil, err
+	}
+	page := &wire.Seals{}
+	for _, home := range homes {
+		e, err := s.vault.Get(home)
+		if err != nil {
+			return nil, err
+		} else if e != nil {
+			page.Homes = append(page.Homes, wire.HomeSeal{Home: home, Seal: e.Account.Seal, Released: e.Account.Released.Time, Offline: e.Account.Offline})
+		}
+	}
+	return page, nil
+}
+
 func (s *shares) knowsRemoved(home share.Home) bool {
 	device, _ := s.store.dossier(home.Circle).Log.Device(home.Device)
 	return isGone(device)

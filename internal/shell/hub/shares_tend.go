@@ -26,7 +26,8 @@ func testimony(e *vault.Entry) wire.Testimony {
 	if e == nil || !e.Sound() {
 		return wire.Testimony{}
 	}
-	return wire.Testimony{Sound: true, Whole: e.Piece.Whole}
+	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
+	return wire.Testimony{Sound: true, Whole: e.Piece.Whole, Generation: ticket.Generation, Unheard: !e.Account.Seal.Covers(ticket.Generation)}
 }
 
 // testify answers another hub.
@@ -80,8 +81,14 @@ func (s *shares) advise(ctx context.Context, d *session) {
 	}
 	if d.guarded.Load() {
 		list, answers := s.poll(ctx, share.HomeOf(d.room.id, d.device))
+		generations := map[share.Generation]bool{}
+		for _, answer := range answers {
+			if answer != nil && answer.Sound {
+				generations[answer.Generation] = true
+			}
+		}
 		for hub, answer := range answers {
-			if answer != nil && (!answer.Sound || answer.Whole != share.Unsplit(list)) {
+			if answer != nil && (!answer.Sound || answer.Whole != share.Unsplit(list) || answer.Unheard || len(generations) > 1) {
 				m.Lacking = append(m.Lacking, hub)
 			}
 		}

@@ -35,6 +35,8 @@ type Desk struct {
 	Welcome func() Welcome
 	// Admitted, if set, is called once for each join, and not when a newcomer comes back for its welcome.
 	Admitted func(circle.DeviceID)
+	// Guarded, if set, reports whether the sponsor is under the hub policy.
+	Guarded func() bool
 
 	mu      sync.Mutex
 	invites []*invite
@@ -104,7 +106,7 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 	v, draft, err := d.draft(h, bound, peer)
 	o := offer{Refusal: refusalOf(err)}
 	if draft != nil {
-		o.Draft = draft.Marshal()
+		o.Draft, o.Terms = draft.Marshal(), Terms{Hubs: d.Welcome().Hubs, Guarded: d.Guarded != nil && d.Guarded()}
 	}
 	if err = errors.Join(err, send(c, o)); err != nil {
 		return err

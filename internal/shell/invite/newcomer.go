@@ -32,9 +32,9 @@ type Newcomer struct {
 	Network link.Network
 	// Relay connects to the holder of a ticket through one of the hubs.
 	Relay func(ctx context.Context, hubs []string, ticket [16]byte) (net.Conn, error)
-	// Keep must make the keys durable. It is called before the join is signed,
-	// since from then on they may be a member's whether or not Join hears so.
-	Keep func(circle.ID) error
+	// Keep is called before the join is signed. It should make the keys durable, since
+	// from then on they may be a member's whether or not Join hears so.
+	Keep func(circle.ID, Terms) error
 }
 
 // Join uses a code, and returns the sponsor's log with this device live in it.
@@ -98,7 +98,7 @@ func (n Newcomer) sign(o offer, code Code) (consent, error) {
 		d.Subject != circle.IDOf(n.Key) || d.Name != n.Name || !bytes.Equal(d.KEM, n.KEM) {
 		return consent{}, errors.New("the inviting device offered a record that is not this device's join")
 	}
-	if err := errors.Join(n.Keep(d.Circle), d.Sign(n.Key)); err != nil {
+	if err := errors.Join(n.Keep(d.Circle, o.Terms), d.Sign(n.Key)); err != nil {
 		return consent{}, err
 	}
 	return consent{Draft: d.Marshal()}, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/link"
 )
@@ -41,10 +42,22 @@ type hello struct {
 }
 
 type offer struct {
-	_       struct{} `cbor:",toarray"`
 	Refusal refusal
 	// Draft is empty if the newcomer's key is a member already.
 	Draft []byte
+	Terms Terms
+}
+
+func (o offer) MarshalCBOR() ([]byte, error)     { return tuple.Marshal(&o, 2) }
+func (o *offer) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, o, 2) }
+
+// Terms is what a newcomer to an organisation must know before it stores its keys.
+type Terms struct {
+	_ struct{} `cbor:",toarray"`
+	// Hubs is the signed hub list.
+	Hubs []byte
+	// Guarded says that the sponsor is under the hub policy.
+	Guarded bool
 }
 
 type consent struct {

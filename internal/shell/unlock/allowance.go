@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	allowanceFile    = "identity/offline"
+	allowanceFile = "identity/offline"
+	// exposedFile is empty. It says that the share has been on the disk, and so may be in a free block.
+	exposedFile      = "identity/exposed"
 	allowanceVersion = 1
 	allowanceHeader  = 10
 )
@@ -31,6 +33,9 @@ func Allow(home disk.FS, asker ed25519.PrivateKey, s share.Share, a Allowance) e
 	header := binary.BigEndian.AppendUint64([]byte{allowanceVersion, 0}, uint64(share.At(a.Until)))
 	if a.Released {
 		header[1] = 1
+	}
+	if err := disk.WriteFile(home, exposedFile, nil); err != nil {
+		return err
 	}
 	return disk.WriteFile(home, allowanceFile, s.Wrap(asker.Seed(), header))
 }
@@ -55,6 +60,20 @@ func Allowed(home disk.FS, now time.Time) (*Allowance, error) {
 // Disallow erases any allowance.
 func Disallow(home disk.FS) error {
 	return errors.Join(disk.Discard(home, allowanceFile+disk.TempSuffix), disk.Remove(home, allowanceFile))
+}
+
+// Exposed reports whether the home's share has been on its disk, or may have been.
+func Exposed(home disk.FS) bool {
+	_, err := disk.ReadFile(home, exposedFile)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Forget is Disallow for a home that has taken up a new share.
+func Forget(home disk.FS) error {
+	if err := Disallow(home); err != nil {
+		return err
+	}
+	return disk.Remove(home, exposedFile)
 }
 
 // Share opens the allowance.

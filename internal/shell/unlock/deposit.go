@@ -3,31 +3,52 @@ package unlock
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"slices"
+	"time"
 
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/wire"
 )
 
+// policyTime is how long a home that is being made waits to hear the policy.
+const policyTime = 3 * time.Second
+
+// A Depositor is an unlocked device, as its keepers hear from it.
+type Depositor struct {
+	Key    ed25519.PrivateKey
+	Spell  share.Spell
+	Share  share.Share
+	Ticket share.Signed[share.Ticket]
+	Seal   share.Seal
+	// Records is the circle's log, if the keepers may lack some of it.
+	Records [][]byte
+}
+
+// Everyone selects all the keepers.
+func Everyone(org.Key) bool { return true }
+
 // Deposit gives their pieces to the keepers that want selects. It reports whether
 // enough of them now have one for an unlock, and fails unless all do.
-func (h Hubs) Deposit(ctx context.Context, key ed25519.PrivateKey, spell share.Spell, s share.Share, ticket share.Signed[share.Ticket], want func(org.Key) bool) (enough bool, err error) {
+func (h Hubs) Deposit(ctx context.Context, d Depositor, want func(org.Key) bool) (enough bool, err error) {
 	list := h.List()
 	kept := keepers.Of(list, h.Home.Circle)
 	wanted := slices.DeleteFunc(slices.Clone(kept), func(hub org.Hub) bool { return !want(hub.Key) })
-	failed, err := h.tell(ctx, key, wanted, func(hub org.Hub) wire.Message {
-		return &wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: spell, Deposit: new(s.Deposit(list, ticket, h.Home, hub.Key))}
+	failed, err := h.tell(ctx, d.Key, wanted, func(hub org.Hub) wire.Message {
+		deposit := d.Share.Deposit(list, d.Ticket, h.Home, hub.Key)
+		return &wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: d.Spell, Deposit: &deposit, Seal: d.Seal, Records: d.Records}
 	})
 	return len(kept)-len(failed) >= share.Needed(list), err
 }
 
 // Withdraw has the keepers erase their pieces.
-func (h Hubs) Withdraw(ctx context.Context, key ed25519.PrivateKey, spell share.Spell) error {
+func (h Hubs) Withdraw(ctx context.Context, d Depositor) error {
 	list := h.List()
-	_, err := h.tell(ctx, key, keepers.Of(list, h.Home.Circle), func(org.Hub) wire.Message {
-		return &wire.Entrust{Hubs: wire.ListDigest(list), Home: h.Home, Spell: spell}
+	_, err := h.tell(ctx, d.Key, keepers.Of(list, h.Home.Circle), func(org.Hub) wire.Message {
+		return &wire.Entrust{Hubs: wire.ListDigest(list), Home: h.Home, Spell: d.Spell, Seal: d.Seal, Records: d.Records}
 	})
 	return err
 }
@@ -40,4 +61,46 @@ func (h Hubs) Report(ctx context.Context, locked share.Signed[share.Locked]) err
 		return nil
 	}
 	return err
+}
+
+// Policy returns the newest policy that the keepers know, or nil. It fails unless enough
+// of them answer for an unlock, and then still returns what the rest said. With the log
+// of a circle that is being founded, a keeper that would not take it gives a refusal.
+func (h Hubs) Policy(ctx context.Context, founding *circle.Log) (newest *org.Notice, err error) {
+	ctx, cancel := context.WithTimeout(ctx, policyTime)
+	defer cancel()
+	list := h.List()
+	hello := &wire.AskPolicy{Hubs: wire.ListDigest(list), Circle: h.Home.Circle}
+	if founding != nil {
+		hello.Founding = founding.Since(nil)
+	}
+	type answer struct {
+		policy *wire.Policy
+		err    error
+	}
+	kept := keepers.Of(list, h.Home.Circle)
+	answers, needed := make(chan answer, len(kept)), share.Needed(list)
+	for _, hub := range kept {
+		go func() {
+			c, policy, err := wire.Open[wire.Policy](ctx, h.Network, org.NewKey(), hub, nil, hello, h.Learn)
+			if err == nil {
+				c.Close()
+			}
+			answers <- answer{policy, err}
+		}()
+	}
+	for range kept {
+		a := <-answers
+		if a.err != nil {
+			err = errors.Join(err, a.err)
+			continue
+		}
+		if policy, err := org.ParsePolicy(a.policy.Notice, list.Root); err == nil && (newest == nil || policy.Time > newest.Time) {
+			newest = policy
+		}
+		if needed--; needed == 0 {
+			return newest, nil
+		}
+	}
+	return newest, err
 }

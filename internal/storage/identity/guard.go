@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"io"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -68,19 +69,30 @@ func parseGuarded(body []byte) error {
 // so no crash can leave the home and the hubs with different ones.
 func (k *Keys) Share() share.Share { return share.Derive(k.LocalKey("share " + k.Circle.String())) }
 
-// Asker returns the key with which the device asks for its share.
+// Asker returns the key with which the device asks for its share, of any generation.
 func (k *Keys) Asker() ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(k.LocalKey("asker " + k.Circle.String()))
+	return ed25519.NewKeyFromSeed(k.LastingKey("asker " + k.Circle.String()))
 }
 
-// NewTicket signs a ticket whose share is sealed to an escrow key.
-func (k *Keys) NewTicket(escrowKey []byte, policy int64) (share.Signed[share.Ticket], error) {
-	home := share.HomeOf(k.Circle, k.ID)
-	escrow, err := k.Share().Escrow(home, escrowKey)
+// Guard draws a new Own, and signs the ticket that makes Save guard the keys under a
+// policy. The caller first puts in OldKEM the keys that open what is stored.
+func (k *Keys) Guard(rand io.Reader, generation share.Generation, policy *org.Notice) error {
+	fresh, err := Generate(rand, "")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return share.Sign(share.Ticket{Home: home, Asker: org.KeyOf(k.Asker()), Escrow: escrow, Policy: policy}, k.Sign), nil
+	k.Own, k.Generation = fresh.KEM, generation
+	return k.SignTicket(policy)
+}
+
+// SignTicket replaces the ticket with one that follows a policy.
+func (k *Keys) SignTicket(policy *org.Notice) error {
+	home := share.HomeOf(k.Circle, k.ID)
+	escrow, err := k.Share().Escrow(home, policy.Escrow)
+	if err == nil {
+		k.Ticket = share.Sign(share.Ticket{Home: home, Asker: org.KeyOf(k.Asker()), Escrow: escrow, Policy: policy.Time, Generation: k.Generation}, k.Sign)
+	}
+	return err
 }
 
 func (k *Keys) guard(plain []byte) ([]byte, error) {

@@ -7,12 +7,16 @@ import (
 	"testing"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 )
 
 func FuzzGuarded(f *testing.F) {
 	k := must.Get(Generate(rand.Reader, "laptop"))
-	k.Ticket = must.Get(k.NewTicket(share.EscrowKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), 1))
+	policy := &org.Notice{Statement: org.Statement{Time: 1, Escrow: share.EscrowKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))}}
+	if err := k.Guard(rand.Reader, share.First, policy); err != nil {
+		f.Fatal(err)
+	}
 	f.Add(must.Get(k.guard(must.Get(k.marshal())))[1:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if g, ok := errors.AsType[*Guarded](parseGuarded(body)); ok {

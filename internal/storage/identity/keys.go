@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/hpke"
@@ -10,10 +11,9 @@ import (
 	"io"
 	"path"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/share"
 )
@@ -24,9 +24,16 @@ const (
 	KeysFile = "identity/keys"
 	// JoiningFile holds the keys offered in a join whose outcome is not known.
 	JoiningFile = "identity/joining"
+	// NextFile holds renewed keys, until the keepers have their share.
+	NextFile = "identity/next"
 )
 
-const keysVersion = 1
+// The versions of a file's content. guardedVersion lies between them.
+const (
+	keysVersion = 1
+	// renewedVersion has a key for the disk, which an older program would not use.
+	renewedVersion = 3
+)
 
 var errMalformed = errors.New("the key file does not hold a device's keys: check that this is a device's home")
 
@@ -35,8 +42,15 @@ type Keys struct {
 	ID circle.DeviceID
 	// Sign is nil once the device has left its circle.
 	Sign ed25519.PrivateKey
-	KEM  hpke.PrivateKey
-	// OldKEM opens what a returning device has not yet rewrapped.
+	// KEM is the key in the membership log, which peers wrap for.
+	KEM hpke.PrivateKey
+	// Own, unless nil, takes KEM's place for all that the home stores. The log cannot
+	// change a device's keys without its owner, but no peer needs to know this one.
+	Own        hpke.PrivateKey
+	Generation share.Generation // of Own
+	// Renewing says that Own has replaced the first of OldKEM within this tenure.
+	Renewing bool
+	// OldKEM opens what has not yet been rewrapped.
 	OldKEM []hpke.PrivateKey
 	Circle circle.ID
 	// Tenure tells one spell of membership from the next.
@@ -65,17 +79,23 @@ func Generate(rand io.Reader, name string) (*Keys, error) {
 	return k, err
 }
 
-// KEMs returns every key-encapsulation key, the current one first.
-func (k *Keys) KEMs() []hpke.PrivateKey { return append([]hpke.PrivateKey{k.KEM}, k.OldKEM...) }
+// KEMs returns every key that may open what the home stores, the current one first.
+func (k *Keys) KEMs() []hpke.PrivateKey {
+	return append([]hpke.PrivateKey{cmp.Or(k.Own, k.KEM)}, k.OldKEM...)
+}
 
-// LocalKey returns 32 bytes that no other device can derive, for one use.
-func (k *Keys) LocalKey(use string) []byte {
-	return must.Get(hkdf.Key(sha256.New, must.Get(k.KEM.Bytes()), nil, "lockbox/1 local "+use, 32))
+// LocalKey returns 32 bytes that no other device can derive, for one use. They change with Own.
+func (k *Keys) LocalKey(use string) []byte { return deriveLocal(cmp.Or(k.Own, k.KEM), use) }
+
+// LastingKey is a LocalKey that does not change with Own. It must hide no content.
+func (k *Keys) LastingKey(use string) []byte { return deriveLocal(k.KEM, use) }
+
+func deriveLocal(from hpke.PrivateKey, use string) []byte {
+	return must.Get(hkdf.Key(sha256.New, must.Get(from.Bytes()), nil, "lockbox/1 local "+use, 32))
 }
 
 // keysRecord follows a version byte inside the seal.
 type keysRecord struct {
-	_           struct{} `cbor:",toarray"`
 	ID          circle.DeviceID
 	SignSeed    []byte
 	KEMSeeds    [][]byte
@@ -83,7 +103,13 @@ type keysRecord struct {
 	Tenure      [8]byte
 	ChunkSecret [32]byte
 	Name        string
+	OwnSeed     []byte
+	Generation  share.Generation
+	Renewing    bool
 }
+
+// keysFields is how many fields a keysRecord of keysVersion has.
+const keysFields = 7
 
 // Save seals the keys and durably replaces the named file with them.
 func (k *Keys) Save(home disk.FS, name string, with Secret) error {
@@ -133,23 +159,27 @@ func (k *Keys) marshal() ([]byte, error) {
 	if k.Sign != nil {
 		rec.SignSeed = k.Sign.Seed()
 	}
-	for _, kem := range k.KEMs() {
+	for _, kem := range append([]hpke.PrivateKey{k.KEM}, k.OldKEM...) {
 		seed, err := kem.Bytes()
 		if err != nil {
 			return nil, err
 		}
 		rec.KEMSeeds = append(rec.KEMSeeds, seed)
 	}
-	body, err := cbor.Marshal(rec)
-	return append([]byte{keysVersion}, body...), err
+	version := byte(keysVersion)
+	if k.Own != nil {
+		version, rec.OwnSeed, rec.Generation, rec.Renewing = renewedVersion, must.Get(k.Own.Bytes()), k.Generation, k.Renewing
+	}
+	body, err := tuple.Marshal(&rec, keysFields)
+	return append([]byte{version}, body...), err
 }
 
 func parseKeys(plain []byte) (*Keys, error) {
-	if len(plain) > 0 && plain[0] > keysVersion {
+	if len(plain) > 0 && plain[0] > renewedVersion {
 		return nil, fmt.Errorf("the keys are in format %d, from a newer Lockbox: upgrade this one", plain[0])
 	}
 	var rec keysRecord
-	if len(plain) == 0 || plain[0] != keysVersion || cbor.Unmarshal(plain[1:], &rec) != nil || len(rec.KEMSeeds) == 0 {
+	if len(plain) == 0 || plain[0] != keysVersion && plain[0] != renewedVersion || tuple.Unmarshal(plain[1:], &rec, keysFields) != nil || len(rec.KEMSeeds) == 0 {
 		return nil, errMalformed
 	}
 	k := &Keys{ID: rec.ID, Circle: rec.Circle, Tenure: rec.Tenure, ChunkSecret: rec.ChunkSecret, Name: rec.Name}
@@ -168,5 +198,12 @@ func parseKeys(plain []byte) (*Keys, error) {
 		k.OldKEM = append(k.OldKEM, kem)
 	}
 	k.KEM, k.OldKEM = k.OldKEM[0], k.OldKEM[1:]
+	if plain[0] == renewedVersion {
+		own, err := hpke.MLKEM768X25519().NewPrivateKey(rec.OwnSeed)
+		if err != nil {
+			return nil, errMalformed
+		}
+		k.Own, k.Generation, k.Renewing = own, rec.Generation, rec.Renewing
+	}
 	return k, nil
 }

@@ -165,7 +165,7 @@ func (s *Shelf) Discard(num uint32) {
 // to the last call since EndEpoch.
 func (s *Shelf) Wrapper(log *circle.Log) (_ *envelope.Wrapper, err error) {
 	if s.wrapper == nil {
-		s.wrapper, err = envelope.NewWrapper(log, s.cfg.Sign)
+		s.wrapper, err = envelope.NewStoreWrapper(log, s.cfg.Sign, s.cfg.KEM.PublicKey())
 	}
 	return s.wrapper, err
 }

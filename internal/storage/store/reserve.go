@@ -40,6 +40,12 @@ type Reserve struct {
 	floor int64
 }
 
+// OpenReserve returns the reserve of a store that is not open.
+func OpenReserve(fsys disk.FS) (*Reserve, error) {
+	r := new(Reserve)
+	return r, r.open(fsys)
+}
+
 func (r *Reserve) open(fsys disk.FS) error {
 	r.fs = fsys
 	f, err := fsys.Open(reserveName)

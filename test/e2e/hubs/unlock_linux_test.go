@@ -82,7 +82,7 @@ func (l *hubLoad) deposit() (fleet []*sleeper) {
 			escrow, err := s.share.Escrow(home, escrowKey)
 			if err == nil {
 				s.ticket = share.Sign(share.Ticket{Home: home, Asker: org.KeyOf(s.asker), Escrow: escrow}, d.Key)
-				_, err = s.hubs.Deposit(l.Context(), d.Key, share.NewSpell(), s.share, s.ticket, func(org.Key) bool { return true })
+				_, err = s.hubs.Deposit(l.Context(), unlock.Depositor{Key: d.Key, Spell: share.NewSpell(), Share: s.share, Ticket: s.ticket}, unlock.Everyone)
 			}
 			return err
 		})

@@ -42,6 +42,7 @@ func newOffice(t *testing.T, hubs int) *office {
 	o.home = share.HomeOf(circle.ID(id), circle.DeviceID(id[32:]))
 	o.policy("hub", o.laptop, o.desktop)
 	o.awaitPieces(min(hubs, 3))
+	o.awaitClosedSeal(min(hubs, 3))
 	return o
 }
 
@@ -117,6 +118,22 @@ func (o *office) awaitPieces(n int) {
 	o.Eventually(fmt.Sprint(n, " hubs hold pieces"), func() error {
 		if got := len(o.holders()); got != n {
 			return fmt.Errorf("%d do", got)
+		}
+		return nil
+	})
+}
+
+// awaitClosedSeal waits until the keepers have heard that the laptop has its new keys.
+func (o *office) awaitClosedSeal(keepers int) {
+	o.Eventually("the keepers know that the laptop is sealed", func() error {
+		know := 0
+		for _, hub := range o.holders() {
+			if e, _ := o.entry(hub.Home); e != nil && e.Account.Seal.Intact() {
+				know++
+			}
+		}
+		if know != keepers {
+			return fmt.Errorf("%d do", know)
 		}
 		return nil
 	})

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"lockbox/internal/base/tuple"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 )
@@ -32,11 +34,28 @@ type Plea struct {
 // Entrust is a running device's hello to a keeper, which answers Done. With no
 // deposit, it takes the piece back.
 type Entrust struct {
-	_       struct{} `cbor:",toarray"`
 	Hubs    []byte
 	Home    share.Home
 	Spell   share.Spell
 	Deposit *share.Deposit
+	Seal    share.Seal
+	Records [][]byte // of the circle's log, which the keeper hears first
+}
+
+// MarshalCBOR leaves out an empty seal and records.
+func (m Entrust) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 4) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *Entrust) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 4) }
+
+// AskPolicy is the hello of a home that is about to enter a circle. Policy answers it.
+type AskPolicy struct {
+	_      struct{} `cbor:",toarray"`
+	Hubs   []byte
+	Circle circle.ID
+	// Founding is a new circle's log. The hub keeps none of it, and refuses if it would
+	// not take the circle.
+	Founding [][]byte
 }
 
 // Latched is the hello, from anyone, that says that a home has locked.
@@ -67,9 +86,37 @@ type Witness struct {
 
 // Testimony answers Witness.
 type Testimony struct {
+	Sound      bool // it holds a piece, in the very file that it last wrote
+	Whole      bool // which is the share itself
+	Generation share.Generation
+	Unheard    bool // it has no word on that generation's seal
+}
+
+// MarshalCBOR leaves out a generation of zero.
+func (t Testimony) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&t, 2) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (t *Testimony) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, t, 2) }
+
+// ListSeals is an admin's call for the seals of all homes on a shelf. Seals answers it.
+type ListSeals struct {
 	_     struct{} `cbor:",toarray"`
-	Sound bool     // it holds a piece, in the very file that it last wrote
-	Whole bool     // which is the share itself
+	Shelf uint8
+}
+
+// Seals is the part of a hub's accounts that a listing of the fleet needs, unsigned.
+type Seals struct {
+	_     struct{} `cbor:",toarray"`
+	Homes []HomeSeal
+}
+
+// HomeSeal is one home's, with the fields of its share.Account.
+type HomeSeal struct {
+	_        struct{} `cbor:",toarray"`
+	Home     share.Home
+	Seal     share.Seal
+	Released share.Time
+	Offline  share.Time
 }
 
 // Marks is a call between hubs, and its answer.

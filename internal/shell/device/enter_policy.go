@@ -1,0 +1,112 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/unlock"
+	"lockbox/internal/storage/identity"
+)
+
+// depositPatience is how long a new member tries its keepers before it gives up its keys.
+const depositPatience = 20 * time.Second
+
+// ErrNeedsRelease reports that a home under the hub policy would take its files out of it.
+var ErrNeedsRelease = errors.New("this home is under its organisation's hub policy, and the new circle would not be: " +
+	"ask an admin to evict this device, run `lockbox unlock`, have them run `lockbox admin release`, and try again")
+
+// An entrance is the way into one circle, as far as the unlock policy goes. Under the hub
+// policy, new keys reach the disk only once they are guarded and the keepers have the share.
+type entrance struct {
+	hubs   unlock.Hubs
+	policy *org.Notice // nil if none is known
+}
+
+// approach asks a circle's keepers for the policy. list is nil outside an organisation.
+// If too few answer, the home takes the policy up later, unless it is known to be on.
+func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, founding *circle.Log, knownOn bool) (entrance, error) {
+	if list == nil {
+		return entrance{}, nil
+	}
+	e := entrance{hubs: hubsAt(h.Network, who, list, func([]byte) {})}
+	var err error
+	switch e.policy, err = e.hubs.Policy(ctx, founding); {
+	case wire.Refused(err, wire.Denied):
+		refusal, _ := errors.AsType[*wire.Refusal](err)
+		return e, fmt.Errorf("the organisation's hubs refuse this circle: %w", refusal)
+	case err != nil && (e.policy.NeedsHub() || knownOn && e.policy == nil):
+		return e, fmt.Errorf("under this organisation's policy a new device needs the hubs, and too few answered: connect to the network and try again (%w)", err)
+	case knownOn && e.policy == nil:
+		return e, errors.New("the hubs have lost the organisation's unlock policy: ask an admin to run `lockbox admin refill`")
+	}
+	return e, ctx.Err()
+}
+
+// checkDeparture keeps a guarded home's files from moving beyond its organisation's reach.
+func (h *home) checkDeparture(old *identity.Keys, oldLog *circle.Log, e entrance) error {
+	if old == nil || old.Ticket == nil || h.Key.Released {
+		return nil
+	}
+	if cert := oldLog.Enrolment(); e.policy == nil || cert != nil && cert.Root != e.policy.Root() {
+		return ErrNeedsRelease
+	}
+	return nil
+}
+
+// guard gives keys a key for the disk, and leaves its share with the keepers.
+func (e entrance) guard(ctx context.Context, h *home, keys *identity.Keys, log *circle.Log) error {
+	generation, spell := share.First, share.NewSpell()
+	if keys.OldKEM != nil {
+		generation = keys.Generation.Next(h.Now())
+	}
+	if err := keys.Guard(h.Rand, generation, e.policy); err != nil {
+		return err
+	}
+	d := unlock.Depositor{Key: keys.Sign, Spell: spell, Share: keys.Share(), Ticket: keys.Ticket, Records: log.Since(nil)}
+	if generation == share.First { // Otherwise its first start has yet to put the store under the new key.
+		d.Seal.Closed = generation
+	}
+	for deadline := time.Now().Add(depositPatience); ; {
+		enough, err := e.hubs.Deposit(ctx, d, unlock.Everyone)
+		if enough {
+			return nil
+		}
+		if time.Now().After(deadline) || !pace.Sleep(ctx, firstRetry) {
+			return fmt.Errorf("too few hubs took this device's unlock share: %w", err)
+		}
+	}
+}
+
+// depart tells a guarded member's keepers that its files are moving to another circle, so
+// that no admin takes its eviction to seal them. It returns what to do once they have moved.
+func (h *home) depart(ctx context.Context, old *identity.Keys, oldLog *circle.Log) (leave func(), err error) {
+	if old == nil || old.Ticket == nil || old.Sign == nil || !oldLog.Live(old.ID) || h.Key.Released {
+		return func() {}, nil
+	}
+	hubs, err := h.keepers(share.HomeOf(old.Circle, old.ID))
+	if err != nil {
+		return nil, err
+	}
+	d := unlock.Depositor{Key: old.Sign, Spell: h.Key.Spell, Share: old.Share(), Ticket: old.Ticket, Seal: share.Seal{Broken: old.Generation}}
+	if enough, err := hubs.Deposit(ctx, d, unlock.Everyone); !enough {
+		return nil, fmt.Errorf("the hubs must hear that this device leaves its circle, and too few did: %w", err)
+	}
+	draft, err := oldLog.Leave(old.ID)
+	if err != nil {
+		return nil, err
+	}
+	draft.Time = h.Now().Unix()
+	left, err := oldLog.Add(draft, old.Sign)
+	if err != nil {
+		return nil, err
+	}
+	d.Records = left.Since(nil)
+	return func() { _ = hubs.Withdraw(ctx, d) }, nil // If it fails, admins still see a member that is not sealed.
+}
