@@ -84,7 +84,9 @@ func tryHubs(ctx context.Context, a *admin.Admin) bool {
 // answered passes on the failure of a call that gave no answer. Otherwise it
 // shows the answer, and then fails if that was partial.
 func answered(err error, show func() error) error {
-	if _, failure := admin.SplitPartial(err); failure != nil {
+	if _, failure := admin.SplitPartial(err); admin.IsPartial(failure) {
+		return waitError(failure) // "Not found" is an answer too.
+	} else if failure != nil {
 		return failure
 	}
 	return cmp.Or(show(), err)

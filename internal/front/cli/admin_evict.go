@@ -46,9 +46,12 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 		e.notef("%s", warning)
 	}
 	if c.DryRun {
-		return cmp.Or(e.result(preview, func() { e.printf("This would evict %s.", about) }), preview.Partial.Err())
+		return cmp.Or(e.result(preview, func() { e.printf("This would evict %s.", about); bullets(e.printf, preview.Consequences) }), preview.Partial.Err())
 	}
-	if err := e.confirm(c.Yes, "Evict "+about+"? It keeps what it holds, and gets nothing new."); err != nil {
+	if !c.Yes {
+		bullets(e.notef, preview.Consequences)
+	}
+	if err := e.confirm(c.Yes, "Evict "+about+"?"); err != nil {
 		return err
 	}
 	eviction, err := a.Evictor.Evict(ctx, c.User, d.ID)
@@ -67,6 +70,9 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 		default:
 			e.printf("The eviction of %s's %s is %s.", d.User, d.Name, eviction.State)
 		}
+		if files := eviction.Aftermath(); files != "" {
+			e.printf("%s", files)
+		}
 		if short := shortfall(eviction); short != "" {
 			e.printf("%s", short)
 		}
@@ -80,20 +86,20 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []*admin.Eviction) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	var doubt error
+	var doubt, pending error
 	for _, eviction := range evictions {
 		if eviction.Doubtful {
-			doubt = waitError(fmt.Errorf("%s's %s seems to be out already, but too few hubs answer to be sure: `lockbox admin hubs` says why", eviction.User, eviction.Device))
+			doubt = fmt.Errorf("%s's %s seems to be out already, but too few hubs answer to be sure: `lockbox admin hubs` says why; run this again when they do", eviction.User, eviction.Device)
 		} else if c.Wait {
 			if *eviction, err = a.Evictor.Wait(ctx, *eviction); err != nil {
 				return waitError(err)
 			}
 		}
 		if eviction.State == admin.Pending {
-			return errors.Join(doubt, admin.ErrPending)
+			pending = admin.ErrPending
 		}
 	}
-	return doubt
+	return cmp.Or(doubt, pending)
 }
 
 func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
@@ -170,12 +176,14 @@ func (c *adminEvictionsCmd) Run(ctx context.Context, e *env) error {
 
 // shortfall says what an eviction will never achieve, if anything.
 func shortfall(eviction admin.Eviction) string {
-	var parts []string
 	if eviction.State == admin.NoMembers {
-		parts = append(parts, "No member remains.")
+		return strings.TrimSpace("No member remains. " + eviction.Shortfall())
 	}
-	if len(eviction.NeverHeard) > 0 {
-		parts = append(parts, "Never heard before being removed: "+strings.Join(eviction.NeverHeard, ", ")+".")
+	return eviction.Shortfall()
+}
+
+func bullets(printf func(string, ...any), sentences []string) {
+	for _, sentence := range sentences {
+		printf("  - %s", sentence)
 	}
-	return strings.Join(parts, " ")
 }

@@ -35,6 +35,9 @@ func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
 				if c.Unlock != nil {
 					e.printf("Each device changes over when it is next unlocked and connected.")
 				}
+				if unlock == org.UnlockHub {
+					e.printf("`lockbox admin devices --unsealed` lists the members that an eviction would not seal.")
+				}
 			})
 		})
 	})
@@ -102,14 +105,17 @@ func (c *adminLocksCmd) Run(ctx context.Context, e *env) error {
 		}
 		for i := range locks {
 			if !lost.IsZero() {
-				locks[i] = locks[i].Since(lost)
+				var future error
+				if locks[i], future = locks[i].Since(lost); future != nil {
+					return usageError(future)
+				}
 			}
 		}
 		return answered(err, func() error {
 			return e.result(locks, func() {
 				for _, l := range locks {
 					if e.printf("%s (%s)", l.Device, text.ShortID(l.DeviceID)); !lost.IsZero() {
-						e.printf("  Unlocked since %s: %s.", text.Time(lost), l.UnlockedSince)
+						e.printf("  Unlocked since %s: %s. %s", text.Time(lost), l.UnlockedSince, l.Answer)
 					}
 					e.printf("  %s", l.Summary)
 				}

@@ -29,8 +29,6 @@ func (c *adminOffboardCmd) Run(ctx context.Context, e *env) error {
 	})
 }
 
-const offboardWarning = "The devices keep the files that they hold, and Lockbox stops serving them there."
-
 func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Admin) error {
 	l, err := a.Staff.PreviewOffboarding(ctx, c.User)
 	if err != nil {
@@ -39,11 +37,17 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 	for _, d := range l.Devices {
 		e.notef("To be evicted: %s (%.16s, last contact: %s)", d.Name, d.ID, hubContact(d.Online, d.LastContact))
 	}
+	for _, warning := range l.Warnings {
+		e.notef("%s", warning)
+	}
 	work := fmt.Sprintf("evict %s of %s, and end all their enrolments", text.Count(len(l.Devices), "device"), l.User)
 	if c.DryRun {
-		return cmp.Or(e.result(l, func() { e.printf("This would %s.", work) }), l.Partial.Err())
+		return cmp.Or(e.result(l, func() { e.printf("This would %s.", work); bullets(e.printf, l.Consequences) }), l.Partial.Err())
 	}
-	if err := e.confirm(c.Yes || l.Already, "This will "+work+". "+offboardWarning+" Go ahead?"); err != nil {
+	if !c.Yes && !l.Already {
+		bullets(e.notef, l.Consequences)
+	}
+	if err := e.confirm(c.Yes || l.Already, "This will "+work+". Go ahead?"); err != nil {
 		return err
 	}
 	if err = a.Staff.Offboard(ctx, l); err != nil && !admin.IsWaiting(err) {
@@ -59,7 +63,7 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 
 func (c *adminOffboardCmd) offboardAll(ctx context.Context, e *env, a *admin.Admin) error {
 	return batch{
-		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "offboarded", question: offboardWarning + " Go ahead?",
+		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "offboarded", question: admin.OffboardingMany + " Go ahead?",
 		columns: []string{"DEVICES", "RESULT"},
 		row: func(o admin.Outcome) []string {
 			if o.Leaver == nil {

@@ -35,6 +35,7 @@ type adminDevicesCmd struct {
 	User     string   `arg:"" optional:"" help:"Only this user's."`
 	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
 	Unsynced bool     `help:"Only members that have files which are on no other device."`
+	Unsealed bool     `help:"Only members whose files an eviction would not seal."`
 }
 
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
@@ -44,9 +45,13 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		devices, err := a.Fleet.Devices(ctx, c.User)
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
-			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk()
+			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk() || c.Unsealed && !d.Exposed()
 		})
 		header := []string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR", "CIRCLE", "VERSION", "SYSTEM", "UNSYNCED"}
+		policy := a.Locking.HasPolicy()
+		if policy {
+			header = append(header, "DISK")
+		}
 		return e.listing(devices, err, header, func() (rows [][]string) {
 			for _, d := range devices {
 				unsynced := "?"
@@ -56,10 +61,14 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 				if !d.Asked.IsZero() {
 					d.Reason = "asks for a new phrase"
 				}
-				rows = append(rows, []string{
+				row := []string{
 					d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Circle[:8],
-					cmp.Or(d.Version, "?"), cmp.Or(d.System, "?"), unsynced, d.Reason,
-				})
+					cmp.Or(d.Version, "?"), cmp.Or(d.System, "?"), unsynced,
+				}
+				if policy {
+					row = append(row, d.SealLabel())
+				}
+				rows = append(rows, append(row, d.Reason))
 			}
 			return rows
 		})

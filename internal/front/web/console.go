@@ -13,7 +13,7 @@ const searchRows = 20
 
 // Console returns the helpdesk's site, which acts as a.
 func Console(a *admin.Admin) http.Handler {
-	c, s := console{a}, newSite("console", template.FuncMap{"admin": a.Name})
+	c, s := console{a}, newSite("console", template.FuncMap{"admin": a.Name, "sentence": withCommands})
 	s.page("/{$}", c.search)
 	s.page("/person", c.person)
 	s.form("/evict", c.preview, c.evict)
@@ -76,4 +76,13 @@ func (c console) audit(w http.ResponseWriter, r *http.Request) error {
 	}
 	attach(w, name, write)
 	return nil
+}
+
+// withCommands escapes a sentence, and sets what it has between backquotes as code.
+func withCommands(sentence string) template.HTML {
+	parts := strings.Split(template.HTMLEscapeString(sentence), "`")
+	for i := 1; i < len(parts); i += 2 {
+		parts[i] = "<code>" + parts[i] + "</code>"
+	}
+	return template.HTML(strings.Join(parts, ""))
 }

@@ -66,7 +66,7 @@ func TestConsoleAsksAgainBeforeALastDevice(t *testing.T) {
 	b.inspect("last-device")
 	wantEvictions(t, company, 1)
 	b.press("Evict the last device")
-	b.sees("No member remains", "Removed before they heard of it: laptop")
+	b.sees("No member remains", "not known to have heard: laptop")
 	b.lacks("Complete")
 	b.inspect("no-members")
 }

@@ -23,11 +23,16 @@ func (c console) unlocked(r *http.Request) (page, error) {
 		Lost, Zone, NotCovered string
 	}{locks[0], query.Get("lost"), time.Now().Format("MST"), admin.NotCovered}
 	if data.Lost != "" {
-		lost, err := parseLocalTime(data.Lost)
+		lost, err := time.ParseInLocation("2006-01-02T15:04:05", data.Lost, time.Local)
+		if err != nil { // A browser leaves out seconds of zero.
+			lost, err = parseLocalTime(data.Lost)
+		}
 		if err != nil {
 			return page{}, err
 		}
-		data.Lock = data.Since(lost)
+		if data.Lock, err = data.Since(lost); err != nil {
+			return page{Template: "unlocked", Data: data, Problem: err}, nil
+		}
 	}
 	return page{Template: "unlocked", Data: data, Problem: partial.Err()}, nil
 }

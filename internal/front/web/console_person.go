@@ -78,11 +78,13 @@ func (c console) person(r *http.Request) (page, error) {
 		User          string
 		Latest, Other []labelled
 		Locks         map[string]admin.Lock // by device
+		Offboarded    bool
 	}{User: query.Get("user"), Locks: map[string]admin.Lock{}}
 	var err error
 	if data.roster, err = c.rosterOf(r.Context(), data.User); err != nil {
 		return page{}, err
 	}
+	data.Offboarded = c.admin.Staff.IsOffboarded(data.User, data.devices)
 	if c.admin.Locking.HasPolicy() {
 		locks, err := c.admin.Locking.Locks(r.Context(), data.User, "")
 		if _, err = admin.SplitPartial(err); err != nil {
@@ -111,7 +113,7 @@ func (c console) plan(r *http.Request) (*admin.Preview, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	facts := []string{p.Target.Circle, p.Target.ID, p.Target.State}
+	facts := []string{p.Target.Circle, p.Target.ID, p.Target.State, p.Target.Seal}
 	for _, d := range p.Remaining {
 		facts = append(facts, d.ID)
 	}

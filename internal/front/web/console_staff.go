@@ -120,12 +120,13 @@ func (c console) devices(r *http.Request) (page, error) {
 	slices.SortFunc(builds, func(a, b build) int { return cmp.Or(b.Members-a.Members, cmp.Compare(a.Version, b.Version)) })
 	unseen := members(func(d admin.Device) bool { return d.UnseenFor(time.Duration(days) * 24 * time.Hour) })
 	return page{Template: "devices", Problem: partial.Err(), Data: struct {
-		Days                   int
-		Builds                 window[build]
-		Chosen, AtRisk, Unseen window[admin.Device]
+		Days                            int
+		Builds                          window[build]
+		Chosen, AtRisk, Unseen, Exposed window[admin.Device]
 	}{
 		days, windowOf(r, "builds", builds),
 		windowOf(r, "chosen", chosen), windowOf(r, "risk", members(admin.Device.AtRisk)), windowOf(r, "unseen", unseen),
+		windowOf(r, "exposed", members(func(d admin.Device) bool { return d.Seal != "" && d.Exposed() })),
 	}}, err
 }
 

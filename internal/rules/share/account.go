@@ -113,6 +113,7 @@ type Finding struct {
 	Pieces  int // hubs that hold one
 	Absent  int // hubs that may have an account, and did not answer
 	Seal    Seal
+	Seen    Time // when it was last connected to a hub, and so unlocked
 }
 
 // Judge weighs accounts whose signatures are good. Each keeper, and each of the
@@ -164,6 +165,19 @@ func Judge(list *org.HubList, id circle.ID, answered func(org.Key) bool, account
 	return f
 }
 
+// contactLag is how long after a device has stopped a hub may still count it as connected.
+const contactLag = Time(30_000)
+
+// WithContact adds that the device was connected to a hub at some time, which takes its keys.
+func (f Finding) WithContact(t Time) Finding {
+	if f.Locked != 0 && t <= f.Locked+contactLag {
+		f.Seen = min(t, f.Locked)
+	} else if f.Seen = t; f.Opened != 0 {
+		f.Opened, f.Locked = max(f.Opened, t), 0
+	}
+	return f
+}
+
 // LockedSince returns the time from which the home is known to have stayed
 // locked, or 0.
 func (f Finding) LockedSince() Time {
@@ -183,9 +197,9 @@ const (
 // UnlockedSince answers for a time.
 func (f Finding) UnlockedSince(t Time) string {
 	switch since := f.LockedSince(); {
-	case f.Opened >= t:
+	case max(f.Opened, f.Seen) >= t:
 		return Yes
-	case since != 0 && since <= t:
+	case since != 0 && since <= t && f.Seal.Intact():
 		return No
 	}
 	return Unknown

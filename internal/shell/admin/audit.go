@@ -19,7 +19,9 @@ const (
 	auditDomain = "lockbox audit\x00"
 	// auditFormat is that of new reports. Format 1 has only the evictions, and
 	// calls one complete when no member is left to wait for.
-	auditFormat = 2
+	auditFormat = 3
+	// sealsFormat is the first whose lock rows allow for keys that have been on the disk.
+	sealsFormat = 3
 )
 
 // The kinds of row in a report.
@@ -99,7 +101,7 @@ func (fl *Fleet) Audit(ctx context.Context) (*Report, error) {
 		}
 	}
 	rows = append(rows, auditRows(auditFormat, dossiers, fl.self.register.Notices())...)
-	rows = append(rows, heard.rows(dossiers)...)
+	rows = append(rows, heard.rows(auditFormat, dossiers)...)
 	signature := Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(fl.self.key, auditMessage(rows)))}
 	return &Report{append(rows, signature)}, c.partial.Err()
 }

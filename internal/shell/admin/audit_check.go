@@ -67,7 +67,7 @@ func (r *Report) Check(root org.Key) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	proven = slices.Concat(proven, auditRows(format, dossiers, notices), heard.rows(dossiers))
+	proven = slices.Concat(proven, auditRows(format, dossiers, notices), heard.rows(format, dossiers))
 	for i, row := range body {
 		if i >= len(proven) || row != proven[i] {
 			return Verdict{}, fmt.Errorf("row %d (%s of %q) is not what the evidence says", i+2, row.Kind, row.User)

@@ -61,7 +61,7 @@ func evictedHomes(dossiers []*dossier.Dossier) (homes []share.Home) {
 }
 
 // rows answers for each evicted device. A nil testimony has none.
-func (t *testimony) rows(dossiers []*dossier.Dossier) []Row {
+func (t *testimony) rows(format int, dossiers []*dossier.Dossier) []Row {
 	if t == nil {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (t *testimony) rows(dossiers []*dossier.Dossier) []Row {
 		rows = append(rows, Row{Kind: rowSilent, By: "hub " + hub})
 	}
 	for _, e := range evicted(dossiers) {
-		lock, row := t.lock(e.Dossier, e.device, time.UTC), deviceRow(rowLock, e.Dossier, e.device.ID, 0)
+		lock, row := t.lock(e.Dossier, e.device, time.Time{}, format, time.UTC), deviceRow(rowLock, e.Dossier, e.device.ID, 0)
 		evidence := row
 		if row.State = lock.State + ": " + lock.Summary; lock.State == Locked {
 			row.Time = stamp(lock.LockedSince.Unix())

@@ -25,11 +25,16 @@ func ParseReport(data []byte) (*Report, error) {
 	return r, nil
 }
 
-// add refuses rows that are too empty to be real, which would take far more
-// memory than their file does.
-func (r *Report) add(row Row) error {
+// add refuses rows that are too empty to be real, which would take far more memory than
+// their file does. Policies and silent hubs have theirs in other rows, and so are bounded
+// by the file's size.
+func (r *Report) add(row Row, size int) error {
 	const hexID = 64
-	if len(r.Rows) > org.MaxHubs && len(row.Circle)+len(row.DeviceID)+len(row.MemberID)+len(row.Evidence) < hexID {
+	limit := org.MaxHubs
+	if row.Kind == rowPolicy || row.Kind == rowSilent {
+		limit += size / hexID
+	}
+	if len(r.Rows) > limit && len(row.Circle)+len(row.DeviceID)+len(row.MemberID)+len(row.Evidence) < hexID {
 		return fmt.Errorf("row %d names no id, and has no evidence", len(r.Rows)+1)
 	}
 	r.Rows = append(r.Rows, row)
@@ -49,7 +54,7 @@ func (r *Report) readCSV(data []byte) error {
 		for i, field := range row.fields() {
 			*field = cells[i]
 		}
-		return r.add(row)
+		return r.add(row, len(data))
 	})
 	if err == nil && !headed {
 		return io.ErrUnexpectedEOF
@@ -76,7 +81,7 @@ func (r *Report) readJSON(data []byte) error {
 		if err := in.Decode(&row); err != nil {
 			return err
 		}
-		if err := r.add(row); err != nil {
+		if err := r.add(row, len(data)); err != nil {
 			return err
 		}
 	}

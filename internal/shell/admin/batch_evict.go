@@ -49,6 +49,7 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 			}
 		}
 		if err == nil {
+			ev.logs.addSeals(ctx, partial, views...)
 			planRows(rows, views, partial)
 		}
 		p.mu.Lock()

@@ -143,6 +143,8 @@ func (p *hubPool) keepStocked(ctx context.Context, l *hubLink, hub *wire.Caller,
 			list, absent = now, absentNow
 			_ = p.stock(ctx, l, hub) // It is tried on each connection, and Refill reports errors.
 			stocked()
+		} else {
+			_, _ = p.lists.tell(ctx, hub) // Another admin may have changed the policy. It is tried again soon.
 		}
 		select {
 		case <-time.After(restockEvery):

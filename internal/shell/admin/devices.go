@@ -30,6 +30,7 @@ type Device struct {
 	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy
 	// Asked is when it asked for a new owner phrase that awaits an admin, by its clock.
 	Asked time.Time `json:"phrase_asked,omitzero"`
+	Sealing
 }
 
 // AtRisk reports whether the device is a member with files that no other has.
@@ -58,8 +59,9 @@ func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
 		if err != nil {
 			return nil, err
 		}
+		seals := fl.logs.allSeals(ctx, c.partial)
 		for _, one := range c.circles {
-			devices = append(devices, describe(one.Listing)...)
+			devices = append(devices, describe(one.Listing, seals)...)
 		}
 		return sortedDevices(devices), c.partial.Err()
 	}
@@ -67,6 +69,7 @@ func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	fl.logs.addSeals(ctx, partial, views...)
 	for _, v := range views {
 		devices = append(devices, v.devices()...)
 	}
@@ -80,14 +83,14 @@ func sortedDevices(devices []Device) []Device {
 	return devices
 }
 
-func (v *view) devices() []Device { return describe(v.Listing(v.online)) }
+func (v *view) devices() []Device { return describe(v.Listing(v.online), v.seals) }
 
-func describe(l dossier.Listing) (devices []Device) {
+func describe(l dossier.Listing, seals *seals) (devices []Device) {
 	id := l.Circle.String()
 	for _, d := range l.Devices {
 		device := Device{
 			User: l.User, Circle: id, ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason,
-			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined),
+			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined), Sealing: seals.of(l.Circle, d.ID),
 		}
 		if c := d.Condition; c != nil {
 			device.Version, device.System, device.Unsynced = c.Version, c.System, new(int(c.Unsynced))

@@ -47,3 +47,13 @@ func removed(log *circle.Log, eviction circle.RecordID) []circle.Device {
 		return !wasIn[d.ID] || d.State != circle.Evicted && d.State != circle.Left
 	})
 }
+
+// removedAt returns the latest time that a record of a device's removal claims.
+func removedAt(log *circle.Log, id circle.DeviceID) (unix int64) {
+	for _, r := range log.Records() {
+		if (r.Kind == circle.Evict || r.Kind == circle.Leave) && r.Subject == id {
+			unix = max(unix, r.Time)
+		}
+	}
+	return unix
+}

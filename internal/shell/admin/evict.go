@@ -15,8 +15,10 @@ type Preview struct {
 	Sponsored []Device `json:"sponsored"` // members that it admitted, which stay
 	Remaining []Device `json:"remaining"`
 	Warnings  []string `json:"warnings"` // the partial view among them
-	Partial   *Partial `json:"partial,omitempty"`
-	Doubtful  bool     `json:"doubtful,omitempty"` // as in Eviction
+	// Consequences is what follows from the eviction, in sentences.
+	Consequences []string `json:"consequences"`
+	Partial      *Partial `json:"partial,omitempty"`
+	Doubtful     bool     `json:"doubtful,omitempty"` // as in Eviction
 }
 
 // An Evictor evicts devices, and follows each eviction to its end.
@@ -28,6 +30,7 @@ func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview
 	if err != nil {
 		return nil, err
 	}
+	ev.logs.addSeals(ctx, partial, t.view)
 	p := t.preview(nil)
 	if p.Partial, p.Doubtful = partial, t.doubtful(nameOrID, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
@@ -51,6 +54,8 @@ func (t target) preview(alsoGoing []string) *Preview {
 			}
 		}
 	}
+	p.Warnings = append(p.Target.fileWarnings(), p.Warnings...)
+	p.Consequences = evictionConsequences(p.Target, t.device.State == circle.Member && len(p.Remaining) == 0)
 	switch {
 	case t.device.State == circle.Evicted:
 		p.Warnings = []string{"It has been evicted already."}
@@ -76,6 +81,10 @@ func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, 
 		return Eviction{}, err
 	}
 	e, err := ev.evict(ctx, t)
+	if err == nil && e.State != Pending { // Afterwards, so as to know of an allowance that was taken at the last moment.
+		ev.logs.addSeals(ctx, partial, t.view)
+		e.Sealing = t.seals.of(t.Log.ID(), t.device.ID)
+	}
 	e.Partial, e.Doubtful = partial, t.doubtful(nameOrID, partial)
 	return e, err
 }

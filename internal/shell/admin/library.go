@@ -29,6 +29,7 @@ type view struct {
 	online  []circle.DeviceID
 	holders map[circle.RecordID]int // hubs on which each eviction is durable
 	silent  int                     // hubs that did not answer
+	seals   *seals                  // once addSeals has asked
 }
 
 // A library holds the circles' logs that have been fetched and verified, and adds to them.

@@ -17,9 +17,6 @@ import (
 
 const accountBatch = 4096
 
-// NotCovered says what no answer about locking can show.
-const NotCovered = "This does not cover a laptop that was taken while unlocked, or a copy of its home from before the policy or from an offline allowance."
-
 // The states of a Lock.
 const (
 	Locked      = "locked"
@@ -45,14 +42,19 @@ type Lock struct {
 	Summary      string    `json:"summary"`
 	// UnlockedSince is yes, no or unknown, if a time was asked about.
 	UnlockedSince string `json:"unlocked_since,omitempty"`
+	Answer        string `json:"answer,omitempty"` // the same, as a sentence
 
 	finding share.Finding
 }
 
 // Since returns the lock with its answer for the time at which the device was lost.
-func (l Lock) Since(lost time.Time) Lock {
+func (l Lock) Since(lost time.Time) (Lock, error) {
+	if lost.After(time.Now()) {
+		return l, fmt.Errorf("%s has yet to come: give the time at which the owner last had the device", text.Time(lost))
+	}
 	l.UnlockedSince = l.finding.UnlockedSince(share.At(lost))
-	return l
+	l.Answer = answers[l.UnlockedSince]
+	return l, nil
 }
 
 // testimony is the hubs' signed accounts of some homes.
@@ -105,8 +107,9 @@ func (lk *Locking) testify(ctx context.Context, homes []share.Home) (*testimony,
 	return t, err
 }
 
-// lock spells its times in a zone.
-func (t *testimony) lock(d *dossier.Dossier, device circle.Device, zone *time.Location) Lock {
+// lock words its findings as a report of some format does, with its times in a zone. contact
+// is the device's last, or zero to go by signed evidence alone.
+func (t *testimony) lock(d *dossier.Dossier, device circle.Device, contact time.Time, format int, zone *time.Location) Lock {
 	var accounts []share.Account
 	for _, signed := range t.accounts[share.HomeOf(d.Log.ID(), device.ID)] {
 		account, _ := signed.Peek() // add has checked it.
@@ -114,49 +117,15 @@ func (t *testimony) lock(d *dossier.Dossier, device circle.Device, zone *time.Lo
 	}
 	f := share.Judge(t.list, d.Log.ID(), func(key org.Key) bool {
 		return !slices.ContainsFunc(t.list.Hubs, func(h org.Hub) bool { return h.Key == key && slices.Contains(t.absent, h.Addr) })
-	}, accounts)
+	}, accounts).WithContact(share.At(contact))
 	l := Lock{
 		User: d.User(), Circle: d.Log.ID().String(), Device: device.Name, DeviceID: device.ID.String(), Pieces: f.Pieces, finding: f,
 		LockedSince: f.LockedSince().Time(), LastRelease: f.Released.Time(), Confirmed: f.Locked.Time(),
 		OfflineUntil: f.Offline.Time(), LastRefused: f.Refused.Time(),
 	}
-	l.State, l.Summary = summarise(f, func(t share.Time) string { return t.Time().In(zone).Format("2 Jan 2006, 15:04:05 MST") })
+	state, sentences := summarise(f, format, func(t share.Time) string { return t.Time().In(zone).Format("2 Jan 2006, 15:04:05 MST") })
+	l.State, l.Summary = state, strings.Join(sentences, " ")
 	return l
-}
-
-func summarise(f share.Finding, at func(share.Time) string) (state, summary string) {
-	var sentences []string
-	say := func(format string, args ...any) { sentences = append(sentences, fmt.Sprintf(format, args...)) }
-	switch state = Unknown; {
-	case f.LockedSince() != 0:
-		state = Locked
-		say("It has not been unlocked since %s.", at(f.LockedSince()))
-		if f.Covered > max(f.Locked, f.Opened) {
-			say("Before that, the hubs' records have a gap.")
-		}
-	case f.Offline != 0:
-		state = Offline
-		say("Unknown: it was allowed to unlock without a hub until %s, and has not said that the share is off its disk.", at(f.Offline))
-	case f.Opened != 0 && f.Locked == 0:
-		state = Unconfirmed
-		say("It was running or being unlocked at %s, and has not confirmed that it has locked since.", at(f.Opened))
-	case f.Absent > 0:
-		say("Unknown: %s that may have records of it did not answer.", text.Count(f.Absent, "hub"))
-	case f.Opened == 0:
-		say("Unknown: no hub has a record of it. It may never have run under the hub policy.")
-	default:
-		say("Unknown: the hubs' records have a gap.")
-	}
-	if f.Released != 0 {
-		say("The hubs last released its share at %s.", at(f.Released))
-	}
-	if f.Locked != 0 {
-		say("It confirmed that it was locked at %s.", at(f.Locked))
-	}
-	if f.Refused > f.Released {
-		say("Someone with its unlock secret was refused at %s.", at(f.Refused))
-	}
-	return state, strings.Join(sentences, " ")
 }
 
 // Locks describes each of a user's devices, or the one that is named. There are
@@ -186,13 +155,20 @@ func (lk *Locking) Locks(ctx context.Context, user, nameOrID string) ([]Lock, er
 	for _, t := range targets {
 		homes = append(homes, share.HomeOf(t.Log.ID(), t.device.ID))
 	}
+	if _, err := lk.pool.consult(ctx); err != nil { // Another admin may have just set the policy.
+		return nil, err
+	}
 	heard, err := lk.testify(ctx, homes)
 	if err != nil || heard == nil {
 		return []Lock{}, err
 	}
 	var locks []Lock
 	for _, t := range targets {
-		locks = append(locks, heard.lock(t.Dossier, t.device, time.Local))
+		contact := when(t.LastContact(t.device.ID))
+		if t.device.State == circle.Member && slices.Contains(t.online, t.device.ID) {
+			contact = time.Now()
+		}
+		locks = append(locks, heard.lock(t.Dossier, t.device, contact, auditFormat, time.Local))
 	}
 	return locks, partial.Err()
 }

@@ -43,8 +43,10 @@ func (p *hubPool) consult(ctx context.Context) (*Partial, error) {
 	return absent(p.lists.Hubs(), replies), err
 }
 
-// IsWaiting reports whether err is owed only to hubs that are out of reach.
+// IsWaiting reports whether err comes with a result that stands, and lacks only hubs that
+// are out of reach. A failure that such hubs explain is still a failure.
 func IsWaiting(err error) bool {
 	_, unheard := errors.AsType[*Unheard](err)
-	return unheard || IsPartial(err) || errors.Is(err, ErrPending) || errors.Is(err, ErrUnpublished)
+	partial, _ := SplitPartial(err)
+	return unheard || partial != nil || errors.Is(err, ErrPending) || errors.Is(err, ErrUnpublished)
 }

@@ -22,12 +22,14 @@ var errStranger = errors.New("nobody of that name has a device or a listed enrol
 
 // A Leaver is someone to offboard.
 type Leaver struct {
-	User       string     `json:"user"`
-	Devices    []Device   `json:"devices"`    // to be evicted
-	Enrolments int        `json:"enrolments"` // listed, and to be ended
-	Already    bool       `json:"already"`    // there is nothing left to do
-	Evictions  []Eviction `json:"evictions"`  // that Offboard made
-	Partial    *Partial   `json:"partial,omitempty"`
+	User         string     `json:"user"`
+	Devices      []Device   `json:"devices"`    // to be evicted
+	Enrolments   int        `json:"enrolments"` // listed, and to be ended
+	Already      bool       `json:"already"`    // there is nothing left to do
+	Evictions    []Eviction `json:"evictions"`  // that Offboard made
+	Warnings     []string   `json:"warnings"`
+	Consequences []string   `json:"consequences"`
+	Partial      *Partial   `json:"partial,omitempty"`
 
 	circles  [][32]byte
 	shutOut  bool // an offboarding covers every enrolment
@@ -58,7 +60,8 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 	default:
 		return nil, fmt.Errorf("%q: %w; check the name, or run `lockbox admin enrolments end` for one that an older Lockbox wrote", user, errStranger)
 	}
-	l := &Leaver{User: user, Devices: []Device{}, Evictions: []Eviction{}, Partial: partial}
+	l := &Leaver{User: user, Devices: []Device{}, Evictions: []Eviction{}, Warnings: []string{}, Partial: partial}
+	st.logs.addSeals(ctx, partial, views...)
 	for _, v := range views {
 		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
 		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool {
@@ -68,7 +71,13 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 	last, returned := st.lastOffboarding(user)
 	l.returned, l.shutOut = returned, last != nil && !returned && last == endings[len(endings)-1]
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
-	l.Devices, l.Already = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
+	l.Devices, l.Already = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0 && !partial.couldHideACircle()
+	for _, d := range l.Devices {
+		for _, warning := range d.fileWarnings() {
+			l.Warnings = append(l.Warnings, d.Name+": "+warning)
+		}
+	}
+	l.Consequences = offboardingConsequences(l.Devices)
 	return l, nil
 }
 
@@ -87,6 +96,11 @@ func (st *Staff) lastOffboarding(user string) (last *org.Notice, returned bool) 
 func (st *Staff) hasLeft(user string) bool {
 	last, returned := st.lastOffboarding(user)
 	return last != nil && !returned
+}
+
+// IsOffboarded reports whether someone with these devices has been offboarded, and nothing is left to do.
+func (st *Staff) IsOffboarded(user string, devices []Device) bool {
+	return st.hasLeft(user) && !slices.ContainsFunc(devices, func(d Device) bool { return !d.removed() })
 }
 
 // Offboard ends every enrolment of some people, and then evicts every device
@@ -114,6 +128,11 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
 	}
 	var partial *Partial
+	for _, l := range leavers {
+		if l.Partial.couldHideACircle() {
+			return fmt.Errorf("the enrolments are ended, but some devices may NOT be evicted; run this again: %w", l.Partial)
+		}
+	}
 	for _, l := range leavers {
 		if partial = cmp.Or(partial, l.Partial); slices.ContainsFunc(l.Evictions, func(e Eviction) bool { return e.State == Pending }) {
 			return ErrPending
@@ -168,7 +187,7 @@ func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, er
 		case l.returned:
 			rows[0].fail(fmt.Errorf("%q was offboarded and has been enrolled again: if they have left again, offboard them by name", l.User))
 		default:
-			if rows[0].Result, rows[0].Leaver = Planned, l; l.Already {
+			if rows[0].Result, rows[0].Leaver, rows[0].Warnings = Planned, l, l.Warnings; l.Already {
 				rows[0].Result = Already
 			}
 			p.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/keepers"
 )
 
 // A Partial says that an answer was built without some of the hubs, any of
@@ -30,6 +31,9 @@ func (p *Partial) Err() error {
 	}
 	return p
 }
+
+// couldHideACircle reports whether all the keepers of some circle may be absent.
+func (p *Partial) couldHideACircle() bool { return p != nil && len(p.Absent) >= keepers.Count }
 
 // SplitPartial separates the error that comes with an answer from one that
 // comes instead of it.

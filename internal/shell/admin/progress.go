@@ -42,7 +42,9 @@ type Eviction struct {
 	WaitingFor []string   `json:"waiting_for"` // names of the members that have not rewrapped
 	// Removed are the devices that were members at the time, and are no longer.
 	Removed    []Progress `json:"removed,omitempty"`
-	NeverHeard []string   `json:"never_heard,omitempty"` // names of those of them that did not confirm seeing it
+	NeverHeard []string   `json:"never_heard,omitempty"` // names of those of them that no hub is known to have told
+	// Sealing is that of the evicted device. Evict sets it, and so does Evictions for one user.
+	Sealing
 
 	// These are Device and By, with more if a device's name is not unique.
 	DeviceLabel string `json:"-"`
@@ -52,6 +54,9 @@ type Eviction struct {
 	Partial  *Partial `json:"partial,omitempty"`
 	Doubtful bool     `json:"doubtful,omitempty"`
 }
+
+// Aftermath says how the files on the evicted device stand. It is empty under no policy.
+func (e Eviction) Aftermath() string { return e.aftermath(e.State != Pending) }
 
 // Open reports whether the eviction still waits for a hub or a member.
 func (e Eviction) Open() bool { return e.State == Pending || e.State == Accepted }
@@ -79,6 +84,9 @@ func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Ev
 	views, partial, err := ev.logs.gather(ctx, user, n)
 	if err != nil {
 		return nil, err
+	}
+	if user != "" && n == everyHub {
+		ev.logs.addSeals(ctx, partial, views...)
 	}
 	evictions := []Eviction{}
 	for _, v := range views {
@@ -114,6 +122,9 @@ func (v *view) eviction(r *circle.Record) Eviction {
 		By: signer(v.Log, r), Time: when(r.Time), Epoch: v.Log.EpochString(), State: Pending, Hubs: v.holders[r.ID],
 		Seen: len(v.Log.Members()) > 0 || ending(v.Dossier, r.ID) == Complete, Members: []Progress{}, WaitingFor: []string{},
 	}
+	if subject.State != circle.Member { // Otherwise the seal is that of a later tenure.
+		e.Sealing = v.seals.of(v.Log.ID(), r.Subject)
+	}
 	if e.DeviceLabel, e.ByLabel = v.Log.Label(r.Subject), e.By; r.Cert == nil {
 		e.ByLabel = "owner, on " + v.Log.Label(r.Member)
 	}
@@ -126,7 +137,8 @@ func (v *view) eviction(r *circle.Record) Eviction {
 		e.Members = append(e.Members, p)
 	}
 	for _, m := range removed(v.Log, r.ID) {
-		if e.Removed = append(e.Removed, v.progress(r.ID, m)); v.Confirmation(r.ID, m.ID).Stage == 0 {
+		// One that was removed at the same time cannot confirm, but is told at its next contact.
+		if e.Removed = append(e.Removed, v.progress(r.ID, m)); v.Confirmation(r.ID, m.ID).Stage == 0 && v.LastContact(m.ID) <= removedAt(v.Log, m.ID) {
 			e.NeverHeard = append(e.NeverHeard, v.Log.Label(m.ID))
 		}
 	}
@@ -178,7 +190,7 @@ func (ev *Evictor) Wait(ctx context.Context, e Eviction) (Eviction, error) {
 			return e, err
 		}
 		if i := slices.IndexFunc(evictions, func(other Eviction) bool { return other.ID == e.ID }); i >= 0 {
-			evictions[i].Partial, evictions[i].Doubtful = partial, e.Doubtful
+			evictions[i].Partial, evictions[i].Doubtful, evictions[i].Sealing = partial, e.Doubtful, e.Sealing
 			e = evictions[i]
 		}
 	}

@@ -90,7 +90,11 @@ func (r *room) judge(device circle.DeviceID, records [][]byte) (*circle.Log, err
 
 // touch notes that a device is in contact now.
 func (r *room) touch(device circle.DeviceID) {
-	_ = r.merge(dossier.Update{Contacts: []dossier.Contact{{Device: device, Time: time.Now().Unix()}}}, nil) // A contact is never refused.
+	now := time.Now().Unix()
+	if removed, _ := r.dossier().Log.Device(device); isGone(removed) {
+		now++ // Rounded up, so that it shows as later than the removal, of which the device has been told.
+	}
+	_ = r.merge(dossier.Update{Contacts: []dossier.Contact{{Device: device, Time: now}}}, nil) // A contact is never refused.
 }
 
 // commit adopts a dossier and spreads what is new in it. Members hear before

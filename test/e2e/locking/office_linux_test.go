@@ -1,6 +1,7 @@
 package locking
 
 import (
+	"slices"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -42,7 +43,7 @@ func newOffice(t *testing.T, hubs int) *office {
 	o.home = share.HomeOf(circle.ID(id), circle.DeviceID(id[32:]))
 	o.policy("hub", o.laptop, o.desktop)
 	o.awaitPieces(min(hubs, 3))
-	o.awaitClosedSeal(min(hubs, 3))
+	o.awaitSeal(admin.Sealed)
 	return o
 }
 
@@ -123,20 +124,20 @@ func (o *office) awaitPieces(n int) {
 	})
 }
 
-// awaitClosedSeal waits until the keepers have heard that the laptop has its new keys.
-func (o *office) awaitClosedSeal(keepers int) {
-	o.Eventually("the keepers know that the laptop is sealed", func() error {
-		know := 0
-		for _, hub := range o.holders() {
-			if e, _ := o.entry(hub.Home); e != nil && e.Account.Seal.Intact() {
-				know++
+// awaitSeal waits until the admin's listings say so of the laptop.
+func (o *office) awaitSeal(want string) {
+	o.t.Helper()
+	for _, command := range [][]string{{"admin", "devices"}, {"admin", "devices", "ana"}} {
+		o.Eventually("the laptop's seal is "+want, func() error {
+			var devices []admin.Device
+			r := o.Admin.Try(nil, append(command, "--json")...)
+			_ = json.Unmarshal([]byte(r.Stdout), &devices)
+			if !slices.ContainsFunc(devices, func(d admin.Device) bool { return d.ID == o.home.Device.String() && d.Seal == want }) {
+				return fmt.Errorf("%q gives %+v", command, r)
 			}
-		}
-		if know != keepers {
-			return fmt.Errorf("%d do", know)
-		}
-		return nil
-	})
+			return nil
+		})
+	}
 }
 
 // lock asks about the laptop. A hub may be down.
@@ -211,3 +212,6 @@ func (o *office) ownerGetsIn() {
 	o.laptop.Up()
 	awaitAcrossLock(o.World, o.laptop, "is under the policy again", func(s api.Status) bool { return s.State == "member" && s.Unlock == "hub" })
 }
+
+// nextSecond waits for a time that differs from now in whole seconds, as hubs and notices count.
+func nextSecond() { time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) }

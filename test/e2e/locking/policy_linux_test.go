@@ -115,11 +115,13 @@ func TestHasItBeenUnlockedSince(t *testing.T) {
 		}
 	}
 	running := time.Now()
-	expect(running, "unknown", admin.Unconfirmed)
+	expect(running, "yes", admin.Unconfirmed) // It is online.
+	refuses(t, o.Admin, "has yet to come", "admin", "locks", "ana", "laptop", "--since", time.Now().Add(time.Hour).Format(time.RFC3339))
+	nextSecond()
 	thief := o.steal()
 	o.awaitLock(admin.Locked)
 	lost := time.Now()
-	expect(running, "unknown", admin.Locked)
+	expect(running, "yes", admin.Locked)
 	expect(lost, "no", admin.Locked)
 
 	o.stop(o.Hubs[0])
@@ -150,7 +152,7 @@ func TestHasItBeenUnlockedSince(t *testing.T) {
 	o.Admin.Run("admin", "check-audit", report)
 	rows, err := os.ReadFile(report)
 	must(t, err)
-	for _, want := range []string{"\npolicy,", "\nrelease,ana,", "\nlock,ana,laptop,", "has not been unlocked since", "was refused at", admin.NotCovered} {
+	for _, want := range []string{"\npolicy,", "\nrelease,ana,", "\nlock,ana,laptop,", "has been locked from then on", "was refused at", admin.NotCovered} {
 		if !strings.Contains(string(rows), want) {
 			t.Errorf("the audit lacks %q", want)
 		}
@@ -191,6 +193,7 @@ func TestAnOfflineAllowance(t *testing.T) {
 	awaitLocked(o.World, o.laptop)
 	o.start(o.Hubs...)
 	awaitAcrossLock(o.World, o.laptop, "unlocks", func(s api.Status) bool { return s.State == "member" })
+	o.awaitSeal(admin.Sealed) // by new keys, since the old share may be in a free block
 	o.laptop.Run("lock")
 	o.awaitLock(admin.Locked)
 }

@@ -1,0 +1,163 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/shell/hub/vault"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// The answers to whether a device's disk opens nothing once it is removed. A device in
+// an organisation that has never had the hub policy has none.
+const (
+	Sealed = "yes"
+	// Unsealed is a device that does not follow the policy, or has yet to renew its keys.
+	Unsealed = "no"
+	// Allowed is one that has taken an offline allowance, and has not renewed its keys since.
+	Allowed = "allowance"
+	// MaybeSealed is one of which too few keepers have word.
+	MaybeSealed = "unknown"
+)
+
+// A Sealing says what a device's removal does to the files on its disk.
+type Sealing struct {
+	Seal         string    `json:"sealed_by_eviction,omitempty"`
+	OfflineUntil time.Time `json:"offline_until,omitzero"`
+	// SealedFrom is when it last got new keys, if it held files before that.
+	SealedFrom time.Time `json:"sealed_from,omitzero"`
+}
+
+// A sealTally adds up the hubs' word on one home's seal.
+type sealTally struct {
+	seal              share.Seal
+	voices            int
+	released, offline share.Time // of the last release
+}
+
+func (t *sealTally) add(told wire.HomeSeal) {
+	if told.Seal != (share.Seal{}) {
+		t.voices++
+	}
+	if t.seal = t.seal.Merge(told.Seal); told.Released > t.released {
+		t.released, t.offline = told.Released, told.Offline
+	}
+}
+
+// sealing calls a home sealed only if any hubs that could have given it an allowance
+// include one that has been heard.
+func (t sealTally) sealing(list *org.HubList, silent int) Sealing {
+	enough := min(len(list.Hubs), keepers.Count) - share.Needed(list) + 1
+	switch {
+	case t.seal.Intact() && t.voices >= enough:
+		return Sealing{Seal: Sealed, SealedFrom: t.seal.Closed.Began().Time()}
+	case t.seal.Intact() || t.voices == 0 && silent >= share.Needed(list):
+		return Sealing{Seal: MaybeSealed}
+	case t.offline != 0:
+		return Sealing{Seal: Allowed, OfflineUntil: t.offline.Time()}
+	}
+	return Sealing{Seal: Unsealed}
+}
+
+// seals is what the hubs know of some homes' seals. Nil stands for no policy, ever.
+type seals struct {
+	list   *org.HubList
+	silent int // hubs that did not answer
+	mu     sync.Mutex
+	homes  map[share.Home]sealTally
+}
+
+func (s *seals) add(told ...wire.HomeSeal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, one := range told {
+		t := s.homes[one.Home]
+		t.add(one)
+		s.homes[one.Home] = t
+	}
+}
+
+func (s *seals) of(id circle.ID, device circle.DeviceID) Sealing {
+	if s == nil {
+		return Sealing{}
+	}
+	return s.homes[share.HomeOf(id, device)].sealing(s.list, s.silent)
+}
+
+func sealOf(a share.Account) wire.HomeSeal {
+	return wire.HomeSeal{Home: a.Home, Seal: a.Seal, Released: a.Released.Time, Offline: a.Offline}
+}
+
+// askSeals reads from the hubs that have just answered, so a slow one holds up no eviction.
+func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(context.Context, *wire.Caller) (*wire.Seals, error)) *seals {
+	if lib.self.register.Policy() == nil {
+		return nil
+	}
+	s := &seals{list: lib.lists.Hubs(), homes: map[share.Home]sealTally{}}
+	links := slices.DeleteFunc(slices.Clone(lib.pool.connect()), func(l *hubLink) bool {
+		return partial != nil && slices.Contains(partial.Absent, l.hub.Addr)
+	})
+	replies, _ := round(ctx, links, everyHub, 1, read) // A hub that fails counts as silent.
+	for _, r := range replies {
+		s.add(r.value.Homes...)
+	}
+	s.silent = len(s.list.Hubs) - len(replies)
+	return s
+}
+
+// addSeals has some views' devices say whether they are sealed.
+func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*view) {
+	var homes []share.Home
+	for _, v := range views {
+		for _, d := range v.Log.Devices() {
+			homes = append(homes, share.HomeOf(v.Log.ID(), d.ID))
+		}
+	}
+	if len(homes) == 0 {
+		return
+	}
+	s := lib.askSeals(ctx, partial, func(ctx context.Context, hub *wire.Caller) (*wire.Seals, error) {
+		page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: homes})
+		if err != nil {
+			return nil, err
+		}
+		told := &wire.Seals{}
+		for _, held := range page.Held {
+			if account, err := held.Account.Peek(); err == nil { // The connection proves whose word it is.
+				told.Homes = append(told.Homes, sealOf(account))
+			}
+		}
+		return told, nil
+	})
+	for _, v := range views {
+		v.seals = s
+	}
+}
+
+// allSeals returns the seals of the whole fleet.
+func (lib *library) allSeals(ctx context.Context, partial *Partial) *seals {
+	return lib.askSeals(ctx, partial, func(ctx context.Context, hub *wire.Caller) (*wire.Seals, error) {
+		var pages [vault.Shelves][]wire.HomeSeal
+		shelves, ctx := errgroup.WithContext(ctx)
+		shelves.SetLimit(shelvesAtOnce)
+		for shelf := range vault.Shelves {
+			shelves.Go(func() error {
+				page, err := wire.Call[wire.Seals](ctx, hub, &wire.ListSeals{Shelf: uint8(shelf)})
+				if err == nil {
+					pages[shelf] = page.Homes
+				}
+				return err
+			})
+		}
+		err := shelves.Wait()
+		return &wire.Seals{Homes: slices.Concat(pages[:]...)}, err
+	})
+}
