@@ -53,6 +53,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 	status.judge(now, s.device.Replica().Now())
 	if hub := s.device.Hub(); hub != nil {
 		status.notePhraseRequests(now, hub.Requests())
+		status.noteRefusal(now, hub.Status().Err)
 	}
 	status.noteIgnoring(s.device.IgnoreReport())
 	return status, nil

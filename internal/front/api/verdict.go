@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -94,6 +95,14 @@ func (s *Status) notePhraseRequests(known device.Safety, requests []wire.Asking)
 		}
 		s.Problems = append(s.Problems, label(known, r.Device)+" has asked an admin for a new owner phrase. "+
 			"If that was not you, evict it and tell your helpdesk. `lockbox phrase` with your phrase cancels the request.")
+	}
+}
+
+// noteRefusal speaks up for a member that the hubs turn away, as after an offboarding.
+func (s *Status) noteRefusal(known device.Safety, hubErr error) {
+	if refusal, ok := errors.AsType[*wire.Refusal](hubErr); ok && refusal.Code == wire.Denied && !s.HubConnected && known.Log.Live(known.Device) {
+		problem := "The organisation's hubs refuse this device, so no admin can see or evict it: " + text.Safe(refusal.Reason) + "."
+		s.Safe, s.Verdict, s.Problems = false, problem, append(s.Problems, problem)
 	}
 }
 

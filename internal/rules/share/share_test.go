@@ -90,6 +90,7 @@ func TestJudge(t *testing.T) {
 		"a later spell": {Unknown, org.Key{}, func(a []Account) []Account { a[2].Released = Opening{Time: 35}; return a }},
 		"heard late":    {Unknown, org.Key{}, func(a []Account) []Account { a[1].Heard = 45; return a }},
 		"an allowance":  {Unknown, org.Key{}, func(a []Account) []Account { a[1].Locked = locked(Locked{Spell: spell, Offline: 35}); return a }},
+		"a broken seal": {Unknown, org.Key{}, func(a []Account) []Account { a[2].Seal.Broken = First; return a }},
 		"forged": {Unknown, org.Key{}, func(a []Account) []Account {
 			a[1].Locked = Sign(Locked{Home: home, Spell: spell}, org.NewKey())
 			return a
@@ -99,12 +100,31 @@ func TestJudge(t *testing.T) {
 	} {
 		var accounts []Account
 		for _, hub := range list.Hubs {
-			accounts = append(accounts, Account{Hub: hub.Key, Home: home, Since: 10, Keepers: []org.Key{{1}, {2}, {3}}, Released: Opening{Spell: spell, Time: 20}})
+			accounts = append(accounts, Account{Hub: hub.Key, Home: home, Since: 10, Keepers: []org.Key{{1}, {2}, {3}}, Released: Opening{Spell: spell, Time: 20}, Seal: Seal{Closed: First}})
 		}
 		accounts[1].Locked, accounts[1].Heard = locked(Locked{Spell: spell}), 30
 		f := Judge(list, home.Circle, func(hub org.Key) bool { return hub != c.absent }, c.change(accounts))
 		if got := f.UnlockedSince(40); got != c.want {
 			t.Errorf("%s: the answer is %s, from %+v", name, got, f)
+		}
+	}
+}
+
+func TestAContactShowsThatADeviceWasUnlocked(t *testing.T) {
+	const minute = 60_000
+	locked := Finding{Opened: 1, Covered: 1, Locked: 10 * minute, Seal: Seal{Closed: First}}
+	for _, c := range []struct {
+		contact, lost Time
+		want          string
+	}{
+		{10 * minute, 5 * minute, Yes},
+		{2 * minute, 5 * minute, Unknown},
+		{10*minute + 9000, 10*minute + 1000, No}, // The hub took a while to miss it.
+		{20 * minute, 15 * minute, Yes},          // Somebody has its signing key.
+		{20 * minute, 25 * minute, Unknown},
+	} {
+		if got := locked.WithContact(c.contact).UnlockedSince(c.lost); got != c.want {
+			t.Errorf("%+v: got %s", c, got)
 		}
 	}
 }
