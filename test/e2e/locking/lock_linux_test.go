@@ -262,7 +262,13 @@ func TestSleepAndEvictionLock(t *testing.T) {
 	if found := inMemory(t, o.laptop.PID(), needles); len(found) > 0 {
 		t.Errorf("the evicted device has %q in memory", found)
 	}
-	o.awaitLock("locked")
+	o.Eventually("it confirms the lock", func() error {
+		// The allowance's share may be in a free block, so nothing is promised.
+		if l := o.lock(time.Now()); l.Confirmed.IsZero() || !l.OfflineUntil.IsZero() || l.UnlockedSince != "unknown" {
+			return errors.New(l.Summary)
+		}
+		return nil
+	})
 	o.stop(o.Hubs...)
 	refuses(t, o.laptop, "needs its share", "unlock") // Its allowance went too.
 }
