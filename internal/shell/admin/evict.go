@@ -83,7 +83,7 @@ func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, 
 	e, err := ev.evict(ctx, t)
 	if err == nil && e.State != Pending { // Afterwards, so as to know of an allowance that was taken at the last moment.
 		ev.logs.addSeals(ctx, partial, t.view)
-		e.Sealing = t.seals.of(t.Log.ID(), t.device.ID)
+		e.Sealing = t.seals.of(t.Log.ID(), t.device.ID, circle.Evicted)
 	}
 	e.Partial, e.Doubtful = partial, t.doubtful(nameOrID, partial)
 	return e, err

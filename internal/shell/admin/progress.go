@@ -123,7 +123,7 @@ func (v *view) eviction(r *circle.Record) Eviction {
 		Seen: len(v.Log.Members()) > 0 || ending(v.Dossier, r.ID) == Complete, Members: []Progress{}, WaitingFor: []string{},
 	}
 	if subject.State != circle.Member { // Otherwise the seal is that of a later tenure.
-		e.Sealing = v.seals.of(v.Log.ID(), r.Subject)
+		e.Sealing = v.seals.of(v.Log.ID(), r.Subject, subject.State)
 	}
 	if e.DeviceLabel, e.ByLabel = v.Log.Label(r.Subject), e.By; r.Cert == nil {
 		e.ByLabel = "owner, on " + v.Log.Label(r.Member)

@@ -24,6 +24,8 @@ const (
 	Unsealed = "no"
 	// Allowed is one that has taken an offline allowance, and has not renewed its keys since.
 	Allowed = "allowance"
+	// NotYetSealed is a removed one whose keepers can still give back its share.
+	NotYetSealed = "share-held"
 	// MaybeSealed is one of which too few keepers have word.
 	MaybeSealed = "unknown"
 )
@@ -39,13 +41,16 @@ type Sealing struct {
 // A sealTally adds up the hubs' word on one home's seal.
 type sealTally struct {
 	seal              share.Seal
-	voices            int
+	voices, pieces    int
 	released, offline share.Time // of the last release
 }
 
 func (t *sealTally) add(told wire.HomeSeal) {
 	if told.Seal != (share.Seal{}) {
 		t.voices++
+	}
+	if told.Holds {
+		t.pieces++
 	}
 	if t.seal = t.seal.Merge(told.Seal); told.Released > t.released {
 		t.released, t.offline = told.Released, told.Offline
@@ -54,9 +59,11 @@ func (t *sealTally) add(told wire.HomeSeal) {
 
 // sealing calls a home sealed only if any hubs that could have given it an allowance
 // include one that has been heard.
-func (t sealTally) sealing(list *org.HubList, silent int) Sealing {
+func (t sealTally) sealing(list *org.HubList, silent int, removed bool) Sealing {
 	enough := min(len(list.Hubs), keepers.Count) - share.Needed(list) + 1
 	switch {
+	case t.seal.Intact() && removed && t.pieces >= share.Needed(list):
+		return Sealing{Seal: NotYetSealed}
 	case t.seal.Intact() && t.voices >= enough:
 		return Sealing{Seal: Sealed, SealedFrom: t.seal.Closed.Began().Time()}
 	case t.seal.Intact() || t.voices == 0 && silent >= share.Needed(list):
@@ -85,15 +92,11 @@ func (s *seals) add(told ...wire.HomeSeal) {
 	}
 }
 
-func (s *seals) of(id circle.ID, device circle.DeviceID) Sealing {
+func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State) Sealing {
 	if s == nil {
 		return Sealing{}
 	}
-	return s.homes[share.HomeOf(id, device)].sealing(s.list, s.silent)
-}
-
-func sealOf(a share.Account) wire.HomeSeal {
-	return wire.HomeSeal{Home: a.Home, Seal: a.Seal, Released: a.Released.Time, Offline: a.Offline}
+	return s.homes[share.HomeOf(id, device)].sealing(s.list, s.silent, state == circle.Evicted || state == circle.Left)
 }
 
 // askSeals reads from the hubs that have just answered, so a slow one holds up no eviction.
@@ -132,7 +135,7 @@ func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*vi
 		told := &wire.Seals{}
 		for _, held := range page.Held {
 			if account, err := held.Account.Peek(); err == nil { // The connection proves whose word it is.
-				told.Homes = append(told.Homes, sealOf(account))
+				told.Homes = append(told.Homes, wire.SealOf(account))
 			}
 		}
 		return told, nil

@@ -36,7 +36,7 @@ func (d Device) SealLabel() string {
 		return verb
 	case Allowed:
 		return "not sealed: offline allowance until " + spell(d.OfflineUntil)
-	case Unsealed:
+	case Unsealed, NotYetSealed:
 		return "not sealed"
 	case MaybeSealed:
 		return "not known to be sealed"
@@ -60,6 +60,8 @@ func (s Sealing) whyUnsealed() string {
 		return "it has had an offline allowance, until " + spell(s.OfflineUntil)
 	case Unsealed:
 		return "it does not follow the hub policy, or its keys have been on its disk without their share"
+	case NotYetSealed:
+		return "its keepers can still give back its share, because its eviction has not reached them or it has been released"
 	case MaybeSealed:
 		return "too few of its keepers can say whether it follows the hub policy"
 	}
@@ -152,7 +154,8 @@ func (s Sealing) aftermath(accepted bool) string {
 	case !accepted:
 		return "Its files are not sealed until the eviction is accepted."
 	}
-	return "Its disk is sealed whenever it is locked or off, which does not take back what was read from it before. " + reopens
+	sealed := "Its disk is sealed whenever it is locked or off, which does not take back what was read from it before."
+	return strings.Join(append([]string{sealed, reopens}, s.remnants()...), " ")
 }
 
 // Shortfall says which devices an eviction will never be confirmed by, or is empty.

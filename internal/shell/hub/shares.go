@@ -71,7 +71,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		if e.Account.Released, e.Account.Offline = (share.Opening{Spell: m.Spell.Name(), Time: now()}), 0; offline > 0 {
 			e.Account.Offline = share.At(time.Now().Add(offline))
 		}
-		if offline > 0 {
+		if offline > 0 || release.Once { // The home keeps either on its disk.
 			e.Account.Seal = e.Account.Seal.Merge(share.Seal{Broken: ticket.Generation})
 		}
 		return true
@@ -213,7 +213,7 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 			return false
 		}
 		if e.Ticket, e.Piece, e.Once, e.Doubted, e.Account.Keepers = d.Ticket, &d.Piece, 0, false, d.Keepers; !live {
-			e.Once, e.Account.Seal = share.At(time.Now().Add(share.ReleaseLasts)), e.Account.Seal.Merge(share.Seal{Broken: t.Generation})
+			e.Once = share.At(time.Now().Add(share.ReleaseLasts))
 		}
 		also(e)
 		return true

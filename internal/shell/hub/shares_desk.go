@@ -51,7 +51,7 @@ func (s *shares) listSeals(m *wire.ListSeals) (*wire.Seals, error) {
 		if err != nil {
 			return nil, err
 		} else if e != nil {
-			page.Homes = append(page.Homes, wire.HomeSeal{Home: home, Seal: e.Account.Seal, Released: e.Account.Released.Time, Offline: e.Account.Offline})
+			page.Homes = append(page.Homes, wire.SealOf(e.Account))
 		}
 	}
 	return page, nil

@@ -60,6 +60,8 @@ func TestTheAdminSeesWhatAnEvictionWouldSeal(t *testing.T) {
 	}
 	refuses(t, o.laptop, "admin release", "unlock")
 	o.Admin.Run("admin", "release", "ana", "laptop", "--yes")
+	o.awaitSeal(admin.NotYetSealed)
+	o.laptop.Run("unlock")
 	o.awaitSeal(admin.Unsealed)
 }
 

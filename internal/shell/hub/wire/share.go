@@ -117,6 +117,12 @@ type HomeSeal struct {
 	Seal     share.Seal
 	Released share.Time
 	Offline  share.Time
+	Holds    bool
+}
+
+// SealOf returns an account's HomeSeal.
+func SealOf(a share.Account) HomeSeal {
+	return HomeSeal{Home: a.Home, Seal: a.Seal, Released: a.Released.Time, Offline: a.Offline, Holds: a.Holds}
 }
 
 // Marks is a call between hubs, and its answer.
