@@ -48,7 +48,7 @@ type draftRecord struct {
 const (
 	draftClear = 1 + iota
 	draftWrite
-	draftEnd // the records so far make a state that the file was in, with size To
+	draftEnd // the records so far make a state that the file was in, with size To; From is 1 if it is ignored
 )
 
 type draftState struct {
@@ -168,7 +168,11 @@ func (ds *drafts) appendDraft(f *openFile, d *draft, path string, clears, writte
 	state := draftState{n.parent.dir.id, n.stored.sum, n.stored.size, n.mtime, n.mode, f.changes.rewrite || f.stale != nil}
 	tail := append(must.Get(binary.Append(nil, binary.BigEndian, state)), n.name...)
 	ds.mu.Unlock()
-	if err := errors.Join(add(draftRecord{draftEnd, 0, size}, tail), out.Flush()); err != nil {
+	end := draftRecord{Kind: draftEnd, To: size}
+	if ds.folder.Ignores(f.lease) {
+		end.From = 1
+	}
+	if err := errors.Join(add(end, tail), out.Flush()); err != nil {
 		return err
 	}
 	return file.Sync()

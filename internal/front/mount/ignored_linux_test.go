@@ -7,7 +7,23 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lockbox/internal/front/api"
 )
+
+func TestUnsavedFileStaysIgnoredAfterACrashTakesItsRule(t *testing.T) {
+	a, b := pair(t, "dd")
+	a.write(".lockboxignore", "key\n")
+	sync(a, b)
+	fmt.Fprint(a.start(`exec dd bs=1 of=key seek=2`).in, "secret")
+	a.world.Eventually("the file has a draft", func() error { return errIf(len(a.drafts()) == 0, "it has none") })
+	b.Run("rm", ".lockboxignore", "--wait", "all")
+	a.kill()
+	a.up()
+	a.Await("has recovered the file", func(s api.Status) bool { return s.Ignored+s.Files == 1 })
+	sync(a, b)
+	b.expectFiles(".")
+}
 
 // Files here move between the synced and the ignored all the time, and while open.
 func TestRandomOperationsAmongIgnoredFiles(t *testing.T) {

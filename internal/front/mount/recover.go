@@ -88,13 +88,13 @@ func (ds *drafts) readDraft(name string, visit func(draftRecord, []byte) error) 
 func (ds *drafts) recoverDraft(draftName string) error {
 	var state draftState
 	var name string
-	ends := 0
+	ends, ignored := 0, false
 	err := ds.readDraft(draftName, func(r draftRecord, tail []byte) error {
 		if r.Kind != draftEnd {
 			return nil
 		}
 		n, err := binary.Decode(tail, binary.BigEndian, &state)
-		name, ends = string(tail[n:]), ends+1
+		name, ends, ignored = string(tail[n:]), ends+1, r.From == 1
 		return err
 	})
 	if err != nil || ends == 0 {
@@ -119,6 +119,11 @@ func (ds *drafts) recoverDraft(draftName string) error {
 		return err
 	}
 	lease := dir.LeaseFor(name, source)
+	if ignored && !from.Stored() && (current.Kind == folder.Stub || beside) { // Its rule may have gone since it was made.
+		if lease, err = dir.IgnoredLease(); err != nil {
+			return err
+		}
+	}
 	defer lease.Release()
 	if lease.Until(ds.ctx); source != nil {
 		source.Lend(lease)
@@ -135,7 +140,7 @@ func (ds *drafts) recoverDraft(draftName string) error {
 	opts := files.PutOptions{Attrs: folder.Attrs{Mode: &state.Mode, MTime: &state.MTime}, Base: &current, From: lease}
 	if beside {
 		name, opts.Base = unfinishedName(name, time.Unix(0, state.MTime)), &folder.Entry{}
-		if lease.Replica() != ds.folder.Replica() {
+		if dir.Ignores(lease) {
 			name = ignore.AsideName(name, rand.Text()) // No rule may match the new name.
 		}
 		ds.log.Warn(`a file was being written when the device last stopped; what it held is beside it, with "unfinished" in the name`)

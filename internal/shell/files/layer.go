@@ -39,9 +39,6 @@ func (l *layer) on(store *ignored.Store, place ignored.Place) *layer {
 	return &like
 }
 
-// side returns the side whose content a lease holds. l must be a shared layer.
-func (l *layer) side(lease *replica.Lease) ignored.Side { return lease.Replica() != l.r }
-
 func (l *layer) lease() *replica.Lease { return l.r.Lease(lane.Urgent) }
 
 func (l *layer) view(fn func(*folder.Tree) error) (err error) {

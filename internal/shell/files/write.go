@@ -117,10 +117,22 @@ func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {
 	return f.shared.lease()
 }
 
+// IgnoredLease is LeaseFor a new file that is to be ignored, whatever the rules say.
+func (f *Folder) IgnoredLease() (*replica.Lease, error) {
+	r, err := f.ignored.OpenPrivate()
+	if err != nil {
+		return nil, err
+	}
+	return r.Lease(lane.Urgent), nil
+}
+
+// Ignores reports whether a lease holds the content of an ignored file.
+func (f *Folder) Ignores(lease *replica.Lease) bool { return lease.Replica() != f.shared.r }
+
 // NewEditor returns an editor that writes through a lease from LeaseFor. What is
 // ignored is never sent, so programs do not wait for it to be compressed.
 func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Editor {
-	if f.shared.side(lease) == ignored.Private {
+	if f.Ignores(lease) {
 		return f.shared.codec.NewEditor(content.Uncompressed{Store: lease}, base)
 	}
 	return f.shared.codec.NewEditor(lease, base)
@@ -140,7 +152,7 @@ func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key c
 // commit has plan write w, whose content from holds, on the layer that takes it.
 func (f *Folder) commit(path string, base *Entry, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
 	to := f.intent(base)
-	to.Begun = f.shared.side(from)
+	to.Begun = ignored.Side(f.Ignores(from))
 	return f.writeAt(path, to, func(l *layer) (Result, error) {
 		release, err := l.takeIn(from, &w)
 		defer release()

@@ -165,7 +165,7 @@ func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 	if at == nil {
 		return Place{on, dir}, nil
 	} else if on == Private {
-		if err := s.openPrivate(); err != nil {
+		if _, err := s.OpenPrivate(); err != nil {
 			return Place{}, err
 		}
 	}
@@ -192,7 +192,7 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 // makeWay gives one side the directories down to dir that only the other has.
 func (s *Store) makeWay(on Side, dir string) error {
 	if on == Private {
-		if err := s.openPrivate(); err != nil {
+		if _, err := s.OpenPrivate(); err != nil {
 			return err
 		}
 	}

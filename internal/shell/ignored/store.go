@@ -74,17 +74,18 @@ func (s *Store) Count() (n int) {
 	return n
 }
 
-func (s *Store) openPrivate() error {
+// OpenPrivate returns the private side, which it makes if need be.
+func (s *Store) OpenPrivate() (*replica.Replica, error) {
 	s.opening.Lock()
 	defer s.opening.Unlock()
-	if s.Private() != nil {
-		return nil
+	if r := s.Private(); r != nil {
+		return r, nil
 	}
 	r, err := s.start()
 	if err == nil {
 		s.adopt(r)
 	}
-	return err
+	return r, err
 }
 
 func (s *Store) adopt(private *replica.Replica) {
