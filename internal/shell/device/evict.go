@@ -88,7 +88,7 @@ func effects(remaining int, hubPolicy bool) []string {
 	}
 	keeps := "It keeps the files that it already has. Nothing can erase them from afar."
 	if hubPolicy {
-		keeps = "It keeps the files that it already has, unless it follows the hub policy and stays locked until the hubs have this. An admin can tell whether it did."
+		keeps = "It keeps the files that it already has, unless it follows the hub policy, has no offline allowance, and stays locked until the hubs have this. Then they are sealed until an admin releases them."
 	}
 	return []string{
 		"It gets nothing new from any device that has heard of this.",
