@@ -10,17 +10,17 @@ import (
 	"github.com/apernet/quic-go"
 
 	"lockbox/internal/base/lane"
-	"lockbox/internal/rules/mend"
+	"lockbox/internal/rules/fec"
 )
 
 // A quicCarrier gives each lane a QUIC stream in each direction, so a lost bulk
 // packet holds up no save. The urgent lane's is opened first, and is sent first.
-// It runs through mend, so a save does not wait for its own lost packets either.
+// It runs through fec, so a save does not wait for its own lost packets either.
 type quicCarrier struct {
 	*quic.Conn
 	control *control
 	out     [lane.Count]io.Writer
-	urgent  *mend.Stream
+	urgent  *fec.Stream
 	opened  chan struct{} // closed once the peer's first stream has been taken
 }
 
@@ -37,7 +37,7 @@ func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
 	}
 	q.control = newControl(&e.uplink, e.zero, conn.ConnectionStats().MinRTT, func() { _ = conn.SendDatagram([]byte{0}) })
 	conn.SetCongestionControl(q.control)
-	q.urgent = mend.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
+	q.urgent = fec.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
 	q.out[lane.Urgent] = q.urgent
 	go q.urgent.Follow(func() (io.Reader, error) { defer close(q.opened); return q.accept() })
 	go q.takeDatagrams()
@@ -61,7 +61,7 @@ func (q *quicCarrier) takeDatagrams() {
 
 var oversized [1 << 11]byte
 
-// MaxDatagram implements mend.Path. QUIC tells its limit only by refusing.
+// MaxDatagram implements fec.Path. QUIC tells its limit only by refusing.
 func (q *quicCarrier) MaxDatagram() int {
 	if limit, ok := errors.AsType[*quic.DatagramTooLargeError](q.SendDatagram(oversized[:])); ok {
 		return int(limit.MaxDatagramPayloadSize)

@@ -1,11 +1,11 @@
-// Package mend is a reliable byte stream that does not wait for lost packets. On
+// Package fec is a reliable byte stream that does not wait for lost packets. On
 // a lossy path it sends blocks as datagrams, with Reed-Solomon repair shards
 // beside them, so the receiver rebuilds what is lost without a round trip. A
 // reliable stream carries the rest: what could not be rebuilt, and on a clean
 // path, everything. docs/formats/link.md has the messages.
 //
 // Both routes must be private and authentic already.
-package mend
+package fec
 
 import (
 	"encoding/binary"
