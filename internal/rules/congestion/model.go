@@ -48,14 +48,14 @@ type Model struct {
 
 	sent, lost float64 // packets, fading with age
 
-	mode     mode
-	window   float64
-	limited  bool // the window has held a packet back during this train
-	dip      dip
-	cubic    cubic
-	claiming bool // it has been crowded out, and has lost no packet since
-	pacer    pacer
-	lastAck  time.Duration
+	mode              mode
+	window            float64
+	limited           bool // the window has held a packet back during this train
+	dip               dip
+	cubic             cubic
+	claiming          bool // it has been crowded out, and has lost no packet since
+	pacer             pacer
+	lastAck, lastSent time.Duration
 
 	pressing, unbooked int           // bytes: still to send, and sent
 	turn               time.Duration // when the Uplink lets it go on
@@ -118,7 +118,9 @@ func (m *Model) NextSend() time.Duration {
 }
 
 // Sent notes a packet. flight is all that is on its way, the packet included.
-func (m *Model) Sent(now time.Duration, size, flight int) {
+func (m *Model) Sent(p Packet, flight int) {
+	now, size := p.Sent, p.Size
+	m.lastSent = now
 	if flight == size && now-m.lastAck > 2*m.base.get() {
 		m.resume(now)
 		m.lastAck = now
@@ -151,9 +153,22 @@ func (m *Model) resume(now time.Duration) {
 	m.setWindow(m.fill(m.peak))
 }
 
+// A Packet is one that asks for an acknowledgement.
+type Packet struct {
+	Number int64 // counts such packets
+	Sent   time.Duration
+	Size   int
+}
+
+// ProbeAt returns when a packet may be sent into a path that has fallen silent.
+func (m *Model) ProbeAt() time.Duration {
+	return max(m.lastSent+max(m.rtt/2, 25*time.Millisecond), m.lastAck+2*m.rtt+25*time.Millisecond)
+}
+
 // An Ack is what one acknowledgement showed.
 type Ack struct {
 	At, Sent time.Duration // when it came, and when its newest packet left
+	Newest   Packet
 	RTT      time.Duration // without the time that the receiver held it
 	Packets  int
 	Bytes    int
@@ -162,6 +177,7 @@ type Ack struct {
 
 // Acked takes an acknowledgement.
 func (m *Model) Acked(a Ack) {
+	a.Sent = a.Newest.Sent
 	if m.lastAck = a.At; a.Flight == 0 && m.pacer.next+m.base.get()/2 < a.At {
 		m.pressing = 0 // what is left was guessed too high
 	}
@@ -201,7 +217,8 @@ func (m *Model) Acked(a Ack) {
 }
 
 // Lost notes a packet that was sent at the given time and did not arrive.
-func (m *Model) Lost(now, sent time.Duration, size int) {
+func (m *Model) Lost(now time.Duration, p Packet) {
+	sent, size := p.Sent, p.Size
 	if now-m.lastAck > 4*m.rtt+200*time.Millisecond {
 		return // an outage says nothing of the path's rate
 	}
@@ -226,7 +243,7 @@ func (m *Model) Lost(now, sent time.Duration, size int) {
 // Marked notes a router's warning that its queue is too long.
 func (m *Model) Marked(now, sent time.Duration) {
 	m.train.marked = true
-	m.Lost(now, sent, 0)
+	m.Lost(now, Packet{Sent: sent})
 }
 
 func (m *Model) endTrain(now time.Duration) {

@@ -73,7 +73,7 @@ func (b *bottleneck) send(f *flow) {
 		}
 		f.flight = append(f.flight, flying{b.now, b.free + b.rtt, dropped || b.dice.Float64() < b.loss})
 		if f.model != nil {
-			f.model.Sent(b.now, packet, len(f.flight)*packet)
+			f.model.Sent(Packet{Sent: b.now, Size: packet}, len(f.flight)*packet)
 		}
 	}
 }
@@ -86,9 +86,9 @@ func (f *flow) hear(now time.Duration) {
 		}
 		switch {
 		case f.model != nil && p.lost:
-			f.model.Lost(now, p.sent, packet)
+			f.model.Lost(now, Packet{Sent: p.sent, Size: packet})
 		case f.model != nil:
-			f.model.Acked(Ack{At: now, Sent: p.sent, RTT: now - p.sent, Packets: 1, Bytes: packet, Flight: len(f.flight) * packet})
+			f.model.Acked(Ack{At: now, Newest: Packet{Sent: p.sent}, RTT: now - p.sent, Packets: 1, Bytes: packet, Flight: len(f.flight) * packet})
 		case p.lost && p.sent <= f.cubic.epoch:
 		case p.lost:
 			f.window = max(f.cubic.cut(now, f.window, cubicBeta), 2*packet)

@@ -21,8 +21,12 @@ const (
 	maxKept = 4096
 )
 
-// repairFor returns the fewest repair shards with which one block in a thousand fails.
-func repairFor(shards int, loss float64) int {
+// Repair returns the fewest repair shards with which one block in a thousand fails, or 0
+// if the path is so clean that blocks go on the reliable route.
+func Repair(shards int, loss float64) int {
+	if loss < leastLoss {
+		return 0
+	}
 	for repair := 1; ; repair++ {
 		mean := loss * float64(shards+repair)
 		term := math.Exp(-mean)
@@ -86,7 +90,7 @@ func (s *Stream) sendCoded(block []byte, count int, loss float64) error {
 	if err != nil {
 		return err
 	}
-	h.Shards, h.Repair = uint8(count), uint8(repairFor(count, loss))
+	h.Shards, h.Repair = uint8(count), uint8(Repair(count, loss))
 	shards := split(h, append(make([]byte, 0, h.shardLen()*int(h.Shards+h.Repair)), block...))
 	coder, err := h.coder()
 	if err == nil {

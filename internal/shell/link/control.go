@@ -139,7 +139,7 @@ func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, numbe
 	}
 	c.flight, c.lastSent = flight, now
 	c.backlog.sent(now.Sub(c.zero), int(size))
-	c.model.Sent(now.Sub(c.zero), int(size), int(flight))
+	c.model.Sent(congestion.Packet{Sent: now.Sub(c.zero), Size: int(size)}, int(flight))
 }
 
 func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time, acked []quiccc.AckedPacketInfo, lost []quiccc.LostPacketInfo) {
@@ -160,7 +160,7 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 			c.paired = now
 		}
 		if sent, known := c.sentAt(newest); known {
-			ack.Sent, ack.Flight = sent, int(c.flight)
+			ack.Newest.Sent, ack.Flight = sent, int(c.flight)
 			c.model.Acked(ack)
 			// What is older by more than QUIC's allowance for reordering is lost by now.
 			done := max(int(newest-c.first)-16, 0)
@@ -178,7 +178,7 @@ func (c *control) OnCongestionEvent(number quiccc.PacketNumber, lost, _ quiccc.B
 	defer c.mu.Unlock()
 	now := monotime.Since(c.zero)
 	if sent, known := c.sentAt(number); known && lost > 0 {
-		c.model.Lost(now, sent, int(lost))
+		c.model.Lost(now, congestion.Packet{Sent: sent, Size: int(lost)})
 	} else if known {
 		c.model.Marked(now, sent)
 	}
