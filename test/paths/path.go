@@ -140,7 +140,7 @@ func (p Path) Floor(start time.Duration, size int) time.Duration {
 	for ; left > p.spare(t)*step.Seconds(); t += step {
 		left -= p.spare(t) * step.Seconds()
 	}
-	return t - start + seconds(left/p.spare(t)) + p.RTT + p.Jitter + p.Bunch
+	return t - start + seconds(left/max(p.spare(t), 1)) + p.RTT + p.Jitter + p.Bunch
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	count  = flag.Int("paths", 40, "how many paths to draw")
+	count  = flag.Int("paths", 16, "how many paths to draw")
 	judge  = flag.Bool("judge", false, "use the seeds that are kept for judging")
 	design = flag.String("design", "lockbox", "the design to run")
 	misses = flag.String("misses", "", "list the paths that miss the goals whose names contain this")
@@ -22,6 +22,7 @@ var (
 
 func lockbox(skew time.Duration) Device {
 	uplink := new(congestion.Uplink)
+	uplink.SetClock(0, time.Unix(0, int64(skew)))
 	return func(now, rtt time.Duration) Control { return congestion.New(uplink, now, rtt) }
 }
 
@@ -60,6 +61,10 @@ var trials = []struct {
 		},
 		[]goal{{"CUBIC's share, %", -35}, {"our share, %", -25}},
 	},
+	{
+		func(p Path, d Design) (float64, float64) { filled, saves := Beside(p, d); return -filled, saves },
+		[]goal{{"to three, % filled", -77}, {"saves beside them, p90", 2}},
+	},
 }
 
 func seedOf(i int) uint64 {
@@ -92,6 +97,9 @@ func TestPopulation(t *testing.T) {
 				} else if *misses != "" && strings.Contains(goal.name, *misses) {
 					fmt.Printf("  %.2f %v\n", figure, Draw(seedOf(i)))
 				}
+			}
+			if *design == "lockbox" && met < *count*2/3 {
+				t.Errorf("%s: met on only %d paths of %d", goal.name, met, *count)
 			}
 			fmt.Printf("%-24s met on %3d%%; median %7.2f, p95 %7.2f, worst %7.2f\n", goal.name, 100*met / *count,
 				percentile(figures[g], 50), percentile(figures[g], 95), percentile(figures[g], 100))

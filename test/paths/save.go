@@ -53,7 +53,7 @@ func (f *flow) sendBlock(shards, size int, whole func()) {
 	f.stream = append(f.stream, &load{size: 50, reliable: true, arrive: func() {
 		f.at(f.now+max(f.smoothed/16, 4*ms), func() {
 			if count := lacks; count > 0 {
-				f.back(true, func() { onStream(count); f.send() })
+				f.back(true, func() { onStream(count); f.control.Press(f.now, count*size); f.send() })
 			}
 		})
 	}})

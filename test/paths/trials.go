@@ -2,6 +2,7 @@ package paths
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -35,16 +36,20 @@ func percentile(values []float64, p int) float64 {
 // Saves returns the p90 of saves after a quiet spell, as times their floor. Their sizes are drawn
 // between least and most. The first three are not counted.
 func Saves(p Path, d Design, least, most int) float64 {
-	n, sizes := start(p), newNetwork(p).dice
-	f := n.connect(d(0))
+	return start(p).connect(d(0)).saves(40, least, most, 500*ms)
+}
+
+func (f *flow) saves(count, least, most int, pause time.Duration) float64 {
+	const warmUps = 3
+	dice := rand.New(rand.NewPCG(f.Seed, 3))
 	var ratios []float64
-	for range 43 {
-		size := int(float64(least) * math.Pow(float64(most)/float64(least), sizes.Float64()))
-		floor := p.Floor(n.now, size)
+	for range warmUps + count {
+		size := int(float64(least) * math.Pow(float64(most)/float64(least), dice.Float64()))
+		floor := f.Floor(f.now, size)
 		ratios = append(ratios, float64(f.save(size))/float64(floor))
-		n.run(500*ms + time.Duration(sizes.Int64N(int64(2*time.Second))))
+		f.run(pause + time.Duration(dice.Int64N(int64(4*pause))))
 	}
-	return percentile(ratios[3:], 90)
+	return percentile(ratios[warmUps:], 90)
 }
 
 // FirstSave returns what a new connection takes for size bytes, as times the floor.
@@ -61,6 +66,27 @@ func Transfer(p Path, d Design) float64 {
 	f.push(size)
 	n.runUntil(2*time.Minute, func() bool { return f.received >= size })
 	return float64(n.now-began+p.RTT/2) / float64(p.Floor(began, size))
+}
+
+// Beside runs transfers to three members. It returns the percentage of the link that they fill, and
+// then the p90 of saves to one of them, as times their floor.
+func Beside(p Path, d Design) (filled, saves float64) {
+	const watch = 5 * time.Second
+	n, device := start(p), d(0)
+	flows := []*flow{n.connect(device), n.connect(device), n.connect(device)}
+	for _, f := range flows {
+		f.push(endless)
+	}
+	n.run(3 * time.Second)
+	before := flows[0].received + flows[1].received + flows[2].received
+	n.run(watch)
+	filled = n.share(flows[0].received+flows[1].received+flows[2].received-before, watch)
+	return filled, flows[0].saves(20, 4<<10, 1<<20, 200*ms)
+}
+
+// share returns the percentage of the link that size bytes took up, over the time just past.
+func (n *network) share(size int, over time.Duration) float64 {
+	return 100 * float64(n.Floor(n.now-over, size)-n.Floor(n.now-over, 0)) / float64(over)
 }
 
 // Call returns what transfers add to the p90 of a video call's round trip in ms, and to its
@@ -107,9 +133,9 @@ func Crowd(p Path, d Design, lead time.Duration) (theirs, ours float64) {
 		n.run(lead.Abs() + settle)
 		tcp.received, f.received = 0, 0
 		n.run(watch)
-		return float64(tcp.received), float64(p.Floor(n.now-watch, f.received)-p.RTT) / float64(watch)
+		return float64(tcp.received), n.share(f.received, watch)
 	}
 	alone, _ := race(0)
 	theirs, ours = race(endless)
-	return 100 * theirs / alone, 100 * ours
+	return 100 * theirs / alone, ours
 }

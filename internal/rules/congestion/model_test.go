@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-const ms = time.Millisecond
+const packet = PacketSize
 
 // A bottleneck is a link with a drop-tail queue, which flows fill for ever.
 type bottleneck struct {
@@ -28,11 +28,13 @@ type flow struct {
 	window float64
 	flight []flying
 	got    int
+	sent   int64
 }
 
 type flying struct {
-	sent, answered time.Duration
-	lost           bool
+	Packet
+	answered time.Duration
+	lost     bool
 }
 
 func (b *bottleneck) add(modelled bool) *flow {
@@ -67,13 +69,14 @@ func (b *bottleneck) run(d time.Duration) (share int, queue time.Duration) {
 
 func (b *bottleneck) send(f *flow) {
 	for float64(len(f.flight)*packet) < f.window && (f.model == nil || f.model.NextSend() <= b.now) {
+		f.sent++
 		dropped := b.free-b.now > b.buffer
 		if !dropped {
 			b.free = max(b.free, b.now) + seconds(packet*8e-6/b.mbit)
 		}
-		f.flight = append(f.flight, flying{b.now, b.free + b.rtt, dropped || b.dice.Float64() < b.loss})
+		f.flight = append(f.flight, flying{Packet{f.sent, b.now, packet}, b.free + b.rtt, dropped || b.dice.Float64() < b.loss})
 		if f.model != nil {
-			f.model.Sent(Packet{Sent: b.now, Size: packet}, len(f.flight)*packet)
+			f.model.Sent(Packet{f.sent, b.now, packet}, len(f.flight)*packet)
 		}
 	}
 }
@@ -86,10 +89,10 @@ func (f *flow) hear(now time.Duration) {
 		}
 		switch {
 		case f.model != nil && p.lost:
-			f.model.Lost(now, Packet{Sent: p.sent, Size: packet})
+			f.model.Lost(now, p.Packet)
 		case f.model != nil:
-			f.model.Acked(Ack{At: now, Newest: Packet{Sent: p.sent}, RTT: now - p.sent, Packets: 1, Bytes: packet, Flight: len(f.flight) * packet})
-		case p.lost && p.sent <= f.cubic.epoch:
+			f.model.Acked(Ack{At: now, Newest: p.Packet, RTT: now - p.Sent, Packets: 1, Bytes: packet, Flight: len(f.flight) * packet})
+		case p.lost && p.Sent <= f.cubic.epoch:
 		case p.lost:
 			f.window = max(f.cubic.cut(now, f.window, cubicBeta), 2*packet)
 		case f.cubic.epoch == 0:

@@ -25,6 +25,8 @@ type Path interface {
 	// Loss is the share of packets lost lately.
 	Loss() float64
 	RTT() time.Duration
+	// Hurry comes before n bytes on the reliable route that must not wait behind other traffic. It may wait for room.
+	Hurry(n int)
 }
 
 const (
@@ -133,6 +135,7 @@ func (s *Stream) post(message []byte) {
 		for ; len(s.posts) > 0; s.posts = s.posts[1:] {
 			next := s.posts[0]
 			s.mu.Unlock()
+			s.path.Hurry(len(next))
 			_ = s.write(next) // Follow fails too
 			s.mu.Lock()
 		}

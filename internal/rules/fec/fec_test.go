@@ -26,6 +26,7 @@ func (p *lossyPath) SendDatagram(d []byte) error {
 	}
 	return nil
 }
+func (*lossyPath) Hurry(int)          {}
 func (*lossyPath) MaxDatagram() int   { return 1200 }
 func (*lossyPath) Loss() float64      { return 0.01 }
 func (*lossyPath) RTT() time.Duration { return 30 * time.Millisecond }

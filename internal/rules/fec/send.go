@@ -16,7 +16,7 @@ type keptBlock struct {
 
 const (
 	// leastLoss is the loss below which repair costs more than it saves.
-	leastLoss = 0.0015
+	leastLoss = 0.0001
 	// maxKept bounds the blocks that the other end has not answered for.
 	maxKept = 4096
 )

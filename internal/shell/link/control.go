@@ -11,84 +11,87 @@ import (
 	"lockbox/internal/rules/congestion"
 )
 
-// probePace is how often one packet may be sent into a path that has fallen
-// silent. QUIC's own probes double their waits, which would outlast a partition.
-const probePace = 250 * time.Millisecond
-
-const (
-	// ackDelay is how long QUIC holds back the acknowledgement of a lone packet.
-	ackDelay = 25 * time.Millisecond
-	// maxPacket is the size that every path must carry for QUIC to run at all. QUIC could
-	// discover a larger one, to gain 1% of the link, but would keep it when the MTU falls.
-	maxPacket = 1200
-)
+// maxPacket is the size that every path must carry for QUIC to run at all. QUIC could
+// discover a larger one, to gain 1% of the link, but would keep it when the MTU falls.
+const maxPacket = congestion.PacketSize
 
 // A control is a path's model in the shape that QUIC calls.
 type control struct {
+	uplink *congestion.Uplink
+	zero   monotime.Time // of the model's clock
+	stats  quiccc.RTTStatsProvider
+
 	mu    sync.Mutex
 	model *congestion.Model
-	zero  monotime.Time // of the model's clock
-	stats quiccc.RTTStatsProvider
 
-	first    quiccc.PacketNumber // of sent[0]
-	sent     []monotime.Time
-	flight   quiccc.ByteCount
-	awaiting monotime.Time // since when there has been a flight and no ack
-	paired   monotime.Time // since when it has had two packets, which are acknowledged at once; or 0
-	lastSent monotime.Time
-	backlog  backlog
-	// stalled sends a probe, in case QUIC has nothing else to send.
-	stalled *time.Timer
+	first     quiccc.PacketNumber // of sent[0]
+	sent      []congestion.Packet // with no size where QUIC's number went to a packet that asks for no ack
+	count     int64               // of the packets that ask for one
+	flight    quiccc.ByteCount
+	datagrams int           // in QUIC's queue
+	awaiting  monotime.Time // since when there has been a flight and no ack
+	paired    monotime.Time // since when it has had two packets, which are acknowledged at once; or 0
+	backlog   backlog
+
+	// prober sends a probe into a silent path, in case QUIC has nothing else to send. QUIC's
+	// own probes double their waits, which would outlast a gap.
+	prober *time.Timer
+	armed  bool
 }
 
-func newControl(uplink *congestion.Uplink, zero monotime.Time, rtt time.Duration, stalled func()) *control {
-	c := &control{model: congestion.New(uplink, monotime.Since(zero), rtt), zero: zero}
-	c.stalled = time.AfterFunc(time.Hour, func() {
+func newControl(uplink *congestion.Uplink, zero monotime.Time, rtt time.Duration, probe func()) *control {
+	c := &control{uplink: uplink, model: congestion.New(uplink, monotime.Since(zero), rtt), zero: zero}
+	c.prober = time.AfterFunc(time.Hour, func() {
 		c.mu.Lock()
-		wait := monotime.Until(c.probeAt())
+		wait := c.model.ProbeAt() - c.now()
 		due := c.flight > 0 && wait <= 0
-		if c.flight > 0 && !due {
-			c.stalled.Reset(wait)
+		if c.armed = c.flight > 0 && !due; c.armed {
+			c.prober.Reset(wait)
 		}
 		c.mu.Unlock()
 		if due {
-			stalled()
+			probe()
 		}
 	})
-	c.stalled.Stop()
+	c.prober.Stop()
 	return c
+}
+
+func (c *control) now() time.Duration { return monotime.Since(c.zero) }
+
+// with lends the model to f.
+func (c *control) with(f func(*congestion.Model)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f(c.model)
+}
+
+// ask returns what f reads from the control's model.
+func ask[T any](c *control, f func(*congestion.Model) T) (answer T) {
+	c.with(func(m *congestion.Model) { answer = f(m) })
+	return answer
 }
 
 func (c *control) stop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.flight = 0
-	c.stalled.Stop()
+	c.prober.Stop()
 	c.model.Close()
 }
 
-// press is the model's Press.
-func (c *control) press(n int) {
+// queue notes that n more datagrams are given to QUIC, and returns how many were waiting.
+func (c *control) queue(n int) (waiting int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.model.Press(monotime.Since(c.zero), n)
-}
-
-func (c *control) probeAt() monotime.Time {
-	return max(c.lastSent, c.awaiting.Add(c.model.RTT())).Add(probePace)
-}
-
-// expect is the model's Expect.
-func (c *control) expect(n int) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.model.Expect(n)
+	c.datagrams += n
+	return c.datagrams - n
 }
 
 func (c *control) silent() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.flight > 0 && monotime.Since(cmp.Or(c.paired, c.awaiting.Add(ackDelay))) > min(c.model.RTT(), c.model.Expect(0)*3/2)*6/5
+	return c.flight > 0 && monotime.Since(cmp.Or(c.paired, c.awaiting.Add(congestion.AckDelay))) > c.model.Overdue()
 }
 
 func (c *control) progress() progress {
@@ -97,24 +100,17 @@ func (c *control) progress() progress {
 	switch {
 	case c.flight == 0:
 		return delivered
-	case c.backlog.stalled(monotime.Since(c.zero), c.model.RTT()):
+	case c.backlog.stalled(c.now(), c.model.RTT()):
 		return stalled
 	}
 	return moving
 }
 
-func (c *control) loss() float64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.model.Loss()
-}
-
-func (c *control) sentAt(number quiccc.PacketNumber) (at time.Duration, known bool) {
-	i := int(number - c.first)
-	if i < 0 || i >= len(c.sent) {
-		return 0, false
+func (c *control) find(number quiccc.PacketNumber) (p congestion.Packet, known bool) {
+	if i := int(number - c.first); i >= 0 && i < len(c.sent) {
+		p = c.sent[i]
 	}
-	return c.sent[i].Sub(c.zero), true
+	return p, p.Size > 0
 }
 
 func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, number quiccc.PacketNumber, size quiccc.ByteCount, wantsAck bool) {
@@ -123,23 +119,25 @@ func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, numbe
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.flight == 0 {
+	p := congestion.Packet{Number: c.count, Sent: now.Sub(c.zero), Size: int(size)}
+	if flight == size && c.flight == 0 {
 		c.awaiting, c.paired = now, 0
+		c.uplink.SetClock(c.now(), time.Now())
 	} else if c.paired == 0 {
 		c.paired = now
-	}
-	if c.flight == 0 || now.Sub(c.lastSent) >= probePace/2 {
-		c.stalled.Reset(probePace)
 	}
 	if len(c.sent) == 0 {
 		c.first = number
 	}
-	for c.first+quiccc.PacketNumber(len(c.sent)) <= number {
-		c.sent = append(c.sent, now)
+	for c.first+quiccc.PacketNumber(len(c.sent)) < number {
+		c.sent = append(c.sent, congestion.Packet{})
 	}
-	c.flight, c.lastSent = flight, now
-	c.backlog.sent(now.Sub(c.zero), int(size))
-	c.model.Sent(congestion.Packet{Sent: now.Sub(c.zero), Size: int(size)}, int(flight))
+	c.sent, c.count, c.flight, c.datagrams = append(c.sent, p), c.count+1, flight, max(c.datagrams-1, 0)
+	c.backlog.sent(p.Sent, p.Size)
+	if c.model.Sent(p, int(flight)); !c.armed {
+		c.armed = true
+		c.prober.Reset(c.model.ProbeAt() - p.Sent)
+	}
 }
 
 func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time, acked []quiccc.AckedPacketInfo, lost []quiccc.LostPacketInfo) {
@@ -159,8 +157,8 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 		if c.awaiting, c.paired = now, 0; c.flight > maxPacket {
 			c.paired = now
 		}
-		if sent, known := c.sentAt(newest); known {
-			ack.Newest.Sent, ack.Flight = sent, int(c.flight)
+		if p, known := c.find(newest); known {
+			ack.Newest, ack.Flight = p, int(c.flight)
 			c.model.Acked(ack)
 			// What is older by more than QUIC's allowance for reordering is lost by now.
 			done := max(int(newest-c.first)-16, 0)
@@ -168,30 +166,34 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 		}
 	}
 	if c.flight == 0 {
-		c.sent = nil
-		c.stalled.Stop()
+		c.sent, c.armed = nil, false
+		c.prober.Stop()
 	}
 }
 
 func (c *control) OnCongestionEvent(number quiccc.PacketNumber, lost, _ quiccc.ByteCount) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := monotime.Since(c.zero)
-	if sent, known := c.sentAt(number); known && lost > 0 {
-		c.model.Lost(now, congestion.Packet{Sent: sent, Size: int(lost)})
+	if p, known := c.find(number); known && lost > 0 {
+		c.model.Lost(c.now(), p)
 	} else if known {
-		c.model.Marked(now, sent)
+		c.model.Marked(c.now(), p)
 	}
 }
 
 // CanSend leaves the window to TimeUntilSend, so that QUIC sets a timer for the probe.
-func (*control) CanSend(quiccc.ByteCount) bool { return true }
+func (c *control) CanSend(flight quiccc.ByteCount) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flight = flight // QUIC writes packets off without a word when it probes, or changes paths
+	return true
+}
 
 func (c *control) TimeUntilSend(quiccc.ByteCount) monotime.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if int(c.flight) >= c.model.Window() {
-		return c.probeAt()
+		return c.zero.Add(c.model.ProbeAt())
 	}
 	return c.zero.Add(c.model.NextSend())
 }
@@ -201,12 +203,14 @@ func (c *control) HasPacingBudget(now monotime.Time) bool {
 }
 
 func (c *control) GetCongestionWindow() quiccc.ByteCount {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return quiccc.ByteCount(c.model.Window())
+	return quiccc.ByteCount(ask(c, (*congestion.Model).Window))
 }
 
-func (c *control) SetRTTStatsProvider(stats quiccc.RTTStatsProvider) { c.stats = stats }
+func (c *control) SetRTTStatsProvider(stats quiccc.RTTStatsProvider) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stats = stats
+}
 
 func (*control) OnPacketAcked(quiccc.PacketNumber, quiccc.ByteCount, quiccc.ByteCount, monotime.Time) {
 }

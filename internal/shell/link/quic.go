@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/apernet/quic-go"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/congestion"
 	"lockbox/internal/rules/fec"
 )
 
@@ -22,10 +24,13 @@ type quicCarrier struct {
 	out     [lane.Count]io.Writer
 	urgent  *fec.Stream
 	opened  chan struct{} // closed once the peer's first stream has been taken
+
+	mu     sync.Mutex
+	remote net.Addr // where the peer was when control was put in place
 }
 
 func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
-	q := &quicCarrier{Conn: conn, opened: make(chan struct{})}
+	q := &quicCarrier{Conn: conn, remote: conn.RemoteAddr(), opened: make(chan struct{})}
 	for l := range lane.Count {
 		out, err := conn.OpenUniStream()
 		if err != nil {
@@ -35,13 +40,46 @@ func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
 		out.SetPriority(int8(l), false)
 		q.out[l] = out
 	}
-	q.control = newControl(&e.uplink, e.zero, conn.ConnectionStats().MinRTT, func() { _ = conn.SendDatagram([]byte{0}) })
+	q.control = newControl(&e.uplink, e.zero, conn.ConnectionStats().MinRTT, func() { q.keepControl(); q.probe() })
 	conn.SetCongestionControl(q.control)
 	q.urgent = fec.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
 	q.out[lane.Urgent] = q.urgent
 	go q.urgent.Follow(func() (io.Reader, error) { defer close(q.opened); return q.accept() })
 	go q.takeDatagrams()
 	return newConn(q, false, e.up, e.down), peerKey(conn.ConnectionState().TLS), nil
+}
+
+// keepControl puts our congestion control back after the peer's address has changed, since the
+// library then installs its own. It is called before each write, and when acknowledgements seem
+// to have stopped, as they do while another control gets them.
+func (q *quicCarrier) keepControl() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if now := q.RemoteAddr(); now != q.remote {
+		was, _ := q.remote.(*net.UDPAddr)
+		if is, _ := now.(*net.UDPAddr); was == nil || is == nil || !is.IP.Equal(was.IP) { // a new port is only a NAT's doing
+			q.control.with((*congestion.Model).Moved)
+		}
+		q.remote = now
+		q.SetCongestionControl(q.control)
+	}
+}
+
+// probe sends a datagram that the peer ignores. The rest of its packet is free for the streams.
+func (q *quicCarrier) probe() { _ = q.SendDatagram([]byte{0}) } // it fails only at the end
+
+// SendDatagram implements fec.Path.
+func (q *quicCarrier) SendDatagram(datagram []byte) error {
+	q.control.queue(1)
+	return q.Conn.SendDatagram(datagram)
+}
+
+// Hurry implements fec.Path. QUIC sends all datagrams before any stream, and a shard leaves no
+// room in its packet, so a long save would hold up every message of the reliable route.
+func (q *quicCarrier) Hurry(n int) {
+	if q.press(n); q.control.queue(0) > 8 {
+		q.probe()
+	}
 }
 
 // accept returns the peer's next stream. It ends with the connection, as do the
@@ -63,13 +101,13 @@ var oversized [1 << 11]byte
 
 // MaxDatagram implements fec.Path. QUIC tells its limit only by refusing.
 func (q *quicCarrier) MaxDatagram() int {
-	if limit, ok := errors.AsType[*quic.DatagramTooLargeError](q.SendDatagram(oversized[:])); ok {
+	if limit, ok := errors.AsType[*quic.DatagramTooLargeError](q.Conn.SendDatagram(oversized[:])); ok {
 		return int(limit.MaxDatagramPayloadSize)
 	}
 	return 0
 }
 
-func (q *quicCarrier) Loss() float64      { return q.control.loss() }
+func (q *quicCarrier) Loss() float64      { return ask(q.control, (*congestion.Model).Repair) }
 func (q *quicCarrier) RTT() time.Duration { return q.ConnectionStats().SmoothedRTT }
 
 func (q *quicCarrier) reader(l lane.Lane) (io.Reader, error) {
@@ -86,6 +124,7 @@ func (*quicCarrier) fill(r io.Reader, _ header, body []byte) error {
 }
 
 func (q *quicCarrier) write(h header, body []byte, _ *sync.WaitGroup) error {
+	q.keepControl()
 	piece := borrow(pieceHeaderLen + len(body))
 	defer giveBack(piece)
 	*piece = (*piece)[:pieceHeaderLen]
@@ -94,7 +133,9 @@ func (q *quicCarrier) write(h header, body []byte, _ *sync.WaitGroup) error {
 	return err
 }
 
-func (q *quicCarrier) press(n int) { q.control.press(n) }
+func (q *quicCarrier) press(n int) {
+	q.control.with(func(m *congestion.Model) { m.Press(q.control.now(), n) })
+}
 
 func (q *quicCarrier) progress() progress { return q.control.progress() }
 
@@ -104,34 +145,3 @@ func (q *quicCarrier) closeWrite() { _ = q.urgent.Close() } // if this fails, so
 func (q *quicCarrier) reset() { _ = q.CloseWithError(0, "") }
 
 func (q *quicCarrier) arrivals() uint64 { return q.ConnectionStats().PacketsReceived }
-
-// RTT returns the shortest round trip so far, or 0 if the Conn is not QUIC.
-func (c *Conn) RTT() time.Duration {
-	if q, ok := c.carrier.(*quicCarrier); ok {
-		return q.ConnectionStats().MinRTT
-	}
-	return 0
-}
-
-// RoundTrip returns the recent round trip, or 0 if the Conn is not QUIC.
-func (c *Conn) RoundTrip() time.Duration {
-	if q, ok := c.carrier.(*quicCarrier); ok {
-		return q.RTT()
-	}
-	return 0
-}
-
-// Expect returns how long n bytes should take to be sent and acknowledged, or 0
-// if that is not known.
-func (c *Conn) Expect(n int) time.Duration {
-	if q, ok := c.carrier.(*quicCarrier); ok {
-		return q.control.expect(n)
-	}
-	return 0
-}
-
-// Silent reports whether the acknowledgement of packets is known to be overdue.
-func (c *Conn) Silent() bool {
-	q, ok := c.carrier.(*quicCarrier)
-	return ok && q.control.silent()
-}

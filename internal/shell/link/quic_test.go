@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -28,12 +29,19 @@ type farPair struct {
 	pongs    chan Pong
 	accepted chan *Conn
 	dialler  [32]byte
+	nat      *rebinder // a's
 	cut      atomic.Bool
 	sent     atomic.Int64 // bytes from a
 }
 
 func (p *farPair) endpoint(t *testing.T, at netip.AddrPort, key byte, up, down *Limit) *Endpoint {
-	e := NewEndpoint(p.Listen(at), testKey(key), up, down)
+	var socket net.PacketConn = p.Listen(at)
+	if at == here {
+		p.nat = &rebinder{Socket: wan.NewSocket(at, nil)}
+		p.nat.rebind(t, socket.(*wan.Socket))
+		socket = p.nat
+	}
+	e := NewEndpoint(socket, testKey(key), up, down)
 	go e.Serve(t.Context(), func(pong Pong) { p.pongs <- pong }, func(c *Conn, peer [32]byte) { p.dialler = peer; p.accepted <- c })
 	synctest.Wait()
 	t.Cleanup(func() { _ = e.Close(); time.Sleep(time.Minute) }) // packets in flight
@@ -207,4 +215,67 @@ func TestLimitsOverQUIC(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A rebinder is a socket behind a NAT, which can give it a new outside port.
+type rebinder struct {
+	*wan.Socket
+	outside atomic.Pointer[wan.Socket]
+}
+
+func (r *rebinder) WriteTo(p []byte, to net.Addr) (int, error) {
+	return r.outside.Load().WriteTo(p, to)
+}
+
+func (r *rebinder) rebind(t *testing.T, outside *wan.Socket) {
+	r.outside.Store(outside)
+	t.Cleanup(func() { _ = outside.Close() })
+	go func() {
+		for buf := make([]byte, wan.MaxDatagram); ; {
+			n, from, err := outside.ReadFrom(buf)
+			if err != nil {
+				return
+			} else if r.outside.Load() == outside {
+				r.Deliver(bytes.Clone(buf[:n]), from.(*net.UDPAddr).AddrPort())
+			}
+		}
+	}()
+}
+
+func TestControlOutlastsAPeersNewAddress(t *testing.T) {
+	lossy := wan.Shape{RTT: office.RTT, Mbit: 100, Loss: 0.01}
+	for _, addr := range []string{"192.0.2.1:2", "192.0.2.3:1"} {
+		overQUIC(t, lossy, 0, 0, func(t *testing.T, p *farPair) {
+			p.nat.rebind(t, p.Listen(netip.MustParseAddrPort(addr)))
+			p.save(100)
+			p.a, p.b = p.b, p.a // only the end that accepted the connection follows a new address
+			const size = 450_000
+			var waits []time.Duration
+			for range 9 {
+				time.Sleep(time.Second)
+				waits = append(waits, p.save(size))
+			}
+			if slices.Sort(waits); p.a.RemoteAddr().String() != addr || waits[4] > lossy.Floor(size)*3/2 {
+				t.Errorf("saves to %v took %v", p.a.RemoteAddr(), waits)
+			}
+		})
+	}
+}
+
+func TestSavesOnWiFi(t *testing.T) {
+	wifi := wan.Shape{RTT: office.RTT, Mbit: 40, Jitter: 25 * time.Millisecond, Loss: 0.005, Reorder: 0.01}
+	overQUIC(t, office, 0, 0, func(t *testing.T, p *farPair) {
+		p.save(MaxFrame)
+		p.Reshape(wifi)
+		for _, size := range []int{4000, 66_000, 900_000} {
+			var waits []time.Duration
+			for range 15 {
+				time.Sleep(time.Second)
+				waits = append(waits, p.save(size))
+			}
+			if slices.Sort(waits); waits[11] > wifi.Floor(size)*13/10 {
+				t.Errorf("the floor is %v, and saves took %v", wifi.Floor(size), waits)
+			}
+		}
+	})
 }

@@ -96,7 +96,7 @@ func (s *stream) reset() {
 	s.comb.empty(true)
 }
 
-func (s *stream) progress() progress { return tcpProgress(s.Conn) }
+func (s *stream) progress() progress { return askKernel(s.Conn).progress }
 
 func (*stream) press(int)          {}
 func (s *stream) closeWrite()      { _ = s.CloseWrite() } // if this fails, so does the reader

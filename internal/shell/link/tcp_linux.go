@@ -3,6 +3,7 @@ package link
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,8 +17,8 @@ func limitSegments(socket syscall.RawConn, size int) error {
 	})
 }
 
-// tcpProgress asks the kernel about the socket under c.
-func tcpProgress(c net.Conn) (p progress) {
+// askKernel looks at the socket under c.
+func askKernel(c net.Conn) (s tcpState) {
 	for {
 		wrapper, ok := c.(interface{ NetConn() net.Conn })
 		if !ok {
@@ -27,20 +28,25 @@ func tcpProgress(c net.Conn) (p progress) {
 	}
 	tcp, ok := c.(syscall.Conn)
 	if !ok {
-		return delivered
+		return s
 	}
 	socket, err := tcp.SyscallConn()
 	if err != nil {
-		return delivered
+		return s
 	}
 	_ = socket.Control(func(fd uintptr) { // it fails only once c is closed
-		switch info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); {
-		case err != nil || info.Unacked == 0 && info.Notsent_bytes == 0:
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		s.rtt, s.rate = time.Duration(info.Min_rtt)*time.Microsecond, int(info.Delivery_rate)
+		switch {
+		case info.Unacked == 0 && info.Notsent_bytes == 0:
 		case info.Retransmits >= 2: // timeouts in a row
-			p = stalled
+			s.progress = stalled
 		default:
-			p = moving
+			s.progress = moving
 		}
 	})
-	return p
+	return s
 }

@@ -9,4 +9,4 @@ import (
 
 func limitSegments(syscall.RawConn, int) error { return nil }
 
-func tcpProgress(net.Conn) progress { return delivered }
+func askKernel(net.Conn) tcpState { return tcpState{} }

@@ -7,12 +7,12 @@ import (
 
 // The constants of RFC 9438.
 const (
-	cubicC    = 0.4
-	cubicBeta = 0.7
-	renoAlpha = 3 * (1 - cubicBeta) / (1 + cubicBeta)
+	cubicC     = 0.4
+	cubicBeta  = 0.7
+	rivalAlpha = 3 * (1 - cubicBeta) / (1 + cubicBeta)
 )
 
-// cubic is the window's growth and cuts under RFC 9438.
+// cubic is a rival's window, with its growth and cuts under RFC 9438.
 type cubic struct {
 	epoch   time.Duration // the last cut
 	plateau float64       // the window that growth levels out at
@@ -37,7 +37,7 @@ func (c *cubic) cut(now time.Duration, window, keep float64) float64 {
 
 func (c *cubic) grow(now time.Duration, window float64, acked int) float64 {
 	part := float64(acked) / window
-	c.reno += renoAlpha * packet * part
+	c.reno += rivalAlpha * packet * part
 	goal := c.plateau + cubicC*packet*math.Pow((now-c.epoch).Seconds()-c.k, 3)
 	return max(c.reno, window+part*min(max(goal-window, 0), window/2))
 }

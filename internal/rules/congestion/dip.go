@@ -1,0 +1,100 @@
+package congestion
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// dipEvery divides the wall clock, so that devices which share a link dip together. One
+	// that dipped alone would take the others' queue for part of the path, and add its own to it.
+	dipEvery = 4 * time.Second
+	// dipLength is longer than the clocks of two machines usually differ.
+	dipLength = 100 * ms
+)
+
+// A dip is a moment at half the rate. What is left of the round trip then is not this sender's queue.
+type dip struct {
+	active       bool
+	rate         float64
+	before       time.Duration // the span at which the dip last went deeper
+	began, ended time.Duration
+	since        time.Duration // when the flight had shrunk to fit; 0 before
+	late         int           // rounds in a row with too long a round trip
+
+	from    time.Duration // when the part that is being measured began
+	part    trips
+	lowest  time.Duration // the least of the parts' levels
+	settled bool          // the last dip found the base about where it was
+}
+
+func (d *dip) sent(now time.Duration, fits bool) {
+	if d.active && d.since == 0 && fits {
+		d.since = now
+	}
+}
+
+// spoils reports whether a round was sent during the dip, and so says nothing of the path's rate.
+func (d *dip) spoils(s sample) bool {
+	return d.began > 0 && s.to > d.began && (d.active || s.from < d.ended)
+}
+
+// considerDip starts a dip when one is due, or when the round trip has outgrown the window's
+// span. Only a dip can tell whether that is our queue, or the path has changed.
+func (m *Model) considerDip(now time.Duration, s sample) {
+	d := &m.dip
+	if d.late++; !m.late(s) {
+		d.late = 0
+	}
+	unsure := !d.settled && m.roomy == 0 && m.rounds > warmRounds && now-max(d.ended, m.began) > 8*m.base
+	if unsure || d.late >= 2 && (d.began == 0 || now-d.ended > 4*m.base) {
+		m.beginDip(now, s.own)
+		m.uplink.called.Store(int64(now))
+	}
+}
+
+// late reports whether every round trip of a round was well over the span.
+func (m *Model) late(s sample) bool {
+	return s.least > m.base+m.target()*3/2+seconds(2*PacketSize/s.total)
+}
+
+// joinDip begins a dip if one has fallen due since the last packet. A sender that has little to send takes no part.
+func (m *Model) joinDip(now time.Duration) {
+	saving := m.pressing > 0 && now-m.since < time.Second
+	if !m.dip.active && !saving && m.latest.total > m.rates.best().total/2 && m.uplink.dipDue(m.lastSent, now) {
+		m.beginDip(now, m.latest.own)
+	}
+}
+
+func (m *Model) beginDip(now time.Duration, rate float64) {
+	m.dip = dip{active: true, began: now, rate: m.ceiling.bound(rate, m.borrowed) / 2, before: m.span(), settled: m.dip.settled}
+}
+
+// watchDip takes the mean round trip of each part of the dip. The least of them is the base.
+func (m *Model) watchDip(a Ack) {
+	d := &m.dip
+	if d.since == 0 || a.Newest.Sent < d.since {
+		return
+	}
+	if d.part.count == 0 {
+		d.from = a.At
+	}
+	if d.part.add(a.RTT); d.part.count < 2 || a.At-d.from < dipLength/4 {
+		return
+	}
+	d.lowest, d.part = min(cmp.Or(d.lowest, d.part.level()), d.part.level()), trips{}
+	switch {
+	case d.lowest < d.before*2/3 && d.lowest > m.least.get()+m.target():
+		// The queue shrinks with our flight, so it is ours, or that of devices that are dipping too.
+		m.base, d.before, d.since = min(m.base, d.lowest), d.lowest, 0
+	case a.At-d.began >= dipLength:
+		if d.settled = d.lowest < m.base+m.target()/2; !d.settled {
+			m.roomy = 3 // the delay was not ours, so win back what was given up to it
+		}
+		if m.calmest = min(m.calmest, d.lowest); d.lowest < m.calmest+m.target()/2 {
+			m.most = 0
+		}
+		// Another's burst may pass, and a base that is too long makes a queue, so it rises by steps.
+		m.base, d.active, d.ended = min(d.lowest, m.base*3/2+10*ms), false, a.At
+	}
+}
