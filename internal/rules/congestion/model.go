@@ -182,7 +182,10 @@ func (m *Model) Rate() (rate float64, measured bool) {
 	if m.filled {
 		return min(m.peak, m.rates.best().total), true
 	}
-	return m.peak, !m.guessed
+	if m.guessed {
+		return max(m.uplink.guess(), m.proven), false
+	}
+	return m.peak, true
 }
 
 // Expect returns how long it takes for n bytes to be sent and acknowledged.
@@ -209,7 +212,7 @@ func (m *Model) Repair() float64 {
 
 // Overdue returns how long an acknowledgement can take before the peer may be thought gone.
 func (m *Model) Overdue() time.Duration {
-	return max(min(m.rtt, m.base*3/2)*6/5, m.base+m.blur())
+	return max(min(m.rtt, m.base*3/2)*6/5, m.base+m.blur()) + m.uplink.queued(m.lastHeard)
 }
 
 // Moved says that the peer is at another address. The rate is still the best guess, but it is tried afresh.
@@ -268,7 +271,7 @@ func (m *Model) Acked(a Ack) {
 	if a.Flight == 0 && m.pacer.next+m.base/2 < a.At {
 		m.pressing, m.passing, m.borrowed = 0, 0, false // what is left was guessed too high
 	}
-	total := m.uplink.add(a.Bytes)
+	total := m.uplink.add(a, a.RTT-m.base)
 	m.delivered = min(m.delivered+a.Bytes, maxWindow)
 	m.least.add(a.At, a.RTT)
 	if lone := a.Packets == 1 && a.Flight == 0 && m.pacer.next < a.At-AckDelay; lone { // it was held back for company

@@ -26,15 +26,16 @@ const mostBorrowed = 4
 //
 // It is safe for concurrent use. Its Models must share one clock.
 type Uplink struct {
-	delivered atomic.Int64
-	wall      atomic.Int64 // what to add to a time to get the wall clock's
-	called    atomic.Int64 // when a path last began a dip of its own accord
-	reserved  atomic.Int64 // until when pressed bytes have the link
+	delivered      atomic.Int64
+	wall           atomic.Int64 // what to add to a time to get the wall clock's
+	called         atomic.Int64 // when a path last began a dip of its own accord
+	known          atomic.Int64 // the best rate, when a path was last full; it outlasts the paths
+	queue, queueAt atomic.Int64 // the latest queue that any path met, and when
+	reserved       atomic.Int64 // until when pressed bytes have the link
 
 	mu     sync.Mutex
 	peaks  map[*Model]float64 // of the paths that have been measured
 	best   float64            // of peaks
-	known  float64            // best, when a path was last full; it outlasts the paths
 	spread float64            // the rate to try on several paths together, which may be more than any has alone
 
 	free   time.Duration // when the last booking ends
@@ -63,7 +64,21 @@ func (u *Uplink) dipDue(from, to time.Duration) bool {
 	return (wall+from)/dipEvery != (wall+to)/dipEvery || called > from
 }
 
-func (u *Uplink) add(n int) int64 { return u.delivered.Add(int64(n)) }
+// add takes an acknowledgement that met the given queue, and returns all that has been delivered.
+func (u *Uplink) add(a Ack, queue time.Duration) int64 {
+	u.queue.Store(int64(max(queue, 0)))
+	u.queueAt.Store(int64(a.At))
+	return u.delivered.Add(int64(a.Bytes))
+}
+
+// queued returns the queue that a packet which was sent at the given time may be in.
+func (u *Uplink) queued(sent time.Duration) time.Duration {
+	queue := time.Duration(u.queue.Load())
+	if sent > time.Duration(u.queueAt.Load())+queue {
+		return 0
+	}
+	return queue
+}
 
 // measured takes a round of m's. One that met no limit shows that the uplink has room.
 func (u *Uplink) measured(m *Model, s sample, full bool) {
@@ -80,24 +95,18 @@ func (u *Uplink) measured(m *Model, s sample, full bool) {
 		}
 		u.peaks[m] = rate
 		if u.best = slices.Max(slices.Collect(maps.Values(u.peaks))); m.filled {
-			u.known = max(u.best, m.rates.best().total)
+			u.known.Store(int64(max(u.best, m.rates.best().total)))
 		}
 	}
 }
 
 // Forget drops the rate that new paths start at.
-func (u *Uplink) Forget() {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.known = 0
-}
+func (u *Uplink) Forget() { u.known.Store(0) }
 
 // guess returns the rate at which to start on a path that has not been measured.
 func (u *Uplink) guess() float64 {
 	const usual = 60e6 / 8
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return cmp.Or(u.known, usual)
+	return float64(cmp.Or(u.known.Load(), usual))
 }
 
 // takes returns how long n bytes of m's occupy the uplink. The caller holds u.mu.
