@@ -20,10 +20,6 @@ type cubic struct {
 	reno    float64       // the window that Reno would have
 }
 
-func (c *cubic) start(now time.Duration, window float64) {
-	*c = cubic{epoch: now, plateau: window, reno: window}
-}
-
 // cut answers the loss of a packet that was sent after epoch. RFC 9438 keeps cubicBeta.
 func (c *cubic) cut(now time.Duration, window, keep float64) float64 {
 	plateau := window * keep / cubicBeta
