@@ -47,7 +47,7 @@ func (m *Model) considerDip(now time.Duration, s sample) {
 		d.late = 0
 	}
 	unsure := !d.settled && m.roomy == 0 && m.rounds > warmRounds && now-max(d.ended, m.began) > 8*m.base
-	if unsure || d.late >= 2 && (d.began == 0 || now-d.ended > 4*m.base) {
+	if !m.saving(now) && (unsure || d.late >= 2 && (d.began == 0 || now-d.ended > 4*m.base)) {
 		m.beginDip(now, s.own)
 		m.uplink.called.Store(int64(now))
 	}
@@ -60,8 +60,7 @@ func (m *Model) late(s sample) bool {
 
 // joinDip begins a dip if one has fallen due since the last packet. A sender that has little to send takes no part.
 func (m *Model) joinDip(now time.Duration) {
-	saving := m.pressing > 0 && now-m.since < time.Second
-	if !m.dip.active && !saving && m.latest.total > m.rates.best().total/2 && m.uplink.dipDue(m.lastSent, now) {
+	if !m.dip.active && !m.saving(now) && m.latest.total > m.rates.best().total/2 && m.uplink.dipDue(m.lastSent, now) {
 		m.beginDip(now, m.latest.own)
 	}
 }
@@ -73,7 +72,7 @@ func (m *Model) beginDip(now time.Duration, rate float64) {
 // watchDip takes the mean round trip of each part of the dip. The least of them is the base.
 func (m *Model) watchDip(a Ack) {
 	d := &m.dip
-	if d.since == 0 || a.Newest.Sent < d.since {
+	if !d.active || d.since == 0 || a.Newest.Sent < d.since {
 		return
 	}
 	if d.part.count == 0 {

@@ -1,9 +1,6 @@
 package congestion
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
 // A lossWatch tells congestion from chance. It sums the evidence that packets are being lost
 // at several times the path's usual rate, as a CUSUM test does. A run of lost packets counts
@@ -79,68 +76,15 @@ func (w *lossWatch) lost(number int64, near bool) verdict {
 	return heavy
 }
 
-const (
-	// keep is what a cut leaves, and renoAlpha the packets a round trip that then match Reno (RFC 9438).
-	keep      = 0.8
-	renoAlpha = 3 * (1 - keep) / (1 + keep)
-)
+// Loss returns the share of the last few thousand packets that were lost by chance. A new
+// path counts as lossy until some thousands have passed.
+func (m *Model) Loss() float64 { return m.loss.atMost() }
 
-// A ceiling bounds the rate where congestion shows as loss and not as a queue: at a policer, or a
-// router with little buffer. It rises along a cubic curve, which lingers near the rate that was too
-// much. After a first cut, which may have been chance, it rises quickly.
-type ceiling struct {
-	rate      float64 // 0 if there is none
-	plateau   float64
-	share     float64 // of all that the device was sending at the cut
-	confirmed bool
-	cutAt     time.Duration
-	rise      time.Duration // from the cut to the plateau
-	slope     float64       // the least growth a second: Reno's, if the last cut came early, and so another sender is pushing
-	tried     time.Duration // of sending at the ceiling, since the cut
-}
-
-// near reports whether the sender is close to a rate that has more than once been too much.
-func (c *ceiling) near() bool { return c.confirmed && c.rate > 0.97*c.plateau }
-
-// bound lowers a rate to the ceiling, which is higher for a path that the device's others give way to.
-func (c *ceiling) bound(rate float64, alone bool) float64 {
-	switch {
-	case c.rate == 0:
-		return rate
-	case alone:
-		return min(rate, c.rate/c.share)
+// Repair returns the loss that repair packets should allow for. In a long run of pressed bytes they
+// would cost more than the one round trip that a loss near its end does.
+func (m *Model) Repair() float64 {
+	if m.pressing > 0 && m.pressed-m.since > 20*m.base {
+		return 0
 	}
-	return min(rate, c.rate)
-}
-
-// fresh reports whether p was sent after the last cut.
-func (c *ceiling) fresh(p Packet) bool { return p.Sent > c.cutAt }
-
-// cut starts again below a rate that was too much.
-func (c *ceiling) cut(now time.Duration, rate, share float64, rtt time.Duration) {
-	again := c.rate > 0 || now-c.cutAt < time.Minute && rate < 1.5*c.plateau
-	early := c.rate > 0 && c.tried < c.rise*3/4
-	if c.rate > 0 && c.tried < c.rise { // The limit is falling, so make room for the newcomer.
-		rate *= (1 + keep) / 2
-	}
-	*c = ceiling{rate: keep * rate, plateau: rate, share: share, confirmed: again, cutAt: now, rise: 3 * rtt}
-	if again {
-		c.rise = min(max(10*rtt, 1500*ms), 3*time.Second)
-	}
-	if early {
-		c.slope = min(renoAlpha*share*PacketSize/rtt.Seconds()/rtt.Seconds(), rate)
-	}
-}
-
-// grow counts a time of sending, and takes the ceiling away once it is far above its plateau.
-func (c *ceiling) grow(d time.Duration) {
-	if c.rate == 0 {
-		return
-	}
-	c.tried += d
-	past := float64(c.tried-c.rise) / float64(c.rise)
-	c.rate = max(c.plateau*(1+(1-keep)*past*past*past), keep*c.plateau+c.slope*c.tried.Seconds())
-	if c.rate > 2*c.plateau {
-		*c = ceiling{cutAt: c.cutAt, plateau: c.plateau}
-	}
+	return m.Loss()
 }

@@ -117,6 +117,7 @@ func paths(visit func(*bottleneck)) {
 }
 
 func TestFillsALossyLinkAndLeavesLittleQueue(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []float64{0, 0.01, 0.03} {
 		paths(func(b *bottleneck) {
 			b.loss = loss
@@ -130,6 +131,7 @@ func TestFillsALossyLinkAndLeavesLittleQueue(t *testing.T) {
 }
 
 func TestStallsAreNotTakenForACrowd(t *testing.T) {
+	t.Parallel()
 	for _, stall := range []time.Duration{10 * ms, 25 * ms} {
 		b, total := &bottleneck{mbit: 100, rtt: 30 * ms, buffer: 50 * ms, loss: 0.01}, 0
 		b.add(true)
@@ -144,6 +146,7 @@ func TestStallsAreNotTakenForACrowd(t *testing.T) {
 }
 
 func TestBusyMachineStillUsesALossyLink(t *testing.T) {
+	t.Parallel()
 	for busy, least := range map[time.Duration]int{10 * ms: 85, 30 * ms: 70, 60 * ms: 55} {
 		b := &bottleneck{mbit: 100, rtt: 30 * ms, buffer: 50 * ms, loss: 0.01, busy: busy}
 		b.add(true)
@@ -154,6 +157,7 @@ func TestBusyMachineStillUsesALossyLink(t *testing.T) {
 }
 
 func TestSharesWithCUBICAndNoticesItsEnd(t *testing.T) {
+	t.Parallel()
 	for _, lead := range []time.Duration{3 * time.Second, -3 * time.Second} {
 		paths(func(b *bottleneck) {
 			b.add(lead > 0)
@@ -181,6 +185,7 @@ func TestSharesWithCUBICAndNoticesItsEnd(t *testing.T) {
 }
 
 func TestDropInRateIsNotTakenForACrowd(t *testing.T) {
+	t.Parallel()
 	for i := range time.Duration(100) {
 		stall, phase := (1+i%2)*6*ms, (1+i/2)*2*ms
 		b := &bottleneck{mbit: 100, rtt: 30 * ms, buffer: 50 * ms}
@@ -197,6 +202,7 @@ func TestDropInRateIsNotTakenForACrowd(t *testing.T) {
 }
 
 func TestFollowsTheRateDownAndUp(t *testing.T) {
+	t.Parallel()
 	paths(func(b *bottleneck) {
 		if b.mbit < 50 {
 			return

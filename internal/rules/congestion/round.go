@@ -38,14 +38,17 @@ func (t *trips) level() time.Duration { return (t.mean() + t.most) / 2 }
 // A rate is that of one path, and that of all the device's paths over the same time.
 type rate struct{ own, total float64 }
 
+func (r rate) share() float64 { return r.own / r.total }
+
 // A sample is what a round has shown.
 type sample struct {
 	rate
 	offered         float64       // the rate at which it was sent
 	atLeast, atMost float64       // own, whatever jitter may have done
+	likely          float64       // own, allowing that a flight's first packet usually meets less jitter than the rest
 	stretched       bool          // it arrived more slowly than it was sent
 	least, mean     time.Duration // round trips
-	level, early    time.Duration // of all, and of the early ones
+	level           time.Duration
 	from, to        time.Duration // when it was sent
 }
 
@@ -76,8 +79,9 @@ func (r *round) sample(blur time.Duration) (s sample, ok bool) {
 	return sample{
 		rate:    rate{over(arriving), over(arriving) * float64(r.to-r.from) / float64(r.bytes)},
 		offered: over(0), atLeast: over(arriving + blur), atMost: over(arriving - blur),
+		likely:    over(arriving - blur/3),
 		stretched: arriving > sending*9/8+blur,
-		least:     r.all.least, mean: r.all.mean(), level: r.all.level(), early: r.early.level(),
+		least:     r.all.least, mean: r.all.mean(), level: r.all.level(),
 		from: from, to: to,
 	}, true
 }
@@ -90,7 +94,7 @@ type recent struct {
 
 func (r *recent) best() rate { return r.most }
 
-func (r *recent) reset(to float64) { *r = recent{}; r.raise(to) }
+func (r *recent) reset(to rate) { *r = recent{rounds: [keptRounds]rate{to}, most: to} }
 
 func (r *recent) raise(to float64) {
 	if to > r.most.own {

@@ -162,16 +162,19 @@ func (m *Model) Press(now time.Duration, n int) {
 	}
 }
 
+// saving reports whether a run of pressed bytes is too young to be held up by a dip.
+func (m *Model) saving(now time.Duration) bool { return m.pressing > 0 && now-m.since < time.Second }
+
 // borrow takes over the rate of the paths that are giving way. How much of it this path
 // can carry may be unknown, so it is warm again, and ready to find that the rate is wrong.
 func (m *Model) borrow(now time.Duration) {
-	if m.dip.active && now-m.since < time.Second {
+	if m.dip.active && m.saving(now) {
 		m.dip.active, m.dip.ended = false, now
 	}
 	best := m.rates.best()
 	if rate := min(best.total, max(m.peak, mostBorrowed*best.own)); rate > 1.2*best.own {
 		m.rates.raise(rate)
-		m.rounds, m.round = min(m.rounds, 1), round{}
+		m.rounds, m.round, m.opening, m.opened = 1, round{}, round{}, false
 	}
 }
 

@@ -1,0 +1,114 @@
+package congestion
+
+import "time"
+
+// A spell starts at the rate that the path last had, paced, and its first flight shows whether that
+// still holds. That is the plan of Careful Resume (RFC 9959), without its first round trip of
+// reconnaissance, which is most of a save's time, and at the whole rate rather than half.
+
+const (
+	// firstWindow is what may be sent, for someone who waits, before anything has been acknowledged.
+	firstWindow = 256 << 10
+	// warmRounds is how long a spell runs on what was remembered.
+	warmRounds = 3
+)
+
+// A memory is what outlasts a quiet spell.
+type memory struct {
+	peak      float64 // the path's rate when this device sends nothing else
+	before    float64 // what the last spell that filled the path found; 0 if that is not to be believed
+	proven    float64 // the most that the path has surely carried
+	guessed   bool    // peak has not been measured
+	delivered int     // ever, up to maxWindow
+}
+
+func (m *Model) warm() bool { return m.rounds < warmRounds }
+
+// resume starts a spell. One slow spell may have been a busy moment, and too fast a start costs
+// less than too slow a one, so it takes two to lower the rate, unless packets were dropped.
+func (m *Model) resume(now time.Duration) {
+	if rate, _ := m.Rate(); m.guessed {
+		m.peak = rate
+	} else if m.filled {
+		m.peak, m.before = max(rate, min(m.before, m.peak)), rate
+	}
+	m.rates.reset(rate{m.peak, m.peak})
+	m.spell, m.dip, m.rtt = spell{began: now, calmest: m.base}, dip{settled: m.dip.settled}, m.base
+	m.ceiling.grow((now - m.lastHeard) / 20)
+}
+
+// Moved says that the peer is at another address. The rate is still the best guess, but it is tried afresh.
+func (m *Model) Moved() {
+	m.least, m.ceiling = floor{}, ceiling{}
+	m.least.add(m.lastHeard, m.base)
+	m.resume(m.lastHeard)
+}
+
+// warmWindow adjusts the window at the start of a spell, and of a connection.
+func (m *Model) warmWindow(window float64) float64 {
+	first := firstWindow / 4
+	if m.pressing > 0 || m.pressed >= m.began {
+		if first = firstWindow; m.warm() && m.roomy < len(boosts)-1 {
+			window *= 1.5 // the base may have grown; pacing keeps the queue short meanwhile
+		}
+	}
+	return min(window, float64(first+m.delivered))
+}
+
+// watchOpening checks the remembered rate against each acknowledgement. Their spread shows
+// the path's rate, even if the flight is far too small to fill it.
+func (m *Model) watchOpening(a Ack, total int64) {
+	if s, ok := m.round.sample(m.blur()); ok && (m.warm() || m.roomy > 2) {
+		m.raise(s.atLeast)
+	}
+	if m.opened = m.opened || m.dip.active || m.rounds > 2*warmRounds; m.opened {
+		return
+	}
+	o := &m.opening
+	early := o.all.count == o.early.count
+	o.add(a, total)
+	s, ok := o.sample(m.blur())
+	// The first round trips had no queue of ours ahead of them, unless another path made one.
+	if early && (o.all.count > o.early.count || a.Flight == 0) && m.rounds == 0 && o.early.count > 1 && 2*(o.to-o.from) < 3*int64(o.bytes) {
+		m.base = max(o.early.level(), (m.base+o.early.level())/2)
+		m.calmest = m.base
+	}
+	if !ok {
+		return
+	}
+	m.raise(s.atLeast)
+	if s.stretched && (o.complete(m.base/2) || a.Flight == 0) && (m.filled || s.atMost < m.rates.best().own) {
+		m.rates.reset(rate{s.likely, s.likely / s.share()})
+		m.metLimit(s.likely / s.share())
+		m.filled = true
+	}
+}
+
+func (m *Model) raise(rate float64) {
+	m.peak, m.proven = max(m.peak, rate), max(m.proven, rate)
+	m.rates.raise(rate)
+}
+
+// metLimit ends the search for more room. The first limit that is met replaces the guess.
+func (m *Model) metLimit(rate float64) {
+	if m.roomy = 0; m.guessed {
+		m.peak, m.guessed = min(m.peak, max(rate, m.proven)), false
+	}
+}
+
+// Rate returns the path's rate when this device sends nothing else, and whether it has been measured.
+func (m *Model) Rate() (rate float64, measured bool) {
+	switch {
+	case m.filled:
+		return min(m.peak, m.rates.best().total), true
+	case m.guessed:
+		return max(m.uplink.guess(), m.proven), false
+	}
+	return m.peak, true
+}
+
+// Expect returns how long it takes for n bytes to be sent and acknowledged.
+func (m *Model) Expect(n int) time.Duration {
+	rate, _ := m.Rate()
+	return m.base + seconds(float64(n)/rate)
+}
