@@ -103,7 +103,7 @@ func (m *Model) Marked(now time.Duration, p Packet) {
 	} else if m.latest.own > 0 {
 		limit, share = min(limit, 1.25*m.latest.own), m.latest.share()
 	}
-	m.metLimit(limit / share)
+	m.metLimit(limit, share)
 	if m.before = 0; m.rtt > m.span()+2*m.target() && m.ceiling.rate == 0 {
 		m.ceiling.cutAt = now // the window will give way to so long a queue
 	} else {

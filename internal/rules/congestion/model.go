@@ -250,11 +250,11 @@ func (m *Model) endRound(now time.Duration) {
 		m.peak, m.most, m.filled = max(m.peak, s.own), max(m.most, s.total), m.filled || full
 	}
 	if full {
-		m.metLimit(s.atMost / s.share())
+		m.metLimit(s.atMost, s.share())
 	} else if s.own > 0.9*s.offered && (limited || s.offered >= 0.9*m.rates.best().own) {
 		m.roomy = min(m.roomy+1, len(boosts)-1)
 	}
-	if m.guessed = m.guessed && m.warm(); limited {
+	if limited {
 		m.considerDip(now, s)
 	}
 }

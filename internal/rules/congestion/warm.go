@@ -70,18 +70,27 @@ func (m *Model) watchOpening(a Ack, total int64) {
 	s, ok := o.sample(m.blur())
 	// The first round trips had no queue of ours ahead of them, unless another path made one.
 	if early && (o.all.count > o.early.count || a.Flight == 0) && m.rounds == 0 && o.early.count > 1 && 2*(o.to-o.from) < 3*int64(o.bytes) {
-		m.base = max(o.early.level(), (m.base+o.early.level())/2)
-		m.calmest = m.base
+		m.rebase(o.first.RTT, o.early.level())
 	}
 	if !ok {
 		return
 	}
-	m.raise(s.atLeast)
+	if m.raise(s.atLeast); s.stretched {
+		m.raise(s.own)
+	}
 	if s.stretched && (o.complete(m.base/2) || a.Flight == 0) && (m.filled || s.atMost < m.rates.best().own) {
 		m.rates.reset(rate{s.likely, s.likely / s.share()})
-		m.metLimit(s.likely / s.share())
+		m.metLimit(s.likely, s.share())
 		m.filled = true
 	}
+}
+
+// rebase takes the round trips of a spell's first packets. They may have begun to queue behind each
+// other, which the very first cannot, so the base grows only if that one shows jitter too.
+func (m *Model) rebase(first, level time.Duration) {
+	least := m.least.get()
+	m.base = max(min(level, least+3*(first-least)), (m.base+min(level, m.base))/2)
+	m.calmest = m.base
 }
 
 func (m *Model) raise(rate float64) {
@@ -89,10 +98,10 @@ func (m *Model) raise(rate float64) {
 	m.rates.raise(rate)
 }
 
-// metLimit ends the search for more room. The first limit that is met replaces the guess.
-func (m *Model) metLimit(rate float64) {
-	if m.roomy = 0; m.guessed {
-		m.peak, m.guessed = min(m.peak, max(rate, m.proven)), false
+// metLimit ends the search for more room. The first limit that the path meets by itself replaces the guess.
+func (m *Model) metLimit(rate, share float64) {
+	if m.roomy = 0; m.guessed && share > 2.0/3 {
+		m.peak, m.guessed = min(m.peak, max(rate/share, m.proven)), false
 	}
 }
 
