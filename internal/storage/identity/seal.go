@@ -130,22 +130,35 @@ func Open(with Secret, sealed []byte) ([]byte, error) {
 	s := with.state()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key := s.key
-	if !bytes.Equal(header, s.header) {
-		material, err := s.source.recall(m, salt)
+	open := func(key []byte) ([]byte, error) {
+		plain, err := newAEAD(key).Open(nil, nil, sealed[headerSize:], header)
+		if err != nil {
+			return nil, ErrLocked
+		}
+		s.header, s.key = bytes.Clone(header), key
+		return plain, nil
+	}
+	if bytes.Equal(header, s.header) {
+		return open(s.key)
+	}
+	material, err := s.source.recall(m, salt)
+	if err != nil {
+		return nil, err
+	}
+	forms := [][]byte{material}
+	if m == byPassphrase {
+		forms = spellings(material)
+	}
+	for _, form := range forms {
+		key, err := derive(m, form, salt)
 		if err != nil {
 			return nil, err
 		}
-		if key, err = derive(m, material, salt); err != nil {
-			return nil, err
+		if plain, err := open(key); err == nil {
+			return plain, nil
 		}
 	}
-	plain, err := newAEAD(key).Open(nil, nil, sealed[headerSize:], header)
-	if err != nil {
-		return nil, ErrLocked
-	}
-	s.header, s.key = bytes.Clone(header), key
-	return plain, nil
+	return nil, ErrLocked
 }
 
 func parseHeader(sealed []byte) (method, []byte, error) {

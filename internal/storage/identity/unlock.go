@@ -41,6 +41,7 @@ func (u user) choose(salt []byte) (method, []byte, error) {
 		if err != nil {
 			return 0, nil, err
 		}
+		p = canonical(p)
 		if err := checkStrength(p); err != nil {
 			return 0, nil, fmt.Errorf("%s, which %s names: %w", u.file, UnlockFileVar, err)
 		}
@@ -56,11 +57,12 @@ func (u user) choose(salt []byte) (method, []byte, error) {
 		return 0, nil, fmt.Errorf("nothing to lock this home with: set %s to a file that holds a secret (keyring: %w; prompt: %w)",
 			UnlockFileVar, keyringErr, err)
 	}
+	p = canonical(p)
 	if err := checkStrength(p); err != nil {
 		return 0, nil, err
 	}
 	again, err := u.Ask("Type it again: ")
-	if err == nil && !bytes.Equal(p, again) {
+	if err == nil && !bytes.Equal(p, canonical(again)) {
 		err = errors.New("the two passphrases differ: run the command again")
 	}
 	return byPassphrase, p, err
