@@ -2,10 +2,8 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
-	"syscall"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
@@ -25,7 +23,7 @@ func migrateAtOpen(r *Replica) (done bool, err error) {
 	case cfg.Salvage || errors.Is(unusable, ErrRemoved):
 		return true, showUnmigrated(r)
 	case unusable != nil:
-		return false, store.ForgoRevert(cfg.Disk, cfg.Tenure)
+		return false, nil
 	}
 	// Format 1's reserve is larger than its index, so giving it up frees half of the room
 	// that this needs.
@@ -149,20 +147,6 @@ func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool, save func(all b
 		}
 	}
 	return flush()
-}
-
-// migrationFailed takes back a migration for which the disk has no room, so that the
-// program that wrote the store can still open it. The store is closed.
-func migrationFailed(cfg Config, err error) error {
-	if !store.IsFull(err) || !store.HasOldIndex(cfg.Disk, cfg.Tenure) {
-		return err
-	}
-	outcome := "nothing is lost"
-	if reverted, _ := store.Revert(cfg.Disk, cfg.Tenure); reverted { // If not, the next run goes on from here.
-		outcome += ", and the older Lockbox still opens it"
-	}
-	return fmt.Errorf("the disk has no room to convert this home to format 2 (%s): free twice what %s takes, and start again: %w",
-		outcome, store.OldIndexDir(cfg.Tenure), syscall.ENOSPC)
 }
 
 // oldLogCopy reads the log that format 1 kept in its store, if there is one.

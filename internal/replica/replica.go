@@ -128,7 +128,10 @@ func Open(cfg Config) (*Replica, error) {
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.fence.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r, r
 
-	err := rekey(r)
+	err := checkUpgrade(cfg)
+	if err == nil {
+		err = rekey(r)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -181,9 +184,7 @@ func (r *Replica) Close() error {
 		r.health.stop(ErrClosed)
 		r.health.err = ErrClosed
 	})
-	if r.snapshots.close(); r.snapshots.unstored {
-		_, _ = store.Revert(r.cfg.Disk, r.cfg.Tenure) // only a courtesy to the older program
-	}
+	r.snapshots.close()
 	return err
 }
 

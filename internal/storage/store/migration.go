@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
-	"slices"
 	"strings"
+	"syscall"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/text"
 )
 
 const (
 	oldFormatName = root + "/" + formatPrefix + "1"
-	// migratingName is an empty file. It stands in an index of format 1 for as long as
-	// that of format 2 holds nothing but what was made from it.
-	migratingName = "migrating"
+	// upgradeSlack is room for the files that any conversion makes, however small the home.
+	upgradeSlack = 256 << 10
 )
 
 // OldIndexDir is where format 1 kept a tenure's envelopes.
@@ -30,61 +30,44 @@ func HasOldIndex(fsys disk.FS, tenure [8]byte) bool {
 	return err == nil
 }
 
-func beginMigration(fsys disk.FS, tenure [8]byte) error {
-	partly, err := PartlyRemoved(fsys, IndexDir(tenure))
-	if errors.Is(err, fs.ErrNotExist) {
-		return Touch(fsys, path.Join(OldIndexDir(tenure), migratingName))
-	} else if partly { // by Revert
-		return RemoveIndex(fsys, IndexDir(tenure))
-	}
-	return err
-}
-
-// ForgoRevert is called before a tenure's index takes anything that is not in its
-// index of format 1.
-func ForgoRevert(fsys disk.FS, tenure [8]byte) error {
-	return disk.Remove(fsys, path.Join(OldIndexDir(tenure), migratingName))
-}
-
-// Revert takes back a migration, so that a program which knows only format 1 opens the
-// store again. It does nothing, and reports false, if there is none to take back. The
-// store must be closed.
-func Revert(fsys disk.FS, tenure [8]byte) (bool, error) {
-	if names, _ := fsys.List(OldIndexDir(tenure)); !slices.Contains(names, migratingName) {
-		return false, nil
-	}
-	err := removeChunkTable(fsys)
-	if err == nil {
-		err = RemoveIndex(fsys, IndexDir(tenure))
-	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = fsys.Rename(formatName, oldFormatName)
-	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = errors.Join(fsys.SyncDir(root), ForgoRevert(fsys, tenure))
-	}
-	return err == nil, err
-}
-
 // FinishMigration durably deletes a tenure's index of format 1.
 func FinishMigration(fsys disk.FS, tenure [8]byte) error {
-	if err := ForgoRevert(fsys, tenure); err != nil {
-		return err
-	}
 	return RemoveIndex(fsys, OldIndexDir(tenure))
 }
 
-// removeChunkTable is needed since the table would not follow what the older program
-// does to the packs.
-func removeChunkTable(fsys disk.FS) error {
-	names, err := fsys.List(chunkDir)
-	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, "table") {
-			err = fsys.Remove(path.Join(chunkDir, name))
-		}
-	}
+// CheckRoom fails, with syscall.ENOSPC, unless the disk has room for so many times an
+// index directory. Call it before an upgrade writes anything. The reserve counts as
+// room, since a conversion may give it up.
+func CheckRoom(fsys disk.FS, dir string, times int64) error {
+	names, err := fsys.List(dir)
 	if err != nil {
 		return err
 	}
-	return fsys.SyncDir(chunkDir)
+	need := int64(upgradeSlack)
+	for _, name := range names {
+		size, err := sizeOf(fsys, path.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		need += times * size
+	}
+	reserve, reserveErr := sizeOf(fsys, reserveName)
+	free, _, err := fsys.Space()
+	if err = errors.Join(err, reserveErr); err != nil || free+reserve >= need {
+		return err
+	}
+	return fmt.Errorf("upgrading this home needs %s of free space, and the disk has %s. Nothing has been changed: free %s more, and start again: %w",
+		text.Bytes(need-reserve), text.Bytes(free), text.Bytes(need-reserve-free), syscall.ENOSPC)
+}
+
+// sizeOf returns 0 for a file that is absent.
+func sizeOf(fsys disk.FS, name string) (int64, error) {
+	f, err := fsys.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return f.Size()
 }

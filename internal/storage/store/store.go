@@ -67,14 +67,8 @@ func IndexDirs(fsys disk.FS) ([]string, error) {
 // Prepare makes the directories of a tenure, if they are missing. From then on a
 // program that knows only format 1 refuses the store.
 func Prepare(fsys disk.FS, tenure [8]byte) error {
-	dirs, err := IndexDirs(fsys)
-	if err != nil {
+	if _, err := IndexDirs(fsys); err != nil {
 		return err
-	}
-	if slices.Contains(dirs, OldIndexDir(tenure)) {
-		if err := beginMigration(fsys, tenure); err != nil {
-			return err
-		}
 	}
 	if names, _ := fsys.List(root); !slices.Contains(names, path.Base(formatName)) {
 		if err := fsys.Mkdir(root); err != nil {

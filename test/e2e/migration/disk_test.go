@@ -15,7 +15,6 @@ import (
 	mrand "math/rand/v2"
 	"os"
 	"path"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -111,11 +110,11 @@ func (s *simulated) describe(d *simdisk.Disk) map[string]string {
 
 // crashes calls check with each disk that a kill or a power cut can leave while a home
 // is opened, and returns how many changes that takes.
-func (s *simulated) crashes(full int64, check func(*simdisk.Disk, string)) int {
+func (s *simulated) crashes(check func(*simdisk.Disk, string)) int {
 	for at := 0; ; at++ {
 		for seed, end := range []func(*simdisk.Disk){(*simdisk.Disk).Kill, (*simdisk.Disk).CutPower, (*simdisk.Disk).CutPower} {
 			d, left, where := s.disk(3*at+seed), at, ""
-			d.Full, d.Before = full, func(op simdisk.Op, name string) error {
+			d.Before = func(op simdisk.Op, name string) error {
 				if left--; left == -1 {
 					where = fmt.Sprintf("crash %d at %s %s", seed, op, name)
 					d.Kill()
@@ -134,48 +133,60 @@ func (s *simulated) crashes(full int64, check func(*simdisk.Disk, string)) int {
 func TestACrashAtAnyWriteLosesNothing(t *testing.T) {
 	s := simulate(t, "laptop")
 	want := s.describe(s.disk(0))
-	n := s.crashes(0, func(d *simdisk.Disk, where string) { wantSame(t, where, s.describe(d), want) })
+	n := s.crashes(func(d *simdisk.Disk, where string) { wantSame(t, where, s.describe(d), want) })
 	if t.Log(n, "changes"); n < 20 || len(want) < len(s.want.Entries) {
 		t.Errorf("%d changes were tried, on %d paths", n, len(want))
 	}
 }
 
-// format1Files returns what the old program reads, or would stumble over.
-func format1Files(d *simdisk.Disk) map[string]string {
+func digests(d *simdisk.Disk) map[string]string {
 	found := map[string]string{}
 	for name, data := range d.Files() {
-		if name != "store/reserve" && name != "store/closed" && !strings.HasSuffix(name, ".idx") {
-			found[name] = digest(string(data))
-		}
+		found[name] = digest(string(data))
 	}
 	return found
 }
 
-func TestAFullDiskLeavesFormat1AsItWas(t *testing.T) {
+func TestAnUpgradeWithTooLittleRoomTouchesNothing(t *testing.T) {
 	s := simulate(t, "laptop")
-	want, before := s.describe(s.disk(0)), format1Files(s.disk(0))
-	var refused []int64
 	must(t, os.Truncate(s.dir+"/store/reserve", 0)) // as on a disk that has been full before
-	for room := int64(0); ; room += 4 << 10 {
+	want, before := s.describe(s.disk(0)), digests(s.disk(0))
+	for room, refused := int64(0), 0; ; room, refused = room+16<<10, refused+1 {
 		d := s.disk(0)
 		d.Full = d.Used() + room
 		r, err := s.open(d)
 		if err == nil {
 			must(t, r.Close())
-			wantSame(t, "the first that fits", s.describe(d), want)
-			break
-		} else if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "the older Lockbox still opens it") {
+			if wantSame(t, "the first that fits", s.describe(d), want); refused < 3 {
+				t.Fatalf("only %d sizes were too small", refused)
+			}
+			return
+		} else if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "Nothing has been changed") {
 			t.Fatalf("with %d bytes free: %v", room, err)
 		}
-		refused = append(refused, d.Full)
-		wantSame(t, fmt.Sprint("the disk with ", room), format1Files(d), before)
+		wantSame(t, fmt.Sprint("the disk with ", room), digests(d), before)
+	}
+}
+
+func TestADiskThatFillsDuringAnUpgradeLosesNothing(t *testing.T) {
+	s := simulate(t, "laptop")
+	must(t, os.Truncate(s.dir+"/store/reserve", 0))
+	want := s.describe(s.disk(0))
+	for room := int64(0); ; room += 4 << 10 {
+		d := s.disk(0)
+		full := d.Used() + room
+		d.Before = func(op simdisk.Op, _ string) error { d.Full = full; return nil } // once it has checked, and begins to write
+		r, err := s.open(d)
+		if err == nil {
+			if must(t, r.Close()); room == 0 {
+				t.Fatal("the disk never filled")
+			}
+			return
+		} else if !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("with %d bytes free: %v", room, err)
+		}
 		wantSame(t, fmt.Sprint("after ", room), s.describe(d), want)
 	}
-	if len(refused) < 3 {
-		t.Fatalf("only %d sizes were too small", len(refused))
-	}
-	// Taking it back can be cut short too.
-	s.crashes(slices.Max(refused), func(d *simdisk.Disk, where string) { wantSame(t, where, s.describe(d), want) })
 }
 
 func TestABackupCopiedOverAMigratedHomeTakesNothingAway(t *testing.T) {
