@@ -20,6 +20,7 @@ var ErrNotRunning = errors.New("the device is not running")
 // Client calls one device's API. It is safe for concurrent use.
 type Client struct {
 	transport *http.Transport
+	release   string // see ForRelease
 }
 
 // NewClient returns a client for the device in home. It connects when used.
@@ -49,6 +50,9 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // RoundTrip sends any request to the device, whatever its URL's host.
 func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
+	if c.release != "" {
+		return c.roundTripFor(req)
+	}
 	return c.transport.RoundTrip(req)
 }
 

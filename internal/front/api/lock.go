@@ -70,7 +70,7 @@ func LockedStatus(log *circle.Log, id circle.DeviceID, state, verdict string) St
 
 // ServeLocked answers for a locked device until ctx ends, and then lets the calls
 // under way finish. unlock returns once the device runs.
-func ServeLocked(ctx context.Context, l net.Listener, status func() Status, unlock func(*device.Key) error) {
+func ServeLocked(ctx context.Context, l net.Listener, release string, status func() Status, unlock func(*device.Key) error) {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler(func(http.ResponseWriter, *http.Request) error { return errLocked }))
 	mux.Handle("GET /v1/status", answer(func(*http.Request) (Status, error) { return status(), nil }).taking())
@@ -82,7 +82,7 @@ func ServeLocked(ctx context.Context, l net.Listener, status func() Status, unlo
 		}
 		return struct{}{}, err
 	}).taking(jsonBody))
-	server := &http.Server{Handler: mux}
+	server := &http.Server{Handler: asRelease(release, mux)}
 	server.SetKeepAlivesEnabled(false)  // The next call may be for a device that runs.
 	go func() { _ = server.Serve(l) }() // It ends with the listener.
 	<-ctx.Done()

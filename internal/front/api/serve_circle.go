@@ -51,6 +51,9 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		}
 	}
 	status.judge(now, s.device.Replica().Now())
+	if status.Unlock == org.UnlockHub {
+		status.Notes = append(status.Notes, s.device.Latch().Cautions()...)
+	}
 	if hub := s.device.Hub(); hub != nil {
 		status.notePhraseRequests(now, hub.Requests())
 		status.noteRefusal(now, hub.Status().Err)

@@ -46,7 +46,7 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 	door := newDoor(ctx, l)
 	httpServer := &http.Server{
 		ConnState:   door.track,
-		Handler:     routes(d, mount, log),
+		Handler:     asRelease(d.Version(), routes(d, mount, log)),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}

@@ -58,7 +58,7 @@ func (e *env) home(r role) (string, error) {
 // client returns a client for the device in the home.
 func (e *env) client() (*api.Client, error) {
 	home, err := e.home(deviceRole)
-	return api.NewClient(home), err
+	return api.NewClient(home).ForRelease(version()), err
 }
 
 // result prints a command's outcome: value under --json, and otherwise whatever

@@ -16,7 +16,8 @@ import (
 type lockCmd struct{}
 
 func (lockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	s, err := client.Lock(ctx)
+	// A screen locker must not be refused because the program was upgraded meanwhile.
+	s, err := client.ForRelease("").Lock(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,7 +64,9 @@ func (c *unlockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		case s.State != "member" && s.State != "catching-up":
 			e.printf("It is no longer a member. Stop it without locking it, and then run `lockbox join` or `lockbox export`.")
 		case !s.OfflineUntil.IsZero():
-			e.printf("Until %s it unlocks without a hub. If it is lost before then, evicting it does not seal its files.", text.Time(s.OfflineUntil.Local()))
+			e.printf("Until %s it unlocks without a hub. Evicting it does not seal its files until it has run near the hubs after that.", text.Time(s.OfflineUntil.Local()))
+		case c.OfflineFor != nil:
+			e.printf("If it had an allowance, it now takes new keys, and mounts the folder again.")
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/base/text"
+	"lockbox/internal/base/wipe"
 	"lockbox/internal/front/api"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/device"
@@ -44,6 +45,7 @@ type lockNote struct {
 	Why    device.Reason
 	Unsent share.Signed[share.Locked]
 	Socket uintptr // the descriptor of the API's listener, or 0
+	Holder int     // the process that holds the old image's memory, or 0
 }
 
 func (n lockNote) environ() []string {
@@ -101,6 +103,7 @@ func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err
 	})
 	if inherited := os.Getenv(lockedVar); inherited != "" {
 		if err = errors.Join(json.Unmarshal([]byte(inherited), &l.note), os.Unsetenv(lockedVar)); err == nil {
+			l.eraseOldImage()
 			err = l.stayLocked(serve, nil)
 		}
 	} else {
@@ -122,12 +125,34 @@ func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err
 	return l.restart()
 }
 
+// eraseOldImage also lets the machine sleep, since the holder has the inhibitor open.
+func (l *lifetime) eraseOldImage() {
+	if l.note.Holder == 0 {
+		return
+	}
+	if err := wipe.Erase(l.note.Holder); err != nil {
+		l.cfg.Logger.Warn("the memory that held the keys was freed without being zeroed", "error", err)
+	}
+}
+
+// protect does for a device under the hub policy what keeps its keys in memory alone, and
+// tells its user of whatever this machine does not allow.
+func (l *lifetime) protect(ctx context.Context, latch *device.Latch) {
+	l.followSleep()
+	if err := wipe.KeepOutOfSwap(); err != nil {
+		latch.Caution("This device's keys could be written to swap (" + err.Error() + "): run it with `lockbox service install`, or encrypt the swap.")
+	}
+	if err := logind.Check(ctx); err != nil && ctx.Err() == nil {
+		latch.Caution("This device does not lock before a sleep, because " + err.Error() + ": run `lockbox lock` first.")
+	}
+}
+
 func (l *lifetime) want(why device.Reason) {
 	l.why.CompareAndSwap(nil, &why)
 	l.lock()
 }
 
-// sleep holds the machine up until the image is replaced, which closes the inhibitor.
+// sleep holds the machine up until the image is replaced and zeroed, which closes the inhibitor.
 func (l *lifetime) sleep(ctx context.Context) {
 	if d := l.device.Load(); d == nil {
 		l.want(device.Sleep)
@@ -149,6 +174,10 @@ func (l *lifetime) restart() error {
 	socket, _ := api.Bequeath(l.cfg.Home) // Without it the device only seems to be down for a moment.
 	l.stopWatching()
 	l.watcher.Wait()
+	var err error
+	if note.Holder, err = wipe.Hold(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		l.cfg.Logger.Warn("the memory that holds the keys will be freed without being zeroed", "error", err)
+	}
 	if err := restart(note, socket); err != nil {
 		return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", err)
 	}
@@ -168,7 +197,7 @@ func (l *lifetime) serve(serve serveFunc, cfg device.Config, ready func()) error
 
 func (l *lifetime) watch(ctx context.Context, d *device.Device) {
 	if d.Latch().NeedsHub() {
-		l.followSleep()
+		go l.protect(l.open, d.Latch())
 	}
 	select {
 	case why := <-d.Latch().Wanted():
@@ -178,7 +207,7 @@ func (l *lifetime) watch(ctx context.Context, d *device.Device) {
 		}
 		if err == nil {
 			status := api.LockedStatus(d.Log(), d.ID(), api.StateLocking, "Saving what is open, and locking.")
-			api.ServeLocked(ctx, listener, func() api.Status { return status }, func(*device.Key) error { return errLocking })
+			api.ServeLocked(ctx, listener, l.cfg.Version, func() api.Status { return status }, func(*device.Key) error { return errLocking })
 		}
 	case <-ctx.Done():
 	}
@@ -235,7 +264,7 @@ func (l *lifetime) stayLocked(serve serveFunc, refusal *unlock.Refusal) error {
 		return s
 	}
 	l.cfg.Logger.Info("locked", "verdict", strings.TrimSuffix(status().Verdict, "."))
-	tasks.Go(func() { api.ServeLocked(locked, listener, status, offer) })
+	tasks.Go(func() { api.ServeLocked(locked, listener, l.cfg.Version, status, offer) })
 	tasks.Go(func() { tendLocked(locked, home, note.Unsent) })
 
 	select {

@@ -122,6 +122,7 @@ ExecStart=%s
 Environment=%s
 Restart=on-failure
 RestartSec=10
+MemorySwapMax=0
 
 [Install]
 WantedBy=default.target

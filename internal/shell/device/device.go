@@ -188,6 +188,9 @@ func (d *Device) ID() circle.DeviceID { return d.id }
 // Name returns the device's name.
 func (d *Device) Name() string { return d.name }
 
+// Version returns that of the program.
+func (d *Device) Version() string { return d.home.Version }
+
 // LocalKey returns a key for sealing what stays in this home.
 func (d *Device) LocalKey(use string) []byte { return d.keys.Load().LocalKey(use) }
 

@@ -41,13 +41,14 @@ const (
 // policy, and says when the device should lock. Whoever runs the device must then
 // close it and end the process, since nothing else clears a Go program's memory.
 type Latch struct {
-	d       *Device
-	spell   atomic.Pointer[share.Spell]
-	advice  atomic.Pointer[wire.Policy] // the newest
-	advised chan struct{}
-	wanted  chan Reason
-	evicted sync.Once
-	next    *identity.Keys // of a renewal that awaits the keepers; only follow uses it
+	d        *Device
+	spell    atomic.Pointer[share.Spell]
+	advice   atomic.Pointer[wire.Policy] // the newest
+	advised  chan struct{}
+	wanted   chan Reason
+	evicted  sync.Once
+	cautions sync.Map
+	next     *identity.Keys // of a renewal that awaits the keepers; only follow uses it
 	// unsent is the signed word of the lock, until Close has delivered it.
 	unsent atomic.Pointer[share.Signed[share.Locked]]
 }
@@ -75,6 +76,21 @@ func (l *Latch) OfflineUntil() time.Time {
 		return time.Time{}
 	}
 	return l.d.home.offlineUntil()
+}
+
+// Caution notes, in a sentence, a way in which this machine falls short of the hub policy.
+func (l *Latch) Caution(sentence string) {
+	l.d.home.Logger.Warn(sentence)
+	l.cautions.Store(sentence, nil)
+}
+
+// Cautions returns those sentences, in order.
+func (l *Latch) Cautions() (sentences []string) {
+	for sentence := range l.cautions.Range {
+		sentences = append(sentences, sentence.(string))
+	}
+	slices.Sort(sentences)
+	return sentences
 }
 
 // Continue takes on the spell of a key that was fetched while the device ran.

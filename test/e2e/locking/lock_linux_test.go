@@ -88,9 +88,11 @@ func secrets(t *testing.T, w *proctest.World, n *node) map[string][]byte {
 	must(t, err)
 	kem, err := keys.KEM.Bytes()
 	must(t, err)
+	own, err := keys.KEMs()[0].Bytes()
+	must(t, err)
 	local, share := identity.Export(secret), keys.Share()
 	return map[string][]byte{
-		"the signing key": keys.Sign.Seed(), "the KEM key": kem, "the chunk secret": keys.ChunkSecret[:],
+		"the signing key": keys.Sign.Seed(), "the KEM key": kem, "the disk's key": own, "the chunk secret": keys.ChunkSecret[:],
 		"the passphrase": passphrase, "the sealing key": local[len(local)-32:], "the share": share[:], "the asker's key": keys.Asker().Seed(),
 	}
 }
@@ -271,4 +273,15 @@ func TestSleepAndEvictionLock(t *testing.T) {
 	})
 	o.stop(o.Hubs...)
 	refuses(t, o.laptop, "needs its share", "unlock") // Its allowance went too.
+}
+
+func TestAMissingLogindIsReported(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1)
+	o.laptop.Stop()
+	o.laptop.Env = append(o.laptop.Env, "DBUS_SYSTEM_BUS_ADDRESS=unix:path="+o.Path("no-bus"))
+	o.laptop.Up()
+	o.laptop.Await("says that it does not lock before a sleep", func(s api.Status) bool {
+		return strings.Contains(strings.Join(s.Notes, " "), "does not lock before a sleep")
+	})
 }

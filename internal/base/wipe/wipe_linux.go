@@ -1,0 +1,104 @@
+//go:build amd64 || arm64
+
+package wipe
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// holdSeconds is how long the holder waits for Erase, before it exits by itself.
+const holdSeconds = 10
+
+// cloneAndSleep starts a process that shares this one's memory, and returns its id or a
+// negated errno. The child uses no stack: it sleeps for the time given, and exits.
+//
+//go:noescape
+func cloneAndSleep(flags uintptr, span *unix.Timespec) int
+
+var holdTime = unix.Timespec{Sec: holdSeconds}
+
+// Hold keeps the process's memory from being freed by its next execve, and returns the
+// id of the child that holds it. The child also has a copy of each open descriptor.
+func Hold() (pid int, err error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// The child inherits the runtime's signal handlers, and must never run one.
+	var all, before unix.Sigset_t
+	for i := range all.Val {
+		all.Val[i] = ^uint64(0)
+	}
+	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before); err != nil {
+		return 0, err
+	}
+	pid = cloneAndSleep(unix.CLONE_VM|uintptr(unix.SIGCHLD), &holdTime)
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // It has just worked.
+	if pid < 0 {
+		return 0, unix.Errno(-pid)
+	}
+	return pid, nil
+}
+
+// Erase zeroes the memory that Hold kept before the last execve, and ends its holder.
+func Erase(pid int) error {
+	if ended, err := unix.Wait4(pid, nil, unix.WNOHANG, nil); err != nil || ended != 0 {
+		return errors.Join(errors.New("its holder has gone"), err)
+	}
+	err := zero(pid)
+	if unix.Kill(pid, unix.SIGKILL) == nil {
+		_, _ = unix.Wait4(pid, nil, 0, nil) // At worst it stays a zombie.
+	}
+	return err
+}
+
+// zero overwrites each page of a process's private, writable memory that is in use.
+func zero(pid int) error {
+	proc := fmt.Sprintf("/proc/%d/", pid)
+	maps, mapsErr := os.ReadFile(proc + "maps")
+	pages, pagesErr := os.Open(proc + "pagemap")
+	defer pages.Close()
+	memory, err := os.OpenFile(proc+"mem", os.O_WRONLY, 0)
+	defer memory.Close()
+	if err = errors.Join(mapsErr, pagesErr, err); err != nil {
+		return err
+	}
+	for line := range strings.Lines(string(maps)) {
+		var from, to int64
+		var mode string
+		if _, bad := fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode); bad == nil && mode == "rw-p" {
+			err = errors.Join(err, zeroRange(pages, memory, from, to))
+		}
+	}
+	return err
+}
+
+func zeroRange(pages, memory *os.File, from, to int64) error {
+	const entrySize, batch, presentOrSwapped = 8, 256, 3 << 62
+	size := int64(os.Getpagesize())
+	entries, zeros := make([]byte, batch*entrySize), make([]byte, batch*size)
+	inUse := func(page int64) bool {
+		return binary.NativeEndian.Uint64(entries[page*entrySize:])&presentOrSwapped != 0
+	}
+	for ; from < to; from += batch * size {
+		count := min(batch, (to-from)/size)
+		if _, err := pages.ReadAt(entries[:count*entrySize], from/size*entrySize); err != nil {
+			return err
+		}
+		for page := int64(0); page < count; page++ {
+			first := page
+			for page < count && inUse(page) {
+				page++
+			}
+			if _, err := memory.WriteAt(zeros[:(page-first)*size], from+first*size); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
