@@ -51,7 +51,7 @@ func (r *release) build(platforms []string) error {
 	if err != nil {
 		return fmt.Errorf("run this from the repository's top: %w", err)
 	}
-	r.version = cmp.Or(r.version, string(regexp.MustCompile(`\d+\.\d+\.\d+`).Find(changelog)))
+	r.version = cmp.Or(r.version, strings.TrimPrefix(string(regexp.MustCompile(`(?m)^## \d+\.\d+\.\d+`).Find(changelog)), "## "))
 	if r.work, err = os.MkdirTemp("", "lockbox-release-"); err != nil {
 		return err
 	}
@@ -86,6 +86,9 @@ func (r *release) gatherCommon() error {
 		if contents[name], err = os.ReadFile(name); err != nil {
 			return err
 		}
+	}
+	if contents["../after-install"], err = os.ReadFile("packaging/after-install"); err != nil {
+		return err
 	}
 	for name, command := range map[string]string{
 		"completions/lockbox.bash": "completion bash",

@@ -1,4 +1,5 @@
 # Sources are relative to the directory that main.go stages for one platform.
+# The script is two levels up, so that it is not in the archive.
 name: lockbox
 version: ${VERSION}
 arch: ${ARCH}
@@ -11,6 +12,8 @@ description: |
   You or your helpdesk can evict one that is lost.
 recommends:
   - fuse3
+scripts:
+  postinstall: ../../after-install
 contents:
   - {src: lockbox, dst: /usr/bin/lockbox}
   - {src: man/lockbox.1, dst: /usr/share/man/man1/lockbox.1}
