@@ -48,7 +48,13 @@ func TestExportAndEvictionLeaveFormat1AsItIs(t *testing.T) {
 			t.Errorf("the laptop gave a wrong %s", path)
 		}
 	}
-	wantSame(t, "the lost store", stored(lost), before[0])
+	after := stored(lost)
+	// Any start marks the format, and keeps a second copy of the membership log.
+	maps.DeleteFunc(after, func(path, _ string) bool {
+		_, had := before[0][path]
+		return !had && (strings.HasPrefix(filepath.Base(path), "format-") || filepath.Base(path) == "log")
+	})
+	wantSame(t, "the lost store", after, before[0])
 	wantSame(t, "the laptop's store", stored(laptop), before[1])
 }
 
