@@ -43,6 +43,9 @@ type arrival struct {
 	meta  folder.Meta
 	notes protocol.Notes
 	from  *flow // nil unless a peer sent it
+	// route has the members to pass it on to. coming says that its content comes unasked.
+	route  []circle.DeviceID
+	coming bool
 	// own is set on a version that this run is writing, or that an earlier run wrote
 	// and that is being replayed.
 	own  bool

@@ -177,7 +177,10 @@ func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
 		a.written.Add(v.Dot)
 		r.cache.worked(v)
 		receipt.add(v.Dot, made[i].Shown)
-		r.peers.push(v, made[i].lane)
+		r.sender.push(v, made[i].lane)
+	}
+	if !r.burst.muted {
+		r.sender.review()
 	}
 	receipt.last = versions[asked-1].Dot
 	r.historian.wrote(versions)

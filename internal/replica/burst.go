@@ -64,7 +64,5 @@ func (b *burst) release() {
 	}
 	b.due = time.Time{}
 	b.r.cfg.Wake(CommitUrgent)
-	for f := range b.r.peers.flows() {
-		f.outbox.nudge()
-	}
+	b.r.sender.review()
 }

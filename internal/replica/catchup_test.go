@@ -254,7 +254,7 @@ func TestOffersOutlastThePeerThatMadeThem(t *testing.T) {
 	n[0].put("file", []byte("synced"))
 	w.run(time.Second)
 	n[0].erase("store")
-	w.connect(n[0], n[1])
+	w.connect(n[0], n[1]).urgentOnly = true
 	w.stepUntil(func() bool { return n[0].Status().Incoming > 0 })
 	w.isolate(n[1])
 	w.connect(n[0], n[2])

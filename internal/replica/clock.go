@@ -109,6 +109,7 @@ func (c *clock) tick() time.Time {
 	}
 	r.peers.tick()
 	r.burst.tick()
+	r.sender.review()
 	r.wants.tick()
 	r.puller.review()
 	r.catchUp.review()

@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"slices"
 
-	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
@@ -50,7 +49,6 @@ func (e *feed) take(p *protocol.Pull) {
 	}
 	e.flow.outbox.sent.AddAll(p.Have)
 	e.pull, e.planned, e.cursors = p, false, nil
-	e.flow.wake(lane.Bulk)
 }
 
 func (e *feed) queueCheckpoint(k *causal.Checkpoint, proposal bool) {
@@ -58,8 +56,10 @@ func (e *feed) queueCheckpoint(k *causal.Checkpoint, proposal bool) {
 		e.parts = append(e.parts, protocol.CheckpointPart{Bytes: part, Proposal: proposal})
 	}
 	e.parts[len(e.parts)-1].Last = true
-	e.flow.wake(lane.Bulk)
+	e.r.sender.review()
 }
+
+func (e *feed) due() bool { return e.pull != nil || len(e.parts) > 0 }
 
 func (e *feed) plan() {
 	a := &e.r.archive
@@ -115,7 +115,11 @@ func (e *feed) gather(frame []byte, ship *shipment) []byte {
 		wanted := e.pull.Want.Has(d) || e.r.archive.log.Covered().Has(d)
 		// It may have changed since it was loaded.
 		if v := e.r.archive.tree.Get(d); v != nil && (wanted || e.flow.outbox.position(d.Chain) < d.Seq) {
-			ship.addVersion(e.flow, v, e.pull.Bare && !e.takesTiny(v), false)
+			if coming := e.flow.outbox.promises(v); coming || e.pull.Bare && !e.takesTiny(v) {
+				ship.addHeader(e.flow, v, coming, false)
+			} else {
+				ship.addWhole(e.flow, v, false)
+			}
 			e.stubbed = e.stubbed || v.Kind == folder.Stub && !v.Strike && e.r.archive.tree.Stubs.Has(d)
 			if d.Seq == e.flow.outbox.position(d.Chain)+1 {
 				e.flow.outbox.noteSent(d)
@@ -130,7 +134,6 @@ func (e *feed) gather(frame []byte, ship *shipment) []byte {
 	if e.pull != nil && len(e.cursors) == 0 {
 		if e.cursors, e.pull.Want = nil, nil; e.stubbed {
 			e.planned = false
-			e.flow.wake(lane.Bulk)
 		} else {
 			e.pull, ship.pulled = nil, true
 		}

@@ -6,9 +6,9 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -26,6 +26,7 @@ type flow struct {
 	vouching  // fence.go
 	comparing // compare.go
 
+	peer   uplink.Peer
 	outbox outbox
 	feed   feed
 
@@ -34,10 +35,11 @@ type flow struct {
 	mayOffer bool
 	// guessed has the versions of which the peer is not to be asked for chunks on the
 	// chance that it has some: see wants.guess.
-	guessed causal.Set
-	// requested has the chunks that the peer has asked for, by the lane to answer on.
-	requested [lane.Count][]content.ChunkID
-	ahead     []streamed
+	guessed   causal.Set
+	requested requested
+	// declined has the large versions that the peer has no room to be sent unasked, and
+	// declineDue those that it is to be told this device has none for.
+	declined, declineDue causal.Set
 	// filledAt is when the last full bulk frame left.
 	filledAt time.Time
 	// parked has the peer's versions that came before others that they need.
@@ -69,7 +71,7 @@ func newFlow(s *Session) *flow {
 		},
 		Wake: func() { f.wake(lane.Urgent) },
 	}
-	if link, ok := s.link.(measuredLink); ok {
+	if link, ok := s.link.(interface{ RoundTrip() time.Duration }); ok {
 		f.source.RoundTrip = link.RoundTrip
 	}
 	r.wants.fetcher.AddSource(f.source)
@@ -77,7 +79,10 @@ func newFlow(s *Session) *flow {
 	r.wants.recount()
 	r.clock.signal(Progress)
 	r.health.tap(Event{Kind: FlowStarted, Epoch: f.epoch, Peer: s.peer})
-	f.outbox.pushBacklog()
+	f.peer = uplink.Peer{Link: s.link, Report: f.report, Asked: uplink.Idle}
+	r.sender.queue.Join(&f.peer)
+	s.flow = f
+	r.sender.resume(f)
 	f.wake(lane.Urgent)
 	return f
 }
@@ -85,6 +90,8 @@ func newFlow(s *Session) *flow {
 func (f *flow) end() {
 	f.r.wants.flowEnded(f)
 	f.r.puller.drop(f)
+	f.r.sender.queue.Leave(&f.peer)
+	f.r.clock.wakeAt(f.r.cfg.Now())
 	f.r.mender.noteProgress()
 }
 

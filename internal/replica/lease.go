@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/store"
 )
@@ -23,7 +24,9 @@ type Lease struct {
 	lane lane.Lane
 	hold store.Hold
 	put  atomic.Int64
-	lead *lead // set while Stream runs
+	// streams has the jobs that Stream has begun. The replica's lock guards it.
+	streams  []*uplink.Job
+	streamed atomic.Bool
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -119,9 +122,8 @@ func (l *Lease) PinEntry(e *folder.Entry) {
 // Release lets go of all that the lease put or pinned.
 func (l *Lease) Release() {
 	r := l.r
-	if l.cancel(); l.lead != nil {
-		l.lead.over.Store(true)
-	}
+	l.cancel()
+	l.endStreams()
 	r.store.Chunks.Release(&l.hold)
 	if l.put.Load() > 0 && r.store.Reserve.Check() != nil {
 		r.leases.abandoned.Store(true) // This may be the very write that filled the disk.

@@ -35,12 +35,12 @@ func (w *wants) rank(v *folder.Version) fetch.Rank {
 // pinned, and then the rest. Of each kind the recent go first.
 func (w *wants) mostPressing(f *flow) (dots causal.Set, rank fetch.Rank) {
 	r := w.r
-	if edits := w.current.Intersect(r.archive.tree.Waiting).Intersect(f.report.Content); len(edits) > 0 {
+	if edits := w.current.Intersect(r.archive.tree.Waiting).Intersect(f.report.Content).Minus(w.expected.dots); len(edits) > 0 {
 		return edits, fetch.Needed
 	} else if r.cache.unsure() {
 		return nil, fetch.Spare
 	}
-	offered := w.current.Union(w.large).Intersect(f.report.Content)
+	offered := w.current.Union(w.large).Intersect(f.report.Content).Minus(w.expected.dots)
 	dots = offered
 	for _, p := range r.book.Peers {
 		if p != f.report {
@@ -158,7 +158,7 @@ func (w *wants) fillHistory(f *flow) (more bool) {
 func (w *wants) guess(f *flow) {
 	r := w.r
 	f.guessed = f.guessed.Intersect(r.archive.unproven)
-	split, _ := r.book.Count(r.archive.unproven.Intersect(w.current).Union(r.archive.unproven.Intersect(w.large)).Minus(f.guessed))
+	split, _ := r.book.Count(r.archive.unproven.Intersect(w.current).Union(r.archive.unproven.Intersect(w.large)).Minus(f.guessed).Minus(w.expected.dots))
 	for _, d := range split.Take(step) {
 		if all, _ := w.fetcher.Active(fetch.Spare); all > maxFetches {
 			return

@@ -15,7 +15,6 @@ type peers struct {
 
 	sessions []*Session
 	r        *Replica
-	lead     *lead // see currentLead
 	// outdated has the members whose last frame was of an older protocol.
 	outdated []circle.DeviceID
 
@@ -90,8 +89,6 @@ func (p *peers) tick() {
 	for _, s := range slices.Clone(p.sessions) {
 		if !s.dropAt.IsZero() && p.r.clock.passed(s.dropAt) {
 			s.reset()
-		} else if s.flow != nil {
-			s.flow.outbox.nudge()
 		}
 	}
 }

@@ -11,12 +11,11 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/store"
 )
 
 const (
-	// maxRequested bounds the requests that a peer may have waiting here.
-	maxRequested = 1 << 16
 	// maxCheckpoint bounds an encoded checkpoint.
 	maxCheckpoint = 64 << 20
 )
@@ -34,6 +33,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	parsed, err := protocol.Parse(frame)
 	refused := false
 	var signed []*arrival
+	var stored []uplink.Item
 	if d := parsed.Data; d != nil && (len(d.Chunks) > 0 || l == lane.Bulk && len(d.Parcels) > 0) {
 		r.mu.LockFor(l)
 		open := s.flowIn(d.Epoch) != nil
@@ -43,7 +43,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.
 		if open && !refused && len(d.Chunks) > 0 {
-			err = putChunks(r, l, d.Chunks)
+			stored, err = putChunks(r, l, d.Chunks)
 		}
 		if open {
 			d.Chunks = nil
@@ -57,11 +57,11 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		if err != nil && !store.IsFull(err) {
 			return err
 		}
-		return s.receive(l, parsed, signed, refused || err != nil)
+		return s.receive(l, parsed, signed, stored, refused || err != nil)
 	}
 }
 
-func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival, refused bool) error {
+func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival, stored []uplink.Item, refused bool) error {
 	r := s.r
 	r.mu.LockFor(l)
 	fresh, err := s.count(l, parsed.Counts)
@@ -95,15 +95,18 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival,
 		return nil
 	}
 	defer r.clock.signal(Progress)
+	f.passOn(d, stored, versions)
 	return f.take(l, d, versions, refused)
 }
 
-func putChunks(r *Replica, l lane.Lane, chunks [][]byte) (err error) {
+func putChunks(r *Replica, l lane.Lane, chunks [][]byte) (stored []uplink.Item, err error) {
 	b := r.store.Chunks.Batch(l, nil)
+	stored = make([]uplink.Item, len(chunks))
 	for i := 0; i < len(chunks) && err == nil; i++ {
-		err = b.Add(content.HashChunk(chunks[i]), chunks[i])
+		stored[i].Chunk = uplink.Chunk{ID: content.HashChunk(chunks[i]), Size: int32(len(chunks[i]))}
+		err = b.Add(stored[i].Chunk.ID, chunks[i])
 	}
-	return r.space.finishBatch(b, err)
+	return stored, r.space.finishBatch(b, err)
 }
 
 // count checks a frame's number, and reports whether the frame is new.
@@ -235,6 +238,7 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 			return nil
 		}
 	}
+	f.takeShipped(l, d, versions)
 	if d.Pulled {
 		r.puller.answered(f)
 	}
@@ -247,13 +251,13 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 		}
 		r.wants.sweepSoon()
 	}
-	for l, ids := range [...][]content.ChunkID{lane.Urgent: d.Demands, lane.Bulk: d.Requests} {
-		if f.requested[l] = append(f.requested[l], ids...); len(f.requested[l]) > maxRequested {
-			return errors.New("the peer has asked for too much at once")
-		} else if len(ids) > 0 {
-			f.wake(lane.Lane(l))
-		}
+	f.declined.AddAll(d.Declined)
+	if err := f.requested.add(d); err != nil {
+		return err
+	} else if len(d.Demands) > 0 {
+		f.wake(lane.Urgent)
 	}
+	r.sender.review()
 	r.puller.review()
 	r.catchUp.review()
 	return r.health.check()
@@ -309,6 +313,7 @@ func (f *flow) takeStep(l lane.Lane, versions []*arrival) (more bool) {
 		if !x.Covered {
 			x.from.outbox.noteSent(x.Header.Dot)
 		}
+		r.sender.relayVersion(x)
 	}
 	return in.full()
 }

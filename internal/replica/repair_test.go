@@ -270,7 +270,7 @@ func TestVersionCompletedAfterARestartIsMarked(t *testing.T) {
 		a.put("file", []byte("old"))
 		w.run(time.Second)
 		receipt := a.put("file", random(3<<20))
-		w.stepUntil(func() bool { return len(b.wants.fetcher.Dots()) > 0 })
+		w.stepUntil(func() bool { return len(b.wants.lacking()) > 0 })
 		b.restart(func() {})
 		w.connectAll()
 		a.wantLevel(receipt, Synced, true)

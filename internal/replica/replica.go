@@ -88,6 +88,7 @@ type Replica struct {
 	archive     archive
 	author      author
 	burst       burst
+	sender      sender
 	committer   committer
 	wants       wants
 	cache       cacher
@@ -127,6 +128,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.fence.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r, r
+	r.sender.r = r
 
 	err := checkUpgrade(cfg)
 	if err == nil {

@@ -161,7 +161,7 @@ func (f *flow) completeReport() {
 	f.goal = slices.Clone(f.lead)
 	f.noteGain(f.report.Content)
 	f.outbox.acknowledge()
-	f.outbox.pushBacklog()
+	r.sender.resume(f)
 	r.wants.recount()
 	r.snapshots.touch()
 	r.mender.later()

@@ -11,8 +11,8 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/fetch"
-	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/store"
 )
 
@@ -23,96 +23,9 @@ const (
 	// time waiting for the lock, and gets larger ones. Any larger, and a requested chunk
 	// might not fit.
 	quickFrames, largeFrameTarget = 2 * time.Millisecond, 704 << 10
-	// maxParcels bounds the time that one frame holds the lock.
-	maxParcels = 64
 	// tableRoom is what a table can add to a frame, in the largest circle.
 	tableRoom = 320 << 10
 )
-
-// shipment is what a frame will carry besides its short messages.
-type shipment struct {
-	parcels       []parcel
-	bytes, target int
-	// envelopes is the part of bytes that cannot be left out.
-	envelopes        int
-	served, replaced int
-	pulled, closed   bool
-	// copies is the content of versions that another peer has already, and firsts the rest.
-	copies, firsts int64
-}
-
-// parcel is a version to send, or a chunk that goes by itself.
-type parcel struct {
-	version *folder.Version
-	notes   protocol.Notes
-	// content goes along, but for what it shares with bases.
-	content content.Ref
-	bases   []content.Ref
-	led     []content.ChunkID // these have gone ahead
-	// stored is the envelope, if it has been read from place without the lock.
-	place  shelf.Place
-	stored shelf.Item
-}
-
-func (p *shipment) full() bool {
-	return p.closed || p.bytes >= p.target || len(p.parcels) >= maxParcels || p.replaced >= 4*maxParcels
-}
-
-// addVersion returns about how many bytes of content go along.
-func (p *shipment) addVersion(f *flow, v *folder.Version, bare, pushed bool) (laden int64) {
-	r, tree := f.r, f.r.archive.tree
-	holders := len(r.book.Holders(v.Dot))
-	next := parcel{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
-		Synced: tree.Shown.Has(v.Dot) && (holders > 1 || holders == 1 && v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
-		Held:   r.committer.has(v.Dot) || pushed && v.Author == r.self && r.wants.fetcher.Finishing(v.Dot),
-		Pushed: pushed,
-		Waits:  tree.Waiting.Has(v.Dot),
-		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),
-	}}
-	if !bare && next.notes.Held && v.Content.Stored() && v.Role == folder.Edit && f.wantsContent(v) {
-		for _, ref := range v.Replaces[:min(len(v.Replaces), 4)] {
-			// A base that was skipped may never reach the peer.
-			if old := tree.Named(ref); old != nil && old.Content.Stored() && (f.report.Content.Has(ref.Dot) || old.Content == v.Content || old.Content.Size > fetch.Small) {
-				next.bases = append(next.bases, old.Content)
-			}
-		}
-		if laden = min(v.Content.Size, fetch.Small); v.Content.Size <= fetch.Small || next.bases != nil {
-			next.content = v.Content
-		} else {
-			laden = 0
-		}
-	}
-	size := 512 + 64*len(r.book.Peers) + 32*(len(v.Replaces)+len(v.Needs))
-	if v.Repeats != nil {
-		size += 32 * len(v.Repeats.Authors)
-	}
-	if v.Extra != nil {
-		size += len(folder.AppendMeta(nil, &v.Meta))
-	}
-	if p.replaced += len(v.Replaces); len(p.parcels) == 2 {
-		p.parcels = slices.Grow(p.parcels, maxParcels-2)
-	}
-	p.parcels, p.bytes, p.envelopes = append(p.parcels, next), p.bytes+size+int(laden), p.envelopes+size
-	return laden
-}
-
-// wantsContent reports whether v's content is worth sending unasked. It is if v is
-// current, or if what replaced v has the same content. It also is if v was written in
-// order and its file has since been deleted or renamed over: the peer passes through
-// each state of the program that wrote it, and must be able to read them.
-func (f *flow) wantsContent(v *folder.Version) bool {
-	tree := f.r.archive.tree
-	if tree.Shown.Has(v.Dot) {
-		return true
-	}
-	next := tree.Get(v.ReplacedBy())
-	return next != nil && (next.Content == v.Content || v.Ordered && next.File != v.File)
-}
-
-func (p *shipment) addChunk(id content.ChunkID) {
-	p.parcels = append(p.parcels, parcel{content: content.Ref{ID: id}})
-	p.bytes += content.MaxChunk / 2
-}
 
 // Next appends the next frame for a lane to buf[:0], and returns nil if there is
 // none. Call it only when the frame can be written at once, so that nothing
@@ -127,17 +40,11 @@ func (s *Session) Next(l lane.Lane, buf []byte) []byte {
 	}
 }
 
-// Spare reports whether nobody waits for the urgent frame that Next last returned.
-// Call it from the same goroutine.
-func (s *Session) Spare() bool { return s.spare }
-
 func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	r := s.r
 	r.mu.LockFor(l)
 	defer r.mu.Unlock()
-	if s.endIfSilenced(); l == lane.Urgent {
-		s.spare = false
-	}
+	s.endIfSilenced()
 	if !s.closed && l == lane.Urgent && s.helloDue {
 		return s.stamp(l, protocol.AppendHello(buf, s.hello())), false
 	}
@@ -147,8 +54,14 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	}
 	frame = protocol.BeginData(buf, f.epoch)
 	empty := len(frame)
-	ship := shipment{target: f.frameTarget(l)}
+	var ship shipment
 	frame = f.gather(l, frame, &ship)
+	if ship.scheduled {
+		r.sender.review()
+	}
+	if ship.open != nil {
+		r.sender.load(ship.open)
+	}
 	if len(ship.parcels) > 0 {
 		frame = unlocked(r, func() []byte {
 			readEnvelopes(ship.parcels)
@@ -163,20 +76,21 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 			frame, wraps = f.appendEnvelope(frame, l, p), true
 		}
 	}
+	if len(ship.parcels)+len(ship.shipped) > 0 {
+		frame = protocol.AppendRoute(frame, ship.route, ship.coming, ship.shipped)
+	}
 	if ship.served > 0 {
 		frame = protocol.AppendServed(frame, ship.served)
 	}
 	if ship.pulled {
-		frame = protocol.AppendPulled(frame)
-		f.outbox.pushBacklog()
+		if frame = protocol.AppendPulled(frame); f.live() {
+			r.sender.resume(f)
+		}
 	}
 	if r.health.check() != nil || !f.live() || len(frame) == empty {
-		return nil, len(ship.parcels) > 0
+		return nil, ship.scheduled
 	}
-	if s.stamp(l, frame); l == lane.Urgent {
-		s.spare = ship.copies > 0 && ship.firsts <= tinySave && ship.served == 0
-	}
-	if l == lane.Bulk && ship.full() {
+	if s.stamp(l, frame); l == lane.Bulk && ship.full() {
 		f.filledAt = r.cfg.Now()
 	}
 	s.unconfirmed[l].lastData = s.sent[l]
@@ -199,54 +113,49 @@ func (f *flow) frameTarget(l lane.Lane) int {
 	return frameTarget
 }
 
+// gather chooses what a frame carries. A frame is for one kind of work, since its route
+// is for all of its items.
 func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
-	if l == lane.Urgent {
+	queue, now := &f.r.sender.queue, f.r.cfg.Now()
+	ship.target = f.frameTarget(l)
+	if l == lane.Bulk && f.digestsDue { // They tell the peer that it is behind.
+		return frame
+	} else if l == lane.Urgent {
+		ship.scheduled = f.digestsDue
 		frame = f.appendAsks(f.appendComparison(f.appendVouching(f.appendReport(frame))))
-	}
-	ship.bytes = len(frame)
-	for len(f.requested[l]) > 0 && !ship.full() && (l == lane.Urgent || ship.bytes < ship.target/2 || f.feed.pull == nil && len(f.outbox.queues[l]) == 0) {
-		ship.addChunk(pop(&f.requested[l]))
-		ship.served++
-	}
-	if l == lane.Bulk && (f.feed.pull != nil || len(f.feed.parts) > 0) && !ship.full() {
-		frame = f.feed.gather(frame, ship)
-	}
-	for q := &f.outbox.queues[l]; len(*q) > 0 && !ship.full() && f.outbox.due((*q)[0]); {
-		if l == lane.Bulk || !(*q)[0].lead.ship(ship, leadStep) {
-			f.outbox.ship(l, pop(q), ship)
+		if ship.bytes = len(frame); f.requested.serve(l, ship, ship.target) {
+			return frame
 		}
 	}
-	if lead := f.r.peers.currentLead(); l == lane.Urgent && lead != nil && lead.flow == f && len(ship.parcels) == 0 {
-		lead.ship(ship, 0)
+	f.r.sender.refresh()
+	turn := f.outbox.turn(l, now)
+	ship.target, ship.route = min(ship.target, ship.bytes+turn.Budget), turn.Route
+	if turn.Work == uplink.Answer {
+		ship.scheduled = true
+		return f.answer(frame, ship)
 	}
-	if l == lane.Bulk && len(f.outbox.queues[l]) == 0 {
-		f.outbox.slow = nil
-	}
-	for l == lane.Bulk && len(f.ahead) > 0 && !ship.full() {
-		ship.addChunk(pop(&f.ahead).id)
+	for f.outbox.drain(l, ship) {
+		item, ok := queue.Take(&f.peer, turn, now)
+		if !ok {
+			break
+		}
+		ship.scheduled = true
+		f.outbox.add(item, turn, ship)
 	}
 	return frame
 }
 
-func (b *outbox) ship(l lane.Lane, o outgoing, ship *shipment) {
-	if b.flow.report.Headers.Has(o.dot) {
-		return
+// answer serves the peer's requests and its pull, half a frame each.
+func (f *flow) answer(frame []byte, ship *shipment) []byte {
+	if ship.target > 1 { // The size of a requested chunk is a guess, and it may be tiny.
+		ship.target = max(ship.target, 2*content.MaxChunk)
 	}
-	if v := b.r.archive.tree.Get(o.dot); v != nil && b.r.archive.sendable(v) {
-		size, at := ship.addVersion(b.flow, v, o.bare, true), b.r.cfg.Now()
-		if lead := o.lead; lead != nil {
-			ship.parcels[len(ship.parcels)-1].led = lead.ids[:lead.sent]
-			size, at = size-size*int64(lead.early)/int64(len(lead.ids)), lead.pushed
-		}
-		if l == lane.Urgent {
-			b.unacked, b.unackedBytes = append(b.unacked, unacked{o.dot, size, at}), b.unackedBytes+size
-			if b.r.peers.acknowledged(o.dot) {
-				ship.copies += size
-			} else {
-				ship.firsts += size
-			}
-		}
+	if !f.feed.due() {
+		f.requested.serve(lane.Bulk, ship, ship.target)
+		return frame
 	}
+	f.requested.serve(lane.Bulk, ship, ship.target/2)
+	return f.feed.gather(frame, ship)
 }
 
 // appendAsks appends what this device wants of the peer.
@@ -255,13 +164,23 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	if f.pullDue != nil && f.untold.Empty() {
 		frame, f.pullDue = protocol.AppendPull(frame, f.pullDue), nil
 	}
+	if len(f.declineDue) > 0 {
+		frame, f.declineDue = protocol.AppendDeclined(frame, f.declineDue), nil
+	}
 	now, waited := r.cfg.Now(), f.source.Waiting()
-	for l := range lane.Count {
-		frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, l, now), l == lane.Urgent)
-	}
+	frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, lane.Urgent, now), true)
+	requests, pressing := fetcher.Demands(f.source, lane.Bulk, now), protocol.ForReader
+	reading := len(requests) > 0
 	if r.wants.fill(f); !r.wants.paused() {
-		frame = protocol.AppendRequests(frame, fetcher.Requests(f.source, now), false)
+		requests = append(requests, fetcher.Requests(f.source, now)...)
 	}
+	if needed, _ := fetcher.Active(fetch.Needed); len(requests) > 0 && (reading || needed > 0) {
+		if !reading {
+			pressing = protocol.ForSecondCopy
+		}
+		frame = protocol.AppendPressing(frame, pressing)
+	}
+	frame = protocol.AppendRequests(frame, requests, false)
 	if !waited && f.source.Waiting() {
 		r.clock.wakeAt(now.Add(fetch.StallTime))
 	}
@@ -276,14 +195,14 @@ func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte 
 		p := &parcels[i]
 		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
 		add := func(ref content.Ref) bool {
-			if len(frame) < end && !slices.Contains(p.led, ref.ID) {
+			if len(frame) < end {
 				frame, _ = protocol.AppendChunk(frame, func(b []byte) ([]byte, error) { return r.stock.Append(b, ref.ID) })
 			}
 			return len(frame) < end
 		}
 		if p.content.Level == 0 && p.content.Stored() && p.bases == nil {
 			add(p.content)
-		} else if p.content.Size > fetch.Small && p.version != nil {
+		} else if p.content.Size > fetch.Small {
 			for _, ref := range smallChange(&r.stock, p.content, p.bases) {
 				add(ref)
 			}

@@ -47,7 +47,6 @@ type Session struct {
 
 	sent, got   [lane.Count]uint32
 	unconfirmed unconfirmed
-	spare       bool
 
 	helloDue, refuse bool
 	toldPatching     bool

@@ -1,97 +1,92 @@
 package replica
 
 import (
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/content"
-	"lockbox/internal/storage/fetch"
+	"lockbox/internal/rules/uplink"
 )
 
-// A large file's chunks leave as they are written, so the network need not wait
-// for the disk. They go through the gate like any others, and nobody can open
-// them until the version follows with the key. The peer's fetch then finds them
-// stored. It learns their ids from lists that come down the same lane behind
-// them, so it does not ask for those that are still on their way.
+// A file's chunks leave as they are written, so the network need not wait for the
+// disk. They go through the gate like any others, and nobody can open them until
+// the version follows with the key.
 const (
-	// maxAhead bounds the chunks that wait for one peer. It asks for the rest.
-	maxAhead = 1 << 16
-	// aheadStep is how many are queued in one hold of the lock: about a frame.
-	aheadStep = 8
+	// streamFrom is the size from which a save gains by that. An import's small files do not.
+	streamFrom = 48 << 10
+	// streamStep is how many chunks of a large file are queued in one hold of the lock.
+	streamStep = 8
 )
 
-// stream is the store of one large write.
+// stream is the store of one write.
 type stream struct {
 	local
-	size atomic.Int64
+	job *uplink.Job // nil until it has begun; guarded by the replica's lock
 
 	mu       sync.Mutex
-	unqueued []streamed
+	size     int64
+	unqueued []uplink.Chunk
+	begun    bool
 }
 
-// streamed is a chunk that a flow may send unasked.
-type streamed struct {
-	from *stream
-	id   content.ChunkID
-}
-
-// Stream gives fill a store for the content of one file that is about to be
-// saved. Peers are sent it while fill runs: the quickest, or if it is large, all.
-func (l *Lease) Stream(fill func(content.Store) error) error {
+// Stream gives fill a store for the content of one file that is about to be saved,
+// whose root it returns. A peer is sent the content while fill runs.
+func (l *Lease) Stream(fill func(content.Store) (content.Ref, error)) error {
 	s := &stream{local: local{l}}
-	defer s.end()
-	return fill(s)
+	ref, err := fill(s)
+	if s.begun && err == nil {
+		l.r.mu.LockFor(l.lane)
+		defer l.r.mu.Unlock()
+		if s.job != nil {
+			l.r.sender.queue.Write(s.job, s.unqueued)
+			l.r.sender.queue.Finish(s.job, ref.ID)
+			l.r.sender.review()
+		}
+	}
+	return err
 }
-
-func (s *stream) large() bool { return s.size.Load() > 2*fetch.Small }
 
 func (s *stream) Put(id content.ChunkID, sealed []byte) error {
-	size := s.size.Add(int64(len(sealed)))
-	if err := s.Lease.Put(id, sealed); err != nil || size < leadFrom {
+	if err := s.Lease.Put(id, sealed); err != nil {
 		return err
-	} else if !s.large() {
-		if s.lane == lane.Urgent {
-			s.r.mu.Do(func() { s.r.peers.offerLead(s.Lease, id, size) })
-		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.size, s.unqueued = s.size+int64(len(sealed)), append(s.unqueued, uplink.Chunk{ID: id, Size: int32(len(sealed))})
+	on := s.lane
+	if s.size > uplink.Small {
+		on = lane.Bulk
+	}
+	if on == lane.Bulk && (s.size <= uplink.Small || len(s.unqueued) < streamStep) || s.size < streamFrom {
 		return nil
 	}
-	chunks := s.gather(id)
-	if chunks == nil {
-		return nil
-	}
-	s.r.mu.LockFor(lane.Bulk)
-	defer s.r.mu.Unlock()
-	for f := range s.r.peers.flows() {
-		if h := f.session.theirs; len(f.ahead) < maxAhead && (h == nil || !h.Full && !h.Caches) {
-			f.ahead = append(f.ahead, chunks...)
-			f.wake(lane.Bulk)
+	r := s.r
+	r.mu.LockFor(on)
+	defer r.mu.Unlock()
+	if !s.begun {
+		r.sender.refresh()
+		if s.job, s.begun = r.sender.queue.Begin(s.lane == lane.Urgent), true; s.job != nil {
+			s.streams = append(s.streams, s.job)
+			s.streamed.Store(true)
 		}
 	}
+	if s.job != nil {
+		r.sender.queue.Write(s.job, s.unqueued)
+		r.sender.review()
+	}
+	s.unqueued = s.unqueued[:0]
 	return nil
 }
 
-// gather returns the chunks that are due to be queued, if there are enough.
-func (s *stream) gather(id content.ChunkID) (due []streamed) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.unqueued = append(s.unqueued, streamed{s, id}); len(s.unqueued) == aheadStep {
-		due, s.unqueued = s.unqueued, nil
-	}
-	return due
-}
-
-// end leaves what has not gone yet for the peers to ask for.
-func (s *stream) end() {
-	if !s.large() {
+// endStreams stops sending the content that has got no version.
+func (l *Lease) endStreams() {
+	if !l.streamed.Swap(false) {
 		return
 	}
-	s.r.mu.Lock()
-	defer s.r.mu.Unlock()
-	for f := range s.r.peers.flows() {
-		if f.ahead = slices.DeleteFunc(f.ahead, func(c streamed) bool { return c.from == s }); len(f.ahead) == 0 {
-			f.ahead = nil
-		}
+	l.r.mu.Lock()
+	defer l.r.mu.Unlock()
+	for _, job := range l.streams {
+		l.r.sender.queue.Abandon(job)
 	}
+	l.streams = nil
 }

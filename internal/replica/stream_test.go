@@ -6,7 +6,6 @@ import (
 	"io"
 	"sync"
 	"testing"
-	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
@@ -39,14 +38,14 @@ func (n *node) stream(path string, data []byte, halfway func()) (_ *Receipt, sea
 	lease := n.Lease(lane.Urgent)
 	defer lease.Release()
 	var w folder.Write
-	err := lease.Stream(func(s content.Store) (err error) {
+	err := lease.Stream(func(s content.Store) (_ content.Ref, err error) {
 		body := io.MultiReader(bytes.NewReader(data[:len(data)/2]), interlude(halfway), bytes.NewReader(data[len(data)/2:]))
 		measured := &measuredStore{Store: s}
 		w.Content, w.Key, err = n.w.codec.Write(measured, body)
 		for _, size := range measured.sizes.Range {
 			sealed += size.(int)
 		}
-		return err
+		return w.Content, err
 	})
 	if err != nil {
 		n.w.t.Fatal(err)
@@ -102,35 +101,12 @@ func TestSaveLeavesForOnePeerWhileItIsWrittenAndOnlyOnce(t *testing.T) {
 	toB, toC := w.between(a, nodes[1]), w.between(a, nodes[2])
 	toB.bytes, toC.bytes = 0, 0
 	_, sealed := a.stream("save", random(600_000), func() {
-		if w.settle(); max(toB.bytes, toC.bytes) < leadFrom/2 || min(toB.bytes, toC.bytes) > 1000 {
+		if w.settle(); max(toB.bytes, toC.bytes) < streamFrom/2 || min(toB.bytes, toC.bytes) > 1000 {
 			t.Errorf("%d and %d bytes left during the write", toB.bytes, toC.bytes)
 		}
 	})
-	if w.settle(); min(toB.bytes, toC.bytes) < sealed || max(toB.bytes, toC.bytes) > sealed+20_000 {
+	if w.settle(); toB.bytes+toC.bytes < sealed || toB.bytes+toC.bytes > sealed+20_000 {
 		t.Errorf("%d and %d bytes were sent for %d", toB.bytes, toC.bytes, sealed)
-	}
-}
-
-func TestEvictionEndsALeadToTheEvicted(t *testing.T) {
-	w, nodes := newWorld(t, "a", "b", "lost")
-	a, b, lost := nodes[0], nodes[1], nodes[2]
-	p, data := w.between(a, lost), random(600_000)
-	for f := range a.peers.flows() {
-		if f.outbox.lag = time.Second; f.session.peer == lost.self {
-			f.outbox.lag = time.Microsecond
-		}
-	}
-	before := p.bytes
-	a.stream("save", data, func() {
-		if a.peers.lead.flow.session.peer != lost.self {
-			t.Error("the lead is for another peer")
-		}
-		a.evict(lost)
-	})
-	w.settle()
-	b.wantFile("save", data)
-	if sent := p.bytes - before; sent > content.MaxChunk/4 {
-		t.Errorf("%d bytes passed after the eviction", sent)
 	}
 }
 
@@ -140,7 +116,7 @@ func TestRewrittenLargeFileLeavesTheUrgentLaneFree(t *testing.T) {
 	a.put("large", random(3<<19))
 	a.w.settle()
 	a.put("large", random(3<<19))
-	if frame := a.peers.sessions[0].Next(lane.Urgent, nil); len(frame) == 0 || len(frame) > tinySave {
+	if frame := a.peers.sessions[0].Next(lane.Urgent, nil); len(frame) == 0 || len(frame) > 16<<10 {
 		t.Errorf("the push has %d bytes", len(frame))
 	}
 }

@@ -81,7 +81,7 @@ func TestSavesInOrderNeverOvertakeABacklog(t *testing.T) {
 	for range 60 {
 		save()
 		w.step()
-		w.now = w.now.Add(overdueTime) // a slow link
+		w.now = w.now.Add(250 * time.Millisecond) // a slow link
 		if files := n[1].Status().Files; files > 0 {
 			if _, err := n[1].read(fmt.Sprint("f", files-1)); err != nil {
 				t.Fatalf("the peer has %d files, but not the first %d: %v", files, files, err)

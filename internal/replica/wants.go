@@ -25,6 +25,8 @@ type wants struct {
 	current, large, history causal.Set
 	// recent has those of the first two that are younger than each of recentTimes.
 	recent [len(recentTimes)]causal.Set
+	// expected has those of them whose content is coming unasked.
+	expected expected
 	// unfit has those for which the disk has no room.
 	unfit causal.Set
 	// unchecked has queued versions whose content may be here after all.
@@ -61,6 +63,10 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	case found == fetch.Whole && (v.Strike || !tree.Stubs.Has(v.Dot)):
 		w.arrived(v.Dot, commit)
 	case tree.Stubs.Has(v.Dot):
+	case x != nil && x.coming && !tree.Past.Has(v.Dot) && w.accepts(v):
+		w.current.Add(v.Dot)
+		w.noteAge(v)
+		w.expect(v.Dot)
 	case all < 2*maxFetches && w.takesOffer(v, x):
 		if w.start(v, x.from.source); x.lane == lane.Urgent {
 			w.fetcher.Promote(v.Dot, fetch.Awaited)
@@ -134,6 +140,7 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 
 func (w *wants) unqueue(d causal.Dot) (was bool) {
 	w.unchecked.Remove(d)
+	w.expected.dots.Remove(d)
 	for i := range w.recent {
 		w.recent[i].Remove(d)
 	}
@@ -220,6 +227,7 @@ func (w *wants) tick() {
 	r := w.r
 	demanded := w.fetcher.Demanded()
 	w.fetcher.Tick(r.clock.passed)
+	w.reviewExpected()
 	if read := r.leases.takeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
 		w.unchecked.AddAll(read) // They may be whole now.
 		w.sweepSoon()

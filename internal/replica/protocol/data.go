@@ -38,6 +38,18 @@ type Data struct {
 	// Requests are to be answered on the bulk lane, and Demands on the urgent one.
 	Requests, Demands []content.ChunkID
 
+	// Pressing says why the Requests are made.
+	Pressing Pressing
+
+	// Route has the members to which the Chunks, the Parcels and Shipped are to be
+	// passed on, each by the one before.
+	Route []circle.DeviceID
+	// Coming has those of the Parcels whose content will come unasked. Shipped has
+	// versions of which no more will.
+	Coming, Shipped causal.Set
+	// Declined has versions whose content the sender has no room to be sent unasked.
+	Declined causal.Set
+
 	// A Ping is answered by an equal Pong, once all that the sender had by then is
 	// durable and in its report.
 	Ping, Pong uint64
@@ -50,6 +62,16 @@ type Data struct {
 	Compare causal.Set
 	Sum     *Sum
 }
+
+// Pressing is how soon some requests should be answered.
+type Pressing uint8
+
+// The reasons for a request.
+const (
+	ForFurtherCopy Pressing = iota
+	ForSecondCopy
+	ForReader
+)
 
 // Sum has those of some versions that the sender keeps, and the hash of their ids.
 type Sum struct {
@@ -144,6 +166,15 @@ const (
 	typeSum
 )
 
+// The messages that steer the uplink. No result depends on them.
+const (
+	typeRoute = 40 + iota
+	typeComing
+	typeShipped
+	typePressing
+	typeDeclined
+)
+
 // maxEnvelope leaves room for the largest Meta and header.
 const maxEnvelope = 320 << 10
 
@@ -200,6 +231,27 @@ func AppendRequests(b []byte, ids []content.ChunkID, urgent bool) []byte {
 		kind = typeDemands
 	}
 	return message(b, kind, func(b []byte) []byte { return compact.AppendList(b, ids, appendID) })
+}
+
+// AppendPressing appends the reason for the frame's requests.
+func AppendPressing(b []byte, p Pressing) []byte { return number(b, typePressing, uint64(p)) }
+
+// AppendDeclined appends the versions that the sender declines.
+func AppendDeclined(b []byte, dots causal.Set) []byte {
+	return message(b, typeDeclined, func(b []byte) []byte { return causal.AppendSet(b, dots) })
+}
+
+// AppendRoute appends those of a Route, Coming and Shipped that are not empty.
+func AppendRoute(b []byte, route []circle.DeviceID, coming, shipped causal.Set) []byte {
+	if len(route) > 0 {
+		b = message(b, typeRoute, func(b []byte) []byte { return compact.AppendList(b, route, appendID) })
+	}
+	for i, dots := range [...]causal.Set{coming, shipped} {
+		if len(dots) > 0 {
+			b = message(b, typeComing+byte(i), func(b []byte) []byte { return causal.AppendSet(b, dots) })
+		}
+	}
+	return b
 }
 
 func appendID[ID ~[32]byte](b []byte, id ID) []byte { return append(b, id[:]...) }
@@ -291,6 +343,16 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Requests = append(d.Requests, compact.ReadList(r, readID[content.ChunkID])...)
 	case typeDemands:
 		d.Demands = append(d.Demands, compact.ReadList(r, readID[content.ChunkID])...)
+	case typePressing:
+		d.Pressing = Pressing(min(r.Uvarint(), uint64(ForReader)))
+	case typeRoute:
+		d.Route = compact.ReadList(r, readID[circle.DeviceID])
+	case typeComing:
+		d.Coming = causal.ReadSet(r)
+	case typeDeclined:
+		d.Declined = causal.ReadSet(r)
+	case typeShipped:
+		d.Shipped = causal.ReadSet(r)
 	case typeDigests:
 		d.Digests = copies.ReadDigests(r)
 	case typeAsk:

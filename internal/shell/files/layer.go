@@ -235,9 +235,9 @@ func (l *layer) basis(old *Entry) content.Ref {
 
 // stream stores a whole content, which peers may start to receive meanwhile.
 func (l *layer) stream(lease *replica.Lease, r io.Reader, base content.Ref) (ref content.Ref, key content.Key, err error) {
-	err = lease.Stream(func(s content.Store) error {
+	err = lease.Stream(func(s content.Store) (content.Ref, error) {
 		ref, key, err = l.codec.Write(s, r, base)
-		return err
+		return ref, err
 	})
 	return ref, key, err
 }

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/uplink"
+)
+
+// freshTime is how long a save that could not be sent still counts as awaited.
+const freshTime = 2 * time.Second
+
+// sender tells the scheduler of the uplink what there is to send.
+type sender struct {
+	r     *Replica
+	queue uplink.Scheduler
+}
+
+// refresh brings up to date what the scheduler knows of the peers.
+func (s *sender) refresh() {
+	for f := range s.r.peers.flows() {
+		h := f.session.theirs
+		f.peer.Limited, f.peer.Asked = h != nil && (h.Full || h.Caches), f.requested.class()
+		if f.declined = f.declined.Intersect(s.queue.Queued()); len(f.declined) > 0 {
+			f.peer.Limited = true
+		}
+		if f.feed.due() {
+			f.peer.Asked = min(f.peer.Asked, uplink.Needed)
+		}
+	}
+}
+
+// review is called after anything that may let some lane send.
+func (s *sender) review() {
+	s.refresh()
+	if again := s.queue.Review(s.r.cfg.Now()); !again.IsZero() {
+		s.r.clock.wakeAt(again)
+	}
+}
+
+func saveOf(v *folder.Version, fresh bool) uplink.Save {
+	save := uplink.Save{Dot: v.Dot, Fresh: fresh}
+	if v.Content.Stored() && v.Role == folder.Edit && (!v.Ordered || v.Content.Size > uplink.Small) {
+		save.Size = v.Content.Size
+	}
+	return save
+}
+
+// push queues a new version, without waiting for the local commit.
+func (s *sender) push(v *folder.Version, l lane.Lane) {
+	r := s.r
+	if l == lane.Urgent && v.Content.Stored() && v.Content.Size <= uplink.Small {
+		r.stride.noteSave(r.cfg.Now())
+	}
+	for _, ref := range v.Replaces {
+		if !s.queue.Queued().Has(ref.Dot) {
+			continue
+		} else if old := r.archive.tree.Get(ref.Dot); old == nil || !r.brings(old) {
+			s.queue.Supersede(ref.Dot)
+		}
+	}
+	s.add(v, l == lane.Urgent && !r.burst.muted)
+}
+
+// add queues a version. If it is fresh, so are the queued ones that it follows,
+// unless they are a flood.
+func (s *sender) add(v *folder.Version, fresh bool) {
+	var followed []uplink.Save
+	for work := slices.Clone(v.Needs); fresh && len(work) > 0; work = work[1:] {
+		if d := work[0]; !s.queue.Queued().Has(d) || slices.ContainsFunc(followed, func(f uplink.Save) bool { return f.Dot == d }) {
+			continue
+		} else if p := s.r.archive.tree.Get(d); p != nil {
+			followed, work = append(followed, saveOf(p, true)), append(work, p.Needs...)
+		}
+		fresh = len(followed) < uplink.MaxFresh
+	}
+	for i := len(followed) - 1; fresh && i >= 0; i-- {
+		s.queue.Hasten(followed[i])
+	}
+	s.queue.Add(saveOf(v, fresh), v.Content.ID)
+}
+
+// resume is called when a peer may take pushes that it could not before: its flow has
+// started, it has reported, or it has pulled. It queues the versions that no peer has.
+// Of very many it takes only the short chains, and leaves the rest to be pulled, since a
+// device that lacks so much does better to list the folder first.
+func (s *sender) resume(f *flow) {
+	r, now := s.r, s.r.cfg.Now()
+	f.outbox.blocked = nil
+	f.peer.CaughtUp()
+	lone := r.author.written
+	if f.reported() {
+		lone = r.archive.log.Frontier.Dots()
+	}
+	for _, p := range r.book.Peers {
+		lone = lone.Minus(p.Headers)
+	}
+	for other := range r.peers.flows() {
+		lone = lone.Minus(other.outbox.sent)
+	}
+	if lone = lone.Minus(s.queue.Queued()).Minus(r.archive.log.Covered()); lone.Len() > maxPast {
+		lone = slices.DeleteFunc(slices.Clone(lone.Intersect(r.author.written)), func(p causal.Part) bool { return (causal.Set{p}).Len() > maxGuess })
+	}
+	var versions []*folder.Version
+	for _, d := range lone.Take(maxPast) {
+		if v := r.archive.tree.Get(d); v != nil {
+			versions = append(versions, v)
+		}
+	}
+	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
+	for _, v := range versions {
+		s.add(v, v.Author == r.self && now.Sub(time.Unix(0, v.Time)) < freshTime)
+	}
+	for _, c := range r.author.open {
+		if d := c.tip.Dot; d.Seq > f.outbox.position(d.Chain) && f.reported() && !s.queue.Brings(&f.peer, d, now) {
+			s.queue.Offer(&f.peer, d)
+		}
+	}
+	s.review()
+}
+
+// opening is some content whose chunks are to be listed for a peer.
+type opening struct {
+	job     *uplink.Job
+	content content.Ref
+	bases   []content.Ref
+	// small says to give up past uplink.Small.
+	small bool
+}
+
+func (s *sender) open(f *flow, v *folder.Version, job *uplink.Job, l lane.Lane) *opening {
+	o := &opening{job: job, small: l == lane.Urgent}
+	if s.r.brings(v) && (o.small || !f.peer.Limited || v.Content.Size <= uplink.Small) {
+		o.content, o.bases = v.Content, f.bases(v)
+	}
+	return o
+}
+
+// load lets go of the lock while it reads lists of chunks.
+func (s *sender) load(o *opening) {
+	most := uplink.MaxChunks
+	if o.small {
+		most = 16 * maxParcels
+	}
+	var lists, chunks []uplink.Chunk
+	var size int64
+	unlocked(s.r, func() bool {
+		if o.content.Stored() && (!o.small || o.content.Size <= uplink.Small || o.bases != nil) {
+			s.r.stock.Diff(o.content, o.bases, func(ref content.Ref) bool {
+				if ref.Level > 0 {
+					lists = append(lists, uplink.Chunk{ID: ref.ID, Size: 2 << 10})
+				} else {
+					chunks, size = append(chunks, uplink.Chunk{ID: ref.ID, Size: int32(min(ref.Size, content.MaxChunk))}), size+ref.Size
+				}
+				return len(lists)+len(chunks) < most && (!o.small || size <= uplink.Small)
+			})
+		} else {
+			size = o.content.Size
+		}
+		return true
+	})
+	if o.small && (size > uplink.Small || len(lists)+len(chunks) >= most) {
+		s.queue.Enlarge(o.job)
+	} else {
+		// The lists go last. A peer that starts to fetch too soon asks for those first,
+		// and so for nothing that is on its way.
+		slices.Reverse(lists)
+		s.queue.Load(o.job, append(chunks, lists...))
+	}
+	s.review()
+}

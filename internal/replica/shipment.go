@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/shelf"
+)
+
+// maxParcels bounds the time that one frame holds the lock.
+const maxParcels = 64
+
+// shipment is what a frame will carry besides its short messages.
+type shipment struct {
+	parcels       []parcel
+	bytes, target int
+	// envelopes is the part of bytes that cannot be left out.
+	envelopes        int
+	served, replaced int
+	pulled, closed   bool
+	// These are as in protocol.Data.
+	route           []circle.DeviceID
+	coming, shipped causal.Set
+	// open is content whose chunks are to be listed for later frames, or nil.
+	open *opening
+	// scheduled says that some work has been done, though it may have come to nothing.
+	scheduled bool
+}
+
+// parcel is a version to send, or a chunk that goes by itself.
+type parcel struct {
+	version *folder.Version
+	notes   protocol.Notes
+	// content goes along, but for what it shares with bases.
+	content content.Ref
+	bases   []content.Ref
+	// stored is the envelope, if it has been read from place without the lock.
+	place  shelf.Place
+	stored shelf.Item
+}
+
+func (p *shipment) full() bool {
+	return p.closed || p.bytes >= p.target || len(p.parcels) >= maxParcels || p.replaced >= 4*maxParcels
+}
+
+// envelopeSize is about that of a usual envelope.
+func (r *Replica) envelopeSize() int { return 512 + 64*len(r.book.Peers) }
+
+// addHeader adds a version without its content.
+func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
+	r, tree := f.r, f.r.archive.tree
+	holders := len(r.book.Holders(v.Dot))
+	next := parcel{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
+		Synced: tree.Shown.Has(v.Dot) && (holders > 1 || holders == 1 && v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
+		Held:   r.holds(v),
+		Pushed: pushed,
+		Waits:  tree.Waiting.Has(v.Dot),
+		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),
+	}}
+	if coming {
+		p.coming.Add(v.Dot)
+		f.outbox.promised.Add(v.Dot)
+	}
+	size := r.envelopeSize() + 32*(len(v.Replaces)+len(v.Needs))
+	if v.Repeats != nil {
+		size += 32 * len(v.Repeats.Authors)
+	}
+	if v.Extra != nil {
+		size += len(folder.AppendMeta(nil, &v.Meta))
+	}
+	if p.replaced += len(v.Replaces); len(p.parcels) == 2 {
+		p.parcels = slices.Grow(p.parcels, maxParcels-2)
+	}
+	p.parcels, p.bytes, p.envelopes = append(p.parcels, next), p.bytes+size, p.envelopes+size
+}
+
+// addWhole adds a version, with its content if that is small or a small change.
+func (p *shipment) addWhole(f *flow, v *folder.Version, pushed bool) {
+	p.addContent(f, v)
+	p.addHeader(f, v, false, pushed)
+}
+
+func (p *shipment) addContent(f *flow, v *folder.Version) {
+	if !f.r.brings(v) {
+		return
+	} else if bases := f.bases(v); v.Content.Size <= fetch.Small || bases != nil {
+		p.parcels, p.bytes = append(p.parcels, parcel{content: v.Content, bases: bases}), p.bytes+int(min(v.Content.Size, fetch.Small))
+	}
+}
+
+func (p *shipment) addChunk(id content.ChunkID, size int) {
+	p.parcels, p.bytes = append(p.parcels, parcel{content: content.Ref{ID: id}}), p.bytes+size
+}
+
+// bases returns the contents that v may share chunks with, and that the peer should have.
+func (f *flow) bases(v *folder.Version) (bases []content.Ref) {
+	for _, ref := range v.Replaces[:min(len(v.Replaces), 4)] {
+		// A base that was skipped may never reach the peer.
+		if old := f.r.archive.tree.Named(ref); old != nil && old.Content.Stored() && (f.report.Content.Has(ref.Dot) || old.Content == v.Content || old.Content.Size > fetch.Small) {
+			bases = append(bases, old.Content)
+		}
+	}
+	return bases
+}
+
+// holds reports whether v's content is here, or is a save whose chunks are being checked.
+func (r *Replica) holds(v *folder.Version) bool {
+	return r.committer.has(v.Dot) || v.Author == r.self && r.author.written.Has(v.Dot) && r.wants.fetcher.Finishing(v.Dot)
+}
+
+// brings reports whether v has content that is here and worth sending unasked. It is if
+// v is current, or if what replaced v has the same content. It also is if v was written in
+// order and its file has since been deleted or renamed over: the peer passes through
+// each state of the program that wrote it, and must be able to read them.
+func (r *Replica) brings(v *folder.Version) bool {
+	tree := r.archive.tree
+	if !v.Content.Stored() || v.Role != folder.Edit || !r.holds(v) {
+		return false
+	} else if tree.Shown.Has(v.Dot) {
+		return true
+	}
+	next := tree.Get(v.ReplacedBy())
+	return next != nil && (next.Content == v.Content || v.Ordered && next.File != v.File)
+}

@@ -1,0 +1,111 @@
+package device
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"testing"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/shell/files"
+	"lockbox/test/wan"
+)
+
+// put saves random bytes on a device, and waits for nothing.
+func (c *farCircle) put(device, size int) files.Result {
+	n, data := c.nodes[device], make([]byte, size)
+	_, _ = rand.Read(data)
+	res, err := n.Files().Put(n.ctx(), rand.Text(), bytes.NewReader(data), files.PutOptions{})
+	n.check(err)
+	return res
+}
+
+// await returns how long a device's saves take from now to reach a level.
+func (c *farCircle) await(device int, level replica.Level, saves ...files.Result) time.Duration {
+	n, began := c.nodes[device], time.Now()
+	for _, res := range saves {
+		_, err := n.Files().Wait(n.ctx(), res, level, 0)
+		n.check(err)
+	}
+	return time.Since(began)
+}
+
+// warm teaches the paths their rates.
+func (c *farCircle) warm() {
+	for range 3 {
+		c.await(0, replica.All, c.put(0, 600_000))
+		time.Sleep(time.Second)
+	}
+}
+
+func within(t *testing.T, what string, took, floor time.Duration, times float64) {
+	t.Helper()
+	if t.Logf("%s: %v, %.2f times the floor", what, took, took.Seconds()/floor.Seconds()); took.Seconds() > times*floor.Seconds() {
+		t.Errorf("%s took over %.2f times the floor of %v", what, times, floor)
+	}
+}
+
+func TestLargeSaveLeavesOnceAndIsPassedOn(t *testing.T) {
+	shape := wan.Shape{RTT: 44 * time.Millisecond, Mbit: 60}
+	farApart(t, 5, shape, func(c *farCircle) {
+		c.warm()
+		for _, size := range []int{400_000, 1_500_000, 12_000_000} {
+			before, res := c.nodes[0].Status().BytesSent, c.put(0, size)
+			synced := c.await(0, replica.Synced, res)
+			within(t, fmt.Sprint(size, " bytes synced"), synced, shape.Floor(size), 1.25)
+			within(t, fmt.Sprint(size, " bytes on all"), synced+c.await(0, replica.All, res), shape.Floor(size)+3*shape.RTT, 1.5)
+			if sent := c.nodes[0].Status().BytesSent - before; sent > int64(size)*11/10 {
+				t.Errorf("the author sent %d bytes for %d", sent, size)
+			}
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestBacklogLeavesOnceAndBehindAFreshSave(t *testing.T) {
+	const count, size = 500, 8000
+	shape := wan.Shape{RTT: 44 * time.Millisecond, Mbit: 20}
+	farApart(t, 5, shape, func(c *farCircle) {
+		c.warm()
+		c.gone.Store(farAddr(0), true)
+		time.Sleep(time.Minute)
+		var backlog []files.Result
+		for range count {
+			backlog = append(backlog, c.put(0, size))
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		before := c.nodes[0].Status().BytesSent
+		for c.gone.Clear(); c.nodes[0].Status().BytesSent < before+size; {
+			time.Sleep(time.Millisecond)
+		}
+		fresh := c.save(size)
+		within(t, "the fresh save", fresh, shape.Floor(size+count*800), 1.5)
+		synced := fresh + c.await(0, replica.Synced, backlog...)
+		within(t, "the backlog", synced, shape.Floor(count*size), 1.4)
+		within(t, "the backlog on all", synced+c.await(0, replica.All, backlog...), shape.Floor(count*size), 2)
+		if sent := c.nodes[0].Status().BytesSent - before; sent > count*size*3/2 {
+			t.Errorf("the author sent %d bytes for %d", sent, count*size)
+		}
+	})
+}
+
+func TestNotesPassPhotosOnASlowLink(t *testing.T) {
+	shape := wan.Shape{RTT: 44 * time.Millisecond, Mbit: 1, Buffer: 300 * time.Millisecond}
+	farApart(t, 3, shape, func(c *farCircle) {
+		var photos []files.Result
+		for range 10 {
+			photos = append(photos, c.put(0, 900_000))
+		}
+		began := time.Now()
+		for range 3 {
+			for device := range 2 {
+				time.Sleep(time.Second)
+				within(t, fmt.Sprint("a note on device ", device), c.await(device, replica.Synced, c.put(device, 1000)), shape.Floor(1000), 20)
+			}
+		}
+		c.await(0, replica.Synced, photos...)
+		within(t, "the photos", time.Since(began), shape.Floor(9_000_000), 1.4)
+	})
+}
