@@ -165,6 +165,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set) {
 	r.wants.damaged.RemoveAll(gained)
 	c.tell(tips, gained)
 	c.mark(gained)
+	r.sender.confirmed(gained)
 	r.cache.soon()
 	r.moved.Add(1)
 	r.mender.noteProgress()

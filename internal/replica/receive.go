@@ -95,7 +95,7 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival,
 		return nil
 	}
 	defer r.clock.signal(Progress)
-	f.passOn(d, stored, versions)
+	f.passOn(l, d, stored, versions)
 	return f.take(l, d, versions, refused)
 }
 

@@ -21,7 +21,7 @@ const (
 
 // passOn queues a frame's chunks for the next member on its route, and notes the route
 // in its versions. They all leave through the gate out, like any others.
-func (f *flow) passOn(d *protocol.Data, chunks []uplink.Item, versions []*arrival) {
+func (f *flow) passOn(l lane.Lane, d *protocol.Data, chunks []uplink.Item, versions []*arrival) {
 	r := f.r
 	d.Route = d.Route[:min(len(d.Route), len(r.book.Peers))]
 	for _, x := range versions {
@@ -29,7 +29,7 @@ func (f *flow) passOn(d *protocol.Data, chunks []uplink.Item, versions []*arriva
 	}
 	if len(chunks) > 0 {
 		r.wants.expected.movedAt = r.cfg.Now()
-		r.sender.queue.Relay(d.Route, chunks, r.cfg.Now())
+		r.sender.queue.Relay(d.Route, l, chunks, r.cfg.Now())
 	}
 }
 
@@ -39,8 +39,16 @@ func (s *sender) relayVersion(x *arrival) {
 	if x.coming {
 		item.Step = uplink.Header
 	}
-	s.queue.Relay(x.route, []uplink.Item{item}, s.r.cfg.Now())
+	s.queue.Relay(x.route, x.lane, []uplink.Item{item}, s.r.cfg.Now())
 	x.route = nil
+}
+
+// confirmed is called when the peers are being told that some content is durable here.
+func (s *sender) confirmed(dots causal.Set) {
+	if len(dots) > 0 {
+		s.queue.Release()
+		s.review()
+	}
 }
 
 // takeShipped stops waiting for the content of versions of which no more is coming, and
@@ -58,7 +66,7 @@ func (f *flow) takeShipped(l lane.Lane, d *protocol.Data, versions []*arrival) {
 				w.consider(v, &arrival{from: f, lane: l, notes: protocol.Notes{Held: true, Pushed: true}})
 			}
 		}
-		f.r.sender.queue.Relay(d.Route, []uplink.Item{{Step: uplink.Last, Dot: dot}}, f.r.cfg.Now())
+		f.r.sender.queue.Relay(d.Route, l, []uplink.Item{{Step: uplink.Last, Dot: dot}}, f.r.cfg.Now())
 	}
 }
 

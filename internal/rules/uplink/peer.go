@@ -193,11 +193,11 @@ func (p *Peer) expectedWait(size int64, now time.Time) time.Duration {
 }
 
 // otherWork returns the most pressing work for the bulk lane, apart from first copies.
-func (p *Peer) otherWork() (Work, Class) {
+func (p *Peer) otherWork(now time.Time) (Work, Class) {
 	switch {
 	case p.Asked < Further, p.Asked == Further && p.last != Answer:
 		return Answer, p.Asked
-	case len(p.relay) > 0:
+	case p.relays(now):
 		return Relay, Further
 	case len(p.lanes[lane.Bulk].copies) > 0:
 		return Copy, Further

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/circle"
 )
 
@@ -12,10 +13,16 @@ type relayed struct {
 	Item
 	route []circle.DeviceID
 	at    time.Time
+	held  bool
 }
 
-// Relay queues items for the first member of a route that is in reach.
-func (s *Scheduler) Relay(route []circle.DeviceID, items []Item, now time.Time) {
+// maxHold bounds the wait for a Release.
+const maxHold = 400 * time.Millisecond
+
+// Relay queues items for the first member of a route that is in reach. What came on the
+// urgent lane is of a save that someone waits for. It is held until Release, or this
+// device's receipt would queue behind it in the router.
+func (s *Scheduler) Relay(route []circle.DeviceID, came lane.Lane, items []Item, now time.Time) {
 	for n, id := range route {
 		i := slices.IndexFunc(s.peers, func(p *Peer) bool { return p.Report.ID == id })
 		if i < 0 || s.peers[i].silent() && n < len(route)-1 {
@@ -23,10 +30,33 @@ func (s *Scheduler) Relay(route []circle.DeviceID, items []Item, now time.Time) 
 		}
 		p := s.peers[i]
 		for _, item := range items[:min(len(items), MaxChunks-len(p.relay))] {
-			p.relay = append(p.relay, relayed{item, route[n+1:], now})
+			p.relay = append(p.relay, relayed{item, route[n+1:], now, came == lane.Urgent})
 		}
 		return
 	}
+}
+
+// Release is called when a receipt has been queued.
+func (s *Scheduler) Release() {
+	for _, p := range s.peers {
+		for i := len(p.relay) - 1; i >= 0 && p.relay[i].at.Add(maxHold).After(p.relay[len(p.relay)-1].at); i-- {
+			p.relay[i].held = false
+		}
+	}
+}
+
+// relayAt returns when the next item may be passed on, or the zero time if there is none.
+func (p *Peer) relayAt() time.Time {
+	if len(p.relay) == 0 {
+		return time.Time{}
+	} else if p.relay[0].held {
+		return p.relay[0].at.Add(maxHold)
+	}
+	return p.relay[0].at
+}
+
+func (p *Peer) relays(now time.Time) bool {
+	return len(p.relay) > 0 && (!p.relay[0].held || !now.Before(p.relayAt()))
 }
 
 // dropStale gives up the chunks that this device is too slow or too busy to pass on.

@@ -161,7 +161,7 @@ func (s *Scheduler) Take(p *Peer, t Turn, now time.Time) (Item, bool) {
 			return p.copyOf(pop(q), t.Lane, now), true
 		}
 	case Relay:
-		if p.dropStale(now); len(p.relay) > 0 && slices.Equal(p.relay[0].route, t.Route) {
+		if p.dropStale(now); p.relays(now) && slices.Equal(p.relay[0].route, t.Route) {
 			return pop(&p.relay).Item, true
 		}
 	case Nothing, Answer:
@@ -192,9 +192,9 @@ func (s *Scheduler) offer(p *Peer, l lane.Lane, next *Job, now time.Time) (work 
 
 func (s *Scheduler) offerBulk(p *Peer, pushes bool, next *Job, now time.Time) (work Work, trickle bool, at time.Time) {
 	p.dropStale(now)
-	other, class := p.otherWork()
+	other, class := p.otherWork(now)
 	if other == Nothing {
-		p.heldSince = time.Time{}
+		p.heldSince, at = time.Time{}, p.relayAt()
 	} else {
 		if !s.outranked(p, class, next, now) && (!pushes || class < next.class(p) || p.last == Push) {
 			return other, false, at
