@@ -8,6 +8,7 @@
 //	store    the chunks, and what is durable
 //	copies   who holds what
 //	fetch    the content that is on its way
+//	uplink   what is sent next
 //
 // It decides, and a shell acts. Clock, randomness and disk are passed in.
 // Frames are pulled out with Session.Next and handed in with Session.Receive,
@@ -34,10 +35,12 @@
 //	lease.go    the writer stores its chunks; stream.go sends a large file's meanwhile
 //	author.go   plan, seal, sign
 //	archive.go  admit it, append it to a segment, show it
-//	push.go     queue it for each peer, the quickest first; hedge.go times the others
+//	sender.go   queue it in package uplink, which chooses what leaves next, and for whom
+//	outbox.go   put the headers that it needs before it
 //	send.go     the gate out: wrap for today's members, at the last moment
 //	receive.go  the peer's gate in: check the epoch, verify, and archive it there
 //	parking.go  hold it there if it has overtaken a header that it needs
+//	relay.go    pass it on to the next member
 //	wants.go    get any chunks that did not come along
 //	commit.go   on each device: fsync, then add it to that device's report
 //	report.go   the author hears that the peer has it

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 	"testing"
+	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
@@ -107,6 +108,56 @@ func TestSaveLeavesForOnePeerWhileItIsWrittenAndOnlyOnce(t *testing.T) {
 	})
 	if w.settle(); toB.bytes+toC.bytes < sealed || toB.bytes+toC.bytes > sealed+20_000 {
 		t.Errorf("%d and %d bytes were sent for %d", toB.bytes, toC.bytes, sealed)
+	}
+}
+
+func TestEvictionEndsAStreamOfASmallFileToTheEvicted(t *testing.T) {
+	w, nodes := newWorld(t, "a", "b", "lost")
+	a, b, lost := nodes[0], nodes[1], nodes[2]
+	p, data := w.between(a, lost), random(600_000)
+	w.between(a, b).ends[0].Close()
+	w.between(a, b).reset = true
+	w.settle()
+	before := p.bytes
+	a.stream("save", data, func() { a.evict(lost) })
+	w.settle()
+	w.connect(a, b)
+	w.run(time.Second)
+	b.wantFile("save", data)
+	if sent := p.bytes - before; sent > content.MaxChunk/4 {
+		t.Errorf("%d bytes passed after the eviction", sent)
+	}
+}
+
+func TestNothingIsPassedOnToAMemberThatTheRelayKnowsToBeEvicted(t *testing.T) {
+	w, nodes := newWorld(t, "a", "b", "lost")
+	a, b, lost := nodes[0], nodes[1], nodes[2]
+	w.between(a, lost).frozen = true
+	onward := w.between(b, lost)
+	onward.frozen = true
+	receipt := a.put("save", random(600_000))
+	w.run(500 * time.Millisecond)
+	a.wantLevel(receipt, Synced, true)
+	before := onward.bytes
+	b.evict(lost)
+	onward.frozen = false
+	if w.run(time.Second); onward.bytes-before > content.MaxChunk/4 {
+		t.Errorf("%d bytes passed after the eviction", onward.bytes-before)
+	}
+}
+
+func TestMemberThatTheRouteFailsFetchesForItself(t *testing.T) {
+	for _, size := range []int{600_000, 5 << 20} {
+		w, nodes := newWorld(t, "a", "b", "c")
+		w.between(nodes[1], nodes[2]).frozen = true
+		data := random(size)
+		nodes[0].put("save", data)
+		w.run(3 * time.Second)
+		for _, n := range nodes[1:] {
+			if s := n.Status(); s.Files != 1 || s.Absent+s.Incoming > 0 {
+				t.Errorf("%d bytes: %s has %+v", size, n.name, s)
+			}
+		}
 	}
 }
 

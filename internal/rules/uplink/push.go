@@ -202,7 +202,7 @@ func (s *Scheduler) push(j *Job, t Turn, now time.Time) Item {
 	case !j.loaded:
 		j.opening = true
 		return Item{Step: Open, Dot: j.Dot, Job: j}
-	case len(j.chunks) > 0 && !(j.large && p.Limited && !j.writing):
+	case len(j.chunks) > 0 && (!j.large || !p.Limited || j.writing):
 		c := pop(&j.chunks)
 		j.left -= int64(c.Size)
 		p.lanes[t.Lane].sending(int64(c.Size), now)

@@ -29,6 +29,9 @@ func (s *Scheduler) Relay(route []circle.DeviceID, came lane.Lane, items []Item,
 			continue
 		}
 		p := s.peers[i]
+		if came == lane.Bulk { // The save has turned out to be large.
+			p.release()
+		}
 		for _, item := range items[:min(len(items), MaxChunks-len(p.relay))] {
 			p.relay = append(p.relay, relayed{item, route[n+1:], now, came == lane.Urgent})
 		}
@@ -39,9 +42,14 @@ func (s *Scheduler) Relay(route []circle.DeviceID, came lane.Lane, items []Item,
 // Release is called when a receipt has been queued.
 func (s *Scheduler) Release() {
 	for _, p := range s.peers {
-		for i := len(p.relay) - 1; i >= 0 && p.relay[i].at.Add(maxHold).After(p.relay[len(p.relay)-1].at); i-- {
-			p.relay[i].held = false
-		}
+		p.release()
+	}
+}
+
+// release frees the items that are held, which are the last.
+func (p *Peer) release() {
+	for i := len(p.relay) - 1; i >= 0 && p.relay[i].held; i-- {
+		p.relay[i].held = false
 	}
 }
 

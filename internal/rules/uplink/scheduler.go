@@ -135,10 +135,9 @@ func (s *Scheduler) Turn(p *Peer, l lane.Lane, now time.Time) Turn {
 	if p.lanes[l].offered = (time.Time{}); trickle {
 		t.Budget = 1
 	}
-	switch {
-	case work == Push:
+	if work == Push {
 		t.Route = s.route()
-	case work == Relay:
+	} else if work == Relay {
 		t.Route = p.relay[0].route
 	}
 	if l == lane.Bulk && work != Nothing {

@@ -120,8 +120,13 @@ func median(waits []time.Duration) time.Duration {
 }
 
 func TestSavePassesTheCopiesOfAnEarlierOne(t *testing.T) {
-	for _, earlier := range []int{450_000, 2_500_000} {
-		farApart(t, 4, office, func(c *farCircle) {
+	// A peer that is passing a large file on has a queue of its own, which the receipt meets.
+	for _, test := range []struct {
+		devices, earlier int
+		over             time.Duration
+	}{{4, 450_000, office.RTT * 3 / 4}, {2, 2_500_000, office.RTT * 3 / 4}, {4, 2_500_000, office.RTT * 3 / 2}} {
+		earlier := test.earlier
+		farApart(t, test.devices, office, func(c *farCircle) {
 			const size = 50_000
 			var waits []time.Duration
 			for range 5 {
@@ -130,7 +135,7 @@ func TestSavePassesTheCopiesOfAnEarlierOne(t *testing.T) {
 				waits = append(waits, c.save(size))
 				time.Sleep(2 * time.Second)
 			}
-			if median(waits) > office.Floor(size)+office.RTT*3/4 {
+			if median(waits) > office.Floor(size)+test.over {
 				t.Errorf("after %d bytes, the floor is %v and saves took %v", earlier, office.Floor(size), waits)
 			}
 		})

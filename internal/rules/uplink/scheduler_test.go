@@ -1,0 +1,245 @@
+package uplink
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
+)
+
+// line is a link of some round trip and rate. With no round trip it knows nothing.
+type line struct {
+	trip   time.Duration
+	mbit   int
+	silent bool
+}
+
+func (*line) Wake(lane.Lane) {}
+func (l *line) Silent() bool { return l.silent }
+
+func (l *line) Expect(n int) time.Duration {
+	if l.trip == 0 {
+		return 0
+	}
+	return l.trip + time.Duration(n*8000/l.mbit)
+}
+
+// bench plays the scheduler's owner. Its peers are a, b, c and so on.
+type bench struct {
+	Scheduler
+	t     *testing.T
+	now   time.Time
+	all   []*Peer
+	lines []*line
+	sizes map[causal.Dot]int64
+}
+
+func newBench(t *testing.T, lines ...*line) *bench {
+	b := &bench{t: t, now: time.Unix(1e9, 0), lines: lines, sizes: map[causal.Dot]int64{}}
+	for i, l := range lines {
+		b.all = append(b.all, &Peer{Link: l, Report: &copies.Report{ID: circle.DeviceID{'a' + byte(i)}}, Asked: Idle})
+		b.Join(b.all[i])
+	}
+	return b
+}
+
+func three(t *testing.T, mbit int) *bench {
+	const ms = time.Millisecond
+	return newBench(t, &line{trip: 20 * ms, mbit: mbit}, &line{trip: 30 * ms, mbit: mbit}, &line{trip: 40 * ms, mbit: mbit})
+}
+
+func dot(n int) causal.Dot { return causal.Dot{Seq: uint32(n)} }
+
+// save adds the next save, of so many chunks. One of none is tiny.
+func (b *bench) save(chunks int, fresh bool) {
+	d := dot(len(b.sizes) + 1)
+	b.sizes[d] = max(100, int64(chunks)*usualChunk)
+	b.Add(Save{Dot: d, Fresh: fresh, Size: b.sizes[d]}, content.ChunkID{1})
+}
+
+// frame takes one item for a lane, and describes it, or returns "".
+func (b *bench) frame(p *Peer, l lane.Lane) string {
+	b.Review(b.now)
+	turn := b.Turn(p, l, b.now)
+	to := string(p.Report.ID[:1])
+	if l == lane.Urgent {
+		to = strings.ToUpper(to)
+	}
+	for _, id := range turn.Route {
+		to += string(id[:1])
+	}
+	if turn.Work == Answer {
+		return to + ":answer"
+	}
+	item, ok := b.Take(p, turn, b.now)
+	switch size := b.sizes[item.Dot]; {
+	case !ok:
+		return ""
+	case item.Step == Open && l == lane.Urgent && size > Small:
+		b.Enlarge(item.Job)
+		return b.frame(p, l)
+	case item.Step == Open:
+		chunks := make([]Chunk, size/usualChunk)
+		for i := range chunks {
+			chunks[i] = Chunk{content.ChunkID{byte(item.Dot.Seq)}, usualChunk}
+		}
+		b.Load(item.Job, chunks)
+		return b.frame(p, l)
+	case item.Step == Piece:
+		return fmt.Sprint(to, ":piece", item.Chunk.ID[0])
+	}
+	return fmt.Sprint(to, ":", map[Step]string{Header: "header", Whole: "whole", Last: "last"}[item.Step], item.Dot.Seq)
+}
+
+// want checks the next frames, or with most 0 all that are left. A frame is its receiver,
+// in capitals on the urgent lane, then its route and its item. Repeats are counted.
+func (b *bench) want(most int, want string) {
+	b.t.Helper()
+	var got []string
+	last, repeats := "", 0
+	for n, moved := 0, true; moved; {
+		moved = false
+		for _, p := range b.all {
+			for l := range lane.Count {
+				if most > 0 && n == most {
+					break
+				} else if f := b.frame(p, l); f == last && f != "" {
+					repeats, n, moved = repeats+1, n+1, true
+					got[len(got)-1] = fmt.Sprint(f, "*", repeats)
+				} else if f != "" {
+					got, last, repeats, n, moved = append(got, f), f, 1, n+1, true
+				}
+			}
+		}
+	}
+	if strings.Join(got, " ") != want {
+		b.t.Errorf("sent %q\nwant %q", strings.Join(got, " "), want)
+	}
+}
+
+func (b *bench) acknowledge(peer int, saves ...int) {
+	for _, n := range saves {
+		b.all[peer].Report.Headers.Add(dot(n))
+		b.all[peer].Report.Content.Add(dot(n))
+	}
+	b.Acknowledge(b.all[peer], func(causal.Dot) bool { return false }, b.now)
+}
+
+func TestASaveOfAnySizeGoesToTheQuickestPeerAlone(t *testing.T) {
+	b := three(t, 100)
+	b.save(3, true)
+	b.want(0, "Abc:piece1*3 Abc:last1")
+	b.save(100, true)
+	b.want(0, "Abc:header2 abc:piece2*100 abc:last2")
+	b.save(1, false)
+	b.want(0, "abc:whole3")
+}
+
+func TestATinySaveGoesToAll(t *testing.T) {
+	b := three(t, 100)
+	b.save(0, true)
+	b.want(0, "A:whole1 B:whole1 C:whole1")
+}
+
+func TestTheFreshGoBeforeTheBacklogAndTheShortBeforeTheLong(t *testing.T) {
+	b := three(t, 100)
+	b.save(50, false)
+	b.save(2, false)
+	b.save(10, true)
+	b.want(2, "Abc:piece3*2")
+	b.save(3, true)
+	b.save(0, true)
+	b.want(0, "Abc:whole5 Abc:piece4*3 Abc:last4 Abc:piece3*8 Abc:last3 abc:piece2*2 abc:last2 abc:header1 abc:piece1*50 abc:last1")
+}
+
+func TestWhatAFreshSaveFollowsLeavesTheBacklogOnce(t *testing.T) {
+	b := three(t, 100)
+	b.save(1, false)
+	b.save(1, false)
+	b.Hasten(Save{Dot: dot(2), Size: usualChunk})
+	b.want(0, "Abc:whole2 abc:whole1")
+}
+
+func TestPhotosStayOffTheUrgentLaneOfASlowLink(t *testing.T) {
+	b := three(t, 1)
+	b.save(14, true)
+	b.want(2, "abc:piece1*2")
+	b.save(0, true)
+	b.want(3, "A:whole2 abc:piece1 B:whole2")
+}
+
+func TestFurtherCopiesWaitButForATrickle(t *testing.T) {
+	b := three(t, 100)
+	b.all[1].Asked = Further
+	b.save(100, false)
+	b.want(10, "abc:header1 abc:piece1*9")
+	b.now = b.now.Add(time.Second)
+	if got := b.frame(b.all[0], lane.Bulk) + " " + b.frame(b.all[1], lane.Bulk); got != "abc:piece1 b:answer" {
+		t.Errorf("sent %q", got)
+	}
+	b.want(10, "abc:piece1*10")
+}
+
+func TestWhatHasOneCopyIsServedToOnePeerAtATime(t *testing.T) {
+	b := three(t, 100)
+	b.all[0].Asked, b.all[1].Asked, b.all[2].Asked = Further, Needed, Needed
+	b.want(5, "b:answer*5")
+	b.lines[1].silent = true
+	b.all[1].Asked = Idle
+	b.want(5, "c:answer*5")
+}
+
+func TestASilentPeerIsReplacedAndGoesLast(t *testing.T) {
+	b := three(t, 100)
+	b.save(2, true)
+	b.want(0, "Abc:piece1*2 Abc:last1")
+	b.lines[0].silent = true
+	b.want(0, "Bca:piece1*2 Bca:last1")
+	b.acknowledge(1, 1)
+	b.now = b.now.Add(time.Minute)
+	b.want(0, "")
+}
+
+func TestOldLagDoesNotHoldASaveBackFromTheSecondPeer(t *testing.T) {
+	b := newBench(t, &line{}, &line{})
+	b.all[0].lag, b.all[1].lag = 330*time.Millisecond, 340*time.Millisecond
+	b.save(1, true)
+	b.want(0, "Ab:whole1")
+	b.now = b.now.Add(110 * time.Millisecond)
+	b.want(0, "Ba:whole1")
+}
+
+func TestALargeSaveThatLosesItsPeerIsNotSentAgainUnasked(t *testing.T) {
+	b := three(t, 100)
+	b.save(100, true)
+	b.want(51, "Abc:header1 abc:piece1*50")
+	b.Leave(b.all[0])
+	b.all = b.all[1:]
+	b.want(0, "Bc:header1 bc:last1")
+}
+
+func TestACacheIsToldAndNotSent(t *testing.T) {
+	b := three(t, 100)
+	b.all[0].Limited = true
+	b.save(2, true)
+	b.want(0, "Bc:piece1*2 Bc:last1 a:header1")
+}
+
+func TestRelayWaitsForTheReceiptAndDropsWhatIsStale(t *testing.T) {
+	b := three(t, 100)
+	route := []circle.DeviceID{{'x'}, {'b'}, {'c'}}
+	items := []Item{{Chunk: Chunk{ID: content.ChunkID{1}}}, {Step: Last, Dot: dot(1)}}
+	b.Relay(route, lane.Urgent, items, b.now)
+	b.want(0, "")
+	b.Release()
+	b.want(0, "bc:piece1 bc:last1")
+	b.Relay(route, lane.Bulk, items, b.now)
+	b.now = b.now.Add(2 * time.Second)
+	b.want(0, "bc:last1")
+}
