@@ -87,13 +87,6 @@ func (r *Replica) ChangeInOrder(plan func(*folder.Tree) ([]folder.Draft, error))
 	return r.author.change(orderedPen, plan)
 }
 
-// Pause lets saves and evictions through, if it is called from the plan of a bulk Change.
-func (r *Replica) Pause() {
-	if r.mu.lane == lane.Bulk {
-		r.mu.Yield()
-	}
-}
-
 func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r := a.r
 	if p == bulkPen {
@@ -105,7 +98,7 @@ func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) 
 		return nil, err
 	}
 	drafts, err := plan(r.archive.tree)
-	if stopped := cmp.Or(r.health.check(), r.health.writable()); stopped != nil { // The plan may have paused.
+	if stopped := cmp.Or(r.health.check(), r.health.writable()); stopped != nil {
 		return nil, stopped
 	} else if err != nil {
 		return new(Receipt), err

@@ -198,7 +198,7 @@ func (h *historian) work(periodic bool) {
 		h.measure()
 	}
 	if tree.Past.Len() < before {
-		tree.Prune()
+		tree.Prune(r.mu.Yield)
 		r.mender.soon()
 		r.cfg.Wake(Rewrap)
 	}
@@ -222,15 +222,11 @@ type Purged struct {
 	Bytes    int64
 }
 
-// Purge forgets the past versions that choose returns, on this device alone. It
+// Purge forgets the past versions among some dots, on this device alone. It
 // returns once their space is free.
-func (r *Replica) Purge(ctx context.Context, choose func(*folder.Tree) (causal.Set, error)) (p Purged, err error) {
+func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err error) {
 	r.mu.Lock()
-	var dots causal.Set
-	if err = r.health.writable(); err == nil {
-		dots, err = choose(r.archive.tree)
-	}
-	if err != nil {
+	if err = r.health.writable(); err != nil {
 		r.mu.Unlock()
 		return p, err
 	}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/table"
+	"lockbox/internal/rules/folder"
 )
 
 // mutex lets a save overtake bulk work. With a plain one, each of the dozen holds
@@ -21,6 +23,39 @@ type mutex struct {
 	turn   sync.Cond
 	// lane is that of the holder.
 	lane lane.Lane
+	meter
+}
+
+// MaxHoldRows bounds the rows of the index that one hold of the lock reads or writes, whatever
+// the size of the folder. A row takes one to three microseconds. Only a thief's flood exceeds it.
+const MaxHoldRows = 6 * folder.StepRows
+
+// A meter reports long holds. Rows that others read meanwhile, without the lock, count too.
+type meter struct {
+	rows  *table.Table // nil if nobody listens
+	tap   func(Event)
+	began int
+}
+
+// measure starts the meter, and is called with the lock.
+func (m *meter) measure(rows *table.Table, tap func(Event)) {
+	if tap != nil {
+		*m = meter{rows, tap, rows.Touched()}
+	}
+}
+
+func (m *meter) begin() {
+	if m.rows != nil {
+		m.began = m.rows.Touched()
+	}
+}
+
+func (m *meter) end() {
+	if m.rows == nil {
+		return
+	} else if n := m.rows.Touched() - m.began; n > folder.StepRows {
+		m.tap(Event{Kind: LongHold, Rows: n})
+	}
 }
 
 func (m *mutex) Lock() {
@@ -32,6 +67,7 @@ func (m *mutex) Lock() {
 		m.turn.Signal()
 	}
 	m.lane = lane.Urgent
+	m.begin()
 }
 
 // LockFor is Lock, but bulk work first lets through the callers that are waiting
@@ -51,12 +87,14 @@ func (m *mutex) LockFor(l lane.Lane) {
 		m.turn.Wait()
 	}
 	m.lane = l
+	m.begin()
 }
 
 // Unlock has bulk work give up its processor to whoever is next. Otherwise the lock
 // would stand idle until the scheduler had woken another, which takes longer than
 // most holds.
 func (m *mutex) Unlock() {
+	m.end()
 	handOver := m.lane == lane.Bulk && (m.waiting.Load() > 0 || m.queued.Load() > 0)
 	if m.inner.Unlock(); handOver {
 		runtime.Gosched()

@@ -159,6 +159,7 @@ func Open(cfg Config) (*Replica, error) {
 		r.snapshots.close()
 		return nil, migrationFailed(cfg, err)
 	}
+	r.mu.measure(r.archive.rows, cfg.Tap)
 	r.catchUp.begin()
 	for job := range JobCount {
 		cfg.Wake(job)

@@ -13,12 +13,17 @@ func (m *mender) noteBacklog() {
 }
 
 // settle makes the changes to crowded names that the tree has put off, if it is time. It
-// reports whether none is left.
+// reports whether none is left. It lets go of the lock while the folder is counted afresh.
 func (m *mender) settle() bool {
 	r, tree := m.r, m.r.archive.tree
 	if !tree.Settled() && !r.cfg.Now().Before(m.restUntil) {
-		rest := time.Duration(tree.Settle()) * settleRest
-		m.restUntil = r.cfg.Now().Add(rest)
+		work := tree.Settle()
+		for tree.Recounting() && r.health.err == nil {
+			if r.mu.Yield(); tree.Recounting() { // One that has been upset starts again after the rest.
+				work += tree.Settle()
+			}
+		}
+		m.restUntil = r.cfg.Now().Add(time.Duration(work) * settleRest)
 	}
-	return tree.Settled()
+	return tree.Backlog() == 0
 }

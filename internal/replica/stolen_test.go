@@ -79,7 +79,8 @@ func inventedChains(n int) (f causal.Frontier) {
 func (n *node) undo(device *node, since time.Time) (report []folder.Undone) {
 	must.Get(n.Change(lane.Bulk, func(t *folder.Tree) ([]folder.Draft, error) {
 		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
-		report = plan.Undo(device.self, since.UnixNano())
+		plan.Undo(device.self, since.UnixNano(), func(u folder.Undone) { report = append(report, u) })
+		report = folder.SortUndone(report)
 		return plan.Drafts, nil
 	}))
 	return report

@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/lane"
-	"lockbox/internal/base/must"
-	"lockbox/internal/rules/folder"
 )
 
 func TestBulkStepsAreShortOnlyWhileSavesAreMade(t *testing.T) {
@@ -30,23 +27,4 @@ func TestBulkStepsAreShortOnlyWhileSavesAreMade(t *testing.T) {
 	want("after a save", true)
 	w.run(time.Second)
 	want("a second later", false)
-}
-
-func TestASaveGetsThroughThePauseOfABulkPlan(t *testing.T) {
-	_, n := newWorld(t, "a")
-	saved := make(chan error)
-	must.Get(n[0].Change(lane.Bulk, func(tree *folder.Tree) ([]folder.Draft, error) {
-		go func() {
-			_, err := n[0].tryPut("file", random(100))
-			saved <- err
-		}()
-		for files := 0; files == 0; files, _ = tree.Count() {
-			n[0].Pause()
-			runtime.Gosched()
-		}
-		return nil, nil
-	}))
-	if err := <-saved; err != nil {
-		t.Fatal(err)
-	}
 }

@@ -35,6 +35,8 @@ const (
 	FlowStarted
 	// VersionSent reports a version, or its header alone, put in a frame for Peer.
 	VersionSent
+	// LongHold reports that one hold of the lock has read or written many Rows of the index.
+	LongHold
 )
 
 // Event is one step that bears on a promise. Its pointers and slices are valid
@@ -50,4 +52,5 @@ type Event struct {
 	// Envelope holds the very bytes, and Table the one that its wraps are under.
 	Envelope envelope.Envelope
 	Table    *envelope.Table
+	Rows     int
 }

@@ -169,7 +169,7 @@ func (w *world) undo() {
 			if err := p.replica.Doubt(nil); err != nil {
 				return err
 			}
-			plan.Undo(suspect.id(), since)
+			plan.Undo(suspect.id(), since, func(folder.Undone) {})
 			s.mayReplace, s.brings = replacedBy(plan.Drafts, t), w.ledger.givenBy(plan.Drafts)
 			for _, e := range s.mayReplace {
 				if !w.ledger.mayUndo(suspect.id(), e) {

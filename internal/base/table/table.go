@@ -13,6 +13,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lockbox/internal/base/disk"
 )
@@ -40,10 +41,11 @@ type Table struct {
 	fresh  *memory
 	frozen []*memory // on their way to the disk, newest first
 	// recent repeats the newest rows of the runs, which are the likeliest to be read.
-	recent *memory
-	runs   []*run // newest first
-	cache  cache
-	err    error
+	recent  *memory
+	runs    []*run // newest first
+	cache   cache
+	err     error
+	touched atomic.Int64
 
 	lastRun uint64 // belongs to whoever is writing a snapshot
 }
@@ -59,8 +61,16 @@ func (t *Table) Err() error {
 	return t.err
 }
 
+// Touched returns a count that rises with each row that is read or written, by any caller.
+// It measures work without a clock.
+func (t *Table) Touched() int { return int(t.touched.Load()) }
+
+// Charge adds to Touched, for work that the owner has done by other means.
+func (t *Table) Charge(rows int) { t.touched.Add(int64(rows)) }
+
 // Get returns the value of key, or nil.
 func (t *Table) Get(key string) []byte {
+	t.Charge(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	value, ok := t.fresh.get(key)
@@ -86,6 +96,7 @@ func (t *Table) Get(key string) []byte {
 
 // Put sets the value of key.
 func (t *Table) Put(key string, value []byte) {
+	t.Charge(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.fresh.put(key, value)
@@ -110,7 +121,7 @@ func (t *Table) Scan(prefix, from string) iter.Seq2[string, []byte] {
 		for limit := 8; ; limit = min(4*limit, 512) {
 			rows := t.read(prefix, from, limit)
 			for _, r := range rows {
-				if !yield(r.key, r.value) {
+				if len(r.value) > 0 && !yield(r.key, r.value) {
 					return
 				}
 			}
@@ -122,11 +133,28 @@ func (t *Table) Scan(prefix, from string) iter.Seq2[string, []byte] {
 	}
 }
 
+// Page is a Scan of keys at a bounded cost, however many rows have been deleted. It looks at
+// limit rows, and returns the keys of those that are not deleted. Unless it has come to the
+// end, it also returns the last key that it has looked at.
+func (t *Table) Page(prefix, from string, limit int) (keys []string, last string) {
+	rows := t.read(prefix, max(prefix, from), limit)
+	for _, r := range rows {
+		if len(r.value) > 0 {
+			keys = append(keys, r.key)
+		}
+	}
+	if len(rows) == limit {
+		last = rows[limit-1].key
+	}
+	return keys, last
+}
+
 type row struct {
 	key   string
 	value []byte
 }
 
+// read returns deletions too.
 func (t *Table) read(prefix, from string, limit int) (rows []row) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -141,10 +169,10 @@ func (t *Table) read(prefix, from string, limit int) (rows []row) {
 	for r := range merge(sources) {
 		if len(rows) == limit || !strings.HasPrefix(r.key, prefix) {
 			break
-		} else if len(r.value) > 0 {
-			rows = append(rows, r)
 		}
+		rows = append(rows, r)
 	}
+	t.Charge(len(sources) + len(rows))
 	return rows
 }
 

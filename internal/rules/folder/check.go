@@ -3,7 +3,6 @@ package folder
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -12,7 +11,7 @@ import (
 // Check tests the Tree's invariants. It reads everything, and is for tests.
 func Check(t *Tree) error {
 	var all, placed causal.Set
-	t.Settle()
+	View{t: t}.settle()
 	for k, b := range t.rows.Scan(string(versionRows), "") {
 		v := decodeVersion(lastDot(k), b)
 		if all.Add(v.Dot); v.Kind == Cuts {
@@ -31,23 +30,30 @@ func Check(t *Tree) error {
 			placed.Add(c.dot)
 		}
 	}
-	counted := t.tally
-	t.tally = tally{contested: map[Link]bool{}}
+	counted, contested := t.tally.counts, t.contestedNames()
 	for _, d := range t.dirs {
 		for _, v := range d.heads {
 			placed.Add(v.Dot)
 		}
 	}
-	t.countAll()
-	recounted := t.tally
-	t.tally = counted
+	t.tally.spoil()
+	View{t: t}.settle()
 	switch {
 	case !slices.Equal(placed, t.Shown):
 		return errors.New("the heads of files and directories are not the shown versions")
-	case counted.files != recounted.files || counted.copies != recounted.copies || !maps.Equal(counted.contested, recounted.contested):
-		return fmt.Errorf("the tally is %v, and should be %v", counted, recounted)
+	case counted != t.tally.counts || !slices.Equal(contested, t.contestedNames()):
+		return fmt.Errorf("the tally is %v of %q, and should be %v of %q", counted, contested, t.tally.counts, t.contestedNames())
 	}
 	return nil
+}
+
+// contestedNames returns the paths that are listed as having conflict copies.
+func (t *Tree) contestedNames() (paths []string) {
+	for k := range t.rows.Scan(string(contestedRows), "") {
+		paths = append(paths, t.linkPath(Link{DirID([]byte(k[1:])), k[1+len(DirID{}):]}))
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 func checkVersion(t *Tree, v *Version) error {

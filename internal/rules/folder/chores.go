@@ -226,16 +226,22 @@ func Strikes(refs []causal.Ref) (drafts []Draft) {
 	return drafts
 }
 
-// Prune drops the deleted directories of which history has nothing left.
-func (t *placing) Prune() {
+// Prune drops the deleted directories of which history has nothing left. It calls pause,
+// which may change the Tree, every so often.
+func (t *placing) Prune(pause func()) {
+	began := t.rows.Touched()
 	for _, d := range t.dirs {
 		for d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 && t.brokenChild(d) == nil &&
-			!t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:])) {
+			!t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:])) {
 			parent := d.parent
 			t.detach(d)
 			delete(t.dirs, d.id)
 			t.rows.Delete(key(dirRows, d.id[:]))
 			d = parent
+		}
+		if t.rows.Touched()-began >= StepRows {
+			pause()
+			began = t.rows.Touched()
 		}
 	}
 }

@@ -1,9 +1,6 @@
 package folder
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 // A part is one file id's share in a file of the view.
 type part struct {
@@ -119,24 +116,4 @@ func (t *records) reserves(g group, name string) bool {
 	return slices.ContainsFunc(g, func(d *dir) bool {
 		return d.subs[name] != nil || t.rows.Get(key(nameRows, d.id[:], name)) != nil
 	})
-}
-
-// ConflictCopies returns every conflict copy, sorted by path.
-func (t *naming) ConflictCopies() []Entry {
-	var out []Entry
-	t.recount()
-	for l := range t.tally.contested {
-		d := t.dirs[l.Parent]
-		dirPath, ok := t.dirPath(d)
-		if !ok {
-			continue
-		}
-		for _, f := range t.named(t.group(d), l.Name) {
-			if f.copy {
-				out = append(out, f.entry(dirPath))
-			}
-		}
-	}
-	slices.SortFunc(out, func(a, b Entry) int { return strings.Compare(a.Path, b.Path) })
-	return out
 }

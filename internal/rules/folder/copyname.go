@@ -114,9 +114,9 @@ func (t *naming) originals(g group, name string) (out []string) {
 		}
 	}
 	if out != nil && len(name) > MaxName-utf8.UTFMax { // the stem may have been cut
-		for l := range t.tally.contested {
-			if l.Parent == g[0].id && strings.HasPrefix(l.Name, name[:strings.Index(name, marker)]) {
-				out = append(out, l.Name)
+		for _, d := range g {
+			for k := range t.rows.Scan(contestedKey(d, name[:strings.Index(name, marker)]), "") {
+				out = append(out, k[1+len(d.id):])
 			}
 		}
 		slices.Sort(out)

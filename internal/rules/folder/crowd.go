@@ -104,12 +104,14 @@ func (t *Tree) reclaim(l Link, id FileID, without, with []claim) {
 func (t *Tree) Backlog() int { return t.backlog.changes }
 
 // Settled reports whether Settle has nothing to do.
-func (t *Tree) Settled() bool { return t.backlog.changes == 0 && !t.tally.stale }
+func (t *Tree) Settled() bool { return t.backlog.changes == 0 && !t.tally.stale && !t.Recounting() }
 
-// Settle brings the view and its counts up to date, and returns about how many versions
-// and names it has gone through. An owner that pauses in step with that before the next
-// call spends a bounded share of its time on any flood.
-func (t *Tree) Settle() (work int) {
+// Settle brings the view up to date, and takes a step towards doing so for its counts. It
+// returns about how many versions and names it has gone through. An owner that pauses in step
+// with that spends a bounded share of its time on any flood.
+func (t *Tree) Settle() (work int) { return t.clearBacklog() + t.stepRecount() }
+
+func (t *Tree) clearBacklog() (work int) {
 	for _, late := range t.backlog.objects {
 		entering := slices.DeleteFunc(late.entering, func(v *Version) bool { return !t.Shown.Has(v.Dot) })
 		if work += len(entering); late.dir {
@@ -130,7 +132,9 @@ func (t *Tree) Settle() (work int) {
 		t.noteRivals(after)
 		work += len(after) + len(late.gone)
 	}
-	t.tally.stale = t.tally.stale || t.miscounted
+	if t.miscounted {
+		t.tally.spoil()
+	}
 	t.backlog, t.lingering, t.miscounted = backlog{}, map[causal.Dot]bool{}, false
-	return work + t.recount()
+	return work
 }

@@ -29,9 +29,7 @@ func TestUndoOfAbsurdlyDeepDirectoriesIsLinear(t *testing.T) {
 	owner.pull(thief)
 	size := 0
 	owner.do(func(p *Plan) error {
-		for _, u := range p.Undo(thief.id, theft) {
-			size += len(u.Path)
-		}
+		p.Undo(thief.id, theft, func(u Undone) { size += len(u.Path) })
 		return nil
 	})
 	if size > depth*MaxPath {
@@ -60,6 +58,7 @@ func TestFileThatComesAndGoesUnderDeletedDirectoriesIsLinear(t *testing.T) {
 		d.receive(d.sign(Draft{Replaces: []causal.Ref{v.Ref()}}))
 	}
 	d.commit([]Draft{file})
+	d.At(DirID{}).settle()
 	if files, _ := d.Count(); files != 1 || changes > 3*depth {
 		t.Errorf("%d files, after %d changes to the view", files, changes)
 	}

@@ -1,37 +1,38 @@
 package folder
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// Gone lists what has been deleted from a directory, which may itself be
-// deleted, and is still in history. Each entry is the last version with a body,
-// or a directory, with the Time and Author of its deletion.
-func (w View) Gone(path string) ([]Entry, error) {
+// EachGone emits what has been deleted from a directory, which may itself be deleted, and is
+// still in history. Each entry is the last version with a body, or a directory, with the Time
+// and Author of its deletion. It pauses for a Job.
+func (w View) EachGone(path string, emit func(Entry)) error {
 	n, err := w.resolve(path, enterEver)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	g := n.ever()
-	var out []Entry
-	for _, name := range w.t.pastNames(g) {
-		if sides := w.t.deleted(g, name); sides != nil && g.sub(name) == nil && w.t.slot(g, name).files == nil {
-			e := NewEntry(sides[0].Version, sides[0].meta, joinPath(n.path(), name))
-			grave := sides[0].deletion("")
-			e.Time, e.Author = grave.Time, grave.Author
-			out = append(out, e)
+	g := slices.Clone(n.ever())
+	deleted := func(e Entry, last *Version) {
+		grave := last.deletion("")
+		e.Time, e.Author = grave.Time, grave.Author
+		emit(e)
+	}
+	for name := range w.namesIn(g, historyRows) {
+		if sides := sides(w.t.lastDeleted(g, name)); sides != nil && g.sub(name) == nil && w.t.slot(g, name).files == nil {
+			deleted(NewEntry(sides[0].Version, sides[0].meta, joinPath(n.path(), name)), sides[0].Version)
 		}
 	}
-	for _, name := range g.dirNames(goneOf) {
-		if g.sub(name) != nil {
-			continue
-		}
-		e := g.everSub(name).entry(joinPath(n.path(), name))
-		if past := w.t.pastOf(e.object()); past != nil {
-			grave := slices.MaxFunc(past, ageOrder).deletion("")
-			e.Time, e.Author = grave.Time, grave.Author
-			out = append(out, e)
+	for name := range w.subdirs(g, true) {
+		if sub := g.everSub(name); sub != nil && g.sub(name) == nil {
+			e := sub.entry(joinPath(n.path(), name))
+			if past := w.t.pastOf(e.object()); past != nil {
+				deleted(e, slices.MaxFunc(past, ageOrder))
+			}
 		}
 	}
-	return out, nil
+	return nil
 }
 
 // ever returns the directories that are or have been at n.
@@ -67,9 +68,9 @@ func sides(versions []*Version) (out []side) {
 	return out
 }
 
-// deleted returns what a name's last deletion removed: a file, or each side of a
+// lastDeleted returns what a name's last deletion removed: a file, or each side of a
 // conflict. It returns nil if the name's last file went in another way.
-func (t *records) deleted(g group, name string) []side {
+func (t *records) lastDeleted(g group, name string) []*Version {
 	past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() })
 	if len(past) == 0 {
 		return nil
@@ -78,5 +79,10 @@ func (t *records) deleted(g group, name string) []side {
 	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) {
 		return nil
 	}
-	return sides(slices.DeleteFunc(past, func(v *Version) bool { return v.by.Dot != last.by.Dot || v.by.Time != last.by.Time }))
+	return slices.DeleteFunc(past, func(v *Version) bool {
+		// rm -r on a mount removes the sides one by one.
+		together := v.by.Deleted && last.Order < v.by.order && slices.Equal(v.by.Authors, last.by.Authors) &&
+			time.Duration(v.by.Time-last.by.Time).Abs() < scratchTime
+		return !together && (v.by.Dot != last.by.Dot || v.by.Time != last.by.Time)
+	})
 }

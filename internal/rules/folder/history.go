@@ -139,20 +139,6 @@ func (t *records) pastAt(g group, name string) (past []*Version) {
 // pastOf returns the past versions of a file or directory.
 func (t *records) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
 
-// pastNames returns the sorted names that have history.
-func (t *records) pastNames(g group) (names []string) {
-	for _, d := range g {
-		prefix := key(historyRows, d.id[:])
-		for k := range t.rows.Scan(prefix, "") {
-			if name := k[len(prefix) : len(k)-dotKeySize-1]; len(names) == 0 || names[len(names)-1] != name {
-				names = append(names, name)
-			}
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
 // ageOrder sorts versions by when they came here, oldest first.
 func ageOrder(a, b *Version) int {
 	_, _, aTime := a.Byline()
@@ -194,7 +180,8 @@ func (w View) Version(path, id string) (Entry, error) {
 	return history[0].Entry, nil
 }
 
-// PastUnder returns the past versions of path, and of all that is or was under it.
+// PastUnder returns the past versions of path, and of all that is or was under it. It pauses
+// for a Job.
 func (w View) PastUnder(path string) (dots causal.Set, err error) {
 	n, err := w.resolve(path, enterEver)
 	if err != nil {
@@ -219,7 +206,9 @@ func (w View) PastUnder(path string) (dots causal.Set, err error) {
 	for work := slices.Clone(n.ever()); len(work) > 0; work = work[1:] {
 		for k := range w.t.rows.Scan(key(historyRows, work[0].id[:]), "") {
 			dots.Add(lastDot(k))
+			w.pause()
 		}
+		w.pause()
 		for _, children := range [...]map[string][]*dir{work[0].subs, work[0].gone} {
 			work = append(work, slices.Concat(slices.Collect(maps.Values(children))...)...)
 		}

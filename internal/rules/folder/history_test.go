@@ -68,8 +68,11 @@ func TestRestoringADirectoryKeepsBothSidesOfAConflict(t *testing.T) {
 }
 
 func (d *device) undo(who *device, since int64) (report []Undone) {
-	d.do(func(p *Plan) error { report = p.Undo(who.id, since); return nil })
-	return report
+	d.do(func(p *Plan) error {
+		p.Undo(who.id, since, func(u Undone) { report = append(report, u) })
+		return nil
+	})
+	return SortUndone(report)
 }
 
 func TestUndoAThief(t *testing.T) {

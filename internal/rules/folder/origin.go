@@ -201,3 +201,7 @@ func (t *placing) succeeded(v *Version, at Link) bool {
 
 // isPutBack reports whether v only puts an earlier version back in its place.
 func (v *Version) isPutBack() bool { return v.extra().Origin != nil && v.Extra.Origin.Stand != nil }
+
+// Incidental reports whether m only goes along with a change to a file: it is an echo, or a
+// move or touch that is put back with its edit.
+func (m *Meta) Incidental() bool { return m.isEcho() || m.Role != Edit && m.extra().Origin != nil }

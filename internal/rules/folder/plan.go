@@ -27,9 +27,6 @@ type Plan struct {
 	Replaced []VersionID
 	// Kept lists the versions that made a write needless.
 	Kept []*Version
-	// Pause, if set, is called now and then as a large tree is removed. It may let the
-	// Tree change. What is then saved where the removal has already been survives.
-	Pause func()
 
 	View
 	rand    io.Reader

@@ -8,7 +8,7 @@ import (
 )
 
 // Remove deletes a file, a link or an empty directory, or with recursive a
-// directory and all that is in it.
+// directory and all that is in it. That pauses for a Job.
 func (p *Plan) Remove(path string, recursive bool) error {
 	n, err := p.existing(path)
 	switch {
@@ -97,12 +97,9 @@ func (p *Plan) keepOtherSides(id FileID) {
 
 // linkedFile is a file with several names, of which some are being deleted.
 type linkedFile struct {
-	part
-	left []Link
+	seen  heads
+	names []Link
 }
-
-// namesPerPause is how many names the removal of a tree takes between calls of Pause.
-const namesPerPause = 512
 
 // deleteDir deletes all that is under g, children first.
 func (p *Plan) deleteDir(g group) {
@@ -110,18 +107,14 @@ func (p *Plan) deleteDir(g group) {
 	var met []*linkedFile
 	var walk func(group)
 	var dirs []*Version
-	names, walked := 0, map[*dir]bool{}
+	walked := map[*dir]bool{}
 	walk = func(g group) {
 		// During a pause g may change, and a directory may move to where the walk has yet to go.
 		g = slices.DeleteFunc(slices.Clone(g), func(d *dir) bool { return walked[d] })
 		for _, d := range g {
 			walked[d] = true
 		}
-		for _, name := range p.t.fileNames(g) {
-			// What becomes of a file with several names is decided at the end, from all of them.
-			if names++; names%namesPerPause == 0 && p.Pause != nil && met == nil {
-				p.Pause()
-			}
+		for name := range p.namesIn(g, nameRows) {
 			s := p.t.slot(g, name)
 			p.strike(s.holds)
 			for _, f := range s.files {
@@ -130,15 +123,15 @@ func (p *Plan) deleteDir(g group) {
 					if len(part.meta.extra().Links) == 0 {
 						p.strike(slices.Concat(part.bodies, part.tweaks))
 						continue
-					} else if linked[id] == nil {
-						linked[id] = &linkedFile{part, part.meta.Names()}
+					} else if linked[id] == nil { // What becomes of it is decided from all its names.
+						linked[id] = &linkedFile{seen: p.t.headsOf(id)}
 						met = append(met, linked[id])
 					}
-					linked[id].left = slices.DeleteFunc(linked[id].left, func(l Link) bool { return l == part.at })
+					linked[id].names = append(linked[id].names, part.at)
 				}
 			}
 		}
-		for _, name := range g.dirNames(subsOf) {
+		for name := range p.subdirs(g, false) {
 			walk(g.sub(name))
 		}
 		for _, d := range g {
@@ -147,14 +140,28 @@ func (p *Plan) deleteDir(g group) {
 	}
 	walk(g)
 	for _, f := range met {
-		if m := f.meta; len(f.left) == 0 {
-			p.strike(p.t.headsOf(m.File))
-		} else {
-			f.relink(&m, f.left)
-			p.tweak(m, Move, f.bodies, f.tweaks)
-		}
+		p.pause()
+		p.unlinkAll(f)
 	}
-	p.strike(dirs)
+	for _, v := range dirs {
+		p.pause()
+		p.strike(heads{v})
+	}
+}
+
+func (p *Plan) unlinkAll(f *linkedFile) {
+	h := p.t.headsOf(f.seen[0].File)
+	if bodies := h.bodies(); bodies == nil || !bodies[0].Kind.hasBody() {
+		return
+	}
+	now := &new(slot).addParts(nil, h, f.names[0])[0]
+	m := now.meta
+	if left := slices.DeleteFunc(m.Names(), func(l Link) bool { return slices.Contains(f.names, l) }); len(left) == 0 {
+		p.strike(f.seen)
+	} else {
+		now.relink(&m, left)
+		p.tweak(m, Move, now.bodies, now.tweaks)
+	}
 }
 
 // holdName keeps n's name empty when the given versions leave it. Otherwise a

@@ -7,7 +7,7 @@ import (
 
 // Restore writes an earlier version of path as a new one. With no id it takes
 // the newest that differs from what is there, and for a directory it brings
-// back everything deleted under it. Either way it passes over saves that were given up.
+// back everything deleted under it, pausing for a Job. Either way it passes over saves that were given up.
 func (p *Plan) Restore(path, id string) error {
 	if id != "" {
 		e, err := p.Version(path, id)
@@ -22,7 +22,7 @@ func (p *Plan) Restore(path, id string) error {
 	}
 	history := slices.DeleteFunc(p.t.history(&n), func(r Revision) bool { return r.Kind == Deleted })
 	if n.sub != nil || !n.isFile() && n.ever() != nil && (len(history) == 0 || history[0].IsDir()) {
-		if p.undelete(n.ever()); p.Drafts == nil {
+		if top := n.ever(); !p.undelete(top, top) {
 			return errNoEarlier
 		}
 		return nil
@@ -43,38 +43,67 @@ func (p *Plan) putBack(path string, e *Entry) error {
 	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs, origin: e.Version.asOrigin()})
 }
 
-func (p *Plan) undelete(g group) {
+// undelete reports whether anything in g, which is top or under it, has come back.
+func (p *Plan) undelete(g, top group) (found bool) {
+	g = slices.Clone(g)
 	if d := g.home(); !d.exists() && d.ghost != nil {
 		p.draft(new(d.meta()), d.heads)
+		found = true
 	}
-	for _, name := range p.t.pastNames(g) {
-		n := p.t.child(g, name)
-		if n.found() {
-			continue
-		}
-		var rank int16
-		for i, s := range slices.DeleteFunc(p.t.deleted(g, name), func(s side) bool { return p.t.GivesUp(s.by.Dot) }) {
-			m, victims := s.meta, []*Version(nil)
-			if len(p.t.headsOf(m.File)) > 0 { // It lives on under another name.
-				m.File = FileID(s.ID[:])
-			}
-			if m.setNames([]Link{n.link()}); i == 0 {
-				victims = n.claim(&m, nil)
-				rank = m.Rank
-			} else {
-				m.Rank = rank - 1
-			}
-			m.SetOrigin(s.asOrigin())
-			p.draft(&m, victims)
+	for name := range p.namesIn(g, historyRows) {
+		if n := p.t.child(g, name); !n.found() {
+			found = p.undeleteName(&n, top) || found
 		}
 	}
-	dirs := slices.Concat(g.dirNames(subsOf), g.dirNames(goneOf))
-	slices.Sort(dirs)
-	for _, name := range slices.Compact(dirs) {
-		if g.sub(name) != nil || p.t.slot(g, name).files == nil {
-			p.undelete(g.everSub(name))
+	for name := range p.subdirs(g, true) {
+		if sub := g.everSub(name); sub != nil && (g.sub(name) != nil || p.t.slot(g, name).files == nil) {
+			found = p.undelete(sub, top) || found
 		}
 	}
+	return found
+}
+
+// undeleteName brings back what was last deleted from n, with its other names under top.
+func (p *Plan) undeleteName(n *node, top group) bool {
+	past := slices.DeleteFunc(p.t.lastDeleted(n.in, n.name), func(v *Version) bool { return p.t.GivesUp(v.by.Dot) })
+	all := sides(past)
+	if len(all) == 0 {
+		return false
+	}
+	asItWas := n.slot.files == nil && n.slot.holds == nil && !slices.ContainsFunc(all, func(s side) bool {
+		return len(p.t.headsOf(s.File)) > 0 || !slices.Contains(s.meta.Names(), s.at) || len(p.freeNames(&s.meta, top)) < len(s.meta.Names())
+	})
+	if asItWas {
+		p.bringBack(slices.DeleteFunc(past, func(v *Version) bool {
+			return !slices.ContainsFunc(all, func(s side) bool { return s.File == v.File })
+		}), nil, func(*Meta) {})
+		return true
+	}
+	var rank int16
+	for i, s := range all {
+		m, victims := s.meta, []*Version(nil)
+		if len(p.t.headsOf(m.File)) > 0 { // It lives on under another name.
+			m.File = FileID(s.ID[:])
+		}
+		if m.setNames(append([]Link{n.link()}, slices.DeleteFunc(p.freeNames(&m, top), func(l Link) bool { return l == s.at })...)); i == 0 {
+			victims = n.claim(&m, nil)
+			rank = m.Rank
+		} else {
+			m.setRank(rank - 1)
+		}
+		m.SetOrigin(s.inPlace())
+		p.draft(&m, victims)
+	}
+	return true
+}
+
+// freeNames returns those of m's names that are under top, and that nothing has.
+func (p *Plan) freeNames(m *Meta, top group) []Link {
+	return slices.DeleteFunc(m.Names(), func(l Link) bool {
+		d := p.t.dirs[l.Parent]
+		under := d != nil && slices.ContainsFunc(top, func(t *dir) bool { return d.depth() >= t.depth() && d.ancestor(t.depth()) == t })
+		return !under || p.t.reserves(p.t.group(d), l.Name)
+	})
 }
 
 // bringBack writes past versions of one file or directory again, in place of victims. Each

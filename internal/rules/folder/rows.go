@@ -2,7 +2,6 @@ package folder
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"lockbox/internal/base/compact"
@@ -11,19 +10,20 @@ import (
 
 // The first byte of a row's key says what the rest of it, and the value, are.
 const (
-	versionRows  = 'v' // dot: the Version
-	expectedRows = 'x' // dot, check: the Removal of a version that has yet to arrive
-	fileRows     = 'f' // file id: its shown versions
-	nameRows     = 'n' // directory id, name: the shown versions of the files there
-	dirRows      = 'd' // directory id: see dir.encode
-	historyRows  = 'h' // directory id, name, 0, dot: the Keepsake of a past version
-	pastRows     = 'p' // file id, dot: nothing
-	pastDirRows  = 'q' // directory id, dot: nothing
-	tweakRows    = 't' // file id, dot: nothing, for a past move or touch
-	cutRows      = 'c' // line: its notches
-	carrierRows  = 'o' // line, number, dot: nothing
-	echoRows     = 'e' // the original's dot and check, dot: nothing
-	endedRows    = 'E' // the original's dot and check: what has replaced it, while it has echoes
+	versionRows   = 'v' // dot: the Version
+	expectedRows  = 'x' // dot, check: the Removal of a version that has yet to arrive
+	fileRows      = 'f' // file id: its shown versions
+	nameRows      = 'n' // directory id, name: the shown versions of the files there
+	contestedRows = 'k' // directory id, name: nothing, if the name has conflict copies
+	dirRows       = 'd' // directory id: see dir.encode
+	historyRows   = 'h' // directory id, name, 0, dot: the Keepsake of a past version
+	pastRows      = 'p' // file id, dot: nothing
+	pastDirRows   = 'q' // directory id, dot: nothing
+	tweakRows     = 't' // file id, dot: nothing, for a past move or touch
+	cutRows       = 'c' // line: its notches
+	carrierRows   = 'o' // line, number, dot: nothing
+	echoRows      = 'e' // the original's dot and check, dot: nothing
+	endedRows     = 'E' // the original's dot and check: what has replaced it, while it has echoes
 )
 
 var nothing = []byte{0}
@@ -125,7 +125,7 @@ func (t *Tree) sets() []*causal.Set {
 // Save puts in the table what the Tree has kept back, and appends the rest of
 // its state. The caller freezes the table before anything else changes.
 func (t *Tree) Save(b []byte) []byte {
-	t.Settle()
+	t.clearBacklog()
 	for _, d := range t.unsaved {
 		if d.unsaved = false; t.dirs[d.id] == d {
 			t.rows.Put(key(dirRows, d.id[:]), d.encode())
@@ -135,11 +135,11 @@ func (t *Tree) Save(b []byte) []byte {
 	for _, s := range t.sets() {
 		b = causal.AppendSet(b, *s)
 	}
-	b = compact.AppendFlags(b, t.orphans)
+	b = compact.AppendFlags(b, t.orphans, !t.Settled())
 	for _, n := range []uint64{t.order, uint64(t.tally.files), uint64(t.tally.copies)} {
 		b = binary.AppendUvarint(b, n)
 	}
-	b = compact.AppendList(b, slices.SortedFunc(maps.Keys(t.tally.contested), compareLinks), appendLink)
+	b = append(b, 0) // Earlier releases list the contested names here.
 	return compact.AppendList(b, t.duplicates, func(b []byte, d Duplicate) []byte {
 		return causal.AppendDot(causal.AppendDot(b, d.Keep), d.Drop)
 	})
@@ -150,15 +150,14 @@ func (t *Tree) Load(r *compact.Reader) {
 	for _, s := range t.sets() {
 		*s = causal.ReadSet(r)
 	}
-	r.Flags(&t.orphans)
+	var stale bool
+	r.Flags(&t.orphans, &stale)
 	t.inVain = true
 	t.tally.paused = true
 	t.loadDirs()
 	t.order = r.Uvarint()
-	t.tally = tally{files: int(r.Uvarint()), copies: int(r.Uvarint()), contested: map[Link]bool{}}
-	for _, l := range compact.ReadList(r, readLink) {
-		t.tally.contested[l] = true
-	}
+	t.tally = tally{counts: counts{int(r.Uvarint()), int(r.Uvarint())}}
+	t.tally.stale = len(compact.ReadList(r, readLink)) > 0 || stale
 	t.duplicates = compact.ReadList(r, func(r *compact.Reader) Duplicate { return Duplicate{causal.ReadDot(r), causal.ReadDot(r)} })
 }
 

@@ -8,21 +8,25 @@ import (
 
 // tally counts the view's files. It is adjusted one name at a time.
 type tally struct {
-	files, copies int
-	// contested has the names that have copies, in the first dir of their group.
-	contested map[Link]bool
-	paused    bool // while the directories are loaded
+	counts
+	paused bool // while the directories are loaded
 
-	// stale is set if keeping count has become dear, and is left to the next Settle. That
-	// is so in a directory that is not handy, or once merging has counted far more names
-	// than the folder has. missed has the names that have changed uncounted.
+	// stale is set if keeping count has become dear, and is left to a recount. That is so in
+	// a directory that is not handy, or when large ones merge or part. missed has the names
+	// that have changed uncounted.
 	stale   bool
-	counted int
 	missed  map[*dir][]string
+	recount *recount // nil unless one is under way
 
 	batching bool
 	// open has the crowded names that a batch has yet to count again.
 	open []openName
+}
+
+type counts struct{ files, copies int }
+
+func (c *counts) add(more counts, sign int) {
+	c.files, c.copies = c.files+sign*more.files, c.copies+sign*more.copies
 }
 
 type openName struct {
@@ -57,45 +61,36 @@ func (t *naming) countOpen() {
 func (t *naming) Count() (files, copies int) { return max(t.tally.files, 0), max(t.tally.copies, 0) }
 
 func (t *naming) countTree(g group, sign int) {
-	for _, d := range g {
-		for _, name := range t.tally.missed[d] {
-			t.notify(g[:1], name)
-		}
-		delete(t.tally.missed, d)
-	}
 	for name, some := range t.byName(g) {
-		t.count(some, name, sign)
-		if t.tally.counted += len(some); some.sub(name) != nil {
+		if t.count(some, name, sign); some.sub(name) != nil {
 			t.countTree(some.sub(name), sign)
 		}
 	}
 }
 
-func (t *naming) countAll() {
-	var tops []*dir
-	for _, d := range t.dirs {
-		if d.parent == nil {
-			tops = append(tops, d)
+// room returns what is left of so many names after those in and under g, and stops below zero.
+func (t *records) room(g group, names int) int {
+	for i := 0; i < len(g) && names >= 0; i++ {
+		keys, last := t.rows.Page(key(nameRows, g[i].id[:]), "", names+1)
+		if names -= 1 + len(keys); last != "" {
+			return -1
 		}
-	}
-	for _, d := range slices.SortedFunc(slices.Values(tops), byID) {
-		t.countTree(d.self[:], +1)
-	}
-}
-
-// recount counts afresh if the tally is stale, and returns how many names it has met.
-func (t *naming) recount() (names int) {
-	if t.tally.stale {
-		t.tally = tally{contested: map[Link]bool{}, missed: t.tally.missed}
-		t.countAll()
-		names, t.tally.counted, t.tally.missed = t.tally.counted, 0, nil
+		for _, subs := range g[i].subs {
+			if names = t.room(subs, names); names < 0 {
+				break
+			}
+		}
 	}
 	return names
 }
 
+// spoil leaves the counts to a recount, and gives up any that is under way.
+func (c *tally) spoil() { c.stale, c.recount = true, nil }
+
 // miss notes that what d holds under a name has changed, and has not been counted.
 func (t *naming) miss(d *dir, name string) {
-	if t.tally.stale = true; len(t.watchers) == 0 {
+	t.rows.Delete(contestedKey(d, name))
+	if t.tally.spoil(); len(t.watchers) == 0 {
 		return
 	} else if t.tally.missed == nil {
 		t.tally.missed = map[*dir][]string{}
@@ -104,35 +99,43 @@ func (t *naming) miss(d *dir, name string) {
 	t.notify(d.self[:], name)
 }
 
-// count reports whether the name has copies.
+// count adds a name to the tally or takes it away, and reports whether it has copies.
 func (t *naming) count(g group, name string, sign int) (contested bool) {
-	c := &t.tally
-	copies := 0
+	found := t.countName(g, name, sign)
+	if t.tally.add(found, sign); t.tally.recount.isPast(g, name) {
+		t.tally.recount.add(found, sign)
+	}
+	return found.copies > 0
+}
+
+// countName also keeps the rows of contested names.
+func (t *naming) countName(g group, name string, sign int) (c counts) {
 	if files, held, ok := t.countClaims(g, name); ok {
-		if c.files += sign * files; held {
-			copies = 1
+		if c.files = files; held {
+			c.copies = 1
 		}
 	} else {
 		for _, f := range t.slot(g, name).files {
-			if c.files += sign; f.copy {
-				copies++
+			if c.files++; f.copy {
+				c.copies++
 			}
 			if sign > 0 {
 				t.noteDuplicates(f)
 			}
 		}
 	}
-	if copies == 0 {
-		return false
+	for i := 0; i < len(g) && c.copies > 0; i++ {
+		if sign < 0 {
+			t.rows.Delete(contestedKey(g[i], name))
+		} else if t.rows.Get(key(nameRows, g[i].id[:], name)) != nil {
+			t.rows.Put(contestedKey(g[i], name), nothing)
+			break
+		}
 	}
-	c.copies += sign * copies
-	if l := (Link{g[0].id, name}); sign > 0 {
-		c.contested[l] = true
-	} else {
-		delete(c.contested, l)
-	}
-	return true
+	return c
 }
+
+func contestedKey(d *dir, name string) string { return key(contestedRows, d.id[:], name) }
 
 // countClaims reads no version. It succeeds if the name has at most one that is a file,
 // and no deletion competes with that.
@@ -180,6 +183,9 @@ func (t *naming) changed(g group, name string, before []shownCopy) {
 	t.notifyCopies(g, before, after)
 }
 
+// maxMerged is the most names that are counted at once when directories merge or part.
+const maxMerged = 64
+
 // changingDir runs change, which lists or unlists d. If d has a twin, their
 // contents merge or part, and are counted afresh.
 func (t *naming) changingDir(d *dir, change func()) {
@@ -200,9 +206,12 @@ func (t *naming) changingDir(d *dir, change func()) {
 		}
 	}
 	twinned := slices.ContainsFunc(parent.sub(d.name), func(s *dir) bool { return s != d })
-	if twinned && d.empty() && len(t.tally.contested) == 0 && !t.hasRows(key(nameRows, d.id[:])) {
+	if t.tally.recount != nil && (twinned || !d.empty()) {
+		t.tally.spoil() // Its walk could miss d, or meet it twice.
+	}
+	if twinned && d.empty() && !t.mayHoldNames(d) {
 		twinned = false // nothing is counted differently
-	} else if twinned && (t.tally.stale || t.tally.counted > 4*(t.tally.files+len(t.dirs))+t.crowd*t.crowd) {
+	} else if twinned && (t.tally.stale || t.room(parent.sub(d.name), t.room(d.self[:], min(maxMerged, t.crowd))) < 0) {
 		twinned, t.tally.stale = false, true
 	}
 	if twinned {
@@ -212,6 +221,12 @@ func (t *naming) changingDir(d *dir, change func()) {
 	if t.countOpen(); twinned {
 		recount(+1)
 	}
+}
+
+// mayHoldNames is false if no file or deletion claims a name in d, and few ever have.
+func (t *records) mayHoldNames(d *dir) bool {
+	keys, last := t.rows.Page(key(nameRows, d.id[:]), "", 8*pageSize)
+	return keys != nil || last != ""
 }
 
 func (t *records) hasRows(prefix string) bool {

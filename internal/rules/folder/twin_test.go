@@ -108,7 +108,7 @@ func replay(t *testing.T, rng *rand.Rand, all []Version) *Tree {
 			for v := range tree.Each(slices.Clone(tree.Past)) {
 				tree.Expire(v)
 			}
-			tree.Prune()
+			tree.Prune(func() {})
 		case 2:
 			tree = reloaded(tree)
 		case 3, 4:

@@ -27,49 +27,68 @@ type Undone struct {
 	Action Action
 }
 
-// Undo takes back what a device has done since a time: what it
-// replaced returns, and what it made is deleted. Anything that another device
-// has changed afterwards is left alone, unless that only brought back an earlier
-// one of the changes. Undo covers the whole folder, and reads every version. The
-// report is sorted by path.
-func (p *Plan) Undo(device circle.DeviceID, since int64) []Undone {
+// Undo takes back what a device has done since a time: what it replaced returns, and what
+// it made is deleted. Anything that another device has changed afterwards is left alone,
+// unless that only brought back an earlier one of the changes. Undo covers the whole folder,
+// reads every version, and pauses for a Job. It calls report in no order: see SortUndone.
+func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 	t := p.t
-	t.Settle()
-	u := undo{Plan: p, suspect: suspect{device: device, since: since}}
-	kept := t.Shown.Union(t.Past)
-	for v := range t.Each(kept) {
-		u.widenHorizon(v)
-	}
-	var touched []*Version
-	met := map[object]bool{}
-	for v := range t.Each(kept) {
-		shown := t.Shown.Has(v.Dot)
-		if v.Kind != Cuts && !met[v.object()] && (shown && u.wrote(v) || !shown && u.removed(v)) {
-			met[v.object()], touched = true, append(touched, v)
-		} else if shown && u.unsure(v) && v.Kind != Cuts || !shown && v.Kind != Deleted && u.unsureDeletion(v) {
-			u.note(t.Path(v), Unsure)
-		}
-	}
+	p.settle()
+	u := undo{Plan: p, suspect: suspect{device: device, since: since}, report: report}
+	dirs, files := u.survey()
 	// A directory returns before its files, and goes after them.
-	slices.SortStableFunc(touched, func(a, b *Version) int { return cmp.Compare(b.Kind/Dir, a.Kind/Dir) })
-	for _, v := range touched {
-		h := t.headsOf(v.File)
-		if v.Kind == Dir {
-			h = t.dirs[v.Dir].heads
+	var needless []*Version
+	for _, o := range dirs {
+		if p.pause(); t.dirs[o.id] != nil {
+			needless = append(needless, u.rewind(t.dirs[o.id].heads, t.pastOf(o))...)
 		}
-		u.rewind(h, t.pastOf(v.object()))
 	}
-	slices.Reverse(u.needless)
-	p.strike(u.needless)
-	slices.SortStableFunc(u.report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
-	return slices.Compact(u.report)
+	for _, o := range files {
+		p.pause()
+		p.strike(u.rewind(t.headsOf(o.id), t.pastOf(o)))
+	}
+	for _, v := range slices.Backward(needless) {
+		p.pause()
+		p.strike(heads{v})
+	}
+}
+
+// SortUndone sorts a report by path, and leaves out what it says twice.
+func SortUndone(report []Undone) []Undone {
+	slices.SortStableFunc(report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
+	return slices.Compact(report)
 }
 
 type undo struct {
 	*Plan
 	suspect
-	needless []*Version
-	report   []Undone
+	report func(Undone)
+}
+
+// survey returns what the device has changed, and reports the changes that are unsure.
+func (u *undo) survey() (dirs, files []object) {
+	t := u.t
+	kept := t.Shown.Union(t.Past)
+	for v := range t.Each(kept) {
+		u.widenHorizon(v)
+		u.pause()
+	}
+	met := map[object]bool{}
+	for v := range t.Each(kept) {
+		switch shown, o := t.Shown.Has(v.Dot), v.object(); {
+		case v.Kind == Cuts || v.Kind == Stub:
+		case !met[o] && (shown && u.wrote(v) || !shown && u.removed(v)):
+			if met[o] = true; o.dir {
+				dirs = append(dirs, o)
+			} else {
+				files = append(files, o)
+			}
+		case shown && u.unsure(v), !shown && v.Kind != Deleted && u.unsureDeletion(v):
+			u.note(t.Path(v), Unsure)
+		}
+		u.pause()
+	}
+	return dirs, files
 }
 
 // original returns the version that v echoes, if the device wrote that and it is here.
@@ -94,10 +113,11 @@ func (u *undo) removed(v *Version) bool {
 	})
 }
 
-func (u *undo) note(path string, a Action) { u.report = append(u.report, Undone{path, a}) }
+func (u *undo) note(path string, a Action) { u.report(Undone{path, a}) }
 
-// rewind undoes the changes to one file or directory.
-func (u *undo) rewind(h heads, past []*Version) {
+// rewind undoes the changes to one file or directory. It returns the versions that the
+// caller must strike.
+func (u *undo) rewind(h heads, past []*Version) (needless []*Version) {
 	var bad, good heads
 	for _, v := range h {
 		if u.wrote(v) {
@@ -117,7 +137,7 @@ func (u *undo) rewind(h heads, past []*Version) {
 		u.note(u.t.Path(last), Beyond)
 		earlier := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || v.Role != Edit })
 		if len(earlier) == 0 {
-			return
+			return nil
 		}
 		lost = append(lost, slices.MaxFunc(earlier, ageOrder))
 	}
@@ -126,19 +146,20 @@ func (u *undo) rewind(h heads, past []*Version) {
 		u.restore(lost, bad, good)
 	case len(bad) == 0:
 	case good.bodies() == nil || bad.bodies() != nil && bad.bodies()[0].Role == Edit:
-		if u.needless = append(u.needless, bad...); bad[0].Kind != Deleted {
+		if needless = bad; bad[0].Kind != Deleted {
 			u.note(u.t.Path(bad[0]), Removed)
 		}
 	default: // Only its names or attributes were changed.
 		m, _ := slices.Concat(good, lost).merge().describe(good.bodies()[0])
 		if len(lost) == 0 {
-			u.needless = append(u.needless, bad...)
+			needless = bad
 		} else {
 			u.bringBack(lost, bad, func(*Meta) {})
 		}
 		u.holdAgain(&m, bad[0].Order)
 		u.note(u.t.linkPath(m.link()), Restored)
 	}
+	return needless
 }
 
 // restore brings back what was lost, in place of the bad heads. It yields the name to any

@@ -85,19 +85,17 @@ func (d *dir) meta() Meta {
 // View is the folder as seen from one directory. Its paths are separated by
 // slashes, and its errors are the system's: syscall.ENOENT and the like.
 type View struct {
-	t   *Tree
-	dir DirID
+	t     *Tree
+	dir   DirID
+	pacer func() // set in a Job
 }
 
 // At returns the view from a directory, wherever that has moved, and even if it
 // has been deleted.
-func (t *Tree) At(dir DirID) View { return View{t, dir} }
+func (t *Tree) At(dir DirID) View { return View{t: t, dir: dir} }
 
 // Lookup is View.Lookup from the root.
 func (t *Tree) Lookup(path string) (Entry, error) { return View{t: t}.Lookup(path) }
-
-// List is View.List from the root.
-func (t *Tree) List(path string) ([]Entry, error) { return View{t: t}.List(path) }
 
 // Lookup describes what is at path. It follows no links.
 func (w View) Lookup(path string) (Entry, error) {
@@ -109,38 +107,6 @@ func (w View) Lookup(path string) (Entry, error) {
 		return n.sub.entry(n.path()), nil
 	}
 	return n.file.entry(n.dirPath), nil
-}
-
-// List describes what is in a directory, sorted by name.
-func (w View) List(path string) ([]Entry, error) {
-	n, err := w.existing(path)
-	if err != nil {
-		return nil, err
-	}
-	g, path := n.sub, n.path()
-	if g == nil {
-		return nil, syscall.ENOTDIR
-	}
-	files, dirs := w.t.fileNames(g), g.dirNames(subsOf)
-	out := make([]Entry, 0, len(files)+len(dirs))
-	addDirs := func(before string) {
-		for ; len(dirs) > 0 && (before == "" || dirs[0] < before); dirs = dirs[1:] {
-			out = append(out, g.sub(dirs[0]).entry(joinPath(path, dirs[0])))
-		}
-	}
-	sorted := true
-	for _, name := range files {
-		addDirs(name)
-		for _, f := range w.t.named(g, name) {
-			out = append(out, f.entry(path))
-			sorted = sorted && !f.copy
-		}
-	}
-	addDirs("")
-	if !sorted {
-		slices.SortFunc(out, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-	}
-	return out, nil
 }
 
 // A node is what a path leads to: a directory, a file or nothing.

@@ -248,7 +248,7 @@ func (d *device) sweep(r Retention) {
 	for _, k := range r.Judge(d.Keepsakes(), d.clock, d.id).Expired {
 		d.Expire(d.Get(k.Dot))
 	}
-	d.Prune()
+	d.Prune(func() {})
 }
 
 // fromCheckpoint returns a new device that is given only what d shows.
@@ -346,4 +346,9 @@ func (d *device) wantHistory(path string, want ...string) {
 	if err != nil || !slices.Equal(got, want) {
 		d.Fatalf("history of %s is %q, %v; want %q", path, got, err, want)
 	}
+}
+
+func (t *Tree) ConflictCopies() (copies []Entry) {
+	t.At(DirID{}).EachConflictCopy(func(e Entry) { copies = append(copies, e) })
+	return SortEntries(copies)
 }

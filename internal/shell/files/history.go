@@ -57,12 +57,7 @@ func (h History) Open(ctx context.Context, path, id string) (*File, error) {
 func (h History) Gone(ctx context.Context, path string) ([]Entry, error) {
 	l := &h.f.shared
 	return reading(ctx, h.f, "list deletions in", path, func() ([]Entry, error) {
-		return inTree(l, func(t *folder.Tree) ([]Entry, error) {
-			if err := l.r.Doubt(nil); err != nil {
-				return nil, err
-			}
-			return t.At(l.dir).Gone(path)
-		})
+		return l.entries(func(w folder.View, emit func(Entry)) error { return w.EachGone(path, emit) })
 	})
 }
 
@@ -72,7 +67,7 @@ func (h History) Gone(ctx context.Context, path string) ([]Entry, error) {
 func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
-		return l.apply(lane.Urgent, path, func(p *folder.Plan) error {
+		return l.changeInSteps(lane.Urgent, path, func(p *folder.Plan) error {
 			if id == "" { // the choice takes all of the history
 				if err := l.r.Doubt(nil); err != nil {
 					return err
@@ -86,39 +81,44 @@ func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 // Undo takes back, across the whole folder, what a device has done since a time
 // by its own clock. The zero time means all that it has ever done.
 func (h History) Undo(ctx context.Context, device circle.DeviceID, since time.Time) (Result, error) {
-	var report []folder.Undone
-	res, err := h.f.writing(ctx, "undo changes in", "/", func() (Result, error) {
-		return h.f.shared.apply(lane.Bulk, "/", func(p *folder.Plan) (err error) {
-			report, err = h.planUndo(p, device, since)
-			return err
-		})
+	return h.f.writing(ctx, "undo changes in", "/", func() (Result, error) {
+		res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(device, since))
+		res.Undone = folder.SortUndone(report)
+		return res, err
 	})
-	res.Undone = report
-	return res, err
 }
 
 // PlanUndo reports what Undo would do.
 func (h History) PlanUndo(ctx context.Context, device circle.DeviceID, since time.Time) ([]folder.Undone, error) {
-	l := &h.f.shared
 	return reading(ctx, h.f, "undo changes in", "/", func() ([]folder.Undone, error) {
-		return inTree(l, func(t *folder.Tree) ([]folder.Undone, error) {
-			return h.planUndo(t.At(l.dir).Plan(nil, 0), device, since)
-		})
+		report, err := readInSteps(&h.f.shared, h.undoing(device, since))
+		return folder.SortUndone(report), err
 	})
 }
 
-func (h History) planUndo(p *folder.Plan, device circle.DeviceID, since time.Time) ([]folder.Undone, error) {
-	if err := h.f.shared.r.Doubt(nil); err != nil {
-		return nil, err
+func (h History) undoing(device circle.DeviceID, since time.Time) func(*folder.Plan, func(folder.Undone)) error {
+	return func(p *folder.Plan, report func(folder.Undone)) error {
+		if err := h.f.shared.r.Doubt(nil); err != nil {
+			return err
+		}
+		// Unlike UnixNano, Sub saturates for times out of range.
+		p.Undo(device, int64(since.Sub(time.Unix(0, 0))), report)
+		return nil
 	}
-	// Unlike UnixNano, Sub saturates for times out of range.
-	return p.Undo(device, int64(since.Sub(time.Unix(0, 0)))), nil
 }
 
 // Purge forgets this device's history of path and of all under it, and returns once
 // the space is free. Other devices keep theirs.
 func (h History) Purge(ctx context.Context, path string) (replica.Purged, error) {
 	l := &h.f.shared
-	purged, err := l.r.Purge(ctx, func(t *folder.Tree) (causal.Set, error) { return t.At(l.dir).PastUnder(path) })
+	var purged replica.Purged
+	past, err := readInSteps(l, func(p *folder.Plan, emit func(causal.Set)) error {
+		dots, err := p.PastUnder(path)
+		emit(dots)
+		return err
+	})
+	if err == nil {
+		purged, err = l.r.Purge(ctx, past[0])
+	}
 	return purged, pathError("purge history of", path, err)
 }

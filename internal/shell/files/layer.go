@@ -268,13 +268,9 @@ func (l *layer) stat(path string) (e Entry, err error) {
 	return e, err
 }
 
-func (l *layer) list(path string) (entries []Entry, err error) {
-	err = l.view(func(t *folder.Tree) (err error) {
-		if err = l.r.Doubt(nil); err == nil {
-			entries, err = t.At(l.dir).List(path)
-		}
-		return err
-	})
+func (l *layer) list(path string) ([]Entry, error) {
+	entries, err := l.entries(func(w folder.View, emit func(Entry)) error { return w.EachEntry(path, emit) })
+	entries = folder.SortEntries(entries)
 	for i := range entries {
 		l.present(&entries[i])
 	}
@@ -292,18 +288,16 @@ func (l *layer) presenceNow(e *Entry) (p Presence) {
 }
 
 func (l *layer) remove(path string, recursive bool) (Result, error) {
-	on := lane.Urgent
-	if recursive {
-		on = lane.Bulk
+	if !recursive {
+		return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.Remove(path, false) })
 	}
-	return l.apply(on, path, func(p *folder.Plan) error {
-		if e, err := p.Lookup(path); recursive && err == nil && e.IsDir() {
+	return l.changeInSteps(lane.Bulk, path, func(p *folder.Plan) error {
+		if e, err := p.Lookup(path); err == nil && e.IsDir() {
 			if err := l.r.Doubt(nil); err != nil {
 				return err // what has yet to arrive would stay
 			}
 		}
-		p.Pause = l.r.Pause
-		return p.Remove(path, recursive)
+		return p.Remove(path, true)
 	})
 }
 

@@ -60,7 +60,11 @@ func (f *Folder) NamesOf(ctx context.Context, id folder.FileID) ([]folder.Link, 
 // Conflicts returns every conflict copy in the whole folder, sorted by path.
 func (f *Folder) Conflicts(ctx context.Context) ([]Entry, error) {
 	return reading(ctx, f, "list conflicts in", "/", func() ([]Entry, error) {
-		return inTree(&f.shared, func(t *folder.Tree) ([]Entry, error) { return t.ConflictCopies(), f.shared.r.Doubt(nil) })
+		copies, err := f.shared.entries(func(w folder.View, emit func(Entry)) error {
+			w.EachConflictCopy(emit)
+			return nil
+		})
+		return folder.SortEntries(copies), err
 	})
 }
 

@@ -51,7 +51,7 @@ func (res *Result) add(more *Result) {
 }
 
 func (res *Result) count(m *folder.Meta) {
-	if m.Kind == folder.File || m.Kind == folder.Symlink {
+	if (m.Kind == folder.File || m.Kind == folder.Symlink) && !m.Incidental() {
 		res.Files++
 		res.Bytes += m.Content.Size
 	}
