@@ -89,3 +89,9 @@ was not restored at all, and the strikes and restores of the first undo were tak
 
 The mount followed a rename only to a name that had the bytes which the program opened. It now follows the id. A returning device placed its files by their old paths, and
 gave each name of a linked file its own copy. It now looks for the file's id, and then for the nearest directory's.
+
+
+## A lost name, and who knew
+
+The simulator found that with names `a` and `b`, renaming `b` on one device and `a` on another brought `b` back. A head's count of moves had stood for "it has heard of the loss", but
+two devices count apart. A head now keeps a lost name only if it lists that loss itself.

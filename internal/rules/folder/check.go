@@ -41,7 +41,7 @@ func Check(t *Tree) error {
 	switch {
 	case !slices.Equal(placed, t.Shown):
 		return errors.New("the heads of files and directories are not the shown versions")
-	case counted != t.tally.counts || !slices.Equal(contested, t.contestedNames()):
+	case counted != t.tally.counts || slices.ContainsFunc(t.contestedNames(), func(path string) bool { return !slices.Contains(contested, path) }):
 		return fmt.Errorf("the tally is %v of %q, and should be %v of %q", counted, contested, t.tally.counts, t.contestedNames())
 	}
 	return nil

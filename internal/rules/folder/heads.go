@@ -42,14 +42,15 @@ func (h heads) names() []Link {
 	if h.bodies() == nil {
 		return nil
 	}
-	best := h.most(moves)
-	names, lost := best.Names(), h.unlinked()
+	best, lost := h.most(moves), h.unlinked()
+	names := best.keptNames(best.Names(), lost)
 	for _, v := range h {
-		for _, l := range v.links() {
-			if v != best && (lost == nil || lost[l.hash()] <= v.Moves) {
-				names = append(names, l)
-			}
+		if v != best {
+			names = append(names, v.keptNames(v.links(), lost)...)
 		}
+	}
+	if len(names) == 0 { // Each device has removed another of its names, and none the file.
+		return []Link{best.link()}
 	}
 	first, rest := names[0], names[1:]
 	slices.SortFunc(rest, compareLinks)

@@ -179,9 +179,10 @@ func (p *Plan) Put(path string, w Write) error {
 func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 	var m Meta
 	var victims []*Version
+	parts := false
 	switch {
 	case old.parts != nil:
-		m, victims = p.takeOver(old, n)
+		m, victims, parts = p.takeOver(old, n)
 	case n.isFile(): // a conflict, which shows under all of the file's names
 		m = n.file.parts[0].meta
 		if n.file.copy {
@@ -200,14 +201,18 @@ func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 	if m.extra().Links != nil {
 		p.keepPlaces(&m, victims, n.link())
 	}
+	if parts {
+		m.File, err = p.newID()
+	}
 	p.Subject = p.draft(&m, victims)
 	p.alsoReplace(base)
-	return nil
+	return err
 }
 
 // takeOver returns what a new version of old at n starts from, and the versions
-// that it replaces. It has no id if it must become a file of its own.
-func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version) {
+// that it replaces. If it must become a file of its own it has no id, unless it takes
+// further names along. Then parts is set, and the caller gives it one.
+func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version, parts bool) {
 	first := &old.parts[0]
 	m, victims = first.meta, slices.Clone(first.bodies)
 	p.Replaced = append(p.Replaced, first.id())
@@ -216,12 +221,18 @@ func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version) {
 			first.rename(&m, to)
 		}
 	} else {
-		m.File, p.parted = FileID{}, append(p.parted, *first)
+		side := *first
+		side.meta.setNames([]Link{first.at})
+		if p.parted, parts = append(p.parted, side), len(first.otherNames()) > 0; parts {
+			first.rename(&m, to)
+		} else {
+			m.File = FileID{}
+		}
 	}
 	for i := range old.parts[1:] {
 		victims = append(victims, p.unlink(&old.parts[1+i])...)
 	}
-	return m, victims
+	return m, victims, parts
 }
 
 func (p *part) id() VersionID {

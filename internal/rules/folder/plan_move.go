@@ -121,10 +121,22 @@ func (p *Plan) unlink(f *part) []*Version {
 	if !f.whole {
 		p.parted = append(p.parted, *f)
 		return f.bodies
-	} else if others := f.otherNames(); len(others) > 0 {
-		m := f.meta
+	}
+	m := f.meta
+	// A rename can take two of one file's names. One draft must then take both.
+	earlier := slices.IndexFunc(p.Drafts, func(d Draft) bool { return d.File == m.File && d.Kind.hasBody() })
+	if earlier >= 0 {
+		m = p.Drafts[earlier].Meta
+	}
+	if others := slices.DeleteFunc(m.Names(), func(l Link) bool { return l == f.at }); len(others) > 0 {
 		f.relink(&m, others)
-		p.tweak(m, Move, f.bodies, f.tweaks)
+		if i := p.tweak(m, Move, f.bodies, f.tweaks); earlier >= 0 {
+			p.Drafts[earlier], p.Drafts = p.Drafts[i], p.Drafts[:i]
+		}
+		return nil
+	} else if earlier >= 0 {
+		p.Drafts[earlier] = Draft{}
+		p.Drafts[earlier].replace(slices.Concat(f.bodies, f.tweaks))
 		return nil
 	}
 	return slices.Concat(f.bodies, f.tweaks)

@@ -76,7 +76,7 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 	if asItWas {
 		p.bringBack(slices.DeleteFunc(past, func(v *Version) bool {
 			return !slices.ContainsFunc(all, func(s side) bool { return s.File == v.File })
-		}), nil, func(*Meta) {})
+		}), nil, false, func(*Meta) {})
 		return true
 	}
 	var rank int16
@@ -109,15 +109,23 @@ func (p *Plan) freeNames(m *Meta, top group) []Link {
 // bringBack writes past versions of one file or directory again, in place of victims. Each
 // comes back by itself and names its own origin, so that an undo can still tell who renamed
 // the file from who wrote it. adjust may change each Meta.
-func (p *Plan) bringBack(past, victims heads, adjust func(*Meta)) {
+//
+// If the file stands, past has only moves and touches. Otherwise a move that alone kept the
+// file alive comes back as an edit, since it gives the bytes.
+func (p *Plan) bringBack(past, victims heads, stands bool, adjust func(*Meta)) {
 	// On the way, no device sees the file under an older name, or a touch of nothing.
 	turn := [...]int{Move: 0, Edit: 1, Touch: 2}
 	for _, v := range slices.SortedStableFunc(slices.Values(past), func(a, b *Version) int { return turn[a.Role] - turn[b.Role] }) {
 		m := v.Meta
-		adjust(&m)
+		if adjust(&m); !stands && v.Role == past.bodies()[0].Role {
+			m.Role = Edit
+		}
 		m.SetOrigin(v.inPlace())
-		i := p.draft(&m, append(slices.Clip(victims), v))
-		if victims = nil; v.Role != Edit {
+		replaced := heads{v}
+		if bodies := past.bodies(); bodies == nil || v == bodies[0] { // The victims go only once its bytes have come.
+			replaced, victims = append(slices.Clip(victims), v), nil
+		}
+		if i := p.draft(&m, replaced); m.Role != Edit {
 			p.Drafts[i].Needs = v.Needs
 		}
 	}

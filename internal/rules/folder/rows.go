@@ -14,7 +14,7 @@ const (
 	expectedRows  = 'x' // dot, check: the Removal of a version that has yet to arrive
 	fileRows      = 'f' // file id: its shown versions
 	nameRows      = 'n' // directory id, name: the shown versions of the files there
-	contestedRows = 'k' // directory id, name: nothing, if the name has conflict copies
+	contestedRows = 'k' // directory id, name: nothing, if the name has conflict copies, and seldom otherwise
 	dirRows       = 'd' // directory id: see dir.encode
 	historyRows   = 'h' // directory id, name, 0, dot: the Keepsake of a past version
 	pastRows      = 'p' // file id, dot: nothing

@@ -237,7 +237,7 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 		switch {
 		case op < 3:
 			for _, e := range before { // Each name of the file gets the new bytes.
-				if old, _ := d.Lookup(to); !parts(d, old) && len(old.Names()) > 1 && e.File == old.File && e.Content == old.Content {
+				if old, _ := d.Lookup(to); len(old.Names()) > 1 && e.File == old.File && e.Content == old.Content {
 					want[e.Path], shared = text, textOf(&e.Meta)
 				}
 			}
@@ -284,11 +284,6 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 	if err == nil && !maps.Equal(got, want) && (!linkedCopy || !slices.Equal(untagged(got), untagged(want))) {
 		d.Fatalf("operation %d from %q to %q left\n%q, want\n%q, after\n%s", op, from, to, got, want, d.story())
 	}
-}
-
-// parts reports whether a write to e makes it a file of its own, as one side of a conflict.
-func parts(d *device, e Entry) bool {
-	return e.ConflictOf != "" && slices.ContainsFunc(d.headsOf(e.File).bodies(), func(v *Version) bool { return v.body() != e.body() })
 }
 
 var copyTag = regexp.MustCompile(`from \w+ \w{8}( \d)?`)

@@ -154,7 +154,7 @@ func (u *undo) rewind(h heads, past []*Version) (needless []*Version) {
 		if len(lost) == 0 {
 			needless = bad
 		} else {
-			u.bringBack(lost, bad, func(*Meta) {})
+			u.bringBack(lost, bad, true, func(*Meta) {})
 		}
 		u.holdAgain(&m, bad[0].Order)
 		u.note(u.t.linkPath(m.link()), Restored)
@@ -176,11 +176,11 @@ func (u *undo) restore(lost, bad, good heads) {
 	}
 	if shown[0].Kind == Deleted {
 		if len(newcomers.files) == 0 {
-			u.bringBack(lost, bad, func(*Meta) {})
+			u.bringBack(lost, bad, false, func(*Meta) {})
 		}
 		return
 	}
-	u.bringBack(lost, bad, func(m *Meta) {
+	u.bringBack(lost, bad, false, func(m *Meta) {
 		if rank := newcomers.underrank(bad, m.rankAt(at)); rank != m.rankAt(at) {
 			m.setRank(rank)
 		}
@@ -200,7 +200,7 @@ func (u *undo) holdAgain(m *Meta, order uint64) {
 		for _, v := range u.t.versionsUnder(key(historyRows, l.Parent[:], l.Name, "\x00")) {
 			if v.Kind == Deleted && v.by.Deleted && v.Order < order && order < v.by.order && !u.wrote(v) && !u.removed(v) &&
 				len(u.newcomers(l, order).files) == 0 && len(u.t.headsOf(v.File)) == 0 {
-				u.bringBack(heads{v}, nil, func(*Meta) {})
+				u.bringBack(heads{v}, nil, false, func(*Meta) {})
 			}
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // Unlinked is a name that a file has lost.
 type Unlinked struct {
 	Name [8]byte // a hash
-	// Moves is the file's count once it had. A head with that many has made the name again.
+	// Moves is the file's count once it had.
 	Moves uint32
 }
 
@@ -67,6 +67,21 @@ func (m *Meta) links() []Link {
 		return m.Names()
 	}
 	return m.extra().Links
+}
+
+// keptNames leaves out those of m's names that the file has lost without m's author knowing.
+// One who knew has made the name again.
+func (m *Meta) keptNames(names []Link, lost map[[8]byte]uint32) []Link {
+	if lost == nil {
+		return names
+	}
+	known := m.extra().Unlinked
+	return slices.DeleteFunc(slices.Clone(names), func(l Link) bool {
+		name := l.hash()
+		moves, gone := lost[name]
+		forgotten := len(known) >= recentUnlinked && known[recentUnlinked-1].Moves >= moves
+		return gone && !forgotten && !slices.ContainsFunc(known, func(u Unlinked) bool { return u.Name == name && u.Moves >= moves })
+	})
 }
 
 // relink gives m, which describes p, names that lack some of its present ones.
