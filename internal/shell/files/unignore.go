@@ -1,8 +1,8 @@
 package files
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -75,7 +75,7 @@ func (o *outbox) flush(ctx context.Context) (failed error) {
 			o.add(sel) // Only this caller has given up.
 			failed = ctx.Err()
 		} else {
-			failed = errors.Join(failed, err)
+			failed = cmp.Or(failed, err)
 		}
 	}
 	return failed
@@ -95,7 +95,7 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 		}
 		private := o.shared.on(o.store, ignored.Place{Side: ignored.Private})
 		b := parcel{from: private, to: o.shared, source: private.lease(), target: o.shared.lease(), sealed: map[parcelKey]*folder.Write{}}
-		failed = errors.Join(failed, b.send(ctx, o.store, picks, &res))
+		failed = cmp.Or(failed, b.send(ctx, o.store, picks, &res))
 	}
 	return res, failed
 }
@@ -145,7 +145,7 @@ func (b *parcel) send(ctx context.Context, store *ignored.Store, picks []ignored
 		}
 		return err
 	})
-	return errors.Join(b.failed, err)
+	return cmp.Or(b.failed, err)
 }
 
 // seal returns the write that makes e on the shared side, or nil if there can be none.
@@ -167,7 +167,7 @@ func (b *parcel) seal(e *Entry) *folder.Write {
 		w.Content, w.Key, err = b.to.reseal(b.source, b.target, e.Content)
 	}
 	if err != nil {
-		w, b.failed = nil, errors.Join(b.failed, pathError("sync", e.Path, err))
+		w, b.failed = nil, cmp.Or(b.failed, pathError("sync", e.Path, err))
 	}
 	b.sealed[key] = w
 	return w
