@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -95,5 +96,34 @@ func TestCacheKeepsTheRules(t *testing.T) {
 	}
 	if s := c.Status(); s.Safe || s.Unsynced != 1 || s.Ignored != 2 || s.BadRules != nil {
 		t.Errorf("the status is %+v", s)
+	}
+}
+
+// Release 0.1.1 wrote the archive. It had ignored p/.env and 400 files in p/out, had lost the
+// rule for the second, and was killed while it was sending them.
+func TestHomeThatWasKilledWhileSendingOpensWhole(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	must(t, exec.Command("tar", "-xzf", "testdata/halfway.tar.gz", "--no-same-owner", "-C", w.Dir).Run())
+	a, b := w.Node("laptop"), w.Node("desktop")
+	a.UsePhrase(string(w.ReadFile("phrase")))
+	a.Up()
+	b.Join(a)
+	b.Up()
+	w.Settle(a, b)
+	ours, theirs := listing(a), listing(b)
+	if len(ours) != 403 || len(theirs) < 100 || len(theirs) > 400 || !slices.Equal(theirs, slices.DeleteFunc(ours, func(p string) bool { return p[0] == '!' })) {
+		t.Fatalf("the home has %q, and has sent %q", listing(a), theirs)
+	}
+	says(t, a.Run("status"), "No rule covers")
+	a.Run("unignore", "/", "--wait", "all")
+	if s := a.Status(); s.Ignored != 1 || a.Cat("p/.env") != "secret" {
+		t.Errorf("the status is %+v", s)
+	}
+	b.Run("get", "p/out", w.Path("out"))
+	for i := range 400 {
+		if got := string(w.ReadFile(fmt.Sprint("out/", i))); got != fmt.Sprint("file ", i) {
+			t.Errorf("file %d has %q", i, got)
+		}
 	}
 }
