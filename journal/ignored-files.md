@@ -1,5 +1,7 @@
 # Ignored files
 
+Files are no longer sent when their rule goes: see [being ignored is a fact](ignored-is-a-fact.md). What is said here of publishing is the earlier design.
+
 A build tree floods every device: one `npm ci` of 9,027 files sent 32 MB to a peer, and each later one does it again and
 fills history. Ignored files must work like any other, stay encrypted and survive a power cut, with nothing of them sent.
 

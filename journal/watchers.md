@@ -54,9 +54,15 @@ logind's delay inhibitor gives a few seconds' warning. What to do with them was 
 | Send `SIGSTOP` to each caller, and answer it | Chosen. It stops on leaving the call, and a stopped process freezes at once. |
 
 A shell would take that for Ctrl-Z and give the prompt back, so it is stopped first and continued last. The test found that `script` stops
-itself when its child does, so parents are continued too. Stopping it ahead of the shell was tried, and is worse: it reads the news on waking, and stops then. If the daemon is killed within those seconds, they stay stopped until `kill -CONT`.
+itself when its child does, so parents are continued too. Stopping it ahead of the shell was tried, and is worse: it reads the news on waking, and stops then.
 
 On a loaded machine the test hung now and then. `script` had not run between the stop and the waking, so it was not yet stopped when we looked,
 and stopped itself afterwards. Parents that are still running at the waking are now watched for ten seconds.
+
+A program that was already waiting for an absent file sent no new request, so it was neither stopped nor counted, and the suspend began with it unfreezable.
+Every request is now counted. Stopping its program is not enough: it waits for a page that is being read ahead, and the kernel interrupts no such request. So after 1.5 s the mount interrupts
+them itself. The kernel asks once more, and the program gets `EINTR` on waking, which `cat` retries. FUSE refuses the error that would restart the call. The suspend may start after 2.8 s of the 5 allowed.
+
+If the daemon died before waking, the programs stayed stopped. A list in the home would help only at the next start. The helper is now told of each process before it is stopped, and continues them when its pipe closes.
 
 `TestProgramsPauseForSleep` uses a fake logind on a private bus. No real suspend has been tried since the change.

@@ -1,0 +1,79 @@
+# Being ignored is a fact about a file
+
+[The first design](ignored-files.md) kept a file on its device for as long as a rule matched it, and sent it two seconds after none did. Use found
+five ways for a rule to go, or to be missed, without anyone meaning it: a conflict, `rm -rf` on another device, UTF-16 or a link, a rule that came too late, and a cache that
+dropped the rules. There had been two patches of the kind already: the delay grew while ignored files were being deleted, and rules had to be durable before their first use.
+
+| Option | Verdict |
+|---|---|
+| Wait longer, or for more signs that the change is meant | A switch of branch takes the rules away for days. No delay tells that from a decision. |
+| Store with each file the rule that covered it | Something must still say when that rule has "really" gone. |
+| **Decide when the file is made** | Chosen. The replica that holds a file already records the decision, so no format changed. |
+
+Only the last was built. Homes of 0.1.1 need no migration. One that was killed while sending, with 129 files shared and 388 private of 402, opens with each
+file once, and the rest stay ignored. It is a test's archive.
+
+## What it did to the code
+
+The timers, the retries, the rounds that `sync` had to count and the wait for durable rules are gone. The hope was for a much smaller whole, and that was wrong.
+The 1,700 lines were mostly mirrors and moves, which stay, and what is new takes more than what went: links and conflict copies of rules (140 lines), the comparison for
+`status` (300) and decoding (190). Package `ignored` has 2,150 lines, and `files` 350 that copy between the sides. `ignored` answers with a side and a directory, and
+never touches a file's bytes, but to read rules.
+
+## Decisions
+
+**Set aside, or moved out?** `mv app.tmp app` must send, and vim's `mv .env .env~` must not. Both go from a covered name to one that is not.
+
+| Tell them apart by | Fails when |
+|---|---|
+| Whether a file is soon made at the old name | A downloader reuses `download.part`, and its files stay ignored. A slow editor leaks. It also needs the timers back. |
+| **Whether the new name only adds to the old** | A user means `mv .env .env.example`. The file stays, `status` names it, and `lockbox mv` sends it. |
+
+Editors also copy the file to a swap file or a backup, which is a new file. Those names are a short list, since `.env.example` must sync.
+
+**A new file in a directory whose rule has gone** follows today's rules, so a thesis is not kept back in a directory that was once `out/`. The exception is a project that
+another device has deleted: a build that still ran there would bring it back, with its output.
+
+**What a moved directory sends** is chosen at the move, and sent in the background. Reading the rules while sending was the old way, and `mv build site; rm -r site` could then send
+what `site`'s own rules covered.
+
+**Rules that cannot be read** still cover everything. That now lasts, so the device is not called safe meanwhile. For a line in an unknown encoding, covering the whole directory was
+too much for one accent, and guessing Windows-1252 is wrong elsewhere. Its stray bytes become `*`.
+
+**Naming the files at odds with the rules** takes a walk of the folder, and the page asks for the status every few seconds. The walk is a queue that rests at 100 findings, and afterwards
+takes only what has changed. With 300,000 files, a third of them in one directory, the first `status` stopped after its half second and said so, the walk took 1.0 s of CPU in all, and later ones took 2 to 5 ms.
+A folder with no rules does none of it.
+
+Choosing a side now matches the rules for each file of a build, where it used to trust the directory. In a profile of 9,000 new files that is under 2% of the daemon's time.
+
+## Against the other features
+
+| With | What happened |
+|---|---|
+| A conflict in the rules, or in the `.gitignore` that they link to | Both versions hold. |
+| vim (both kinds of backup), `cp --backup`, `install -b`, `sed -i.bak` | The file and its backups stay. `sed`'s temporary file is synced: no rule covers its name. |
+| `git checkout` of a branch without the rules, `git stash -a` and `pop` | They stay. The stash itself is in `.git`, which syncs. |
+| Hard links | `unignore` of one name parts it from the others. A link to an uncovered name gives `EXDEV`. |
+| `restore` of a synced file at an ignored one's name | It takes the name, and the ignored one is set aside. |
+| Undoing another device's `rm -r` | The project comes back around the ignored files. An undo never lists them. |
+| `put` and tar streams with linked rules | **Failed**: the link went first and its target later. The target now goes ahead. |
+| A rule that goes while the file is open | **Failed**: the side was chosen at `close`. It now goes by where the first write went. |
+| The same, and then a crash | **Failed**: the draft was recovered under the new rules, and sent. It now records that it is ignored. |
+| Locking, leaving, joining again | They stay, and `unignore` works afterwards. |
+| Offline | `unignore` exits with 3, and the file goes later. |
+| A full disk | A file needs room twice while it changes sides. Without that, `mv` and `unignore` fail, and it stays whole and ignored. |
+| A cache | It keeps the rules and their links' targets. |
+| Twelve forms of one rules file | All give the same result, but the empty one. |
+
+`rm -rf` of 9,000 ignored files took 7 to 17 s on a busy machine, and was slow in 0.1.1 too. In a profile, 42% is the thinning of a history that the private replica does not keep.
+
+## The simulation
+
+The model got stricter: a secret is released only by `unignore` or by its own move, where any change of rules used to do. 2,500 schedules found two faults in the mirrors.
+
+| Fault | Cause | Now |
+|---|---|---|
+| **An import overwrote an ignored file at another path.** | Its directory had been moved and then deleted, and the mirror was left at the first place. The import revived the directory at the second, and the mirror jumped under it. | Such a mirror becomes a plain directory where it is. |
+| A `lost-ID` directory listed a shared one's files. | A power cut had taken a mirror's version, and nothing watched for its directory. | It is watched as any deleted directory's mirror is. |
+
+Two other failures were the model's, which did not count conflict copies of the rules.
