@@ -2,7 +2,6 @@ package folder
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -170,7 +169,8 @@ func (p *Plan) Put(path string, w Write) error {
 		}
 	}
 	p.written[at] = p.Subject
-	return cmp.Or(d.Validate(), p.keepRest())
+	defer p.keepRest()
+	return d.Validate()
 }
 
 // draftEdit drafts new bytes for n in place of old, and makes that the subject.
@@ -356,7 +356,8 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 		m := &p.Drafts[p.Subject].Meta
 		m.Content, m.MTime = first.meta.Content, first.meta.MTime
 		attrs.apply(m)
-		return cmp.Or(m.Validate(), p.keepRest())
+		defer p.keepRest()
+		return m.Validate()
 	}
 	for _, d := range n.sub {
 		if d.parent == nil {

@@ -113,26 +113,30 @@ func (p *Plan) sidesOf(f *part) []part {
 	return sides
 }
 
-// separate makes f, which leads, the only side of its file. Each of the others is echoed,
-// so it still goes if another device has deleted or edited it meanwhile. Devices that
-// separate one side agree on its id.
+// separate makes f, which leads, the only side of its file.
 func (p *Plan) separate(f *part) {
 	if f.whole {
 		return
 	}
 	for _, side := range p.sidesOf(f)[1:] {
-		body := side.bodies[0]
-		d, original := body.Echo(), body.original()
-		origin := *d.Extra.Origin
-		if origin.Stand != nil {
-			origin.Stand = &Stand{origin.Stand.Tag, origin.Stand.Author, side.face.stand().Time}
-		}
-		id := sha256.Sum256(append(causal.AppendDot(slices.Clone(body.File[:]), original.Dot), original.Check[:]...))
-		d.Meta = side.meta
-		d.File = FileID(id[:])
-		d.SetOrigin(&origin)
-		d.replace(side.bodies[1:min(len(side.bodies), strikeSize)])
-		p.Drafts = append(p.Drafts, d)
+		p.setApart(&side)
 	}
 	f.whole = true
+}
+
+// setApart makes a side a file of its own. That is an echo, so it still goes if another device
+// has deleted or edited the side meanwhile. Devices that set one side apart agree on its id.
+func (p *Plan) setApart(side *part) {
+	body := side.bodies[0]
+	d, original := body.Echo(), body.original()
+	origin := *d.Extra.Origin
+	if origin.Stand != nil {
+		origin.Stand = &Stand{origin.Stand.Tag, origin.Stand.Author, side.face.stand().Time}
+	}
+	id := sha256.Sum256(append(causal.AppendDot(slices.Clone(body.File[:]), original.Dot), original.Check[:]...))
+	d.Meta = side.meta
+	d.File = FileID(id[:])
+	d.SetOrigin(&origin)
+	d.replace(side.bodies[1:min(len(side.bodies), strikeSize)])
+	p.Drafts = append(p.Drafts, d)
 }

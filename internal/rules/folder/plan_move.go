@@ -47,7 +47,8 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 	case dst.sub != nil:
 		return syscall.EISDIR
 	}
-	return cmp.Or(p.renameFile(&src, &dst, opts.Base), p.keepRest())
+	defer p.keepRest()
+	return p.renameFile(&src, &dst, opts.Base)
 }
 
 func (p *Plan) renameFile(src, dst *node, base *Entry) error {
@@ -119,7 +120,9 @@ func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
 func (p *Plan) unlink(f *part) []*Version {
 	p.Replaced = append(p.Replaced, f.id())
 	if !f.whole {
-		p.parted = append(p.parted, *f)
+		if p.parted = append(p.parted, *f); len(f.otherNames()) > 0 {
+			return nil // keepRest replaces it
+		}
 		return f.bodies
 	}
 	m := f.meta

@@ -32,11 +32,12 @@ func (p *Plan) Remove(path string, recursive bool) error {
 	}
 	p.strike(victims)
 	p.deleteDir(n.sub)
-	return p.keepRest()
+	p.keepRest()
+	return nil
 }
 
 // keepRest is called after drafting the removal of some sides of conflicts.
-func (p *Plan) keepRest() error {
+func (p *Plan) keepRest() {
 	for len(p.parted) > 0 {
 		f, names := p.parted[0], p.parted[0].meta.Names()
 		p.parted = slices.DeleteFunc(p.parted, func(same part) bool {
@@ -46,22 +47,16 @@ func (p *Plan) keepRest() error {
 			names = slices.DeleteFunc(names, func(l Link) bool { return l == same.at })
 			return true
 		})
-		if p.keepOtherSides(f.meta.File); len(names) == 0 {
-			continue
+		if len(names) > 0 { // Under its other names it stays, as a file of its own.
+			side := f
+			side.meta.setNames(names)
+			p.keepPlaces(&side.meta, f.bodies)
+			p.setApart(&side)
+		} else if len(f.otherNames()) > 0 {
+			p.strike(f.bodies)
 		}
-		// Under its other names it stays, as a file of its own.
-		m := f.meta
-		m.setNames(names)
-		p.keepPlaces(&m, f.bodies)
-		id, err := p.newID()
-		if err != nil {
-			return err
-		}
-		m.File = id
-		m.SetOrigin(f.bodies[0].inPlace())
-		p.draft(&m, nil)
+		p.keepOtherSides(f.meta.File)
 	}
-	return nil
 }
 
 // keepOtherSides has what the drafts leave of a file keep the names and attributes
