@@ -100,6 +100,7 @@ func (m *Mesh) followAddresses() {
 				m.drop(p, errMoved)
 			}
 		}
+		p.lookAgain(m.port, time.Now())
 		inTouch = inTouch || p.session != nil
 	}
 	if lost && !inTouch && m.cfg.Moved != nil {

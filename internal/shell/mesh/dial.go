@@ -252,6 +252,10 @@ func (d *dialler) dialCloseBy(ctx context.Context, addr netip.AddrPort) {
 	}
 }
 
+func (d *dialler) dialPlainly(ctx context.Context, addr string) error {
+	return d.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) { return d.cfg.Network.Dial(ctx, addr) })
+}
+
 // dialBriefly tries TCP for tcpLead, and reports whether anything answered.
 func (d *dialler) dialBriefly(ctx context.Context, addr string) (answered bool) {
 	_ = d.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) {

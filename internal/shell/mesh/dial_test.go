@@ -128,7 +128,7 @@ func TestMemberThatMissedARemovalIsReachedSoonAfterAHeal(t *testing.T) {
 			d[0].setLog(w.log)
 			time.Sleep(3*time.Minute + extra)
 			w.setCut(d[1], false)
-			w.converse(knockPace+connectTime, d[0], d[1])
+			w.converse(knockPace+connectTime+oneWay, d[0], d[1]) // The other's dial may cross it.
 
 			d[2].stop()
 			time.Sleep(time.Minute)

@@ -133,5 +133,6 @@ func (g *gossip) learn(p *peer) bool {
 	if p.own = s.last.Addrs; s.relayed {
 		g.hurry(p)
 	}
+	p.lookAgain(g.port, time.Now())
 	return true
 }

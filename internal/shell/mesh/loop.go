@@ -88,7 +88,10 @@ func (m *Mesh) checkSessions(now time.Time) {
 		if s.confirmed() {
 			p.alive = now.Add(-silence - tick) // a sign of life is dated to the tick after it
 		}
-		m.reconsider(p)
+		if m.reconsider(p); p.online() {
+			p.pingOthers(m.port, now)
+			m.tryTCP(p, now)
+		}
 		if silence >= deadAfter {
 			m.drop(p, errSilent)
 		} else if !p.wanted && now.Sub(s.began) >= strangerTime {

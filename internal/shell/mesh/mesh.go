@@ -250,10 +250,11 @@ func (m *Mesh) Introduce(id circle.DeviceID, addrs []string, arrivedLater bool) 
 		return
 	}
 	addrs = usable(addrs)
-	if p.introduced != nil && !slices.Equal(p.introduced, addrs) {
-		p.near = false
+	if known := p.introduced; !slices.Equal(known, addrs) {
+		p.introduced, p.near = addrs, p.near && known == nil
+		p.lookAgain(m.port, time.Now())
 	}
-	if p.introduced = addrs; p.needsDial() {
+	if p.needsDial() {
 		if m.rota.hurry(p); arrivedLater {
 			p.due = time.Now().Add(arrivalLead)
 		}

@@ -54,6 +54,8 @@ func (m *Mesh) takePong(pong link.Pong) {
 				m.reached()
 			}
 			p.dialler.follow(p.dials, pong)
+		} else if p.online() && s.direct() && slices.Contains(p.candidates(), addr) {
+			m.weigh(p, pong)
 		}
 	}
 }

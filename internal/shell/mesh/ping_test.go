@@ -14,6 +14,9 @@ import (
 type withUDP struct{ *node }
 
 func (d withUDP) ListenPacket(addr string) (net.PacketConn, error) {
+	if d.w.lan != nil {
+		return d.onBoth(), nil
+	}
 	return d.w.udp.Listen(netip.MustParseAddrPort(addr)), nil
 }
 

@@ -14,6 +14,7 @@ type peer struct {
 	session *session
 	dialler *dialler // nil until it is first dialled
 	runs    runs
+	trial   trial
 	addresses
 	schedule
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"time"
 
 	"lockbox/internal/rules/circle"
@@ -64,6 +65,10 @@ type session struct {
 	outdone bool
 	// A TCP session is reviewed with a few pings, and doubted until an answer.
 	reviewed, doubted bool
+	survey            survey
+	// counted is what the connection had delivered at countedAt.
+	counted   uint64
+	countedAt time.Time
 }
 
 func (s *session) confirmed() bool { return s != nil && s.last != nil }
@@ -82,8 +87,7 @@ func (s *session) check(now time.Time) time.Duration {
 	return silence
 }
 
-// launch runs a round of dials in the background.
-func (m *Mesh) launch(p *peer, r round) {
+func (m *Mesh) diallerOf(p *peer) *dialler {
 	if p.dialler == nil {
 		p.dialler = &dialler{
 			shell: m.shell, id: p.id,
@@ -95,11 +99,17 @@ func (m *Mesh) launch(p *peer, r round) {
 			},
 		}
 	}
+	return p.dialler
+}
+
+// launch runs a round of dials in the background.
+func (m *Mesh) launch(p *peer, r round) {
+	d := m.diallerOf(p)
 	if r.guess.IsValid() {
-		p.dialler.guessQUIC(r.ctx, r.guess)
+		d.guessQUIC(r.ctx, r.guess)
 	}
 	m.work.Go(func() {
-		err := p.dialler.dialRound(r)
+		err := d.dialRound(r)
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if r.ctx.Err() != nil {
@@ -120,7 +130,8 @@ func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
 	if p.session != nil {
 		p.session.check(time.Now())
 	}
-	better := p.wanted && p.session != nil && p.session.outdone && conn.QUIC() != p.session.conn.QUIC()
+	better := p.wanted && p.session != nil &&
+		(p.session.outdone && conn.QUIC() != p.session.conn.QUIC() || slices.Contains(p.session.survey.nearer, addr))
 	if m.ctx.Err() != nil || !p.needsDial() && !better || addr == "" && p.session.working() {
 		conn.Reset()
 		return

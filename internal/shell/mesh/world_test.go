@@ -39,6 +39,7 @@ type world struct {
 	cut       map[*node]bool // nothing reaches these, and nothing says so
 	dials     int
 	udp       *wan.Memory // nil in a world without UDP
+	lan       *wan.Memory // a second network, if there is one
 }
 
 // oneWay is the delay of every packet.

@@ -32,8 +32,8 @@ func (p *player) recordUsage(ctx context.Context, name string, devices func() in
 	}
 }
 
-// profile writes a CPU profile of the load, a heap profile at its end, and a
-// CPU profile of the time from then until the run has settled.
+// profile writes a heap profile at the end of the load, and three CPU profiles: of the
+// load, of the devices' return, and of the rest, in which the lab lists every folder.
 func (p *player) profile(ctx context.Context) error {
 	if !p.clock.Until(ctx, 0) {
 		return nil
@@ -42,7 +42,8 @@ func (p *player) profile(ctx context.Context) error {
 	load := profileCPU(name+".load.prof", func() { p.clock.Until(ctx, p.Workload.Duration.Time()-time.Second) })
 	var heap bytes.Buffer
 	err := errors.Join(load, pprof.WriteHeapProfile(&heap), os.WriteFile(name+".heap.prof", heap.Bytes(), 0o600))
-	return errors.Join(err, profileCPU(name+".settle.prof", func() {
+	back := profileCPU(name+".return.prof", func() { p.clock.Until(ctx, p.Workload.Duration.Time()*11/10) })
+	return errors.Join(err, back, profileCPU(name+".settle.prof", func() {
 		select {
 		case <-p.finish:
 		case <-ctx.Done():
