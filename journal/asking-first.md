@@ -9,7 +9,7 @@ noticed the gap.
 
 ## What was built
 
-`internal/guard` holds a device after it starts, wakes or is cut off. The core knows only a lease, `TalkFor`, which the guard renews
+`internal/guard`, now called `clearance`, holds a device after it starts, wakes or is cut off. The core knows only a lease, `TalkFor`, which the guard renews
 every few seconds. The lease is read on both clocks at both gates, so a device that wakes has lost it before any goroutine runs.
 
 | Question | Choice | What was turned down, on paper |
@@ -29,3 +29,5 @@ start or a wake comes 5 s late. That is also so while two of a circle's three ke
 
 A thief who keeps a member from every hub for five seconds still gets its files, as the promises say. So does one who stays in session
 with a member while that loses its hub. Waiting for ever would stop a circle whenever its hubs are down.
+
+[Coming back](coming-back.md) later halved the wait for a hub, and spared a sponsor and its newcomer.

@@ -16,7 +16,7 @@ const (
 	queryGap = 50 * time.Millisecond
 )
 
-// querySteps says how long after a prompt the keepers are asked. The first step asks
+// querySteps says how long after a prompt the keepers are asked. The first two ask
 // only the first keeper, unless someone is waiting: a whole site may be coming back.
 var querySteps = []time.Duration{0, 120 * time.Millisecond, 500 * time.Millisecond, 1500 * time.Millisecond}
 
@@ -52,7 +52,7 @@ func (w *Watch) query(urgent bool) time.Duration {
 			return wait
 		}
 		for nth, last := range q.sent {
-			if (nth == 0 || q.step > 0 || urgent) && time.Since(last) >= queryGap {
+			if (nth == 0 || q.step > 1 || urgent) && time.Since(last) >= queryGap {
 				asked := time.Now()
 				q.sent[nth] = asked
 				w.tasks.Go(func() {

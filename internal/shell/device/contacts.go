@@ -3,7 +3,6 @@ package device
 import (
 	"context"
 	"encoding/json"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +15,8 @@ import (
 const (
 	contactsFile    = "contacts"
 	contactsVersion = 1
-	// contactsPeriod is how stale the saved time of a member that stays online
-	// may grow, so that an idle device seldom writes.
+	// contactsPeriod is how stale a crash may leave the time that a member was last
+	// heard, so that neither an idle device nor a member's return costs a write.
 	contactsPeriod = 10 * time.Minute
 	// hubContact stands for the organisation's hubs among the members' ids.
 	hubContact = "hub"
@@ -32,6 +31,7 @@ type contact struct {
 	Ignored int `json:"ignored,omitempty"`
 
 	online     bool
+	savedHeard time.Time
 	fullAt     time.Time // when it last said that its disk is full
 	apartSince time.Time // since when it has been online with another log
 }
@@ -39,10 +39,9 @@ type contact struct {
 // contacts remembers who was in touch, and what they knew, across restarts. Losing
 // it, or its latest changes, only makes the device more cautious.
 type contacts struct {
-	mu      sync.Mutex
-	of      map[string]contact // by id
-	dirty   bool
-	savedAt time.Time
+	mu    sync.Mutex
+	of    map[string]contact // by id
+	dirty bool
 }
 
 type savedContacts struct {
@@ -50,23 +49,36 @@ type savedContacts struct {
 	Contacts map[string]contact `json:"contacts"`
 }
 
-func (c *contacts) load(home disk.FS, now time.Time) {
-	c.of, c.savedAt = map[string]contact{}, now
+func (c *contacts) load(home disk.FS) {
+	c.of = map[string]contact{}
 	var saved savedContacts
 	if data, err := disk.ReadFile(home, contactsFile); err == nil && json.Unmarshal(data, &saved) == nil && saved.Version == contactsVersion {
-		maps.Copy(c.of, saved.Contacts)
+		c.noteSaved(saved.Contacts)
 	}
 }
 
-// save writes what has changed. Only one goroutine calls it at a time.
-func (c *contacts) save(home disk.FS, now time.Time) error {
+func (c *contacts) noteSaved(saved map[string]contact) {
+	c.of, c.dirty = map[string]contact{}, false // Others may be reading the old map.
+	for id, k := range saved {
+		k.savedHeard = k.Heard
+		c.of[id] = k
+	}
+}
+
+// save writes what has changed, if it is worth a write or this is the last chance. Only
+// one goroutine calls it at a time.
+func (c *contacts) save(home disk.FS, last bool) error {
 	c.mu.Lock()
+	for _, k := range c.of {
+		late := k.Heard.Sub(k.savedHeard)
+		c.dirty = c.dirty || late > contactsPeriod || late > 0 && last
+	}
 	if !c.dirty {
 		c.mu.Unlock()
 		return nil
 	}
 	data, err := json.Marshal(savedContacts{contactsVersion, c.of})
-	c.dirty, c.savedAt = false, now
+	c.noteSaved(c.of)
 	c.mu.Unlock()
 	if err == nil {
 		err = disk.WriteFile(home, contactsFile, data)
@@ -112,7 +124,7 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 	}
 	for id, k := range next {
 		old := c.of[id]
-		c.dirty = c.dirty || k.online != old.online || k.Ignored != old.Ignored || !slices.Equal(k.Heads, old.Heads) || k.online && now.Sub(c.savedAt) > contactsPeriod
+		c.dirty = c.dirty || k.Ignored != old.Ignored || !slices.Equal(k.Heads, old.Heads)
 	}
 	c.of = next
 	return next
@@ -138,7 +150,7 @@ func (d *Device) observe(log *circle.Log, s replica.Status) map[string]contact {
 // saveContacts is called at each tick, and when the device stops.
 func (d *Device) saveContacts() {
 	d.observe(d.replicaStatus())
-	if err := d.contacts.save(d.home.Disk, d.home.Now()); err != nil {
+	if err := d.contacts.save(d.home.Disk, d.ctx.Err() != nil); err != nil {
 		d.home.Logger.Debug("cannot save when members were last heard from", "error", err)
 	}
 }

@@ -106,7 +106,7 @@ func (d *Device) open(m mode) error {
 	d.id, d.name = keys.ID, keys.Name
 	d.keys.Store(keys)
 	d.latch = newLatch(d)
-	d.contacts.load(h.Disk, h.Now())
+	d.contacts.load(h.Disk)
 	if keys.Sign == nil {
 		close(d.owner.keyDestroyed)
 	}

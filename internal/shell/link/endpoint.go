@@ -36,6 +36,7 @@ type Endpoint struct {
 	uplink    congestion.Uplink
 	zero      monotime.Time // of the uplink's clock
 	up, down  *Limit
+	callers   sync.Map // from place to time.Time
 	pinger
 }
 
@@ -49,6 +50,7 @@ func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit)
 		socket: socket, tls: config(key, ProtoSync), up: up, down: down, pinger: newPinger(), zero: monotime.Now(),
 		transport: &quic.Transport{Conn: socket, StatelessResetKey: &resets, VerifySourceAddress: func(net.Addr) bool { return !unproven.Allow() }},
 	}
+	e.transport.ConnContext = e.noteCaller
 	// A save must fit the first window. Under a limit, a larger one would only be a burst.
 	first, most := uint64(down.within(MaxFrame)), uint64(down.within(2*credit))
 	e.config = &quic.Config{

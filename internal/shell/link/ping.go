@@ -40,9 +40,12 @@ func (p place) addr() netip.AddrPort {
 }
 
 func (e echo) marshal() []byte {
-	var b bytes.Buffer
-	_ = binary.Write(&b, binary.BigEndian, e) // a Buffer takes every write
-	return b.Bytes()
+	b := append(make([]byte, 0, 64), e.Mark[:]...)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, e.Nonce), uint64(e.Sent))
+	for _, p := range [...]place{e.Target, e.Seen} {
+		b = binary.BigEndian.AppendUint16(append(b, p.IP[:]...), p.Port)
+	}
+	return b
 }
 
 // answerPings reads until it fails. It answers pings, and passes on pongs and other datagrams.

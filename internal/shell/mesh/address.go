@@ -32,9 +32,11 @@ type addresses struct {
 
 func (a *addresses) candidates() []string {
 	var all []string
-	for _, addr := range slices.Concat([]string{a.best}, a.own, a.introduced, a.heard) {
-		if addr != "" && !slices.Contains(all, addr) {
-			all = append(all, addr)
+	for _, list := range [...][]string{{a.best}, a.own, a.introduced, a.heard} {
+		for _, addr := range list {
+			if addr != "" && !slices.Contains(all, addr) {
+				all = append(all, addr)
+			}
 		}
 	}
 	return all

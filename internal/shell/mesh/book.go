@@ -115,17 +115,46 @@ func (m *Mesh) Book() Book {
 	return book
 }
 
-// save writes the book in the background, if it has changed.
+// save writes the book in the background, if a start would miss what is new: where a
+// member is, or was last reached. Hearsay waits for that, or for Close.
 func (m *Mesh) save() {
-	f := bookFile{Circle: m.roster.log.ID().String(), Port: m.port.bound.Port()}
-	f.setBook(m.roster.book())
+	news := m.written.circle != m.roster.log.ID()
 	for _, p := range m.roster.peers {
-		if p.wanted && p.overQUIC {
-			f.Far = append(f.Far, p.id.String())
+		was, first := m.written.peers[p.id], p.candidates()
+		if p.wanted && len(first) > 0 && (first[0] != was.first || !slices.Equal(p.own, was.own) || p.overQUIC && !was.far) {
+			news = true
+		}
+	}
+	if news {
+		m.scribe.write(m.bookFile())
+	}
+}
+
+// written is the part of the last book that save compares.
+type written struct {
+	circle circle.ID
+	peers  map[circle.DeviceID]writtenPeer
+}
+
+type writtenPeer struct {
+	first string
+	own   []string
+	far   bool
+}
+
+func (m *Mesh) bookFile() bookFile {
+	f, book := bookFile{Circle: m.roster.log.ID().String(), Port: m.port.bound.Port()}, m.roster.book()
+	f.setBook(book)
+	m.written = written{m.roster.log.ID(), map[circle.DeviceID]writtenPeer{}}
+	for id, addrs := range book {
+		if p := m.roster.peers[id]; len(addrs) > 0 {
+			if m.written.peers[id] = (writtenPeer{addrs[0], p.own, p.overQUIC}); p.overQUIC {
+				f.Far = append(f.Far, id.String())
+			}
 		}
 	}
 	slices.Sort(f.Far)
-	m.scribe.write(f)
+	return f
 }
 
 // A scribe keeps the book on disk. It is safe for concurrent use.
@@ -154,12 +183,19 @@ func (s *scribe) writeAll() {
 		s.mu.Unlock()
 		if f == nil {
 			return
-		} else if data := f.marshal(); bytes.Equal(data, s.saved) {
-			continue
-		} else if err := disk.WriteFile(s.cfg.Disk, bookName, data); err != nil {
-			s.cfg.Logger.Warn("cannot save the peers' addresses", "err", err)
-		} else {
-			s.saved = data
 		}
+		s.writeNow(*f)
 	}
+}
+
+func (s *scribe) writeNow(f bookFile) {
+	data := f.marshal()
+	if bytes.Equal(data, s.saved) {
+		return
+	}
+	if err := disk.WriteFile(s.cfg.Disk, bookName, data); err != nil {
+		s.cfg.Logger.Warn("cannot save the peers' addresses", "err", err)
+		return
+	}
+	s.saved = data
 }

@@ -104,12 +104,13 @@ type Mesh struct {
 	joined   time.Time
 	striped  chan struct{} // has a token for each session that has opened stripes
 
-	mu     sync.Mutex
-	roster roster
-	rota   rota
-	gossip gossip
-	hub    Hub
-	beacon *lan.Beacon
+	mu      sync.Mutex
+	roster  roster
+	rota    rota
+	gossip  gossip
+	written written
+	hub     Hub
+	beacon  *lan.Beacon
 	// toldOfClone is when a member last said that another machine has this one's key.
 	toldOfClone time.Time
 }
@@ -186,6 +187,11 @@ func (m *Mesh) Close() error {
 		beacon.Close()
 	}
 	m.work.Wait()
+	m.mu.Lock()
+	if m.roster.log != nil {
+		m.scribe.writeNow(m.bookFile())
+	}
+	m.mu.Unlock()
 	if m.port.udp != nil {
 		_ = m.port.udp.Close() // fails only if it is closed already
 	}

@@ -53,7 +53,9 @@ func (m *Mesh) takePong(pong link.Pong) {
 			if p.ponged = append(p.ponged, addr); m.roster.alone() {
 				m.reached()
 			}
-			p.dialler.follow(p.dials, pong)
+			if !m.rota.calling(p, time.Now()) {
+				p.dialler.follow(p.dials, pong)
+			}
 		} else if p.online() && s.direct() && slices.Contains(p.candidates(), addr) {
 			m.weigh(p, pong)
 		}

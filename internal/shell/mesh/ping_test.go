@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,6 +153,39 @@ func TestLatePongsAfterAHealDrawNoTCPSession(t *testing.T) {
 		w.within(10*time.Second, "they have a session", func() bool { return d[0].mesh.Peers()[0].Online })
 		if !d[0].mesh.Peers()[0].QUIC {
 			t.Error("it runs on TCP")
+		}
+	})
+}
+
+func TestAPairThatHealsShakesHandsOnce(t *testing.T) {
+	inWorld(t, 2, func(w *world, d []*node) {
+		var mu sync.Mutex
+		hellos := map[string]bool{} // by the id that the dialler chose for itself
+		w.addUDP(2*oneWay, func(data []byte) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if initial := data[0]&0xf0 == 0xc0; initial && data[5] >= 8 {
+				source := data[6+data[5]:]
+				hellos[string(source[1:1+source[0]])] = true
+			}
+			return true
+		})
+		startAll(w, d)
+		const heals = 20
+		mu.Lock()
+		clear(hellos)
+		mu.Unlock()
+		for i := range heals {
+			w.setCut(d[0], true)
+			time.Sleep(time.Minute + time.Duration(i)*pingPace/heals)
+			w.setCut(d[0], false)
+			w.converse(time.Second, d[0], d[1])
+			time.Sleep(10 * time.Second)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if len(hellos) < heals || len(hellos) > heals*5/4 {
+			t.Errorf("%d handshakes in %d heals", len(hellos), heals)
 		}
 	})
 }

@@ -106,6 +106,8 @@ func (r *rota) dialDue(now time.Time) (next time.Time) {
 // nextRound is p's due time, changed by what is known of p just now.
 func (r *rota) nextRound(p *peer, now time.Time) time.Time {
 	switch {
+	case !p.due.IsZero() && !p.due.After(now) && r.calling(p, now):
+		return now.Add(pingPace)
 	case p.due.IsZero():
 	case p.pending && !p.dialler.busy() && r.roster.uninformed(p, now):
 		return earlier(p.due, p.began.Add(knockPace))
@@ -113,6 +115,19 @@ func (r *rota) nextRound(p *peer, now time.Time) time.Time {
 		return later(p.due, p.began.Add(idlePace))
 	}
 	return p.due
+}
+
+// calling reports whether p's own handshake is arriving, so that ours would be a second
+// one. Anyone can forge that, so it holds for callerLead at most until the next session.
+func (r *rota) calling(p *peer, now time.Time) bool {
+	place, ok := r.port.pingable(p.best)
+	if !ok || p.session != nil || now.Sub(r.port.udp.CalledAt(place)) >= callerLead {
+		return false
+	}
+	if p.yielded.IsZero() {
+		p.yielded = now
+	}
+	return now.Sub(p.yielded) < callerLead
 }
 
 // goneFromHub reports whether our hub has lost p too, and p has nothing urgent to hear.
@@ -157,13 +172,20 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 	if now.Sub(r.wanted) < hurryFor && now.Sub(p.missing) < gapTime && r.roster.alone() {
 		pace = hurriedPace
 	}
-	if p.pinged.Before(now.Truncate(pingPace)) {
+	if p.pinged.Before(r.beat(now, pingPace)) {
 		r.ping(p, now)
-	} else if p.pinged.Before(now.Truncate(pace)) {
+	} else if p.pinged.Before(r.beat(now, pace)) {
 		p.pinged = now
 		r.port.ping(p.best)
 	}
-	return now.Add(now.Truncate(pace).Add(pace).Sub(now))
+	return r.beat(now, pace).Add(pace)
+}
+
+// beat returns the latest of this device's beats at some pace. Each device has its own
+// phase, or after a heal both ends of a pair would get a pong, and dial, at once.
+func (r *rota) beat(now time.Time, pace time.Duration) time.Time {
+	phase := pingPace * time.Duration(r.roster.self[0]) / 256
+	return now.Add(-(time.Duration(now.UnixNano()) + phase) % pace)
 }
 
 // askAround dials every other member if first is about to end a time alone:

@@ -22,6 +22,8 @@ const (
 	// arrivalLead is how long a member that has just come to a hub has for
 	// dialling us. If both dialled at once, there would be two handshakes.
 	arrivalLead = time.Second
+	// callerLead is how long a member whose handshake has begun to arrive is left to finish it.
+	callerLead = 3 * time.Second
 	// firstDelay starts the back-off after a failure that came quickly.
 	firstDelay = 100 * time.Millisecond
 )
@@ -35,7 +37,8 @@ type schedule struct {
 	sighted time.Time     // when the LAN last brought a round forward
 	alive   time.Time     // when a session last heard from the peer
 	pinged  time.Time
-	ponged  []string // the addresses that have answered a ping in this round
+	yielded time.Time // when it was first left to finish a call of its own
+	ponged  []string  // the addresses that have answered a ping in this round
 	// expected is set if this device has ended the last session itself, or been away,
 	// so that the peer is probably where it was.
 	expected bool

@@ -82,7 +82,8 @@ func (s *session) check(now time.Time) time.Duration {
 	if s.impatient && s.last != nil && s.conn.Unanswered(now) >= noteTime {
 		s.unanswered = now // what the peer sends next does not show that our own back-off is over
 	}
-	s.stalled = s.conn.Stalled()
+	// A handshake has just proved the path, so an early stall means a busy machine. More would not help it.
+	s.stalled = s.conn.Stalled() && now.Sub(s.began) >= answerTime
 	s.suspect = s.stalled || s.stranded || silence >= suspectAfter || s.last == nil && now.Sub(s.began) >= answerTime || now.Sub(s.unanswered) < 2*tick
 	return silence
 }
@@ -175,7 +176,7 @@ func (m *Mesh) adopt(p *peer, s *session) {
 		_, elsewhere := m.port.pingable(s.conn.RemoteAddr().String())
 		s.impatient = elsewhere && !s.conn.QUIC()
 		p.stopDials()
-		p.due, p.missing, p.expected = time.Time{}, time.Time{}, false
+		p.due, p.missing, p.yielded, p.expected = time.Time{}, time.Time{}, time.Time{}, false
 	} else if hub := m.hub; hub != nil {
 		s.conn.Spread(func(ctx context.Context) (*tls.Conn, error) {
 			raw, err := hub.DialRelay(ctx, p.id)

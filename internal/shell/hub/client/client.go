@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -69,12 +70,13 @@ type Config struct {
 // A Client keeps one device connected to one of its organisation's hubs. It is
 // safe for concurrent use.
 type Client struct {
-	cfg     Config
-	changed chan struct{}
-	redial  chan struct{}
-	hurry   chan struct{}
-	queries sync.Map // from wire.QueryID to query
-	tasks   sync.WaitGroup
+	cfg       Config
+	changed   chan struct{}
+	redial    chan struct{}
+	hurry     chan struct{}
+	queries   sync.Map // from wire.QueryID to *query
+	lastQuery [keepers.Count]atomic.Pointer[query]
+	tasks     sync.WaitGroup
 
 	learning sync.Mutex // orders the calls of SaveHubs
 

@@ -7,13 +7,18 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/wire"
 )
 
+// repeatFor is how long a query is sent again, which costs less than sealing another.
+const repeatFor = 2 * time.Second
+
 var (
+	errRepeated  = errors.New("an earlier query has been sent again")
 	errNoQuery   = errors.New("there is no such keeper, or no UDP")
 	errUnchecked = errors.New("the hub could not ask the circle's keepers")
 )
@@ -22,16 +27,26 @@ var (
 type query struct {
 	exchange *wire.Exchange
 	reply    chan *wire.Reply
+	ctx      context.Context
+	made     time.Time
+	send     func()
 }
 
 // Query sends one datagram to the circle's nth keeper, and merges the records that come
 // back. It returns the heads of the hub's log after it had asked the other keepers. A
-// datagram that is lost shows only as the end of ctx.
+// datagram that is lost shows only as the end of ctx. If a recent call still awaits that
+// keeper, its datagram is sent again instead, and this call fails.
 func (c *Client) Query(ctx context.Context, nth int) ([]circle.RecordID, error) {
 	hubs := keepers.Of(c.Hubs(), c.cfg.Circle)
 	if c.cfg.SendDatagram == nil || nth >= len(hubs) {
 		return nil, errNoQuery
 	}
+	if q := c.lastQuery[nth].Load(); q != nil && q.ctx.Err() == nil && time.Since(q.made) < repeatFor {
+		q.send()
+		return nil, errRepeated
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	places, err := resolve(ctx, hubs[nth].Addr)
 	if err != nil {
 		return nil, err
@@ -40,12 +55,17 @@ func (c *Client) Query(ctx context.Context, nth int) ([]circle.RecordID, error) 
 	if err != nil {
 		return nil, err
 	}
-	id, q := wire.QueryIDOf(datagram), query{exchange, make(chan *wire.Reply, 1)}
+	id, q := wire.QueryIDOf(datagram), &query{exchange: exchange, reply: make(chan *wire.Reply, 1), ctx: ctx, made: time.Now()}
+	q.send = func() {
+		for _, place := range places {
+			c.cfg.SendDatagram(place, datagram)
+		}
+	}
 	c.queries.Store(id, q)
 	defer c.queries.Delete(id)
-	for _, place := range places {
-		c.cfg.SendDatagram(place, datagram)
-	}
+	c.lastQuery[nth].Store(q)
+	defer c.lastQuery[nth].CompareAndSwap(q, nil)
+	q.send()
 	select {
 	case reply := <-q.reply:
 		return reply.Heads, c.takeReply(reply)
@@ -72,7 +92,7 @@ func (c *Client) takeReply(reply *wire.Reply) error {
 // HearDatagram takes what may be the reply to a Query. It does not block.
 func (c *Client) HearDatagram(datagram []byte) {
 	if waiting, ok := c.queries.Load(wire.QueryIDOf(datagram)); ok {
-		q := waiting.(query)
+		q := waiting.(*query)
 		if reply := q.exchange.OpenReply(datagram); reply != nil {
 			select {
 			case q.reply <- reply:

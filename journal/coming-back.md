@@ -1,0 +1,76 @@
+# Coming back in two round trips
+
+## The problem
+
+People save just as a laptop starts, wakes or finds a network. Over 44 ms and 60 Mbit/s, a 90 kB save then took 4.6 to 5.4 round
+trips beyond its floor. One frozen hub made it 2.8 s, and a newcomer beside its sponsor, with no hub, waited 5 s. In `rough-day.json` 43 saves
+waited over 3 s with no session, and 31 waited 0.3 to 0.7 s for a restarted device to finish catching up.
+
+Counting showed three chains, each of which the save had to wait for:
+
+| Chain | Before | Round trips | Now | Round trips |
+|---|---|---|---|---|
+| Leave to talk | TCP, TLS, `Attach`, and the hub asking the keepers | 4 | One datagram, and the hub asking the keepers | 2 |
+| A session | Ping, QUIC, hellos | 3 | QUIC beside the ping, hellos | 2 |
+| Catching up, after a start | After both: the peer's digests; then half a second for any member that is off | 5, or 500 ms more | A summary in the peer's first hello; no wait for members that the hub says are off | 2 |
+
+The chains run side by side, so each had to come down to two before any gain showed in full. On a made-up clock
+(`internal/shell/device/return_test.go`) the first save after a start is 2.05 round trips beyond its floor, with or without a frozen keeper.
+With the datagram blocked and the other two changes in place it is 4.0, which is what the datagram gains by itself.
+
+## Options for the first chain
+
+| Option | Round trips | Verdict |
+|---|---|---|
+| The question in the TLS hello, so that the hub asks the keepers during the handshake | 3 | On paper. TCP's own round trip stays. |
+| QUIC to hubs | 3 | On paper. A second transport on hubs for one round trip. |
+| Through a member, as before | 5 | Kept, for a device that cannot reach a hub itself. |
+| A signed voucher in the clear, by UDP | 2 | On paper. The circle's id would follow the device from network to network, and anyone who knew it could watch the log's heads. |
+| **A query sealed to the hub's key, and signed by the device** | 2 | Chosen. It costs the device two X25519 operations and a signature. |
+| The device asks all three keepers itself, and counts their answers as a hub does | 1 | Not built. The evidence is the same, and hubs would be spared the asking. But the rule is that a hub asks the keepers, and two round trips hide behind the session's two. It would gain one round trip at a start when the peer has news. |
+
+The reply also carries the records that the device lacks, if they fit. So a returning device sees an eviction without any handshake.
+
+All three keepers are asked at once only if a program is using the folder. Otherwise the first has half a second to itself, since a whole site
+may be coming back. The same signal shortens the wait for a silent hub over TCP, from 2.5 s to three round trips. Doing that for every device would bring back
+[the storm](hub-storms.md) that the long wait was added for.
+
+## Why none of this gets a file to an evicted device
+
+| Change | What a thief might try | Why it fails |
+|---|---|---|
+| The query | Forge a reply | Its key comes from an exchange with the hub's key, and the device's half is used once. |
+| | Replay an old reply, or hold one back | It opens only for its own query. That counts for 3 s on both clocks, and not after a sleep, a move or a new hold. A device that is freed and then finds neither hub nor member is held again 2 s later. Together those are the five seconds. |
+| | Be reached by one hub that is cut off from the rest | That hub's reply is not `checked`. |
+| | Withhold records that did not fit | The device must hold every head that the reply names. |
+| | Ask as the evicted key | Only members get a reply. |
+| | Block it | Then the old ways apply, and the five seconds. |
+| QUIC beside the ping | Connect sooner | A session carries only logs until it is cleared. The five seconds start one round trip earlier, when the device first meets a member, as they always did. |
+| The summary | Claim to have nothing new | It counts only once file data may pass with that peer anyway, and only for whether a local read waits. A member could always lie in its report. |
+| Sponsor and newcomer | Meet either of them while it is held | The leave is for one key. Other sessions stay held, and two stolen laptops are two other sessions. |
+| | Steal the newcomer, and present the code again | The sponsor notes a join only when it signs one, not when it repeats a welcome. |
+| | Steal one of the two after the join | The leave ends a minute after the join, 6 s after they meet, at a sleep or a move, and with the process. The newcomer has it in its first run only. Within that minute, a theft and an eviction that the other has not heard of do get files: that is the exception itself. |
+| A relay that follows its dialler | | A new session, held or cleared like any other. |
+| A better path | Answer pings quickly, to draw the session | The handshake there must prove the member's key. |
+
+Outside an organisation the pair has no such leave. The wait there is half a second, and an early flow would end it for every other session too.
+
+## A session that outlives a hold
+
+A device that has been cut off for 3 to 5 s is held, which resets its sessions. We weighed pausing them instead. After the gap the voucher needs two
+round trips whatever the session does, so a paused session would gain one round trip of three, and only if queries were sent every few
+milliseconds into the gap. It would need a proof that nothing queued before the hold can still leave, which a reset gives for free. So the reset stays, and a
+waiting save has the members pinged every 25 ms, not every 250. The same goes for a new address: QUIC can move only its dialling end, and a new
+handshake takes no longer than the query that runs beside it.
+
+## A frozen relay
+
+A frozen hub's kernel acknowledges what it is sent, so the session looked alive for 12 s. Timing the answers to saves would mistake a slow far end for
+a frozen hub, and replace sessions in the middle of transfers. But the device already watches one hub, by its beats. So a relayed session now moves
+whenever its dialler comes to another hub, which keeps every relay on a hub that is watched. The save took 14.7 s, and now takes the
+3.3 s at most that a hub may be quiet, and about ten round trips.
+
+## Two machines with one key
+
+A run that has ended never greets again, so two returns of an earlier run within a minute prove a clone. Counting connections would have accused
+a laptop on bad Wi-Fi. We first meant to keep the first copy and refuse the other, but the other may be the owner's. They take turns of ten seconds.
