@@ -91,6 +91,9 @@ func (m *Mesh) followAddresses() {
 	}
 	m.cfg.Logger.Info("the network changed", "addrs", m.port.inside())
 	m.gossip.newRun()
+	if lost && m.port.udp != nil {
+		m.port.udp.Moved()
+	}
 	inTouch := false
 	for _, p := range m.roster.peers {
 		p.near, p.expected = false, true

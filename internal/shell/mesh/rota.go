@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"lockbox/internal/rules/circle"
 )
 
 // A rota decides when each peer is pinged and dialled. The Mesh's lock guards it.
@@ -181,10 +183,17 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 	return r.beat(now, pace).Add(pace)
 }
 
-// beat returns the latest of this device's beats at some pace. Each device has its own
-// phase, or after a heal both ends of a pair would get a pong, and dial, at once.
+// beat returns the latest of this device's beats at some pace. The members take turns,
+// or after a heal both ends of a pair would get a pong, and dial, at once.
 func (r *rota) beat(now time.Time, pace time.Duration) time.Time {
-	phase := pingPace * time.Duration(r.roster.self[0]) / 256
+	rank, members := 0, 1
+	for _, p := range r.roster.peers {
+		if p.wanted {
+			members++
+			rank += max(0, circle.Compare(r.roster.self, p.id))
+		}
+	}
+	phase := pace * time.Duration(rank) / time.Duration(members)
 	return now.Add(-(time.Duration(now.UnixNano()) + phase) % pace)
 }
 
