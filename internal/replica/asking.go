@@ -42,11 +42,15 @@ func (r *Replica) HubLists(online []circle.DeviceID) {
 	r.catchUp.review()
 }
 
-// WhenWanted has f called whenever a program uses the folder while there is no flow.
-// f runs under the lock, so it must neither block nor call back.
+// WhenWanted has f called whenever a program uses the folder while there is no flow,
+// and when the last session ends with a save not synced. f runs under the lock, so it
+// must neither block nor call back.
 func (r *Replica) WhenWanted(f func()) {
 	r.mu.Do(func() { r.peers.wanted = f })
 }
+
+// stranded reports whether there are members but no flow, and a shell to tell.
+func (p *peers) stranded() bool { return p.wanted != nil && len(p.r.book.Peers) > 0 && !p.anyFlow() }
 
 // DialsSettled says that every dial of a round, to members and hubs, has
 // connected or failed.

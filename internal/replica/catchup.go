@@ -308,7 +308,7 @@ func (c *catchUp) saveFilled() (err error) {
 func (r *Replica) Ready(ctx context.Context) error {
 	c := &r.catchUp
 	return r.clock.await(ctx, func() (bool, error) {
-		if r.peers.wanted != nil && len(r.book.Peers) > 0 && !r.peers.anyFlow() {
+		if r.peers.stranded() {
 			r.peers.wanted()
 		}
 		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.starting || !c.filled && c.probing() || !c.behind() && r.attic.returning()) {

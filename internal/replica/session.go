@@ -110,7 +110,10 @@ func (s *Session) close() {
 		return
 	}
 	s.closed = true
-	s.endFlow()
+	hadFlow := s.flow != nil
+	if s.endFlow(); hadFlow && s.r.peers.stranded() && len(s.r.book.Thin(s.r.archive.owed())) > 0 {
+		s.r.peers.wanted()
+	}
 	s.r.peers.sessions = slices.DeleteFunc(s.r.peers.sessions, func(other *Session) bool { return other == s })
 	s.r.cfg.Wake(Timers)
 	s.r.clock.signal(Membership)

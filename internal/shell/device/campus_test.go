@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -31,6 +32,7 @@ import (
 type campus struct {
 	t        *testing.T
 	udp      wan.Memory
+	tcp      atomic.Pointer[wan.Shape] // for its rate; nil for no limit
 	helpdesk *admin.Admin
 	nodes    []*node
 
@@ -221,7 +223,9 @@ func (c *campus) stream(from, to netip.AddrPort, in, deliver net.Conn) *stream {
 	s.close = sync.OnceFunc(func() { _ = in.Close(); close(s.closed); s.send(nil) })
 	go func() {
 		for p := range s.out {
-			time.Sleep(time.Until(p.due))
+			if time.Sleep(time.Until(p.due)); c.tcp.Load() != nil {
+				time.Sleep(c.tcp.Load().Transfer(len(p.data)))
+			}
 			for wait := 200 * time.Millisecond; !c.passes(from, to, false, true); wait *= 2 {
 				select {
 				case <-time.After(wait):

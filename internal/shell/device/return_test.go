@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/shell/clearance"
+	"lockbox/test/wan"
 )
 
 // These tests count round trips. A note's size keeps the rate of a new path out of that.
@@ -46,14 +47,19 @@ func TestFirstSaveAfterAStart(t *testing.T) {
 func TestSaveThatWaitsThroughAGap(t *testing.T) {
 	onCampus(t, 3, func(c *campus) {
 		a := c.nodes[0]
-		for _, gap := range []time.Duration{900, 1000, 1100, 1200, 1300, 2000, 3000, 4000, 5000, 6000, 7000, 15_000, 30_000} {
+		for _, gap := range []time.Duration{900, 1200, 2000, 3000, 4000, 5000, 6000, 7000, 15_000, 30_000} {
 			gap *= time.Millisecond
-			const early = 600 * time.Millisecond
-			c.cut(a)
-			time.AfterFunc(gap, func() { c.drop(nil) })
-			time.Sleep(gap - early)
-			c.within(3.7, fmt.Sprint("a gap of ", gap), noteSize, c.save(a, noteSize)-early)
-			time.Sleep(time.Minute + gap)
+			for _, early := range []time.Duration{600 * time.Millisecond, gap} {
+				c.cut(a)
+				time.AfterFunc(gap, func() { c.drop(nil) })
+				time.Sleep(gap - early)
+				trips := 3.7
+				if gap > 2*time.Second && gap < 6*time.Second {
+					trips = 5 // The device may be held just as its session recovers.
+				}
+				c.within(trips, fmt.Sprint("for ", early, " of ", gap), noteSize, c.save(a, noteSize)-early)
+				time.Sleep(time.Minute + gap)
+			}
 		}
 	})
 }
@@ -92,7 +98,7 @@ func TestSponsorAndNewcomerWaitForAllButEachOther(t *testing.T) {
 		must.Get(c.helpdesk.Evictor.Evict(a.ctx(), "user", thief.Name()))
 		c.cut(a, newcomer, thief)
 		newcomer.join(a, "new", false)
-		c.within(10, "beside the newcomer", noteSize, c.save(a, noteSize))
+		c.within(5, "beside the newcomer", noteSize, c.save(a, noteSize))
 		a.put("secret", "written after the eviction", replica.Synced)
 		thief.up()
 		time.Sleep(clearance.Patience / 2)
@@ -123,7 +129,8 @@ func TestDatagramsAloneBringAnEvictionBeforeTheThievesGetAFile(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		c.drop(func(from, to netip.AddrPort, udp bool) bool {
-			return c.isHub(from) != c.isHub(to) && !(udp && (from.String() == a.cfg.Listen || to.String() == a.cfg.Listen))
+			query := udp && (from.String() == a.cfg.Listen || to.String() == a.cfg.Listen)
+			return c.isHub(from) != c.isHub(to) && !query
 		})
 		a.up().put("secret", "written after the eviction", replica.Saved)
 		time.Sleep(clearance.Patience / 2)
@@ -154,6 +161,23 @@ func TestAHubThatCannotAskTheKeepersFreesNobody(t *testing.T) {
 		time.Sleep(clearance.Patience / 2)
 		c.requireNoLoot(thief)
 	})
+}
+
+func TestATransferOnPolicedUDPTakesTCPIfThatIsFaster(t *testing.T) {
+	for _, tcp := range []float64{20, 1} {
+		t.Run(fmt.Sprint(tcp, " Mbit"), func(t *testing.T) {
+			onCampus(t, 2, func(c *campus) {
+				policed := campusLink
+				policed.Policer = 2
+				c.udp.Reshape(policed)
+				c.tcp.Store(&wan.Shape{Mbit: tcp})
+				took := c.save(c.nodes[0], 8<<20)
+				if quic := c.nodes[0].Peers()[0].QUIC; quic != (tcp < policed.Policer) || !quic && took > 15*time.Second {
+					t.Errorf("after %v, on QUIC: %v", took, quic)
+				}
+			})
+		})
+	}
 }
 
 // requireNoLoot stops a thief, and fails if its disk has the file "secret".

@@ -23,7 +23,7 @@ const (
 	pingPace = 250 * time.Millisecond
 	// For hurryFor after someone has waited, a device that has been alone for less than
 	// gapTime pings each member's last address every hurriedPace.
-	hurriedPace, hurryFor, gapTime = 25 * time.Millisecond, 10 * time.Second, time.Minute
+	hurriedPace, hurryFor, gapTime = 25 * time.Millisecond, 30 * time.Second, time.Minute
 	// tcpLead is how long TCP is given to reach a member that is close by.
 	tcpLead = 100 * time.Millisecond
 	// pongLead is how long TCP waits for a member that was last reached over QUIC. A
