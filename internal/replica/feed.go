@@ -123,6 +123,7 @@ func (e *feed) gather(frame []byte, ship *shipment) []byte {
 			e.stubbed = e.stubbed || v.Kind == folder.Stub && !v.Strike && e.r.archive.tree.Stubs.Has(d)
 			if d.Seq == e.flow.outbox.position(d.Chain)+1 {
 				e.flow.outbox.noteSent(d)
+				e.flow.outbox.slow.Add(d)
 			}
 		}
 		if e.advance(&e.cursors[0]) {

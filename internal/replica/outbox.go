@@ -22,6 +22,8 @@ type outbox struct {
 	flow *flow
 	// sent has the headers that are queued or have left, each with all before it.
 	sent causal.Set
+	// slow has those of them that took the bulk lane, until the peer reports them.
+	slow causal.Set
 	// blocked has the chains, by their first dots, on which nothing is pushed until the
 	// peer has pulled the headers that it lacks.
 	blocked causal.Set
@@ -38,11 +40,22 @@ func (b *outbox) position(c causal.ChainID) uint32 {
 	return max(b.flow.report.Headers.Tip(c), b.sent.Tip(c))
 }
 
+// positionOn is position for a version that takes a lane. The urgent lane can hold the
+// bulk one up for as long as it is busy, so it takes a few of that one's headers again.
+func (b *outbox) positionOn(l lane.Lane, c causal.ChainID) uint32 {
+	if l == lane.Urgent && len(b.slow) > 0 {
+		if slow := b.slow.Intersect(causal.Span{Chain: c, From: 1, To: causal.MaxSeq}.Set()); len(slow) > 0 && slow.Len() <= maxGuess {
+			return max(b.flow.report.Headers.Tip(c), slow.First().Seq-1)
+		}
+	}
+	return b.position(c)
+}
+
 func (b *outbox) noteSent(d causal.Dot) {
 	b.sent.AddSpan(causal.Span{Chain: d.Chain, From: 1, To: d.Seq})
 }
 
-func (b *outbox) forgetSent() { b.sent, b.blocked = nil, nil }
+func (b *outbox) forgetSent() { b.sent, b.slow, b.blocked = nil, nil, nil }
 
 // startOver is called when what was sent has not all been admitted.
 func (b *outbox) startOver() {
@@ -89,7 +102,11 @@ func (b *outbox) add(item uplink.Item, turn uplink.Turn, ship *shipment) {
 	var past []*folder.Version
 	ok := !b.blocked.Has(first)
 	if ok {
-		past, ok = b.lackedPast(v)
+		on := turn.Lane
+		if v.Ordered {
+			on = lane.Bulk
+		}
+		past, ok = b.lackedPast(v, on)
 	}
 	switch {
 	case !ok && turn.Work == uplink.Push:
@@ -135,7 +152,11 @@ func (b *outbox) addContent(item uplink.Item, v *folder.Version, l lane.Lane, sh
 
 func (b *outbox) enqueue(l lane.Lane, item uplink.Item) {
 	b.queues[l] = append(b.queues[l], item)
-	b.noteSent(item.Dot)
+	if b.noteSent(item.Dot); l == lane.Bulk {
+		b.slow.Add(item.Dot)
+	} else if b.slow.Remove(item.Dot) {
+		b.promised.Add(item.Dot) // Its content may be on the other lane.
+	}
 }
 
 // drain ships what is queued, and reports whether the shipment has room for more.
@@ -149,7 +170,7 @@ func (b *outbox) drain(l lane.Lane, ship *shipment) bool {
 		case item.Step == uplink.Whole:
 			ship.addWhole(f, v, true)
 		default:
-			ship.addHeader(f, v, item.Step == uplink.Header && b.promises(v), true)
+			ship.addHeader(f, v, item.Step == uplink.Header && (b.promised.Has(v.Dot) || b.promises(v)), true)
 		}
 		ship.scheduled = true
 	}
@@ -157,12 +178,12 @@ func (b *outbox) drain(l lane.Lane, ship *shipment) bool {
 }
 
 // lackedPast returns what v needs and the peer lacks, in the order of admission.
-func (b *outbox) lackedPast(v *folder.Version) (past []*folder.Version, ok bool) {
+func (b *outbox) lackedPast(v *folder.Version, l lane.Lane) (past []*folder.Version, ok bool) {
 	a, guessed := &b.r.archive, 0
 	var taken causal.Set
 	for work := append(v.Past(), causal.Dot{Chain: v.Chain, Seq: v.Seq - 1}); len(work) > 0; work = work[1:] {
 		d := work[0]
-		s := causal.Span{Chain: d.Chain, From: max(b.position(d.Chain), taken.Tip(d.Chain)) + 1, To: d.Seq}
+		s := causal.Span{Chain: d.Chain, From: max(b.positionOn(l, d.Chain), taken.Tip(d.Chain)) + 1, To: d.Seq}
 		if s.From > s.To || !a.log.Frontier.Has(d) {
 			continue
 		}
@@ -187,6 +208,7 @@ func (b *outbox) lackedPast(v *folder.Version) (past []*folder.Version, ok bool)
 // acknowledge is called when the peer's report has changed.
 func (b *outbox) acknowledge() {
 	f, a := b.flow, &b.r.archive
+	b.slow = b.slow.Minus(f.report.Headers)
 	b.promised = b.promised.Minus(f.report.Content).Minus(a.tree.Past).Minus(a.tree.Stubs)
 	b.r.sender.queue.Acknowledge(&f.peer, func(d causal.Dot) bool {
 		return !a.log.Frontier.Has(d) || !a.live(d) && f.report.Headers.Has(d)

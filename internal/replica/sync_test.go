@@ -67,6 +67,22 @@ func TestFrozenPeerDelaysNothing(t *testing.T) {
 	}
 }
 
+func TestSaveDoesNotWaitForAHeaderOnTheBulkLane(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	w.isolate(n[1])
+	n[0].put("backlog", random(100))
+	w.run(2 * freshTime)
+	p := w.connect(n[0], n[1])
+	p.urgentOnly = true
+	w.run(time.Second)
+	if p.ends[0].Next(lane.Bulk, nil) == nil {
+		t.Fatal("the backlog did not take the bulk lane")
+	}
+	receipt := n[0].put("fresh", random(100))
+	w.settle()
+	n[0].wantLevel(receipt, Synced, true)
+}
+
 func TestSavesInOrderNeverOvertakeABacklog(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	n[0].inOrder = true

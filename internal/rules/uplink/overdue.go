@@ -83,7 +83,7 @@ func (p *Peer) deadline(l lane.Lane, since time.Time, bytes int64, patience time
 		at := since.Add(bulkPatience + 2*p.transfer(min(bytes, 8*Small)))
 		return earliest(at, cmp.Or(p.silentSince, now).Add(bulkSilence+2*p.transfer(usualChunk)))
 	case trip == 0:
-		return since.Add(patience * (2*min(lag, maxBlindLag) + p.transfer(bytes)))
+		return since.Add(patience * (min(lag, maxBlindLag)*3/2 + p.transfer(bytes)))
 	case !p.silentSince.IsZero():
 		return now
 	}

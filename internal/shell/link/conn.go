@@ -40,13 +40,6 @@ type Session interface {
 	Close()
 }
 
-// A Yielder is a Session of which some urgent frames can wait. Like bulk frames,
-// they give way to the urgent ones on the device's other QUIC connections.
-type Yielder interface {
-	// Spare reports whether that is true of the urgent frame that Next last returned.
-	Spare() bool
-}
-
 // A Conn carries both lanes of a Session over one TLS or QUIC connection. Frames
 // are cut into pieces, so that an urgent frame can go out between two pieces of a
 // bulk one. Bulk frames are received on a goroutine of their own under a credit, so

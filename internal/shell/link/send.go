@@ -32,10 +32,8 @@ func (c *Conn) sendUrgent() {
 		for sent := true; sent; {
 			frame := nextFrame(session, lane.Urgent)
 			if sent = frame != nil; sent {
-				if s, ok := session.(Yielder); !ok || !s.Spare() {
-					if c.carrier.press(len(*frame)); len(*frame) >= stripeFrom {
-						c.widen()
-					}
+				if c.carrier.press(len(*frame)); len(*frame) >= stripeFrom {
+					c.widen()
 				}
 				sent = c.sendUrgentFrame(*frame)
 				frameBuffers[lane.Urgent].Put(frame)
