@@ -1,5 +1,7 @@
 # Who gets a save first
 
+[one-scheduler.md](one-scheduler.md) has since replaced the rules that are chosen here.
+
 ## The problem
 
 A save is synced when any one peer has it. Sending it to all at once finds the quickest peer for free, but the copies share the author's uplink. At 100 Mbit/s a 450 kB file takes 36 ms alone and 108 ms beside two more copies, and files of about that size set the p99.
