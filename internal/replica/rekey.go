@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/base/table"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/storage/store"
 )
@@ -25,16 +26,18 @@ func (c *Config) inbox() hpke.PrivateKey {
 
 // indexKey returns the key of the index, which has every name and content key.
 func (c *Config) indexKey() [32]byte {
-	secret := c.Sign.Seed()
-	if c.Inbox != nil {
-		secret = must.Get(c.KEM[0].Bytes())
+	if c.Inbox == nil {
+		return c.indexKeyFrom(c.Sign.Seed())
 	}
+	return c.indexKeyFrom(must.Get(c.KEM[0].Bytes()))
+}
+
+func (c *Config) indexKeyFrom(secret []byte) [32]byte {
 	return sha256.Sum256(slices.Concat([]byte("lockbox index key 2\x00"), secret, c.Tenure[:]))
 }
 
 // rekey leaves nothing in the store that an earlier key opens, before the store is
 // opened. It works a segment at a time, so it can be cut short and fits in the reserve.
-// The index does not open under a new key, and is rebuilt.
 func rekey(r *Replica) error {
 	cfg := &r.cfg
 	if cfg.Inbox == nil || len(cfg.KEM) == 1 {
@@ -48,9 +51,11 @@ func rekey(r *Replica) error {
 	for _, dir := range dirs {
 		if err == nil && dir != store.IndexDir(cfg.Tenure) {
 			err = discardTables(cfg.Disk, dir)
+		} else if err == nil {
+			rekeyTable(cfg, dir)
 		}
 		if err == nil {
-			err = rekeyIndex(r, dir, reserve)
+			err = rekeySegments(r, dir, reserve)
 		}
 	}
 	if err != nil {
@@ -59,7 +64,19 @@ func rekey(r *Replica) error {
 	return nil
 }
 
-func rekeyIndex(r *Replica, dir string, reserve *store.Reserve) error {
+// rekeyTable keeps what only the index knows, such as who else has each file. If the disk
+// has no room for that, the index does not open under the new key, and is rebuilt.
+func rekeyTable(cfg *Config, dir string) {
+	secrets := [][]byte{cfg.Sign.Seed()}
+	for _, kem := range cfg.KEM[1:] {
+		secrets = append(secrets, must.Get(kem.Bytes()))
+	}
+	for _, secret := range secrets {
+		_ = table.Rekey(table.Config{Disk: cfg.Disk, Path: path.Join(dir, "table"), Key: cfg.indexKey(), Rand: cfg.Rand}, cfg.indexKeyFrom(secret))
+	}
+}
+
+func rekeySegments(r *Replica, dir string, reserve *store.Reserve) error {
 	fsys := r.cfg.Disk
 	return store.EachSegment(fsys, dir, func(name string, data []byte) error {
 		resealed, err := resealSegment(r, data, store.IsOldIndex(dir))

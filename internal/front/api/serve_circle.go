@@ -51,7 +51,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		}
 	}
 	status.judge(now, s.device.Replica().Now())
-	if status.Unlock == org.UnlockHub {
+	if status.Serving() {
 		status.Notes = append(status.Notes, s.device.Latch().Cautions()...)
 	}
 	if hub := s.device.Hub(); hub != nil {

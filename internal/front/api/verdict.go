@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -28,6 +29,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 			kept = fmt.Sprintf("It has the content of %d of its %s, and only the names of the rest", s.Files-s.Absent, text.Count(s.Files, "file"))
 		}
 		s.Verdict = "This device is out of its circle (" + s.State + "). " + kept + ": see `lockbox join` and `lockbox export`."
+		if s.Unlock == org.UnlockHub && s.OfflineUntil.IsZero() {
+			s.Verdict += " Both need `lockbox admin release` first."
+		}
 		return
 	}
 	untold, obstacles := untoldRecords(known), s.obstacles(known)

@@ -42,7 +42,7 @@ func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, 
 		refusal, _ := errors.AsType[*wire.Refusal](err)
 		return e, fmt.Errorf("the organisation's hubs refuse this circle: %w", refusal)
 	case err != nil && (e.policy.NeedsHub() || knownOn && e.policy == nil):
-		return e, fmt.Errorf("under this organisation's policy a new device needs the hubs, and too few answered: connect to the network and try again (%w)", err)
+		return e, fmt.Errorf("under this organisation's policy a new device needs the hubs, and too few answered: connect to the network and try again (%s)", oneLine(err))
 	case knownOn && e.policy == nil:
 		return e, errors.New("the hubs have lost the organisation's unlock policy: ask an admin to run `lockbox admin refill`")
 	}

@@ -24,7 +24,13 @@ func (o *Owner) PlanLeave() (warnings []string) {
 		warnings = append(warnings, absentWarning(absent))
 	}
 	if n := o.d.ignored.Count(); n > 0 {
-		warnings = append(warnings, "This device has "+text.Count(n, "ignored file")+", which no other will get. `lockbox export` still reads them from this home.")
+		warnings = append(warnings, "This device has "+text.Count(n, "ignored file")+", which no other will get.")
+		if !o.d.latch.NeedsHub() {
+			warnings[len(warnings)-1] += " `lockbox export` still reads them from this home."
+		}
+	}
+	if o.d.latch.NeedsHub() {
+		warnings = append(warnings, "Under your organisation's policy, leaving seals the files in this home: only `lockbox admin release` opens it again. Copy out what you need first.")
 	}
 	return warnings
 }

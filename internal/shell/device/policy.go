@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/pace"
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
@@ -23,7 +25,7 @@ const (
 	// reportWait is how long a device that is locking spends on telling its keepers.
 	reportWait = 700 * time.Millisecond
 	firstRetry = 500 * time.Millisecond
-	// lastRetry is also how soon an allowance is erased after its end.
+	// lastRetry is also how soon an allowance is erased if it has ended during a sleep.
 	lastRetry = 10 * time.Minute
 )
 
@@ -47,6 +49,7 @@ type Latch struct {
 	advised  chan struct{}
 	wanted   chan Reason
 	evicted  sync.Once
+	stalled  atomic.Pointer[error] // why the last renewal failed
 	cautions sync.Map
 	next     *identity.Keys // of a renewal that awaits the keepers; only follow uses it
 	// unsent is the signed word of the lock, until Close has delivered it.
@@ -87,11 +90,18 @@ func (l *Latch) Caution(sentence string) {
 // Cautions returns those sentences, in order.
 func (l *Latch) Cautions() (sentences []string) {
 	for sentence := range l.cautions.Range {
-		sentences = append(sentences, sentence.(string))
+		if l.NeedsHub() {
+			sentences = append(sentences, sentence.(string))
+		}
+	}
+	if err := l.stalled.Load(); err != nil {
+		sentences = append(sentences, "This device has yet to take the new keys that its organisation's policy calls for: "+text.Safe(oneLine(*err))+".")
 	}
 	slices.Sort(sentences)
 	return sentences
 }
+
+func oneLine(err error) string { return strings.ReplaceAll(err.Error(), "\n", "; ") }
 
 // Continue takes on the spell of a key that was fetched while the device ran.
 func (l *Latch) Continue(key *Key) {
@@ -198,14 +208,16 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 			return
 		}
 		retry = time.After(lastRetry)
-		l.OfflineUntil() // It erases an allowance that has ended.
+		if until := l.OfflineUntil(); !until.IsZero() { // The call erases an allowance that has ended.
+			retry = time.After(min(max(time.Until(until), firstRetry), lastRetry))
+		}
 		m := l.advice.Load()
 		if m == nil {
 			continue
 		}
 		err := l.obey(ctx, hubs, m)
 		if hub.Changed(); err == nil {
-			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice})
+			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice, Broken: m.Broken})
 		} else if ctx.Err() == nil {
 			if pause == firstRetry {
 				l.d.home.Logger.Warn("cannot leave the unlock share with every keeper yet", "error", err)
@@ -222,12 +234,16 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 	if keys.Sign == nil || l.d.ctx.Err() != nil {
 		return nil
 	}
+	l.stalled.Store(nil)
 	held, _ := keys.Ticket.Peek() // Without one, any policy is newer.
 	policy, err := org.ParsePolicy(m.Notice, hubs.List().Root)
 	current := err == nil && policy.Time >= held.Policy
 	switch news := current && policy.Time > held.Policy; {
-	case current && policy.NeedsHub() && !l.Sealed() && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
-		return l.renew(ctx, hubs, policy)
+	case current && policy.NeedsHub() && (!l.Sealed() || m.Broken >= keys.Generation) && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
+		if err = l.renew(ctx, hubs, policy); err != nil {
+			l.stalled.Store(&err)
+		}
+		return err
 	case keys.Ticket == nil:
 		return nil
 	case news && policy.NeedsHub(): // It was off for a while, unheard.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -168,6 +169,13 @@ func TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare(t *testing.T) {
 			early()
 			allow(n, 0)
 		},
+		"lets an allowance run out": func(helpdesk *admin.Admin, a, n *node, early func()) {
+			setPolicy(helpdesk, a, org.UnlockHub)
+			a.awaitSealed()
+			allow(n.join(a, "n", false), time.Hour)
+			early()
+			allow(n, time.Second)
+		},
 		"sees it go off and on": func(helpdesk *admin.Admin, a, n *node, early func()) {
 			setPolicy(helpdesk, a, org.UnlockHub)
 			a.awaitSealed()
@@ -223,9 +231,12 @@ func TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare(t *testing.T) {
 func TestARenewedDeviceStillSyncs(t *testing.T) {
 	helpdesk, a, b := newOrg(t)
 	a.put("before", "1", replica.All)
+	b.down()
 	setPolicy(helpdesk, a, org.UnlockHub)
-	a.awaitSealed()
-	b.awaitSealed()
+	if a.awaitSealed(); a.Status().Unsynced > 0 {
+		t.Error("it has forgotten that the other device has a copy")
+	}
+	b.up().awaitSealed()
 	settle(a, b)
 	a.put("there", "2", replica.All)
 	b.put("back", "3", replica.All)
@@ -234,6 +245,24 @@ func TestARenewedDeviceStillSyncs(t *testing.T) {
 	a.reads("back", "3")
 	if report, err := a.Verify(a.ctx()); err != nil || report.Damaged > 0 {
 		t.Fatalf("verify gave %+v: %v", report, err)
+	}
+}
+
+func TestAnAllowanceThatOnlyTheHubsKnowOfIsRenewedToo(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	before, cfg := a.keys.Load().Generation, a.down().cfg
+	cfg.Disk = &dying{FS: disk.Dir(cfg.Home)} // as on a disk that takes no new file
+	if _, err := Unlock(a.ctx(), cfg, new(time.Hour)); err == nil {
+		t.Fatal("the allowance was written")
+	}
+	a.up().await("counted as sealed again", func() bool {
+		devices, _ := helpdesk.Fleet.Devices(a.ctx(), "user")
+		return slices.ContainsFunc(devices, func(d admin.Device) bool { return d.Name == "a" && d.Seal == admin.Sealed })
+	})
+	if a.keys.Load().Generation == before {
+		t.Error("it has the same keys")
 	}
 }
 

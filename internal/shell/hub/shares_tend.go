@@ -27,7 +27,7 @@ func testimony(e *vault.Entry) wire.Testimony {
 		return wire.Testimony{}
 	}
 	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
-	return wire.Testimony{Sound: true, Whole: e.Piece.Whole, Generation: ticket.Generation, Unheard: !e.Account.Seal.Covers(ticket.Generation)}
+	return wire.Testimony{Sound: true, Whole: e.Piece.Whole, Generation: ticket.Generation, Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken}
 }
 
 // testify answers another hub.
@@ -84,7 +84,7 @@ func (s *shares) advise(ctx context.Context, d *session) {
 		generations := map[share.Generation]bool{}
 		for _, answer := range answers {
 			if answer != nil && answer.Sound {
-				generations[answer.Generation] = true
+				generations[answer.Generation], m.Broken = true, max(m.Broken, answer.Broken)
 			}
 		}
 		for hub, answer := range answers {

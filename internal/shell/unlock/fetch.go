@@ -169,6 +169,7 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 			if s, ok := share.Combine(f.pieces, f.Fits); ok {
 				return s, true
 			}
+			f.refusal.lost = f.refusal.lost || len(f.pieces) >= share.Needed(list) // One is of an earlier share.
 			if running == 0 {
 				askNext()
 			}

@@ -80,3 +80,16 @@ func TestAnOffboardedUsersEnrolment(t *testing.T) {
 		return !s.Safe && strings.Contains(s.Verdict, "has offboarded this user")
 	})
 }
+
+func TestLeavingUnderThePolicySaysThatItSeals(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	if r := o.laptop.Try(nil, "leave", "--yes"); r.Status != 0 || !strings.Contains(r.Stderr, "leaving seals the files") {
+		t.Errorf("leave gave %+v", r)
+	}
+	if s := o.laptop.Status(); !strings.Contains(s.Verdict, "admin release") {
+		t.Errorf("its verdict is %q", s.Verdict)
+	}
+	o.laptop.Stop()
+	refuses(t, o.laptop, "admin release", "export", o.Path("out"))
+}

@@ -67,10 +67,17 @@ type Latched struct {
 // Policy tells a device the organisation's newest policy, and which of its
 // keepers have no sound piece of its share.
 type Policy struct {
-	_       struct{} `cbor:",toarray"`
-	Notice  []byte   // empty if the hub knows of none
+	Notice  []byte // empty if the hub knows of none
 	Lacking []org.Key
+	// Broken is the latest generation that a keeper takes to have reached the device's disk.
+	Broken share.Generation
 }
+
+// MarshalCBOR leaves out a generation of zero.
+func (m Policy) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 2) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *Policy) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 2) }
 
 // Guarded follows Welcome from a device whose keys need its share. The hub answers
 // with Policy, even if it has lost the policy itself.
@@ -89,7 +96,8 @@ type Testimony struct {
 	Sound      bool // it holds a piece, in the very file that it last wrote
 	Whole      bool // which is the share itself
 	Generation share.Generation
-	Unheard    bool // it has no word on that generation's seal
+	Unheard    bool             // it has no word on that generation's seal
+	Broken     share.Generation // as in its seal
 }
 
 // MarshalCBOR leaves out a generation of zero.
