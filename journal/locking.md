@@ -31,7 +31,7 @@ safety would rest on every hub remembering every eviction. With stored pieces, l
 **The share is derived from the keys that it seals**, not drawn afresh. A random one must be agreed between a disk and three hubs across
 kills, and an old copy of a home would overwrite the current one's. Derived, every deposit is the same deposit. The same goes for the
 line's slope: pieces from the device and from the root key combine, so they can be moved one hub at a time. The price is that nothing
-rotates. Two hubs that have ever kept a circle can make its shares between them for as long as its devices keep their keys. Removed hubs
+rotates until the keys do, which [they now can](free-blocks.md). Two hubs that have ever kept a circle can make its shares between them for as long as its devices keep their keys. Removed hubs
 erase theirs, but one that was down must be wiped. Rotating at each change of keepers would fix that for running devices only, and
 would need two generations of share in flight.
 
@@ -95,6 +95,5 @@ A model that had not written the scheme [has reviewed it](security-review.md#the
 
 - `restore-shares` trusts the hubs' logs and its own ledger. After a blackout, an eviction known only to another admin, or to sleeping devices, is
   missing from both, and a thief's plea looks like a sleeper's. The manual says to refill first.
-- A home that has just joined is sealed by its secret alone until it has run and reached two keepers.
 - A release goes to whoever has the disk and the secret. The owner and a thief with a copy are alike to the hubs.
 - Only logind's sleep is followed.
