@@ -60,14 +60,20 @@ func Erase(pid int) error {
 // zero overwrites each page of a process's private, writable memory that is in use.
 func zero(pid int) error {
 	proc := fmt.Sprintf("/proc/%d/", pid)
-	maps, mapsErr := os.ReadFile(proc + "maps")
-	pages, pagesErr := os.Open(proc + "pagemap")
-	defer pages.Close()
-	memory, err := os.OpenFile(proc+"mem", os.O_WRONLY, 0)
-	defer memory.Close()
-	if err = errors.Join(mapsErr, pagesErr, err); err != nil {
+	maps, err := os.ReadFile(proc + "maps")
+	if err != nil {
 		return err
 	}
+	pages, err := os.Open(proc + "pagemap")
+	if err != nil {
+		return err
+	}
+	defer pages.Close()
+	memory, err := os.OpenFile(proc+"mem", os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
 	for line := range strings.Lines(string(maps)) {
 		var from, to int64
 		var mode string

@@ -89,7 +89,7 @@ func (st *Staff) Enrolments(ctx context.Context, user string) ([]Enrolment, erro
 	if _, err := st.pool.consult(ctx); err != nil {
 		return nil, err
 	}
-	devices, err := st.fleet.Devices(ctx, user)
+	devices, err := st.fleet.list(ctx, user, func(context.Context, *Partial) *seals { return nil })
 	known := st.self.register.Entries(user)
 	if len(known) > 0 && errors.Is(err, ErrNoUser) {
 		err = nil

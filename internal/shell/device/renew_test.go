@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -248,12 +249,16 @@ func TestARenewedDeviceStillSyncs(t *testing.T) {
 	}
 }
 
+type noNewFile struct{ disk.FS }
+
+func (noNewFile) Create(string) (disk.File, error) { return nil, syscall.ENOSPC }
+
 func TestAnAllowanceThatOnlyTheHubsKnowOfIsRenewedToo(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	setPolicy(helpdesk, a, org.UnlockHub)
 	a.awaitSealed()
 	before, cfg := a.keys.Load().Generation, a.down().cfg
-	cfg.Disk = &dying{FS: disk.Dir(cfg.Home)} // as on a disk that takes no new file
+	cfg.Disk = noNewFile{disk.Dir(cfg.Home)}
 	if _, err := Unlock(a.ctx(), cfg, new(time.Hour)); err == nil {
 		t.Fatal("the allowance was written")
 	}

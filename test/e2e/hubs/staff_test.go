@@ -8,10 +8,20 @@ import (
 
 	"lockbox/internal/front/api"
 	"lockbox/internal/shell/admin"
+	"lockbox/test/proctest"
 )
 
 func refusedFor(why string) func(api.Status) bool {
 	return func(s api.Status) bool { return strings.Contains(s.HubError, why) }
+}
+
+// initWithNoHub founds a circle that the hubs can refuse only once it runs.
+func initWithNoHub(o *proctest.Org, n *proctest.Node, enrolment string) {
+	for _, hub := range o.Hubs {
+		hub.Stop()
+		defer hub.Up()
+	}
+	n.Init("--enrol", enrolment)
 }
 
 func TestALeaversEnrolmentFoundsNothing(t *testing.T) {
@@ -26,7 +36,8 @@ func TestALeaversEnrolmentFoundsNothing(t *testing.T) {
 	wantExit(t, o.Admin.Try(nil, "admin", "offboard", "--from", leavers, "--yes"), 1, "line 3")
 	laptop.Await("is evicted", func(s api.Status) bool { return s.State == "evicted" })
 	laptop.Stop()
-	laptop.Init("--enrol", w.Path("ann.enrol"))
+	wantExit(t, laptop.Try(nil, "init", "--name", "again", "--enrol", w.Path("ann.enrol")), 1, "offboarded")
+	initWithNoHub(o, laptop, w.Path("ann.enrol"))
 	laptop.Up()
 	laptop.Await("is refused", refusedFor("offboarded"))
 }
@@ -50,7 +61,8 @@ func TestEnrolmentsExpireAndEnd(t *testing.T) {
 	desk := o.Circle("bob", "desk")[0]
 	o.Admin.Run("admin", "enrolments", "end", "bob")
 	second := w.Node("second")
-	second.Init("--enrol", w.Path("bob.enrol"))
+	wantExit(t, second.Try(nil, "init", "--name", "second", "--enrol", w.Path("bob.enrol")), 1, "ended")
+	initWithNoHub(o, second, w.Path("bob.enrol"))
 	second.Up()
 	second.Await("is refused", refusedFor("ended"))
 	desk.Stop()

@@ -41,6 +41,10 @@ func BenchmarkUnlock(b *testing.B) {
 	l.check(l.admin.Locking.SetPolicy(l.Context(), org.UnlockHub))
 	var fleet []*sleeper
 	l.timed("deposit", func() { fleet = l.deposit() })
+	l.timed("list-with-seals", func() {
+		_, err := l.admin.Fleet.Devices(l.Context(), "")
+		l.check(err)
+	})
 
 	waits := make([]time.Duration, len(fleet))
 	var refused atomic.Int64
