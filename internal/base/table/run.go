@@ -35,6 +35,7 @@ type run struct {
 	aead   cipher.AEAD
 	fences []fence
 	filter filter
+	lacks  [256]bool // first bytes that no key has, if this process wrote the run
 	file   disk.File // nil while closed
 }
 
@@ -168,6 +169,9 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 		}
 	}
 	r.filter, r.rows = newFilter(r.rows), 0
+	for i := range r.lacks {
+		r.lacks[i] = true
+	}
 	var key string
 	endBlock := func() {
 		seal(false)
@@ -175,7 +179,7 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 	}
 	for row := range rows {
 		key = row.key
-		r.rows++
+		r.rows, r.lacks[firstByte(key)] = r.rows+1, false
 		r.filter.add(hashKey(key))
 		if plain = compact.AppendBytes(compact.AppendBytes(plain, key), row.value); len(plain) >= blockSize {
 			if endBlock(); err != nil {

@@ -9,6 +9,7 @@ package table
 
 import (
 	"errors"
+	"hash/maphash"
 	"io"
 	"iter"
 	"strings"
@@ -35,13 +36,16 @@ type Config struct {
 // Table is safe for concurrent use. No value is empty, and none may be changed
 // once it has been put or returned.
 type Table struct {
-	cfg Config
+	cfg  Config
+	seed maphash.Seed
 
 	mu     sync.Mutex
 	fresh  *memory
 	frozen []*memory // on their way to the disk, newest first
 	// recent repeats the newest rows of the runs, which are the likeliest to be read.
-	recent  *memory
+	recent *memory
+	// last has the latest row of each hash. One change reads its rows several times.
+	last    [256]row
 	runs    []*run // newest first
 	cache   cache
 	err     error
@@ -51,7 +55,7 @@ type Table struct {
 }
 
 // New returns an empty table. One that is never saved needs no Config.
-func New(cfg Config) *Table { return &Table{cfg: cfg, fresh: new(memory)} }
+func New(cfg Config) *Table { return &Table{cfg: cfg, seed: maphash.MakeSeed(), fresh: new(memory)} }
 
 // Err reports a read that failed. From then on rows may seem to be missing, so
 // the owner must ask before it acts on what it has read.
@@ -73,23 +77,32 @@ func (t *Table) Get(key string) []byte {
 	t.Charge(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	value, ok := t.fresh.get(key)
+	p := newProbe(t.seed, key)
+	last := &t.last[p.hash%uint32(len(t.last))]
+	if last.key != key || key == "" {
+		*last = row{key, t.find(p)}
+	}
+	if len(last.value) == 0 {
+		return nil
+	}
+	return last.value
+}
+
+func (t *Table) find(p probe) []byte {
+	value, ok := t.fresh.get(p)
 	for i := 0; !ok && i < len(t.frozen); i++ {
-		value, ok = t.frozen[i].get(key)
+		value, ok = t.frozen[i].get(p)
 	}
 	if !ok {
-		value, ok = t.recent.get(key)
+		value, ok = t.recent.get(p)
 	}
 	if !ok && len(t.runs) > 0 {
-		hash := hashKey(key)
+		hash := hashKey(p.key)
 		for i := 0; !ok && i < len(t.runs); i++ {
-			if r := t.runs[i]; r.filter.mayHave(hash) {
-				value, ok = r.get(key, t.cached)
+			if r := t.runs[i]; !r.lacks[firstByte(p.key)] && r.filter.mayHave(hash) {
+				value, ok = r.get(p.key, t.cached)
 			}
 		}
-	}
-	if len(value) == 0 {
-		return nil
 	}
 	return value
 }
@@ -99,7 +112,9 @@ func (t *Table) Put(key string, value []byte) {
 	t.Charge(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.fresh.put(key, value)
+	p := newProbe(t.seed, key)
+	t.fresh.put(p, value)
+	t.last[p.hash%uint32(len(t.last))] = row{key, value}
 }
 
 // Delete removes key.
@@ -118,6 +133,8 @@ func (t *Table) Unsaved() int {
 func (t *Table) Scan(prefix, from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		from := max(prefix, from)
+		for len(prefix) == 1 && t.orderSome(prefix[0]) {
+		}
 		for limit := 8; ; limit = min(4*limit, 512) {
 			rows := t.read(prefix, from, limit)
 			for _, r := range rows {
@@ -131,6 +148,23 @@ func (t *Table) Scan(prefix, from string) iter.Seq2[string, []byte] {
 			from = rows[limit-1].key + "\x00"
 		}
 	}
+}
+
+// orderSome takes a step towards a scan of all the keys with a first byte, so that others can
+// use the table meanwhile. It reports whether more than a step is left.
+func (t *Table) orderSome(first byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, m := range append([]*memory{t.fresh}, t.frozen...) {
+		if left := m.unordered[first]; len(left) > orderStep {
+			for _, i := range left[:orderStep] {
+				m.ordered.Set(m.rows[i].key, i)
+			}
+			m.unordered[first] = left[orderStep:]
+			return true
+		}
+	}
+	return false
 }
 
 // Page is a Scan of keys at a bounded cost, however many rows have been deleted. It looks at
@@ -239,5 +273,6 @@ func (t *Table) Rest() {
 	for _, r := range t.runs {
 		r.close()
 	}
+	clear(t.last[:])
 	t.cache, t.recent, t.fresh.expected = cache{}, nil, 0
 }

@@ -148,7 +148,7 @@ func (h *Header) readShared(r *compact.Reader) {
 	h.Author, h.Time = circle.DeviceID(r.Fixed(len(h.Author))), int64(r.Uint64())
 	h.Replaces, h.Needs, h.Repeats = nil, nil, nil
 	for n := r.UpTo(MaxRefs); n > 0 && r.OK(); n-- {
-		h.Replaces = append(h.Replaces, Ref{ReadDot(r), [8]byte(r.Fixed(8))})
+		h.Replaces = append(slices.Grow(h.Replaces, min(int(n), r.Len())), Ref{ReadDot(r), [8]byte(r.Fixed(8))})
 	}
 	for n := r.UpTo(MaxRefs); n > 0 && r.OK(); n-- {
 		h.Needs = append(h.Needs, ReadDot(r))

@@ -31,9 +31,8 @@ type dir struct {
 	self [1]*dir // backs the group of just this directory
 }
 
-func newDir(id DirID) *dir {
-	d := &dir{id: id}
-	d.self[0] = d
+func (d *dir) init(id DirID) *dir {
+	d.id, d.self[0] = id, d
 	d.sum()
 	return d
 }
@@ -41,7 +40,7 @@ func newDir(id DirID) *dir {
 func (t *placing) dir(id DirID) *dir {
 	d := t.dirs[id]
 	if d == nil {
-		d = newDir(id)
+		d = t.newDir(id)
 		t.dirs[id] = d
 		t.touch(d)
 		t.place(d)
@@ -230,8 +229,11 @@ func addDir(m *map[string][]*dir, d *dir) int {
 	if *m == nil {
 		*m = map[string][]*dir{}
 	}
-	d.index = len((*m)[d.name])
-	(*m)[d.name] = append((*m)[d.name], d)
+	if d.index = len((*m)[d.name]); d.index == 0 {
+		(*m)[d.name] = d.self[:]
+	} else {
+		(*m)[d.name] = append((*m)[d.name], d)
+	}
 	return d.index + 1
 }
 

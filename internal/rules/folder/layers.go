@@ -57,6 +57,7 @@ type naming struct {
 // placing puts each directory in its parent, and breaks cycles.
 type placing struct {
 	naming
+	spare     []dir
 	unsaved   []*dir
 	orphans   bool
 	revivable []*dir

@@ -81,7 +81,7 @@ func (p *Plan) makeDir(g group, name string, attrs Attrs, d *dir) (group, error)
 		if err != nil {
 			return nil, err
 		}
-		d = newDir(id)
+		d = new(dir).init(id)
 	}
 	m := Meta{Kind: Dir, Mode: defaultDirMode, MTime: p.now, Parent: g.home().id, Name: name, Dir: d.id}
 	attrs.apply(&m)

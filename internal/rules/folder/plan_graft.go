@@ -31,7 +31,7 @@ func (p *Plan) Graft(path string, id DirID, attrs Attrs) error {
 	}
 	d := p.t.dirs[id]
 	if d == nil {
-		d = newDir(id)
+		d = new(dir).init(id)
 	} else if d.visible() {
 		d = nil
 	}

@@ -131,6 +131,7 @@ func (t *Tree) Save(b []byte) []byte {
 			t.rows.Put(key(dirRows, d.id[:]), d.encode())
 		}
 	}
+	pack(t.unsaved)
 	t.unsaved = nil
 	for _, s := range t.sets() {
 		b = causal.AppendSet(b, *s)
@@ -166,7 +167,7 @@ func (t *placing) loadDirs() {
 	for k, value := range t.rows.Scan(string(dirRows), "") {
 		d := t.root
 		if id := DirID([]byte(k[1:])); id != d.id {
-			d = newDir(id)
+			d = t.newDir(id)
 			t.dirs[id], all = d, append(all, d)
 		}
 		t.decodeDir(d, compact.NewReader(value))
@@ -174,6 +175,7 @@ func (t *placing) loadDirs() {
 	for _, d := range all {
 		t.place(d)
 	}
+	pack(all)
 }
 
 func (d *dir) encode() []byte {

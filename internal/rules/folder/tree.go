@@ -29,7 +29,7 @@ type Hooks struct {
 // NewTree returns a folder that keeps its versions in rows. It is empty until Load.
 func NewTree(rows *table.Table, hooks Hooks) *Tree {
 	t := new(Tree)
-	t.rows, t.hooks, t.now, t.root = rows, hooks, 1, newDir(DirID{})
+	t.rows, t.hooks, t.now, t.root = rows, hooks, 1, t.newDir(DirID{})
 	t.crowd, t.lingering = MaxCrowd, map[causal.Dot]bool{}
 	t.dirs = map[DirID]*dir{{}: t.root}
 	return t
