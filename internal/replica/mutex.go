@@ -30,31 +30,28 @@ type mutex struct {
 // the size of the folder. A row takes one to three microseconds. Only a thief's flood exceeds it.
 const MaxHoldRows = 6 * folder.StepRows
 
-// A meter reports long holds. Rows that others read meanwhile, without the lock, count too.
+// A meter measures holds. Rows that others read meanwhile, without the lock, count too.
 type meter struct {
-	rows  *table.Table // nil if nobody listens
+	rows  *table.Table // nil until the index is open
 	tap   func(Event)
 	began int
 }
 
 // measure starts the meter, and is called with the lock.
-func (m *meter) measure(rows *table.Table, tap func(Event)) {
-	if tap != nil {
-		*m = meter{rows, tap, rows.Touched()}
-	}
-}
+func (m *meter) measure(rows *table.Table, tap func(Event)) { *m = meter{rows, tap, rows.Touched()} }
 
-func (m *meter) begin() {
-	if m.rows != nil {
-		m.began = m.rows.Touched()
+func (m *meter) begin() { m.began += m.spent() }
+
+func (m *meter) spent() int {
+	if m.rows == nil {
+		return 0
 	}
+	return m.rows.Touched() - m.began
 }
 
 func (m *meter) end() {
-	if m.rows == nil {
-		return
-	} else if n := m.rows.Touched() - m.began; n > folder.StepRows {
-		m.tap(Event{Kind: LongHold, Rows: n})
+	if m.tap != nil && m.spent() > folder.StepRows {
+		m.tap(Event{Kind: LongHold, Rows: m.spent()})
 	}
 }
 
@@ -112,6 +109,13 @@ func (m *mutex) Do(f func()) {
 func (m *mutex) Yield() {
 	m.Unlock()
 	m.LockFor(lane.Bulk)
+}
+
+// Pace is Yield once this hold has done a step's worth of work. A long loop calls it each time round.
+func (m *mutex) Pace() {
+	if m.spent() >= folder.StepRows {
+		m.Yield()
+	}
 }
 
 // unlocked lets go of the lock while f runs.

@@ -65,8 +65,8 @@ func (t *Table) Err() error {
 	return t.err
 }
 
-// Touched returns a count that rises with each row that is read or written, by any caller.
-// It measures work without a clock.
+// Touched returns a count that rises with each row that is read or written, by any caller,
+// and by more for each block that is read from the disk. It measures work without a clock.
 func (t *Table) Touched() int { return int(t.touched.Load()) }
 
 // Charge adds to Touched, for work that the owner has done by other means.
@@ -198,7 +198,9 @@ func (t *Table) read(prefix, from string, limit int) (rows []row) {
 		sources = append(sources, m.from(prefix, from))
 	}
 	for _, r := range t.runs {
-		sources = append(sources, r.from(from, t.cached))
+		if prefix == "" || !r.lacks[prefix[0]] {
+			sources = append(sources, r.from(from, t.cached))
+		}
 	}
 	for r := range merge(sources) {
 		if len(rows) == limit || !strings.HasPrefix(r.key, prefix) {
@@ -242,6 +244,9 @@ func merge(sources []cursor) iter.Seq[row] {
 // smallRun is the size below which a run soon fits the cache, and keeps no descriptor.
 const smallRun = 128 << 10
 
+// blockCost is how many rows could be read from memory in the time that a block takes.
+const blockCost = 8
+
 // cached reads a block for a caller that holds the lock.
 func (t *Table) cached(r *run, i int) block {
 	at := blockID{r, i}
@@ -249,6 +254,7 @@ func (t *Table) cached(r *run, i int) block {
 	if ok {
 		return b
 	}
+	t.Charge(blockCost)
 	var err error
 	if r.file == nil {
 		r.file, err = t.cfg.Disk.Open(r.name)
