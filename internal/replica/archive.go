@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/table"
@@ -9,6 +10,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/firm"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/shelf"
@@ -31,8 +33,10 @@ type archive struct {
 	// has a gap before them or has forked, or a false checkpoint denies them. What
 	// they say is to be said again: see mender.restate.
 	stranded causal.Set
-	// unproven has the versions whose content has never been here, nor on two members.
-	unproven causal.Set
+	// firm says which versions are pending, and when each takes effect. searchAt is when it may
+	// next search for groups.
+	firm     firm.State
+	searchAt time.Time
 	// closed has the chains that have forked, by their first dots.
 	closed causal.Set
 }
@@ -48,8 +52,10 @@ type arrival struct {
 	coming bool
 	// own is set on a version that this run is writing, or that an earlier run wrote
 	// and that is being replayed.
-	own  bool
-	lane lane.Lane
+	own bool
+	// marked is set on one that is being replayed, and was durable.
+	marked bool
+	lane   lane.Lane
 }
 
 func (a *archive) hooks() folder.Hooks {
@@ -63,18 +69,18 @@ func (a *archive) hooks() folder.Hooks {
 			c := &r.checkpoints
 			return a.log.Dead().Has(d) && !c.disputed.Has(d) && (!r.snapshots.replaying || !c.doomed.Has(d))
 		},
-		Covered: func(d causal.Dot) bool { return a.log.Covered().Has(d) },
 		Shown: func(v *folder.Version) {
 			r.pins.shown(v)
 			r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v})
 		},
 		Retired: func(v *folder.Version, k folder.Keepsake) {
-			a.unproven.Remove(v.Dot)
+			a.noteRetired(v)
 			r.wants.retired(v)
 			r.historian.retired(v, k)
 		},
 		Expired: func(v *folder.Version) {
-			if a.unproven.Remove(v.Dot); v.Kind == folder.Stub {
+			r.earlier.forget(v)
+			if a.firm.Stubbed(v.Dot); v.Kind == folder.Stub {
 				a.missing.Remove(v.Dot)
 			} else {
 				a.shelf.Discard(v.Segment)
@@ -147,7 +153,7 @@ func (in *intake) offer(x *arrival) bool {
 		x.Covered = covered
 		in.accept(x)
 	case !differs && old != nil && x.notes.Synced:
-		a.prove(causal.SetOf(h.Dot))
+		a.hearFirm(causal.SetOf(h.Dot))
 	}
 	return true
 }
@@ -179,12 +185,12 @@ func (in *intake) finish() ([]*folder.Version, error) {
 			versions[i] = a.enter(x, segment)
 		}
 	})
-	a.endVainWaits(false)
+	a.advance()
 	a.r.committer.advance(in.accepted[0].lane, in.before...)
 	a.r.snapshots.touch()
 	a.r.space.noteGrowth()
 	a.r.mender.noteBacklog()
-	if a.tree.HasChores() || len(a.tree.GiveUps) > 0 {
+	if a.tree.HasChores() {
 		a.r.mender.soon()
 	}
 	return versions, a.r.health.check()
@@ -262,18 +268,21 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		a.missing.Add(d) // unless it turns out to be replaced
 	}
 	commit, found := r.wants.fetcher.Try(v.Content)
-	whole := found == fetch.Whole && !bodiless
-	vouched := a.log.Covered().Has(d) && !a.log.Pending().Has(d)
-	proven := whole || x.Shown || vouched || len(r.book.Holders(d)) > 1
-	if !proven || !x.Received && !whole && !vouched && a.borrows(v) {
-		a.unproven.Add(d)
-		r.mender.later()
+	if found == fetch.Unsure && r.snapshots.replaying && !x.Firm {
+		if walker := r.stock.Walker(nil); walker.Whole(v.Content) {
+			commit, found = walker.Commit, fetch.Whole
+		} else {
+			found = fetch.Lacking
+		}
 	}
-	a.tree.Add(v, proven || x.Eager || x.own && x.from == nil && !r.snapshots.replaying || !a.tree.Hides(v, r.committer.has) && !x.own)
-	a.strandIfUnexplained(v)
-	if a.noteOtherBranches(v); whole && (v.Strike || !a.tree.Stubs.Has(d)) {
+	whole := found == fetch.Whole && !bodiless
+	if whole {
 		r.committer.hold(v, commit)
-	} else {
+	}
+	// The writer of a large file has all of it, though that takes a long walk to see.
+	a.judge(v, x, whole || x.own && found == fetch.Unsure)
+	a.strandIfUnexplained(v)
+	if a.noteOtherBranches(v); !whole {
 		r.wants.consider(v, x)
 	}
 	if v.Strike {
@@ -284,78 +293,6 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		r.wants.damaged.Add(d)
 	}
 	return v
-}
-
-// borrows reports whether v has the content of an unproven version, as when that is renamed.
-func (a *archive) borrows(v *folder.Version) bool {
-	lends := func(d causal.Dot) bool {
-		if !a.unproven.Has(d) {
-			return false
-		}
-		old := a.tree.Get(d)
-		return old != nil && old.Content == v.Content
-	}
-	return slices.ContainsFunc(v.Needs, lends) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return lends(ref.Dot) })
-}
-
-// maker returns the device that wrote v's content, though another may have renamed it.
-func (a *archive) maker(v *folder.Version) circle.DeviceID {
-	for range step {
-		source := a.source(v)
-		if source == nil {
-			break
-		}
-		v = source
-	}
-	return v.Author
-}
-
-// source returns the version whose content v has taken over, or nil.
-func (a *archive) source(v *folder.Version) *folder.Version {
-	dots := slices.Clone(v.Needs)
-	for _, ref := range v.Replaces {
-		dots = append(dots, ref.Dot)
-	}
-	for i := 0; i < len(dots) && v.Content.Stored(); i++ {
-		if old := a.tree.Get(dots[i]); old != nil && old.Content == v.Content {
-			return old
-		}
-	}
-	return nil
-}
-
-func (a *archive) madeHere(v *folder.Version) bool { return a.maker(v) == a.r.self }
-
-// prove gives effect to versions whose content is known to be safe, or here.
-func (a *archive) prove(dots causal.Set) {
-	a.unproven.RemoveAll(dots)
-	a.show(dots)
-}
-
-// show gives effect to those of some versions that are waiting.
-func (a *archive) show(dots causal.Set) {
-	a.tree.SetNow(a.r.cfg.Now().UnixNano())
-	a.tree.Batch(func() {
-		for d := range dots.Intersect(a.tree.Waiting).All() {
-			if v := a.tree.Get(d); v != nil {
-				a.tree.Show(v)
-			}
-		}
-	})
-	a.endVainWaits(false)
-}
-
-// endVainWaits shows the versions that wait though what they would hide has gone. That
-// looks at all that wait, so unless all is set, a long list is left to the mender.
-func (a *archive) endVainWaits(all bool) {
-	switch {
-	case !a.tree.MayWaitInVain() || a.r.snapshots.replaying:
-	case all || a.tree.Waiting.Len() <= step:
-		a.tree.Batch(func() { a.tree.EndVainWaits(a.r.self, a.r.committer.has) })
-	default:
-		a.r.mender.later()
-	}
-	a.r.mender.noteBacklog()
 }
 
 // lose is called when some stored envelopes prove damaged. Their files stay
@@ -395,6 +332,7 @@ func (a *archive) retract(to causal.Tip) {
 	lost := a.log.Retract(to).Set()
 	a.stranded.AddAll(lost)
 	a.missing.RemoveAll(lost)
+	r.book.Firm.RemoveAll(lost)
 	r.committer.disown(lost)
 	r.committer.retract(a.log.Frontier.Tip(to.Chain))
 	for _, p := range r.book.Peers {

@@ -93,7 +93,7 @@ func (t *attic) empty(dir string) error {
 func (t *attic) copy(old *oldFolder) error {
 	r, tree := t.r, t.r.archive.tree
 	if old.circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {
-		if err := r.mender.write(unknown(tree, old.tree.Carriers())); err != nil {
+		if err := r.mender.write(asFirm(unknown(tree, old.tree.Carriers()))); err != nil {
 			return err
 		}
 		return noteBroken(r)
@@ -101,27 +101,23 @@ func (t *attic) copy(old *oldFolder) error {
 	whole := func(v *folder.Version) bool { return r.stock.Walker(nil).Whole(v.Content) }
 	for _, s := range old.tree.Strays() {
 		// The circle has the rest of a file of which this device has edited a part.
-		strays, patch := []folder.Stray{s}, old.circle == r.cfg.Circle && old.patches[s.Body.Content] && !old.marks.Has(s.Body.Dot)
-		if patch && t.halfSent(s.Body) {
-			if err := r.losses.giveUpOne(s.Body.Dot); err != nil {
-				return err
-			}
-		} else if old.circle == r.cfg.Circle && t.knows(s.Body) {
+		strays, borrowed := []folder.Stray{s}, old.circle == r.cfg.Circle && old.borrowed[s.Body.Content] && !old.marks.Has(s.Body.Dot)
+		// Only its author's present key would look for the parts of such a version.
+		unheld := borrowed && tree.Waiting.Has(s.Body.Dot) && len(r.book.Holders(s.Body.Dot)) == 0
+		if old.circle == r.cfg.Circle && t.knows(s.Body) && !unheld {
 			// A name that the circle has never heard of comes back too, beside the one that it has.
 			if move := s.Version; move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !unlocked(r, func() bool { return whole(s.Body) }) {
 				continue
 			}
 		}
-		if !patch && !unlocked(r, func() bool { return whole(s.Body) }) {
+		if !borrowed && !unlocked(r, func() bool { return whole(s.Body) }) {
 			if !old.marks.Has(s.Body.Dot) {
 				continue // Its content never came here.
 			}
 			// A damaged file comes back all the same, so that the user hears of the damage.
 			// Its last readable version comes back beside it.
-			for _, v := range old.tree.Fallback(s.Body, whole) {
-				if !t.knows(v) {
-					strays = append(strays, folder.Stray{Entry: folder.NewEntry(v, v.Meta, s.Path), Body: v})
-				}
+			if v := old.tree.LastWhole(s.Body, whole); v != nil && !t.knows(v) {
+				strays = append(strays, folder.Stray{Entry: folder.NewEntry(v, v.Meta, s.Path), Body: v})
 			}
 		}
 		for i, s := range strays {
@@ -131,29 +127,15 @@ func (t *attic) copy(old *oldFolder) error {
 			} else if err := cmp.Or(r.health.check(), r.health.writable()); err != nil {
 				return err
 			}
-			made, err := r.author.writeAll(bulkPen, plan.Drafts)
+			made, err := r.author.writeAll(bulkPen, 0, plan.Drafts)
 			if err != nil {
 				return err
-			} else if n := len(made.Versions); n > 0 && i == 0 && !whole(s.Body) {
-				if d := made.Versions[n-1].Dot; patch {
-					r.archive.unproven.Add(d)
-					r.snapshots.soon()
-				} else {
-					r.wants.damaged.Add(d)
-				}
+			} else if n := len(made.Versions); n > 0 && i == 0 && !borrowed && !whole(s.Body) {
+				r.wants.damaged.Add(made.Versions[n-1].Dot)
 			}
 		}
 	}
 	return nil
-}
-
-// halfSent reports whether the circle has a version's header, and no member its content,
-// though no user has replaced it. Nobody would ask this device for its part under the new key.
-func (t *attic) halfSent(v *folder.Version) bool {
-	a := &t.r.archive
-	ours := a.tree.Named(v.Ref())
-	return ours != nil && !t.r.losses.usable(ours) &&
-		(a.live(v.Dot) && a.unproven.Has(v.Dot) || a.tree.GivesUp(ours.ReplacedBy()) && ours.AlsoReplacedBy() == nil)
 }
 
 // knows reports whether the circle has had a version, whatever has become of it.
@@ -163,8 +145,8 @@ func (t *attic) knows(v *folder.Version) bool {
 	if ours != nil && ours.ID == v.ID && a.live(v.Dot) {
 		t.r.wants.requeue(causal.SetOf(v.Dot).Minus(t.r.book.Content)) // Its content may be nowhere else.
 	}
-	if ours != nil && a.tree.Stubs.Has(v.Dot) && a.tree.GivesUp(ours.ReplacedBy()) && ours.AlsoReplacedBy() == nil {
-		return false // Only its header ever came, and history has let go of that.
+	if ours != nil && ours.Kind == folder.Stub && a.tree.Waiting.Has(v.Dot) {
+		return false // Only its header ever came.
 	}
 	return ours != nil && ours.ID == v.ID || ours == nil && a.log.Covered().Has(v.Dot)
 }
@@ -183,4 +165,12 @@ func (t *attic) unknownPlaces(old *oldFolder) (dots causal.Set) {
 // was cut short can be taken up again.
 func unknown(tree *folder.Tree, drafts []folder.Draft) []folder.Draft {
 	return slices.DeleteFunc(drafts, func(d folder.Draft) bool { return tree.Repeats(&d.Meta) })
+}
+
+// asFirm has drafts take effect even if their content is damaged, so that the user hears of that.
+func asFirm(drafts []folder.Draft) []folder.Draft {
+	for i := range drafts {
+		drafts[i].Firm = true
+	}
+	return drafts
 }

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -46,12 +47,14 @@ type author struct {
 	written causal.Set
 	// unsent has what earlier runs wrote, and no member had all of as this one began.
 	unsent causal.Set
+	order  order.Tracker
 }
 
-// begin is called once the archive is loaded. An edit or a move of a file that is elsewhere
+// begin is called once the archive is loaded. A move of a file that is elsewhere
 // is in no report, and yet this device may be all that has it.
 func (a *author) begin() {
 	r := a.r
+	a.recall()
 	none, _ := r.book.Count(r.archive.tree.Shown)
 	for v := range r.archive.tree.Each(none) {
 		if v.Author == r.self {
@@ -76,18 +79,17 @@ type chain struct {
 // in as it goes, and an error leaves its first drafts made.
 func (r *Replica) Change(l lane.Lane, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	if l == lane.Bulk {
-		return r.author.change(bulkPen, plan)
+		return r.author.change(bulkPen, 0, plan)
 	}
-	return r.author.change(promptPen, plan)
+	return r.author.change(promptPen, 0, plan)
 }
 
-// ChangeInOrder is an urgent Change that reaches no peer ahead of the earlier ones
-// and their small contents. It is for programs that keep their state in many files.
-func (r *Replica) ChangeInOrder(plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
-	return r.author.change(orderedPen, plan)
+// ChangeInOrder is an urgent Change that follows the earlier ones by the same program.
+func (r *Replica) ChangeInOrder(by order.Program, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+	return r.author.change(orderedPen, by, plan)
 }
 
-func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
+func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r := a.r
 	if p == bulkPen {
 		r.snapshots.throttle()
@@ -104,7 +106,7 @@ func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) 
 		return new(Receipt), err
 	}
 	backlog := r.archive.tree.Backlog()
-	receipt, err := a.writeAll(p, drafts)
+	receipt, err := a.writeAll(p, by, drafts)
 	if r.archive.tree.Backlog() != backlog {
 		r.archive.tree.Settle() // A user sees their own change at once.
 	}
@@ -112,14 +114,14 @@ func (a *author) change(p pen, plan func(*folder.Tree) ([]folder.Draft, error)) 
 }
 
 // writeAll may let go of the lock, if the pen is for bulk.
-func (a *author) writeAll(p pen, drafts []folder.Draft) (*Receipt, error) {
+func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Receipt, error) {
 	r, receipt := a.r, new(Receipt)
 	if len(drafts) == 0 {
 		return receipt, nil
 	} else if p != bulkPen {
 		r.burst.begin()
 		defer r.burst.end()
-		return receipt, a.write(p, drafts, receipt)
+		return receipt, a.write(p, by, drafts, receipt)
 	}
 	if len(drafts) > step {
 		lease := r.Lease(lane.Bulk)
@@ -133,7 +135,7 @@ func (a *author) writeAll(p pen, drafts []folder.Draft) (*Receipt, error) {
 		for ; n < len(drafts) && n < step && weight < step; n++ {
 			weight += len(drafts[n].Replaces)
 		}
-		if err := a.write(p, drafts[:n], receipt); err != nil || n == len(drafts) {
+		if err := a.write(p, by, drafts[:n], receipt); err != nil || n == len(drafts) {
 			return receipt, err
 		}
 		drafts = drafts[n:]
@@ -146,13 +148,17 @@ func (a *author) writeAll(p pen, drafts []folder.Draft) (*Receipt, error) {
 	}
 }
 
-func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
+func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *Receipt) error {
 	r, asked := a.r, len(drafts)
 	if cuts := r.archive.tree.CutsAfter(drafts); cuts != nil {
 		drafts = slices.Concat(drafts, cuts)
 	}
+	placings, err := a.placings(p, by, drafts)
+	if err != nil {
+		return err
+	}
 	before := a.open
-	made, err := a.seal(p, drafts)
+	made, err := a.seal(p, drafts, placings)
 	in := intake{archive: &r.archive}
 	for _, x := range made {
 		in.admit(x)
@@ -169,7 +175,8 @@ func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
 	for i, v := range versions {
 		a.written.Add(v.Dot)
 		r.cache.worked(v)
-		receipt.add(v.Dot, made[i].Shown)
+		a.record(&placings[i], v)
+		receipt.add(v.Dot, made[i].Borrowed || !v.Content.Stored())
 		r.sender.push(v, made[i].lane)
 	}
 	if !r.burst.muted {
@@ -182,7 +189,7 @@ func (a *author) write(p pen, drafts []folder.Draft, receipt *Receipt) error {
 }
 
 // seal turns drafts into signed envelopes that have no wraps yet.
-func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
+func (a *author) seal(p pen, drafts []folder.Draft, placings []placing) ([]*arrival, error) {
 	r := a.r
 	for i := range a.open {
 		// Damage, a fork or a checkpoint may have moved the chain.
@@ -193,33 +200,38 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 	made, now := make([]*arrival, len(drafts)), r.cfg.Now().UnixNano()
 	ids, envelopes := make([]folder.VersionID, len(drafts)), make([]envelope.Envelope, len(drafts))
 	dirs := map[folder.DirID]causal.Dot{}
+	var unfollowed causal.Set
 	for i := range drafts {
 		d, on := &drafts[i], p
+		joins := d.IsStrike() && len(d.Replaces) == 0
 		if p == bulkPen && d.Kind == folder.Dir && len(d.Replaces) == 0 {
 			on = promptPen
 		}
 		x := &arrival{meta: d.Meta, own: true, lane: on.lane()}
-		// A version that reuses content which is not here, as a move may, takes effect
-		// without it. Any other takes effect after a restart only if its content has survived.
 		fresh := d.Key != content.Key{}
 		if x.Key = d.Key; !fresh {
 			_, found := r.wants.fetcher.Try(d.Content)
-			x.Shown = found != fetch.Whole || !d.Content.Stored()
-		} else {
-			x.Eager = a.patches(d)
+			x.Borrowed = found == fetch.Lacking
+			x.Firm = x.Borrowed && (d.Firm || d.Echoes() != causal.Dot{} && !r.archive.firm.Pending().Has(d.Echoes()))
+		}
+		// The drafts of a change are in order. Of a bulk one, only those that remove others are.
+		at, removes := &placings[i], d.IsStrike() && len(d.Replaces) > 0 && !d.GivesUp || d.Kind == folder.Cuts
+		if p != bulkPen && !joins || removes {
+			at.follows.AddAll(unfollowed)
+			unfollowed = nil
 		}
 		h := &x.Header
 		a.time = max(a.time+1, now)
-		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), on == orderedPen
+		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), at.partOfMore(r.archive.tree, d)
 		h.Repeats, h.GivesUp = d.Repeats, d.GivesUp
-		if h.Needs = slices.Concat(d.Needs, r.archive.tree.Needs(d)); !h.Strike {
+		if h.Needs = slices.Concat(d.Needs, r.archive.tree.Needs(d), slices.Collect(at.follows.All())); !h.Strike {
 			if err := d.Validate(); err != nil {
 				return nil, err
 			} else if parent, ok := dirs[d.Parent]; ok {
 				h.Needs = append(h.Needs, parent)
 			}
 		}
-		err := a.place(on, h, h.Strike || d.Kind == folder.Cuts)
+		err := a.place(on, h, removes)
 		if err == nil && !fresh && !h.Strike {
 			_, err = io.ReadFull(r.cfg.Rand, x.Key[:])
 		}
@@ -232,7 +244,9 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 		if a.open[on].tip = (causal.Tip{Dot: h.Dot, Tag: h.ID.Tag()}); d.Kind == folder.Dir {
 			dirs[d.Dir] = h.Dot
 		}
-		made[i], ids[i] = x, h.ID
+		if made[i], ids[i] = x, h.ID; !x.Borrowed || x.Firm || len(d.Cuts) > 0 || d.Carries() {
+			unfollowed.Add(h.Dot)
+		}
 	}
 	envelope.Sign(r.cfg.Sign, ids, envelopes)
 	for i, x := range made {
@@ -241,23 +255,13 @@ func (a *author) seal(p pen, drafts []folder.Draft) ([]*arrival, error) {
 	return made, nil
 }
 
-// patches reports whether d changes part of a file that is elsewhere. A replay must not
-// take what it lacks for a torn write.
-func (a *author) patches(d *folder.Draft) bool {
-	if !slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool { return !a.r.committer.has(ref.Dot) }) {
-		return false
-	}
-	_, found := a.r.wants.fetcher.Try(d.Content)
-	return found != fetch.Whole
-}
-
 // place puts h at the end of a pen's chain, and starts a new chain if need be. A header
 // that removes versions then needs the old chain's last, or a peer could see the
 // removal before the versions that were written in their place.
 func (a *author) place(p pen, h *causal.Signed, removes bool) error {
 	c := &a.open[p]
 	if c.ended || c.tip.Seq == causal.MaxSeq || p == bulkPen && c.tip.Seq == bulkChain {
-		if last := c.tip.Dot; p != promptPen && last.Seq > 0 && (p == orderedPen || removes) {
+		if last := c.tip.Dot; p == bulkPen && last.Seq > 0 && removes {
 			h.Needs = append(h.Needs, last)
 		}
 		*c = chain{}
@@ -267,7 +271,11 @@ func (a *author) place(p pen, h *causal.Signed, removes bool) error {
 		c.tip.Chain = causal.ChainOf(a.r.self, c.nonce)
 	}
 	h.Nonce, h.Prev, h.Dot = c.nonce, c.tip.Tag, causal.Dot{Chain: c.tip.Chain, Seq: c.tip.Seq + 1}
-	h.Needs = slices.DeleteFunc(h.Needs, func(d causal.Dot) bool { return d.Chain == h.Chain })
+	slices.SortFunc(h.Needs, causal.Dot.Compare)
+	// It follows what it replaces without saying so.
+	h.Needs = slices.DeleteFunc(slices.Compact(h.Needs), func(d causal.Dot) bool {
+		return len(h.Replaces) <= step && slices.ContainsFunc(h.Replaces, func(ref causal.Ref) bool { return ref.Dot == d })
+	})
 	return nil
 }
 

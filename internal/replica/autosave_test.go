@@ -14,7 +14,7 @@ import (
 )
 
 func (n *node) plan(fill func(*folder.Plan) error) *Receipt {
-	return must.Get(n.ChangeInOrder(func(t *folder.Tree) ([]folder.Draft, error) {
+	return must.Get(n.ChangeInOrder(1, func(t *folder.Tree) ([]folder.Draft, error) {
 		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
 		err := fill(plan)
 		return plan.Drafts, err

@@ -57,7 +57,7 @@ func TestRestorePassesOverASaveThatWasGivenUp(t *testing.T) {
 			w.run(time.Second)
 			headerOnly(author, b, c.lost)
 			b.evict(author)
-			w.run(10 * abandonDelay)
+			w.run(10 * lossDelay)
 			b.plan(func(p *folder.Plan) error { return p.Restore(c.restored, "") })
 			w.wantEverywhere(n[1:], c.want...)
 		})

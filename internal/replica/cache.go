@@ -76,7 +76,7 @@ func (c *cacher) scarce(among causal.Set) causal.Set {
 }
 
 func (c *cacher) needed(among causal.Set) causal.Set {
-	return c.scarce(among.Minus(c.r.archive.tree.Past)).Union(among.Intersect(c.r.pins.versions))
+	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.versions)).Union(among.Intersect(c.r.earlier.dots))
 }
 
 // unsure reports whether a member may be about to report for the first time in this

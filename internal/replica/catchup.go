@@ -197,7 +197,7 @@ func (c *catchUp) review() {
 		c.hearPeers()
 	}
 	if len(c.awaited) > 0 {
-		c.awaited = c.awaited.Intersect(a.tree.Waiting)
+		c.awaited = c.awaited.Intersect(a.tree.Waiting).Minus(r.book.Content)
 		if c.small = c.small.Intersect(c.awaited); !c.behind() {
 			var offered causal.Set
 			for f := range r.peers.flows() {
@@ -344,6 +344,8 @@ func (r *Replica) Doubt(v *folder.Version) error {
 		}
 	case !c.filled && v.Kind != folder.Dir && !r.author.written.Has(v.Dot):
 		return ErrCatchingUp // A version may arrive before what replaced it.
+	case len(r.erasure.dots) > 0 && len(r.erasure.awaited().Intersect(r.archive.tree.Waiting)) > 0 && r.archive.tree.Outdated(v):
+		return ErrCatchingUp
 	case len(c.awaited) > 0 && r.peers.anyFlow() && r.archive.tree.Outdated(v):
 		return ErrCatchingUp
 	}
@@ -355,5 +357,6 @@ func (r *Replica) Doubt(v *folder.Version) error {
 func (r *Replica) Incomplete() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost)+len(r.forfeits.left()) > 0
+	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost)+len(r.forfeits.left())+
+		len(r.wants.damaged.Intersect(r.archive.tree.Waiting)) > 0
 }

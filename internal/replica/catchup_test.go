@@ -145,7 +145,7 @@ func TestErasedContentIsAwaitedAndEndsAsWhatWasSynced(t *testing.T) {
 	n[0].wantUnserved("synced")
 	w.connectAll()
 	n[0].wantFile("synced", []byte("text"))
-	w.run(5 * abandonDelay)
+	w.run(5 * lossDelay)
 	for _, node := range n {
 		node.wantFile("edited", []byte("synced"))
 	}
@@ -197,7 +197,7 @@ func TestRestartsDuringAndAfterARefillKeepTheSyncedVersion(t *testing.T) {
 			n[0].wantUnserved("large")
 		}
 		w.connectAll()
-		w.run(5 * abandonDelay)
+		w.run(5 * lossDelay)
 		n[0].wantFile("edited", []byte("synced"))
 		n[0].restart(func() {})
 		w.run(time.Second)

@@ -17,7 +17,7 @@ func Check(r *Replica) error {
 	a, tree := &r.archive, r.archive.tree
 	if r.health.check() != nil {
 		return nil
-	} else if err := errors.Join(a.log.Check(), folder.Check(tree)); err != nil {
+	} else if err := errors.Join(a.log.Check(), a.firm.Check(), folder.Check(tree)); err != nil {
 		return err
 	}
 	frontier, held := a.log.Frontier.Dots(), r.book.Content.Union(r.committer.undurable())
@@ -35,7 +35,8 @@ func Check(r *Replica) error {
 		{"current, and neither held nor wanted", tree.Shown.Intersect(frontier).Minus(held).Minus(queued).Minus(a.missing).Minus(a.stranded)},
 		{"current, and beyond the frontier for good", tree.Shown.Minus(frontier).Minus(a.stranded)},
 		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.leaving))},
-		{"waiting, though its content is here", tree.Waiting.Intersect(held)},
+		{"waiting, though it has taken effect", tree.Waiting.Minus(a.firm.Waiting()).Minus(a.missing).Minus(a.log.Dead()).Minus(a.stranded)},
+		{"kept as the last whole version, and not past", r.earlier.dots.Minus(tree.Past)},
 		{"reported as held, and yet damaged", r.book.Content.Intersect(w.damaged)},
 	} {
 		if dots := rule.dots.String(); dots != "" {
@@ -59,7 +60,8 @@ func Describe(r *Replica) string {
 		dots causal.Set
 	}{
 		{"frontier", a.log.Frontier.Dots()}, {"dead", a.log.Dead()}, {"shown", a.tree.Shown}, {"waiting", a.tree.Waiting},
-		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"unproven", a.unproven},
+		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"pending", a.firm.Pending()},
+		{"spared", a.firm.Spared()}, {"waived", a.firm.Waived()}, {"firm", r.book.Firm}, {"earlier", r.earlier.dots},
 		{"lost", r.snapshots.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit},
 		{"parked", r.cache.parked}, {"leaving", r.fence.leaving}, {"thin", r.book.Thin(a.owed())},
 	} {

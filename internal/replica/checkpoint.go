@@ -72,7 +72,7 @@ func (c *checkpoints) propose() time.Time {
 	}
 	c.gap = min(max(c.gap+c.gap/2, proposalGap), time.Hour)
 	c.proposeAt = r.cfg.Now().Add(c.gap)
-	k := c.compute(c.patient())
+	k := c.compute()
 	if k == nil {
 		return c.proposeAt
 	}
@@ -149,7 +149,8 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID})
 
 	tree.SetNow(r.cfg.Now().UnixNano())
-	a.prove(k.Live.Minus(k.Pending).Minus(a.log.Dead()))
+	a.show(k.Live.Minus(k.Pending).Minus(a.log.Dead()))
+	a.advance()
 	for v := range tree.Each(tree.Waiting.Intersect(removed)) {
 		if v = tree.Get(v.Dot); v != nil && v.Superseded {
 			tree.Remove(v, folder.Removal{})
@@ -167,7 +168,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	settled := slices.ContainsFunc(a.closed, func(s causal.Part) bool { return covered.Tip(s.Chain) > had.Tip(s.Chain) })
 	for f := range r.peers.flows() {
 		if settled && f.reported() {
-			f.askDue = &copies.Ask{Content: math.MaxUint32}
+			f.askDue = &copies.Ask{Content: math.MaxUint32, Firm: math.MaxUint32}
 		}
 		f.wake(lane.Urgent)
 	}
@@ -188,6 +189,11 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 	kept, dead := a.kept(), a.log.Dead()
 	a.missing = a.missing.Minus(dead.Minus(a.bodies())).Union(k.Live.Minus(dead).Minus(kept.Minus(forked)))
 	r.snapshots.lost.RemoveAll(k.Frontier.Dots())
+	vouched := k.Live.Minus(k.Pending)
+	a.firm.Expect(a.log.Pending().Minus(kept).Minus(dead))
+	a.firm.Bury(dead.Minus(c.disputed))
+	a.firm.Settle(vouched)
+	r.book.Firm.RemoveAll(vouched.Union(dead))
 	// What was stranded by a gap may be held again.
 	r.wants.requeue(k.Live.Intersect(kept).Minus(r.book.Content).Minus(forked))
 	c.forgetDue = true
@@ -196,7 +202,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 // strandIfUnexplained has a version struck again if checkpoints have forgotten what
 // replaced it, and do not cover it themselves. Their signers had only the later header.
 func (a *archive) strandIfUnexplained(v *folder.Version) {
-	if by := v.ReplacedBy(); by != (causal.Dot{}) && a.log.Dead().Has(by) && !a.log.Covered().Has(v.Dot) {
+	if by := v.ReplacedBy(); by != (causal.Dot{}) && a.log.Dead().Has(by) && !a.log.Covered().Has(v.Dot) && a.log.Frontier.Has(v.Dot) {
 		a.stranded.Add(v.Dot)
 		a.r.mender.soon()
 	}
@@ -273,7 +279,7 @@ func (c *checkpoints) removeDoomed() {
 func (c *checkpoints) forget() {
 	r, a := c.r, &c.r.archive
 	c.forgetDue = false
-	for stubs := a.tree.Stubs.Intersect(a.log.Dead()).Minus(a.stranded).Minus(a.tree.BehindGiveUps()); len(stubs) > 0; r.mu.Yield() {
+	for stubs := a.tree.Stubs.Intersect(a.log.Dead()).Minus(a.stranded); len(stubs) > 0; r.mu.Yield() {
 		var gone causal.Set
 		for _, d := range stubs.Take(step) {
 			if v := a.tree.Get(d); stubs.Remove(d) && v != nil && a.tree.Forget(v) {

@@ -3,14 +3,15 @@ package replica
 import (
 	"errors"
 	"io/fs"
+	"maps"
+	"path"
+	"slices"
+
 	"lockbox/internal/base/compact"
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/storage/store"
-	"maps"
-	"path"
-	"slices"
 )
 
 func checkpointsName(dir string) string { return path.Join(dir, "checkpoints") }

@@ -107,6 +107,7 @@ func (c *clock) tick() time.Time {
 		c.lookAt = time.Time{}
 		c.signal(Progress)
 	}
+	r.archive.advance()
 	r.peers.tick()
 	r.burst.tick()
 	r.sender.review()

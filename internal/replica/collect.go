@@ -49,6 +49,9 @@ func (s *space) collect() error {
 			return err
 		}
 	}
+	if err := r.committer.secureMarks(); err != nil {
+		return err
+	}
 	err := unlocked(r, collection.Sweep)
 	s.kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}
 	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.served && !freeing {
@@ -65,17 +68,12 @@ func (s *space) collect() error {
 	return err
 }
 
-// unkept returns the versions of which no part needs to stay. An edit made here may
-// have chunks that are nowhere else, though the rest of its file does not fit.
+// unkept returns the versions of which no part needs to stay. A pending save of this
+// device's may have chunks that are nowhere else, though the rest of its file does not fit.
 func (s *space) unkept() causal.Set {
 	r := s.r
 	dots := r.wants.unfit.Union(r.cache.unkept())
-	for v := range r.archive.tree.Each(dots.Intersect(r.archive.unproven)) {
-		if r.archive.madeHere(v) {
-			dots.Remove(v.Dot)
-		}
-	}
-	return dots
+	return dots.Minus(r.archive.own(dots.Intersect(r.archive.firm.Pending())))
 }
 
 // collectSoon has a collection begin, however little it frees.

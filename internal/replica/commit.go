@@ -20,6 +20,9 @@ type committer struct {
 	behind causal.Set
 	// unmarked has the durable versions that the shelf has no mark of yet.
 	unmarked causal.Set
+	// unrecorded has the firm ones likewise. recorded is set if some may not be durable yet.
+	unrecorded causal.Set
+	recorded   bool
 	// started and finished count bulk commits.
 	started, finished uint64
 	// streaming is set if bulk data has come in since the last bulk commit began. A
@@ -68,6 +71,9 @@ func (c *committer) advance(l lane.Lane, tips ...causal.Tip) {
 func (c *committer) hold(v *folder.Version, l lane.Lane) {
 	c.pending[l].Add(v.Dot)
 	c.r.cache.forget(v.Dot)
+	if v.Role == folder.Edit && c.r.archive.tree.Shown.Has(v.Dot) {
+		c.r.earlier.drop(v.File)
+	}
 	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
 	addSize(&c.r.space.claimed, v.Content.Size)
 	c.wake(l)
@@ -164,6 +170,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set) {
 	book.Content.AddAll(gained)
 	r.wants.damaged.RemoveAll(gained)
 	c.tell(tips, gained)
+	r.archive.noteCopies(gained)
 	c.mark(gained)
 	r.sender.confirmed(gained)
 	r.cache.soon()
@@ -189,16 +196,26 @@ func (c *committer) holdOver(l lane.Lane, group causal.Set) {
 // later commit.
 func (c *committer) mark(dots causal.Set) {
 	r, shelf := c.r, c.r.archive.shelf
-	if c.unmarked.AddAll(dots); len(c.unmarked) == 0 || !shelf.Taking() && (r.health.usable() != nil || r.space.isFull()) {
+	if c.unmarked.AddAll(dots); len(c.unmarked)+len(c.unrecorded) == 0 || !shelf.Taking() && (r.health.usable() != nil || r.space.isFull()) {
 		return
 	}
 	w, err := shelf.Wrapper(r.log)
 	if err == nil {
-		err = shelf.Mark(w, c.unmarked)
+		err = shelf.Mark(w, c.unmarked, c.unrecorded)
 	}
 	if err == nil {
-		c.unmarked = nil
+		c.unmarked, c.unrecorded, c.recorded = nil, nil, c.recorded || len(c.unrecorded) > 0
 	} else if store.IsFull(err) {
 		r.space.noteFull()
 	}
+}
+
+// secureMarks makes the firm marks durable. It is called before anything is let go because
+// of them, and lets go of the lock meanwhile.
+func (c *committer) secureMarks() error {
+	if c.mark(nil); !c.recorded {
+		return nil
+	}
+	c.recorded = false
+	return unlocked(c.r, func() error { return c.r.store.Commit(lane.Bulk) })
 }

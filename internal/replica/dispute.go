@@ -45,10 +45,13 @@ func (c *checkpoints) wouldDispute(k *causal.Checkpoint) causal.Set {
 func (c *checkpoints) denied(k *causal.Checkpoint, removed causal.Set, believed bool) (dots causal.Set) {
 	r, tree := c.r, c.r.archive.tree
 	discredited := !slices.ContainsFunc(k.Signers, func(s causal.Signer) bool { return r.log.Live(s.ID) })
+	replacers := r.archive.firm.Replacers()
 	for v := range tree.Each(tree.Shown.Intersect(removed)) {
 		// Removed devices are not believed about a save that only this one is known to have.
 		private := discredited && v.Author == r.self && len(r.book.Knowers(v.Dot)) < 2
-		if (!believed || private) && !v.Superseded {
+		// A header here explains the removal only if k says that it has settled.
+		explained := len(replacers[v.Dot].Minus(k.Pending)) > 0 || v.Superseded && replacers[v.Dot] == nil
+		if (!believed || private) && !explained {
 			dots.Add(v.Dot)
 		}
 	}

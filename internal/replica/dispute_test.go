@@ -84,7 +84,7 @@ func TestCrashAfterAFalseCheckpointDoesNotMakeItBelieved(t *testing.T) {
 			}
 			a.open()
 			a.evict(thief)
-			w.run(10 * abandonDelay)
+			w.run(10 * lossDelay)
 			if len(a.checkpoints.disputed) > 0 {
 				t.Errorf("%v are still disputed", a.checkpoints.disputed)
 			}
@@ -182,7 +182,7 @@ func TestVersionThatNobodyHasDelaysNoCheckpointForGood(t *testing.T) {
 			}
 
 			a.Replica.cfg.CheckpointAfter = 1
-			for range overdue {
+			for range 8 {
 				a.write("g0")
 				a.remove("g")
 			}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"lockbox/internal/rules/causal"
 )
 
@@ -13,8 +11,15 @@ type erasure struct {
 	dots causal.Set
 }
 
-// begin is called when a store has been loaded that has lost its packs.
-func (e *erasure) begin() { e.dots = slices.Clone(e.r.wants.damaged) }
+// begin is called when a store has been loaded that has lost its packs. A version that now
+// waits may have been synced, if its marks had yet to become durable.
+func (e *erasure) begin() { e.dots = e.r.wants.damaged.Union(e.r.archive.tree.Waiting) }
+
+// left returns those that have not come back.
+func (e *erasure) left() causal.Set {
+	r := e.r
+	return e.dots.Intersect(r.wants.damaged).Union(e.dots.Intersect(r.archive.tree.Waiting).Minus(r.book.Content).Minus(r.archive.firm.Waived()))
+}
 
 // awaited returns the erased versions that a member may yet supply. What every member
 // has said that it lacks is damage from then on.
@@ -23,7 +28,7 @@ func (e *erasure) awaited() causal.Set {
 	if len(e.dots) == 0 {
 		return nil
 	}
-	if e.dots = e.dots.Intersect(r.wants.damaged); r.catchUp.askedEveryone() {
+	if e.dots = e.left(); r.catchUp.askedEveryone() {
 		none, _ := r.book.Count(e.dots)
 		e.dots = e.dots.Minus(none)
 	}
@@ -32,7 +37,7 @@ func (e *erasure) awaited() causal.Set {
 
 // stalled reports whether the refill needs a member that is out of reach.
 func (e *erasure) stalled() bool {
-	left := e.awaited().Intersect(e.r.archive.tree.Shown)
+	left := e.awaited().Minus(e.r.archive.tree.Past)
 	for f := range e.r.peers.flows() {
 		left = left.Minus(f.report.Content)
 	}

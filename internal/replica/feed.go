@@ -98,7 +98,7 @@ func (e *feed) advance(c *cursor) bool {
 
 // sendable reports whether v's envelope, or its header at least, can be passed on.
 func (a *archive) sendable(v *folder.Version) bool {
-	return a.log.Frontier.Has(v.Dot) && (!a.missing.Has(v.Dot) || v.Kind == folder.Stub && a.tree.Waiting.Has(v.Dot))
+	return a.log.Frontier.Has(v.Dot) && (!a.missing.Has(v.Dot) || v.Kind == folder.Stub && !v.Strike && a.tree.Waiting.Has(v.Dot))
 }
 
 // gather adds the next of the feed to a shipment, or to the frame.

@@ -46,7 +46,7 @@ func (w *world) wantEverywhere(nodes []*node, want ...string) {
 				}
 			}
 		}
-		w.run(10 * abandonDelay)
+		w.run(10 * lossDelay)
 		for _, n := range nodes {
 			if got, s := n.texts(), n.Status(); !slices.Equal(got, want) || s.State != "member" || s.UnsyncedChanges > 0 && len(nodes) > 1 {
 				w.t.Fatalf("rebuilt %v: %s has %.20q, want %.20q; it is %s with %d changes unsynced", rebuilt, n.name, got, want, s.State, s.UnsyncedChanges)
@@ -261,7 +261,7 @@ func TestAuthorThatDiesMidwayLeavesThePreviousVersion(t *testing.T) {
 			w.isolate(author)
 			w.connect(b, c)
 			w.now = w.now.Add(2 * folder.DefaultAge)
-			w.run(10 * abandonDelay)
+			w.run(10 * lossDelay)
 			b.wantFile("f", []byte("f0"))
 			c.wantFile("f", []byte("f0"))
 			switch ending {
@@ -292,7 +292,7 @@ func TestGivingUpASaveBringsBackNothingThatAnotherHasReplaced(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(n[0])
 	n[1].evict(n[0])
-	w.run(10 * abandonDelay)
+	w.run(10 * lossDelay)
 	n[1].wantFile("f", newest)
 	if s := n[1].Status(); s.Files != 1 {
 		t.Errorf("the folder has %d files", s.Files)
@@ -307,7 +307,7 @@ func TestNewFileWhoseAuthorDiesIsGivenUp(t *testing.T) {
 	w.isolate(n[0])
 	n[1].wantUnserved("f")
 	n[1].evict(n[0])
-	w.run(10 * abandonDelay)
+	w.run(10 * lossDelay)
 	if _, err := n[1].read("f"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a read gave %v", err)
 	}

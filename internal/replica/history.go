@@ -118,14 +118,13 @@ func (h *historian) thin() {
 	now := r.cfg.Now().UnixNano()
 	verdict := unlocked(r, func() folder.Verdict { return r.cfg.Retention.Judge(tree.Keepsakes(), now, r.self) })
 	h.unguarded = verdict.Unguarded
-	unsettled := map[causal.Dot]bool{}
 	for i, k := range verdict.Expired {
 		if i%step == step-1 {
 			r.mu.Yield()
 		}
 		if v := tree.Get(k.Dot); v == nil || r.health.usable() != nil {
 			continue
-		} else if h.standsIn(v, unsettled) {
+		} else if r.archive.retains(v.Dot) {
 			h.spared = true
 		} else {
 			h.expire(v)
@@ -136,33 +135,6 @@ func (h *historian) thin() {
 			h.unmeasured.Add(d)
 		}
 	}
-}
-
-// standsIn reports whether v, which a peer holds too, still counts as current,
-// since what has replaced it is not synced. unsettled remembers the answers.
-func (h *historian) standsIn(v *folder.Version, unsettled map[causal.Dot]bool) bool {
-	r := h.r
-	if r.losses.mayFallBackTo(v) {
-		return true
-	} else if len(r.book.Holders(v.Dot)) < 2 && v.Author == r.self || !r.book.Content.Has(v.Dot) || len(r.book.Peers) == 0 {
-		return false
-	}
-	var path []causal.Dot
-	answer := false
-	for d := v.ReplacedBy(); d != (causal.Dot{}) && len(r.book.Holders(d)) < 2; {
-		known, ok := unsettled[d]
-		next := r.archive.tree.Get(d)
-		if ok || next == nil || next.Strike && len(r.book.Knowers(d)) > 1 {
-			answer = known
-			break
-		}
-		unsettled[d] = false // until the end is found, which in a thief's ring it never is
-		path, d, answer = append(path, d), next.ReplacedBy(), r.archive.live(d) || next.Strike
-	}
-	for _, d := range path {
-		unsettled[d] = answer
-	}
-	return answer
 }
 
 // expire drops the content and name of a version, if it is past.
@@ -187,7 +159,7 @@ func (h *historian) work(periodic bool) {
 	before := tree.Past.Len()
 	for len(h.purged) > 0 {
 		for _, d := range h.purged.Take(step) {
-			if v := tree.Get(d); h.purged.Remove(d) && v != nil {
+			if v := tree.Get(d); h.purged.Remove(d) && v != nil && (!r.archive.retains(d) || tree.Strikes.Has(v.ReplacedBy())) {
 				h.expire(v)
 			}
 		}

@@ -33,14 +33,6 @@ func headerOnly(author, to *node, name string) (text string) {
 	return text
 }
 
-// giveUpNow does what a device does that believes an eviction which later proves void.
-func (n *node) giveUpNow() {
-	n.mu.Do(func() {
-		n.losses.suspects = n.losses.doubtful()
-		must.Get(0, n.losses.giveUp(true, true))
-	})
-}
-
 func TestLostRenameBringsBackItsTarget(t *testing.T) {
 	w, n := newWorld(t, "author", "b")
 	author, b := n[0], n[1]
@@ -53,13 +45,13 @@ func TestLostRenameBringsBackItsTarget(t *testing.T) {
 	w.wantEverywhere(n[1:], "f0")
 }
 
-func TestSaveThatWasGivenUpReturnsWithItsAuthor(t *testing.T) {
+func TestHalfSentSaveReturnsWithItsAuthor(t *testing.T) {
 	w, n := newWorld(t, "author", "b")
 	author, b := n[0], n[1]
 	author.write("f0")
 	w.run(time.Second)
 	large := headerOnly(author, b, "f")
-	b.giveUpNow()
+	w.run(10 * lossDelay)
 	b.wantFile("f", []byte("f0"))
 	w.wantEverywhere(n, large)
 	b.wantNames(1)
@@ -75,8 +67,8 @@ func TestEarlierVersionReturnsFromTheOnlyDeviceThatHasIt(t *testing.T) {
 	w.isolate(c)
 	headerOnly(author, b, "f")
 	b.evict(author)
-	b.giveUpNow()
-	b.wantNames(0)
+	w.run(10 * lossDelay)
+	b.wantNames(1)
 	w.wantEverywhere([]*node{b, c}, first)
 }
 
@@ -119,7 +111,7 @@ func TestSaveThatWasGivenUpIsNotCalledSynced(t *testing.T) {
 	w.run(time.Second)
 	author.damage(receipt)
 	w.connectAll()
-	w.run(10 * abandonDelay)
+	w.run(10 * lossDelay)
 	b.wantFile("f", []byte("f0"))
 	if author.wantLevel(receipt, Synced, false); !errors.Is(receipt.Err(), ErrLost) {
 		t.Errorf("whoever waits is told %v", receipt.Err())
@@ -225,47 +217,7 @@ type tightDisk struct {
 
 func (d tightDisk) Space() (int64, int64, error) { return *d.free, 100 << 20, nil }
 
-func TestSavedEditOfAnAbsentFileIsNotGivenUpForWantOfRoom(t *testing.T) {
-	w, n := newWorld(t, "server", "laptop")
-	server, laptop := n[0], n[1]
-	serverFree, laptopFree := int64(90<<20), int64(8<<20)
-	server.restart(func() { server.cfg.Disk = tightDisk{server.cfg.Disk, &serverFree} })
-	laptop.restart(func() { laptop.cfg.Disk = tightDisk{laptop.cfg.Disk, &laptopFree} })
-	w.connectAll()
-	data := random(10 << 20)
-	base := server.put("f", data).Versions[0]
-	w.run(10 * time.Second)
-	if laptop.Status().Absent != 1 {
-		t.Fatal("the file fits")
-	}
-	serverFree = 4 << 20 // inside the margin, for a while
-	w.run(2 * time.Second)
-	copy(data[5<<20:], random(2<<20))
-	lease := laptop.Lease(lane.Urgent)
-	lease.Pin(base.Content)
-	editor := w.codec.NewEditor(impatient{lease, w}, base.Content)
-	must.Get(editor.WriteAt(data[5<<20:7<<20], 5<<20))
-	ref, key, err := editor.Commit()
-	editor.Close()
-	must.Get(0, err)
-	receipt := must.Get(laptop.author.change(promptPen, func(t *folder.Tree) ([]folder.Draft, error) {
-		plan := t.At(folder.DirID{}).Plan(rand.Reader, w.now.UnixNano())
-		err := plan.Put("f", folder.Write{Content: ref, Key: key})
-		return plan.Drafts, err
-	}))
-	lease.Release()
-	w.run(time.Second)
-	laptop.wantLevel(receipt, Saved, true)
-	w.run(time.Minute)
-	serverFree = 90 << 20
-	w.run(time.Minute)
-	if got, err := server.read("f"); !bytes.Equal(got, data) {
-		_, synced := laptop.Reached(receipt, Synced)
-		t.Fatalf("the edit is gone (%v), and is called synced: %v", err, synced)
-	}
-}
-
-func TestImportIsGivenUpInFewStrikes(t *testing.T) {
+func TestImportOfAnEvictedDeviceLeavesTheListingWithNoWrite(t *testing.T) {
 	w, n := newWorld(t, "author", "b")
 	author, b := n[0], n[1]
 	w.isolate(author)
@@ -290,10 +242,10 @@ func TestImportIsGivenUpInFewStrikes(t *testing.T) {
 	w.stepUntil(func() bool { return b.archive.tree.Shown.Len() == files })
 	w.isolate(author)
 	b.evict(author)
-	lost := b.archive.unproven.Len()
+	lost := b.Status().Absent
 	w.run(time.Minute)
-	if strikes := b.archive.tree.Strikes.Len(); lost < files/2 || len(b.archive.unproven) > 0 || strikes > lost/step+1 {
-		t.Errorf("%d were lost, and %d are left after %d strikes", lost, b.archive.unproven.Len(), strikes)
+	if s := b.Status(); lost < files/2 || s.Absent > 0 || s.Files != files-lost || len(b.author.written) > 0 {
+		t.Errorf("%d were lost; %d are listed, %d of them absent, after %d writes", lost, s.Files, s.Absent, b.author.written.Len())
 	}
 }
 
@@ -304,7 +256,7 @@ func TestRebuiltIndexOfALoneDeviceDoesNotActOnAnOldGiveUp(t *testing.T) {
 	w.run(time.Second)
 	headerOnly(author, b, "f")
 	b.evict(author)
-	w.run(10 * abandonDelay)
+	w.run(10 * lossDelay)
 	for i := range 30 { // The reinstatement and the first saves after it are thinned out.
 		b.write(fmt.Sprint("f", i+1))
 		w.run(100 * time.Millisecond)
@@ -326,7 +278,7 @@ func TestGivenUpSaveReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
 			b, author := n[0], n[1]
 			large := headerOnly(author, b, "f")
 			b.evict(author)
-			w.run(10 * abandonDelay)
+			w.run(10 * lossDelay)
 			if late {
 				w.ageHistory()
 			}

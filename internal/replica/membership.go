@@ -26,7 +26,7 @@ func (r *Replica) Merge(records [][]byte) error {
 func (r *Replica) Leave(record []byte) (left bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.attic.dirs)+len(r.book.Thin(r.archive.owed())) > 0 {
+	if len(r.attic.dirs)+len(r.archive.unsynced(r.archive.owed())) > 0 {
 		return false, nil
 	}
 	r.health.leaving++

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lockbox/internal/rules/causal"
@@ -54,28 +55,32 @@ func (m *mender) work() time.Time {
 	if m.settle(); r.puller.from == nil && !r.catchUp.partial {
 		r.checkpoints.removeDoomed()
 	}
-	if a.endVainWaits(true); r.checkpoints.forgetDue {
+	a.noteCopies(r.book.Content) // It may have been left alone.
+	if a.relist(); r.checkpoints.forgetDue {
 		r.checkpoints.forget()
 	}
 	var err error
 	if m.hopeful = !m.calm(); !m.hopeful && !r.cfg.Salvage {
 		if r.peers.anyFlow() || len(r.book.Peers) == 0 {
 			m.giveUpMissing()
-			err = cmp.Or(m.restate(), r.losses.recover(), r.losses.abandon())
+			err = cmp.Or(m.restate(), r.losses.review())
+			a.relist()
 		}
+		var later folder.Draft
 		for err == nil && a.tree.HasChores() && !r.catchUp.partial {
-			drafts := a.tree.Chores()
+			drafts := m.putOff(a.tree.Chores(), &later)
 			if err = m.write(drafts); err != nil {
 				a.tree.KeepChores(drafts)
 			}
 			r.mu.Yield()
 		}
+		a.tree.KeepChores([]folder.Draft{later})
 		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack()); !r.catchUp.partial {
 			err = cmp.Or(err, m.dropDuplicates())
 		}
 		m.due.at = earliest(m.due.at, r.checkpoints.propose())
 	}
-	r.losses.announce()
+	r.losses.note()
 	again := r.attic.reseal()
 	m.due.at = earliest(m.due.at, again)
 	m.compare(!r.cfg.Salvage && m.calm())
@@ -89,11 +94,30 @@ func (m *mender) work() time.Time {
 	return m.due.at
 }
 
+// putOff moves to later the strikes of echoes whose originals only pending versions have
+// replaced. If those are lost, the echo is all that is left.
+func (m *mender) putOff(drafts []folder.Draft, later *folder.Draft) []folder.Draft {
+	a := &m.r.archive
+	for i := range drafts {
+		if d := &drafts[i]; d.IsStrike() && len(a.firm.Pending()) > 0 {
+			d.Replaces = slices.DeleteFunc(d.Replaces, func(ref causal.Ref) bool {
+				v := a.tree.Named(ref)
+				if v == nil || a.tree.Enders(v) == nil || !a.firm.Pending().Includes(a.tree.Enders(v)) {
+					return false
+				}
+				later.Replaces, m.hopeful = append(later.Replaces, ref), true
+				return true
+			})
+		}
+	}
+	return slices.DeleteFunc(drafts, func(d folder.Draft) bool { return d.IsStrike() && len(d.Replaces) == 0 })
+}
+
 // write may let go of the lock.
 func (m *mender) write(drafts []folder.Draft) error {
 	err := cmp.Or(m.r.health.check(), m.r.health.writable())
 	if err == nil {
-		_, err = m.r.author.writeAll(bulkPen, drafts)
+		_, err = m.r.author.writeAll(bulkPen, 0, drafts)
 	}
 	return err
 }
@@ -112,7 +136,7 @@ func (m *mender) giveUpMissing() {
 		v := a.tree.Get(d)
 		switch {
 		case !a.missing.Has(d) || v == nil:
-		case v.Kind == folder.Stub && a.tree.Waiting.Has(d):
+		case v.Kind == folder.Stub && !v.Strike && a.tree.Waiting.Has(d):
 		case a.log.Covered().Has(d):
 			if a.missing.Remove(d); a.tree.Shown.Has(d) {
 				a.stranded.Add(d)

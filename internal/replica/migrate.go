@@ -133,7 +133,7 @@ func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool, save func(all b
 		if sift {
 			batch = unknown(r.archive.tree, batch)
 		}
-		err := r.mender.write(batch)
+		err := r.mender.write(asFirm(batch))
 		if batch = batch[:0]; err == nil && r.archive.rows.Unsaved() > 4*maxUnsaved {
 			err = unlocked(r, func() error { return save(false) })
 		}

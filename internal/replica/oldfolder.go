@@ -25,8 +25,8 @@ type oldFolder struct {
 	// lost has the versions that were durable, and of which no header is left.
 	lost       causal.Set
 	lostPlaces []folder.Cut // in format 1
-	// patches has the content of the edits, made here, of files that were elsewhere.
-	patches map[content.Ref]bool
+	// borrowed has the content of the edits that were made here without all of it.
+	borrowed map[content.Ref]bool
 }
 
 // readOldFolder returns nil if there is nothing to bring back. It needs no lock.
@@ -38,7 +38,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 	var log causal.Log
 	var except exceptions
 	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !except.disputed.Has(d) }
-	old := &oldFolder{patches: map[content.Ref]bool{}, tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
+	old := &oldFolder{borrowed: map[content.Ref]bool{}, tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
 	old.tree.SetNow(r.cfg.Now().UnixNano())
 	old.tree.ShowOrphans(true)
 	defer old.tree.Settle()
@@ -78,13 +78,13 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 			if found.Add(v.Dot); !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
 				continue
 			} else if had == nil || had.Kind == folder.Stub && old.tree.Waiting.Has(v.Dot) {
-				if it.Eager && !it.Received {
-					old.patches[v.Content] = true
+				if it.Borrowed && !it.Received && v.Role == folder.Edit {
+					old.borrowed[v.Content] = true
 				}
-				old.tree.Add(v, it.Shown || old.patches[v.Content] || walker.Whole(v.Content))
+				old.tree.Add(v, it.Proven || it.Firm || v.Role != folder.Edit || old.borrowed[v.Content] || walker.Whole(v.Content))
 			}
 		}
-		for v := range old.tree.Each(c.Marks.Intersect(old.tree.Waiting)) {
+		for v := range old.tree.Each(c.Marks.Union(c.Firm).Intersect(old.tree.Waiting)) {
 			old.tree.Show(v)
 		}
 		old.marks.AddAll(c.Marks)

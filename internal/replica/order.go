@@ -153,16 +153,16 @@ func (w *wants) fillHistory(f *flow) (more bool) {
 	return any && started == nil
 }
 
-// guess starts on the versions that no member has whole. An edit of a file that was
-// not on its author's disk lies partly there, and partly with the file's holders.
+// guess starts on this device's own versions that no member has whole. They have borrowed
+// content, of which any peer may have some under another version's name.
 func (w *wants) guess(f *flow) {
-	r := w.r
-	f.guessed = f.guessed.Intersect(r.archive.unproven)
-	split, _ := r.book.Count(r.archive.unproven.Intersect(w.current).Union(r.archive.unproven.Intersect(w.large)).Minus(f.guessed).Minus(w.expected.dots))
-	for _, d := range split.Take(step) {
+	r, waiting := w.r, w.r.archive.firm.Waiting()
+	f.guessed = f.guessed.Intersect(waiting)
+	unheld, _ := r.book.Count(waiting.Intersect(w.current).Union(waiting.Intersect(w.large)).Minus(f.guessed).Minus(w.expected.dots))
+	for _, d := range r.archive.own(unheld).Take(step) {
 		if all, _ := w.fetcher.Active(fetch.Spare); all > maxFetches {
 			return
-		} else if v := r.archive.tree.Get(d); v != nil && v.Content.Level > 0 && (v.Author == r.self || v.Author == f.report.ID) {
+		} else if v := r.archive.tree.Get(d); v != nil && v.Content.Level > 0 {
 			w.unqueue(d)
 			w.start(v, f.source)
 		} else {

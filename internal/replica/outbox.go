@@ -75,9 +75,6 @@ func (b *outbox) turn(l lane.Lane, now time.Time) uplink.Turn {
 // promises reports whether v's content is on its way to the peer, or will be.
 func (b *outbox) promises(v *folder.Version) bool {
 	r := b.r
-	if v.Ordered && v.Content.Size <= uplink.Small {
-		return false
-	}
 	return r.wants.expected.dots.Has(v.Dot) || r.sender.queue.Brings(&b.flow.peer, v.Dot, r.cfg.Now()) && r.brings(v)
 }
 
@@ -102,11 +99,7 @@ func (b *outbox) add(item uplink.Item, turn uplink.Turn, ship *shipment) {
 	var past []*folder.Version
 	ok := !b.blocked.Has(first)
 	if ok {
-		on := turn.Lane
-		if v.Ordered {
-			on = lane.Bulk
-		}
-		past, ok = b.lackedPast(v, on)
+		past, ok = b.lackedPast(v, turn.Lane)
 	}
 	switch {
 	case !ok && turn.Work == uplink.Push:
@@ -119,11 +112,7 @@ func (b *outbox) add(item uplink.Item, turn uplink.Turn, ship *shipment) {
 		ship.open, ship.closed = r.sender.open(f, v, item.Job, turn.Lane), true
 	default:
 		for _, p := range past {
-			step := uplink.Header
-			if p.Ordered && p.Content.Size <= uplink.Small {
-				step = uplink.Whole
-			}
-			b.enqueue(turn.Lane, uplink.Item{Step: step, Dot: p.Dot})
+			b.enqueue(turn.Lane, uplink.Item{Step: uplink.Header, Dot: p.Dot})
 		}
 		b.enqueue(turn.Lane, item)
 		r.sender.queue.Charge(&f.peer, turn.Lane, int64(len(past)*r.envelopeSize()))

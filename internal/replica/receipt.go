@@ -36,7 +36,7 @@ type Receipt struct {
 	bare    causal.Set
 	last    causal.Dot
 	barrier *barrier
-	// lost is set once one of them has been given up.
+	// lost is set while one of them is known to be lost.
 	lost bool
 }
 
@@ -100,6 +100,25 @@ func (a *archive) owed() causal.Set {
 	return a.tree.Shown.Union(a.tree.Strikes.Minus(a.log.Covered()).Intersect(a.log.Frontier.Dots())).Intersect(ours)
 }
 
+// unsynced returns those of some versions that lack a second copy, or follow one that does.
+func (a *archive) unsynced(among causal.Set) causal.Set {
+	none, one := a.r.book.Count(among)
+	tweaks := none.Intersect(a.tree.Shown).Minus(a.tree.Files)
+	for _, p := range a.r.book.Peers {
+		none = none.Minus(tweaks.Intersect(p.Headers))
+	}
+	return none.Union(one).Union(among.Intersect(a.firm.Pending()))
+}
+
+// isTweak reports whether a shown version gives no file its bytes.
+func (a *archive) isTweak(d causal.Dot) bool { return a.tree.Shown.Has(d) && !a.tree.Files.Has(d) }
+
+// showsWithout reports whether the peer keeps a cache, and has all that it needs to show a version.
+func (s *Session) showsWithout(d causal.Dot) bool {
+	r, p := s.r, s.r.book.Peer(s.peer)
+	return s.caches() && p.Headers.Has(d) && (p.Firm.Has(d) || !r.book.Firm.Has(d))
+}
+
 // Wait blocks until all of a receipt has reached a level. It returns the
 // members that hold its last version.
 func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (holders []circle.DeviceID, err error) {
@@ -133,14 +152,18 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	if level > Saved && (!r.log.Live(r.self) || t.barrier != nil && !t.crossed(r)) {
 		return nil, false
 	}
+	if t.barrier != nil && level > Saved && (t.lost || len(r.losses.tell()) > 0) {
+		t.lost = true
+		return nil, false
+	}
 	left := &t.left[level]
 	switch level {
 	case Saved:
 		*left = left.Minus(r.book.Content)
 	case Synced:
-		*left = r.book.Thin(*left)
+		*left = r.archive.unsynced(*left)
 	default:
-		lacking := r.book.Thin(*left).Union(left.Minus(r.book.Content))
+		lacking := r.archive.unsynced(*left).Union(left.Minus(r.book.Content))
 		for _, id := range r.peers.onlineIDs() {
 			lacking = lacking.Union(left.Minus(r.book.Peer(id).Content))
 		}
@@ -163,7 +186,7 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 // atLevel reports whether a version, or one that replaced it, has a level, and where.
 func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.DeviceID, bool) {
 	enough := func(ids []circle.DeviceID, bare bool) bool {
-		here := slices.Contains(ids, r.self) || (bare || r.wants.excused(d)) && r.book.Frontier.Has(d) && !r.committer.awaits(d)
+		here := slices.Contains(ids, r.self) || (bare || r.cache.excuses(d)) && r.book.Frontier.Has(d) && !r.committer.awaits(d)
 		switch level {
 		case Saved:
 			return here
@@ -171,7 +194,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			return len(ids) > 1
 		}
 		return len(ids) > 1 && here && !slices.ContainsFunc(r.peers.sessions, func(s *Session) bool {
-			return s.member && !slices.Contains(ids, s.peer) && (!s.caches() || !r.book.Peer(s.peer).Headers.Has(d))
+			return s.member && !slices.Contains(ids, s.peer) && !s.showsWithout(d)
 		})
 	}
 	var followed causal.Set // A thief's cut and carrier can replace each other.
@@ -181,29 +204,22 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			return id != r.self && len(followed) > 0 && !r.book.Peer(id).Headers.Includes(followed.Intersect(r.archive.log.Frontier.Dots()))
 		})
 	}
-	var others []causal.Dot // that have replaced the followed ones too
-	for first, bare := d, t.bare.Has(d); ; {
-		if len(followed) > 0 && r.archive.tree.GivesUp(d) {
-			if len(others) == 0 && t.bare.Has(first) && r.archive.tree.Stubs.Has(first) && followed.Len() > 1 {
-				// It had no content to lose, and only a later save over it has been given up.
-				knowers := r.book.Knowers(first)
-				d = first
-				return knowers, enough(knowers, true)
-			} else if len(others) == 0 {
-				t.lost = len(r.archive.tree.GiveUps.Minus(r.losses.recovered)) == 0
-				return nil, false
-			}
-			d, others = others[0], others[1:]
-			continue
-		} else if holders := informed(r.book.Holders(d)); enough(holders, bare) {
+	for bare := t.bare.Has(d); ; {
+		settled, holders := level == Saved || !r.archive.firm.Pending().Has(d), informed(r.book.Holders(d))
+		if len(holders) == 0 && bare && r.archive.isTweak(d) {
+			holders = informed(r.book.Knowers(d)) // The bytes that it names are lost, and it stands without them.
+		}
+		if t.lost = r.losses.isLost(d); settled && enough(holders, bare) {
 			return holders, true
+		} else if !settled && r.archive.tree.Strikes.Has(d) && r.archive.log.Frontier.Has(d) {
+			return nil, false
 		} else if r.archive.live(d) || level == Saved && r.committer.awaits(d) {
 			return nil, false
 		}
 		v := r.archive.tree.Get(d)
 		if v != nil && v.ReplacedBy() != (causal.Dot{}) && !followed.Has(d) {
 			followed.Add(d)
-			d, others = v.ReplacedBy(), append(others, v.AlsoReplacedBy()...)
+			d = v.ReplacedBy()
 			bare = !r.author.written.Has(d) || bare
 			continue
 		}

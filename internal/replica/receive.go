@@ -192,7 +192,7 @@ func verifyParcels(id circle.ID, parcels []protocol.Parcel) ([]*arrival, error) 
 	versions := make([]*arrival, len(parcels))
 	for i, p := range parcels {
 		x := &arrival{notes: p.Notes}
-		x.Shown, versions[i] = p.Synced, x
+		x.Firm, versions[i] = p.Synced, x
 		err := x.Read(id, p.Envelope)
 		if err == nil {
 			err = verifier.Verify(x.Envelope, &x.Header.Header)
@@ -290,7 +290,7 @@ func (f *flow) takeStep(l lane.Lane, versions []*arrival) (more bool) {
 	r := f.r
 	in := intake{archive: &r.archive}
 	for _, x := range versions {
-		if x.Received, x.Eager = true, !r.catchUp.filled && !x.notes.Waits; !x.Envelope.IsStub() {
+		if x.Received = true; !x.Envelope.IsStub() {
 			table := f.inbound[l].table
 			r.health.tap(Event{Kind: EnvelopeAccepted, Epoch: table.Epoch, Peer: f.session.peer, ID: x.Header.ID, Envelope: x.Envelope, Table: table})
 		}

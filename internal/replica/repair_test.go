@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/shelf"
 )
 
@@ -314,15 +315,16 @@ func TestDamagedReplacementIsNoCopyOfWhatItReplaced(t *testing.T) {
 	}
 	w.settle()
 	w.connect(author, damaged)
-	w.run(8 * abandonDelay)
+	w.run(8 * lossDelay)
 	_, synced := author.Reached(author.ReceiptFor(first.Versions...), Synced)
 	w.isolate(author)
 	if data, _ := damaged.read("file"); synced && string(data) != "first" && !damaged.Has(first.Versions[0]) {
 		t.Fatal("the save is called synced, and only its author has it or a whole replacement")
 	}
-	if !synced {
-		t.Fatal("the save never got a second copy")
-	}
+	author.plan(func(p *folder.Plan) error { return p.Restore("file", "") })
+	w.connect(author, damaged)
+	w.run(time.Second)
+	damaged.wantFile("file", []byte("first"))
 }
 
 func TestVersionThatMissedItsMarkGetsOneLater(t *testing.T) {

@@ -98,6 +98,7 @@ type Replica struct {
 	puller      puller
 	catchUp     catchUp
 	erasure     erasure
+	earlier     earlier
 	checkpoints checkpoints
 	mender      mender
 	losses      losses

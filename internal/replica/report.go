@@ -120,7 +120,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	if !f.report.Apply(&n.News) {
 		return errors.New("the peer claims to hold too much")
 	}
-	a.distrust(f.report, n.Gained)
+	a.distrust(f.report, n.Gained.Union(n.Firm))
 	if n.Checkpoints != nil {
 		f.checkpoints = n.Checkpoints
 	}
@@ -129,12 +129,13 @@ func (f *flow) takeNews(n *protocol.News) error {
 	} else if f.reported() {
 		f.noteTips(n.Tips)
 		f.noteGain(n.Gained)
+		a.hearFirm(n.Firm.Intersect(f.report.Firm))
 	}
 	if n.Whole && !f.whole {
 		// What it could not supply before, it may have now.
 		f.goal, f.asked = slices.Clone(f.lead), nil
 	}
-	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.unproven) > 0 {
+	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.firm.Pending()) > 0 {
 		r.mender.later()
 	}
 	if len(n.Lost) > 0 {
@@ -160,6 +161,7 @@ func (f *flow) completeReport() {
 	f.lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
 	f.goal = slices.Clone(f.lead)
 	f.noteGain(f.report.Content)
+	r.archive.hearFirm(f.report.Firm)
 	f.outbox.acknowledge()
 	r.sender.resume(f)
 	r.wants.recount()
@@ -171,14 +173,7 @@ func (f *flow) completeReport() {
 func (f *flow) noteGain(dots causal.Set) {
 	r, a := f.r, &f.r.archive
 	f.asked.RemoveAll(dots.Intersect(f.asked))
-	var safe causal.Set
-	for v := range a.tree.Each(a.unproven.Intersect(dots)) {
-		// Its maker had the content, so one more holder makes two. Who renames it need not have.
-		if len(r.book.Holders(v.Dot)) > 1 || v.Author != f.report.ID && a.maker(v) != f.report.ID {
-			safe.Add(v.Dot)
-		}
-	}
-	a.prove(safe)
+	a.noteCopies(dots)
 	if all, _ := r.wants.fetcher.Active(fetch.Spare); len(dots) > 0 && all > 0 {
 		f.wake(lane.Urgent)
 	}
@@ -219,10 +214,4 @@ func (a *archive) forks(t causal.Tip) bool {
 	}
 	v := a.tree.Get(t.Dot)
 	return v != nil && v.ID.Tag() != t.Tag
-}
-
-// distrust takes from a report the copies that may be of another branch of a fork.
-// It looks only at the chains that among has.
-func (a *archive) distrust(p *copies.Report, among causal.Set) {
-	p.Content.RemoveAll(a.forkedOf(among))
 }

@@ -70,7 +70,7 @@ func resealSegment(r *Replica, data []byte, old bool) (out []byte, err error) {
 	}
 	for record := range store.Records(data) {
 		switch {
-		case record.Kind == store.KindMark:
+		case record.Kind == store.KindMark || record.Kind == store.KindFirm:
 			out = append(out, data[record.Off:][:record.Len]...)
 		case record.Kind == store.KindEnvelope && table != nil:
 			flags, e, id, err := splitStored(table.Circle, record.Payload, old)

@@ -18,12 +18,15 @@ func (m *mender) restate() error {
 	var struck []*folder.Version
 	for _, v := range versions {
 		switch {
+		case a.firm.Waiting().Has(v.Dot) || a.tree.Waiting.Has(v.Dot): // Whoever has its content says it again.
+			a.recede(causal.SetOf(v.Dot).Intersect(a.tree.Shown))
+			a.firm.Withdraw(v.Dot)
+			a.tree.Withdraw(v)
 		case a.tree.Shown.Has(v.Dot):
 			d := v.Echo()
+			d.Firm = !a.firm.Pending().Has(v.Dot)
 			d.Replaces = append(d.Replaces, v.Replaces[:min(len(v.Replaces), causal.MaxRefs-1)]...)
 			drafts = append(drafts, d)
-		case a.tree.Waiting.Has(v.Dot):
-			a.tree.Withdraw(v) // Whoever has its content says it again.
 		case v.ReplacedBy() != causal.Dot{} && !v.Echoed() || v.Strike:
 			struck = append(struck, v)
 		}

@@ -90,9 +90,13 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	if err := unlocked(r, func() (err error) { dots, err = rewrite.Read(); return err }); err != nil {
 		return err
 	}
-	shown := dots.Intersect(tree.Shown).Union(dots.Intersect(tree.Past))
-	needs := shelf.Needs{Shown: shown.Minus(a.unproven), Whole: shown.Union(dots.Intersect(tree.Waiting)), Headers: dots.Intersect(tree.Stubs)}
-	needs.Shown = needs.Shown.Union(dots.Intersect(r.snapshots.lost)) // Their marks are all that shows the loss.
+	whole := dots.Intersect(tree.Shown).Union(dots.Intersect(tree.Past)).Union(dots.Intersect(tree.Waiting))
+	needs := shelf.Needs{Whole: whole, Headers: dots.Intersect(tree.Stubs)}
+	needs.Marked = whole.Union(dots.Intersect(r.snapshots.lost)) // Their marks are all that shows the loss.
+	needs.Firm = dots.Intersect(r.book.Firm).Union(dots.Intersect(tree.Files).Minus(a.firm.Pending()))
+	if err := r.committer.secureMarks(); err != nil {
+		return err
+	}
 	written := false
 	err = unlocked(r, func() (err error) {
 		if written, err = w.write(rewrite, wrapper, needs); err == nil && written {

@@ -48,6 +48,10 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	if !s.closed && l == lane.Urgent && s.helloDue {
 		return s.stamp(l, protocol.AppendHello(buf, s.hello())), false
 	}
+	if l == lane.Urgent && s.owesNotice() {
+		s.noticed = true
+		return s.stamp(l, protocol.BeginData(buf, r.log.Epoch())), false
+	}
 	f := s.flow
 	if f == nil {
 		return nil, false

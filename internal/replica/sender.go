@@ -45,7 +45,7 @@ func (s *sender) review() {
 
 func saveOf(v *folder.Version, fresh bool) uplink.Save {
 	save := uplink.Save{Dot: v.Dot, Fresh: fresh}
-	if v.Content.Stored() && v.Role == folder.Edit && (!v.Ordered || v.Content.Size > uplink.Small) {
+	if v.Content.Stored() && v.Role == folder.Edit {
 		save.Size = v.Content.Size
 	}
 	return save

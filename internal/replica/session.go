@@ -49,7 +49,7 @@ type Session struct {
 	unconfirmed unconfirmed
 
 	helloDue, refuse bool
-	toldPatching     bool
+	noticed          bool            // see owesNotice
 	theirs           *protocol.Hello // their last, without its records
 	// told is the pair of epochs, ours and theirs, that records were sent for.
 	told [2]circle.Epoch
@@ -127,9 +127,6 @@ func (s *Session) reset() {
 // caches reports whether the peer keeps only some content.
 func (s *Session) caches() bool { return s.theirs != nil && s.theirs.Caches }
 
-// patching is losses.patching for the peer.
-func (s *Session) patching() bool { return s.theirs != nil && s.theirs.Patching }
-
 func (s *Session) sayHello() {
 	s.helloDue = true
 	s.link.Wake(lane.Urgent)
@@ -169,8 +166,6 @@ func (s *Session) hello() *protocol.Hello {
 	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.space.short()
-		s.toldPatching = r.losses.patching()
-		h.Patching = s.toldPatching
 		h.Caches, h.Ignored = r.cache.on(), r.peers.ignored
 		if s.sent[lane.Urgent] == 0 && r.catchUp.whole {
 			h.Summary = r.catchUp.summary()
@@ -222,9 +217,6 @@ func (s *Session) hear(h *protocol.Hello) error {
 		s.rebuttal, s.told = rebuttal, [2]circle.Epoch{}
 		s.sayHello()
 	}
-	if s.patching() && !h.Patching {
-		r.mender.later()
-	}
 	if h.Summary != nil && r.catchUp.starting && bytes.Equal(h.Summary, r.catchUp.summary()) {
 		s.levelAt = r.cfg.Now()
 	}
@@ -234,10 +226,20 @@ func (s *Session) hear(h *protocol.Hello) error {
 	}
 	r.peers.clear()
 	s.startFlow()
-	r.peers.noteOutdated(s.peer, false)
+	if r.peers.noteOutdated(s.peer, h.Outdated); s.owesNotice() {
+		s.link.Wake(lane.Urgent)
+	}
 	r.catchUp.review()
 	r.clock.signal(Membership)
 	return nil
+}
+
+func (s *Session) outdated() bool { return s.theirs != nil && s.theirs.Outdated }
+
+// owesNotice reports whether it is time to send an outdated member an empty frame of this
+// protocol. That makes it hang up and say that it must be upgraded, so the logs must agree first.
+func (s *Session) owesNotice() bool {
+	return s.outdated() && s.member && !s.closed && !s.noticed && s.theirs.Epoch == s.r.log.Epoch()
 }
 
 // startFlow starts a flow if both ends have agreed to one.
@@ -251,7 +253,7 @@ func (s *Session) startFlow() {
 // may pass in that epoch. Both gates rest on this, and on enterEpoch ending flows.
 func (s *Session) flowIn(epoch circle.Epoch) *flow {
 	r := s.r
-	if s.closed || !s.cleared || !s.member || epoch != r.log.Epoch() || r.health.usable() != nil {
+	if s.closed || !s.cleared || !s.member || s.outdated() || epoch != r.log.Epoch() || r.health.usable() != nil {
 		return nil
 	}
 	if s.flow == nil {

@@ -53,13 +53,11 @@ func (r *Replica) envelopeSize() int { return 512 + 64*len(r.book.Peers) }
 
 // addHeader adds a version without its content.
 func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
-	r, tree := f.r, f.r.archive.tree
-	holders := len(r.book.Holders(v.Dot))
+	r := f.r
 	next := parcel{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
-		Synced: tree.Shown.Has(v.Dot) && (holders > 1 || holders == 1 && v.Author != r.self && !r.archive.unproven.Has(v.Dot)),
+		Synced: r.book.Firm.Has(v.Dot),
 		Held:   r.holds(v),
 		Pushed: pushed,
-		Waits:  tree.Waiting.Has(v.Dot),
 		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),
 	}}
 	if coming {
@@ -114,16 +112,16 @@ func (r *Replica) holds(v *folder.Version) bool {
 }
 
 // brings reports whether v has content that is here and worth sending unasked. It is if
-// v is current, or if what replaced v has the same content. It also is if v was written in
-// order and its file has since been deleted or renamed over: the peer passes through
-// each state of the program that wrote it, and must be able to read them.
+// v is current, or if what replaced v has the same content. It also is if v is pending
+// and its file has since been deleted or renamed over: what follows v would otherwise have to wait
+// for all that comes up to then.
 func (r *Replica) brings(v *folder.Version) bool {
 	tree := r.archive.tree
 	if !v.Content.Stored() || v.Role != folder.Edit || !r.holds(v) {
 		return false
-	} else if tree.Shown.Has(v.Dot) {
+	} else if r.archive.live(v.Dot) {
 		return true
 	}
 	next := tree.Get(v.ReplacedBy())
-	return next != nil && (next.Content == v.Content || v.Ordered && next.File != v.File)
+	return next != nil && (next.Content == v.Content || r.archive.firm.Pending().Has(v.Dot) && next.File != v.File)
 }

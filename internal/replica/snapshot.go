@@ -23,7 +23,8 @@ const (
 	// snapshotDelay after a change.
 	maxUnsaved    = 4 << 20
 	snapshotDelay = 15 * time.Second
-	stateFormat   = 1
+	// The index of format 2 has the first, and lacks what package firm knows.
+	format2State, stateFormat = 1, 2
 )
 
 // snapshots keeps the index on the disk. It is a cache of the segments: a run opens
@@ -93,6 +94,7 @@ func (s *snapshots) save(all bool) error {
 		r.mu.Unlock()
 		return nil
 	}
+	r.committer.mark(nil) // An index that is rebuilt has only the segments to go by.
 	position := r.archive.shelf.Position()
 	state := s.freeze(position)
 	r.mu.Unlock()
@@ -125,7 +127,7 @@ func (s *snapshots) throttle() {
 
 func (s *snapshots) sets() []*causal.Set {
 	r := s.r
-	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &r.archive.unproven, &r.wants.damaged, &r.historian.unmeasured, &s.lost}
+	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &r.losses.untold, &r.wants.damaged, &r.historian.unmeasured, &s.lost}
 	return append(sets, r.cache.recency.Sets()...)
 }
 
@@ -135,6 +137,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	r, a := s.r, &s.r.archive
 	b := binary.AppendUvarint([]byte{stateFormat}, uint64(position))
 	b = a.tree.Save(causal.AppendFrontier(b, a.log.Frontier))
+	b = causal.AppendSet(causal.AppendSet(a.firm.Append(b), r.book.Firm), r.earlier.dots)
 	for _, set := range s.sets() {
 		b = causal.AppendSet(b, *set)
 	}
@@ -146,7 +149,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	}
 	a.rows.Freeze()
 	if b = a.shelf.Save(r.store.Chunks.Inventory().Append(b)); len(r.erasure.dots) > 0 {
-		b = causal.AppendSet(b, r.erasure.dots.Intersect(r.wants.damaged))
+		b = causal.AppendSet(b, r.erasure.left())
 	}
 	return b
 }
@@ -154,9 +157,13 @@ func (s *snapshots) freeze(position uint32) []byte {
 // thaw takes in what freeze returned. It reports whether the packs are as they were.
 func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r, a, in := s.r, &s.r.archive, compact.NewReader(state)
-	in.Byte()
+	format := in.Byte()
 	s.position, a.log.Frontier = uint32(in.Uvarint()), causal.ReadFrontier(in)
-	a.tree.Load(in)
+	if a.tree.Load(in); format == stateFormat {
+		a.firm.Load(in)
+		r.book.Firm, r.earlier.dots = causal.ReadSet(in), causal.ReadSet(in)
+		r.earlier.load(a.tree)
+	}
 	for _, set := range s.sets() {
 		*set = causal.ReadSet(in)
 	}
@@ -188,7 +195,7 @@ func (s *snapshots) load() (err error) {
 	var state []byte
 	if a.rows, state, err = table.Open(table.Config{Disk: cfg.Disk, Path: path.Join(dir, "table"), Key: cfg.indexKey(), Rand: cfg.Rand}); err != nil {
 		return err
-	} else if state != nil && state[0] != stateFormat {
+	} else if state != nil && state[0] > stateFormat {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")
 	}
 	a.tree, r.book.Self = folder.NewTree(a.rows, a.hooks()), r.self
@@ -217,6 +224,12 @@ func (s *snapshots) load() (err error) {
 	for _, k := range list {
 		r.checkpoints.load(k)
 	}
+	converted := state != nil && state[0] == format2State
+	if converted {
+		unproven := r.losses.untold // It had that set in this one's place.
+		r.losses.untold = nil
+		convertIndex(a, unproven)
+	}
 	erased := !intact || len(r.store.Chunks.Packs()) == 0
 	if err == nil {
 		err = s.replay(saved, erased)
@@ -224,14 +237,14 @@ func (s *snapshots) load() (err error) {
 	if err != nil {
 		return err
 	}
-	if !intact {
-		a.show(a.tree.Waiting) // What they waited to replace is no longer here.
-	}
 	s.finishLoad()
 	r.checkpoints.resume()
-	if erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0 && !cfg.Salvage {
+	if erased = erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0; erased && !cfg.Salvage {
 		r.erasure.begin()
-		// Once there is a pack again, nothing else would show what has happened.
+	}
+	// Once there is a pack again, nothing else would show an erasure. And the older program
+	// must find an index that it refuses before it finds a segment that it cannot read.
+	if (erased || converted) && !cfg.Salvage {
 		if err := s.write(s.freeze(a.shelf.Position())); !store.IsFull(err) {
 			return err
 		}
@@ -250,10 +263,12 @@ func (s *snapshots) finishLoad() {
 	// All that Open finds is durable.
 	r.book.Frontier = slices.Clone(a.log.Frontier)
 	r.book.Content = r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing)
-	r.committer = committer{r: r}
+	r.committer = committer{r: r, unrecorded: r.committer.unrecorded}
 	r.wants.damaged.RemoveAll(r.book.Content) // A snapshot may have come between a repair and its commit.
+	a.noteCopies(r.book.Content.Union(r.wants.damaged))
+	a.advanceAll()
+	a.tree.Settle()
 	r.author.begin()
-	r.losses.begin()
 	r.cache.begin()
 	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content).Minus(r.cache.parked))
 	for v := range a.tree.Each(slices.Clone(a.tree.Waiting)) {
@@ -268,6 +283,8 @@ func (s *snapshots) finishLoad() {
 // If the packs have been erased, a version whose content is not here is no torn write.
 func (s *snapshots) replay(saved causal.Set, erased bool) error {
 	r, a := s.r, &s.r.archive
+	var proven causal.Set
+	defer func() { believeOldFlags(a, proven) }()
 	for _, num := range a.shelf.Numbers(s.position) {
 		c, err := a.shelf.Contents(num)
 		if err != nil {
@@ -279,15 +296,24 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 			for i := range c.Items {
 				x := &arrival{Item: c.Items[i]}
 				x.own = x.Header.Author == r.self && !x.Received && !erased
+				x.marked = x.own && (c.Marks.Has(x.Header.Dot) || marks().Has(x.Header.Dot))
+				if x.Firm = x.Firm || c.Firm.Has(x.Header.Dot); x.Proven && x.Received {
+					proven.Add(x.Header.Dot)
+				}
 				if !s.torn(x, marks) && (x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil) {
 					s.replayOne(x, num, saved)
 				}
 			}
 		})
 		marked := c.Marks.Minus(a.log.Dead())
-		a.prove(marked)
-		r.wants.damaged.AddAll(marked.Minus(saved).Intersect(a.tree.Shown).Minus(r.committer.undurable()))
-		if lost := marked.Minus(saved).Minus(s.lost); len(lost) > 0 {
+		for a.hearFirm(c.Firm); a.firm.Busy(); {
+			a.advance()
+		}
+		a.advance()
+		r.committer.unrecorded.RemoveAll(c.Firm)
+		marked = marked.Minus(saved)
+		r.wants.damaged.AddAll(marked.Intersect(a.tree.Shown).Union(marked.Intersect(a.tree.Waiting)).Minus(r.committer.undurable()))
+		if lost := marked.Minus(s.lost); len(lost) > 0 {
 			for d := range lost.All() {
 				if a.tree.Get(d) == nil {
 					s.lost.Add(d)

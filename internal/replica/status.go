@@ -31,6 +31,9 @@ type Status struct {
 	Absent, AbsentThin, Unheld int
 	// Damaged counts the current versions that were whole here, and are not.
 	Damaged int
+	// Lost counts the saves that were lost here before they were synced, until a sync or Verify
+	// has said so. Held counts the changes by others that wait for content which is not coming.
+	Lost, Held int
 	// CacheSize is the Config's, and Stored the bytes of content on this disk.
 	CacheSize, Stored int64
 	StaleEnvelopes    int
@@ -83,7 +86,7 @@ func (r *Replica) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := &r.archive
-	thin, incoming := r.book.Thin(a.owed()), r.wants.coming()
+	thin, incoming := a.unsynced(a.owed()), r.wants.coming()
 	for f := range r.peers.flows() {
 		incoming = incoming.Union(f.lead).Union(f.unasked())
 	}
@@ -108,8 +111,12 @@ func (r *Replica) Status() Status {
 	if r.cache.on() {
 		s.SecondCopies = r.cache.scarce(a.tree.Files.Intersect(r.book.Content)).Len()
 	}
+	s.Lost = r.losses.left().Len()
+	s.Held = a.writtenBy(a.tree.Waiting.Minus(a.firm.Waived()).Minus(a.firm.Empty()).Minus(incoming), func(id circle.DeviceID) bool {
+		return id != r.self && r.log.Live(id)
+	}).Len()
 	s.Files, s.Conflicts = a.tree.Count()
-	s.Damaged = r.wants.damaged.Intersect(a.tree.Shown).Minus(r.erasure.awaited()).Len() + r.forfeits.left().Len()
+	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.erasure.awaited()).Len() + r.forfeits.left().Len()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning && !r.erasure.stalled()) {
 		s.State = device.State.String()
 	}
@@ -175,13 +182,6 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 	if p := r.book.Peer(id); p != nil {
 		current := tree.Shown.Union(tree.Waiting).Union(p.Headers.Minus(r.archive.log.Frontier.Dots()))
 		only = current.Intersect(p.Content).Minus(r.book.Content).Minus(r.committer.undurable())
-		// An edit of a file that is elsewhere is in no report, though its author has the new part,
-		// and the holders of what it replaces have the rest.
-		for v := range tree.Each(r.archive.unproven.Intersect(current).Minus(only)) {
-			if v.Author == id || tree.Shown.Has(v.Dot) && r.losses.restsOn(v, id) {
-				only.Add(v.Dot)
-			}
-		}
 	} else if id == r.self {
 		only = r.archive.owed()
 	}

@@ -100,7 +100,7 @@ func TestCheckpointOfInventedChainsWedgesNobody(t *testing.T) {
 	w, a, b, thief, _ := robbed(t, "f0")
 	thief.claim(a, 20_000)
 	a.evict(thief)
-	w.run(10 * abandonDelay)
+	w.run(10 * lossDelay)
 	a.remove("f")
 	a.write("f1")
 	w.checkpoint(a)
@@ -116,7 +116,7 @@ func TestOneMembersCheckpointsAreFew(t *testing.T) {
 		t.Fatalf("it keeps %d checkpoints", n)
 	}
 	a.evict(thief)
-	w.run(20 * abandonDelay)
+	w.run(20 * lossDelay)
 	if len(a.checkpoints.ids) != 1 || !slices.Equal(a.checkpoints.ids, b.checkpoints.ids) {
 		t.Errorf("the survivors have %d and %d checkpoints, not the same one", len(a.checkpoints.ids), len(b.checkpoints.ids))
 	}
@@ -148,8 +148,8 @@ func TestBareHeaderCalledSyncedDoesNotStopCheckpoints(t *testing.T) {
 	bare := thief.parcels(protocol.Notes{Synced: true}, v)
 	must.Get(0, errors.Join(thief.say(a, bare), thief.say(b, bare)))
 	a.evict(thief)
-	w.run(10 * abandonDelay)
-	if a.checkpoints.compute(true) == nil {
+	w.run(10 * lossDelay)
+	if a.checkpoints.compute() == nil {
 		t.Errorf("no checkpoint can be made: %v is waiting", a.archive.tree.Waiting)
 	}
 	w.wantEverywhere([]*node{a, b}, "f0")
@@ -244,7 +244,7 @@ func TestCarrierThatReplacesItselfHoldsUpNothing(t *testing.T) {
 	thief.plant(a, nil, v)
 	w.run(time.Second)
 	a.wantLevel(receipt, Synced, false)
-	if a.historian.standsIn(a.archive.tree.Get(first), map[causal.Dot]bool{}) {
+	if a.archive.retains(first) {
 		t.Error("f0 is kept for a replacement that will never be synced")
 	}
 }

@@ -108,7 +108,7 @@ func TestSavesInOrderNeverOvertakeABacklog(t *testing.T) {
 		t.Errorf("new saves starved the backlog: %d files arrived", files)
 	}
 	w.run(time.Second)
-	if received, size := n[1].Status().BytesReceived, int64(saved)*21<<10; received > size+30_000 {
+	if received, size := n[1].Status().BytesReceived, int64(saved)*(21<<10+16); received > size+30_000 {
 		t.Errorf("%d bytes of files took %d", size, received)
 	}
 	receipt := n[0].put("pushed again", nil)

@@ -69,14 +69,8 @@ func (c *cacher) count() (spare causal.Set) {
 
 // pastNeed returns those of some versions that are history here, and that no member
 // would have to fall back to.
-func (c *cacher) pastNeed(among causal.Set) (dots causal.Set) {
-	r, unsettled := c.r, map[causal.Dot]bool{}
-	for v := range r.archive.tree.Each(among.Intersect(r.archive.tree.Past).Intersect(r.book.Content)) {
-		if !r.historian.standsIn(v, unsettled) {
-			dots.Add(v.Dot)
-		}
-	}
-	return dots
+func (c *cacher) pastNeed(among causal.Set) causal.Set {
+	return among.Intersect(c.r.archive.history()).Intersect(c.r.book.Content)
 }
 
 // drop lets go of content that the device no longer vouches for.

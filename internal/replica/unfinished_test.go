@@ -31,11 +31,11 @@ func absentFile(t *testing.T) (w *world, server, laptop *node, base *folder.Vers
 	return w, server, laptop, base, data
 }
 
-// patchOffline edits a part of f, and goes offline before it saves.
+// patchOffline fetches f, edits a part of it, and goes offline before it saves.
 func (n *node) patchOffline(base *folder.Version, data []byte) {
 	w, lease := n.w, n.Lease(lane.Urgent)
 	defer lease.Release()
-	lease.Pin(base.Content)
+	must.Get(0, n.fetch("f"))
 	copy(data[2<<20:], random(100))
 	editor := w.codec.NewEditor(impatient{lease, w}, base.Content)
 	defer editor.Close()
@@ -182,14 +182,6 @@ func TestEditOfAnAbsentFileReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
 	t.Fatalf("the edit is gone; attics %v", author.attic.dirs)
 }
 
-func TestEvictionWarnsOfAFileThatIsHereOnlyAsAnEdit(t *testing.T) {
-	_, server, laptop, base, data := absentFile(t)
-	laptop.patchOffline(base, data)
-	if count, paths := laptop.OnlyOn(server.self); count != 1 || !slices.Equal(paths, []string{"f"}) {
-		t.Fatalf("%d versions and %q are only on the server, want f", count, paths)
-	}
-}
-
 // joinAgain starts a new tenure for an evicted device.
 func (n *node) joinAgain(inviter *node) {
 	w := n.w
@@ -208,12 +200,14 @@ func TestHalfSentEditOfAnAbsentFileReturnsWithAnAuthorThatJoinsAgain(t *testing.
 		t.Run(fmt.Sprint("given up ", givenUp), func(t *testing.T) {
 			w, b, author, base, data := absentFile(t)
 			author.patchOffline(base, data)
+			copy(data, random(3<<20)) // too much to go along with the header
+			author.put("f", data)
 			w.connect(author, b).urgentOnly = true
 			w.stepUntil(func() bool { return len(b.archive.tree.Waiting) > 0 })
 			w.isolate(author)
 			b.evict(author)
 			if givenUp {
-				w.run(10 * abandonDelay)
+				w.run(10 * lossDelay)
 			}
 			author.joinAgain(b)
 			w.connectAll()

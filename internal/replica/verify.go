@@ -28,7 +28,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	r.mu.Do(func() {
 		err = r.health.usable()
 		r.wants.watching = append(r.wants.watching, &found)
-		found = r.wants.damaged.Union(r.snapshots.lost)
+		found = r.wants.damaged.Union(r.snapshots.lost).Union(r.losses.left())
 	})
 	defer r.mu.Do(func() {
 		r.wants.watching = slices.DeleteFunc(r.wants.watching, func(s *causal.Set) bool { return s == &found })
@@ -84,7 +84,7 @@ func (w *wants) repairing(found causal.Set) bool {
 
 func (report *Report) tally(r *Replica, found causal.Set) {
 	tree := r.archive.tree
-	left := found.Intersect(r.wants.damaged.Union(r.snapshots.lost))
+	left := found.Intersect(r.wants.damaged.Union(r.snapshots.lost).Union(r.losses.tell()))
 	report.Damaged, report.Repaired, report.StaleEnvelopes = found.Len(), found.Len()-left.Len(), r.rewrapper.stale()
 	for v := range tree.Each(left) {
 		if id, _, _ := v.Byline(); tree.Past.Has(v.Dot) {

@@ -36,8 +36,6 @@ type wants struct {
 	// watching has sets that also get each version that is found damaged.
 	watching []*causal.Set
 	sweepAt  time.Time
-	// patches has the bulk commit that saves each: see notePatch.
-	patches map[causal.Dot]uint64
 	// flows counts those that have started.
 	flows       int
 	flowEndedAt time.Time
@@ -55,9 +53,6 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	}
 	r.cache.forget(v.Dot)
 	commit, found := w.fetcher.Try(v.Content)
-	if x != nil && x.own && !x.Shown && !r.snapshots.replaying && found != fetch.Whole {
-		w.notePatch(v.Dot)
-	}
 	all, _ := w.fetcher.Active(fetch.Spare)
 	switch {
 	case found == fetch.Whole && (v.Strike || !tree.Stubs.Has(v.Dot)):
@@ -101,25 +96,6 @@ func (w *wants) takesOffer(v *folder.Version, x *arrival) bool {
 	return x.notes.Pushed || tree.Waiting.Has(v.Dot)
 }
 
-// notePatch is called with a new version of this device's that builds on content
-// which is not here. It is saved once its own chunks are.
-func (w *wants) notePatch(d causal.Dot) {
-	if w.patches == nil {
-		w.patches = map[causal.Dot]uint64{}
-	}
-	w.patches[d] = w.r.committer.started + 1
-	w.r.cfg.Wake(CommitBulk)
-}
-
-// excused reports whether this disk has all that it needs to of a version that it
-// does not hold.
-func (w *wants) excused(d causal.Dot) bool {
-	if commit, ok := w.patches[d]; ok {
-		return w.r.committer.finished >= commit
-	}
-	return w.r.cache.excuses(d)
-}
-
 func (w *wants) start(v *folder.Version, offered *fetch.Source) {
 	w.fetcher.Start(v.Dot, v.Content, w.rank(v), offered)
 	w.sweepSoon()
@@ -129,10 +105,10 @@ func (w *wants) start(v *folder.Version, offered *fetch.Source) {
 func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	r := w.r
 	w.unqueue(d)
-	delete(w.patches, d)
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
-		r.archive.prove(causal.SetOf(d))
+		r.archive.firm.Here(d)
+		r.archive.advance()
 	}
 	w.sweepSoon()
 	w.poke()
@@ -177,7 +153,6 @@ func (w *wants) forget(d causal.Dot) {
 	w.fetcher.Stop(d)
 	w.unqueue(d)
 	w.damaged.Remove(d)
-	delete(w.patches, d)
 	w.r.cache.forget(d)
 }
 
@@ -299,7 +274,6 @@ func (w *wants) recount() {
 
 // retryUnfit is called when the disk has more room than it had.
 func (w *wants) retryUnfit() {
-	w.r.mender.later() // A save that lacked room may prove to be lost.
 	w.current, w.unfit, w.r.space.unfitSize = w.current.Union(w.unfit), nil, 0
 	w.poke()
 }
@@ -346,6 +320,7 @@ func (w *wants) lose(dots causal.Set) {
 	w.r.committer.disown(dots)
 	w.noteDamaged(dots)
 	w.requeue(dots)
+	w.r.archive.loseContent(dots)
 }
 
 func (w *wants) noteDamaged(dots causal.Set) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
@@ -26,12 +27,12 @@ func (*AbsentError) Error() string { return ErrNotHere.Error() }
 func (*AbsentError) Unwrap() error { return ErrNotHere }
 
 // RequireWhole returns an *AbsentError if some of the drafts give a file bytes that are
-// neither new nor here. A move or a touch gives it none. Call it from the plan of a Change.
+// not all here. A move, a touch or an echo gives it none. Call it from the plan of a Change.
 func (r *Replica) RequireWhole(drafts []folder.Draft) error {
 	var absent []folder.Entry
 	for i := range drafts {
 		d := &drafts[i]
-		if d.Role != folder.Edit || d.Key != (content.Key{}) {
+		if d.Role != folder.Edit || d.Echoes() != (causal.Dot{}) {
 			continue
 		} else if _, found := r.wants.fetcher.Try(d.Content); found == fetch.Lacking {
 			absent = append(absent, folder.Entry{Meta: d.Meta, Dot: r.archive.tree.Source(d)})
@@ -85,9 +86,11 @@ func (l *Lease) lacking(root content.Ref) (ids []content.ChunkID, size int64, er
 		for _, ref := range level {
 			if !ref.Stored() || met[ref] {
 				continue
-			} else if ref.Level > 0 {
+			}
+			// Asking also keeps it from a collection that began before the content was pinned.
+			if _, here := l.r.store.Chunks.Has(ref.ID); ref.Level > 0 {
 				met[ref], lists = true, append(lists, ref)
-			} else if _, here := l.r.store.Chunks.Has(ref.ID); !here {
+			} else if !here {
 				met[ref], ids, size = true, append(ids, ref.ID), size+ref.Size
 			}
 		}

@@ -24,8 +24,8 @@ func (n *node) fetch(path string) error {
 }
 
 func TestEditOfAFileThatDoesNotFitIsRefusedBeforeItIsFetched(t *testing.T) {
-	w, server, laptop, _, _ := absentFile(t)
-	server.put("f", random(12<<20))
+	w, _, laptop, _, _ := absentFile(t)
+	*laptop.cfg.Disk.(tightDisk).free = 6 << 20
 	w.run(10 * time.Second)
 	before := laptop.Status().BytesReceived
 	if err := laptop.fetch("f"); !errors.Is(err, ErrNoRoomToEdit) || laptop.Status().BytesReceived-before > 1<<20 {

@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
 )
 
 // world runs replicas on real directories, with a fake clock, and moves their
@@ -230,7 +231,7 @@ func (n *node) tryPut(path string, data []byte) (*Receipt, error) {
 	if n.inOrder {
 		on = orderedPen
 	}
-	return n.author.change(on, func(t *folder.Tree) ([]folder.Draft, error) {
+	return n.author.change(on, order.Program(on), func(t *folder.Tree) ([]folder.Draft, error) {
 		plan := t.At(folder.DirID{}).Plan(rand.Reader, n.w.now.UnixNano())
 		err := plan.Put(path, folder.Write{Content: ref, Key: key})
 		return plan.Drafts, err

@@ -103,8 +103,9 @@ func TestADayOnASmallDisk(t *testing.T) {
 		}
 		if hour == 3 { // The film is larger than the disk.
 			view("film")
-			in(`printf credits >> film; sync film`)
-			expect("film", io.MultiReader(noise(0, 3*disk/2), strings.NewReader("credits")), func(r io.Reader) { _, _ = io.Copy(io.Discard, r) })
+			if said := in(`! { printf credits | tee -a film > /dev/null; } 2>&1`); !strings.Contains(said, "No space left") {
+				t.Fatalf("an edit of it gave %q", said)
+			}
 		}
 		c.Run("sync")
 	}

@@ -25,7 +25,7 @@ func (p *process) checkReceipts() {
 			}
 		}
 		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
-		if lost := s.receipt.Err() != nil; lost && s.borrowed == nil && !p.rotten {
+		if lost := s.receipt.Err() != nil; lost && !p.mayHaveLost(s) {
 			w.fail(Durable, "%v was called lost on a sound disk", s)
 		} else if !ok {
 			return lost
@@ -62,7 +62,7 @@ func (p *process) sync(level replica.Level) {
 func (p *process) checkBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b barrier) bool {
 		_, ok := p.replica.Reached(b.receipt, b.level)
-		if lost := b.receipt.Err() != nil; lost && !p.rotten && p.lostAt == 0 && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) {
+		if lost := b.receipt.Err() != nil; lost && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) {
 			p.w.fail(Durable, "%v's sync said that a change was lost, on a sound disk", p.device)
 		} else if !ok {
 			return lost
@@ -81,10 +81,10 @@ func (p *process) checkBarriers() {
 	})
 }
 
-// mayHaveLost reports whether s is a save of this device's that reused content which was
-// not here, or that an earlier run never got to the disk.
+// mayHaveLost reports whether s is an unsynced save of this device's that reused content which
+// was not here, that an earlier run never got to the disk, or that the disk has lost since.
 func (p *process) mayHaveLost(s *save) bool {
-	return s.by == p.device && (s.borrowed != nil || s.proc != p && !s.saved)
+	return s.by == p.device && s.holders == nil && (s.borrowed != nil || s.proc != p && !s.saved || s.at < max(p.lostAt, p.damagedAt))
 }
 
 // holder returns the device with an id, unless it has been lost since a save.
@@ -115,10 +115,17 @@ func (w *world) onDisk(s *save, d *device) error {
 	there := true
 	err = r.View(func(t *folder.Tree) {
 		for _, dot := range [...]causal.Dot{s.last.Dot, s.edit} {
-			there = there && (dot == causal.Dot{} || t.Shown.Has(dot) || t.Replaced(dot) || len(t.Expected(causal.SetOf(dot))) > 0)
+			// A peer may have it whole, and be waiting for an earlier change that it follows.
+			waits := d != s.by && t.Waiting.Has(dot)
+			there = there && (dot == causal.Dot{} || t.Shown.Has(dot) || waits || t.Replaced(dot) || len(t.Expected(causal.SetOf(dot))) > 0)
 		}
-		if len(t.Expected(causal.SetOf(s.edit))) == 0 {
-			edit = head(t, s.edit)
+		if len(t.Expected(causal.SetOf(s.edit))) == 0 && (t.Shown.Has(s.edit) || t.Waiting.Has(s.edit)) {
+			edit = t.Get(s.edit)
+		}
+		for later := range t.Each(t.Waiting) { // So too with a version that has replaced it.
+			if (later.Strike || r.Has(later)) && w.watch.twin.under(later.Dot).Has(s.edit) {
+				edit = nil
+			}
 		}
 	})
 	switch {

@@ -33,7 +33,7 @@ func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Wri
 	if write.Content, write.Key, err = w.codec.Write(stage, bytes.NewReader(data), old); err == nil {
 		err = stage.flush(write.Content)
 	}
-	w.ledger.texts[write.Content.Sum] = newText(data)
+	w.ledger.addText(data, write.Content)
 	return write, err
 }
 

@@ -89,7 +89,7 @@ func (p *process) edit(base folder.Entry) {
 			p.refused(err)
 			return
 		}
-		w.ledger.texts[write.Content.Sum] = newText(data)
+		w.ledger.addText(data, write.Content)
 		p.save(lane.Urgent, what, base.Path, write)
 	})
 }

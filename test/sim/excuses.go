@@ -16,10 +16,16 @@ const (
 	renamedTwice excuse = "renamed by another save too"
 	// A file is listed with no content, since each device that held it has lost it.
 	lostWithItsHolders excuse = "lost with all that held it"
-	// As that, but the second copy was a thief's claim.
+	// A rename or an undo has kept a file listed, whose holders had let it go as deleted or replaced.
+	movedAsDeleted excuse = "kept listed after its holders saw it removed"
+	// A change names content that its device lacked and that no survivor has, and so is never called synced.
+	neverSynced excuse = "never synced, for want of what it names"
+	// A file is listed with no content, and the second copy was a thief's claim.
 	lostToALie excuse = "lost, and its second copy a lie"
 	// A new file is listed while its author is a member, though its only copy is gone.
 	placeholder excuse = "listed for an author that lost it"
+	// A change shows without the one before it, whose author has lost it or never had its content.
+	followsALostSave excuse = "follows a save that was lost"
 	// A read found content not here, and no member that had it was steadily in reach.
 	outOfReach excuse = "read with no holder in reach"
 	// A cache counted on a copy that a thief claimed, or on a disk that had just been lost.

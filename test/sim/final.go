@@ -128,9 +128,12 @@ func (w *world) checkSettled() *problem {
 			return problemf(Same, "%v's sync never returns", d)
 		}
 		for _, s := range d.proc.waiting {
-			if len(survivors) > 1 && !slices.ContainsFunc(s.borrowed, func(t *text) bool { return t.lost }) {
+			if len(survivors) == 1 {
+				break
+			} else if !slices.ContainsFunc(s.borrowed, func(t *text) bool { return !t.heldByAny(survivors) }) {
 				return problemf(Durable, "%v is never called synced", s)
 			}
+			excused(neverSynced)
 		}
 	}
 	end := ending{
@@ -141,7 +144,7 @@ func (w *world) checkSettled() *problem {
 		return p
 	}
 	for _, d := range survivors {
-		if p := cmp.Or(w.checkStore(d, final), w.watch.twin.check(d, survivors)); p != nil {
+		if p := cmp.Or(w.checkStore(d, final), w.watch.twin.check(d, survivors, w.ledger.texts)); p != nil {
 			return p
 		}
 	}
@@ -161,31 +164,42 @@ func (w *world) readable(final []folder.Entry, survivors []*device, excused func
 			continue
 		}
 		t := w.ledger.textOf(e)
-		why := t.whyListed(len(e.Version.Replaces) == 0 && w.anchor.seen.Live(e.Version.Author))
+		why := t.whyListed(survivors, len(e.Version.Replaces) == 0 && w.anchor.seen.Live(e.Version.Author))
 		if why == "" {
-			return nil, problemf(Honest, "%s is listed, though nobody has its content and it was never on two devices", e.Path)
+			return nil, problemf(Honest, "%s is listed, though nobody has its content and no fault explains that", e.Path)
 		}
 		excused(why)
-		t.lost = true
+		t.lost, t.secured = true, t.secured && why != movedAsDeleted
 	}
 	return left, nil
 }
 
+func (t *text) heldByAny(devices []*device) bool {
+	return slices.ContainsFunc(devices, func(d *device) bool { return !d.proc.lacks(t.ref) })
+}
+
 // whyListed returns the excuse, if there is one, for listing a text that nobody has. awaited
 // says that it replaces nothing, and that its author is a member.
-func (t *text) whyListed(awaited bool) excuse {
+func (t *text) whyListed(survivors []*device, awaited bool) excuse {
+	if t == nil {
+		return ""
+	}
+	// A holder that was neither lost nor damaged, and kept no cache, can only have let it go as history.
+	letGo := slices.ContainsFunc(survivors, func(d *device) bool {
+		held, was := t.beenOn[d]
+		return was && max(d.damagedAt, d.lostAt, d.killedAt) < held.at && !slices.Contains(t.droppedBy, d)
+	})
 	switch {
-	case t == nil:
+	case letGo && len(t.removals) > 0 && t.maySeemSynced():
+		return movedAsDeleted
+	case letGo:
 		return ""
 	case len(t.beenOn) > 1 || t.alone:
 		return lostWithItsHolders
 	case t.boasted:
 		return lostToALie
-	}
-	for d, held := range t.beenOn {
-		if awaited && max(d.damagedAt, d.lostAt) > held.at {
-			return placeholder
-		}
+	case awaited:
+		return placeholder
 	}
 	return ""
 }

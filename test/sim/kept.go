@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -31,6 +32,9 @@ func (e *ending) check() *problem {
 				return p
 			}
 		}
+		if p := cmp.Or(e.checkFollowed(s), e.checkVacated(s)); p != nil {
+			return p
+		}
 	}
 	return nil
 }
@@ -60,7 +64,7 @@ func (e *ending) removed(t *text, since int, accounted map[*text]bool) bool {
 		by := r.by.text
 		switch {
 		case r.by.at < since:
-		case len(r.old.Names()) > 1 && r.by.keeps(r.old):
+		case r.unlinks():
 			if unlinked++; unlinked > 1 && e.tookEffect(r) {
 				return true
 			}
@@ -76,12 +80,12 @@ func (e *ending) removed(t *text, since int, accounted map[*text]bool) bool {
 func (e *ending) tookEffect(r removal) bool {
 	for dot, h := range e.headers {
 		own := r.by.versions.Has(dot) || r.by.receipt == nil && h.Author == r.by.byID
-		if (own || h.repeats) && slices.ContainsFunc(h.Replaces, func(ref causal.Ref) bool {
-			return ref.Dot == r.old.Dot || e.headers[ref.Dot].sum == r.old.Content.Sum
+		if (own || h.repeats) && !h.GivesUp && slices.ContainsFunc(h.Replaces, func(ref causal.Ref) bool {
+			return ref.Dot == r.old.Dot || e.headers[ref.Dot].content.Sum == r.old.Content.Sum
 		}) {
 			return true
 		}
-		if own && len(r.old.Names()) > 1 {
+		if own && r.unlinks() {
 			return true // It takes one name of several, and so need replace nothing.
 		}
 	}
@@ -113,7 +117,7 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old):
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
-		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || e.broughtBack(e.textOf(old)) || s.holders == nil):
+		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || e.broughtBack(f) || s.holders == nil):
 		case s.neverWhole():
 			e.excused(replacementNeverWhole)
 		default:
@@ -134,9 +138,12 @@ func repeats(v *folder.Version, id folder.VersionID) bool {
 	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id && v.Extra.Origin.Place.N == 0
 }
 
-// broughtBack reports whether a user has asked for a text again.
-func (e *ending) broughtBack(t *text) bool {
-	return slices.ContainsFunc(e.saves, func(s *save) bool { return slices.Contains(s.brings, t) })
+// broughtBack reports whether a user has asked for a file's text again, or has made a change
+// that wrote it again, as one to the other side of a conflict may.
+func (e *ending) broughtBack(f folder.Entry) bool {
+	return slices.ContainsFunc(e.saves, func(s *save) bool {
+		return slices.Contains(s.brings, e.textOf(f)) || s.versions.Has(f.Dot)
+	})
 }
 
 // namedAgain reports whether another save has changed the names of a file that s did.

@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
 
@@ -30,6 +31,7 @@ func (l *ledger) textOf(e folder.Entry) *text { return l.texts[e.Content.Sum] }
 // A text is a content, under whatever names it comes to have.
 type text struct {
 	data []byte
+	ref  content.Ref
 	// removals are the saves that took it from a name, whether or not they lasted.
 	removals []removal
 	// beenOn has the devices that have had all of it, each with when it last came to.
@@ -51,7 +53,9 @@ type holding struct {
 	since time.Duration
 }
 
-func newText(data []byte) *text { return &text{data: data, beenOn: map[*device]holding{}} }
+func (l *ledger) addText(data []byte, ref content.Ref) {
+	l.texts[ref.Sum] = &text{data: data, ref: ref, beenOn: map[*device]holding{}}
+}
 
 // maySeemSynced reports whether a device could have grounds to call t synced.
 func (t *text) maySeemSynced() bool { return len(t.beenOn) > 1 || t.alone || t.boasted }
@@ -60,6 +64,11 @@ func (t *text) maySeemSynced() bool { return len(t.beenOn) > 1 || t.alone || t.b
 type removal struct {
 	by  *save
 	old folder.Entry
+}
+
+// unlinks reports whether it took only one of the file's several names.
+func (r removal) unlinks() bool {
+	return len(r.old.Names()) > 1 && (r.by.text == nil && r.by.what != undoes || r.by.source != nil)
 }
 
 // A save is one operation on one device.
@@ -71,6 +80,8 @@ type save struct {
 	replaces, mayReplace []folder.Entry
 	// source is the file that it renamed, linked or touched, whose version may go on standing.
 	source *folder.Entry
+	// follows is the change before it by the same program, if a program made it.
+	follows *save
 	// brings are the texts that a restore or an undo has saved again.
 	brings []*text
 	// borrowed are the texts that its versions name, and that were not on the device.
@@ -97,7 +108,7 @@ func (s *save) String() string {
 
 // keeps reports whether the save may leave an entry's version standing, under another name.
 func (s *save) keeps(old folder.Entry) bool {
-	return s.source != nil && s.source.Dot == old.Dot || len(old.Names()) > 1 && (s.text == nil || s.source != nil)
+	return s.source != nil && s.source.Dot == old.Dot || removal{s, old}.unlinks() || len(old.Names()) > 1 && old.ConflictOf != ""
 }
 
 // enter records a save. It has no receipt if its device crashed meanwhile.

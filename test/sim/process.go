@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/test/sim/simdisk"
@@ -91,9 +92,11 @@ type process struct {
 	barriers []barrier
 	opened   []folder.Entry // files as an editor saw them, some time ago
 
-	shown      map[*save]bool // of those that it must not deny
-	hasRead    bool
-	catchingUp bool // after a loss
+	shown       map[*save]bool // of those that it must not deny
+	newlyShown  causal.Set     // edits, since the last look
+	lastInOrder *save          // by its program
+	hasRead     bool
+	catchingUp  bool // after a loss
 }
 
 func (p *process) alive() bool { return p.proc == p }
@@ -136,6 +139,7 @@ func (p *process) look() {
 	}
 	p.checkReceipts()
 	p.checkBarriers()
+	p.checkShown()
 	p.checkAnswers()
 	p.checkFirstReads()
 	p.catchingUp = p.lostAt > 0 && p.replica.Status().State == replica.CatchingUp

@@ -225,10 +225,11 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 		return
 	}
 	blank := *s
-	now, planned := p.replica.Now().UnixNano(), false
+	now, planned, inOrder := p.replica.Now().UnixNano(), false, false
 	change := func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
 		if l == lane.Urgent && p.replica.Self()[0]%2 == 1 {
-			return p.replica.ChangeInOrder(plan)
+			s.follows, inOrder = p.lastInOrder, true
+			return p.replica.ChangeInOrder(1, plan)
 		}
 		return p.replica.Change(l, plan)
 	}
@@ -247,7 +248,9 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 	})
 	// A save that failed in a crash may have reached the disk all the same.
 	if planned && (err == nil || !p.alive()) {
-		p.w.enter(p, s, receipt)
+		if p.w.enter(p, s, receipt); inOrder {
+			p.lastInOrder = s
+		}
 	}
 	if absent, ok := errors.AsType[*replica.AbsentError](err); ok {
 		p.wholeFirst(absent, func() { p.change(l, &blank, fill) })

@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
 
@@ -18,7 +19,11 @@ type twinHeader struct {
 	causal.Header
 	// repeats is set on a version that can be replaced by way of the one that it repeats.
 	repeats bool
-	sum     [16]byte // of its content
+	content content.Ref
+	// empty is set if it brings no content, and tweak if it builds on another's all the same.
+	empty, tweak bool
+	// held has the devices that have had its content, each with the ledger's clock of that time.
+	held map[*device]int
 	// entered has the devices that have had it, each with its lostAt of that time.
 	entered map[*device]int
 }
@@ -26,11 +31,12 @@ type twinHeader struct {
 func (t twin) enter(d *device, v *folder.Version) {
 	h := t[v.Dot]
 	if h.entered == nil {
-		h.entered = map[*device]int{}
+		h.entered, h.held = map[*device]int{}, map[*device]int{}
 	}
 	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
-	if v.Kind == folder.File {
-		h.sum = v.Content.Sum
+	if v.Kind != folder.Stub || v.Strike {
+		h.content, h.tweak = v.Content, v.Role != folder.Edit || v.Kind == folder.Cuts
+		h.empty = h.tweak || v.Kind != folder.File
 	}
 	t[v.Dot] = h
 }
@@ -64,30 +70,88 @@ func (h twinHeader) reached(d *device) (found bool) {
 	return found
 }
 
-// check requires that d shows exactly the headers of its frontier that none of them
-// replaces. A checkpoint can bring into the frontier a version that has reached no
-// survivor. Whether its content was owed is for checkLedger to say.
-func (t twin) check(d *device, survivors []*device) (p *problem) {
-	frontier := replica.Frontier(d.proc.replica)
-	var heads, replaced causal.Set
-	for dot := range frontier.All() {
-		h, ok := t[dot]
-		if !ok {
-			return problemf(Same, "%v has admitted %v, which nobody wrote", d, dot)
-		} else if !h.Strike {
-			heads.Add(dot)
+// inEffect returns the versions that have taken effect, given which have content to be had.
+// That is the largest group in which each has, or is replaced by another, and of which none
+// follows or replaces one outside. skip says which of those that it follows are not waited for.
+func (t twin) inEffect(has func(twinHeader) bool, skip func(h twinHeader, need causal.Dot) bool) (group, replaced causal.Set) {
+	for dot := range t {
+		group.Add(dot)
+	}
+	var met func(h twinHeader, need causal.Dot) bool
+	met = func(h twinHeader, need causal.Dot) bool {
+		return group.Has(need) || skip(h, need) && !slices.ContainsFunc(t[need].Needs, func(d causal.Dot) bool { return !met(h, d) })
+	}
+	for {
+		replaced = nil
+		for dot := range group.All() {
+			replaced.AddAll(t[dot].victims())
 		}
-		for _, ref := range h.Replaces {
-			replaced.Add(ref.Dot)
+		var out causal.Set
+		for dot := range group.All() {
+			h := t[dot]
+			if !replaced.Has(dot) && !h.empty && !has(h) || !group.Includes(h.victims()) ||
+				slices.ContainsFunc(h.Needs, func(d causal.Dot) bool { return !met(h, d) }) {
+				out.Add(dot)
+			}
+		}
+		if len(out) == 0 {
+			return group, replaced
+		}
+		group = group.Minus(out)
+	}
+}
+
+// victims returns what a version replaces. A waiver only names versions that are not to be waited for.
+func (h twinHeader) victims() (dots causal.Set) {
+	for i := 0; i < len(h.Replaces) && !h.GivesUp; i++ {
+		dots.Add(h.Replaces[i].Dot)
+	}
+	return dots
+}
+
+// under returns all that a version replaces, directly or not.
+func (t twin) under(d causal.Dot) (dots causal.Set) {
+	for work := []causal.Dot{d}; len(work) > 0; work = work[1:] {
+		victims := t[work[0]].victims().Minus(dots)
+		dots.AddAll(victims)
+		work = slices.AppendSeq(work, victims.All())
+	}
+	return dots
+}
+
+func (t twin) waived() (dots causal.Set) {
+	for _, h := range t {
+		for i := 0; i < len(h.Replaces) && h.GivesUp; i++ {
+			dots.Add(h.Replaces[i].Dot)
 		}
 	}
-	heads = heads.Minus(replaced)
+	return dots
+}
+
+// check requires that d shows what the headers of its frontier amount to. Content that a
+// survivor has must count. Content that is gone may, if it could have passed for synced. A
+// checkpoint can bring into the frontier a version that has reached no survivor. Whether its
+// content was owed is for the ending to say.
+func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text) (p *problem) {
+	frontier := replica.Frontier(d.proc.replica)
+	if t = t.within(frontier); len(t) != frontier.Len() {
+		return problemf(Same, "%v has admitted a version that nobody wrote", d)
+	}
+	waived := t.waived()
+	surely := func(h twinHeader) bool {
+		return slices.ContainsFunc(survivors, func(s *device) bool { return h.held[s] > max(s.lostAt, s.damagedAt) && !s.proc.lacks(h.content) })
+	}
+	sure, surelyReplaced := t.inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.tweak })
+	maybe, maybeReplaced := t.inEffect(func(h twinHeader) bool {
+		text := texts[h.content.Sum]
+		return surely(h) || text.maySeemSynced() || len(h.Replaces) == 0 && !waived.Has(h.Dot)
+	}, func(_ twinHeader, need causal.Dot) bool { return waived.Has(need) })
 	must.Get(0, d.proc.replica.View(func(tree *folder.Tree) {
-		if back := tree.Shown.Minus(heads); len(back) > 0 {
+		if back := tree.Shown.Minus(maybe.Minus(surelyReplaced)); len(back) > 0 {
 			p = problemf(Same, "%v shows %v, which a device that forgets nothing would not", d, back)
 		}
-		for dot := range heads.Minus(tree.Shown).All() {
-			if h := t[dot]; !h.repeats && slices.ContainsFunc(survivors, h.reached) {
+		for dot := range sure.Minus(maybeReplaced).Minus(tree.Shown).All() {
+			if h := t[dot]; !h.Strike && !h.repeats && slices.ContainsFunc(survivors, h.reached) {
 				p = problemf(Kept, "%v does not show %v, which no header replaces", d, dot)
 			}
 		}

@@ -56,13 +56,16 @@ func (p *process) tap(e replica.Event) {
 		p.w.tracef("%v holds %.6s", p.device, e.Version.ID)
 		if t := p.w.ledger.texts[e.Version.Content.Sum]; t != nil {
 			t.beenOn[p.device] = holding{p.w.ledger.tick(), p.w.now}
+			if h, entered := p.w.watch.twin[e.Version.Dot]; entered {
+				h.held[p.device] = p.w.ledger.tick()
+			}
 			t.alone = t.alone || p.seen != nil && len(p.seen.Members()) == 1
 		}
 	case replica.HeaderEntered:
 		p.w.watch.twin.enter(p.device, e.Version)
 		if v := e.Version; p.w.trace != nil {
-			p.w.tracef("%v enters %.6s kind %d role %d %s file %.2x sum %.2x at %v replacing %v",
-				p.device, v.ID, v.Kind, v.Role, v.Name, v.File[14:], v.Content.Sum[:], v.Dot, v.Replaces)
+			p.w.tracef("%v enters %.6s kind %d role %d %s file %.2x sum %.2x at %v replacing %v needing %v",
+				p.device, v.ID, v.Kind, v.Role, v.Name, v.File[14:], v.Content.Sum[:], v.Dot, v.Replaces, v.Needs)
 		}
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
@@ -70,7 +73,9 @@ func (p *process) tap(e replica.Event) {
 		p.w.note(p.device, "refuse push")
 	case replica.VersionShown:
 		v := e.Version
-		p.w.tracef("%v shows %.6s", p.device, v.ID)
+		if p.w.tracef("%v shows %.6s", p.device, v.ID); v.Role == folder.Edit && p.w.ledger.texts[v.Content.Sum] != nil {
+			p.newlyShown.Add(v.Dot)
+		}
 		if other, used := p.w.watch.chunkKeys[v.Content.Key]; used && other != v.Content.ID {
 			p.w.fail(Opaque, "two chunks are encrypted under one key")
 		}

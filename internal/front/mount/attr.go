@@ -145,7 +145,7 @@ func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) er
 	case n.attached():
 		a.retries.end(in.Pid)
 		defer a.own(n.spot)()
-		e, err := a.made(n.parent.dir.view.SetAttrs(a.ctx, n.name, attrs))
+		e, err := a.made(n.parent.dir.view.By(a.fileIO.seen.programs.of(in.Pid).writer()).SetAttrs(a.ctx, n.name, attrs))
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ type namer struct {
 // create answers a request that makes one new entry.
 func (nm *namer) create(in *fuse.InHeader, name string, out *fuse.EntryOut, add func(*files.Folder) (files.Result, error)) fuse.Status {
 	return nm.changeIn(in, name, func(parent *node) error {
-		e, err := nm.made(add(parent.dir.view))
+		e, err := nm.made(add(parent.dir.view.By(nm.seen.programs.of(in.Pid).writer())))
 		if err == nil {
 			nm.reveal(nm.place(parent, name, e), out)
 		}
@@ -85,7 +85,7 @@ func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse
 		}
 		defer nm.own(n.spot)()
 		from, _ := nm.elsewhere(n)
-		e, err := nm.made(nm.folder.In(from.dir).Link(nm.ctx, from.name, name, &parent.dir.id))
+		e, err := nm.made(nm.folder.In(from.dir).By(nm.seen.programs.of(in.Pid).writer()).Link(nm.ctx, from.name, name, &parent.dir.id))
 		if err != nil {
 			return err
 		}
@@ -136,10 +136,11 @@ func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bo
 	if !n.held() || (n.stored.exists() && n.is(&e)) {
 		// rm then wakes and sends its next name while this deletion is signed.
 		sure := func() { nm.answerEarly(in.Unique) }
-		if _, err := nm.made(parent.dir.view.Unlink(nm.ctx, name, sure)); err != nil {
+		by := nm.seen.programs.of(in.Pid)
+		if _, err := nm.made(parent.dir.view.By(by.writer()).Unlink(nm.ctx, name, sure)); err != nil {
 			return err
 		}
-		nm.seen.leave(nm.seen.programs.of(in.Pid), n, &e)
+		nm.seen.leave(by, n, &e)
 	}
 	nm.disown(n, spot{parent, name})
 	return nil
@@ -202,7 +203,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
 	}
-	moved, err := nm.made(nm.folder.In(source.dir).Rename(nm.ctx, source.name, to, opts))
+	moved, err := nm.made(nm.folder.In(source.dir).By(by.writer()).Rename(nm.ctx, source.name, to, opts))
 	if err != nil {
 		return err
 	}

@@ -3,10 +3,13 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
 	"time"
+
+	"lockbox/internal/rules/order"
 )
 
 // A program is a process followed by its nearest ancestors. It is zero for a process
@@ -29,6 +32,9 @@ func (l life) id() uint32 { return uint32(l) & (1<<idBits - 1) }
 func (l life) is(other life) bool {
 	return l == other || l.id() == other.id() && (l>>idBits == 0 || other>>idBits == 0)
 }
+
+// writer names p as the maker of a change.
+func (p program) writer() order.Program { return cmp.Or(order.Program(p[0].id()), order.Unseen) }
 
 // process is what the system says of a thread's process.
 type process struct {

@@ -89,7 +89,11 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	defer sv.own(n.spot)()
 	at, moved := sv.destination(n)
 	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
-	e, err := sv.made(sv.folder.In(at.dir).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
+	var by program
+	if h := f.writer; h != nil {
+		by = cmp.Or(h.writer, h.by)
+	}
+	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
 	if err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ type Parcel struct {
 
 // Notes are what a sender says of a version.
 type Notes struct {
-	// Synced says that its content has been on two members.
+	// Synced says that it is firm.
 	Synced bool
 	// Held says that the sender has its content, if not yet durably.
 	Held bool
@@ -117,8 +117,6 @@ type Notes struct {
 	Pushed bool
 	// Loose says that the sender lacks a header that it names.
 	Loose bool
-	// Waits says that it has not taken effect at the sender, for want of its content.
-	Waits bool
 }
 
 // Pull asks for all the headers that the sender lacks.
@@ -214,7 +212,7 @@ func AppendChunk(b []byte, fill func([]byte) ([]byte, error)) (_ []byte, err err
 // AppendParcel appends an envelope that is wrapped under the lane's table.
 func AppendParcel(b []byte, e envelope.Envelope, n Notes) []byte {
 	return message(b, typeParcel, func(b []byte) []byte {
-		return e.Append(compact.AppendFlags(b, n.Synced, n.Held, n.Pushed, n.Loose, n.Waits))
+		return e.Append(compact.AppendFlags(b, n.Synced, n.Held, n.Pushed, n.Loose))
 	})
 }
 
@@ -335,7 +333,7 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Chunks = append(d.Chunks, r.Rest())
 	case typeParcel:
 		var n Notes
-		r.Flags(&n.Synced, &n.Held, &n.Pushed, &n.Loose, &n.Waits)
+		r.Flags(&n.Synced, &n.Held, &n.Pushed, &n.Loose)
 		d.Parcels = append(d.Parcels, Parcel{r.Rest(), n})
 	case typeServed:
 		d.Served += r.UpTo(math.MaxUint32)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -16,7 +17,12 @@ import (
 
 const (
 	// Version is the protocol that this release speaks.
-	Version = 2
+	Version = 3
+	// helloVersion is that of a hello, which has not changed. So a device that speaks only
+	// protocol 2 still exchanges logs with this one, and hears of evictions.
+	helloVersion = 2
+	// firmMarks is in the Supports of every device that speaks protocol 3.
+	firmMarks = "firm"
 	// MaxFrame bounds a frame.
 	MaxFrame = 2 << 20
 
@@ -68,8 +74,8 @@ type Hello struct {
 	Ignored uint32 `cbor:"12,keyasint,omitempty"`
 	// Summary, in a first hello, is a digest of the sender's frontier and checkpoints, if it lacks nothing.
 	Summary []byte `cbor:"20,keyasint,omitempty"`
-	// Patching says that a save of the sender's lacks only room or a link, so that none is to be given up.
-	Patching bool `cbor:"13,keyasint,omitempty"`
+	// Outdated is set by Parse if the sender speaks protocol 2.
+	Outdated bool `cbor:"-"`
 }
 
 // ErrOutdated means that the peer speaks an earlier protocol.
@@ -77,7 +83,9 @@ var ErrOutdated = errors.New("the peer runs an older Lockbox, which cannot sync 
 
 // AppendHello appends a whole frame, which still needs its Counts.
 func AppendHello(b []byte, h *Hello) []byte {
-	body, err := cbor.Marshal(h)
+	stated := *h
+	stated.Supports = append(slices.Clip(h.Supports), firmMarks)
+	body, err := cbor.Marshal(&stated)
 	if err != nil {
 		panic(err) // a Hello holds nothing that cannot be encoded
 	}
@@ -85,10 +93,14 @@ func AppendHello(b []byte, h *Hello) []byte {
 }
 
 func begin(b []byte, kind byte) []byte {
-	return append(append(b, make([]byte, countsSize)...), Version, kind)
+	version := byte(Version)
+	if kind == kindHello {
+		version = helloVersion
+	}
+	return append(append(b, make([]byte, countsSize)...), version, kind)
 }
 
-// Frame is a parsed frame: a Hello or Data. It aliases its bytes.
+// Frame is a parsed frame: a Hello, Data, or neither if it is data of protocol 2. It aliases its bytes.
 type Frame struct {
 	Counts
 	Hello *Hello
@@ -110,11 +122,16 @@ func Parse(b []byte) (Frame, error) {
 		return f, fmt.Errorf("the peer speaks sync protocol %d and this device speaks %d: upgrade this device", version, Version)
 	case version == 1:
 		return f, ErrOutdated
-	case len(b) > MaxFrame || version != Version:
+	case len(b) > MaxFrame || version < helloVersion:
 		err = compact.ErrMalformed
 	case kind == kindHello:
 		f.Hello = new(Hello)
 		err = cbor.Unmarshal(r.Rest(), f.Hello)
+		f.Hello.Outdated = !slices.Contains(f.Hello.Supports, firmMarks)
+		if f.Hello.Supports = slices.DeleteFunc(f.Hello.Supports, func(s string) bool { return s == firmMarks }); len(f.Hello.Supports) == 0 {
+			f.Hello.Supports = nil
+		}
+	case kind == kindData && version < Version: // It counts, and means nothing.
 	case kind == kindData:
 		f.Data, err = parseData(r)
 	default:

@@ -59,6 +59,15 @@ func (f *Frontier) Next(c ChainID) Tip {
 // Has reports whether d is at or before its chain's tip.
 func (f Frontier) Has(d Dot) bool { return d.Seq <= f.Tip(d.Chain).Seq }
 
+// Within returns those of some dots that f has. Its cost follows their chains.
+func (f Frontier) Within(among Set) (dots Set) {
+	var tips Frontier
+	for _, part := range among {
+		tips = append(tips, f.Tip(part.Chain))
+	}
+	return among.Intersect(tips.Dots())
+}
+
 // Put sets a chain's tip.
 func (f *Frontier) Put(t Tip) {
 	switch i, ok := f.find(t.Chain); {

@@ -40,15 +40,17 @@ type Header struct {
 	// Time is the author's clock, in Unix nanoseconds. It decides no causality.
 	Time     int64
 	Replaces []Ref
-	// Needs are admitted first, though they are not replaced: the directory, say.
+	// Needs are the versions that it follows and does not replace: its directory, say, or its
+	// program's last change. They are admitted first, and take effect and settle first.
 	Needs []Dot
 	// Strike is set if the version has no body, and only replaces: a deletion.
 	Strike bool
-	// Ordered is set on a chain whose content must not fall behind its headers.
+	// Ordered is set on a new file that is not to be listed until it can be read.
 	Ordered bool
 	// Repeats is set if the version only does again what an earlier one did.
 	Repeats *Repeat
-	// GivesUp is set on a strike that is no deletion: no member had the content of what it replaces.
+	// GivesUp makes a strike a waiver. It replaces nothing, and says that what follows the
+	// versions that it names need not wait for them, since their content is lost.
 	GivesUp bool
 }
 

@@ -19,6 +19,8 @@ type Report struct {
 	ID      circle.DeviceID
 	Headers causal.Set
 	Content causal.Set
+	// Firm is as in Book. It is not remembered from one run to the next.
+	Firm causal.Set
 }
 
 // Book has this device's report and those of the other members. It is not safe
@@ -27,6 +29,9 @@ type Book struct {
 	Self     circle.DeviceID
 	Frontier causal.Frontier
 	Content  causal.Set
+	// Firm has the firm versions that have content, and that no checkpoint vouches for.
+	// Members merge it by union.
+	Firm causal.Set
 	// Peers is in the order of the circle's members.
 	Peers []*Report
 }
@@ -56,6 +61,11 @@ func (b *Book) Peer(id circle.DeviceID) *Report {
 // Holders returns the members that have a copy, this device first.
 func (b *Book) Holders(d causal.Dot) []circle.DeviceID {
 	return b.those(b.Content.Has(d), func(p *Report) bool { return p.Content.Has(d) })
+}
+
+// Synced reports whether two members have a copy, or one has said that it is firm.
+func (b *Book) Synced(d causal.Dot) bool {
+	return b.Firm.Has(d) || slices.ContainsFunc(b.Peers, func(p *Report) bool { return p.Firm.Has(d) }) || len(b.Holders(d)) > 1
 }
 
 // Knowers returns the members that have a header, this device first.
@@ -103,6 +113,6 @@ func (b *Book) Append(out []byte, frontier causal.Set) []byte {
 func (b *Book) Load(r *compact.Reader, frontier causal.Set) {
 	b.Peers = compact.ReadList(r, func(r *compact.Reader) *Report {
 		id := circle.DeviceID(r.Fixed(len(circle.DeviceID{})))
-		return &Report{id, frontier.Minus(causal.ReadSet(r)).Union(causal.ReadSet(r)), causal.ReadSet(r)}
+		return &Report{ID: id, Headers: frontier.Minus(causal.ReadSet(r)).Union(causal.ReadSet(r)), Content: causal.ReadSet(r)}
 	})
 }

@@ -168,7 +168,7 @@ func TestCopiesAreCountedAmongMembers(t *testing.T) {
 
 func FuzzNews(f *testing.F) {
 	dots := causal.SetOfSpans(causal.Span{From: 1, To: 2})
-	f.Add((&News{Ask{1, 2}, causal.Frontier{{Dot: causal.Dot{Seq: 2}}}, dots, dots}).Append(nil))
+	f.Add((&News{Ask{1, 2, 3}, causal.Frontier{{Dot: causal.Dot{Seq: 2}}}, dots, dots, dots}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, p := compact.NewReader(data), Report{Headers: slices.Clone(dots), Content: slices.Clone(dots)}
 		if n := ReadNews(r); r.Finish() == nil {

@@ -53,7 +53,7 @@ func digestOf(encoded []byte) (d digest) {
 }
 
 // Digests sums up a report.
-type Digests struct{ tips, content [buckets]digest }
+type Digests struct{ tips, content, firm [buckets]digest }
 
 // Digests sums up this device's report.
 func (b *Book) Digests() *Digests {
@@ -61,13 +61,14 @@ func (b *Book) Digests() *Digests {
 	for i := range buckets {
 		d.tips[i] = digestOf(causal.AppendFrontier(nil, tipsIn(b.Frontier, i)))
 		d.content[i] = digestOf(causal.AppendSet(nil, spansIn(b.Content, i)))
+		d.firm[i] = digestOf(causal.AppendSet(nil, spansIn(b.Firm, i)))
 	}
 	return d
 }
 
 // Append encodes d, leaving out its empty buckets.
 func (d *Digests) Append(b []byte) []byte {
-	for _, list := range [...]*[buckets]digest{&d.tips, &d.content} {
+	for _, list := range [...]*[buckets]digest{&d.tips, &d.content, &d.firm} {
 		start := len(b)
 		b = append(b, 0, 0, 0, 0)
 		var present uint32
@@ -84,7 +85,7 @@ func (d *Digests) Append(b []byte) []byte {
 // ReadDigests decodes Digests.
 func ReadDigests(r *compact.Reader) *Digests {
 	d := new(Digests)
-	for _, list := range [...]*[buckets]digest{&d.tips, &d.content} {
+	for _, list := range [...]*[buckets]digest{&d.tips, &d.content, &d.firm} {
 		present := binary.BigEndian.Uint32(r.Fixed(4))
 		for i := range list {
 			if present&(1<<i) != 0 {
@@ -96,16 +97,16 @@ func ReadDigests(r *compact.Reader) *Digests {
 }
 
 // Ask names buckets, by a bit for each.
-type Ask struct{ Tips, Content uint32 }
+type Ask struct{ Tips, Content, Firm uint32 }
 
 // Append encodes a.
 func (a Ask) Append(b []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.Tips)), uint64(a.Content))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.Tips)), uint64(a.Content)), uint64(a.Firm))
 }
 
 // ReadAsk decodes an Ask.
 func ReadAsk(r *compact.Reader) Ask {
-	return Ask{uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(math.MaxUint32))}
+	return Ask{uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(math.MaxUint32))}
 }
 
 // Compare brings a peer's report up to date as far as its digests allow, and
@@ -132,6 +133,14 @@ func (b *Book) Compare(p *Report, theirs *Digests) (ask Ask) {
 		default:
 			ask.Content |= 1 << i
 		}
+		switch firm := theirs.firm[i]; {
+		case firm == digest{}:
+			setBucket(&p.Firm, i, nil)
+		case ask.Tips&(1<<i) == 0 && firm == ours.firm[i]:
+			setBucket(&p.Firm, i, spansIn(b.Firm, i))
+		default:
+			ask.Firm |= 1 << i
+		}
 	}
 	return ask
 }
@@ -142,16 +151,18 @@ type News struct {
 	Cleared      Ask
 	Tips         causal.Frontier
 	Lost, Gained causal.Set
+	Firm         causal.Set
 }
 
 // Append encodes n.
 func (n *News) Append(b []byte) []byte {
-	return causal.AppendSet(causal.AppendSet(causal.AppendFrontier(n.Cleared.Append(b), n.Tips), n.Lost), n.Gained)
+	b = causal.AppendFrontier(n.Cleared.Append(b), n.Tips)
+	return causal.AppendSet(causal.AppendSet(causal.AppendSet(b, n.Lost), n.Gained), n.Firm)
 }
 
 // ReadNews decodes News.
 func ReadNews(r *compact.Reader) News {
-	n := News{ReadAsk(r), causal.ReadFrontier(r), causal.ReadSet(r), causal.ReadSet(r)}
+	n := News{ReadAsk(r), causal.ReadFrontier(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)}
 	if len(n.Tips) > most {
 		r.Fail()
 	}
@@ -174,6 +185,9 @@ func (p *Report) Apply(n *News) bool {
 		if n.Cleared.Content&(1<<i) != 0 {
 			setBucket(&p.Content, i, nil)
 		}
+		if n.Cleared.Firm&(1<<i) != 0 {
+			setBucket(&p.Firm, i, nil)
+		}
 	}
 	beyond := n.Tips.Beyond()
 	p.Headers.RemoveAll(beyond)
@@ -181,7 +195,8 @@ func (p *Report) Apply(n *News) bool {
 	p.Headers.AddAll(n.Tips.Dots())
 	p.Content.RemoveAll(n.Lost)
 	p.Content.AddAll(n.Gained)
-	return p.Headers.Size()+p.Content.Size() <= maxReport
+	p.Firm.AddAll(n.Firm)
+	return p.Headers.Size()+p.Content.Size()+p.Firm.Size() <= maxReport
 }
 
 // Untold is what one peer has yet to be told of this device's report. It says only
@@ -190,10 +205,13 @@ type Untold struct {
 	cleared Ask
 	chains  causal.Set // by their first dots
 	dots    causal.Set
+	firm    causal.Set
 }
 
 // Empty reports whether there is nothing to tell.
-func (u *Untold) Empty() bool { return u.cleared == Ask{} && len(u.chains)+len(u.dots) == 0 }
+func (u *Untold) Empty() bool {
+	return u.cleared == Ask{} && len(u.chains)+len(u.dots)+len(u.firm) == 0
+}
 
 // Note adds chains whose tips have changed, and versions that were gained or lost.
 func (u *Untold) Note(tips []causal.Tip, dots causal.Set) {
@@ -205,6 +223,9 @@ func (u *Untold) Note(tips []causal.Tip, dots causal.Set) {
 	u.dots.AddAll(dots)
 }
 
+// NoteFirm adds versions that have become firm.
+func (u *Untold) NoteFirm(dots causal.Set) { u.firm.AddAll(dots) }
+
 // Answer adds the whole of the buckets that the peer has asked for.
 func (b *Book) Answer(u *Untold, ask Ask) {
 	u.cleared = ask
@@ -214,6 +235,9 @@ func (b *Book) Answer(u *Untold, ask Ask) {
 		}
 		if ask.Content&(1<<i) != 0 {
 			u.Note(nil, spansIn(b.Content, i))
+		}
+		if ask.Firm&(1<<i) != 0 {
+			u.NoteFirm(spansIn(b.Firm, i))
 		}
 	}
 }
@@ -237,5 +261,7 @@ func (b *Book) Tell(u *Untold) (n News) {
 	if u.chains, u.dots = nil, u.dots[count:]; len(u.dots) == 0 {
 		u.dots = nil
 	}
+	told := u.firm.Head(most)
+	n.Firm, u.firm = told.Intersect(b.Firm), u.firm.Minus(told)
 	return n
 }

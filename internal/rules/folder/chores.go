@@ -226,6 +226,15 @@ func Strikes(refs []causal.Ref) (drafts []Draft) {
 	return drafts
 }
 
+// Waivers returns the drafts that say that nothing need wait for some lost saves.
+func Waivers(refs []causal.Ref) []Draft {
+	drafts := Strikes(refs)
+	for i := range drafts {
+		drafts[i].GivesUp = true
+	}
+	return drafts
+}
+
 // Prune drops the deleted directories of which history has nothing left. It calls pause,
 // which may change the Tree, every so often.
 func (t *placing) Prune(pause func()) {

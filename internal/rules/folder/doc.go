@@ -2,15 +2,15 @@
 // plans the versions that change it. It keeps them in a table, reads no clock,
 // and is not safe for concurrent use unless a method says so.
 //
-// Each version that a Tree has is in exactly one of these states, and moves only
-// down the list:
+// Each version that a Tree has is in exactly one of these states:
 //
-//   - waiting: admitted, but without effect, since its content is on its way;
+//   - waiting: admitted, but without effect so far;
 //   - shown: in the view;
 //   - past: replaced, and kept as history;
 //   - a stub: only its header is left.
 //
-// A version takes effect when its owner shows it, or when one that replaces it
+// A version moves down that list, unless its owner has it Recede. Package firm says when.
+// It takes effect when its owner shows it, or when one that replaces it
 // takes effect. Whatever it replaces then becomes past. The view is a function of
 // the shown versions, so devices that show the same ones list the same names.
 //

@@ -76,6 +76,14 @@ func (m *Meta) isEcho() bool {
 	return o != nil && o.Echoes != causal.Ref{}
 }
 
+// Echoes returns the dot of the version that m says again, or zero.
+func (m *Meta) Echoes() causal.Dot {
+	if m.isEcho() {
+		return m.Extra.Origin.Echoes.Dot
+	}
+	return causal.Dot{}
+}
+
 // original returns what v echoes, or v itself.
 func (v *Version) original() causal.Ref {
 	if v.isEcho() {
@@ -124,7 +132,7 @@ func (t *Tree) noteEcho(v *Version) {
 	if t.outlived(v) {
 		t.chores.Add(v.Dot)
 	}
-	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), nothing); by.Dot != (causal.Dot{}) && !by.echo && !t.GivesUp(by.Dot) {
+	if t.rows.Put(echoPrefix(original)+dotKey(v.Dot), nothing); by.Dot != (causal.Dot{}) && !by.echo {
 		t.endEchoes(original, by)
 	}
 }
@@ -136,7 +144,7 @@ func (t *Tree) noteReplaced(ref causal.Ref, old, by *Version) {
 	} else if old != nil && !old.by.echo {
 		return
 	}
-	if !by.GivesUp && (!by.isEcho() || by.original() != ref) {
+	if !by.isEcho() || by.original() != ref {
 		t.endEchoes(ref, by.removal(ref, nil))
 	}
 }

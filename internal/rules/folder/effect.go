@@ -52,7 +52,6 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 // takeEffect replaces what v replaces, and what the waiting ones among those do
 // in turn. v enters the view, unless it is a strike or has been replaced by gone.
 func (t *Tree) takeEffect(v *Version, gone *Removal) {
-	t.inVain = t.inVain || t.movesWait && v.hiding
 	var victims []removed
 	taken := map[causal.Dot]bool{}
 	take := func(old, by *Version) {
@@ -60,7 +59,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			taken[old.Dot], victims = true, append(victims, removed{old, by.removal(old.Ref(), old)})
 		}
 	}
-	for work := []*Version{v}; len(work) > 0; work = work[1:] {
+	for work := []*Version{v}; len(work) > 0 && !v.GivesUp; work = work[1:] {
 		by := work[0]
 		if by.isEcho() {
 			t.noteEcho(by)
@@ -92,7 +91,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	switch {
 	case v.Strike:
 		if t.Strikes.Add(v.Dot); v.GivesUp {
-			t.GiveUps.Add(v.Dot)
+			t.Waivers.Add(v.Dot)
 		}
 		t.Stubs.Add(v.Dot)
 		t.Update(v)
@@ -102,6 +101,17 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 		v = nil
 	}
 	t.exchange(v, victims)
+}
+
+// maxReplacers bounds what a version remembers of those that have replaced it.
+const maxReplacers = 8
+
+// noteReplacer is called when by replaces a version that has been replaced before.
+func (t *lineage) noteReplacer(old *Version, by causal.Dot) {
+	if by != old.by.Dot && len(old.alsoBy) < maxReplacers && !slices.Contains(old.alsoBy, by) {
+		old.alsoBy = append(old.alsoBy, by)
+		t.Update(old)
+	}
 }
 
 // exchange shows v, which may be nil, in place of the victims. It changes each
@@ -119,7 +129,6 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 			order = append(order, o)
 		}
 		leaving[o] = append(leaving[o], old)
-		t.inVain = t.inVain || old.Superseded && !t.hadWaited(old.by.Dot)
 		t.Shown.Remove(old.Dot)
 		t.Files.Remove(old.Dot)
 	}
@@ -224,7 +233,9 @@ func countFiles(claims []claim) (n int) {
 // retire makes v past, or a stub if history has no use for it. next is the
 // version that is taking effect, if it is at hand.
 func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
-	v.went, v.by = t.now, by
+	if v.went, v.by = t.now, by; v.Strike {
+		t.Strikes.Add(v.Dot)
+	}
 	o := v.carried()
 	if o != nil {
 		t.noteUnnamed(v)

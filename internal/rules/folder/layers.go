@@ -18,8 +18,8 @@ type records struct {
 	// Files has the shown edits of files and links.
 	Files causal.Set
 
-	// GiveUps has the strikes that give versions up, until the owner removes them.
-	GiveUps causal.Set
+	// Waivers has the strikes that are waivers, until the owner removes them.
+	Waivers causal.Set
 
 	rows  *table.Table
 	hooks Hooks
@@ -35,9 +35,6 @@ type records struct {
 // it costs.
 type lineage struct {
 	records
-	// inVain is set if some version may wait though it hides nothing, and movesWait if a
-	// move may be among those that wait.
-	inVain, movesWait bool
 }
 
 // naming says what the folder shows under each name, and tells watchers when that

@@ -7,7 +7,7 @@ import (
 
 // Restore writes an earlier version of path as a new one. With no id it takes
 // the newest that differs from what is there, and for a directory it brings
-// back everything deleted under it, pausing for a Job. Either way it passes over saves that were given up.
+// back everything deleted under it, pausing for a Job.
 func (p *Plan) Restore(path, id string) error {
 	if id != "" {
 		e, err := p.Version(path, id)
@@ -28,7 +28,7 @@ func (p *Plan) Restore(path, id string) error {
 		return nil
 	}
 	for _, r := range history {
-		if r.Kind.hasBody() && !r.Current && !p.t.GivesUp(r.Version.by.Dot) && (!n.isFile() || r.body() != n.file.parts[0].meta.body()) {
+		if r.Kind.hasBody() && !r.Current && (!n.isFile() || r.body() != n.file.parts[0].meta.body()) {
 			return p.putBack(path, &r.Entry)
 		}
 	}
@@ -65,7 +65,7 @@ func (p *Plan) undelete(g, top group) (found bool) {
 
 // undeleteName brings back what was last deleted from n, with its other names under top.
 func (p *Plan) undeleteName(n *node, top group) bool {
-	past := slices.DeleteFunc(p.t.lastDeleted(n.in, n.name), func(v *Version) bool { return p.t.GivesUp(v.by.Dot) })
+	past := p.t.lastDeleted(n.in, n.name)
 	all := sides(past)
 	if len(all) == 0 {
 		return false

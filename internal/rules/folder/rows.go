@@ -119,7 +119,7 @@ func (t *records) claimed(claims []claim) (versions []*Version) {
 }
 
 func (t *Tree) sets() []*causal.Set {
-	return []*causal.Set{&t.Waiting, &t.Shown, &t.Past, &t.Stubs, &t.Strikes, &t.Files, &t.chores, &t.unnamed, &t.GiveUps}
+	return []*causal.Set{&t.Waiting, &t.Shown, &t.Past, &t.Stubs, &t.Strikes, &t.Files, &t.chores, &t.unnamed, &t.Waivers}
 }
 
 // Save puts in the table what the Tree has kept back, and appends the rest of
@@ -153,7 +153,6 @@ func (t *Tree) Load(r *compact.Reader) {
 	}
 	var stale bool
 	r.Flags(&t.orphans, &stale)
-	t.inVain = true
 	t.tally.paused = true
 	t.loadDirs()
 	t.order = r.Uvarint()

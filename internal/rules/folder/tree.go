@@ -16,8 +16,6 @@ type Hooks struct {
 	DeviceName func(circle.DeviceID) string
 	// Forgotten reports whether a checkpoint says that a version is replaced.
 	Forgotten func(causal.Dot) bool
-	// Covered reports whether a checkpoint speaks for a version, as current or as replaced.
-	Covered func(causal.Dot) bool
 	// Shown is called with each version that enters the view.
 	Shown func(*Version)
 	// Retired is called with each version that becomes past.
@@ -104,7 +102,7 @@ func (t *Tree) Add(v *Version, show bool) {
 	if by, ok := t.expected(v); ok {
 		t.Waiting.Remove(v.Dot)
 		t.takeEffect(v, &by)
-	} else if v.Strike || show && v.Kind != Stub {
+	} else if show && (v.Strike || v.Kind != Stub) {
 		t.Waiting.Remove(v.Dot)
 		t.takeEffect(v, nil)
 	} else {
@@ -121,9 +119,9 @@ func (t *Tree) Add(v *Version, show bool) {
 	}
 }
 
-// Show gives effect to a waiting version that has its body.
+// Show gives effect to a waiting version that has its body, or needs none.
 func (t *Tree) Show(v *Version) {
-	if v.Kind != Stub && t.Waiting.Remove(v.Dot) {
+	if (v.Strike || v.Kind != Stub) && t.Waiting.Remove(v.Dot) {
 		v.came = t.now
 		t.takeEffect(v, nil)
 	}

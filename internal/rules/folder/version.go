@@ -160,8 +160,6 @@ type Version struct {
 	// Superseded says that a version which replaces it has been admitted.
 	Superseded bool
 
-	// hiding is set on a waiting version that will replace content held here.
-	hiding bool
 	// vouched is set on a carrier that a second device has written too.
 	vouched    bool
 	came, went int64 // local times of taking effect and of being replaced
@@ -228,7 +226,7 @@ func readDevice(r *compact.Reader) circle.DeviceID {
 func (v *Version) encode() []byte {
 	b := causal.AppendHeader(make([]byte, 0, 320+len(v.Name)), &v.Header)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, v.Order), uint64(v.Segment))
-	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, v.hiding, v.vouched, v.alsoBy != nil), v.came)
+	b = binary.AppendVarint(compact.AppendFlags(b, v.Superseded, false, v.vouched, v.alsoBy != nil), v.came)
 	if b = binary.AppendVarint(b, v.went); v.went != 0 {
 		b = appendRemoval(appendLink(b, v.at), v.by)
 	}
@@ -246,7 +244,7 @@ func decodeVersion(d causal.Dot, b []byte) *Version {
 	causal.ReadHeader(r, d, &v.Header)
 	v.Order, v.Segment = r.Uvarint(), uint32(r.Uvarint())
 	var also bool
-	r.Flags(&v.Superseded, &v.hiding, &v.vouched, &also)
+	r.Flags(&v.Superseded, new(bool), &v.vouched, &also) // Only format 2 used the second.
 	if v.came, v.went = r.Varint(), r.Varint(); v.went != 0 {
 		v.at, v.by = readLink(r), readRemoval(r)
 	}
@@ -276,8 +274,10 @@ type Draft struct {
 	// Key is the content key that new chunks were written under. If it is
 	// zero, the version gets a fresh one.
 	Key content.Key
-	// GivesUp makes a strike give up what it replaces: see GiveUps.
+	// GivesUp makes a strike a waiver: see Waivers.
 	GivesUp bool
+	// Firm says that it repeats a firm version, and so takes effect even without its content.
+	Firm bool
 }
 
 // IsStrike reports whether d does nothing but replace.

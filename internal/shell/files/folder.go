@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
 	"lockbox/internal/shell/ignored"
 )
 
@@ -71,11 +72,19 @@ func (f *Folder) In(dir folder.DirID) *Folder {
 
 // ForPrograms returns the same folder as a file system needs it. It never waits
 // for the device to catch up, though it still refuses to give an answer that the
-// device doubts. Its changes reach each peer in order.
+// device doubts.
 func (f *Folder) ForPrograms() *Folder {
 	mounted := *f
 	mounted.shared.forPrograms = true
 	return &mounted
+}
+
+// By returns the same folder for one of those programs, whose changes take effect
+// elsewhere in the order in which it makes them.
+func (f *Folder) By(program order.Program) *Folder {
+	by := *f
+	by.shared.program = program
+	return &by
 }
 
 // Replica returns the replica of the shared files.

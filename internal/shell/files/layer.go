@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
 	"lockbox/internal/shell/ignored"
 )
 
@@ -25,6 +26,7 @@ type layer struct {
 	dir   folder.DirID
 
 	forPrograms bool
+	program     order.Program
 	condition   *condition
 	// ignoredBy is the shared replica, if r is the private one.
 	ignoredBy *replica.Replica
@@ -52,11 +54,11 @@ func (l *layer) view(fn func(*folder.Tree) error) (err error) {
 func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (Result, error) {
 	var plan *folder.Plan
 	var res Result
-	change := l.r.ChangeInOrder
-	if !l.forPrograms {
-		change = func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
-			return l.r.Change(on, plan)
+	change := func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
+		if l.forPrograms {
+			return l.r.ChangeInOrder(l.program, plan)
 		}
+		return l.r.Change(on, plan)
 	}
 	receipt, err := change(func(t *folder.Tree) ([]folder.Draft, error) {
 		plan = t.At(l.dir).Plan(l.r.Rand(), l.r.Now().UnixNano())
@@ -138,6 +140,7 @@ func (l *layer) lookup(t *folder.Tree, path string) (Entry, error) {
 	}
 	if l.present(&e); e.Version != nil {
 		err = l.r.Doubt(e.Version)
+		l.r.Earlier(&e)
 	}
 	return e, err
 }
@@ -269,7 +272,12 @@ func (l *layer) stat(path string) (e Entry, err error) {
 }
 
 func (l *layer) list(path string) ([]Entry, error) {
-	entries, err := l.entries(func(w folder.View, emit func(Entry)) error { return w.EachEntry(path, emit) })
+	entries, err := l.entries(func(w folder.View, emit func(Entry)) error {
+		return w.EachEntry(path, func(e Entry) {
+			l.r.Earlier(&e)
+			emit(e)
+		})
+	})
 	entries = folder.SortEntries(entries)
 	for i := range entries {
 		l.present(&entries[i])

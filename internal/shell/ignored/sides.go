@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
 )
 
 // A Side is one of the two replicas.
@@ -81,7 +82,7 @@ func (s *sides) knows(e *Entry) (known bool) {
 // change plans and makes a change, and describes its subject if it has one.
 func (s *sides) change(on Side, fn func(*folder.Plan) error) (subject folder.Meta, err error) {
 	r := s.replica(on)
-	_, err = r.ChangeInOrder(func(t *folder.Tree) ([]folder.Draft, error) {
+	_, err = r.ChangeInOrder(order.Mover, func(t *folder.Tree) ([]folder.Draft, error) {
 		p := t.At(folder.DirID{}).Plan(r.Rand(), r.Now().UnixNano())
 		if err := fn(p); err != nil {
 			return nil, err

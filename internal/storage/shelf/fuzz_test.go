@@ -26,7 +26,7 @@ func FuzzSegment(f *testing.F) {
 	envelope.Sign(sign, []folder.VersionID{it.Header.ID}, e)
 	it.Envelope = e[0]
 	it.Envelope.Wraps = must.Get(w.Wrap(it.Header.ID, it.Key, rand.Reader))
-	for record := range store.Records(appendMark(it.append(nil), causal.SetOf(causal.Dot{Seq: 1}))) {
+	for record := range store.Records(appendSet(it.append(nil), store.KindMark, causal.SetOf(causal.Dot{Seq: 1}))) {
 		f.Add(byte(record.Kind), record.Payload)
 	}
 	table := AppendTable(nil, w)

@@ -20,27 +20,27 @@ type Item struct {
 	Key      content.Key
 	// Covered says that a checkpoint let it in, so it counts only beside that.
 	Covered bool
-	// Shown says that it takes effect whether or not its content is here.
-	Shown bool
+	// Proven is set only by format 2, where it took effect without its content.
+	Proven bool
 	// Received says that a peer sent it, so that missing content is no torn write.
 	Received bool
-	// Eager says that it does not wait for its content, though that is not known to be safe.
-	// Either it came to a store that was not filled, from one where it had taken effect, or
-	// it was made here, as an edit of a file that is elsewhere.
-	Eager bool
+	// Borrowed says, unless it was Received, that it was written here with content that was not.
+	Borrowed bool
+	// Firm says that it was known to be synced when it was stored.
+	Firm bool
 
 	loc store.Loc
 }
 
 func (it *Item) append(b []byte) []byte {
 	return store.AppendRecord(b, store.KindEnvelope, func(b []byte) []byte {
-		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Shown, it.Received, it.Eager))
+		return it.Envelope.Append(compact.AppendFlags(b, it.Covered, it.Proven, it.Received, it.Borrowed, it.Firm))
 	})
 }
 
 func (it *Item) parse(id circle.ID, payload []byte) error {
 	r := compact.NewReader(payload)
-	r.Flags(&it.Covered, &it.Shown, &it.Received, &it.Eager)
+	r.Flags(&it.Covered, &it.Proven, &it.Received, &it.Borrowed, &it.Firm)
 	return it.Read(id, r.Rest())
 }
 
@@ -66,8 +66,12 @@ func (it *Item) Unwrap(opener *envelope.Opener) (err error) {
 	return err
 }
 
-func appendMark(b []byte, dots causal.Set) []byte {
-	return store.AppendRecord(b, store.KindMark, func(b []byte) []byte { return causal.AppendSet(b, dots) })
+// appendSet appends a record of some dots, unless there are none.
+func appendSet(b []byte, kind store.Kind, dots causal.Set) []byte {
+	if len(dots) == 0 {
+		return b
+	}
+	return store.AppendRecord(b, kind, func(b []byte) []byte { return causal.AppendSet(b, dots) })
 }
 
 // AppendTable starts a segment. The table is written twice, since every
@@ -115,7 +119,8 @@ func OpenTable(data []byte, kems ...hpke.PrivateKey) (*envelope.Table, []*envelo
 type Contents struct {
 	Table *envelope.Table // nil if it is unreadable
 	Items []Item
-	Marks causal.Set
+	// Marks has the versions that its marks call durable here, and Firm those that they call firm.
+	Marks, Firm causal.Set
 	// Flawed says that some bytes are no intact record, or an envelope does not open.
 	Flawed bool
 
@@ -139,6 +144,8 @@ func Parse(num uint32, data []byte, kems ...hpke.PrivateKey) (c *Contents, err e
 		switch intact += int(record.Len); record.Kind {
 		case store.KindMark:
 			c.Marks.AddAll(causal.ReadSet(compact.NewReader(record.Payload)))
+		case store.KindFirm:
+			c.Firm.AddAll(causal.ReadSet(compact.NewReader(record.Payload)))
 		case store.KindEnvelope:
 			it := Item{loc: store.Loc{File: num, Off: record.Off, Len: record.Len}}
 			if err := it.parse(c.Table.Circle, record.Payload); errors.Is(err, envelope.ErrNewerFormat) {

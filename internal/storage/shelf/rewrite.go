@@ -24,13 +24,13 @@ type Rewrite struct {
 	// Flawed says, after Read, that an input has damage.
 	Flawed bool
 
-	shelf     *Shelf
-	inputs    []*segment
-	items     []Item
-	marks     causal.Set
-	out       *segment
-	records   []byte
-	successor *store.Successor
+	shelf       *Shelf
+	inputs      []*segment
+	items       []Item
+	marks, firm causal.Set
+	out         *segment
+	records     []byte
+	successor   *store.Successor
 	// next is the segment that the rewrite after this will begin with, if that is plain.
 	next    *segment
 	reading sync.WaitGroup
@@ -117,17 +117,18 @@ func (w *Rewrite) Read() (dots causal.Set, err error) {
 		} else {
 			w.items = append(w.items, c.Items...)
 		}
+		w.firm.AddAll(c.Firm)
 		w.marks, w.Flawed, dots = w.marks.Union(c.Marks), w.Flawed || c.Flawed, dots.Union(all)
 	}
-	return dots.Union(w.marks), nil
+	return dots.Union(w.marks).Union(w.firm), nil
 }
 
 // Needs says what is to be kept of each version.
 type Needs struct {
 	// Whole has those whose envelopes are needed, and Headers those whose headers are.
 	Whole, Headers causal.Set
-	// Shown has those that have taken effect.
-	Shown causal.Set
+	// Marked has those whose marks are, and Firm those that are firm.
+	Marked, Firm causal.Set
 }
 
 // Encode builds the new segment, with each envelope as wrap returns it.
@@ -151,13 +152,12 @@ func (w *Rewrite) Encode(wrapper *envelope.Wrapper, needs Needs, wrap func(*Item
 			continue
 		}
 		headers.Add(d)
-		it.Shown = it.Shown || needs.Shown.Has(d)
+		it.Proven, it.Firm = false, it.Firm || needs.Firm.Has(d)
 		w.records = it.append(w.records)
 		w.out.count++
 	}
-	if marks := w.marks.Intersect(needs.Shown); len(marks) > 0 {
-		w.records = appendMark(w.records, marks)
-	} else if w.out.count == 0 {
+	marks := appendSet(appendSet(nil, store.KindMark, w.marks.Intersect(needs.Marked)), store.KindFirm, w.firm.Intersect(needs.Firm).Minus(headers))
+	if w.records = append(w.records, marks...); marks == nil && w.out.count == 0 {
 		w.records = nil
 	}
 	w.items, w.out.size = nil, int64(len(w.records))

@@ -209,10 +209,11 @@ func (s *Shelf) Append(w *envelope.Wrapper, items []Item) (uint32, error) {
 	return g.num, nil
 }
 
-// Mark records that some versions have taken effect and are durable. That lets the next run tell damage, which must be named,
-// from a write that a crash cut short, which was promised to nobody.
-func (s *Shelf) Mark(w *envelope.Wrapper, dots causal.Set) error {
-	_, err := s.append(w, appendMark(nil, dots))
+// Mark records that some versions are durable here, and that some are firm. The first lets
+// the next run tell damage, which must be named, from a write that a crash cut short, which
+// was promised to nobody.
+func (s *Shelf) Mark(w *envelope.Wrapper, durable, firm causal.Set) error {
+	_, err := s.append(w, appendSet(appendSet(nil, store.KindMark, durable), store.KindFirm, firm))
 	return err
 }
 

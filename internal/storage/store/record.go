@@ -23,6 +23,7 @@ const (
 	KindTable      Kind = 'T'
 	KindEnvelope   Kind = 'E'
 	KindMark       Kind = 'M'
+	KindFirm       Kind = 'F'
 	KindCheckpoint Kind = 'K'
 	KindDisputed   Kind = 'D'
 	KindDoomed     Kind = 'G'

@@ -1,0 +1,305 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/firm"
+	"lockbox/internal/rules/folder"
+)
+
+// This file tells package firm the facts, and does to the tree what that decides.
+
+const (
+	// A search for groups that has looked at more than quickSearch versions is followed by a
+	// pause of searchRest for each, which is many times what it took.
+	quickSearch = 512
+	searchRest  = 20 * time.Microsecond
+)
+
+// facts describes a version to package firm, apart from what is known of its content.
+func (a *archive) facts(v *folder.Version) *firm.Version {
+	stub := v.Kind == folder.Stub && !v.Strike
+	f := &firm.Version{Dot: v.Dot, Stub: stub, Empty: !stub && (v.Role != folder.Edit || !v.Content.Stored())}
+	if v.GivesUp {
+		return f
+	}
+	for _, ref := range v.Replaces {
+		if a.mayStand(ref) {
+			f.Replaces = append(f.Replaces, ref.Dot)
+		}
+	}
+	for _, d := range v.Needs {
+		// Neither a cut nor a move may outlive the loss of what it was made for.
+		if v.Kind == folder.Cuts || v.Role != folder.Edit && a.firm.First(d) && a.sameFile(v, d) {
+			f.Bases = append(f.Bases, d)
+		} else {
+			f.Needs = append(f.Needs, d)
+		}
+	}
+	f.Listable = len(v.Replaces) == 0 && !f.Empty && !stub && !v.Ordered
+	return f
+}
+
+func (a *archive) sameFile(v *folder.Version, d causal.Dot) bool {
+	other := a.tree.Get(d)
+	return other != nil && other.File == v.File
+}
+
+// mayStand reports whether ref names a live version, which a checkpoint may have yet to bring.
+func (a *archive) mayStand(ref causal.Ref) bool {
+	d := ref.Dot
+	known := a.live(d) || a.firm.Spared().Has(d) || a.firm.Pending().Has(d)
+	if !known && (a.tree.Replaced(d) || !a.log.Covered().Has(d)) {
+		return false
+	} else if old := a.tree.Get(d); old != nil {
+		return old.Ref() == ref
+	}
+	return known || !a.tree.Expects(ref)
+}
+
+// judge enters a version in the tree, in the state that package firm gives it.
+func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
+	r, d := a.r, v.Dot
+	if !a.firm.Pending().Has(d) && (a.tree.Waiting.Has(d) || a.log.Covered().Has(d) && !a.log.Pending().Has(d)) {
+		a.tree.Add(v, true)
+		return
+	}
+	f := a.facts(v)
+	f.Here, f.Synced = here, x.Firm || r.book.Synced(d)
+	if x.own { // Its user should find it, unless a crash has torn it before it was ever saved.
+		f.Listable = len(v.Replaces) == 0 && !f.Empty && !f.Stub && (here || x.Borrowed || x.marked)
+	}
+	show := a.firm.Add(f)
+	if !show && x.own && (f.Here || f.Empty || f.Synced) && !slices.ContainsFunc(f.Bases, a.tree.Waiting.Has) {
+		show = true // A user sees their own change at once.
+		a.firm.Force(d)
+	}
+	a.tree.Add(v, show || a.firm.Placeholders().Has(d) && r.log.Live(v.Author))
+	switch {
+	case v.GivesUp:
+		a.firm.Waive(a.named(v))
+		r.mender.soon()
+	case v.Strike || a.live(d):
+		if v.Author == r.self && !here {
+			r.mender.later() // It may be lost.
+		}
+	case a.firm.Spared().Has(d):
+		a.firm.Force(d)
+	default:
+		a.firm.Bury(causal.SetOf(d))
+	}
+}
+
+// named returns the versions that v names as replaced, but for another branch's.
+func (a *archive) named(v *folder.Version) (dots causal.Set) {
+	for _, ref := range v.Replaces {
+		if old := a.tree.Get(ref.Dot); old == nil || old.Ref() == ref {
+			dots.Add(ref.Dot)
+		}
+	}
+	return dots
+}
+
+// noteCopies is called with versions that have gained a copy. In a circle of one, a
+// durable version is as safe as it can be.
+func (a *archive) noteCopies(dots causal.Set) {
+	r := a.r
+	if dots = dots.Intersect(a.firm.Pending()); len(dots) == 0 {
+		return
+	} else if len(r.book.Peers) > 0 || !r.log.Live(r.self) {
+		dots = dots.Minus(r.book.Thin(dots))
+	}
+	a.firm.Synced(dots)
+	a.advance()
+}
+
+// hearFirm takes another's word that some versions are firm.
+func (a *archive) hearFirm(dots causal.Set) {
+	if dots = dots.Minus(a.r.book.Firm); len(dots) == 0 {
+		return
+	}
+	a.firm.Synced(dots)
+	a.noteFirm(a.log.Frontier.Within(dots).Minus(a.firm.Pending()))
+	a.advance()
+}
+
+// noteFirm adds versions to the report, and to what the next mark records.
+func (a *archive) noteFirm(dots causal.Set) {
+	r := a.r
+	if dots = dots.Minus(dots.Intersect(a.log.Covered()).Minus(a.log.Pending())); len(dots) == 0 {
+		return
+	}
+	r.book.Firm.AddAll(dots)
+	r.committer.unrecorded.AddAll(dots)
+	r.snapshots.touch()
+	for f := range r.peers.flows() {
+		// A writer who waits for all members waits to hear this from a cache.
+		if news := dots.Minus(f.report.Firm); len(news) > 0 || r.cache.on() {
+			f.untold.NoteFirm(dots)
+			f.wake(lane.Urgent)
+		}
+	}
+}
+
+// advance acts on some of what package firm has been told, and leaves the rest to the clock.
+func (a *archive) advance() {
+	r := a.r
+	a.apply(a.firm.Advance(4 * step))
+	if !a.firm.Busy() && a.firm.Tangled() && !r.snapshots.replaying && r.clock.passed(a.searchAt) {
+		if work := a.firm.Untangle(); work > quickSearch {
+			a.searchAt = r.cfg.Now().Add(time.Duration(work) * searchRest)
+		}
+		a.apply(a.firm.Advance(4 * step))
+	}
+	if a.firm.Busy() || a.firm.Tangled() && !r.cfg.Now().Before(a.searchAt) {
+		r.clock.wakeAt(r.cfg.Now())
+	} else if a.firm.Tangled() {
+		r.clock.wakeAt(a.searchAt)
+	}
+}
+
+// advanceAll is for a device that is not running yet.
+func (a *archive) advanceAll() {
+	for a.apply(a.firm.Advance(step)); a.firm.Busy() || a.firm.Tangled(); a.apply(a.firm.Advance(step)) {
+		if !a.firm.Busy() {
+			a.firm.Untangle()
+		}
+	}
+}
+
+func (a *archive) apply(s firm.Step) {
+	r := a.r
+	shown := a.show(causal.SetOf(s.Show...))
+	a.list(causal.SetOf(s.List...))
+	if a.noteFirm(s.Firm); len(s.Firm.Intersect(shown)) > 0 && !r.snapshots.replaying {
+		r.committer.mark(nil) // A restart must not take back what only these marks show.
+	}
+	if s.Settled || len(shown) > 0 {
+		r.mender.noteProgress()
+		r.cache.soon()
+		r.clock.signal(Progress)
+	}
+}
+
+// show gives effect to those of some versions that are waiting, and returns them.
+func (a *archive) show(dots causal.Set) causal.Set {
+	r, tree := a.r, a.tree
+	if dots = dots.Intersect(tree.Waiting); len(dots) == 0 {
+		return nil
+	}
+	versions := slices.SortedFunc(tree.Each(dots), func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
+	tree.SetNow(r.cfg.Now().UnixNano())
+	tree.Batch(func() {
+		for _, v := range versions {
+			if v = tree.Get(v.Dot); v != nil {
+				tree.Show(v)
+			}
+		}
+	})
+	r.snapshots.touch()
+	if r.mender.noteBacklog(); tree.HasChores() {
+		r.mender.soon()
+	}
+	return dots
+}
+
+// list shows those of some versions that are placeholders, and whose authors are members.
+func (a *archive) list(dots causal.Set) {
+	dots = dots.Intersect(a.firm.Placeholders()).Intersect(a.tree.Waiting)
+	a.show(a.writtenBy(dots, a.r.log.Live))
+}
+
+// relist takes out of the folder the placeholders of saves that are lost, or whose authors
+// have been removed, and puts back those of authors that have returned. It lets go of the
+// lock meanwhile.
+func (a *archive) relist() {
+	tree := a.tree
+	for {
+		due := a.writtenBy(a.firm.Placeholders(), a.r.log.Live)
+		in, out := due.Intersect(tree.Waiting).Take(step), tree.Shown.Intersect(a.firm.Waiting()).Minus(due).Take(step)
+		if len(in)+len(out) == 0 || a.r.health.check() != nil {
+			return
+		}
+		a.show(causal.SetOf(in...))
+		a.recede(causal.SetOf(out...))
+		a.r.mu.Yield()
+	}
+}
+
+// writtenBy returns those of some versions whose authors pass a test. A chain has one author.
+func (a *archive) writtenBy(among causal.Set, test func(circle.DeviceID) bool) (dots causal.Set) {
+	for _, part := range among {
+		if v := a.tree.Get(part.First()); v != nil && test(v.Author) {
+			dots.AddAll(causal.Set{part})
+		}
+	}
+	return dots
+}
+
+// own returns those of some versions that this device has written.
+func (a *archive) own(among causal.Set) causal.Set {
+	return a.writtenBy(among, func(id circle.DeviceID) bool { return id == a.r.self })
+}
+
+// loseContent is called with versions whose content is no longer here. Those that were not
+// synced give way to what they had hidden.
+func (a *archive) loseContent(dots causal.Set) {
+	a.recede(a.firm.Lose(dots))
+	a.advance()
+}
+
+func (a *archive) recede(dots causal.Set) {
+	r, tree := a.r, a.tree
+	if len(dots) == 0 {
+		return
+	}
+	for d := range dots.All() {
+		v := tree.Get(d)
+		if v == nil {
+			continue
+		}
+		for _, tweak := range tree.Recede(v) {
+			a.firm.Reopen(tweak)
+		}
+		if r.earlier.forget(v); v.Kind == folder.Stub && !v.Strike && a.log.Frontier.Has(d) {
+			a.missing.Add(d)
+		}
+	}
+	tree.Settle()
+	r.wants.requeue(dots.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.cache.parked).Minus(r.fence.leaving))
+	r.snapshots.soon()
+	r.clock.wakeAt(r.cfg.Now())
+}
+
+// retained returns the past versions whose content counts as current: those that are firm
+// and hidden only by pending ones, and the last whole ones.
+func (a *archive) retained() causal.Set {
+	return a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.dots)
+}
+
+// retains is retained for one version.
+func (a *archive) retains(d causal.Dot) bool {
+	return a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier.dots.Has(d)
+}
+
+// history returns the past versions that nothing rests on.
+func (a *archive) history() causal.Set {
+	if retained := a.retained(); len(retained) > 0 {
+		return a.tree.Past.Minus(retained)
+	}
+	return a.tree.Past
+}
+
+// distrust takes from a report the copies and marks that may be of another branch of a
+// fork. It looks only at the chains that among has.
+func (a *archive) distrust(p *copies.Report, among causal.Set) {
+	forked := a.forkedOf(among)
+	p.Content.RemoveAll(forked)
+	p.Firm.RemoveAll(forked)
+}

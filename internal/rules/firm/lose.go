@@ -1,0 +1,59 @@
+package firm
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Lose says that some versions' content is no longer here. It returns the versions that
+// must wait again: those of them that were in effect without being synced, and all that
+// only they have hidden. The next Step shows the ones that can take their place.
+func (s *State) Lose(dots causal.Set) (recede causal.Set) {
+	dots = dots.Intersect(s.Pending())
+	s.here.RemoveAll(dots)
+	s.blocked[inEffect].RemoveAll(dots.Minus(s.synced))
+	if dots = dots.Minus(s.Waiting()).Minus(s.synced).Minus(s.empty); len(dots) == 0 {
+		return nil
+	}
+	hiders := map[causal.Dot]int{}
+	for d, e := range s.edges {
+		for i := 0; i < len(e.replaces) && !s.Waiting().Has(d); i++ {
+			hiders[e.replaces[i]]++
+		}
+	}
+	work := slices.DeleteFunc(slices.Collect(dots.All()), func(d causal.Dot) bool { return hiders[d] > 0 })
+	for ; len(work) > 0; work = work[1:] {
+		d := work[0]
+		if recede.Add(d); s.isSettled(d) || s.has(inEffect, d) {
+			s.step.Show = append(s.step.Show, d)
+			continue
+		}
+		s.Reopen(d)
+		for _, old := range s.edges[d].victims() {
+			if hiders[old]--; hiders[old] == 0 && s.spared.Has(old) {
+				work = append(work, old)
+			}
+		}
+	}
+	return recede
+}
+
+// Reopen says that a pending version is no longer in effect. What it hid stays hidden.
+func (s *State) Reopen(d causal.Dot) {
+	if !s.isSettled(d) {
+		s.open[inEffect].Add(d)
+		s.queue = append(s.queue, d)
+	}
+}
+
+// Replacers returns, for each spared version, the pending ones that replace it.
+func (s *State) Replacers() map[causal.Dot]causal.Set {
+	by := map[causal.Dot]causal.Set{}
+	for d, e := range s.edges {
+		for _, old := range e.replaces {
+			by[old] = by[old].Union(causal.SetOf(d))
+		}
+	}
+	return by
+}

@@ -1,0 +1,348 @@
+package firm
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+type stage uint8
+
+const (
+	inEffect stage = iota
+	settled
+	stages
+)
+
+// Version is what the rules need to know of a header.
+type Version struct {
+	causal.Dot
+	// Replaces leaves out the versions that are dead already.
+	Replaces []causal.Dot
+	// Needs are the versions that it follows. Bases are too, and no waiver frees it of them.
+	Needs, Bases []causal.Dot
+	// Empty is set if it has no content, and Stub if only its header has come.
+	Empty, Stub bool
+	// Here and Synced say what is known of its content so far.
+	Here, Synced bool
+	// Listable is set if it may be listed before its content is here.
+	Listable bool
+}
+
+// State has a device's pending versions. The zero State has none. It is not safe for
+// concurrent use, and callers must not change the sets that it returns.
+type State struct {
+	// open has the versions that have yet to pass each stage.
+	open [stages]causal.Set
+	// These are among the pending versions. listed has the listable ones whose needs are in
+	// effect, and first those that replace nothing but others of that set.
+	here, synced, empty, stubs, waived, listable, listed, first causal.Set
+	spared                                                      causal.Set
+
+	// Only a version that depends on another has edges, so an import takes no memory.
+	edges map[causal.Dot]*edges
+	users map[causal.Dot][]causal.Dot // of each pending version; some may no longer be
+
+	queue []causal.Dot
+	// blocked has the versions that lack no content, and replace one that has yet to pass.
+	// tangled says that a group may have formed around them.
+	blocked [stages]causal.Set
+	tangled [stages]bool
+	step    Step
+}
+
+type edges struct{ needs, bases, replaces []causal.Dot }
+
+func (e *edges) all() []causal.Dot {
+	if e == nil {
+		return nil
+	}
+	return slices.Concat(e.needs, e.bases, e.replaces)
+}
+
+func (e *edges) victims() []causal.Dot {
+	if e == nil {
+		return nil
+	}
+	return e.replaces
+}
+
+// A Step is what the owner must do to its folder.
+type Step struct {
+	// Show has the versions that take effect, each in place of all that it replaces.
+	Show []causal.Dot
+	// List has those that have joined the Placeholders.
+	List []causal.Dot
+	// Firm has those that have become firm.
+	Firm causal.Set
+	// Settled is set if any version has, with content or without.
+	Settled bool
+}
+
+// Pending returns the versions that are neither firm nor dead.
+func (s *State) Pending() causal.Set { return s.open[settled] }
+
+// Waiting returns the pending versions that have not taken effect.
+func (s *State) Waiting() causal.Set { return s.open[inEffect] }
+
+// Spared returns the versions that only pending ones replace. They are live, even if hidden.
+func (s *State) Spared() causal.Set { return s.spared }
+
+// Waived returns the pending versions that nothing waits for.
+func (s *State) Waived() causal.Set { return s.waived }
+
+// Empty returns the pending versions that have no content.
+func (s *State) Empty() causal.Set { return s.empty }
+
+// Placeholders returns the new files that wait for nothing but their content.
+func (s *State) Placeholders() causal.Set { return s.listed }
+
+// First reports whether a pending version's file has had no settled one.
+func (s *State) First(d causal.Dot) bool { return s.first.Has(d) }
+
+// Expect makes pending some versions whose headers have yet to come, as a checkpoint does.
+func (s *State) Expect(dots causal.Set) {
+	dots = dots.Minus(s.Pending())
+	s.open[inEffect].AddAll(dots)
+	s.open[settled].AddAll(dots)
+	s.stubs.AddAll(dots)
+}
+
+// Add takes a version that has been admitted, or the body of one that was a stub. It
+// reports whether the version takes effect at once, and then leaves it out of the next Step.
+func (s *State) Add(v *Version) (show bool) {
+	d := v.Dot
+	if !s.Pending().Has(d) {
+		s.open[inEffect].Add(d)
+		s.open[settled].Add(d)
+	}
+	s.stubs.Remove(d)
+	isFirst := !v.Empty && !slices.ContainsFunc(v.Replaces, func(old causal.Dot) bool { return !s.first.Has(old) })
+	for _, fact := range [...]struct {
+		holds bool
+		set   *causal.Set
+	}{{v.Here, &s.here}, {v.Synced, &s.synced}, {v.Empty, &s.empty}, {v.Stub, &s.stubs}, {v.Listable, &s.listable}, {isFirst, &s.first}} {
+		if fact.holds {
+			fact.set.Add(d)
+		}
+	}
+	for _, old := range v.Replaces {
+		s.spared.Add(old)
+	}
+	s.link(d, edges{s.unwaived(v.Needs), slices.DeleteFunc(slices.Clone(v.Bases), s.isSettled), v.Replaces})
+	shown := len(s.step.Show)
+	s.try(d)
+	show, s.step.Show = len(s.step.Show) > shown, s.step.Show[:shown]
+	return show
+}
+
+func (s *State) isSettled(d causal.Dot) bool { return !s.Pending().Has(d) }
+
+func (s *State) link(d causal.Dot, e edges) {
+	if len(e.needs)+len(e.bases)+len(e.replaces) == 0 {
+		delete(s.edges, d)
+		return
+	} else if s.edges == nil {
+		s.edges, s.users = map[causal.Dot]*edges{}, map[causal.Dot][]causal.Dot{}
+	}
+	s.edges[d] = &e
+	for _, on := range e.all() {
+		if !s.isSettled(on) {
+			s.users[on] = append(s.users[on], d)
+		}
+	}
+}
+
+// unwaived returns the pending ones among some needs, with what a waived one needs in its place.
+func (s *State) unwaived(needs []causal.Dot) (kept []causal.Dot) {
+	var met causal.Set
+	for work := slices.Clone(needs); len(work) > 0 && len(kept) < causal.MaxRefs; work = work[1:] {
+		d := work[0]
+		if s.isSettled(d) || met.Has(d) {
+			continue
+		} else if met.Add(d); !s.waived.Has(d) {
+			kept = append(kept, d)
+		} else if e := s.edges[d]; e != nil {
+			work = append(work, e.needs...)
+		}
+	}
+	return kept
+}
+
+// Here says that all of a version's content is on this disk.
+func (s *State) Here(d causal.Dot) {
+	if !s.isSettled(d) {
+		s.here.Add(d)
+		s.queue = append(s.queue, d)
+	}
+}
+
+// Synced says that some versions' content has been durable on two members.
+func (s *State) Synced(dots causal.Set) {
+	dots = dots.Intersect(s.Pending()).Minus(s.synced)
+	s.synced.AddAll(dots)
+	s.queue = slices.AppendSeq(s.queue, dots.All())
+}
+
+// Stubbed says that only the header is left of a version that is hidden.
+func (s *State) Stubbed(d causal.Dot) {
+	if !s.isSettled(d) {
+		s.here.Remove(d)
+		s.listable.Remove(d)
+		s.listed.Remove(d)
+		s.stubs.Add(d)
+	}
+}
+
+// Waive says that some versions may never come, so that what follows them need not wait.
+// It retires nothing, and they take effect as any other if their content turns up.
+func (s *State) Waive(dots causal.Set) {
+	dots = dots.Intersect(s.Pending()).Minus(s.waived)
+	s.waived.AddAll(dots)
+	s.listed.RemoveAll(dots)
+	s.tangled = [stages]bool{true, true}
+	var users causal.Set
+	for d := range dots.All() {
+		for _, user := range s.users[d] {
+			users.Add(user)
+		}
+	}
+	for user := range users.All() {
+		if e := s.edges[user]; e != nil {
+			s.link(user, edges{s.unwaived(e.needs), e.bases, e.replaces})
+			s.queue = append(s.queue, user)
+		}
+	}
+}
+
+// Force says that a version has taken effect whatever it needs, as a device's own does.
+func (s *State) Force(d causal.Dot) { s.passWithVictims(inEffect, d) }
+
+// Settle says that some versions are firm or dead whatever they need, on a checkpoint's word.
+func (s *State) Settle(dots causal.Set) {
+	for d := range dots.Intersect(s.Pending()).All() {
+		s.passWithVictims(settled, d)
+	}
+}
+
+// Bury is Settle for versions that are dead.
+func (s *State) Bury(dots causal.Set) {
+	s.spared.RemoveAll(dots)
+	s.Settle(dots)
+}
+
+// Withdraw forgets a version that has not taken effect, and never will.
+func (s *State) Withdraw(d causal.Dot) {
+	delete(s.edges, d)
+	s.synced.Remove(d)
+	s.pass(settled, d)
+}
+
+func (s *State) passWithVictims(at stage, d causal.Dot) {
+	for work := []causal.Dot{d}; len(work) > 0; work = work[1:] {
+		if d := work[0]; s.open[at].Has(d) {
+			work = append(work, s.edges[d].victims()...)
+			s.pass(at, d)
+		}
+	}
+}
+
+// has reports whether a pending version has the content that a stage takes.
+func (s *State) has(at stage, d causal.Dot) bool {
+	return !s.stubs.Has(d) && (s.empty.Has(d) || s.synced.Has(d) || at == inEffect && s.here.Has(d))
+}
+
+// try passes a version that waits for no other.
+func (s *State) try(d causal.Dot) {
+	e := s.edges[d]
+	for at := range stages {
+		if !s.open[at].Has(d) {
+			continue
+		}
+		s.tangled[at] = s.tangled[at] || s.has(at, d) && len(s.blocked[at]) > 0
+		switch {
+		case !s.has(at, d):
+			if at == inEffect && s.listable.Has(d) && !s.listed.Has(d) && !s.waived.Has(d) && s.clear(at, e) {
+				s.listed.Add(d)
+				s.step.List = append(s.step.List, d)
+			}
+		case s.clear(at, e):
+			if s.open[inEffect].Has(d) {
+				s.step.Show = append(s.step.Show, d)
+			}
+			s.pass(at, d)
+		case slices.ContainsFunc(e.replaces, s.open[at].Has):
+			s.blocked[at].Add(d)
+			s.tangled[at] = true
+		}
+	}
+}
+
+// clear reports whether all that a version depends on has passed a stage.
+func (s *State) clear(at stage, e *edges) bool {
+	if e == nil {
+		return true
+	}
+	// A settled need never matters again, so each is looked at about once.
+	for len(e.needs) > 0 && s.isSettled(e.needs[0]) {
+		e.needs = e.needs[1:]
+	}
+	open := s.open[at].Has
+	return !slices.ContainsFunc(e.needs, open) && !slices.ContainsFunc(e.bases, open) && !slices.ContainsFunc(e.replaces, open)
+}
+
+func (s *State) pass(at stage, d causal.Dot) {
+	s.queue = append(s.queue, s.users[d]...)
+	for st := range at + 1 {
+		s.blocked[st].Remove(d)
+		if s.open[st].Remove(d) && len(s.blocked[st]) > 0 {
+			s.tangled[st] = true
+		}
+	}
+	if s.listed.Remove(d); at == inEffect {
+		return
+	}
+	for _, old := range s.edges[d].victims() {
+		s.spared.Remove(old)
+	}
+	if s.step.Settled = true; s.synced.Has(d) && !s.empty.Has(d) {
+		s.step.Firm.Add(d)
+	}
+	for _, set := range [...]*causal.Set{&s.here, &s.synced, &s.empty, &s.stubs, &s.waived, &s.listable, &s.first} {
+		set.Remove(d)
+	}
+	delete(s.users, d)
+	if delete(s.edges, d); len(s.Pending()) == 0 {
+		s.edges, s.users = nil, nil // Maps never shrink by themselves.
+	}
+}
+
+// Advance acts on what the State has been told, for at most so many versions.
+func (s *State) Advance(most int) Step {
+	for ; most > 0 && len(s.queue) > 0; most-- {
+		d := s.queue[0]
+		if s.queue = s.queue[1:]; len(s.queue) == 0 {
+			s.queue = nil
+		}
+		s.try(d)
+	}
+	step := s.step
+	s.step = Step{}
+	return step
+}
+
+// Busy reports whether Advance has more to do.
+func (s *State) Busy() bool { return len(s.queue) > 0 }
+
+// Awaited returns up to most of the pending versions that must be synced before d is, the
+// nearest first.
+func (s *State) Awaited(d causal.Dot, most int) (dots []causal.Dot) {
+	var met causal.Set
+	for work := s.edges[d].all(); len(work) > 0 && len(dots) < most; work = work[1:] {
+		if on := work[0]; !s.isSettled(on) && !met.Has(on) {
+			met.Add(on)
+			dots, work = append(dots, on), append(work, s.edges[on].all()...)
+		}
+	}
+	return dots
+}

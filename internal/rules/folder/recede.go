@@ -1,0 +1,75 @@
+package folder
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Recede makes a shown version, or one that is hidden and not dead, wait again. If that
+// leaves its file no edit, the file's moves and touches go with it, and it returns those.
+func (t *Tree) Recede(v *Version) (tweaks []causal.Dot) {
+	switch {
+	case t.Shown.Has(v.Dot):
+		going := []*Version{v}
+		if h := t.headsOf(v.File); v.Kind.hasBody() && v.Role == Edit && len(v.Replaces) == 0 &&
+			!slices.ContainsFunc(h, func(other *Version) bool { return other.Role == Edit && other.Dot != v.Dot }) {
+			going = h
+		}
+		for _, gone := range going {
+			t.Shown.Remove(gone.Dot)
+			t.Files.Remove(gone.Dot)
+			if t.Waiting.Add(gone.Dot); gone.Dot != v.Dot {
+				tweaks = append(tweaks, gone.Dot)
+			}
+		}
+		t.change(v.object(), nil)
+	case t.Past.Remove(v.Dot):
+		for _, k := range [...]string{historyKey(v), pastKey(v), tweakKey(v)} {
+			t.rows.Delete(k)
+		}
+		fallthrough
+	case !v.Strike && t.Stubs.Remove(v.Dot):
+		v.went, v.at, v.by, v.alsoBy = 0, Link{}, Removal{}, nil
+		t.unnamed.Remove(v.Dot)
+		t.Waiting.Add(v.Dot)
+		t.Update(v)
+	}
+	return tweaks
+}
+
+// LastWhole returns the newest past edit of v's file for which whole is true, or nil.
+func (t *records) LastWhole(v *Version, whole func(*Version) bool) *Version {
+	past := t.pastOf(v.object())
+	slices.SortFunc(past, ageOrder)
+	for _, old := range slices.Backward(past) {
+		if old.Kind == File && old.Role == Edit && whole(old) {
+			return old
+		}
+	}
+	return nil
+}
+
+// Ancestors returns all that some versions replace, directly or not, as far as the Tree has it.
+func (t *records) Ancestors(dots causal.Set) (found causal.Set) {
+	for work := slices.Collect(t.Each(dots)); len(work) > 0; work = work[1:] {
+		for _, ref := range work[0].Replaces {
+			if old := t.Named(ref); old != nil && !found.Has(ref.Dot) {
+				found.Add(ref.Dot)
+				work = append(work, old)
+			}
+		}
+	}
+	return found
+}
+
+// Expects reports whether something here replaces a version that is yet to arrive.
+func (t *records) Expects(ref causal.Ref) bool { return t.rows.Get(expectedKey(ref)) != nil }
+
+// Enders returns the versions because of which an echo is to be struck.
+func (t *lineage) Enders(v *Version) (dots causal.Set) {
+	for _, by := range t.enders(v) {
+		dots.Add(by.Dot)
+	}
+	return dots
+}

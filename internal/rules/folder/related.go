@@ -1,0 +1,51 @@
+package folder
+
+import (
+	"math"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/order"
+)
+
+// Repository returns the top of the outermost git repository that a directory is in or is.
+func (t *naming) Repository(id DirID) (top DirID, found bool) {
+	for d, depth := t.dirs[id], 0; d != nil && depth < MaxDepth; d, depth = d.parent, depth+1 {
+		if d.subs[".git"] != nil || d.subs["objects"] != nil && d.subs["refs"] != nil {
+			top, found = d.id, true
+		}
+	}
+	return top, found
+}
+
+// Extends reports whether a name extends that of a file beside it, as db-wal does db.
+func (t *records) Extends(l Link) bool {
+	for stem := range order.Stems(l.Name) {
+		if countFiles(t.claims(key(nameRows, l.Parent[:], stem))) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Extended reports whether the name of a file beside a name extends it.
+func (t *records) Extended(l Link) bool {
+	return slices.ContainsFunc([]byte(order.Separators), func(c byte) bool {
+		return t.hasRows(key(nameRows, l.Parent[:], l.Name, string(c)))
+	})
+}
+
+// Carries reports whether m is a carrier: see Origin.
+func (m *Meta) Carries() bool { return m.carried() != nil }
+
+// Uncutting returns the shown carriers that come after a draft's cuts on their lines.
+func (t *lineage) Uncutting(d *Draft) (dots causal.Set) {
+	for _, c := range d.extra().Cuts {
+		for _, v := range t.shownUpTo(Cut{c.Line, math.MaxUint32}) {
+			if v.carried().Place.N > c.N {
+				dots.Add(v.Dot)
+			}
+		}
+	}
+	return dots
+}

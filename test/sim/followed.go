@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"path"
+	"slices"
+
+	"lockbox/internal/rules/folder"
+)
+
+// checkFollowed requires an edit that was made apart from a rename to have followed it, so
+// that the renamed file is no stale twin of the edited one.
+func (e *ending) checkFollowed(s *save) *problem {
+	if s.what != renames || s.source == nil || s.source.ConflictOf != "" || len(s.replaces) != 1 {
+		return nil
+	}
+	stale := slices.IndexFunc(e.final, func(f folder.Entry) bool { return s.versions.Has(f.Dot) && f.ConflictOf == "" && e.textOf(f) == s.text })
+	for _, r := range s.text.removals {
+		edited := slices.IndexFunc(e.final, func(f folder.Entry) bool { return r.by.versions.Has(f.Dot) && e.textOf(f) == r.by.text })
+		if stale >= 0 && edited >= 0 && r.old.Dot == s.source.Dot && r.old.ConflictOf == "" && r.by.source == nil && len(r.by.replaces) > 0 &&
+			e.final[edited].ConflictOf != e.final[stale].Path {
+			return problemf(Same, "%v has not followed %v, and has left a stale twin", r.by, s)
+		}
+	}
+	return nil
+}
+
+// checkVacated requires that a file does not have the name from which it was renamed, whatever
+// was done to its bytes or its other names meanwhile.
+func (e *ending) checkVacated(s *save) *problem {
+	old := s.source
+	if s.what != renames || old == nil || old.ConflictOf != "" || len(s.replaces) != 1 || !slices.ContainsFunc(e.final, func(f folder.Entry) bool {
+		return f.File == old.File && f.Parent == old.Parent && f.Name == old.Name && f.ConflictOf == ""
+	}) {
+		return nil
+	}
+	givenAgain := slices.ContainsFunc(e.saves, func(other *save) bool {
+		edits := other.source == nil && other.brings == nil && len(other.replaces) > 0
+		return other != s && (other.what == undoes || other.brings != nil && other.text == nil || path.Base(other.path) == old.Name && other.text != nil && !edits && other.at > s.at)
+	})
+	// An edit survives a deletion that was made apart, under the name that it was made at.
+	deleted := slices.ContainsFunc(e.saves, func(other *save) bool {
+		return other.at > s.at && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {
+			return gone.File == old.File && len(gone.Names()) == 1 && (other.text == nil || other.source != nil && other.source.File != old.File)
+		})
+	})
+	if givenAgain || deleted {
+		e.excused(renamedTwice)
+		return nil
+	}
+	return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
+}

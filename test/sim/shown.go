@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// checkShown requires that an edit takes the place of another only once it can be read, or
+// was synced. Otherwise a read would fail though a member in reach has the newest synced version.
+func (p *process) checkShown() {
+	shown := p.newlyShown
+	if p.newlyShown = nil; len(shown) == 0 || p.stolen != nil {
+		return
+	}
+	var unfounded []*folder.Version
+	_ = p.replica.View(func(t *folder.Tree) { // a removed device shows nothing
+		for v := range t.Each(shown.Intersect(t.Shown)) {
+			text := p.w.ledger.texts[v.Content.Sum]
+			if _, held := text.beenOn[p.device]; !held && !text.maySeemSynced() && p.w.watch.twin.replacesContent(v.Dot) {
+				unfounded = append(unfounded, v)
+			}
+			p.checkOrder(t, v)
+		}
+	})
+	for _, v := range unfounded {
+		if p.lacks(v.Content) {
+			p.w.fail(Honest, "%v shows %.6s in place of an earlier version, though it is neither here nor was ever synced", p.device, v.ID)
+		}
+	}
+}
+
+// checkOrder requires that a program's change shows only after the one that it made before.
+func (p *process) checkOrder(t *folder.Tree, v *folder.Version) {
+	saves := p.w.ledger.saves
+	i := slices.IndexFunc(saves, func(s *save) bool { return s.edit == v.Dot })
+	if i < 0 || saves[i].follows == nil || saves[i].by == p.device {
+		return
+	}
+	p.w.counts["check of order"]++
+	before := saves[i].follows
+	if early := before.versions.Intersect(t.Waiting); len(early) == 0 {
+		return
+	} else if before.borrowed != nil || p.w.watch.twin.waived().Includes(early) {
+		p.w.excuse(followsALostSave)
+		return
+	}
+	p.w.fail(Honest, "%v shows %v ahead of %v, which the same program made first", p.device, saves[i], before)
+}
+
+// replacesContent reports whether a version replaces one with other bytes.
+func (t twin) replacesContent(d causal.Dot) bool {
+	return slices.ContainsFunc(t[d].Replaces, func(ref causal.Ref) bool { return t[ref.Dot].content.Stored() && t[ref.Dot].content != t[d].content })
+}
