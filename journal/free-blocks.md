@@ -47,6 +47,8 @@ being down leaves none. Hubs that take deposits from strangers would be open to 
 | The signed accounts, for the whole fleet | 540,000 signatures for one listing. They serve for one user. |
 | Two numbers in each keeper's account, listed unsigned | Chosen. An allowance is on two keepers' disks before the share leaves. They are generations, so no clocks are compared. |
 
+Listing 20,000 devices with their seals took 1.0 s and 1.4 s of the three hubs' CPU, in one run of `BenchmarkUnlock` on a busy machine. It reads one file for each, so it should grow in step.
+
 All the sentences are in `admin/wording.go`. These were false in some state:
 
 | Sentence | False when |
