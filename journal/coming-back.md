@@ -63,6 +63,30 @@ milliseconds into the gap. It would need a proof that nothing queued before the 
 waiting save has the members pinged every 25 ms, not every 250. The same goes for a new address: QUIC can move only its dialling end, and a new
 handshake takes no longer than the query that runs beside it.
 
+## Reading while far behind
+
+A laptop on 2 Mbit/s that had missed 20,000 files kept a read of an untouched local file waiting for 76 s. Two designs were weighed.
+
+| Design | For | Against |
+|---|---|---|
+| The peer starts its answer with the set of the laptop's versions that are still current | One message for all reads | The laptop must know which versions an answer rests on: the file's name, content and attributes, every directory above it, and any rival for the name. It cannot confirm that a name is free. |
+| **The laptop asks each peer what it has at that path, and compares digests** | Both ends run the ordinary lookup, so no rule of the folder is written twice | A round trip for each new path |
+
+A path that differs, and any listing, waits as before.
+
+## A save during another device's eviction
+
+A link with wraps for the evicted key unconfirmed must be reset, and then takes two round trips to return. The slowest save of a stream was 4.3 round trips
+beyond its floor. Dialling without a ping made it 3.1. It fell to 0.9 when the scheduler began to send a save to one member only, since the link to another
+then has nothing to reset. With only two devices online the reset is still paid. We weighed waiting a round trip for the confirmation, which would make *seen*
+wait on a peer, and resetting QUIC's streams in place, which leaves repair packets in a queue that the library cannot empty.
+
+## A better path
+
+A pair stayed on a 10 Mbit/s VPN after it came to share a LAN, and 20 MB took the VPN's time. It now takes 0.1 s. A pong needs half the session's round trip, less 3 ms,
+to draw it, so two like paths do not take turns. A round trip says nothing of a policer, so TCP is given a real transfer for one tick, and only when the
+congestion control has found a policer. Trying it under every long transfer would find a queue that throttles UDP too, but would cost each transfer on a lossy path 4 s of TCP.
+
 ## A frozen relay
 
 A frozen hub's kernel acknowledges what it is sent, so the session looked alive for 12 s. Timing the answers to saves would mistake a slow far end for

@@ -135,6 +135,16 @@ func (c *catchUp) noteWaiting(v *folder.Version) {
 
 // probing reports whether a peer may yet say that this device lacks something.
 func (c *catchUp) probing() bool {
+	r := c.r
+	return c.awaitsOthers(func(s *Session) bool {
+		f := s.flow
+		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.filled && !f.whole && !r.clock.passed(f.reportedAt.Add(silenceTime))
+		return pending && !c.levelWith(s)
+	})
+}
+
+// awaitsOthers reports whether a member may yet be met, or has a session that is pending.
+func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 	r, p := c.r, &c.r.peers
 	// A lone founder with no hub has nobody to ask. If its log is old, peers call.
 	online := p.online()
@@ -153,9 +163,7 @@ func (c *catchUp) probing() bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
 		mayBeMember := s.member || !r.log.Live(r.self) || !known && r.cfg.Now().Before(c.startedAt.Add(lateContact))
-		f := s.flow
-		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.filled && !f.whole && !r.clock.passed(f.reportedAt.Add(silenceTime))
-		return mayBeMember && pending && !c.levelWith(s) && !r.clock.passed(s.heard.Add(silenceTime))
+		return mayBeMember && pending(s) && !r.clock.passed(s.heard.Add(silenceTime))
 	})
 }
 
@@ -306,12 +314,17 @@ func (c *catchUp) saveFilled() (err error) {
 // Ready waits while the device is getting what it missed. It does not wait for
 // large files, nor for peers that it cannot reach: Doubt covers what is left.
 func (r *Replica) Ready(ctx context.Context) error {
-	c := &r.catchUp
+	return r.catchUp.await(ctx, func() bool { return false })
+}
+
+// await is Ready, and also returns once enough, which runs under the lock, is true.
+func (c *catchUp) await(ctx context.Context, enough func() bool) error {
+	r := c.r
 	return r.clock.await(ctx, func() (bool, error) {
 		if r.peers.stranded() {
 			r.peers.wanted()
 		}
-		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.starting || !c.filled && c.probing() || !c.behind() && r.attic.returning()) {
+		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.starting || !c.filled && c.probing() || !c.behind() && r.attic.returning()) && !enough() {
 			r.clock.lookAt = earliest(r.clock.lookAt, r.clock.next) // probing may end by a deadline alone
 			return false, nil
 		}

@@ -25,6 +25,7 @@ type flow struct {
 	pulling   // pull.go
 	vouching  // fence.go
 	comparing // compare.go
+	lookups   lookups
 
 	peer   uplink.Peer
 	outbox outbox

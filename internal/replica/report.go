@@ -64,6 +64,7 @@ func (f *flow) appendReport(frame []byte) []byte {
 		n.Whole = f.toldWhole
 		frame = protocol.AppendNews(frame, &n)
 	}
+	frame = f.lookups.append(frame)
 	if f.pongDue > 0 && f.untold.Empty() {
 		frame, f.pongDue = protocol.AppendPong(frame, f.pongDue), 0
 	}
@@ -98,6 +99,9 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		if err := f.takeNews(n); err != nil {
 			return err
 		}
+	}
+	if err := f.takeLookups(d); err != nil {
+		return err
 	}
 	if f.takeVouching(d); d.Ping > 0 {
 		f.pinged, f.pingedAfter = d.Ping, r.committer.started+1

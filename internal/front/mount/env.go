@@ -97,8 +97,33 @@ func withoutName(err error) error {
 // awaitReady waits while the device catches up. It does so outside the lock, so
 // that the waiting program can be interrupted.
 func (env *env) awaitReady(interrupted <-chan struct{}) fuse.Status {
-	r := env.folder.Replica()
-	err := r.Ready(env.noWait)
+	return env.await(interrupted, env.folder.Replica().Ready)
+}
+
+// awaitReadyFor is awaitReady for a request about one name in a directory's node, or
+// with no name, about the node's own.
+func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name string) fuse.Status {
+	r := t.folder.Replica()
+	return t.await(interrupted, func(ctx context.Context) error {
+		var at spot
+		t.mu.Lock()
+		if n := t.nodes[id]; n != nil && name == "" && !n.unlinked {
+			at = n.spot
+		} else if n != nil && n.dir != nil {
+			at = spot{n, name}
+		}
+		if at.parent == nil {
+			t.mu.Unlock()
+			return r.Ready(ctx)
+		}
+		dir := at.parent.dir.id
+		t.mu.Unlock()
+		return r.ReadyFor(ctx, dir, at.name)
+	})
+}
+
+func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) error) fuse.Status {
+	err := env.folder.Replica().Ready(env.noWait)
 	if errors.Is(err, context.Canceled) {
 		ctx, cancel := context.WithCancel(env.ctx)
 		defer cancel()
@@ -109,7 +134,7 @@ func (env *env) awaitReady(interrupted <-chan struct{}) fuse.Status {
 			case <-ctx.Done():
 			}
 		}()
-		err = r.Ready(ctx)
+		err = ready(ctx)
 	}
 	if errors.Is(err, replica.ErrCatchingUp) {
 		return fuse.OK // what is here can be read

@@ -19,7 +19,7 @@ type browser struct {
 }
 
 func (b *browser) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if status := b.awaitReady(interrupted); !status.Ok() {
+	if status := b.awaitReadyFor(interrupted, in.NodeId, name); !status.Ok() {
 		return status
 	}
 	parent, status := b.enter(in.NodeId)

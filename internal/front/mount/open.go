@@ -62,7 +62,7 @@ func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *
 }
 
 func (o *opener) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if status := o.awaitReady(interrupted); !status.Ok() {
+	if status := o.awaitReadyFor(interrupted, in.NodeId, ""); !status.Ok() {
 		return status
 	}
 	h, status := o.open(&in.InHeader, in.Flags, out)

@@ -61,6 +61,9 @@ type Data struct {
 	// Compare asks for the Sum of some versions that a checkpoint covers.
 	Compare causal.Set
 	Sum     *Sum
+
+	Lookups []Lookup
+	Found   []Found
 }
 
 // Pressing is how soon some requests should be answered.
@@ -380,6 +383,10 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Compare = causal.ReadSet(r)
 	case typeSum:
 		d.Sum = &Sum{causal.ReadSet(r), readID[[32]byte](r)}
+	case typeLookup:
+		d.Lookups = append(d.Lookups, readLookup(r))
+	case typeFound:
+		d.Found = append(d.Found, Found{r.Uvarint(), readID[[32]byte](r)})
 	default:
 		r.Rest()
 	}

@@ -15,9 +15,22 @@ import (
 	"lockbox/internal/shell/ignored"
 )
 
+// readingOnly is readingAt for an answer that rests on nothing but what is at path.
+func readingOnly[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (answer T, err error) {
+	if !f.shared.forPrograms {
+		err = f.shared.r.ReadyFor(ctx, f.shared.dir, path)
+	}
+	if err == nil {
+		l, done := f.holder(path)
+		defer done()
+		answer, err = fn(l)
+	}
+	return answer, pathError(op, path, err)
+}
+
 // Stat describes what is at path. It follows no links.
 func (f *Folder) Stat(ctx context.Context, path string) (Entry, error) {
-	return readingAt(ctx, f, "stat", path, func(l *layer) (Entry, error) { return l.stat(path) })
+	return readingOnly(ctx, f, "stat", path, func(l *layer) (Entry, error) { return l.stat(path) })
 }
 
 // List describes what is in a directory, sorted by name.
@@ -89,7 +102,7 @@ func (f *Folder) Inspect(ctx context.Context, path string) (e Entry, in replica.
 // Open opens the file at path. A link is syscall.ELOOP, as with O_NOFOLLOW. Reads
 // of content that is not here wait for a peer, until ctx ends.
 func (f *Folder) Open(ctx context.Context, path string) (*File, error) {
-	return readingAt(ctx, f, "open", path, func(l *layer) (*File, error) { return l.openPath(ctx, path) })
+	return readingOnly(ctx, f, "open", path, func(l *layer) (*File, error) { return l.openPath(ctx, path) })
 }
 
 // OpenEntry opens the bytes that e describes, wherever the file has gone since.

@@ -170,27 +170,29 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 		return time.Time{}
 	}
 	// One beat serves all peers, so that they cost one wake-up.
-	pace := pingPace
-	if now.Sub(r.wanted) < hurryFor && now.Sub(p.missing) < gapTime && r.roster.alone() {
-		pace = hurriedPace
-	}
-	if p.pinged.Before(r.beat(now, pingPace)) {
+	beat := r.beat(now, pingPace, r.roster.self)
+	if p.pinged.Before(beat) {
 		r.ping(p, now)
-	} else if p.pinged.Before(r.beat(now, pace)) {
-		p.pinged = now
+	}
+	if now.Sub(r.wanted) >= hurryFor || now.Sub(p.missing) >= gapTime || !r.roster.alone() {
+		return beat.Add(pingPace)
+	}
+	// Any member will do, so each has a beat of its own.
+	if beat = r.beat(now, hurriedPace, p.id); p.hurried.Before(beat) {
+		p.hurried = now
 		r.port.ping(p.best)
 	}
-	return r.beat(now, pace).Add(pace)
+	return beat.Add(hurriedPace)
 }
 
-// beat returns the latest of this device's beats at some pace. The members take turns,
+// beat returns the latest of a member's beats at some pace. The members take turns,
 // or after a heal both ends of a pair would get a pong, and dial, at once.
-func (r *rota) beat(now time.Time, pace time.Duration) time.Time {
-	rank, members := 0, 1
+func (r *rota) beat(now time.Time, pace time.Duration, of circle.DeviceID) time.Time {
+	rank, members := max(0, circle.Compare(of, r.roster.self)), 1
 	for _, p := range r.roster.peers {
 		if p.wanted {
 			members++
-			rank += max(0, circle.Compare(r.roster.self, p.id))
+			rank += max(0, circle.Compare(of, p.id))
 		}
 	}
 	phase := pace * time.Duration(rank) / time.Duration(members)

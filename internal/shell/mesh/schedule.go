@@ -37,6 +37,7 @@ type schedule struct {
 	sighted time.Time     // when the LAN last brought a round forward
 	alive   time.Time     // when a session last heard from the peer
 	pinged  time.Time
+	hurried time.Time // when it was last pinged between beats
 	yielded time.Time // when it was first left to finish a call of its own
 	ponged  []string  // the addresses that have answered a ping in this round
 	// expected is set if this device has ended the last session itself, or been away,
