@@ -151,6 +151,20 @@ func TestOneEvictionIsSeenInTwoRoundTrips(t *testing.T) {
 	})
 }
 
+func TestADeviceWhoseMembersAreOffHearsSoonAfterAGap(t *testing.T) {
+	onCampus(t, 3, func(c *campus) {
+		a, lost := c.nodes[0], c.nodes[1].down()
+		c.nodes[2].down()
+		c.cut(a)
+		must.Get(c.helpdesk.Evictor.Evict(a.ctx(), "user", lost.Name()))
+		time.Sleep(time.Minute)
+		c.drop(func(_, _ netip.AddrPort, udp bool) bool { return !udp }) // as at a hub with a queue of handshakes
+		if time.Sleep(250*time.Millisecond + 4*campusLink.RTT); a.Log().Live(lost.ID()) {
+			t.Error("it has not heard")
+		}
+	})
+}
+
 func TestAHubThatCannotAskTheKeepersFreesNobody(t *testing.T) {
 	onCampus(t, 2, func(c *campus) {
 		a, thief := c.nodes[0].down(), c.nodes[1]

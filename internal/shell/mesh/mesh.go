@@ -280,6 +280,7 @@ func (m *Mesh) Redial() {
 func (m *Mesh) HubAttached() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.rota.lastHub = m.hub.Remote()
 	for _, p := range m.roster.peers {
 		if s := p.session; s != nil && s.relay != "" {
 			s.stranded = s.relay != m.hub.Attached()

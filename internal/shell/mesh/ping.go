@@ -42,6 +42,9 @@ func (m *Mesh) takePong(pong link.Pong) {
 		if m.port.seenAt(pong.Seen) {
 			m.gossip.tellAll()
 		}
+	} else if addr == m.rota.lastHub && time.Since(m.rota.hubPonged) >= eagerPace {
+		m.rota.hubPonged = time.Now()
+		m.reached()
 	}
 	for _, p := range m.roster.peers {
 		if s := p.session; s.direct() && s.doubted && s.dialled == addr {

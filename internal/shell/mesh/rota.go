@@ -18,6 +18,10 @@ type rota struct {
 	launch func(*peer, round)
 	asked  time.Time // when a session last ended a time alone
 	wanted time.Time // when someone last waited for one
+	// lastHub is where the device last came to a hub. While it has neither that nor a member,
+	// it pings there too: its members may all be off when the network comes back.
+	lastHub              string
+	hubPinged, hubPonged time.Time
 }
 
 // A round is one try at every way to a peer.
@@ -173,6 +177,10 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 	beat := r.beat(now, pingPace, r.roster.self)
 	if p.pinged.Before(beat) {
 		r.ping(p, now)
+	}
+	if r.lastHub != "" && r.hubPinged.Before(beat) && now.Sub(r.hubPonged) >= eagerPace && r.roster.alone() && r.hub.Attached() == "" {
+		r.hubPinged = now
+		r.port.ping(r.lastHub)
 	}
 	if now.Sub(r.wanted) >= hurryFor || now.Sub(p.missing) >= gapTime || !r.roster.alone() {
 		return beat.Add(pingPace)
