@@ -87,6 +87,7 @@ type Watch struct {
 	tasks sync.WaitGroup
 	pairs pairs
 	// Hold, Prompt and Want set these.
+	lostAt                   atomic.Pointer[time.Time]
 	cutOff, prompted, wanted atomic.Bool
 
 	// Only Run's goroutine uses these.
@@ -126,6 +127,7 @@ func (w *Watch) Look() { pace.Poke(w.look) }
 
 // Hold says that the device has lost contact, however lately it has heard from anyone.
 func (w *Watch) Hold() {
+	w.lostAt.Store(new(time.Now()))
 	w.cutOff.Store(true)
 	w.core.TalkFor(0)
 	w.Look()
@@ -184,6 +186,9 @@ func (w *Watch) decide(ctx context.Context) (wait time.Duration) {
 	var checked time.Time
 	if w.hub != nil {
 		checked = w.hub.CheckedAt()
+	}
+	if lost := w.lostAt.Load(); lost != nil && checked.Before(*lost) {
+		checked = time.Time{} // That connection is from the last network, and is about to be dropped.
 	}
 	if !w.held() {
 		wait = w.watch(ctx, !checked.IsZero())

@@ -309,3 +309,15 @@ func TestASponsorTalksToItsNewcomerAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAnswerFromTheLastNetworkDoesNotEndAHold(t *testing.T) {
+	play(t, func(s *scene) {
+		s.meet()
+		s.attach()
+		s.pass(time.Second)
+		s.Hold()
+		s.want(false, "on an answer from before it moved")
+		s.attach()
+		s.want(true, "with a new one")
+	})
+}

@@ -158,7 +158,8 @@ func TestADeviceWhoseMembersAreOffHearsSoonAfterAGap(t *testing.T) {
 		c.cut(a)
 		must.Get(c.helpdesk.Evictor.Evict(a.ctx(), "user", lost.Name()))
 		time.Sleep(time.Minute)
-		c.drop(func(_, _ netip.AddrPort, udp bool) bool { return !udp }) // as at a hub with a queue of handshakes
+		// as at a hub with a queue of handshakes
+		c.drop(func(from, to netip.AddrPort, udp bool) bool { return !udp && c.isHub(from) != c.isHub(to) })
 		if time.Sleep(250*time.Millisecond + 4*campusLink.RTT); a.Log().Live(lost.ID()) {
 			t.Error("it has not heard")
 		}
