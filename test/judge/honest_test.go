@@ -123,6 +123,17 @@ func changes(at time.Duration, node string, outcome trace.Outcome, from, to trac
 	}
 }
 
+func marked(t *trace.Trace) {
+	t.Marks = append(t.Marks, trace.Change{Call: call(1400, "b", trace.Saved), New: trace.Item{Path: "blind", Sum: "m"}})
+}
+
+// renames adds a rename of an unread file, or with no old name a link.
+func renames(from, to string) doctor {
+	return func(t *trace.Trace) {
+		t.Namings = append(t.Namings, trace.Change{Call: call(1400, "b", trace.Saved), Old: trace.Item{Path: from}, New: trace.Item{Path: to}})
+	}
+}
+
 // alters changes the change that made an item.
 func alters(item trace.Item, how func(*trace.Change)) doctor {
 	return func(t *trace.Trace) {

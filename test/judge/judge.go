@@ -4,6 +4,7 @@
 //	rules.go                the rules, and the check that each belongs to
 //	standing.go, reach.go   who was a member, and who could hear whom
 //	kept.go, same.go        what the folder must hold at an audit
+//	blind.go                changes to files that their clients had not read
 //	space.go                ignored files, small caches and full disks
 //	honest.go, reads.go     what a client may be told
 //	agreed.go, hubs.go      what devices and hubs may say of the circle
@@ -84,6 +85,8 @@ func Judge(t *trace.Trace) []Violation {
 		j.alike(a)
 		if len(a.Views) > 0 {
 			j.kept(a)
+			j.marks(a)
+			j.namings(a)
 			j.returns(a)
 			j.soleWriters(a)
 			j.history(a)

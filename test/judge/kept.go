@@ -62,7 +62,7 @@ func (j *judge) accounted(a *trace.Audit) map[string]bool {
 		queue = append(queue, item.Sum)
 	}
 	for sum, changes := range j.undid {
-		if slices.ContainsFunc(changes, func(c *trace.Change) bool { return c.New.Path == "" && c.Start < a.End }) {
+		if slices.ContainsFunc(changes, func(c *trace.Change) bool { return c.New.Path == "" && c.Start < a.End && !outOfRoom(c) }) {
 			queue = append(queue, sum)
 		}
 	}
@@ -81,6 +81,10 @@ func (j *judge) accounted(a *trace.Audit) map[string]bool {
 	}
 	return accounted
 }
+
+// outOfRoom reports whether a change was refused for lack of space. On the mount, it may
+// have been the fsync after it that failed.
+func outOfRoom(c *trace.Change) bool { return c.Outcome == trace.NoSpace && c.Via != "mount" }
 
 // takenBlindly reports whether another node's content could have arrived between
 // a client's read and a change that names no content.

@@ -24,7 +24,7 @@ func (j *judge) answers() {
 			j.refusal(c.Call)
 		}
 	}
-	for _, c := range j.Ignored {
+	for _, c := range slices.Concat(j.Ignored, j.Marks, j.Namings) {
 		j.refusal(c.Call)
 	}
 	for _, r := range reads {

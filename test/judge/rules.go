@@ -28,6 +28,7 @@ func rule(check, name string) Rule {
 
 var (
 	writeLost   = rule(Kept, "a write is lost")
+	markLost    = rule(Kept, "an edit of an unread file is lost")
 	auditedLost = rule(Kept, "what every member had is lost")
 	shownLost   = rule(Kept, "what a survivor had shown is lost")
 	historyLost = rule(Kept, "a deleted file is not in history")
@@ -50,6 +51,7 @@ var (
 
 	foldersDiffer = rule(Same, "members show different folders")
 	cameBack      = rule(Same, "what was replaced is back")
+	namingUndone  = rule(Same, "a rename or a link is undone")
 	notAsLeft     = rule(Same, "a file is not as its only writer left it")
 
 	slowAgreement = rule(Agreed, "logs differ for over a minute")

@@ -48,6 +48,7 @@ func (r *run) audit() {
 		a.Views, wraps = append(a.Views, view), append(wraps, own...)
 	}
 	r.wraps = wraps
+	r.auditBlindFiles(&a, r.members[0])
 	if r.org != nil {
 		r.auditHubs(&a)
 	}

@@ -67,6 +67,7 @@ func (r *run) addClients(m *machine) {
 	}
 	if m.mount != "" {
 		r.load.repeat(rest, r.newClient(m, 5).editSlowly)
+		r.load.repeat(2*rest, r.newClient(m, 7).writeBlindly)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/test/proctest"
@@ -68,6 +69,8 @@ type run struct {
 
 	admin     sync.Mutex // the admin's home takes one command at a time
 	adminAway bool       // it runs no command, so its ledger refills no hub
+
+	marks atomic.Int64 // counts the changes to unread files
 
 	mu    sync.Mutex
 	trace trace.Trace
@@ -128,6 +131,9 @@ func (r *run) found() {
 	}
 	c.put("api", trace.Item{}, draft, []byte(c.token()+"\n"), "")
 	c.put("api", trace.Item{}, keepsake, c.content(c.token(), 100<<10), "")
+	if r.Mount {
+		c.createBlindFiles()
+	}
 	c.put("api", trace.Item{}, ignoreFile, []byte(ignoredPrefix+"*\n"), "")
 }
 

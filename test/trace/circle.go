@@ -77,6 +77,8 @@ type Loot struct {
 // An Audit ends a round. Its span begins when the last fault was undone.
 type Audit struct {
 	Span
+	// Marks are those that are in any file.
+	Marks []string `json:",omitempty"`
 	// Agreed is how long the members then took to agree, and Listed how much longer
 	// the hubs took to list them, if the run waited for that.
 	Agreed, Listed time.Duration

@@ -28,9 +28,14 @@ type Trace struct {
 	Reads   []Read
 	// Ignored are saves under names that the ignore rules match. Each name is written once.
 	Ignored []Change `json:",omitempty"`
+	// Marks are edits by clients that had not read the file. Each adds its New.Sum to the
+	// bytes, and nothing removes one. Namings are such clients' renames, and with no Old
+	// their links. Each gives a name that is new.
+	Marks, Namings []Change `json:",omitempty"`
 	// Arrivals are changes turning up on other nodes, whether or not a client asked.
 	Arrivals []Arrival
-	// Unrecorded are paths that a destroyed machine may have changed unheard.
+	// Unrecorded are paths that a destroyed machine may have changed unheard, or that
+	// take marks.
 	Unrecorded []string
 
 	Memberships []Membership
