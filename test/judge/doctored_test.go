@@ -130,6 +130,8 @@ var faults = []fault{
 	{"a deleted file returns", cameBack, junkBack},
 	{"a replaced version returns", cameBack, ends(note, left, right, secret, base)},
 	{"a moved file stays", cameBack, all(changes(1400, "b", trace.Synced, note, moved), ends(note, moved, left, right, secret))},
+	{"a device that never stopped has not seen a file from before the run", notAsLeft,
+		all(changes(1400, "a", trace.Saved, none, redrafted), ends(redrafted, note, left, right, secret), alters(note, func(c *trace.Change) { c.Node = "" }))},
 	{"a conflict with oneself", notAsLeft, all(changes(1400, "a", trace.Saved, none, redrafted), ends(redrafted, note, left, right, secret))},
 
 	{"slow agreement", slowAgreement, func(t *trace.Trace) { t.Audits[1].Agreed = 61 * second }},
@@ -269,7 +271,7 @@ var excuses = []struct {
 		last(func(c *trace.Change) { c.Start = 1400 * second })},
 	{"it was there before the run, and its writer never saw it", notAsLeft,
 		all(changes(1400, "a", trace.Saved, none, redrafted), ends(redrafted, note, left, right, secret)),
-		alters(note, func(c *trace.Change) { c.Node = "" })},
+		all(alters(note, func(c *trace.Change) { c.Node = "" }), killed(1350, 1360, "a"))},
 	{"its writer was lost", notAsLeft, noteGone, emptied(1400, "a")},
 	{"another device changed it", notAsLeft, noteGone, changes(1050, "b", trace.Saved, none, redrafted)},
 

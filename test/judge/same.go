@@ -111,7 +111,7 @@ func (j *judge) soleWriters(a *trace.Audit) {
 			exempt[file] = true
 		}
 		// A device that is catching up can save over a name that it has yet to hear of.
-		if c.Old.Path == "" && last[file] == nil && slices.ContainsFunc(j.atPath[c.New.Path], func(d *trace.Change) bool { return d.Node == "" }) {
+		if c.Old.Path == "" && last[file] == nil && j.started(c.Call) && slices.ContainsFunc(j.atPath[c.New.Path], func(d *trace.Change) bool { return d.Node == "" }) {
 			exempt[file] = true
 		}
 		// Two programs on one device that edit one version at once get a conflict copy too.

@@ -135,7 +135,7 @@ func (r *run) download(command func(to string)) map[string]string {
 // erased, an old version may have had no other copy. The member then has to let
 // it go by itself, once all have said that they lack it.
 func (r *run) verify(m *machine) (damaged int) {
-	erased := slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return !l.Rot && l.Node == m.Name })
+	erased := slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return !l.Rot && l.Node == m.Name && l.Round == r.round })
 	r.world.Eventually(m.Name+" has let go of the history that nobody has", func() error {
 		var report struct {
 			Damaged    int

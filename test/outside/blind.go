@@ -61,9 +61,7 @@ func (c *client) writeBlindly() {
 		c.noteBlind(&c.r.trace.Namings, a, trace.Change{Old: trace.Item{Path: path}, New: trace.Item{Path: fresh}})
 	default:
 		a := c.m.shell(nil, `ln "$1" "$2"; sync "${1%/*}"`, path, fresh)
-		if !strings.Contains(a.detail, "not permitted") { // A file in conflict takes no further name.
-			c.noteBlind(&c.r.trace.Namings, a, trace.Change{New: trace.Item{Path: fresh}})
-		}
+		c.noteBlind(&c.r.trace.Namings, a, trace.Change{New: trace.Item{Path: fresh}})
 	}
 }
 
