@@ -14,6 +14,7 @@ import (
 	"lockbox/test/lab/check"
 	"lockbox/test/lab/report"
 	"lockbox/test/lab/stage"
+	"lockbox/test/room"
 )
 
 // asProgram makes the test binary act as lockbox-lab, which a run needs in
@@ -25,6 +26,7 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
+	room.Require()
 	os.Exit(m.Run())
 }
 
@@ -79,6 +81,8 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
+// Its workload has each kind of operation and fault, but no circle has two steps whose order
+// matters. So it has one right outcome however late any of them comes.
 func TestSmokeInShards(t *testing.T) {
 	t.Parallel()
 	// Each shard has a loopback address made from this process's id, so that no
@@ -90,7 +94,7 @@ func TestSmokeInShards(t *testing.T) {
 	}
 	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	args := func(shard int) []string {
-		return []string{"run", smoke, "--hosts", strings.Join(hosts, ","), "--shard", fmt.Sprint(shard), "--dir", dirs[shard]}
+		return []string{"run", "testdata/any-pace.json", "--hosts", strings.Join(hosts, ","), "--shard", fmt.Sprint(shard), "--dir", dirs[shard]}
 	}
 	var others sync.WaitGroup
 	t.Cleanup(others.Wait)

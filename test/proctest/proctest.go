@@ -21,6 +21,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+
+	"lockbox/test/room"
 )
 
 // T is the part of testing.TB that the harness uses. Do supplies one to
@@ -38,6 +40,7 @@ const BinaryVar = "LOCKBOX_TEST_BINARY"
 
 // Main builds lockbox once, runs a package's tests and exits.
 func Main(m interface{ Run() int }) {
+	room.Require()
 	status, err := runWithBinary(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

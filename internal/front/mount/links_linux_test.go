@@ -93,10 +93,11 @@ func TestLinksMadeAndEditedApart(t *testing.T) {
 	}
 	// Taking one name from a file in conflict changes nothing under the other.
 	first := a.read("two/g")
-	a.sh(`rm two/f`)
+	a.sh(`ln two/g two/h; rm two/f two/h`)
 	sync(a, b)
 	b.expect("two/g", first)
-	b.sh(`test $(cat two/g* | wc -c) = 2`)
+	other := map[string]string{"A": "B", "B": "A"}[first]
+	b.expectFiles("two", first, other, other) // The copy of f stays, as it does when any file in conflict is deleted.
 }
 
 func TestStaleBufferOfALinkedFile(t *testing.T) {

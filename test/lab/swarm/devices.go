@@ -3,6 +3,8 @@ package swarm
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -46,8 +48,11 @@ func (r *Run) playAdmin(ctx context.Context) error {
 		if due, evicted, _ := r.due(circle); evicted {
 			evictions.Go(func() {
 				until(ctx, due)
+				for r.Patient && !r.hasAttached(circle) && pace.Sleep(ctx, r.Step) {
+				}
+				// Only the hubs' faults explain a refusal.
 				accepted := evict(ctx, a, circle)
-				for !accepted && r.Patient && time.Now().Before(r.end()) && pace.Sleep(ctx, time.Second) {
+				for !accepted && r.Patient && time.Now().After(r.at(pauseAt)) && time.Now().Before(r.end()) && pace.Sleep(ctx, time.Second) {
 					accepted = evict(ctx, a, circle)
 				}
 				f.wait("eviction to accepted, ms", due, time.Now(), accepted)
@@ -57,6 +62,16 @@ func (r *Run) playAdmin(ctx context.Context) error {
 	evictions.Wait()
 	until(ctx, r.end())
 	return f.write(r.Out, "admin")
+}
+
+// attachedMark is the file by which the devices' process tells the admin's that a circle has reached the hubs.
+func (r *Run) attachedMark(circle int) string {
+	return filepath.Join(r.Homes, fmt.Sprint("attached-", circle))
+}
+
+func (r *Run) hasAttached(circle int) bool {
+	_, err := os.Stat(r.attachedMark(circle))
+	return err == nil
 }
 
 func evict(ctx context.Context, a *admin.Admin, circle int) (accepted bool) {
@@ -184,6 +199,15 @@ func (r *Run) playCircle(ctx context.Context, circle int, members []*member, los
 	}
 	until(ctx, r.at(-10).Add(-r.Ramp*time.Duration(r.Circles-circle)/time.Duration(r.Circles)))
 	start()
+	unattached := func(m *member) bool {
+		before, _ := m.around(time.Now())
+		return before.hub == ""
+	}
+	for r.Patient && slices.ContainsFunc(members, unattached) && time.Now().Before(r.end()) && pace.Sleep(ctx, r.Step) {
+	}
+	if r.Patient {
+		_ = os.WriteFile(r.attachedMark(circle), nil, 0o600) // Without it, the circle's eviction is reported as never made.
+	}
 	_, evicted, away := r.due(circle)
 	if away {
 		until(ctx, r.at(awayAt))

@@ -54,8 +54,8 @@ type Setting struct {
 	NoBlackout  bool          `help:"End before the blackout, in which devices that share cores may starve each other."`
 	Step        time.Duration `default:"1s" hidden:""`
 	// Patient is for one machine that may be too busy to keep to the script. The admin
-	// repeats an eviction until it is accepted, and the run ends as soon as every device
-	// is back and has seen it, so that Tail can be long.
+	// waits for a circle to attach before evicting from it, and tries again if the hubs' faults
+	// have begun. The run ends as soon as every device is back, so that Tail can be long.
 	Patient bool   `hidden:""`
 	Dir     string `required:"" type:"path" help:"The organisation that prepare makes, copied to every machine."`
 }
