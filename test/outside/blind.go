@@ -56,7 +56,7 @@ func (c *client) writeBlindly() {
 		c.noteBlind(&c.r.trace.Marks, a, trace.Change{New: trace.Item{Path: path, Sum: mark}})
 	case strings.Contains(path, stays):
 		c.rewrite(path)
-	case dice < 7 || len(names) >= 4*blindFiles: // Each conflict shows under every name.
+	case dice < 7 || len(names) >= 4*blindFiles || c.r.From != "": // A conflict shows under every name, and earlier releases refuse to link one.
 		a := c.m.shell(nil, `mv "$1" "$2"; sync "${1%/*}"`, path, fresh)
 		c.noteBlind(&c.r.trace.Namings, a, trace.Change{Old: trace.Item{Path: path}, New: trace.Item{Path: fresh}})
 	default:
