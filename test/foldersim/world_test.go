@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -96,14 +97,25 @@ func newMember(r io.Reader) *member {
 
 func (m *member) kem() []byte { return m.cfg.KEM[0].PublicKey().Bytes() }
 
+// newWorld has two or three devices.
 func newWorld(t *testing.T, seed uint64) *world {
+	return newWorldOf(t, seed, 2+int(seed%2), func(int, *replica.Config) {})
+}
+
+func newWorldOf(t *testing.T, seed uint64, devices int, configure func(i int, cfg *replica.Config)) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), t: t}
 	owner := ed25519.NewKeyFromSeed(make([]byte, 32))
 	var log *circle.Log
-	for i := range 2 + w.IntN(2) {
+	for i := range devices {
 		d := &device{name: string(rune('A' + i)), disk: simdisk.New(rand.New(rand.NewPCG(seed, uint64(1+i))))}
 		d.entropy = &entropy{of: rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%031d%d", seed, i)))}
 		d.shared, d.private = newMember(d.entropy), newMember(d.entropy)
+		d.shared.cfg.Tap = func(e replica.Event) {
+			if e.Kind == replica.LongHold && e.Rows > replica.MaxHoldRows {
+				t.Errorf("%s held its lock for %d rows, at\n%s", d.name, e.Rows, debug.Stack())
+			}
+		}
+		configure(i, &d.shared.cfg)
 		d.private.cfg.Offline, d.private.cfg.Retention = true, folder.Retention{Age: folder.None, Bytes: folder.None}
 		d.private.log = must.Get(circle.NewAt(0, d.private.cfg.Sign, d.name, d.private.kem(), owner, nil))
 		key := d.shared.cfg.Sign
