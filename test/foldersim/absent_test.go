@@ -59,13 +59,13 @@ func (s *marking) run() {
 	s.rest()
 	for n := range 30 {
 		switch d, dice := pick(s.schedule, s.devices...), s.IntN(20); {
-		case dice < 3:
+		case dice < 1:
 			s.note("%s is cut off", d.name)
 			s.isolate(d)
-		case dice < 4:
+		case dice < 2:
 			s.cutPower(d)
 			s.start(d)
-		case dice < 6:
+		case dice < 4:
 			s.note("all connect")
 			s.connectAll()
 		case dice < 8:
@@ -115,8 +115,8 @@ func (s *marking) change(d *device, n int) {
 	kind, mark, fresh := pick(s.schedule, "append", "append", "patch", "patch", "rewrite", "rewrite", "mv", "ln"), fmt.Sprintf("<mark %d>", n), fmt.Sprint("name", n)
 	noise := s.noise(int(e.Size()))
 	s.note("%s: %s %s, with %s", d.name, kind, e.Path, mark)
+	var res files.Result
 	err = s.call(func() (err error) {
-		var res files.Result
 		switch kind {
 		case "mv":
 			res, err = f.Rename(s.ctx, e.Path, fresh, files.RenameOptions{})
@@ -133,11 +133,15 @@ func (s *marking) change(d *device, n int) {
 				return err
 			})
 		}
-		if err == nil {
-			_, err = f.Wait(s.ctx, res, replica.Saved, 0)
-		}
 		return err
 	}, s.step)
+	if d.shared.cfg.CacheSize > 0 && s.IntN(2) == 0 {
+		s.note("%s is cut off at once", d.name)
+		s.isolate(d)
+	}
+	if err == nil {
+		err = s.call(func() error { _, err := f.Wait(s.ctx, res, replica.Saved, 0); return err }, s.step)
+	}
 	if s.note("  gave %v", err); err == nil && (kind == "append" || kind == "patch") {
 		s.durable = append(s.durable, mark)
 	}
