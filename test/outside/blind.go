@@ -16,7 +16,7 @@ import (
 // know what a file held. Instead each write adds a mark, and nothing ever removes one.
 const (
 	blindDir = canary + "-blind"
-	// Files that stay are also rewritten, and those that roam are also renamed and linked.
+	// Files that stay are also rewritten, and those that roam are also renamed and, among caches, linked.
 	stays, roams = "stays", "roams"
 	blindFiles   = 2         // of each kind
 	blindSize    = 300 << 10 // several chunks, so that an edit leaves some as they were
@@ -56,7 +56,7 @@ func (c *client) writeBlindly() {
 		c.noteBlind(&c.r.trace.Marks, a, trace.Change{New: trace.Item{Path: path, Sum: mark}})
 	case strings.Contains(path, stays):
 		c.rewrite(path)
-	case dice < 7 || len(names) >= 4*blindFiles || c.r.From != "": // A conflict shows under every name, and earlier releases refuse to link one.
+	case dice < 7 || !c.amongCaches || len(names) >= 4*blindFiles || c.r.From != "": // A conflict shows under every name, and earlier releases refuse to link one.
 		a := c.m.shell(nil, `mv "$1" "$2"; sync "${1%/*}"`, path, fresh)
 		c.noteBlind(&c.r.trace.Namings, a, trace.Change{Old: trace.Item{Path: path}, New: trace.Item{Path: fresh}})
 	default:
@@ -73,7 +73,7 @@ func (c *client) noteBlind(list *[]trace.Change, a answer, change trace.Change) 
 	note(c.r, list, change)
 }
 
-// rewrite replaces all of a file but its marks, and purges what it was. An edit that still
+// rewrite replaces all of a file but its marks, and among caches purges what it was. An edit that still
 // needed the old bytes then has to do without this device's.
 func (c *client) rewrite(path string) {
 	old := c.m.request(http.MethodGet, "files/"+path, "", "", nil)
@@ -84,7 +84,7 @@ func (c *client) rewrite(path string) {
 	for _, at := range markPattern.FindAllIndex(old.body, -1) {
 		copy(content[at[0]:], old.body[at[0]:at[1]])
 	}
-	if c.m.request(http.MethodPut, "files/"+path, waiting("synced"), old.etag, content).outcome == trace.OK {
+	if c.m.request(http.MethodPut, "files/"+path, waiting("synced"), old.etag, content).outcome == trace.OK && c.amongCaches {
 		c.m.request(http.MethodPost, "purge/"+path, "", "", nil)
 	}
 }
