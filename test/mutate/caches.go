@@ -2,8 +2,7 @@ package mutate
 
 import "lockbox/test/sim"
 
-// dropping returns the mutations of how a cache drops copies. The usual schedules
-// have no cache, so these are tried on dropScene.
+// dropping returns the mutations of how a cache drops copies.
 func dropping() []Mutation {
 	const fence, raise = "replica/fence.go", "r.committer.disown(n.leaving)"
 	return []Mutation{
@@ -17,16 +16,4 @@ func dropping() []Mutation {
 		{"one-yes", sim.Durable, "drops a copy on one member's word", []Edit{
 			{fence, "two.Union(one.Intersect(has))", "two.Union(has)"}}},
 	}
-}
-
-const dropScene = "three-caches"
-
-// scene returns the scene on which m is tried, or "" for the usual schedules.
-func (m Mutation) scene() string {
-	for _, drop := range dropping() {
-		if drop.Name == m.Name {
-			return dropScene
-		}
-	}
-	return ""
 }

@@ -1,10 +1,14 @@
 package mutate
 
-import "lockbox/test/sim"
+import (
+	"slices"
+
+	"lockbox/test/sim"
+)
 
 // All returns every mutation.
 func All() []Mutation {
-	return append([]Mutation{
+	return slices.Concat([]Mutation{
 		{"ack-before-fsync", sim.Durable, "acknowledges a version without committing it", []Edit{
 			{"replica/commit.go", "return r.store.Commit(l)", "return nil"}}},
 		{"no-directory-sync", sim.Durable, "commits a new file without syncing its directory", []Edit{
@@ -50,12 +54,10 @@ func All() []Mutation {
 				}
 			`}}},
 		{"checkpoint-too-early", sim.Kept, "leaves a current version out of a checkpoint, and believes it", []Edit{
-			{"replica/pending.go", "Frontier), live, pending)", "Frontier), live.Minus(causal.SetOf(a.tree.Files.Minus(pending).Take(1)...)), pending)"},
-			{"replica/dispute.go", "if (!believed || private) && !v.Superseded {", "if false && private {"}}},
+			{"replica/agree.go", "Frontier), live, pending)", "Frontier), live.Minus(causal.SetOf(tree.Files.Minus(pending).Take(1)...)), pending)"},
+			{"replica/dispute.go", "if (!believed || private) && !explained {", "if false && private && explained {"}}},
 		{"forget-what-was-replaced", sim.Same, "keeps showing what a checkpoint has replaced", []Edit{
 			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = by"}}},
-		{"hide-before-content", sim.Honest, "lets a torn save replace the one before", []Edit{
-			{"replica/archive.go", "proven := whole ||", "proven := true ||"}}},
 
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
 			{"replica/catchup.go", "witnessed || f.whole;", "true;"}}},
@@ -70,5 +72,12 @@ func All() []Mutation {
 					_, _ = f.WriteAt([]byte(x.meta.Name), 0)
 					_ = f.Close()
 				}`}}},
-	}, dropping()...)
+	}, retiring(), dropping())
+}
+
+// sceneOf has the scenes on which some mutations are tried, since random schedules seldom reach them.
+var sceneOf = map[string]string{
+	"no-fence": "three-caches", "remembered-answers": "three-caches", "one-yes": "three-caches",
+	"retire-when-here": "unsynced-over-synced", "hidden-is-history": "unsynced-over-synced",
+	"no-last-whole-version": "offline-halfway",
 }

@@ -75,7 +75,7 @@ func (t Trial) Run(ctx context.Context, m Mutation) (*sim.Failure, error) {
 		return nil, err
 	}
 	var stderr bytes.Buffer
-	run := exec.CommandContext(ctx, program, "sim", "--json", "--max-failures=1", "--only="+string(m.Breaks), "--scene="+m.scene(),
+	run := exec.CommandContext(ctx, program, "sim", "--json", "--max-failures=1", "--only="+string(m.Breaks), "--scene="+sceneOf[m.Name],
 		"--seeds="+strconv.FormatUint(t.Seeds, 10), "--workers="+strconv.Itoa(t.Workers))
 	run.Stderr = &stderr
 	out, runErr := run.Output()

@@ -118,6 +118,7 @@ func (w *world) fillDisk() {
 	d := pick(w, w.devices)
 	w.note(d, "fill disk")
 	full := d.disk
+	d.wasFull = true
 	full.Full = 1 + full.Used() + w.rng.Int64N(1<<w.rng.IntN(14))
 	w.after(w.upTo(30*time.Second), func() {
 		// A process that stopped for want of space may not have been noticed yet.

@@ -28,6 +28,8 @@ type device struct {
 	backup *simdisk.Disk
 	fuse   fuse
 	rotten bool
+	// wasFull is set once its disk has been full, which makes it give up history.
+	wasFull bool
 	// cutBack is set from a failed fsync until a run has opened the store again.
 	cutBack bool
 	proc    *process // nil while it is down

@@ -35,6 +35,7 @@ func (w *world) lull() {
 		if p := d.proc; d.honest() {
 			p.do(0, 0, func() {
 				for _, e := range p.files() {
+					p.checkEarlier(e)
 					if p.lacks(e.Content) {
 						p.read(e)
 					}

@@ -241,6 +241,8 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 		if plan.Subject >= 0 {
 			if err := p.replica.RequireWhole(plan.Drafts[plan.Subject:][:1]); err != nil {
 				return nil, err
+			} else if d := &plan.Drafts[plan.Subject]; d.Kind == folder.File && d.Role == folder.Edit && p.lacks(d.Content) && !p.fuse.blown && !p.rotten {
+				p.w.fail(Kept, "%v saves %s without having all of it", p.device, s.path)
 			}
 		}
 		planned = len(plan.Drafts) > 0

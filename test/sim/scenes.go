@@ -13,6 +13,38 @@ var scenes = map[string]scene{
 	"three-caches":  {devices: 3, takes: 60, script: playCaches},
 	"four-caches":   {devices: 4, takes: 40, stall: 50, script: playCaches},
 
+	// An unsynced save hides a synced one for longer than history is kept. Its author
+	// still counts as a holder of the synced one.
+	"unsynced-over-synced": {devices: 2, takes: 20, script: func(s stage) {
+		s.save(0, "report")
+		s.rest()
+		s.cut(0, 1)
+		s.save(0, "report")
+		s.rest()
+		s.sleep()
+		s.w.lull()
+	}},
+
+	// Device 2 hears of a synced save, and goes offline for a day before the content comes.
+	"offline-halfway": {devices: 3, takes: 100, script: func(s stage) {
+		apart := func() {
+			s.cut(2, 0)
+			s.cut(2, 1)
+		}
+		s.save(0, "report")
+		s.rest()
+		apart()
+		s.save(0, "report")
+		s.rest()
+		s.heal()
+		s.meet(2, 0)
+		s.soon(func() {})
+		s.soon(apart)
+		s.rest()
+		s.sleep()
+		s.w.lull()
+	}},
+
 	// Device 2 refills from device 1, which has only just refilled. Both must know
 	// that the first save was replaced, though the one between has expired.
 	"refill-from-a-refill": {devices: 3, takes: 100, script: func(s stage) {

@@ -53,3 +53,29 @@ func (p *process) checkOrder(t *folder.Tree, v *folder.Version) {
 func (t twin) replacesContent(d causal.Dot) bool {
 	return slices.ContainsFunc(t[d].Replaces, func(ref causal.Ref) bool { return t[ref.Dot].content.Stored() && t[ref.Dot].content != t[d].content })
 }
+
+// checkEarlier requires a device that keeps every file to hold on to what an entry has replaced,
+// until the entry is both synced and whole here.
+func (p *process) checkEarlier(e folder.Entry) {
+	w, t := p.w, p.w.ledger.textOf(e)
+	if p.cacheSize > 0 || p.wasFull || e.Version.Role != folder.Edit || t.maySeemSynced() && !p.lacks(e.Content) {
+		return
+	}
+	var had []twinHeader
+	for d := range w.watch.twin.under(e.Dot).All() {
+		h := w.watch.twin[d]
+		if h.file == e.File && h.held[p.device] > max(p.lostAt, p.damagedAt, p.killedAt) && len(w.ledger.texts[h.content.Sum].beenOn) > 1 {
+			had = append(had, h)
+		}
+	}
+	if len(had) == 0 {
+		return
+	}
+	w.counts["check of an earlier version"]++
+	for _, h := range w.watch.twin {
+		if h.file == e.File && h.content.Stored() && h.content != e.Content && !p.lacks(h.content) {
+			return
+		}
+	}
+	w.fail(Kept, "%v has let go of %s as it was, though what replaced it is unsynced or not here", p.device, e.Path)
+}

@@ -20,6 +20,7 @@ type twinHeader struct {
 	// repeats is set on a version that can be replaced by way of the one that it repeats.
 	repeats bool
 	content content.Ref
+	file    folder.FileID
 	// empty is set if it brings no content, and tweak if it builds on another's all the same.
 	empty, tweak bool
 	// held has the devices that have had its content, each with the ledger's clock of that time.
@@ -35,7 +36,7 @@ func (t twin) enter(d *device, v *folder.Version) {
 	}
 	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
 	if v.Kind != folder.Stub || v.Strike {
-		h.content, h.tweak = v.Content, v.Role != folder.Edit || v.Kind == folder.Cuts
+		h.content, h.file, h.tweak = v.Content, v.File, v.Role != folder.Edit || v.Kind == folder.Cuts
 		h.empty = h.tweak || v.Kind != folder.File
 	}
 	t[v.Dot] = h

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"runtime/debug"
 	"slices"
 
 	"lockbox/internal/replica"
@@ -69,6 +70,10 @@ func (p *process) tap(e replica.Event) {
 		}
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
+	case replica.LongHold:
+		if e.Rows > replica.MaxHoldRows {
+			p.w.fail(Running, "%v held its lock for %d rows, at\n%s", p.device, e.Rows, debug.Stack())
+		}
 	case replica.PushRefused:
 		p.w.note(p.device, "refuse push")
 	case replica.VersionShown:
