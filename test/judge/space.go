@@ -90,9 +90,18 @@ func (j *judge) availability(r trace.Read) {
 	switch {
 	case keeps && intact && !foreign:
 		j.fail(needlessError, r.Round, "%s had %s, and could not read it by %s at %v: %s", r.Node, r.Path, r.Via, r.End, r.Detail)
-	case intact && len(changes) == 0 && len(away) < 2:
+	case intact && !slices.ContainsFunc(changes, func(c *trace.Change) bool { return j.unsettles(c, r) }) && len(away) < 2:
 		j.fail(needlessError, r.Round, "%s could not read %s by %s at %v, with only %v away: %s", r.Node, r.Path, r.Via, r.End, away, r.Detail)
 	}
+}
+
+// unsettles reports whether a change may leave a file with fewer than two copies of what a read finds.
+// An edit shows elsewhere only once it is synced, so it can only have taken a version from under the read.
+// A new file, or its new name, may be listed before that.
+func (j *judge) unsettles(c *trace.Change, r trace.Read) bool {
+	edits := c.Old.Path == c.New.Path
+	settled := synced(c) && syncedAt(c) < r.Start-hearing
+	return c.Start <= r.End && !settled && (!edits || c.End >= r.Start-hearing || j.stranded(c))
 }
 
 // pinned returns the file that a node's cache had to keep in a round, if any.
