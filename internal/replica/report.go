@@ -134,6 +134,8 @@ func (f *flow) takeNews(n *protocol.News) error {
 		f.noteTips(n.Tips)
 		f.noteGain(n.Gained)
 		a.hearFirm(n.Firm.Intersect(f.report.Firm))
+	} else { // A save that left as the flow began need not wait for the rest of the report.
+		a.noteCopies(n.Gained.Intersect(r.author.written))
 	}
 	if n.Whole && !f.whole {
 		// What it could not supply before, it may have now.
