@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"path"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/text"
@@ -161,6 +162,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		},
 		Keep: func(id circle.ID, terms invite.Terms) (err error) {
 			keys.Circle = id
+			terms.CutOff = terms.CutOff && (old == nil || old.Ticket == nil) // A guarded home must know where its files go.
 			if e, err = h.consider(ctx, keys, terms); err == nil {
 				err = h.checkDeparture(old, oldLog, *e)
 			}
@@ -199,6 +201,11 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	return h.enter(keys, old, hubs, welcome.Addrs, func() error { return replica.WriteLog(h.Disk, log) })
 }
 
+// cutOffPatience is how long a newcomer asks the keepers for the policy, if its sponsor
+// cannot reach them and is not under the hub policy. That is enough unless they are out
+// of its reach too, and then it would take the policy up later however long it waited.
+const cutOffPatience = 500 * time.Millisecond
+
 // consider is approach for a sponsor's terms.
 func (h *home) consider(ctx context.Context, keys *identity.Keys, terms invite.Terms) (_ *entrance, err error) {
 	var list *org.HubList
@@ -207,7 +214,16 @@ func (h *home) consider(ctx context.Context, keys *identity.Keys, terms invite.T
 			return nil, fmt.Errorf("from the inviting device: %w", err)
 		}
 	}
-	e, err := h.approach(ctx, list, share.HomeOf(keys.Circle, keys.ID), nil, terms.Guarded)
+	asking := ctx
+	if terms.CutOff && !terms.Guarded {
+		var cancel context.CancelFunc
+		asking, cancel = context.WithTimeout(ctx, cutOffPatience)
+		defer cancel()
+	}
+	e, err := h.approach(asking, list, share.HomeOf(keys.Circle, keys.ID), nil, terms.Guarded)
+	if err != nil && errors.Is(err, asking.Err()) && !e.policy.NeedsHub() {
+		err = ctx.Err()
+	}
 	return &e, err
 }
 

@@ -44,13 +44,18 @@ func (d *Device) connect(keys *identity.Keys) error {
 		// Without its hubs a device would not hear of an admin's evictions.
 		return fmt.Errorf("%w; copy the file %q from another member's home", err, hubsFile)
 	}
-	n.desk = &invite.Desk{Key: keys.Sign, Rand: h.Rand, Now: h.Now, Log: r.Log, Merge: r.Merge, Guarded: d.latch.NeedsHub, Welcome: func() invite.Welcome {
+	n.desk = &invite.Desk{Key: keys.Sign, Rand: h.Rand, Now: h.Now, Log: r.Log, Merge: r.Merge, Welcome: func() invite.Welcome {
 		w := invite.Welcome{ChunkSecret: keys.ChunkSecret, Addrs: n.mesh.Book()}
 		if n.hub != nil {
 			w.Hubs = n.hub.Hubs().Marshal()
 		}
 		return w
 	}}
+	if hubs != nil {
+		n.desk.Terms = func() invite.Terms {
+			return invite.Terms{Hubs: n.hub.Hubs().Marshal(), Guarded: d.latch.NeedsHub(), CutOff: n.hub.CheckedAt().IsZero()}
+		}
+	}
 	watch := clearance.New(d.id, r)
 	r.WhenWanted(watch.Want)
 	n.desk.Admitted = func(newcomer circle.DeviceID) { watch.Joined(newcomer, time.Now()) }

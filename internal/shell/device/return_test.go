@@ -97,7 +97,10 @@ func TestSponsorAndNewcomerWaitForAllButEachOther(t *testing.T) {
 		thief.down()
 		must.Get(c.helpdesk.Evictor.Evict(a.ctx(), "user", thief.Name()))
 		c.cut(a, newcomer, thief)
-		newcomer.join(a, "new", false)
+		began := time.Now()
+		if newcomer.join(a, "new", false); time.Since(began) > time.Second {
+			t.Errorf("the join took %v", time.Since(began))
+		}
 		c.within(5, "beside the newcomer", noteSize, c.save(a, noteSize))
 		a.put("secret", "written after the eviction", replica.Synced)
 		thief.up()

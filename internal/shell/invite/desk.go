@@ -35,8 +35,8 @@ type Desk struct {
 	Welcome func() Welcome
 	// Admitted, if set, is called once for each join, and not when a newcomer comes back for its welcome.
 	Admitted func(circle.DeviceID)
-	// Guarded, if set, reports whether the sponsor is under the hub policy.
-	Guarded func() bool
+	// Terms, if set, returns what a newcomer to an organisation is told before it signs.
+	Terms func() Terms
 
 	mu      sync.Mutex
 	invites []*invite
@@ -106,7 +106,9 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 	v, draft, err := d.draft(h, bound, peer)
 	o := offer{Refusal: refusalOf(err)}
 	if draft != nil {
-		o.Draft, o.Terms = draft.Marshal(), Terms{Hubs: d.Welcome().Hubs, Guarded: d.Guarded != nil && d.Guarded()}
+		if o.Draft = draft.Marshal(); d.Terms != nil {
+			o.Terms = d.Terms()
+		}
 	}
 	if err = errors.Join(err, send(c, o)); err != nil {
 		return err
