@@ -112,14 +112,18 @@ type intake struct {
 	archive  *archive
 	accepted []*arrival
 	dots     causal.Set
+	weight   int
 	before   []causal.Tip // of the chains that it has advanced
 	forked   []causal.ChainID
 }
 
-func (in *intake) full() bool { return len(in.accepted) >= 2*step }
+// weight is about what it costs to enter x, counted in new files.
+func (x *arrival) weight() int { return 1 + 2*len(x.Header.Replaces) }
+
+func (in *intake) full() bool { return in.weight >= 2*step }
 
 func (in *intake) accept(x *arrival) {
-	in.accepted = append(in.accepted, x)
+	in.accepted, in.weight = append(in.accepted, x), in.weight+x.weight()
 	in.dots.Add(x.Header.Dot)
 }
 

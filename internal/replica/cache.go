@@ -213,7 +213,8 @@ func (c *cacher) work() time.Time {
 	return c.due.at
 }
 
-// rewant queues what has become needed, and gives up on what no longer is.
+// rewant queues what has become needed, and gives up on what no longer is. It lets go of the
+// lock meanwhile.
 func (c *cacher) rewant() {
 	r, w, tree := c.r, &c.r.wants, c.r.archive.tree
 	if needed := c.needed(c.parked.Minus(tree.Past)); len(needed) > 0 {
@@ -225,7 +226,7 @@ func (c *cacher) rewant() {
 	going := w.fetcher.Dots().Union(w.unfit).Minus(c.counted).Minus(w.damaged)
 	idle := going.Minus(c.needed(going)).Union(w.history.Minus(w.unchecked).Minus(w.damaged))
 	short := r.space.short()
-	for v := range tree.Each(idle) {
+	for v := range r.each(idle) {
 		if !w.fetcher.Finishing(v.Dot) && !c.admits(v) {
 			if w.unqueue(v.Dot); w.fetcher.Stop(v.Dot) {
 				r.space.collectSoon()

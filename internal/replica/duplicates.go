@@ -19,6 +19,7 @@ func (m *mender) dropDuplicates() error {
 	var later, ours []folder.Duplicate
 	defer func() { tree.KeepDuplicates(later) }()
 	for _, d := range tree.TakeDuplicates() {
+		r.mu.Pace()
 		keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)
 		shown := tree.Shown.Has(d.Drop)
 		switch {
@@ -42,7 +43,7 @@ func (m *mender) share(pairs []folder.Duplicate, later *[]folder.Duplicate) erro
 	tree := m.r.archive.tree
 	for len(pairs) > 0 {
 		var drafts []folder.Draft
-		some := pairs[:min(len(pairs), step)]
+		some := pairs[:min(len(pairs), step/4)]
 		pairs = pairs[len(some):]
 		for _, d := range some {
 			keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)

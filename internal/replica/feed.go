@@ -21,6 +21,8 @@ type feed struct {
 	planned bool
 	parts   []protocol.CheckpointPart
 	cursors cursors
+	// unloaded has the chains that are planned, and have no cursor yet.
+	unloaded causal.Set
 	// stubbed is set once a version has gone without its body. What replaced it may
 	// have come since the feed was planned, and must follow.
 	stubbed bool
@@ -48,7 +50,7 @@ func (e *feed) take(p *protocol.Pull) {
 		e.flow.outbox.startOver()
 	}
 	e.flow.outbox.sent.AddAll(p.Have)
-	e.pull, e.planned, e.cursors = p, false, nil
+	e.pull, e.planned, e.cursors, e.unloaded = p, false, nil, nil
 }
 
 func (e *feed) queueCheckpoint(k *causal.Checkpoint, proposal bool) {
@@ -73,12 +75,17 @@ func (e *feed) plan() {
 	dots := frontier.Minus(e.flow.report.Headers).Minus(e.flow.outbox.sent).Union(e.pull.Want.Intersect(frontier)).Intersect(a.kept())
 	e.flow.outbox.sent.AddAll(a.log.Covered())
 	e.planned, e.stubbed, e.pull.Want = true, false, e.pull.Want.Intersect(dots)
-	for _, part := range dots {
-		if c := (cursor{rest: causal.Set{part}}); e.advance(&c) {
-			e.cursors = append(e.cursors, c)
+	e.unloaded = dots
+}
+
+// load gives cursors to some of the planned chains, and reports whether all have them.
+func (e *feed) load() bool {
+	for n := 0; n < step && len(e.unloaded) > 0; n++ {
+		if c := (cursor{rest: causal.Set{pop((*[]causal.Part)(&e.unloaded))}}); e.advance(&c) {
+			heap.Push(&e.cursors, c)
 		}
 	}
-	heap.Init(&e.cursors)
+	return len(e.unloaded) == 0
 }
 
 // advance loads a cursor's next version, and reports whether it has one.
@@ -86,6 +93,10 @@ func (e *feed) advance(c *cursor) bool {
 	a := &e.r.archive
 	for len(c.rest) > 0 {
 		d := c.rest.First()
+		gone := causal.Span{Chain: d.Chain, From: d.Seq, To: e.flow.outbox.position(d.Chain)}
+		if len(e.pull.Want) == 0 && !a.log.Covered().Has(d) && c.rest.RemoveSpan(gone) {
+			continue // They have been pushed meanwhile.
+		}
 		c.rest.Remove(d)
 		if c.next = a.tree.Get(d); c.next != nil && a.sendable(c.next) {
 			return true
@@ -110,7 +121,15 @@ func (e *feed) gather(frame []byte, ship *shipment) []byte {
 		ship.closed = true
 		return protocol.AppendCheckpoint(frame, pop(&e.parts))
 	}
-	for len(e.cursors) > 0 && !ship.full() {
+	if !e.load() {
+		ship.scheduled = true
+		return frame
+	}
+	for met := 0; len(e.cursors) > 0 && !ship.full(); met++ {
+		if met == 2*step { // They have all gone another way meanwhile.
+			ship.scheduled = true
+			break
+		}
 		d := e.cursors[0].next.Dot
 		wanted := e.pull.Want.Has(d) || e.r.archive.log.Covered().Has(d)
 		// It may have changed since it was loaded.
@@ -118,6 +137,9 @@ func (e *feed) gather(frame []byte, ship *shipment) []byte {
 			if coming := e.flow.outbox.promises(v); coming || e.pull.Bare && !e.takesTiny(v) {
 				ship.addHeader(e.flow, v, coming, false)
 			} else {
+				if e.takesTiny(v) && e.r.archive.tree.Past.Has(d) {
+					ship.addHistory(e.flow, v)
+				}
 				ship.addWhole(e.flow, v, false)
 			}
 			e.stubbed = e.stubbed || v.Kind == folder.Stub && !v.Strike && e.r.archive.tree.Stubs.Has(d)

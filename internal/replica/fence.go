@@ -20,6 +20,8 @@ const (
 	// two devices that want rid of one file would refuse each other for ever. That
 	// doubles with each refusal in a row, at most maxRetreats times.
 	retreatTime, maxRetreats = 4 * time.Second, 6
+	// maxLeaving bounds the versions of one question, which are dropped in one hold of the lock.
+	maxLeaving = 2048
 )
 
 // fence drops copies, so that two members have each at all times. First the device
@@ -71,7 +73,7 @@ func (n *fence) raise(dots causal.Set) {
 		r.cache.due.at = earliest(r.cache.due.at, n.until)
 		return
 	}
-	n.leaving, n.until = dots.Head(maxWanted), r.cfg.Now().Add(answerTime)
+	n.leaving, n.until = causal.SetOf(dots.Take(maxLeaving)...), r.cfg.Now().Add(answerTime)
 	r.committer.disown(n.leaving)
 	n.question++
 	for f := range r.peers.flows() {

@@ -76,7 +76,8 @@ func (h *historian) due() bool {
 func (h *historian) measure() {
 	r, tree := h.r, h.r.archive.tree
 	for dots := slices.Clone(h.unmeasured); len(dots) > 0; {
-		d := dots[0].First()
+		r.mu.Pace()
+		d := dots.First()
 		dots.Remove(d)
 		v := tree.Get(d)
 		if v == nil || !tree.Past.Has(d) {
@@ -115,24 +116,30 @@ func (h *historian) measure() {
 func (h *historian) thin() {
 	r, tree := h.r, h.r.archive.tree
 	h.versions, h.bytes, h.spared = 0, 0, false
-	now := r.cfg.Now().UnixNano()
-	verdict := unlocked(r, func() folder.Verdict { return r.cfg.Retention.Judge(tree.Keepsakes(), now, r.self) })
-	h.unguarded = verdict.Unguarded
-	for i, k := range verdict.Expired {
-		if i%step == step-1 {
-			r.mu.Yield()
-		}
-		if v := tree.Get(k.Dot); v == nil || r.health.usable() != nil {
-			continue
+	due, heirs := tree.Past, causal.Set(nil)
+	if r.cfg.Retention.Age != folder.None {
+		now := r.cfg.Now().UnixNano()
+		h.unguarded = unlocked(r, func() map[[8]byte]bool {
+			verdict := r.cfg.Retention.Judge(tree.Keepsakes(), now, r.self)
+			due, heirs = nil, causal.SetOf(verdict.Heirs...)
+			for _, k := range verdict.Expired {
+				due.Add(k.Dot)
+			}
+			return verdict.Unguarded
+		})
+	}
+	for v := range r.each(due) {
+		if r.health.usable() != nil {
+			return
 		} else if r.archive.retains(v.Dot) {
 			h.spared = true
 		} else {
 			h.expire(v)
 		}
 	}
-	for _, d := range verdict.Heirs {
-		if v := tree.Get(d); v != nil && v.Content.Level > 0 {
-			h.unmeasured.Add(d)
+	for v := range r.each(heirs) {
+		if v.Content.Level > 0 {
+			h.unmeasured.Add(v.Dot)
 		}
 	}
 }
@@ -158,12 +165,11 @@ func (h *historian) work(periodic bool) {
 	}
 	before := tree.Past.Len()
 	for len(h.purged) > 0 {
-		for _, d := range h.purged.Take(step) {
-			if v := tree.Get(d); h.purged.Remove(d) && v != nil && (!r.archive.retains(d) || tree.Strikes.Has(v.ReplacedBy())) {
-				h.expire(v)
-			}
+		d := h.purged.First()
+		if v := tree.Get(d); h.purged.Remove(d) && v != nil && (!r.archive.retains(d) || tree.Strikes.Has(v.ReplacedBy())) {
+			h.expire(v)
 		}
-		r.mu.Yield()
+		r.mu.Pace()
 	}
 	if h.measure(); periodic || h.due() {
 		h.thin()

@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"iter"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/table"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
 
@@ -123,4 +126,17 @@ func unlocked[T any](r *Replica, f func() T) T {
 	defer r.mu.LockFor(r.mu.lane)
 	r.mu.Unlock()
 	return f()
+}
+
+// each yields those versions of a set that the tree still has, and lets go of the lock now
+// and then. The set may change meanwhile.
+func (r *Replica) each(dots causal.Set) iter.Seq[*folder.Version] {
+	return func(yield func(*folder.Version) bool) {
+		for d := range slices.Clone(dots).All() {
+			r.mu.Pace()
+			if v := r.archive.tree.Get(d); v != nil && !yield(v) {
+				return
+			}
+		}
+	}
 }

@@ -169,9 +169,12 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 		}
 		*left = lacking
 	}
-	for len(*left) > 0 {
-		d := (*left)[0].First()
+	for n := 0; len(*left) > 0; n++ {
+		d := left.First()
 		if _, ok := t.atLevel(r, d, level); !ok {
+			return nil, false
+		} else if n == folder.StepRows { // The rest is for the next hold.
+			r.clock.signalAt(r.cfg.Now())
 			return nil, false
 		}
 		left.Remove(d)
@@ -267,11 +270,12 @@ func (t *Receipt) crossed(r *Replica) bool {
 		b.answered = true
 		r.puller.hasten()
 	}
-	coming := r.wants.coming().Union(r.committer.undurable()).Union(r.losses.forsaken())
+	// This is asked after every frame, so what is quickest to find comes first.
+	awaits := func(coming causal.Set) bool { return len(coming.Intersect(b.awaited)) > 0 }
 	for f := range r.peers.flows() {
-		if coming = coming.Union(f.lead).Union(f.unasked()); f.hasCheckpoint() || f.outstanding && r.catchUp.partial {
+		if awaits(f.lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.outstanding && r.catchUp.partial {
 			return false
 		}
 	}
-	return len(coming.Intersect(b.awaited)) == 0 && !r.catchUp.expectsRemovals()
+	return !awaits(r.committer.undurable()) && !awaits(r.wants.coming()) && !awaits(r.losses.forsaken()) && !r.catchUp.expectsRemovals()
 }

@@ -274,7 +274,10 @@ func (f *flow) takeVersions(l lane.Lane, versions []*arrival) {
 		f.r.stride.noteSave(now)
 	}
 	for {
-		n := min(len(versions), most)
+		n := 0
+		for weight := 0; n < len(versions) && weight < most; n++ {
+			weight += versions[n].weight()
+		}
 		more := f.takeStep(l, versions[:n])
 		if versions = versions[n:]; !more && len(versions) == 0 {
 			return

@@ -187,7 +187,7 @@ func (w *rewrapper) audit(signatures bool) (checked int, err error) {
 		r.moved.Add(1)
 	}
 	var lost causal.Set
-	for v := range a.tree.Each(needed.Union(stubs)) {
+	for v := range r.each(needed.Union(stubs)) {
 		// It may have expired or been stored again meanwhile, or have come as a stub.
 		if it, _, err := a.shelf.Read(v.Segment, v.Dot); err != nil || it.Envelope.IsStub() && v.Kind != folder.Stub {
 			lost.Add(v.Dot)

@@ -73,24 +73,25 @@ func (c *cacher) pastNeed(among causal.Set) causal.Set {
 	return among.Intersect(c.r.archive.history()).Intersect(c.r.book.Content)
 }
 
-// drop lets go of content that the device no longer vouches for.
+// drop lets go of content that the device no longer vouches for. It lets go of the lock
+// meanwhile.
 func (c *cacher) drop(dots causal.Set) {
 	r := c.r
 	if len(dots) == 0 {
 		return
 	}
-	for v := range r.archive.tree.Each(dots) {
-		addSize(&r.space.garbage, v.Content.Size)
-	}
 	c.parked.AddAll(dots)
 	c.counted.RemoveAll(dots)
 	c.excess.RemoveAll(dots)
+	for v := range r.each(dots) {
+		addSize(&r.space.garbage, v.Content.Size)
+	}
 	r.snapshots.soon()
 	r.space.collectSoon()
 }
 
 // shortfall returns how many bytes the disk lacks for what is needed, and for its
-// margin. It leaves out what would not fit anyway.
+// margin. It leaves out what would not fit anyway. It lets go of the lock meanwhile.
 func (c *cacher) shortfall() int64 {
 	r := c.r
 	if r.space.urged || r.space.collecting {
@@ -99,7 +100,7 @@ func (c *cacher) shortfall() int64 {
 	}
 	_, total := r.space.room()
 	spare, lacking := r.space.spare(), int64(0)
-	for v := range r.archive.tree.Each(r.wants.unfit) {
+	for v := range r.each(r.wants.unfit) {
 		if size := v.Content.Size; lacking+size <= spare+c.bytes-c.ownRoom(total, 0) {
 			lacking += size
 		}

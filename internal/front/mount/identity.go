@@ -106,9 +106,15 @@ func (t *table) destination(n *node) (at slot, moved bool) {
 	if at, moved = t.elsewhere(n); moved || !n.stored.exists() || folder.LooksLikeCopy(own.name) {
 		return at, moved
 	}
+	there, err := t.folder.In(own.dir).Stat(t.ctx, own.name)
+	if err == nil && (n.is(&there) || there.File == n.fileID) {
+		return own, false
+	}
 	names, _ := t.folder.NamesOf(t.ctx, n.fileID) // The save meets any error.
 	if len(names) == 0 || slices.ContainsFunc(names, func(l folder.Link) bool {
-		return l.Name == own.name && (l.Parent == own.dir || t.dirNode(l.Parent) == n.parent)
+		// A file that has been set aside, as a log is, has left its id to the one that took its name.
+		return l.Name == own.name && (l.Parent == own.dir || t.dirNode(l.Parent) == n.parent) ||
+			err == nil && folder.IsBackupOf(folder.Link{Parent: own.dir, Name: own.name}, l)
 	}) {
 		return own, false
 	}

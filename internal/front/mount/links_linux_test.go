@@ -169,6 +169,7 @@ func TestOpenFileFollowsARemoteRename(t *testing.T) {
 func TestRotatedLogGoesOnBeingWritten(t *testing.T) {
 	a, b := pair(t)
 	log := a.open("log", os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	must(t, log.Sync()) // The new log takes the id of one that has been saved.
 	a.sh(`mv log log.1; touch log`)
 	_, err := log.WriteString("late")
 	must(t, errors.Join(err, log.Close()))

@@ -317,6 +317,9 @@ func (s *State) pass(at stage, d causal.Dot) {
 	}
 }
 
+// showCost is what a version counts for in Advance if it takes effect, or is replaced.
+const showCost = 8
+
 // Advance acts on what the State has been told, for at most so many versions.
 func (s *State) Advance(most int) Step {
 	for ; most > 0 && len(s.queue) > 0; most-- {
@@ -324,7 +327,10 @@ func (s *State) Advance(most int) Step {
 		if s.queue = s.queue[1:]; len(s.queue) == 0 {
 			s.queue = nil
 		}
-		s.try(d)
+		shown, victims := len(s.step.Show)+len(s.step.List), len(s.edges[d].victims())
+		if s.try(d); len(s.step.Show)+len(s.step.List) > shown {
+			most -= showCost * (1 + victims)
+		}
 	}
 	step := s.step
 	s.step = Step{}

@@ -72,7 +72,7 @@ func (t *Tree) noteUnnamed(v *Version) {
 // that everywhere a cut's author answers for it.
 func (t *Tree) strikeUnnamed() []Draft {
 	var d Draft
-	for _, dot := range t.unnamed.Take(strikeSize) {
+	for _, dot := range t.unnamed.Take(choresAtOnce) {
 		if v := t.Get(dot); t.unnamed.Remove(dot) && v != nil && t.Replaced(dot) && !t.forgotten(dot) {
 			if d.Replaces = append(d.Replaces, v.Ref()); !v.recalled() && t.Shown.Has(v.by.Dot) && !slices.Contains(d.Needs, v.by.Dot) {
 				d.Needs = append(d.Needs, v.by.Dot)
@@ -147,7 +147,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 	t.revivable = nil
 	var needless []causal.Ref
 	var holds Plan // A carrier of one is cut, or a late twin would hold the name again.
-	for _, dot := range t.chores.Take(strikeSize) {
+	for _, dot := range t.chores.Take(choresAtOnce) {
 		t.chores.Remove(dot)
 		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
 			continue
@@ -214,6 +214,9 @@ func orEmpty(xattrs map[string][]byte) map[string][]byte {
 	}
 	return xattrs
 }
+
+// choresAtOnce is how many versions one call of Chores looks at.
+const choresAtOnce = 32
 
 // strikeSize is how many versions one strike replaces.
 const strikeSize = 512

@@ -9,7 +9,7 @@ import (
 const (
 	StepRows = 1024
 	// rowsPerVersion is about what it takes to enter a version, or to replace one.
-	rowsPerVersion = 12
+	rowsPerVersion = 20
 )
 
 // A Job is work on a Plan that may be of any size, cut into short steps. The Tree may change

@@ -28,9 +28,9 @@ type vacancy struct {
 	at     int64
 }
 
-// isBackupOf reports whether a file that is moved to name is being set aside by an
+// IsBackupOf reports whether a file that is moved to name is being set aside by an
 // editor: to f~ or x.tmp anywhere, or to f.1 or .f beside it.
-func isBackupOf(name, old Link) bool {
+func IsBackupOf(name, old Link) bool {
 	switch strings.ToLower(path.Ext(name.Name)) {
 	case ".tmp", ".bak", ".old", ".orig":
 		return true
@@ -42,7 +42,7 @@ func isBackupOf(name, old Link) bool {
 
 func (p *Plan) noteVacancy(from *part, to Link) {
 	t := p.t
-	if !isBackupOf(to, from.at) {
+	if !IsBackupOf(to, from.at) {
 		return
 	}
 	if len(t.vacated) >= maxVacancies {
