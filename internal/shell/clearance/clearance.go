@@ -98,6 +98,7 @@ type Watch struct {
 	probed   time.Time // since when it has waited for a sign of life, or zero
 	askAt    time.Time // when it will ask for one, or zero once it has
 	wantedAt time.Time
+	heldAt   time.Time
 	queries  *queries                    // nil unless it is held
 	inquiry  *inquiry                    // nil unless it is held and has met a member
 	errands  map[circle.DeviceID]*errand // members' questions that are with the hub
@@ -225,7 +226,7 @@ func (w *Watch) held() bool { return w.queries != nil }
 // hold starts afresh, so no answer to an earlier question counts.
 func (w *Watch) hold(ctx context.Context) {
 	w.free()
-	w.queries, w.probed = &queries{}, time.Time{}
+	w.queries, w.probed, w.heldAt = &queries{}, time.Time{}, time.Now()
 	w.queries.ctx, w.queries.stop = context.WithCancel(ctx)
 	w.queries.prompt()
 	w.core.TalkFor(0)
@@ -292,9 +293,10 @@ func (w *Watch) inquire(ctx context.Context, checked time.Time) (wait time.Durat
 		w.free()
 		return 0
 	}
-	members, _ := w.members.Contact()
+	members, silence := w.members.Contact()
 	if q == nil {
-		if len(members) == 0 {
+		// A session from before the hold is no meeting, or the wait could run out in the gap.
+		if len(members) == 0 || silence > time.Since(w.heldAt) {
 			return 0
 		}
 		q = &inquiry{ask: &wire.Ask{Asker: w.self}, began: time.Now(), vouchers: map[circle.DeviceID]*wire.Voucher{}}
