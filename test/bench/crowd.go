@@ -125,25 +125,27 @@ func transferAsRateDrops(s *session) error {
 // lasting applies the scale to a time.
 func (s *session) lasting(d time.Duration) time.Duration { return time.Duration(float64(d) * s.Scale) }
 
-// download keeps one TCP connection busy until stop, and counts what arrives.
-func download(from, to *wan.Host) (arrived *atomic.Int64, stop func(), err error) {
+// connect returns the two ends of a TCP connection that the second host makes to the first.
+func connect(from, to *wan.Host) (server, client net.Conn, err error) {
 	var l net.Listener
-	var client net.Conn
-	err = inOrder(
-		func() error {
-			return from.Do(func() (err error) { l, err = net.Listen("tcp", from.IP+":0"); return err })
-		},
-		func() error {
-			return to.Do(func() (err error) { client, err = net.Dial("tcp", l.Addr().String()); return err })
-		},
-	)
-	if err != nil {
+	if err := from.Do(func() (err error) { l, err = net.Listen("tcp", from.IP+":0"); return err }); err != nil {
 		return nil, nil, err
 	}
 	defer l.Close()
-	server, err := l.Accept()
-	if err != nil {
+	if err := to.Do(func() (err error) { client, err = net.Dial("tcp", l.Addr().String()); return err }); err != nil {
+		return nil, nil, err
+	}
+	if server, err = l.Accept(); err != nil {
 		return nil, nil, errors.Join(err, client.Close())
+	}
+	return server, client, nil
+}
+
+// download keeps one TCP connection busy until stop, and counts what arrives.
+func download(from, to *wan.Host) (arrived *atomic.Int64, stop func(), err error) {
+	server, client, err := connect(from, to)
+	if err != nil {
+		return nil, nil, err
 	}
 	arrived = new(atomic.Int64)
 	go func() {

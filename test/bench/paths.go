@@ -11,8 +11,8 @@ import (
 	"lockbox/test/wan"
 )
 
-// paths span what users have, from fibre in one city to a poor line across an ocean.
-var paths = []struct {
+// usualPaths span what users have, from fibre in one city to a poor line across an ocean.
+var usualPaths = []struct {
 	link  wan.Shape
 	sizes []int
 }{
@@ -56,21 +56,29 @@ func (d *device) timedSave(f file) (time.Duration, error) {
 // savesOverPaths times single saves on each path, with and without loss. The
 // cases mostly wait, so they run side by side, each on a network of its own.
 func savesOverPaths(s *session) error {
-	var cases []*session
-	var running errgroup.Group
-	for _, path := range paths {
+	var cases []func(*session) error
+	for _, path := range usualPaths {
 		for _, size := range path.sizes {
 			for _, path.link.Loss = range []float64{0, usualLoss} {
-				one, link := &session{Options: s.Options, row: s.row}, path.link
-				cases = append(cases, one)
-				running.Go(func() error {
-					return one.run(s.ctx, func(s *session) error { return savesOverPath(s, link, size) })
-				})
+				link := path.link
+				cases = append(cases, func(s *session) error { return savesOverPath(s, link, size) })
 			}
 		}
 	}
+	return s.sideBySide(cases...)
+}
+
+// sideBySide runs parts of a row at once, each in a session of its own, and keeps their figures in order.
+func (s *session) sideBySide(parts ...func(*session) error) error {
+	var sessions []*session
+	var running errgroup.Group
+	for _, part := range parts {
+		one := &session{Options: s.Options, row: s.row}
+		sessions = append(sessions, one)
+		running.Go(func() error { return one.run(s.ctx, part) })
+	}
 	err := running.Wait()
-	for _, one := range cases {
+	for _, one := range sessions {
 		s.figures = append(s.figures, one.figures...)
 	}
 	return err
@@ -134,14 +142,21 @@ func (s *session) syncthingsOn(n *wan.Net) (pairs []syncthings, err error) {
 		return nil, nil
 	}
 	for i, scheme := range []string{"tcp", "quic"} {
-		var pair syncthings
-		for _, h := range n.Hosts[:2] {
-			pair = append(pair, s.newSyncthing(fmt.Sprintf("%s://%s:%d", scheme, h.IP, 22000+i), h.Wrapper))
-		}
-		if err := pair.start(s.Syncthing); err != nil {
-			return nil, fmt.Errorf("syncthing: %w", err)
+		pair, err := s.syncthingPair(n, scheme, 22000+i)
+		if err != nil {
+			return nil, err
 		}
 		pairs = append(pairs, pair)
 	}
 	return pairs, nil
+}
+
+func (s *session) syncthingPair(n *wan.Net, scheme string, port int) (pair syncthings, err error) {
+	for _, h := range n.Hosts[:2] {
+		pair = append(pair, s.newSyncthing(fmt.Sprintf("%s://%s:%d", scheme, h.IP, port), h.Wrapper))
+	}
+	if err := pair.start(s.Syncthing); err != nil {
+		return nil, fmt.Errorf("syncthing: %w", err)
+	}
+	return pair, nil
 }

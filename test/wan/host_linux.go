@@ -3,6 +3,7 @@ package wan
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -46,6 +47,19 @@ func (h *Host) Do(f func() error) error {
 		}
 		return f()
 	})
+}
+
+// SetCongestionControl chooses a connection's congestion control, in place of its host's.
+func SetCongestionControl(c *net.TCPConn, name string) error {
+	socket, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var refusal error
+	err = socket.Control(func(fd uintptr) {
+		refusal = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	})
+	return errors.Join(err, refusal)
 }
 
 func onOwnThread(f func() error) error {

@@ -2,7 +2,13 @@
 
 package wan
 
-import "errors"
+import (
+	"errors"
+	"net"
+)
+
+// SetCongestionControl chooses a connection's congestion control, which needs Linux.
+func SetCongestionControl(*net.TCPConn, string) error { return errors.ErrUnsupported }
 
 func (*Host) open() error { return errors.ErrUnsupported }
 
