@@ -166,13 +166,7 @@ func TestSharesWithCUBICAndNoticesItsEnd(t *testing.T) {
 				slices.Reverse(b.flows)
 			}
 			b.run(5 * time.Second)
-			least, most := 25, 60
-			if lead < 0 && b.mbit == 50 && b.rtt == 100*ms && b.buffer < b.rtt {
-				most = 70 // CUBIC is slow to recover from the first flight
-			} else if lead < 0 && b.mbit > 100 && b.buffer >= max(b.rtt, 20*ms) {
-				least = 10 // CUBIC, too, is slow to win a share of so many packets
-			}
-			if share, _ := b.run(30 * time.Second); share < least || share > most {
+			if share, _ := b.run(30 * time.Second); share < 25 || share > 60 {
 				t.Errorf("%v, %v Mbit/s, %v of buffer, lead %v: it took %d%%", b.rtt, b.mbit, b.buffer, lead, share)
 			}
 			b.flows = b.flows[:1]
