@@ -47,9 +47,9 @@ type flow struct {
 	*network
 	control Control
 
-	datagrams, stream []*load // waiting, in this order
-	bulk              int     // bytes that wait behind those
-	received          int     // bulk bytes that have arrived
+	hurried, datagrams, stream []*load // waiting, in this order
+	bulk                       int     // bytes that wait behind those
+	received                   int     // bulk bytes that have arrived
 
 	sent          []*packet // from the oldest that is not settled
 	next, largest int64     // the next packet's number, and the largest acknowledged
@@ -74,6 +74,8 @@ func (f *flow) push(size int) {
 
 func (f *flow) take() (l *load) {
 	switch {
+	case len(f.hurried) > 0:
+		l, f.hurried = f.hurried[0], f.hurried[1:]
 	case len(f.datagrams) > 0:
 		l, f.datagrams = f.datagrams[0], f.datagrams[1:]
 	case len(f.stream) > 0:
@@ -91,7 +93,7 @@ func (f *flow) take() (l *load) {
 func (f *flow) send() {
 	for {
 		due := f.control.NextSend()
-		if idle := len(f.datagrams)+len(f.stream) == 0 && f.bulk <= 0; idle && f.flight == 0 {
+		if idle := len(f.hurried)+len(f.datagrams)+len(f.stream) == 0 && f.bulk <= 0; idle && f.flight == 0 {
 			return
 		} else if idle || f.flight >= f.control.Window() {
 			due = f.control.ProbeAt()

@@ -36,24 +36,22 @@ func (f *flow) sendBlock(shards, size int, whole func()) {
 			whole()
 		}
 	}
-	onStream := func(count int) {
+	queue := func(to *[]*load, count int, reliable bool) {
 		for range count {
-			f.stream = append(f.stream, &load{size: size, reliable: true, arrive: arrive})
+			*to = append(*to, &load{size: size, reliable: reliable, arrive: arrive})
 		}
 	}
 	repair := fec.Repair(shards, f.control.Loss())
 	if repair == 0 {
-		onStream(shards)
+		queue(&f.stream, shards, true)
 		return
 	}
-	for range shards + repair {
-		f.datagrams = append(f.datagrams, &load{size: size, arrive: arrive})
-	}
+	queue(&f.datagrams, shards+repair, false)
 	// The notice that the block was sent brings a request for what it still lacks.
-	f.stream = append(f.stream, &load{size: 50, reliable: true, arrive: func() {
+	f.datagrams = append(f.datagrams, &load{size: 50, reliable: true, arrive: func() {
 		f.at(f.now+max(f.smoothed/16, 4*ms), func() {
 			if count := lacks; count > 0 {
-				f.back(true, func() { onStream(count); f.control.Press(f.now, count*size); f.send() })
+				f.back(true, func() { queue(&f.hurried, count, true); f.control.Press(f.now, count*size); f.send() })
 			}
 		})
 	}})

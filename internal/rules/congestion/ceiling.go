@@ -19,6 +19,7 @@ type ceiling struct {
 	cutAt     time.Duration
 	rise      time.Duration // from the cut to the plateau
 	slope     float64       // the least growth a second: Reno's, if the last cut came early, and so another sender is pushing
+	allowed   float64       // bytes, in that time
 	tried     time.Duration // of sending at the ceiling, since the cut
 }
 
@@ -40,12 +41,16 @@ func (c *ceiling) bound(rate float64, alone bool) float64 {
 func (c *ceiling) fresh(p Packet) bool { return p.Sent > c.cutAt }
 
 // cut starts again below a rate that was too much.
-func (c *ceiling) cut(now time.Duration, rate, share float64, rtt time.Duration) {
+func (c *ceiling) cut(now time.Duration, rate, least, share float64, rtt time.Duration) {
 	again := c.rate > 0 || now-c.cutAt < time.Minute && rate < 1.5*c.plateau
 	early := c.rate > 0 && c.tried < c.rise*3/4
+	if c.confirmed && c.tried > 2*rtt { // A policer lets a sender overshoot for a while, so its limit is nearer the mean.
+		rate = min(rate, 1.08*c.allowed/c.tried.Seconds())
+	}
 	if c.rate > 0 && c.tried < c.rise { // The limit is falling, so make room for the newcomer.
 		rate *= (1 + keep) / 2
 	}
+	rate = max(rate, least)
 	*c = ceiling{rate: keep * rate, plateau: rate, share: share, confirmed: again, cutAt: now, rise: 3 * rtt}
 	if again {
 		c.rise = min(max(10*rtt, 1500*ms), 3*time.Second)
@@ -60,7 +65,7 @@ func (c *ceiling) grow(d time.Duration) {
 	if c.rate == 0 {
 		return
 	}
-	c.tried += d
+	c.tried, c.allowed = c.tried+d, c.allowed+c.rate*d.Seconds()
 	past := float64(c.tried-c.rise) / float64(c.rise)
 	c.rate = max(c.plateau*(1+(1-keep)*past*past*past), keep*c.plateau+c.slope*c.tried.Seconds())
 	if c.rate > 2*c.plateau {
@@ -73,7 +78,7 @@ func (m *Model) arrived(a Ack) {
 	if !m.ceiling.fresh(a.Newest) {
 		return
 	}
-	if m.loss.arrived(a.Packets, m.ceiling.near()); m.round.all.count > 0 {
+	if m.loss.arrived(a.Packets, m.ceiling.near()); m.rounds+m.round.all.count > 0 {
 		m.ceiling.grow(min(a.At-m.lastHeard, m.base))
 	}
 }
@@ -97,7 +102,7 @@ func (m *Model) Marked(now time.Duration, p Packet) {
 		return
 	}
 	// What got through lately is the best guess at the limit.
-	limit, share := m.ceiling.bound(1.25*boosts[m.roomy]*m.rates.best().own, m.borrowed), 1.0
+	limit, share := m.ceiling.bound(1.25*m.boost()*m.rates.best().own, m.borrowed), 1.0
 	if s, ok := m.round.sample(m.blur()); ok {
 		limit, share = min(limit, max(s.atMost, m.latest.own)), s.share()
 	} else if m.latest.own > 0 {
@@ -113,11 +118,11 @@ func (m *Model) Marked(now time.Duration, p Packet) {
 
 // cut lowers the ceiling. In a queue that another sender keeps full it leaves a few packets, as TCP would.
 func (m *Model) cut(now time.Duration, limit, share float64) {
-	rtt := max(m.rtt, m.least.get())
+	rtt, least := max(m.rtt, m.least.get()), float64(minRate)
 	if rtt > m.least.get()+m.target() {
-		limit = max(limit, share*5*PacketSize/rtt.Seconds()/keep)
+		least = max(least, share*4.5*PacketSize/rtt.Seconds()/keep)
 	}
-	m.ceiling.cut(now, max(limit, minRate), share, rtt)
+	m.ceiling.cut(now, limit, least, share, rtt)
 }
 
 // Policed reports whether losses, and not a queue, keep the sender from raising its rate.

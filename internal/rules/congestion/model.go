@@ -29,7 +29,7 @@ const (
 )
 
 // boosts multiply the rate, by the number of rounds in a row that have found room for more.
-var boosts = [...]float64{1, 1, 1.1, 1.25, 1.5, 2}
+var boosts = [...]float64{1, 1, 1.1, 1.25, 1.5, 2, 2, 2}
 
 // A Packet is one that asks for an acknowledgement.
 type Packet struct {
@@ -78,6 +78,7 @@ type spell struct {
 	limited bool // the window was nearly full during this round
 	filled  bool // it has met the path's limit
 
+	stalled time.Duration // when the last pause ended
 	latest  rate          // of the last round
 	most    float64       // the best total rate since a dip last found the path empty
 	calmest time.Duration // the least base
@@ -105,12 +106,20 @@ func (m *Model) span() time.Duration { return m.base + m.target() }
 // blur is how much jitter may stretch or squeeze a time between two acknowledgements.
 func (m *Model) blur() time.Duration { return max(m.base-m.least.get(), 0)*3/2 + 2*ms }
 
+// boost is by how much to try for more. It comes two rounds later beyond the last limit that was met.
+func (m *Model) boost() float64 {
+	if best := m.rates.best().total; best < 1.15*m.limit {
+		return max(boosts[max(m.roomy-2, 0)], min(boosts[m.roomy], m.limit/best))
+	}
+	return boosts[m.roomy]
+}
+
 // rate is what to send at.
 func (m *Model) rate() float64 {
 	if m.dip.active {
 		return m.dip.rate
 	}
-	return m.ceiling.bound(m.rates.best().own*boosts[m.roomy], m.borrowed)
+	return m.ceiling.bound(m.rates.best().own*m.boost(), m.borrowed)
 }
 
 // fill is what the path holds at the rate, and the queue to keep. However little gets through, that
@@ -192,7 +201,7 @@ func (m *Model) Acked(a Ack) {
 	a.RTT = max(a.RTT, time.Microsecond)
 	if m.paused(a) {
 		m.endRound(m.lastHeard)
-		m.opened = true
+		m.opened, m.stalled = true, a.At
 	}
 	m.arrived(a)
 	m.lastHeard, m.delivered = a.At, min(m.delivered+a.Bytes, maxWindow)
@@ -217,8 +226,14 @@ func (m *Model) Acked(a Ack) {
 
 // paused reports whether a follows a stall, or a gap in the first flights, which is no measure of the rate.
 func (m *Model) paused(a Ack) bool {
-	return m.round.all.count > 0 && (a.At-m.lastHeard > max(m.rtt*3/2, AckDelay)+AckDelay ||
-		m.warm() && a.Newest.Sent-m.round.last.Newest.Sent > max(m.base/3, AckDelay))
+	usual := AckDelay + m.blur() + seconds(4*PacketSize/m.pace())
+	switch gap := a.At - m.lastHeard; {
+	case m.round.all.count == 0:
+		return false
+	case gap > usual+m.rtt, gap > usual && a.RTT > m.rtt+gap/2:
+		return true
+	}
+	return m.warm() && m.round.bytes >= minRound && a.Newest.Sent-m.round.last.Newest.Sent > max(m.base/3, AckDelay)
 }
 
 // endRound learns from the acknowledgements of about a round trip.
@@ -241,7 +256,7 @@ func (m *Model) endRound(now time.Duration) {
 	}
 	// A sender that had little to send says nothing of the path.
 	limited = limited || held || s.offered > m.rates.best().own
-	if m.latest = s.rate; whole && m.rounds > 1 && limited {
+	if m.latest = s.rate; whole && m.rounds > 1 && limited && s.to > m.stalled {
 		kept := min(max(int(400*ms/m.rtt), 2), keptRounds)
 		if m.late(s) {
 			kept = 1

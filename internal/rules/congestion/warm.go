@@ -17,6 +17,7 @@ const (
 type memory struct {
 	peak      float64 // the path's rate when this device sends nothing else
 	before    float64 // what the last spell that filled the path found; 0 if that is not to be believed
+	limit     float64 // the total rate at which the path was last full
 	proven    float64 // the most that the path has surely carried
 	guessed   bool    // peak has not been measured
 	delivered int     // ever, up to maxWindow
@@ -48,7 +49,7 @@ func (m *Model) Moved() {
 func (m *Model) warmWindow(window float64) float64 {
 	first := firstWindow / 4
 	if m.pressing > 0 || m.pressed >= m.began {
-		if first = firstWindow; m.warm() && m.roomy < len(boosts)-1 {
+		if first = firstWindow; m.warm() && m.boost() < 2 {
 			window *= 1.5 // the base may have grown; pacing keeps the queue short meanwhile
 		}
 	}
@@ -100,7 +101,7 @@ func (m *Model) raise(rate float64) {
 
 // metLimit ends the search for more room. The first limit that the path meets by itself replaces the guess.
 func (m *Model) metLimit(rate, share float64) {
-	if m.roomy = 0; m.guessed && share > 2.0/3 {
+	if m.roomy, m.limit = 0, max(m.rates.best().total, m.most); m.guessed && share > 2.0/3 {
 		m.peak, m.guessed = min(m.peak, max(rate/share, m.proven)), false
 	}
 }
