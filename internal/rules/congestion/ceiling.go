@@ -48,7 +48,7 @@ func (c *ceiling) cut(now time.Duration, rate, least, share float64, rtt time.Du
 		rate = min(rate, 1.08*c.allowed/c.tried.Seconds())
 	}
 	if c.rate > 0 && c.tried < c.rise { // The limit is falling, so make room for the newcomer.
-		rate *= (1 + keep) / 2
+		rate *= 0.85
 	}
 	rate = max(rate, least)
 	*c = ceiling{rate: keep * rate, plateau: rate, share: share, confirmed: again, cutAt: now, rise: 3 * rtt}
@@ -119,6 +119,10 @@ func (m *Model) Marked(now time.Duration, p Packet) {
 // cut lowers the ceiling. In a queue that another sender keeps full it leaves a few packets, as TCP would.
 func (m *Model) cut(now time.Duration, limit, share float64) {
 	rtt, least := max(m.rtt, m.least.get()), float64(minRate)
+	if rtt > max(m.base, m.calmest+m.target()) && m.rates.best().total < 0.35*m.most {
+		m.ceiling.cutAt = now // it is for those with the greater part to give way
+		return
+	}
 	if rtt > m.least.get()+m.target() {
 		least = max(least, share*4.5*PacketSize/rtt.Seconds()/keep)
 	}

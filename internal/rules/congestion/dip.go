@@ -55,7 +55,7 @@ func (m *Model) considerDip(now time.Duration, s sample) {
 
 // late reports whether every round trip of a round was well over the span.
 func (m *Model) late(s sample) bool {
-	return s.least > m.base+m.target()*3/2+seconds(2*PacketSize/s.total)
+	return s.least > m.base+m.target()*3/2+seconds(2*PacketSize/max(s.total, m.most/2))
 }
 
 // joinDip begins a dip if one has fallen due since the last packet. A sender that has little to send takes no part.
@@ -90,8 +90,11 @@ func (m *Model) watchDip(a Ack) {
 		if d.settled = d.lowest < m.base+m.target()/2; !d.settled {
 			m.roomy = 3 // the delay was not ours, so win back what was given up to it
 		}
-		if m.calmest = min(m.calmest, d.lowest); d.lowest < m.calmest+m.target()/2 {
+		// If the path is empty it may have become slower, though a small buffer is often empty in a crowd too.
+		if m.calmest = min(m.calmest, d.lowest); d.lowest < m.calmest+m.target()/2 && m.rates.best().total < m.most/4 {
 			m.most = 0
+		} else if d.settled {
+			m.most *= 0.97
 		}
 		// Another's burst may pass, and a base that is too long makes a queue, so it rises by steps.
 		m.base, d.active, d.ended = min(d.lowest, m.base*3/2+10*ms), false, a.At

@@ -80,7 +80,7 @@ type spell struct {
 
 	stalled time.Duration // when the last pause ended
 	latest  rate          // of the last round
-	most    float64       // the best total rate since a dip last found the path empty
+	most    float64       // the best total rate since the path was last seen to have no more
 	calmest time.Duration // the least base
 }
 
@@ -97,7 +97,7 @@ func New(uplink *Uplink, now, rtt time.Duration) *Model {
 // delay that jitter or other traffic adds. That gives about 40% of a link beside a download.
 func (m *Model) target() time.Duration {
 	least := m.least.get()
-	return min(max(least*2/9, 4*ms), 16*ms) + max(m.base-least, 0)/4
+	return min(max(least*2/9, 4*ms), 16*ms) + max(m.base-least, 0)/4 + max(m.base-m.calmest, 0)/10
 }
 
 // span is the round trip that the window allows for.
@@ -123,11 +123,11 @@ func (m *Model) rate() float64 {
 }
 
 // fill is what the path holds at the rate, and the queue to keep. However little gets through, that
-// queue is sized for half of what once did, which wins a share back from other traffic.
+// queue is sized for half of what once got through, which wins a share back from other traffic.
 func (m *Model) fill() float64 {
 	rate, best := m.rate(), m.rates.best()
 	claim := rate
-	if !m.dip.active && m.ceiling.rate == 0 {
+	if !m.dip.active {
 		claim = max(rate, m.most/2*best.share())
 	}
 	return rate*m.base.Seconds() + max(claim*m.target().Seconds(), PacketSize)
@@ -144,7 +144,11 @@ func (m *Model) Window() int {
 func (m *Model) pace() float64 {
 	pace := 1.1 * m.rate()
 	if !m.warm() && !m.dip.active {
-		pace = 1.25 * m.fill() / m.span().Seconds()
+		if fill := m.fill(); fill < 2*minWindow {
+			pace = fill / m.rtt.Seconds() // a window is whole packets, which is too coarse for so few
+		} else {
+			pace = 1.25 * fill / m.span().Seconds()
+		}
 	}
 	return max(m.ceiling.bound(pace, m.borrowed), minRate)
 }
@@ -239,7 +243,7 @@ func (m *Model) paused(a Ack) bool {
 // endRound learns from the acknowledgements of about a round trip.
 func (m *Model) endRound(now time.Duration) {
 	s, ok := m.round.sample(m.blur())
-	trips, limited, whole := m.round.all, m.limited, m.round.complete(m.base)
+	trips, limited, whole := m.round.all, m.limited, m.round.complete(min(m.base, m.rtt))
 	if m.round, m.limited = (round{}), false; !ok {
 		if m.rounds == 0 && trips.count > 0 { // a small save, of which many may show jitter
 			m.base += (trips.level() - m.base) / 8

@@ -100,8 +100,13 @@ func (u *Uplink) measured(m *Model, s sample, full bool) {
 	}
 }
 
-// Forget drops the rate that new paths start at.
-func (u *Uplink) Forget() { u.known.Store(0) }
+// Forget drops what is known of the uplink's rate.
+func (u *Uplink) Forget() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.known.Store(0)
+	u.peaks, u.best, u.spread = nil, 0, 0
+}
 
 // guess returns the rate at which to start on a path that has not been measured.
 func (u *Uplink) guess() float64 {

@@ -67,6 +67,7 @@ func (c *Conn) checkProgress() {
 // That of a smaller packet proves nothing, since a path can drop packets by their size.
 type backlog struct {
 	size, tries int
+	heard       bool          // a smaller packet has been acknowledged meanwhile
 	since, last time.Duration // when the first and the latest of them left
 }
 
@@ -75,7 +76,7 @@ const alike = 64
 
 func (b *backlog) sent(now time.Duration, size int) {
 	const forget = 3 * time.Second // a lost datagram is never resent
-	if b.tries == 0 || now-b.last > forget && size < b.size-alike {
+	if b.size == 0 || now-b.last > forget && size < b.size-alike {
 		*b = backlog{since: now}
 	}
 	if size >= b.size-alike {
@@ -84,11 +85,14 @@ func (b *backlog) sent(now time.Duration, size int) {
 }
 
 func (b *backlog) acked(size int) {
-	if size >= b.size-alike {
+	if b.heard = true; size >= b.size-alike {
 		*b = backlog{}
 	}
 }
 
+// stalled needs silence, or that large packets have been sent again in vain: one that was a
+// repair shard is not missed.
 func (b *backlog) stalled(now, rtt time.Duration) bool {
-	return b.tries >= 3 && now-b.since > 600*time.Millisecond+3*rtt
+	patience := 600*time.Millisecond + 3*rtt
+	return b.size > 0 && now-b.since > patience && (!b.heard || b.last-b.since > patience*2/3 && b.tries >= 5)
 }
