@@ -87,3 +87,22 @@ func TestVerySlowLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestNewPathStartsAtTheKnownRateAndLeavesIt(t *testing.T) {
+	seeds(Path{Mbit: 4, BackMbit: 20, RTT: 30 * ms, Buffer: 20 * ms}, func(p Path) {
+		n, device := start(p), lockbox(0)
+		n.connect(device).saves(1, 500_000, 500_000, time.Second)
+		const size = 90_000
+		if floor, took := n.Floor(n.now, size), n.connect(device).save(size); took > floor*3/2 {
+			t.Errorf("%v: a second peer's first save took %v, and its floor is %v", p, took, floor)
+		}
+		n.Mbit = 200
+		f := n.connect(device)
+		f.push(endless)
+		n.run(time.Second)
+		f.received = 0
+		if n.run(time.Second); n.share(f.received, time.Second) < 85 {
+			t.Errorf("%v: after a second, a faster peer's path is %.0f%% filled", p, n.share(f.received, time.Second))
+		}
+	})
+}

@@ -66,6 +66,9 @@ func (m *Model) joinDip(now time.Duration) {
 }
 
 func (m *Model) beginDip(now time.Duration, rate float64) {
+	if m.rtt > 2*m.span() {
+		m.rates.reset(m.latest) // the rounds of the dip will be too late to show that the rate was wrong
+	}
 	m.dip = dip{active: true, began: now, rate: m.ceiling.bound(rate, m.borrowed) / 2, before: m.span(), settled: m.dip.settled}
 }
 

@@ -71,6 +71,7 @@ type Model struct {
 // A spell is a time of sending, between two quiet ones.
 type spell struct {
 	began   time.Duration
+	shared  bool  // another of the device's paths was sending then
 	opening round // its first flight, for as long as that is unbroken
 	opened  bool  // that has ended
 	rounds  int
@@ -78,6 +79,7 @@ type spell struct {
 	limited bool // the window was nearly full during this round
 	filled  bool // it has met the path's limit
 
+	mark    int64         // what the Uplink's count would be if no other path had sent since
 	stalled time.Duration // when the last pause ended
 	latest  rate          // of the last round
 	most    float64       // the best total rate since the path was last seen to have no more
@@ -211,6 +213,9 @@ func (m *Model) Acked(a Ack) {
 	m.lastHeard, m.delivered = a.At, min(m.delivered+a.Bytes, maxWindow)
 	m.least.add(a.At, a.RTT)
 	total, idle := m.uplink.add(a, a.RTT-m.base), a.Flight == 0 && m.pacer.next < a.At
+	if m.mark += int64(a.Bytes); m.rounds == 0 {
+		m.shared = total-m.mark > minRound
+	}
 	if idle && m.pacer.next+m.base/2 < a.At {
 		m.pressing, m.passing, m.borrowed = 0, 0, false // what is left was guessed too high
 	}
@@ -245,7 +250,7 @@ func (m *Model) endRound(now time.Duration) {
 	s, ok := m.round.sample(m.blur())
 	trips, limited, whole := m.round.all, m.limited, m.round.complete(min(m.base, m.rtt))
 	if m.round, m.limited = (round{}), false; !ok {
-		if m.rounds == 0 && trips.count > 0 { // a small save, of which many may show jitter
+		if m.rounds == 0 && trips.count > 0 && !m.shared { // a small save, of which many may show jitter
 			m.base += (trips.level() - m.base) / 8
 		}
 		return

@@ -89,7 +89,7 @@ func (u *Uplink) measured(m *Model, s sample, full bool) {
 	} else {
 		u.spread = max(u.spread, 1.25*s.total)
 	}
-	if rate, measured := m.Rate(); measured || !m.warm() {
+	if rate, measured := m.Rate(); measured || m.filled {
 		if u.peaks == nil {
 			u.peaks = map[*Model]float64{}
 		}

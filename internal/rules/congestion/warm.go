@@ -34,7 +34,7 @@ func (m *Model) resume(now time.Duration) {
 		m.peak, m.before = max(rate, min(m.before, m.peak)), rate
 	}
 	m.rates.reset(rate{m.peak, m.peak})
-	m.spell, m.dip, m.rtt = spell{began: now, calmest: m.base}, dip{settled: m.dip.settled}, m.base
+	m.spell, m.dip, m.rtt = spell{began: now, calmest: m.base, mark: m.uplink.delivered.Load()}, dip{settled: m.dip.settled}, m.base
 	m.ceiling.grow((now - m.lastHeard) / 20)
 }
 
@@ -59,6 +59,10 @@ func (m *Model) warmWindow(window float64) float64 {
 // watchOpening checks the remembered rate against each acknowledgement. Their spread shows
 // the path's rate, even if the flight is far too small to fill it.
 func (m *Model) watchOpening(a Ack, total int64) {
+	if guess := m.uplink.guess(); m.guessed && m.warm() && m.peak > guess && m.proven < guess {
+		m.rates.reset(rate{guess, guess}) // another path has found the uplink's rate
+		m.peak, m.roomy = guess, 0
+	}
 	if s, ok := m.round.sample(m.blur()); ok && (m.warm() || m.roomy > 2) {
 		m.raise(s.atLeast)
 	}
@@ -70,7 +74,7 @@ func (m *Model) watchOpening(a Ack, total int64) {
 	o.add(a, total)
 	s, ok := o.sample(m.blur())
 	// The first round trips had no queue of ours ahead of them, unless another path made one.
-	if early && (o.all.count > o.early.count || a.Flight == 0) && m.rounds == 0 && o.early.count > 1 && 2*(o.to-o.from) < 3*int64(o.bytes) {
+	if early && (o.all.count > o.early.count || a.Flight == 0) && m.rounds == 0 && o.early.count > 1 && !m.shared {
 		m.rebase(o.first.RTT, o.early.level())
 	}
 	if !ok {
