@@ -1,6 +1,10 @@
 package fec
 
-import "math"
+import (
+	"maps"
+	"math"
+	"slices"
+)
 
 type sender struct {
 	next       uint32
@@ -118,6 +122,16 @@ func split(h header, buf []byte) [][]byte {
 		shards[i] = buf[i*size : (i+1)*size : (i+1)*size]
 	}
 	return shards
+}
+
+// Resend puts every block that has not been answered for on the reliable route. After an outage
+// that saves the round trip of being asked.
+func (s *Stream) Resend() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, block := range slices.Sorted(maps.Keys(s.kept)) {
+		s.resend(header{Block: block, Value: math.MaxUint64})
+	}
 }
 
 // resend answers the other end's one word on a block. The caller holds s.mu.

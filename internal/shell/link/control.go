@@ -37,10 +37,12 @@ type control struct {
 	// own probes double their waits, which would outlast a gap.
 	prober *time.Timer
 	armed  bool
+	// recovered is called, on a goroutine of its own, when a silence ends and proves to have been an outage.
+	recovered func()
 }
 
-func newControl(uplink *congestion.Uplink, zero monotime.Time, rtt time.Duration, probe func()) *control {
-	c := &control{uplink: uplink, model: congestion.New(uplink, monotime.Since(zero), rtt), zero: zero}
+func newControl(uplink *congestion.Uplink, zero monotime.Time, rtt time.Duration, probe, recovered func()) *control {
+	c := &control{uplink: uplink, model: congestion.New(uplink, monotime.Since(zero), rtt), zero: zero, recovered: recovered}
 	c.prober = time.AfterFunc(time.Hour, func() {
 		c.mu.Lock()
 		wait := c.model.ProbeAt() - c.now()
@@ -154,6 +156,9 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 	c.flight = flight - quiccc.ByteCount(ack.Bytes)
 	if len(acked) > 0 {
 		newest := acked[len(acked)-1].PacketNumber
+		if len(lost) >= 3 && now.Sub(c.awaiting) > 2*c.model.RTT()+2*congestion.AckDelay {
+			go c.recovered()
+		}
 		if c.awaiting, c.paired = now, 0; c.flight > maxPacket {
 			c.paired = now
 		}

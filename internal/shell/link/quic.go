@@ -40,10 +40,10 @@ func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
 		out.SetPriority(int8(l), false)
 		q.out[l] = out
 	}
-	q.control = newControl(&e.uplink, e.zero, conn.ConnectionStats().MinRTT, func() { q.keepControl(); q.probe() })
-	conn.SetCongestionControl(q.control)
+	q.control = newControl(&e.uplink, e.zero, conn.ConnectionStats().MinRTT, func() { q.keepControl(); q.probe() }, func() { q.urgent.Resend() })
 	q.urgent = fec.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
 	q.out[lane.Urgent] = q.urgent
+	conn.SetCongestionControl(q.control)
 	go q.urgent.Follow(func() (io.Reader, error) { defer close(q.opened); return q.accept() })
 	go q.takeDatagrams()
 	return newConn(q, false, e.up, e.down), peerKey(conn.ConnectionState().TLS), nil

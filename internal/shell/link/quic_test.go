@@ -168,6 +168,18 @@ func TestFramesResumeSoonAfterASilence(t *testing.T) {
 	}
 }
 
+func TestSaveIsResentUnaskedAfterAnOutage(t *testing.T) {
+	overQUIC(t, office, 0, 0, func(t *testing.T, p *farPair) {
+		const size, outage = 20_000, 400 * time.Millisecond
+		p.cut.Store(true)
+		time.AfterFunc(outage, func() { p.cut.Store(false) })
+		// A probe is due within a round trip, and its answer takes another.
+		if took := p.save(size) - outage; took > office.Floor(size)+2*office.RTT {
+			t.Errorf("the save took %v after the outage", took)
+		}
+	})
+}
+
 func TestRestartedPeerEndsTheOldConnection(t *testing.T) {
 	overQUIC(t, office, 0, 0, func(t *testing.T, p *farPair) {
 		p.endpoint(t, there, 2, nil, nil)
