@@ -24,7 +24,7 @@ const (
 	connectTimeout = 5 * time.Second
 	stagger        = 25 * time.Millisecond  // between the addresses of a round
 	directLead     = 250 * time.Millisecond // before the relay is tried too
-	guessLead      = 150 * time.Millisecond // before TCP is tried beside a guess
+	quicLead       = 150 * time.Millisecond // before TCP is tried, for a peer last reached over QUIC
 	// nearLead replaces directLead for a peer that is near. Silence there is more
 	// likely a lost packet, or a lost peer, than a NAT.
 	nearLead = 2500 * time.Millisecond
@@ -36,6 +36,8 @@ const (
 
 // ErrNoAddress means that there was nowhere to dial a member.
 var ErrNoAddress = errors.New("no address is known")
+
+var errNoPong = errors.New("it answers no ping")
 
 // ErrOtherDevice means that another key answered at a member's address.
 var ErrOtherDevice = errors.New("another device answers there")
@@ -72,16 +74,19 @@ func (d *dialler) dialRound(r round) error {
 			relayErr = d.dialRelay(ctx, r.hub)
 		})
 	}
-	var lead time.Duration
-	if r.guess.IsValid() {
-		lead = guessLead
-	}
 	for i, addr := range addrs {
 		direct.Go(func() {
 			select {
-			case <-time.After(lead + time.Duration(i)*stagger):
+			case <-time.After(r.tcpAfter + time.Duration(i)*stagger):
 				if r.racing {
 					errs[i] = d.race(ctx, addr)
+					return
+				}
+				if r.tcpAfter > 0 {
+					d.awaitHandshake(ctx)
+				}
+				if r.pingsOnly || ctx.Err() != nil {
+					errs[i] = errNoPong
 					return
 				}
 				errs[i] = d.dial(ctx, addr, func(ctx context.Context) (net.Conn, error) { return d.dialTCP(ctx, addr, r.patient) })
@@ -157,6 +162,12 @@ func (d *dialler) markHandshake() (end func()) {
 
 // busy reports whether a direct attempt is in its handshake. d may be nil.
 func (d *dialler) busy() bool { return d != nil && d.shaking.Load() != nil }
+
+// yield holds the other attempts back for a handshake that the peer has begun.
+func (d *dialler) yield(ctx context.Context) {
+	end := d.markHandshake()
+	d.work.Go(func() { defer end(); pace.Sleep(ctx, callerLead) })
+}
 
 // A guess is a QUIC handshake that has not waited for a pong.
 type guess struct {

@@ -56,7 +56,9 @@ func (m *Mesh) takePong(pong link.Pong) {
 			if p.ponged = append(p.ponged, addr); m.roster.alone() {
 				m.reached()
 			}
-			if !m.rota.calling(p, time.Now()) {
+			if m.rota.calling(p, time.Now()) {
+				p.dialler.yield(p.dials)
+			} else {
 				p.dialler.follow(p.dials, pong)
 			}
 		} else if p.online() && s.direct() && slices.Contains(p.candidates(), addr) {

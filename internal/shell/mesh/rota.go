@@ -37,6 +37,9 @@ type round struct {
 	racing bool
 	// guess, if set, is dialled over QUIC at once, which saves the round trip of a ping.
 	guess netip.AddrPort
+	// tcpAfter is how long QUIC has to itself. With pingsOnly, that is the whole round.
+	tcpAfter  time.Duration
+	pingsOnly bool
 }
 
 func (r *rota) begin(p *peer, now time.Time) {
@@ -63,6 +66,12 @@ func (r *rota) begin(p *peer, now time.Time) {
 	next.racing = p.session.stuck()
 	if place, ok := r.port.pingable(p.best); ok && p.overQUIC && p.expected && p.session == nil {
 		next.guess = place
+	}
+	// A dial that hangs through a gap connects at its end, just when QUIC does.
+	if next.patient && !next.racing && now.Sub(p.missing) >= absentAfter && now.Sub(p.triedTCP) < tcpPace && r.eager(p, now) {
+		next.tcpAfter, next.pingsOnly = eagerPace, true
+	} else if p.triedTCP = now; next.guess.IsValid() || next.patient && !next.racing {
+		next.tcpAfter = quicLead
 	}
 	p.expected = false
 	r.launch(p, next)
@@ -203,7 +212,8 @@ func (r *rota) beat(now time.Time, pace time.Duration, of circle.DeviceID) time.
 			rank += max(0, circle.Compare(of, p.id))
 		}
 	}
-	phase := pace * time.Duration(rank) / time.Duration(members)
+	const turns = 8 // so that devices in one process wake together
+	phase := pace * time.Duration(turns*rank/members) / turns
 	return now.Add(-(time.Duration(now.UnixNano()) + phase) % pace)
 }
 

@@ -22,6 +22,9 @@ const (
 	// arrivalLead is how long a member that has just come to a hub has for
 	// dialling us. If both dialled at once, there would be two handshakes.
 	arrivalLead = time.Second
+	// A member that was last reached over QUIC, and has been silent for absentAfter, is
+	// dialled over TCP only every tcpPace. The pings go on.
+	tcpPace = 20 * time.Second
 	// callerLead is how long a member whose handshake has begun to arrive is left to finish it.
 	callerLead = 3 * time.Second
 	// firstDelay starts the back-off after a failure that came quickly.
@@ -30,16 +33,17 @@ const (
 
 // A schedule says when a peer is dialled next.
 type schedule struct {
-	due     time.Time
-	delay   time.Duration // the next back-off
-	missing time.Time     // since when we have been dialling in vain
-	began   time.Time     // when the latest round did
-	sighted time.Time     // when the LAN last brought a round forward
-	alive   time.Time     // when a session last heard from the peer
-	pinged  time.Time
-	hurried time.Time // when it was last pinged between beats
-	yielded time.Time // when it was first left to finish a call of its own
-	ponged  []string  // the addresses that have answered a ping in this round
+	due      time.Time
+	delay    time.Duration // the next back-off
+	missing  time.Time     // since when we have been dialling in vain
+	began    time.Time     // when the latest round did
+	sighted  time.Time     // when the LAN last brought a round forward
+	alive    time.Time     // when a session last heard from the peer
+	triedTCP time.Time
+	pinged   time.Time
+	hurried  time.Time // when it was last pinged between beats
+	yielded  time.Time // when it was first left to finish a call of its own
+	ponged   []string  // the addresses that have answered a ping in this round
 	// expected is set if this device has ended the last session itself, or been away,
 	// so that the peer is probably where it was.
 	expected bool
