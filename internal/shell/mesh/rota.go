@@ -56,6 +56,8 @@ func (r *rota) begin(p *peer, now time.Time) {
 	next := round{ctx: p.dials, number: p.round, addrs: p.candidates(), hub: r.hub, lead: directLead}
 	if p.session.working() {
 		next.hub = nil // only a direct path would be better
+	} else if p.near && r.hub != nil && (r.hub.Attached() == "" || r.hub.Absent(p.id)) {
+		next.hub = nil // its introduction starts another round, in which the direct way has its lead
 	}
 	if p.session != nil && p.session.stranded {
 		next.lead = 0
