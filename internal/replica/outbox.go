@@ -85,7 +85,7 @@ func (b *outbox) add(item uplink.Item, turn uplink.Turn, ship *shipment) {
 		ship.addChunk(item.Chunk.ID, int(item.Chunk.Size))
 		return
 	}
-	v := r.archive.tree.Get(item.Dot)
+	v := ship.get(r, item.Dot)
 	if v == nil || !r.archive.sendable(v) {
 		if r.sender.queue.Skip(&f.peer, item.Dot); item.Step == uplink.Open {
 			r.sender.queue.Load(item.Job, nil)
@@ -152,7 +152,7 @@ func (b *outbox) enqueue(l lane.Lane, item uplink.Item) {
 func (b *outbox) drain(l lane.Lane, ship *shipment) bool {
 	for f := b.flow; len(b.queues[l]) > 0 && !ship.full(); {
 		item := pop(&b.queues[l])
-		switch v := b.r.archive.tree.Get(item.Dot); {
+		switch v := ship.get(b.r, item.Dot); {
 		case v == nil || !b.r.archive.sendable(v):
 		case f.report.Headers.Has(v.Dot):
 			b.addContent(item, v, l, ship)

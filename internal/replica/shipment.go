@@ -30,6 +30,16 @@ type shipment struct {
 	open *opening
 	// scheduled says that some work has been done, though it may have come to nothing.
 	scheduled bool
+	last      *folder.Version
+}
+
+// get is Tree.Get while the shipment is gathered. A version is read once to be queued, and
+// again to be shipped.
+func (p *shipment) get(r *Replica, d causal.Dot) *folder.Version {
+	if p.last == nil || p.last.Dot != d {
+		p.last = r.archive.tree.Get(d)
+	}
+	return p.last
 }
 
 // parcel is a version to send, or a chunk that goes by itself.

@@ -16,7 +16,7 @@ func (s *session) millionTree() tree {
 }
 
 // millionFiles follows a folder of a million tiny files on three devices, from its
-// import to its removal.
+// import to its removal, restoring and purging.
 func millionFiles(s *session) error {
 	t := s.millionTree()
 	source, err := os.MkdirTemp(s.MemoryDir, "lb-bench-")
@@ -38,9 +38,17 @@ func millionFiles(s *session) error {
 		func() error { return os.RemoveAll(source) },
 		m.rest,
 		func() error { return m.saves("the full folder") },
-		m.restart, m.join, m.evict, m.remove,
+		m.restart,
+		func() error { return m.join("a new device, to all its content") },
+		m.evict, m.remove,
 		func() error { return m.saves("the emptied folder") },
 		func() error { return m.c.holds(m.saved) },
+		func() error { return m.whileSaving("restore", "restore", t.root(), "--timeout", "60s") },
+		m.joinAgain,
+		func() error {
+			return m.whileSaving("restore --device --dry-run", "restore", "--device", m.c[0].name, "--since", "2000-01-01T00:00:00Z", "--dry-run")
+		},
+		func() error { return m.whileSaving("history --purge", "history", "--purge", "--yes", "/") },
 	)
 }
 
@@ -135,8 +143,39 @@ func (m *million) restart() error {
 	return errors.Join(err, m.c.settle())
 }
 
-// join adds a fourth device, and checks every byte on it.
-func (m *million) join() error {
+// whileSaving times a long command, and the saves that are made meanwhile.
+func (m *million) whileSaving(name string, command ...string) error {
+	const gap = 20 * time.Millisecond
+	var saves waits
+	err := m.time(name, m.c, func() error {
+		done := make(chan error, 1)
+		go func() { done <- m.c[0].run(command...) }()
+		for len(done) == 0 {
+			f := m.s.newFile(fmt.Sprint("saves/f", len(m.saved)), smallSize)
+			wait, err := timed(func() error { return m.c[0].save(f, "saved") })
+			if m.saved, saves = append(m.saved, f), append(saves, wait); err != nil || m.s.pause(gap) != nil {
+				return errors.Join(err, <-done)
+			}
+		}
+		return <-done
+	})
+	m.s.record("4 KiB to saved meanwhile, p99", "ms", saves.percentile(99)).atMost(20)
+	m.s.record(fmt.Sprintf("the worst of %d saves", len(saves)), "ms", saves.percentile(100))
+	return errors.Join(err, m.c.settle())
+}
+
+// joinAgain replaces the newest device, whose disk is then free for the next.
+func (m *million) joinAgain() error {
+	last := m.c[len(m.c)-1:]
+	m.c = m.c[:len(m.c)-1]
+	err := inOrder(last.discard, func() error { return m.c[0].run("evict", last[0].name, "--yes", "--wait") },
+		func() error { return m.join("a new device, after that") })
+	m.s.figures[len(m.s.figures)-3].atMost(40)
+	return err
+}
+
+// join adds a device, and checks every byte on it.
+func (m *million) join(name string) error {
 	d, err := m.c[0].admit(loopback)
 	if err != nil {
 		return err
@@ -144,7 +183,7 @@ func (m *million) join() error {
 	all := slices.Concat(m.folder, m.saved)
 	return inOrder(m.c.settle, func() error { return d.up() }, func() error {
 		m.c = append(m.c, d)
-		return m.time("a new device, to all its content", m.c, func() error {
+		return m.time(name, m.c, func() error {
 			return inOrder(func() error { return d.awaitFiles(len(all)) }, func() error { return d.sync("all") })
 		})
 	}, func() error { return d.holds(all) }, m.c.settle)
@@ -153,7 +192,9 @@ func (m *million) join() error {
 func (m *million) evict() error {
 	lost := m.c[1]
 	m.c = slices.Delete(m.c, 1, 2)
-	_ = lost.down()
+	if err := (circle{lost}).discard(); err != nil {
+		return err
+	}
 	err := m.time("eviction to rewrapped", m.c, func() error { return m.c[0].run("evict", lost.name, "--yes", "--wait") })
 	m.s.figures[len(m.s.figures)-3].atMost(4)
 	return errors.Join(err, m.c.settle())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -36,15 +37,16 @@ func SetOfSpans(spans ...Span) (s Set) {
 
 // find returns where a chain's part is, or would be.
 func (s Set) find(c *ChainID) (int, bool) {
-	i, end := 0, len(s)
-	for i < end {
-		if mid := int(uint(i+end) >> 1); s[mid].Chain.compare(c) < 0 {
-			i = mid + 1
-		} else {
-			end = mid
-		}
+	// Ids are hashes, so their starts nearly always differ, and a branch on them is a coin toss.
+	start, i := binary.BigEndian.Uint64(c[:]), 0
+	for n := len(s); n > 0; n /= 2 {
+		_, below := bits.Sub64(binary.BigEndian.Uint64(s[i+n/2].Chain[:]), start, 0)
+		i += (n - n/2) & -int(below)
 	}
-	return i, i < len(s) && s[i].Chain == *c
+	if i == len(s) || s[i].Chain == *c || s[i].Chain.compare(c) > 0 {
+		return i, i < len(s) && s[i].Chain == *c
+	}
+	return slices.BinarySearchFunc(s, *c, func(p Part, c ChainID) int { return p.Chain.compare(&c) })
 }
 
 // before is find at a cost that follows how far along the chain is.

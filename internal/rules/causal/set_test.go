@@ -66,7 +66,7 @@ func randomDots(rng *rand.Rand) naive {
 		}
 	}
 	for range rng.IntN(2) * rng.IntN(30) {
-		n[Dot{ChainID{byte(rng.IntN(40))}, 1}] = true
+		n[Dot{ChainID{0: byte(rng.IntN(12)), 11: byte(rng.IntN(4))}, 1}] = true
 	}
 	return n
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"sync"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -25,10 +26,15 @@ type digest = [sha256.Size]byte
 
 // Sign sets the Proof of each envelope. ids[i] is the id of envelopes[i].
 func Sign(key ed25519.PrivateKey, ids []folder.VersionID, envelopes []Envelope) {
-	for len(ids) > 0 {
-		n := min(len(ids), batchSize)
-		signBatch(key, ids[:n], envelopes[:n])
-		ids, envelopes = ids[n:], envelopes[n:]
+	// The caller holds a lock, and a signature takes longer than starting a goroutine.
+	var others sync.WaitGroup
+	defer others.Wait()
+	for at := 0; at < len(ids); at += batchSize {
+		if end := at + batchSize; end < len(ids) {
+			others.Go(func() { signBatch(key, ids[at:end], envelopes[at:end]) })
+		} else {
+			signBatch(key, ids[at:], envelopes[at:])
+		}
 	}
 }
 
