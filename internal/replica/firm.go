@@ -36,7 +36,7 @@ func (a *archive) facts(v *folder.Version) *firm.Version {
 	}
 	for _, d := range v.Needs {
 		// Neither a cut nor a move may outlive the loss of what it was made for.
-		if v.Kind == folder.Cuts || v.Role != folder.Edit && a.firm.First(d) && a.sameFile(v, d) {
+		if v.Kind == folder.Cuts || v.Role != folder.Edit && a.startsFile(d, v) {
 			f.Bases = append(f.Bases, d)
 		} else {
 			f.Needs = append(f.Needs, d)
@@ -46,9 +46,13 @@ func (a *archive) facts(v *folder.Version) *firm.Version {
 	return f
 }
 
-func (a *archive) sameFile(v *folder.Version, d causal.Dot) bool {
-	other := a.tree.Get(d)
-	return other != nil && other.File == v.File
+// startsFile reports whether d is the first version of v's file, and is pending.
+func (a *archive) startsFile(d causal.Dot, v *folder.Version) bool {
+	if !a.firm.Pending().Has(d) {
+		return false
+	}
+	first := a.tree.Get(d)
+	return first != nil && first.File == v.File && first.Role == folder.Edit && len(first.Replaces) == 0
 }
 
 // mayStand reports whether ref names a live version, which a checkpoint may have yet to bring.

@@ -11,7 +11,7 @@ import (
 
 func (s *State) sets() []*causal.Set {
 	return []*causal.Set{
-		&s.open[inEffect], &s.open[settled], &s.here, &s.synced, &s.empty, &s.stubs, &s.waived, &s.listable, &s.listed, &s.first,
+		&s.open[inEffect], &s.open[settled], &s.here, &s.synced, &s.empty, &s.stubs, &s.waived, &s.listable, &s.listed,
 		&s.spared, &s.blocked[inEffect], &s.blocked[settled],
 	}
 }
@@ -46,7 +46,7 @@ func (s *State) Load(r *compact.Reader) {
 
 // Check tests the State's invariants. It is for tests.
 func (s *State) Check() error {
-	for _, set := range []causal.Set{s.Waiting(), s.here, s.synced, s.empty, s.stubs, s.waived, s.listable, s.first, s.blocked[settled]} {
+	for _, set := range []causal.Set{s.Waiting(), s.here, s.synced, s.empty, s.stubs, s.waived, s.listable, s.blocked[settled]} {
 		if !s.Pending().Includes(set) {
 			return errors.New("something is noted of a version that has settled")
 		}

@@ -34,10 +34,9 @@ type Version struct {
 type State struct {
 	// open has the versions that have yet to pass each stage.
 	open [stages]causal.Set
-	// These are among the pending versions. listed has the listable ones whose needs are in
-	// effect, and first those that replace nothing but others of that set.
-	here, synced, empty, stubs, waived, listable, listed, first causal.Set
-	spared                                                      causal.Set
+	// These are among the pending versions. listed has the listable ones whose needs are in effect.
+	here, synced, empty, stubs, waived, listable, listed causal.Set
+	spared                                               causal.Set
 
 	// Only a version that depends on another has edges, so an import takes no memory.
 	edges map[causal.Dot]*edges
@@ -97,9 +96,6 @@ func (s *State) Empty() causal.Set { return s.empty }
 // Placeholders returns the new files that wait for nothing but their content.
 func (s *State) Placeholders() causal.Set { return s.listed }
 
-// First reports whether a pending version's file has had no settled one.
-func (s *State) First(d causal.Dot) bool { return s.first.Has(d) }
-
 // Expect makes pending some versions whose headers have yet to come, as a checkpoint does.
 func (s *State) Expect(dots causal.Set) {
 	dots = dots.Minus(s.Pending())
@@ -117,11 +113,10 @@ func (s *State) Add(v *Version) (show bool) {
 		s.open[settled].Add(d)
 	}
 	s.stubs.Remove(d)
-	isFirst := !v.Empty && !slices.ContainsFunc(v.Replaces, func(old causal.Dot) bool { return !s.first.Has(old) })
 	for _, fact := range [...]struct {
 		holds bool
 		set   *causal.Set
-	}{{v.Here, &s.here}, {v.Synced, &s.synced}, {v.Empty, &s.empty}, {v.Stub, &s.stubs}, {v.Listable, &s.listable}, {isFirst, &s.first}} {
+	}{{v.Here, &s.here}, {v.Synced, &s.synced}, {v.Empty, &s.empty}, {v.Stub, &s.stubs}, {v.Listable, &s.listable}} {
 		if fact.holds {
 			fact.set.Add(d)
 		}
@@ -308,7 +303,7 @@ func (s *State) pass(at stage, d causal.Dot) {
 	if s.step.Settled = true; s.synced.Has(d) && !s.empty.Has(d) {
 		s.step.Firm.Add(d)
 	}
-	for _, set := range [...]*causal.Set{&s.here, &s.synced, &s.empty, &s.stubs, &s.waived, &s.listable, &s.first} {
+	for _, set := range [...]*causal.Set{&s.here, &s.synced, &s.empty, &s.stubs, &s.waived, &s.listable} {
 		set.Remove(d)
 	}
 	delete(s.users, d)
