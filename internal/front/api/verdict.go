@@ -41,6 +41,14 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Problems = append(s.Problems, "Two machines are running as "+label(known, id)+": its home has been copied. They sync in turns, and count as one copy. "+
 			"If both are yours, stop one, move its home away and join it as a new device. If not, evict "+label(known, id)+".")
 	}
+	if known.LostSaves > 0 {
+		s.Problems = append(s.Problems, "This device has lost "+text.Count(known.LostSaves, "save")+" that no other had yet, so an earlier version shows, or no file. "+
+			"`lockbox verify` says which.")
+	}
+	if known.HeldBack > 0 {
+		s.Notes = append(s.Notes, "Not shown yet: "+text.Count(known.HeldBack, "save")+" by other devices. "+
+			"A save shows once it is here or on two devices, and after the saves that it follows.")
+	}
 	s.judgeSpace(known)
 	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {
 		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies.")
@@ -64,6 +72,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
 	case s.AbsentUnsynced > 0:
 		s.Verdict = "Not synced: " + s.whyAbsent(append(unfitFiles(known), obstacles...))
+	case known.LostSaves > 0:
+		s.Verdict = "Not synced: " + text.Count(known.LostSaves, "save") + " lost on this device. `lockbox verify` says which."
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
 	case s.PinnedAbsent > 0:

@@ -27,6 +27,8 @@ type Safety struct {
 	// HistoryFull lists the devices some of whose replaced versions history has
 	// no room to guard.
 	HistoryFull []circle.DeviceID
+	// LostSaves and HeldBack are the replica's Lost and Held.
+	LostSaves, HeldBack int
 	// Cloned lists the members, this one included, whose key is in use on two machines.
 	Cloned []circle.DeviceID
 }
@@ -84,6 +86,7 @@ func (d *Device) Safety() Safety {
 	for i := range s.Others {
 		s.Others[i].SoleCopies = sole[s.Others[i].ID]
 	}
-	s.HistoryFull = d.replica.Status().Unguarded
+	status := d.replica.Status()
+	s.HistoryFull, s.LostSaves, s.HeldBack = status.Unguarded, status.Lost, status.Held
 	return s
 }

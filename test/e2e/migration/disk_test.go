@@ -39,7 +39,7 @@ type simulated struct {
 	now  time.Time
 }
 
-func simulate(t *testing.T, name string) *simulated {
+func simulate(t *testing.T, archive, name string) *simulated {
 	t.Helper()
 	t.Parallel()
 	h := thaw(t, archive)
@@ -131,7 +131,7 @@ func (s *simulated) crashes(check func(*simdisk.Disk, string)) int {
 }
 
 func TestACrashAtAnyWriteLosesNothing(t *testing.T) {
-	s := simulate(t, "laptop")
+	s := simulate(t, archive, "laptop")
 	want := s.describe(s.disk(0))
 	n := s.crashes(func(d *simdisk.Disk, where string) { wantSame(t, where, s.describe(d), want) })
 	if t.Log(n, "changes"); n < 20 || len(want) < len(s.want.Entries) {
@@ -148,7 +148,7 @@ func digests(d *simdisk.Disk) map[string]string {
 }
 
 func TestAnUpgradeWithTooLittleRoomTouchesNothing(t *testing.T) {
-	s := simulate(t, "laptop")
+	s := simulate(t, archive, "laptop")
 	must(t, os.Truncate(s.dir+"/store/reserve", 0)) // as on a disk that has been full before
 	want, before := s.describe(s.disk(0)), digests(s.disk(0))
 	for room, refused := int64(0), 0; ; room, refused = room+16<<10, refused+1 {
@@ -169,7 +169,7 @@ func TestAnUpgradeWithTooLittleRoomTouchesNothing(t *testing.T) {
 }
 
 func TestADiskThatFillsDuringAnUpgradeLosesNothing(t *testing.T) {
-	s := simulate(t, "laptop")
+	s := simulate(t, archive, "laptop")
 	must(t, os.Truncate(s.dir+"/store/reserve", 0))
 	want := s.describe(s.disk(0))
 	for room := int64(0); ; room += 4 << 10 {
@@ -190,7 +190,7 @@ func TestADiskThatFillsDuringAnUpgradeLosesNothing(t *testing.T) {
 }
 
 func TestABackupCopiedOverAMigratedHomeTakesNothingAway(t *testing.T) {
-	s := simulate(t, "laptop")
+	s := simulate(t, archive, "laptop")
 	d := s.disk(0)
 	r, err := s.open(d)
 	must(t, err)

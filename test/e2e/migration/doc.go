@@ -1,8 +1,11 @@
-// Package migration tests the upgrade from format 1, on homes that its release wrote.
+// Package migration tests the upgrades from formats 1 and 2, on homes that their releases wrote.
 //
-// They are in ../testdata/formats/1-apart.tgz, and make_test.go has the steps that made
+// Those of format 1 are in ../testdata/formats/1-apart.tgz, and make_test.go has the steps that made
 // them. With that release built from commit a2ab180, this makes such homes afresh from
 // random steps, and runs the old program beside the new:
 //
 //	go test ./test/e2e/migration -format1 PROGRAM -seeds 20
+//
+// Those of format 2 are in 2-unsettled.tgz, with their steps in format2_test.go. The flag
+// -format2 takes that release, built from commit eefbbbe.
 package migration
