@@ -352,12 +352,12 @@ func (r *Replica) Doubt(v *folder.Version) error {
 	switch {
 	case r.cfg.Salvage:
 	case v == nil:
-		if !c.filled || r.attic.returning() {
+		if !c.filled || r.attic.returning() || r.erasure.hides() {
 			return ErrCatchingUp
 		}
 	case !c.filled && v.Kind != folder.Dir && !r.author.written.Has(v.Dot):
 		return ErrCatchingUp // A version may arrive before what replaced it.
-	case len(r.erasure.dots) > 0 && len(r.erasure.awaited().Intersect(r.archive.tree.Waiting)) > 0 && r.archive.tree.Outdated(v):
+	case r.erasure.hides() && r.archive.tree.Outdated(v):
 		return ErrCatchingUp
 	case len(c.awaited) > 0 && r.peers.anyFlow() && r.archive.tree.Outdated(v):
 		return ErrCatchingUp

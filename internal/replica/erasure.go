@@ -35,6 +35,9 @@ func (e *erasure) awaited() causal.Set {
 	return e.dots
 }
 
+// hides reports whether the folder may lack a synced version because of the erasure.
+func (e *erasure) hides() bool { return len(e.awaited().Intersect(e.r.archive.tree.Waiting)) > 0 }
+
 // stalled reports whether the refill needs a member that is out of reach.
 func (e *erasure) stalled() bool {
 	left := e.awaited().Minus(e.r.archive.tree.Past)
