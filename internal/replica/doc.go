@@ -3,6 +3,8 @@
 //
 //	circle   who the members are
 //	causal   which headers are here, and which checkpoints
+//	firm     which take effect, and which are dead
+//	order    which earlier changes a new one follows
 //	folder   what the headers amount to
 //	shelf    the stored envelopes, and their wraps
 //	store    the chunks, and what is durable
@@ -26,14 +28,13 @@
 //	restate   write a stranded version again, as an echo on a new chain
 //	attic     the index of an earlier tenure, whose files are yet to be brought back
 //	filled    said of a store that is not known to be empty, erased or old
-//	unproven  said of a version whose content has never been here, nor on two members
 //	doomed    removed by a checkpoint, and shown until what that lists in its place has come
 //	partial   said of a device that has a checkpoint, but not yet all that it lists
 //
 // A save goes:
 //
 //	lease.go    the writer stores its chunks; stream.go sends a large file's meanwhile
-//	author.go   plan, seal, sign
+//	author.go   plan, seal, sign; whole.go fetches what it builds on, and follow.go orders it
 //	archive.go  admit it, append it to a segment, show it
 //	sender.go   queue it in package uplink, which chooses what leaves next, and for whom
 //	outbox.go   put the headers that it needs before it
@@ -44,6 +45,7 @@
 //	wants.go    get any chunks that did not come along
 //	commit.go   on each device: fsync, then add it to that device's report
 //	report.go   the author hears that the peer has it
+//	firm.go     it is firm, and retires what it replaces
 //	receipt.go  two members' reports have it: synced
 //
 // An eviction goes:
@@ -57,13 +59,14 @@
 //
 //	demand.go  a reader asks for chunks, ahead of all else
 //	order.go   the rest is fetched: what has one copy, then the recent, history last
+//	earlier.go the last whole version, until its successor has come
 //	cache.go   with a limit on the cache, what is fetched; pins.go has what the user wants
 //	trim.go    what goes when the cache is over its size
 //	fence.go   drop a copy: stop vouching for it, then ask two peers for theirs
 //
 // A start goes:
 //
-//	snapshot.go  open the index, and replay the segments written since
+//	snapshot.go  open the index, and replay the segments written since; format2.go converts an old one
 //	report.go    learn what each peer has
 //	pull.go      ask one for the headers that are lacking; feed.go answers
 //	catchup.go   until they are here, refuse the answers that could be wrong
@@ -73,7 +76,7 @@
 //	history.go     let old versions go; collect.go frees their chunks
 //	checkpoint.go  agree with a peer which headers can be forgotten
 //	mend.go        the versions that no user asks for; restate.go repeats what is stranded
-//	lost.go        give up the saves whose content nobody has, and bring back the earlier ones
+//	lost.go        stop waiting for what nobody has
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
 //	reseal.go      wrap them for this device alone until then; forfeit.go tells of those that are lost
 //

@@ -242,8 +242,8 @@ func (s *snapshots) load() (err error) {
 	if erased = erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0; erased && !cfg.Salvage {
 		r.erasure.begin()
 	}
-	// Once there is a pack again, nothing else would show an erasure. And the older program
-	// must find an index that it refuses before it finds a segment that it cannot read.
+	// Once there is a pack again, nothing else would show an erasure. And a conversion
+	// must not be done again once this run has appended to the segments.
 	if (erased || converted) && !cfg.Salvage {
 		if err := s.write(s.freeze(a.shelf.Position())); !store.IsFull(err) {
 			return err

@@ -27,6 +27,11 @@ func (p *Plan) Restore(path, id string) error {
 		}
 		return nil
 	}
+	// A save that was replaced before it was sent may be nowhere, so those that are held come first.
+	unheld := func(r Revision) int {
+		return btoi(p.t.hooks.Held != nil && r.Content.Stored() && !p.t.hooks.Held(r.Dot))
+	}
+	slices.SortStableFunc(history, func(a, b Revision) int { return unheld(a) - unheld(b) })
 	for _, r := range history {
 		if r.Kind.hasBody() && !r.Current && (!n.isFile() || r.body() != n.file.parts[0].meta.body()) {
 			return p.putBack(path, &r.Entry)
@@ -129,4 +134,11 @@ func (p *Plan) bringBack(past, victims heads, stands bool, adjust func(*Meta)) {
 			p.Drafts[i].Needs = v.Needs
 		}
 	}
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }

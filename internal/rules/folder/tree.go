@@ -16,6 +16,8 @@ type Hooks struct {
 	DeviceName func(circle.DeviceID) string
 	// Forgotten reports whether a checkpoint says that a version is replaced.
 	Forgotten func(causal.Dot) bool
+	// Held reports whether some member is known to have a version's content.
+	Held func(causal.Dot) bool
 	// Shown is called with each version that enters the view.
 	Shown func(*Version)
 	// Retired is called with each version that becomes past.

@@ -21,8 +21,8 @@ const (
 	indexPrefix = "index-"
 	// The format is the name of an empty file, which no flipped bit can change.
 	formatPrefix = "format-"
-	format       = 2
-	formatName   = root + "/" + formatPrefix + "2"
+	format       = 3
+	formatName   = root + "/" + formatPrefix + "3"
 	closedName   = root + "/closed"
 )
 
@@ -42,7 +42,7 @@ type Store struct {
 }
 
 // IndexDir is the directory of the envelopes stored during one tenure: one
-// unbroken membership, from an init or a join.
+// unbroken membership, from an init or a join. Formats 2 and 3 share it.
 func IndexDir(tenure [8]byte) string { return OldIndexDir(tenure) + "-2" }
 
 // IndexDirs lists the index directories of every tenure. It refuses a store of
@@ -57,7 +57,7 @@ func IndexDirs(fsys disk.FS) ([]string, error) {
 		if strings.HasPrefix(name, indexPrefix) {
 			dirs = append(dirs, path.Join(root, name))
 		}
-		if number, ok := strings.CutPrefix(name, formatPrefix); ok && number != "1" && number != strconv.Itoa(format) {
+		if number, ok := strings.CutPrefix(name, formatPrefix); ok && !slices.Contains([]string{"1", "2", strconv.Itoa(format)}, number) {
 			return nil, fmt.Errorf("the store has format %q and was written by a newer Lockbox: upgrade this one", number)
 		}
 	}
@@ -65,7 +65,7 @@ func IndexDirs(fsys disk.FS) ([]string, error) {
 }
 
 // Prepare makes the directories of a tenure, if they are missing. From then on a
-// program that knows only format 1 refuses the store.
+// program that knows only an earlier format refuses the store.
 func Prepare(fsys disk.FS, tenure [8]byte) error {
 	if _, err := IndexDirs(fsys); err != nil {
 		return err

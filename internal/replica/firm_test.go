@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+)
+
+// admit has inviter admit a new, empty device.
+func (w *world) admit(inviter *node, name string) *node {
+	n := w.newNode()
+	n.name, n.cfg.Circle = name, inviter.cfg.Circle
+	n.cfg.KEM = []hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}
+	log := inviter.Log()
+	log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), name, n.cfg.KEM[0].PublicKey().Bytes(), inviter.self, w.ownerKey())), n.cfg.Sign, inviter.cfg.Sign, w.owner))
+	must.Get(0, inviter.Merge(log.Since(inviter.Log().Heads())))
+	must.Get(0, WriteLog(n.cfg.Disk, log))
+	n.open()
+	return n
+}
+
+func TestNewDeviceReadsTheSyncedVersionUnderAHalfSentOne(t *testing.T) {
+	for _, c := range []struct{ size, others int }{{2, 0}, {2 << 20, 0}, {4 << 10, 100}} {
+		for _, checkpoint := range []bool{false, true} {
+			t.Run(fmt.Sprint(c, checkpoint), func(t *testing.T) {
+				w, n := newWorld(t, "author", "b", "c")
+				author, b := n[0], n[1]
+				for i := range c.others {
+					b.put(fmt.Sprint("other", i), random(10))
+				}
+				old := random(c.size)
+				author.put("f", old)
+				w.run(5 * time.Second)
+				headerOnly(author, b, "f")
+				if checkpoint {
+					b.write("g0")
+					b.remove("g")
+					w.run(time.Second)
+					w.checkpoint(b)
+				}
+				fresh := w.admit(b, "new")
+				w.connect(b, fresh)
+				w.run(time.Minute)
+				fresh.wantFile("f", old)
+			})
+		}
+	}
+}
+
+func TestCacheReadsTheSyncedVersionUnderAHalfSentOne(t *testing.T) {
+	w, n := newWorld(t, "author", "server", "tablet")
+	author, server, tablet := n[0], n[1], n[2]
+	tablet.restart(func() { tablet.cfg.CacheSize = 1 << 20 })
+	old := random(3 << 20)
+	author.put("f", old)
+	w.run(2 * time.Second)
+	w.connectAll()
+	w.run(5 * time.Second)
+	headerOnly(author, server, "f")
+	w.run(time.Minute)
+	server.wantFile("f", old)
+	tablet.wantFile("f", old)
+	if held := server.Status().Held; held != 1 {
+		t.Errorf("status tells of %d saves that are not shown", held)
+	}
+}
+
+func TestEditOfAFileThatWasAbsentOutlivesItsBase(t *testing.T) {
+	w, server, laptop, base, data := absentFile(t)
+	laptop.patchOffline(base, data)
+	server.put("f", []byte("the server's edit"))
+	w.ageHistory()
+	w.connectAll()
+	w.run(time.Minute)
+	if texts := server.texts(); len(texts) != 2 || texts[0] != string(data) && texts[1] != string(data) {
+		t.Fatalf("the server has %.20q", texts)
+	}
+}
+
+func TestRestorePassesOverAVersionThatNeverArrived(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("f0")
+	w.run(time.Second)
+	w.isolate(author)
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	author.write("f" + string(random(3<<20)))
+	last := author.write("f2")
+	w.run(2 * time.Second)
+	author.wantLevel(last, Synced, true)
+	w.isolate(author)
+	b.evict(author)
+	w.run(time.Minute)
+	b.wantFile("f", []byte("f2"))
+	b.plan(func(p *folder.Plan) error { return p.Restore("f", "") })
+	w.run(time.Minute)
+	b.wantFile("f", []byte("f0"))
+}
+
+func TestLastWholeVersionStaysReadableUntilItsSuccessorIsHere(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "laptop")
+	a, laptop := n[0], n[2]
+	laptop.restart(func() { laptop.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+	w.connectAll()
+	old, next := a.write("f0").Versions[0], random(3<<20)
+	w.run(time.Second)
+	w.isolate(laptop)
+	d := a.put("f", next).Versions[0].Dot
+	w.run(5 * time.Second)
+	p := w.connect(a, laptop)
+	w.stepUntil(func() bool { return laptop.archive.tree.Shown.Has(d) })
+	p.frozen = true
+	serves := func(want bool) {
+		t.Helper()
+		e := must.Get(laptop.archive.tree.Lookup("f"))
+		if laptop.Earlier(&e); e.ID == old.ID != want {
+			t.Fatalf("the earlier version is served: %v, want %v\n%s", !want, want, Describe(laptop.Replica))
+		}
+	}
+	serves(false)
+	for range 2 {
+		laptop.restart(func() {})
+		w.now = w.now.Add(2 * upkeepPeriod)
+		w.run(5 * time.Second)
+		serves(true)
+	}
+	w.connectAll()
+	w.run(time.Minute)
+	w.isolate(laptop)
+	w.run(time.Minute)
+	serves(false)
+	if laptop.wantFile("f", next); laptop.archive.tree.Past.Has(old.Dot) {
+		t.Error("the earlier version is kept for good")
+	}
+}
+
+func TestWaitForAllWaitsUntilACacheShowsTheSave(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache")
+	a, cache := n[0], n[2]
+	cache.restart(func() { cache.cfg.CacheSize = 1 << 20 })
+	w.connect(a, cache)
+	a.write("f0")
+	w.run(5 * time.Second)
+	receipt := a.put("f", random(3<<20))
+	w.stepUntil(func() bool { _, ok := a.Reached(receipt, All); return ok })
+	if e := must.Get(cache.archive.tree.Lookup("f")); e.Dot != receipt.Versions[0].Dot {
+		t.Fatal("the cache still shows the version before")
+	}
+}
+
+func TestRenameOfALostSaveNamesTheEarlierBytes(t *testing.T) {
+	for _, renamedFirst := range []bool{false, true} {
+		w, n := newWorld(t, "a", "b")
+		b := n[1]
+		b.write("f0")
+		w.run(time.Second)
+		w.isolate(b)
+		b.write("f1")
+		if renamedFirst {
+			b.move("f", "g")
+		}
+		w.run(time.Second)
+		b.erase("store/chunks")
+		if !renamedFirst {
+			b.move("f", "g")
+		}
+		w.connectAll()
+		w.run(10 * lossDelay)
+		lost, barrier := b.Status().Lost, b.Barrier(Synced)
+		w.run(time.Second)
+		if b.wantLevel(barrier, Synced, false); lost != 1 || b.Status().Lost > 0 || !errors.Is(barrier.Err(), ErrLost) {
+			t.Errorf("status told of %d lost saves, and the first sync gave %v", lost, barrier.Err())
+		}
+		w.wantEverywhere(n, "f0")
+		n[0].wantFile("g", []byte("f0"))
+	}
+}
+
+func TestChangeWaitsForTheLargeSaveThatItFollows(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("d0", "x0")
+	w.run(time.Second)
+	w.isolate(author)
+	w.connect(author, b).urgentOnly = true
+	large := random(3 << 20)
+	author.put("d", large)
+	log, unrelated := author.put("d-wal", []byte("log")), author.write("u0")
+	author.remove("x")
+	w.run(time.Minute)
+	author.wantLevel(unrelated, Synced, true)
+	author.wantLevel(log, Synced, false)
+	b.restart(b.dropIndex)
+	if got := fmt.Sprint(b.texts()); got != "[d0 u0 x0]" {
+		t.Fatalf("the peer has %s", got)
+	}
+	w.wantEverywhere(n, string(large), "log", "u0")
+	author.wantLevel(log, Synced, true)
+}
+
+func TestSavesThatWereThinnedOfflineHoldUpNothing(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author := n[0]
+	author.restart(func() { author.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+	author.inOrder = true
+	for i := range 300 {
+		author.write(fmt.Sprint("d", i), fmt.Sprint("j", i))
+		author.remove("j")
+	}
+	last := author.write("j-last")
+	if w.run(time.Minute); author.archive.tree.Past.Len() > 0 {
+		t.Errorf("%d versions that were never synced are kept whole", author.archive.tree.Past.Len())
+	}
+	w.wantEverywhere(n, "d299", "j-last")
+	author.wantLevel(last, Synced, true)
+}
+
+func TestDeletionFollowsAnImportOfAnySize(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("x0")
+	w.run(time.Second)
+	w.isolate(author)
+	const files = 3 * maxFollows
+	lease, writes := author.Lease(lane.Bulk), make([]folder.Write, files)
+	for i := range writes {
+		writes[i].Content, writes[i].Key = must2(w.codec.Write(lease, bytes.NewReader(random(2000))))
+	}
+	must.Get(author.Change(lane.Bulk, func(t *folder.Tree) ([]folder.Draft, error) {
+		plan := t.At(folder.DirID{}).Plan(rand.Reader, w.now.UnixNano())
+		for i, write := range writes {
+			must.Get(0, plan.Put(fmt.Sprint(i), write))
+		}
+		return plan.Drafts, nil
+	}))
+	lease.Release()
+	author.restart(func() {})
+	author.remove("x")
+	w.connect(author, b)
+	w.stepUntil(func() bool { _, err := b.archive.tree.Lookup("x"); return err != nil })
+	if s := b.Status(); s.Files != files || s.Absent > 0 {
+		t.Fatalf("the deletion came with %d files of %d, %d of them absent", s.Files, files, s.Absent)
+	}
+}
