@@ -13,7 +13,7 @@ const (
 	// Patience: a device that is freed, and finds nobody, is held again by then.
 	queryLife = Patience - probeTime
 	// queryGap is the least time between two queries to one keeper.
-	queryGap = 50 * time.Millisecond
+	queryGap = 20 * time.Millisecond
 )
 
 // querySteps says how long after a prompt the keepers are asked. The first two ask

@@ -53,11 +53,7 @@ func TestSaveThatWaitsThroughAGap(t *testing.T) {
 				c.cut(a)
 				time.AfterFunc(gap, func() { c.drop(nil) })
 				time.Sleep(gap - early)
-				trips := 3.7
-				if gap > 2*time.Second && gap < 6*time.Second {
-					trips = 5 // The device may be held just as its session recovers.
-				}
-				c.within(trips, fmt.Sprint("for ", early, " of ", gap), noteSize, c.save(a, noteSize)-early)
+				c.within(3.7, fmt.Sprint("for ", early, " of ", gap), noteSize, c.save(a, noteSize)-early)
 				time.Sleep(time.Minute + gap)
 			}
 		}

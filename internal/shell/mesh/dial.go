@@ -187,7 +187,7 @@ func (d *dialler) guessQUIC(ctx context.Context, addr netip.AddrPort) {
 // follow dials where a pong came from, in the background.
 func (d *dialler) follow(ctx context.Context, pong link.Pong) {
 	if g := d.guess.Swap(nil); g != nil && g.ctx.Err() == nil && g.addr == pong.From {
-		if time.Since(g.began)-pong.RTT < hurriedPace { // The guess left with the ping, so it has got through too.
+		if time.Since(g.began)-pong.RTT < 2*time.Millisecond { // The guess left with the ping, so it has got through too.
 			context.AfterFunc(g.ctx, d.markHandshake())
 			return
 		}
