@@ -137,6 +137,7 @@ func TestLastWholeVersionStaysReadableUntilItsSuccessorIsHere(t *testing.T) {
 	w.connectAll()
 	w.run(time.Minute)
 	w.isolate(laptop)
+	w.now = w.now.Add(upkeepPeriod)
 	w.run(time.Minute)
 	serves(false)
 	if laptop.wantFile("f", next); laptop.archive.tree.Past.Has(old.Dot) {
