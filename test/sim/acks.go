@@ -33,11 +33,32 @@ func (p *process) checkReceipts() {
 		w.note(p.device, "synced", s.last.ID.String()[:6])
 		if s.holders = holders; len(holders) < 2 || holders[0] == holders[1] || slices.ContainsFunc(holders, func(id circle.DeviceID) bool { return !p.seen.Live(id) }) {
 			w.fail(Durable, "%v was called synced without two members holding it", s)
+		} else if s.edit != s.last.Dot && s.edit != (causal.Dot{}) {
+			w.findHolders(p, s)
 		} else if d := w.holder(pick(w, holders), s); d != nil && w.oneIn(4) {
 			w.checkOnDisk(s, d)
 		}
 		return true
 	})
+}
+
+// findHolders looks on the disks for a save of several versions. A receipt names the holders
+// of the last, and the one with the bytes may be on two others.
+func (w *world) findHolders(p *process, s *save) {
+	s.holders = []circle.DeviceID{}
+	excused := 0
+	for _, d := range w.devices {
+		if !p.seen.Live(d.id()) {
+			continue
+		} else if w.holder(d.id(), s) == nil {
+			excused++ // It may have had the save until it was lost, or may have lied.
+		} else if w.onDisk(s, d) == nil {
+			s.holders = append(s.holders, d.id())
+		}
+	}
+	if len(s.holders)+excused < 2 {
+		w.fail(Durable, "%v was called synced without two members holding it", s)
+	}
 }
 
 // A barrier is a call of `lockbox sync` that has not returned.
@@ -81,10 +102,10 @@ func (p *process) checkBarriers() {
 	})
 }
 
-// mayHaveLost reports whether s is an unsynced save of this device's that reused content which
+// mayHaveLost reports whether s is a save of this device's that reused content which
 // was not here, that an earlier run never got to the disk, or that the disk has lost since.
 func (p *process) mayHaveLost(s *save) bool {
-	return s.by == p.device && s.holders == nil && (s.borrowed != nil || s.proc != p && !s.saved || s.at < max(p.lostAt, p.damagedAt))
+	return s.by == p.device && (s.holders == nil && (s.borrowed != nil || s.proc != p && !s.saved) || s.at < max(p.lostAt, p.damagedAt))
 }
 
 // holder returns the device with an id, unless it has been lost since a save.

@@ -153,15 +153,12 @@ func (p *process) checkDrop(v *folder.Version) {
 	var others []*device
 	var excuses []excuse
 	for _, d := range w.devices {
-		switch {
-		case d == p.device || !p.seen.Live(d.id()):
-		case d.stolen != nil || w.now < d.lostUntil:
-			excuses = append(excuses, droppedOnAFalseYes)
-		case len(others) == 2:
-		case (d.droppedIn != d.proc || !d.dropped.Has(v.Dot)) && w.hasDurably(d, v.Content):
+		if d == p.device || !p.seen.Live(d.id()) || len(others) == 2 {
+			continue
+		} else if d.stolen == nil && (d.droppedIn != d.proc || !d.dropped.Has(v.Dot)) && w.hasDurably(d, v.Content) {
 			others = append(others, d)
-		case t.removedOn(d, w.watch.twin):
-			excuses = append(excuses, droppedAsReplaced)
+		} else if why := t.whyCountedOn(d, w.now, w.watch.twin); why != "" {
+			excuses = append(excuses, why)
 		}
 	}
 	if t.secured = true; len(others)+len(excuses) < 2 {
@@ -178,12 +175,19 @@ func (w *world) hasDurably(d *device, ref content.Ref) bool {
 	return err == nil && w.checkContent(r.Lease(lane.Urgent).Local(), ref) == nil
 }
 
-// removedOn reports whether d has had a save that takes t away.
-func (t *text) removedOn(d *device, headers twin) bool {
-	return slices.ContainsFunc(t.removals, func(r removal) bool {
+// whyCountedOn returns the excuse, if there is one, for a cache's counting on a device that lacks t.
+func (t *text) whyCountedOn(d *device, now time.Duration, headers twin) excuse {
+	_, held := t.beenOn[d]
+	switch {
+	case d.stolen != nil, held && now < d.lostUntil:
+		return droppedOnAFalseYes
+	case held && slices.ContainsFunc(t.removals, func(r removal) bool {
 		_, entered := headers[r.by.last.Dot].entered[d]
 		return entered || r.by.by == d
-	})
+	}):
+		return droppedAsReplaced
+	}
+	return ""
 }
 
 // checkCaches wants two copies of each file, and no cache over its size.

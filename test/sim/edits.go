@@ -143,7 +143,7 @@ func (w *world) restore() {
 			if err := errors.Join(p.replica.Doubt(nil), plan.Restore(path, id)); err != nil {
 				return err
 			}
-			if s.brings = w.ledger.givenBy(plan.Drafts); plan.Subject >= 0 {
+			if w.ledger.bringBack(s, plan.Drafts, t); plan.Subject >= 0 {
 				s.text, s.replaces = w.ledger.texts[plan.Drafts[plan.Subject].Content.Sum], fileAt(t, path)
 			}
 			return nil
@@ -170,7 +170,8 @@ func (w *world) undo() {
 				return err
 			}
 			plan.Undo(suspect.id(), since, func(folder.Undone) {})
-			s.mayReplace, s.brings = replacedBy(plan.Drafts, t), w.ledger.givenBy(plan.Drafts)
+			w.ledger.bringBack(s, plan.Drafts, t)
+			s.mayReplace = replacedBy(plan.Drafts, t)
 			for _, e := range s.mayReplace {
 				if !w.ledger.mayUndo(suspect.id(), e) {
 					w.fail(Kept, "%v undoes %v, and takes %s, which is none of its doing", p.device, suspect, e.Path)
@@ -196,21 +197,25 @@ func replacedBy(drafts []folder.Draft, t *folder.Tree) []folder.Entry {
 	})
 }
 
-// givenBy returns the texts that some drafts give to files.
-func (l *ledger) givenBy(drafts []folder.Draft) (texts []*text) {
+// bringBack notes what the drafts of a restore or an undo do.
+func (l *ledger) bringBack(s *save, drafts []folder.Draft, t *folder.Tree) {
 	for _, d := range drafts {
-		if d.Kind == folder.File && d.Role == folder.Edit {
-			texts = append(texts, l.texts[d.Content.Sum])
+		if s.returned = append(s.returned, d.File); d.Kind == folder.File && d.Role == folder.Edit {
+			s.brings = append(s.brings, l.texts[d.Content.Sum])
+		}
+		for _, ref := range d.Replaces {
+			if v := t.Named(ref); v != nil {
+				s.returned = append(s.returned, v.File)
+			}
 		}
 	}
-	return texts
 }
 
 // mayUndo reports whether a device has signed an entry, or had a hand in its bytes or names.
 func (l *ledger) mayUndo(suspect circle.DeviceID, e folder.Entry) bool {
 	t := l.textOf(e)
 	return e.Author == suspect || e.Version.Author == suspect || slices.ContainsFunc(l.saves, func(s *save) bool {
-		return s.byID == suspect && (s.text == t || slices.Contains(s.brings, t) || s.what == undoes || s.source != nil && s.source.File == e.File ||
+		return s.byID == suspect && (s.text == t || slices.Contains(s.brings, t) || s.mayReturn(e.File) || s.source != nil && s.source.File == e.File ||
 			slices.ContainsFunc(s.replaces, func(old folder.Entry) bool { return old.File == e.File }))
 	})
 }

@@ -10,8 +10,6 @@ const (
 	namedAbsent excuse = "named a file that was elsewhere"
 	// A cache let go of the text while two others held it, and both were then lost.
 	droppedThenLost excuse = "dropped, and both other copies lost"
-	// An undo or a move named content that was elsewhere, and was never called synced.
-	replacementNeverWhole excuse = "named content that never came"
 	// Another save changed the names of the same file, and may have won.
 	renamedTwice excuse = "renamed by another save too"
 	// A file is listed with no content, since each device that held it has lost it.
@@ -34,4 +32,6 @@ const (
 	droppedAsReplaced excuse = "dropped as a holder replaced it"
 )
 
-func (w *world) excuse(e excuse) { w.counts["excuse: "+string(e)]++ }
+const excusePrefix = "excuse: "
+
+func (w *world) excuse(e excuse) { w.counts[excusePrefix+string(e)]++ }

@@ -130,7 +130,7 @@ func (w *world) checkSettled() *problem {
 		for _, s := range d.proc.waiting {
 			if len(survivors) == 1 {
 				break
-			} else if !slices.ContainsFunc(s.borrowed, func(t *text) bool { return !t.heldByAny(survivors) }) {
+			} else if s.whyNeverSynced(func(t *text) bool { return t.heldByAny(survivors) }) == "" {
 				return problemf(Durable, "%v is never called synced", s)
 			}
 			excused(neverSynced)
@@ -172,6 +172,13 @@ func (w *world) readable(final []folder.Entry, survivors []*device, excused func
 		t.lost, t.secured = true, t.secured && why != movedAsDeleted
 	}
 	return left, nil
+}
+
+func (s *save) whyNeverSynced(held func(*text) bool) excuse {
+	if slices.ContainsFunc(s.borrowed, func(t *text) bool { return !held(t) }) {
+		return neverSynced
+	}
+	return ""
 }
 
 func (t *text) heldByAny(devices []*device) bool {

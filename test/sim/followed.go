@@ -35,7 +35,7 @@ func (e *ending) checkVacated(s *save) *problem {
 	}
 	givenAgain := slices.ContainsFunc(e.saves, func(other *save) bool {
 		edits := other.source == nil && other.brings == nil && len(other.replaces) > 0
-		return other != s && (other.what == undoes || other.brings != nil && other.text == nil || path.Base(other.path) == old.Name && other.text != nil && !edits && other.at > s.at)
+		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && other.at > s.at)
 	})
 	// An edit survives a deletion that was made apart, under the name that it was made at.
 	deleted := slices.ContainsFunc(e.saves, func(other *save) bool {

@@ -118,18 +118,11 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
 		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || e.broughtBack(f) || s.holders == nil):
-		case s.neverWhole():
-			e.excused(replacementNeverWhole)
 		default:
 			return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, f.Path)
 		}
 	}
 	return nil
-}
-
-// neverWhole reports whether the save names a text that it lacked, and that no two devices went on to hold.
-func (s *save) neverWhole() bool {
-	return s.holders == nil && s.borrowed != nil
 }
 
 // repeats reports whether v is another version written again. A carrier is not: a
@@ -149,7 +142,7 @@ func (e *ending) broughtBack(f folder.Entry) bool {
 // namedAgain reports whether another save has changed the names of a file that s did.
 func (e *ending) namedAgain(s *save, old folder.Entry) bool {
 	again := slices.ContainsFunc(e.saves, func(other *save) bool {
-		return other != s && (other.source != nil && other.source.File == old.File || other.what == undoes && other.at > s.at)
+		return other != s && (other.source != nil && other.source.File == old.File || other.at > s.at && other.mayReturn(old.File))
 	})
 	if again {
 		e.excused(renamedTwice)

@@ -80,6 +80,8 @@ type save struct {
 	replaces, mayReplace []folder.Entry
 	// source is the file that it renamed, linked or touched, whose version may go on standing.
 	source *folder.Entry
+	// returned are the files of which it has saved an earlier state again, if only a name.
+	returned []folder.FileID
 	// follows is the change before it by the same program, if a program made it.
 	follows *save
 	// brings are the texts that a restore or an undo has saved again.
@@ -105,6 +107,8 @@ type save struct {
 func (s *save) String() string {
 	return fmt.Sprintf("%v's %s of %s (%.6s)", s.by, s.what, s.path, s.last.ID)
 }
+
+func (s *save) mayReturn(file folder.FileID) bool { return slices.Contains(s.returned, file) }
 
 // keeps reports whether the save may leave an entry's version standing, under another name.
 func (s *save) keeps(old folder.Entry) bool {

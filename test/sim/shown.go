@@ -42,11 +42,19 @@ func (p *process) checkOrder(t *folder.Tree, v *folder.Version) {
 	before := saves[i].follows
 	if early := before.versions.Intersect(t.Waiting); len(early) == 0 {
 		return
-	} else if before.borrowed != nil || p.w.watch.twin.waived().Includes(early) {
-		p.w.excuse(followsALostSave)
+	} else if why := before.whyOvertaken(early, p.w.watch.twin); why != "" {
+		p.w.excuse(why)
 		return
 	}
 	p.w.fail(Honest, "%v shows %v ahead of %v, which the same program made first", p.device, saves[i], before)
+}
+
+// whyOvertaken returns the excuse, if there is one, for a later change showing while some of s's versions wait.
+func (s *save) whyOvertaken(waiting causal.Set, headers twin) excuse {
+	if s.borrowed != nil || headers.waived().Includes(waiting) {
+		return followsALostSave
+	}
+	return ""
 }
 
 // replacesContent reports whether a version replaces one with other bytes.
@@ -61,14 +69,17 @@ func (p *process) checkEarlier(e folder.Entry) {
 	if p.cacheSize > 0 || p.wasFull || e.Version.Role != folder.Edit || t.maySeemSynced() && !p.lacks(e.Content) {
 		return
 	}
-	var had []twinHeader
+	// Under a successor that is here, only a version that the device knows to be synced must stay.
+	owed := func(h twinHeader) bool {
+		return p.lacks(e.Content) && len(w.ledger.texts[h.content.Sum].beenOn) > 1 ||
+			slices.ContainsFunc(w.ledger.saves, func(s *save) bool { return s.proc == p && s.edit == h.Dot && s.holders != nil })
+	}
+	had := false
 	for d := range w.watch.twin.under(e.Dot).All() {
 		h := w.watch.twin[d]
-		if h.file == e.File && h.held[p.device] > max(p.lostAt, p.damagedAt, p.killedAt) && len(w.ledger.texts[h.content.Sum].beenOn) > 1 {
-			had = append(had, h)
-		}
+		had = had || h.file == e.File && h.held[p.device] > max(p.lostAt, p.damagedAt, p.killedAt) && owed(h)
 	}
-	if len(had) == 0 {
+	if !had {
 		return
 	}
 	w.counts["check of an earlier version"]++

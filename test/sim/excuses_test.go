@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+)
+
+// A record is a doctored ending. In it, one device has saved a report, which the other has too.
+type record struct {
+	ending
+	a, b   *device
+	report folder.Entry
+	saved  *save
+	used   []excuse
+}
+
+func newRecord() *record {
+	r := &record{ending: ending{ledger: new(newLedger()), headers: twin{}}, a: &device{}, b: &device{index: 1}}
+	r.excused = func(e excuse) { r.used = append(r.used, e) }
+	r.saved, r.report = r.put("report")
+	r.final = []folder.Entry{r.report}
+	return r
+}
+
+// add enters an owed save of one version, which replaces the given entries.
+func (r *record) add(what, path string, t *text, old ...folder.Entry) (*save, folder.Entry) {
+	s := &save{what: what, path: path, text: t, replaces: old, by: r.a, at: r.tick(), receipt: new(replica.Receipt), holders: []circle.DeviceID{{1}, {2}}}
+	v := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: uint32(s.at)}}, Meta: folder.Meta{Kind: folder.File, Name: path, File: folder.FileID{1}}}
+	if s.versions.Add(v.Dot); t != nil {
+		v.Content = t.ref
+	}
+	for _, e := range old {
+		if gone := r.textOf(e); gone != t {
+			v.Replaces, gone.removals = append(v.Replaces, causal.Ref{Dot: e.Dot}), append(gone.removals, removal{s, e})
+		}
+	}
+	r.headers.enter(r.a, v)
+	s.last, r.saves, r.owed = v.Header, append(r.saves, s), append(r.owed, s)
+	return s, folder.Entry{Meta: v.Meta, Path: path, Dot: v.Dot, Version: v}
+}
+
+func (r *record) put(path string, old ...folder.Entry) (*save, folder.Entry) {
+	ref := content.Ref{Size: 1, Sum: [16]byte{byte(r.tick())}}
+	r.addText(nil, ref)
+	t := r.texts[ref.Sum]
+	t.beenOn[r.a], t.beenOn[r.b] = holding{at: r.tick()}, holding{at: r.tick()}
+	return r.add("put", path, t, old...)
+}
+
+func (r *record) rename(from folder.Entry, to string) (*save, folder.Entry) {
+	s, e := r.add(renames, to, r.textOf(from), from)
+	s.source = &from
+	return s, e
+}
+
+// verdict returns the excuses that the record needs, or "fails".
+func (r *record) verdict() excuse {
+	if r.check() != nil {
+		return "fails"
+	} else if len(r.used) > 0 {
+		return r.used[0]
+	}
+	return "holds"
+}
+
+// A doctoring returns what comes of a record. With explained false it lacks one thing that the excuse needs.
+type doctoring struct {
+	want   excuse
+	lacks  string
+	doctor func(r *record, explained bool) excuse
+}
+
+var doctorings = []doctoring{
+	{"holds", "the deletion never reached a survivor", func(r *record, explained bool) excuse {
+		s, _ := r.add("remove", "report", nil, r.report)
+		if r.final, r.owed = nil, r.owed[:1]; !explained {
+			delete(r.headers, s.last.Dot)
+		}
+		return r.verdict()
+	}},
+	{"holds", "the lost successor was never on two devices", func(r *record, explained bool) excuse {
+		s, _ := r.put("report", r.report)
+		if r.final, r.owed, s.text.lost = nil, r.owed[:1], true; !explained {
+			delete(s.text.beenOn, r.b)
+		}
+		return r.verdict()
+	}},
+	{"holds", "the deletion came before the restore", func(r *record, explained bool) excuse {
+		r.add("remove", "report", nil, r.report)
+		s, back := r.add(restores, "report", r.saved.text)
+		if s.brings, r.final = []*text{s.text}, nil; explained {
+			r.add("remove", "report", nil, back)
+		}
+		return r.verdict()
+	}},
+	{"holds", "only one of two names was deleted", func(r *record, explained bool) excuse {
+		r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
+		if r.add("remove", "report", nil, r.report); explained {
+			r.add("remove", "other", nil, r.report)
+		}
+		r.final = nil
+		return r.verdict()
+	}},
+	{"holds", "nobody asked for the replaced version again", func(r *record, explained bool) excuse {
+		_, next := r.put("report", r.report)
+		again := r.report
+		again.Dot.Seq, again.Version = 99, &folder.Version{Meta: folder.Meta{Extra: &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}}}
+		if r.final = []folder.Entry{next, again}; explained {
+			r.saves = append(r.saves, &save{brings: []*text{r.saved.text}})
+		}
+		return r.verdict()
+	}},
+	{"holds", "the stale twin is not marked as a conflict", func(r *record, explained bool) excuse {
+		_, moved := r.rename(r.report, "moved")
+		_, edited := r.put("report", r.report)
+		if edited.File[0]++; explained {
+			edited.ConflictOf = moved.Path
+		}
+		r.final = []folder.Entry{moved, edited}
+		return r.verdict()
+	}},
+	{namedAbsent, "the renamer had the content", func(r *record, explained bool) excuse {
+		s, _ := r.rename(r.report, "moved")
+		if r.final, r.owed = nil, []*save{s}; explained {
+			s.borrowed = []*text{s.text}
+		}
+		return r.verdict()
+	}},
+	{droppedThenLost, "no cache had dropped it", func(r *record, explained bool) excuse {
+		r.final, r.saved.text.lost, r.saved.text.secured = nil, true, explained
+		return r.verdict()
+	}},
+	{renamedTwice, "the undo was of another file", func(r *record, explained bool) excuse {
+		r.rename(r.report, "moved")
+		undo := &save{what: undoes, at: r.tick(), returned: []folder.FileID{{2}}}
+		if r.saves = append(r.saves, undo); explained {
+			undo.returned[0] = r.report.File
+		}
+		return r.verdict()
+	}},
+	{lostWithItsHolders, "a holder lost its disk before it had the text", func(r *record, explained bool) excuse {
+		if r.a.lostAt, r.b.lostAt = r.tick(), 1; explained {
+			r.b.lostAt = r.tick()
+		}
+		return r.saved.text.whyListed([]*device{r.a, r.b}, false)
+	}},
+	{movedAsDeleted, "nobody removed it", func(r *record, explained bool) excuse {
+		if explained {
+			r.add("remove", "report", nil, r.report)
+		}
+		return r.saved.text.whyListed([]*device{r.a, r.b}, false)
+	}},
+	{lostToALie, "the thief never claimed this text", func(r *record, explained bool) excuse {
+		t := r.saved.text
+		delete(t.beenOn, r.b)
+		r.a.lostAt, r.b.stolen, t.boasted = r.tick(), &theft{}, explained
+		return t.whyListed([]*device{r.a}, false)
+	}},
+	{placeholder, "it replaces something, or its author is gone", func(r *record, explained bool) excuse {
+		delete(r.saved.text.beenOn, r.b)
+		r.a.lostAt = r.tick()
+		return r.saved.text.whyListed([]*device{r.a, r.b}, explained)
+	}},
+	{neverSynced, "a survivor has what it names", func(r *record, explained bool) excuse {
+		r.saved.borrowed = []*text{r.saved.text}
+		return r.saved.whyNeverSynced(func(*text) bool { return !explained })
+	}},
+	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
+		lost, _ := r.put("other")
+		if explained {
+			lost = r.saved
+		}
+		r.headers.enter(r.a, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Strike: true, GivesUp: true, Replaces: []causal.Ref{{Dot: lost.last.Dot}}}})
+		return r.saved.whyOvertaken(r.saved.versions, r.headers)
+	}},
+	{droppedOnAFalseYes, "the disk was lost long before", func(r *record, explained bool) excuse {
+		if r.b.lostUntil = time.Minute; explained {
+			r.b.lostUntil = time.Hour
+		}
+		return r.saved.text.whyCountedOn(r.b, 2*time.Minute, r.headers)
+	}},
+	{droppedAsReplaced, "the holder has not heard of the deletion", func(r *record, explained bool) excuse {
+		if s, _ := r.add("remove", "report", nil, r.report); explained {
+			r.headers[s.last.Dot].entered[r.b] = 0
+		}
+		return r.saved.text.whyCountedOn(r.b, 0, r.headers)
+	}},
+}
+
+func TestEachExcuseIsNarrow(t *testing.T) {
+	for _, d := range doctorings {
+		t.Run(fmt.Sprint(d.want, ", but ", d.lacks), func(t *testing.T) {
+			if got := d.doctor(newRecord(), true); got != d.want {
+				t.Errorf("with the excuse, got %q", got)
+			}
+			if got := d.doctor(newRecord(), false); got != "" && got != "fails" {
+				t.Errorf("without it, got %q", got)
+			}
+		})
+	}
+}
+
+// The reader is told that a file which both devices have is not here.
+func TestNotHereNeedsItsHoldersOutOfReach(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		w := newWorld(Schedule{Seed: 1, Scene: "doctored"}, nil)
+		w.perform(scene{devices: 2, script: func(s stage) {
+			s.save(0, "report")
+			if s.rest(); cut {
+				s.cut(0, 1)
+			}
+			s.on(1, func(p *process) { p.checkOutOfReach(p.files()[0], w.now) })
+		}})
+		if excused := w.counts[excusePrefix+string(outOfReach)] == 1 && w.failure == nil; excused != cut {
+			t.Errorf("cut off %t: got %v", cut, w.failure)
+		}
+	}
+}
