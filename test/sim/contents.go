@@ -21,7 +21,9 @@ func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Wri
 		data = bytes.Clone(before.data)
 	} else {
 		size, hole := 30+w.rng.IntN(300), 0
-		if w.climate.large && w.oneIn(4) {
+		if w.climate.huge {
+			size, hole = 20<<10, 8<<20
+		} else if w.climate.large && w.oneIn(4) {
 			// A hole makes a file large, to the protocol, at little cost.
 			size, hole = pick(w, []int{20 << 10, 20 << 10, 130 << 10}), pick(w, []int{0, 0, 1 << 20})
 		}

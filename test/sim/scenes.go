@@ -26,7 +26,7 @@ var scenes = map[string]scene{
 	}},
 
 	// Device 2 hears of a synced save, and goes offline for a day before the content comes.
-	"offline-halfway": {devices: 3, takes: 100, script: func(s stage) {
+	"offline-halfway": {devices: 3, takes: 20, script: func(s stage) {
 		apart := func() {
 			s.cut(2, 0)
 			s.cut(2, 1)
@@ -34,12 +34,13 @@ var scenes = map[string]scene{
 		s.save(0, "report")
 		s.rest()
 		apart()
+		s.save(0, "report") // A change to what a peer has would come with its header.
+		s.w.climate.huge = true
 		s.save(0, "report")
 		s.rest()
 		s.heal()
-		s.meet(2, 0)
-		s.soon(func() {})
-		s.soon(apart)
+		s.hears(2)
+		apart()
 		s.rest()
 		s.sleep()
 		s.w.lull()

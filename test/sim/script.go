@@ -18,6 +18,7 @@ type climate struct {
 	checkpointAfter       int
 	audit                 int  // the invariants are checked after one step in this many
 	large                 bool // whether files of several chunks are written
+	huge                  bool // whether every file is too large to travel with its header
 }
 
 func (w *world) drawClimate() climate {

@@ -7,11 +7,12 @@
 //
 //	world.go, process.go            the event queue, and a device's shell
 //	network.go, dial.go, hub.go     links, dialling and a hub
-//	script.go                       what happens, with saves.go, members.go,
-//	                                faults.go, loss.go, thief.go and epilogue.go
+//	script.go                       what happens, with saves.go, edits.go, reads.go,
+//	                                members.go, faults.go, loss.go, thief.go and epilogue.go
 //	scenes.go, stage.go             written scripts, and the words that they use
-//	watch.go, acks.go, answers.go   the checks during the run
-//	ledger.go, final.go             the checks at its end
+//	watch.go, acks.go, answers.go   the checks during the run, with shown.go
+//	ledger.go, final.go, kept.go    the checks at its end, with followed.go and twin.go
+//	excuses.go                      what the checks accept, and why
 package sim
 
 import (

@@ -145,6 +145,14 @@ func (s stage) meet(i, j int) {
 	})
 }
 
+// hears waits until a device shows the latest save, whether or not it has the content.
+func (s stage) hears(device int) {
+	last := s.w.ledger.saves[len(s.w.ledger.saves)-1]
+	s.until(func() bool {
+		return slices.ContainsFunc(s.w.devices[device].proc.files(), func(e folder.Entry) bool { return e.Dot == last.edit })
+	})
+}
+
 // until fails the scene if it would have to go on without what it waits for.
 func (s stage) until(holds func() bool) {
 	for w, deadline := s.w, s.w.now+agreeWithin; w.failure == nil && !holds(); w.run(w.climate.latency / 4) {
