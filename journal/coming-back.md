@@ -55,6 +55,31 @@ may be coming back. The same signal shortens the wait for a silent hub over TCP,
 
 Outside an organisation the pair has no such leave. The wait there is half a second, and an early flow would end it for every other session too.
 
+[Others then tried](thieves-at-the-return.md), and found one way that is not in this table.
+
+## On real packets
+
+These are round trips beyond the floor for 90 kB, over 44 ms and 60 Mbit/s, between processes on an 8-core virtual machine.
+
+| Moment | Before | The query, and QUIC beside the ping | With the new congestion control and scheduler, and the fixes below |
+|---|---|---|---|
+| A start | 5.4 | 2.4 | 2.4 |
+| A wake-up | 4.7 | 2.7 | 2.5 |
+| A new address | 4.6 | 2.7 | 2.4 |
+| From the end of a gap of 1, 6 and 15 s, in ms | 206, 465, 361 | 1,141, 244, 240 | 174, 219, 209 |
+| A start with a frozen hub, and a save beside a newcomer, in ms | 2,765 and 5,064 | 146 and 56 | 146 and 55 |
+
+The first column is from a busier machine. The 1,141 ms was not traced, and went with the new congestion control's quicker probes.
+
+What went wrong on the way:
+
+- **A new address cost 4.4.** We blamed slow start, as the rate of the last network had just been forgotten. But a connection to the hub from before the move
+  was under five seconds old, so it ended the hold, and with it the query. The sessions then waited for TCP. Such a connection no longer counts.
+- **A receipt was ignored** until the peer's whole report had come, which cost a save that had waited one more round trip.
+- **A handshake that was lost in the last 25 ms of a gap** was taken for delivered, because the next ping was answered.
+- **A join took 3 s beside a sponsor with no hub**, since the newcomer had begun to ask the keepers for the unlock policy. It now asks for half a second,
+  if its sponsor is cut off too and is not under the hub policy.
+
 ## A session that outlives a hold
 
 A device that has been cut off for 3 to 5 s is held, which resets its sessions. We weighed pausing them instead. After the gap the voucher needs two
@@ -78,7 +103,7 @@ A path that differs, and any listing, waits as before.
 
 A link with wraps for the evicted key unconfirmed must be reset, and then takes two round trips to return. The slowest save of a stream was 4.3 round trips
 beyond its floor. Dialling without a ping made it 3.1. It fell to 0.9 when the scheduler began to send a save to one member only, since the link to another
-then has nothing to reset. With only two devices online the reset is still paid. We weighed waiting a round trip for the confirmation, which would make *seen*
+then has nothing to reset. With only two devices online the reset is still paid, and on the made-up clock one eviction in 40 cost 4.5 with three. We weighed waiting a round trip for the confirmation, which would make *seen*
 wait on a peer, and resetting QUIC's streams in place, which leaves repair packets in a queue that the library cannot empty.
 
 ## A better path
