@@ -83,7 +83,7 @@ func (p *Peer) deadline(l lane.Lane, since time.Time, bytes int64, patience time
 		at := since.Add(bulkPatience + 2*p.transfer(min(bytes, 8*Small)))
 		return earliest(at, cmp.Or(p.silentSince, now).Add(bulkSilence+2*p.transfer(usualChunk)))
 	case trip == 0:
-		return since.Add(patience * (min(lag, maxBlindLag)*3/2 + p.transfer(bytes)))
+		return since.Add(min(lag, maxBlindLag)*3/2 + patience*p.transfer(bytes))
 	case !p.silentSince.IsZero():
 		return now
 	}
@@ -91,7 +91,7 @@ func (p *Peer) deadline(l lane.Lane, since time.Time, bytes int64, patience time
 	if soonest := p.lanes[l].startedAt.Add(trip); look.Before(soonest) && now.After(p.lanes[l].startedAt.Add(-trip)) {
 		look = soonest
 	}
-	return earliest(since.Add(patience*(lag+2*p.expect(bytes))), look)
+	return earliest(since.Add(lag+2*trip+2*patience*p.transfer(bytes)), look)
 }
 
 // replace gives the first peer's work to another, if one is fit. If not, it returns
