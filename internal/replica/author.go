@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
@@ -22,6 +23,7 @@ type pen uint8
 const (
 	promptPen  pen = iota // saves that someone waits for, and the directories of imports
 	orderedPen            // saves by programs that keep their state in many files
+	floodPen              // those of a program that has outrun the uplink: see author.penFor
 	bulkPen
 	penCount
 )
@@ -68,6 +70,9 @@ type chain struct {
 	tip   causal.Tip
 	// ended is set when the next version must start another chain.
 	ended bool
+	// by and at say which program last wrote on it, and when.
+	by order.Program
+	at time.Time
 }
 
 // Change makes versions from the drafts that plan returns. plan runs under the
@@ -113,6 +118,28 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 	return receipt, err
 }
 
+// penFor keeps a save off a chain that has many unsent headers, since it could not be
+// synced before them. That chain is left to the program that has filled it. Calls of the
+// API cannot be told apart, so there a pause ends a flood. The more is unsent, the longer
+// a chain may grow, which keeps their number small.
+func (a *author) penFor(p pen, by order.Program) pen {
+	const pause = 250 * time.Millisecond
+	r, c := a.r, &a.open[p]
+	if by != 0 && by == a.open[floodPen].by {
+		return floodPen
+	} else if by == c.by && (by != 0 || r.cfg.Now().Sub(c.at) < pause) || len(r.book.Peers) == 0 {
+		return p
+	}
+	unsent := c.tip.Seq
+	for _, peer := range r.book.Peers {
+		unsent = min(unsent, c.tip.Seq-min(peer.Headers.Tip(c.tip.Chain), c.tip.Seq))
+	}
+	if unsent > maxGuess && int(unsent) > r.archive.firm.Pending().Len()/8 {
+		a.open[floodPen], *c = *c, chain{}
+	}
+	return p
+}
+
 // writeAll may let go of the lock, if the pen is for bulk.
 func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Receipt, error) {
 	r, receipt := a.r, new(Receipt)
@@ -121,7 +148,10 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 	} else if p != bulkPen {
 		r.burst.begin()
 		defer r.burst.end()
-		return receipt, a.write(p, by, drafts, receipt)
+		p = a.penFor(p, by)
+		err := a.write(p, by, drafts, receipt)
+		a.open[p].by, a.open[p].at = by, r.cfg.Now()
+		return receipt, err
 	}
 	if len(drafts) > step {
 		lease := r.Lease(lane.Bulk)

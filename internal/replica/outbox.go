@@ -202,4 +202,8 @@ func (b *outbox) acknowledge() {
 	b.r.sender.queue.Acknowledge(&f.peer, func(d causal.Dot) bool {
 		return !a.log.Frontier.Has(d) || !a.live(d) && f.report.Headers.Has(d)
 	}, b.r.cfg.Now())
+	// It may have pulled what it lacked from another member.
+	if len(b.blocked) > 0 && f.reported() && a.log.Frontier.Dots().Minus(f.report.Headers).Len() <= maxGuess {
+		b.r.sender.resume(f)
+	}
 }

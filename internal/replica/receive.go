@@ -239,6 +239,9 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 		}
 	}
 	f.takeShipped(l, d, versions)
+	if n := len(versions); n > 0 && l == lane.Urgent && versions[n-1].notes.Pushed {
+		r.wants.hasten(versions[n-1].Header.Dot)
+	}
 	if d.Pulled {
 		r.puller.answered(f)
 	}

@@ -12,8 +12,12 @@ import (
 	"lockbox/internal/rules/uplink"
 )
 
-// freshTime is how long a save that could not be sent still counts as awaited.
-const freshTime = 2 * time.Second
+const (
+	// freshTime is how long a save that could not be sent still counts as awaited.
+	freshTime = 2 * time.Second
+	// maxFollowed bounds the changes that are looked at because a save follows them.
+	maxFollowed = 2 * uplink.MaxFresh
+)
 
 // sender tells the scheduler of the uplink what there is to send.
 type sender struct {
@@ -70,17 +74,16 @@ func (s *sender) push(v *folder.Version, l lane.Lane) {
 // add queues a version. If it is fresh, so are the queued ones that it follows,
 // unless they are a flood.
 func (s *sender) add(v *folder.Version, fresh bool) {
-	var followed []uplink.Save
-	for work := slices.Clone(v.Needs); fresh && len(work) > 0; work = work[1:] {
-		if d := work[0]; !s.queue.Queued().Has(d) || slices.ContainsFunc(followed, func(f uplink.Save) bool { return f.Dot == d }) {
-			continue
-		} else if p := s.r.archive.tree.Get(d); p != nil {
-			followed, work = append(followed, saveOf(p, true)), append(work, p.Needs...)
+	if fresh && len(s.queue.Queued()) > 0 {
+		followed := s.r.archive.firm.Awaited(v.Dot, maxFollowed)
+		followed = slices.DeleteFunc(followed, func(d causal.Dot) bool { return !s.queue.Queued().Has(d) })
+		if fresh = len(followed) < uplink.MaxFresh; fresh {
+			for _, d := range slices.Backward(followed) {
+				if p := s.r.archive.tree.Get(d); p != nil {
+					s.queue.Hasten(saveOf(p, true))
+				}
+			}
 		}
-		fresh = len(followed) < uplink.MaxFresh
-	}
-	for i := len(followed) - 1; fresh && i >= 0; i-- {
-		s.queue.Hasten(followed[i])
 	}
 	s.queue.Add(saveOf(v, fresh), v.Content.ID)
 }

@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/storage/store"
 )
 
@@ -65,6 +66,46 @@ func TestFrozenPeerDelaysNothing(t *testing.T) {
 		w.run(time.Second)
 		n[frozen].wantFile("hedged", must.Get(n[0].read("hedged")))
 	}
+}
+
+func TestSaveNeedsNoHeaderOfAnEarlierFlood(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	w.isolate(n[1])
+	for i := range 200 {
+		n[0].put(fmt.Sprint("backlog", i), random(100))
+	}
+	w.run(2 * freshTime)
+	receipt := n[0].put("fresh", random(100))
+	p := w.connect(n[0], n[1])
+	p.urgentOnly = true
+	w.run(time.Second)
+	if n[0].wantLevel(receipt, Synced, true); p.bytes > 20_000 {
+		t.Errorf("it took %d bytes", p.bytes)
+	}
+}
+
+func TestSaveIsPushedToAPeerThatHasCaughtUpFromAnother(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	a, b, c := n[0], n[1], n[2]
+	w.isolate(c)
+	for i := range 100 {
+		b.put(fmt.Sprint("f", i), random(100))
+	}
+	w.run(time.Second)
+	w.connect(a, c).urgentOnly = true
+	w.settle()
+	for f := range a.peers.flows() {
+		if f.session.peer == c.self { // as when a save needs more than maxPast of them
+			f.outbox.blocked.Add(causal.Dot{Chain: causal.ChainID{1}, Seq: 1})
+			a.sender.queue.Refuse(&f.peer, causal.Dot{}, w.now)
+		}
+	}
+	w.connect(b, c)
+	w.run(3 * time.Second)
+	w.between(a, b).frozen = true
+	receipt := a.put("save", random(30_000))
+	w.run(200 * time.Millisecond)
+	a.wantLevel(receipt, Synced, true)
 }
 
 func TestSaveDoesNotWaitForAHeaderOnTheBulkLane(t *testing.T) {

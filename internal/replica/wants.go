@@ -87,6 +87,22 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	}
 }
 
+// hasten is called with a save that someone may be waiting for. What it follows and is
+// not on its way is fetched ahead of all else.
+func (w *wants) hasten(save causal.Dot) {
+	if all, _ := w.fetcher.Active(fetch.Spare); all+len(w.current)+len(w.large) == 0 {
+		return
+	}
+	for _, d := range w.r.archive.firm.Awaited(save, maxFollowed) {
+		if (w.current.Has(d) || w.large.Has(d)) && !w.expected.dots.Has(d) {
+			if v := w.r.archive.tree.Get(d); v != nil && v.Content.Size <= fetch.Small && w.unqueue(d) {
+				w.start(v, nil)
+			}
+		}
+		w.fetcher.Promote(d, fetch.Awaited)
+	}
+}
+
 // takesOffer reports whether to fetch v at once from the peer that has sent it.
 func (w *wants) takesOffer(v *folder.Version, x *arrival) bool {
 	tree := w.r.archive.tree
