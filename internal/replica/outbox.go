@@ -112,10 +112,15 @@ func (b *outbox) add(item uplink.Item, turn uplink.Turn, ship *shipment) {
 		ship.open, ship.closed = r.sender.open(f, v, item.Job, turn.Lane), true
 	default:
 		for _, p := range past {
-			b.enqueue(turn.Lane, uplink.Item{Step: uplink.Header, Dot: p.Dot})
+			b.note(turn.Lane, p.Dot)
+			b.queues[turn.Lane] = append(b.queues[turn.Lane], uplink.Item{Step: uplink.Header, Dot: p.Dot})
 		}
-		b.enqueue(turn.Lane, item)
-		r.sender.queue.Charge(&f.peer, turn.Lane, int64(len(past)*r.envelopeSize()))
+		if b.note(turn.Lane, v.Dot); past == nil {
+			b.addVersion(item.Step, v, ship)
+		} else {
+			b.queues[turn.Lane] = append(b.queues[turn.Lane], item)
+			r.sender.queue.Charge(&f.peer, turn.Lane, int64(len(past)*r.envelopeSize()))
+		}
 	}
 }
 
@@ -139,12 +144,20 @@ func (b *outbox) addContent(item uplink.Item, v *folder.Version, l lane.Lane, sh
 	ship.replaced++ // so that a frame does not take any number of these
 }
 
-func (b *outbox) enqueue(l lane.Lane, item uplink.Item) {
-	b.queues[l] = append(b.queues[l], item)
-	if b.noteSent(item.Dot); l == lane.Bulk {
-		b.slow.Add(item.Dot)
-	} else if b.slow.Remove(item.Dot) {
-		b.promised.Add(item.Dot) // Its content may be on the other lane.
+// note is called with a header that is about to leave.
+func (b *outbox) note(l lane.Lane, d causal.Dot) {
+	if b.noteSent(d); l == lane.Bulk {
+		b.slow.Add(d)
+	} else if b.slow.Remove(d) {
+		b.promised.Add(d) // Its content may be on the other lane.
+	}
+}
+
+func (b *outbox) addVersion(step uplink.Step, v *folder.Version, ship *shipment) {
+	if step == uplink.Whole {
+		ship.addWhole(b.flow, v, true)
+	} else {
+		ship.addHeader(b.flow, v, step == uplink.Header && (b.promised.Has(v.Dot) || b.promises(v)), true)
 	}
 }
 
@@ -156,10 +169,8 @@ func (b *outbox) drain(l lane.Lane, ship *shipment) bool {
 		case v == nil || !b.r.archive.sendable(v):
 		case f.report.Headers.Has(v.Dot):
 			b.addContent(item, v, l, ship)
-		case item.Step == uplink.Whole:
-			ship.addWhole(f, v, true)
 		default:
-			ship.addHeader(f, v, item.Step == uplink.Header && (b.promised.Has(v.Dot) || b.promises(v)), true)
+			b.addVersion(item.Step, v, ship)
 		}
 		ship.scheduled = true
 	}

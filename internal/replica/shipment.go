@@ -89,15 +89,21 @@ func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
 
 // addWhole adds a version, with its content if that is small or a small change.
 func (p *shipment) addWhole(f *flow, v *folder.Version, pushed bool) {
-	p.addContent(f, v)
 	p.addHeader(f, v, false, pushed)
+	p.load(f, v, &p.parcels[len(p.parcels)-1])
 }
 
+// addContent is addWhole without the version.
 func (p *shipment) addContent(f *flow, v *folder.Version) {
+	p.parcels = append(p.parcels, parcel{})
+	p.load(f, v, &p.parcels[len(p.parcels)-1])
+}
+
+func (p *shipment) load(f *flow, v *folder.Version, into *parcel) {
 	if !f.r.brings(v) {
 		return
 	} else if bases := f.bases(v); v.Content.Size <= fetch.Small || bases != nil {
-		p.parcels, p.bytes = append(p.parcels, parcel{content: v.Content, bases: bases}), p.bytes+int(min(v.Content.Size, fetch.Small))
+		into.content, into.bases, p.bytes = v.Content, bases, p.bytes+int(min(v.Content.Size, fetch.Small))
 	}
 }
 
