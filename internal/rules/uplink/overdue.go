@@ -78,6 +78,9 @@ func (s *Scheduler) deadline(now time.Time) (at time.Time) {
 // deadline is for a lane that has been waiting for the peer since some time.
 func (p *Peer) deadline(l lane.Lane, since time.Time, bytes int64, patience time.Duration, now time.Time) time.Time {
 	trip, lag := p.expect(0), cmp.Or(p.lag, assumedLag)
+	if p.streaming(now) && l == lane.Urgent { // It is busy, and a change would cost all of that work.
+		since = since.Add(bulkSilence / 2)
+	}
 	switch {
 	case l == lane.Bulk:
 		at := since.Add(bulkPatience + 2*p.transfer(min(bytes, 8*Small)))

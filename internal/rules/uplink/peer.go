@@ -175,6 +175,11 @@ func (p *Peer) trickle() time.Duration {
 	return min(stuckTime+16*p.transfer(usualChunk), 10*time.Second)
 }
 
+// streaming reports whether bulk first copies have lately been on their way to the peer.
+func (p *Peer) streaming(now time.Time) bool {
+	return now.Sub(p.lanes[lane.Bulk].movedAt) < bulkSilence
+}
+
 func (p *Peer) fit() bool     { return !p.late && !p.behind && !p.silent() }
 func (p *Peer) onRoute() bool { return !p.Limited && !p.behind }
 

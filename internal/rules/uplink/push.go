@@ -167,6 +167,9 @@ func (s *Scheduler) rank(now time.Time) {
 	for _, p := range s.peers {
 		p.wait = p.expectedWait(size, now)
 	}
+	// The last choice has the advantage. Its path has been measured, which others may
+	// only seem not to need, and it has the headers that the next save follows.
+	s.peers[0].wait -= s.peers[0].wait / 4
 	slices.SortStableFunc(s.peers, func(a, b *Peer) int { return cmp.Compare(a.wait, b.wait) })
 }
 

@@ -102,7 +102,7 @@ func (s *Scheduler) Leave(p *Peer) {
 // Review replaces a first peer that is overdue, and wakes the lanes that may send. It
 // returns when to call it again, or the zero time.
 func (s *Scheduler) Review(now time.Time) (again time.Time) {
-	if s.first != nil && s.queue.empty() && !s.owed() {
+	if s.first != nil && s.queue.empty() && !s.owed() && !s.first.streaming(now) {
 		s.first, s.replaced = nil, 0
 	}
 	s.head(now)
