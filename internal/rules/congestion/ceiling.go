@@ -109,7 +109,7 @@ func (m *Model) Marked(now time.Duration, p Packet) {
 		limit, share = min(limit, 1.25*m.latest.own), m.latest.share()
 	}
 	m.metLimit(limit, share)
-	if m.before = 0; m.rtt > m.span()+2*m.target() && m.ceiling.rate == 0 {
+	if m.dropped = true; m.rtt > m.span()+2*m.target() && m.ceiling.rate == 0 {
 		m.ceiling.cutAt = now // the window will give way to so long a queue
 	} else {
 		m.cut(now, limit, max(share, 1.0/mostBorrowed))

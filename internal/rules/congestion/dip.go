@@ -16,6 +16,7 @@ const (
 // A dip is a moment at half the rate. What is left of the round trip then is not this sender's queue.
 type dip struct {
 	active       bool
+	common       bool // it is one by the clock
 	rate         float64
 	before       time.Duration // the span at which the dip last went deeper
 	began, ended time.Duration
@@ -27,6 +28,9 @@ type dip struct {
 	lowest  time.Duration // the least of the parts' levels
 	settled bool          // the last dip found the base about where it was
 }
+
+// reach is how far a base may rise before the next dip by the clock.
+func reach(base time.Duration) time.Duration { return base*5/4 + 30*ms }
 
 func (d *dip) sent(now time.Duration, fits bool) {
 	if d.active && d.since == 0 && fits {
@@ -47,7 +51,7 @@ func (m *Model) considerDip(now time.Duration, s sample) {
 		d.late = 0
 	}
 	unsure := !d.settled && m.roomy == 0 && m.rounds > warmRounds && now-max(d.ended, m.began) > 8*m.base
-	if !m.saving(now) && (unsure || d.late >= 2 && (d.began == 0 || now-d.ended > 4*m.base)) {
+	if !m.saving(now) && m.base < m.reach && (unsure || d.late >= 2 && (d.began == 0 || now-d.ended > 4*m.base)) {
 		m.beginDip(now, s.own)
 		m.uplink.called.Store(int64(now))
 	}
@@ -60,9 +64,14 @@ func (m *Model) late(s sample) bool {
 
 // joinDip begins a dip if one has fallen due since the last packet. A sender that has little to send takes no part.
 func (m *Model) joinDip(now time.Duration) {
-	if !m.dip.active && !m.saving(now) && m.latest.total > m.rates.best().total/2 && m.uplink.dipDue(m.lastSent, now) {
+	common, called := m.uplink.dipDue(m.lastSent, now)
+	switch {
+	case m.dip.active && common:
+		m.dip.began, m.dip.since, m.dip.part = now, 0, trips{}
+	case (common || called) && !m.dip.active && !m.saving(now) && m.latest.total > m.rates.best().total/2:
 		m.beginDip(now, m.latest.own)
 	}
+	m.dip.common = m.dip.common || common
 }
 
 func (m *Model) beginDip(now time.Duration, rate float64) {
@@ -84,12 +93,13 @@ func (m *Model) watchDip(a Ack) {
 	if d.part.add(a.RTT); d.part.count < 2 || a.At-d.from < dipLength/4 {
 		return
 	}
+	falling := d.part.level() > m.least.get()+m.target() && (d.lowest == 0 || d.part.level() < d.lowest-2*ms)
 	d.lowest, d.part = min(cmp.Or(d.lowest, d.part.level()), d.part.level()), trips{}
 	switch {
 	case d.lowest < d.before*2/3 && d.lowest > m.least.get()+m.target():
 		// The queue shrinks with our flight, so it is ours, or that of devices that are dipping too.
 		m.base, d.before, d.since = min(m.base, d.lowest), d.lowest, 0
-	case a.At-d.began >= dipLength:
+	case a.At-d.began >= dipLength && !(d.common && falling):
 		if d.settled = d.lowest < m.base+m.target()/2; !d.settled {
 			m.roomy = 3 // the delay was not ours, so win back what was given up to it
 		}
@@ -99,7 +109,12 @@ func (m *Model) watchDip(a Ack) {
 		} else if d.settled {
 			m.most *= 0.97
 		}
-		// Another's burst may pass, and a base that is too long makes a queue, so it rises by steps.
-		m.base, d.active, d.ended = min(d.lowest, m.base*3/2+10*ms), false, a.At
+		// A base that is too long makes a queue, and a dip that only this device makes
+		// counts the queues of other devices in. So the base rises by steps.
+		m.base, d.active, d.ended = min(d.lowest, max(m.reach, m.base)), false, a.At
+		if d.common {
+			m.base = min(d.lowest, reach(m.reach))
+			m.reach = reach(m.base)
+		}
 	}
 }

@@ -83,7 +83,8 @@ func (m *Model) Loss() float64 { return m.loss.atMost() }
 // Repair returns the loss that repair packets should allow for. In a long run of pressed bytes they
 // would cost more than the one round trip that a loss near its end does.
 func (m *Model) Repair() float64 {
-	if m.pressing > 0 && m.pressed-m.since > 20*m.base {
+	risk := m.Loss() * m.rate() * m.base.Seconds() / PacketSize // of a loss in the last round trip
+	if m.pressing > 0 && float64(m.pressed-m.since) > min(max(25*risk, 4), 20)*float64(m.base) {
 		return 0
 	}
 	return m.Loss()

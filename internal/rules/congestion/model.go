@@ -77,12 +77,14 @@ type spell struct {
 	rounds  int
 	round   round
 	limited bool // the window was nearly full during this round
+	dropped bool // it has overflowed a queue
 	filled  bool // it has met the path's limit
 
 	mark    int64         // what the Uplink's count would be if no other path had sent since
 	stalled time.Duration // when the last pause ended
 	latest  rate          // of the last round
 	most    float64       // the best total rate since the path was last seen to have no more
+	reach   time.Duration // the most that the base may become before the next dip by the clock
 	calmest time.Duration // the least base
 }
 
@@ -170,11 +172,13 @@ func (m *Model) NextSend() time.Duration {
 // although there is nothing to say, if no acknowledgement has come by then.
 func (m *Model) ProbeAt() time.Duration {
 	rtt := max(m.rtt, m.base)
-	pause := max(rtt/2, AckDelay)
-	if m.lastSent-m.lastHeard > 10*time.Second {
-		pause = max(pause, 250*ms)
+	silence := m.lastSent - m.lastHeard
+	// A vanished peer is common, and worth little trouble unless someone is waiting.
+	pause := min(max(silence/10, 250*ms), time.Second)
+	if m.pressing > 0 || m.pressed >= m.lastHeard-2*rtt {
+		pause = min(max(silence/100, AckDelay), 250*ms)
 	}
-	return max(m.lastSent+pause, m.lastHeard+rtt*3/2+AckDelay)
+	return max(m.lastSent+max(pause, rtt/2), m.lastHeard+rtt*3/2+AckDelay)
 }
 
 // RTT returns the latest round trip.

@@ -14,9 +14,10 @@ const (
 // A round is the acknowledgements of about one round trip.
 type round struct {
 	first, last Ack
-	bytes       int   // after first
-	from, to    int64 // the Uplink's counts at first and last
-	all, early  trips // early is before a queue could build
+	bytes       int           // after first
+	from, to    int64         // the Uplink's counts at first and last
+	gap         time.Duration // the longest between two acknowledgements
+	all, early  trips         // early is before a queue could build
 }
 
 // trips sums up some round trips.
@@ -57,7 +58,7 @@ func (r *round) add(a Ack, total int64) {
 	if r.all.count == 0 {
 		r.first, r.from = a, total
 	} else {
-		r.bytes += a.Bytes
+		r.bytes, r.gap = r.bytes+a.Bytes, max(r.gap, a.At-r.last.At)
 	}
 	r.last, r.to = a, total
 	if r.all.add(a.RTT); a.At-r.first.At <= early {
@@ -75,12 +76,14 @@ func (r *round) sample(blur time.Duration) (s sample, ok bool) {
 	}
 	from, to := r.first.Newest.Sent, r.last.Newest.Sent
 	sending, arriving := max(to-from, ms), r.last.At-r.first.At
+	// One long gap is a stall or a busy machine, and must not pass for a slow path.
+	brisk := arriving - max(r.gap-3*arriving/time.Duration(r.all.count), 0)
 	over := func(span time.Duration) float64 { return float64(r.bytes) / max(span, sending).Seconds() }
 	return sample{
 		rate:    rate{over(arriving), over(arriving) * float64(r.to-r.from) / float64(r.bytes)},
-		offered: over(0), atLeast: over(arriving + blur), atMost: over(arriving - blur),
-		likely:    over(arriving - blur/3),
-		stretched: arriving > sending*9/8+blur,
+		offered: over(0), atLeast: over(arriving + blur), atMost: over(brisk - blur),
+		likely:    over(brisk - blur/3),
+		stretched: brisk > sending*9/8+blur,
 		least:     r.all.least, mean: r.all.mean(), level: r.all.level(),
 		from: from, to: to,
 	}, true

@@ -58,10 +58,10 @@ func (u *Uplink) SetClock(now time.Duration, wall time.Time) {
 	u.wall.Store(wall.UnixNano() - int64(now))
 }
 
-// dipDue reports whether the clock, or one of the paths, has called for a dip between two times.
-func (u *Uplink) dipDue(from, to time.Duration) bool {
-	wall, called := time.Duration(u.wall.Load()), time.Duration(u.called.Load())
-	return (wall+from)/dipEvery != (wall+to)/dipEvery || called > from
+// dipDue reports whether the clock, and whether one of the paths, has called for a dip between two times.
+func (u *Uplink) dipDue(from, to time.Duration) (common, called bool) {
+	wall := time.Duration(u.wall.Load())
+	return (wall+from)/dipEvery != (wall+to)/dipEvery, time.Duration(u.called.Load()) > from
 }
 
 // add takes an acknowledgement that met the given queue, and returns all that has been delivered.

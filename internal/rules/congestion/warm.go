@@ -1,6 +1,10 @@
 package congestion
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"time"
+)
 
 // A spell starts at the rate that the path last had, paced, and its first flight shows whether that
 // still holds. That is the plan of Careful Resume (RFC 9959), without its first round trip of
@@ -16,7 +20,8 @@ const (
 // A memory is what outlasts a quiet spell.
 type memory struct {
 	peak      float64 // the path's rate when this device sends nothing else
-	before    float64 // what the last spell that filled the path found; 0 if that is not to be believed
+	before    float64 // what the last spell that filled the path found, of those that someone waited for
+	last      float64 // and of all
 	limit     float64 // the total rate at which the path was last full
 	proven    float64 // the most that the path has surely carried
 	guessed   bool    // peak has not been measured
@@ -25,17 +30,37 @@ type memory struct {
 
 func (m *Model) warm() bool { return m.rounds < warmRounds }
 
-// resume starts a spell. One slow spell may have been a busy moment, and too fast a start costs
-// less than too slow a one, so it takes two to lower the rate, unless packets were dropped.
+// resume starts a spell. What someone waits for starts at the path's best, since too fast a start
+// costs less than too slow a one. Anything else starts where the last spell ended.
 func (m *Model) resume(now time.Duration) {
-	if rate, _ := m.Rate(); m.guessed {
-		m.peak = rate
-	} else if m.filled {
-		m.peak, m.before = max(rate, min(m.before, m.peak)), rate
+	m.remember()
+	start := m.peak
+	if m.pressing == 0 && m.last > 0 {
+		start = min(start, m.last)
 	}
-	m.rates.reset(rate{m.peak, m.peak})
-	m.spell, m.dip, m.rtt = spell{began: now, calmest: m.base, mark: m.uplink.delivered.Load()}, dip{settled: m.dip.settled}, m.base
+	m.rates.reset(rate{start, start})
+	m.spell, m.dip, m.rtt = spell{began: now, calmest: m.base, reach: reach(m.base), mark: m.uplink.delivered.Load()}, dip{settled: m.dip.settled}, m.base
 	m.ceiling.grow((now - m.lastHeard) / 20)
+}
+
+// remember takes what a spell has found. A slow one may have been a busy moment, so it takes two
+// in a row that someone waited for to lower the peak, or one that overflowed a queue to lower it by half as much.
+func (m *Model) remember() {
+	rate, _ := m.Rate()
+	switch {
+	case m.guessed:
+		m.peak = rate
+	case !m.filled:
+		m.last = max(m.last, m.rates.best().own)
+	case m.pressed < m.began:
+		m.last = rate
+	default:
+		lowered := max(rate, min(cmp.Or(m.before, m.peak), m.peak))
+		if m.dropped {
+			lowered = min(lowered, math.Sqrt(rate*m.peak))
+		}
+		m.peak, m.before, m.last = lowered, rate, rate
+	}
 }
 
 // Moved says that the peer is at another address. The rate is still the best guess, but it is tried afresh.
@@ -83,10 +108,10 @@ func (m *Model) watchOpening(a Ack, total int64) {
 	if m.raise(s.atLeast); s.stretched {
 		m.raise(s.own)
 	}
-	if s.stretched && (o.complete(m.base/2) || a.Flight == 0) && (m.filled || s.atMost < m.rates.best().own) {
+	if s.stretched && (o.complete(m.base/2) || a.Flight <= 2*PacketSize) && (m.filled || s.atMost < m.rates.best().own) {
 		m.rates.reset(rate{s.likely, s.likely / s.share()})
 		m.metLimit(s.likely, s.share())
-		m.filled = true
+		m.filled, m.limit = true, max(m.limit, m.peak)
 	}
 }
 
@@ -95,7 +120,7 @@ func (m *Model) watchOpening(a Ack, total int64) {
 func (m *Model) rebase(first, level time.Duration) {
 	least := m.least.get()
 	m.base = max(min(level, least+3*(first-least)), (m.base+min(level, m.base))/2)
-	m.calmest = m.base
+	m.calmest, m.reach = m.base, reach(m.base)
 }
 
 func (m *Model) raise(rate float64) {
