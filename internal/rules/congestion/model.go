@@ -255,7 +255,7 @@ func (m *Model) endRound(now time.Duration) {
 	trips, limited, whole := m.round.all, m.limited, m.round.complete(min(m.base, m.rtt))
 	if m.round, m.limited = (round{}), false; !ok {
 		if m.rounds == 0 && trips.count > 0 && !m.shared { // a small save, of which many may show jitter
-			m.base += (trips.level() - m.base) / 8
+			m.base += (min(trips.level(), reach(m.base)) - m.base) / 6
 		}
 		return
 	}

@@ -95,7 +95,7 @@ func (u *Uplink) measured(m *Model, s sample, full bool) {
 		}
 		u.peaks[m] = rate
 		if u.best = slices.Max(slices.Collect(maps.Values(u.peaks))); m.filled {
-			u.known.Store(int64(max(u.best, m.rates.best().total)))
+			u.known.Store(int64(max(u.best, m.rates.best().total, min(m.peak, m.proven))))
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (m *Model) watchOpening(a Ack, total int64) {
 // other, which the very first cannot, so the base grows only if that one shows jitter too.
 func (m *Model) rebase(first, level time.Duration) {
 	least := m.least.get()
-	m.base = max(min(level, least+3*(first-least)), (m.base+min(level, m.base))/2)
+	m.base = max(min(level, least+3*(first-least), reach(m.base)), (m.base+min(level, m.base))/2)
 	m.calmest, m.reach = m.base, reach(m.base)
 }
 
