@@ -174,7 +174,7 @@ func (w *world) undo() {
 			s.mayReplace = replacedBy(plan.Drafts, t)
 			for _, e := range s.mayReplace {
 				if !w.ledger.mayUndo(suspect.id(), e) {
-					w.fail(Kept, "%v undoes %v, and takes %s, which is none of its doing", p.device, suspect, e.Path)
+					w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
 				}
 			}
 			return nil
