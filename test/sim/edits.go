@@ -8,7 +8,6 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -165,6 +164,7 @@ func (w *world) undo() {
 		if w.oneIn(2) {
 			since = genesis.Add(w.now + suspect.skew - w.upTo(20*w.climate.gap)).UnixNano()
 		}
+		var foreign []folder.Entry
 		p.change(lane.Bulk, &save{what: undoes, path: "/"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 			if err := p.replica.Doubt(nil); err != nil {
 				return err
@@ -172,13 +172,16 @@ func (w *world) undo() {
 			plan.Undo(suspect.id(), since, func(folder.Undone) {})
 			w.ledger.bringBack(s, plan.Drafts, t)
 			s.mayReplace = replacedBy(plan.Drafts, t)
-			for _, e := range s.mayReplace {
-				if !w.ledger.mayUndo(suspect.id(), e) {
-					w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
-				}
-			}
+			foreign = slices.DeleteFunc(slices.Clone(s.mayReplace), func(e folder.Entry) bool {
+				return w.ledger.mayUndo(suspect, e) || slices.Contains(s.brings, w.ledger.textOf(e))
+			})
 			return nil
 		})
+		for _, e := range foreign {
+			if p.alive() && !slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
+				w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
+			}
+		}
 	})
 }
 
@@ -211,12 +214,11 @@ func (l *ledger) bringBack(s *save, drafts []folder.Draft, t *folder.Tree) {
 	}
 }
 
-// mayUndo reports whether a device has signed an entry, or had a hand in its bytes or names.
-func (l *ledger) mayUndo(suspect circle.DeviceID, e folder.Entry) bool {
+// mayUndo reports whether a device has saved an entry's text, or has brought it from an earlier tenure.
+func (l *ledger) mayUndo(suspect *device, e folder.Entry) bool {
 	t := l.textOf(e)
-	return e.Author == suspect || e.Version.Author == suspect || slices.ContainsFunc(l.saves, func(s *save) bool {
-		return s.byID == suspect && (s.text == t || slices.Contains(s.brings, t) || s.mayReturn(e.File) || s.source != nil && s.source.File == e.File ||
-			slices.ContainsFunc(s.replaces, func(old folder.Entry) bool { return old.File == e.File }))
+	return suspect.tenure != [8]byte{} && e.Version.Author == suspect.id() || slices.ContainsFunc(l.saves, func(s *save) bool {
+		return s.by == suspect && (s.text == t || slices.Contains(s.brings, t))
 	})
 }
 
