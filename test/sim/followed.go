@@ -37,13 +37,17 @@ func (e *ending) checkVacated(s *save) *problem {
 		edits := other.source == nil && other.brings == nil && len(other.replaces) > 0
 		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && other.at > s.at)
 	})
-	// An edit survives a deletion that was made apart, under the name that it was made at.
-	deleted := slices.ContainsFunc(e.saves, func(other *save) bool {
-		return other.at > s.at && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {
-			return gone.File == old.File && len(gone.Names()) == 1 && (other.text == nil || other.source != nil && other.source.File != old.File)
+	overruled := slices.ContainsFunc(e.saves, func(other *save) bool {
+		return other != s && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {
+			takesName := gone.File == old.File && (other.text == nil || other.source != nil)
+			if len(gone.Names()) > 1 { // Of a file's only name, a rename can lose to a change of its other names that was made apart.
+				return takesName && len(old.Names()) == 1 && other.by != s.by
+			}
+			// An edit survives a deletion that was made apart, under the name that it was made at.
+			return takesName && other.at > s.at && (other.text == nil || len(other.replaces) > 1)
 		})
 	})
-	if givenAgain || deleted {
+	if givenAgain || overruled {
 		e.excused(renamedTwice)
 		return nil
 	}
