@@ -24,9 +24,10 @@ type outsideCommand struct {
 	Step    time.Duration `default:"300ms" help:"Mean time between faults."`
 	Mount   bool          `default:"true" negatable:"" help:"Use the mount too, which needs root."`
 	Loss    float64       `help:"The share of packets that each device loses, such as 0.02. It needs nftables."`
+	Rough   bool          `help:"Give each device a link whose delay, jitter, loss and MTU keep changing. It needs root."`
 	Disks   bool          `help:"Give each device a disk that is filled and loses power. It needs root."`
 	Caches  bool          `help:"Play the drawn rounds with small caches, where they cost no file both of its copies."`
-	From    string        `type:"existingfile" help:"An earlier release, from which the devices upgrade in the first round."`
+	From    string        `type:"existingfile" help:"An earlier release, from which hubs and devices upgrade in the first round."`
 	Locks   bool          `help:"Lock and unlock devices, as one of the lesser faults."`
 	Liar    string        `type:"existingdir" placeholder:"CHECKOUT" help:"Build a program that lies about its copies from this checkout, for one member to run in every other round."`
 	Dir     string        `default:"." type:"existingdir" help:"Where a failed run leaves its record and logs."`
@@ -51,7 +52,7 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 	for seed := c.Seed; seed < c.Seed+c.Seeds && ctx.Err() == nil; seed++ {
 		o := outside.Options{
 			Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step,
-			Mount: c.Mount, Loss: c.Loss, Disks: c.Disks, Locks: c.Locks, From: c.From, Liar: liar,
+			Mount: c.Mount, Loss: c.Loss, Rough: c.Rough, Disks: c.Disks, Locks: c.Locks, From: c.From, Liar: liar,
 		}
 		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 {
 			o.Hubs = 3
@@ -65,7 +66,7 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 				o.Events = outside.WithLiar(seed, o.Events)
 			}
 			if c.From != "" {
-				o.Events = append([]string{"upgrade"}, o.Events...)
+				o.Events = append([]string{[]string{"upgrade", "upgrade-evict"}[seed%2]}, o.Events...)
 			}
 		}
 		if err := os.MkdirAll(o.Logs, 0o700); err != nil {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"lockbox/test/trace"
@@ -29,7 +30,11 @@ func (j *judge) namings(a *trace.Audit) {
 		rival := slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
 			return d.Round == c.Round && d.New != c.New && !refused(&d) && d.Old.Path != "" && (d.Old.Path == c.New.Path || d.Node != c.Node && j.firstName(d.Old.Path) == j.firstName(c.Old.Path))
 		})
-		if listed(c.Old.Path) || !listed(c.New.Path) && !rival {
+		// Even so, the file has to have one of the names that it was given.
+		named := slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
+			return j.firstName(d.New.Path) == j.firstName(c.New.Path) && listed(d.New.Path)
+		})
+		if listed(c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
 			j.fail(namingUndone, a.Round, "%s", describe(c))
 		}
 	}
@@ -42,4 +47,36 @@ func (j *judge) firstName(name string) string {
 		return name
 	}
 	return j.firstName(j.Namings[i].Old.Path)
+}
+
+// links checks that what is written under one of a file's names shows under all. In a conflict,
+// the names may differ in which side is the copy, and a new name takes no copy from before it.
+// A rename parts the sides of a conflict, so a file that has had one is left out.
+func (j *judge) links(a *trace.Audit) {
+	source := map[string]string{}
+	for _, c := range j.Namings {
+		source[c.New.Path] = cmp.Or(c.Old.Path, c.Linked)
+	}
+	origin := func(name string) string {
+		for source[name] != "" {
+			name = source[name]
+		}
+		return name
+	}
+	items := present(a)
+	for _, c := range j.Namings {
+		first := origin(c.New.Path)
+		renames := func(d trace.Change) bool { return d.Old.Path != "" && !refused(&d) && origin(d.Old.Path) == first }
+		listed := func(f trace.File) bool { return f.Path == c.New.Path }
+		if c.Linked == "" || c.Round > a.Round || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
+			continue
+		}
+		then, other := j.audit(c.Round).Views[0].Files, map[string]string{first: c.New.Path, c.New.Path: first}
+		for _, f := range a.Views[0].Files {
+			oldCopy := f.Name != f.Path && slices.ContainsFunc(then, func(old trace.File) bool { return old.Sum == f.Sum })
+			if name, ours := other[f.Path]; ours && !oldCopy && !items[trace.Item{Path: name, Sum: f.Sum}] {
+				j.fail(linksDiffer, a.Round, "%q has %s, which %s lacks", f.Name, f.Sum, name)
+			}
+		}
+	}
 }

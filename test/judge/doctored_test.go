@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"lockbox/test/trace"
@@ -45,7 +46,7 @@ type fault struct {
 	doctor doctor
 }
 
-var faults = []fault{
+var faults = slices.Concat(sceneFaults, []fault{
 	{"a synced file is gone", writeLost, noteGone},
 	{"so too with its writer's disk", writeLost, all(noteGone, emptied(1400, "a"))},
 	{"so too with two others' disks", writeLost, all(noteGone, emptied(1150, "b"), emptied(1150, "c"))},
@@ -175,14 +176,16 @@ var faults = []fault{
 	{"a false claim", falseClaim, claims(1520, "b")},
 	{"complete without a member", falseComplete, all(killed(1450, 1580, "b"), completes)},
 	{"so too if its hub was cut off with it", falseComplete, all(outage(1450, 1580, "cut", []string{"b", "hub1"}, []string{"a", "hub2", trace.Admin}), completes)},
-}
+})
 
-// Each fault breaks its rule, until the excuse is added.
-var excuses = []struct {
+// An excuse is a record that breaks a rule, and an addition after which it does not.
+type excuse struct {
 	name          string
 	rule          Rule
 	fault, excuse doctor
-}{
+}
+
+var excuses = slices.Concat(sceneExcuses, []excuse{
 	{"it was deleted", writeLost, noteGone, changes(1400, "b", trace.Saved, note, none)},
 	{"a deletion got no answer", writeLost, noteGone, changes(1400, "b", failed, note, none)},
 	{"the mark is there", markLost, marked, func(t *trace.Trace) { t.Audits[1].Marks, t.Audits[2].Marks = []string{"m"}, []string{"m"} }},
@@ -303,4 +306,4 @@ var excuses = []struct {
 	{"a hub brought its word", falseComplete, all(cut(1450, 1580, "b", "a", "hub1", "hub2", trace.Admin), completes), func(t *trace.Trace) { t.Outages[0].Others = []string{"a", "hub2", trace.Admin} }},
 	{"the member was evicted too", falseComplete, all(killed(1450, 1580, "b"), completes), step(1520, trace.Evict, "b", "a")},
 	{"the member was back in time", falseComplete, all(killed(1450, 1580, "b"), completes), func(t *trace.Trace) { t.Outages[0].To = 1540 * second }},
-}
+})

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -53,6 +52,7 @@ func (j *judge) refusal(c trace.Call) {
 	switch {
 	case m != nil && m.Start <= c.End+Slack:
 	case c.Outcome == trace.NoSpace && j.full(c), j.absent(c) && j.mayLack(c):
+	case c.Outcome == trace.Failed && !down && j.awaitsShare(c):
 	case c.Outcome == trace.Removed || c.Outcome == trace.WrongPhrase || failed && !down:
 		j.fail(needlessError, c.Round, "%s was a running member, and failed by %s at %v to %v: %s", c.Node, c.Via, c.Start, c.End, c.Detail)
 	case c.Outcome == trace.CatchingUp && !j.started(c):
@@ -70,16 +70,8 @@ func (j *judge) started(c trace.Call) bool {
 
 // lockouts checks that a device which is locked, or has said that it is removed, answers no more.
 func (j *judge) lockouts() {
-	var calls []trace.Call
-	for _, r := range j.Reads {
-		calls = append(calls, r.Call)
-	}
-	for _, c := range j.Changes {
-		calls = append(calls, c.Call)
-	}
-	slices.SortFunc(calls, func(a, b trace.Call) int { return cmp.Compare(a.Start, b.Start) })
 	said := map[string]trace.Call{}
-	for _, c := range calls {
+	for _, c := range j.calls {
 		locked := func(o trace.Outage) bool {
 			return o.Kind == trace.Lock && slices.Contains(o.Nodes, c.Node) && o.From < c.Start && c.End < o.To
 		}

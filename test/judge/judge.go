@@ -6,12 +6,15 @@
 //	kept.go, same.go        what the folder must hold at an audit
 //	blind.go                changes to files that their clients had not read
 //	space.go                ignored files, small caches and full disks
+//	secrets.go              ignored files whose rules change
+//	undo.go, policy.go      what is left of a theft
 //	honest.go, reads.go     what a client may be told
 //	agreed.go, hubs.go      what devices and hubs may say of the circle
 //	sealed.go, rewrapped.go what an evicted key may get, and give
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -55,6 +58,7 @@ type judge struct {
 	unrecorded map[string]bool // by file
 	nodes      []string        // the devices
 	edges      []time.Duration // see moments
+	calls      []trace.Call    // the reads and changes, by their start
 	found      []Violation
 }
 
@@ -69,6 +73,8 @@ func Judge(t *trace.Trace) []Violation {
 	j.acknowledgements()
 	j.answers()
 	j.lockouts()
+	j.seizures()
+	j.unlocks()
 	j.convergence()
 	j.bans()
 	j.leaks()
@@ -87,6 +93,9 @@ func Judge(t *trace.Trace) []Violation {
 			j.kept(a)
 			j.marks(a)
 			j.namings(a)
+			j.links(a)
+			j.undos(a)
+			j.secrets(a)
 			j.returns(a)
 			j.soleWriters(a)
 			j.history(a)
@@ -119,6 +128,13 @@ func (j *judge) index() {
 			j.undid[c.Old.Sum] = append(j.undid[c.Old.Sum], c)
 		}
 	}
+	for _, r := range j.Reads {
+		j.calls = append(j.calls, r.Call)
+	}
+	for _, c := range j.Changes {
+		j.calls = append(j.calls, c.Call)
+	}
+	slices.SortFunc(j.calls, func(a, b trace.Call) int { return cmp.Compare(a.Start, b.Start) })
 	for _, path := range j.Unrecorded {
 		j.unrecorded[j.file(path)] = true
 	}

@@ -33,12 +33,8 @@ func (j *judge) kept(a *trace.Audit) {
 		}
 	}
 	if last := j.audit(a.Round - 1); last != nil && len(last.Views) > 0 {
-		var holders []string
-		for _, v := range last.Views {
-			holders = append(holders, v.Node)
-		}
 		for item := range present(last) {
-			if lost(item) && j.survives(holders, last.End, a.End, 0) {
+			if lost(item) && j.survives(viewers(last), last.End, a.End, 0) {
 				j.fail(auditedLost, a.Round, "%v", item)
 			}
 		}

@@ -24,8 +24,13 @@ func (j *judge) answers() {
 			j.refusal(c.Call)
 		}
 	}
-	for _, c := range slices.Concat(j.Ignored, j.Marks, j.Namings) {
+	for _, c := range slices.Concat(j.Ignored, j.Marks, j.Namings, j.Secrets) {
 		j.refusal(c.Call)
+	}
+	for _, u := range j.Undos {
+		for _, c := range u.Calls {
+			j.refusal(c)
+		}
 	}
 	for _, r := range reads {
 		j.availability(r)

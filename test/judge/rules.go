@@ -34,6 +34,7 @@ var (
 	historyLost = rule(Kept, "a deleted file is not in history")
 	ignoredLost = rule(Kept, "an ignored file is lost")
 	pinLost     = rule(Kept, "a pinned file is not on its device")
+	undoLost    = rule(Kept, "an undo does not bring a file back")
 	oneCopy     = rule(Kept, "a file lacks two copies after a sync")
 
 	syncedAlone   = rule(Honest, "synced with nobody in reach")
@@ -47,11 +48,14 @@ var (
 	staleRoster   = rule(Honest, "hubs forget a change")
 	guessedRoster = rule(Honest, "emptied hubs list the fleet")
 	homeErased    = rule(Honest, "a removed home yields nothing")
+	falseUnlock   = rule(Honest, "hubs say falsely whether a device was unlocked")
 	stopped       = rule(Honest, "a device or the run stops")
 
 	foldersDiffer = rule(Same, "members show different folders")
 	cameBack      = rule(Same, "what was replaced is back")
 	namingUndone  = rule(Same, "a rename or a link is undone")
+	linksDiffer   = rule(Same, "a file's names show different bytes")
+	undoLeft      = rule(Same, "an undo leaves a thief's change")
 	notAsLeft     = rule(Same, "a file is not as its only writer left it")
 
 	slowAgreement = rule(Agreed, "logs differ for over a minute")
@@ -65,6 +69,7 @@ var (
 	sentUnasked = rule(Sealed, "a restored device sends before it asks")
 	leaked      = rule(Sealed, "an evicted device gets a later write")
 	ignoredLeft = rule(Sealed, "an ignored file leaves its device")
+	seizedOpen  = rule(Sealed, "a home that was off until its eviction opens")
 	intruded    = rule(Sealed, "a thief's change gets in")
 
 	slowRewrap    = rule(Rewrapped, "a rewrap takes over ten minutes")

@@ -117,7 +117,7 @@ func (j *judge) leaks() {
 		got(r.Span, r.Node, r.Sum)
 	}
 	for _, l := range j.Loot {
-		if len(l.Sums) == 0 && j.heldAny(l.Node, l.Start) {
+		if len(l.Sums) == 0 && !j.seized(l.Node, l.Span) && j.heldAny(l.Node, l.Start) {
 			j.fail(homeErased, l.Round, "%s: %s", l.Node, l.Detail)
 		}
 		for _, sum := range l.Sums {

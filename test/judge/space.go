@@ -19,12 +19,16 @@ func (j *judge) ignored(a *trace.Audit) {
 			if slices.ContainsFunc(v.Files, func(f trace.File) bool { return named(f.Item) }) || v.Node != c.Node && slices.ContainsFunc(v.Ignored, named) {
 				j.fail(ignoredLeft, a.Round, "%s has %s", v.Node, describe(c))
 			}
-			replaced := slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Whole && l.Node == c.Node && l.Overlaps(c.Start, a.End) })
-			if v.Node == c.Node && c.End < v.Start && succeeded(c.Outcome) && !replaced && !slices.Contains(v.Ignored, c.New) {
+			if v.Node == c.Node && c.End < v.Start && succeeded(c.Outcome) && !j.replaced(c.Node, c.Start, a.End) && !slices.Contains(v.Ignored, c.New) {
 				j.fail(ignoredLost, a.Round, "%s", describe(c))
 			}
 		}
 	}
+}
+
+// replaced reports whether a node's whole home was replaced within from..to.
+func (j *judge) replaced(node string, from, to time.Duration) bool {
+	return slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Whole && l.Node == node && l.Overlaps(from, to) })
 }
 
 // unruled reports whether a file was saved on a device that may never have had the

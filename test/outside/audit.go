@@ -22,6 +22,9 @@ import (
 func (r *run) audit() {
 	a := trace.Audit{Span: r.since(r.now())}
 	r.resubmit()
+	if r.seizure != nil {
+		r.restoreShares()
+	}
 	r.await("the members agree", func(s, first trace.Status) bool { return s.Epoch == first.Epoch && len(s.Members) == len(r.members) })
 	a.Agreed = r.now() - a.Start
 	r.stopLoad()
@@ -33,6 +36,9 @@ func (r *run) audit() {
 		time.Sleep(full.End + trace.NoticeRoom - r.now())
 	}
 	r.giveUpLost()
+	if r.raid != nil {
+		r.awaitUndo()
+	}
 	for _, m := range r.members {
 		if r.rotten(m) {
 			r.verify(m) // Damage that nobody has read is found no other way.
@@ -48,12 +54,24 @@ func (r *run) audit() {
 		a.Views, wraps = append(a.Views, view), append(wraps, own...)
 	}
 	r.wraps = wraps
+	r.noteUnrecorded(a.Views[0])
 	r.auditBlindFiles(&a, r.members[0])
 	if r.org != nil {
 		r.auditHubs(&a)
 	}
 	a.Plaintext, a.End = r.plaintext(), r.now()
 	r.trace.Audits = append(r.trace.Audits, a)
+}
+
+// noteUnrecorded names the files whose changes are not among the record's Changes. Each of
+// their directories has rules of its own in the judge.
+func (r *run) noteUnrecorded(v trace.View) {
+	for _, f := range v.Files {
+		within := func(dir string) bool { return strings.HasPrefix(f.Path, dir) }
+		if slices.ContainsFunc([]string{blindDir, undoDir, secretsDir}, within) && !slices.Contains(r.trace.Unrecorded, f.Path) {
+			r.trace.Unrecorded = append(r.trace.Unrecorded, f.Path)
+		}
+	}
 }
 
 // sync has a member sync. If a device was lost with the only copy of a change, it may say
@@ -191,6 +209,7 @@ func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 		}
 	}
 	said.History, said.Usurped = r.history(m, sums), r.usurp(m)
+	said.Secrets = r.foreignSecrets(m)
 	old := r.wraps
 	if r.round == 0 || r.trace.Audits[r.round-1].Views[0].Log == v.Log {
 		old = nil

@@ -17,16 +17,17 @@ import (
 const (
 	blindDir = canary + "-blind"
 	// Files that stay are also rewritten, and those that roam are also renamed and, among caches, linked.
-	stays, roams = "stays", "roams"
-	blindFiles   = 2         // of each kind
-	blindSize    = 300 << 10 // several chunks, so that an edit leaves some as they were
-	markSize     = len(canary + "-mark-000000")
+	// Those that spread are rewritten and linked, so that their names never part.
+	stays, roams, spreads = "stays", "roams", "spreads"
+	blindFiles            = 2         // of each kind
+	blindSize             = 300 << 10 // several chunks, so that an edit leaves some as they were
+	markSize              = len(canary + "-mark-000000")
 )
 
 var markPattern = regexp.MustCompile(canary + `-mark-\d{6}`)
 
 func (c *client) createBlindFiles() {
-	for _, kind := range []string{stays, roams} {
+	for _, kind := range []string{stays, roams, spreads} {
 		for i := range blindFiles {
 			path := fmt.Sprintf("%s/%s-%d", blindDir, kind, i)
 			if a := c.m.request(http.MethodPut, "files/"+path, "wait=saved", "", c.content(path, blindSize)); a.outcome != trace.OK {
@@ -43,7 +44,11 @@ func (c *client) writeBlindly() {
 		return
 	}
 	path, n := blindDir+"/"+pick(c.rng, names), int(c.r.marks.Add(1))
-	fresh := fmt.Sprintf("%s/%s-named-%d", blindDir, roams, n)
+	kind, _, _ := strings.Cut(path[len(blindDir)+1:], "-")
+	fresh := fmt.Sprintf("%s/%s-named-%d", blindDir, kind, n)
+	// A conflict shows under every name, and earlier releases refuse to link one.
+	kin := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, kind) })
+	mayLink := len(kin) < 3*blindFiles && (c.r.From == "" || c.r.round > 1) && (kind == spreads || c.amongCaches)
 	c.start = c.r.now()
 	switch dice := c.rng.IntN(8); {
 	case dice < 5:
@@ -54,14 +59,14 @@ func (c *client) writeBlindly() {
 		}
 		a := c.m.shell([]byte(mark), `exec dd of="$1" bs="$2" "$3" iflag=fullblock conv=nocreat,notrunc,fsync status=none`, path, strconv.Itoa(markSize), where)
 		c.noteBlind(&c.r.trace.Marks, a, trace.Change{New: trace.Item{Path: path, Sum: mark}})
-	case strings.Contains(path, stays):
+	case kind == stays || kind == spreads && (dice < 7 || !mayLink):
 		c.rewrite(path)
-	case dice < 7 || !c.amongCaches || len(names) >= 4*blindFiles || c.r.From != "": // A conflict shows under every name, and earlier releases refuse to link one.
+	case dice < 7 || !mayLink:
 		a := c.m.shell(nil, `mv "$1" "$2"; sync "${1%/*}"`, path, fresh)
 		c.noteBlind(&c.r.trace.Namings, a, trace.Change{Old: trace.Item{Path: path}, New: trace.Item{Path: fresh}})
 	default:
 		a := c.m.shell(nil, `ln "$1" "$2"; sync "${1%/*}"`, path, fresh)
-		c.noteBlind(&c.r.trace.Namings, a, trace.Change{New: trace.Item{Path: fresh}})
+		c.noteBlind(&c.r.trace.Namings, a, trace.Change{New: trace.Item{Path: fresh}, Linked: path})
 	}
 }
 
@@ -94,9 +99,6 @@ func (r *run) auditBlindFiles(a *trace.Audit, m *machine) {
 	for _, f := range a.Views[0].Files {
 		if !strings.HasPrefix(f.Path, blindDir) {
 			continue
-		}
-		if !slices.Contains(r.trace.Unrecorded, f.Path) {
-			r.trace.Unrecorded = append(r.trace.Unrecorded, f.Path)
 		}
 		a.Marks = append(a.Marks, markPattern.FindAllString(m.Run("cat", f.Name), -1)...)
 	}

@@ -57,12 +57,16 @@ func (l *load) repeat(rest time.Duration, step func()) {
 
 func (r *run) addClients(m *machine) {
 	rest := r.Step / 4
+	if m.raiding {
+		r.load.repeat(rest, r.newClient(m, 8).vandalise)
+		return
+	}
 	for i := range 2 {
 		r.load.repeat(rest, r.newClient(m, i).change)
 	}
 	r.load.repeat(rest/4, r.newClient(m, 2).read)
 	r.load.repeat(2*rest, r.newClient(m, 4).list)
-	if slices.Index(r.all, m)%2 == 0 { // A device with ignored files takes no saves while it refills.
+	if r.mayIgnore(m) {
 		r.load.repeat(2*rest, r.newClient(m, 6).saveIgnored)
 	}
 	if m.mount != "" {

@@ -108,7 +108,7 @@ func (r *run) stir() {
 		r.end(pick(r.rng, r.outages))
 	case r.Disks && r.rng.IntN(4) == 0 && !a.outdated.Load(): // The first release loses saves there.
 		r.fill(a)
-	case r.Locks && r.rng.IntN(3) == 0 && !a.outdated.Load() && !r.mayBeFull(a):
+	case r.Locks && r.seizure == nil && r.rng.IntN(3) == 0 && !a.outdated.Load() && !r.mayBeFull(a):
 		r.lock(a)
 	case n < 3:
 		r.kill(b)

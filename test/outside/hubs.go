@@ -204,22 +204,21 @@ func (r *run) resubmit() {
 	if i < 0 {
 		return
 	}
-	lost := slices.DeleteFunc(slices.Clone(r.trace.Losses), func(l trace.Loss) bool {
-		return l.Round != r.round || !slices.Contains(r.trace.Hubs, l.Node)
-	})
-	if len(lost) > 1 {
-		r.world.Eventually("the admin has refilled the hubs", func() error {
-			if status, err := r.ask(new(any), "refill"); status != 0 {
-				return fmt.Errorf("it exits %d: %w", status, err)
-			}
-			return nil
-		})
+	if r.hubsLost() > 1 {
+		r.adminDoes("refill")
 	}
 	if !r.trace.Memberships[i].Accepted {
 		r.awaitStates("the pending eviction is accepted", "evictions", func(states map[string]string) bool {
 			return !slices.Contains(slices.Collect(maps.Values(states)), "pending")
 		})
 	}
+}
+
+// hubsLost counts the times that a hub has lost its disk in this round.
+func (r *run) hubsLost() int {
+	return len(slices.DeleteFunc(slices.Clone(r.trace.Losses), func(l trace.Loss) bool {
+		return l.Round != r.round || !slices.Contains(r.trace.Hubs, l.Node)
+	}))
 }
 
 // auditHubs waits for the hubs to list the members, and to call every eviction complete.

@@ -31,9 +31,10 @@ type machine struct {
 	mount           string
 	disk            *proctest.Disk // nil without Options.Disks
 	cache           []string       // the flags that limit it
-	outdated        atomic.Bool    // it runs Options.From
+	outdated        atomic.Bool    // it runs the first release, which has no links, locks or ignored files
 	running, paused bool
 	locked          bool
+	raiding         bool     // a thief has it
 	flags           []string // for its next start
 	backups         []string // copies of its home under its present key
 	starts, losses  atomic.Int64
@@ -54,6 +55,9 @@ func (r *run) newMachine() *machine {
 	r.install(m, r.program)
 	if r.Disks {
 		r.giveDisk(m)
+	}
+	if r.Rough {
+		r.roughen(m)
 	}
 	if r.Loss > 0 {
 		m.LosePackets(r.Loss)
@@ -87,12 +91,16 @@ func (c readsOn) Write(p []byte) (int, error) {
 
 func (r *run) start(m *machine) {
 	m.starts.Add(1)
+	m.Up(m.upFlags()...)
+	m.running = true
+}
+
+func (m *machine) upFlags() []string {
 	flags := slices.Concat(m.flags, m.cache)
 	if m.mount != "" {
 		flags = append(flags, "--mount", m.mount)
 	}
-	m.Up(flags...)
-	m.running = true
+	return flags
 }
 
 func (m *machine) unmount() {
@@ -147,9 +155,10 @@ var refusals = map[string]trace.Outcome{
 	"503 not-here": trace.NotHere, "507 no-space": trace.NoSpace,
 }
 
-// get decodes the answer to a GET, and reports whether there was one.
+// get decodes the answer to a GET, and reports whether there was one. A query may follow the route.
 func (m *machine) get(result any, route string) bool {
-	a := m.request(http.MethodGet, route, "", "", nil)
+	route, query, _ := strings.Cut(route, "?")
+	a := m.request(http.MethodGet, route, query, "", nil)
 	return a.outcome == trace.OK && json.Unmarshal(a.body, result) == nil
 }
 

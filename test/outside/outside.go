@@ -33,6 +33,8 @@ type Options struct {
 	Mount bool
 	// Loss is the share of packets that each device loses on the way in.
 	Loss float64
+	// Rough gives each device a link whose delay, loss and MTU keep changing. It needs root.
+	Rough bool
 	// Disks gives each device a disk of its own, which needs root. Most kills are
 	// then power cuts, and one of the lesser faults is a full disk.
 	Disks bool
@@ -40,7 +42,7 @@ type Options struct {
 	Locks bool
 	// Liar is a program that lies about its copies, which the liar's events need.
 	Liar string
-	// From is an earlier release, which devices run until the event "upgrade".
+	// From is an earlier release, which devices, hubs and the admin run until the event "upgrade".
 	From string
 	// Logs is a directory for the daemons' logs, or empty.
 	Logs string
@@ -60,6 +62,8 @@ type run struct {
 	members []*machine
 	removed []*machine
 	liar    *machine // the latest
+	raid    *raid    // in its round
+	seizure *seizure // while the hub policy holds
 	hubs    []*machine
 	all     []*machine
 	outages []*outage
@@ -92,7 +96,6 @@ func Run(o Options) *trace.Trace {
 
 func (r *run) play(t proctest.T) {
 	r.t, r.world = t, proctest.NewIsolated(t)
-	r.world.Binary = r.Binary
 	defer r.finish() // A cleanup would run after the machines' networks had gone.
 	r.found()
 	r.audit()
@@ -105,6 +108,7 @@ func (r *run) play(t proctest.T) {
 func (r *run) found() {
 	flags := []string{"init", "--name", "d0"}
 	if r.Hubs > 0 {
+		r.world.Binary = r.program
 		r.org = r.world.Org(r.Hubs)
 		for _, n := range r.org.Hubs {
 			r.hubs = append(r.hubs, &machine{Node: n, hub: true, running: true})

@@ -25,6 +25,8 @@ type event struct {
 	do func(*run)
 	// before, if set, prepares the round.
 	before func(*run)
+	// after, if set, follows its audit.
+	after func(*run)
 	// spare is how many members it needs beyond fewestToCut.
 	spare int
 	// first puts it before the load, while every member still holds everything.
@@ -45,6 +47,10 @@ var events = map[string]event{
 	"interrupt-refill": {do: (*run).interruptRefill},
 	"caches":           {do: (*run).shrinkCaches, first: true, byName: true},
 	"upgrade":          {do: (*run).upgrade, byName: true},
+	"upgrade-evict":    {do: (*run).evictMidUpgrade, byName: true},
+	"undo":             {before: (*run).startRaid, do: (*run).undoRaid},
+	"policy":           {before: (*run).startPolicy, do: (*run).seize, after: (*run).endPolicy, hubDisks: true},
+	"rules":            {before: (*run).makeSecrets, do: (*run).meddle, first: true},
 	"rot":              {do: (*run).rot, first: true},
 
 	"liar":       {before: func(r *run) { r.startLying(false) }, do: (*run).evictLiar, byName: true},
@@ -101,7 +107,8 @@ func (r *run) playRound(name string) {
 	}
 	if e.before != nil {
 		e.before(r)
-	} else if small {
+	}
+	if small {
 		r.limitCaches(some(r.rng, r.members, len(r.members)-r.rng.IntN(2)))
 	}
 	if walled && r.org != nil {
@@ -125,6 +132,9 @@ func (r *run) playRound(name string) {
 	r.lowerWall()
 	if slices.ContainsFunc(r.all, func(m *machine) bool { return m.cache != nil }) {
 		r.liftCaches()
+	}
+	if e.after != nil {
+		e.after(r)
 	}
 }
 

@@ -125,6 +125,8 @@ type Answers struct {
 	// History has, for a sample of the files deleted since the last audit, the sums
 	// of all the versions that could still be read.
 	History map[string][]string `json:",omitempty"`
+	// Secrets are the paths of other devices' ignored files that a search of its folder and history found.
+	Secrets []string `json:",omitempty"`
 	// OldWraps counts wraps from before an eviction that are still on its disk.
 	// FoundWrap says that the same search found a current one, and so can work.
 	OldWraps  int
@@ -134,6 +136,7 @@ type Answers struct {
 // Status is the answer to `lockbox status`.
 type Status struct {
 	State           string   `json:"state"`
+	Unlock          string   `json:"unlock"`
 	Epoch           string   `json:"epoch"`
 	RecipientDigest string   `json:"recipient_digest"`
 	Members         []string `json:"members"`

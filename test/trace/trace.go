@@ -10,6 +10,7 @@
 //	calls.go    what clients did
 //	circle.go   membership, and what devices said and showed of it
 //	faults.go   what was done to devices, hubs and the network
+//	scenes.go   thefts, and what was done about them
 package trace
 
 import "time"
@@ -32,10 +33,13 @@ type Trace struct {
 	// bytes, and nothing removes one. Namings are such clients' renames, and with no Old
 	// their links. Each gives a name that is new.
 	Marks, Namings []Change `json:",omitempty"`
+	// Secrets are saves of ignored files whose rules then change. Each file has one writer, and
+	// New.Path is its name, which is in no other, since its directory moves.
+	Secrets []Change `json:",omitempty"`
 	// Arrivals are changes turning up on other nodes, whether or not a client asked.
 	Arrivals []Arrival
-	// Unrecorded are paths that a destroyed machine may have changed unheard, or that
-	// take marks.
+	// Unrecorded are paths that a destroyed machine may have changed unheard, or whose
+	// changes are on one of the other lists.
 	Unrecorded []string
 
 	Memberships []Membership
@@ -47,6 +51,13 @@ type Trace struct {
 	Loot        []Loot
 	Audits      []Audit
 
+	Undos []Undo `json:",omitempty"`
+	// Policies are the rounds in which unlocking needed the hubs.
+	Policies []int     `json:",omitempty"`
+	Seizures []Seizure `json:",omitempty"`
+	Unlocks  []Unlock  `json:",omitempty"`
+
+	Links   []Link `json:",omitempty"`
 	Walls   []Wall
 	Outages []Outage
 	Losses  []Loss

@@ -1,0 +1,127 @@
+package judge
+
+import (
+	"time"
+
+	"lockbox/test/trace"
+)
+
+var (
+	tax      = trace.Item{Path: "papers/tax", Sum: "t"}
+	taxEdit  = trace.Item{Path: tax.Path, Sum: "t2"}
+	taxSpoil = trace.Item{Path: tax.Path, Sum: "x"}
+	demand   = trace.Item{Path: "papers/pay", Sum: "p"}
+	alias    = trace.Item{Path: "alias", Sum: note.Sum}
+	aliasOld = trace.Item{Path: alias.Path, Sum: "n0"}
+	noteCopy = trace.Item{Path: note.Path, Sum: "n1"}
+
+	undoLeaves = func(items ...trace.Item) doctor { return all(raided, adds(1, items...), adds(2, items...)) }
+	// In round 2, b starts while hub1 is down, and cannot be read.
+	keptWaiting = all(killed(2040, 2200, "hub1"), killed(2050, 2060, "b"), reads(2100, "b", failed, note))
+	secretKept  = all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e1"))
+)
+
+var sceneFaults = []fault{
+	{"an undo leaves a file deleted", undoLost, undoLeaves()},
+	{"an undo leaves a file overwritten", undoLost, undoLeaves(taxSpoil)},
+	{"an undo takes back the owner's edit", undoLost, all(undoLeaves(tax), ownerEdits(trace.Saved))},
+	{"what an undo brought back goes a round later", undoLost, all(raided, adds(1, tax))},
+	{"so too with one member's disk", undoLost, all(raided, adds(1, tax), emptied(2100, "a"))},
+	{"an undo leaves a ransom note", undoLeft, undoLeaves(tax, demand)},
+	{"an undo leaves the thief's version as a copy", undoLeft, undoLeaves(tax, taxSpoil)},
+	{"so too beside the owner's edit", undoLeft, all(undoLeaves(taxEdit, taxSpoil), ownerEdits(trace.Saved))},
+	{"an undo fails with no fault", needlessError, all(undoLeaves(tax), func(t *trace.Trace) { t.Undos[0].Calls = []trace.Call{call(1550, "a", failed)} })},
+
+	{"a seized home is exported", seizedOpen, all(seizes, loot(note.Sum))},
+	{"a seized device answers", seizedOpen, all(seizes, reads(1700, "c", ok, note))},
+	{"a released home yields nothing", homeErased, all(seizes, releases(1800), loot())},
+	{"hubs deny an unlock", falseUnlock, all(reads(1700, "b", ok, note), hubsSay("b", "no"))},
+	{"hubs invent an unlock", falseUnlock, all(seizes, hubsSay("c", "yes"))},
+	{"a device waits for keepers that are all well", needlessError, all(underPolicy(2), killed(2050, 2060, "b"), reads(2100, "b", failed, note))},
+	{"a running device waits for its keepers", needlessError, all(underPolicy(2), killed(2040, 2200, "hub1"), reads(2100, "b", failed, note))},
+	{"a device that has unlocked waits again", needlessError, all(underPolicy(2), keptWaiting, reads(2080, "b", ok, note))},
+	{"a device waits for a hub that failed after its start", needlessError, all(underPolicy(2), keptWaiting, func(t *trace.Trace) { t.Outages[0].Start = 2070 * second })},
+	{"a device waits for keepers after the policy", needlessError, all(underPolicy(1), keptWaiting)},
+
+	{"a link shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld))},
+	{"a later conflict shows under one name", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy))},
+
+	{"a secret is synced", ignoredLeft, all(secretKept, adds(1, trace.Item{Path: "moved/key.env~", Sum: "e0"}))},
+	{"a secret is in another device's history", ignoredLeft, all(secretKept, says(func(r *trace.Answers) { r.Secrets = []string{"key.env"} }))},
+	{"a secret loses an edit", ignoredLost, all(secretKept, savesSecret(1400, trace.Saved, "e2"))},
+	{"a secret goes with the store", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), emptied(1400, "b"))},
+}
+
+var sceneExcuses = []excuse{
+	{"the file is back", undoLost, undoLeaves(), undoLeaves(tax)},
+	{"its owner has edited it since", undoLost, undoLeaves(taxEdit), ownerEdits(trace.Saved)},
+	{"the owner's edit failed", undoLost, all(undoLeaves(tax), ownerEdits(trace.Saved)), ownerEdits(failed)},
+	{"every member then lost its disk", undoLost, all(raided, adds(1, tax)), all(emptied(2100, "a"), emptied(2100, "b"))},
+	{"the owner's edit raced the undo", undoLeft, undoLeaves(taxEdit, tax), ownerEdits(trace.Saved)},
+
+	{"the home had been released", seizedOpen, all(seizes, loot(note.Sum)), releases(1800)},
+	{"its eviction was not yet accepted", seizedOpen, all(seizes, reads(1700, "c", ok, note)), func(t *trace.Trace) { t.Seizures[0].End = 1710 * second }},
+	{"the policy keeps the home shut", homeErased, loot(), seizes},
+	{"it answered only before that time", falseUnlock, all(reads(1700, "b", ok, note), hubsSay("b", "no")), func(t *trace.Trace) { t.Unlocks[0].Since = 1710 * second }},
+	{"it waits for its keepers", needlessError, keptWaiting, underPolicy(2)},
+
+	{"the link shows the same bytes", linksDiffer, all(linksNote, adds(1, aliasOld)), all(ends(note, left, right, secret), adds(1, alias))},
+	{"the conflict is as old as the link", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), adds(1, noteCopy)},
+	{"one of the names was renamed", linksDiffer, all(linksNote, adds(1, aliasOld)), renames(note.Path, "moved")},
+
+	{"a later save of the secret got no answer", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e2")), savesSecret(1400, failed, "e2")},
+	{"a secret went with the whole home", ignoredLost, savesSecret(1300, trace.Saved, "e1"), loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
+}
+
+// adds puts more files in the folder at one audit.
+func adds(round int, items ...trace.Item) doctor {
+	return func(t *trace.Trace) {
+		var had []trace.Item
+		for _, f := range t.Audits[round].Views[0].Files {
+			had = append(had, f.Item)
+		}
+		t.Audits[round] = audit(time.Duration(1000*round+900), pair, append(had, items...)...)
+	}
+}
+
+func raided(t *trace.Trace) {
+	t.Undos = []trace.Undo{{Span: span(1010), Thief: "c", Dir: "papers", Before: []trace.Item{tax}}}
+}
+
+func ownerEdits(outcome trace.Outcome) doctor {
+	return func(t *trace.Trace) { t.Undos[0].Edit = &trace.Change{Call: call(1400, "b", outcome), New: taxEdit} }
+}
+
+func seizes(t *trace.Trace) {
+	t.Seizures = []trace.Seizure{{Span: span(1500), Node: "c", Released: trace.Forever}}
+}
+
+func releases(at time.Duration) doctor {
+	return func(t *trace.Trace) { t.Seizures[0].Released = at * second }
+}
+
+func hubsSay(node, answer string) doctor {
+	return func(t *trace.Trace) {
+		t.Unlocks = []trace.Unlock{{Span: span(1800), Node: node, Since: 1500 * second, Answer: answer}}
+	}
+}
+
+func underPolicy(round int) doctor { return func(t *trace.Trace) { t.Policies = []int{round} } }
+
+func linksNote(t *trace.Trace) {
+	t.Namings = append(t.Namings, trace.Change{Call: call(1400, "b", trace.Saved), New: trace.Item{Path: alias.Path}, Linked: note.Path})
+}
+
+func savesSecret(at time.Duration, outcome trace.Outcome, sum string) doctor {
+	return func(t *trace.Trace) {
+		t.Secrets = append(t.Secrets, trace.Change{Call: call(at, "b", outcome), New: trace.Item{Path: "key.env", Sum: sum}})
+	}
+}
+
+func holdsSecret(sum string) doctor {
+	return func(t *trace.Trace) {
+		for _, a := range t.Audits[1:] {
+			a.Views[1].Ignored = []trace.Item{{Path: "project/key.env", Sum: sum}}
+		}
+	}
+}
