@@ -149,13 +149,6 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID})
 
 	tree.SetNow(r.cfg.Now().UnixNano())
-	a.show(k.Live.Minus(k.Pending).Minus(a.log.Dead()))
-	a.advance()
-	for v := range tree.Each(tree.Waiting.Intersect(removed)) {
-		if v = tree.Get(v.Dot); v != nil && v.Superseded {
-			tree.Remove(v, folder.Removal{})
-		}
-	}
 	a.stranded.AddAll(c.denied(k, removed, believed).Union(c.revived(k, had)))
 	for v := range tree.Each(tree.Past.Union(tree.Stubs).Minus(covered)) {
 		a.strandIfUnexplained(v)
@@ -174,7 +167,9 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	}
 	c.gap = 0
 	r.snapshots.soon()
-	r.mender.soon()
+	if r.mender.soon(); !a.staging() {
+		c.obey()
+	}
 }
 
 // load gives k to the log, and notes what it lists that is not here.
@@ -189,11 +184,10 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 	kept, dead := a.kept(), a.log.Dead()
 	a.missing = a.missing.Minus(dead.Minus(a.bodies())).Union(k.Live.Minus(dead).Minus(kept.Minus(forked)))
 	r.snapshots.lost.RemoveAll(k.Frontier.Dots())
-	vouched := k.Live.Minus(k.Pending)
 	a.firm.Expect(a.log.Pending().Minus(kept).Minus(dead))
-	a.firm.Bury(dead.Minus(c.disputed))
-	a.firm.Settle(vouched)
-	r.book.Firm.RemoveAll(vouched.Union(dead))
+	if len(c.doomed.Minus(c.disputed)) > 0 && !r.cfg.Salvage {
+		a.firm.Expect(causal.SetOf(gate))
+	}
 	// What was stranded by a gap may be held again.
 	r.wants.requeue(k.Live.Intersect(kept).Minus(r.book.Content).Minus(forked))
 	c.forgetDue = true
@@ -231,9 +225,10 @@ func (c *checkpoints) lacksListed() bool {
 // resume is called after a replay, which may have ended half-way through taking on a
 // checkpoint.
 func (c *checkpoints) resume() {
-	if r := c.r; c.lacksListed() {
-		r.catchUp.partial = true
-	} else if !r.catchUp.partial {
+	if c.lacksListed() {
+		c.r.catchUp.partial = true
+	}
+	if c.due() {
 		c.removeDoomed()
 	}
 }
@@ -257,6 +252,7 @@ func (c *checkpoints) spareDoomed() {
 // of any of their signers finds it there. It lets go of the lock meanwhile.
 func (c *checkpoints) removeDoomed() {
 	r, a := c.r, &c.r.archive
+	c.install()
 	for _, k := range a.log.Checkpoints() {
 		by := folder.Removal{Time: r.cfg.Now().UnixNano(), Deleted: true}
 		for _, s := range k.Signers {

@@ -71,11 +71,13 @@ func (c *checkpoints) revived(k *causal.Checkpoint, had causal.Set) (dots causal
 	return dots
 }
 
-// closeDisputes forgets the disputes once they have all been said again. It lets go of
+// closeDisputes forgets the exceptions once the disputed have been said again, and the doomed have gone. It lets go of
 // the lock meanwhile.
 func (c *checkpoints) closeDisputes() error {
 	r := c.r
-	over := func() bool { return len(c.disputed) > 0 && len(c.disputed.Intersect(r.archive.stranded)) == 0 }
+	over := func() bool {
+		return len(c.disputed)+len(c.doomed) > 0 && len(c.disputed.Intersect(r.archive.stranded))+len(r.archive.doomed()) == 0
+	}
 	if !over() {
 		return nil
 	}
@@ -86,7 +88,7 @@ func (c *checkpoints) closeDisputes() error {
 	}
 	err := unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
 	if err == nil {
-		err = c.write(r.archive.log.Checkpoints(), exceptions{doomed: c.doomed})
+		err = c.write(r.archive.log.Checkpoints(), exceptions{})
 	}
 	r.health.diskError(err)
 	return err

@@ -70,7 +70,8 @@ func (a *archive) mayStand(ref causal.Ref) bool {
 // judge enters a version in the tree, in the state that package firm gives it.
 func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	r, d := a.r, v.Dot
-	if !a.firm.Pending().Has(d) && (a.tree.Waiting.Has(d) || a.log.Covered().Has(d) && !a.log.Pending().Has(d)) {
+	staged := a.staging() && !a.log.Dead().Has(d) && (x.Covered || !a.log.Covered().Has(d))
+	if !a.firm.Pending().Has(d) && (!staged || !x.Covered) && (a.tree.Waiting.Has(d) || a.log.Covered().Has(d) && !a.log.Pending().Has(d)) {
 		a.tree.Add(v, true)
 		return
 	}
@@ -78,6 +79,9 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	f.Here, f.Synced = here, x.Firm || r.book.Synced(d)
 	if x.own { // Its user should find it, unless a crash has torn it before it was ever saved.
 		f.Listable = len(v.Replaces) == 0 && !f.Empty && !f.Stub && (here || x.Borrowed || x.marked)
+	}
+	if staged {
+		a.stage(v, f)
 	}
 	show := a.firm.Add(f)
 	if !show && x.own && (f.Here || f.Empty || f.Synced) && !slices.ContainsFunc(f.Bases, a.tree.Waiting.Has) {

@@ -52,7 +52,7 @@ func (m *mender) work() time.Time {
 	if !m.due.rung(r.cfg.Now()) {
 		return m.due.at
 	}
-	if m.settle(); r.puller.from == nil && !r.catchUp.partial {
+	if m.settle(); r.checkpoints.due() {
 		r.checkpoints.removeDoomed()
 	}
 	a.noteCopies(r.book.Content) // It may have been left alone.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -83,4 +84,40 @@ func TestFileSurvivesACheckpointWhoseVersionsAreLost(t *testing.T) {
 	a.erase("store")
 	b.erase("store")
 	w.wantEverywhere(n, "f0")
+}
+
+func TestCheckpointTakesEffectWholeOrNotAtAll(t *testing.T) {
+	for _, how := range []string{"running", "restart", "kill", "rebuild"} {
+		t.Run(how, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "away")
+			a, away := n[0], n[2]
+			a.write("d0", "w0")
+			w.run(2 * snapshotDelay)
+			w.isolate(away)
+			a.write("d1", "d2")
+			a.remove("w")
+			for i := range 4 * maxParcels {
+				a.put(fmt.Sprint("later", i), nil)
+			}
+			w.ageHistory()
+			w.checkpoint(a)
+			w.connect(a, away)
+			w.stepUntil(func() bool { return away.archive.kept().Len() > maxParcels/2 })
+			w.isolate(away)
+			switch how {
+			case "restart":
+				away.restart(func() {})
+			case "kill":
+				away.kill()
+				away.open()
+			case "rebuild":
+				away.restart(away.dropIndex)
+			}
+			away.write("n0")
+			if w.run(time.Minute); fmt.Sprint(away.texts()) != "[d0 n0 w0]" {
+				t.Fatalf("halfway, it has %.10q", away.texts())
+			}
+			w.wantEverywhere(n, append(make([]string, 4*maxParcels), "d2", "n0")...)
+		})
+	}
 }

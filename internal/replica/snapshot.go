@@ -224,6 +224,9 @@ func (s *snapshots) load() (err error) {
 	for _, k := range list {
 		r.checkpoints.load(k)
 	}
+	if list != nil && !a.staging() {
+		r.checkpoints.obey()
+	}
 	converted := state != nil && state[0] == format2State
 	if converted {
 		unproven := r.losses.untold // It had that set in this one's place.

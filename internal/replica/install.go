@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/firm"
+	"lockbox/internal/rules/folder"
+)
+
+// A checkpoint that removes files here takes effect whole. Otherwise a link that is cut
+// midway would leave, say, a new database beside its old log. Until all that it lists has
+// come, those versions are staged: stored and passed on, but waiting for a gate, which
+// package firm takes for one more pending version. So is whatever builds on them. Saves,
+// and headers whose past is here, go on as usual.
+
+// gate is on no chain.
+var gate = causal.Dot{Seq: causal.MaxSeq}
+
+func (a *archive) staging() bool { return a.firm.Pending().Has(gate) }
+
+// stage has a version wait for the gate, if it is or builds on one that a checkpoint brings.
+func (a *archive) stage(v *folder.Version, f *firm.Version) {
+	brought := func(d causal.Dot) bool {
+		return a.log.Covered().Has(d) && !a.tree.Shown.Has(d) && !a.tree.Past.Has(d) && !a.tree.Stubs.Has(d)
+	}
+	if brought(v.Dot) || slices.ContainsFunc(v.Needs, brought) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return brought(ref.Dot) }) {
+		f.Bases, f.Listable = append(f.Bases, gate), false
+	}
+}
+
+// obey gives effect to what the log's checkpoints vouch for, and to what that frees.
+func (c *checkpoints) obey() {
+	r, a := c.r, &c.r.archive
+	dead, vouched := a.log.Dead(), a.log.Covered().Minus(a.log.Pending()).Minus(a.log.Dead())
+	a.firm.Bury(dead.Minus(c.disputed))
+	a.firm.Settle(vouched)
+	r.book.Firm.RemoveAll(vouched.Union(dead))
+	for due := vouched.Intersect(a.tree.Waiting); len(due) > 0; {
+		some := causal.SetOf(due.Take(step)...)
+		a.show(some)
+		if due.RemoveAll(some); !r.snapshots.replaying {
+			r.mu.Pace()
+		}
+	}
+	a.advance()
+}
+
+// install ends the staging. It lets go of the lock meanwhile.
+func (c *checkpoints) install() {
+	r, a := c.r, &c.r.archive
+	if !a.staging() {
+		return
+	}
+	a.firm.Withdraw(gate)
+	for c.obey(); a.firm.Busy() && r.health.check() == nil; r.mu.Pace() {
+		a.advance()
+	}
+	r.snapshots.soon()
+}
+
+// due reports whether the checkpoints have all that they list, or nothing left to remove.
+func (c *checkpoints) due() bool {
+	r := c.r
+	return !r.catchUp.partial && r.puller.from == nil || r.archive.staging() && len(r.archive.doomed()) == 0
+}
