@@ -1,5 +1,7 @@
 # Giving up a save
 
+This rule has been replaced by [the firm rule](firm.md), under which nobody gives up a save. The record stays for its reasoning.
+
 ## The problem
 
 A header can reach a device whose content never does: the laptop that wrote it dies or is evicted in between. Such a version must not

@@ -71,8 +71,8 @@ func (c *checkpoints) revived(k *causal.Checkpoint, had causal.Set) (dots causal
 	return dots
 }
 
-// closeDisputes forgets the exceptions once the disputed have been said again, and the doomed have gone. It lets go of
-// the lock meanwhile.
+// closeDisputes forgets the exceptions once the disputed have been said again, and the doomed have gone.
+// It lets go of the lock meanwhile.
 func (c *checkpoints) closeDisputes() error {
 	r := c.r
 	over := func() bool {

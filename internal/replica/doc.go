@@ -30,6 +30,7 @@
 //	filled    said of a store that is not known to be empty, erased or old
 //	doomed    removed by a checkpoint, and shown until what that lists in its place has come
 //	partial   said of a device that has a checkpoint, but not yet all that it lists
+//	staged    brought by a checkpoint that dooms something, and waiting until all the rest has come
 //
 // A save goes:
 //
@@ -74,7 +75,7 @@
 // In the background, as jobs.go lists:
 //
 //	history.go     let old versions go; collect.go frees their chunks
-//	checkpoint.go  agree with a peer which headers can be forgotten
+//	checkpoint.go  agree with a peer which headers can be forgotten; install.go gives it effect
 //	mend.go        the versions that no user asks for; restate.go repeats what is stranded
 //	lost.go        stop waiting for what nobody has
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1

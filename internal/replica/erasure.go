@@ -13,12 +13,16 @@ type erasure struct {
 
 // begin is called when a store has been loaded that has lost its packs. A version that now
 // waits may have been synced, if its marks had yet to become durable.
-func (e *erasure) begin() { e.dots = e.r.wants.damaged.Union(e.r.archive.tree.Waiting) }
+// A later waiver does not excuse it, since that may come from an old disk of its author's.
+func (e *erasure) begin() {
+	a := &e.r.archive
+	e.dots = e.r.wants.damaged.Union(a.tree.Waiting.Minus(a.firm.Waived()))
+}
 
 // left returns those that have not come back.
 func (e *erasure) left() causal.Set {
 	r := e.r
-	return e.dots.Intersect(r.wants.damaged).Union(e.dots.Intersect(r.archive.tree.Waiting).Minus(r.book.Content).Minus(r.archive.firm.Waived()))
+	return e.dots.Intersect(r.wants.damaged).Union(e.dots.Intersect(r.archive.tree.Waiting).Minus(r.book.Content))
 }
 
 // awaited returns the erased versions that a member may yet supply. What every member

@@ -267,19 +267,23 @@ func (a *archive) recede(dots causal.Set) {
 	if len(dots) == 0 {
 		return
 	}
+	var settled causal.Set // They stand on every other device, whatever they were made for.
 	for d := range dots.All() {
 		v := tree.Get(d)
 		if v == nil {
 			continue
 		}
 		for _, tweak := range tree.Recede(v) {
-			a.firm.Reopen(tweak)
+			if a.firm.Reopen(tweak); !a.firm.Pending().Has(tweak) {
+				settled.Add(tweak)
+			}
 		}
 		if r.earlier.forget(v); v.Kind == folder.Stub && !v.Strike && a.log.Frontier.Has(d) {
 			a.missing.Add(d)
 		}
 	}
 	tree.Settle()
+	a.show(settled)
 	r.wants.requeue(dots.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.cache.parked).Minus(r.fence.leaving))
 	r.snapshots.soon()
 	r.clock.wakeAt(r.cfg.Now())

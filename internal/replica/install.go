@@ -21,10 +21,10 @@ func (a *archive) staging() bool { return a.firm.Pending().Has(gate) }
 
 // stage has a version wait for the gate, if it is or builds on one that a checkpoint brings.
 func (a *archive) stage(v *folder.Version, f *firm.Version) {
-	brought := func(d causal.Dot) bool {
-		return a.log.Covered().Has(d) && !a.tree.Shown.Has(d) && !a.tree.Past.Has(d) && !a.tree.Stubs.Has(d)
-	}
-	if brought(v.Dot) || slices.ContainsFunc(v.Needs, brought) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return brought(ref.Dot) }) {
+	unshown := func(d causal.Dot) bool { return a.log.Covered().Has(d) && !a.tree.Shown.Has(d) }
+	brought := func(d causal.Dot) bool { return unshown(d) && !a.tree.Past.Has(d) && !a.tree.Stubs.Has(d) }
+	// A need that is dead counts too, since what replaced it may be staged.
+	if brought(v.Dot) || slices.ContainsFunc(v.Needs, unshown) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return brought(ref.Dot) }) {
 		f.Bases, f.Listable = append(f.Bases, gate), false
 	}
 }

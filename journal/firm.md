@@ -1,0 +1,60 @@
+# Only a synced save retires another
+
+## The problem
+
+A header is small and travels at once. Its content may come later, or never. The first model let a header retire what it replaces, and then
+had to take that back whenever the content did not come: [giving up a save](giving-up.md), versions that wait only so long, copies that stand in,
+checkpoints that are overdue, patches on files that are not here. Each was a guess by one device about what the others had, and they met in pairs.
+Outside readers kept finding a new pair that lost a saved file.
+
+## Options
+
+| | Why not |
+|---|---|
+| Fix each pair | That had been done three times. Each fix was right for its seed. |
+| Admit a header only with its content | One large file stops its author's chain, and a small disk can admit nothing. |
+| Let the members agree on what is lost | It needs all of them, and a laptop in a drawer blocks it. |
+| **A version retires another only once it has been on two members** | Chosen. "Has been" only grows, so devices merge it by union, in any order, and nobody guesses. |
+
+The rules are in [the architecture](../docs/architecture.md#when-a-version-takes-effect), and in `rules/firm`, which has no clock, disk or peer.
+The price: an edit of an absent file fetches it first, and a save whose author never returns stays pending.
+
+## Where the proposal was wrong
+
+Most of these were found twice, by the simulator and by [the model](model.md).
+
+| Counter-example | Now |
+|---|---|
+| SQLite, offline: `db` 1, a log that follows it, `db` 2 that follows the log and replaces `db` 1, which is let go unsent. The log waits for `db` 1 to die, that waits for `db` 2, and that for the log. | What passes is the *largest* set in which each needs only what the set has or replaces. The log and `db` 2 pass together. |
+| The log's content arrives before the database's, and "here is enough" shows it. | Taking effect is the same fixed point as being firm, with "here" in place of "synced". |
+| A crash tears one save, and every later change in that repository follows it for good. | Its author writes a waiver, which frees the followers and retires nothing. |
+| Any member may waive: a laptop is evicted in the middle of a commit, and the ref shows without its objects. | Only the author may. |
+| A deletion or a move has no content, and so would never be marked. | It settles with what it follows. |
+| A new file of a repository is listed before its content, and git reads it. | Only first versions outside repositories and databases are placeholders. |
+| A version is let go on one device while another marks it. | A mark counts only once the envelope is here. |
+
+## Smaller decisions
+
+- **"Follows" is the header's list of needs.** It is signed, admission already waits for it, and so it holds in any order of arrival. The scheduler knows nothing of it.
+  It costs about 14 bytes a save. Over 1,024 needs are joined by headers that have nothing else.
+- **A lone device marks its own saves**, or it could never free one. A device that joins later hears those marks, and is safe because it keeps its last whole version.
+- **The last whole version is served at lookup**, and is not in the tree. The tree stays a function of what all devices come to know. A database and its log get no such fallback, since they might not match.
+- **A checkpoint is staged in the log.** A separate staging area would be a second store with its own recovery. What the checkpoint brings waits for one more pending version, a gate that is on no chain.
+  The cost is that `doomed` and `partial` remain, for a listed version that nobody has.
+- **The index is converted in place.** A rebuild reads every segment, and needs room for two indexes.
+- **The hello keeps its version**, and names the new rule as a feature. Otherwise an old device could not hear that it has been evicted.
+- **Undoing many changes does not fetch first.** That could be a whole disk. Those versions wait until two members hold them.
+
+## Wrong guesses
+
+- Whether a version is a file's first was kept as a set, which depended on the order of arrival. It is now read from the header.
+- Content that vanished between a fetch and its commit looked like a fault of the rule. Collection had not been told that the chunk lists were in use.
+- A directory's time seemed independent of its entries. `rsync` sets it last, so it must follow them.
+- A waiver seemed to prove that a version was never synced. An author that is restored from an old disk waives what others hold.
+
+## What is left
+
+- A synced save that follows one whose author and both copies are lost never shows on a device that has not heard its mark.
+- The rename of a new file stays pending if its author loses that file before it is sent.
+- The files of one import have no order among themselves.
+- Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
