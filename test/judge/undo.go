@@ -18,7 +18,8 @@ func (j *judge) undos(a *trace.Audit) {
 		}
 		edited := u.Edit != nil && !refused(u.Edit)
 		for _, item := range u.Before {
-			if !items[item] && !(edited && u.Edit.New.Path == item.Path && items[u.Edit.New]) && j.outlives(u.Round, a) {
+			replaced := edited && u.Edit.New.Path == item.Path && items[u.Edit.New]
+			if !items[item] && !replaced && j.outlives(u.Round, a) {
 				j.fail(undoLost, a.Round, "%v is not back", item)
 			}
 		}
