@@ -51,8 +51,10 @@ type Peer struct {
 	last      Work
 	heldSince time.Time
 
-	lag  time.Duration // its usual time to acknowledge an empty save
-	wait time.Duration // as of the last ranking
+	lag time.Duration // its usual time to acknowledge an empty save
+	// wait and place are its expectedWait and standing, as of the last ranking.
+	wait  time.Duration
+	place int
 	// late is set from when it is overdue until it acknowledges, and behind while it
 	// has to pull before it can be pushed to.
 	late, behind bool
@@ -187,14 +189,19 @@ func (p *Peer) onRoute() bool { return !p.Limited && !p.behind }
 func (p *Peer) expectedWait(size int64, now time.Time) time.Duration {
 	wait, w := cmp.Or(p.lag, p.expect(0), assumedLag), &p.lanes[lane.Urgent]
 	if len(w.flight) > 0 {
-		wait = max(wait, now.Sub(w.flight[0].at))
-	}
-	if !p.fit() {
-		wait += time.Hour
-	} else if p.Limited && size > tinySave {
-		wait += time.Minute
+		wait = max(wait, min(now.Sub(w.flight[0].at), bulkPatience))
 	}
 	return wait + p.transfer(size)
+}
+
+// standing orders the peers before their speed does. The lowest is best.
+func (p *Peer) standing(size int64) int {
+	if !p.fit() {
+		return 2
+	} else if p.Limited && size > tinySave {
+		return 1
+	}
+	return 0
 }
 
 // otherWork returns the most pressing work for the bulk lane, apart from first copies.

@@ -165,12 +165,12 @@ func (s *Scheduler) rank(now time.Time) {
 		size = min(q.jobs[0].Size, size)
 	}
 	for _, p := range s.peers {
-		p.wait = p.expectedWait(size, now)
+		p.wait, p.place = p.expectedWait(size, now), p.standing(size)
 	}
 	// The last choice has the advantage. Its path has been measured, which others may
 	// only seem not to need, and it has the headers that the next save follows.
 	s.peers[0].wait -= s.peers[0].wait / 4
-	slices.SortStableFunc(s.peers, func(a, b *Peer) int { return cmp.Compare(a.wait, b.wait) })
+	slices.SortStableFunc(s.peers, func(a, b *Peer) int { return cmp.Or(a.place-b.place, cmp.Compare(a.wait, b.wait)) })
 }
 
 // route puts the peers that may be gone last, where they hold up nobody.

@@ -224,6 +224,18 @@ func TestALargeSaveThatLosesItsPeerIsNotSentAgainUnasked(t *testing.T) {
 	b.want(0, "Bc:header1 bc:last1")
 }
 
+func TestAPeerThatHasRefusedIsNotChosenOverOneThatHasLongOwedAnAnswer(t *testing.T) {
+	b := newBench(t, &line{}, &line{})
+	b.save(0, true)
+	b.want(0, "A:whole1 B:whole1")
+	b.acknowledge(0, 1)
+	b.now = b.now.Add(5 * time.Hour)
+	b.save(1, true)
+	b.want(1, "Ab:whole2")
+	b.Refuse(b.all[0], dot(2), b.now)
+	b.want(1, "B:whole2")
+}
+
 func TestACacheIsToldAndNotSent(t *testing.T) {
 	b := three(t, 100)
 	b.all[0].Limited = true
