@@ -64,7 +64,11 @@ func (m *Model) late(s sample) bool {
 
 // joinDip begins a dip if one has fallen due since the last packet. A sender that has little to send takes no part.
 func (m *Model) joinDip(now time.Duration) {
-	common, called := m.uplink.dipDue(m.lastSent, now)
+	every := dipEvery
+	if m.base > m.calmest+m.target()/2 && m.least.get() < every/50 { // on a long path that would cost too much
+		every /= 2 // it may have taken in the queue of another device, which only a dip by both can show
+	}
+	common, called := m.uplink.dipDue(m.lastSent, now, every)
 	switch {
 	case m.dip.active && common:
 		m.dip.began, m.dip.since, m.dip.part = now, 0, trips{}

@@ -77,6 +77,7 @@ type spell struct {
 	rounds  int
 	round   round
 	limited bool // the window was nearly full during this round
+	awaited bool // it has carried a large run of pressed bytes
 	dropped bool // it has overflowed a queue
 	filled  bool // it has met the path's limit
 
@@ -165,7 +166,7 @@ func (m *Model) NextSend() time.Duration {
 	case m.pressing > 0:
 		return m.pacer.next
 	}
-	return max(m.pacer.next, m.awaited())
+	return max(m.pacer.next, m.allowed())
 }
 
 // ProbeAt returns when one more packet may be sent although the window is full, or should be

@@ -59,9 +59,9 @@ func (u *Uplink) SetClock(now time.Duration, wall time.Time) {
 }
 
 // dipDue reports whether the clock, and whether one of the paths, has called for a dip between two times.
-func (u *Uplink) dipDue(from, to time.Duration) (common, called bool) {
+func (u *Uplink) dipDue(from, to, every time.Duration) (common, called bool) {
 	wall := time.Duration(u.wall.Load())
-	return (wall+from)/dipEvery != (wall+to)/dipEvery, time.Duration(u.called.Load()) > from
+	return (wall+from)/every != (wall+to)/every, time.Duration(u.called.Load()) > from
 }
 
 // add takes an acknowledgement that met the given queue, and returns all that has been delivered.
@@ -176,6 +176,9 @@ func (m *Model) borrow(now time.Duration) {
 	if m.dip.active && m.saving(now) {
 		m.dip.active, m.dip.ended = false, now
 	}
+	if m.rounds == 0 && !m.filled {
+		m.rates.raise(m.peak)
+	}
 	best := m.rates.best()
 	if rate := min(best.total, max(m.peak, mostBorrowed*best.own)); rate > 1.2*best.own {
 		m.rates.raise(rate)
@@ -188,6 +191,7 @@ func (m *Model) borrow(now time.Duration) {
 func (m *Model) take(now time.Duration, size int) {
 	if m.pressing > 0 {
 		m.pressing, m.passing, m.pressed = max(m.pressing-size, 0), max(m.passing-size, 0), now
+		m.awaited = m.awaited || m.borrowed
 		m.uplink.reserve(m, now, size)
 		return
 	}
@@ -198,8 +202,8 @@ func (m *Model) take(now time.Duration, size int) {
 	}
 }
 
-// awaited returns when the Uplink lets the path send what is not pressed.
-func (m *Model) awaited() time.Duration {
+// allowed returns when the Uplink lets the path send what is not pressed.
+func (m *Model) allowed() time.Duration {
 	return min(max(m.turn, time.Duration(m.uplink.reserved.Load())), m.lastSent+maxWait)
 }
 

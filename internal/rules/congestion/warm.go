@@ -35,7 +35,7 @@ func (m *Model) warm() bool { return m.rounds < warmRounds }
 func (m *Model) resume(now time.Duration) {
 	m.remember()
 	start := m.peak
-	if m.pressing == 0 && m.last > 0 {
+	if m.pressing <= minRound && m.last > 0 {
 		start = min(start, m.last)
 	}
 	m.rates.reset(rate{start, start})
@@ -43,8 +43,8 @@ func (m *Model) resume(now time.Duration) {
 	m.ceiling.grow((now - m.lastHeard) / 20)
 }
 
-// remember takes what a spell has found. A slow one may have been a busy moment, so it takes two
-// in a row that someone waited for to lower the peak, or one that overflowed a queue to lower it by half as much.
+// remember takes what a spell has found. A slow one may have been a busy moment, so only awaited ones
+// lower the peak, and it takes two in a row. One that overflowed a queue lowers it part of the way.
 func (m *Model) remember() {
 	rate, _ := m.Rate()
 	switch {
@@ -52,7 +52,7 @@ func (m *Model) remember() {
 		m.peak = rate
 	case !m.filled:
 		m.last = max(m.last, m.rates.best().own)
-	case m.pressed < m.began:
+	case !m.awaited:
 		m.last = rate
 	default:
 		lowered := max(rate, min(cmp.Or(m.before, m.peak), m.peak))
@@ -73,7 +73,7 @@ func (m *Model) Moved() {
 // warmWindow adjusts the window at the start of a spell, and of a connection.
 func (m *Model) warmWindow(window float64) float64 {
 	first := firstWindow / 4
-	if m.pressing > 0 || m.pressed >= m.began {
+	if m.borrowed || m.awaited {
 		if first = firstWindow; m.warm() && m.boost() < 2 {
 			window *= 1.5 // the base may have grown; pacing keeps the queue short meanwhile
 		}
