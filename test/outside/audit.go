@@ -172,16 +172,19 @@ func (r *run) verify(m *machine) (damaged int) {
 	return damaged
 }
 
+// An entry is a row of `lockbox ls`.
+type entry struct {
+	Path, Type string
+	Copies     int
+	Ignored    bool
+	ConflictOf string `json:"conflict_of"`
+}
+
 // view also returns a sample of the member's wraps.
 func (r *run) view(m *machine) (v trace.View, wraps [][]byte) {
 	start, said := r.now(), &trace.Answers{Inspected: map[string]trace.Envelope{}}
 	var log []struct{ ID string }
-	var entries []struct {
-		Path, Type string
-		Copies     int
-		Ignored    bool
-		ConflictOf string `json:"conflict_of"`
-	}
+	var entries []entry
 	m.JSON(&said.Status, "status")
 	v = trace.View{Sighting: r.sight(m, r.since(start), said.Status), Answers: said}
 	m.JSON(&log, "log")

@@ -203,24 +203,28 @@ func (r *run) giveUpLost() {
 	if r.devicesLost() < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
 		return
 	}
-	var entries []struct {
-		Path, Type string
-		Copies     int
+	// Each step can rename conflict copies, under any of a file's names, so it lists them anew.
+	r.world.Eventually("no lost file is left", func() error {
+		var entries []entry
+		m.JSON(&entries, "ls", "-R")
+		i := slices.IndexFunc(entries, func(e entry) bool { return e.Type == "file" && e.Copies == 0 && !e.Ignored })
+		if i < 0 {
+			return nil
+		}
+		m.giveUp(entries[i])
+		return fmt.Errorf("%s has no copy", entries[i].Path)
+	})
+}
+
+func (m *machine) giveUp(e entry) {
+	var versions []struct{ Version string }
+	m.get(&versions, "history/"+e.Path)
+	readable := func(v struct{ Version string }) bool {
+		return m.request(http.MethodGet, "files/"+e.Path, "version="+v.Version, "", nil).outcome == trace.OK
 	}
-	m.JSON(&entries, "ls", "-R")
-	for _, e := range entries {
-		if e.Type != "file" || e.Copies > 0 {
-			continue
-		}
-		var versions []struct{ Version string }
-		m.get(&versions, "history/"+e.Path)
-		readable := func(v struct{ Version string }) bool {
-			return m.request(http.MethodGet, "files/"+e.Path, "version="+v.Version, "", nil).outcome == trace.OK
-		}
-		if i := slices.IndexFunc(versions, readable); i >= 0 {
-			m.Run("restore", e.Path, "--version", versions[i].Version)
-		} else {
-			m.Run("rm", e.Path)
-		}
+	if i := slices.IndexFunc(versions, readable); i >= 0 && e.ConflictOf == "" {
+		m.Run("restore", e.Path, "--version", versions[i].Version)
+	} else {
+		m.Run("rm", e.Path)
 	}
 }

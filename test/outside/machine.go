@@ -97,6 +97,9 @@ func (r *run) start(m *machine) {
 
 func (m *machine) upFlags() []string {
 	flags := slices.Concat(m.flags, m.cache)
+	if !slices.Contains(flags, "--cache-size") && !m.outdated.Load() && !m.hub { // A home remembers its last.
+		flags = append(flags, "--cache-size", "0")
+	}
 	if m.mount != "" {
 		flags = append(flags, "--mount", m.mount)
 	}
