@@ -36,23 +36,33 @@ func (a *archive) facts(v *folder.Version) *firm.Version {
 	}
 	for _, d := range v.Needs {
 		// Neither a cut nor a move may outlive the loss of what it was made for.
-		if v.Kind == folder.Cuts || v.Role != folder.Edit && a.startsFile(d, v) {
+		if v.Kind == folder.Cuts {
 			f.Bases = append(f.Bases, d)
-		} else {
-			f.Needs = append(f.Needs, d)
+		} else if f.Needs = append(f.Needs, d); v.Role != folder.Edit {
+			if first, ok := a.pendingStart(d, v.File); ok {
+				f.Bases = append(f.Bases, first)
+			}
 		}
 	}
 	f.Listable = len(v.Replaces) == 0 && !f.Empty && !stub && !v.Ordered
 	return f
 }
 
-// startsFile reports whether d is the first version of v's file, and is pending.
-func (a *archive) startsFile(d causal.Dot, v *folder.Version) bool {
-	if !a.firm.Pending().Has(d) {
-		return false
+// pendingStart returns the first version of a file, if that and all its edits up to d are pending.
+func (a *archive) pendingStart(d causal.Dot, id folder.FileID) (causal.Dot, bool) {
+	for range step {
+		if !a.firm.Pending().Has(d) {
+			break
+		}
+		v := a.tree.Get(d)
+		if v == nil || v.File != id || v.Role != folder.Edit || len(v.Replaces) > 1 {
+			break
+		} else if len(v.Replaces) == 0 {
+			return d, true
+		}
+		d = v.Replaces[0].Dot
 	}
-	first := a.tree.Get(d)
-	return first != nil && first.File == v.File && first.Role == folder.Edit && len(first.Replaces) == 0
+	return causal.Dot{}, false
 }
 
 // mayStand reports whether ref names a live version, which a checkpoint may have yet to bring.
