@@ -253,3 +253,32 @@ func TestDeletionFollowsAnImportOfAnySize(t *testing.T) {
 		t.Fatalf("the deletion came with %d files of %d, %d of them absent", s.Files, files, s.Absent)
 	}
 }
+
+func TestFileIsNeverMissingWhileSavesByRenameArrive(t *testing.T) {
+	for seed := range 40 {
+		w, n := newWorld(t, "a", "b", "behind")
+		behind := n[2]
+		n[0].write("f0")
+		w.run(time.Second)
+		w.isolate(behind)
+		for i := range 5 {
+			writer := n[(seed/8+i)%2]
+			if data := random(20 << (10 * ((seed + i) % 2))); seed>>(i%4)&1 == 0 {
+				writer.put("f", data)
+			} else {
+				writer.put("temp", data)
+				writer.move("temp", "f")
+			}
+			if seed%3 > 0 || i%2 == 0 {
+				w.run(time.Second)
+			}
+		}
+		w.connect(n[0], behind).urgentOnly = seed%5 == 0
+		w.connect(n[1], behind)
+		for w.step() {
+			if _, err := behind.archive.tree.Lookup("f"); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}
