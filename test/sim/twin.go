@@ -78,6 +78,7 @@ func (t twin) inEffect(has func(twinHeader) bool, skip func(h twinHeader, need c
 	for dot := range t {
 		group.Add(dot)
 	}
+	all := slices.Clone(group) // A crash can tear a header from under one that replaces it.
 	var met func(h twinHeader, need causal.Dot) bool
 	met = func(h twinHeader, need causal.Dot) bool {
 		return group.Has(need) || skip(h, need) && !slices.ContainsFunc(t[need].Needs, func(d causal.Dot) bool { return !met(h, d) })
@@ -90,7 +91,7 @@ func (t twin) inEffect(has func(twinHeader) bool, skip func(h twinHeader, need c
 		var out causal.Set
 		for dot := range group.All() {
 			h := t[dot]
-			if !replaced.Has(dot) && !h.empty && !has(h) || !group.Includes(h.victims()) ||
+			if !replaced.Has(dot) && !h.empty && !has(h) || !group.Includes(h.victims().Intersect(all)) ||
 				slices.ContainsFunc(h.Needs, func(d causal.Dot) bool { return !met(h, d) }) {
 				out.Add(dot)
 			}
