@@ -97,6 +97,35 @@ Two things were built and dropped:
 
 One thing got worse, and was not traced: saves in the first 10 s, as 30% of the devices vanish, had a p99 of 624 ms, against 328.
 
+## The third round
+
+`test/workloads/mass-return.json` is one machine's share of the fleet, and `--profile` now writes a profile of the five seconds around the return. These are single runs on one
+8-core virtual machine, with `--start` late enough for the sessions to have settled. A return's CPU is that profile, less the load's mean over as long, for each returning device.
+It includes the members, the hubs and the lab's link.
+
+| | Before (8d35449) | After (f7f3cac) | Goal |
+|---|---|---|---|
+| A return's CPU, with 529 devices, which leaves cores free | 32 ms | 21 ms | 15 ms: **missed** |
+| *Seen* with 2,610 devices, the fleet's density: p50 and worst of 40 | 2.10 and 4.56 s | 0.89 and 2.11 s | p99 2 s: **missed**, narrowly |
+| The worst heal there | 4.56 s | 2.11 s | |
+| A device's memory there | 1,007 KiB | 1,295 KiB | 1.5 MiB |
+
+The congestion control, the scheduler and the core changed between the two builds as well. Up to 170 KiB of the memory is the QUIC listener, which is now always open.
+
+| Change | Why | By itself, with 1,316 devices |
+|---|---|---|
+| [The query](coming-back.md) brings the eviction | It needs no handshake | Little, while each retry was sealed anew and ten were sent: the worst *seen* went from 2.27 to 2.14 s |
+| A retry resends the same datagram. Members ping in turns, and leave a handshake that is arriving to finish. A return writes neither `contacts` nor `peers.json`. A new session's stall starts no race. | Both ends pinged on one beat, so every healed pair shook hands twice. Each member made up to four fsyncs. | Together: the profile went from 30.0 to 22.7 CPU seconds, and the worst *seen* to 1.37 s. On a made-up clock 20 heals take at most 25 handshakes, and took 40. |
+| A device that is cut off pings its last hub | With every member off, it found the network by TCP alone | Not measured apart |
+| A member that was last reached over QUIC is dialled over TCP every 20 s, not every 3 | Dials that hung through the gap all connected at its end | 29.5 to 26.5 CPU seconds, with settled sessions and the link's first, eager probes |
+
+What is left has no large item: TLS is a tenth of the profile, QUIC's own loop 14%, the collector 13%, the scheduler 12% and the lab's link 12%. A device still makes 3.4
+handshakes with members and one with a hub. Resuming TLS sessions would spare the signatures but not the key exchange, a few percent in all, and was not built. Putting the handshakes off until
+every query on the machine is answered would probably meet the goal for *seen*, and would help no real laptop.
+
+Two things misled us. On a journalled loop device the same run had a *seen* of 21 s, most likely from its fsyncs. And the first profiles all came to 30 CPU seconds, whatever we changed,
+because the machine was full for the whole five seconds.
+
 ## Wrong turns
 
 - Two runs side by side on one busy disk made the new build look worse at the median, 6.1 s against 2.6. Seeing an eviction takes several fsyncs, and the slowest
