@@ -1,5 +1,7 @@
 # How fast to send
 
+This model has been replaced: see [congestion.md](congestion.md).
+
 ## The problem
 
 Five things were wanted of one sender. A save after an hour's quiet starts at the path's rate. A transfer fills a link that loses 1%.

@@ -23,8 +23,9 @@ off from its hub too. So every connection that leaves the machine asks for segme
 
 A path can still carry less, or carry one direction only. So a connection now says whether its data is *stalled*.
 
-- **QUIC:** three packets of the largest size now waiting have been sent, and none as large has been acknowledged for 600 ms and three round trips.
-  Counting any acknowledgement would repeat the fault. Counting a single packet would trip on a lost repair shard, which is never resent.
+- **QUIC:** no packet as large as the largest now waiting has been acknowledged for 600 ms and three round trips, and either nothing else has,
+  or such packets are still being resent. Counting any acknowledgement would repeat the fault. The first version asked only for three such packets, and so
+  tripped on lost repair shards, which are never resent.
 - **TCP:** the kernel has had two timeouts in a row. Other systems, and the far leg of a relay, rely on the peer: in one ordered stream stuck data
   holds up the heartbeats too, so the peer dials after 12 to 16 s.
 

@@ -16,7 +16,6 @@ import (
 var (
 	count  = flag.Int("paths", 16, "how many paths to draw")
 	judge  = flag.Bool("judge", false, "use the seeds that are kept for judging")
-	design = flag.String("design", "lockbox", "the design to run")
 	misses = flag.String("misses", "", "list the paths that miss the goals whose names contain this")
 )
 
@@ -25,8 +24,6 @@ func lockbox(skew time.Duration) Device {
 	uplink.SetClock(0, time.Unix(0, int64(skew)))
 	return func(now, rtt time.Duration) Control { return congestion.New(uplink, now, rtt) }
 }
-
-var designs = map[string]Design{"lockbox": lockbox, "bbr": BBR(false), "bbr-wifi": BBR(true)}
 
 // A goal bounds one figure of a trial. A negative limit is a least value, and so are its figures.
 type goal struct {
@@ -74,6 +71,8 @@ func seedOf(i int) uint64 {
 	return uint64(2 * i)
 }
 
+// TestPopulation prints how many paths meet each goal. By default it draws too few to do more than
+// catch a collapse. Judge a change with -args -paths 300 -judge, having tuned it without -judge.
 func TestPopulation(t *testing.T) {
 	for _, trial := range trials {
 		if !strings.Contains(trial.goals[0].name+trial.goals[1].name, *misses) {
@@ -84,7 +83,7 @@ func TestPopulation(t *testing.T) {
 		running.SetLimit(runtime.GOMAXPROCS(0))
 		for i := range *count {
 			running.Go(func() error {
-				figures[0][i], figures[1][i] = trial.run(Draw(seedOf(i)), designs[*design])
+				figures[0][i], figures[1][i] = trial.run(Draw(seedOf(i)), lockbox)
 				return nil
 			})
 		}
@@ -98,7 +97,7 @@ func TestPopulation(t *testing.T) {
 					fmt.Printf("  %.2f %v\n", figure, Draw(seedOf(i)))
 				}
 			}
-			if *design == "lockbox" && met < *count*2/3 {
+			if met < *count*2/3 {
 				t.Errorf("%s: met on only %d paths of %d", goal.name, met, *count)
 			}
 			fmt.Printf("%-24s met on %3d%%; median %7.2f, p95 %7.2f, worst %7.2f\n", goal.name, 100*met / *count,
