@@ -71,6 +71,9 @@ These are round trips beyond the floor for 90 kB, over 44 ms and 60 Mbit/s, betw
 
 The first column is from a busier machine. The 1,141 ms was not traced, and went with the new congestion control's quicker probes.
 
+With everything of this release at f7f3cac, `rough-day.json` has a p99 of 246 ms, 1.7 times its floor's. Fifteen saves waited chiefly for a session. Eleven of those were made while
+the only other device was still joining, and took up to 0.9 s, of which the half second below is the largest part.
+
 What went wrong on the way:
 
 - **A new address cost 4.4.** We blamed slow start, as the rate of the last network had just been forgotten. But a connection to the hub from before the move
