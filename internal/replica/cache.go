@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/rules/cache"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
 )
 
@@ -63,6 +64,11 @@ func (c *cacher) begin() {
 	// Content that the last run dropped just before it died looks damaged. It counts
 	// as such only if it is current, and two other members do not have it.
 	r.wants.damaged = c.scarce(r.wants.damaged.Minus(r.archive.tree.Past))
+	// So does all that it ever dropped, once the index has been rebuilt, and who has it is
+	// then unknown. What was synced is only absent, and is fetched again if it is needed.
+	if !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return len(p.Headers) > 0 }) && len(r.book.Peers) > 1 {
+		r.wants.damaged = r.wants.damaged.Intersect(r.archive.firm.Pending())
+	}
 	c.soon()
 }
 

@@ -116,6 +116,7 @@ func (r *Replica) Status() Status {
 		return id != r.self && r.log.Live(id)
 	}).Len()
 	s.Files, s.Conflicts = a.tree.Count()
+	s.Absent = min(s.Absent, s.Files) // Versions with the same bytes show as one file.
 	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.erasure.awaited()).Len() + r.forfeits.left().Len()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning && !r.erasure.stalled()) {
 		s.State = device.State.String()
@@ -149,27 +150,52 @@ func (r *Replica) Has(v *folder.Version) bool {
 	return r.committer.has(v.Dot) || r.fence.leaving.Has(v.Dot)
 }
 
-// OnlyWith counts the current files whose copies elsewhere are all on the given
-// members. Each counts for the first of them that holds it.
-func (r *Replica) OnlyWith(ids []circle.DeviceID) map[circle.DeviceID]int {
+// RestingOn counts the current files that would have fewer than two copies without some
+// members. Each counts for the one of them, in their order, that brings it to two.
+func (r *Replica) RestingOn(ids []circle.DeviceID) map[circle.DeviceID]int {
 	if len(ids) == 0 {
 		return nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	left := r.archive.tree.Files
+	files := r.archive.tree.Files
+	none := files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.leaving)
+	one := files.Minus(none)
+	add := func(held causal.Set) (second causal.Set) {
+		second = one.Intersect(held)
+		none, one = none.Minus(held), one.Minus(held).Union(none.Intersect(held))
+		return second
+	}
 	for _, p := range r.book.Peers {
 		if !slices.Contains(ids, p.ID) {
-			left = left.Minus(p.Content)
+			add(p.Content)
 		}
 	}
 	counts := map[circle.DeviceID]int{}
 	for _, id := range ids {
-		if p := r.book.Peer(id); p != nil && len(left.Intersect(p.Content)) > 0 {
-			counts[id], left = left.Intersect(p.Content).Len(), left.Minus(p.Content)
+		if p := r.book.Peer(id); p != nil {
+			counts[id] = add(p.Content).Len()
 		}
 	}
 	return counts
+}
+
+// OnlyOffline counts the files here that other members have too, but none that is online.
+// It names a few.
+func (r *Replica) OnlyOffline() (count int, paths []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var offline, online causal.Set
+	ids := r.peers.onlineIDs()
+	for _, p := range r.book.Peers {
+		if slices.Contains(ids, p.ID) {
+			online = online.Union(p.Content)
+		} else {
+			offline = offline.Union(p.Content)
+		}
+	}
+	only := r.archive.tree.Files.Intersect(r.book.Content).Intersect(offline).Minus(online)
+	return only.Len(), somePaths(r.archive.tree, only)
 }
 
 // OnlyOn counts the files that, as far as this device knows, no member but

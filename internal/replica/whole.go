@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
@@ -113,4 +114,18 @@ func (l *Lease) lacking(root content.Ref) (ids []content.ChunkID, size int64, er
 		}
 	}
 	return ids, size, nil
+}
+
+// Reach says whether a version's content could be fetched now. Call it inside View, or from
+// the plan of a Change.
+func (r *Replica) Reach(v *folder.Version) folder.Reach {
+	holders := r.book.Holders(v.Dot)
+	if r.Has(v) || slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) }) {
+		return folder.InReach
+	} else if _, found := r.wants.fetcher.Try(v.Content); found != fetch.Lacking {
+		return folder.InReach // Another file has the same bytes.
+	} else if len(holders) > 0 {
+		return folder.OutOfReach
+	}
+	return folder.Nowhere
 }

@@ -157,7 +157,7 @@ func TestLeavingWithoutTheContent(t *testing.T) {
 	if r := c.Try(nil, "leave", "--yes"); r.Status != 0 || !strings.Contains(r.Stderr, "lacks the content of 3 files") {
 		t.Errorf("leave: %+v", r)
 	}
-	if verdict := c.Status().Verdict; !strings.Contains(verdict, "the content of 0 of its 3 files") {
+	if verdict := c.Status().Verdict; !strings.Contains(verdict, "apart from 3 files whose content is not here") {
 		t.Errorf("status says %q", verdict)
 	}
 	plan, err := d.API.PlanEviction(t.Context(), "beta")

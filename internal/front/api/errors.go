@@ -21,7 +21,7 @@ const (
 	CodeWaiting = "waiting"
 	// CodeIgnored is CodeWaiting for files that never will, since they are ignored.
 	CodeIgnored = "ignored"
-	// CodeIncomplete says that an undo did what it could, and that this is not all.
+	// CodeIncomplete says that an undo, or the restore of a tree, did what it could, and that this is not all.
 	CodeIncomplete  = "incomplete"
 	CodeBadRequest  = "bad-request"
 	CodeWrongPhrase = "wrong-phrase"

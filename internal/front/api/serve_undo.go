@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -26,6 +27,7 @@ func (s *writer) undo(r *http.Request) (result files.Result, err error) {
 	if err != nil {
 		return result, err
 	}
+	s.gatherHistory(r.Context())
 	if flag(r, "dry_run") {
 		result.Undone, err = s.files.History().PlanUndo(r.Context(), author.ID, since)
 	} else {
@@ -39,6 +41,13 @@ func (s *writer) undo(r *http.Request) (result files.Result, err error) {
 			text.Time(since), text.Safe(author.Name), text.Time(at.In(since.Location())))
 	}
 	return result, err
+}
+
+// gatherHistory gives members a moment to connect to a cache, whose history is on them.
+func (s *writer) gatherHistory(ctx context.Context) {
+	if s.device.Replica().Status().CacheSize > 0 {
+		s.company.gather(ctx)
+	}
 }
 
 // evictedAt returns the date of an evicted device's last eviction, if it has one.
@@ -63,23 +72,35 @@ func (c *Change) report(steps []folder.Undone) {
 	c.Unsure = slices.Compact(c.Unsure)
 }
 
-// leftOver fails if a change is an undo that cannot bring everything back.
+// leftOver fails if a change is an undo or a restore that cannot bring everything back.
 func leftOver(done Change) error {
+	var reasons []string
+	if count, paths := done.pathsWith(folder.Beyond); count != "" {
+		reasons = append(reasons, fmt.Sprintf("this device's history may lack what %s held before (%s); `lockbox history PATH` on another device may have it", count, paths))
+	}
+	if count, paths := done.pathsWith(folder.NotHere); count != "" {
+		reasons = append(reasons, fmt.Sprintf("what %s held before (%s) is only on members that are offline; bring one online, and do this again", count, paths))
+	}
+	if reasons == nil {
+		return nil
+	}
+	return &Error{Code: CodeIncomplete, Saved: &done, Message: "not everything can come back: " + strings.Join(reasons, "; and ")}
+}
+
+// pathsWith counts the steps with an action, and names the first. Both are empty if there is none.
+func (c *Change) pathsWith(action folder.Action) (count, names string) {
+	const shown = 10
 	var paths []string
-	for _, step := range done.Undone {
-		if step.Action == string(folder.Beyond) {
+	for _, step := range c.Undone {
+		if step.Action == string(action) {
 			paths = append(paths, text.Safe(step.Path))
 		}
 	}
 	if paths = slices.Compact(paths); paths == nil {
-		return nil
+		return "", ""
 	}
-	const shown = 10
-	count := text.Count(len(paths), "path")
-	if len(paths) > shown {
+	if count = text.Count(len(paths), "path"); len(paths) > shown {
 		paths = append(paths[:shown], "...")
 	}
-	return &Error{Code: CodeIncomplete, Saved: &done, Message: fmt.Sprintf(
-		"the undo is incomplete: this device's history may lack what %s held before (%s); `lockbox history PATH` on another device may have it",
-		count, strings.Join(paths, ", "))}
+	return count, strings.Join(paths, ", ")
 }

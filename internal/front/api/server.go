@@ -99,7 +99,7 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
 		"POST /v1/mkdir/{path...}":   writes.write(writes.guarded(mkdir), conditions, "parents"),
 		"POST /v1/move/{path...}":    writes.write(writes.guarded(move), conditions, "to", "replaces"),
-		"POST /v1/restore/{path...}": writes.write(writes.guarded(restore), conditions, "version"),
+		"POST /v1/restore/{path...}": writes.write(writes.guarded(writes.restore), conditions, "version"),
 
 		"POST /v1/unignore/{path...}": writes.writeTree(writes.unignore),
 		"POST /v1/undo":               writes.write(writes.undo, "device", "since", "dry_run"),

@@ -26,7 +26,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	if !s.Serving() {
 		kept := "Its files are kept"
 		if s.Absent > 0 {
-			kept = fmt.Sprintf("It has the content of %d of its %s, and only the names of the rest", s.Files-s.Absent, text.Count(s.Files, "file"))
+			kept += ", apart from " + text.Count(s.Absent, "file") + " whose content is not here"
 		}
 		s.Verdict = "This device is out of its circle (" + s.State + "). " + kept + ": see `lockbox join` and `lockbox export`."
 		if s.Unlock == org.UnlockHub && s.OfflineUntil.IsZero() {

@@ -25,6 +25,7 @@ func UI(client *api.Client) http.Handler {
 	s.form("/undo", u.undoing, u.undo)
 	s.form("/files", u.files, u.search)
 	s.form("/pin", u.files, u.pin)
+	s.form("/unignore", u.files, u.unignore)
 	s.page("/deleted", u.deleted)
 	s.download("/download", u.download)
 	s.form("/history", u.history, u.restore)

@@ -72,6 +72,21 @@ func (u ui) pin(r *http.Request) (string, error) {
 	return address("files", "at", query.Get("at"), "from", query.Get("from")), err
 }
 
+// unignore syncs what no rule covers at and under a path.
+func (u ui) unignore(r *http.Request) (string, error) {
+	query := r.URL.Query()
+	file, err := u.reveal(query.Get("file"))
+	if err != nil {
+		return "", err
+	}
+	change, err := u.client.Change(saved).Unignore(r.Context(), file)
+	done := "unignored"
+	if change.Covered > 0 {
+		done = "still-covered"
+	}
+	return address("files", "at", query.Get("at"), "from", query.Get("from"), "done", done), err
+}
+
 func (u ui) deleted(r *http.Request) (page, error) {
 	dir, err := u.at(r)
 	if err != nil {

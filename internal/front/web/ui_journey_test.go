@@ -43,6 +43,30 @@ func TestUIGetsReadyForAFlight(t *testing.T) {
 	b.lacks("pinned")
 }
 
+func TestUIUnignores(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "desktop")
+	laptop := devices[0]
+	laptop.Put(".lockboxignore", "out\n*.tmp\n")
+	laptop.Save("out/thesis", "x")
+	laptop.Save("scratch.tmp", "y")
+	laptop.Put(".lockboxignore", "*.tmp\n")
+
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Files")
+	b.press("Unignore scratch.tmp")
+	b.sees("What a rule still covers stays ignored")
+	b.press("Unignore out")
+	b.sees("It is no longer ignored")
+	b.inspect("unignored")
+	laptop.Run("sync")
+	wantContent(t, devices[1], "out/thesis", "x")
+	if s := laptop.Status(); s.Ignored != 1 {
+		t.Errorf("%d files are ignored", s.Ignored)
+	}
+}
+
 func TestUIUndoesFromTheTimeOnTheScreen(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)

@@ -31,9 +31,11 @@ type Plan struct {
 	rand    io.Reader
 	salt    [6]byte
 	now     int64
-	made    map[Link]*dir // directories that the drafts make
-	written map[Link]int  // the draft that writes a file
-	parted  []part        // sides of conflicts that the drafts take from their files
+	made    map[Link]*dir        // directories that the drafts make
+	written map[Link]int         // the draft that writes a file
+	parted  []part               // sides of conflicts that the drafts take from their files
+	reach   func(*Version) Reach // see Bound
+	missed  func(Undone)
 }
 
 // Plan starts a change. rand names new files and directories, and now is the

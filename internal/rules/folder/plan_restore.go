@@ -48,7 +48,7 @@ func (p *Plan) putBack(path string, e *Entry) error {
 	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs, origin: e.Version.asOrigin()})
 }
 
-// undelete reports whether anything in g, which is top or under it, has come back.
+// undelete reports whether anything in g, which is top or under it, was there to bring back.
 func (p *Plan) undelete(g, top group) (found bool) {
 	g = slices.Clone(g)
 	if d := g.home(); !d.exists() && d.ghost != nil {
@@ -74,6 +74,8 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 	all := sides(past)
 	if len(all) == 0 {
 		return false
+	} else if p.passesOver(past, n.link()) {
+		return true
 	}
 	asItWas := n.slot.files == nil && n.slot.holds == nil && !slices.ContainsFunc(all, func(s side) bool {
 		return len(p.t.headsOf(s.File)) > 0 || !slices.Contains(s.meta.Names(), s.at) || len(p.freeNames(&s.meta, top)) < len(s.meta.Names())

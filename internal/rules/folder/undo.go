@@ -17,6 +17,8 @@ const (
 	Removed  Action = "remove"
 	// Beyond means that history no longer has all that was there before.
 	Beyond Action = "beyond-history"
+	// NotHere means that what was there before is only on members that are offline.
+	NotHere Action = "not-here"
 	// Unsure means that a change stays, though its date may be false.
 	Unsure Action = "unsure"
 )
@@ -170,6 +172,9 @@ func (u *undo) restore(lost, bad, good heads) {
 		return
 	}
 	at := shown[0].meta.link()
+	if u.passesOver(lost, at) {
+		return
+	}
 	var newcomers slot
 	if shown[0].Kind != Dir {
 		newcomers = u.newcomers(at, shown[0].by.order)

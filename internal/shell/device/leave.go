@@ -20,6 +20,10 @@ func (o *Owner) PlanLeave() (warnings []string) {
 	if count, paths := o.d.replica.OnlyOn(o.d.id); count > 0 {
 		warnings = append(warnings, "Only this device holds "+text.Files(count, paths)+". It leaves once another member has a copy.")
 	}
+	if count, paths := o.d.replica.OnlyOffline(); count > 0 {
+		warnings = append(warnings, "The other copies of "+text.Files(count, paths)+" are all on members that are offline, and this device does not wait for those. "+
+			"Switch them on first, unless you are sure that they still work.")
+	}
 	if absent := o.d.replica.Status().Absent; absent > 0 {
 		warnings = append(warnings, absentWarning(absent))
 	}

@@ -39,8 +39,8 @@ type Other struct {
 	Online bool
 	// Heard is when it was last in touch, and zero if that is not known.
 	Heard time.Time
-	// SoleCopies counts the files whose other copies are all on members that are
-	// offline, of which this one was heard from last.
+	// SoleCopies counts the files whose second copy is on it, while it is offline. The
+	// copies here and online count first, and then those of members by when they were heard.
 	SoleCopies int
 	// Unaware says that it is not known to have heard of every eviction.
 	Unaware bool
@@ -82,7 +82,7 @@ func (d *Device) Safety() Safety {
 		}
 	}
 	slices.SortStableFunc(absent, func(a, b circle.DeviceID) int { return known[b.String()].Heard.Compare(known[a.String()].Heard) })
-	sole := d.replica.OnlyWith(absent)
+	sole := d.replica.RestingOn(absent)
 	for i := range s.Others {
 		s.Others[i].SoleCopies = sole[s.Others[i].ID]
 	}

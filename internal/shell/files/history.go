@@ -63,18 +63,22 @@ func (h History) Gone(ctx context.Context, path string) ([]Entry, error) {
 
 // Restore saves a version in path's history as a new one. With no id it takes
 // the newest that differs from what is there, and for a directory it brings
-// back everything deleted under it.
+// back everything deleted under it. The Result's Undone has the files of those whose
+// content cannot be had.
 func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
-		return l.changeInSteps(lane.Urgent, path, func(p *folder.Plan) error {
+		res, missed, err := applyInSteps(l, lane.Urgent, path, func(p *folder.Plan, report func(folder.Undone)) error {
 			if id == "" { // the choice takes all of the history
 				if err := l.r.Doubt(nil); err != nil {
 					return err
 				}
 			}
+			p.Bound(l.r.Reach, report)
 			return p.Restore(path, id)
 		})
+		res.Undone = folder.SortUndone(missed)
+		return res, err
 	})
 }
 
@@ -101,6 +105,7 @@ func (h History) undoing(device circle.DeviceID, since time.Time) func(*folder.P
 		if err := h.f.shared.r.Doubt(nil); err != nil {
 			return err
 		}
+		p.Bound(h.f.shared.r.Reach, report)
 		// Unlike UnixNano, Sub saturates for times out of range.
 		p.Undo(device, int64(since.Sub(time.Unix(0, 0))), report)
 		return nil

@@ -21,7 +21,10 @@ type Presence struct {
 	Pinned bool
 }
 
-var errPinnedAbove = fmt.Errorf("a directory above it is pinned, so unpin that: %w", syscall.EINVAL)
+var (
+	errPinnedAbove = fmt.Errorf("a directory above it, or above another of its names, is pinned, so unpin that: %w", syscall.EINVAL)
+	errPinOfLink   = fmt.Errorf("it is a symbolic link, so pin what it leads to: %w", syscall.EINVAL)
+)
 
 // Presence says where an entry's content is. A removed device knows of none.
 func (f *Folder) Presence(e *Entry) Presence { return f.shared.presenceNow(e) }
@@ -29,9 +32,12 @@ func (f *Folder) Presence(e *Entry) Presence { return f.shared.presenceNow(e) }
 // StartPin has a file or tree kept on this device from now on.
 func (f *Folder) StartPin(ctx context.Context, path string) error {
 	top, err := f.Stat(ctx, path)
-	if err != nil || top.Ignored { // which is never anywhere else
+	if err != nil {
 		return err
+	} else if top.Kind == folder.Symlink {
+		return pathError("pin", path, errPinOfLink)
 	}
+	// The pin of an ignored path holds its name, for when it is unignored.
 	return pathError("pin", path, f.shared.r.Pins().Add(top.Path, top.Object()))
 }
 

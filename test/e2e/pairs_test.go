@@ -1,0 +1,158 @@
+//go:build linux
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
+)
+
+// These tests are of a cache where it meets another feature.
+
+func awaitPeers(n *node, online int) {
+	n.Await("has the expected peers", func(s api.Status) bool { return s.PeersOnline == online })
+}
+
+func TestACacheDoubtsASecondCopyThatIsLongSilent(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 2)
+	c := cacheOf(w, a, "1MiB")
+	awaitPeers(c, 2)
+	wantVerdict(w, c, "Safe")
+	b.Stop()
+	wantVerdict(w, c, "Safe", "The second copy of 2 files is on beta")
+	c.Stop()
+	upWithClock(t, w, c, 8*24*time.Hour)
+	awaitPeers(c, 1)
+	wantVerdict(w, c, "Not sure", "The second copy of 2 files is on beta")
+}
+
+func TestLeaveWarnsOfCopiesThatAreAllOffline(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 2)
+	cacheOf(w, a, "1MiB")
+	plan, err := a.API.PlanLeave(t.Context())
+	if must(t, err); len(plan.Warnings) > 0 {
+		t.Errorf("with beta online: %q", plan.Warnings)
+	}
+	b.Stop()
+	awaitPeers(a, 1)
+	plan, err = a.API.PlanLeave(t.Context())
+	if must(t, err); !says(plan.Warnings, "2 files (album/00, album/01) are all on members that are offline") {
+		t.Errorf("with beta offline: %q", plan.Warnings)
+	}
+}
+
+// wantSteps wants a command to fail, having printed these steps.
+func wantSteps(t *testing.T, r proctest.Result, message string, want ...string) {
+	t.Helper()
+	wantFailure(t, r, 1, message)
+	if got := strings.Fields(r.Stdout); !slices.Equal(got, strings.Fields(strings.Join(want, " "))) {
+		t.Errorf("the steps are %q, want %q", got, want)
+	}
+}
+
+func TestAnUndoOnACacheSaysWhatCannotComeBack(t *testing.T) {
+	w, a, b, thief := trio(t)
+	want := album(a, 2)
+	everywhere(t, a, "note", "mine")
+	c := cacheOf(w, a, "1MiB")
+	undo := []string{"restore", "--device", "gamma", "--since", moment()}
+	thief.Run("sync")
+	for _, path := range []string{"album/00", "album/01", "note"} {
+		everywhere(t, thief, path, "ransom")
+	}
+	thief.Stop()
+	c.Run("evict", "gamma", "--yes")
+	for _, n := range []*node{a, b} {
+		n.Run("history", "--purge", "--yes", "album/00")
+	}
+	dryRun := append(slices.Clone(undo), "--dry-run")
+	w.Eventually("the cache knows that nobody has the first", func() error {
+		if r := c.Try(nil, dryRun...); !strings.Contains(r.Stdout, "beyond-history") {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+
+	a.Stop()
+	b.Stop()
+	awaitPeers(c, 0)
+	wantSteps(t, c.Try(nil, undo...), "only on members that are offline", "beyond-history album/00", "not-here album/01", "restore note")
+	if got := c.Cat("note"); got != "mine" {
+		t.Errorf("the note holds %q", got)
+	}
+	a.Up() // The undo of an evicted device's changes goes on by itself.
+	w.Eventually("the second is back", func() error {
+		if a.Cat("album/01") != want["album/01"] {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+}
+
+func TestRestoringATreeOnACacheSaysWhatCannotComeBack(t *testing.T) {
+	w, a, b := pair(t)
+	want := album(a, 2)
+	c := cacheOf(w, a, "1MiB")
+	a.Run("rm", "-r", "album", "--wait", "all")
+	a.Stop()
+	b.Stop()
+	awaitPeers(c, 0)
+	wantFailure(t, c.Try(nil, "restore", "album", "--wait", "saved"), 1, "(album/00, album/01) is only on members that are offline")
+	a.Up()
+	awaitPeers(c, 1)
+	c.Run("restore", "album")
+	wantFiles(t, want, a, c)
+}
+
+func TestARebuiltCacheCallsNoDroppedFileDamaged(t *testing.T) {
+	w, a, b := pair(t)
+	c := cacheOf(w, a, "1MiB")
+	want := album(c, 2)
+	c.Put("note", proctest.Random(5000))
+	awaitStored(c, megabyte)
+	a.Stop()
+	b.Stop()
+	c.Stop()
+	tables, err := filepath.Glob(filepath.Join(c.Home, "store", "index-*", "table*"))
+	must(t, err)
+	for _, table := range tables {
+		must(t, os.Remove(table))
+	}
+	c.Up()
+	c.Run("verify")
+	wantFailure(t, c.Try(nil, "cat", "album/00"), 1, "not on this device")
+	a.Up()
+	b.Up()
+	if wantVerdict(w, c, "Safe"); c.Cat("album/00") != want["album/00"] {
+		t.Error("the file has other bytes")
+	}
+}
+
+func TestAPinOfAnIgnoredPathHoldsOnceItIsUnignored(t *testing.T) {
+	w, a, _ := pair(t)
+	c := cacheOf(w, a, "1MiB")
+	c.Put(".lockboxignore", "out\n")
+	c.Save("out/talk", proctest.Random(2*megabyte))
+	c.Run("pin", "out")
+	c.Put(".lockboxignore", "")
+	c.Run("unignore", "out")
+	awaitPinned(w, c, "out/talk")
+}
+
+func TestALinkCannotBePinnedInPlaceOfItsTarget(t *testing.T) {
+	w, a, _ := pair(t)
+	album(a, 1)
+	must(t, os.Mkdir(w.Path("tree"), 0o700))
+	must(t, os.Symlink("album", w.Path("tree/latest")))
+	a.Run("put", w.Path("tree"), "/")
+	wantFailure(t, a.Try(nil, "pin", "latest"), 1, "pin what it leads to")
+}
