@@ -175,7 +175,7 @@ func upWithClock(t *testing.T, w *proctest.World, n *node, ahead time.Duration) 
 	offset := new(atomic.Int64)
 	offset.Store(int64(ahead))
 	d, err := device.Start(device.Config{
-		Home: n.Home, Secret: secretOf(w), Listen: n.Addr,
+		Home: n.Home, Secret: secretOf(w), Listen: n.Addr, Version: strings.Fields(n.Run("version"))[1],
 		Now: func() time.Time { return time.Now().Add(time.Duration(offset.Load())) },
 	})
 	must(t, err)

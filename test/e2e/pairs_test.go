@@ -14,7 +14,7 @@ import (
 	"lockbox/test/proctest"
 )
 
-// These tests are of a cache where it meets another feature.
+// These tests are of two features where they meet.
 
 func awaitPeers(n *node, online int) {
 	n.Await("has the expected peers", func(s api.Status) bool { return s.PeersOnline == online })
@@ -155,4 +155,34 @@ func TestALinkCannotBePinnedInPlaceOfItsTarget(t *testing.T) {
 	must(t, os.Symlink("album", w.Path("tree/latest")))
 	a.Run("put", w.Path("tree"), "/")
 	wantFailure(t, a.Try(nil, "pin", "latest"), 1, "pin what it leads to")
+}
+
+func TestSyncDoesNotCallAnAbsentFileWithOneCopySynced(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 1)
+	c := cacheOf(w, a, "1MiB")
+	d := w.Node("other")
+	d.Join(a)
+	d.Up("--cache-size", "1MiB")
+	w.Settle(a, b, c, d)
+	a.Stop()
+	b.Stop()
+	c.Run("evict", "alpha", "--yes")
+	if out := c.Run("sync"); strings.Contains(out, "Everything") || !strings.Contains(out, "1 file with no second copy") {
+		t.Errorf("sync says %q", out)
+	}
+}
+
+func TestLeaveWarnsOfAnUndoThatIsOpen(t *testing.T) {
+	_, a, b, thief := trio(t)
+	since := moment()
+	everywhere(t, thief, "ransom", "pay")
+	b.Stop()
+	thief.Stop()
+	a.Run("evict", "gamma", "--yes")
+	locally(a, "restore", "--device", "gamma", "--since", since)
+	plan, err := a.API.PlanLeave(t.Context())
+	if must(t, err); !says(plan.Warnings, "yet to undo what offline members may have taken from gamma") {
+		t.Errorf("leave warns %q", plan.Warnings)
+	}
 }

@@ -84,7 +84,7 @@ func leftOver(done Change) error {
 	if reasons == nil {
 		return nil
 	}
-	return &Error{Code: CodeIncomplete, Saved: &done, Message: "not everything can come back: " + strings.Join(reasons, "; and ")}
+	return &Error{Code: CodeIncomplete, Saved: &done, Message: "the result is incomplete: " + strings.Join(reasons, "; and ")}
 }
 
 // pathsWith counts the steps with an action, and names the first. Both are empty if there is none.

@@ -199,7 +199,13 @@ func (c *syncCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	change, err := client.Change(c.wait()).Sync(ctx)
 	stop()
 	return e.changed(change, err, func() {
-		if err == nil {
+		if err != nil {
+			return
+		}
+		// A sync waits neither for what only offline members have, nor for what does not fit here.
+		if s, err := client.Status(ctx); err == nil && s.AbsentUnsynced > 0 && change.Level != api.Saved {
+			e.printf("This device's changes are %s%s. %s", levelInWords[change.Level], exceptIgnored(change), s.Verdict)
+		} else {
 			e.printf("Everything is %s%s.", levelInWords[change.Level], exceptIgnored(change))
 		}
 	})

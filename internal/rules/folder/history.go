@@ -24,7 +24,8 @@ type Revision struct {
 var (
 	errNoVersion = fmt.Errorf("history has no such version: %w", syscall.ENOENT)
 	errAmbiguous = errors.New("several versions start with that id; give more of it")
-	errNoEarlier = errors.New("history has nothing earlier to bring back")
+	// ErrNoEarlier refuses a restore that would change nothing.
+	ErrNoEarlier = errors.New("history has nothing earlier to bring back")
 )
 
 // History returns the versions of path that are kept, newest first: those of the

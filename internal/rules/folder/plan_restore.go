@@ -23,7 +23,7 @@ func (p *Plan) Restore(path, id string) error {
 	history := slices.DeleteFunc(p.t.history(&n), func(r Revision) bool { return r.Kind == Deleted })
 	if n.sub != nil || !n.isFile() && n.ever() != nil && (len(history) == 0 || history[0].IsDir()) {
 		if top := n.ever(); !p.undelete(top, top) {
-			return errNoEarlier
+			return ErrNoEarlier
 		}
 		return nil
 	}
@@ -40,7 +40,7 @@ func (p *Plan) Restore(path, id string) error {
 	if len(history) == 0 {
 		return syscall.ENOENT
 	}
-	return errNoEarlier
+	return ErrNoEarlier
 }
 
 func (p *Plan) putBack(path string, e *Entry) error {
@@ -107,9 +107,7 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 // freeNames returns those of m's names that are under top, and that nothing has.
 func (p *Plan) freeNames(m *Meta, top group) []Link {
 	return slices.DeleteFunc(m.Names(), func(l Link) bool {
-		d := p.t.dirs[l.Parent]
-		under := d != nil && slices.ContainsFunc(top, func(t *dir) bool { return d.depth() >= t.depth() && d.ancestor(t.depth()) == t })
-		return !under || p.t.reserves(p.t.group(d), l.Name)
+		return !p.t.isUnder(l, top) || p.t.reserves(p.t.group(p.t.dirs[l.Parent]), l.Name)
 	})
 }
 

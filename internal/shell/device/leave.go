@@ -27,6 +27,10 @@ func (o *Owner) PlanLeave() (warnings []string) {
 	if absent := o.d.replica.Status().Absent; absent > 0 {
 		warnings = append(warnings, absentWarning(absent))
 	}
+	for _, id := range o.d.undoer.unfinished() {
+		warnings = append(warnings, "This device has yet to undo what offline members may have taken from "+text.Safe(o.d.Log().Label(id))+
+			". Once they are back, run `lockbox restore --device` again on another.")
+	}
 	if n := o.d.ignored.Count(); n > 0 {
 		warnings = append(warnings, "This device has "+text.Count(n, "ignored file")+", which no other will get.")
 		if !o.d.latch.NeedsHub() {

@@ -77,6 +77,15 @@ func (x *Undoer) Undo(ctx context.Context, author circle.DeviceID, since time.Ti
 	return result, nil
 }
 
+// unfinished returns the devices whose undos are open.
+func (x *Undoer) unfinished() (ids []circle.DeviceID) {
+	open, _ := x.prune() // The list is right even if it cannot be stored.
+	for _, u := range open {
+		ids = append(ids, u.Device)
+	}
+	return ids
+}
+
 func (x *Undoer) isEvicted(id circle.DeviceID) bool {
 	dev, known := x.replica.Log().Device(id)
 	return known && dev.State == circle.Evicted

@@ -61,27 +61,6 @@ func (h History) Gone(ctx context.Context, path string) ([]Entry, error) {
 	})
 }
 
-// Restore saves a version in path's history as a new one. With no id it takes
-// the newest that differs from what is there, and for a directory it brings
-// back everything deleted under it. The Result's Undone has the files of those whose
-// content cannot be had.
-func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
-	l := &h.f.shared
-	return h.f.writing(ctx, "restore", path, func() (Result, error) {
-		res, missed, err := applyInSteps(l, lane.Urgent, path, func(p *folder.Plan, report func(folder.Undone)) error {
-			if id == "" { // the choice takes all of the history
-				if err := l.r.Doubt(nil); err != nil {
-					return err
-				}
-			}
-			p.Bound(l.r.Reach, report)
-			return p.Restore(path, id)
-		})
-		res.Undone = folder.SortUndone(missed)
-		return res, err
-	})
-}
-
 // Undo takes back, across the whole folder, what a device has done since a time
 // by its own clock. The zero time means all that it has ever done.
 func (h History) Undo(ctx context.Context, device circle.DeviceID, since time.Time) (Result, error) {

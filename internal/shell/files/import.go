@@ -193,8 +193,8 @@ func (im *importer) flush() {
 		<-before
 		im.err = cmp.Or(im.err, err)
 		for items := range slices.Chunk(b.items, b.lease.Stride()) {
-			if im.err == nil {
-				im.err = im.commit(items)
+			for len(items) > 0 && im.err == nil {
+				items, im.err = im.commit(items)
 			}
 		}
 		if im.err != nil {
@@ -231,11 +231,16 @@ func (b *batch) seal(l *layer) error {
 	})
 }
 
-func (im *importer) commit(items []pending) error {
+// commit saves items as far as one with hard links, and returns the rest. They may have
+// its other names, which must be weighed against its new bytes.
+func (im *importer) commit(items []pending) (rest []pending, err error) {
 	res, err := im.l.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
 		for i := range items {
 			p := &items[i]
-			if p.dir {
+			if plan.WroteLinked() {
+				rest = items[i:]
+				break
+			} else if p.dir {
 				err = plan.MergeDir(p.path, p.write.Attrs)
 			} else if err = p.takeCopy(plan); err == nil {
 				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
@@ -247,7 +252,7 @@ func (im *importer) commit(items []pending) error {
 		return nil
 	})
 	im.res.add(&res)
-	return err
+	return rest, err
 }
 
 func (p *pending) takeCopy(plan *folder.Plan) error {

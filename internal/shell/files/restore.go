@@ -1,0 +1,87 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/folder"
+)
+
+// Restore saves a version in path's history as a new one. With no id it takes
+// the newest that differs from what is there, and for a directory it brings
+// back everything deleted under it. The Result's Undone has the files of those whose
+// content cannot be had.
+func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
+	l := &h.f.shared
+	return h.f.writing(ctx, "restore", path, func() (Result, error) {
+		if id != "" {
+			return l.restore(path, id)
+		}
+		dropped, err := l.droppedNames(path)
+		if err != nil {
+			return Result{}, err
+		}
+		if clean, _ := folder.CleanPath(path); len(dropped) > 0 && dropped[0].Path == clean {
+			return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.GiveBack(dropped[0]) })
+		}
+		res, err := l.restore(path, "")
+		if err != nil && !errors.Is(err, folder.ErrNoEarlier) {
+			return res, err
+		}
+		given, failed := l.giveBack(ctx, dropped, &res)
+		if given || failed != nil {
+			err = failed
+		}
+		return res, err
+	})
+}
+
+func (l *layer) restore(path, id string) (Result, error) {
+	res, missed, err := applyInSteps(l, lane.Urgent, path, func(p *folder.Plan, report func(folder.Undone)) error {
+		p.Bound(l.r.Reach, report)
+		return p.Restore(path, id)
+	})
+	res.Undone = folder.SortUndone(missed)
+	return res, err
+}
+
+// droppedNames fails on a device that lacks some history, as any choice from it must.
+func (l *layer) droppedNames(path string) ([]folder.DroppedName, error) {
+	found, err := readInSteps(l, func(p *folder.Plan, emit func([]folder.DroppedName)) error {
+		if err := l.r.Doubt(nil); err != nil {
+			return err
+		}
+		names, err := p.DroppedNames(path)
+		emit(names)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return found[0], nil
+}
+
+// giveBack passes over the names that are taken, and adds the rest to res.
+func (l *layer) giveBack(ctx context.Context, dropped []folder.DroppedName, res *Result) (given bool, err error) {
+	free := *l
+	free.condition = nil // It was about the directory as it was.
+	for _, name := range dropped {
+		more, err := free.fetchingFirst(ctx, func() (Result, error) {
+			return free.apply(lane.Bulk, name.Path, func(p *folder.Plan) error { return p.GiveBack(name) })
+		})
+		switch {
+		case err == nil:
+			res.add(&more)
+			given = true
+		case errors.Is(err, fs.ErrExist), errors.Is(err, syscall.ENOTDIR):
+		case errors.Is(err, folder.ErrNoEarlier):
+			res.Undone = append(res.Undone, folder.Undone{Path: name.Path, Action: folder.Beyond})
+		default:
+			return given, pathError("link", name.Path, err)
+		}
+	}
+	return given, nil
+}
