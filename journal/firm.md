@@ -29,6 +29,7 @@ Most of these were found twice, by the simulator and by [the model](model.md).
 | The log's content arrives before the database's, and "here is enough" shows it. | Taking effect is the same fixed point as being firm, with "here" in place of "synced". |
 | A crash tears one save, and every later change in that repository follows it for good. | Its author writes a waiver, which frees the followers and retires nothing. |
 | Any member may waive: a laptop is evicted in the middle of a commit, and the ref shows without its objects. | Only the author may. |
+| The rename of a new file outlives its lost content, and lists a file that nobody can read. | It is *based* on the file's first version. It stays pending with that, and shares its waiver. |
 | A deletion or a move has no content, and so would never be marked. | It settles with what it follows. |
 | A new file of a repository is listed before its content, and git reads it. | Only first versions outside repositories and databases are placeholders. |
 | A version is let go on one device while another marks it. | A mark counts only once the envelope is here. |
@@ -55,6 +56,5 @@ Most of these were found twice, by the simulator and by [the model](model.md).
 ## What is left
 
 - A synced save that follows one whose author and both copies are lost never shows on a device that has not heard its mark.
-- The rename of a new file stays pending if its author loses that file before it is sent.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.

@@ -189,7 +189,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 		a.firm.Expect(causal.SetOf(gate))
 	}
 	// What was stranded by a gap may be held again.
-	r.wants.requeue(k.Live.Intersect(kept).Minus(r.book.Content).Minus(forked))
+	r.wants.requeue(k.Live.Intersect(kept).Minus(r.book.Content).Minus(forked).Minus(r.cache.parked))
 	c.forgetDue = true
 }
 

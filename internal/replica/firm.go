@@ -294,7 +294,7 @@ func (a *archive) recede(dots causal.Set) {
 	}
 	tree.Settle()
 	a.show(settled)
-	r.wants.requeue(dots.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.cache.parked).Minus(r.fence.leaving))
+	r.wants.requeue(dots.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.cache.parked))
 	r.snapshots.soon()
 	r.clock.wakeAt(r.cfg.Now())
 }

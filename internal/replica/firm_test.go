@@ -282,3 +282,18 @@ func TestFileIsNeverMissingWhileSavesByRenameArrive(t *testing.T) {
 		}
 	}
 }
+
+func TestRenameOfALostNewFileHoldsUpNothing(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	b := n[1]
+	w.isolate(b)
+	b.inOrder = true
+	b.write("f0")
+	b.move("f", "g")
+	b.put("later", nil)
+	w.run(time.Second)
+	b.erase("store/chunks")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	w.wantEverywhere(n, "")
+}

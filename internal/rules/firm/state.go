@@ -125,6 +125,9 @@ func (s *State) Add(v *Version) (show bool) {
 		s.spared.Add(old)
 	}
 	s.link(d, edges{s.unwaived(v.Needs), slices.DeleteFunc(slices.Clone(v.Bases), s.isSettled), v.Replaces})
+	if slices.ContainsFunc(v.Bases, s.waived.Has) {
+		s.Waive(causal.SetOf(d))
+	}
 	shown := len(s.step.Show)
 	s.try(d)
 	show, s.step.Show = len(s.step.Show) > shown, s.step.Show[:shown]
@@ -193,6 +196,15 @@ func (s *State) Stubbed(d causal.Dot) {
 // It retires nothing, and they take effect as any other if their content turns up.
 func (s *State) Waive(dots causal.Set) {
 	dots = dots.Intersect(s.Pending()).Minus(s.waived)
+	// What is based on one may never come either.
+	for work := slices.Collect(dots.All()); len(work) > 0; work = work[1:] {
+		for _, user := range s.users[work[0]] {
+			if e := s.edges[user]; e != nil && slices.Contains(e.bases, work[0]) && !dots.Has(user) && !s.waived.Has(user) {
+				dots.Add(user)
+				work = append(work, user)
+			}
+		}
+	}
 	s.waived.AddAll(dots)
 	s.listed.RemoveAll(dots)
 	s.tangled = [stages]bool{true, true}
