@@ -135,6 +135,7 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 	return true
 }
 
+// adopt lets go of the lock once k has taken effect.
 func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	r, a, tree := c.r, &c.r.archive, c.r.archive.tree
 	for _, t := range k.Frontier {
@@ -150,9 +151,6 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 
 	tree.SetNow(r.cfg.Now().UnixNano())
 	a.stranded.AddAll(c.denied(k, removed, believed).Union(c.revived(k, had)))
-	for v := range tree.Each(tree.Past.Union(tree.Stubs).Minus(covered)) {
-		a.strandIfUnexplained(v)
-	}
 	if !checkable {
 		r.author.endChains()
 		r.catchUp.partial, r.catchUp.asked = true, nil
@@ -169,6 +167,9 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	r.snapshots.soon()
 	if r.mender.soon(); !a.staging() {
 		c.obey()
+	}
+	for v := range r.each(tree.Past.Union(tree.Stubs).Minus(covered)) {
+		a.strandIfUnexplained(v)
 	}
 }
 
@@ -258,13 +259,9 @@ func (c *checkpoints) removeDoomed() {
 		for _, s := range k.Signers {
 			by.Authors = append(by.Authors, s.ID)
 		}
-		for doomed := a.doomed().Intersect(k.Dead()); len(doomed) > 0; r.mu.Yield() {
+		for v := range r.each(a.doomed().Intersect(k.Dead())) {
 			a.tree.SetNow(by.Time)
-			for _, d := range doomed.Take(step) {
-				if v := a.tree.Get(d); doomed.Remove(d) && v != nil {
-					a.tree.Remove(v, by)
-				}
-			}
+			a.tree.Remove(v, by)
 			r.snapshots.touch()
 			c.forgetDue = true
 		}
@@ -275,17 +272,13 @@ func (c *checkpoints) removeDoomed() {
 func (c *checkpoints) forget() {
 	r, a := c.r, &c.r.archive
 	c.forgetDue = false
-	for stubs := a.tree.Stubs.Intersect(a.log.Dead()).Minus(a.stranded); len(stubs) > 0; r.mu.Yield() {
-		var gone causal.Set
-		for _, d := range stubs.Take(step) {
-			if v := a.tree.Get(d); stubs.Remove(d) && v != nil && a.tree.Forget(v) {
-				a.shelf.Discard(v.Segment)
-				gone.Add(d)
-			}
+	for v := range r.each(a.tree.Stubs.Intersect(a.log.Dead()).Minus(a.stranded)) {
+		if a.tree.Forget(v) {
+			a.shelf.Discard(v.Segment)
+			a.missing.Remove(v.Dot)
+			r.committer.disown(causal.SetOf(v.Dot))
+			r.snapshots.touch()
+			r.cfg.Wake(Rewrap)
 		}
-		a.missing.RemoveAll(gone)
-		r.committer.disown(gone)
-		r.snapshots.touch()
-		r.cfg.Wake(Rewrap)
 	}
 }

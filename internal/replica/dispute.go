@@ -45,6 +45,9 @@ func (c *checkpoints) wouldDispute(k *causal.Checkpoint) causal.Set {
 func (c *checkpoints) denied(k *causal.Checkpoint, removed causal.Set, believed bool) (dots causal.Set) {
 	r, tree := c.r, c.r.archive.tree
 	discredited := !slices.ContainsFunc(k.Signers, func(s causal.Signer) bool { return r.log.Live(s.ID) })
+	if believed && !discredited {
+		return nil
+	}
 	replacers := r.archive.firm.Replacers()
 	for v := range tree.Each(tree.Shown.Intersect(removed)) {
 		// Removed devices are not believed about a save that only this one is known to have.

@@ -30,8 +30,9 @@ type mutex struct {
 }
 
 // MaxHoldRows bounds the rows of the index that one hold of the lock reads or writes, whatever
-// the size of the folder. A row takes one to three microseconds. Only a thief's flood exceeds it.
-const MaxHoldRows = 6 * folder.StepRows
+// the size of the folder. A row takes one or two microseconds. Only a thief's flood, or the
+// repair of much damage, exceeds it.
+const MaxHoldRows = 8 * folder.StepRows
 
 // A meter measures holds. Rows that others read meanwhile, without the lock, count too.
 type meter struct {

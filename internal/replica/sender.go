@@ -109,12 +109,7 @@ func (s *sender) resume(f *flow) {
 	if lone = lone.Minus(s.queue.Queued()).Minus(r.archive.log.Covered()); lone.Len() > maxPast {
 		lone = slices.DeleteFunc(slices.Clone(lone.Intersect(r.author.written)), func(p causal.Part) bool { return (causal.Set{p}).Len() > maxGuess })
 	}
-	var versions []*folder.Version
-	for _, d := range lone.Take(maxPast) {
-		if v := r.archive.tree.Get(d); v != nil {
-			versions = append(versions, v)
-		}
-	}
+	versions := slices.Collect(r.archive.tree.Each(causal.SetOf(lone.Take(maxPast)...)))
 	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
 	for _, v := range versions {
 		s.add(v, v.Author == r.self && now.Sub(time.Unix(0, v.Time)) < freshTime)

@@ -111,14 +111,18 @@ func (t *table) destination(n *node) (at slot, moved bool) {
 		return own, false
 	}
 	names, _ := t.folder.NamesOf(t.ctx, n.fileID) // The save meets any error.
-	if len(names) == 0 || slices.ContainsFunc(names, func(l folder.Link) bool {
-		// A file that has been set aside, as a log is, has left its id to the one that took its name.
-		return l.Name == own.name && (l.Parent == own.dir || t.dirNode(l.Parent) == n.parent) ||
-			err == nil && folder.IsBackupOf(folder.Link{Parent: own.dir, Name: own.name}, l)
-	}) {
+	// A file that has been set aside, as a log is, has left its id to the one that took its name.
+	if len(names) == 0 || t.among(n, names) || err == nil && folder.IsBackupOf(folder.Link{Parent: own.dir, Name: own.name}, names[0]) {
 		return own, false
 	}
 	return slot{names[0].Parent, names[0].Name}, true
+}
+
+// among reports whether n's own name is one of some names.
+func (t *table) among(n *node, names []folder.Link) bool {
+	return slices.ContainsFunc(names, func(l folder.Link) bool {
+		return l.Name == n.name && (l.Parent == n.parent.dir.id || t.dirNode(l.Parent) == n.parent)
+	})
 }
 
 // disown records that a program here has taken a name from n. If the file has

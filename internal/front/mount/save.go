@@ -93,10 +93,11 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	if h := f.writer; h != nil {
 		by = cmp.Or(h.writer, h.by)
 	}
-	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), From: cmp.Or(f.lease, f.source.Lease())}))
+	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), Follow: n.fileID, From: cmp.Or(f.lease, f.source.Lease())}))
 	if err != nil {
 		return err
 	}
+	moved = moved || !sv.among(n, e.Names()) // It may have gone since it was looked for.
 	if base != n.stored {
 		f.stale.earlier = nil
 	}

@@ -101,6 +101,15 @@ func TestLinkedFileIsTheOriginalUnderOneNameAndACopyUnderAnother(t *testing.T) {
 	a.want("f=edited", "f~A=oldest", "g=newest", "g~B=edited")
 }
 
+func TestSaveOfAnOpenFileFollowsARenameThatHasJustArrived(t *testing.T) {
+	a, b := pair(t, "f")
+	opened := a.stat("f")
+	b.move("f", "g")
+	a.pull(b)
+	a.do(func(p *Plan) error { return p.Put("f", Write{Content: ref("new"), Base: opened, Follow: opened.File}) })
+	a.want("g=new")
+}
+
 func TestStraysFollowWhatHasBeenRenamed(t *testing.T) {
 	a, laptop := pair(t, "work/f", "work/g", "work/gone/h", "mine")
 	laptop.put("work/f", "f2")

@@ -109,6 +109,9 @@ type Write struct {
 	// copy. The zero Entry means that it saw none, and nil that it replaces
 	// whatever is there.
 	Base *Entry
+	// Follow is the file that the writer has open. If that has just left the name, the write
+	// goes where it has gone.
+	Follow FileID
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
 	// UnlessSame makes no version if that content and modification time, and
@@ -135,6 +138,7 @@ func (p *Plan) Put(path string, w Write) error {
 	if n.in == nil {
 		return syscall.EISDIR
 	}
+	n = p.follow(n, w.Follow)
 	at := Link{n.in[0].id, n.name}
 	earlier, again := p.written[at]
 	opened := w.Base != nil && w.Base.Kind.hasBody()

@@ -140,3 +140,19 @@ func (p *Plan) setApart(side *part) {
 	d.replace(side.bodies[1:min(len(side.bodies), strikeSize)])
 	p.Drafts = append(p.Drafts, d)
 }
+
+// follow returns n, unless that is empty because a file has been moved away from it.
+func (p *Plan) follow(n node, id FileID) node {
+	if id == (FileID{}) || n.found() || LooksLikeCopy(n.name) {
+		return n
+	}
+	names := p.t.NamesOf(id)
+	if names == nil || slices.ContainsFunc(names, func(l Link) bool {
+		return l.Name == n.name && slices.Contains(n.in, p.t.dirs[l.Parent])
+	}) {
+		return n
+	} else if there, err := p.t.At(names[0].Parent).resolve(names[0].Name, p.t.enterDir); err == nil {
+		return there
+	}
+	return n
+}

@@ -21,6 +21,8 @@ type PutOptions struct {
 	// conflict copy. The zero Entry means that the writer saw no file. If Base
 	// is nil, the write replaces what is there when it starts.
 	Base *Entry
+	// Follow is as in folder.Write.
+	Follow folder.FileID
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
 	// Choose, if set, takes the place of Base.
@@ -31,7 +33,7 @@ type PutOptions struct {
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
-	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Exclusive: o.Exclusive}
+	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Follow: o.Follow, Exclusive: o.Exclusive}
 }
 
 // Put saves all that r yields as path, making its parents.
