@@ -33,27 +33,50 @@ type run struct {
 
 	name   string
 	aead   cipher.AEAD
-	fences []fence
+	fences fences
 	filter filter
 	lacks  [256]bool // first bytes that no key has, if this process wrote the run
 	file   disk.File // nil while closed
 }
 
-// A fence is a block's last key, and where the block ends.
-type fence struct {
-	key string
-	end int64
+// fences has each block's last key, and where the block ends. They stay in memory, and so are
+// kept as the footer encodes them, with the offset of each.
+type fences struct {
+	text string
+	at   []uint32
+}
+
+func (f *fences) len() int { return len(f.at) }
+
+// key also returns what follows it.
+func (f *fences) key(i int) (key, rest string) {
+	size, n := uvarint(f.text[f.at[i]:])
+	rest = f.text[int(f.at[i])+n:]
+	return rest[:size], rest[size:]
+}
+
+func (f *fences) end(i int) int64 {
+	_, rest := f.key(i)
+	end, _ := uvarint(rest)
+	return int64(end)
+}
+
+func uvarint(s string) (uint64, int) {
+	return binary.Uvarint([]byte(s[:min(len(s), binary.MaxVarintLen64)]))
 }
 
 // A blockReader returns a block of a run, or an empty one if it cannot.
 type blockReader func(*run, int) block
 
 func (r *run) seek(key string) int {
-	return sort.Search(len(r.fences), func(i int) bool { return r.fences[i].key >= key })
+	return sort.Search(r.fences.len(), func(i int) bool {
+		last, _ := r.fences.key(i)
+		return last >= key
+	})
 }
 
 func (r *run) get(key string, read blockReader) ([]byte, bool) {
-	if n := r.seek(key); n < len(r.fences) {
+	if n := r.seek(key); n < r.fences.len() {
 		b := read(r, n)
 		if i := b.seek(key); i < len(b.rows) && b.key(i) == key {
 			return b.value(i), true
@@ -67,7 +90,7 @@ func (r *run) from(key string, read blockReader) cursor {
 	next, i := r.seek(key), 0
 	return func() (row, bool) {
 		for ; i == len(b.rows); next++ {
-			if next == len(r.fences) {
+			if next == r.fences.len() {
 				return row{}, false
 			}
 			b = read(r, next)
@@ -99,11 +122,11 @@ func (r *run) start(i int) int64 {
 	if i == 0 {
 		return 0
 	}
-	return r.fences[i-1].end
+	return r.fences.end(i-1)
 }
 
 func (r *run) read(f disk.File, i int) (block, error) {
-	data, err := r.open(f, r.start(i), r.fences[i].end)
+	data, err := r.open(f, r.start(i), r.fences.end(i))
 	return parseBlock(data), err
 }
 
@@ -122,27 +145,25 @@ func (r *run) load(fsys disk.FS, check bool) error {
 	if r.filter = slices.Clone(in.Bytes()); !r.readFences(in.Rest()) || len(r.filter) < lineBytes {
 		return errors.Join(ErrDamaged, err)
 	}
-	for i := 0; check && err == nil && i < len(r.fences); i++ {
-		_, err = r.open(f, r.start(i), r.fences[i].end)
+	for i := 0; check && err == nil && i < r.fences.len(); i++ {
+		_, err = r.open(f, r.start(i), r.fences.end(i))
 	}
 	return err
 }
 
-// readFences gives the fences one string for all their keys. One each would be spread
-// over the heap, and keep far more of it in use.
 func (r *run) readFences(encoded []byte) bool {
-	text, in := string(encoded), compact.NewReader(encoded)
-	var fences []fence
-	for last := int64(0); in.More(); {
-		size := len(in.Bytes())
-		keyEnd := len(text) - in.Len()
-		f := fence{text[keyEnd-size : keyEnd], int64(in.UpTo(uint64(r.footer)))}
-		if f.end < last {
+	in := compact.NewReader(encoded)
+	var at []uint32
+	for last := uint64(0); in.More(); {
+		at = append(at, uint32(len(encoded)-in.Len()))
+		in.Bytes()
+		end := in.UpTo(uint64(r.footer))
+		if end < last {
 			return false
 		}
-		fences, last = append(fences, f), f.end
+		last = end
 	}
-	r.fences = slices.Clone(fences)
+	r.fences = fences{string(encoded), slices.Clone(at)}
 	return in.OK()
 }
 

@@ -110,6 +110,24 @@ func TestSaveOfAnOpenFileFollowsARenameThatHasJustArrived(t *testing.T) {
 	a.want("g=new")
 }
 
+func TestEditAmidTheVersionsOfARenameLetsNoCopyTakeTheName(t *testing.T) {
+	for heard := 1; heard <= 2; heard++ {
+		a, b := pair(t, "f")
+		a.put("f", "a")
+		b.wait(time.Second)
+		b.put("f", "b")
+		meet(a, b)
+		opened, before := b.stat("f"), len(a.log)
+		a.move("f", "g")
+		for _, v := range a.log[before : before+heard] {
+			b.receive(v)
+		}
+		b.putOver("f", "edit", opened)
+		meet(a, b)
+		a.want("g=edit", "f~A=a")
+	}
+}
+
 func TestStraysFollowWhatHasBeenRenamed(t *testing.T) {
 	a, laptop := pair(t, "work/f", "work/g", "work/gone/h", "mine")
 	laptop.put("work/f", "f2")

@@ -203,7 +203,11 @@ func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 			return err
 		}
 	}
-	victims = n.claim(&m, victims)
+	// A deletion that keeps the name empty may have come ahead of a rename that takes this very
+	// file away. So only a new file ends it.
+	if withHolds := n.claim(&m, victims); old.parts == nil || n.file.copy {
+		victims = withHolds
+	}
 	if m.extra().Links != nil {
 		p.keepPlaces(&m, victims, n.link())
 	}
