@@ -48,6 +48,8 @@ type barrier struct {
 	answered bool
 	// returning is set while files of an earlier tenure have yet to be counted.
 	returning bool
+	// headers is set if the caller wants no content.
+	headers bool
 }
 
 func (t *Receipt) add(d causal.Dot, bare bool) {
@@ -84,6 +86,22 @@ func (r *Replica) Barrier(level Level) *Receipt {
 	}
 	receipt.addOwed(r)
 	return receipt
+}
+
+// HeaderBarrier returns a receipt that is Synced once every header that online members
+// have now is here.
+func (r *Replica) HeaderBarrier() *Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &Receipt{barrier: &barrier{ping: r.peers.ping(), headers: true}}
+}
+
+// WaitingFrom returns the versions by a device that are here, and have yet to take effect.
+func (r *Replica) WaitingFrom(author circle.DeviceID) causal.Set {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := &r.archive
+	return a.writtenBy(a.tree.Waiting, func(id circle.DeviceID) bool { return id == author })
 }
 
 func (t *Receipt) addOwed(r *Replica) {
@@ -152,7 +170,7 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	if level > Saved && (!r.log.Live(r.self) || t.barrier != nil && !t.crossed(r)) {
 		return nil, false
 	}
-	if t.barrier != nil && level > Saved && (t.lost || len(r.losses.tell()) > 0) {
+	if t.barrier != nil && !t.barrier.headers && level > Saved && (t.lost || len(r.losses.tell()) > 0) {
 		t.lost = true
 		return nil, false
 	}
@@ -277,5 +295,5 @@ func (t *Receipt) crossed(r *Replica) bool {
 			return false
 		}
 	}
-	return !awaits(r.committer.undurable()) && !awaits(r.wants.coming()) && !awaits(r.losses.forsaken()) && !r.catchUp.expectsRemovals()
+	return (b.headers || !awaits(r.committer.undurable()) && !awaits(r.wants.coming()) && !awaits(r.losses.forsaken())) && !r.catchUp.expectsRemovals()
 }

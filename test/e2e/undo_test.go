@@ -281,6 +281,29 @@ func TestUndoGoesOnWhenAnAbsentDeviceBringsMore(t *testing.T) {
 	wantFiles(t, map[string]string{"report": "good", "letter": "good"}, a, away)
 }
 
+func TestUndoGoesOnWhenAFrozenDeviceWakes(t *testing.T) {
+	w, a, away, lost := trio(t)
+	everywhere(t, a, "report", "good")
+	since := moment()
+	a.Stop()
+	lost.Put("report", proctest.Random(8<<20)) // Its header comes long before it takes effect.
+	lost.Put("ransom", "pay")
+	lost.Stop()
+	away.Pause()
+	a.Up()
+	a.Run("evict", "gamma", "--yes")
+	locally(a, "restore", "--device=gamma", "--since", since)
+	away.Resume()
+	w.Eventually("the undo has ended", func() error {
+		if _, err := os.Stat(filepath.Join(a.Home, "undos-1")); err == nil {
+			return errors.New("it is still open")
+		}
+		return nil
+	})
+	w.Settle(a, away)
+	wantFiles(t, map[string]string{"report": "good"}, a, away)
+}
+
 func TestUndoNamesChangesWhoseDatesItCannotTrust(t *testing.T) {
 	w, a, lost := pair(t)
 	lost.Put("honest", "seen in time")

@@ -122,7 +122,7 @@ func (r *run) start(i int) int64 {
 	if i == 0 {
 		return 0
 	}
-	return r.fences.end(i-1)
+	return r.fences.end(i - 1)
 }
 
 func (r *run) read(f disk.File, i int) (block, error) {

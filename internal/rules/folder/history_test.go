@@ -150,6 +150,20 @@ func TestUndoLeavesEachSideOfAConflictUnderItsName(t *testing.T) {
 	}
 }
 
+func TestUndoKeepsACopyThatTheDeviceOnlySetApart(t *testing.T) {
+	a, thief := pair(t, "f")
+	a.put("f", "a")
+	thief.wait(time.Second)
+	thief.put("f", "b")
+	meet(a, thief)
+	since := thief.clock + 1
+	thief.chmod("f", 0o700)
+	meet(a, thief)
+	a.put("f", "later")
+	a.undo(thief, since)
+	a.want("f=later", "f~A=a")
+}
+
 func TestUndoBringsBackAFileThatOnlyAMoveKept(t *testing.T) {
 	a, thief := pair(t, "f")
 	a.move("f", "g")

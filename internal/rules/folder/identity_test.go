@@ -111,21 +111,39 @@ func TestSaveOfAnOpenFileFollowsARenameThatHasJustArrived(t *testing.T) {
 }
 
 func TestEditAmidTheVersionsOfARenameLetsNoCopyTakeTheName(t *testing.T) {
-	for heard := 1; heard <= 2; heard++ {
+	for turn := range 4 {
+		heard, stale := 1+turn%2, turn >= 2
 		a, b := pair(t, "f")
+		opened := b.stat("f")
 		a.put("f", "a")
 		b.wait(time.Second)
 		b.put("f", "b")
 		meet(a, b)
-		opened, before := b.stat("f"), len(a.log)
+		before, want := len(a.log), []string{"g=edit", "f~A=a", "g~A=b"}
+		if !stale {
+			opened, want = b.stat("f"), want[:2]
+		}
 		a.move("f", "g")
 		for _, v := range a.log[before : before+heard] {
 			b.receive(v)
 		}
-		b.putOver("f", "edit", opened)
+		b.do(func(p *Plan) error { return p.Put("f", Write{Content: ref("edit"), Base: opened, Follow: opened.File}) })
 		meet(a, b)
-		a.want("g=edit", "f~A=a")
+		a.want(want...)
 	}
+}
+
+func TestOneSideOfAConflictLeadsUnderAllTheFilesNames(t *testing.T) {
+	a, b := pair(t, "f")
+	a.link("f", "g")
+	meet(a, b)
+	a.put("f", "a")
+	opened := a.stat("f")
+	b.wait(time.Second)
+	b.put("f", "b")
+	meet(a, b)
+	a.putOver("f", "a2", opened)
+	a.want("f=a2", "f~B=b", "g=a2", "g~B=b")
 }
 
 func TestStraysFollowWhatHasBeenRenamed(t *testing.T) {

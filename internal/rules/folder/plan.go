@@ -198,18 +198,19 @@ func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 		m = Meta{Kind: File, Mode: base.Mode}
 		m.editExtra(func(x *Extra) { x.Xattrs = base.Xattrs() })
 	}
-	if m.File == (FileID{}) {
+	fresh := m.File == FileID{}
+	if fresh {
 		if victims, err = p.identify(n, &m, victims); err != nil {
 			return err
 		}
 	}
 	// A deletion that keeps the name empty may have come ahead of a rename that takes this very
 	// file away. So only a new file ends it.
-	if withHolds := n.claim(&m, victims); old.parts == nil || n.file.copy {
+	if withHolds := n.claim(&m, victims); fresh || n.file.copy {
 		victims = withHolds
 	}
 	if m.extra().Links != nil {
-		p.keepPlaces(&m, victims, n.link())
+		p.keepPlaces(&m, victims, append(p.ledBy(&m, !parts && !n.file.copy), n.link())...)
 	}
 	if parts {
 		m.File, err = p.newID()

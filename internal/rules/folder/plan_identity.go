@@ -141,9 +141,14 @@ func (p *Plan) setApart(side *part) {
 	p.Drafts = append(p.Drafts, d)
 }
 
-// follow returns n, unless that is empty because a file has been moved away from it.
+// follow returns n, or if that is empty, where a file with an id is found that it once led to.
 func (p *Plan) follow(n node, id FileID) node {
 	if id == (FileID{}) || n.found() || LooksLikeCopy(n.name) {
+		return n
+	}
+	if i := slices.IndexFunc(n.slot.files, func(f file) bool { return f.parts[0].meta.File == id }); i >= 0 {
+		n.file = n.slot.files[i] // The name is held, and the move may be on its way.
+		n.file.copy = false
 		return n
 	}
 	names := p.t.NamesOf(id)

@@ -135,6 +135,19 @@ func (p *Plan) keepPlaces(m *Meta, going []*Version, claimed ...Link) {
 	}
 }
 
+// ledBy returns, if m is to lead its file, those of its names that some side of the file has.
+// The sides keep one order under all names, or a write to each would reach another side.
+func (p *Plan) ledBy(m *Meta, leads bool) []Link {
+	return slices.DeleteFunc(m.Names(), func(l Link) bool {
+		d := p.t.dirs[l.Parent]
+		if d == nil || !leads {
+			return true
+		}
+		files := p.t.slot(p.t.group(d), l.Name).files
+		return files == nil || files[0].copy || files[0].parts[0].meta.File != m.File
+	})
+}
+
 // keep returns the rank nearest to m's that keeps its file's place in s, or takes the name.
 func (s slot) keep(m *Meta, going []*Version, take bool) int16 {
 	own := func(p part) bool {

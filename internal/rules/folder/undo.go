@@ -232,6 +232,10 @@ func likenessOf(m *Meta) likeness { return likeness{m.link(), m.body(), m.Mode, 
 // takenUp reports whether another device has since changed the file that lost v.
 // all has that file's versions.
 func (u *undo) takenUp(v *Version, all []*Version) bool {
+	if echo := u.t.Get(v.by.Dot); v.by.echo && echo != nil && echo.Kind != Stub && echo.File != v.File {
+		// It was set apart as a conflict copy, so what becomes of the rest of its file is no matter.
+		return !u.t.isShown(echo) && (!u.removed(echo) || u.takenUp(echo, slices.Concat(u.t.pastOf(echo.object()), u.t.headsOf(echo.File))))
+	}
 	return slices.ContainsFunc(all, func(later *Version) bool {
 		switch o := later.carried(); {
 		case later.Order < v.by.order || later.Role > v.Role || later.isEcho(), o != nil && (!v.recalled() || o.Time < v.by.Time || later == v):

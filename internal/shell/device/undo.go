@@ -15,6 +15,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/files"
 )
@@ -23,6 +24,7 @@ const (
 	undosFile = "undos-1"
 	// undoPatience bounds a wait without progress, and spaces the tries after one.
 	undoPatience = 30 * time.Second
+	undoGap      = time.Second
 )
 
 // An openUndo is the undo of an evicted device's changes, of which members that
@@ -33,6 +35,10 @@ type openUndo struct {
 	Since  time.Time
 	// Covered has the members whose versions were all here at a run of the undo.
 	Covered []circle.DeviceID
+	// Unfinished is set if some of the device's versions had yet to take effect at the last run.
+	// waiting has them, unless that was before a restart.
+	Unfinished bool
+	waiting    causal.Set
 }
 
 // An Undoer takes back other devices' changes, and remembers the undos that are open.
@@ -97,18 +103,33 @@ func (x *Undoer) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := x.replica.Changed(replica.Membership)
 		var retry <-chan time.Time
+		var progress <-chan struct{}
+		progressed := x.replica.Changed(replica.Progress)
 		var err error
 		if met, err = x.repeat(ctx, met); err != nil {
 			x.logger.Debug("cannot go on with an undo yet", "error", err)
 			retry = time.After(undoPatience)
+		} else if x.awaitsVersions() {
+			progress = progressed
 		}
 		select {
+		case <-progress:
+			select { // Many may be about to take effect.
+			case <-time.After(undoGap):
+			case <-ctx.Done():
+			}
 		case <-changed:
 		case <-x.added:
 		case <-retry:
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (x *Undoer) awaitsVersions() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.ContainsFunc(x.list, func(u openUndo) bool { return u.Unfinished })
 }
 
 // without returns the ids that are not among those to drop.
@@ -127,18 +148,21 @@ func (x *Undoer) agreed() (ids []circle.DeviceID) {
 }
 
 // repeat runs the open undos again if a member is online that one has yet to
-// cover, or that was not there last time, and may have met an absent one since. It
-// returns the members that were there throughout.
+// cover, or that was not there last time, and may have met an absent one since. So it
+// does if more of the device's versions have taken effect. It returns the members that were there throughout.
 func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.DeviceID, error) {
 	open, err := x.prune()
 	if len(open) == 0 || err != nil {
 		return nil, err
 	}
 	online := x.agreed()
-	if len(without(online, met)) == 0 && !slices.ContainsFunc(open, func(u openUndo) bool { return len(without(online, u.Covered)) > 0 }) {
+	if len(without(online, met)) == 0 && !slices.ContainsFunc(open, func(u openUndo) bool {
+		return len(without(online, u.Covered)) > 0 || u.Unfinished && (u.waiting == nil || !x.replica.WaitingFrom(u.Device).Includes(u.waiting))
+	}) {
 		return online, nil
 	}
-	if err := x.files.Sync(ctx, replica.Saved, undoPatience); err != nil {
+	headers := files.Result{Receipts: []files.Receipt{{Receipt: x.replica.HeaderBarrier()}}}
+	if _, err := x.files.Wait(ctx, headers, replica.Synced, undoPatience); err != nil {
 		return nil, err
 	}
 	online = without(online, without(online, x.agreed()))
@@ -148,6 +172,7 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 		if !x.isEvicted(u.Device) {
 			continue
 		}
+		waiting := x.replica.WaitingFrom(u.Device)
 		result, err := x.files.History().Undo(ctx, u.Device, u.Since)
 		if err == nil {
 			_, err = x.files.Wait(ctx, result, replica.Saved, undoPatience)
@@ -159,6 +184,7 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 			x.logger.Info("went on with an undo", "device", u.Device, "steps", len(result.Undone))
 		}
 		x.list[i].Covered = append(u.Covered, without(online, u.Covered)...)
+		x.list[i].Unfinished, x.list[i].waiting = len(waiting) > 0, waiting
 	}
 	return online, x.save()
 }
@@ -176,7 +202,7 @@ func (x *Undoer) prune() ([]openUndo, error) {
 	defer x.mu.Unlock()
 	n := len(x.list)
 	x.list = slices.DeleteFunc(x.list, func(u openUndo) bool {
-		return !x.isEvicted(u.Device) || len(without(others, u.Covered)) == 0
+		return !x.isEvicted(u.Device) || len(without(others, u.Covered)) == 0 && !u.Unfinished
 	})
 	if len(x.list) < n {
 		return slices.Clone(x.list), x.save()
