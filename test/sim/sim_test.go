@@ -16,7 +16,7 @@ func sweep(t *testing.T, s Sweep) Report {
 }
 
 func TestFixedSeeds(t *testing.T) {
-	report := sweep(t, Sweep{First: 1, Seeds: 120})
+	report := sweep(t, Sweep{First: 1, Seeds: 300})
 	// Passing means little unless the schedules got into trouble.
 	for _, what := range []string{
 		"append", "patch", "link", "chmod", "restore", "undo", "conflict resolved", "edit of an absent file", "change to an absent file",
