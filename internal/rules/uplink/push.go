@@ -211,7 +211,13 @@ func (s *Scheduler) push(j *Job, t Turn, now time.Time) Item {
 		p.lanes[t.Lane].sending(int64(c.Size), now)
 		return Item{Step: Piece, Chunk: c}
 	}
-	s.queue.remove(j)
+	if s.queue.remove(j); item.Step == Whole && j.Fresh {
+		for _, waiting := range s.queue.jobs {
+			if waiting.loaded {
+				waiting.passed += j.total
+			}
+		}
+	}
 	if bytes := p.sent(t.Lane, j.Dot, j.left, now); !j.large && len(s.peers) > 1 {
 		s.debts[t.Lane] = append(s.debts[t.Lane], debt{j.Save, bytes, now})
 	}

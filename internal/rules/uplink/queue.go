@@ -70,6 +70,8 @@ type Job struct {
 	chunks []Chunk
 	// left is the size of chunks, and total that of all which it has had.
 	left, total int64
+	// passed is the size of the small saves that have overtaken it.
+	passed int64
 	// writing is set until the job has a version, and root once its content is stored.
 	writing bool
 	root    content.ChunkID
@@ -120,11 +122,15 @@ func (j *Job) class(first *Peer) Class {
 }
 
 // cost orders the jobs of one class. Sending the shortest first delays the others least.
+// A job gains on the small saves that pass it, or a steady stream of them would starve it.
 func (j *Job) cost() int64 {
 	if j.writing {
 		return j.total
 	} else if j.unshown() {
 		return 0
+	}
+	if !j.large {
+		return j.left - j.passed
 	}
 	return j.left
 }

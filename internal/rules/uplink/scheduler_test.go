@@ -158,6 +158,16 @@ func TestTheFreshGoBeforeTheBacklogAndTheShortBeforeTheLong(t *testing.T) {
 	b.want(0, "Abc:whole5 Abc:piece4*3 Abc:last4 Abc:piece3*8 Abc:last3 abc:piece2*2 abc:last2 abc:header1 abc:piece1*50 abc:last1")
 }
 
+func TestAStreamOfSmallSavesDoesNotStarveALargerOne(t *testing.T) {
+	b := three(t, 100)
+	b.save(4, true)
+	b.want(1, "Abc:piece1")
+	for range 10 {
+		b.save(1, true)
+	}
+	b.want(7, "Abc:whole2 Abc:whole3 Abc:piece1*3 Abc:last1 Abc:whole4")
+}
+
 func TestWhatAFreshSaveFollowsLeavesTheBacklogOnce(t *testing.T) {
 	b := three(t, 100)
 	b.save(1, false)
