@@ -53,6 +53,9 @@ func (s *Scheduler) deadline(now time.Time) (at time.Time) {
 		p.silentSince = now
 	}
 	next := s.queue.head(p)
+	if s.outrun(next, now) {
+		return now
+	}
 	for l := range lane.Count {
 		way := &p.lanes[l]
 		var since time.Time
@@ -73,6 +76,19 @@ func (s *Scheduler) deadline(now time.Time) (at time.Time) {
 		}
 	}
 	return at
+}
+
+// outrun reports whether the first peer's path has turned out so slow that another peer
+// would have a fresh save much sooner, though it began again. That is tried once: if the
+// next is slow too, so is the uplink.
+func (s *Scheduler) outrun(j *Job, now time.Time) bool {
+	if j == nil || !j.Fresh || j.large || s.replaced > 0 {
+		return false
+	}
+	left := s.first.transfer(j.left)
+	return left > bulkSilence && slices.ContainsFunc(s.peers, func(p *Peer) bool {
+		return p != s.first && p.standing(j.total) == 0 && p.expect(0) > 0 && 4*p.expectedWait(j.total, now) < left
+	})
 }
 
 // deadline is for a lane that has been waiting for the peer since some time.

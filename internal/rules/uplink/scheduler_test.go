@@ -216,6 +216,14 @@ func TestASilentPeerIsReplacedAndGoesLast(t *testing.T) {
 	b.want(0, "")
 }
 
+func TestASaveLeavesAPathThatTurnsOutSlow(t *testing.T) {
+	b := three(t, 100)
+	b.save(3, true)
+	b.want(1, "Abc:piece1")
+	b.lines[0].mbit = 1
+	b.want(0, "Bca:piece1*3 Bca:last1")
+}
+
 func TestOldLagDoesNotHoldASaveBackFromTheSecondPeer(t *testing.T) {
 	b := newBench(t, &line{}, &line{})
 	b.all[0].lag, b.all[1].lag = 330*time.Millisecond, 340*time.Millisecond
