@@ -39,6 +39,8 @@ type Folder struct {
 	shared  layer
 	ignored *ignored.Store
 	outbox  *outbox
+	// apart is set by ForManyPrograms.
+	apart bool
 }
 
 // New returns r's folder, in which nothing is ignored. codec must be that of r's circle.
@@ -51,7 +53,7 @@ func Of(store *ignored.Store, codec *content.Codec) *Folder {
 	shared := layer{r: store.Replica(ignored.Shared), codec: codec}
 	own := shared
 	own.forPrograms = true
-	return &Folder{shared, store, &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}}
+	return &Folder{shared: shared, ignored: store, outbox: &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}}
 }
 
 func (f *Folder) at(place ignored.Place) *layer { return f.shared.on(f.ignored, place) }
@@ -83,8 +85,18 @@ func (f *Folder) ForPrograms() *Folder {
 // elsewhere in the order in which it makes them.
 func (f *Folder) By(program order.Program) *Folder {
 	by := *f
-	by.shared.program = program
+	if !f.apart {
+		by.shared.program = program
+	}
 	return &by
+}
+
+// ForManyPrograms returns the same folder for a caller that plays many programs from one
+// process, as the lab does. Each change then counts as a program's only one, like a call of the API.
+func (f *Folder) ForManyPrograms() *Folder {
+	many := *f
+	many.apart = true
+	return &many
 }
 
 // Replica returns the replica of the shared files.

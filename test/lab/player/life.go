@@ -144,7 +144,7 @@ func (l *life) start() error {
 	r := &running{Device: d}
 	if l.Mount {
 		if err = os.MkdirAll(l.mountPoint(), 0o700); err == nil {
-			r.mount, err = mount.Start(l.mountPoint(), d.Files(), mount.Options{Home: stage.Home(l.dir), Logger: l.logger(l.String())})
+			r.mount, err = mount.Start(l.mountPoint(), d.Files().ForManyPrograms(), mount.Options{Home: stage.Home(l.dir), Logger: l.logger(l.String())})
 		}
 		if err != nil {
 			return errors.Join(err, d.Close())

@@ -189,6 +189,9 @@ func approximations(v *check.Verdict, run *record.Run) []string {
 	if !run.Processes && has(plan.Kill, plan.Pause) {
 		notes = append(notes, "Devices share processes, so a kill cuts off a device's disk and sockets, and a pause blocks them while its timers run on.")
 	}
+	if run.Mount {
+		notes = append(notes, "One process makes all the system calls, and the device is told to count each operation as a program of its own.")
+	}
 	if v.Stranded > 0 {
 		notes = append(notes, fmt.Sprintf("%d devices played the thief although their evictor had been destroyed. They count as lost too.", v.Stranded))
 	}
