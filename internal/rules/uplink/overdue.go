@@ -87,7 +87,7 @@ func (s *Scheduler) outrun(j *Job, now time.Time) bool {
 	}
 	left := s.first.transfer(j.left)
 	return left > bulkSilence && slices.ContainsFunc(s.peers, func(p *Peer) bool {
-		return p != s.first && p.standing(j.total) == 0 && p.expect(0) > 0 && 4*p.expectedWait(j.total, now) < left
+		return p != s.first && p.standing(j.total) == 0 && p.measured() && 4*p.expectedWait(j.total, now) < left
 	})
 }
 

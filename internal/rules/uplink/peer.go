@@ -30,6 +30,8 @@ type Link interface {
 type Gauge interface {
 	// Expect is how long n bytes take to be sent and acknowledged, or 0 if that is not known.
 	Expect(n int) time.Duration
+	// Rate is the bytes a second that the path has been seen to carry, or 0 if Expect only guesses.
+	Rate() int
 	// Silent reports whether the acknowledgement of packets is overdue.
 	Silent() bool
 }
@@ -145,6 +147,11 @@ func (p *Peer) expect(bytes int64) time.Duration {
 		return g.Expect(int(bytes))
 	}
 	return 0
+}
+
+func (p *Peer) measured() bool {
+	g, ok := p.Link.(Gauge)
+	return ok && g.Expect(0) > 0 && g.Rate() > 0
 }
 
 func (p *Peer) silent() bool {

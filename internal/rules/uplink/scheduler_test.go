@@ -23,6 +23,8 @@ type line struct {
 func (*line) Wake(lane.Lane) {}
 func (l *line) Silent() bool { return l.silent }
 
+func (l *line) Rate() int { return l.mbit * 125_000 }
+
 func (l *line) Expect(n int) time.Duration {
 	if l.trip == 0 {
 		return 0

@@ -62,3 +62,49 @@ func TestLargeSaveLeavesOnceAndIsPassedOn(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogLeavesOnceAndBehindAFreshSave(t *testing.T) {
+	const count, size = 500, 8000
+	shape := wan.Shape{RTT: 44 * time.Millisecond, Mbit: 20}
+	farApart(t, 5, shape, func(c *farCircle) {
+		c.warm()
+		c.gone.Store(farAddr(0), true)
+		time.Sleep(time.Minute)
+		var backlog []files.Result
+		for range count {
+			backlog = append(backlog, c.put(0, size))
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		before := c.nodes[0].Status().BytesSent
+		for c.gone.Clear(); c.nodes[0].Status().BytesSent < before+size; {
+			time.Sleep(time.Millisecond)
+		}
+		fresh := c.save(size)
+		within(t, "the fresh save", fresh, shape.Floor(size), 4)
+		synced := fresh + c.await(0, replica.Synced, backlog...)
+		within(t, "the backlog", synced, shape.Floor(count*size), 2)
+		if sent := c.nodes[0].Status().BytesSent - before; sent > count*size*3/2 {
+			t.Errorf("the author sent %d bytes for %d", sent, count*size)
+		}
+	})
+}
+
+func TestNotesPassPhotosOnASlowLink(t *testing.T) {
+	shape := wan.Shape{RTT: 44 * time.Millisecond, Mbit: 1, Buffer: 300 * time.Millisecond}
+	farApart(t, 3, shape, func(c *farCircle) {
+		c.await(0, replica.All, c.put(0, 300_000)) // A path's first 256 KiB leave before its rate is known.
+		time.Sleep(10 * time.Second)
+		for range 10 {
+			c.put(0, 900_000)
+		}
+		for device := range 2 {
+			var waits []time.Duration
+			for range 5 {
+				time.Sleep(time.Second)
+				waits = append(waits, c.await(device, replica.Synced, c.put(device, 1000)))
+			}
+			within(t, fmt.Sprint("a note on device ", device), median(waits), shape.Floor(1000), 10)
+		}
+	})
+}
