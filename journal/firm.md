@@ -55,6 +55,13 @@ Most of these were found twice, by the simulator and by [the model](model.md).
 
 ## What is left
 
+Of seeds 1 to 2,500, three fail: 486, 492 and 810. A million have not been run.
+
+- An undo of content that is not here is called saved before it shows (486, 810). So is a link to, or a change of mode of, a file whose only copy is lost.
+- A move that a checkpoint vouches for can be listed with content that nobody has, while what replaces it is pending (492).
 - A synced save that follows one whose author and both copies are lost never shows on a device that has not heard its mark.
+- A device that has been emptied can serve the version before a synced one, if both holders were emptied and a third has the content without its mark. It lasts until the refill has made that version firm again.
+- A second rename of a new file whose content is lost can leave it listed, and unreadable.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
+- Twice in about 25 runs of the outside check, one `cat` said that a file was missing, just after a partition healed among saves by rename. The first was before this rule. It has not been reproduced.

@@ -297,3 +297,18 @@ func TestRenameOfALostNewFileHoldsUpNothing(t *testing.T) {
 	w.run(10 * lossDelay)
 	w.wantEverywhere(n, "")
 }
+
+func TestWaitToSaveWhatNobodyHasEnds(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	saved := n[0].write("f0")
+	w.run(time.Minute)
+	w.isolate(n[0])
+	n[0].erase("store/chunks")
+	n[1].erase("store/chunks")
+	w.connectAll()
+	w.run(time.Minute)
+	unchanged := n[1].ReceiptFor(saved.Versions...)
+	if n[1].wantLevel(unchanged, Saved, false); !errors.Is(unchanged.Err(), ErrLost) {
+		t.Errorf("the wait goes on: %v", unchanged.Err())
+	}
+}

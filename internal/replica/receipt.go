@@ -149,7 +149,8 @@ func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (hold
 	return holders, err
 }
 
-// Err returns ErrLost if the last Wait or Reached has found that a version will never be synced.
+// Err returns ErrLost if the last Wait or Reached has found that a version will never be synced, or
+// cannot be saved since no member has its content.
 func (t *Receipt) Err() error {
 	if t.lost {
 		return ErrLost
@@ -235,6 +236,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		} else if !settled && r.archive.tree.Strikes.Has(d) && r.archive.log.Frontier.Has(d) {
 			return nil, false
 		} else if r.archive.live(d) || level == Saved && r.committer.awaits(d) {
+			t.lost = t.lost || level == Saved && len(holders) == 0 && r.book.Frontier.Has(d) && !r.committer.awaits(d) && !r.wants.unchecked.Has(d)
 			return nil, false
 		}
 		v := r.archive.tree.Get(d)
