@@ -43,7 +43,7 @@ Timing every command on a million files found none whose cost grows with the fol
 tree in one hold of the lock, and no save or eviction could pass meanwhile. The plan now pauses every 512 names. That is safe because a strike names the versions that it
 saw, and the strikes were already written in steps.
 
-`restore` of a tree and `restore --device` still plan in one hold, which for a million files is some 20 and 30 s. They cannot simply pause, since the history that they have chosen could expire meanwhile.
+`restore` of a tree and `restore --device` still plan in one hold, which for a million files is some 20 and 30 s. They cannot simply pause, since the history that they have chosen could expire meanwhile. They [became jobs](bounded-holds.md) later.
 
 With 5 ms added to each fsync, a start took 8.5 s where it otherwise took 0.5. It syncs every segment, in case a killed run or a restored backup has left one in the page cache, and did so one after another.
 Trusting the mark of a clean stop would have missed the backup. It now syncs sixteen side by side, and takes 1.3 s.

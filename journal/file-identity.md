@@ -95,3 +95,13 @@ gave each name of a linked file its own copy. It now looks for the file's id, an
 
 The simulator found that with names `a` and `b`, renaming `b` on one device and `a` on another brought `b` back. A head's count of moves had stood for "it has heard of the loss", but
 two devices count apart. A head now keeps a lost name only if it lists that loss itself.
+
+## A rename under load
+
+A rename was sometimes undone while others appended. A test with two appenders and a cache that renames reproduced that in half of its runs, in two ways that reading had missed.
+
+- The mount looked for the file and then saved, in two holds of the lock. A rename between them made a new file at the old name. The plan now follows the id itself.
+- A rename of a file in conflict begins with a deletion that keeps the name empty. An edit that had seen only that replaced it, as any write to the name did, and a copy then took the name.
+  Only a new file ends such a deletion now. Writing it last would have shown the copy under the name for a moment.
+
+Ranks by name also let one side of a conflict lead under one name, and another under the next. A write to the second name then edited a "copy" of the first. The sides of one file now keep one order.

@@ -82,5 +82,6 @@
 //	reseal.go      wrap them for this device alone until then; forfeit.go tells of those that are lost
 //
 // One mutex guards the state. Once Open has returned it is never held over an
-// fsync, nor while the bodies of files are hashed or copied.
+// fsync, nor while the bodies of files are hashed or copied, nor for more than
+// MaxHoldRows of the index: see mutex.go.
 package replica

@@ -1,0 +1,88 @@
+# Bounded holds of the lock
+
+## The problem
+
+In 200,000 files, restoring a tree, an undo or `conflicts` made saves and evictions wait 7 to 17 s. Expiring and checkpointing that much history held the lock for 39 s in all.
+The goal is that nothing holds it for 20 ms at a million.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| Plan on a snapshot of the tree | Not built. The unsaved rows and the directories would have to be copy-on-write, which taxes every save, and a snapshot must hold back expiry and collection. A plan would also be old when it is written, which is what [brought deleted files back](migration.md#deleted-files-that-came-back). |
+| Pause while planning, and write at the end | What `rm -r` did. It cannot serve a restore, since the history that it has chosen may expire, and it keeps a million drafts. |
+| A state machine for each command | Not built. The walks are recursive, and there are six. |
+| **A coroutine that hands over its drafts at each pause** | Chosen. The code stays a plain walk, nothing unlocks inside it, and a step is written in the hold that planned it. |
+
+The price is that a long command is no transaction. Neither is `rm -r` on a disk. In a large undo, a path is reported as it is when its file's turn comes, so it can differ from the dry run's
+if a directory above it is moved back first.
+
+## Count rows, not versions
+
+Loops had yielded every 128 versions. But a deletion replaces up to 512, and a version that is not in memory costs a block of the index, so such holds reached 70 to 120 ms.
+The table now counts the rows that are touched, and eight for each block that it reads. Jobs and loops end a step at 1,024. That needs no clock, so a test can bound it.
+
+## What timing the holds found
+
+I timed every hold through an import, a removal, a restore, an undo, a purge and two joins, with 200,000 to 400,000 files, and sampled the stack of any that passed 14 ms. Most of the long ones
+were in no place that reading had named.
+
+| Longest hold | Cause | Now |
+|---|---|---|
+| 106 to 127 ms, in many places | The first scan after an import put every unsaved row of its kind in order. | It orders those that it can meet, and 2,048 more. |
+| 94 ms, in the feed | It read every version that had been pushed meanwhile, to skip it. | It skips spans. |
+| 55 ms, on a receiver | 128 deletions in a step | A version weighs what it replaces. |
+| 73 and 52 ms, in a purge | 128 cold versions in a step | Paced by rows |
+| Unbounded, found by the test | Asking whether a directory is empty read all its deleted rows. | A page of rows counts the deleted ones. |
+| Unbounded, by reading | Two directories of one name recounted their whole trees, if the folder had any conflict. | An empty twin changes nothing, since contested names are now rows. A large merge starts a recount in steps. |
+
+With a million files on 8 cores, and a save to this disk every 20 ms (`lockbox-lab bench million`):
+
+| During | p99 | Worst |
+|---|---|---|
+| A restore | 21 ms | 83 ms |
+| Planning an undo | 16 ms | 314 ms |
+| A purge | 46 ms | 77 ms |
+
+Those waits include an fsync on a busy disk, and the machine may have shared its host. Forgetting headers was paced only afterwards. The worst are not explained.
+
+Still unbounded: writing stranded versions again, taking on a checkpoint that lists many versions which are replaced here, sorting the subdirectories of one directory, and a thief's crowds.
+
+## Sets by chain
+
+A set was one sorted list of spans. Once every other file of a million has been edited it has 500,000, and each change moved 5 MB. A B-tree of chains would have changed every caller.
+A slice with an immutable bitmap for each chain keeps `nil`, `len`, `Clone` and `Equal` as they were, and a chain without gaps needs no bitmap. In that worst case a change takes 0.4 µs, and a difference 0.5 ms.
+Since sets now cost by the chain, holds do not count spans.
+
+## A new device after a removal and a restore
+
+It takes every header: the files, their deletion, and the files again. It also asked for each content by itself, since history did not come with the listing and a restored file was taken to share its content with history.
+Tiny history now comes along. At 200,000 files that and the pacing took the join from 29 to 22 s.
+
+A million took 186 s on the same machine, where a join before the removal took 43 s. The goal of 40 s is missed. The newcomer's lock is the limit: about 75 µs for a file's three changes, spread evenly over
+a dozen lookups and as many writes. To meet the goal it would have to take the current files first and history afterwards, which needs a checkpoint made on demand.
+
+## Small files
+
+Thirty times Syncthing leaves 17 µs a file to each serial stage. On the 8-core machine the sender's lock took about 43:
+
+| Under the sender's lock | µs a file |
+|---|---|
+| Plan | 7 |
+| Seal, and sign | 3.3 and 3.4 |
+| Wrap and append | 2.3 |
+| Enter in the index and the firm rule | 11 |
+| Queue, pick and wrap for the peer, and take its reports | 11 |
+| The rest | 5 |
+
+Reading the tar stream is a stage of 19. So sealing, signing and wrapping outside the lock could gain a fifth at most, and only if one batch were planned before the last is entered. A path that comes twice in a stream would then
+conflict with itself. It was not built. Signatures of one change are made side by side, the index shares one hash among its memories and remembers its last answers, and a version is read once to be sent. These were not timed apart.
+
+Steps of 128 files in place of 32 gained nothing: 683 against 651 ms for 20,000 files, with two devices in one process. The command takes twice that, and all its processes use 5.5 s of CPU, so on 8 cores the
+floor is 0.7 s however the lock is split.
+
+## Idle memory
+
+Of the memory that the importing device had held, 31 MiB was free space in spans that survivors kept in use. The survivors were directories: each has a version of the same size as the millions that die around it.
+They now move into slabs whenever the index is saved. With a million files the heap's waste fell to 8 MiB, and two devices held 64 and 67 MiB a minute after the import. The benchmark, which looks after 30 s, found 78.
+Since then a run's fences are kept as their footer encodes them, which saves 20 bytes a block, or about 3 MiB. The program's own pages are 24 MiB.
