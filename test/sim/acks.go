@@ -118,6 +118,14 @@ func (w *world) holder(id circle.DeviceID, s *save) *device {
 	return nil
 }
 
+// whyWaitsAtHome returns the excuse, if there is one, for a save not showing on its own device after a power cut.
+func (s *save) whyWaitsAtHome() excuse {
+	if s.borrowed != nil {
+		return waitsAtHome
+	}
+	return ""
+}
+
 func (w *world) checkOnDisk(s *save, d *device) {
 	if err := w.onDisk(s, d); err != nil && !errors.Is(err, replica.ErrRemoved) {
 		w.fail(Durable, "%v was acknowledged, but would not survive a power cut on %v: %v", s, d, err)
@@ -137,7 +145,10 @@ func (w *world) onDisk(s *save, d *device) error {
 	err = r.View(func(t *folder.Tree) {
 		for _, dot := range [...]causal.Dot{s.last.Dot, s.edit} {
 			// A peer may have it whole, and be waiting for an earlier change that it follows.
-			waits := d != s.by && t.Waiting.Has(dot)
+			waits := t.Waiting.Has(dot) && (d != s.by || s.whyWaitsAtHome() != "")
+			if waits && d == s.by {
+				w.excuse(waitsAtHome)
+			}
 			there = there && (dot == causal.Dot{} || t.Shown.Has(dot) || waits || t.Replaced(dot) || len(t.Expected(causal.SetOf(dot))) > 0)
 		}
 		if len(t.Expected(causal.SetOf(s.edit))) == 0 && (t.Shown.Has(s.edit) || t.Waiting.Has(s.edit)) {

@@ -22,6 +22,8 @@ const (
 	lostToALie excuse = "lost, and its second copy a lie"
 	// A new file is listed while its author is a member, though its only copy is gone.
 	placeholder excuse = "listed for an author that lost it"
+	// A change to a file that is elsewhere is on its own disk. After a power cut it shows again only once that file does.
+	waitsAtHome excuse = "saved, and waits for a file that is elsewhere"
 	// A change shows without the one before it, whose author has lost it or never had its content.
 	followsALostSave excuse = "follows a save that was lost"
 	// A read found content not here, and no member that had it was steadily in reach.

@@ -172,6 +172,12 @@ var doctorings = []doctoring{
 		r.saved.borrowed = []*text{r.saved.text}
 		return r.saved.whyNeverSynced(func(*text) bool { return !explained })
 	}},
+	{waitsAtHome, "its content was on the device", func(r *record, explained bool) excuse {
+		if explained {
+			r.saved.borrowed = []*text{r.saved.text}
+		}
+		return r.saved.whyWaitsAtHome()
+	}},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
 		if explained {

@@ -135,7 +135,7 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 		if t != nil && t == s.text {
 			s.edit = v.Dot
 		}
-		if t != nil && p.lacks(v.Content) {
+		if t != nil && (p.lacks(v.Content) || v.Role != folder.Edit && t.beenOn[p.device].at == 0) {
 			s.borrowed = append(s.borrowed, t)
 		}
 	}

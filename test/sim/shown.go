@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
@@ -15,13 +16,14 @@ func (p *process) checkShown() {
 		return
 	}
 	var unfounded []*folder.Version
+	frontier := replica.Frontier(p.replica)
 	_ = p.replica.View(func(t *folder.Tree) { // a removed device shows nothing
 		for v := range t.Each(shown.Intersect(t.Shown)) {
 			text := p.w.ledger.texts[v.Content.Sum]
 			if _, held := text.beenOn[p.device]; !held && !text.maySeemSynced() && p.w.watch.twin.replacesContent(v.Dot) {
 				unfounded = append(unfounded, v)
 			}
-			p.checkOrder(t, v)
+			p.checkOrder(t, frontier, v)
 		}
 	})
 	for _, v := range unfounded {
@@ -32,7 +34,7 @@ func (p *process) checkShown() {
 }
 
 // checkOrder requires that a program's change shows only after the one that it made before.
-func (p *process) checkOrder(t *folder.Tree, v *folder.Version) {
+func (p *process) checkOrder(t *folder.Tree, frontier causal.Set, v *folder.Version) {
 	saves := p.w.ledger.saves
 	i := slices.IndexFunc(saves, func(s *save) bool { return s.edit == v.Dot })
 	if i < 0 || saves[i].follows == nil || saves[i].by == p.device {
@@ -40,7 +42,13 @@ func (p *process) checkOrder(t *folder.Tree, v *folder.Version) {
 	}
 	p.w.counts["check of order"]++
 	before := saves[i].follows
-	if early := before.versions.Intersect(t.Waiting); len(early) == 0 {
+	early := before.versions.Intersect(t.Waiting)
+	for dot, h := range p.w.watch.twin { // A checkpoint may bring what replaced it, and not the headers between.
+		if len(early) > 0 && (t.Shown.Has(dot) || h.Strike && frontier.Has(dot) && !t.Waiting.Has(dot)) {
+			early = early.Minus(p.w.watch.twin.under(dot))
+		}
+	}
+	if len(early) == 0 {
 		return
 	} else if why := before.whyOvertaken(early, p.w.watch.twin); why != "" {
 		p.w.excuse(why)
