@@ -44,7 +44,8 @@ func (j *judge) refusal(c trace.Call) {
 	}
 	m := j.removal(c.Node, c.Start)
 	down := slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
-		return o.Others == nil && slices.Contains(o.Nodes, c.Node) && o.Overlaps(c.Start, c.End)
+		outlasted := o.Others == nil && slices.Contains(o.Nodes, c.Node) && c.End-c.Start >= givesUpAfter // by a pause
+		return (halts(o, c.Node) || outlasted) && o.Overlaps(c.Start, c.End)
 	})
 	loss := j.wiped(c.Node, -trace.Forever, c.End)
 	rotten := loss != nil && loss.Rot && loss.Round == c.Round

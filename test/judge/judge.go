@@ -31,6 +31,8 @@ const (
 	// hearing is how long two parties must reach each other before one is taken to
 	// know the other's log.
 	hearing = 5 * time.Second
+	// givesUpAfter is the least that a client waits for a device that is frozen.
+	givesUpAfter = 5 * time.Second
 )
 
 // Slack allows for the clocks of two machines, and for what was on the wire.

@@ -91,8 +91,8 @@ func (j *judge) returns(a *trace.Audit) {
 	}
 }
 
-// soleWriters checks that a file which one device alone changed, with no fault
-// on that device since, is as the device left it and has no conflict copy.
+// soleWriters checks that a file which one device alone changed, with no loss
+// of that device since, is as the device left it and has no conflict copy.
 func (j *judge) soleWriters(a *trace.Audit) {
 	writer, exempt := map[string]string{}, maps.Clone(j.unrecorded)
 	last := map[string]*trace.Change{}
@@ -103,7 +103,7 @@ func (j *judge) soleWriters(a *trace.Audit) {
 		}
 		file := j.file(cmp.Or(c.New.Path, c.Old.Path))
 		if other, changed := writer[file]; changed && other != c.Node || !succeeded(c.Outcome) ||
-			j.holdsUntil(c.Node, c.Start) <= a.End || j.killed(c.Node, c.Start, a.End) || j.wiped(c.Node, -trace.Forever, c.Start) != nil {
+			j.holdsUntil(c.Node, c.Start) <= a.End || !j.durable(c) || j.wiped(c.Node, j.endOf(c.Round-1), c.Start) != nil {
 			exempt[file] = true
 		}
 		// A new file under a name that a move has left cannot be told from the one that moved.

@@ -16,7 +16,7 @@ import (
 // know what a file held. Instead each write adds a mark, and nothing ever removes one.
 const (
 	blindDir = canary + "-blind"
-	// Files that stay are also rewritten, and those that roam are also renamed and, among caches, linked.
+	// Files that stay are also rewritten, and those that roam are also renamed and linked.
 	// Those that spread are rewritten and linked, so that their names never part.
 	stays, roams, spreads = "stays", "roams", "spreads"
 	blindFiles            = 2         // of each kind
@@ -48,7 +48,7 @@ func (c *client) writeBlindly() {
 	fresh := fmt.Sprintf("%s/%s-named-%d", blindDir, kind, n)
 	// A conflict shows under every name, and earlier releases refuse to link one.
 	kin := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, kind) })
-	mayLink := len(kin) < 3*blindFiles && (c.r.From == "" || c.r.round > 1) && (kind == spreads || c.amongCaches)
+	mayLink := len(kin) < 3*blindFiles && (c.r.From == "" || c.r.round > 1)
 	c.start = c.r.now()
 	switch dice := c.rng.IntN(8); {
 	case dice < 5:
@@ -89,7 +89,7 @@ func (c *client) rewrite(path string) {
 	for _, at := range markPattern.FindAllIndex(old.body, -1) {
 		copy(content[at[0]:], old.body[at[0]:at[1]])
 	}
-	if c.m.request(http.MethodPut, "files/"+path, waiting("synced"), old.etag, content).outcome == trace.OK && c.amongCaches {
+	if c.m.request(http.MethodPut, "files/"+path, waiting("synced"), old.etag, content).outcome == trace.OK {
 		c.m.request(http.MethodPost, "purge/"+path, "", "", nil)
 	}
 }

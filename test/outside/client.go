@@ -91,14 +91,11 @@ type client struct {
 	name   string
 	tokens int
 	start  time.Duration // of the call in hand
-	// amongCaches is set in a round in which some device has a small cache.
-	amongCaches bool
 }
 
 func (r *run) newClient(m *machine, i int) *client {
 	name := fmt.Sprintf("%s-%.4s-r%d-c%d", m.Name, m.id, r.round, i)
-	cached := slices.ContainsFunc(r.trace.Cached, func(s trace.Shortage) bool { return s.Round == r.round })
-	return &client{amongCaches: cached, r: r, m: m, name: name, start: r.now(), rng: rand.New(rand.NewPCG(r.Seed, uint64(r.now())))}
+	return &client{r: r, m: m, name: name, start: r.now(), rng: rand.New(rand.NewPCG(r.Seed, uint64(r.now())))}
 }
 
 func (c *client) token() string {
