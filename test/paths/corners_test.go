@@ -106,3 +106,16 @@ func TestNewPathStartsAtTheKnownRateAndLeavesIt(t *testing.T) {
 		}
 	})
 }
+
+// QUIC takes a packet that is overtaken for lost, and does not say when it was wrong.
+func TestManyPacketsOvertakenOrLost(t *testing.T) {
+	for _, faults := range [][2]float64{{0.1, 0}, {0.1, 0.02}, {0, 0.1}} {
+		path := wifi
+		path.Reorder, path.Loss = faults[0], faults[1]
+		seeds(path, func(p Path) {
+			if saves, transfer := Saves(p, lockbox, 4<<10, 1<<20), Transfer(p, lockbox); saves > 1.75 || transfer > 1.75 {
+				t.Errorf("%v: saves took %.2f times their floor, and a transfer %.2f", p, saves, transfer)
+			}
+		})
+	}
+}

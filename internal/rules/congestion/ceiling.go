@@ -89,9 +89,13 @@ func (m *Model) Lost(now time.Duration, p Packet) {
 	if !c.fresh(p) {
 		return
 	}
-	if verdict := m.loss.lost(p.Number, c.near()); verdict == heavy {
+	switch verdict := m.loss.lost(p.Number, c.near()); {
+	case verdict == unproven, verdict == slight && !c.confirmed:
+	case m.loss.futile(m.fill() < 16*PacketSize && m.rate() > m.peak/20):
+		m.ceiling, m.roomy, m.dropped = ceiling{cutAt: now}, len(boosts)-1, false
+	case verdict == heavy:
 		m.Marked(now, p)
-	} else if verdict == slight && c.confirmed {
+	default:
 		m.cut(now, min(c.rate, max(c.plateau, m.latest.own)), c.share)
 	}
 }

@@ -42,7 +42,7 @@ func TestAnyHistoryLeavesAPathUsable(t *testing.T) {
 				m.Acked(Ack{At: now, RTT: now - newest.Sent, Newest: newest, Packets: n, Bytes: n * PacketSize, Flight: len(flight) * PacketSize})
 			}
 			flights[i] = flight
-			if rate, _ := m.Rate(); m.Window() < minWindow || m.NextSend() > now+5*time.Second || !(rate > 0) || math.IsInf(rate, 0) || !(m.Loss() < 0.2) {
+			if rate, _ := m.Rate(); m.Window() < minWindow || m.NextSend() > now+5*time.Second || !(rate > 0) || math.IsInf(rate, 0) || !(m.Loss() < 0.5) {
 				t.Fatalf("the window is %d, the rate %g, the loss %g, and the next packet is %v away", m.Window(), rate, m.Loss(), m.NextSend()-now)
 			}
 		}

@@ -6,17 +6,23 @@ import "math"
 // at several times the path's usual rate, as a CUSUM test does. A run of lost packets counts
 // once, since it is one outage or one burst.
 type lossWatch struct {
-	usual    tally   // by chance, fading with age
-	suspect  tally   // since evidence was last 0
-	evidence float64 // the log of a likelihood ratio
-	last     int64   // the number of the latest lost packet
+	usual           tally   // by chance, fading with age
+	suspect         tally   // since evidence was last 0
+	stretch, streak tally   // since the last cut, and over the cuts that have not helped
+	cuts            int     // in streak
+	proven          float64 // the loss that cuts last failed to lower
+	evidence        float64 // the log of a likelihood ratio
+	last            int64   // the number of the latest lost packet
 }
 
-type tally struct{ packets, losses float64 }
+type tally struct {
+	packets      float64
+	losses, lost float64 // runs, and packets
+}
 
-func newLossWatch() lossWatch { return lossWatch{usual: tally{150, 1}, last: -2} }
+func newLossWatch() lossWatch { return lossWatch{usual: tally{packets: 150, losses: 1}, last: -2} }
 
-func (w *lossWatch) chance() float64 { return min(w.usual.losses/w.usual.packets, 0.1) }
+func (w *lossWatch) chance() float64 { return min(w.usual.losses/w.usual.packets, 0.2) }
 
 // atMost allows for the luck in a small count.
 func (w *lossWatch) atMost() float64 {
@@ -25,7 +31,7 @@ func (w *lossWatch) atMost() float64 {
 
 // rates returns the two rates of loss to decide between. Near a known limit the test is keener.
 func (w *lossWatch) rates(near bool) (usual, congested float64) {
-	if usual = min(max(w.atMost(), 0.002), 0.05); near {
+	if usual = min(max(w.atMost(), 0.002), max(w.proven, 0.05)); near {
 		return usual, 0.015 + 2*usual
 	}
 	return usual, 0.06 + 2*usual
@@ -34,6 +40,7 @@ func (w *lossWatch) rates(near bool) (usual, congested float64) {
 func (w *lossWatch) arrived(packets int, near bool) {
 	usual, congested := w.rates(near)
 	w.suspect.packets += float64(packets)
+	w.stretch.packets += float64(packets)
 	if w.evidence -= float64(packets) * (congested - usual); w.evidence <= 0 {
 		w.settle(!near)
 	}
@@ -44,7 +51,7 @@ func (w *lossWatch) settle(byChance bool) {
 	const memory = 2000
 	if byChance {
 		fade := max(1-w.suspect.packets/memory, 0)
-		w.usual = tally{w.usual.packets*fade + w.suspect.packets, w.usual.losses*fade + w.suspect.losses}
+		w.usual = tally{packets: w.usual.packets*fade + w.suspect.packets, losses: w.usual.losses*fade + w.suspect.losses}
 	}
 	w.evidence, w.suspect = 0, tally{}
 }
@@ -60,9 +67,11 @@ const (
 
 func (w *lossWatch) lost(number int64, near bool) verdict {
 	inRun := number == w.last+1
+	w.stretch.packets, w.stretch.lost = w.stretch.packets+1, w.stretch.lost+1
 	if w.last = number; inRun {
 		return unproven
 	}
+	w.stretch.losses++
 	usual, congested := w.rates(near)
 	w.evidence += math.Log(congested / usual)
 	w.suspect.packets++
@@ -74,6 +83,25 @@ func (w *lossWatch) lost(number int64, near bool) verdict {
 		return slight
 	}
 	return heavy
+}
+
+// futile is asked before each cut, and reports whether cuts have proved not to help. A sender that loses
+// under a third of its packets to congestion is under the limit after one cut. If three leave
+// the loss as it was, it is the path's own, or is packets that overtake each other, and becomes the usual. That
+// does not hold if crowded: senders with a few packets each lose that much to one another.
+func (w *lossWatch) futile(crowded bool) bool {
+	last := w.stretch
+	if w.stretch = (tally{}); last.lost > last.packets*0.3 || last.losses < last.packets*0.03 || w.cuts == 0 && crowded {
+		w.streak, w.cuts = tally{}, 0
+		return false
+	}
+	w.streak = tally{packets: w.streak.packets + last.packets, losses: w.streak.losses + last.losses}
+	if w.cuts++; w.cuts < 4 {
+		return false
+	}
+	w.proven = min(w.streak.losses/w.streak.packets*1.5, 0.15)
+	w.usual, w.streak, w.cuts = w.streak, tally{}, 0
+	return true
 }
 
 // Loss returns the share of the last few thousand packets that were lost by chance. A new

@@ -124,7 +124,11 @@ func (m *Model) rate() float64 {
 	if m.dip.active {
 		return m.dip.rate
 	}
-	return m.ceiling.bound(m.rates.best().own*m.boost(), m.borrowed)
+	rate := m.rates.best().own * m.boost()
+	if m.ceiling.rate == 0 && m.loss.proven > 0 {
+		return rate / (1 - m.loss.chance()) // what is lost by chance has used the link too
+	}
+	return m.ceiling.bound(rate, m.borrowed)
 }
 
 // fill is what the path holds at the rate, and the queue to keep. However little gets through, that
