@@ -50,7 +50,7 @@ func All() []Mutation {
 			{"replica/report.go", `"lockbox/internal/base/lane"`, `"lockbox/internal/base/lane"; "lockbox/internal/rules/folder"`},
 			{"replica/report.go", "\t\tf.outbox.forgetSent()\n", `f.outbox.forgetSent()
 				for v := range r.archive.tree.Each(f.remembered.Minus(f.report.Headers).Intersect(r.archive.tree.Files)) {
-					_, _ = r.author.writeAll(promptPen, folder.Strikes([]causal.Ref{v.Ref()}))
+					_, _ = r.author.writeAll(promptPen, 0, folder.Strikes([]causal.Ref{v.Ref()}))
 				}
 			`}}},
 		{"checkpoint-too-early", sim.Kept, "leaves a current version out of a checkpoint, and believes it", []Edit{
