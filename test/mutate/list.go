@@ -57,7 +57,7 @@ func All() []Mutation {
 			{"replica/agree.go", "Frontier), live, pending)", "Frontier), live.Minus(causal.SetOf(tree.Files.Minus(pending).Take(1)...)), pending)"},
 			{"replica/dispute.go", "if (!believed || private) && !explained {", "if false && private && explained {"}}},
 		{"forget-what-was-replaced", sim.Same, "keeps showing what a checkpoint has replaced", []Edit{
-			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = by"}}},
+			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = v"}}},
 
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
 			{"replica/catchup.go", "witnessed || f.whole;", "true;"}}},
