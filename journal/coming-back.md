@@ -80,8 +80,9 @@ What went wrong on the way:
   was under five seconds old, so it ended the hold, and with it the query. The sessions then waited for TCP. Such a connection no longer counts.
 - **A receipt was ignored** until the peer's whole report had come, which cost a save that had waited one more round trip.
 - **A handshake that was lost in the last 25 ms of a gap** was taken for delivered, because the next ping was answered.
-- **A join took 3 s beside a sponsor with no hub**, since the newcomer had begun to ask the keepers for the unlock policy. It now asks for half a second,
-  if its sponsor is cut off too and is not under the hub policy.
+- **A join took 3 s beside a sponsor with no hub**, since the newcomer had begun to ask the keepers for the unlock policy. If the sponsor is not under
+  the hub policy, it now stops once no keeper has accepted a connection in half a second. We first had the sponsor say that it was cut off, but it takes
+  three seconds to know that, and a join in that time failed in `corners.json`.
 
 ## A session that outlives a hold
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"path"
-	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/text"
@@ -95,7 +94,7 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	}
 	keys.Circle = log.ID()
 	ctx := context.Background()
-	e, err := h.approach(ctx, hubs, share.HomeOf(keys.Circle, keys.ID), log, enrolment != nil && enrolment.Guarded)
+	e, err := h.approach(ctx, hubs, share.HomeOf(keys.Circle, keys.ID), log, enrolment != nil && enrolment.Guarded, false)
 	if err == nil {
 		err = h.checkDeparture(old, oldLog, e)
 	}
@@ -162,8 +161,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		},
 		Keep: func(id circle.ID, terms invite.Terms) (err error) {
 			keys.Circle = id
-			terms.CutOff = terms.CutOff && (old == nil || old.Ticket == nil) // A guarded home must know where its files go.
-			if e, err = h.consider(ctx, keys, terms); err == nil {
+			if e, err = h.consider(ctx, keys, old, terms); err == nil {
 				err = h.checkDeparture(old, oldLog, *e)
 			}
 			if err != nil || e.policy.NeedsHub() { // The keepers take no share until the join is signed.
@@ -191,7 +189,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	self, _ := log.Device(keys.ID)
 	keys.Circle, keys.Name, keys.ChunkSecret = log.ID(), self.Name, welcome.ChunkSecret
 	if e == nil { // An earlier try was admitted.
-		if e, err = h.consider(ctx, keys, invite.Terms{Hubs: welcome.Hubs, Guarded: keys.Ticket != nil}); err != nil {
+		if e, err = h.consider(ctx, keys, old, invite.Terms{Hubs: welcome.Hubs, Guarded: keys.Ticket != nil}); err != nil {
 			return Membership{}, err
 		}
 	}
@@ -201,29 +199,16 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	return h.enter(keys, old, hubs, welcome.Addrs, func() error { return replica.WriteLog(h.Disk, log) })
 }
 
-// cutOffPatience is how long a newcomer asks the keepers for the policy, if its sponsor
-// cannot reach them and is not under the hub policy. That is enough unless they are out
-// of its reach too, and then it would take the policy up later however long it waited.
-const cutOffPatience = 500 * time.Millisecond
-
 // consider is approach for a sponsor's terms.
-func (h *home) consider(ctx context.Context, keys *identity.Keys, terms invite.Terms) (_ *entrance, err error) {
+func (h *home) consider(ctx context.Context, keys, old *identity.Keys, terms invite.Terms) (_ *entrance, err error) {
 	var list *org.HubList
 	if len(terms.Hubs) > 0 {
 		if list, err = org.ParseHubList(terms.Hubs); err != nil {
 			return nil, fmt.Errorf("from the inviting device: %w", err)
 		}
 	}
-	asking := ctx
-	if terms.CutOff && !terms.Guarded {
-		var cancel context.CancelFunc
-		asking, cancel = context.WithTimeout(ctx, cutOffPatience)
-		defer cancel()
-	}
-	e, err := h.approach(asking, list, share.HomeOf(keys.Circle, keys.ID), nil, terms.Guarded)
-	if err != nil && errors.Is(err, asking.Err()) && !e.policy.NeedsHub() {
-		err = ctx.Err()
-	}
+	// A guarded home must know where its files go.
+	e, err := h.approach(ctx, list, share.HomeOf(keys.Circle, keys.ID), nil, terms.Guarded, old == nil || old.Ticket == nil)
 	return &e, err
 }
 

@@ -31,13 +31,14 @@ type entrance struct {
 
 // approach asks a circle's keepers for the policy. list is nil outside an organisation.
 // If too few answer, the home takes the policy up later, unless it is known to be on.
-func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, founding *circle.Log, knownOn bool) (entrance, error) {
+// brief is for a newcomer whose sponsor is waiting, and who may be cut off with it.
+func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, founding *circle.Log, knownOn, brief bool) (entrance, error) {
 	if list == nil {
 		return entrance{}, nil
 	}
 	e := entrance{hubs: hubsAt(h.Network, who, list, func([]byte) {})}
 	var err error
-	switch e.policy, err = e.hubs.Policy(ctx, founding); {
+	switch e.policy, err = e.hubs.Policy(ctx, founding, brief && !knownOn); {
 	case wire.Refused(err, wire.Denied):
 		refusal, _ := errors.AsType[*wire.Refusal](err)
 		return e, fmt.Errorf("the organisation's hubs refuse this circle: %w", refusal)

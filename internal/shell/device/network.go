@@ -53,7 +53,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 	}}
 	if hubs != nil {
 		n.desk.Terms = func() invite.Terms {
-			return invite.Terms{Hubs: n.hub.Hubs().Marshal(), Guarded: d.latch.NeedsHub(), CutOff: n.hub.CheckedAt().IsZero()}
+			return invite.Terms{Hubs: n.hub.Hubs().Marshal(), Guarded: d.latch.NeedsHub()}
 		}
 	}
 	watch := clearance.New(d.id, r)

@@ -157,7 +157,7 @@ func TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare(t *testing.T) {
 			setPolicy(helpdesk, a, org.UnlockHub)
 			hubs, err := n.home.keepers(share.HomeOf(keys.Circle, keys.ID))
 			n.check(err)
-			policy, err := hubs.Policy(n.ctx(), nil)
+			policy, err := hubs.Policy(n.ctx(), nil, false)
 			n.check(errors.Join(err, keys.SignTicket(policy)))
 			_, err = hubs.Deposit(n.ctx(), unlock.Depositor{Key: keys.Sign, Share: keys.Share(), Ticket: keys.Ticket}, unlock.Everyone)
 			n.check(errors.Join(err, keys.Save(n.cfg.Disk, identity.KeysFile, n.cfg.Secret)))

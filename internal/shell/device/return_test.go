@@ -206,3 +206,13 @@ func (c *campus) requireNoLoot(thief *node) {
 		c.t.Errorf("the thief opens the new file: %v", err)
 	}
 }
+
+func TestAJoinJustAfterBothAreCutOffDoesNotWaitForTheHubs(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		newcomer, began := c.add(), time.Now()
+		c.cut(c.nodes...)
+		if newcomer.join(c.nodes[0], "new", false); time.Since(began) > time.Second {
+			t.Errorf("the join took %v", time.Since(began))
+		}
+	})
+}

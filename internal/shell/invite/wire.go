@@ -58,8 +58,6 @@ type Terms struct {
 	Hubs []byte
 	// Guarded says that the sponsor is under the hub policy.
 	Guarded bool
-	// CutOff says that the sponsor has no hub in reach that can ask the keepers.
-	CutOff bool
 }
 
 type consent struct {

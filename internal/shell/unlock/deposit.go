@@ -63,12 +63,22 @@ func (h Hubs) Report(ctx context.Context, locked share.Signed[share.Locked]) err
 	return err
 }
 
+// reachTime is ample for a TCP connection to a keeper that is in reach.
+const reachTime = 500 * time.Millisecond
+
 // Policy returns the newest policy that the keepers know, or nil. It fails unless enough
 // of them answer for an unlock, and then still returns what the rest said. With the log
-// of a circle that is being founded, a keeper that would not take it gives a refusal.
-func (h Hubs) Policy(ctx context.Context, founding *circle.Log) (newest *org.Notice, err error) {
+// of a circle that is being founded, a keeper that would not take it gives a refusal. With
+// brief, it gives up early if no keeper even accepts a connection.
+func (h Hubs) Policy(ctx context.Context, founding *circle.Log, brief bool) (newest *org.Notice, err error) {
 	ctx, cancel := context.WithTimeout(ctx, policyTime)
 	defer cancel()
+	var reached func()
+	if brief {
+		unreached := time.AfterFunc(reachTime, cancel)
+		reached = func() { unreached.Stop() }
+		defer reached()
+	}
 	list := h.List()
 	hello := &wire.AskPolicy{Hubs: wire.ListDigest(list), Circle: h.Home.Circle}
 	if founding != nil {
@@ -82,7 +92,7 @@ func (h Hubs) Policy(ctx context.Context, founding *circle.Log) (newest *org.Not
 	answers, needed := make(chan answer, len(kept)), share.Needed(list)
 	for _, hub := range kept {
 		go func() {
-			c, policy, err := wire.Open[wire.Policy](ctx, h.Network, org.NewKey(), hub, nil, hello, h.Learn)
+			c, policy, err := wire.Open[wire.Policy](ctx, h.Network, org.NewKey(), hub, reached, hello, h.Learn)
 			if err == nil {
 				c.Close()
 			}
