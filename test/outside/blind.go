@@ -46,9 +46,11 @@ func (c *client) writeBlindly() {
 	path, n := blindDir+"/"+pick(c.rng, names), int(c.r.marks.Add(1))
 	kind, _, _ := strings.Cut(path[len(blindDir)+1:], "-")
 	fresh := fmt.Sprintf("%s/%s-named-%d", blindDir, kind, n)
-	// A conflict shows under every name, and earlier releases refuse to link one.
+	// In earlier releases an edit does not always follow a rename, and a file in conflict takes no link.
+	mixed := c.r.From != "" && c.r.round <= 1
+	// A conflict shows under every name, so there are few.
 	kin := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, kind) })
-	mayLink := len(kin) < 3*blindFiles && (c.r.From == "" || c.r.round > 1)
+	mayLink := len(kin) < 3*blindFiles
 	c.start = c.r.now()
 	switch dice := c.rng.IntN(8); {
 	case dice < 5:
@@ -59,7 +61,7 @@ func (c *client) writeBlindly() {
 		}
 		a := c.m.shell([]byte(mark), `exec dd of="$1" bs="$2" "$3" iflag=fullblock conv=nocreat,notrunc,fsync status=none`, path, strconv.Itoa(markSize), where)
 		c.noteBlind(&c.r.trace.Marks, a, trace.Change{New: trace.Item{Path: path, Sum: mark}})
-	case kind == stays || kind == spreads && (dice < 7 || !mayLink):
+	case kind == stays || mixed || kind == spreads && (dice < 7 || !mayLink):
 		c.rewrite(path)
 	case dice < 7 || !mayLink:
 		a := c.m.shell(nil, `mv "$1" "$2"; sync "${1%/*}"`, path, fresh)
