@@ -51,16 +51,16 @@ Most of these were found twice, by the simulator and by [the model](model.md).
 - Whether a version is a file's first was kept as a set, which depended on the order of arrival. It is now read from the header.
 - Content that vanished between a fetch and its commit looked like a fault of the rule. Collection had not been told that the chunk lists were in use.
 - A directory's time seemed independent of its entries. `rsync` sets it last, so it must follow them.
+- The last whole version was served only if a holder of its successor was known. A kill forgets who holds what, and the test had only stopped cleanly.
 - A waiver seemed to prove that a version was never synced. An author that is restored from an old disk waives what others hold.
 
 ## What is left
 
-Of seeds 1 to 2,500, three fail: 486, 492 and 810. A million have not been run.
+Of seeds 1 to 1,870, one fails. Other sweeps found one or two in a thousand. A million have not been run.
 
-- An undo of content that is not here is called saved before it shows (486, 810). So is a link to, or a change of mode of, a file whose only copy is lost.
-- A move that a checkpoint vouches for can be listed with content that nobody has, while what replaces it is pending (492).
+- An undo of content that is not here is called saved before it shows. So is a link to, or a change of mode of, a file whose only copy is lost.
+- A move that a checkpoint vouches for can be listed with content that nobody has, while what replaces it is pending (seed 492).
 - A synced save that follows one whose author and both copies are lost never shows on a device that has not heard its mark.
-- A device that has been emptied can serve the version before a synced one, if both holders were emptied and a third has the content without its mark. It lasts until the refill has made that version firm again.
 - A second rename of a new file whose content is lost can leave it listed, and unreadable.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.

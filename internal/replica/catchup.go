@@ -221,7 +221,7 @@ func (c *catchUp) review() {
 	if len(c.owed) > 0 {
 		c.owed = c.owed.Intersect(a.log.Frontier.Dots()).Minus(r.book.Frontier.Dots())
 	}
-	whole := !c.behind() && !c.partial && !c.promised(true) && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
+	whole := !c.behind() && !c.partial && !c.promised(true) && !r.erasure.hides() && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
 	if whole != c.whole {
 		c.whole = whole
 		for f := range r.peers.flows() {

@@ -171,7 +171,8 @@ func TestVersionThatNobodyHasDelaysNoCheckpointForGood(t *testing.T) {
 				w.connect(author, a).urgentOnly = true
 				want = "f" + string(random(3<<20))
 				author.write(want, "x0")
-				author.remove("x")
+				w.run(time.Second)
+				author.remove("x") // It follows the large save, and so waits with it.
 			}
 			w.run(2 * time.Second)
 			w.isolate(author)
@@ -198,7 +199,11 @@ func TestVersionThatNobodyHasDelaysNoCheckpointForGood(t *testing.T) {
 			if want == "f0" {
 				n = n[:4]
 			}
-			w.wantEverywhere(n, want)
+			if kind == "a save by a thief" {
+				w.wantEverywhere(n, want, "x0")
+			} else {
+				w.wantEverywhere(n, want)
+			}
 		})
 	}
 }

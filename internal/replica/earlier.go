@@ -74,7 +74,9 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	}
 	tree, holders, at := r.archive.tree, r.book.Holders(e.Dot), folder.Link{Parent: e.Parent, Name: e.Name}
 	inReach := slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) })
-	if old := tree.Get(d); old != nil && len(holders) > 0 && !inReach && !r.wants.reconnecting() && !tree.Extends(at) && !tree.Extended(at) {
+	// A restart forgets who holds what, so any member that is away may have it.
+	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers)
+	if old := tree.Get(d); old != nil && elsewhere && !inReach && !r.wants.reconnecting() && !tree.Extends(at) && !tree.Extended(at) {
 		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, d, old
 		e.ID, e.Author, e.Time = old.Byline()
 	}

@@ -128,6 +128,11 @@ func TestLastWholeVersionStaysReadableUntilItsSuccessorIsHere(t *testing.T) {
 		}
 	}
 	serves(false)
+	w.run(time.Second)
+	laptop.kill()
+	laptop.open()
+	w.run(5 * time.Second)
+	serves(true)
 	for range 2 {
 		laptop.restart(func() {})
 		w.now = w.now.Add(2 * upkeepPeriod)
