@@ -20,6 +20,8 @@ order made 3.4 million at two writes. So there are twenty small scenarios, each 
 | In CI the third device takes no step in the large scenarios, and wakes only when a group comes to rest | A program's three changes: 712,000 states to under 2,000. The mutants, which fail early, always have all three. |
 | Left out of builds with the race detector, and run by itself in CI | It has no goroutines. The whole takes 4 s on eight cores. |
 
+With the third device awake and one more fault, 19 of the 20 scenarios hold, in up to 1.3 million states each. The database and its log had filled 24 GB when it was stopped.
+
 ## What it found
 
 Ten clauses of the rule as proposed were wrong or missing. Each is kept as a mutant, and `-v` prints its shortest failure.

@@ -1,0 +1,107 @@
+# Making the checks fail first
+
+## The problem
+
+The simulator had passed hundreds of thousands of schedules on a core that lost fsynced edits. Three things explained that. It never patched, linked, restored or
+undid. It accepted every read that ended with "not here". And any theft relaxed a whole schedule, which was 31% of them. So the checks were changed before the rule was,
+and were required to find two known bugs by themselves: an edit of an absent file that vanishes, and a rename beside an old conflict that leaves a stale twin.
+
+## What each change found
+
+All figures are for the core of format 2.
+
+| Change | Found |
+|---|---|
+| An edit may hide another only if it is here, or was on two devices | 117 of 1,000 schedules. This is the old rule itself. |
+| Appends, patches, links, modes, restores and undos in the usual schedules, and two of them at once on one file | The stale twin once in 3,000, at best. |
+| `working-apart`: the same operations with partitions and no other fault, and half of all renames to a name that is free | The stale twin in 17 of 3,000, at a quarter of the cost. |
+| `foldersim`: edits through `files` on caches that hold nothing, with no history | The vanishing edit in 3 of 200. It needed the cache to be cut off right after its edit. Before that step was added, only unreadable chunks showed. |
+| The outside check: writers that do not read first | Versions in history that nobody could read. It did not find the vanishing edit in the three runs tried, since its devices keep history for 30 days. |
+| "A renamed file does not have its old name", first outside and then in the simulator | A new bug, in 13 of 3,000: rename one name of a hard link while another device removes the other, and the first name comes back. |
+
+The vanishing edit cannot be found by `test/sim`, which drives the replica and so has its own copy of what `files` does. It checks the replica's half of that rule, and
+`foldersim` the whole.
+
+## Blind writers need another kind of record
+
+The judge knows what a save replaced because its client read that. A client that must not read cannot say. Three ways round were weighed.
+
+- Make each version's size unique, and `fstat` the open file. A patch keeps the size, and a patch with an append is two versions.
+- Edit only what every member had at the last audit. Then nothing races the edit, and the race is the bug.
+- Have each write add a mark that nothing removes, and require every durable mark to be in some file. This was chosen. It needs no ancestry at all, and the same idea serves `foldersim`.
+
+## "Not here"
+
+Judging each read as it fails needs a holder that has been in reach for a while, and a random script is seldom quiet for ten seconds. So half the schedules end with a lull: the faults
+stay as they are, and every device reads all that it lacks. The mutant whose reader asks nobody is caught by seed 15.
+
+## The excuses
+
+| Before | Now |
+|---|---|
+| Any read that ends with "not here" | Only with no holder steadily in reach |
+| After a theft: any file listed without content | Only a text that the thief claimed to hold |
+| After a theft: a device may deny a save that everybody had | Gone. No schedule has needed it. |
+| After a theft, a rotten disk or any lost save: a replaced version may be written again | Gone, with the ancestors of given-up saves. Only a user's own restore or undo explains it. |
+| Any deletion, even a torn one or a thief's | Only one whose header the survivors have. A restore is excused only by later ones. |
+| A later save at the same path, after a crash | Gone |
+| `sync` may report a loss for good, once the device has lost a disk | Only if the device made a save before that loss |
+| A cache may drop a copy if anybody ever tried to replace the file | One missing holder for each that had the file and has heard of that |
+| The judge: any change to its path in the round excuses an unreadable file on a cache | Only a new file or name that is unsynced, or a replacement within five seconds of the read |
+| The judge: a deletion that failed for lack of space | Only on the mount, where it may be the fsync that failed |
+| The judge: a save over a file from before the run; `verify` on erased history | Only after a start; only in the round of the erasure |
+
+In 5,000 schedules, with 121,060 saves owed, 17,994 drops and 10,710 reads, they were used this often:
+
+| Excuse | Uses |
+|---|---|
+| A drop on the word of a thief or a lost disk | 1,911 |
+| A read with no holder in reach | 864 |
+| Renamed by another save too | 149 |
+| Lost with all that held it | 141 |
+| A drop as a holder replaced it | 59 |
+| Named a file that was elsewhere | 27 |
+| Listed for an author that lost it | 22 |
+| Follows a save that was lost | 13 |
+| Dropped, and both other copies lost; saved, and waits for a file that is elsewhere | 6 each |
+| Kept listed after its holders saw it removed | 2 |
+| Its second copy was a lie; never synced, for want of what it names | 0 here, and up to 32 in other sweeps of 10,000 |
+
+One of these gives way to the product. A rename, link or undo of a file that is elsewhere and unsynced is on its own disk once it is called saved, but after a power cut it shows
+again only when that file does. The check first demanded that it show at once. Nothing is lost meanwhile, and the last checks still hold the change to account.
+
+The twin still does not require that an echo or a restored version is shown. Its text is held to account by the ledger instead.
+
+## What they found in the new core
+
+Its first version failed 53 schedules in 1,000, most of them for want of a twin that knew the new rule. With that, sweeps of 8,000 to 10,000 fresh seeds failed 8.6, 3.8, 2.4, 1.9, 1.0 and 0.8 in 1,000 as fixes came.
+
+- A checkpoint made a cache vouch again for a copy that it was about to drop. Two caches then dropped on each other's word, and one copy was left.
+- A rename of a lost new file stayed pending for good, and so did all that its program did afterwards. The folders never agreed again.
+- An undo took another device's side of a conflict, which its suspect had only set apart as a file of its own.
+- After an erasure, a device served the version before a synced one, in four different ways. The mark had not been durable.
+- Two endless loops under the lock, and a checkpoint that showed a change ahead of the one that it followed.
+
+## Wrong alarms
+
+About half of all failures in the first sweeps were the check's. Nearly all came from hard links beside conflicts, where one operation writes several versions: an edit of a
+conflict copy takes one name and leaves the others, and a change to one side may write the other again as a file of its own. Outside, a run of renames may lose to a longer run
+on the other side of a partition, and the first rule knew only of a rival for the same name.
+
+## The other loosened checks
+
+| Check | Verdict |
+|---|---|
+| `TestLinksMadeAndEditedApart` | Restored. A file in conflict takes a further name again, and every content is named. |
+| Sharing a link with CUBIC | Restored: 25 to 60% on every path. |
+| The small swarm | It repeats a refused eviction only once the hubs' faults have begun, and waits for a circle to attach before evicting from it. Its limit stays at two minutes, since speed is for benchmarks. |
+| `TestSmokeInShards` | It plays a workload with each kind of fault, but one to a circle, so that no outcome depends on the pace. The races stay in `TestSmoke`, which still goes by the clock. |
+| `randomStep`'s links | Sound. It forgives only a conflict copy that has the same bytes as the file. |
+| The waits across an unlock | Sound. An error only makes them wait on. |
+| `BenchmarkYears`, every 73 days | Sound. It was every 365, and asserts nothing. |
+| The judge: two programs on one version; a second evicted device | Sound. Each needs the very change or eviction that explains it. |
+
+## Speed
+
+A schedule costs a sixth of a core-second. A quarter of that is checking the signatures of the membership log, each time that a check opens a replica on a copy of a disk. The rest is
+flat. Avoiding it would need a hook in the product, and was not thought worth a quarter.
