@@ -1,6 +1,6 @@
 # Running the fleet
 
-The aim was all of `harrowgate.json` on real code. We climbed from one machine to 11, and then ran the whole fleet to its end three times. [Performance](../docs/performance.md#workloads-and-the-fleet)
+The aim was all of `harrowgate.json` on real code. We climbed from one machine to 11, and then ran the whole fleet to its end three times. [Performance](figures-of-0.1.md#workloads-and-the-fleet)
 has the last run in full; this page has what got in the way.
 
 | | First (1eacce6) | Second (f88c7af) | Third (732ee3d) |

@@ -93,7 +93,7 @@ for a core behind them at every step. Go has no priorities. So a hub that starts
 
 ## The whole fleet
 
-[Performance](../docs/performance.md#the-whole-fleet) has the figures of the last two runs. These are the verdicts, as first given.
+[Performance](figures-of-0.1.md#the-whole-fleet) has the figures of the last two runs. These are the verdicts, as first given.
 
 | Run | Verdict |
 |---|---|

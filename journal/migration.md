@@ -74,7 +74,7 @@ called any carried file with missing chunks "not here", and `verify` passed over
 
 ## Cost
 
-[Performance](../docs/performance.md#upgrading) has today's figures. The first run on a million files took 110 s, of which 41 s asked the
+[Performance](figures-of-0.1.md#upgrading) has today's figures. The first run on a million files took 110 s, of which 41 s asked the
 index whether it had each carrier already. Only a resumed run asks now. Format 1 held back more disk than its index took, and giving that
 up first halves the free space that is needed.
 

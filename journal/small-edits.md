@@ -37,7 +37,7 @@ beyond the edit, with 40 for each chunk's framing. The budget is 7,200.
 We had guessed that the lists would make the tail. It was the cuts. A patch that makes or destroys a cut shifts the next
 few leaves as well, and each of those listed its 17 pieces again. Now it names the two leaves that it overlaps, in about
 300 bytes. What is left of the tail is patches after which the cuts take many leaves to meet. Only other cuts would
-remove it, and they would change every sum. [Performance](../docs/performance.md#content) has the other sizes.
+remove it, and they would change every sum. [Performance](figures-of-0.1.md#content) has the other sizes.
 
 The allowance hardly matters between 1,536 and 2,560 bytes: less is a little cheaper for each patch, and leaves smaller
 chunks. At 1,024 a leaf of appends ran out of its 64 pieces and was stored whole, for 72 kB.

@@ -85,7 +85,7 @@ The limit is that fifth of a round trip, a whole one, and the floor: 102 ms for 
 
 ## On a busy machine
 
-These runs are of builds before those of [the published ones](../docs/performance.md#networks). The busy machine had a load of 50 to 300 on its 32 cores. The first table is the p90 in ms of a save
+These runs are of builds before those of [the published ones](figures-of-0.1.md#networks). The busy machine had a load of 50 to 300 on its 32 cores. The first table is the p90 in ms of a save
 after a second's quiet, with the goal judged on the idle run.
 
 | Save, round trip, Mbit/s | Loss | Floor | Idle (cba7160) | Syncthing, in that run | | Busy, three runs (d955b95) | Release 0.1.0, busy |

@@ -122,7 +122,7 @@ func (v *saver) finish(c circle, others tree) error {
 	s := v.d.s
 	s.record("4 KiB to synced, p50", "ms", v.waits.percentile(50))
 	s.record("4 KiB to synced, p99", "ms", v.waits.percentile(99)).atMost(8)
-	s.record(fmt.Sprintf("the worst of %d saves", len(v.waits)), "ms", v.waits.percentile(100))
+	s.record("4 KiB to synced, the worst", "ms", v.waits.percentile(100))
 	return c.holds(slices.Concat(v.files, others))
 }
 
