@@ -97,8 +97,8 @@ func (m *million) saves(folder string) error {
 		statuses = append(statuses, wait)
 	}
 	m.s.record("a save in "+folder+", p50", "ms", saves.percentile(50))
-	m.s.record("its CPU on all devices", "ms", millis(u.cpu)/count)
-	m.s.record("status, p50", "ms", statuses.percentile(50))
+	m.s.record("a save in "+folder+", CPU on all devices", "ms", millis(u.cpu)/count)
+	m.s.record("status of "+folder+", p50", "ms", statuses.percentile(50))
 	return err
 }
 
@@ -159,8 +159,8 @@ func (m *million) whileSaving(name string, command ...string) error {
 		}
 		return <-done
 	})
-	m.s.record("4 KiB to saved meanwhile, p99", "ms", saves.percentile(99)).atMost(20)
-	m.s.record(fmt.Sprintf("the worst of %d saves", len(saves)), "ms", saves.percentile(100))
+	m.s.record(name+", 4 KiB to saved meanwhile, p99", "ms", saves.percentile(99)).atMost(20)
+	m.s.record(name+", the worst save meanwhile", "ms", saves.percentile(100))
 	return errors.Join(err, m.c.settle())
 }
 

@@ -48,7 +48,7 @@ var parts = []part{
 	{"bulk", "bulk", 3, "", "small mixed large rewrap"},
 	{"idle", "bulk", 3, "", "idle"},
 	{mountPart, "mount", 2, "", "--scale=0.5"},
-	{"million", "million", 2, "", "million"},
+	{"million", "million", 1, "", "million"},
 }
 
 // Parts returns the names that Options.Parts takes.
