@@ -148,7 +148,9 @@ func (f *flow) takeNews(n *protocol.News) error {
 		r.wants.recount()
 	}
 	f.outbox.acknowledge()
-	r.moved.Add(1)
+	if len(n.Tips)+len(n.Gained)+len(n.Firm) > 0 { // A full peer answers each retry with no news.
+		r.moved.Add(1)
+	}
 	r.snapshots.touch()
 	r.mender.noteProgress()
 	return nil

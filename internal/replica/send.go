@@ -27,6 +27,10 @@ const (
 	tableRoom = 320 << 10
 )
 
+// A full peer asks again and again for the start of what it cannot store. Frames to it that
+// are under retryFrame are no progress, or no wait for it would ever time out.
+const retryFrame = 32 << 10
+
 // Next appends the next frame for a lane to buf[:0], and returns nil if there is
 // none. Call it only when the frame can be written at once, so that nothing
 // waits outside the gate. One goroutine calls it for each lane.
@@ -71,6 +75,9 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 			readEnvelopes(ship.parcels)
 			return appendChunks(r, frame, ship.parcels, MaxFrame-tableRoom-ship.envelopes)
 		})
+		if !s.wasFull || len(frame) >= retryFrame {
+			r.moved.Add(1)
+		}
 	}
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
@@ -214,7 +221,6 @@ func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte 
 			r.stock.Diff(p.content, p.bases, add)
 		}
 	}
-	r.moved.Add(1)
 	return frame
 }
 

@@ -51,6 +51,7 @@ type Session struct {
 	helloDue, refuse bool
 	noticed          bool            // see owesNotice
 	theirs           *protocol.Hello // their last, without its records
+	wasFull          bool            // some Hello of theirs has said Full
 	// told is the pair of epochs, ours and theirs, that records were sent for.
 	told [2]circle.Epoch
 	// rebuttal is why the records that the peer offered do not make it a member.
@@ -221,6 +222,7 @@ func (s *Session) hear(h *protocol.Hello) error {
 		s.levelAt = r.cfg.Now()
 	}
 	news := s.theirs == nil || s.theirs.Epoch != h.Epoch
+	s.wasFull = s.wasFull || h.Full
 	if s.theirs = h; news && h.Epoch != r.log.Epoch() {
 		s.sayHello()
 	}

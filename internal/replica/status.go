@@ -142,7 +142,17 @@ func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
 	if v == nil {
 		return nil
 	}
-	return r.book.Holders(v.Dot)
+	holders := r.book.Holders(v.Dot)
+	if len(holders) > 0 || v.Role == folder.Edit || v.Kind != folder.File {
+		return holders
+	}
+	// Nobody has a move or a touch that was made without the content, until it is synced.
+	for _, edit := range r.archive.tree.Siblings(&v.Meta) {
+		if edit.Role == folder.Edit && edit.Content == v.Content {
+			return r.book.Holders(edit.Dot)
+		}
+	}
+	return nil
 }
 
 // Has reports whether all of v's content is on this disk. Call it inside View.

@@ -186,3 +186,44 @@ func TestLeaveWarnsOfAnUndoThatIsOpen(t *testing.T) {
 		t.Errorf("leave warns %q", plan.Warnings)
 	}
 }
+
+func TestAMoveOfAnAbsentFileKeepsItsCopies(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 1)
+	c := cacheOf(w, a, "1MiB")
+	w.Settle(a, b, c)
+	a.Stop()
+	b.Stop()
+	locally(c, "mv", "album/00", "photo")
+	if e := entryAt(c, "photo"); e.Copies != 2 || e.Local {
+		t.Errorf("it is %+v", e)
+	}
+}
+
+func TestPuttingAgainWhatACacheHasDroppedMakesNoVersion(t *testing.T) {
+	w, a, _ := pair(t)
+	c := cacheOf(w, a, "1MiB")
+	local := w.MakeTree("tree", 1, 2*megabyte)
+	c.Run("put", local, "tree")
+	path := "tree/" + proctest.TreeFile(0)
+	awaitLocal(w, c, path, false)
+	first := entryAt(c, path).Version
+	for _, level := range []string{"saved", "synced", "all"} {
+		if c.Run("put", local, "tree", "--wait", level); entryAt(c, path).Version != first {
+			t.Errorf("--wait %s made a version", level)
+		}
+	}
+}
+
+// A full peer asks again about every ten seconds, which must not pass for progress.
+func TestAWaitForAFullPeerTimesOut(t *testing.T) {
+	w := poweredWorld(t)
+	a, b := w.Circle("alpha")[0], w.Node("beta")
+	b.Join(a)
+	disk := w.Disk(b.Home)
+	b.Up()
+	everywhere(t, a, "first", proctest.Random(megabyte))
+	disk.Fill()
+	a.Save("second", proctest.Random(megabyte))
+	wantFailure(t, a.Try(nil, "sync", "--timeout", "25s"), 3, "no progress")
+}

@@ -115,7 +115,7 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 		listUndone(e, change)
 		switch count := text.Count(len(change.Undone), "change"); {
 		case len(change.Undone) == 0:
-			e.printf("Nothing that %s changed since %s is left to undo.", c.Device, localTime(since))
+			e.printf("Nothing that %s changed since %s is left to undo, as far as this device's history shows.", c.Device, localTime(since))
 		case c.DryRun:
 			e.printf("That would undo %s since %s. Run it again without --dry-run to do so.", count, localTime(since))
 		default:

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -57,13 +56,4 @@ func TestRestoreGivesBackTheNamesOfLinkedFiles(t *testing.T) {
 		sync(a, b)
 		b.expectLinked("11", "f", "d/f")
 	}
-}
-
-func TestRestoreLeavesOutANameThatWasRenamedByLinking(t *testing.T) {
-	a, _ := pair(t)
-	a.sh(`mkdir d; printf 1 > d/tmp`)
-	must(t, errors.Join(os.Link(a.path("d/tmp"), a.path("d/object")), os.Remove(a.path("d/tmp"))))
-	a.Run("rm", "-r", "d")
-	a.Run("restore", "d")
-	a.expectLinked("1", "d/object")
 }

@@ -64,10 +64,25 @@ func (t *naming) isUnder(l Link, top group) bool {
 }
 
 // droppedBy returns the names that a move took from its file, if it gave it none. renamed
-// says that the file lost its first name just after it got a second.
+// says that the file lost its only name just after it got a second.
 func (t *records) droppedBy(v *Version) (names []Link, renamed bool) {
-	if v.Role != Move || !v.Kind.hasBody() {
+	last := t.movedFrom(v)
+	if last == nil {
 		return nil, false
+	}
+	had, has := last.Names(), v.Names()
+	names = slices.DeleteFunc(slices.Clone(had), func(l Link) bool { return slices.Contains(has, l) })
+	if len(names)+len(has) != len(had) {
+		return nil, false
+	}
+	first := t.movedFrom(last)
+	return names, first != nil && slices.Equal(first.Names(), names) && last.Author == v.Author && v.Time-last.Time < int64(linkRenameTime)
+}
+
+// movedFrom returns the version whose names a move has changed, if that is still kept.
+func (t *records) movedFrom(v *Version) *Version {
+	if v.Role != Move || !v.Kind.hasBody() {
+		return nil
 	}
 	var before []*Version
 	for _, ref := range v.Replaces {
@@ -78,15 +93,9 @@ func (t *records) droppedBy(v *Version) (names []Link, renamed bool) {
 	}
 	before = slices.DeleteFunc(before, func(old *Version) bool { return old == nil || !old.Kind.hasBody() || old.File != v.File })
 	if len(before) == 0 {
-		return nil, false
+		return nil
 	}
-	last := slices.MaxFunc(before, func(a, b *Version) int { return cmp.Compare(a.Moves, b.Moves) })
-	had, has := last.Names(), v.Names()
-	count := len(had)
-	if had = slices.DeleteFunc(had, func(l Link) bool { return slices.Contains(has, l) }); len(had)+len(has) != count {
-		return nil, false
-	}
-	return had, last.Role == Move && count == 2 && has[0] != last.link() && last.Author == v.Author && v.Time-last.Time < int64(linkRenameTime)
+	return slices.MaxFunc(before, func(a, b *Version) int { return cmp.Compare(a.Moves, b.Moves) })
 }
 
 // GiveBack makes a dropped name its file's again. If the file has since been deleted, the

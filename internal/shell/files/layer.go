@@ -224,6 +224,13 @@ func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, cho
 	if w.Base == nil && now != nil && now.ID != old.ID && now.Author != l.r.Self() {
 		w.Base = old
 	}
+	// Bytes that a cache has dropped were sealed anew, having nothing to share chunks with.
+	// With fewer than two copies elsewhere, they may be a repair.
+	if w.UnlessSame && now != nil && now.Content.Sum == w.Content.Sum && w.MTime != nil && w.Describe(&now.Meta) {
+		if at := l.presence(now); !at.Local && at.Copies >= 2 {
+			w.Content = now.Content
+		}
+	}
 	return p.Put(path, w)
 }
 
