@@ -405,3 +405,21 @@ func plainTree(t *testing.T, root string) (lines []string) {
 	}))
 	return lines
 }
+
+func TestAnEditorsSaveStaysIgnoredWhileItsDirectoryMoves(t *testing.T) {
+	a, b := pair(t, "")
+	a.put("p/"+ignore.FileName, "*.env\n")
+	a.put("p/s.env", "old")
+	agree(a, b)
+	b.must(b.Remove(t.Context(), "p/"+ignore.FileName, false))
+	agree(a, b)
+	editor := *a
+	editor.Folder = a.ForPrograms()
+	editor.mv("p/s.env", "p/s.env~")
+	b.mv("p", "q")
+	agree(a, b)
+	editor.put("q/s.env", "secret")
+	editor.put("other/s.env", "unrelated")
+	agree(a, b)
+	a.shows("other/", "other/s.env=unrelated", "q/", "!q/s.env=secret", "!q/s.env~=old")
+}

@@ -92,7 +92,7 @@ func (s *Store) HandOver(picks []Pick, move func(files []Entry) error) error {
 	s.mirrors.catchUp()
 	files, err := s.Locate(picks)
 	for i := 0; i < len(files) && err == nil; i++ {
-		s.vacancies.forget(files[i].Path)
+		s.forgetVacancy(files[i].Path)
 		err = s.makeWay(Shared, parentOf(files[i].Path))
 	}
 	if err != nil {

@@ -81,7 +81,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case isDir && leaves:
 		return s.selectUnder(folder.DirID{}, dst.path)
 	case !isDir && m.ByProgram && from == to:
-		s.vacancies.add(src.path, from, s.sides.shared.Now())
+		s.vacate(src.path, from)
 	}
 	return send, err
 }
@@ -105,7 +105,7 @@ func (s *Store) sideAfter(m *Move, from Side, dst *spot, leavesCover bool) Side 
 		}
 	} else if s.sides.knows(m.Base) {
 		return Shared
-	} else if on, ok := s.vacancies.find(dst.path, s.sides.shared.Now()); ok {
+	} else if on, ok := s.vacated(dst.path); ok {
 		return on
 	}
 	if leavesCover {

@@ -101,7 +101,7 @@ func (s *Store) sideFor(at *spot, to Intent) Side {
 	case to.Begun == Private:
 		return Private
 	default:
-		if on, ok := s.vacancies.find(at.path, s.sides.shared.Now()); ok && !to.Dir {
+		if on, ok := s.vacated(at.path); ok && !to.Dir {
 			return on
 		} else if to.ByProgram && slices.ContainsFunc(ignore.Originals(at.path), s.isIgnored) {
 			return Private
@@ -122,7 +122,7 @@ func (s *Store) isIgnored(name string) bool {
 	if exists(at.shown()) {
 		return at.holder() == Private && !at.private.IsDir()
 	}
-	on, ok := s.vacancies.find(name, s.sides.shared.Now())
+	on, ok := s.vacated(name)
 	return ok && on == Private
 }
 
@@ -225,7 +225,7 @@ func (s *Store) Remove(r Removal, remove func(Place) error) error {
 		}
 	}
 	if r.ByProgram && at.holder() == Private && !at.private.IsDir() { // git and tar save by deleting a file and making it again.
-		s.vacancies.add(at.path, Private, s.sides.shared.Now())
+		s.vacate(at.path, Private)
 	}
 	for _, place := range places {
 		if err := remove(place); err != nil {
