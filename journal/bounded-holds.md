@@ -56,11 +56,19 @@ Since sets now cost by the chain, holds do not count spans.
 
 ## A new device after a removal and a restore
 
-It takes every header: the files, their deletion, and the files again. It also asked for each content by itself, since history did not come with the listing and a restored file was taken to share its content with history.
-Tiny history now comes along. At 200,000 files that and the pacing took the join from 29 to 22 s.
+It takes every header: the files, their deletion, and the files again. On 8 cores, with 100,000 files, one run each:
 
-A million took 186 s on the same machine, where a join before the removal took 43 s. The goal of 40 s is missed. The newcomer's lock is the limit: about 75 µs for a file's three changes, spread evenly over
-a dozen lookups and as many writes. To meet the goal it would have to take the current files first and history afterwards, which needs a checkpoint made on demand.
+| | Join |
+|---|---|
+| Each restored file names the deleted version as replaced | 14.6 s |
+| The same, and tiny history comes with the listing (44cb8b4) | 11.1 s |
+| A restored file names nothing, and history is fetched afterwards | 8.9 s |
+
+I had added the naming so that a later undo could tell that a file was back. It made a peer assume that the content was there already, so a newcomer asked for each by itself, and it cost a cold lookup.
+Sending history along treated the symptom, and at 200,000 files still took 27 s where 0.1.1 took 20. The origin tells an undo as much, so both are gone.
+
+With the second row, a million took 186 s, and a join before the removal 43 s. The third was not run at a million. 0.1.1 took 10.1 s beside them, and the goal of 40 s is missed. The newcomer's lock is the limit:
+a file's three changes take a few dozen lookups and writes, and none stands out. To meet the goal it would have to take the current files first and history afterwards, which needs a checkpoint made on demand.
 
 ## Small files
 
@@ -80,6 +88,8 @@ conflict with itself. It was not built. Signatures of one change are made side b
 
 Steps of 128 files in place of 32 gained nothing: 683 against 651 ms for 20,000 files, with two devices in one process. The command takes twice that, and all its processes use 5.5 s of CPU, so on 8 cores the
 floor is 0.7 s however the lock is split.
+
+In three alternating runs the command took 1.26 to 1.35 s, against 1.12 to 1.27 for 0.1.1 and 0.92 to 1.01 for 0.1.0. What was shaved does not pay for the firm rule and the scheduler.
 
 ## Idle memory
 

@@ -137,9 +137,6 @@ func (e *feed) gather(frame []byte, ship *shipment) []byte {
 			if coming := e.flow.outbox.promises(v); coming || e.pull.Bare && !e.takesTiny(v) {
 				ship.addHeader(e.flow, v, coming, false)
 			} else {
-				if e.takesTiny(v) && e.r.archive.tree.Past.Has(d) {
-					ship.addHistory(e.flow, v)
-				}
 				ship.addWhole(e.flow, v, false)
 			}
 			e.stubbed = e.stubbed || v.Kind == folder.Stub && !v.Strike && e.r.archive.tree.Stubs.Has(d)

@@ -107,13 +107,6 @@ func (p *shipment) load(f *flow, v *folder.Version, into *parcel) {
 	}
 }
 
-// addHistory adds the content of a past version, which would not otherwise go along.
-func (p *shipment) addHistory(f *flow, v *folder.Version) {
-	if r := f.r; v.Content.Stored() && v.Role == folder.Edit && r.holds(v) && !r.brings(v) {
-		p.parcels, p.bytes = append(p.parcels, parcel{content: v.Content, bases: f.bases(v)}), p.bytes+int(v.Content.Size)
-	}
-}
-
 func (p *shipment) addChunk(id content.ChunkID, size int) {
 	p.parcels, p.bytes = append(p.parcels, parcel{content: content.Ref{ID: id}}), p.bytes+size
 }

@@ -164,6 +164,17 @@ func TestUndoKeepsACopyThatTheDeviceOnlySetApart(t *testing.T) {
 	a.want("f=later", "f~A=a")
 }
 
+func TestUndoLeavesAFileThatWasRestoredAndEdited(t *testing.T) {
+	a, thief := pair(t, "d/f")
+	since := thief.clock + 1
+	thief.remove("d")
+	meet(a, thief)
+	a.restore("d", "")
+	a.put("d/f", "later")
+	a.undo(thief, since)
+	a.want("d/", "d/f=later")
+}
+
 func TestUndoBringsBackAFileThatOnlyAMoveKept(t *testing.T) {
 	a, thief := pair(t, "f")
 	a.move("f", "g")

@@ -81,9 +81,14 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 		return len(p.t.headsOf(s.File)) > 0 || !slices.Contains(s.meta.Names(), s.at) || len(p.freeNames(&s.meta, top)) < len(s.meta.Names())
 	})
 	if asItWas {
+		first := len(p.Drafts)
 		p.bringBack(slices.DeleteFunc(past, func(v *Version) bool {
 			return !slices.ContainsFunc(all, func(s side) bool { return s.File == v.File })
 		}), nil, false, func(*Meta) {})
+		// Naming what is deleted already would cost every device that ever hears of it a lookup.
+		for i := first; i < len(p.Drafts); i++ {
+			p.Drafts[i].Replaces, p.Drafts[i].Cuts, p.Drafts[i].gists = nil, nil, nil
+		}
 		return true
 	}
 	var rank int16

@@ -249,7 +249,7 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot) && (later.Kind != Dir && later.body() == v.body() ||
 				slices.ContainsFunc(all, func(honest *Version) bool { return !u.wrote(honest) && honest.link() == later.at }))
 		case later.isPutBack():
-			return slices.Contains(later.Replaces, v.Ref())
+			return slices.Contains(later.Replaces, v.Ref()) || later.Extra.Origin.ID == v.asOrigin().ID
 		case later.Kind == Dir || o != nil:
 			return true
 		}
