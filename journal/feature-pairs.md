@@ -60,3 +60,4 @@ Git renames each object by a link and an unlink, so the first attempt would have
 | d | Between joining again and meeting a member, `export` gives none of the old files, and fails saying so. They return with the first meeting. |
 | | An upgrade from 0.1.1 checks no room, and needs none: 20,000 files opened with no byte free, also after a kill, and the unsynced one reached a peer. |
 | | Under `--upload-limit 300KB`, frames of over a megabyte made `put --timeout 3s` give up in the middle of a transfer. |
+| | After `rm -r x/x` and then `rm x`, the peer wrote the empty `x` again in 5 to 11% of the runs of one seed of `TestTwoSidesActAsOneDirectory`. The likely cause is that the second deletion took effect there first. |
