@@ -25,7 +25,7 @@ They now store 21, 27 and 28 MB.
 The first idea was to let a cache drop any history without asking. That loses everything in the case that history exists for: two devices, one a
 cache that holds all second copies, and the other stolen. The thief overwrites each file, every old version becomes history, and the cache is far over
 its size. The second idea was to keep what the retention's guard keeps. But the guard has 2 GB of room, and two people who take turns at one file
-make every version "protected". So a cache keeps a set that no number of saves can grow: `folder.Safeguards`. It costs one thing that a device without a
+make every version "protected". So a cache keeps a set that no number of saves can grow: `folder.UndoPoints`. It costs one thing that a device without a
 cache has: the owner's last edit on the stolen laptop, if it stood for less than an hour and the cache is over its size.
 
 ## A scan is not work

@@ -32,8 +32,8 @@ type cacher struct {
 	// excess has the spare content that the last survey found no place for. It is not
 	// counted, and goes as soon as it can. That in expendable needs no other copy.
 	excess, expendable causal.Set
-	// safeguards has the past versions that it found not to be expendable.
-	safeguards causal.Set
+	// undoPoints has the past versions that it found not to be expendable.
+	undoPoints causal.Set
 	recency    cache.Recency
 	// stuck is set if the last look found nothing that should and could go.
 	stuck bool

@@ -22,8 +22,8 @@ type historian struct {
 	spared bool
 	// purged has the versions that are to go whatever the retention says.
 	purged causal.Set
-	// unguarded has the starts of the ids of some devices: see Status.
-	unguarded map[[8]byte]bool
+	// unshielded has the starts of the ids of some devices: see Status.
+	unshielded map[[8]byte]bool
 }
 
 // retired is called when v has been replaced.
@@ -119,13 +119,13 @@ func (h *historian) thin() {
 	due, heirs := tree.Past, causal.Set(nil)
 	if r.cfg.Retention.Age != folder.None {
 		now := r.cfg.Now().UnixNano()
-		h.unguarded = unlocked(r, func() map[[8]byte]bool {
+		h.unshielded = unlocked(r, func() map[[8]byte]bool {
 			verdict := r.cfg.Retention.Judge(tree.Keepsakes(), now, r.self)
 			due, heirs = nil, causal.SetOf(verdict.Heirs...)
 			for _, k := range verdict.Expired {
 				due.Add(k.Dot)
 			}
-			return verdict.Unguarded
+			return verdict.Unshielded
 		})
 	}
 	for v := range r.each(due) {
@@ -182,12 +182,12 @@ func (h *historian) work(periodic bool) {
 	}
 }
 
-func (h *historian) unguardedDevices() (ids []circle.DeviceID) {
-	if len(h.unguarded) == 0 {
+func (h *historian) unshieldedDevices() (ids []circle.DeviceID) {
+	if len(h.unshielded) == 0 {
 		return nil
 	}
 	for _, d := range h.r.log.Devices() {
-		if h.unguarded[[8]byte(d.ID[:])] {
+		if h.unshielded[[8]byte(d.ID[:])] {
 			ids = append(ids, d.ID)
 		}
 	}

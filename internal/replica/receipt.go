@@ -219,7 +219,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			return s.member && !slices.Contains(ids, s.peer) && !s.showsWithout(d)
 		})
 	}
-	var followed causal.Set // A thief's cut and carrier can replace each other.
+	var followed causal.Set // A thief can write two versions that replace each other.
 	// A power cut can leave a member with a version, and without the headers that lead to it.
 	informed := func(ids []circle.DeviceID) []circle.DeviceID {
 		return slices.DeleteFunc(ids, func(id circle.DeviceID) bool {

@@ -51,9 +51,9 @@ type Status struct {
 	PinsLost     bool
 	// SecondCopies counts the files that a cache holds because fewer than two others do.
 	SecondCopies int
-	// Unguarded has the devices that have replaced more of their own versions than
-	// history has room to guard.
-	Unguarded []circle.DeviceID
+	// Unshielded has the devices that have replaced more of their own versions than
+	// history has room to shield.
+	Unshielded []circle.DeviceID
 	// Outdated has the members that run a Lockbox too old to sync with this one.
 	Outdated []circle.DeviceID
 	// LastHeard is when a member last sent a frame in this run.
@@ -96,7 +96,7 @@ func (r *Replica) Status() Status {
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
 		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0,
 		DiskFull: r.space.full || r.space.short() && !r.space.fits(smallFile), Refusing: r.space.full, PinsLost: r.pins.lost,
-		Unguarded: r.historian.unguardedDevices(), Outdated: slices.Clone(r.peers.outdated),
+		Unshielded: r.historian.unshieldedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
 	}

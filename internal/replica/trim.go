@@ -23,7 +23,7 @@ func (c *cacher) trim() {
 	}
 	open, vouched := r.leases.open(), r.fence.vouchedFor(spare)
 	free := vouched.Union(c.expendable).Minus(open)
-	unsurveyed := c.counted.Intersect(r.archive.tree.Past).Minus(c.safeguards)
+	unsurveyed := c.counted.Intersect(r.archive.tree.Past).Minus(c.undoPoints)
 	pressed := shortfall > 0 && len(c.excess.Intersect(free)) == 0 && (len(c.partial)+len(unsurveyed) > 0 || len(c.counted.Intersect(free)) > 0)
 	if c.bytes > r.cfg.CacheSize || pressed {
 		c.survey(spare, free, shortfall)
@@ -126,7 +126,7 @@ func (c *cacher) survey(spare, free causal.Set, shortfall int64) {
 	var expendable causal.Set
 	bytes := unlocked(r, func() (bytes int64) {
 		if len(past) > 0 {
-			expendable = past.Minus(folder.Safeguards(tree.Keepsakes(), r.self))
+			expendable = past.Minus(folder.UndoPoints(tree.Keepsakes(), r.self))
 		}
 		for v := range tree.Each(coming) {
 			bytes += v.Content.Size
@@ -156,7 +156,7 @@ func (c *cacher) survey(spare, free causal.Set, shortfall int64) {
 		c.bytes += size
 	}
 	c.counted, c.expendable = spare.Union(coming).Minus(c.excess), expendable.Intersect(c.excess)
-	c.safeguards = past.Minus(expendable)
+	c.undoPoints = past.Minus(expendable)
 }
 
 // itemsOf groups versions by their content.

@@ -68,22 +68,22 @@ func (p precondition) check(now *files.Entry) error {
 	return nil
 }
 
-// guard returns a folder whose changes need the precondition to hold at path.
-func (p precondition) guard(f *files.Folder, path string) *files.Folder {
+// applyTo returns a folder whose changes need the precondition to hold at path.
+func (p precondition) applyTo(f *files.Folder, path string) *files.Folder {
 	if !p.match.given && !p.noneMatch.given {
 		return f
 	}
 	return f.If(path, p.check)
 }
 
-// guarded is a change that honours the request's precondition.
-func (s *writer) guarded(change func(*files.Folder, *http.Request) (files.Result, error)) func(*http.Request) (files.Result, error) {
+// conditional is a change that honours the request's precondition.
+func (s *writer) conditional(change func(*files.Folder, *http.Request) (files.Result, error)) func(*http.Request) (files.Result, error) {
 	return func(r *http.Request) (files.Result, error) {
 		p, err := parsePrecondition(r)
 		if err != nil {
 			return files.Result{}, err
 		}
-		return change(p.guard(s.files, r.PathValue("path")), r)
+		return change(p.applyTo(s.files, r.PathValue("path")), r)
 	}
 }
 

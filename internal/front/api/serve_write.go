@@ -104,7 +104,7 @@ func (s *writer) putFile(r *http.Request) (files.Result, error) {
 		}
 		options.Base, p.match = &base, tags{}
 	}
-	return p.guard(s.files, name).Put(r.Context(), name, r.Body, options)
+	return p.applyTo(s.files, name).Put(r.Context(), name, r.Body, options)
 }
 
 func remove(f *files.Folder, r *http.Request) (files.Result, error) {

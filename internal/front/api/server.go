@@ -94,12 +94,12 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/verify":           answer(reads.verify).taking(),
 
 		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
-		"DELETE /v1/files/{path...}": writes.write(writes.guarded(remove), conditions, "recursive"),
+		"DELETE /v1/files/{path...}": writes.write(writes.conditional(remove), conditions, "recursive"),
 		"PUT /v1/tree/{path...}":     writes.writeTree(writes.putTree, bytesBody, "local", "replace", "rules_first"),
 		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
-		"POST /v1/mkdir/{path...}":   writes.write(writes.guarded(mkdir), conditions, "parents"),
-		"POST /v1/move/{path...}":    writes.write(writes.guarded(move), conditions, "to", "replaces"),
-		"POST /v1/restore/{path...}": writes.write(writes.guarded(writes.restore), conditions, "version"),
+		"POST /v1/mkdir/{path...}":   writes.write(writes.conditional(mkdir), conditions, "parents"),
+		"POST /v1/move/{path...}":    writes.write(writes.conditional(move), conditions, "to", "replaces"),
+		"POST /v1/restore/{path...}": writes.write(writes.conditional(writes.restore), conditions, "version"),
 
 		"POST /v1/unignore/{path...}": writes.writeTree(writes.unignore),
 		"POST /v1/undo":               writes.write(writes.undo, "device", "since", "dry_run"),

@@ -53,7 +53,7 @@ func (s *Server) URL() string { return "http://" + s.listener.Addr().String() + 
 // Serve answers requests until ctx ends.
 func (s *Server) Serve(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           http.HandlerFunc(s.guard),
+		Handler:           http.HandlerFunc(s.screen),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
@@ -66,7 +66,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) guard(w http.ResponseWriter, r *http.Request) {
+func (s *Server) screen(w http.ResponseWriter, r *http.Request) {
 	h := w.Header()
 	h.Set("Content-Security-Policy", policy)
 	h.Set("Cross-Origin-Opener-Policy", "same-origin")

@@ -8,6 +8,11 @@ import (
 	"lockbox/internal/rules/causal"
 )
 
+// In format 1 a version's name was a line, which is one device's run of saves to a file, and
+// its number on that line. A carrier is such a version, written again in today's format. Two
+// devices that upgrade apart each write one, and those are twins. A cut replaces every
+// carrier of a line up to a number, including those that have yet to arrive.
+
 // CutDrafts returns the drafts that publish cuts.
 func CutDrafts(cuts []Cut) (drafts []Draft) {
 	for part := range slices.Chunk(cuts, maxCuts) {
@@ -34,25 +39,26 @@ func (t *lineage) CutsAfter(drafts []Draft) []Draft {
 	}))
 }
 
-// A notch is how far one device's cuts have taken a line. A line's row lists them,
-// lowest first, so that a carrier which arrives later is put down to whoever cut it.
-type notch struct {
+// A cutMark says that one device has replaced a file's versions of format 1, up to number
+// n. The index lists a line's marks lowest first. So history can say who replaced such a
+// version, even if it is carried into this format only later.
+type cutMark struct {
 	n  uint32
 	by Removal
 }
 
-func (t *lineage) notches(line [16]byte) (list []notch) {
+func (t *lineage) cutMarks(line [16]byte) (list []cutMark) {
 	for r := compact.NewReader(t.rows.Get(key(cutRows, line[:]))); r.More(); {
-		list = append(list, notch{uint32(r.Uvarint()), readRemoval(r)})
+		list = append(list, cutMark{uint32(r.Uvarint()), readRemoval(r)})
 	}
 	return list
 }
 
 // cutBy returns what has replaced the version at a place, if anything has.
 func (t *lineage) cutBy(c Cut) (Removal, bool) {
-	for _, notch := range t.notches(c.Line) {
-		if c.N <= notch.n {
-			return notch.by, true
+	for _, mark := range t.cutMarks(c.Line) {
+		if c.N <= mark.n {
+			return mark.by, true
 		}
 	}
 	return Removal{}, false
@@ -82,15 +88,15 @@ func (t *lineage) shownUpTo(c Cut) (found []*Version) {
 // One whose successor is waiting stays until that takes effect.
 func (t *lineage) applyCuts(v *Version) (victims []*Version) {
 	for _, c := range v.extra().Cuts {
-		list := t.notches(c.Line)
+		list := t.cutMarks(c.Line)
 		if last := len(list) - 1; last >= 0 && c.N <= list[last].n {
 			continue
 		} else if last >= 0 && list[last].by.Authors[0] == v.Author {
 			list = list[:last]
 		}
 		var b []byte
-		for _, notch := range append(list, notch{c.N, v.removal(causal.Ref{}, nil)}) {
-			b = appendRemoval(binary.AppendUvarint(b, uint64(notch.n)), notch.by)
+		for _, mark := range append(list, cutMark{c.N, v.removal(causal.Ref{}, nil)}) {
+			b = appendRemoval(binary.AppendUvarint(b, uint64(mark.n)), mark.by)
 		}
 		t.rows.Put(key(cutRows, c.Line[:]), b)
 		victims = append(victims, slices.DeleteFunc(t.shownUpTo(c), func(x *Version) bool { return x.Superseded })...)

@@ -127,9 +127,9 @@ type Verdict struct {
 	// Heirs has the versions that stay though the next of their name is thinned
 	// out. They now hold alone what they shared with it, and need measuring again.
 	Heirs []causal.Dot
-	// Unguarded has the starts of the ids of the devices that have replaced more of
-	// their own versions than history has room to guard.
-	Unguarded map[[8]byte]bool
+	// Unshielded has the starts of the ids of the devices that have replaced more of
+	// their own versions than history has room to shield.
+	Unshielded map[[8]byte]bool
 }
 
 // Judge says which versions r no longer keeps on the device self. It takes over all.
@@ -139,7 +139,7 @@ func (r Retention) Judge(all []Keepsake, now int64, self circle.DeviceID) (v Ver
 		return cmp.Or(cmp.Compare(a.went, b.went), cmp.Compare(a.came, b.came), a.Dot.Compare(b.Dot))
 	})
 	room := cmp.Or(r.Bytes, DefaultBytes)
-	guard := newGuard(room / 2)
+	shield := newShield(room / 2)
 	days := map[uint64]int64{}
 	optional := all[:0]
 	for _, k := range all {
@@ -152,15 +152,15 @@ func (r Retention) Judge(all []Keepsake, now int64, self circle.DeviceID) (v Ver
 			// A stolen laptop wrote most of its owner's files. A thief can hurry
 			// neither the hour nor the day.
 			days[k.name] = today
-		case k.author != own && !k.scratch && guard.keeps(k):
+		case k.author != own && !k.scratch && shield.keeps(k):
 		case k.scratch && age > scratchTime:
 			v.Expired = append(v.Expired, k)
 		default:
 			optional = append(optional, k)
 		}
 	}
-	v.Unguarded = guard.refused
-	v.bound(v.thin(optional, now), room-guard.used, own)
+	v.Unshielded = shield.refused
+	v.bound(v.thin(optional, now), room-shield.used, own)
 	return v
 }
 

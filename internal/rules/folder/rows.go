@@ -20,7 +20,7 @@ const (
 	pastRows      = 'p' // file id, dot: nothing
 	pastDirRows   = 'q' // directory id, dot: nothing
 	tweakRows     = 't' // file id, dot: nothing, for a past move or touch
-	cutRows       = 'c' // line: its notches
+	cutRows       = 'c' // line: its cutMarks
 	carrierRows   = 'o' // line, number, dot: nothing
 	echoRows      = 'e' // the original's dot and check, dot: nothing
 	endedRows     = 'E' // the original's dot and check: what has replaced it, while it has echoes

@@ -72,7 +72,7 @@ func (h *hubLists) syncNotices(ctx context.Context, hub *wire.Caller) error {
 	for _, change := range h.self.register.Changes() {
 		h.adopt(change.List)
 	}
-	if mended, err := h.mend(); err != nil || !mended {
+	if amended, err := h.amend(); err != nil || !amended {
 		return err
 	}
 	return h.self.register.Sync(ctx, hub)
@@ -87,19 +87,19 @@ func (h *hubLists) offer(ctx context.Context, hub *wire.Caller, list *org.HubLis
 	return err
 }
 
-// mend signs a list that has all that the root key has ever said, if this is the
+// amend signs a list that has all that the root key has ever said, if this is the
 // root key's home and the current list does not.
-func (h *hubLists) mend() (mended bool, err error) {
+func (h *hubLists) amend() (amended bool, err error) {
 	if !h.self.hasRoot || !h.draftAfter(h.Hubs()).stale {
 		return false, nil
 	}
 	next, err := h.relist(func(d *draft) error {
 		if !d.stale { // The link to another hub was quicker.
-			return errNothingToMend
+			return errNothingToAmend
 		}
 		return nil
 	})
-	if errors.Is(err, errNothingToMend) {
+	if errors.Is(err, errNothingToAmend) {
 		return true, nil
 	} else if err != nil {
 		return false, err

@@ -12,7 +12,7 @@ import (
 // ErrUnpublished means that a new hub list is saved here, but no hub has it.
 var ErrUnpublished = errors.New("the new list is saved here, but no hub has it yet; the next admin command that reaches one passes it on")
 
-var errNothingToMend = errors.New("the list lacks nothing")
+var errNothingToAmend = errors.New("the list lacks nothing")
 
 // A draft is the next hub list, and how it differs on purpose from the last.
 type draft struct {
@@ -29,7 +29,7 @@ func (p *hubPool) publish(ctx context.Context, edit func(*draft) error) error {
 		return err
 	}
 	// A home restored from a backup learns here of what it missed. The hubs may
-	// all be down, which is one reason to change them; then mend follows later.
+	// all be down, which is one reason to change them; then amend follows later.
 	reached, _ := each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*bool, error) {
 		err := errors.Join(p.lists.syncNotices(ctx, hub), p.lists.offer(ctx, hub, p.lists.Hubs()))
 		_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})

@@ -135,7 +135,7 @@ func (d *Device) open(m mode) error {
 		return nil
 	}
 	runner.Start(d.replica)
-	guard, err := h.guard()
+	stillThere, err := h.presenceCheck()
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (d *Device) open(m mode) error {
 	} else {
 		d.replica.DialsSettled()
 	}
-	d.watcher.Go(func() { d.stop(d.watch(guard)) })
+	d.watcher.Go(func() { d.stop(d.watch(stillThere)) })
 	d.watcher.Go(func() { d.undoer.follow(d.ctx) })
 	d.watcher.Go(func() { d.files.Run(d.ctx) })
 	d.watcher.Go(d.ignored.tell)

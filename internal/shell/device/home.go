@@ -144,10 +144,10 @@ func (h *home) saveHubs(hubs *org.HubList) error {
 	return disk.WriteFile(h.Disk, hubsFile, hubs.Marshal())
 }
 
-// guard returns a check that the lock file and the store are still the ones
+// presenceCheck returns a check that the lock file and the store are still the ones
 // that this process opened. Open files outlive their names, so without it a
 // device whose home was deleted or unplugged would go on claiming copies.
-func (h *home) guard() (func() error, error) {
+func (h *home) presenceCheck() (func() error, error) {
 	names := []string{filepath.Join(h.Home, lockFile), filepath.Join(h.Home, storeDir)}
 	opened := make([]fs.FileInfo, len(names))
 	for i, name := range names {

@@ -25,7 +25,7 @@ type Safety struct {
 	// Others has every other member.
 	Others []Other
 	// HistoryFull lists the devices some of whose replaced versions history has
-	// no room to guard.
+	// no room to shield.
 	HistoryFull []circle.DeviceID
 	// LostSaves and HeldBack are the replica's Lost and Held.
 	LostSaves, HeldBack int
@@ -87,6 +87,6 @@ func (d *Device) Safety() Safety {
 		s.Others[i].SoleCopies = sole[s.Others[i].ID]
 	}
 	status := d.replica.Status()
-	s.HistoryFull, s.LostSaves, s.HeldBack = status.Unguarded, status.Lost, status.Held
+	s.HistoryFull, s.LostSaves, s.HeldBack = status.Unshielded, status.Lost, status.Held
 	return s
 }

@@ -15,14 +15,14 @@ import (
 // watch follows the replica until the device must stop, and returns why. An
 // idle device notices at the mesh's next tick that its disk has gone, and a busy
 // one at its next fsync, before it acknowledges anything.
-func (d *Device) watch(guard func() error) error {
+func (d *Device) watch(stillThere func() error) error {
 	var logged replica.Status
 	var outdated []circle.DeviceID
 	var damaged int
 	for {
 		changed := d.replica.Changed(replica.Membership)
 		if err := d.replica.Err(); err != nil {
-			return errors.Join(err, guard(), d.disconnect())
+			return errors.Join(err, stillThere(), d.disconnect())
 		}
 		log, status := d.replicaStatus()
 		d.latch.notice(log)
@@ -49,7 +49,7 @@ func (d *Device) watch(guard func() error) error {
 				n.hub.Changed()
 			}
 		case <-d.tick:
-			if err := cmp.Or(guard(), d.ignored.err()); err != nil {
+			if err := cmp.Or(stillThere(), d.ignored.err()); err != nil {
 				return errors.Join(err, d.disconnect())
 			}
 			d.saveContacts()

@@ -13,9 +13,9 @@ type condition struct {
 // what is at path in that very step: nil for nothing. A change that would fail
 // anyway gives its own error. check must not use the folder.
 func (f *Folder) If(path string, check func(now *Entry) error) *Folder {
-	guarded := *f
-	guarded.shared.condition = &condition{path, check}
-	return &guarded
+	conditional := *f
+	conditional.shared.condition = &condition{path, check}
+	return &conditional
 }
 
 // A Choice is what becomes of a file or link that is about to be saved.

@@ -85,7 +85,7 @@ func (e *Endpoint) Serve(ctx context.Context, pong func(Pong), accept func(*Conn
 	defer listening.Wait()
 	listening.Go(func() { e.acceptAll(ctx, listener, accept) })
 	read := func(b []byte) (int, net.Addr, error) { return e.transport.ReadNonQUICPacket(ctx, b) }
-	_ = answerPings(read, e.transport.WriteTo, func(p echo) { // it fails only at the end
+	_ = answerPings(read, e.transport.WriteTo, func(p pingPacket) { // it fails only at the end
 		if p.Nonce == e.nonce {
 			pong(Pong{p.Target.addr(), p.Seen.addr(), time.Since(e.born) - time.Duration(p.Sent)})
 		}

@@ -12,9 +12,9 @@ import (
 	"time"
 )
 
-// An echo is a ping, or with Seen filled in, its answer. Both have one size, so
+// A pingPacket is a ping, or with Seen filled in, its answer. Both have one size, so
 // a forged ping gains its sender nothing. Its first byte tells it from QUIC.
-type echo struct {
+type pingPacket struct {
 	Mark         [4]byte
 	Nonce        uint64
 	Sent         int64
@@ -39,7 +39,7 @@ func (p place) addr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16(p.IP).Unmap(), p.Port)
 }
 
-func (e echo) marshal() []byte {
+func (e pingPacket) marshal() []byte {
 	b := append(make([]byte, 0, 64), e.Mark[:]...)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, e.Nonce), uint64(e.Sent))
 	for _, p := range [...]place{e.Target, e.Seen} {
@@ -49,7 +49,7 @@ func (e echo) marshal() []byte {
 }
 
 // answerPings reads until it fails. It answers pings, and passes on pongs and other datagrams.
-func answerPings(read func([]byte) (int, net.Addr, error), write func([]byte, net.Addr) (int, error), pong func(echo), other DatagramHandler) error {
+func answerPings(read func([]byte) (int, net.Addr, error), write func([]byte, net.Addr) (int, error), pong func(pingPacket), other DatagramHandler) error {
 	buf := make([]byte, maxDatagram)
 	for {
 		n, from, err := read(buf)
@@ -60,7 +60,7 @@ func answerPings(read func([]byte) (int, net.Addr, error), write func([]byte, ne
 			other(datagram, func(b []byte) { _, _ = write(slices.Concat(datagramMark, b), from) }) // a failure is a lost packet
 			continue
 		}
-		var e echo
+		var e pingPacket
 		sender, isUDP := from.(*net.UDPAddr)
 		if _, err := binary.Decode(buf[:n], binary.BigEndian, &e); err != nil || !isUDP {
 			continue
@@ -93,7 +93,7 @@ func Reflect(ctx context.Context, network Network, addr string, handle DatagramH
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	for !errors.Is(err, net.ErrClosed) { // Windows fails a read for an oversized packet
-		err = answerPings(socket.ReadFrom, socket.WriteTo, func(echo) {}, handle)
+		err = answerPings(socket.ReadFrom, socket.WriteTo, func(pingPacket) {}, handle)
 	}
 	return nil
 }
@@ -119,6 +119,6 @@ func (e *Endpoint) Send(addr netip.AddrPort, datagram []byte) {
 
 // Ping sends one ping. An answer comes through Serve.
 func (e *Endpoint) Ping(addr netip.AddrPort) {
-	ping := echo{Mark: pingMark, Nonce: e.nonce, Sent: int64(time.Since(e.born)), Target: placeOf(addr)}
+	ping := pingPacket{Mark: pingMark, Nonce: e.nonce, Sent: int64(time.Since(e.born)), Target: placeOf(addr)}
 	_, _ = e.transport.WriteTo(ping.marshal(), net.UDPAddrFromAddrPort(addr)) // a failure is a lost packet
 }

@@ -150,11 +150,11 @@ func clean(cell string) string {
 		cell = strings.TrimSuffix(text, `"`) // That is how exports keep a spreadsheet from reading a number.
 	}
 	cell = strings.ReplaceAll(cell, "\u00a0", " ")
-	return norm.NFC.String(unguard(cell))
+	return norm.NFC.String(unescape(cell))
 }
 
-// unguard removes the apostrophe that Write adds.
-func unguard(cell string) string {
+// unescape removes the apostrophe that Write adds.
+func unescape(cell string) string {
 	if rest, ok := strings.CutPrefix(cell, "'"); ok && runs(rest) {
 		return rest
 	}
@@ -214,7 +214,7 @@ func ReadExact(r io.Reader, visit func(cells []string) error) error {
 			return err
 		}
 		for i, cell := range cells {
-			cells[i] = unguard(cell)
+			cells[i] = unescape(cell)
 		}
 		if err := visit(cells); err != nil {
 			return err

@@ -8,12 +8,12 @@ import (
 	"lockbox/internal/rules/circle"
 )
 
-// Safeguards returns the few past versions that even a cache keeps while others lack
+// UndoPoints returns the few past versions that even a cache keeps while others lack
 // them, since undoing a thief's edits needs them. Of each name these are: the oldest,
 // the first of each day that was current for an hour, and each device's last that another
 // replaced. No number of saves adds to them, and a thief's saves displace none of another
 // device's. What self wrote and replaced is never among them. It takes over all.
-func Safeguards(all []Keepsake, self circle.DeviceID) (dots causal.Set) {
+func UndoPoints(all []Keepsake, self circle.DeviceID) (dots causal.Set) {
 	slices.SortFunc(all, func(a, b Keepsake) int {
 		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.went, b.went), a.Dot.Compare(b.Dot))
 	})

@@ -1,8 +1,8 @@
 package folder
 
-// The bounds on what a guard keeps, besides its room.
+// The bounds on what a shield keeps, besides its room.
 const (
-	maxGuarded = 100_000 // versions in all
+	maxShielded = 100_000 // versions in all
 	// A burst is a name's versions up to the next that is current for scratchTime.
 	// Its bounds keep one busy file from taking all the room.
 	maxBurst      = 1000
@@ -10,10 +10,10 @@ const (
 	burstsPerRoom = 16
 )
 
-// A guard keeps what another device wrote and then replaced itself. The device
+// A shield keeps what another device wrote and then replaced itself. The device
 // may have been stolen between any two of its saves, so any one may be the
 // owner's last, and nothing that arrives later may cost an earlier one its place.
-type guard struct {
+type shield struct {
 	room, burstRoom, used int64
 	kept                  int
 	bursts                map[uint64]burst
@@ -26,17 +26,17 @@ type burst struct {
 	bytes    int64
 }
 
-func newGuard(room int64) *guard {
-	return &guard{room: room, burstRoom: max(minBurstBytes, room/burstsPerRoom), bursts: map[uint64]burst{}, refused: map[[8]byte]bool{}}
+func newShield(room int64) *shield {
+	return &shield{room: room, burstRoom: max(minBurstBytes, room/burstsPerRoom), bursts: map[uint64]burst{}, refused: map[[8]byte]bool{}}
 }
 
 // keeps is called on history oldest first.
-func (g *guard) keeps(k Keepsake) bool {
+func (g *shield) keeps(k Keepsake) bool {
 	cost, b := versionCost+min(k.Cost, g.room), g.bursts[k.name]
 	if k.went-k.came >= int64(scratchTime) {
 		b = burst{}
 	}
-	if cost > g.room-g.used || g.kept >= maxGuarded || b.versions >= maxBurst || b.versions > 0 && b.bytes+cost > g.burstRoom {
+	if cost > g.room-g.used || g.kept >= maxShielded || b.versions >= maxBurst || b.versions > 0 && b.bytes+cost > g.burstRoom {
 		g.refused[k.author] = true
 		return false
 	}
