@@ -36,6 +36,7 @@ func (r *run) audit() {
 		time.Sleep(full.End + trace.NoticeRoom - r.now())
 	}
 	r.giveUpLost()
+	r.unignoreAfterLoss()
 	if r.raid != nil {
 		r.awaitUndo()
 	}
