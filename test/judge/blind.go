@@ -51,7 +51,8 @@ func (j *judge) firstName(name string) string {
 
 // links checks that what is written under one of a file's names shows under all. In a conflict,
 // the names may differ in which side is the copy, and a new name takes no copy from before it.
-// A rename parts the sides of a conflict, so a file that has had one is left out.
+// A rename parts the sides of a conflict, so a file that has had one is left out. So is a name
+// that only a removed device had given, which comes back as a file of its own.
 func (j *judge) links(a *trace.Audit) {
 	source := map[string]string{}
 	for _, c := range j.Namings {
@@ -68,7 +69,7 @@ func (j *judge) links(a *trace.Audit) {
 		first := origin(c.New.Path)
 		renames := func(d trace.Change) bool { return d.Old.Path != "" && !refused(&d) && origin(d.Old.Path) == first }
 		listed := func(f trace.File) bool { return f.Path == c.New.Path }
-		if c.Linked == "" || c.Round > a.Round || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
+		if c.Linked == "" || c.Round > a.Round || j.stranded(&c) || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
 			continue
 		}
 		then, other := j.audit(c.Round).Views[0].Files, map[string]string{first: c.New.Path, c.New.Path: first}

@@ -44,6 +44,7 @@ var sceneFaults = []fault{
 	{"a device waits for keepers after the policy", needlessError, all(underPolicy(1), keptWaiting)},
 
 	{"a link shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld))},
+	{"so too with a link that was synced before its maker's eviction", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Synced))},
 	{"a later conflict shows under one name", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy))},
 
 	{"a secret is synced", ignoredLeft, all(secretKept, adds(1, trace.Item{Path: "moved/key.env~", Sum: "e0"}))},
@@ -67,6 +68,7 @@ var sceneExcuses = []excuse{
 
 	{"the link shows the same bytes", linksDiffer, all(linksNote, adds(1, aliasOld)), all(ends(note, left, right, secret), adds(1, alias))},
 	{"the conflict is as old as the link", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), adds(1, noteCopy)},
+	{"only an evicted device had the link", linksDiffer, all(linksNote, adds(1, aliasOld)), linkedBy("c", trace.Saved)},
 	{"one of the names was renamed", linksDiffer, all(linksNote, adds(1, aliasOld)), renames(note.Path, "moved")},
 
 	{"a later save of the secret got no answer", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e2")), savesSecret(1400, failed, "e2")},
@@ -110,6 +112,10 @@ func underPolicy(round int) doctor { return func(t *trace.Trace) { t.Policies = 
 
 func linksNote(t *trace.Trace) {
 	t.Namings = append(t.Namings, trace.Change{Call: call(1400, "b", trace.Saved), New: trace.Item{Path: alias.Path}, Linked: note.Path})
+}
+
+func linkedBy(node string, outcome trace.Outcome) doctor {
+	return func(t *trace.Trace) { t.Namings[0].Node, t.Namings[0].Outcome = node, outcome }
 }
 
 func savesSecret(at time.Duration, outcome trace.Outcome, sum string) doctor {
