@@ -1,7 +1,7 @@
 # The features against each other
 
 Most faults of the second release lay where two features met. So each pair of twelve features was tried as a user would: about 60 short stories on real
-processes, by the commands and the mount, with a person reading every sentence that was printed. Upgrades began from homes that 0.1.1 and 0.1.0 had written.
+processes, by the commands and the mount, and every sentence that was printed was held against the facts. Upgrades began from homes that 0.1.1 and 0.1.0 had written.
 
 `ok` is one or two stories that ended well, and no more than that. A number is a fault below, and a letter something that was seen and left.
 `i` and `l` were tried earlier, with [ignored files](ignored-is-a-fact.md) and with [locking](free-blocks.md), and those entries have their faults.
@@ -39,7 +39,7 @@ undo, leaving, rejoining and being offline. Paths inside the mount were tried wi
 | 10 | "Pinned, kept on this device" | Nothing was pinned for an ignored path, so it went after `unignore`. Nor for a symbolic link's target. | The name is pinned, and a link refused (f8b1596). |
 | 11 | A wait ends after 30 s without progress | `sync` and `leave` waited without end for a full peer, whose retries counted as progress. | They no longer count (5fed047). |
 
-Seven of the eleven are one mistake: a sentence written when every device had all content. The stories that were expected to fail, with pins and upgrades, did not.
+Six of the eleven (3, 4 and 6 to 9) are one mistake: code written when every device had all content. Upgrading was the first suspect, and showed no fault.
 
 ## Decisions
 
