@@ -36,6 +36,12 @@ type Gauge interface {
 	Silent() bool
 }
 
+// A Capped is a Link that the user may have limited.
+type Capped interface {
+	// Cap is the limit in bytes a second, or 0.
+	Cap() int
+}
+
 // A Peer is a member to which file data may pass. The scheduler's owner keeps the
 // exported fields up to date.
 type Peer struct {
@@ -161,15 +167,29 @@ func (p *Peer) silent() bool {
 
 // transfer is how long some bytes occupy the link.
 func (p *Peer) transfer(bytes int64) time.Duration {
-	if trip := p.expect(0); trip > 0 {
-		return max(0, p.expect(bytes)-trip)
+	at := func(rate int) time.Duration {
+		return time.Duration(float64(bytes) / float64(rate) * float64(time.Second))
 	}
-	return time.Duration(float64(bytes) / assumedRate * float64(time.Second))
+	took := at(assumedRate)
+	if trip := p.expect(0); trip > 0 {
+		took = max(0, p.expect(bytes)-trip)
+	}
+	if limit := p.limit(); limit > 0 {
+		return max(took, at(limit))
+	}
+	return took
+}
+
+func (p *Peer) limit() int {
+	if c, ok := p.Link.(Capped); ok {
+		return c.Cap()
+	}
+	return 0
 }
 
 func (p *Peer) budget(l lane.Lane) int {
 	const unlimited = 1 << 20
-	if l == lane.Bulk && p.expect(0) == 0 {
+	if l == lane.Bulk && p.expect(0) == 0 && p.limit() == 0 {
 		return unlimited
 	}
 	bytes := int(min(unlimited*frameTime/max(p.transfer(unlimited), 1), unlimited))

@@ -18,12 +18,15 @@ type line struct {
 	trip   time.Duration
 	mbit   int
 	silent bool
+	limit  int
 }
 
 func (*line) Wake(lane.Lane) {}
 func (l *line) Silent() bool { return l.silent }
 
 func (l *line) Rate() int { return l.mbit * 125_000 }
+
+func (l *line) Cap() int { return l.limit }
 
 func (l *line) Expect(n int) time.Duration {
 	if l.trip == 0 {
@@ -184,6 +187,15 @@ func TestPhotosStayOffTheUrgentLaneOfASlowLink(t *testing.T) {
 	b.want(2, "abc:piece1*2")
 	b.save(0, true)
 	b.want(3, "A:whole2 abc:piece1 B:whole2")
+}
+
+func TestAnUploadLimitCountsAsASlowLink(t *testing.T) {
+	b := newBench(t, &line{limit: 300_000})
+	b.save(14, true)
+	b.want(2, "a:piece1*2")
+	if turn := b.Turn(b.all[0], lane.Bulk, b.now); turn.Budget > usualChunk {
+		t.Errorf("a frame may take %d bytes", turn.Budget)
+	}
 }
 
 func TestFurtherCopiesWaitButForATrickle(t *testing.T) {
