@@ -52,6 +52,48 @@ Five devices, in times the floor, over six runs. The files are at 44 ms and 60 M
 - For a small save that is the main number, so it is held until the receipt has left (7b0bade). 400 kB went from 1.08 to 1.15 times its floor to 1.04, and reached the fifth device 40 ms later.
 - For bulk we tried passing on at five sixths of the rate of arrival. 12 MB took 1.17 in place of 1.20, and the backlog 1.41 in place of 1.43, which is within the spread. It needed a timer for each frame, and was not committed.
 
+### In the lab
+
+Synced p99 in ms, with one run of each. The floors are 145, 54 and 153.
+
+| | `rough-day` | its readable | `office-day` | `home-office` |
+|---|---|---|---|---|
+| Before (4edf052) | 1,337 | 2,573 | 72.6 | 206 |
+| The scheduler alone, before a fresh save's relay was held | 346 | 619 | 76.8 | |
+| With the hold, a new congestion control and quicker returns (142303c) | 232 | 732 | 78.0 | 222 |
+| With the later changes below, and a better rate at a save's start (1995492, on 32 cores) | 190 | 417 | 72.5 | 204 |
+
+So the scheduler takes `rough-day` most of the way, and does nothing for the other two, whose saves are alone on their links. They stay at 1.33 times the floor, where the goal is 1.3.
+Their p99 is a save of about 450 kB. Padding and packet headers add 8% to its bytes, and the two devices and the lab's timers 5 ms, which makes 1.15 to 1.2. The rest is the tenth or so of such saves
+that start on a path whose rate is unknown or remembered too low, or go first to a peer that has just vanished. With the new control's first version that was a quarter, and cost them 50 to 100 ms.
+
+The worst timed save of `rough-day` fell from 8.4 s to 0.86 s. That of `home-office` is 1.3 s, on a device that is refilling: its full downlink slows its acknowledgements, and its path's rate collapses.
+
+### Later changes
+
+Each was found in the slowest saves of a run. Only those with a figure were timed by themselves.
+
+| Change | Why |
+|---|---|
+| A flood keeps its chain, and other saves start a new one | A save behind 500 unsent files took their headers along: 315 to 500 ms. It now takes 60. |
+| A save gains on the small ones that pass it | Shortest first made 330 kB wait 1.2 s behind an archive that filled the link. Deadlines in place of sizes would have put notes behind old photos. |
+| A peer that refused is tried again once it has caught up | It was only if it had pulled from this device. Saves waited 0.3 s for it to pull them. |
+| The first peer stays while it takes bulk data | On loopback an import changed peers several times in 0.1 s, and sent many headers twice. |
+| A fresh save leaves a path that turns out slow | Only for a measured one. With guesses allowed, a link of 1 Mbit/s sent 256 KiB blind to each peer in turn. |
+
+### What it costs elsewhere
+
+- **Readable** p99 in `office-day` went from 157 to 176 ms, since a save of some size now reaches the members one after another. In `home-office` it fell from 541 to 405.
+- **20,000 small files on loopback** showed no difference that the machine's noise would let us see, at 1.4 to 2.1 s against 1.5 to 2.3. Among four devices the last is about 0.4 s behind the author, as each passes them on.
+  A first version put half as many in a frame, and took 1.5 s against 1.0.
+- **2 GB of large files** between two devices took 4.5 s against 5.2, in one run of each. They are now pushed to the end, where the rest used to be fetched once the write was over.
+- An idle scheduler has no timer and no queue.
+
+### Through the mount
+
+One program's saves are synced in order, and the lab is one process. So with `--mount` each note followed all the photos before it, and no order of sending could help.
+The lab now tells the device that each operation is a program of its own, as each call of the API is. A program that really saves a note after its own photos still waits for them.
+
 ## Wrong turns
 
 - **A deadline that forgot the headers.** A save behind a backlog takes 365 kB of earlier headers along. Its deadline counted 8 kB, so the peer was "overdue", and the next one too, and all four were sent everything.
@@ -60,3 +102,4 @@ Five devices, in times the floor, over six runs. The files are at 44 ms and 60 M
 - **Counting a save as delivered once a peer had its header.** A header can go ahead in the answer to a pull. One save then waited 1.7 s for a promise to run out. A save is owed until some peer reports its content.
 - **Fetching whatever two members have, after 0.4 s.** A route that starts on cold paths lags by more, and its members then asked the author too, which sent a backlog twice. They now wait while chunks keep coming.
 - **A header on the bulk lane.** Twelve photos keep the urgent lane full for seconds, and the link holds bulk frames back meanwhile. A note whose earlier header was in one waited 2 s. The urgent lane now sends up to 64 such headers again.
+- **Penalties as times.** An unfit peer ranked an hour later than the others. The simulator found a peer that had owed an answer for longer, so the unfit one was chosen again without end.
