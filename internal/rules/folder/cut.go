@@ -8,7 +8,7 @@ import (
 	"lockbox/internal/rules/causal"
 )
 
-// In format 1 a version's name was a line, which is one device's run of saves to a file, and
+// In format 1 a version's name was a line, which is a chain of one device's saves to a file, and
 // its number on that line. A carrier is such a version, written again in today's format. Two
 // devices that upgrade apart each write one, and those are twins. A cut replaces every
 // carrier of a line up to a number, including those that have yet to arrive.
