@@ -64,4 +64,5 @@ Of seeds 1 to 1,870, one fails. Other sweeps found one or two in a thousand. A m
 - A second rename of a new file whose content is lost can leave it listed, and unreadable.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
-- Twice in about 25 runs of the outside check, one `cat` said that a file was missing, just after a partition healed among saves by rename. The first was before this rule. It has not been reproduced.
+- In 3 of 20 runs of the outside check, an intact member that was catching up said for a moment that a file was missing. Each time it had missed several saves of that file by different authors. The cause is not known.
+- A refilled device can stop doubting while a synced version still waits, and serve the one before it.
