@@ -135,10 +135,12 @@ func (s *Scheduler) Turn(p *Peer, l lane.Lane, now time.Time) Turn {
 	if p.lanes[l].offered = (time.Time{}); trickle {
 		t.Budget = 1
 	}
-	if work == Push {
+	switch work {
+	case Push:
 		t.Route = s.route()
-	} else if work == Relay {
+	case Relay:
 		t.Route = p.relay[0].route
+	case Nothing, Copy, Answer:
 	}
 	if l == lane.Bulk && work != Nothing {
 		if p.last = work; work != Push {
