@@ -69,6 +69,9 @@ that start on a path whose rate is unknown or remembered too low, or go first to
 
 The worst timed save of `rough-day` fell from 8.4 s to 0.86 s. That of `home-office` is 1.3 s, on a device that is refilling: its full downlink slows its acknowledgements, and its path's rate collapses.
 
+With 20 ms of jitter and a seed that we had not used, `office-day` gave 103 ms over a floor of 75, and `home-office` 226 over 172. Each had one save of 4.4 s, on a device that had just restarted and had no session for that long.
+On 32 cores, these two workloads always ran side by side.
+
 ### Later changes
 
 Each was found in the slowest saves of a run. Only those with a figure were timed by themselves.
@@ -93,6 +96,13 @@ Each was found in the slowest saves of a run. Only those with a figure were time
 
 One program's saves are synced in order, and the lab is one process. So with `--mount` each note followed all the photos before it, and no order of sending could help.
 The lab now tells the device that each operation is a program of its own, as each call of the API is. A program that really saves a note after its own photos still waits for them.
+Counted so, `rough-day` through the mount gave 202 ms, and 1.1 s at worst. Our one run as a single program gave 5.4 s, but on a machine that had lost nearly half of its processors' time, so it is no measure.
+
+### Left open
+
+- A device that returns with 500 files and an eviction behind takes 1.6 to 1.7 times its floor, where the goal is 1.5. Headers and packets make 1.2, meeting again 0.1, and the rest is the rate that the author loses while its peer passes the files on.
+- The first 256 KiB on a path leave before its rate is known, or known to have fallen. At 1 Mbit/s a note behind them waits 2 to 8 s, once.
+- A device that is still sending its backlog to the first peer answers the others' pulls only by a trickle.
 
 ## Wrong turns
 
