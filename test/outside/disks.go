@@ -200,9 +200,16 @@ func (r *run) devicesLost() int {
 func (r *run) giveUpLost() {
 	const abandonWithin = 30 * time.Second // by the product itself, if it was never synced
 	m := r.members[0]
-	if r.devicesLost() < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
-		return
+	// The first sync may fail at once, for an unsynced change, before a lost file is known to be so.
+	for range 2 {
+		if r.devicesLost() < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
+			return
+		}
+		r.giveUpListed(m)
 	}
+}
+
+func (r *run) giveUpListed(m *machine) {
 	// Each step can rename conflict copies, under any of a file's names, so it lists them anew.
 	r.world.Eventually("no lost file is left", func() error {
 		var entries []entry
