@@ -201,7 +201,7 @@ type Purged struct {
 }
 
 // Purge forgets the past versions among some dots, on this device alone. It
-// returns once their space is free.
+// returns once their space is free. Those that a file may yet fall back to stay.
 func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err error) {
 	r.mu.Lock()
 	if err = r.health.writable(); err != nil {
@@ -213,7 +213,7 @@ func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err err
 	r.mu.Unlock()
 	err = r.clock.await(ctx, func() (bool, error) {
 		if r.space.served >= turn && !r.rewrapper.thorough {
-			p = Purged{dots.Len(), max(0, before-r.space.used())}
+			p = Purged{dots.Minus(r.archive.tree.Past).Len(), max(0, before-r.space.used())}
 			return true, nil
 		}
 		return false, r.health.usable()
