@@ -285,7 +285,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		r.committer.hold(v, commit)
 	}
 	// The writer of a large file has all of it, though that takes a long walk to see.
-	a.judge(v, x, whole || x.own && found == fetch.Unsure)
+	a.judge(v, x, whole || x.own && !x.Borrowed && found == fetch.Unsure)
 	a.strandIfUnexplained(v)
 	if a.noteOtherBranches(v); !whole {
 		r.wants.consider(v, x)

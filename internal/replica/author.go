@@ -13,7 +13,6 @@ import (
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/order"
-	"lockbox/internal/storage/fetch"
 )
 
 // A pen is a kind of change. Each writes on a chain of its own, so that none has to
@@ -240,8 +239,7 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing) ([]*arri
 		x := &arrival{meta: d.Meta, own: true, lane: on.lane()}
 		fresh := d.Key != content.Key{}
 		if x.Key = d.Key; !fresh {
-			_, found := r.wants.fetcher.Try(d.Content)
-			x.Borrowed = found == fetch.Lacking
+			x.Borrowed = r.lacks(d)
 			x.Firm = x.Borrowed && (d.Firm || d.Echoes() != causal.Dot{} && !r.archive.firm.Pending().Has(d.Echoes()))
 		}
 		// The drafts of a change are in order. Of a bulk one, only those that remove others are.

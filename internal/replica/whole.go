@@ -35,7 +35,7 @@ func (r *Replica) RequireWhole(drafts []folder.Draft) error {
 		d := &drafts[i]
 		if d.Role != folder.Edit || d.Echoes() != (causal.Dot{}) {
 			continue
-		} else if _, found := r.wants.fetcher.Try(d.Content); found == fetch.Lacking {
+		} else if r.lacks(d) {
 			absent = append(absent, folder.Entry{Meta: d.Meta, Dot: r.archive.tree.Source(d)})
 		}
 	}
@@ -43,6 +43,19 @@ func (r *Replica) RequireWhole(drafts []folder.Draft) error {
 		return nil
 	}
 	return &AbsentError{absent}
+}
+
+// lacks reports whether some of a draft's content is not here. A short walk cannot tell
+// that of a large file. One that its writer has just sealed, or that a version here has, is
+// taken as whole. Any other may have been fetched in part, and is walked to its end.
+func (r *Replica) lacks(d *folder.Draft) bool {
+	_, found := r.wants.fetcher.Try(d.Content)
+	if found != fetch.Unsure || d.Key != (content.Key{}) {
+		return found == fetch.Lacking
+	} else if source := r.archive.tree.Get(r.archive.tree.Source(d)); source != nil && r.holds(source) {
+		return false
+	}
+	return !r.stock.Walker(nil).Whole(d.Content)
 }
 
 // Keep is PinEntry for a writer. A cache lets go of what a reader has read, but of nothing
@@ -122,7 +135,7 @@ func (r *Replica) Reach(v *folder.Version) folder.Reach {
 	holders := r.book.Holders(v.Dot)
 	if r.Has(v) || slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) }) {
 		return folder.InReach
-	} else if _, found := r.wants.fetcher.Try(v.Content); found != fetch.Lacking {
+	} else if !r.lacks(&folder.Draft{Meta: v.Meta}) {
 		return folder.InReach // Another file has the same bytes.
 	} else if len(holders) > 0 {
 		return folder.OutOfReach
