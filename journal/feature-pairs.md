@@ -60,4 +60,4 @@ Git renames each object by a link and an unlink, so the first attempt would have
 | d | Between joining again and meeting a member, `export` gives none of the old files, and fails saying so. They return with the first meeting. |
 | | An upgrade from 0.1.1 checks no room, and needs none: 20,000 files opened with no byte free, also after a kill, and the unsynced one reached a peer. |
 | | Under `--upload-limit 300KB`, frames of over a megabyte made `put --timeout 3s` give up in the middle of a transfer. |
-| | After `rm -r x/x` and then `rm x`, the peer wrote the empty `x` again in 5 to 11% of the runs of one seed of `TestTwoSidesActAsOneDirectory`. The likely cause is that the second deletion took effect there first. |
+| | After `rm -r x/x` and then `rm x`, the peer wrote the empty `x` again in 5 to 11% of the runs of one seed of `TestTwoSidesActAsOneDirectory`. Fixed. To save work, a bulk deletion was left out of the order of changes when nothing was pending. So `rm x` did not follow it, overtook it on the urgent lane, and the peer revived `x` for its child. With that exception gone, 90 runs of 90 pass. |

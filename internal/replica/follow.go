@@ -24,7 +24,7 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 	archive, all := &a.r.archive, make([]placing, len(drafts))
 	for i := range drafts {
 		d, at := &drafts[i], &all[i]
-		if d.GivesUp || d.IsStrike() && (len(d.Replaces) == 0 || p == bulkPen && len(archive.firm.Pending()) == 0) {
+		if d.GivesUp || d.IsStrike() && len(d.Replaces) == 0 {
 			continue
 		}
 		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen)

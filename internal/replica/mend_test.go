@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 )
 
@@ -42,5 +45,31 @@ func TestRenameOfContentThatNeverCameIsGivenUpWithIt(t *testing.T) {
 		w.run(10 * time.Second)
 		a.wantNames(1)
 		a.wantFile("file", []byte("old"))
+	}
+}
+
+// A member that acted on the second deletion first would revive the directory for its child.
+func TestDeletionOfADirectoryFollowsTheBulkDeletionThatEmptiedIt(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	remove := func(on lane.Lane, path string) {
+		must.Get(author.Change(on, func(t *folder.Tree) ([]folder.Draft, error) {
+			plan := t.At(folder.DirID{}).Plan(rand.Reader, w.now.UnixNano())
+			err := plan.Remove(path, on == lane.Bulk)
+			return plan.Drafts, err
+		}))
+	}
+	author.put("x/x/f", nil)
+	w.run(time.Minute)
+	w.between(author, b).urgentOnly = true
+	remove(lane.Bulk, "x/x")
+	remove(lane.Urgent, "x")
+	w.run(time.Minute)
+	w.between(author, b).urgentOnly = false
+	w.run(time.Minute)
+	for _, n := range n {
+		if _, err := n.archive.tree.Lookup("x"); err == nil {
+			t.Errorf("%s has the directory again", n.name)
+		}
 	}
 }
