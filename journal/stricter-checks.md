@@ -82,6 +82,13 @@ Its first version failed 53 schedules in 1,000, most of them for want of a twin 
 - After an erasure, a device served the version before a synced one, in four different ways. The mark had not been durable.
 - Two endless loops under the lock, and a checkpoint that showed a change ahead of the one that it followed.
 
+**No clean million exists.** The last sweep, at e7a8bf2, failed 7 of 12,000. Five were answers older than a synced save, on a device whose content had just been erased (seeds 11030435,
+11030496, 11034248, 11039567 and 11041996). In two the folders differed for good: an author showed its own change, which waits on the others for a save that is lost (11039695 and 11030210).
+An earlier sweep also had a synced save that never showed for that reason.
+
+All 36 mutants were caught, at ee278eb or just before. The unbroken product did not pass the first 3,000 seeds then, so that step of `lockbox-lab mutate` was left out. Seed 492 is the first
+that fails: a rename of a lost file stays listed. One mutant was caught by seed 627, which passes unbroken, and the rest by seeds below 200, which CI plays.
+
 ## Wrong alarms
 
 About half of all failures in the first sweeps were the check's. Nearly all came from hard links beside conflicts, where one operation writes several versions: an edit of a
