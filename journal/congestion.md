@@ -63,7 +63,7 @@ that shared the uplink remembers too low a rate; seven new paths each keep the w
 
 ## On real packets
 
-40 Mbit/s, 30 ms, up to 25 ms of jitter (`lockbox-lab bench`, row `path-wifi`), on an idle machine of 8 cores:
+40 Mbit/s, 30 ms, up to 25 ms of jitter, 0.5% loss and 1% reordering (`lockbox-lab bench`, row `path-wifi`), on 8 idle cores:
 
 | | Lockbox | Syncthing 1.30 |
 |---|---|---|
