@@ -32,7 +32,7 @@ Per cent of 300 judging paths that meet each goal. In brackets is the figure tha
 BBR was written from the IETF draft, with a warm start after RFC 9959 and our repair packets. Its paths were not coupled, which
 explains the last row, and it did not undo a loss that proved spurious. Amended, it is level on saves. It loses on what it does to
 the rest of the household. Commit `b2301bb` has BBR and the first model; `7b14b8e` has BBR beside the chosen one
-(`-design bbr`, `-design bbr-wifi`). The last column was measured at `69411bd`, before the rule for heavy reordering.
+(`-design bbr`, `-design bbr-wifi`). The last column was measured at `69411bd`, before the rule for heavy reordering and a gentler warm start.
 
 ## What each part buys
 
@@ -83,6 +83,8 @@ its cuts are futile. The same path gives 99 ms, 311 ms and 5.0 s; the kernel's B
 - The goal was 95% of paths, for saves and for transfers. The misses are policers, links under 10 Mbit/s, buffers far shorter than
   the round trip, and long paths whose rate falls.
 - Behind a policer a call loses 1.3%. The goal is under 1%.
-- 200 kB over 5 Mbit/s, 150 ms and 1% loss has a p90 of about 650 ms, where the first model had 533. The remembered peak drifts 20 to
-  40% above the link's rate, so a save overflows a 50 ms buffer. 1 MiB over a lossy 10 ms link is up to 10% slower too.
+- 1 MiB over a lossy 10 ms link is up to 10% slower than it was.
+- Under about 5 Mbit/s a save of 64 kB or more may take the bulk lane, which has no repair packets. On a path of 150 ms and 1% loss that
+  raised the p90 of 200 kB from 532 ms to 650, and looked like a fault of the control. A save now stays on the urgent lane unless a chunk
+  takes longer than a round trip, too.
 - Steady small requests keep a spell open, so a peak that is too high is not corrected while they last.

@@ -103,7 +103,7 @@ func (m *Model) watchDip(a Ack) {
 	case d.lowest < d.before*2/3 && d.lowest > m.least.get()+m.target():
 		// The queue shrinks with our flight, so it is ours, or that of devices that are dipping too.
 		m.base, d.before, d.since = min(m.base, d.lowest), d.lowest, 0
-	case a.At-d.began >= dipLength && !(d.common && falling):
+	case a.At-d.began >= dipLength && (!d.common || !falling):
 		if d.settled = d.lowest < m.base+m.target()/2; !d.settled {
 			m.roomy = 3 // the delay was not ours, so win back what was given up to it
 		}

@@ -84,6 +84,7 @@ type spell struct {
 	mark    int64         // what the Uplink's count would be if no other path had sent since
 	stalled time.Duration // when the last pause ended
 	latest  rate          // of the last round
+	found   float64       // the best total rate of a round that met a queue
 	most    float64       // the best total rate since the path was last seen to have no more
 	reach   time.Duration // the most that the base may become before the next dip by the clock
 	calmest time.Duration // the least base
@@ -151,7 +152,7 @@ func (m *Model) Window() int {
 }
 
 func (m *Model) pace() float64 {
-	pace := 1.1 * m.rate()
+	pace := m.rate() * (1 + min(0.1, m.target().Seconds()/m.base.Seconds()/2))
 	if !m.warm() && !m.dip.active {
 		if fill := m.fill(); fill < 2*minWindow {
 			pace = fill / m.rtt.Seconds() // a window is whole packets, which is too coarse for so few
@@ -271,6 +272,9 @@ func (m *Model) endRound(now time.Duration) {
 	full := held || s.stretched || s.mean > m.base+m.target()/2 && m.rounds > 1
 	if m.uplink.measured(m, s, full); m.dip.spoils(s) {
 		return
+	}
+	if whole && s.offered > 0.9*m.rates.best().own && s.mean > m.base+m.target()/2 {
+		m.found = max(m.found, s.likely/s.share())
 	}
 	// A sender that had little to send says nothing of the path.
 	limited = limited || held || s.offered > m.rates.best().own

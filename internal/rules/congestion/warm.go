@@ -47,10 +47,13 @@ func (m *Model) resume(now time.Duration) {
 // lower the peak, and it takes two in a row. One that overflowed a queue lowers it part of the way.
 func (m *Model) remember() {
 	rate, _ := m.Rate()
+	if m.found > 0 {
+		rate = min(rate, m.found) // Rate may still hold what the spell began with
+	}
 	switch {
 	case m.guessed:
 		m.peak = rate
-	case !m.filled:
+	case !m.filled && m.found == 0:
 		m.last = max(m.last, m.rates.best().own)
 	case !m.awaited:
 		m.last = rate
@@ -105,7 +108,7 @@ func (m *Model) watchOpening(a Ack, total int64) {
 	if !ok {
 		return
 	}
-	if m.raise(s.atLeast); s.stretched {
+	if m.raise(s.atLeast); s.stretched && o.bytes > 3*minRound {
 		m.raise(s.own)
 	}
 	if s.stretched && (o.complete(m.base/2) || a.Flight <= 2*PacketSize) && (m.filled || s.atMost < m.rates.best().own) {

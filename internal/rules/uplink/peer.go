@@ -14,7 +14,7 @@ const (
 	assumedLag, assumedRate = 25 * time.Millisecond, 8 << 20
 	// A frame is about frameTime on its link, since nothing overtakes it on its lane. It
 	// is at least one item, and content stays off the urgent lane if that would take
-	// longer than maxUrgentFrame.
+	// longer than both maxUrgentFrame and a round trip, which is what a loss costs on the bulk lane.
 	frameTime, maxUrgentFrame = 10 * time.Millisecond, 100 * time.Millisecond
 	// stuckTime is how long a peer may leave its turn unused and still hold others back.
 	stuckTime = 500 * time.Millisecond

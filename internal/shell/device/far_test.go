@@ -163,3 +163,17 @@ func TestSaveGoesToOneOtherPeerWhenTheQuickestHasVanished(t *testing.T) {
 		}
 	})
 }
+
+// At 5 Mbit/s a chunk is long for the urgent lane, but a loss on the bulk lane costs more.
+func TestSavesOnASlowLongPathAreRepaired(t *testing.T) {
+	farApart(t, 2, wan.Shape{RTT: 150 * time.Millisecond, Mbit: 5, Loss: 0.01}, func(c *farCircle) {
+		var waits []time.Duration
+		for range 45 {
+			time.Sleep(time.Second)
+			waits = append(waits, c.save(200_000))
+		}
+		if slices.Sort(waits[5:]); waits[5+34] > 560*time.Millisecond {
+			t.Errorf("more than five of 40 saves waited for a lost packet: %v", waits[5:])
+		}
+	})
+}
