@@ -34,7 +34,7 @@ func (j *judge) namings(a *trace.Audit) {
 		named := slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
 			return j.firstName(d.New.Path) == j.firstName(c.New.Path) && listed(d.New.Path)
 		})
-		if listed(c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
+		if listed(c.Old.Path) && !j.linkedInConflict(a, c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
 			j.fail(namingUndone, a.Round, "%s", describe(c))
 		}
 	}
@@ -49,25 +49,38 @@ func (j *judge) firstName(name string) string {
 	return j.firstName(j.Namings[i].Old.Path)
 }
 
+// origin follows both renames and links back to a file's first name.
+func (j *judge) origin(name string) string {
+	i := slices.IndexFunc(j.Namings, func(c trace.Change) bool { return c.New.Path == name })
+	if i < 0 || j.Namings[i].Old.Path+j.Namings[i].Linked == "" {
+		return name
+	}
+	return j.origin(cmp.Or(j.Namings[i].Old.Path, j.Namings[i].Linked))
+}
+
+// linkedInConflict reports whether a file has been linked, and has two contents at an audit. A
+// copy that a rename left under an old name can then become the original there, as the manual says.
+func (j *judge) linkedInConflict(a *trace.Audit, name string) bool {
+	first, sums := j.origin(name), map[string]bool{}
+	for _, f := range a.Views[0].Files {
+		if j.origin(f.Path) == first {
+			sums[f.Sum] = true
+		}
+	}
+	return len(sums) > 1 && slices.ContainsFunc(j.Namings, func(c trace.Change) bool {
+		return c.Linked != "" && c.Round <= a.Round && !refused(&c) && j.origin(c.Linked) == first
+	})
+}
+
 // links checks that what is written under one of a file's names shows under all. In a conflict,
 // the names may differ in which side is the copy, and a new name takes no copy from before it.
 // A rename parts the sides of a conflict, so a file that has had one is left out. So is a name
 // that only a removed device had given, which comes back as a file of its own.
 func (j *judge) links(a *trace.Audit) {
-	source := map[string]string{}
-	for _, c := range j.Namings {
-		source[c.New.Path] = cmp.Or(c.Old.Path, c.Linked)
-	}
-	origin := func(name string) string {
-		for source[name] != "" {
-			name = source[name]
-		}
-		return name
-	}
 	items := present(a)
 	for _, c := range j.Namings {
-		first := origin(c.New.Path)
-		renames := func(d trace.Change) bool { return d.Old.Path != "" && !refused(&d) && origin(d.Old.Path) == first }
+		first := j.origin(c.New.Path)
+		renames := func(d trace.Change) bool { return d.Old.Path != "" && !refused(&d) && j.origin(d.Old.Path) == first }
 		listed := func(f trace.File) bool { return f.Path == c.New.Path }
 		if c.Linked == "" || c.Round > a.Round || j.stranded(&c) || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
 			continue

@@ -17,8 +17,9 @@ var (
 
 	undoLeaves = func(items ...trace.Item) doctor { return all(raided, adds(1, items...), adds(2, items...)) }
 	// In round 2, b starts while hub1 is down, and cannot be read.
-	keptWaiting = all(killed(2040, 2200, "hub1"), killed(2050, 2060, "b"), reads(2100, "b", failed, note))
-	secretKept  = all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e1"))
+	keptWaiting  = all(killed(2040, 2200, "hub1"), killed(2050, 2060, "b"), reads(2100, "b", failed, note))
+	keepsOldName = all(renames(note.Path, moved.Path), adds(1, trace.Item{Path: moved.Path, Sum: "n1"}))
+	secretKept   = all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e1"))
 )
 
 var sceneFaults = []fault{
@@ -43,6 +44,8 @@ var sceneFaults = []fault{
 	{"a device waits for a hub that failed after its start", needlessError, all(underPolicy(2), keptWaiting, func(t *trace.Trace) { t.Outages[0].Start = 2070 * second })},
 	{"a device waits for keepers after the policy", needlessError, all(underPolicy(1), keptWaiting)},
 
+	{"a linked file with no conflict keeps an old name", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, alias, moved))},
+	{"a file in conflict with no link keeps an old name", namingUndone, keepsOldName},
 	{"a link shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld))},
 	{"so too with a link that was synced before its maker's eviction", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Synced))},
 	{"a later conflict shows under one name", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy))},
@@ -66,6 +69,7 @@ var sceneExcuses = []excuse{
 	{"it answered only before that time", falseUnlock, all(reads(1700, "b", ok, note), hubsSay("b", "no")), func(t *trace.Trace) { t.Unlocks[0].Since = 1710 * second }},
 	{"it waits for its keepers", needlessError, keptWaiting, underPolicy(2)},
 
+	{"it has a link too", namingUndone, keepsOldName, all(linksNote, adds(1, alias))},
 	{"the link shows the same bytes", linksDiffer, all(linksNote, adds(1, aliasOld)), all(ends(note, left, right, secret), adds(1, alias))},
 	{"the conflict is as old as the link", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), adds(1, noteCopy)},
 	{"only an evicted device had the link", linksDiffer, all(linksNote, adds(1, aliasOld)), linkedBy("c", trace.Saved)},

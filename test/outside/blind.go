@@ -16,18 +16,19 @@ import (
 // know what a file held. Instead each write adds a mark, and nothing ever removes one.
 const (
 	blindDir = canary + "-blind"
-	// Files that stay are also rewritten, and those that roam are also renamed and linked.
-	// Those that spread are rewritten and linked, so that their names never part.
-	stays, roams, spreads = "stays", "roams", "spreads"
-	blindFiles            = 2         // of each kind
-	blindSize             = 300 << 10 // several chunks, so that an edit leaves some as they were
-	markSize              = len(canary + "-mark-000000")
+	// Files that stay are also rewritten, and those that roam are also renamed.
+	// Those that spread are rewritten and linked, so that their names never part. Those
+	// that stray are renamed and linked.
+	stays, roams, spreads, strays = "stays", "roams", "spreads", "strays"
+	blindFiles                    = 2         // of each kind
+	blindSize                     = 300 << 10 // several chunks, so that an edit leaves some as they were
+	markSize                      = len(canary + "-mark-000000")
 )
 
 var markPattern = regexp.MustCompile(canary + `-mark-\d{6}`)
 
 func (c *client) createBlindFiles() {
-	for _, kind := range []string{stays, roams, spreads} {
+	for _, kind := range []string{stays, roams, spreads, strays} {
 		for i := range blindFiles {
 			path := fmt.Sprintf("%s/%s-%d", blindDir, kind, i)
 			if a := c.m.request(http.MethodPut, "files/"+path, "wait=saved", "", c.content(path, blindSize)); a.outcome != trace.OK {
@@ -63,7 +64,7 @@ func (c *client) writeBlindly() {
 		c.noteBlind(&c.r.trace.Marks, a, trace.Change{New: trace.Item{Path: path, Sum: mark}})
 	case kind == stays || mixed || kind == spreads && (dice < 7 || !mayLink):
 		c.rewrite(path)
-	case dice < 7 || !mayLink:
+	case dice < 7 || !mayLink || kind == roams:
 		a := c.m.shell(nil, `mv "$1" "$2"; sync "${1%/*}"`, path, fresh)
 		c.noteBlind(&c.r.trace.Namings, a, trace.Change{Old: trace.Item{Path: path}, New: trace.Item{Path: fresh}})
 	default:
