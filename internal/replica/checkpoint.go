@@ -232,6 +232,7 @@ func (c *checkpoints) resume() {
 	if c.due() {
 		c.removeDoomed()
 	}
+	c.r.archive.reviewEarly()
 }
 
 // spareDoomed is called when peers have sent what they can of all that the checkpoints

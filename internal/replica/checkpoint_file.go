@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/base/compact"
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/storage/store"
@@ -36,6 +37,10 @@ func (e *exceptions) sets() map[store.Kind]*causal.Set {
 func (c *checkpoints) write(list []*causal.Checkpoint, e exceptions) error {
 	r := c.r
 	err := unlocked(r, func() error {
+		// A replay drops what the file calls dead, so it must find what replaced that.
+		if err := r.store.Commit(lane.Urgent); err != nil {
+			return err
+		}
 		var data []byte
 		twice := func(record []byte) { data = append(append(data, record...), record...) }
 		for _, k := range list {

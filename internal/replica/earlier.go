@@ -14,6 +14,9 @@ import (
 type earlier struct {
 	dots   causal.Set
 	byFile map[folder.FileID]causal.Dot
+	// early has the whole versions that a replay has retired on a checkpoint's word, before
+	// it came to their successors.
+	early causal.Set
 }
 
 func (e *earlier) put(v *folder.Version) {
@@ -55,6 +58,8 @@ func (a *archive) noteRetired(v *folder.Version) {
 	whole := v.Content.Stored() && r.Has(v)
 	if _, kept := r.earlier.byFile[v.File]; v.Kind != folder.File || v.Role != folder.Edit || !whole && !kept {
 		return
+	} else if whole && r.snapshots.replaying && a.log.Dead().Has(v.Dot) {
+		r.earlier.early.Add(v.Dot)
 	}
 	edits := slices.DeleteFunc(a.tree.Siblings(&v.Meta), func(h *folder.Version) bool { return h.Role != folder.Edit })
 	if len(edits) == 0 || !slices.ContainsFunc(edits, func(h *folder.Version) bool { return !r.Has(h) }) {
@@ -62,6 +67,17 @@ func (a *archive) noteRetired(v *folder.Version) {
 	} else if whole && (!r.cache.on() || r.pins.covers(edits[0])) {
 		r.earlier.put(v)
 	}
+}
+
+// reviewEarly is called after a replay.
+func (a *archive) reviewEarly() {
+	e := &a.r.earlier
+	for v := range a.tree.Each(e.early.Intersect(a.tree.Past)) {
+		if kept := a.tree.Get(e.byFile[v.File]); kept == nil || kept.Order < v.Order {
+			a.noteRetired(v)
+		}
+	}
+	e.early = nil
 }
 
 // Earlier puts a file's last whole version in the place of an entry that could not be read,

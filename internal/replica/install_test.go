@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+)
+
+func TestPowerCutJustAfterACheckpointKeepsTheFile(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	a, c := n[0], n[2]
+	durable := map[string]int64{}
+	c.hook(func(call, name string) error {
+		if info, err := os.Stat(c.home + "/" + name); call == "sync" && err == nil {
+			durable[c.home+"/"+name] = info.Size()
+		}
+		return nil
+	})
+	w.connectAll()
+	a.write("f0")
+	w.run(time.Second)
+	c.stalled = true // It takes what comes, and its commits are slow.
+	a.write("f1", "g0")
+	a.remove("g")
+	w.run(time.Second)
+	a.checkpointNow()
+	w.settle()
+	k := a.archive.log.Checkpoints()[0]
+	if !c.checkpoints.keep(k, func() bool { return true }) {
+		t.Fatal("the checkpoint was refused")
+	}
+	c.kill()
+	for _, name := range c.storeFiles("index-*/*.seg") {
+		must.Get(0, os.Truncate(name, durable[name]))
+	}
+	c.open()
+	c.stalled = false
+	w.run(10 * time.Second)
+	if got, err := c.read("f"); err != nil {
+		t.Errorf("read %q and %v", got, err)
+	}
+}
+
+func TestLastWholeVersionOutlivesTheIndex(t *testing.T) {
+	for _, checkpoint := range []bool{false, true} {
+		w, n := newWorld(t, "a", "b", "c")
+		a, c := n[0], n[2]
+		old := a.put("f", random(3<<20)).Versions[0]
+		w.run(time.Second)
+		w.between(a, c).urgentOnly, w.between(n[1], c).urgentOnly = true, true
+		a.put("f", random(3<<20))
+		a.write("g0")
+		a.remove("g")
+		w.run(time.Second)
+		if checkpoint {
+			a.checkpointNow()
+			w.run(time.Second)
+			c.checkpoints.keep(a.archive.log.Checkpoints()[0], func() bool { return true })
+			w.run(time.Second)
+		}
+		c.restart(c.dropIndex)
+		w.run(10 * time.Second)
+		e := must.Get(c.archive.tree.Lookup("f"))
+		if c.Earlier(&e); e.ID != old.ID {
+			t.Errorf("with a checkpoint %v: the whole version is not served", checkpoint)
+		}
+	}
+}
