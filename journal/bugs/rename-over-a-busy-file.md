@@ -12,3 +12,7 @@ would look again. The kernel does that once in a call, and a second version arri
 program here has read still survives a rename as a conflict copy.
 
 **Test.** `TestRenameOverAFileThatKeepsArriving`, whose rename loop failed every time before.
+
+**Again, for the source.** The fix left out the file that is moved, so `mv a b` failed in the same way while others edited
+`a`. The rename now moves the version that is there, and has the kernel drop the older inode from the new name.
+`TestRenameOfAFileThatKeepsArriving` failed within seconds before.

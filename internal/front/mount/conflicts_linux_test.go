@@ -269,7 +269,8 @@ func TestOpenWhileRenamedOver(t *testing.T) {
 	}
 }
 
-func TestRenameOverAFileThatKeepsArriving(t *testing.T) {
+// keepsArriving returns a device whose file "f" another saves over and over.
+func keepsArriving(t *testing.T) *device {
 	a, b := pair(t)
 	a.write("f", "0")
 	sync(a, b)
@@ -278,12 +279,31 @@ func TestRenameOverAFileThatKeepsArriving(t *testing.T) {
 	go func() {
 		defer close(done)
 		for i := 0; ctx.Err() == nil; i++ {
-			if _, err := b.API.Change(api.Wait{Level: api.Saved}).Put(t.Context(), "f", strings.NewReader(fmt.Sprint("B", i))); err != nil {
+			if _, err := b.API.Change(api.Wait{Level: api.Saved}).Put(context.WithoutCancel(ctx), "f", strings.NewReader(fmt.Sprint("B", i))); err != nil {
 				t.Error(err)
 			}
 		}
 	}()
-	defer func() { stop(); <-done }()
+	t.Cleanup(func() { stop(); <-done })
+	return a
+}
+
+func TestRenameOfAFileThatKeepsArriving(t *testing.T) {
+	a := keepsArriving(t)
+	for moved := 0; moved < 200; {
+		to := fmt.Sprint("moved", moved)
+		if err := syscall.Rename(a.path("f"), a.path(to)); !errors.Is(err, fs.ErrNotExist) {
+			must(t, err)
+			if got := a.read(to); got != "0" && !strings.HasPrefix(got, "B") {
+				t.Fatalf("%s holds %q", to, got)
+			}
+			moved++
+		}
+	}
+}
+
+func TestRenameOverAFileThatKeepsArriving(t *testing.T) {
+	a := keepsArriving(t)
 	for i := range 1000 {
 		must(t, os.WriteFile(a.path("new"), fmt.Append(nil, "A", i), 0o644))
 		must(t, syscall.Rename(a.path("new"), a.path("f")))

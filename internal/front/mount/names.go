@@ -172,7 +172,12 @@ func (nm *namer) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to
 
 func (nm *namer) rename(by program, parent *node, from string, newParent *node, to string, noReplace bool) error {
 	n, e, err := nm.named(parent, from)
-	if err != nil {
+	if errors.Is(err, syscall.ESTALE) && (e.Kind == folder.File || e.Kind == folder.Symlink) {
+		// As in remove. The kernel will move the older inode, and must then drop it.
+		n = nm.place(parent, from, &e)
+		defer nm.forget(n, 0)
+		nm.notices.add(notice{parent: newParent.id, name: to})
+	} else if err != nil {
 		return err
 	}
 	target, old, err := nm.refresh(newParent, to)
