@@ -51,6 +51,8 @@ func (s *space) collect() error {
 	}
 	if err := r.committer.secureMarks(); err != nil {
 		return err
+	} else if err := r.snapshots.beforeSweep(); err != nil {
+		return err
 	}
 	err := unlocked(r, collection.Sweep)
 	s.kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}

@@ -44,7 +44,7 @@ type snapshots struct {
 	// freshLoss is set if this run was the first to find some of them.
 	freshLoss bool
 
-	// writing is held, without the lock, while the rows are written out.
+	// writing is held while the rows are frozen and written out. It is taken before the lock.
 	writing sync.Mutex
 }
 
@@ -88,31 +88,52 @@ func (s *snapshots) work() (again time.Time) {
 
 // save is called without the lock. With all, it saves the table of chunks too.
 func (s *snapshots) save(all bool) error {
+	saved, err := s.saveIndex()
+	if saved {
+		err = s.r.store.Chunks.Save(all)
+	}
+	return err
+}
+
+// saveIndex is called without the lock.
+func (s *snapshots) saveIndex() (saved bool, err error) {
 	r := s.r
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	r.mu.Lock()
 	if s.unstored || r.cfg.Salvage {
 		r.mu.Unlock()
-		return nil
+		return false, nil
 	}
 	r.committer.mark(nil) // An index that is rebuilt has only the segments to go by.
 	position := r.archive.shelf.Position()
 	state := s.freeze(position)
 	r.mu.Unlock()
-	err := s.write(state)
-	if err == nil {
-		r.mu.Do(func() { s.position = position })
-		r.cfg.Wake(Rewrap)
-		err = r.store.Chunks.Save(all)
+	if err := s.write(state); err != nil {
+		return false, err
 	}
-	return err
+	r.mu.Do(func() { s.position = position })
+	r.cfg.Wake(Rewrap)
+	return true, nil
+}
+
+// beforeSweep saves the index, which alone records what has expired or been dropped. A run
+// that opened an older one would take the freed content for damage. A full disk has to free
+// first. It lets go of the lock meanwhile.
+func (s *snapshots) beforeSweep() error {
+	s.r.mender.settle() // in steps, where saving would do it in one hold
+	return unlocked(s.r, func() error {
+		if _, err := s.saveIndex(); !store.IsFull(err) {
+			return err
+		}
+		return nil
+	})
 }
 
 func (s *snapshots) write(state []byte) error {
 	if err := s.r.store.Commit(lane.Bulk); err != nil {
 		return err
 	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
 	return s.r.archive.rows.Save(state)
 }
 

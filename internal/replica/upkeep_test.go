@@ -32,6 +32,40 @@ func TestFullDiskFreesADeletedFileOnlyOnceTheDeletionIsDurable(t *testing.T) {
 	}
 }
 
+func TestKillAfterACollectionLeavesNoDamage(t *testing.T) {
+	for name, letGo := range map[string]func(*node){
+		"purge": func(n *node) {
+			n.historian.purged.AddAll(n.archive.tree.Past)
+			n.space.demandCollection()
+		},
+		"expiry": func(n *node) {
+			n.Replica.cfg.Retention.Age = folder.None
+			n.historian.thin()
+			n.space.collectSoon()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, nodes := newWorld(t, "a")
+			n, kept := nodes[0], random(1<<10)
+			n.put("file", random(1<<20))
+			n.put("file", kept)
+			w.run(time.Second)
+			n.restart(func() {})
+			w.run(time.Second)
+			n.mu.Do(func() { letGo(n) })
+			if n.Do(Upkeep); n.store.Chunks.Inventory().Size() > 1<<19 {
+				t.Fatal("nothing was freed")
+			}
+			n.kill()
+			n.open()
+			if past, damaged := n.archive.tree.Past.Len(), n.wants.damaged.Len(); past+damaged > 0 {
+				t.Fatalf("%d past versions are back, and %d count as damaged", past, damaged)
+			}
+			n.wantFile("file", kept)
+		})
+	}
+}
+
 // In a quiet folder the last change is long ago, and history must not age from then.
 func TestHistoryAgesFromTheDeletion(t *testing.T) {
 	w, n := newWorld(t, "a", "thief")
