@@ -18,6 +18,8 @@ There were two faults: a packet size that could become wrong, and a test of live
 
 TCP has the same fault on Linux when large packets vanish without an ICMP message, since `tcp_mtu_probing` is off by default. That would cut a device
 off from its hub too. So every connection that leaves the machine asks for segments of 1,220 bytes, which binds both directions.
+That shrinks TCP's first flight, so a relay's stripes carry 10,500 bytes each, not 12,600. Left as it was, or at 11,700, a relayed save of 66 kB
+took 131 ms instead of 76.
 
 ## Progress
 

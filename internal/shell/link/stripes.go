@@ -29,8 +29,8 @@ import (
 const (
 	maxStripes = 24
 	// slice is the most that a stripe takes at once. A hub passes on only whole TLS
-	// records, so several must fit TCP's firstFlight.
-	slice       = 4200
+	// records, so several must fit TCP's firstFlight, in segments of usualSegment.
+	slice       = 3500
 	firstFlight = 3 * slice
 
 	// stripeFrom is the size of the smallest frame that is worth opening stripes for.

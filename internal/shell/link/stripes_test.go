@@ -164,7 +164,7 @@ func TestStripeOfAnotherConnectionIsRefused(t *testing.T) {
 }
 
 func TestSlowPathGetsFewStripes(t *testing.T) {
-	for mbit, want := range map[int]int{0: maxStripes / 2, 1: 2, 10: 3, 30: 9, 100: maxStripes} {
+	for mbit, want := range map[int]int{0: maxStripes / 2, 1: 2, 10: 4, 30: 11, 100: maxStripes} {
 		f := fan{rtt: 60 * time.Millisecond, rates: [4]int{mbit * 1000, mbit * 125_000}}
 		if got := f.width(); got != want {
 			t.Errorf("%d Mbit/s gets %d stripes", mbit, got)

@@ -19,7 +19,7 @@ import (
 // The protocols, by their ALPN names. The number is the protocol's version.
 const (
 	ProtoSync   = "lockbox-sync/1"
-	ProtoStripe = "lockbox-stripe/1"
+	ProtoStripe = "lockbox-stripe/2"
 	ProtoInvite = "lockbox-invite/1"
 	ProtoHub    = "lockbox-hub/2"
 	// ProtoHub1 stays, since a device that has not been upgraded must still hear of an eviction.
