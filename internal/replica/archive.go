@@ -69,6 +69,9 @@ func (a *archive) hooks() folder.Hooks {
 			c := &r.checkpoints
 			return a.log.Dead().Has(d) && !c.disputed.Has(d) && (!r.snapshots.replaying || !c.doomed.Has(d))
 		},
+		Doomed: func(d causal.Dot) bool {
+			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.disputed.Has(d) && !a.stranded.Has(d)
+		},
 		Held: func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
 		Shown: func(v *folder.Version) {
 			r.pins.shown(v)

@@ -317,3 +317,45 @@ func TestWaitToSaveWhatNobodyHasEnds(t *testing.T) {
 		t.Errorf("the wait goes on: %v", unchanged.Err())
 	}
 }
+
+func TestFileIsNeverMissingWhileACheckpointArrives(t *testing.T) {
+	for _, history := range []bool{true, false} {
+		w, n := newWorld(t, "a", "b", "behind")
+		behind := n[2]
+		for _, writer := range n[:2] {
+			if !history {
+				writer.restart(func() { writer.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+			}
+		}
+		w.connectAll()
+		first := n[0].write("f0", "g0").Versions[0]
+		w.run(time.Second)
+		w.isolate(behind)
+		for i := range 4 {
+			n[i%2].write(fmt.Sprint("f", i+1))
+			w.run(time.Second)
+			for j := range 200 {
+				n[0].put(fmt.Sprint("other", i, j), nil)
+			}
+		}
+		n[0].remove("g")
+		w.run(time.Second)
+		w.checkpoint(n[0])
+		w.connect(n[0], behind)
+		for end := w.now.Add(5 * time.Second); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
+			for w.step() {
+				if _, err := behind.archive.tree.Lookup("f"); err != nil {
+					t.Fatalf("with history %v: %v", history, err)
+				}
+			}
+		}
+		w.run(time.Second)
+		behind.wantFile("f", []byte("f4"))
+		if files := behind.Status().Files; files != 801 {
+			t.Errorf("there are %d files", files)
+		}
+		if old := behind.archive.tree.Get(first.Dot); history && old.ReplacedBy().Seq == 0 {
+			t.Error("history does not say what replaced the first version")
+		}
+	}
+}

@@ -15,10 +15,7 @@ type removed struct {
 
 // expected returns what replaced v before it arrived, if anything did.
 func (t *lineage) expected(v *Version) (by Removal, ok bool) {
-	k := expectedKey(v.Ref())
-	if b := t.rows.Get(k); b != nil {
-		t.rows.Delete(k)
-		by, ok = readRemoval(compact.NewReader(b)), true
+	if by, ok = t.takeExpected(v.Ref()); ok {
 		if t.Waiting.Has(by.Dot) { // It takes v's place only once it takes effect.
 			by, ok, v.Superseded = Removal{}, false, true
 		} else if next := t.Get(by.Dot); next != nil && next.isEcho() && v.isEcho() {
@@ -32,6 +29,18 @@ func (t *lineage) expected(v *Version) (by Removal, ok bool) {
 	}
 	return by, ok || t.forgotten(v.Dot)
 }
+
+// takeExpected returns, and forgets, what was noted as replacing a version.
+func (t *records) takeExpected(ref causal.Ref) (by Removal, ok bool) {
+	b := t.rows.Get(expectedKey(ref))
+	if b == nil {
+		return by, false
+	}
+	t.rows.Delete(expectedKey(ref))
+	return readRemoval(compact.NewReader(b)), true
+}
+
+func (t *records) doomed(d causal.Dot) bool { return t.hooks.Doomed != nil && t.hooks.Doomed(d) }
 
 func (t *records) forgotten(d causal.Dot) bool {
 	return t.hooks.Forgotten != nil && t.hooks.Forgotten(d)
@@ -75,6 +84,11 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			case t.Waiting.Remove(ref.Dot):
 				t.retire(old, old.link(), removal, by)
 				work = append(work, old)
+			case t.Shown.Has(ref.Dot) && gone != nil && t.doomed(ref.Dot):
+				// v puts nothing in its place, so it stays until the checkpoint's versions show.
+				old.Superseded = true
+				t.Update(old)
+				t.rows.Put(expectedKey(ref), appendRemoval(nil, removal))
 			case t.Shown.Has(ref.Dot):
 				take(old, by)
 			case (old.by.Authors == nil || old.by.echo && !removal.echo) && t.Past.Has(ref.Dot):

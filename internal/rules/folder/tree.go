@@ -16,6 +16,8 @@ type Hooks struct {
 	DeviceName func(circle.DeviceID) string
 	// Forgotten reports whether a checkpoint says that a version is replaced.
 	Forgotten func(causal.Dot) bool
+	// Doomed reports whether a checkpoint that has yet to take effect replaces a version.
+	Doomed func(causal.Dot) bool
 	// Held reports whether some member is known to have a version's content.
 	Held func(causal.Dot) bool
 	// Shown is called with each version that enters the view.
@@ -134,6 +136,9 @@ func (t *Tree) Remove(v *Version, by Removal) {
 	if t.Waiting.Remove(v.Dot) {
 		t.takeEffect(v, &by)
 	} else if t.Shown.Has(v.Dot) {
+		if named, ok := t.takeExpected(v.Ref()); ok {
+			by = named
+		}
 		t.exchange(nil, []removed{{v, by}})
 	}
 }
