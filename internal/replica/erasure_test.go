@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"lockbox/internal/base/must"
 )
 
 func TestErasedContentIsCalledCatchingUpUntilEveryMemberHasAnswered(t *testing.T) {
@@ -41,5 +43,20 @@ func TestErasedContentIsCalledCatchingUpUntilEveryMemberHasAnswered(t *testing.T
 	n[0].wantCurrent()
 	if _, err := n[0].read("only here"); err == nil || errors.Is(err, ErrCatchingUp) {
 		t.Errorf("what no member has gives %v", err)
+	}
+}
+
+func TestErasureNeverUncoversTheVersionBeforeASyncedOne(t *testing.T) {
+	w, n := newWorld(t, "erased", "holder")
+	n[0].put("f", []byte("first"))
+	w.run(time.Second)
+	w.isolate(n[0])
+	// The save may have been synced, with a mark that had yet to become durable.
+	n[0].put("f", []byte("second"))
+	w.run(time.Second)
+	n[0].erase("store/chunks")
+	w.run(5 * time.Second)
+	if e := must.Get(n[0].archive.tree.Lookup("f")); !errors.Is(n[0].Doubt(e.Version), ErrCatchingUp) {
+		t.Errorf("the version of %d bytes is served", e.Content.Size)
 	}
 }

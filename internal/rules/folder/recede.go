@@ -35,6 +35,12 @@ func (t *Tree) Recede(v *Version) (tweaks []causal.Dot) {
 		t.Waiting.Add(v.Dot)
 		t.Update(v)
 	}
+	for _, ref := range v.Replaces { // They may show again, and are then out of date.
+		if old := t.Named(ref); old != nil && !old.Superseded {
+			old.Superseded = true
+			t.Update(old)
+		}
+	}
 	return tweaks
 }
 
