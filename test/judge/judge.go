@@ -185,6 +185,17 @@ func (j *judge) endOf(round int) time.Duration {
 	return trace.Forever - 1
 }
 
+// startOf returns when the last audit before a round was over, or else a time before the run.
+func (j *judge) startOf(round int) time.Duration {
+	start := -trace.Forever
+	for _, a := range j.Audits {
+		if a.Round < round {
+			start = a.End
+		}
+	}
+	return start
+}
+
 // refused reports whether a change was plainly turned down, and so had no effect.
 func refused(c *trace.Change) bool {
 	return c.Outcome == trace.Missing || c.Outcome == trace.CatchingUp && c.Via != "mount"

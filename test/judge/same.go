@@ -103,7 +103,7 @@ func (j *judge) soleWriters(a *trace.Audit) {
 		}
 		file := j.file(cmp.Or(c.New.Path, c.Old.Path))
 		if other, changed := writer[file]; changed && other != c.Node || !succeeded(c.Outcome) ||
-			j.holdsUntil(c.Node, c.Start) <= a.End || !j.durable(c) || j.wiped(c.Node, j.endOf(c.Round-1), c.Start) != nil {
+			j.holdsUntil(c.Node, c.Start) <= a.End || !j.durable(c) || j.wiped(c.Node, j.startOf(c.Round), c.Start) != nil {
 			exempt[file] = true
 		}
 		// A new file under a name that a move has left cannot be told from the one that moved.

@@ -23,6 +23,9 @@ var (
 )
 
 var sceneFaults = []fault{
+	{"content is absent a round after a member lost its disk", needlessError, all(emptied(1400, "a"), cachedIn(2, "b"), reads(2100, "b", trace.NotHere, note))},
+	{"so too before one does, with no earlier audit", needlessError, all(unaudited, reads(1150, "b", trace.NotHere, note), emptied(1400, "a"))},
+
 	{"an undo leaves a file deleted", undoLost, undoLeaves()},
 	{"an undo leaves a file overwritten", undoLost, undoLeaves(taxSpoil)},
 	{"an undo takes back the owner's edit", undoLost, all(undoLeaves(tax), ownerEdits(trace.Saved))},
@@ -57,6 +60,9 @@ var sceneFaults = []fault{
 }
 
 var sceneExcuses = []excuse{
+	{"a member had lost its disk, with no earlier audit", needlessError, all(unaudited, reads(1150, "b", trace.NotHere, note)), emptied(1120, "a")},
+	{"its writer was refilling, with no earlier audit", notAsLeft, all(noteGone, unaudited), emptied(1050, "a")},
+
 	{"the file is back", undoLost, undoLeaves(), undoLeaves(tax)},
 	{"its owner has edited it since", undoLost, undoLeaves(taxEdit), ownerEdits(trace.Saved)},
 	{"the owner's edit failed", undoLost, all(undoLeaves(tax), ownerEdits(trace.Saved)), ownerEdits(failed)},
@@ -78,6 +84,9 @@ var sceneExcuses = []excuse{
 	{"a later save of the secret got no answer", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e2")), savesSecret(1400, failed, "e2")},
 	{"a secret went with the whole home", ignoredLost, savesSecret(1300, trace.Saved, "e1"), loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
 }
+
+// unaudited leaves out the audit of the setup, as the lab does.
+func unaudited(t *trace.Trace) { t.Audits = t.Audits[1:] }
 
 // adds puts more files in the folder at one audit.
 func adds(round int, items ...trace.Item) doctor {

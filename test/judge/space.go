@@ -73,7 +73,7 @@ func (j *judge) absent(c trace.Call) bool {
 // mayLack reports whether some member may have been out of a device's reach, or lost, at a call.
 func (j *judge) mayLack(c trace.Call) bool {
 	return slices.ContainsFunc(j.peers(c), func(peer string) bool {
-		return !j.linked(c.Node, peer, c.Start-hearing, c.End) || j.lostAt(peer, j.endOf(c.Round-1)) <= c.End
+		return !j.linked(c.Node, peer, c.Start-hearing, c.End) || j.lostAt(peer, j.startOf(c.Round)) <= c.End
 	})
 }
 
