@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
 
@@ -106,7 +107,10 @@ func (x *Undoer) follow(ctx context.Context) {
 		var progress <-chan struct{}
 		progressed := x.replica.Changed(replica.Progress)
 		var err error
-		if met, err = x.repeat(ctx, met); err != nil {
+		if met, err = x.repeat(ctx, met); err == nil {
+			_, err = x.prune()
+		}
+		if err != nil {
 			x.logger.Debug("cannot go on with an undo yet", "error", err)
 			retry = time.After(undoPatience)
 		} else if x.awaitsVersions() {
@@ -184,6 +188,9 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 			x.logger.Info("went on with an undo", "device", u.Device, "steps", len(result.Undone))
 		}
 		x.list[i].Covered = append(u.Covered, without(online, u.Covered)...)
+		if slices.ContainsFunc(result.Undone, func(step folder.Undone) bool { return step.Action == folder.NotHere }) {
+			x.list[i].Covered = nil // A member that was covered earlier may be the one with the content.
+		}
 		x.list[i].Unfinished, x.list[i].waiting = len(waiting) > 0, waiting
 	}
 	return online, x.save()

@@ -1,0 +1,61 @@
+//go:build linux
+
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockbox/test/proctest"
+)
+
+func TestUndoGoesOnWhenTheHolderOfAFileReturns(t *testing.T) {
+	w, a, holder, lost := trio(t)
+	slowCache := []string{"--cache-size", "1kB", "--download-limit", "200kB"}
+	a.Stop()
+	report := proctest.Random(16 * megabyte)
+	holder.Put("report", report)
+	a.Up(slowCache...)
+	a.Run("sync")
+	away := cacheOf(w, a, "1kB")
+	since := moment()
+	a.Stop()
+	holder.Stop()
+	lost.Put("report", "thief")
+	lost.Stop()
+	away.Stop()
+
+	// note returns what is stored of the open undos.
+	note := func() string {
+		data, _ := os.ReadFile(filepath.Join(a.Home, "undos-1"))
+		return string(data)
+	}
+	await := func(what string, holds func() bool) {
+		w.Eventually(what, func() error {
+			if !holds() {
+				return errors.New(note())
+			}
+			return nil
+		})
+	}
+	a.Up(slowCache...)
+	holder.Up()
+	a.Run("evict", "gamma", "--yes")
+	locally(a, "restore", "--device=gamma", "--since", since)
+	await("the undo has covered the holder", func() bool { return !strings.Contains(note(), `"Covered":null`) })
+	holder.Stop()
+	before := note()
+	away.Up(slowCache...)
+	await("the undo has met the thief's change", func() bool { return note() != before })
+	holder.Up()
+	await("the undo has ended", func() bool { return note() == "" })
+	w.Eventually("the report is back", func() error {
+		if holder.Cat("report") != report {
+			return errors.New("it is still the thief's")
+		}
+		return nil
+	})
+}
