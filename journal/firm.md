@@ -54,6 +54,30 @@ Most of these were found twice, by the simulator and by [the model](model.md).
 - The last whole version was served only if a holder of its successor was known. A kill forgets who holds what, and the test had only stopped cleanly.
 - A waiver seemed to prove that a version was never synced. An author that is restored from an old disk waives what others hold.
 
+## A reading by someone who had not written it
+
+One reader took the rules, and how the replica applies them, and found nothing. Another took the rest: writing, receiving, sending, commits, checkpoints, history, collection,
+the cache, the conversion and the commands that run in steps. They looked only for lost files, leaks and wrong answers, in about a quarter of an hour. Each of these failed a test before its fix:
+
+| Fault | Cause |
+|---|---|
+| A large save could be reported as lost. | A check of content stops after 2,048 chunks and goes on later. The header could be durable first. |
+| A large file that was only partly here could be renamed over a whole one without a fetch, and hid it. An undo took it for being in reach, and a move of it was never called saved. | "All that was looked at is here" was taken for "whole". |
+| After a power cut a file was missing until a peer came. | The file of checkpoints became durable before the headers that it covers. |
+| A rebuilt index forgot a file's last whole version. | The replay retired it on a checkpoint's word, before it met the successor. |
+| An undo ended by itself with a thief's version in place. | A later run found the content only on a member that was covered, and by then away. |
+| A purge counted versions that it had to keep. | It reported what it was asked. |
+
+The first two are one kind, and no test had a file long enough. A sparse file has 6,000 chunks for almost nothing. No way round either gate was found.
+
+Suspected, and neither proved nor fixed:
+
+- `secureMarks` succeeds when a full disk has refused the marks, or while another caller's commit is under way. A crash could then show a version whose content has been let go, until a peer reports.
+- A rebuild seems still to forget a last whole version of over 2,048 chunks, since that is not yet known to be whole when it is retired.
+- A checkpoint that is taken on while an earlier one is being installed may have its removals made before what it lists has come. They would go to history.
+- A removal in a bulk change follows only the drafts of its own batch.
+- A conversion whose index a full disk refuses is done again at the next start, after appends, which its comment forbids.
+
 ## What is left
 
 Of seeds 1 to 1,870, one fails. Other sweeps found one or two in a thousand. A million have not been run.
