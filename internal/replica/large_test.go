@@ -28,6 +28,7 @@ func (n *node) putLong(path string) *Receipt {
 }
 
 func TestLargeSaveIsNotCalledLostWhileItIsChecked(t *testing.T) {
+	t.Parallel()
 	w, n := newWorld(t, "a")
 	a := n[0]
 	receipt := a.putLong("f")
@@ -68,6 +69,7 @@ func mostlyFetched(t *testing.T) (w *world, server, laptop *node, large *folder.
 }
 
 func TestLargeFileThatIsMostlyHereIsNotWhole(t *testing.T) {
+	t.Parallel()
 	w, _, laptop, large := mostlyFetched(t)
 	plan := laptop.archive.tree.At(folder.DirID{}).Plan(rand.Reader, w.now.UnixNano())
 	must.Get(0, plan.Rename("t", "f", folder.RenameOptions{}))
@@ -86,6 +88,7 @@ func TestLargeFileThatIsMostlyHereIsNotWhole(t *testing.T) {
 }
 
 func TestLargeFileThatIsMostlyHereIsWholeAfterAFetch(t *testing.T) {
+	t.Parallel()
 	w, server, laptop, _ := mostlyFetched(t)
 	w.connect(server, laptop)
 	w.run(time.Second)
@@ -97,6 +100,7 @@ func TestLargeFileThatIsMostlyHereIsWholeAfterAFetch(t *testing.T) {
 }
 
 func TestMoveOfALargeFileThatIsMostlyHereIsSaved(t *testing.T) {
+	t.Parallel()
 	w, _, laptop, _ := mostlyFetched(t)
 	receipt := laptop.move("t", "u")
 	w.run(time.Second)
