@@ -125,7 +125,8 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 	e := exceptions{c.disputed.Union(c.wouldDispute(k)), r.archive.doomed()}
 	if !c.checkable(k) {
 		r.author.endChains() // now, or a save made during the write could be one that k denies
-		e.doomed = e.doomed.Union(r.archive.tree.Shown.Intersect(k.Dead()))
+		// One that waits counts too: what follows it must not show ahead of its successor.
+		e.doomed = e.doomed.Union(r.archive.tree.Shown.Union(r.archive.tree.Waiting).Intersect(k.Dead()))
 	}
 	err := c.write(list, e)
 	if r.health.diskError(err); err != nil || r.health.err != nil {

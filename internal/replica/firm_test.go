@@ -359,3 +359,39 @@ func TestFileIsNeverMissingWhileACheckpointArrives(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckpointShowsNoSaveAheadOfTheOneThatItFollows(t *testing.T) {
+	w, n := newWorld(t, "author", "b", "behind")
+	author, b, behind := n[0], n[1], n[2]
+	author.write("d0")
+	w.run(time.Second)
+	w.isolate(author)
+	w.isolate(behind)
+	w.connect(author, behind).urgentOnly = true
+	w.run(time.Second)
+	author.inOrder = true
+	author.put("d-wal", random(3<<20))
+	ref := author.write("r0").Versions[0]
+	w.run(time.Second)
+	if _, err := behind.archive.tree.Lookup("d-wal"); err == nil || !behind.archive.tree.Waiting.Has(ref.Dot) {
+		t.Fatal("the two saves are not waiting")
+	}
+	w.isolate(behind)
+	w.connect(author, b)
+	w.run(5 * time.Second)
+	for i := range 200 {
+		b.put(fmt.Sprint("other", i), random(4<<10))
+	}
+	b.put("d-wal", []byte("again"))
+	b.write("g0")
+	b.remove("g")
+	w.run(time.Second)
+	w.checkpoint(b)
+	w.connect(b, behind)
+	w.stepUntil(func() bool { return behind.archive.tree.Shown.Has(ref.Dot) })
+	if _, err := behind.archive.tree.Lookup("d-wal"); err != nil {
+		t.Fatal(err)
+	}
+	w.run(time.Second)
+	behind.wantFile("d-wal", []byte("again"))
+}
