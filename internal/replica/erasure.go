@@ -15,14 +15,19 @@ type erasure struct {
 // waits may have been synced, if its marks had yet to become durable.
 // A later waiver does not excuse it, since that may come from an old disk of its author's.
 func (e *erasure) begin() {
+	e.dots = e.r.wants.damaged.Union(e.waiting().Minus(e.r.archive.firm.Waived()))
+}
+
+// waiting returns the versions that have not taken effect, placeholders among them.
+func (e *erasure) waiting() causal.Set {
 	a := &e.r.archive
-	e.dots = e.r.wants.damaged.Union(a.tree.Waiting.Minus(a.firm.Waived()))
+	return a.tree.Waiting.Union(a.firm.Placeholders())
 }
 
 // left returns those that have not come back.
 func (e *erasure) left() causal.Set {
 	r := e.r
-	return e.dots.Intersect(r.wants.damaged).Union(e.dots.Intersect(r.archive.tree.Waiting).Minus(r.book.Content))
+	return e.dots.Intersect(r.wants.damaged).Union(e.dots.Intersect(e.waiting()).Minus(r.book.Content))
 }
 
 // awaited returns the erased versions that a member may yet supply. What every member

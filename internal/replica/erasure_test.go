@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -58,5 +60,22 @@ func TestErasureNeverUncoversTheVersionBeforeASyncedOne(t *testing.T) {
 	w.run(5 * time.Second)
 	if e := must.Get(n[0].archive.tree.Lookup("f")); !errors.Is(n[0].Doubt(e.Version), ErrCatchingUp) {
 		t.Errorf("the version of %d bytes is served", e.Content.Size)
+	}
+}
+
+func TestErasedNewFileIsNotCalledLostWhileAMemberIsAway(t *testing.T) {
+	w, n := newWorld(t, "erased", "b", "away")
+	a := n[0]
+	a.put("older", random(4<<10))
+	w.run(time.Second)
+	w.isolate(a)
+	a.put("f", random(4<<10)) // Its marks never become durable, so it may have been synced.
+	a.kill()
+	must.Get(0, os.RemoveAll(filepath.Join(a.home, "store/chunks")))
+	a.open()
+	w.connect(a, n[1])
+	w.run(10 * lossDelay)
+	if _, err := a.archive.tree.Lookup("f"); err != nil && a.Doubt(nil) == nil {
+		t.Fatal(err)
 	}
 }
