@@ -77,6 +77,10 @@ Suspected, and neither proved nor fixed:
 - A checkpoint that is taken on while an earlier one is being installed may have its removals made before what it lists has come. They would go to history.
 - A removal in a bulk change follows only the drafts of its own batch.
 - A conversion whose index a full disk refuses is done again at the next start, after appends, which its comment forbids.
+- A dead version seemed to need no staging, since it shows nothing. But arriving as history, it retired the shown version while the live one still waited for the gate,
+  and the file was missing in 7 of about 65 runs of the outside check. Saves by rename and several authors were suspected, and had no part in it. The shown version now stays until the gate opens.
+- Only a checkpoint that removes a *shown* version seemed to need the gate. One that replaces a waiting version frees what follows that, ahead of its successor.
+- After an erasure, two things escaped the doubt: the base of a save that had shown and then receded, and a new file once it was listed as a placeholder.
 
 ## What is left
 
@@ -88,5 +92,4 @@ Of seeds 1 to 1,870, one fails. Other sweeps found one or two in a thousand. A m
 - A second rename of a new file whose content is lost can leave it listed, and unreadable.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
-- In 3 of 20 runs of the outside check, an intact member that was catching up said for a moment that a file was missing. Each time it had missed several saves of that file by different authors. The cause is not known.
 - A refilled device can stop doubting while a synced version still waits, and serve the one before it.

@@ -363,6 +363,8 @@ func TestFileIsNeverMissingWhileACheckpointArrives(t *testing.T) {
 func TestCheckpointShowsNoSaveAheadOfTheOneThatItFollows(t *testing.T) {
 	w, n := newWorld(t, "author", "b", "behind")
 	author, b, behind := n[0], n[1], n[2]
+	b.restart(func() { b.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+	w.connectAll()
 	author.write("d0")
 	w.run(time.Second)
 	w.isolate(author)
@@ -383,9 +385,8 @@ func TestCheckpointShowsNoSaveAheadOfTheOneThatItFollows(t *testing.T) {
 		b.put(fmt.Sprint("other", i), random(4<<10))
 	}
 	b.put("d-wal", []byte("again"))
-	b.write("g0")
-	b.remove("g")
 	w.run(time.Second)
+	w.ageHistory()
 	w.checkpoint(b)
 	w.connect(b, behind)
 	w.stepUntil(func() bool { return behind.archive.tree.Shown.Has(ref.Dot) })
