@@ -40,6 +40,10 @@ what `site`'s own rules covered.
 **Rules that cannot be read** still cover everything. That now lasts, so the device is not called safe meanwhile. For a line in an unknown encoding, covering the whole directory was
 too much for one accent, and guessing Windows-1252 is wrong elsewhere. Its stray bytes become `*`.
 
+**Rules that have yet to arrive** counted as unreadable at first. A device that was refilling had their header and not their content, and so ignored every new file for good, with no error.
+A choice that lasts cannot rest on a state that passes. Such a save now waits two seconds for the rules, and is then refused as catching up. The mount refuses at `open`, as few programs heed an
+error from `close`. The same goes for a link whose target may be among the headers still to come. Holding the file undecided would need a third side, for a state that lasts seconds.
+
 **Naming the files at odds with the rules** takes a walk of the folder, and the page asks for the status every few seconds. The walk is a queue that rests at 100 findings, and afterwards
 takes only what has changed. With 300,000 files, a third of them in one directory, the first `status` stopped after its half second and said so, the walk took 1.0 s of CPU in all, and later ones took 2 to 5 ms.
 A folder with no rules does none of it.

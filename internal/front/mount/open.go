@@ -47,6 +47,9 @@ func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *
 		if err := parent.checkLimits(name); err != nil {
 			return err
 		}
+		if err := parent.dir.view.CheckNew(name); err != nil { // Few programs heed an error from close.
+			return err
+		}
 		if err := o.seen.rescue(parent, name); err != nil {
 			return err
 		}

@@ -22,6 +22,8 @@ type Level struct {
 	Texts [][]byte
 	// Unread says that the file, or a copy, cannot be read.
 	Unread bool
+	// Awaited says that one of those has only yet to arrive.
+	Awaited bool
 	// Via has the paths that the file leads to, if it is a symbolic link.
 	Via []string
 }
@@ -32,6 +34,7 @@ type Rules struct {
 	// matchers has one for the files themselves, and one for each conflict copy in its file's place.
 	matchers []*gitignore.Matcher
 	unread   bool
+	awaited  bool
 	via      []string
 }
 
@@ -52,7 +55,7 @@ func Compile(levels []Level) (r Rules) {
 		r.matchers = append(r.matchers, with(-1, nil))
 	}
 	for i, l := range levels {
-		r.unread, r.via = r.unread || l.Unread, append(r.via, l.Via...)
+		r.unread, r.awaited, r.via = r.unread || l.Unread, r.awaited || l.Awaited, append(r.via, l.Via...)
 		for _, text := range l.Texts[min(1, len(l.Texts)):] {
 			r.matchers = append(r.matchers, with(i, text))
 		}
@@ -62,6 +65,9 @@ func Compile(levels []Level) (r Rules) {
 
 // Empty reports whether there is no rules file in or above the directory.
 func (r Rules) Empty() bool { return r.matchers == nil }
+
+// Awaited reports whether some rules have yet to arrive, so that Cover may soon answer otherwise.
+func (r Rules) Awaited() bool { return r.awaited }
 
 // ComeFrom reports whether a file holds rules, or a link to them.
 func (r Rules) ComeFrom(name string) bool {

@@ -108,6 +108,12 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 	})
 }
 
+// CheckNew says why a new file at path cannot be saved yet: the rules for it have yet to arrive.
+func (f *Folder) CheckNew(path string) error {
+	_, err := f.ignored.Guess(f.shared.dir, path, f.intent(&Entry{}))
+	return err
+}
+
 // LeaseFor returns a store for content that starts as source's, or if that is nil is a new
 // file at path. The lease goes to Commit as PutOptions.From.
 func (f *Folder) LeaseFor(path string, source *File) *replica.Lease {

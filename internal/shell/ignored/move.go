@@ -54,7 +54,12 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		return send, err
 	}
 	from, isDir := src.holder(), src.shown().IsDir()
-	to, leaves := from, from == Private && s.leavesCover(&m, &src, &dst)
+	to, leaves := from, false
+	if from == Private {
+		if leaves, err = s.leavesCover(&m, &src, &dst); err != nil {
+			return send, err
+		}
+	}
 	switch old := dst.shown(); {
 	case src.path == dst.path, src.path == "", dst.path == "":
 		leaves = false
@@ -87,13 +92,18 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 }
 
 // leavesCover reports whether a move is its user's way to send an ignored entry.
-func (s *Store) leavesCover(m *Move, src, dst *spot) bool {
+func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
+	if m.ByProgram && ignore.SetsAside(src.path, dst.path) {
+		return false, nil
+	}
 	isDir := src.private.IsDir()
-	if s.covered(dst.path, isDir) || !s.covered(src.path, isDir) || m.ByProgram && ignore.SetsAside(src.path, dst.path) {
-		return false
+	if rules, err := s.rules.arrived(parentOf(dst.path)); err != nil || rules.Cover(dst.path, isDir) {
+		return false, err
+	} else if rules, err = s.rules.arrived(parentOf(src.path)); err != nil || !rules.Cover(src.path, isDir) {
+		return false, err
 	}
 	orphaned, _ := s.orphaned(parentOf(dst.path))
-	return !orphaned
+	return !orphaned, nil
 }
 
 // sideAfter returns the side that a file is on after a rename. One that takes the place of
@@ -171,9 +181,10 @@ func (s *Store) Link(m Move, link func(from, to Place) error) error {
 		return syscall.EEXIST
 	case src.shown().IsDir():
 		return syscall.EPERM
-	case on == Private && ignore.SetsAside(src.path, dst.path):
-	case s.sideFor(&dst, Intent{ByProgram: m.ByProgram}) != on:
-		return syscall.EXDEV
+	case on == Shared || !ignore.SetsAside(src.path, dst.path):
+		if to, err := s.sideFor(&dst, Intent{ByProgram: m.ByProgram}); err != nil || to != on {
+			return cmp.Or(err, error(syscall.EXDEV))
+		}
 	}
 	if err := s.makeWay(on, parentOf(dst.path)); err != nil {
 		return err

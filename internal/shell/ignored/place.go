@@ -83,33 +83,34 @@ type Intent struct {
 
 // sideFor returns the side that takes a write. A new version of a file goes where the file
 // is or was, and only a new file is left to the rules.
-func (s *Store) sideFor(at *spot, to Intent) Side {
+func (s *Store) sideFor(at *spot, to Intent) (Side, error) {
 	knownBase := s.sides.knows(to.Base)
 	switch {
 	case exists(&at.shared):
 		if to.Base == nil || at.shared.IsDir() || knownBase {
-			return Shared
+			return Shared, nil
 		}
 		// This writer did not mean to share, unless its user has sent the file meanwhile.
 		if sent := to.Base.Dot.Seq != 0 && at.shared.Author == s.sides.shared.Self(); to.Begun == Private && !sent {
-			return Private
+			return Private, nil
 		}
 	case exists(&at.private):
-		return Private
+		return Private, nil
 	case knownBase:
-		return Shared
+		return Shared, nil
 	case to.Begun == Private:
-		return Private
+		return Private, nil
 	default:
 		if on, ok := s.vacated(at.path); ok && !to.Dir {
-			return on
+			return on, nil
 		} else if to.ByProgram && slices.ContainsFunc(ignore.Originals(at.path), s.isIgnored) {
-			return Private
+			return Private, nil
 		} else if _, stranded := s.orphaned(parentOf(at.path)); stranded {
-			return Private
+			return Private, nil
 		}
 	}
-	return Side(s.covered(at.path, to.Dir))
+	rules, err := s.rules.arrived(parentOf(at.path))
+	return Side(rules.Cover(at.path, to.Dir)), err
 }
 
 func (s *Store) covered(name string, isDir bool) bool {
@@ -145,14 +146,21 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 
 // choose returns the side that takes a write, and the spot unless it was not needed.
 func (s *Store) choose(dir folder.DirID, name string, to Intent) (Side, *spot, error) {
-	if base, only := s.onlyPrivate(dir); only && !s.sides.knows(to.Base) && (to.Begun == Private || s.covered(path.Join(base, name), to.Dir)) {
-		return Private, nil, nil
+	if base, only := s.onlyPrivate(dir); only && !s.sides.knows(to.Base) {
+		if to.Begun == Private {
+			return Private, nil, nil
+		}
+		whole := path.Join(base, name)
+		if rules, err := s.rules.arrived(parentOf(whole)); err == nil && rules.Cover(whole, to.Dir) {
+			return Private, nil, nil
+		}
 	}
 	at, err := s.sides.find(dir, name)
 	if err != nil {
 		return Shared, nil, err
 	}
-	return s.sideFor(&at, to), &at, nil
+	on, err := s.sideFor(&at, to)
+	return on, &at, err
 }
 
 // Guess returns the place that would take a write now.
@@ -161,9 +169,11 @@ func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 		return Place{Shared, dir}, nil
 	}
 	defer s.enter()()
-	on, at, _ := s.choose(dir, name, to) // The write reports a bad path.
+	on, at, err := s.choose(dir, name, to)
 	if at == nil {
-		return Place{on, dir}, nil
+		return Place{on, dir}, nil // The write reports a bad path.
+	} else if err != nil {
+		return Place{}, err
 	} else if on == Private {
 		if _, err := s.OpenPrivate(); err != nil {
 			return Place{}, err

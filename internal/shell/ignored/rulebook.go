@@ -14,9 +14,11 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/pace"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/storage/store"
 )
 
 const (
@@ -27,7 +29,10 @@ const (
 	dirsPerLock = 64
 )
 
-var errNotHere = errors.New("it has yet to reach this device, or is damaged")
+var (
+	errAwaited = errors.New("it has yet to reach this device")
+	errDamaged = errors.New("it is damaged")
+)
 
 // A rulebook reads the folder's rules files, knows where they all are, and has a cache keep them.
 type rulebook struct {
@@ -52,6 +57,15 @@ func newRulebook(s *sides) *rulebook {
 
 // in returns the rules for the entries of a directory, which need not exist.
 func (b *rulebook) in(dir string) ignore.Rules { return b.within(dir, fetchPatience) }
+
+// arrived is in, for a choice that lasts. It fails while some of the rules have yet to arrive.
+func (b *rulebook) arrived(dir string) (ignore.Rules, error) {
+	rules := b.in(dir)
+	if rules.Awaited() {
+		return rules, replica.ErrCatchingUp
+	}
+	return rules, nil
+}
 
 // within is in, with a bound on the wait for a peer.
 func (b *rulebook) within(dir string, patience time.Duration) ignore.Rules {
@@ -79,6 +93,7 @@ func (b *rulebook) within(dir string, patience time.Duration) ignore.Rules {
 		for j := range l.sources {
 			text, _, err := b.read(&l.sources[j], patience)
 			decoded[i].Texts, decoded[i].Unread = append(decoded[i].Texts, text), decoded[i].Unread || err != nil
+			decoded[i].Awaited = decoded[i].Awaited || errors.Is(err, errAwaited)
 			whole = whole && err == nil
 		}
 	}
@@ -95,7 +110,9 @@ func (b *rulebook) within(dir string, patience time.Duration) ignore.Rules {
 
 // read is ignore.Decode of a source. With no patience, it asks no peer.
 func (b *rulebook) read(from *source, patience time.Duration) (text []byte, flaw string, err error) {
-	if from.err != nil {
+	if errors.Is(from.err, errNoTarget) && b.sides.doubt() != nil {
+		return nil, "", errAwaited
+	} else if from.err != nil {
 		return nil, "", from.err
 	} else if from.Content.Size > ignore.MaxSize {
 		return nil, "", ignore.ErrTooLarge
@@ -111,10 +128,17 @@ func (b *rulebook) read(from *source, patience time.Duration) (text []byte, flaw
 		defer reader.Close()
 		data, err = io.ReadAll(io.NewSectionReader(reader, 0, from.Content.Size))
 	}
-	if err != nil {
-		return nil, "", errNotHere
+	if err == nil {
+		return ignore.Decode(data)
+	} else if !from.Ignored && mayArrive(err) {
+		return nil, "", errAwaited
 	}
-	return ignore.Decode(data)
+	return nil, "", errDamaged
+}
+
+// mayArrive reports whether a read failed only since the content has yet to be fetched.
+func mayArrive(err error) bool {
+	return errors.Is(err, replica.ErrNotHere) || errors.Is(err, replica.ErrCatchingUp) || errors.Is(err, context.DeadlineExceeded) || store.IsFull(err)
 }
 
 // changed is called with each shared entry that may have changed, under the replica's lock.

@@ -3,6 +3,7 @@ package ignored
 import (
 	"path"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 )
@@ -44,10 +45,12 @@ func (s *Sorter) Sort(name string, isDir bool) (Side, error) {
 		return Shared, nil //nolint:nilerr // The item's plan reports a bad path.
 	}
 	dir, on := s.dir(parentOf(name)), Shared
-	if covered := dir.rules.Cover(name, isDir); covered || dir.mixed {
+	if covered := dir.rules.Cover(name, isDir); covered || dir.mixed || dir.rules.Awaited() {
 		at, err := s.store.sides.find(folder.DirID{}, name)
 		if err != nil {
 			return on, err
+		} else if dir.rules.Awaited() && !exists(at.shown()) {
+			return on, replica.ErrCatchingUp
 		}
 		// A directory that no rule covers is shared, even if it holds ignored files already.
 		on = Side(!exists(&at.shared) && (covered || exists(&at.private) && (!at.private.IsDir() || !isDir)))

@@ -15,6 +15,7 @@ const maxCopies = 16
 var (
 	errLinkLeaves    = errors.New("it is a link that leaves the folder or is absolute, so make it a relative link or a file")
 	errLinkLoops     = errors.New("it is a link that leads in a circle")
+	errNoTarget      = errors.New("there is no such file")
 	errTooManyCopies = errors.New("it has too many conflict copies: see `lockbox conflicts`")
 )
 
@@ -96,7 +97,7 @@ func (l *level) follow(t trees, dir, target string, hops int) error {
 		found = versionsAt(t.private.At(folder.DirID{}), to, Private)
 	}
 	if found == nil {
-		return fmt.Errorf("it is a link to %s, and there is no such file", to)
+		return fmt.Errorf("it is a link to %s, and %w", to, errNoTarget)
 	}
 	l.add(t, parentOf(to), found, hops)
 	return nil

@@ -1,0 +1,80 @@
+package foldersim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/shell/files"
+	"lockbox/test/bubble"
+)
+
+func TestNewFilesAreRefusedUntilTheirRulesArrive(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorldOf(t, 0, 3, func(i int, cfg *replica.Config) {
+			if i == 1 { // A cache asks for headers first.
+				cfg.CacheSize = 1 << 30
+			}
+		})
+		s := &schedule{world: w, ctx: t.Context()}
+		defer s.end()
+		a, b := s.devices[0], s.devices[1]
+		s.connectAll()
+		s.isolate(b)
+		s.put(a, "old", "1", true)
+		var rules strings.Builder // too large to come with its header
+		for rules.WriteString("key\n"); rules.Len() < 900_000; {
+			fmt.Fprintf(&rules, "# %x\n", s.Uint64())
+		}
+		s.put(a, ignore.FileName, rules.String(), true)
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+			s.step()
+		}
+		s.connectAll()
+		s.isolate(a) // The author would push it whole.
+		for listed, end := false, time.Now().Add(time.Minute); !listed; {
+			s.step()
+			s.check(b.shared.View(func(t *folder.Tree) {
+				e, err := t.Lookup(ignore.FileName)
+				if listed = err == nil && b.shared.Doubt(nil) == nil; listed && b.shared.Has(e.Version) || time.Now().After(end) {
+					s.fail("the header did not come ahead of the content: %v", err)
+				}
+			}))
+		}
+		s.isolate(b)
+
+		put := func(name string) (files.Result, error) {
+			return b.files.Put(s.ctx, name, strings.NewReader("1"), files.PutOptions{})
+		}
+		for what, change := range map[string]func() (files.Result, error){
+			"put":    func() (files.Result, error) { return put("thesis") },
+			"secret": func() (files.Result, error) { return put("key") },
+			"mkdir":  func() (files.Result, error) { return b.files.Mkdir(s.ctx, "d", files.Attrs{}, false) },
+			"link":   func() (files.Result, error) { return b.files.Link(s.ctx, "old", "new", nil) },
+			"create": func() (files.Result, error) { return files.Result{}, b.files.ForPrograms().CheckNew("thesis") },
+			"import": func() (files.Result, error) {
+				return b.files.Import(s.ctx, func(yield func(files.Item, error) bool) {
+					yield(files.Item{Path: "thesis", Kind: folder.File, Body: strings.NewReader("1")}, nil)
+				})
+			},
+		} {
+			if err := s.call(func() error { _, err := change(); return err }, s.step); !errors.Is(err, replica.ErrCatchingUp) {
+				s.fail("%s gave %v", what, err)
+			}
+		}
+		s.put(b, "old", "2", true)
+
+		s.settle()
+		s.put(b, "thesis", "1", true)
+		s.put(b, "key", "2", true)
+		s.wantIgnored(b, "key")
+		if _, sent := s.look(a)["thesis"]; !sent {
+			s.fail("the thesis was not sent")
+		}
+	})
+}
