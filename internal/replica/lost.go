@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -34,7 +35,20 @@ func (l *losses) unheld(everyone bool) causal.Set {
 		return own.Minus(r.author.written.Minus(r.wants.damaged))
 	}
 	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(r.snapshots.lost).Union(l.damagedHistory()))
-	return own.Union(none.Minus(r.committer.undurable()))
+	return own.Union(none.Union(l.obstacles()).Minus(r.committer.undurable()))
+}
+
+// obstacles returns the saves of former members that nobody holds, and that a change in
+// effect here follows. No author will waive them, and so this device must, or it alone
+// would show that change.
+func (l *losses) obstacles() causal.Set {
+	r, a := l.r, &l.r.archive
+	if a.staging() {
+		return nil
+	}
+	orphans := a.writtenBy(a.firm.Waiting().Minus(a.stranded), func(id circle.DeviceID) bool { return !r.log.Live(id) })
+	none, _ := r.book.Count(a.firm.Obstacles(orphans.Minus(r.wants.fetcher.Dots())))
+	return none
 }
 
 // review asks the members in reach about what may be lost, and acts on their answers. It

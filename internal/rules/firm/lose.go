@@ -57,3 +57,31 @@ func (s *State) Replacers() map[causal.Dot]causal.Set {
 	}
 	return by
 }
+
+// Obstacles returns those of some versions that are waiting for their content, and that a
+// version in effect follows, directly or not. While they wait, it shows on no other device.
+func (s *State) Obstacles(among causal.Set) (found causal.Set) {
+	if among = among.Intersect(s.Waiting()).Minus(s.waived).Minus(s.empty).Minus(s.synced); len(among) == 0 {
+		return nil
+	}
+	var met causal.Set
+	var work []causal.Dot
+	for d := range s.edges {
+		if !s.Waiting().Has(d) {
+			work = append(work, d)
+		}
+	}
+	for ; len(work) > 0; work = work[1:] {
+		e := s.edges[work[0]]
+		for i, on := range e.all() {
+			if i < len(e.needs) && among.Has(on) {
+				found.Add(on)
+			}
+			if s.Waiting().Has(on) && !met.Has(on) {
+				met.Add(on)
+				work = append(work, on)
+			}
+		}
+	}
+	return found
+}
