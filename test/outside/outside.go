@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -146,6 +147,9 @@ func (r *run) finish() {
 	for _, m := range append(r.all, r.hubs...) {
 		if m.paused {
 			m.Resume()
+		}
+		if r.t.Failed() && m.mount != "" { // Nothing else frees a client whose call is never answered.
+			_ = exec.Command("umount", "--force", "--no-canonicalize", m.mount).Run() // It may not be mounted.
 		}
 	}
 	r.stopLoad()
