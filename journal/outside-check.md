@@ -420,3 +420,90 @@ Apart from that name in 34008, and the files that the broken root hid, no run lo
 Seed 29036 has since been reproduced and fixed. A small write on a full disk is never refused by itself, since it stays in memory. It is refused when it must first
 read the rest of its page, which was absent on that cached device. `TestRefusedWriteMakesNoVersion` gets the same from a damaged chunk. The file now
 counts as changed only if its editor has taken something.
+
+## Format 3
+
+The core's rule, the scheduler and the congestion control were replaced, and the check ran beside that work. Its author wrote none of the product.
+
+### The promises, listed again
+
+The first table of this page still holds. These had never been judged from outside:
+
+| Promise | Judged by |
+|---|---|
+| `restore --device` brings back what a thief overwrote, moved or deleted, and removes what it made | `undo`: the tree must be exactly as it was. |
+| It leaves the owner's later edit alone | One file is edited between the theft and the undo. |
+| It goes on as absent members return, and across a restart | Half the time a member is cut off with the thief. The device that undoes is killed during the command, after it, or both. |
+| Under the hub policy, a home that was off until its eviction opens nothing | `policy`: it is exported and run three times: at once, after one to three hubs are emptied or rolled back, and once all are whole. |
+| Members still unlock | They are killed all through that round. After one lost hub they must unlock by themselves, and after more with `restore-shares`. |
+| A release lets the home join again with its files | The round after. `kept` covers its saves. |
+| `admin locks` is true | Never "no" of a device that has answered since, nor "yes" of the seized one. |
+| A write under one name of a file shows under all | Files that are only linked, appended to and put, under any name. |
+| No change of the rules sends an ignored file or loses it | `rules`: no other member may find its name, even in history. Its last confirmed edit must be on its device. |
+| A device that is not upgraded hears of an eviction | `upgrade-evict`, from both releases. Hubs and the admin start on the old program too. |
+| All of these hold on a rough path | `--rough`. The judge allows nothing for it. |
+| Synced outlasts a power cut | [On separate machines](power-cuts.md#format-3). |
+
+The kernel at hand has no `netem`, so a rough link is two TAP devices with the lab's `wan.Line` between them. The first try killed a daemon now and then: the thread that had entered
+the switch's namespace was ended, and had earlier started that daemon, which dies with its parent. The thread now returns to its own namespace.
+
+Still left to other tests: the thinning of history, the size of a cache, two liars, the order of changes that belong together, offline allowances, sleep, `--keep-key`, forgotten
+phrases, revoked admins, NATs, and a thief who alters the program in other ways than lying about copies.
+
+### What it found
+
+| What a client saw | Seeds | State |
+|---|---|---|
+| An undo did not go on when a member returned with more of the thief's changes. The member was marked as covered before they had arrived. | 1, 110, 113, 202, 203, 221 | Fixed by 0918789. |
+| A member that was catching up said "no such file" for a file that nobody had deleted, and went on saying so while it was cut off. | 1, 2, 415, 420, 421, 422, 502, 517, 802 | **Open.** |
+| An editor's save of an ignored file was synced, when another device moved the directory between the editor's rename and its write. | 424, 513 | Fixed by e7e8c27. |
+| The names of a hard-linked file disagreed on which side of a conflict was the copy, and then parted. | 104, 121, 209, 226, 228, 304 | Fixed by 0918789. |
+| After a kill, with no member in reach, `cat` and `export` gave no version of a file whose successor was half fetched. | A power cut | Fixed by 1a92f9a. |
+| `fsync` on the mount never returned, for a file with no copy left. | 224 | Fixed by 7c8ef38, on the evidence of a unit test. |
+| After a purge and a kill, `verify` failed for good on history. | 118, 302, 304, 413, 803, 813 | Fixed by b9f8078. |
+| `mv` and `ln` failed with `ESTALE` while another device edited the file. | 4, 109, 422, 501 | Fixed for `mv` by ce2583b. |
+| A link that only an evicted device had came back as a file of its own. | 417, 420 | A stated limit. |
+| A linked file in conflict kept a name from which it had been renamed. No bytes were lost. | 109, 408, 422, 514 | A stated limit. Two scripts that tried to force it did not, so that links cause it is inferred. |
+| A device on a backup of a 0.1.0 home gave one old read on the mount, 20 ms after it started and with all members connected. | 510 | **Open.** Forty such reads of a format 3 backup were right. |
+| A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801 | **Open.** |
+| After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | **Open.** The check allows it once. |
+| A refilling device that had the rules' header and not their content ignored every new file, for good. | 224 | As the manual says. It is harsh: on the mount nothing fails. |
+
+The "no such file" resisted four scripts and forty simulated schedules, which all guessed at stubs and lanes. What found it was a build that printed the file's versions at the moment of the wrong
+answer, under clients that read nothing else. One run in 28 hit it. A checkpoint was being staged. A version that it called dead had arrived and retired the one that was shown, while the successor still waited for the gate.
+
+### Where the check was wrong
+
+- It lifted a cache by leaving out `--cache-size`, which a home now remembers. Later rounds then ran with caches that the judge did not know of (seeds 203 and 224).
+- It gave up lost files from one listing, though each step can rename the conflict copies under a file's other names (220 and 227). It now lists again, and deletes a lost copy, which also closes seed 34007.
+- The first rule for links asked that all names show the same copies. A link takes no copy from before it, and a rename parts the sides of a conflict. The rule was narrowed to that before it was first committed.
+- It renamed unread files while an earlier release ran, in which an edit need not follow a rename (118 and 414). That round now leaves them their names.
+- A device that cannot read the rules now ignores every new file, as the manual says (224). The audit runs `unignore`, but only on a device that lost content in that round.
+
+### Second readings
+
+| Change or excuse | Verdict |
+|---|---|
+| A deletion that found no space excuses nothing; `verify` may fail only in the round of an erasure; "not here" needs an unsettled change; a save over an unseen file needs a start | Sound. Each is narrower than it was, and has its record. |
+| Marks | Sound. |
+| A rename may lose to another device's rename of the same file | Too wide: the file could end with neither name. It must now have one of those that it was given. |
+| Links and purges only in rounds with small caches | It kept two faults out of the default run. Undone. |
+| Two programs on one device that edit one version at once; a second evicted device need not rewrap | Sound. |
+| Any outage of a device excuses its errors | Too wide. A pause only delays a call, and it hid a `mv` that failed with `ESTALE`. It now excuses only a call that had waited for 5 s. |
+| A file's only writer is excused by any later kill, and by any earlier loss of its disk | So wide that the rule judged almost nothing here, where every device is killed. A kill now excuses only a change that was not yet durable, and a loss only in its round. |
+| "Not here" needs a member that was lost in the round | Too narrow for the lab, which has no audit before its one round, so no loss counted. A round with none now starts with the run. |
+| `catching-up` is allowed for the rest of a round after a start | Wide, and left. The audit shows only that it ends. |
+
+### The runs
+
+The check changed between the rows as well as the product. No failed run was repeated in order to pass. Most ran three or four at a time on 8-core virtual machines.
+
+| Product | Seeds | Runs | Failed |
+|---|---|---|---|
+| 5a6e2aa and 428be2e, while the new events were being written | 1 to 11 | 11 | 8, most of them by the check's own faults |
+| afd98cc | 101 to 122 | 18 | 16, all on the first rule for links. Ten records were judged again without it, and six failed. |
+| 3fec7bd | 201 to 229 | 24 | 9 |
+| 872d1d4 | 301, 302, 304 | 3 | 2 |
+| 1995492 | 401 to 424 | 21 | 9 |
+| 61d5b92 | 501 to 518, 601 | 19 | 8 |
+| 2acb7bd | 801 to 818 | 18 | S8 |

@@ -33,3 +33,17 @@ Writes that the kernel has handed to the image survive even if no flush followed
 Two members ran on two virtual machines, and six clients on each saved files of up to 1.2 MB, about 170 a second in all. The power of
 one or both was cut nine times, and each victim's disk was then read by itself with `export`. All twelve disks had every file that either
 device had called synced by then, 7,654 at the last cut. Hubs were not part of this run.
+
+## Format 3
+
+Three virtual machines each ran a member and a hub, with both homes on the disk that loses power. Eight clients on each made new files and overwrote old ones, of up to 1.2 MB. Four
+waited for synced through the API. Two saved by rename on the mount, one waited only for its own disk, and one wrote ignored files. An admin enrolled and evicted a further user every second or two.
+
+After a cut, each victim's disk was read by itself with `export`. It had to hold all that its device had called saved, or a later version. When all three were cut, each synced save had to be on two of the disks.
+An admin with no ledger then had to find every accepted eviction on the hubs. The three were cut in turn, one to seven seconds apart, and not at one instant.
+
+| Product | Cuts | Disks read | Saves acknowledged | Of those, synced | Evictions accepted | Lost |
+|---|---|---|---|---|---|---|
+| d78f7c1 | Each machine alone, then all three twice | 9 | 113,483 | 54,003 | 121 | 0 |
+
+No ignored file was on another disk. One `export` failed for another device's file, whose newest version had not arrived, though an older one was whole there. That was a fault, which 1a92f9a fixed.
