@@ -36,7 +36,6 @@ func (r *run) audit() {
 		time.Sleep(full.End + trace.NoticeRoom - r.now())
 	}
 	r.giveUpLost()
-	r.unignoreAfterLoss()
 	if r.raid != nil {
 		r.awaitUndo()
 	}

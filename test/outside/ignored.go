@@ -2,7 +2,6 @@ package outside
 
 import (
 	"net/http"
-	"slices"
 
 	"lockbox/test/trace"
 )
@@ -34,14 +33,4 @@ func (c *client) saveIgnored() {
 		a.outcome = trace.Saved
 	}
 	note(c.r, &c.r.trace.Ignored, trace.Change{Call: c.call(via, a), New: trace.Item{Path: path, Sum: sum(content)}})
-}
-
-// unignoreAfterLoss does what the manual asks of a device that could not read the rules for a
-// while, and so ignored every new file. Only one that lost content in this round may need it.
-func (r *run) unignoreAfterLoss() {
-	for _, m := range r.members {
-		if slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return l.Round == r.round && l.Node == m.Name }) {
-			m.Try(nil, "unignore", ownDir, "--wait", "saved") // If it fails, the judge finds files missing.
-		}
-	}
 }
