@@ -455,7 +455,7 @@ phrases, revoked admins, NATs, and a thief who alters the program in other ways 
 | What a client saw | Seeds | State |
 |---|---|---|
 | An undo did not go on when a member returned with more of the thief's changes. The member was marked as covered before they had arrived. | 1, 110, 113, 202, 203, 221 | Fixed by 0918789. |
-| A member that was catching up said "no such file" for a file that nobody had deleted, and went on saying so while it was cut off. | 1, 2, 415, 420, 421, 422, 502, 517, 802 | **Open.** |
+| A member that was catching up said "no such file" for a file that nobody had deleted, and went on saying so while it was cut off. | 1, 2, 415, 420, 421, 422, 502, 517, 802 | Fixed by 6b6313f. |
 | An editor's save of an ignored file was synced, when another device moved the directory between the editor's rename and its write. | 424, 513 | Fixed by e7e8c27. |
 | The names of a hard-linked file disagreed on which side of a conflict was the copy, and then parted. | 104, 121, 209, 226, 228, 304 | Fixed by 0918789. |
 | After a kill, with no member in reach, `cat` and `export` gave no version of a file whose successor was half fetched. | A power cut | Fixed by 1a92f9a. |
@@ -467,7 +467,7 @@ phrases, revoked admins, NATs, and a thief who alters the program in other ways 
 | A device on a backup of a 0.1.0 home gave one old read on the mount, 20 ms after it started and with all members connected. | 510 | **Open.** Forty such reads of a format 3 backup were right. |
 | A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801 | **Open.** |
 | After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | **Open.** The check allows it once. |
-| A refilling device that had the rules' header and not their content ignored every new file, for good. | 224 | As the manual says. It is harsh: on the mount nothing fails. |
+| A refilling device that had the rules' header and not their content ignored every new file, for good. | 224 | Fixed by e8493ee. Until then the audit ran `unignore`. |
 
 The "no such file" resisted four scripts and forty simulated schedules, which all guessed at stubs and lanes. What found it was a build that printed the file's versions at the moment of the wrong
 answer, under clients that read nothing else. One run in 28 hit it. A checkpoint was being staged. A version that it called dead had arrived and retired the one that was shown, while the successor still waited for the gate.
@@ -478,7 +478,6 @@ answer, under clients that read nothing else. One run in 28 hit it. A checkpoint
 - It gave up lost files from one listing, though each step can rename the conflict copies under a file's other names (220 and 227). It now lists again, and deletes a lost copy, which also closes seed 34007.
 - The first rule for links asked that all names show the same copies. A link takes no copy from before it, and a rename parts the sides of a conflict. The rule was narrowed to that before it was first committed.
 - It renamed unread files while an earlier release ran, in which an edit need not follow a rename (118 and 414). That round now leaves them their names.
-- A device that cannot read the rules now ignores every new file, as the manual says (224). The audit runs `unignore`, but only on a device that lost content in that round.
 
 ### Second readings
 
@@ -506,4 +505,4 @@ The check changed between the rows as well as the product. No failed run was rep
 | 872d1d4 | 301, 302, 304 | 3 | 2 |
 | 1995492 | 401 to 424 | 21 | 9 |
 | 61d5b92 | 501 to 518, 601 | 19 | 8 |
-| 2acb7bd | 801 to 818 | 18 | S8 |
+| 2acb7bd | 801 to 818 | 18 | 4 |
