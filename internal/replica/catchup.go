@@ -282,7 +282,8 @@ func (c *catchUp) hearPeers() {
 		r.checkpoints.spareDoomed()
 		r.mender.soon()
 	}
-	if !c.filled && (witnessed && !c.partial && !c.promised(false) && len(r.snapshots.lost) == 0 || everyone && !c.probing()) && r.puller.from == nil && !r.space.isFull() {
+	if !c.filled && (witnessed && !c.partial && !c.promised(false) && len(r.snapshots.lost) == 0 || everyone && !c.probing()) &&
+		r.puller.from == nil && !r.space.isFull() && !a.staging() {
 		c.filled, c.owed = true, a.log.Frontier.Dots()
 		c.changed()
 	}

@@ -396,3 +396,25 @@ func TestCheckpointShowsNoSaveAheadOfTheOneThatItFollows(t *testing.T) {
 	w.run(time.Second)
 	behind.wantFile("d-wal", []byte("again"))
 }
+
+func TestRefillLastsUntilAStagedCheckpointTakesEffect(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "refilling")
+	a, refilling := n[0], n[2]
+	a.write("g0")
+	w.run(time.Second)
+	w.isolate(refilling)
+	refilling.mu.Do(refilling.catchUp.noteRollback)
+	a.remove("g")
+	a.write("f0")
+	w.run(time.Second)
+	w.checkpoint(a)
+	w.unmended = true
+	w.connect(a, refilling)
+	w.run(5 * time.Second)
+	if _, err := refilling.read("f"); !errors.Is(err, ErrCatchingUp) {
+		t.Fatalf("reading a file that is staged: %v", err)
+	}
+	w.unmended = false
+	w.run(time.Second)
+	refilling.wantFile("f", []byte("f0"))
+}
