@@ -47,6 +47,18 @@ func (n *node) patchOffline(base *folder.Version, data []byte) {
 	w.stepUntil(func() bool { _, saved := n.Reached(receipt, Saved); return saved })
 }
 
+func TestEvictionWarnsOfAnAbsentFileUntilAnEditHasFetchedIt(t *testing.T) {
+	_, server, laptop, base, data := absentFile(t)
+	if count, paths := laptop.OnlyOn(server.self); count != 1 || !slices.Equal(paths, []string{"f"}) {
+		t.Fatalf("%d versions and %q are only on the server, want f", count, paths)
+	}
+	laptop.patchOffline(base, data)
+	if count, paths := laptop.OnlyOn(server.self); count != 0 {
+		t.Fatalf("after the edit, %d versions and %q are only on the server", count, paths)
+	}
+	laptop.wantFile("f", data)
+}
+
 func TestUnsyncedChangeToAnAbsentFileIsStillOwedAfterARestart(t *testing.T) {
 	for _, renamed := range []bool{false, true} {
 		t.Run(fmt.Sprint("renamed ", renamed), func(t *testing.T) {

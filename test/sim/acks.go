@@ -119,9 +119,18 @@ func (w *world) holder(id circle.DeviceID, s *save) *device {
 }
 
 // whyWaitsAtHome returns the excuse, if there is one, for a save not showing on its own device after a power cut.
-func (s *save) whyWaitsAtHome() excuse {
-	if s.borrowed != nil {
+func (s *save) whyWaitsAtHome(here func(*text) bool) excuse {
+	if slices.ContainsFunc(s.borrowed, func(t *text) bool { return !here(t) }) {
 		return waitsAtHome
+	}
+	return ""
+}
+
+// whyWaitsOnAPeer returns the excuse, if there is one, for a copy that was acknowledged and does not show.
+// unready says whether a version waits on that peer, or has yet to arrive whole.
+func (t twin) whyWaitsOnAPeer(dot causal.Dot, unready func(causal.Dot) bool) excuse {
+	if slices.ContainsFunc(slices.AppendSeq(slices.Clone(t[dot].Needs), t.under(dot).All()), unready) {
+		return waitsOnAPeer
 	}
 	return ""
 }
@@ -142,12 +151,21 @@ func (w *world) onDisk(s *save, d *device) error {
 	}
 	var edit *folder.Version
 	there := true
+	atHome := s.whyWaitsAtHome(func(t *text) bool { return w.checkContent(r.Lease(lane.Urgent).Local(), t.ref) == nil })
 	err = r.View(func(t *folder.Tree) {
 		for _, dot := range [...]causal.Dot{s.last.Dot, s.edit} {
-			// A peer may have it whole, and be waiting for an earlier change that it follows.
-			waits := t.Waiting.Has(dot) && (d != s.by || s.whyWaitsAtHome() != "")
-			if waits && d == s.by {
-				w.excuse(waitsAtHome)
+			var why excuse
+			if t.Waiting.Has(dot) && d == s.by {
+				why = atHome
+			} else if t.Waiting.Has(dot) {
+				why = w.watch.twin.whyWaitsOnAPeer(dot, func(earlier causal.Dot) bool {
+					v := t.Get(earlier)
+					return t.Waiting.Has(earlier) || len(t.Expected(causal.SetOf(earlier))) > 0 || t.Shown.Has(earlier) && !r.Has(v)
+				})
+			}
+			waits := why != ""
+			if waits {
+				w.excuse(why)
 			}
 			there = there && (dot == causal.Dot{} || t.Shown.Has(dot) || waits || t.Replaced(dot) || len(t.Expected(causal.SetOf(dot))) > 0)
 		}

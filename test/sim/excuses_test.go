@@ -145,6 +145,17 @@ var doctorings = []doctoring{
 		}
 		return r.verdict()
 	}},
+	{renamedTwice, "the rival had seen the rename", func(r *record, explained bool) excuse {
+		s, linked := r.rename(r.report, "moved")
+		if linked.Extra = (&folder.Extra{Links: []folder.Link{{Name: "other"}}}); explained {
+			linked.Name = "report"
+		}
+		rival, _ := r.add("remove", "other", nil, linked)
+		if rival.by = r.b; r.checkVacated(s) != nil {
+			return "fails"
+		}
+		return r.used[0]
+	}},
 	{lostWithItsHolders, "a holder lost its disk before it had the text", func(r *record, explained bool) excuse {
 		if r.a.lostAt, r.b.lostAt = r.tick(), 1; explained {
 			r.b.lostAt = r.tick()
@@ -173,10 +184,16 @@ var doctorings = []doctoring{
 		return r.saved.whyNeverSynced(func(*text) bool { return !explained })
 	}},
 	{waitsAtHome, "its content was on the device", func(r *record, explained bool) excuse {
+		r.saved.borrowed = []*text{r.saved.text}
+		return r.saved.whyWaitsAtHome(func(*text) bool { return !explained })
+	}},
+	{waitsOnAPeer, "only an unrelated save waits", func(r *record, explained bool) excuse {
+		_, next := r.put("report", r.report)
+		earlier, _ := r.put("other")
 		if explained {
-			r.saved.borrowed = []*text{r.saved.text}
+			earlier = r.saved
 		}
-		return r.saved.whyWaitsAtHome()
+		return r.headers.whyWaitsOnAPeer(next.Dot, causal.SetOf(next.Dot, earlier.last.Dot).Has)
 	}},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")

@@ -41,7 +41,8 @@ func (e *ending) checkVacated(s *save) *problem {
 		return other != s && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {
 			takesName := gone.File == old.File && (other.text == nil || other.source != nil)
 			if len(gone.Names()) > 1 { // Of a file's only name, a rename can lose to a change of its other names that was made apart.
-				return takesName && len(old.Names()) == 1 && other.by != s.by
+				apart := other.by != s.by && slices.Contains(gone.Names(), old.Names()[0])
+				return takesName && len(old.Names()) == 1 && apart
 			}
 			// An edit survives a deletion that was made apart, under the name that it was made at.
 			return takesName && other.at > s.at && (other.text == nil || len(other.replaces) > 1)

@@ -131,7 +131,7 @@ func (t twin) waived() (dots causal.Set) {
 }
 
 // check requires that d shows what the headers of its frontier amount to. Content that a
-// survivor has must count. Content that is gone may, if it could have passed for synced, and need not be waited for. A
+// survivor has must count. Content that is gone may, and need not be waited for, if it could have passed for synced. A
 // checkpoint can bring into the frontier a version that has reached no survivor. Whether its
 // content was owed is for the ending to say.
 func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text) (p *problem) {
@@ -148,7 +148,8 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text) (p
 		text := texts[h.content.Sum]
 		return surely(h) || text.maySeemSynced() || len(h.Replaces) == 0 && !waived.Has(h.Dot)
 	}, func(_ twinHeader, need causal.Dot) bool {
-		return waived.Has(need) || !t[need].empty && !surely(t[need])
+		text := texts[t[need].content.Sum] // nil if only its header has been seen
+		return waived.Has(need) || !t[need].empty && !surely(t[need]) && (text == nil || text.maySeemSynced())
 	})
 	must.Get(0, d.proc.replica.View(func(tree *folder.Tree) {
 		if back := tree.Shown.Minus(maybe.Minus(surelyReplaced)); len(back) > 0 {

@@ -48,13 +48,14 @@ func TestExportAndEvictionLeaveFormat1AsItIs(t *testing.T) {
 			t.Errorf("the laptop gave a wrong %s", path)
 		}
 	}
-	after := stored(lost)
 	// Any start marks the format, and keeps a second copy of the membership log.
-	maps.DeleteFunc(after, func(path, _ string) bool {
-		_, had := before[0][path]
-		return !had && (strings.HasPrefix(filepath.Base(path), "format-") || filepath.Base(path) == "log")
-	})
-	wantSame(t, "the lost store", after, before[0])
+	index, _ := filepath.Glob(lost.Home + "/store/index-*-2")
+	if len(index) != 1 {
+		t.Fatalf("the new indexes are %q", index)
+	}
+	before[0][lost.Home+"/store/format-3"] = digest("")
+	before[0][index[0]+"/log"] = digest(string(h.ReadFile("lost/identity/log")))
+	wantSame(t, "the lost store", stored(lost), before[0])
 	wantSame(t, "the laptop's store", stored(laptop), before[1])
 }
 
