@@ -108,6 +108,29 @@ on the other side of a partition, and the first rule knew only of a rival for th
 | `BenchmarkYears`, every 73 days | Sound. It was every 365, and asserts nothing. |
 | The judge: two programs on one version; a second evicted device | Sound. Each needs the very change or eviction that explains it. |
 
+## A second reading of this round's changed checks
+
+Each existing check that the round changed was read against format 2's, by someone who had written none of them. Where one was looser, the stricter form was run.
+With the four narrower excuses, seeds 1 to 2,000 pass.
+
+| Check | Verdict |
+|---|---|
+| Simulator: a peer's acknowledged copy may be waiting | **Narrowed.** It covered any waiting copy, uncounted. Now something that the save follows or replaces must be waiting or incomplete on that disk. |
+| A change to an absent file may wait after a power cut | **Narrowed.** The file must still be absent from the synced disk. |
+| The twin need not wait for a lost predecessor | **Narrowed.** It must have been able to pass for synced, or be waived, or be known only by its header. This one is still not counted, and has no doctored record. |
+| A rename may lose to a change of the file's other names | **Narrowed.** The comment said "made apart", and the code asked only for another device. The rival must now have seen the old name. |
+| `TestExportAndEvictionLeaveFormat1AsItIs` | **Tightened** to exactly two new files, with their bytes. One is the format marker, so 0.1.0 no longer opens a removed home that this release has started. |
+| `TestEvictionWarnsOfAFileThatIsHereOnlyAsAnEdit`, deleted | Its state cannot arise, but it was the one unit test of `OnlyOn`. **Replaced** by one that looks before and after the edit. |
+| `TestSavePassesTheCopiesOfAnEarlierOne` | **Still looser.** Among four devices, a save behind 2.5 MB may take 1.5 round trips over its floor, not 0.75. The old bound failed 2 runs of 4, with medians of 40 and 42 ms against 39. Passing on costs that. |
+| `TestMemberThatMissedARemovalIsReachedSoonAfterAHeal` | **Still looser**, 355 ms for 340, and by no design. The old bound failed 2 runs of 400, about as often as before the round. Crossed dials are a guess at the cause. |
+| `TestDamagedReplacementIsNoCopyOfWhatItReplaced` | **Still looser.** The replaced save used to get a second copy by itself. It is now dead, never called synced, and comes back only by a restore. That follows from the firm rule. |
+| `TestFixedSeeds` | Stricter: the same seeds, 180 more, and nine more things that must happen. |
+| `foldersim`: rules outlive a power cut | Sound. A file stays ignored without its rules, and every look still fails on a secret that is sent. Only `unignore` or a move now releases one, which is stricter. |
+| The two other deleted tests of the core | Sound. Vain waits and edits of part of an absent file are gone. An edit that does not fit is tested to be refused before it is fetched. |
+| The core's other changes; `TestADayOnASmallDisk`; the scheduler's tests; locking, enrolment, upgrade and ignore tests; `randomStep` | Each follows from a designed change, and asserts the new outcome as exactly. |
+| The page's wording, and `rowNames` | Sound. One follows `status`, and the other picks only a row's name. |
+| `Folder.ForManyPrograms` | Fair to the workloads, whose operations are unrelated, and the lab's report says so. But the lab's mount then never waits on one program's order. That wait has no sound figure: the one run gave a p99 of 5.4 s, on a starved machine. |
+
 ## Speed
 
 A schedule costs a sixth of a core-second. A quarter of that is checking the signatures of the membership log, each time that a check opens a replica on a copy of a disk. The rest is
