@@ -81,15 +81,18 @@ Suspected, and neither proved nor fixed:
   and the file was missing in 7 of about 65 runs of the outside check. Saves by rename and several authors were suspected, and had no part in it. The shown version now stays until the gate opens.
 - Only a checkpoint that removes a *shown* version seemed to need the gate. One that replaces a waiting version frees what follows that, ahead of its successor.
 - After an erasure, two things escaped the doubt: the base of a save that had shown and then receded, and a new file once it was listed as a placeholder.
+- A refill seemed to be over once all that a checkpoint lists had come. It is over when that has also taken effect.
 
 ## What is left
 
-Of seeds 1 to 1,870, one fails. Other sweeps found one or two in a thousand. A million have not been run.
+Of 9,000 fresh seeds that were run along with the last fixes, two fail. Earlier sweeps found one or two in a thousand. A million have not been run.
 
 - An undo of content that is not here is called saved before it shows. So is a link to, or a change of mode of, a file whose only copy is lost.
-- A move that a checkpoint vouches for can be listed with content that nobody has, while what replaces it is pending (seed 492).
+- A move that a checkpoint vouches for can be listed with content that nobody has, while what replaces it is pending. Seed 492 showed it, and now passes.
 - A synced save that follows one whose author and both copies are lost never shows on a device that has not heard its mark.
 - A second rename of a new file whose content is lost can leave it listed, and unreadable.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
-- A refilled device can stop doubting while a synced version still waits, and serve the one before it.
+- A refilled device can deny a synced file that is whole on it, while that waits for the content of an unmarked save which it follows (seed 10025918).
+  Doubting every absence meanwhile would close it, but a cache may never fetch that content, and would then doubt for good.
+- After its author loses content, a change that follows a lost move can show on the author alone, so that folders differ (seeds 10028629 and 26000101). They also differ in seed 21000283, which has not been examined.
