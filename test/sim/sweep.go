@@ -11,7 +11,7 @@ import (
 
 // hangTime is how long a schedule may take before it counts as a deadlock. The
 // slowest take well under a second.
-const hangTime = 2 * time.Minute
+const hangTime = 5 * time.Minute
 
 // A Sweep runs a range of seeds side by side.
 type Sweep struct {

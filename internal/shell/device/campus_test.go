@@ -30,9 +30,11 @@ import (
 // A campus is an admin, three hubs and one circle of whole devices, a round trip apart,
 // on a bubble's clock. Work takes no time there, so a wait is the protocols' alone.
 type campus struct {
-	t        *testing.T
-	udp      wan.Memory
-	tcp      atomic.Pointer[wan.Shape] // for its rate; nil for no limit
+	t   *testing.T
+	udp wan.Memory
+	tcp atomic.Pointer[wan.Shape] // for its rate; nil for no limit
+	// tap, if set, sees each datagram, and says whether it may pass.
+	tap      atomic.Pointer[func(packet []byte, from, to netip.AddrPort) bool]
 	helpdesk *admin.Admin
 	nodes    []*node
 
@@ -50,7 +52,10 @@ func onCampus(t *testing.T, devices int, test func(*campus)) {
 	bubble.Test(t, func(t *testing.T) {
 		c := &campus{t: t, listen: map[string]*farListener{}}
 		c.udp.Reshape(campusLink)
-		c.udp.Passes = func(_ []byte, from, to netip.AddrPort) bool { return c.passes(from, to, true, true) }
+		c.udp.Passes = func(packet []byte, from, to netip.AddrPort) bool {
+			tap := c.tap.Load()
+			return (tap == nil || (*tap)(packet, from, to)) && c.passes(from, to, true, true)
+		}
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // packets in flight
 		hubs, addrs := []campusHost{c.host(), c.host(), c.host()}, []string{}
 		for _, h := range hubs {

@@ -99,19 +99,19 @@ func TestNoDataLeavesForAThiefOnceTheEvictionIsSeen(t *testing.T) {
 		t.Run(fmt.Sprint(delay*time.Millisecond), func(t *testing.T) {
 			onCampus(t, 2, func(c *campus) {
 				a, thief := c.nodes[0], c.nodes[1]
-				pair, passes := c.addrsOf(a, thief), c.udp.Passes
+				pair := c.addrsOf(a, thief)
 				var counting atomic.Bool
 				var sent atomic.Int64
 				c.udp.Reshape(wan.Shape{RTT: campusLink.RTT, Mbit: 5, Loss: 0.05})
-				c.udp.Passes = func(packet []byte, from, to netip.AddrPort) bool {
+				c.tap.Store(new(func(packet []byte, from, to netip.AddrPort) bool {
 					const handshake = 0x80
 					if counting.Load() && from == pair[1] {
 						return false // So it opens no new session, in which it would be shown its removal.
 					} else if counting.Load() && from == pair[0] && to == pair[1] && len(packet) > 200 && packet[0]&handshake == 0 {
 						sent.Add(int64(len(packet)))
 					}
-					return passes(packet, from, to)
-				}
+					return true
+				}))
 				data := make([]byte, 4<<20)
 				_, _ = rand.Read(data)
 				must.Get(a.Files().Put(a.ctx(), "secret", strings.NewReader(string(data)), files.PutOptions{}))
