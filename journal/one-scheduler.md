@@ -32,7 +32,7 @@ So a save is *fresh* if it is among the last 32, is no part of a burst or an imp
 The last round rejected passing on, since two routes could reorder a program's files. Order is now the receiver's business, so that objection is gone.
 
 **Hints are never needed.** *Coming* only tells a member not to ask yet, and runs out. A relay drops what is a second late. The pull that was already there mends every gap, so the scheduler
-keeps no state over a lost flow, and the simulator needed no new check.
+keeps no work over a lost flow, and the simulator needed no new check.
 
 ## Measured
 
@@ -113,3 +113,6 @@ Counted so, `rough-day` through the mount gave 202 ms, and 1.1 s at worst. Our o
 - **Fetching whatever two members have, after 0.4 s.** A route that starts on cold paths lags by more, and its members then asked the author too, which sent a backlog twice. They now wait while chunks keep coming.
 - **A header on the bulk lane.** Twelve photos keep the urgent lane full for seconds, and the link holds bulk frames back meanwhile. A note whose earlier header was in one waited 2 s. The urgent lane now sends up to 64 such headers again.
 - **Penalties as times.** An unfit peer ranked an hour later than the others. The simulator found a peer that had owed an answer for longer, so the unfit one was chosen again without end.
+- **Trusting the report to say what has been begun.** A new flow pushed every save whose header no peer had reported. But chunks leave while a file is written, ahead of the header, so a flow that was replaced
+  at that point sent 50 MB for 34. It showed only on a loaded machine, where writes and reports are slow. The scheduler now remembers, over lost flows, the saves of which more than 1 MiB has left, and only offers those.
+  So it does with a large save of an earlier run or another device, which then takes no route. Offering every large save on a new flow needs no memory, but would take the route from all that was saved offline.

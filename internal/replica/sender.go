@@ -47,11 +47,13 @@ func (s *sender) review() {
 	}
 }
 
-func saveOf(v *folder.Version, fresh bool) uplink.Save {
+func (s *sender) saveOf(v *folder.Version, fresh bool) uplink.Save {
 	save := uplink.Save{Dot: v.Dot, Fresh: fresh}
 	if v.Content.Stored() && v.Role == folder.Edit {
 		save.Size = v.Content.Size
 	}
+	// Nothing is known of what an earlier run, or another device, has sent.
+	save.Begun = save.Size > uplink.Small && !s.r.author.written.Has(v.Dot)
 	return save
 }
 
@@ -80,12 +82,12 @@ func (s *sender) add(v *folder.Version, fresh bool) {
 		if fresh = len(followed) < uplink.MaxFresh; fresh {
 			for _, d := range slices.Backward(followed) {
 				if p := s.r.archive.tree.Get(d); p != nil {
-					s.queue.Hasten(saveOf(p, true))
+					s.queue.Hasten(s.saveOf(p, true))
 				}
 			}
 		}
 	}
-	s.queue.Add(saveOf(v, fresh), v.Content.ID)
+	s.queue.Add(s.saveOf(v, fresh), v.Content.ID)
 }
 
 // resume is called when a peer may take pushes that it could not before: its flow has

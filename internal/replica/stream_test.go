@@ -171,3 +171,38 @@ func TestRewrittenLargeFileLeavesTheUrgentLaneFree(t *testing.T) {
 		t.Errorf("the push has %d bytes", len(frame))
 	}
 }
+
+// A peer has the chunks that left during the write, though its report cannot say so.
+func TestLargeSaveResumesOnANewFlow(t *testing.T) {
+	for _, when := range []string{"during the write", "before the version leaves", "after a restart"} {
+		t.Run(when, func(t *testing.T) {
+			w, nodes := newWorld(t, "a", "b")
+			a, b := nodes[0], nodes[1]
+			first, data := w.between(a, b), random(32<<20)
+			var second *pipe
+			_, sealed := a.stream("large", data, func() {
+				if w.settle(); when == "during the write" {
+					w.isolate(a)
+					second = w.connect(a, b)
+					w.settle()
+				}
+			})
+			if second == nil {
+				if first.frozen = true; when == "after a restart" {
+					w.settle()
+					a.restart(func() {})
+				}
+				w.isolate(a)
+				second = w.connect(a, b)
+			}
+			w.run(time.Second)
+			if s := b.Status(); s.Files != 1 || s.Absent+s.Incoming > 0 {
+				t.Errorf("the peer has %+v", s)
+			}
+			b.wantFile("large", data)
+			if first.bytes < 4<<20 || first.bytes+second.bytes > sealed+len(data)/100 {
+				t.Errorf("%d and %d bytes were sent for %d", first.bytes, second.bytes, sealed)
+			}
+		})
+	}
+}

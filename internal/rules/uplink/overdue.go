@@ -29,6 +29,7 @@ type debt struct {
 // version no longer needs a copy.
 func (s *Scheduler) Acknowledge(p *Peer, moot func(causal.Dot) bool, now time.Time) {
 	p.acknowledge(moot, now)
+	s.begun.forget(func(d causal.Dot) bool { return s.settled(d) || p.Report.Headers.Has(d) && moot(d) })
 	for l := range s.debts {
 		for q := &s.debts[l]; len(*q) > 0 && (s.settled((*q)[0].Dot) || moot((*q)[0].Dot)); {
 			if pop(q); p == s.first {

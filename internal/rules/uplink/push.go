@@ -22,8 +22,8 @@ const (
 
 // Add queues a save whose content has the given root, unless there is no peer.
 func (s *Scheduler) Add(save Save, root content.ChunkID) {
-	if len(s.peers) > 0 && !s.queue.dots.Has(save.Dot) {
-		s.queue.add(save, root)
+	if s.begun.name(save, root); len(s.peers) > 0 && !s.queue.dots.Has(save.Dot) {
+		s.queue.add(s.begun.mark(save), root)
 	}
 }
 
@@ -32,7 +32,7 @@ func (s *Scheduler) Hasten(save Save) {
 	if j := s.queue.job(save.Dot); j != nil {
 		j.Fresh = true
 	} else if save.Fresh = true; s.queue.dots.Has(save.Dot) {
-		s.queue.jobs = append(s.queue.jobs, newJob(save))
+		s.queue.jobs = append(s.queue.jobs, newJob(s.begun.mark(save)))
 	}
 }
 
@@ -63,7 +63,7 @@ func (s *Scheduler) Finish(j *Job, root content.ChunkID) { j.root = root }
 
 // Abandon ends a job from Begin, unless it has got its version.
 func (s *Scheduler) Abandon(j *Job) {
-	if j.writing && !j.dropped {
+	if s.begun.abandon(j); j.writing && !j.dropped {
 		s.queue.remove(j)
 	}
 }
@@ -208,6 +208,7 @@ func (s *Scheduler) push(j *Job, t Turn, now time.Time) Item {
 	case len(j.chunks) > 0 && (!j.large || !p.Limited || j.writing):
 		c := pop(&j.chunks)
 		j.left -= int64(c.Size)
+		s.begun.note(j)
 		p.lanes[t.Lane].sending(int64(c.Size), now)
 		return Item{Step: Piece, Chunk: c}
 	}

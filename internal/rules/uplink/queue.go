@@ -28,6 +28,9 @@ type Save struct {
 	Fresh bool
 	// Size is that of its content. Up to a chunk's worth goes along with the version.
 	Size int64
+	// Begun says that peers may have much of its content. They know best what they lack,
+	// so they are sent the version alone, and ask.
+	Begun bool
 	// recalls counts the peers that have failed to take it.
 	recalls uint8
 }
@@ -85,6 +88,8 @@ type Job struct {
 func newJob(save Save) *Job {
 	if save.Size <= usualChunk {
 		return &Job{Save: save, left: save.Size, total: save.Size}
+	} else if save.Begun {
+		return &Job{Save: save, large: true, loaded: true}
 	}
 	return &Job{Save: save, large: !save.Fresh && save.Size > Small}
 }
@@ -218,13 +223,8 @@ func (q *queue) restart() {
 	old := q.jobs
 	q.jobs = nil
 	for _, j := range old {
-		if j.dropped, j.chunks = true, nil; j.writing {
-			continue
+		if j.dropped, j.chunks = true, nil; !j.writing {
+			q.jobs = append(q.jobs, newJob(j.Save))
 		}
-		again := newJob(j.Save)
-		if j.total-j.left > Small { // The others have some of it, and know best what to ask for.
-			again.loaded, again.large = true, true
-		}
-		q.jobs = append(q.jobs, again)
 	}
 }

@@ -80,6 +80,7 @@ type Scheduler struct {
 	// empty. When several are, the uplink itself is slow, and each is given longer.
 	replaced int
 	queue    queue
+	begun    begun
 	debts    [lane.Count][]debt
 	// passing has the saves that have lately left along a route: the newer in [0].
 	passing   [2]causal.Set
@@ -93,7 +94,7 @@ func (s *Scheduler) Join(p *Peer) { s.peers = append(s.peers, p) }
 // work is forgotten, and the owner adds it again when a peer joins.
 func (s *Scheduler) Leave(p *Peer) {
 	if s.peers = slices.DeleteFunc(s.peers, func(q *Peer) bool { return q == p }); len(s.peers) == 0 {
-		*s = Scheduler{}
+		*s = Scheduler{begun: s.begun}
 	} else if p == s.first {
 		s.recall()
 	}
