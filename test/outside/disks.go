@@ -230,8 +230,8 @@ func (m *machine) giveUp(e entry) {
 		return m.request(http.MethodGet, "files/"+e.Path, "version="+v.Version, "", nil).outcome == trace.OK
 	}
 	if i := slices.IndexFunc(versions, readable); i >= 0 && e.ConflictOf == "" {
-		m.Run("restore", e.Path, "--version", versions[i].Version)
+		m.Run("restore", e.Path, "--version", versions[i].Version, "--wait", "saved")
 	} else {
-		m.Run("rm", e.Path)
+		m.Run("rm", e.Path, "--wait", "saved") // It may follow another lost file, and sync only once that has gone too.
 	}
 }
