@@ -37,6 +37,8 @@ type archive struct {
 	// next search for groups.
 	firm     firm.State
 	searchAt time.Time
+	// waivedAhead has the versions that a waiver has named before they came, as after a power cut.
+	waivedAhead causal.Set
 	// closed has the chains that have forked, by their first dots.
 	closed causal.Set
 }

@@ -94,6 +94,9 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 		a.stage(v, f)
 	}
 	show := a.firm.Add(f)
+	if a.waivedAhead.Remove(d) {
+		a.firm.Waive(causal.SetOf(d))
+	}
 	if !show && x.own && (f.Here || f.Empty || f.Synced) && !slices.ContainsFunc(f.Bases, a.tree.Waiting.Has) {
 		show = true // A user sees their own change at once.
 		a.firm.Force(d)
@@ -101,7 +104,9 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	a.tree.Add(v, show || a.firm.Placeholders().Has(d) && r.log.Live(v.Author))
 	switch {
 	case v.GivesUp:
-		a.firm.Waive(a.named(v))
+		named := a.named(v)
+		a.firm.Waive(named)
+		a.waivedAhead.AddAll(named.Minus(a.log.Frontier.Within(named)))
 		r.mender.soon()
 	case v.Strike || a.live(d):
 		if v.Author == r.self && !here {
@@ -277,26 +282,29 @@ func (a *archive) recede(dots causal.Set) {
 	if len(dots) == 0 {
 		return
 	}
-	var settled causal.Set // They stand on every other device, whatever they were made for.
+	var tweaks causal.Set
 	for d := range dots.All() {
 		v := tree.Get(d)
 		if v == nil {
 			continue
 		}
 		for _, tweak := range tree.Recede(v) {
-			if a.firm.Reopen(tweak); !a.firm.Pending().Has(tweak) {
-				settled.Add(tweak)
-			}
+			tweaks.Add(tweak)
+			a.firm.Reopen(tweak)
 		}
 		if r.earlier.forget(v); v.Kind == folder.Stub && !v.Strike && a.log.Frontier.Has(d) {
 			a.missing.Add(d)
 		}
 	}
 	tree.Settle()
-	a.show(settled)
+	a.show(tweaks.Minus(a.firm.Pending())) // They stand on every other device, whatever they were made for.
 	r.wants.requeue(dots.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.cache.parked))
 	r.snapshots.soon()
 	r.clock.wakeAt(r.cfg.Now())
+	if hidden := a.firm.Uncover(tweaks); len(hidden) > 0 {
+		a.recede(hidden)
+		a.advance()
+	}
 }
 
 // retained returns the past versions whose content counts as current: those that are firm

@@ -3,7 +3,49 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
+
+// A power cut can take a save from a device and leave the waiver, which is in another segment.
+func TestWaiverCountsForASaveThatComesAfterIt(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	lost := author.put("f", random(3<<20)).Versions[0]
+	b.mu.Do(func() { must.Get(0, b.mender.write(folder.Waivers([]causal.Ref{lost.Ref()}))) })
+	w.connect(author, b).urgentOnly = true
+	if w.run(time.Second); !b.archive.tree.Waiting.Has(lost.Dot) {
+		t.Fatal("the save is listed, or has not come")
+	}
+}
+
+func TestRenameOfALostNewFileGivesBackWhatItReplaced(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, b := n[0], n[1]
+	w.isolate(b)
+	a.write("f0")
+	b.write("f1")
+	w.connectAll()
+	w.run(time.Second)
+	a.remove("f") // The conflict copy keeps its name.
+	w.run(time.Second)
+	before := must.Get(a.archive.tree.List(""))
+	w.isolate(b)
+	b.write("t0")
+	b.move("t", "f")
+	w.run(time.Second)
+	b.erase("store/chunks")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	for _, n := range n {
+		if after := must.Get(n.archive.tree.List("")); len(after) != 1 || after[0].Path != before[0].Path {
+			t.Errorf("%s lists %d files, the first as %q, want only %q", n.name, len(after), after[0].Path, before[0].Path)
+		}
+	}
+}
 
 func TestRenameOfAFormerMembersLostSaveShowsEverywhere(t *testing.T) {
 	w, n := newWorld(t, "a", "b", "c")

@@ -16,6 +16,25 @@ func (s *State) Lose(dots causal.Set) (recede causal.Set) {
 	if dots = dots.Minus(s.Waiting()).Minus(s.synced).Minus(s.empty); len(dots) == 0 {
 		return nil
 	}
+	return s.uncover(dots)
+}
+
+// Uncover is Lose for the moves and touches that have been reopened with their file. It
+// returns what only they have hidden.
+func (s *State) Uncover(tweaks causal.Set) (recede causal.Set) {
+	var hidden causal.Set
+	for d := range tweaks.Intersect(s.Waiting()).All() {
+		hidden.AddAll(causal.SetOf(s.edges[d].victims()...))
+	}
+	if hidden = hidden.Intersect(s.spared).Minus(s.Waiting()); len(hidden) == 0 {
+		return nil
+	}
+	return s.uncover(hidden)
+}
+
+// uncover starts from those of some versions that nothing hides. Each shows if it can, and
+// otherwise waits again and gives way to what it had hidden.
+func (s *State) uncover(dots causal.Set) (recede causal.Set) {
 	hiders := map[causal.Dot]int{}
 	for d, e := range s.edges {
 		for i := 0; i < len(e.replaces) && !s.Waiting().Has(d); i++ {
@@ -25,7 +44,8 @@ func (s *State) Lose(dots causal.Set) (recede causal.Set) {
 	work := slices.DeleteFunc(slices.Collect(dots.All()), func(d causal.Dot) bool { return hiders[d] > 0 })
 	for ; len(work) > 0; work = work[1:] {
 		d := work[0]
-		if recede.Add(d); s.isSettled(d) || s.has(inEffect, d) {
+		baseless := s.edges[d] != nil && slices.ContainsFunc(s.edges[d].bases, s.Waiting().Has)
+		if recede.Add(d); s.isSettled(d) || s.has(inEffect, d) && !baseless {
 			s.step.Show = append(s.step.Show, d)
 			continue
 		}
