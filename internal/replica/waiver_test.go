@@ -67,3 +67,23 @@ func TestRenameOfAFormerMembersLostSaveShowsEverywhere(t *testing.T) {
 	b.wantFile("g", []byte("f0"))
 	n[2].wantFile("g", []byte("f0"))
 }
+
+func TestSaveIsWaivedOnceTheSearchForItsContentHasEnded(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author := n[0]
+	w.isolate(author)
+	lost := author.put("f", random(3<<20)).Versions[0]
+	w.run(time.Second)
+	w.unmended = true
+	author.erase("store/chunks")
+	w.connectAll()
+	w.run(time.Minute)
+	author.mu.Do(func() {
+		author.wants.unqueue(lost.Dot)
+		author.wants.start(lost, nil)
+		author.mender.soon()
+	})
+	author.again[Mend], w.unmended = author.Do(Mend), false
+	w.run(10 * lossDelay)
+	n[1].wantNames(0)
+}

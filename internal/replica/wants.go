@@ -237,6 +237,9 @@ func (w *wants) tick() {
 		} else {
 			w.history.Add(d)
 		}
+		if r.archive.firm.Waiting().Has(d) {
+			r.mender.later() // It may be lost, which nobody asks while it is being fetched.
+		}
 	}
 	for _, d := range unfit {
 		if v := r.archive.tree.Get(d); v != nil {
