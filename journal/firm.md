@@ -83,16 +83,47 @@ Suspected, and neither proved nor fixed:
 - After an erasure, two things escaped the doubt: the base of a save that had shown and then receded, and a new file once it was listed as a placeholder.
 - A refill seemed to be over once all that a checkpoint lists had come. It is over when that has also taken effect.
 
+## Changes that follow a lost save
+
+Four causes are fixed, each with a test in `replica/waiver_test.go`. Each left folders different for good.
+
+| Cause | Now |
+|---|---|
+| A device shows its own change at once. The save that it follows is then lost, and its author has been removed, so nobody waives it. | A device waives a former member's save that nobody holds, if a change in effect there follows it. A ref that is merely waiting for its objects frees nothing. Taking the change back instead would hide a user's own save. |
+| A rename went back to waiting with its lost file, and what it had replaced stayed hidden. | That shows again. |
+| A power cut took a save's header and left its waiver, which then named nothing. | The waiver is applied when the save comes. It is remembered only until the next restart. |
+| The author looked for lost saves while one was being fetched, and never again. | A fetch that is given up has it look again. |
+
+Two causes are understood and not fixed. Nothing below was built.
+
+**A synced save can wait for good.** B follows A. The author sees A settle, since a third member holds it or since the author has deleted it. It calls B synced as soon as a
+second member holds B's content. If the author is lost before that member has stored A's mark, or the deletion, B waits there for A. Its content is intact, and it does not show.
+
+| Option | Why not yet |
+|---|---|
+| A mark settles a version whatever it needs. | The mark says that A was firm, *dead or waived*. If A's successor has yet to arrive, a log shows without its database. And it would not have helped in the schedule that was found: a power cut took the mark along with the deletion. |
+| The holder waives A once its author is removed. | It cannot tell this case from a commit that was cut off midway. |
+| B is called synced only when its second holder has durably marked it firm. | This is the root. It adds a commit and up to a round trip to every save, unless it is narrowed to saves that follow a pending one, and it has not been measured. |
+
+**A rename can outlive a file that was never synced.** A move waits while the file's first version is pending. If that version dies unsynced, as when someone deletes its placeholder,
+the move is free. A rename survives a deletion made apart, so the file is listed with bytes that nobody has. No synced content is lost, and deleting the name ends it.
+
+| Option | Why not yet |
+|---|---|
+| The deletion also strikes the waiting moves. | Someone who tidies away an unreadable temporary file would delete a document that is still on its way. |
+| A repair strikes such a move once nobody has its content. | Checkpoints forget the marks of dead versions, so it would also remove, in silence, a synced file that has lost every copy. |
+| A move whose base died unsynced needs its content, as an edit does. | This is the root. But devices must agree on it in any order of arrival, so the header has to say that its base was pending. That changes the format, and the simulator's twin. |
+
 ## What is left
 
-Of 9,000 fresh seeds that were run along with the last fixes, two fail. Earlier sweeps found one or two in a thousand. A million have not been run.
+Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have not been run.
 
 - An undo of content that is not here is called saved before it shows. So is a link to, or a change of mode of, a file whose only copy is lost.
-- A move that a checkpoint vouches for can be listed with content that nobody has, while what replaces it is pending. Seed 492 showed it, and now passes.
-- A synced save that follows one whose author and both copies are lost never shows on a device that has not heard its mark.
-- A second rename of a new file whose content is lost can leave it listed, and unreadable.
+- A rename or link of a file that was lost before it was synced is listed, and unreadable, if the file is also deleted under its first name. See above.
+- A synced save never shows if the one that it follows is lost, and its author is lost before a survivor has stored that one's mark or deletion. See above.
+- A waived save frees what follows its rename too, which the simulator sometimes calls out of order.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
 - A refilled device can deny a synced file that is whole on it, while that waits for the content of an unmarked save which it follows (seed 10025918).
   Doubting every absence meanwhile would close it, but a cache may never fetch that content, and would then doubt for good.
-- After its author loses content, a change that follows a lost move can show on the author alone, so that folders differ (seeds 10028629 and 26000101). They also differ in seed 21000283, which has not been examined.
+- After its author loses content, a change that follows a lost move can show on the author alone, so that folders differ (seeds 10028629 and 26000101). They also differ in seed 21000283, where one device settles a link to a lost new file and the others keep it waiting.
