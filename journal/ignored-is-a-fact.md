@@ -81,3 +81,9 @@ The model got stricter: a secret is released only by `unignore` or by its own mo
 | A `lost-ID` directory listed a shared one's files. | A power cut had taken a mirror's version, and nothing watched for its directory. | It is watched as any deleted directory's mirror is. |
 
 Two other failures were the model's, which did not count conflict copies of the rules.
+
+## Still open
+
+A device that is catching up, and has no ignored file yet, saves a new file by the rules that it can see. The outside check once saw that send a file (seed 1010, `--from` 0.1.0): the
+first save after a conversion, as the device met another that had been converted apart, although its own disk had the rules. It was not reproduced. A guess is that the rules file is missing for a moment while its two
+converted copies are merged. Refusing every new file until a device has caught up would close it, but would stop a new laptop from working offline.
