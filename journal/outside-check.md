@@ -461,11 +461,13 @@ phrases, revoked admins, NATs, and a thief who alters the program in other ways 
 | After a kill, with no member in reach, `cat` and `export` gave no version of a file whose successor was half fetched. | A power cut | Fixed by 1a92f9a. |
 | `fsync` on the mount never returned, for a file with no copy left. | 224 | Fixed by 7c8ef38, on the evidence of a unit test. |
 | After a purge and a kill, `verify` failed for good on history. | 118, 302, 304, 413, 803, 813 | Fixed by b9f8078. |
-| `mv` and `ln` failed with `ESTALE` while another device edited the file. | 4, 109, 422, 501 | Fixed for `mv` by ce2583b. |
+| `mv` and `ln` failed with `ESTALE` while another device edited the file. | 4, 109, 422, 501, 929 | Fixed for `mv` by ce2583b. **Open** for `ln`. |
 | A link that only an evicted device had came back as a file of its own. | 417, 420 | A stated limit. |
-| A linked file in conflict kept a name from which it had been renamed. No bytes were lost. | 109, 408, 422, 514 | A stated limit. Two scripts that tried to force it did not, so that links cause it is inferred. |
+| A linked file in conflict kept a name from which it had been renamed. No bytes were lost. | 109, 408, 422, 514, 909 | A stated limit. Two scripts that tried to force it did not, so that links cause it is inferred. |
 | A device on a backup of a 0.1.0 home gave one old read on the mount, 20 ms after it started and with all members connected. | 510 | **Open.** Forty such reads of a format 3 backup were right. |
-| A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801 | **Open.** |
+| A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801, 901 | **Open.** |
+| A device's first save after its conversion from 0.1.0 was synced, though the rules cover its name. It was catching up. | 1010 | **Open.** Two scripts did not repeat it. |
+| After its content was erased, `verify` failed on a file that three members held a moment later. | 1018 | **Open.** |
 | After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | **Open.** The check allows it once. |
 | A refilling device that had the rules' header and not their content ignored every new file, for good. | 224 | Fixed by e8493ee. Until then the audit ran `unignore`. |
 
@@ -476,6 +478,7 @@ answer, under clients that read nothing else. One run in 28 hit it. A checkpoint
 
 - It lifted a cache by leaving out `--cache-size`, which a home now remembers. Later rounds then ran with caches that the judge did not know of (seeds 203 and 224).
 - It gave up lost files from one listing, though each step can rename the conflict copies under a file's other names (220 and 227). It now lists again, and deletes a lost copy, which also closes seed 34007.
+- It waited for the deletion of a lost file to sync, which may follow another lost file (1003), and looked for lost files only once (503). Both causes are inferred.
 - The first rule for links asked that all names show the same copies. A link takes no copy from before it, and a rename parts the sides of a conflict. The rule was narrowed to that before it was first committed.
 - It renamed unread files while an earlier release ran, in which an edit need not follow a rename (118 and 414). That round now leaves them their names.
 
@@ -506,3 +509,16 @@ The check changed between the rows as well as the product. No failed run was rep
 | 1995492 | 401 to 424 | 21 | 9 |
 | 61d5b92 | 501 to 518, 601 | 19 | 8 |
 | 2acb7bd | 801 to 818 | 18 | 4 |
+| c28622d, one round each, with clients that read only the shared files | 901 to 945 | 45 | 901, 909, 929. None said "no such file". |
+| ba0685a | 1001 to 1018, 1021 to 1026 | 24 | 1003, 1010, 1018 |
+| **5c99697**, the product as released | 2001 to 2018, 2020 to 2037, 2041 to 2046, 2051 to 2053 | 45 | 2004, 2026, 2037, 2044 |
+
+The last row has 45,952 changes, 452,971 reads, 2,106 outages, 145 lost disks and 263 changes of membership. Eight of its runs had rough links, eleven began on an earlier release, and two had a liar.
+None leaked to an evicted key, opened a seized home, left an undo unfinished, or ended with logs or folders that differed. Its four failures are **open**, and were only read from their records:
+
+| Seed | What happened | What is known |
+|---|---|---|
+| 2004 | Two of three devices lost their content together. Appends that all three had held a round before were then in no file, though the third kept its disk. | A later version of that file had lost both its copies. The audit then restored the first readable version in its history, and got a conflict copy's bytes. Whether the right version was still there, or had been purged by the load, is not on record. Until that is known it counts as a lost write. |
+| 2026 | After an upgrade from 0.1.1 under purges, `verify` found one damaged version, and repaired it. | The old program has the fault that b9f8078 fixed, which would explain it. |
+| 2037 | Among caches, and with an eviction, one name of a linked file showed bytes that another lacked. | No append was lost. |
+| 2044 | `verify` failed on 15 old versions a round after two devices had lost their content. | It had passed in the round of the loss. Before this release's narrowing, the check would have waited for them to be let go. |

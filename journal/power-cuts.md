@@ -45,5 +45,7 @@ An admin with no ledger then had to find every accepted eviction on the hubs. Th
 | Product | Cuts | Disks read | Saves acknowledged | Of those, synced | Evictions accepted | Lost |
 |---|---|---|---|---|---|---|
 | d78f7c1 | Each machine alone, then all three twice | 9 | 113,483 | 54,003 | 121 | 0 |
+| ba0685a | One machine alone, then all three | 4 | 30,441 | 14,298 | 33 | 0 |
 
-No ignored file was on another disk. One `export` failed for another device's file, whose newest version had not arrived, though an older one was whole there. That was a fault, which 1a92f9a fixed.
+No ignored file was on another disk. On d78f7c1, one `export` failed for another device's file, whose newest version had not arrived, though an older one was whole there. That was a fault, which 1a92f9a fixed.
+On ba0685a one failed for another device's new file that had yet to arrive, as it should. The cuts were not repeated on 5c99697.
