@@ -17,6 +17,9 @@ import (
 // slot finds a table of the page.
 var slot = regexp.MustCompile(`(?s)<!-- table (\w+) -->\n.*?<!-- end -->`)
 
+// drawnSize finds the size of a tree in the name of a figure. It may differ by round.
+var drawnSize = regexp.MustCompile(` files, \d+ MB,`)
+
 // A table has every run's value in each of its cells.
 type table struct {
 	rows  []string
@@ -79,7 +82,7 @@ func (t *table) read(runs fs.FS, name string, p part, newest bool) error {
 		return err
 	}
 	for _, f := range b.Figures {
-		row := fmt.Sprintf("`%s`: %s, %s", f.Row, f.Name, f.Unit)
+		row := fmt.Sprintf("`%s`: %s, %s", f.Row, drawnSize.ReplaceAllString(f.Name, " files,"), f.Unit)
 		if t.add(row, r.Program, bench.Round(f.Lockbox)); f.Syncthing > 0 {
 			t.add(row, syncthing, bench.Round(f.Syncthing))
 		}
