@@ -25,10 +25,16 @@ func withoutContent(t *testing.T, names ...string) (a, b, c *device, content str
 	c.Join(a.Node)
 	c.Up("--mount", c.dir, "--cache-size", "1MiB")
 	c.Run("sync")
-	c.Await("lists the files and has none", func(s api.Status) bool { return s.Absent == len(names) && s.AbsentUnsynced == 0 })
-	c.Run("history", "--purge", "--yes") // which also frees what it fetched before it knew of the other copies
-	c.Await("has freed them", func(s api.Status) bool { return s.Stored < 1<<20 })
+	c.awaitAbsent(len(names), names[0])
 	return a, b, c, content
+}
+
+// awaitAbsent waits until a cache lacks so many files, and has no piece of them. It may have
+// fetched some before it knew of the other copies. A purge of any path frees that.
+func (c *device) awaitAbsent(files int, purged string) {
+	c.Await("lists the files and has none", func(s api.Status) bool { return s.Absent == files && s.AbsentUnsynced == 0 })
+	c.Run("history", "--purge", purged, "--yes")
+	c.Await("has freed them", func(s api.Status) bool { return s.Stored < 1<<20 })
 }
 
 func TestFilesThatAreNotHereWorkLikeOthers(t *testing.T) {
@@ -104,6 +110,7 @@ func TestChangeToAFileThatCannotComeIsRefusedAtOnce(t *testing.T) {
 	a.write("log", "log2"+content)
 	c.write("target", "mine")
 	sync(a, b, c)
+	c.awaitAbsent(2, "source")
 	a.Stop()
 	b.Stop()
 	f := c.open("log", os.O_WRONLY|os.O_APPEND)
