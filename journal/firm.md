@@ -127,3 +127,27 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 - A refilled device can deny a synced file that is whole on it, while that waits for the content of an unmarked save which it follows (seed 10025918).
   Doubting every absence meanwhile would close it, but a cache may never fetch that content, and would then doubt for good.
 - After its author loses content, a change that follows a lost move can show on the author alone, so that folders differ (seeds 10028629 and 26000101). They also differ in seed 21000283, where one device settles a link to a lost new file and the others keep it waiting.
+
+## The sweep of 0.2.0
+
+350,000 fresh schedules ran on 5c99697, and 177 failed: 62 honest, 54 durable, 25 kept, 18 running and 18 same. None of these was traced, so some may be faults of a check. The commonest messages follow, with F for a file,
+D for a device and V for a version. Replay one with `lockbox-lab sim --trace --seed=N`.
+
+| Count | Check | Message | Seeds |
+|---|---|---|---|
+| 38 | durable | a change of F was acknowledged, but would not survive a power cut on D: it is no | 102023687, 102029509, 102045706 |
+| 30 | honest | D shows a change of F ahead of a change of F, which the same program made first | 102026843, 102027050, 102027871 |
+| 24 | honest | F is listed, though nobody has its content and no fault explains that | 102024339, 102025209, 102043741 |
+| 15 | running | D keeps N spare bytes in a cache of N | 102089213, 102142213, 102161611 |
+| 12 | kept | D has let go of F as it was, though what replaced it is unsynced or not here | 102149700, 102168282, 102168483 |
+| 6 | durable | D has N changes with one copy | 102305701, 102507512, 102522004 |
+| 5 | kept | D does not show V, which no header replaces | 102081190, 102329466, 102524835 |
+| 5 | honest | D serves V, though a change of F replaced it and was synced | 102126668, 102221438, 102244984 |
+| 5 | kept | D undoes D, and takes F, which is none of its doing | 102324609, 102328288, 102568236 |
+| 3 | honest | D answers as if there were no a change of F, which was synced | 102023141, 102249904, 101864695 |
+| 3 | running | D keeps V spare bytes in a cache of N | 102029627, 102228530, 102246597 |
+| 3 | durable | a change of F is on no member, after just N faults | 102042380, 102124883, 102240798 |
+| 3 | durable | D's sync said that a change was lost, on a sound disk | 102203364, 101843223, 101941365 |
+| 3 | kept | a change of F is gone, though nothing that was kept replaced it | 102242648, 102283597, 102461291 |
+| 2 | same | D shows [F F F F F F F F F F F and D shows [F F F F F F F F F F | 102180380, 101948140 |
+| 2 | same | a change of F is undone, and the file is back as F | 102189538, 102427052 |
