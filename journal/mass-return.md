@@ -126,6 +126,26 @@ every query on the machine is answered would probably meet the goal for *seen*, 
 Two things misled us. On a journalled loop device the same run had a *seen* of 21 s, most likely from its fsyncs. And the first profiles all came to 30 CPU seconds, whatever we changed,
 because the machine was full for the whole five seconds.
 
+## The whole fleet of 0.2.0
+
+All of `harrowgate.json` ran three times, with the cut moved from 60 s into the peak, at 130 s. Each passed the six checks as first judged.
+
+| | 1fcba7b | a666c7b | 5c99697 | 0.1.1, cut at 60 s |
+|---|---|---|---|---|
+| Synced p99, ms, over a floor of 62 | 97 | 118 | 134 | 91 |
+| Its worst 10 s, when the cut ends, s | 6.2 | 7.9 | 9.4 | 2.8 |
+| Seen p99, s | 8.4 | 11.1 | 15.0 | 4.7 |
+| The generator's worst lateness, s | 10.9 | 7.4 | 10.4 | |
+| A device, KiB | 1,440 | 1,455 | 1,452 | 927 |
+| Setup, s | 193 | 220 | 238 | |
+
+These are worse than the last release's, and the goals of 300 ms and 2 s are far off. The moment of the cut differs, and 0.1.1 was not run this way, so we cannot say how much is the product. One machine's
+return got cheaper (above), which did not carry over. The three runs also got slower in turn, setup included, on the same machines; the last ran beside 42 more that were timing benchmarks. No profile was taken.
+
+In the first two, the p99 of nearly every other 10 s was 74 to 116 ms. In the third, the commonest causes of a slow save were the receipt (787), the way (744) and no session (436, with a median of 4.3 s). With the generator ten seconds
+late, the cores that 325 devices share are the first suspect, and then the tunnels between the machines, which took most of a core each during setup. A first attempt with 1,500-byte tunnels never finished its setup:
+a machine retransmitted 13,000 SYNs a second. That may be the product's dials feeding themselves, and deserves a look.
+
 ## Wrong turns
 
 - Two runs side by side on one busy disk made the new build look worse at the median, 6.1 s against 2.6. Seeing an eviction takes several fsyncs, and the slowest
