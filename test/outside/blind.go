@@ -81,7 +81,7 @@ func (c *client) noteBlind(list *[]trace.Change, a answer, change trace.Change) 
 	note(c.r, list, change)
 }
 
-// rewrite replaces all of a file but its marks, and among caches purges what it was. An edit that still
+// rewrite replaces all of a file but its marks, and purges what it was. An edit that still
 // needed the old bytes then has to do without this device's.
 func (c *client) rewrite(path string) {
 	old := c.m.request(http.MethodGet, "files/"+path, "", "", nil)
@@ -93,7 +93,9 @@ func (c *client) rewrite(path string) {
 		copy(content[at[0]:], old.body[at[0]:at[1]])
 	}
 	if c.m.request(http.MethodPut, "files/"+path, waiting("synced"), old.etag, content).outcome == trace.OK {
-		c.m.request(http.MethodPost, "purge/"+path, "", "", nil)
+		c.start = c.r.now()
+		a := c.m.request(http.MethodPost, "purge/"+path, "", "", nil)
+		note(c.r, &c.r.trace.Purges, trace.Change{Call: c.call("api", a), Old: trace.Item{Path: path}})
 	}
 }
 

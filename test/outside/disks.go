@@ -3,12 +3,10 @@ package outside
 import (
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"lockbox/internal/front/api"
 	"lockbox/test/trace"
@@ -192,46 +190,4 @@ func (r *run) devicesLost() int {
 		}
 	}
 	return len(lost)
-}
-
-// giveUpLost does what the manual asks for a file whose every copy went with two
-// devices: it brings back an earlier version, or deletes it. That is not recorded, so
-// the judge takes the file for lost, and decides whether it could be.
-func (r *run) giveUpLost() {
-	const abandonWithin = 30 * time.Second // by the product itself, if it was never synced
-	m := r.members[0]
-	// The first sync may fail at once, for an unsynced change, before a lost file is known to be so.
-	for range 2 {
-		if r.devicesLost() < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
-			return
-		}
-		r.giveUpListed(m)
-	}
-}
-
-func (r *run) giveUpListed(m *machine) {
-	// Each step can rename conflict copies, under any of a file's names, so it lists them anew.
-	r.world.Eventually("no lost file is left", func() error {
-		var entries []entry
-		m.JSON(&entries, "ls", "-R")
-		i := slices.IndexFunc(entries, func(e entry) bool { return e.Type == "file" && e.Copies == 0 && !e.Ignored })
-		if i < 0 {
-			return nil
-		}
-		m.giveUp(entries[i])
-		return fmt.Errorf("%s has no copy", entries[i].Path)
-	})
-}
-
-func (m *machine) giveUp(e entry) {
-	var versions []struct{ Version string }
-	m.get(&versions, "history/"+e.Path)
-	readable := func(v struct{ Version string }) bool {
-		return m.request(http.MethodGet, "files/"+e.Path, "version="+v.Version, "", nil).outcome == trace.OK
-	}
-	if i := slices.IndexFunc(versions, readable); i >= 0 && e.ConflictOf == "" {
-		m.Run("restore", e.Path, "--version", versions[i].Version, "--wait", "saved")
-	} else {
-		m.Run("rm", e.Path, "--wait", "saved") // It may follow another lost file, and sync only once that has gone too.
-	}
 }

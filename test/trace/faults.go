@@ -49,3 +49,22 @@ type Loss struct {
 	// Rot says that only some bytes were altered.
 	Rot bool `json:",omitempty"`
 }
+
+// A Salvage is all that the members could still give of a file that had no copy left.
+type Salvage struct {
+	Span
+	File File
+	// Versions has each member's history of the file, newest first.
+	Versions []Revision
+	// Restored is the id of the version that took its place. With none, it was deleted.
+	Restored string `json:",omitempty"`
+}
+
+// A Revision is one member's attempt to read a version in a file's history.
+type Revision struct {
+	Node, ID, Author string
+	Local            bool // the member said that it had the content
+	Outcome          Outcome
+	Sum              string   `json:",omitempty"`
+	Marks            []string `json:",omitempty"`
+}

@@ -33,6 +33,8 @@ type Trace struct {
 	// bytes, and nothing removes one. Namings are such clients' renames, and with no Old
 	// their links. Each gives a name that is new.
 	Marks, Namings []Change `json:",omitempty"`
+	// Purges are the times when a device was told to forget the history of such a file.
+	Purges []Change `json:",omitempty"`
 	// Secrets are saves of ignored files whose rules then change. Each file has one writer, and
 	// New.Path is its name, which is in no other, since its directory moves.
 	Secrets []Change `json:",omitempty"`
@@ -61,6 +63,8 @@ type Trace struct {
 	Walls   []Wall
 	Outages []Outage
 	Losses  []Loss
+	// Salvages are what audits found of the files that had no copy left.
+	Salvages []Salvage `json:",omitempty"`
 	// Full are the times when disks had no room. Cached are the devices that had a small
 	// cache, each for the whole of its round.
 	Full, Cached []Shortage `json:",omitempty"`

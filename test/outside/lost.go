@@ -1,0 +1,75 @@
+package outside
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"lockbox/test/trace"
+)
+
+// giveUpLost does what the manual asks for a file whose every copy went with two
+// devices: it brings back an earlier version, or deletes it. That is not among the
+// changes, so the judge takes the file for lost, and decides whether it could be.
+func (r *run) giveUpLost() {
+	const abandonWithin = 30 * time.Second // by the product itself, if it was never synced
+	m := r.members[0]
+	// The first sync may fail at once, for an unsynced change, before a lost file is known to be so.
+	for range 2 {
+		if r.devicesLost() < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
+			return
+		}
+		r.giveUpListed(m)
+	}
+}
+
+func (r *run) giveUpListed(m *machine) {
+	// Each step can rename conflict copies, under any of a file's names, so it lists them anew.
+	r.world.Eventually("no lost file is left", func() error {
+		var entries []entry
+		m.JSON(&entries, "ls", "-R")
+		i := slices.IndexFunc(entries, func(e entry) bool { return e.Type == "file" && e.Copies == 0 && !e.Ignored })
+		if i < 0 {
+			return nil
+		}
+		r.giveUp(m, entries[i])
+		return fmt.Errorf("%s has no copy", entries[i].Path)
+	})
+}
+
+func (r *run) giveUp(m *machine, e entry) {
+	s := trace.Salvage{Span: r.since(r.now()), File: trace.File{Item: trace.Item{Path: cmp.Or(e.ConflictOf, e.Path)}, Name: e.Path}}
+	for _, member := range r.members {
+		s.Versions = append(s.Versions, member.revisions(s.File.Path)...)
+	}
+	i := slices.IndexFunc(s.Versions, func(v trace.Revision) bool { return v.Node == m.Name && v.Outcome == trace.OK })
+	if i >= 0 && e.ConflictOf == "" {
+		s.Restored = s.Versions[i].ID
+	}
+	r.trace.Salvages = append(r.trace.Salvages, s)
+	if s.Restored != "" {
+		m.Run("restore", e.Path, "--version", s.Restored, "--wait", "saved")
+	} else {
+		m.Run("rm", e.Path, "--wait", "saved") // It may follow another lost file, and sync only once that has gone too.
+	}
+}
+
+// revisions tries to read every version in a file's history.
+func (m *machine) revisions(path string) (all []trace.Revision) {
+	var versions []struct {
+		Version, Device string
+		Local           bool
+	}
+	m.get(&versions, "history/"+path)
+	for _, v := range versions {
+		a := m.request(http.MethodGet, "files/"+path, "version="+v.Version, "", nil)
+		read := trace.Revision{Node: m.Name, ID: v.Version, Author: v.Device, Local: v.Local, Outcome: a.outcome}
+		if a.outcome == trace.OK {
+			read.Sum, read.Marks = sum(a.body), markPattern.FindAllString(string(a.body), -1)
+		}
+		all = append(all, read)
+	}
+	return all
+}
