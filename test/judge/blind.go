@@ -34,7 +34,7 @@ func (j *judge) namings(a *trace.Audit) {
 		named := slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
 			return j.firstName(d.New.Path) == j.firstName(c.New.Path) && listed(d.New.Path)
 		})
-		if listed(c.Old.Path) && !j.linkedInConflict(a, c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
+		if listed(c.Old.Path) && !j.otherSide(a, c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
 			j.fail(namingUndone, a.Round, "%s", describe(c))
 		}
 	}
@@ -58,18 +58,27 @@ func (j *judge) origin(name string) string {
 	return j.origin(cmp.Or(j.Namings[i].Old.Path, j.Namings[i].Linked))
 }
 
-// linkedInConflict reports whether a file has been linked, and has two contents at an audit. A
-// copy that a rename left under an old name can then become the original there, as the manual says.
-func (j *judge) linkedInConflict(a *trace.Audit, name string) bool {
-	first, sums := j.origin(name), map[string]bool{}
-	for _, f := range a.Views[0].Files {
-		if j.origin(f.Path) == first {
-			sums[f.Sum] = true
-		}
-	}
-	return len(sums) > 1 && slices.ContainsFunc(j.Namings, func(c trace.Change) bool {
-		return c.Linked != "" && c.Round <= a.Round && !refused(&c) && j.origin(c.Linked) == first
+// otherSide reports whether a linked file's old name has other bytes than the name that it was renamed to.
+// A conflict copy that a rename left there can become the original, as the manual says.
+func (j *judge) otherSide(a *trace.Audit, name string) bool {
+	files := slices.DeleteFunc(slices.Clone(a.Views[0].Files), func(f trace.File) bool { return f.Name != f.Path })
+	old := files[slices.IndexFunc(files, func(f trace.File) bool { return f.Name == name })]
+	differs := func(f trace.File) bool { return j.firstName(f.Name) == j.firstName(name) && f.Sum != old.Sum }
+	return slices.ContainsFunc(files, differs) && slices.ContainsFunc(j.Namings, func(c trace.Change) bool {
+		return c.Linked != "" && c.Round <= a.Round && !refused(&c) && j.origin(c.Linked) == j.origin(name)
 	})
+}
+
+// broughtBack reports whether a link was known only to a device that was removed. If the audit
+// of its round has the name, and no removed device had joined again, the members had taken it.
+func (j *judge) broughtBack(c *trace.Change) bool {
+	then := j.audit(c.Round)
+	taken := slices.ContainsFunc(then.Views[0].Files, func(f trace.File) bool { return f.Path == c.New.Path })
+	rejoined := func(node string) bool {
+		m := j.removal(node, c.Start)
+		return m != nil && j.joined(node, m.Start, then.End)
+	}
+	return j.stranded(c) && (!taken || slices.ContainsFunc(j.nodes, rejoined))
 }
 
 // links checks that what is written under one of a file's names shows under all. In a conflict,
@@ -82,7 +91,7 @@ func (j *judge) links(a *trace.Audit) {
 		first := j.origin(c.New.Path)
 		renames := func(d trace.Change) bool { return d.Old.Path != "" && !refused(&d) && j.origin(d.Old.Path) == first }
 		listed := func(f trace.File) bool { return f.Path == c.New.Path }
-		if c.Linked == "" || c.Round > a.Round || j.stranded(&c) || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
+		if c.Linked == "" || c.Round > a.Round || j.broughtBack(&c) || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
 			continue
 		}
 		then, other := j.audit(c.Round).Views[0].Files, map[string]string{first: c.New.Path, c.New.Path: first}

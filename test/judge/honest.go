@@ -44,7 +44,7 @@ func (j *judge) refusal(c trace.Call) {
 	}
 	m := j.removal(c.Node, c.Start)
 	down := slices.ContainsFunc(j.Outages, func(o trace.Outage) bool {
-		outlasted := o.Others == nil && slices.Contains(o.Nodes, c.Node) && c.End-c.Start >= givesUpAfter // by a pause
+		outlasted := o.Others == nil && slices.Contains(o.Nodes, c.Node) && c.End-c.Start >= givesUpAfter && c.End-givesUpAfter <= o.End // by a pause
 		return (halts(o, c.Node) || outlasted) && o.Overlaps(c.Start, c.End)
 	})
 	loss := j.wiped(c.Node, -trace.Forever, c.End)

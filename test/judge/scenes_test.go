@@ -49,6 +49,9 @@ var sceneFaults = []fault{
 
 	{"a linked file with no conflict keeps an old name", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, alias, moved))},
 	{"a file in conflict with no link keeps an old name", namingUndone, keepsOldName},
+	{"a linked file has both names of a rename, and a conflict elsewhere", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, aliasOld, moved))},
+	{"a link that the members had taken from an evicted device shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Saved))},
+	{"a call hangs and fails long after a short pause", needlessError, all(reads(2100, "b", failed, note), paused(2090, 2101, "b"), func(t *trace.Trace) { t.Reads[0].End += time.Minute })},
 	{"a link shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld))},
 	{"so too with a link that was synced before its maker's eviction", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Synced))},
 	{"a later conflict shows under one name", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy))},
@@ -78,7 +81,7 @@ var sceneExcuses = []excuse{
 	{"it has a link too", namingUndone, keepsOldName, all(linksNote, adds(1, alias))},
 	{"the link shows the same bytes", linksDiffer, all(linksNote, adds(1, aliasOld)), all(ends(note, left, right, secret), adds(1, alias))},
 	{"the conflict is as old as the link", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), adds(1, noteCopy)},
-	{"only an evicted device had the link", linksDiffer, all(linksNote, adds(1, aliasOld)), linkedBy("c", trace.Saved)},
+	{"only an evicted device had the link", linksDiffer, all(linksNote, adds(2, aliasOld)), linkedBy("c", trace.Saved)},
 	{"one of the names was renamed", linksDiffer, all(linksNote, adds(1, aliasOld)), renames(note.Path, "moved")},
 
 	{"a later save of the secret got no answer", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e2")), savesSecret(1400, failed, "e2")},

@@ -113,7 +113,7 @@ func TestManyPacketsOvertakenOrLost(t *testing.T) {
 		path := wifi
 		path.Reorder, path.Loss = faults[0], faults[1]
 		seeds(path, func(p Path) {
-			if saves, transfer := Saves(p, lockbox, 4<<10, 1<<20), Transfer(p, lockbox); saves > 1.75 || transfer > 1.75 {
+			if saves, transfer := Saves(p, lockbox, 4<<10, 1<<20), Transfer(p, lockbox); saves > 1.5 || transfer > 1.5 {
 				t.Errorf("%v: saves took %.2f times their floor, and a transfer %.2f", p, saves, transfer)
 			}
 		})
