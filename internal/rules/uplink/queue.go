@@ -126,7 +126,15 @@ func (j *Job) class(first *Peer) Class {
 	return Awaited
 }
 
-// cost orders the jobs of one class. Sending the shortest first delays the others least.
+// rank is class, but puts the backlog's large files behind its small ones.
+func (j *Job) rank(first *Peer) Class {
+	if !j.Fresh && j.large {
+		return Backlog + 1
+	}
+	return j.class(first)
+}
+
+// cost orders the jobs of one rank. Sending the shortest first delays the others least.
 // A job gains on the small saves that pass it, or a steady stream of them would starve it.
 func (j *Job) cost() int64 {
 	if j.writing {
@@ -183,15 +191,15 @@ func (q *queue) remove(j *Job) {
 
 // head returns the job to go on with, or nil.
 func (q *queue) head(first *Peer) (best *Job) {
-	opening := false
+	opening, rank, cost := false, Idle, int64(0)
 	for _, j := range q.jobs {
 		if j.opening || j.writing && len(j.chunks) == 0 {
 			opening = opening || j.opening && !j.Fresh
-		} else if best == nil || cmp.Or(cmp.Compare(j.class(first), best.class(first)), cmp.Compare(j.cost(), best.cost())) < 0 {
-			best = j
+		} else if r, c := j.rank(first), j.cost(); r < rank || r == rank && c < cost {
+			best, rank, cost = j, r, c
 		}
 	}
-	if opening || best != nil && (best.Fresh || !best.large) {
+	if opening || rank <= Backlog {
 		return best
 	} else if j := q.begin(&q.small); j != nil || best != nil {
 		return cmp.Or(j, best)

@@ -163,6 +163,20 @@ func TestTheFreshGoBeforeTheBacklogAndTheShortBeforeTheLong(t *testing.T) {
 	b.want(0, "Abc:whole5 Abc:piece4*3 Abc:last4 Abc:piece3*8 Abc:last3 abc:piece2*2 abc:last2 abc:header1 abc:piece1*50 abc:last1")
 }
 
+// Every choice looks at all the saves that have begun, so their number must not grow with an import.
+func TestALargeFileThatIsNearlySentBeginsNoMoreOfTheBacklog(t *testing.T) {
+	b := newBench(t, &line{})
+	b.save(20, false)
+	b.want(20, "a:header1 a:piece1*19")
+	for range 100 {
+		b.save(3, false)
+	}
+	b.want(5, "a:piece2*3 a:last2 a:piece3")
+	if begun := len(b.queue.jobs); begun != 2 {
+		t.Errorf("%d saves have begun, want the large one and one small one", begun)
+	}
+}
+
 func TestAStreamOfSmallSavesDoesNotStarveALargerOne(t *testing.T) {
 	b := three(t, 100)
 	b.save(4, true)
