@@ -15,10 +15,16 @@ import (
 )
 
 func TestNewFilesAreRefusedUntilTheirRulesArrive(t *testing.T) {
+	for _, size := range []int64{1, 1 << 30} {
+		refusedUntilTheRulesArrive(t, size)
+	}
+}
+
+func refusedUntilTheRulesArrive(t *testing.T, cacheSize int64) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorldOf(t, 0, 3, func(i int, cfg *replica.Config) {
 			if i == 1 { // A cache asks for headers first.
-				cfg.CacheSize = 1 << 30
+				cfg.CacheSize = cacheSize
 			}
 		})
 		s := &schedule{world: w, ctx: t.Context()}

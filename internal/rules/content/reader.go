@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -42,10 +43,13 @@ type Reader struct {
 type cached struct {
 	node
 	users int // under Reader.mu; the buffer is recycled only at zero
-	load  sync.Once
-	buf   *chunkBuffer
-	plain []byte
-	err   error
+	begun atomic.Bool
+	// loaded is done once the rest are set. A sync.Once would keep the others on a mutex
+	// while a peer is asked, and the clock of testing/synctest stops for that.
+	loaded sync.WaitGroup
+	buf    *chunkBuffer
+	plain  []byte
+	err    error
 }
 
 // NewReader returns a Reader of root.
@@ -206,15 +210,18 @@ func (r *Reader) entry(n node) *cached {
 		}
 	}
 	c := &cached{node: n, users: 1}
+	c.loaded.Add(1)
 	r.cache = append(r.cache, c)
 	return c
 }
 
 func (r *Reader) load(c *cached) error {
-	c.load.Do(func() {
+	if !c.begun.Swap(true) {
 		c.buf = newChunkBuffer()
 		c.plain, c.err = getLeaf(r.store, c.Ref, c.buf)
-	})
+		c.loaded.Done()
+	}
+	c.loaded.Wait()
 	return c.err
 }
 

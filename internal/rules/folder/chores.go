@@ -145,7 +145,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 		}
 	}
 	t.revivable = nil
-	var needless []causal.Ref
+	var needless Draft
 	var holds Plan // A carrier of one is cut, or a late twin would hold the name again.
 	for _, dot := range t.chores.Take(choresAtOnce) {
 		t.chores.Remove(dot)
@@ -153,11 +153,17 @@ func (t *Tree) Chores() (drafts []Draft) {
 			continue
 		} else if v.Kind == Deleted && !LooksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
-		} else if t.needless(v, headsOf(v)) {
-			needless = append(needless, v.Ref())
+		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil {
+			needless.Replaces = append(needless.Replaces, v.Ref())
+		} else if kept := t.keptTwin(v, headsOf(v)); kept != v {
+			// A device that heard of the strike first would have neither.
+			needless.Replaces, needless.Needs = append(needless.Replaces, v.Ref()), append(needless.Needs, kept.Dot)
 		}
 	}
-	return slices.Concat(drafts, holds.Drafts, Strikes(needless), t.strikeUnnamed())
+	if drafts = append(drafts, holds.Drafts...); needless.Replaces != nil {
+		drafts = append(drafts, needless)
+	}
+	return append(drafts, t.strikeUnnamed()...)
 }
 
 // KeepChores takes back drafts from Chores that could not be written.
@@ -176,14 +182,17 @@ func (t *Tree) KeepChores(drafts []Draft) {
 	}
 }
 
-func (t *Tree) needless(v *Version, h heads) bool {
-	if t.outlived(v) {
-		return true
-	} else if v.carried() != nil {
-		// Twins show as one, so those in a crowd can stay.
-		return len(h) < t.crowd && slices.ContainsFunc(h, func(twin *Version) bool { return twin.Compare(v.Dot) < 0 && twins(&twin.Meta, &v.Meta) })
+// keptTwin returns the lowest of v and its twins. They show as one, so those in a crowd can all stay.
+func (t *Tree) keptTwin(v *Version, h heads) *Version {
+	kept := v
+	if len(h) < t.crowd {
+		for _, twin := range h {
+			if twin.Compare(kept.Dot) < 0 && twins(&twin.Meta, &v.Meta) {
+				kept = twin
+			}
+		}
 	}
-	return h.bodies() == nil
+	return kept
 }
 
 // TakeDuplicates returns the duplicates that have been noted, for the caller to
