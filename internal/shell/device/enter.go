@@ -18,6 +18,7 @@ import (
 	"lockbox/internal/shell/mesh"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/store"
 )
 
 // ErrKeyDestroyed reports that a device which left cannot return with its key.
@@ -196,7 +197,14 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	if err := h.prepare(ctx, keys, old, *e, log); err != nil {
 		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so evict that on a member, and join again with a new invite", err, text.ShortID(keys.ID.String()))
 	}
-	return h.enter(keys, old, hubs, welcome.Addrs, func() error { return replica.WriteLog(h.Disk, log) })
+	return h.enter(keys, old, hubs, welcome.Addrs, func() error {
+		if welcome.Ruled {
+			if err := store.Touch(h.Disk, ruledFile); err != nil {
+				return err
+			}
+		}
+		return replica.WriteLog(h.Disk, log)
+	})
 }
 
 // consider is approach for a sponsor's terms.

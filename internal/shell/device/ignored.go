@@ -15,11 +15,23 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/ignored"
 	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/store"
 )
 
 // ignoredDir is laid out as a home, of a circle that has one member and no network.
 // It is outside the store, which may be deleted and refilled.
 const ignoredDir = "ignored"
+
+// ruledFile is empty, and says that the folder has had ignore rules. It too outlasts the store.
+const ruledFile = "ruled"
+
+// ignoredPause spaces the background work on ignored files.
+const ignoredPause = 3 * time.Second
+
+func (h *home) isRuled() bool {
+	_, err := disk.ReadFile(h.Disk, ruledFile)
+	return !errors.Is(err, fs.ErrNotExist)
+}
 
 // ignoredFiles runs the replica of the files that stay on this device. Its keys are
 // sealed under the device's own, and are sent nowhere. So an eviction leaves nothing
@@ -52,7 +64,9 @@ func (g *ignoredFiles) open(d *Device, m mode) error {
 	if err != nil {
 		return fmt.Errorf("open the ignored files (to start without them, move %s out of the home): %w", ignoredDir, err)
 	}
-	g.Store = ignored.New(d.replica, private, g.create)
+	if g.Store = ignored.New(d.replica, private, g.create); d.home.isRuled() {
+		g.ExpectRules()
+	}
 	d.replica.SetIgnored(uint32(g.Count()))
 	return nil
 }
@@ -141,9 +155,24 @@ func (g *ignoredFiles) start(keys *identity.Keys) (*replica.Replica, error) {
 	return r, nil
 }
 
+// remember writes ruledFile once that is true, unless the device stops first.
+func (g *ignoredFiles) remember() {
+	select {
+	case <-g.d.ctx.Done():
+	case <-g.OnRuled():
+	}
+	for h := g.d.home; g.Ruled() && !h.isRuled() && store.Touch(h.Disk, ruledFile) != nil; {
+		select {
+		case <-g.d.ctx.Done():
+			return
+		case <-time.After(ignoredPause): // The disk may be full.
+		}
+	}
+}
+
 // tell keeps the members' count of the ignored files current, until the device stops.
 func (g *ignoredFiles) tell() {
-	const pause = 3 * time.Second
+	g.remember() // No file is ignored before that.
 	for done := g.d.ctx.Done(); ; {
 		select {
 		case <-done:
@@ -153,7 +182,7 @@ func (g *ignoredFiles) tell() {
 		select {
 		case <-done:
 			return
-		case <-time.After(pause):
+		case <-time.After(ignoredPause):
 			g.d.replica.SetIgnored(uint32(g.Count()))
 		}
 	}

@@ -158,7 +158,9 @@ func (f *Folder) settle(ctx context.Context) error {
 		return nil
 	}
 	err := f.shared.r.Ready(ended) // Setting a timer wakes a thread, which a save would wait for.
-	if errors.Is(err, context.Canceled) {
+	if errors.Is(err, context.Canceled) && f.ignored.AwaitsRules() {
+		err = f.shared.r.Ready(ctx) // Going ahead would only be refused.
+	} else if errors.Is(err, context.Canceled) {
 		brief, cancel := context.WithTimeout(ctx, writePatience)
 		defer cancel()
 		if err = f.shared.r.Ready(brief); brief.Err() != nil {

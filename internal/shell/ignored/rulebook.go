@@ -40,7 +40,9 @@ type rulebook struct {
 	wake  chan struct{}
 	// searched is closed once dirs has the rules files from before the rulebook began to watch.
 	searched chan struct{}
-	sawRules atomic.Bool
+	// ruled is set, and known closed, once the folder is known to have or have had rules.
+	ruled atomic.Bool
+	known chan struct{}
 
 	mu       sync.Mutex
 	compiled map[string]ignore.Rules   // by the keys of their levels
@@ -50,7 +52,7 @@ type rulebook struct {
 
 func newRulebook(s *sides) *rulebook {
 	return &rulebook{
-		sides: s, wake: make(chan struct{}, 1), searched: make(chan struct{}),
+		sides: s, wake: make(chan struct{}, 1), searched: make(chan struct{}), known: make(chan struct{}),
 		compiled: map[string]ignore.Rules{}, dirs: map[folder.DirID]struct{}{},
 	}
 }
@@ -58,24 +60,39 @@ func newRulebook(s *sides) *rulebook {
 // in returns the rules for the entries of a directory, which need not exist.
 func (b *rulebook) in(dir string) ignore.Rules { return b.within(dir, fetchPatience) }
 
-// arrived is in, for a choice that lasts. It fails while some of the rules have yet to arrive.
+// within is in, with a bound on the wait for a peer.
+func (b *rulebook) within(dir string, patience time.Duration) ignore.Rules {
+	levels, _ := b.levels(dir) // It is for callers that decide nothing for good.
+	return b.compile(levels, patience)
+}
+
+// arrived is in, for a choice that lasts. It fails while any of the rules may have yet to arrive.
 func (b *rulebook) arrived(dir string) (ignore.Rules, error) {
-	rules := b.in(dir)
+	levels, err := b.levels(dir)
+	if err != nil {
+		return ignore.Rules{}, err
+	}
+	rules := b.compile(levels, fetchPatience)
 	if rules.Awaited() {
 		return rules, replica.ErrCatchingUp
 	}
 	return rules, nil
 }
 
-// within is in, with a bound on the wait for a peer.
-func (b *rulebook) within(dir string, patience time.Duration) ignore.Rules {
-	var levels []level
-	err := b.sides.view(func(t trees) error {
-		levels = t.levels(dir)
-		return nil
+// levels returns the rules files that apply in a directory, and why there may be more.
+func (b *rulebook) levels(dir string) (levels []level, err error) {
+	err = b.sides.view(func(t trees) error {
+		if levels = t.levels(dir); levels == nil && !b.ruled.Load() {
+			return nil
+		}
+		return b.sides.shared.Doubt(nil)
 	})
-	if err != nil || levels == nil {
-		return ignore.Rules{} // After an error, the change that follows fails too.
+	return levels, err
+}
+
+func (b *rulebook) compile(levels []level, patience time.Duration) ignore.Rules {
+	if levels == nil {
+		return ignore.Rules{}
 	}
 	var key []byte
 	for i := range levels {
@@ -143,13 +160,13 @@ func mayArrive(err error) bool {
 
 // changed is called with each shared entry that may have changed, under the replica's lock.
 func (b *rulebook) changed(dir folder.DirID, name string) {
-	if name != ignore.FileName && !b.sawRules.Load() {
+	if name != ignore.FileName && !b.ruled.Load() {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if name == ignore.FileName {
-		b.sawRules.Store(true)
+		b.expect()
 		b.dirs[dir] = struct{}{}
 	}
 	if name == ignore.FileName || b.linked[name] {
@@ -157,11 +174,17 @@ func (b *rulebook) changed(dir folder.DirID, name string) {
 	}
 }
 
-// none reports whether the folder is known never to have had rules in this run.
+func (b *rulebook) expect() {
+	if !b.ruled.Swap(true) {
+		close(b.known)
+	}
+}
+
+// none reports whether the device has looked for rules, and knows of none.
 func (b *rulebook) none() bool {
 	select {
 	case <-b.searched:
-		return !b.sawRules.Load()
+		return !b.ruled.Load()
 	default:
 		return false
 	}

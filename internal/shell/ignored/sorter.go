@@ -3,7 +3,6 @@ package ignored
 import (
 	"path"
 
-	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 )
@@ -22,6 +21,8 @@ type Sorter struct {
 type sortedDir struct {
 	path  string
 	rules ignore.Rules
+	// unruled says why the rules are not known.
+	unruled error
 	// mixed says that the private side may have something there.
 	mixed bool
 	// open says which sides have it, or will make it.
@@ -45,12 +46,12 @@ func (s *Sorter) Sort(name string, isDir bool) (Side, error) {
 		return Shared, nil //nolint:nilerr // The item's plan reports a bad path.
 	}
 	dir, on := s.dir(parentOf(name)), Shared
-	if covered := dir.rules.Cover(name, isDir); covered || dir.mixed || dir.rules.Awaited() {
+	if covered := dir.rules.Cover(name, isDir); covered || dir.mixed || dir.unruled != nil {
 		at, err := s.store.sides.find(folder.DirID{}, name)
 		if err != nil {
 			return on, err
-		} else if dir.rules.Awaited() && !exists(at.shown()) {
-			return on, replica.ErrCatchingUp
+		} else if dir.unruled != nil && !exists(at.shown()) {
+			return on, dir.unruled
 		}
 		// A directory that no rule covers is shared, even if it holds ignored files already.
 		on = Side(!exists(&at.shared) && (covered || exists(&at.private) && (!at.private.IsDir() || !isDir)))
@@ -64,7 +65,7 @@ func (s *Sorter) Sort(name string, isDir bool) (Side, error) {
 		dir.open[on] = true
 	}
 	if s.stale = !isDir && dir.rules.ComeFrom(name); on == Private && isDir {
-		s.dirs = append(s.dirs, sortedDir{path: name, rules: dir.rules, open: map[Side]bool{Private: true}})
+		s.dirs = append(s.dirs, sortedDir{path: name, rules: dir.rules, unruled: dir.unruled, open: map[Side]bool{Private: true}})
 	}
 	return on, nil
 }
@@ -78,7 +79,8 @@ func (s *Sorter) dir(name string) *sortedDir {
 		}
 		s.dirs = s.dirs[:len(s.dirs)-1]
 	}
-	d := sortedDir{path: name, rules: s.store.rules.in(name), open: map[Side]bool{Shared: true}}
+	d := sortedDir{path: name, open: map[Side]bool{Shared: true}}
+	d.rules, d.unruled = s.store.rules.arrived(name)
 	if s.store.Private() != nil {
 		at, _ := s.store.sides.find(folder.DirID{}, name) // The item's plan reports a bad path.
 		d.mixed = exists(&at.private) || !exists(&at.shared)

@@ -101,6 +101,7 @@ func (s *Store) adopt(private *replica.Replica) {
 			(*fn)(s.ShownAs(dir), name)
 		}
 	})
+	s.rules.expect()
 	s.sides.private.Store(private)
 	s.mirrors.note(slot{})
 }
@@ -159,7 +160,20 @@ func (s *Store) enter() (leave func()) {
 // takes its lock several times, and a save may wait behind an import for each.
 func (s *Store) idle() bool { return s.Private() == nil && (s.start == nil || s.rules.none()) }
 
-// Doubt says why the rules may not all be here yet, on a device that is known to have some.
+// ExpectRules says that the folder has had rules, though the device may lack them now. It then
+// takes no new file while it is catching up, since it cannot tell which side that belongs on.
+func (s *Store) ExpectRules() { s.rules.expect() }
+
+// Ruled reports whether ExpectRules has been called, or a rules file seen.
+func (s *Store) Ruled() bool { return s.rules.ruled.Load() }
+
+// OnRuled returns a channel that is closed once Ruled is true.
+func (s *Store) OnRuled() <-chan struct{} { return s.rules.known }
+
+// AwaitsRules reports whether the folder has rules that the device may lack.
+func (s *Store) AwaitsRules() bool { return s.Ruled() && s.sides.doubt() != nil }
+
+// Doubt says why the two sides cannot be joined yet, on a device that has both.
 func (s *Store) Doubt() error {
 	if s.Private() == nil {
 		return nil

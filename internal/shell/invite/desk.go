@@ -104,7 +104,7 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 		return err
 	}
 	v, draft, err := d.draft(h, bound, peer)
-	o := offer{Refusal: refusalOf(err)}
+	o := offer{Refusal: refusalOf(err), Ruled: err == nil && d.Welcome().Ruled}
 	if draft != nil {
 		if o.Draft = draft.Marshal(); d.Terms != nil {
 			o.Terms = d.Terms()

@@ -46,6 +46,7 @@ type offer struct {
 	// Draft is empty if the newcomer's key is a member already.
 	Draft []byte
 	Terms Terms
+	Ruled bool
 }
 
 func (o offer) MarshalCBOR() ([]byte, error)     { return tuple.Marshal(&o, 2) }
@@ -79,6 +80,9 @@ type Welcome struct {
 	// Hubs is the organisation's signed hub list, if there is one.
 	Hubs  []byte
 	Addrs map[circle.DeviceID][]string
+	// Ruled says that the folder has had ignore rules. It goes in the offer, since
+	// earlier releases refuse a longer Welcome.
+	Ruled bool `cbor:"-"`
 }
 
 // The reasons why a sponsor refuses.

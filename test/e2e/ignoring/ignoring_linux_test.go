@@ -275,6 +275,38 @@ func TestEmptiedDeviceNeitherSendsNorListsByItsIgnoredFilesAlone(t *testing.T) {
 	}
 }
 
+func TestDeviceThatHasIgnoredNothingTakesNoNewFileBeforeItsRules(t *testing.T) {
+	w, a, b := pair(t, "*.log\n")
+	c := w.Node("new")
+	c.Join(b)
+	a.Stop()
+	b.Stop()
+	must(t, os.RemoveAll(filepath.Join(a.Home, "store")))
+	w.WriteFile("tree/b.log", "private")
+	for _, n := range []*node{a, c} {
+		n.Up()
+		says(t, n.Try(strings.NewReader("private"), "put", "-", "a.log", "--wait=saved").Stderr, "catching up")
+		says(t, n.Try(nil, "put", w.Path("tree"), "tree", "--wait=saved").Stderr, "catching up")
+		n.Stop()
+	}
+	for _, n := range []*node{b, a, c} {
+		n.Up()
+	}
+	w.Settle(a, b, c)
+	c.Save("a.log", "private")
+	lists(t, c, "!a.log")
+}
+
+func TestNewDeviceSavesOfflineInAFolderWithNoRules(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	a, b := w.Circle("laptop")[0], w.Node("new")
+	b.Join(a)
+	a.Stop()
+	b.Up()
+	b.Save("note", "1")
+}
+
 // packs returns the files that hold the content of a device's ignored files, and their size.
 func packs(t *testing.T, n *node) (paths []string, size int64) {
 	paths, err := filepath.Glob(filepath.Join(n.Home, "ignored/store/chunks/*.pack"))
