@@ -71,9 +71,7 @@ func (c *committer) advance(l lane.Lane, tips ...causal.Tip) {
 func (c *committer) hold(v *folder.Version, l lane.Lane) {
 	c.pending[l].Add(v.Dot)
 	c.r.cache.forget(v.Dot)
-	if v.Role == folder.Edit && c.r.archive.tree.Shown.Has(v.Dot) {
-		c.r.earlier.drop(v.File)
-	}
+	c.r.archive.noteWhole(v)
 	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
 	addSize(&c.r.space.claimed, v.Content.Size)
 	c.wake(l)

@@ -14,8 +14,8 @@ import (
 type earlier struct {
 	dots   causal.Set
 	byFile map[folder.FileID]causal.Dot
-	// early has the whole versions that a replay has retired on a checkpoint's word, before
-	// it came to their successors.
+	// early has the versions that a replay has retired before it came to their successors,
+	// on a checkpoint's word, or before it had found them to be whole.
 	early causal.Set
 }
 
@@ -41,6 +41,7 @@ func (e *earlier) forget(v *folder.Version) {
 	if e.dots.Has(v.Dot) {
 		e.drop(v.File)
 	}
+	e.early.Remove(v.Dot)
 }
 
 // load is called once dots has been read back.
@@ -52,20 +53,56 @@ func (e *earlier) load(tree *folder.Tree) {
 	}
 }
 
+// awaited returns an edit of v's file that is shown and not here, or nil.
+func (a *archive) awaited(v *folder.Version) *folder.Version {
+	for _, h := range a.tree.Siblings(&v.Meta) {
+		if h.Role == folder.Edit && !a.r.Has(h) {
+			return h
+		}
+	}
+	return nil
+}
+
+// backs reports whether a past version, if whole, could stand in for a file that the device
+// means to keep, and lacks.
+func (a *archive) backs(v *folder.Version) bool {
+	if v.Kind != folder.File || v.Role != folder.Edit || !v.Content.Stored() {
+		return false
+	}
+	h := a.awaited(v)
+	return h != nil && (!a.r.cache.on() || a.r.pins.covers(h))
+}
+
 // noteRetired is called with each version that becomes past.
 func (a *archive) noteRetired(v *folder.Version) {
 	r := a.r
-	whole := v.Content.Stored() && r.Has(v)
-	if _, kept := r.earlier.byFile[v.File]; v.Kind != folder.File || v.Role != folder.Edit || !whole && !kept {
-		return
-	} else if whole && r.snapshots.replaying && a.log.Dead().Has(v.Dot) {
+	whole := r.Has(v)
+	if r.snapshots.replaying && (whole && a.log.Dead().Has(v.Dot) || !whole && r.wants.mayBeHere(v.Dot)) {
 		r.earlier.early.Add(v.Dot)
 	}
-	edits := slices.DeleteFunc(a.tree.Siblings(&v.Meta), func(h *folder.Version) bool { return h.Role != folder.Edit })
-	if len(edits) == 0 || !slices.ContainsFunc(edits, func(h *folder.Version) bool { return !r.Has(h) }) {
-		r.earlier.drop(v.File)
-	} else if whole && (!r.cache.on() || r.pins.covers(edits[0])) {
+	if whole && a.backs(v) {
 		r.earlier.put(v)
+	} else {
+		a.release(v)
+	}
+}
+
+// release gives up the last whole version of v's file, if the file no longer needs it.
+func (a *archive) release(v *folder.Version) {
+	if _, kept := a.r.earlier.byFile[v.File]; kept && a.awaited(v) == nil {
+		a.r.earlier.drop(v.File)
+	}
+}
+
+// noteWhole is called when all of a version's content is found to be here.
+func (a *archive) noteWhole(v *folder.Version) {
+	e := &a.r.earlier
+	if !a.tree.Past.Has(v.Dot) {
+		a.release(v)
+	} else if e.early.Remove(v.Dot) && a.backs(v) {
+		if kept := a.tree.Get(e.byFile[v.File]); kept == nil || kept.Order < v.Order {
+			e.put(v)
+		}
 	}
 }
 
@@ -73,11 +110,10 @@ func (a *archive) noteRetired(v *folder.Version) {
 func (a *archive) reviewEarly() {
 	e := &a.r.earlier
 	for v := range a.tree.Each(e.early.Intersect(a.tree.Past)) {
-		if kept := a.tree.Get(e.byFile[v.File]); kept == nil || kept.Order < v.Order {
-			a.noteRetired(v)
+		if a.r.Has(v) {
+			a.noteWhole(v)
 		}
 	}
-	e.early = nil
 }
 
 // Earlier puts a file's last whole version in the place of an entry that could not be read,

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -128,15 +129,7 @@ func (h *historian) thin() {
 			return verdict.Unshielded
 		})
 	}
-	for v := range r.each(due) {
-		if r.health.usable() != nil {
-			return
-		} else if r.archive.retains(v.Dot) {
-			h.spared = true
-		} else {
-			h.expire(v)
-		}
-	}
+	h.spared = h.letGo(due)
 	for v := range r.each(heirs) {
 		if v.Content.Level > 0 {
 			h.unmeasured.Add(v.Dot)
@@ -144,10 +137,38 @@ func (h *historian) thin() {
 	}
 }
 
+// letGo expires some past versions, and reports whether it has spared any. Whatever has become
+// of a file's current version here, as after damage or a power cut, its newest whole one stays
+// until that is back. It lets go of the lock meanwhile.
+func (h *historian) letGo(dots causal.Set) (spared bool) {
+	r, a := h.r, &h.r.archive
+	newest := map[folder.FileID]*folder.Version{}
+	for v := range r.each(dots) {
+		whole := r.Has(v)
+		switch {
+		case r.health.usable() != nil:
+			return true
+		case a.retains(v.Dot), !whole && r.wants.mayBeHere(v.Dot) && a.backs(v):
+			spared = true
+		case whole && a.backs(v):
+			kept := cmp.Or(newest[v.File], a.tree.Get(r.earlier.byFile[v.File]))
+			if kept == nil || kept.Order < v.Order || !r.Has(kept) {
+				newest[v.File], v = v, kept
+			}
+			if spared = true; v != nil && !a.retains(v.Dot) {
+				h.expire(a.tree.Get(v.Dot))
+			}
+		default:
+			h.expire(v)
+		}
+	}
+	return spared
+}
+
 // expire drops the content and name of a version, if it is past.
 func (h *historian) expire(v *folder.Version) {
 	r := h.r
-	if !r.archive.tree.Past.Has(v.Dot) {
+	if v == nil || !r.archive.tree.Past.Has(v.Dot) {
 		return
 	}
 	addSize(&r.space.garbage, r.archive.tree.Cost(v))
@@ -165,11 +186,14 @@ func (h *historian) work(periodic bool) {
 	}
 	before := tree.Past.Len()
 	for len(h.purged) > 0 {
-		d := h.purged.First()
-		if v := tree.Get(d); h.purged.Remove(d) && v != nil && (!r.archive.retains(d) || tree.Strikes.Has(v.ReplacedBy())) {
-			h.expire(v)
+		purged := h.purged
+		h.purged = nil
+		h.letGo(purged)
+		for v := range r.each(purged.Intersect(tree.Past)) {
+			if tree.Strikes.Has(v.ReplacedBy()) { // Its file has been deleted.
+				h.expire(v)
+			}
 		}
-		r.mu.Pace()
 	}
 	if h.measure(); periodic || h.due() {
 		h.thin()

@@ -197,6 +197,9 @@ func (w *wants) coming() (dots causal.Set) {
 	return dots.Union(lacking.Intersect(w.fetcher.Dots()))
 }
 
+// mayBeHere reports whether a version's content may be whole, though that has yet to be seen.
+func (w *wants) mayBeHere(d causal.Dot) bool { return w.unchecked.Has(d) || w.fetcher.Finishing(d) }
+
 // checking reports whether some content may be here that the report lacks.
 func (w *wants) checking() bool { return len(w.unchecked) > 0 || w.fetcher.Walking() }
 
