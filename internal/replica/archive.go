@@ -76,11 +76,12 @@ func (a *archive) hooks() folder.Hooks {
 		},
 		Held: func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
 		Shown: func(v *folder.Version) {
-			r.pins.shown(v)
+			r.pins.changed(v)
 			r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v})
 		},
 		Retired: func(v *folder.Version, k folder.Keepsake) {
 			a.noteRetired(v)
+			r.pins.changed(v)
 			r.wants.retired(v)
 			r.historian.retired(v, k)
 		},
@@ -162,8 +163,13 @@ func (in *intake) offer(x *arrival) bool {
 	case a.missing.Has(h.Dot), old == nil && covered:
 		x.Covered = covered
 		in.accept(x)
-	case !differs && old != nil && x.notes.Synced:
-		a.hearFirm(causal.SetOf(h.Dot))
+	case !differs && old != nil:
+		if x.notes.Synced {
+			a.hearFirm(causal.SetOf(h.Dot))
+		}
+		if a.live(h.Dot) && !a.r.Has(old) && !a.r.cache.parked.Has(h.Dot) {
+			a.r.wants.requeue(causal.SetOf(h.Dot)) // Its chunks may have come again with it.
+		}
 	}
 	return true
 }

@@ -94,7 +94,9 @@ func (n *fence) settle() {
 	var gone causal.Set
 	open, granted := r.leases.open(), n.twice(n.leaving, func(f *flow) causal.Set { return f.yes })
 	for v := range r.archive.tree.Each(granted) {
-		if !r.pins.covers(v) && !open.Has(v.Dot) {
+		if r.pins.covers(v) {
+			r.pins.versions.Add(v.Dot) // or it would be offered again at once
+		} else if !open.Has(v.Dot) {
 			gone.Add(v.Dot)
 			r.health.tap(Event{Kind: ContentDropped, ID: v.ID, Version: v})
 		}

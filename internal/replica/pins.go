@@ -60,8 +60,8 @@ func (p *Pins) sortAll() {
 	p.r.cache.due.within(p.r, Cache, 0)
 }
 
-// shown is called with each version that enters the view.
-func (p *Pins) shown(v *folder.Version) {
+// changed is called with each version that enters the view, or leaves it.
+func (p *Pins) changed(v *folder.Version) {
 	if len(p.list) == 0 && !p.kept[v.Object()] {
 		return
 	} else if v.Kind == folder.Dir && v.Moves > 0 {
@@ -99,8 +99,12 @@ func (p *Pins) sort() {
 			if p.unsorted.Remove(d); v == nil || !v.Content.Stored() {
 				continue
 			}
-			pinned := p.covers(v)
-			for _, sibling := range append(tree.Siblings(&v.Meta), v) { // A move takes the edit along.
+			file := tree.Siblings(&v.Meta) // A move takes the edit along.
+			if r.archive.live(d) {
+				file = append(file, v)
+			}
+			pinned := len(file) > 0 && p.covers(file[len(file)-1])
+			for _, sibling := range file {
 				if pinned {
 					p.versions.Add(sibling.Dot)
 				} else {
