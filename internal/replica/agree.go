@@ -6,21 +6,13 @@ import (
 	"lockbox/internal/rules/causal"
 )
 
-// compute returns a checkpoint of what this device has, or nil while that is changing. It
-// forgets only what is dead. What is pending is listed as such, with all that it may yet
-// replace, so a lost save holds up no checkpoint.
+// compute returns a checkpoint of what this device has, or nil while that is changing.
 func (c *checkpoints) compute() *causal.Checkpoint {
-	r, a, tree := c.r, &c.r.archive, c.r.archive.tree
+	r, a := c.r, &c.r.archive
 	if r.catchUp.behind() || a.firm.Busy() || a.firm.Tangled() || len(a.stranded)+len(r.committer.behind)+len(a.doomed()) > 0 {
 		return nil
 	}
-	frontier := a.log.Frontier.Dots()
-	pending := a.firm.Pending().Union(a.missing.Minus(a.kept())).Union(a.waivers()).Intersect(frontier).Minus(a.log.Dead())
-	if pending.CountSpans() > maxWanted || !pending.Includes(a.missing) {
-		return nil
-	}
-	live := tree.Shown.Union(tree.Waiting).Union(a.firm.Spared()).Union(pending).Intersect(frontier).Minus(a.log.Dead())
-	return causal.NewCheckpoint(r.cfg.Circle, slices.Clone(a.log.Frontier), live, pending)
+	return c.local().Propose(a.waivers(), maxWanted)
 }
 
 // waivers returns those that still speak of a pending version, and forgets the rest.
@@ -31,13 +23,6 @@ func (a *archive) waivers() causal.Set {
 		}
 	}
 	return a.tree.Waivers
-}
-
-// agrees reports whether this device would sign a peer's proposal: it finds the same
-// versions dead, and those that are vouched for firm.
-func (c *checkpoints) agrees(k *causal.Checkpoint) bool {
-	ours := c.compute()
-	return ours != nil && c.r.archive.log.SameTips(ours, k) && slices.Equal(k.Live, ours.Live) && k.Pending.Includes(ours.Pending)
 }
 
 func (c *checkpoints) needless() int {

@@ -22,8 +22,8 @@ const (
 func (r *Replica) HubAnswered(answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.peers.hub = answered; answered && r.catchUp.hubAt.IsZero() {
-		r.catchUp.noteFirstHub()
+	if r.peers.hub = answered; answered {
+		r.catchUp.noteHub()
 	}
 	r.peers.clear()
 	r.catchUp.review()

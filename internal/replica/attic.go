@@ -50,7 +50,7 @@ func (t *attic) returning() bool {
 // lets go of the lock meanwhile.
 func (t *attic) bringBack() error {
 	r := t.r
-	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.partial {
+	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.Partial {
 		return nil
 	}
 	defer func() { t.tried = true }()

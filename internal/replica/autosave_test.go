@@ -65,7 +65,7 @@ func autosave(n *node, saves int, save func(*node, int, []byte)) {
 
 // checkpointNow has a checkpoint made, however few headers it lets the devices forget.
 func (n *node) checkpointNow() {
-	n.checkpoints.wanted = true
+	n.checkpoints.Wanted = true
 	n.mender.soon()
 	n.w.run(10 * time.Second)
 }
@@ -146,7 +146,7 @@ func TestOldTemporaryFileStaysGone(t *testing.T) {
 		}
 	})
 	w.now = w.now.Add(folder.DefaultAge)
-	a.checkpoints.wanted = true
+	a.checkpoints.Wanted = true
 	w.connect(a, b)
 	if w.run(10 * time.Second); b.archive.tree.Get(link.Dot) != nil {
 		t.Fatal("the first rename is still kept")

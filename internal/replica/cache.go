@@ -88,7 +88,7 @@ func (c *cacher) needed(among causal.Set) causal.Set {
 // unsure reports whether a member may be about to report for the first time in this
 // run. Until it has, all that it holds may look needed.
 func (c *cacher) unsure() bool {
-	r, until, reported := c.r, c.r.catchUp.startedAt.Add(callTime), 0
+	r, until, reported := c.r, c.r.catchUp.AllCalled(), 0
 	for f := range r.peers.flows() {
 		reported += btoi(f.reported())
 	}

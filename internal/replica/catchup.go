@@ -7,61 +7,31 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/store"
 )
 
-const (
-	// hubPatience is how long a starting device waits for a hub, which may be its
-	// only way to the members that joined after its disk was copied.
-	hubPatience = 2 * time.Second
-	// callTime is a little over the pause between a member's dials, and hubCallTime
-	// over its pause before it dials a device that a hub has introduced.
-	callTime    = 3500 * time.Millisecond
-	hubCallTime = 1500 * time.Millisecond
-	// A member that is first reached within lateContact of the start makes the device
-	// catch up as if it had been reached in time.
-	lateContact = 15 * time.Second
-	// nearTime is ample for a handshake on a LAN.
-	nearTime = 80 * time.Millisecond
-)
-
-// catchUp knows how much the device may lack, and so which answers it can give.
-//
-// A store that is known to be empty, erased or old may lack anything, and is called
-// not filled. That lasts, over restarts too, until the device has all the headers of
-// one peer that says it lacks none, or of every member. A store that has been restored
-// from a backup looks filled, so each run also counts as starting until it has caught
-// up with the peers in reach.
+// catchUp gathers what package catchup needs to know, and refuses the answers that could be wrong.
 type catchUp struct {
-	r                    *Replica
-	filled, filledOnDisk bool
-	starting             bool
-	// partial is set from adopting a checkpoint until the versions that it lists have come.
-	partial bool
+	r *Replica
+	catchup.Start
+	catchup.Fill
+	filledOnDisk bool
 	// whole is set while the device tells its peers that it lacks no header. For that it
 	// must be filled and have started, and its report must have all the headers that it
 	// had by then. owed has those that the report still lacks.
 	whole bool
 	owed  causal.Set
-	// asked has the members that have supplied all that they could.
-	asked []circle.DeviceID
 	// awaited has the edits that came during the start and wait for their content,
 	// and small those of them that a reader waits for too.
 	awaited, small causal.Set
-
-	startedAt  time.Time
-	callsUntil time.Time // see expectsCall
-	hubAt      time.Time // when a hub first answered
-	met        bool      // it has caught up with some member in this run
 }
 
 // An empty file says that a store is filled.
@@ -83,13 +53,11 @@ func (c *catchUp) alone() bool {
 
 // begin is called once the archive is loaded.
 func (c *catchUp) begin() {
-	if c.starting, c.startedAt = true, c.r.cfg.Now(); !c.r.cfg.Offline && !c.alone() {
-		c.callsUntil = c.startedAt.Add(callTime)
-	}
+	c.Start = catchup.Begin(c.r.cfg.Now(), !c.r.cfg.Offline && !c.alone())
 	c.review()
 }
 
-func (c *catchUp) behind() bool { return c.starting || !c.filled }
+func (c *catchUp) behind() bool { return c.Starting || !c.Filled }
 
 func (c *catchUp) changed() {
 	c.r.cfg.Wake(Snapshot)
@@ -101,27 +69,24 @@ func (c *catchUp) changed() {
 // noteRollback is called when a peer brings a version that this device wrote, and
 // no longer knows.
 func (c *catchUp) noteRollback() {
-	if c.filled {
-		c.filled, c.asked = false, nil
+	if c.RolledBack() {
 		c.changed()
 	}
 }
 
 // noteNews is called when a member or a hub may know more than this device.
 func (c *catchUp) noteNews() {
-	if !c.met && !c.starting && c.r.cfg.Now().Before(c.startedAt.Add(lateContact)) {
-		c.starting = true
+	if c.News(c.r.cfg.Now()) {
 		c.r.clock.wakeAt(c.r.cfg.Now())
 		c.changed()
 	}
 }
 
-func (c *catchUp) noteFirstHub() {
-	if c.hubAt = c.r.cfg.Now(); !c.callsUntil.IsZero() && c.hubAt.Before(c.startedAt.Add(lateContact)) {
-		c.callsUntil = c.hubAt.Add(hubCallTime)
+func (c *catchUp) noteHub() {
+	if c.HubAnswered(c.r.cfg.Now()) {
 		c.r.clock.signal(Progress)
+		c.noteNews()
 	}
-	c.noteNews()
 }
 
 // noteWaiting is called with a version that waits for its content.
@@ -138,7 +103,7 @@ func (c *catchUp) probing() bool {
 	r := c.r
 	return c.awaitsOthers(func(s *Session) bool {
 		f := s.flow
-		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.filled && !f.whole && !r.clock.passed(f.reportedAt.Add(silenceTime))
+		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.Filled && !f.whole && !r.clock.passed(f.reportedAt.Add(silenceTime))
 		return pending && !c.levelWith(s)
 	})
 }
@@ -146,42 +111,27 @@ func (c *catchUp) probing() bool {
 // awaitsOthers reports whether a member may yet be met, or has a session that is pending.
 func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 	r, p := c.r, &c.r.peers
-	// A lone founder with no hub has nobody to ask. If its log is old, peers call.
-	online := p.online()
-	dialled := online == len(r.book.Peers) && r.log.Len() > 0 || !p.settledAt.IsZero()
-	deadline := c.startedAt.Add(askTime)
-	if !c.hubAt.IsZero() {
-		// A hub introduces members that no earlier dial could have found.
-		dialled, deadline = online == len(r.book.Peers), c.hubAt.Add(askTime)
-	} else if r.log.Enrolment() != nil && online == 0 {
-		dialled, deadline = false, c.startedAt.Add(hubPatience)
+	met := p.onlineIDs()
+	reach := catchup.Reach{
+		Members: len(r.book.Peers), Online: len(met), HasLog: r.log.Len() > 0, Enrolled: r.log.Enrolment() != nil, Settled: !p.settledAt.IsZero(),
+		MetListed: p.present != nil && !slices.ContainsFunc(p.present, func(id circle.DeviceID) bool { return id != r.self && !slices.Contains(met, id) }),
 	}
-	if !dialled && !c.metAllPresent() && !r.clock.passed(deadline) {
+	if !r.clock.passed(c.DialsUntil(reach)) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
-		mayBeMember := s.member || !r.log.Live(r.self) || !known && r.cfg.Now().Before(c.startedAt.Add(lateContact))
+		mayBeMember := s.member || !r.log.Live(r.self) || !known && c.Recent(r.cfg.Now())
 		return mayBeMember && pending(s) && !r.clock.passed(s.heard.Add(silenceTime))
 	})
-}
-
-// metAllPresent reports whether there is a session with each member that a hub says is
-// online, and any other that is close by has had time to answer.
-func (c *catchUp) metAllPresent() bool {
-	r := c.r
-	met := r.peers.onlineIDs()
-	return r.peers.present != nil && len(met) > 0 &&
-		!slices.ContainsFunc(r.peers.present, func(id circle.DeviceID) bool { return id != r.self && !slices.Contains(met, id) }) &&
-		r.clock.passed(c.startedAt.Add(nearTime))
 }
 
 // summary is a digest of the headers and checkpoints that this device has, or nil if it
 // knows that something is still to come.
 func (c *catchUp) summary() []byte {
 	r, a := c.r, &c.r.archive
-	if !c.filled || c.partial || len(a.missing)+len(a.tree.Waiting) > 0 {
+	if !c.Filled || c.Partial || len(a.missing)+len(a.tree.Waiting) > 0 {
 		return nil
 	}
 	b := causal.AppendFrontier(nil, r.book.Frontier)
@@ -201,7 +151,7 @@ func (c *catchUp) levelWith(s *Session) bool {
 // review moves on, if it is time.
 func (c *catchUp) review() {
 	r, a := c.r, &c.r.archive
-	if c.behind() || c.partial || !c.met || len(r.erasure.dots) > 0 {
+	if c.behind() || c.Partial || !c.Met || len(r.erasure.dots) > 0 {
 		c.hearPeers()
 	}
 	if len(c.awaited) > 0 {
@@ -214,14 +164,14 @@ func (c *catchUp) review() {
 			c.awaited = offered
 		}
 	}
-	if c.starting && !c.probing() && !c.expectsEdits() && !c.expectsRemovals() {
-		c.starting, c.owed = false, a.log.Frontier.Dots()
+	if c.Starting && !c.probing() && !c.expectsEdits() && !c.expectsRemovals() {
+		c.Starting, c.owed = false, a.log.Frontier.Dots()
 		c.changed()
 	}
 	if len(c.owed) > 0 {
 		c.owed = c.owed.Intersect(a.log.Frontier.Dots()).Minus(r.book.Frontier.Dots())
 	}
-	whole := !c.behind() && !c.partial && !c.promised(true) && !r.erasure.hides() && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
+	whole := !c.behind() && !c.Partial && !c.expectsHeaders() && !r.erasure.hides() && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
 	if whole != c.whole {
 		c.whole = whole
 		for f := range r.peers.flows() {
@@ -229,23 +179,18 @@ func (c *catchUp) review() {
 		}
 	}
 	// A file whose directory is unknown would only be noise while many are arriving.
-	a.tree.ShowOrphans(r.cfg.Salvage || !c.behind() && !c.partial)
+	a.tree.ShowOrphans(r.cfg.Salvage || !c.behind() && !c.Partial)
 }
 
-// promised reports whether a member that has not supplied all it could has said
-// that it has headers which this device lacks.
-func (c *catchUp) promised(inReach bool) bool {
-	r := c.r
-	if inReach {
-		for f := range r.peers.flows() {
-			if len(f.goal) > 0 && !slices.Contains(c.asked, f.session.peer) {
-				return true
-			}
+// expectsHeaders reports whether a member in reach that has not supplied all it could has
+// said that it has headers which this device lacks.
+func (c *catchUp) expectsHeaders() bool {
+	for f := range c.r.peers.flows() {
+		if len(f.goal) > 0 && !c.Asked(f.session.peer) {
+			return true
 		}
-		return false
 	}
-	have := r.archive.log.Frontier.Dots().Union(r.archive.forked())
-	return slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !slices.Contains(c.asked, p.ID) && !have.Includes(p.Headers) })
+	return false
 }
 
 func (c *catchUp) expectsEdits() bool {
@@ -256,49 +201,48 @@ func (c *catchUp) expectsEdits() bool {
 // expectsRemovals reports whether doomed versions are about to go. While the device is
 // partial they wait for a member that may be out of reach for long.
 func (c *catchUp) expectsRemovals() bool {
-	return !c.partial && c.r.peers.anyFlow() && len(c.r.archive.doomed()) > 0
+	return !c.Partial && c.r.peers.anyFlow() && len(c.r.archive.doomed()) > 0
 }
 
 func (c *catchUp) hearPeers() {
 	r, a := c.r, &c.r.archive
-	// A supplier is a witness that has all the headers under the checkpoints.
-	witnessed, supplied := false, false
+	var sources []catchup.Source
 	for f := range r.peers.flows() {
 		if f.caughtUp() {
-			supplied = supplied || c.partial && f.whole && f.report.Headers.Includes(a.log.Covered())
-			if c.met, witnessed = true, witnessed || f.whole; !slices.Contains(c.asked, f.session.peer) {
-				c.asked = append(c.asked, f.session.peer)
-			}
+			c.Met, sources = true, append(sources, catchup.Source{Report: f.report, Whole: f.whole})
 		} else if c.levelWith(f.session) {
-			c.met = true
+			c.Met = true
 		} else if len(f.goal) > 0 && !f.noted {
 			f.noted = true
 			c.noteNews()
 		}
 	}
-	everyone := c.askedEveryone()
-	if c.partial && ((supplied || everyone) && r.puller.from == nil || len(a.missing) == 0) {
-		c.partial = false
+	heard := c.Hear(sources, a.log.Covered())
+	gaps := catchup.Gaps{Pulling: r.puller.from != nil, Missing: len(a.missing) > 0, AskedAll: c.askedEveryone()}
+	if c.EndPartial(heard, gaps) {
 		r.checkpoints.spareDoomed()
 		r.mender.soon()
 	}
-	if !c.filled && (witnessed && !c.partial && !c.promised(false) && len(r.snapshots.lost) == 0 || everyone && !c.probing()) &&
-		r.puller.from == nil && !r.space.isFull() && !a.staging() {
-		c.filled, c.owed = true, a.log.Frontier.Dots()
+	if c.Filled {
+		return
+	}
+	gaps.Lost, gaps.Blocked = len(r.snapshots.lost) > 0, r.space.isFull() || a.staging()
+	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
+	if c.EndRefill(heard, gaps) {
+		c.owed = a.log.Frontier.Dots()
 		c.changed()
 	}
 }
 
 func (c *catchUp) askedEveryone() bool {
-	r := c.r
-	return r.health.usable() == nil && !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !slices.Contains(c.asked, p.ID) })
+	return c.r.health.usable() == nil && c.AskedAll(c.r.book.Peers)
 }
 
 // saveFilled brings the file up to date. It is called without the lock.
 func (c *catchUp) saveFilled() (err error) {
 	r := c.r
 	var filled, was bool
-	r.mu.Do(func() { filled, was = c.filled, c.filledOnDisk })
+	r.mu.Do(func() { filled, was = c.Filled, c.filledOnDisk })
 	if name := filledName(store.IndexDir(r.cfg.Tenure)); filled == was {
 		return nil
 	} else if !filled {
@@ -325,7 +269,7 @@ func (c *catchUp) await(ctx context.Context, enough func() bool) error {
 		if r.peers.stranded() {
 			r.peers.wanted()
 		}
-		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.starting || !c.filled && c.probing() || !c.behind() && r.attic.returning()) && !enough() {
+		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.Starting || !c.Filled && c.probing() || !c.behind() && r.attic.returning()) && !enough() {
 			r.clock.lookAt = earliest(r.clock.lookAt, r.clock.next) // probing may end by a deadline alone
 			return false, nil
 		}
@@ -333,15 +277,13 @@ func (c *catchUp) await(ctx context.Context, enough func() bool) error {
 	})
 }
 
-// expectsCall reports whether a device that has just started, and has reached
-// nobody, may yet be dialled. If its home is old, that is how it meets the members
-// that have joined since.
+// expectsCall reports whether a device that has just started may yet be dialled.
 func (c *catchUp) expectsCall() bool {
-	r := c.r
-	if c.met || !r.cfg.Now().Before(c.callsUntil) || r.health.usable() != nil {
+	r, until := c.r, c.CallsUntil()
+	if !r.cfg.Now().Before(until) || r.health.usable() != nil {
 		return false
 	}
-	r.clock.signalAt(c.callsUntil)
+	r.clock.signalAt(until)
 	return true
 }
 
@@ -353,10 +295,10 @@ func (r *Replica) Doubt(v *folder.Version) error {
 	switch {
 	case r.cfg.Salvage:
 	case v == nil:
-		if !c.filled || r.attic.returning() || r.erasure.hides() {
+		if !c.Filled || r.attic.returning() || r.erasure.hides() {
 			return ErrCatchingUp
 		}
-	case !c.filled && v.Kind != folder.Dir && !r.author.written.Has(v.Dot):
+	case !c.Filled && v.Kind != folder.Dir && !r.author.written.Has(v.Dot):
 		return ErrCatchingUp // A version may arrive before what replaced it.
 	case r.erasure.hides() && r.archive.tree.Outdated(v):
 		return ErrCatchingUp

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/folder"
 )
 
@@ -305,7 +306,7 @@ func TestOldDiskFoundOutLateStillRefills(t *testing.T) {
 	n[0].put("large", random(12<<20))
 	w.run(time.Second)
 	restore()
-	w.run(2 * lateContact)
+	w.run(2 * catchup.LateContact)
 	w.connect(n[0], n[1])
 	w.stepUntil(func() bool { return n[0].Status().Files > 0 })
 	w.isolate(n[1])

@@ -54,7 +54,7 @@ func Describe(r *Replica) string {
 	defer r.mu.Unlock()
 	a, w := &r.archive, &r.wants
 	var b strings.Builder
-	fmt.Fprintf(&b, "%.6s filled=%t starting=%t partial=%t whole=%t", r.self, r.catchUp.filled, r.catchUp.starting, r.catchUp.partial, r.catchUp.whole)
+	fmt.Fprintf(&b, "%.6s filled=%t starting=%t partial=%t whole=%t", r.self, r.catchUp.Filled, r.catchUp.Starting, r.catchUp.Partial, r.catchUp.whole)
 	for _, set := range []struct {
 		name string
 		dots causal.Set

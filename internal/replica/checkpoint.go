@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -8,33 +9,18 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/checkpoint"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
 )
 
-const (
-	// A checkpoint is due once needless headers outnumber minNeedless and a quarter
-	// of the versions that are kept, so that making them costs in step with the saves.
-	minNeedless = 2048
-	// proposalGap is the wait before another try, if the peer was not ready to sign.
-	proposalGap = 2 * time.Second
-)
-
-// checkpoints makes checkpoints with peers, and takes on theirs.
-//
-// Every checkpoint that a member passes on is taken on, so that all devices end with
-// the same ones. What it removes from this device's folder is believed only if two
-// devices signed it, and this one cannot check it. Otherwise those versions are said
-// again, so a false checkpoint ends with nothing changed.
+// checkpoints makes checkpoints with peers, and takes on theirs, as package checkpoint decides.
 type checkpoints struct {
 	r   *Replica
 	ids []causal.ID // of the log's checkpoints; never changed in place
 	// stubs counts the headers that have become needless since the last count.
 	stubs int
-	// wanted is set when a checkpoint is to be made at the first chance.
-	wanted    bool
-	proposeAt time.Time
-	gap       time.Duration
+	checkpoint.Schedule
 	// forgetDue is set when some stubs may be covered.
 	forgetDue bool
 	exceptions
@@ -44,12 +30,22 @@ type checkpoints struct {
 	writing sync.Mutex
 }
 
-func (c *checkpoints) threshold() int {
-	tree := c.r.archive.tree
-	if n := c.r.cfg.CheckpointAfter; n > 0 {
-		return n
+func (c *checkpoints) local() checkpoint.Local {
+	r, a := c.r, &c.r.archive
+	return checkpoint.Local{
+		Circle: r.cfg.Circle, Self: r.self, Members: r.log, Log: &a.log, Firm: &a.firm, Tree: a.tree, Copies: &r.book,
+		Kept: a.kept(), Missing: a.missing, Stranded: a.stranded, Forked: a.forked(),
 	}
-	return max(minNeedless, (tree.Shown.Len()+tree.Past.Len())/4)
+}
+
+// forks returns the chains on which k contradicts what this device has.
+func (c *checkpoints) forks(k *causal.Checkpoint) (chains []causal.ChainID) {
+	for _, t := range k.Frontier {
+		if c.r.archive.forks(causal.Tip{Dot: t.Dot, Tag: t.Tag}) {
+			chains = append(chains, t.Chain)
+		}
+	}
+	return chains
 }
 
 func (c *checkpoints) noteStub() {
@@ -61,20 +57,19 @@ func (c *checkpoints) noteStub() {
 // propose makes a checkpoint if one is due, and returns when to try again. It lets
 // go of the lock if the device is alone, and so signs by itself.
 func (c *checkpoints) propose() time.Time {
-	r, needless := c.r, c.needless()
-	if c.wanted = c.wanted && needless > 0; needless < c.threshold() && !c.wanted && len(c.ids) < 2 {
-		c.proposeAt, c.gap = time.Time{}, 0
+	r, tree, now := c.r, c.r.archive.tree, c.r.cfg.Now()
+	threshold := cmp.Or(r.cfg.CheckpointAfter, checkpoint.Threshold(tree.Shown.Len()+tree.Past.Len()))
+	if !c.Due(c.needless(), threshold, len(c.ids)) {
 		return time.Time{}
-	} else if now := r.cfg.Now(); now.Before(c.proposeAt) {
-		return c.proposeAt
+	} else if now.Before(c.Next()) {
+		return c.Next()
 	} else if len(r.book.Peers) > 0 && !r.peers.anyFlow() {
 		return time.Time{}
 	}
-	c.gap = min(max(c.gap+c.gap/2, proposalGap), time.Hour)
-	c.proposeAt = r.cfg.Now().Add(c.gap)
+	c.Tried(now)
 	k := c.compute()
 	if k == nil {
-		return c.proposeAt
+		return c.Next()
 	}
 	if k.Sign(r.cfg.Sign); len(r.book.Peers) == 0 {
 		unlocked(r, func() bool { return c.keep(k, func() bool { return true }) })
@@ -84,7 +79,7 @@ func (c *checkpoints) propose() time.Time {
 			f.feed.queueCheckpoint(k, true)
 		}
 	}
-	return c.proposeAt
+	return c.Next()
 }
 
 // receive takes a peer's checkpoint, or its proposal of one. It is called without
@@ -96,7 +91,7 @@ func (c *checkpoints) receive(f *flow, k *causal.Checkpoint, proposal bool) {
 			// One that an honest member has taken on is never refused, or devices would differ.
 			return f.live() && !r.archive.log.Overloads(k, f.session.peer)
 		}
-		if len(k.Signers) > 1 || !k.SignedBy(f.session.peer) || !c.agrees(k) {
+		if len(k.Signers) > 1 || !k.SignedBy(f.session.peer) || !checkpoint.Agrees(&r.archive.log, c.compute(), k) {
 			return false
 		}
 		k.Sign(r.cfg.Sign)
@@ -122,13 +117,11 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 	if list == nil {
 		return true
 	}
-	e := exceptions{c.disputed.Union(c.wouldDispute(k)), r.archive.doomed()}
-	if !c.checkable(k) {
+	verdict := c.local().Judge(k, c.forks(k))
+	if !verdict.Checkable {
 		r.author.endChains() // now, or a save made during the write could be one that k denies
-		// One that waits counts too: what follows it must not show ahead of its successor.
-		e.doomed = e.doomed.Union(r.archive.tree.Shown.Union(r.archive.tree.Waiting).Intersect(k.Dead()))
 	}
-	err := c.write(list, e)
+	err := c.write(list, exceptions{c.disputed.Union(verdict.Disputed), r.archive.doomed().Union(verdict.Doomed)})
 	if r.health.diskError(err); err != nil || r.health.err != nil {
 		return false
 	}
@@ -139,22 +132,20 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 // adopt lets go of the lock once k has taken effect.
 func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	r, a, tree := c.r, &c.r.archive, c.r.archive.tree
-	for _, t := range k.Frontier {
-		if a.forks(causal.Tip{Dot: t.Dot, Tag: t.Tag}) {
-			a.close(t.Chain)
-		}
+	for _, chain := range c.forks(k) {
+		a.close(chain)
 	}
 	had, covered := a.log.Frontier.Dots(), k.Frontier.Dots()
-	checkable, believed, removed := c.checkable(k), c.believes(k), k.Dead().Minus(a.log.Dead())
-	a.stranded.RemoveAll(c.excused(k))
+	verdict := c.local().Judge(k, nil)
+	a.stranded.RemoveAll(verdict.Excused)
 	c.load(k)
 	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID})
 
 	tree.SetNow(r.cfg.Now().UnixNano())
-	a.stranded.AddAll(c.denied(k, removed, believed).Union(c.revived(k, had)))
-	if !checkable {
+	a.stranded.AddAll(verdict.Restated)
+	if !verdict.Checkable {
 		r.author.endChains()
-		r.catchUp.partial, r.catchUp.asked = true, nil
+		r.catchUp.Adopted()
 	}
 	// Peers' copies on a closed chain were distrusted, and k now says which branch is meant.
 	settled := slices.ContainsFunc(a.closed, func(s causal.Part) bool { return covered.Tip(s.Chain) > had.Tip(s.Chain) })
@@ -164,7 +155,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		}
 		f.wake(lane.Urgent)
 	}
-	c.gap = 0
+	c.Adopted()
 	r.snapshots.soon()
 	if r.mender.soon(); !a.staging() {
 		c.obey()
@@ -217,18 +208,11 @@ func (a *archive) forkedOf(among causal.Set) (dots causal.Set) {
 	return dots
 }
 
-// lacksListed reports whether a checkpoint lists a version of which nothing is here.
-func (c *checkpoints) lacksListed() bool {
-	a := &c.r.archive
-	lacking := a.missing.Minus(a.kept()).Minus(a.log.Pending())
-	return len(lacking.Minus(a.tree.Expected(lacking))) > 0
-}
-
 // resume is called after a replay, which may have ended half-way through taking on a
 // checkpoint.
 func (c *checkpoints) resume() {
-	if c.lacksListed() {
-		c.r.catchUp.partial = true
+	if c.local().LacksListed() {
+		c.r.catchUp.Partial = true
 	}
 	if c.due() {
 		c.removeDoomed()
@@ -241,7 +225,7 @@ func (c *checkpoints) resume() {
 // So they are said again, at the risk of a needless conflict copy or an undone deletion.
 func (c *checkpoints) spareDoomed() {
 	a := &c.r.archive
-	if !c.lacksListed() {
+	if !c.local().LacksListed() {
 		return
 	}
 	for v := range a.tree.Each(a.doomed()) {

@@ -77,3 +77,26 @@ func readCheckpoints(fsys disk.FS, dir string, id circle.ID) (list []*causal.Che
 	}
 	return list, e, err
 }
+
+// closeDisputes forgets the exceptions once the disputed have been said again, and the doomed have gone.
+// It lets go of the lock meanwhile.
+func (c *checkpoints) closeDisputes() error {
+	r := c.r
+	over := func() bool {
+		return len(c.disputed)+len(c.doomed) > 0 && len(c.disputed.Intersect(r.archive.stranded))+len(r.archive.doomed()) == 0
+	}
+	if !over() {
+		return nil
+	}
+	unlocked(r, func() bool { c.writing.Lock(); return true })
+	defer c.writing.Unlock()
+	if !over() {
+		return nil
+	}
+	err := unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
+	if err == nil {
+		err = c.write(r.archive.log.Checkpoints(), exceptions{})
+	}
+	r.health.diskError(err)
+	return err
+}

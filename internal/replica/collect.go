@@ -21,7 +21,7 @@ func (s *space) collect() error {
 	r.mu.Unlock()
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
-	if len(r.attic.dirs) > 0 || r.health.usable() != nil || (!r.catchUp.filled || r.catchUp.partial) && !s.full {
+	if len(r.attic.dirs) > 0 || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !s.full {
 		return nil // chunks may be here ahead of their versions
 	}
 	collection := r.store.Chunks.BeginCollection()

@@ -1,16 +1,18 @@
 // Package replica is one device's copy of a circle. It wires together the packages
 // that each own a piece of its state, and runs its half of each sync session:
 //
-//	circle   who the members are
-//	causal   which headers are here, and which checkpoints
-//	firm     which take effect, and which are dead
-//	order    which earlier changes a new one follows
-//	folder   what the headers amount to
-//	shelf    the stored envelopes, and their wraps
-//	store    the chunks, and what is durable
-//	copies   who holds what
-//	fetch    the content that is on its way
-//	uplink   what is sent next
+//	circle      who the members are
+//	causal      which headers are here, and which checkpoints
+//	checkpoint  when to make one, and how far to believe one
+//	catchup     how much the device may lack
+//	firm        which take effect, and which are dead
+//	order       which earlier changes a new one follows
+//	folder      what the headers amount to
+//	shelf       the stored envelopes, and their wraps
+//	store       the chunks, and what is durable
+//	copies      who holds what
+//	fetch       the content that is on its way
+//	uplink      what is sent next
 //
 // It decides, and a shell acts. Clock, randomness and disk are passed in.
 // Frames are pulled out with Session.Next and handed in with Session.Receive,

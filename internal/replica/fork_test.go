@@ -127,7 +127,7 @@ func TestOtherBranchOfAForkIsNoCopy(t *testing.T) {
 func (w *world) checkpoint(n *node) {
 	w.t.Helper()
 	before := n.events[CheckpointAdopted]
-	n.checkpoints.wanted = true
+	n.checkpoints.Wanted = true
 	n.mender.soon()
 	w.stepUntil(func() bool { return n.events[CheckpointAdopted] > before })
 	w.run(time.Second)

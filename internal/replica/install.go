@@ -62,5 +62,5 @@ func (c *checkpoints) install() {
 // due reports whether the checkpoints have all that they list, or nothing left to remove.
 func (c *checkpoints) due() bool {
 	r := c.r
-	return !r.catchUp.partial && r.puller.from == nil || r.archive.staging() && len(r.archive.doomed()) == 0
+	return !r.catchUp.Partial && r.puller.from == nil || r.archive.staging() && len(r.archive.doomed()) == 0
 }

@@ -47,7 +47,7 @@ func (c *catchUp) confirms(at place) bool {
 	for f := range r.peers.flows() {
 		far = far || f.goal.Len() > farBehind
 	}
-	if !far || !c.filled || r.attic.returning() || len(at.path) > folder.MaxPath {
+	if !far || !c.Filled || r.attic.returning() || len(at.path) > folder.MaxPath {
 		return false
 	}
 	ours, e := describe(r.archive.tree, at)
@@ -107,7 +107,7 @@ func (f *flow) takeLookups(d *protocol.Data) error {
 	}
 	for _, lookup := range d.Lookups {
 		found := protocol.Found{Number: lookup.Number}
-		if f.r.catchUp.filled {
+		if f.r.catchUp.Filled {
 			found.Digest, _ = describe(f.r.archive.tree, place{lookup.Dir, lookup.Path})
 		}
 		l.answers = append(l.answers, found)

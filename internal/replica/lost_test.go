@@ -88,7 +88,7 @@ func TestRefilledDeviceDoesNotServeTheVersionBeforeASyncedOne(t *testing.T) {
 	w.connect(author, c).urgentOnly = true
 	w.run(time.Second)
 	w.connect(author, b)
-	w.stepUntil(func() bool { return b.catchUp.filled })
+	w.stepUntil(func() bool { return b.catchUp.Filled })
 	w.isolate(b)
 	for range 2 {
 		w.run(time.Second)

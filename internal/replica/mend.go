@@ -42,7 +42,7 @@ func (m *mender) calm() bool {
 			return false
 		}
 	}
-	return r.catchUp.filled && r.health.writable() == nil
+	return r.catchUp.Filled && r.health.writable() == nil
 }
 
 func (m *mender) work() time.Time {
@@ -67,7 +67,7 @@ func (m *mender) work() time.Time {
 			a.relist()
 		}
 		var later folder.Draft
-		for err == nil && a.tree.HasChores() && !r.catchUp.partial {
+		for err == nil && a.tree.HasChores() && !r.catchUp.Partial {
 			drafts := m.putOff(a.tree.Chores(), &later)
 			if err = m.write(drafts); err != nil {
 				a.tree.KeepChores(drafts)
@@ -75,7 +75,7 @@ func (m *mender) work() time.Time {
 			r.mu.Yield()
 		}
 		a.tree.KeepChores([]folder.Draft{later})
-		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack()); !r.catchUp.partial {
+		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack()); !r.catchUp.Partial {
 			err = cmp.Or(err, m.dropDuplicates())
 		}
 		m.due.at = earliest(m.due.at, r.checkpoints.propose())

@@ -75,7 +75,7 @@ func readMigration(r *Replica, alone, shownOnly bool) (m *format1.Migration, fil
 func showUnmigrated(r *Replica) error {
 	m, filled, err := readMigration(r, true, true)
 	if m != nil && err == nil {
-		r.snapshots.unstored, r.catchUp.filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
+		r.snapshots.unstored, r.catchUp.Filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
 		r.book.Content.AddAll(addUnstored(r.archive.tree, m))
 	}
 	return err
@@ -89,7 +89,7 @@ func migrate(r *Replica, save func(all bool) error) error {
 	filled, alone := false, r.catchUp.alone()
 	err := unlocked(r, func() (err error) { m, filled, err = readMigration(r, alone, false); return err })
 	if m != nil && err == nil {
-		r.catchUp.filled = r.catchUp.filled || filled && (!m.Incomplete || alone)
+		r.catchUp.Filled = r.catchUp.Filled || filled && (!m.Incomplete || alone)
 		resumed := len(r.archive.kept()) > 0
 		if err = carry(r, m.Current(), resumed, save); err == nil {
 			err = carry(r, slices.Values(folder.CutDrafts(r.archive.tree.Uncut(m.Cuts()))), false, save)

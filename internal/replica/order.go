@@ -80,7 +80,7 @@ func (w *wants) take(queue *causal.Set, among causal.Set, n int) (versions []*fo
 // paused reports whether only readers are served: the disk is full, or the names
 // have yet to come.
 func (w *wants) paused() bool {
-	return w.r.space.isFull() || !w.r.catchUp.filled && w.r.puller.from != nil
+	return w.r.space.isFull() || !w.r.catchUp.Filled && w.r.puller.from != nil
 }
 
 // fill starts fetches of what a peer has.
@@ -97,7 +97,7 @@ func (w *wants) fill(f *flow) {
 	case len(dots) > 0:
 		f.mayOffer = w.fillSmall(dots) || w.fillLarge(dots, maxLarge-large)
 	default:
-		f.mayOffer = large == 0 && all < step && !w.r.catchUp.starting && w.fillHistory(f)
+		f.mayOffer = large == 0 && all < step && !w.r.catchUp.Starting && w.fillHistory(f)
 	}
 	if f.mayOffer {
 		f.wake(lane.Urgent)

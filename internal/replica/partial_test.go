@@ -37,7 +37,7 @@ func halfAdopted(t *testing.T) (w *world, n []*node) {
 	w.run(time.Second)
 	w.checkpoint(a)
 	w.connect(a, away)
-	w.stepUntil(func() bool { return away.catchUp.partial })
+	w.stepUntil(func() bool { return away.catchUp.Partial })
 	w.isolate(away)
 	return w, n
 }
@@ -79,7 +79,7 @@ func TestFileSurvivesACheckpointWhoseVersionsAreLost(t *testing.T) {
 	w.run(time.Second)
 	w.checkpoint(a)
 	w.connect(a, away)
-	w.stepUntil(func() bool { return away.catchUp.partial })
+	w.stepUntil(func() bool { return away.catchUp.Partial })
 	w.isolate(away)
 	a.erase("store")
 	b.erase("store")

@@ -141,7 +141,7 @@ func (p *puller) pull(f *flow) {
 	pull := &protocol.Pull{
 		Want: want.Head(maxWanted), Checkpoints: slices.Concat(r.checkpoints.ids, f.seen),
 		// A device that lacks much lists the folder first, and then fetches from all.
-		Bare:  !r.catchUp.filled && f.lead.Len() > maxGuess || f.lead.Len() > maxPast || !r.space.fits(0) || r.cache.on(),
+		Bare:  !r.catchUp.Filled && f.lead.Len() > maxGuess || f.lead.Len() > maxPast || !r.space.fits(0) || r.cache.on(),
 		Again: len(f.unmet.Intersect(f.lead)) > 0,
 	}
 	for _, s := range r.committer.behind {

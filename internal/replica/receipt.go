@@ -294,7 +294,7 @@ func (t *Receipt) crossed(r *Replica) bool {
 	// This is asked after every frame, so what is quickest to find comes first.
 	awaits := func(coming causal.Set) bool { return len(coming.Intersect(b.awaited)) > 0 }
 	for f := range r.peers.flows() {
-		if awaits(f.lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.outstanding && r.catchUp.partial {
+		if awaits(f.lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.outstanding && r.catchUp.Partial {
 			return false
 		}
 	}

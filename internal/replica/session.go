@@ -218,7 +218,7 @@ func (s *Session) hear(h *protocol.Hello) error {
 		s.rebuttal, s.told = rebuttal, [2]circle.Epoch{}
 		s.sayHello()
 	}
-	if h.Summary != nil && r.catchUp.starting && bytes.Equal(h.Summary, r.catchUp.summary()) {
+	if h.Summary != nil && r.catchUp.Starting && bytes.Equal(h.Summary, r.catchUp.summary()) {
 		s.levelAt = r.cfg.Now()
 	}
 	news := s.theirs == nil || s.theirs.Epoch != h.Epoch

@@ -164,7 +164,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	}
 	frontier := a.log.Frontier.Dots()
 	b = causal.AppendSet(b, r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing))
-	b = compact.AppendFlags(r.book.Append(b, frontier), r.catchUp.partial)
+	b = compact.AppendFlags(r.book.Append(b, frontier), r.catchUp.Partial)
 	for _, n := range [...]int64{r.space.kept, r.space.claimed, r.space.garbage} {
 		b = binary.AppendVarint(b, n)
 	}
@@ -190,7 +190,7 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	}
 	r.book.Content = causal.ReadSet(in)
 	r.book.Load(in, a.log.Frontier.Dots())
-	in.Flags(&r.catchUp.partial)
+	in.Flags(&r.catchUp.Partial)
 	r.space.kept, r.space.claimed, r.space.garbage = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
 	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
@@ -223,10 +223,10 @@ func (s *snapshots) load() (err error) {
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())
-	if r.catchUp.filled, err = isFilled(cfg.Disk, dir); err != nil {
+	if r.catchUp.Filled, err = isFilled(cfg.Disk, dir); err != nil {
 		return err
 	}
-	r.catchUp.filledOnDisk = r.catchUp.filled
+	r.catchUp.filledOnDisk = r.catchUp.Filled
 	s.replaying = true
 	defer func() { s.replaying = false }()
 	if held := slices.Clone(r.book.Content); !intact {
@@ -281,7 +281,7 @@ func (s *snapshots) finishLoad() {
 	a.tree.Settle()
 	frontier := a.log.Frontier.Dots()
 	if s.lost = s.lost.Minus(a.kept()).Minus(a.log.Covered()); len(s.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
-		r.catchUp.filled = false // There is no telling what they replaced.
+		r.catchUp.Filled = false // There is no telling what they replaced.
 	}
 	a.stranded.AddAll(r.checkpoints.disputed.Intersect(a.kept()))
 	// All that Open finds is durable.

@@ -217,7 +217,7 @@ func (s *space) work() time.Time {
 	if demanded {
 		s.served = turn
 		r.rewrapper.compact()
-		r.checkpoints.wanted = true
+		r.checkpoints.Wanted = true
 		r.mender.soon()
 	}
 	// The errors are noted first, or one from before the refill would mark the disk full again.

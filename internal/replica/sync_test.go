@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/checkpoint"
 	"lockbox/internal/storage/store"
 )
 
@@ -278,7 +279,7 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 		for _, name := range node.storeFiles("*/*") {
 			size += must.Get(os.Stat(name)).Size()
 		}
-		if node.archive.kept().Len() > 600+i*guarded+minNeedless || node.archive.bodies().Len() > 600+i*guarded || size > 30<<20 {
+		if node.archive.kept().Len() > 600+i*guarded+checkpoint.MinNeedless || node.archive.bodies().Len() > 600+i*guarded || size > 30<<20 {
 			t.Errorf("%d bodies, %d headers and %d bytes are kept", node.archive.bodies().Len(), node.archive.kept().Len(), size)
 		}
 	}

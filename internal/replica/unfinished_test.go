@@ -113,7 +113,7 @@ func staleCircle(t *testing.T) (w *world, a, away, stale *node) {
 func TestHalfTakenCheckpointAndAStalePeerDoNotBlockCommands(t *testing.T) {
 	w, a, away, stale := staleCircle(t)
 	w.connect(a, away)
-	w.stepUntil(func() bool { return away.catchUp.partial })
+	w.stepUntil(func() bool { return away.catchUp.Partial })
 	w.isolate(away)
 	away.restart(func() {})
 	w.connect(away, stale)
@@ -134,7 +134,7 @@ func TestCheckpointTakesEffectThoughItsSenderIsLostBeforeTheEndOfThePull(t *test
 	}
 	w.run(time.Second)
 	p := w.connect(a, away)
-	w.stepUntil(func() bool { return away.events[CheckpointAdopted] > 0 && !away.catchUp.partial })
+	w.stepUntil(func() bool { return away.events[CheckpointAdopted] > 0 && !away.catchUp.Partial })
 	p.frozen = true
 	w.run(time.Second)
 	w.isolate(away)
@@ -156,7 +156,7 @@ func TestKillAfterACheckpointDoesNotMakeADeviceWhole(t *testing.T) {
 	w.ageHistory()
 	w.checkpoint(a)
 	w.connect(a, away)
-	w.stepUntil(func() bool { return away.catchUp.partial })
+	w.stepUntil(func() bool { return away.catchUp.Partial })
 	away.kill()
 	away.open()
 	w.connect(away, stale)
@@ -168,7 +168,7 @@ func TestRefillIsNotEndedByAPeerFromBeforeItsCheckpoint(t *testing.T) {
 	w, a, empty, stale := staleCircle(t)
 	empty.erase("store")
 	w.connect(a, empty)
-	w.stepUntil(func() bool { return empty.catchUp.partial })
+	w.stepUntil(func() bool { return empty.catchUp.Partial })
 	w.isolate(empty)
 	w.connect(empty, stale)
 	w.run(time.Minute)

@@ -54,15 +54,15 @@ func All() []Mutation {
 				}
 			`}}},
 		{"checkpoint-too-early", sim.Kept, "leaves a current version out of a checkpoint, and believes it", []Edit{
-			{"replica/agree.go", "Frontier), live, pending)", "Frontier), live.Minus(causal.SetOf(tree.Files.Minus(pending).Take(1)...)), pending)"},
-			{"replica/dispute.go", "if (!believed || private) && !explained {", "if false && private && explained {"}}},
+			{"rules/checkpoint/propose.go", "Frontier), live, pending)", "Frontier), live.Minus(causal.SetOf(l.Tree.Files.Minus(pending).Take(1)...)), pending)"},
+			{"rules/checkpoint/judge.go", "if (!believed || private) && !explained {", "if false && private && explained {"}}},
 		{"forget-what-was-replaced", sim.Same, "keeps showing what a checkpoint has replaced", []Edit{
 			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = v"}}},
 
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
-			{"replica/catchup.go", "witnessed || f.whole;", "true;"}}},
+			{"rules/catchup/fill.go", "h.witnessed || s.Whole", "true"}}},
 		{"emptiness-forgotten", sim.Honest, "takes a half-refilled store for complete after a restart", []Edit{
-			{"replica/snapshot.go", "r.catchUp.filledOnDisk = r.catchUp.filled", "r.catchUp.filled = true"}}},
+			{"replica/snapshot.go", "r.catchUp.filledOnDisk = r.catchUp.Filled", "r.catchUp.Filled = true"}}},
 
 		{"reuse-content-key", sim.Opaque, "seals every version under one key", []Edit{
 			{"replica/author.go", "envelope.Seal(r.cfg.Circle, h, &d.Meta, x.Key,", "envelope.Seal(r.cfg.Circle, h, &d.Meta, func() content.Key { x.Key = content.Key{1}; return x.Key }(),"}}},

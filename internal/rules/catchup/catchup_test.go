@@ -1,0 +1,88 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
+)
+
+var began = time.Unix(1e9, 0)
+
+func TestHowLongMembersAreAwaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		reach     Reach
+		hub, want time.Duration // zero for never
+	}{
+		"a lone founder":             {Reach{HasLog: true}, 0, 0},
+		"a lost log":                 {Reach{}, 0, dialTime},
+		"all are met":                {Reach{Members: 2, Online: 2, HasLog: true}, 0, 0},
+		"one is not":                 {Reach{Members: 2, Online: 1, HasLog: true}, 0, dialTime},
+		"its dial has failed":        {Reach{Members: 2, Online: 1, HasLog: true, Settled: true}, 0, 0},
+		"only a hub could help":      {Reach{Members: 2, HasLog: true, Enrolled: true, Settled: true}, 0, hubPatience},
+		"a hub may introduce it":     {Reach{Members: 2, Online: 1, HasLog: true, Settled: true}, time.Second, time.Second + dialTime},
+		"the hub says it is offline": {Reach{Members: 2, Online: 1, HasLog: true, MetListed: true}, time.Millisecond, nearTime},
+		"the hub lists nobody":       {Reach{Members: 2, HasLog: true, MetListed: true}, time.Second, time.Second + dialTime},
+	} {
+		s := Begin(began, true)
+		if c.hub > 0 {
+			s.HubAnswered(began.Add(c.hub))
+		}
+		if got := s.DialsUntil(c.reach); got.IsZero() != (c.want == 0) || c.want > 0 && got.Sub(began) != c.want {
+			t.Errorf("%s: waits until %v, not for %v", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyEarlyNewsStartsADeviceAgain(t *testing.T) {
+	s := Begin(began, true)
+	if s.Starting = false; s.News(began.Add(LateContact)) || s.Starting {
+		t.Error("late news restarts it")
+	}
+	if !s.News(began.Add(time.Second)) || !s.Starting {
+		t.Error("early news does not")
+	}
+	if s.Starting, s.Met = false, true; s.News(began.Add(time.Second)) || !s.CallsUntil().IsZero() {
+		t.Error("a device that has met a member still waits for one")
+	}
+}
+
+func TestWhenARefillEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		whole, want bool
+		gaps        Gaps
+	}{
+		"a whole peer":                {true, true, Gaps{}},
+		"a peer that is refilling":    {false, false, Gaps{}},
+		"an absent member knows more": {true, false, Gaps{Promised: true}},
+		"damage has taken headers":    {true, false, Gaps{Lost: true}},
+		"nobody is left to ask":       {false, true, Gaps{AskedAll: true, Lost: true}},
+		"one may yet become whole":    {false, false, Gaps{AskedAll: true, Probing: true}},
+		"the disk is full":            {true, false, Gaps{AskedAll: true, Blocked: true}},
+	} {
+		var f Fill
+		h := f.Hear([]Source{{&copies.Report{}, c.whole}}, nil)
+		if got := f.EndRefill(h, c.gaps); got != c.want || f.Filled != c.want {
+			t.Errorf("%s: filled is %t", name, got)
+		}
+	}
+}
+
+func TestACheckpointNeedsASourceThatHasAllItCovers(t *testing.T) {
+	covered := causal.SetOf(causal.Dot{Seq: 1})
+	peer := &copies.Report{ID: circle.DeviceID{1}}
+	var f Fill
+	f.Adopted()
+	if f.EndPartial(f.Hear([]Source{{peer, true}}, covered), Gaps{Missing: true}) {
+		t.Error("a peer that lacks those headers ended the wait")
+	}
+	peer.Headers = covered
+	if !f.EndPartial(f.Hear([]Source{{peer, true}}, covered), Gaps{Missing: true}) || !f.Asked(peer.ID) {
+		t.Error("a peer that has them did not")
+	}
+	if f.Adopted(); f.Asked(peer.ID) {
+		t.Error("the next checkpoint does not ask again")
+	}
+}

@@ -1,0 +1,111 @@
+// Package catchup decides how much a device may lack, and so which answers it can give.
+//
+// A store that is known to be empty, erased or old may lack anything: see Fill. One that has
+// been restored from a backup looks complete, so each run also counts as starting until it has
+// caught up with the peers in reach: see Start.
+//
+// The package has no clock, disk or peer. It is told what has happened, and returns deadlines.
+package catchup
+
+import "time"
+
+const (
+	// dialTime is how long a starting device waits for a round of dials.
+	dialTime = 500 * time.Millisecond
+	// hubPatience is how long it waits for a hub, which may be its only way to the
+	// members that joined after its disk was copied.
+	hubPatience = 2 * time.Second
+	// callTime is a little over the pause between a member's dials, and hubCallTime
+	// over its pause before it dials a device that a hub has introduced.
+	callTime    = 3500 * time.Millisecond
+	hubCallTime = 1500 * time.Millisecond
+	// nearTime is ample for a handshake on a LAN.
+	nearTime = 80 * time.Millisecond
+	// LateContact is how long after the start a member that is first reached still makes the
+	// device catch up as if it had been reached in time.
+	LateContact = 15 * time.Second
+)
+
+// Start is the beginning of one run of a device.
+type Start struct {
+	Starting bool
+	Met      bool // it has caught up with some member in this run
+
+	at         time.Time
+	callsUntil time.Time
+	hubAt      time.Time // when a hub first answered
+}
+
+// Begin starts a run. A device is callable if it has a network, and members that could dial it.
+func Begin(now time.Time, callable bool) Start {
+	s := Start{Starting: true, at: now}
+	if callable {
+		s.callsUntil = s.AllCalled()
+	}
+	return s
+}
+
+// AllCalled returns when every member in reach has had time to dial this device.
+func (s *Start) AllCalled() time.Time { return s.at.Add(callTime) }
+
+// Recent reports whether now is within LateContact of the start.
+func (s *Start) Recent(now time.Time) bool { return now.Before(s.at.Add(LateContact)) }
+
+// News says that a member or a hub may know more than this device. It reports whether the
+// device is starting again because of that.
+func (s *Start) News(now time.Time) bool {
+	again := !s.Met && !s.Starting && s.Recent(now)
+	s.Starting = s.Starting || again
+	return again
+}
+
+// HubAnswered reports whether this is the first hub to answer in this run.
+func (s *Start) HubAnswered(now time.Time) bool {
+	if !s.hubAt.IsZero() {
+		return false
+	}
+	if s.hubAt = now; !s.callsUntil.IsZero() && s.Recent(now) {
+		s.callsUntil = now.Add(hubCallTime)
+	}
+	return true
+}
+
+// CallsUntil returns how long a device that has reached nobody waits to be dialled. If its
+// home is old, that is how it meets the members that have joined since.
+func (s *Start) CallsUntil() time.Time {
+	if s.Met {
+		return time.Time{}
+	}
+	return s.callsUntil
+}
+
+// Reach is how far a device has come in finding the other members.
+type Reach struct {
+	// Members counts the others in its log, and Online those of them that have a session.
+	Members, Online int
+	// HasLog is false if the log is lost. Enrolled says that the circle has hubs.
+	HasLog, Enrolled bool
+	// Settled says that every dial of some round has connected or failed.
+	Settled bool
+	// MetListed says that a hub has listed the members that are online, and each has a session.
+	MetListed bool
+}
+
+// DialsUntil returns how long another member may yet be met, or zero if none will be.
+func (s *Start) DialsUntil(r Reach) time.Time {
+	// A lone founder with no hub has nobody to ask. If its log is old, peers call.
+	done, until := r.Online == r.Members && r.HasLog || r.Settled, s.at.Add(dialTime)
+	if !s.hubAt.IsZero() {
+		// A hub introduces members that no earlier dial could have found.
+		done, until = r.Online == r.Members, s.hubAt.Add(dialTime)
+	} else if r.Enrolled && r.Online == 0 {
+		done, until = false, s.at.Add(hubPatience)
+	}
+	switch {
+	case done:
+		return time.Time{}
+	case r.MetListed && r.Online > 0:
+		return s.at.Add(nearTime) // Only one that is close by, and has no hub, is left.
+	}
+	return until
+}
