@@ -187,6 +187,9 @@ func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 	var victims []*Version
 	parts := false
 	switch {
+	case old.isSetApartFrom(n.file): // The writer still means the file, and not what is now its copy.
+		side := &old.parts[0]
+		m, victims, p.Replaced = n.file.parts[0].meta, slices.Concat(side.bodies, side.tweaks), append(p.Replaced, side.id())
 	case old.parts != nil:
 		m, victims, parts = p.takeOver(old, n)
 	case n.isFile(): // a conflict, which shows under all of the file's names

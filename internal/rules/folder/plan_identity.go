@@ -120,6 +120,8 @@ func (p *Plan) separate(f *part) {
 	}
 	for _, side := range p.sidesOf(f)[1:] {
 		p.setApart(&side)
+		// Or else a device that has only this side would have nothing left of the file.
+		p.Drafts[len(p.Drafts)-1].Needs = []causal.Dot{f.bodies[0].Dot}
 	}
 	f.whole = true
 }
@@ -133,12 +135,21 @@ func (p *Plan) setApart(side *part) {
 	if origin.Stand != nil {
 		origin.Stand = &Stand{origin.Stand.Tag, origin.Stand.Author, side.face.stand().Time}
 	}
-	id := sha256.Sum256(append(causal.AppendDot(slices.Clone(body.File[:]), original.Dot), original.Check[:]...))
 	d.Meta = side.meta
-	d.File = FileID(id[:])
+	d.File = sideID(body.File, original)
 	d.SetOrigin(&origin)
 	d.replace(side.bodies[1:min(len(side.bodies), strikeSize)])
 	p.Drafts = append(p.Drafts, d)
+}
+
+func sideID(of FileID, body causal.Ref) FileID {
+	id := sha256.Sum256(append(causal.AppendDot(of[:], body.Dot), body.Check[:]...))
+	return FileID(id[:])
+}
+
+// isSetApartFrom reports whether f was a side of another file, and has not been edited since.
+func (f file) isSetApartFrom(other file) bool {
+	return f.parts != nil && other.parts != nil && f.parts[0].meta.File == sideID(other.parts[0].meta.File, f.parts[0].bodies[0].original())
 }
 
 // follow returns n, or if that is empty, where a file with an id is found that it once led to.
@@ -157,7 +168,7 @@ func (p *Plan) follow(n node, id FileID) node {
 	}) {
 		return n
 	} else if there, err := p.t.At(names[0].Parent).resolve(names[0].Name, p.t.enterDir); err == nil {
-		return there
+		return p.follow(there, id) // It may be on its way from there too.
 	}
 	return n
 }
