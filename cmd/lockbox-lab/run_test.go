@@ -30,7 +30,9 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-const smoke = "../../test/workloads/smoke.json"
+// This workload has each kind of operation and fault, but no circle has two steps whose order
+// matters. So it has one right outcome however late any of them comes.
+const smoke = "testdata/any-pace.json"
 
 func command(t *testing.T, args ...string) *exec.Cmd {
 	if runtime.GOOS != "linux" {
@@ -81,8 +83,6 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
-// Its workload has each kind of operation and fault, but no circle has two steps whose order
-// matters. So it has one right outcome however late any of them comes.
 func TestSmokeInShards(t *testing.T) {
 	t.Parallel()
 	// Each shard has a loopback address made from this process's id, so that no
@@ -94,7 +94,7 @@ func TestSmokeInShards(t *testing.T) {
 	}
 	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	args := func(shard int) []string {
-		return []string{"run", "testdata/any-pace.json", "--hosts", strings.Join(hosts, ","), "--shard", fmt.Sprint(shard), "--dir", dirs[shard]}
+		return []string{"run", smoke, "--hosts", strings.Join(hosts, ","), "--shard", fmt.Sprint(shard), "--dir", dirs[shard]}
 	}
 	var others sync.WaitGroup
 	t.Cleanup(others.Wait)

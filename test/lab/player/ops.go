@@ -21,8 +21,12 @@ const headStart = 20 * time.Millisecond
 // runOps starts each of the device's operations when it is due. One waits only
 // for the device's join, and for earlier ones on its paths.
 func (l *life) runOps() {
-	born := l.born()
-	ops := slices.Clone(slices.DeleteFunc(l.circle.Ops(), func(op plan.Op) bool { return op.Slot != l.slot || op.Due < born }))
+	born, kills := l.born(), l.circle.Stops(plan.Kill, l.slot)
+	// However late this life is killed, it leaves the next one's operations alone.
+	reborn := func(op plan.Op) bool {
+		return slices.ContainsFunc(kills, func(f plan.Fault) bool { return born < f.To && f.To <= op.Due })
+	}
+	ops := slices.Clone(slices.DeleteFunc(l.circle.Ops(), func(op plan.Op) bool { return op.Slot != l.slot || op.Due < born || reborn(op) }))
 	last := map[int]chan struct{}{}
 	for _, op := range ops {
 		if !l.clock.Until(l.ctx, op.Due-headStart) {
