@@ -316,11 +316,13 @@ func TestDamagedReplacementIsNoCopyOfWhatItReplaced(t *testing.T) {
 	w.settle()
 	w.connect(author, damaged)
 	w.run(8 * lossDelay)
-	_, synced := author.Reached(author.ReceiptFor(first.Versions...), Synced)
-	w.isolate(author)
-	if data, _ := damaged.read("file"); synced && string(data) != "first" && !damaged.Has(first.Versions[0]) {
+	if _, synced := author.Reached(author.ReceiptFor(first.Versions...), Synced); synced {
 		t.Fatal("the save is called synced, and only its author has it or a whole replacement")
 	}
+	if s := author.Status(); s.Unheld != 1 || !author.Has(first.Versions[0]) {
+		t.Fatalf("its author must keep it, and say that the file has no copy: %+v", s)
+	}
+	w.isolate(author)
 	author.plan(func(p *folder.Plan) error { return p.Restore("file", "") })
 	w.connect(author, damaged)
 	w.run(time.Second)

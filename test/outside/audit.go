@@ -77,13 +77,24 @@ func (r *run) noteUnrecorded(v trace.View) {
 // sync has a member sync. If a device was lost with the only copy of a change, it may say
 // so first, and must then succeed. The judge decides whether that change could be lost.
 func (r *run) sync(m *machine) {
-	command := []string{"sync", "--wait", "all", "--timeout", proctest.Patience.String()}
-	result := m.Try(nil, command...)
-	if r.devicesLost() > 0 && strings.Contains(result.Stderr, "a change was lost before it was synced") {
-		m.Run(command...)
-	} else if result.Status != 0 {
-		r.t.Fatalf("%s fails to sync: %+v", m.Name, result)
+	said := r.trySync(m, proctest.Patience)
+	if r.devicesLost() > 0 && strings.Contains(said.Detail, "a change was lost before it was synced") {
+		said = r.trySync(m, proctest.Patience)
 	}
+	if said.Outcome != trace.OK {
+		r.t.Fatalf("%s fails to sync: %s", m.Name, said.Detail)
+	}
+}
+
+func (r *run) trySync(m *machine, timeout time.Duration) trace.Call {
+	start := r.now()
+	result := m.Try(nil, "sync", "--wait", "all", "--timeout", timeout.String())
+	said := trace.Call{Span: r.since(start), Node: m.Name, Via: "command", Outcome: trace.OK, Detail: result.Stderr}
+	if result.Status != 0 {
+		said.Outcome = trace.Failed
+	}
+	r.trace.Syncs = append(r.trace.Syncs, said)
+	return said
 }
 
 func (r *run) await(what string, holds func(s, first trace.Status) bool) {

@@ -18,7 +18,7 @@ func (r *run) giveUpLost() {
 	m := r.members[0]
 	// The first sync may fail at once, for an unsynced change, before a lost file is known to be so.
 	for range 2 {
-		if r.devicesLost() < 2 || m.Try(nil, "sync", "--wait", "all", "--timeout", abandonWithin.String()).Status == 0 {
+		if r.devicesLost() < 2 || r.trySync(m, abandonWithin).Outcome == trace.OK {
 			return
 		}
 		r.giveUpListed(m)

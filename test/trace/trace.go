@@ -52,6 +52,8 @@ type Trace struct {
 	Progress    []Progress
 	Loot        []Loot
 	Audits      []Audit
+	// Syncs are the audits' runs of `sync --wait all`.
+	Syncs []Call `json:",omitempty"`
 
 	Undos []Undo `json:",omitempty"`
 	// Policies are the rounds in which unlocking needed the hubs.

@@ -121,6 +121,7 @@ func TestEarlierArrivalDialsIfTheLaterCannot(t *testing.T) {
 func TestMemberThatMissedARemovalIsReachedSoonAfterAHeal(t *testing.T) {
 	for extra := time.Duration(0); extra < eagerPace; extra += 700 * time.Millisecond {
 		inWorld(t, 3, func(w *world, d []*node) {
+			d[0].nat = true // So only its own dial can succeed, and no other can cross it.
 			startAll(w, d)
 			w.setCut(d[1], true)
 			time.Sleep(time.Minute)
@@ -128,7 +129,7 @@ func TestMemberThatMissedARemovalIsReachedSoonAfterAHeal(t *testing.T) {
 			d[0].setLog(w.log)
 			time.Sleep(3*time.Minute + extra)
 			w.setCut(d[1], false)
-			w.converse(knockPace+connectTime+oneWay, d[0], d[1]) // The other's dial may cross it.
+			w.converse(knockPace+connectTime, d[0], d[1])
 
 			d[2].stop()
 			time.Sleep(time.Minute)
