@@ -26,23 +26,7 @@ func (c *Cable) open(namespace string, names [2]string) error {
 	defer away.Close()
 	err = unix.Setns(int(away.Fd()), unix.CLONE_NEWNET)
 	for i := 0; i < len(names) && err == nil; i++ {
-		c.ends[i], err = openTap(names[i])
+		c.ends[i], err = openDevice(names[i], unix.IFF_TAP)
 	}
 	return errors.Join(err, unix.Setns(int(home.Fd()), unix.CLONE_NEWNET))
-}
-
-func openTap(name string) (*os.File, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return nil, err
-	}
-	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	return os.NewFile(uintptr(fd), name), nil
 }

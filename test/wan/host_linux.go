@@ -23,7 +23,7 @@ func (h *Host) open() error {
 			return err
 		}
 		h.Wrapper = []string{"nsenter", fmt.Sprintf("--net=/proc/%d/fd/%d", os.Getpid(), h.namespace.Fd())}
-		if h.tunnel, err = openTunnel("wan"); err != nil {
+		if h.tunnel, err = openDevice("wan", unix.IFF_TUN); err != nil {
 			return err
 		}
 		ip := exec.Command("ip", "-batch", "-")
@@ -71,12 +71,13 @@ func onOwnThread(f func() error) error {
 	return <-done
 }
 
-func openTunnel(name string) (*os.File, error) {
+// openDevice makes a TUN or a TAP device.
+func openDevice(name string, kind uint16) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(kind | unix.IFF_NO_PI)
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
