@@ -89,7 +89,7 @@ func (r *run) sync(m *machine) {
 func (r *run) trySync(m *machine, timeout time.Duration) trace.Call {
 	start := r.now()
 	result := m.Try(nil, "sync", "--wait", "all", "--timeout", timeout.String())
-	said := trace.Call{Span: r.since(start), Node: m.Name, Via: "command", Outcome: trace.OK, Detail: result.Stderr}
+	said := trace.Call{Span: r.since(start), Node: m.Name, Via: "cli", Outcome: trace.OK, Detail: result.Stderr}
 	if result.Status != 0 {
 		said.Outcome = trace.Failed
 	}
