@@ -293,7 +293,7 @@ var excuses = slices.Concat(sceneExcuses, []excuse{
 	{"the eviction went with the disk", evictionUndid, sees(1700, "a", three), restored(1650, "a")},
 	{"the key has rejoined", evictionUndid, sees(1700, "a", three), step(1690, trace.Join, "c", "a")},
 
-	{"the rules had yet to reach it", ignoredLeft, all(savesIgnored, ends(note, left, right, secret, build)), emptied(1290, "b")},
+	{"the rules had yet to reach a home from an earlier release", ignoredLeft, all(savesIgnored, ends(note, left, right, secret, build), emptied(1290, "b")), func(t *trace.Trace) { t.Upgraded = true }},
 	{"it has yet to hear", bannedWrap, wraps(1520, "b", trace.Sent), hearsAt(1530)},
 	{"it has to see the eviction anew", bannedWrap, wraps(1700, "a", "stored"), restored(1650, "a")},
 	{"a rejoin lifts the ban", bannedWrap, all(sees(1695, "a", three), wraps(1700, "a", "stored")), step(1690, trace.Join, "c", "a")},

@@ -31,8 +31,8 @@ func (j *judge) replaced(node string, from, to time.Duration) bool {
 	return slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Whole && l.Node == node && l.Overlaps(from, to) })
 }
 
-// unruled reports whether a file was saved on a device that may never have had the
-// rules: no audit has found them, or ignored files, on its present disk.
+// unruled reports whether a file was saved on a home from an earlier release, which may not have
+// known of the rules: no audit has found them, or ignored files, on its present disk.
 // Through the mount it could make no file until it had them.
 func (j *judge) unruled(c *trace.Change) bool {
 	since := -trace.Forever
@@ -41,7 +41,7 @@ func (j *judge) unruled(c *trace.Change) bool {
 			since = l.Start
 		}
 	}
-	return c.Via != "mount" && !slices.ContainsFunc(j.Audits, func(a trace.Audit) bool {
+	return j.Upgraded && c.Via != "mount" && !slices.ContainsFunc(j.Audits, func(a trace.Audit) bool {
 		return a.Start > since && a.End < c.Start && slices.ContainsFunc(a.Views, func(v trace.View) bool {
 			return v.Node == c.Node && (len(v.Ignored) > 0 || j.unbroken(c.Node, a.End, c.End))
 		})

@@ -66,7 +66,7 @@ func (r *run) addClients(m *machine) {
 	}
 	r.load.repeat(rest/4, r.newClient(m, 2).read)
 	r.load.repeat(2*rest, r.newClient(m, 4).list)
-	if r.mayIgnore(m) {
+	if r.ruled() && r.mayIgnore(m) {
 		r.load.repeat(2*rest, r.newClient(m, 6).saveIgnored)
 	}
 	if m.mount != "" {

@@ -12,6 +12,10 @@ const (
 	ignoredPrefix = canary + "-ignored"
 )
 
+// ruled reports whether the folder has rules from the start. Some runs have none, since a
+// device takes new files while it refills only then.
+func (r *run) ruled() bool { return r.Seed%4 != 3 }
+
 // saveIgnored makes a file that has to stay on its device.
 func (c *client) saveIgnored() {
 	if c.m.outdated.Load() {

@@ -86,7 +86,7 @@ type run struct {
 // Run plays one run and returns its record.
 func Run(o Options) *trace.Trace {
 	r := &run{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), program: cmp.Or(o.From, o.Binary)}
-	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed}
+	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed, Upgraded: o.From != ""}
 	if err := proctest.Do(r.play); err != nil {
 		r.trace.Stuck, _, _ = strings.Cut(err.Error(), " logged:\n")
 	} else if !slices.ContainsFunc(r.trace.Changes, func(c trace.Change) bool { return c.Outcome == trace.Synced }) {
@@ -139,7 +139,9 @@ func (r *run) found() {
 	if r.Mount {
 		c.createBlindFiles()
 	}
-	c.put("api", trace.Item{}, ignoreFile, []byte(ignoredPrefix+"*\n"), "")
+	if r.ruled() {
+		c.put("api", trace.Item{}, ignoreFile, []byte(ignoredPrefix+"*\n"), "")
+	}
 }
 
 // finish leaves nothing running or mounted, however the run ended.

@@ -18,7 +18,7 @@ const (
 
 func (r *run) secretsDir() string { return fmt.Sprint(secretsDir, r.round) }
 
-// mayIgnore picks every other device, since one with ignored files takes no saves while it refills.
+// mayIgnore picks every other device, so that some have no ignored files.
 func (r *run) mayIgnore(m *machine) bool { return slices.Index(r.all, m)%2 == 0 }
 
 func (r *run) makeSecrets() {

@@ -20,6 +20,8 @@ type Trace struct {
 	Version int
 	Seed    uint64
 	Hubs    []string
+	// Upgraded says that the run began on an earlier release.
+	Upgraded bool `json:",omitempty"`
 	// Mbit is each device's bandwidth, or 0 for no limit.
 	Mbit float64 `json:",omitempty"`
 	// Skew is how far two nodes' clocks may differ. It is zero on one machine.
