@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"lockbox/test/trace"
 )
@@ -81,6 +82,17 @@ func (j *judge) broughtBack(c *trace.Change) bool {
 	return j.stranded(c) && (!taken || slices.ContainsFunc(j.nodes, rejoined))
 }
 
+// missedLink reports whether a conflict copy came with a device that joined again, having been
+// removed before a link was made. Such a file comes back only by the names that it knew.
+func (j *judge) missedLink(link *trace.Change, f trace.File) bool {
+	came := slices.IndexFunc(j.Audits, func(a trace.Audit) bool { return present(&a)[f.Item] })
+	return f.Name != f.Path && slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
+		before := j.standing(m.Node, link.Start)
+		author := strings.Contains(f.Name, "from "+m.Node+" ") || len(before.Device) > 8 && strings.Contains(f.Name, before.Device[:8])
+		return m.Kind == trace.Join && m.Round == j.Audits[came].Round && m.Start > link.Start && out(before) && author
+	})
+}
+
 // links checks that what is written under one of a file's names shows under all. In a conflict,
 // the names may differ in which side is the copy, and a new name takes no copy from before it.
 // A rename parts the sides of a conflict, so a file that has had one is left out. So is a name
@@ -97,7 +109,7 @@ func (j *judge) links(a *trace.Audit) {
 		then, other := j.audit(c.Round).Views[0].Files, map[string]string{first: c.New.Path, c.New.Path: first}
 		for _, f := range a.Views[0].Files {
 			oldCopy := f.Name != f.Path && slices.ContainsFunc(then, func(old trace.File) bool { return old.Sum == f.Sum })
-			if name, ours := other[f.Path]; ours && !oldCopy && !items[trace.Item{Path: name, Sum: f.Sum}] {
+			if name, ours := other[f.Path]; ours && !oldCopy && !items[trace.Item{Path: name, Sum: f.Sum}] && (name == first || !j.missedLink(&c, f)) {
 				j.fail(linksDiffer, a.Round, "%q has %s, which %s lacks", f.Name, f.Sum, name)
 			}
 		}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"lockbox/test/trace"
@@ -52,6 +53,8 @@ var sceneFaults = []fault{
 	{"a linked file has both names of a rename, and a conflict elsewhere", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, aliasOld, moved))},
 	{"a link that the members had taken from an evicted device shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Saved))},
 	{"a call hangs and fails long after a short pause", needlessError, all(reads(2100, "b", failed, note), paused(2090, 2101, "b"), func(t *trace.Trace) { t.Reads[0].End += time.Minute })},
+	{"a device that knew of a link brings a copy to one name", linksDiffer, all(returnsWithCopy, func(t *trace.Trace) { t.Namings[0].Span = span(1400) })},
+	{"another's copy shows under one name as a device returns", linksDiffer, all(returnsWithCopy, copyFrom("a"))},
 	{"a link shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld))},
 	{"so too with a link that was synced before its maker's eviction", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Synced))},
 	{"a later conflict shows under one name", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy))},
@@ -81,6 +84,7 @@ var sceneExcuses = []excuse{
 	{"it has a link too", namingUndone, keepsOldName, all(linksNote, adds(1, alias))},
 	{"the link shows the same bytes", linksDiffer, all(linksNote, adds(1, aliasOld)), all(ends(note, left, right, secret), adds(1, alias))},
 	{"the conflict is as old as the link", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), adds(1, noteCopy)},
+	{"its author was out when the link was made", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), returnsWithIt},
 	{"only an evicted device had the link", linksDiffer, all(linksNote, adds(2, aliasOld)), linkedBy("c", trace.Saved)},
 	{"one of the names was renamed", linksDiffer, all(linksNote, adds(1, aliasOld)), renames(note.Path, "moved")},
 
@@ -128,6 +132,24 @@ func underPolicy(round int) doctor { return func(t *trace.Trace) { t.Policies = 
 
 func linksNote(t *trace.Trace) {
 	t.Namings = append(t.Namings, trace.Change{Call: call(1400, "b", trace.Saved), New: trace.Item{Path: alias.Path}, Linked: note.Path})
+}
+
+func returnsWithCopy(t *trace.Trace) {
+	all(linksNote, adds(1, alias), adds(2, alias, noteCopy), returnsWithIt)(t)
+}
+
+// returnsWithIt has the link made after c's eviction, and the last audit's newest copy come with c's return.
+func returnsWithIt(t *trace.Trace) {
+	t.Namings[0].Span = span(1600)
+	t.Memberships = append(t.Memberships, trace.Membership{Span: span(2100), Kind: trace.Join, Node: "c", Device: "c2", By: "a"})
+	copyFrom("c")(t)
+}
+
+func copyFrom(node string) doctor {
+	return func(t *trace.Trace) {
+		files := t.Audits[2].Views[0].Files
+		files[slices.IndexFunc(files, func(f trace.File) bool { return f.Item == noteCopy })].Name = "note (conflict from " + node + " 1)"
+	}
 }
 
 func linkedBy(node string, outcome trace.Outcome) doctor {
