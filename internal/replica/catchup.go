@@ -24,11 +24,14 @@ type catchUp struct {
 	catchup.Start
 	catchup.Fill
 	filledOnDisk bool
+	refilled     bool // it has become filled in this run
 	// whole is set while the device tells its peers that it lacks no header. For that it
 	// must be filled and have started, and its report must have all the headers that it
 	// had by then. owed has those that the report still lacks.
 	whole bool
 	owed  causal.Set
+	// misleading is set while an erasure keeps it from being whole.
+	misleading bool
 	// awaited has the edits that came during the start and wait for their content,
 	// and small those of them that a reader waits for too.
 	awaited, small causal.Set
@@ -168,10 +171,14 @@ func (c *catchUp) review() {
 		c.Starting, c.owed = false, a.log.Frontier.Dots()
 		c.changed()
 	}
+	was := c.misleading
+	if c.misleading = r.erasure.misleads(); was && !c.misleading {
+		c.owed = a.log.Frontier.Dots()
+	}
 	if len(c.owed) > 0 {
 		c.owed = c.owed.Intersect(a.log.Frontier.Dots()).Minus(r.book.Frontier.Dots())
 	}
-	whole := !c.behind() && !c.Partial && !c.expectsHeaders() && !r.erasure.hides() && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
+	whole := !c.behind() && !c.Partial && !c.expectsHeaders() && !c.misleading && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
 	if whole != c.whole {
 		c.whole = whole
 		for f := range r.peers.flows() {
@@ -196,6 +203,14 @@ func (c *catchUp) expectsHeaders() bool {
 func (c *catchUp) expectsEdits() bool {
 	return len(c.small) > 0 && !c.r.space.isFull() && c.r.peers.anyFlow() && len(c.small.Intersect(c.r.wants.coming())) > 0 &&
 		!c.r.clock.passed(c.r.peers.lastHeard.Add(silenceTime))
+}
+
+// holdsBack reports whether a refill has brought a version whole, and is still fetching content
+// that it may be waiting for. Only a mark would say that it was synced, and the peer may have none.
+func (c *catchUp) holdsBack() bool {
+	r, waiting := c.r, c.r.archive.tree.Waiting
+	return c.refilled && len(c.awaited) > 0 && len(waiting.Intersect(r.book.Content))+len(waiting.Intersect(r.committer.undurable())) > 0 &&
+		len(c.awaited.Intersect(r.wants.coming())) > 0
 }
 
 // expectsRemovals reports whether doomed versions are about to go. While the device is
@@ -229,7 +244,8 @@ func (c *catchUp) hearPeers() {
 	gaps.Lost, gaps.Blocked = len(r.snapshots.lost) > 0, r.space.isFull() || a.staging()
 	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
 	if c.EndRefill(heard, gaps) {
-		c.owed = a.log.Frontier.Dots()
+		c.refilled, c.owed = true, a.log.Frontier.Dots()
+		r.erasure.refilled()
 		c.changed()
 	}
 }
@@ -295,7 +311,7 @@ func (r *Replica) Doubt(v *folder.Version) error {
 	switch {
 	case r.cfg.Salvage:
 	case v == nil:
-		if !c.Filled || r.attic.returning() || r.erasure.hides() {
+		if !c.Filled || r.attic.returning() || r.erasure.hides() || c.holdsBack() {
 			return ErrCatchingUp
 		}
 	case !c.Filled && v.Kind != folder.Dir && !r.author.written.Has(v.Dot):

@@ -12,40 +12,74 @@ type erasure struct {
 }
 
 // begin is called when a store has been loaded that has lost its packs. A version that now
-// waits may have been synced, if its marks had yet to become durable.
-// A later waiver does not excuse it, since that may come from an old disk of its author's.
+// waits may have been synced, if its marks had yet to become durable. A later waiver does
+// not excuse it, even at the next start, since that may come from an old disk of its author's.
 func (e *erasure) begin() {
-	e.dots = e.r.wants.damaged.Union(e.waiting().Minus(e.r.archive.firm.Waived()))
+	e.dots = e.left().Union(e.r.wants.damaged).Union(e.waiting().Minus(e.r.archive.firm.Waived()))
+}
+
+// refilled is called when an empty or old store has got its headers back. What it wrote itself
+// and now waits for may have been synced, though only a member that is away knows so.
+func (e *erasure) refilled() {
+	a := &e.r.archive
+	if own := a.own(e.waiting().Minus(a.firm.Waived())); len(own) > 0 {
+		e.dots.AddAll(own)
+		e.r.snapshots.soon()
+	}
 }
 
 // waiting returns the versions that have not taken effect, placeholders among them.
 func (e *erasure) waiting() causal.Set {
 	a := &e.r.archive
-	return a.tree.Waiting.Union(a.firm.Placeholders())
+	return a.tree.Waiting.Union(a.firm.Waiting())
 }
 
-// left returns those that have not come back.
+// left returns those that have yet to come back, or to take effect again.
 func (e *erasure) left() causal.Set {
-	r := e.r
-	return e.dots.Intersect(r.wants.damaged).Union(e.dots.Intersect(e.waiting()).Minus(r.book.Content))
+	return e.dots.Intersect(e.r.wants.damaged).Union(e.dots.Intersect(e.waiting())).Union(e.unvouched())
 }
 
-// awaited returns the erased versions that a member may yet supply. What every member
-// has said that it lacks is damage from then on.
+// unvouched returns those that are pending, and whose content is not in the report.
+func (e *erasure) unvouched() causal.Set {
+	return e.dots.Intersect(e.r.archive.firm.Pending()).Minus(e.r.book.Content)
+}
+
+// awaited returns the erased versions that the members may yet bring back. What every member
+// has said that it lacks is damage from then on, unless its successor may be on the way.
 func (e *erasure) awaited() causal.Set {
-	r := e.r
+	r, a := e.r, &e.r.archive
 	if len(e.dots) == 0 {
 		return nil
 	}
 	if e.dots = e.left(); r.catchUp.askedEveryone() {
-		none, _ := r.book.Count(e.dots)
-		e.dots = e.dots.Minus(none)
+		none, _ := r.book.Count(e.dots.Minus(r.committer.undurable()))
+		waiting := e.dots.Intersect(a.tree.Waiting)
+		// These wait for other versions, and not for content of their own.
+		heldUp := waiting.Intersect(r.book.Content).Union(waiting.Intersect(a.firm.Spared())).Union(waiting.Intersect(a.log.Dead()))
+		if e.dots = e.dots.Minus(none).Minus(heldUp); len(heldUp) > 0 && e.moreToShow() {
+			e.dots.AddAll(heldUp)
+		}
 	}
 	return e.dots
 }
 
+// moreToShow reports whether a checkpoint is being installed, or a member has content that
+// this device waits for.
+func (e *erasure) moreToShow() bool {
+	r := e.r
+	wanted := r.wants.lacking().Intersect(e.waiting())
+	none, _ := r.book.Count(wanted)
+	return r.archive.staging() || !none.Includes(wanted)
+}
+
 // hides reports whether the folder may lack a synced version because of the erasure.
 func (e *erasure) hides() bool { return len(e.awaited().Intersect(e.r.archive.tree.Waiting)) > 0 }
+
+// misleads reports whether a peer that refills from this device's report might. The folder
+// here can be right before the report has the content, or the headers, that made it so.
+func (e *erasure) misleads() bool {
+	return e.hides() || len(e.unvouched().Minus(e.r.archive.firm.Placeholders())) > 0
+}
 
 // stalled reports whether the refill needs a member that is out of reach.
 func (e *erasure) stalled() bool {

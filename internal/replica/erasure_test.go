@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 func TestErasedContentIsCalledCatchingUpUntilEveryMemberHasAnswered(t *testing.T) {
@@ -70,12 +72,135 @@ func TestErasedNewFileIsNotCalledLostWhileAMemberIsAway(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(a)
 	a.put("f", random(4<<10)) // Its marks never become durable, so it may have been synced.
-	a.kill()
-	must.Get(0, os.RemoveAll(filepath.Join(a.home, "store/chunks")))
-	a.open()
+	a.killAndErase()
 	w.connect(a, n[1])
 	w.run(10 * lossDelay)
-	if _, err := a.archive.tree.Lookup("f"); err != nil && a.Doubt(nil) == nil {
-		t.Fatal(err)
+	a.wantNoDenial("f")
+}
+
+// killAndErase restarts the device with no packs, from an index that knows nothing of its last saves.
+func (n *node) killAndErase() {
+	n.kill()
+	must.Get(0, os.RemoveAll(filepath.Join(n.home, "store/chunks")))
+	n.open()
+}
+
+// wantNoDenial requires that the device lists a path, or does not vouch for its listing.
+func (n *node) wantNoDenial(path string) {
+	n.w.t.Helper()
+	if _, err := n.archive.tree.Lookup(path); err != nil && n.Doubt(nil) == nil {
+		n.w.t.Fatalf("%s: %v", n.name, err)
+	}
+}
+
+func TestErasureDoubtsAFileWhoseDeletionWaitsForAPlaceholder(t *testing.T) {
+	w, n := newWorld(t, "erased", "away")
+	a := n[0]
+	a.write("deleted")
+	w.run(time.Second)
+	w.isolate(a)
+	a.put("new", random(4<<10))
+	a.remove("d")
+	a.killAndErase()
+	w.run(5 * time.Second)
+	if e := must.Get(a.archive.tree.Lookup("d")); a.Doubt(e.Version) == nil {
+		t.Error("the deleted file is served")
+	}
+}
+
+func TestErasureDoubtsAWaivedSaveAfterARestart(t *testing.T) {
+	w, n := newWorld(t, "erased", "away")
+	a := n[0]
+	a.write("older")
+	w.run(time.Second)
+	w.isolate(a)
+	saved := a.put("f", random(4<<10)).Versions[0]
+	a.killAndErase()
+	a.mu.Do(func() { must.Get(0, a.mender.write(folder.Waivers([]causal.Ref{saved.Ref()}))) })
+	a.kill()
+	a.open()
+	w.run(5 * time.Second)
+	a.wantNoDenial("f")
+}
+
+func TestErasureDoubtsAFileUntilItsSuccessorHasCome(t *testing.T) {
+	w, n := newWorld(t, "erased", "b")
+	a, b := n[0], n[1]
+	a.write("older")
+	w.run(time.Second)
+	a.stalled = true // It hears of no second copy.
+	first := a.put("o-wal", random(4<<10)).Versions[0]
+	w.run(time.Second)
+	a.killAndErase()
+	a.stalled = false
+	b.put("o-wal", random(3<<20))
+	b.mu.Do(func() { b.historian.expire(b.archive.tree.Get(first.Dot)) })
+	w.connect(a, b).urgentOnly = true
+	w.run(5 * time.Second)
+	a.wantNoDenial("o-wal")
+}
+
+func TestEmptiedAuthorWaivesNothingWhileAMemberIsAway(t *testing.T) {
+	w, n := newWorld(t, "emptied", "b", "away")
+	a, b := n[0], n[1]
+	w.isolate(n[2])
+	w.between(a, b).urgentOnly = true
+	a.put("f", random(3<<20)) // For all that b knows, the member that is away has it.
+	w.run(time.Second)
+	a.erase("store")
+	w.connect(a, b)
+	w.run(10 * lossDelay)
+	a.wantNoDenial("f")
+	b.wantNoDenial("f")
+
+	w.connectAll()
+	w.run(10 * lossDelay)
+	a.wantNames(0)
+	a.wantCurrent()
+}
+
+func TestErasedDeviceCallsItselfWholeOnlyOnceItsReportExplainsItsFolder(t *testing.T) {
+	w, n := newWorld(t, "erased", "b")
+	a, b := n[0], n[1]
+	a.write("f0")
+	w.run(time.Second)
+	a.stalled = true // It commits nothing, so nobody marks the save.
+	saved := a.put("f", random(3<<20)).Versions[0]
+	w.stepUntil(func() bool { return b.book.Content.Has(saved.Dot) })
+	a.killAndErase()
+	a.stalled = false
+	p := w.connect(a, b)
+	p.urgentOnly = true
+	w.run(time.Minute)
+	a.stalled, p.urgentOnly = true, false
+	w.stepUntil(func() bool { return a.archive.tree.Shown.Has(saved.Dot) })
+	if a.mu.Do(a.catchUp.review); a.catchUp.whole {
+		t.Error("it is whole, though a peer could not tell from its report that the save is to be had")
+	}
+	a.stalled = false
+	w.stepUntil(func() bool { return a.catchUp.whole })
+}
+
+func TestRefilledDeviceDoesNotDenyAFileThatWaitsForAnother(t *testing.T) {
+	w, n := newWorld(t, "emptied", "b")
+	a, b := n[0], n[1]
+	b.write("f0")
+	w.run(time.Second)
+	a.erase("store")
+	b.inOrder = true
+	b.put("f", random(3<<20))
+	second := b.write("g0").Versions[0]
+	p := w.connect(a, b)
+	w.stepUntil(func() bool { return a.catchUp.Filled })
+	p.urgentOnly = true
+	w.stepUntil(func() bool { return a.committer.has(second.Dot) })
+	if a.archive.tree.Shown.Has(second.Dot) {
+		t.Fatal("it waits for nothing")
+	}
+	a.wantNoDenial("g")
+	p.urgentOnly = false
+	w.run(time.Second)
+	if err := a.Doubt(nil); err != nil {
+		t.Error(err)
 	}
 }
