@@ -239,13 +239,14 @@ func (c *checkpoints) spareDoomed() {
 // of any of their signers finds it there. It lets go of the lock meanwhile.
 func (c *checkpoints) removeDoomed() {
 	r, a := c.r, &c.r.archive
+	due := a.doomed() // Another may be taken on meanwhile, and what that dooms has to wait.
 	c.install()
 	for _, k := range a.log.Checkpoints() {
 		by := folder.Removal{Time: r.cfg.Now().UnixNano(), Deleted: true}
 		for _, s := range k.Signers {
 			by.Authors = append(by.Authors, s.ID)
 		}
-		for v := range r.each(a.doomed().Intersect(k.Dead())) {
+		for v := range r.each(due.Intersect(a.doomed()).Intersect(k.Dead())) {
 			a.tree.SetNow(by.Time)
 			a.tree.Remove(v, by)
 			r.snapshots.touch()
