@@ -51,10 +51,8 @@ func (s *space) collect() error {
 	}
 	if err := r.committer.secureMarks(); err != nil {
 		return err
-	} else if err := r.snapshots.beforeSweep(); err != nil {
-		return err
 	}
-	err := unlocked(r, collection.Sweep)
+	err := r.snapshots.sweep(collection)
 	s.kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}
 	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.served && !freeing {
 		s.unfitFree = max(s.unfitFree, free+max(free/16, 1)) // It was their own chunks that went.

@@ -117,16 +117,22 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 	return true, nil
 }
 
-// beforeSweep saves the index, which alone records what has expired or been dropped. A run
-// that opened an older one would take the freed content for damage. A full disk has to free
-// first. It lets go of the lock meanwhile.
-func (s *snapshots) beforeSweep() error {
+// sweep frees chunks, after saving the index, which alone records what has expired or been
+// dropped. A run that opened an older one would take the freed content for damage. A full disk
+// has to free first, and saves at once afterwards. It lets go of the lock meanwhile.
+func (s *snapshots) sweep(c *store.Collection) error {
 	s.r.mender.settle() // in steps, where saving would do it in one hold
 	return unlocked(s.r, func() error {
-		if _, err := s.saveIndex(); !store.IsFull(err) {
+		if _, err := s.saveIndex(); err == nil {
+			return c.Sweep()
+		} else if !store.IsFull(err) {
 			return err
 		}
-		return nil
+		swept := c.Sweep()
+		if _, err := s.saveIndex(); err != nil && !store.IsFull(err) {
+			return err
+		}
+		return swept
 	})
 }
 
