@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
@@ -24,11 +25,12 @@ type Report struct {
 // Verify reads back every stored byte, and waits for online peers to replace
 // what is damaged.
 func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
-	var found causal.Set
+	var found, old causal.Set
 	r.mu.Do(func() {
 		err = r.health.usable()
 		r.wants.watching = append(r.wants.watching, &found)
 		found = r.wants.damaged.Union(r.snapshots.lost).Union(r.losses.left())
+		old = r.losses.damagedHistory()
 	})
 	defer r.mu.Do(func() {
 		r.wants.watching = slices.DeleteFunc(r.wants.watching, func(s *causal.Set) bool { return s == &found })
@@ -51,13 +53,43 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	if err != nil {
 		return report, err
 	}
-	err = r.clock.await(ctx, func() (bool, error) { return !r.wants.repairing(found), r.health.usable() })
+	unanimous, err := r.awaitRepairs(ctx, &found)
 	r.mu.Do(func() {
+		if unanimous { // History that was known to be lost here, and that no member has, is about to be let go.
+			none, _ := r.book.Count(old)
+			found = found.Minus(none)
+		}
 		if report.tally(r, found); err == nil {
 			r.forfeits.tell(&report)
 		}
 	})
 	return report, err
+}
+
+// awaitRepairs waits until the members in reach have supplied what they can of some damaged
+// versions. If any is left, it reports whether every member has said all that it has.
+func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimous bool, err error) {
+	var ping uint64
+	var askedAt time.Time
+	err = r.clock.await(ctx, func() (bool, error) {
+		if repairing := r.wants.repairing(*found); repairing || len(found.Intersect(r.wants.damaged)) == 0 {
+			return !repairing, r.health.usable()
+		} else if ping == 0 {
+			ping, askedAt = r.peers.ping(), r.cfg.Now()
+		}
+		answers := 0
+		for _, s := range r.peers.sessions {
+			if f := s.flow; f != nil && f.reported() && f.pong >= ping {
+				answers++
+			} else if until := earliest(latest(s.heard, askedAt).Add(silenceTime), askedAt.Add(answerTime)); s.member && r.cfg.Now().Before(until) {
+				r.clock.signalAt(until)
+				return false, r.health.usable()
+			}
+		}
+		unanimous = answers == len(r.book.Peers)
+		return true, r.health.usable()
+	})
+	return unanimous, err
 }
 
 // repairing reports whether some of the damaged versions may be about to be made good.
