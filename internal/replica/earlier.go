@@ -63,14 +63,24 @@ func (a *archive) awaited(v *folder.Version) *folder.Version {
 	return nil
 }
 
-// backs reports whether a past version, if whole, could stand in for a file that the device
-// means to keep, and lacks.
-func (a *archive) backs(v *folder.Version) bool {
+// missed returns the absent version for which a past one, if whole, could stand in, or nil.
+func (a *archive) missed(v *folder.Version) *folder.Version {
 	if v.Kind != folder.File || v.Role != folder.Edit || !v.Content.Stored() {
-		return false
+		return nil
 	}
-	h := a.awaited(v)
+	return a.awaited(v)
+}
+
+// backs reports whether that is so for a file that the device means to keep.
+func (a *archive) backs(v *folder.Version) bool {
+	h := a.missed(v)
 	return h != nil && (!a.r.cache.on() || a.r.pins.covers(h))
+}
+
+// lastResort reports whether that is so for a file that no member is known to have.
+func (a *archive) lastResort(v *folder.Version) bool {
+	h := a.missed(v)
+	return h != nil && len(a.r.book.Holders(h.Dot)) == 0
 }
 
 // noteRetired is called with each version that becomes past.

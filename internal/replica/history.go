@@ -150,7 +150,7 @@ func (h *historian) letGo(dots causal.Set) (spared bool) {
 			return true
 		case a.retains(v.Dot), !whole && r.wants.mayBeHere(v.Dot) && a.backs(v):
 			spared = true
-		case whole && a.backs(v):
+		case whole && (a.backs(v) || a.lastResort(v)):
 			kept := cmp.Or(newest[v.File], a.tree.Get(r.earlier.byFile[v.File]))
 			if kept == nil || kept.Order < v.Order || !r.Has(kept) {
 				newest[v.File], v = v, kept

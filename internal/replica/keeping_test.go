@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"runtime"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -89,4 +92,145 @@ func TestChunksThatComeWithAKnownHeaderAreNoticed(t *testing.T) {
 	if e := must.Get(b.archive.tree.Lookup("f")); !b.Has(e.Version) {
 		t.Errorf("the file is whole on the disk, and still wanted\n%s", Describe(b.Replica))
 	}
+}
+
+// verify runs the world while the device verifies.
+func (n *node) verify() Report {
+	done := make(chan Report, 1)
+	go func() { done <- must.Get(n.Verify(n.w.t.Context())) }()
+	for begun := false; len(done) == 0; runtime.Gosched() {
+		if n.mu.Do(func() { begun = begun || len(n.wants.watching) > 0 }); begun {
+			n.w.step()
+		}
+	}
+	return <-done
+}
+
+func TestEarlierVersionCanBeRestoredAfterBothHoldersOfItsSuccessorAreLost(t *testing.T) {
+	for _, cacheSize := range []int64{0, 64 << 10} {
+		w, n := newWorld(t, "a", "b", "survivor")
+		a, b, survivor := n[0], n[1], n[2]
+		survivor.restart(func() { survivor.cfg.CacheSize = cacheSize })
+		w.connectAll()
+		old := random(20 << 10)
+		a.put("f", old)
+		w.run(5 * time.Second)
+		w.between(a, survivor).urgentOnly, w.between(b, survivor).urgentOnly = true, true
+		a.put("f", random(3<<20))
+		a.write("g0") // This brings the header along.
+		w.run(time.Second)
+		for _, lost := range []*node{a, b} {
+			lost.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None}
+			lost.erase("store")
+		}
+		w.connectAll()
+		w.run(time.Minute)
+		for _, path := range []string{"h", "i", "j", "k"} { // They crowd a cache.
+			survivor.put(path, random(20<<10))
+		}
+		w.ageHistory()
+		if _, err := survivor.read("f"); err == nil {
+			t.Fatal("an earlier version passes for the synced one")
+		}
+		survivor.plan(func(p *folder.Plan) error { return p.Restore("f", "") })
+		w.run(5 * time.Second)
+		a.wantFile("f", old)
+	}
+}
+
+func TestVerifyDoesNotFailOnErasedHistoryThatIsAboutToBeLetGo(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	w.isolate(a)
+	a.put("f", random(4<<10))
+	w.run(time.Second)
+	current := random(4 << 10)
+	a.put("f", current)
+	w.connectAll()
+	w.run(5 * time.Second)
+	n[1].restart(func() { n[1].cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+	w.run(time.Second)
+	a.erase("store/chunks")
+	if report := a.verify(); len(report.Lost) != 2 {
+		t.Fatalf("with a member away, the report is %+v", report)
+	}
+	w.connect(a, n[1]) // It has yet to report.
+	if report := a.verify(); report.Damaged != 1 || report.Repaired != 1 {
+		t.Errorf("the report is %+v", report)
+	}
+	a.wantFile("f", current)
+}
+
+func TestPurgeOnAFullDiskOutlivesAKill(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a, full := n[0], false
+	a.put("f", random(1<<20))
+	a.put("f", random(1<<10))
+	w.run(time.Second)
+	a.hook(func(call, name string) error {
+		if full = full && (call != "remove" || !strings.HasSuffix(name, ".pack")); full && call == "create" && strings.Contains(name, "index-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	w.run(time.Second)
+	full = true
+	a.mu.Do(func() {
+		a.historian.purged.AddAll(a.archive.tree.Past)
+		a.space.demandCollection()
+	})
+	if a.Do(Upkeep); full {
+		t.Fatal("nothing was freed")
+	}
+	a.kill()
+	a.open()
+	if past, damaged := a.archive.tree.Past.Len(), a.wants.damaged.Len(); past+damaged > 0 {
+		t.Errorf("%d past versions are back, and %d count as damaged", past, damaged)
+	}
+}
+
+func TestCheckpointThatComesDuringAnInstallRemovesNothingYet(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "away")
+	a, away := n[0], n[2]
+	replace := func(first, second string) {
+		a.write(first)
+		a.write(second, "g0")
+		a.remove("g")
+		w.run(time.Second)
+		w.checkpoint(a)
+	}
+	a.write("f0", "h0")
+	w.run(time.Second)
+	w.isolate(away)
+	replace("f1", "f2")
+	w.unmended = true
+	w.connect(a, away)
+	w.run(5 * time.Second)
+	w.isolate(away)
+	away.stalled, w.unmended = true, false
+	replace("h1", "h2")
+	if !away.archive.staging() {
+		t.Fatal("the first checkpoint is not staged")
+	}
+
+	next, adopted := a.archive.log.Checkpoints()[0], make(chan struct{})
+	away.Replica.cfg.Tap = func(e Event) {
+		if e.Kind != VersionShown {
+			return
+		}
+		away.Replica.cfg.Tap = func(Event) {}
+		go away.mu.Do(func() {
+			defer close(adopted)
+			away.checkpoints.doomed.AddAll(away.checkpoints.local().Judge(next, nil).Doomed)
+			away.checkpoints.adopt(next)
+		})
+		for away.mu.waiting.Load() == 0 {
+			runtime.Gosched()
+		}
+		away.mu.began -= folder.StepRows // The install pauses at its next chance.
+	}
+	away.mu.Do(away.checkpoints.removeDoomed)
+	<-adopted
+	away.wantFile("f", []byte("f2"))
+	away.wantFile("h", []byte("h0"))
 }

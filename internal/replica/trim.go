@@ -136,6 +136,13 @@ func (c *cacher) survey(spare, free causal.Set, shortfall int64) {
 		kept, excess = cache.Split(items, max(0, r.cfg.CacheSize-bytes))
 		return bytes
 	})
+	if none, _ := r.book.Count(tree.Files); len(none) > 0 {
+		for v := range r.each(expendable) {
+			if r.archive.lastResort(v) {
+				expendable.Remove(v.Dot)
+			}
+		}
+	}
 	free = free.Union(expendable)
 	canGo := func(it *cache.Item) bool { return free.Includes(it.Dots) }
 	if shortfall > 0 {

@@ -51,7 +51,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	}
 	s.judgeSpace(known)
 	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {
-		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies.")
+		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies. "+
+			"If their holders are gone for good, `lockbox restore PATH` brings back an earlier version.")
 	}
 	for _, other := range known.Others {
 		if other.Unaware && untold == nil {
