@@ -149,6 +149,7 @@ func TestVerifyDoesNotFailOnErasedHistoryThatIsAboutToBeLetGo(t *testing.T) {
 	w.connectAll()
 	w.run(5 * time.Second)
 	n[1].restart(func() { n[1].cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+	w.connectAll()
 	w.run(time.Second)
 	a.erase("store/chunks")
 	if report := a.verify(); len(report.Lost) != 2 {
