@@ -111,7 +111,7 @@ func (l *Latch) Continue(key *Key) {
 
 // Want asks for the device to be locked. It does not block.
 func (l *Latch) Want(why Reason) {
-	if allowance, _ := unlock.Allowed(l.d.home.Disk, l.d.home.Now()); why == Evicted || allowance != nil && allowance.Released {
+	if allowance, _ := l.d.home.allowed(); why == Evicted || allowance != nil && allowance.Released {
 		if err := unlock.Disallow(l.d.home.Disk); err != nil {
 			l.d.home.Logger.Error("cannot erase the offline allowance", "error", err)
 		}

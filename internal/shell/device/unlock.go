@@ -78,7 +78,7 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	if err != nil {
 		return nil, err
 	}
-	allowance, err := unlock.Allowed(c.Disk, c.Now())
+	allowance, err := c.allowed()
 	if err != nil {
 		return nil, err
 	}
@@ -103,12 +103,12 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	switch {
 	case err == nil && released:
 		// A removed device serves no files, so its owner needs the home again, to join or export.
-		err = unlock.Allow(c.Disk, g.Asker, s, unlock.Allowance{Until: c.Now().Add(share.ReleaseLasts), Released: true})
+		err = c.allow(g.Asker, s, unlock.Allowance{Until: c.Now().Add(share.ReleaseLasts), Released: true})
 	case err == nil && offline == nil:
 	case err == nil && *offline == 0:
 		err = unlock.Disallow(c.Disk)
 	case err == nil:
-		err = unlock.Allow(c.Disk, g.Asker, s, unlock.Allowance{Until: c.Now().Add(*offline)})
+		err = c.allow(g.Asker, s, unlock.Allowance{Until: c.Now().Add(*offline)})
 	case allowance == nil:
 	case refusal != nil && refusal.Removed && !allowance.Released:
 		err = errors.Join(err, unlock.Disallow(c.Disk))
@@ -218,7 +218,7 @@ func (l *Locked) Log() *circle.Log {
 func (l *Locked) OfflineUntil() time.Time { return l.home.offlineUntil() }
 
 func (h *home) offlineUntil() time.Time {
-	switch allowance, err := unlock.Allowed(h.Disk, h.Now()); {
+	switch allowance, err := h.allowed(); {
 	case err != nil:
 		h.Logger.Warn("cannot read or erase the offline allowance", "error", err)
 		return h.Now() // The share may be there still.

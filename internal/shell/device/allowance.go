@@ -1,0 +1,47 @@
+package device
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/unlock"
+)
+
+// `unlock` writes an allowance while the device runs in another process. Without this lock, the
+// device would take a half-written one for what a crash has left, and erase it or renew its keys.
+const allowanceLockFile = "allowance-lock"
+
+var errAllowing = errors.New("`lockbox unlock` is writing an offline allowance")
+
+func (c Config) allowanceLock() *flock.Flock {
+	return flock.New(filepath.Join(c.Home, allowanceLockFile))
+}
+
+func (c Config) allow(asker ed25519.PrivateKey, s share.Share, a unlock.Allowance) error {
+	lock := c.allowanceLock()
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	return unlock.Allow(c.Disk, asker, s, a)
+}
+
+// allowed is unlock.Allowed. It does not wait for a writer, which could delay a lock.
+func (c Config) allowed() (*unlock.Allowance, error) {
+	lock := c.allowanceLock()
+	defer lock.Close()
+	switch free, err := lock.TryRLock(); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case !free:
+		return nil, errAllowing
+	}
+	return unlock.Allowed(c.Disk, c.Now())
+}
