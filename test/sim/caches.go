@@ -156,7 +156,7 @@ func (p *process) checkDrop(v *folder.Version) {
 		if d == p.device || !p.seen.Live(d.id()) || len(others) == 2 {
 			continue
 		} else if d.stolen == nil && (d.droppedIn != d.proc || !d.dropped.Has(v.Dot)) && w.hasDurably(d, v.Content) {
-			others = append(others, d)
+			others, t.countedOn[d] = append(others, d), w.ledger.clock
 		} else if why := t.whyCountedOn(d, w.now, w.watch.twin); why != "" {
 			excuses = append(excuses, why)
 		}

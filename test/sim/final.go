@@ -192,9 +192,11 @@ func (t *text) whyListed(survivors []*device, awaited bool) excuse {
 		return ""
 	}
 	// A holder that was neither lost nor damaged, and kept no cache, can only have let it go as history.
+	// A kill explains the loss only of a copy that may not have been durable.
 	letGo := slices.ContainsFunc(survivors, func(d *device) bool {
 		held, was := t.beenOn[d]
-		return was && max(d.damagedAt, d.lostAt, d.killedAt) < held.at && !slices.Contains(t.droppedBy, d)
+		sound := max(d.damagedAt, d.lostAt)
+		return was && (max(sound, d.killedAt) < held.at || sound < t.countedOn[d]) && !slices.Contains(t.droppedBy, d)
 	})
 	switch {
 	case letGo && len(t.removals) > 0 && t.maySeemSynced():

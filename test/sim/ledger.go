@@ -45,6 +45,8 @@ type text struct {
 	// did while it was current.
 	droppedBy []*device
 	secured   bool
+	// countedOn has the devices on whose disks a drop has found it, each with when.
+	countedOn map[*device]int
 }
 
 // A holding is when a device came to have all of a text, by both of the world's clocks.
@@ -54,7 +56,7 @@ type holding struct {
 }
 
 func (l *ledger) addText(data []byte, ref content.Ref) {
-	l.texts[ref.Sum] = &text{data: data, ref: ref, beenOn: map[*device]holding{}}
+	l.texts[ref.Sum] = &text{data: data, ref: ref, beenOn: map[*device]holding{}, countedOn: map[*device]int{}}
 }
 
 // maySeemSynced reports whether a device could have grounds to call t synced.

@@ -3,19 +3,24 @@
 package migration
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"maps"
-	"math/rand/v2"
+	mrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lockbox/internal/front/api"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/shell/files"
 	"lockbox/test/proctest"
 	"lockbox/test/sim/simdisk"
 )
@@ -27,7 +32,7 @@ const unsettled = "../testdata/formats/2-unsettled.tgz"
 
 // large returns 3 MB that are too many to go along with a header, and that compress to little.
 func large(seed byte) string {
-	data, random := make([]byte, 3<<20), rand.NewChaCha8([32]byte{seed})
+	data, random := make([]byte, 3<<20), mrand.NewChaCha8([32]byte{seed})
 	for block := range slices.Chunk(data, 32<<10) {
 		for i := range block {
 			block[i] = 'x'
@@ -204,6 +209,39 @@ func TestACrashAtAnyWriteOfTheUpgradeFromFormat2LosesNothing(t *testing.T) {
 			if n < 3 || want["f"] == "" {
 				t.Errorf("%d changes were tried, on %v", n, want)
 			}
+		})
+	}
+}
+
+// The next run converts the index again, and replays what this one has appended.
+func TestAnUpgradeWhoseIndexAFullDiskRefusesCanBeDoneAgain(t *testing.T) {
+	for _, name := range []string{"half-holder", "half-author", "given-a", "patch-a", "patch-small", "check-a"} {
+		t.Run(name, func(t *testing.T) {
+			s := simulate(t, unsettled, name)
+			s.want.History = map[string][]string{"since": nil}
+			d, refused := s.disk(0), 0
+			d.Before = func(_ simdisk.Op, name string) error {
+				if !strings.HasPrefix(filepath.Base(name), "table") {
+					return nil
+				}
+				refused++
+				return syscall.ENOSPC
+			}
+			r, err := s.open(d)
+			must(t, err)
+			r.DialsSettled()
+			f := files.New(r, content.NewCodec(s.keys.ChunkSecret, rand.Reader))
+			for _, path := range []string{"f", "since", "since"} {
+				_, err = f.Put(t.Context(), path, strings.NewReader(rand.Text()), files.PutOptions{})
+				must(t, err)
+			}
+			r.Do(replica.CommitBulk)
+			unconverted := d.Synced()
+			d.Before = nil
+			if must(t, r.Close()); refused == 0 {
+				t.Fatal("no index was refused")
+			}
+			wantSame(t, "the second conversion", s.describe(unconverted), s.describe(d))
 		})
 	}
 }

@@ -1,0 +1,32 @@
+package sim
+
+import "testing"
+
+// Both holders of a listed file are killed. Only one whose copy was durable can have let it go as history.
+func TestAKillExplainsOnlyACopyThatWasNotDurable(t *testing.T) {
+	for name, c := range map[string]struct {
+		durable, erased, removed bool
+		want                     excuse
+	}{
+		"never durable":            {false, false, true, lostWithItsHolders},
+		"durable, and deleted":     {true, false, true, movedAsDeleted},
+		"durable, and not deleted": {true, false, false, ""},
+		"durable, and then erased": {true, true, true, lostWithItsHolders},
+	} {
+		r := newRecord()
+		text := r.saved.text
+		if c.durable {
+			text.countedOn[r.b] = r.tick()
+		}
+		if c.erased {
+			r.b.lostAt = r.tick()
+		}
+		if c.removed {
+			r.add("remove", "report", nil, r.report)
+		}
+		r.a.killedAt, r.b.killedAt = r.tick(), r.tick()
+		if got := text.whyListed([]*device{r.a, r.b}, false); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
