@@ -251,7 +251,7 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing) ([]*arri
 		h := &x.Header
 		a.time = max(a.time+1, now)
 		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), at.partOfMore(r.archive.tree, d)
-		h.Repeats, h.GivesUp = d.Repeats, d.GivesUp
+		h.Repeats, h.GivesUp, h.Provisional = d.Repeats, d.GivesUp, !d.Firm && r.archive.provisional(&d.Meta)
 		if h.Needs = slices.Concat(d.Needs, r.archive.tree.Needs(d), slices.Collect(at.follows.All())); !h.Strike {
 			if err := d.Validate(); err != nil {
 				return nil, err

@@ -25,7 +25,7 @@ const (
 // facts describes a version to package firm, apart from what is known of its content.
 func (a *archive) facts(v *folder.Version) *firm.Version {
 	stub := v.Kind == folder.Stub && !v.Strike
-	f := &firm.Version{Dot: v.Dot, Stub: stub, Empty: !stub && (v.Role != folder.Edit || !v.Content.Stored())}
+	f := &firm.Version{Dot: v.Dot, Stub: stub, Empty: !stub && (v.Role != folder.Edit && !v.Provisional || !v.Content.Stored())}
 	if v.GivesUp {
 		return f
 	}
@@ -34,35 +34,27 @@ func (a *archive) facts(v *folder.Version) *firm.Version {
 			f.Replaces = append(f.Replaces, ref.Dot)
 		}
 	}
-	for _, d := range v.Needs {
-		// Neither a cut nor a move may outlive the loss of what it was made for.
-		if v.Kind == folder.Cuts {
-			f.Bases = append(f.Bases, d)
-		} else if f.Needs = append(f.Needs, d); v.Role != folder.Edit {
-			if first, ok := a.pendingStart(d, v.File); ok {
-				f.Bases = append(f.Bases, first)
-			}
-		}
+	if f.Needs = v.Needs; v.Kind == folder.Cuts { // It must not outlive the loss of what it was made for.
+		f.Needs, f.Bases = nil, slices.Clone(v.Needs)
 	}
-	f.Listable = len(v.Replaces) == 0 && !f.Empty && !stub && !v.Ordered
+	f.Listable = isNewFile(v) && !v.Ordered
 	return f
 }
 
-// pendingStart returns the first version of a file, if that and all its edits up to d are pending.
-func (a *archive) pendingStart(d causal.Dot, id folder.FileID) (causal.Dot, bool) {
-	for range step {
-		if !a.firm.Pending().Has(d) {
-			break
-		}
-		v := a.tree.Get(d)
-		if v == nil || v.File != id || v.Role != folder.Edit || len(v.Replaces) > 1 {
-			break
-		} else if len(v.Replaces) == 0 {
-			return d, true
-		}
-		d = v.Replaces[0].Dot
-	}
-	return causal.Dot{}, false
+func isNewFile(v *folder.Version) bool {
+	return len(v.Replaces) == 0 && v.Role == folder.Edit && v.Content.Stored()
+}
+
+// editsUnder returns the shown edits of the file that a move or touch changes.
+func (a *archive) editsUnder(m *folder.Meta) []*folder.Version {
+	return slices.DeleteFunc(a.tree.Siblings(m), func(v *folder.Version) bool { return v.Role != folder.Edit })
+}
+
+// provisional reports whether m is a move or touch of bytes that no firm edit here has.
+func (a *archive) provisional(m *folder.Meta) bool {
+	return m.Role != folder.Edit && m.Content.Stored() && !slices.ContainsFunc(a.editsUnder(m), func(v *folder.Version) bool {
+		return v.Content.Sum == m.Content.Sum && !a.firm.Pending().Has(v.Dot)
+	})
 }
 
 // mayStand reports whether ref names a live version, which a checkpoint may have yet to bring.
@@ -86,9 +78,9 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 		return
 	}
 	f := a.facts(v)
-	f.Here, f.Synced = here, x.Firm || r.book.Synced(d)
+	f.Here, f.Synced = here, x.Firm || r.book.Synced(d) || v.Provisional && !f.Stub && !a.provisional(&v.Meta)
 	if x.own { // Its user should find it, unless a crash has torn it before it was ever saved.
-		f.Listable = len(v.Replaces) == 0 && !f.Empty && !f.Stub && (here || x.Borrowed || x.marked)
+		f.Listable = isNewFile(v) && (here || x.Borrowed || x.marked)
 	}
 	if staged {
 		a.stage(v, f)
@@ -97,7 +89,7 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	if a.waivedAhead.Remove(d) {
 		a.firm.Waive(causal.SetOf(d))
 	}
-	if !show && x.own && (f.Here || f.Empty || f.Synced) && !slices.ContainsFunc(f.Bases, a.tree.Waiting.Has) {
+	if !show && x.own && (f.Here || f.Empty || f.Synced || v.Provisional && len(a.editsUnder(&v.Meta)) > 0) && !slices.ContainsFunc(f.Bases, a.tree.Waiting.Has) {
 		show = true // A user sees their own change at once.
 		a.firm.Force(d)
 	}

@@ -31,11 +31,33 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	r, a := l.r, &l.r.archive
 	own, _ := r.book.Count(a.firm.Pending().Minus(a.firm.Waived()).Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.committer.undurable()))
 	own = a.own(own.Minus(a.firm.Empty()).Minus(a.stranded))
-	if own = own.Minus(r.wants.fetcher.Dots()).Minus(r.fence.leaving).Minus(r.erasure.awaited()); !everyone {
+	own = own.Minus(r.wants.fetcher.Dots()).Minus(r.fence.leaving).Minus(r.erasure.awaited())
+	if _, undecided := l.tweaks(own); len(undecided) > 0 {
+		own, r.mender.hopeful = own.Minus(undecided), true
+	}
+	if !everyone {
 		return own.Minus(r.author.written.Minus(r.wants.damaged))
 	}
 	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(r.snapshots.lost).Union(l.damagedHistory()))
 	return own.Union(none.Union(l.obstacles()).Minus(r.committer.undurable()))
+}
+
+// tweaks returns the provisional moves and touches among some versions that can do without
+// their bytes, since their file has a firm edit, and those that wait to share the fate of a pending one.
+func (l *losses) tweaks(among causal.Set) (founded, undecided causal.Set) {
+	a := &l.r.archive
+	for v := range a.tree.Each(among.Minus(a.tree.Files)) {
+		if !v.Provisional || v.Kind == folder.Stub {
+			continue
+		}
+		edits := a.editsUnder(&v.Meta)
+		if slices.ContainsFunc(edits, func(e *folder.Version) bool { return !a.firm.Pending().Has(e.Dot) }) {
+			founded.Add(v.Dot)
+		} else if len(edits) > 0 {
+			undecided.Add(v.Dot)
+		}
+	}
+	return founded, undecided
 }
 
 // obstacles returns the saves of former members that nobody holds, and that a change in
@@ -89,6 +111,13 @@ func (l *losses) doWithout(lost causal.Set) error {
 		}
 	}
 	own := lost.Intersect(a.firm.Pending()).Intersect(tree.Shown.Union(tree.Waiting))
+	founded, _ := l.tweaks(own)
+	for d := range founded.All() {
+		a.firm.Force(d)
+	}
+	a.show(founded)
+	a.hearFirm(founded)
+	own = own.Minus(founded)
 	a.loseContent(own)
 	var refs []causal.Ref
 	for v := range tree.Each(own) {

@@ -87,3 +87,60 @@ func TestSaveIsWaivedOnceTheSearchForItsContentHasEnded(t *testing.T) {
 	w.run(10 * lossDelay)
 	n[1].wantNames(0)
 }
+
+func TestRenameOfADeletedPlaceholderWaitsForItsContent(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	data := random(3 << 20)
+	author.put("temp", data)
+	author.move("temp", "doc")
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(author)
+	b.remove("temp")
+	w.run(10 * lossDelay)
+	b.wantNames(0)
+	w.connectAll()
+	w.run(time.Second)
+	b.wantFile("doc", data)
+}
+
+func TestAuthorWaivesTheRenameOfALostFile(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author := n[0]
+	w.isolate(author)
+	author.write("f0")
+	author.move("f", "g")
+	author.write("g1")
+	rename := author.move("g", "h").Versions[0].Dot
+	w.run(time.Second)
+	author.erase("store/chunks")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	for _, n := range n {
+		if n.wantNames(0); !n.archive.firm.Waived().Has(rename) {
+			t.Errorf("%s would have later changes wait for the rename", n.name)
+		}
+	}
+}
+
+func TestRenameOfALostSaveCarriesAnEditMadeApart(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	author.put("f", random(3<<20))
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(author)
+	b.move("f", "g")
+	w.run(time.Second)
+	author.erase("store/chunks")
+	author.write("f1")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	for _, n := range n {
+		n.wantNames(1)
+		n.wantFile("g", []byte("f1"))
+	}
+}

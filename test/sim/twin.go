@@ -21,8 +21,8 @@ type twinHeader struct {
 	repeats bool
 	content content.Ref
 	file    folder.FileID
-	// empty is set if it brings no content, and tweak if it builds on another's all the same.
-	empty, tweak bool
+	// empty is set if it needs no content, and cut if it is lost with what it follows.
+	empty, cut bool
 	// held has the devices that have had its content, each with the ledger's clock of that time.
 	held map[*device]int
 	// entered has the devices that have had it, each with its lostAt of that time.
@@ -36,8 +36,8 @@ func (t twin) enter(d *device, v *folder.Version) {
 	}
 	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
 	if v.Kind != folder.Stub || v.Strike {
-		h.content, h.file, h.tweak = v.Content, v.File, v.Role != folder.Edit || v.Kind == folder.Cuts
-		h.empty = h.tweak || v.Kind != folder.File
+		h.content, h.file, h.cut = v.Content, v.File, v.Kind == folder.Cuts
+		h.empty = v.Role != folder.Edit && !v.Provisional || v.Kind != folder.File
 	}
 	t[v.Dot] = h
 }
@@ -143,10 +143,10 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text) (p
 	surely := func(h twinHeader) bool {
 		return slices.ContainsFunc(survivors, func(s *device) bool { return h.held[s] > max(s.lostAt, s.damagedAt) && !s.proc.lacks(h.content) })
 	}
-	sure, surelyReplaced := t.inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.tweak })
+	sure, surelyReplaced := t.inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.cut })
 	maybe, maybeReplaced := t.inEffect(func(h twinHeader) bool {
 		text := texts[h.content.Sum]
-		return surely(h) || text.maySeemSynced() || len(h.Replaces) == 0 && !waived.Has(h.Dot)
+		return surely(h) || text.maySeemSynced() || len(h.Replaces) == 0 && !waived.Has(h.Dot) || h.Provisional
 	}, func(_ twinHeader, need causal.Dot) bool {
 		text := texts[t[need].content.Sum] // nil if only its header has been seen
 		return waived.Has(need) || !t[need].empty && !surely(t[need]) && (text == nil || text.maySeemSynced())

@@ -52,6 +52,9 @@ type Header struct {
 	// GivesUp makes a strike a waiver. It replaces nothing, and says that what follows the
 	// versions that it names need not wait for them, since their content is lost.
 	GivesUp bool
+	// Provisional is set on a move or touch of bytes that its author did not know to be synced.
+	// It needs them as an edit does, or it could keep a file listed that nobody can read.
+	Provisional bool
 }
 
 // MaxRepeaters bounds the Authors of a Repeat.
@@ -126,7 +129,7 @@ const Format = 2
 
 // appendShared encodes what the signed and the indexed forms have in common.
 func (h *Header) appendShared(b []byte) []byte {
-	b = append(compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil, h.GivesUp), h.Author[:]...)
+	b = append(compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil, h.GivesUp, h.Provisional), h.Author[:]...)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(h.Time)), uint64(len(h.Replaces)))
 	for _, ref := range h.Replaces {
 		b = append(AppendDot(b, ref.Dot), ref.Check[:]...)
@@ -144,7 +147,7 @@ func (h *Header) appendShared(b []byte) []byte {
 
 func (h *Header) readShared(r *compact.Reader) {
 	var repeats bool
-	if r.Flags(&h.Strike, &h.Ordered, &repeats, &h.GivesUp); h.GivesUp && !h.Strike {
+	if r.Flags(&h.Strike, &h.Ordered, &repeats, &h.GivesUp, &h.Provisional); h.GivesUp && !h.Strike || h.Provisional && h.Strike {
 		r.Fail()
 	}
 	h.Author, h.Time = circle.DeviceID(r.Fixed(len(h.Author))), int64(r.Uint64())

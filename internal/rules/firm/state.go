@@ -186,6 +186,7 @@ func (s *State) Synced(dots causal.Set) {
 func (s *State) Stubbed(d causal.Dot) {
 	if !s.isSettled(d) {
 		s.here.Remove(d)
+		s.empty.Remove(d) // It can be lost now.
 		s.listable.Remove(d)
 		s.listed.Remove(d)
 		s.stubs.Add(d)
