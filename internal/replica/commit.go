@@ -85,6 +85,7 @@ func (c *committer) disown(dots causal.Set) {
 	}
 	if dots = dots.Intersect(c.r.book.Content); len(dots) > 0 {
 		c.r.book.Content.RemoveAll(dots)
+		c.r.book.Blocked.RemoveAll(dots)
 		c.tell(nil, dots)
 	}
 }
@@ -122,7 +123,9 @@ func (c *committer) commit(l lane.Lane) {
 		c.started++
 		c.streaming.Store(false)
 		c.committing[l], c.pending[lane.Urgent] = c.committing[l].Union(c.pending[lane.Urgent]), slices.Clone(c.pending[lane.Urgent])
-	} else if len(tips)+len(c.committing[l]) == 0 {
+	}
+	verdict := c.foresee(c.committing[l])
+	if l != lane.Bulk && len(tips)+len(c.committing[l])+len(verdict.cleared) == 0 {
 		return
 	}
 
@@ -135,7 +138,7 @@ func (c *committer) commit(l lane.Lane) {
 	} else if l == lane.Bulk {
 		c.finished++
 	}
-	c.publish(tips, group)
+	c.publish(tips, group, verdict)
 	c.holdOver(l, group)
 	for f := range r.peers.flows() {
 		f.answerPing()
@@ -144,7 +147,7 @@ func (c *committer) commit(l lane.Lane) {
 	r.clock.signal(Progress)
 }
 
-func (c *committer) publish(tips []causal.Tip, group causal.Set) {
+func (c *committer) publish(tips []causal.Tip, group causal.Set, verdict verdict) {
 	r, book := c.r, &c.r.book
 	var current causal.Set
 	tips = slices.DeleteFunc(tips, func(t causal.Tip) bool {
@@ -162,7 +165,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set) {
 		s.To = min(s.To, book.Frontier.Tip(s.Chain).Seq)
 		gained.AddSpan(s)
 	}
-	if len(tips)+len(gained) == 0 {
+	if c.pronounce(verdict, gained); len(tips)+len(gained) == 0 {
 		return
 	}
 	book.Content.AddAll(gained)

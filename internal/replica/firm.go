@@ -196,6 +196,7 @@ func (a *archive) apply(s firm.Step) {
 		r.committer.mark(nil) // A restart must not take back what only these marks show.
 	}
 	if s.Settled || len(shown) > 0 {
+		r.committer.unblockSoon()
 		r.mender.noteProgress()
 		r.cache.soon()
 		r.clock.signal(Progress)
@@ -323,5 +324,6 @@ func (a *archive) history() causal.Set {
 func (a *archive) distrust(p *copies.Report, among causal.Set) {
 	forked := a.forkedOf(among)
 	p.Content.RemoveAll(forked)
+	p.Blocked.RemoveAll(forked)
 	p.Firm.RemoveAll(forked)
 }

@@ -170,6 +170,7 @@ func (l *losses) forsaken() causal.Set {
 	if len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || r.space.isFull() {
 		return nil
 	}
-	none, _ := r.book.Count(r.archive.tree.Files.Union(r.wants.damaged.Intersect(r.archive.firm.Waiting())).Minus(r.archive.firm.Waived()))
+	state := &r.archive.firm // A synced file stays in effect though an old disk of its author's has waived it.
+	none, _ := r.book.Count(r.archive.tree.Files.Union(r.wants.damaged.Intersect(state.Waiting())).Minus(state.Waived().Intersect(state.Waiting())))
 	return none
 }

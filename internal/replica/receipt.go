@@ -125,7 +125,7 @@ func (a *archive) unsynced(among causal.Set) causal.Set {
 	for _, p := range a.r.book.Peers {
 		none = none.Minus(tweaks.Intersect(p.Headers))
 	}
-	return none.Union(one).Union(among.Intersect(a.firm.Pending()))
+	return none.Union(one).Union(among.Intersect(a.firm.Pending())).Union(a.r.book.Stuck(among))
 }
 
 // isTweak reports whether a shown version gives no file its bytes.
@@ -184,7 +184,8 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	default:
 		lacking := r.archive.unsynced(*left).Union(left.Minus(r.book.Content))
 		for _, id := range r.peers.onlineIDs() {
-			lacking = lacking.Union(left.Minus(r.book.Peer(id).Content))
+			p := r.book.Peer(id)
+			lacking = lacking.Union(left.Minus(p.Content)).Union(left.Intersect(p.Blocked))
 		}
 		*left = lacking
 	}
@@ -220,10 +221,12 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		})
 	}
 	var followed causal.Set // A thief can write two versions that replace each other.
-	// A power cut can leave a member with a version, and without the headers that lead to it.
+	// A power cut can leave a member with a version, and without the headers that lead to it,
+	// or what it needs to show.
 	informed := func(ids []circle.DeviceID) []circle.DeviceID {
 		return slices.DeleteFunc(ids, func(id circle.DeviceID) bool {
-			return id != r.self && len(followed) > 0 && !r.book.Peer(id).Headers.Includes(followed.Intersect(r.archive.log.Frontier.Dots()))
+			p := r.book.Peer(id)
+			return p != nil && (p.Blocked.Has(d) || len(followed) > 0 && !p.Headers.Includes(followed.Intersect(r.archive.log.Frontier.Dots())))
 		})
 	}
 	for bare := t.bare.Has(d); ; {

@@ -161,6 +161,7 @@ func Open(cfg Config) (*Replica, error) {
 		return nil, migrationFailed(cfg, err)
 	}
 	r.mu.measure(r.archive.rows, cfg.Tap)
+	r.committer.begin()
 	r.catchUp.begin()
 	for job := range JobCount {
 		cfg.Wake(job)

@@ -276,6 +276,7 @@ func (s *space) refillReserve() error {
 	if s.reserved = segments + log; err == nil && s.full && r.store.Reserve.Check() == nil {
 		s.full, s.measuredAt = false, time.Time{}
 		r.wants.retryUnfit()
+		r.committer.unblockSoon()
 		r.puller.hasten()
 		r.snapshots.touch()
 		r.mender.soon()

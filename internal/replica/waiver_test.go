@@ -144,3 +144,32 @@ func TestRenameOfALostSaveCarriesAnEditMadeApart(t *testing.T) {
 		n.wantFile("g", []byte("f1"))
 	}
 }
+
+// The author sees a save settle once it has deleted the one before. Its holder needs that deletion too.
+func TestSaveIsNotSyncedUntilItsHolderCanShowIt(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.inOrder = true
+	w.isolate(b)
+	author.put("first", random(3<<20))
+	second := author.write("second")
+	link := w.connect(author, b)
+	link.urgentOnly = true
+	w.run(time.Second)
+	if d := second.Versions[0].Dot; !b.book.Content.Has(d) || b.archive.tree.Shown.Has(d) {
+		t.Fatal("the second save is not waiting on its holder")
+	}
+	link.frozen = true
+	author.remove("first")
+	w.run(time.Second)
+	author.wantLevel(second, Synced, false)
+	if n := author.Status().UnsyncedChanges; n != 2 {
+		t.Errorf("%d changes are unsynced, want the save and the deletion", n)
+	}
+	b.restart(func() {})
+	w.connect(author, b).urgentOnly = true
+	w.stepUntil(func() bool { _, ok := author.Reached(second, Synced); return ok })
+	w.isolate(author)
+	b.restart(func() {})
+	b.wantFile("s", []byte("second"))
+}

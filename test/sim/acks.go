@@ -126,15 +126,6 @@ func (s *save) whyWaitsAtHome(here func(*text) bool) excuse {
 	return ""
 }
 
-// whyWaitsOnAPeer returns the excuse, if there is one, for a copy that was acknowledged and does not show.
-// unready says whether a version waits on that peer, or has yet to arrive whole.
-func (t twin) whyWaitsOnAPeer(dot causal.Dot, unready func(causal.Dot) bool) excuse {
-	if slices.ContainsFunc(slices.AppendSeq(slices.Clone(t[dot].Needs), t.under(dot).All()), unready) {
-		return waitsOnAPeer
-	}
-	return ""
-}
-
 func (w *world) checkOnDisk(s *save, d *device) {
 	if err := w.onDisk(s, d); err != nil && !errors.Is(err, replica.ErrRemoved) {
 		w.fail(Durable, "%v was acknowledged, but would not survive a power cut on %v: %v", s, d, err)
@@ -157,11 +148,6 @@ func (w *world) onDisk(s *save, d *device) error {
 			var why excuse
 			if t.Waiting.Has(dot) && d == s.by {
 				why = atHome
-			} else if t.Waiting.Has(dot) {
-				why = w.watch.twin.whyWaitsOnAPeer(dot, func(earlier causal.Dot) bool {
-					v := t.Get(earlier)
-					return t.Waiting.Has(earlier) || len(t.Expected(causal.SetOf(earlier))) > 0 || t.Shown.Has(earlier) && !r.Has(v)
-				})
 			}
 			waits := why != ""
 			if waits {

@@ -24,8 +24,6 @@ const (
 	placeholder excuse = "listed for an author that lost it"
 	// A change to a file that is elsewhere is on its own disk. After a power cut it shows again only once that file does.
 	waitsAtHome excuse = "saved, and waits for a file that is elsewhere"
-	// A peer has a save whole on its disk, and waits for an earlier change that the save follows or replaces.
-	waitsOnAPeer excuse = "copied, and waits for what it follows"
 	// A change shows without the one before it, whose author has lost it or never had its content.
 	followsALostSave excuse = "follows a save that was lost"
 	// A read found content not here, and no member that had it was steadily in reach.

@@ -187,14 +187,6 @@ var doctorings = []doctoring{
 		r.saved.borrowed = []*text{r.saved.text}
 		return r.saved.whyWaitsAtHome(func(*text) bool { return !explained })
 	}},
-	{waitsOnAPeer, "only an unrelated save waits", func(r *record, explained bool) excuse {
-		_, next := r.put("report", r.report)
-		earlier, _ := r.put("other")
-		if explained {
-			earlier = r.saved
-		}
-		return r.headers.whyWaitsOnAPeer(next.Dot, causal.SetOf(next.Dot, earlier.last.Dot).Has)
-	}},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
 		if explained {

@@ -23,7 +23,11 @@ func (p *process) checkShown() {
 			if _, held := text.beenOn[p.device]; !held && !text.maySeemSynced() && p.w.watch.twin.replacesContent(v.Dot) {
 				unfounded = append(unfounded, v)
 			}
-			p.checkOrder(t, frontier, v)
+			if p.replica.Doubt(v) == nil {
+				p.checkOrder(t, frontier, v)
+			} else { // No program can see it yet.
+				p.newlyShown.Add(v.Dot)
+			}
 		}
 	})
 	for _, v := range unfounded {

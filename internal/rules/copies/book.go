@@ -19,8 +19,9 @@ type Report struct {
 	ID      circle.DeviceID
 	Headers causal.Set
 	Content causal.Set
-	// Firm is as in Book. It is not remembered from one run to the next.
-	Firm causal.Set
+	// These are as in Book. They are not remembered from one run to the next, nor are the
+	// copies that are blocked.
+	Blocked, Firm causal.Set
 }
 
 // Book has this device's report and those of the other members. It is not safe
@@ -29,6 +30,9 @@ type Book struct {
 	Self     circle.DeviceID
 	Frontier causal.Frontier
 	Content  causal.Set
+	// Blocked has the copies that would not show here after a power cut, for want of
+	// something that they follow or replace.
+	Blocked causal.Set
 	// Firm has the firm versions that have content, and that no checkpoint vouches for.
 	// Members merge it by union.
 	Firm causal.Set
@@ -100,12 +104,28 @@ func (b *Book) Thin(among causal.Set) causal.Set {
 	return none.Union(one)
 }
 
+// Stuck returns those of some versions that lack a second copy if the blocked ones do not count.
+func (b *Book) Stuck(among causal.Set) causal.Set {
+	var blocked causal.Set
+	for _, p := range b.Peers {
+		blocked = blocked.Union(among.Intersect(p.Blocked))
+	}
+	if len(blocked) == 0 {
+		return nil
+	}
+	free := Book{Content: b.Content}
+	for _, p := range b.Peers {
+		free.Peers = append(free.Peers, &Report{Content: blocked.Intersect(p.Content).Minus(p.Blocked)})
+	}
+	return free.Thin(blocked)
+}
+
 // Append encodes the peers' reports. Their frontiers are nearly this device's, so
 // only the differences are kept.
 func (b *Book) Append(out []byte, frontier causal.Set) []byte {
 	return compact.AppendList(out, b.Peers, func(out []byte, p *Report) []byte {
 		out = causal.AppendSet(append(out, p.ID[:]...), frontier.Minus(p.Headers))
-		return causal.AppendSet(causal.AppendSet(out, p.Headers.Minus(frontier)), p.Content)
+		return causal.AppendSet(causal.AppendSet(out, p.Headers.Minus(frontier)), p.Content.Minus(p.Blocked))
 	})
 }
 

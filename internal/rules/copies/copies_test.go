@@ -38,6 +38,9 @@ func (e *end) change() {
 	default:
 		e.Content.RemoveAll(dots)
 	}
+	if e.Blocked.RemoveAll(dots); e.rng.IntN(3) == 0 {
+		e.Blocked.AddAll(dots.Intersect(e.Content))
+	}
 	e.untold.Note(nil, dots)
 }
 
@@ -84,6 +87,8 @@ func settle(t *testing.T, a, b *end) {
 	for _, e := range []*end{a, b} {
 		if p := e.Peers[0]; !slices.Equal(p.Headers, e.peer.Frontier.Dots()) || !slices.Equal(p.Content, e.peer.Content) {
 			t.Fatalf("the report is %v and %v, want %v and %v", p.Headers, p.Content, e.peer.Frontier.Dots(), e.peer.Content)
+		} else if !slices.Equal(p.Blocked, e.peer.Blocked) {
+			t.Fatalf("the report has %v blocked, want %v", p.Blocked, e.peer.Blocked)
 		}
 	}
 }
@@ -95,9 +100,9 @@ func TestExchangeEndsWithTheTruth(t *testing.T) {
 		for range 10 {
 			switch rng.IntN(6) { // While they are apart, a disk may be emptied or cloned.
 			case 0:
-				a.Frontier, a.Content = nil, nil
+				a.Frontier, a.Content, a.Blocked = nil, nil, nil
 			case 1, 2:
-				a.Frontier, a.Content = slices.Clone(b.Frontier), slices.Clone(b.Content)
+				a.Frontier, a.Content, a.Blocked = slices.Clone(b.Frontier), slices.Clone(b.Content), slices.Clone(b.Blocked)
 			}
 			for range rng.IntN(4) {
 				b.change()
@@ -168,7 +173,7 @@ func TestCopiesAreCountedAmongMembers(t *testing.T) {
 
 func FuzzNews(f *testing.F) {
 	dots := causal.SetOfSpans(causal.Span{From: 1, To: 2})
-	f.Add((&News{Ask{1, 2, 3}, causal.Frontier{{Dot: causal.Dot{Seq: 2}}}, dots, dots, dots}).Append(nil))
+	f.Add((&News{Ask{1, 2, 3}, causal.Frontier{{Dot: causal.Dot{Seq: 2}}}, dots, dots, dots, dots}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, p := compact.NewReader(data), Report{Headers: slices.Clone(dots), Content: slices.Clone(dots)}
 		if n := ReadNews(r); r.Finish() == nil {

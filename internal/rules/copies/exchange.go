@@ -52,6 +52,15 @@ func digestOf(encoded []byte) (d digest) {
 	return d
 }
 
+// contentDigest sums up a bucket's copies, and which of them are blocked.
+func contentDigest(content, blocked causal.Set, bucket int) digest {
+	b := causal.AppendSet(nil, spansIn(content, bucket))
+	if some := spansIn(blocked, bucket); len(some) > 0 {
+		b = causal.AppendSet(b, some)
+	}
+	return digestOf(b)
+}
+
 // Digests sums up a report.
 type Digests struct{ tips, content, firm [buckets]digest }
 
@@ -60,7 +69,7 @@ func (b *Book) Digests() *Digests {
 	d := new(Digests)
 	for i := range buckets {
 		d.tips[i] = digestOf(causal.AppendFrontier(nil, tipsIn(b.Frontier, i)))
-		d.content[i] = digestOf(causal.AppendSet(nil, spansIn(b.Content, i)))
+		d.content[i] = contentDigest(b.Content, b.Blocked, i)
 		d.firm[i] = digestOf(causal.AppendSet(nil, spansIn(b.Firm, i)))
 	}
 	return d
@@ -125,11 +134,13 @@ func (b *Book) Compare(p *Report, theirs *Digests) (ask Ask) {
 		switch content := theirs.content[i]; {
 		case content == digest{}:
 			setBucket(&p.Content, i, nil)
+			setBucket(&p.Blocked, i, nil)
 		case ask.Tips&(1<<i) != 0: // Equal dots may be of two branches of a fork.
 			ask.Content |= 1 << i
 		case content == ours.content[i]:
 			setBucket(&p.Content, i, spansIn(b.Content, i))
-		case content == digestOf(causal.AppendSet(nil, spansIn(p.Content, i))):
+			setBucket(&p.Blocked, i, spansIn(b.Blocked, i))
+		case content == contentDigest(p.Content, p.Blocked, i):
 		default:
 			ask.Content |= 1 << i
 		}
@@ -152,17 +163,22 @@ type News struct {
 	Tips         causal.Frontier
 	Lost, Gained causal.Set
 	Firm         causal.Set
+	// Blocked has those of Gained that are. A copy is gained again when it no longer is.
+	Blocked causal.Set
 }
 
 // Append encodes n.
 func (n *News) Append(b []byte) []byte {
 	b = causal.AppendFrontier(n.Cleared.Append(b), n.Tips)
-	return causal.AppendSet(causal.AppendSet(causal.AppendSet(b, n.Lost), n.Gained), n.Firm)
+	for _, set := range [...]causal.Set{n.Lost, n.Gained, n.Firm, n.Blocked} {
+		b = causal.AppendSet(b, set)
+	}
+	return b
 }
 
 // ReadNews decodes News.
 func ReadNews(r *compact.Reader) News {
-	n := News{ReadAsk(r), causal.ReadFrontier(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)}
+	n := News{ReadAsk(r), causal.ReadFrontier(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)}
 	if len(n.Tips) > most {
 		r.Fail()
 	}
@@ -184,6 +200,7 @@ func (p *Report) Apply(n *News) bool {
 		}
 		if n.Cleared.Content&(1<<i) != 0 {
 			setBucket(&p.Content, i, nil)
+			setBucket(&p.Blocked, i, nil)
 		}
 		if n.Cleared.Firm&(1<<i) != 0 {
 			setBucket(&p.Firm, i, nil)
@@ -195,8 +212,11 @@ func (p *Report) Apply(n *News) bool {
 	p.Headers.AddAll(n.Tips.Dots())
 	p.Content.RemoveAll(n.Lost)
 	p.Content.AddAll(n.Gained)
+	if len(p.Blocked)+len(n.Blocked) > 0 {
+		p.Blocked = p.Blocked.Minus(n.Gained).Union(n.Blocked).Intersect(p.Content)
+	}
 	p.Firm.AddAll(n.Firm)
-	return p.Headers.Size()+p.Content.Size()+p.Firm.Size() <= maxReport
+	return p.Headers.Size()+p.Content.Size()+p.Blocked.Size()+p.Firm.Size() <= maxReport
 }
 
 // Untold is what one peer has yet to be told of this device's report. It says only
@@ -256,7 +276,9 @@ func (b *Book) Tell(u *Untold) (n News) {
 	count := 0
 	for spans := 0; count < len(u.dots) && spans < most; count++ {
 		gained, lost := u.dots[count:count+1].Intersect(b.Content), u.dots[count:count+1].Minus(b.Content)
-		n.Gained, n.Lost, spans = append(n.Gained, gained...), append(n.Lost, lost...), spans+gained.CountSpans()+lost.CountSpans()
+		blocked := gained.Intersect(b.Blocked)
+		n.Gained, n.Lost, n.Blocked = append(n.Gained, gained...), append(n.Lost, lost...), append(n.Blocked, blocked...)
+		spans += gained.CountSpans() + lost.CountSpans() + blocked.CountSpans()
 	}
 	if u.chains, u.dots = nil, u.dots[count:]; len(u.dots) == 0 {
 		u.dots = nil

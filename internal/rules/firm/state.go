@@ -1,6 +1,7 @@
 package firm
 
 import (
+	"maps"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -95,6 +96,11 @@ func (s *State) Empty() causal.Set { return s.empty }
 
 // Placeholders returns the new files that wait for nothing but their content.
 func (s *State) Placeholders() causal.Set { return s.listed }
+
+// Followed returns the pending versions that others may be waiting for.
+func (s *State) Followed() causal.Set {
+	return causal.SetOf(slices.SortedFunc(maps.Keys(s.users), causal.Dot.Compare)...)
+}
 
 // Expect makes pending some versions whose headers have yet to come, as a checkpoint does.
 func (s *State) Expect(dots causal.Set) {

@@ -1,0 +1,39 @@
+package firm
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+// Unsteady returns the versions that would be waiting after a power cut which left every
+// header, the marks of all that has settled, and only the durable content.
+func (s *State) Unsteady(durable causal.Set) causal.Set {
+	if len(s.edges) == 0 {
+		return s.Pending().Minus(s.empty).Minus(durable).Union(s.Waiting())
+	}
+	lacking := s.Pending().Minus(s.Waiting()).Minus(s.empty).Minus(durable)
+	var work []causal.Dot
+	for d := range lacking.All() {
+		if !slices.ContainsFunc(s.users[d], func(user causal.Dot) bool {
+			return !s.Waiting().Has(user) && slices.Contains(s.edges[user].victims(), d)
+		}) {
+			work = append(work, d)
+		}
+	}
+	var found causal.Set
+	for ; len(work) > 0; work = work[1:] {
+		d := work[0]
+		if s.isSettled(d) || s.Waiting().Has(d) || found.Has(d) {
+			continue
+		}
+		found.Add(d)
+		work = append(work, s.users[d]...)
+		for _, old := range s.edges[d].victims() {
+			if lacking.Has(old) { // It needed no content only while d took its place.
+				work = append(work, old)
+			}
+		}
+	}
+	return found.Union(s.Waiting())
+}
