@@ -75,10 +75,16 @@ func (s *simulated) open(d *simdisk.Disk) (*replica.Replica, error) {
 	})
 }
 
-// describe opens a disk, and returns all that its folder and its history hold.
+// describe is describeAsItIs, once a disk has room and no faults.
 func (s *simulated) describe(d *simdisk.Disk) map[string]string {
 	s.t.Helper()
 	d.Before, d.Full = nil, 0
+	return s.describeAsItIs(d)
+}
+
+// describeAsItIs opens a disk, and returns all that its folder and its history hold.
+func (s *simulated) describeAsItIs(d *simdisk.Disk) map[string]string {
+	s.t.Helper()
 	r, err := s.open(d)
 	must(s.t, err)
 	must(s.t, replica.Check(r))
