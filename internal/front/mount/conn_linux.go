@@ -44,6 +44,7 @@ type conn struct {
 	raw      syscall.RawConn // keeps the descriptor from being reused mid-call
 	spin     time.Duration
 	pauser   pauser
+	courier  courier // the notifier's
 	// hangUp is the write end of a pipe, which is closed to wake the reader.
 	hungUp, hangUp *os.File
 	done           chan struct{} // closed when no more requests will be read
@@ -74,6 +75,7 @@ func newConn(fd int, fs *fileSystem) (*conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.device.Close())
 	}
+	c.courier = courier{log: fs.log, command: fs.inotify.command, device: c.raw}
 	b := buffers.Get().(*messageBuffers)
 	defer buffers.Put(b)
 	hello, err := c.receive(b.in[:])
@@ -94,6 +96,7 @@ func (c *conn) unmounted() <-chan struct{} { return c.done }
 
 // close cuts off any program that is still inside the mount.
 func (c *conn) close() {
+	c.courier.dismiss()
 	c.hangUp.Close()
 	<-c.done
 	c.hungUp.Close()
@@ -174,11 +177,15 @@ func (c *conn) interrupt(request uint64) {
 	c.protocol.HandleRequest([][]byte{message}, [][]byte{make([]byte, outHeaderSize)}) // It may have been answered since.
 }
 
-// send fills in the header of a message, and writes it.
-func (c *conn) send(message []byte, code int32, request uint64) error {
+func setHeader(message []byte, code int32, request uint64) {
 	binary.NativeEndian.PutUint32(message, uint32(len(message)))
 	binary.NativeEndian.PutUint32(message[4:], uint32(code))
 	binary.NativeEndian.PutUint64(message[8:], request)
+}
+
+// send fills in the header of a message, and writes it.
+func (c *conn) send(message []byte, code int32, request uint64) error {
+	setHeader(message, code, request)
 	return c.write(message)
 }
 
@@ -187,10 +194,14 @@ func (c *conn) write(message []byte) (err error) {
 	return errors.Join(closed, err)
 }
 
-func (c *conn) notify(code int32, body any, tail string) fuse.Status {
+// notify cannot say how a notice that takes locks has fared.
+func (c *conn) notify(code int32, body any, tail string, locks bool) fuse.Status {
 	message, err := binary.Append(make([]byte, outHeaderSize), binary.NativeEndian, body)
 	if err == nil {
-		err = c.send(append(message, tail...), -code, 0)
+		message = append(message, tail...)
+		if setHeader(message, -code, 0); !locks || !c.courier.deliver(message) {
+			err = c.write(message)
+		}
 	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok || err == nil {
 		return fuse.Status(errno)
@@ -199,9 +210,9 @@ func (c *conn) notify(code int32, body any, tail string) fuse.Status {
 }
 
 func (c *conn) InodeNotify(id uint64, off, length int64) fuse.Status {
-	return c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: id, Off: off, Length: length}, "")
+	return c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: id, Off: off, Length: length}, "", off >= 0)
 }
 
 func (c *conn) EntryNotify(parent uint64, name string) fuse.Status {
-	return c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name))}, name+"\x00")
+	return c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name))}, name+"\x00", true)
 }

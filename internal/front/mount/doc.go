@@ -22,6 +22,6 @@
 //	keeper      saves what stays open, or puts it in drafts
 //	budget      bounds the memory of the open files
 //	dirTimes    keeps directories' times across runs
-//	notifier    tells the kernel of changes made elsewhere
+//	notifier    tells the kernel of changes made elsewhere, some of them by the courier
 //	inotifier   tells the programs that watch for them
 package mount

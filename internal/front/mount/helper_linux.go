@@ -4,9 +4,11 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"os"
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +28,8 @@ type step struct {
 	Executable  bool
 	// Paused, if set, is the whole step: a process that the helper is to continue if its input ends.
 	Paused uint32
+	// Notice, if set, is the whole step: a message for the kernel.
+	Notice []byte
 }
 
 // A helper is a running process that takes steps.
@@ -36,9 +40,9 @@ type helper struct {
 	thread uint32
 }
 
-func startHelper(command []string) (*helper, error) {
+func startHelper(command []string, files ...*os.File) (*helper, error) {
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1"}, "/"
+	cmd.Env, cmd.Dir, cmd.ExtraFiles = []string{"GOMAXPROCS=1"}, "/", files
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of the terminal's signals
 	steps, err := cmd.StdinPipe()
 	if err != nil {
@@ -73,19 +77,27 @@ func (h *helper) kill() {
 }
 
 // RunHelper is the whole work of the process that Options.Helper starts, with its
-// standard input and output. See inotifier and pauser.
+// standard input and output. See inotifier, pauser and courier.
 func RunHelper(in io.Reader, out io.Writer) error {
 	runtime.LockOSThread() // The mount knows it by its thread.
 	steps, answers := gob.NewDecoder(in), gob.NewEncoder(out)
 	err := answers.Encode(uint32(unix.Gettid()))
+	// A service manager signals what is left of a service as soon as the device dies.
+	outlast := sync.OnceFunc(func() { signal.Ignore(unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE) })
+	var notice delivery
+	defer notice.finish()
 	for err == nil {
 		var s step
-		if err = steps.Decode(&s); err == nil && s.Paused != 0 {
-			// A service manager signals what is left of a service as soon as the device dies.
-			signal.Ignore(unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE)
+		switch err = steps.Decode(&s); {
+		case err != nil:
+		case s.Paused != 0:
+			outlast()
 			defer unix.Kill(int(s.Paused), unix.SIGCONT) //nolint:errcheck // It may have been killed.
 			err = answers.Encode(true)
-		} else if err == nil {
+		case s.Notice != nil:
+			outlast()
+			notice.begin(s.Notice, func() { _ = answers.Encode(true) }) // If that fails, the input ends too.
+		default:
 			err = answers.Encode(s.take() == nil)
 		}
 	}

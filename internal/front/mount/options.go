@@ -10,7 +10,7 @@ type Options struct {
 	// programs have opened, and unsaved writes. Without one, those end with the mount.
 	Key []byte
 	// Helper is a command that calls RunHelper. Without one, inotify reports no
-	// change from elsewhere, and mapped writes wait for the kernel to send them.
+	// change from elsewhere, mapped writes wait for the kernel to send them, and a kill can hang.
 	Helper []string
 	// FollowSleep pauses the programs that use the mount while the machine suspends.
 	FollowSleep bool
