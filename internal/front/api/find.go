@@ -100,9 +100,11 @@ func (s *reader) walkEver(ctx context.Context, dir string, enterDeleted bool, vi
 			return err
 		}
 	}
+	entered := map[string]bool{} // A deleted directory still shows while it has ignored files.
 	for i, e := range slices.Concat(present, gone) {
 		m := match{Entry: e, present: i < len(present)}
-		if visit(m); e.IsDir() && (m.present || enterDeleted) {
+		if visit(m); e.IsDir() && (m.present || enterDeleted) && !entered[e.Path] {
+			entered[e.Path] = true
 			// A directory may have been moved since it was listed.
 			if err := s.walkEver(ctx, e.Path, enterDeleted, visit); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err

@@ -125,11 +125,16 @@ func (u ui) conflicts(r *http.Request) (page, error) {
 // resolve drops a conflict copy, or puts it in its file's place.
 func (u ui) resolve(r *http.Request) (string, error) {
 	ctx, query := r.Context(), r.URL.Query()
+	file, err := u.at(r)
+	if err != nil {
+		return "", err
+	}
 	copies, err := u.client.Conflicts(ctx)
 	if err != nil {
 		return "", err
 	}
-	i := slices.IndexFunc(copies, func(e api.Entry) bool { return e.Version == query.Get("version") })
+	// A file with several names has the same copy under each.
+	i := slices.IndexFunc(copies, func(e api.Entry) bool { return e.Version == query.Get("version") && e.ExactConflictOf() == file })
 	if i < 0 {
 		return "", errStale
 	}

@@ -62,7 +62,7 @@ func (t target) preview(alsoGoing []string) *Preview {
 	case len(p.Remaining) == 0:
 		warn("No member would be left, and no other device has the files.")
 	case len(p.Remaining) == 1:
-		warn("One member would be left, so files would have a single copy until another joins.")
+		warn("One member would be left, so files would have a single copy until another joins. If that member keeps only a cache, some may have none.")
 	}
 	if t.device.State == circle.Member && len(p.Remaining) > 0 && !slices.ContainsFunc(p.Remaining, func(d Device) bool { return d.Online }) {
 		warn("No other member is online. Each learns of the eviction when it returns.")

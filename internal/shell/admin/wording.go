@@ -19,6 +19,8 @@ const NotCovered = "This does not cover a laptop that was taken while unlocked, 
 
 const (
 	reopens = "Only `lockbox admin release`, in the root key's home, lets it open them again."
+	// No hub is told of ignored files.
+	uncounted = "Any files that it ignores, or has saved since its last contact, are on no other device, and are not counted here."
 	// OffboardingMany is what follows from offboarding a list, whose rows have their own warnings.
 	OffboardingMany = "No hub has a copy of their files. A device that follows the hub policy is sealed, and any other keeps its files."
 )
@@ -116,6 +118,7 @@ func evictionConsequences(d Device, last bool) []string {
 		})
 	}
 	return slices.Concat([]string{"Each other device stops sending to it on hearing of this, and rewraps its keys."}, d.fate(), []string{
+		uncounted,
 		"Any device that it admits without having heard is held out of the circle.",
 		"You cannot undo this. Only its owner can bring it back, with a new invite.",
 	})

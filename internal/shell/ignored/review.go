@@ -39,9 +39,10 @@ const MaxListed = 100
 const reportTime = 500 * time.Millisecond
 
 // Report compares the folder with today's rules. After the first, its cost is in step with
-// the changes since the last, unless the rules are among them. It needs Run.
+// the changes since the last, unless the rules are among them. It needs Run. It is empty
+// on a device that cannot tell what the rules are.
 func (s *Store) Report() Report {
-	if s.idle() {
+	if s.idle() || s.sides.doubt() != nil {
 		return Report{}
 	}
 	s.catchUp()

@@ -1,0 +1,66 @@
+package web
+
+import (
+	"os"
+	"testing"
+
+	"lockbox/test/proctest"
+)
+
+func TestUIResolvesTheNameOfALinkedFileThatWasPressed(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/dev/fuse"); err != nil {
+		t.Skip(err)
+	}
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "desktop")
+	laptop := devices[0]
+	laptop.Put("f", "first")
+	laptop.Stop()
+	laptop.Up("--mount", w.Path("mount"))
+	check(t, os.Link(w.Path("mount/f"), w.Path("mount/g")))
+	w.Settle(devices...)
+	apart(w, laptop, devices[1], "f")
+	want := map[string]string{"laptop": "desktop", "desktop": "laptop"}[laptop.Cat("g")]
+
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Conflicts")
+	b.press("Use the copy of g")
+	b.sees("Resolved")
+	wantContent(t, laptop, "g", want)
+}
+
+func TestUITellsTheTruthOfIgnoredFiles(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "desktop")
+	laptop := devices[0]
+	laptop.Put(".lockboxignore", "*.env\n")
+	laptop.Put("site/page", "shared")
+	laptop.Save("site/key.env", "private")
+	devices[1].Run("rm", "-r", "site")
+	w.Settle(devices...)
+
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Files")
+	b.fill("Search all", "key")
+	b.enter()
+	b.sees("1 found", "site/key.env", "ignored")
+	laptop.Run("leave", "--yes")
+	b.press("Overview")
+	b.sees("out of its circle")
+	b.lacks("No rule covers")
+}
+
+func TestConsoleSaysWhatItCannotCount(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company := w.Org(3)
+	company.Circle("zoe", "laptop", "phone")
+	b := browse(t, w, serve(t, company.Admin, "admin", "console"))
+	b.fill("Any part", "zo")
+	b.sees("zoe")
+	b.press("zoe")
+	b.press("Evict laptop")
+	b.sees("Any files that it ignores", "If that member keeps only a cache")
+}
