@@ -191,3 +191,22 @@ func TestLinksAmongIgnoredFiles(t *testing.T) {
 	sync(a, b)
 	b.expectFiles("d")
 }
+
+func TestLinkToAFileThatHasJustBeenEditedElsewhere(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`printf 1 > f`)
+	sync(a, b)
+	found := b.open("f", unix.O_PATH) // as if the kernel had looked it up, and then been slow
+	a.sh(`printf 2 >> f`)
+	sync(a, b)
+	// Each event for watchers of the old inode has the kernel refuse it, until it asks again.
+	var err error = unix.ENOENT
+	for tries := 0; tries < 10 && errors.Is(err, unix.ENOENT); tries++ {
+		must(t, unix.Statx(int(found.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_NLINK, new(unix.Statx_t)))
+		err = unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", found.Fd()), unix.AT_FDCWD, b.path("g"), unix.AT_SYMLINK_FOLLOW)
+	}
+	must(t, errors.Join(err, found.Close()))
+	sync(b, a)
+	a.expectLinked("12", "f", "g")
+	b.expectLinked("12", "f", "g")
+}

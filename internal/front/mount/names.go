@@ -79,9 +79,20 @@ func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse
 		if n.unlinked {
 			return syscall.EPERM // a marker, or the kernel would have refused
 		}
-		nm.recheck(n.spots()...)
-		if !n.attached() {
-			return syscall.ESTALE
+		if nm.recheck(n.spots()...); !n.attached() {
+			// As in remove, the call is for what has the name now.
+			if nm.nodes[n.parent.id] != n.parent {
+				return syscall.ESTALE
+			}
+			now, err := nm.child(n.parent, n.name)
+			if err != nil {
+				return syscall.ESTALE
+			}
+			defer nm.forget(now, 0)
+			if now.kind != n.kind {
+				return syscall.ESTALE
+			}
+			n = now
 		}
 		defer nm.own(n.spot)()
 		from, _ := nm.elsewhere(n)
