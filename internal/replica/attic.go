@@ -104,9 +104,13 @@ func (t *attic) copy(old *oldFolder) error {
 		strays, borrowed := []folder.Stray{s}, old.circle == r.cfg.Circle && old.borrowed[s.Body.Content] && !old.marks.Has(s.Body.Dot)
 		// Only its author's present key would look for the parts of such a version.
 		unheld := borrowed && tree.Waiting.Has(s.Body.Dot) && len(r.book.Holders(s.Body.Dot)) == 0
+		named, err := t.nameAgain(old, s, whole)
+		if err != nil {
+			return err
+		}
 		if old.circle == r.cfg.Circle && t.knows(s.Body) && !unheld {
 			// A name that the circle has never heard of comes back too, beside the one that it has.
-			if move := s.Version; move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !unlocked(r, func() bool { return whole(s.Body) }) {
+			if move := s.Version; named || move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !unlocked(r, func() bool { return whole(s.Body) }) {
 				continue
 			}
 		}
@@ -121,21 +125,38 @@ func (t *attic) copy(old *oldFolder) error {
 			}
 		}
 		for i, s := range strays {
-			plan := tree.At(folder.DirID{}).Plan(r.cfg.Rand, s.MTime)
-			if plan.Beside(s) != nil {
-				continue // Nothing that the attic could show is refused.
-			} else if err := cmp.Or(r.health.check(), r.health.writable()); err != nil {
-				return err
-			}
-			made, err := r.author.writeAll(bulkPen, 0, plan.Drafts)
+			made, err := t.write(s, (*folder.Plan).Beside)
 			if err != nil {
 				return err
-			} else if n := len(made.Versions); n > 0 && i == 0 && !borrowed && !whole(s.Body) {
-				r.wants.damaged.Add(made.Versions[n-1].Dot)
+			} else if n := len(made); n > 0 && i == 0 && !borrowed && !whole(s.Body) {
+				r.wants.damaged.Add(made[n-1].Dot)
 			}
 		}
 	}
 	return nil
+}
+
+// nameAgain brings back a hard link as a link, and a rename too if there is nothing here to copy.
+// It reports whether the circle's file has the stray's name.
+func (t *attic) nameAgain(old *oldFolder, s folder.Stray, whole func(*folder.Version) bool) (bool, error) {
+	if old.circle != t.r.cfg.Circle || s.IsDir() || t.knows(s.Version) ||
+		len(s.Names()) == 1 && (s.Version.Role != folder.Move || unlocked(t.r, func() bool { return whole(s.Body) })) {
+		return false, nil
+	}
+	made, err := t.write(s, (*folder.Plan).NameAgain)
+	return made != nil || slices.Contains(t.r.archive.tree.NamesOf(s.File), s.Names()[0]), err
+}
+
+func (t *attic) write(s folder.Stray, fill func(*folder.Plan, folder.Stray) error) ([]*folder.Version, error) {
+	r := t.r
+	plan := r.archive.tree.At(folder.DirID{}).Plan(r.cfg.Rand, s.MTime)
+	if fill(plan, s) != nil {
+		return nil, nil //nolint:nilerr // Nothing that the attic could show is refused.
+	} else if err := cmp.Or(r.health.check(), r.health.writable()); err != nil {
+		return nil, err
+	}
+	made, err := r.author.writeAll(bulkPen, 0, plan.Drafts)
+	return made.Versions, err
 }
 
 // knows reports whether the circle has had a version, whatever has become of it.

@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/store"
 )
 
@@ -125,4 +126,44 @@ func TestReturningDeviceSaysThatItHasLostAHeader(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLinkThatOnlyAnEvictedDeviceHadComesBackAsALink(t *testing.T) {
+	for _, edited := range []bool{false, true} {
+		w, n := newWorld(t, "b", "a")
+		b, a := n[0], n[1]
+		a.write("f0")
+		w.run(time.Second)
+		w.isolate(a)
+		a.plan(func(p *folder.Plan) error { return p.Link("f", "g", nil) })
+		want := []string{"f1", "f1"}
+		if edited {
+			a.write("f2")
+			want = append(want, "f2", "f2")
+		}
+		b.write("f1")
+		a.evictAndRejoin(b)
+		w.wantEverywhere(n, want...)
+		b.write("g3")
+		w.run(time.Second)
+		a.wantFile("f", []byte("g3"))
+	}
+}
+
+func TestEvictedCacheKeepsItsRenameOfAnAbsentFile(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache")
+	cache, data := n[2], random(64<<10)
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.connectAll()
+	v := n[0].put("f", data).Versions[0]
+	if w.run(5 * time.Second); cache.book.Content.Has(v.Dot) {
+		t.Fatal("the cache has the file")
+	}
+	w.isolate(cache)
+	cache.move("f", "g")
+	cache.evictAndRejoin(n[0])
+	w.connectAll()
+	w.run(10 * lossDelay)
+	n[1].wantFile("f", data)
+	n[1].wantFile("g", data)
 }

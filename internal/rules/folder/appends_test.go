@@ -34,7 +34,7 @@ func (d *device) save(name, text string, open *Entry) *Entry {
 var appendSeeds = flag.Int("append-seeds", 500, "how many schedules of appends to try")
 
 func TestRenameStandsWhileOthersWriteTheOpenFile(t *testing.T) {
-	var seeds []uint64
+	seeds := []uint64{17263} // The end of a hold overtakes the end of a copy.
 	for seed := range uint64(*appendSeeds) {
 		seeds = append(seeds, seed)
 	}
@@ -105,4 +105,42 @@ func TestNamesOfAFileAgreeAfterASaveOfASideThatWasSetApart(t *testing.T) {
 	b.putOver("g", "b2", open)
 	meet(a, b)
 	a.want("g=b2", "g~A=a", "h=b2", "h~A=a")
+}
+
+func TestNamesOfALinkedFileStayTogetherWhileOthersWrite(t *testing.T) {
+	for seed := range uint64(*appendSeeds) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		a, b := pair(t, "f")
+		a.link("f", "k")
+		all := []*device{a, b, newDevice(t, "C")}
+		meet(all...)
+		open := []*Entry{a.stat("f"), b.stat("k")}
+		renameAt, linkAt := 8+random.IntN(20), 8+random.IntN(20)
+		for step := range 50 {
+			i := random.IntN(3)
+			d := all[i]
+			d.clock += 100
+			if step == linkAt {
+				all[linkAt%3].link("k", "l")
+			}
+			switch op := random.IntN(8); {
+			case step == renameAt:
+				all[2].move("f", "g")
+			case op == 0:
+				d.tidy()
+			case op > 2 || i == 2:
+				d.hearOne(all[(i+1+random.IntN(2))%3], random)
+			default:
+				name := []string{"f", "k"}[i]
+				if e, err := d.Lookup(name); err == nil && op == 1 {
+					open[i] = &e
+				}
+				open[i] = d.save(name, fmt.Sprint(step), open[i])
+			}
+		}
+		meet(all...)
+		if _, err := a.Lookup("f"); err == nil || a.stat("g").Content != a.stat("k").Content || a.stat("l").Content != a.stat("k").Content {
+			t.Fatalf("seed %d leaves %q:\n%s", seed, a.listing(), a.story())
+		}
+	}
 }

@@ -46,7 +46,8 @@ func (t *records) slot(g group, name string) (s slot) {
 		s.files = gather(parts, name)
 	}
 	if len(s.files) > 0 {
-		s.files[0].copy = g.sub(name) != nil || s.held() > max(s.files[0].parts[0].rank(), 0)
+		rank := s.files[0].parts[0].rank()
+		s.files[0].copy = g.sub(name) != nil || rank == asideRank || s.held() > max(rank, 0)
 	}
 	return s
 }

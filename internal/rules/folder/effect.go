@@ -175,6 +175,7 @@ func (t *records) enter(v *Version) {
 	if o := v.carried(); o != nil {
 		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
 	}
+	t.noteDropped(v)
 	t.Update(v)
 }
 
@@ -282,6 +283,7 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 func (t *lineage) file(v *Version, at Link, by Removal, next *Version) Keepsake {
 	v.at, v.by = at, by
 	k := describe(v, next)
+	t.noteDropped(v)
 	t.Update(v)
 	t.rows.Put(historyKey(v), k.encode())
 	return k

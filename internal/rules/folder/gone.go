@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -19,9 +20,17 @@ func (w View) EachGone(path string, emit func(Entry)) error {
 		e.Time, e.Author = grave.Time, grave.Author
 		emit(e)
 	}
+	empty := func(name string) bool { return g.sub(name) == nil && w.t.slot(g, name).files == nil }
 	for name := range w.namesIn(g, historyRows) {
-		if sides := sides(w.t.lastDeleted(g, name)); sides != nil && g.sub(name) == nil && w.t.slot(g, name).files == nil {
+		if sides := sides(w.t.lastDeleted(g, name)); sides != nil && empty(name) {
 			deleted(NewEntry(sides[0].Version, sides[0].meta, joinPath(n.path(), name)), sides[0].Version)
+		}
+	}
+	for name := range w.namesIn(g, droppedRows) {
+		if all := w.t.droppedAt(g, name); all != nil && empty(name) && sides(w.t.lastDeleted(g, name)) == nil {
+			if last := slices.MaxFunc(all, func(a, b lastNamed) int { return cmp.Compare(a.by.order, b.by.order) }); !last.renamed {
+				deleted(NewEntry(last.Version, last.Meta, joinPath(n.path(), name)), last.Version)
+			}
 		}
 	}
 	for name := range w.subdirs(g, true) {

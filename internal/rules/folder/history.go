@@ -81,7 +81,8 @@ func (t *naming) history(n *node) (out []Revision) {
 			past = append(past, slices.DeleteFunc(t.carriers(v.carried().Place), func(c *Version) bool { return c.recalled() || !t.Past.Has(c.Dot) })...)
 		}
 	}
-	slices.SortFunc(past, func(a, b *Version) int { return ageOrder(b, a) })
+	past = append(t.pastOfDropped(n.in, name), past...)
+	slices.SortStableFunc(past, func(a, b *Version) int { return ageOrder(b, a) })
 	for _, v := range past {
 		e := NewEntry(v, v.Meta, n.path())
 		if seen[e.ID] && v.carried() != nil {
@@ -204,7 +205,8 @@ func (w View) PastUnder(path string) (dots causal.Set, err error) {
 			dots.Add(lastDot(k))
 		}
 	}
-	for work := slices.Clone(n.ever()); len(work) > 0; work = work[1:] {
+	top := slices.Clone(n.ever())
+	for work := slices.Clone(top); len(work) > 0; work = work[1:] {
 		for k := range w.t.rows.Scan(key(historyRows, work[0].id[:]), "") {
 			dots.Add(lastDot(k))
 			w.pause()
@@ -214,5 +216,29 @@ func (w View) PastUnder(path string) (dots causal.Set, err error) {
 			work = append(work, slices.Concat(slices.Collect(maps.Values(children))...)...)
 		}
 	}
+	if top != nil {
+		dots.AddAll(w.filedElsewhere(w.t.Past.Minus(dots), top))
+	}
 	return dots, nil
+}
+
+// filedElsewhere returns those of some past versions that had a name under top, or whose file is
+// there now, or was when it was deleted. It pauses for a Job.
+func (w View) filedElsewhere(among causal.Set, top group) (dots causal.Set) {
+	under := func(l Link) bool { return w.t.isUnder(l, top) }
+	deletedThere := func(v *Version) bool {
+		return v.by.Deleted && (under(v.at) || v.everLinked() && slices.ContainsFunc(v.Names(), under))
+	}
+	there := map[FileID]bool{}
+	for v := range w.t.Each(slices.Clone(among)) {
+		if _, known := there[v.File]; !known && v.Kind.hasBody() {
+			now := w.t.NamesOf(v.File)
+			there[v.File] = slices.ContainsFunc(now, under) || now == nil && slices.ContainsFunc(w.t.pastOf(v.object()), deletedThere)
+		}
+		if v.Kind.hasBody() && (there[v.File] || slices.ContainsFunc(v.Names(), under)) {
+			dots.Add(v.Dot)
+		}
+		w.pause()
+	}
+	return dots
 }

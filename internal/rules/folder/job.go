@@ -96,7 +96,7 @@ const pageSize = 64
 // that is to the end. The last may have no rows.
 func (t *records) namePage(g group, kind byte, after string) (names []string, upTo string) {
 	nameOf := func(k string) string {
-		if k = k[1+len(DirID{}):]; kind == historyRows {
+		if k = k[1+len(DirID{}):]; kind != nameRows {
 			return k[:len(k)-1-dotKeySize]
 		}
 		return k

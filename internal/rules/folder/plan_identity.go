@@ -119,6 +119,7 @@ func (p *Plan) separate(f *part) {
 		return
 	}
 	for _, side := range p.sidesOf(f)[1:] {
+		side.meta.setRank(asideRank)
 		p.setApart(&side)
 		// Or else a device that has only this side would have nothing left of the file.
 		p.Drafts[len(p.Drafts)-1].Needs = []causal.Dot{f.bodies[0].Dot}
@@ -137,6 +138,13 @@ func (p *Plan) setApart(side *part) {
 	}
 	d.Meta = side.meta
 	d.File = sideID(body.File, original)
+	d.rankNames(func(l Link) int16 {
+		files := p.t.slot(p.t.group(p.t.dir(l.Parent)), l.Name).files
+		if files != nil && (files[0].copy || !files[0].is(&Entry{Meta: side.meta})) {
+			return asideRank
+		}
+		return side.meta.rankAt(l)
+	})
 	d.SetOrigin(&origin)
 	d.replace(side.bodies[1:min(len(side.bodies), strikeSize)])
 	p.Drafts = append(p.Drafts, d)

@@ -165,10 +165,14 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 	case !src.isFile():
 		return syscall.EPERM
 	}
-	f := &src.file.parts[0]
 	if src.file.copy {
 		return fmt.Errorf("a conflict copy takes no further name: %w", syscall.EPERM)
 	}
+	return p.addName(&src.file.parts[0], &dst)
+}
+
+// addName gives f, which leads its file, the free name dst.
+func (p *Plan) addName(f *part, dst *node) error {
 	p.separate(f)
 	m := f.meta
 	m.setNames(append(m.Names(), dst.link()))

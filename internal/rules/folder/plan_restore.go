@@ -45,7 +45,19 @@ func (p *Plan) Restore(path, id string) error {
 
 func (p *Plan) putBack(path string, e *Entry) error {
 	attrs := Attrs{Mode: &e.Mode, MTime: &e.MTime, Xattrs: orEmpty(e.Xattrs())}
-	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs, origin: e.Version.asOrigin()})
+	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs, origin: p.t.writer(e.Version).asOrigin()})
+}
+
+// writer returns v, or if v has changed nothing but names or the time, the edit that it
+// repeats. Whoever only renamed a file does not answer for its bytes.
+func (t *records) writer(v *Version) *Version {
+	for _, d := range v.Needs {
+		if edit := t.Get(d); v.Role != Edit && edit != nil && edit.Role == Edit && edit.File == v.File && edit.Content == v.Content && edit.body() == v.body() &&
+			(Attrs{Mode: &edit.Mode, Xattrs: orEmpty(edit.Xattrs())}).Describe(&v.Meta) {
+			return edit
+		}
+	}
+	return v
 }
 
 // undelete reports whether anything in g, which is top or under it, was there to bring back.

@@ -15,6 +15,10 @@ import (
 // Of the files that claim a name, the one with the highest rank there keeps it, and of
 // those the one that stands latest. A change sets ranks so that no file changes places.
 
+// asideRank marks a conflict copy that never takes the name. A side that has been set apart has
+// it, since a device that knew of no conflict may move the file away and leave no deletion.
+const asideRank = math.MinInt16
+
 // A NameRank is a file's rank under one of several names. The file may have to be the
 // original under one name, and a conflict copy under another.
 type NameRank struct {
@@ -38,6 +42,11 @@ func (m *Meta) rankAt(l Link) int16 {
 		}
 	}
 	return m.Rank
+}
+
+// isAside reports whether m has asideRank under any name.
+func (m *Meta) isAside() bool {
+	return m.Rank == asideRank || slices.ContainsFunc(m.extra().Ranks, func(n NameRank) bool { return n.Rank == asideRank })
 }
 
 // setRank gives m one rank under all its names.
@@ -118,17 +127,38 @@ func (n *node) claim(m *Meta, victims []*Version) []*Version {
 // stays the original or stays a copy. It takes claimed, and any name that is new to it.
 // going has its present versions.
 func (p *Plan) keepPlaces(m *Meta, going []*Version, claimed ...Link) {
-	var ranks []NameRank
-	for k, l := range m.Names() {
-		rank := m.Rank
+	// It has one rank wherever it leads, so that edits made apart have one order under all names.
+	behind, top := map[Link]int16{}, int16(asideRank)
+	for _, l := range m.Names() {
+		rank, leads := m.Rank, true
 		if d := p.t.dirs[l.Parent]; d != nil {
-			rank = p.t.slot(p.t.group(d), l.Name).keep(m, going, slices.Contains(claimed, l))
+			rank, leads = p.t.slot(p.t.group(d), l.Name).keep(m, going, slices.Contains(claimed, l))
 		}
-		if k == 0 {
-			m.Rank = rank
-		} else if rank != m.Rank {
-			ranks = append(ranks, NameRank{l.hash(), rank})
+		if leads {
+			top = max(top, rank)
+		} else {
+			behind[l] = rank
 		}
+	}
+	m.rankNames(func(l Link) int16 {
+		if rank, ok := behind[l]; ok {
+			return rank
+		}
+		return top
+	})
+}
+
+// rankNames gives m a rank under each of its names. The highest also holds for any that
+// it gets elsewhere meanwhile.
+func (m *Meta) rankNames(rankAt func(Link) int16) {
+	var ranks []NameRank
+	m.Rank = asideRank
+	for _, l := range m.Names() {
+		ranks = append(ranks, NameRank{l.hash(), rankAt(l)})
+		m.Rank = max(m.Rank, ranks[len(ranks)-1].Rank)
+	}
+	if ranks = slices.DeleteFunc(ranks, func(n NameRank) bool { return n.Rank == m.Rank }); len(ranks) == 0 {
+		ranks = nil
 	}
 	if ranks != nil || m.Extra != nil {
 		m.editExtra(func(x *Extra) { x.Ranks = ranks })
@@ -149,24 +179,29 @@ func (p *Plan) ledBy(m *Meta, leads bool) []Link {
 }
 
 // keep returns the rank nearest to m's that keeps its file's place in s, or takes the name.
-func (s slot) keep(m *Meta, going []*Version, take bool) int16 {
+func (s slot) keep(m *Meta, going []*Version, take bool) (rank int16, leads bool) {
 	own := func(p part) bool {
 		return slices.ContainsFunc(going, func(v *Version) bool { return v.File == m.File && v.Dot == p.bodies[0].Dot })
 	}
 	i := slices.IndexFunc(s.files, func(f file) bool { return slices.ContainsFunc(f.parts, own) })
 	rank, held := m.Rank, s.held()
+	if rank == asideRank { // That is its rank under another name.
+		rank = 0
+	}
 	switch take = take || i < 0; {
+	case !take && s.files[i].parts[slices.IndexFunc(s.files[i].parts, own)].rank() == asideRank:
+		return asideRank, false
 	case !take && !own(s.files[0].parts[0]):
-		return s.underrank(going, rank)
+		return s.underrank(going, rank), false
 	case !take && s.files[0].copy:
-		return s.files[0].parts[0].rank()
+		return s.files[0].parts[0].rank(), false
 	case held > 0:
 		rank = max(rank, held)
 	}
 	if above, rivals := s.outrank(going); rivals {
 		rank = max(rank, above)
 	}
-	return rank
+	return rank, true
 }
 
 // held returns the highest rank of the deletions that keep the name empty, or zero.
@@ -203,7 +238,9 @@ func (s slot) outrank(victims []*Version) (int16, bool) {
 // underrank lowers rank below the rivals'.
 func (s slot) underrank(victims []*Version, rank int16) int16 {
 	for _, rival := range s.rivals(victims) {
-		rank = min(rank, max(rival, math.MinInt16+1)-1)
+		if rival != asideRank {
+			rank = min(rank, max(rival-1, asideRank+1))
+		}
 	}
 	return rank
 }

@@ -20,6 +20,8 @@ const (
 	pastRows      = 'p' // file id, dot: nothing
 	pastDirRows   = 'q' // directory id, dot: nothing
 	tweakRows     = 't' // file id, dot: nothing, for a past move or touch
+	droppedRows   = 'u' // directory id, name, 0, dot: nothing, if that version ends a name of a linked file
+	dropperRows   = 'U' // dot: those names
 	cutRows       = 'c' // line: its cutMarks
 	carrierRows   = 'o' // line, number, dot: nothing
 	echoRows      = 'e' // the original's dot and check, dot: nothing
@@ -101,7 +103,9 @@ func claimsOf(h heads) (claims []claim) {
 	filed := slices.ContainsFunc(bodies, func(v *Version) bool { return v.Kind.hasBody() })
 	for _, v := range h {
 		c := claim{dot: v.Dot, hold: !filed}
-		if bodies != nil && v.Role == bodies[0].Role {
+		if filed && v.isAside() {
+			c.rank = asideRank
+		} else if bodies != nil && v.Role == bodies[0].Role {
 			c.rank = v.Rank
 		}
 		claims = append(claims, c)

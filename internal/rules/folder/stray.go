@@ -14,8 +14,9 @@ type Stray struct {
 	Body *Version
 	// in is the directory that had it.
 	in *strayDir
-	// first is the path of the first of its names.
+	// first is the path of the first of its names, and whole has them in their order.
 	first string
+	whole *Meta
 }
 
 // A strayDir is a directory of another tenure's folder. The root's is nil.
@@ -33,7 +34,7 @@ func (t *naming) Strays() (strays []Stray) {
 		for _, name := range t.fileNames(g) {
 			for _, f := range t.slot(g, name).files {
 				f.copy = false
-				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.linkPath(f.parts[0].meta.link())})
+				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.linkPath(f.parts[0].meta.link()), &f.parts[0].meta})
 			}
 		}
 		for _, name := range g.dirNames(subsOf) {
@@ -59,6 +60,11 @@ func (p *Plan) whereabouts(s *Stray) (View, string) {
 			return p.t.At(now.names[0].Parent), now.names[0].Name
 		}
 	}
+	return p.ownPlace(s)
+}
+
+// ownPlace is whereabouts, whatever has become of the stray's file.
+func (p *Plan) ownPlace(s *Stray) (View, string) {
 	if s.in == nil {
 		return p.View, s.Path
 	}
@@ -71,6 +77,38 @@ func (p *Plan) whereabouts(s *Stray) (View, string) {
 	return p.View, path
 }
 
+func (p *Plan) enterOrMake(g group, name string) (group, error) {
+	if sub := g.sub(name); sub != nil {
+		return sub, nil
+	}
+	return p.makeDir(g, name, Attrs{}, nil)
+}
+
+// NameAgain gives a stray's name to its file in this folder, if that name is free and would have
+// outlasted all that has been done to the file here. The file keeps its other names and its bytes.
+func (p *Plan) NameAgain(s Stray) error {
+	h := p.t.headsOf(s.File)
+	if !s.Kind.hasBody() || h.bodies() == nil || !h.bodies()[0].Kind.hasBody() {
+		return nil
+	}
+	move, names := *s.Version, h.names()
+	move.Meta, move.Role = *s.whole, Move
+	if slices.Contains(names, s.link()) || !slices.Contains(append(slices.Clip(h), &move).names(), s.link()) {
+		return nil
+	}
+	view, path := p.ownPlace(&s)
+	n, err := view.resolve(path, p.enterOrMake)
+	if err != nil || n.sub != nil || n.slot.files != nil || n.slot.holds != nil || n.isFile() {
+		return err
+	}
+	leader := slices.MinFunc(new(slot).addParts(nil, h, names[0]), partOrder)
+	if err := p.addName(&leader, &n); err != nil {
+		return err
+	}
+	p.Drafts[p.Subject].SetOrigin(s.Version.asOrigin())
+	return nil
+}
+
 // Beside puts a stray where its file or directory now is, making parents, and replacing
 // nothing. A file that is there keeps the name. There are no drafts if the same bytes are
 // there, or if the folder has had the stray before.
@@ -79,14 +117,8 @@ func (p *Plan) Beside(s Stray) error {
 	if o := s.Body.carried(); o != nil && p.t.Knows(o) || p.t.Knows(m.Extra.Origin) && len(s.Names()) == 1 || s.IsDir() && p.t.Lists(s.Dir) {
 		return nil
 	}
-	enter := func(g group, name string) (group, error) {
-		if sub := g.sub(name); sub != nil {
-			return sub, nil
-		}
-		return p.makeDir(g, name, Attrs{}, nil)
-	}
 	view, path := p.whereabouts(&s)
-	n, err := view.resolve(path, enter)
+	n, err := view.resolve(path, p.enterOrMake)
 	switch {
 	case err != nil || n.in == nil || s.IsDir() && n.sub != nil || !s.IsDir() && n.replacedBy(&s.Entry).parts != nil:
 		return err

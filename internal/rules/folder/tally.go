@@ -147,6 +147,8 @@ func (t *records) countClaims(g group, name string) (files int, held, ok bool) {
 	for _, c := range t.claims(key(nameRows, g[0].id[:], name)) {
 		if c.hold {
 			hold = max(hold, c.rank)
+		} else if c.rank == asideRank {
+			return 0, false, false
 		} else {
 			files++
 		}

@@ -187,6 +187,7 @@ func (t *records) makeStub(v *Version) {
 	if v.isEcho() {
 		t.forgetEcho(v)
 	}
+	t.forgetDropped(v)
 	if t.hooks.Expired != nil {
 		t.hooks.Expired(v)
 	}
