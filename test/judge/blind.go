@@ -35,7 +35,7 @@ func (j *judge) namings(a *trace.Audit) {
 		named := slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
 			return j.firstName(d.New.Path) == j.firstName(c.New.Path) && listed(d.New.Path)
 		})
-		if listed(c.Old.Path) && !j.otherSide(a, c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
+		if listed(c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
 			j.fail(namingUndone, a.Round, "%s", describe(c))
 		}
 	}
@@ -57,17 +57,6 @@ func (j *judge) origin(name string) string {
 		return name
 	}
 	return j.origin(cmp.Or(j.Namings[i].Old.Path, j.Namings[i].Linked))
-}
-
-// otherSide reports whether a linked file's old name has other bytes than the name that it was renamed to.
-// A conflict copy that a rename left there can become the original, as the manual says.
-func (j *judge) otherSide(a *trace.Audit, name string) bool {
-	files := slices.DeleteFunc(slices.Clone(a.Views[0].Files), func(f trace.File) bool { return f.Name != f.Path })
-	old := files[slices.IndexFunc(files, func(f trace.File) bool { return f.Name == name })]
-	differs := func(f trace.File) bool { return j.firstName(f.Name) == j.firstName(name) && f.Sum != old.Sum }
-	return slices.ContainsFunc(files, differs) && slices.ContainsFunc(j.Namings, func(c trace.Change) bool {
-		return c.Linked != "" && c.Round <= a.Round && !refused(&c) && j.origin(c.Linked) == j.origin(name)
-	})
 }
 
 // broughtBack reports whether a link was known only to a device that was removed. If the audit

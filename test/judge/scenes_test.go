@@ -50,6 +50,7 @@ var sceneFaults = []fault{
 
 	{"a linked file with no conflict keeps an old name", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, alias, moved))},
 	{"a file in conflict with no link keeps an old name", namingUndone, keepsOldName},
+	{"so does one with a link", namingUndone, all(keepsOldName, linksNote, adds(1, alias))},
 	{"a linked file has both names of a rename, and a conflict elsewhere", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, aliasOld, moved))},
 	{"a link that the members had taken from an evicted device shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Saved))},
 	{"a call hangs and fails long after a short pause", needlessError, all(reads(2100, "b", failed, note), paused(2090, 2101, "b"), func(t *trace.Trace) { t.Reads[0].End += time.Minute })},
@@ -81,7 +82,6 @@ var sceneExcuses = []excuse{
 	{"it answered only before that time", falseUnlock, all(reads(1700, "b", ok, note), hubsSay("b", "no")), func(t *trace.Trace) { t.Unlocks[0].Since = 1710 * second }},
 	{"it waits for its keepers", needlessError, keptWaiting, underPolicy(2)},
 
-	{"it has a link too", namingUndone, keepsOldName, all(linksNote, adds(1, alias))},
 	{"the link shows the same bytes", linksDiffer, all(linksNote, adds(1, aliasOld)), all(ends(note, left, right, secret), adds(1, alias))},
 	{"the conflict is as old as the link", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), adds(1, noteCopy)},
 	{"its author was out when the link was made", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), returnsWithIt},

@@ -173,7 +173,7 @@ func (w *world) undo() {
 			w.ledger.bringBack(s, plan.Drafts, t)
 			s.mayReplace = replacedBy(plan.Drafts, t)
 			foreign = slices.DeleteFunc(slices.Clone(s.mayReplace), func(e folder.Entry) bool {
-				return w.ledger.mayUndo(suspect, e) || slices.Contains(s.brings, w.ledger.textOf(e))
+				return w.ledger.mayUndo(suspect, e) || w.ledger.keptOnlyBy(suspect, e) || slices.Contains(s.brings, w.ledger.textOf(e))
 			})
 			return nil
 		})
@@ -220,6 +220,16 @@ func (l *ledger) mayUndo(suspect *device, e folder.Entry) bool {
 	return suspect.tenure != [8]byte{} && e.Version.Author == suspect.id() || slices.ContainsFunc(l.saves, func(s *save) bool {
 		return s.by == suspect && (s.text == t || slices.Contains(s.brings, t))
 	})
+}
+
+// keptOnlyBy reports whether a file is there only because of a device's change of its names,
+// which another device had not seen as it deleted or replaced those bytes.
+func (l *ledger) keptOnlyBy(suspect *device, e folder.Entry) bool {
+	apart := slices.DeleteFunc(slices.Clone(l.textOf(e).removals), func(r removal) bool {
+		return r.by.by == suspect || r.old.File != e.File || r.old.Dot == e.Dot
+	})
+	taken := slices.ContainsFunc(apart, func(r removal) bool { return !r.unlinks() || len(apart) >= len(r.old.Names()) })
+	return taken && slices.ContainsFunc(l.saves, func(s *save) bool { return s.by == suspect && s.versions.Has(e.Dot) })
 }
 
 // wholeFirst has a change that reuses content fetch it first, and then try again, as package files does.

@@ -35,7 +35,10 @@ func (e *ending) checkVacated(s *save) *problem {
 	}
 	givenAgain := slices.ContainsFunc(e.saves, func(other *save) bool {
 		edits := other.source == nil && other.brings == nil && len(other.replaces) > 0
-		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && other.at > s.at)
+		// Had the rename's author heard of a link, the file would have had further or lost names.
+		unheard := other.what == "link" && other.by != s.by && other.source != nil && other.source.File == old.File &&
+			(old.Extra == nil || len(old.Extra.Links)+len(old.Extra.Unlinked) == 0)
+		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || unheard))
 	})
 	overruled := slices.ContainsFunc(e.saves, func(other *save) bool {
 		return other != s && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {

@@ -142,7 +142,10 @@ func (e *ending) broughtBack(f folder.Entry) bool {
 // namedAgain reports whether another save has changed the names of a file that s did.
 func (e *ending) namedAgain(s *save, old folder.Entry) bool {
 	again := slices.ContainsFunc(e.saves, func(other *save) bool {
-		return other != s && (other.source != nil && other.source.File == old.File || other.at > s.at && other.mayReturn(old.File))
+		// A copy that has been given its file's name is a copy again if a later save takes that and replaces something else.
+		displaces := old.ConflictOf == s.path && other.path == s.path && other.text != nil && other.text != s.text && other.at > s.at &&
+			!slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool { return gone.Content == old.Content })
+		return other != s && (displaces || other.source != nil && other.source.File == old.File || other.at > s.at && other.mayReturn(old.File))
 	})
 	if again {
 		e.excused(renamedTwice)
