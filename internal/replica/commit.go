@@ -20,9 +20,10 @@ type committer struct {
 	behind causal.Set
 	// unmarked has the durable versions that the shelf has no mark of yet.
 	unmarked causal.Set
-	// unrecorded has the firm ones likewise. recorded is set if some may not be durable yet.
-	unrecorded causal.Set
-	recorded   bool
+	// unrecorded has the firm ones likewise. recorded counts the appends of firm marks, and
+	// secured those that are known to be durable.
+	unrecorded        causal.Set
+	recorded, secured uint64
 	// started and finished count bulk commits.
 	started, finished uint64
 	// streaming is set if bulk data has come in since the last bulk commit began. A
@@ -200,23 +201,40 @@ func (c *committer) mark(dots causal.Set) {
 	if c.unmarked.AddAll(dots); len(c.unmarked)+len(c.unrecorded) == 0 || !shelf.Taking() && (r.health.usable() != nil || r.space.isFull()) {
 		return
 	}
-	w, err := shelf.Wrapper(r.log)
-	if err == nil {
-		err = shelf.Mark(w, c.unmarked, c.unrecorded)
-	}
-	if err == nil {
-		c.unmarked, c.unrecorded, c.recorded = nil, nil, c.recorded || len(c.unrecorded) > 0
-	} else if store.IsFull(err) {
+	if store.IsFull(c.appendMarks()) {
 		r.space.noteFull()
 	}
 }
 
+func (c *committer) appendMarks() error {
+	shelf := c.r.archive.shelf
+	w, err := shelf.Wrapper(c.r.log)
+	if err == nil {
+		err = shelf.Mark(w, c.unmarked, c.unrecorded)
+	}
+	if err == nil {
+		c.unmarked, c.unrecorded, c.recorded = nil, nil, c.recorded+uint64(btoi(len(c.unrecorded) > 0))
+	}
+	return err
+}
+
 // secureMarks makes the firm marks durable. It is called before anything is let go because
-// of them, and lets go of the lock meanwhile.
+// of them, so on a full disk they may use the reserve. It lets go of the lock meanwhile.
 func (c *committer) secureMarks() error {
-	if c.mark(nil); !c.recorded {
+	r, reserve := c.r, &c.r.store.Reserve
+	if c.mark(nil); len(c.unrecorded) > 0 {
+		size := len(causal.AppendSet(causal.AppendSet(nil, c.unmarked), c.unrecorded))
+		if err := reserve.ForEviction(func() error { return reserve.ForDeletion(size, c.appendMarks) }); err != nil {
+			return err
+		}
+	}
+	due := c.recorded
+	if due == c.secured {
 		return nil
 	}
-	c.recorded = false
-	return unlocked(c.r, func() error { return c.r.store.Commit(lane.Bulk) })
+	err := unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
+	if err == nil {
+		c.secured = max(c.secured, due)
+	}
+	return err
 }

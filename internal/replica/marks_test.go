@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
+)
+
+// oweMark leaves the device with a firm mark that it has yet to append.
+func (n *node) oweMark() {
+	d := n.write("f0").Versions[0].Dot
+	n.w.run(time.Second)
+	n.committer.unrecorded = causal.SetOf(d)
+}
+
+func TestMarksAreNotCalledSecureWhileAFullDiskRefusesThem(t *testing.T) {
+	_, n := newWorld(t, "a")
+	a, refuse := n[0], false
+	a.hook(func(call, name string) error {
+		if refuse && call == "create" && strings.HasSuffix(name, ".seg") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	a.oweMark()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.archive.shelf.Finish()
+	a.space.noteFull()
+	if refuse = true; a.committer.secureMarks() == nil {
+		t.Error("they are called secure")
+	}
+	refuse = false // The disk is still called full, and has room in its reserve.
+	if err := a.committer.secureMarks(); err != nil || len(a.committer.unrecorded) > 0 {
+		t.Errorf("%v are left, with %v", a.committer.unrecorded, err)
+	}
+}
+
+func TestMarksAreNotCalledSecureWhileAnotherCallerCommitsThem(t *testing.T) {
+	_, n := newWorld(t, "a")
+	a, during := n[0], func() {}
+	a.hook(func(call, name string) error {
+		if call == "sync" && strings.HasSuffix(name, ".seg") {
+			during()
+		}
+		return nil
+	})
+	a.oweMark()
+	var released atomic.Bool
+	early := make(chan bool, 1)
+	during = func() {
+		during = func() {}
+		locked := make(chan struct{})
+		go a.mu.Do(func() {
+			close(locked)
+			early <- a.committer.secureMarks() == nil && !released.Load()
+		})
+		<-locked
+		a.mu.Do(func() { released.Store(true) }) // The second caller has returned, or waits.
+	}
+	a.mu.Do(func() { must.Get(0, a.committer.secureMarks()) })
+	if <-early {
+		t.Error("the second caller did not wait for the fsync")
+	}
+}
