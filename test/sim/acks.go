@@ -83,7 +83,7 @@ func (p *process) sync(level replica.Level) {
 func (p *process) checkBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b barrier) bool {
 		_, ok := p.replica.Reached(b.receipt, b.level)
-		if lost := b.receipt.Err() != nil; lost && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) {
+		if lost := b.receipt.Err() != nil; lost && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) && !p.lostALastCopy() {
 			p.w.fail(Durable, "%v's sync said that a change was lost, on a sound disk", p.device)
 		} else if !ok {
 			return lost
@@ -106,6 +106,22 @@ func (p *process) checkBarriers() {
 // was not here, that an earlier run never got to the disk, or that the disk has lost since.
 func (p *process) mayHaveLost(s *save) bool {
 	return s.by == p.device && (s.holders == nil && (s.borrowed != nil || s.proc != p && !s.saved) || s.at < max(p.lostAt, p.damagedAt))
+}
+
+// lostALastCopy reports whether the disk has lost another device's save, which no member in reach has.
+func (p *process) lostALastCopy() bool {
+	inReach := slices.DeleteFunc(slices.Clone(p.w.devices), func(d *device) bool {
+		return d != p.device && (d.proc == nil || !slices.ContainsFunc(p.replica.Status().Peers, func(s replica.PeerStatus) bool { return s.ID == d.id() }))
+	})
+	return slices.ContainsFunc(p.w.ledger.saves, func(s *save) bool {
+		return s.text != nil && s.text.lostBy(p.device, p.w.watch.twin.waived().Intersect(s.versions)) && !s.text.heldByAny(inReach)
+	})
+}
+
+// lostBy reports whether d has had t and lost its disk since, and some version of t has been waived.
+func (t *text) lostBy(d *device, waived causal.Set) bool {
+	held, was := t.beenOn[d]
+	return was && held.at < max(d.lostAt, d.damagedAt) && len(waived) > 0
 }
 
 // holder returns the device with an id, unless it has been lost since a save.

@@ -30,3 +30,18 @@ func TestAKillExplainsOnlyACopyThatWasNotDurable(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADeviceThatLostItsCopyMayCallAnothersSaveLost(t *testing.T) {
+	r := newRecord()
+	text, waived, bystander := r.saved.text, r.saved.versions, &device{index: 2}
+	if text.lostBy(r.b, waived) {
+		t.Error("its disk is sound")
+	}
+	r.b.lostAt, bystander.lostAt = r.tick(), r.tick()
+	if !text.lostBy(r.b, waived) || text.lostBy(r.b, nil) || text.lostBy(bystander, waived) {
+		t.Error("it takes a copy that was lost, of a save that has been waived")
+	}
+	if text.beenOn[r.b] = (holding{at: r.tick()}); text.lostBy(r.b, waived) {
+		t.Error("the copy has come back")
+	}
+}
