@@ -44,8 +44,8 @@ type author struct {
 	r    *Replica
 	open [penCount]chain
 	time int64
-	// written has all that this run has written.
-	written causal.Set
+	// written has all that this run has written. edits has those of them whose bytes a user gave.
+	written, edits causal.Set
 	// unsent has what earlier runs wrote, and no member had all of as this one began.
 	unsent causal.Set
 	order  order.Tracker
@@ -111,10 +111,22 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 	}
 	backlog := r.archive.tree.Backlog()
 	receipt, err := a.writeAll(p, by, drafts)
+	for _, v := range receipt.Versions {
+		if v.Role == folder.Edit && !v.Carries() && v.Repeats == nil {
+			a.edits.Add(v.Dot)
+		}
+	}
 	if r.archive.tree.Backlog() != backlog {
 		r.archive.tree.Settle() // A user sees their own change at once.
 	}
 	return receipt, err
+}
+
+// justSaved reports whether a user has saved v's bytes in this run, so that nothing which the
+// device has yet to hear of replaces them. What it says again by itself may be long out of date.
+func (a *author) justSaved(v *folder.Version) bool {
+	return a.edits.Has(v.Dot) || v.Role != folder.Edit && a.written.Has(v.Dot) &&
+		slices.ContainsFunc(a.r.archive.tree.Siblings(&v.Meta), func(e *folder.Version) bool { return a.edits.Has(e.Dot) && e.Content == v.Content })
 }
 
 // penFor keeps a save off a chain that has many unsent headers, since it could not be
@@ -159,6 +171,10 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 			lease.Pin(drafts[i].Content) // history that a draft restores may expire meanwhile
 		}
 	}
+	removalIn := len(drafts) // The last removal is among so many of the drafts.
+	for removalIn > 0 && !removes(&drafts[removalIn-1]) {
+		removalIn--
+	}
 	for {
 		n, weight := 0, 0
 		for ; n < len(drafts) && n < step && weight < step; n++ {
@@ -168,6 +184,11 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 			return receipt, err
 		}
 		drafts = drafts[n:]
+		if removalIn -= n; removalIn <= 0 {
+			receipt.unfollowed = nil
+		} else if err := a.joinUnfollowed(receipt); err != nil {
+			return receipt, err
+		}
 		r.mu.Unlock()
 		r.snapshots.throttle()
 		r.mu.LockFor(lane.Bulk)
@@ -175,6 +196,22 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 			return receipt, err
 		}
 	}
+}
+
+// removes reports whether a draft takes versions away, and puts nothing in their place.
+func removes(d *folder.Draft) bool {
+	return d.IsStrike() && len(d.Replaces) > 0 && !d.GivesUp || d.Kind == folder.Cuts
+}
+
+// joinUnfollowed puts one header in the place of the many that a later removal must follow.
+func (a *author) joinUnfollowed(receipt *Receipt) error {
+	if receipt.unfollowed.Len() < step {
+		return nil
+	}
+	var made Receipt
+	err := a.write(bulkPen, 0, []folder.Draft{{Needs: slices.Collect(receipt.unfollowed.All())}}, &made)
+	receipt.unfollowed = made.unfollowed
+	return err
 }
 
 func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *Receipt) error {
@@ -187,7 +224,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		return err
 	}
 	before := a.open
-	made, err := a.seal(p, drafts, placings)
+	made, err := a.seal(p, drafts, placings, &receipt.unfollowed)
 	in := intake{archive: &r.archive}
 	for _, x := range made {
 		in.admit(x)
@@ -217,8 +254,9 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 	return nil
 }
 
-// seal turns drafts into signed envelopes that have no wraps yet.
-func (a *author) seal(p pen, drafts []folder.Draft, placings []placing) ([]*arrival, error) {
+// seal turns drafts into signed envelopes that have no wraps yet. unfollowed has the versions
+// of the same change that no later one follows.
+func (a *author) seal(p pen, drafts []folder.Draft, placings []placing, unfollowed *causal.Set) ([]*arrival, error) {
 	r := a.r
 	for i := range a.open {
 		// Damage, a fork or a checkpoint may have moved the chain.
@@ -229,7 +267,6 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing) ([]*arri
 	made, now := make([]*arrival, len(drafts)), r.cfg.Now().UnixNano()
 	ids, envelopes := make([]folder.VersionID, len(drafts)), make([]envelope.Envelope, len(drafts))
 	dirs := map[folder.DirID]causal.Dot{}
-	var unfollowed causal.Set
 	for i := range drafts {
 		d, on := &drafts[i], p
 		joins := d.IsStrike() && len(d.Replaces) == 0
@@ -243,10 +280,10 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing) ([]*arri
 			x.Firm = x.Borrowed && (d.Firm || d.Echoes() != causal.Dot{} && !r.archive.firm.Pending().Has(d.Echoes()))
 		}
 		// The drafts of a change are in order. Of a bulk one, only those that remove others are.
-		at, removes := &placings[i], d.IsStrike() && len(d.Replaces) > 0 && !d.GivesUp || d.Kind == folder.Cuts
-		if p != bulkPen && !joins || removes {
-			at.follows.AddAll(unfollowed)
-			unfollowed = nil
+		at, removal := &placings[i], removes(d)
+		if p != bulkPen && !joins || removal {
+			at.follows.AddAll(*unfollowed)
+			*unfollowed = nil
 		}
 		h := &x.Header
 		a.time = max(a.time+1, now)
@@ -259,7 +296,7 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing) ([]*arri
 				h.Needs = append(h.Needs, parent)
 			}
 		}
-		err := a.place(on, h, removes)
+		err := a.place(on, h, removal)
 		if err == nil && !fresh && !h.Strike {
 			_, err = io.ReadFull(r.cfg.Rand, x.Key[:])
 		}

@@ -314,7 +314,7 @@ func (r *Replica) Doubt(v *folder.Version) error {
 		if !c.Filled || r.attic.returning() || r.erasure.hides() || c.holdsBack() {
 			return ErrCatchingUp
 		}
-	case !c.Filled && v.Kind != folder.Dir && !r.author.written.Has(v.Dot):
+	case !c.Filled && v.Kind != folder.Dir && !r.author.justSaved(v):
 		return ErrCatchingUp // A version may arrive before what replaced it.
 	case r.erasure.hides() && r.archive.tree.Outdated(v):
 		return ErrCatchingUp

@@ -51,7 +51,7 @@ func (c *catchUp) confirms(at place) bool {
 		return false
 	}
 	ours, e := describe(r.archive.tree, at)
-	if e.Version != nil && r.author.written.Has(e.Dot) {
+	if e.Version != nil && r.author.justSaved(e.Version) {
 		return true
 	}
 	agreed := ours != [32]byte{}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 )
 
@@ -49,4 +50,32 @@ func TestAnUntouchedFileIsReadWhileManyHeadersAreStillToCome(t *testing.T) {
 		}
 	}
 	n[0].wantFile("untouched", []byte("old"))
+}
+
+func TestOnlyWhatAUserHasJustSavedIsReadWithoutAskingThePeers(t *testing.T) {
+	w, n := newWorld(t, "laptop", "desktop", "server")
+	a := n[0]
+	a.write("echoed", "moved")
+	w.run(time.Second)
+	w.isolate(a)
+	for i := range 2 * farBehind {
+		n[1].put(fmt.Sprint("import/", i), []byte("new"))
+	}
+	n[1].write("echoed, and edited", "moved, and edited")
+	w.run(time.Second)
+
+	a.restart(func() {})
+	a.mu.Do(func() { // as an upgrade or a repair does
+		must.Get(0, a.mender.write([]folder.Draft{must.Get(a.archive.tree.Lookup("e")).Version.Echo()}))
+	})
+	a.move("m", "old bytes")
+	a.write("saved", "temporary")
+	a.move("t", "new bytes")
+	w.connect(a, n[1]).urgentOnly, w.connect(a, n[2]).urgentOnly = true, true
+	w.run(time.Second)
+	for path, ready := range map[string]bool{"e": false, "old bytes": false, "s": true, "new bytes": true} {
+		if a.readyFor(path) != ready {
+			t.Errorf("%s: ready is %v", path, !ready)
+		}
+	}
 }

@@ -36,6 +36,8 @@ type Receipt struct {
 	bare    causal.Set
 	last    causal.Dot
 	barrier *barrier
+	// unfollowed is for the author, while it writes the versions.
+	unfollowed causal.Set
 	// lost is set while one of them is known to be lost.
 	lost bool
 }
@@ -120,6 +122,8 @@ func (a *archive) owed() causal.Set {
 
 // unsynced returns those of some versions that lack a second copy, or follow one that does.
 func (a *archive) unsynced(among causal.Set) causal.Set {
+	// A cut that was made for a lost save stays pending with it, and has nothing to sync.
+	among = among.Minus(a.firm.Waived().Intersect(a.firm.Empty()).Intersect(a.tree.Shown))
 	none, one := a.r.book.Count(among)
 	tweaks := none.Intersect(a.tree.Shown).Minus(a.tree.Files)
 	for _, p := range a.r.book.Peers {
