@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -142,21 +141,26 @@ func (h *historian) thin() {
 // until that is back. It lets go of the lock meanwhile.
 func (h *historian) letGo(dots causal.Set) (spared bool) {
 	r, a := h.r, &h.r.archive
-	newest := map[folder.FileID]*folder.Version{}
+	matters := func(v *folder.Version) bool { return a.meansToKeep(v) || a.unheld(v) }
+	best := map[folder.FileID][]causal.Dot{}
 	for v := range r.each(dots) {
-		whole := r.Has(v)
-		switch {
-		case r.health.usable() != nil:
+		if r.health.usable() != nil {
 			return true
-		case a.retains(v.Dot), !whole && r.wants.mayBeHere(v.Dot) && a.backs(v):
+		}
+		var absent []*folder.Version
+		if v.Kind == folder.File && (r.Has(v) || r.wants.mayBeHere(v.Dot)) {
+			absent = a.absentEdits(v, matters)
+		}
+		switch {
+		case a.retains(v.Dot), len(absent) > 0 && !r.Has(v):
 			spared = true
-		case whole && (a.backs(v) || a.lastResort(v)):
-			kept := cmp.Or(newest[v.File], a.tree.Get(r.earlier.byFile[v.File]))
-			if kept == nil || kept.Order < v.Order || !r.Has(kept) {
-				newest[v.File], v = v, kept
-			}
-			if spared = true; v != nil && !a.retains(v.Dot) {
-				h.expire(a.tree.Get(v.Dot))
+		case len(absent) > 0:
+			rivals := append(best[v.File], v.Dot)
+			best[v.File], spared = a.standIns(absent, slices.Concat(rivals, r.earlier.byFile[v.File])...), true
+			for _, d := range rivals {
+				if !slices.Contains(best[v.File], d) && !a.retains(d) {
+					h.expire(a.tree.Get(d))
+				}
 			}
 		default:
 			h.expire(v)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -234,4 +235,41 @@ func TestCheckpointThatComesDuringAnInstallRemovesNothingYet(t *testing.T) {
 	<-adopted
 	away.wantFile("f", []byte("f2"))
 	away.wantFile("h", []byte("h0"))
+}
+
+func TestLastWholeVersionIsNeverTheOtherSideOfAConflict(t *testing.T) {
+	for _, then := range []string{"the copy is deleted", "the copy is saved too", "the copy was deleted first"} {
+		w, n := newWorld(t, "a", "b", "c")
+		a, b, c := n[0], n[1], n[2]
+		a.put("f", random(1000))
+		w.run(time.Second)
+		w.isolate(b)
+		a.put("f", random(1000))
+		b.put("f", random(1000))
+		w.connectAll()
+		w.run(5 * time.Second)
+		entries := must.Get(c.archive.tree.List(""))
+		own, other := must.Get(c.archive.tree.Lookup("f")), entries[slices.IndexFunc(entries, func(e folder.Entry) bool { return e.ConflictOf != "" })]
+		if then == "the copy was deleted first" {
+			a.remove(other.Path)
+		}
+		w.between(a, c).urgentOnly, w.between(b, c).urgentOnly = true, true
+		next := a.put("f", random(3<<20)).Versions[0]
+		if then == "the copy is saved too" {
+			a.put(other.Path, random(3<<20))
+		}
+		a.write("g0") // This brings the headers along.
+		w.run(2 * time.Second)
+		w.isolate(c)
+		if then == "the copy is deleted" {
+			c.remove(other.Path)
+		}
+		w.ageHistory()
+		e := must.Get(c.archive.tree.Lookup("f"))
+		if e.ID != next.ID {
+			t.Fatalf("%s: the successor is not shown", then)
+		} else if c.Earlier(&e); e.ID != own.ID {
+			t.Errorf("%s: f does not read as its last whole version; as the copy: %v", then, e.ID == other.ID)
+		}
+	}
 }

@@ -138,7 +138,7 @@ func (c *cacher) survey(spare, free causal.Set, shortfall int64) {
 	})
 	if none, _ := r.book.Count(tree.Files); len(none) > 0 {
 		for v := range r.each(expendable) {
-			if r.archive.lastResort(v) {
+			if a := &r.archive; len(a.standIns(a.absentEdits(v, a.unheld), v.Dot)) > 0 {
 				expendable.Remove(v.Dot)
 			}
 		}

@@ -27,6 +27,6 @@ func retiring() []Mutation {
 			{facts, "a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.dots)", "a.r.earlier.dots"},
 			{facts, "a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier", "a.r.earlier"}}},
 		{"no-last-whole-version", sim.Kept, "lets a file go before its successor is here", []Edit{
-			{"replica/earlier.go", "return h != nil && (", "return false && ("}}},
+			{"replica/earlier.go", "if len(edits) == 0 {", "if true {"}}},
 	}
 }

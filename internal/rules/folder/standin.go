@@ -1,0 +1,68 @@
+package folder
+
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+// maxTrail bounds the versions that are followed from a past one towards the view.
+const maxTrail = 64
+
+// A trail is a past version, and what has replaced it, directly or not.
+type trail struct {
+	*Version
+	later causal.Set
+	// broken is set if some of that is unknown, as after a checkpoint.
+	broken bool
+}
+
+func (t *records) trailOf(v *Version) trail {
+	tr, steps := trail{Version: v}, 0
+	for work := []*Version{v}; len(work) > 0; work = work[1:] {
+		for i, d := range append([]causal.Dot{work[0].by.Dot}, work[0].alsoBy...) {
+			if deleted := i == 0 && work[0].by.Deleted && d != (causal.Dot{}); deleted || tr.later.Has(d) {
+				continue
+			}
+			steps++
+			if next := t.Get(d); next == nil || steps > maxTrail {
+				tr.broken = true
+			} else if tr.later.Add(d); !t.Shown.Has(d) && !next.Strike {
+				work = append(work, next)
+			}
+		}
+	}
+	return tr
+}
+
+func (tr trail) replaces(other trail) bool { return slices.Contains(tr.Replaces, other.Ref()) }
+
+// closerTo returns the order of trails that puts first the best to stand in for a head.
+func closerTo(head *Version) func(a, b trail) int {
+	return func(a, b trail) int {
+		if known := btoi(b.later.Has(head.Dot)) - btoi(a.later.Has(head.Dot)); known != 0 {
+			return known
+		} else if a.by.Dot == b.by.Dot && a.by.Time == b.by.Time && !a.replaces(b) && !b.replaces(a) {
+			return nameOrder(a.Version, b.Version) // They were the sides of a conflict.
+		}
+		return cmp.Compare(b.Order, a.Order)
+	}
+}
+
+// StandIns returns, for each of some shown edits of one file, the best among its past edits to
+// take that one's place, or nil. That is the latest which the edit has replaced, and so never
+// another side of a conflict. Only if none is known to be so may it be one whose fate is unknown.
+func (t *records) StandIns(heads, past []*Version) []*Version {
+	trails, best := make([]trail, len(past)), make([]*Version, len(heads))
+	for i, v := range past {
+		trails[i] = t.trailOf(v)
+	}
+	for i, h := range heads {
+		fit := slices.DeleteFunc(slices.Clone(trails), func(tr trail) bool { return !tr.broken && !tr.later.Has(h.Dot) })
+		if len(fit) > 0 {
+			best[i] = slices.MinFunc(fit, closerTo(h)).Version
+		}
+	}
+	return best
+}
