@@ -72,11 +72,8 @@ The first two are one kind, and no test had a file long enough. A sparse file ha
 
 Suspected, and neither proved nor fixed:
 
-- `secureMarks` succeeds when a full disk has refused the marks, or while another caller's commit is under way. A crash could then show a version whose content has been let go, until a peer reports.
 - A rebuild seems still to forget a last whole version of over 2,048 chunks, since that is not yet known to be whole when it is retired.
 - A checkpoint that is taken on while an earlier one is being installed may have its removals made before what it lists has come. They would go to history.
-- A removal in a bulk change follows only the drafts of its own batch.
-- A conversion whose index a full disk refuses is done again at the next start, after appends, which its comment forbids.
 - A dead version seemed to need no staging, since it shows nothing. But arriving as history, it retired the shown version while the live one still waited for the gate,
   and the file was missing in 7 of about 65 runs of the outside check. Saves by rename and several authors were suspected, and had no part in it. The shown version now stays until the gate opens.
 - Only a checkpoint that removes a *shown* version seemed to need the gate. One that replaces a waiting version frees what follows that, ahead of its successor.
@@ -114,6 +111,38 @@ the move is free. A rename survives a deletion made apart, so the file is listed
 | A repair strikes such a move once nobody has its content. | Checkpoints forget the marks of dead versions, so it would also remove, in silence, a synced file that has lost every copy. |
 | A move whose base died unsynced needs its content, as an edit does. | This is the root. But devices must agree on it in any order of arrival, so the header has to say that its base was pending. That changes the format, and the simulator's twin. |
 
+## Acknowledgements, and answers after a loss
+
+Twenty-one failures of [the sweep](#the-sweep-of-020) were traced, three for each of seven messages. Eleven were faults of the product that are fixed below, four were the synced save that waits on its holder, and six were faults of a check.
+Each fix has a test that fails without it.
+
+| Message | Cause | Now |
+|---|---|---|
+| Would not survive a power cut (102023687, 102029509) | The save was on the disk. `Open` searched for groups once, and then found late content or opened a checkpoint's gate. So a save that had replaced an unsent one waited until the clock next ran. | It searches last. |
+| Serves a replaced version (102126668) | A deletion waited for an erased placeholder. The deletion needs no content and the placeholder is listed, so neither counted as hidden. | What is here, and waits, stays in doubt. |
+| Serves a replaced version (102221438, 102244984) | An erased device called itself whole as soon as its own folder was right. An emptied one believed it, before the report had the content or the headers that had put it right. | It waits for its report. |
+| Denies a save (102023141, 102249904) | Every member lacked an erased version, and that ended the doubt. They lacked it because it had been replaced. | The doubt lasts while a successor may be coming. |
+| Denies a save (101864695) | A waiver in the replay took a placeholder out of the doubt. And an emptied author waived a save that an absent member held. | Such an author waits for every member, as an erased one does. |
+| Changes with one copy (102305701, 102507512, 102522004) | The cut that was written with a lost edit stays pending, and shown on its author. `sync` never returned. | It has nothing to sync. Taking it back would lose the mark that it overwrote. |
+
+Seed 10025918, where a refilled device denied a file that was whole on it, had been left because a cache may never fetch what the file follows. The doubt now lasts only while that content is wanted, and offered.
+Doubting for every waiting version was not tried: a device that joins during a long upload could then create no file.
+
+| Check | What was wrong with it | What it takes now |
+|---|---|---|
+| On no member, after just N faults | A file was deleted on one device and renamed on another, and its holders let it go as history. That has an excuse, but any later kill of a holder was taken for the loss of its copy. | A kill explains nothing once a drop has found that copy durable. Without a deletion, that case now fails. |
+| Sync called a change lost, on a sound disk | The disk had been erased. It held another device's save, and had the last copy. | A waived save that this device held and lost, and that no member in reach has. |
+
+Three suspicions of the reading were tested:
+
+- **`secureMarks`** did succeed on a full disk, and during another's commit. Only failing would leave a full disk unable to free anything, so the marks may use the reserve.
+- **A removal in a bulk change** followed none of 128 files before it. It now follows all, by way of one more header for each 128, and only in a change that has such a removal.
+- **A conversion that is done twice** gave the same folder and history on six homes of format 2, with saves in between. The comment was wrong.
+
+The outside check found one more. A device that is far behind serves unasked what it has written in this run, and an upgrade writes every file. Only bytes that a user has saved count now.
+
+Wrong guess: "would not survive a power cut" sounded like an early acknowledgement. In the three that were traced, every byte was on the disk.
+
 ## What is left
 
 Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have not been run.
@@ -124,8 +153,8 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 - A waived save frees what follows its rename too, which the simulator sometimes calls out of order.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
-- A refilled device can deny a synced file that is whole on it, while that waits for the content of an unmarked save which it follows (seed 10025918).
-  Doubting every absence meanwhile would close it, but a cache may never fetch that content, and would then doubt for good.
+- A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.
+- A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.
 - After its author loses content, a change that follows a lost move can show on the author alone, so that folders differ (seeds 10028629 and 26000101). They also differ in seed 21000283, where one device settles a link to a lost new file and the others keep it waiting.
 
 ## The sweep of 0.2.0
