@@ -55,8 +55,8 @@ Git renames each object by a link and an unlink, so the first attempt would have
 | | |
 |---|---|
 | a | An undo on a cache that repeats before its first versions are synced writes them twice. They show as one file. And "Nothing is left to undo" can only speak for the history that the device has: a purged deletion leaves no name. It now says so. |
-| b | A cache that was evicted, and joins again, loses an unsent rename of a file whose content it lacks. The file keeps its old name. |
-| c | `history PATH` and the page of deleted files do not list a dropped name. `history --purge DIR` misses a linked file whose first name is outside, and says "0 versions". |
+| b | A cache that was evicted, and joins again, loses an unsent rename of a file whose content it lacks. The file keeps its old name. [Fixed](file-identity.md#links-of-a-returning-device). |
+| c | `history PATH` and the page of deleted files do not list a dropped name. `history --purge DIR` misses a linked file whose first name is outside, and says "0 versions". [Fixed](file-identity.md#history-under-a-further-name). |
 | d | Between joining again and meeting a member, `export` gives none of the old files, and fails saying so. They return with the first meeting. |
 | | An upgrade from 0.1.1 checks no room, and needs none: 20,000 files opened with no byte free, also after a kill, and the unsynced one reached a peer. |
 | | Under `--upload-limit 300KB`, frames of over a megabyte made `put --timeout 3s` give up in the middle of a transfer. |

@@ -105,3 +105,59 @@ A rename was sometimes undone while others appended. A test with two appenders a
   Only a new file ends such a deletion now. Writing it last would have shown the copy under the name for a moment.
 
 Ranks by name also let one side of a conflict lead under one name, and another under the next. A write to the second name then edited a "copy" of the first. The sides of one file now keep one order.
+
+## The writer of the losing side
+
+That test still failed about once in a CI run, and 25 runs of it under load did not repeat that. A model with no mount did so in a second: two writers that keep the file open, one rename,
+and versions delivered one at a time in any causal order (`appends_test.go`). The earlier unit test had tried a writer of the winning side and of the common ancestor, but not of the loser.
+
+A rename of a file in conflict is three versions: the deletion that holds the name, the echo that gives the losing side its own id, and the move. Each fault lay between two of them, or beside one.
+
+| First seed | What happened | Fix |
+|---|---|---|
+| 589 | The loser's writer found its bytes under the new id, edited that, and took the old name for good. This fits the CI failure, though that is inferred. | A write whose base has been set apart edits the file that it came from. The id is derived, so that needs no state. |
+| 370 | The echo arrived before the winning side, so the file had no head to follow. | The echo needs the winner. |
+| 17263 | The strike of the hold overtook the strike of the copy, which had the name for a moment, and a write kept it there. | See below. |
+| 9, with links | One device set a side apart for `ln`, while another renamed the file and knew of no conflict, so nothing held the name. `chmod` does the same. | See below. |
+| 32 and 122, with links | Two edits had ranks that ordered them one way under `f` and another under `k`, or under a name made meanwhile. | One rank wherever a version leads, and that is its default. |
+
+For the third I first made the hold's strike need whatever had emptied the name. That took a scan of history in each chore, and did nothing for the fourth.
+
+| Design | Trouble |
+|---|---|
+| Set nothing apart for a link or a touch | `ln` would make two entries. And a rename of one name apart from a rename of another still leaves a name unheld. |
+| Write a hold with every echo | It must outrank the copy, and so also outranks the file's own edits made apart. |
+| The lowest rank means "never takes the name" | Chosen. It needs no field, and the scan went again. |
+
+The price is that such a copy stays a copy when its file is deleted by a device that knew of no conflict. 6,000 seeds with links pass. The judge's excuse for a linked file that keeps an old name is gone.
+
+`ln` answered `ESTALE` if the file had been edited since the kernel's lookup, and the kernel repeats a call only once. It now links whatever has the name, as `mv` and `rm` do.
+
+## History under a further name
+
+A past version is filed under one name, so a deleted link had no history. Reading all of history, as a restore does, was no option: `put` and the mount ask for a name's history under the lock.
+Rows for the names of past moves fail in the usual case, where the link is old and its move has expired. So the version that *drops* a name has a row under it, for as long as it is kept.
+An index from before this has no such rows, and lists only later deletions.
+
+Purging a directory missed linked files, and for the same reason every file that had been moved into it. It now also reads the history that is filed elsewhere. The later past of a file that has left is spared.
+
+## Links of a returning device
+
+An evicted device may not change the circle's files, so its link came back as a copy, and its rename of an absent file not at all. A further name takes nothing from a file, and needs no content.
+Both now come back as one. Whether the name is new, or one that the circle has since removed, is decided by merging the old version with the file's heads as if it were a move. The link names its origin, so an undo finds it.
+
+## Five seeds of the simulator
+
+| Seeds | Verdict |
+|---|---|
+| 102568236 | The product. A restore chose the version of a move, and so named the mover as the origin of the bytes. An undo of the mover then deleted the restored file. It now names the edit. |
+| 102324609, 102328288 | The check. Another device had deleted or replaced the bytes, and only the suspect's removal of one name had kept them. |
+| 102427052 | The check. Another device had linked the file to that very name, and the renamer had not heard. |
+| 102189538 | The check. A copy was renamed over its file, and a later save from a stale base made it a copy again, under the same label. |
+
+Each of the three excuses has a doctored record in `test/sim/names_test.go`.
+
+## Open
+
+- A linked file can be the original under one name and a copy under another. The kernel does not say by which name a file was opened, so the mount may save it by the copy's, which then becomes a real name. No bytes are lost.
+- The event that tells watchers of a replaced inode clears its link count in the kernel. An `ln` that stalls for over 20 ms between its lookup and its link, across a remote edit, could then fail with `ENOENT`. It was seen only through `/proc/self/fd`.
