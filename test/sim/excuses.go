@@ -26,6 +26,8 @@ const (
 	waitsAtHome excuse = "saved, and waits for a file that is elsewhere"
 	// A change shows without the one before it, whose author has lost it or never had its content.
 	followsALostSave excuse = "follows a save that was lost"
+	// A change shows without the one before it, which could have passed for synced, and whose content is gone.
+	followsALostFile excuse = "follows a synced save that was lost"
 	// A read found content not here, and no member that had it was steadily in reach.
 	outOfReach excuse = "read with no holder in reach"
 	// A cache counted on a copy that a thief claimed, or on a disk that had just been lost.

@@ -195,6 +195,8 @@ var doctorings = []doctoring{
 		r.headers.enter(r.a, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Strike: true, GivesUp: true, Replaces: []causal.Ref{{Dot: lost.last.Dot}}}})
 		return r.saved.whyOvertaken(r.saved.versions, r.headers)
 	}},
+	{followsALostFile, "what it follows was never on two devices", followsAStuckSave(func(t *text) { clear(t.beenOn) })},
+	{followsALostFile, "a survivor has what it follows", followsAStuckSave(func(t *text) { t.lost = false })},
 	{droppedOnAFalseYes, "the disk was lost long before", func(r *record, explained bool) excuse {
 		if r.b.lostUntil = time.Minute; explained {
 			r.b.lostUntil = time.Hour
@@ -207,6 +209,29 @@ var doctorings = []doctoring{
 		}
 		return r.saved.text.whyCountedOn(r.b, 0, r.headers)
 	}},
+}
+
+// followsAStuckSave has a change show that follows a lost edit. That edit cannot take effect, since
+// what it replaces follows a save that is gone, and that nobody has waived.
+func followsAStuckSave(spoil func(*text)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		follow := func(later, earlier *save) {
+			h := r.headers[later.last.Dot]
+			h.Needs = []causal.Dot{earlier.last.Dot}
+			r.headers[h.Dot] = h
+		}
+		gone, _ := r.put("report", r.report)
+		stuck, old := r.put("draft")
+		lost, _ := r.put("draft", old)
+		next, _ := r.put("other")
+		follow(stuck, gone)
+		follow(next, lost)
+		clear(gone.text.beenOn)
+		if gone.text.lost, lost.text.lost = true, true; !explained {
+			spoil(lost.text)
+		}
+		return r.headers.whyShown(next.versions, func(h twinHeader) bool { return !r.texts[h.content.Sum].lost }, r.texts)
+	}
 }
 
 func TestEachExcuseIsNarrow(t *testing.T) {

@@ -130,11 +130,32 @@ func (t twin) waived() (dots causal.Set) {
 	return dots
 }
 
+// mayBeInEffect is inEffect for all the content that could have passed for synced. With
+// pastLost, a change need not wait for one that it follows, if such content of that one is gone.
+func (t twin) mayBeInEffect(surely func(twinHeader) bool, texts map[[16]byte]*text, pastLost bool) (group, replaced causal.Set) {
+	waived := t.waived()
+	return t.inEffect(func(h twinHeader) bool {
+		return surely(h) || texts[h.content.Sum].maySeemSynced() || len(h.Replaces) == 0 && !waived.Has(h.Dot) || h.Provisional
+	}, func(_ twinHeader, need causal.Dot) bool {
+		text := texts[t[need].content.Sum] // nil if only its header has been seen
+		return waived.Has(need) || pastLost && !t[need].empty && !surely(t[need]) && (text == nil || text.maySeemSynced())
+	})
+}
+
+// whyShown returns the excuse, if some versions need it and it covers them.
+func (t twin) whyShown(shown causal.Set, surely func(twinHeader) bool, texts map[[16]byte]*text) excuse {
+	strict, _ := t.mayBeInEffect(surely, texts, false)
+	if lax, _ := t.mayBeInEffect(surely, texts, true); strict.Includes(shown) || !lax.Includes(shown) {
+		return ""
+	}
+	return followsALostFile
+}
+
 // check requires that d shows what the headers of its frontier amount to. Content that a
 // survivor has must count. Content that is gone may, and need not be waited for, if it could have passed for synced. A
 // checkpoint can bring into the frontier a version that has reached no survivor. Whether its
 // content was owed is for the ending to say.
-func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text) (p *problem) {
+func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, excused func(excuse)) (p *problem) {
 	frontier := replica.Frontier(d.proc.replica)
 	if t = t.within(frontier); len(t) != frontier.Len() {
 		return problemf(Same, "%v has admitted a version that nobody wrote", d)
@@ -144,16 +165,12 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text) (p
 		return slices.ContainsFunc(survivors, func(s *device) bool { return h.held[s] > max(s.lostAt, s.damagedAt) && !s.proc.lacks(h.content) })
 	}
 	sure, surelyReplaced := t.inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.cut })
-	maybe, maybeReplaced := t.inEffect(func(h twinHeader) bool {
-		text := texts[h.content.Sum]
-		return surely(h) || text.maySeemSynced() || len(h.Replaces) == 0 && !waived.Has(h.Dot) || h.Provisional
-	}, func(_ twinHeader, need causal.Dot) bool {
-		text := texts[t[need].content.Sum] // nil if only its header has been seen
-		return waived.Has(need) || !t[need].empty && !surely(t[need]) && (text == nil || text.maySeemSynced())
-	})
+	maybe, maybeReplaced := t.mayBeInEffect(surely, texts, true)
 	must.Get(0, d.proc.replica.View(func(tree *folder.Tree) {
 		if back := tree.Shown.Minus(maybe.Minus(surelyReplaced)); len(back) > 0 {
 			p = problemf(Same, "%v shows %v, which a device that forgets nothing would not", d, back)
+		} else if why := t.whyShown(tree.Shown, surely, texts); why != "" {
+			excused(why)
 		}
 		for dot := range sure.Minus(maybeReplaced).Minus(tree.Shown).All() {
 			if h := t[dot]; !h.Strike && !h.repeats && slices.ContainsFunc(survivors, h.reached) {
