@@ -64,6 +64,7 @@ type Fetcher struct {
 
 	fetches []*fetch // oldest first, with some that have ended
 	byDot   map[causal.Dot]*fetch
+	dots    causal.Set        // byDot's keys
 	active  [rankCount][2]int // small and large
 	asked   map[content.ChunkID]*request
 	demands map[content.ChunkID]*Demand
@@ -135,6 +136,7 @@ func (x *Fetcher) Start(d causal.Dot, ref content.Ref, rank Rank, offered *Sourc
 		}
 		x.restart(t, ref)
 		x.fetches, x.byDot[d] = append(x.fetches, t), t
+		x.dots.Add(d)
 		x.count(t, 1)
 	}
 	if x.Promote(d, rank); offered != nil {
@@ -190,6 +192,7 @@ func (x *Fetcher) Stop(d causal.Dot) bool {
 	}
 	t.ended, t.stack, t.missing, t.opened = true, nil, nil, nil
 	delete(x.byDot, d)
+	x.dots.Remove(d)
 	x.count(t, -1)
 	return true
 }
@@ -204,20 +207,7 @@ func (x *Fetcher) Active(rank Rank) (all, large int) {
 }
 
 // Dots returns the versions that are being fetched.
-func (x *Fetcher) Dots() (dots causal.Set) {
-	run := causal.Span{From: 1}
-	for _, t := range x.fetches {
-		if d := t.dot; t.ended {
-			continue
-		} else if d.Chain != run.Chain || d.Seq != run.To+1 {
-			dots.AddSpan(run)
-			run = causal.Span{Chain: d.Chain, From: d.Seq}
-		}
-		run.To = t.dot.Seq
-	}
-	dots.AddSpan(run)
-	return dots
-}
+func (x *Fetcher) Dots() causal.Set { return slices.Clone(x.dots) }
 
 // Finishing reports whether a version's content is about to be whole: it is small and
 // on its way, or no chunk of it has been found missing.
