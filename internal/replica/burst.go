@@ -2,6 +2,10 @@ package replica
 
 import (
 	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/uplink"
 )
 
 const (
@@ -23,6 +27,9 @@ type burst struct {
 	last   time.Time
 	due    time.Time // of the wake-ups put off; zero if there are none
 	muted  bool      // while one of its changes is being made
+	// unqueued has its changes without content, which the scheduler has yet to hear of. It
+	// would send them whenever the peer answered, a few at a time.
+	unqueued []causal.Dot
 }
 
 // begin is called before an urgent change, and end after it, in one hold of the lock.
@@ -63,6 +70,10 @@ func (b *burst) release() {
 		return
 	}
 	b.due = time.Time{}
+	for _, d := range b.unqueued {
+		b.r.sender.queue.Add(uplink.Save{Dot: d}, content.ChunkID{})
+	}
+	b.unqueued = nil
 	b.r.cfg.Wake(CommitUrgent)
 	b.r.sender.review()
 }

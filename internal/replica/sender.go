@@ -70,7 +70,11 @@ func (s *sender) push(v *folder.Version, l lane.Lane) {
 			s.queue.Supersede(ref.Dot)
 		}
 	}
-	s.add(v, l == lane.Urgent && !r.burst.muted)
+	if r.burst.muted && !v.Content.Stored() {
+		r.burst.unqueued = append(r.burst.unqueued, v.Dot)
+	} else {
+		s.add(v, l == lane.Urgent && !r.burst.muted)
+	}
 }
 
 // add queues a version. If it is fresh, so are the queued ones that it follows,
