@@ -18,6 +18,9 @@ const (
 	tinySave, tinyTime, fewSaves = 16 << 10, 25 * time.Millisecond, 4
 	// passingTime is about how long a route takes.
 	passingTime = 300 * time.Millisecond
+	// Listing a file's chunks ends a frame. So a file of the backlog goes whole if it is no
+	// larger than a frame, nor than maxUnlisted.
+	maxUnlisted = 256 << 10
 )
 
 // Add queues a save whose content has the given root, unless there is no peer.
@@ -202,6 +205,8 @@ func (s *Scheduler) push(j *Job, t Turn, now time.Time) Item {
 		return Item{Step: Header, Dot: j.Dot}
 	case j.whole():
 		item.Step = Whole
+	case !j.loaded && !j.Fresh && j.Size <= min(int64(t.Budget), maxUnlisted):
+		item.Step, j.left, j.total = Whole, j.Size, j.Size
 	case !j.loaded:
 		j.opening = true
 		return Item{Step: Open, Dot: j.Dot, Job: j}

@@ -163,15 +163,23 @@ func TestTheFreshGoBeforeTheBacklogAndTheShortBeforeTheLong(t *testing.T) {
 	b.want(0, "Abc:whole5 Abc:piece4*3 Abc:last4 Abc:piece3*8 Abc:last3 abc:piece2*2 abc:last2 abc:header1 abc:piece1*50 abc:last1")
 }
 
+func TestAFileOfTheBacklogGoesWholeIfItFitsAFrame(t *testing.T) {
+	for mbit, want := range map[int]string{100: "a:piece1*3 a:last1", 1000: "a:whole1"} {
+		b := newBench(t, &line{trip: time.Millisecond, mbit: mbit})
+		b.save(3, false)
+		b.want(0, want)
+	}
+}
+
 // Every choice looks at all the saves that have begun, so their number must not grow with an import.
 func TestALargeFileThatIsNearlySentBeginsNoMoreOfTheBacklog(t *testing.T) {
 	b := newBench(t, &line{})
 	b.save(20, false)
 	b.want(20, "a:header1 a:piece1*19")
 	for range 100 {
-		b.save(3, false)
+		b.save(5, false)
 	}
-	b.want(5, "a:piece2*3 a:last2 a:piece3")
+	b.want(7, "a:piece2*5 a:last2 a:piece3")
 	if begun := len(b.queue.jobs); begun != 2 {
 		t.Errorf("%d saves have begun, want the large one and one small one", begun)
 	}
