@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/lane"
@@ -52,8 +53,9 @@ type flow struct {
 }
 
 type inbound struct {
-	table      *envelope.Table
-	opener     *envelope.Opener
+	table *envelope.Table
+	// opener is the table's. Frames that are staged ahead of their turn read it too.
+	opener     atomic.Pointer[envelope.Opener]
 	checkpoint []byte // its parts so far
 }
 

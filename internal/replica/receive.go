@@ -25,18 +25,19 @@ const (
 func (s *Session) Receive(l lane.Lane, frame []byte) error { return s.Stage(l, frame)() }
 
 // Stage is Receive in two parts. It hashes and stores the frame's chunks and checks
-// its signatures, and may do so for several frames at once. The function that it
+// its envelopes, and may do so for several frames at once. The function that it
 // returns does the rest, and is called in the frames' order.
 func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	r := s.r
 	r.received.Add(int64(len(frame)))
 	parsed, err := protocol.Parse(frame)
 	refused := false
-	var signed []*arrival
+	var ahead checked
 	var stored []uplink.Item
 	if d := parsed.Data; d != nil && (len(d.Chunks) > 0 || l == lane.Bulk && len(d.Parcels) > 0) {
 		r.mu.LockFor(l)
-		open := s.flowIn(d.Epoch) != nil
+		f := s.flowIn(d.Epoch)
+		open := f != nil
 		if open && l == lane.Bulk && len(d.Chunks) > 0 {
 			refused = !r.space.takeBulk()
 		}
@@ -47,7 +48,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		}
 		if open {
 			d.Chunks = nil
-			signed, _ = verifyParcels(r.cfg.Circle, d.Parcels) // open tries again, and reports
+			ahead = checkAhead(r.cfg.Circle, d.Parcels, f.inbound[l].opener.Load())
 		}
 	}
 	return func() error {
@@ -57,11 +58,11 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		if err != nil && !store.IsFull(err) {
 			return err
 		}
-		return s.receive(l, parsed, signed, stored, refused || err != nil)
+		return s.receive(l, parsed, ahead, stored, refused || err != nil)
 	}
 }
 
-func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival, stored []uplink.Item, refused bool) error {
+func (s *Session) receive(l lane.Lane, parsed protocol.Frame, ahead checked, stored []uplink.Item, refused bool) error {
 	r := s.r
 	r.mu.LockFor(l)
 	fresh, err := s.count(l, parsed.Counts)
@@ -78,7 +79,7 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, signed []*arrival,
 	}
 
 	d := parsed.Data
-	versions, err := f.open(l, d, signed, log)
+	versions, err := f.open(l, d, ahead, log)
 	if err == nil && d.Checkpoint != nil {
 		err = f.takeCheckpointPart(l, d.Checkpoint, log)
 	}
@@ -147,9 +148,8 @@ func (s *Session) admit(d *protocol.Data) *flow {
 
 // open checks d's envelopes: signed by a device of this circle, wrapped by the
 // peer for exactly log's members, and opening with our key. It needs no lock.
-// versions is what verifyParcels has returned, or nil.
-func (f *flow) open(l lane.Lane, d *protocol.Data, versions []*arrival, log *circle.Log) (_ []*arrival, err error) {
-	in := &f.inbound[l]
+func (f *flow) open(l lane.Lane, d *protocol.Data, ahead checked, log *circle.Log) (_ []*arrival, err error) {
+	in, versions := &f.inbound[l], ahead.versions
 	if d.Table != nil {
 		table, err := envelope.ParseTable(slices.Clone(d.Table))
 		if err != nil {
@@ -158,9 +158,11 @@ func (f *flow) open(l lane.Lane, d *protocol.Data, versions []*arrival, log *cir
 		if table.Sender != f.session.peer || !table.Matches(log) {
 			return nil, errors.New("the peer's wraps are not for exactly this circle's members")
 		}
-		if in.opener, err = table.Opener(f.r.self, f.r.cfg.inbox()); err != nil {
+		opener, err := table.Opener(f.r.self, f.r.cfg.inbox())
+		if err != nil {
 			return nil, err
 		}
+		in.opener.Store(opener)
 		in.table = table
 	}
 	if versions == nil {
@@ -168,15 +170,13 @@ func (f *flow) open(l lane.Lane, d *protocol.Data, versions []*arrival, log *cir
 			return nil, err
 		}
 	}
+	if opener := in.opener.Load(); opener == nil || opener != ahead.opener {
+		if err := openBodies(versions, opener); err != nil {
+			return nil, err
+		}
+	}
 	for _, x := range versions {
 		x.from, x.lane = f, l
-		err := x.Unwrap(in.opener)
-		if err == nil && !x.Envelope.IsStub() {
-			err = x.Envelope.Open(x.Key, &x.meta)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("a version from the peer: %w", err)
-		}
 		// An evicted author counts: the peer took the version while it could
 		// have been called synced.
 		if _, known := log.Device(x.Header.Author); !known {
@@ -184,6 +184,35 @@ func (f *flow) open(l lane.Lane, d *protocol.Data, versions []*arrival, log *cir
 		}
 	}
 	return versions, nil
+}
+
+// checked is the part of flow.open that has been done ahead of a frame's turn.
+type checked struct {
+	// versions is nil unless all are signed, and opener unless it has opened them all.
+	versions []*arrival
+	opener   *envelope.Opener
+}
+
+// checkAhead reports no error, since flow.open repeats whatever has failed.
+func checkAhead(id circle.ID, parcels []protocol.Parcel, opener *envelope.Opener) checked {
+	versions, err := verifyParcels(id, parcels)
+	if err != nil || openBodies(versions, opener) != nil {
+		opener = nil
+	}
+	return checked{versions, opener}
+}
+
+func openBodies(versions []*arrival, opener *envelope.Opener) error {
+	for _, x := range versions {
+		err := x.Unwrap(opener)
+		if err == nil && !x.Envelope.IsStub() {
+			err = x.Envelope.Open(x.Key, &x.meta)
+		}
+		if err != nil {
+			return fmt.Errorf("a version from the peer: %w", err)
+		}
+	}
+	return nil
 }
 
 // verifyParcels reads headers, and checks that their authors have signed them.
