@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 func TestBurstIsCommittedAfterAMomentOrAWait(t *testing.T) {
@@ -28,4 +29,22 @@ func TestBurstIsCommittedAfterAMomentOrAWait(t *testing.T) {
 	n[0].wantLevel(last, Saved, false)
 	w.settle() // with no time passing
 	n[0].wantLevel(last, Synced, true)
+}
+
+func TestAWakeUpForSomethingElseDoesNotSendABurstsDeletions(t *testing.T) {
+	const files = 2 * burstLength
+	w, n := newWorld(t, "a", "b")
+	for i := range files {
+		n[0].put(fmt.Sprint(i), nil)
+	}
+	w.run(time.Second)
+	for i := range files {
+		n[0].remove(fmt.Sprint(i))
+		n[0].Do(Timers)
+		w.settle()
+	}
+	n[1].wantNames(files - burstLength)
+	w.now = w.now.Add(burstDelay)
+	w.settle()
+	n[1].wantNames(0)
 }

@@ -143,6 +143,28 @@ func TestWrapsMustMatchTheMembers(t *testing.T) {
 	}
 }
 
+func TestAFrameStagedAheadMustOpenUnderTheTableOfItsTurn(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	w.between(n[0], n[1]).frozen = true
+	it := n[1].stored(n[1].put("file", nil))
+	first, second := must.Get(envelope.NewWrapper(n[1].Log(), n[1].cfg.Sign)), must.Get(envelope.NewWrapper(n[1].Log(), n[1].cfg.Sign))
+	must.Get(0, n[1].archive.wrap(first, &it, EnvelopeSent, n[0].self))
+	s := n[0].Connect(n[1].self, new(pipe))
+	n[0].HubAnswered(true)
+	begin := func() []byte { return protocol.BeginData(nil, first.Epoch) }
+	stage := func(seq uint32, frame []byte) func() error {
+		protocol.Counts{Seq: seq}.Stamp(frame)
+		return s.Stage(lane.Bulk, frame)
+	}
+	must.Get(0, stage(1, protocol.AppendTable(begin(), first.Signed))())
+	change := stage(2, protocol.AppendTable(begin(), second.Signed))
+	push := stage(3, protocol.AppendParcel(begin(), it.Envelope, protocol.Notes{}))
+	must.Get(0, change())
+	if err := push(); !errors.Is(err, envelope.ErrNotRecipient) || n[0].Status().Files != 0 {
+		t.Errorf("the push was taken, with error %v", err)
+	}
+}
+
 func TestNewSessionWaitsForTheDeviceToAskAround(t *testing.T) {
 	w, n := newWorld(t, "stale", "b", "thief")
 	for _, node := range n {
