@@ -461,9 +461,9 @@ phrases, revoked admins, NATs, and a thief who alters the program in other ways 
 | After a kill, with no member in reach, `cat` and `export` gave no version of a file whose successor was half fetched. | A power cut | Fixed by 1a92f9a. |
 | `fsync` on the mount never returned, for a file with no copy left. | 224 | Fixed by 7c8ef38, on the evidence of a unit test. |
 | After a purge and a kill, `verify` failed for good on history. | 118, 302, 304, 413, 803, 813 | Fixed by b9f8078. |
-| `mv` and `ln` failed with `ESTALE` while another device edited the file. | 4, 109, 422, 501, 929 | Fixed for `mv` by ce2583b. **Open** for `ln`. |
-| A link that only an evicted device had came back as a file of its own. | 417, 420 | A stated limit. |
-| A linked file in conflict kept a name from which it had been renamed. No bytes were lost. | 109, 408, 422, 514, 909 | A stated limit. Two scripts that tried to force it did not, so that links cause it is inferred. |
+| `mv` and `ln` failed with `ESTALE` while another device edited the file. | 4, 109, 422, 501, 929 | Fixed for `mv` by ce2583b. For `ln` by 46852f9. |
+| A link that only an evicted device had came back as a file of its own. | 417, 420 | Fixed by 7bd949f. |
+| A linked file in conflict kept a name from which it had been renamed. No bytes were lost. | 109, 408, 422, 514, 909 | Fixed by 7bd949f, on the evidence of [a model](file-identity.md#the-writer-of-the-losing-side). |
 | A device on a backup of a 0.1.0 home gave one old read on the mount, 20 ms after it started and with all members connected. | 510 | **Open.** Forty such reads of a format 3 backup were right. |
 | A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801, 901 | **Open.** |
 | A device's first save after its conversion from 0.1.0 was synced, though the rules cover its name. It was catching up. | 1010 | **Open.** Two scripts did not repeat it. |
