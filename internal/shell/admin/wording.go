@@ -20,7 +20,7 @@ const NotCovered = "This does not cover a laptop that was taken while unlocked, 
 const (
 	reopens = "Only `lockbox admin release`, in the root key's home, lets it open them again."
 	// No hub is told of ignored files.
-	uncounted = "Any files that it ignores, or has saved since its last contact, are on no other device, and are not counted here."
+	uncounted = "Any files that it ignores, or has saved since a minute before its last contact, may be on no other device, and yet not be counted here."
 	// OffboardingMany is what follows from offboarding a list, whose rows have their own warnings.
 	OffboardingMany = "No hub has a copy of their files. A device that follows the hub policy is sealed, and any other keeps its files."
 )

@@ -233,3 +233,16 @@ func TestReportFollowsTheFolder(t *testing.T) {
 		t.Errorf("%d files are listed", len(r.Covered))
 	}
 }
+
+func TestRulesHoldWhileAnEditorSavesThem(t *testing.T) {
+	a, b := pair(t, "out/\n")
+	a.program().mv(ignore.FileName, ignore.FileName+"~")
+	agree(a, b)
+	a.put("out/here", "1")
+	b.put("out/there", "1")
+	a.program().put(ignore.FileName, "*.log\n")
+	a.put("out/later", "1")
+	if !a.ignores("out/here") || !b.ignores("out/there") || a.ignores("out/later") {
+		t.Errorf("the devices have %q and %q", a.tree(), b.tree())
+	}
+}

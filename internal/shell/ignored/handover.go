@@ -29,18 +29,16 @@ type Pick struct {
 // Select returns the ignored entries, at and under a path, that no rule covers.
 func (s *Store) Select(dir folder.DirID, name string) (Selection, error) {
 	defer s.enter()()
-	if err := s.sides.doubt(); err != nil { // The rules may be among what has yet to arrive.
-		return Selection{}, err
-	}
 	return s.selectUnder(dir, name)
 }
 
 func (s *Store) selectUnder(dir folder.DirID, name string) (sel Selection, err error) {
 	at, err := s.sides.find(dir, name)
-	if err != nil || !exists(at.shown()) {
-		return sel, cmp.Or(err, error(syscall.ENOENT))
+	rules, unruled := s.rules.arrived(parentOf(at.path))
+	if err = cmp.Or(unruled, err); err != nil || !exists(at.shown()) {
+		return sel, cmp.Or(err, s.sides.doubt(), error(syscall.ENOENT))
 	} else if exists(&at.private) {
-		err = s.selectEntry(&sel, &at.private, s.rules.in(parentOf(at.path)))
+		err = s.selectEntry(&sel, &at.private, rules)
 	}
 	return sel, err
 }

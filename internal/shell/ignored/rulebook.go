@@ -43,6 +43,8 @@ type rulebook struct {
 	// ruled is set, and known closed, once the folder is known to have or have had rules.
 	ruled atomic.Bool
 	known chan struct{}
+	// setAside has the directories in which a file has just come to asideName.
+	setAside vacancies
 
 	mu       sync.Mutex
 	compiled map[string]ignore.Rules   // by the keys of their levels
@@ -82,7 +84,7 @@ func (b *rulebook) arrived(dir string) (ignore.Rules, error) {
 // levels returns the rules files that apply in a directory, and why there may be more.
 func (b *rulebook) levels(dir string) (levels []level, err error) {
 	err = b.sides.view(func(t trees) error {
-		if levels = t.levels(dir); levels == nil && !b.ruled.Load() {
+		if levels = t.levels(dir, b.saving); levels == nil && !b.ruled.Load() {
 			return nil
 		}
 		return b.sides.shared.Doubt(nil)
@@ -127,9 +129,7 @@ func (b *rulebook) compile(levels []level, patience time.Duration) ignore.Rules 
 
 // read is ignore.Decode of a source. With no patience, it asks no peer.
 func (b *rulebook) read(from *source, patience time.Duration) (text []byte, flaw string, err error) {
-	if errors.Is(from.err, errNoTarget) && b.sides.doubt() != nil {
-		return nil, "", errAwaited
-	} else if from.err != nil {
+	if from.err != nil {
 		return nil, "", from.err
 	} else if from.Content.Size > ignore.MaxSize {
 		return nil, "", ignore.ErrTooLarge
@@ -163,6 +163,9 @@ func (b *rulebook) changed(dir folder.DirID, name string) {
 	if name != ignore.FileName && !b.ruled.Load() {
 		return
 	}
+	if name == asideName {
+		b.setAside.add([]vacancyKey{{dir: dir}}, Shared, b.sides.shared.Now())
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if name == ignore.FileName {
@@ -172,6 +175,11 @@ func (b *rulebook) changed(dir folder.DirID, name string) {
 	if name == ignore.FileName || b.linked[name] {
 		pace.Poke(b.wake)
 	}
+}
+
+func (b *rulebook) saving(dir folder.DirID) bool {
+	_, ok := b.setAside.find(b.sides.shared.Now(), vacancyKey{dir: dir})
+	return ok
 }
 
 func (b *rulebook) expect() {
@@ -234,7 +242,7 @@ func (b *rulebook) all() map[folder.DirID]level {
 		_ = b.sides.view(func(t trees) error { // A device that has stopped has no rules to speak of.
 			for _, id := range part {
 				if dir, shown, _ := t.shared.DirPath(id); shown {
-					if l := t.level(dir, &Entry{Meta: folder.Meta{Kind: folder.Dir, Dir: id}}, &Entry{}); l.sources != nil {
+					if l := t.level(dir, &Entry{Meta: folder.Meta{Kind: folder.Dir, Dir: id}}, &Entry{}, b.saving); l.sources != nil {
 						levels[id] = l
 					}
 				}

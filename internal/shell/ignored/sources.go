@@ -12,6 +12,9 @@ import (
 
 const maxCopies = 16
 
+// asideName is where vim and Emacs move a rules file before they write the next.
+const asideName = ignore.FileName + "~"
+
 var (
 	errLinkLeaves    = errors.New("it is a link that leaves the folder or is absolute, so make it a relative link or a file")
 	errLinkLoops     = errors.New("it is a link that leads in a circle")
@@ -34,8 +37,8 @@ type level struct {
 }
 
 // level finds the rules file of a directory. shared and private are the directory on each
-// side, and zero where that lacks it.
-func (t trees) level(dir string, shared, private *Entry) (l level) {
+// side, and zero where that lacks it. saving says whether an editor may be replacing the file.
+func (t trees) level(dir string, shared, private *Entry, saving func(folder.DirID) bool) (l level) {
 	l.dir = dir
 	var found []Entry
 	if shared.IsDir() {
@@ -43,6 +46,9 @@ func (t trees) level(dir string, shared, private *Entry) (l level) {
 	}
 	if found == nil && private.IsDir() {
 		found = versionsAt(t.private.At(private.Dir), ignore.FileName, Private)
+	}
+	if found == nil && shared.IsDir() && saving(shared.Dir) {
+		found = versionsAt(t.shared.At(shared.Dir), asideName, Shared)
 	}
 	l.add(t, dir, found, 0)
 	return l
@@ -104,7 +110,7 @@ func (l *level) follow(t trees, dir, target string, hops int) error {
 }
 
 // levels returns the rules files from the root down to a directory, which need not exist.
-func (t trees) levels(dir string) (levels []level) {
+func (t trees) levels(dir string, saving func(folder.DirID) bool) (levels []level) {
 	shared, private := Entry{Meta: folder.Meta{Kind: folder.Dir}}, Entry{}
 	if t.private != nil {
 		private = shared
@@ -119,7 +125,7 @@ func (t trees) levels(dir string) (levels []level) {
 			descend(t.shared, &shared, path.Base(dir))
 			descend(t.private, &private, path.Base(dir))
 		}
-		if l := t.level(dir, &shared, &private); l.sources != nil {
+		if l := t.level(dir, &shared, &private, saving); l.sources != nil {
 			levels = append(levels, l)
 		}
 	}
