@@ -46,6 +46,10 @@ func (t *attic) returning() bool {
 	return len(t.dirs) > 0 && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
 }
 
+// Returning reports whether an earlier tenure still has files to give back. Unlike Doubt, it
+// holds while a full disk keeps them, when the user must be free to delete. Call it inside View.
+func (r *Replica) Returning() bool { return len(r.attic.dirs) > 0 }
+
 // bringBack saves anew the files that only the attics have, and deletes the attics. It
 // lets go of the lock meanwhile.
 func (t *attic) bringBack() error {

@@ -4,14 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 	"lockbox/test/bubble"
+	"lockbox/test/sim/simdisk"
 )
 
 func TestNewFilesAreRefusedUntilTheirRulesArrive(t *testing.T) {
@@ -83,4 +87,39 @@ func refusedUntilTheRulesArrive(t *testing.T, cacheSize int64) {
 			s.fail("the thesis was not sent")
 		}
 	})
+}
+
+func TestRulesOfAnEarlierCircleHoldWhenAFullDiskHasKeptThemBack(t *testing.T) {
+	for seed := range uint64(8) {
+		bubble.Test(t, func(t *testing.T) {
+			s := &schedule{world: newWorldOf(t, seed, 1, func(int, *replica.Config) {}), ctx: t.Context()}
+			defer s.end()
+			a := s.devices[0]
+			s.put(a, ignore.FileName, "key", true)
+			s.cutPower(a)
+			m := a.shared
+			m.cfg.Tenure = [8]byte{1}
+			m.log = must.Get(circle.NewAt(1, m.cfg.Sign, a.name, m.kem(), a.private.cfg.Sign, nil))
+			s.check(replica.Create(a.disk.Mount(), m.cfg.Tenure, m.log))
+			s.start(a)
+			a.disk.Before = func(op simdisk.Op, _ string) error {
+				if op == simdisk.Write {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
+				s.step()
+			}
+			a.disk.Before = nil
+			put := func() error {
+				_, err := a.files.Put(s.ctx, "key", strings.NewReader("1"), files.PutOptions{})
+				return err
+			}
+			for end := time.Now().Add(time.Minute); s.call(put, s.step) != nil && time.Now().Before(end); {
+				s.step()
+			}
+			s.wantIgnored(a, "key")
+		})
+	}
 }

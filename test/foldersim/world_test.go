@@ -44,6 +44,7 @@ type device struct {
 	entropy         *entropy
 	shared, private *member
 	hasPrivate      bool
+	store           *ignored.Store
 }
 
 // A member is a replica, and the shell that does its jobs.
@@ -175,7 +176,10 @@ func (w *world) start(d *device) {
 		d.hasPrivate = true
 		return d.private.open(apart)
 	})
-	d.files = files.Of(store, content.NewCodec([32]byte{1}, d.entropy))
+	if d.store != nil && d.store.Ruled() {
+		store.ExpectRules()
+	}
+	d.store, d.files = store, files.Of(store, content.NewCodec([32]byte{1}, d.entropy))
 }
 
 func (d *device) members() []*member {

@@ -86,6 +86,8 @@ func (b *rulebook) levels(dir string) (levels []level, err error) {
 	err = b.sides.view(func(t trees) error {
 		if levels = t.levels(dir, b.saving); levels == nil && !b.ruled.Load() {
 			return nil
+		} else if b.sides.shared.Returning() {
+			return replica.ErrCatchingUp
 		}
 		return b.sides.shared.Doubt(nil)
 	})
