@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 )
@@ -66,5 +67,26 @@ func TestMarksAreNotCalledSecureWhileAnotherCallerCommitsThem(t *testing.T) {
 	a.mu.Do(func() { must.Get(0, a.committer.secureMarks()) })
 	if <-early {
 		t.Error("the second caller did not wait for the fsync")
+	}
+}
+
+// The index knows of both headers, and not of the content that came after it was saved.
+func TestSaveThatReplacedAnUnsentOneShowsAsSoonAsTheDeviceStarts(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("f0")
+	w.run(time.Second)
+	w.isolate(author)
+	author.put("f", random(3<<20))
+	last := author.put("f", random(3<<20)).Versions[0]
+	p := w.connect(author, b)
+	w.stepUntil(func() bool { return b.archive.tree.Waiting.Has(last.Dot) })
+	must.Get(0, b.snapshots.save(true))
+	b.stalled, p.urgentOnly = true, false
+	w.stepUntil(func() bool { return b.archive.tree.Shown.Has(last.Dot) })
+	must.Get(0, b.store.Commit(lane.Bulk))
+	b.kill()
+	if b.open(); !b.archive.tree.Shown.Has(last.Dot) {
+		t.Error("the save that it showed is waiting again")
 	}
 }

@@ -272,8 +272,8 @@ func (s *snapshots) load() (err error) {
 	if erased = erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0; erased && !cfg.Salvage {
 		r.erasure.begin()
 	}
-	// Once there is a pack again, nothing else would show an erasure. And a conversion
-	// must not be done again once this run has appended to the segments.
+	// Once there is a pack again, nothing else would show an erasure. A conversion that is
+	// not saved is done again at the next start, to the same effect.
 	if (erased || converted) && !cfg.Salvage {
 		if err := s.write(s.freeze(a.shelf.Position())); !store.IsFull(err) {
 			return err
