@@ -2,9 +2,7 @@ package replica
 
 import (
 	"crypto/cipher"
-	"crypto/hkdf"
 	"crypto/hpke"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,6 +12,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/cache"
+	"lockbox/internal/storage/identity"
 )
 
 const (
@@ -26,7 +25,7 @@ const (
 var errPinsUnreadable = errors.New("the list of pins is damaged")
 
 func pinsCipher(kem hpke.PrivateKey) cipher.AEAD {
-	return must.Get(chacha20poly1305.NewX(must.Get(hkdf.Key(sha256.New, must.Get(kem.Bytes()), nil, "lockbox/1 local pins", 32))))
+	return must.Get(chacha20poly1305.NewX(identity.DeriveLocal(kem, "pins")))
 }
 
 // readPins takes a device's keys, newest first. The file is stale if it is of format 2,

@@ -85,12 +85,13 @@ func (k *Keys) KEMs() []hpke.PrivateKey {
 }
 
 // LocalKey returns 32 bytes that no other device can derive, for one use. They change with Own.
-func (k *Keys) LocalKey(use string) []byte { return deriveLocal(cmp.Or(k.Own, k.KEM), use) }
+func (k *Keys) LocalKey(use string) []byte { return DeriveLocal(cmp.Or(k.Own, k.KEM), use) }
 
 // LastingKey is a LocalKey that does not change with Own. It must hide no content.
-func (k *Keys) LastingKey(use string) []byte { return deriveLocal(k.KEM, use) }
+func (k *Keys) LastingKey(use string) []byte { return DeriveLocal(k.KEM, use) }
 
-func deriveLocal(from hpke.PrivateKey, use string) []byte {
+// DeriveLocal returns the LocalKey of a device with the given key.
+func DeriveLocal(from hpke.PrivateKey, use string) []byte {
 	return must.Get(hkdf.Key(sha256.New, must.Get(from.Bytes()), nil, "lockbox/1 local "+use, 32))
 }
 
