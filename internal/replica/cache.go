@@ -22,19 +22,9 @@ type cacher struct {
 	r   *Replica
 	due alarm
 	// parked has the versions whose content is not here, and is not wanted.
-	parked causal.Set
-	// partial has about how many bytes readers have fetched of some of them.
-	partial map[causal.Dot]int64
-
-	// bytes is no less than the size of the spare content in counted and partial.
-	counted causal.Set
-	bytes   int64
-	// excess has the spare content that the last survey found no place for. It is not
-	// counted, and goes as soon as it can. That in expendable needs no other copy.
-	excess, expendable causal.Set
-	// undoPoints has the past versions that it found not to be expendable.
-	undoPoints causal.Set
-	recency    cache.Recency
+	parked  causal.Set
+	ledger  cache.Ledger
+	recency cache.Recency
 	// stuck is set if the last look found nothing that should and could go.
 	stuck bool
 	// changes counts the calls of soon. barrenAt is its value at the start of the last
@@ -106,7 +96,7 @@ func (c *cacher) excuses(d causal.Dot) bool { return c.parked.Has(d) || c.r.fenc
 func (c *cacher) opened(v *folder.Version) {
 	if r := c.r; c.on() && v != nil {
 		c.recency.Opened(v.Dot, v.Content.Size, r.cfg.CacheSize, r.Has(v), r.cfg.Now())
-		c.excess.Remove(v.Dot)
+		c.ledger.Reprieve(v.Dot)
 		r.snapshots.touch()
 	}
 }
@@ -136,57 +126,34 @@ func (c *cacher) ownRoom(diskSize, spare int64) int64 {
 func (c *cacher) noteRead(d causal.Dot, size int64) {
 	if !c.parked.Has(d) {
 		return
-	} else if c.partial == nil {
-		c.partial = map[causal.Dot]int64{}
-	}
-	more := min(content.MaxChunk, size-c.partial[d])
-	c.partial[d] += more
-	if c.bytes += more; c.bytes > c.r.cfg.CacheSize {
+	} else if c.ledger.Read(d, size, content.MaxChunk); c.ledger.Bytes() > c.r.cfg.CacheSize {
 		c.due.within(c.r, Cache, 0)
 	}
-}
-
-// shed gives up the parts of files that readers have fetched.
-func (c *cacher) shed() {
-	for _, size := range c.partial {
-		c.bytes -= size
-	}
-	c.partial = nil
 }
 
 // forget is called when a version is whole here, or has expired.
 func (c *cacher) forget(d causal.Dot) {
 	c.parked.Remove(d)
-	c.bytes -= c.partial[d]
-	delete(c.partial, d)
+	c.ledger.Forget(d)
 	c.r.fence.leaving.Remove(d)
 }
 
 // unkept returns the versions whose chunks need not stay.
-func (c *cacher) unkept() causal.Set {
-	var read causal.Set
-	for d := range c.partial {
-		read.Add(d)
-	}
-	return c.parked.Minus(read)
-}
+func (c *cacher) unkept() causal.Set { return c.parked.Minus(c.ledger.Partial()) }
 
 // admits reports whether v may be fetched, and parks it if not.
 func (c *cacher) admits(v *folder.Version) bool {
-	if !c.on() || c.counted.Has(v.Dot) || c.r.wants.damaged.Has(v.Dot) || c.r.Has(v) {
+	if !c.on() || c.ledger.Counted().Has(v.Dot) || c.r.wants.damaged.Has(v.Dot) || c.r.Has(v) {
 		return true
 	}
 	if c.r.archive.live(v.Dot) {
 		if len(c.scarce(causal.SetOf(v.Dot))) > 0 || c.r.pins.covers(v) {
 			return true
 		}
-		size, work := v.Content.Size, c.continuesWork(v)
-		if (work || c.bytes+size <= c.r.cfg.CacheSize/4*3) && size+c.r.cfg.CacheSize/4 <= c.r.space.spare() {
+		if work := c.continuesWork(v); c.ledger.Admit(v.Dot, v.Content.Size, work, c.r.cfg.CacheSize, c.r.space.spare()) {
 			if work {
 				c.worked(v)
 			}
-			c.counted.Add(v.Dot)
-			c.bytes += size
 			return true
 		}
 	}
@@ -229,7 +196,7 @@ func (c *cacher) rewant() {
 		}
 		w.requeue(needed)
 	}
-	going := w.fetcher.Dots().Union(w.unfit).Minus(c.counted).Minus(w.damaged)
+	going := w.fetcher.Dots().Union(w.unfit).Minus(c.ledger.Counted()).Minus(w.damaged)
 	idle := going.Minus(c.needed(going)).Union(w.history.Minus(w.unchecked).Minus(w.damaged))
 	short := r.space.short()
 	for v := range r.each(idle) {

@@ -91,7 +91,7 @@ func (s *space) notePassing() {
 
 // shed frees the chunks that readers have fetched and that are not meant to stay.
 func (s *space) shed() {
-	s.r.cache.shed()
+	s.r.cache.ledger.Shed()
 	s.collectSoon()
 }
 

@@ -104,7 +104,7 @@ func (s *space) room() (free, total int64) {
 // fits reports whether so many bytes can be fetched.
 func (s *space) fits(size int64) bool {
 	_, total := s.room()
-	return size <= s.spare()-s.r.cache.ownRoom(total, s.r.cache.bytes)
+	return size <= s.spare()-s.r.cache.ownRoom(total, s.r.cache.ledger.Bytes())
 }
 
 // spare returns the free bytes beyond the margin.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"iter"
-	"slices"
 
 	"lockbox/internal/rules/cache"
 	"lockbox/internal/rules/causal"
@@ -22,15 +21,15 @@ func (c *cacher) trim() {
 		return
 	}
 	open, vouched := r.leases.open(), r.fence.vouchedFor(spare)
-	free := vouched.Union(c.expendable).Minus(open)
-	unsurveyed := c.counted.Intersect(r.archive.tree.Past).Minus(c.undoPoints)
-	pressed := shortfall > 0 && len(c.excess.Intersect(free)) == 0 && (len(c.partial)+len(unsurveyed) > 0 || len(c.counted.Intersect(free)) > 0)
-	if c.bytes > r.cfg.CacheSize || pressed {
-		c.survey(spare, free, shortfall)
+	_, expendable := c.ledger.Excess()
+	room := cache.Limits{Size: r.cfg.CacheSize, Shortfall: shortfall, Free: vouched.Union(expendable).Minus(open)}
+	if c.ledger.Due(room, r.archive.tree.Past) {
+		c.survey(spare, room)
 		open, vouched = r.leases.open(), r.fence.vouchedFor(spare)
 	}
-	going := c.excess.Minus(open)
-	if old := c.pastNeed(going.Intersect(c.expendable).Minus(vouched)); len(old) > 0 {
+	excess, expendable := c.ledger.Excess()
+	going := excess.Minus(open)
+	if old := c.pastNeed(going.Intersect(expendable).Minus(vouched)); len(old) > 0 {
 		r.committer.disown(old)
 		c.drop(old)
 		c.stuck = false
@@ -39,7 +38,8 @@ func (c *cacher) trim() {
 		r.fence.raise(going)
 		c.stuck = false
 	}
-	if held := open.Intersect(vouched); len(held.Intersect(c.excess)) > 0 || shortfall > 0 && len(held) > 0 {
+	excess, _ = c.ledger.Excess()
+	if held := open.Intersect(vouched); len(held.Intersect(excess)) > 0 || shortfall > 0 && len(held) > 0 {
 		c.due.at = earliest(c.due.at, r.cfg.Now().Add(retryTime)) // They may be closed by then.
 	}
 	if shortfall > 0 && len(r.fence.leaving) == 0 && !r.space.urged {
@@ -53,17 +53,13 @@ func (c *cacher) count() (spare causal.Set) {
 	r := c.r
 	held := r.book.Content.Intersect(r.archive.bodies())
 	spare = held.Minus(c.needed(held))
-	c.excess = c.excess.Intersect(spare.Union(r.fence.leaving))
-	c.expendable = c.expendable.Intersect(c.excess)
-	fresh := spare.Minus(c.counted).Minus(c.excess)
-	c.counted.AddAll(fresh)
-	added := unlocked(r, func() (size int64) {
+	fresh := c.ledger.Count(spare, r.fence.leaving)
+	c.ledger.Add(unlocked(r, func() (size int64) {
 		for v := range r.archive.tree.Each(fresh) {
 			size += v.Content.Size
 		}
 		return size
-	})
-	c.bytes += added
+	}))
 	return spare
 }
 
@@ -81,8 +77,7 @@ func (c *cacher) drop(dots causal.Set) {
 		return
 	}
 	c.parked.AddAll(dots)
-	c.counted.RemoveAll(dots)
-	c.excess.RemoveAll(dots)
+	c.ledger.Dropped(dots)
 	for v := range r.each(dots) {
 		addSize(&r.space.garbage, v.Content.Size)
 	}
@@ -101,7 +96,7 @@ func (c *cacher) shortfall() int64 {
 	_, total := r.space.room()
 	spare, lacking := r.space.spare(), int64(0)
 	for v := range r.each(r.wants.unfit) {
-		if size := v.Content.Size; lacking+size <= spare+c.bytes-c.ownRoom(total, 0) {
+		if size := v.Content.Size; lacking+size <= spare+c.ledger.Bytes()-c.ownRoom(total, 0) {
 			lacking += size
 		}
 	}
@@ -111,75 +106,37 @@ func (c *cacher) shortfall() int64 {
 	return lacking - spare
 }
 
-// survey counts the cache afresh, and decides what is in excess: what its size has no
-// place for, and then enough of what is free to go to make up the disk's shortfall. It
-// lets go of the lock meanwhile.
-func (c *cacher) survey(spare, free causal.Set, shortfall int64) {
-	r, tree := c.r, c.r.archive.tree
-	recency, past := c.recency.Clone(), spare.Intersect(tree.Past)
-	coming := c.counted.Intersect(r.wants.fetcher.Dots().Union(r.committer.undurable()))
-	var items []*cache.Item
-	for d, size := range c.partial {
-		items = append(items, &cache.Item{First: d, Size: size, Age: recency.Age(d), Partial: true})
-	}
-	var kept, excess []*cache.Item
-	var expendable causal.Set
-	bytes := unlocked(r, func() (bytes int64) {
-		if len(past) > 0 {
-			expendable = past.Minus(folder.UndoPoints(tree.Keepsakes(), r.self))
+// survey counts the cache afresh, and finds what is in excess. It lets go of the lock meanwhile.
+func (c *cacher) survey(spare causal.Set, room cache.Limits) {
+	r, a, tree := c.r, &c.r.archive, c.r.archive.tree
+	past := spare.Intersect(tree.Past)
+	survey := c.ledger.Survey(spare, past, r.wants.fetcher.Dots().Union(r.committer.undurable()), &c.recency)
+	expendable := unlocked(r, func() causal.Set {
+		if survey.Weigh(room.Size, c.copies); len(past) == 0 {
+			return nil
 		}
-		for v := range tree.Each(coming) {
-			bytes += v.Content.Size
-		}
-		items = append(items, itemsOf(tree.Each(spare), past, recency)...)
-		cache.Sort(items)
-		kept, excess = cache.Split(items, max(0, r.cfg.CacheSize-bytes))
-		return bytes
+		return past.Minus(folder.UndoPoints(tree.Keepsakes(), r.self))
 	})
 	if none, _ := r.book.Count(tree.Files); len(none) > 0 {
 		for v := range r.each(expendable) {
-			if a := &r.archive; len(a.standIns(a.absentEdits(v, a.unheld), v.Dot)) > 0 {
+			if len(a.standIns(a.absentEdits(v, a.unheld), v.Dot)) > 0 { // It may be all that is left of its file.
 				expendable.Remove(v.Dot)
 			}
 		}
 	}
-	free = free.Union(expendable)
-	canGo := func(it *cache.Item) bool { return free.Includes(it.Dots) }
-	if shortfall > 0 {
-		kept, excess = cache.Squeeze(kept, excess, shortfall, canGo)
+	if c.ledger.Conclude(survey, room, expendable) {
+		r.space.collectSoon()
+		c.stuck = false
 	}
-	c.bytes, c.excess = bytes, nil
-	for _, it := range excess {
-		if c.excess.AddAll(it.Dots); it.Partial {
-			delete(c.partial, it.First)
-			r.space.collectSoon()
-			c.stuck = false
-		}
-	}
-	for _, it := range slices.DeleteFunc(kept, func(it *cache.Item) bool { return it.Partial }) {
-		c.bytes += it.Size
-	}
-	for _, size := range c.partial {
-		c.bytes += size
-	}
-	c.counted, c.expendable = spare.Union(coming).Minus(c.excess), expendable.Intersect(c.excess)
-	c.undoPoints = past.Minus(expendable)
 }
 
-// itemsOf groups versions by their content.
-func itemsOf(versions iter.Seq[*folder.Version], past causal.Set, recency *cache.Recency) (items []*cache.Item) {
-	byContent := map[content.ChunkID]*cache.Item{}
-	for v := range versions {
-		if !v.Content.Stored() {
-			continue
+// copies describes those of some versions that have content. It does not need the lock.
+func (c *cacher) copies(dots causal.Set) iter.Seq[cache.Copy] {
+	return func(yield func(cache.Copy) bool) {
+		for v := range c.r.archive.tree.Each(dots) {
+			if v.Content.Stored() && !yield(cache.Copy{Dot: v.Dot, Content: v.Content.ID, Size: v.Content.Size, MTime: v.MTime}) {
+				return
+			}
 		}
-		it, age := byContent[v.Content.ID], recency.Age(v.Dot)
-		if it == nil {
-			it = &cache.Item{First: v.Dot, Size: v.Content.Size, Age: age, MTime: v.MTime, History: true}
-			byContent[v.Content.ID], items = it, append(items, it)
-		}
-		it.Dots.Add(v.Dot)
-		it.Age, it.History = min(it.Age, age), it.History && past.Has(v.Dot)
 	}
-	return items
 }
