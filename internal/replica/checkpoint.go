@@ -121,7 +121,12 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 	if !verdict.Checkable {
 		r.author.endChains() // now, or a save made during the write could be one that k denies
 	}
-	err := c.write(list, exceptions{c.disputed.Union(verdict.Disputed), r.archive.doomed().Union(verdict.Doomed)})
+	a := &r.archive
+	e := exceptions{disputed: c.disputed.Union(verdict.Disputed), doomed: a.doomed().Union(verdict.Doomed)}
+	if len(e.doomed) > 0 {
+		e.unstaged = a.log.Frontier.Dots().Minus(a.log.Covered()).Minus(a.firm.Waiting())
+	}
+	err := c.write(list, e)
 	if r.health.diskError(err); err != nil || r.health.err != nil {
 		return false
 	}

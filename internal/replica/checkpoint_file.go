@@ -17,8 +17,8 @@ import (
 
 func checkpointsName(dir string) string { return path.Join(dir, "checkpoints") }
 
-// exceptions are the versions that checkpoints call dead, and that a replay must not drop.
-// They are in the checkpoints' file, so that no crash parts the two.
+// exceptions are the versions that checkpoints call dead, and that a replay must not drop
+// or hold back. They are in the checkpoints' file, so that no crash parts the two.
 type exceptions struct {
 	// disputed has those that the checkpoints are wrong about, until what says them again
 	// is durable.
@@ -26,10 +26,12 @@ type exceptions struct {
 	// doomed has those that were current when the last checkpoint came, and whose
 	// successors had yet to.
 	doomed causal.Set
+	// unstaged has those that had taken effect by then, and so do not wait for it.
+	unstaged causal.Set
 }
 
 func (e *exceptions) sets() map[store.Kind]*causal.Set {
-	return map[store.Kind]*causal.Set{store.KindDisputed: &e.disputed, store.KindDoomed: &e.doomed}
+	return map[store.Kind]*causal.Set{store.KindDisputed: &e.disputed, store.KindDoomed: &e.doomed, store.KindUnstaged: &e.unstaged}
 }
 
 // write replaces the file. The caller holds c.writing, and the lock, which it lets go of

@@ -173,3 +173,28 @@ func TestSaveIsNotSyncedUntilItsHolderCanShowIt(t *testing.T) {
 	b.restart(func() {})
 	b.wantFile("s", []byte("second"))
 }
+
+func TestSyncedSaveStillShowsAfterAKillInTheMiddleOfACheckpoint(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "author", "holder")
+	a, author, holder := n[0], n[2], n[3]
+	author.inOrder = true
+	author.write("f0", "t0")
+	w.run(time.Second)
+	a.write("t1")
+	w.run(time.Second)
+	w.isolate(author)
+	w.isolate(holder)
+	a.write("f1", "f2")
+	w.ageHistory()
+	w.checkpoint(a)
+	w.connect(author, holder)
+	saved := author.write("x0")
+	w.run(time.Second)
+	author.wantLevel(saved, Synced, true)
+	w.isolate(author)
+	w.connect(a, holder)
+	w.stepUntil(holder.archive.staging)
+	holder.kill()
+	holder.open()
+	holder.wantFile("x", []byte("x0"))
+}

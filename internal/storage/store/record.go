@@ -27,6 +27,7 @@ const (
 	KindCheckpoint Kind = 'K'
 	KindDisputed   Kind = 'D'
 	KindDoomed     Kind = 'G'
+	KindUnstaged   Kind = 'U'
 )
 
 // ErrDamaged reports stored bytes that are missing or fail their check.
