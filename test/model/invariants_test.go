@@ -25,7 +25,7 @@ func (s *search) wrongStep(st *step) string {
 			return "a refilled device answers with less than a synced version that its source holds"
 		}
 	case st.what == letsGo && st.before.content&st.version != 0:
-		replacements := st.after.content | st.after.known()&g.strikes
+		replacements := st.after.content | st.after.known()&(g.strikes|g.moves)
 		if st.before.cache {
 			replacements |= st.world.synced | st.world.lies
 		}
@@ -85,12 +85,17 @@ func (s *search) wrongDevice(w *world, d device) string {
 		return "a version is shown beside its successor"
 	case v.shown&d.stubs != 0:
 		return "a version is shown without its envelope"
-	case s.alone && d.content&s.mutant.expendable(g, d) == 0 && d.content.size() > 2:
+	case s.alone && d.content&s.mutant.expendable(g, d) == 0 && (d.content&^g.files[moveFile]).size() > 2:
 		return "saves pile up on a device that is alone"
 	case s.program != nil && !s.onceExisted(g, d, v.shown):
 		return "the folder is in a state that the program never made"
 	case d.holes() != 0:
 		return "" // The file is missing until a member has the envelope. Only its old bytes must stay.
+	}
+	for i := range (v.shown & g.moves).each() {
+		if v.shown&g.fileOf(g.follows[i]) == 0 && !g.follows[i].within(d.content|claimed) {
+			return "a move keeps a file listed that is neither here nor was ever synced"
+		}
 	}
 	for _, file := range g.files[:moveFile] {
 		had := (d.content | d.forgotten | v.dead) & file &^ g.strikes

@@ -83,6 +83,9 @@ var scenarios = []scenario{
 	{name: "a move between two saves", abilities: saves | moves, files: 1, writes: 3, alone: true, mutants: map[mutant]string{
 		"move-on-usable-or-dead": "a move stops counting when its edit gives way to an unsynced successor",
 	}},
+	{name: "a move of an unsynced save", large: true, abilities: saves | deletes | moves, files: 1, writes: 3, mutants: map[mutant]string{
+		"bare-move": "a move needs no content, though its edit was not firm",
+	}},
 	{name: "an evicted author", abilities: saves | evicts | checkpoints, writes: 2, faults: 1, mutants: map[mutant]string{
 		"rumour": "a placeholder is listed by who was seen to report it",
 		"orphan": "a checkpoint forgets the pending save of an evicted author",

@@ -34,7 +34,7 @@ func (m mutant) view(g *graph, d device) (v view) {
 	if m == "here-is-enough" {
 		v.usable |= here
 	}
-	for i, move := range (v.usable & g.moves).each() {
+	for i, move := range (v.usable & g.files[moveFile]).each() {
 		if m == "move-on-usable" && !g.follows[i].within(v.usable) ||
 			m == "move-on-usable-or-dead" && !g.follows[i].within(v.usable|v.dead) {
 			v.usable &^= move

@@ -36,7 +36,7 @@ type graph struct {
 	files    [3]set // The versions of each file. Moves are a file of their own.
 	strikes  set    // Versions that remove others and have no content.
 	deletes  set    // The strikes by which a user meant to delete the whole file.
-	moves    set
+	moves    set    // Those that need no content.
 }
 
 func (g *graph) written() set { return 1<<g.count - 1 }

@@ -76,7 +76,9 @@ func (s *search) writesOf(w *world, n int, yield func(step)) {
 				write("puts in place of the other file", draft{file: 1, replaces: view.shown & g.files[1], borrows: v &^ d.content})
 			}
 			if s.can(moves) {
-				write("moves", draft{file: moveFile, replaces: view.shown & g.moves, follows: v, move: true})
+				// A move of bytes that are not firm needs them, and so is an edit of the file of moves.
+				bare := view.firm&v != 0 || s.mutant == "bare-move"
+				write("moves", draft{file: moveFile, replaces: view.shown & g.files[moveFile], follows: v, move: bare})
 			}
 		}
 		if shown != 0 {
