@@ -14,6 +14,7 @@
 // replaced by another of the group, and needs and replaces nothing that is still to pass.
 //
 // Only the first stage is ever taken back, when content that was not synced is lost here.
+// A power cut can take it back too, and Unsteady says of which versions.
 // Nobody gives up a save. One that is lost stays pending, and hides nothing.
 //
 // journal/firm.md has the reasons, and test/model checks the rules in every order of steps.

@@ -75,7 +75,28 @@ func TestStateAgreesWithTheRuleInAnyOrderOfFacts(t *testing.T) {
 			if s.Waiting().String() != waiting.String() || s.Pending().String() != pending.String() || s.Check() != nil {
 				t.Fatalf("seed %d: %v wait and %v are pending, want %v and %v: %v\n%+v", seed, s.Waiting(), s.Pending(), waiting, pending, s.Check(), all)
 			}
+			checkUnsteady(t, s, all, rng)
 		}
+	}
+}
+
+// checkUnsteady requires all that a power cut would take back, and no more if it would take no fact.
+func checkUnsteady(t *testing.T, s *State, all []Version, rng *rand.Rand) {
+	t.Helper()
+	var added, known, durable causal.Set
+	for _, v := range all {
+		if added.Add(v.Dot); v.Here || v.Synced {
+			known.Add(v.Dot)
+		}
+		if v.Here && rng.IntN(3) > 0 {
+			durable.Add(v.Dot)
+		}
+	}
+	after := added.Minus(passed(all, func(v Version) bool { return v.Empty || durable.Has(v.Dot) || v.Synced && !s.Pending().Has(v.Dot) }))
+	if got := s.Unsteady(durable); !got.Includes(after) {
+		t.Fatalf("%v are unsteady, but %v would wait with only %v durable\n%+v", got, after, durable, all)
+	} else if got = s.Unsteady(known); got.String() != s.Waiting().String() {
+		t.Fatalf("%v are unsteady, want only %v\n%+v", got, s.Waiting(), all)
 	}
 }
 
@@ -108,11 +129,11 @@ func TestWaiverFreesFollowersOfTheLostSaveAlone(t *testing.T) {
 	}
 	s.Synced(causal.SetOf(dot(0)))
 	if drain(&s); s.Pending().String() != causal.SetOf(dot(1), dot(3)).String() {
-		t.Fatalf("%v are pending, want the lost save and its move", s.Pending())
+		t.Fatalf("%v are pending, want the lost save and its cut", s.Pending())
 	}
 	s.Add(&Version{Dot: dot(4), Replaces: []causal.Dot{dot(3)}, Empty: true})
 	if drain(&s); s.Pending().Len() != 1 {
-		t.Fatalf("%v are pending after the move is deleted", s.Pending())
+		t.Fatalf("%v are pending after the cut is struck", s.Pending())
 	}
 }
 

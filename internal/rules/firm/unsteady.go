@@ -9,12 +9,17 @@ import (
 // Unsteady returns the versions that would be waiting after a power cut which left every
 // header, the marks of all that has settled, and only the durable content.
 func (s *State) Unsteady(durable causal.Set) causal.Set {
-	if len(s.edges) == 0 {
-		return s.Pending().Minus(s.empty).Minus(durable).Union(s.Waiting())
-	}
 	lacking := s.Pending().Minus(s.Waiting()).Minus(s.empty).Minus(durable)
+	if len(s.edges) == 0 {
+		return lacking.Union(s.Waiting())
+	}
+	// A version that is hidden needs no content. There may be very many, and most are known without a look.
+	unhidden := lacking.Minus(s.stubs)
+	if len(s.Waiting()) == 0 {
+		unhidden = unhidden.Minus(s.spared)
+	}
 	var work []causal.Dot
-	for d := range lacking.All() {
+	for d := range unhidden.All() {
 		if !slices.ContainsFunc(s.users[d], func(user causal.Dot) bool {
 			return !s.Waiting().Has(user) && slices.Contains(s.edges[user].victims(), d)
 		}) {
