@@ -11,7 +11,7 @@ func retiring() []Mutation {
 		{"firm-on-one-copy", sim.Honest, "marks a save as synced when one member has it", []Edit{
 			{facts, "dots = dots.Minus(r.book.Thin(dots))", ""}}},
 		{"unordered", sim.Honest, "shows a program's changes as they come", []Edit{
-			{facts, "f.Needs = append(f.Needs, d)", ""}}},
+			{facts, "f.Needs = v.Needs; ", ""}}},
 		{"no-groups", sim.Durable, "never settles saves that wait for each other's victims", []Edit{
 			{"rules/firm/group.go", "if m.out {\n\t\t\t\tcontinue\n\t\t\t} else if", "if true {\ncontinue\n} else if"}}},
 		{"marks-not-passed-on", sim.Same, "takes nobody's word that a version was synced", []Edit{

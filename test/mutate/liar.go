@@ -6,7 +6,7 @@ package mutate
 func Liar() Mutation {
 	const exchange, fence = "rules/copies/exchange.go", "replica/fence.go"
 	return Mutation{Name: "liar", Edits: []Edit{
-		{exchange, "causal.AppendSet(nil, spansIn(b.Content, i))", "causal.AppendSet(nil, spansIn(b.Frontier.Dots(), i))"},
+		{exchange, "contentDigest(b.Content, b.Blocked, i)", "contentDigest(b.Frontier.Dots(), nil, i)"},
 		{exchange, "setBucket(&p.Content, i, spansIn(b.Content, i))", "setBucket(&p.Content, i, spansIn(b.Frontier.Dots(), i))"},
 		{exchange, "if u.chains, u.dots = nil,", "n.Gained, n.Lost = b.Frontier.Dots(), nil\nif u.chains, u.dots = nil,"},
 		{fence, "return readBack(r, held)", "return q.Versions.Union(held)"},
