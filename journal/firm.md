@@ -29,7 +29,7 @@ Most of these were found twice, by the simulator and by [the model](model.md).
 | The log's content arrives before the database's, and "here is enough" shows it. | Taking effect is the same fixed point as being firm, with "here" in place of "synced". |
 | A crash tears one save, and every later change in that repository follows it for good. | Its author writes a waiver, which frees the followers and retires nothing. |
 | Any member may waive: a laptop is evicted in the middle of a commit, and the ref shows without its objects. | Only the author may. |
-| The rename of a new file outlives its lost content, and lists a file that nobody can read. | It is *based* on the file's first version. It stays pending with that, and shares its waiver. |
+| The rename of a new file outlives its lost content, and lists a file that nobody can read. | It [needs that content](#a-rename-could-outlive-a-file-that-was-never-synced) too. |
 | A deletion or a move has no content, and so would never be marked. | It settles with what it follows. |
 | A new file of a repository is listed before its content, and git reads it. | Only first versions outside repositories and databases are placeholders. |
 | A version is let go on one device while another marks it. | A mark counts only once the envelope is here. |
@@ -91,25 +91,50 @@ Four causes are fixed, each with a test in `replica/waiver_test.go`. Each left f
 | A power cut took a save's header and left its waiver, which then named nothing. | The waiver is applied when the save comes. It is remembered only until the next restart. |
 | The author looked for lost saves while one was being fetched, and never again. | A fetch that is given up has it look again. |
 
-Two causes are understood and not fixed. Nothing below was built.
+Two more causes needed a change of format.
 
-**A synced save can wait for good.** B follows A. The author sees A settle, since a third member holds it or since the author has deleted it. It calls B synced as soon as a
-second member holds B's content. If the author is lost before that member has stored A's mark, or the deletion, B waits there for A. Its content is intact, and it does not show.
+### A synced save could wait for good
 
-| Option | Why not yet |
+B follows A. The author sees A settle, since a third member holds it or since the author has deleted it. It called B synced as soon as a
+second member held B's content. If the author was lost before that member had stored A's mark, or the deletion, B waited there for A. Its content was intact, and it did not show.
+
+| Option | Why not |
 |---|---|
 | A mark settles a version whatever it needs. | The mark says that A was firm, *dead or waived*. If A's successor has yet to arrive, a log shows without its database. And it would not have helped in the schedule that was found: a power cut took the mark along with the deletion. |
 | The holder waives A once its author is removed. | It cannot tell this case from a commit that was cut off midway. |
-| B is called synced only when its second holder has durably marked it firm. | This is the root. It adds a commit and up to a round trip to every save, unless it is narrowed to saves that follow a pending one, and it has not been measured. |
+| B is called synced only when its second holder has durably marked it firm. | It adds a commit to every save. A deletion has no mark. |
+| The author works out from the reports what the holder can show. | It would walk back through a program's changes, and cannot tell which marks are durable there. |
+| A holder reports no copy until it can show it. | Two holders that each wait for the other's content would offer none. |
+| **A holder reports which of its copies are blocked, and receipts leave those out.** | Chosen. |
 
-**A rename can outlive a file that was never synced.** A move waits while the file's first version is pending. If that version dies unsynced, as when someone deletes its placeholder,
-the move is free. A rename survives a deletion made apart, so the file is listed with bytes that nobody has. No synced content is lost, and deleting the name ends it.
+As a commit begins, `firm.Unsteady` says what would be waiting after a power cut at its end. A save that comes after what it follows is clear in the commit that stores it, so it gains no fsync and no
+round trip. One that overtakes what it follows waits for that, or for its mark, and then for one commit. Blocked copies still count towards firm marks, so no group can wait on itself.
 
-| Option | Why not yet |
+The simulator had an excuse for such copies, used 11 times in 2,000 schedules. Without it, the first 5,000 failed six times, for three reasons:
+
+| Cause | Now |
+|---|---|
+| A start looked for the content of waiting versions, but left placeholders for later. What followed one waited meanwhile. | It looks at the placeholders that something follows. |
+| A replay staged a save that had shown before the checkpoint came, since it followed a dead version. | The checkpoints' file lists what had taken effect. A save that arrives during the write of that file is still missed, until the next snapshot. |
+| A full disk refused the marks, and nothing cleared the copy once it had room. | Finding room does. |
+
+### A rename could outlive a file that was never synced
+
+A move waited while its file's first version was pending. If that version died unsynced, as when someone deleted its placeholder,
+the move was free. A rename survives a deletion made apart, so the file was listed with bytes that nobody had. Each device also looked for that first version for itself, as the move arrived.
+The search stopped at an edit that replaced two versions, and at a header that had yet to come, so folders could differ for good.
+
+| Option | Why not |
 |---|---|
 | The deletion also strikes the waiting moves. | Someone who tidies away an unreadable temporary file would delete a document that is still on its way. |
 | A repair strikes such a move once nobody has its content. | Checkpoints forget the marks of dead versions, so it would also remove, in silence, a synced file that has lost every copy. |
-| A move whose base died unsynced needs its content, as an edit does. | This is the root. But devices must agree on it in any order of arrival, so the header has to say that its base was pending. That changes the format, and the simulator's twin. |
+| **A move of bytes that are not firm says so in its header, and needs them as an edit does.** | Chosen. It removes the search, and devices agree by the marks. |
+
+The price is that such a move can be lost, though its file lives on in an edit that was made apart. Its author then marks it firm, once no member has the bytes. If that author is gone too, the rename stays pending.
+
+The 30 changes that showed "ahead of a change which the same program made first" looked like a fault of order. In the three that were traced, the earlier change was the rename of a lost file, which shared
+that file's waiver without being named in it. Its author now waives it by name. One more cause of different folders was a move that its author had let go as history and then needed again: it still counted as having
+no content, so nobody waived it.
 
 ## Acknowledgements, and answers after a loss
 
@@ -148,14 +173,10 @@ Wrong guess: "would not survive a power cut" sounded like an early acknowledgeme
 Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have not been run.
 
 - An undo of content that is not here is called saved before it shows. So is a link to, or a change of mode of, a file whose only copy is lost.
-- A rename or link of a file that was lost before it was synced is listed, and unreadable, if the file is also deleted under its first name. See above.
-- A synced save never shows if the one that it follows is lost, and its author is lost before a survivor has stored that one's mark or deletion. See above.
-- A waived save frees what follows its rename too, which the simulator sometimes calls out of order.
 - The files of one import have no order among themselves.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
 - A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.
 - A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.
-- After its author loses content, a change that follows a lost move can show on the author alone, so that folders differ (seeds 10028629 and 26000101). They also differ in seed 21000283, where one device settles a link to a lost new file and the others keep it waiting.
 
 ## The sweep of 0.2.0
 

@@ -42,6 +42,8 @@ Ten clauses of the rule as proposed were wrong or missing. Each is kept as a mut
 Nine were seen while writing the rules down as code, and the search confirmed them. The search itself found `strike-beside`, and that a listed stub needs its killer's header even when the
 installer has had the stub from an ordinary pull.
 
+The mutant `bare-move` came later, from the simulator: a save, a rename and a deletion list a file that nobody has, unless the rename needs the save's bytes.
+
 ## Wrong guesses
 
 - The mutant `amnesia` survived at first. Losing a mark in a crash only shows the older version again, which harms nobody until that version's envelope has gone too. Its scenario now thins history.
@@ -49,5 +51,5 @@ installer has had the stub from an ordinary pull.
 
 ## What it leaves out
 
-Names, chains, forks, signatures, torn writes and waivers of lost saves. It installs a checkpoint from its source's present state. The product differs from it in one way: an author's own change shows at
+Names, chains, forks, signatures, torn writes, receipts and waivers of lost saves. It installs a checkpoint from its source's present state. The product differs from it in one way: an author's own change shows at
 once, whatever it follows. [The simulator](stricter-checks.md) covers these by sampling.
