@@ -70,10 +70,10 @@ the cache, the conversion and the commands that run in steps. They looked only f
 
 The first two are one kind, and no test had a file long enough. A sparse file has 6,000 chunks for almost nothing. No way round either gate was found.
 
-Suspected, and neither proved nor fixed:
+The reader also suspected that a rebuild forgets a large last whole version, and that a checkpoint can come during another's install. [Both were true](keeping.md), and are fixed.
 
-- A rebuild seems still to forget a last whole version of over 2,048 chunks, since that is not yet known to be whole when it is retired.
-- A checkpoint that is taken on while an earlier one is being installed may have its removals made before what it lists has come. They would go to history.
+More wrong guesses:
+
 - A dead version seemed to need no staging, since it shows nothing. But arriving as history, it retired the shown version while the live one still waited for the gate,
   and the file was missing in 7 of about 65 runs of the outside check. Saves by rename and several authors were suspected, and had no part in it. The shown version now stays until the gate opens.
 - Only a checkpoint that removes a *shown* version seemed to need the gate. One that replaces a waiting version frees what follows that, ahead of its successor.
@@ -180,7 +180,7 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 
 ## The sweep of 0.2.0
 
-350,000 fresh schedules ran on 5c99697, and 177 failed: 62 honest, 54 durable, 25 kept, 18 running and 18 same. None of these was traced, so some may be faults of a check. The commonest messages follow, with F for a file,
+350,000 fresh schedules ran on 5c99697, and 177 failed: 62 honest, 54 durable, 25 kept, 18 running and 18 same. Some may be faults of a check. [Those about caches and last whole versions](keeping.md) have since been traced. The commonest messages follow, with F for a file,
 D for a device and V for a version. Replay one with `lockbox-lab sim --trace --seed=N`.
 
 | Count | Check | Message | Seeds |
