@@ -20,8 +20,17 @@ processes, by the commands and the mount, and every sentence that was printed wa
 | **Upgrading** | | | | | | | | | | ok | ok |
 | **Full disk** | | | | | | | | | | | ok |
 
-Not tried: the pages, but for pinning, undoing and unignoring in their browser tests; anything with hubs or an admin; and 0.1.0 with anything but conflicts,
-undo, leaving, rejoining and being offline. Paths inside the mount were tried with pins, links, restoring, a deleted directory and a lock, and were sound.
+Paths inside the mount were tried with pins, links, restoring, a deleted directory and a lock, and were sound.
+
+A second pass took each feature through the pages, in Chromium, and through an organisation with three hubs and an admin, by its console and commands. That was eleven longer stories.
+
+| | Caches | Pins | Ignore | Conflicts | Links | Undo | Locking | Leaving | Rejoining | Upgrading | Full disk | Offline |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| **The pages** | ok | e | 13, 14, f | 12 | 12 | ok | g | 14 | ok | ok | ok | ok |
+| **Hubs and an admin** | 16 | ok | 15 | ok | ok | ok | 15 | ok | ok | o | ok | 16 |
+
+`o` is left to the [outside check](outside-check.md), which upgrades hubs and admins. The pages met an upgrade from 0.1.0, with a member that was still old. Not tried: 0.1.0 with caches, pins, links, locking or a full disk, and more than two features
+at a time, but by chance.
 
 ## What was found
 
@@ -38,8 +47,13 @@ undo, leaving, rejoining and being offline. Paths inside the mount were tried wi
 | 9 | "Unchanged files get no new version" | Repeating a `put` saved and sent again all that the cache had dropped. | Equal bytes with two copies are kept (5fed047). |
 | 10 | "Pinned, kept on this device" | Nothing was pinned for an ignored path, so it went after `unignore`. Nor for a symbolic link's target. | The name is pinned, and a link refused (f8b1596). |
 | 11 | A wait ends after 30 s without progress | `sync` and `leave` waited without end for a full peer, whose retries counted as progress. | They no longer count (5fed047). |
+| 12 | "Resolved" | **Another name was changed.** The page found a conflict by its version, which all the names of a linked file share. "Use the copy" of `g` replaced `f`. | The form carries the name. |
+| 13 | "2 found" | One ignored file, in a directory that another device had deleted, and so was both present and gone. Nothing marked it as ignored. | A directory is searched once, and the row is marked. |
+| 14 | "No rule covers 3 ignored files any more", and to run `unignore` | The rules covered them. The device had left, and could not read its folder. | No comparison while the rules are unknown. |
+| 15 | To an admin, no warning of files on no other device | It had ignored files. Or it had saved a file in the last seconds before it was locked, which no hub had heard. | The eviction says what the count leaves out. |
+| 16 | To an admin, "files would have a single copy" | The member that stayed was a cache, and a file had none. | The warning says so. |
 
-Six of the eleven (3, 4 and 6 to 9) are one mistake: code written when every device had all content. Upgrading was the first suspect, and showed no fault.
+Six of the first eleven (3, 4 and 6 to 9) are one mistake: code written when every device had all content. Upgrading was the first suspect, and showed no fault.
 
 ## Decisions
 
@@ -50,6 +64,9 @@ is larger than the disk. So it passes over such files and fails. The undo of an 
 **Finding dropped names** reads all of history, in steps, at each restore of a directory. A row for each name would be quicker, but is a new index format for a rare command.
 Git renames each object by a link and an unlink, so the first attempt would have restored its temporary names. A name that goes within a second of the file's second name is left out.
 
+**Telling the hubs of ignored files and caches** would let 15 and 16 name facts. But a device's condition is a fixed array that hubs of 0.1.1 also read and pass on, and they would refuse a longer one. Adding the ignored files to its
+count would list every programmer as at risk for good. So the sentences were made true, and the facts are **open** until the hubs' protocol has a new version.
+
 ## Seen and left
 
 | | |
@@ -58,6 +75,9 @@ Git renames each object by a link and an unlink, so the first attempt would have
 | b | A cache that was evicted, and joins again, loses an unsent rename of a file whose content it lacks. The file keeps its old name. [Fixed](file-identity.md#links-of-a-returning-device). |
 | c | `history PATH` and the page of deleted files do not list a dropped name. `history --purge DIR` misses a linked file whose first name is outside, and says "0 versions". [Fixed](file-identity.md#history-under-a-further-name). |
 | d | Between joining again and meeting a member, `export` gives none of the old files, and fails saying so. They return with the first meeting. |
-| | An upgrade from 0.1.1 checks no room, and needs none: 20,000 files opened with no byte free, also after a kill, and the unsynced one reached a peer. |
+| e | A pinned directory is marked "pinned" while its files have yet to arrive. The page says above it how many. |
+| f | While an ignored file has the name of a deleted synced one, the page lists that as deleted, but its history shows only the ignored file. |
+| g | A list of files that is open in the browser stays there after a lock, until the next click. |
+| | An upgrade from 0.1.1 checks no room, and needs none: 20,000 files opened with no byte free, also after a kill, and the unsynced one reached a peer. `TestAHomeOfFormat2UpgradesOnAFullDisk` keeps that so for four homes. |
 | | Under `--upload-limit 300KB`, frames of over a megabyte made `put --timeout 3s` give up in the middle of a transfer. |
 | | After `rm -r x/x` and then `rm x`, the peer wrote the empty `x` again in 5 to 11% of the runs of one seed of `TestTwoSidesActAsOneDirectory`. Fixed. To save work, a bulk deletion was left out of the order of changes when nothing was pending. So `rm x` did not follow it, overtook it on the urgent lane, and the peer revived `x` for its child. With that exception gone, 90 runs of 90 pass. |

@@ -82,8 +82,42 @@ The model got stricter: a secret is released only by `unignore` or by its own mo
 
 Two other failures were the model's, which did not count conflict copies of the rules.
 
+## Not knowing the rules
+
+The outside check once saw a covered file sent (seed 1010, `--from` 0.1.0), by a device whose own disk had the rules. Every such leak has one form: no rules file shows, and that is
+taken to mean that there is none. So I listed the ways in which one can fail to show. Each of the first four has a test that failed before its fix.
+
+| The rules do not show because | Now |
+|---|---|
+| Their carrier was struck before its twin had arrived. This was the guess for seed 1010, and [it is a fault of every file](migration.md#files-that-vanished). | The strike follows the twin. |
+| The device is new or emptied, and has ignored nothing yet. | It waits, or refuses new files. |
+| vim or Emacs has moved them to `.lockboxignore~`, on any device, and has yet to write the next. A running build sent its output. | That file stands in for ten seconds. |
+| They are in an earlier circle's index, and a full disk kept them from coming back. The first save once there was room overtook them. | New files are refused until that index is empty. |
+| A replica had stopped, and the error was dropped. Found by reading. | The choice fails. |
+
+All but the first and third are now one function, `rulebook.arrived`, through which every lasting choice goes.
+
+**A device that is catching up** cannot see whether the folder has rules. These were weighed on paper:
+
+| Option | Verdict |
+|---|---|
+| Refuse every new file | A new laptop could not work offline, even for the many who ignore nothing. |
+| Keep such files on the private side, and sort them later | A third state for each file. `--wait synced` would have to wait for the sorting, and a clash of names would be no conflict. |
+| Refuse if the device has ignored files | What there was. It misses the first secret, and every new laptop. |
+| **Refuse if the folder is known to have had rules** | Chosen. One bit, in the invite and in an empty file beside `store/`. |
+
+A save by a command or the API then waits for as long as catching up advances, as a read does. Before, it went ahead after two seconds.
+
+**The editor's gap** could also be closed by waiting for the rules to return. But the mount chooses a side under the lock that the editor needs in order to write them. Keeping any deleted rules
+for some seconds would ignore the file in `rm .lockboxignore; touch a.log`. The name with a tilde is the one sign that tells a save from a removal.
+
+**A hang with a cache of one byte** in `TestNewFilesAreRefusedUntilTheirRulesArrive` was the test's clock. Two readers wanted one absent chunk, and the second waited in a `sync.Once`.
+`testing/synctest` does not count a mutex as blocked, so time stood still for the peer that was to answer. Real processes never hung. The reader now waits on a `WaitGroup`, and the test has both sizes.
+
+**The size** was looked at again, by coverage: the unit tests and the simulation run 90% of the statements, and each of the rest serves the mount, a crash or a bound. Two checks of doubt became
+needless and went. The package has 2,300 lines, so it has still not shrunk.
+
 ## Still open
 
-A device that is catching up, and has no ignored file yet, saves a new file by the rules that it can see. The outside check once saw that send a file (seed 1010, `--from` 0.1.0): the
-first save after a conversion, as the device met another that had been converted apart, although its own disk had the rules. It was not reproduced. A guess is that the rules file is missing for a moment while its two
-converted copies are merged. Refusing every new file until a device has caught up would close it, but would stop a new laptop from working offline.
+- `git checkout` deletes a rules file and writes it again. A file that another program makes in between follows no rules. So does one made over ten seconds into an editor's gap, as when the link drops just then.
+- A home that is put back from a backup older than the folder's first rules, or that joined through an earlier release, knows of no rules until it has met a member.

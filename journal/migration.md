@@ -91,3 +91,11 @@ carrier left standing", so the cut was withheld, and the twin kept the file aliv
 
 The guard now asks whether the cut would take a carrier that *says something else*. Deciding at the time of planning would have done as well for one shown twin, but not for
 a twin that was admitted before the plan and shown after it. The draft keeps a hash of what it replaces, since the chore may have made a stub of that by then.
+
+## Files that vanished
+
+When upgraded devices first meet, each strikes the twins that are not the lowest. The strike named only what it removed. It is on another chain than the twin that stays, so a third
+device could act on it first, and then showed no such file, with no doubt about it. Deleting one side of a conflict has long followed the other side, but bulk changes were left out of that order.
+
+With three devices and 200 files, 5 runs of 10 showed as few as 64 of them for a moment. The outside check saw it only as [an ignored file that was sent](ignored-is-a-fact.md#not-knowing-the-rules), since its rules
+were among them. The strike now needs the twin that it keeps, which adds one dot to its header for each file. 40 runs of 40 pass.

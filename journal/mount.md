@@ -86,3 +86,21 @@ clear those that another device deleted.
 The new file has no base, so all of it was stored and sent again. Waiting for the rename is too late.
 The mount guesses that a new large file resembles the large file last read in its directory, and offers
 that one's chunks for reuse. `TestSmallEditOfALargeFileSendsLittle` covers `sed -i`.
+
+## A kill during an invalidation
+
+Twice in the outside check, a killed daemon never ended. To drop a name, the kernel takes its directory's lock. A program held that in `fsync`, and waited for the daemon. The daemon's last thread
+waited for the lock, and kept `/dev/fuse` open, so the kernel never failed the request.
+
+| Option | Verdict |
+|---|---|
+| Send no notice while a request for that directory is unanswered | A request can take the lock between the look and the write. |
+| A watcher that aborts the connection through `/sys/fs/fuse` | That is not mounted in containers. The watcher's pipe stays open too, so it would have to poll. |
+| A thread with a clone of the device | The clone keeps the connection alive for the requests that nobody has read. |
+| **A process with a clone** | Chosen. The daemon's death fails the requests that it had read, and the helper fails the rest until its write returns. |
+
+The helper starts at the first such notice, which waits about 20 ms for it on a busy machine, and stays. It has 3.2 MB of memory of its own. Notices about attributes take no such lock, and are written directly.
+
+**The hang itself was not reproduced.** `TestKillDuringAnInvalidationLeavesNothingStuck` freezes the daemon until it finds a thread in that wait, which took up to 30 saves, and then kills it. Without the fix, over 50 such
+kills all ended at once, so this kernel seems to let a kill end that wait. Why the two in the check did not is unknown. The test therefore also requires that no thread of the daemon is ever found there, which is what fails
+without the fix. A helper that is killed together with the daemon can still be left waiting, but it holds nothing of the home.

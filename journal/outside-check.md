@@ -465,8 +465,8 @@ phrases, revoked admins, NATs, and a thief who alters the program in other ways 
 | A link that only an evicted device had came back as a file of its own. | 417, 420 | Fixed by 7bd949f. |
 | A linked file in conflict kept a name from which it had been renamed. No bytes were lost. | 109, 408, 422, 514, 909 | Fixed by 7bd949f, on the evidence of [a model](file-identity.md#the-writer-of-the-losing-side). |
 | A device on a backup of a 0.1.0 home gave one old read on the mount, 20 ms after it started and with all members connected. | 510 | **Open.** Forty such reads of a format 3 backup were right. |
-| A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801, 901 | **Open.** |
-| A device's first save after its conversion from 0.1.0 was synced, though the rules cover its name. It was catching up. | 1010 | **Open.** Two scripts did not repeat it. |
+| A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801, 901 | [Another process now writes such notices](mount.md#a-kill-during-an-invalidation). The hang was not reproduced. |
+| A device's first save after its conversion from 0.1.0 was synced, though the rules cover its name. It was catching up. | 1010 | Fixed, if the cause was that [files vanished while twins merged](migration.md#files-that-vanished). A test showed that they did. |
 | After its content was erased, `verify` failed on a file that three members held a moment later. | 1018 | **Open.** |
 | After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | **Open.** The check allows it once. |
 | A refilling device that had the rules' header and not their content ignored every new file, for good. | 224 | Fixed by e8493ee. Until then the audit ran `unignore`. |

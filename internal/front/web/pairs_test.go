@@ -1,7 +1,9 @@
 package web
 
 import (
+	"errors"
 	"os"
+	"os/exec"
 	"testing"
 
 	"lockbox/test/proctest"
@@ -9,7 +11,9 @@ import (
 
 func TestUIResolvesTheNameOfALinkedFileThatWasPressed(t *testing.T) {
 	t.Parallel()
-	if _, err := os.Stat("/dev/fuse"); err != nil {
+	_, missing := exec.LookPath("fusermount3")
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err = errors.Join(missing, err, device.Close()); err != nil {
 		t.Skip(err)
 	}
 	w := proctest.New(t)

@@ -80,8 +80,8 @@ type Welcome struct {
 	// Hubs is the organisation's signed hub list, if there is one.
 	Hubs  []byte
 	Addrs map[circle.DeviceID][]string
-	// Ruled says that the folder has had ignore rules. It goes in the offer, since
-	// earlier releases refuse a longer Welcome.
+	// Ruled says that the folder has had ignore rules. It goes in the offer, so that
+	// an earlier release, which cannot read it, fails before it is admitted.
 	Ruled bool `cbor:"-"`
 }
 
