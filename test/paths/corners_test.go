@@ -119,3 +119,30 @@ func TestManyPacketsOvertakenOrLost(t *testing.T) {
 		})
 	}
 }
+
+// A device that is downloading sends a trickle of requests, and their acknowledgements wait in its downlink.
+func TestSaveAfterATrickleBesideADownload(t *testing.T) {
+	const size = 150_000
+	seeds(Path{Mbit: 30, BackMbit: 30, RTT: 40 * ms, Buffer: 50 * ms}, func(p Path) {
+		for _, known := range []bool{false, true} {
+			n := start(p)
+			f := n.connect(lockbox(0))
+			if known {
+				f.saves(1, 500_000, 500_000, time.Second)
+			}
+			for i := range 100 {
+				if i > 20 {
+					n.backFree = n.now + time.Duration(n.dice.Int64N(int64(50*ms)))
+				}
+				f.push(payload)
+				n.run(20 * ms)
+			}
+			for _, pause := range []time.Duration{0, time.Second} {
+				n.run(pause)
+				if floor, took := n.Floor(n.now, size), f.save(size); took > floor*3/2 {
+					t.Errorf("%v, known %v: after %v a save took %v, and its floor is %v", p, known, pause, took, floor)
+				}
+			}
+		}
+	})
+}

@@ -83,6 +83,7 @@ type spell struct {
 
 	mark    int64         // what the Uplink's count would be if no other path had sent since
 	stalled time.Duration // when the last pause ended
+	busy    time.Duration // when it last sent more than a trickle
 	latest  rate          // of the last round
 	found   float64       // the best total rate of a round that met a queue
 	most    float64       // the best total rate since the path was last seen to have no more
@@ -204,6 +205,13 @@ func (m *Model) Sent(p Packet, flight int) {
 		}
 		m.lastHeard = p.Sent
 	}
+	if flight >= min(m.Window()/2, minRound) || max(m.pacer.next, m.turn) > p.Sent {
+		// Requests and receipts may never leave a quiet spell, and must not use up the opening.
+		if p.Sent-max(m.busy, m.began) > 2*max(m.base, m.rtt) {
+			m.resume(p.Sent)
+		}
+		m.busy = p.Sent
+	}
 	m.joinDip(p.Sent)
 	window := m.Window()
 	m.lastSent, m.limited = p.Sent, m.limited || flight >= window*3/4
@@ -230,7 +238,7 @@ func (m *Model) Acked(a Ack) {
 		m.pressing, m.passing, m.borrowed = 0, 0, false // what is left was guessed too high
 	}
 	// A lone packet's acknowledgement was held back for company, and measures nothing.
-	if a.Packets > 1 || !idle || m.pacer.next+AckDelay > a.At {
+	if a.Newest.Sent >= m.began && (a.Packets > 1 || !idle || m.pacer.next+AckDelay > a.At) {
 		m.rtt = a.RTT
 		m.round.add(a, total)
 		m.watchDip(a)
@@ -255,6 +263,10 @@ func (m *Model) paused(a Ack) bool {
 	return m.warm() && m.round.bytes >= minRound && a.Newest.Sent-m.round.last.Newest.Sent > max(m.base/3, AckDelay)
 }
 
+// trickled reports whether a sample was sent far more slowly than the sender was allowed. Its delays
+// are then those of other traffic, as when a download queues the acknowledgements, and show no limit.
+func (m *Model) trickled(s sample) bool { return s.offered < m.rates.best().own/4 }
+
 // endRound learns from the acknowledgements of about a round trip.
 func (m *Model) endRound(now time.Duration) {
 	s, ok := m.round.sample(m.blur())
@@ -269,7 +281,7 @@ func (m *Model) endRound(now time.Duration) {
 		m.base = (m.base + s.level) / 2
 	}
 	held := m.ceiling.rate > 0 && s.offered > 0.85*m.ceiling.rate
-	full := held || s.stretched || s.mean > m.base+m.target()/2 && m.rounds > 1
+	full := held || (limited || !m.trickled(s)) && (s.stretched || s.mean > m.base+m.target()/2 && m.rounds > 1)
 	if m.uplink.measured(m, s, full); m.dip.spoils(s) {
 		return
 	}

@@ -111,7 +111,7 @@ func (m *Model) watchOpening(a Ack, total int64) {
 	if m.raise(s.atLeast); s.stretched && o.bytes > 3*minRound {
 		m.raise(s.own)
 	}
-	if s.stretched && (o.complete(m.base/2) || a.Flight <= 2*PacketSize) && (m.filled || s.atMost < m.rates.best().own) {
+	if s.stretched && !m.trickled(s) && (o.complete(m.base/2) || a.Flight <= 2*PacketSize) && (m.filled || s.atMost < m.rates.best().own) {
 		m.rates.reset(rate{s.likely, s.likely / s.share()})
 		m.metLimit(s.likely, s.share())
 		m.filled, m.limit = true, max(m.limit, m.peak)
