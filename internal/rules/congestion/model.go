@@ -205,9 +205,9 @@ func (m *Model) Sent(p Packet, flight int) {
 		}
 		m.lastHeard = p.Sent
 	}
-	if flight >= min(m.Window()/2, minRound) || max(m.pacer.next, m.turn) > p.Sent {
-		// Requests and receipts may never leave a quiet spell, and must not use up the opening.
-		if p.Sent-max(m.busy, m.began) > 2*max(m.base, m.rtt) {
+	held := m.pressing == 0 && m.allowed() > p.Sent-lateness
+	if held || m.pacer.next > p.Sent-lateness/2 && p.Sent > m.lastSent || flight >= min(m.Window()/2, minRound) {
+		if m.trickling(2 * max(m.base, m.rtt)) { // That must not have used up the spell's opening.
 			m.resume(p.Sent)
 		}
 		m.busy = p.Sent
@@ -262,6 +262,9 @@ func (m *Model) paused(a Ack) bool {
 	}
 	return m.warm() && m.round.bytes >= minRound && a.Newest.Sent-m.round.last.Newest.Sent > max(m.base/3, AckDelay)
 }
+
+// trickling reports whether the sender has sent nothing but a trickle, as of requests and receipts, for some time.
+func (m *Model) trickling(d time.Duration) bool { return m.lastSent-max(m.busy, m.began) > d }
 
 // trickled reports whether a sample was sent far more slowly than the sender was allowed. Its delays
 // are then those of other traffic, as when a download queues the acknowledgements, and show no limit.

@@ -48,6 +48,7 @@ type booking struct {
 	pressing, unbooked int           // bytes: still to send, and sent
 	passing            int           // of pressing, what need not wait for the window or the pace
 	pressed, since     time.Duration // when the latest pressed packet was sent, and the first of its run
+	asked              time.Duration // when Press was last called
 	passed             time.Duration // when what has passed will be made up for
 	borrowed           bool          // that run has taken over the other paths' rate
 	turn               time.Duration // when the timetable lets it go on
@@ -151,7 +152,11 @@ func (u *Uplink) reserve(m *Model, now time.Duration, n int) {
 // the device's paths have not pressed.
 func (m *Model) Press(now time.Duration, n int) {
 	n += int(float64(n)*(0.06+min(5*m.Loss(), 0.25))) + PacketSize/8 // headers and repair packets
-	if m.pressing == 0 && now-m.pressed > m.base/2 {
+	// Each guess is a little high, and a trickle of messages would add up to one endless run.
+	if m.lastSent >= m.asked && now-m.lastSent > ms && m.trickling(m.base/2) {
+		m.pressing, m.passing, m.borrowed, m.since = 0, 0, false, now
+	}
+	if m.asked = now; m.pressing == 0 && now-m.pressed > m.base/2 {
 		m.since = now
 	}
 	// Small messages pass, up to a quarter of the path's rate.
