@@ -119,6 +119,26 @@ func TestNewLogCrossesWithinASecondOfAHeal(t *testing.T) {
 	}
 }
 
+func TestFarMemberThatMissedARemovalIsFoundByPings(t *testing.T) {
+	for extra := time.Duration(0); extra < eagerPace; extra += 700 * time.Millisecond {
+		inWorld(t, 3, func(w *world, d []*node) {
+			w.addUDP(2*oneWay, anything)
+			startAll(w, d)
+			d[2].stop()
+			w.setCut(d[1], true)
+			time.Sleep(time.Minute)
+			w.evict(d[2])
+			d[0].setLog(w.log)
+			if dials := w.dialsDuring(time.Minute); dials > 2*23 {
+				t.Errorf("%d dials in a minute", dials)
+			}
+			time.Sleep(extra)
+			w.setCut(d[1], false)
+			w.converse(pingPace+2*connectTime, d[0], d[1])
+		})
+	}
+}
+
 func TestFarMemberWhosePongWasMissedMovesToQUIC(t *testing.T) {
 	inWorld(t, 2, func(w *world, d []*node) {
 		passFrom := time.Now().Add(time.Second)

@@ -126,7 +126,7 @@ func (r *rota) nextRound(p *peer, now time.Time) time.Time {
 	case !p.due.IsZero() && !p.due.After(now) && r.calling(p, now):
 		return now.Add(pingPace)
 	case p.due.IsZero():
-	case p.pending && !p.dialler.busy() && r.roster.uninformed(p, now):
+	case p.pending && !p.overQUIC && !p.dialler.busy() && r.roster.uninformed(p, now):
 		return earlier(p.due, p.began.Add(knockPace))
 	case r.goneFromHub(p, now):
 		return later(p.due, p.began.Add(idlePace))

@@ -17,7 +17,8 @@ const (
 	absentAfter = 10 * time.Second
 	// A silent member that has yet to hear of a removal is dialled every
 	// knockPace, for eagerFor. Its hub could tell it too, but may be working
-	// through thousands of devices that came back with it.
+	// through thousands of devices that came back with it. One that was last
+	// reached over QUIC is found as soon by the pings.
 	knockPace = 250 * time.Millisecond
 	// arrivalLead is how long a member that has just come to a hub has for
 	// dialling us. If both dialled at once, there would be two handshakes.
