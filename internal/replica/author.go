@@ -157,7 +157,7 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 	if len(drafts) == 0 {
 		return receipt, nil
 	} else if p != bulkPen {
-		r.burst.begin()
+		r.joinBurst()
 		defer r.burst.end()
 		p = a.penFor(p, by)
 		err := a.write(p, by, drafts, receipt)

@@ -22,7 +22,6 @@ const (
 // for each. Only the wake-ups are put off, so order is kept, and they happen at
 // once if anyone waits.
 type burst struct {
-	r      *Replica
 	length int
 	last   time.Time
 	due    time.Time // of the wake-ups put off; zero if there are none
@@ -32,48 +31,51 @@ type burst struct {
 	unqueued []causal.Dot
 }
 
+func (b *burst) continues(now time.Time) bool { return now.Sub(b.last).Abs() <= burstGap }
+
+func (b *burst) waiting() bool { return !b.due.IsZero() }
+
 // begin is called before an urgent change, and end after it, in one hold of the lock.
-func (b *burst) begin() {
-	now := b.r.cfg.Now()
-	if now.Sub(b.last).Abs() > burstGap {
-		b.stop()
-	}
+func (b *burst) begin(now time.Time) {
 	b.last = now
 	b.length++
-	if b.muted = b.length > burstLength; b.muted && b.due.IsZero() {
+	if b.muted = b.length > burstLength; b.muted && !b.waiting() {
 		b.due = now.Add(burstDelay)
-		b.r.clock.wakeAt(b.due)
 	}
 }
 
 func (b *burst) end() { b.muted = false }
 
+// joinBurst counts an urgent change that is about to be made.
+func (r *Replica) joinBurst() {
+	now := r.cfg.Now()
+	if !r.burst.continues(now) {
+		r.stopBurst()
+	}
+	if r.burst.begin(now); r.burst.waiting() {
+		r.clock.wakeAt(r.burst.due)
+	}
+}
+
 // DeletesInBurst reports whether a deletion planned now would join a burst, and
 // has the reserve to fall back on. Call it from a plan.
 func (r *Replica) DeletesInBurst() bool {
-	return r.burst.length > burstLength && r.cfg.Now().Sub(r.burst.last).Abs() <= burstGap && !r.space.isFull()
+	return r.burst.length > burstLength && r.burst.continues(r.cfg.Now()) && !r.space.isFull()
 }
 
-func (b *burst) stop() {
-	b.length = 0
-	b.release()
+func (r *Replica) stopBurst() {
+	r.burst.length = 0
+	r.releaseBurst()
 }
 
-func (b *burst) tick() {
-	if !b.due.IsZero() && b.r.clock.passed(b.due) {
-		b.release()
+// releaseBurst makes the wake-ups that were put off.
+func (r *Replica) releaseBurst() {
+	if r.burst.waiting() {
+		for _, d := range r.burst.unqueued {
+			r.sender.queue.Add(uplink.Save{Dot: d}, content.ChunkID{})
+		}
+		r.burst.due, r.burst.unqueued = time.Time{}, nil
+		r.cfg.Wake(CommitUrgent)
+		r.sender.review()
 	}
-}
-
-func (b *burst) release() {
-	if b.due.IsZero() {
-		return
-	}
-	b.due = time.Time{}
-	for _, d := range b.unqueued {
-		b.r.sender.queue.Add(uplink.Save{Dot: d}, content.ChunkID{})
-	}
-	b.unqueued = nil
-	b.r.cfg.Wake(CommitUrgent)
-	b.r.sender.review()
 }

@@ -19,7 +19,8 @@ const (
 
 // clock wakes whoever waits for a deadline or for a change.
 type clock struct {
-	r *Replica
+	mu  *mutex
+	cfg *Config
 	// next is the earliest moment at which some deadline passes.
 	next    time.Time
 	ticking bool
@@ -63,14 +64,14 @@ func (c *clock) signalAt(t time.Time) {
 // await blocks until done, which runs under the lock, returns true or an error.
 func (c *clock) await(ctx context.Context, done func() (bool, error)) error {
 	for {
-		c.r.mu.Lock()
+		c.mu.Lock()
 		ok, err := done()
 		if ok || err != nil {
-			c.r.mu.Unlock()
+			c.mu.Unlock()
 			return err
 		}
 		changed := c.changed(Progress)
-		c.r.mu.Unlock()
+		c.mu.Unlock()
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -83,7 +84,7 @@ func (c *clock) await(ctx context.Context, done func() (bool, error)) error {
 func (c *clock) wakeAt(t time.Time) {
 	if c.next.IsZero() || t.Before(c.next) {
 		if c.next = t; !c.ticking {
-			c.r.cfg.Wake(Timers)
+			c.cfg.Wake(Timers)
 		}
 	}
 }
@@ -91,29 +92,23 @@ func (c *clock) wakeAt(t time.Time) {
 // passed reports whether a deadline has passed, and if not, arranges a tick
 // for when it does.
 func (c *clock) passed(deadline time.Time) bool {
-	if c.r.cfg.Now().Before(deadline) {
+	if c.cfg.Now().Before(deadline) {
 		c.wakeAt(deadline)
 		return false
 	}
 	return true
 }
 
-func (c *clock) tick() time.Time {
-	r := c.r
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// tick runs review under the lock, and returns the earliest deadline that it met.
+func (c *clock) tick(review func()) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.next, c.ticking = time.Time{}, true
 	if !c.lookAt.IsZero() && c.passed(c.lookAt) {
 		c.lookAt = time.Time{}
 		c.signal(Progress)
 	}
-	r.archive.advance()
-	r.peers.tick()
-	r.burst.tick()
-	r.sender.review()
-	r.wants.tick()
-	r.puller.review()
-	r.catchUp.review()
+	review()
 	c.ticking = false
 	return c.next
 }

@@ -41,7 +41,7 @@ func (r *Replica) Do(job Job) (again time.Time) {
 	case CommitBulk:
 		r.committer.commit(lane.Bulk)
 	case Timers:
-		return r.clock.tick()
+		return r.clock.tick(r.reviewDeadlines)
 	case Rewrap:
 		return r.rewrapper.work()
 	case Snapshot:
@@ -54,4 +54,17 @@ func (r *Replica) Do(job Job) (again time.Time) {
 		return r.cache.work()
 	}
 	return time.Time{}
+}
+
+// reviewDeadlines has each part act on those of its deadlines that have passed.
+func (r *Replica) reviewDeadlines() {
+	r.archive.advance()
+	r.peers.tick()
+	if r.burst.waiting() && r.clock.passed(r.burst.due) {
+		r.releaseBurst()
+	}
+	r.sender.review()
+	r.wants.tick()
+	r.puller.review()
+	r.catchUp.review()
 }

@@ -170,7 +170,7 @@ func (r *Replica) Reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 }
 
 func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
-	r.burst.stop()
+	r.stopBurst()
 	// A removed device's peers may be removed too, for all that it knows.
 	if level > Saved && (!r.log.Live(r.self) || t.barrier != nil && !t.crossed(r)) {
 		return nil, false

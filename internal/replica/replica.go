@@ -125,7 +125,8 @@ func Create(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
 // Open loads a home, whose store and log may be old or missing, or in format 1.
 func Open(cfg Config) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: circle.IDOf(cfg.Sign)}
-	r.health.r, r.clock.r, r.archive.r, r.author.r, r.burst.r, r.committer.r = r, r, r, r, r, r
+	r.clock = clock{mu: &r.mu, cfg: &r.cfg}
+	r.health.r, r.archive.r, r.author.r, r.committer.r = r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.fence.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r, r
