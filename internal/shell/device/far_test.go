@@ -122,14 +122,14 @@ func median(waits []time.Duration) time.Duration {
 func TestSavePassesTheCopiesOfAnEarlierOne(t *testing.T) {
 	// A peer that is passing a large file on has a queue of its own, which the receipt meets.
 	for _, test := range []struct {
-		devices, earlier int
-		over             time.Duration
-	}{{4, 450_000, office.RTT * 3 / 4}, {2, 2_500_000, office.RTT * 3 / 4}, {4, 2_500_000, office.RTT * 3 / 2}} {
+		devices, earlier, tries int
+		over                    time.Duration
+	}{{4, 450_000, 5, office.RTT * 3 / 4}, {2, 2_500_000, 5, office.RTT * 3 / 4}, {4, 2_500_000, 15, office.RTT}} {
 		earlier := test.earlier
 		farApart(t, test.devices, office, func(c *farCircle) {
 			const size = 50_000
 			var waits []time.Duration
-			for range 5 {
+			for range test.tries {
 				go c.save(earlier)
 				time.Sleep(80 * time.Millisecond)
 				waits = append(waits, c.save(size))
