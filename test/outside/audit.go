@@ -160,27 +160,13 @@ func (r *run) download(command func(to string)) map[string]string {
 	return sums
 }
 
-// verify returns how many versions a member finds damaged. Where content has been
-// erased, an old version may have had no other copy. The member then has to let
-// it go by itself, once all have said that they lack it.
+// verify returns how many versions a member finds damaged.
 func (r *run) verify(m *machine) (damaged int) {
-	erased := slices.ContainsFunc(r.trace.Losses, func(l trace.Loss) bool { return !l.Rot && l.Node == m.Name && l.Round == r.round })
-	r.world.Eventually(m.Name+" has let go of the history that nobody has", func() error {
-		var report struct {
-			Damaged    int
-			Unreadable []string
-		}
-		result := m.Try(nil, "--json", "verify")
-		err := json.Unmarshal([]byte(result.Stdout), &report)
-		current := func(name string) bool { return !strings.HasSuffix(name, "in history)") }
-		if damaged = report.Damaged; err == nil && result.Status == 0 {
-			return nil
-		} else if err != nil || !erased || slices.ContainsFunc(report.Unreadable, current) {
-			r.t.Fatalf("%s fails to verify: %+v", m.Name, result)
-		}
-		return fmt.Errorf("it has %q", report.Unreadable)
-	})
-	return damaged
+	var report struct{ Damaged int }
+	if result := m.Try(nil, "--json", "verify"); json.Unmarshal([]byte(result.Stdout), &report) != nil || result.Status != 0 {
+		r.t.Fatalf("%s fails to verify: %+v", m.Name, result)
+	}
+	return report.Damaged
 }
 
 // An entry is a row of `lockbox ls`.
