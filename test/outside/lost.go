@@ -44,13 +44,10 @@ func (r *run) giveUp(m *machine, e entry) {
 	for _, member := range r.members {
 		s.Versions = append(s.Versions, member.revisions(s.File.Path)...)
 	}
-	i := slices.IndexFunc(s.Versions, func(v trace.Revision) bool { return v.Node == m.Name && v.Outcome == trace.OK })
-	if i >= 0 && e.ConflictOf == "" {
-		s.Restored = s.Versions[i].ID
-	}
-	r.trace.Salvages = append(r.trace.Salvages, s)
-	if s.Restored != "" {
-		m.Run("restore", e.Path, "--version", s.Restored, "--wait", "saved")
+	// History also lists the file's present conflict copies, which are no earlier version of it.
+	s.Restored = e.ConflictOf == "" && slices.ContainsFunc(s.Versions, func(v trace.Revision) bool { return !v.Current && v.Outcome == trace.OK })
+	if r.trace.Salvages = append(r.trace.Salvages, s); s.Restored {
+		m.Run("restore", e.Path, "--wait", "saved")
 	} else {
 		m.Run("rm", e.Path, "--wait", "saved") // It may follow another lost file, and sync only once that has gone too.
 	}
@@ -60,12 +57,12 @@ func (r *run) giveUp(m *machine, e entry) {
 func (m *machine) revisions(path string) (all []trace.Revision) {
 	var versions []struct {
 		Version, Device string
-		Local           bool
+		Local, Current  bool
 	}
 	m.get(&versions, "history/"+path)
 	for _, v := range versions {
 		a := m.request(http.MethodGet, "files/"+path, "version="+v.Version, "", nil)
-		read := trace.Revision{Node: m.Name, ID: v.Version, Author: v.Device, Local: v.Local, Outcome: a.outcome}
+		read := trace.Revision{Node: m.Name, ID: v.Version, Author: v.Device, Local: v.Local, Current: v.Current, Outcome: a.outcome}
 		if a.outcome == trace.OK {
 			read.Sum, read.Marks = sum(a.body), markPattern.FindAllString(string(a.body), -1)
 		}

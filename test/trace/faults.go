@@ -56,14 +56,15 @@ type Salvage struct {
 	File File
 	// Versions has each member's history of the file, newest first.
 	Versions []Revision
-	// Restored is the id of the version that took its place. With none, it was deleted.
-	Restored string `json:",omitempty"`
+	// Restored says that an earlier version took its place. Otherwise it was deleted.
+	Restored bool `json:",omitempty"`
 }
 
 // A Revision is one member's attempt to read a version in a file's history.
 type Revision struct {
 	Node, ID, Author string
 	Local            bool // the member said that it had the content
+	Current          bool // it is the file, or one of its conflict copies
 	Outcome          Outcome
 	Sum              string   `json:",omitempty"`
 	Marks            []string `json:",omitempty"`
