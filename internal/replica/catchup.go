@@ -159,17 +159,18 @@ func (c *catchUp) review() {
 	}
 	if len(c.awaited) > 0 {
 		c.awaited = c.awaited.Intersect(a.tree.Waiting).Minus(r.book.Content)
-		if c.small = c.small.Intersect(c.awaited); !c.behind() {
-			var offered causal.Set
-			for f := range r.peers.flows() {
-				offered = offered.Union(c.awaited.Intersect(f.report.Content))
-			}
-			c.awaited = offered
-		}
+		c.small = c.small.Intersect(c.awaited)
 	}
-	if c.Starting && !c.probing() && !c.expectsEdits() && !c.expectsRemovals() {
+	if c.Starting && !c.probing() && !c.expects(c.small) && !c.expectsRemovals() {
 		c.Starting, c.owed = false, a.log.Frontier.Dots()
 		c.changed()
+	}
+	if len(c.awaited) > 0 && !c.behind() { // In the same step, or the readers that it lets go would be refused.
+		var offered causal.Set
+		for f := range r.peers.flows() {
+			offered = offered.Union(c.awaited.Intersect(f.report.Content))
+		}
+		c.awaited, c.small = offered, c.small.Intersect(offered)
 	}
 	was := c.misleading
 	if c.misleading = r.erasure.misleads(); was && !c.misleading {
@@ -200,8 +201,9 @@ func (c *catchUp) expectsHeaders() bool {
 	return false
 }
 
-func (c *catchUp) expectsEdits() bool {
-	return len(c.small) > 0 && !c.r.space.isFull() && c.r.peers.anyFlow() && len(c.small.Intersect(c.r.wants.coming())) > 0 &&
+// expects reports whether the content of one of some versions is on its way.
+func (c *catchUp) expects(dots causal.Set) bool {
+	return len(dots) > 0 && !c.r.space.isFull() && c.r.peers.anyFlow() && len(dots.Intersect(c.r.wants.coming())) > 0 &&
 		!c.r.clock.passed(c.r.peers.lastHeard.Add(silenceTime))
 }
 
@@ -275,22 +277,37 @@ func (c *catchUp) saveFilled() (err error) {
 // Ready waits while the device is getting what it missed. It does not wait for
 // large files, nor for peers that it cannot reach: Doubt covers what is left.
 func (r *Replica) Ready(ctx context.Context) error {
-	return r.catchUp.await(ctx, func() bool { return false })
+	return r.catchUp.await(ctx, nil)
 }
 
-// await is Ready, and also returns once enough, which runs under the lock, is true.
-func (c *catchUp) await(ctx context.Context, enough func() bool) error {
+// await is Ready, for a caller that will look at just one place if it names one.
+func (c *catchUp) await(ctx context.Context, at *place) error {
 	r := c.r
 	return r.clock.await(ctx, func() (bool, error) {
 		if r.peers.stranded() {
 			r.peers.wanted()
 		}
-		if r.health.err == nil && !r.cfg.Salvage && (c.expectsCall() || c.Starting || !c.Filled && c.probing() || !c.behind() && r.attic.returning()) && !enough() {
+		if r.health.err == nil && !r.cfg.Salvage && c.unready(at) {
 			r.clock.lookAt = earliest(r.clock.lookAt, r.clock.next) // probing may end by a deadline alone
 			return false, nil
 		}
 		return true, r.health.readable()
 	})
+}
+
+// unready reports whether a reader should wait. So it should for a doubt that a member in reach
+// is about to settle.
+func (c *catchUp) unready(at *place) bool {
+	r := c.r
+	if c.expectsCall() || c.Starting || !c.Filled && c.probing() || !c.behind() && r.attic.returning() {
+		return at == nil || !c.confirms(*at)
+	} else if !c.holdsBack() && !r.erasure.hides() || !c.expects(c.awaited.Union(r.erasure.dots.Intersect(r.erasure.waiting()))) {
+		return false
+	} else if at == nil {
+		return true
+	}
+	_, e := describe(r.archive.tree, *at)
+	return !e.IsDir() && r.Doubt(e.Version) != nil
 }
 
 // expectsCall reports whether a device that has just started may yet be dialled.

@@ -198,9 +198,35 @@ func TestRefilledDeviceDoesNotDenyAFileThatWaitsForAnother(t *testing.T) {
 		t.Fatal("it waits for nothing")
 	}
 	a.wantNoDenial("g")
+	if w.run(time.Second); a.readyNow() == nil || a.readyFor("g") {
+		t.Error("a reader is refused, and not made to wait")
+	}
 	p.urgentOnly = false
 	w.run(time.Second)
 	if err := a.Doubt(nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// The edit's content is on no member in reach, so the file before it is the answer.
+func TestReaderThatAStartLetsGoIsNotRefused(t *testing.T) {
+	w, n := newWorld(t, "a", "holder", "author")
+	a, holder, author := n[0], n[1], n[2]
+	author.write("f0")
+	w.run(time.Second)
+	w.isolate(a)
+	w.between(author, holder).urgentOnly = true
+	edit := author.put("f", random(3<<20)).Versions[0]
+	w.run(time.Second)
+	w.isolate(author)
+	w.connect(a, holder)
+	w.run(time.Minute)
+	a.mu.Do(func() { // The edit came during a start, which this review ends.
+		a.catchUp.Starting = true
+		a.catchUp.noteWaiting(edit)
+		a.catchUp.review()
+	})
+	if err := a.Doubt(must.Get(a.archive.tree.Lookup("f")).Version); err != nil {
 		t.Error(err)
 	}
 }

@@ -38,7 +38,7 @@ type lookups struct {
 
 // ReadyFor is Ready for a caller that will look at just one path, which starts at dir.
 func (r *Replica) ReadyFor(ctx context.Context, dir folder.DirID, path string) error {
-	return r.catchUp.await(ctx, func() bool { return r.catchUp.confirms(place{dir, path}) })
+	return r.catchUp.await(ctx, &place{dir, path})
 }
 
 // confirms reports whether the peers that the device is waiting for all have what it has at a place.
