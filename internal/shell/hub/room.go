@@ -88,9 +88,9 @@ func (r *room) judge(device circle.DeviceID, records [][]byte) (*circle.Log, err
 	}
 }
 
-// touch notes that a device is in contact now.
-func (r *room) touch(device circle.DeviceID) {
-	now := time.Now().Unix()
+// touch notes that a device was in contact some time ago.
+func (r *room) touch(device circle.DeviceID, ago time.Duration) {
+	now := time.Now().Add(-ago).Unix()
 	if removed, _ := r.dossier().Log.Device(device); isGone(removed) {
 		now++ // Rounded up, so that it shows as later than the removal, of which the device has been told.
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -146,7 +147,8 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	if refusal := s.admit(ctx, d, verdict); refusal != nil {
 		return refusal
 	}
-	defer d.room.touch(device)
+	var silence time.Duration // before the end, which an admin must not take for contact
+	defer func() { d.room.touch(device, silence) }()
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
 	if verdict != sure {
@@ -166,9 +168,12 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	for {
 		// A device that only changes hubs is no news to the disk of every hub.
 		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)) > contactEvery {
-			d.room.touch(device)
+			d.room.touch(device, 0)
 		}
 		call, m, err := c.Read()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			silence = c.Patience
+		}
 		if err != nil || allowance.Wait(ctx) != nil {
 			return nil
 		}
@@ -198,7 +203,7 @@ func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.R
 		return refusal
 	}
 	refusal := s.handle(ctx, d, 0, offer)
-	d.room.touch(d.device)
+	d.room.touch(d.device, 0)
 	if refusal = cmp.Or(refusal, s.barred(d)); refusal != nil || d.room.enter(d) {
 		return refusal
 	}
