@@ -110,6 +110,13 @@ second member held B's content. If the author was lost before that member had st
 As a commit begins, `firm.Unsteady` says what would be waiting after a power cut at its end. A save that comes after what it follows is clear in the commit that stores it, so it gains no fsync and no
 round trip. One that overtakes what it follows waits for that, or for its mark, and then for one commit. Blocked copies still count towards firm marks, so no group can wait on itself.
 
+The cost was measured in simulated time, over seeds 7000 to 7399 with their faults. It is within the difference that moved schedules make, and has not been measured on real disks.
+
+| | Saves synced | 10% | 25% | Median | 75% | Fsyncs |
+|---|---|---|---|---|---|---|
+| Before | 4,414 | 2.1 ms | 11.2 ms | 54.4 ms | 312 ms | 63,453 |
+| After | 4,522 | 2.2 ms | 10.8 ms | 55.8 ms | 323 ms | 63,367 |
+
 The simulator had an excuse for such copies, used 11 times in 2,000 schedules. Without it, the first 5,000 failed six times, for three reasons:
 
 | Cause | Now |
@@ -130,7 +137,8 @@ The search stopped at an edit that replaced two versions, and at a header that h
 | A repair strikes such a move once nobody has its content. | Checkpoints forget the marks of dead versions, so it would also remove, in silence, a synced file that has lost every copy. |
 | **A move of bytes that are not firm says so in its header, and needs them as an edit does.** | Chosen. It removes the search, and devices agree by the marks. |
 
-The price is that such a move can be lost, though its file lives on in an edit that was made apart. Its author then marks it firm, once no member has the bytes. If that author is gone too, the rename stays pending.
+The price is that such a move can be lost, though its file lives on in an edit that was made apart. Its author then writes it again without the flag, once no member has the bytes. If that author is gone too, the rename stays pending.
+At first the author only marked it firm. It was then called synced before any other member had stored the mark.
 
 The 30 changes that showed "ahead of a change which the same program made first" looked like a fault of order. In the three that were traced, the earlier change was the rename of a lost file, which shared
 that file's waiver without being named in it. Its author now waives it by name. One more cause of different folders was a move that its author had let go as history and then needed again: it still counted as having
@@ -174,6 +182,7 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 
 - An undo of content that is not here is called saved before it shows. So is a link to, or a change of mode of, a file whose only copy is lost.
 - The files of one import have no order among themselves.
+- When a lost placeholder has been renamed over a file, that file comes back, as it should. The simulator once called that a fault (seed 10028629 on 77ec512), and has no excuse for it yet.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
 - A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.
 - A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.

@@ -112,18 +112,19 @@ func (l *losses) doWithout(lost causal.Set) error {
 	}
 	own := lost.Intersect(a.firm.Pending()).Intersect(tree.Shown.Union(tree.Waiting))
 	founded, _ := l.tweaks(own)
-	for d := range founded.All() {
-		a.firm.Force(d)
+	var again []folder.Draft
+	for v := range tree.Each(founded) {
+		d := v.Echo()
+		d.Firm = true // So it is not provisional.
+		again = append(again, d)
 	}
-	a.show(founded)
-	a.hearFirm(founded)
 	own = own.Minus(founded)
 	a.loseContent(own)
 	var refs []causal.Ref
 	for v := range tree.Each(own) {
 		refs = append(refs, v.Ref())
 	}
-	return r.mender.write(folder.Waivers(refs))
+	return r.mender.write(append(folder.Waivers(refs), again...))
 }
 
 // damagedHistory returns the past versions whose content has been lost here, and

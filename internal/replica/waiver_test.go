@@ -133,11 +133,13 @@ func TestRenameOfALostSaveCarriesAnEditMadeApart(t *testing.T) {
 	w.connect(author, b).urgentOnly = true
 	w.run(time.Second)
 	w.isolate(author)
-	b.move("f", "g")
+	renamed := b.move("f", "g")
 	w.run(time.Second)
 	author.erase("store/chunks")
 	author.write("f1")
 	w.connectAll()
+	w.stepUntil(func() bool { _, ok := b.Reached(renamed, Synced); return ok })
+	author.wantFile("g", []byte("f1"))
 	w.run(10 * lossDelay)
 	for _, n := range n {
 		n.wantNames(1)
