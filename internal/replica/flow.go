@@ -37,7 +37,9 @@ type flow struct {
 	mayOffer bool
 	// guessed has the versions of which the peer is not to be asked for chunks on the
 	// chance that it has some: see wants.guess.
-	guessed   causal.Set
+	guessed causal.Set
+	// promises has the versions whose content the peer has said is coming. They end with the flow.
+	promises  causal.Set
 	requested requested
 	// declined has the large versions that the peer has no room to be sent unasked, and
 	// declineDue those that it is to be told this device has none for.

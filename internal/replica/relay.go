@@ -94,13 +94,14 @@ func (w *wants) accepts(v *folder.Version) bool {
 	return false
 }
 
-func (w *wants) expect(d causal.Dot) {
+func (w *wants) expect(d causal.Dot, from *flow) {
 	e, now := &w.expected, w.r.cfg.Now()
 	if len(e.dots) == 0 {
 		*e = expected{lookedAt: now, agedAt: now}
 		w.r.clock.wakeAt(now.Add(expectedStep))
 	}
 	e.dots.Add(d)
+	from.promises.Add(d)
 	e.movedAt = now
 }
 
@@ -109,6 +110,9 @@ func (w *wants) reviewExpected() {
 	r, e := w.r, &w.expected
 	if len(e.dots) == 0 || !r.clock.passed(e.lookedAt.Add(expectedStep)) {
 		return
+	}
+	for f := range r.peers.flows() {
+		f.promises = f.promises.Intersect(e.dots)
 	}
 	var broken causal.Set
 	now := r.cfg.Now()
@@ -120,10 +124,15 @@ func (w *wants) reviewExpected() {
 	if e.ripe, e.lookedAt = e.dots.Minus(r.book.Thin(e.dots)), now; now.Sub(e.agedAt) >= expectedTime {
 		broken, e.old, e.agedAt = broken.Union(e.old.Intersect(e.dots)), e.ripe, now
 	}
-	if e.dots = e.dots.Minus(broken); len(e.dots) > 0 {
+	if w.stopExpecting(broken); len(e.dots) > 0 {
 		r.clock.wakeAt(now.Add(expectedStep))
 	}
-	if len(broken) > 0 {
+}
+
+// stopExpecting has some promised content fetched after all.
+func (w *wants) stopExpecting(dots causal.Set) {
+	if broken := dots.Intersect(w.expected.dots); len(broken) > 0 {
+		w.expected.dots = w.expected.dots.Minus(broken)
 		w.unchecked.AddAll(broken)
 		w.sweepSoon()
 		w.poke()

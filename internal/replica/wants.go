@@ -61,7 +61,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	case x != nil && x.coming && !tree.Past.Has(v.Dot) && w.accepts(v):
 		w.current.Add(v.Dot)
 		w.noteAge(v)
-		w.expect(v.Dot)
+		w.expect(v.Dot, x.from)
 	case all < 2*maxFetches && w.takesOffer(v, x):
 		if w.start(v, x.from.source); x.lane == lane.Urgent {
 			w.fetcher.Promote(v.Dot, fetch.Awaited)
@@ -281,6 +281,7 @@ func (w *wants) tick() {
 // no longer count.
 func (w *wants) flowEnded(f *flow) {
 	w.fetcher.RemoveSource(f.source)
+	w.stopExpecting(f.promises)
 	w.flowEndedAt = w.r.cfg.Now()
 	w.sweepSoon()
 	w.r.cache.soon()

@@ -108,3 +108,17 @@ func TestNotesPassPhotosOnASlowLink(t *testing.T) {
 		}
 	})
 }
+
+// The note takes the photo's header along, with a promise of its content. The eviction ends that flow.
+func TestSaveWhoseFlowEndsAfterItsHeaderHasLeft(t *testing.T) {
+	const size = 900_000
+	shape := wan.Shape{RTT: 40 * time.Millisecond, Mbit: 30}
+	farApart(t, 3, shape, func(c *farCircle) {
+		c.warm()
+		c.nodes[2].down()
+		photo := c.put(0, size)
+		c.await(0, replica.Synced, c.put(0, 1000))
+		c.nodes[0].evict(c.nodes[2])
+		within(t, "the photo", c.await(0, replica.Synced, photo), shape.Floor(size), 2.5)
+	})
+}
