@@ -152,11 +152,13 @@ func TestLinkThatOnlyAnEvictedDeviceHadComesBackAsALink(t *testing.T) {
 
 func TestEvictedCacheKeepsItsRenameOfAnAbsentFile(t *testing.T) {
 	w, n := newWorld(t, "a", "b", "cache")
-	cache, data := n[2], random(64<<10)
+	cache, data := n[2], random(3<<20)
 	cache.restart(func() { cache.cfg.CacheSize = 1 })
 	w.connectAll()
 	v := n[0].put("f", data).Versions[0]
-	if w.run(5 * time.Second); cache.book.Content.Has(v.Dot) {
+	w.run(5 * time.Second)
+	cache.space.demandCollection()
+	if w.run(5 * time.Second); cache.stock.Walker(nil).Whole(v.Content) {
 		t.Fatal("the cache has the file")
 	}
 	w.isolate(cache)
