@@ -45,7 +45,8 @@ A third device has the version before. The file stays listed, and cannot be read
 ## Shape
 
 A cache's accounts are now `cache.Ledger` and `cache.Survey`, which take sets and sizes. `replica/trim.go` gathers the facts, and acts. The traces of 156 schedules were the same,
-byte for byte, before and after, which is a cheap proof for such a move.
+byte for byte, before and after, which is a cheap proof for such a move. The margins of a disk, and when to thin or collect, went to `rules/upkeep` in the same way, with 150 traces.
+The structs in `replica` that call them still hold the whole replica.
 
 ## Wrong guesses
 

@@ -116,12 +116,6 @@ func (c *cacher) continuesWork(v *folder.Version) bool {
 		slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return c.recency.Worked(ref.Dot) })
 }
 
-// ownRoom returns the free space that fetching leaves for the user's own saves. The
-// spare content counts towards it, since a save can push that out.
-func (c *cacher) ownRoom(diskSize, spare int64) int64 {
-	return max(0, min(c.r.cfg.CacheSize, diskSize/5)-spare)
-}
-
 // noteRead is called when a reader asks a peer for a chunk of a version.
 func (c *cacher) noteRead(d causal.Dot, size int64) {
 	if !c.parked.Has(d) {

@@ -26,8 +26,8 @@ func (s *space) collect() error {
 	}
 	collection := r.store.Chunks.BeginCollection()
 	defer collection.End()
-	freeing := s.garbage > 0 || urged && r.cache.on()
-	s.garbage, s.claimed = 0, 0
+	freeing := s.garbage.Released > 0 || urged && r.cache.on()
+	s.garbage.Released, s.garbage.Claimed = 0, 0
 	marker := r.stock.Walker(nil)
 	var marked causal.Set
 	// The second pass is for versions that have taken over content meanwhile, from
@@ -53,7 +53,7 @@ func (s *space) collect() error {
 		return err
 	}
 	err := r.snapshots.sweep(collection)
-	s.kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}
+	s.garbage.Kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}
 	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.served && !freeing {
 		s.unfitFree = max(s.unfitFree, free+max(free/16, 1)) // It was their own chunks that went.
 	}

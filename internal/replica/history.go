@@ -8,14 +8,13 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/upkeep"
 )
 
 // historian lets go of the replaced versions that have had their time.
 type historian struct {
-	r *Replica
-	// versions and bytes count what has been replaced since the last thinning.
-	versions int
-	bytes    int64
+	r       *Replica
+	backlog upkeep.Backlog
 	// unmeasured has the past versions whose cost is a guess.
 	unmeasured causal.Set
 	// spared is set if the last thinning kept some that were due to go.
@@ -28,12 +27,12 @@ type historian struct {
 
 // retired is called when v has been replaced.
 func (h *historian) retired(v *folder.Version, k folder.Keepsake) {
-	if h.versions++; k.Guessed || k.Cost > 0 && h.takesNoRoom(v.Dot) {
+	if h.backlog.Versions++; k.Guessed || k.Cost > 0 && h.takesNoRoom(v.Dot) {
 		h.unmeasured.Add(v.Dot)
 	} else {
-		addSize(&h.bytes, k.Cost)
+		h.backlog.Add(k.Cost)
 	}
-	if k.Guessed || h.versions%64 == 0 || k.Cost > 1<<20 || h.r.cfg.Retention.Age == folder.None {
+	if k.Guessed || h.backlog.Versions%64 == 0 || k.Cost > 1<<20 || h.r.cfg.Retention.Age == folder.None {
 		h.r.space.soon()
 	}
 }
@@ -57,18 +56,6 @@ func (h *historian) wrote(versions []*folder.Version) {
 			r.space.soon()
 		}
 	}
-}
-
-// due reports whether enough has been replaced to be worth thinning again. That keeps
-// the cost of thinning in step with the saves.
-func (h *historian) due() bool {
-	r := h.r
-	room := r.cfg.Retention.Bytes
-	if room == 0 {
-		room = folder.DefaultBytes
-	}
-	return h.versions > max(256, r.archive.tree.Past.Len()/4) || h.bytes > max(minGarbage, room/16) ||
-		r.cfg.Retention.Age == folder.None && h.versions > 0
 }
 
 // measure finds what the versions with a guessed cost hold that their successors do
@@ -107,7 +94,7 @@ func (h *historian) measure() {
 		}
 		tree.SetCost(v, cost)
 		h.unmeasured.Remove(d)
-		addSize(&h.bytes, cost)
+		h.backlog.Add(cost)
 	}
 }
 
@@ -115,7 +102,7 @@ func (h *historian) measure() {
 // meanwhile.
 func (h *historian) thin() {
 	r, tree := h.r, h.r.archive.tree
-	h.versions, h.bytes, h.spared = 0, 0, false
+	h.backlog, h.spared = upkeep.Backlog{}, false
 	due, heirs := tree.Past, causal.Set(nil)
 	if r.cfg.Retention.Age != folder.None {
 		now := r.cfg.Now().UnixNano()
@@ -175,7 +162,7 @@ func (h *historian) expire(v *folder.Version) {
 	if v == nil || !r.archive.tree.Past.Has(v.Dot) {
 		return
 	}
-	addSize(&r.space.garbage, r.archive.tree.Cost(v))
+	r.space.garbage.Release(r.archive.tree.Cost(v))
 	r.archive.tree.Expire(v)
 	r.checkpoints.forgetDue = true
 	r.snapshots.touch()
@@ -199,7 +186,7 @@ func (h *historian) work(periodic bool) {
 			}
 		}
 	}
-	if h.measure(); periodic || h.due() {
+	if h.measure(); periodic || h.backlog.Due(tree.Past.Len(), r.cfg.Retention) {
 		h.thin()
 		h.measure()
 	}

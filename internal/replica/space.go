@@ -5,23 +5,17 @@ import (
 	"errors"
 	"time"
 
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/upkeep"
 	"lockbox/internal/storage/store"
 )
 
 const (
 	// History is thinned at least this often, and the store scrubbed a little.
 	upkeepPeriod = time.Hour
-	// A collection walks the whole store, so it waits for this much that may be garbage.
-	minGarbage = 16 << 20
 	// quietTime is how long after the last bulk chunk a collection leaves alone those
 	// that no version has claimed yet.
 	quietTime = 10 * time.Second
-	// Fetching leaves a twentieth of the disk free, or maxMargin if that is less.
-	// A cache leaves twice that, since dropping takes time.
-	// Fetching history leaves half, or maxHistoryMargin.
-	maxMargin, maxHistoryMargin = 1 << 30, 8 << 30
 )
 
 // space keeps track of the disk's room, and frees what nothing uses.
@@ -40,10 +34,8 @@ type space struct {
 	// So they are once there is room for unfitSize, which the smallest would take.
 	unfitFree, unfitSize int64
 
-	// kept is the size of the packs after the last collection. Since then, versions
-	// have claimed at most so many bytes more, and let go of about garbage.
-	kept, claimed, garbage int64
-	quietAt                time.Time
+	garbage upkeep.Garbage
+	quietAt time.Time
 	// demanded counts the calls of demandCollection, and served those that have been seen to.
 	demanded, served  int
 	collecting, urged bool
@@ -54,9 +46,6 @@ type space struct {
 	periodAt time.Time
 	scrubbed int
 }
-
-// addSize adds a size that a version states, and stops short of overflowing.
-func addSize(sum *int64, size int64) { *sum = min(*sum+size, content.MaxSize) }
 
 func (s *space) soon() { s.due.within(s.r, Upkeep, 0) }
 
@@ -101,30 +90,20 @@ func (s *space) room() (free, total int64) {
 	return s.free - (written - s.written), s.total
 }
 
-// fits reports whether so many bytes can be fetched.
-func (s *space) fits(size int64) bool {
-	_, total := s.room()
-	return size <= s.spare()-s.r.cache.ownRoom(total, s.r.cache.ledger.Bytes())
+func (s *space) disk() upkeep.Disk {
+	free, total := s.room()
+	return upkeep.Disk{Free: free, Total: total, CacheSize: s.r.cfg.CacheSize}
 }
+
+// fits reports whether so many bytes can be fetched.
+func (s *space) fits(size int64) bool { return s.disk().Fits(size, s.r.cache.ledger.Bytes()) }
+
+func (s *space) fitsHistory(size int64) bool { return s.disk().FitsHistory(size) }
 
 // spare returns the free bytes beyond the margin.
-func (s *space) spare() int64 {
-	free, total := s.room()
-	return free - s.margin(total)
-}
+func (s *space) spare() int64 { return s.disk().Spare() }
 
-// readable is spare for readers, who may borrow half of the margin.
-func (s *space) readable() int64 {
-	free, total := s.room()
-	return free - s.margin(total)/2
-}
-
-func (s *space) margin(total int64) int64 { return min(total/20, maxMargin) << btoi(s.r.cache.on()) }
-
-func (s *space) fitsHistory(size int64) bool {
-	free, total := s.room()
-	return size <= free-min(total/2, maxHistoryMargin)
-}
+func (s *space) readable() int64 { return s.disk().Readable() }
 
 // takeBulk reports whether there is room for a peer's bulk chunks.
 func (s *space) takeBulk() bool {
@@ -156,7 +135,7 @@ func (s *space) finishBatch(b *store.Batch, err error) error {
 	if err = cmp.Or(err, b.Finish()); err != nil {
 		r.mu.Do(func() { r.health.diskError(err) })
 	}
-	if written := r.store.Chunks.Written(); r.leases.noticed.Swap(written/minGarbage) != written/minGarbage {
+	if written := r.store.Chunks.Written(); r.leases.noticed.Swap(written/upkeep.MinGarbage) != written/upkeep.MinGarbage {
 		r.mu.Do(func() {
 			s.quietAt = r.cfg.Now().Add(quietTime)
 			s.due.within(r, Upkeep, quietTime)
@@ -202,7 +181,7 @@ func (s *space) work() time.Time {
 		s.quietAt = now.Add(quietTime)
 	}
 	if r.leases.abandoned.Swap(false) {
-		s.garbage++
+		s.garbage.Release(1)
 	}
 	var errs []error
 	if r.wants.chunkLost.Swap(false) {
@@ -234,7 +213,7 @@ func (s *space) work() time.Time {
 		r.peers.sayHello()
 	}
 	if s.short() || store.IsFull(errors.Join(errs...)) || r.historian.spared && r.cfg.Retention.Age == folder.None && r.peers.anyFlow() {
-		r.historian.versions += btoi(r.historian.spared)
+		r.historian.backlog.Versions += btoi(r.historian.spared)
 		s.due.at = earliest(s.due.at, now.Add(retryTime))
 	}
 	r.clock.signal(Progress)
@@ -250,16 +229,11 @@ func btoi(b bool) int {
 
 func (s *space) collectionDue(periodic bool) bool {
 	r := s.r
-	packs := r.store.Chunks.Inventory().Size()
-	s.kept = min(s.kept, packs)
-	enough, grown := max(minGarbage, s.kept/8), packs-s.kept
-	// Claims are overstated by edits, so growth alone calls for one now and then.
-	unclaimed := grown-s.claimed > enough || periodic && grown > max(16*minGarbage, s.kept) || s.short() && grown > 0
+	unclaimed := s.garbage.Unclaimed(r.store.Chunks.Inventory().Size(), s.short(), periodic)
 	if unclaimed && r.cfg.Now().Before(s.quietAt) && !s.full {
 		s.due.at, unclaimed = earliest(s.due.at, s.quietAt), false
 	}
-	return unclaimed || s.garbage > enough || s.garbage > 0 && (s.short() || !s.fits(0) || periodic && s.garbage > s.kept/64) ||
-		periodic && r.store.Chunks.Crowded()
+	return unclaimed || s.garbage.Released > 0 && s.garbage.Due(s.short() || !s.fits(0), periodic) || periodic && r.store.Chunks.Crowded()
 }
 
 // refillReserve sizes the reserve, and ends a spell of being full. It lets go of the

@@ -79,7 +79,7 @@ func (c *cacher) drop(dots causal.Set) {
 	c.parked.AddAll(dots)
 	c.ledger.Dropped(dots)
 	for v := range r.each(dots) {
-		addSize(&r.space.garbage, v.Content.Size)
+		r.space.garbage.Release(v.Content.Size)
 	}
 	r.snapshots.soon()
 	r.space.collectSoon()
@@ -93,10 +93,10 @@ func (c *cacher) shortfall() int64 {
 		c.soon()
 		return 0
 	}
-	_, total := r.space.room()
-	spare, lacking := r.space.spare(), int64(0)
+	disk := r.space.disk()
+	spare, lacking := disk.Spare(), int64(0)
 	for v := range r.each(r.wants.unfit) {
-		if size := v.Content.Size; lacking+size <= spare+c.ledger.Bytes()-c.ownRoom(total, 0) {
+		if size := v.Content.Size; lacking+size <= spare+c.ledger.Bytes()-disk.OwnRoom() {
 			lacking += size
 		}
 	}
