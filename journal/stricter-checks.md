@@ -102,7 +102,7 @@ on the other side of a partition, and the first rule knew only of a rival for th
 | `TestLinksMadeAndEditedApart` | Restored. A file in conflict takes a further name again, and every content is named. |
 | Sharing a link with CUBIC | Restored: 25 to 60% on every path. |
 | The small swarm | It repeats a refused eviction only once the hubs' faults have begun, and waits for a circle to attach before evicting from it. Its limit stays at two minutes, since speed is for benchmarks. |
-| `TestSmokeInShards` | It plays a workload with each kind of fault, but one to a circle, so that no outcome depends on the pace. The races stay in `TestSmoke`, which still goes by the clock. |
+| `TestSmokeInShards` | It plays a workload with each kind of fault, but one to a circle, so that no outcome depends on the pace. `TestSmoke` kept the races, and the clock, until [later](#what-that-reading-left). |
 | `randomStep`'s links | Sound. It forgives only a conflict copy that has the same bytes as the file. |
 | The waits across an unlock | Sound. An error only makes them wait on. |
 | `BenchmarkYears`, every 73 days | Sound. It was every 365, and asserts nothing. |
@@ -130,6 +130,46 @@ With the four narrower excuses, seeds 1 to 2,000 pass.
 | The core's other changes; `TestADayOnASmallDisk`; the scheduler's tests; locking, enrolment, upgrade and ignore tests; `randomStep` | Each follows from a designed change, and asserts the new outcome as exactly. |
 | The page's wording, and `rowNames` | Sound. One follows `status`, and the other picks only a row's name. |
 | `Folder.ForManyPrograms` | Fair to the workloads, whose operations are unrelated, and the lab's report says so. But the lab's mount then never waits on one program's order. That wait has no sound figure: the one run gave a p99 of 5.4 s, on a starved machine. |
+
+## What that reading left
+
+The last table left three tests looser than they had been and one excuse uncounted, and the judge's newest excuses had had no reader. Each was now read by someone who had not written it.
+
+| Check | Verdict |
+|---|---|
+| The judge: a round with no audit before it counts losses from the start of the run | Sound. Only the lab has such a round, and a loss after the call still excuses nothing. |
+| A run of renames may lose to another device's | Sound. The file must still have one of the names that it was given. |
+| A linked file in conflict may keep an old name | Too wide: any two contents among its names would do, so a rename that left the same bytes under both passed. It was narrowed, and then **deleted** with the fault that it excused. |
+| A link that only a removed device had | Too wide: it covered every unsynced link of a device that was removed in that round, even one that the members had taken. **Narrowed** to a name that the round's audit lacks, or that a rejoin may have brought. |
+| A pause excuses a call that waited 5 s | Too wide: a pause of a moment excused a call that hung for a minute after it. **Narrowed** to a failure within 5 s of the pause. |
+| A device may wait for its keepers | Wide, and left. Any trouble of a hub earlier in the round will do, but a round's faults last only about as long as a device may take to notice. |
+| An ignored file may be sent by a device that had yet to get the rules | **Narrowed** to runs that begin on an earlier release, since a device now knows that there are rules. |
+| `verify` may at first fail on erased history | **Deleted.** It must pass at once. |
+| The twin need not wait for a lost predecessor | Deleting it failed 1 schedule in 4,000 (seed 2974), so it stays. It is now **counted**, and has two doctored records. |
+| `TestManyPacketsOvertakenOrLost` | **Restored** from 1.75 times the floor to 1.5. It has no clock, and its worst case is 1.34. |
+| `TestMemberThatMissedARemovalIsReachedSoonAfterAHeal` | **Restored** to 340 ms. The timed device now refuses dials, so none can cross its own, or stand in for it. |
+| `TestDamagedReplacementIsNoCopyOfWhatItReplaced` | Its one assertion held only if the save was called synced, which it no longer was. It is **exact** again: not synced, still whole on its author, counted as having no copy, and back after a restore. |
+| `TestSavePassesTheCopiesOfAnEarlierOne` | **Tightened, and still looser**: one round trip over the floor (44 ms), where it had 1.5 and once had 0.75 (39 ms). Medians of five tries ran from 35 to 45 ms, and 14 of 40 were over 39. Medians of fifteen run from 36.6 to 40.5, and 5 of 25 are over. Passing a large file on does cost that. |
+
+**`TestSmoke` and the clock.** To find what went by the clock, the lab's process was frozen for over half of each run, one to two seconds at a time. One run in three of `smoke.json` then reported a lost write,
+and bytes that nobody had written. That was the lab's own fault. A device that was killed late had run an operation which, by the plan, belonged to its next life, and that life ran it again.
+Each life now keeps to its own operations. Seven runs passed afterwards under the same freezing. The first attempt at freezing gave a false alarm of its own, by waking a process that the lab had paused.
+
+The lab's judge still takes membership from the plan's times, so `TestSmoke` now plays the workload that has one fault to a circle. That gained the saves of a stale writer, a thief and both sides of a partition.
+It **no longer tries** a join against an eviction, or two lost disks in one circle. The simulator and the outside check have both.
+
+**The checks that changed with the fixes.**
+
+| Change | Verdict |
+|---|---|
+| A holder that a drop found durable is not excused by a later kill | Sound. Such a file may be listed without content only if it was also deleted, which is stricter. |
+| The twin wants the bytes of a provisional move; order is checked once a program could see the change | Sound. The check is put off, and not skipped. The excuse for a copy that waits on a peer is gone. |
+| An undo may take what only the suspect's move kept; an unheard link may give back a name; a chosen copy may be a copy again | Sound. Each needs the rival change itself, and has its record. The first counts removals, and not distinct names. |
+| `sync` may report another device's save as lost | Sound. The device must have held it and lost it, and it must be waived and out of reach. |
+| A returning device's conflict copy need not show under a link that was made while it was out | New, and read by a second reader. The copy must be that device's, and first show in the round of its return. |
+
+Reading the core beside those changes found one wrong answer. A device kept one last whole version for each file, and a conflict copy that was deleted took that place. With the holders away, the file then read as the deleted copy. 2822b54 fixed it.
+The waiver of a former member's save (1352ab6) is sound: it retires nothing, and waits until every member is in reach.
 
 ## Speed
 
