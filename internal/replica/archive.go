@@ -300,6 +300,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	a.strandIfUnexplained(v)
 	if a.noteOtherBranches(v); !whole {
 		r.wants.consider(v, x)
+		r.committer.noteBare(v, x)
 	}
 	if v.Strike {
 		r.checkpoints.noteStub()

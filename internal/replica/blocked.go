@@ -3,6 +3,7 @@ package replica
 import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // A copy is blocked while it would not show here after a power cut, since something that
@@ -25,6 +26,20 @@ func (c *committer) begin() {
 	}
 	a.advanceAll()
 	r.book.Blocked = r.book.Content.Intersect(a.firm.Unsteady(r.book.Content))
+	for v := range a.tree.Each(a.tree.Waiting.Minus(r.book.Content)) {
+		if v.Role != folder.Edit {
+			r.book.Blocked.Add(v.Dot)
+		}
+	}
+}
+
+// noteBare is called with a version that has come without its content. If no member has the
+// bytes of a move or touch, its header counts as a copy, and so that can be blocked too.
+func (c *committer) noteBare(v *folder.Version, x *arrival) {
+	if x.from != nil && !x.notes.Held && v.Role != folder.Edit && c.r.archive.firm.Pending().Has(v.Dot) {
+		c.r.book.Blocked.Add(v.Dot)
+		c.tell(nil, causal.SetOf(v.Dot))
+	}
 }
 
 // foresee is called before a commit of group, and appends the marks that the verdict rests on.

@@ -127,7 +127,7 @@ func (a *archive) unsynced(among causal.Set) causal.Set {
 	none, one := a.r.book.Count(among)
 	tweaks := none.Intersect(a.tree.Shown).Minus(a.tree.Files)
 	for _, p := range a.r.book.Peers {
-		none = none.Minus(tweaks.Intersect(p.Headers))
+		none = none.Minus(tweaks.Intersect(p.Headers).Minus(p.Blocked))
 	}
 	return none.Union(one).Union(among.Intersect(a.firm.Pending())).Union(a.r.book.Stuck(among))
 }

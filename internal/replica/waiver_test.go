@@ -200,3 +200,31 @@ func TestSyncedSaveStillShowsAfterAKillInTheMiddleOfACheckpoint(t *testing.T) {
 	holder.open()
 	holder.wantFile("x", []byte("x0"))
 }
+
+// Such a rename has no copy, and is held along with its header.
+func TestRenameOfAFileThatNobodyHasIsNotSyncedUntilAMemberCanShowIt(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("f0")
+	w.run(time.Second)
+	author.erase("store/chunks")
+	b.erase("store/chunks")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	w.isolate(b)
+	author.inOrder = true
+	author.put("first", random(3<<20))
+	renamed := author.move("f", "g")
+	link := w.connect(author, b)
+	link.urgentOnly = true
+	if w.run(time.Second); !b.archive.tree.Waiting.Has(renamed.Versions[0].Dot) {
+		t.Fatal("the rename is not waiting on the other member")
+	}
+	link.frozen = true
+	author.remove("first")
+	w.run(time.Second)
+	author.wantLevel(renamed, Synced, false)
+	link.frozen = false
+	w.run(time.Second)
+	author.wantLevel(renamed, Synced, true)
+}

@@ -31,7 +31,7 @@ type Book struct {
 	Frontier causal.Frontier
 	Content  causal.Set
 	// Blocked has the copies that would not show here after a power cut, for want of
-	// something that they follow or replace.
+	// something that they follow or replace. It may also have moves that are here without their bytes.
 	Blocked causal.Set
 	// Firm has the firm versions that have content, and that no checkpoint vouches for.
 	// Members merge it by union.
@@ -108,7 +108,7 @@ func (b *Book) Thin(among causal.Set) causal.Set {
 func (b *Book) Stuck(among causal.Set) causal.Set {
 	var blocked causal.Set
 	for _, p := range b.Peers {
-		blocked = blocked.Union(among.Intersect(p.Blocked))
+		blocked = blocked.Union(among.Intersect(p.Blocked).Intersect(p.Content))
 	}
 	if len(blocked) == 0 {
 		return nil

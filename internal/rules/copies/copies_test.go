@@ -39,7 +39,7 @@ func (e *end) change() {
 		e.Content.RemoveAll(dots)
 	}
 	if e.Blocked.RemoveAll(dots); e.rng.IntN(3) == 0 {
-		e.Blocked.AddAll(dots.Intersect(e.Content))
+		e.Blocked.AddAll(dots)
 	}
 	e.untold.Note(nil, dots)
 }

@@ -163,7 +163,7 @@ type News struct {
 	Tips         causal.Frontier
 	Lost, Gained causal.Set
 	Firm         causal.Set
-	// Blocked has those of Gained that are. A copy is gained again when it no longer is.
+	// Blocked has those of Lost and Gained that are. A version is told again when it no longer is.
 	Blocked causal.Set
 }
 
@@ -213,7 +213,7 @@ func (p *Report) Apply(n *News) bool {
 	p.Content.RemoveAll(n.Lost)
 	p.Content.AddAll(n.Gained)
 	if len(p.Blocked)+len(n.Blocked) > 0 {
-		p.Blocked = p.Blocked.Minus(n.Gained).Union(n.Blocked).Intersect(p.Content)
+		p.Blocked = p.Blocked.Minus(n.Lost).Minus(n.Gained).Union(n.Blocked)
 	}
 	p.Firm.AddAll(n.Firm)
 	return p.Headers.Size()+p.Content.Size()+p.Blocked.Size()+p.Firm.Size() <= maxReport
@@ -254,7 +254,7 @@ func (b *Book) Answer(u *Untold, ask Ask) {
 			u.Note(tipsIn(b.Frontier, i), nil)
 		}
 		if ask.Content&(1<<i) != 0 {
-			u.Note(nil, spansIn(b.Content, i))
+			u.Note(nil, spansIn(b.Content, i).Union(spansIn(b.Blocked, i)))
 		}
 		if ask.Firm&(1<<i) != 0 {
 			u.NoteFirm(spansIn(b.Firm, i))
@@ -276,7 +276,7 @@ func (b *Book) Tell(u *Untold) (n News) {
 	count := 0
 	for spans := 0; count < len(u.dots) && spans < most; count++ {
 		gained, lost := u.dots[count:count+1].Intersect(b.Content), u.dots[count:count+1].Minus(b.Content)
-		blocked := gained.Intersect(b.Blocked)
+		blocked := u.dots[count : count+1].Intersect(b.Blocked)
 		n.Gained, n.Lost, n.Blocked = append(n.Gained, gained...), append(n.Lost, lost...), append(n.Blocked, blocked...)
 		spans += gained.CountSpans() + lost.CountSpans() + blocked.CountSpans()
 	}
