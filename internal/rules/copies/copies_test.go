@@ -119,6 +119,17 @@ func TestExchangeEndsWithTheTruth(t *testing.T) {
 	}
 }
 
+func TestHeaderThatADigestProvesIsBlockedUntilTheAnswer(t *testing.T) {
+	a, b := newEnds(nil)
+	d := causal.Dot{Seq: 1}
+	a.Frontier, b.Frontier = causal.Frontier{{Dot: d}}, causal.Frontier{{Dot: d}}
+	a.Content, a.Blocked, b.Content = causal.SetOf(d), causal.SetOf(d), causal.SetOf(d)
+	p := b.Peers[0]
+	if b.Compare(p, a.Digests()); !p.Headers.Has(d) || !p.Blocked.Has(d) {
+		t.Errorf("the peer has %v, of which %v are blocked", p.Headers, p.Blocked)
+	}
+}
+
 func TestLargeReportComesInParts(t *testing.T) {
 	a, b := newEnds(nil)
 	for i := range 20_000 {

@@ -142,6 +142,8 @@ func (b *Book) Compare(p *Report, theirs *Digests) (ask Ask) {
 			setBucket(&p.Blocked, i, spansIn(b.Blocked, i))
 		case content == contentDigest(p.Content, p.Blocked, i):
 		default:
+			// A header can count as a copy, and the answer may yet say that it is blocked.
+			setBucket(&p.Blocked, i, spansIn(p.Headers, i).Minus(spansIn(p.Content, i)).Union(spansIn(p.Blocked, i)))
 			ask.Content |= 1 << i
 		}
 		switch firm := theirs.firm[i]; {
