@@ -42,6 +42,14 @@ A third device has the version before. The file stays listed, and cannot be read
 | It writes it beside the lost one, as a conflict copy | Honest, but the file still fails until someone acts, and each survivor would write one. Not built. |
 | **Keep the earlier version for as long as it takes, and say how to restore it** | Chosen. A cache now keeps it too, unless two others do. `status` suggests `lockbox restore PATH`. |
 
+## Afterwards
+
+Of 8,106 fresh schedules, two failed, and both were faults of a check.
+
+- In seed 6002863 a device had deleted the file, and its history had expired a month later. Only then did an edit made apart arrive, without its content. The check now excuses that,
+  if the first thing to replace the version on that device was a deletion.
+- In seed 6007988 two thieves both claimed a restored version that nobody had. Two liars are beyond the promises, but the check of what a restore brings back has no excuse for them. That is left.
+
 ## Shape
 
 A cache's accounts are now `cache.Ledger` and `cache.Survey`, which take sets and sizes. `replica/trim.go` gathers the facts, and acts. The traces of 156 schedules were the same,

@@ -28,6 +28,8 @@ const (
 	followsALostSave excuse = "follows a save that was lost"
 	// A change shows without the one before it, which could have passed for synced, and whose content is gone.
 	followsALostFile excuse = "follows a synced save that was lost"
+	// A device has let go of a file that it knew only as deleted, and an edit made apart has since brought it back.
+	deletedFirst excuse = "let go as deleted, before an edit of it came"
 	// A read found content not here, and no member that had it was steadily in reach.
 	outOfReach excuse = "read with no holder in reach"
 	// A cache counted on a copy that a thief claimed, or on a disk that had just been lost.

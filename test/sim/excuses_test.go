@@ -197,6 +197,17 @@ var doctorings = []doctoring{
 	}},
 	{followsALostFile, "what it follows was never on two devices", followsAStuckSave(func(t *text) { clear(t.beenOn) })},
 	{followsALostFile, "a survivor has what it follows", followsAStuckSave(func(t *text) { t.lost = false })},
+	{deletedFirst, "the edit came before the deletion", func(r *record, explained bool) excuse {
+		replaces := []causal.Ref{{Dot: r.report.Dot}}
+		edit := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 98}, Replaces: replaces}}
+		strike := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: replaces, Strike: true}}
+		if r.headers.enter(r.b, strike); explained {
+			r.headers.enter(r.a, strike)
+		}
+		r.headers.enter(r.a, edit)
+		r.headers.enter(r.a, strike)
+		return r.headers.whyLetGo(r.a, edit.Dot, causal.SetOf(r.report.Dot))
+	}},
 	{droppedOnAFalseYes, "the disk was lost long before", func(r *record, explained bool) excuse {
 		if r.b.lostUntil = time.Minute; explained {
 			r.b.lostUntil = time.Hour

@@ -86,12 +86,13 @@ func (p *process) checkEarlier(e folder.Entry) {
 		return p.lacks(e.Content) && len(w.ledger.texts[h.content.Sum].beenOn) > 1 ||
 			slices.ContainsFunc(w.ledger.saves, func(s *save) bool { return s.proc == p && s.edit == h.Dot && s.holders != nil })
 	}
-	had := false
+	var had causal.Set
 	for d := range w.watch.twin.under(e.Dot).All() {
-		h := w.watch.twin[d]
-		had = had || h.file == e.File && h.held[p.device] > max(p.lostAt, p.damagedAt, p.killedAt) && owed(h)
+		if h := w.watch.twin[d]; h.file == e.File && h.held[p.device] > max(p.lostAt, p.damagedAt, p.killedAt) && owed(h) {
+			had.Add(d)
+		}
 	}
-	if !had {
+	if len(had) == 0 {
 		return
 	}
 	w.counts["check of an earlier version"]++
@@ -100,5 +101,19 @@ func (p *process) checkEarlier(e folder.Entry) {
 			return
 		}
 	}
+	if why := w.watch.twin.whyLetGo(p.device, e.Dot, had); why != "" && p.lacks(e.Content) {
+		w.excuse(why)
+		return
+	}
 	w.fail(Kept, "%v has let go of %s as it was, though what replaced it is unsynced or not here", p.device, e.Path)
+}
+
+// whyLetGo returns the excuse, if there is one, for d's having none of some versions under the current one.
+func (t twin) whyLetGo(d *device, current causal.Dot, had causal.Set) excuse {
+	for old := range t.under(current).All() {
+		if by, replaced := t[old].first[d]; replaced && t[by].Strike && t.under(old).Union(causal.SetOf(old)).Includes(had) {
+			return deletedFirst
+		}
+	}
+	return ""
 }
