@@ -10,8 +10,12 @@ import (
 
 // marks checks that no edit is lost whose client had not read its file.
 func (j *judge) marks(a *trace.Audit) {
+	found := slices.Clone(a.Marks)
+	for _, v := range j.salvaged(a) {
+		found = append(found, v.Marks...)
+	}
 	for i := range j.Marks {
-		if c := &j.Marks[i]; c.Round <= a.Round && !slices.Contains(a.Marks, c.New.Sum) && j.owed(c, a.End) {
+		if c := &j.Marks[i]; c.Round <= a.Round && !slices.Contains(found, c.New.Sum) && j.owed(c, a.End) {
 			j.fail(markLost, a.Round, "%s", describe(c))
 		}
 	}

@@ -67,6 +67,11 @@ func (j *judge) accounted(a *trace.Audit) map[string]bool {
 			queue = append(queue, sum)
 		}
 	}
+	for _, v := range j.salvaged(a) {
+		if len(j.undid[v.Sum]) > 0 {
+			queue = append(queue, v.Sum)
+		}
+	}
 	accounted := map[string]bool{}
 	for ; len(queue) > 0; queue = queue[1:] {
 		if sum := queue[0]; !accounted[sum] {
@@ -76,6 +81,19 @@ func (j *judge) accounted(a *trace.Audit) map[string]bool {
 		}
 	}
 	return accounted
+}
+
+// salvaged returns the earlier versions that members read back, of files whose every copy
+// had gone. What a lost save replaced is kept if it is there for the user to restore.
+func (j *judge) salvaged(a *trace.Audit) (read []trace.Revision) {
+	for _, s := range j.Salvages {
+		for _, v := range s.Versions {
+			if s.Round <= a.Round && v.Outcome == trace.OK && !v.Current {
+				read = append(read, v)
+			}
+		}
+	}
+	return read
 }
 
 // outOfRoom reports whether a change was refused for lack of space. On the mount, it may

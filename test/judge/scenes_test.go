@@ -27,6 +27,11 @@ var sceneFaults = []fault{
 	{"content is absent a round after a member lost its disk", needlessError, all(emptied(1400, "a"), cachedIn(2, "b"), reads(2100, "b", trace.NotHere, note))},
 	{"so too before one does, with no earlier audit", needlessError, all(unaudited, reads(1150, "b", trace.NotHere, note), emptied(1400, "a"))},
 
+	{"what a lost save replaced cannot be read either", writeLost, all(replacedByALostSave, salvages(1, trace.NotHere, "n"))},
+	{"a file that nothing replaced is only in history", writeLost, all(noteGone, salvages(1, ok, "n"))},
+	{"a lost file's history lacks a mark", markLost, all(marked, salvages(1, ok, "other"))},
+	{"a mark was gone a round before its file was", markLost, all(marked, salvages(2, ok, "m"))},
+
 	{"an undo leaves a file deleted", undoLost, undoLeaves()},
 	{"an undo leaves a file overwritten", undoLost, undoLeaves(taxSpoil)},
 	{"an undo takes back the owner's edit", undoLost, all(undoLeaves(tax), ownerEdits(trace.Saved))},
@@ -70,6 +75,9 @@ var sceneExcuses = []excuse{
 	{"a member had lost its disk, with no earlier audit", needlessError, all(unaudited, reads(1150, "b", trace.NotHere, note)), emptied(1120, "a")},
 	{"its writer was refilling, with no earlier audit", notAsLeft, all(noteGone, unaudited), emptied(1050, "a")},
 
+	{"it was read back when what replaced it was lost", writeLost, replacedByALostSave, salvages(1, ok, "n")},
+	{"it was read back when its file was lost", markLost, marked, salvages(1, ok, "m")},
+
 	{"the file is back", undoLost, undoLeaves(), undoLeaves(tax)},
 	{"its owner has edited it since", undoLost, undoLeaves(taxEdit), ownerEdits(trace.Saved)},
 	{"the owner's edit failed", undoLost, all(undoLeaves(tax), ownerEdits(trace.Saved)), ownerEdits(failed)},
@@ -90,6 +98,18 @@ var sceneExcuses = []excuse{
 
 	{"a later save of the secret got no answer", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e2")), savesSecret(1400, failed, "e2")},
 	{"a secret went with the whole home", ignoredLost, savesSecret(1300, trace.Saved, "e1"), loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
+}
+
+func replacedByALostSave(t *trace.Trace) {
+	all(noteGone, changes(1400, "b", trace.Saved, note, noteCopy), emptied(1450, "b"))(t)
+}
+
+// salvages has an audit try to read one old version, whose bytes are their own mark.
+func salvages(round int, outcome trace.Outcome, sum string) doctor {
+	return func(t *trace.Trace) {
+		old := trace.Revision{Node: "a", Outcome: outcome, Sum: sum, Marks: []string{sum}}
+		t.Salvages = append(t.Salvages, trace.Salvage{Span: trace.Span{Round: round}, Versions: []trace.Revision{old}})
+	}
 }
 
 // unaudited leaves out the audit of the setup, as the lab does.
