@@ -22,6 +22,12 @@ event: it took a directory that can still be described by its id for one that ha
 
 A move was at first reported as a deletion and a creation, since the folder reported only names. [With file ids](mount-identity.md) it is a pair of `MOVED` events.
 
+Under load, events were lost: a move came as `CREATE` alone, and a deletion or `DELETE_SELF` not at all. The helper can act only on what the mount makes up when the
+kernel asks for the name, and the kernel does not ask for a name that it still has. Nothing but the 20 ms wait put the notice that drops the name ahead of the event.
+Once a process had to start in order to write that notice, it often came second. Events now wait until the earlier notices are written. They do so in batches, since a wait for each would
+let an import outrun them. With six copies of the test on two busy cores, 19 runs of 30 failed before, and none of 72 after. The other suspect, that a rename now waits for its bytes, had no part in it.
+`TestWatchersHearThoughTheKernelIsToldLate` stops the process that writes the notices, and so needs no load.
+
 With two devices on loopback, Vite 8.4 served a module that was saved on the other after 32 to 59 ms (six saves, in place and by rename), of
 which 20 are the wait that merges events. An open PCManFM window showed a new file and directory, and dropped a deleted file.
 

@@ -100,8 +100,7 @@ func (in *inotifier) run(ctx context.Context, dir string) {
 			in.mu.Unlock()
 		case <-in.wake:
 			time.Sleep(eventDelay)
-			for ctx.Err() == nil && in.playNext() {
-			}
+			in.playQueue(ctx)
 		}
 	}
 	in.mu.Lock()
@@ -110,39 +109,54 @@ func (in *inotifier) run(ctx context.Context, dir string) {
 	in.dismiss()
 }
 
-func (in *inotifier) playNext() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
+// playQueue plays the events so far, once the kernel has dropped the names that they are
+// about. It would not ask for a name that it still had, and so the helper would miss its scene.
+func (in *inotifier) playQueue(ctx context.Context) {
 	in.table.mu.Lock()
-	if len(in.queue) == 0 {
-		in.queue, in.queued, in.scene = nil, map[event]bool{}, scene{}
-		in.table.mu.Unlock()
-		return false
-	}
-	ev := in.queue[0]
-	in.queue = in.queue[1:]
-	delete(in.queued, ev)
-	s, ok := in.stage(ev)
+	events := in.queue
+	in.queue, in.queued = nil, map[event]bool{}
 	in.table.mu.Unlock()
-	if ok = ok && in.play(s); ev.moved != nil {
-		in.table.mu.Lock()
-		defer in.table.mu.Unlock()
-		if !ok {
-			in.splitMove(ev)
+	select {
+	case <-ctx.Done():
+	case <-in.table.notices.barrier():
+	}
+	for _, ev := range events {
+		if ctx.Err() == nil {
+			in.tell(ev)
+		}
+	}
+}
+
+// tell plays one event. The kernel refuses to repeat a move whose new name a program has
+// found already, so that is told by its halves.
+func (in *inotifier) tell(ev event) {
+	in.mu.Lock()
+	in.table.mu.Lock()
+	s, staged := in.stage(ev)
+	in.table.mu.Unlock()
+	told := staged && in.play(s)
+	in.mu.Unlock()
+
+	var halves []event
+	in.table.mu.Lock()
+	if in.scene = (scene{}); ev.moved != nil {
+		if !told {
+			halves = ev.halves()
 		}
 		in.table.forget(ev.moved, 1)
 	}
-	return true
+	in.table.mu.Unlock()
+	for _, half := range halves {
+		in.tell(half)
+	}
 }
 
-// splitMove tells of a move by its halves. The kernel refuses to repeat one whose new
-// name a program has found already.
-func (in *inotifier) splitMove(ev event) {
+func (ev event) halves() []event {
 	n, gone := ev.moved, eventRemove
 	if n.dir != nil {
 		gone = eventRemoveDir
 	}
-	in.queue = slices.Insert(in.queue, 0, event{op: gone, node: ev.node, name: ev.name}, event{op: eventCreate, node: n.parent, name: n.name})
+	return []event{{op: gone, node: ev.node, name: ev.name}, {op: eventCreate, node: n.parent, name: n.name}}
 }
 
 // stage sets the scene for an event, unless nobody can be waiting for it any more.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -59,6 +61,38 @@ func TestWatchersHearOfRemoteChanges(t *testing.T) {
 			t.Errorf("%s has %d versions", name, n)
 		}
 	}
+}
+
+// holdCourier stops the process that has the kernel drop names, for a while.
+func (d *device) holdCourier(while time.Duration) {
+	d.t.Helper()
+	for _, id := range inThreads("children", fmt.Sprint(d.PID())) {
+		if device, _ := os.Readlink("/proc/" + id + "/fd/3"); device == "/dev/fuse" {
+			pid, err := strconv.Atoi(id)
+			must(d.t, err)
+			must(d.t, syscall.Kill(pid, syscall.SIGSTOP))
+			time.AfterFunc(while, func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // It may have ended.
+			return
+		}
+	}
+	d.t.Skip("this kernel lists no children, or the device has no courier")
+}
+
+func TestWatchersHearThoughTheKernelIsToldLate(t *testing.T) {
+	a, b := pair(t, "inotifywait")
+	a.sh(`for f in first deleted moved; do echo 1 > $f; done`)
+	sync(a, b)
+	b.sh(`cat first deleted moved`)
+	a.sh(`rm first`) // which starts the courier
+	sync(a, b)
+	tree := b.watch(".")
+	b.holdCourier(time.Second)
+	a.sh(`mv moved there`)
+	tree("MOVED_FROM ./moved", "MOVED_TO ./there")
+	sync(a, b)
+	b.holdCourier(time.Second)
+	a.sh(`rm deleted`)
+	tree("DELETE ./deleted")
 }
 
 func TestTailFollowsARemoteLog(t *testing.T) {
