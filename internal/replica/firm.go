@@ -57,11 +57,12 @@ func (a *archive) provisional(m *folder.Meta) bool {
 	})
 }
 
-// mayStand reports whether ref names a live version, which a checkpoint may have yet to bring.
+// mayStand reports whether ref names a live version, which a checkpoint may have yet to bring,
+// or a power cut may have taken.
 func (a *archive) mayStand(ref causal.Ref) bool {
 	d := ref.Dot
 	known := a.live(d) || a.firm.Spared().Has(d) || a.firm.Pending().Has(d)
-	if !known && (a.tree.Replaced(d) || !a.log.Covered().Has(d)) {
+	if !known && (a.tree.Replaced(d) || a.log.Frontier.Has(d) && !a.log.Covered().Has(d)) {
 		return false
 	} else if old := a.tree.Get(d); old != nil {
 		return old.Ref() == ref

@@ -228,3 +228,45 @@ func TestRenameOfAFileThatNobodyHasIsNotSyncedUntilAMemberCanShowIt(t *testing.T
 	w.run(time.Second)
 	author.wantLevel(renamed, Synced, true)
 }
+
+// A power cut can take a header from under the one that replaces it.
+func TestSaveThatComesAfterItsSuccessorSettlesWithIt(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	old := author.put("f", random(3<<20)).Versions[0]
+	author.restart(func() {})
+	next := author.write("f1").Versions[0]
+	for _, v := range []*folder.Version{next, old} {
+		item, _, err := author.archive.shelf.Read(author.archive.tree.Get(v.Dot).Segment, v.Dot)
+		must.Get(0, err)
+		b.mu.Do(func() {
+			in := intake{archive: &b.archive}
+			in.admit(&arrival{Item: item, meta: v.Meta})
+			must.Get(in.finish())
+		})
+	}
+	b.mu.Do(func() { b.archive.hearFirm(causal.SetOf(next.Dot)) })
+	if pending := b.archive.firm.Pending(); len(pending) > 0 {
+		t.Errorf("%v would hold up all that follows it", pending)
+	}
+}
+
+// A device gives up a chain whose envelope it cannot get, and a member later brings all of it.
+func TestWithdrawnSaveShowsWhenItComesAgain(t *testing.T) {
+	w, n := newWorld(t, "author", "b", "c")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	data := random(3 << 20)
+	d := author.put("f", data).Versions[0].Dot
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(author)
+	b.mu.Do(func() { b.archive.retract(b.archive.log.Floor(d.Chain)) })
+	if w.run(10 * lossDelay); !b.archive.tree.Replaced(d) {
+		t.Fatal("the save has not been withdrawn")
+	}
+	w.connectAll()
+	w.run(10 * lossDelay)
+	b.wantFile("f", data)
+}

@@ -79,3 +79,8 @@ func (t *lineage) Enders(v *Version) (dots causal.Set) {
 	}
 	return dots
 }
+
+// Withdrawn reports whether Withdraw has made v past, and nothing has replaced it since.
+func (t *records) Withdrawn(v *Version) bool {
+	return t.Replaced(v.Dot) && !t.forgotten(v.Dot) && !v.Strike && v.by.Authors == nil && len(v.alsoBy) == 0 && !v.recalled()
+}
