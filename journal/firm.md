@@ -125,6 +125,9 @@ The simulator had an excuse for such copies, used 11 times in 2,000 schedules. W
 | A replay staged a save that had shown before the checkpoint came, since it followed a dead version. | The checkpoints' file lists what had taken effect. A save that arrives during the write of that file is still missed, until the next snapshot. |
 | A full disk refused the marks, and nothing cleared the copy once it had room. | Finding room does. |
 
+Later sweeps found two more, both where a header counts as a copy. The move of a file whose bytes nobody has was in no report's content, and so could not be blocked. And a digest could prove a peer's
+headers a round trip before it said which were blocked. A restart of the author still forgets that of a member that is out of reach.
+
 ### A rename could outlive a file that was never synced
 
 A move waited while its file's first version was pending. If that version died unsynced, as when someone deleted its placeholder,
@@ -143,6 +146,11 @@ At first the author only marked it firm. It was then called synced before any ot
 The 30 changes that showed "ahead of a change which the same program made first" looked like a fault of order. In the three that were traced, the earlier change was the rename of a lost file, which shared
 that file's waiver without being named in it. Its author now waives it by name. One more cause of different folders was a move that its author had let go as history and then needed again: it still counted as having
 no content, so nobody waived it.
+
+Two more causes of different folders looked like faults of the new flag, and had no part in it:
+
+- A power cut took a header from under its successor. When it came again it was none of that successor's victims, and so stayed pending for good, with all that followed it.
+- A device gave up a chain and withdrew a waiting save on it. A peer then brought the chain back, and the save stayed history. If a checkpoint brings it back instead, it still may.
 
 ## Acknowledgements, and answers after a loss
 

@@ -257,12 +257,14 @@ func TestWithdrawnSaveShowsWhenItComesAgain(t *testing.T) {
 	w, n := newWorld(t, "author", "b", "c")
 	author, b := n[0], n[1]
 	w.isolate(author)
+	w.isolate(n[2])
 	data := random(3 << 20)
 	d := author.put("f", data).Versions[0].Dot
 	w.connect(author, b).urgentOnly = true
 	w.run(time.Second)
 	w.isolate(author)
 	b.mu.Do(func() { b.archive.retract(b.archive.log.Floor(d.Chain)) })
+	w.connect(b, n[2])
 	if w.run(10 * lossDelay); !b.archive.tree.Replaced(d) {
 		t.Fatal("the save has not been withdrawn")
 	}
