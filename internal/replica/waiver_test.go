@@ -272,3 +272,20 @@ func TestWithdrawnSaveShowsWhenItComesAgain(t *testing.T) {
 	w.run(10 * lossDelay)
 	b.wantFile("f", data)
 }
+
+func TestRenameIsWholeOnceItsEditIsThoughNobodyOffersIt(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	author.put("f", random(3<<20))
+	link := w.connect(author, b)
+	link.urgentOnly = true
+	w.run(time.Second)
+	author.stalled = true // It commits nothing, and so never reports the rename.
+	rename := b.move("f", "g").Versions[0].Dot
+	w.run(time.Second)
+	link.urgentOnly = false
+	if w.run(time.Second); !b.book.Content.Has(rename) {
+		t.Error("the rename waits for bytes that are here")
+	}
+}

@@ -123,11 +123,25 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	w.unqueue(d)
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
+		w.recheckMoves(d)
 		r.archive.firm.Here(d)
 		r.archive.advance()
 	}
 	w.sweepSoon()
 	w.poke()
+}
+
+// recheckMoves looks again at the provisional moves of a version that has come, since they
+// have its bytes, and no peer need offer them.
+func (w *wants) recheckMoves(of causal.Dot) {
+	a := &w.r.archive
+	for _, d := range a.firm.Followers(of) {
+		if w.current.Has(d) || w.large.Has(d) {
+			if v := a.tree.Get(d); v != nil && v.Provisional {
+				w.unchecked.Add(d)
+			}
+		}
+	}
 }
 
 func (w *wants) unqueue(d causal.Dot) (was bool) {

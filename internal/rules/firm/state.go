@@ -102,6 +102,9 @@ func (s *State) Followed() causal.Set {
 	return causal.SetOf(slices.SortedFunc(maps.Keys(s.users), causal.Dot.Compare)...)
 }
 
+// Followers returns the versions that may be waiting for a pending one.
+func (s *State) Followers(d causal.Dot) []causal.Dot { return s.users[d] }
+
 // Expect makes pending some versions whose headers have yet to come, as a checkpoint does.
 func (s *State) Expect(dots causal.Set) {
 	dots = dots.Minus(s.Pending())
