@@ -24,7 +24,9 @@ type catchUp struct {
 	catchup.Start
 	catchup.Fill
 	filledOnDisk bool
-	refilled     bool // it has become filled in this run
+	// joined is set until a store that Join made is first filled, and so has lost nothing.
+	// refilled is set once one that may have lost something has become filled in this run.
+	joined, refilled bool
 	// whole is set while the device tells its peers that it lacks no header. For that it
 	// must be filled and have started, and its report must have all the headers that it
 	// had by then. owed has those that the report still lacks.
@@ -37,11 +39,14 @@ type catchUp struct {
 	awaited, small causal.Set
 }
 
-// An empty file says that a store is filled.
+// An empty file says that a store is filled, and another that it is still as Join made it.
 func filledName(dir string) string { return path.Join(dir, "filled") }
+func joinedName(dir string) string { return path.Join(dir, "joined") }
 
-func isFilled(fsys disk.FS, dir string) (bool, error) {
-	_, err := disk.ReadFile(fsys, filledName(dir))
+func isFilled(fsys disk.FS, dir string) (bool, error) { return exists(fsys, filledName(dir)) }
+
+func exists(fsys disk.FS, name string) (bool, error) {
+	_, err := disk.ReadFile(fsys, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -246,7 +251,8 @@ func (c *catchUp) hearPeers() {
 	gaps.Lost, gaps.Blocked = len(r.snapshots.lost) > 0, r.space.isFull() || a.staging()
 	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
 	if c.EndRefill(heard, gaps) {
-		c.refilled, c.owed = true, a.log.Frontier.Dots()
+		// Nothing can have been synced before a circle's second device had it.
+		c.refilled, c.joined, c.owed = !c.joined || len(r.log.Devices()) > 2, false, a.log.Frontier.Dots()
 		r.erasure.refilled()
 		c.changed()
 	}
@@ -261,12 +267,12 @@ func (c *catchUp) saveFilled() (err error) {
 	r := c.r
 	var filled, was bool
 	r.mu.Do(func() { filled, was = c.Filled, c.filledOnDisk })
-	if name := filledName(store.IndexDir(r.cfg.Tenure)); filled == was {
+	if dir := store.IndexDir(r.cfg.Tenure); filled == was {
 		return nil
 	} else if !filled {
-		err = disk.Remove(r.cfg.Disk, name)
-	} else if err = r.store.Commit(lane.Bulk); err == nil {
-		err = store.Touch(r.cfg.Disk, name)
+		err = disk.Remove(r.cfg.Disk, filledName(dir))
+	} else if err = errors.Join(r.store.Commit(lane.Bulk), disk.Discard(r.cfg.Disk, joinedName(dir))); err == nil {
+		err = store.Touch(r.cfg.Disk, filledName(dir))
 	}
 	if err == nil {
 		r.mu.Do(func() { c.filledOnDisk = filled })

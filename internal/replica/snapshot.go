@@ -229,7 +229,10 @@ func (s *snapshots) load() (err error) {
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())
-	if r.catchUp.Filled, err = isFilled(cfg.Disk, dir); err != nil {
+	if r.catchUp.Filled, err = isFilled(cfg.Disk, dir); err == nil && !r.catchUp.Filled {
+		r.catchUp.joined, err = exists(cfg.Disk, joinedName(dir))
+	}
+	if err != nil {
 		return err
 	}
 	r.catchUp.filledOnDisk = r.catchUp.Filled
