@@ -150,6 +150,7 @@ no content, so nobody waived it.
 Two more causes of different folders looked like faults of the new flag, and had no part in it:
 
 - A power cut took a header from under its successor. When it came again it was none of that successor's victims, and so stayed pending for good, with all that followed it.
+  Counting it was not enough: if it came as a stub, nothing searched for the group that it completed.
 - A device gave up a chain and withdrew a waiting save on it. A peer then brought the chain back, and the save stayed history. If a checkpoint brings it back instead, it still may.
 
 ## Acknowledgements, and answers after a loss
@@ -190,6 +191,7 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 
 - An undo of content that is not here is called saved before it shows. So is a link to, or a change of mode of, a file whose only copy is lost.
 - The files of one import have no order among themselves.
+- A device whose content for a version comes with an unrelated one does not notice until a peer offers it, or it restarts (seed 203001670 on 7eda718).
 - When a lost placeholder has been renamed over a file, that file comes back, as it should. The simulator once called that a fault (seed 10028629 on 77ec512), and has no excuse for it yet.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
 - A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.

@@ -137,6 +137,17 @@ func TestWaiverFreesFollowersOfTheLostSaveAlone(t *testing.T) {
 	}
 }
 
+func TestVersionThatComesAfterItsReplacerJoinsItsGroup(t *testing.T) {
+	var s State
+	s.Add(&Version{Dot: dot(0), Stub: true})
+	s.Add(&Version{Dot: dot(2), Needs: []causal.Dot{dot(0)}, Replaces: []causal.Dot{dot(1)}, Synced: true})
+	drain(&s)
+	s.Add(&Version{Dot: dot(1), Replaces: []causal.Dot{dot(0)}, Stub: true})
+	if drain(&s); len(s.Pending()) > 0 {
+		t.Fatalf("%v are pending", s.Pending())
+	}
+}
+
 func BenchmarkChainOfFollowers(b *testing.B) {
 	for b.Loop() {
 		var s State

@@ -120,6 +120,9 @@ func (s *State) Add(v *Version) (show bool) {
 	if !s.Pending().Has(d) {
 		s.open[inEffect].Add(d)
 		s.open[settled].Add(d)
+		if len(v.Bases) == 0 { // A checkpoint brings many in any order, and its gate has them all tried again.
+			s.rejoin(d)
+		}
 	}
 	s.stubs.Remove(d)
 	for _, fact := range [...]struct {
@@ -141,6 +144,23 @@ func (s *State) Add(v *Version) (show bool) {
 	s.try(d)
 	show, s.step.Show = len(s.step.Show) > shown, s.step.Show[:shown]
 	return show
+}
+
+// rejoin has the replacers of a version that has come after them, as it can after damage, tried again.
+func (s *State) rejoin(d causal.Dot) {
+	if !s.spared.Has(d) {
+		return
+	}
+	var by causal.Set
+	for user, e := range s.edges {
+		if slices.Contains(e.replaces, d) {
+			by.Add(user)
+		}
+	}
+	for user := range by.All() {
+		s.users[d], s.queue = append(s.users[d], user), append(s.queue, user)
+	}
+	s.tangled = [stages]bool{true, true}
 }
 
 func (s *State) isSettled(d causal.Dot) bool { return !s.Pending().Has(d) }
