@@ -80,6 +80,34 @@ More wrong guesses:
 - After an erasure, two things escaped the doubt: the base of a save that had shown and then receded, and a new file once it was listed as a placeholder.
 - A refill seemed to be over once all that a checkpoint lists had come. It is over when that has also taken effect.
 
+### A later reading
+
+Another reader took all that changed in `internal/` from 77ec512 to d3c3240, about 2,700 new lines, once, and looked most at where changes meet. One fault failed a test.
+
+**A second device could neither list the folder nor take a new file during its first sync.** All that a founder saves alone is pending, so the files of one `cp -r` wait for each other.
+A join looked like an erasure, and so the doubt after a refill held while a small file waited for a large one. Readers had just been made to wait for that doubt, so a listing waited for the download.
+
+| Option | Why not |
+|---|---|
+| Doubt only while small files are coming. | An emptied device would again deny a synced file. |
+| Doubt only the names that wait. | It is the better rule, but every caller of `Doubt` would have to name its path. |
+| No new device doubts. | Two other members may have synced the save, and lost its mark. |
+| **`join` marks the store, and a circle's second device does not doubt.** | Chosen. Nothing can have been synced without it. |
+
+The reader's first guess was that listings waited for nothing, and could just go ahead. They would have been refused.
+
+These were suspected, and read as sound without a new test: envelopes opened ahead of their turn (they are opened again unless the very same table is in force), a burst's held deletions,
+a blocked copy that nothing clears, the recursion in `Plan.follow`, the new rows in an index of format 2, and the key of the pins. No lost file, data race or way round a gate was found. The changes to congestion control and the mount's courier were only skimmed.
+
+Still open:
+
+- A third device, or one that returns, still waits as above if it joins during such an upload. The simulator's joins do not mark the store.
+- A backup that is made between a join and the first fill keeps the mark. Restored, it does not doubt, and nor does any filled backup that is not found to be old.
+- Unproved: in a folder with ignore rules, a doubt that lasts until an absent member returns refuses every new file, though no rules file is among what waits.
+  While such a doubt's content is coming, `put` and `rm` of existing files wait for it too.
+- Unproved: the answer to a pull ranks below the backlog, so a new device may list late if thousands of large files have one copy.
+- Seed 770314 failed `kept` just before 8d3e76d. A device let a file go as deleted before a concurrent edit came. The check excuses that only if the deletion struck an ancestor of the edit, and here it struck a rival.
+
 ## Changes that follow a lost save
 
 Four causes are fixed, each with a test in `replica/waiver_test.go`. Each left folders different for good.
