@@ -165,13 +165,17 @@ func (l *losses) isLost(d causal.Dot) bool {
 }
 
 // forsaken returns the files whose content no member has, once all are in reach to say so.
-// They stay until a user replaces them.
-func (l *losses) forsaken() causal.Set {
+// They stay until a user replaces them. While a member is away it looks only among known.
+func (l *losses) forsaken(known causal.Set) causal.Set {
 	r := l.r
-	if len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || r.space.isFull() {
+	everyone := len(slices.Collect(r.peers.flows())) == len(r.book.Peers)
+	if !everyone && len(known) == 0 || r.space.isFull() {
 		return nil
 	}
 	state := &r.archive.firm // A synced file stays in effect though an old disk of its author's has waived it.
 	none, _ := r.book.Count(r.archive.tree.Files.Union(r.wants.damaged.Intersect(state.Waiting())).Minus(state.Waived().Intersect(state.Waiting())))
+	if !everyone {
+		return none.Intersect(known)
+	}
 	return none
 }

@@ -38,6 +38,8 @@ type Receipt struct {
 	barrier *barrier
 	// unfollowed is for the author, while it writes the versions.
 	unfollowed causal.Set
+	// met is the most members that have been in reach at once while it was waited for.
+	met int
 	// lost is set while one of them is known to be lost.
 	lost bool
 }
@@ -48,6 +50,8 @@ type barrier struct {
 	// awaited is what the peers held as the last of them answered the ping.
 	awaited  causal.Set
 	answered bool
+	// forsaken has those of them that every member has said it lacks.
+	forsaken causal.Set
 	// returning is set while files of an earlier tenure have yet to be counted.
 	returning bool
 	// headers is set if the caller wants no content.
@@ -172,7 +176,7 @@ func (r *Replica) Reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	r.stopBurst()
 	// A removed device's peers may be removed too, for all that it knows.
-	if level > Saved && (!r.log.Live(r.self) || t.barrier != nil && !t.crossed(r)) {
+	if level > Saved && (!r.log.Live(r.self) || (level == All || t.barrier != nil) && t.awaitsReturn(r) || t.barrier != nil && !t.crossed(r)) {
 		return nil, false
 	}
 	if t.barrier != nil && !t.barrier.headers && level > Saved && (t.lost || len(r.losses.tell()) > 0) {
@@ -208,6 +212,13 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	}
 	holders, ok := t.atLevel(r, t.last, level)
 	return holders, ok && r.health.check() == nil
+}
+
+// awaitsReturn reports whether a member's connection may only be in the middle of being replaced.
+func (t *Receipt) awaitsReturn(r *Replica) bool {
+	n := len(slices.Collect(r.peers.flows()))
+	t.met = max(t.met, n)
+	return n < t.met && r.wants.reconnecting()
 }
 
 // atLevel reports whether a version, or one that replaced it, has a level, and where.
@@ -301,9 +312,16 @@ func (t *Receipt) crossed(r *Replica) bool {
 	// This is asked after every frame, so what is quickest to find comes first.
 	awaits := func(coming causal.Set) bool { return len(coming.Intersect(b.awaited)) > 0 }
 	for f := range r.peers.flows() {
-		if awaits(f.lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.outstanding && r.catchUp.Partial {
+		if !f.reported() || awaits(f.lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.outstanding && r.catchUp.Partial {
 			return false
 		}
 	}
-	return (b.headers || !awaits(r.committer.undurable()) && !awaits(r.wants.coming()) && !awaits(r.losses.forsaken())) && !r.catchUp.expectsRemovals()
+	if !b.headers {
+		if awaits(r.committer.undurable()) || awaits(r.wants.coming()) {
+			return false
+		} else if b.forsaken = r.losses.forsaken(b.forsaken).Intersect(b.awaited); len(b.forsaken) > 0 {
+			return false
+		}
+	}
+	return !r.catchUp.expectsRemovals()
 }
