@@ -211,6 +211,11 @@ Three suspicions of the reading were tested:
 
 The outside check found one more. A device that is far behind serves unasked what it has written in this run, and an upgrade writes every file. Only bytes that a user has saved count now.
 
+It also saw `sync` succeed, with seven files on no member, in the 2 ms in which a connection moved from TCP to QUIC. A member with no session counted as away.
+A sync, or a wait for all, now gives a member that it has met 2 s to return, and remembers what every member has said it lacks. One that begins in that very gap still takes the member for away.
+
+Two seeds were not traced. In 202300209, on d3c3240, a firm version is listed that no member holds. In 203001670, on 7eda718, one copy is left after a lie and an emptied disk.
+
 Wrong guess: "would not survive a power cut" sounded like an early acknowledgement. In the three that were traced, every byte was on the disk.
 
 ## What is left
