@@ -168,12 +168,12 @@ func TestSaveGoesToOneOtherPeerWhenTheQuickestHasVanished(t *testing.T) {
 func TestSavesOnASlowLongPathAreRepaired(t *testing.T) {
 	farApart(t, 2, wan.Shape{RTT: 150 * time.Millisecond, Mbit: 5, Loss: 0.01}, func(c *farCircle) {
 		var waits []time.Duration
-		for range 45 {
+		for range 5 + 160 { // With 40, chance alone failed one run in 60.
 			time.Sleep(time.Second)
 			waits = append(waits, c.save(200_000))
 		}
-		if slices.Sort(waits[5:]); waits[5+34] > 560*time.Millisecond {
-			t.Errorf("more than five of 40 saves waited for a lost packet: %v", waits[5:])
+		if slices.Sort(waits[5:]); waits[5+139] > 560*time.Millisecond {
+			t.Errorf("more than one save in eight waited for a lost packet: %v", waits[5:])
 		}
 	})
 }
