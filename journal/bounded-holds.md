@@ -69,6 +69,7 @@ Sending history along treated the symptom, and at 200,000 files still took 27 s 
 
 With the second row, a million took 186 s, and a join before the removal 43 s. The third was not run at a million. 0.1.1 took 10.1 s beside them, and the goal of 40 s is missed. The newcomer's lock is the limit:
 a file's three changes take a few dozen lookups and writes, and none stands out. To meet the goal it would have to take the current files first and history afterwards, which needs a checkpoint made on demand.
+A later profile, and two small gains, are in [slower than 0.1.1](slower-than-0.1.1.md#a-new-device-after-a-restore).
 
 ## Small files
 
