@@ -87,4 +87,4 @@ its cuts are futile. The same path gives 99 ms, 311 ms and 5.0 s; the kernel's B
 - Under about 5 Mbit/s a save of 64 kB or more may take the bulk lane, which has no repair packets. On a path of 150 ms and 1% loss that
   raised the p90 of 200 kB from 532 ms to 650, and looked like a fault of the control. A save now stays on the urgent lane unless a chunk
   takes longer than a round trip, too.
-- Steady small requests keep a spell open, so a peak that is too high is not corrected while they last.
+- Steady small requests kept a spell open, and could pass for the path's limit. [slow-saves.md](slow-saves.md) has the cure.

@@ -144,7 +144,14 @@ return got cheaper (above), which did not carry over. The three runs also got sl
 
 In the first two, the p99 of nearly every other 10 s was 74 to 116 ms. In the third, the commonest causes of a slow save were the receipt (787), the way (744) and no session (436, with a median of 4.3 s). With the generator ten seconds
 late, the cores that 325 devices share are the first suspect, and then the tunnels between the machines, which took most of a core each during setup. A first attempt with 1,500-byte tunnels never finished its setup:
-a machine retransmitted 13,000 SYNs a second. That may be the product's dials feeding themselves, and deserves a look.
+a machine retransmitted 13,000 SYNs a second. We suspected the product's dials of feeding themselves.
+
+They do not. On a made-up clock we counted one device's dials, and a repeated SYN for each second that one hung. Cut off from four members and three hubs, it makes 2 dials and 4 to 5 repeats a second, and
+no more after 80 s than at first. For a machine's 2,600 devices that is about 12,000, so the figure is what devices send when nothing answers.
+
+The count did show one waste. A member that had missed a removal drew 4 dials and 16 repeats a second from each of the others, for ten minutes. If it was last reached over QUIC the pings find it as soon, so it now draws 0.35 and 1.4 (a13e061).
+That touches only circles with a recent eviction. A new profile of a return, with 529 devices, again had no large item: QUIC's loop 13%, the collector 13%, TLS 10%, the scheduler 10% and the lab's link about 15%. So the goal of 15 ms stays missed,
+and the fleet's worst 10 s is not explained.
 
 ## Wrong turns
 

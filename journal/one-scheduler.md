@@ -67,7 +67,7 @@ So the scheduler takes `rough-day` most of the way, and does nothing for the oth
 Their p99 is a save of about 450 kB. Padding and packet headers add 8% to its bytes, and the two devices and the lab's timers 5 ms, which makes 1.15 to 1.2. The rest is the tenth or so of such saves
 that start on a path whose rate is unknown or remembered too low, or go first to a peer that has just vanished. With the new control's first version that was a quarter, and cost them 50 to 100 ms.
 
-The worst timed save of `rough-day` fell from 8.4 s to 0.86 s. That of `home-office` is 1.3 s, on a device that is refilling: its full downlink slows its acknowledgements, and its path's rate collapses.
+The worst timed save of `rough-day` fell from 8.4 s to 0.86 s. That of `home-office` is 1.3 s, on a device that is refilling: its full downlink slows its acknowledgements, and its path's rate collapses. That has since [been mended](slow-saves.md#three-faults).
 
 With 20 ms of jitter and a seed that we had not used, `office-day` gave 103 ms over a floor of 75, and `home-office` 226 over 172. Each had one save of 4.4 s, on a device that had just restarted and had no session for that long.
 On 32 cores, these two workloads always ran side by side.
@@ -101,6 +101,7 @@ Counted so, `rough-day` through the mount gave 202 ms, and 1.1 s at worst. Our o
 ### Left open
 
 - A device that returns with 500 files and an eviction behind takes 1.6 to 1.7 times its floor, where the goal is 1.5. Headers and packets make 1.2, meeting again 0.1, and the rest is the rate that the author loses while its peer passes the files on.
+  [slow-saves.md](slow-saves.md#the-backlog) has three more attempts.
 - The first 256 KiB on a path leave before its rate is known, or known to have fallen. At 1 Mbit/s a note behind them waits 2 to 8 s, once.
 - A device that is still sending its backlog to the first peer answers the others' pulls only by a trickle.
 
