@@ -153,7 +153,9 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 		ack.Bytes += int(p.BytesAcked)
 		c.backlog.acked(int(p.BytesAcked))
 	}
-	c.flight = flight - quiccc.ByteCount(ack.Bytes)
+	if c.flight = flight - quiccc.ByteCount(ack.Bytes); c.flight == 0 && len(lost) == 0 {
+		c.backlog = backlog{} // QUIC drops the handshake's packets without a word, and they are not owed.
+	}
 	if len(acked) > 0 {
 		newest := acked[len(acked)-1].PacketNumber
 		if len(lost) >= 3 && now.Sub(c.awaiting) > 2*c.model.RTT()+2*congestion.AckDelay {

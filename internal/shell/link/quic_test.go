@@ -281,11 +281,11 @@ func TestSavesOnWiFi(t *testing.T) {
 		p.Reshape(wifi)
 		for _, size := range []int{4000, 66_000, 900_000} {
 			var waits []time.Duration
-			for range 15 {
+			for range 90 { // With 15, chance alone failed one run in 20.
 				time.Sleep(time.Second)
 				waits = append(waits, p.save(size))
 			}
-			if slices.Sort(waits); waits[11] > wifi.Floor(size)*13/10 {
+			if slices.Sort(waits); waits[71] > wifi.Floor(size)*13/10 {
 				t.Errorf("the floor is %v, and saves took %v", wifi.Floor(size), waits)
 			}
 		}
