@@ -41,7 +41,7 @@ func (r *run) audit() {
 	}
 	for _, m := range r.members {
 		if r.rotten(m) {
-			r.verify(m) // Damage that nobody has read is found no other way.
+			r.mend(m) // Damage that nobody has read is found no other way.
 		}
 		r.sync(m)
 	}
@@ -167,6 +167,35 @@ func (r *run) verify(m *machine) (damaged int) {
 		r.t.Fatalf("%s fails to verify: %+v", m.Name, result)
 	}
 	return report.Damaged
+}
+
+// mend runs verify on a member whose bytes were altered. It may find old versions for which no
+// repair exists, if their file has been purged on every other member. The next verify must pass.
+func (r *run) mend(m *machine) {
+	var report struct{ Unreadable []string }
+	result := m.Try(nil, "--json", "verify")
+	repairable := func(name string) bool {
+		path, version, _ := strings.Cut(name, " (version ")
+		return !strings.HasSuffix(version, "in history)") ||
+			slices.ContainsFunc(r.members, func(other *machine) bool { return other != m && !r.purged(other, path) })
+	}
+	err := json.Unmarshal([]byte(result.Stdout), &report)
+	if err != nil || result.Status != 0 && (len(report.Unreadable) == 0 || slices.ContainsFunc(report.Unreadable, repairable)) {
+		r.t.Fatalf("%s fails to verify: %+v", m.Name, result)
+	}
+}
+
+// purged reports whether a member has been told to forget a file's history, under any of its names.
+func (r *run) purged(m *machine, path string) bool {
+	names := map[string]bool{path: true}
+	for range r.trace.Namings { // Each pass follows at least one more link.
+		for _, c := range r.trace.Namings {
+			if c.Linked != "" && (names[c.Linked] || names[c.New.Path]) {
+				names[c.Linked], names[c.New.Path] = true, true
+			}
+		}
+	}
+	return slices.ContainsFunc(r.trace.Purges, func(c trace.Change) bool { return c.Node == m.Name && names[c.Old.Path] })
 }
 
 // An entry is a row of `lockbox ls`.

@@ -28,15 +28,18 @@ func (r *run) giveUpLost() {
 func (r *run) giveUpListed(m *machine) {
 	// Each step can rename conflict copies, under any of a file's names, so it lists them anew.
 	r.world.Eventually("no lost file is left", func() error {
-		var entries []entry
-		m.JSON(&entries, "ls", "-R")
-		i := slices.IndexFunc(entries, func(e entry) bool { return e.Type == "file" && e.Copies == 0 && !e.Ignored })
-		if i < 0 {
+		lost := m.lostFiles()
+		if len(lost) == 0 {
 			return nil
 		}
-		r.giveUp(m, entries[i])
-		return fmt.Errorf("%s has no copy", entries[i].Path)
+		r.giveUp(m, lost[0])
+		return fmt.Errorf("%s has no copy", lost[0].Path)
 	})
+}
+
+func (m *machine) lostFiles() (entries []entry) {
+	m.JSON(&entries, "ls", "-R")
+	return slices.DeleteFunc(entries, func(e entry) bool { return e.Type != "file" || e.Copies > 0 || e.Ignored })
 }
 
 func (r *run) giveUp(m *machine, e entry) {
@@ -45,9 +48,18 @@ func (r *run) giveUp(m *machine, e entry) {
 		s.Versions = append(s.Versions, member.revisions(s.File.Path)...)
 	}
 	// History also lists the file's present conflict copies, which are no earlier version of it.
-	s.Restored = e.ConflictOf == "" && slices.ContainsFunc(s.Versions, func(v trace.Revision) bool { return !v.Current && v.Outcome == trace.OK })
+	earlier := slices.IndexFunc(s.Versions, func(v trace.Revision) bool { return !v.Current && v.Outcome == trace.OK })
+	s.Restored = e.ConflictOf == "" && earlier >= 0
 	if r.trace.Salvages = append(r.trace.Salvages, s); s.Restored {
-		m.Run("restore", e.Path, "--wait", "saved")
+		// Each member has a history of its own.
+		holder := r.members[slices.IndexFunc(r.members, func(h *machine) bool { return h.Name == s.Versions[earlier].Node })]
+		holder.Run("restore", e.Path, "--wait", "saved")
+		r.world.Eventually(m.Name+" shows the restored file", func() error {
+			if slices.Contains(m.lostFiles(), e) {
+				return fmt.Errorf("%s has no copy", e.Path)
+			}
+			return nil
+		})
 	} else {
 		m.Run("rm", e.Path, "--wait", "saved") // It may follow another lost file, and sync only once that has gone too.
 	}
