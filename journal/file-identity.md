@@ -157,7 +157,20 @@ Both now come back as one. Whether the name is new, or one that the circle has s
 
 Each of the three excuses has a doctored record in `test/sim/names_test.go`.
 
+## Three more seeds
+
+All three said that a replaced version or an old name was back. I suspected the new rules for sides that are set apart, which had no part in them.
+
+| Seeds | Verdict |
+|---|---|
+| 1080 on fefc700, 204006683 on 71171d4 | The check. A returning device's link names its origin, and the check took any version with that origin for the old bytes. The link showed other bytes. |
+| 5700327 on 28e1840 | The check. It looked like a link, but one device had renamed a conflict copy to its file's name while another renamed the same file away. One of two such renames has to lose. |
+
+The first now passes only for a move with other bytes, after a save that took no name. The second passes only if the renamer's count of moves shows that it had not heard.
+Both have doctored records in `test/sim/names_test.go`, and each seed passes on its own commit with only the check changed.
+
 ## Open
 
+- If a returning device last restored a linked file, its links name the origin of the restored bytes. So an undo of that author, and not of the linker, would find them. This was read in the code, and not tested.
 - A linked file can be the original under one name and a copy under another. The kernel does not say by which name a file was opened, so the mount may save it by the copy's, which then becomes a real name. No bytes are lost.
 - The event that tells watchers of a replaced inode clears its link count in the kernel. An `ln` that stalls for over 20 ms between its lookup and its link, across a remote edit, could then fail with `ENOENT`. It was seen only through `/proc/self/fd`.

@@ -226,7 +226,8 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 - The files of one import have no order among themselves.
 - The rename of a placeholder goes back to waiting when that file is waived, and is waived itself only a few seconds later. A `sync` in between succeeds without it (seed 5702309 on 28e1840).
   Having `sync` wait for it would last until every member is in reach.
-- Two failures were seen and not traced to a cause: a link made apart from a rename brings the old name back (5700327 on 28e1840), and a restored version is back (204006683 on 71171d4).
+- A device that joins again can bring back a linked file twice, as links and as a copy, if the members in reach have never had its bytes (seed 1080 on fefc700). The copy stays when the original arrives.
+  See [Three more seeds](file-identity.md#three-more-seeds).
 - A device whose content for a version comes with an unrelated one does not notice until a peer offers it, or it restarts (seed 203001670 on 7eda718).
 - When a lost placeholder has been renamed over a file, that file comes back, as it should. The simulator once called that a fault (seed 10028629 on 77ec512), and has no excuse for it yet.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.

@@ -38,7 +38,10 @@ func (e *ending) checkVacated(s *save) *problem {
 		// Had the rename's author heard of a link, the file would have had further or lost names.
 		unheard := other.what == "link" && other.by != s.by && other.source != nil && other.source.File == old.File &&
 			(old.Extra == nil || len(old.Extra.Links)+len(old.Extra.Unlinked) == 0)
-		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || unheard))
+		// To give a copy its file's name is a rename too. Had the author heard of it, the file would have had more moves.
+		chosen := other.what == renames && other.by != s.by && other.source != nil && other.source.File == old.File &&
+			other.source.ConflictOf == other.path && old.Moves <= other.source.Moves
+		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || unheard || chosen))
 	})
 	overruled := slices.ContainsFunc(e.saves, func(other *save) bool {
 		return other != s && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {

@@ -117,7 +117,7 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old):
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
-		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || e.broughtBack(f) || s.holders == nil):
+		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || onlyNames(f, s, old) || e.broughtBack(f) || s.holders == nil):
 		default:
 			return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, f.Path)
 		}
@@ -129,6 +129,12 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 // device that joins again brings back whatever the members in reach have never had.
 func repeats(v *folder.Version, id folder.VersionID) bool {
 	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id && v.Extra.Origin.Place.N == 0
+}
+
+// onlyNames reports whether f repeats old for its names alone, as the link of a device that
+// joins again does, while s took away only old's bytes.
+func onlyNames(f folder.Entry, s *save, old folder.Entry) bool {
+	return s.text != nil && s.source == nil && f.Version.Role == folder.Move && f.Content.Sum != old.Content.Sum
 }
 
 // broughtBack reports whether a user has asked for a file's text again, or has made a change

@@ -56,3 +56,49 @@ func TestChosenCopyIsACopyAgainOnlyBesideALaterSave(t *testing.T) {
 		}
 	}
 }
+
+func TestOldNameMayStayOnlyByAChoiceThatTheRenameHadNotHeardOf(t *testing.T) {
+	for _, choice := range []string{"unheard", "heard", "the renamer's", "of another file"} {
+		r := newRecord()
+		side := r.report
+		side.Path, side.ConflictOf = "report (conflict)", "report"
+		chose, _ := r.rename(side, "report")
+		switch chose.by = r.b; choice {
+		case "heard":
+			r.report.Moves++
+		case "the renamer's":
+			chose.by = r.a
+		case "of another file":
+			chose.source.File = folder.FileID{2}
+		}
+		s, _ := r.rename(r.report, "moved")
+		if problem := r.checkVacated(s); (problem == nil) != (choice == "unheard") {
+			t.Errorf("the choice was %s: %v", choice, problem)
+		}
+	}
+}
+
+func TestEditedVersionMayBeRepeatedOnlyForItsNames(t *testing.T) {
+	for _, back := range []string{"as a link", "with its bytes", "as an edit", "after a deletion", "after a rename over it"} {
+		r := newRecord()
+		r.report.ID = folder.VersionID{1}
+		s, link := r.put("report", r.report)
+		link.Dot.Seq += 100
+		link.Version.Role, link.Version.Extra = folder.Move, &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}
+		switch back {
+		case "with its bytes":
+			link.Content = r.report.Content
+		case "as an edit":
+			link.Version.Role = folder.Edit
+		case "after a deletion":
+			s, _ = r.add("remove", "report", nil, r.report)
+		case "after a rename over it":
+			_, other := r.put("other")
+			s.source = &other
+		}
+		r.final = []folder.Entry{link}
+		if problem := r.checkGone(s, r.report); (problem == nil) != (back == "as a link") {
+			t.Errorf("back %s: %v", back, problem)
+		}
+	}
+}
