@@ -186,6 +186,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if errors.Is(err, syscall.ESTALE) && (e.Kind == folder.File || e.Kind == folder.Symlink) {
 		// As in remove. The kernel will move the older inode, and must then drop it.
 		n = nm.place(parent, from, &e)
+		n.prefer(spot{parent, from}) // It may be known by another of its names.
 		defer nm.forget(n, 0)
 		nm.notices.add(notice{parent: newParent.id, name: to})
 	} else if err != nil {
