@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
 
@@ -92,6 +93,21 @@ func TestChunksThatComeWithAKnownHeaderAreNoticed(t *testing.T) {
 	w.run(time.Second)
 	if e := must.Get(b.archive.tree.Lookup("f")); !b.Has(e.Version) {
 		t.Errorf("the file is whole on the disk, and still wanted\n%s", Describe(b.Replica))
+	}
+}
+
+func TestContentThatComesWithAnotherVersionIsNoticed(t *testing.T) {
+	w, n := newWorld(t, "a", "gone")
+	a, gone := n[0], n[1]
+	w.isolate(gone)
+	chunk := random(200)
+	ref := content.Ref{ID: content.HashChunk(chunk), Size: 100}
+	gone.plant(a, nil, forged(1, "unheld", ref))
+	w.run(time.Minute)
+	gone.plant(a, [][]byte{chunk}, forged(2, "same", ref))
+	w.run(10 * time.Second)
+	if !a.book.Content.Has(must.Get(a.archive.tree.Lookup("unheld")).Dot) {
+		t.Errorf("the file is whole on the disk, and still wanted\n%s", Describe(a.Replica))
 	}
 }
 

@@ -36,6 +36,8 @@ type wants struct {
 	// watching has sets that also get each version that is found damaged.
 	watching []*causal.Set
 	sweepAt  time.Time
+	// unheldAt is when to look for queued content that no member offers.
+	unheldAt time.Time
 	// flows counts those that have started.
 	flows       int
 	flowEndedAt time.Time
@@ -127,6 +129,7 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 		r.archive.firm.Here(d)
 		r.archive.advance()
 	}
+	w.recheckUnheldLater()
 	w.sweepSoon()
 	w.poke()
 }
@@ -141,6 +144,16 @@ func (w *wants) recheckMoves(of causal.Dot) {
 				w.unchecked.Add(d)
 			}
 		}
+	}
+}
+
+// recheckUnheldLater is called when content has come, or a holder may have gone. The bytes of
+// a version that no member offers can come with any other, and no fetch would find them.
+// The longer the queues, the later.
+func (w *wants) recheckUnheldLater() {
+	if w.unheldAt.IsZero() && len(w.current)+len(w.large) > 0 {
+		w.unheldAt = w.r.cfg.Now().Add(lossDelay + time.Duration(w.current.Len()+w.large.Len())*time.Millisecond)
+		w.r.clock.wakeAt(w.unheldAt)
 	}
 }
 
@@ -236,6 +249,11 @@ func (w *wants) tick() {
 	demanded := w.fetcher.Demanded()
 	w.fetcher.Tick(r.clock.passed)
 	w.reviewExpected()
+	if !w.unheldAt.IsZero() && r.clock.passed(w.unheldAt) {
+		w.unheldAt = time.Time{}
+		unheld, _ := r.book.Count(w.current.Union(w.large).Minus(w.expected.dots))
+		w.requeue(unheld)
+	}
 	if read := r.leases.takeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
 		w.unchecked.AddAll(read) // They may be whole now.
 		w.sweepSoon()
@@ -306,6 +324,7 @@ func (w *wants) recount() {
 	for d := range w.r.book.Thin(w.fetcher.Dots().Minus(w.r.archive.tree.Past)).All() {
 		w.fetcher.Promote(d, fetch.Needed)
 	}
+	w.recheckUnheldLater()
 	w.r.cache.soon()
 }
 
