@@ -214,7 +214,12 @@ The outside check found one more. A device that is far behind serves unasked wha
 It also saw `sync` succeed, with seven files on no member, in the 2 ms in which a connection moved from TCP to QUIC. A member with no session counted as away.
 A sync, or a wait for all, now gives a member that it has met 2 s to return, and remembers what every member has said it lacks. One that begins in that very gap still takes the member for away.
 
-Two seeds were not traced. In 202300209, on d3c3240, a firm version is listed that no member holds. In 203001670, on 7eda718, one copy is left after a lie and an emptied disk.
+**A queued version was not looked at again unless a peer offered it**, though its bytes can come with another. In seed 202300209, on d3c3240, both holders of a restore were lost,
+and its bytes came to two new devices a millisecond later as the history that it had restored. In 203001670, on 7eda718, they came with the version that a conflict copy repeats.
+Nobody reported them, so nobody fetched them. Now, 3 s after content comes or a holder may have gone, the queued versions that no member offers are checked on the disk.
+Each queued version adds 1 ms to that wait, which bounds the work. An index from content to versions would be immediate, but costs memory for every want, and misses a file that is made of several others' chunks.
+
+Seed 203013361, on 7eda718, was a fault of the check, and [already had its excuse](keeping.md#afterwards): the device had deleted the file a month before an edit of it came.
 
 Wrong guess: "would not survive a power cut" sounded like an early acknowledgement. In the three that were traced, every byte was on the disk.
 
@@ -228,7 +233,7 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
   Having `sync` wait for it would last until every member is in reach.
 - A device that joins again can bring back a linked file twice, as links and as a copy, if the members in reach have never had its bytes (seed 1080 on fefc700). The copy stays when the original arrives.
   See [Three more seeds](file-identity.md#three-more-seeds).
-- A device whose content for a version comes with an unrelated one does not notice until a peer offers it, or it restarts (seed 203001670 on 7eda718).
+- Content that comes with another version is noticed only some seconds later, and only if no member is known to hold it or one in reach offers it. Until then its copy is not counted.
 - When a lost placeholder has been renamed over a file, that file comes back, as it should. The simulator once called that a fault (seed 10028629 on 77ec512), and has no excuse for it yet.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
 - A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.
