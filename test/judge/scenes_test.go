@@ -29,6 +29,8 @@ var sceneFaults = []fault{
 
 	{"what a lost save replaced cannot be read either", writeLost, all(replacedByALostSave, salvages(1, trace.NotHere, "n"))},
 	{"a file that nothing replaced is only in history", writeLost, all(noteGone, salvages(1, ok, "n"))},
+	{"another version is back than the one that was restored", cameBack, all(junkBack, restores(1900, note))},
+	{"it is back though it was deleted after its restore", cameBack, all(junkBack, restores(900, junk))},
 	{"a lost file's history lacks a mark", markLost, all(marked, salvages(1, ok, "other"))},
 	{"a mark was gone a round before its file was", markLost, all(marked, salvages(2, ok, "m"))},
 
@@ -76,6 +78,7 @@ var sceneExcuses = []excuse{
 	{"its writer was refilling, with no earlier audit", notAsLeft, all(noteGone, unaudited), emptied(1050, "a")},
 
 	{"it was read back when what replaced it was lost", writeLost, replacedByALostSave, salvages(1, ok, "n")},
+	{"an audit has restored it", cameBack, junkBack, restores(1900, junk)},
 	{"it was read back when its file was lost", markLost, marked, salvages(1, ok, "m")},
 
 	{"the file is back", undoLost, undoLeaves(), undoLeaves(tax)},
@@ -102,6 +105,12 @@ var sceneExcuses = []excuse{
 
 func replacedByALostSave(t *trace.Trace) {
 	all(noteGone, changes(1400, "b", trace.Saved, note, noteCopy), emptied(1450, "b"))(t)
+}
+
+func restores(at time.Duration, item trace.Item) doctor {
+	return func(t *trace.Trace) {
+		t.Salvages = append(t.Salvages, trace.Salvage{Span: span(at), File: trace.File{Item: item}, Restored: true})
+	}
 }
 
 // salvages has an audit try to read one old version, whose bytes are their own mark.

@@ -54,6 +54,7 @@ func (r *run) giveUp(m *machine, e entry) {
 		// Each member has a history of its own.
 		holder := r.members[slices.IndexFunc(r.members, func(h *machine) bool { return h.Name == s.Versions[earlier].Node })]
 		holder.Run("restore", e.Path, "--wait", "saved")
+		r.trace.Salvages[len(r.trace.Salvages)-1].File.Sum = sum([]byte(holder.Run("cat", e.Path)))
 		r.world.Eventually(m.Name+" shows the restored file", func() error {
 			if slices.Contains(m.lostFiles(), e) {
 				return fmt.Errorf("%s has no copy", e.Path)

@@ -56,7 +56,7 @@ type Salvage struct {
 	File File
 	// Versions has each member's history of the file, newest first.
 	Versions []Revision
-	// Restored says that an earlier version took its place. Otherwise it was deleted.
+	// Restored says that an earlier version took its place, and File then has its sum. Otherwise it was deleted.
 	Restored bool `json:",omitempty"`
 }
 
