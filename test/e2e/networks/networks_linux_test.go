@@ -69,9 +69,9 @@ func awaitPath(w *proctest.World, a, b *node, relayed bool) {
 	})
 }
 
-func awaitLogged(w *proctest.World, n *node, text string) {
-	w.Eventually(fmt.Sprintf("%s has logged %q", n.Name, text), func() error {
-		if log := n.Log(); !strings.Contains(log, text) {
+func awaitLogged(w *proctest.World, n *node, anyOf ...string) {
+	w.Eventually(fmt.Sprintf("%s has logged %q", n.Name, anyOf), func() error {
+		if log := n.Log(); !slices.ContainsFunc(anyOf, func(text string) bool { return strings.Contains(log, text) }) {
 			return errors.New(log)
 		}
 		return nil
@@ -179,7 +179,9 @@ func TestAddressChangesMidTransfer(t *testing.T) {
 			}
 			w.Settle(d...)
 			interrupt(t, d[0], d[1], d[i].Move)
-			awaitLogged(w, d[i], "address changed") // It has reset its session, and not left it to time out.
+			// It has reset its session, and not left it to time out. A send can fail before the news comes.
+			awaitLogged(w, d[i], "the network changed")
+			awaitLogged(w, d[i], "address changed", "network is unreachable")
 		})
 	}
 }
