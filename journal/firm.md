@@ -238,6 +238,11 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
 - A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.
 - A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.
+- The check of drops fails a harmless one (seed 300031153 on fefc700: "d3 dropped c22eca, which only [d0] keep"). d3 fences a version, d2 says yes at once, and d0's yes takes 1.7 s.
+  Meanwhile a restore on d2 replaces the version with one of the same content. d2 lets the old one go as history, and the new one after two yeses. When d3 drops the old one, it is history there too,
+  and d3 and d0 both hold the new one, so the bytes have two copies. `checkDrop` leaves out the dropping device, and its excuse for a replaced version looks in `text.removals`, which omits a replacement by the same content.
+  The check is unchanged. It should count the dropping device if that still vouches for another version of the content.
+- In that schedule d3 also pulls from d0 about 200 times in 1.3 s, wanting no version. The cause has not been traced.
 
 ## The sweep of 0.2.0
 
