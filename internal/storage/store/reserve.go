@@ -142,9 +142,14 @@ func (r *Reserve) protect() error {
 }
 
 // ForEviction runs write, and if the disk is full, again with the whole
-// reserve given up.
+// reserve given up. It then takes back the evictions' part, before other programs do.
 func (r *Reserve) ForEviction(write func() error) error {
-	return r.spend(func() int64 { return 0 }, write)
+	spent := false
+	err := r.spend(func() int64 { spent = true; return 0 }, write)
+	if spent && err == nil {
+		_ = r.protect() // The write has succeeded, and Refill tries again.
+	}
+	return err
 }
 
 // ForDeletion is like ForEviction, but gives up little more than the size of the
