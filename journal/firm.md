@@ -243,6 +243,12 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
   and d3 and d0 both hold the new one, so the bytes have two copies. `checkDrop` leaves out the dropping device, and its excuse for a replaced version looks in `text.removals`, which omits a replacement by the same content.
   The check is unchanged. It should count the dropping device if that still vouches for another version of the content.
 - In that schedule d3 also pulls from d0 about 200 times in 1.3 s, wanting no version. The cause has not been traced.
+- Three seeds on fefc700 look like faults of a check, which has no excuse for them yet. This was read from their traces, and not tested.
+  - 300026394, "rename is undone": one device renamed a name away and linked it back, while another renamed it apart. The check excuses an unheard link only if the file had no other names.
+  - 300039838, the same message: one device renamed a linked file and deleted its directory, while another edited it. The edit survives under the name that it was made at. The check excuses that only for a file with one name.
+  - 300006175, "none of its doing": the suspect's rename wrote another's side of a conflict again, as a new file, while that side's author replaced it. The undo takes the repeated bytes. `keptOnlyBy` looks only for removals from the same file.
+- An eviction on a full disk gives up the reserve while it writes, and now takes its part back at once. It used to wait for upkeep, and a device whose disk filled again meanwhile stopped at every start
+  (seed 300030489 on fefc700, "the devices never go quiet"). That can still happen if another program takes the space during the write, or if too little is left to take back.
 
 ## The sweep of 0.2.0
 
