@@ -53,9 +53,6 @@ func (j *judge) binding(c *trace.Change) bool { return j.lasts(c, j.endOf(c.Roun
 // replaces reports whether a change, once it has taken effect, hides an item.
 func (j *judge) replaces(c *trace.Change, item trace.Item) bool {
 	first := j.made[item]
-	if slices.ContainsFunc(j.Salvages, func(s trace.Salvage) bool { return s.File.Item == item && s.Start > c.Start }) {
-		return false // An audit has since restored it.
-	}
 	for ; c != nil && c.Old.Path != "" && (first == nil || c.End >= first.Start); c = j.made[c.Old] {
 		// A change that spans the loss of its disk may name a version unknown there.
 		if j.stranded(c) || j.wiped(c.Node, c.Start, c.End) != nil {
@@ -63,7 +60,8 @@ func (j *judge) replaces(c *trace.Change, item trace.Item) bool {
 		}
 		// A blind change may have met another version than the one that was read.
 		if c.Old == item {
-			return !c.Blind || !j.contested(c)
+			restored := func(s trace.Salvage) bool { return s.File.Item == item && s.Start > c.Start } // by an audit, since
+			return (!c.Blind || !j.contested(c)) && !slices.ContainsFunc(j.Salvages, restored)
 		}
 	}
 	return false
