@@ -464,11 +464,11 @@ phrases, revoked admins, NATs, and a thief who alters the program in other ways 
 | `mv` and `ln` failed with `ESTALE` while another device edited the file. | 4, 109, 422, 501, 929 | Fixed for `mv` by ce2583b. For `ln` by 46852f9. |
 | A link that only an evicted device had came back as a file of its own. | 417, 420 | Fixed by 7bd949f. |
 | A linked file in conflict kept a name from which it had been renamed. No bytes were lost. | 109, 408, 422, 514, 909 | Fixed by 7bd949f, on the evidence of [a model](file-identity.md#the-writer-of-the-losing-side). |
-| A device on a backup of a 0.1.0 home gave one old read on the mount, 20 ms after it started and with all members connected. | 510 | **Open.** Forty such reads of a format 3 backup were right. |
+| A device on a backup of a 0.1.0 home gave one old read on the mount, 20 ms after it started and with all members connected. | 510 | Fixed by fc82846: see [below](#the-open-seeds-again). |
 | A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801, 901 | [Another process now writes such notices](mount.md#a-kill-during-an-invalidation). The hang was not reproduced. |
 | A device's first save after its conversion from 0.1.0 was synced, though the rules cover its name. It was catching up. | 1010 | Fixed, if the cause was that [files vanished while twins merged](migration.md#files-that-vanished). A test showed that they did. |
-| After its content was erased, `verify` failed on a file that three members held a moment later. | 1018 | **Open.** |
-| After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | **Open.** The check allows it once. |
+| After its content was erased, `verify` failed on a file that three members held a moment later. | 1018 | Fixed by 97cba9c, if the cause was that it judged before all had reported. |
+| After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | **Open.** The check allows it once. It did not come again. |
 | A refilling device that had the rules' header and not their content ignored every new file, for good. | 224 | Fixed by e8493ee. Until then the audit ran `unignore`. |
 
 The "no such file" resisted four scripts and forty simulated schedules, which all guessed at stubs and lanes. What found it was a build that printed the file's versions at the moment of the wrong
@@ -511,10 +511,10 @@ The check changed between the rows as well as the product. No failed run was rep
 | 2acb7bd | 801 to 818 | 18 | 4 |
 | c28622d, one round each, with clients that read only the shared files | 901 to 945 | 45 | 901, 909, 929. None said "no such file". |
 | ba0685a | 1001 to 1018, 1021 to 1026 | 24 | 1003, 1010, 1018 |
-| **5c99697**, the product as released | 2001 to 2018, 2020 to 2037, 2041 to 2046, 2051 to 2053 | 45 | 2004, 2026, 2037, 2044 |
+| 5c99697 | 2001 to 2018, 2020 to 2037, 2041 to 2046, 2051 to 2053 | 45 | 2004, 2026, 2037, 2044 |
 
 The last row has 45,952 changes, 452,971 reads, 2,106 outages, 145 lost disks and 263 changes of membership. Eight of its runs had rough links, eleven began on an earlier release, and two had a liar.
-None leaked to an evicted key, opened a seized home, left an undo unfinished, or ended with logs or folders that differed. Its four failures are **open**, and were only read from their records:
+None leaked to an evicted key, opened a seized home, left an undo unfinished, or ended with logs or folders that differed. Its four failures were at first only read from their records:
 
 | Seed | What happened | What is known |
 |---|---|---|
@@ -522,3 +522,40 @@ None leaked to an evicted key, opened a seized home, left an undo unfinished, or
 | 2026 | After an upgrade from 0.1.1 under purges, `verify` found one damaged version, and repaired it. | The old program has the fault that b9f8078 fixed, which would explain it. |
 | 2037 | Among caches, and with an eviction, one name of a linked file showed bytes that another lacked. | No append was lost. |
 | 2044 | `verify` failed on 15 old versions a round after two devices had lost their content. | It had passed in the round of the loss. Before this release's narrowing, the check would have waited for them to be let go. |
+
+### The open seeds again
+
+The records of those runs were gone, and a seed does not fix the timing. So the record was given what it had lacked: each purge, each audit's `sync`, and every member's attempt to read every
+version of a lost file. Then the seeds were played again, and lost files were forced with six or eight rounds of `lose-many`. Ten of these 25 runs failed.
+
+| Seed | Whose | Cause | State |
+|---|---|---|---|
+| 2004 | The check's, by its kind | In forced runs, the survivor had the missing edits whole in its history. The audit had passed over them: it deleted a lost conflict copy, or would have restored a present one, which history lists first. | It now runs a plain `restore`. What a lost save replaced counts as kept only if a member has read it back. Reading for this also found 2822b54. |
+| 2037 | The product's | It came again at once. A device that joined again brought back a linked file as a file of its own, with names that were taken. One name's copy then became a real name. The first diagnosis overlooked the rejoin. | A link now comes back as a link (7bd949f), and the seed passed once. That the mount can save under a copy's name, and so make it real, is **open**. |
+| 2026, 2044 | Not repeated | Neither `verify` failure came again. | 97cba9c covers the second. The check no longer waits for `verify` to pass. |
+| 510 | The product's | It came again. A device that is far behind answers at once for what it has just saved, and a conversion writes every file. Format 3 backups are not converted, which is why forty reads of them had been right. | Fixed by fc82846. |
+| 2044, 2004 and 2010, forced | The product's | With files that had no copy, `sync --wait all` rightly blocked, and then succeeded. The first guess, a waiver from an old disk, was only read from the code. The recorded times showed that each `sync` ended in the 2 ms in which a session moved between TCP and QUIC. | Fixed by 4fbd32e. It still fails only by its timeout, and does not name the files. |
+| 518 | The product's | `admin locks` said that a seized device had been unlocked. Two hubs had been cut off from it, and took their timeout for its last contact. | Fixed by 5d7d826. |
+| 2016 | The product's | On the mount, `mv` took another name of a linked file, if an edit arrived during the call. The merging of names was suspected first. A loop of renames beside a loop of edits hit it within 60 tries. | Fixed by b0e874d. |
+| 2016 | Not known | After three of four devices lost content, `sync` reported a lost change and then passed. `verify` then named one more, at a path that was whole. | **Open.** |
+| 2026 | The check's | A returning device's conflict copy lacked a link that was made while it was out. | Allowed, for that copy alone. |
+
+### The last runs of format 3
+
+Three ran at a time, on a machine whose load was between 30 and 190. Each row has every mode, and all seeds were fresh. Seeds 6001 and 6007 were played a second time, after the check had been mended.
+
+| Product | Seeds | Runs | Failed | Changes | Reads | Outages | Disks lost | Membership changes |
+|---|---|---|---|---|---|---|---|---|
+| 98c25ad to b0e874d | 6001 to 6018 | 20 | 6001, 6007 twice, 6012 | 31,763 | 274,334 | 1,512 | 131 | 150 |
+| **58d95ce** | 6019 to 6031 | 13 | 6031 | 27,153 | 206,689 | 1,041 | 85 | 107 |
+
+All five failures were put down to the check.
+
+| Seed | What happened | State |
+|---|---|---|
+| 6001 | `verify` could not repair an altered old version, which both other members had purged. | Allowed once, if every other member has purged that file. |
+| 6007 | The audit ran `restore` on a member that had purged the file. | It runs where the version was read. |
+| 6007, 6012 | The judge took the audit's own restore for a replaced version that had come back. | The record now names the restored version. Both records pass once it is filled in by hand. |
+| 6031 | Both holders of a file lost their disks as a third device renamed it. The rename was called synced, the audit deleted the lost file, and the judge held that its new name had to last. | **Open**, as seed 40001 is. The record still fails. |
+
+Seed 6007 also showed a fault that no rule judges, and that is **open**. On a device whose content had been erased, history listed one version ahead of its readable descendants, so a plain `restore` went back too far. The later ones were still there.

@@ -166,6 +166,12 @@ It **no longer tries** a join against an eviction, or two lost disks in one circ
 | The twin wants the bytes of a provisional move; order is checked once a program could see the change | Sound. The check is put off, and not skipped. The excuse for a copy that waits on a peer is gone. |
 | An undo may take what only the suspect's move kept; an unheard link may give back a name; a chosen copy may be a copy again | Sound. Each needs the rival change itself, and has its record. The first counts removals, and not distinct names. |
 | `sync` may report another device's save as lost | Sound. The device must have held it and lost it, and it must be waived and out of reach. |
+| A device may let go of a file that it knew only as deleted, before an edit of it came | Accepted, but wide: it does not ask how long the device had kept it. |
+| A link that names its origin is no return of old bytes; choosing a copy is a rival rename | Sound. Each has its records. |
+| `TestSavesOnASlowLongPathAreRepaired`, `TestSavesOnWiFi` | Sound. The same share of a larger sample. |
+| `TestLargeSaveLeavesOnceAndIsPassedOn` | **Looser.** One of five smaller saves may be partly sent twice, as about one in forty is. The largest still may not. |
+| `TestAddressChangesMidTransfer` | Sound. A failed send may end the session, but the device must still notice the change. |
+| The judge and the audit, on [lost files](outside-check.md#the-open-seeds-again) | New, and read by a second reader, but for one later move of the condition on restores. Each names the very version. |
 | A returning device's conflict copy need not show under a link that was made while it was out | New, and read by a second reader. The copy must be that device's, and first show in the round of its return. |
 
 Reading the core beside those changes found one wrong answer. A device kept one last whole version for each file, and a conflict copy that was deleted took that place. With the holders away, the file then read as the deleted copy. 2822b54 fixed it.
