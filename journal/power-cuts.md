@@ -48,4 +48,7 @@ An admin with no ledger then had to find every accepted eviction on the hubs. Th
 | ba0685a | One machine alone, then all three | 4 | 30,441 | 14,298 | 33 | 0 |
 
 No ignored file was on another disk. On d78f7c1, one `export` failed for another device's file, whose newest version had not arrived, though an older one was whole there. That was a fault, which 1a92f9a fixed.
-On ba0685a one failed for another device's new file that had yet to arrive, as it should. The cuts were not repeated on 5c99697.
+On ba0685a one failed for another device's new file that had yet to arrive, as it should.
+
+A smaller run followed the changes to marks and receipts, on 00c0ef1. Two machines had a member each and no hub, and six clients on each overwrote files of up to 1.2 MB. Both were cut together, three times.
+Each of the six disks had every save that had been called synced by then, or a later one, and only bytes that a client had written. That was 3,428 saves at the last cut.
