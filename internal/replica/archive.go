@@ -69,10 +69,10 @@ func (a *archive) hooks() folder.Hooks {
 		},
 		Forgotten: func(d causal.Dot) bool {
 			c := &r.checkpoints
-			return a.log.Dead().Has(d) && !c.disputed.Has(d) && (!r.snapshots.replaying || !c.doomed.Has(d))
+			return a.log.Dead().Has(d) && !c.Disputed.Has(d) && (!r.snapshots.replaying || !c.Doomed.Has(d))
 		},
 		Doomed: func(d causal.Dot) bool {
-			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.disputed.Has(d) && !a.stranded.Has(d)
+			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.Disputed.Has(d) && !a.stranded.Has(d)
 		},
 		Held: func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
 		Shown: func(v *folder.Version) {

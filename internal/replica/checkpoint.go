@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/checkpoint"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/sidecar"
 )
 
 // checkpoints makes checkpoints with peers, and takes on theirs, as package checkpoint decides.
@@ -23,7 +24,7 @@ type checkpoints struct {
 	checkpoint.Schedule
 	// forgetDue is set when some stubs may be covered.
 	forgetDue bool
-	exceptions
+	sidecar.Exceptions
 
 	// writing is held from choosing what the file will hold until the log has it. It
 	// comes before the replica's lock.
@@ -122,9 +123,9 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 		r.author.endChains() // now, or a save made during the write could be one that k denies
 	}
 	a := &r.archive
-	e := exceptions{disputed: c.disputed.Union(verdict.Disputed), doomed: a.doomed().Union(verdict.Doomed)}
-	if len(e.doomed) > 0 {
-		e.unstaged = a.log.Frontier.Dots().Minus(a.log.Covered()).Minus(a.firm.Waiting())
+	e := sidecar.Exceptions{Disputed: c.Disputed.Union(verdict.Disputed), Doomed: a.doomed().Union(verdict.Doomed)}
+	if len(e.Doomed) > 0 {
+		e.Unstaged = a.log.Frontier.Dots().Minus(a.log.Covered()).Minus(a.firm.Waiting())
 	}
 	err := c.write(list, e)
 	if r.health.diskError(err); err != nil || r.health.err != nil {
@@ -183,7 +184,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 	a.missing = a.missing.Minus(dead.Minus(a.bodies())).Union(k.Live.Minus(dead).Minus(kept.Minus(forked)))
 	r.snapshots.lost.RemoveAll(k.Frontier.Dots())
 	a.firm.Expect(a.log.Pending().Minus(kept).Minus(dead))
-	if len(c.doomed.Minus(c.disputed)) > 0 && !r.cfg.Salvage {
+	if len(c.Doomed.Minus(c.Disputed)) > 0 && !r.cfg.Salvage {
 		a.firm.Expect(causal.SetOf(gate))
 	}
 	// What was stranded by a gap may be held again.

@@ -85,8 +85,8 @@ func TestCrashAfterAFalseCheckpointDoesNotMakeItBelieved(t *testing.T) {
 			a.open()
 			a.evict(thief)
 			w.run(10 * lossDelay)
-			if len(a.checkpoints.disputed) > 0 {
-				t.Errorf("%v are still disputed", a.checkpoints.disputed)
+			if len(a.checkpoints.Disputed) > 0 {
+				t.Errorf("%v are still disputed", a.checkpoints.Disputed)
 			}
 			w.wantEverywhere(n[:1], "f0", "h0")
 		})

@@ -53,7 +53,7 @@
 //
 // An eviction goes:
 //
-//	membership.go  write the log (logfile.go), end every flow, reset links with unsent wraps
+//	membership.go  write the log, end every flow, reset links with unsent wraps
 //	session.go     tell the peers; a new flow starts once both ends agree
 //	report.go      the evicted device's copies no longer count; wants.go replaces them
 //	rewrap.go      rewrite each segment of an older epoch, then tell the peers

@@ -73,7 +73,7 @@ func (a *archive) mayStand(ref causal.Ref) bool {
 // judge enters a version in the tree, in the state that package firm gives it.
 func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	r, d := a.r, v.Dot
-	staged := a.staging() && !a.log.Dead().Has(d) && !r.checkpoints.unstaged.Has(d) && (x.Covered || !a.log.Covered().Has(d))
+	staged := a.staging() && !a.log.Dead().Has(d) && !r.checkpoints.Unstaged.Has(d) && (x.Covered || !a.log.Covered().Has(d))
 	if !a.firm.Pending().Has(d) && (!staged || !x.Covered) && (a.tree.Waiting.Has(d) || a.log.Covered().Has(d) && !a.log.Pending().Has(d)) {
 		a.tree.Add(v, true)
 		return

@@ -1,13 +1,8 @@
 package replica
 
 import (
-	"errors"
-	"io/fs"
-	"path"
-
-	"lockbox/internal/base/compact"
-	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -19,23 +14,8 @@ type forfeits struct {
 	dots causal.Set
 }
 
-func forfeitsName(dir string) string { return path.Join(dir, "forfeits") }
-
-func readForfeits(fsys disk.FS, dir string) (causal.Set, error) {
-	data, err := disk.ReadFile(fsys, forfeitsName(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if record, ok := store.ParseRecord(data); ok {
-		return causal.ReadSet(compact.NewReader(record.Payload)), nil
-	}
-	return causal.SetOf(causal.Dot{Seq: 1}), nil // It is damaged, but had at least one.
-}
-
 func (f *forfeits) load() (err error) {
-	f.dots, err = readForfeits(f.r.cfg.Disk, store.IndexDir(f.r.cfg.Tenure))
+	f.dots, err = sidecar.ReadForfeits(f.r.cfg.Disk, store.IndexDir(f.r.cfg.Tenure))
 	return err
 }
 
@@ -56,8 +36,7 @@ func (f *forfeits) add(dots causal.Set) error {
 		return nil
 	}
 	cfg, all := &f.r.cfg, f.dots.Union(dots)
-	data := store.AppendRecord(nil, store.KindMark, func(b []byte) []byte { return causal.AppendSet(b, all) })
-	err := unlocked(f.r, func() error { return disk.WriteFile(cfg.Disk, forfeitsName(store.IndexDir(cfg.Tenure)), data) })
+	err := unlocked(f.r, func() error { return sidecar.WriteForfeits(cfg.Disk, store.IndexDir(cfg.Tenure), all) })
 	if err == nil {
 		f.dots = all
 	}
@@ -75,7 +54,7 @@ func (f *forfeits) tell(report *Report) {
 	if len(f.dots) > 0 && len(r.attic.dirs) == 0 && !r.cfg.Salvage {
 		f.dots = nil
 		// At worst, the next run tells of them again.
-		_ = unlocked(r, func() error { return disk.Remove(r.cfg.Disk, forfeitsName(store.IndexDir(r.cfg.Tenure))) })
+		_ = unlocked(r, func() error { return sidecar.RemoveForfeits(r.cfg.Disk, store.IndexDir(r.cfg.Tenure)) })
 	}
 }
 

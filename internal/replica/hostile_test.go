@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/sidecar"
 )
 
 // A forgery is a version that no honest device would make.
@@ -155,7 +156,7 @@ func TestLogAlteredOnDiskAdmitsNobody(t *testing.T) {
 	unsigned := must.Get(a.Log().Join(intruder, "intruder", a.cfg.KEM[0].PublicKey().Bytes(), a.self, w.ownerKey()))
 	altered := must.Get(a.Log().Restore([][]byte{unsigned.Marshal()})).Marshal()
 	a.restart(func() {
-		if err := disk.WriteFile(a.cfg.Disk, logName, altered); err != nil {
+		if err := disk.WriteFile(a.cfg.Disk, sidecar.LogName, altered); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -33,7 +33,7 @@ func (a *archive) stage(v *folder.Version, f *firm.Version) {
 func (c *checkpoints) obey() {
 	r, a := c.r, &c.r.archive
 	dead, vouched := a.log.Dead(), a.log.Covered().Minus(a.log.Pending()).Minus(a.log.Dead())
-	a.firm.Bury(dead.Minus(c.disputed))
+	a.firm.Bury(dead.Minus(c.Disputed))
 	a.firm.Settle(vouched)
 	r.book.Firm.RemoveAll(vouched.Union(dead))
 	for due := vouched.Intersect(a.tree.Waiting); len(due) > 0; {

@@ -239,7 +239,7 @@ func TestCheckpointThatComesDuringAnInstallRemovesNothingYet(t *testing.T) {
 		away.Replica.cfg.Tap = func(Event) {}
 		go away.mu.Do(func() {
 			defer close(adopted)
-			away.checkpoints.doomed.AddAll(away.checkpoints.local().Judge(next, nil).Doomed)
+			away.checkpoints.Doomed.AddAll(away.checkpoints.local().Judge(next, nil).Doomed)
 			away.checkpoints.adopt(next)
 		})
 		for away.mu.waiting.Load() == 0 {

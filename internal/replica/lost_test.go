@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/sidecar"
 )
 
 // headerOnly has author save a large file, of which to gets the header and no content.
@@ -289,7 +290,7 @@ func TestGivenUpSaveReturnsWithAnAuthorThatJoinsAgain(t *testing.T) {
 				log := b.Log()
 				log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(author.cfg.Sign), "again", author.cfg.KEM[0].PublicKey().Bytes(), b.self, w.ownerKey())), author.cfg.Sign, b.cfg.Sign, w.owner))
 				must.Get(0, b.Merge(log.Since(b.Log().Heads())))
-				must.Get(0, WriteLog(author.cfg.Disk, log))
+				must.Get(0, sidecar.WriteLog(author.cfg.Disk, log))
 			})
 			w.wantEverywhere(n, large)
 		})

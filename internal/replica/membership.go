@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/sidecar"
 )
 
 // Log returns the log as this device has seen it.
@@ -56,7 +57,7 @@ func extendLog(r *Replica, extend func(*circle.Log) (*circle.Log, error)) error 
 	if log == old {
 		return refused
 	}
-	err := writeLogs(r.cfg, &r.store.Reserve, log)
+	err := sidecar.WriteLogs(r.cfg.Disk, r.cfg.Tenure, &r.store.Reserve, log)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {

@@ -5,10 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/format1"
@@ -147,9 +145,4 @@ func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool, save func(all b
 		}
 	}
 	return flush()
-}
-
-// oldLogCopy reads the log that format 1 kept in its store, if there is one.
-func oldLogCopy(fsys disk.FS, tenure [8]byte, id circle.ID) (*circle.Log, error) {
-	return readLog(fsys, store.OldIndexDir(tenure)+"/log", id)
 }

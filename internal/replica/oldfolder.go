@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/format1"
 	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -36,8 +37,8 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		return nil, err
 	}
 	var log causal.Log
-	var except exceptions
-	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !except.disputed.Has(d) }
+	var except sidecar.Exceptions
+	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !except.Disputed.Has(d) }
 	old := &oldFolder{borrowed: map[content.Ref]bool{}, tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
 	old.tree.SetNow(r.cfg.Now().UnixNano())
 	old.tree.ShowOrphans(true)
@@ -65,7 +66,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		} else if old.circle != c.Table.Circle {
 			old.circle = c.Table.Circle
 			var list []*causal.Checkpoint
-			if list, except, err = readCheckpoints(r.cfg.Disk, dir, old.circle); err != nil {
+			if list, except, err = sidecar.ReadCheckpoints(r.cfg.Disk, dir, old.circle); err != nil {
 				return err
 			}
 			for _, k := range list {
@@ -90,7 +91,7 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 		old.marks.AddAll(c.Marks)
 		return nil
 	})
-	earlier, earlierErr := readForfeits(r.cfg.Disk, dir)
+	earlier, earlierErr := sidecar.ReadForfeits(r.cfg.Disk, dir)
 	old.lost = old.lost.Union(old.marks).Union(earlier).Minus(found).Minus(log.Dead())
 	return old, errors.Join(err, earlierErr, walker.Err)
 }

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/rules/cache"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/sidecar"
 )
 
 var errNoRoom = fmt.Errorf("this device's disk has no room for it: %w", syscall.ENOSPC)
@@ -35,8 +36,8 @@ type Pins struct {
 }
 
 func (p *Pins) load() error {
-	list, stale, err := readPins(p.r.cfg.Disk, p.r.cfg.KEM)
-	if p.lost = errors.Is(err, errPinsUnreadable); p.lost {
+	list, stale, err := sidecar.ReadPins(p.r.cfg.Disk, p.r.cfg.KEM)
+	if p.lost = errors.Is(err, sidecar.ErrPinsUnreadable); p.lost {
 		return nil
 	}
 	p.adopt(list)
@@ -169,9 +170,9 @@ func (p *Pins) change(edit func(cache.Pins) cache.Pins) error {
 	defer p.saving.Unlock()
 	var before, list cache.Pins
 	r.mu.Do(func() { before, list, p.unsaved = p.list, edit(p.list), false })
-	sealed, err := sealPins(list, r.cfg.KEM[0], r.cfg.Rand)
+	sealed, err := sidecar.SealPins(list, r.cfg.KEM[0], r.cfg.Rand)
 	if err == nil {
-		err = r.store.Reserve.ForDeletion(len(sealed), func() error { return writePins(r.cfg.Disk, sealed) })
+		err = r.store.Reserve.ForDeletion(len(sealed), func() error { return sidecar.WritePins(r.cfg.Disk, sealed) })
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -129,7 +130,7 @@ func startStore(fsys disk.FS, tenure [8]byte, log *circle.Log, mark func(dir str
 	if err := store.Touch(fsys, mark(store.IndexDir(tenure))); err != nil {
 		return err
 	}
-	return WriteLog(fsys, log)
+	return sidecar.WriteLog(fsys, log)
 }
 
 // Open loads a home, whose store and log may be old or missing, or in format 1.
@@ -160,7 +161,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.fits}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.log, err = recoverLog(cfg, &r.store.Reserve); err == nil {
+	if r.log, err = sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve); err == nil {
 		r.health.tap(Event{Kind: EpochSeen, Log: r.log, Epoch: r.log.Epoch()})
 		err = r.snapshots.load()
 	}

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -249,8 +250,8 @@ func (s *snapshots) load() (err error) {
 		intact = len(files) == 0 || len(files.Intersect(r.book.Content)) > 0
 	}
 	saved := a.log.Frontier.Dots()
-	list, exceptions, err := readCheckpoints(cfg.Disk, dir, cfg.Circle)
-	r.checkpoints.exceptions = exceptions
+	list, exceptions, err := sidecar.ReadCheckpoints(cfg.Disk, dir, cfg.Circle)
+	r.checkpoints.Exceptions = exceptions
 	for _, k := range list {
 		r.checkpoints.load(k)
 	}
@@ -292,7 +293,7 @@ func (s *snapshots) finishLoad() {
 	if s.lost = s.lost.Minus(a.kept()).Minus(a.log.Covered()); len(s.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
 		r.catchUp.Filled = false // There is no telling what they replaced.
 	}
-	a.stranded.AddAll(r.checkpoints.disputed.Intersect(a.kept()))
+	a.stranded.AddAll(r.checkpoints.Disputed.Intersect(a.kept()))
 	// All that Open finds is durable.
 	r.book.Frontier = slices.Clone(a.log.Frontier)
 	r.book.Content = r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing)

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/checkpoint"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -303,7 +304,7 @@ func TestNoSaveSlipsInAheadOfALeave(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	a, leaving := n[0], false
 	a.hook(func(call, name string) error {
-		if leaving && call == "create" && strings.HasPrefix(name, logName) {
+		if leaving && call == "create" && strings.HasPrefix(name, sidecar.LogName) {
 			if _, err := a.tryPut("late", []byte("text")); !errors.Is(err, ErrRemoved) {
 				t.Errorf("a save after the hand-over gave %v", err)
 			}

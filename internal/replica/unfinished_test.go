@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/sidecar"
 )
 
 // absentFile returns a circle whose laptop has no room for the server's file f.
@@ -203,7 +204,7 @@ func (n *node) joinAgain(inviter *node) {
 		log := inviter.Log()
 		log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), "again", n.cfg.KEM[0].PublicKey().Bytes(), inviter.self, w.ownerKey())), n.cfg.Sign, inviter.cfg.Sign, w.owner))
 		must.Get(0, inviter.Merge(log.Since(inviter.Log().Heads())))
-		must.Get(0, WriteLog(n.cfg.Disk, log))
+		must.Get(0, sidecar.WriteLog(n.cfg.Disk, log))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -19,7 +20,7 @@ func checkUpgrade(cfg Config) error {
 	} else if _, err := cfg.Disk.List(store.IndexDir(cfg.Tenure)); err == nil {
 		return nil
 	}
-	if log, err := ReadLog(cfg.Disk, cfg.Circle); err == nil {
+	if log, err := sidecar.ReadLog(cfg.Disk, cfg.Circle); err == nil {
 		if self, known := log.Device(circle.IDOf(cfg.Sign)); known && self.State != circle.Member {
 			return nil
 		}

@@ -12,9 +12,9 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
-	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/test/proctest"
 )
 
@@ -113,7 +113,7 @@ func lengthenLog(t *testing.T, w *proctest.World, n *node, phrase string, record
 	keys, home := keysOf(t, w, n), disk.Dir(n.Home)
 	owner, err := circle.OwnerKey(phrase)
 	must(t, err)
-	log, err := replica.ReadLog(home, keys.Circle)
+	log, err := sidecar.ReadLog(home, keys.Circle)
 	must(t, err)
 	add := func(body circle.Body, signers ...ed25519.PrivateKey) {
 		body.Circle, body.Parents, body.Member, body.Owner = log.ID(), log.Heads(), keys.ID, org.KeyOf(owner)
@@ -126,7 +126,7 @@ func lengthenLog(t *testing.T, w *proctest.World, n *node, phrase string, record
 		add(circle.Body{Kind: circle.Join, Subject: circle.IDOf(key), Name: "spare", KEM: keys.KEM.PublicKey().Bytes()}, key)
 		add(circle.Body{Kind: circle.Evict, Subject: circle.IDOf(key)})
 	}
-	must(t, replica.WriteLog(home, log))
+	must(t, sidecar.WriteLog(home, log))
 }
 
 // newPhrase replaces a circle's phrase, and returns the new one.

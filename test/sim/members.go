@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/test/sim/simdisk"
 )
 
@@ -40,7 +41,7 @@ func (w *world) found(founders int, enrolled bool) {
 		if i == 0 {
 			must.Get(0, replica.Create(d.disk.Mount(), d.tenure, log))
 		} else {
-			must.Get(0, replica.WriteLog(d.disk.Mount(), log))
+			must.Get(0, sidecar.WriteLog(d.disk.Mount(), log))
 		}
 		d.backup = d.disk.Synced()
 	}
@@ -127,7 +128,7 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 		d.tenure[0]++
 		d.indexed = nil
 		d.lostAt, d.disk.Full, d.disk.Before = w.ledger.tick(), 0, nil
-		must.Get(0, replica.WriteLog(d.disk.Mount(), sponsor.seen))
+		must.Get(0, sidecar.WriteLog(d.disk.Mount(), sponsor.seen))
 		w.start(d)
 		w.rewire()
 	})

@@ -18,6 +18,7 @@ import (
 	"lockbox/internal/shell/mesh"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -204,7 +205,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 			}
 		}
 		if old != nil { // It may have been the second holder of a save.
-			return replica.WriteLog(h.Disk, log)
+			return sidecar.WriteLog(h.Disk, log)
 		}
 		return replica.Join(h.Disk, keys.Tenure, log)
 	})

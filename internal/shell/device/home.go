@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/sidecar"
 )
 
 // Names in a home. docs/formats/identity.md lists the rest.
@@ -99,7 +100,7 @@ func (h *home) past() (*identity.Keys, *circle.Log, error) {
 		return nil, nil, err
 	}
 	if keys != nil {
-		log, err := replica.ReadLog(h.Disk, keys.Circle)
+		log, err := sidecar.ReadLog(h.Disk, keys.Circle)
 		return keys, log, err
 	}
 	// A store is only ever made after keys are. New keys could not open it.

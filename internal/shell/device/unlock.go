@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
@@ -21,6 +20,7 @@ import (
 	"lockbox/internal/shell/link"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/sidecar"
 )
 
 const (
@@ -87,7 +87,7 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	if next := c.nextKeys(); next != nil {
 		r.Fits = func(s share.Share) bool { return g.Fits(s) || next.Fits(s) }
 	}
-	if log, err := replica.ReadLog(c.Disk, g.Home().Circle); err == nil { // Only a hub that has lost the circle needs it.
+	if log, err := sidecar.ReadLog(c.Disk, g.Home().Circle); err == nil { // Only a hub that has lost the circle needs it.
 		r.Plea.Records = log.Since(nil)
 	}
 	if offline != nil {
@@ -207,7 +207,7 @@ func (l *Locked) Release() { l.home.unlock() }
 
 // Log returns the membership log, which is not secret. It is empty if it is lost.
 func (l *Locked) Log() *circle.Log {
-	log, err := replica.ReadLog(l.home.Disk, l.who.Circle)
+	log, err := sidecar.ReadLog(l.home.Disk, l.who.Circle)
 	if err != nil {
 		return circle.Empty(l.who.Circle)
 	}

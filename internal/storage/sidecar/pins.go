@@ -1,4 +1,4 @@
-package replica
+package sidecar
 
 import (
 	"crypto/cipher"
@@ -22,15 +22,16 @@ const (
 	format2Pins = "store/pins"
 )
 
-var errPinsUnreadable = errors.New("the list of pins is damaged")
+// ErrPinsUnreadable says that no key opens the stored pins.
+var ErrPinsUnreadable = errors.New("the list of pins is damaged")
 
 func pinsCipher(kem hpke.PrivateKey) cipher.AEAD {
 	return must.Get(chacha20poly1305.NewX(identity.DeriveLocal(kem, "pins")))
 }
 
-// readPins takes a device's keys, newest first. The file is stale if it is of format 2,
+// ReadPins takes a device's keys, newest first. The file is stale if it is of format 2,
 // or sealed under an earlier key.
-func readPins(home disk.FS, keys []hpke.PrivateKey) (pins cache.Pins, stale bool, err error) {
+func ReadPins(home disk.FS, keys []hpke.PrivateKey) (pins cache.Pins, stale bool, err error) {
 	const nonce = chacha20poly1305.NonceSizeX
 	data, err := disk.ReadFile(home, pinsName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -50,16 +51,18 @@ func readPins(home disk.FS, keys []hpke.PrivateKey) (pins cache.Pins, stale bool
 			return pins, i > 0, err
 		}
 	}
-	return nil, false, errPinsUnreadable
+	return nil, false, ErrPinsUnreadable
 }
 
-func sealPins(pins cache.Pins, key hpke.PrivateKey, rand io.Reader) ([]byte, error) {
+// SealPins returns what WritePins takes.
+func SealPins(pins cache.Pins, key hpke.PrivateKey, rand io.Reader) ([]byte, error) {
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)
 	_, err := io.ReadFull(rand, nonce)
 	return pinsCipher(key).Seal(nonce, nonce, pins.Marshal(), nil), err
 }
 
-func writePins(home disk.FS, sealed []byte) error {
+// WritePins replaces the stored pins, of whatever format.
+func WritePins(home disk.FS, sealed []byte) error {
 	if err := disk.WriteFile(home, pinsName, sealed); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package replica
+package sidecar
 
 import (
 	"errors"
@@ -12,7 +12,8 @@ import (
 	"lockbox/internal/storage/store"
 )
 
-const logName = "identity/log"
+// LogName is where a home has its membership log.
+const LogName = "identity/log"
 
 // The store has a copy of the log. Otherwise an old identity/ beside a newer
 // store would have it rewrapped for a device evicted since.
@@ -20,17 +21,17 @@ func logCopyName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure
 
 // WriteLog durably replaces the log of a home that is not running.
 func WriteLog(fsys disk.FS, log *circle.Log) error {
-	if err := fsys.Mkdir(path.Dir(logName)); err != nil {
+	if err := fsys.Mkdir(path.Dir(LogName)); err != nil {
 		return err
 	}
-	if err := disk.WriteFile(fsys, logName, log.Marshal()); err != nil {
+	if err := disk.WriteFile(fsys, LogName, log.Marshal()); err != nil {
 		return fmt.Errorf("write the membership log: %w", err)
 	}
 	return fsys.SyncDir(".")
 }
 
 // ReadLog reads a home's log. It is empty if the home has none for the circle.
-func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) { return readLog(fsys, logName, id) }
+func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) { return readLog(fsys, LogName, id) }
 
 // readLog checks every signature: whoever can write to the disk must not be able
 // to add a recipient.
@@ -52,23 +53,23 @@ func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
 	return log, nil
 }
 
-// recoverLog returns the union of the two copies. One that is damaged is made
+// RecoverLog returns the union of the two copies. One that is damaged is made
 // good from the other, which is as new but for a crash between their writes.
-func recoverLog(cfg Config, reserve *store.Reserve) (*circle.Log, error) {
-	if err := cfg.Disk.Mkdir(path.Dir(logName)); err != nil {
+func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reserve) (*circle.Log, error) {
+	if err := fsys.Mkdir(path.Dir(LogName)); err != nil {
 		return nil, err
 	}
 	// A killed run may have renamed a log into place and no more.
-	for _, dir := range []string{path.Dir(logName), "."} {
-		if err := cfg.Disk.SyncDir(dir); err != nil {
+	for _, dir := range []string{path.Dir(LogName), "."} {
+		if err := fsys.SyncDir(dir); err != nil {
 			return nil, err
 		}
 	}
-	log, err := ReadLog(cfg.Disk, cfg.Circle)
-	copied, copyErr := readLog(cfg.Disk, logCopyName(cfg.Tenure), cfg.Circle)
+	log, err := ReadLog(fsys, id)
+	copied, copyErr := readLog(fsys, logCopyName(tenure), id)
 	uncopied := copyErr == nil && copied.Len() == 0
-	if uncopied {
-		copied, copyErr = oldLogCopy(cfg.Disk, cfg.Tenure, cfg.Circle)
+	if uncopied { // Format 1 kept it in its own index.
+		copied, copyErr = readLog(fsys, path.Join(store.OldIndexDir(tenure), "log"), id)
 	}
 	union := log
 	switch {
@@ -83,15 +84,16 @@ func recoverLog(cfg Config, reserve *store.Reserve) (*circle.Log, error) {
 	}
 	// What this run acts on must survive the loss of either copy.
 	if err == nil && union.Len() > 0 && (uncopied || log == nil || copied == nil || log.Epoch() != copied.Epoch()) {
-		err = writeLogs(cfg, reserve, union)
+		err = WriteLogs(fsys, tenure, reserve, union)
 	}
 	return union, err
 }
 
-func writeLogs(cfg Config, reserve *store.Reserve, log *circle.Log) error {
+// WriteLogs replaces both copies of a running device's log. On a full disk it uses the reserve.
+func WriteLogs(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle.Log) error {
 	data := log.Marshal()
-	for _, name := range []string{logName, logCopyName(cfg.Tenure)} {
-		if err := reserve.ForEviction(func() error { return disk.WriteFile(cfg.Disk, name, data) }); err != nil {
+	for _, name := range []string{LogName, logCopyName(tenure)} {
+		if err := reserve.ForEviction(func() error { return disk.WriteFile(fsys, name, data) }); err != nil {
 			return fmt.Errorf("write the membership log: %w", err)
 		}
 	}
