@@ -3,21 +3,46 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"lockbox/internal/base/table"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
 
 // Check tests the invariants of each part of a replica, and those between them. It
 // reads everything, and is for tests.
-func Check(r *Replica) error {
+func Check(r *Replica) error { return new(Checker).Check(r) }
+
+// A Checker checks one replica many times. It reads the folder again only if that may
+// have changed: some row has been touched or saved, or some version has changed its state.
+type Checker struct {
+	rows   [2]int
+	states []causal.Set
+}
+
+func (c *Checker) checkFolder(rows *table.Table, t *folder.Tree) error {
+	counts := func() [2]int { return [2]int{rows.Touched(), rows.Unsaved()} }
+	states := func() []causal.Set {
+		return []causal.Set{slices.Clone(t.Waiting), slices.Clone(t.Shown), slices.Clone(t.Past), slices.Clone(t.Stubs)}
+	}
+	if c.rows == counts() && slices.EqualFunc(c.states, states(), slices.Equal) {
+		return nil
+	}
+	err := folder.Check(t)
+	c.rows, c.states = counts(), states()
+	return err
+}
+
+// Check is like the function of that name.
+func (c *Checker) Check(r *Replica) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a, tree := &r.archive, r.archive.tree
 	if r.health.check() != nil {
 		return nil
-	} else if err := errors.Join(a.log.Check(), a.firm.Check(), folder.Check(tree)); err != nil {
+	} else if err := errors.Join(a.log.Check(), a.firm.Check(), c.checkFolder(a.rows, tree)); err != nil {
 		return err
 	}
 	frontier, held := a.log.Frontier.Dots(), r.book.Content.Union(r.committer.undurable())

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	"lockbox/internal/base/must"
@@ -105,12 +104,24 @@ func (w *world) checkContent(store content.Store, ref content.Ref) error {
 	r := content.NewReader(store, ref)
 	defer r.Close()
 	r.Frugal = true // It starts no goroutine.
-	got := make([]byte, ref.Size)
-	if _, err := r.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
+	got := comparison{rest: want.data}
+	if _, err := r.WriteTo(&got); err != nil {
 		return err
 	}
-	if !bytes.Equal(got, want.data) {
+	if got.differs || len(got.rest) > 0 {
 		return errors.New("the bytes are not those that were written")
 	}
 	return nil
+}
+
+// A comparison matches what is written to it against the bytes that should be.
+type comparison struct {
+	rest    []byte
+	differs bool
+}
+
+func (c *comparison) Write(p []byte) (int, error) {
+	rest, same := bytes.CutPrefix(c.rest, p)
+	c.rest, c.differs = rest, c.differs || !same
+	return len(p), nil
 }

@@ -82,6 +82,7 @@ type process struct {
 	w *world
 	*device
 	replica *replica.Replica // nil while it opens
+	checker replica.Checker
 
 	held   claim
 	parked []func()
@@ -135,7 +136,7 @@ func (p *process) look() {
 		return
 	}
 	if p.w.oneIn(p.w.climate.audit) {
-		if err := replica.Check(p.replica); err != nil {
+		if err := p.checker.Check(p.replica); err != nil {
 			p.w.fail(Running, "%v: %v", p.device, err)
 		}
 	}

@@ -192,7 +192,7 @@ type row struct {
 func (t *Table) read(prefix, from string, limit int) (rows []row) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	rows = make([]row, 0, limit)
+	rows = make([]row, 0, min(limit, 32)) // Most prefixes have few.
 	sources := []cursor{t.fresh.from(prefix, from)}
 	for _, m := range t.frozen {
 		sources = append(sources, m.from(prefix, from))

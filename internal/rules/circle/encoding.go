@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -94,13 +95,24 @@ func (l *Log) Marshal() []byte {
 }
 
 // Parse reads the output of Marshal and verifies every record.
-func Parse(data []byte) (*Log, error) { return parse(data, false) }
+func Parse(data []byte) (*Log, error) { return ParseBeside(data, nil) }
+
+// ParseBeside is Parse, but does not check again the signatures of a record that is
+// in verified, byte for byte. That log may be nil.
+func ParseBeside(data []byte, verified *Log) (*Log, error) {
+	return parse(data, func(r *Record) error {
+		if verified != nil && slices.ContainsFunc(verified.nodes, func(n *node) bool { return bytes.Equal(n.raw, r.raw) }) {
+			return nil
+		}
+		return r.verify()
+	})
+}
 
 // Load is Parse without the signature checks, for a file that this machine
 // wrote itself. It still notices damage.
-func Load(data []byte) (*Log, error) { return parse(data, true) }
+func Load(data []byte) (*Log, error) { return parse(data, trust) }
 
-func parse(data []byte, trusted bool) (*Log, error) {
+func parse(data []byte, verify func(*Record) error) (*Log, error) {
 	rest, ok := bytes.CutPrefix(data, []byte(logMagic))
 	if !ok || len(rest) < 1+len(ID{})+crc32.Size || rest[0] == 0 {
 		return nil, errors.New("not a membership log")
@@ -125,7 +137,7 @@ func parse(data []byte, trusted bool) (*Log, error) {
 		}
 		records = append(records, record)
 	}
-	l, err := Empty(id).merge(records, trusted)
+	l, err := Empty(id).merge(records, verify)
 	if err != nil {
 		return nil, fmt.Errorf("reading the membership log: %w", err)
 	}

@@ -77,6 +77,18 @@ func FuzzLog(f *testing.F) {
 	})
 }
 
+// A record's id leaves its signatures out, so a known id must not vouch for them.
+func TestParseBesideChecksAChangedSignature(t *testing.T) {
+	_, l := sample()
+	file := l.Marshal()
+	sameLog(t, must.Get(ParseBeside(file, l)), l)
+	body := file[:len(file)-crc32.Size]
+	body[len(body)-1] ^= 1
+	if _, err := ParseBeside(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)), l); err == nil {
+		t.Error("a forged signature passed")
+	}
+}
+
 func BenchmarkParse(b *testing.B) {
 	_, l := sample()
 	for name, parse := range map[string]func([]byte) (*Log, error){"verified": Parse, "trusted": Load} {

@@ -19,7 +19,7 @@ var ErrFlood = errors.New("too many membership records: evict the device that is
 // An evicted thief can still sign valid records on old parents. This keeps
 // them out of every log that knows of the eviction.
 func (l *Log) Hear(peer DeviceID, records [][]byte) (*Log, error) {
-	g, err := l.union(records, false)
+	g, err := l.union(records, (*Record).verify)
 	if g == nil {
 		return l, err
 	}
@@ -188,7 +188,7 @@ func (l *Log) Rebut(peer DeviceID, heads []RecordID, declined [][]byte) [][]byte
 	if l.Live(peer) {
 		return nil
 	}
-	g, _ := l.union(declined, false) // invalid records prove nothing
+	g, _ := l.union(declined, (*Record).verify) // invalid records prove nothing
 	if g == nil || g.whole().standing(device(peer)) != nil {
 		return nil
 	}

@@ -15,14 +15,16 @@ var ErrMissingParent = errors.New("a membership record cites one that is not her
 // Merge returns the log with every valid record added, in whatever order they
 // are given. The result is never nil, and is l itself if nothing was new. The
 // error describes the first record refused; the others are taken all the same.
-func (l *Log) Merge(records [][]byte) (*Log, error) { return l.merge(records, false) }
+func (l *Log) Merge(records [][]byte) (*Log, error) { return l.merge(records, (*Record).verify) }
 
 // Restore is Merge without the signature checks, for records that this machine
 // verified before it stored them.
-func (l *Log) Restore(records [][]byte) (*Log, error) { return l.merge(records, true) }
+func (l *Log) Restore(records [][]byte) (*Log, error) { return l.merge(records, trust) }
 
-func (l *Log) merge(records [][]byte, trusted bool) (*Log, error) {
-	g, err := l.union(records, trusted)
+func trust(*Record) error { return nil }
+
+func (l *Log) merge(records [][]byte, verify func(*Record) error) (*Log, error) {
+	g, err := l.union(records, verify)
 	if g == nil {
 		return l, err
 	}
@@ -30,7 +32,7 @@ func (l *Log) merge(records [][]byte, trusted bool) (*Log, error) {
 }
 
 // union returns the graph of l and the valid records, or nil if they add nothing.
-func (l *Log) union(records [][]byte, trusted bool) (*graph, error) {
+func (l *Log) union(records [][]byte, verify func(*Record) error) (*graph, error) {
 	if len(records) == 0 {
 		return nil, nil
 	}
@@ -50,7 +52,7 @@ func (l *Log) union(records [][]byte, trusted bool) (*graph, error) {
 			}
 			if i := slices.IndexFunc(r.Parents, func(p RecordID) bool { return !g.holds(p) }); i >= 0 {
 				waiting[r.Parents[i]] = append(waiting[r.Parents[i]], r)
-			} else if err := g.admit(r, trusted); err != nil {
+			} else if err := g.admit(r, verify); err != nil {
 				first = cmp.Or(first, fmt.Errorf("%v record %.8s refused: %w", r.Kind, r.ID, err))
 			} else {
 				ready = append(ready, waiting[r.ID]...)
@@ -72,14 +74,12 @@ func (g *graph) holds(id RecordID) bool {
 	return ok
 }
 
-func (g *graph) admit(r *Record, trusted bool) error {
+func (g *graph) admit(r *Record, verify func(*Record) error) error {
 	if r.CircleID() != g.id {
 		return errors.New("it belongs to another circle")
 	}
-	if !trusted {
-		if err := r.verify(); err != nil {
-			return err
-		}
+	if err := verify(r); err != nil {
+		return err
 	}
 	return g.add(r)
 }

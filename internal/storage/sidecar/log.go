@@ -31,18 +31,20 @@ func WriteLog(fsys disk.FS, log *circle.Log) error {
 }
 
 // ReadLog reads a home's log. It is empty if the home has none for the circle.
-func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) { return readLog(fsys, LogName, id) }
+func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) {
+	return readLog(fsys, LogName, id, nil)
+}
 
-// readLog checks every signature: whoever can write to the disk must not be able
-// to add a recipient.
-func readLog(fsys disk.FS, name string, id circle.ID) (*circle.Log, error) {
+// readLog checks every signature that is not in verified: whoever can write to the disk
+// must not be able to add a recipient.
+func readLog(fsys disk.FS, name string, id circle.ID, verified *circle.Log) (*circle.Log, error) {
 	data, err := disk.ReadFile(fsys, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return circle.Empty(id), nil
 	}
 	var log *circle.Log
 	if err == nil {
-		log, err = circle.Parse(data)
+		log, err = circle.ParseBeside(data, verified)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the membership log (if it is damaged, remove %s and it is fetched again): %w", name, err)
@@ -66,10 +68,10 @@ func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reser
 		}
 	}
 	log, err := ReadLog(fsys, id)
-	copied, copyErr := readLog(fsys, logCopyName(tenure), id)
+	copied, copyErr := readLog(fsys, logCopyName(tenure), id, log)
 	uncopied := copyErr == nil && copied.Len() == 0
 	if uncopied { // Format 1 kept it in its own index.
-		copied, copyErr = readLog(fsys, path.Join(store.OldIndexDir(tenure), "log"), id)
+		copied, copyErr = readLog(fsys, path.Join(store.OldIndexDir(tenure), "log"), id, log)
 	}
 	union := log
 	switch {

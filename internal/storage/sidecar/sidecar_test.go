@@ -52,7 +52,7 @@ func TestEitherCopyOfTheLogMakesGoodTheOther(t *testing.T) {
 				t.Fatalf("with %s %s, the log is not recovered: %v", name, fault, err)
 			}
 			for _, other := range both {
-				if got, err := readLog(home, other, log.ID()); err != nil || got.Epoch() != log.Epoch() {
+				if got, err := readLog(home, other, log.ID(), nil); err != nil || got.Epoch() != log.Epoch() {
 					t.Errorf("with %s %s, %s is left behind: %v", name, fault, other, err)
 				}
 			}

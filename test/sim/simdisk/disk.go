@@ -122,7 +122,9 @@ func (d *Disk) Files() iter.Seq2[string, []byte] {
 func (d *Disk) Rot() string {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.durable)), func(name string) bool { return len(d.durable[name].synced.bytes) == 0 })
 	name := names[d.rng.IntN(len(names))]
-	data := d.durable[name].synced.bytes
+	synced := &d.durable[name].synced
+	*synced = synced.own()
+	data := synced.bytes
 	data[d.rng.IntN(len(data))] ^= 1 << d.rng.IntN(8)
 	return name
 }

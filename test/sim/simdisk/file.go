@@ -31,16 +31,31 @@ type change struct {
 type image struct {
 	bytes []byte
 	size  int
+	// shared is set if another image may have the same bytes, which a change must then copy.
+	shared bool
 }
 
-func (m image) clone() image { return image{slices.Clone(m.bytes), m.size} }
+func (m *image) clone() image {
+	m.shared = true
+	return *m
+}
 
-func (m image) resize(size int) image { return image{m.bytes[:min(size, len(m.bytes))], size} }
+func (m image) own() image {
+	if m.shared {
+		m.bytes, m.shared = slices.Clone(m.bytes), false
+	}
+	return m
+}
+
+func (m image) resize(size int) image {
+	return image{m.bytes[:min(size, len(m.bytes))], size, m.shared}
+}
 
 func (m image) write(at int, data []byte) image {
+	m = m.own()
 	m.bytes = append(m.bytes, make([]byte, max(0, at+len(data)-len(m.bytes)))...)
 	copy(m.bytes[at:], data)
-	return image{m.bytes, max(m.size, len(m.bytes))}
+	return image{bytes: m.bytes, size: max(m.size, len(m.bytes))}
 }
 
 // apply makes the parts of a change that keep chooses. A sector that is lost
@@ -48,6 +63,9 @@ func (m image) write(at int, data []byte) image {
 func (c change) apply(b image, keep func() bool) image {
 	if c.data == nil && keep() {
 		return b.resize(c.offset)
+	}
+	if len(c.data) > sector { // Growing by sectors would copy it many times.
+		b.bytes = slices.Grow(b.bytes, max(0, c.offset+len(c.data)-len(b.bytes)))
 	}
 	for at, end := c.offset, c.offset+len(c.data); at < end; {
 		next := min(end, (at/sector+1)*sector)
