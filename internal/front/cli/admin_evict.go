@@ -104,7 +104,7 @@ func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []
 
 func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
 	return batch{
-		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "evicted", question: "Go ahead?",
+		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "evicted", question: admin.Uncounted + " Go ahead?",
 		columns: []string{"DEVICE", "ID", "RESULT", "STATE"},
 		row: func(o admin.Outcome) []string {
 			return []string{o.Device, fmt.Sprintf("%.16s", o.DeviceID), o.Result, o.State}

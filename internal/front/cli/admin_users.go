@@ -34,7 +34,7 @@ func (c *adminUsersCmd) Run(ctx context.Context, e *env) error {
 type adminDevicesCmd struct {
 	User     string   `arg:"" optional:"" help:"Only this user's."`
 	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
-	Unsynced bool     `help:"Only members that have files which are on no other device."`
+	Unsynced bool     `help:"Only members that have reported unsynced files. Ignored files are not counted."`
 	Unsealed bool     `help:"Only members whose files an eviction would not seal."`
 }
 
@@ -47,6 +47,9 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
 			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk() || c.Unsealed && !d.Exposed()
 		})
+		if c.Unsynced {
+			e.notef("%s", admin.Uncounted)
+		}
 		header := []string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR", "CIRCLE", "VERSION", "SYSTEM", "UNSYNCED"}
 		policy := a.Locking.HasPolicy()
 		if policy {

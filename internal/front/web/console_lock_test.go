@@ -106,6 +106,7 @@ func TestConsoleAndCommandsSayWhatAnEvictionSeals(t *testing.T) {
 	} {
 		b.openPerson("ana")
 		b.press(c.button)
+		c.says = append(c.says, admin.Uncounted)
 		b.sees(c.says...)
 		b.inspect("sealing-" + strings.Join(c.command, "-"))
 		r := company.Admin.Try(nil, slices.Concat([]string{"admin"}, c.command, []string{"--dry-run"})...)
@@ -117,7 +118,10 @@ func TestConsoleAndCommandsSayWhatAnEvictionSeals(t *testing.T) {
 	}
 	b.press("Fleet")
 	b.press("Devices that need attention")
-	b.sees("Not sealed by an eviction", "not sealed: offline allowance until")
+	b.sees("Not sealed by an eviction", "not sealed: offline allowance until", admin.Uncounted)
+	if r := company.Admin.Try(nil, "admin", "devices", "--unsynced"); !strings.Contains(r.Stderr, admin.Uncounted) {
+		t.Errorf("the list does not say what it leaves out: %+v", r)
+	}
 	b.inspect("devices-unsealed")
 	if out := company.Admin.Try(nil, "admin", "devices", "--unsealed").Stdout; !strings.Contains(out, "not sealed: offline allowance") || strings.Contains(out, "eviction seals it") {
 		t.Errorf("the unsealed devices are %s", out)

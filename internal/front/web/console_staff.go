@@ -121,10 +121,11 @@ func (c console) devices(r *http.Request) (page, error) {
 	unseen := members(func(d admin.Device) bool { return d.UnseenFor(time.Duration(days) * 24 * time.Hour) })
 	return page{Template: "devices", Problem: partial.Err(), Data: struct {
 		Days                            int
+		Uncounted                       string
 		Builds                          window[build]
 		Chosen, AtRisk, Unseen, Exposed window[admin.Device]
 	}{
-		days, windowOf(r, "builds", builds),
+		days, admin.Uncounted, windowOf(r, "builds", builds),
 		windowOf(r, "chosen", chosen), windowOf(r, "risk", members(admin.Device.AtRisk)), windowOf(r, "unseen", unseen),
 		windowOf(r, "exposed", members(func(d admin.Device) bool { return d.Seal != "" && d.Exposed() })),
 	}}, err

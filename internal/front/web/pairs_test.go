@@ -66,5 +66,5 @@ func TestConsoleSaysWhatItCannotCount(t *testing.T) {
 	b.sees("zoe")
 	b.press("zoe")
 	b.press("Evict laptop")
-	b.sees("Any files that it ignores", "If that member keeps only a cache")
+	b.sees("Files that a device ignores", "If that member keeps only a cache")
 }

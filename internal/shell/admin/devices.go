@@ -27,13 +27,13 @@ type Device struct {
 	// the first release gives none.
 	Version  string `json:"version,omitempty"`
 	System   string `json:"system,omitempty"`
-	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy
+	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy, apart from ignored ones
 	// Asked is when it asked for a new owner phrase that awaits an admin, by its clock.
 	Asked time.Time `json:"phrase_asked,omitzero"`
 	Sealing
 }
 
-// AtRisk reports whether the device is a member with files that no other has.
+// AtRisk reports whether the device is a member that has said it has unsynced files.
 func (d Device) AtRisk() bool {
 	return d.State == circle.Member.String() && d.Unsynced != nil && *d.Unsynced > 0
 }

@@ -19,8 +19,8 @@ const NotCovered = "This does not cover a laptop that was taken while unlocked, 
 
 const (
 	reopens = "Only `lockbox admin release`, in the root key's home, lets it open them again."
-	// No hub is told of ignored files.
-	uncounted = "Any files that it ignores, or has saved since a minute before its last contact, may be on no other device, and yet not be counted here."
+	// Uncounted goes wherever the want of a warning could be read as "nothing would be lost". No hub is told of ignored files.
+	Uncounted = "Files that a device ignores, or has saved since a minute before its last contact, may be on no other device, and yet not be counted here."
 	// OffboardingMany is what follows from offboarding a list, whose rows have their own warnings.
 	OffboardingMany = "No hub has a copy of their files. A device that follows the hub policy is sealed, and any other keeps its files."
 )
@@ -118,7 +118,7 @@ func evictionConsequences(d Device, last bool) []string {
 		})
 	}
 	return slices.Concat([]string{"Each other device stops sending to it on hearing of this, and rewraps its keys."}, d.fate(), []string{
-		uncounted,
+		Uncounted,
 		"Any device that it admits without having heard is held out of the circle.",
 		"You cannot undo this. Only its owner can bring it back, with a new invite.",
 	})
@@ -141,7 +141,7 @@ func offboardingConsequences(devices []Device) []string {
 	}
 	return []string{
 		"Each of their devices is evicted, and stops serving the folder when it hears.", enrolments, files,
-		"No hub has a copy of the files. Get what the organisation needs off the devices first.", final,
+		"No hub has a copy of the files. Get what the organisation needs off the devices first.", Uncounted, final,
 	}
 }
 
