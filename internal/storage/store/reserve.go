@@ -18,6 +18,8 @@ const (
 	// singleDeletes is room to delete some 40,000 files one by one. Deleting whole
 	// directories takes far less for each.
 	singleDeletes = 8 << 20
+	// slack covers what a file system takes beyond the bytes of a write.
+	slack = 8 << 10
 )
 
 var errFull = fmt.Errorf("this device's disk is full: delete files, run `lockbox history --purge`, or free some space: %w", syscall.ENOSPC)
@@ -141,34 +143,53 @@ func (r *Reserve) protect() error {
 	return r.holdFloor()
 }
 
-// ForEviction runs write, and if the disk is full, again with the whole
-// reserve given up. It then takes back the evictions' part, before other programs do.
+// ForEviction runs write, and while the disk is full, again with more of the reserve given
+// up. Other programs may take whatever is free, so it gives up little more than the write
+// needs, and then takes back what it can.
 func (r *Reserve) ForEviction(write func() error) error {
-	spent := false
-	err := r.spend(func() int64 { spent = true; return 0 }, write)
-	if spent && err == nil {
-		_ = r.protect() // The write has succeeded, and Refill tries again.
-	}
-	return err
-}
-
-// ForDeletion is like ForEviction, but gives up little more than the size of the
-// write, since other programs may take the rest, and leaves enough for an eviction.
-func (r *Reserve) ForDeletion(size int, write func() error) error {
-	const slack = 8 << 10
-	return r.spend(func() int64 { return min(r.size, max(r.floor, r.size-int64(size)-slack)) }, write)
-}
-
-func (r *Reserve) spend(keep func() int64, write func() error) error {
 	err := write()
 	if !IsFull(err) {
 		return err
 	}
+	var spent int64
+	for step, more := int64(slack), true; more && IsFull(err); step *= 2 {
+		err = r.spend(func() int64 {
+			step = min(step, r.size)
+			spent, more = spent+step, step < r.size
+			return r.size - step
+		}, write)
+	}
+	r.takeBack(spent)
+	return err
+}
+
+// takeBack grows the reserve by up to so many bytes, unless a write needs them. Refill sees to the rest.
+func (r *Reserve) takeBack(n int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for want := r.size + n; n >= slack/8 && r.size < want && r.spending.Load() == 0; n /= 2 {
+		if r.resize(min(want, r.size+n)) != nil {
+			_ = r.resize(r.size) // It may have grown in part.
+		}
+	}
+}
+
+// ForDeletion runs write, and if the disk is full, again with about its size given up. It
+// leaves enough for an eviction.
+func (r *Reserve) ForDeletion(size int, write func() error) error {
+	if err := write(); !IsFull(err) {
+		return err
+	}
+	return r.spend(func() int64 { return min(r.size, max(r.floor, r.size-int64(size)-slack)) }, write)
+}
+
+// spend cuts the reserve to the size that keep returns, and runs write.
+func (r *Reserve) spend(keep func() int64, write func() error) error {
 	r.spending.Add(1)
 	defer r.spending.Add(-1)
 	r.short.Store(true)
 	r.mu.Lock()
-	err = r.resize(keep())
+	err := r.resize(keep())
 	r.mu.Unlock()
 	if err != nil {
 		return err

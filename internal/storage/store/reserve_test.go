@@ -1,32 +1,69 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
 	"lockbox/test/sim/simdisk"
 )
 
+// evictions returns a disk with a log and a reserve, and a function that rewrites the log a little longer.
+func evictions(t *testing.T) (*simdisk.Disk, *Reserve, func() error) {
+	d := simdisk.New(rand.New(rand.NewPCG(1, 0)))
+	fsys, log := d.Mount(), make([]byte, 4<<10)
+	must.Get(0, fsys.Mkdir(root))
+	reserve := must.Get(OpenReserve(fsys))
+	evict := func() error {
+		log = append(log, make([]byte, 300)...)
+		return reserve.ForEviction(func() error { return disk.WriteFile(fsys, root+"/log", log) })
+	}
+	if err := errors.Join(reserve.Refill(0, int64(len(log))), evict()); err != nil {
+		t.Fatal(err)
+	}
+	return d, reserve, evict
+}
+
 // Another program takes every free byte before each eviction, and no Refill comes in between.
 func TestEvictionTakesBackTheReserve(t *testing.T) {
-	d := simdisk.New(rand.New(rand.NewPCG(1, 0)))
-	fsys := d.Mount()
-	if err := fsys.Mkdir(root); err != nil {
-		t.Fatal(err)
-	}
-	reserve, err := OpenReserve(fsys)
-	if err != nil {
-		t.Fatal(err)
-	}
-	log := make([]byte, 4<<10)
-	if err := reserve.Refill(0, int64(len(log))); err != nil {
-		t.Fatal(err)
-	}
-	for n := range 3 {
+	d, _, evict := evictions(t)
+	for n := range 30 {
 		d.Full = d.Used()
-		if err := reserve.ForEviction(func() error { return disk.WriteFile(fsys, root+"/log", log) }); err != nil {
+		if err := evict(); err != nil {
 			t.Fatalf("eviction %d: %v", n+1, err)
 		}
+	}
+}
+
+// It does so while the log is being synced, too.
+func TestEvictionGivesUpLittleOfTheReserve(t *testing.T) {
+	d, _, evict := evictions(t)
+	d.Before = func(op simdisk.Op, _ string) error {
+		if op == simdisk.Sync {
+			d.Full = d.Used()
+		}
+		return nil
+	}
+	for n := range 10 {
+		d.Full = d.Used()
+		if err := evict(); err != nil {
+			t.Fatalf("eviction %d: %v", n+1, err)
+		}
+	}
+}
+
+// A rewrap's new segment stands beside the old one, and leaves too little for the whole reserve.
+func TestEvictionTakesBackPartOfTheReserve(t *testing.T) {
+	d, reserve, evict := evictions(t)
+	d.Full = d.Used()
+	size := reserve.size - 12<<10
+	if err := reserve.ForEviction(func() error { return disk.WriteFile(reserve.fs, root+"/segment", make([]byte, size)) }); err != nil {
+		t.Fatal(err)
+	}
+	d.Full = d.Used()
+	if err := evict(); err != nil {
+		t.Fatal(err)
 	}
 }
