@@ -52,7 +52,10 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 	v := t.Named(ref)
 	if v != nil || t.forgotten(ref.Dot) {
 		return v
-	} else if removal := by.removal(ref, nil); !removal.echo || t.rows.Get(expectedKey(ref)) == nil {
+	}
+	// An echo leaves the blame where it is, unless that is with a version which has had no effect.
+	removal, noted := by.removal(ref, nil), t.rows.Get(expectedKey(ref))
+	if !removal.echo || noted == nil || t.Waiting.Has(readRemoval(compact.NewReader(noted)).Dot) {
 		t.rows.Put(expectedKey(ref), appendRemoval(nil, removal))
 	}
 	return nil

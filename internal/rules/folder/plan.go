@@ -228,6 +228,9 @@ func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 // further names along. Then parts is set, and the caller gives it one.
 func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version, parts bool) {
 	first := &old.parts[0]
+	if first.bodies[0].Role == Move && first.at.Name == n.name && p.leads(first) {
+		p.separate(first) // Sides that only moves keep would vanish beside an edit.
+	}
 	m, victims = first.meta, slices.Clone(first.bodies)
 	p.Replaced = append(p.Replaced, first.id())
 	if to := n.link(); first.at.Name == to.Name || first.whole {

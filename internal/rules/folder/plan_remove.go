@@ -38,6 +38,7 @@ func (p *Plan) Remove(path string, recursive bool) error {
 
 // keepRest is called after drafting the removal of some sides of conflicts.
 func (p *Plan) keepRest() {
+	var files []FileID
 	for len(p.parted) > 0 {
 		f, names := p.parted[0], p.parted[0].meta.Names()
 		p.parted = slices.DeleteFunc(p.parted, func(same part) bool {
@@ -55,7 +56,12 @@ func (p *Plan) keepRest() {
 		} else if len(f.otherNames()) > 0 {
 			p.strike(f.bodies)
 		}
-		p.keepOtherSides(f.meta.File)
+		if !slices.Contains(files, f.meta.File) {
+			files = append(files, f.meta.File)
+		}
+	}
+	for _, id := range files { // Only now is it known which of its sides are left.
+		p.keepOtherSides(id)
 	}
 }
 

@@ -1,0 +1,62 @@
+package folder
+
+import (
+	"testing"
+	"time"
+)
+
+// Both sides of the conflict lose a name in one change, and the link must not outlive them.
+func TestRenamingALinkedCopyOverItsFilesOtherNameLeavesNoGhost(t *testing.T) {
+	a, b := pair(t, "f")
+	a.put("f", "older")
+	a.link("f", "g")
+	b.wait(time.Minute)
+	b.chmod("f", 0o600)
+	b.put("f", "newer")
+	meet(a, b)
+	a.move(a.At(DirID{}).CopiesOf("g")[0].Path, "f")
+	meet(a, b)
+	for _, d := range []*device{a, b} {
+		d.wantText("f", "older")
+		if d.wantText("g", "newer"); d.At(DirID{}).CopiesOf("g") != nil {
+			t.Errorf("the copy that was renamed is still there: %q", d.listing())
+		}
+	}
+}
+
+func TestEditKeepsACopyThatOnlyARenameHasKept(t *testing.T) {
+	a, b := pair(t, "f")
+	c := newDevice(t, "C")
+	meet(a, b, c)
+	a.move("f", "g")
+	b.put("f", "edited")
+	c.pull(b)
+	b.move("f", "g")
+	c.remove("f")
+	meet(a, b, c)
+	before := a.At(DirID{}).CopiesOf("g")
+	a.put("g", "again")
+	meet(a, b, c)
+	if after := b.At(DirID{}).CopiesOf("g"); len(before) != 1 || len(after) != 1 || after[0].Path != before[0].Path || after[0].Content != before[0].Content {
+		t.Errorf("%d copies before the edit, and then %q", len(before), b.listing())
+	}
+}
+
+// A checkpoint brings versions in any order.
+func TestEchoReplacesAVersionThatAWaitingOneHasNamedFirst(t *testing.T) {
+	a, b := pair(t)
+	a.put("f", "first")
+	first := a.log[0]
+	a.put("f", "second")
+	second, echo := a.log[1], b.sign(first.Echo())
+	b.Add(&second, false)
+	b.Add(&echo, true)
+	if b.Add(&first, true); b.Shown.Has(first.Dot) {
+		t.Error("it is shown beside its echo")
+	}
+	b.Show(b.Get(second.Dot))
+	if b.tidy(); b.Shown.Has(echo.Dot) {
+		t.Error("the echo has outlived what replaced its original")
+	}
+	b.wantText("f", "second")
+}
