@@ -30,6 +30,8 @@ const (
 	followsALostFile excuse = "follows a synced save that was lost"
 	// A device has let go of a file that it knew only as deleted, and an edit made apart has since brought it back.
 	deletedFirst excuse = "let go as deleted, before an edit of it came"
+	// A device has let go of a version that was deleted, and shows an edit of it which was made apart and is whole there.
+	deletedApart excuse = "let go as deleted, under an edit that is here"
 	// A read found content not here, and no member that had it was steadily in reach.
 	outOfReach excuse = "read with no holder in reach"
 	// A cache counted on a copy that a thief claimed, or on a disk that had just been lost.

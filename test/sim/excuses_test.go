@@ -208,6 +208,15 @@ var doctorings = []doctoring{
 		r.headers.enter(r.a, strike)
 		return r.headers.whyLetGo(r.a, edit.Dot, causal.SetOf(r.report.Dot))
 	}},
+	{deletedApart, "the device has not heard of the deletion", deletedUnderAnEdit(func(r *record, strike causal.Dot) causal.Set {
+		delete(r.headers[strike].entered, r.a)
+		return nil
+	})},
+	{deletedApart, "the deletion has yet to take effect", deletedUnderAnEdit(func(_ *record, strike causal.Dot) causal.Set { return causal.SetOf(strike) })},
+	{deletedApart, "the deletion is of another version", deletedUnderAnEdit(func(r *record, strike causal.Dot) causal.Set {
+		r.headers[strike].Replaces[0].Seq++
+		return nil
+	})},
 	{droppedOnAFalseYes, "the disk was lost long before", func(r *record, explained bool) excuse {
 		if r.b.lostUntil = time.Minute; explained {
 			r.b.lostUntil = time.Hour
@@ -220,6 +229,19 @@ var doctorings = []doctoring{
 		}
 		return r.saved.text.whyCountedOn(r.b, 0, r.headers)
 	}},
+}
+
+// deletedUnderAnEdit has the report edited, and that edit deleted. spoil returns what is waiting.
+func deletedUnderAnEdit(spoil func(r *record, strike causal.Dot) causal.Set) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, rival := r.put("report", r.report)
+		strike := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: rival.Dot}}, Strike: true}}
+		var waiting causal.Set
+		if r.headers.enter(r.a, strike); !explained {
+			waiting = spoil(r, strike.Dot)
+		}
+		return r.headers.whyNoFallback(r.a, waiting, causal.SetOf(r.report.Dot))
+	}
 }
 
 // followsAStuckSave has a change show that follows a lost edit. That edit cannot take effect, since

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
@@ -101,7 +102,11 @@ func (p *process) checkEarlier(e folder.Entry) {
 			return
 		}
 	}
-	if why := w.watch.twin.whyLetGo(p.device, e.Dot, had); why != "" && p.lacks(e.Content) {
+	why := w.watch.twin.whyLetGo(p.device, e.Dot, had)
+	if !p.lacks(e.Content) {
+		must.Get(0, p.replica.View(func(t *folder.Tree) { why = w.watch.twin.whyNoFallback(p.device, t.Waiting, had) }))
+	}
+	if why != "" {
 		w.excuse(why)
 		return
 	}
@@ -116,4 +121,18 @@ func (t twin) whyLetGo(d *device, current causal.Dot, had causal.Set) excuse {
 		}
 	}
 	return ""
+}
+
+// whyNoFallback returns the excuse, if there is one, for d's having none of some synced versions under
+// an unsynced edit that is whole on it. Were the edit lost, what has been deleted would not come back.
+func (t twin) whyNoFallback(d *device, waiting, had causal.Set) excuse {
+	for dot, h := range t {
+		if _, entered := h.entered[d]; entered && h.Strike && !waiting.Has(dot) {
+			had = had.Minus(t.under(dot))
+		}
+	}
+	if len(had) > 0 {
+		return ""
+	}
+	return deletedApart
 }
