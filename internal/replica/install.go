@@ -6,6 +6,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/firm"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/sidecar"
 )
 
 // A checkpoint that removes files here takes effect whole. Otherwise a link that is cut
@@ -59,8 +60,26 @@ func (c *checkpoints) install() {
 	r.snapshots.soon()
 }
 
-// due reports whether the checkpoints have all that they list, or nothing left to remove.
+// due reports whether the checkpoints have all that they list, or nothing left to remove, or
+// an earlier run has begun to install them.
 func (c *checkpoints) due() bool {
 	r := c.r
-	return !r.catchUp.Partial && r.puller.from == nil || r.archive.staging() && len(r.archive.doomed()) == 0
+	return !r.catchUp.Partial && r.puller.from == nil || r.archive.staging() && (len(r.archive.doomed()) == 0 || len(c.Doomed) == 0)
+}
+
+// finish gives effect to the checkpoints, if they are due. Their file says so first, since what
+// was staged then counts as a copy, and a restart must not stage it again. It lets go of the
+// lock meanwhile.
+func (c *checkpoints) finish() {
+	r, a := c.r, &c.r.archive
+	if c.due() && a.staging() && !r.cfg.Salvage {
+		unlocked(r, func() bool { c.writing.Lock(); return true })
+		if c.due() { // A full disk installs all the same, or it could free nothing.
+			r.health.diskError(c.write(a.log.Checkpoints(), sidecar.Exceptions{Disputed: c.Disputed.Union(c.Doomed.Intersect(a.stranded))}))
+		}
+		c.writing.Unlock()
+	}
+	if c.due() {
+		c.removeDoomed()
+	}
 }

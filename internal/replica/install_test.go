@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 )
 
@@ -67,4 +68,36 @@ func TestLastWholeVersionOutlivesTheIndex(t *testing.T) {
 			t.Errorf("with a checkpoint %v: the whole version is not served", checkpoint)
 		}
 	}
+}
+
+// What a checkpoint brings counts as a copy as soon as it shows, so no restart may stage it again.
+func TestInstallOutlivesASnapshotThatWasTakenDuringIt(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "away")
+	a, away := n[0], n[2]
+	a.write("f0")
+	w.run(time.Second)
+	w.isolate(away)
+	a.write("f1")
+	a.write("f2", "g0")
+	a.remove("g")
+	w.run(time.Second)
+	w.checkpoint(a)
+	away.checkpoints.keep(a.archive.log.Checkpoints()[0], func() bool { return true })
+	if must.Get(0, away.snapshots.save(true)); !away.archive.staging() {
+		t.Fatal("the checkpoint is not staged")
+	}
+
+	killed := t.TempDir()
+	away.Replica.cfg.Tap = func(e Event) {
+		if e.Kind == VersionShown && e.Version.Name == "f" {
+			must.Get(0, os.CopyFS(killed, os.DirFS(away.home)))
+		}
+	}
+	w.connect(a, away)
+	w.run(time.Second)
+	away.wantFile("f", []byte("f2"))
+	away.kill()
+	away.cfg.Disk = disk.Dir(killed)
+	away.open()
+	away.wantFile("f", []byte("f2"))
 }

@@ -52,9 +52,8 @@ func (m *mender) work() time.Time {
 	if !m.due.rung(r.cfg.Now()) {
 		return m.due.at
 	}
-	if m.settle(); r.checkpoints.due() {
-		r.checkpoints.removeDoomed()
-	}
+	m.settle()
+	r.checkpoints.finish()
 	a.noteCopies(r.book.Content) // It may have been left alone.
 	if a.relist(); r.checkpoints.forgetDue {
 		r.checkpoints.forget()
