@@ -151,10 +151,19 @@ var doctorings = []doctoring{
 			linked.Name = "report"
 		}
 		rival, _ := r.add("remove", "other", nil, linked)
-		if rival.by = r.b; r.checkVacated(s) != nil {
-			return "fails"
+		rival.by = r.b
+		return r.whyNotVacated(s)
+	}},
+	{renamedTwice, "the rename's author had seen the file renamed back", namedBack(renames, 1)},
+	{renamedTwice, "the rename's author had seen the file linked back", namedBack("link", 0)},
+	{renamedTwice, "the deletion left one of the file's names", func(r *record, explained bool) excuse {
+		r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
+		s, moved := r.rename(r.report, "moved")
+		moved.Extra = r.report.Extra
+		if gone, _ := r.add("remove", "dir", nil, moved); explained {
+			gone.replaces = append(gone.replaces, moved)
 		}
-		return r.used[0]
+		return r.whyNotVacated(s)
 	}},
 	{lostWithItsHolders, "a holder lost its disk before it had the text", func(r *record, explained bool) excuse {
 		if r.a.lostAt, r.b.lostAt = r.tick(), 1; explained {
@@ -229,6 +238,29 @@ var doctorings = []doctoring{
 		}
 		return r.saved.text.whyCountedOn(r.b, 0, r.headers)
 	}},
+}
+
+func (r *record) whyNotVacated(s *save) excuse {
+	if r.checkVacated(s) != nil {
+		return "fails"
+	}
+	return r.used[0]
+}
+
+// namedBack has a rival, which has moved the linked report once, give it its name again in a change
+// that counts so many moves. The report is then renamed.
+func namedBack(what string, moves uint32) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
+		away := r.report
+		away.Name, away.Moves = "away", 1
+		r.saves = append(r.saves, &save{what: what, path: "report", text: r.saved.text, source: &away, by: r.b, at: r.tick()})
+		if !explained {
+			r.report.Moves = away.Moves + moves
+		}
+		s, _ := r.rename(r.report, "moved")
+		return r.whyNotVacated(s)
+	}
 }
 
 // deletedUnderAnEdit has the report edited, and that edit deleted. spoil returns what is waiting.

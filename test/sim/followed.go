@@ -35,18 +35,17 @@ func (e *ending) checkVacated(s *save) *problem {
 	}
 	givenAgain := slices.ContainsFunc(e.saves, func(other *save) bool {
 		edits := other.source == nil && other.brings == nil && len(other.replaces) > 0
-		// Had the rename's author heard of a link, the file would have had further or lost names.
-		unheard := other.what == "link" && other.by != s.by && other.source != nil && other.source.File == old.File &&
-			(old.Extra == nil || len(old.Extra.Links)+len(old.Extra.Unlinked) == 0)
-		// To give a copy its file's name is a rename too. Had the author heard of it, the file would have had more moves.
-		chosen := other.what == renames && other.by != s.by && other.source != nil && other.source.File == old.File &&
-			other.source.ConflictOf == other.path && old.Moves <= other.source.Moves
+		rival := other.by != s.by && other.source != nil && other.source.File == old.File
+		// Had the rename's author heard of a link, the file would have had further or lost names, or as many moves.
+		unheard := rival && other.what == "link" && (old.Extra == nil || len(old.Extra.Links)+len(old.Extra.Unlinked) == 0 || old.Moves < other.source.Moves)
+		// Had it heard of a rename to that name, the file would have had more moves.
+		chosen := rival && other.what == renames && old.Moves <= other.source.Moves
 		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || unheard || chosen))
 	})
 	overruled := slices.ContainsFunc(e.saves, func(other *save) bool {
 		return other != s && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {
 			takesName := gone.File == old.File && (other.text == nil || other.source != nil)
-			if len(gone.Names()) > 1 { // Of a file's only name, a rename can lose to a change of its other names that was made apart.
+			if len(gone.Names()) > max(1, other.deletesNames(gone.File)) { // Of a file's only name, a rename can lose to a change of its other names that was made apart.
 				apart := other.by != s.by && slices.Contains(gone.Names(), old.Names()[0])
 				return takesName && len(old.Names()) == 1 && apart
 			}
@@ -59,4 +58,12 @@ func (e *ending) checkVacated(s *save) *problem {
 		return nil
 	}
 	return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
+}
+
+// deletesNames counts the names of a file that s has deleted.
+func (s *save) deletesNames(file folder.FileID) int {
+	if s.text != nil {
+		return 0
+	}
+	return len(slices.DeleteFunc(slices.Clone(s.replaces), func(e folder.Entry) bool { return e.File != file || e.ConflictOf != "" }))
 }
