@@ -22,9 +22,15 @@ type identities struct {
 
 // identityOf stands for a directory, or for a file with certain bytes. It is the
 // inode number too, which so follows a file over renames and restarts.
+//
+// The kernel does not say by which of a node's names it was opened. That matters only for a
+// conflict copy, whose name a save makes real, so each of those has a node of its own.
 func identityOf(e *folder.Entry) uint64 {
 	b := append(append(append(make([]byte, 0, 64), e.Dir[:]...), e.File[:]...), e.Content.Sum[:]...)
-	sum := sha256.Sum256(append(b, e.Target()...))
+	if b = append(b, e.Target()...); e.ConflictOf != "" {
+		b = append(append(b, e.Parent[:]...), e.Name...)
+	}
+	sum := sha256.Sum256(b)
 	return inodeNumber(binary.LittleEndian.Uint64(sum[:]))
 }
 
