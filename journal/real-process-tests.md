@@ -55,9 +55,9 @@ A later round of repeats ran the tests on made-up clocks 50 to 800 times each. T
 | `TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare` | once | The running device erased the temporary file of an allowance that `unlock` was writing. | The product. They share a file lock. |
 | `TestAddressChangesMidTransfer` | once | A send failed a millisecond before the news of the new address, so the session ended with another message. | The test |
 
-**Not cured.** The smoke workload goes by the clock too, and allows no failed operation. On starved cores, in 1 run of 12, a restored device could
+The smoke workload went by the clock too, and allowed no failed operation. On starved cores, in 1 run of 12, a restored device could
 not read three files whose only other holder in reach is emptied five seconds later. That is a right answer if the reads came that late, which was not
-confirmed. The workload's limits are unchanged, and the test runs it at a higher priority than other tests, which needs root.
+confirmed. The test now plays [one fault to a circle](stricter-checks.md#what-that-reading-left), so that no outcome depends on the pace.
 
 `TestACacheKeepsWhatWasLastRead` failed once in about fifty runs: a file that had just been read never became local. The likely cause is a read of a
 file that has been dropped but not yet collected. It asks no peer for anything, and only a read that has asked makes the device look at the file again
