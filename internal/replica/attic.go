@@ -82,11 +82,12 @@ func (t *attic) empty(dir string) error {
 	err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir, alone); return err })
 	if err == nil && old != nil {
 		if err = t.copy(old); err == nil {
+			r.erasure.suspect(old.own.Intersect(old.tree.Waiting)) // It may have lost them along with their marks.
 			err = r.forfeits.add(old.lost.Union(t.unknownPlaces(old)))
 		}
 	}
 	if err == nil {
-		err = unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
+		err = unlocked(r, func() error { return errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()) })
 	}
 	if err == nil {
 		err = unlocked(r, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })

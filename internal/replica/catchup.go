@@ -18,15 +18,12 @@ import (
 	"lockbox/internal/storage/store"
 )
 
-// catchUp gathers what package catchup needs to know, and refuses the answers that could be wrong.
+// catchUp gathers what package catchup needs to know. See doubt.go for what follows from that.
 type catchUp struct {
 	r *Replica
 	catchup.Start
 	catchup.Fill
 	filledOnDisk bool
-	// joined is set until a store that Join made is first filled, and so has lost nothing.
-	// refilled is set once one that may have lost something has become filled in this run.
-	joined, refilled bool
 	// whole is set while the device tells its peers that it lacks no header. For that it
 	// must be filled and have started, and its report must have all the headers that it
 	// had by then. owed has those that the report still lacks.
@@ -39,14 +36,11 @@ type catchUp struct {
 	awaited, small causal.Set
 }
 
-// An empty file says that a store is filled, and another that it is still as Join made it.
+// An empty file says that a store is filled.
 func filledName(dir string) string { return path.Join(dir, "filled") }
-func joinedName(dir string) string { return path.Join(dir, "joined") }
 
-func isFilled(fsys disk.FS, dir string) (bool, error) { return exists(fsys, filledName(dir)) }
-
-func exists(fsys disk.FS, name string) (bool, error) {
-	_, err := disk.ReadFile(fsys, name)
+func isFilled(fsys disk.FS, dir string) (bool, error) {
+	_, err := disk.ReadFile(fsys, filledName(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -177,6 +171,7 @@ func (c *catchUp) review() {
 		}
 		c.awaited, c.small = offered, c.small.Intersect(offered)
 	}
+	r.doubts.review()
 	was := c.misleading
 	if c.misleading = r.erasure.misleads(); was && !c.misleading {
 		c.owed = a.log.Frontier.Dots()
@@ -212,14 +207,6 @@ func (c *catchUp) expects(dots causal.Set) bool {
 		!c.r.clock.passed(c.r.peers.lastHeard.Add(silenceTime))
 }
 
-// holdsBack reports whether a refill has brought a version whole, and is still fetching content
-// that it may be waiting for. Only a mark would say that it was synced, and the peer may have none.
-func (c *catchUp) holdsBack() bool {
-	r, waiting := c.r, c.r.archive.tree.Waiting
-	return c.refilled && len(c.awaited) > 0 && len(waiting.Intersect(r.book.Content))+len(waiting.Intersect(r.committer.undurable())) > 0 &&
-		len(c.awaited.Intersect(r.wants.coming())) > 0
-}
-
 // expectsRemovals reports whether doomed versions are about to go. While the device is
 // partial they wait for a member that may be out of reach for long.
 func (c *catchUp) expectsRemovals() bool {
@@ -251,9 +238,8 @@ func (c *catchUp) hearPeers() {
 	gaps.Lost, gaps.Blocked = len(r.snapshots.lost) > 0, r.space.isFull() || a.staging()
 	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
 	if c.EndRefill(heard, gaps) {
-		// Nothing can have been synced before a circle's second device had it.
-		c.refilled, c.joined, c.owed = !c.joined || len(r.log.Devices()) > 2, false, a.log.Frontier.Dots()
-		r.erasure.refilled()
+		c.owed = a.log.Frontier.Dots()
+		r.doubts.refilled()
 		c.changed()
 	}
 }
@@ -271,7 +257,7 @@ func (c *catchUp) saveFilled() (err error) {
 		return nil
 	} else if !filled {
 		err = disk.Remove(r.cfg.Disk, filledName(dir))
-	} else if err = errors.Join(r.store.Commit(lane.Bulk), disk.Discard(r.cfg.Disk, joinedName(dir))); err == nil {
+	} else if err = errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()); err == nil {
 		err = store.Touch(r.cfg.Disk, filledName(dir))
 	}
 	if err == nil {
@@ -280,20 +266,14 @@ func (c *catchUp) saveFilled() (err error) {
 	return err
 }
 
-// Ready waits while the device is getting what it missed. It does not wait for
-// large files, nor for peers that it cannot reach: Doubt covers what is left.
-func (r *Replica) Ready(ctx context.Context) error {
-	return r.catchUp.await(ctx, nil)
-}
-
-// await is Ready, for a caller that will look at just one place if it names one.
-func (c *catchUp) await(ctx context.Context, at *place) error {
+// await blocks while unready, which runs under the lock.
+func (c *catchUp) await(ctx context.Context, unready func() bool) error {
 	r := c.r
 	return r.clock.await(ctx, func() (bool, error) {
 		if r.peers.stranded() {
 			r.peers.wanted()
 		}
-		if r.health.err == nil && !r.cfg.Salvage && c.unready(at) {
+		if r.health.err == nil && !r.cfg.Salvage && unready() {
 			r.clock.lookAt = earliest(r.clock.lookAt, r.clock.next) // probing may end by a deadline alone
 			return false, nil
 		}
@@ -301,19 +281,9 @@ func (c *catchUp) await(ctx context.Context, at *place) error {
 	})
 }
 
-// unready reports whether a reader should wait. So it should for a doubt that a member in reach
-// is about to settle.
-func (c *catchUp) unready(at *place) bool {
-	r := c.r
-	if c.expectsCall() || c.Starting || !c.Filled && c.probing() || !c.behind() && r.attic.returning() {
-		return at == nil || !c.confirms(*at)
-	} else if !c.holdsBack() && !r.erasure.hides() || !c.expects(c.awaited.Union(r.erasure.dots.Intersect(r.erasure.waiting()))) {
-		return false
-	} else if at == nil {
-		return true
-	}
-	_, e := describe(r.archive.tree, *at)
-	return !e.IsDir() && r.Doubt(e.Version) != nil
+// starting reports whether the peers in reach may be about to change any answer.
+func (c *catchUp) starting() bool {
+	return c.expectsCall() || c.Starting || !c.Filled && c.probing() || !c.behind() && c.r.attic.returning()
 }
 
 // expectsCall reports whether a device that has just started may yet be dialled.
@@ -324,27 +294,6 @@ func (c *catchUp) expectsCall() bool {
 	}
 	r.clock.signalAt(until)
 	return true
-}
-
-// Doubt says why an answer from the tree cannot be trusted, if it cannot. Call it
-// inside View: with the version found, or with nil before saying that something is
-// not there.
-func (r *Replica) Doubt(v *folder.Version) error {
-	c := &r.catchUp
-	switch {
-	case r.cfg.Salvage:
-	case v == nil:
-		if !c.Filled || r.attic.returning() || r.erasure.hides() || c.holdsBack() {
-			return ErrCatchingUp
-		}
-	case !c.Filled && v.Kind != folder.Dir && !r.author.justSaved(v):
-		return ErrCatchingUp // A version may arrive before what replaced it.
-	case r.erasure.hides() && r.archive.tree.Outdated(v):
-		return ErrCatchingUp
-	case len(c.awaited) > 0 && r.peers.anyFlow() && r.archive.tree.Outdated(v):
-		return ErrCatchingUp
-	}
-	return nil
 }
 
 // Incomplete reports whether a salvaged home is known to lack files: it was

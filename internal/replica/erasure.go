@@ -18,11 +18,10 @@ func (e *erasure) begin() {
 	e.dots = e.left().Union(e.r.wants.damaged).Union(e.waiting().Minus(e.r.archive.firm.Waived()))
 }
 
-// refilled is called when an empty or old store has got its headers back. What it wrote itself
-// and now waits for may have been synced, though only a member that is away knows so.
-func (e *erasure) refilled() {
-	a := &e.r.archive
-	if own := a.own(e.waiting().Minus(a.firm.Waived())); len(own) > 0 {
+// suspect is called with versions that this device wrote before it lost them. Those that now
+// wait may have been synced, though only a member that is away knows so.
+func (e *erasure) suspect(own causal.Set) {
+	if own = own.Intersect(e.waiting()).Minus(e.r.archive.firm.Waived()); len(own) > 0 {
 		e.dots.AddAll(own)
 		e.r.snapshots.soon()
 	}
@@ -63,13 +62,18 @@ func (e *erasure) awaited() causal.Set {
 	return e.dots
 }
 
-// moreToShow reports whether a checkpoint is being installed, or a member has content that
-// this device waits for.
+// wanted returns the waiting versions whose content this device means to fetch.
+func (e *erasure) wanted() causal.Set { return e.r.wants.lacking().Intersect(e.waiting()) }
+
+// advancing reports whether some versions may be about to show, with nothing more from a peer.
+func (e *erasure) advancing() bool { return e.r.archive.firm.Busy() || e.r.archive.firm.Tangled() }
+
+// moreToShow reports whether that is so, or a checkpoint is being installed, or a member has
+// content that this device waits for.
 func (e *erasure) moreToShow() bool {
-	r := e.r
-	wanted := r.wants.lacking().Intersect(e.waiting())
-	none, _ := r.book.Count(wanted)
-	return r.archive.staging() || !none.Includes(wanted)
+	wanted := e.wanted()
+	none, _ := e.r.book.Count(wanted)
+	return e.advancing() || e.r.archive.staging() || !none.Includes(wanted)
 }
 
 // hides reports whether the folder may lack a synced version because of the erasure.

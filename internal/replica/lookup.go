@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -34,11 +33,6 @@ type lookups struct {
 	found   map[uint64][32]byte
 	due     []protocol.Lookup
 	answers []protocol.Found
-}
-
-// ReadyFor is Ready for a caller that will look at just one path, which starts at dir.
-func (r *Replica) ReadyFor(ctx context.Context, dir folder.DirID, path string) error {
-	return r.catchUp.await(ctx, &place{dir, path})
 }
 
 // confirms reports whether the peers that the device is waiting for all have what it has at a place.

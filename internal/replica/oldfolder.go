@@ -23,6 +23,8 @@ type oldFolder struct {
 	circle circle.ID
 	tree   *folder.Tree
 	marks  causal.Set
+	// own has the versions that the device wrote itself, under whatever key.
+	own causal.Set
 	// lost has the versions that were durable, and of which no header is left.
 	lost       causal.Set
 	lostPlaces []folder.Cut // in format 1
@@ -79,6 +81,9 @@ func readOldFolder(r *Replica, dir string, alone bool) (*oldFolder, error) {
 			if found.Add(v.Dot); !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
 				continue
 			} else if had == nil || had.Kind == folder.Stub && old.tree.Waiting.Has(v.Dot) {
+				if !it.Received {
+					old.own.Add(v.Dot)
+				}
 				if it.Borrowed && !it.Received && v.Role == folder.Edit {
 					old.borrowed[v.Content] = true
 				}

@@ -99,6 +99,7 @@ type Replica struct {
 	puller      puller
 	catchUp     catchUp
 	erasure     erasure
+	doubts      doubts
 	earlier     earlier
 	checkpoints checkpoints
 	mender      mender
@@ -114,20 +115,10 @@ type Replica struct {
 // Create starts the store of a new circle's first device, which is complete
 // though empty. Files of an earlier tenure are kept.
 func Create(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
-	return startStore(fsys, tenure, log, filledName)
-}
-
-// Join starts the store of a device that has just been admitted. It is empty, but unlike
-// an erased one has lost nothing.
-func Join(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
-	return startStore(fsys, tenure, log, joinedName)
-}
-
-func startStore(fsys disk.FS, tenure [8]byte, log *circle.Log, mark func(dir string) string) error {
 	if err := store.Prepare(fsys, tenure); err != nil {
 		return err
 	}
-	if err := store.Touch(fsys, mark(store.IndexDir(tenure))); err != nil {
+	if err := store.Touch(fsys, filledName(store.IndexDir(tenure))); err != nil {
 		return err
 	}
 	return sidecar.WriteLog(fsys, log)
@@ -141,7 +132,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.fence.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r, r
-	r.sender.r = r
+	r.sender.r, r.doubts.r = r, r
 
 	err := checkUpgrade(cfg)
 	if err == nil {

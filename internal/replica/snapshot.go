@@ -176,8 +176,11 @@ func (s *snapshots) freeze(position uint32) []byte {
 		b = binary.AppendVarint(b, n)
 	}
 	a.rows.Freeze()
-	if b = a.shelf.Save(r.store.Chunks.Inventory().Append(b)); len(r.erasure.dots) > 0 {
-		b = causal.AppendSet(b, r.erasure.left())
+	b = a.shelf.Save(r.store.Chunks.Inventory().Append(b))
+	// These are seldom needed, and the empty ones at the end are left out.
+	rare := []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead}
+	for ; slices.ContainsFunc(rare, func(set causal.Set) bool { return len(set) > 0 }); rare = rare[1:] {
+		b = causal.AppendSet(b, rare[0])
 	}
 	return b
 }
@@ -201,8 +204,10 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r.space.garbage.Kept, r.space.garbage.Claimed, r.space.garbage.Released = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
 	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
-	if in.More() {
-		r.erasure.dots = causal.ReadSet(in)
+	for _, rare := range []*causal.Set{&r.erasure.dots, &r.doubts.unsure, &a.waivedAhead} {
+		if in.More() {
+			*rare = causal.ReadSet(in)
+		}
 	}
 	r.store.Index.SkipPast(s.position - 1)
 	for _, t := range a.log.Frontier {
@@ -230,10 +235,7 @@ func (s *snapshots) load() (err error) {
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())
-	if r.catchUp.Filled, err = isFilled(cfg.Disk, dir); err == nil && !r.catchUp.Filled {
-		r.catchUp.joined, err = exists(cfg.Disk, joinedName(dir))
-	}
-	if err != nil {
+	if r.catchUp.Filled, err = isFilled(cfg.Disk, dir); err != nil {
 		return err
 	}
 	r.catchUp.filledOnDisk = r.catchUp.Filled

@@ -277,7 +277,7 @@ func (n *node) read(path string) (data []byte, err error) {
 		if e, err = t.At(folder.DirID{}).Lookup(path); err == nil {
 			lease.PinEntry(&e)
 			err = n.Doubt(e.Version)
-		} else if doubt := n.Doubt(nil); doubt != nil {
+		} else if doubt := n.DoubtAt(folder.DirID{}, path, folder.OneName); doubt != nil {
 			err = doubt
 		}
 	}); viewErr != nil {

@@ -82,7 +82,7 @@ func (p *process) checkAnswers() {
 			if p.shown[s] = shows(t, s); p.shown[s] {
 				continue
 			}
-			if p.w.counts["answer withheld"]++; r.Doubt(nil) == nil && !listedWhileWaiting(t, s) {
+			if p.w.counts["answer withheld"]++; !doubtsAbsence(r, t, s) && !listedWhileWaiting(t, s) {
 				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {
@@ -94,6 +94,19 @@ func (p *process) checkAnswers() {
 	}))
 }
 
+// doubtsAbsence reports whether a device would neither deny nor list away any name that a
+// save gives. Of one that gives none, or whose directories it lacks, it must not vouch for the folder.
+func doubtsAbsence(r *replica.Replica, t *folder.Tree, s *save) bool {
+	if v := t.Get(s.last.Dot); v != nil && v.Kind != folder.Stub && v.Kind != folder.Cuts {
+		for _, l := range v.Names() {
+			if _, _, known := t.DirPath(l.Parent); known && (r.DoubtAt(l.Parent, l.Name, folder.OneName) == nil || r.DoubtAt(l.Parent, "", folder.Entries) == nil) {
+				return false
+			}
+		}
+	}
+	return r.Doubt(nil) != nil
+}
+
 // listedWhileWaiting reports whether a save waits for its content, and its file or its
 // name is in the folder meanwhile.
 func listedWhileWaiting(t *folder.Tree, s *save) bool {
@@ -101,11 +114,12 @@ func listedWhileWaiting(t *folder.Tree, s *save) bool {
 	return t.Waiting.Has(s.last.Dot) && (s.text == nil || slices.ContainsFunc(list(t, ""), func(e folder.Entry) bool { return e.File == v.File || e.Name == v.Name }))
 }
 
-// answering reports whether a client would be answered without waiting.
+// answering reports whether a client would be answered without waiting, unless it asks
+// for something that is in doubt.
 func (p *process) answering() bool {
 	impatient, cancel := context.WithCancel(context.Background())
 	cancel()
-	return p.replica.Ready(impatient) == nil
+	return p.replica.ReadyAt(impatient, folder.DirID{}, "", folder.OneName) == nil
 }
 
 // checkFirstReads reads every file that a run serves, as soon as it answers. Lost

@@ -94,13 +94,21 @@ func withoutName(err error) error {
 	return err
 }
 
-// awaitReady waits while the device catches up. It does so outside the lock, so
-// that the waiting program can be interrupted.
-func (env *env) awaitReady(interrupted <-chan struct{}) fuse.Status {
-	return env.await(interrupted, env.folder.Replica().Ready)
+// awaitReadyToList waits while the device catches up with a directory. It does so outside
+// the lock, so that the waiting program can be interrupted.
+func (t *table) awaitReadyToList(interrupted <-chan struct{}, id uint64) fuse.Status {
+	return t.await(interrupted, func(ctx context.Context) error {
+		var dir folder.DirID
+		t.mu.Lock()
+		if n := t.nodes[id]; n != nil && n.dir != nil {
+			dir = n.dir.id
+		}
+		t.mu.Unlock()
+		return t.folder.Replica().ReadyAt(ctx, dir, "", folder.Entries)
+	})
 }
 
-// awaitReadyFor is awaitReady for a request about one name in a directory's node, or
+// awaitReadyFor is awaitReadyToList for a request about one name in a directory's node, or
 // with no name, about the node's own.
 func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name string) fuse.Status {
 	r := t.folder.Replica()
@@ -114,7 +122,7 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 		}
 		if at.parent == nil {
 			t.mu.Unlock()
-			return r.Ready(ctx)
+			return r.ReadyAt(ctx, folder.DirID{}, "", folder.OneName)
 		}
 		dir := at.parent.dir.id
 		t.mu.Unlock()

@@ -60,7 +60,7 @@ func (b *browser) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out 
 
 // list offers entries until add refuses one. The node is nil for "." and "..".
 func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*node, fuse.DirEntry) bool) fuse.Status {
-	if status := b.awaitReady(interrupted); !status.Ok() {
+	if status := b.awaitReadyToList(interrupted, in.NodeId); !status.Ok() {
 		return status
 	}
 	dir, status := b.enter(in.NodeId)

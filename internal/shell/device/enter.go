@@ -204,10 +204,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 				return err
 			}
 		}
-		if old != nil { // It may have been the second holder of a save.
-			return sidecar.WriteLog(h.Disk, log)
-		}
-		return replica.Join(h.Disk, keys.Tenure, log)
+		return sidecar.WriteLog(h.Disk, log)
 	})
 }
 

@@ -112,7 +112,7 @@ func (o *Owner) gather(ctx context.Context) {
 	if n.hub != nil && n.hub.Connected() {
 		_ = n.hub.Flush(ctx)
 	}
-	_ = o.d.replica.Ready(ctx)
+	_ = o.d.replica.ReadyAt(ctx, folder.DirID{}, "", folder.OneName)
 }
 
 // lastWrite returns the time of the newest current version by a device.

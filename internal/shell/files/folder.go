@@ -109,9 +109,14 @@ func (f *Folder) Watch(fn func(dir folder.DirID, name string)) (stop func()) {
 }
 
 // reading runs fn once the device has caught up as far as it can.
-func reading[T any](ctx context.Context, f *Folder, op, path string, fn func() (T, error)) (answer T, err error) {
+func reading[T any](ctx context.Context, f *Folder, op, path string, fn func() (T, error)) (T, error) {
+	return readingAfter(ctx, f, f.shared.r.Ready, op, path, fn)
+}
+
+// readingAfter is reading for an answer that is right as soon as ready returns.
+func readingAfter[T any](ctx context.Context, f *Folder, ready readiness, op, path string, fn func() (T, error)) (answer T, err error) {
 	if !f.shared.forPrograms {
-		err = f.shared.r.Ready(ctx)
+		err = ready(ctx)
 	}
 	if err == nil {
 		answer, err = fn()
@@ -119,9 +124,20 @@ func reading[T any](ctx context.Context, f *Folder, op, path string, fn func() (
 	return answer, pathError(op, path, err)
 }
 
-// readingAt is reading on the layer that has path.
+// A readiness waits until the device has caught up far enough for some purpose.
+type readiness func(context.Context) error
+
+func (f *Folder) readyAt(path string, scope folder.Scope) readiness {
+	return func(ctx context.Context) error { return f.shared.r.ReadyAt(ctx, f.shared.dir, path, scope) }
+}
+
+// readingAt is reading on the layer that has path, for an answer about that name.
 func readingAt[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (T, error) {
-	return reading(ctx, f, op, path, func() (T, error) {
+	return readingAtAfter(ctx, f, f.readyAt(path, folder.OneName), op, path, fn)
+}
+
+func readingAtAfter[T any](ctx context.Context, f *Folder, ready readiness, op, path string, fn func(*layer) (T, error)) (T, error) {
+	return readingAfter(ctx, f, ready, op, path, func() (T, error) {
 		l, done := f.holder(path)
 		defer done()
 		return fn(l)
@@ -139,7 +155,7 @@ func inTree[T any](l *layer, fn func(*folder.Tree) (T, error)) (answer T, err er
 
 // writing settles, and then runs fn.
 func (f *Folder) writing(ctx context.Context, op, path string, fn func() (Result, error)) (res Result, err error) {
-	if err = f.settle(ctx); err == nil {
+	if err = f.settle(ctx, path); err == nil {
 		res, err = f.shared.fetchingFirst(ctx, fn)
 	}
 	return res, pathError(op, path, err)
@@ -152,18 +168,19 @@ var ended = func() context.Context {
 	return ctx
 }()
 
-// settle gives the device a moment to catch up before a write.
-func (f *Folder) settle(ctx context.Context) error {
+// settle gives the device a moment to catch up before a write at path.
+func (f *Folder) settle(ctx context.Context, path string) error {
 	if f.shared.forPrograms {
 		return nil
 	}
-	err := f.shared.r.Ready(ended) // Setting a timer wakes a thread, which a save would wait for.
+	ready := f.readyAt(path, folder.OneName)
+	err := ready(ended) // Setting a timer wakes a thread, which a save would wait for.
 	if errors.Is(err, context.Canceled) && f.ignored.AwaitsRules() {
-		err = f.shared.r.Ready(ctx) // Going ahead would only be refused.
+		err = ready(ctx) // Going ahead would only be refused.
 	} else if errors.Is(err, context.Canceled) {
 		brief, cancel := context.WithTimeout(ctx, writePatience)
 		defer cancel()
-		if err = f.shared.r.Ready(brief); brief.Err() != nil {
+		if err = ready(brief); brief.Err() != nil {
 			err = nil
 		}
 	}

@@ -49,7 +49,7 @@ var bodyBuffers pool.Pool[bytes.Buffer]
 // already, with the same time and attributes, gets no new version, so repeating
 // an import stores and sends only what is missing.
 func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Result, error) {
-	if err := f.settle(ctx); err != nil {
+	if err := f.settle(ctx, ""); err != nil {
 		return Result{}, err
 	}
 	im := newImporter(ctx, &f.shared)

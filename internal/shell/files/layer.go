@@ -123,20 +123,21 @@ func (l *layer) checkCondition(t *folder.Tree) error {
 }
 
 // doubt replaces "not found" with the reason, if any, why the device cannot be
-// sure of that. It needs the replica's lock.
+// sure of that, wherever it looked. It needs the replica's lock.
 func (l *layer) doubt(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		if why := l.r.Doubt(nil); why != nil {
-			return why
-		}
+		return cmp.Or(l.r.Doubt(nil), err)
 	}
 	return err
 }
 
 func (l *layer) lookup(t *folder.Tree, path string) (Entry, error) {
 	e, err := t.At(l.dir).Lookup(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(l.r.DoubtAt(l.dir, path, folder.OneName), err)
+	}
 	if err != nil {
-		return Entry{}, l.doubt(err)
+		return Entry{}, err
 	}
 	if l.present(&e); e.Version != nil {
 		err = l.r.Doubt(e.Version)
@@ -279,8 +280,11 @@ func (l *layer) stat(path string) (e Entry, err error) {
 }
 
 func (l *layer) list(path string) ([]Entry, error) {
-	entries, err := l.entries(func(w folder.View, emit func(Entry)) error {
-		return w.EachEntry(path, func(e Entry) {
+	entries, err := readInSteps(l, func(p *folder.Plan, emit func(Entry)) error {
+		if err := l.r.DoubtAt(l.dir, path, folder.Entries); err != nil {
+			return err
+		}
+		return p.EachEntry(path, func(e Entry) {
 			l.r.Earlier(&e)
 			emit(e)
 		})
@@ -308,7 +312,7 @@ func (l *layer) remove(path string, recursive bool) (Result, error) {
 	}
 	return l.changeInSteps(lane.Bulk, path, func(p *folder.Plan) error {
 		if e, err := p.Lookup(path); err == nil && e.IsDir() {
-			if err := l.r.Doubt(nil); err != nil {
+			if err := l.r.DoubtAt(l.dir, path, folder.Subtree); err != nil {
 				return err // what has yet to arrive would stay
 			}
 		}

@@ -16,16 +16,8 @@ import (
 )
 
 // readingOnly is readingAt for an answer that rests on nothing but what is at path.
-func readingOnly[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (answer T, err error) {
-	if !f.shared.forPrograms {
-		err = f.shared.r.ReadyFor(ctx, f.shared.dir, path)
-	}
-	if err == nil {
-		l, done := f.holder(path)
-		defer done()
-		answer, err = fn(l)
-	}
-	return answer, pathError(op, path, err)
+func readingOnly[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (T, error) {
+	return readingAtAfter(ctx, f, func(ctx context.Context) error { return f.shared.r.ReadyFor(ctx, f.shared.dir, path) }, op, path, fn)
 }
 
 // Stat describes what is at path. It follows no links.
@@ -35,7 +27,7 @@ func (f *Folder) Stat(ctx context.Context, path string) (Entry, error) {
 
 // List describes what is in a directory, sorted by name.
 func (f *Folder) List(ctx context.Context, path string) ([]Entry, error) {
-	return readingAt(ctx, f, "list", path, func(l *layer) ([]Entry, error) {
+	return readingAtAfter(ctx, f, f.readyAt(path, folder.Entries), "list", path, func(l *layer) ([]Entry, error) {
 		entries, err := l.list(path)
 		if err != nil || l.ignoredBy != nil {
 			return entries, err
@@ -108,7 +100,7 @@ func (f *Folder) Open(ctx context.Context, path string) (*File, error) {
 // OpenEntry opens the bytes that e describes, wherever the file has gone since.
 // They must still be in the folder or its history.
 func (f *Folder) OpenEntry(ctx context.Context, e *Entry) (*File, error) {
-	return reading(ctx, f, "open", e.Path, func() (*File, error) {
+	return readingAfter(ctx, f, f.readyAt("", folder.OneName), "open", e.Path, func() (*File, error) {
 		return f.at(ignored.Place{Side: ignored.Side(e.Ignored)}).open(ctx, func(t *folder.Tree) (Entry, error) {
 			if !t.Shown.Has(e.Dot) && !t.Past.Has(e.Dot) {
 				return Entry{}, syscall.ENOENT

@@ -36,7 +36,7 @@ func (s *Store) selectUnder(dir folder.DirID, name string) (sel Selection, err e
 	at, err := s.sides.find(dir, name)
 	rules, unruled := s.rules.arrived(parentOf(at.path))
 	if err = cmp.Or(unruled, err); err != nil || !exists(at.shown()) {
-		return sel, cmp.Or(err, s.sides.doubt(), error(syscall.ENOENT))
+		return sel, cmp.Or(err, s.sides.doubt(at.path), error(syscall.ENOENT))
 	} else if exists(&at.private) {
 		err = s.selectEntry(&sel, &at.private, rules)
 	}

@@ -55,7 +55,7 @@ func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
 		return Place{Private, dir}, done
 	}
 	at, _ := s.sides.find(dir, name) // The shared side reports a bad path.
-	if IsMirror(&at.private) && s.sides.doubt() != nil {
+	if IsMirror(&at.private) && s.sides.doubt(at.path) != nil {
 		return s.place(Shared, dir, &at), done // The shared directory may have yet to arrive.
 	}
 	return s.place(at.holder(), dir, &at), done

@@ -42,7 +42,7 @@ const reportTime = 500 * time.Millisecond
 // the changes since the last, unless the rules are among them. It needs Run. It is empty
 // on a device that cannot tell what the rules are.
 func (s *Store) Report() Report {
-	if s.idle() || s.sides.doubt() != nil {
+	if s.idle() || s.sides.doubt("") != nil {
 		return Report{}
 	}
 	s.catchUp()

@@ -89,9 +89,25 @@ func (b *rulebook) levels(dir string) (levels []level, err error) {
 		} else if b.sides.shared.Returning() {
 			return replica.ErrCatchingUp
 		}
-		return b.sides.shared.Doubt(nil)
+		return b.doubt(dir, levels)
 	})
 	return levels, err
+}
+
+// doubt says why a rules file of a directory, or what its link leads to, may be about to
+// appear or to change. It needs the shared replica's lock.
+func (b *rulebook) doubt(dir string, levels []level) (err error) {
+	paths := []string{ignore.FileName}
+	for _, above := range lineage(dir) {
+		paths = append(paths, path.Join(above, ignore.FileName))
+	}
+	for i := range levels {
+		paths = append(paths, levels[i].via...)
+	}
+	for i := 0; i < len(paths) && err == nil; i++ {
+		err = b.sides.shared.DoubtAt(folder.DirID{}, paths[i], folder.OneName)
+	}
+	return err
 }
 
 func (b *rulebook) compile(levels []level, patience time.Duration) ignore.Rules {

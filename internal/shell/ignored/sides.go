@@ -66,9 +66,10 @@ func (s *sides) list(on Side, dir folder.DirID) (entries []Entry, err error) {
 	return entries, err
 }
 
-// doubt says why the shared side may lack any file, if it may.
-func (s *sides) doubt() error {
-	return s.viewOf(Shared, func(*folder.Tree) error { return s.shared.Doubt(nil) })
+// doubt says why the shared side may lack what is at a path, if it may. If that is so of the
+// root, it may lack any file.
+func (s *sides) doubt(path string) error {
+	return s.viewOf(Shared, func(*folder.Tree) error { return s.shared.DoubtAt(folder.DirID{}, path, folder.OneName) })
 }
 
 // knows reports whether e is a version of the shared side.

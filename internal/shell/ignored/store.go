@@ -171,12 +171,12 @@ func (s *Store) Ruled() bool { return s.rules.ruled.Load() }
 func (s *Store) OnRuled() <-chan struct{} { return s.rules.known }
 
 // AwaitsRules reports whether the folder has rules that the device may lack.
-func (s *Store) AwaitsRules() bool { return s.Ruled() && s.sides.doubt() != nil }
+func (s *Store) AwaitsRules() bool { return s.Ruled() && s.sides.doubt("") != nil }
 
 // Doubt says why the two sides cannot be joined yet, on a device that has both.
 func (s *Store) Doubt() error {
 	if s.Private() == nil {
 		return nil
 	}
-	return s.sides.doubt()
+	return s.sides.doubt("")
 }

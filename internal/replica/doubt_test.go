@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/folder"
+)
+
+// answers reports whether the device vouches for what it has at a path, and whether a reader would go ahead.
+func (n *node) answers(path string, scope folder.Scope) (sure, ready bool) {
+	must.Get(0, n.View(func(*folder.Tree) { sure = n.DoubtAt(folder.DirID{}, path, scope) == nil }))
+	impatient, cancel := context.WithCancel(n.w.t.Context())
+	cancel()
+	return sure, n.ReadyAt(impatient, folder.DirID{}, path, scope) == nil
+}
+
+// refillOverSlowLink connects an empty device, and lets no more large content reach it once it is filled.
+func (n *node) refillOverSlowLink(from *node) *pipe {
+	w := n.w
+	p := w.connect(n, from)
+	w.stepUntil(func() bool {
+		w.now = w.now.Add(200 * time.Millisecond)
+		return n.catchUp.Filled
+	})
+	p.urgentOnly = true
+	w.run(time.Second)
+	return p
+}
+
+// upload has a program save large files, of which only the first can be listed before it has come.
+func (n *node) upload() {
+	n.inOrder = true
+	n.put("top/films/first", random(8<<20))
+	n.put("top/films/second", random(8<<20))
+}
+
+func TestJoinerDoubtsOnlyTheNamesThatWait(t *testing.T) {
+	for _, members := range [][]string{{"founder"}, {"founder", "away"}} {
+		w, n := newWorld(t, members...)
+		founder := n[0]
+		founder.put("top/films/older", []byte("text"))
+		founder.put("papers/letter", []byte("text"))
+		w.run(time.Second)
+		w.isolate(founder)
+		joiner := w.admit(founder, "new")
+		founder.upload()
+		p := joiner.refillOverSlowLink(founder)
+		for _, c := range []struct {
+			path  string
+			scope folder.Scope
+			want  bool
+		}{
+			{"", folder.Entries, true},
+			{"top", folder.Entries, true},
+			{"papers", folder.Subtree, true},
+			{"top/films/other", folder.OneName, true},
+			{"top/films/older", folder.OneName, true},
+			{"top/films/second", folder.OneName, false},
+			{"top/films", folder.Entries, false},
+			{"top", folder.Subtree, false},
+		} {
+			if sure, ready := joiner.answers(c.path, c.scope); sure != c.want || ready != c.want {
+				t.Errorf("%d members, %+v: it is sure: %v, and ready: %v", len(members), c, sure, ready)
+			}
+		}
+		p.urgentOnly = false
+		w.run(5 * time.Second)
+		if sure, ready := joiner.answers("", folder.Subtree); !sure || !ready {
+			t.Error("the doubt outlasts the download")
+		}
+	}
+}
+
+// For all that the emptied device knows, it was the second holder, and the author has lost its mark.
+func TestRefilledDeviceNeverDeniesALargeSaveThatAMemberHas(t *testing.T) {
+	w, n := newWorld(t, "emptied", "author")
+	emptied, author := n[0], n[1]
+	author.put("edited", []byte("old"))
+	w.run(time.Second)
+	emptied.erase("store")
+	author.upload()
+	author.put("edited", random(8<<20))
+	emptied.refillOverSlowLink(author)
+	wantDoubts := func(when string) {
+		t.Helper()
+		for _, path := range []string{"top/films/second", "edited"} {
+			if data, err := emptied.read(path); !errors.Is(err, ErrCatchingUp) {
+				t.Errorf("%s, %s gives %d bytes and %v", when, path, len(data), err)
+			}
+		}
+	}
+	wantDoubts("during the download")
+	w.isolate(author)
+	w.run(time.Minute)
+	wantDoubts("with the author away")
+	if _, ready := emptied.answers("top/films", folder.Entries); !ready || emptied.Status().State != CatchingUp {
+		t.Errorf("it is ready to refuse: %v, and its state is %s", ready, emptied.Status().State)
+	}
+	w.connectAll()
+	w.run(5 * time.Second)
+	emptied.wantCurrent()
+	if data, err := emptied.read("edited"); err != nil || len(data) != 8<<20 {
+		t.Errorf("read %d bytes and %v", len(data), err)
+	}
+}
+
+func TestDoubtAfterARefillOutlivesAKill(t *testing.T) {
+	w, n := newWorld(t, "emptied", "author")
+	emptied, author := n[0], n[1]
+	emptied.erase("store")
+	author.upload()
+	w.connect(emptied, author)
+	w.stepUntil(func() bool {
+		w.now = w.now.Add(200 * time.Millisecond)
+		return emptied.catchUp.filledOnDisk
+	})
+	emptied.kill()
+	emptied.open()
+	w.run(time.Minute)
+	if _, err := emptied.read("top/films/second"); !errors.Is(err, ErrCatchingUp) {
+		t.Error(err)
+	}
+}
+
+func TestDoubtAfterARefillEndsWhenTheHolderIsEvicted(t *testing.T) {
+	w, n := newWorld(t, "emptied", "author", "away")
+	emptied, author := n[0], n[1]
+	w.isolate(author)
+	emptied.erase("store")
+	author.upload()
+	emptied.refillOverSlowLink(author)
+	emptied.evict(author)
+	w.run(time.Minute)
+	if sure, ready := emptied.answers("", folder.Subtree); !sure || !ready {
+		t.Errorf("it is sure: %v, and ready: %v", sure, ready)
+	}
+}
+
+func TestManyWaitingNamesAreLearntInSteps(t *testing.T) {
+	w, n := newWorld(t, "erased", "away")
+	a := n[0]
+	a.put("top/films/older", random(4<<10))
+	w.run(time.Second)
+	w.isolate(a)
+	a.upload()
+	const notes = 8 * step
+	for i := range notes {
+		a.put(fmt.Sprint("top/films/note", i), []byte("text"))
+	}
+	a.killAndErase()
+	w.run(time.Minute)
+	a.doubts.names = folder.Unshown{}
+	if sure, ready := a.answers("top", folder.Entries); sure || ready {
+		t.Fatal("it answers before it knows the names")
+	}
+	w.run(time.Second)
+	if sure, ready := a.answers("top", folder.Entries); !sure || !ready {
+		t.Error("it never learns them")
+	}
+	a.wantNoDenial(fmt.Sprint("top/films/note", notes-1))
+}
+
+func TestAuthorThatLostItsSaveAndJoinsAgainDoubtsTheVersionBefore(t *testing.T) {
+	w, n := newWorld(t, "author", "b", "away")
+	author, b := n[0], n[1]
+	author.write("f0")
+	w.run(time.Second)
+	w.isolate(n[2])
+	w.between(author, b).urgentOnly, author.stalled = true, true
+	author.put("f", random(3<<20)) // It has no mark, and the member that is away may have it.
+	w.run(time.Second)
+	author.killAndErase()
+	author.stalled = false
+	author.evictAndRejoin(b)
+	w.connect(author, b)
+	for range 2 {
+		w.run(time.Minute)
+		if data, err := author.read("f"); !errors.Is(err, ErrCatchingUp) {
+			t.Fatalf("read %q and %v", data, err)
+		}
+		author.kill()
+		author.open()
+	}
+	w.connectAll()
+	w.run(time.Minute)
+	author.wantFile("f", []byte("f0"))
+}
+
+func TestNewDeviceListsBeforeTheBacklogHasCome(t *testing.T) {
+	w, n := newWorld(t, "founder")
+	founder := n[0]
+	for i := range 2 * maxGuess {
+		founder.put(fmt.Sprint("older", i), []byte("text"))
+	}
+	w.run(time.Second)
+	joiner := w.admit(founder, "new")
+	const files, size = 40, 1 << 20
+	for i := range files {
+		founder.put(fmt.Sprint("large", i), random(size))
+	}
+	w.run(2 * freshTime)
+	p := w.connect(joiner, founder)
+	w.stepUntil(func() bool { return joiner.catchUp.Filled })
+	if joiner.wantNames(2*maxGuess + files); p.bytes > files*size/10 {
+		t.Errorf("%d bytes came first", p.bytes)
+	}
+}

@@ -1,0 +1,62 @@
+package files_test
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"strings"
+	"testing"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/files"
+	"lockbox/internal/storage/identity"
+)
+
+func TestDeviceThatJoinsDuringAnUploadWorksOnOtherNames(t *testing.T) {
+	ctx, founder := t.Context(), start(t, nil)
+	founder.put(ignore.FileName, "*.log\n")
+	founder.put("films/older", "text")
+	// The download would take an hour.
+	cfg := device.Config{Home: t.TempDir() + "/home", Secret: identity.RawKey([32]byte{1}), Listen: "127.0.0.1:0", DownloadLimit: 16 << 10}
+	code, err := founder.device.Owner().Invite(founder.phrase)
+	check(t, err)
+	_, err = device.Join(ctx, cfg, code, "second", false)
+	check(t, err)
+	program := founder.ForPrograms().By(1)
+	founder.must(program.Put(ctx, "films/first", bytes.NewReader(random(64<<20)), files.PutOptions{}))
+	founder.must(program.Put(ctx, "films/second", strings.NewReader("text"), files.PutOptions{}))
+	joiner := &node{tb: t}
+	joiner.device, err = device.Start(cfg)
+	check(t, err)
+	t.Cleanup(func() { check(t, joiner.device.Close()) })
+	joiner.Folder = joiner.device.Files()
+
+	for {
+		changed := joiner.Replica().Changed(replica.Progress)
+		if _, err = joiner.List(ctx, ""); !errors.Is(err, replica.ErrCatchingUp) {
+			break
+		}
+		<-changed
+	}
+	check(t, err)
+	if _, err := joiner.Stat(ctx, "films/none"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a name that nobody has gives %v", err)
+	}
+	if !joiner.put("films/new.log", "text").Entry.Ignored || joiner.put("films/new", "text").Entry.Ignored {
+		t.Error("the rules are not followed")
+	}
+	joiner.put("papers/letter", "text")
+	joiner.must(joiner.Remove(ctx, "papers", true))
+
+	impatient := joiner.ForPrograms()
+	_, statErr := impatient.Stat(ctx, "films/second")
+	_, listErr := impatient.List(ctx, "films")
+	_, removeErr := impatient.Remove(ctx, "films", true)
+	for _, err := range []error{statErr, listErr, removeErr} {
+		if !errors.Is(err, replica.ErrCatchingUp) {
+			t.Errorf("an answer that leaves out the waiting file: %v", err)
+		}
+	}
+}
