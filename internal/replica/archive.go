@@ -258,7 +258,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		a.tree.Drop(v)
 		a.compareAgain(d)
 		v = nil
-	} else if v != nil && x.from != nil && a.tree.Withdrawn(v) { // Its chain is whole after all.
+	} else if v != nil && a.log.Frontier.Has(d) && a.tree.Withdrawn(v) { // Its chain is whole after all.
 		a.tree.Drop(v)
 		v = nil
 	}

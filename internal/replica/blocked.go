@@ -47,6 +47,8 @@ func (c *committer) foresee(group causal.Set) verdict {
 	book, state := &c.r.book, &c.r.archive.firm
 	if len(group) == 0 && len(book.Blocked.Minus(state.Waiting())) == 0 {
 		return verdict{}
+	} else if c.r.checkpoints.unsteady {
+		return verdict{blocked: group}
 	} else if len(c.unrecorded) > 0 {
 		if c.mark(nil); len(c.unrecorded) > 0 { // The disk is full.
 			return verdict{blocked: group}

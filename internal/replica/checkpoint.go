@@ -25,6 +25,8 @@ type checkpoints struct {
 	// forgetDue is set when some stubs may be covered.
 	forgetDue bool
 	sidecar.Exceptions
+	// unsteady is set while their file may lack some that have taken effect.
+	unsteady bool
 
 	// writing is held from choosing what the file will hold until the log has it. It
 	// comes before the replica's lock.
@@ -118,21 +120,36 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 	if list == nil {
 		return true
 	}
-	verdict := c.local().Judge(k, c.forks(k))
-	if !verdict.Checkable {
+	if !r.archive.log.Frontier.Dots().Includes(k.Frontier.Dots()) {
 		r.author.endChains() // now, or a save made during the write could be one that k denies
 	}
-	a := &r.archive
+	// What takes effect during the write is not in the file, and a replay might stage it. So it
+	// is no copy until a second write.
+	first := c.exceptionsTo(k)
+	c.unsteady = len(first.Doomed) > 0
+	defer func() {
+		c.unsteady = false
+		r.committer.unblockSoon()
+	}()
+	err := c.write(list, first)
+	if r.health.diskError(err); err != nil || r.health.err != nil {
+		return false
+	}
+	c.Exceptions = c.exceptionsTo(k)
+	if c.adopt(k); !slices.Equal(first.Doomed, c.Doomed) || !slices.Equal(first.Unstaged, c.Unstaged) {
+		r.health.diskError(c.write(list, c.Exceptions))
+	}
+	return true
+}
+
+// exceptionsTo returns what a replay would have to know, were k taken on now.
+func (c *checkpoints) exceptionsTo(k *causal.Checkpoint) sidecar.Exceptions {
+	a, verdict := &c.r.archive, c.local().Judge(k, c.forks(k))
 	e := sidecar.Exceptions{Disputed: c.Disputed.Union(verdict.Disputed), Doomed: a.doomed().Union(verdict.Doomed)}
 	if len(e.Doomed) > 0 {
 		e.Unstaged = a.log.Frontier.Dots().Minus(a.log.Covered()).Minus(a.firm.Waiting())
 	}
-	err := c.write(list, e)
-	if r.health.diskError(err); err != nil || r.health.err != nil {
-		return false
-	}
-	c.adopt(k)
-	return true
+	return e
 }
 
 // adopt lets go of the lock once k has taken effect.
@@ -175,6 +192,12 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 func (c *checkpoints) load(k *causal.Checkpoint) {
 	r, a := c.r, &c.r.archive
 	forked := a.forked()
+	// What was withdrawn with its chain is asked for again, like any that is listed and not here.
+	for v := range a.tree.Each(k.Live.Minus(a.log.Frontier.Dots()).Intersect(a.tree.Past.Union(a.tree.Stubs)).Minus(forked)) {
+		if a.tree.Withdrawn(v) {
+			a.tree.Drop(v)
+		}
+	}
 	r.committer.advance(lane.Urgent, a.log.Adopt(k)...)
 	c.ids = nil
 	for _, k := range a.log.Checkpoints() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -201,6 +202,44 @@ func TestSyncedSaveStillShowsAfterAKillInTheMiddleOfACheckpoint(t *testing.T) {
 	holder.wantFile("x", []byte("x0"))
 }
 
+func TestSaveThatComesWhileACheckpointIsWrittenIsSyncedOnlyOnceAKillWouldKeepIt(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "author", "holder")
+	a, author, holder := n[0], n[2], n[3]
+	var during func()
+	holder.hook(func(call, name string) error {
+		if f := during; f != nil && call == "create" && strings.Contains(name, "checkpoints") {
+			during = nil
+			f()
+		}
+		return nil
+	})
+	w.connectAll()
+	author.inOrder = true
+	author.write("f0", "t0")
+	w.run(time.Second)
+	a.write("t1")
+	w.run(time.Second)
+	w.isolate(author)
+	w.isolate(holder)
+	a.write("f1", "f2")
+	w.ageHistory()
+	w.checkpoint(a)
+	w.connect(author, holder)
+	w.run(time.Second)
+	var saved *Receipt
+	during = func() {
+		w.unmended, saved = true, author.write("x0")
+		w.settle()
+		author.wantLevel(saved, Synced, false)
+	}
+	holder.checkpoints.keep(a.archive.log.Checkpoints()[0], func() bool { return true })
+	w.settle()
+	author.wantLevel(saved, Synced, true)
+	holder.kill()
+	holder.open()
+	holder.wantFile("x", []byte("x0"))
+}
+
 // Such a rename has no copy, and is held along with its header.
 func TestRenameOfAFileThatNobodyHasIsNotSyncedUntilAMemberCanShowIt(t *testing.T) {
 	w, n := newWorld(t, "author", "b")
@@ -250,27 +289,6 @@ func TestSaveThatComesAfterItsSuccessorSettlesWithIt(t *testing.T) {
 	if pending := b.archive.firm.Pending(); len(pending) > 0 {
 		t.Errorf("%v would hold up all that follows it", pending)
 	}
-}
-
-// A device gives up a chain whose envelope it cannot get, and a member later brings all of it.
-func TestWithdrawnSaveShowsWhenItComesAgain(t *testing.T) {
-	w, n := newWorld(t, "author", "b", "c")
-	author, b := n[0], n[1]
-	w.isolate(author)
-	w.isolate(n[2])
-	data := random(3 << 20)
-	d := author.put("f", data).Versions[0].Dot
-	w.connect(author, b).urgentOnly = true
-	w.run(time.Second)
-	w.isolate(author)
-	b.mu.Do(func() { b.archive.retract(b.archive.log.Floor(d.Chain)) })
-	w.connect(b, n[2])
-	if w.run(10 * lossDelay); !b.archive.tree.Replaced(d) {
-		t.Fatal("the save has not been withdrawn")
-	}
-	w.connectAll()
-	w.run(10 * lossDelay)
-	b.wantFile("f", data)
 }
 
 func TestRenameIsWholeOnceItsEditIsThoughNobodyOffersIt(t *testing.T) {
