@@ -44,7 +44,7 @@ type pulling struct {
 	outstanding bool
 	askedAt     time.Time
 	// unmet is the lead at the last pull, and backoff the wait before asking for any
-	// of it again.
+	// of it again, or for a checkpoint that has not come.
 	unmet   causal.Set
 	backoff time.Duration
 	// leadSince and movedAt are when the lead began, and when it last shrank.
@@ -74,7 +74,9 @@ func (f *flow) trimLead() {
 		}
 	}
 	if f.lead, f.goal = lead, f.goal.Intersect(lead); len(lead) == 0 {
-		f.lead, f.unmet, f.leadSince, f.backoff = nil, nil, time.Time{}, 0
+		if f.lead, f.unmet, f.leadSince = nil, nil, (time.Time{}); !f.hasCheckpoint() {
+			f.backoff = 0
+		}
 	} else if f.leadSince.IsZero() {
 		f.leadSince, f.movedAt = now, now
 	}
