@@ -161,6 +161,9 @@ func (p *process) checkDrop(v *folder.Version) {
 			excuses = append(excuses, why)
 		}
 	}
+	if why := w.watch.twin.whyOwnCopyCounts(p.device, v.Dot); why != "" {
+		excuses = append(excuses, why)
+	}
 	if t.secured = true; len(others)+len(excuses) < 2 {
 		w.fail(Durable, "%v dropped %.6s, which only %v keep", p.device, v.ID, others)
 		return
@@ -188,6 +191,24 @@ func (t *text) whyCountedOn(d *device, now time.Duration, headers twin) excuse {
 		return droppedAsReplaced
 	}
 	return ""
+}
+
+// whyOwnCopyCounts returns the excuse, if there is one, for counting the very device that drops a version.
+func (t twin) whyOwnCopyCounts(d *device, dropped causal.Dot) excuse {
+	var repeats, replaced causal.Set
+	for dot, h := range t {
+		if _, entered := h.entered[d]; !entered {
+			continue
+		}
+		replaced.AddAll(h.victims())
+		if !h.empty && h.content == t[dropped].content && h.held[d] > max(d.lostAt, d.damagedAt, d.killedAt) && t.under(dot).Has(dropped) {
+			repeats.Add(dot)
+		}
+	}
+	if len(repeats.Minus(replaced).Minus(d.dropped)) == 0 {
+		return ""
+	}
+	return droppedForItsRepeat
 }
 
 // checkCaches wants two copies of each file, and no cache over its size.

@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
 
@@ -173,12 +174,16 @@ func (w *world) undo() {
 			w.ledger.bringBack(s, plan.Drafts, t)
 			s.mayReplace = replacedBy(plan.Drafts, t)
 			foreign = slices.DeleteFunc(slices.Clone(s.mayReplace), func(e folder.Entry) bool {
-				return w.ledger.mayUndo(suspect, e) || w.ledger.keptOnlyBy(suspect, e) || slices.Contains(s.brings, w.ledger.textOf(e))
+				return w.ledger.mayUndo(suspect, e) || slices.Contains(s.brings, w.ledger.textOf(e))
 			})
 			return nil
 		})
 		for _, e := range foreign {
-			if p.alive() && !slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
+			if !p.alive() || slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
+				continue
+			} else if why := w.ledger.whyUndone(suspect, e); why != "" {
+				w.excuse(why)
+			} else {
 				w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
 			}
 		}
@@ -222,14 +227,19 @@ func (l *ledger) mayUndo(suspect *device, e folder.Entry) bool {
 	})
 }
 
-// keptOnlyBy reports whether a file is there only because of a device's change of its names,
-// which another device had not seen as it deleted or replaced those bytes.
-func (l *ledger) keptOnlyBy(suspect *device, e folder.Entry) bool {
+// whyUndone returns the excuse, if there is one, for an undo taking bytes that its suspect never saved.
+// They must be there only because the suspect changed their names or set them apart as a file of their
+// own, which another device had not seen as it deleted or replaced them.
+func (l *ledger) whyUndone(suspect *device, e folder.Entry) excuse {
 	apart := slices.DeleteFunc(slices.Clone(l.textOf(e).removals), func(r removal) bool {
-		return r.by.by == suspect || r.old.File != e.File || r.old.Dot == e.Dot
+		setApart := slices.ContainsFunc(e.Version.Replaces, func(ref causal.Ref) bool { return ref.Dot == r.old.Dot })
+		return r.by.by == suspect || r.old.File != e.File && !setApart || r.old.Dot == e.Dot
 	})
 	taken := slices.ContainsFunc(apart, func(r removal) bool { return !r.unlinks() || len(apart) >= len(r.old.Names()) })
-	return taken && slices.ContainsFunc(l.saves, func(s *save) bool { return s.by == suspect && s.versions.Has(e.Dot) })
+	if taken && slices.ContainsFunc(l.saves, func(s *save) bool { return s.by == suspect && s.versions.Has(e.Dot) }) {
+		return keptBySuspect
+	}
+	return ""
 }
 
 // wholeFirst has a change that reuses content fetch it first, and then try again, as package files does.

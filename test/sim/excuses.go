@@ -28,7 +28,7 @@ const (
 	followsALostSave excuse = "follows a save that was lost"
 	// A change shows without the one before it, which could have passed for synced, and whose content is gone.
 	followsALostFile excuse = "follows a synced save that was lost"
-	// A device has let go of a file that it knew only as deleted, and an edit made apart has since brought it back.
+	// A deleted file had left a device's history before an edit made apart brought it back.
 	deletedFirst excuse = "let go as deleted, before an edit of it came"
 	// A device has let go of a version that was deleted, and shows an edit of it which was made apart and is whole there.
 	deletedApart excuse = "let go as deleted, under an edit that is here"
@@ -38,6 +38,14 @@ const (
 	droppedOnAFalseYes excuse = "dropped on the word of a thief or a lost disk"
 	// A cache counted on a member that has since replaced the version.
 	droppedAsReplaced excuse = "dropped as a holder replaced it"
+	// A cache let go of a replaced version, and is itself a holder of the successor, which has the same bytes.
+	droppedForItsRepeat excuse = "dropped beside a successor with the same bytes"
+	// A file is back, since what was renamed over it had one copy, which is lost.
+	replacedByALostFile excuse = "replaced by a file that was lost unsynced"
+	// A change of a file that was elsewhere was called synced, and both of its holders were thieves.
+	syncedByLies excuse = "synced on the word of two thieves"
+	// An undo takes bytes that only its suspect's change had kept, since another device replaced them apart.
+	keptBySuspect excuse = "undone, and only the suspect had kept it"
 )
 
 const excusePrefix = "excuse: "

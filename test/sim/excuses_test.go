@@ -206,17 +206,11 @@ var doctorings = []doctoring{
 	}},
 	{followsALostFile, "what it follows was never on two devices", followsAStuckSave(func(t *text) { clear(t.beenOn) })},
 	{followsALostFile, "a survivor has what it follows", followsAStuckSave(func(t *text) { t.lost = false })},
-	{deletedFirst, "the edit came before the deletion", func(r *record, explained bool) excuse {
-		replaces := []causal.Ref{{Dot: r.report.Dot}}
-		edit := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 98}, Replaces: replaces}}
-		strike := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: replaces, Strike: true}}
-		if r.headers.enter(r.b, strike); explained {
-			r.headers.enter(r.a, strike)
-		}
-		r.headers.enter(r.a, edit)
-		r.headers.enter(r.a, strike)
-		return r.headers.whyLetGo(r.a, edit.Dot, causal.SetOf(r.report.Dot))
-	}},
+	{deletedFirst, "it was still in history as the edit showed", editedAfterADeletion(func(r *record, _ causal.Dot) causal.Set { return causal.SetOf(r.report.Dot) })},
+	{deletedFirst, "the device has not heard of the deletion", editedAfterADeletion(func(r *record, strike causal.Dot) causal.Set {
+		delete(r.headers[strike].entered, r.a)
+		return nil
+	})},
 	{deletedApart, "the device has not heard of the deletion", deletedUnderAnEdit(func(r *record, strike causal.Dot) causal.Set {
 		delete(r.headers[strike].entered, r.a)
 		return nil
@@ -226,6 +220,21 @@ var doctorings = []doctoring{
 		r.headers[strike].Replaces[0].Seq++
 		return nil
 	})},
+	{droppedForItsRepeat, "it has dropped the successor too", droppedAfterARestore(func(r *record, repeat folder.Entry) { r.a.dropped.Add(repeat.Dot) })},
+	{droppedForItsRepeat, "it has never had the successor", droppedAfterARestore(func(r *record, repeat folder.Entry) { clear(r.headers[repeat.Dot].held) })},
+	{droppedForItsRepeat, "the successor is only history", droppedAfterARestore(func(r *record, repeat folder.Entry) { r.put("report", repeat) })},
+	{replacedByALostFile, "its holder has lost nothing", renamedOverByALostFile(func(r *record, _ *save) { r.b.lostAt = 0 })},
+	{replacedByALostFile, "the rename was called synced", renamedOverByALostFile(func(r *record, s *save) { s.holders = r.saved.holders })},
+	{replacedByALostFile, "the file was on two devices", renamedOverByALostFile(func(r *record, s *save) { s.text.beenOn[r.a] = holding{} })},
+	{syncedByLies, "one holder was honest", func(r *record, explained bool) excuse {
+		r.final, r.saved.borrowed, r.saved.text.boasted = nil, []*text{r.saved.text}, true
+		if r.thieves = r.saved.holders[:1]; explained {
+			r.thieves = r.saved.holders
+		}
+		return r.verdict()
+	}},
+	{keptBySuspect, "another file with those bytes was replaced", undoneAfterSettingApart(func(_ *record, _ *save, again *folder.Version) { again.Replaces[0].Seq++ })},
+	{keptBySuspect, "the suspect itself replaced them", undoneAfterSettingApart(func(r *record, rival *save, _ *folder.Version) { rival.by = r.a })},
 	{droppedOnAFalseYes, "the disk was lost long before", func(r *record, explained bool) excuse {
 		if r.b.lostUntil = time.Minute; explained {
 			r.b.lostUntil = time.Hour
@@ -272,7 +281,69 @@ func deletedUnderAnEdit(spoil func(r *record, strike causal.Dot) causal.Set) fun
 		if r.headers.enter(r.a, strike); !explained {
 			waiting = spoil(r, strike.Dot)
 		}
-		return r.headers.whyNoFallback(r.a, waiting, causal.SetOf(r.report.Dot))
+		return r.headers.whyLetGo(r.a, causal.Dot{}, true, waiting, causal.SetOf(r.report.Dot))
+	}
+}
+
+// editedAfterADeletion has a rival of the report deleted, and then two edits show, one upon the other.
+// spoil returns what is in history as the first does.
+func editedAfterADeletion(spoil func(r *record, strike causal.Dot) causal.Set) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, rival := r.put("report", r.report)
+		r.headers.noteShown(r.a, rival.Dot, causal.SetOf(r.report.Dot))
+		strike := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: rival.Dot}}, Strike: true}}
+		var history causal.Set
+		if r.headers.enter(r.a, strike); !explained {
+			history = spoil(r, strike.Dot)
+		}
+		_, first := r.put("report", r.report)
+		_, second := r.put("report", first)
+		r.headers.noteShown(r.a, first.Dot, history)
+		r.headers.noteShown(r.a, second.Dot, nil)
+		return r.headers.whyLetGo(r.a, second.Dot, false, nil, causal.SetOf(r.report.Dot))
+	}
+}
+
+// droppedAfterARestore has a cache drop the report, which a version with the same bytes has replaced.
+func droppedAfterARestore(spoil func(r *record, repeat folder.Entry)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, repeat := r.add(restores, "report", r.saved.text)
+		repeat.Version.Replaces = []causal.Ref{{Dot: r.report.Dot}}
+		r.headers.enter(r.a, repeat.Version)
+		if r.headers[repeat.Dot].held[r.a] = r.tick(); !explained {
+			spoil(r, repeat)
+		}
+		return r.headers.whyOwnCopyCounts(r.a, r.report.Dot)
+	}
+}
+
+// renamedOverByALostFile has the report come back, after a file that only b had was renamed over it.
+func renamedOverByALostFile(spoil func(r *record, rename *save)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		temp, from := r.put("temp")
+		delete(temp.text.beenOn, r.a)
+		s, _ := r.add(renames, "report", temp.text, r.report)
+		s.source, s.holders, s.borrowed = &from, nil, []*text{temp.text}
+		if r.b.lostAt = r.tick(); !explained {
+			spoil(r, s)
+		}
+		if r.checkGone(s, r.report) != nil {
+			return "fails"
+		}
+		return r.used[0]
+	}
+}
+
+// undoneAfterSettingApart has a write the report again as a file of its own, while b replaces it.
+func undoneAfterSettingApart(spoil func(r *record, rival *save, again *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		rival, _ := r.put("report", r.report)
+		_, again := r.add(renames, "copy", r.saved.text)
+		again.File[0]++
+		if rival.by, again.Version.Replaces = r.b, []causal.Ref{{Dot: r.report.Dot}}; !explained {
+			spoil(r, rival, again.Version)
+		}
+		return r.whyUndone(r.a, again)
 	}
 }
 

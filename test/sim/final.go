@@ -140,6 +140,11 @@ func (w *world) checkSettled() *problem {
 		ledger: &w.ledger, final: final, headers: w.watch.twin.within(replica.Frontier(w.anchor.proc.replica)), excused: excused,
 		owed: slices.DeleteFunc(slices.Clone(w.ledger.saves), func(s *save) bool { return !w.owed(s, survivors) }),
 	}
+	for _, d := range w.devices {
+		if d.stolen != nil {
+			end.thieves = append(end.thieves, d.id())
+		}
+	}
 	if p := cmp.Or(end.check(), w.checkCaches(final, survivors)); p != nil {
 		return p
 	}

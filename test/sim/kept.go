@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -16,6 +17,7 @@ type ending struct {
 	// headers has those that the survivors have admitted.
 	headers twin
 	owed    []*save
+	thieves []circle.DeviceID
 	// excused is told of each excuse that is used.
 	excused func(excuse)
 }
@@ -101,6 +103,8 @@ func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
 		case t == nil, there, accounted[t] && (s.brings == nil || e.removed(t, s.at, accounted)):
 		case slices.Contains(s.borrowed, t) && (s.source != nil || s.holders == nil):
 			e.excused(namedAbsent)
+		case slices.Contains(s.borrowed, t) && t.boasted && !slices.ContainsFunc(s.holders, func(id circle.DeviceID) bool { return !slices.Contains(e.thieves, id) }):
+			e.excused(syncedByLies)
 		case t.lost && t.secured:
 			e.excused(droppedThenLost)
 		default:
@@ -118,11 +122,26 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
 		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || onlyNames(f, s, old) || e.broughtBack(f) || s.holders == nil):
+		case s.movesALostFile():
+			e.excused(replacedByALostFile)
 		default:
 			return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, f.Path)
 		}
 	}
 	return nil
+}
+
+// movesALostFile reports whether s is an unsynced rename of a text that was on one disk, which is lost.
+func (s *save) movesALostFile() bool {
+	if s.what != renames || s.holders != nil || !slices.Contains(s.borrowed, s.text) || s.text.maySeemSynced() {
+		return false
+	}
+	for d, held := range s.text.beenOn {
+		if held.at > max(d.lostAt, d.damagedAt, d.killedAt) {
+			return false
+		}
+	}
+	return true
 }
 
 // repeats reports whether v is another version written again. A carrier is not: a

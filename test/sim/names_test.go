@@ -18,7 +18,7 @@ func TestUndoMayTakeOnlyWhatAMoveAloneKept(t *testing.T) {
 				s.by = r.b
 			}
 		}
-		if got := r.keptOnlyBy(r.b, moved); got != (deleted == "apart") || r.keptOnlyBy(r.b, r.report) {
+		if got := r.whyUndone(r.b, moved) == keptBySuspect; got != (deleted == "apart") || r.whyUndone(r.b, r.report) != "" {
 			t.Errorf("deleted %s: %v", deleted, got)
 		}
 	}

@@ -20,6 +20,7 @@ func (p *process) checkShown() {
 	frontier := replica.Frontier(p.replica)
 	_ = p.replica.View(func(t *folder.Tree) { // a removed device shows nothing
 		for v := range t.Each(shown.Intersect(t.Shown)) {
+			p.w.watch.twin.noteShown(p.device, v.Dot, t.Past)
 			text := p.w.ledger.texts[v.Content.Sum]
 			if _, held := text.beenOn[p.device]; !held && !text.maySeemSynced() && p.w.watch.twin.replacesContent(v.Dot) {
 				unfounded = append(unfounded, v)
@@ -102,37 +103,34 @@ func (p *process) checkEarlier(e folder.Entry) {
 			return
 		}
 	}
-	why := w.watch.twin.whyLetGo(p.device, e.Dot, had)
-	if !p.lacks(e.Content) {
-		must.Get(0, p.replica.View(func(t *folder.Tree) { why = w.watch.twin.whyNoFallback(p.device, t.Waiting, had) }))
-	}
-	if why != "" {
+	var waiting causal.Set
+	must.Get(0, p.replica.View(func(t *folder.Tree) { waiting = slices.Clone(t.Waiting) }))
+	if why := w.watch.twin.whyLetGo(p.device, e.Dot, !p.lacks(e.Content), waiting, had); why != "" {
 		w.excuse(why)
 		return
 	}
 	w.fail(Kept, "%v has let go of %s as it was, though what replaced it is unsynced or not here", p.device, e.Path)
 }
 
-// whyLetGo returns the excuse, if there is one, for d's having none of some versions under the current one.
-func (t twin) whyLetGo(d *device, current causal.Dot, had causal.Set) excuse {
-	for old := range t.under(current).All() {
-		if by, replaced := t[old].first[d]; replaced && t[by].Strike && t.under(old).Union(causal.SetOf(old)).Includes(had) {
-			return deletedFirst
-		}
-	}
-	return ""
-}
-
-// whyNoFallback returns the excuse, if there is one, for d's having none of some synced versions under
-// an unsynced edit that is whole on it. Were the edit lost, what has been deleted would not come back.
-func (t twin) whyNoFallback(d *device, waiting, had causal.Set) excuse {
+// whyLetGo returns the excuse, if there is one, for d's having none of some versions under the current
+// one. All must have been deleted on d: were the edit lost, they would not come back. If the edit is
+// not here, they must also have left history before it showed.
+func (t twin) whyLetGo(d *device, current causal.Dot, here bool, waiting, had causal.Set) excuse {
+	var deleted causal.Set
 	for dot, h := range t {
 		if _, entered := h.entered[d]; entered && h.Strike && !waiting.Has(dot) {
-			had = had.Minus(t.under(dot))
+			deleted.AddAll(t.under(dot))
 		}
 	}
-	if len(had) > 0 {
+	if !deleted.Includes(had) {
 		return ""
+	} else if here {
+		return deletedApart
 	}
-	return deletedApart
+	for edit := range t.under(current).Union(causal.SetOf(current)).Minus(deleted).All() {
+		if len(t[edit].shownOver[d].Intersect(had)) > 0 {
+			return ""
+		}
+	}
+	return deletedFirst
 }

@@ -27,14 +27,14 @@ type twinHeader struct {
 	held map[*device]int
 	// entered has the devices that have had it, each with its lostAt of that time.
 	entered map[*device]int
-	// first has the first header that replaced it on each device.
-	first map[*device]causal.Dot
+	// shownOver has what was left under an edit, in each device's history, as it first showed there.
+	shownOver map[*device]causal.Set
 }
 
 func (t twin) enter(d *device, v *folder.Version) {
 	h := t[v.Dot]
 	if h.entered == nil {
-		h.entered, h.held, h.first = map[*device]int{}, map[*device]int{}, map[*device]causal.Dot{}
+		h.entered, h.held, h.shownOver = map[*device]int{}, map[*device]int{}, map[*device]causal.Set{}
 	}
 	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
 	if v.Kind != folder.Stub || v.Strike {
@@ -42,10 +42,11 @@ func (t twin) enter(d *device, v *folder.Version) {
 		h.empty = v.Role != folder.Edit && !v.Provisional || v.Kind != folder.File
 	}
 	t[v.Dot] = h
-	for old := range h.victims().All() {
-		if _, replaced := t[old].first[d]; !replaced && t[old].first != nil {
-			t[old].first[d] = v.Dot
-		}
+}
+
+func (t twin) noteShown(d *device, edit causal.Dot, history causal.Set) {
+	if _, before := t[edit].shownOver[d]; !before {
+		t[edit].shownOver[d] = t.under(edit).Intersect(history)
 	}
 }
 

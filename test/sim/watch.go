@@ -60,7 +60,7 @@ func (p *process) tap(e replica.Event) {
 			if h, entered := p.w.watch.twin[e.Version.Dot]; entered {
 				h.held[p.device] = p.w.ledger.tick()
 			}
-			t.alone = t.alone || p.seen != nil && len(p.seen.Members()) == 1
+			t.alone = t.alone || p.onlyMember()
 		}
 	case replica.HeaderEntered:
 		p.w.watch.twin.enter(p.device, e.Version)
@@ -88,6 +88,10 @@ func (p *process) tap(e replica.Event) {
 	}
 }
 
+func (d *device) onlyMember() bool {
+	return d.believes() == circle.Member && len(d.seen.Members()) == 1
+}
+
 func (p *process) sawLog(log *circle.Log) {
 	w := p.w
 	w.note(p.device, "epoch", log.EpochString()[:6], "members", len(log.Members()))
@@ -97,7 +101,7 @@ func (p *process) sawLog(log *circle.Log) {
 	p.seen, w.stirred = log, w.now
 	for _, t := range w.ledger.texts {
 		_, held := t.beenOn[p.device]
-		t.alone = t.alone || held && len(log.Members()) == 1
+		t.alone = t.alone || held && p.onlyMember()
 	}
 	for _, a := range w.watch.accomplices {
 		if log.Has(a.eviction) && log.Live(a.id) {
