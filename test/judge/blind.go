@@ -21,10 +21,12 @@ func (j *judge) marks(a *trace.Audit) {
 	}
 }
 
-// namings checks that a round's renames and links stand at its end.
+// namings checks that a round's renames and links stand at its end. A file that has lost every
+// copy keeps its names too, and is judged by those under which the audit found it to delete it.
 func (j *judge) namings(a *trace.Audit) {
 	listed := func(name string) bool {
-		return slices.ContainsFunc(a.Views[0].Files, func(f trace.File) bool { return f.Name == name })
+		return slices.ContainsFunc(a.Views[0].Files, func(f trace.File) bool { return f.Name == name }) ||
+			slices.ContainsFunc(j.Salvages, func(s trace.Salvage) bool { return s.Round == a.Round && !s.Restored && s.File.Name == name })
 	}
 	for i := range j.Namings {
 		c := &j.Namings[i]

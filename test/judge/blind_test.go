@@ -23,3 +23,26 @@ func TestRenamesLoseOnlyToAnotherDevicesOfTheSameFile(t *testing.T) {
 		}
 	}
 }
+
+func TestRenameOfALostFileMustStandUntilTheAuditDeletesIt(t *testing.T) {
+	gaveUp := func(round int, name string, restored bool) doctor {
+		return func(t *trace.Trace) {
+			t.Salvages = append(t.Salvages, trace.Salvage{Span: trace.Span{Round: round}, File: trace.File{Name: name}, Restored: restored})
+		}
+	}
+	for name, c := range map[string]struct {
+		audit   doctor
+		excuses bool
+	}{
+		"deleted it by its new name":    {gaveUp(1, "new", false), true},
+		"deleted it by its old name":    {gaveUp(1, "old", false), false},
+		"deleted it by both names":      {all(gaveUp(1, "new", false), gaveUp(1, "old", false)), false},
+		"deleted another":               {gaveUp(1, "other", false), false},
+		"deleted one a round before":    {gaveUp(0, "new", false), false},
+		"restored it, and it then went": {gaveUp(1, "new", true), false},
+	} {
+		if found := doctored(renames("old", "new"), c.audit); breaks(found, namingUndone) == c.excuses {
+			t.Errorf("the audit %s: got %v", name, found)
+		}
+	}
+}
