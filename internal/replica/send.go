@@ -79,6 +79,9 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 			r.moved.Add(1)
 		}
 	}
+	if l == lane.Bulk && ship.scheduled && r.sender.queue.Sent(&f.peer, len(frame), r.cfg.Now()) {
+		r.sender.review()
+	}
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
 	wraps := false

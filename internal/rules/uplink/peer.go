@@ -58,6 +58,8 @@ type Peer struct {
 	// first copies began to wait.
 	last      Work
 	heldSince time.Time
+	// servedUntil is how long its last answer of class Needed keeps it the one that is served.
+	servedUntil time.Time
 
 	lag time.Duration // its usual time to acknowledge an empty save
 	// wait and place are its expectedWait and standing, as of the last ranking.
@@ -251,6 +253,6 @@ func (p *Peer) otherWork(now time.Time) (Work, Class) {
 // uplink cannot be what limits it.
 func (p *Peer) holdsBack(q *Peer, l lane.Lane, now time.Time) bool {
 	frame := p.transfer(usualChunk)
-	stuck := now.Sub(cmp.Or(p.lanes[l].offered, now)) > stuckTime+2*frame
+	stuck := now.Sub(cmp.Or(p.lanes[l].offered, now)) > stuckTime+2*frame && !now.Before(p.servedUntil)
 	return p == q || !stuck && !p.silent() && (p.expect(0) == 0 || q.expect(0) == 0 || frame < 4*q.transfer(usualChunk))
 }

@@ -141,7 +141,11 @@ func (s *Scheduler) Turn(p *Peer, l lane.Lane, now time.Time) Turn {
 		t.Route = s.route()
 	case Relay:
 		t.Route = p.relay[0].route
-	case Nothing, Copy, Answer:
+	case Answer:
+		if p.servedUntil = (time.Time{}); p.Asked == Needed && !trickle {
+			p.servedUntil = now.Add(stuckTime) // Sent soon says better.
+		}
+	case Nothing, Copy:
 	}
 	if l == lane.Bulk && work != Nothing {
 		if p.last = work; work != Push {
@@ -149,6 +153,17 @@ func (s *Scheduler) Turn(p *Peer, l lane.Lane, now time.Time) Turn {
 		}
 	}
 	return t
+}
+
+// Sent says how large a bulk frame has come out, and reports whether that calls for a Review. On a
+// slow link one answer can hold all that the peer had asked for, so the peer keeps its place until
+// it has had time to ask again.
+func (s *Scheduler) Sent(p *Peer, bytes int, now time.Time) bool {
+	if p.last != Answer || p.servedUntil.IsZero() {
+		return false
+	}
+	p.servedUntil = now.Add(2 * p.transfer(int64(bytes)))
+	return true
 }
 
 // Take returns the next item of a turn, while there is one.
@@ -205,6 +220,11 @@ func (s *Scheduler) offerBulk(p *Peer, pushes bool, next *Job, now time.Time) (w
 		if at = p.heldSince.Add(p.trickle()); !now.Before(at) {
 			return other, true, time.Time{}
 		}
+		for _, q := range s.peers {
+			if q != p && now.Before(q.servedUntil) {
+				at = earliest(at, q.servedUntil)
+			}
+		}
 	}
 	if pushes && !s.outranked(p, next.class(p), nil, now) {
 		return Push, false, at
@@ -223,7 +243,7 @@ func (s *Scheduler) outranked(p *Peer, class Class, next *Job, now time.Time) bo
 	for _, q := range s.peers {
 		if q == p {
 			ahead = false
-		} else if (q.Asked < class || ahead && q.Asked == Needed && class == Needed) && q.holdsBack(p, lane.Bulk, now) {
+		} else if (q.Asked < class || ahead && class == Needed && (q.Asked == Needed || now.Before(q.servedUntil))) && q.holdsBack(p, lane.Bulk, now) {
 			return true
 		}
 	}

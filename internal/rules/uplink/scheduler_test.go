@@ -241,6 +241,21 @@ func TestWhatHasOneCopyIsServedToOnePeerAtATime(t *testing.T) {
 	b.want(5, "c:answer*5")
 }
 
+func TestAPeerKeepsItsPlaceWhileItsAnswerIsLeaving(t *testing.T) {
+	b := newBench(t, &line{limit: 100_000}, &line{limit: 100_000})
+	first := b.all[0]
+	first.Asked, b.all[1].Asked = Needed, Needed
+	b.want(1, "a:answer")
+	b.Sent(first, 260_000, b.now)
+	first.Asked, b.now = Idle, b.now.Add(2700*time.Millisecond)
+	b.want(1, "")
+	if again := b.Review(b.now); again.Sub(b.now) != 2500*time.Millisecond {
+		t.Errorf("the other is looked at again after %v", again.Sub(b.now))
+	}
+	b.now = b.now.Add(2500 * time.Millisecond)
+	b.want(1, "b:answer")
+}
+
 func TestASilentPeerIsReplacedAndGoesLast(t *testing.T) {
 	b := three(t, 100)
 	b.save(2, true)
