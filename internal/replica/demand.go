@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -140,16 +141,16 @@ func (l *Lease) Expect(id content.ChunkID, soon bool) {
 
 // reconnecting reports whether a peer that was in reach may be about to be again.
 func (w *wants) reconnecting() bool {
-	r, until := w.r, w.flowEndedAt.Add(reconnectTime)
-	flows := 0
-	for range r.peers.flows() {
-		flows++
+	r := w.r
+	for _, p := range r.book.Peers {
+		until := w.endedAt[p.ID].Add(reconnectTime)
+		flowing := func(s *Session) bool { return s.peer == p.ID && s.flow != nil }
+		if r.cfg.Now().Before(until) && !slices.ContainsFunc(r.peers.sessions, flowing) && r.health.usable() == nil {
+			r.clock.signalAt(until)
+			return true
+		}
 	}
-	if r.health.usable() != nil || flows == len(r.book.Peers) || !r.cfg.Now().Before(until) {
-		return false
-	}
-	r.clock.signalAt(until)
-	return true
+	return false
 }
 
 // explain says why some content is not here.

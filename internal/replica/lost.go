@@ -27,24 +27,27 @@ type losses struct {
 
 // unheld returns the versions that may be lost. Of this device's own pending saves, one
 // that borrowed its content may be whole on any member, and so waits until all are in reach.
+// A move or touch whose file has been given up goes the way of that file.
 func (l *losses) unheld(everyone bool) causal.Set {
 	r, a := l.r, &l.r.archive
 	own, _ := r.book.Count(a.firm.Pending().Minus(a.firm.Waived()).Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.committer.undurable()))
 	own = a.own(own.Minus(a.firm.Empty()).Minus(a.stranded))
 	own = own.Minus(r.wants.fetcher.Dots()).Minus(r.fence.leaving).Minus(r.erasure.awaited())
-	if _, undecided := l.tweaks(own); len(undecided) > 0 {
+	_, undecided, orphaned := l.tweaks(own)
+	if len(undecided) > 0 {
 		own, r.mender.hopeful = own.Minus(undecided), true
 	}
 	if !everyone {
-		return own.Minus(r.author.written.Minus(r.wants.damaged))
+		return own.Minus(r.author.written.Minus(r.wants.damaged).Minus(orphaned))
 	}
 	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(r.snapshots.lost).Union(l.damagedHistory()))
 	return own.Union(none.Union(l.obstacles()).Minus(r.committer.undurable()))
 }
 
 // tweaks returns the provisional moves and touches among some versions that can do without
-// their bytes, since their file has a firm edit, and those that wait to share the fate of a pending one.
-func (l *losses) tweaks(among causal.Set) (founded, undecided causal.Set) {
+// their bytes, since their file has a firm edit, those that wait to share the fate of a pending one,
+// and those whose file has left the folder.
+func (l *losses) tweaks(among causal.Set) (founded, undecided, orphaned causal.Set) {
 	a := &l.r.archive
 	for v := range a.tree.Each(among.Minus(a.tree.Files)) {
 		if !v.Provisional || v.Kind == folder.Stub {
@@ -55,9 +58,11 @@ func (l *losses) tweaks(among causal.Set) (founded, undecided causal.Set) {
 			founded.Add(v.Dot)
 		} else if len(edits) > 0 {
 			undecided.Add(v.Dot)
+		} else if !v.Incidental() {
+			orphaned.Add(v.Dot)
 		}
 	}
-	return founded, undecided
+	return founded, undecided, orphaned
 }
 
 // obstacles returns the saves of former members that nobody holds, and that a change in
@@ -78,7 +83,7 @@ func (l *losses) obstacles() causal.Set {
 func (l *losses) review() error {
 	r, m := l.r, &l.r.mender
 	flows := slices.Collect(r.peers.flows())
-	none := l.unheld(len(flows) == len(r.book.Peers))
+	none := l.unheld(l.everyone())
 	if m.hopeful = m.hopeful || len(r.archive.firm.Waiting()) > 0; len(none) == 0 {
 		l.suspects = nil
 		return nil
@@ -111,7 +116,7 @@ func (l *losses) doWithout(lost causal.Set) error {
 		}
 	}
 	own := lost.Intersect(a.firm.Pending()).Intersect(tree.Shown.Union(tree.Waiting))
-	founded, _ := l.tweaks(own)
+	founded, _, _ := l.tweaks(own)
 	var again []folder.Draft
 	for v := range tree.Each(founded) {
 		d := v.Echo()
@@ -120,6 +125,7 @@ func (l *losses) doWithout(lost causal.Set) error {
 	}
 	own = own.Minus(founded)
 	a.loseContent(own)
+	l.untold.AddAll(own.Intersect(r.author.written).Minus(r.wants.damaged)) // Their content was never here.
 	var refs []causal.Ref
 	for v := range tree.Each(own) {
 		refs = append(refs, v.Ref())
@@ -137,15 +143,43 @@ func (l *losses) damagedHistory() causal.Set {
 	return r.wants.damaged.Intersect(r.archive.history()).Minus(r.archive.missing)
 }
 
-// note moves the waived saves that were durable here from the damaged to the untold.
+// harmless returns the damaged moves and touches that give no file its bytes. Those that they
+// were made on may since have been replaced, and if not are damaged themselves.
+func (l *losses) harmless() causal.Set {
+	a := &l.r.archive
+	return l.r.wants.damaged.Intersect(a.tree.Shown).Minus(a.tree.Files).Minus(a.missing).Minus(a.stranded)
+}
+
+// note gives up the waived saves that were durable here, unless Verify is about to tell of them.
 func (l *losses) note() {
-	r := l.r
-	if lost := r.wants.damaged.Intersect(r.archive.firm.Waived()); len(lost) > 0 && len(r.wants.watching) == 0 {
+	if r := l.r; len(r.wants.watching) == 0 {
+		l.giveUp(r.wants.damaged.Intersect(r.archive.firm.Waived()))
+	}
+}
+
+// giveUp moves some versions from the damaged to the untold.
+func (l *losses) giveUp(lost causal.Set) {
+	if r := l.r; len(lost) > 0 {
 		l.untold.AddAll(lost)
 		r.wants.damaged.RemoveAll(lost)
 		r.snapshots.touch()
 		r.clock.signal(Membership)
 	}
+}
+
+// undecided reports whether a save is about to be waived: one of this device's, or one among the
+// forsaken whose author is in reach. A placeholder takes its renames along as it leaves the folder.
+func (l *losses) undecided(forsaken causal.Set) bool {
+	r, a, everyone := l.r, &l.r.archive, l.everyone()
+	waiting := a.firm.Waiting()
+	return len(a.own(l.unheld(everyone).Intersect(waiting))) > 0 ||
+		everyone && len(a.writtenBy(forsaken.Intersect(waiting), r.log.Live)) > 0 ||
+		len(a.tree.Shown.Intersect(waiting).Minus(a.writtenBy(a.firm.Placeholders(), r.log.Live))) > 0
+}
+
+// everyone reports whether all members are in reach.
+func (l *losses) everyone() bool {
+	return len(slices.Collect(l.r.peers.flows())) == len(l.r.book.Peers)
 }
 
 // left returns the untold that are still lost.
@@ -167,8 +201,7 @@ func (l *losses) isLost(d causal.Dot) bool {
 // forsaken returns the files whose content no member has, once all are in reach to say so.
 // They stay until a user replaces them. While a member is away it looks only among known.
 func (l *losses) forsaken(known causal.Set) causal.Set {
-	r := l.r
-	everyone := len(slices.Collect(r.peers.flows())) == len(r.book.Peers)
+	r, everyone := l.r, l.everyone()
 	if !everyone && len(known) == 0 || r.space.isFull() {
 		return nil
 	}

@@ -15,8 +15,11 @@ type Level uint8
 
 // The levels. A version also has any level that one which replaced it has.
 const (
-	// Saved is durable on this disk.
+	// Saved is durable on this disk. A wait for it needs no other member.
 	Saved Level = iota
+	// InEffect is Saved, and shows here. A change that brings back content which is elsewhere,
+	// as an undo may, does so only once that has come, or is on two members.
+	InEffect
 	// Synced is durable on two members.
 	Synced
 	// All is durable on every online member, and on at least two. One that keeps a
@@ -30,7 +33,7 @@ type Receipt struct {
 	// Versions has a copy of the version made from each draft. The caller may drop it.
 	Versions []*folder.Version
 
-	// left has, for each level, the versions that are not known to have reached it.
+	// left has, for each level but InEffect, the versions that are not known to have reached it.
 	left [levelCount]causal.Set
 	// bare has those that brought no content, and so are saved once their headers are.
 	bare    causal.Set
@@ -38,24 +41,8 @@ type Receipt struct {
 	barrier *barrier
 	// unfollowed is for the author, while it writes the versions.
 	unfollowed causal.Set
-	// met is the most members that have been in reach at once while it was waited for.
-	met int
 	// lost is set while one of them is known to be lost.
 	lost bool
-}
-
-// barrier marks the point up to which a caller wants what the peers hold.
-type barrier struct {
-	ping uint64
-	// awaited is what the peers held as the last of them answered the ping.
-	awaited  causal.Set
-	answered bool
-	// forsaken has those of them that every member has said it lacks.
-	forsaken causal.Set
-	// returning is set while files of an earlier tenure have yet to be counted.
-	returning bool
-	// headers is set if the caller wants no content.
-	headers bool
 }
 
 func (t *Receipt) add(d causal.Dot, bare bool) {
@@ -66,7 +53,7 @@ func (t *Receipt) add(d causal.Dot, bare bool) {
 }
 
 func (t *Receipt) addAll(dots causal.Set) {
-	for level := range t.left {
+	for _, level := range [...]Level{Saved, Synced, All} {
 		t.left[level].AddAll(dots)
 	}
 }
@@ -80,28 +67,6 @@ func (r *Replica) ReceiptFor(versions ...*folder.Version) *Receipt {
 	return receipt
 }
 
-// Barrier returns a receipt for all that is here now, to be waited on at the
-// given level. Above Saved, it also waits until all that online members hold
-// now is here.
-func (r *Replica) Barrier(level Level) *Receipt {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	receipt := &Receipt{barrier: &barrier{returning: len(r.attic.dirs) > 0}}
-	if level > Saved {
-		receipt.barrier.ping = r.peers.ping()
-	}
-	receipt.addOwed(r)
-	return receipt
-}
-
-// HeaderBarrier returns a receipt that is Synced once every header that online members
-// have now is here.
-func (r *Replica) HeaderBarrier() *Receipt {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return &Receipt{barrier: &barrier{ping: r.peers.ping(), headers: true}}
-}
-
 // WaitingFrom returns the versions by a device that are here, and have yet to take effect.
 func (r *Replica) WaitingFrom(author circle.DeviceID) causal.Set {
 	r.mu.Lock()
@@ -110,18 +75,15 @@ func (r *Replica) WaitingFrom(author circle.DeviceID) causal.Set {
 	return a.writtenBy(a.tree.Waiting, func(id circle.DeviceID) bool { return id == author })
 }
 
-func (t *Receipt) addOwed(r *Replica) {
-	owed := r.archive.owed()
-	t.addAll(owed)
-	t.bare = t.bare.Union(owed.Minus(r.committer.undurable()).Minus(r.wants.fetcher.Dots()))
-}
-
 // owed returns the current versions and the deletions that this device answers for:
-// those that it has written, or whose content it has or had.
+// those that it has written, or whose content it has or had. Its own changes that have yet to
+// take effect are among them, unless they are lost, or may have been torn by a crash.
 func (a *archive) owed() causal.Set {
 	r := a.r
 	ours := r.book.Content.Union(r.committer.undurable()).Union(r.author.written).Union(r.author.unsent).Union(r.wants.damaged).Union(a.stranded)
-	return a.tree.Shown.Union(a.tree.Strikes.Minus(a.log.Covered()).Intersect(a.log.Frontier.Dots())).Intersect(ours)
+	waiting := a.own(a.tree.Waiting.Minus(a.firm.Waived()))
+	torn, _ := r.book.Count(waiting.Minus(r.author.written))
+	return a.tree.Shown.Union(a.tree.Strikes.Minus(a.log.Covered()).Intersect(a.log.Frontier.Dots())).Intersect(ours).Union(waiting.Minus(torn))
 }
 
 // unsynced returns those of some versions that lack a second copy, or follow one that does.
@@ -158,9 +120,11 @@ func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (hold
 }
 
 // Err returns ErrLost if the last Wait or Reached has found that a version will never be synced, or
-// cannot be saved since no member has its content.
+// cannot be saved since no member has its content. A barrier's may also be ErrUnheld.
 func (t *Receipt) Err() error {
-	if t.lost {
+	if t.barrier != nil && t.barrier.failure != nil {
+		return t.barrier.failure
+	} else if t.lost {
 		return ErrLost
 	}
 	return nil
@@ -175,12 +139,14 @@ func (r *Replica) Reached(receipt *Receipt, level Level) ([]circle.DeviceID, boo
 
 func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	r.stopBurst()
-	// A removed device's peers may be removed too, for all that it knows.
-	if level > Saved && (!r.log.Live(r.self) || (level == All || t.barrier != nil) && t.awaitsReturn(r) || t.barrier != nil && !t.crossed(r)) {
+	switch {
+	case level == InEffect:
+		holders, ok := t.reached(r, Saved)
+		return holders, ok && t.shows(r)
+	case level == Saved:
+	case !r.log.Live(r.self): // A removed device's peers may be removed too, for all that it knows.
 		return nil, false
-	}
-	if t.barrier != nil && !t.barrier.headers && level > Saved && (t.lost || len(r.losses.tell()) > 0) {
-		t.lost = true
+	case (level == All || t.barrier != nil) && r.wants.reconnecting(), t.barrier != nil && !t.crossed(r):
 		return nil, false
 	}
 	left := &t.left[level]
@@ -214,11 +180,17 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	return holders, ok && r.health.check() == nil
 }
 
-// awaitsReturn reports whether a member's connection may only be in the middle of being replaced.
-func (t *Receipt) awaitsReturn(r *Replica) bool {
-	n := len(slices.Collect(r.peers.flows()))
-	t.met = max(t.met, n)
-	return n < t.met && r.wants.reconnecting()
+// shows reports whether the versions that brought no content have taken effect, durably. One that
+// only goes along with a change, such as another's side of a conflict, does not hold it up.
+func (t *Receipt) shows(r *Replica) bool {
+	a := &r.archive
+	for v := range a.tree.Each(t.bare.Intersect(a.tree.Waiting.Union(r.committer.undurable())).Intersect(a.firm.Pending()).Minus(a.firm.Empty())) {
+		if !v.Incidental() && (v.Role == folder.Edit || a.tree.Waiting.Has(v.Dot)) {
+			t.lost = r.losses.isLost(v.Dot)
+			return false
+		}
+	}
+	return true
 }
 
 // atLevel reports whether a version, or one that replaced it, has a level, and where.
@@ -286,42 +258,4 @@ func (t *Receipt) restatedAt(r *Replica, level Level) (holders []circle.DeviceID
 		}
 	}
 	return holders, ok
-}
-
-func (t *Receipt) crossed(r *Replica) bool {
-	b := t.barrier
-	if b.returning {
-		if len(r.attic.dirs) > 0 {
-			return false
-		}
-		b.returning = false
-		t.addOwed(r)
-	}
-	if !b.answered {
-		if r.catchUp.behind() || slices.ContainsFunc(r.peers.sessions, func(s *Session) bool {
-			return s.member && (s.flow == nil || !s.flow.reported() || s.flow.pong < b.ping)
-		}) {
-			return false
-		}
-		for f := range r.peers.flows() {
-			b.awaited = b.awaited.Union(f.report.Headers)
-		}
-		b.answered = true
-		r.puller.hasten()
-	}
-	// This is asked after every frame, so what is quickest to find comes first.
-	awaits := func(coming causal.Set) bool { return len(coming.Intersect(b.awaited)) > 0 }
-	for f := range r.peers.flows() {
-		if !f.reported() || awaits(f.lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.outstanding && r.catchUp.Partial {
-			return false
-		}
-	}
-	if !b.headers {
-		if awaits(r.committer.undurable()) || awaits(r.wants.coming()) {
-			return false
-		} else if b.forsaken = r.losses.forsaken(b.forsaken).Intersect(b.awaited); len(b.forsaken) > 0 {
-			return false
-		}
-	}
-	return !r.catchUp.expectsRemovals()
 }

@@ -59,7 +59,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 			none, _ := r.book.Count(old)
 			found = found.Minus(none)
 		}
-		if report.tally(r, found); err == nil {
+		if report.tally(r, found.Minus(r.losses.harmless())); err == nil {
 			r.forfeits.tell(&report)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
 )
@@ -39,8 +40,9 @@ type wants struct {
 	// unheldAt is when to look for queued content that no member offers.
 	unheldAt time.Time
 	// flows counts those that have started.
-	flows       int
-	flowEndedAt time.Time
+	flows int
+	// endedAt says when each member's last flow ended.
+	endedAt map[circle.DeviceID]time.Time
 
 	// chunkLost is set, without the lock, when a chunk has failed its check.
 	chunkLost atomic.Bool
@@ -314,7 +316,10 @@ func (w *wants) tick() {
 func (w *wants) flowEnded(f *flow) {
 	w.fetcher.RemoveSource(f.source)
 	w.stopExpecting(f.promises)
-	w.flowEndedAt = w.r.cfg.Now()
+	if w.endedAt == nil {
+		w.endedAt = map[circle.DeviceID]time.Time{}
+	}
+	w.endedAt[f.session.peer] = w.r.cfg.Now()
 	w.sweepSoon()
 	w.r.cache.soon()
 }

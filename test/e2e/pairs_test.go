@@ -98,6 +98,27 @@ func TestAnUndoOnACacheSaysWhatCannotComeBack(t *testing.T) {
 	})
 }
 
+func TestAnUndoIsCalledSavedOnlyOnceItShows(t *testing.T) {
+	w, a, thief := pair(t)
+	want := album(a, 2)
+	c := cacheOf(w, a, "1MiB")
+	undo := []string{"restore", "--device", thief.Name, "--since", moment(), "--wait", "saved"}
+	thief.Run("sync")
+	everywhere(t, thief, "album/00", "ransom")
+	thief.Stop()
+	c.Stop()
+	c.Up("--download-limit", "10kB")
+	awaitPeers(c, 1)
+	wantSteps(t, c.Try(nil, append(undo, "--timeout", "0s")...), "takes effect only once its content has come", "restore album/00")
+	c.Stop()
+	c.Up()
+	c.Run("sync")
+	a.Stop()
+	if c.Cat("album/00") != want["album/00"] {
+		t.Error("the undo does not show")
+	}
+}
+
 func TestRestoringATreeOnACacheSaysWhatCannotComeBack(t *testing.T) {
 	w, a, b := pair(t)
 	want := album(a, 2)

@@ -22,7 +22,7 @@ func All() []Mutation {
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
 			{"replica/receipt.go", "\treturn len(ids) > 1\n", "return len(ids) > 0\n"}}},
 		{"sync-waits-for-nothing", sim.Durable, "returns from sync without a second copy", []Edit{
-			{"replica/receipt.go", "\tt.addAll(owed)\n", ""}}},
+			{"replica/barrier.go", "\tt.addAll(owed)\n", ""}}},
 		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{
 			{"storage/store/collect.go", "g.held[pack] = true", "g.held[pack] = false"}}},
 

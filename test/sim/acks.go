@@ -24,6 +24,7 @@ func (p *process) checkReceipts() {
 				w.checkOnDisk(s, p.device)
 			}
 		}
+		p.checkInEffect(s)
 		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
 		if lost := s.receipt.Err() != nil; lost && !p.mayHaveLost(s) {
 			w.fail(Durable, "%v was called lost on a sound disk", s)
@@ -39,6 +40,22 @@ func (p *process) checkReceipts() {
 			w.checkOnDisk(s, d)
 		}
 		return true
+	})
+}
+
+// checkInEffect holds a change that borrowed content, and is said to be in effect, to showing.
+func (p *process) checkInEffect(s *save) {
+	if s.borrowed == nil {
+		return
+	} else if _, ok := p.replica.Reached(s.receipt, replica.InEffect); !ok {
+		return
+	}
+	_ = p.replica.View(func(t *folder.Tree) { // a removed device shows nothing
+		for v := range t.Each(s.versions.Intersect(t.Waiting)) {
+			if v.Content.Stored() && !v.Incidental() {
+				p.w.fail(Honest, "%v was called saved, and does not show", s)
+			}
+		}
 	})
 }
 
@@ -83,10 +100,12 @@ func (p *process) sync(level replica.Level) {
 func (p *process) checkBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b barrier) bool {
 		_, ok := p.replica.Reached(b.receipt, b.level)
-		if lost := b.receipt.Err() != nil; lost && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) && !p.lostALastCopy() {
+		if err := b.receipt.Err(); errors.Is(err, replica.ErrLost) && !slices.ContainsFunc(p.w.ledger.saves, p.mayHaveLost) && !p.lostALastCopy() {
 			p.w.fail(Durable, "%v's sync said that a change was lost, on a sound disk", p.device)
+		} else if errors.Is(err, replica.ErrUnheld) && !p.listsAnUnheldFile() {
+			p.w.fail(Honest, "%v's sync said that a file has no copy, and each has one in reach", p.device)
 		} else if !ok {
-			return lost
+			return err != nil
 		}
 		var covered []*save
 		_ = p.replica.View(func(t *folder.Tree) { // a removed device reaches no level
@@ -108,11 +127,26 @@ func (p *process) mayHaveLost(s *save) bool {
 	return s.by == p.device && (s.holders == nil && (s.borrowed != nil || s.proc != p && !s.saved) || s.at < max(p.lostAt, p.damagedAt))
 }
 
-// lostALastCopy reports whether the disk has lost another device's save, which no member in reach has.
-func (p *process) lostALastCopy() bool {
-	inReach := slices.DeleteFunc(slices.Clone(p.w.devices), func(d *device) bool {
+// listsAnUnheldFile reports whether the folder has a file that is whole on no member in reach.
+func (p *process) listsAnUnheldFile() bool {
+	var files []*folder.Version
+	_ = p.replica.View(func(t *folder.Tree) { files = slices.Collect(t.Each(t.Files)) }) // a removed device lists none
+	inReach := p.inReach()
+	return slices.ContainsFunc(files, func(v *folder.Version) bool {
+		return !slices.ContainsFunc(inReach, func(d *device) bool { return !d.proc.lacks(v.Content) })
+	})
+}
+
+// inReach returns this device and the members that it is connected to.
+func (p *process) inReach() []*device {
+	return slices.DeleteFunc(slices.Clone(p.w.devices), func(d *device) bool {
 		return d != p.device && (d.proc == nil || !slices.ContainsFunc(p.replica.Status().Peers, func(s replica.PeerStatus) bool { return s.ID == d.id() }))
 	})
+}
+
+// lostALastCopy reports whether the disk has lost another device's save, which no member in reach has.
+func (p *process) lostALastCopy() bool {
+	inReach := p.inReach()
 	return slices.ContainsFunc(p.w.ledger.saves, func(s *save) bool {
 		return s.text != nil && s.text.lostBy(p.device, p.w.watch.twin.waived().Intersect(s.versions)) && !s.text.heldByAny(inReach)
 	})

@@ -54,6 +54,7 @@ var causes = []struct {
 	{replica.ErrRemoved, http.StatusForbidden, "removed", ""},
 	{replica.ErrNotHere, http.StatusServiceUnavailable, "not-here", ""},
 	{replica.ErrLost, http.StatusInternalServerError, "damaged", ""},
+	{replica.ErrUnheld, http.StatusInternalServerError, "damaged", ""},
 	{replica.ErrDamaged, http.StatusInternalServerError, "damaged", ""},
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},

@@ -23,7 +23,7 @@ const (
 	peerCheck = 250 * time.Millisecond
 )
 
-var levels = map[string]replica.Level{Saved: replica.Saved, Synced: replica.Synced, All: replica.All}
+var levels = map[string]replica.Level{Saved: replica.InEffect, Synced: replica.Synced, All: replica.All}
 
 var (
 	errOnlyMember  = errors.New("its circle has no other device: add one with `lockbox invite`")
@@ -53,20 +53,29 @@ type waiter func(ctx context.Context, level replica.Level, idle time.Duration) e
 // company waits for the other members, for as long as there is hope of them.
 type company struct{ device *device.Device }
 
-// await reports CodeWaiting only for what is on this disk, however long that takes.
+// await reports CodeWaiting only for what is on this disk and shows here, however long the disk takes.
 func (c company) await(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
-	done, err := c.awaitPeers(ctx, done, wait, run)
-	if !HasCode(err, CodeWaiting) {
+	gaveUp, err := c.awaitPeers(ctx, wait, run)
+	if gaveUp == nil {
+		if err == nil {
+			done.Level = wait.Level
+		}
 		return done, err
 	}
-	if saveErr := run(ctx, replica.Saved, 0); saveErr != nil || wait.Level == Saved {
-		return done, saveErr
+	if err = run(ctx, replica.Saved, 0); err == nil {
+		err = run(ctx, replica.InEffect, time.Nanosecond)
 	}
-	return done, err
+	if errors.Is(err, files.ErrStalled) {
+		done.Level = ""
+		return done, &Error{Code: CodeIncomplete, Saved: &done, Message: "a change takes effect only once its content has come from another member, and " + gaveUp.Error()}
+	} else if done.Level = Saved; err != nil || wait.Level == Saved {
+		return done, err
+	}
+	return done, &Error{Code: CodeWaiting, Message: "saved on this device, but " + gaveUp.Error(), Saved: &done}
 }
 
-// awaitPeers runs a wait under the request's bounds, and words its failure.
-func (c company) awaitPeers(ctx context.Context, done Change, wait Wait, run waiter) (Change, error) {
+// awaitPeers runs a wait under the request's bounds. If one of them ends it, gaveUp words which.
+func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp, err error) {
 	idle := defaultTimeout
 	if wait.Timeout != nil {
 		idle = max(*wait.Timeout, time.Nanosecond)
@@ -77,20 +86,15 @@ func (c company) awaitPeers(ctx context.Context, done Change, wait Wait, run wai
 		// Most waits are over before the timer fires, and so cost no goroutine.
 		defer time.AfterFunc(peerCheck, func() { cancel(c.untilAlone(ctx)) }).Stop()
 	}
-	err := run(ctx, levels[wait.Level], idle)
+	err = run(ctx, levels[wait.Level], idle)
 	switch cause := context.Cause(ctx); {
 	case err == nil:
-		done.Level = wait.Level
-		return done, nil
 	case errors.Is(cause, errOnlyMember), errors.Is(cause, errUnreachable):
-		err = cause
+		return cause, nil
 	case errors.Is(err, files.ErrStalled):
-		err = fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it", idle.Round(time.Millisecond))
-	default:
-		return done, err
+		return fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it", idle.Round(time.Millisecond)), nil
 	}
-	done.Level = Saved
-	return done, &Error{Code: CodeWaiting, Message: "saved on this device, but " + err.Error(), Saved: &done}
+	return nil, err
 }
 
 // untilAlone returns why a wait for others is hopeless, once it is.

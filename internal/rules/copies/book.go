@@ -19,8 +19,8 @@ type Report struct {
 	ID      circle.DeviceID
 	Headers causal.Set
 	Content causal.Set
-	// These are as in Book. They are not remembered from one run to the next, nor are the
-	// copies that are blocked.
+	// These are as in Book. They are not remembered from one run to the next, so neither are
+	// the content and headers of the versions that are blocked.
 	Blocked, Firm causal.Set
 }
 
@@ -124,7 +124,7 @@ func (b *Book) Stuck(among causal.Set) causal.Set {
 // only the differences are kept.
 func (b *Book) Append(out []byte, frontier causal.Set) []byte {
 	return compact.AppendList(out, b.Peers, func(out []byte, p *Report) []byte {
-		out = causal.AppendSet(append(out, p.ID[:]...), frontier.Minus(p.Headers))
+		out = causal.AppendSet(append(out, p.ID[:]...), frontier.Minus(p.Headers.Minus(p.Blocked)))
 		return causal.AppendSet(causal.AppendSet(out, p.Headers.Minus(frontier)), p.Content.Minus(p.Blocked))
 	})
 }

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// ErrUnheld fails a barrier while the folder lists a file that no member can read.
+var ErrUnheld = errors.New("every copy of a file is lost: restore an earlier version, save it again or delete it")
+
+// unheldTime is how long the members have to find content that has come with another version,
+// before a barrier asks them again whether they lack it.
+const unheldTime = lossDelay + mendDelay
+
+// barrier marks the point up to which a caller wants what the peers hold.
+type barrier struct {
+	ping uint64
+	// awaited is what the peers held as the last of them answered the ping.
+	awaited  causal.Set
+	answered bool
+	// forsaken has the versions that every member has said it lacks. They are asked once more
+	// at askAt, with pingAgain.
+	forsaken  causal.Set
+	askAt     time.Time
+	pingAgain uint64
+	// returning is set while files of an earlier tenure have yet to be counted.
+	returning bool
+	// headers is set if the caller wants no content.
+	headers bool
+	failure error
+}
+
+// Barrier returns a receipt for all that is here now, to be waited on at the
+// given level. From Synced on, it also waits until all that online members hold
+// now is here.
+func (r *Replica) Barrier(level Level) *Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	receipt := &Receipt{barrier: &barrier{returning: len(r.attic.dirs) > 0}}
+	if level >= Synced {
+		receipt.barrier.ping = r.peers.ping()
+	}
+	receipt.addOwed(r)
+	return receipt
+}
+
+// HeaderBarrier returns a receipt that is Synced once every header that online members
+// have now is here.
+func (r *Replica) HeaderBarrier() *Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &Receipt{barrier: &barrier{ping: r.peers.ping(), headers: true}}
+}
+
+func (t *Receipt) addOwed(r *Replica) {
+	owed := r.archive.owed()
+	t.addAll(owed)
+	t.bare = t.bare.Union(owed.Minus(r.committer.undurable()).Minus(r.wants.fetcher.Dots().Minus(r.archive.tree.Waiting)))
+}
+
+// crossed reports whether all that the peers held is here, and nothing is lost.
+func (t *Receipt) crossed(r *Replica) bool {
+	b := t.barrier
+	if b.returning {
+		if len(r.attic.dirs) > 0 {
+			return false
+		}
+		b.returning = false
+		t.addOwed(r)
+	}
+	return b.failure == nil && b.fetched(r) && (b.headers || b.whole(r, t.left[Synced]))
+}
+
+// fetched reports whether the peers have nothing left to supply.
+func (b *barrier) fetched(r *Replica) bool {
+	if !b.answered {
+		if r.catchUp.behind() || !r.peers.answered(b.ping) {
+			return false
+		}
+		for f := range r.peers.flows() {
+			b.awaited = b.awaited.Union(f.report.Headers)
+		}
+		b.answered = true
+		r.puller.hasten()
+	}
+	// This is asked after every frame, so what is quickest to find comes first.
+	awaits := func(coming causal.Set) bool { return len(coming.Intersect(b.awaited)) > 0 }
+	for f := range r.peers.flows() {
+		if !f.reported() || awaits(f.lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.outstanding && r.catchUp.Partial {
+			return false
+		}
+	}
+	if !b.headers && (awaits(r.committer.undurable()) || awaits(r.wants.coming())) {
+		return false
+	}
+	return !r.catchUp.expectsRemovals()
+}
+
+// answered reports whether every online member has answered a ping.
+func (p *peers) answered(ping uint64) bool {
+	return !slices.ContainsFunc(p.sessions, func(s *Session) bool {
+		return s.member && (s.flow == nil || !s.flow.reported() || s.flow.pong < ping)
+	})
+}
+
+// whole reports whether nothing is lost. If something is, it fails the barrier, but only once no
+// more is about to be given up, so that one failure tells of it all.
+func (b *barrier) whole(r *Replica, owed causal.Set) bool {
+	l, a := &r.losses, &r.archive
+	forsaken := l.forsaken(b.forsaken).Intersect(b.awaited.Union(r.wants.damaged))
+	if !b.forsaken.Includes(forsaken) {
+		b.askAt, b.pingAgain = r.cfg.Now().Add(unheldTime), 0
+	}
+	b.forsaken = forsaken
+	l.note()
+	lost, _ := r.book.Count(owed.Intersect(a.firm.Waived()).Intersect(a.firm.Waiting()))
+	if len(forsaken)+len(lost)+len(l.left()) == 0 {
+		return true
+	} else if l.undecided(forsaken) || len(forsaken) > 0 && !b.confirmed(r) {
+		return false
+	}
+	l.giveUp(forsaken.Minus(a.tree.Files)) // No waiver is coming, and no user can delete what is not listed.
+	b.failure = naming(ErrLost, a.tree, lost.Union(l.tell()))
+	if unheld := naming(ErrUnheld, a.tree, forsaken.Intersect(a.tree.Files)); b.failure == nil {
+		b.failure = unheld
+	} else if unheld != nil {
+		b.failure = fmt.Errorf("%w; and %w", b.failure, unheld)
+	}
+	return false
+}
+
+// confirmed reports whether the members have said a second time that they lack the forsaken.
+func (b *barrier) confirmed(r *Replica) bool {
+	if r.cfg.Now().Before(b.askAt) {
+		r.clock.signalAt(b.askAt)
+		return false
+	} else if b.pingAgain == 0 {
+		b.pingAgain = r.peers.ping()
+	}
+	return r.peers.answered(b.pingAgain) && !r.wants.checking()
+}
+
+// naming adds the paths of a few versions to an error. With no version it returns nil.
+func naming(err error, tree *folder.Tree, dots causal.Set) error {
+	if len(dots) == 0 {
+		return nil
+	}
+	names := somePaths(tree, dots)
+	more := dots.Len() - len(names)
+	if names = slices.Compact(names); len(names) == 0 {
+		return err
+	}
+	for i := range names {
+		names[i] = text.Safe(names[i])
+	}
+	if more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return fmt.Errorf("%w (%s)", err, strings.Join(names, ", "))
+}
