@@ -154,7 +154,7 @@ The simulator had an excuse for such copies, used 11 times in 2,000 schedules. W
 | A full disk refused the marks, and nothing cleared the copy once it had room. | Finding room does. |
 
 Later sweeps found two more, both where a header counts as a copy. The move of a file whose bytes nobody has was in no report's content, and so could not be blocked. And a digest could prove a peer's
-headers a round trip before it said which were blocked. A restart of the author still forgets that of a member that is out of reach.
+headers a round trip before it said which were blocked.
 
 ### A rename could outlive a file that was never synced
 
@@ -212,7 +212,7 @@ Three suspicions of the reading were tested:
 The outside check found one more. A device that is far behind serves unasked what it has written in this run, and an upgrade writes every file. Only bytes that a user has saved count now.
 
 It also saw `sync` succeed, with seven files on no member, in the 2 ms in which a connection moved from TCP to QUIC. A member with no session counted as away.
-A sync, or a wait for all, now gives a member that it has met 2 s to return, and remembers what every member has said it lacks. One that begins in that very gap still takes the member for away.
+A sync, or a wait for all, now gives a member that it has met 2 s to return, and remembers what every member has said it lacks.
 
 **A queued version was not looked at again unless a peer offered it**, though its bytes can come with another. In seed 202300209, on d3c3240, both holders of a restore were lost,
 and its bytes came to two new devices a millisecond later as the history that it had restored. In 203001670, on 7eda718, they came with the version that a conflict copy repeats.
@@ -223,14 +223,36 @@ Seed 203013361, on 7eda718, was a fault of the check, and [already had its excus
 
 Wrong guess: "would not survive a power cut" sounded like an early acknowledgement. In the three that were traced, every byte was on the disk.
 
+## What "saved" and `sync` said of changes that wait
+
+Each has a test in `replica/barrier_test.go`.
+
+| Wrong answer | Cause | Now |
+|---|---|---|
+| An undo of content that is elsewhere was called saved before it showed. A `sync` left it out too. | Its header is all that it writes, and only shown versions were owed. | `--wait saved` waits for a new level, `InEffect`, under the usual bounds. A device owes its own waiting changes. |
+| A `sync` succeeded without the rename of a lost placeholder (seed 5702309 on 28e1840). | The rename had gone back to waiting, and was waived only once every member was in reach. | It is waived as soon as its file has left the folder. One `sync` or `verify` tells of it. |
+| `sync` said "a change was lost" twice running. | Losses come in batches: a file, and 3 s later its rename. A receipt could also see a waiver before it was noted as untold. | `sync` fails only once nothing more is about to be waived, and names the paths. |
+| `verify` named a lost change at a path that was whole. | A rename names the bytes that it was made on. It stays in the folder when an edit made apart replaces those, and was called damaged when they were lost. | A move or touch that gives no file its bytes is no damage. |
+| With a file that has no copy, `sync` failed only by its timeout. | It could not tell that from content which has yet to be noticed. | It asks again after 4 s, which covers that notice, and then fails with the paths. |
+| A `sync` that began while a session moved took the member for away. | It counted the members that it had itself met. | The end of each member's flow is remembered instead. So a `sync` or a wait for all just after a member stops takes up to 2 s. |
+| After a restart, an absent member counted for a deletion or a move that it could not show. | The index left out its blocked content, and kept the headers, which count too. | It leaves out both. |
+
+| Option for the undo | Why not |
+|---|---|
+| Fetch first. | That can be a whole disk. |
+| Show it at once. | It would hide a file that can be read behind one that cannot. |
+| Have `Saved` itself wait. | `fsync` on the mount, and the undo that goes on by itself, wait for that with no bound. They would hang on an absent member. |
+
+A link to, or a change of mode of, a file whose only copy is lost shows at once. It was still called saved after it had gone back to waiting with its file. It is now called lost.
+
+Two things remain. After a restart, a waiting change of the device's own that no member is known to hold cannot be told from a torn write, so only `sync --wait synced` or `all` waits for it, as content that is coming.
+And a change that shows by a firm mark is called saved a moment before that mark is durable.
+
 ## What is left
 
 Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have not been run.
 
-- An undo of content that is not here is called saved before it shows. So is a link to, or a change of mode of, a file whose only copy is lost.
 - The files of one import have no order among themselves.
-- The rename of a placeholder goes back to waiting when that file is waived, and is waived itself only a few seconds later. A `sync` in between succeeds without it (seed 5702309 on 28e1840).
-  Having `sync` wait for it would last until every member is in reach.
 - A device that joins again can bring back a linked file twice, as links and as a copy, if the members in reach have never had its bytes (seed 1080 on fefc700). The copy stays when the original arrives.
   See [Three more seeds](file-identity.md#three-more-seeds).
 - Content that comes with another version is noticed only some seconds later, and only if no member is known to hold it or one in reach offers it. Until then its copy is not counted.

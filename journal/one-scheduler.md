@@ -113,6 +113,9 @@ Counted so, `rough-day` through the mount gave 202 ms, and 1.1 s at worst. Our o
 - **Counting a save as delivered once a peer had its header.** A header can go ahead in the answer to a pull. One save then waited 1.7 s for a promise to run out. A save is owed until some peer reports its content.
 - **Fetching whatever two members have, after 0.4 s.** A route that starts on cold paths lags by more, and its members then asked the author too, which sent a backlog twice. They now wait while chunks keep coming.
 - **A header on the bulk lane.** Twelve photos keep the urgent lane full for seconds, and the link holds bulk frames back meanwhile. A note whose earlier header was in one waited 2 s. The urgent lane now sends up to 64 such headers again.
+- **Serving one peer at a time, by who has a request waiting.** On a slow link a peer's window is two or three chunks, and one answer holds them all. While that left, the peer had asked for nothing, and the other was served.
+  A 31 MB file under a limit of 100 kB/s went to two peers side by side: after 576 s, 54 MB had left and neither had it. A peer now keeps its place for twice the time of its last answer. A 2 MB file took 30.7 s and 3.19 MB
+  before, and 20.5 s and 2.05 MB after, and the large one now takes 33.4 MB. `sync --timeout 5s` rightly outlasted all that, since it bounds the time without progress.
 - **Penalties as times.** An unfit peer ranked an hour later than the others. The simulator found a peer that had owed an answer for longer, so the unfit one was chosen again without end.
 - **Trusting the report to say what has been begun.** A new flow pushed every save whose header no peer had reported. But chunks leave while a file is written, ahead of the header, so a flow that was replaced
   at that point sent 50 MB for 34. It showed only on a loaded machine, where writes and reports are slow. The scheduler now remembers, over lost flows, the saves of which more than 1 MiB has left, and only offers those.

@@ -413,7 +413,7 @@ Six of the fourteen failures are described above. These are the rest:
 | 29036 | The product's, it seems | Appends through the mount were refused on a full disk. The log then says that the closed file could not be saved. Once there was room, the old bytes showed under the name on another device, and the newer edits as a conflict copy. Nothing was lost. That a refused write leaves the file to be saved is inferred: in one direct try the write was accepted. | **Open.** |
 | 29034, 28028, 34014, 28031 | The machine's | `verify` found and repaired a few versions after a sync. The machine's disk had fallen to 6.4 GB free, and under 8 GB no history is fetched. A file that is erased and then replaced stays damaged until it is. A direct try gave 2 such versions on a crowded disk, and none on a roomy one. The last of the four followed a rollback, and is put down to this by its time and kind. | The check needs 8 GB free, or half of the disk. |
 | 34007 | The check's | A liar and a lost disk took both copies of some conflict copies. Ordinary files then stood under their names. The audit restores such files by name, and its length shows that it got that far. | **Open:** it should delete a lost conflict copy. |
-| 40001 | The check's | Both holders of a file lost their content together, which is allowed to lose it. One of them then renamed the listed file. The judge held that the new name had to last. | **Open:** a move should bind only while its content does. The record still fails. |
+| 40001 | The check's | Both holders of a file lost their content together, which is allowed to lose it. One of them then renamed the listed file. The judge held that the new name had to last. | Fixed in the judge: see [below](#a-rename-of-a-lost-file). |
 
 Apart from that name in 34008, and the files that the broken root hid, no run lost a write that was owed. None left a wrap for an evicted key, or ended with logs that differed. A seed does not fix the timing, and the product changed until minutes before the last sixteen, so they are weak evidence alone.
 
@@ -468,7 +468,7 @@ phrases, revoked admins, NATs, and a thief who alters the program in other ways 
 | A daemon that was killed never ended, and nor did a program's `fsync` of a directory. One of its threads was invalidating a name there, waited for that directory's lock, and kept the FUSE device open. `umount -f` frees both. | 801, 901 | [Another process now writes such notices](mount.md#a-kill-during-an-invalidation). The hang was not reproduced. |
 | A device's first save after its conversion from 0.1.0 was synced, though the rules cover its name. It was catching up. | 1010 | Fixed, if the cause was that [files vanished while twins merged](migration.md#files-that-vanished). A test showed that they did. |
 | After its content was erased, `verify` failed on a file that three members held a moment later. | 1018 | Fixed by 97cba9c, if the cause was that it judged before all had reported. |
-| After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | **Open.** The check allows it once. It did not come again. |
+| After its content was erased, a device's `sync` said "a change was lost" twice running. | 518 | [Fixed](firm.md#what-saved-and-sync-said-of-changes-that-wait), if the cause was that losses came in batches. The record is gone. |
 | A refilling device that had the rules' header and not their content ignored every new file, for good. | 224 | Fixed by e8493ee. Until then the audit ran `unignore`. |
 
 The "no such file" resisted four scripts and forty simulated schedules, which all guessed at stubs and lanes. What found it was a build that printed the file's versions at the moment of the wrong
@@ -534,10 +534,10 @@ version of a lost file. Then the seeds were played again, and lost files were fo
 | 2037 | The product's | It came again at once. A device that joined again brought back a linked file as a file of its own, with names that were taken. One name's copy then became a real name. The first diagnosis overlooked the rejoin. | A link now comes back as a link (7bd949f), and the seed passed once. That the mount can save under a copy's name, and so make it real, is **open**. |
 | 2026, 2044 | Not repeated | Neither `verify` failure came again. | 97cba9c covers the second. The check no longer waits for `verify` to pass. |
 | 510 | The product's | It came again. A device that is far behind answers at once for what it has just saved, and a conversion writes every file. Format 3 backups are not converted, which is why forty reads of them had been right. | Fixed by fc82846. |
-| 2044, 2004 and 2010, forced | The product's | With files that had no copy, `sync --wait all` rightly blocked, and then succeeded. The first guess, a waiver from an old disk, was only read from the code. The recorded times showed that each `sync` ended in the 2 ms in which a session moved between TCP and QUIC. | Fixed by 4fbd32e. It still fails only by its timeout, and does not name the files. |
+| 2044, 2004 and 2010, forced | The product's | With files that had no copy, `sync --wait all` rightly blocked, and then succeeded. The first guess, a waiver from an old disk, was only read from the code. The recorded times showed that each `sync` ended in the 2 ms in which a session moved between TCP and QUIC. | Fixed by 4fbd32e. It now fails by itself, and names the files. |
 | 518 | The product's | `admin locks` said that a seized device had been unlocked. Two hubs had been cut off from it, and took their timeout for its last contact. | Fixed by 5d7d826. |
 | 2016 | The product's | On the mount, `mv` took another name of a linked file, if an edit arrived during the call. The merging of names was suspected first. A loop of renames beside a loop of edits hit it within 60 tries. | Fixed by b0e874d. |
-| 2016 | Not known | After three of four devices lost content, `sync` reported a lost change and then passed. `verify` then named one more, at a path that was whole. | **Open.** |
+| 2016 | Not known | After three of four devices lost content, `sync` reported a lost change and then passed. `verify` then named one more, at a path that was whole. | A test gets the same from [a rename whose bytes were replaced and then lost](firm.md#what-saved-and-sync-said-of-changes-that-wait), and that is fixed. The record is gone. |
 | 2026 | The check's | A returning device's conflict copy lacked a link that was made while it was out. | Allowed, for that copy alone. |
 
 ### The last runs of format 3
@@ -556,6 +556,14 @@ All five failures were put down to the check.
 | 6001 | `verify` could not repair an altered old version, which both other members had purged. | Allowed once, if every other member has purged that file. |
 | 6007 | The audit ran `restore` on a member that had purged the file. | It runs where the version was read. |
 | 6007, 6012 | The judge took the audit's own restore for a replaced version that had come back. | The record now names the restored version. Both records pass once it is filled in by hand. |
-| 6031 | Both holders of a file lost their disks as a third device renamed it. The rename was called synced, the audit deleted the lost file, and the judge held that its new name had to last. | **Open**, as seed 40001 is. The record still fails. |
+| 6031 | Both holders of a file lost their disks as a third device renamed it. The rename was called synced, the audit deleted the lost file, and the judge held that its new name had to last. | Fixed in the judge, with seed 40001. |
 
 Seed 6007 also showed a fault that no rule judges, and that is **open**. On a device whose content had been erased, history listed one version ahead of its readable descendants, so a plain `restore` went back too far. The later ones were still there.
+
+### A rename of a lost file
+
+In seeds 6031 and 40001 the product kept its promises. A file whose every copy is lost stays listed until a user deletes it, and its rename is a change like any other: it was on two disks, and it stood.
+The audit then deleted the file, as the manual asks, and the judge took that for the rename's undoing.
+
+The first plan was to let a move bind only while its content does. That would excuse any rename near a loss. The judge instead takes the names under which the audit found the file to delete it.
+So the new name must have been listed, and the old one must not. `TestRenameOfALostFileMustStandUntilTheAuditDeletesIt` has five records that still fail. The two runs' own records are gone.
