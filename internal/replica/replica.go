@@ -35,6 +35,9 @@ type Config struct {
 	// Disk is the device's home.
 	Disk   disk.FS
 	Circle circle.ID
+	// Verified, if set, is a log whose signatures have been checked, for a process that opens
+	// a home many times. It only spares work: the log is still the one on the disk.
+	Verified *circle.Log
 	// Tenure is made anew by every init and join. What was stored under
 	// another is not trusted to replace anything: see attic.go.
 	Tenure [8]byte
@@ -152,7 +155,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.fits}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.log, err = sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve); err == nil {
+	if r.log, err = sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified); err == nil {
 		r.health.tap(Event{Kind: EpochSeen, Log: r.log, Epoch: r.log.Epoch()})
 		err = r.snapshots.load()
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"time"
@@ -172,7 +173,7 @@ func (p *process) end(power bool) {
 
 func (w *world) config(d *device, fsys disk.FS) replica.Config {
 	return replica.Config{
-		Disk: fsys, Circle: w.circle, Tenure: d.tenure, Sign: d.key, KEM: d.kems,
+		Disk: fsys, Circle: w.circle, Verified: cmp.Or(d.seen, w.anchor.seen, w.logs[w.hub != nil][maxFounders]), Tenure: d.tenure, Sign: d.key, KEM: d.kems,
 		Now:  func() time.Time { return genesis.Add(w.now + d.skew) },
 		Rand: w.bytes, Retention: w.climate.retention, CacheSize: d.cacheSize, CheckpointAfter: w.climate.checkpointAfter, Wake: func(replica.Job) {},
 	}

@@ -56,8 +56,9 @@ func readLog(fsys disk.FS, name string, id circle.ID, verified *circle.Log) (*ci
 }
 
 // RecoverLog returns the union of the two copies. One that is damaged is made
-// good from the other, which is as new but for a crash between their writes.
-func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reserve) (*circle.Log, error) {
+// good from the other, which is as new but for a crash between their writes. Records that
+// are in verified, which may be nil, are not checked again.
+func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reserve, verified *circle.Log) (*circle.Log, error) {
 	if err := fsys.Mkdir(path.Dir(LogName)); err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reser
 			return nil, err
 		}
 	}
-	log, err := ReadLog(fsys, id)
+	log, err := readLog(fsys, LogName, id, verified)
 	copied, copyErr := readLog(fsys, logCopyName(tenure), id, log)
 	uncopied := copyErr == nil && copied.Len() == 0
 	if uncopied { // Format 1 kept it in its own index.

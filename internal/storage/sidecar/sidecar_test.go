@@ -48,7 +48,7 @@ func TestEitherCopyOfTheLogMakesGoodTheOther(t *testing.T) {
 			if must.Get(0, disk.Remove(home, name)); data != nil {
 				must.Get(0, disk.WriteFile(home, name, data))
 			}
-			if got, err := RecoverLog(home, tenure, log.ID(), reserve); err != nil || got.Epoch() != log.Epoch() {
+			if got, err := RecoverLog(home, tenure, log.ID(), reserve, nil); err != nil || got.Epoch() != log.Epoch() {
 				t.Fatalf("with %s %s, the log is not recovered: %v", name, fault, err)
 			}
 			for _, other := range both {
