@@ -160,5 +160,14 @@ func (r *Replica) ReadyAt(ctx context.Context, dir folder.DirID, path string, sc
 // ReadyFor is ReadyAt for a reader of one name, which need not wait for all that the device has missed.
 func (r *Replica) ReadyFor(ctx context.Context, dir folder.DirID, path string) error {
 	c, at := &r.catchUp, place{dir, path}
-	return c.await(ctx, func() bool { return c.starting() && !c.confirms(at) || r.doubts.settling(at, folder.OneName) })
+	return c.await(ctx, func() bool {
+		return c.starting() && (!c.Filled || !c.confirms(at)) || r.doubts.settling(at, folder.OneName)
+	})
+}
+
+// AwaitSame waits until the members in reach have at a path what this device has. Unlike
+// ReadyFor, it can return while Doubt still refuses every answer.
+func (r *Replica) AwaitSame(ctx context.Context, path string) error {
+	c := &r.catchUp
+	return c.await(ctx, func() bool { return c.starting() && !c.confirms(place{path: path}) })
 }

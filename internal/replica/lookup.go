@@ -41,7 +41,7 @@ func (c *catchUp) confirms(at place) bool {
 	for f := range r.peers.flows() {
 		far = far || f.goal.Len() > farBehind
 	}
-	if !far || !c.Filled || r.attic.returning() || len(at.path) > folder.MaxPath {
+	if !far || r.attic.returning() || len(at.path) > folder.MaxPath {
 		return false
 	}
 	ours, e := describe(r.archive.tree, at)
