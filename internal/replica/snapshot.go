@@ -268,7 +268,7 @@ func (s *snapshots) load() (err error) {
 	}
 	erased := !intact || len(r.store.Chunks.Packs()) == 0
 	if err == nil {
-		err = s.replay(saved, erased)
+		err = s.replay(saved, erased && (len(r.book.Peers) > 0 || !r.log.Live(r.self)))
 	}
 	if err != nil {
 		return err
@@ -316,7 +316,8 @@ func (s *snapshots) finishLoad() {
 }
 
 // replay enters what the segments have beyond the snapshot, whose frontier was saved.
-// If the packs have been erased, a version whose content is not here is no torn write.
+// If the packs have been erased, a version whose content is not here is no torn write. A lone device
+// goes by its marks all the same, since nobody could bring back the rest.
 func (s *snapshots) replay(saved causal.Set, erased bool) error {
 	r, a := s.r, &s.r.archive
 	var proven causal.Set
