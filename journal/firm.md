@@ -106,7 +106,6 @@ Still open:
 - Unproved: in a folder with ignore rules, a doubt that lasts until an absent member returns refuses every new file, though no rules file is among what waits.
   While such a doubt's content is coming, `put` and `rm` of existing files wait for it too.
 - Unproved: the answer to a pull ranks below the backlog, so a new device may list late if thousands of large files have one copy.
-- Seed 770314 failed `kept` just before 8d3e76d. A device let a file go as deleted before a concurrent edit came. The check excuses that only if the deletion struck an ancestor of the edit, and here it struck a rival.
 
 ## Changes that follow a lost save
 
@@ -256,19 +255,9 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 - A device that joins again can bring back a linked file twice, as links and as a copy, if the members in reach have never had its bytes (seed 1080 on fefc700). The copy stays when the original arrives.
   See [Three more seeds](file-identity.md#three-more-seeds).
 - Content that comes with another version is noticed only some seconds later, and only if no member is known to hold it or one in reach offers it. Until then its copy is not counted.
-- When a lost placeholder has been renamed over a file, that file comes back, as it should. The simulator once called that a fault (seed 10028629 on 77ec512), and has no excuse for it yet.
 - Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
 - A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.
 - A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.
-- The check of drops fails a harmless one (seed 300031153 on fefc700: "d3 dropped c22eca, which only [d0] keep"). d3 fences a version, d2 says yes at once, and d0's yes takes 1.7 s.
-  Meanwhile a restore on d2 replaces the version with one of the same content. d2 lets the old one go as history, and the new one after two yeses. When d3 drops the old one, it is history there too,
-  and d3 and d0 both hold the new one, so the bytes have two copies. `checkDrop` leaves out the dropping device, and its excuse for a replaced version looks in `text.removals`, which omits a replacement by the same content.
-  The check is unchanged. It should count the dropping device if that still vouches for another version of the content.
-- In that schedule d3 also pulls from d0 about 200 times in 1.3 s, wanting no version. The cause has not been traced.
-- Three seeds on fefc700 look like faults of a check, which has no excuse for them yet. This was read from their traces, and not tested.
-  - 300026394, "rename is undone": one device renamed a name away and linked it back, while another renamed it apart. The check excuses an unheard link only if the file had no other names.
-  - 300039838, the same message: one device renamed a linked file and deleted its directory, while another edited it. The edit survives under the name that it was made at. The check excuses that only for a file with one name.
-  - 300006175, "none of its doing": the suspect's rename wrote another's side of a conflict again, as a new file, while that side's author replaced it. The undo takes the repeated bytes. `keptOnlyBy` looks only for removals from the same file.
 - An eviction on a full disk gives up the reserve while it writes, and now takes its part back at once. It used to wait for upkeep, and a device whose disk filled again meanwhile stopped at every start
   (seed 300030489 on fefc700, "the devices never go quiet"). That can still happen if another program takes the space during the write, or if too little is left to take back.
 

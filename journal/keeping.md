@@ -46,9 +46,8 @@ A third device has the version before. The file stays listed, and cannot be read
 
 Of 8,106 fresh schedules, two failed, and both were faults of a check.
 
-- In seed 6002863 a device had deleted the file, and its history had expired a month later. Only then did an edit made apart arrive, without its content. The check now excuses that,
-  if the first thing to replace the version on that device was a deletion.
-- In seed 6007988 two thieves both claimed a restored version that nobody had. Two liars are beyond the promises, but the check of what a restore brings back has no excuse for them. That is left.
+- In seed 6002863 a device had deleted the file, and its history had expired a month later. Only then did an edit made apart arrive, without its content. The check now excuses that.
+- In seed 6007988 two thieves both claimed a restored version that nobody had. Two liars are beyond the promises, and [have an excuse of their own](stricter-checks.md#seven-wrong-alarms).
 
 ## Shape
 

@@ -121,3 +121,28 @@ The same rule exposed a thin spot. A collection that ignores files being written
 schedules, since a collection seldom fell between a file's chunks and its version. The script now arranges that.
 That still took 1,430 seeds, because other checks failed first. Reading a write's chunks back just before its version is made catches it at seed 2.
 Likewise a thief's accomplice took 461 seeds to catch, and 31 once thieves began signing as soon as they strike.
+
+## Playing faster
+
+A schedule took 110 to 150 ms of a core, and allocated 58 MB. The shares below are of profiles of 150 to 300 schedules, on a machine with more work than cores. The digests and counts of 200 schedules were the same after
+the first four changes, and the counts of 400 after each of the others.
+
+| Change | Share before | After |
+|---|---|---|
+| Contents are compared as they are read, with no buffer. | 7%, and 30% of all bytes allocated | 3.5% |
+| A copy of a disk shares its bytes until one side writes. | 11% of all bytes allocated | 3% |
+| The audit reads the folder again only if a row has been touched or saved, or a version has changed its state. | 22% of what was left | 10% |
+| A start checks the signatures of its log once, and not for each copy. | 29% | half of that |
+| A start is handed a log that has been checked, and skips the records that are the same, byte for byte. | | 2% |
+
+Together they took 400 schedules from 56 s of processor time to 33 s, and another 200 from 31 s to 14 s. The aim was several times, and it was missed. The profile is now flat: a third is signatures and
+encapsulations, which devices do have to make and check, and a sixth is allocation.
+
+| Tried | Why not |
+|---|---|
+| Skipping the audit whenever no row had been touched | 8 of 200 digests changed. The audit counts the folder afresh and so writes rows, which matters after a snapshot. |
+| Keys that remember their decapsulations | 5 to 9%, for 70 lines that repeat how a key is derived. |
+| A table of good signatures for the whole process | Not built. It would be hidden state in the product, and the lab's benchmarks, with many devices in a process, would gain what no real device does. |
+| Keeping a replica open on an unchanged disk | Not built. Opening one draws random bytes, so the schedules would move. |
+| A build guided by the profile, for newer processors | No gain. |
+| A collector target of 200, 400 or 3,000% for 1,000 | 7% slower to 1% faster. |

@@ -181,3 +181,27 @@ The waiver of a former member's save (1352ab6) is sound: it retires nothing, and
 
 A schedule costs a sixth of a core-second. A quarter of that is checking the signatures of the membership log, each time that a check opens a replica on a copy of a disk. The rest is
 flat. Avoiding it would need a hook in the product, and was not thought worth a quarter.
+
+## Seven wrong alarms
+
+Each of these seeds was read from its trace, and the product was right. Each passes on its own commit with the changed check. The excuses are counted, and have doctored records.
+
+| Seed | What happened | The excuse needs |
+|---|---|---|
+| 300031153 on fefc700 | While a cache waited for its second yes, a restore replaced the version with one of the same bytes. The cache held that one too, so two copies were left. | The dropping device holds a successor with those bytes, which it has neither dropped nor seen replaced. It stands for one copy. |
+| 300006175 on fefc700 | A rename set another device's side of a conflict apart as a file, while that device replaced it. An undo of the renamer took those bytes. | The suspect's version replaces the very version that the other did. This excuse existed for moves, uncounted. |
+| 300026394 on fefc700 | One device renamed a name away and linked it back, while another renamed it apart. | The rename's author had seen fewer moves of the file than the link's. |
+| 300039838 on fefc700 | One device renamed a linked file and deleted its directory, while another edited it. The edit survives under the name that it was made at. | The deletion took all of the file's names. |
+| 10028629 on 77ec512 | A placeholder was renamed over a file, and was lost. The file came back. | The rename was never called synced, the bytes were on one device, and that has lost them. |
+| 6007988 on d3c3240 | Two thieves claimed a restore of bytes that only one of them had. | Its author lacked the bytes, and both holders on the receipt are thieves. |
+| 770314 on d3c3240 | A rival of an edit was deleted, and its history expired before the edit came without content. | See below. |
+
+The excuse for a file that was let go as deleted asked only that a deletion was the first thing to replace some ancestor. That missed a deleted rival, and it would have covered a device that let
+go of a version long after the edit had shown. Now every version that the device had must be under a deletion that is in effect there, and out of its history when the first surviving edit shows.
+A margin of time was weighed instead, but history also expires by size.
+
+Seed 10028629 showed a loose fact as well. A text passed for synced if its holder's log had one member, even when the holder had left and the member was another. It must now be the holder.
+
+Seed 300031153 had a fault of the product beside the wrong alarm. A peer had replaced its checkpoint, and the news of that was held up while its answers were not. The device asked for the old checkpoint
+214 times in 1.3 s, since the wait between pulls was forgotten whenever no header was lacking. A peer could have kept that up for good. The wait now lasts while a checkpoint is lacking too.
+In 2,700 schedules since, no device sent one frame more than 40 times in a second.
