@@ -88,13 +88,18 @@ func (r *room) judge(device circle.DeviceID, records [][]byte) (*circle.Log, err
 	}
 }
 
-// touch notes that a device was in contact some time ago.
-func (r *room) touch(device circle.DeviceID, ago time.Duration) {
-	now := time.Now().Add(-ago).Unix()
+// contactNow describes a message that has just come from a device.
+func (r *room) contactNow(device circle.DeviceID) dossier.Contact {
+	now := time.Now().Unix()
 	if removed, _ := r.dossier().Log.Device(device); isGone(removed) {
 		now++ // Rounded up, so that it shows as later than the removal, of which the device has been told.
 	}
-	_ = r.merge(dossier.Update{Contacts: []dossier.Contact{{Device: device, Time: now}}}, nil) // A contact is never refused.
+	return dossier.Contact{Device: device, Time: now}
+}
+
+// touch notes a contact.
+func (r *room) touch(c dossier.Contact) {
+	_ = r.merge(dossier.Update{Contacts: []dossier.Contact{c}}, nil) // A contact is never refused.
 }
 
 // commit adopts a dossier and spreads what is new in it. Members hear before

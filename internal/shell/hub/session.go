@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -147,8 +146,9 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	if refusal := s.admit(ctx, d, verdict); refusal != nil {
 		return refusal
 	}
-	var silence time.Duration // before the end, which an admin must not take for contact
-	defer func() { d.room.touch(device, silence) }()
+	// Only a message is a contact. A connection can outlast its device, and be closed by its kernel.
+	heard := d.room.contactNow(device)
+	defer func() { d.room.touch(heard) }()
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
 	if verdict != sure {
@@ -168,13 +168,12 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	for {
 		// A device that only changes hubs is no news to the disk of every hub.
 		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)) > contactEvery {
-			d.room.touch(device, 0)
+			d.room.touch(heard)
 		}
 		call, m, err := c.Read()
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			silence = c.Patience
-		}
-		if err != nil || allowance.Wait(ctx) != nil {
+		if err != nil {
+			return nil
+		} else if heard = d.room.contactNow(device); allowance.Wait(ctx) != nil {
 			return nil
 		}
 		if refusal := cmp.Or(s.handle(ctx, d, call, m), s.barred(d)); refusal != nil {
@@ -203,7 +202,7 @@ func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.R
 		return refusal
 	}
 	refusal := s.handle(ctx, d, 0, offer)
-	d.room.touch(d.device, 0)
+	d.room.touch(d.room.contactNow(d.device))
 	if refusal = cmp.Or(refusal, s.barred(d)); refusal != nil || d.room.enter(d) {
 		return refusal
 	}
