@@ -168,8 +168,8 @@ func TestVerifyNamesNoWholeFileForTheBytesOfItsRename(t *testing.T) {
 	w.run(10 * lossDelay)
 	a.wantSync(nil)
 	a.wantFile("g", []byte("f1"))
-	if report := a.verify(); len(report.Lost) > 0 {
-		t.Errorf("verify says %+v", report)
+	if report, status := a.verify(), a.Status(); len(report.Lost) > 0 || status.Damaged > 0 {
+		t.Errorf("verify says %+v, and status has %d damaged", report, status.Damaged)
 	}
 }
 
