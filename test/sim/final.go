@@ -149,7 +149,7 @@ func (w *world) checkSettled() *problem {
 		return p
 	}
 	for _, d := range survivors {
-		if p := cmp.Or(w.checkStore(d, final), w.watch.twin.check(d, survivors, w.ledger.texts, excused)); p != nil {
+		if p := cmp.Or(w.checkStore(d, final), w.checkHistory(d, final), w.watch.twin.check(d, survivors, w.ledger.texts, excused)); p != nil {
 			return p
 		}
 	}

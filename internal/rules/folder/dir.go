@@ -99,7 +99,7 @@ func (t *Tree) changeDir(d *dir, entering heads) Link {
 func (t *placing) haunt(v *Version) {
 	if v.carried() != nil {
 		others := slices.DeleteFunc(t.pastOf(v.object()), func(old *Version) bool { return old.Dot == v.Dot }) // v's own row is yet to be written
-		v = slices.MaxFunc(append(others, v), ageOrder)
+		v = t.newest(append(others, v))
 	}
 	if d := t.dir(v.Dir); !d.exists() && (d.ghost == nil || v.recalled()) {
 		d.ghost = new(v.Meta)

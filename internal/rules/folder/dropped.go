@@ -75,13 +75,13 @@ func (t *records) droppedAt(g group, name string) (found []lastNamed) {
 
 // pastOfDropped returns what linked files were up to the deletion of one of their names.
 func (t *records) pastOfDropped(g group, name string) (past []*Version) {
-	var earlier []*Version
-	upTo := map[FileID]uint64{}
+	of := map[FileID][]*Version{}
 	for _, last := range t.droppedAt(g, name) {
-		past, upTo[last.File] = append(past, last.Version), max(upTo[last.File], last.Order)
+		of[last.File] = append(of[last.File], last.Version)
 	}
-	for id, order := range upTo {
-		earlier = append(earlier, slices.DeleteFunc(t.pastOf(object{id: id}), func(v *Version) bool { return v.Order >= order })...)
+	for id, lasts := range of {
+		all := t.byAge(append(t.pastOf(object{id: id}), lasts...))
+		past = append(past, all[:1+slices.Index(all, t.newest(lasts))]...)
 	}
-	return append(past, earlier...)
+	return past
 }

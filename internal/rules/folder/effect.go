@@ -47,10 +47,10 @@ func (t *records) forgotten(d causal.Dot) bool {
 }
 
 // victim returns a version that by replaces. If that is not here, it is replaced
-// as it arrives.
+// as it arrives. A forgotten one may yet come as history, which must tell what replaced it.
 func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 	v := t.Named(ref)
-	if v != nil || t.forgotten(ref.Dot) {
+	if v != nil {
 		return v
 	}
 	// An echo leaves the blame where it is, unless that is with a version which has had no effect.

@@ -37,7 +37,7 @@ func (w View) EachGone(path string, emit func(Entry)) error {
 		if sub := g.everSub(name); sub != nil && g.sub(name) == nil {
 			e := sub.entry(joinPath(n.path(), name))
 			if past := w.t.pastOf(e.object()); past != nil {
-				deleted(e, slices.MaxFunc(past, ageOrder))
+				deleted(e, w.t.newest(past))
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func (t *records) lastDeleted(g group, name string) []*Version {
 	if len(past) == 0 {
 		return nil
 	}
-	last := slices.MaxFunc(past, ageOrder)
+	last := t.newest(past)
 	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) {
 		return nil
 	}

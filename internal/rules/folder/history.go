@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -81,9 +80,7 @@ func (t *naming) history(n *node) (out []Revision) {
 			past = append(past, slices.DeleteFunc(t.carriers(v.carried().Place), func(c *Version) bool { return c.recalled() || !t.Past.Has(c.Dot) })...)
 		}
 	}
-	past = append(t.pastOfDropped(n.in, name), past...)
-	slices.SortStableFunc(past, func(a, b *Version) int { return ageOrder(b, a) })
-	for _, v := range past {
+	for _, v := range slices.Backward(t.byAge(append(past, t.pastOfDropped(n.in, name)...))) {
 		e := NewEntry(v, v.Meta, n.path())
 		if seen[e.ID] && v.carried() != nil {
 			continue
@@ -140,25 +137,6 @@ func (t *records) pastAt(g group, name string) (past []*Version) {
 
 // pastOf returns the past versions of a file or directory.
 func (t *records) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
-
-// ageOrder sorts versions by when they came here, oldest first.
-func ageOrder(a, b *Version) int {
-	_, _, aTime := a.Byline()
-	_, _, bTime := b.Byline()
-	if a.carried() != nil && b.carried() != nil {
-		// Of two carriers of one version, the last knows what became of it.
-		return cmp.Or(cmp.Compare(aTime, bTime), cmp.Compare(a.carried().Went, b.carried().Went), cmp.Compare(a.Order, b.Order))
-	}
-	return cmp.Or(cmp.Compare(a.era(), b.era()), cmp.Compare(a.Order, b.Order))
-}
-
-// era is lower for a carrier, which is older than all else whenever it came.
-func (v *Version) era() int {
-	if v.carried() != nil {
-		return 0
-	}
-	return 1
-}
 
 // Version returns the file or link in path's history whose id, in hex, starts
 // with id.

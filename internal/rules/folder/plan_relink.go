@@ -39,7 +39,7 @@ func (w View) DroppedNames(path string) (names []DroppedName, err error) {
 	var moves causal.Set
 	if past := t.pastAt(n.in, n.name); top != nil || past == nil {
 		moves = t.Shown.Minus(t.Files).Union(t.Past)
-	} else if last := slices.MaxFunc(past, ageOrder); !last.by.Deleted {
+	} else if last := t.newest(past); !last.by.Deleted {
 		for _, v := range slices.Concat(t.headsOf(last.File), t.pastOf(last.object())) {
 			moves.Add(v.Dot)
 		}
@@ -110,7 +110,7 @@ func (p *Plan) GiveBack(name DroppedName) error {
 	} else if len(edits) == 0 {
 		return ErrNoEarlier
 	}
-	last := slices.MaxFunc(edits, ageOrder)
+	last := p.t.newest(edits)
 	return p.putBack(name.Path, new(NewEntry(last, last.Meta, name.Path)))
 }
 

@@ -46,9 +46,7 @@ func (t *Tree) Recede(v *Version) (tweaks []causal.Dot) {
 
 // LastWhole returns the newest past edit of v's file for which whole is true, or nil.
 func (t *records) LastWhole(v *Version, whole func(*Version) bool) *Version {
-	past := t.pastOf(v.object())
-	slices.SortFunc(past, ageOrder)
-	for _, old := range slices.Backward(past) {
+	for _, old := range slices.Backward(t.byAge(t.pastOf(v.object()))) {
 		if old.Kind == File && old.Role == Edit && whole(old) {
 			return old
 		}

@@ -95,7 +95,7 @@ func (t *lineage) Successor(v *Version) *Version {
 	if len(later) == 0 {
 		return nil
 	}
-	return slices.MinFunc(later, ageOrder)
+	return slices.MinFunc(later, arrivalOrder)
 }
 
 // SetCost records the measured cost of a past version.

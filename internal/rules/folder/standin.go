@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"cmp"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -39,6 +38,7 @@ func (t *records) trailOf(v *Version) trail {
 func (tr trail) replaces(other trail) bool { return slices.Contains(tr.Replaces, other.Ref()) }
 
 // closerTo returns the order of trails that puts first the best to stand in for a head.
+// Of two that are as good, it keeps the order.
 func closerTo(head *Version) func(a, b trail) int {
 	return func(a, b trail) int {
 		if known := btoi(b.later.Has(head.Dot)) - btoi(a.later.Has(head.Dot)); known != 0 {
@@ -46,7 +46,7 @@ func closerTo(head *Version) func(a, b trail) int {
 		} else if a.by.Dot == b.by.Dot && a.by.Time == b.by.Time && !a.replaces(b) && !b.replaces(a) {
 			return nameOrder(a.Version, b.Version) // They were the sides of a conflict.
 		}
-		return cmp.Compare(b.Order, a.Order)
+		return 0
 	}
 }
 
@@ -55,8 +55,8 @@ func closerTo(head *Version) func(a, b trail) int {
 // another side of a conflict. Only if none is known to be so may it be one whose fate is unknown.
 func (t *records) StandIns(heads, past []*Version) []*Version {
 	trails, best := make([]trail, len(past)), make([]*Version, len(heads))
-	for i, v := range past {
-		trails[i] = t.trailOf(v)
+	for i, v := range t.byAge(past) {
+		trails[len(past)-1-i] = t.trailOf(v)
 	}
 	for i, h := range heads {
 		fit := slices.DeleteFunc(slices.Clone(trails), func(tr trail) bool { return !tr.broken && !tr.later.Has(h.Dot) })

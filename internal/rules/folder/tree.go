@@ -149,9 +149,7 @@ func (t *Tree) Withdraw(v *Version) {
 		return
 	}
 	for _, ref := range v.Replaces {
-		if b := t.rows.Get(expectedKey(ref)); b != nil && readRemoval(compact.NewReader(b)).Dot == v.Dot {
-			t.rows.Delete(expectedKey(ref))
-		} else if old := t.Named(ref); old != nil && t.Shown.Has(ref.Dot) {
+		if old := t.Named(ref); !t.unexpect(ref, v) && old != nil && t.Shown.Has(ref.Dot) {
 			old.Superseded = false
 			t.Update(old)
 		}
@@ -204,8 +202,23 @@ func (t *records) Forget(v *Version) bool {
 	if slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return t.Past.Has(ref.Dot) }) || !t.Stubs.Remove(v.Dot) {
 		return false
 	}
+	for _, ref := range v.Replaces {
+		if t.forgotten(ref.Dot) {
+			t.unexpect(ref, v)
+		}
+	}
 	t.Strikes.Remove(v.Dot)
 	t.rows.Delete(versionKey(v.Dot))
+	return true
+}
+
+// unexpect forgets that by replaces a version which has yet to arrive, and reports whether it was noted.
+func (t *records) unexpect(ref causal.Ref, by *Version) bool {
+	b := t.rows.Get(expectedKey(ref))
+	if b == nil || readRemoval(compact.NewReader(b)).Dot != by.Dot {
+		return false
+	}
+	t.rows.Delete(expectedKey(ref))
 	return true
 }
 

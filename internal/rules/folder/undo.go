@@ -128,20 +128,20 @@ func (u *undo) rewind(h heads, past []*Version) (needless []*Version) {
 			good = append(good, v)
 		}
 	}
-	all := slices.Concat(past, h)
+	all := u.t.byAge(slices.Concat(past, h))
 	lost := slices.DeleteFunc(slices.Clone(heads(past)), func(v *Version) bool { return u.wrote(v) || !u.removed(v) || u.takenUp(v, all) })
 	hasEdit := func(list []*Version) bool {
 		return slices.ContainsFunc(list, func(v *Version) bool { return v.Role == Edit })
 	}
 	if !hasEdit(lost) && !hasEdit(good) && u.beyondHistory(h, past) {
 		// The nearest that history has is better than what the device left.
-		last := slices.MaxFunc(all, ageOrder)
+		last := u.t.newest(all)
 		u.note(u.t.Path(last), Beyond)
 		earlier := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || v.Role != Edit })
 		if len(earlier) == 0 {
 			return nil
 		}
-		lost = append(lost, slices.MaxFunc(earlier, ageOrder))
+		lost = append(lost, u.t.newest(earlier))
 	}
 	switch {
 	case hasEdit(lost), lost.bodies() != nil && good.bodies() == nil: // A move alone can keep a file alive.
@@ -230,15 +230,16 @@ type likeness struct {
 func likenessOf(m *Meta) likeness { return likeness{m.link(), m.body(), m.Mode, m.MTime} }
 
 // takenUp reports whether another device has since changed the file that lost v.
-// all has that file's versions.
+// all has that file's versions, by age.
 func (u *undo) takenUp(v *Version, all []*Version) bool {
 	if echo := u.t.Get(v.by.Dot); v.by.echo && echo != nil && echo.Kind != Stub && echo.File != v.File {
 		// It was set apart as a conflict copy, so what becomes of the rest of its file is no matter.
-		return !u.t.isShown(echo) && (!u.removed(echo) || u.takenUp(echo, slices.Concat(u.t.pastOf(echo.object()), u.t.headsOf(echo.File))))
+		return !u.t.isShown(echo) && (!u.removed(echo) || u.takenUp(echo, u.t.byAge(slices.Concat(u.t.pastOf(echo.object()), u.t.headsOf(echo.File)))))
 	}
-	return slices.ContainsFunc(all, func(later *Version) bool {
+	after := all[1+slices.IndexFunc(all, func(same *Version) bool { return same.Dot == v.Dot }):]
+	return slices.ContainsFunc(after, func(later *Version) bool {
 		switch o := later.carried(); {
-		case later.Order < v.by.order || later.Role > v.Role || later.isEcho(), o != nil && (!v.recalled() || o.Time < v.by.Time || later == v):
+		case later.Order < v.by.order || later.Role > v.Role || later.isEcho(), o != nil && (!v.recalled() || o.Time < v.by.Time):
 			return false
 		case u.wrote(later):
 			// Whoever deletes other bytes under another name, or something made anew, does not
@@ -265,7 +266,7 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 func (u *undo) beyondHistory(h heads, past []*Version) bool {
 	work := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool { return !u.wrote(v) })
 	if len(past) > 0 && len(h) == 0 {
-		if last := slices.MaxFunc(past, ageOrder); u.wrote(last) && u.removed(last) {
+		if last := u.t.newest(past); u.wrote(last) && u.removed(last) {
 			work = append(work, last)
 		}
 	}

@@ -1,0 +1,93 @@
+package folder
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
+
+// The log admits a version after all that it names, so the order of arrival tells old from new
+// without a clock. The exceptions are what a checkpoint covers, which comes from any member at
+// any time, and what is fetched again after damage.
+
+// byAge returns some versions oldest first. Each comes after those that it is known to replace.
+// Otherwise they are as they arrived, except that one which came late goes by its date.
+func (t *records) byAge(versions []*Version) []*Version {
+	if len(versions) < 2 {
+		return versions
+	}
+	type dated struct {
+		causal.Dot
+		date int64
+	}
+	list, latest := make([]dated, len(versions)), int64(math.MinInt64)
+	among, under := map[causal.Dot][]*Version{}, map[causal.Dot][]causal.Dot{}
+	for i, v := range slices.SortedStableFunc(slices.Values(versions), arrivalOrder) {
+		if v.carried() == nil {
+			latest = max(latest, v.Time)
+		}
+		list[i], among[v.Dot] = dated{v.Dot, latest}, append(among[v.Dot], v)
+		for _, ref := range v.Replaces {
+			under[v.Dot] = append(under[v.Dot], ref.Dot)
+		}
+		if next, late := t.cameLate(v); late {
+			list[i].date, under[next] = v.Time, append(under[next], v.Dot)
+		}
+	}
+	slices.SortStableFunc(list, func(a, b dated) int { return cmp.Compare(a.date, b.date) })
+	sorted := make([]*Version, 0, len(list))
+	var add func(causal.Dot)
+	add = func(d causal.Dot) {
+		if same := among[d]; same != nil {
+			delete(among, d)
+			for _, old := range under[d] {
+				add(old)
+			}
+			sorted = append(sorted, same...)
+		}
+	}
+	for _, v := range list {
+		add(v.Dot)
+	}
+	return sorted
+}
+
+// cameLate reports whether v has come after what replaces it, or dead and without that. It
+// also returns the first of its successors that is no stub, if that is known.
+func (t *records) cameLate(v *Version) (next causal.Dot, late bool) {
+	if v.came != v.went || v.carried() != nil {
+		return next, false
+	}
+	for steps := 0; v != nil && (steps == 0 || v.Kind == Stub) && steps < maxTrail; steps++ {
+		late, next = late || v.went != 0 && v.by.order < v.Order, v.by.Dot
+		if !late && v.came != v.went {
+			break
+		}
+		v = t.Get(next)
+	}
+	return next, late
+}
+
+// newest returns the last by age of some versions, of which there must be one.
+func (t *records) newest(versions []*Version) *Version { return t.byAge(versions)[len(versions)-1] }
+
+// arrivalOrder sorts versions by when they came here, oldest first.
+func arrivalOrder(a, b *Version) int {
+	_, _, aTime := a.Byline()
+	_, _, bTime := b.Byline()
+	if a.carried() != nil && b.carried() != nil {
+		// Of two carriers of one version, the last knows what became of it.
+		return cmp.Or(cmp.Compare(aTime, bTime), cmp.Compare(a.carried().Went, b.carried().Went), cmp.Compare(a.Order, b.Order))
+	}
+	return cmp.Or(cmp.Compare(a.era(), b.era()), cmp.Compare(a.Order, b.Order))
+}
+
+// era is lower for a carrier, which is older than all else whenever it came.
+func (v *Version) era() int {
+	if v.carried() != nil {
+		return 0
+	}
+	return 1
+}

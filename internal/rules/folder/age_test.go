@@ -1,0 +1,71 @@
+package folder
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// withHistory returns a new device that gets from a checkpoint what d has, in any order. No
+// member has the versions with the texts given any more.
+func (d *device) withHistory(seed uint64, thinned ...string) *device {
+	fresh, dead := newDevice(d.TB, "fresh"), d.Past.Union(d.Stubs)
+	fresh.clock, fresh.hooks.Forgotten = d.clock, dead.Has
+	for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(d.log)) {
+		if v := d.log[i]; !slices.Contains(thinned, textOf(&v.Meta)) {
+			fresh.wait(time.Second)
+			fresh.receive(v)
+		}
+	}
+	fresh.Settle()
+	return fresh
+}
+
+func TestHistoryFromACheckpointIsInOrder(t *testing.T) {
+	a, b := pair(t)
+	for i := range 6 {
+		[]*device{a, b}[i%2].put("f", fmt.Sprint(i))
+		meet(a, b)
+	}
+	for seed := range uint64(50) {
+		a.withHistory(seed).wantHistory("f", "5", "4", "3", "2", "1", "0")
+		fresh := a.withHistory(seed, "2", "4")
+		fresh.wantHistory("f", "5", "3", "1", "0")
+		fresh.restore("f", "")
+		fresh.want("f=3")
+	}
+}
+
+func TestHistoryFromACheckpointIsInOrderWhateverTheClocks(t *testing.T) {
+	a, b := pair(t)
+	b.skew = -int64(20 * 365 * day)
+	for i := range 6 {
+		[]*device{a, b}[i%2].put("f", fmt.Sprint(i))
+		meet(a, b)
+	}
+	for seed := range uint64(50) {
+		a.withHistory(seed).wantHistory("f", "5", "4", "3", "2", "1", "0")
+	}
+}
+
+func TestUndoOnADeviceThatGotItsHistoryFromACheckpoint(t *testing.T) {
+	a, thief := pair(t)
+	for i := range 4 {
+		a.put("overwritten", fmt.Sprint("a", i))
+		a.put("deleted", fmt.Sprint("b", i))
+	}
+	meet(a, thief)
+	thief.wait(time.Hour)
+	since := thief.clock
+	thief.put("overwritten", "junk")
+	thief.remove("deleted")
+	meet(a, thief)
+	for seed := range uint64(50) {
+		fresh := a.withHistory(seed, "a1", "b1")
+		fresh.wantHistory("deleted", "deleted", "b3", "b2", "b0")
+		fresh.undo(thief, since)
+		fresh.want("overwritten=a3", "deleted=b3")
+	}
+}
