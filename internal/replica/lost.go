@@ -12,8 +12,8 @@ import (
 // lossDelay is the least time between asking the members for something and doing without it.
 const lossDelay = 3 * time.Second
 
-// losses stops waiting for what the members have said that they lack. It retires nothing,
-// so a wrong guess costs no file: what turns up later takes effect as usual.
+// losses stops waiting for what the members have said that they lack. It retires nothing but
+// a vain rescue of a deleted file, so a wrong guess costs no file: what turns up later takes effect as usual.
 type losses struct {
 	r *Replica
 	// suspects had no copy anywhere when ping was sent, at askedAt.
@@ -34,14 +34,27 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	own = a.own(own.Minus(a.firm.Empty()).Minus(a.stranded))
 	own = own.Minus(r.wants.fetcher.Dots()).Minus(r.fence.leaving).Minus(r.erasure.awaited())
 	_, undecided, orphaned := l.tweaks(own)
-	if len(undecided) > 0 {
+	vain := l.vainRescues()
+	if len(undecided)+len(vain) > 0 {
 		own, r.mender.hopeful = own.Minus(undecided), true
 	}
 	if !everyone {
 		return own.Minus(r.author.written.Minus(r.wants.damaged).Minus(orphaned))
 	}
 	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(r.snapshots.lost).Union(l.damagedHistory()))
-	return own.Union(none.Union(l.obstacles()).Minus(r.committer.undurable()))
+	for _, p := range r.book.Peers { // One that has yet to hear of a move has said nothing of its bytes.
+		vain = vain.Intersect(p.Headers)
+	}
+	return own.Union(vain).Union(none.Union(l.obstacles()).Minus(r.committer.undurable()))
+}
+
+// vainRescues returns the moves that keep deleted files listed, whose bytes no member has had since.
+func (l *losses) vainRescues() causal.Set {
+	r, a := l.r, &l.r.archive
+	return a.tree.VainRescues(func(dots causal.Set) causal.Set {
+		none, _ := r.book.Count(dots.Minus(r.committer.undurable()).Minus(r.wants.damaged))
+		return none
+	}).Minus(a.firm.Pending())
 }
 
 // tweaks returns the provisional moves and touches among some versions that can do without
@@ -130,7 +143,11 @@ func (l *losses) doWithout(lost causal.Set) error {
 	for v := range tree.Each(own) {
 		refs = append(refs, v.Ref())
 	}
-	return r.mender.write(append(folder.Waivers(refs), again...))
+	var vain []causal.Ref
+	for v := range tree.Each(lost.Intersect(l.vainRescues())) {
+		vain = append(vain, v.Ref())
+	}
+	return r.mender.write(slices.Concat(folder.Waivers(refs), again, folder.Strikes(vain)))
 }
 
 // damagedHistory returns the past versions whose content has been lost here, and

@@ -19,9 +19,9 @@ type noted struct{ duplicates []Duplicate }
 
 // noteChores is called with a file's or a directory's new heads.
 func (t *Tree) noteChores(h heads) {
-	bodiless := h.bodies() == nil
+	bodies := h.bodies()
 	for _, v := range h {
-		if v.Role == Touch && bodiless || len(h) > 1 && v.carried() != nil {
+		if v.Role == Touch && bodies == nil || rescues(v, bodies) || len(h) > 1 && v.carried() != nil {
 			t.chores.Add(v.Dot)
 		}
 	}
@@ -149,12 +149,18 @@ func (t *Tree) Chores() (drafts []Draft) {
 	var holds Plan // A carrier of one is cut, or a late twin would hold the name again.
 	for _, dot := range t.chores.Take(choresAtOnce) {
 		t.chores.Remove(dot)
-		if v := t.Get(dot); v == nil || !t.Shown.Has(dot) {
+		v := t.Get(dot)
+		if v != nil && !t.Waiting.Has(dot) {
+			drafts = append(drafts, t.strikeCarriers(v)...)
+		}
+		if v == nil || !t.Shown.Has(dot) {
 			continue
 		} else if v.Kind == Deleted && !LooksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
-		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil {
+		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil || t.onlyRepeats(v, headsOf(v)) {
 			needless.Replaces = append(needless.Replaces, v.Ref())
+		} else if rescues(v, headsOf(v).bodies()) {
+			t.rescues.Add(dot)
 		} else if kept := t.keptTwin(v, headsOf(v)); kept != v {
 			// A device that heard of the strike first would have neither.
 			needless.Replaces, needless.Needs = append(needless.Replaces, v.Ref()), append(needless.Needs, kept.Dot)

@@ -138,6 +138,7 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 	leaving := map[object][]removed{}
 	if v != nil {
 		t.enter(v)
+		t.noteReturn(v)
 		order, leaving[v.object()] = append(order, v.object()), nil
 	}
 	for _, old := range victims {
@@ -257,6 +258,8 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 	o := v.carried()
 	if o != nil {
 		t.noteUnnamed(v)
+	} else if by.Authors != nil && !by.echo {
+		t.noteReturn(v)
 	}
 	if o != nil && o.Went > 0 {
 		v.came, v.went = min(o.Went, t.now), min(o.Went, t.now)

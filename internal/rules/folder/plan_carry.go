@@ -7,14 +7,18 @@ import (
 	"lockbox/internal/rules/circle"
 )
 
+// ownPlace is on a line of one version's own, so a cut there replaces nothing else. It is the
+// one that format 1 cut when it brought the version back from an attic.
+func ownPlace(id VersionID) Cut {
+	line := sha256.Sum256(append([]byte("lockbox brought back\x00"), id[:]...))
+	return Cut{[16]byte(line[:]), 1}
+}
+
 // carrier returns m, which describes v, as a version for another log.
 func carrier(v *Version, m Meta) Meta {
 	o := Origin{}
 	o.ID, o.Author, o.Time = v.Byline()
-	// The line is the version's own, so a cut there replaces nothing else. It is the
-	// one that format 1 cut when it brought the version back from an attic.
-	line := sha256.Sum256(append([]byte("lockbox brought back\x00"), o.ID[:]...))
-	o.Place = Cut{[16]byte(line[:]), 1}
+	o.Place = ownPlace(o.ID)
 	m.Role = Edit
 	m.SetOrigin(&o)
 	return m

@@ -25,6 +25,7 @@ const (
 	cutRows       = 'c' // line: its cutMarks
 	carrierRows   = 'o' // line, number, dot: nothing
 	echoRows      = 'e' // the original's dot and check, dot: nothing
+	returnRows    = 'r' // device id: the latest time of its versions that have been brought back
 	endedRows     = 'E' // the original's dot and check: what has replaced it, while it has echoes
 )
 
@@ -138,6 +139,9 @@ func (t *Tree) Save(b []byte) []byte {
 	pack(t.unsaved)
 	t.unsaved = nil
 	for _, s := range t.sets() {
+		if s == &t.chores { // Chores tells them apart again.
+			s = new(s.Union(t.rescues))
+		}
 		b = causal.AppendSet(b, *s)
 	}
 	b = compact.AppendFlags(b, t.orphans, !t.Settled())
@@ -159,6 +163,7 @@ func (t *Tree) Load(r *compact.Reader) {
 	r.Flags(&t.orphans, &stale)
 	t.tally.paused = true
 	t.loadDirs()
+	t.loadReturns()
 	t.order = r.Uvarint()
 	t.tally = tally{counts: counts{int(r.Uvarint()), int(r.Uvarint())}}
 	t.tally.stale = len(compact.ReadList(r, readLink)) > 0 || stale

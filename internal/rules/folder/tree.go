@@ -32,7 +32,7 @@ type Hooks struct {
 func NewTree(rows *table.Table, hooks Hooks) *Tree {
 	t := new(Tree)
 	t.rows, t.hooks, t.now, t.root = rows, hooks, 1, t.newDir(DirID{})
-	t.crowd, t.lingering = MaxCrowd, map[causal.Dot]bool{}
+	t.crowd, t.lingering, t.returns = MaxCrowd, map[causal.Dot]bool{}, returns{}
 	t.dirs = map[DirID]*dir{{}: t.root}
 	return t
 }

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/rules/folder"
+)
+
+func TestWhatADeviceBringsBackGoesWhenTheOriginalComes(t *testing.T) {
+	for since, want := range map[string][]string{"kept": {"f1", "f1"}, "edited": {"f2", "f2"}, "edited long ago": {"f2", "f2"}, "deleted": nil} {
+		t.Run(since, func(t *testing.T) {
+			t.Parallel()
+			w, n := newWorld(t, "sponsor", "returning", "away")
+			sponsor, returning, away := n[0], n[1], n[2]
+			sponsor.write("f0")
+			w.run(time.Second)
+			w.isolate(sponsor)
+			away.write("f1")
+			away.plan(func(p *folder.Plan) error { return p.Link("f", "g", nil) })
+			w.run(time.Second)
+			w.isolate(away)
+			if since == "deleted" {
+				away.remove("f")
+				away.remove("g")
+			} else if since != "kept" {
+				away.write("f2")
+			}
+			if since == "edited long ago" {
+				w.ageHistory()
+			}
+			returning.evictAndRejoin(sponsor)
+			w.connect(returning, sponsor)
+			if w.run(10 * lossDelay); len(sponsor.texts()) != 4 {
+				t.Fatalf("without the original, the folder has %q", sponsor.texts())
+			}
+			returning.restart(func() {})
+			if w.wantEverywhere(n, want...); want != nil {
+				sponsor.write("f3")
+				w.wantEverywhere(n, "f3", "f3")
+			}
+		})
+	}
+}
+
+func TestWhatADeviceBringsBackStaysOnceItHasBeenRenamed(t *testing.T) {
+	w, n := newWorld(t, "sponsor", "returning", "away")
+	sponsor, returning, away := n[0], n[1], n[2]
+	w.isolate(sponsor)
+	away.write("f1")
+	w.run(time.Second)
+	w.isolate(away)
+	away.write("f2")
+	returning.evictAndRejoin(sponsor)
+	w.connect(returning, sponsor)
+	w.run(10 * lossDelay)
+	sponsor.move("f", "g")
+	w.wantEverywhere(n, "f1", "f2")
+}
+
+// renamedAsDeleted has a cache rename f, which it lacks, to g while the two holders delete it.
+func renamedAsDeleted(t *testing.T) (w *world, n []*node, data []byte) {
+	w, n = newWorld(t, "a", "b", "cache")
+	cache, data := n[2], random(3<<20)
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.connectAll()
+	v := n[0].put("f", data).Versions[0]
+	w.run(5 * time.Second)
+	cache.space.demandCollection()
+	if w.run(5 * time.Second); cache.stock.Walker(nil).Whole(v.Content) {
+		t.Fatal("the cache has the file")
+	}
+	w.isolate(cache)
+	cache.move("f", "g")
+	n[0].remove("f")
+	w.run(time.Second)
+	return w, n, data
+}
+
+func TestDeletionStandsIfARenameHasComeTooLateForTheContent(t *testing.T) {
+	w, n, _ := renamedAsDeleted(t)
+	w.ageHistory()
+	w.isolate(n[1])
+	w.connect(n[0], n[2])
+	w.run(10 * lossDelay)
+	for _, d := range []*node{n[0], n[2]} {
+		d.wantNames(1) // The member that is away may have it.
+		d.restart(func() {})
+	}
+	w.connectAll()
+	w.run(10 * lossDelay)
+	n[1].wantNames(0)
+	w.wantEverywhere(n)
+}
+
+func TestRenameRescuesAFileThatOneMemberStillHas(t *testing.T) {
+	w, n, data := renamedAsDeleted(t)
+	n[0].restart(func() { n[0].cfg.Retention.Age = folder.None })
+	w.now = w.now.Add(upkeepPeriod)
+	if w.run(5 * time.Second); len(n[0].archive.tree.Past) > 0 {
+		t.Fatal("the history is still there")
+	}
+	w.connect(n[0], n[2])
+	w.run(10 * lossDelay)
+	w.connectAll()
+	w.run(10 * lossDelay)
+	n[0].wantFile("g", data)
+
+	// From now on it is a file like any other, whose loss must not pass in silence.
+	n[0].erase("store/chunks")
+	n[1].erase("store/chunks")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	for _, d := range n {
+		d.wantNames(1)
+	}
+}

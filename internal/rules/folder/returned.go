@@ -1,0 +1,79 @@
+package folder
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// A device that joins again brings back what the members in reach have never had. One that was
+// away may then pass on the original. The carrier is a second file with the same bytes, and would
+// be left as a conflict copy once the first is edited. So it goes, as if it had never been needed.
+
+// returns has, for each author, the latest time of the versions that have been brought back. It
+// spares nearly every version the search for its carriers.
+type returns map[circle.DeviceID]int64
+
+func (t *Tree) loadReturns() {
+	for k, b := range t.rows.Scan(string(returnRows), "") {
+		t.returns[circle.DeviceID([]byte(k[1:]))] = compact.NewReader(b).Varint()
+	}
+}
+
+// noteReturn is called with each version that takes effect, or is replaced.
+func (t *Tree) noteReturn(v *Version) {
+	if o := v.carried(); o == nil {
+		if latest, ok := t.returns[v.Author]; ok && v.Time <= latest && t.carriers(ownPlace(v.ID)) != nil {
+			t.chores.Add(v.Dot)
+		}
+	} else if latest, ok := t.returns[o.Author]; (!ok || o.Time > latest) && o.Place == ownPlace(o.ID) {
+		t.returns[o.Author] = o.Time
+		t.rows.Put(key(returnRows, o.Author[:]), binary.AppendVarint(nil, o.Time))
+	}
+}
+
+// strikeCarriers returns the strikes of the files that only repeat v, which has taken effect. One
+// stays if it has been changed since, or has a name that v's file has not had.
+func (t *Tree) strikeCarriers(v *Version) (drafts []Draft) {
+	for _, c := range t.carriers(ownPlace(v.ID)) {
+		if !t.Shown.Has(c.Dot) || !c.Kind.hasBody() {
+			continue
+		}
+		h, file := t.headsOf(c.File), t.fileOf(v)
+		changed := func(other *Version) bool {
+			return other.Superseded || other.body() != c.body() || other.Touches != c.Touches
+		}
+		own := func(l Link) bool {
+			return !slices.ContainsFunc(file, func(had *Version) bool { return slices.Contains(had.Names(), l) })
+		}
+		if len(h) <= strikeSize && !slices.ContainsFunc(h, changed) && !slices.ContainsFunc(h.names(), own) {
+			d := Draft{Needs: []causal.Dot{v.Dot}} // A device that heard of the strike first would have neither.
+			d.replace(h)
+			drafts = append(drafts, d)
+		}
+	}
+	return drafts
+}
+
+// fileOf returns the shown versions of v's file, and some of the past ones. A stub does not say
+// which file that is, but what has replaced it may.
+func (t *Tree) fileOf(v *Version) []*Version {
+	for steps := 0; v != nil && v.Kind == Stub && steps < maxTrail; steps++ {
+		v = t.Get(v.by.Dot)
+	}
+	if v == nil || v.Kind == Stub {
+		return nil
+	}
+	return slices.Concat([]*Version{v}, t.headsOf(v.File), t.firstUnder(v.object().pastPrefix(), maxTrail))
+}
+
+// onlyRepeats reports whether v, one of h, is a name that has been brought back, and that keeps
+// a file alive which was deleted after the original gave it that name.
+func (t *Tree) onlyRepeats(v *Version, h heads) bool {
+	o := v.extra().Origin
+	return o != nil && o.Stand == nil && len(v.Replaces) == 0 && rescues(v, h.bodies()) &&
+		slices.ContainsFunc(t.fileOf(v), func(old *Version) bool { return old.ID == o.ID })
+}
