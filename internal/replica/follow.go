@@ -27,16 +27,15 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 		if d.GivesUp || d.IsStrike() && len(d.Replaces) == 0 {
 			continue
 		}
-		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen)
+		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen && !d.InOrder)
+		if d.InOrder { // A fork may since have taken some from the log.
+			at.follows, d.Needs = at.follows.Union(causal.SetOf(d.Needs...)), nil
+		}
 		at.Program = by
 		at.follows.AddAll(a.order.Follows(&at.Change, archive.firm.Pending()))
 		for at.follows = archive.log.Frontier.Within(at.follows); at.follows.Len() > maxFollows; {
-			var joins []folder.Draft
-			for part := range slices.Chunk(slices.Collect(at.follows.All()), maxFollows) {
-				joins = append(joins, folder.Draft{Needs: part})
-			}
 			var made Receipt
-			if err := a.write(p, 0, joins, &made); err != nil {
+			if err := a.write(p, 0, joinsOf(at.follows), &made); err != nil {
 				return nil, err
 			}
 			a.order.Record(&at.Change, made.last, at.follows)
@@ -44,6 +43,39 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 		}
 	}
 	return all, nil
+}
+
+// joinsOf returns drafts that do nothing but follow some changes.
+func joinsOf(dots causal.Set) (joins []folder.Draft) {
+	for part := range slices.Chunk(slices.Collect(dots.All()), maxFollows) {
+		joins = append(joins, folder.Draft{Needs: part})
+	}
+	return joins
+}
+
+// Join returns a few changes for a draft to follow, in place of the many that some receipts stand
+// for. Nobody may have waited for those receipts yet.
+func (r *Replica) Join(receipts []*Receipt) (left causal.Set, err error) {
+	const few, perHold = 4, 2 * maxFollows
+	for _, receipt := range receipts {
+		left.AddAll(receipt.left[Synced])
+	}
+	for left.Len() > few {
+		var next causal.Set
+		for len(left) > 0 {
+			some := causal.SetOf(left.Take(perHold)...)
+			made, err := r.author.change(bulkPen, 0, func(*folder.Tree) ([]folder.Draft, error) {
+				return joinsOf(r.archive.log.Frontier.Within(some.Intersect(r.archive.firm.Pending()))), nil
+			})
+			if err != nil {
+				return nil, err
+			}
+			left.RemoveAll(some)
+			next.AddAll(made.left[Synced])
+		}
+		left = next
+	}
+	return left, nil
 }
 
 // describeChange also returns the versions that are to stay in place of what d removes: a member that
@@ -94,7 +126,12 @@ func describeChange(tree *folder.Tree, d *folder.Draft, bulk bool) (c order.Chan
 // partOfMore reports whether a new file is no use to a program unless it can be read, since
 // it is in a repository, or goes with a database.
 func (at *placing) partOfMore(tree *folder.Tree, d *folder.Draft) bool {
-	return !at.Bulk && len(d.Replaces) == 0 && d.Content.Stored() && (at.Repos != nil || tree.Extends(folder.Link{Parent: d.Parent, Name: d.Name}))
+	if len(d.Replaces) > 0 || !d.Content.Stored() {
+		return false
+	} else if at.Bulk {
+		return tree.HoldsObjects(d.Parent)
+	}
+	return at.Repos != nil || tree.Extends(folder.Link{Parent: d.Parent, Name: d.Name})
 }
 
 // record has later changes follow v, unless it rests on content that may never come.

@@ -112,7 +112,7 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 			continue
 		}
 		queue := small
-		if it.WriteData != nil {
+		if it.WriteData != nil && !it.Tied {
 			queue = large
 		}
 		select {

@@ -37,6 +37,8 @@ type Item struct {
 	CopyOf string
 	// Rules says that it holds ignore rules, or links to them. It must be saved before any later item.
 	Rules bool
+	// Tied is set on a large file that rests on others, or they on it. One import must have them all.
+	Tied bool
 
 	// A file's content is in Data, unless WriteData is set. That writes the bytes
 	// of the Extents one after the other, or the whole file if they are nil.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
 )
 
 var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
@@ -105,7 +106,10 @@ func scanLeaf(local, name string, kind fs.FileMode) *Item {
 	it := &Item{Path: name}
 	switch kind {
 	case 0:
-		it.Err = it.readFile(local)
+		if it.Err = it.readFile(local); it.WriteData != nil {
+			_, noLog := os.Lstat(local + order.LogSuffix)
+			it.Tied = noLog == nil || order.RoleOf(name) != order.Plain
+		}
 	case fs.ModeSymlink:
 		it.Err = it.readLink(local)
 	default:

@@ -278,6 +278,9 @@ type Draft struct {
 	GivesUp bool
 	// Firm says that it repeats a firm version, and so takes effect even without its content.
 	Firm bool
+	// InOrder is set on a draft of a bulk change that has its place in the order of changes, as
+	// a program's save does. Its Needs may have been chosen before it was planned.
+	InOrder bool
 }
 
 // IsStrike reports whether d does nothing but replace.

@@ -45,8 +45,8 @@ type Change struct {
 	// After has the directories whose earlier changes it follows: those that it deletes from,
 	// deletes or dates.
 	After []Dir
-	// Bulk marks a part of one large change, such as an import, whose parts have no order
-	// among them. Only deletions are then ordered, against its directories.
+	// Bulk marks a part of one large change, such as an import, that rests on no other part:
+	// see RoleOf. Only deletions are then ordered, against its directories.
 	Bulk bool
 }
 

@@ -12,8 +12,10 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/pool"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
 )
 
 // An Item is one file, link or directory of an import.
@@ -29,6 +31,7 @@ type Item struct {
 	Choose Chooser // optional; not for a directory
 
 	sealed *sealed // a Spool's, in place of a Body
+	role   order.Role
 }
 
 // An import holds at most importDepth batches, each under batchBytes+smallFile.
@@ -43,8 +46,9 @@ const (
 // each seldom fills its depth.
 var bodyBuffers pool.Pool[bytes.Buffer]
 
-// Import saves items in order, making parents, and merging with directories
-// that exist. Rules apply only to the items after them: see Spool. Small files are sealed in parallel and committed in batches. After
+// Import saves items in order, making parents, and merging with directories that exist. Those
+// that rest on others go last: see order.RoleOf. Rules apply only to the items after them: see
+// Spool. Small files are sealed in parallel and committed in batches. After
 // an error, the Result tells of what was saved before it. A file that is there
 // already, with the same time and attributes, gets no new version, so repeating
 // an import stores and sends only what is missing.
@@ -65,7 +69,11 @@ func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Resu
 			break
 		}
 	}
+	if readErr == nil {
+		readErr = split.shares.release()
+	}
 	im.drain()
+	split.shares.close()
 	ignoredErr := split.finish(&im.res)
 	return im.res, cmp.Or(im.err, ignoredErr, readErr)
 }
@@ -94,6 +102,9 @@ type importer struct {
 	// These belong to the batch whose turn it is.
 	res Result
 	err error
+	// objects has the receipts for the objects of git repositories, until follows stands for them.
+	objects []*replica.Receipt
+	follows causal.Set
 }
 
 type batch struct {
@@ -106,6 +117,7 @@ type pending struct {
 	path     string
 	dir      bool
 	copyOf   string
+	role     order.Role
 	choose   Chooser
 	write    folder.Write
 	old      Entry
@@ -125,7 +137,7 @@ func (im *importer) add(item Item) error {
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
-	p.copyOf, p.choose = item.CopyOf, item.Choose
+	p.copyOf, p.choose, p.role = item.CopyOf, item.Choose, item.role
 	switch {
 	case item.sealed != nil:
 		if err := im.adopt(&p.write, item.sealed); err != nil {
@@ -236,7 +248,7 @@ func (b *batch) seal(l *layer) error {
 func (im *importer) commit(items []pending) (rest []pending, err error) {
 	res, err := im.l.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
 		for i := range items {
-			p := &items[i]
+			p, drafted := &items[i], len(plan.Drafts)
 			if plan.WroteLinked() {
 				rest = items[i:]
 				break
@@ -248,10 +260,15 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 			if err != nil {
 				return pathError("save", p.path, err)
 			}
+			im.place(plan, p, drafted)
 		}
 		return nil
 	})
-	im.res.add(&res)
+	if im.res.add(&res); slices.ContainsFunc(items, func(p pending) bool { return p.role == order.Object }) {
+		for _, r := range res.Receipts {
+			im.objects = append(im.objects, r.Receipt)
+		}
+	}
 	return rest, err
 }
 

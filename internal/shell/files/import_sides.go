@@ -11,19 +11,25 @@ import (
 
 // A splitImport hands each item to the importer of the side that takes it.
 type splitImport struct {
-	ctx             context.Context
-	f               *Folder
-	sorter          *ignored.Sorter
-	shares, ignores *importer // the second is nil until it is needed
+	ctx     context.Context
+	f       *Folder
+	sorter  *ignored.Sorter
+	shares  orderedImport
+	ignores *importer // nil until it is needed
 }
 
 func newSplitImport(ctx context.Context, f *Folder, shares *importer) *splitImport {
-	s := &splitImport{ctx: ctx, f: f, shares: shares}
+	s := &splitImport{ctx: ctx, f: f, shares: orderedImport{importer: shares}}
 	s.sorter = f.ignored.NewSorter(s.drain)
 	return s
 }
 
 func (s *splitImport) add(item Item) error {
+	if s.sorter.AwaitsRules() || s.shares.paths[item.CopyOf] {
+		if err := s.shares.release(); err != nil {
+			return err
+		}
+	}
 	on, err := s.sorter.Sort(item.Path, item.Kind == folder.Dir)
 	if err != nil {
 		return err
@@ -43,7 +49,7 @@ func (s *splitImport) add(item Item) error {
 	return s.ignores.add(item)
 }
 
-// drain waits until the items so far are in the folder.
+// drain waits until the items so far are in the folder, but for those that are held back.
 func (s *splitImport) drain() {
 	if s.shares.drain(); s.ignores != nil {
 		s.ignores.drain()

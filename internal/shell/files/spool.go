@@ -113,17 +113,22 @@ func (s *Spool) readBody(rec *record, body io.Reader) error {
 		rec.Data = s.head.Bytes()
 		return err
 	}
+	stored, err := s.l.sealAhead(s.lease, rec.Path, &source{s.ctx, s.head.Bytes(), body})
+	rec.Ref, rec.Key = content.AppendRef(nil, stored.ref), stored.key
+	return err
+}
+
+// sealAhead stores the body of an item that is to be imported later.
+func (l *layer) sealAhead(lease *replica.Lease, path string, body io.Reader) (s sealed, err error) {
 	var old Entry
-	err := s.l.view(func(t *folder.Tree) error {
-		old, _ = s.l.pinExisting(t, s.lease, rec.Path) // The import reports a bad path.
+	err = l.view(func(t *folder.Tree) error {
+		old, _ = l.pinExisting(t, lease, path) // The import reports a bad path.
 		return nil
 	})
-	if err == nil {
-		var ref content.Ref
-		ref, rec.Key, err = s.l.codec.Write(s.lease, &source{s.ctx, s.head.Bytes(), body}, s.l.basis(&old))
-		rec.Ref = content.AppendRef(nil, ref)
+	if s.lease = lease; err == nil {
+		s.ref, s.key, err = l.codec.Write(lease, body, l.basis(&old))
 	}
-	return err
+	return s, err
 }
 
 // Items yields the rules, outermost first, and then the rest in the order of adding.
