@@ -95,6 +95,23 @@ func (t *attic) empty(dir string) error {
 	return err
 }
 
+// ShowEarlierTenures has a salvaged replica bring back all that its attics have, without waiting
+// to hear what the circle has made of it. Its disk must keep nothing that is written.
+func (r *Replica) ShowEarlierTenures() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, dir := range r.attic.dirs {
+		old, err := readOldFolder(r, dir, true)
+		if err == nil && old != nil {
+			err = r.attic.copy(old)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (t *attic) copy(old *oldFolder) error {
 	r, tree := t.r, t.r.archive.tree
 	if old.circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {

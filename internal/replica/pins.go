@@ -190,6 +190,21 @@ func (p *Pins) change(edit func(cache.Pins) cache.Pins) error {
 // inside View.
 func (p *Pins) Has(e *folder.Entry) bool { return p.r.archive.tree.Within(&e.Meta, p.objects) }
 
+// Awaiting returns the directories under which some file that may be pinned is not here.
+func (p *Pins) Awaiting() map[folder.DirID]bool {
+	r, dirs := p.r, map[folder.DirID]bool{}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	absent := r.archive.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable())
+	if !p.moved {
+		absent = absent.Intersect(p.versions.Union(p.unsorted))
+	}
+	for v := range r.each(absent) {
+		r.archive.tree.MarkAbove(v, dirs)
+	}
+	return dirs
+}
+
 // Await returns once those of some versions that are pinned are durably here.
 // If some cannot come, it fails once the rest have.
 func (p *Pins) Await(ctx context.Context, dots causal.Set) error {

@@ -154,7 +154,8 @@ type Entry struct {
 	MTime         time.Time `json:"mtime"`
 	Target        string    `json:"target,omitempty"`
 	Version       string    `json:"version"`
-	// Local says that the content is on this disk, and Pinned that it is kept there.
+	// Local says that the content is on this disk, and Pinned that it is kept there. In a listing, a
+	// pinned directory is local once all its files are.
 	Local  bool `json:"local"`
 	Pinned bool `json:"pinned"`
 	// Ignored says that it stays on this device.

@@ -61,10 +61,10 @@ func presence(entry api.Entry) string {
 		return "ignored"
 	case entry.Local && entry.Pinned:
 		return "pinned"
-	case entry.Type == "dir":
-		return "-"
 	case entry.Pinned:
 		return "awaited"
+	case entry.Type == "dir":
+		return "-"
 	case entry.Local:
 		return "yes"
 	}

@@ -48,6 +48,15 @@ func (t *naming) Within(m *Meta, objects map[Object]bool) bool {
 	return slices.ContainsFunc(names, func(l Link) bool { return under(l.Parent) })
 }
 
+// MarkAbove adds to dirs the directories under which v's file has a name, as entries name them.
+func (t *naming) MarkAbove(v *Version, dirs map[DirID]bool) {
+	for _, l := range t.NamesOf(v.File) {
+		for g := t.handy(t.dirs[l.Parent]); g != nil && !dirs[g[0].id]; g = t.handy(g[0].parent) {
+			dirs[g[0].id] = true
+		}
+	}
+}
+
 // Siblings returns the shown versions of m's file.
 func (t *records) Siblings(m *Meta) []*Version { return t.headsOf(m.File) }
 

@@ -132,6 +132,9 @@ func (d *Device) open(m mode) error {
 	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LastingKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
 	d.undoer.load()
 	if m == exporting {
+		if err := d.replica.ShowEarlierTenures(); err != nil { // The rest can still be had.
+			h.Logger.Warn("cannot read the files from before this device joined again", "error", err)
+		}
 		return nil
 	}
 	runner.Start(d.replica)

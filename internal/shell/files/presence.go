@@ -15,7 +15,8 @@ import (
 type Presence struct {
 	// Copies is the number of members that hold it.
 	Copies int
-	// Local says that it is all on this disk, as that of a directory always is.
+	// Local says that it is all on this disk, as that of a directory is. Walk makes an
+	// exception for a pinned one, until its files have come.
 	Local bool
 	// Pinned says that it is kept here, by its own pin or that of a directory above.
 	Pinned bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"lockbox/internal/rules/folder"
 )
@@ -15,7 +16,7 @@ func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(
 	if err != nil {
 		return err
 	}
-	w := walker{ctx, f, recursive, fn}
+	w := walker{ctx, f, recursive, fn, sync.OnceValue(f.shared.r.Pins().Awaiting)}
 	if top.IsDir() {
 		return w.enter(&top)
 	}
@@ -27,6 +28,7 @@ type walker struct {
 	f         *Folder
 	recursive bool
 	fn        func(Entry, Presence) error
+	awaiting  func() map[folder.DirID]bool
 }
 
 func (w *walker) enter(dir *Entry) error {
@@ -53,6 +55,9 @@ func (w *walker) visit(entries []Entry) error {
 			}
 		})
 		for i := 0; i < len(part) && err == nil; i++ {
+			if where[i].Pinned && part[i].IsDir() {
+				where[i].Local = !w.awaiting()[part[i].Dir]
+			}
 			if err = w.fn(part[i], where[i]); err == nil && w.recursive && part[i].IsDir() {
 				err = w.enter(&part[i])
 			}
