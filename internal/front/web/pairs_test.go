@@ -4,7 +4,11 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"lockbox/test/proctest"
 )
@@ -67,4 +71,47 @@ func TestConsoleSaysWhatItCannotCount(t *testing.T) {
 	b.press("zoe")
 	b.press("Evict laptop")
 	b.sees("Files that a device ignores", "If that member keeps only a cache")
+}
+
+func TestUIShowsNoNamesOnceTheDeviceIsLocked(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop")[0]
+	laptop.Save("diary", "text")
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Files")
+	b.sees("diary")
+	laptop.Run("lock")
+	b.sees("This device is locked")
+	if strings.Contains(b.eval("document.documentElement.outerHTML"), "diary") {
+		t.Error("the name is still in the page")
+	}
+	laptop.Run("unlock")
+	b.sees("diary")
+}
+
+func TestUIGivesBackASyncedFileWhoseNameAnIgnoredOneHas(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop")[0]
+	laptop.Save("key.env", "shared")
+	laptop.Run("rm", "key.env", "--wait", "saved")
+	laptop.Save(".lockboxignore", "*.env\n")
+	laptop.Save("key.env", "ignored")
+
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Files")
+	b.press("History of key.env")
+	b.sees("7 B, saved", "deleted", "6 B, saved")
+	b.reach("Download")
+	b.do(chromedp.KeyEvent(kb.Tab))
+	if got := b.fetch("Download"); got != "shared" {
+		t.Errorf("the deleted file reads as %q", got)
+	}
+	b.press("Restore")
+	b.sees("Restored")
+	wantContent(t, laptop, "key.env", "shared")
+	if listing := laptop.Run("ls"); !strings.Contains(listing, "key.ignored-here-") {
+		t.Errorf("the ignored file is not beside it: %s", listing)
+	}
 }

@@ -20,6 +20,7 @@ func UI(client *api.Client) http.Handler {
 	s := newSite("ui", template.FuncMap{"hide": u.hide, "sentence": sentence})
 	s.page("/{$}", u.overview)
 	s.page("/log", u.log)
+	s.HandleFunc("GET /unlocked", u.unlocked)
 	s.form("/add", u.invitation, u.invite)
 	s.form("/remove", u.removal, u.remove)
 	s.form("/undo", u.undoing, u.undo)
@@ -48,6 +49,13 @@ func sentence(s string) template.HTML {
 
 // saved is how long the page waits for a change. The overview tells the rest.
 var saved = api.Wait{Level: api.Saved}
+
+// unlocked tells page.js whether the device still has its keys, without which no name may stay on a page.
+func (u ui) unlocked(w http.ResponseWriter, r *http.Request) {
+	if s, err := u.client.Status(r.Context()); err != nil || s.State == api.StateLocked || s.State == api.StateLocking {
+		w.WriteHeader(http.StatusLocked)
+	}
+}
 
 func (u ui) overview(r *http.Request) (page, error) {
 	status, err := u.client.Status(r.Context())

@@ -68,6 +68,9 @@ func (u ui) restore(r *http.Request) (string, error) {
 		return "", err
 	}
 	change, version := u.client.Change(saved), r.URL.Query().Get("version")
+	if p.Now.Ignored { // It steps aside for the synced file.
+		p.Now.Version = ""
+	}
 	if version != "" || !u.isDir(r.Context(), p.Path) { // Filling a directory replaces nothing.
 		change = change.If(p.Now.Version)
 	}

@@ -2,6 +2,8 @@ package files
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -19,35 +21,57 @@ type History struct{ f *Folder }
 // History returns the folder's history, with the same paths and conditions.
 func (f *Folder) History() History { return History{f} }
 
-// Of returns the versions of path that this device holds, newest first.
-// The path may have been deleted.
+// Of returns the versions of path that this device holds, newest first. The path may have been
+// deleted. After an ignored file come the versions of a synced one that had its name.
 func (h History) Of(ctx context.Context, path string) ([]folder.Revision, error) {
 	return readingAt(ctx, h.f, "list history of", path, func(l *layer) ([]folder.Revision, error) {
-		history, err := inTree(l, func(t *folder.Tree) ([]folder.Revision, error) {
-			history, err := t.At(l.dir).History(path)
-			return history, l.doubt(err)
-		})
-		if l.ignoredBy != nil { // Any other is about to be forgotten.
-			history = slices.DeleteFunc(history, func(r folder.Revision) bool { return !r.Current })
-			for i := range history {
-				l.present(&history[i].Entry)
+		history, err := l.history(path)
+		if l.ignoredBy == nil || err != nil {
+			return history, err
+		}
+		history = slices.DeleteFunc(history, func(r folder.Revision) bool { return !r.Current }) // Any other is about to be forgotten.
+		for i := range history {
+			l.present(&history[i].Entry)
+		}
+		synced, _ := h.f.shared.history(path) // Usually there is none.
+		for _, r := range synced {
+			if !r.Current || r.Kind == folder.Deleted {
+				history = append(history, folder.Revision{Entry: r.Entry})
 			}
 		}
-		return history, err
+		return history, nil
+	})
+}
+
+func (l *layer) history(path string) ([]folder.Revision, error) {
+	return inTree(l, func(t *folder.Tree) ([]folder.Revision, error) {
+		history, err := t.At(l.dir).History(path)
+		return history, l.doubt(err)
 	})
 }
 
 // Version describes a version in path's history, by its id or the start of it.
 func (h History) Version(ctx context.Context, path, id string) (Entry, error) {
-	return readingAt(ctx, h.f, "find version of", path, func(l *layer) (Entry, error) {
+	return inHistory(ctx, h.f, "find version of", path, func(l *layer) (Entry, error) {
 		return inTree(l, func(t *folder.Tree) (Entry, error) { return l.version(t, path, id) })
 	})
 }
 
 // Open opens such a version.
 func (h History) Open(ctx context.Context, path, id string) (*File, error) {
-	return readingAt(ctx, h.f, "open", path, func(l *layer) (*File, error) {
+	return inHistory(ctx, h.f, "open", path, func(l *layer) (*File, error) {
 		return l.open(ctx, func(t *folder.Tree) (Entry, error) { return l.version(t, path, id) })
+	})
+}
+
+// inHistory is readingAt for a version, which may be of a synced file though an ignored one has the name.
+func inHistory[T any](ctx context.Context, f *Folder, op, path string, find func(*layer) (T, error)) (T, error) {
+	return readingAt(ctx, f, op, path, func(l *layer) (T, error) {
+		found, err := find(l)
+		if l.ignoredBy != nil && errors.Is(err, fs.ErrNotExist) {
+			return find(&f.shared)
+		}
+		return found, err
 	})
 }
 
@@ -80,7 +104,9 @@ func (h History) PlanUndo(ctx context.Context, device circle.DeviceID, since tim
 }
 
 func (h History) undoing(device circle.DeviceID, since time.Time) func(*folder.Plan, func(folder.Undone)) error {
+	waiting := h.f.shared.r.WaitingFrom(h.f.shared.r.Self())
 	return func(p *folder.Plan, report func(folder.Undone)) error {
+		p.Resume(waiting)
 		if err := h.f.shared.r.Doubt(nil); err != nil {
 			return err
 		}

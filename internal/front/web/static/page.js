@@ -1,5 +1,6 @@
 // Keeps a page that is marked data-live up to date, by fetching it again. The
-// server does all the rendering.
+// server does all the rendering. On a site with a data-guard, every page is
+// emptied once that address refuses, as it does when the device locks.
 
 import { morph } from "./morph.js";
 
@@ -16,6 +17,7 @@ const isLive = () => content.hasAttribute("data-live");
 /** Only the newest request may change the page. */
 let latest = new AbortController();
 let lateTimer = 0;
+let emptied = false;
 
 function answered() {
   document.body.classList.remove("stale", "late");
@@ -55,6 +57,24 @@ async function refresh() {
     focused.focus({ preventScroll: true });
 }
 
+/** Runs even in a hidden tab. The page is live from then on, until it can be drawn again. */
+async function guard() {
+  const address = document.body.dataset.guard;
+  if (!address) return;
+  const allowed = await fetch(address, { signal: AbortSignal.timeout(patience) }).then(
+    (response) => response.ok,
+    () => false,
+  );
+  if (!allowed && !emptied) {
+    document.querySelector("main > #refusal")?.remove();
+    content.replaceChildren();
+    content.toggleAttribute("data-live", true);
+  }
+  emptied = !allowed;
+  if (emptied) await refresh();
+  setTimeout(guard, refreshEvery);
+}
+
 /** A page that is slow to draw is asked for less often. */
 async function poll() {
   const started = performance.now();
@@ -64,6 +84,7 @@ async function poll() {
 
 answered();
 setTimeout(poll, refreshEvery);
+setTimeout(guard, refreshEvery);
 document.addEventListener("visibilitychange", () => isLive() && !document.hidden && refresh());
 
 // A reload should neither send a form again nor repeat that something was done.
