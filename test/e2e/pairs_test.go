@@ -109,7 +109,7 @@ func TestAnUndoIsCalledSavedOnlyOnceItShows(t *testing.T) {
 	c.Stop()
 	c.Up("--download-limit", "10kB")
 	awaitPeers(c, 1)
-	wantSteps(t, c.Try(nil, append(undo, "--timeout", "0s")...), "takes effect only once its content has come", "restore album/00")
+	wantSteps(t, c.Try(nil, append(undo, "--timeout", "1ms")...), "takes effect only once its content has come", "restore album/00")
 	c.Stop()
 	c.Up()
 	c.Run("sync")
@@ -247,4 +247,45 @@ func TestAWaitForAFullPeerTimesOut(t *testing.T) {
 	disk.Fill()
 	a.Save("second", proctest.Random(megabyte))
 	wantFailure(t, a.Try(nil, "sync", "--timeout", "25s"), 3, "no progress")
+}
+
+func TestAPinnedDirectoryIsAwaitedUntilItsFilesHaveCome(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 2)
+	everywhere(t, a, "notes/small", "text")
+	c := cacheOf(w, a, "1MiB")
+	c.Run("pin", "notes")
+	a.Stop()
+	b.Stop()
+	must(t, c.API.StartPin(t.Context(), "album"))
+	listing := func() string { return strings.Join(strings.Fields(c.Run("ls", "-l")), " ") }
+	if got := listing(); !strings.Contains(got, "awaited album/") || !strings.Contains(got, "pinned notes/") {
+		t.Errorf("with no holder in reach: %s", got)
+	}
+	a.Up()
+	awaitPeers(c, 1)
+	if c.Run("pin", "album"); !strings.Contains(listing(), "pinned album/") {
+		t.Errorf("once it is here: %s", listing())
+	}
+}
+
+func TestExportHasTheOldFilesBeforeARejoinedDeviceMeetsAnyone(t *testing.T) {
+	w, a, b := pair(t)
+	everywhere(t, a, "dir/shared", "both")
+	a.Stop()
+	b.Save("own", "only here")
+	b.Stop()
+	a.Up()
+	a.Run("evict", "beta", "--yes")
+	b.Join(a)
+	a.Stop()
+	wantFailure(t, b.Try(nil, "export", w.Path("out")), 1, "had not caught up")
+	if shared, own := w.ReadFile("out/dir/shared"), w.ReadFile("out/own"); string(shared) != "both" || string(own) != "only here" {
+		t.Errorf("the files are %q and %q", shared, own)
+	}
+	a.Up()
+	b.Up()
+	if w.Settle(a, b); a.Cat("own") != "only here" || len(a.Tree("/")) != len(w.ReadTree(w.Path("out"))) {
+		t.Errorf("the folder has %q", a.Tree("/"))
+	}
 }

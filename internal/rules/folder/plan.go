@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 )
 
@@ -36,6 +37,7 @@ type Plan struct {
 	parted  []part               // sides of conflicts that the drafts take from their files
 	reach   func(*Version) Reach // see Bound
 	missed  func(Undone)
+	own     causal.Set // see Resume
 }
 
 // Plan starts a change. rand names new files and directories, and now is the

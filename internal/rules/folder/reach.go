@@ -1,6 +1,10 @@
 package folder
 
-import "slices"
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+)
 
 // A Reach says whether a version's content can be had. History lists versions whose content
 // is elsewhere, as on a device with a cache. Writing one again takes effect only once its
@@ -22,6 +26,10 @@ const (
 func (p *Plan) Bound(reach func(*Version) Reach, missed func(Undone)) {
 	p.reach, p.missed = reach, missed
 }
+
+// Resume tells Undo of this device's own versions that wait for their content. Those that an
+// earlier undo wrote are then Kept, and not written again.
+func (p *Plan) Resume(waiting causal.Set) { p.own = waiting }
 
 // passesOver reports whether some past versions, which were to come back under a name, cannot.
 func (p *Plan) passesOver(past []*Version, at Link) bool {

@@ -36,7 +36,7 @@ type Undone struct {
 func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 	t := p.t
 	p.settle()
-	u := undo{Plan: p, suspect: suspect{device: device, since: since}, report: report}
+	u := undo{Plan: p, suspect: suspect{device: device, since: since}, report: report, coming: map[causal.Dot]causal.Dot{}}
 	dirs, files := u.survey()
 	// A directory returns before its files, and goes after them.
 	var needless []*Version
@@ -65,6 +65,8 @@ type undo struct {
 	*Plan
 	suspect
 	report func(Undone)
+	// coming has, for some versions, the waiting one by which an earlier undo replaces them.
+	coming map[causal.Dot]causal.Dot
 }
 
 // survey returns what the device has changed, and reports the changes that are unsure.
@@ -73,6 +75,12 @@ func (u *undo) survey() (dirs, files []object) {
 	kept := t.Shown.Union(t.Past)
 	for v := range t.Each(kept) {
 		u.widenHorizon(v)
+		u.pause()
+	}
+	for v := range t.Each(u.own) {
+		for i := 0; i < len(v.Replaces) && v.isPutBack() && !v.isEcho(); i++ {
+			u.coming[v.Replaces[i].Dot] = v.Dot
+		}
 		u.pause()
 	}
 	met := map[object]bool{}
@@ -185,16 +193,33 @@ func (u *undo) restore(lost, bad, good heads) {
 		}
 		return
 	}
-	u.bringBack(lost, bad, false, func(m *Meta) {
-		if rank := newcomers.underrank(bad, m.rankAt(at)); rank != m.rankAt(at) {
-			m.setRank(rank)
-		}
-	})
+	if earlier := u.underWay(slices.Concat(lost, bad)); earlier != nil {
+		u.Kept = append(u.Kept, earlier...)
+	} else {
+		u.bringBack(lost, bad, false, func(m *Meta) {
+			if rank := newcomers.underrank(bad, m.rankAt(at)); rank != m.rankAt(at) {
+				m.setRank(rank)
+			}
+		})
+	}
 	u.holdAgain(&shown[0].meta, shown[0].by.order)
 	u.note(u.t.linkPath(at), Restored)
 	if slices.ContainsFunc(shown, func(s side) bool { return u.unsure(s.Version) }) {
 		u.note(u.t.linkPath(at), Unsure)
 	}
+}
+
+// underWay returns the waiting versions by which an earlier undo replaces all of some, or nil.
+func (u *undo) underWay(versions []*Version) []*Version {
+	var by causal.Set
+	for _, v := range versions {
+		d, ok := u.coming[v.Dot]
+		if !ok || !u.t.Waiting.Has(d) {
+			return nil
+		}
+		by.Add(d)
+	}
+	return slices.Collect(u.t.Each(by))
 }
 
 // holdAgain is called with a file that returns to its names, which it left at the admission
