@@ -66,6 +66,8 @@ Git renames each object by a link and an unlink, so the first attempt would have
 
 **Telling the hubs of ignored files and caches** would let 15 and 16 name facts. But a device's condition is a fixed array that hubs of 0.1.1 also read and pass on, and they would refuse a longer one. Adding the ignored files to its
 count would list every programmer as at risk for good. So the sentences were made true, and the facts are **open** until the hubs' protocol has a new version.
+A later reading of every sentence found one more that was false: the console listed "None" under "With files on no other device", and `admin devices --unsynced` promised the same list.
+Both now say what they leave out, as do offboarding and the eviction of a list.
 
 ## Seen and left
 

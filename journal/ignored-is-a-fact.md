@@ -91,7 +91,7 @@ taken to mean that there is none. So I listed the ways in which one can fail to 
 |---|---|
 | Their carrier was struck before its twin had arrived. This was the guess for seed 1010, and [it is a fault of every file](migration.md#files-that-vanished). | The strike follows the twin. |
 | The device is new or emptied, and has ignored nothing yet. | It waits, or refuses new files. |
-| vim or Emacs has moved them to `.lockboxignore~`, on any device, and has yet to write the next. A running build sent its output. | That file stands in for ten seconds. |
+| vim or Emacs has moved them to `.lockboxignore~`, on any device, and has yet to write the next. A running build sent its output. | That file stood in for ten seconds. It is now one case of [a gap](#gaps). |
 | They are in an earlier circle's index, and a full disk kept them from coming back. The first save once there was room overtook them. | New files are refused until that index is empty. |
 | A replica had stopped, and the error was dropped. Found by reading. | The choice fails. |
 
@@ -117,7 +117,47 @@ for some seconds would ignore the file in `rm .lockboxignore; touch a.log`. The 
 **The size** was looked at again, by coverage: the unit tests and the simulation run 90% of the statements, and each of the rest serves the mount, a crash or a bound. Two checks of doubt became
 needless and went. The package has 2,300 lines, so it has still not shrunk.
 
+## Gaps
+
+`git checkout` deletes a rules file and writes it again. With three builds running on two mounts, 30 checkouts sent covered files in each of three runs. The stand-in for editors did not
+help: it knew one name, and ended after ten seconds even if the link had dropped. And the same moment made a linked `.gitignore` unreadable, so that a thesis was ignored for good.
+
+A save and a removal begin alike, so no choice that is made at once is right for both. These were weighed on paper, and the last was built:
+
+| Option | Fails when |
+|---|---|
+| Deleted rules hold until others replace them | `rm .lockboxignore` does nothing, and nothing shows why. |
+| They hold for ten seconds | `rm .lockboxignore; touch a.log` is ignored for good. |
+| They hold while the program that took them runs | That is a file manager. And another device cannot see the process. |
+| The new file waits | The kernel holds the directory for it, so git cannot write the rules there. |
+| The mount keeps the deletion to itself for a while | Every request needs a case for the hidden name, and the second row still applies. |
+| **The file is held on the private side until the gap closes** | The device restarts meanwhile. The file then stays ignored, and `status` names it. |
+
+Holding reuses what sends a moved directory. Only a file on which the last rules and today's differ is held, so a checkout's own files are not delayed, and keep their order.
+A command can wait, and does, since it must say what became of its file.
+
+- My first version judged held files by the rules that came back. `TestRulesHoldWhileAnEditorSavesThem` failed, rightly: that lets a change of rules send a file. Rules that come back now count as never gone.
+- I meant to end another device's gap once it had been online for ten more seconds. But a dead link looks alive for twenty. So it must answer a ping, and have no header left to give.
+- The simulation found that a move from a name which only the last rules covered sent the file. It must now be covered by today's.
+
+The simulation has a second set of schedules, which also delete rules files by themselves. The model cannot tell when a gap closes, so it lets a new file be ignored if a deleted rule
+matches its name. That gives up nothing about secrets, and `gaps_test.go` checks each ending exactly.
+
+## A device that knows of no rules
+
+The bit `ruled` misses a device that was away, or was backed up, before the first rules. I had put that down to not having met a member. But a device that had met one, and was
+far behind, also took new files: at once on the mount, and after two seconds by a command. The same held for any rule that was added while it was away.
+
+It now asks the members for each rules file above a new one, with the lookup that lets a reader skip the backlog. With 20,000 headers to come at 500 kB/s, a file with no rules was
+saved on the mount in 24 ms, and one under new rules waited 29 s and was ignored. At first it also waited for members that were connected and not yet cleared to talk. That held a save for
+all of the patience that keeps it from a thief, and three tests of eviction failed.
+
 ## Still open
 
-- `git checkout` deletes a rules file and writes it again. A file that another program makes in between follows no rules. So does one made over ten seconds into an editor's gap, as when the link drops just then.
-- A home that is put back from a backup older than the folder's first rules, or that joined through an earlier release, knows of no rules until it has met a member.
+Both are files that are written under a name which no rule on the device covers yet.
+
+- **A device that is offline** cannot know of rules that were added since, whether it was switched off or put back from a backup. To take its files back when it meets a member, it would have
+  to send nothing until it had all the headers, at each meeting, and then purge versions from its own chain.
+- **A tree that is copied onto the mount** with its rules. Of 20 projects with a covered `.env`, `cp -r` sent 19, and `tar x` and `rsync` all 20. `status` names them, and `put` sends none.
+  Each directory that a program makes could begin with a gap. Time is not what speaks against that: on a busy machine 4,000 files took 5.0 to 5.6 s by way of the private side, and 5.6 to 6.7 s directly.
+  But nothing says when such a gap ends, every copy would lose its hard links and its order, and a restart would leave a whole tree ignored, for users who have no rules at all.

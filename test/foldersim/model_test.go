@@ -112,14 +112,33 @@ func (v view) matches(name string, rules map[token][]string) (matched, unsure bo
 		e := v[path.Join(path.Join(parts[:i]...), ignore.FileName)]
 		unsure = unsure || e.absent
 		for _, pattern := range rules[e.token] {
-			for j := i; j < len(parts); j++ {
-				glob, dirOnly := strings.CutSuffix(pattern, "/")
-				ok, _ := path.Match(glob, parts[j])
-				matched = matched || ok && (!dirOnly || j < len(parts)-1)
-			}
+			matched = matched || globs(pattern, parts[i:])
 		}
 	}
 	return matched, unsure
+}
+
+// globs reports whether a pattern matches one of the names in a file's path.
+func globs(pattern string, names []string) bool {
+	glob, dirOnly := strings.CutSuffix(pattern, "/")
+	if dirOnly {
+		names = names[:len(names)-1]
+	}
+	return slices.ContainsFunc(names, func(name string) bool { ok, _ := path.Match(glob, name); return ok })
+}
+
+// count returns how many files have a save. Two devices that move it over different files leave it in both.
+func (v view) count(t token) (n int) {
+	for _, e := range v {
+		if e.token == t {
+			n++
+		}
+	}
+	return n
+}
+
+func (v view) rulesFiles() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v)), func(name string) bool { return path.Base(name) != ignore.FileName || madeUp(name) })
 }
 
 // tokens drops all but which save is where.

@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
+	"lockbox/internal/storage/store"
 	"lockbox/test/bubble"
 	"lockbox/test/sim/simdisk"
 )
@@ -121,5 +123,54 @@ func TestRulesOfAnEarlierCircleHoldWhenAFullDiskHasKeptThemBack(t *testing.T) {
 			}
 			s.wantIgnored(a, "key")
 		})
+	}
+}
+
+// The device has been away, or has just joined, and knows of no rules. They are behind many other headers.
+func TestDeviceThatIsFarBehindAsksForTheRules(t *testing.T) {
+	for name, save := range map[string]func(s *schedule, f *files.Folder, name string) (files.Result, error){
+		"put": func(s *schedule, f *files.Folder, name string) (files.Result, error) {
+			return f.Put(s.ctx, name, strings.NewReader("1"), files.PutOptions{})
+		},
+		"import": func(s *schedule, f *files.Folder, name string) (files.Result, error) {
+			return f.Import(s.ctx, func(yield func(files.Item, error) bool) {
+				yield(files.Item{Path: name, Kind: folder.File, Body: strings.NewReader("1")}, nil)
+			})
+		},
+	} {
+		for _, filled := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " ", filled), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					s := &schedule{world: newWorld(t, 0), ctx: t.Context()}
+					defer s.end()
+					a, b := s.devices[0], s.devices[1]
+					s.settle()
+					s.cutPower(b)
+					if !filled {
+						s.check(disk.Remove(b.disk.Mount(), store.IndexDir(b.shared.cfg.Tenure)+"/filled"))
+					}
+					for i := range 200 {
+						s.check(s.call(func() error { _, err := save(s, a.files, fmt.Sprint("f", i)); return err }, func() { s.doJob(a) }))
+					}
+					s.put(a, "p/"+ignore.FileName, "key", true)
+					time.Sleep(time.Minute) // or it would be sent first
+					s.start(b)
+					s.connectAll()
+					link, slowUntil := s.pipes[len(s.pipes)-1], time.Now().Add(time.Minute)
+					slow := func() { // The link stays in use, but carries no backlog.
+						if link.urgentOnly = time.Now().Before(slowUntil); time.Since(b.shared.Status().LastHeard) > time.Second {
+							a.shared.HeaderBarrier()
+						}
+						s.step()
+					}
+					s.check(s.call(func() error { _, err := save(s, b.files, "thesis"); return err }, slow))
+					if time.Now().After(slowUntil) {
+						s.fail("a file with no rules waited for all the headers")
+					}
+					s.check(s.call(func() error { _, err := save(s, b.files, "p/key"); return err }, slow))
+					s.wantIgnored(b, "p/key")
+				})
+			})
+		}
 	}
 }

@@ -27,12 +27,17 @@ var (
 	seeds     = flag.Uint64("seeds", 16, "how many to run")
 )
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { runSchedules(t, false) }
+
+func TestSchedulesThatDeleteRules(t *testing.T) { runSchedules(t, true) }
+
+func runSchedules(t *testing.T, deletesRules bool) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				s := &schedule{world: newWorld(t, seed), ctx: t.Context(), rules: map[token][]string{}, saves: map[token]*save{}, vacated: map[string]bool{}, removed: map[string]bool{}, last: 100}
+				s.deletesRules = deletesRules
 				s.run()
 			})
 		})
@@ -51,6 +56,10 @@ type schedule struct {
 	vacated map[string]bool
 	// removed has those that ignored files were deleted from. A program that saves so keeps its file ignored.
 	removed map[string]bool
+	// deletesRules adds calls that delete just a rules file. taken has the patterns of the rules
+	// that any call has deleted.
+	deletesRules bool
+	taken        []string
 }
 
 // A save is what is owed to one token.
@@ -58,6 +67,8 @@ type save struct {
 	by *device
 	// secret says that it was ignored when it was made, and that its user has not sent it.
 	secret bool
+	// held says that no rule covered it, but that one which had been deleted may have.
+	held bool
 	// durable says that a wait for the disk has returned, and replaced that some call was
 	// made on it that removes it.
 	durable, replaced bool
@@ -111,6 +122,8 @@ func (s *schedule) restart(d *device) {
 		if !s.doJob(d) {
 			time.Sleep(tick)
 		}
+	}
+	for d.hasPrivate && d.private.Status().Absent > 0 && s.doJob(d) { // That may fall due at the last tick.
 	}
 	s.look(d)
 }
@@ -175,6 +188,9 @@ func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 	a.after, a.made = maps.Clone(before), map[string]token{}
 	p, q, kind := s.name(before), s.name(before), pick(s, "put", "put", "put", "rules", "mkdir", "mv", "mv", "mv", "rm", "rm -r", "import", "unignore")
 	inside := s.IntN(2) == 0
+	if rules := before.rulesFiles(); s.deletesRules && len(rules) > 0 && s.IntN(10) == 0 {
+		p, kind = pick(s, rules...), "rm"
+	}
 	switch kind {
 	case "rules":
 		p = pick(s, "", "", "a/", "b/", "a/x/") + ignore.FileName
@@ -301,22 +317,29 @@ func (s *schedule) release(before view, a *action) {
 
 // owe notes what a call has done to the promises, whether or not it got to its end.
 func (s *schedule) owe(before view, a *action, durable bool) {
-	left := slices.Collect(maps.Values(a.after.tokens()))
-	for _, e := range before {
-		if e.token != 0 && !slices.Contains(left, e.token) {
-			s.saves[e.token].replaced = true
+	for name, e := range before {
+		if e.token != 0 && a.after.count(e.token) < before.count(e.token) {
+			if s.saves[e.token].replaced = true; a.made[name] == 0 {
+				s.taken = append(s.taken, s.rules[e.token]...)
+			}
 		}
 	}
 	for name, t := range a.made {
 		old, existed := before[name]
 		matched, unsure := a.after.matches(name, s.rules)
-		if s.saves[t].durable = durable; (old.ignored && old.token != 0 || !existed && matched && !unsure && !s.vacated[name]) && path.Base(name) != ignore.FileName && !a.after.hasMadeUpNames() {
+		s.saves[t].held = old.token != 0 && s.saves[old.token].held || !existed && !matched && s.mayBeHeld(name)
+		if s.saves[t].durable = durable; (old.ignored && old.token != 0 && !s.saves[t].held || !existed && matched && !unsure && !s.vacated[name]) && path.Base(name) != ignore.FileName && !a.after.hasMadeUpNames() {
 			s.saves[t].secret = true
 		}
 	}
-	if old, ok := before[a.moved]; a.moved != a.from && a.after[a.moved].token != 0 && (ok && !old.ignored || !ok && s.vacated[a.moved]) {
+	if old, ok := before[a.moved]; a.moved != a.from && a.after[a.moved].token != 0 && (ok && (!old.ignored || old.token != 0 && s.saves[old.token].held) || !ok && s.vacated[a.moved]) {
 		s.saves[a.after[a.moved].token].secret = false // It is shared, as what it replaces was.
 	}
+}
+
+// mayBeHeld reports whether a rule that has been deleted could match a file.
+func (s *schedule) mayBeHeld(name string) bool {
+	return slices.ContainsFunc(s.taken, func(pattern string) bool { return globs(pattern, strings.Split(name, "/")) })
 }
 
 func (s *schedule) compare(before, after view, a *action, err error) {
@@ -338,12 +361,12 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 	}
 	for name := range a.made {
 		old, existed := before[name]
-		if matched, unsure := after.matches(name, s.rules); a.ok && after[name].ignored && (existed && !old.ignored || !existed && !matched && !unsure && !after[path.Dir(name)].ignored && !s.vacated[name] && !s.removed[name]) {
+		if matched, unsure := after.matches(name, s.rules); a.ok && after[name].ignored && (existed && !old.ignored || !existed && !matched && !unsure && !after[path.Dir(name)].ignored && !s.vacated[name] && !s.removed[name] && !s.mayBeHeld(name)) {
 			s.fail("%s is ignored in %v", name, after)
 		}
 	}
 	for name, e := range after {
-		if matched, unsure := after.matches(name, s.rules); a.unignored != "" && under(name, a.unignored) && e.token != 0 && e.ignored && !matched && !unsure {
+		if matched, unsure := after.matches(name, s.rules); a.unignored != "" && under(name, a.unignored) && e.token != 0 && e.ignored && !matched && !unsure && !s.mayBeHeld(name) {
 			s.fail("%s is still ignored in %v", name, after)
 		}
 	}

@@ -70,9 +70,10 @@ func (e *entropy) Read(p []byte) (int, error) {
 }
 
 type pipe struct {
-	devices [2]*device
-	ends    [2]*replica.Session
-	reset   bool
+	devices    [2]*device
+	ends       [2]*replica.Session
+	reset      bool
+	urgentOnly bool
 }
 
 func (*pipe) Wake(lane.Lane) {}
@@ -252,6 +253,8 @@ func (w *world) moveFrame() bool {
 		p, from, on := w.pipes[i/4], i%2, lane.Lane(i/2%2)
 		if p.reset {
 			p.close()
+		} else if p.urgentOnly && on != lane.Urgent {
+			continue
 		} else if frame := p.ends[from].Next(on, nil); frame != nil {
 			if err := p.ends[1-from].Receive(on, frame); !p.reset {
 				w.check(err)

@@ -126,7 +126,10 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 		}
 		dir := at.parent.dir.id
 		t.mu.Unlock()
-		return r.ReadyFor(ctx, dir, at.name)
+		if err := r.ReadyFor(ctx, dir, at.name); err != nil || name == "" {
+			return err
+		}
+		return t.folder.In(dir).CompareRules(ctx, name) // The kernel looks up each name before it makes it.
 	})
 }
 

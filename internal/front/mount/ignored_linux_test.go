@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -52,5 +53,42 @@ func TestRandomOperationsAmongIgnoredFiles(t *testing.T) {
 			a.up()
 			expectSameTree(t, a.dir, plain.root, false)
 		})
+	}
+}
+
+func TestBuildsSendNothingWhileGitReplacesTheirRules(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -q -b one .; git config user.name n; git config user.email n@example.com; mkdir src
+		printf '*.o\n/.git\n' > .lockboxignore; git add .; git commit -qm one
+		git checkout -qb two; echo '#' >> .lockboxignore; git commit -qam two`)
+	sync(a, b)
+	const build = `i=0; until [ -e stop ]; do i=$((i+1)); echo secret > "$1$i.o"; done`
+	builds := []*exec.Cmd{a.shell(build, "a"), a.shell(build, "src/a"), b.shell(build, "b")}
+	for _, build := range builds {
+		must(t, build.Start())
+	}
+	a.sh(`for i in $(seq 15); do git checkout -q one; git checkout -q two; done; touch stop`)
+	for _, build := range builds {
+		must(t, build.Wait())
+	}
+	sync(a, b)
+	if sent := b.sh(`find . -name 'a*.o'`) + a.sh(`find . -name 'b*.o'`); sent != "" {
+		t.Errorf("these were sent: %s", sent)
+	}
+}
+
+func TestFileIsSentIfItsRulesHaveJustBeenDeleted(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`echo '*.log' > .lockboxignore; echo old > old.log; rm .lockboxignore; echo new > new.log`)
+	sync(a, b)
+	b.expectFiles(".", "new\n")
+}
+
+func TestRulesHoldAsSoonAsTheirWriterHasEnded(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`echo '*.o' > rules; for i in $(seq 100); do mkdir $i; (echo '#'; cat rules) > $i/.lockboxignore; echo secret > $i/a.o; done`)
+	sync(a, b)
+	if sent := b.sh(`find . -name a.o`); sent != "" {
+		t.Errorf("these were sent: %s", sent)
 	}
 }

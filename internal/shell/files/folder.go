@@ -7,6 +7,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -53,7 +54,9 @@ func Of(store *ignored.Store, codec *content.Codec) *Folder {
 	shared := layer{r: store.Replica(ignored.Shared), codec: codec}
 	own := shared
 	own.forPrograms = true
-	return &Folder{shared: shared, ignored: store, outbox: &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}}
+	out := &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}
+	store.OnRelease(out.add)
+	return &Folder{shared: shared, ignored: store, outbox: out}
 }
 
 func (f *Folder) at(place ignored.Place) *layer { return f.shared.on(f.ignored, place) }
@@ -181,12 +184,12 @@ func (f *Folder) settle(ctx context.Context, path string) error {
 		brief, cancel := context.WithTimeout(ctx, writePatience)
 		defer cancel()
 		if err = ready(brief); brief.Err() != nil {
-			err = nil
+			err = f.CompareRules(ctx, path) // A file that is sent is never taken back.
 		}
 	}
 	// Whatever else is wrong, the write itself reports.
 	if err == nil && ctx.Err() == nil {
-		return f.ignored.Doubt()
+		return cmp.Or(f.ignored.Doubt(), f.ignored.AwaitGap(ctx, f.shared.dir, path))
 	}
 	return ctx.Err()
 }

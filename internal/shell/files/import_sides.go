@@ -16,6 +16,7 @@ type splitImport struct {
 	sorter  *ignored.Sorter
 	shares  orderedImport
 	ignores *importer // nil until it is needed
+	current bool      // The device has been found to have caught up.
 }
 
 func newSplitImport(ctx context.Context, f *Folder, shares *importer) *splitImport {
@@ -30,7 +31,12 @@ func (s *splitImport) add(item Item) error {
 			return err
 		}
 	}
-	on, err := s.sorter.Sort(item.Path, item.Kind == folder.Dir)
+	if s.current = s.current || !errors.Is(s.f.shared.r.Ready(ended), context.Canceled); !s.current {
+		if err := s.f.CompareRules(s.ctx, item.Path); err != nil {
+			return err
+		}
+	}
+	on, err := s.sorter.Sort(s.ctx, item.Path, item.Kind == folder.Dir)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 // the ignored files and directories that stay. After an error, the Result tells of those that went.
 func (f *Folder) Unignore(ctx context.Context, path string) (res Result, covered int, err error) {
 	res, err = reading(ctx, f, "unignore", path, func() (Result, error) {
-		uncovered, err := f.ignored.Select(f.shared.dir, path)
+		uncovered, err := f.ignored.Select(ctx, f.shared.dir, path)
 		if covered = uncovered.Covered; err != nil {
 			return Result{}, err
 		}
@@ -27,8 +27,14 @@ func (f *Folder) Unignore(ctx context.Context, path string) (res Result, covered
 }
 
 // SendMoved returns once the ignored directories that programs have moved out of the rules'
-// cover are shared. What cannot be sent stays ignored.
-func (f *Folder) SendMoved(ctx context.Context) error { return f.outbox.flush(ctx) }
+// cover are shared, and the files that were held while their rules were missing. What cannot
+// be sent stays ignored.
+func (f *Folder) SendMoved(ctx context.Context) error {
+	if err := f.ignored.AwaitHeld(ctx); err != nil {
+		return err
+	}
+	return f.outbox.flush(ctx)
+}
 
 // Run does the folder's background work until ctx ends.
 func (f *Folder) Run(ctx context.Context) {
@@ -40,7 +46,7 @@ func (f *Folder) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-f.outbox.wake:
-			_ = f.SendMoved(ctx) // `status` names what stays.
+			_ = f.outbox.flush(ctx) // `status` names what stays.
 		}
 	}
 }

@@ -108,6 +108,12 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 	})
 }
 
+// CompareRules waits, while the device catches up, until it has the same rules for a new entry
+// at path as the members in reach. A folder that is ForPrograms leaves that to its caller.
+func (f *Folder) CompareRules(ctx context.Context, path string) error {
+	return f.ignored.CompareRules(ctx, f.shared.dir, path)
+}
+
 // CheckNew says why a new file at path cannot be saved yet: the rules for it have yet to arrive.
 func (f *Folder) CheckNew(path string) error {
 	_, err := f.ignored.Guess(f.shared.dir, path, f.intent(&Entry{}))

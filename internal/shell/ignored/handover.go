@@ -2,13 +2,13 @@ package ignored
 
 import (
 	"cmp"
+	"context"
 	"path"
 	"slices"
 	"syscall"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/ignore"
 )
 
 // A Selection is the ignored entries that a user has chosen to send. The rules are read as
@@ -20,6 +20,16 @@ type Selection struct {
 	Covered int
 }
 
+func (sel *Selection) add(e *Entry) {
+	if e.IsDir() {
+		sel.Dirs = append(sel.Dirs, e.Dir)
+	} else {
+		sel.Files = append(sel.Files, Pick{e.File, folder.Link{Parent: e.Parent, Name: e.Name}})
+	}
+}
+
+func (sel *Selection) empty() bool { return len(sel.Dirs)+len(sel.Files) == 0 }
+
 // A Pick is one name of an ignored file. It follows the file through renames.
 type Pick struct {
 	file folder.FileID
@@ -27,7 +37,11 @@ type Pick struct {
 }
 
 // Select returns the ignored entries, at and under a path, that no rule covers.
-func (s *Store) Select(dir folder.DirID, name string) (Selection, error) {
+func (s *Store) Select(ctx context.Context, dir folder.DirID, name string) (Selection, error) {
+	s.rules.all() // It finds any gap that has only just opened.
+	if err := s.awaitGaps(ctx, func(*gap) bool { return true }); err != nil {
+		return Selection{}, err
+	}
 	defer s.enter()()
 	return s.selectUnder(dir, name)
 }
@@ -43,16 +57,16 @@ func (s *Store) selectUnder(dir folder.DirID, name string) (sel Selection, err e
 	return sel, err
 }
 
-func (s *Store) selectEntry(sel *Selection, e *Entry, rules ignore.Rules) error {
+func (s *Store) selectEntry(sel *Selection, e *Entry, rules ruling) error {
 	switch root := e.Path == ""; {
 	case !root && (rules.Cover(e.Path, e.IsDir()) || e.ConflictOf != ""): // No rule may match a conflict copy's name.
 		sel.Covered++
 		return nil
 	case !e.IsDir():
-		sel.Files = append(sel.Files, Pick{e.File, folder.Link{Parent: e.Parent, Name: e.Name}})
+		sel.add(e)
 		return nil
 	case !root && !IsMirror(e):
-		sel.Dirs = append(sel.Dirs, e.Dir)
+		sel.add(e)
 	}
 	entries, err := s.sides.list(Private, e.Dir)
 	rules = s.rules.in(e.Path)

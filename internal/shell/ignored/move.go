@@ -45,6 +45,9 @@ func (s *Store) ends(m *Move) (src, dst spot, err error) {
 // only for a file or link. If an ignored directory has left the rules' cover, it returns
 // what the caller is then to send.
 func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selection, err error) {
+	if m.ByProgram {
+		s.rules.programTakes(m.From)
+	}
 	if s.idle() {
 		return send, rename(Place{Shared, m.FromDir}, Place{Shared, m.ToDir})
 	}
@@ -99,7 +102,7 @@ func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
 	isDir := src.private.IsDir()
 	if rules, err := s.rules.arrived(parentOf(dst.path)); err != nil || rules.Cover(dst.path, isDir) {
 		return false, err
-	} else if rules, err = s.rules.arrived(parentOf(src.path)); err != nil || !rules.Cover(src.path, isDir) {
+	} else if rules, err = s.rules.arrived(parentOf(src.path)); err != nil || !rules.Rules.Cover(src.path, isDir) {
 		return false, err
 	}
 	orphaned, _ := s.orphaned(parentOf(dst.path))

@@ -110,6 +110,7 @@ func (s *Store) sideFor(at *spot, to Intent) (Side, error) {
 		}
 	}
 	rules, err := s.rules.arrived(parentOf(at.path))
+	s.rules.gaps.dispute(rules, at.path, to.Dir)
 	return Side(rules.Cover(at.path, to.Dir)), err
 }
 
@@ -146,12 +147,12 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 
 // choose returns the side that takes a write, and the spot unless it was not needed.
 func (s *Store) choose(dir folder.DirID, name string, to Intent) (Side, *spot, error) {
-	if base, only := s.onlyPrivate(dir); only && !s.sides.knows(to.Base) {
+	if base, only := s.onlyPrivate(dir); only && !s.sides.knows(to.Base) && s.rules.gaps.all() == nil {
 		if to.Begun == Private {
 			return Private, nil, nil
 		}
 		whole := path.Join(base, name)
-		if rules, err := s.rules.arrived(parentOf(whole)); err == nil && rules.Cover(whole, to.Dir) {
+		if rules, err := s.rules.arrived(parentOf(whole)); err == nil && rules.gap == nil && rules.Cover(whole, to.Dir) {
 			return Private, nil, nil
 		}
 	}
@@ -196,7 +197,13 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 	} else if err := s.makeWay(on, parentOf(at.path)); err != nil {
 		return err
 	}
-	return write(s.place(on, dir, at))
+	err = write(s.place(on, dir, at))
+	if err == nil && on == Private && !exists(&at.private) && s.rules.gaps.all() != nil {
+		if made, _ := s.sides.find(dir, name); exists(&made.private) { // If it is not held, it stays ignored.
+			s.rules.gaps.made(&made.private)
+		}
+	}
+	return err
 }
 
 // makeWay gives one side the directories down to dir that only the other has.
@@ -221,6 +228,9 @@ type Removal struct {
 
 // Remove calls remove with each side that has something to delete, the one that shows first.
 func (s *Store) Remove(r Removal, remove func(Place) error) error {
+	if r.ByProgram {
+		s.rules.programTakes(r.Name)
+	}
 	if s.Private() == nil {
 		return remove(Place{Shared, r.Dir})
 	}

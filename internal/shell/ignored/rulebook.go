@@ -43,8 +43,9 @@ type rulebook struct {
 	// ruled is set, and known closed, once the folder is known to have or have had rules.
 	ruled atomic.Bool
 	known chan struct{}
-	// setAside has the directories in which a file has just come to asideName.
-	setAside vacancies
+	gaps  *gaps
+	// changes counts the changes to rules, and followed those that run has looked at.
+	changes, followed atomic.Uint64
 
 	mu       sync.Mutex
 	compiled map[string]ignore.Rules   // by the keys of their levels
@@ -52,39 +53,71 @@ type rulebook struct {
 	linked   map[string]bool           // the names that their links lead through
 }
 
-func newRulebook(s *sides) *rulebook {
+func newRulebook(s *sides, release func(Selection)) *rulebook {
 	return &rulebook{
+		gaps:  &gaps{sides: s, release: release, last: map[folder.DirID]level{}, open: map[folder.DirID]*gap{}},
 		sides: s, wake: make(chan struct{}, 1), searched: make(chan struct{}), known: make(chan struct{}),
 		compiled: map[string]ignore.Rules{}, dirs: map[folder.DirID]struct{}{},
 	}
 }
 
+// A ruling is the rules for the entries of one directory.
+type ruling struct {
+	ignore.Rules // today's
+	// gap is the outermost that is open in or above the directory. last are the rules from before.
+	gap  *gap
+	last ignore.Rules
+}
+
+// Cover reports whether a new entry goes to the private side.
+func (r ruling) Cover(name string, isDir bool) bool {
+	return r.Rules.Cover(name, isDir) || r.disputes(name, isDir)
+}
+
+// disputes reports whether the side of a new entry depends on how a gap ends.
+func (r ruling) disputes(name string, isDir bool) bool {
+	return r.gap != nil && r.Rules.Cover(name, isDir) != r.last.Cover(name, isDir)
+}
+
 // in returns the rules for the entries of a directory, which need not exist.
-func (b *rulebook) in(dir string) ignore.Rules { return b.within(dir, fetchPatience) }
+func (b *rulebook) in(dir string) ruling { return b.within(dir, fetchPatience) }
 
 // within is in, with a bound on the wait for a peer.
-func (b *rulebook) within(dir string, patience time.Duration) ignore.Rules {
+func (b *rulebook) within(dir string, patience time.Duration) ruling {
 	levels, _ := b.levels(dir) // It is for callers that decide nothing for good.
-	return b.compile(levels, patience)
+	return b.rule(levels, patience)
 }
 
 // arrived is in, for a choice that lasts. It fails while any of the rules may have yet to arrive.
-func (b *rulebook) arrived(dir string) (ignore.Rules, error) {
+func (b *rulebook) arrived(dir string) (ruling, error) {
 	levels, err := b.levels(dir)
 	if err != nil {
-		return ignore.Rules{}, err
+		return ruling{}, err
 	}
-	rules := b.compile(levels, fetchPatience)
+	rules := b.rule(levels, fetchPatience)
 	if rules.Awaited() {
 		return rules, replica.ErrCatchingUp
 	}
 	return rules, nil
 }
 
+func (b *rulebook) rule(levels []level, patience time.Duration) ruling {
+	r := ruling{Rules: b.compile(levels, patience)}
+	for i := range levels {
+		if l := &levels[i]; l.gap != nil {
+			r.gap, l.sources, l.via = cmp.Or(r.gap, l.gap), l.gap.last.sources, l.gap.last.via
+		}
+	}
+	if r.gap != nil {
+		r.last = b.compile(levels, 0)
+	}
+	return r
+}
+
 // levels returns the rules files that apply in a directory, and why there may be more.
 func (b *rulebook) levels(dir string) (levels []level, err error) {
 	err = b.sides.view(func(t trees) error {
-		if levels = t.levels(dir, b.saving); levels == nil && !b.ruled.Load() {
+		if levels = t.levels(dir, b.gaps); levels == nil && !b.ruled.Load() {
 			return nil
 		} else if b.sides.shared.Returning() {
 			return replica.ErrCatchingUp
@@ -97,13 +130,7 @@ func (b *rulebook) levels(dir string) (levels []level, err error) {
 // doubt says why a rules file of a directory, or what its link leads to, may be about to
 // appear or to change. It needs the shared replica's lock.
 func (b *rulebook) doubt(dir string, levels []level) (err error) {
-	paths := []string{ignore.FileName}
-	for _, above := range lineage(dir) {
-		paths = append(paths, path.Join(above, ignore.FileName))
-	}
-	for i := range levels {
-		paths = append(paths, levels[i].via...)
-	}
+	paths := rulesPaths(dir, levels)
 	for i := 0; i < len(paths) && err == nil; i++ {
 		err = b.sides.shared.DoubtAt(folder.DirID{}, paths[i], folder.OneName)
 	}
@@ -181,9 +208,6 @@ func (b *rulebook) changed(dir folder.DirID, name string) {
 	if name != ignore.FileName && !b.ruled.Load() {
 		return
 	}
-	if name == asideName {
-		b.setAside.add([]vacancyKey{{dir: dir}}, Shared, b.sides.shared.Now())
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if name == ignore.FileName {
@@ -191,13 +215,23 @@ func (b *rulebook) changed(dir folder.DirID, name string) {
 		b.dirs[dir] = struct{}{}
 	}
 	if name == ignore.FileName || b.linked[name] {
+		b.changes.Add(1)
 		pace.Poke(b.wake)
 	}
 }
 
-func (b *rulebook) saving(dir folder.DirID) bool {
-	_, ok := b.setAside.find(b.sides.shared.Now(), vacancyKey{dir: dir})
-	return ok
+// mayHaveGap takes no replica's lock, for which a save might wait behind an import.
+func (b *rulebook) mayHaveGap() bool {
+	return b.followed.Load() != b.changes.Load() || b.gaps.all() != nil
+}
+
+// programTakes is called before a program moves or deletes what is at a path.
+func (b *rulebook) programTakes(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if name = path.Base(name); name == ignore.FileName || b.linked[name] {
+		b.gaps.programTakes()
+	}
 }
 
 func (b *rulebook) expect() {
@@ -216,18 +250,26 @@ func (b *rulebook) none() bool {
 	}
 }
 
-// run finds the rules files, and then has the replica keep their content until ctx ends.
+// run finds the rules files, and then follows them, and has the replica keep their content, until ctx ends.
 func (b *rulebook) run(ctx context.Context) {
 	if b.search(ctx) != nil {
 		return
 	}
 	close(b.searched)
 	for {
+		var later <-chan time.Time
+		if b.gaps.all() != nil {
+			later = time.After(time.Second)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-b.wake:
+			changes := b.changes.Load()
 			b.keep()
+			b.followed.Store(changes)
+		case <-later:
+			b.gaps.closeLapsed()
 		}
 	}
 }
@@ -259,10 +301,8 @@ func (b *rulebook) all() map[folder.DirID]level {
 	for part := range slices.Chunk(dirs, dirsPerLock) {
 		_ = b.sides.view(func(t trees) error { // A device that has stopped has no rules to speak of.
 			for _, id := range part {
-				if dir, shown, _ := t.shared.DirPath(id); shown {
-					if l := t.level(dir, &Entry{Meta: folder.Meta{Kind: folder.Dir, Dir: id}}, &Entry{}, b.saving); l.sources != nil {
-						levels[id] = l
-					}
+				if l, _ := t.levelOf(id, b.gaps); l.sources != nil {
+					levels[id] = l
 				}
 			}
 			return nil

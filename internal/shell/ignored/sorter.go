@@ -1,6 +1,7 @@
 package ignored
 
 import (
+	"context"
 	"path"
 
 	"lockbox/internal/rules/folder"
@@ -20,7 +21,7 @@ type Sorter struct {
 
 type sortedDir struct {
 	path  string
-	rules ignore.Rules
+	rules ruling
 	// unruled says why the rules are not known.
 	unruled error
 	// mixed says that the private side may have something there.
@@ -36,7 +37,7 @@ func (s *Store) NewSorter(drain func()) *Sorter { return &Sorter{store: s, drain
 func (s *Sorter) AwaitsRules() bool { return s.stale }
 
 // Sort returns the side that takes the next item, once that side has its parents.
-func (s *Sorter) Sort(name string, isDir bool) (Side, error) {
+func (s *Sorter) Sort(ctx context.Context, name string, isDir bool) (Side, error) {
 	if s.stale {
 		s.drain()
 		s.dirs, s.stale = nil, false
@@ -49,6 +50,14 @@ func (s *Sorter) Sort(name string, isDir bool) (Side, error) {
 		return Shared, nil //nolint:nilerr // The item's plan reports a bad path.
 	}
 	dir, on := s.dir(parentOf(name)), Shared
+	if s.store.awaits(dir.rules, name, isDir) {
+		if err := s.store.awaitGaps(ctx, func(p *gap) bool { return p == dir.rules.gap }); err != nil {
+			return on, err
+		}
+		s.drain()
+		s.dirs = nil
+		dir = s.dir(parentOf(name))
+	}
 	if covered := dir.rules.Cover(name, isDir); covered || dir.mixed || dir.unruled != nil {
 		at, err := s.store.sides.find(folder.DirID{}, name)
 		if err != nil {

@@ -12,9 +12,6 @@ import (
 
 const maxCopies = 16
 
-// asideName is where vim and Emacs move a rules file before they write the next.
-const asideName = ignore.FileName + "~"
-
 var (
 	errLinkLeaves    = errors.New("it is a link that leaves the folder or is absolute, so make it a relative link or a file")
 	errLinkLoops     = errors.New("it is a link that leads in a circle")
@@ -32,13 +29,20 @@ type source struct {
 // the rest are conflict copies.
 type level struct {
 	dir     string
+	file    Entry // what is at the name, which may be a link
 	sources []source
 	via     []string // the paths that links lead through
+	gap     *gap
+}
+
+// missing reports whether the file itself is not there, or what its link leads to.
+func (l *level) missing() bool {
+	return l.sources == nil || l.sources[0].ConflictOf != "" || errors.Is(l.sources[0].err, errNoTarget)
 }
 
 // level finds the rules file of a directory. shared and private are the directory on each
-// side, and zero where that lacks it. saving says whether an editor may be replacing the file.
-func (t trees) level(dir string, shared, private *Entry, saving func(folder.DirID) bool) (l level) {
+// side, and zero where that lacks it.
+func (t trees) level(dir string, shared, private *Entry, g *gaps) (l level) {
 	l.dir = dir
 	var found []Entry
 	if shared.IsDir() {
@@ -47,11 +51,22 @@ func (t trees) level(dir string, shared, private *Entry, saving func(folder.DirI
 	if found == nil && private.IsDir() {
 		found = versionsAt(t.private.At(private.Dir), ignore.FileName, Private)
 	}
-	if found == nil && shared.IsDir() && saving(shared.Dir) {
-		found = versionsAt(t.shared.At(shared.Dir), asideName, Shared)
+	if l.add(t, dir, found, 0); found != nil {
+		l.file = found[0]
 	}
-	l.add(t, dir, found, 0)
+	if shared.IsDir() {
+		l.gap = g.see(t.shared, shared.Dir, &l)
+	}
 	return l
+}
+
+// levelOf is level for a shared directory, if that shows.
+func (t trees) levelOf(id folder.DirID, g *gaps) (l level, shown bool) {
+	dir, shown, _ := t.shared.DirPath(id)
+	if shown {
+		l = t.level(dir, &Entry{Meta: folder.Meta{Kind: folder.Dir, Dir: id}}, &Entry{}, g)
+	}
+	return l, shown
 }
 
 // versionsAt returns the file or link that a view has at a name, and its conflict copies.
@@ -110,7 +125,7 @@ func (l *level) follow(t trees, dir, target string, hops int) error {
 }
 
 // levels returns the rules files from the root down to a directory, which need not exist.
-func (t trees) levels(dir string, saving func(folder.DirID) bool) (levels []level) {
+func (t trees) levels(dir string, g *gaps) (levels []level) {
 	shared, private := Entry{Meta: folder.Meta{Kind: folder.Dir}}, Entry{}
 	if t.private != nil {
 		private = shared
@@ -125,11 +140,23 @@ func (t trees) levels(dir string, saving func(folder.DirID) bool) (levels []leve
 			descend(t.shared, &shared, path.Base(dir))
 			descend(t.private, &private, path.Base(dir))
 		}
-		if l := t.level(dir, &shared, &private, saving); l.sources != nil {
+		if l := t.level(dir, &shared, &private, g); l.sources != nil || l.gap != nil {
 			levels = append(levels, l)
 		}
 	}
 	return levels
+}
+
+// rulesPaths returns where the rules for a directory are, or would be.
+func rulesPaths(dir string, levels []level) []string {
+	paths := []string{ignore.FileName}
+	for _, above := range lineage(dir) {
+		paths = append(paths, path.Join(above, ignore.FileName))
+	}
+	for i := range levels {
+		paths = append(paths, levels[i].via...)
+	}
+	return paths
 }
 
 // appendKey appends what differs whenever the level's rules may.

@@ -6,7 +6,8 @@
 // their files at the paths that users see.
 //
 // A file is ignored if it is on the private side. The rules choose the side once, when the
-// file is made, and no change to them moves it. Only its user does.
+// file is made, and no change to them moves it. Only its user does. For a file that is made
+// while they are being replaced, the choice waits for the new ones: see gap.
 package ignored
 
 import (
@@ -23,8 +24,9 @@ type Entry = folder.Entry
 
 // A Store joins the two sides. It is safe for concurrent use.
 type Store struct {
-	sides *sides
-	start func() (*replica.Replica, error)
+	sides   *sides
+	start   func() (*replica.Replica, error)
+	release func(Selection)
 
 	// mu is read-locked from choosing a side until that has answered. It is locked to
 	// move mirrors, and to hand files over to the shared side.
@@ -45,7 +47,7 @@ type watcher = func(dir folder.DirID, name string)
 // called when the first file is ignored. With neither, nothing ever is.
 func New(shared, private *replica.Replica, start func() (*replica.Replica, error)) *Store {
 	s := &Store{sides: &sides{shared: shared}, start: start, watchers: map[*watcher]struct{}{}}
-	s.mirrors, s.rules = newMirrors(s.sides), newRulebook(s.sides)
+	s.mirrors, s.rules = newMirrors(s.sides), newRulebook(s.sides, func(held Selection) { s.release(held) })
 	s.review = newReview(s.sides, s.rules)
 	shared.Watch(func(dir folder.DirID, name string) {
 		s.rules.changed(dir, name)
@@ -59,6 +61,10 @@ func New(shared, private *replica.Replica, start func() (*replica.Replica, error
 	}
 	return s
 }
+
+// OnRelease must be called before any write. send is given the files that were held while
+// their rules were missing, and must not use the folder. Locate drops those that are to stay.
+func (s *Store) OnRelease(send func(Selection)) { s.release = send }
 
 // Replica returns one side. The private one is nil until a file is ignored.
 func (s *Store) Replica(on Side) *replica.Replica { return s.sides.replica(on) }

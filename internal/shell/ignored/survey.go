@@ -102,7 +102,7 @@ func (s *survey) look(id folder.DirID, fn func(folder.View)) (dir string, rules 
 	if err != nil || !ok {
 		return "", rules, false
 	}
-	rules = s.rules.within(dir, 0)
+	rules = s.rules.within(dir, 0).Rules
 	return dir, rules, s.on == Private || !rules.Empty()
 }
 
