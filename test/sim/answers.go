@@ -94,10 +94,12 @@ func (p *process) checkAnswers() {
 	}))
 }
 
-// doubtsAbsence reports whether a device would neither deny nor list away any name that a
-// save gives. Of one that gives none, or whose directories it lacks, it must not vouch for the folder.
+// doubtsAbsence reports whether a device would neither deny nor list away any name that a save
+// gives. Without its header the device cannot know those, and must vouch for no name.
 func doubtsAbsence(r *replica.Replica, t *folder.Tree, s *save) bool {
-	if v := t.Get(s.last.Dot); v != nil && v.Kind != folder.Stub && v.Kind != folder.Cuts {
+	if v := t.Get(s.last.Dot); v == nil {
+		return r.DoubtAt(folder.DirID{}, "", folder.OneName) != nil
+	} else if v.Kind != folder.Stub && v.Kind != folder.Cuts {
 		for _, l := range v.Names() {
 			if _, _, known := t.DirPath(l.Parent); known && (r.DoubtAt(l.Parent, l.Name, folder.OneName) == nil || r.DoubtAt(l.Parent, "", folder.Entries) == nil) {
 				return false
