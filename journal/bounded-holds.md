@@ -71,6 +71,30 @@ With the second row, a million took 186 s, and a join before the removal 43 s. T
 a file's three changes take a few dozen lookups and writes, and none stands out. To meet the goal it would have to take the current files first and history afterwards, which needs a checkpoint made on demand.
 A later profile, and two small gains, are in [slower than 0.1.1](slower-than-0.1.1.md#a-new-device-after-a-restore).
 
+### Taking the current files first
+
+This was tried, and not kept. No checkpoint is made after a removal and a restore, since only stubs count as needless and the removed files are still history. Two lines make history count too.
+The feed then needs ten more to send what the checkpoint calls dead after it has said that the pull is answered.
+
+The counts are for 50,000 files and two members in one process, and stop when the newcomer is filled. The times are from `lockbox-lab bench million`, on a machine with a load of about 60 on 32 cores. They are CPU seconds on all devices, and every run is shown.
+
+| | Headers entered | Versions shown | MB received | 50,000 files | 100,000 files |
+|---|---|---|---|---|---|
+| A join before the removal | | | | 4.4, 4.7, 4.2 | 7.8 to 9.6, in eight runs |
+| As it is | 102,153 | 101,002 | 84.6 | 11.2 | 22.1, 27.7 |
+| With the checkpoint | 102,153 | 50,501 | 84.5 | 9.0 | 25.8, 20.7 |
+| And history last | 50,501 | 50,501 | 46.9 | 7.7 | 12.6, 14.6 |
+| And no history at all, as a bound | | | | | 12.2, 28.3 |
+
+The checkpoint alone gains nothing that the spread does not hide. With history last the join costs about 1.6 times the first row, in place of 2.8. From 30 s that suggests about 50 s at a million, which was not run.
+The 28.3 is probably a join that came before the checkpoint. That was not checked, and nothing makes a newcomer wait for one.
+
+It is not safe. A device that has taken on a checkpoint reports all the headers under it, so nothing asks again for history that has not come. With the link cut just after the fill, the newcomer ended with none of the 50,501 past versions,
+and did not know. A replacement laptop is the very device on which a thief's changes are undone. More checkpoints would also leave more returning devices to a signer's word, in place of the headers that say who deleted what.
+
+To keep it, a device would have to remember which members have given it their history, ask again by spans, and refuse an undo until then. That is a new request on the wire and a new state, for a goal that it would probably still miss.
+By reading, the same cut can already cost a newcomer part of the history under an ordinary checkpoint, though there most of it comes before the current files.
+
 ## Small files
 
 Thirty times Syncthing leaves 17 µs a file to each serial stage. On the 8-core machine the sender's lock took about 43:

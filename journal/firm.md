@@ -92,20 +92,36 @@ A join looked like an erasure, and so the doubt after a refill held while a smal
 | Doubt only while small files are coming. | An emptied device would again deny a synced file. |
 | Doubt only the names that wait. | It is the better rule, but every caller of `Doubt` would have to name its path. |
 | No new device doubts. | Two other members may have synced the save, and lost its mark. |
-| **`join` marks the store, and a circle's second device does not doubt.** | Chosen. Nothing can have been synced without it. |
+| **`join` marks the store, and a circle's second device does not doubt.** | Chosen at first, since nothing can have been synced without it. [The names have replaced it](#doubting-only-the-names-that-wait). |
 
 The reader's first guess was that listings waited for nothing, and could just go ahead. They would have been refused.
 
 These were suspected, and read as sound without a new test: envelopes opened ahead of their turn (they are opened again unless the very same table is in force), a burst's held deletions,
 a blocked copy that nothing clears, the recursion in `Plan.follow`, the new rows in an index of format 2, and the key of the pins. No lost file, data race or way round a gate was found. The changes to congestion control and the mount's courier were only skimmed.
 
-Still open:
+### Doubting only the names that wait
 
-- A third device, or one that returns, still waits as above if it joins during such an upload. The simulator's joins do not mark the store.
-- A backup that is made between a join and the first fill keeps the mark. Restored, it does not doubt, and nor does any filled backup that is not found to be old.
-- Unproved: in a folder with ignore rules, a doubt that lasts until an absent member returns refuses every new file, though no rules file is among what waits.
-  While such a doubt's content is coming, `put` and `rm` of existing files wait for it too.
-- Unproved: the answer to a pull ranks below the backlog, so a new device may list late if thousands of large files have one copy.
+A doubt of the whole folder stops all work, so it had been kept as short as possible, and each way of shortening it could deny a synced save. It began only once the waiting version was whole.
+It ended with a broken link, or a restart. A second device had none, by a mark that a backup could keep. And a third device still waited for the whole download.
+
+| Option | Why not |
+|---|---|
+| Give effect to what the witness shows, and fetch it on demand. | It needs no doubt at all. But an unsynced edit would hide a readable version, and go back when its holder left. That is the rule which this page replaced. |
+| List the waiting names, and make only their lookups wait. | A waiting rename would list both names, and `ls -l` would wait anyway. |
+| Doubt at every start, which would cover a backup that is not found to be old. | A laptop that starts during its desktop's upload could not list that directory. That is common, and the fault needs a restore and a lost mark together. |
+| The author says which saves it cannot have called synced. | Only it knows, and it needs a new field on the wire. |
+| **Doubt the names that the waiting versions would change, for as long as a member has content that may let them show.** | Chosen. |
+
+`folder.Unshown` maps the waiting versions to names and directories, a step at a time, and an answer says whether it rests on one name, a listing or a subtree. Ignore rules are in doubt only if a rules file on the path waits.
+The set is in the index, which is saved before the store is called filled. The mark, `replica.Join` and the rule about whole versions are gone, so the simulator's joins are now the real ones.
+
+The price is that a second device waits to list a directory into which a program was saving large files as it first started, until those have come. With three files of 10 MB at 1 MB/s that listing took about 20 s, and every other
+command under 1 s. If the author goes away meanwhile, those names are refused until it returns or is evicted. `conflicts`, an undo and a list of deletions still wait for all.
+
+A device that joins again under a new key did not know its earlier saves for its own. It now doubts those that its old index has without content or mark, as an emptied author does.
+
+**The answer to a pull did rank below the backlog.** With 40 files of 1 MiB that had one copy, a new device listed after 42.8 MB. While a peer does not call itself whole, its pull now shares the uplink with the backlog, and the test allows a tenth of that.
+Other pulls keep their rank, or a third member would take half the uplink from an import's first copies.
 
 ## Changes that follow a lost save
 
@@ -115,7 +131,7 @@ Four causes are fixed, each with a test in `replica/waiver_test.go`. Each left f
 |---|---|
 | A device shows its own change at once. The save that it follows is then lost, and its author has been removed, so nobody waives it. | A device waives a former member's save that nobody holds, if a change in effect there follows it. A ref that is merely waiting for its objects frees nothing. Taking the change back instead would hide a user's own save. |
 | A rename went back to waiting with its lost file, and what it had replaced stayed hidden. | That shows again. |
-| A power cut took a save's header and left its waiver, which then named nothing. | The waiver is applied when the save comes. It is remembered only until the next restart. |
+| A power cut took a save's header and left its waiver, which then named nothing. | The waiver is applied when the save comes. The index remembers it meanwhile. |
 | The author looked for lost saves while one was being fetched, and never again. | A fetch that is given up has it look again. |
 
 Two more causes needed a change of format.
@@ -149,7 +165,7 @@ The simulator had an excuse for such copies, used 11 times in 2,000 schedules. W
 | Cause | Now |
 |---|---|
 | A start looked for the content of waiting versions, but left placeholders for later. What followed one waited meanwhile. | It looks at the placeholders that something follows. |
-| A replay staged a save that had shown before the checkpoint came, since it followed a dead version. | The checkpoints' file lists what had taken effect. A save that arrives during the write of that file is still missed, until the next snapshot. |
+| A replay staged a save that had shown before the checkpoint came, since it followed a dead version. | The checkpoints' file lists what had taken effect. A save that arrives during the write of that file is no copy until a second write lists it. |
 | A full disk refused the marks, and nothing cleared the copy once it had room. | Finding room does. |
 
 Later sweeps found two more, both where a header counts as a copy. The move of a file whose bytes nobody has was in no report's content, and so could not be blocked. And a digest could prove a peer's
@@ -194,8 +210,7 @@ Each fix has a test that fails without it.
 | Denies a save (101864695) | A waiver in the replay took a placeholder out of the doubt. And an emptied author waived a save that an absent member held. | Such an author waits for every member, as an erased one does. |
 | Changes with one copy (102305701, 102507512, 102522004) | The cut that was written with a lost edit stays pending, and shown on its author. `sync` never returned. | It has nothing to sync. Taking it back would lose the mark that it overwrote. |
 
-Seed 10025918, where a refilled device denied a file that was whole on it, had been left because a cache may never fetch what the file follows. The doubt now lasts only while that content is wanted, and offered.
-Doubting for every waiting version was not tried: a device that joins during a long upload could then create no file.
+Seed 10025918, where a refilled device denied a file that was whole on it, had been left because a cache may never fetch what the file follows. The doubt now lasts only while that content is wanted, and [is for single names](#doubting-only-the-names-that-wait).
 
 | Check | What was wrong with it | What it takes now |
 |---|---|---|
@@ -255,8 +270,8 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 - A device that joins again can bring back a linked file twice, as links and as a copy, if the members in reach have never had its bytes (seed 1080 on fefc700). The copy stays when the original arrives.
   See [Three more seeds](file-identity.md#three-more-seeds).
 - Content that comes with another version is noticed only some seconds later, and only if no member is known to hold it or one in reach offers it. Until then its copy is not counted.
-- Marks are durable a moment after the content. If a device loses its content and power in that moment, and then joins again, it can serve the version before a synced one until the content has come.
-- A refilled device doubts an absence only once the waiting version is whole on it, or is its own. Until then it can deny another's unmarked save that is too large to be waited for.
+- A backup that is restored, and is not found to be old, has no doubt of absent names. It can deny a large synced save whose mark the other holder has lost in a power cut, until that has come.
+- A refilled device that has no room for a waiting save stops doubting its name.
 - A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.
 - An eviction on a full disk gives up the reserve while it writes, and now takes its part back at once. It used to wait for upkeep, and a device whose disk filled again meanwhile stopped at every start
   (seed 300030489 on fefc700, "the devices never go quiet"). That can still happen if another program takes the space during the write, or if too little is left to take back.

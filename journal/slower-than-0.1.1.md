@@ -86,7 +86,7 @@ Envelopes are now opened while earlier frames are entered, as their signatures a
 
 Each gains about a tenth, which is within the spread. Together they were faster in all three rounds, by 7 to 25%. A million was not run again.
 
-The goal of 40 s at a million is still missed by far. Every file is shown, taken out and shown again, so the join takes about three times as long as before the removal. [Taking the current files first](bounded-holds.md#a-new-device-after-a-removal-and-a-restore) remains the only way that we see.
+The goal of 40 s at a million is still missed by far. Every file is shown, taken out and shown again, so the join takes about three times as long as before the removal. [Taking the current files first](bounded-holds.md#a-new-device-after-a-removal-and-a-restore) remains the only way that we see. [It was tried](bounded-holds.md#taking-the-current-files-first), and loses history when a link is cut.
 
 ## Small and large files
 
