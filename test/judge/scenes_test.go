@@ -17,6 +17,7 @@ var (
 	noteCopy = trace.Item{Path: note.Path, Sum: "n1"}
 
 	undoLeaves = func(items ...trace.Item) doctor { return all(raided, adds(1, items...), adds(2, items...)) }
+	undoLacks  = all(undoLeaves(tax), func(t *trace.Trace) { t.Undos[0].Calls = []trace.Call{call(1550, "a", trace.NotHere)} })
 	// In round 2, b starts while hub1 is down, and cannot be read.
 	keptWaiting  = all(killed(2040, 2200, "hub1"), killed(2050, 2060, "b"), reads(2100, "b", failed, note))
 	keepsOldName = all(renames(note.Path, moved.Path), adds(1, trace.Item{Path: moved.Path, Sum: "n1"}))
@@ -42,6 +43,8 @@ var sceneFaults = []fault{
 	{"an undo leaves a ransom note", undoLeft, undoLeaves(tax, demand)},
 	{"an undo leaves the thief's version as a copy", undoLeft, undoLeaves(tax, taxSpoil)},
 	{"so too beside the owner's edit", undoLeft, all(undoLeaves(taxEdit, taxSpoil), ownerEdits(trace.Saved))},
+	{"an undo lacks content on a device with no cache", needlessError, all(undoLacks, cut(1540, 1590, "a", "b"))},
+	{"an undo on a cache lacks content with only the thief away", needlessError, all(undoLacks, cachedIn(1, "a"))},
 	{"an undo fails with no fault", needlessError, all(undoLeaves(tax), func(t *trace.Trace) { t.Undos[0].Calls = []trace.Call{call(1550, "a", failed)} })},
 
 	{"a seized home is exported", seizedOpen, all(seizes, loot(note.Sum))},
@@ -81,6 +84,7 @@ var sceneExcuses = []excuse{
 	{"an audit has restored it", cameBack, junkBack, restores(1900, junk)},
 	{"it was read back when its file was lost", markLost, marked, salvages(1, ok, "m")},
 
+	{"a member that may hold it was away", needlessError, all(undoLacks, cachedIn(1, "a")), cut(1540, 1590, "a", "b")},
 	{"the file is back", undoLost, undoLeaves(), undoLeaves(tax)},
 	{"its owner has edited it since", undoLost, undoLeaves(taxEdit), ownerEdits(trace.Saved)},
 	{"the owner's edit failed", undoLost, all(undoLeaves(tax), ownerEdits(trace.Saved)), ownerEdits(failed)},

@@ -16,6 +16,11 @@ func (j *judge) undos(a *trace.Audit) {
 		if u.Round > a.Round {
 			continue
 		}
+		for _, c := range u.Calls {
+			if u.Round == a.Round && c.Outcome == trace.NotHere && !j.undoMayLack(c, u.Thief) {
+				j.fail(needlessError, a.Round, "%s could not undo at %v: %s", c.Node, c.End, c.Detail)
+			}
+		}
 		edited := u.Edit != nil && !refused(u.Edit)
 		for _, item := range u.Before {
 			replaced := edited && u.Edit.New.Path == item.Path && items[u.Edit.New]
@@ -34,6 +39,14 @@ func (j *judge) undos(a *trace.Audit) {
 			}
 		}
 	}
+}
+
+// undoMayLack reports whether what an undo was to bring back may have been out of reach. Every
+// member had it before the theft, but for a cache, and the thief was never its only holder.
+func (j *judge) undoMayLack(c trace.Call, thief string) bool {
+	return j.cached(c.Node, c.Round) && slices.ContainsFunc(j.peers(c), func(peer string) bool {
+		return peer != thief && !j.linked(c.Node, peer, c.Start-hearing, c.End)
+	})
 }
 
 // outlives reports whether what every member had at the end of one round must be there at an audit.

@@ -205,7 +205,8 @@ func complaint(message string) trace.Outcome {
 		return trace.Removed
 	case strings.Contains(message, "no space left"), strings.Contains(message, "disk is full"):
 		return trace.NoSpace
-	case strings.Contains(message, "not on this device"), strings.Contains(message, "host is down"):
+	case strings.Contains(message, "not on this device"), strings.Contains(message, "host is down"),
+		strings.Contains(message, "only on members that are offline"), strings.Contains(message, "only once its content has come"):
 		return trace.NotHere
 	case strings.Contains(message, "damaged"), strings.Contains(message, "input/output error"):
 		return trace.Damaged
