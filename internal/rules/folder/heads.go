@@ -33,6 +33,10 @@ func (h heads) most(count func(*Version) uint32) *Version {
 	return slices.MinFunc(h, func(a, b *Version) int { return cmp.Or(cmp.Compare(count(b), count(a)), timeOrder(a, b)) })
 }
 
+// oneMove is what a change of names adds to their count. Settling a tie adds only 1, so that it
+// does not win over a rename that was made apart.
+const oneMove = 2
+
 func moves(v *Version) uint32   { return v.Moves }
 func touches(v *Version) uint32 { return v.Touches }
 

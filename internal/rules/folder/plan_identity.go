@@ -70,7 +70,7 @@ func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err
 		return victims, nil
 	}
 	backup, face := moved.describe(left[0])
-	m.Moves, m.Touches = backup.Moves+1, backup.Touches+1
+	m.Moves, m.Touches = backup.Moves+oneMove, backup.Touches+1
 	m.File, backup.File = backup.File, m.File
 	backup.SetOrigin(face.asOrigin())
 	i := p.draft(&backup, nil)

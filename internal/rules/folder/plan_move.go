@@ -211,7 +211,7 @@ func (p *Plan) renameDir(src, dst *node) error {
 	p.Subject = len(p.Drafts)
 	for _, d := range src.sub {
 		m := d.meta()
-		m.Parent, m.Name, m.Moves = dst.in.home().id, dst.name, m.Moves+1
+		m.Parent, m.Name, m.Moves = dst.in.home().id, dst.name, m.Moves+oneMove
 		p.draft(&m, d.heads)
 	}
 	return nil

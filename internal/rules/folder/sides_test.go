@@ -60,3 +60,17 @@ func TestEchoReplacesAVersionThatAWaitingOneHasNamedFirst(t *testing.T) {
 	}
 	b.wantText("f", "second")
 }
+
+// An edit settles a tie between two renames, but is no rename itself.
+func TestRenameBeatsAnEditThatOnlySettlesATie(t *testing.T) {
+	a, b := pair(t, "f")
+	b.move("f", "loser")
+	a.wait(time.Minute)
+	a.move("f", "winner")
+	b.pull(a)
+	a.move("winner", "last")
+	b.wait(time.Hour)
+	b.put("winner", "edited")
+	meet(a, b)
+	a.want("last=edited")
+}

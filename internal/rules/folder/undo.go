@@ -176,7 +176,7 @@ func (u *undo) rewind(h heads, past []*Version) (needless []*Version) {
 // file that has taken it since.
 func (u *undo) restore(lost, bad, good heads) {
 	shown := sides(lost)
-	if now := slices.Concat(bad, good); len(shown) == 1 && len(now) == 1 && likenessOf(&shown[0].meta) == likenessOf(&now[0].Meta) {
+	if now := slices.Concat(bad, good); len(shown) == 1 && len(now) == 1 && alike(&shown[0].meta, &now[0].Meta) {
 		return
 	}
 	at := shown[0].meta.link()
@@ -244,15 +244,10 @@ func (u *undo) newcomers(l Link, order uint64) slot {
 	})}
 }
 
-// A likeness is all that a user can see of a version.
-type likeness struct {
-	link  Link
-	body  body
-	mode  uint32
-	mtime int64
+// alike reports whether a user could see no difference between two versions.
+func alike(a, b *Meta) bool {
+	return slices.Equal(a.Names(), b.Names()) && a.body() == b.body() && Attrs{&a.Mode, &a.MTime, orEmpty(a.Xattrs())}.Describe(b)
 }
-
-func likenessOf(m *Meta) likeness { return likeness{m.link(), m.body(), m.Mode, m.MTime} }
 
 // takenUp reports whether another device has since changed the file that lost v.
 // all has that file's versions, by age.
@@ -275,7 +270,7 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 			return later.by.Deleted && !u.removed(later) && !u.t.Shown.Has(later.Dot) && (later.Kind != Dir && later.body() == v.body() ||
 				slices.ContainsFunc(all, func(honest *Version) bool { return !u.wrote(honest) && honest.link() == later.at }))
 		case later.isPutBack():
-			return slices.Contains(later.Replaces, v.Ref()) || later.Extra.Origin.ID == v.asOrigin().ID
+			return slices.Contains(later.Replaces, v.Ref()) || later.Extra.Origin.ID == v.asOrigin().ID && (v.Role != Touch || later.Role == Touch)
 		case later.Kind == Dir || o != nil:
 			return true
 		}

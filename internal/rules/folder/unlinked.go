@@ -88,7 +88,8 @@ func (m *Meta) keptNames(names []Link, lost map[[8]byte]uint32) []Link {
 func (p *part) relink(m *Meta, names []Link) {
 	old := m.Names()
 	m.setNames(names)
-	if m.Moves++; len(old) == 1 && m.extra().Unlinked == nil {
+	linked := func(v *Version) bool { return len(v.links()) > 0 }
+	if m.Moves += oneMove; len(old) == 1 && m.extra().Unlinked == nil && !slices.ContainsFunc(p.bodies, linked) {
 		return
 	}
 	lost := map[[8]byte]uint32{}

@@ -1,0 +1,54 @@
+package folder
+
+import (
+	"testing"
+	"time"
+)
+
+// stolen returns the time from which a device's changes are a thief's.
+func stolen(owner, thief *device) (since int64) {
+	meet(owner, thief)
+	thief.wait(time.Hour)
+	return thief.clock
+}
+
+// A file that only a link has kept gets an edit with any change of its names.
+func TestUndoGivesBackANameThatAnEditHasTaken(t *testing.T) {
+	a, thief := pair(t, "f")
+	thief.link("f", "g")
+	a.remove("f")
+	since := stolen(a, thief)
+	thief.remove("g")
+	meet(a, thief)
+	a.undo(thief, since)
+	a.wantText("g", "old")
+}
+
+// A touch that keeps a side's names has the same origin as the side's edit.
+func TestSecondUndoTellsATouchFromItsEdit(t *testing.T) {
+	a, thief := pair(t, "f")
+	a.move("f", "g")
+	a.put("g", "dropped")
+	thief.wait(time.Minute)
+	thief.put("f", "kept")
+	meet(a, thief)
+	a.remove(a.At(DirID{}).CopiesOf("g")[0].Path)
+	since := stolen(a, thief)
+	thief.chmod("g", 0o600)
+	later := thief.clock + 1
+	thief.put("g", "junk")
+	meet(a, thief)
+	a.undo(thief, later)
+	a.undo(thief, since)
+	a.wantText("g", "kept")
+}
+
+func TestRenameTakesANameThatALinkMadeApartHasGivenToo(t *testing.T) {
+	a, b := pair(t, "f")
+	a.move("f", "g")
+	b.link("f", "g")
+	b.put("f", "edited")
+	meet(a, b)
+	a.move("g", "h")
+	a.want("h=edited")
+}
