@@ -148,8 +148,13 @@ func (p *process) inReach() []*device {
 func (p *process) lostALastCopy() bool {
 	inReach := p.inReach()
 	return slices.ContainsFunc(p.w.ledger.saves, func(s *save) bool {
-		return s.text != nil && s.text.lostBy(p.device, p.w.watch.twin.waived().Intersect(s.versions)) && !s.text.heldByAny(inReach)
+		return s.text != nil && s.text.lostBy(p.device, p.w.watch.twin.waivedWith(s.text)) && !s.text.heldByAny(inReach)
 	})
+}
+
+// waivedWith returns the waived versions that have a text. A device that joins again writes its own of it.
+func (t twin) waivedWith(text *text) causal.Set {
+	return causal.SetOf(slices.DeleteFunc(slices.Collect(t.waived().All()), func(d causal.Dot) bool { return t[d].content.Sum != text.ref.Sum })...)
 }
 
 // lostBy reports whether d has had t and lost its disk since, and some version of t has been waived.

@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
 
 // Both holders of a listed file are killed. Only one whose copy was durable can have let it go as history.
 func TestAKillExplainsOnlyACopyThatWasNotDurable(t *testing.T) {
@@ -28,6 +33,16 @@ func TestAKillExplainsOnlyACopyThatWasNotDurable(t *testing.T) {
 		if got := text.whyListed([]*device{r.a, r.b}, false); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+func TestOnlyAWaiverOfTheSameTextExplainsItsLoss(t *testing.T) {
+	r := newRecord()
+	carrier, _ := r.add("put", "brought back", r.saved.text)
+	other, _ := r.put("other")
+	r.headers.enter(r.a, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: carrier.last.Dot}}, Strike: true, GivesUp: true}})
+	if len(r.headers.waivedWith(r.saved.text)) == 0 || len(r.headers.waivedWith(other.text)) > 0 {
+		t.Error("a waiver speaks for the text of the version that it names, and for no other")
 	}
 }
 
