@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/reseal"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
@@ -65,6 +66,18 @@ type Config struct {
 	Wake func(Job)
 	// Tap, if set, observes events. It must not block or call back.
 	Tap func(Event)
+}
+
+// inbox returns the key that peers wrap for.
+func (c *Config) inbox() hpke.PrivateKey {
+	if c.Inbox != nil {
+		return c.Inbox
+	}
+	return c.KEM[0]
+}
+
+func (c *Config) keys() reseal.Keys {
+	return reseal.Keys{Sign: c.Sign, KEM: c.KEM, Inbox: c.Inbox, Rand: c.Rand}
 }
 
 // Replica is safe for concurrent use.
@@ -139,7 +152,7 @@ func Open(cfg Config) (*Replica, error) {
 
 	err := checkUpgrade(cfg)
 	if err == nil {
-		err = rekey(r)
+		err = cfg.keys().Store(cfg.Disk, cfg.Tenure)
 	}
 	if err != nil {
 		return nil, err

@@ -226,7 +226,7 @@ func (s *snapshots) load() (err error) {
 		return err
 	}
 	var state []byte
-	if a.rows, state, err = table.Open(table.Config{Disk: cfg.Disk, Path: path.Join(dir, "table"), Key: cfg.indexKey(), Rand: cfg.Rand}); err != nil {
+	if a.rows, state, err = table.Open(table.Config{Disk: cfg.Disk, Path: path.Join(dir, "table"), Key: cfg.keys().TableKey(cfg.Tenure), Rand: cfg.Rand}); err != nil {
 		return err
 	} else if state != nil && state[0] > stateFormat {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")
