@@ -73,7 +73,7 @@ func (c *Checker) Check(r *Replica) error {
 
 // Describe returns a replica's state as text, for the trace of a failed test.
 func Describe(r *Replica) string {
-	if !r.mu.inner.TryLock() {
+	if !r.mu.TryLock() {
 		return "busy"
 	}
 	defer r.mu.Unlock()

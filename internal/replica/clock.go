@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"time"
+
+	"lockbox/internal/base/lock"
 )
 
 // Topic is a kind of change that callers can wait for.
@@ -19,7 +21,7 @@ const (
 
 // clock wakes whoever waits for a deadline or for a change.
 type clock struct {
-	mu  *mutex
+	mu  *lock.Mutex
 	cfg *Config
 	// next is the earliest moment at which some deadline passes.
 	next    time.Time

@@ -85,5 +85,5 @@
 //
 // One mutex guards the state. Once Open has returned it is never held over an
 // fsync, nor while the bodies of files are hashed or copied, nor for more than
-// MaxHoldRows of the index: see mutex.go.
+// MaxHoldRows of the index: see holds.go.
 package replica

@@ -52,8 +52,8 @@ func TestNoHoldOfTheLockGrowsWithTheFolder(t *testing.T) {
 	w, n := newWorld(t, "a", "b", "late")
 	a, b, late := n[0], n[1], n[2]
 	for _, d := range n {
-		d.mu.tap = func(e Event) {
-			if e.Rows > MaxHoldRows {
+		d.Replica.cfg.Tap = func(e Event) {
+			if d.cfg.Tap(e); e.Rows > MaxHoldRows {
 				t.Errorf("%s held the lock for %d rows:\n%s", d.name, e.Rows, debug.Stack())
 			}
 		}

@@ -232,6 +232,10 @@ func TestCheckpointThatComesDuringAnInstallRemovesNothingYet(t *testing.T) {
 	}
 
 	next, adopted := a.archive.log.Checkpoints()[0], make(chan struct{})
+	extra := 0
+	away.mu.Do(func() {
+		away.mu.Measure(func() int { return away.archive.rows.Touched() + extra }, folder.StepRows, func(int) {})
+	})
 	away.Replica.cfg.Tap = func(e Event) {
 		if e.Kind != VersionShown {
 			return
@@ -242,10 +246,10 @@ func TestCheckpointThatComesDuringAnInstallRemovesNothingYet(t *testing.T) {
 			away.checkpoints.Doomed.AddAll(away.checkpoints.local().Judge(next, nil).Doomed)
 			away.checkpoints.adopt(next)
 		})
-		for away.mu.waiting.Load() == 0 {
+		for !away.mu.Waiting() {
 			runtime.Gosched()
 		}
-		away.mu.began -= folder.StepRows // The install pauses at its next chance.
+		extra += folder.StepRows // The install pauses at its next chance.
 	}
 	away.mu.Do(away.checkpoints.removeDoomed)
 	<-adopted

@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
@@ -96,7 +97,7 @@ type Replica struct {
 	leases         leases
 	stride         stride
 
-	mu   mutex
+	mu   lock.Mutex
 	log  *circle.Log
 	book copies.Book
 
@@ -179,7 +180,7 @@ func Open(cfg Config) (*Replica, error) {
 		r.snapshots.close()
 		return nil, migrationFailed(cfg, err)
 	}
-	r.mu.measure(r.archive.rows, cfg.Tap)
+	r.measureHolds()
 	r.committer.begin()
 	r.catchUp.begin()
 	for job := range JobCount {

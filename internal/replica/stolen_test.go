@@ -221,7 +221,7 @@ func TestEvictionDoesNotWaitForTheEndOfAFrame(t *testing.T) {
 			first = false
 			go func() { defer close(evicted); a.evict(thief) }()
 		}
-		for a.mu.waiting.Load() == 0 && a.log.Live(thief.self) {
+		for !a.mu.Waiting() && a.log.Live(thief.self) {
 			time.Sleep(time.Millisecond) // until the eviction wants the lock
 		}
 	})()

@@ -1,7 +1,8 @@
-package replica
+package lock
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 func TestSavesOvertakeBulkWorkAtTheLock(t *testing.T) {
 	const saves, imports = 3, 5
 	for range 200 {
-		var m mutex
+		var m Mutex
 		var order []lane.Lane
 		var wg sync.WaitGroup
 		take := func(l lane.Lane) {
@@ -38,5 +39,22 @@ func TestSavesOvertakeBulkWorkAtTheLock(t *testing.T) {
 				t.Fatalf("the lock went to %v", order)
 			}
 		}
+	}
+}
+
+func TestPaceCutsWorkIntoSteps(t *testing.T) {
+	var m Mutex
+	var work int
+	var long []int
+	m.Lock()
+	m.Measure(func() int { return work }, 10, func(n int) { long = append(long, n) })
+	for range 7 {
+		work += 4
+		m.Pace()
+	}
+	Without(&m, func() int { work += 100; return 0 }) // This is in no hold.
+	m.Unlock()
+	if !slices.Equal(long, []int{12, 12}) {
+		t.Errorf("the long holds did %v", long)
 	}
 }

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+
+	"lockbox/internal/base/lock"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// MaxHoldRows bounds the rows of the index that one hold of the lock reads or writes, whatever
+// the size of the folder. A row takes one or two microseconds. Only a thief's flood, or the
+// repair of much damage, exceeds it.
+const MaxHoldRows = 8 * folder.StepRows
+
+// unlocked lets go of the lock while f runs.
+func unlocked[T any](r *Replica, f func() T) T {
+	return lock.Without(&r.mu, f)
+}
+
+// each yields those versions of a set that the tree still has, and lets go of the lock now
+// and then. The set may change meanwhile.
+func (r *Replica) each(dots causal.Set) iter.Seq[*folder.Version] {
+	return func(yield func(*folder.Version) bool) {
+		for d := range slices.Clone(dots).All() {
+			r.mu.Pace()
+			if v := r.archive.tree.Get(d); v != nil && !yield(v) {
+				return
+			}
+		}
+	}
+}
+
+// measureHolds has the lock pace long work by the rows of the index, and report long holds to the tap.
+func (r *Replica) measureHolds() {
+	r.mu.Measure(r.archive.rows.Touched, folder.StepRows, func(rows int) { r.health.tap(Event{Kind: LongHold, Rows: rows}) })
+}
