@@ -56,6 +56,14 @@ func (r *Replica) Do(job Job) (again time.Time) {
 	return time.Time{}
 }
 
+// Pause returns how long to rest before doing a job again at once. It takes no lock.
+func (r *Replica) Pause(job Job) time.Duration {
+	if job != CommitBulk || !r.committer.streaming.Load() {
+		return 0
+	}
+	return r.stride.pause(r.cfg.Now())
+}
+
 // reviewDeadlines has each part act on those of its deadlines that have passed.
 func (r *Replica) reviewDeadlines() {
 	r.archive.advance()

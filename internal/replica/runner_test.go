@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/shell/runner"
 	"lockbox/test/bubble"
 )
 
@@ -45,12 +46,8 @@ func TestOnlyBulkDataDelaysTheNextBulkCommit(t *testing.T) {
 	for data, want := range map[bool]time.Duration{false: 0, true: longBulkPause} {
 		_, b, _ := pingDuringSave(t)
 		bubble.Test(t, func(t *testing.T) {
-			u, cfg, before := &Runner{replica: b.Replica}, &b.Replica.cfg, b.committer.finished
-			cfg.Wake = func(job Job) {
-				if job == CommitBulk {
-					u.Wake(job)
-				}
-			}
+			u, before := runner.New(JobCount), b.committer.finished
+			b.Replica.cfg.Wake = u.Wake
 			ask := func() { u.Wake(CommitBulk) } // as another ping does
 			if data {
 				ask = b.committer.wakeBulk
@@ -58,12 +55,29 @@ func TestOnlyBulkDataDelaysTheNextBulkCommit(t *testing.T) {
 			for f := range b.peers.flows() { // The first commit wakes the link.
 				f.session.link = watchedLink{f.session.link, sync.OnceFunc(ask)}
 			}
+			w := &bulkCommitter{Replica: b.Replica}
 			start := time.Now()
 			b.committer.wakeBulk()
-			u.running.Wait()
-			if paused, commits := time.Since(start), b.committer.finished-before; paused != want || commits != 2 {
+			u.Start(w)
+			time.Sleep(time.Second)
+			u.Stop()
+			if paused, commits := w.last.Sub(start), b.committer.finished-before; paused != want || commits != 2 {
 				t.Errorf("with bulk data %t: %d commits, %v apart", data, commits, paused)
 			}
 		})
 	}
+}
+
+// bulkCommitter does none of a replica's other jobs.
+type bulkCommitter struct {
+	*Replica
+	last time.Time
+}
+
+func (w *bulkCommitter) Do(job Job) time.Time {
+	if job != CommitBulk {
+		return time.Time{}
+	}
+	w.last = time.Now()
+	return w.Replica.Do(job)
 }

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/shell/files"
+	"lockbox/internal/shell/runner"
 	"lockbox/internal/storage/identity"
 	"lockbox/internal/storage/store"
 )
@@ -29,7 +30,7 @@ type Device struct {
 	saving   sync.Mutex
 	latch    *Latch
 	replica  *replica.Replica
-	runner   *replica.Runner
+	runner   *runner.Runner[replica.Job]
 	files    *files.Folder
 	ignored  ignoredFiles
 	contacts contacts
@@ -118,13 +119,13 @@ func (d *Device) open(m mode) error {
 			return err
 		}
 	}
-	runner := replica.NewRunner()
+	jobs := runner.New(replica.JobCount)
 	cfg := h.replicaConfig(keys)
-	cfg.Wake, cfg.Tap, cfg.Salvage, cfg.Offline = runner.Wake, h.Tap, m == exporting, m != online
+	cfg.Wake, cfg.Tap, cfg.Salvage, cfg.Offline = jobs.Wake, h.Tap, m == exporting, m != online
 	if d.replica, err = replica.Open(cfg); err != nil {
 		return err
 	}
-	d.runner = runner
+	d.runner = jobs
 	if err := d.ignored.open(d, m); err != nil {
 		return err
 	}
@@ -137,7 +138,7 @@ func (d *Device) open(m mode) error {
 		}
 		return nil
 	}
-	runner.Start(d.replica)
+	jobs.Start(d.replica)
 	stillThere, err := h.presenceCheck()
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/ignored"
+	"lockbox/internal/shell/runner"
 	"lockbox/internal/storage/identity"
 	"lockbox/internal/storage/store"
 )
@@ -41,7 +42,7 @@ type ignoredFiles struct {
 	*ignored.Store
 	d       *Device
 	mode    mode
-	runner  *replica.Runner
+	runner  *runner.Runner[replica.Job]
 	changed chan struct{}
 }
 
@@ -129,19 +130,19 @@ func (g *ignoredFiles) save(keys *identity.Keys) error {
 }
 
 func (g *ignoredFiles) start(keys *identity.Keys) (*replica.Replica, error) {
-	h, runner := g.d.home, replica.NewRunner()
+	h, jobs := g.d.home, runner.New(replica.JobCount)
 	r, err := replica.Open(replica.Config{
 		Disk: g.disk(), Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(),
-		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None}, Wake: runner.Wake,
+		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None}, Wake: jobs.Wake,
 		Salvage: g.mode == exporting, Offline: true,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if g.runner = runner; g.mode == exporting {
+	if g.runner = jobs; g.mode == exporting {
 		return r, nil
 	}
-	runner.Start(r)
+	jobs.Start(r)
 	r.DialsSettled()
 	r.Watch(func(folder.DirID, string) { pace.Poke(g.changed) })
 	// Until the files are under the new keys they do not show, and a save at one of their
