@@ -158,7 +158,7 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 		return receipt, nil
 	} else if p != bulkPen {
 		r.joinBurst()
-		defer r.burst.end()
+		defer r.burst.End()
 		p = a.penFor(p, by)
 		err := a.write(p, by, drafts, receipt)
 		a.open[p].by, a.open[p].at = by, r.cfg.Now()
@@ -245,7 +245,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		receipt.add(v.Dot, made[i].Borrowed || !v.Content.Stored())
 		r.sender.push(v, made[i].lane)
 	}
-	if !r.burst.muted {
+	if !r.burst.Muted() {
 		r.sender.review()
 	}
 	receipt.last = versions[asked-1].Dot

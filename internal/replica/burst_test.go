@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lockbox/internal/rules/tempo"
 )
 
 func TestBurstIsCommittedAfterAMomentOrAWait(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	burst := func(prefix string) (last *Receipt) {
-		for i := range 2 * burstLength {
+		for i := range 2 * tempo.BurstLength {
 			last = n[0].put(fmt.Sprint(prefix, i), []byte(prefix))
 			w.settle()
 		}
@@ -19,7 +21,7 @@ func TestBurstIsCommittedAfterAMomentOrAWait(t *testing.T) {
 		return last
 	}
 	burst("unawaited")
-	w.now = w.now.Add(burstDelay)
+	w.now = w.now.Add(tempo.BurstDelay)
 	w.settle()
 	if s := n[0].Status(); s.Unsynced != 0 || n[1].Status().Files != s.Files {
 		t.Fatalf("after the delay the status is %+v", s)
@@ -32,7 +34,7 @@ func TestBurstIsCommittedAfterAMomentOrAWait(t *testing.T) {
 }
 
 func TestAWakeUpForSomethingElseDoesNotSendABurstsDeletions(t *testing.T) {
-	const files = 2 * burstLength
+	const files = 2 * tempo.BurstLength
 	w, n := newWorld(t, "a", "b")
 	for i := range files {
 		n[0].put(fmt.Sprint(i), nil)
@@ -43,8 +45,8 @@ func TestAWakeUpForSomethingElseDoesNotSendABurstsDeletions(t *testing.T) {
 		n[0].Do(Timers)
 		w.settle()
 	}
-	n[1].wantNames(files - burstLength)
-	w.now = w.now.Add(burstDelay)
+	n[1].wantNames(files - tempo.BurstLength)
+	w.now = w.now.Add(tempo.BurstDelay)
 	w.settle()
 	n[1].wantNames(0)
 }

@@ -46,7 +46,7 @@ func (c *committer) awaits(d causal.Dot) bool {
 func (c *committer) wake(l lane.Lane) {
 	if l == lane.Bulk {
 		c.wakeBulk()
-	} else if !c.r.burst.muted {
+	} else if !c.r.burst.Muted() {
 		c.r.cfg.Wake(CommitUrgent)
 	}
 }

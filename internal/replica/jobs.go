@@ -61,14 +61,14 @@ func (r *Replica) Pause(job Job) time.Duration {
 	if job != CommitBulk || !r.committer.streaming.Load() {
 		return 0
 	}
-	return r.stride.pause(r.cfg.Now())
+	return r.stride.Pause(r.cfg.Now())
 }
 
 // reviewDeadlines has each part act on those of its deadlines that have passed.
 func (r *Replica) reviewDeadlines() {
 	r.archive.advance()
 	r.peers.tick()
-	if r.burst.waiting() && r.clock.passed(r.burst.due) {
+	if at, any := r.burst.Due(); any && r.clock.passed(at) {
 		r.releaseBurst()
 	}
 	r.sender.review()

@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/tempo"
 	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/store"
@@ -232,3 +233,6 @@ func (all *leases) pinned(passing causal.Set) (refs []content.Ref) {
 	}
 	return refs
 }
+
+// Stride returns how many files an import should save in its next Change.
+func (l *Lease) Stride() int { return l.r.stride.Versions(l.r.cfg.Now(), 2*tempo.ShortStep) }

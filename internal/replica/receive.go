@@ -301,9 +301,9 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 func (f *flow) takeVersions(l lane.Lane, versions []*arrival) {
 	now, most := f.r.cfg.Now(), step
 	if l == lane.Bulk {
-		most = f.r.stride.versions(now, step)
+		most = f.r.stride.Versions(now, step)
 	} else if slices.ContainsFunc(versions, func(x *arrival) bool { return x.meta.Content.Stored() }) {
-		f.r.stride.noteSave(now)
+		f.r.stride.NoteSave(now)
 	}
 	for {
 		n := 0

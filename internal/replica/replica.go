@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/tempo"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/reseal"
 	"lockbox/internal/storage/sidecar"
@@ -95,7 +96,7 @@ type Replica struct {
 	moved          atomic.Uint64
 	sent, received atomic.Int64
 	leases         leases
-	stride         stride
+	stride         tempo.Stride
 
 	mu   lock.Mutex
 	log  *circle.Log
@@ -105,7 +106,7 @@ type Replica struct {
 	clock       clock
 	archive     archive
 	author      author
-	burst       burst
+	burst       tempo.Burst
 	sender      sender
 	committer   committer
 	wants       wants

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/tempo"
 	"lockbox/internal/shell/runner"
 	"lockbox/test/bubble"
 )
@@ -43,7 +44,7 @@ type watchedLink struct {
 func (l watchedLink) Wake(lane.Lane) { l.woken() }
 
 func TestOnlyBulkDataDelaysTheNextBulkCommit(t *testing.T) {
-	for data, want := range map[bool]time.Duration{false: 0, true: longBulkPause} {
+	for data, want := range map[bool]time.Duration{false: 0, true: tempo.LongPause} {
 		_, b, _ := pingDuringSave(t)
 		bubble.Test(t, func(t *testing.T) {
 			u, before := runner.New(JobCount), b.committer.finished

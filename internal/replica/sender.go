@@ -63,7 +63,7 @@ func (s *sender) saveOf(v *folder.Version, fresh bool) uplink.Save {
 func (s *sender) push(v *folder.Version, l lane.Lane) {
 	r := s.r
 	if l == lane.Urgent && v.Content.Stored() && v.Content.Size <= uplink.Small {
-		r.stride.noteSave(r.cfg.Now())
+		r.stride.NoteSave(r.cfg.Now())
 	}
 	for _, ref := range v.Replaces {
 		if !s.queue.Queued().Has(ref.Dot) {
@@ -72,10 +72,10 @@ func (s *sender) push(v *folder.Version, l lane.Lane) {
 			s.queue.Supersede(ref.Dot)
 		}
 	}
-	if r.burst.muted && !v.Content.Stored() {
-		r.burst.unqueued = append(r.burst.unqueued, v.Dot)
+	if r.burst.Muted() && !v.Content.Stored() {
+		r.burst.Hold(v.Dot)
 	} else {
-		s.add(v, l == lane.Urgent && !r.burst.muted)
+		s.add(v, l == lane.Urgent && !r.burst.Muted())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/tempo"
 )
 
 func TestBulkStepsAreShortOnlyWhileSavesAreMade(t *testing.T) {
@@ -14,7 +15,7 @@ func TestBulkStepsAreShortOnlyWhileSavesAreMade(t *testing.T) {
 		for _, n := range n {
 			lease := n.Lease(lane.Bulk)
 			defer lease.Release()
-			if got := lease.Stride(); (got == shortStep) != short {
+			if got := lease.Stride(); (got == tempo.ShortStep) != short {
 				t.Errorf("%s, %s takes steps of %d", when, n.name, got)
 			}
 		}
