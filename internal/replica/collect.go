@@ -34,7 +34,7 @@ func (s *space) collect() error {
 	// some that have then gone. Any later one takes it from these.
 	for range 2 {
 		passing := s.unkept()
-		roots, pins := r.archive.bodies().Minus(passing).Minus(marked), r.leases.pinned(passing)
+		roots, pins := r.archive.bodies().Minus(passing).Minus(marked), r.leases.Pinned(passing)
 		marked = marked.Union(roots)
 		err := unlocked(r, func() error {
 			for v := range r.archive.tree.Each(roots) {

@@ -18,9 +18,6 @@ import (
 const (
 	// maxHorizon bounds what a reader has asked for and not yet read.
 	maxHorizon = 8 << 20
-	// keptDemands bounds the chunks that are safe from collection because a reader has
-	// asked for them and not read them. They span more than maxHorizon.
-	keptDemands = 192
 	// reconnectTime is how long a read waits for a peer that has just been lost. Each
 	// change of membership ends all flows.
 	reconnectTime = 2 * time.Second
@@ -46,7 +43,7 @@ func (l *Lease) Get(id content.ChunkID, buf []byte) (_ []byte, err error) {
 	for range maxTries {
 		if buf, err = (local{l}).Get(id, buf); !errors.Is(err, ErrNotHere) && !errors.Is(err, ErrDamaged) {
 			if l.horizon.Load() > 0 {
-				l.r.leases.noteRead(l, id)
+				l.r.leases.NoteRead(&l.holder, id)
 			}
 			return buf, err
 		}
@@ -110,11 +107,11 @@ func (l *Lease) Demand(id content.ChunkID) <-chan struct{} {
 }
 
 func (l *Lease) demand(id content.ChunkID, on lane.Lane) *fetch.Demand {
-	r, file := l.r, l.r.leases.noteDemand(l, id)
+	r, file := l.r, l.r.leases.NoteDemand(&l.holder, id)
 	l.horizon.Store(max(1, min(maxHorizon, r.space.spare()/4)))
-	d, fresh := r.wants.fetcher.Demand(id, file.dot, on)
-	if fresh && (r.cache.parked.Has(file.dot) || r.wants.unfit.Has(file.dot)) {
-		r.cache.noteRead(file.dot, file.ref.Size)
+	d, fresh := r.wants.fetcher.Demand(id, file.Dot, on)
+	if fresh && (r.cache.parked.Has(file.Dot) || r.wants.unfit.Has(file.Dot)) {
+		r.cache.noteRead(file.Dot, file.Ref.Size)
 		r.space.notePassing()
 	}
 	return d
@@ -155,7 +152,7 @@ func (w *wants) reconnecting() bool {
 
 // explain says why some content is not here.
 func (l *Lease) explain(err error) error {
-	r, d := l.r, l.r.leases.file(l).dot
+	r, d := l.r, l.r.leases.File(&l.holder).Dot
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if stopped := r.health.check(); stopped != nil {

@@ -92,7 +92,7 @@ func (n *fence) settle() {
 		return
 	}
 	var gone causal.Set
-	open, granted := r.leases.open(), n.twice(n.leaving, func(f *flow) causal.Set { return f.yes })
+	open, granted := r.leases.Open(), n.twice(n.leaving, func(f *flow) causal.Set { return f.yes })
 	for v := range r.archive.tree.Each(granted) {
 		if r.pins.covers(v) {
 			r.pins.versions.Add(v.Dot) // or it would be offered again at once

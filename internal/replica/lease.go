@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +11,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/lease"
 	"lockbox/internal/rules/tempo"
 	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/fetch"
@@ -21,10 +21,11 @@ import (
 // Lease is a content.Store whose chunks are safe from collection until
 // Release. It is safe for concurrent use.
 type Lease struct {
-	r    *Replica
-	lane lane.Lane
-	hold store.Hold
-	put  atomic.Int64
+	r      *Replica
+	lane   lane.Lane
+	hold   store.Hold
+	holder lease.Holder
+	put    atomic.Int64
 	// streams has the jobs that Stream has begun. The replica's lock guards it.
 	streams  []*uplink.Job
 	streamed atomic.Bool
@@ -32,19 +33,6 @@ type Lease struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	horizon atomic.Int64
-}
-
-// leases holds what readers and editors have pinned.
-type leases struct {
-	mu   sync.Mutex
-	pins map[*Lease][]leased
-	// demanded has the chunks that each has asked peers for, and has yet to read.
-	demanded map[*Lease][]content.ChunkID
-	read     causal.Set
-	// noticed is the last step of the store's growth that space has been told of.
-	noticed atomic.Int64
-	// abandoned is set when a writer has let go of its chunks on a full disk.
-	abandoned atomic.Bool
 }
 
 // Lease returns a lease that writes on lane l, until it has written more than
@@ -111,12 +99,12 @@ func (l local) Get(id content.ChunkID, buf []byte) ([]byte, error) {
 
 // Pin keeps the content under ref. Call it inside the View or Change that found
 // ref, or while something else keeps it.
-func (l *Lease) Pin(ref content.Ref) { l.r.leases.add(l, leased{ref: ref}) }
+func (l *Lease) Pin(ref content.Ref) { l.r.leases.Add(&l.holder, ref, causal.Dot{}) }
 
 // PinEntry is Pin for a file that will be read. It tells the lease whom to ask for
 // what is not here. Call it inside View.
 func (l *Lease) PinEntry(e *folder.Entry) {
-	l.r.leases.add(l, leased{e.Content, e.Dot})
+	l.r.leases.Add(&l.holder, e.Content, e.Dot)
 	l.r.cache.opened(e.Version)
 }
 
@@ -127,111 +115,12 @@ func (l *Lease) Release() {
 	l.endStreams()
 	r.store.Chunks.Release(&l.hold)
 	if l.put.Load() > 0 && r.store.Reserve.Check() != nil {
-		r.leases.abandoned.Store(true) // This may be the very write that filled the disk.
+		r.space.abandoned.Store(true) // This may be the very write that filled the disk.
 		r.cfg.Wake(Upkeep)
 	}
-	r.leases.remove(l)
-}
-
-// leased is some content, and a version that has it, if one is known.
-type leased struct {
-	ref content.Ref
-	dot causal.Dot
-}
-
-func (all *leases) add(l *Lease, pin leased) {
-	if !pin.ref.Stored() {
-		return
+	if r.leases.Remove(&l.holder) {
+		r.cfg.Wake(Timers)
 	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if all.pins == nil {
-		all.pins = map[*Lease][]leased{}
-	}
-	all.pins[l] = append(all.pins[l], pin)
-}
-
-func (all *leases) remove(l *Lease) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if pins := all.pins[l]; all.demanded[l] != nil && pins[len(pins)-1].dot != (causal.Dot{}) {
-		all.read.Add(pins[len(pins)-1].dot)
-		l.r.cfg.Wake(Timers)
-	}
-	delete(all.pins, l)
-	delete(all.demanded, l)
-}
-
-// file returns what a lease has last pinned.
-func (all *leases) file(l *Lease) (last leased) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if pins := all.pins[l]; len(pins) > 0 {
-		last = pins[len(pins)-1]
-	}
-	return last
-}
-
-// noteDemand keeps a chunk for a while, and returns the file that it is of.
-func (all *leases) noteDemand(l *Lease, id content.ChunkID) leased {
-	file := all.file(l)
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if all.demanded == nil {
-		all.demanded = map[*Lease][]content.ChunkID{}
-	}
-	if ids := all.demanded[l]; len(all.pins[l]) > 0 && !slices.Contains(ids, id) {
-		all.demanded[l] = append(ids[max(0, len(ids)+1-keptDemands):], id)
-	}
-	return file
-}
-
-func (all *leases) noteRead(l *Lease, id content.ChunkID) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if i := slices.Index(all.demanded[l], id); i >= 0 {
-		all.demanded[l] = slices.Delete(all.demanded[l], i, i+1)
-	}
-}
-
-// takeRead returns the versions of which readers have fetched some and then let go.
-func (all *leases) takeRead() (dots causal.Set) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	dots, all.read = all.read, nil
-	return dots
-}
-
-// open returns the versions that are being read or edited.
-func (all *leases) open() (dots causal.Set) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, pins := range all.pins {
-		for _, pin := range pins {
-			if pin.dot != (causal.Dot{}) {
-				dots.Add(pin.dot)
-			}
-		}
-	}
-	return dots
-}
-
-// pinned returns what a collection must keep. Of the passing versions, which can be
-// fetched again, that is only the chunks that are about to be read.
-func (all *leases) pinned(passing causal.Set) (refs []content.Ref) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for l, pins := range all.pins {
-		for _, pin := range pins {
-			if !passing.Has(pin.dot) {
-				refs = append(refs, pin.ref)
-			}
-		}
-		for _, id := range all.demanded[l] {
-			refs = append(refs, content.Ref{ID: id})
-		}
-	}
-	return refs
 }
 
 // Stride returns how many files an import should save in its next Change.

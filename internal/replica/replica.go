@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/lease"
 	"lockbox/internal/rules/tempo"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/reseal"
@@ -95,7 +96,7 @@ type Replica struct {
 	// moved counts bytes and acknowledgements, for callers that time out.
 	moved          atomic.Uint64
 	sent, received atomic.Int64
-	leases         leases
+	leases         lease.Table
 	stride         tempo.Stride
 
 	mu   lock.Mutex

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/rules/folder"
@@ -42,6 +43,11 @@ type space struct {
 	// passing counts the bytes that readers have fetched since, of versions that are
 	// not wanted here.
 	passing int64
+
+	// noticed is the last step of the store's growth that has been acted on.
+	noticed atomic.Int64
+	// abandoned is set when a writer has let go of its chunks on a full disk.
+	abandoned atomic.Bool
 
 	periodAt time.Time
 	scrubbed int
@@ -135,7 +141,7 @@ func (s *space) finishBatch(b *store.Batch, err error) error {
 	if err = cmp.Or(err, b.Finish()); err != nil {
 		r.mu.Do(func() { r.health.diskError(err) })
 	}
-	if written := r.store.Chunks.Written(); r.leases.noticed.Swap(written/upkeep.MinGarbage) != written/upkeep.MinGarbage {
+	if written := r.store.Chunks.Written(); s.noticed.Swap(written/upkeep.MinGarbage) != written/upkeep.MinGarbage {
 		r.mu.Do(func() {
 			s.quietAt = r.cfg.Now().Add(quietTime)
 			s.due.within(r, Upkeep, quietTime)
@@ -172,7 +178,7 @@ func (s *space) work() time.Time {
 	defer r.mu.Unlock()
 	now := r.cfg.Now()
 	first, periodic := s.periodAt.IsZero(), !now.Before(s.periodAt)
-	if !s.due.rung(now) && !periodic && !r.wants.chunkLost.Load() && !r.leases.abandoned.Load() {
+	if !s.due.rung(now) && !periodic && !r.wants.chunkLost.Load() && !s.abandoned.Load() {
 		return earliest(s.due.at, s.periodAt)
 	} else if periodic {
 		s.periodAt = now.Add(upkeepPeriod)
@@ -180,7 +186,7 @@ func (s *space) work() time.Time {
 	if first {
 		s.quietAt = now.Add(quietTime)
 	}
-	if r.leases.abandoned.Swap(false) {
+	if s.abandoned.Swap(false) {
 		s.garbage.Release(1)
 	}
 	var errs []error

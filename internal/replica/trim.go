@@ -20,12 +20,12 @@ func (c *cacher) trim() {
 	if c.stuck = !r.space.urged && !r.space.collecting; len(r.fence.leaving) > 0 {
 		return
 	}
-	open, vouched := r.leases.open(), r.fence.vouchedFor(spare)
+	open, vouched := r.leases.Open(), r.fence.vouchedFor(spare)
 	_, expendable := c.ledger.Excess()
 	room := cache.Limits{Size: r.cfg.CacheSize, Shortfall: shortfall, Free: vouched.Union(expendable).Minus(open)}
 	if c.ledger.Due(room, r.archive.tree.Past) {
 		c.survey(spare, room)
-		open, vouched = r.leases.open(), r.fence.vouchedFor(spare)
+		open, vouched = r.leases.Open(), r.fence.vouchedFor(spare)
 	}
 	excess, expendable := c.ledger.Excess()
 	going := excess.Minus(open)

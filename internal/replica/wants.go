@@ -256,7 +256,7 @@ func (w *wants) tick() {
 		unheld, _ := r.book.Count(w.current.Union(w.large).Minus(w.expected.dots))
 		w.requeue(unheld)
 	}
-	if read := r.leases.takeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
+	if read := r.leases.TakeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
 		w.unchecked.AddAll(read) // They may be whole now.
 		w.sweepSoon()
 	}

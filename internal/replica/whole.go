@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/lease"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -62,7 +63,7 @@ func (r *Replica) lacks(d *folder.Draft) bool {
 // that is pinned under no version's name.
 func (l *Lease) Keep(e *folder.Entry) {
 	l.Pin(e.Content)
-	l.r.leases.add(l, leased{e.Content, e.Dot})
+	l.r.leases.Add(&l.holder, e.Content, e.Dot)
 }
 
 // Fetch brings all of an entry's content to this disk, and keeps it until Release. It
@@ -109,7 +110,7 @@ func (l *Lease) lacking(root content.Ref) (ids []content.ChunkID, size int64, er
 			}
 		}
 		level = nil
-		for batch := range slices.Chunk(lists, keptDemands/2) {
+		for batch := range slices.Chunk(lists, lease.KeptDemands/2) {
 			for _, list := range batch[1:] {
 				l.Expect(list.ID, true)
 			}
