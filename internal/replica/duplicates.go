@@ -77,6 +77,6 @@ func sameBytes(r *Replica, a, b *folder.Version) bool {
 		// A tree that repeats its chunks can take years to read.
 		chunks := map[content.ChunkID]bool{}
 		walker := r.stock.Walker(func(ref content.Ref) { chunks[ref.ID] = true })
-		return walker.Whole(a.Content) && walker.Whole(b.Content) && equalContent(lease.Local(), a.Content, b.Content, 2*len(chunks))
+		return walker.Whole(a.Content) && walker.Whole(b.Content) && content.Equal(lease.Local(), a.Content, b.Content, 2*len(chunks))
 	})
 }

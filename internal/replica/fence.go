@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"io"
 	"slices"
 	"time"
@@ -9,8 +8,6 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/content"
-	"lockbox/internal/storage/store"
 )
 
 const (
@@ -141,32 +138,9 @@ func (n *fence) answer() {
 			continue
 		}
 		held := q.Versions.Intersect(r.book.Content)
-		f.answerDue = &protocol.Copies{Number: q.Number, Versions: unlocked(r, func() causal.Set { return readBack(r, held) })}
+		f.answerDue = &protocol.Copies{Number: q.Number, Versions: unlocked(r, func() causal.Set { return r.stock.ReadBack(r.archive.tree.Each(held), &r.moved) })}
 		f.wake(lane.Urgent)
 	}
-}
-
-// readBack returns those of some versions whose chunks can all be read.
-func readBack(r *Replica, dots causal.Set) (sound causal.Set) {
-	var buf []byte
-	failed := false
-	reader := r.stock.Walker(func(ref content.Ref) {
-		var err error
-		buf, err = r.stock.Append(buf[:0], ref.ID)
-		failed = failed || err != nil && !errors.Is(err, store.ErrDamaged)
-		r.moved.Add(1)
-	})
-	for v := range r.archive.tree.Each(dots) {
-		reader.Whole(v.Content)
-	}
-	// A chunk that has failed its check is no longer listed.
-	counter := r.stock.Walker(nil)
-	for v := range r.archive.tree.Each(dots) {
-		if !failed && reader.Err == nil && counter.Whole(v.Content) {
-			sound.Add(v.Dot)
-		}
-	}
-	return sound
 }
 
 // appendVouching comes after the report, which says what is leaving.

@@ -355,19 +355,10 @@ func (w *wants) recheck() error {
 		if checked = checked.Union(held); len(held) == 0 {
 			return nil
 		}
-		var broken causal.Set
-		last := held.Len() <= step
-		walk := func() error {
-			walker := r.stock.Walker(nil)
-			for v := range r.archive.tree.Each(held) {
-				if !walker.Whole(v.Content) {
-					broken.Add(v.Dot)
-				}
-			}
+		last, walker := held.Len() <= step, r.stock.Walker(nil)
+		broken := unlocked(r, func() causal.Set { return walker.Broken(r.archive.tree.Each(held)) })
+		if walker.Err != nil {
 			return walker.Err
-		}
-		if err := unlocked(r, walk); err != nil {
-			return err
 		}
 		w.lose(broken.Intersect(r.archive.bodies()))
 		if last {

@@ -9,7 +9,6 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/lease"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -70,7 +69,7 @@ func (l *Lease) Keep(e *folder.Entry) {
 // fails as a read would, or at once with ErrNoRoomToEdit.
 func (l *Lease) Fetch(e *folder.Entry) error {
 	l.Keep(e)
-	lacking, size, err := l.lacking(e.Content)
+	lacking, size, err := l.r.stock.Absent(e.Content, l)
 	if err != nil || len(lacking) == 0 {
 		return err
 	}
@@ -89,45 +88,6 @@ func (l *Lease) Fetch(e *folder.Entry) error {
 		}
 	}
 	return nil
-}
-
-// lacking fetches the lists under root, a level at a time, and returns the other chunks
-// that are not here, with their size.
-func (l *Lease) lacking(root content.Ref) (ids []content.ChunkID, size int64, err error) {
-	// A reference may name part of a list, so lists are told apart by all of it.
-	met := map[content.Ref]bool{}
-	for level := []content.Ref{root}; len(level) > 0; {
-		var lists []content.Ref
-		for _, ref := range level {
-			if !ref.Stored() || met[ref] {
-				continue
-			}
-			// Asking also keeps it from a collection that began before the content was pinned.
-			if _, here := l.r.store.Chunks.Has(ref.ID); ref.Level > 0 {
-				met[ref], lists = true, append(lists, ref)
-			} else if !here {
-				met[ref], ids, size = true, append(ids, ref.ID), size+ref.Size
-			}
-		}
-		level = nil
-		for batch := range slices.Chunk(lists, lease.KeptDemands/2) {
-			for _, list := range batch[1:] {
-				l.Expect(list.ID, true)
-			}
-			for _, list := range batch {
-				sealed, err := l.Get(list.ID, nil)
-				if err != nil {
-					return nil, 0, err
-				}
-				children, err := content.Children(list, sealed)
-				if err != nil {
-					return nil, 0, err
-				}
-				level = append(level, children...)
-			}
-		}
-	}
-	return ids, size, nil
 }
 
 // Reach says whether a version's content could be fetched now. Call it inside View, or from

@@ -9,7 +9,7 @@ func Liar() Mutation {
 		{exchange, "contentDigest(b.Content, b.Blocked, i)", "contentDigest(b.Frontier.Dots(), nil, i)"},
 		{exchange, "setBucket(&p.Content, i, spansIn(b.Content, i))", "setBucket(&p.Content, i, spansIn(b.Frontier.Dots(), i))"},
 		{exchange, "if u.chains, u.dots = nil,", "n.Gained, n.Lost = b.Frontier.Dots(), nil\nif u.chains, u.dots = nil,"},
-		{fence, "return readBack(r, held)", "return q.Versions.Union(held)"},
+		{fence, "return r.stock.ReadBack(r.archive.tree.Each(held), &r.moved)", "return q.Versions.Union(held)"},
 		{fence, "a.Versions = a.Versions.Intersect(f.r.book.Content)", ""},
 		{fence, "two.Union(one.Intersect(has))", "among"},
 		{"replica/cache.go", "return none.Union(one)", "return nil"},
