@@ -43,7 +43,6 @@
 //	outbox.go   put the headers that it needs before it
 //	send.go     the gate out: wrap for today's members, at the last moment
 //	receive.go  the peer's gate in: check the epoch, verify, and archive it there
-//	parking.go  hold it there if it has overtaken a header that it needs
 //	relay.go    pass it on to the next member
 //	wants.go    get any chunks that did not come along
 //	commit.go   on each device: fsync, then add it to that device's report

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/envelope"
+	"lockbox/internal/rules/reorder"
 	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/fetch"
 )
@@ -47,7 +48,7 @@ type flow struct {
 	// filledAt is when the last full bulk frame left.
 	filledAt time.Time
 	// parked has the peer's versions that came before others that they need.
-	parked parking
+	parked reorder.Buffer[*arrival]
 
 	// Each lane's table is used by that lane's one reader or writer.
 	tableSent [lane.Count]bool

@@ -150,7 +150,7 @@ func (p *puller) pull(f *flow) {
 		pull.Have.AddSpan(causal.Span{Chain: s.Chain, From: 1, To: a.log.Frontier.Tip(s.Chain).Seq})
 	}
 	if pull.Again {
-		f.parked = parking{}
+		f.parked.Clear()
 	} else {
 		f.backoff = 0
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -329,14 +330,15 @@ func (f *flow) takeStep(l lane.Lane, versions []*arrival) (more bool) {
 			table := f.inbound[l].table
 			r.health.tap(Event{Kind: EnvelopeAccepted, Epoch: table.Epoch, Peer: f.session.peer, ID: x.Header.ID, Envelope: x.Envelope, Table: table})
 		}
-		if !in.offer(x) {
-			f.parked.add(x)
+		if e := x.Envelope; !in.offer(x) && f.parked.Add(x.Header.Dot, 1024+2*(len(e.Header)+len(e.Body)), x) {
+			// Its bytes are the frame's until now.
+			x.Envelope = envelope.Envelope{Header: bytes.Clone(e.Header), Proof: bytes.Clone(e.Proof), Body: bytes.Clone(e.Body)}
 		}
 	}
 	for moved := true; moved; {
 		moved = false
 		for other := range r.peers.flows() {
-			moved = other.parked.release(&in) || moved
+			moved = other.parked.Release(func(x *arrival) bool { return !in.full() && in.offer(x) }) || moved
 		}
 	}
 	// A full disk acknowledges nothing, and pulls again once it has room.
