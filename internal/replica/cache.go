@@ -64,11 +64,8 @@ func (c *cacher) begin() {
 
 // scarce returns those of some versions that fewer than two other members have.
 func (c *cacher) scarce(among causal.Set) causal.Set {
-	none, one := among, causal.Set(nil)
-	for _, p := range c.r.book.Peers {
-		none, one = none.Minus(p.Content), one.Minus(p.Content).Union(none.Intersect(p.Content))
-	}
-	return none.Union(one)
+	others := copies.Book{Peers: c.r.book.Peers}
+	return others.Thin(among)
 }
 
 func (c *cacher) needed(among causal.Set) causal.Set {
@@ -90,7 +87,7 @@ func (c *cacher) unsure() bool {
 }
 
 // excuses reports whether the cache has chosen not to hold a version's content.
-func (c *cacher) excuses(d causal.Dot) bool { return c.parked.Has(d) || c.r.fence.leaving.Has(d) }
+func (c *cacher) excuses(d causal.Dot) bool { return c.parked.Has(d) || c.r.fence.Leaving().Has(d) }
 
 // opened is called when a version is opened for reading.
 func (c *cacher) opened(v *folder.Version) {
@@ -129,7 +126,7 @@ func (c *cacher) noteRead(d causal.Dot, size int64) {
 func (c *cacher) forget(d causal.Dot) {
 	c.parked.Remove(d)
 	c.ledger.Forget(d)
-	c.r.fence.leaving.Remove(d)
+	c.r.fence.Forget(d)
 }
 
 // unkept returns the versions whose chunks need not stay.
@@ -158,7 +155,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 
 // makingRoom reports whether what does not fit now may fit soon.
 func (c *cacher) makingRoom() bool {
-	return c.on() && (!c.stuck || len(c.r.fence.leaving) > 0 || c.r.space.urged || c.r.space.collecting)
+	return c.on() && (!c.stuck || len(c.r.fence.Leaving()) > 0 || c.r.space.urged || c.r.space.collecting)
 }
 
 // work is the Cache job.
@@ -169,10 +166,10 @@ func (c *cacher) work() time.Time {
 	if c.due.rung(r.cfg.Now()) && r.health.usable() == nil && !r.cfg.Salvage {
 		r.pins.sort()
 		r.wants.poke()
-		r.fence.answer()
+		c.answer()
 		if c.on() {
 			c.rewant()
-			r.fence.settle()
+			c.dropGranted()
 			c.trim()
 		}
 		r.clock.signal(Progress)

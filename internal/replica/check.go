@@ -47,7 +47,7 @@ func (c *Checker) Check(r *Replica) error {
 	}
 	frontier, held := a.log.Frontier.Dots(), r.book.Content.Union(r.committer.undurable())
 	w := &r.wants
-	queued := w.current.Union(w.large).Union(w.history).Union(w.unfit).Union(w.fetcher.Dots()).Union(r.cache.parked).Union(r.fence.leaving)
+	queued := w.current.Union(w.large).Union(w.history).Union(w.unfit).Union(w.fetcher.Dots()).Union(r.cache.parked).Union(r.fence.Leaving())
 	for _, rule := range []struct {
 		broken string
 		dots   fmt.Stringer
@@ -59,7 +59,7 @@ func (c *Checker) Check(r *Replica) error {
 		{"admitted, and neither here, wanted nor forgotten", frontier.Minus(a.kept()).Minus(a.missing).Minus(a.log.Covered())},
 		{"current, and neither held nor wanted", tree.Shown.Intersect(frontier).Minus(held).Minus(queued).Minus(a.missing).Minus(a.stranded)},
 		{"current, and beyond the frontier for good", tree.Shown.Minus(frontier).Minus(a.stranded)},
-		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.leaving))},
+		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.Leaving()))},
 		{"waiting, though it has taken effect", tree.Waiting.Minus(a.firm.Waiting()).Minus(a.missing).Minus(a.log.Dead()).Minus(a.stranded)},
 		{"kept as the last whole version, and not past", r.earlier.dots.Minus(tree.Past)},
 		{"reported as held, and yet damaged", r.book.Content.Intersect(w.damaged)},
@@ -88,7 +88,7 @@ func Describe(r *Replica) string {
 		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"pending", a.firm.Pending()},
 		{"spared", a.firm.Spared()}, {"waived", a.firm.Waived()}, {"firm", r.book.Firm}, {"earlier", r.earlier.dots},
 		{"lost", r.snapshots.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit},
-		{"parked", r.cache.parked}, {"leaving", r.fence.leaving}, {"thin", r.book.Thin(a.owed())},
+		{"parked", r.cache.parked}, {"leaving", r.fence.Leaving()}, {"thin", r.book.Thin(a.owed())},
 	} {
 		if len(set.dots) > 0 {
 			fmt.Fprintf(&b, "\n    %s: %v", set.name, set.dots)

@@ -64,7 +64,7 @@
 //	earlier.go the last whole version, until its successor has come
 //	cache.go   with a limit on the cache, what is fetched; pins.go has what the user wants
 //	trim.go    what goes when the cache is over its size
-//	fence.go   drop a copy: stop vouching for it, then ask two peers for theirs
+//	drop.go    drop a copy: stop vouching for it, then ask two peers for theirs
 //
 // A start goes:
 //

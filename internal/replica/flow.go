@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
@@ -25,9 +26,9 @@ type flow struct {
 
 	exchange  // report.go
 	pulling   // pull.go
-	vouching  // fence.go
 	comparing // compare.go
 	lookups   lookups
+	vouching  fence.Peer
 
 	peer   uplink.Peer
 	outbox outbox
@@ -67,6 +68,7 @@ func newFlow(s *Session) *flow {
 	f := &flow{r: r, session: s, epoch: r.log.Epoch(), report: r.book.Peer(s.peer)}
 	f.exchange = exchange{digestsDue: true, pong: r.peers.pings}
 	f.outbox, f.feed = outbox{r: r, flow: f}, feed{r: r, flow: f}
+	f.vouching.Report = f.report
 	f.source = &fetch.Source{
 		Holds: func(d causal.Dot) bool { return f.report.Content.Has(d) },
 		Lacks: func(d causal.Dot, claimed bool) {

@@ -32,7 +32,7 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	r, a := l.r, &l.r.archive
 	own, _ := r.book.Count(a.firm.Pending().Minus(a.firm.Waived()).Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.committer.undurable()))
 	own = a.own(own.Minus(a.firm.Empty()).Minus(a.stranded))
-	own = own.Minus(r.wants.fetcher.Dots()).Minus(r.fence.leaving).Minus(r.erasure.awaited())
+	own = own.Minus(r.wants.fetcher.Dots()).Minus(r.fence.Leaving()).Minus(r.erasure.awaited())
 	_, undecided, orphaned := l.tweaks(own)
 	vain := l.vainRescues()
 	if len(undecided)+len(vain) > 0 {

@@ -219,7 +219,7 @@ func (p *Pins) Await(ctx context.Context, dots causal.Set) error {
 			return true, nil
 		case r.space.isFull():
 			return false, errNoRoom
-		case len(left.Intersect(w.coming().Union(r.committer.undurable()).Union(r.cache.parked).Union(r.fence.leaving))) > 0:
+		case len(left.Intersect(w.coming().Union(r.committer.undurable()).Union(r.cache.parked).Union(r.fence.Leaving()))) > 0:
 		case len(left.Intersect(w.unfit)) == 0 && !w.reconnecting():
 			return false, w.whoHas(left[0].First())
 		case len(left.Intersect(w.unfit)) > 0 && !r.cache.makingRoom():

@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
+	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
@@ -112,7 +113,7 @@ type Replica struct {
 	committer   committer
 	wants       wants
 	cache       cacher
-	fence       fence
+	fence       fence.Fence
 	pins        Pins
 	peers       peers
 	puller      puller
@@ -150,7 +151,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.health.r, r.archive.r, r.author.r, r.committer.r = r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
-	r.cache.r, r.fence.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r, r
+	r.cache.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r
 	r.sender.r, r.doubts.r = r, r
 
 	err := checkUpgrade(cfg)

@@ -103,7 +103,10 @@ func (f *flow) takeReport(d *protocol.Data) error {
 	if err := f.takeLookups(d); err != nil {
 		return err
 	}
-	if f.takeVouching(d); d.Ping > 0 {
+	if f.vouching.Take(d) {
+		r.cache.due.within(r, Cache, 0)
+	}
+	if d.Ping > 0 {
 		f.pinged, f.pingedAfter = d.Ping, r.committer.started+1
 		r.cfg.Wake(CommitBulk)
 	}

@@ -19,13 +19,13 @@ func (c *cacher) holdsWriters() bool {
 	switch {
 	case r.space.readable() >= 0 || r.health.usable() != nil || r.cfg.Salvage:
 		return false
-	case r.space.urged || r.space.collecting || len(r.fence.leaving) > 0:
+	case r.space.urged || r.space.collecting || len(r.fence.Leaving()) > 0:
 		return true
 	case c.barrenAt != c.changes:
 		c.due.within(r, Cache, 0)
 		return true
 	}
-	retrying := !c.stuck && r.fence.retreats == 1 // A second refusal may be one of many.
+	retrying := !c.stuck && r.fence.Refusals() == 1 // A second refusal may be one of many.
 	return retrying || r.wants.reconnecting() || c.handingOver()
 }
 

@@ -102,7 +102,7 @@ func (r *Replica) Status() Status {
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
 	}
-	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.leaving)
+	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.Leaving())
 	none, one := r.book.Count(absent)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
 	unfit := absent.Intersect(r.wants.unfit)
@@ -159,7 +159,7 @@ func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
 
 // Has reports whether all of v's content is on this disk. Call it inside View.
 func (r *Replica) Has(v *folder.Version) bool {
-	return r.committer.has(v.Dot) || r.fence.leaving.Has(v.Dot)
+	return r.committer.has(v.Dot) || r.fence.Leaving().Has(v.Dot)
 }
 
 // RestingOn counts the current files that would have fewer than two copies without some
@@ -171,7 +171,7 @@ func (r *Replica) RestingOn(ids []circle.DeviceID) map[circle.DeviceID]int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	files := r.archive.tree.Files
-	none := files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.leaving)
+	none := files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.Leaving())
 	one := files.Minus(none)
 	add := func(held causal.Set) (second causal.Set) {
 		second = one.Intersect(held)

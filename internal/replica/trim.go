@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 
+	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/cache"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
@@ -17,15 +18,15 @@ func (c *cacher) trim() {
 	c.barrenAt = -1
 	spare := c.count()
 	shortfall := c.shortfall()
-	if c.stuck = !r.space.urged && !r.space.collecting; len(r.fence.leaving) > 0 {
+	if c.stuck = !r.space.urged && !r.space.collecting; len(r.fence.Leaving()) > 0 {
 		return
 	}
-	open, vouched := r.leases.Open(), r.fence.vouchedFor(spare)
+	open, vouched := r.leases.Open(), fence.Vouched(spare, r.peers.vouchers())
 	_, expendable := c.ledger.Excess()
 	room := cache.Limits{Size: r.cfg.CacheSize, Shortfall: shortfall, Free: vouched.Union(expendable).Minus(open)}
 	if c.ledger.Due(room, r.archive.tree.Past) {
 		c.survey(spare, room)
-		open, vouched = r.leases.Open(), r.fence.vouchedFor(spare)
+		open, vouched = r.leases.Open(), fence.Vouched(spare, r.peers.vouchers())
 	}
 	excess, expendable := c.ledger.Excess()
 	going := excess.Minus(open)
@@ -35,14 +36,14 @@ func (c *cacher) trim() {
 		c.stuck = false
 	}
 	if going = going.Intersect(vouched); len(going) > 0 {
-		r.fence.raise(going)
+		c.askToDrop(going)
 		c.stuck = false
 	}
 	excess, _ = c.ledger.Excess()
 	if held := open.Intersect(vouched); len(held.Intersect(excess)) > 0 || shortfall > 0 && len(held) > 0 {
 		c.due.at = earliest(c.due.at, r.cfg.Now().Add(retryTime)) // They may be closed by then.
 	}
-	if shortfall > 0 && len(r.fence.leaving) == 0 && !r.space.urged {
+	if shortfall > 0 && len(r.fence.Leaving()) == 0 && !r.space.urged {
 		c.barrenAt = changes
 	}
 }
@@ -53,7 +54,7 @@ func (c *cacher) count() (spare causal.Set) {
 	r := c.r
 	held := r.book.Content.Intersect(r.archive.bodies())
 	spare = held.Minus(c.needed(held))
-	fresh := c.ledger.Count(spare, r.fence.leaving)
+	fresh := c.ledger.Count(spare, r.fence.Leaving())
 	c.ledger.Add(unlocked(r, func() (size int64) {
 		for v := range r.archive.tree.Each(fresh) {
 			size += v.Content.Size
@@ -67,22 +68,6 @@ func (c *cacher) count() (spare causal.Set) {
 // would have to fall back to.
 func (c *cacher) pastNeed(among causal.Set) causal.Set {
 	return among.Intersect(c.r.archive.history()).Intersect(c.r.book.Content)
-}
-
-// drop lets go of content that the device no longer vouches for. It lets go of the lock
-// meanwhile.
-func (c *cacher) drop(dots causal.Set) {
-	r := c.r
-	if len(dots) == 0 {
-		return
-	}
-	c.parked.AddAll(dots)
-	c.ledger.Dropped(dots)
-	for v := range r.each(dots) {
-		r.space.garbage.Release(v.Content.Size)
-	}
-	r.snapshots.soon()
-	r.space.collectSoon()
 }
 
 // shortfall returns how many bytes the disk lacks for what is needed, and for its

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
@@ -81,7 +82,7 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimou
 		for _, s := range r.peers.sessions {
 			if f := s.flow; f != nil && f.reported() && f.pong >= ping {
 				answers++
-			} else if until := earliest(latest(s.heard, askedAt).Add(silenceTime), askedAt.Add(answerTime)); s.member && r.cfg.Now().Before(until) {
+			} else if until := earliest(latest(s.heard, askedAt).Add(silenceTime), askedAt.Add(fence.AnswerTime)); s.member && r.cfg.Now().Before(until) {
 				r.clock.signalAt(until)
 				return false, r.health.usable()
 			}

@@ -388,7 +388,7 @@ func (w *wants) noteDamaged(dots causal.Set) {
 // requeue queues versions whose content may or may not be here. A copy that is about to be
 // dropped must not be vouched for again.
 func (w *wants) requeue(dots causal.Set) {
-	if dots = dots.Minus(w.fetcher.Dots()).Minus(w.r.fence.leaving); len(dots) == 0 {
+	if dots = dots.Minus(w.fetcher.Dots()).Minus(w.r.fence.Leaving()); len(dots) == 0 {
 		return
 	}
 	w.history.RemoveAll(dots)
