@@ -36,7 +36,7 @@ func (c *cacher) on() bool { return c.r.cfg.CacheSize > 0 }
 
 // soon is called whenever what is needed, or what is here, may have changed.
 func (c *cacher) soon() {
-	if c.changes++; c.on() || c.r.pins.sorting() {
+	if c.changes++; c.on() || c.r.pins.Sorting() {
 		c.due.within(c.r, Cache, reviewDelay)
 	}
 }
@@ -69,7 +69,7 @@ func (c *cacher) scarce(among causal.Set) causal.Set {
 }
 
 func (c *cacher) needed(among causal.Set) causal.Set {
-	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.versions)).Union(among.Intersect(c.r.earlier.dots))
+	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.Versions())).Union(among.Intersect(c.r.earlier.dots))
 }
 
 // unsure reports whether a member may be about to report for the first time in this
@@ -138,7 +138,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 		return true
 	}
 	if c.r.archive.live(v.Dot) {
-		if len(c.scarce(causal.SetOf(v.Dot))) > 0 || c.r.pins.covers(v) {
+		if len(c.scarce(causal.SetOf(v.Dot))) > 0 || c.r.pins.Covers(v) {
 			return true
 		}
 		if work := c.continuesWork(v); c.ledger.Admit(v.Dot, v.Content.Size, work, c.r.cfg.CacheSize, c.r.space.spare()) {
@@ -164,7 +164,7 @@ func (c *cacher) work() time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c.due.rung(r.cfg.Now()) && r.health.usable() == nil && !r.cfg.Salvage {
-		r.pins.sort()
+		r.pins.Sort()
 		r.wants.poke()
 		c.answer()
 		if c.on() {

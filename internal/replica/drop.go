@@ -44,9 +44,7 @@ func (c *cacher) dropGranted() {
 	var gone causal.Set
 	open, granted := r.leases.Open(), n.Granted(r.peers.vouchers())
 	for v := range r.archive.tree.Each(granted) {
-		if r.pins.covers(v) {
-			r.pins.versions.Add(v.Dot) // or it would be offered again at once
-		} else if !open.Has(v.Dot) {
+		if !r.pins.Claim(v) && !open.Has(v.Dot) { // Unclaimed, a pinned one would be offered again at once.
 			gone.Add(v.Dot)
 			n.Forget(v.Dot)
 			r.health.tap(Event{Kind: ContentDropped, ID: v.ID, Version: v})

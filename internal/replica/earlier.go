@@ -76,7 +76,7 @@ func (a *archive) standIns(edits []*folder.Version, among ...causal.Dot) (dots [
 }
 
 // meansToKeep reports whether a current version is to be here, however many others have it.
-func (a *archive) meansToKeep(v *folder.Version) bool { return !a.r.cache.on() || a.r.pins.covers(v) }
+func (a *archive) meansToKeep(v *folder.Version) bool { return !a.r.cache.on() || a.r.pins.Covers(v) }
 
 // unheld reports whether no member is known to have a version.
 func (a *archive) unheld(v *folder.Version) bool { return len(a.r.book.Holders(v.Dot)) == 0 }

@@ -24,7 +24,7 @@ func (w *wants) noteAge(v *folder.Version) {
 
 // rank is how pressing a fetch is, unless it is of a fresh save.
 func (w *wants) rank(v *folder.Version) fetch.Rank {
-	if w.r.archive.live(v.Dot) && (len(w.r.book.Holders(v.Dot)) < 2 || w.r.pins.versions.Has(v.Dot)) {
+	if w.r.archive.live(v.Dot) && (len(w.r.book.Holders(v.Dot)) < 2 || w.r.pins.Versions().Has(v.Dot)) {
 		return fetch.Needed
 	}
 	return fetch.Spare
@@ -47,7 +47,7 @@ func (w *wants) mostPressing(f *flow) (dots causal.Set, rank fetch.Rank) {
 			dots = dots.Minus(p.Content)
 		}
 	}
-	if pinned := offered.Intersect(r.pins.versions); len(dots) == 0 {
+	if pinned := offered.Intersect(r.pins.Versions()); len(dots) == 0 {
 		dots = pinned
 	} else if both := dots.Intersect(pinned); len(both) > 0 {
 		dots = both

@@ -19,6 +19,7 @@ import (
 	"lockbox/internal/rules/lease"
 	"lockbox/internal/rules/tempo"
 	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/pins"
 	"lockbox/internal/storage/reseal"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
@@ -114,7 +115,7 @@ type Replica struct {
 	wants       wants
 	cache       cacher
 	fence       fence.Fence
-	pins        Pins
+	pins        pins.Keeper
 	peers       peers
 	puller      puller
 	catchUp     catchUp
@@ -151,7 +152,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.health.r, r.archive.r, r.author.r, r.committer.r = r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
-	r.cache.r, r.pins.r, r.erasure.r, r.forfeits.r = r, r, r, r
+	r.cache.r, r.erasure.r, r.forfeits.r = r, r, r
 	r.sender.r, r.doubts.r = r, r
 
 	err := checkUpgrade(cfg)
@@ -177,7 +178,7 @@ func Open(cfg Config) (*Replica, error) {
 		err = r.snapshots.load()
 	}
 	if err == nil {
-		err = errors.Join(r.pins.load(), r.forfeits.load(), r.attic.open())
+		err = errors.Join(r.openPins(), r.forfeits.load(), r.attic.open())
 	}
 	if err != nil {
 		r.snapshots.close()

@@ -37,6 +37,6 @@ func (c *cacher) handingOver() bool {
 		h := f.session.theirs
 		takers += btoi(h != nil && !h.Full && !h.Caches)
 	}
-	held := r.book.Content.Intersect(r.archive.bodies()).Minus(r.archive.tree.Past).Minus(r.pins.versions)
+	held := r.book.Content.Intersect(r.archive.bodies()).Minus(r.archive.tree.Past).Minus(r.pins.Versions())
 	return takers >= 2 && len(c.scarce(held)) > 0
 }

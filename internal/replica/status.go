@@ -97,7 +97,7 @@ func (r *Replica) Status() Status {
 		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
 		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0,
-		DiskFull: r.space.full || r.space.short() && !r.space.fits(smallFile), Refusing: r.space.full, PinsLost: r.pins.lost,
+		DiskFull: r.space.full || r.space.short() && !r.space.fits(smallFile), Refusing: r.space.full, PinsLost: r.pins.Lost(),
 		Unshielded: r.historian.unshieldedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
@@ -107,8 +107,8 @@ func (r *Replica) Status() Status {
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
 	unfit := absent.Intersect(r.wants.unfit)
 	s.Unfit, s.UnfitPaths = unfit.Len(), somePaths(a.tree, unfit)
-	if len(r.pins.list) > 0 {
-		s.PinnedAbsent = absent.Intersect(r.pins.versions).Len()
+	if r.pins.Any() {
+		s.PinnedAbsent = absent.Intersect(r.pins.Versions()).Len()
 	}
 	if r.cache.on() {
 		s.SecondCopies = r.cache.scarce(a.tree.Files.Intersect(r.book.Content)).Len()

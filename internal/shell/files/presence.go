@@ -61,7 +61,7 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 		})
 		if err != nil {
 			return res, err
-		} else if err := f.shared.r.Pins().Await(ctx, dots); err != nil {
+		} else if err := f.shared.r.AwaitPinned(ctx, dots); err != nil {
 			return res, pathError("fetch the pinned", path, err)
 		}
 	}

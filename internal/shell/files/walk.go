@@ -16,7 +16,7 @@ func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(
 	if err != nil {
 		return err
 	}
-	w := walker{ctx, f, recursive, fn, sync.OnceValue(f.shared.r.Pins().Awaiting)}
+	w := walker{ctx, f, recursive, fn, sync.OnceValue(f.shared.r.AwaitingPinned)}
 	if top.IsDir() {
 		return w.enter(&top)
 	}
