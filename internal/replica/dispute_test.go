@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
+	"lockbox/internal/replica/compare"
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 )
@@ -62,7 +63,7 @@ func TestVersionsAreComparedOnce(t *testing.T) {
 	w.run(time.Second)
 	w.checkpoint(n[0])
 	n[0].restart(func() {})
-	if left := n[0].archive.tree.Shown.Minus(n[0].archive.compared(n[1].self)); len(left) > 0 {
+	if left := n[0].archive.tree.Shown.Minus(compare.Agreed(n[0].archive.rows, n[1].self)); len(left) > 0 {
 		t.Errorf("%v are yet to be compared", left)
 	}
 }

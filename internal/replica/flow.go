@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/compare"
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -26,8 +27,8 @@ type flow struct {
 
 	exchange  // report.go
 	pulling   // pull.go
-	comparing // compare.go
 	lookups   lookups
+	comparing compare.Peer
 	vouching  fence.Peer
 
 	peer   uplink.Peer

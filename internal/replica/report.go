@@ -114,7 +114,11 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		f.pong = d.Pong
 		r.mender.noteProgress()
 	}
-	return f.takeComparison(d, &r.mender)
+	news, err := f.comparing.Take(d)
+	if news {
+		r.mender.soon()
+	}
+	return err
 }
 
 func (f *flow) takeNews(n *protocol.News) error {
