@@ -207,7 +207,7 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	a.r.space.noteGrowth()
 	a.r.mender.noteBacklog()
 	if a.tree.HasChores() {
-		a.r.mender.soon()
+		a.r.alarms[Mend].Soon()
 	}
 	return versions, a.r.health.check()
 }
@@ -332,8 +332,8 @@ func (a *archive) lose(dots causal.Set) {
 	a.missing.AddAll(dots)
 	a.r.wants.noteDamaged(dots.Intersect(a.bodies()))
 	a.r.committer.disown(dots)
-	a.r.clock.wakeAt(a.r.cfg.Now())
-	a.r.mender.soon()
+	a.r.clock.WakeAt(a.r.cfg.Now())
+	a.r.alarms[Mend].Soon()
 }
 
 // close gives up a chain that has forked. Each side says again what it has of it.
@@ -363,5 +363,5 @@ func (a *archive) retract(to causal.Tip) {
 			f.lead = f.lead.Union(lost.Intersect(f.report.Headers))
 		}
 	}
-	r.mender.soon()
+	r.alarms[Mend].Soon()
 }

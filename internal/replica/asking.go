@@ -129,7 +129,7 @@ func (p *peers) clear() {
 			s.cleared = true
 			s.sayHello()
 			s.startFlow()
-			p.r.clock.wakeAt(p.r.cfg.Now()) // It may be level with this peer.
+			p.r.clock.WakeAt(p.r.cfg.Now()) // It may be level with this peer.
 		}
 	}
 }
@@ -149,5 +149,5 @@ func (p *peers) asked() bool {
 	}
 	everyone := told == len(r.book.Peers) && r.log.Len() > 0 && r.log.Enrolment() == nil
 	reachable := told == p.online() && !p.settledAt.Before(p.askUntil.Add(-askTime))
-	return everyone || reachable || r.clock.passed(p.askUntil)
+	return everyone || reachable || r.clock.Passed(p.askUntil)
 }

@@ -68,7 +68,7 @@ func (t *attic) bringBack() error {
 	}
 	r.space.garbage.Release(1)
 	r.peers.sayHello()
-	r.clock.signal(Membership)
+	r.clock.Signal(Membership)
 	return nil
 }
 

@@ -250,7 +250,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 	}
 	receipt.last = versions[asked-1].Dot
 	r.historian.wrote(versions)
-	r.clock.signal(Progress)
+	r.clock.Signal(Progress)
 	return nil
 }
 

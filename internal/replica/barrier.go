@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
@@ -17,7 +18,7 @@ var ErrUnheld = errors.New("every copy of a file is lost: restore an earlier ver
 
 // unheldTime is how long the members have to find content that has come with another version,
 // before a barrier asks them again whether they lack it.
-const unheldTime = lossDelay + mendDelay
+const unheldTime = lossDelay + clock.LaterTime
 
 // barrier marks the point up to which a caller wants what the peers hold.
 type barrier struct {
@@ -139,7 +140,7 @@ func (b *barrier) whole(r *Replica, owed causal.Set) bool {
 // confirmed reports whether the members have said a second time that they lack the forsaken.
 func (b *barrier) confirmed(r *Replica) bool {
 	if r.cfg.Now().Before(b.askAt) {
-		r.clock.signalAt(b.askAt)
+		r.clock.SignalAt(b.askAt)
 		return false
 	} else if b.pingAgain == 0 {
 		b.pingAgain = r.peers.ping()

@@ -13,7 +13,7 @@ func (r *Replica) joinBurst() {
 	}
 	r.burst.Begin(now)
 	if at, any := r.burst.Due(); any {
-		r.clock.wakeAt(at)
+		r.clock.WakeAt(at)
 	}
 }
 

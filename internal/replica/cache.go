@@ -19,8 +19,7 @@ const reviewDelay = 200 * time.Millisecond
 // it is fetched while the cache is under three quarters full, and trim.go drops it once
 // the cache is over its size.
 type cacher struct {
-	r   *Replica
-	due alarm
+	r *Replica
 	// parked has the versions whose content is not here, and is not wanted.
 	parked  causal.Set
 	ledger  cache.Ledger
@@ -37,7 +36,7 @@ func (c *cacher) on() bool { return c.r.cfg.CacheSize > 0 }
 // soon is called whenever what is needed, or what is here, may have changed.
 func (c *cacher) soon() {
 	if c.changes++; c.on() || c.r.pins.Sorting() {
-		c.due.within(c.r, Cache, reviewDelay)
+		c.r.alarms[Cache].Within(reviewDelay)
 	}
 }
 
@@ -82,7 +81,7 @@ func (c *cacher) unsure() bool {
 	if !c.on() || reported == len(r.book.Peers) || !r.cfg.Now().Before(until) {
 		return false
 	}
-	c.due.within(r, Cache, until.Sub(r.cfg.Now()))
+	r.alarms[Cache].Within(until.Sub(r.cfg.Now()))
 	return true
 }
 
@@ -118,7 +117,7 @@ func (c *cacher) noteRead(d causal.Dot, size int64) {
 	if !c.parked.Has(d) {
 		return
 	} else if c.ledger.Read(d, size, content.MaxChunk); c.ledger.Bytes() > c.r.cfg.CacheSize {
-		c.due.within(c.r, Cache, 0)
+		c.r.alarms[Cache].Soon()
 	}
 }
 
@@ -163,7 +162,7 @@ func (c *cacher) work() time.Time {
 	r := c.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c.due.rung(r.cfg.Now()) && r.health.usable() == nil && !r.cfg.Salvage {
+	if r.alarms[Cache].Rung(r.cfg.Now()) && r.health.usable() == nil && !r.cfg.Salvage {
 		r.pins.Sort()
 		r.wants.poke()
 		c.answer()
@@ -172,9 +171,9 @@ func (c *cacher) work() time.Time {
 			c.dropGranted()
 			c.trim()
 		}
-		r.clock.signal(Progress)
+		r.clock.Signal(Progress)
 	}
-	return c.due.at
+	return r.alarms[Cache].At
 }
 
 // rewant queues what has become needed, and gives up on what no longer is. It lets go of the

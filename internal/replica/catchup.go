@@ -63,9 +63,9 @@ func (c *catchUp) behind() bool { return c.Starting || !c.Filled }
 
 func (c *catchUp) changed() {
 	c.r.cfg.Wake(Snapshot)
-	c.r.mender.soon()
+	c.r.alarms[Mend].Soon()
 	c.r.wants.poke()
-	c.r.clock.signal(Membership)
+	c.r.clock.Signal(Membership)
 }
 
 // noteRollback is called when a peer brings a version that this device wrote, and
@@ -79,14 +79,14 @@ func (c *catchUp) noteRollback() {
 // noteNews is called when a member or a hub may know more than this device.
 func (c *catchUp) noteNews() {
 	if c.News(c.r.cfg.Now()) {
-		c.r.clock.wakeAt(c.r.cfg.Now())
+		c.r.clock.WakeAt(c.r.cfg.Now())
 		c.changed()
 	}
 }
 
 func (c *catchUp) noteHub() {
 	if c.HubAnswered(c.r.cfg.Now()) {
-		c.r.clock.signal(Progress)
+		c.r.clock.Signal(Progress)
 		c.noteNews()
 	}
 }
@@ -105,7 +105,7 @@ func (c *catchUp) probing() bool {
 	r := c.r
 	return c.awaitsOthers(func(s *Session) bool {
 		f := s.flow
-		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.Filled && !f.whole && !r.clock.passed(f.reportedAt.Add(silenceTime))
+		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.Filled && !f.whole && !r.clock.Passed(f.reportedAt.Add(silenceTime))
 		return pending && !c.levelWith(s)
 	})
 }
@@ -118,14 +118,14 @@ func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 		Members: len(r.book.Peers), Online: len(met), HasLog: r.log.Len() > 0, Enrolled: r.log.Enrolment() != nil, Settled: !p.settledAt.IsZero(),
 		MetListed: p.present != nil && !slices.ContainsFunc(p.present, func(id circle.DeviceID) bool { return id != r.self && !slices.Contains(met, id) }),
 	}
-	if !r.clock.passed(c.DialsUntil(reach)) {
+	if !r.clock.Passed(c.DialsUntil(reach)) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
 		mayBeMember := s.member || !r.log.Live(r.self) || !known && c.Recent(r.cfg.Now())
-		return mayBeMember && pending(s) && !r.clock.passed(s.heard.Add(silenceTime))
+		return mayBeMember && pending(s) && !r.clock.Passed(s.heard.Add(silenceTime))
 	})
 }
 
@@ -204,7 +204,7 @@ func (c *catchUp) expectsHeaders() bool {
 // expects reports whether the content of one of some versions is on its way.
 func (c *catchUp) expects(dots causal.Set) bool {
 	return len(dots) > 0 && !c.r.space.isFull() && c.r.peers.anyFlow() && len(dots.Intersect(c.r.wants.coming())) > 0 &&
-		!c.r.clock.passed(c.r.peers.lastHeard.Add(silenceTime))
+		!c.r.clock.Passed(c.r.peers.lastHeard.Add(silenceTime))
 }
 
 // expectsRemovals reports whether doomed versions are about to go. While the device is
@@ -230,7 +230,7 @@ func (c *catchUp) hearPeers() {
 	gaps := catchup.Gaps{Pulling: r.puller.from != nil, Missing: len(a.missing) > 0, AskedAll: c.askedEveryone()}
 	if c.EndPartial(heard, gaps) {
 		r.checkpoints.spareDoomed()
-		r.mender.soon()
+		r.alarms[Mend].Soon()
 	}
 	if c.Filled {
 		return
@@ -269,12 +269,12 @@ func (c *catchUp) saveFilled() (err error) {
 // await blocks while unready, which runs under the lock.
 func (c *catchUp) await(ctx context.Context, unready func() bool) error {
 	r := c.r
-	return r.clock.await(ctx, func() (bool, error) {
+	return r.clock.Await(ctx, func() (bool, error) {
 		if r.peers.stranded() {
 			r.peers.wanted()
 		}
 		if r.health.err == nil && !r.cfg.Salvage && unready() {
-			r.clock.lookAt = earliest(r.clock.lookAt, r.clock.next) // probing may end by a deadline alone
+			r.clock.SignalAtNext() // probing may end by a deadline alone
 			return false, nil
 		}
 		return true, r.health.readable()
@@ -292,7 +292,7 @@ func (c *catchUp) expectsCall() bool {
 	if !r.cfg.Now().Before(until) || r.health.usable() != nil {
 		return false
 	}
-	r.clock.signalAt(until)
+	r.clock.SignalAt(until)
 	return true
 }
 

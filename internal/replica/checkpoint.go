@@ -53,7 +53,7 @@ func (c *checkpoints) forks(k *causal.Checkpoint) (chains []causal.ChainID) {
 
 func (c *checkpoints) noteStub() {
 	if c.stubs++; c.stubs%256 == 0 || c.r.cfg.CheckpointAfter > 0 {
-		c.r.mender.later()
+		c.r.alarms[Mend].Later()
 	}
 }
 
@@ -180,7 +180,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	}
 	c.Adopted()
 	r.snapshots.soon()
-	if r.mender.soon(); !a.staging() {
+	if r.alarms[Mend].Soon(); !a.staging() {
 		c.obey()
 	}
 	for v := range r.each(tree.Past.Union(tree.Stubs).Minus(covered)) {
@@ -220,7 +220,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 func (a *archive) strandIfUnexplained(v *folder.Version) {
 	if by := v.ReplacedBy(); by != (causal.Dot{}) && a.log.Dead().Has(by) && !a.log.Covered().Has(v.Dot) && a.log.Frontier.Has(v.Dot) {
 		a.stranded.Add(v.Dot)
-		a.r.mender.soon()
+		a.r.alarms[Mend].Soon()
 	}
 }
 

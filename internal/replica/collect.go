@@ -77,7 +77,7 @@ func (s *space) unkept() causal.Set {
 // collectSoon has a collection begin, however little it frees.
 func (s *space) collectSoon() {
 	s.urged = true
-	s.soon()
+	s.r.alarms[Upkeep].Soon()
 }
 
 // notePassing is called when a reader asks for a chunk that is not meant to stay.

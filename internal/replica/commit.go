@@ -145,7 +145,7 @@ func (c *committer) commit(l lane.Lane) {
 		f.answerPing()
 	}
 	r.catchUp.review()
-	r.clock.signal(Progress)
+	r.clock.Signal(Progress)
 }
 
 func (c *committer) publish(tips []causal.Tip, group causal.Set, verdict verdict) {
@@ -177,7 +177,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set, verdict verdict
 	r.sender.confirmed(gained)
 	r.cache.soon()
 	r.moved.Add(1)
-	r.mender.noteProgress()
+	r.alarms[Mend].Nudge()
 }
 
 // holdOver leaves to the next commit the versions whose headers were admitted during

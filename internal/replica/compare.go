@@ -29,7 +29,7 @@ func (m *mender) compare(ask bool) {
 			r.snapshots.touch()
 		} else if differs != nil {
 			a.stranded.AddAll(differs.Intersect(a.tree.Shown))
-			m.soon()
+			r.alarms[Mend].Soon()
 		}
 		if ask && c.Idle() && f.reported() && c.Ask(a.tree.Shown.Intersect(a.log.Covered()).Minus(a.stranded).Minus(compare.Agreed(a.rows, peer))) {
 			f.wake(lane.Urgent)
@@ -52,7 +52,7 @@ func (a *archive) noteOtherBranches(v *folder.Version) {
 	for _, ref := range v.Replaces {
 		if a.tree.Shown.Has(ref.Dot) && a.log.Covered().Has(ref.Dot) && a.tree.Named(ref) == nil {
 			a.stranded.Add(ref.Dot)
-			a.r.mender.soon()
+			a.r.alarms[Mend].Soon()
 		}
 	}
 }

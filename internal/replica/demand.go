@@ -77,7 +77,7 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 	if !d.Refused {
 		return true, nil
 	}
-	err = r.clock.await(l.ctx, func() (bool, error) {
+	err = r.clock.Await(l.ctx, func() (bool, error) {
 		again = r.wants.flows > flows
 		return again || !r.wants.reconnecting(), nil
 	})
@@ -87,7 +87,7 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 // awaitRoom keeps a reader of more than the disk holds from outrunning collection.
 func (l *Lease) awaitRoom() error {
 	r, s := l.r, &l.r.space
-	return r.clock.await(l.ctx, func() (bool, error) {
+	return r.clock.Await(l.ctx, func() (bool, error) {
 		coming := int64(r.wants.fetcher.Demanded()) * content.MaxChunk
 		if coming < s.readable() || r.health.usable() != nil || r.cfg.Salvage {
 			return true, nil
@@ -143,7 +143,7 @@ func (w *wants) reconnecting() bool {
 		until := w.endedAt[p.ID].Add(reconnectTime)
 		flowing := func(s *Session) bool { return s.peer == p.ID && s.flow != nil }
 		if r.cfg.Now().Before(until) && !slices.ContainsFunc(r.peers.sessions, flowing) && r.health.usable() == nil {
-			r.clock.signalAt(until)
+			r.clock.SignalAt(until)
 			return true
 		}
 	}

@@ -52,7 +52,7 @@ func (d *doubts) review() {
 		}
 		if len(d.unsure) == 0 {
 			r.snapshots.touch()
-			r.clock.signal(Membership)
+			r.clock.Signal(Membership)
 		}
 	}
 	d.hidden()
@@ -70,7 +70,7 @@ func (d *doubts) hidden() (dots causal.Set, named bool) {
 	for dot := range dots.Minus(d.names.Noted).All() {
 		v := a.tree.Get(dot)
 		if weight >= step || v == nil {
-			r.clock.signalAt(r.cfg.Now())
+			r.clock.SignalAt(r.cfg.Now())
 			return dots, false
 		}
 		d.names.Note(a.tree, v)

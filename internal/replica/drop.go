@@ -31,7 +31,7 @@ func (c *cacher) askToDrop(dots causal.Set) {
 			}
 		}
 	}
-	c.due.at = earliest(c.due.at, n.Until())
+	r.alarms[Cache].By(n.Until())
 }
 
 // dropGranted drops what has two yeses. It keeps the rest, once no more can come. It lets go
@@ -52,7 +52,7 @@ func (c *cacher) dropGranted() {
 	}
 	c.drop(gone)
 	kept := n.Lower(r.peers.vouchers(), granted, r.cfg.Now(), r.cfg.Rand)
-	c.due.at = earliest(c.due.at, n.Until())
+	r.alarms[Cache].By(n.Until())
 	for v := range r.archive.tree.Each(kept) {
 		r.wants.consider(v, nil)
 	}

@@ -27,7 +27,7 @@ func (m *mender) dropDuplicates() error {
 		case shown && !r.log.Live(drop.Author), !shown && (!drop.EchoedByAuthor() || keep.Author == drop.Author):
 		case shown && (drop.Author != r.self || !r.committer.has(d.Drop)),
 			!r.book.Content.Has(d.Keep) || len(r.book.Holders(d.Keep)) < min(2, len(r.book.Peers)+1):
-			later, m.hopeful = append(later, d), true
+			later, r.alarms[Mend].Hopeful = append(later, d), true
 		case r.committer.has(d.Drop) && !sameBytes(r, keep, drop):
 		case shown:
 			ours = append(ours, d)
@@ -59,7 +59,7 @@ func (m *mender) share(pairs []folder.Duplicate, later *[]folder.Duplicate) erro
 			*later = append(*later, pairs...)
 			return err
 		} else if len(drafts) > 0 {
-			m.soon()
+			m.r.alarms[Mend].Soon()
 		}
 		m.r.mu.Yield()
 	}

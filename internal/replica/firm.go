@@ -100,10 +100,10 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 		named := a.named(v)
 		a.firm.Waive(named)
 		a.waivedAhead.AddAll(named.Minus(a.log.Frontier.Within(named)))
-		r.mender.soon()
+		r.alarms[Mend].Soon()
 	case v.Strike || a.live(d):
 		if v.Author == r.self && !here {
-			r.mender.later() // It may be lost.
+			r.alarms[Mend].Later() // It may be lost.
 		}
 	case a.firm.Spared().Has(d):
 		a.firm.Force(d)
@@ -167,16 +167,16 @@ func (a *archive) noteFirm(dots causal.Set) {
 func (a *archive) advance() {
 	r := a.r
 	a.apply(a.firm.Advance(4 * step))
-	if !a.firm.Busy() && a.firm.Tangled() && !r.snapshots.replaying && r.clock.passed(a.searchAt) {
+	if !a.firm.Busy() && a.firm.Tangled() && !r.snapshots.replaying && r.clock.Passed(a.searchAt) {
 		if work := a.firm.Untangle(); work > quickSearch {
 			a.searchAt = r.cfg.Now().Add(time.Duration(work) * searchRest)
 		}
 		a.apply(a.firm.Advance(4 * step))
 	}
 	if a.firm.Busy() || a.firm.Tangled() && !r.cfg.Now().Before(a.searchAt) {
-		r.clock.wakeAt(r.cfg.Now())
+		r.clock.WakeAt(r.cfg.Now())
 	} else if a.firm.Tangled() {
-		r.clock.wakeAt(a.searchAt)
+		r.clock.WakeAt(a.searchAt)
 	}
 }
 
@@ -198,9 +198,9 @@ func (a *archive) apply(s firm.Step) {
 	}
 	if s.Settled || len(shown) > 0 {
 		r.committer.unblockSoon()
-		r.mender.noteProgress()
+		r.alarms[Mend].Nudge()
 		r.cache.soon()
-		r.clock.signal(Progress)
+		r.clock.Signal(Progress)
 	}
 }
 
@@ -221,7 +221,7 @@ func (a *archive) show(dots causal.Set) causal.Set {
 	})
 	r.snapshots.touch()
 	if r.mender.noteBacklog(); tree.HasChores() {
-		r.mender.soon()
+		r.alarms[Mend].Soon()
 	}
 	return dots
 }
@@ -294,7 +294,7 @@ func (a *archive) recede(dots causal.Set) {
 	a.show(tweaks.Minus(a.firm.Pending())) // They stand on every other device, whatever they were made for.
 	r.wants.requeue(dots.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.cache.parked))
 	r.snapshots.soon()
-	r.clock.wakeAt(r.cfg.Now())
+	r.clock.WakeAt(r.cfg.Now())
 	if hidden := a.firm.Uncover(tweaks); len(hidden) > 0 {
 		a.recede(hidden)
 		a.advance()

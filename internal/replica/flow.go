@@ -86,7 +86,7 @@ func newFlow(s *Session) *flow {
 	r.wants.fetcher.AddSource(f.source)
 	r.wants.flows++
 	r.wants.recount()
-	r.clock.signal(Progress)
+	r.clock.Signal(Progress)
 	r.health.tap(Event{Kind: FlowStarted, Epoch: f.epoch, Peer: s.peer})
 	f.peer = uplink.Peer{Link: s.link, Report: f.report, Asked: uplink.Idle}
 	r.sender.queue.Join(&f.peer)
@@ -100,8 +100,8 @@ func (f *flow) end() {
 	f.r.wants.flowEnded(f)
 	f.r.puller.drop(f)
 	f.r.sender.queue.Leave(&f.peer)
-	f.r.clock.wakeAt(f.r.cfg.Now())
-	f.r.mender.noteProgress()
+	f.r.clock.WakeAt(f.r.cfg.Now())
+	f.r.alarms[Mend].Nudge()
 }
 
 func (f *flow) wake(l lane.Lane) { f.session.link.Wake(l) }
@@ -111,7 +111,7 @@ func (f *flow) live() bool { return f.session.flow == f }
 
 // silent reports whether the peer has said nothing for so long that nothing should
 // wait for it.
-func (f *flow) silent() bool { return f.r.clock.passed(f.session.heard.Add(silenceTime)) }
+func (f *flow) silent() bool { return f.r.clock.Passed(f.session.heard.Add(silenceTime)) }
 
 // silenceTime is how long a device waits on a peer that says nothing.
 const silenceTime = 2 * time.Second

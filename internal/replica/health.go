@@ -23,7 +23,7 @@ func (h *health) stop(err error) {
 	h.err = err
 	h.stopped.Store(true)
 	h.r.peers.resetAll()
-	h.r.clock.signal(Membership)
+	h.r.clock.Signal(Membership)
 }
 
 // check stops the replica if a read of an index has failed. Whatever acts on what

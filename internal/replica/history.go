@@ -33,7 +33,7 @@ func (h *historian) retired(v *folder.Version, k folder.Keepsake) {
 		h.backlog.Add(k.Cost)
 	}
 	if k.Guessed || h.backlog.Versions%64 == 0 || k.Cost > 1<<20 || h.r.cfg.Retention.Age == folder.None {
-		h.r.space.soon()
+		h.r.alarms[Upkeep].Soon()
 	}
 }
 
@@ -53,7 +53,7 @@ func (h *historian) wrote(versions []*folder.Version) {
 					h.purged.Add(ref.Dot)
 				}
 			}
-			r.space.soon()
+			r.alarms[Upkeep].Soon()
 		}
 	}
 }
@@ -166,7 +166,7 @@ func (h *historian) expire(v *folder.Version) {
 	r.archive.tree.Expire(v)
 	r.checkpoints.forgetDue = true
 	r.snapshots.touch()
-	r.space.soon()
+	r.alarms[Upkeep].Soon()
 }
 
 // work lets go of the lock meanwhile.
@@ -192,7 +192,7 @@ func (h *historian) work(periodic bool) {
 	}
 	if tree.Past.Len() < before {
 		tree.Prune(r.mu.Yield)
-		r.mender.soon()
+		r.alarms[Mend].Soon()
 		r.cfg.Wake(Rewrap)
 	}
 }
@@ -226,7 +226,7 @@ func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err err
 	r.historian.purged.AddAll(dots)
 	before, turn := r.space.used(), r.space.demandCollection()
 	r.mu.Unlock()
-	err = r.clock.await(ctx, func() (bool, error) {
+	err = r.clock.Await(ctx, func() (bool, error) {
 		if r.space.served >= turn && !r.rewrapper.thorough {
 			p = Purged{dots.Minus(r.archive.tree.Past).Len(), max(0, before-r.space.used())}
 			return true, nil

@@ -41,7 +41,7 @@ func (r *Replica) Do(job Job) (again time.Time) {
 	case CommitBulk:
 		r.committer.commit(lane.Bulk)
 	case Timers:
-		return r.clock.tick(r.reviewDeadlines)
+		return r.clock.Tick(r.reviewDeadlines)
 	case Rewrap:
 		return r.rewrapper.work()
 	case Snapshot:
@@ -68,7 +68,7 @@ func (r *Replica) Pause(job Job) time.Duration {
 func (r *Replica) reviewDeadlines() {
 	r.archive.advance()
 	r.peers.tick()
-	if at, any := r.burst.Due(); any && r.clock.passed(at) {
+	if at, any := r.burst.Due(); any && r.clock.Passed(at) {
 		r.releaseBurst()
 	}
 	r.sender.review()
@@ -76,3 +76,26 @@ func (r *Replica) reviewDeadlines() {
 	r.puller.review()
 	r.catchUp.review()
 }
+
+// Topic is a kind of change that callers can wait for.
+type Topic uint8
+
+const (
+	// Membership covers the log, the peers, the device's state, the end of
+	// rewrapping, and stopping.
+	Membership Topic = iota
+	// Progress covers everything.
+	Progress
+	topicCount
+)
+
+// Changed returns a channel that is closed at the next change. Take it before
+// looking at the state.
+func (r *Replica) Changed(t Topic) <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.clock.Changed(t)
+}
+
+// Progress returns a number that moves whenever a transfer or a commit does.
+func (r *Replica) Progress() uint64 { return r.moved.Load() }

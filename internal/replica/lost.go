@@ -36,7 +36,7 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	_, undecided, orphaned := l.tweaks(own)
 	vain := l.vainRescues()
 	if len(undecided)+len(vain) > 0 {
-		own, r.mender.hopeful = own.Minus(undecided), true
+		own, r.alarms[Mend].Hopeful = own.Minus(undecided), true
 	}
 	if !everyone {
 		return own.Minus(r.author.written.Minus(r.wants.damaged).Minus(orphaned))
@@ -94,25 +94,25 @@ func (l *losses) obstacles() causal.Set {
 // review asks the members in reach about what may be lost, and acts on their answers. It
 // may let go of the lock.
 func (l *losses) review() error {
-	r, m := l.r, &l.r.mender
+	r := l.r
 	flows := slices.Collect(r.peers.flows())
 	none := l.unheld(l.everyone())
-	if m.hopeful = m.hopeful || len(r.archive.firm.Waiting()) > 0; len(none) == 0 {
+	if r.alarms[Mend].Hopeful = r.alarms[Mend].Hopeful || len(r.archive.firm.Waiting()) > 0; len(none) == 0 {
 		l.suspects = nil
 		return nil
-	} else if m.hopeful = true; r.wants.checking() {
-		m.later()
+	} else if r.alarms[Mend].Hopeful = true; r.wants.checking() {
+		r.alarms[Mend].Later()
 		return nil
 	} else if slices.ContainsFunc(flows, func(f *flow) bool { return !f.reported() || f.pong < l.ping || !f.whole }) {
 		return nil
 	} else if next := l.askedAt.Add(lossDelay); r.cfg.Now().Before(next) && len(flows) > 0 {
-		m.due.at = earliest(m.due.at, next)
+		r.alarms[Mend].By(next)
 		return nil
 	}
 	lost := l.suspects.Intersect(none)
 	l.suspects, l.ping, l.askedAt = none.Minus(lost), r.peers.ping(), r.cfg.Now()
 	r.wants.requeue(l.suspects.Intersect(r.archive.firm.Waiting())) // They may have come with other versions.
-	m.later()
+	r.alarms[Mend].Later()
 	return l.doWithout(lost)
 }
 
@@ -180,7 +180,7 @@ func (l *losses) giveUp(lost causal.Set) {
 		l.untold.AddAll(lost)
 		r.wants.damaged.RemoveAll(lost)
 		r.snapshots.touch()
-		r.clock.signal(Membership)
+		r.clock.Signal(Membership)
 	}
 }
 

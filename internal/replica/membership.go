@@ -95,8 +95,8 @@ func enterEpoch(r *Replica, log *circle.Log) {
 	r.health.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
 	r.space.noteGrowth()
 	r.snapshots.touch()
-	r.mender.later()
+	r.alarms[Mend].Later()
 	r.cfg.Wake(Rewrap)
 	r.cfg.Wake(Timers)
-	r.clock.signal(Membership)
+	r.clock.Signal(Membership)
 }

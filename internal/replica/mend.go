@@ -10,28 +10,12 @@ import (
 	"lockbox/internal/storage/store"
 )
 
-// mendDelay is how long the mender leaves things that usually settle by themselves.
-const mendDelay = time.Second
-
 // mender writes the versions that no user asks for. Each puts right, by ordinary
 // means that every device accepts, something that has gone wrong here.
 type mender struct {
-	r   *Replica
-	due alarm
-	// hopeful is set while something waits for a commit or for a peer's word.
-	hopeful bool
+	r *Replica
 	// restUntil is when the tree may next be settled: see settle.go.
 	restUntil time.Time
-}
-
-func (m *mender) soon()  { m.due.within(m.r, Mend, 0) }
-func (m *mender) later() { m.due.within(m.r, Mend, mendDelay) }
-
-func (m *mender) noteProgress() {
-	if m.hopeful {
-		m.hopeful = false
-		m.due.within(m.r, Mend, mendDelay/8)
-	}
 }
 
 // calm reports whether the device has what the peers in reach can give it.
@@ -49,8 +33,8 @@ func (m *mender) work() time.Time {
 	r, a := m.r, &m.r.archive
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !m.due.rung(r.cfg.Now()) {
-		return m.due.at
+	if !r.alarms[Mend].Rung(r.cfg.Now()) {
+		return r.alarms[Mend].At
 	}
 	m.settle()
 	r.checkpoints.finish()
@@ -59,7 +43,7 @@ func (m *mender) work() time.Time {
 		r.checkpoints.forget()
 	}
 	var err error
-	if m.hopeful = !m.calm(); !m.hopeful && !r.cfg.Salvage {
+	if r.alarms[Mend].Hopeful = !m.calm(); !r.alarms[Mend].Hopeful && !r.cfg.Salvage {
 		if r.peers.anyFlow() || len(r.book.Peers) == 0 {
 			m.giveUpMissing()
 			err = cmp.Or(m.restate(), r.losses.review())
@@ -77,20 +61,20 @@ func (m *mender) work() time.Time {
 		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack()); !r.catchUp.Partial {
 			err = cmp.Or(err, m.dropDuplicates())
 		}
-		m.due.at = earliest(m.due.at, r.checkpoints.propose())
+		r.alarms[Mend].By(r.checkpoints.propose())
 	}
 	r.losses.note()
 	again := r.attic.reseal()
-	m.due.at = earliest(m.due.at, again)
+	r.alarms[Mend].By(again)
 	m.compare(!r.cfg.Salvage && m.calm())
 	if store.IsFull(err) {
-		m.due.at = earliest(m.due.at, r.cfg.Now().Add(retryTime))
+		r.alarms[Mend].By(r.cfg.Now().Add(retryTime))
 	}
 	m.noteBacklog()
 	r.puller.review()
 	r.catchUp.review()
-	r.clock.signal(Progress)
-	return m.due.at
+	r.clock.Signal(Progress)
+	return r.alarms[Mend].At
 }
 
 // putOff moves to later the strikes of echoes whose originals only pending versions have
@@ -104,7 +88,7 @@ func (m *mender) putOff(drafts []folder.Draft, later *folder.Draft) []folder.Dra
 				if v == nil || a.tree.Enders(v) == nil || !a.firm.Pending().Includes(a.tree.Enders(v)) {
 					return false
 				}
-				later.Replaces, m.hopeful = append(later.Replaces, ref), true
+				later.Replaces, m.r.alarms[Mend].Hopeful = append(later.Replaces, ref), true
 				return true
 			})
 		}

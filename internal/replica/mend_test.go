@@ -73,3 +73,5 @@ func TestDeletionOfADirectoryFollowsTheBulkDeletionThatEmptiedIt(t *testing.T) {
 		}
 	}
 }
+
+func (m *mender) soon() { m.r.alarms[Mend].Soon() }

@@ -87,7 +87,7 @@ func (p *peers) resetAll() {
 func (p *peers) tick() {
 	p.clear()
 	for _, s := range slices.Clone(p.sessions) {
-		if !s.dropAt.IsZero() && p.r.clock.passed(s.dropAt) {
+		if !s.dropAt.IsZero() && p.r.clock.Passed(s.dropAt) {
 			s.reset()
 		}
 	}

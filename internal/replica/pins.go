@@ -17,7 +17,7 @@ func (r *Replica) openPins() error {
 		Lock: &r.mu, Tree: r.archive.tree, Disk: r.cfg.Disk, Reserve: &r.store.Reserve, KEM: r.cfg.KEM, Rand: r.cfg.Rand,
 		Unsorted: func(all bool) {
 			if all {
-				r.cache.due.within(r, Cache, 0)
+				r.alarms[Cache].Soon()
 			} else {
 				r.cache.soon()
 			}
@@ -31,7 +31,7 @@ func (r *Replica) Pins() *pins.Keeper { return &r.pins }
 // AwaitPinned returns once those of some versions that are pinned are durably here.
 // If some cannot come, it fails once the rest have.
 func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
-	return r.clock.await(ctx, func() (bool, error) {
+	return r.clock.Await(ctx, func() (bool, error) {
 		if err := r.health.usable(); err != nil || r.pins.Sorting() {
 			return false, err
 		}

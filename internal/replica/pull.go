@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
@@ -105,7 +106,7 @@ func (p *puller) review() {
 	for f := range r.peers.flows() {
 		f.trimLead()
 	}
-	if f := p.from; f != nil && r.clock.passed(latest(f.askedAt, f.session.heard).Add(silenceTime)) {
+	if f := p.from; f != nil && r.clock.Passed(clock.Latest(f.askedAt, f.session.heard).Add(silenceTime)) {
 		p.stopWaiting()
 	}
 	if p.from != nil || r.space.isFull() && !r.space.mayTryPull() {
@@ -119,22 +120,14 @@ func (p *puller) review() {
 	}
 }
 
-func latest(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return b
-	}
-	return a
-}
-
 func (f *flow) pullIsDue() bool {
-	clock := &f.r.clock
 	switch {
 	case len(f.unmet.Intersect(f.lead)) > 0 || f.backoff > 0 && f.hasCheckpoint():
-		return clock.passed(latest(f.askedAt, f.movedAt).Add(f.backoff))
+		return f.r.clock.Passed(clock.Latest(f.askedAt, f.movedAt).Add(f.backoff))
 	case f.hasCheckpoint(), len(f.goal) > 0, len(f.unasked()) > 0:
 		return true
 	}
-	return len(f.lead) > 0 && (clock.passed(f.movedAt.Add(pushGrace)) || clock.passed(f.leadSince.Add(maxGrace)))
+	return len(f.lead) > 0 && (f.r.clock.Passed(f.movedAt.Add(pushGrace)) || f.r.clock.Passed(f.leadSince.Add(maxGrace)))
 }
 
 func (p *puller) pull(f *flow) {
@@ -158,7 +151,7 @@ func (p *puller) pull(f *flow) {
 	f.pullDue, f.outstanding, f.askedAt, f.unmet = pull, true, r.cfg.Now(), slices.Clone(f.lead)
 	f.backoff, f.leadSince, p.from = min(max(2*f.backoff, pushGrace), maxBackoff), f.askedAt, f
 	f.wake(lane.Urgent)
-	r.clock.wakeAt(f.askedAt.Add(silenceTime))
+	r.clock.WakeAt(f.askedAt.Add(silenceTime))
 }
 
 // answered is called when a peer has sent all that it will for a pull.
@@ -167,7 +160,7 @@ func (p *puller) answered(f *flow) {
 	if p.from == f {
 		p.from = nil
 	}
-	p.r.mender.soon()
+	p.r.alarms[Mend].Soon()
 	p.r.wants.poke()
 }
 
@@ -177,14 +170,14 @@ func (p *puller) refused(f *flow) { f.asked = nil }
 func (p *puller) drop(f *flow) {
 	if p.from == f {
 		p.stopWaiting()
-		p.r.clock.wakeAt(p.r.cfg.Now())
+		p.r.clock.WakeAt(p.r.cfg.Now())
 	}
 }
 
 // stopWaiting gives up on an answer, and wakes what has stood back for it.
 func (p *puller) stopWaiting() {
 	p.from = nil
-	p.r.mender.soon()
+	p.r.alarms[Mend].Soon()
 	p.r.wants.poke()
 }
 
@@ -193,5 +186,5 @@ func (p *puller) hasten() {
 	for f := range p.r.peers.flows() {
 		f.backoff = min(f.backoff, pushGrace)
 	}
-	p.r.clock.wakeAt(p.r.cfg.Now())
+	p.r.clock.WakeAt(p.r.cfg.Now())
 }

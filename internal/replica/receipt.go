@@ -110,7 +110,7 @@ func (s *Session) showsWithout(d causal.Dot) bool {
 // Wait blocks until all of a receipt has reached a level. It returns the
 // members that hold its last version.
 func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (holders []circle.DeviceID, err error) {
-	err = r.clock.await(ctx, func() (ok bool, err error) {
+	err = r.clock.Await(ctx, func() (ok bool, err error) {
 		if holders, ok = receipt.reached(r, level); !ok {
 			err = cmp.Or(r.health.usable(), receipt.Err())
 		}
@@ -168,7 +168,7 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 		if _, ok := t.atLevel(r, d, level); !ok {
 			return nil, false
 		} else if n == folder.StepRows { // The rest is for the next hold.
-			r.clock.signalAt(r.cfg.Now())
+			r.clock.SignalAt(r.cfg.Now())
 			return nil, false
 		}
 		left.Remove(d)

@@ -96,7 +96,7 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, ahead checked, sto
 	if s.admit(d) != f {
 		return nil
 	}
-	defer r.clock.signal(Progress)
+	defer r.clock.Signal(Progress)
 	f.passOn(l, d, stored, versions)
 	return f.take(l, d, versions, refused)
 }

@@ -98,7 +98,7 @@ func (w *wants) expect(d causal.Dot, from *flow) {
 	e, now := &w.expected, w.r.cfg.Now()
 	if len(e.dots) == 0 {
 		*e = expected{lookedAt: now, agedAt: now}
-		w.r.clock.wakeAt(now.Add(expectedStep))
+		w.r.clock.WakeAt(now.Add(expectedStep))
 	}
 	e.dots.Add(d)
 	from.promises.Add(d)
@@ -108,7 +108,7 @@ func (w *wants) expect(d causal.Dot, from *flow) {
 // reviewExpected gives up on the promises that have not been kept.
 func (w *wants) reviewExpected() {
 	r, e := w.r, &w.expected
-	if len(e.dots) == 0 || !r.clock.passed(e.lookedAt.Add(expectedStep)) {
+	if len(e.dots) == 0 || !r.clock.Passed(e.lookedAt.Add(expectedStep)) {
 		return
 	}
 	for f := range r.peers.flows() {
@@ -125,7 +125,7 @@ func (w *wants) reviewExpected() {
 		broken, e.old, e.agedAt = broken.Union(e.old.Intersect(e.dots)), e.ripe, now
 	}
 	if w.stopExpecting(broken); len(e.dots) > 0 {
-		r.clock.wakeAt(now.Add(expectedStep))
+		r.clock.WakeAt(now.Add(expectedStep))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
@@ -106,7 +107,8 @@ type Replica struct {
 	book copies.Book
 
 	health      health
-	clock       clock
+	clock       *clock.Clock[Topic]
+	alarms      [JobCount]clock.Alarm
 	archive     archive
 	author      author
 	burst       tempo.Burst
@@ -148,7 +150,10 @@ func Create(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
 // Open loads a home, whose store and log may be old or missing, or in format 1.
 func Open(cfg Config) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: circle.IDOf(cfg.Sign)}
-	r.clock = clock{mu: &r.mu, cfg: &r.cfg}
+	r.clock = clock.New(&r.mu, topicCount, cfg.Now, func() { cfg.Wake(Timers) })
+	for job := range JobCount {
+		r.alarms[job] = clock.Alarm{Now: cfg.Now, Wake: func() { cfg.Wake(job) }}
+	}
 	r.health.r, r.archive.r, r.author.r, r.committer.r = r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r

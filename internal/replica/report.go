@@ -104,7 +104,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		return err
 	}
 	if f.vouching.Take(d) {
-		r.cache.due.within(r, Cache, 0)
+		r.alarms[Cache].Soon()
 	}
 	if d.Ping > 0 {
 		f.pinged, f.pingedAfter = d.Ping, r.committer.started+1
@@ -112,11 +112,11 @@ func (f *flow) takeReport(d *protocol.Data) error {
 	}
 	if d.Pong > f.pong {
 		f.pong = d.Pong
-		r.mender.noteProgress()
+		r.alarms[Mend].Nudge()
 	}
 	news, err := f.comparing.Take(d)
 	if news {
-		r.mender.soon()
+		r.alarms[Mend].Soon()
 	}
 	return err
 }
@@ -149,7 +149,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 		f.goal, f.asked = slices.Clone(f.lead), nil
 	}
 	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.firm.Pending()) > 0 {
-		r.mender.later()
+		r.alarms[Mend].Later()
 	}
 	if len(n.Lost) > 0 {
 		r.wants.recount()
@@ -159,7 +159,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 		r.moved.Add(1)
 	}
 	r.snapshots.touch()
-	r.mender.noteProgress()
+	r.alarms[Mend].Nudge()
 	return nil
 }
 
@@ -181,7 +181,7 @@ func (f *flow) completeReport() {
 	r.sender.resume(f)
 	r.wants.recount()
 	r.snapshots.touch()
-	r.mender.later()
+	r.alarms[Mend].Later()
 }
 
 // noteGain is called with versions whose content the peer has.

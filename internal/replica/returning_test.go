@@ -54,7 +54,7 @@ func (d hookedDisk) Sync(files ...disk.File) error {
 }
 
 func (n *node) mend() {
-	n.mender.soon()
+	n.alarms[Mend].Soon()
 	n.Do(Mend)
 }
 

@@ -57,23 +57,23 @@ func (w *rewrapper) work() time.Time {
 	if rewrite == nil || !rewrite.Epochs && r.space.isFull() {
 		w.thorough = false
 		r.health.diskError(w.check())
-		r.clock.signal(Progress)
+		r.clock.Signal(Progress)
 		return time.Time{}
 	}
 	err := w.rewrite(rewrite)
 	if r.health.diskError(err); err != nil {
 		w.thorough = false
-		r.clock.signal(Progress)
+		r.clock.Signal(Progress)
 		return r.cfg.Now().Add(retryTime)
 	}
 	if rewrite.Epochs && w.stale() == 0 {
 		r.peers.sayHello()
-		r.clock.signal(Membership)
+		r.clock.Signal(Membership)
 	}
 	w.auditDue = w.auditDue || rewrite.Flawed
 	r.moved.Add(1)
 	r.snapshots.touch()
-	r.clock.signal(Progress)
+	r.clock.Signal(Progress)
 	r.cfg.Wake(Rewrap)
 	return time.Time{}
 }

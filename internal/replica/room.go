@@ -9,7 +9,7 @@ package replica
 func (l *Lease) awaitRoomToWrite() {
 	if c := &l.r.cache; c.on() && l.ctx.Done() != nil {
 		// A writer that is interrupted, as by an unmount, still has its bytes to store.
-		_ = l.r.clock.await(l.ctx, func() (bool, error) { return !c.holdsWriters(), nil })
+		_ = l.r.clock.Await(l.ctx, func() (bool, error) { return !c.holdsWriters(), nil })
 	}
 }
 
@@ -22,7 +22,7 @@ func (c *cacher) holdsWriters() bool {
 	case r.space.urged || r.space.collecting || len(r.fence.Leaving()) > 0:
 		return true
 	case c.barrenAt != c.changes:
-		c.due.within(r, Cache, 0)
+		r.alarms[Cache].Soon()
 		return true
 	}
 	retrying := !c.stuck && r.fence.Refusals() == 1 // A second refusal may be one of many.

@@ -196,7 +196,7 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	}
 	frame = protocol.AppendRequests(frame, requests, false)
 	if !waited && f.source.Waiting() {
-		r.clock.wakeAt(now.Add(fetch.StallTime))
+		r.clock.WakeAt(now.Add(fetch.StallTime))
 	}
 	return frame
 }

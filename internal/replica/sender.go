@@ -45,7 +45,7 @@ func (s *sender) refresh() {
 func (s *sender) review() {
 	s.refresh()
 	if again := s.queue.Review(s.r.cfg.Now()); !again.IsZero() {
-		s.r.clock.wakeAt(again)
+		s.r.clock.WakeAt(again)
 	}
 }
 

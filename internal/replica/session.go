@@ -97,7 +97,7 @@ func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 	p.sessions = append(p.sessions, s)
 	s.logChanged()
 	r.peers.clear()
-	r.clock.signal(Membership)
+	r.clock.Signal(Membership)
 	return s
 }
 
@@ -117,7 +117,7 @@ func (s *Session) close() {
 	}
 	s.r.peers.sessions = slices.DeleteFunc(s.r.peers.sessions, func(other *Session) bool { return other == s })
 	s.r.cfg.Wake(Timers)
-	s.r.clock.signal(Membership)
+	s.r.clock.Signal(Membership)
 }
 
 func (s *Session) reset() {
@@ -146,7 +146,7 @@ func (s *Session) logChanged() {
 		s.dropAt = time.Time{}
 	} else if s.dropAt.IsZero() {
 		s.dropAt = r.cfg.Now().Add(outsiderTime)
-		r.clock.wakeAt(s.dropAt)
+		r.clock.WakeAt(s.dropAt)
 	}
 	s.sayHello()
 	s.startFlow()
@@ -232,7 +232,7 @@ func (s *Session) hear(h *protocol.Hello) error {
 		s.link.Wake(lane.Urgent)
 	}
 	r.catchUp.review()
-	r.clock.signal(Membership)
+	r.clock.Signal(Membership)
 	return nil
 }
 

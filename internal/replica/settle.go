@@ -8,7 +8,7 @@ const settleRest = 200 * time.Microsecond
 
 func (m *mender) noteBacklog() {
 	if r := m.r; !r.archive.tree.Settled() {
-		m.due.within(r, Mend, max(m.restUntil.Sub(r.cfg.Now()), 0))
+		m.r.alarms[Mend].Within(max(m.restUntil.Sub(r.cfg.Now()), 0))
 	}
 }
 

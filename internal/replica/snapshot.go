@@ -32,8 +32,7 @@ const (
 // the last snapshot and replays what was appended since, or with none replays all.
 // Only what peers hold, and the times by which history is aged, are nowhere else.
 type snapshots struct {
-	r   *Replica
-	due alarm
+	r *Replica
 	// position is the first segment that the next run would replay.
 	position  uint32
 	replaying bool
@@ -52,22 +51,22 @@ type snapshots struct {
 // touch is called after any change that the next run should know of.
 func (s *snapshots) touch() {
 	if s.r.archive.rows.Unsaved() > maxUnsaved {
-		s.due.within(s.r, Snapshot, 0)
-	} else if s.due.at.IsZero() {
-		s.due.within(s.r, Snapshot, snapshotDelay)
+		s.r.alarms[Snapshot].Soon()
+	} else if s.r.alarms[Snapshot].At.IsZero() {
+		s.r.alarms[Snapshot].Within(snapshotDelay)
 	}
 }
 
 // soon is for when the last snapshot has become misleading.
-func (s *snapshots) soon() { s.due.within(s.r, Snapshot, time.Second/4) }
+func (s *snapshots) soon() { s.r.alarms[Snapshot].Within(time.Second / 4) }
 
 func (s *snapshots) work() (again time.Time) {
 	r := s.r
 	var due, idle bool
 	r.mu.Do(func() {
-		due, idle = s.due.rung(r.cfg.Now()), r.archive.rows.Unsaved() <= maxUnsaved
+		due, idle = r.alarms[Snapshot].Rung(r.cfg.Now()), r.archive.rows.Unsaved() <= maxUnsaved
 		if due && !r.mender.settle() { // Saving would settle it.
-			due, s.due.at = false, r.mender.restUntil
+			due, r.alarms[Snapshot].At = false, r.mender.restUntil
 		}
 	})
 	err := cmp.Or(r.catchUp.saveFilled(), r.store.Chunks.Save(false))
@@ -77,14 +76,14 @@ func (s *snapshots) work() (again time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.health.diskError(err); err != nil {
-		s.due.at = r.cfg.Now().Add(retryTime)
-	} else if due && idle && s.due.at.IsZero() {
+		r.alarms[Snapshot].At = r.cfg.Now().Add(retryTime)
+	} else if due && idle && r.alarms[Snapshot].At.IsZero() {
 		r.archive.rows.Rest()
 		r.archive.shelf.Rest()
 		r.stock.Rest()
 		r.store.Rest()
 	}
-	return s.due.at
+	return r.alarms[Snapshot].At
 }
 
 // save is called without the lock. With all, it saves the table of chunks too.
@@ -312,7 +311,7 @@ func (s *snapshots) finishLoad() {
 			r.wants.consider(v, nil)
 		}
 	}
-	r.mender.soon()
+	r.alarms[Mend].Soon()
 }
 
 // replay enters what the segments have beyond the snapshot, whose frontier was saved.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/upkeep"
 	"lockbox/internal/storage/store"
@@ -21,8 +22,7 @@ const (
 
 // space keeps track of the disk's room, and frees what nothing uses.
 type space struct {
-	r   *Replica
-	due alarm
+	r *Replica
 
 	full     bool  // something was refused for want of space
 	reserved int64 // the bytes that the reserve was made to rewrite
@@ -53,15 +53,13 @@ type space struct {
 	scrubbed int
 }
 
-func (s *space) soon() { s.due.within(s.r, Upkeep, 0) }
-
 func (s *space) noteFull() {
 	r := s.r
 	if r.store.Reserve.MarkShort(); !s.full {
 		s.full = true
-		s.soon()
+		r.alarms[Upkeep].Soon()
 		r.peers.sayHello()
-		r.clock.signal(Membership)
+		r.clock.Signal(Membership)
 	}
 }
 
@@ -75,7 +73,7 @@ func (s *space) isFull() bool {
 
 // mayTryPull lets a full disk pull now and then, since it can still take deletions.
 func (s *space) mayTryPull() bool {
-	if !s.r.clock.passed(s.pulledAt.Add(retryTime)) {
+	if !s.r.clock.Passed(s.pulledAt.Add(retryTime)) {
 		return false
 	}
 	s.pulledAt = s.r.cfg.Now()
@@ -124,9 +122,9 @@ func (s *space) noteUnfit(size int64) {
 	}
 	free, _ := s.room()
 	s.unfitFree = free + max(free/16, 1)
-	s.due.within(s.r, Upkeep, retryTime)
+	s.r.alarms[Upkeep].Within(retryTime)
 	s.r.peers.sayHello()
-	s.r.clock.signal(Membership)
+	s.r.clock.Signal(Membership)
 }
 
 // short reports whether current files are missing for want of space.
@@ -144,7 +142,7 @@ func (s *space) finishBatch(b *store.Batch, err error) error {
 	if written := r.store.Chunks.Written(); s.noticed.Swap(written/upkeep.MinGarbage) != written/upkeep.MinGarbage {
 		r.mu.Do(func() {
 			s.quietAt = r.cfg.Now().Add(quietTime)
-			s.due.within(r, Upkeep, quietTime)
+			r.alarms[Upkeep].Within(quietTime)
 			r.cache.soon()
 		})
 	}
@@ -158,7 +156,7 @@ func (s *space) rewritable() int64 { return s.r.archive.shelf.Size() + s.r.log.S
 // noteGrowth is called after the segments or the log have grown.
 func (s *space) noteGrowth() {
 	if s.rewritable() > s.reserved {
-		s.soon()
+		s.r.alarms[Upkeep].Soon()
 	}
 }
 
@@ -168,7 +166,7 @@ func (s *space) used() int64 { return s.r.store.Chunks.Inventory().Size() + s.r.
 // demandCollection has a collection begin soon. It is over once served reaches the result.
 func (s *space) demandCollection() int {
 	s.demanded++
-	s.soon()
+	s.r.alarms[Upkeep].Soon()
 	return s.demanded
 }
 
@@ -178,8 +176,8 @@ func (s *space) work() time.Time {
 	defer r.mu.Unlock()
 	now := r.cfg.Now()
 	first, periodic := s.periodAt.IsZero(), !now.Before(s.periodAt)
-	if !s.due.rung(now) && !periodic && !r.wants.chunkLost.Load() && !s.abandoned.Load() {
-		return earliest(s.due.at, s.periodAt)
+	if !r.alarms[Upkeep].Rung(now) && !periodic && !r.wants.chunkLost.Load() && !s.abandoned.Load() {
+		return clock.Earliest(r.alarms[Upkeep].At, s.periodAt)
 	} else if periodic {
 		s.periodAt = now.Add(upkeepPeriod)
 	}
@@ -203,7 +201,7 @@ func (s *space) work() time.Time {
 		s.served = turn
 		r.rewrapper.compact()
 		r.checkpoints.Wanted = true
-		r.mender.soon()
+		r.alarms[Mend].Soon()
 	}
 	// The errors are noted first, or one from before the refill would mark the disk full again.
 	for _, err := range errs {
@@ -220,10 +218,10 @@ func (s *space) work() time.Time {
 	}
 	if s.short() || store.IsFull(errors.Join(errs...)) || r.historian.spared && r.cfg.Retention.Age == folder.None && r.peers.anyFlow() {
 		r.historian.backlog.Versions += btoi(r.historian.spared)
-		s.due.at = earliest(s.due.at, now.Add(retryTime))
+		r.alarms[Upkeep].By(now.Add(retryTime))
 	}
-	r.clock.signal(Progress)
-	return earliest(s.due.at, s.periodAt)
+	r.clock.Signal(Progress)
+	return clock.Earliest(r.alarms[Upkeep].At, s.periodAt)
 }
 
 func btoi(b bool) int {
@@ -237,7 +235,7 @@ func (s *space) collectionDue(periodic bool) bool {
 	r := s.r
 	unclaimed := s.garbage.Unclaimed(r.store.Chunks.Inventory().Size(), s.short(), periodic)
 	if unclaimed && r.cfg.Now().Before(s.quietAt) && !s.full {
-		s.due.at, unclaimed = earliest(s.due.at, s.quietAt), false
+		r.alarms[Upkeep].At, unclaimed = clock.Earliest(r.alarms[Upkeep].At, s.quietAt), false
 	}
 	return unclaimed || s.garbage.Released > 0 && s.garbage.Due(s.short() || !s.fits(0), periodic) || periodic && r.store.Chunks.Crowded()
 }
@@ -259,11 +257,11 @@ func (s *space) refillReserve() error {
 		r.committer.unblockSoon()
 		r.puller.hasten()
 		r.snapshots.touch()
-		r.mender.soon()
+		r.alarms[Mend].Soon()
 		r.cfg.Wake(Rewrap)
 		r.cfg.Wake(Snapshot)
 		r.peers.sayHello()
-		r.clock.signal(Membership)
+		r.clock.Signal(Membership)
 	}
 	return err
 }

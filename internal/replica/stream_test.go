@@ -65,7 +65,7 @@ func TestLargeFileLeavesWhileItIsWrittenAndOnlyOnce(t *testing.T) {
 	receipt, sealed := a.stream("large", data, func() {
 		// A collection falls due while no version claims the chunks.
 		w.settle()
-		b.space.soon()
+		b.alarms[Upkeep].Soon()
 		b.Do(Upkeep)
 		if p.bytes < 4<<20 {
 			t.Errorf("only %d bytes left during the write", p.bytes)

@@ -41,7 +41,7 @@ func (c *cacher) trim() {
 	}
 	excess, _ = c.ledger.Excess()
 	if held := open.Intersect(vouched); len(held.Intersect(excess)) > 0 || shortfall > 0 && len(held) > 0 {
-		c.due.at = earliest(c.due.at, r.cfg.Now().Add(retryTime)) // They may be closed by then.
+		r.alarms[Cache].By(r.cfg.Now().Add(retryTime)) // They may be closed by then.
 	}
 	if shortfall > 0 && len(r.fence.Leaving()) == 0 && !r.space.urged {
 		c.barrenAt = changes

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
@@ -72,7 +73,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimous bool, err error) {
 	var ping uint64
 	var askedAt time.Time
-	err = r.clock.await(ctx, func() (bool, error) {
+	err = r.clock.Await(ctx, func() (bool, error) {
 		if repairing := r.wants.repairing(*found); repairing || len(found.Intersect(r.wants.damaged)) == 0 {
 			return !repairing, r.health.usable()
 		} else if ping == 0 {
@@ -82,8 +83,8 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimou
 		for _, s := range r.peers.sessions {
 			if f := s.flow; f != nil && f.reported() && f.pong >= ping {
 				answers++
-			} else if until := earliest(latest(s.heard, askedAt).Add(silenceTime), askedAt.Add(fence.AnswerTime)); s.member && r.cfg.Now().Before(until) {
-				r.clock.signalAt(until)
+			} else if until := clock.Earliest(clock.Latest(s.heard, askedAt).Add(silenceTime), askedAt.Add(fence.AnswerTime)); s.member && r.cfg.Now().Before(until) {
+				r.clock.SignalAt(until)
 				return false, r.health.usable()
 			}
 		}

@@ -155,7 +155,7 @@ func (w *wants) recheckMoves(of causal.Dot) {
 func (w *wants) recheckUnheldLater() {
 	if w.unheldAt.IsZero() && len(w.current)+len(w.large) > 0 {
 		w.unheldAt = w.r.cfg.Now().Add(lossDelay + time.Duration(w.current.Len()+w.large.Len())*time.Millisecond)
-		w.r.clock.wakeAt(w.unheldAt)
+		w.r.clock.WakeAt(w.unheldAt)
 	}
 }
 
@@ -174,7 +174,7 @@ func (w *wants) unqueue(d causal.Dot) (was bool) {
 // retired is called when v has become history.
 func (w *wants) retired(v *folder.Version) {
 	if w.demote(v.Dot); w.damaged.Has(v.Dot) {
-		w.r.mender.later()
+		w.r.alarms[Mend].Later()
 	}
 }
 
@@ -242,16 +242,16 @@ func (w *wants) sweepSoon() {
 func (w *wants) sweepWithin(delay time.Duration) {
 	if at := w.r.cfg.Now().Add(delay); w.sweepAt.IsZero() || at.Before(w.sweepAt) {
 		w.sweepAt = at
-		w.r.clock.wakeAt(at)
+		w.r.clock.WakeAt(at)
 	}
 }
 
 func (w *wants) tick() {
 	r := w.r
 	demanded := w.fetcher.Demanded()
-	w.fetcher.Tick(r.clock.passed)
+	w.fetcher.Tick(r.clock.Passed)
 	w.reviewExpected()
-	if !w.unheldAt.IsZero() && r.clock.passed(w.unheldAt) {
+	if !w.unheldAt.IsZero() && r.clock.Passed(w.unheldAt) {
 		w.unheldAt = time.Time{}
 		unheld, _ := r.book.Count(w.current.Union(w.large).Minus(w.expected.dots))
 		w.requeue(unheld)
@@ -261,9 +261,9 @@ func (w *wants) tick() {
 		w.sweepSoon()
 	}
 	if w.fetcher.Demanded() < demanded {
-		r.clock.signal(Progress)
+		r.clock.Signal(Progress)
 	}
-	if w.sweepAt.IsZero() || !r.clock.passed(w.sweepAt) {
+	if w.sweepAt.IsZero() || !r.clock.Passed(w.sweepAt) {
 		return
 	}
 	w.sweepAt = time.Time{}
@@ -275,7 +275,7 @@ func (w *wants) tick() {
 			w.history.Add(d)
 		}
 		if r.archive.firm.Waiting().Has(d) {
-			r.mender.later() // It may be lost, which nobody asks while it is being fetched.
+			r.alarms[Mend].Later() // It may be lost, which nobody asks while it is being fetched.
 		}
 	}
 	for _, d := range unfit {
@@ -308,7 +308,7 @@ func (w *wants) tick() {
 	for f := range r.peers.flows() {
 		f.answerPing()
 	}
-	r.clock.signal(Progress)
+	r.clock.Signal(Progress)
 }
 
 // flowEnded is called when a peer is lost, or the epoch has changed. Some copies may
@@ -378,8 +378,8 @@ func (w *wants) lose(dots causal.Set) {
 func (w *wants) noteDamaged(dots causal.Set) {
 	w.damaged.AddAll(dots)
 	w.r.erasure.dots.RemoveAll(dots)
-	w.r.mender.later()
-	w.r.clock.signal(Membership)
+	w.r.alarms[Mend].Later()
+	w.r.clock.Signal(Membership)
 	for _, s := range w.watching {
 		s.AddAll(dots)
 	}
