@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"lockbox/internal/replica/pull"
 	"lockbox/internal/rules/causal"
 )
 
@@ -12,7 +13,7 @@ func (c *checkpoints) compute() *causal.Checkpoint {
 	if r.catchUp.behind() || a.firm.Busy() || a.firm.Tangled() || len(a.stranded)+len(r.committer.behind)+len(a.doomed()) > 0 {
 		return nil
 	}
-	return c.local().Propose(a.waivers(), maxWanted)
+	return c.local().Propose(a.waivers(), pull.MaxWanted)
 }
 
 // waivers returns those that still speak of a pending version, and forgets the rest.

@@ -360,7 +360,7 @@ func (a *archive) retract(to causal.Tip) {
 	}
 	for f := range r.peers.flows() {
 		if f.reported() { // The peer may still have what has been cut off here.
-			f.lead = f.lead.Union(lost.Intersect(f.report.Headers))
+			f.pulling.Lead = f.pulling.Lead.Union(lost.Intersect(f.report.Headers))
 		}
 	}
 	r.alarms[Mend].Soon()

@@ -194,7 +194,7 @@ func (c *catchUp) review() {
 // said that it has headers which this device lacks.
 func (c *catchUp) expectsHeaders() bool {
 	for f := range c.r.peers.flows() {
-		if len(f.goal) > 0 && !c.Asked(f.session.peer) {
+		if len(f.pulling.Goal) > 0 && !c.Asked(f.session.peer) {
 			return true
 		}
 	}
@@ -221,7 +221,7 @@ func (c *catchUp) hearPeers() {
 			c.Met, sources = true, append(sources, catchup.Source{Report: f.report, Whole: f.whole})
 		} else if c.levelWith(f.session) {
 			c.Met = true
-		} else if len(f.goal) > 0 && !f.noted {
+		} else if len(f.pulling.Goal) > 0 && !f.noted {
 			f.noted = true
 			c.noteNews()
 		}

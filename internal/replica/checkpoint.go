@@ -101,7 +101,7 @@ func (c *checkpoints) receive(f *flow, k *causal.Checkpoint, proposal bool) {
 		return true
 	})
 	if kept && !proposal {
-		r.mu.Do(func() { f.seen = append(f.seen, k.ID) })
+		r.mu.Do(func() { f.pulling.Seen = append(f.pulling.Seen, k.ID) })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/compare"
 	"lockbox/internal/replica/fence"
+	"lockbox/internal/replica/pull"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
@@ -25,9 +26,11 @@ type flow struct {
 	// report is what the peer holds, as last heard in this flow or an earlier one.
 	report *copies.Report
 
-	exchange  // report.go
-	pulling   // pull.go
-	lookups   lookups
+	exchange // report.go
+	lookups  lookups
+	pulling  pull.Peer
+	// noted is set once the device has been told that the peer has news.
+	noted     bool
 	comparing compare.Peer
 	vouching  fence.Peer
 

@@ -39,7 +39,7 @@ type lookups struct {
 func (c *catchUp) confirms(at place) bool {
 	r, far := c.r, false
 	for f := range r.peers.flows() {
-		far = far || f.goal.Len() > farBehind
+		far = far || f.pulling.Goal.Len() > farBehind
 	}
 	if !far || r.attic.returning() || len(at.path) > folder.MaxPath {
 		return false

@@ -22,7 +22,7 @@ type mender struct {
 func (m *mender) calm() bool {
 	r := m.r
 	for f := range r.peers.flows() {
-		if !f.caughtUp() && !f.silent() || f.outstanding {
+		if !f.caughtUp() && !f.silent() || f.pulling.Outstanding() {
 			return false
 		}
 	}

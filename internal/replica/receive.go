@@ -343,7 +343,7 @@ func (f *flow) takeStep(l lane.Lane, versions []*arrival) (more bool) {
 	}
 	// A full disk acknowledges nothing, and pulls again once it has room.
 	if _, err := in.finish(); err != nil {
-		r.puller.refused(f)
+		f.pulling.Asked = nil
 		return false
 	}
 	for _, x := range in.accepted {

@@ -28,8 +28,7 @@ type exchange struct {
 	// reportedAt is when the peer's report became complete, or zero.
 	reportedAt time.Time
 	// whole says that the peer knows of nothing that it lacks.
-	whole       bool
-	checkpoints []causal.ID
+	whole bool
 
 	pingDue bool
 	pong    uint64 // the last that the peer has answered
@@ -133,12 +132,12 @@ func (f *flow) takeNews(n *protocol.News) error {
 	}
 	a.distrust(f.report, n.Gained.Union(n.Firm))
 	if n.Checkpoints != nil {
-		f.checkpoints = n.Checkpoints
+		f.pulling.Checkpoints = n.Checkpoints
 	}
 	if n.Complete && !f.reported() {
 		f.completeReport()
 	} else if f.reported() {
-		f.noteTips(n.Tips)
+		f.pulling.NoteTips(n.Tips, a.log.Frontier)
 		f.noteGain(n.Gained)
 		a.hearFirm(n.Firm.Intersect(f.report.Firm))
 	} else { // A save that left as the flow began need not wait for the rest of the report.
@@ -146,7 +145,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	}
 	if n.Whole && !f.whole {
 		// What it could not supply before, it may have now.
-		f.goal, f.asked = slices.Clone(f.lead), nil
+		f.pulling.Goal, f.pulling.Asked = slices.Clone(f.pulling.Lead), nil
 	}
 	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.firm.Pending()) > 0 {
 		r.alarms[Mend].Later()
@@ -173,8 +172,8 @@ func (f *flow) completeReport() {
 		r.snapshots.soon()
 	}
 	f.reportedAt, f.remembered = r.cfg.Now(), nil
-	f.lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
-	f.goal = slices.Clone(f.lead)
+	f.pulling.Lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
+	f.pulling.Goal = slices.Clone(f.pulling.Lead)
 	f.noteGain(f.report.Content)
 	r.archive.hearFirm(f.report.Firm)
 	f.outbox.acknowledge()
@@ -187,7 +186,7 @@ func (f *flow) completeReport() {
 // noteGain is called with versions whose content the peer has.
 func (f *flow) noteGain(dots causal.Set) {
 	r, a := f.r, &f.r.archive
-	f.asked.RemoveAll(dots.Intersect(f.asked))
+	f.pulling.Asked.RemoveAll(dots.Intersect(f.pulling.Asked))
 	a.noteCopies(dots)
 	if all, _ := r.wants.fetcher.Active(fetch.Spare); len(dots) > 0 && all > 0 {
 		f.wake(lane.Urgent)

@@ -175,8 +175,8 @@ func (f *flow) answer(frame []byte, ship *shipment) []byte {
 // appendAsks appends what this device wants of the peer.
 func (f *flow) appendAsks(frame []byte) []byte {
 	r, fetcher := f.r, &f.r.wants.fetcher
-	if f.pullDue != nil && f.untold.Empty() {
-		frame, f.pullDue = protocol.AppendPull(frame, f.pullDue), nil
+	if f.untold.Empty() {
+		frame = f.pulling.Append(frame)
 	}
 	if len(f.declineDue) > 0 {
 		frame, f.declineDue = protocol.AppendDeclined(frame, f.declineDue), nil

@@ -90,7 +90,7 @@ func (r *Replica) Status() Status {
 	gone, _ := r.book.Count(r.wants.damaged.Intersect(a.tree.Files).Minus(r.committer.undurable()))
 	thin = thin.Minus(gone) // They are not on this device either, and count as absent.
 	for f := range r.peers.flows() {
-		incoming = incoming.Union(f.lead).Union(f.unasked())
+		incoming = incoming.Union(f.pulling.Lead).Union(f.unasked())
 	}
 	s := Status{
 		State: CatchingUp, Epoch: r.log.Epoch(),
