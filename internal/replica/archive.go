@@ -204,7 +204,7 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	a.advance()
 	a.r.committer.advance(in.accepted[0].lane, in.before...)
 	a.r.snapshots.touch()
-	a.r.space.noteGrowth()
+	a.r.upkeeper.noteGrowth()
 	a.r.mender.noteBacklog()
 	if a.tree.HasChores() {
 		a.r.alarms[Mend].Soon()

@@ -25,7 +25,7 @@ func (r *Replica) stopBurst() {
 // DeletesInBurst reports whether a deletion planned now would join a burst, and
 // has the reserve to fall back on. Call it from a plan.
 func (r *Replica) DeletesInBurst() bool {
-	return r.burst.Mutes(r.cfg.Now()) && !r.space.isFull()
+	return r.burst.Mutes(r.cfg.Now()) && !r.space.Full()
 }
 
 // releaseBurst makes the wake-ups that were put off.

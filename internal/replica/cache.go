@@ -140,7 +140,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 		if len(c.scarce(causal.SetOf(v.Dot))) > 0 || c.r.pins.Covers(v) {
 			return true
 		}
-		if work := c.continuesWork(v); c.ledger.Admit(v.Dot, v.Content.Size, work, c.r.cfg.CacheSize, c.r.space.spare()) {
+		if work := c.continuesWork(v); c.ledger.Admit(v.Dot, v.Content.Size, work, c.r.cfg.CacheSize, c.r.space.Disk().Spare()) {
 			if work {
 				c.worked(v)
 			}
@@ -154,7 +154,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 
 // makingRoom reports whether what does not fit now may fit soon.
 func (c *cacher) makingRoom() bool {
-	return c.on() && (!c.stuck || len(c.r.fence.Leaving()) > 0 || c.r.space.urged || c.r.space.collecting)
+	return c.on() && (!c.stuck || len(c.r.fence.Leaving()) > 0 || c.r.upkeeper.urged || c.r.upkeeper.collecting)
 }
 
 // work is the Cache job.
@@ -188,15 +188,15 @@ func (c *cacher) rewant() {
 	}
 	going := w.fetcher.Dots().Union(w.unfit).Minus(c.ledger.Counted()).Minus(w.damaged)
 	idle := going.Minus(c.needed(going)).Union(w.history.Minus(w.unchecked).Minus(w.damaged))
-	short := r.space.short()
+	short := r.wants.short()
 	for v := range r.each(idle) {
 		if !w.fetcher.Finishing(v.Dot) && !c.admits(v) {
 			if w.unqueue(v.Dot); w.fetcher.Stop(v.Dot) {
-				r.space.collectSoon()
+				r.upkeeper.collectSoon()
 			}
 		}
 	}
-	if short && !r.space.short() {
+	if short && !r.wants.short() {
 		r.peers.sayHello()
 	}
 }

@@ -105,7 +105,7 @@ func (c *catchUp) probing() bool {
 	r := c.r
 	return c.awaitsOthers(func(s *Session) bool {
 		f := s.flow
-		pending := f == nil || !f.caughtUp() && !r.space.isFull() || !c.Filled && !f.whole && !r.clock.Passed(f.reportedAt.Add(silenceTime))
+		pending := f == nil || !f.caughtUp() && !r.space.Full() || !c.Filled && !f.whole && !r.clock.Passed(f.reportedAt.Add(silenceTime))
 		return pending && !c.levelWith(s)
 	})
 }
@@ -203,7 +203,7 @@ func (c *catchUp) expectsHeaders() bool {
 
 // expects reports whether the content of one of some versions is on its way.
 func (c *catchUp) expects(dots causal.Set) bool {
-	return len(dots) > 0 && !c.r.space.isFull() && c.r.peers.anyFlow() && len(dots.Intersect(c.r.wants.coming())) > 0 &&
+	return len(dots) > 0 && !c.r.space.Full() && c.r.peers.anyFlow() && len(dots.Intersect(c.r.wants.coming())) > 0 &&
 		!c.r.clock.Passed(c.r.peers.lastHeard.Add(silenceTime))
 }
 
@@ -235,7 +235,7 @@ func (c *catchUp) hearPeers() {
 	if c.Filled {
 		return
 	}
-	gaps.Lost, gaps.Blocked = len(r.snapshots.lost) > 0, r.space.isFull() || a.staging()
+	gaps.Lost, gaps.Blocked = len(r.snapshots.lost) > 0, r.space.Full() || a.staging()
 	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
 	if c.EndRefill(heard, gaps) {
 		c.owed = a.log.Frontier.Dots()

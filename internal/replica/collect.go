@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
@@ -13,7 +12,7 @@ import (
 
 // collect frees the chunks that no version, reader or writer uses. It lets go of
 // the lock meanwhile.
-func (s *space) collect() error {
+func (s *upkeeper) collect() error {
 	r := s.r
 	urged := s.urged
 	s.collecting, s.urged, s.passing = true, false, 0
@@ -21,7 +20,7 @@ func (s *space) collect() error {
 	r.mu.Unlock()
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
-	if len(r.attic.dirs) > 0 || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !s.full {
+	if len(r.attic.dirs) > 0 || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !r.space.KnownFull() {
 		return nil // chunks may be here ahead of their versions
 	}
 	collection := r.store.Chunks.BeginCollection()
@@ -51,13 +50,8 @@ func (s *space) collect() error {
 		return err
 	}
 	err := r.snapshots.sweep(collection)
-	s.garbage.Kept, s.measuredAt = r.store.Chunks.Inventory().Size(), time.Time{}
-	if free, _ := s.room(); len(r.wants.unfit) > 0 && s.demanded <= s.served && !freeing {
-		s.unfitFree = max(s.unfitFree, free+max(free/16, 1)) // It was their own chunks that went.
-	}
-	if freeing && r.cache.on() {
-		s.unfitFree = 0
-	}
+	s.garbage.Kept = r.store.Chunks.Inventory().Size()
+	r.space.Collected(len(r.wants.unfit) > 0 && s.demanded <= s.served && !freeing, freeing && r.cache.on())
 	r.snapshots.soon()
 	if errors.Is(err, store.ErrDamaged) {
 		r.wants.noteDamage()
@@ -68,27 +62,27 @@ func (s *space) collect() error {
 
 // unkept returns the versions of which no part needs to stay. A pending save of this
 // device's may have chunks that are nowhere else, though the rest of its file does not fit.
-func (s *space) unkept() causal.Set {
+func (s *upkeeper) unkept() causal.Set {
 	r := s.r
 	dots := r.wants.unfit.Union(r.cache.unkept())
 	return dots.Minus(r.archive.own(dots.Intersect(r.archive.firm.Pending())))
 }
 
 // collectSoon has a collection begin, however little it frees.
-func (s *space) collectSoon() {
+func (s *upkeeper) collectSoon() {
 	s.urged = true
 	s.r.alarms[Upkeep].Soon()
 }
 
 // notePassing is called when a reader asks for a chunk that is not meant to stay.
-func (s *space) notePassing() {
-	if s.passing += content.MaxChunk; s.passing > max(1<<20, s.readable()) {
+func (s *upkeeper) notePassing() {
+	if s.passing += content.MaxChunk; s.passing > max(1<<20, s.r.space.Disk().Readable()) {
 		s.shed()
 	}
 }
 
 // shed frees the chunks that readers have fetched and that are not meant to stay.
-func (s *space) shed() {
+func (s *upkeeper) shed() {
 	s.r.cache.ledger.Shed()
 	s.collectSoon()
 }
@@ -96,7 +90,7 @@ func (s *space) shed() {
 // scrub checks a few packs and a segment, so that damage is found while other
 // copies still exist. At this pace 30 GB takes five days. It lets go of the lock
 // meanwhile.
-func (s *space) scrub() error {
+func (s *upkeeper) scrub() error {
 	const packsAtOnce = 4
 	r := s.r
 	if s.scrubbed == 0 {

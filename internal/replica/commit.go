@@ -74,7 +74,7 @@ func (c *committer) hold(v *folder.Version, l lane.Lane) {
 	c.r.cache.forget(v.Dot)
 	c.r.archive.noteWhole(v)
 	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
-	c.r.space.garbage.Claim(v.Content.Size)
+	c.r.upkeeper.garbage.Claim(v.Content.Size)
 	c.wake(l)
 }
 
@@ -198,11 +198,11 @@ func (c *committer) holdOver(l lane.Lane, group causal.Set) {
 // later commit.
 func (c *committer) mark(dots causal.Set) {
 	r, shelf := c.r, c.r.archive.shelf
-	if c.unmarked.AddAll(dots); len(c.unmarked)+len(c.unrecorded) == 0 || !shelf.Taking() && (r.health.usable() != nil || r.space.isFull()) {
+	if c.unmarked.AddAll(dots); len(c.unmarked)+len(c.unrecorded) == 0 || !shelf.Taking() && (r.health.usable() != nil || r.space.Full()) {
 		return
 	}
 	if store.IsFull(c.appendMarks()) {
-		r.space.noteFull()
+		r.space.NoteFull()
 	}
 }
 

@@ -86,10 +86,10 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 
 // awaitRoom keeps a reader of more than the disk holds from outrunning collection.
 func (l *Lease) awaitRoom() error {
-	r, s := l.r, &l.r.space
+	r, s := l.r, &l.r.upkeeper
 	return r.clock.Await(l.ctx, func() (bool, error) {
 		coming := int64(r.wants.fetcher.Demanded()) * content.MaxChunk
-		if coming < s.readable() || r.health.usable() != nil || r.cfg.Salvage {
+		if coming < r.space.Disk().Readable() || r.health.usable() != nil || r.cfg.Salvage {
 			return true, nil
 		} else if s.passing > 1<<20 {
 			s.shed()
@@ -108,11 +108,11 @@ func (l *Lease) Demand(id content.ChunkID) <-chan struct{} {
 
 func (l *Lease) demand(id content.ChunkID, on lane.Lane) *fetch.Demand {
 	r, file := l.r, l.r.leases.NoteDemand(&l.holder, id)
-	l.horizon.Store(max(1, min(maxHorizon, r.space.spare()/4)))
+	l.horizon.Store(max(1, min(maxHorizon, r.space.Disk().Spare()/4)))
 	d, fresh := r.wants.fetcher.Demand(id, file.Dot, on)
 	if fresh && (r.cache.parked.Has(file.Dot) || r.wants.unfit.Has(file.Dot)) {
 		r.cache.noteRead(file.Dot, file.Ref.Size)
-		r.space.notePassing()
+		r.upkeeper.notePassing()
 	}
 	return d
 }

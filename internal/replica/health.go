@@ -43,7 +43,7 @@ func (h *health) diskError(err error) {
 	}
 	// A write that spent the reserve succeeded, but found the disk full.
 	if (store.IsFull(err) || err == nil && s.Reserve.Check() != nil) && s.Err() == nil {
-		h.r.space.noteFull()
+		h.r.space.NoteFull()
 	} else if err != nil {
 		h.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))
 	}

@@ -47,7 +47,7 @@ func (h *historian) takesNoRoom(d causal.Dot) bool {
 func (h *historian) wrote(versions []*folder.Version) {
 	r := h.r
 	for _, v := range versions {
-		if v.Strike && (r.space.isFull() || r.space.spare() < 0) {
+		if v.Strike && (r.space.Full() || r.space.Disk().Spare() < 0) {
 			for _, ref := range v.Replaces {
 				if old := r.archive.tree.Get(ref.Dot); old != nil && old.ReplacedBy() == v.Dot {
 					h.purged.Add(ref.Dot)
@@ -162,7 +162,7 @@ func (h *historian) expire(v *folder.Version) {
 	if v == nil || !r.archive.tree.Past.Has(v.Dot) {
 		return
 	}
-	r.space.garbage.Release(r.archive.tree.Cost(v))
+	r.upkeeper.garbage.Release(r.archive.tree.Cost(v))
 	r.archive.tree.Expire(v)
 	r.checkpoints.forgetDue = true
 	r.snapshots.touch()
@@ -224,11 +224,11 @@ func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err err
 		return p, err
 	}
 	r.historian.purged.AddAll(dots)
-	before, turn := r.space.used(), r.space.demandCollection()
+	before, turn := r.upkeeper.used(), r.upkeeper.demandCollection()
 	r.mu.Unlock()
 	err = r.clock.Await(ctx, func() (bool, error) {
-		if r.space.served >= turn && !r.rewrapper.thorough {
-			p = Purged{dots.Minus(r.archive.tree.Past).Len(), max(0, before-r.space.used())}
+		if r.upkeeper.served >= turn && !r.rewrapper.thorough {
+			p = Purged{dots.Minus(r.archive.tree.Past).Len(), max(0, before-r.upkeeper.used())}
 			return true, nil
 		}
 		return false, r.health.usable()

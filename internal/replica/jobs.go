@@ -49,7 +49,7 @@ func (r *Replica) Do(job Job) (again time.Time) {
 	case Mend:
 		return r.mender.work()
 	case Upkeep:
-		return r.space.work()
+		return r.upkeeper.work()
 	case Cache:
 		return r.cache.work()
 	}

@@ -195,7 +195,7 @@ func TestPurgeOnAFullDiskOutlivesAKill(t *testing.T) {
 	full = true
 	a.mu.Do(func() {
 		a.historian.purged.AddAll(a.archive.tree.Past)
-		a.space.demandCollection()
+		a.upkeeper.demandCollection()
 	})
 	if a.Do(Upkeep); full {
 		t.Fatal("nothing was freed")

@@ -52,7 +52,7 @@ func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
 		on = lane.Bulk
 	}
 	b := l.r.store.Chunks.Batch(on, &l.hold)
-	return l.r.space.finishBatch(b, b.Add(id, sealed))
+	return l.r.upkeeper.finishBatch(b, b.Add(id, sealed))
 }
 
 // Batch gives fill a store that gathers chunks into few writes, and reads only
@@ -61,7 +61,7 @@ func (l *Lease) Batch(fill func(content.Store) error) error {
 	b := &batch{local: local{l}, chunks: l.r.store.Chunks.Batch(l.lane, &l.hold)}
 	err := fill(b)
 	l.put.Add(int64(b.size))
-	return cmp.Or(l.r.space.finishBatch(b.chunks, b.err), err)
+	return cmp.Or(l.r.upkeeper.finishBatch(b.chunks, b.err), err)
 }
 
 type batch struct {
@@ -115,7 +115,7 @@ func (l *Lease) Release() {
 	l.endStreams()
 	r.store.Chunks.Release(&l.hold)
 	if l.put.Load() > 0 && r.store.Reserve.Check() != nil {
-		r.space.abandoned.Store(true) // This may be the very write that filled the disk.
+		r.upkeeper.abandoned.Store(true) // This may be the very write that filled the disk.
 		r.cfg.Wake(Upkeep)
 	}
 	if r.leases.Remove(&l.holder) {

@@ -219,7 +219,7 @@ func (l *losses) isLost(d causal.Dot) bool {
 // They stay until a user replaces them. While a member is away it looks only among known.
 func (l *losses) forsaken(known causal.Set) causal.Set {
 	r, everyone := l.r, l.everyone()
-	if !everyone && len(known) == 0 || r.space.isFull() {
+	if !everyone && len(known) == 0 || r.space.Full() {
 		return nil
 	}
 	state := &r.archive.firm // A synced file stays in effect though an old disk of its author's has waived it.

@@ -32,7 +32,7 @@ func TestMarksAreNotCalledSecureWhileAFullDiskRefusesThem(t *testing.T) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.archive.shelf.Finish()
-	a.space.noteFull()
+	a.space.NoteFull()
 	if refuse = true; a.committer.secureMarks() == nil {
 		t.Error("they are called secure")
 	}

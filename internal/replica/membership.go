@@ -93,7 +93,7 @@ func enterEpoch(r *Replica, log *circle.Log) {
 		s.logChanged()
 	}
 	r.health.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
-	r.space.noteGrowth()
+	r.upkeeper.noteGrowth()
 	r.snapshots.touch()
 	r.alarms[Mend].Later()
 	r.cfg.Wake(Rewrap)

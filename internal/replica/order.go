@@ -80,7 +80,7 @@ func (w *wants) take(queue *causal.Set, among causal.Set, n int) (versions []*fo
 // paused reports whether only readers are served: the disk is full, or the names
 // have yet to come.
 func (w *wants) paused() bool {
-	return w.r.space.isFull() || !w.r.catchUp.Filled && w.r.puller.from != nil
+	return w.r.space.Full() || !w.r.catchUp.Filled && w.r.puller.from != nil
 }
 
 // fill starts fetches of what a peer has.
@@ -134,7 +134,7 @@ func (w *wants) fillLarge(dots causal.Set, room int) bool {
 }
 
 func (w *wants) fillHistory(f *flow) (more bool) {
-	if !w.r.space.fitsHistory(0) {
+	if !w.r.space.Disk().FitsHistory(0) {
 		return false
 	}
 	isLarge := func(v *folder.Version) bool { return v.Content.Size > fetch.Small }
@@ -143,7 +143,7 @@ func (w *wants) fillHistory(f *flow) (more bool) {
 	for _, v := range found {
 		if isLarge(v) && slices.ContainsFunc(started, isLarge) {
 			w.history.Add(v.Dot)
-		} else if w.r.space.fitsHistory(v.Content.Size) {
+		} else if w.r.space.Disk().FitsHistory(v.Content.Size) {
 			started = append(started, v)
 			w.start(v, nil)
 		} else {

@@ -39,7 +39,7 @@ func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 		switch left := dots.Intersect(r.pins.Versions()).Intersect(r.archive.tree.Shown).Minus(r.book.Content); {
 		case len(left) == 0:
 			return true, nil
-		case r.space.isFull():
+		case r.space.Full():
 			return false, errNoRoom
 		case len(left.Intersect(w.coming().Union(r.committer.undurable()).Union(r.cache.parked).Union(r.fence.Leaving()))) > 0:
 		case len(left.Intersect(w.unfit)) == 0 && !w.reconnecting():

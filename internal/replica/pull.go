@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"lockbox/internal/base/clock"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
@@ -11,6 +13,8 @@ import (
 type puller struct {
 	r    *Replica
 	from *flow // whose answer is awaited, or nil
+	// triedAt is when it last did so on a full disk.
+	triedAt time.Time
 }
 
 // unasked returns the missing versions that the peer may have.
@@ -34,7 +38,7 @@ func (p *puller) review() {
 	if f := p.from; f != nil && r.clock.Passed(clock.Latest(f.pulling.AskedAt(), f.session.heard).Add(silenceTime)) {
 		p.stopWaiting()
 	}
-	if p.from != nil || r.space.isFull() && !r.space.mayTryPull() {
+	if p.from != nil || r.space.Full() && !p.mayTryWhileFull() {
 		return
 	}
 	for f := range r.peers.flows() {
@@ -45,11 +49,20 @@ func (p *puller) review() {
 	}
 }
 
+// mayTryWhileFull lets a full disk pull now and then, since it can still take deletions.
+func (p *puller) mayTryWhileFull() bool {
+	if !p.r.clock.Passed(p.triedAt.Add(retryTime)) {
+		return false
+	}
+	p.triedAt = p.r.cfg.Now()
+	return true
+}
+
 func (p *puller) pull(f *flow) {
 	r, now, lead := p.r, p.r.cfg.Now(), f.pulling.Lead.Len()
 	ask := f.pulling.Begin(r.checkpoints.ids, f.unasked(), now)
 	// A device that lacks much lists the folder first, and then fetches from all.
-	ask.Bare = !r.catchUp.Filled && lead > maxGuess || lead > maxPast || !r.space.fits(0) || r.cache.on()
+	ask.Bare = !r.catchUp.Filled && lead > maxGuess || lead > maxPast || !r.space.Fits(0) || r.cache.on()
 	for _, s := range r.committer.behind {
 		ask.Have.AddSpan(causal.Span{Chain: s.Chain, From: 1, To: r.archive.log.Frontier.Tip(s.Chain).Seq})
 	}

@@ -40,7 +40,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		f := s.flowIn(d.Epoch)
 		open := f != nil
 		if open && l == lane.Bulk && len(d.Chunks) > 0 {
-			refused = !r.space.takeBulk()
+			refused = !r.upkeeper.takeBulk()
 		}
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.
@@ -108,7 +108,7 @@ func putChunks(r *Replica, l lane.Lane, chunks [][]byte) (stored []uplink.Item, 
 		stored[i].Chunk = uplink.Chunk{ID: content.HashChunk(chunks[i]), Size: int32(len(chunks[i]))}
 		err = b.Add(stored[i].Chunk.ID, chunks[i])
 	}
-	return stored, r.space.finishBatch(b, err)
+	return stored, r.upkeeper.finishBatch(b, err)
 }
 
 // count checks a frame's number, and reports whether the frame is new.

@@ -84,7 +84,7 @@ type expected struct {
 // accepts reports whether there is room for all of a promised content. If not, the
 // members are told. A fetch then finds out how much of it is needed.
 func (w *wants) accepts(v *folder.Version) bool {
-	if v.Content.Size <= uplink.Small || w.r.space.fits(v.Content.Size) {
+	if v.Content.Size <= uplink.Small || w.r.space.Fits(v.Content.Size) {
 		return true
 	}
 	for f := range w.r.peers.flows() {

@@ -23,6 +23,7 @@ import (
 	"lockbox/internal/storage/pins"
 	"lockbox/internal/storage/reseal"
 	"lockbox/internal/storage/sidecar"
+	"lockbox/internal/storage/space"
 	"lockbox/internal/storage/store"
 )
 
@@ -128,7 +129,8 @@ type Replica struct {
 	mender      mender
 	losses      losses
 	historian   historian
-	space       space
+	space       *space.Gauge
+	upkeeper    upkeeper
 	rewrapper   rewrapper
 	snapshots   snapshots
 	attic       attic
@@ -156,7 +158,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r.health.r, r.archive.r, r.author.r, r.committer.r = r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
-	r.historian.r, r.space.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
+	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.erasure.r, r.forfeits.r = r, r, r
 	r.sender.r, r.doubts.r = r, r
 
@@ -174,8 +176,11 @@ func Open(cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, migrationFailed(cfg, err)
 	}
+	r.space = space.New(space.Config{
+		Lock: &r.mu, Disk: cfg.Disk, Store: r.store, Now: cfg.Now, CacheSize: cfg.CacheSize, Cache: &r.cache.ledger, Filled: r.upkeeper.noteFilled,
+	})
 	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage
-	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.fits}
+	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.Fits}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.log, err = sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified); err == nil {

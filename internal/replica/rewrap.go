@@ -54,7 +54,7 @@ func (w *rewrapper) work() time.Time {
 		return time.Time{}
 	}
 	rewrite := a.shelf.Plan(r.log.Epoch(), r.snapshots.position, w.thorough)
-	if rewrite == nil || !rewrite.Epochs && r.space.isFull() {
+	if rewrite == nil || !rewrite.Epochs && r.space.Full() {
 		w.thorough = false
 		r.health.diskError(w.check())
 		r.clock.Signal(Progress)

@@ -17,9 +17,9 @@ func (l *Lease) awaitRoomToWrite() {
 func (c *cacher) holdsWriters() bool {
 	r := c.r
 	switch {
-	case r.space.readable() >= 0 || r.health.usable() != nil || r.cfg.Salvage:
+	case r.space.Disk().Readable() >= 0 || r.health.usable() != nil || r.cfg.Salvage:
 		return false
-	case r.space.urged || r.space.collecting || len(r.fence.Leaving()) > 0:
+	case r.upkeeper.urged || r.upkeeper.collecting || len(r.fence.Leaving()) > 0:
 		return true
 	case c.barrenAt != c.changes:
 		r.alarms[Cache].Soon()

@@ -166,7 +166,7 @@ func (s *Session) hello() *protocol.Hello {
 	s.helloDue, s.refuse = false, false
 	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
-		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.space.short()
+		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.wants.short()
 		h.Caches, h.Ignored = r.cache.on(), r.peers.ignored
 		if s.sent[lane.Urgent] == 0 && r.catchUp.whole {
 			h.Summary = r.catchUp.summary()

@@ -97,7 +97,7 @@ func (r *Replica) Status() Status {
 		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
 		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0,
-		DiskFull: r.space.full || r.space.short() && !r.space.fits(smallFile), Refusing: r.space.full, PinsLost: r.pins.Lost(),
+		DiskFull: r.space.KnownFull() || r.wants.short() && !r.space.Fits(smallFile), Refusing: r.space.KnownFull(), PinsLost: r.pins.Lost(),
 		Unshielded: r.historian.unshieldedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),

@@ -18,7 +18,7 @@ func (c *cacher) trim() {
 	c.barrenAt = -1
 	spare := c.count()
 	shortfall := c.shortfall()
-	if c.stuck = !r.space.urged && !r.space.collecting; len(r.fence.Leaving()) > 0 {
+	if c.stuck = !r.upkeeper.urged && !r.upkeeper.collecting; len(r.fence.Leaving()) > 0 {
 		return
 	}
 	open, vouched := r.leases.Open(), fence.Vouched(spare, r.peers.vouchers())
@@ -43,7 +43,7 @@ func (c *cacher) trim() {
 	if held := open.Intersect(vouched); len(held.Intersect(excess)) > 0 || shortfall > 0 && len(held) > 0 {
 		r.alarms[Cache].By(r.cfg.Now().Add(retryTime)) // They may be closed by then.
 	}
-	if shortfall > 0 && len(r.fence.Leaving()) == 0 && !r.space.urged {
+	if shortfall > 0 && len(r.fence.Leaving()) == 0 && !r.upkeeper.urged {
 		c.barrenAt = changes
 	}
 }
@@ -74,11 +74,11 @@ func (c *cacher) pastNeed(among causal.Set) causal.Set {
 // margin. It leaves out what would not fit anyway. It lets go of the lock meanwhile.
 func (c *cacher) shortfall() int64 {
 	r := c.r
-	if r.space.urged || r.space.collecting {
+	if r.upkeeper.urged || r.upkeeper.collecting {
 		c.soon()
 		return 0
 	}
-	disk := r.space.disk()
+	disk := r.space.Disk()
 	spare, lacking := disk.Spare(), int64(0)
 	for v := range r.each(r.wants.unfit) {
 		if size := v.Content.Size; lacking+size <= spare+c.ledger.Bytes()-disk.OwnRoom() {
@@ -110,7 +110,7 @@ func (c *cacher) survey(spare causal.Set, room cache.Limits) {
 		}
 	}
 	if c.ledger.Conclude(survey, room, expendable) {
-		r.space.collectSoon()
+		r.upkeeper.collectSoon()
 		c.stuck = false
 	}
 }

@@ -22,7 +22,7 @@ func TestFullDiskFreesADeletedFileOnlyOnceTheDeletionIsDurable(t *testing.T) {
 		return nil
 	})
 	w.connectAll()
-	n.mu.Do(n.space.noteFull)
+	n.mu.Do(n.space.NoteFull)
 	n.remove("file")
 	synced = false
 	n.Do(Upkeep)
@@ -36,12 +36,12 @@ func TestKillAfterACollectionLeavesNoDamage(t *testing.T) {
 	for name, letGo := range map[string]func(*node){
 		"purge": func(n *node) {
 			n.historian.purged.AddAll(n.archive.tree.Past)
-			n.space.demandCollection()
+			n.upkeeper.demandCollection()
 		},
 		"expiry": func(n *node) {
 			n.Replica.cfg.Retention.Age = folder.None
 			n.historian.thin()
-			n.space.collectSoon()
+			n.upkeeper.collectSoon()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -101,12 +101,12 @@ func (w *wants) repairing(found causal.Set) bool {
 	if len(left.Intersect(r.committer.undurable().Union(w.unchecked).Union(w.fetcher.Dots()))) > 0 {
 		return true
 	}
-	mending := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.isFull()
+	mending := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.Full()
 	lost := found.Intersect(r.snapshots.lost)
 	for f := range r.peers.flows() {
-		if !f.caughtUp() && len(lost.Intersect(f.report.Headers)) > 0 && !r.space.isFull() {
+		if !f.caughtUp() && len(lost.Intersect(f.report.Headers)) > 0 && !r.space.Full() {
 			return true
-		} else if offered := left.Minus(w.unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.isFull() {
+		} else if offered := left.Minus(w.unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.Full() {
 			w.current.AddAll(offered.Intersect(w.history))
 			w.history.RemoveAll(offered)
 			w.poke()

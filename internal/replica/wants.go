@@ -281,7 +281,10 @@ func (w *wants) tick() {
 	for _, d := range unfit {
 		if v := r.archive.tree.Get(d); v != nil {
 			w.unfit.Add(d)
-			r.space.noteUnfit(v.Content.Size)
+			r.space.NoteUnfit(v.Content.Size)
+			r.alarms[Upkeep].Within(retryTime)
+			r.peers.sayHello()
+			r.clock.Signal(Membership)
 		}
 		r.cache.stuck = false
 		r.cache.soon()
@@ -333,9 +336,14 @@ func (w *wants) recount() {
 	w.r.cache.soon()
 }
 
+// short reports whether current files are missing for want of space.
+func (w *wants) short() bool {
+	return w.r.space.KnownFull() || len(w.unfit.Minus(w.r.archive.tree.Past)) > 0
+}
+
 // retryUnfit is called when the disk has more room than it had.
 func (w *wants) retryUnfit() {
-	w.current, w.unfit, w.r.space.unfitSize = w.current.Union(w.unfit), nil, 0
+	w.current, w.unfit = w.current.Union(w.unfit), nil
 	w.poke()
 }
 

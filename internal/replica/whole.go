@@ -74,7 +74,7 @@ func (l *Lease) Fetch(e *folder.Entry) error {
 		return err
 	}
 	fits := false
-	if l.r.mu.Do(func() { fits = size <= l.r.space.readable() }); !fits {
+	if l.r.mu.Do(func() { fits = size <= l.r.space.Disk().Readable() }); !fits {
 		return ErrNoRoomToEdit
 	}
 	var buf []byte
