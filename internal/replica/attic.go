@@ -66,7 +66,7 @@ func (t *attic) bringBack() error {
 			return err
 		}
 	}
-	r.upkeeper.garbage.Release(1)
+	r.collector.Release(1)
 	r.peers.sayHello()
 	r.clock.Signal(Membership)
 	return nil

@@ -157,7 +157,7 @@ func TestEvictedCacheKeepsItsRenameOfAnAbsentFile(t *testing.T) {
 	w.connectAll()
 	v := n[0].put("f", data).Versions[0]
 	w.run(5 * time.Second)
-	cache.upkeeper.demandCollection()
+	cache.collector.Demand()
 	if w.run(5 * time.Second); cache.stock.Walker(nil).Whole(v.Content) {
 		t.Fatal("the cache has the file")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/upkeep"
 )
 
 func (n *node) plan(fill func(*folder.Plan) error) *Receipt {
@@ -73,7 +74,7 @@ func (n *node) checkpointNow() {
 // outliveHistory lets all history expire, and then has a device propose a checkpoint.
 func (w *world) outliveHistory(proposer *node) {
 	w.now = w.now.Add(folder.DefaultAge + upkeepPeriod)
-	w.run(2 * quietTime)
+	w.run(2 * upkeep.QuietTime)
 	proposer.checkpointNow()
 }
 

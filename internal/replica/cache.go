@@ -121,6 +121,12 @@ func (c *cacher) noteRead(d causal.Dot, size int64) {
 	}
 }
 
+// shed frees the chunks that readers have fetched and that are not meant to stay.
+func (c *cacher) shed() {
+	c.ledger.Shed()
+	c.r.collector.Urge()
+}
+
 // forget is called when a version is whole here, or has expired.
 func (c *cacher) forget(d causal.Dot) {
 	c.parked.Remove(d)
@@ -154,7 +160,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 
 // makingRoom reports whether what does not fit now may fit soon.
 func (c *cacher) makingRoom() bool {
-	return c.on() && (!c.stuck || len(c.r.fence.Leaving()) > 0 || c.r.upkeeper.urged || c.r.upkeeper.collecting)
+	return c.on() && (!c.stuck || len(c.r.fence.Leaving()) > 0 || c.r.collector.Busy())
 }
 
 // work is the Cache job.
@@ -192,7 +198,7 @@ func (c *cacher) rewant() {
 	for v := range r.each(idle) {
 		if !w.fetcher.Finishing(v.Dot) && !c.admits(v) {
 			if w.unqueue(v.Dot); w.fetcher.Stop(v.Dot) {
-				r.upkeeper.collectSoon()
+				r.collector.Urge()
 			}
 		}
 	}

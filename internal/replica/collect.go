@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/content"
 	"lockbox/internal/storage/store"
 )
 
@@ -14,9 +13,8 @@ import (
 // the lock meanwhile.
 func (s *upkeeper) collect() error {
 	r := s.r
-	urged := s.urged
-	s.collecting, s.urged, s.passing = true, false, 0
-	defer func() { s.collecting = false }()
+	urged := r.collector.Begin()
+	defer r.collector.End()
 	r.mu.Unlock()
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
@@ -25,8 +23,8 @@ func (s *upkeeper) collect() error {
 	}
 	collection := r.store.Chunks.BeginCollection()
 	defer collection.End()
-	freeing := s.garbage.Released > 0 || urged && r.cache.on()
-	s.garbage.Released, s.garbage.Claimed = 0, 0
+	freeing := r.collector.Released > 0 || urged && r.cache.on()
+	r.collector.Released, r.collector.Claimed = 0, 0
 	marker := r.stock.Walker(nil)
 	var marked causal.Set
 	// The second pass is for versions that have taken over content meanwhile, from
@@ -50,8 +48,8 @@ func (s *upkeeper) collect() error {
 		return err
 	}
 	err := r.snapshots.sweep(collection)
-	s.garbage.Kept = r.store.Chunks.Inventory().Size()
-	r.space.Collected(len(r.wants.unfit) > 0 && s.demanded <= s.served && !freeing, freeing && r.cache.on())
+	r.collector.Kept = r.store.Chunks.Inventory().Size()
+	r.space.Collected(len(r.wants.unfit) > 0 && !r.collector.Demanded() && !freeing, freeing && r.cache.on())
 	r.snapshots.soon()
 	if errors.Is(err, store.ErrDamaged) {
 		r.wants.noteDamage()
@@ -66,25 +64,6 @@ func (s *upkeeper) unkept() causal.Set {
 	r := s.r
 	dots := r.wants.unfit.Union(r.cache.unkept())
 	return dots.Minus(r.archive.own(dots.Intersect(r.archive.firm.Pending())))
-}
-
-// collectSoon has a collection begin, however little it frees.
-func (s *upkeeper) collectSoon() {
-	s.urged = true
-	s.r.alarms[Upkeep].Soon()
-}
-
-// notePassing is called when a reader asks for a chunk that is not meant to stay.
-func (s *upkeeper) notePassing() {
-	if s.passing += content.MaxChunk; s.passing > max(1<<20, s.r.space.Disk().Readable()) {
-		s.shed()
-	}
-}
-
-// shed frees the chunks that readers have fetched and that are not meant to stay.
-func (s *upkeeper) shed() {
-	s.r.cache.ledger.Shed()
-	s.collectSoon()
 }
 
 // scrub checks a few packs and a segment, so that damage is found while other

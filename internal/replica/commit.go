@@ -74,7 +74,7 @@ func (c *committer) hold(v *folder.Version, l lane.Lane) {
 	c.r.cache.forget(v.Dot)
 	c.r.archive.noteWhole(v)
 	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
-	c.r.upkeeper.garbage.Claim(v.Content.Size)
+	c.r.collector.Claim(v.Content.Size)
 	c.wake(l)
 }
 

@@ -86,15 +86,15 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 
 // awaitRoom keeps a reader of more than the disk holds from outrunning collection.
 func (l *Lease) awaitRoom() error {
-	r, s := l.r, &l.r.upkeeper
+	r := l.r
 	return r.clock.Await(l.ctx, func() (bool, error) {
 		coming := int64(r.wants.fetcher.Demanded()) * content.MaxChunk
 		if coming < r.space.Disk().Readable() || r.health.usable() != nil || r.cfg.Salvage {
 			return true, nil
-		} else if s.passing > 1<<20 {
-			s.shed()
+		} else if r.collector.Passing() {
+			r.cache.shed()
 		}
-		return !s.urged && !s.collecting && coming < 1<<20, nil
+		return !r.collector.Busy() && coming < 1<<20, nil
 	})
 }
 
@@ -112,7 +112,9 @@ func (l *Lease) demand(id content.ChunkID, on lane.Lane) *fetch.Demand {
 	d, fresh := r.wants.fetcher.Demand(id, file.Dot, on)
 	if fresh && (r.cache.parked.Has(file.Dot) || r.wants.unfit.Has(file.Dot)) {
 		r.cache.noteRead(file.Dot, file.Ref.Size)
-		r.upkeeper.notePassing()
+		if r.collector.Pass(r.space.Disk().Readable()) {
+			r.cache.shed()
+		}
 	}
 	return d
 }

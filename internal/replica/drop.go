@@ -68,10 +68,10 @@ func (c *cacher) drop(dots causal.Set) {
 	c.parked.AddAll(dots)
 	c.ledger.Dropped(dots)
 	for v := range r.each(dots) {
-		r.upkeeper.garbage.Release(v.Content.Size)
+		r.collector.Release(v.Content.Size)
 	}
 	r.snapshots.soon()
-	r.upkeeper.collectSoon()
+	r.collector.Urge()
 }
 
 // answer reads back what the peers have asked about. It lets go of the lock meanwhile.

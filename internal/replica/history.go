@@ -162,7 +162,7 @@ func (h *historian) expire(v *folder.Version) {
 	if v == nil || !r.archive.tree.Past.Has(v.Dot) {
 		return
 	}
-	r.upkeeper.garbage.Release(r.archive.tree.Cost(v))
+	r.collector.Release(r.archive.tree.Cost(v))
 	r.archive.tree.Expire(v)
 	r.checkpoints.forgetDue = true
 	r.snapshots.touch()
@@ -224,10 +224,10 @@ func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err err
 		return p, err
 	}
 	r.historian.purged.AddAll(dots)
-	before, turn := r.upkeeper.used(), r.upkeeper.demandCollection()
+	before, turn := r.upkeeper.used(), r.collector.Demand()
 	r.mu.Unlock()
 	err = r.clock.Await(ctx, func() (bool, error) {
-		if r.upkeeper.served >= turn && !r.rewrapper.thorough {
+		if r.collector.Served(turn) && !r.rewrapper.thorough {
 			p = Purged{dots.Minus(r.archive.tree.Past).Len(), max(0, before-r.upkeeper.used())}
 			return true, nil
 		}

@@ -98,7 +98,7 @@ func TestNoHoldOfTheLockGrowsWithTheFolder(t *testing.T) {
 	rest(files+files/2, files/2)
 
 	for _, d := range n[:2] {
-		d.mu.Do(func() { d.historian.purged = slices.Clone(d.archive.tree.Past); d.upkeeper.demandCollection() })
+		d.mu.Do(func() { d.historian.purged = slices.Clone(d.archive.tree.Past); d.collector.Demand() })
 	}
 	rest(files+files/2, files/2)
 	w.connect(a, late) // It takes a checkpoint in place of all that it has.

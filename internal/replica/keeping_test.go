@@ -195,7 +195,7 @@ func TestPurgeOnAFullDiskOutlivesAKill(t *testing.T) {
 	full = true
 	a.mu.Do(func() {
 		a.historian.purged.AddAll(a.archive.tree.Past)
-		a.upkeeper.demandCollection()
+		a.collector.Demand()
 	})
 	if a.Do(Upkeep); full {
 		t.Fatal("nothing was freed")

@@ -66,7 +66,7 @@ func renamedAsDeleted(t *testing.T) (w *world, n []*node, data []byte) {
 	w.connectAll()
 	v := n[0].put("f", data).Versions[0]
 	w.run(5 * time.Second)
-	cache.upkeeper.demandCollection()
+	cache.collector.Demand()
 	if w.run(5 * time.Second); cache.stock.Walker(nil).Whole(v.Content) {
 		t.Fatal("the cache has the file")
 	}

@@ -40,7 +40,8 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		f := s.flowIn(d.Epoch)
 		open := f != nil
 		if open && l == lane.Bulk && len(d.Chunks) > 0 {
-			refused = !r.upkeeper.takeBulk()
+			r.collector.NoteArrival(r.cfg.Now())
+			refused = !r.space.Fits(0)
 		}
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.

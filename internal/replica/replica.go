@@ -19,6 +19,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/lease"
 	"lockbox/internal/rules/tempo"
+	"lockbox/internal/rules/upkeep"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/pins"
 	"lockbox/internal/storage/reseal"
@@ -130,6 +131,7 @@ type Replica struct {
 	losses      losses
 	historian   historian
 	space       *space.Gauge
+	collector   upkeep.Collector
 	upkeeper    upkeeper
 	rewrapper   rewrapper
 	snapshots   snapshots
@@ -156,6 +158,7 @@ func Open(cfg Config) (*Replica, error) {
 	for job := range JobCount {
 		r.alarms[job] = clock.Alarm{Now: cfg.Now, Wake: func() { cfg.Wake(job) }}
 	}
+	r.collector.Alarm = &r.alarms[Upkeep]
 	r.health.r, r.archive.r, r.author.r, r.committer.r = r, r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r

@@ -19,7 +19,7 @@ func (c *cacher) holdsWriters() bool {
 	switch {
 	case r.space.Disk().Readable() >= 0 || r.health.usable() != nil || r.cfg.Salvage:
 		return false
-	case r.upkeeper.urged || r.upkeeper.collecting || len(r.fence.Leaving()) > 0:
+	case r.collector.Busy() || len(r.fence.Leaving()) > 0:
 		return true
 	case c.barrenAt != c.changes:
 		r.alarms[Cache].Soon()

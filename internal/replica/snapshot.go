@@ -171,7 +171,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	frontier := a.log.Frontier.Dots()
 	b = causal.AppendSet(b, r.book.Content.Union(r.committer.undurable()).Intersect(frontier).Minus(a.missing))
 	b = compact.AppendFlags(r.book.Append(b, frontier), r.catchUp.Partial)
-	for _, n := range [...]int64{r.upkeeper.garbage.Kept, r.upkeeper.garbage.Claimed, r.upkeeper.garbage.Released} {
+	for _, n := range [...]int64{r.collector.Kept, r.collector.Claimed, r.collector.Released} {
 		b = binary.AppendVarint(b, n)
 	}
 	a.rows.Freeze()
@@ -200,7 +200,7 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r.book.Content = causal.ReadSet(in)
 	r.book.Load(in, a.log.Frontier.Dots())
 	in.Flags(&r.catchUp.Partial)
-	r.upkeeper.garbage.Kept, r.upkeeper.garbage.Claimed, r.upkeeper.garbage.Released = in.Varint(), in.Varint(), in.Varint()
+	r.collector.Kept, r.collector.Claimed, r.collector.Released = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
 	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
 	for _, rare := range []*causal.Set{&r.erasure.dots, &r.doubts.unsure, &a.waivedAhead} {

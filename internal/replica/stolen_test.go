@@ -197,8 +197,8 @@ func TestStatedSizesDoNotStopCollection(t *testing.T) {
 	for i := range byte(8) {
 		thief.plant(a, nil, forged(1+i, string('A'+rune(i)), content.Ref{Size: content.MaxSize}))
 	}
-	if a.upkeeper.garbage.Claimed < 0 {
-		t.Errorf("versions have claimed %d bytes", a.upkeeper.garbage.Claimed)
+	if a.collector.Claimed < 0 {
+		t.Errorf("versions have claimed %d bytes", a.collector.Claimed)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/checkpoint"
+	"lockbox/internal/rules/upkeep"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
@@ -272,7 +273,7 @@ func TestManySavesOfOneFileStayBounded(t *testing.T) {
 		w.now = w.now.Add(time.Millisecond) // A burst is committed only as time passes.
 		w.settle()
 	}
-	w.run(2 * quietTime)
+	w.run(2 * upkeep.QuietTime)
 	const guarded = 1000 // the most that a device keeps of another's burst of saves
 	for i, node := range n {
 		node.wantFile("file", data)

@@ -18,7 +18,7 @@ func (c *cacher) trim() {
 	c.barrenAt = -1
 	spare := c.count()
 	shortfall := c.shortfall()
-	if c.stuck = !r.upkeeper.urged && !r.upkeeper.collecting; len(r.fence.Leaving()) > 0 {
+	if c.stuck = !r.collector.Busy(); len(r.fence.Leaving()) > 0 {
 		return
 	}
 	open, vouched := r.leases.Open(), fence.Vouched(spare, r.peers.vouchers())
@@ -43,7 +43,7 @@ func (c *cacher) trim() {
 	if held := open.Intersect(vouched); len(held.Intersect(excess)) > 0 || shortfall > 0 && len(held) > 0 {
 		r.alarms[Cache].By(r.cfg.Now().Add(retryTime)) // They may be closed by then.
 	}
-	if shortfall > 0 && len(r.fence.Leaving()) == 0 && !r.upkeeper.urged {
+	if shortfall > 0 && len(r.fence.Leaving()) == 0 && !r.collector.Urged() {
 		c.barrenAt = changes
 	}
 }
@@ -74,7 +74,7 @@ func (c *cacher) pastNeed(among causal.Set) causal.Set {
 // margin. It leaves out what would not fit anyway. It lets go of the lock meanwhile.
 func (c *cacher) shortfall() int64 {
 	r := c.r
-	if r.upkeeper.urged || r.upkeeper.collecting {
+	if r.collector.Busy() {
 		c.soon()
 		return 0
 	}
@@ -110,7 +110,7 @@ func (c *cacher) survey(spare causal.Set, room cache.Limits) {
 		}
 	}
 	if c.ledger.Conclude(survey, room, expendable) {
-		r.upkeeper.collectSoon()
+		r.collector.Urge()
 		c.stuck = false
 	}
 }

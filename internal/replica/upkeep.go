@@ -12,26 +12,12 @@ import (
 	"lockbox/internal/storage/store"
 )
 
-const (
-	// History is thinned at least this often, and the store scrubbed a little.
-	upkeepPeriod = time.Hour
-	// quietTime is how long after the last bulk chunk a collection leaves alone those
-	// that no version has claimed yet.
-	quietTime = 10 * time.Second
-)
+// History is thinned at least this often, and the store scrubbed a little.
+const upkeepPeriod = time.Hour
 
 // upkeeper does the Upkeep job: it frees what nothing uses, and keeps up the reserve.
 type upkeeper struct {
 	r *Replica
-
-	garbage upkeep.Garbage
-	quietAt time.Time
-	// demanded counts the calls of demandCollection, and served those that have been seen to.
-	demanded, served  int
-	collecting, urged bool
-	// passing counts the bytes that readers have fetched since, of versions that are
-	// not wanted here.
-	passing int64
 
 	// noticed is the last step of the store's growth that has been acted on.
 	noticed atomic.Int64
@@ -40,12 +26,6 @@ type upkeeper struct {
 
 	periodAt time.Time
 	scrubbed int
-}
-
-// takeBulk reports whether there is room for a peer's bulk chunks.
-func (s *upkeeper) takeBulk() bool {
-	s.quietAt = s.r.cfg.Now().Add(quietTime)
-	return s.r.space.Fits(0)
 }
 
 // finishBatch ends a batch of chunks, whose last Add returned err. It is called
@@ -57,8 +37,8 @@ func (s *upkeeper) finishBatch(b *store.Batch, err error) error {
 	}
 	if written := r.store.Chunks.Written(); s.noticed.Swap(written/upkeep.MinGarbage) != written/upkeep.MinGarbage {
 		r.mu.Do(func() {
-			s.quietAt = r.cfg.Now().Add(quietTime)
-			r.alarms[Upkeep].Within(quietTime)
+			r.collector.NoteArrival(r.cfg.Now())
+			r.alarms[Upkeep].Within(upkeep.QuietTime)
 			r.cache.soon()
 		})
 	}
@@ -78,13 +58,6 @@ func (s *upkeeper) used() int64 {
 	return s.r.store.Chunks.Inventory().Size() + s.r.archive.shelf.Size()
 }
 
-// demandCollection has a collection begin soon. It is over once served reaches the result.
-func (s *upkeeper) demandCollection() int {
-	s.demanded++
-	s.r.alarms[Upkeep].Soon()
-	return s.demanded
-}
-
 func (s *upkeeper) work() time.Time {
 	r := s.r
 	r.mu.Lock()
@@ -97,23 +70,22 @@ func (s *upkeeper) work() time.Time {
 		s.periodAt = now.Add(upkeepPeriod)
 	}
 	if first {
-		s.quietAt = now.Add(quietTime)
+		r.collector.NoteArrival(now)
 	}
 	if s.abandoned.Swap(false) {
-		s.garbage.Release(1)
+		r.collector.Release(1)
 	}
 	var errs []error
 	if r.wants.chunkLost.Swap(false) {
 		errs = append(errs, r.wants.recheck())
 	}
-	turn, demanded := s.demanded, s.demanded > s.served
-	s.collecting = demanded
+	turn := r.collector.TakeTurn()
 	r.historian.work(periodic)
-	if demanded || s.urged || s.collectionDue(periodic && !first) {
+	if turn > 0 || r.collector.Urged() || s.collectionDue(periodic && !first) {
 		errs = append(errs, s.collect())
 	}
-	if demanded {
-		s.served = turn
+	if turn > 0 {
+		r.collector.Serve(turn)
 		r.rewrapper.compact()
 		r.checkpoints.Wanted = true
 		r.alarms[Mend].Soon()
@@ -147,11 +119,8 @@ func btoi(b bool) int {
 
 func (s *upkeeper) collectionDue(periodic bool) bool {
 	r := s.r
-	unclaimed := s.garbage.Unclaimed(r.store.Chunks.Inventory().Size(), r.wants.short(), periodic)
-	if unclaimed && r.cfg.Now().Before(s.quietAt) && !r.space.KnownFull() {
-		r.alarms[Upkeep].At, unclaimed = clock.Earliest(r.alarms[Upkeep].At, s.quietAt), false
-	}
-	return unclaimed || s.garbage.Released > 0 && s.garbage.Due(r.wants.short() || !r.space.Fits(0), periodic) || periodic && r.store.Chunks.Crowded()
+	return r.collector.Abandoned(r.store.Chunks.Inventory().Size(), r.wants.short(), r.space.KnownFull(), periodic, r.cfg.Now()) ||
+		r.collector.Released > 0 && r.collector.Due(r.wants.short() || !r.space.Fits(0), periodic) || periodic && r.store.Chunks.Crowded()
 }
 
 // refillReserve sizes the reserve, and ends a spell of being full. It lets go of the

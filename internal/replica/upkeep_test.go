@@ -36,12 +36,12 @@ func TestKillAfterACollectionLeavesNoDamage(t *testing.T) {
 	for name, letGo := range map[string]func(*node){
 		"purge": func(n *node) {
 			n.historian.purged.AddAll(n.archive.tree.Past)
-			n.upkeeper.demandCollection()
+			n.collector.Demand()
 		},
 		"expiry": func(n *node) {
 			n.Replica.cfg.Retention.Age = folder.None
 			n.historian.thin()
-			n.upkeeper.collectSoon()
+			n.collector.Urge()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
