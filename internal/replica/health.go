@@ -4,13 +4,22 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"lockbox/internal/base/table"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/space"
 	"lockbox/internal/storage/store"
 )
 
-// health says whether the device may go on.
+// health says whether the device may go on. Open gives it each value as soon as there is one.
 type health struct {
-	r       *Replica
+	cfg   *Config
+	store *store.Store
+	rows  *table.Table
+	space *space.Gauge
+	// halt is called once, when the device stops.
+	halt func()
+
+	state   circle.State // of this device in the log; zero if that has not heard of it
 	err     error
 	stopped atomic.Bool // err is set; for those without the lock
 	leaving int         // calls of Leave that are writing the record
@@ -22,14 +31,13 @@ func (h *health) stop(err error) {
 	}
 	h.err = err
 	h.stopped.Store(true)
-	h.r.peers.resetAll()
-	h.r.clock.Signal(Membership)
+	h.halt()
 }
 
 // check stops the replica if a read of an index has failed. Whatever acts on what
 // it has read from one calls this first.
 func (h *health) check() error {
-	if h.err == nil && (h.r.archive.rows.Err() != nil || h.r.store.Chunks.TableErr() != nil) {
+	if h.err == nil && (h.rows.Err() != nil || h.store.Chunks.TableErr() != nil) {
 		h.stop(ErrRebuild)
 	}
 	return h.err
@@ -37,13 +45,13 @@ func (h *health) check() error {
 
 // diskError stops the replica unless the disk is merely full.
 func (h *health) diskError(err error) {
-	s := h.r.store
+	s := h.store
 	if h.check() != nil {
 		return
 	}
 	// A write that spent the reserve succeeded, but found the disk full.
 	if (store.IsFull(err) || err == nil && s.Reserve.Check() != nil) && s.Err() == nil {
-		h.r.space.NoteFull()
+		h.space.NoteFull()
 	} else if err != nil {
 		h.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))
 	}
@@ -51,12 +59,12 @@ func (h *health) diskError(err error) {
 
 // usable says why the folder may not be read or written, if it may not.
 func (h *health) usable() error {
-	switch device, known := h.r.log.Device(h.r.self); {
+	switch {
 	case h.err != nil:
 		return h.err
-	case !known:
+	case h.state == 0:
 		return ErrCatchingUp
-	case device.State != circle.Member:
+	case h.state != circle.Member:
 		return ErrRemoved
 	}
 	return nil
@@ -71,14 +79,14 @@ func (h *health) writable() error {
 }
 
 func (h *health) readable() error {
-	if h.r.cfg.Salvage {
+	if h.cfg.Salvage {
 		return h.err
 	}
 	return h.writable()
 }
 
 func (h *health) tap(e Event) {
-	if tap := h.r.cfg.Tap; tap != nil {
+	if tap := h.cfg.Tap; tap != nil {
 		tap(e)
 	}
 }

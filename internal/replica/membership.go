@@ -70,12 +70,17 @@ func extendLog(r *Replica, extend func(*circle.Log) (*circle.Log, error)) error 
 	return refused
 }
 
+func (r *Replica) setLog(log *circle.Log) {
+	self, _ := log.Device(r.self)
+	r.log, r.health.state = log, self.State
+}
+
 // enterEpoch makes a log that is on the disk the current one. It ends every flow, and
 // resets the links whose buffers may hold something that must no longer leave. An
 // eviction has been seen once it returns.
 func enterEpoch(r *Replica, log *circle.Log) {
 	shrank := slices.ContainsFunc(r.log.Members(), func(d circle.Device) bool { return !log.Live(d.ID) })
-	r.log = log
+	r.setLog(log)
 	r.archive.shelf.EndEpoch()
 	if shrank {
 		r.author.endChains()

@@ -159,7 +159,7 @@ func Open(cfg Config) (*Replica, error) {
 		r.alarms[job] = clock.Alarm{Now: cfg.Now, Wake: func() { cfg.Wake(job) }}
 	}
 	r.collector.Alarm = &r.alarms[Upkeep]
-	r.health.r, r.archive.r, r.author.r, r.committer.r = r, r, r, r
+	r.archive.r, r.author.r, r.committer.r = r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.erasure.r, r.forfeits.r = r, r, r
@@ -182,11 +182,17 @@ func Open(cfg Config) (*Replica, error) {
 	r.space = space.New(space.Config{
 		Lock: &r.mu, Disk: cfg.Disk, Store: r.store, Now: cfg.Now, CacheSize: cfg.CacheSize, Cache: &r.cache.ledger, Filled: r.upkeeper.noteFilled,
 	})
+	r.health = health{cfg: &r.cfg, store: r.store, space: r.space, halt: func() {
+		r.peers.resetAll()
+		r.clock.Signal(Membership)
+	}}
 	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage
 	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.Fits}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.log, err = sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified); err == nil {
+	log, err := sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified)
+	if err == nil {
+		r.setLog(log)
 		r.health.tap(Event{Kind: EpochSeen, Log: r.log, Epoch: r.log.Epoch()})
 		err = r.snapshots.load()
 	}

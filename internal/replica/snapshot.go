@@ -230,7 +230,7 @@ func (s *snapshots) load() (err error) {
 	} else if state != nil && state[0] > stateFormat {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")
 	}
-	a.tree, r.book.Self = folder.NewTree(a.rows, a.hooks()), r.self
+	a.tree, r.book.Self, r.health.rows = folder.NewTree(a.rows, a.hooks()), r.self, a.rows
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())
