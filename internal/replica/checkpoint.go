@@ -79,7 +79,8 @@ func (c *checkpoints) propose() time.Time {
 	}
 	for f := range r.peers.flows() {
 		if f.reported() && slices.Equal(f.report.Headers, k.Frontier.Dots()) {
-			f.feed.queueCheckpoint(k, true)
+			f.feed.QueueCheckpoint(k, true)
+			r.sender.review()
 		}
 	}
 	return c.Next()

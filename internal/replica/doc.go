@@ -70,7 +70,7 @@
 //
 //	snapshot.go  open the index, and replay the segments written since; format2.go converts an old one
 //	report.go    learn what each peer has
-//	pull.go      ask one for the headers that are lacking; feed.go answers
+//	pull.go      ask one for the headers that are lacking; answer.go answers
 //	catchup.go   until they are here, refuse the answers that could be wrong
 //
 // In the background, as jobs.go lists:

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/compare"
+	"lockbox/internal/replica/feed"
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/replica/pull"
 	"lockbox/internal/rules/causal"
@@ -36,7 +37,7 @@ type flow struct {
 
 	peer   uplink.Peer
 	outbox outbox
-	feed   feed
+	feed   feed.Feed
 
 	source *fetch.Source
 	// mayOffer is set if the peer may have content that is queued here.
@@ -71,7 +72,7 @@ func newFlow(s *Session) *flow {
 	r := s.r
 	f := &flow{r: r, session: s, epoch: r.log.Epoch(), report: r.book.Peer(s.peer)}
 	f.exchange = exchange{digestsDue: true, pong: r.peers.pings}
-	f.outbox, f.feed = outbox{r: r, flow: f}, feed{r: r, flow: f}
+	f.outbox = outbox{r: r, flow: f}
 	f.vouching.Report = f.report
 	f.source = &fetch.Source{
 		Holds: func(d causal.Dot) bool { return f.report.Content.Has(d) },

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/feed"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/uplink"
@@ -35,10 +36,12 @@ type outbox struct {
 	turns  [lane.Count]uplink.Turn
 }
 
-// position returns how much of a chain the peer has, or soon will.
-func (b *outbox) position(c causal.ChainID) uint32 {
-	return max(b.flow.report.Headers.Tip(c), b.sent.Tip(c))
+func (b *outbox) source() feed.Source {
+	a := &b.r.archive
+	return feed.Source{Log: &a.log, Tree: a.tree, Missing: a.missing, Reported: b.flow.report.Headers, Sent: &b.sent}
 }
+
+func (b *outbox) position(c causal.ChainID) uint32 { return b.source().Position(c) }
 
 // positionOn is position for a version that takes a lane. The urgent lane can hold the
 // bulk one up for as long as it is busy, so it takes a few of that one's headers again.
@@ -86,7 +89,7 @@ func (b *outbox) add(item uplink.Item, turn uplink.Turn, ship *shipment) {
 		return
 	}
 	v := ship.get(r, item.Dot)
-	if v == nil || !r.archive.sendable(v) {
+	if v == nil || !b.source().Sendable(v) {
 		if r.sender.queue.Skip(&f.peer, item.Dot); item.Step == uplink.Open {
 			r.sender.queue.Load(item.Job, nil)
 		}
@@ -166,7 +169,7 @@ func (b *outbox) drain(l lane.Lane, ship *shipment) bool {
 	for f := b.flow; len(b.queues[l]) > 0 && !ship.full(); {
 		item := pop(&b.queues[l])
 		switch v := ship.get(b.r, item.Dot); {
-		case v == nil || !b.r.archive.sendable(v):
+		case v == nil || !b.source().Sendable(v):
 		case f.report.Headers.Has(v.Dot):
 			b.addContent(item, v, l, ship)
 		default:

@@ -277,7 +277,7 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 		r.puller.answered(f)
 	}
 	if d.Pull != nil {
-		f.feed.take(d.Pull)
+		f.takePull(d.Pull)
 	}
 	if d.Served > 0 {
 		if err := r.wants.fetcher.Served(f.source, l, d.Served, refused, r.cfg.Now()); err != nil {

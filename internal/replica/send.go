@@ -164,12 +164,12 @@ func (f *flow) answer(frame []byte, ship *shipment) []byte {
 	if ship.target > 1 { // The size of a requested chunk is a guess, and it may be tiny.
 		ship.target = max(ship.target, 2*content.MaxChunk)
 	}
-	if !f.feed.due() {
+	if !f.feed.Due() {
 		f.requested.serve(lane.Bulk, ship, ship.target)
 		return frame
 	}
 	f.requested.serve(lane.Bulk, ship, ship.target/2)
-	return f.feed.gather(frame, ship)
+	return f.gatherFeed(frame, ship)
 }
 
 // appendAsks appends what this device wants of the peer.
