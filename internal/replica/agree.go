@@ -5,6 +5,7 @@ import (
 
 	"lockbox/internal/replica/pull"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 )
 
 // compute returns a checkpoint of what this device has, or nil while that is changing.
@@ -19,7 +20,7 @@ func (c *checkpoints) compute() *causal.Checkpoint {
 // waivers returns those that still speak of a pending version, and forgets the rest.
 func (a *archive) waivers() causal.Set {
 	for _, v := range slices.Collect(a.tree.Each(a.tree.Waivers)) {
-		if len(a.named(v).Intersect(a.firm.Pending())) == 0 {
+		if len(folder.Victims(a.tree, v).Intersect(a.firm.Pending())) == 0 {
 			a.tree.Waivers.Remove(v.Dot)
 		}
 	}

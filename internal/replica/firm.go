@@ -97,7 +97,7 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	a.tree.Add(v, show || a.firm.Placeholders().Has(d) && r.log.Live(v.Author))
 	switch {
 	case v.GivesUp:
-		named := a.named(v)
+		named := folder.Victims(a.tree, v)
 		a.firm.Waive(named)
 		a.waivedAhead.AddAll(named.Minus(a.log.Frontier.Within(named)))
 		r.alarms[Mend].Soon()
@@ -110,16 +110,6 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	default:
 		a.firm.Bury(causal.SetOf(d))
 	}
-}
-
-// named returns the versions that v names as replaced, but for another branch's.
-func (a *archive) named(v *folder.Version) (dots causal.Set) {
-	for _, ref := range v.Replaces {
-		if old := a.tree.Get(ref.Dot); old == nil || old.Ref() == ref {
-			dots.Add(ref.Dot)
-		}
-	}
-	return dots
 }
 
 // noteCopies is called with versions that have gained a copy. In a circle of one, a
@@ -229,7 +219,7 @@ func (a *archive) show(dots causal.Set) causal.Set {
 // list shows those of some versions that are placeholders, and whose authors are members.
 func (a *archive) list(dots causal.Set) {
 	dots = dots.Intersect(a.firm.Placeholders()).Intersect(a.tree.Waiting)
-	a.show(a.writtenBy(dots, a.r.log.Live))
+	a.show(folder.WrittenBy(a.tree, dots, a.r.log.Live))
 }
 
 // relist takes out of the folder the placeholders of saves that are lost, or whose authors
@@ -238,7 +228,7 @@ func (a *archive) list(dots causal.Set) {
 func (a *archive) relist() {
 	tree := a.tree
 	for {
-		due := a.writtenBy(a.firm.Placeholders(), a.r.log.Live)
+		due := folder.WrittenBy(a.tree, a.firm.Placeholders(), a.r.log.Live)
 		in, out := due.Intersect(tree.Waiting).Take(step), tree.Shown.Intersect(a.firm.Waiting()).Minus(due).Take(step)
 		if len(in)+len(out) == 0 || a.r.health.check() != nil {
 			return
@@ -249,19 +239,9 @@ func (a *archive) relist() {
 	}
 }
 
-// writtenBy returns those of some versions whose authors pass a test. A chain has one author.
-func (a *archive) writtenBy(among causal.Set, test func(circle.DeviceID) bool) (dots causal.Set) {
-	for _, part := range among {
-		if v := a.tree.Get(part.First()); v != nil && test(v.Author) {
-			dots.AddAll(causal.Set{part})
-		}
-	}
-	return dots
-}
-
 // own returns those of some versions that this device has written.
 func (a *archive) own(among causal.Set) causal.Set {
-	return a.writtenBy(among, func(id circle.DeviceID) bool { return id == a.r.self })
+	return folder.WrittenBy(a.tree, among, func(id circle.DeviceID) bool { return id == a.r.self })
 }
 
 // loseContent is called with versions whose content is no longer here. Those that were not

@@ -86,7 +86,7 @@ func (l *losses) obstacles() causal.Set {
 	if a.staging() {
 		return nil
 	}
-	orphans := a.writtenBy(a.firm.Waiting().Minus(a.stranded), func(id circle.DeviceID) bool { return !r.log.Live(id) })
+	orphans := folder.WrittenBy(a.tree, a.firm.Waiting().Minus(a.stranded), func(id circle.DeviceID) bool { return !r.log.Live(id) })
 	none, _ := r.book.Count(a.firm.Obstacles(orphans.Minus(r.wants.fetcher.Dots())))
 	return none
 }
@@ -190,8 +190,8 @@ func (l *losses) undecided(forsaken causal.Set) bool {
 	r, a, everyone := l.r, &l.r.archive, l.everyone()
 	waiting := a.firm.Waiting()
 	return len(a.own(l.unheld(everyone).Intersect(waiting))) > 0 ||
-		everyone && len(a.writtenBy(forsaken.Intersect(waiting), r.log.Live)) > 0 ||
-		len(a.tree.Shown.Intersect(waiting).Minus(a.writtenBy(a.firm.Placeholders(), r.log.Live))) > 0
+		everyone && len(folder.WrittenBy(a.tree, forsaken.Intersect(waiting), r.log.Live)) > 0 ||
+		len(a.tree.Shown.Intersect(waiting).Minus(folder.WrittenBy(a.tree, a.firm.Placeholders(), r.log.Live))) > 0
 }
 
 // everyone reports whether all members are in reach.

@@ -72,7 +72,7 @@ func (r *Replica) WaitingFrom(author circle.DeviceID) causal.Set {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := &r.archive
-	return a.writtenBy(a.tree.Waiting, func(id circle.DeviceID) bool { return id == author })
+	return folder.WrittenBy(a.tree, a.tree.Waiting, func(id circle.DeviceID) bool { return id == author })
 }
 
 // owed returns the current versions and the deletions that this device answers for:

@@ -114,7 +114,7 @@ func (r *Replica) Status() Status {
 		s.SecondCopies = r.cache.scarce(a.tree.Files.Intersect(r.book.Content)).Len()
 	}
 	s.Lost = r.losses.left().Len()
-	s.Held = a.writtenBy(a.tree.Waiting.Minus(a.firm.Waived()).Minus(a.firm.Empty()).Minus(incoming), func(id circle.DeviceID) bool {
+	s.Held = folder.WrittenBy(a.tree, a.tree.Waiting.Minus(a.firm.Waived()).Minus(a.firm.Empty()).Minus(incoming), func(id circle.DeviceID) bool {
 		return id != r.self && r.log.Live(id)
 	}).Len()
 	s.Files, s.Conflicts = a.tree.Count()
