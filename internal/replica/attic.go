@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/attic"
 	"lockbox/internal/storage/store"
 )
 
@@ -18,16 +19,21 @@ import (
 // only the attic has are saved anew, replacing nothing, and the attic is deleted.
 // Chunks are shared, so no content is copied. The founder of a new circle has no one
 // else's files to protect, and takes its history along too.
-type attic struct {
+type attics struct {
 	r     *Replica
 	dirs  []string
 	tried bool // whatever is still there cannot be brought back for now
-	// resealed is set once they hold no wrap for another device: see reseal.go.
+	// resealed is set once they hold no wrap for another device.
 	resealed bool
 	resealAt time.Time // after a failure
 }
 
-func (t *attic) open() error {
+func (t *attics) home(alone bool) attic.Home {
+	r := t.r
+	return attic.Home{Disk: r.cfg.Disk, KEM: r.cfg.KEM, Stock: &r.stock, Now: r.cfg.Now().UnixNano(), Alone: alone}
+}
+
+func (t *attics) open() error {
 	cfg := &t.r.cfg
 	dirs, err := store.IndexDirs(cfg.Disk)
 	old := store.OldIndexDir(cfg.Tenure)
@@ -42,7 +48,7 @@ func (t *attic) open() error {
 }
 
 // returning reports whether files of an earlier tenure may be about to appear.
-func (t *attic) returning() bool {
+func (t *attics) returning() bool {
 	return len(t.dirs) > 0 && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
 }
 
@@ -52,7 +58,7 @@ func (r *Replica) Returning() bool { return len(r.attic.dirs) > 0 }
 
 // bringBack saves anew the files that only the attics have, and deletes the attics. It
 // lets go of the lock meanwhile.
-func (t *attic) bringBack() error {
+func (t *attics) bringBack() error {
 	r := t.r
 	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.Partial {
 		return nil
@@ -72,18 +78,18 @@ func (t *attic) bringBack() error {
 	return nil
 }
 
-func (t *attic) empty(dir string) error {
+func (t *attics) empty(dir string) error {
 	r := t.r
 	if dir == store.OldIndexDir(r.cfg.Tenure) {
 		return migrate(r, func(bool) error { return r.store.Commit(lane.Bulk) })
 	}
-	var old *oldFolder
+	var old *attic.Folder
 	alone := r.catchUp.alone()
-	err := unlocked(r, func() (err error) { old, err = readOldFolder(r, dir, alone); return err })
+	err := unlocked(r, func() (err error) { old, err = t.home(alone).Read(dir); return err })
 	if err == nil && old != nil {
 		if err = t.copy(old); err == nil {
-			r.erasure.suspect(old.own.Intersect(old.tree.Waiting)) // It may have lost them along with their marks.
-			err = r.forfeits.add(old.lost.Union(t.unknownPlaces(old)))
+			r.erasure.suspect(old.Own.Intersect(old.Tree.Waiting)) // It may have lost them along with their marks.
+			err = r.forfeits.add(old.Lost(r.cfg.Circle, r.archive.tree))
 		}
 	}
 	if err == nil {
@@ -101,7 +107,7 @@ func (r *Replica) ShowEarlierTenures() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, dir := range r.attic.dirs {
-		old, err := readOldFolder(r, dir, true)
+		old, err := r.attic.home(true).Read(dir)
 		if err == nil && old != nil {
 			err = r.attic.copy(old)
 		}
@@ -112,37 +118,37 @@ func (r *Replica) ShowEarlierTenures() error {
 	return nil
 }
 
-func (t *attic) copy(old *oldFolder) error {
+func (t *attics) copy(old *attic.Folder) error {
 	r, tree := t.r, t.r.archive.tree
-	if old.circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {
-		if err := r.mender.write(asFirm(unknown(tree, old.tree.Carriers()))); err != nil {
+	if old.Circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {
+		if err := r.mender.write(asFirm(unknown(tree, old.Tree.Carriers()))); err != nil {
 			return err
 		}
 		return noteBroken(r)
 	}
 	whole := func(v *folder.Version) bool { return r.stock.Walker(nil).Whole(v.Content) }
-	for _, s := range old.tree.Strays() {
+	for _, s := range old.Tree.Strays() {
 		// The circle has the rest of a file of which this device has edited a part.
-		strays, borrowed := []folder.Stray{s}, old.circle == r.cfg.Circle && old.borrowed[s.Body.Content] && !old.marks.Has(s.Body.Dot)
+		strays, borrowed := []folder.Stray{s}, old.Circle == r.cfg.Circle && old.Borrowed[s.Body.Content] && !old.Marks.Has(s.Body.Dot)
 		// Only its author's present key would look for the parts of such a version.
 		unheld := borrowed && tree.Waiting.Has(s.Body.Dot) && len(r.book.Holders(s.Body.Dot)) == 0
 		named, err := t.nameAgain(old, s, whole)
 		if err != nil {
 			return err
 		}
-		if old.circle == r.cfg.Circle && t.knows(s.Body) && !unheld {
+		if old.Circle == r.cfg.Circle && t.knows(s.Body) && !unheld {
 			// A name that the circle has never heard of comes back too, beside the one that it has.
 			if move := s.Version; named || move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !unlocked(r, func() bool { return whole(s.Body) }) {
 				continue
 			}
 		}
 		if !borrowed && !unlocked(r, func() bool { return whole(s.Body) }) {
-			if !old.marks.Has(s.Body.Dot) {
+			if !old.Marks.Has(s.Body.Dot) {
 				continue // Its content never came here.
 			}
 			// A damaged file comes back all the same, so that the user hears of the damage.
 			// Its last readable version comes back beside it.
-			if v := old.tree.LastWhole(s.Body, whole); v != nil && !t.knows(v) {
+			if v := old.Tree.LastWhole(s.Body, whole); v != nil && !t.knows(v) {
 				strays = append(strays, folder.Stray{Entry: folder.NewEntry(v, v.Meta, s.Path), Body: v})
 			}
 		}
@@ -160,8 +166,8 @@ func (t *attic) copy(old *oldFolder) error {
 
 // nameAgain brings back a hard link as a link, and a rename too if there is nothing here to copy.
 // It reports whether the circle's file has the stray's name.
-func (t *attic) nameAgain(old *oldFolder, s folder.Stray, whole func(*folder.Version) bool) (bool, error) {
-	if old.circle != t.r.cfg.Circle || s.IsDir() || t.knows(s.Version) ||
+func (t *attics) nameAgain(old *attic.Folder, s folder.Stray, whole func(*folder.Version) bool) (bool, error) {
+	if old.Circle != t.r.cfg.Circle || s.IsDir() || t.knows(s.Version) ||
 		len(s.Names()) == 1 && (s.Version.Role != folder.Move || unlocked(t.r, func() bool { return whole(s.Body) })) {
 		return false, nil
 	}
@@ -169,7 +175,7 @@ func (t *attic) nameAgain(old *oldFolder, s folder.Stray, whole func(*folder.Ver
 	return made != nil || slices.Contains(t.r.archive.tree.NamesOf(s.File), s.Names()[0]), err
 }
 
-func (t *attic) write(s folder.Stray, fill func(*folder.Plan, folder.Stray) error) ([]*folder.Version, error) {
+func (t *attics) write(s folder.Stray, fill func(*folder.Plan, folder.Stray) error) ([]*folder.Version, error) {
 	r := t.r
 	plan := r.archive.tree.At(folder.DirID{}).Plan(r.cfg.Rand, s.MTime)
 	if fill(plan, s) != nil {
@@ -182,7 +188,7 @@ func (t *attic) write(s folder.Stray, fill func(*folder.Plan, folder.Stray) erro
 }
 
 // knows reports whether the circle has had a version, whatever has become of it.
-func (t *attic) knows(v *folder.Version) bool {
+func (t *attics) knows(v *folder.Version) bool {
 	a := &t.r.archive
 	ours := a.tree.Get(v.Dot)
 	if ours != nil && ours.ID == v.ID && a.live(v.Dot) {
@@ -192,16 +198,6 @@ func (t *attic) knows(v *folder.Version) bool {
 		return false // Only its header ever came.
 	}
 	return ours != nil && ours.ID == v.ID || ours == nil && a.log.Covered().Has(v.Dot)
-}
-
-// unknownPlaces returns made-up dots for the lost versions of format 1 that the circle has not had.
-func (t *attic) unknownPlaces(old *oldFolder) (dots causal.Set) {
-	for _, c := range old.lostPlaces {
-		if old.circle != t.r.cfg.Circle || !t.r.archive.tree.HasHad(c) {
-			dots.Add(causal.Dot{Chain: causal.ChainID(c.Line[4:]), Seq: 1})
-		}
-	}
-	return dots
 }
 
 // unknown leaves out the carriers that a folder has already, so that copying which
@@ -216,4 +212,26 @@ func asFirm(drafts []folder.Draft) []folder.Draft {
 		drafts[i].Firm = true
 	}
 	return drafts
+}
+
+// reseal wraps the attics for this device alone, since they may have to wait long for it
+// to catch up. No later eviction concerns them. It lets go of the lock meanwhile.
+func (t *attics) reseal() (again time.Time) {
+	r := t.r
+	if t.resealed || len(t.dirs) == 0 || r.cfg.Salvage || r.health.usable() != nil {
+		return time.Time{}
+	} else if r.cfg.Now().Before(t.resealAt) {
+		return t.resealAt
+	}
+	for _, dir := range t.dirs {
+		if dir == store.OldIndexDir(r.cfg.Tenure) {
+			continue // It is this tenure's own, and is about to be migrated.
+		} else if err := unlocked(r, func() error { return r.cfg.keys().Index(r.cfg.Disk, dir, &r.store.Reserve, &r.moved) }); err != nil {
+			r.health.diskError(err)
+			t.resealAt = r.cfg.Now().Add(retryTime)
+			return t.resealAt
+		}
+	}
+	t.resealed = true
+	return time.Time{}
 }

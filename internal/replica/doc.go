@@ -80,7 +80,7 @@
 //	mend.go        the versions that no user asks for; restate.go repeats what is stranded
 //	lost.go        stop waiting for what nobody has
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
-//	reseal.go      wrap them for this device alone until then; forfeit.go tells of those that are lost
+//	forfeit.go     tell of those that are lost
 //
 // One mutex guards the state. Once Open has returned it is never held over an
 // fsync, nor while the bodies of files are hashed or copied, nor for more than

@@ -7,8 +7,8 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/attic"
 	"lockbox/internal/storage/format1"
 	"lockbox/internal/storage/store"
 )
@@ -42,30 +42,13 @@ func migrateAtOpen(r *Replica) (done bool, err error) {
 	})
 }
 
-// readMigration returns nil if only the removal of the old index is left to do. It
-// needs no lock.
-func readMigration(r *Replica, alone, shownOnly bool) (m *format1.Migration, filled bool, err error) {
-	cfg, dir := &r.cfg, store.OldIndexDir(r.cfg.Tenure)
-	if partly, err := store.PartlyRemoved(cfg.Disk, dir); partly || err != nil {
-		return nil, false, err
-	}
-	index, err := format1.Read(cfg.Disk, dir, cfg.KEM[:1])
+// readMigration needs no lock.
+func readMigration(r *Replica, alone, shownOnly bool) (*format1.Migration, bool, error) {
+	filled, err := isFilled(r.cfg.Disk, store.OldIndexDir(r.cfg.Tenure))
 	if err != nil {
 		return nil, false, err
 	}
-	if alone && !shownOnly {
-		index.StandInForLost()
-	}
-	filled, err = isFilled(cfg.Disk, dir)
-	walker, erased := r.stock.Walker(nil), false
-	whole := func(ref content.Ref) bool {
-		ok := walker.Whole(ref)
-		erased = erased || !ok
-		return ok
-	}
-	noPacks := len(r.store.Chunks.Packs()) == 0
-	m = index.Migrate(whole, alone || filled && !noPacks, cfg.Now().UnixNano())
-	return m, filled && (!noPacks || !erased || alone), errors.Join(err, walker.Err)
+	return r.attic.home(alone).Migration(r.cfg.Tenure, filled, shownOnly)
 }
 
 // showUnmigrated shows a folder of format 1 from memory, and leaves its store as it is.
@@ -74,7 +57,7 @@ func showUnmigrated(r *Replica) error {
 	m, filled, err := readMigration(r, true, true)
 	if m != nil && err == nil {
 		r.snapshots.unstored, r.catchUp.Filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
-		r.book.Content.AddAll(addUnstored(r.archive.tree, m))
+		r.book.Content.AddAll(attic.Show(r.archive.tree, m))
 	}
 	return err
 }

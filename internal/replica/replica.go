@@ -20,6 +20,7 @@ import (
 	"lockbox/internal/rules/lease"
 	"lockbox/internal/rules/tempo"
 	"lockbox/internal/rules/upkeep"
+	"lockbox/internal/storage/attic"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/pins"
 	"lockbox/internal/storage/reseal"
@@ -135,7 +136,7 @@ type Replica struct {
 	upkeeper    upkeeper
 	rewrapper   rewrapper
 	snapshots   snapshots
-	attic       attic
+	attic       attics
 	forfeits    forfeits
 }
 
@@ -165,7 +166,10 @@ func Open(cfg Config) (*Replica, error) {
 	r.cache.r, r.erasure.r, r.forfeits.r = r, r, r
 	r.sender.r, r.doubts.r = r, r
 
-	err := checkUpgrade(cfg)
+	var err error
+	if !cfg.Salvage {
+		err = attic.CheckUpgrade(cfg.Disk, cfg.Tenure, cfg.Circle, r.self)
+	}
 	if err == nil {
 		err = cfg.keys().Store(cfg.Disk, cfg.Tenure)
 	}
@@ -177,7 +181,7 @@ func Open(cfg Config) (*Replica, error) {
 		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },
 	})
 	if err != nil {
-		return nil, migrationFailed(cfg, err)
+		return nil, attic.UpgradeFailed(cfg.Disk, cfg.Tenure, err)
 	}
 	r.space = space.New(space.Config{
 		Lock: &r.mu, Disk: cfg.Disk, Store: r.store, Now: cfg.Now, CacheSize: cfg.CacheSize, Cache: &r.cache.ledger, Filled: r.upkeeper.noteFilled,
@@ -201,7 +205,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	if err != nil {
 		r.snapshots.close()
-		return nil, migrationFailed(cfg, err)
+		return nil, attic.UpgradeFailed(cfg.Disk, cfg.Tenure, err)
 	}
 	r.measureHolds()
 	r.committer.begin()
