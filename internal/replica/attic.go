@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/attic"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -25,7 +26,8 @@ type attics struct {
 	tried bool // whatever is still there cannot be brought back for now
 	// resealed is set once they hold no wrap for another device.
 	resealed bool
-	resealAt time.Time // after a failure
+	resealAt time.Time  // after a failure
+	forfeits causal.Set // see forfeit.go
 }
 
 func (t *attics) home(alone bool) attic.Home {
@@ -35,6 +37,10 @@ func (t *attics) home(alone bool) attic.Home {
 
 func (t *attics) open() error {
 	cfg := &t.r.cfg
+	var err error
+	if t.forfeits, err = sidecar.ReadForfeits(cfg.Disk, store.IndexDir(cfg.Tenure)); err != nil {
+		return err
+	}
 	dirs, err := store.IndexDirs(cfg.Disk)
 	old := store.OldIndexDir(cfg.Tenure)
 	migrated := false
@@ -89,7 +95,7 @@ func (t *attics) empty(dir string) error {
 	if err == nil && old != nil {
 		if err = t.copy(old); err == nil {
 			r.erasure.suspect(old.Own.Intersect(old.Tree.Waiting)) // It may have lost them along with their marks.
-			err = r.forfeits.add(old.Lost(r.cfg.Circle, r.archive.tree))
+			err = t.forfeit(old.Lost(r.cfg.Circle, r.archive.tree))
 		}
 	}
 	if err == nil {

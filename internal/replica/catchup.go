@@ -301,6 +301,6 @@ func (c *catchUp) expectsCall() bool {
 func (r *Replica) Incomplete() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost)+len(r.forfeits.left())+
+	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost)+len(r.attic.forfeited())+
 		len(r.wants.damaged.Intersect(r.archive.tree.Waiting)) > 0
 }

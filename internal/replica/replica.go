@@ -137,7 +137,6 @@ type Replica struct {
 	rewrapper   rewrapper
 	snapshots   snapshots
 	attic       attics
-	forfeits    forfeits
 }
 
 // Create starts the store of a new circle's first device, which is complete
@@ -163,7 +162,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.archive.r, r.author.r, r.committer.r = r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
-	r.cache.r, r.erasure.r, r.forfeits.r = r, r, r
+	r.cache.r, r.erasure.r = r, r
 	r.sender.r, r.doubts.r = r, r
 
 	var err error
@@ -201,7 +200,7 @@ func Open(cfg Config) (*Replica, error) {
 		err = r.snapshots.load()
 	}
 	if err == nil {
-		err = errors.Join(r.openPins(), r.forfeits.load(), r.attic.open())
+		err = errors.Join(r.openPins(), r.attic.open())
 	}
 	if err != nil {
 		r.snapshots.close()

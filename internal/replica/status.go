@@ -119,7 +119,7 @@ func (r *Replica) Status() Status {
 	}).Len()
 	s.Files, s.Conflicts = a.tree.Count()
 	s.Absent = min(s.Absent, s.Files) // Versions with the same bytes show as one file.
-	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.losses.harmless()).Minus(r.erasure.awaited()).Len() + r.forfeits.left().Len()
+	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.losses.harmless()).Minus(r.erasure.awaited()).Len() + r.attic.forfeited().Len()
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning && !r.doubts.stalled()) {
 		s.State = device.State.String()
 	}

@@ -62,7 +62,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 			found = found.Minus(none)
 		}
 		if report.tally(r, found.Minus(r.losses.harmless())); err == nil {
-			r.forfeits.tell(&report)
+			r.attic.tellForfeits(&report)
 		}
 	})
 	return report, err
