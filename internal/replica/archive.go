@@ -86,7 +86,7 @@ func (a *archive) hooks() folder.Hooks {
 			r.historian.retired(v, k)
 		},
 		Expired: func(v *folder.Version) {
-			r.earlier.forget(v)
+			r.earlier.Forget(v)
 			if a.firm.Stubbed(v.Dot); v.Kind == folder.Stub {
 				a.missing.Remove(v.Dot)
 			} else {

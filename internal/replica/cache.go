@@ -68,7 +68,7 @@ func (c *cacher) scarce(among causal.Set) causal.Set {
 }
 
 func (c *cacher) needed(among causal.Set) causal.Set {
-	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.Versions())).Union(among.Intersect(c.r.earlier.dots))
+	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.Versions())).Union(among.Intersect(c.r.earlier.Dots()))
 }
 
 // unsure reports whether a member may be about to report for the first time in this

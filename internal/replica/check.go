@@ -61,7 +61,7 @@ func (c *Checker) Check(r *Replica) error {
 		{"current, and beyond the frontier for good", tree.Shown.Minus(frontier).Minus(a.stranded)},
 		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.Leaving()))},
 		{"waiting, though it has taken effect", tree.Waiting.Minus(a.firm.Waiting()).Minus(a.missing).Minus(a.log.Dead()).Minus(a.stranded)},
-		{"kept as the last whole version, and not past", r.earlier.dots.Minus(tree.Past)},
+		{"kept as the last whole version, and not past", r.earlier.Dots().Minus(tree.Past)},
 		{"reported as held, and yet damaged", r.book.Content.Intersect(w.damaged)},
 	} {
 		if dots := rule.dots.String(); dots != "" {
@@ -86,7 +86,7 @@ func Describe(r *Replica) string {
 	}{
 		{"frontier", a.log.Frontier.Dots()}, {"dead", a.log.Dead()}, {"shown", a.tree.Shown}, {"waiting", a.tree.Waiting},
 		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"pending", a.firm.Pending()},
-		{"spared", a.firm.Spared()}, {"waived", a.firm.Waived()}, {"firm", r.book.Firm}, {"earlier", r.earlier.dots},
+		{"spared", a.firm.Spared()}, {"waived", a.firm.Waived()}, {"firm", r.book.Firm}, {"earlier", r.earlier.Dots()},
 		{"lost", r.snapshots.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit},
 		{"parked", r.cache.parked}, {"leaving", r.fence.Leaving()}, {"thin", r.book.Thin(a.owed())},
 	} {

@@ -247,7 +247,7 @@ func (c *checkpoints) resume() {
 	if c.due() {
 		c.removeDoomed()
 	}
-	c.r.archive.reviewEarly()
+	c.r.earlier.Replayed()
 }
 
 // spareDoomed is called when peers have sent what they can of all that the checkpoints

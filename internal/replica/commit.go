@@ -72,7 +72,7 @@ func (c *committer) advance(l lane.Lane, tips ...causal.Tip) {
 func (c *committer) hold(v *folder.Version, l lane.Lane) {
 	c.pending[l].Add(v.Dot)
 	c.r.cache.forget(v.Dot)
-	c.r.archive.noteWhole(v)
+	c.r.earlier.NoteWhole(v)
 	c.r.health.tap(Event{Kind: ContentHeld, ID: v.ID, Version: v})
 	c.r.collector.Claim(v.Content.Size)
 	c.wake(l)

@@ -266,7 +266,7 @@ func (a *archive) recede(dots causal.Set) {
 			tweaks.Add(tweak)
 			a.firm.Reopen(tweak)
 		}
-		if r.earlier.forget(v); v.Kind == folder.Stub && !v.Strike && a.log.Frontier.Has(d) {
+		if r.earlier.Forget(v); v.Kind == folder.Stub && !v.Strike && a.log.Frontier.Has(d) {
 			a.missing.Add(d)
 		}
 	}
@@ -284,12 +284,12 @@ func (a *archive) recede(dots causal.Set) {
 // retained returns the past versions whose content counts as current: those that are firm
 // and hidden only by pending ones, and the last whole ones.
 func (a *archive) retained() causal.Set {
-	return a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.dots)
+	return a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.Dots())
 }
 
 // retains is retained for one version.
 func (a *archive) retains(d causal.Dot) bool {
-	return a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier.dots.Has(d)
+	return a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier.Dots().Has(d)
 }
 
 // history returns the past versions that nothing rests on.

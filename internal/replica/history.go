@@ -136,14 +136,14 @@ func (h *historian) letGo(dots causal.Set) (spared bool) {
 		}
 		var absent []*folder.Version
 		if v.Kind == folder.File && (r.Has(v) || r.wants.mayBeHere(v.Dot)) {
-			absent = a.absentEdits(v, matters)
+			absent = r.earlier.AbsentEdits(v, matters)
 		}
 		switch {
 		case a.retains(v.Dot), len(absent) > 0 && !r.Has(v):
 			spared = true
 		case len(absent) > 0:
 			rivals := append(best[v.File], v.Dot)
-			best[v.File], spared = a.standIns(absent, slices.Concat(rivals, r.earlier.byFile[v.File])...), true
+			best[v.File], spared = r.earlier.StandIns(absent, slices.Concat(rivals, r.earlier.Of(v.File))...), true
 			for _, d := range rivals {
 				if !slices.Contains(best[v.File], d) && !a.retains(d) {
 					h.expire(a.tree.Get(d))

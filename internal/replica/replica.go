@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/fallback"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/lease"
 	"lockbox/internal/rules/tempo"
@@ -126,7 +127,7 @@ type Replica struct {
 	catchUp     catchUp
 	erasure     erasure
 	doubts      doubts
-	earlier     earlier
+	earlier     fallback.Keeper
 	checkpoints checkpoints
 	mender      mender
 	losses      losses

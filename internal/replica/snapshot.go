@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/table"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/fallback"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/sidecar"
@@ -164,7 +165,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	r, a := s.r, &s.r.archive
 	b := binary.AppendUvarint([]byte{stateFormat}, uint64(position))
 	b = a.tree.Save(causal.AppendFrontier(b, a.log.Frontier))
-	b = causal.AppendSet(causal.AppendSet(a.firm.Append(b), r.book.Firm), r.earlier.dots)
+	b = causal.AppendSet(causal.AppendSet(a.firm.Append(b), r.book.Firm), r.earlier.Dots())
 	for _, set := range s.sets() {
 		b = causal.AppendSet(b, *set)
 	}
@@ -191,8 +192,8 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	s.position, a.log.Frontier = uint32(in.Uvarint()), causal.ReadFrontier(in)
 	if a.tree.Load(in); format == stateFormat {
 		a.firm.Load(in)
-		r.book.Firm, r.earlier.dots = causal.ReadSet(in), causal.ReadSet(in)
-		r.earlier.load(a.tree)
+		r.book.Firm = causal.ReadSet(in)
+		r.earlier.Load(causal.ReadSet(in))
 	}
 	for _, set := range s.sets() {
 		*set = causal.ReadSet(in)
@@ -231,6 +232,7 @@ func (s *snapshots) load() (err error) {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")
 	}
 	a.tree, r.book.Self, r.health.rows = folder.NewTree(a.rows, a.hooks()), r.self, a.rows
+	r.earlier = fallback.Keeper{Tree: a.tree, Has: r.Has, Keeps: a.meansToKeep}
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())

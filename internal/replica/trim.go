@@ -104,7 +104,7 @@ func (c *cacher) survey(spare causal.Set, room cache.Limits) {
 	})
 	if none, _ := r.book.Count(tree.Files); len(none) > 0 {
 		for v := range r.each(expendable) {
-			if len(a.standIns(a.absentEdits(v, a.unheld), v.Dot)) > 0 { // It may be all that is left of its file.
+			if len(r.earlier.StandIns(r.earlier.AbsentEdits(v, a.unheld), v.Dot)) > 0 { // It may be all that is left of its file.
 				expendable.Remove(v.Dot)
 			}
 		}

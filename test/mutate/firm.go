@@ -24,9 +24,9 @@ func retiring() []Mutation {
 		{"retire-when-here", sim.Kept, "lets an unsynced save retire the one before", []Edit{
 			{state, "at == inEffect && s.here.Has(d)", "s.here.Has(d)"}}},
 		{"hidden-is-history", sim.Kept, "lets a synced version expire while only an unsynced one hides it", []Edit{
-			{facts, "a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.dots)", "a.r.earlier.dots"},
+			{facts, "a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.Dots())", "a.r.earlier.Dots()"},
 			{facts, "a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier", "a.r.earlier"}}},
 		{"no-last-whole-version", sim.Kept, "lets a file go before its successor is here", []Edit{
-			{"replica/earlier.go", "if len(edits) == 0 {", "if true {"}}},
+			{"rules/fallback/fallback.go", "if len(edits) == 0 {", "if true {"}}},
 	}
 }
