@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 
+	"lockbox/internal/replica/lookup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
@@ -84,9 +85,9 @@ func (d *doubts) hidden() (dots causal.Set, named bool) {
 func (d *doubts) lacksHeaders() bool { return !d.r.catchUp.Filled || d.r.attic.returning() }
 
 // hides reports whether a version that may have been synced would change what is at a place.
-func (d *doubts) hides(at place, scope folder.Scope) bool {
+func (d *doubts) hides(at lookup.Place, scope folder.Scope) bool {
 	dots, named := d.hidden()
-	return len(dots) > 0 && (!named || d.names.Changes(dots, d.r.archive.tree.At(at.dir), at.path, scope))
+	return len(dots) > 0 && (!named || d.names.Changes(dots, d.r.archive.tree.At(at.Dir), at.Path, scope))
 }
 
 // hidesSuccessor reports whether such a version replaces v.
@@ -105,7 +106,7 @@ func (d *doubts) stalled() bool {
 }
 
 // settling reports whether an answer about a place is in doubt, and is about to be put right.
-func (d *doubts) settling(at place, scope folder.Scope) bool {
+func (d *doubts) settling(at lookup.Place, scope folder.Scope) bool {
 	r, a := d.r, &d.r.archive
 	dots, named := d.hidden()
 	if len(dots) == 0 {
@@ -114,7 +115,7 @@ func (d *doubts) settling(at place, scope folder.Scope) bool {
 		return true
 	} else if !d.gathering && !r.erasure.advancing() && !r.catchUp.expects(r.erasure.waiting()) {
 		return false
-	} else if e, err := a.tree.At(at.dir).Lookup(at.path); err == nil && scope == folder.OneName {
+	} else if e, err := a.tree.At(at.Dir).Lookup(at.Path); err == nil && scope == folder.OneName {
 		return e.Version != nil && d.hidesSuccessor(e.Version)
 	}
 	return d.hides(at, scope)
@@ -123,7 +124,7 @@ func (d *doubts) settling(at place, scope folder.Scope) bool {
 // DoubtAt says why the tree may lack something at a path, which starts at dir, if it may. Call
 // it inside View, before saying that nothing is there, or that nothing more is.
 func (r *Replica) DoubtAt(dir folder.DirID, path string, scope folder.Scope) error {
-	if !r.cfg.Salvage && (r.doubts.lacksHeaders() || r.doubts.hides(place{dir, path}, scope)) {
+	if !r.cfg.Salvage && (r.doubts.lacksHeaders() || r.doubts.hides(lookup.Place{Dir: dir, Path: path}, scope)) {
 		return ErrCatchingUp
 	}
 	return nil
@@ -154,12 +155,14 @@ func (r *Replica) Ready(ctx context.Context) error {
 
 // ReadyAt is Ready for a caller whose answer rests only on what is at a path, which starts at dir.
 func (r *Replica) ReadyAt(ctx context.Context, dir folder.DirID, path string, scope folder.Scope) error {
-	return r.catchUp.await(ctx, func() bool { return r.catchUp.starting() || r.doubts.settling(place{dir, path}, scope) })
+	return r.catchUp.await(ctx, func() bool {
+		return r.catchUp.starting() || r.doubts.settling(lookup.Place{Dir: dir, Path: path}, scope)
+	})
 }
 
 // ReadyFor is ReadyAt for a reader of one name, which need not wait for all that the device has missed.
 func (r *Replica) ReadyFor(ctx context.Context, dir folder.DirID, path string) error {
-	c, at := &r.catchUp, place{dir, path}
+	c, at := &r.catchUp, lookup.Place{Dir: dir, Path: path}
 	return c.await(ctx, func() bool {
 		return c.starting() && (!c.Filled || !c.confirms(at)) || r.doubts.settling(at, folder.OneName)
 	})
@@ -169,5 +172,5 @@ func (r *Replica) ReadyFor(ctx context.Context, dir folder.DirID, path string) e
 // ReadyFor, it can return while Doubt still refuses every answer.
 func (r *Replica) AwaitSame(ctx context.Context, path string) error {
 	c := &r.catchUp
-	return c.await(ctx, func() bool { return c.starting() && !c.confirms(place{path: path}) })
+	return c.await(ctx, func() bool { return c.starting() && !c.confirms(lookup.Place{Path: path}) })
 }

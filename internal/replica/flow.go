@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/replica/compare"
 	"lockbox/internal/replica/feed"
 	"lockbox/internal/replica/fence"
+	"lockbox/internal/replica/lookup"
 	"lockbox/internal/replica/pull"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -28,7 +29,7 @@ type flow struct {
 	report *copies.Report
 
 	exchange // report.go
-	lookups  lookups
+	lookups  lookup.Peer
 	pulling  pull.Peer
 	// noted is set once the device has been told that the peer has news.
 	noted     bool

@@ -63,7 +63,7 @@ func (f *flow) appendReport(frame []byte) []byte {
 		n.Whole = f.toldWhole
 		frame = protocol.AppendNews(frame, &n)
 	}
-	frame = f.lookups.append(frame)
+	frame = f.lookups.Append(frame)
 	if f.pongDue > 0 && f.untold.Empty() {
 		frame, f.pongDue = protocol.AppendPong(frame, f.pongDue), 0
 	}
@@ -99,8 +99,10 @@ func (f *flow) takeReport(d *protocol.Data) error {
 			return err
 		}
 	}
-	if err := f.takeLookups(d); err != nil {
+	if err := f.lookups.Take(d, r.archive.tree, r.catchUp.Filled); err != nil {
 		return err
+	} else if len(d.Lookups) > 0 {
+		f.wake(lane.Urgent)
 	}
 	if f.vouching.Take(d) {
 		r.alarms[Cache].Soon()

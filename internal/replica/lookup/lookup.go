@@ -1,0 +1,93 @@
+// Package lookup asks peers what they have at one path. A device that starts far behind can
+// need minutes to get what it missed. A program that wants one path need not wait for that: if
+// every peer has there just what this device has, nothing that is still to come changes the answer.
+package lookup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/folder"
+)
+
+// maxLookups bounds the paths that a flow remembers, and maxUnanswered those that are with the peer.
+const maxLookups, maxUnanswered = 1 << 16, 16
+
+// A Place is a path that starts at a directory.
+type Place struct {
+	Dir  folder.DirID
+	Path string
+}
+
+// Describe returns a digest of what a program would find at a place, or zero if there is no answer.
+func Describe(t *folder.Tree, at Place) ([32]byte, folder.Entry) {
+	e, err := t.At(at.Dir).Lookup(at.Path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return sha256.Sum256(nil), e
+	case err != nil:
+		return [32]byte{}, e
+	case e.IsDir(): // What is in it is asked about by itself.
+		return sha256.Sum256(binary.BigEndian.AppendUint32(e.Dir[:], e.Mode)), e
+	}
+	return sha256.Sum256(folder.AppendMeta(e.ID[:], &e.Meta)), e
+}
+
+// A Peer is one flow's part in that.
+type Peer struct {
+	asked   map[Place]uint64 // by number, from 1
+	found   map[uint64][32]byte
+	due     []protocol.Lookup
+	answers []protocol.Found
+}
+
+// Ask reports whether it has queued a question, which it does once for each place.
+func (p *Peer) Ask(at Place) bool {
+	if p.asked[at] > 0 || len(p.asked) >= maxLookups || len(p.asked)-len(p.found) >= maxUnanswered {
+		return false
+	} else if p.asked == nil {
+		p.asked, p.found = map[Place]uint64{}, map[uint64][32]byte{}
+	}
+	p.asked[at] = uint64(len(p.asked) + 1)
+	p.due = append(p.due, protocol.Lookup{Number: p.asked[at], Dir: at.Dir, Path: at.Path})
+	return true
+}
+
+// Found returns what the peer has at a place, or zero until it has said.
+func (p *Peer) Found(at Place) [32]byte { return p.found[p.asked[at]] }
+
+// Append appends the questions and answers that are due.
+func (p *Peer) Append(frame []byte) []byte {
+	for _, lookup := range p.due {
+		frame = protocol.AppendLookup(frame, lookup)
+	}
+	for _, found := range p.answers {
+		frame = protocol.AppendFound(frame, found)
+	}
+	p.due, p.answers = nil, nil
+	return frame
+}
+
+// Take takes a frame's answers, and queues one for each of its questions. A tree that is not
+// filled has no answer.
+func (p *Peer) Take(d *protocol.Data, tree *folder.Tree, filled bool) error {
+	if len(p.answers)+len(d.Lookups) > maxUnanswered {
+		return errors.New("the peer looks up too much at once")
+	}
+	for _, lookup := range d.Lookups {
+		found := protocol.Found{Number: lookup.Number}
+		if filled {
+			found.Digest, _ = Describe(tree, Place{lookup.Dir, lookup.Path})
+		}
+		p.answers = append(p.answers, found)
+	}
+	for _, found := range d.Found {
+		if found.Number > 0 && found.Number <= uint64(len(p.asked)) {
+			p.found[found.Number] = found.Digest
+		}
+	}
+	return nil
+}
