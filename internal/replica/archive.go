@@ -29,6 +29,8 @@ type archive struct {
 	// missing has the versions whose envelopes are wanted: a checkpoint lists them,
 	// or they came as stubs, or the stored ones are damaged.
 	missing causal.Set
+	// lost has the versions that were durable here, and of which nothing is left.
+	lost causal.Set
 	// stranded has the versions that peers cannot be given as they are. Their chain
 	// has a gap before them or has forked, or a false checkpoint denies them. What
 	// they say is to be said again: see mender.restate.
@@ -41,6 +43,8 @@ type archive struct {
 	waivedAhead causal.Set
 	// closed has the chains that have forked, by their first dots.
 	closed causal.Set
+	// replaying is set while the archive is being loaded.
+	replaying bool
 }
 
 // An arrival is a version on its way into the archive.
@@ -69,7 +73,7 @@ func (a *archive) hooks() folder.Hooks {
 		},
 		Forgotten: func(d causal.Dot) bool {
 			c := &r.checkpoints
-			return a.log.Dead().Has(d) && !c.Disputed.Has(d) && (!r.snapshots.replaying || !c.Doomed.Has(d))
+			return a.log.Dead().Has(d) && !c.Disputed.Has(d) && (!a.replaying || !c.Doomed.Has(d))
 		},
 		Doomed: func(d causal.Dot) bool {
 			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.Disputed.Has(d) && !a.stranded.Has(d)
@@ -203,7 +207,7 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	})
 	a.advance()
 	a.r.committer.advance(in.accepted[0].lane, in.before...)
-	a.r.snapshots.touch()
+	a.r.index.touch()
 	a.r.upkeeper.noteGrowth()
 	a.r.mender.noteBacklog()
 	if a.tree.HasChores() {
@@ -287,7 +291,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		a.missing.Add(d) // unless it turns out to be replaced
 	}
 	commit, found := r.wants.fetcher.Try(v.Content)
-	if found == fetch.Unsure && r.snapshots.replaying && !x.Firm {
+	if found == fetch.Unsure && a.replaying && !x.Firm {
 		if walker := r.stock.Walker(nil); walker.Whole(v.Content) {
 			commit, found = walker.Commit, fetch.Whole
 		} else {
@@ -309,7 +313,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		r.checkpoints.noteStub()
 	}
 	// What was lost whole is back, and counts as damaged only until its content is too.
-	if r.snapshots.lost.Remove(d) && !whole && (a.live(d) || a.tree.Past.Has(d)) {
+	if a.lost.Remove(d) && !whole && (a.live(d) || a.tree.Past.Has(d)) {
 		r.wants.damaged.Add(d)
 	}
 	return v

@@ -96,7 +96,7 @@ func (r *Replica) ChangeInOrder(by order.Program, plan func(*folder.Tree) ([]fol
 func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]folder.Draft, error)) (*Receipt, error) {
 	r := a.r
 	if p == bulkPen {
-		r.snapshots.throttle()
+		r.index.throttle()
 	}
 	r.mu.LockFor(p.lane())
 	defer r.mu.Unlock()
@@ -190,7 +190,7 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 			return receipt, err
 		}
 		r.mu.Unlock()
-		r.snapshots.throttle()
+		r.index.throttle()
 		r.mu.LockFor(lane.Bulk)
 		if err := r.health.writable(); err != nil {
 			return receipt, err

@@ -93,7 +93,7 @@ func (c *cacher) opened(v *folder.Version) {
 	if r := c.r; c.on() && v != nil {
 		c.recency.Opened(v.Dot, v.Content.Size, r.cfg.CacheSize, r.Has(v), r.cfg.Now())
 		c.ledger.Reprieve(v.Dot)
-		r.snapshots.touch()
+		r.index.touch()
 	}
 }
 
@@ -101,7 +101,7 @@ func (c *cacher) opened(v *folder.Version) {
 func (c *cacher) worked(v *folder.Version) {
 	if c.on() && v.Content.Stored() {
 		c.recency.Saved(v.Dot, v.Content.Size, c.r.cfg.CacheSize)
-		c.r.snapshots.touch()
+		c.r.index.touch()
 	}
 }
 
@@ -154,7 +154,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 		}
 	}
 	c.parked.Add(v.Dot)
-	c.r.snapshots.touch()
+	c.r.index.touch()
 	return false
 }
 

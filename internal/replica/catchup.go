@@ -93,7 +93,7 @@ func (c *catchUp) noteHub() {
 
 // noteWaiting is called with a version that waits for its content.
 func (c *catchUp) noteWaiting(v *folder.Version) {
-	if c.behind() || c.r.snapshots.replaying {
+	if c.behind() || c.r.archive.replaying {
 		if c.awaited.Add(v.Dot); v.Content.Size <= fetch.Small {
 			c.small.Add(v.Dot)
 		}
@@ -235,7 +235,7 @@ func (c *catchUp) hearPeers() {
 	if c.Filled {
 		return
 	}
-	gaps.Lost, gaps.Blocked = len(r.snapshots.lost) > 0, r.space.Full() || a.staging()
+	gaps.Lost, gaps.Blocked = len(a.lost) > 0, r.space.Full() || a.staging()
 	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
 	if c.EndRefill(heard, gaps) {
 		c.owed = a.log.Frontier.Dots()
@@ -301,6 +301,6 @@ func (c *catchUp) expectsCall() bool {
 func (r *Replica) Incomplete() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.snapshots.lost)+len(r.attic.forfeited())+
+	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.archive.lost)+len(r.attic.forfeited())+
 		len(r.wants.damaged.Intersect(r.archive.tree.Waiting)) > 0
 }

@@ -87,7 +87,7 @@ func Describe(r *Replica) string {
 		{"frontier", a.log.Frontier.Dots()}, {"dead", a.log.Dead()}, {"shown", a.tree.Shown}, {"waiting", a.tree.Waiting},
 		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"pending", a.firm.Pending()},
 		{"spared", a.firm.Spared()}, {"waived", a.firm.Waived()}, {"firm", r.book.Firm}, {"earlier", r.earlier.Dots()},
-		{"lost", r.snapshots.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit},
+		{"lost", a.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit},
 		{"parked", r.cache.parked}, {"leaving", r.fence.Leaving()}, {"thin", r.book.Thin(a.owed())},
 	} {
 		if len(set.dots) > 0 {

@@ -180,7 +180,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		f.wake(lane.Urgent)
 	}
 	c.Adopted()
-	r.snapshots.soon()
+	r.index.soon()
 	if r.alarms[Mend].Soon(); !a.staging() {
 		c.obey()
 	}
@@ -206,7 +206,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 	}
 	kept, dead := a.kept(), a.log.Dead()
 	a.missing = a.missing.Minus(dead.Minus(a.bodies())).Union(k.Live.Minus(dead).Minus(kept.Minus(forked)))
-	r.snapshots.lost.RemoveAll(k.Frontier.Dots())
+	a.lost.RemoveAll(k.Frontier.Dots())
 	a.firm.Expect(a.log.Pending().Minus(kept).Minus(dead))
 	if len(c.Doomed.Minus(c.Disputed)) > 0 && !r.cfg.Salvage {
 		a.firm.Expect(causal.SetOf(gate))
@@ -279,7 +279,7 @@ func (c *checkpoints) removeDoomed() {
 		for v := range r.each(due.Intersect(a.doomed()).Intersect(k.Dead())) {
 			a.tree.SetNow(by.Time)
 			a.tree.Remove(v, by)
-			r.snapshots.touch()
+			r.index.touch()
 			c.forgetDue = true
 		}
 	}
@@ -294,7 +294,7 @@ func (c *checkpoints) forget() {
 			a.shelf.Discard(v.Segment)
 			a.missing.Remove(v.Dot)
 			r.committer.disown(causal.SetOf(v.Dot))
-			r.snapshots.touch()
+			r.index.touch()
 			r.cfg.Wake(Rewrap)
 		}
 	}

@@ -50,7 +50,7 @@ func (s *upkeeper) collect() error {
 	err := r.snapshots.sweep(collection)
 	r.collector.Kept = r.store.Chunks.Inventory().Size()
 	r.space.Collected(len(r.wants.unfit) > 0 && !r.collector.Demanded() && !freeing, freeing && r.cache.on())
-	r.snapshots.soon()
+	r.index.soon()
 	if errors.Is(err, store.ErrDamaged) {
 		r.wants.noteDamage()
 		return nil

@@ -103,7 +103,7 @@ func (c *committer) retract(t causal.Tip) {
 }
 
 func (c *committer) tell(tips []causal.Tip, dots causal.Set) {
-	c.r.snapshots.touch()
+	c.r.index.touch()
 	for f := range c.r.peers.flows() {
 		f.untold.Note(tips, dots)
 		f.wake(lane.Urgent)

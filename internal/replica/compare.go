@@ -26,7 +26,7 @@ func (m *mender) compare(ask bool) {
 		}
 		if agreed, differs := c.Judge(sum); agreed != nil {
 			compare.SetAgreed(a.rows, peer, compare.Agreed(a.rows, peer).Union(agreed).Union(a.log.Dead()))
-			r.snapshots.touch()
+			r.index.touch()
 		} else if differs != nil {
 			a.stranded.AddAll(differs.Intersect(a.tree.Shown))
 			r.alarms[Mend].Soon()
@@ -42,7 +42,7 @@ func (a *archive) compareAgain(d causal.Dot) {
 	for _, p := range a.r.book.Peers {
 		if dots := compare.Agreed(a.rows, p.ID); dots.Remove(d) {
 			compare.SetAgreed(a.rows, p.ID, dots)
-			a.r.snapshots.touch()
+			a.r.index.touch()
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (d *doubts) review() {
 			d.unsure = nil
 		}
 		if len(d.unsure) == 0 {
-			r.snapshots.touch()
+			r.index.touch()
 			r.clock.Signal(Membership)
 		}
 	}

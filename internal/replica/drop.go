@@ -70,7 +70,7 @@ func (c *cacher) drop(dots causal.Set) {
 	for v := range r.each(dots) {
 		r.collector.Release(v.Content.Size)
 	}
-	r.snapshots.soon()
+	r.index.soon()
 	r.collector.Urge()
 }
 

@@ -19,7 +19,7 @@ func (a *archive) unheld(v *folder.Version) bool { return len(a.r.book.Holders(v
 func (a *archive) noteRetired(v *folder.Version) {
 	r := a.r
 	whole := r.Has(v)
-	r.earlier.Retired(v, r.snapshots.replaying && (whole && a.log.Dead().Has(v.Dot) || !whole && r.wants.mayBeHere(v.Dot)))
+	r.earlier.Retired(v, a.replaying && (whole && a.log.Dead().Has(v.Dot) || !whole && r.wants.mayBeHere(v.Dot)))
 }
 
 // Earlier puts a file's last whole version in the place of an entry that could not be read,

@@ -23,7 +23,7 @@ func (e *erasure) begin() {
 func (e *erasure) suspect(own causal.Set) {
 	if own = own.Intersect(e.waiting()).Minus(e.r.archive.firm.Waived()); len(own) > 0 {
 		e.dots.AddAll(own)
-		e.r.snapshots.soon()
+		e.r.index.soon()
 	}
 }
 

@@ -143,7 +143,7 @@ func (a *archive) noteFirm(dots causal.Set) {
 	}
 	r.book.Firm.AddAll(dots)
 	r.committer.unrecorded.AddAll(dots)
-	r.snapshots.touch()
+	r.index.touch()
 	for f := range r.peers.flows() {
 		// A writer who waits for all members waits to hear this from a cache.
 		if news := dots.Minus(f.report.Firm); len(news) > 0 || r.cache.on() {
@@ -157,7 +157,7 @@ func (a *archive) noteFirm(dots causal.Set) {
 func (a *archive) advance() {
 	r := a.r
 	a.apply(a.firm.Advance(4 * step))
-	if !a.firm.Busy() && a.firm.Tangled() && !r.snapshots.replaying && r.clock.Passed(a.searchAt) {
+	if !a.firm.Busy() && a.firm.Tangled() && !a.replaying && r.clock.Passed(a.searchAt) {
 		if work := a.firm.Untangle(); work > quickSearch {
 			a.searchAt = r.cfg.Now().Add(time.Duration(work) * searchRest)
 		}
@@ -183,7 +183,7 @@ func (a *archive) apply(s firm.Step) {
 	r := a.r
 	shown := a.show(causal.SetOf(s.Show...))
 	a.list(causal.SetOf(s.List...))
-	if a.noteFirm(s.Firm); len(s.Firm.Intersect(shown)) > 0 && !r.snapshots.replaying {
+	if a.noteFirm(s.Firm); len(s.Firm.Intersect(shown)) > 0 && !a.replaying {
 		r.committer.mark(nil) // A restart must not take back what only these marks show.
 	}
 	if s.Settled || len(shown) > 0 {
@@ -209,7 +209,7 @@ func (a *archive) show(dots causal.Set) causal.Set {
 			}
 		}
 	})
-	r.snapshots.touch()
+	r.index.touch()
 	if r.mender.noteBacklog(); tree.HasChores() {
 		r.alarms[Mend].Soon()
 	}
@@ -273,7 +273,7 @@ func (a *archive) recede(dots causal.Set) {
 	tree.Settle()
 	a.show(tweaks.Minus(a.firm.Pending())) // They stand on every other device, whatever they were made for.
 	r.wants.requeue(dots.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.cache.parked))
-	r.snapshots.soon()
+	r.index.soon()
 	r.clock.WakeAt(r.cfg.Now())
 	if hidden := a.firm.Uncover(tweaks); len(hidden) > 0 {
 		a.recede(hidden)

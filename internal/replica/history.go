@@ -165,7 +165,7 @@ func (h *historian) expire(v *folder.Version) {
 	r.collector.Release(r.archive.tree.Cost(v))
 	r.archive.tree.Expire(v)
 	r.checkpoints.forgetDue = true
-	r.snapshots.touch()
+	r.index.touch()
 	r.alarms[Upkeep].Soon()
 }
 

@@ -40,7 +40,7 @@ func (c *checkpoints) obey() {
 	for due := vouched.Intersect(a.tree.Waiting); len(due) > 0; {
 		some := causal.SetOf(due.Take(step)...)
 		a.show(some)
-		if due.RemoveAll(some); !r.snapshots.replaying {
+		if due.RemoveAll(some); !a.replaying {
 			r.mu.Pace()
 		}
 	}
@@ -57,7 +57,7 @@ func (c *checkpoints) install() {
 	for c.obey(); a.firm.Busy() && r.health.check() == nil; r.mu.Pace() {
 		a.advance()
 	}
-	r.snapshots.soon()
+	r.index.soon()
 }
 
 // due reports whether the checkpoints have all that they list, or nothing left to remove, or

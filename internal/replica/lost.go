@@ -41,7 +41,7 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	if !everyone {
 		return own.Minus(r.author.written.Minus(r.wants.damaged).Minus(orphaned))
 	}
-	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(r.snapshots.lost).Union(l.damagedHistory()))
+	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(a.lost).Union(l.damagedHistory()))
 	for _, p := range r.book.Peers { // One that has yet to hear of a move has said nothing of its bytes.
 		vain = vain.Intersect(p.Headers)
 	}
@@ -121,7 +121,7 @@ func (l *losses) doWithout(lost causal.Set) error {
 	r, a, tree := l.r, &l.r.archive, l.r.archive.tree
 	if len(r.book.Peers) > 0 {
 		a.missing.RemoveAll(lost.Minus(a.kept()))
-		r.snapshots.lost.RemoveAll(lost)
+		a.lost.RemoveAll(lost)
 	}
 	if len(r.wants.watching) == 0 { // Verify would call them repaired.
 		for _, v := range slices.Collect(tree.Each(lost.Intersect(l.damagedHistory()))) {
@@ -179,7 +179,7 @@ func (l *losses) giveUp(lost causal.Set) {
 	if r := l.r; len(lost) > 0 {
 		l.untold.AddAll(lost)
 		r.wants.damaged.RemoveAll(lost)
-		r.snapshots.touch()
+		r.index.touch()
 		r.clock.Signal(Membership)
 	}
 }
@@ -205,7 +205,7 @@ func (l *losses) left() causal.Set { return l.untold.Intersect(l.r.archive.firm.
 // tell returns them, and forgets them.
 func (l *losses) tell() (dots causal.Set) {
 	if dots, l.untold = l.left(), nil; len(dots) > 0 {
-		l.r.snapshots.soon()
+		l.r.index.soon()
 	}
 	return dots
 }

@@ -99,7 +99,7 @@ func enterEpoch(r *Replica, log *circle.Log) {
 	}
 	r.health.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
 	r.upkeeper.noteGrowth()
-	r.snapshots.touch()
+	r.index.touch()
 	r.alarms[Mend].Later()
 	r.cfg.Wake(Rewrap)
 	r.cfg.Wake(Timers)

@@ -56,7 +56,7 @@ func readMigration(r *Replica, alone, shownOnly bool) (*format1.Migration, bool,
 func showUnmigrated(r *Replica) error {
 	m, filled, err := readMigration(r, true, true)
 	if m != nil && err == nil {
-		r.snapshots.unstored, r.catchUp.Filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
+		r.index.unstored, r.catchUp.Filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
 		r.book.Content.AddAll(attic.Show(r.archive.tree, m))
 	}
 	return err

@@ -90,7 +90,7 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, ahead checked, sto
 	}
 
 	if l == lane.Bulk && len(versions) > 0 {
-		r.snapshots.throttle()
+		r.index.throttle()
 	}
 	r.mu.LockFor(l)
 	defer r.mu.Unlock()

@@ -136,6 +136,7 @@ type Replica struct {
 	collector   upkeep.Collector
 	upkeeper    upkeeper
 	rewrapper   rewrapper
+	index       index
 	snapshots   snapshots
 	attic       attics
 }
@@ -159,7 +160,7 @@ func Open(cfg Config) (*Replica, error) {
 	for job := range JobCount {
 		r.alarms[job] = clock.Alarm{Now: cfg.Now, Wake: func() { cfg.Wake(job) }}
 	}
-	r.collector.Alarm = &r.alarms[Upkeep]
+	r.collector.Alarm, r.index.alarm = &r.alarms[Upkeep], &r.alarms[Snapshot]
 	r.archive.r, r.author.r, r.committer.r = r, r, r
 	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r

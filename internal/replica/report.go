@@ -159,7 +159,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	if len(n.Tips)+len(n.Gained)+len(n.Firm) > 0 { // A full peer answers each retry with no news.
 		r.moved.Add(1)
 	}
-	r.snapshots.touch()
+	r.index.touch()
 	r.alarms[Mend].Nudge()
 	return nil
 }
@@ -171,7 +171,7 @@ func (f *flow) completeReport() {
 	r.archive.distrust(f.report, r.archive.closed)
 	if !f.report.Headers.Includes(f.remembered) {
 		f.outbox.forgetSent()
-		r.snapshots.soon()
+		r.index.soon()
 	}
 	f.reportedAt, f.remembered = r.cfg.Now(), nil
 	f.pulling.Lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
@@ -181,7 +181,7 @@ func (f *flow) completeReport() {
 	f.outbox.acknowledge()
 	r.sender.resume(f)
 	r.wants.recount()
-	r.snapshots.touch()
+	r.index.touch()
 	r.alarms[Mend].Later()
 }
 

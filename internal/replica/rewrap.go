@@ -50,10 +50,10 @@ func (w *rewrapper) work() time.Time {
 	defer w.busy.Unlock()
 	r.mu.LockFor(lane.Bulk)
 	defer r.mu.Unlock()
-	if r.health.usable() != nil || r.snapshots.unstored {
+	if r.health.usable() != nil || r.index.unstored {
 		return time.Time{}
 	}
-	rewrite := a.shelf.Plan(r.log.Epoch(), r.snapshots.position, w.thorough)
+	rewrite := a.shelf.Plan(r.log.Epoch(), r.index.position, w.thorough)
 	if rewrite == nil || !rewrite.Epochs && r.space.Full() {
 		w.thorough = false
 		r.health.diskError(w.check())
@@ -72,7 +72,7 @@ func (w *rewrapper) work() time.Time {
 	}
 	w.auditDue = w.auditDue || rewrite.Flawed
 	r.moved.Add(1)
-	r.snapshots.touch()
+	r.index.touch()
 	r.clock.Signal(Progress)
 	r.cfg.Wake(Rewrap)
 	return time.Time{}
@@ -92,7 +92,7 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	}
 	whole := dots.Intersect(tree.Shown).Union(dots.Intersect(tree.Past)).Union(dots.Intersect(tree.Waiting))
 	needs := shelf.Needs{Whole: whole, Headers: dots.Intersect(tree.Stubs)}
-	needs.Marked = whole.Union(dots.Intersect(r.snapshots.lost)) // Their marks are all that shows the loss.
+	needs.Marked = whole.Union(dots.Intersect(a.lost)) // Their marks are all that shows the loss.
 	needs.Firm = dots.Intersect(r.book.Firm).Union(dots.Intersect(tree.Files).Minus(a.firm.Pending()))
 	if err := r.committer.secureMarks(); err != nil {
 		return err

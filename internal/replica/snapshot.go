@@ -21,10 +21,6 @@ import (
 )
 
 const (
-	// The index is written out once it has maxUnsaved bytes in memory, and otherwise
-	// snapshotDelay after a change.
-	maxUnsaved    = 4 << 20
-	snapshotDelay = 15 * time.Second
 	// The index of format 2 has the first, and lacks what package firm knows.
 	format2State, stateFormat = 1, 2
 )
@@ -34,32 +30,9 @@ const (
 // Only what peers hold, and the times by which history is aged, are nowhere else.
 type snapshots struct {
 	r *Replica
-	// position is the first segment that the next run would replay.
-	position  uint32
-	replaying bool
-	// unstored is set if the tree has versions that are in no segment, and so must
-	// not be saved.
-	unstored bool
-	// lost has the versions that were durable here, and of which nothing is left.
-	lost causal.Set
-	// freshLoss is set if this run was the first to find some of them.
+	// freshLoss is set if this run was the first to find some of the archive's lost versions.
 	freshLoss bool
-
-	// writing is held while the rows are frozen and written out. It is taken before the lock.
-	writing sync.Mutex
 }
-
-// touch is called after any change that the next run should know of.
-func (s *snapshots) touch() {
-	if s.r.archive.rows.Unsaved() > maxUnsaved {
-		s.r.alarms[Snapshot].Soon()
-	} else if s.r.alarms[Snapshot].At.IsZero() {
-		s.r.alarms[Snapshot].Within(snapshotDelay)
-	}
-}
-
-// soon is for when the last snapshot has become misleading.
-func (s *snapshots) soon() { s.r.alarms[Snapshot].Within(time.Second / 4) }
 
 func (s *snapshots) work() (again time.Time) {
 	r := s.r
@@ -99,10 +72,10 @@ func (s *snapshots) save(all bool) error {
 // saveIndex is called without the lock.
 func (s *snapshots) saveIndex() (saved bool, err error) {
 	r := s.r
-	s.writing.Lock()
-	defer s.writing.Unlock()
+	r.index.writing.Lock()
+	defer r.index.writing.Unlock()
 	r.mu.Lock()
-	if s.unstored || r.cfg.Salvage {
+	if r.index.unstored || r.cfg.Salvage {
 		r.mu.Unlock()
 		return false, nil
 	}
@@ -113,7 +86,7 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 	if err := s.write(state); err != nil {
 		return false, err
 	}
-	r.mu.Do(func() { s.position = position })
+	r.mu.Do(func() { r.index.position = position })
 	r.cfg.Wake(Rewrap)
 	return true, nil
 }
@@ -144,18 +117,9 @@ func (s *snapshots) write(state []byte) error {
 	return s.r.archive.rows.Save(state)
 }
 
-// throttle holds up bulk work that has got far ahead of a long write of the index,
-// and so bounds its memory. It is called without the lock.
-func (s *snapshots) throttle() {
-	if s.r.archive.rows.Unsaved() > 5*maxUnsaved {
-		s.writing.Lock()
-		defer s.writing.Unlock()
-	}
-}
-
 func (s *snapshots) sets() []*causal.Set {
 	r := s.r
-	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &r.losses.untold, &r.wants.damaged, &r.historian.unmeasured, &s.lost}
+	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &r.losses.untold, &r.wants.damaged, &r.historian.unmeasured, &r.archive.lost}
 	return append(sets, r.cache.recency.Sets()...)
 }
 
@@ -189,7 +153,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r, a, in := s.r, &s.r.archive, compact.NewReader(state)
 	format := in.Byte()
-	s.position, a.log.Frontier = uint32(in.Uvarint()), causal.ReadFrontier(in)
+	r.index.position, a.log.Frontier = uint32(in.Uvarint()), causal.ReadFrontier(in)
 	if a.tree.Load(in); format == stateFormat {
 		a.firm.Load(in)
 		r.book.Firm = causal.ReadSet(in)
@@ -209,7 +173,7 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 			*rare = causal.ReadSet(in)
 		}
 	}
-	r.store.Index.SkipPast(s.position - 1)
+	r.store.Index.SkipPast(r.index.position - 1)
 	for _, t := range a.log.Frontier {
 		if t.Closed {
 			a.closed.Add(causal.Dot{Chain: t.Chain, Seq: 1})
@@ -231,7 +195,7 @@ func (s *snapshots) load() (err error) {
 	} else if state != nil && state[0] > stateFormat {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")
 	}
-	a.tree, r.book.Self, r.health.rows = folder.NewTree(a.rows, a.hooks()), r.self, a.rows
+	a.tree, r.book.Self, r.health.rows, r.index.rows = folder.NewTree(a.rows, a.hooks()), r.self, a.rows, a.rows
 	r.earlier = fallback.Keeper{Tree: a.tree, Has: r.Has, Keeps: a.meansToKeep}
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
@@ -240,10 +204,10 @@ func (s *snapshots) load() (err error) {
 		return err
 	}
 	r.catchUp.filledOnDisk = r.catchUp.Filled
-	s.replaying = true
-	defer func() { s.replaying = false }()
+	a.replaying = true
+	defer func() { a.replaying = false }()
 	if held := slices.Clone(r.book.Content); !intact {
-		s.soon()
+		r.index.soon()
 		if err := r.wants.recheck(); err != nil {
 			return err
 		}
@@ -293,7 +257,7 @@ func (s *snapshots) finishLoad() {
 	r, a := s.r, &s.r.archive
 	a.tree.Settle()
 	frontier := a.log.Frontier.Dots()
-	if s.lost = s.lost.Minus(a.kept()).Minus(a.log.Covered()); len(s.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
+	if a.lost = a.lost.Minus(a.kept()).Minus(a.log.Covered()); len(a.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
 		r.catchUp.Filled = false // There is no telling what they replaced.
 	}
 	a.stranded.AddAll(r.checkpoints.Disputed.Intersect(a.kept()))
@@ -323,7 +287,7 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 	r, a := s.r, &s.r.archive
 	var proven causal.Set
 	defer func() { believeOldFlags(a, proven) }()
-	for _, num := range a.shelf.Numbers(s.position) {
+	for _, num := range a.shelf.Numbers(r.index.position) {
 		c, err := a.shelf.Contents(num)
 		if err != nil {
 			return err
@@ -351,16 +315,16 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		r.committer.unrecorded.RemoveAll(c.Firm)
 		marked = marked.Minus(saved)
 		r.wants.damaged.AddAll(marked.Intersect(a.tree.Shown).Union(marked.Intersect(a.tree.Waiting)).Minus(r.committer.undurable()))
-		if lost := marked.Minus(s.lost); len(lost) > 0 {
+		if lost := marked.Minus(a.lost); len(lost) > 0 {
 			for d := range lost.All() {
 				if a.tree.Get(d) == nil {
-					s.lost.Add(d)
+					a.lost.Add(d)
 					s.freshLoss = true
 				}
 			}
 		}
 		if len(c.Items) > 0 {
-			s.touch()
+			r.index.touch()
 		}
 		if a.rows.Unsaved() > 4*maxUnsaved && !r.cfg.Salvage {
 			if err := s.write(s.freeze(num)); err != nil && !store.IsFull(err) {

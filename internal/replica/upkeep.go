@@ -132,7 +132,7 @@ func (s *upkeeper) refillReserve() error {
 		r.wants.retryUnfit()
 		r.committer.unblockSoon()
 		r.puller.hasten()
-		r.snapshots.touch()
+		r.index.touch()
 		r.alarms[Mend].Soon()
 		r.cfg.Wake(Rewrap)
 		r.cfg.Wake(Snapshot)

@@ -31,7 +31,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	r.mu.Do(func() {
 		err = r.health.usable()
 		r.wants.watching = append(r.wants.watching, &found)
-		found = r.wants.damaged.Union(r.snapshots.lost).Union(r.losses.left())
+		found = r.wants.damaged.Union(r.archive.lost).Union(r.losses.left())
 		old = r.losses.damagedHistory()
 	})
 	defer r.mu.Do(func() {
@@ -102,7 +102,7 @@ func (w *wants) repairing(found causal.Set) bool {
 		return true
 	}
 	mending := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.Full()
-	lost := found.Intersect(r.snapshots.lost)
+	lost := found.Intersect(a.lost)
 	for f := range r.peers.flows() {
 		if !f.caughtUp() && len(lost.Intersect(f.report.Headers)) > 0 && !r.space.Full() {
 			return true
@@ -118,7 +118,7 @@ func (w *wants) repairing(found causal.Set) bool {
 
 func (report *Report) tally(r *Replica, found causal.Set) {
 	tree := r.archive.tree
-	left := found.Intersect(r.wants.damaged.Union(r.snapshots.lost).Union(r.losses.tell()))
+	left := found.Intersect(r.wants.damaged.Union(r.archive.lost).Union(r.losses.tell()))
 	report.Damaged, report.Repaired, report.StaleEnvelopes = found.Len(), found.Len()-left.Len(), r.rewrapper.stale()
 	for v := range tree.Each(left) {
 		if id, _, _ := v.Byline(); tree.Past.Has(v.Dot) {
