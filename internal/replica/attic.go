@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/attic"
@@ -91,7 +92,7 @@ func (t *attics) empty(dir string) error {
 	}
 	var old *attic.Folder
 	alone := r.catchUp.alone()
-	err := unlocked(r, func() (err error) { old, err = t.home(alone).Read(dir); return err })
+	err := lock.Without(&r.mu, func() (err error) { old, err = t.home(alone).Read(dir); return err })
 	if err == nil && old != nil {
 		if err = t.copy(old); err == nil {
 			r.erasure.suspect(old.Own.Intersect(old.Tree.Waiting)) // It may have lost them along with their marks.
@@ -99,10 +100,10 @@ func (t *attics) empty(dir string) error {
 		}
 	}
 	if err == nil {
-		err = unlocked(r, func() error { return errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()) })
+		err = lock.Without(&r.mu, func() error { return errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()) })
 	}
 	if err == nil {
-		err = unlocked(r, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })
+		err = lock.Without(&r.mu, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })
 	}
 	return err
 }
@@ -144,11 +145,11 @@ func (t *attics) copy(old *attic.Folder) error {
 		}
 		if old.Circle == r.cfg.Circle && t.knows(s.Body) && !unheld {
 			// A name that the circle has never heard of comes back too, beside the one that it has.
-			if move := s.Version; named || move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !unlocked(r, func() bool { return whole(s.Body) }) {
+			if move := s.Version; named || move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !lock.Without(&r.mu, func() bool { return whole(s.Body) }) {
 				continue
 			}
 		}
-		if !borrowed && !unlocked(r, func() bool { return whole(s.Body) }) {
+		if !borrowed && !lock.Without(&r.mu, func() bool { return whole(s.Body) }) {
 			if !old.Marks.Has(s.Body.Dot) {
 				continue // Its content never came here.
 			}
@@ -174,7 +175,7 @@ func (t *attics) copy(old *attic.Folder) error {
 // It reports whether the circle's file has the stray's name.
 func (t *attics) nameAgain(old *attic.Folder, s folder.Stray, whole func(*folder.Version) bool) (bool, error) {
 	if old.Circle != t.r.cfg.Circle || s.IsDir() || t.knows(s.Version) ||
-		len(s.Names()) == 1 && (s.Version.Role != folder.Move || unlocked(t.r, func() bool { return whole(s.Body) })) {
+		len(s.Names()) == 1 && (s.Version.Role != folder.Move || lock.Without(&t.r.mu, func() bool { return whole(s.Body) })) {
 		return false, nil
 	}
 	made, err := t.write(s, (*folder.Plan).NameAgain)
@@ -232,7 +233,7 @@ func (t *attics) reseal() (again time.Time) {
 	for _, dir := range t.dirs {
 		if dir == store.OldIndexDir(r.cfg.Tenure) {
 			continue // It is this tenure's own, and is about to be migrated.
-		} else if err := unlocked(r, func() error { return r.cfg.keys().Index(r.cfg.Disk, dir, &r.store.Reserve, &r.moved) }); err != nil {
+		} else if err := lock.Without(&r.mu, func() error { return r.cfg.keys().Index(r.cfg.Disk, dir, &r.store.Reserve, &r.moved) }); err != nil {
 			r.health.diskError(err)
 			t.resealAt = r.cfg.Now().Add(retryTime)
 			return t.resealAt

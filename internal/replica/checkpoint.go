@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/checkpoint"
 	"lockbox/internal/rules/copies"
@@ -75,7 +76,7 @@ func (c *checkpoints) propose() time.Time {
 		return c.Next()
 	}
 	if k.Sign(r.cfg.Sign); len(r.book.Peers) == 0 {
-		unlocked(r, func() bool { return c.keep(k, func() bool { return true }) })
+		lock.Without(&r.mu, func() bool { return c.keep(k, func() bool { return true }) })
 	}
 	for f := range r.peers.flows() {
 		if f.reported() && slices.Equal(f.report.Headers, k.Frontier.Dots()) {

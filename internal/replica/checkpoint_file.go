@@ -2,6 +2,7 @@ package replica
 
 import (
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
@@ -11,7 +12,7 @@ import (
 // meanwhile.
 func (c *checkpoints) write(list []*causal.Checkpoint, e sidecar.Exceptions) error {
 	r := c.r
-	err := unlocked(r, func() error {
+	err := lock.Without(&r.mu, func() error {
 		// A replay drops what the file calls dead, so it must find what replaced that.
 		if err := r.store.Commit(lane.Urgent); err != nil {
 			return err
@@ -34,12 +35,12 @@ func (c *checkpoints) closeDisputes() error {
 	if !over() {
 		return nil
 	}
-	unlocked(r, func() bool { c.writing.Lock(); return true })
+	lock.Without(&r.mu, func() bool { c.writing.Lock(); return true })
 	defer c.writing.Unlock()
 	if !over() {
 		return nil
 	}
-	err := unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
+	err := lock.Without(&r.mu, func() error { return r.store.Commit(lane.Bulk) })
 	if err == nil {
 		err = c.write(r.archive.log.Checkpoints(), sidecar.Exceptions{})
 	}

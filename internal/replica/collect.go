@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/storage/store"
 )
@@ -33,7 +34,7 @@ func (s *upkeeper) collect() error {
 		passing := s.unkept()
 		roots, pins := r.archive.bodies().Minus(passing).Minus(marked), r.leases.Pinned(passing)
 		marked = marked.Union(roots)
-		err := unlocked(r, func() error {
+		err := lock.Without(&r.mu, func() error {
 			marker.Broken(r.archive.tree.Each(roots))
 			for _, ref := range pins {
 				marker.Whole(ref)
@@ -86,7 +87,7 @@ func (s *upkeeper) scrub() error {
 		start := s.scrubbed * packsAtOnce % len(packs)
 		packs = slices.Concat(packs[start:], packs[:start])[:packsAtOnce]
 	}
-	return unlocked(r, func() error {
+	return lock.Without(&r.mu, func() error {
 		defer r.store.Rest()
 		return r.store.Chunks.Check(packs, func(_, damaged int) bool {
 			if damaged > 0 {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/store"
@@ -130,7 +131,7 @@ func (c *committer) commit(l lane.Lane) {
 		return
 	}
 
-	err := unlocked(r, func() error { return r.store.Commit(l) })
+	err := lock.Without(&r.mu, func() error { return r.store.Commit(l) })
 
 	group := c.committing[l]
 	c.committing[l] = nil
@@ -232,7 +233,7 @@ func (c *committer) secureMarks() error {
 	if due == c.secured {
 		return nil
 	}
-	err := unlocked(r, func() error { return r.store.Commit(lane.Bulk) })
+	err := lock.Without(&r.mu, func() error { return r.store.Commit(lane.Bulk) })
 	if err == nil {
 		c.secured = max(c.secured, due)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/replica/compare"
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
@@ -17,7 +18,7 @@ import (
 func (m *mender) compare(ask bool) {
 	r, a := m.r, &m.r.archive
 	sum := func(among causal.Set) *protocol.Sum {
-		return unlocked(r, func() *protocol.Sum { return compare.Sum(a.tree, among) })
+		return lock.Without(&r.mu, func() *protocol.Sum { return compare.Sum(a.tree, among) })
 	}
 	for _, f := range slices.Collect(r.peers.flows()) {
 		c, peer := &f.comparing, f.session.peer

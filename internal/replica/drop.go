@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/causal"
 )
@@ -79,7 +80,7 @@ func (c *cacher) answer() {
 	r := c.r
 	sound := func(asked causal.Set) causal.Set {
 		held := asked.Intersect(r.book.Content)
-		return unlocked(r, func() causal.Set { return r.stock.ReadBack(r.archive.tree.Each(held), &r.moved) })
+		return lock.Without(&r.mu, func() causal.Set { return r.stock.ReadBack(r.archive.tree.Each(held), &r.moved) })
 	}
 	for _, f := range slices.Collect(r.peers.flows()) {
 		if f.vouching.Answer(sound) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
@@ -73,7 +74,7 @@ func sameBytes(r *Replica, a, b *folder.Version) bool {
 	defer lease.Release()
 	lease.Pin(a.Content)
 	lease.Pin(b.Content)
-	return unlocked(r, func() bool {
+	return lock.Without(&r.mu, func() bool {
 		// A tree that repeats its chunks can take years to read.
 		chunks := map[content.ChunkID]bool{}
 		walker := r.stock.Walker(func(ref content.Ref) { chunks[ref.ID] = true })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
@@ -27,7 +28,7 @@ func (t *attics) forfeit(dots causal.Set) error {
 		return nil
 	}
 	cfg, all := &t.r.cfg, t.forfeits.Union(dots)
-	err := unlocked(t.r, func() error { return sidecar.WriteForfeits(cfg.Disk, store.IndexDir(cfg.Tenure), all) })
+	err := lock.Without(&t.r.mu, func() error { return sidecar.WriteForfeits(cfg.Disk, store.IndexDir(cfg.Tenure), all) })
 	if err == nil {
 		t.forfeits = all
 	}
@@ -45,7 +46,7 @@ func (t *attics) tellForfeits(report *Report) {
 	if len(t.forfeits) > 0 && len(t.dirs) == 0 && !r.cfg.Salvage {
 		t.forfeits = nil
 		// At worst, the next run tells of them again.
-		_ = unlocked(r, func() error { return sidecar.RemoveForfeits(r.cfg.Disk, store.IndexDir(r.cfg.Tenure)) })
+		_ = lock.Without(&r.mu, func() error { return sidecar.RemoveForfeits(r.cfg.Disk, store.IndexDir(r.cfg.Tenure)) })
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
@@ -82,7 +83,7 @@ func (h *historian) measure() {
 		}
 		cost := v.Content.Size
 		if next != nil && next.Content.Stored() && r.committer.has(d) {
-			cost = unlocked(r, func() (cost int64) {
+			cost = lock.Without(&r.mu, func() (cost int64) {
 				r.stock.Diff(v.Content, []content.Ref{next.Content}, func(ref content.Ref) bool {
 					if ref.Level == 0 {
 						cost += ref.Size
@@ -106,7 +107,7 @@ func (h *historian) thin() {
 	due, heirs := tree.Past, causal.Set(nil)
 	if r.cfg.Retention.Age != folder.None {
 		now := r.cfg.Now().UnixNano()
-		h.unshielded = unlocked(r, func() map[[8]byte]bool {
+		h.unshielded = lock.Without(&r.mu, func() map[[8]byte]bool {
 			verdict := r.cfg.Retention.Judge(tree.Keepsakes(), now, r.self)
 			due, heirs = nil, causal.SetOf(verdict.Heirs...)
 			for _, k := range verdict.Expired {

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
@@ -13,11 +12,6 @@ import (
 // the size of the folder. A row takes one or two microseconds. Only a thief's flood, or the
 // repair of much damage, exceeds it.
 const MaxHoldRows = 8 * folder.StepRows
-
-// unlocked lets go of the lock while f runs.
-func unlocked[T any](r *Replica, f func() T) T {
-	return lock.Without(&r.mu, f)
-}
 
 // each yields those versions of a set that the tree still has, and lets go of the lock now
 // and then. The set may change meanwhile.

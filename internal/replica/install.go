@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/firm"
 	"lockbox/internal/rules/folder"
@@ -73,7 +74,7 @@ func (c *checkpoints) due() bool {
 func (c *checkpoints) finish() {
 	r, a := c.r, &c.r.archive
 	if c.due() && a.staging() && !r.cfg.Salvage {
-		unlocked(r, func() bool { c.writing.Lock(); return true })
+		lock.Without(&r.mu, func() bool { c.writing.Lock(); return true })
 		if c.due() { // A full disk installs all the same, or it could free nothing.
 			r.health.diskError(c.write(a.log.Checkpoints(), sidecar.Exceptions{Disputed: c.Disputed.Union(c.Doomed.Intersect(a.stranded))}))
 		}

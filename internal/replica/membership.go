@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/storage/sidecar"
 )
@@ -31,7 +32,7 @@ func (r *Replica) Leave(record []byte) (left bool, err error) {
 		return false, nil
 	}
 	r.health.leaving++
-	err = unlocked(r, func() error { return r.Merge([][]byte{record}) })
+	err = lock.Without(&r.mu, func() error { return r.Merge([][]byte{record}) })
 	r.health.leaving--
 	return err == nil, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/attic"
@@ -68,7 +69,7 @@ func showUnmigrated(r *Replica) error {
 func migrate(r *Replica, save func(all bool) error) error {
 	var m *format1.Migration
 	filled, alone := false, r.catchUp.alone()
-	err := unlocked(r, func() (err error) { m, filled, err = readMigration(r, alone, false); return err })
+	err := lock.Without(&r.mu, func() (err error) { m, filled, err = readMigration(r, alone, false); return err })
 	if m != nil && err == nil {
 		r.catchUp.Filled = r.catchUp.Filled || filled && (!m.Incomplete || alone)
 		resumed := len(r.archive.kept()) > 0
@@ -85,7 +86,7 @@ func migrate(r *Replica, save func(all bool) error) error {
 	if err != nil {
 		return err
 	}
-	return unlocked(r, func() error {
+	return lock.Without(&r.mu, func() error {
 		if err := save(true); err != nil {
 			return err
 		}
@@ -99,7 +100,7 @@ func noteBroken(r *Replica) error {
 	var broken causal.Set
 	walker, tree := r.stock.Walker(nil), r.archive.tree
 	for _, v := range slices.Collect(tree.Each(tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()))) {
-		if !unlocked(r, func() bool { return walker.Whole(v.Content) }) {
+		if !lock.Without(&r.mu, func() bool { return walker.Whole(v.Content) }) {
 			broken.Add(v.Dot)
 		}
 	}
@@ -116,7 +117,7 @@ func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool, save func(all b
 		}
 		err := r.mender.write(asFirm(batch))
 		if batch = batch[:0]; err == nil && r.archive.rows.Unsaved() > 4*maxUnsaved {
-			err = unlocked(r, func() error { return save(false) })
+			err = lock.Without(&r.mu, func() error { return save(false) })
 		}
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
@@ -85,9 +86,9 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	if err != nil {
 		return err
 	}
-	defer unlocked(r, func() error { rewrite.Wait(); return nil }) //nolint:errcheck // There is none.
+	defer lock.Without(&r.mu, func() error { rewrite.Wait(); return nil }) //nolint:errcheck // There is none.
 	var dots causal.Set
-	if err := unlocked(r, func() (err error) { dots, err = rewrite.Read(); return err }); err != nil {
+	if err := lock.Without(&r.mu, func() (err error) { dots, err = rewrite.Read(); return err }); err != nil {
 		return err
 	}
 	whole := dots.Intersect(tree.Shown).Union(dots.Intersect(tree.Past)).Union(dots.Intersect(tree.Waiting))
@@ -98,7 +99,7 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 		return err
 	}
 	written := false
-	err = unlocked(r, func() (err error) {
+	err = lock.Without(&r.mu, func() (err error) {
 		if written, err = w.write(rewrite, wrapper, needs); err == nil && written {
 			if err = rewrite.Sync(); err == nil {
 				err = rewrite.Replace()
@@ -110,7 +111,7 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 		return err
 	}
 	rewrite.Swap()
-	if err := unlocked(r, rewrite.Remove); err != nil {
+	if err := lock.Without(&r.mu, rewrite.Remove); err != nil {
 		return err
 	}
 	rewrite.End()
@@ -141,7 +142,7 @@ func (w *rewrapper) check() (err error) {
 	if nums := r.archive.shelf.Numbers(0); w.scrubDue > 0 && len(nums) > 0 {
 		var flawed bool
 		num, size := nums[w.scrubDue%len(nums)], r.archive.shelf.Size()
-		err = unlocked(r, func() error {
+		err = lock.Without(&r.mu, func() error {
 			c, err := r.archive.shelf.Contents(num)
 			flawed = err == nil && c.Flawed
 			return err
@@ -166,7 +167,7 @@ func (w *rewrapper) audit(signatures bool) (checked int, err error) {
 	needed, stubs := a.bodies().Intersect(frontier), a.tree.Stubs.Intersect(frontier).Minus(a.log.Dead())
 	for _, num := range a.shelf.Numbers(0) {
 		var c *shelf.Contents
-		err := unlocked(r, func() (err error) {
+		err := lock.Without(&r.mu, func() (err error) {
 			if c, err = a.shelf.Contents(num); err == nil && signatures {
 				var verifier envelope.Verifier
 				n := len(c.Items)

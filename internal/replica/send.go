@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
@@ -71,7 +72,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 		r.sender.load(ship.open)
 	}
 	if len(ship.parcels) > 0 {
-		frame = unlocked(r, func() []byte {
+		frame = lock.Without(&r.mu, func() []byte {
 			readEnvelopes(ship.parcels)
 			return appendChunks(r, frame, ship.parcels, MaxFrame-tableRoom-ship.envelopes)
 		})

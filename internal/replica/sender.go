@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
@@ -155,7 +156,7 @@ func (s *sender) load(o *opening) {
 	}
 	var lists, chunks []uplink.Chunk
 	var size int64
-	unlocked(s.r, func() bool {
+	lock.Without(&s.r.mu, func() bool {
 		if o.content.Stored() && (!o.small || o.content.Size <= uplink.Small || o.bases != nil) {
 			s.r.stock.Diff(o.content, o.bases, func(ref content.Ref) bool {
 				if ref.Level > 0 {

@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/compact"
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/base/table"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/fallback"
@@ -96,7 +97,7 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 // has to free first, and saves at once afterwards. It lets go of the lock meanwhile.
 func (s *snapshots) sweep(c *store.Collection) error {
 	s.r.mender.settle() // in steps, where saving would do it in one hold
-	return unlocked(s.r, func() error {
+	return lock.Without(&s.r.mu, func() error {
 		if _, err := s.saveIndex(); err == nil {
 			return c.Sweep()
 		} else if !store.IsFull(err) {

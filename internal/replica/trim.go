@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 
+	"lockbox/internal/base/lock"
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/cache"
 	"lockbox/internal/rules/causal"
@@ -55,7 +56,7 @@ func (c *cacher) count() (spare causal.Set) {
 	held := r.book.Content.Intersect(r.archive.bodies())
 	spare = held.Minus(c.needed(held))
 	fresh := c.ledger.Count(spare, r.fence.Leaving())
-	c.ledger.Add(unlocked(r, func() (size int64) {
+	c.ledger.Add(lock.Without(&r.mu, func() (size int64) {
 		for v := range r.archive.tree.Each(fresh) {
 			size += v.Content.Size
 		}
@@ -96,7 +97,7 @@ func (c *cacher) survey(spare causal.Set, room cache.Limits) {
 	r, a, tree := c.r, &c.r.archive, c.r.archive.tree
 	past := spare.Intersect(tree.Past)
 	survey := c.ledger.Survey(spare, past, r.wants.fetcher.Dots().Union(r.committer.undurable()), &c.recency)
-	expendable := unlocked(r, func() causal.Set {
+	expendable := lock.Without(&r.mu, func() causal.Set {
 		if survey.Weigh(room.Size, c.copies); len(past) == 0 {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
@@ -364,7 +365,7 @@ func (w *wants) recheck() error {
 			return nil
 		}
 		last, walker := held.Len() <= step, r.stock.Walker(nil)
-		broken := unlocked(r, func() causal.Set { return walker.Broken(r.archive.tree.Each(held)) })
+		broken := lock.Without(&r.mu, func() causal.Set { return walker.Broken(r.archive.tree.Each(held)) })
 		if walker.Err != nil {
 			return walker.Err
 		}
