@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/store"
@@ -115,7 +116,7 @@ func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 	r, p := c.r, &c.r.peers
 	met := p.onlineIDs()
 	reach := catchup.Reach{
-		Members: len(r.book.Peers), Online: len(met), HasLog: r.log.Len() > 0, Enrolled: r.log.Enrolment() != nil, Settled: !p.settledAt.IsZero(),
+		Members: len(r.book.Peers), Online: len(met), HasLog: r.log.Len() > 0, Enrolled: r.log.Enrolment() != nil, Settled: !r.contact.SettledAt.IsZero(),
 		MetListed: p.present != nil && !slices.ContainsFunc(p.present, func(id circle.DeviceID) bool { return id != r.self && !slices.Contains(met, id) }),
 	}
 	if !r.clock.Passed(c.DialsUntil(reach)) {
@@ -147,7 +148,7 @@ func (c *catchUp) summary() []byte {
 // levelWith reports whether a peer's hello has just shown that it has nothing for this
 // device. That is known a round trip before its report is, and gives way to the report.
 func (c *catchUp) levelWith(s *Session) bool {
-	return s.flow != nil && !s.flow.compared && c.r.peers.before(s.levelAt.Add(askTime))
+	return s.flow != nil && !s.flow.compared && contact.Before(c.r.cfg.Now(), s.levelAt.Add(contact.AskTime))
 }
 
 // review moves on, if it is time.

@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/envelope"
 )
 
@@ -174,7 +175,7 @@ func TestNewSessionWaitsForTheDeviceToAskAround(t *testing.T) {
 	n[0].put("secret", random(50))
 	w.run(time.Second)
 	w.connect(n[0], n[2])
-	w.run(askTime / 2)
+	w.run(contact.AskTime / 2)
 	w.connect(n[0], n[1])
 	w.run(time.Second)
 	if sent := n[2].events[EnvelopeAccepted]; sent != 0 || n[1].Status().Files != 1 {

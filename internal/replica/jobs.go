@@ -67,7 +67,8 @@ func (r *Replica) Pause(job Job) time.Duration {
 // reviewDeadlines has each part act on those of its deadlines that have passed.
 func (r *Replica) reviewDeadlines() {
 	r.archive.advance()
-	r.peers.tick()
+	r.clearSessions()
+	r.peers.dropOutsiders(r.clock.Passed)
 	if at, any := r.burst.Due(); any && r.clock.Passed(at) {
 		r.releaseBurst()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
 )
 
 // peers is who the device is talking to.
@@ -14,22 +15,13 @@ type peers struct {
 	ignored uint32 // see SetIgnored
 
 	sessions []*Session
-	r        *Replica
+	book     *copies.Book
 	// outdated has the members whose last frame was of an older protocol.
 	outdated []circle.DeviceID
 
-	hub       bool // a hub has given its log and is still connected
-	askUntil  time.Time
-	talkUntil time.Time // zero unless TalkFor has been called
-	talkTo    map[circle.DeviceID]time.Time
-	vouchedAt time.Time
 	present   []circle.DeviceID // as a hub last said; nil until one has
 	wanted    func()            // see WhenWanted
-	settledAt time.Time         // when a round of dials last ended
 	lastHeard time.Time
-	// inContact is when a cleared member last sent a frame. It is wall-clock
-	// time, which goes on while the machine sleeps.
-	inContact time.Time
 	pings     uint64
 	refused   int64
 }
@@ -48,7 +40,10 @@ func (p *peers) anyFlow() bool {
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool { return s.flow != nil })
 }
 
-// onlineIDs returns the members that have a session, and online their number.
+// stranded reports whether there are members but no flow, and a shell to tell.
+func (p *peers) stranded() bool { return p.wanted != nil && len(p.book.Peers) > 0 && !p.anyFlow() }
+
+// onlineIDs returns the members that have a session.
 func (p *peers) onlineIDs() (ids []circle.DeviceID) {
 	for _, s := range p.sessions {
 		if s.member {
@@ -57,8 +52,6 @@ func (p *peers) onlineIDs() (ids []circle.DeviceID) {
 	}
 	return ids
 }
-
-func (p *peers) online() int { return len(p.onlineIDs()) }
 
 // ping asks every peer to say when its report is complete, and returns the number
 // that they will answer with.
@@ -71,9 +64,9 @@ func (p *peers) ping() uint64 {
 	return p.pings
 }
 
-func (p *peers) noteOutdated(id circle.DeviceID, outdated bool) {
-	p.outdated = slices.DeleteFunc(p.outdated, func(old circle.DeviceID) bool { return old == id || !p.r.log.Live(old) })
-	if outdated && p.r.log.Live(id) {
+func (p *peers) noteOutdated(log *circle.Log, id circle.DeviceID, outdated bool) {
+	p.outdated = slices.DeleteFunc(p.outdated, func(old circle.DeviceID) bool { return old == id || !log.Live(old) })
+	if outdated && log.Live(id) {
 		p.outdated = append(p.outdated, id)
 	}
 }
@@ -84,10 +77,10 @@ func (p *peers) resetAll() {
 	}
 }
 
-func (p *peers) tick() {
-	p.clear()
+// dropOutsiders ends the sessions whose time is up.
+func (p *peers) dropOutsiders(passed func(time.Time) bool) {
 	for _, s := range slices.Clone(p.sessions) {
-		if !s.dropAt.IsZero() && p.r.clock.Passed(s.dropAt) {
+		if !s.dropAt.IsZero() && passed(s.dropAt) {
 			s.reset()
 		}
 	}

@@ -55,7 +55,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	}
 	return func() error {
 		if errors.Is(err, protocol.ErrOutdated) {
-			r.mu.Do(func() { r.peers.noteOutdated(s.peer, true) })
+			r.mu.Do(func() { r.peers.noteOutdated(r.log, s.peer, true) })
 		}
 		if err != nil && !store.IsFull(err) {
 			return err
@@ -128,7 +128,7 @@ func (s *Session) count(l lane.Lane, c protocol.Counts) (bool, error) {
 	}
 	if s.heard = s.r.cfg.Now(); s.member {
 		if s.r.peers.lastHeard = s.heard; s.cleared {
-			s.r.peers.inContact = s.heard.Round(0)
+			s.r.contact.Heard(s.heard)
 		}
 	}
 	return true, nil

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/base/lock"
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/fallback"
 	"lockbox/internal/rules/folder"
@@ -123,6 +124,7 @@ type Replica struct {
 	fence       fence.Fence
 	pins        pins.Keeper
 	peers       peers
+	contact     contact.State
 	puller      puller
 	catchUp     catchUp
 	erasure     erasure
@@ -156,13 +158,14 @@ func Create(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
 // Open loads a home, whose store and log may be old or missing, or in format 1.
 func Open(cfg Config) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: circle.IDOf(cfg.Sign)}
+	r.peers.book = &r.book
 	r.clock = clock.New(&r.mu, topicCount, cfg.Now, func() { cfg.Wake(Timers) })
 	for job := range JobCount {
 		r.alarms[job] = clock.Alarm{Now: cfg.Now, Wake: func() { cfg.Wake(job) }}
 	}
 	r.collector.Alarm, r.index.alarm = &r.alarms[Upkeep], &r.alarms[Snapshot]
 	r.archive.r, r.author.r, r.committer.r = r, r, r
-	r.wants.r, r.peers.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r, r
+	r.wants.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.erasure.r = r, r
 	r.sender.r, r.doubts.r = r, r

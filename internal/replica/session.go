@@ -91,12 +91,10 @@ func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 		link.Reset()
 		return s
 	}
-	if !now.Before(p.askUntil) {
-		p.askUntil = now.Add(askTime)
-	}
+	r.contact.Connected(now)
 	p.sessions = append(p.sessions, s)
 	s.logChanged()
-	r.peers.clear()
+	r.clearSessions()
 	r.clock.Signal(Membership)
 	return s
 }
@@ -226,9 +224,9 @@ func (s *Session) hear(h *protocol.Hello) error {
 	if s.theirs = h; news && h.Epoch != r.log.Epoch() {
 		s.sayHello()
 	}
-	r.peers.clear()
+	r.clearSessions()
 	s.startFlow()
-	if r.peers.noteOutdated(s.peer, h.Outdated); s.owesNotice() {
+	if r.peers.noteOutdated(r.log, s.peer, h.Outdated); s.owesNotice() {
 		s.link.Wake(lane.Urgent)
 	}
 	r.catchUp.review()

@@ -1,0 +1,52 @@
+package contact
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/rules/circle"
+)
+
+var now = time.Unix(1e9, 0)
+
+func TestWhatClearsANewSession(t *testing.T) {
+	oneOfTwo := Reach{Members: 2, Online: 1, Told: 1, Unmanaged: true}
+	for name, c := range map[string]struct {
+		before func(*State)
+		reach  Reach
+		want   bool
+	}{
+		"the first to answer":        {func(*State) {}, oneOfTwo, false},
+		"every member":               {func(*State) {}, Reach{Members: 1, Online: 1, Told: 1, Unmanaged: true}, true},
+		"every member, but no hub":   {func(*State) {}, Reach{Members: 1, Online: 1, Told: 1}, false},
+		"all that could be dialled":  {func(s *State) { s.SettledAt = now }, oneOfTwo, true},
+		"an earlier round of dials":  {func(s *State) { s.SettledAt = now.Add(-1) }, oneOfTwo, false},
+		"one has yet to tell":        {func(s *State) { s.SettledAt = now }, Reach{Members: 2, Online: 2, Told: 1}, false},
+		"a hub":                      {func(s *State) { s.Hub = true }, oneOfTwo, true},
+		"a hub's recent word":        {func(s *State) { s.VouchedAt = now.Add(1 - vouchTime) }, oneOfTwo, true},
+		"a hub's old word":           {func(s *State) { s.VouchedAt = now.Add(-vouchTime) }, oneOfTwo, false},
+		"a link that has just reset": {func(s *State) { s.Heard(now.Add(1 - AskTime)) }, oneOfTwo, true},
+		"one from before a sleep":    {func(s *State) { s.Heard(now); s.VouchedAt = now; s.Forget(1) }, oneOfTwo, false},
+		"a flow":                     {func(*State) {}, Reach{Members: 2, Online: 2, Flowing: true}, true},
+	} {
+		var s State
+		s.Connected(now)
+		c.before(&s)
+		if ok, at := s.Clear(c.reach, now); ok != c.want || !ok && at != now.Add(AskTime) {
+			t.Errorf("%s: %t, until %v", name, ok, at)
+		} else if ok, _ := s.Clear(c.reach, now.Add(AskTime)); !ok {
+			t.Errorf("%s: it waits for longer than AskTime", name)
+		}
+	}
+}
+
+func TestLeaveRunsOutByItself(t *testing.T) {
+	s, member, later := State{Hub: true}, circle.DeviceID{1}, now.Add(time.Second)
+	s.TalkFor(time.Second, now)
+	s.TalkTo(member, time.Minute, now)
+	if ok, at := s.Clear(Reach{}, later); ok || !at.IsZero() || !s.MayTalk(later.Add(-1)) {
+		t.Error("leave is not for exactly as long as was given")
+	} else if !s.Exempt(member, later) || s.Exempt(circle.DeviceID{2}, later) || s.Exempt(member, now.Add(time.Minute)) {
+		t.Error("the exemption is not for exactly that member and time")
+	}
+}
