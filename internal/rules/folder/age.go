@@ -32,7 +32,8 @@ func (t *records) byAge(versions []*Version) []*Version {
 		for _, ref := range v.Replaces {
 			under[v.Dot] = append(under[v.Dot], ref.Dot)
 		}
-		if next, late := t.cameLate(v); late {
+		if v.cameLate() {
+			next := t.heir(v)
 			list[i].date, under[next] = v.Time, append(under[next], v.Dot)
 		}
 	}
@@ -54,20 +55,19 @@ func (t *records) byAge(versions []*Version) []*Version {
 	return sorted
 }
 
-// cameLate reports whether v has come after what replaces it, or dead and without that. It
-// also returns the first of its successors that is no stub, if that is known.
-func (t *records) cameLate(v *Version) (next causal.Dot, late bool) {
-	if v.came != v.went || v.carried() != nil {
-		return next, false
-	}
-	for steps := 0; v != nil && (steps == 0 || v.Kind == Stub) && steps < maxTrail; steps++ {
-		late, next = late || v.went != 0 && v.by.order < v.Order, v.by.Dot
-		if !late && v.came != v.went {
+// cameLate reports whether v was known to be replaced before it came.
+func (v *Version) cameLate() bool { return v.came == v.went+1 && v.carried() == nil }
+
+// heir returns the first of a past version's successors that is no stub, if that is known.
+func (t *records) heir(v *Version) causal.Dot {
+	for range maxTrail {
+		next := t.Get(v.by.Dot)
+		if next == nil || next.Kind != Stub {
 			break
 		}
-		v = t.Get(next)
+		v = next
 	}
-	return next, late
+	return v.by.Dot
 }
 
 // newest returns the last by age of some versions, of which there must be one.

@@ -69,3 +69,15 @@ func TestUndoOnADeviceThatGotItsHistoryFromACheckpoint(t *testing.T) {
 		fresh.want("overwritten=a3", "deleted=b3")
 	}
 }
+
+func TestForgottenVersionThatComesAgainIsStillOld(t *testing.T) {
+	a, b := pair(t, "f")
+	b.put("f", "apart")
+	a.wait(time.Minute)
+	for i := range 3 {
+		a.put("f", fmt.Sprint(i))
+	}
+	fresh := a.withHistory(0, "old", "0")
+	fresh.pull(b)
+	fresh.wantHistory("f", "2", "apart", "1", "old")
+}

@@ -104,6 +104,7 @@ func (t *Tree) Add(v *Version, show bool) {
 	}
 	v.came = t.now
 	if by, ok := t.expected(v); ok {
+		v.came++ // It comes just after it goes: see cameLate.
 		t.Waiting.Remove(v.Dot)
 		t.takeEffect(v, &by)
 	} else if show && (v.Strike || v.Kind != Stub) {
