@@ -158,3 +158,27 @@ func BenchmarkChainOfFollowers(b *testing.B) {
 		drain(&s)
 	}
 }
+
+// A program has saved four files, each after the last. This device lacks the first, and deletes the next two.
+func TestOwnDeletionLetsNoChangeOvertakeWhatItsVictimsFollow(t *testing.T) {
+	for _, victims := range [][]causal.Dot{{dot(1), dot(2)}, {dot(2), dot(1)}} {
+		for _, lastComesFirst := range []bool{false, true} {
+			s, last := new(State), &Version{Dot: dot(3), Needs: []causal.Dot{dot(2)}, Here: true}
+			s.Add(&Version{Dot: dot(0)})
+			s.Add(&Version{Dot: dot(1), Needs: []causal.Dot{dot(0)}, Here: true})
+			if s.Add(&Version{Dot: dot(2), Needs: []causal.Dot{dot(1)}, Here: true}); lastComesFirst {
+				s.Add(last)
+			}
+			s.Add(&Version{Dot: dot(4), Replaces: victims, Empty: true})
+			if s.Force(dot(4)); !lastComesFirst {
+				s.Add(last)
+			}
+			if drain(s); !s.Waiting().Has(last.Dot) {
+				t.Errorf("deleting %v, with the last first %t: it shows without the first", victims, lastComesFirst)
+			}
+			if s.Here(dot(0)); !drain(s).Has(last.Dot) {
+				t.Errorf("deleting %v, with the last first %t: it does not show with the first", victims, lastComesFirst)
+			}
+		}
+	}
+}

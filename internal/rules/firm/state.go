@@ -181,6 +181,7 @@ func (s *State) link(d causal.Dot, e edges) {
 }
 
 // unwaived returns the pending ones among some needs, with what a waived one needs in its place.
+// One that Force has hidden brings along what it was still waiting for.
 func (s *State) unwaived(needs []causal.Dot) (kept []causal.Dot) {
 	var met causal.Set
 	for work := slices.Clone(needs); len(work) > 0 && len(kept) < causal.MaxRefs; work = work[1:] {
@@ -188,12 +189,24 @@ func (s *State) unwaived(needs []causal.Dot) (kept []causal.Dot) {
 		if s.isSettled(d) || met.Has(d) {
 			continue
 		} else if met.Add(d); !s.waived.Has(d) {
-			kept = append(kept, d)
+			kept, work = append(kept, d), append(work, s.skipped(d)...)
 		} else if e := s.edges[d]; e != nil {
 			work = append(work, e.needs...)
 		}
 	}
 	return kept
+}
+
+// skipped returns the waiting versions that a hidden one follows.
+func (s *State) skipped(d causal.Dot) (needs []causal.Dot) {
+	if e := s.edges[d]; e != nil && s.spared.Has(d) && !s.Waiting().Has(d) {
+		for _, need := range e.needs {
+			if s.Waiting().Has(need) {
+				needs = append(needs, need)
+			}
+		}
+	}
+	return needs
 }
 
 // Here says that all of a version's content is on this disk.
@@ -238,6 +251,10 @@ func (s *State) Waive(dots causal.Set) {
 	s.waived.AddAll(dots)
 	s.listed.RemoveAll(dots)
 	s.tangled = [stages]bool{true, true}
+	s.relinkUsers(dots)
+}
+
+func (s *State) relinkUsers(dots causal.Set) {
 	var users causal.Set
 	for d := range dots.All() {
 		for _, user := range s.users[d] {
@@ -279,7 +296,9 @@ func (s *State) passWithVictims(at stage, d causal.Dot) {
 	for work := []causal.Dot{d}; len(work) > 0; work = work[1:] {
 		if d := work[0]; s.open[at].Has(d) {
 			work = append(work, s.edges[d].victims()...)
-			s.pass(at, d)
+			if s.pass(at, d); len(s.skipped(d)) > 0 {
+				s.relinkUsers(causal.SetOf(d))
+			}
 		}
 	}
 }
