@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/store"
+	"lockbox/test/scan"
 )
 
 // evictAndRejoin leaves the device unconnected.
@@ -22,7 +23,7 @@ func (n *node) evictAndRejoin(sponsor *node) {
 
 // wrapsForOthers counts the stored envelopes that are wrapped for any other key.
 func (n *node) wrapsForOthers() (count int) {
-	must.Get(0, Scan(n.cfg.Disk, func(e StoredEnvelope) {
+	must.Get(0, scan.Home(n.cfg.Disk, func(e scan.Envelope) {
 		if !slices.Equal(e.Table.Recipients, []circle.DeviceID{n.self}) {
 			count++
 		}

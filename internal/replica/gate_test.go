@@ -14,11 +14,12 @@ import (
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/envelope"
+	"lockbox/test/scan"
 )
 
 func (n *node) wantWrappedForMembers() {
 	n.w.t.Helper()
-	must.Get(0, Scan(n.cfg.Disk, func(s StoredEnvelope) {
+	must.Get(0, scan.Home(n.cfg.Disk, func(s scan.Envelope) {
 		if !s.Table.Matches(n.Log()) || len(s.Envelope.Wraps) != len(s.Table.Recipients)*envelope.WrapSize {
 			n.w.t.Fatalf("%s has an envelope for %d recipients in epoch %s", s.File, len(s.Table.Recipients), s.Table.Epoch)
 		}
@@ -87,7 +88,7 @@ func TestRewrapLeavesNoOldWrapAndTouchesNoBody(t *testing.T) {
 	}
 	w.run(time.Second)
 	var old [][]byte
-	must.Get(0, Scan(n[1].cfg.Disk, func(s StoredEnvelope) { old = append(old, slices.Clone(s.Envelope.Wraps[12:44])) }))
+	must.Get(0, scan.Home(n[1].cfg.Disk, func(s scan.Envelope) { old = append(old, slices.Clone(s.Envelope.Wraps[12:44])) }))
 	bodies := must.Get(os.ReadFile(n[1].storeFiles("chunks/*.pack")[0]))
 	before := n[1].Status().BytesReceived
 

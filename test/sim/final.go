@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/test/scan"
 )
 
 // The promised times, counted from the end of the faults.
@@ -268,7 +269,7 @@ func (w *world) checkStore(d *device, final []folder.Entry) (p *problem) {
 	}
 	// Only what is synced counts: a power cut must not bring old wraps back.
 	synced, wrapped := d.disk.Synced(), map[folder.VersionID]bool{}
-	must.Get(0, replica.Scan(synced.Mount(), func(s replica.StoredEnvelope) {
+	must.Get(0, scan.Home(synced.Mount(), func(s scan.Envelope) {
 		if wrapped[s.ID] = true; !wrappedForMembers(s.Envelope, s.Table, d.seen) {
 			p = problemf(Rewrapped, "%v keeps %.6s under an old epoch in %s", d, s.ID, s.File)
 		}

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/test/scan"
 )
 
 // A twin keeps every header that any device has ever had, and knows nothing of
@@ -54,7 +55,7 @@ func (t twin) noteShown(d *device, edit causal.Dot, history causal.Set) {
 // kept from its disk.
 func (t twin) forgetTorn(d *device) {
 	ids := map[causal.ID]bool{}
-	must.Get(0, replica.Scan(d.disk.Synced().Mount(), func(s replica.StoredEnvelope) { ids[s.ID] = true }))
+	must.Get(0, scan.Home(d.disk.Synced().Mount(), func(s scan.Envelope) { ids[s.ID] = true }))
 	for _, h := range t {
 		if !ids[h.ID] {
 			delete(h.entered, d)
@@ -75,7 +76,7 @@ func (h twinHeader) reached(d *device) (found bool) {
 	if lostAt, ok := h.entered[d]; ok && lostAt == d.lostAt {
 		return true
 	}
-	must.Get(0, replica.Scan(d.disk.Synced().Mount(), func(s replica.StoredEnvelope) { found = found || s.ID == h.ID }))
+	must.Get(0, scan.Home(d.disk.Synced().Mount(), func(s scan.Envelope) { found = found || s.ID == h.ID }))
 	return found
 }
 

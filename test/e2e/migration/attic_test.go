@@ -11,7 +11,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
-	"lockbox/internal/replica"
+	"lockbox/test/scan"
 )
 
 func stored(n *node) map[string]string {
@@ -125,7 +125,7 @@ func TestARejoinRewrapsAloneAndTellsOfWhatIsLost(t *testing.T) {
 			lost.Up()
 			h.Eventually("the old index is wrapped for its device alone", func() error {
 				own, others := 0, 0
-				err := replica.Scan(disk.Dir(lost.Home), func(e replica.StoredEnvelope) {
+				err := scan.Home(disk.Dir(lost.Home), func(e scan.Envelope) {
 					if len(e.Table.Recipients) == 1 {
 						own++
 					} else {

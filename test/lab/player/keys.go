@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"lockbox/internal/base/lane"
-	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
 	"lockbox/test/lab/record"
+	"lockbox/test/scan"
 )
 
 // The checker learns that an evicted device cannot open a later write by
@@ -24,7 +24,7 @@ type stored struct {
 
 func (l *life) scan() (s stored, err error) {
 	var last *envelope.Table
-	err = replica.Scan(l.disk, func(e replica.StoredEnvelope) {
+	err = scan.Home(l.disk, func(e scan.Envelope) {
 		s.keys = append(s.keys, contentKey(e.Envelope))
 		if e.Table == last {
 			return

@@ -1,4 +1,6 @@
-package replica
+// Package scan finds the envelopes on a disk, as someone who had stolen it would. Checks use it
+// to see whom they are wrapped for.
+package scan
 
 import (
 	"errors"
@@ -11,33 +13,33 @@ import (
 	"lockbox/internal/storage/store"
 )
 
-// StoredEnvelope is an envelope found on a disk.
-type StoredEnvelope struct {
+// Envelope is an envelope found on a disk.
+type Envelope struct {
 	File     string
 	ID       causal.ID
 	Envelope envelope.Envelope
 	Table    *envelope.Table
 }
 
-// Scan reads every envelope with wraps in a home, of any tenure, whether or not
+// Home reads every envelope with wraps in a home, of any tenure, whether or not
 // the device still uses it. It needs no keys and changes nothing. A running
 // device may remove a file meanwhile, which is an fs.ErrNotExist.
-func Scan(fsys disk.FS, visit func(StoredEnvelope)) error {
+func Home(fsys disk.FS, visit func(Envelope)) error {
 	dirs, err := store.IndexDirs(fsys)
 	for _, dir := range dirs {
 		err = errors.Join(err, store.EachSegment(fsys, dir, func(name string, data []byte) error {
-			return scanSegment(name, data, store.IsOldIndex(dir), visit)
+			return segment(name, data, store.IsOldIndex(dir), visit)
 		}))
 	}
 	return err
 }
 
-func scanSegment(name string, data []byte, old bool, visit func(StoredEnvelope)) error {
+func segment(name string, data []byte, old bool, visit func(Envelope)) error {
 	if !old {
 		c, err := shelf.Parse(0, data)
 		for i := 0; err == nil && i < len(c.Items); i++ {
 			if it := &c.Items[i]; !it.Envelope.IsStub() {
-				visit(StoredEnvelope{name, it.Header.ID, it.Envelope, c.Table})
+				visit(Envelope{name, it.Header.ID, it.Envelope, c.Table})
 			}
 		}
 		return err
@@ -46,7 +48,7 @@ func scanSegment(name string, data []byte, old bool, visit func(StoredEnvelope))
 	for record := range store.Records(data) {
 		if e, err := envelope.Parse(record.Payload); err == nil && table != nil && record.Kind == store.KindEnvelope && !e.IsStub() {
 			if v, err := format1.ReadHeader(table.Circle, e); err == nil {
-				visit(StoredEnvelope{name, v.ID, e, table})
+				visit(Envelope{name, v.ID, e, table})
 			}
 		}
 	}
