@@ -1,18 +1,7 @@
 // Package replica is one device's copy of a circle. It wires together the packages
-// that each own a piece of its state, and runs its half of each sync session:
-//
-//	circle      who the members are
-//	causal      which headers are here, and which checkpoints
-//	checkpoint  when to make one, and how far to believe one
-//	catchup     how much the device may lack
-//	firm        which take effect, and which are dead
-//	order       which earlier changes a new one follows
-//	folder      what the headers amount to
-//	shelf       the stored envelopes, and their wraps
-//	store       the chunks, and what is durable
-//	copies      who holds what
-//	fetch       the content that is on its way
-//	uplink      what is sent next
+// that each own a piece of its state, and runs its half of each sync session.
+// docs/architecture.md says which package answers which question. Code here gathers
+// the values that one needs, and acts on its answer.
 //
 // It decides, and a shell acts. Clock, randomness and disk are passed in.
 // Frames are pulled out with Session.Next and handed in with Session.Receive,
@@ -62,7 +51,7 @@
 //	demand.go  a reader asks for chunks, ahead of all else
 //	order.go   the rest is fetched: what has one copy, then the recent, history last
 //	earlier.go the last whole version, until its successor has come
-//	cache.go   with a limit on the cache, what is fetched; pins.go has what the user wants
+//	cache.go   with a limit on the cache, what is fetched; pins.go waits for what is pinned
 //	trim.go    what goes when the cache is over its size
 //	drop.go    drop a copy: stop vouching for it, then ask two peers for theirs
 //
@@ -75,6 +64,7 @@
 //
 // In the background, as jobs.go lists:
 //
+//	upkeep.go      keep up the reserve, and run the next
 //	history.go     let old versions go; collect.go frees their chunks
 //	checkpoint.go  agree with a peer which headers can be forgotten; install.go gives it effect
 //	mend.go        the versions that no user asks for; restate.go repeats what is stranded
