@@ -223,7 +223,10 @@ func (s slot) rivals(victims []*Version) (ranks []int16) {
 	}
 	for _, f := range s.files {
 		if i := slices.IndexFunc(f.parts, func(p part) bool { return !going[p.bodies[0].Dot] }); i >= 0 {
-			ranks = append(ranks, f.parts[i].rank())
+			p := &f.parts[i]
+			if ranks = append(ranks, p.rank()); going[p.face.Dot] { // It falls back to the rank of its edit.
+				ranks = append(ranks, p.bodies[0].rankAt(p.at))
+			}
 		}
 	}
 	return ranks

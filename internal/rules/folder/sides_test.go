@@ -74,3 +74,21 @@ func TestRenameBeatsAnEditThatOnlySettlesATie(t *testing.T) {
 	meet(a, b)
 	a.want("last=edited")
 }
+
+// The save replaces the rename, which had given the other side a lower rank than its own.
+func TestSaveOverAConflictKeepsTheNameThoughItsClockIsSlow(t *testing.T) {
+	a, b := pair(t)
+	a.put("f", "first")
+	b.put("f", "rival")
+	meet(a, b)
+	a.put("f", "second")
+	a.remove(a.copyPath())
+	meet(a, b)
+	b.skew = int64(time.Hour)
+	b.put("f", "fast")
+	b.move("f", "g")
+	a.put("f", "slow")
+	meet(a, b)
+	a.put("g", "last")
+	a.wantText("g", "last")
+}
