@@ -45,7 +45,8 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	for _, p := range r.book.Peers { // One that has yet to hear of a move has said nothing of its bytes.
 		vain = vain.Intersect(p.Headers)
 	}
-	return own.Union(vain).Union(none.Union(l.obstacles()).Minus(r.committer.undurable()))
+	obstacles, others := l.abandoned()
+	return own.Union(vain).Union(none.Union(obstacles).Union(others).Minus(r.committer.undurable()))
 }
 
 // vainRescues returns the moves that keep deleted files listed, whose bytes no member has had since.
@@ -66,10 +67,9 @@ func (l *losses) tweaks(among causal.Set) (founded, undecided, orphaned causal.S
 		if !v.Provisional || v.Kind == folder.Stub {
 			continue
 		}
-		edits := a.editsUnder(&v.Meta)
-		if slices.ContainsFunc(edits, func(e *folder.Version) bool { return !a.firm.Pending().Has(e.Dot) }) {
+		if l.firmEdit(v) != nil {
 			founded.Add(v.Dot)
-		} else if len(edits) > 0 {
+		} else if len(a.editsUnder(&v.Meta)) > 0 {
 			undecided.Add(v.Dot)
 		} else if !v.Incidental() {
 			orphaned.Add(v.Dot)
@@ -78,17 +78,29 @@ func (l *losses) tweaks(among causal.Set) (founded, undecided, orphaned causal.S
 	return founded, undecided, orphaned
 }
 
-// obstacles returns the saves of former members that nobody holds, and that a change in
-// effect here follows. No author will waive them, and so this device must, or it alone
-// would show that change.
-func (l *losses) obstacles() causal.Set {
+// firmEdit returns a shown edit of v's file that is firm, or nil.
+func (l *losses) firmEdit(v *folder.Version) *folder.Version {
+	a := &l.r.archive
+	for _, edit := range a.editsUnder(&v.Meta) {
+		if !a.firm.Pending().Has(edit.Dot) {
+			return edit
+		}
+	}
+	return nil
+}
+
+// abandoned returns saves of former members that nobody holds, and that no author will waive.
+// The obstacles are those that a change in effect here follows,
+// and it must waive them itself. The others were durable here, and need only be told of.
+func (l *losses) abandoned() (obstacles, others causal.Set) {
 	r, a := l.r, &l.r.archive
 	if a.staging() {
-		return nil
+		return nil, nil
 	}
 	orphans := folder.WrittenBy(a.tree, a.firm.Waiting().Minus(a.stranded), func(id circle.DeviceID) bool { return !r.log.Live(id) })
-	none, _ := r.book.Count(a.firm.Obstacles(orphans.Minus(r.wants.fetcher.Dots())))
-	return none
+	none, _ := r.book.Count(orphans.Minus(r.wants.fetcher.Dots()))
+	obstacles = a.firm.Obstacles(none)
+	return obstacles, none.Intersect(r.wants.damaged).Minus(obstacles)
 }
 
 // review asks the members in reach about what may be lost, and acts on their answers. It
@@ -123,17 +135,22 @@ func (l *losses) doWithout(lost causal.Set) error {
 		a.missing.RemoveAll(lost.Minus(a.kept()))
 		a.lost.RemoveAll(lost)
 	}
+	_, others := l.abandoned()
 	if len(r.wants.watching) == 0 { // Verify would call them repaired.
+		l.giveUp(lost.Intersect(others))
 		for _, v := range slices.Collect(tree.Each(lost.Intersect(l.damagedHistory()))) {
 			r.historian.expire(v)
 		}
 	}
-	own := lost.Intersect(a.firm.Pending()).Intersect(tree.Shown.Union(tree.Waiting))
+	own := lost.Minus(others).Intersect(a.firm.Pending()).Intersect(tree.Shown.Union(tree.Waiting))
 	founded, _, _ := l.tweaks(own)
 	var again []folder.Draft
 	for v := range tree.Each(founded) {
 		d := v.Echo()
 		d.Firm = true // So it is not provisional.
+		if edit := l.firmEdit(v); edit.Kind == d.Kind {
+			d.Content, d.MTime = edit.Content, edit.MTime // It gives the file its bytes if the edits go.
+		}
 		again = append(again, d)
 	}
 	own = own.Minus(founded)
