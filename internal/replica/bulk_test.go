@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,5 +70,32 @@ func TestCutOfALostSaveIsNotWaitedFor(t *testing.T) {
 	w.run(time.Second)
 	if a.wantLevel(barrier, Synced, true); a.Status().UnsyncedChanges > 0 {
 		t.Error("the status counts it")
+	}
+}
+
+func TestSyncThatAwaitsTheCutOfATornSaveReturns(t *testing.T) {
+	for _, level := range []Level{Synced, All} {
+		w, n := newWorld(t, "b", "a")
+		b, a := n[0], n[1]
+		w.isolate(a)
+		a.write("f0")
+		w.run(time.Second)
+		a.evictAndRejoin(b)
+		w.connectAll()
+		w.run(5 * time.Second)
+		a.restart(func() {})
+		packs := a.storeFiles("chunks/*.pack")
+		a.put("f", random(3<<20))
+		a.kill()
+		for _, name := range a.storeFiles("chunks/*.pack") {
+			if !slices.Contains(packs, name) {
+				must.Get(0, os.Remove(name))
+			}
+		}
+		a.open()
+		barrier := a.Barrier(level)
+		w.connectAll()
+		w.run(10 * lossDelay)
+		a.wantLevel(barrier, level, true)
 	}
 }

@@ -88,8 +88,7 @@ func (a *archive) owed() causal.Set {
 
 // unsynced returns those of some versions that lack a second copy, or follow one that does.
 func (a *archive) unsynced(among causal.Set) causal.Set {
-	// A cut that was made for a lost save stays pending with it, and has nothing to sync.
-	among = among.Minus(a.firm.Waived().Intersect(a.firm.Empty()).Intersect(a.tree.Shown))
+	among = among.Minus(a.voidCuts())
 	none, one := a.r.book.Count(among)
 	tweaks := none.Intersect(a.tree.Shown).Minus(a.tree.Files)
 	for _, p := range a.r.book.Peers {
@@ -97,6 +96,9 @@ func (a *archive) unsynced(among causal.Set) causal.Set {
 	}
 	return none.Union(one).Union(among.Intersect(a.firm.Pending())).Union(a.r.book.Stuck(among))
 }
+
+// voidCuts returns the cuts that were made for lost saves. They stay pending with those, and have nothing to sync.
+func (a *archive) voidCuts() causal.Set { return a.firm.Waived().Intersect(a.firm.Empty()) }
 
 // isTweak reports whether a shown version gives no file its bytes.
 func (a *archive) isTweak(d causal.Dot) bool { return a.tree.Shown.Has(d) && !a.tree.Files.Has(d) }
@@ -161,7 +163,7 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 			p := r.book.Peer(id)
 			lacking = lacking.Union(left.Minus(p.Content)).Union(left.Intersect(p.Blocked))
 		}
-		*left = lacking
+		*left = lacking.Minus(r.archive.voidCuts())
 	}
 	for n := 0; len(*left) > 0; n++ {
 		d := left.First()
