@@ -95,12 +95,13 @@ func (n *node) wantNoDenial(path string) {
 
 func TestErasureDoubtsAFileWhoseDeletionWaitsForAPlaceholder(t *testing.T) {
 	w, n := newWorld(t, "erased", "away")
-	a := n[0]
+	a, author := n[0], n[1]
 	a.write("deleted")
 	w.run(time.Second)
-	w.isolate(a)
-	a.put("new", random(4<<10))
-	a.remove("d")
+	author.stalled = true // It reports no second copy.
+	author.put("new", random(4<<10))
+	author.remove("d")
+	w.run(time.Second)
 	a.killAndErase()
 	w.run(5 * time.Second)
 	if e := must.Get(a.archive.tree.Lookup("d")); a.Doubt(e.Version) == nil {

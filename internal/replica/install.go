@@ -38,9 +38,15 @@ func (c *checkpoints) obey() {
 	a.firm.Bury(dead.Minus(c.Disputed))
 	a.firm.Settle(vouched)
 	r.book.Firm.RemoveAll(vouched.Union(dead))
-	for due := vouched.Intersect(a.tree.Waiting); len(due) > 0; {
+	for due := vouched.Union(dead.Minus(c.Disputed)).Intersect(a.tree.Waiting); len(due) > 0; {
 		some := causal.SetOf(due.Take(step)...)
-		a.show(some)
+		shown := some.Minus(dead)
+		for v := range a.tree.Each(some.Intersect(dead)) {
+			if v.Strike { // It is dead as soon as it has settled, and has yet to do its work here.
+				shown.Add(v.Dot)
+			}
+		}
+		a.show(shown)
 		if due.RemoveAll(some); !a.replaying {
 			r.mu.Pace()
 		}

@@ -298,12 +298,13 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		a.tree.Batch(func() {
 			for i := range c.Items {
 				x := &arrival{Item: c.Items[i]}
-				x.own = x.Header.Author == r.self && !x.Received && !erased
-				x.marked = x.own && (c.Marks.Has(x.Header.Dot) || marks().Has(x.Header.Dot))
 				if x.Firm = x.Firm || c.Firm.Has(x.Header.Dot); x.Proven && x.Received {
 					proven.Add(x.Header.Dot)
 				}
 				if !s.torn(x, marks) && (x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil) {
+					needsContent := x.meta.Role == folder.Edit && x.meta.Content.Stored() || x.Header.Provisional
+					x.own = x.Header.Author == r.self && !x.Received && (!erased || !needsContent)
+					x.marked = x.own && (c.Marks.Has(x.Header.Dot) || marks().Has(x.Header.Dot))
 					s.replayOne(x, num, saved)
 				}
 			}

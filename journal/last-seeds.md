@@ -1,0 +1,50 @@
+# The last seeds
+
+## The problem
+
+About one schedule of [the simulator](simulator.md) in 10,000 still failed, and the aim was a million without a failure. Each seed below was traced to its cause.
+Each fault of the product has a test that fails without its fix, and each change to a check has a doctored record.
+
+## Faults of the product
+
+| Found by | Cause | Now |
+|---|---|---|
+| 400007824 on 99c8369, "would not survive a power cut" | The index was saved while a checkpoint was staged. The install followed, and its versions were acknowledged. A power cut then brought the staging back, and only a peer could end it. | The checkpoints' file says that the install is due before anything shows, and a start believes that over the index. |
+| 400025166 on a634305, the same message | A deletion took effect while that file was being written. It was not among the versions that the file exempts, so a replay staged it. | No copy is cleared during such a write. The file is written again if anything has come. |
+| 400021554 on a634305, "listed, though nobody has its content" | A link to the unsynced side of a conflict first sets the synced side apart. The unsynced one was then lost. Its link was written again without waiting for the bytes, since the file still had a synced edit, and in the same step that edit left the file. | The link is written again with the synced edit's bytes. |
+| 910552 of the folder's simulation | A power cut during a device's first save left no pack, which looks like an erasure. The torn file was listed for some seconds. | A lone device goes by its marks. |
+| A reading | A save that had been withdrawn with its chain stayed history if a checkpoint brought the chain back. The test for that showed that a mere restart did the same. | It comes back however the frontier regains it. |
+
+Two other ways to close the second window were weighed. Holding back a peer's versions during the write would let a pull end with its answer still parked. A record in the segments, at the point where the checkpoint
+was taken on, is exact but changes the format.
+
+### The reserve
+
+An eviction on a full disk set the whole reserve free, and took it back only if all of it fitted. A log grows with each record, so with another program taking every free byte the third eviction failed,
+and the second if that program wrote during the fsync. The reserve is now given up in steps that double from 8 KiB, and as much as is left is taken back. The same tests pass 30 and 10 evictions, which is all that they try.
+
+Taking every free byte at each `Refill` was rejected. A deletion may not use the evictions' part, so the user could then free nothing. Writing the log into the reserve's own blocks would leave no race at all, but needs a log that is padded.
+
+### Conflicts
+
+`TestHonestDevicesInAnyOrder` runs 150 histories. Of 8,000, eleven failed.
+
+| Histories | Cause | Now |
+|---|---|---|
+| 5 | A waiting version had named a victim that had yet to come. An echo of that victim left the note alone, so both showed. | The echo's note takes the place of one that has had no effect. |
+| 4 | A rename took one name from each side of a linked conflict. What was left of the file was worked out after the first, so a link outlived both and showed as the copy that had just been renamed. | It is worked out after the last. |
+| 1 | Only renames kept the two sides of a deleted file. An edit of one hid the other. | The other is set apart first. |
+| 1 | See below. | |
+
+## Faults of a check
+
+| Seed | What it took for a fault | What it accepts now |
+|---|---|---|
+| 400009431 on 99c8369 | A device let go of a synced version under its own unsynced edit. A deletion made apart had killed that version, so it could never have come back. | That, if the edit is whole there and the deletion has taken effect there. |
+| 400016710 on 99c8369, 300026394 on fefc700 | A rename lost to another device's, which had moved the file away and given it its name again. | A rival's rename or link to that name, if the counts of moves prove that the rename's author had not seen it. |
+| 300039838 on fefc700 | An edit outlived the deletion of a linked file, under the name that it was made at. | That, if the deletion took all the file's names. |
+
+## What is left
+
+- A program that takes every byte in the instant that it is freed, time after time, still drains the reserve. The device then stops at the next change of membership, and says why.
+- An edit replaces its file's moves. If one of those stood for the other side of a conflict, and was made on a slow clock, that side can overtake a third file under another of its names (history 5842). No bytes are lost.
