@@ -182,7 +182,7 @@ func (s *save) whyWaitsAtHome(here func(*text) bool) excuse {
 }
 
 func (w *world) checkOnDisk(s *save, d *device) {
-	if err := w.onDisk(s, d); err != nil && !errors.Is(err, replica.ErrRemoved) {
+	if err := w.onDisk(s, d); err != nil {
 		w.fail(Durable, "%v was acknowledged, but would not survive a power cut on %v: %v", s, d, err)
 	}
 }
@@ -191,7 +191,13 @@ func (w *world) checkOnDisk(s *save, d *device) {
 // this instant, and looks there for the save or one that replaced it.
 func (w *world) onDisk(s *save, d *device) error {
 	w.counts["check of a disk"]++
-	r, err := replica.Open(w.config(d, d.disk.Synced().Mount()))
+	cfg := w.config(d, d.disk.Synced().Mount())
+	r, err := replica.Open(cfg)
+	if err == nil && errors.Is(r.View(func(*folder.Tree) {}), replica.ErrRemoved) {
+		// Others count its copy until they have heard of that.
+		cfg.Disk, cfg.Salvage = d.disk.Synced().Mount(), true
+		r, err = replica.Open(cfg)
+	}
 	if err != nil {
 		return fmt.Errorf("it would not start: %w", err)
 	}
