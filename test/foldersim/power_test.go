@@ -95,3 +95,22 @@ func TestIgnoredFileIsNotDrawnToWhereItsDirectoryWasDeleted(t *testing.T) {
 		s.wantIgnored(a, "d/key")
 	})
 }
+
+// The private side makes the directory again under its old id, as a plain one.
+func TestIgnoredFileInADirectoryThatWasMadeAgainIsListedAfterAMove(t *testing.T) {
+	scene(t, func(s *schedule, a, b *device) {
+		s.put(a, ignore.FileName, "key", true)
+		s.put(a, "d/code", "1", true)
+		s.put(a, "d/key", "1", true)
+		s.settle()
+		s.isolate(a)
+		s.do(func() (files.Result, error) { return b.files.Rename(s.ctx, "d", "e", files.RenameOptions{}) })
+		s.do(func() (files.Result, error) { return a.files.Remove(s.ctx, "d", true) })
+		s.put(a, "d/key", "secret", true)
+		s.look(a)
+		s.settle()
+		if v := s.look(a); !v["d/key"].ignored && !v["e/key"].ignored {
+			s.fail("the file is missing from %v", v)
+		}
+	})
+}

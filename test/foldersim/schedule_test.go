@@ -69,6 +69,8 @@ type save struct {
 	secret bool
 	// held says that no rule covered it, but that one which had been deleted may have.
 	held bool
+	// earlier has the patterns of the rules that it has replaced, which a device may have seen last.
+	earlier []string
 	// durable says that a wait for the disk has returned, and replaced that some call was
 	// made on it that removes it.
 	durable, replaced bool
@@ -319,8 +321,11 @@ func (s *schedule) release(before view, a *action) {
 func (s *schedule) owe(before view, a *action, durable bool) {
 	for name, e := range before {
 		if e.token != 0 && a.after.count(e.token) < before.count(e.token) {
-			if s.saves[e.token].replaced = true; a.made[name] == 0 {
-				s.taken = append(s.taken, s.rules[e.token]...)
+			x, patterns := s.saves[e.token], slices.Concat(s.saves[e.token].earlier, s.rules[e.token])
+			if x.replaced = true; a.made[name] == 0 {
+				s.taken = append(s.taken, patterns...)
+			} else {
+				s.saves[a.made[name]].earlier = patterns
 			}
 		}
 	}
@@ -349,10 +354,13 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 			delete(a.after, name)
 		}
 	}
-	for name := range a.made {
-		if before[name].ignored && before.isDir(name) && after[name].token != 0 && !before.hasFiles(name) {
+	for _, name := range append(slices.Collect(maps.Keys(a.made)), a.moved) {
+		if before[name].ignored && before.isDir(name) && !before.hasFiles(name) && (after[name].token != 0 || name == a.moved && !a.ok && err == nil) {
 			return // Such a directory may go as the call begins.
 		}
+	}
+	if errors.Is(err, replica.ErrNotHere) && before[a.from].absent && before[a.moved].token != 0 && maps.Equal(before, after) {
+		return // A move over a file is a save, and needs its bytes.
 	}
 	if before.hasMadeUpNames() || after.hasMadeUpNames() || errors.Is(err, syscall.EXDEV) && before[a.from].ignored && maps.Equal(before, after) {
 		return

@@ -16,6 +16,7 @@ func (m *mirrors) align(at slot) error {
 	delete(m.orphans, at)
 	var s spot
 	var belongs string
+	var wasShared bool
 	err := m.sides.view(func(t trees) (err error) {
 		dir, shown, _ := t.private.DirPath(at.dir)
 		if !shown {
@@ -29,7 +30,9 @@ func (m *mirrors) align(at slot) error {
 		if id, ok := mirrored(&s.private); ok {
 			m.link(id, s.private.Dir)
 		}
-		belongs = t.belongs(&s.private)
+		if belongs = t.belongs(&s.private); s.private.IsDir() {
+			_, _, wasShared = t.shared.DirPath(s.private.Dir)
+		}
 		return nil
 	})
 	switch e := &s.private; {
@@ -42,17 +45,20 @@ func (m *mirrors) align(at slot) error {
 	case exists(&s.shared):
 		return m.makeRoom(&s)
 	}
-	// A power cut may have taken a mirror's version, and left only its id.
-	if id, ok := mirrored(&s.private); ok || s.private.IsDir() && s.private.Version == nil {
+	// A power cut may have taken a mirror's version, and left only its id. A plain directory
+	// has a shared one's id if it has been made where a mirror once was.
+	id, mirror := mirrored(&s.private)
+	if mirror || s.private.IsDir() && s.private.Version == nil {
 		if err := m.sides.drop(s.path); !errors.Is(err, syscall.ENOTEMPTY) {
 			return err
 		}
-		m.orphans[slot{s.private.Parent, s.private.Name}] = [2]folder.DirID{cmp.Or(id, s.private.Dir), s.private.Dir}
-		m.hasOrphans.Store(true)
-		m.pending.Store(true) // It may be back already.
-		return m.alignIn(s.private.Dir)
+	} else if !wasShared {
+		return nil
 	}
-	return nil
+	m.orphans[slot{s.private.Parent, s.private.Name}] = [2]folder.DirID{cmp.Or(id, s.private.Dir), s.private.Dir}
+	m.hasOrphans.Store(true)
+	m.pending.Store(true) // It may be back already.
+	return m.alignIn(s.private.Dir)
 }
 
 // pair makes a private directory the mirror of the shared one at its path.
