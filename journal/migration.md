@@ -99,3 +99,17 @@ device could act on it first, and then showed no such file, with no doubt about 
 
 With three devices and 200 files, 5 runs of 10 showed as few as 64 of them for a moment. The outside check saw it only as [an ignored file that was sent](ignored-is-a-fact.md#not-knowing-the-rules), since its rules
 were among them. The strike now needs the twin that it keeps, which adds one dot to its header for each file. 40 runs of 40 pass.
+
+## A late twin that stayed
+
+In seed 7041 of the outside check, a file that had been edited just after an upgrade came back as a conflict copy. A member's cuts follow all the carriers of their batch, and so can wait for a large file.
+Meanwhile a device that was behind shows both its own carrier and the newer one. Its user edited the newer, the guard left out the cut because the older stood in its way, and a third device's twin later had nothing to stop it.
+That this was the run's cause is inferred from its times. `TestLateTwinGoesThoughItsFileWasEditedBesideAnOlderCarrier` gets the same.
+
+| Option | Why not |
+|---|---|
+| Publish the cut if one that is waiting covers the older carrier. | A thief can write a cut that waits for good. |
+| Have the cut need that waiting one. | The same thief then holds up all that follows it. |
+| A cut for each carrier, so that none waits for the batch. | Cuts are kept for good. |
+| Any device cuts a twin of a carrier that has been replaced. | A thief writes a twin and replaces it, and the real file goes in the user's name. |
+| **The device remembers the cut, and publishes it once another has taken what was in the way.** | Chosen. It is remembered only until a restart, after which the twin is a conflict copy as before. |

@@ -237,6 +237,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		a.open = before
 		return err
 	}
+	r.archive.tree.Wrote(drafts, versions)
 	receipt.Versions = append(receipt.Versions, versions[:asked]...)
 	for i, v := range versions {
 		a.written.Add(v.Dot)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -53,4 +54,38 @@ func TestNoFileVanishesWhileTwinsMerge(t *testing.T) {
 			t.Errorf("%s has %d versions of %d files", n.name, got, files+1)
 		}
 	}
+}
+
+func TestLateTwinGoesThoughItsFileWasEditedBesideAnOlderCarrier(t *testing.T) {
+	w, n := newWorld(t, "behind", "b", "late")
+	behind, b, late := n[0], n[1], n[2]
+	for _, n := range n {
+		w.isolate(n)
+	}
+	carrier := func(on *node, name string, place uint32, data []byte) folder.Draft {
+		d := folder.Draft{Meta: folder.Meta{Kind: folder.File, File: [16]byte{name[0], byte(place)}, Name: name}}
+		d.Content, d.Key = must2(w.codec.Write(on.Lease(lane.Urgent), bytes.NewReader(data)))
+		line := [16]byte{name[0]}
+		d.SetOrigin(&folder.Origin{ID: folder.VersionID{name[0], byte(place)}, Time: int64(place), Place: folder.Cut{Line: line, N: place}})
+		if place > 1 {
+			d.Cuts = []folder.Cut{{Line: line, N: place - 1}}
+		}
+		return d
+	}
+	upgrade := func(n *node, drafts ...folder.Draft) {
+		must.Get(n.Change(lane.Bulk, func(*folder.Tree) ([]folder.Draft, error) { return drafts, nil }))
+		w.run(time.Second)
+	}
+	large := "g" + string(random(3<<20))
+	upgrade(behind, carrier(behind, "f", 1, []byte("f1")))
+	upgrade(b, carrier(b, "f", 2, []byte("f2")), carrier(b, "g", 1, []byte(large)))
+	upgrade(late, carrier(late, "f", 2, []byte("f2")))
+	w.connect(behind, b)
+	w.stepUntil(func() bool { data, _ := behind.read("f"); return string(data) == "f2" })
+	if _, conflicts := behind.archive.tree.Count(); conflicts != 1 {
+		t.Fatal("the cut of the older carrier has not waited for the large file")
+	}
+	behind.write("f3")
+	w.run(5 * time.Second)
+	w.wantEverywhere(n, "f3", large)
 }

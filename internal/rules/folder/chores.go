@@ -119,7 +119,7 @@ func (t *placing) brokenChild(d *dir) *dir {
 
 // HasChores reports whether Chores may return drafts. They wait for any backlog.
 func (t *Tree) HasChores() bool {
-	return len(t.chores)+len(t.unnamed)+len(t.revivable) > 0 && t.Backlog() == 0
+	return len(t.chores)+len(t.unnamed)+len(t.revivable)+len(t.cleared) > 0 && t.Backlog() == 0
 }
 
 // Chores returns some of the drafts that tidy up, and takes them as done.
@@ -169,7 +169,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 	if drafts = append(drafts, holds.Drafts...); needless.Replaces != nil {
 		drafts = append(drafts, needless)
 	}
-	return append(drafts, t.strikeUnnamed()...)
+	return slices.Concat(drafts, t.strikeUnnamed(), t.lateCuts())
 }
 
 // KeepChores takes back drafts from Chores that could not be written.

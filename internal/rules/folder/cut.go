@@ -39,6 +39,64 @@ func (t *lineage) CutsAfter(drafts []Draft) []Draft {
 	}))
 }
 
+// withholding has the cuts that this run has left out. An upgraded member's cuts take effect some
+// time after its carriers, so a user can replace one of those while an older one is still shown.
+type withholding struct {
+	// withheld has one for each line, and cleared those whose lines another has cut since.
+	withheld map[[16]byte]withheldCut
+	cleared  []withheldCut
+}
+
+// A withheldCut is of a carrier with some gist, which one of this device's versions has replaced.
+type withheldCut struct {
+	Cut
+	gist gist
+	by   causal.Dot
+}
+
+// Wrote is called with drafts, those from CutsAfter among them, and the versions made of them.
+// Chores returns a cut that was left out, once another has taken the carrier that was in its way.
+func (w *withholding) Wrote(drafts []Draft, versions []*Version) {
+	left := map[Cut]withheldCut{}
+	for i := range drafts {
+		for j, g := range drafts[i].gists {
+			left[drafts[i].Cuts[j]] = withheldCut{drafts[i].Cuts[j], g, versions[i].Dot}
+		}
+		for _, c := range drafts[i].extra().Cuts {
+			delete(left, c)
+		}
+	}
+	for _, c := range left {
+		w.withhold(c)
+	}
+}
+
+func (w *withholding) withhold(c withheldCut) {
+	if w.withheld == nil {
+		w.withheld = map[[16]byte]withheldCut{}
+	}
+	if c.N >= w.withheld[c.Line].N {
+		w.withheld[c.Line] = c
+	}
+}
+
+// lateCuts returns the drafts of some cleared cuts. Each needs what replaced its carrier, as it
+// would have at the time.
+func (t *lineage) lateCuts() (drafts []Draft) {
+	for n := 0; n < choresAtOnce && len(t.cleared) > 0; n, t.cleared = n+1, t.cleared[1:] {
+		c := t.cleared[0]
+		if t.isCut(c.Cut) {
+			continue
+		} else if due := t.CutsAfter([]Draft{{Cuts: []Cut{c.Cut}, gists: []gist{c.gist}}}); due == nil {
+			t.withhold(c)
+		} else {
+			due[0].Needs = []causal.Dot{c.by}
+			drafts = append(drafts, due[0])
+		}
+	}
+	return drafts
+}
+
 // A cutMark says that one device has replaced a file's versions of format 1, up to number
 // n. The index lists a line's marks lowest first. So history can say who replaced such a
 // version, even if it is carried into this format only later.
@@ -99,6 +157,10 @@ func (t *lineage) applyCuts(v *Version) (victims []*Version) {
 			b = appendRemoval(binary.AppendUvarint(b, uint64(mark.n)), mark.by)
 		}
 		t.rows.Put(key(cutRows, c.Line[:]), b)
+		if due, ok := t.withheld[c.Line]; ok {
+			delete(t.withheld, c.Line)
+			t.cleared = append(t.cleared, due)
+		}
 		victims = append(victims, slices.DeleteFunc(t.shownUpTo(c), func(x *Version) bool { return x.Superseded })...)
 	}
 	return victims

@@ -35,6 +35,7 @@ type records struct {
 // it costs.
 type lineage struct {
 	records
+	withholding
 }
 
 // naming says what the folder shows under each name, and tells watchers when that
