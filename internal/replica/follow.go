@@ -137,7 +137,7 @@ func (at *placing) partOfMore(tree *folder.Tree, d *folder.Draft) bool {
 // record has later changes follow v, unless it rests on content that may never come.
 func (a *author) record(at *placing, v *folder.Version) {
 	state := &a.r.archive.firm
-	if state.Waiting().Has(v.Dot) || v.Role != folder.Edit && slices.ContainsFunc(v.Needs, state.Waiting().Has) {
+	if state.Waiting().Has(v.Dot) || v.Role != folder.Edit && !a.r.Has(v) && slices.ContainsFunc(v.Needs, state.Waiting().Has) {
 		return
 	}
 	a.order.Record(&at.Change, v.Dot, at.follows)

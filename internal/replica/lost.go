@@ -90,7 +90,7 @@ func (l *losses) firmEdit(v *folder.Version) *folder.Version {
 }
 
 // abandoned returns saves of former members that nobody holds, and that no author will waive.
-// The obstacles are those that a change in effect here follows,
+// The obstacles are those that a change in effect here follows, or one of this device's own,
 // and it must waive them itself. The others were durable here, and need only be told of.
 func (l *losses) abandoned() (obstacles, others causal.Set) {
 	r, a := l.r, &l.r.archive
@@ -99,7 +99,7 @@ func (l *losses) abandoned() (obstacles, others causal.Set) {
 	}
 	orphans := folder.WrittenBy(a.tree, a.firm.Waiting().Minus(a.stranded), func(id circle.DeviceID) bool { return !r.log.Live(id) })
 	none, _ := r.book.Count(orphans.Minus(r.wants.fetcher.Dots()))
-	obstacles = a.firm.Obstacles(none)
+	obstacles = a.firm.Obstacles(none, a.own(a.firm.Waiting()))
 	return obstacles, none.Intersect(r.wants.damaged).Minus(obstacles)
 }
 

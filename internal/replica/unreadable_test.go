@@ -59,10 +59,36 @@ func lostFromAFormerMember(t *testing.T, meddle func(b *node)) (b, c *node) {
 	return b, c
 }
 
+func (n *node) mkdir(path string) *Receipt {
+	return n.plan(func(p *folder.Plan) error { return p.Mkdir(path, folder.Attrs{}, false) })
+}
+
+// The save comes back from the other member, and the file that it follows does not.
+func TestOwnSaveDoesNotWaitForGoodBehindAFormerMembersLostSave(t *testing.T) {
+	w, n := newWorld(t, "author", "b", "c")
+	author, b, c := n[0], n[1], n[2]
+	w.isolate(c)
+	author.stalled = true // It reports no copy.
+	author.put("f", random(3<<20))
+	w.run(time.Second)
+	w.isolate(author)
+	b.evict(author)
+	b.move("f", "g")
+	b.inOrder = true
+	b.write("saved")
+	w.connect(b, c).urgentOnly = true
+	w.run(time.Second)
+	b.killAndErase()
+	w.connect(b, c)
+	w.run(10 * lossDelay)
+	b.wantFile("s", []byte("saved"))
+	c.wantFile("s", []byte("saved"))
+}
+
 func TestOwnChangeDoesNotWaitForGoodBehindAFormerMembersLostSave(t *testing.T) {
 	b, c := lostFromAFormerMember(t, func(b *node) {
 		b.move("f", "g")
-		b.plan(func(p *folder.Plan) error { return p.Mkdir("dir", folder.Attrs{}, false) })
+		b.mkdir("dir")
 	})
 	b.wantNames(1)
 	c.wantNames(1)

@@ -80,14 +80,15 @@ func (s *State) Replacers() map[causal.Dot]causal.Set {
 
 // Obstacles returns those of some versions that are waiting for their content, and that a
 // version in effect follows, directly or not. While they wait, it shows on no other device.
-func (s *State) Obstacles(among causal.Set) (found causal.Set) {
+// Those of own that lack no content count as in effect, since they have been.
+func (s *State) Obstacles(among, own causal.Set) (found causal.Set) {
 	if among = among.Intersect(s.Waiting()).Minus(s.waived).Minus(s.empty).Minus(s.synced); len(among) == 0 {
 		return nil
 	}
 	var met causal.Set
 	var work []causal.Dot
 	for d := range s.edges {
-		if !s.Waiting().Has(d) {
+		if !s.Waiting().Has(d) || own.Has(d) && s.has(inEffect, d) && !s.waived.Has(d) {
 			work = append(work, d)
 		}
 	}
