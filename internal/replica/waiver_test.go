@@ -12,14 +12,19 @@ import (
 
 // A power cut can take a save from a device and leave the waiver, which is in another segment.
 func TestWaiverCountsForASaveThatComesAfterIt(t *testing.T) {
-	w, n := newWorld(t, "author", "b")
-	author, b := n[0], n[1]
-	w.isolate(author)
-	lost := author.put("f", random(3<<20)).Versions[0]
-	b.mu.Do(func() { must.Get(0, b.mender.write(folder.Waivers([]causal.Ref{lost.Ref()}))) })
-	w.connect(author, b).urgentOnly = true
-	if w.run(time.Second); !b.archive.tree.Waiting.Has(lost.Dot) {
-		t.Fatal("the save is listed, or has not come")
+	for _, restart := range []bool{false, true} {
+		w, n := newWorld(t, "author", "b")
+		author, b := n[0], n[1]
+		w.isolate(author)
+		lost := author.put("f", random(3<<20)).Versions[0]
+		b.mu.Do(func() { must.Get(0, b.mender.write(folder.Waivers([]causal.Ref{lost.Ref()}))) })
+		if restart {
+			b.restart(func() {})
+		}
+		w.connect(author, b).urgentOnly = true
+		if w.run(time.Second); !b.archive.tree.Waiting.Has(lost.Dot) {
+			t.Fatalf("with a restart: %v, the save is listed, or has not come", restart)
+		}
 	}
 }
 
