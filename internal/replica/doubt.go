@@ -56,7 +56,25 @@ func (d *doubts) review() {
 			r.clock.Signal(Membership)
 		}
 	}
-	d.hidden()
+	if dots, _ := d.hidden(); len(dots) > 0 {
+		d.fetchReplaced()
+	}
+}
+
+// fetchReplaced starts on the waiting versions that were put off as history, once none of their
+// successors is coming. History may never fit, and the doubt would last as long.
+func (d *doubts) fetchReplaced() {
+	w, waiting := &d.r.wants, d.r.erasure.waiting()
+	if len(w.history.Intersect(waiting)) == 0 || len(w.coming().Intersect(waiting)) > 0 {
+		return
+	}
+	for f := range d.r.peers.flows() {
+		found, _ := w.take(&w.history, waiting.Intersect(f.report.Content), maxLarge)
+		for _, v := range found {
+			w.start(v, nil)
+			w.poke()
+		}
+	}
 }
 
 // hidden returns the waiting versions that may have been synced, and whether it knows their

@@ -191,6 +191,32 @@ func TestAuthorThatLostItsSaveAndJoinsAgainDoubtsTheVersionBefore(t *testing.T) 
 	author.wantFile("f", []byte("f0"))
 }
 
+func TestErasedDeviceDoubtsAHeldSaveWhoseSuccessorIsLost(t *testing.T) {
+	w, n := newWorld(t, "erased", "b")
+	a, b := n[0], n[1]
+	a.write("f0")
+	a.put("older", random(4<<10))
+	w.run(time.Second)
+	a.stalled = true // It commits nothing, so nobody marks the save.
+	held := random(3 << 20)
+	saved := a.put("f", held).Versions[0]
+	w.stepUntil(func() bool { return b.book.Content.Has(saved.Dot) })
+	w.isolate(a)
+	a.put("f", random(3<<20))
+	a.cfg.Disk = tightDisk{a.cfg.Disk, new(int64(40 << 20))} // It has room for files, but not for history.
+	a.killAndErase()
+	a.stalled = false
+	w.connect(a, b).urgentOnly = true
+	w.run(time.Minute)
+	w.isolate(a)
+	if e := must.Get(a.archive.tree.Lookup("f")); a.Doubt(e.Version) == nil {
+		t.Errorf("the version of %d bytes is served", e.Content.Size)
+	}
+	w.connect(a, b)
+	w.run(time.Minute)
+	a.wantFile("f", held)
+}
+
 func TestNewDeviceListsBeforeTheBacklogHasCome(t *testing.T) {
 	w, n := newWorld(t, "founder")
 	founder := n[0]

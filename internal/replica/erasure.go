@@ -62,8 +62,11 @@ func (e *erasure) awaited() causal.Set {
 	return e.dots
 }
 
-// wanted returns the waiting versions whose content this device means to fetch.
-func (e *erasure) wanted() causal.Set { return e.r.wants.lacking().Intersect(e.waiting()) }
+// wanted returns the waiting versions whose content this device means to fetch. Those that it
+// has put off, since they are replaced, count too: their successors may be lost.
+func (e *erasure) wanted() causal.Set {
+	return e.r.wants.lacking().Union(e.r.wants.history).Intersect(e.waiting())
+}
 
 // advancing reports whether some versions may be about to show, with nothing more from a peer.
 func (e *erasure) advancing() bool { return e.r.archive.firm.Busy() || e.r.archive.firm.Tangled() }
