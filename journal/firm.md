@@ -120,6 +120,9 @@ command under 1 s. If the author goes away meanwhile, those names are refused un
 
 A device that joins again under a new key did not know its earlier saves for its own. It now doubts those that its old index has without content or mark, as an emptied author does.
 
+Seed 400065803 (on bccec01) served the version before a synced save, whose successor had been erased. A replaced version is fetched only as history, so it seemed to wait for nothing, and left the doubt.
+It now counts, and is fetched as soon as no successor is coming. The first test passed without the fix: history had begun to come at once. It takes a disk with no room for history, and a broken link.
+
 **The answer to a pull did rank below the backlog.** With 40 files of 1 MiB that had one copy, a new device listed after 42.8 MB. While a peer does not call itself whole, its pull now shares the uplink with the backlog, and the test allows a tenth of that.
 Other pulls keep their rank, or a third member would take half the uplink from an import's first copies.
 
