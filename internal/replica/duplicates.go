@@ -7,14 +7,11 @@ import (
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/repair"
 )
 
 // dropDuplicates frees the content of files that are stored twice. It lets go of the
 // lock meanwhile.
-//
-// Either version may be a thief's, which an undo will remove. So the other is never
-// struck: its author says it again with the content that is kept. It leaves history
-// early only if the two have different authors, of whom one is then honest.
 func (m *mender) dropDuplicates() error {
 	r, tree := m.r, m.r.archive.tree
 	var later, ours []folder.Duplicate
@@ -22,15 +19,16 @@ func (m *mender) dropDuplicates() error {
 	for _, d := range tree.TakeDuplicates() {
 		r.mu.Pace()
 		keep, drop := tree.Get(d.Keep), tree.Get(d.Drop)
-		shown := tree.Shown.Has(d.Drop)
-		switch {
-		case keep == nil || drop == nil || !tree.Shown.Has(d.Keep) || drop.Kind == folder.Stub:
-		case shown && !r.log.Live(drop.Author), !shown && (!drop.EchoedByAuthor() || keep.Author == drop.Author):
-		case shown && (drop.Author != r.self || !r.committer.has(d.Drop)),
-			!r.book.Content.Has(d.Keep) || len(r.book.Holders(d.Keep)) < min(2, len(r.book.Peers)+1):
+		if keep == nil || drop == nil || !tree.Shown.Has(d.Keep) {
+			continue
+		}
+		pair := repair.Duplicate{Keep: keep, Drop: drop, Shown: tree.Shown.Has(d.Drop), Here: r.committer.has(d.Drop), ByMember: r.log.Live(drop.Author)}
+		switch verdict := pair.Judge(&r.book); {
+		case verdict == repair.Leave:
+		case verdict == repair.Wait:
 			later, r.alarms[Mend].Hopeful = append(later, d), true
-		case r.committer.has(d.Drop) && !sameBytes(r, keep, drop):
-		case shown:
+		case pair.Here && !sameBytes(r, keep, drop):
+		case verdict == repair.Share:
 			ours = append(ours, d)
 		case tree.Past.Has(d.Drop):
 			r.historian.expire(tree.Get(d.Drop))

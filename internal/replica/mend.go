@@ -2,11 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/repair"
 	"lockbox/internal/storage/store"
 )
 
@@ -51,7 +50,10 @@ func (m *mender) work() time.Time {
 		}
 		var later folder.Draft
 		for err == nil && a.tree.HasChores() && !r.catchUp.Partial {
-			drafts := m.putOff(a.tree.Chores(), &later)
+			drafts, putOff := repair.PutOff(a.tree, a.firm.Pending(), a.tree.Chores())
+			if len(putOff) > 0 {
+				later.Replaces, r.alarms[Mend].Hopeful = append(later.Replaces, putOff...), true
+			}
 			if err = m.write(drafts); err != nil {
 				a.tree.KeepChores(drafts)
 			}
@@ -77,25 +79,6 @@ func (m *mender) work() time.Time {
 	return r.alarms[Mend].At
 }
 
-// putOff moves to later the strikes of echoes whose originals only pending versions have
-// replaced. If those are lost, the echo is all that is left.
-func (m *mender) putOff(drafts []folder.Draft, later *folder.Draft) []folder.Draft {
-	a := &m.r.archive
-	for i := range drafts {
-		if d := &drafts[i]; d.IsStrike() && len(a.firm.Pending()) > 0 {
-			d.Replaces = slices.DeleteFunc(d.Replaces, func(ref causal.Ref) bool {
-				v := a.tree.Named(ref)
-				if v == nil || a.tree.Enders(v) == nil || !a.firm.Pending().Includes(a.tree.Enders(v)) {
-					return false
-				}
-				later.Replaces, m.r.alarms[Mend].Hopeful = append(later.Replaces, ref), true
-				return true
-			})
-		}
-	}
-	return slices.DeleteFunc(drafts, func(d folder.Draft) bool { return d.IsStrike() && len(d.Replaces) == 0 })
-}
-
 // write may let go of the lock.
 func (m *mender) write(drafts []folder.Draft) error {
 	err := cmp.Or(m.r.health.check(), m.r.health.writable())
@@ -103,33 +86,4 @@ func (m *mender) write(drafts []folder.Draft) error {
 		_, err = m.r.author.writeAll(bulkPen, 0, drafts)
 	}
 	return err
-}
-
-// giveUpMissing strands the versions whose envelopes are damaged, now that no peer
-// in reach has supplied them. Otherwise they would block their chains for good.
-func (m *mender) giveUpMissing() {
-	a := &m.r.archive
-	if len(a.missing) == 0 {
-		return
-	}
-	// A false checkpoint can list billions that do not exist, so those are never walked.
-	kept := a.kept()
-	a.missing.RemoveAll(a.tree.Expected(a.missing.Minus(kept)))
-	for d := range a.missing.Intersect(kept).All() {
-		v := a.tree.Get(d)
-		switch {
-		case !a.missing.Has(d) || v == nil:
-		case v.Kind == folder.Stub && !v.Strike && a.tree.Waiting.Has(d):
-		case a.log.Covered().Has(d):
-			if a.missing.Remove(d); a.tree.Shown.Has(d) {
-				a.stranded.Add(d)
-			}
-		default:
-			to := a.log.Floor(d.Chain)
-			if before := a.tree.Get(causal.Dot{Chain: d.Chain, Seq: d.Seq - 1}); d.Seq-1 > to.Seq && before != nil {
-				to = causal.Tip{Dot: before.Dot, Tag: before.ID.Tag()}
-			}
-			a.retract(to)
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/repair"
 )
 
 // restate says again what the stranded versions say, and replaces them.
@@ -14,34 +15,46 @@ func (m *mender) restate() error {
 	stranded := slices.Clone(a.stranded)
 	versions := slices.Collect(a.tree.Each(stranded))
 	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
-	var drafts []folder.Draft
-	var struck []*folder.Version
+	var again repair.Restatement
 	for _, v := range versions {
-		switch {
-		case a.firm.Waiting().Has(v.Dot) || a.tree.Waiting.Has(v.Dot): // Whoever has its content says it again.
+		if a.firm.Waiting().Has(v.Dot) || a.tree.Waiting.Has(v.Dot) { // Whoever has its content says it again.
 			a.recede(causal.SetOf(v.Dot).Intersect(a.tree.Shown))
 			a.firm.Withdraw(v.Dot)
 			a.tree.Withdraw(v)
-		case a.tree.Shown.Has(v.Dot):
-			d := v.Echo()
-			d.Firm = !a.firm.Pending().Has(v.Dot)
-			d.Replaces = append(d.Replaces, v.Replaces[:min(len(v.Replaces), causal.MaxRefs-1)]...)
-			drafts = append(drafts, d)
-		case v.ReplacedBy() != causal.Dot{} && !v.Echoed() || v.Strike:
-			struck = append(struck, v)
+		} else {
+			again.Add(v, a.tree.Shown.Has(v.Dot), a.firm.Pending().Has(v.Dot))
 		}
 	}
-	for _, d := range folder.StrikeAgain(struck) {
-		// Every device hears from a checkpoint what that has removed.
-		if d.Replaces = slices.DeleteFunc(d.Replaces, func(ref causal.Ref) bool { return a.log.Dead().Has(ref.Dot) }); len(d.Replaces) > 0 {
-			drafts = append(drafts, d)
-		}
-	}
-	err := m.write(drafts)
+	err := m.write(again.Drafts(a.log.Dead()))
 	if err == nil && len(stranded) > 0 {
 		a.stranded.RemoveAll(stranded)
 		m.r.wants.damaged.RemoveAll(stranded)
 		m.r.checkpoints.forgetDue = true
 	}
 	return err
+}
+
+// giveUpMissing strands the versions whose envelopes are damaged, now that no peer
+// in reach has supplied them. Otherwise they would block their chains for good.
+func (m *mender) giveUpMissing() {
+	a := &m.r.archive
+	if len(a.missing) == 0 {
+		return
+	}
+	// A false checkpoint can list billions that do not exist, so those are never walked.
+	kept := a.kept()
+	a.missing.RemoveAll(a.tree.Expected(a.missing.Minus(kept)))
+	for d := range a.missing.Intersect(kept).All() {
+		v := a.tree.Get(d)
+		switch {
+		case !a.missing.Has(d) || v == nil:
+		case v.Kind == folder.Stub && !v.Strike && a.tree.Waiting.Has(d):
+		case a.log.Covered().Has(d):
+			if a.missing.Remove(d); a.tree.Shown.Has(d) {
+				a.stranded.Add(d)
+			}
+		default:
+			a.retract(repair.TipBefore(&a.log, a.tree, d))
+		}
+	}
 }
