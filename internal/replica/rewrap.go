@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/envelope"
-	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/audit"
 	"lockbox/internal/storage/shelf"
 )
 
@@ -136,64 +135,31 @@ func (w *rewrapper) write(rewrite *shelf.Rewrite, wrapper *envelope.Wrapper, nee
 	return true, rewrite.Write()
 }
 
+func (w *rewrapper) audited() audit.Archive {
+	r, a := w.r, &w.r.archive
+	return audit.Archive{Lock: &r.mu, Shelf: a.shelf, Tree: a.tree, Log: &a.log, Done: &r.moved}
+}
+
 // check does any scrub and audit that are due.
 func (w *rewrapper) check() (err error) {
-	r := w.r
-	if nums := r.archive.shelf.Numbers(0); w.scrubDue > 0 && len(nums) > 0 {
-		var flawed bool
-		num, size := nums[w.scrubDue%len(nums)], r.archive.shelf.Size()
-		err = lock.Without(&r.mu, func() error {
-			c, err := r.archive.shelf.Contents(num)
-			flawed = err == nil && c.Flawed
-			return err
-		})
-		// An append that is under way looks like a flaw.
-		w.auditDue = w.auditDue || flawed && size == r.archive.shelf.Size()
+	flawed := false
+	if w.scrubDue > 0 {
+		flawed, err = w.audited().Scrub(w.scrubDue)
 	}
-	if w.scrubDue = 0; w.auditDue && err == nil {
+	if w.scrubDue, w.auditDue = 0, w.auditDue || flawed; w.auditDue && err == nil {
 		w.auditDue = false
 		_, err = w.audit(false)
 	}
 	return err
 }
 
-// audit reads every segment, notes the versions whose envelopes are not there, and
-// returns how many it has checked. The caller holds busy. It lets go of the lock
-// meanwhile.
+// audit returns how many envelopes it has checked. The caller holds busy. It lets go of the
+// lock meanwhile.
 func (w *rewrapper) audit(signatures bool) (checked int, err error) {
-	r, a := w.r, &w.r.archive
-	a.shelf.Finish()
-	frontier := a.log.Frontier.Dots()
-	needed, stubs := a.bodies().Intersect(frontier), a.tree.Stubs.Intersect(frontier).Minus(a.log.Dead())
-	for _, num := range a.shelf.Numbers(0) {
-		var c *shelf.Contents
-		err := lock.Without(&r.mu, func() (err error) {
-			if c, err = a.shelf.Contents(num); err == nil && signatures {
-				var verifier envelope.Verifier
-				n := len(c.Items)
-				c.Items = slices.DeleteFunc(c.Items, func(it shelf.Item) bool { return verifier.Verify(it.Envelope, &it.Header.Header) != nil })
-				c.Flawed = c.Flawed || len(c.Items) < n
-			}
-			return err
-		})
-		if err != nil {
-			return checked, err
-		}
-		all, full := c.Dots()
-		needed, stubs, checked = needed.Minus(full), stubs.Minus(all), checked+len(c.Items)
-		if c.Flawed {
-			a.shelf.Condemn(num)
-			r.cfg.Wake(Rewrap)
-		}
-		r.moved.Add(1)
+	found, err := w.audited().Audit(signatures)
+	if found.Condemned {
+		w.r.cfg.Wake(Rewrap)
 	}
-	var lost causal.Set
-	for v := range r.each(needed.Union(stubs)) {
-		// It may have expired or been stored again meanwhile, or have come as a stub.
-		if it, _, err := a.shelf.Read(v.Segment, v.Dot); err != nil || it.Envelope.IsStub() && v.Kind != folder.Stub {
-			lost.Add(v.Dot)
-		}
-	}
-	a.lose(lost)
-	return checked, nil
+	w.r.archive.lose(found.Lost)
+	return found.Checked, err
 }
