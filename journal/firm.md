@@ -197,7 +197,7 @@ Two more causes of different folders looked like faults of the new flag, and had
 
 - A power cut took a header from under its successor. When it came again it was none of that successor's victims, and so stayed pending for good, with all that followed it.
   Counting it was not enough: if it came as a stub, nothing searched for the group that it completed.
-- A device gave up a chain and withdrew a waiting save on it. A peer then brought the chain back, and the save stayed history. If a checkpoint brings it back instead, it still may.
+- A device gave up a chain and withdrew a waiting save on it. A peer then brought the chain back, and the save stayed history. So it did if [a checkpoint or a replay](last-seeds.md) brought it back.
 
 ## Acknowledgements, and answers after a loss
 
@@ -276,8 +276,6 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 - A backup that is restored, and is not found to be old, has no doubt of absent names. It can deny a large synced save whose mark the other holder has lost in a power cut, until that has come.
 - A refilled device that has no room for a waiting save stops doubting its name.
 - A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.
-- An eviction on a full disk gives up the reserve while it writes, and now takes its part back at once. It used to wait for upkeep, and a device whose disk filled again meanwhile stopped at every start
-  (seed 300030489 on fefc700, "the devices never go quiet"). That can still happen if another program takes the space during the write, or if too little is left to take back.
 
 ## The sweep of 0.2.0
 

@@ -12,11 +12,21 @@ Each fault of the product has a test that fails without its fix, and each change
 | 400007824 on 99c8369, "would not survive a power cut" | The index was saved while a checkpoint was staged. The install followed, and its versions were acknowledged. A power cut then brought the staging back, and only a peer could end it. | The checkpoints' file says that the install is due before anything shows, and a start believes that over the index. |
 | 400025166 on a634305, the same message | A deletion took effect while that file was being written. It was not among the versions that the file exempts, so a replay staged it. | No copy is cleared during such a write. The file is written again if anything has come. |
 | 400021554 on a634305, "listed, though nobody has its content" | A link to the unsynced side of a conflict first sets the synced side apart. The unsynced one was then lost. Its link was written again without waiting for the bytes, since the file still had a synced edit, and in the same step that edit left the file. | The link is written again with the synced edit's bytes. |
+| 400098299 on 3dcedf2 and 400210073 on d23054f, "changes with one copy" | A device waives a former member's lost save only if a change in effect there follows it. After an erasure its own changes were no longer in effect, so they waited for good. With no follower at all, the unlisted save counted as damage and failed every `sync`. | Its own changes count once their content is back. Without one, the loss is told once. |
+| 400123239 on a25fbec, "would not survive a power cut" | A device's own deletion followed its first, torn saves. With no pack left that looked like an erasure, after which nothing of its own took effect at once. | What needs no content does. |
+| 400128537 on a25fbec, "ahead of" | A checkpoint showed the versions that it vouches for at once. A deletion that they followed is dead in a checkpoint, and was left to a later job. | They take effect together. |
+| 400200841 on 449415a, "ahead of" | Nothing follows the move of a placeholder, whose bytes may never come. They had come, a moment before the device noticed. | A move whose bytes are here is followed. |
+| 400130179 on a25fbec, "rename is undone" | An edit that settles a tie between two renames added 1 to the count of moves, as a rename does. It then beat a later rename that was made apart. | A change of names adds 2. |
+| 7307057 on 9b10874, "sync never returns" | The cut of a torn save was left out of a `sync` only if it showed. | It is left out anyway. |
 | 910552 of the folder's simulation | A power cut during a device's first save left no pack, which looks like an erasure. The torn file was listed for some seconds. | A lone device goes by its marks. |
 | A reading | A save that had been withdrawn with its chain stayed history if a checkpoint brought the chain back. The test for that showed that a mere restart did the same. | It comes back however the frontier regains it. |
 
 Two other ways to close the second window were weighed. Holding back a peer's versions during the write would let a pull end with its answer still parked. A record in the segments, at the point where the checkpoint
 was taken on, is exact but changes the format.
+
+Treating all of a device's own versions as torn or damaged after an erasure was tried first. It lists a database's log as a placeholder, which a test of the doubt caught.
+
+400130179 looked like one more fault of the check, since three devices had changed the file's names. But nobody had asked for the old name, and the only rival rename had already lost.
 
 ### The reserve
 
@@ -34,7 +44,16 @@ Taking every free byte at each `Refill` was rejected. A deletion may not use the
 | 5 | A waiting version had named a victim that had yet to come. An echo of that victim left the note alone, so both showed. | The echo's note takes the place of one that has had no effect. |
 | 4 | A rename took one name from each side of a linked conflict. What was left of the file was worked out after the first, so a link outlived both and showed as the copy that had just been renamed. | It is worked out after the last. |
 | 1 | Only renames kept the two sides of a deleted file. An edit of one hid the other. | The other is set apart first. |
-| 1 | See below. | |
+| 1 | See [what is left](#what-is-left). | |
+
+30,000 more, and as many of `TestUndoOfRandomChanges`, gave these.
+
+| Histories | Cause | Now |
+|---|---|---|
+| 2 | A save over a conflict replaced the rename that had lowered the other side's rank. The two then tied, and on a slow clock the save showed as the copy. | It outranks that side's own rank too. |
+| 4 | An undo left alone an edit that looked like the version before, and did not compare further names or extended attributes. | It compares them. |
+| 1 | A second undo took the return of an edit for that of a touch with the same origin. | Only a touch stands for a touch. |
+| 1 | A rename of a file's only name left it, since an edit made apart had the same name as a link. | The loss of the name is recorded. |
 
 ## Faults of a check
 
@@ -42,9 +61,12 @@ Taking every free byte at each `Refill` was rejected. A deletion may not use the
 |---|---|---|
 | 400009431 on 99c8369 | A device let go of a synced version under its own unsynced edit. A deletion made apart had killed that version, so it could never have come back. | That, if the edit is whole there and the deletion has taken effect there. |
 | 400016710 on 99c8369, 300026394 on fefc700 | A rename lost to another device's, which had moved the file away and given it its name again. | A rival's rename or link to that name, if the counts of moves prove that the rename's author had not seen it. |
+| 400157737 on 0591aee | A device was erased, joined again, and told of the loss of another's file. It had waived its own version of that, and the check looked for a waiver of the first. | A waiver of any version with those bytes. |
 | 300039838 on fefc700 | An edit outlived the deletion of a linked file, under the name that it was made at. | That, if the deletion took all the file's names. |
 
 ## What is left
 
 - A program that takes every byte in the instant that it is freed, time after time, still drains the reserve. The device then stops at the next change of membership, and says why.
-- An edit replaces its file's moves. If one of those stood for the other side of a conflict, and was made on a slow clock, that side can overtake a third file under another of its names (history 5842). No bytes are lost.
+- Ten of 30,000 histories of `TestHonestDevicesInAnyOrder` still fail, and no bytes are lost in them. In four, a change under one name of a linked file that is in conflict makes two sides change places under another.
+  In the one that was traced (5842), the change replaced a move that had stood for the other side. In the other six a linked copy is saved. From the one that was read (28120), those look like faults of the test's model.
+- Two of 30,000 undos are not exact. A touch that a deletion left alone is tidied away as a stub, so the file returns without that change of mode (13215). And a partial undo, followed by a wider one, can leave a copy without one of its names (3977).
