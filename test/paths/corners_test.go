@@ -146,3 +146,39 @@ func TestSaveAfterATrickleBesideADownload(t *testing.T) {
 		}
 	})
 }
+
+// The rate was measured while the link or the machine was busy, and no save lasts long enough to search for more.
+func TestSavesLeaveARateFromABusyMoment(t *testing.T) {
+	const size = 450_000
+	seeds(Path{Mbit: 30, BackMbit: 100, RTT: 20 * ms, Buffer: 50 * ms, Jitter: 3 * ms}, func(p Path) {
+		n := start(p)
+		f := n.connect(lockbox(0))
+		f.push(3_000_000)
+		n.run(5 * time.Second)
+		n.Mbit = 100
+		for i, times := range []float64{1.7, 1.25, 1.25} {
+			if floor, took := n.Floor(n.now, size), f.save(size); took.Seconds() > times*floor.Seconds() {
+				t.Errorf("%v: save %d took %v, and its floor is %v", p, i, took, floor)
+			}
+			n.run(time.Second)
+		}
+	})
+}
+
+// A trial builds a queue, so it is not repeated once a save has met the limit.
+func TestSavesOnASteadyPathKeepItsQueueShort(t *testing.T) {
+	const size = 450_000
+	seeds(Path{Mbit: 30, BackMbit: 30, RTT: 30 * ms, Buffer: 200 * ms}, func(p Path) {
+		n := start(p)
+		f := n.connect(lockbox(0))
+		f.saves(4, size, size, time.Second)
+		for range 10 {
+			var queue time.Duration
+			n.run(time.Second)
+			n.at(n.now+p.RTT*3/2, func() { queue = n.free - n.now })
+			if f.save(size); queue > 15*ms {
+				t.Errorf("%v: a save had built a queue of %v", p, queue)
+			}
+		}
+	})
+}

@@ -74,6 +74,7 @@ type spell struct {
 	shared  bool  // another of the device's paths was sending then
 	opening round // its first flight, for as long as that is unbroken
 	opened  bool  // that has ended
+	slowed  bool  // it has arrived more slowly than it was sent
 	rounds  int
 	round   round
 	limited bool // the window was nearly full during this round
@@ -126,7 +127,7 @@ func (m *Model) rate() float64 {
 	if m.dip.active {
 		return m.dip.rate
 	}
-	rate := m.rates.best().own * m.boost()
+	rate := m.rates.best().own * max(m.boost(), m.trial())
 	if m.ceiling.rate == 0 && m.loss.proven > 0 {
 		return rate / (1 - m.loss.chance()) // what is lost by chance has used the link too
 	}

@@ -9,12 +9,17 @@ import (
 // A spell starts at the rate that the path last had, paced, and its first flight shows whether that
 // still holds. That is the plan of Careful Resume (RFC 9959), without its first round trip of
 // reconnaissance, which is most of a save's time, and at the whole rate rather than half.
+//
+// The rate may date from a busy moment, and a save is over before the search for more room begins.
+// So until a save has met the limit too, each one's first round is a trial of more.
 
 const (
 	// firstWindow is what may be sent, for someone who waits, before anything has been acknowledged.
 	firstWindow = 256 << 10
 	// warmRounds is how long a spell runs on what was remembered.
 	warmRounds = 3
+	// trialQueue is the queue that a trial builds if there is no more room, by the time that shows.
+	trialQueue = 30 * ms
 )
 
 // A memory is what outlasts a quiet spell.
@@ -24,6 +29,7 @@ type memory struct {
 	last      float64 // and of all
 	limit     float64 // the total rate at which the path was last full
 	proven    float64 // the most that the path has surely carried
+	tested    float64 // peak, when a spell that someone waited for last met the limit
 	guessed   bool    // peak has not been measured
 	delivered int     // ever, up to maxWindow
 }
@@ -43,6 +49,14 @@ func (m *Model) resume(now time.Duration) {
 	m.ceiling.grow((now - m.lastHeard) / 20)
 }
 
+// trial is by how much the first round of a save tries for more than the rate.
+func (m *Model) trial() float64 {
+	if !m.borrowed || m.rounds > 0 || m.slowed || m.filled || m.dropped || m.peak < 1.05*m.tested {
+		return 1
+	}
+	return max(1, 0.9+trialQueue.Seconds()/(m.base+8*ms).Seconds()) // the pace adds a tenth
+}
+
 // remember takes what a spell has found. A slow one may have been a busy moment, so only awaited ones
 // lower the peak, and it takes two in a row. One that overflowed a queue lowers it part of the way.
 func (m *Model) remember() {
@@ -54,7 +68,9 @@ func (m *Model) remember() {
 	case m.guessed:
 		m.peak = rate
 	case !m.filled && m.found == 0:
-		m.last = max(m.last, m.rates.best().own)
+		if m.last = max(m.last, m.rates.best().own); m.before > 0 {
+			m.before = max(m.before, m.latest.own)
+		}
 	case !m.awaited:
 		m.last = rate
 	default:
@@ -62,7 +78,10 @@ func (m *Model) remember() {
 		if m.dropped {
 			lowered = min(lowered, math.Sqrt(rate*m.peak))
 		}
-		m.peak, m.before, m.last = lowered, rate, rate
+		m.peak, m.before, m.last, m.proven = lowered, rate, rate, min(m.proven, lowered)
+	}
+	if m.awaited && (m.slowed || m.filled || m.dropped) {
+		m.tested = m.peak
 	}
 }
 
@@ -78,7 +97,10 @@ func (m *Model) warmWindow(window float64) float64 {
 	first := firstWindow / 4
 	if m.borrowed || m.awaited {
 		if first = firstWindow; m.warm() && m.boost() < 2 {
-			window *= 1.5 // the base may have grown; pacing keeps the queue short meanwhile
+			window *= max(1, 1.5/m.trial()) // the base may have grown; pacing keeps the queue short meanwhile
+		}
+		if m.rounds == 0 { // Many small messages prove no rate, though they count as delivered.
+			window = min(window, max(firstWindow, 1.5*m.proven*m.span().Seconds()))
 		}
 	}
 	return min(window, float64(first+m.delivered))
@@ -110,8 +132,15 @@ func (m *Model) watchOpening(a Ack, total int64) {
 	}
 	if m.raise(s.atLeast); s.stretched && o.bytes > 3*minRound {
 		m.raise(s.own)
+		m.slowed = true
+	} else if m.awaited && a.At-o.first.At > 2*m.blur() {
+		// With any jitter, atLeast stays below the rate that a save began at, and would never raise it.
+		m.peak = max(m.peak, s.own)
+		m.rates.raise(s.own)
 	}
-	if s.stretched && !m.trickled(s) && (o.complete(m.base/2) || a.Flight <= 2*PacketSize) && (m.filled || s.atMost < m.rates.best().own) {
+	// One stall can stretch a few packets.
+	enough := o.complete(m.base/2) || a.Flight <= 2*PacketSize && o.bytes > 3*minRound
+	if s.stretched && !m.trickled(s) && enough && (m.filled || s.atMost < m.rates.best().own) {
 		m.rates.reset(rate{s.likely, s.likely / s.share()})
 		m.metLimit(s.likely, s.share())
 		m.filled, m.limit = true, max(m.limit, m.peak)
