@@ -77,8 +77,8 @@ func (w *wants) take(queue *causal.Set, among causal.Set, n int) (versions []*fo
 	return versions, any
 }
 
-// paused reports whether only readers are served: the disk is full, or the names
-// have yet to come.
+// paused reports whether content that nobody waits for is put off: the disk is full, or the
+// names have yet to come.
 func (w *wants) paused() bool {
 	return w.r.space.Full() || !w.r.catchUp.Filled && w.r.puller.from != nil
 }

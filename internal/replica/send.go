@@ -185,12 +185,15 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	now, waited := r.cfg.Now(), f.source.Waiting()
 	frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, lane.Urgent, now), true)
 	requests, pressing := fetcher.Demands(f.source, lane.Bulk, now), protocol.ForReader
-	reading := len(requests) > 0
-	if r.wants.fill(f); !r.wants.paused() {
-		requests = append(requests, fetcher.Requests(f.source, now)...)
+	if r.wants.fill(f); !r.space.Full() {
+		requests = append(requests, fetcher.Requests(f.source, fetch.Awaited, now)...)
 	}
-	if needed, _ := fetcher.Active(fetch.Needed); len(requests) > 0 && (reading || needed > 0) {
-		if !reading {
+	awaited := len(requests) > 0
+	if !r.wants.paused() {
+		requests = append(requests, fetcher.Requests(f.source, fetch.Spare, now)...)
+	}
+	if needed, _ := fetcher.Active(fetch.Needed); len(requests) > 0 && (awaited || needed > 0) {
+		if !awaited {
 			pressing = protocol.ForSecondCopy
 		}
 		frame = protocol.AppendPressing(frame, pressing)

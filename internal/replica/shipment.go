@@ -130,7 +130,7 @@ func (r *Replica) holds(v *folder.Version) bool {
 // brings reports whether v has content that is here and worth sending unasked. It is if
 // v is current, or if what replaced v has the same content. It also is if v is pending
 // and its file has since been deleted or renamed over: what follows v would otherwise have to wait
-// for all that comes up to then.
+// for all that comes up to then. Nor is a small save left to wait for a large one that replaced it.
 func (r *Replica) brings(v *folder.Version) bool {
 	tree := r.archive.tree
 	if !v.Content.Stored() || v.Role != folder.Edit || !r.holds(v) {
@@ -139,5 +139,8 @@ func (r *Replica) brings(v *folder.Version) bool {
 		return true
 	}
 	next := tree.Get(v.ReplacedBy())
-	return next != nil && (next.Content == v.Content || r.archive.firm.Pending().Has(v.Dot) && next.File != v.File)
+	if next == nil || next.Content == v.Content {
+		return next != nil
+	}
+	return r.archive.firm.Pending().Has(v.Dot) && (next.File != v.File || v.Content.Size <= fetch.Small && next.Content.Size > 2*fetch.Small)
 }

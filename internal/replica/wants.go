@@ -68,7 +68,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 		w.noteAge(v)
 		w.expect(v.Dot, x.from)
 	case all < 2*maxFetches && w.takesOffer(v, x):
-		if w.start(v, x.from.source); x.lane == lane.Urgent {
+		if w.start(v, x.from.source); x.lane == lane.Urgent && !x.notes.Synced {
 			w.fetcher.Promote(v.Dot, fetch.Awaited)
 		}
 	case found == fetch.Unsure:
@@ -85,11 +85,21 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	if tree.Waiting.Has(v.Dot) {
 		r.catchUp.noteWaiting(v)
 		for _, ref := range v.Replaces {
-			if tree.Waiting.Has(ref.Dot) {
+			if tree.Waiting.Has(ref.Dot) && !w.expectsSmall(ref.Dot) {
 				w.demote(ref.Dot)
 			}
 		}
 	}
+}
+
+// expectsSmall reports whether a version's content has been promised, and will come even if
+// the version is replaced.
+func (w *wants) expectsSmall(d causal.Dot) bool {
+	if !w.expected.dots.Has(d) {
+		return false
+	}
+	v := w.r.archive.tree.Get(d)
+	return v != nil && v.Content.Size <= fetch.Small
 }
 
 // hasten is called with a save that someone may be waiting for. What it follows and is
@@ -128,7 +138,7 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	w.unqueue(d)
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
-		w.recheckMoves(d)
+		w.recheckMoves(v)
 		r.archive.firm.Here(d)
 		r.archive.advance()
 	}
@@ -139,11 +149,16 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 
 // recheckMoves looks again at the provisional moves of a version that has come, since they
 // have its bytes, and no peer need offer them.
-func (w *wants) recheckMoves(of causal.Dot) {
+func (w *wants) recheckMoves(of *folder.Version) {
 	a := &w.r.archive
-	for _, d := range a.firm.Followers(of) {
-		if w.current.Has(d) || w.large.Has(d) {
-			if v := a.tree.Get(d); v != nil && v.Provisional {
+	for _, d := range a.firm.Followers(of.Dot) {
+		if !w.current.Has(d) && !w.large.Has(d) && !w.fetcher.Has(d) {
+			continue
+		} else if v := a.tree.Get(d); v != nil && v.Provisional {
+			if v.Content == of.Content && w.fetcher.Stop(d) { // Its requests may wait behind a backlog.
+				w.current.Add(d)
+			}
+			if !w.fetcher.Has(d) {
 				w.unchecked.Add(d)
 			}
 		}

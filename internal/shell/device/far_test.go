@@ -43,23 +43,28 @@ func farApart(t *testing.T, devices int, shape wan.Shape, test func(*farCircle))
 			return !a && !b
 		}
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // packets in flight
-		for i := range devices {
-			n := newNode(t)
-			n.cfg.Listen, n.cfg.Network = farAddr(i).String(), c
-			if c.nodes = append(c.nodes, n); i == 0 {
-				n.init("d0", nil)
-				continue
-			}
-			joining := n.cfg
-			joining.Network = withTCP{c}
-			_, err := Join(n.ctx(), joining, c.nodes[0].invite(), fmt.Sprint("d", i), false)
-			n.check(err)
-			n.up()
+		for range devices {
+			c.add(t)
 		}
 		settle(c.nodes...)
 		time.Sleep(time.Second)
 		test(c)
 	})
+}
+
+// add starts another device. The first founds the circle, and admits the others.
+func (c *farCircle) add(t *testing.T) {
+	n, i := newNode(t), len(c.nodes)
+	n.cfg.Listen, n.cfg.Network = farAddr(i).String(), c
+	if c.nodes = append(c.nodes, n); i == 0 {
+		n.init("d0", nil)
+		return
+	}
+	joining := n.cfg
+	joining.Network = withTCP{c}
+	_, err := Join(n.ctx(), joining, c.nodes[0].invite(), fmt.Sprint("d", i), false)
+	n.check(err)
+	n.up()
 }
 
 // save times a new file of random bytes on the first device, until it is synced.

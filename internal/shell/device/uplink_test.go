@@ -8,15 +8,18 @@ import (
 	"time"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/shell/files"
 	"lockbox/test/wan"
 )
 
 // put saves random bytes on a device, and waits for nothing.
-func (c *farCircle) put(device, size int) files.Result {
+func (c *farCircle) put(device, size int) files.Result { return c.putAt(device, rand.Text(), size) }
+
+func (c *farCircle) putAt(device int, path string, size int) files.Result {
 	n, data := c.nodes[device], make([]byte, size)
 	_, _ = rand.Read(data)
-	res, err := n.Files().Put(n.ctx(), rand.Text(), bytes.NewReader(data), files.PutOptions{})
+	res, err := n.Files().Put(n.ctx(), path, bytes.NewReader(data), files.PutOptions{})
 	n.check(err)
 	return res
 }
@@ -125,5 +128,53 @@ func TestSaveWhoseFlowEndsAfterItsHeaderHasLeft(t *testing.T) {
 		c.await(0, replica.Synced, c.put(0, 1000))
 		c.nodes[0].evict(c.nodes[2])
 		within(t, "the photo", c.await(0, replica.Synced, photo), shape.Floor(size), 2.5)
+	})
+}
+
+// beforeANewcomer times a change that is made just before a join. The sponsor also has a video to send, and no other peer.
+func beforeANewcomer(t *testing.T, shape wan.Shape, change func(*farCircle, *node) (files.Result, error)) (took time.Duration) {
+	farApart(t, 2, shape, func(c *farCircle) {
+		n := c.nodes[0]
+		for range 100 {
+			c.put(1, 10_000)
+		}
+		c.putAt(0, "album", albumSize)
+		settle(c.nodes...)
+		c.nodes[1].down()
+		c.put(0, 20_000_000)
+		time.Sleep(time.Minute)
+		res, err := change(c, n)
+		n.check(err)
+		c.add(n.t)
+		took = c.await(0, replica.Synced, res)
+	})
+	return took
+}
+
+const albumSize = 1_500_000
+
+func TestChangesPassTheBacklogThatANewcomerIsSent(t *testing.T) {
+	const size = 100_000
+	shape := wan.Shape{RTT: 40 * time.Millisecond, Mbit: 30}
+	within(t, "a rename that arrives ahead of its bytes", beforeANewcomer(t, shape, func(c *farCircle, n *node) (files.Result, error) {
+		c.putAt(0, "draft", size)
+		return n.Files().Rename(n.ctx(), "draft", "report", files.RenameOptions{})
+	}), shape.Floor(size)+3*shape.RTT, 1.7)
+	within(t, "an edit of a file that the newcomer has to fetch", beforeANewcomer(t, shape, func(_ *farCircle, n *node) (files.Result, error) {
+		return n.Files().Edit(n.ctx(), "album", files.PutOptions{}, func(e *content.Editor, end int64) error {
+			_, err := e.WriteAt([]byte("the end"), end)
+			return err
+		})
+	}), shape.Floor(albumSize)+3*shape.RTT, 4)
+}
+
+func TestSmallSaveDoesNotWaitForTheLargeOneThatReplacedIt(t *testing.T) {
+	shape := wan.Shape{RTT: 40 * time.Millisecond, Mbit: 30}
+	farApart(t, 2, shape, func(c *farCircle) {
+		c.nodes[1].down()
+		draft := c.putAt(0, "report", 3000)
+		c.putAt(0, "report", 20_000_000)
+		c.nodes[1].up()
+		within(t, "the draft", c.await(0, replica.Synced, draft), shape.Floor(3000), 8)
 	})
 }

@@ -206,6 +206,9 @@ func (x *Fetcher) Active(rank Rank) (all, large int) {
 	return all, large
 }
 
+// Has reports whether a version is being fetched.
+func (x *Fetcher) Has(d causal.Dot) bool { return x.byDot[d] != nil }
+
 // Dots returns the versions that are being fetched.
 func (x *Fetcher) Dots() causal.Set { return slices.Clone(x.dots) }
 

@@ -130,13 +130,13 @@ func (s *Source) send(l lane.Lane, q *request) {
 	q.load = s.inFlight
 }
 
-// Requests fills a source's window, by rank, and in each with small files first.
+// Requests fills a source's window, by rank up to last, and in each with small files first.
 // While a reader waits, only saves go on.
-func (x *Fetcher) Requests(s *Source, now time.Time) (ids []content.ChunkID) {
+func (x *Fetcher) Requests(s *Source, last Rank, now time.Time) (ids []content.ChunkID) {
 	if len(x.byDot) == 0 || !x.Fits(0) {
 		return nil
 	}
-	for rank := range rankCount {
+	for rank := range last + 1 {
 		if rank > Awaited && x.reading() {
 			break
 		}
