@@ -12,6 +12,8 @@ const (
 	droppedThenLost excuse = "dropped, and both other copies lost"
 	// Another save changed the names of the same file, and may have won.
 	renamedTwice excuse = "renamed by another save too"
+	// The renamed side of a conflict has become a file of its own. An edit made apart is all that is left, under its own name.
+	renamedSideSetApart excuse = "renamed, and then set apart as another file"
 	// A file is listed with no content, since each device that held it has lost it.
 	lostWithItsHolders excuse = "lost with all that held it"
 	// A rename or an undo has kept a file listed, whose holders had let it go as deleted or replaced.

@@ -165,6 +165,14 @@ var doctorings = []doctoring{
 		}
 		return r.whyNotVacated(s)
 	}},
+	{renamedSideSetApart, "it was written again as the same file", renamedAndSetApart(func(r *record, again folder.Entry) {
+		again.Version.File = r.report.File
+		r.headers.enter(r.a, again.Version)
+	})},
+	{renamedSideSetApart, "no user wrote it again", renamedAndSetApart(func(r *record, _ folder.Entry) { r.saves[len(r.saves)-1].versions = nil })},
+	{renamedSideSetApart, "another edit has the rename", renamedAndSetApart(func(r *record, again folder.Entry) {
+		r.headers.enter(r.b, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: again.Version.Replaces}, Meta: r.report.Meta})
+	})},
 	{lostWithItsHolders, "a holder lost its disk before it had the text", func(r *record, explained bool) excuse {
 		if r.a.lostAt, r.b.lostAt = r.tick(), 1; explained {
 			r.b.lostAt = r.tick()
@@ -282,6 +290,20 @@ func deletedUnderAnEdit(spoil func(r *record, strike causal.Dot) causal.Set) fun
 			waiting = spoil(r, strike.Dot)
 		}
 		return r.headers.whyLetGo(r.a, causal.Dot{}, true, waiting, causal.SetOf(r.report.Dot))
+	}
+}
+
+// renamedAndSetApart has the report renamed, and that version written again as another file.
+func renamedAndSetApart(spoil func(r *record, again folder.Entry)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		s, moved := r.rename(r.report, "moved")
+		_, again := r.add("link", "other", r.saved.text)
+		again.Version.File[0]++
+		again.Version.Replaces = []causal.Ref{{Dot: moved.Dot}}
+		if r.headers.enter(r.a, again.Version); !explained {
+			spoil(r, again)
+		}
+		return r.whyNotVacated(s)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
 
@@ -56,8 +57,27 @@ func (e *ending) checkVacated(s *save) *problem {
 	if givenAgain || overruled {
 		e.excused(renamedTwice)
 		return nil
+	} else if e.setApart(s) {
+		e.excused(renamedSideSetApart)
+		return nil
 	}
 	return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
+}
+
+// setApart reports whether the side of a file that has s's rename is gone from that file, since a
+// user's change has written it again as another.
+func (e *ending) setApart(s *save) bool {
+	var side, replaced, movedOut causal.Set
+	for dot, h := range e.headers {
+		if replaced.AddAll(h.victims()); h.file == s.source.File {
+			if s.versions.Has(dot) || len(e.headers.under(dot).Intersect(s.versions)) > 0 {
+				side.Add(dot)
+			}
+		} else if !h.Strike && slices.ContainsFunc(e.saves, func(other *save) bool { return other.versions.Has(dot) }) {
+			movedOut.AddAll(h.victims())
+		}
+	}
+	return replaced.Includes(side) && len(side.Intersect(movedOut)) > 0
 }
 
 // deletesNames counts the names of a file that s has deleted.
