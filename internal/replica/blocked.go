@@ -20,7 +20,7 @@ func (c *committer) begin() {
 	r, a := c.r, &c.r.archive
 	// A placeholder's content may have been durable, and what follows it was then clear.
 	for v := range a.tree.Each(a.firm.Placeholders().Intersect(a.firm.Followed())) {
-		if r.wants.unqueue(v.Dot) {
+		if r.wants.Unqueue(v.Dot) {
 			r.wants.consider(v, nil)
 		}
 	}

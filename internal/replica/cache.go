@@ -192,12 +192,12 @@ func (c *cacher) rewant() {
 		}
 		w.requeue(needed)
 	}
-	going := w.fetcher.Dots().Union(w.unfit).Minus(c.ledger.Counted()).Minus(w.damaged)
-	idle := going.Minus(c.needed(going)).Union(w.history.Minus(w.unchecked).Minus(w.damaged))
+	going := w.fetcher.Dots().Union(w.Unfit).Minus(c.ledger.Counted()).Minus(w.damaged)
+	idle := going.Minus(c.needed(going)).Union(w.History.Minus(w.Unchecked).Minus(w.damaged))
 	short := r.wants.short()
 	for v := range r.each(idle) {
 		if !w.fetcher.Finishing(v.Dot) && !c.admits(v) {
-			if w.unqueue(v.Dot); w.fetcher.Stop(v.Dot) {
+			if w.Unqueue(v.Dot); w.fetcher.Stop(v.Dot) {
 				r.collector.Urge()
 			}
 		}

@@ -47,7 +47,7 @@ func (c *Checker) Check(r *Replica) error {
 	}
 	frontier, held := a.log.Frontier.Dots(), r.book.Content.Union(r.committer.undurable())
 	w := &r.wants
-	queued := w.current.Union(w.large).Union(w.history).Union(w.unfit).Union(w.fetcher.Dots()).Union(r.cache.parked).Union(r.fence.Leaving())
+	queued := w.Current.Union(w.Large).Union(w.History).Union(w.Unfit).Union(w.fetcher.Dots()).Union(r.cache.parked).Union(r.fence.Leaving())
 	for _, rule := range []struct {
 		broken string
 		dots   fmt.Stringer
@@ -87,7 +87,7 @@ func Describe(r *Replica) string {
 		{"frontier", a.log.Frontier.Dots()}, {"dead", a.log.Dead()}, {"shown", a.tree.Shown}, {"waiting", a.tree.Waiting},
 		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"pending", a.firm.Pending()},
 		{"spared", a.firm.Spared()}, {"waived", a.firm.Waived()}, {"firm", r.book.Firm}, {"earlier", r.earlier.Dots()},
-		{"lost", a.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.unfit},
+		{"lost", a.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.Unfit},
 		{"parked", r.cache.parked}, {"leaving", r.fence.Leaving()}, {"thin", r.book.Thin(a.owed())},
 	} {
 		if len(set.dots) > 0 {

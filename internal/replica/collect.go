@@ -50,7 +50,7 @@ func (s *upkeeper) collect() error {
 	}
 	err := r.snapshots.sweep(collection)
 	r.collector.Kept = r.store.Chunks.Inventory().Size()
-	r.space.Collected(len(r.wants.unfit) > 0 && !r.collector.Demanded() && !freeing, freeing && r.cache.on())
+	r.space.Collected(len(r.wants.Unfit) > 0 && !r.collector.Demanded() && !freeing, freeing && r.cache.on())
 	r.index.soon()
 	if errors.Is(err, store.ErrDamaged) {
 		r.wants.noteDamage()
@@ -63,7 +63,7 @@ func (s *upkeeper) collect() error {
 // device's may have chunks that are nowhere else, though the rest of its file does not fit.
 func (s *upkeeper) unkept() causal.Set {
 	r := s.r
-	dots := r.wants.unfit.Union(r.cache.unkept())
+	dots := r.wants.Unfit.Union(r.cache.unkept())
 	return dots.Minus(r.archive.own(dots.Intersect(r.archive.firm.Pending())))
 }
 

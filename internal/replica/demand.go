@@ -110,7 +110,7 @@ func (l *Lease) demand(id content.ChunkID, on lane.Lane) *fetch.Demand {
 	r, file := l.r, l.r.leases.NoteDemand(&l.holder, id)
 	l.horizon.Store(max(1, min(maxHorizon, r.space.Disk().Spare()/4)))
 	d, fresh := r.wants.fetcher.Demand(id, file.Dot, on)
-	if fresh && (r.cache.parked.Has(file.Dot) || r.wants.unfit.Has(file.Dot)) {
+	if fresh && (r.cache.parked.Has(file.Dot) || r.wants.Unfit.Has(file.Dot)) {
 		r.cache.noteRead(file.Dot, file.Ref.Size)
 		if r.collector.Pass(r.space.Disk().Readable()) {
 			r.cache.shed()

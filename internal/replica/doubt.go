@@ -65,11 +65,11 @@ func (d *doubts) review() {
 // successors is coming. History may never fit, and the doubt would last as long.
 func (d *doubts) fetchReplaced() {
 	w, waiting := &d.r.wants, d.r.erasure.waiting()
-	if len(w.history.Intersect(waiting)) == 0 || len(w.coming().Intersect(waiting)) > 0 {
+	if len(w.History.Intersect(waiting)) == 0 || len(w.coming().Intersect(waiting)) > 0 {
 		return
 	}
 	for f := range d.r.peers.flows() {
-		found, _ := w.take(&w.history, waiting.Intersect(f.report.Content), maxLarge)
+		found, _ := w.take(&w.History, waiting.Intersect(f.report.Content), maxLarge)
 		for _, v := range found {
 			w.start(v, nil)
 			w.poke()

@@ -65,7 +65,7 @@ func (e *erasure) awaited() causal.Set {
 // wanted returns the waiting versions whose content this device means to fetch. Those that it
 // has put off, since they are replaced, count too: their successors may be lost.
 func (e *erasure) wanted() causal.Set {
-	return e.r.wants.lacking().Union(e.r.wants.history).Intersect(e.waiting())
+	return e.r.wants.lacking().Union(e.r.wants.History).Intersect(e.waiting())
 }
 
 // advancing reports whether some versions may be about to show, with nothing more from a peer.

@@ -78,7 +78,7 @@ func (b *outbox) turn(l lane.Lane, now time.Time) uplink.Turn {
 // promises reports whether v's content is on its way to the peer, or will be.
 func (b *outbox) promises(v *folder.Version) bool {
 	r := b.r
-	return r.wants.expected.dots.Has(v.Dot) || r.sender.queue.Brings(&b.flow.peer, v.Dot, r.cfg.Now()) && r.brings(v)
+	return r.wants.Expected.Has(v.Dot) || r.sender.queue.Brings(&b.flow.peer, v.Dot, r.cfg.Now()) && r.brings(v)
 }
 
 // add ships an item, or queues it behind the headers that it needs.

@@ -42,9 +42,9 @@ func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 		case r.space.Full():
 			return false, errNoRoom
 		case len(left.Intersect(w.coming().Union(r.committer.undurable()).Union(r.cache.parked).Union(r.fence.Leaving()))) > 0:
-		case len(left.Intersect(w.unfit)) == 0 && !w.reconnecting():
+		case len(left.Intersect(w.Unfit)) == 0 && !w.reconnecting():
 			return false, w.whoHas(left[0].First())
-		case len(left.Intersect(w.unfit)) > 0 && !r.cache.makingRoom():
+		case len(left.Intersect(w.Unfit)) > 0 && !r.cache.makingRoom():
 			return false, errNoRoom
 		}
 		return false, nil

@@ -228,7 +228,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		} else if !settled && r.archive.tree.Strikes.Has(d) && r.archive.log.Frontier.Has(d) {
 			return nil, false
 		} else if r.archive.live(d) || level == Saved && r.committer.awaits(d) {
-			checking := r.wants.unchecked.Has(d) || r.wants.fetcher.Finishing(d)
+			checking := r.wants.Unchecked.Has(d) || r.wants.fetcher.Finishing(d)
 			t.lost = t.lost || level == Saved && len(holders) == 0 && r.book.Frontier.Has(d) && !r.committer.awaits(d) && !checking
 			return nil, false
 		}

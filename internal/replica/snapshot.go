@@ -274,7 +274,7 @@ func (s *snapshots) finishLoad() {
 	r.cache.begin()
 	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content).Minus(r.cache.parked))
 	for v := range a.tree.Each(slices.Clone(a.tree.Waiting)) {
-		if r.wants.unqueue(v.Dot) {
+		if r.wants.Unqueue(v.Dot) {
 			r.wants.consider(v, nil)
 		}
 	}

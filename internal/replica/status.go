@@ -105,7 +105,7 @@ func (r *Replica) Status() Status {
 	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.Leaving())
 	none, one := r.book.Count(absent)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
-	unfit := absent.Intersect(r.wants.unfit)
+	unfit := absent.Intersect(r.wants.Unfit)
 	s.Unfit, s.UnfitPaths = unfit.Len(), somePaths(a.tree, unfit)
 	if r.pins.Any() {
 		s.PinnedAbsent = absent.Intersect(r.pins.Versions()).Len()

@@ -81,7 +81,7 @@ func (c *cacher) shortfall() int64 {
 	}
 	disk := r.space.Disk()
 	spare, lacking := disk.Spare(), int64(0)
-	for v := range r.each(r.wants.unfit) {
+	for v := range r.each(r.wants.Unfit) {
 		if size := v.Content.Size; lacking+size <= spare+c.ledger.Bytes()-disk.OwnRoom() {
 			lacking += size
 		}

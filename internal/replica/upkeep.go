@@ -98,7 +98,7 @@ func (s *upkeeper) work() time.Time {
 	if periodic && !first {
 		r.health.diskError(s.scrub())
 	}
-	if r.space.Retry(len(r.wants.unfit) > 0, periodic) {
+	if r.space.Retry(len(r.wants.Unfit) > 0, periodic) {
 		r.wants.retryUnfit()
 		r.peers.sayHello()
 	}

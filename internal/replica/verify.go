@@ -98,7 +98,7 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimou
 func (w *wants) repairing(found causal.Set) bool {
 	r, a := w.r, &w.r.archive
 	left := found.Intersect(w.damaged)
-	if len(left.Intersect(r.committer.undurable().Union(w.unchecked).Union(w.fetcher.Dots()))) > 0 {
+	if len(left.Intersect(r.committer.undurable().Union(w.Unchecked).Union(w.fetcher.Dots()))) > 0 {
 		return true
 	}
 	mending := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.Full()
@@ -106,9 +106,9 @@ func (w *wants) repairing(found causal.Set) bool {
 	for f := range r.peers.flows() {
 		if !f.caughtUp() && len(lost.Intersect(f.report.Headers)) > 0 && !r.space.Full() {
 			return true
-		} else if offered := left.Minus(w.unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.Full() {
-			w.current.AddAll(offered.Intersect(w.history))
-			w.history.RemoveAll(offered)
+		} else if offered := left.Minus(w.Unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.Full() {
+			w.Current.AddAll(offered.Intersect(w.History))
+			w.History.RemoveAll(offered)
 			w.poke()
 			return true
 		}

@@ -85,7 +85,7 @@ func TestSaveIsWaivedOnceTheSearchForItsContentHasEnded(t *testing.T) {
 	w.connectAll()
 	w.run(time.Minute)
 	author.mu.Do(func() {
-		author.wants.unqueue(lost.Dot)
+		author.wants.Unqueue(lost.Dot)
 		author.wants.start(lost, nil)
 		author.mender.soon()
 	})

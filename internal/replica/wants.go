@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/wanted"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -23,16 +24,7 @@ const (
 type wants struct {
 	r       *Replica
 	fetcher fetch.Fetcher
-	// The queues, most pressing first. A version may be in the first by mistake.
-	current, large, history causal.Set
-	// recent has those of the first two that are younger than each of recentTimes.
-	recent [len(recentTimes)]causal.Set
-	// expected has those of them whose content is coming unasked.
-	expected expected
-	// unfit has those for which the disk has no room.
-	unfit causal.Set
-	// unchecked has queued versions whose content may be here after all.
-	unchecked causal.Set
+	wanted.Queues
 	// damaged has the versions that were whole here, and are not.
 	damaged causal.Set
 	// watching has sets that also get each version that is found damaged.
@@ -64,7 +56,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 		w.arrived(v.Dot, commit)
 	case tree.Stubs.Has(v.Dot):
 	case x != nil && x.coming && !tree.Past.Has(v.Dot) && w.accepts(v):
-		w.current.Add(v.Dot)
+		w.Current.Add(v.Dot)
 		w.noteAge(v)
 		w.expect(v.Dot, x.from)
 	case all < 2*maxFetches && w.takesOffer(v, x):
@@ -74,10 +66,10 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	case found == fetch.Unsure:
 		w.start(v, nil) // It may be a long walk from whole.
 	case tree.Past.Has(v.Dot) && !w.damaged.Has(v.Dot):
-		w.history.Add(v.Dot)
+		w.History.Add(v.Dot)
 		w.poke()
 	default:
-		w.current.Add(v.Dot)
+		w.Current.Add(v.Dot)
 		w.noteAge(v)
 		w.poke()
 	}
@@ -95,7 +87,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 // expectsSmall reports whether a version's content has been promised, and will come even if
 // the version is replaced.
 func (w *wants) expectsSmall(d causal.Dot) bool {
-	if !w.expected.dots.Has(d) {
+	if !w.Expected.Has(d) {
 		return false
 	}
 	v := w.r.archive.tree.Get(d)
@@ -105,12 +97,12 @@ func (w *wants) expectsSmall(d causal.Dot) bool {
 // hasten is called with a save that someone may be waiting for. What it follows and is
 // not on its way is fetched ahead of all else.
 func (w *wants) hasten(save causal.Dot) {
-	if all, _ := w.fetcher.Active(fetch.Spare); all+len(w.current)+len(w.large) == 0 {
+	if all, _ := w.fetcher.Active(fetch.Spare); all+len(w.Current)+len(w.Large) == 0 {
 		return
 	}
 	for _, d := range w.r.archive.firm.Awaited(save, maxFollowed) {
-		if (w.current.Has(d) || w.large.Has(d)) && !w.expected.dots.Has(d) {
-			if v := w.r.archive.tree.Get(d); v != nil && v.Content.Size <= fetch.Small && w.unqueue(d) {
+		if (w.Current.Has(d) || w.Large.Has(d)) && !w.Expected.Has(d) {
+			if v := w.r.archive.tree.Get(d); v != nil && v.Content.Size <= fetch.Small && w.Unqueue(d) {
 				w.start(v, nil)
 			}
 		}
@@ -135,7 +127,7 @@ func (w *wants) start(v *folder.Version, offered *fetch.Source) {
 // arrived is called when a version's content is all here.
 func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	r := w.r
-	w.unqueue(d)
+	w.Unqueue(d)
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
 		w.recheckMoves(v)
@@ -152,14 +144,14 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 func (w *wants) recheckMoves(of *folder.Version) {
 	a := &w.r.archive
 	for _, d := range a.firm.Followers(of.Dot) {
-		if !w.current.Has(d) && !w.large.Has(d) && !w.fetcher.Has(d) {
+		if !w.Current.Has(d) && !w.Large.Has(d) && !w.fetcher.Has(d) {
 			continue
 		} else if v := a.tree.Get(d); v != nil && v.Provisional {
 			if v.Content == of.Content && w.fetcher.Stop(d) { // Its requests may wait behind a backlog.
-				w.current.Add(d)
+				w.Current.Add(d)
 			}
 			if !w.fetcher.Has(d) {
-				w.unchecked.Add(d)
+				w.Unchecked.Add(d)
 			}
 		}
 	}
@@ -169,22 +161,10 @@ func (w *wants) recheckMoves(of *folder.Version) {
 // a version that no member offers can come with any other, and no fetch would find them.
 // The longer the queues, the later.
 func (w *wants) recheckUnheldLater() {
-	if w.unheldAt.IsZero() && len(w.current)+len(w.large) > 0 {
-		w.unheldAt = w.r.cfg.Now().Add(lossDelay + time.Duration(w.current.Len()+w.large.Len())*time.Millisecond)
+	if w.unheldAt.IsZero() && len(w.Current)+len(w.Large) > 0 {
+		w.unheldAt = w.r.cfg.Now().Add(lossDelay + time.Duration(w.Current.Len()+w.Large.Len())*time.Millisecond)
 		w.r.clock.WakeAt(w.unheldAt)
 	}
-}
-
-func (w *wants) unqueue(d causal.Dot) (was bool) {
-	w.unchecked.Remove(d)
-	w.expected.dots.Remove(d)
-	for i := range w.recent {
-		w.recent[i].Remove(d)
-	}
-	for _, queue := range [...]*causal.Set{&w.current, &w.large, &w.history, &w.unfit} {
-		was = queue.Remove(d) || was
-	}
-	return was
 }
 
 // retired is called when v has become history.
@@ -200,10 +180,10 @@ func (w *wants) demote(d causal.Dot) {
 	if w.fetcher.Finishing(d) {
 		return
 	}
-	unchecked := w.unchecked.Has(d)
-	if stopped := w.fetcher.Stop(d); w.unqueue(d) || stopped {
-		if w.history.Add(d); stopped || unchecked {
-			w.unchecked.Add(d)
+	unchecked := w.Unchecked.Has(d)
+	if stopped := w.fetcher.Stop(d); w.Unqueue(d) || stopped {
+		if w.History.Add(d); stopped || unchecked {
+			w.Unchecked.Add(d)
 		}
 		w.sweepSoon()
 	}
@@ -212,14 +192,14 @@ func (w *wants) demote(d causal.Dot) {
 // forget is called when a version's content is no longer wanted.
 func (w *wants) forget(d causal.Dot) {
 	w.fetcher.Stop(d)
-	w.unqueue(d)
+	w.Unqueue(d)
 	w.damaged.Remove(d)
 	w.r.cache.forget(d)
 }
 
 // poke has the flows look through the queues again.
 func (w *wants) poke() {
-	if all, _ := w.fetcher.Active(fetch.Spare); all+len(w.current)+len(w.large)+len(w.history) == 0 {
+	if all, _ := w.fetcher.Active(fetch.Spare); all+len(w.Current)+len(w.Large)+len(w.History) == 0 {
 		return
 	}
 	for f := range w.r.peers.flows() {
@@ -230,7 +210,7 @@ func (w *wants) poke() {
 
 // lacking returns the current versions whose content is not here, and would fit.
 func (w *wants) lacking() causal.Set {
-	return w.current.Union(w.large).Union(w.fetcher.Dots()).Minus(w.r.archive.tree.Past)
+	return w.Current.Union(w.Large).Union(w.fetcher.Dots()).Minus(w.r.archive.tree.Past)
 }
 
 // coming returns those of them that a peer in reach can supply.
@@ -243,10 +223,10 @@ func (w *wants) coming() (dots causal.Set) {
 }
 
 // mayBeHere reports whether a version's content may be whole, though that has yet to be seen.
-func (w *wants) mayBeHere(d causal.Dot) bool { return w.unchecked.Has(d) || w.fetcher.Finishing(d) }
+func (w *wants) mayBeHere(d causal.Dot) bool { return w.Unchecked.Has(d) || w.fetcher.Finishing(d) }
 
 // checking reports whether some content may be here that the report lacks.
-func (w *wants) checking() bool { return len(w.unchecked) > 0 || w.fetcher.Walking() }
+func (w *wants) checking() bool { return len(w.Unchecked) > 0 || w.fetcher.Walking() }
 
 // sweepSoon has the fetches looked over soon. The more there are, the later, or a
 // large refill would do little else.
@@ -269,11 +249,11 @@ func (w *wants) tick() {
 	w.reviewExpected()
 	if !w.unheldAt.IsZero() && r.clock.Passed(w.unheldAt) {
 		w.unheldAt = time.Time{}
-		unheld, _ := r.book.Count(w.current.Union(w.large).Minus(w.expected.dots))
+		unheld, _ := r.book.Count(w.Current.Union(w.Large).Minus(w.Expected))
 		w.requeue(unheld)
 	}
 	if read := r.leases.TakeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
-		w.unchecked.AddAll(read) // They may be whole now.
+		w.Unchecked.AddAll(read) // They may be whole now.
 		w.sweepSoon()
 	}
 	if w.fetcher.Demanded() < demanded {
@@ -286,9 +266,9 @@ func (w *wants) tick() {
 	unserved, unfit := w.fetcher.Sweep()
 	for _, d := range unserved {
 		if r.archive.live(d) {
-			w.current.Add(d)
+			w.Current.Add(d)
 		} else {
-			w.history.Add(d)
+			w.History.Add(d)
 		}
 		if r.archive.firm.Waiting().Has(d) {
 			r.alarms[Mend].Later() // It may be lost, which nobody asks while it is being fetched.
@@ -296,7 +276,7 @@ func (w *wants) tick() {
 	}
 	for _, d := range unfit {
 		if v := r.archive.tree.Get(d); v != nil {
-			w.unfit.Add(d)
+			w.Unfit.Add(d)
 			r.space.NoteUnfit(v.Content.Size)
 			r.alarms[Upkeep].Within(retryTime)
 			r.peers.sayHello()
@@ -305,18 +285,18 @@ func (w *wants) tick() {
 		r.cache.stuck = false
 		r.cache.soon()
 	}
-	for _, d := range w.unchecked.Take(step) {
+	for _, d := range w.Unchecked.Take(step) {
 		v := r.archive.tree.Get(d)
-		if w.unchecked.Remove(d); v == nil || r.committer.has(d) {
-			w.unqueue(d)
+		if w.Unchecked.Remove(d); v == nil || r.committer.has(d) {
+			w.Unqueue(d)
 		} else if _, found := w.fetcher.Try(v.Content); found != fetch.Lacking || v.Kind == folder.Stub {
-			w.unqueue(d)
+			w.Unqueue(d)
 			w.consider(v, nil)
-		} else if w.current.Has(d) || w.large.Has(d) {
+		} else if w.Current.Has(d) || w.Large.Has(d) {
 			w.noteAge(v)
 		}
 	}
-	if len(w.unchecked) > 0 || w.fetcher.Walkable() {
+	if len(w.Unchecked) > 0 || w.fetcher.Walkable() {
 		w.sweepSoon()
 	} else if w.checking() {
 		w.sweepWithin(50 * time.Millisecond) // it waits for a peer
@@ -334,7 +314,7 @@ func (w *wants) tick() {
 // no longer count.
 func (w *wants) flowEnded(f *flow) {
 	w.fetcher.RemoveSource(f.source)
-	w.stopExpecting(f.promises)
+	w.giveUp(f.promises)
 	if w.endedAt == nil {
 		w.endedAt = map[circle.DeviceID]time.Time{}
 	}
@@ -354,12 +334,12 @@ func (w *wants) recount() {
 
 // short reports whether current files are missing for want of space.
 func (w *wants) short() bool {
-	return w.r.space.KnownFull() || len(w.unfit.Minus(w.r.archive.tree.Past)) > 0
+	return w.r.space.KnownFull() || len(w.Unfit.Minus(w.r.archive.tree.Past)) > 0
 }
 
 // retryUnfit is called when the disk has more room than it had.
 func (w *wants) retryUnfit() {
-	w.current, w.unfit = w.current.Union(w.unfit), nil
+	w.Current, w.Unfit = w.Current.Union(w.Unfit), nil
 	w.poke()
 }
 
@@ -415,11 +395,7 @@ func (w *wants) requeue(dots causal.Set) {
 	if dots = dots.Minus(w.fetcher.Dots()).Minus(w.r.fence.Leaving()); len(dots) == 0 {
 		return
 	}
-	w.history.RemoveAll(dots)
-	w.unfit.RemoveAll(dots)
-	w.large.RemoveAll(dots)
-	w.current.AddAll(dots)
-	w.unchecked.AddAll(dots)
+	w.Reset(dots)
 	w.sweepSoon()
 	w.poke()
 }
