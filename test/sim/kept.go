@@ -170,7 +170,9 @@ func (e *ending) namedAgain(s *save, old folder.Entry) bool {
 		// A copy that has been given its file's name is a copy again if a later save takes that and replaces something else.
 		displaces := old.ConflictOf == s.path && other.path == s.path && other.text != nil && other.text != s.text && other.at > s.at &&
 			!slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool { return gone.Content == old.Content })
-		return other != s && (displaces || other.source != nil && other.source.File == old.File || other.at > s.at && other.mayReturn(old.File))
+		// A change of mode gives no name, and a device has heard of its own earlier changes.
+		rival := other.source != nil && other.source.File == old.File && other.what != "chmod" && (other.by != s.by || other.at > s.at)
+		return other != s && (displaces || rival || other.at > s.at && other.mayReturn(old.File))
 	})
 	if again {
 		e.excused(renamedTwice)

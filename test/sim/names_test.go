@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"lockbox/internal/rules/folder"
@@ -99,6 +100,21 @@ func TestEditedVersionMayBeRepeatedOnlyForItsNames(t *testing.T) {
 		r.final = []folder.Entry{link}
 		if problem := r.checkGone(s, r.report); (problem == nil) != (back == "as a link") {
 			t.Errorf("back %s: %v", back, problem)
+		}
+	}
+}
+
+func TestRenameMayBeUndoneOnlyByAChangeOfNamesThatItHadNotSeen(t *testing.T) {
+	for other, excused := range map[string]bool{"another's link": true, "another's chmod": false, "its own earlier link": false} {
+		r := newRecord()
+		rival, _ := r.add(other[strings.LastIndexByte(other, ' ')+1:], "other", r.saved.text)
+		if rival.source = &r.report; strings.HasPrefix(other, "another") {
+			rival.by = r.b
+		}
+		s, _ := r.rename(r.report, "moved")
+		r.final = []folder.Entry{r.report}
+		if problem := r.checkGone(s, r.report); (problem == nil) != excused {
+			t.Errorf("after %s: %v", other, problem)
 		}
 	}
 }
