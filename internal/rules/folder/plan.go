@@ -236,7 +236,7 @@ func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version, parts bo
 	m, victims = first.meta, slices.Clone(first.bodies)
 	p.Replaced = append(p.Replaced, first.id())
 	if to := n.link(); first.at.Name == to.Name || first.whole {
-		if victims = append(victims, first.tweaks...); first.at.Name != to.Name {
+		if victims = append(victims, p.ownTweaks(first)...); first.at.Name != to.Name {
 			first.rename(&m, to)
 		}
 	} else {
@@ -252,6 +252,17 @@ func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version, parts bo
 		victims = append(victims, p.unlink(&old.parts[1+i])...)
 	}
 	return m, victims, parts
+}
+
+// ownTweaks leaves out the moves and touches that give another side of a linked file its ranks.
+func (p *Plan) ownTweaks(f *part) []*Version {
+	if f.whole || f.meta.extra().Links == nil {
+		return f.tweaks
+	}
+	sides := p.sidesOf(f)
+	return slices.DeleteFunc(slices.Clone(f.tweaks), func(v *Version) bool {
+		return v.body() != f.meta.body() && slices.ContainsFunc(sides, func(side part) bool { return side.face.Dot == v.Dot })
+	})
 }
 
 func (p *part) id() VersionID {

@@ -399,7 +399,11 @@ func TestUndoOfRandomChanges(t *testing.T) {
 }
 
 func TestHonestDevicesInAnyOrder(t *testing.T) {
+	all := []uint64{5842} // An edit replaces the move that keeps another side a copy.
 	for seed := range uint64(*seeds) {
+		all = append(all, seed)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 1))
 			devices := []*device{newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")}
