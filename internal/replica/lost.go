@@ -63,7 +63,7 @@ func (l *losses) vainRescues() causal.Set {
 // and those whose file has left the folder.
 func (l *losses) tweaks(among causal.Set) (founded, undecided, orphaned causal.Set) {
 	a := &l.r.archive
-	for v := range a.tree.Each(among.Minus(a.tree.Files)) {
+	for v := range a.tree.Each(among) {
 		if !v.Provisional || v.Kind == folder.Stub {
 			continue
 		}

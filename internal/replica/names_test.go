@@ -105,6 +105,9 @@ func TestRenameRescuesAFileThatOneMemberStillHas(t *testing.T) {
 	w.connectAll()
 	w.run(10 * lossDelay)
 	n[0].wantFile("g", data)
+	if absent := n[2].Status().Absent; absent != 1 {
+		t.Errorf("the cache says that it lacks %d files", absent)
+	}
 
 	// From now on it is a file like any other, whose loss must not pass in silence.
 	n[0].erase("store/chunks")

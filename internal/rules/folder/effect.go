@@ -211,7 +211,14 @@ func (t *Tree) standing(before, entering heads) heads {
 // before, under the names from.
 func (t *Tree) changeFile(id FileID, old []claim, before heads, from []Link, entering heads) {
 	after := t.standing(before, entering)
-	claims, to := claimsOf(after), after.names()
+	claims, to, bodies := claimsOf(after), after.names(), after.bodies()
+	for _, v := range after {
+		if v.Role == Move && v.Kind.hasBody() && bodies[0].Role == Move {
+			t.Files.Add(v.Dot)
+		} else if v.Role == Move {
+			t.Files.Remove(v.Dot)
+		}
+	}
 	t.putClaims(key(fileRows, id[:]), claims)
 	for _, l := range to {
 		t.reclaim(l, id, old, claims)

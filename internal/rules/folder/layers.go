@@ -15,7 +15,8 @@ type records struct {
 	Waiting, Shown, Past, Stubs causal.Set
 	// Strikes has the stubs that never had a body.
 	Strikes causal.Set
-	// Files has the shown edits of files and links.
+	// Files has the shown versions that give files and links their bytes: the edits, and the moves
+	// of a file that has none.
 	Files causal.Set
 
 	// Waivers has the strikes that are waivers, until the owner removes them.
