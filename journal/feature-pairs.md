@@ -73,13 +73,13 @@ Both now say what they leave out, as do offboarding and the eviction of a list.
 
 | | |
 |---|---|
-| a | An undo on a cache that repeats before its first versions are synced writes them twice. They show as one file. And "Nothing is left to undo" can only speak for the history that the device has: a purged deletion leaves no name. It now says so. |
+| a | An undo on a cache that repeats before its first versions are synced writes them twice. They show as one file. And "Nothing is left to undo" can only speak for the history that the device has: a purged deletion leaves no name. It now says so. The first is fixed: it waits for the versions that it has written. |
 | b | A cache that was evicted, and joins again, loses an unsent rename of a file whose content it lacks. The file keeps its old name. [Fixed](file-identity.md#links-of-a-returning-device). |
 | c | `history PATH` and the page of deleted files do not list a dropped name. `history --purge DIR` misses a linked file whose first name is outside, and says "0 versions". [Fixed](file-identity.md#history-under-a-further-name). |
-| d | Between joining again and meeting a member, `export` gives none of the old files, and fails saying so. They return with the first meeting. |
-| e | A pinned directory is marked "pinned" while its files have yet to arrive. The page says above it how many. |
-| f | While an ignored file has the name of a deleted synced one, the page lists that as deleted, but its history shows only the ignored file. |
-| g | A list of files that is open in the browser stays there after a lock, until the next click. |
+| d | Between joining again and meeting a member, `export` gives none of the old files, and fails saying so. They return with the first meeting. Fixed: `export` brings them back in memory. |
+| e | A pinned directory is marked "pinned" while its files have yet to arrive. The page says above it how many. Fixed: it is "awaited" until then. |
+| f | While an ignored file has the name of a deleted synced one, the page lists that as deleted, but its history shows only the ignored file. Fixed: the synced versions follow, and can be restored. |
+| g | A list of files that is open in the browser stays there after a lock, until the next click. Fixed: each page asks every two seconds whether the device is unlocked. |
 | | An upgrade from 0.1.1 checks no room, and needs none: 20,000 files opened with no byte free, also after a kill, and the unsynced one reached a peer. `TestAHomeOfFormat2UpgradesOnAFullDisk` keeps that so for four homes. |
 | | Under `--upload-limit 300KB`, frames of over a megabyte made `put --timeout 3s` give up in the middle of a transfer. |
 | | After `rm -r x/x` and then `rm x`, the peer wrote the empty `x` again in 5 to 11% of the runs of one seed of `TestTwoSidesActAsOneDirectory`. Fixed. To save work, a bulk deletion was left out of the order of changes when nothing was pending. So `rm x` did not follow it, overtook it on the urgent lane, and the peer revived `x` for its child. With that exception gone, 90 runs of 90 pass. |

@@ -169,8 +169,59 @@ All three said that a replaced version or an old name was back. I suspected the 
 The first now passes only for a move with other bytes, after a save that took no name. The second passes only if the renamer's count of moves shows that it had not heard.
 Both have doctored records in `test/sim/names_test.go`, and each seed passes on its own commit with only the check changed.
 
+## A rename that comes too late
+
+A rename rescues a file that is deleted apart, and needs no content. If every holder had let the bytes go by then, the file was listed and unreadable for good.
+
+| Option | Why not |
+|---|---|
+| A rename made without the bytes rescues nothing. | `mv d/f e` on a cache would lose to `rm -r d` in the usual case too, in which history still has the bytes. |
+| It needs its bytes, as the rename of an unsynced file does. | Two caches could no longer sync a rename. And a renamer that had the bytes may be lost. |
+| Strike any such move that nobody holds. | A rescued file that loses every copy a year later would go in silence. |
+| **Strike it if nobody has held it since it became a rescue, once every member has its header and has said so.** | Chosen. The note is kept among the chores, so no format changed. |
+
+A device that joins, or rebuilds its index, notes each rescue anew. So a rescued file that has lost every copy just then does go to history.
+
+Trying this on real processes showed that a rescued file was not among the tree's files at all. A cache said that it had "all of them", and no warning of a last copy could name it.
+
+## The original comes after its copy
+
+A device that joins again brings back what the members in reach have never had. If a member that was away then passed on the original, there were two files with the same bytes. They showed as one
+until an edit, which left stale conflict copies, under each name of a linked file. Seed 1080 on fefc700 looked like a fault of links, but a file with one name had it too.
+
+| Option | Why not |
+|---|---|
+| Bring nothing back until every member has answered. | A laptop in a drawer would keep a user's own files from them. |
+| Make the copy an echo. | An echo must replace its original, and a header cannot name one that is not in the log. |
+| Look for a copy as each version arrives. | A search of the index for every file of an import. |
+| **Look only if the version is no later than one of its author's that has been brought back.** | Chosen. It takes one row in the index for each such author. |
+
+The first version left a deleted file alive, with older bytes, by way of the link that had come back with it. That link now goes too.
+
+## Saving under a copy's name
+
+One node served all the names of a file, and the mount saved by whichever the kernel had met first. Preferring a name under which the file is the original would not do, since both names may be copies.
+Each name of a copy now has its own node.
+
+## The allowances, read again
+
+`randomStep` holds each change to what it would do to a disk. Its allowances had been read only by their author.
+
+| Allowance | Verdict |
+|---|---|
+| Files with the same bytes become one under a name | Sound. |
+| While any copy is linked, any copy may get a new tag | Too wide. **Narrowed** to the copies of the very file and bytes that are changed. |
+| An edit of a linked file may add any copies that have its old or new bytes | Too wide. **Narrowed** to one beside each name at which another file showed as one with it. |
+| A rename that plans nothing was of two names of one file | It passed any rename that did nothing. The test now decides that itself. |
+| In the simulator, any other change to a file excuses a rename that is undone | Too wide. A change of mode no longer does, nor the renamer's own earlier change. 7,000 schedules pass. |
+
+The narrower forms needed two more cases in 2,500 seeds, and hid no fault. Running 8,000 seeds, and 15,000 of the undo test, found six that the old forms fail too. In one, an edit replaced the move that
+gave the other side of a linked file its rank, so that side took a name from a third file. That and three others are fixed.
+
 ## Open
 
 - If a returning device last restored a linked file, its links name the origin of the restored bytes. So an undo of that author, and not of the linker, would find them. This was read in the code, and not tested.
-- A linked file can be the original under one name and a copy under another. The kernel does not say by which name a file was opened, so the mount may save it by the copy's, which then becomes a real name. No bytes are lost.
 - The event that tells watchers of a replaced inode clears its link count in the kernel. An `ln` that stalls for over 20 ms between its lookup and its link, across a remote edit, could then fail with `ENOENT`. It was seen only through `/proc/self/fd`.
+- A copy that has been brought back stays if its original is known only through a checkpoint.
+- Restoring a directory leaves out the conflict copy of a linked file that lives on elsewhere. It is still in history.
+- `TestUndoOfRandomChanges` fails seeds 3977 and 13215 of 15,000. In the first a copy does not come back after the thief has renamed its file. In the second a mode does not: a touch that outlives its file's edit has no name, and so is not kept as history.

@@ -269,13 +269,9 @@ And a change that shows by a firm mark is called saved a moment before that mark
 
 Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have not been run.
 
-- The files of one import have no order among themselves.
-- A device that joins again can bring back a linked file twice, as links and as a copy, if the members in reach have never had its bytes (seed 1080 on fefc700). The copy stays when the original arrives.
-  See [Three more seeds](file-identity.md#three-more-seeds).
 - Content that comes with another version is noticed only some seconds later, and only if no member is known to hold it or one in reach offers it. Until then its copy is not counted.
 - A backup that is restored, and is not found to be old, has no doubt of absent names. It can deny a large synced save whose mark the other holder has lost in a power cut, until that has come.
 - A refilled device that has no room for a waiting save stops doubting its name.
-- A rename made on a device that lacks the content survives a deletion made apart. If the holders have let the file go by then, it is listed and unreadable until it is deleted again.
 
 ## The sweep of 0.2.0
 

@@ -106,3 +106,21 @@ dropped history, and gave a conflict copy the name of a deleted file. A founder 
 it now copies the versions with their links, oldest first. The copies are all made within moments, which thinning would
 take for a burst, so each is marked as carried. The enrolment cannot be carried: its key founds circles in the user's
 name, so no home keeps it. The command asks for the file again, or for `--no-enrol`.
+
+## The order of history
+
+History was listed in the order of arrival, which the log makes causal. A checkpoint's versions come from any member at any time, and so does an envelope that was damaged. The outside check saw a plain `restore`
+go back too far on a device whose content had been erased, and the erasure was suspected. A new check of the simulator failed 7 schedules in 1,200, and the six that were traced were all of late arrival.
+
+Reading for this found worse. A version that came after its successor did not learn what had replaced it. An undo on a new device would then remove a thief's edit and bring nothing back.
+The successor now leaves a row for it, which goes when that successor is forgotten.
+
+A version now comes after those that it is known to replace. Where the versions between two are gone, only dates are left, and the question was which versions should go by theirs.
+
+| Goes by its date | Result |
+|---|---|
+| What a checkpoint covers, if it was replaced in the instant that it came | 4 of 1,500 schedules failed. An order that had been right was spoilt by a wrong clock. |
+| What came after its replacer | 1 in 3,000. A forgotten version can come again, ahead of a rival's edit of it. |
+| **What was known to be replaced before it came** | Chosen. None of 13,000. |
+
+The last two figures are from a check that asks less than the first: where any clock is wrong, it holds only direct replacements to their order. Across a gap, a wrong clock can still misplace a version that came late.

@@ -531,7 +531,7 @@ version of a lost file. Then the seeds were played again, and lost files were fo
 | Seed | Whose | Cause | State |
 |---|---|---|---|
 | 2004 | The check's, by its kind | In forced runs, the survivor had the missing edits whole in its history. The audit had passed over them: it deleted a lost conflict copy, or would have restored a present one, which history lists first. | It now runs a plain `restore`. What a lost save replaced counts as kept only if a member has read it back. Reading for this also found 2822b54. |
-| 2037 | The product's | It came again at once. A device that joined again brought back a linked file as a file of its own, with names that were taken. One name's copy then became a real name. The first diagnosis overlooked the rejoin. | A link now comes back as a link (7bd949f), and the seed passed once. That the mount can save under a copy's name, and so make it real, is **open**. |
+| 2037 | The product's | It came again at once. A device that joined again brought back a linked file as a file of its own, with names that were taken. One name's copy then became a real name. The first diagnosis overlooked the rejoin. | A link now comes back as a link (7bd949f), and the seed passed once. The mount could also save under a copy's name, and so make it real. That is [fixed](file-identity.md#saving-under-a-copys-name). |
 | 2026, 2044 | Not repeated | Neither `verify` failure came again. | 97cba9c covers the second. The check no longer waits for `verify` to pass. |
 | 510 | The product's | It came again. A device that is far behind answers at once for what it has just saved, and a conversion writes every file. Format 3 backups are not converted, which is why forty reads of them had been right. | Fixed by fc82846. |
 | 2044, 2004 and 2010, forced | The product's | With files that had no copy, `sync --wait all` rightly blocked, and then succeeded. The first guess, a waiver from an old disk, was only read from the code. The recorded times showed that each `sync` ended in the 2 ms in which a session moved between TCP and QUIC. | Fixed by 4fbd32e. It now fails by itself, and names the files. |
@@ -558,7 +558,7 @@ All five failures were put down to the check.
 | 6007, 6012 | The judge took the audit's own restore for a replaced version that had come back. | The record now names the restored version. Both records pass once it is filled in by hand. |
 | 6031 | Both holders of a file lost their disks as a third device renamed it. The rename was called synced, the audit deleted the lost file, and the judge held that its new name had to last. | Fixed in the judge, with seed 40001. |
 
-Seed 6007 also showed a fault that no rule judges, and that is **open**. On a device whose content had been erased, history listed one version ahead of its readable descendants, so a plain `restore` went back too far. The later ones were still there.
+Seed 6007 also showed a fault that no rule judges. On a device whose content had been erased, history listed one version ahead of its readable descendants, so a plain `restore` went back too far. The later ones were still there. [Such faults are fixed](history.md#the-order-of-history), though that seed was not played again.
 
 ### A rename of a lost file
 
