@@ -35,6 +35,7 @@ func (t *records) byAge(versions []*Version) []*Version {
 		if v.cameLate() {
 			next := t.heir(v)
 			list[i].date, under[next] = v.Time, append(under[next], v.Dot)
+			under[v.Dot] = t.throughStubs(under[v.Dot])
 		}
 	}
 	slices.SortStableFunc(list, func(a, b dated) int { return cmp.Compare(a.date, b.date) })
@@ -68,6 +69,18 @@ func (t *records) heir(v *Version) causal.Dot {
 		v = next
 	}
 	return v.by.Dot
+}
+
+// throughStubs adds to some versions those that the stubs among them have replaced, and so on.
+func (t *records) throughStubs(dots []causal.Dot) []causal.Dot {
+	for i := 0; i < min(len(dots), maxTrail); i++ {
+		if stub := t.Get(dots[i]); stub != nil && stub.Kind == Stub {
+			for _, ref := range stub.Replaces {
+				dots = append(dots, ref.Dot)
+			}
+		}
+	}
+	return dots
 }
 
 // newest returns the last by age of some versions, of which there must be one.

@@ -81,3 +81,22 @@ func TestForgottenVersionThatComesAgainIsStillOld(t *testing.T) {
 	fresh.pull(b)
 	fresh.wantHistory("f", "2", "apart", "1", "old")
 }
+
+// The device's own edit is the newest, and all that came after it seemed to be as new.
+func TestLateVersionIsNewerThanWhatItReplacedByWayOfAStub(t *testing.T) {
+	a, b := pair(t, "f")
+	a.wait(time.Minute)
+	a.put("f", "first")
+	known := len(a.log)
+	for _, text := range []string{"stub", "late", "last"} {
+		a.wait(time.Minute)
+		a.put("f", text)
+	}
+	b.wait(time.Hour)
+	b.put("f", "apart")
+	b.receive(a.log[known-1])
+	b.hooks.Forgotten = a.Past.Has
+	b.receive(Version{Header: a.log[known].Header})
+	b.pull(a)
+	b.wantHistory("f", "apart", "last", "late", "first", "old")
+}
