@@ -14,6 +14,8 @@ const (
 	renamedTwice excuse = "renamed by another save too"
 	// The renamed side of a conflict has become a file of its own. An edit made apart is all that is left, under its own name.
 	renamedSideSetApart excuse = "renamed, and then set apart as another file"
+	// An edit was renamed, and the file deleted on a device that lacked the edit. That survives, under the name that it was made at.
+	outlivedItsRename excuse = "renamed, and then deleted without the edit"
 	// A file is listed with no content, since each device that held it has lost it.
 	lostWithItsHolders excuse = "lost with all that held it"
 	// A rename or an undo has kept a file listed, whose holders had let it go as deleted or replaced.

@@ -173,6 +173,8 @@ var doctorings = []doctoring{
 	{renamedSideSetApart, "another edit has the rename", renamedAndSetApart(func(r *record, again folder.Entry) {
 		r.headers.enter(r.b, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: again.Version.Replaces}, Meta: r.report.Meta})
 	})},
+	{outlivedItsRename, "the deletion showed the edit", deletedWithoutAnEdit(func(deletion *save, edited folder.Entry) { deletion.replaces[0].Content = edited.Content })},
+	{outlivedItsRename, "the deletion left the rename alone", deletedWithoutAnEdit(func(deletion *save, _ folder.Entry) { deletion.versions = nil })},
 	{lostWithItsHolders, "a holder lost its disk before it had the text", func(r *record, explained bool) excuse {
 		if r.a.lostAt, r.b.lostAt = r.tick(), 1; explained {
 			r.b.lostAt = r.tick()
@@ -304,6 +306,23 @@ func renamedAndSetApart(spoil func(r *record, again folder.Entry)) func(*record,
 			spoil(r, again)
 		}
 		return r.whyNotVacated(s)
+	}
+}
+
+// deletedWithoutAnEdit has the report edited and renamed, and then deleted as it was before the edit.
+func deletedWithoutAnEdit(spoil func(deletion *save, edited folder.Entry)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, edited := r.put("report", r.report)
+		s, moved := r.rename(edited, "moved")
+		moved.Content = r.report.Content
+		deletion, _ := r.add("remove", "moved", nil, moved)
+		if r.final = []folder.Entry{edited}; !explained {
+			spoil(deletion, edited)
+		}
+		if r.checkGone(s, edited) != nil {
+			return "fails"
+		}
+		return r.used[0]
 	}
 }
 

@@ -118,7 +118,7 @@ func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
 func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 	for _, f := range e.final {
 		switch {
-		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old):
+		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old) && !e.deletedUnseen(s, old):
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
 		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || onlyNames(f, s, old) || e.broughtBack(f) || s.holders == nil):
@@ -162,6 +162,23 @@ func (e *ending) broughtBack(f folder.Entry) bool {
 	return slices.ContainsFunc(e.saves, func(s *save) bool {
 		return slices.Contains(s.brings, e.textOf(f)) || s.versions.Has(f.Dot)
 	})
+}
+
+// deletedUnseen reports whether a user has deleted the file under the name that s gave it, while
+// it showed other bytes than those that s renamed.
+func (e *ending) deletedUnseen(s *save, old folder.Entry) bool {
+	unseen := slices.ContainsFunc(e.saves, func(other *save) bool {
+		var struck causal.Set
+		for dot := range other.versions.All() {
+			struck.AddAll(e.headers.under(dot))
+		}
+		return other.text == nil && len(struck.Intersect(s.versions)) > 0 && !struck.Has(old.Dot) &&
+			slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool { return gone.File == old.File && gone.Content != old.Content })
+	})
+	if unseen {
+		e.excused(outlivedItsRename)
+	}
+	return unseen
 }
 
 // namedAgain reports whether another save has changed the names of a file that s did.
