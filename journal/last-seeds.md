@@ -19,6 +19,7 @@ Each fault of the product has a test that fails without its fix, and each change
 | 400130179 on a25fbec, "rename is undone" | An edit that settles a tie between two renames added 1 to the count of moves, as a rename does. It then beat a later rename that was made apart. | A change of names adds 2. |
 | 7307057 on 9b10874, "sync never returns" | The cut of a torn save was left out of a `sync` only if it showed. | It is left out anyway. |
 | 910552 of the folder's simulation | A power cut during a device's first save left no pack, which looks like an erasure. The torn file was listed for some seconds. | A lone device goes by its marks. |
+| 700573 of the folder's simulation | A device was offline, and served an earlier version of a file. A `put` with no base replaced the successor, which nobody there had seen. | It takes the version that stands in for its base, so both survive. |
 | A reading | A save that had been withdrawn with its chain stayed history if a checkpoint brought the chain back. The test for that showed that a mere restart did the same. | It comes back however the frontier regains it. |
 
 Two other ways to close the second window were weighed. Holding back a peer's versions during the write would let a pull end with its answer still parked. A record in the segments, at the point where the checkpoint

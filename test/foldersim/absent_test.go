@@ -91,7 +91,7 @@ func (s *marking) rest() {
 	}
 }
 
-func (s *marking) noise(size int) []byte {
+func (s *schedule) noise(size int) []byte {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", s.Uint64()))).Read(data) // It never fails.
 	return data

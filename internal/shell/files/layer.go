@@ -211,7 +211,8 @@ func (l *layer) pinExisting(t *folder.Tree, lease *replica.Lease, path string) (
 
 // put plans a write that began when old was at path. With no Base, it replaces
 // this device's own later writes, as a local disk would, but not a version that
-// came from another device meanwhile, which nobody here has seen.
+// came from another device meanwhile, which nobody here has seen. Nor has anyone seen
+// one for which an earlier version stands in.
 func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, choose Chooser) error {
 	var now *Entry
 	if choose != nil || w.Base == nil {
@@ -222,8 +223,13 @@ func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, cho
 	if choose != nil && !choose.adjust(now, &w) {
 		return nil
 	}
-	if w.Base == nil && now != nil && now.ID != old.ID && now.Author != l.r.Self() {
-		w.Base = old
+	if w.Base == nil && now != nil && now.Author != l.r.Self() {
+		seen := *now
+		if l.r.Earlier(&seen); now.ID != old.ID {
+			w.Base = old
+		} else if seen.ID != now.ID {
+			w.Base = &seen
+		}
 	}
 	// Bytes that a cache has dropped were sealed anew, having nothing to share chunks with.
 	// With fewer than two copies elsewhere, they may be a repair.
