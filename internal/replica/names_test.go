@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 )
 
@@ -116,5 +117,33 @@ func TestRenameRescuesAFileThatOneMemberStillHas(t *testing.T) {
 	w.run(10 * lossDelay)
 	for _, d := range n {
 		d.wantNames(1)
+	}
+}
+
+func TestCacheKnowsWhoHoldsACopyThatItHasSetApart(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache")
+	cache := n[2]
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.isolate(n[0])
+	n[0].put("f", random(1))
+	w.connectAll()
+	w.isolate(n[0])
+	w.isolate(cache)
+	n[0].put("f", random(3<<20))
+	n[1].put("f", random(3<<20))
+	w.connect(n[0], n[1])
+	w.run(5 * time.Second)
+	w.connectAll()
+	w.run(5 * time.Second)
+	w.isolate(cache)
+	cache.move("f", "g")
+	w.run(time.Second)
+	if s := cache.Status(); s.Absent != 2 || s.Unheld+s.Unsynced > 0 || s.UnsyncedChanges == 0 {
+		t.Errorf("the status is %+v", s)
+	}
+	for _, e := range must.Get(cache.archive.tree.List("")) {
+		if holders := cache.Holders(e.Version); len(holders) != 2 {
+			t.Errorf("%s has %d copies", e.Path, len(holders))
+		}
 	}
 }

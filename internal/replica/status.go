@@ -104,6 +104,12 @@ func (r *Replica) Status() Status {
 	}
 	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.Leaving())
 	none, one := r.book.Count(absent)
+	for v := range a.tree.Each(causal.SetOf(none.Intersect(thin).Take(step)...)) {
+		if r.Holders(v) != nil { // Only the change is unsynced, and not the file's bytes.
+			none.Remove(v.Dot)
+			s.Unsynced--
+		}
+	}
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
 	unfit := absent.Intersect(r.wants.Unfit)
 	s.Unfit, s.UnfitPaths = unfit.Len(), somePaths(a.tree, unfit)
@@ -145,10 +151,12 @@ func (r *Replica) Holders(v *folder.Version) []circle.DeviceID {
 		return nil
 	}
 	holders := r.book.Holders(v.Dot)
-	if len(holders) > 0 || v.Role == folder.Edit || v.Kind != folder.File {
+	if len(holders) > 0 || v.Kind != folder.File {
 		return holders
+	} else if v.Role == folder.Edit {
+		return r.book.Holders(v.Echoes())
 	}
-	// Nobody has a move or a touch that was made without the content, until it is synced.
+	// Nobody has a move, a touch or an echo that was made without the content, until it is synced.
 	for _, edit := range r.archive.tree.Siblings(&v.Meta) {
 		if edit.Role == folder.Edit && edit.Content == v.Content {
 			return r.book.Holders(edit.Dot)
