@@ -200,6 +200,7 @@ func TestNamesMadeApartAllSurvive(t *testing.T) {
 		{"ln f g", "mv g h", "put g", "f h"},
 		{"ln f g", "rm f", "ln g h, put h", "g h"},
 		{"ln f g, rm g", "ln f g", "mv f h", "g h"},
+		{"ln f g, put f", "mv f x", "mv g 0" + renamedOn(2*recentUnlinked), fmt.Sprint(2*recentUnlinked, " x")},
 		{"ln f g, put f", "rm g" + strings.Repeat(", mv f h, mv h f", 2*recentUnlinked), "put f", "f"},
 	} {
 		for _, lead := range []time.Duration{-time.Hour, time.Hour} {
@@ -336,4 +337,12 @@ func TestUndoSeesThroughAnEcho(t *testing.T) {
 		meet(a, b)
 		a.want("deleted=old", "edited=old")
 	}
+}
+
+// renamedOn returns the steps that rename 0 to 1, and so on up to last.
+func renamedOn(last int) (steps string) {
+	for i := range last {
+		steps += fmt.Sprint(", mv ", i, " ", i+1)
+	}
+	return steps
 }

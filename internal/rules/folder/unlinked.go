@@ -24,7 +24,7 @@ type Unlinked struct {
 
 const (
 	maxUnlinked = 2 * MaxLinks
-	// recentUnlinked is how many are remembered for the sake of versions that are yet to
+	// recentUnlinked is about how many are remembered for the sake of versions that are yet to
 	// arrive. One that arrives later still brings its name back.
 	recentUnlinked = 16
 )
@@ -99,14 +99,25 @@ func (p *part) relink(m *Meta, names []Link) {
 			standing[l.hash()] = true
 		}
 	}
-	for i, u := range m.extra().Unlinked {
-		if i < recentUnlinked || standing[u.Name] {
+	for _, l := range names {
+		standing[l.hash()] = true
+	}
+	for _, u := range m.extra().Unlinked {
+		if standing[u.Name] {
 			lost[u.Name] = u.Moves
 		}
 	}
 	for _, l := range old {
 		if !slices.Contains(names, l) {
 			lost[l.hash()] = m.Moves
+		}
+	}
+	// A list of recentUnlinked is taken to know of every earlier loss, even of one made apart.
+	// This one has all that matter to its names, so it stays shorter if it can.
+	short := len(lost) < recentUnlinked/2
+	for i, u := range m.extra().Unlinked {
+		if _, listed := lost[u.Name]; !listed && (short && len(lost) < recentUnlinked-1 || !short && i < recentUnlinked) {
+			lost[u.Name] = u.Moves
 		}
 	}
 	m.editExtra(func(x *Extra) { x.Unlinked = listUnlinked(lost) })
