@@ -46,7 +46,9 @@ A head that lacks a name may have removed it or never heard of it, and counts ca
 | A file that has had several names lists those that it has lost | Chosen. It costs 9 bytes a lost name, and other files nothing. |
 
 A link no longer counts as a move, and every name stays unless a head lists it as lost. The list keeps the names that a standing edit still
-has, and 16 more. So it errs only towards keeping: an edit from a device that has missed more than 16 renames brings an old name back.
+has, and some recent ones. So it errs only towards keeping: an edit from a device that has missed more than about 15 renames brings an old name back.
+A list of 16 counts as knowing of every earlier loss, even of one made apart. So a name came back if another was renamed 16 times meanwhile (outside seed 7055). To change that rule would
+have had releases disagree. A writer now keeps the entries of the names that the file has, and at most 15 in all, unless 8 or more must stay.
 
 `TestHonestDevicesInAnyOrder` with `-seeds 2500` failed two seeds before this change, and three after. In each, a file with several names is in
 conflict, and a change by one name makes it merge or swap places with a rival under another. No bytes are lost. The likely cause is that a file
@@ -197,6 +199,10 @@ until an edit, which left stale conflict copies, under each name of a linked fil
 | **Look only if the version is no later than one of its author's that has been brought back.** | Chosen. It takes one row in the index for each such author. |
 
 The first version left a deleted file alive, with older bytes, by way of the link that had come back with it. That link now goes too.
+
+## A copy that is set apart on a cache
+
+An offline cache that renames a file in conflict writes an echo of the copy, without its bytes. It then said both that nobody had them and that only it did. Until it is synced, an echo now has its original's holders.
 
 ## Saving under a copy's name
 
