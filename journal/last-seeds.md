@@ -45,7 +45,7 @@ Taking every free byte at each `Refill` was rejected. A deletion may not use the
 | 5 | A waiting version had named a victim that had yet to come. An echo of that victim left the note alone, so both showed. | The echo's note takes the place of one that has had no effect. |
 | 4 | A rename took one name from each side of a linked conflict. What was left of the file was worked out after the first, so a link outlived both and showed as the copy that had just been renamed. | It is worked out after the last. |
 | 1 | Only renames kept the two sides of a deleted file. An edit of one hid the other. | The other is set apart first. |
-| 1 | See [what is left](#what-is-left). | |
+| 1 | An edit of one side of a linked file replaced a move that stood for the other, which then changed places under another name. | That side keeps its place. |
 
 30,000 more, and as many of `TestUndoOfRandomChanges`, gave these.
 
@@ -68,6 +68,6 @@ Taking every free byte at each `Refill` was rejected. A deletion may not use the
 ## What is left
 
 - A program that takes every byte in the instant that it is freed, time after time, still drains the reserve. The device then stops at the next change of membership, and says why.
-- Ten of 30,000 histories of `TestHonestDevicesInAnyOrder` still fail, and no bytes are lost in them. In four, a change under one name of a linked file that is in conflict makes two sides change places under another.
-  In the one that was traced (5842), the change replaced a move that had stood for the other side. In the other six a linked copy is saved. From the one that was read (28120), those look like faults of the test's model.
+- Two of 30,000 histories of `TestHonestDevicesInAnyOrder` still fail (17452 and 29493), and have not been traced. A change under one name of a linked file that is in conflict makes two sides change places under another. No bytes are lost.
+- In seed 931931 of the folder's simulation, on 90b3ba8, a placeholder left the folder during an unrelated call. It has not been traced.
 - Two of 30,000 undos are not exact. A touch that a deletion left alone is tidied away as a stub, so the file returns without that change of mode (13215). And a partial undo, followed by a wider one, can leave a copy without one of its names (3977).
