@@ -12,7 +12,6 @@ import (
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/admin"
-	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/storage/identity"
 	"lockbox/test/hubtest"
 )
@@ -197,8 +196,7 @@ func TestDevicesSearchAndOverview(t *testing.T) {
 		o.Check(err)
 		own, err := o.Admin.Fleet.Devices(t.Context(), "Joanna Lee")
 		o.Check(err)
-		// Its last contact is its last heartbeat.
-		if away := own[0]; len(all) != 6 || !slices.Equal(all[:3], own) || away.Online || away.LastContact.After(left) || left.Sub(away.LastContact) > wire.Heartbeat ||
+		if away := own[0]; len(all) != 6 || !slices.Equal(all[:3], own) || away.Online || !away.LastContact.Equal(left) ||
 			away.SponsorName != "desk" || !own[1].Online || own[2].State != "evicted" {
 			t.Fatalf("got %+v of %+v", own, all)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -146,7 +147,8 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	if refusal := s.admit(ctx, d, verdict); refusal != nil {
 		return refusal
 	}
-	// Only a message is a contact. A connection can outlast its device, and be closed by its kernel.
+	// A message is a contact, and so is a member's hanging up. The hub's own wait is none, and nor
+	// is what answers a removal, which may be the kernel of a device that has died.
 	heard := d.room.contactNow(device)
 	defer func() { d.room.touch(heard) }()
 	defer d.room.leave(d)
@@ -171,9 +173,10 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 			d.room.touch(heard)
 		}
 		call, m, err := c.Read()
-		if err != nil {
-			return nil
-		} else if heard = d.room.contactNow(device); allowance.Wait(ctx) != nil {
+		if err == nil || d.seated.Load() && !errors.Is(err, os.ErrDeadlineExceeded) {
+			heard = d.room.contactNow(device)
+		}
+		if err != nil || allowance.Wait(ctx) != nil {
 			return nil
 		}
 		if refusal := cmp.Or(s.handle(ctx, d, call, m), s.barred(d)); refusal != nil {
