@@ -152,6 +152,26 @@ It now asks the members for each rules file above a new one, with the lookup tha
 saved on the mount in 24 ms, and one under new rules waited 29 s and was ignored. At first it also waited for members that were connected and not yet cleared to talk. That held a save for
 all of the patience that keeps it from a thief, and three tests of eviction failed.
 
+## Why it does not shrink
+
+Coverage shows what runs, and not what is needed. So ten mechanisms were taken out, one at a time, and the tests of `files` and 400 or more schedules run without each.
+
+| Without | Result |
+|---|---|
+| Aligning after a private change; watching for a deleted directory's return | Ignored files are in no listing. |
+| Making a stray mirror plain; reviving a mirror that is moved | They are drawn to another place. |
+| Remembering a vacated name by its directory; the rule for a deleted project | They are sent. |
+| Forgetting a vacated name at `unignore` | No test failed. But the next save by git would stop the file's syncing, so it has one now. |
+| Noticing a hand-over that a crash cut short | None failed. The file would be left twice. |
+| Making a mirror plain as it is set aside | None failed, since it is then a stray. That is two lines, and acts one pass sooner. |
+| The short cut for directories that only the private side has | None failed. **Deleted**: it was a second copy of the choice of a side, for 37 µs of the 1.5 ms that a file of `npm ci` takes. |
+
+A move between the sides and `unignore` share their last three steps. Written once, they came out longer, so they stay as they are.
+Being a fact decides when a file changes sides. Nearly all the code is for showing two trees as one, which it does not touch. With gaps, the package has 2,670 lines.
+
+The larger runs found one more fault. A private directory that is made where a mirror once was gets its id, and nothing watched for the shared directory of that id. When a concurrent move
+brought that back, its ignored files were in no listing. It is now watched as an orphan is.
+
 ## Still open
 
 Both are files that are written under a name which no rule on the device covers yet.

@@ -246,3 +246,15 @@ func TestRulesHoldWhileAnEditorSavesThem(t *testing.T) {
 		t.Errorf("the devices have %q and %q", a.tree(), b.tree())
 	}
 }
+
+func TestFileThatWasJustUnignoredStaysSyncedThroughASave(t *testing.T) {
+	a, b := pair(t, "notes\n")
+	save := func(text string) { a.program().rm("notes"); a.program().put("notes", text) }
+	a.put("notes", "1")
+	save("2")
+	a.put(ignore.FileName, "")
+	a.unignore("notes")
+	save("3")
+	agree(a, b)
+	b.shows("notes=3")
+}

@@ -1,7 +1,6 @@
 package ignored
 
 import (
-	"path"
 	"slices"
 
 	"lockbox/internal/rules/folder"
@@ -30,20 +29,6 @@ func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
 	return Place{on, dir}
 }
 
-// onlyPrivate returns the path of a directory in and below which the shared side has nothing.
-// A build that works there need not have its paths followed from the root on both sides.
-func (s *Store) onlyPrivate(dir folder.DirID) (at string, only bool) {
-	if _, mirror := s.mirrors.other(dir, Private); !mirror && s.Private() != nil {
-		_ = s.sides.view(func(t trees) error { // The call that follows reports a failure.
-			if only = t.private.Lists(dir) && !t.shared.Lists(dir) && s.sides.shared.Doubt(nil) == nil; only {
-				at, _, _ = t.private.DirPath(dir)
-			}
-			return nil
-		})
-	}
-	return at, only
-}
-
 // Holder returns the side that has name, which is the shared one if neither does. That
 // holds until done is called.
 func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
@@ -51,9 +36,6 @@ func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
 		return Place{Shared, dir}, func() {}
 	}
 	done = s.enter()
-	if _, only := s.onlyPrivate(dir); only {
-		return Place{Private, dir}, done
-	}
 	at, _ := s.sides.find(dir, name) // The shared side reports a bad path.
 	if IsMirror(&at.private) && s.sides.doubt(at.path) != nil {
 		return s.place(Shared, dir, &at), done // The shared directory may have yet to arrive.
@@ -145,42 +127,21 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 	return orphaned, stranded
 }
 
-// choose returns the side that takes a write, and the spot unless it was not needed.
-func (s *Store) choose(dir folder.DirID, name string, to Intent) (Side, *spot, error) {
-	if base, only := s.onlyPrivate(dir); only && !s.sides.knows(to.Base) && s.rules.gaps.all() == nil {
-		if to.Begun == Private {
-			return Private, nil, nil
-		}
-		whole := path.Join(base, name)
-		if rules, err := s.rules.arrived(parentOf(whole)); err == nil && rules.gap == nil && rules.Cover(whole, to.Dir) {
-			return Private, nil, nil
-		}
-	}
-	at, err := s.sides.find(dir, name)
-	if err != nil {
-		return Shared, nil, err
-	}
-	on, err := s.sideFor(&at, to)
-	return on, &at, err
-}
-
 // Guess returns the place that would take a write now.
 func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 	if s.idle() {
 		return Place{Shared, dir}, nil
 	}
 	defer s.enter()()
-	on, at, err := s.choose(dir, name, to)
-	if at == nil {
-		return Place{on, dir}, nil // The write reports a bad path.
-	} else if err != nil {
-		return Place{}, err
-	} else if on == Private {
-		if _, err := s.OpenPrivate(); err != nil {
-			return Place{}, err
-		}
+	at, err := s.sides.find(dir, name)
+	if err != nil {
+		return Place{Shared, dir}, nil //nolint:nilerr // The write reports a bad path.
 	}
-	return s.place(on, dir, at), nil
+	on, err := s.sideFor(&at, to)
+	if err == nil {
+		err = s.makeWay(on, "")
+	}
+	return s.place(on, dir, &at), err
 }
 
 // Write calls write with the place that is to take a change, once that has the parents.
@@ -189,15 +150,17 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 		return write(Place{Shared, dir})
 	}
 	defer s.enter()()
-	on, at, err := s.choose(dir, name, to)
+	at, err := s.sides.find(dir, name)
 	if err != nil {
 		return err
-	} else if at == nil {
-		return write(Place{on, dir})
+	}
+	on, err := s.sideFor(&at, to)
+	if err != nil {
+		return err
 	} else if err := s.makeWay(on, parentOf(at.path)); err != nil {
 		return err
 	}
-	err = write(s.place(on, dir, at))
+	err = write(s.place(on, dir, &at))
 	if err == nil && on == Private && !exists(&at.private) && s.rules.gaps.all() != nil {
 		if made, _ := s.sides.find(dir, name); exists(&made.private) { // If it is not held, it stays ignored.
 			s.rules.gaps.made(&made.private)
@@ -206,7 +169,7 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 	return err
 }
 
-// makeWay gives one side the directories down to dir that only the other has.
+// makeWay opens one side, and gives it the directories down to dir that only the other has.
 func (s *Store) makeWay(on Side, dir string) error {
 	if on == Private {
 		if _, err := s.OpenPrivate(); err != nil {
