@@ -16,6 +16,8 @@ const (
 	renamedSideSetApart excuse = "renamed, and then set apart as another file"
 	// An edit was renamed, and the file deleted on a device that lacked the edit. That survives, under the name that it was made at.
 	outlivedItsRename excuse = "renamed, and then deleted without the edit"
+	// A deletion of one side of a conflict left the file's touch or move, and a user has since brought those bytes back.
+	backUnderItsTouch excuse = "brought back under a touch that had stayed"
 	// A file is listed with no content, since each device that held it has lost it.
 	lostWithItsHolders excuse = "lost with all that held it"
 	// A rename or an undo has kept a file listed, whose holders had let it go as deleted or replaced.

@@ -175,6 +175,20 @@ var doctorings = []doctoring{
 	})},
 	{outlivedItsRename, "the deletion showed the edit", deletedWithoutAnEdit(func(deletion *save, edited folder.Entry) { deletion.replaces[0].Content = edited.Content })},
 	{outlivedItsRename, "the deletion left the rename alone", deletedWithoutAnEdit(func(deletion *save, _ folder.Entry) { deletion.versions = nil })},
+	{renamedSideSetApart, "what was set apart is the other side", func(r *record, explained bool) excuse {
+		_, apart := r.put("report")
+		s, moved := r.rename(r.report, "moved")
+		r.headers.enter(r.a, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: moved.Dot}}, Strike: true}})
+		_, again := r.add("link", "other", r.saved.text)
+		if again.Version.File[0]++; explained {
+			apart = r.report
+		}
+		again.Version.Replaces = []causal.Ref{{Dot: apart.Dot}}
+		r.headers.enter(r.a, again.Version)
+		return r.whyNotVacated(s)
+	}},
+	{backUnderItsTouch, "it is the edit itself that stands", deletedAndBroughtBack(func(r *record, _ *save) { r.report.Version.Role = folder.Edit })},
+	{backUnderItsTouch, "it was brought back before the deletion", deletedAndBroughtBack(func(_ *record, undo *save) { undo.at = 0 })},
 	{lostWithItsHolders, "a holder lost its disk before it had the text", func(r *record, explained bool) excuse {
 		if r.a.lostAt, r.b.lostAt = r.tick(), 1; explained {
 			r.b.lostAt = r.tick()
@@ -320,6 +334,22 @@ func deletedWithoutAnEdit(spoil func(deletion *save, edited folder.Entry)) func(
 			spoil(deletion, edited)
 		}
 		if r.checkGone(s, edited) != nil {
+			return "fails"
+		}
+		return r.used[0]
+	}
+}
+
+// deletedAndBroughtBack has the report show as a touch, both before its deletion and after an undo.
+func deletedAndBroughtBack(spoil func(r *record, undo *save)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		r.report.Version.Role = folder.Touch
+		s, _ := r.add("remove", "report", nil, r.report)
+		undo := &save{at: r.tick(), brings: []*text{r.saved.text}}
+		if r.saves = append(r.saves, undo); !explained {
+			spoil(r, undo)
+		}
+		if r.checkGone(s, r.report) != nil {
 			return "fails"
 		}
 		return r.used[0]

@@ -68,16 +68,19 @@ func (e *ending) checkVacated(s *save) *problem {
 // user's change has written it again as another.
 func (e *ending) setApart(s *save) bool {
 	var side, replaced, movedOut causal.Set
+	var renamed causal.Set // the edit stands beside its move
 	for dot, h := range e.headers {
 		if replaced.AddAll(h.victims()); h.file == s.source.File {
 			if s.versions.Has(dot) || len(e.headers.under(dot).Intersect(s.versions)) > 0 {
 				side.Add(dot)
+			} else if !h.empty && h.content == s.source.Content {
+				renamed.Add(dot)
 			}
 		} else if !h.Strike && slices.ContainsFunc(e.saves, func(other *save) bool { return other.versions.Has(dot) }) {
 			movedOut.AddAll(h.victims())
 		}
 	}
-	return replaced.Includes(side) && len(side.Intersect(movedOut)) > 0
+	return replaced.Includes(side) && len(side.Union(renamed).Intersect(movedOut)) > 0
 }
 
 // deletesNames counts the names of a file that s has deleted.

@@ -122,6 +122,10 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
 		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || onlyNames(f, s, old) || e.broughtBack(f) || s.holders == nil):
+		case old.Version.Role != folder.Edit && f.Dot == old.Dot && slices.ContainsFunc(e.saves, func(later *save) bool {
+			return later.at > s.at && slices.Contains(later.brings, e.textOf(f))
+		}):
+			e.excused(backUnderItsTouch)
 		case s.movesALostFile():
 			e.excused(replacedByALostFile)
 		default:
