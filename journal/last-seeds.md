@@ -20,6 +20,8 @@ Each fault of the product has a test that fails without its fix, and each change
 | 7307057 on 9b10874, "sync never returns" | The cut of a torn save was left out of a `sync` only if it showed. | It is left out anyway. |
 | 910552 of the folder's simulation | A power cut during a device's first save left no pack, which looks like an erasure. The torn file was listed for some seconds. | A lone device goes by its marks. |
 | 700573 of the folder's simulation | A device was offline, and served an earlier version of a file. A `put` with no base replaced the successor, which nobody there had seen. | It takes the version that stands in for its base, so both survive. |
+| 400103410 on 1f6551f, "ahead of" | A device's own deletion takes effect at once, and took its victim past that stage too. After a start that had lost content, another device's change that followed the victim showed without what the victim follows. | What follows a hidden version also waits for what that was waiting for. Leaving the victim to pass by itself was rejected: without content it never would. |
+| 400249250 on 45de778, "lists ahead of" | A version that a checkpoint brought went by its date. Its ancestor had arrived after a newer edit, and so seemed as new. Only a stub lay between the two. | Stubs are followed. |
 | A reading | A save that had been withdrawn with its chain stayed history if a checkpoint brought the chain back. The test for that showed that a mere restart did the same. | It comes back however the frontier regains it. |
 
 Two other ways to close the second window were weighed. Holding back a peer's versions during the write would let a pull end with its answer still parked. A record in the segments, at the point where the checkpoint
@@ -63,10 +65,15 @@ Taking every free byte at each `Refill` was rejected. A deletion may not use the
 | 400009431 on 99c8369 | A device let go of a synced version under its own unsynced edit. A deletion made apart had killed that version, so it could never have come back. | That, if the edit is whole there and the deletion has taken effect there. |
 | 400016710 on 99c8369, 300026394 on fefc700 | A rename lost to another device's, which had moved the file away and given it its name again. | A rival's rename or link to that name, if the counts of moves prove that the rename's author had not seen it. |
 | 400157737 on 0591aee | A device was erased, joined again, and told of the loss of another's file. It had waived its own version of that, and the check looked for a waiver of the first. | A waiver of any version with those bytes. |
+| 400167758 on 0591aee | The second holder of a save had just left, which the author had not heard. The check could not read a removed device's disk. | It reads it, as an export does. That is stricter too: such a disk used to pass unseen. |
+| 400225234 on 9126a4d, 400318114 on feaac59 | Both sides of a linked conflict were set apart as files. An edit made apart was all that was left of the file, under a name that one side had renamed. | That, if a user's change has written the rename's side again as another file, and nothing is left that has the rename. |
+| 400255455 on af88276 | A power cut took a renamed edit's bytes, and the device deleted the file as it was before. The edit came back from a peer, under the name that it was made at. | That, if the deletion struck the rename, showed other bytes, and did not strike the edit. |
+| 400313291 on feaac59 | The deletion of a conflict copy left the file's change of mode. An undo brought those bytes back, and they showed as that very version. | That, if the version is no edit, and a later restore or undo has saved the bytes. |
 | 300039838 on fefc700 | An edit outlived the deletion of a linked file, under the name that it was made at. | That, if the deletion took all the file's names. |
 
 ## What is left
 
+- Read, and not reproduced: history can list an old version ahead of a descendant that a checkpoint brought, if the headers between them are forgotten and the old one arrived after a newer edit. Going by dates alone would end that, and would let a wrong clock order all history.
 - A program that takes every byte in the instant that it is freed, time after time, still drains the reserve. The device then stops at the next change of membership, and says why.
 - Two of 30,000 histories of `TestHonestDevicesInAnyOrder` still fail (17452 and 29493), and have not been traced. A change under one name of a linked file that is in conflict makes two sides change places under another. No bytes are lost.
 - In seed 931931 of the folder's simulation, on 90b3ba8, a placeholder left the folder during an unrelated call. It has not been traced.
