@@ -18,7 +18,7 @@ So this departs from "one command is one program". A program's order says someth
 The files of a working tree still arrive in any order.
 
 The objects are followed by way of headers that each name 512, so a ref names four at most. An import that is repeated follows the objects that it found already there. `put` sends large files by parallel calls,
-and now keeps those that matter in the call that has the refs. A new object is not listed before its content.
+and now keeps those that matter in the call that has the refs. A new object is not listed before its content. At first the folder was asked what is an object, which missed one whose directory was made in the same batch.
 
 ## Cost
 

@@ -129,7 +129,7 @@ func (at *placing) partOfMore(tree *folder.Tree, d *folder.Draft) bool {
 	if len(d.Replaces) > 0 || !d.Content.Stored() {
 		return false
 	} else if at.Bulk {
-		return tree.HoldsObjects(d.Parent)
+		return d.Unlisted
 	}
 	return at.Repos != nil || tree.Extends(folder.Link{Parent: d.Parent, Name: d.Name})
 }

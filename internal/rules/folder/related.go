@@ -18,12 +18,6 @@ func (t *naming) Repository(id DirID) (top DirID, found bool) {
 	return top, found
 }
 
-// HoldsObjects reports whether a directory is where a git repository keeps its objects or packs.
-func (t *naming) HoldsObjects(id DirID) bool {
-	d := t.dirs[id]
-	return d != nil && d.parent != nil && d.parent.name == "objects" && d.parent.parent != nil && d.parent.parent.subs["refs"] != nil
-}
-
 // Extends reports whether a name extends that of a file beside it, as db-wal does db.
 func (t *records) Extends(l Link) bool {
 	for stem := range order.Stems(l.Name) {

@@ -281,6 +281,8 @@ type Draft struct {
 	// InOrder is set on a draft of a bulk change that has its place in the order of changes, as
 	// a program's save does. Its Needs may have been chosen before it was planned.
 	InOrder bool
+	// Unlisted is set on a file of a bulk change that must not be listed before it can be read.
+	Unlisted bool
 }
 
 // IsStrike reports whether d does nothing but replace.

@@ -36,7 +36,7 @@ func RoleOf(path string) Role {
 		case above == "refs" && (inGit || name == "heads" || name == "tags" || name == "remotes"),
 			role == Object && (strings.HasPrefix(name, "commit-graph") || strings.HasPrefix(name, "multi-pack-index")):
 			return Pointer
-		case above == "objects":
+		case above == "objects" && (len(name) == 2 || name == "pack" || name == "info"):
 			role = Object
 		}
 		above, inGit = name, inGit || strings.HasSuffix(name, ".git")

@@ -65,12 +65,16 @@ func (o *orderedImport) close() {
 	o.lease, o.held, o.paths = nil, nil, nil
 }
 
-// place is called when a plan has saved p. It has a held item follow what it rests on.
+// place is called when a plan has saved p. It has a held item follow what it rests on, and keeps
+// an object from being listed early.
 func (im *importer) place(plan *folder.Plan, p *pending, drafted int) {
-	if plan.Subject < drafted || p.role != order.Pointer && p.role != order.Log {
+	if plan.Subject < drafted || p.role == order.Plain {
 		return
 	}
 	d := &plan.Drafts[plan.Subject]
+	if d.Unlisted = p.role == order.Object; d.Unlisted {
+		return
+	}
 	if d.InOrder = true; p.role == order.Pointer {
 		d.Needs = slices.AppendSeq(d.Needs, im.follows.All())
 	} else if db, err := plan.Lookup(strings.TrimSuffix(p.path, order.LogSuffix)); err == nil && db.Version != nil {

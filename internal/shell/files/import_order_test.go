@@ -73,6 +73,11 @@ func TestImportSavesRefsAndLogsAfterWhatTheyRestOn(t *testing.T) {
 	if left := slices.Concat(n.unfollowed(all[0], "db"), n.unfollowed(all[1], objects...), n.unfollowed(all[2], objects...)); left != nil {
 		t.Errorf("%d files are not followed, such as %s", len(left), left[0])
 	}
+	for _, path := range objects { // The first few come along with their directories.
+		if e, err := n.Stat(t.Context(), path); err != nil || !e.Version.Ordered {
+			t.Fatalf("%s may be listed before its content: %v", path, err)
+		}
+	}
 	before, _ := n.Stat(t.Context(), all[1])
 	n.must(n.Import(t.Context(), listed(all, nil)))
 	if after, _ := n.Stat(t.Context(), all[1]); after.ID != before.ID {
