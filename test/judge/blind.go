@@ -37,14 +37,31 @@ func (j *judge) namings(a *trace.Audit) {
 		rival := slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
 			return d.Round == c.Round && d.New != c.New && !refused(&d) && d.Old.Path != "" && (d.Old.Path == c.New.Path || d.Node != c.Node && j.firstName(d.Old.Path) == j.firstName(c.Old.Path))
 		})
+		// So may a rename by a device whose old disk had not seen an earlier one from that name.
+		rival = rival || slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
+			return d.Old.Path != "" && d.Old.Path == c.Old.Path && d.End < c.Start && !refused(&d) && j.wiped(c.Node, d.Start, c.Start) != nil
+		})
 		// Even so, the file has to have one of the names that it was given.
 		named := slices.ContainsFunc(j.Namings, func(d trace.Change) bool {
 			return j.firstName(d.New.Path) == j.firstName(c.New.Path) && listed(d.New.Path)
 		})
-		if listed(c.Old.Path) || !listed(c.New.Path) && (!rival || !named) {
+		if listed(c.Old.Path) && !j.returnedAs(c.Old.Path, a) || !listed(c.New.Path) && (!rival || !named) {
 			j.fail(namingUndone, a.Round, "%s", describe(c))
 		}
 	}
+}
+
+// returnedAs reports whether a name has what a removed device alone had, and brought back as it
+// joined again in an audit's round. That is a new file, which a rename made apart leaves there.
+func (j *judge) returnedAs(name string, a *trace.Audit) bool {
+	return slices.ContainsFunc(a.Views[0].Files, func(f trace.File) bool {
+		known := slices.ContainsFunc(j.Audits, func(then trace.Audit) bool {
+			return then.Round < a.Round && slices.ContainsFunc(then.Views[0].Files, func(old trace.File) bool { return old.Sum == f.Sum })
+		})
+		return f.Name == name && !known && slices.ContainsFunc(j.Loot, func(l trace.Loot) bool {
+			return slices.Contains(l.Sums, f.Sum) && j.joined(l.Node, max(l.End, j.startOf(a.Round)), a.End)
+		})
+	})
 }
 
 // firstName follows the renames that led to a name back to where they began.
@@ -91,14 +108,18 @@ func (j *judge) missedLink(link *trace.Change, f trace.File) bool {
 // links checks that what is written under one of a file's names shows under all. In a conflict,
 // the names may differ in which side is the copy, and a new name takes no copy from before it.
 // A rename parts the sides of a conflict, so a file that has had one is left out. So is a name
-// that only a removed device had given, which comes back as a file of its own.
+// that only a removed device had given, which comes back as a file of its own, and one that an
+// audit has deleted.
 func (j *judge) links(a *trace.Audit) {
 	items := present(a)
 	for _, c := range j.Namings {
 		first := j.origin(c.New.Path)
 		renames := func(d trace.Change) bool { return d.Old.Path != "" && !refused(&d) && j.origin(d.Old.Path) == first }
 		listed := func(f trace.File) bool { return f.Path == c.New.Path }
-		if c.Linked == "" || c.Round > a.Round || j.broughtBack(&c) || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
+		deleted := func(s trace.Salvage) bool {
+			return s.Round <= a.Round && !s.Restored && (s.File.Name == first || s.File.Name == c.New.Path)
+		}
+		if c.Linked == "" || c.Round > a.Round || j.broughtBack(&c) || slices.ContainsFunc(j.Salvages, deleted) || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
 			continue
 		}
 		then, other := j.audit(c.Round).Views[0].Files, map[string]string{first: c.New.Path, c.New.Path: first}

@@ -46,3 +46,61 @@ func TestRenameOfALostFileMustStandUntilTheAuditDeletesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRenameLosesToAnEarlierOneOnlyFromAnOldDisk(t *testing.T) {
+	earlier := func(from string) doctor {
+		return all(renames(from, note.Path), func(t *trace.Trace) { t.Namings[1].Span = span(1200) })
+	}
+	for name, c := range map[string]struct {
+		before  doctor
+		excuses bool
+	}{
+		"lost its disk in between":         {all(earlier("first"), emptied(1300, "b")), true},
+		"kept its disk":                    {earlier("first"), false},
+		"lost it before both":              {all(earlier("first"), emptied(1100, "b")), false},
+		"had missed that of another file":  {all(earlier("other"), emptied(1300, "b")), false},
+		"kept it, and another lost theirs": {all(earlier("first"), emptied(1300, "a")), false},
+	} {
+		if found := doctored(renames("first", "second"), c.before); breaks(found, namingUndone) == c.excuses {
+			t.Errorf("the device %s: got %v", name, found)
+		}
+	}
+}
+
+func TestOldNameMayHoldOnlyWhatAReturningDeviceBrought(t *testing.T) {
+	renamed := all(renames("old", note.Path), func(t *trace.Trace) { t.Namings[0].Span = span(2200) })
+	joins := func(t *trace.Trace) {
+		t.Memberships = append(t.Memberships, trace.Membership{Span: span(2100), Kind: trace.Join, Node: "c", Device: "c2", By: "a"})
+	}
+	holds := func(sum string) doctor { return adds(2, trace.Item{Path: "old", Sum: sum}) }
+	for name, c := range map[string]struct {
+		old     doctor
+		excuses bool
+	}{
+		"what only the returning device had": {all(holds("own"), loot("own"), joins), true},
+		"what it did not have":               {all(holds("own"), loot("other"), joins), false},
+		"what the members had too":           {all(holds(note.Sum), loot(note.Sum), joins), false},
+		"what a device had that stayed out":  {all(holds("own"), loot("own")), false},
+	} {
+		if found := doctored(renamed, c.old); breaks(found, namingUndone) == c.excuses {
+			t.Errorf("the old name has %s: got %v", name, found)
+		}
+	}
+}
+
+func TestNamesMayPartOnlyIfAnAuditHasDeletedOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		salvage trace.Salvage
+		excuses bool
+	}{
+		"deleted one":             {trace.Salvage{File: trace.File{Name: note.Path}}, true},
+		"restored one":            {trace.Salvage{File: trace.File{Name: note.Path}, Restored: true}, false},
+		"deleted a conflict copy": {trace.Salvage{File: trace.File{Item: note, Name: note.Path + " copy"}}, false},
+		"deletes one only later":  {trace.Salvage{Span: trace.Span{Round: 2}, File: trace.File{Name: note.Path}}, false},
+	} {
+		found := doctored(linksNote, adds(1, aliasOld), func(t *trace.Trace) { t.Salvages = append(t.Salvages, c.salvage) })
+		if breaks(found, linksDiffer) == c.excuses {
+			t.Errorf("the audit %s: got %v", name, found)
+		}
+	}
+}
