@@ -224,6 +224,9 @@ func (c *committer) appendMarks() error {
 func (c *committer) secureMarks() error {
 	r, reserve := c.r, &c.r.store.Reserve
 	if c.mark(nil); len(c.unrecorded) > 0 {
+		if !r.log.Live(r.self) { // It can wrap nothing, and may have been removed while its caller had let go of the lock.
+			return ErrRemoved
+		}
 		size := len(causal.AppendSet(causal.AppendSet(nil, c.unmarked), c.unrecorded))
 		if err := reserve.ForEviction(func() error { return reserve.ForDeletion(size, c.appendMarks) }); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -43,7 +44,7 @@ func (h *health) check() error {
 	return h.err
 }
 
-// diskError stops the replica unless the disk is merely full.
+// diskError stops the replica unless the disk is merely full, or the device has been removed.
 func (h *health) diskError(err error) {
 	s := h.store
 	if h.check() != nil {
@@ -52,7 +53,7 @@ func (h *health) diskError(err error) {
 	// A write that spent the reserve succeeded, but found the disk full.
 	if (store.IsFull(err) || err == nil && s.Reserve.Check() != nil) && s.Err() == nil {
 		h.space.NoteFull()
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, ErrRemoved) {
 		h.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))
 	}
 }

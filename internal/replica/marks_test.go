@@ -90,3 +90,21 @@ func TestSaveThatReplacedAnUnsentOneShowsAsSoonAsTheDeviceStarts(t *testing.T) {
 		t.Error("the save that it showed is waiting again")
 	}
 }
+
+func TestRemovalDuringARewriteIsNoFailureOfTheDisk(t *testing.T) {
+	_, n := newWorld(t, "a", "b")
+	a := n[0]
+	a.oweMark()
+	n[1].evict(a)
+	must.Get(0, a.Merge(n[1].Log().Since(a.Log().Heads())))
+	a.mu.Do(func() {
+		// A rewrite or a collection goes on from here, having let go of the lock.
+		err := a.committer.secureMarks()
+		if a.health.diskError(err); err == nil {
+			t.Error("marks that cannot be written are called durable")
+		}
+	})
+	if err := a.Err(); err != nil {
+		t.Errorf("the device has stopped: %v", err)
+	}
+}
