@@ -25,6 +25,8 @@ type catchUp struct {
 	catchup.Start
 	catchup.Fill
 	filledOnDisk bool
+	// joined is set until a store that Join made is first filled, and so has lost nothing.
+	joined bool
 	// whole is set while the device tells its peers that it lacks no header. For that it
 	// must be filled and have started, and its report must have all the headers that it
 	// had by then. owed has those that the report still lacks.
@@ -37,11 +39,23 @@ type catchUp struct {
 	awaited, small causal.Set
 }
 
-// An empty file says that a store is filled.
+// An empty file says that a store is filled, and another that it is still as Join made it.
 func filledName(dir string) string { return path.Join(dir, "filled") }
+func joinedName(dir string) string { return path.Join(dir, "joined") }
 
-func isFilled(fsys disk.FS, dir string) (bool, error) {
-	_, err := disk.ReadFile(fsys, filledName(dir))
+// load reads those files.
+func (c *catchUp) load(dir string) (err error) {
+	if c.Filled, err = isFilled(c.r.cfg.Disk, dir); err == nil && !c.Filled {
+		c.joined, err = exists(c.r.cfg.Disk, joinedName(dir))
+	}
+	c.filledOnDisk = c.Filled
+	return err
+}
+
+func isFilled(fsys disk.FS, dir string) (bool, error) { return exists(fsys, filledName(dir)) }
+
+func exists(fsys disk.FS, name string) (bool, error) {
+	_, err := disk.ReadFile(fsys, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -72,7 +86,7 @@ func (c *catchUp) changed() {
 // noteRollback is called when a peer brings a version that this device wrote, and
 // no longer knows.
 func (c *catchUp) noteRollback() {
-	if c.RolledBack() {
+	if c.joined = false; c.RolledBack() {
 		c.changed()
 	}
 }
@@ -240,7 +254,11 @@ func (c *catchUp) hearPeers() {
 	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
 	if c.EndRefill(heard, gaps) {
 		c.owed = a.log.Frontier.Dots()
-		r.doubts.refilled()
+		// Nothing can have been synced before a circle's second device had it.
+		if !c.joined || len(r.log.Devices()) > 2 {
+			r.doubts.refilled()
+		}
+		c.joined = false
 		c.changed()
 	}
 }
@@ -258,7 +276,7 @@ func (c *catchUp) saveFilled() (err error) {
 		return nil
 	} else if !filled {
 		err = disk.Remove(r.cfg.Disk, filledName(dir))
-	} else if err = errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()); err == nil {
+	} else if err = errors.Join(r.store.Commit(lane.Bulk), r.doubts.save(), disk.Discard(r.cfg.Disk, joinedName(dir))); err == nil {
 		err = store.Touch(r.cfg.Disk, filledName(dir))
 	}
 	if err == nil {

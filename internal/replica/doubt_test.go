@@ -41,6 +41,7 @@ func (n *node) upload() {
 
 func TestJoinerDoubtsOnlyTheNamesThatWait(t *testing.T) {
 	for _, members := range [][]string{{"founder"}, {"founder", "away"}} {
+		second := len(members) == 1 // It doubts none.
 		w, n := newWorld(t, members...)
 		founder := n[0]
 		founder.put("top/films/older", []byte("text"))
@@ -64,7 +65,7 @@ func TestJoinerDoubtsOnlyTheNamesThatWait(t *testing.T) {
 			{"top/films", folder.Entries, false},
 			{"top", folder.Subtree, false},
 		} {
-			if sure, ready := joiner.answers(c.path, c.scope); sure != c.want || ready != c.want {
+			if sure, ready := joiner.answers(c.path, c.scope); sure != (c.want || second) || ready != sure {
 				t.Errorf("%d members, %+v: it is sure: %v, and ready: %v", len(members), c, sure, ready)
 			}
 		}

@@ -231,3 +231,48 @@ func TestReaderThatAStartLetsGoIsNotRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// All that a founder has saved alone is pending, so one program's files wait for each other.
+func TestSecondDeviceAnswersDuringItsFirstSync(t *testing.T) {
+	for name, tc := range map[string]struct {
+		members []string
+		erased  bool
+		want    error
+	}{
+		"joined":              {[]string{"founder", "new"}, false, nil},
+		"joined, then erased": {[]string{"founder", "new"}, true, ErrCatchingUp},
+		"joined as the third": {[]string{"founder", "new", "away"}, false, ErrCatchingUp},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, tc.members...)
+			founder, joiner := n[0], n[1]
+			w.isolate(founder)
+			log := joiner.Log()
+			joiner.restart(func() {
+				must.Get(0, errors.Join(os.RemoveAll(filepath.Join(joiner.home, "store")), Join(joiner.cfg.Disk, joiner.cfg.Tenure, log)))
+			})
+			if tc.erased {
+				joiner.erase("store")
+			}
+			founder.inOrder = true
+			founder.put("film", random(8<<20))
+			founder.put("sequel", random(8<<20))
+			note := founder.write("note").Versions[0]
+			p := w.connect(joiner, founder)
+			w.stepUntil(func() bool { // The link is slow.
+				w.now = w.now.Add(200 * time.Millisecond)
+				return joiner.catchUp.Filled
+			})
+			p.urgentOnly = true
+			if w.run(time.Second); !joiner.committer.has(note.Dot) || joiner.archive.tree.Shown.Has(note.Dot) {
+				t.Fatal("nothing waits for the films:", Describe(joiner.Replica))
+			}
+			if err := joiner.Doubt(nil); !errors.Is(err, tc.want) || (joiner.readyNow() == nil) != (tc.want == nil) {
+				t.Errorf("a listing meets %v, and Ready says %v", err, joiner.readyNow())
+			}
+			if left, _ := filepath.Glob(filepath.Join(joiner.home, "store/*/joined")); left != nil {
+				t.Error("a filled store still passes for a new one")
+			}
+		})
+	}
+}

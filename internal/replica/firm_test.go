@@ -13,7 +13,6 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/storage/sidecar"
 )
 
 // admit has inviter admit a new, empty device.
@@ -24,7 +23,7 @@ func (w *world) admit(inviter *node, name string) *node {
 	log := inviter.Log()
 	log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), name, n.cfg.KEM[0].PublicKey().Bytes(), inviter.self, w.ownerKey())), n.cfg.Sign, inviter.cfg.Sign, w.owner))
 	must.Get(0, inviter.Merge(log.Since(inviter.Log().Heads())))
-	must.Get(0, sidecar.WriteLog(n.cfg.Disk, log))
+	must.Get(0, Join(n.cfg.Disk, n.cfg.Tenure, log))
 	n.open()
 	return n
 }

@@ -146,10 +146,19 @@ type Replica struct {
 // Create starts the store of a new circle's first device, which is complete
 // though empty. Files of an earlier tenure are kept.
 func Create(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
+	return startStore(fsys, tenure, log, filledName)
+}
+
+// Join starts the store of a new device. It is empty, but unlike an erased one has lost nothing.
+func Join(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
+	return startStore(fsys, tenure, log, joinedName)
+}
+
+func startStore(fsys disk.FS, tenure [8]byte, log *circle.Log, mark func(dir string) string) error {
 	if err := store.Prepare(fsys, tenure); err != nil {
 		return err
 	}
-	if err := store.Touch(fsys, filledName(store.IndexDir(tenure))); err != nil {
+	if err := store.Touch(fsys, mark(store.IndexDir(tenure))); err != nil {
 		return err
 	}
 	return sidecar.WriteLog(fsys, log)

@@ -201,10 +201,9 @@ func (s *snapshots) load() (err error) {
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())
-	if r.catchUp.Filled, err = isFilled(cfg.Disk, dir); err != nil {
+	if err = r.catchUp.load(dir); err != nil {
 		return err
 	}
-	r.catchUp.filledOnDisk = r.catchUp.Filled
 	a.replaying = true
 	defer func() { a.replaying = false }()
 	if held := slices.Clone(r.book.Content); !intact {

@@ -41,7 +41,7 @@ func (w *world) found(founders int, enrolled bool) {
 		if i == 0 {
 			must.Get(0, replica.Create(d.disk.Mount(), d.tenure, log))
 		} else {
-			must.Get(0, sidecar.WriteLog(d.disk.Mount(), log))
+			must.Get(0, replica.Join(d.disk.Mount(), d.tenure, log))
 		}
 		d.backup = d.disk.Synced()
 	}
@@ -117,8 +117,8 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 	owner := w.ownerOf(sponsor.seen)
 	draft := must.Get(sponsor.seen.Join(circle.IDOf(key), "d"+circle.IDOf(key).String()[:4], kems[0].PublicKey().Bytes(), sponsor.id(), org.KeyOf(owner)))
 	sponsor.proc.merge(signed(draft, key, sponsor.key, owner), func() {
-		what := "rejoin"
-		if d == nil {
+		what, isNew := "rejoin", d == nil
+		if isNew {
 			what, d = "join", w.addDevice()
 		} else if d.proc != nil {
 			d.proc.end(false)
@@ -128,7 +128,11 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 		d.tenure[0]++
 		d.indexed = nil
 		d.lostAt, d.disk.Full, d.disk.Before = w.ledger.tick(), 0, nil
-		must.Get(0, sidecar.WriteLog(d.disk.Mount(), sponsor.seen))
+		if isNew {
+			must.Get(0, replica.Join(d.disk.Mount(), d.tenure, sponsor.seen))
+		} else {
+			must.Get(0, sidecar.WriteLog(d.disk.Mount(), sponsor.seen))
+		}
 		w.start(d)
 		w.rewire()
 	})

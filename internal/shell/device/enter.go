@@ -204,7 +204,10 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 				return err
 			}
 		}
-		return sidecar.WriteLog(h.Disk, log)
+		if old != nil { // It may have been the second holder of a save.
+			return sidecar.WriteLog(h.Disk, log)
+		}
+		return replica.Join(h.Disk, keys.Tenure, log)
 	})
 }
 

@@ -14,20 +14,26 @@ import (
 	"lockbox/internal/storage/identity"
 )
 
-func TestDeviceThatJoinsDuringAnUploadWorksOnOtherNames(t *testing.T) {
+// joinDuringUpload admits some devices, and starts the last once a program has saved a small
+// file behind a large one. It returns when that device lists the root.
+func joinDuringUpload(t *testing.T, names ...string) *node {
 	ctx, founder := t.Context(), start(t, nil)
 	founder.put(ignore.FileName, "*.log\n")
 	founder.put("films/older", "text")
-	// The download would take an hour.
-	cfg := device.Config{Home: t.TempDir() + "/home", Secret: identity.RawKey([32]byte{1}), Listen: "127.0.0.1:0", DownloadLimit: 16 << 10}
-	code, err := founder.device.Owner().Invite(founder.phrase)
-	check(t, err)
-	_, err = device.Join(ctx, cfg, code, "second", false)
-	check(t, err)
+	var cfg device.Config
+	for _, name := range names {
+		// The download would take an hour.
+		cfg = device.Config{Home: t.TempDir() + "/home", Secret: identity.RawKey([32]byte{1}), Listen: "127.0.0.1:0", DownloadLimit: 16 << 10}
+		code, err := founder.device.Owner().Invite(founder.phrase)
+		check(t, err)
+		_, err = device.Join(ctx, cfg, code, name, false)
+		check(t, err)
+	}
 	program := founder.ForPrograms().By(1)
 	founder.must(program.Put(ctx, "films/first", bytes.NewReader(random(64<<20)), files.PutOptions{}))
 	founder.must(program.Put(ctx, "films/second", strings.NewReader("text"), files.PutOptions{}))
 	joiner := &node{tb: t}
+	var err error
 	joiner.device, err = device.Start(cfg)
 	check(t, err)
 	t.Cleanup(func() { check(t, joiner.device.Close()) })
@@ -41,6 +47,19 @@ func TestDeviceThatJoinsDuringAnUploadWorksOnOtherNames(t *testing.T) {
 		<-changed
 	}
 	check(t, err)
+	return joiner
+}
+
+func TestSecondDeviceListsEverythingDuringAnUpload(t *testing.T) {
+	ctx, joiner := t.Context(), joinDuringUpload(t, "second")
+	impatient := joiner.ForPrograms()
+	_, listErr := impatient.List(ctx, "films")
+	_, conflictsErr := impatient.Conflicts(ctx)
+	check(t, errors.Join(listErr, conflictsErr))
+}
+
+func TestThirdDeviceThatJoinsDuringAnUploadWorksOnOtherNames(t *testing.T) {
+	ctx, joiner := t.Context(), joinDuringUpload(t, "second", "third")
 	if _, err := joiner.Stat(ctx, "films/none"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a name that nobody has gives %v", err)
 	}
