@@ -29,6 +29,9 @@ type archive struct {
 	// missing has the versions whose envelopes are wanted: a checkpoint lists them,
 	// or they came as stubs, or the stored ones are damaged.
 	missing causal.Set
+	// skipped has the dots that a checkpoint covered before they came, and does not list. Some may
+	// be history on a peer, which sends them unasked only along with that checkpoint.
+	skipped causal.Set
 	// lost has the versions that were durable here, and of which nothing is left.
 	lost causal.Set
 	// stranded has the versions that peers cannot be given as they are. Their chain
@@ -257,6 +260,7 @@ func (a *archive) wrap(w *envelope.Wrapper, it *shelf.Item, event EventKind, pee
 // enter puts a stored version in the tree, or completes what the tree has of it.
 func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	r, d := a.r, x.Header.Dot
+	a.skipped.Remove(d)
 	v := a.tree.Get(d)
 	if v != nil && v.ID != x.Header.ID { // A checkpoint means another branch of a fork.
 		a.tree.Drop(v)

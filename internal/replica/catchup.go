@@ -148,7 +148,7 @@ func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 // knows that something is still to come.
 func (c *catchUp) summary() []byte {
 	r, a := c.r, &c.r.archive
-	if !c.Filled || c.Partial || len(a.missing)+len(a.tree.Waiting) > 0 {
+	if !c.Filled || c.Partial || len(a.missing)+len(a.skipped)+len(a.tree.Waiting) > 0 {
 		return nil
 	}
 	b := causal.AppendFrontier(nil, r.book.Frontier)
@@ -168,7 +168,7 @@ func (c *catchUp) levelWith(s *Session) bool {
 // review moves on, if it is time.
 func (c *catchUp) review() {
 	r, a := c.r, &c.r.archive
-	if c.behind() || c.Partial || !c.Met || len(r.erasure.dots) > 0 {
+	if c.behind() || c.Partial || !c.Met || len(r.erasure.dots)+len(a.skipped) > 0 {
 		c.hearPeers()
 	}
 	if len(c.awaited) > 0 {
@@ -194,7 +194,7 @@ func (c *catchUp) review() {
 	if len(c.owed) > 0 {
 		c.owed = c.owed.Intersect(a.log.Frontier.Dots()).Minus(r.book.Frontier.Dots())
 	}
-	whole := !c.behind() && !c.Partial && !c.expectsHeaders() && !c.misleading && len(c.owed)+len(a.stranded)+len(a.missing.Intersect(a.tree.Shown)) == 0
+	whole := !c.behind() && !c.Partial && !c.expectsHeaders() && !c.misleading && len(c.owed)+len(a.stranded)+len(a.skipped)+len(a.missing.Intersect(a.tree.Shown)) == 0
 	if whole != c.whole {
 		c.whole = whole
 		for f := range r.peers.flows() {
@@ -243,6 +243,10 @@ func (c *catchUp) hearPeers() {
 	}
 	heard := c.Hear(sources, a.log.Covered())
 	gaps := catchup.Gaps{Pulling: r.puller.from != nil, Missing: len(a.missing) > 0, AskedAll: c.askedEveryone()}
+	if left := catchup.Unsupplied(a.skipped, sources, gaps); !slices.Equal(left, a.skipped) {
+		a.skipped = left
+		r.index.touch()
+	}
 	if c.EndPartial(heard, gaps) {
 		r.checkpoints.spareDoomed()
 		r.alarms[Mend].Soon()

@@ -200,6 +200,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 			a.tree.Drop(v)
 		}
 	}
+	a.skipped.AddAll(k.Dead().Minus(a.log.Frontier.Dots().Minus(a.missing)).Minus(a.kept()))
 	r.committer.advance(lane.Urgent, a.log.Adopt(k)...)
 	c.ids = nil
 	for _, k := range a.log.Checkpoints() {

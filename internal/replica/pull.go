@@ -17,9 +17,10 @@ type puller struct {
 	triedAt time.Time
 }
 
-// unasked returns the missing versions that the peer may have.
+// unasked returns the missing and skipped versions that the peer may have.
 func (f *flow) unasked() causal.Set {
-	return f.r.archive.missing.Minus(f.pulling.Asked).Intersect(f.report.Headers)
+	a := &f.r.archive
+	return a.missing.Union(a.skipped).Minus(f.pulling.Asked).Intersect(f.report.Headers)
 }
 
 func (f *flow) hasCheckpoint() bool { return f.pulling.HasCheckpoint(f.r.checkpoints.ids) }

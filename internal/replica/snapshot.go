@@ -143,7 +143,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	a.rows.Freeze()
 	b = a.shelf.Save(r.store.Chunks.Inventory().Append(b))
 	// These are seldom needed, and the empty ones at the end are left out.
-	rare := []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead}
+	rare := []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped}
 	for ; slices.ContainsFunc(rare, func(set causal.Set) bool { return len(set) > 0 }); rare = rare[1:] {
 		b = causal.AppendSet(b, rare[0])
 	}
@@ -169,7 +169,7 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r.collector.Kept, r.collector.Claimed, r.collector.Released = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
 	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
-	for _, rare := range []*causal.Set{&r.erasure.dots, &r.doubts.unsure, &a.waivedAhead} {
+	for _, rare := range []*causal.Set{&r.erasure.dots, &r.doubts.unsure, &a.waivedAhead, &a.skipped} {
 		if in.More() {
 			*rare = causal.ReadSet(in)
 		}
@@ -237,6 +237,9 @@ func (s *snapshots) load() (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if state == nil && r.catchUp.Filled {
+		a.skipped = nil // A rebuild cannot tell them from history that has been purged here.
 	}
 	s.finishLoad()
 	r.checkpoints.resume()

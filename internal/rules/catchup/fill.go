@@ -87,6 +87,20 @@ type Gaps struct {
 	AskedAll, Probing bool
 }
 
+// Unsupplied returns those of some versions that a member may yet have. A whole source has
+// sent all that anyone kept of its headers.
+func Unsupplied(dots causal.Set, sources []Source, g Gaps) causal.Set {
+	if g.AskedAll {
+		return nil
+	}
+	for _, s := range sources {
+		if s.Whole {
+			dots = dots.Minus(s.Headers)
+		}
+	}
+	return dots
+}
+
 // EndPartial reports whether the peers have now sent what they can of all that the
 // checkpoints list.
 func (f *Fill) EndPartial(h Hearing, g Gaps) bool {
