@@ -25,7 +25,7 @@ type catchUp struct {
 	catchup.Start
 	catchup.Fill
 	filledOnDisk bool
-	// joined is set until a store that Join made is first filled, and so has lost nothing.
+	// joined says that Join made the store, and that no earlier run has filled it. It has lost nothing.
 	joined bool
 	// whole is set while the device tells its peers that it lacks no header. For that it
 	// must be filled and have started, and its report must have all the headers that it
@@ -262,7 +262,6 @@ func (c *catchUp) hearPeers() {
 		if !c.joined || len(r.log.Devices()) > 2 {
 			r.doubts.refilled()
 		}
-		c.joined = false
 		c.changed()
 	}
 }

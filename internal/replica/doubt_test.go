@@ -237,3 +237,56 @@ func TestNewDeviceListsBeforeTheBacklogHasCome(t *testing.T) {
 		t.Errorf("%d bytes came first", p.bytes)
 	}
 }
+
+func TestRefilledDeviceDoubtsASaveThatItHasNoRoomFor(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		w, n := newWorld(t, "author", "small")
+		author, small := n[0], n[1]
+		author.put("f", []byte("old"))
+		w.run(time.Second)
+		w.isolate(author)
+		if isNew {
+			small = w.admit(author, "new")
+		}
+		free := int64(10 << 20)
+		small.cfg.Disk = tightDisk{small.cfg.Disk, &free}
+		if isNew {
+			small.restart(func() {})
+		} else {
+			small.erase("store")
+		}
+		large := random(16 << 20)
+		author.put("f", large)
+		w.connect(small, author)
+		if w.run(time.Minute); len(small.wants.Unfit) == 0 {
+			t.Fatal("it fits")
+		}
+		w.isolate(author)
+		// A new one never held it, and may never have room.
+		if data, err := small.read("f"); errors.Is(err, ErrCatchingUp) == isNew {
+			t.Errorf("new: %v, read %q and %v", isNew, data, err)
+		}
+		free = 90 << 20
+		w.connect(small, author)
+		w.run(2 * time.Minute)
+		small.wantFile("f", large)
+	}
+}
+
+// The waiting save replaces the shown version only by way of one that its author has let go.
+func TestRefilledDeviceDoubtsAFileWhoseSuccessorIsABareHeader(t *testing.T) {
+	w, n := newWorld(t, "emptied", "author")
+	emptied, author := n[0], n[1]
+	author.put("f", []byte("old"))
+	w.run(time.Second)
+	emptied.erase("store")
+	between := author.put("f", random(1<<20)).Versions[0]
+	author.put("f", random(8<<20))
+	author.mu.Do(func() { author.historian.expire(author.archive.tree.Get(between.Dot)) })
+	emptied.refillOverSlowLink(author)
+	w.isolate(author)
+	w.run(time.Minute)
+	if e := must.Get(emptied.archive.tree.Lookup("f")); emptied.Doubt(e.Version) == nil {
+		t.Errorf("the version of %d bytes is served", e.Content.Size)
+	}
+}

@@ -63,9 +63,15 @@ func (e *erasure) awaited() causal.Set {
 }
 
 // wanted returns the waiting versions whose content this device means to fetch. Those that it
-// has put off, since they are replaced, count too: their successors may be lost.
+// has put off, since they are replaced, count too: their successors may be lost. So do those that
+// do not fit, except on a new device, which never held them and may never have room.
 func (e *erasure) wanted() causal.Set {
-	return e.r.wants.lacking().Union(e.r.wants.History).Intersect(e.waiting())
+	w := &e.r.wants
+	dots := w.lacking().Union(w.History)
+	if !e.r.catchUp.joined {
+		dots = dots.Union(w.Unfit)
+	}
+	return dots.Intersect(e.waiting())
 }
 
 // advancing reports whether some versions may be about to show, with nothing more from a peer.

@@ -34,7 +34,8 @@ type Unshown struct {
 	replaces map[Object][]causal.Dot
 }
 
-// Note tells u of a waiting version. The cost follows how many that replaces.
+// Note tells u of a waiting version. The cost follows how many that replaces, directly or by
+// way of bare headers.
 func (u *Unshown) Note(t *Tree, v *Version) {
 	if u.in == nil {
 		u.in, u.replaces = map[DirID]causal.Set{}, map[Object][]causal.Dot{}
@@ -47,10 +48,16 @@ func (u *Unshown) Note(t *Tree, v *Version) {
 		return
 	}
 	u.noteNames(t, v, v.Dot)
-	for _, ref := range v.Replaces {
-		if old := t.Named(ref); old != nil && old.Kind != Stub {
+	var passed causal.Set
+	for refs := slices.Clone(v.Replaces); len(refs) > 0; refs = refs[1:] {
+		switch old := t.Named(refs[0]); {
+		case old == nil:
+		case old.Kind != Stub:
 			u.noteNames(t, old, v.Dot)
 			u.replaces[old.Object()] = appendNew(u.replaces[old.Object()], v.Dot)
+		case t.Waiting.Has(old.Dot) && !passed.Has(old.Dot) && !u.Nameless.Has(v.Dot): // It would pass along with v.
+			passed.Add(old.Dot)
+			refs = append(refs, old.Replaces...)
 		}
 	}
 }
