@@ -82,7 +82,7 @@ func (p *process) checkAnswers() {
 			if p.shown[s] = shows(t, s); p.shown[s] {
 				continue
 			}
-			if p.w.counts["answer withheld"]++; !doubtsAbsence(r, t, s) && !listedWhileWaiting(t, s) {
+			if p.w.counts["answer withheld"]++; !doubtsAbsence(r.DoubtAt, t, s.last.Dot) && !listedWhileWaiting(t, s) {
 				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
 			}
 			for _, old := range s.replaces {
@@ -94,19 +94,33 @@ func (p *process) checkAnswers() {
 	}))
 }
 
-// doubtsAbsence reports whether a device would neither deny nor list away any name that a save
-// gives. Without its header the device cannot know those, and must vouch for no name.
-func doubtsAbsence(r *replica.Replica, t *folder.Tree, s *save) bool {
-	if v := t.Get(s.last.Dot); v == nil {
-		return r.DoubtAt(folder.DirID{}, "", folder.OneName) != nil
-	} else if v.Kind != folder.Stub && v.Kind != folder.Cuts {
-		for _, l := range v.Names() {
-			if _, _, known := t.DirPath(l.Parent); known && (r.DoubtAt(l.Parent, l.Name, folder.OneName) == nil || r.DoubtAt(l.Parent, "", folder.Entries) == nil) {
-				return false
-			}
+// A doubter is Replica.DoubtAt.
+type doubter func(dir folder.DirID, path string, scope folder.Scope) error
+
+// doubtsAbsence reports whether a device would neither deny nor list away any name that a
+// version gives. If it cannot know those names, it must vouch for none.
+func doubtsAbsence(doubt doubter, t *folder.Tree, d causal.Dot) bool {
+	v := t.Get(d)
+	if doubt(folder.DirID{}, "", folder.OneName) != nil {
+		return true
+	} else if v == nil || v.Kind == folder.Stub || v.Kind == folder.Cuts {
+		return false
+	}
+	return !slices.ContainsFunc(v.Names(), func(l folder.Link) bool { return !doubtsName(doubt, t, l, t.Waiting) })
+}
+
+// doubtsName is doubtsAbsence for one name. If its directory has yet to show, it asks about the
+// name that a waiting version gives that.
+func doubtsName(doubt doubter, t *folder.Tree, l folder.Link, waiting causal.Set) bool {
+	if _, _, known := t.DirPath(l.Parent); known {
+		return doubt(l.Parent, l.Name, folder.OneName) != nil && doubt(l.Parent, "", folder.Entries) != nil && doubt(folder.DirID{}, "", folder.Subtree) != nil
+	}
+	for v := range t.Each(waiting) {
+		if v.Kind == folder.Dir && v.Dir == l.Parent && doubtsName(doubt, t, v.Names()[0], waiting.Minus(causal.SetOf(v.Dot))) {
+			return true
 		}
 	}
-	return r.Doubt(nil) != nil
+	return false
 }
 
 // listedWhileWaiting reports whether a save waits for its content, and its file or its
