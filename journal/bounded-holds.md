@@ -92,8 +92,20 @@ The 28.3 is probably a join that came before the checkpoint. That was not checke
 It is not safe. A device that has taken on a checkpoint reports all the headers under it, so nothing asks again for history that has not come. With the link cut just after the fill, the newcomer ended with none of the 50,501 past versions,
 and did not know. A replacement laptop is the very device on which a thief's changes are undone. More checkpoints would also leave more returning devices to a signer's word, in place of the headers that say who deleted what.
 
-To keep it, a device would have to remember which members have given it their history, ask again by spans, and refuse an undo until then. That is a new request on the wire and a new state, for a goal that it would probably still miss.
-By reading, the same cut can already cost a newcomer part of the history under an ordinary checkpoint, though there most of it comes before the current files.
+To keep it, a device would also have to refuse an undo until its history had come, for a goal that it would probably still miss.
+
+### History under an ordinary checkpoint
+
+The same cut cost history there too. Cut just after the checkpoint, a newcomer ended with none of 1,501 past versions, and cut one frame later with 64. A stop or a kill did the same.
+
+| Option | Why not |
+|---|---|
+| Send the checkpoint last. | The versions under it have gaps, and cannot be admitted without it. |
+| Ask for all that is dead and not here, while the checkpoint is incomplete. | It brings back what has been purged. And the newest history can come after the last current file. |
+| **Remember the dots that a checkpoint has skipped, and name them in pulls.** | Chosen. A pull could already name versions, so nothing new is sent. |
+
+They are forgotten once a whole peer has answered, or every member. That costs one more round trip if the peer has forgotten some. Until then the device does not call itself whole.
+A new device lists nothing before that, and so undoes nothing. A returning one can, with the history that it has. A filled store whose index is rebuilt forgets the set, since it cannot tell it from a purge.
 
 ## Small files
 

@@ -92,7 +92,7 @@ A join looked like an erasure, and so the doubt after a refill held while a smal
 | Doubt only while small files are coming. | An emptied device would again deny a synced file. |
 | Doubt only the names that wait. | It is the better rule, but every caller of `Doubt` would have to name its path. |
 | No new device doubts. | Two other members may have synced the save, and lost its mark. |
-| **`join` marks the store, and a circle's second device does not doubt.** | Chosen at first, since nothing can have been synced without it. [The names have replaced it](#doubting-only-the-names-that-wait). |
+| **`join` marks the store, and a circle's second device does not doubt.** | Chosen at first, since nothing can have been synced without it. Other devices now [doubt only the names](#doubting-only-the-names-that-wait). |
 
 The reader's first guess was that listings waited for nothing, and could just go ahead. They would have been refused.
 
@@ -113,10 +113,32 @@ It ended with a broken link, or a restart. A second device had none, by a mark t
 | **Doubt the names that the waiting versions would change, for as long as a member has content that may let them show.** | Chosen. |
 
 `folder.Unshown` maps the waiting versions to names and directories, a step at a time, and an answer says whether it rests on one name, a listing or a subtree. Ignore rules are in doubt only if a rules file on the path waits.
-The set is in the index, which is saved before the store is called filled. The mark, `replica.Join` and the rule about whole versions are gone, so the simulator's joins are now the real ones.
+The set is in the index, which is saved before the store is called filled. The rule about whole versions is gone.
 
-The price is that a second device waits to list a directory into which a program was saving large files as it first started, until those have come. With three files of 10 MB at 1 MB/s that listing took about 20 s, and every other
-command under 1 s. If the author goes away meanwhile, those names are refused until it returns or is evicted. `conflicts`, an undo and a list of deletions still wait for all.
+The mark of a join went too, and had to come back. A founder copied 94 files onto its mount, three of them of 10 MB, and a device joined at 1 MB/s. These are single runs of real processes, in seconds:
+
+| The new device, and the copy | Build | `ls` | `ls` of the large files' directory | `ls -R`, `conflicts` |
+|---|---|---|---|---|
+| Second, copied before `join` | Either | under 2 | under 2 | under 2 |
+| Second, copied between `join` and `up` | 99c8369 | 1.6 | 1.6 | 1.6 |
+| | Without the mark | 0.9 | 21.6 | 32.3 |
+| | With it again | 1.6 | 1.6 | 1.6 |
+| Third, and the second has the files | Either | 0.1 | 0.1 | 0.1 |
+| Third, and only the founder has them | 99c8369 | 21.6 | 21.6 | 21.6 |
+| | Names in doubt | 0.1 | 21.7 | 32.4 |
+
+It does not follow from the log, which is the same on a second device whose store has been erased. A backup made before the first sync keeps the mark, and is then one more backup that is not found to be old. The simulator's new devices now have it.
+
+A third device keeps the doubt: the other two may have synced the save, and the one in reach may have lost the mark. If the author goes away meanwhile, those names are refused until it returns or is evicted.
+`conflicts`, an undo and a list of deletions wait for all there, since any waiting version could change their answer.
+
+A second reading found two ways to serve a replaced version, and one gap in the check:
+
+| Fault | Now |
+|---|---|
+| The waiting save replaced the shown one only by way of a bare header, which names no file. | The search goes on through such headers. |
+| A save that did not fit was no longer wanted, which ended the doubt. | It stays in doubt. A new device is exempt during its first run, since it never held the save and may never have room. |
+| The simulator excused a missing save by a doubt of the whole folder, if it was a bare header or its directory had yet to show. That doubt now holds whenever any name is in doubt. | It takes a doubt of that directory's name, or of every name. A doctored device is refused for each answer that it gives. |
 
 A device that joins again under a new key did not know its earlier saves for its own. It now doubts those that its old index has without content or mark, as an emptied author does.
 
@@ -271,7 +293,6 @@ Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have 
 
 - Content that comes with another version is noticed only some seconds later, and only if no member is known to hold it or one in reach offers it. Until then its copy is not counted.
 - A backup that is restored, and is not found to be old, has no doubt of absent names. It can deny a large synced save whose mark the other holder has lost in a power cut, until that has come.
-- A refilled device that has no room for a waiting save stops doubting its name.
 
 ## The sweep of 0.2.0
 
