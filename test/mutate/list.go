@@ -62,7 +62,7 @@ func All() []Mutation {
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
 			{"rules/catchup/fill.go", "h.witnessed || s.Whole", "true"}}},
 		{"emptiness-forgotten", sim.Honest, "takes a half-refilled store for complete after a restart", []Edit{
-			{"replica/snapshot.go", "r.catchUp.filledOnDisk = r.catchUp.Filled", "r.catchUp.Filled = true"}}},
+			{"replica/catchup.go", "c.filledOnDisk = c.Filled", "c.Filled = true"}}},
 
 		{"reuse-content-key", sim.Opaque, "seals every version under one key", []Edit{
 			{"replica/author.go", "envelope.Seal(r.cfg.Circle, h, &d.Meta, x.Key,", "envelope.Seal(r.cfg.Circle, h, &d.Meta, func() content.Key { x.Key = content.Key{1}; return x.Key }(),"}}},
