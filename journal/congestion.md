@@ -83,8 +83,11 @@ its cuts are futile. The same path gives 99 ms, 311 ms and 5.0 s; the kernel's B
 - The goal was 95% of paths, for saves and for transfers. The misses are policers, links under 10 Mbit/s, buffers far shorter than
   the round trip, and long paths whose rate falls.
 - Behind a policer a call loses 1.3%. The goal is under 1%.
-- 1 MiB over a lossy 10 ms link is 10 to 35% slower than it was, and several other single saves are just over the 5% that was allowed. One round on fefc700 was far slower in most rows, and was not traced.
+- 1 MiB over a lossy 10 ms link is 10 to 35% slower than it was, and several other single saves are just over the 5% that was allowed. One round on fefc700 was far slower in most rows.
+  On a made-up clock, stalls of about 3 ms give its very figure: 1 MiB at 500 Mbit/s and 150 ms has a p90 of 320 ms, and sometimes 480. The packets that gather in a stall arrive at once, and overflow the receiver's queues, so a block needs a resend.
+  The QUIC library keeps 128 datagrams, which is 2.4 ms at that rate, and drops the rest after acknowledging them. We infer that the round met a busy host, and have not counted such drops on real packets.
 - Under about 5 Mbit/s a save of 64 kB or more may take the bulk lane, which has no repair packets. On a path of 150 ms and 1% loss that
   raised the p90 of 200 kB from 532 ms to 650, and looked like a fault of the control. A save now stays on the urgent lane unless a chunk
   takes longer than a round trip, too.
+- A rate from a busy moment outlasted many saves. A save now [tries for more](slow-saves.md#a-rate-from-a-busy-moment).
 - Steady small requests kept a spell open, and could pass for the path's limit. [slow-saves.md](slow-saves.md) has the cure.

@@ -79,6 +79,59 @@ It still takes 1.5 to 1.9 times its floor on real packets, where it took 1.6 to 
 None was kept. The author sends 4.7 MB for 4.0, and on real packets meeting again adds 0.12. In the slow runs it stays at 1.75 MB/s of 2.35 throughout. We take that to be the first peer's queue as it passes the files on, which the author's
 acknowledgements share, so that no round finds room for more. Not passing on gave 1.25, at nearly three times the wait for the other members ([one-scheduler.md](one-scheduler.md)).
 
+## A rate from a busy moment
+
+`office-day` and `home-office` stayed at 1.3 to 1.75 times the floor. We played their plans on whole devices with a made-up clock, and got 1.11 and 1.23. Late timers and stalls of about 3 ms made that 1.18 and 1.26. So the rest was something that only the lab does.
+
+A trace of the control in the lab showed it: over half of the bursts began at under 80% of the link's rate. Setup fills the machine, each path takes that for its limit, and a save is over before the search for more room begins.
+With any jitter a save could not raise the rate at all, since it went a tenth faster, and the allowance for jitter took off more than that. A user's path meets the same after a download or a bad minute of Wi-Fi.
+
+Setting up on a third of the rate gave 1.37 on the made-up clock, which is the lab's figure. Each row is one run of 120 circles of `office-day` so, and two runs of one build differ by about 0.02.
+
+| | p99 over the floor's | Saves over 200 kB, p75 |
+|---|---|---|
+| Before | 1.37 | 1.52 |
+| A long enough opening raises the rate, and a good spell ends a row of slow ones | 1.31 | 1.47 |
+| And every save's first round goes up to half as fast again, with the two guards below | 1.26 | 1.31 |
+| In its place a trial that may queue 30 ms, until a save has met the limit (5185654) | 1.23 | 1.30 |
+
+Two guards came with it. A flight of under 29 kB no longer lowers the rate, since one stall stretches it. And the first round's window is bounded by what the path has proved, where it used to grow with every small message.
+Without that bound the trial overflowed the buffer of `home-office`, and 15 large saves of 290 needed a resend, against 8. The first guard was not timed by itself.
+
+In the lab, on 32 idle cores, with the `staff` group and the admin's sweep alone, at 200 operations a second for 45 s. The two days ran side by side on one disk, on seeds 9101 to 9103.
+
+| | Before | After |
+|---|---|---|
+| `home-office`, p99 over the floor's | 1.38, 1.36, 1.36 | 1.32, 1.23, 1.24 |
+| Its readable p99, ms | 467, 442, 433 | 467, 410, 430 |
+| `office-day`, p99 over the floor's | 1.34, 10.1, 1.48 | 1.25, 1.33, 6.17 |
+| Its saves over 200 kB beyond their floor, p90, ms | 25.8, 26.6, 30.8 | 20.2, 20.8, 21.4 |
+
+In the runs at 10.1 and 6.17, one small save in thirty was 100 ms late too. We take that for the shared disk, as the other day was still setting up, but did not keep the records.
+
+**It costs a queue of up to 30 ms**, during one or two saves on each path. On 100 tuning paths the goal for saves is met on 93% where it was on 94, and their 95th percentile rose from 1.51 to 1.64. For large saves it is 91% against 89, and transfers are unchanged.
+A device's memory did not change. Bytes on the wire were not counted.
+
+What is left of the tail of `home-office` is mostly saves that share the uplink with their author's next ones, which the floor does not allow for. A small save is 4.2 ms beyond its floor, of which the lab's timers and the receiver's fsync are the larger part.
+
+## Saves behind a large file
+
+The saves that were 1.4 to 1.9 s *on the way* after a join came back on the made-up clock once the join took as long as in the lab. In each the sponsor was sending a file of 4 or 5 MB. These are 7e06db4's tests, with 20 MB:
+
+| Fault | Cure | Before and after, ms |
+|---|---|---|
+| A rename's header came ahead of its bytes, so the newcomer set out to fetch them. It did not notice when they came unasked. | The arrival ends that fetch. | 810, 224 |
+| A newcomer fetched nothing until it had the list of the folder, and both that and its requests waited behind the backlog. | A fresh save's content is asked for at once, as a reader's is. | 6,600, 1,100 |
+| A small save that a large one had replaced was not sent, and so was synced only with that one. | It is sent, and the receiver goes on expecting it. | 990, 144 |
+
+The last costs at most 1 MiB for each file of over 2 MiB. `rough-day` with both changes, on seeds 9111 to 9113:
+
+| | 90b3ba8 | 7e06db4 |
+|---|---|---|
+| Synced p99 over the floor's | 1.25, 1.40, 1.27 | 1.22, 1.34, 1.20 |
+| Worst, s | 1.8, 3.7, 1.0 | 1.8, 1.6, 1.0 |
+| Readable p99, ms | 453, 495, 436 | 448, 433, 440 |
+
 ## Wrong turns
 
 - **A burst after any pause started a spell.** At the least rate, packets are further apart than two round trips, so each one began a spell and the rate never rose again. `TestRecoversFromAnyBadSpell` caught it. One setup of the lab on that build took 115 s,
@@ -87,7 +140,7 @@ acknowledgements share, so that no round finds room for more. Not passing on gav
 
 ## Open
 
-- A save that is made while the only other device is still joining waits 0.4 to 0.9 s. That is now the largest group beyond 400 ms: see [coming-back.md](coming-back.md#on-real-packets).
-- A rename in circle 8 of seed 9002, just after a join, is 1.35 s *on the way* before and after the fix for promises, though it was among the saves that suggested that fix. It has not been traced.
-- An append to a photo that has yet to leave waits for that photo. We think that this is the 1.3 to 1.5 s of circle 88 in seed 9001, but did not trace it.
-- On a busy machine a stall in a path's first full round can still set its rate too low, and a save then needs several rounds to raise it. That may be why 178 kB once took 1.3 s, in the load's first second.
+- A save that is made while the only other device is still joining waits 0.4 to 0.9 s. That is now the largest group beyond 400 ms: see [coming-back.md](coming-back.md#on-real-packets). Not asking the keepers would save half a second, but could put unguarded keys on the disk.
+- An append to a photo that has yet to leave waits for that photo. By their scene and stages those are the worst of `rough-day`, at 1.4 to 1.8 s, but we did not trace them. The photo does not move ahead of the other photos for it.
+- A save that first reads its file, on a device that has just woken or started, waited 1 to 1.5 s for that in two runs of three. It was not traced.
+- A rate that is too low still costs the first save or two. A trial adds only a fifth on a path of 150 ms.
