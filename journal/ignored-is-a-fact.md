@@ -181,3 +181,6 @@ Both are files that are written under a name which no rule on the device covers 
 - **A tree that is copied onto the mount** with its rules. Of 20 projects with a covered `.env`, `cp -r` sent 19, and `tar x` and `rsync` all 20. `status` names them, and `put` sends none.
   Each directory that a program makes could begin with a gap. Time is not what speaks against that: on a busy machine 4,000 files took 5.0 to 5.6 s by way of the private side, and 5.6 to 6.7 s directly.
   But nothing says when such a gap ends, every copy would lose its hard links and its order, and a restart would leave a whole tree ignored, for users who have no rules at all.
+
+Two of the last 3,000 schedules fail, both in `TestSchedulesThatDeleteRules`. Neither sends a secret or loses a save, and their causes are only read from their stories. In 740611 a move replaces a
+directory that lists nothing but an empty mirror, which the model refuses. In 740799 the last rules were a torn save that never arrived, so their gap holds a file that no pattern matches.
