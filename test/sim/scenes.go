@@ -25,6 +25,28 @@ var scenes = map[string]scene{
 		s.w.lull()
 	}},
 
+	// Device 2 loses a file before it has marked it as synced. It hears that again along with a
+	// rename by device 1, which has lost the bytes too.
+	"rename-with-its-mark": {devices: 3, takes: 200, script: func(s stage) {
+		s.cut(1, 2)
+		s.save(0, "report")
+		s.hears(2)
+		s.soon(func() {
+			s.cut(0, 1)
+			s.cut(0, 2)
+			s.w.lose(func() loss { return erasedContent }, s.w.devices[1:]...)
+		})
+		s.rest()
+		s.rename(1, "report", "moved")
+		s.heal()
+		s.cut(0, 1)
+		s.cut(0, 2)
+		last, until := s.w.ledger.saves[len(s.w.ledger.saves)-1], s.w.now+steadyFor
+		if s.until(func() bool { return last.holders != nil || s.w.now > until }); last.what == renames && last.holders != nil {
+			s.w.checkOnDisk(last, s.w.devices[2]) // A receipt is checked only now and then.
+		}
+	}},
+
 	// Device 2 hears of a synced save, and goes offline for a day before the content comes.
 	"offline-halfway": {devices: 3, takes: 20, script: func(s stage) {
 		apart := func() {
