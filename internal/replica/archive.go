@@ -36,7 +36,7 @@ type archive struct {
 	lost causal.Set
 	// stranded has the versions that peers cannot be given as they are. Their chain
 	// has a gap before them or has forked, or a false checkpoint denies them. What
-	// they say is to be said again: see mender.restate.
+	// they say is to be said again: see reconciler.restate.
 	stranded causal.Set
 	// firm says which versions are pending, and when each takes effect. searchAt is when it may
 	// next search for groups.
@@ -212,9 +212,9 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	a.r.committer.advance(in.accepted[0].lane, in.before...)
 	a.r.index.touch()
 	a.r.upkeeper.noteGrowth()
-	a.r.mender.noteBacklog()
+	a.r.reconciler.noteBacklog()
 	if a.tree.HasChores() {
-		a.r.alarms[Mend].Soon()
+		a.r.alarms[Reconcile].Soon()
 	}
 	return versions, a.r.health.check()
 }
@@ -341,7 +341,7 @@ func (a *archive) lose(dots causal.Set) {
 	a.r.wants.noteDamaged(dots.Intersect(a.bodies()))
 	a.r.committer.disown(dots)
 	a.r.clock.WakeAt(a.r.cfg.Now())
-	a.r.alarms[Mend].Soon()
+	a.r.alarms[Reconcile].Soon()
 }
 
 // close gives up a chain that has forked. Each side says again what it has of it.
@@ -371,5 +371,5 @@ func (a *archive) retract(to causal.Tip) {
 			f.pulling.Lead = f.pulling.Lead.Union(lost.Intersect(f.report.Headers))
 		}
 	}
-	r.alarms[Mend].Soon()
+	r.alarms[Reconcile].Soon()
 }

@@ -128,7 +128,7 @@ func (r *Replica) ShowEarlierTenures() error {
 func (t *attics) copy(old *attic.Folder) error {
 	r, tree := t.r, t.r.archive.tree
 	if old.Circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {
-		if err := r.mender.write(asFirm(unknown(tree, old.Tree.Carriers()))); err != nil {
+		if err := r.reconciler.write(asFirm(unknown(tree, old.Tree.Carriers()))); err != nil {
 			return err
 		}
 		return noteBroken(r)

@@ -67,7 +67,7 @@ func autosave(n *node, saves int, save func(*node, int, []byte)) {
 // checkpointNow has a checkpoint made, however few headers it lets the devices forget.
 func (n *node) checkpointNow() {
 	n.checkpoints.Wanted = true
-	n.alarms[Mend].Soon()
+	n.alarms[Reconcile].Soon()
 	n.w.run(10 * time.Second)
 }
 

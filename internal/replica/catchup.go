@@ -78,7 +78,7 @@ func (c *catchUp) behind() bool { return c.Starting || !c.Filled }
 
 func (c *catchUp) changed() {
 	c.r.cfg.Wake(Snapshot)
-	c.r.alarms[Mend].Soon()
+	c.r.alarms[Reconcile].Soon()
 	c.r.wants.poke()
 	c.r.clock.Signal(Membership)
 }
@@ -249,7 +249,7 @@ func (c *catchUp) hearPeers() {
 	}
 	if c.EndPartial(heard, gaps) {
 		r.checkpoints.spareDoomed()
-		r.alarms[Mend].Soon()
+		r.alarms[Reconcile].Soon()
 	}
 	if c.Filled {
 		return

@@ -54,7 +54,7 @@ func (c *checkpoints) forks(k *causal.Checkpoint) (chains []causal.ChainID) {
 
 func (c *checkpoints) noteStub() {
 	if c.stubs++; c.stubs%256 == 0 || c.r.cfg.CheckpointAfter > 0 {
-		c.r.alarms[Mend].Later()
+		c.r.alarms[Reconcile].Later()
 	}
 }
 
@@ -182,7 +182,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	}
 	c.Adopted()
 	r.index.soon()
-	if r.alarms[Mend].Soon(); !a.staging() {
+	if r.alarms[Reconcile].Soon(); !a.staging() {
 		c.obey()
 	}
 	for v := range r.each(tree.Past.Union(tree.Stubs).Minus(covered)) {
@@ -223,7 +223,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 func (a *archive) strandIfUnexplained(v *folder.Version) {
 	if by := v.ReplacedBy(); by != (causal.Dot{}) && a.log.Dead().Has(by) && !a.log.Covered().Has(v.Dot) && a.log.Frontier.Has(v.Dot) {
 		a.stranded.Add(v.Dot)
-		a.r.alarms[Mend].Soon()
+		a.r.alarms[Reconcile].Soon()
 	}
 }
 

@@ -178,7 +178,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set, verdict verdict
 	r.sender.confirmed(gained)
 	r.cache.soon()
 	r.moved.Add(1)
-	r.alarms[Mend].Nudge()
+	r.alarms[Reconcile].Nudge()
 }
 
 // holdOver leaves to the next commit the versions whose headers were admitted during

@@ -15,8 +15,8 @@ import (
 
 // compare answers the peers and, if ask is set, goes on with this device's own
 // comparisons. It lets go of the lock meanwhile.
-func (m *mender) compare(ask bool) {
-	r, a := m.r, &m.r.archive
+func (rc *reconciler) compare(ask bool) {
+	r, a := rc.r, &rc.r.archive
 	sum := func(among causal.Set) *protocol.Sum {
 		return lock.Without(&r.mu, func() *protocol.Sum { return compare.Sum(a.tree, among) })
 	}
@@ -30,7 +30,7 @@ func (m *mender) compare(ask bool) {
 			r.index.touch()
 		} else if differs != nil {
 			a.stranded.AddAll(differs.Intersect(a.tree.Shown))
-			r.alarms[Mend].Soon()
+			r.alarms[Reconcile].Soon()
 		}
 		if ask && c.Idle() && f.reported() && c.Ask(a.tree.Shown.Intersect(a.log.Covered()).Minus(a.stranded).Minus(compare.Agreed(a.rows, peer))) {
 			f.wake(lane.Urgent)
@@ -53,7 +53,7 @@ func (a *archive) noteOtherBranches(v *folder.Version) {
 	for _, ref := range v.Replaces {
 		if a.tree.Shown.Has(ref.Dot) && a.log.Covered().Has(ref.Dot) && a.tree.Named(ref) == nil {
 			a.stranded.Add(ref.Dot)
-			a.r.alarms[Mend].Soon()
+			a.r.alarms[Reconcile].Soon()
 		}
 	}
 }

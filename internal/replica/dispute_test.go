@@ -129,12 +129,12 @@ func TestDuplicatesAreStillFreedAfterAFullDisk(t *testing.T) {
 		n[1].put(fmt.Sprint(i), data)
 	}
 	w.connect(n[0], n[1])
-	w.unmended = true
+	w.unreconciled = true
 	w.run(5 * time.Second)
-	w.unmended, full = false, true
+	w.unreconciled, full = false, true
 	for _, n := range n {
 		n.archive.shelf.Finish()
-		n.mend()
+		n.reconcile()
 	}
 	full = false
 	w.run(time.Minute)

@@ -67,7 +67,7 @@
 //	upkeep.go      keep up the reserve, and run the next
 //	history.go     let old versions go; collect.go frees their chunks
 //	checkpoint.go  agree with a peer which headers can be forgotten; install.go gives it effect
-//	mend.go        the versions that no user asks for; restate.go repeats what is stranded
+//	reconcile.go   the versions that no user asks for; restate.go repeats what is stranded
 //	lost.go        stop waiting for what nobody has
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
 //	forfeit.go     tell of those that are lost

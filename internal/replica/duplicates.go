@@ -12,8 +12,8 @@ import (
 
 // dropDuplicates frees the content of files that are stored twice. It lets go of the
 // lock meanwhile.
-func (m *mender) dropDuplicates() error {
-	r, tree := m.r, m.r.archive.tree
+func (rc *reconciler) dropDuplicates() error {
+	r, tree := rc.r, rc.r.archive.tree
 	var later, ours []folder.Duplicate
 	defer func() { tree.KeepDuplicates(later) }()
 	for _, d := range tree.TakeDuplicates() {
@@ -26,7 +26,7 @@ func (m *mender) dropDuplicates() error {
 		switch verdict := pair.Judge(&r.book); {
 		case verdict == repair.Leave:
 		case verdict == repair.Wait:
-			later, r.alarms[Mend].Hopeful = append(later, d), true
+			later, r.alarms[Reconcile].Hopeful = append(later, d), true
 		case pair.Here && !sameBytes(r, keep, drop):
 		case verdict == repair.Share:
 			ours = append(ours, d)
@@ -34,12 +34,12 @@ func (m *mender) dropDuplicates() error {
 			r.historian.expire(tree.Get(d.Drop))
 		}
 	}
-	return m.share(ours, &later)
+	return rc.share(ours, &later)
 }
 
 // share replaces this device's duplicates, and adds them to those that are to expire.
-func (m *mender) share(pairs []folder.Duplicate, later *[]folder.Duplicate) error {
-	tree := m.r.archive.tree
+func (rc *reconciler) share(pairs []folder.Duplicate, later *[]folder.Duplicate) error {
+	tree := rc.r.archive.tree
 	for len(pairs) > 0 {
 		var drafts []folder.Draft
 		some := pairs[:min(len(pairs), step/4)]
@@ -54,13 +54,13 @@ func (m *mender) share(pairs []folder.Duplicate, later *[]folder.Duplicate) erro
 			echo.Content = keep.Content
 			drafts, *later = append(drafts, echo), append(*later, d)
 		}
-		if err := m.write(drafts); err != nil {
+		if err := rc.write(drafts); err != nil {
 			*later = append(*later, pairs...)
 			return err
 		} else if len(drafts) > 0 {
-			m.r.alarms[Mend].Soon()
+			rc.r.alarms[Reconcile].Soon()
 		}
-		m.r.mu.Yield()
+		rc.r.mu.Yield()
 	}
 	return nil
 }

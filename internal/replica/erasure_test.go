@@ -117,7 +117,7 @@ func TestErasureDoubtsAWaivedSaveAfterARestart(t *testing.T) {
 	w.isolate(a)
 	saved := a.put("f", random(4<<10)).Versions[0]
 	a.killAndErase()
-	a.mu.Do(func() { must.Get(0, a.mender.write(folder.Waivers([]causal.Ref{saved.Ref()}))) })
+	a.mu.Do(func() { must.Get(0, a.reconciler.write(folder.Waivers([]causal.Ref{saved.Ref()}))) })
 	a.kill()
 	a.open()
 	w.run(5 * time.Second)

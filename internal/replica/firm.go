@@ -100,10 +100,10 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 		named := folder.Victims(a.tree, v)
 		a.firm.Waive(named)
 		a.waivedAhead.AddAll(named.Minus(a.log.Frontier.Within(named)))
-		r.alarms[Mend].Soon()
+		r.alarms[Reconcile].Soon()
 	case v.Strike || a.live(d):
 		if v.Author == r.self && !here {
-			r.alarms[Mend].Later() // It may be lost.
+			r.alarms[Reconcile].Later() // It may be lost.
 		}
 	case a.firm.Spared().Has(d):
 		a.firm.Force(d)
@@ -188,7 +188,7 @@ func (a *archive) apply(s firm.Step) {
 	}
 	if s.Settled || len(shown) > 0 {
 		r.committer.unblockSoon()
-		r.alarms[Mend].Nudge()
+		r.alarms[Reconcile].Nudge()
 		r.cache.soon()
 		r.clock.Signal(Progress)
 	}
@@ -210,8 +210,8 @@ func (a *archive) show(dots causal.Set) causal.Set {
 		}
 	})
 	r.index.touch()
-	if r.mender.noteBacklog(); tree.HasChores() {
-		r.alarms[Mend].Soon()
+	if r.reconciler.noteBacklog(); tree.HasChores() {
+		r.alarms[Reconcile].Soon()
 	}
 	return dots
 }

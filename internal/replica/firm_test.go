@@ -408,13 +408,13 @@ func TestRefillLastsUntilAStagedCheckpointTakesEffect(t *testing.T) {
 	a.write("f0")
 	w.run(time.Second)
 	w.checkpoint(a)
-	w.unmended = true
+	w.unreconciled = true
 	w.connect(a, refilling)
 	w.run(5 * time.Second)
 	if _, err := refilling.read("f"); !errors.Is(err, ErrCatchingUp) {
 		t.Fatalf("reading a file that is staged: %v", err)
 	}
-	w.unmended = false
+	w.unreconciled = false
 	w.run(time.Second)
 	refilling.wantFile("f", []byte("f0"))
 }

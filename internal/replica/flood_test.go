@@ -140,7 +140,7 @@ func BenchmarkFloods(b *testing.B) {
 					last := time.Now()
 					send(func() {
 						w.now, last = w.now.Add(time.Since(last)), time.Now()
-						a.Do(Mend)
+						a.Do(Reconcile)
 						a.Do(Snapshot)
 					})
 					must.Get(0, a.snapshots.save(false))

@@ -106,7 +106,7 @@ func (f *flow) end() {
 	f.r.puller.drop(f)
 	f.r.sender.queue.Leave(&f.peer)
 	f.r.clock.WakeAt(f.r.cfg.Now())
-	f.r.alarms[Mend].Nudge()
+	f.r.alarms[Reconcile].Nudge()
 }
 
 func (f *flow) wake(l lane.Lane) { f.session.link.Wake(l) }

@@ -128,7 +128,7 @@ func (w *world) checkpoint(n *node) {
 	w.t.Helper()
 	before := n.events[CheckpointAdopted]
 	n.checkpoints.Wanted = true
-	n.alarms[Mend].Soon()
+	n.alarms[Reconcile].Soon()
 	w.stepUntil(func() bool { return n.events[CheckpointAdopted] > before })
 	w.run(time.Second)
 }

@@ -193,7 +193,7 @@ func (h *historian) work(periodic bool) {
 	}
 	if tree.Past.Len() < before {
 		tree.Prune(r.mu.Yield)
-		r.alarms[Mend].Soon()
+		r.alarms[Reconcile].Soon()
 		r.cfg.Wake(Rewrap)
 	}
 }

@@ -18,8 +18,8 @@ const (
 	Rewrap
 	// Snapshot writes out the indexes.
 	Snapshot
-	// Mend writes the versions and checkpoints that no user asks for.
-	Mend
+	// Reconcile writes the versions and checkpoints that no user asks for.
+	Reconcile
 	// Upkeep thins history and frees space.
 	Upkeep
 	// Cache sorts out what is pinned, and drops copies or vouches for them.
@@ -46,8 +46,8 @@ func (r *Replica) Do(job Job) (again time.Time) {
 		return r.rewrapper.work()
 	case Snapshot:
 		return r.snapshots.work()
-	case Mend:
-		return r.mender.work()
+	case Reconcile:
+		return r.reconciler.work()
 	case Upkeep:
 		return r.upkeeper.work()
 	case Cache:

@@ -221,11 +221,11 @@ func TestCheckpointThatComesDuringAnInstallRemovesNothingYet(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(away)
 	replace("f1", "f2")
-	w.unmended = true
+	w.unreconciled = true
 	w.connect(a, away)
 	w.run(5 * time.Second)
 	w.isolate(away)
-	away.stalled, w.unmended = true, false
+	away.stalled, w.unreconciled = true, false
 	replace("h1", "h2")
 	if !away.archive.staging() {
 		t.Fatal("the first checkpoint is not staged")

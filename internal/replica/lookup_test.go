@@ -66,7 +66,7 @@ func TestOnlyWhatAUserHasJustSavedIsReadWithoutAskingThePeers(t *testing.T) {
 
 	a.restart(func() {})
 	a.mu.Do(func() { // as an upgrade or a repair does
-		must.Get(0, a.mender.write([]folder.Draft{must.Get(a.archive.tree.Lookup("e")).Version.Echo()}))
+		must.Get(0, a.reconciler.write([]folder.Draft{must.Get(a.archive.tree.Lookup("e")).Version.Echo()}))
 	})
 	a.move("m", "old bytes")
 	a.write("saved", "temporary")

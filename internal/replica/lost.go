@@ -36,7 +36,7 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	_, undecided, orphaned := l.tweaks(own)
 	vain := l.vainRescues()
 	if len(undecided)+len(vain) > 0 {
-		own, r.alarms[Mend].Hopeful = own.Minus(undecided), true
+		own, r.alarms[Reconcile].Hopeful = own.Minus(undecided), true
 	}
 	if !everyone {
 		return own.Minus(r.author.written.Minus(r.wants.damaged).Minus(orphaned))
@@ -109,22 +109,22 @@ func (l *losses) review() error {
 	r := l.r
 	flows := slices.Collect(r.peers.flows())
 	none := l.unheld(l.everyone())
-	if r.alarms[Mend].Hopeful = r.alarms[Mend].Hopeful || len(r.archive.firm.Waiting()) > 0; len(none) == 0 {
+	if r.alarms[Reconcile].Hopeful = r.alarms[Reconcile].Hopeful || len(r.archive.firm.Waiting()) > 0; len(none) == 0 {
 		l.suspects = nil
 		return nil
-	} else if r.alarms[Mend].Hopeful = true; r.wants.checking() {
-		r.alarms[Mend].Later()
+	} else if r.alarms[Reconcile].Hopeful = true; r.wants.checking() {
+		r.alarms[Reconcile].Later()
 		return nil
 	} else if slices.ContainsFunc(flows, func(f *flow) bool { return !f.reported() || f.pong < l.ping || !f.whole }) {
 		return nil
 	} else if next := l.askedAt.Add(lossDelay); r.cfg.Now().Before(next) && len(flows) > 0 {
-		r.alarms[Mend].By(next)
+		r.alarms[Reconcile].By(next)
 		return nil
 	}
 	lost := l.suspects.Intersect(none)
 	l.suspects, l.ping, l.askedAt = none.Minus(lost), r.peers.ping(), r.cfg.Now()
 	r.wants.requeue(l.suspects.Intersect(r.archive.firm.Waiting())) // They may have come with other versions.
-	r.alarms[Mend].Later()
+	r.alarms[Reconcile].Later()
 	return l.doWithout(lost)
 }
 
@@ -164,7 +164,7 @@ func (l *losses) doWithout(lost causal.Set) error {
 	for v := range tree.Each(lost.Intersect(l.vainRescues())) {
 		vain = append(vain, v.Ref())
 	}
-	return r.mender.write(slices.Concat(folder.Waivers(refs), again, folder.Strikes(vain)))
+	return r.reconciler.write(slices.Concat(folder.Waivers(refs), again, folder.Strikes(vain)))
 }
 
 // damagedHistory returns the past versions whose content has been lost here, and

@@ -192,7 +192,7 @@ func TestEchoOutlivesALostSaveOverItsOriginal(t *testing.T) {
 	w.isolate(author)
 	b.mu.Do(func() {
 		b.archive.stranded.Add(d)
-		must.Get(0, b.mender.restate())
+		must.Get(0, b.reconciler.restate())
 		b.historian.expire(b.archive.tree.Get(d))
 	})
 	w.run(time.Second)

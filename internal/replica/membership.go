@@ -101,7 +101,7 @@ func enterEpoch(r *Replica, log *circle.Log) {
 	r.health.tap(Event{Kind: EpochSeen, Log: log, Epoch: log.Epoch()})
 	r.upkeeper.noteGrowth()
 	r.index.touch()
-	r.alarms[Mend].Later()
+	r.alarms[Reconcile].Later()
 	r.cfg.Wake(Rewrap)
 	r.cfg.Wake(Timers)
 	r.clock.Signal(Membership)

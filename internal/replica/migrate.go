@@ -115,7 +115,7 @@ func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool, save func(all b
 		if sift {
 			batch = unknown(r.archive.tree, batch)
 		}
-		err := r.mender.write(asFirm(batch))
+		err := r.reconciler.write(asFirm(batch))
 		if batch = batch[:0]; err == nil && r.archive.rows.Unsaved() > 4*maxUnsaved {
 			err = lock.Without(&r.mu, func() error { return save(false) })
 		}

@@ -81,7 +81,7 @@ func (p *puller) answered(f *flow) {
 	if p.from == f {
 		p.from = nil
 	}
-	p.r.alarms[Mend].Soon()
+	p.r.alarms[Reconcile].Soon()
 	p.r.wants.poke()
 }
 
@@ -95,7 +95,7 @@ func (p *puller) drop(f *flow) {
 // stopWaiting gives up on an answer, and wakes what has stood back for it.
 func (p *puller) stopWaiting() {
 	p.from = nil
-	p.r.alarms[Mend].Soon()
+	p.r.alarms[Reconcile].Soon()
 	p.r.wants.poke()
 }
 

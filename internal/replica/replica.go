@@ -131,7 +131,7 @@ type Replica struct {
 	doubts      doubts
 	earlier     fallback.Keeper
 	checkpoints checkpoints
-	mender      mender
+	reconciler  reconciler
 	losses      losses
 	historian   historian
 	space       *space.Gauge
@@ -174,7 +174,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r.collector.Alarm, r.index.alarm = &r.alarms[Upkeep], &r.alarms[Snapshot]
 	r.archive.r, r.author.r, r.committer.r = r, r, r
-	r.wants.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.mender.r, r.losses.r = r, r, r, r, r, r
+	r.wants.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.reconciler.r, r.losses.r = r, r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.erasure.r = r, r
 	r.sender.r, r.doubts.r = r, r

@@ -113,11 +113,11 @@ func (f *flow) takeReport(d *protocol.Data) error {
 	}
 	if d.Pong > f.pong {
 		f.pong = d.Pong
-		r.alarms[Mend].Nudge()
+		r.alarms[Reconcile].Nudge()
 	}
 	news, err := f.comparing.Take(d)
 	if news {
-		r.alarms[Mend].Soon()
+		r.alarms[Reconcile].Soon()
 	}
 	return err
 }
@@ -150,7 +150,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 		f.pulling.Goal, f.pulling.Asked = slices.Clone(f.pulling.Lead), nil
 	}
 	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.firm.Pending()) > 0 {
-		r.alarms[Mend].Later()
+		r.alarms[Reconcile].Later()
 	}
 	if len(n.Lost) > 0 {
 		r.wants.recount()
@@ -160,7 +160,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 		r.moved.Add(1)
 	}
 	r.index.touch()
-	r.alarms[Mend].Nudge()
+	r.alarms[Reconcile].Nudge()
 	return nil
 }
 
@@ -182,7 +182,7 @@ func (f *flow) completeReport() {
 	r.sender.resume(f)
 	r.wants.recount()
 	r.index.touch()
-	r.alarms[Mend].Later()
+	r.alarms[Reconcile].Later()
 }
 
 // noteGain is called with versions whose content the peer has.

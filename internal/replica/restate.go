@@ -10,8 +10,8 @@ import (
 )
 
 // restate says again what the stranded versions say, and replaces them.
-func (m *mender) restate() error {
-	a := &m.r.archive
+func (rc *reconciler) restate() error {
+	a := &rc.r.archive
 	stranded := slices.Clone(a.stranded)
 	versions := slices.Collect(a.tree.Each(stranded))
 	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
@@ -25,19 +25,19 @@ func (m *mender) restate() error {
 			again.Add(v, a.tree.Shown.Has(v.Dot), a.firm.Pending().Has(v.Dot))
 		}
 	}
-	err := m.write(again.Drafts(a.log.Dead()))
+	err := rc.write(again.Drafts(a.log.Dead()))
 	if err == nil && len(stranded) > 0 {
 		a.stranded.RemoveAll(stranded)
-		m.r.wants.damaged.RemoveAll(stranded)
-		m.r.checkpoints.forgetDue = true
+		rc.r.wants.damaged.RemoveAll(stranded)
+		rc.r.checkpoints.forgetDue = true
 	}
 	return err
 }
 
 // giveUpMissing strands the versions whose envelopes are damaged, now that no peer
 // in reach has supplied them. Otherwise they would block their chains for good.
-func (m *mender) giveUpMissing() {
-	a := &m.r.archive
+func (rc *reconciler) giveUpMissing() {
+	a := &rc.r.archive
 	if len(a.missing) == 0 {
 		return
 	}

@@ -53,9 +53,9 @@ func (d hookedDisk) Sync(files ...disk.File) error {
 	return d.FS.Sync(files...)
 }
 
-func (n *node) mend() {
-	n.alarms[Mend].Soon()
-	n.Do(Mend)
+func (n *node) reconcile() {
+	n.alarms[Reconcile].Soon()
+	n.Do(Reconcile)
 }
 
 // hook restarts the device on a hookedDisk.
@@ -178,7 +178,7 @@ func TestReturningDeviceDeniesNoFileThatItHasYetToBringBack(t *testing.T) {
 	if a.readyNow() == nil {
 		t.Error("a read would not wait")
 	}
-	a.mend()
+	a.reconcile()
 	must.Get(0, a.readyNow())
 	a.wantFile("only here", []byte("text"))
 }
@@ -192,7 +192,7 @@ func TestFilesOfAnEarlierTenureAreNotSyncedUntilBroughtBack(t *testing.T) {
 			t.Error("the device could leave with the only copy")
 		}
 		a.wantLevel(barrier, Synced, false)
-		a.mend()
+		a.reconcile()
 	}
 	a.stalled = false
 	w.run(time.Second)

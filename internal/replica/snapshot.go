@@ -40,8 +40,8 @@ func (s *snapshots) work() (again time.Time) {
 	var due, idle bool
 	r.mu.Do(func() {
 		due, idle = r.alarms[Snapshot].Rung(r.cfg.Now()), r.archive.rows.Unsaved() <= maxUnsaved
-		if due && !r.mender.settle() { // Saving would settle it.
-			due, r.alarms[Snapshot].At = false, r.mender.restUntil
+		if due && !r.reconciler.settle() { // Saving would settle it.
+			due, r.alarms[Snapshot].At = false, r.reconciler.restUntil
 		}
 	})
 	err := cmp.Or(r.catchUp.saveFilled(), r.store.Chunks.Save(false))
@@ -96,7 +96,7 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 // dropped. A run that opened an older one would take the freed content for damage. A full disk
 // has to free first, and saves at once afterwards. It lets go of the lock meanwhile.
 func (s *snapshots) sweep(c *store.Collection) error {
-	s.r.mender.settle() // in steps, where saving would do it in one hold
+	s.r.reconciler.settle() // in steps, where saving would do it in one hold
 	return lock.Without(&s.r.mu, func() error {
 		if _, err := s.saveIndex(); err == nil {
 			return c.Sweep()
@@ -280,7 +280,7 @@ func (s *snapshots) finishLoad() {
 			r.wants.consider(v, nil)
 		}
 	}
-	r.alarms[Mend].Soon()
+	r.alarms[Reconcile].Soon()
 }
 
 // replay enters what the segments have beyond the snapshot, whose frontier was saved.

@@ -316,7 +316,7 @@ func TestChangeThatAForkHadRestatedIsStillTheThiefs(t *testing.T) {
 					for _, s := range a.archive.log.Frontier.Dots().Minus(before) {
 						thief.callForked(a, s.First())
 					}
-					a.mu.Do(func() { must.Get(0, a.mender.restate()) })
+					a.mu.Do(func() { must.Get(0, a.reconciler.restate()) })
 				}
 				a.evict(thief)
 				w.connect(a, b)

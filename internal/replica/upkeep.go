@@ -88,7 +88,7 @@ func (s *upkeeper) work() time.Time {
 		r.collector.Serve(turn)
 		r.rewrapper.compact()
 		r.checkpoints.Wanted = true
-		r.alarms[Mend].Soon()
+		r.alarms[Reconcile].Soon()
 	}
 	// The errors are noted first, or one from before the refill would mark the disk full again.
 	for _, err := range errs {
@@ -133,7 +133,7 @@ func (s *upkeeper) refillReserve() error {
 		r.committer.unblockSoon()
 		r.puller.hasten()
 		r.index.touch()
-		r.alarms[Mend].Soon()
+		r.alarms[Reconcile].Soon()
 		r.cfg.Wake(Rewrap)
 		r.cfg.Wake(Snapshot)
 		r.peers.sayHello()

@@ -101,19 +101,19 @@ func (w *wants) repairing(found causal.Set) bool {
 	if len(left.Intersect(r.committer.undurable().Union(w.Unchecked).Union(w.fetcher.Dots()))) > 0 {
 		return true
 	}
-	mending := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.Full()
+	restating := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.Full()
 	lost := found.Intersect(a.lost)
 	for f := range r.peers.flows() {
 		if !f.caughtUp() && len(lost.Intersect(f.report.Headers)) > 0 && !r.space.Full() {
 			return true
-		} else if offered := left.Minus(w.Unfit).Intersect(f.report.Content); mending || len(offered) > 0 && !r.space.Full() {
+		} else if offered := left.Minus(w.Unfit).Intersect(f.report.Content); restating || len(offered) > 0 && !r.space.Full() {
 			w.Current.AddAll(offered.Intersect(w.History))
 			w.History.RemoveAll(offered)
 			w.poke()
 			return true
 		}
 	}
-	return mending && len(r.book.Peers) == 0
+	return restating && len(r.book.Peers) == 0
 }
 
 func (report *Report) tally(r *Replica, found causal.Set) {

@@ -17,7 +17,7 @@ func TestWaiverCountsForASaveThatComesAfterIt(t *testing.T) {
 		author, b := n[0], n[1]
 		w.isolate(author)
 		lost := author.put("f", random(3<<20)).Versions[0]
-		b.mu.Do(func() { must.Get(0, b.mender.write(folder.Waivers([]causal.Ref{lost.Ref()}))) })
+		b.mu.Do(func() { must.Get(0, b.reconciler.write(folder.Waivers([]causal.Ref{lost.Ref()}))) })
 		if restart {
 			b.restart(func() {})
 		}
@@ -80,16 +80,16 @@ func TestSaveIsWaivedOnceTheSearchForItsContentHasEnded(t *testing.T) {
 	w.isolate(author)
 	lost := author.put("f", random(3<<20)).Versions[0]
 	w.run(time.Second)
-	w.unmended = true
+	w.unreconciled = true
 	author.erase("store/chunks")
 	w.connectAll()
 	w.run(time.Minute)
 	author.mu.Do(func() {
 		author.wants.Unqueue(lost.Dot)
 		author.wants.start(lost, nil)
-		author.mender.soon()
+		author.alarms[Reconcile].Soon()
 	})
-	author.again[Mend], w.unmended = author.Do(Mend), false
+	author.again[Reconcile], w.unreconciled = author.Do(Reconcile), false
 	w.run(10 * lossDelay)
 	n[1].wantNames(0)
 }
@@ -233,7 +233,7 @@ func TestSaveThatComesWhileACheckpointIsWrittenIsSyncedOnlyOnceAKillWouldKeepIt(
 	w.run(time.Second)
 	var saved *Receipt
 	during = func() {
-		w.unmended, saved = true, author.write("x0")
+		w.unreconciled, saved = true, author.write("x0")
 		w.settle()
 		author.wantLevel(saved, Synced, false)
 	}

@@ -170,7 +170,7 @@ func (w *wants) recheckUnheldLater() {
 // retired is called when v has become history.
 func (w *wants) retired(v *folder.Version) {
 	if w.demote(v.Dot); w.damaged.Has(v.Dot) {
-		w.r.alarms[Mend].Later()
+		w.r.alarms[Reconcile].Later()
 	}
 }
 
@@ -271,7 +271,7 @@ func (w *wants) tick() {
 			w.History.Add(d)
 		}
 		if r.archive.firm.Waiting().Has(d) {
-			r.alarms[Mend].Later() // It may be lost, which nobody asks while it is being fetched.
+			r.alarms[Reconcile].Later() // It may be lost, which nobody asks while it is being fetched.
 		}
 	}
 	for _, d := range unfit {
@@ -382,7 +382,7 @@ func (w *wants) lose(dots causal.Set) {
 func (w *wants) noteDamaged(dots causal.Set) {
 	w.damaged.AddAll(dots)
 	w.r.erasure.dots.RemoveAll(dots)
-	w.r.alarms[Mend].Later()
+	w.r.alarms[Reconcile].Later()
 	w.r.clock.Signal(Membership)
 	for _, s := range w.watching {
 		s.AddAll(dots)

@@ -29,8 +29,8 @@ type world struct {
 	codec *content.Codec
 	nodes []*node
 	pipes []*pipe
-	// unmended holds back every node's Mend job.
-	unmended bool
+	// unreconciled holds back every node's Reconcile job.
+	unreconciled bool
 	// reading is held by a read that runs the world.
 	reading sync.Mutex
 }
@@ -173,7 +173,7 @@ func (w *world) step() (busy bool) {
 	}
 	for _, n := range w.nodes {
 		for job := range JobCount {
-			if !n.stalled && (job != Mend || !w.unmended) && (n.due[job].Swap(false) || !n.again[job].IsZero() && !w.now.Before(n.again[job])) {
+			if !n.stalled && (job != Reconcile || !w.unreconciled) && (n.due[job].Swap(false) || !n.again[job].IsZero() && !w.now.Before(n.again[job])) {
 				busy = true
 				n.again[job] = n.Do(job)
 			}

@@ -23,7 +23,7 @@ func TestDirectoryIsRevivedOnceTheDiskHasRoom(t *testing.T) {
 	a.stalled, b.stalled = true, true
 	w.connectAll()
 	b.store.Reserve.MarkShort()
-	b.mend()
+	b.reconcile()
 	b.stalled = false
 	w.run(3 * retryTime)
 	if e, err := b.archive.tree.At(folder.DirID{}).Lookup("dir"); err != nil || e.Version == nil {
@@ -73,5 +73,3 @@ func TestDeletionOfADirectoryFollowsTheBulkDeletionThatEmptiedIt(t *testing.T) {
 		}
 	}
 }
-
-func (m *mender) soon() { m.r.alarms[Mend].Soon() }
