@@ -18,6 +18,8 @@ const (
 	outlivedItsRename excuse = "renamed, and then deleted without the edit"
 	// A deletion of one side of a conflict left the file's touch or move, and a user has since brought those bytes back.
 	backUnderItsTouch excuse = "brought back under a touch that had stayed"
+	// A restore or an undo gave a deleted file its name again, and other bytes have since been saved in it.
+	nameRestored excuse = "its name restored, and saved over"
 	// A file is listed with no content, since each device that held it has lost it.
 	lostWithItsHolders excuse = "lost with all that held it"
 	// A rename or an undo has kept a file listed, whose holders had let it go as deleted or replaced.

@@ -189,6 +189,19 @@ var doctorings = []doctoring{
 	}},
 	{backUnderItsTouch, "it is the edit itself that stands", deletedAndBroughtBack(func(r *record, _ *save) { r.report.Version.Role = folder.Edit })},
 	{backUnderItsTouch, "it was brought back before the deletion", deletedAndBroughtBack(func(_ *record, undo *save) { undo.at = 0 })},
+	{nameRestored, "another file was restored", func(r *record, explained bool) excuse {
+		s, _ := r.add("remove", "report", nil, r.report)
+		restore := &save{at: r.tick(), returned: []folder.FileID{{2}}}
+		_, again := r.put("report")
+		again.Dot.Seq, again.Version = 99, &folder.Version{Meta: folder.Meta{Role: folder.Move, Extra: &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}}}
+		if r.final, r.saves = []folder.Entry{again}, append(r.saves, restore); explained {
+			restore.returned[0] = r.report.File
+		}
+		if r.checkGone(s, r.report) != nil {
+			return "fails"
+		}
+		return r.used[0]
+	}},
 	{lostWithItsHolders, "a holder lost its disk before it had the text", func(r *record, explained bool) excuse {
 		if r.a.lostAt, r.b.lostAt = r.tick(), 1; explained {
 			r.b.lostAt = r.tick()

@@ -126,6 +126,10 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 			return later.at > s.at && slices.Contains(later.brings, e.textOf(f))
 		}):
 			e.excused(backUnderItsTouch)
+		case f.Version.Role == folder.Move && f.Content.Sum != old.Content.Sum && slices.ContainsFunc(e.saves, func(later *save) bool {
+			return later.at > s.at && later.mayReturn(old.File)
+		}):
+			e.excused(nameRestored)
 		case s.movesALostFile():
 			e.excused(replacedByALostFile)
 		default:
