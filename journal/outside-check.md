@@ -567,3 +567,31 @@ The audit then deleted the file, as the manual asks, and the judge took that for
 
 The first plan was to let a move bind only while its content does. That would excuse any rename near a loss. The judge instead takes the names under which the audit found the file to delete it.
 So the new name must have been listed, and the old one must not. `TestRenameOfALostFileMustStandUntilTheAuditDeletesIt` has five records that still fail. The two runs' own records are gone.
+
+### Seeds from 7001
+
+Two ran at a time, on a machine whose load was up to 80, while the product changed under them. They went through every mode in turn, and some named their events. No seed was played twice.
+
+| Product | Seeds | Runs | Failed | Changes | Reads | Outages | Disks lost | Membership changes |
+|---|---|---|---|---|---|---|---|---|
+| 99c8369 | 7001 to 7012 | 11 | | 15,389 | 150,994 | 834 | 76 | 74 |
+| 67a96f8, and a draft of it | 7011 to 7031 | 19 | 7019, 7029 | 32,006 | 322,589 | 1,406 | 126 | 144 |
+| e7ad736 to 98a423a | 7035 to 7056 | 22 | 7041, 7045, 7055 | 35,952 | 366,974 | 1,854 | 128 | 191 |
+| d94a11d to 6596941 | 7057 to 7077 | 21 | 7067, 7072 to 7075 | 40,369 | 386,571 | 1,615 | 146 | 162 |
+| **f3aee1a** | 7078 to 7085 | 8 | | 12,138 | 111,678 | 660 | 47 | 65 |
+
+None lost a write that was owed, or left a wrap for an evicted key.
+
+| Seed | Whose | What happened | State |
+|---|---|---|---|
+| 7019 | The product's | `admin locks` said that a seized device had been unlocked. Its eviction had been sent to its dead connection, and the end of that counted as a contact, rounded up. The path is inferred, and a test gets the same answer. | Fixed by 1f6551f and 6596941. The first counted only messages, and so missed a laptop that stops between two heartbeats. A member that has died within the last 8.5 s is still taken for online. |
+| 7041 | The product's | A file that was edited just after an upgrade came back as a conflict copy. | [Fixed](migration.md#a-late-twin-that-stayed) by d94a11d. |
+| 7055 | The product's | A linked file's old name came back, after 16 renames of its other names that were made apart. | [Fixed](file-identity.md). |
+| 7074 | The product's | A device stopped as it left, and said that its disk had failed. A rewrite or a collection that was under way had a mark to append, and only a member can. | Fixed. `TestRemovalDuringARewriteIsNoFailureOfTheDisk` gets the same message. |
+| 7073 | The product's | A file has one name. One device renames it. Another, apart, links it and renames the link. The first name is then back, and the new one gone, since the link's rename outcounts the other. Three steps in `rules/folder` give the same. | **Open.** A rename of a single name lists no lost name, and to list one would change how two renames made apart are merged. No bytes are lost. |
+| 7067 | Not known | A device that had joined again six seconds before was killed after `sync`. Its export gave other bytes for two files that had been edited late in the round, though it had been counted as their holder. For one of them, those were of a version that it had held before. | **Open.** The home is gone. Whether the newer content was missing, or only not shown, is not known. |
+| 7029, 7045 | The check's | An undo on a cache, with a member cut off, said that some content was only on offline members. | Allowed only on a cache, with a member away that is not the thief. |
+| 7072 | The check's | A device that joined again brought back its own version under a name that another was leaving. | Allowed for bytes that only its old home had. |
+| 7075 | The check's | A device on an old disk renamed a file from a name that it had since left, and lost. And the audit had deleted one of a lost file's names, which then showed other bytes. | Both are allowed, for that name alone. |
+
+The records of 7072 and 7075 pass as they are, and those of 7029 and 7045 once the undo's outcome is filled in by hand. Each allowance has doctored records that still fail.
