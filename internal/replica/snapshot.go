@@ -274,7 +274,8 @@ func (s *snapshots) finishLoad() {
 	a.tree.Settle()
 	r.author.begin()
 	r.cache.begin()
-	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content).Minus(r.cache.parked))
+	// A version that waits may have been fetched since it was parked, and its copy counted.
+	r.wants.requeue(a.bodies().Union(a.tree.Strikes).Minus(r.book.Content).Minus(r.cache.parked.Minus(a.tree.Waiting)))
 	for v := range a.tree.Each(slices.Clone(a.tree.Waiting)) {
 		if r.wants.Unqueue(v.Dot) {
 			r.wants.consider(v, nil)
