@@ -223,7 +223,7 @@ Two more causes of different folders looked like faults of the new flag, and had
 
 ## Acknowledgements, and answers after a loss
 
-Twenty-one failures of [the sweep](#the-sweep-of-020) were traced, three for each of seven messages. Eleven were faults of the product that are fixed below, four were the synced save that waits on its holder, and six were faults of a check.
+Twenty-one failures of [the sweep](#the-sweeps) were traced, three for each of seven messages. Eleven were faults of the product that are fixed below, four were the synced save that waits on its holder, and six were faults of a check.
 Each fix has a test that fails without it.
 
 | Message | Cause | Now |
@@ -289,31 +289,58 @@ And a change that shows by a firm mark is called saved a moment before that mark
 
 ## What is left
 
-Recent sweeps fail 2 to 6 schedules in 10,000, of several kinds. A million have not been run.
+[Recent sweeps](#the-sweeps) fail about one schedule in 20,000, of several kinds. A million have not been run.
 
 - Content that comes with another version is noticed only some seconds later, and only if no member is known to hold it or one in reach offers it. Until then its copy is not counted.
 - A backup that is restored, and is not found to be old, has no doubt of absent names. It can deny a large synced save whose mark the other holder has lost in a power cut, until that has come.
 
-## The sweep of 0.2.0
+## The sweeps
 
-350,000 fresh schedules ran on 5c99697, and 177 failed: 62 honest, 54 durable, 25 kept, 18 running and 18 same. Some may be faults of a check. [Those about caches and last whole versions](keeping.md) have since been traced. The commonest messages follow, with F for a file,
-D for a device and V for a version. Replay one with `lockbox-lab sim --trace --seed=N`.
+For 0.2.0, 350,000 fresh schedules ran on 5c99697, and 177 failed: 62 honest, 54 durable, 25 kept, 18 running and 18 same. The commonest kinds are traced above, and in [Keeping](keeping.md).
 
-| Count | Check | Message | Seeds |
+Then 430,000 fresh schedules ran in batches, each on the newest commit, while faults were being fixed. 34 failed, 8 of them a new check of the order of history. That is not a million, and no commit ran more than 30,000.
+[The last seeds](last-seeds.md) has the causes. Replay one on its commit with `lockbox-lab sim --trace --seed=N`.
+
+| Commit | First seed | Schedules | Failed |
 |---|---|---|---|
-| 38 | durable | a change of F was acknowledged, but would not survive a power cut on D: it is no | 102023687, 102029509, 102045706 |
-| 30 | honest | D shows a change of F ahead of a change of F, which the same program made first | 102026843, 102027050, 102027871 |
-| 24 | honest | F is listed, though nobody has its content and no fault explains that | 102024339, 102025209, 102043741 |
-| 15 | running | D keeps N spare bytes in a cache of N | 102089213, 102142213, 102161611 |
-| 12 | kept | D has let go of F as it was, though what replaced it is unsynced or not here | 102149700, 102168282, 102168483 |
-| 6 | durable | D has N changes with one copy | 102305701, 102507512, 102522004 |
-| 5 | kept | D does not show V, which no header replaces | 102081190, 102329466, 102524835 |
-| 5 | honest | D serves V, though a change of F replaced it and was synced | 102126668, 102221438, 102244984 |
-| 5 | kept | D undoes D, and takes F, which is none of its doing | 102324609, 102328288, 102568236 |
-| 3 | honest | D answers as if there were no a change of F, which was synced | 102023141, 102249904, 101864695 |
-| 3 | running | D keeps V spare bytes in a cache of N | 102029627, 102228530, 102246597 |
-| 3 | durable | a change of F is on no member, after just N faults | 102042380, 102124883, 102240798 |
-| 3 | durable | D's sync said that a change was lost, on a sound disk | 102203364, 101843223, 101941365 |
-| 3 | kept | a change of F is gone, though nothing that was kept replaced it | 102242648, 102283597, 102461291 |
-| 2 | same | D shows [F F F F F F F F F F F and D shows [F F F F F F F F F F | 102180380, 101948140 |
-| 2 | same | a change of F is undone, and the file is back as F | 102189538, 102427052 |
+| 99c8369 | 400000000 | 20,000 | 3 |
+| a634305 | 400020000 | 10,000 | 2 |
+| ecea139 | 400030000 | 10,000 | 0 |
+| 9a28763 | 400040000 | 10,000 | 0 |
+| 039df15 | 400050000 | 10,000 | 0 |
+| bccec01 | 400060000 | 10,000 | 1 |
+| 67a96f8 | 400070000 | 10,000 | 0 |
+| ed30a81 | 400080000 | 10,000 | 0 |
+| 3dcedf2 | 400090000 | 10,000 | 1 |
+| 1f6551f | 400100000 | 15,000 | 1 |
+| a25fbec | 400115000 | 30,000 | 7 |
+| 0591aee | 400145000 | 30,000 | 3 |
+| 9b10874 | 400175000 | 15,000 | 1 |
+| 449415a | 400190000 | 15,000 | 2 |
+| d23054f | 400205000 | 15,000 | 1 |
+| 9126a4d | 400220000 | 15,000 | 2 |
+| 45de778 | 400235000 | 15,000 | 1 |
+| af88276 | 400250000 | 15,000 | 1 |
+| 6020f33 | 400265000 | 15,000 | 0 |
+| 44a1143 | 400280000 | 15,000 | 0 |
+| 35e410c | 400295000 | 15,000 | 0 |
+| feaac59 | 400310000 | 15,000 | 2 |
+| 7fa98e4 | 400325000 | 15,000 | 1 |
+| cb3aaa9 | 400340000 | 15,000 | 1 |
+| 3d78867 | 400355000 | 15,000 | 0 |
+| 0d030d6 | 400370000 | 15,000 | 1 |
+| e6a4ab9 | 400385000 | 15,000 | 1 |
+| 8d2a91e | 400400000 | 15,000 | 0 |
+| cc9483f | 400415000 | 15,000 | 2 |
+
+These are open. The fourth came from a shorter run.
+
+| Seed | Message | Known |
+|---|---|---|
+| 400384971 on 0d030d6 | kept: a put is gone | From its trace alone: four of five disks were lost, and then three again. A checkpoint has the put as dead, and its successor waits for content that is gone. The file is not listed at all, where it should be listed as lost. |
+| 400386862 on e6a4ab9 | same: a rename is undone | Not traced. |
+| 400422370 on cc9483f | same: two members show different folders | Not traced. |
+| 500050152 on e6a4ab9 | same: a deleted conflict copy is back | Not traced. |
+| 400425442 on cc9483f | honest: a synced append is denied | Not traced. |
+
+All 36 mutants were caught on 9126a4d, and again with the checks of e6a4ab9. The unbroken product passed its 3,000 seeds both times.

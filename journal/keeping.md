@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The sweep of 0.2.0](firm.md#the-sweep-of-020) failed 35 of 350,000 schedules with three messages: a device had let go of a file's last whole version, a cache stayed over its size,
+[The sweep of 0.2.0](firm.md#the-sweeps) failed 35 of 350,000 schedules with three messages: a device had let go of a file's last whole version, a cache stayed over its size,
 or a version that nothing replaced did not show. The outside check had three more failures of the same family. Eleven seeds were traced, and they had four causes.
 
 | Seeds | Cause | Now |

@@ -22,6 +22,8 @@ Each fault of the product has a test that fails without its fix, and each change
 | 700573 of the folder's simulation | A device was offline, and served an earlier version of a file. A `put` with no base replaced the successor, which nobody there had seen. | It takes the version that stands in for its base, so both survive. |
 | 400103410 on 1f6551f, "ahead of" | A device's own deletion takes effect at once, and took its victim past that stage too. After a start that had lost content, another device's change that followed the victim showed without what the victim follows. | What follows a hidden version also waits for what that was waiting for. Leaving the victim to pass by itself was rejected: without content it never would. |
 | 400249250 on 45de778, "lists ahead of" | A version that a checkpoint brought went by its date. Its ancestor had arrived after a newer edit, and so seemed as new. Only a stub lay between the two. | Stubs are followed. |
+| 400326712 on 7fa98e4, "would not survive a power cut" | A rename came without its bytes, in one frame with its file's mark. It settled at once, and so was not blocked, though the mark was unwritten. | It is blocked while any mark is unwritten. The scene `rename-with-its-mark` failed 9 takes in 200. |
+| 400340123 on cb3aaa9, the same message | A cache fetched a version that its saved index had as parked, and a power cut took the mark. A start did not look for the content, so the version before showed until the cache next looked. | A start looks for the content of every waiting version. |
 | A reading | A save that had been withdrawn with its chain stayed history if a checkpoint brought the chain back. The test for that showed that a mere restart did the same. | It comes back however the frontier regains it. |
 
 Two other ways to close the second window were weighed. Holding back a peer's versions during the write would let a pull end with its answer still parked. A record in the segments, at the point where the checkpoint
@@ -69,6 +71,7 @@ Taking every free byte at each `Refill` was rejected. A deletion may not use the
 | 400225234 on 9126a4d, 400318114 on feaac59 | Both sides of a linked conflict were set apart as files. An edit made apart was all that was left of the file, under a name that one side had renamed. | That, if a user's change has written the rename's side again as another file, and nothing is left that has the rename. |
 | 400255455 on af88276 | A power cut took a renamed edit's bytes, and the device deleted the file as it was before. The edit came back from a peer, under the name that it was made at. | That, if the deletion struck the rename, showed other bytes, and did not strike the edit. |
 | 400313291 on feaac59 | The deletion of a conflict copy left the file's change of mode. An undo brought those bytes back, and they showed as that very version. | That, if the version is no edit, and a later restore or undo has saved the bytes. |
+| 774 on cb3aaa9 | A restore gave a deleted file its name again, in a move that waited for content. The file was saved over, and a repair then wrote the move again. | That, if it is a move with other bytes, and a later restore or undo has returned the file. |
 | 300039838 on fefc700 | An edit outlived the deletion of a linked file, under the name that it was made at. | That, if the deletion took all the file's names. |
 
 ## What is left
