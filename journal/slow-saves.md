@@ -131,6 +131,10 @@ The last costs at most 1 MiB for each file of over 2 MiB. `rough-day` with both 
 | Synced p99 over the floor's | 1.25, 1.40, 1.27 | 1.22, 1.34, 1.20 |
 | Worst, s | 1.8, 3.7, 1.0 | 1.8, 1.6, 1.0 |
 | Readable p99, ms | 453, 495, 436 | 448, 433, 440 |
+| Through the mount, on seeds 9121 to 9123: p99 over the floor's | 1.40, 1.36, 1.34 | 1.33, 1.30, 1.28 |
+| Its worst, s | 4.7, 1.3, 1.0 | 0.8, 1.8, 0.9 |
+
+The 4.7 s were saves *on the way* after a tunnel, in circle 24. They were not traced, and we know of nothing in these changes that would cure them.
 
 ## Wrong turns
 
@@ -142,5 +146,5 @@ The last costs at most 1 MiB for each file of over 2 MiB. `rough-day` with both 
 
 - A save that is made while the only other device is still joining waits 0.4 to 0.9 s. That is now the largest group beyond 400 ms: see [coming-back.md](coming-back.md#on-real-packets). Not asking the keepers would save half a second, but could put unguarded keys on the disk.
 - An append to a photo that has yet to leave waits for that photo. By their scene and stages those are the worst of `rough-day`, at 1.4 to 1.8 s, but we did not trace them. The photo does not move ahead of the other photos for it.
-- A save that first reads its file, on a device that has just woken or started, waited 1 to 1.5 s for that in two runs of three. It was not traced.
+- A save that first reads its file, on a device that has just woken or started, waited 1 to 1.5 s for that in two runs of three, and one on another device 1.8 s. None was traced.
 - A rate that is too low still costs the first save or two. A trial adds only a fifth on a path of 150 ms.
