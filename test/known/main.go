@@ -1,0 +1,131 @@
+// Command known plays the scripts of the open bugs, each of which is expected to fail.
+//
+//	go run ./test/known [NAME...]
+//
+// It runs as root, from the top of a checkout. A script in testdata exits 1
+// while its bug shows, 0 if it does not, and 2 if its set-up failed. A bug that
+// no longer shows fails the run, so that its script gives way to a test in Go
+// and its line leaves the README. A script with the line "# Needs luck." is
+// played once, and cannot fail the run.
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	scripts = "test/known/testdata"
+	tries   = 3
+)
+
+func main() {
+	log.SetFlags(0)
+	jobs := flag.Int("jobs", runtime.NumCPU()/3+1, "scripts to play at once")
+	flag.Parse()
+	names, err := openBugs(scripts)
+	if err != nil {
+		log.Fatal(err)
+	}
+	if flag.NArg() > 0 {
+		names = flag.Args()
+	}
+	env, err := environment()
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	var shown, unexpected atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(*jobs)
+	for _, name := range names {
+		group.Go(func() error {
+			switch shows, err := play(filepath.Join(scripts, name+".py"), env); {
+			case err != nil:
+				unexpected.Add(1)
+				fmt.Printf("UNEXPECTED %s: %v\n", name, err)
+			case shows:
+				shown.Add(1)
+				fmt.Println("fails as expected:", name)
+			default:
+				fmt.Println("needs luck, and did not show:", name)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	fmt.Printf("%d of %d open bugs showed\n", shown.Load(), len(names))
+	if unexpected.Load() > 0 {
+		os.Exit(1)
+	}
+}
+
+// openBugs returns the names of the scripts in dir.
+func openBugs(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	var names []string
+	for _, entry := range entries {
+		if name, ok := strings.CutSuffix(entry.Name(), ".py"); ok {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// environment builds the programs that the scripts drive, and names them.
+func environment() ([]string, error) {
+	top, err := os.Getwd()
+	if err != nil {
+		return nil, err
+	}
+	current := filepath.Join(top, "bin", "known")
+	if _, err := output("go", "build", "-o", current+"/", "./cmd/lockbox"); err != nil {
+		return nil, err
+	}
+	format1, err1 := output("test/build-release", "a2ab180")
+	format2, err2 := output("test/build-release", "eefbbbe")
+	return append(os.Environ(), "LOCKBOX_BIN="+current, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
+		"PYTHONPATH="+filepath.Join(top, scripts, "lib"), "PYTHONDONTWRITEBYTECODE=1"), cmp.Or(err1, err2)
+}
+
+func output(program string, args ...string) (string, error) {
+	cmd := exec.Command(program, args...)
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	return strings.TrimSpace(string(out)), err
+}
+
+// play reports whether a script's bug showed. It fails if the bug should have, and did not.
+func play(script string, env []string) (bool, error) {
+	source, err := os.ReadFile(script)
+	if err != nil {
+		return false, err
+	}
+	needsLuck := bytes.Contains(source, []byte("\n# Needs luck.\n"))
+	for try := 1; ; try++ {
+		cmd := exec.Command("timeout", "--kill-after=30", "600", "python3", script)
+		cmd.Env = env
+		out, err := cmd.CombinedOutput()
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
+			return true, nil
+		}
+		if needsLuck {
+			return false, nil
+		}
+		if try == tries {
+			return false, fmt.Errorf("it did not show in %d tries, and the last ended with %v:\n%s", tries, cmd.ProcessState, out)
+		}
+	}
+}
