@@ -10,7 +10,7 @@ import (
 // Rekey moves a closed table's snapshot from an earlier key to cfg.Key, in one step. It
 // does nothing to one that the earlier key does not open.
 func Rekey(cfg Config, earlier [32]byte) error {
-	manifest, err := disk.ReadFile(cfg.Disk, cfg.Path+manifestSuffix)
+	manifest, err := disk.Salvage(cfg.Disk, cfg.Path+manifestSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

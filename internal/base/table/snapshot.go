@@ -47,7 +47,7 @@ func (t *Table) prepare(r *run) *run {
 // it is damaged, the table is empty and the state nil.
 func Open(cfg Config) (*Table, []byte, error) {
 	t := New(cfg)
-	data, err := disk.ReadFile(cfg.Disk, cfg.Path+manifestSuffix)
+	data, err := disk.Salvage(cfg.Disk, cfg.Path+manifestSuffix)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}

@@ -36,6 +36,7 @@ func (a Archive) Scrub(turn int) (flawed bool, err error) {
 
 func (a Archive) read(num uint32, signatures bool) (c *shelf.Contents, err error) {
 	err = lock.Without(a.Lock, func() (err error) {
+		a.Shelf.Uncache(num)
 		if c, err = a.Shelf.Contents(num); err == nil && signatures {
 			var verifier envelope.Verifier
 			n := len(c.Items)

@@ -254,6 +254,9 @@ func (s *Shelf) Numbers(from uint32) (nums []uint32) {
 	return nums
 }
 
+// Uncache has the next read of a segment come from the medium.
+func (s *Shelf) Uncache(num uint32) { s.cfg.Index.Uncache(num) }
+
 // Contents reads a whole segment, with the keys of its envelopes. It may be called
 // alongside any method but a rewrite's Replace.
 func (s *Shelf) Contents(num uint32) (*Contents, error) {

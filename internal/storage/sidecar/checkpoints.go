@@ -35,7 +35,7 @@ func (e *Exceptions) sets() map[store.Kind]*causal.Set {
 
 // ReadCheckpoints skips any that is damaged in both its copies. Peers send it again.
 func ReadCheckpoints(fsys disk.FS, dir string, id circle.ID) (list []*causal.Checkpoint, e Exceptions, err error) {
-	data, err := disk.ReadFile(fsys, checkpointsName(dir))
+	data, err := disk.Salvage(fsys, checkpointsName(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, e, nil
 	}

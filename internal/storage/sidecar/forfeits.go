@@ -15,7 +15,7 @@ func forfeitsName(dir string) string { return path.Join(dir, "forfeits") }
 
 // ReadForfeits returns the versions that an index has recorded as lost with an earlier tenure.
 func ReadForfeits(fsys disk.FS, dir string) (causal.Set, error) {
-	data, err := disk.ReadFile(fsys, forfeitsName(dir))
+	data, err := disk.Salvage(fsys, forfeitsName(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

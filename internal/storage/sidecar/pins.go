@@ -33,7 +33,7 @@ func pinsCipher(kem hpke.PrivateKey) cipher.AEAD {
 // or sealed under an earlier key.
 func ReadPins(home disk.FS, keys []hpke.PrivateKey) (pins cache.Pins, stale bool, err error) {
 	const nonce = chacha20poly1305.NonceSizeX
-	data, err := disk.ReadFile(home, pinsName)
+	data, err := disk.Salvage(home, pinsName)
 	if errors.Is(err, fs.ErrNotExist) {
 		if data, err = disk.ReadFile(home, format2Pins); errors.Is(err, fs.ErrNotExist) {
 			return nil, false, nil

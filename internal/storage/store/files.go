@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -223,11 +222,16 @@ func (s *series) readFrom(num uint32, from, limit int64, buf []byte) ([]byte, er
 	}
 	size = min(max(0, size-from), limit)
 	buf = slices.Grow(buf[:0], int(size))[:size]
-	n, err := handle.ReadAt(buf, from)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
+	n, err := disk.SalvageAt(handle, buf, from)
 	return buf[:n], err
+}
+
+// uncache has the next read of a file come from the medium, and not from the kernel's memory.
+func (s *series) uncache(num uint32) {
+	if f, err := s.acquire(num); err == nil { // That read meets any error again.
+		f.handle.DropCache()
+		s.release(f)
+	}
 }
 
 // adopt records the sizes of files from an earlier run. With flush it makes

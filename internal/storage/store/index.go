@@ -47,6 +47,9 @@ func (x *Index) ReadSegment(num uint32, buf []byte) ([]byte, error) {
 	return x.series.readFrom(num, 0, math.MaxInt64, buf)
 }
 
+// Uncache has the next read of a segment come from the medium.
+func (x *Index) Uncache(num uint32) { x.series.uncache(num) }
+
 // Read returns the payload of the record at loc.
 func (x *Index) Read(loc Loc) ([]byte, error) {
 	_, r, err := x.series.read(loc, nil)
@@ -179,7 +182,7 @@ func EachSegment(fsys disk.FS, dir string, visit func(name string, data []byte) 
 			continue
 		}
 		name = path.Join(dir, name)
-		data, err := disk.ReadFile(fsys, name)
+		data, err := disk.Salvage(fsys, name)
 		if err == nil {
 			err = visit(name, data)
 		}

@@ -212,6 +212,12 @@ func (c *Chunks) Save(all bool) error {
 	return err
 }
 
+// Distrust has the next run read the packs, unless Save comes first. It needs no room on the disk.
+func (c *Chunks) Distrust() error {
+	defer c.generation.Add(1)
+	return c.table.Discard()
+}
+
 // TableErr reports a failed read of the table, after which chunks may seem absent.
 func (c *Chunks) TableErr() error { return c.table.Err() }
 

@@ -63,6 +63,7 @@ func (c *Chunks) Check(packs []uint32, more func(checked, damaged int) bool) err
 	contents := c.contents(packs...)
 	var data []byte
 	for _, num := range packs {
+		c.series.uncache(num)
 		var err error
 		if data, err = c.series.readFrom(num, 0, math.MaxInt64, data); err != nil {
 			return err
