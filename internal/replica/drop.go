@@ -43,7 +43,7 @@ func (c *cacher) dropGranted() {
 		return
 	}
 	var gone causal.Set
-	open, granted := r.leases.Open(), n.Granted(r.peers.vouchers())
+	open, granted := r.leases.Open(), n.Granted(r.peers.vouchers(), r.cfg.Now())
 	for v := range r.archive.tree.Each(granted) {
 		if !r.pins.Claim(v) && !open.Has(v.Dot) { // Unclaimed, a pinned one would be offered again at once.
 			gone.Add(v.Dot)

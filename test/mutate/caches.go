@@ -12,7 +12,7 @@ func dropping() []Mutation {
 			{"replica/check.go", "r.cache.parked.Union(r.fence.Leaving()))}", "r.cache.parked)}"}}},
 		{"remembered-answers", sim.Durable, "drops a copy on what the peers last reported", []Edit{
 			{drop, raise, raise + "\ndefer c.dropGranted()"},
-			{fence, "return p.yes", "return p.Report.Content"}}},
+			{fence, "return p.yes.Intersect(p.Report.Content)", "return p.Report.Content"}}},
 		{"one-yes", sim.Durable, "drops a copy on one member's word", []Edit{
 			{fence, "two.Union(one.Intersect(has))", "two.Union(has)"}}},
 	}

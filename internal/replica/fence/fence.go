@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/copies"
 )
 
@@ -64,9 +65,13 @@ func (n *Fence) Ask(p *Peer) bool {
 	return len(ask) > 0
 }
 
-// Granted returns the leaving versions that two peers have said yes to.
-func (n *Fence) Granted(peers []*Peer) causal.Set {
-	return twice(n.leaving, peers, func(p *Peer) causal.Set { return p.yes })
+// Granted returns the leaving versions that two peers have said yes to, and still report. A yes
+// lapses with the question, as while this device sleeps.
+func (n *Fence) Granted(peers []*Peer, now time.Time) causal.Set {
+	if !contact.Before(now, n.until) {
+		return nil
+	}
+	return twice(n.leaving, peers, func(p *Peer) causal.Set { return p.yes.Intersect(p.Report.Content) })
 }
 
 // Vouched returns those of some versions that two peers report having, and so are worth asking about.

@@ -33,20 +33,20 @@ func answer(number uint64, dots causal.Set) *protocol.Data {
 
 func TestOnlyTwoFreshYesesGrantADrop(t *testing.T) {
 	n, peers := asked(t)
-	if len(Vouched(file, peers)) == 0 || len(Vouched(file, peers[:1]))+len(n.Granted(peers)) > 0 {
+	if len(Vouched(file, peers)) == 0 || len(Vouched(file, peers[:1]))+len(n.Granted(peers, now)) > 0 {
 		t.Fatal("two reports are reason to ask, and no more")
 	}
 	peers[0].Take(answer(1, file))
-	if peers[1].Take(answer(2, file)) || len(n.Granted(peers)) > 0 {
+	if peers[1].Take(answer(2, file)) || len(n.Granted(peers, now)) > 0 {
 		t.Fatal("granted on one yes, and the answer to another question")
 	} else if n.Lower(peers, nil, now, rand.Reader); len(n.Leaving()) == 0 {
 		t.Fatal("gave up while an answer could come")
 	}
 	peers[1].Take(answer(1, file))
-	granted := n.Granted(peers)
+	granted := n.Granted(peers, now)
 	if n.Forget(file.First()); len(granted) == 0 || len(n.Lower(peers, granted, now, rand.Reader)) > 0 || !n.Raise(file, now) {
 		t.Fatal("two yeses are to grant the drop, with no retreat")
-	} else if len(n.Granted(peers)) > 0 {
+	} else if len(n.Granted(peers, now)) > 0 {
 		t.Error("the yeses count for the next question too")
 	}
 }
@@ -60,7 +60,7 @@ func TestARefusalOrSilenceKeepsTheCopyAndIsFollowedByARetreat(t *testing.T) {
 			peers[1].Take(answer(1, nil))
 			at = now
 		}
-		if kept := n.Lower(peers, n.Granted(peers), at, rand.Reader); len(kept) == 0 || n.Refusals() != 1 {
+		if kept := n.Lower(peers, n.Granted(peers, at), at, rand.Reader); len(kept) == 0 || n.Refusals() != 1 {
 			t.Errorf("silent %t: kept %v", silent, kept)
 		} else if n.Raise(file, at) || !n.Raise(file, at.Add(retreatTime)) {
 			t.Errorf("silent %t: the retreat lasts %v", silent, n.Until().Sub(at))
