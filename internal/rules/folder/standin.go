@@ -50,6 +50,16 @@ func closerTo(head *Version) func(a, b trail) int {
 	}
 }
 
+// MayReadAs reports whether a past edit can be given to a reader of a shown one. In a conflict that
+// takes proof of its descent, since one whose fate is unknown may belong to another side.
+func (t *records) MayReadAs(head, past *Version) bool {
+	rival := func(v *Version) bool { return v.Role == Edit && v.Content != head.Content }
+	sides, later := t.Siblings(&head.Meta), t.trailOf(past).later
+	return !slices.ContainsFunc(sides, rival) || slices.ContainsFunc(sides, func(v *Version) bool {
+		return v.Role == Edit && !rival(v) && later.Has(v.Dot)
+	})
+}
+
 // StandIns returns, for each of some shown edits of one file, the best among its past edits to
 // take that one's place, or nil. That is the latest which the edit has replaced, and so never
 // another side of a conflict. Only if none is known to be so may it be one whose fate is unknown.
