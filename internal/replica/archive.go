@@ -109,6 +109,11 @@ func (a *archive) hooks() folder.Hooks {
 // kept returns the dots of all the versions that the tree has.
 func (a *archive) kept() causal.Set { return a.bodies().Union(a.tree.Stubs) }
 
+// unexplained returns the dots that have been admitted, and are neither here, wanted nor under a checkpoint.
+func (a *archive) unexplained() causal.Set {
+	return a.log.Frontier.Dots().Minus(a.kept()).Minus(a.missing).Minus(a.log.Covered())
+}
+
 // bodies returns the dots of the versions that are not dead stubs.
 func (a *archive) bodies() causal.Set { return a.tree.Shown.Union(a.tree.Waiting).Union(a.tree.Past) }
 

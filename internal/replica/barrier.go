@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/base/clock"
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -106,9 +107,16 @@ func (b *barrier) fetched(r *Replica) bool {
 
 // answered reports whether every online member has answered a ping.
 func (p *peers) answered(ping uint64) bool {
-	return !slices.ContainsFunc(p.sessions, func(s *Session) bool {
-		return s.member && (s.flow == nil || !s.flow.reported() || s.flow.pong < ping)
-	})
+	return !slices.ContainsFunc(p.sessions, func(s *Session) bool { return s.owesAnswer(ping) })
+}
+
+// owesAnswer reports whether a member is online, and has yet to answer a ping.
+func (p *peers) owesAnswer(id circle.DeviceID, ping uint64) bool {
+	return slices.ContainsFunc(p.sessions, func(s *Session) bool { return s.peer == id && s.owesAnswer(ping) })
+}
+
+func (s *Session) owesAnswer(ping uint64) bool {
+	return s.member && (s.flow == nil || !s.flow.reported() || s.flow.pong < ping)
 }
 
 // whole reports whether nothing is lost. If something is, it fails the barrier, but only once no

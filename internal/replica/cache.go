@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/cache"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
@@ -21,9 +22,11 @@ const reviewDelay = 200 * time.Millisecond
 type cacher struct {
 	r *Replica
 	// parked has the versions whose content is not here, and is not wanted.
-	parked  causal.Set
-	ledger  cache.Ledger
-	recency cache.Recency
+	parked causal.Set
+	// inherited has those that an earlier run parked, and that this one has yet to look for.
+	inherited causal.Set
+	ledger    cache.Ledger
+	recency   cache.Recency
 	// stuck is set if the last look found nothing that should and could go.
 	stuck bool
 	// changes counts the calls of soon. barrenAt is its value at the start of the last
@@ -58,7 +61,29 @@ func (c *cacher) begin() {
 	if !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return len(p.Headers) > 0 }) && len(r.book.Peers) > 1 {
 		r.wants.damaged = r.wants.damaged.Intersect(r.archive.firm.Pending())
 	}
+	c.inherited = slices.Clone(c.parked)
 	c.soon()
+}
+
+// reclaim finds the content that an earlier run fetched after it had last saved its index. That
+// run may have vouched for it, and so it can go only through the fence. It lets go of the lock meanwhile.
+func (c *cacher) reclaim() error {
+	r := c.r
+	doubted, walker := c.inherited.Intersect(c.parked).Minus(r.archive.history()), r.stock.Walker(nil)
+	if len(doubted) == 0 {
+		return nil
+	}
+	absent := lock.Without(&r.mu, func() causal.Set { return walker.Broken(r.archive.tree.Each(doubted)) })
+	if walker.Err != nil {
+		return walker.Err
+	}
+	for v := range r.each(doubted.Minus(absent)) {
+		if c.inherited.Has(v.Dot) {
+			r.wants.consider(v, nil)
+		}
+	}
+	c.inherited = nil
+	return nil
 }
 
 // scarce returns those of some versions that fewer than two other members have.
@@ -130,6 +155,7 @@ func (c *cacher) shed() {
 // forget is called when a version is whole here, or has expired.
 func (c *cacher) forget(d causal.Dot) {
 	c.parked.Remove(d)
+	c.inherited.Remove(d)
 	c.ledger.Forget(d)
 	c.r.fence.Forget(d)
 }

@@ -56,7 +56,7 @@ func (c *Checker) Check(r *Replica) error {
 		{"reported as held without its header", r.book.Content.Minus(r.book.Frontier.Dots())},
 		{"reported as held without its envelope", r.book.Content.Intersect(a.missing)},
 		{"held, but expired", held.Minus(a.bodies()).Minus(tree.Strikes)},
-		{"admitted, and neither here, wanted nor forgotten", frontier.Minus(a.kept()).Minus(a.missing).Minus(a.log.Covered())},
+		{"admitted, and neither here, wanted nor forgotten", a.unexplained()},
 		{"current, and neither held nor wanted", tree.Shown.Intersect(frontier).Minus(held).Minus(queued).Minus(a.missing).Minus(a.stranded)},
 		{"current, and beyond the frontier for good", tree.Shown.Minus(frontier).Minus(a.stranded)},
 		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.Leaving()))},

@@ -25,6 +25,22 @@ func (c *checkpoints) write(list []*causal.Checkpoint, e sidecar.Exceptions) err
 	return err
 }
 
+// verify writes the file again, in case it is lost or damaged. It lets go of the lock meanwhile.
+func (c *checkpoints) verify() error {
+	r := c.r
+	lock.Without(&r.mu, func() bool { c.writing.Lock(); return true })
+	defer c.writing.Unlock()
+	if len(c.ids) == 0 {
+		return nil
+	}
+	// Writing it costs less than reading it from the medium, and comparing.
+	err := c.write(r.archive.log.Checkpoints(), c.Exceptions)
+	if r.health.diskError(err); store.IsFull(err) {
+		return nil
+	}
+	return err
+}
+
 // closeDisputes forgets the exceptions once the disputed have been said again, and the doomed have gone.
 // It lets go of the lock meanwhile.
 func (c *checkpoints) closeDisputes() error {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/storage/sidecar"
 )
@@ -21,20 +20,6 @@ func (r *Replica) Log() *circle.Log {
 // able to leave. It never waits for a peer.
 func (r *Replica) Merge(records [][]byte) error {
 	return extendLog(r, func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
-}
-
-// Leave merges this device's own leave, unless something here is not synced. It
-// reports whether it did. No save is taken between the check and the merge.
-func (r *Replica) Leave(record []byte) (left bool, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.attic.dirs)+len(r.archive.unsynced(r.archive.owed())) > 0 {
-		return false, nil
-	}
-	r.health.leaving++
-	err = lock.Without(&r.mu, func() error { return r.Merge([][]byte{record}) })
-	r.health.leaving--
-	return err == nil, err
 }
 
 // extendLog adds records to the log, makes them durable, and enters the new epoch.

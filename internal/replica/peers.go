@@ -24,6 +24,8 @@ type peers struct {
 	lastHeard time.Time
 	pings     uint64
 	refused   int64
+	// departures counts those that have begun and not ended: see leave.go.
+	departures int
 }
 
 func (p *peers) flows() iter.Seq[*flow] {

@@ -41,7 +41,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		open := f != nil
 		if open && l == lane.Bulk && len(d.Chunks) > 0 {
 			r.collector.NoteArrival(r.cfg.Now())
-			refused = !r.space.Fits(0)
+			refused = !r.wants.fetcher.Accepts()
 		}
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.

@@ -43,14 +43,14 @@ func (f *flow) reported() bool { return !f.reportedAt.IsZero() }
 func (f *flow) appendReport(frame []byte) []byte {
 	r := f.r
 	if f.digestsDue {
-		frame, f.digestsDue = protocol.AppendDigests(frame, r.book.Digests()), false
+		frame, f.digestsDue = protocol.AppendDigests(frame, r.told().Digests()), false
 	}
 	if f.askDue != nil {
 		frame, f.askDue = protocol.AppendAsk(frame, *f.askDue), nil
 	}
 	ids, whole := r.checkpoints.ids, r.catchUp.whole
 	if !f.untold.Empty() || f.answering || whole != f.toldWhole || !slices.Equal(ids, f.toldCheckpoints) {
-		n := protocol.News{News: r.book.Tell(&f.untold)}
+		n := protocol.News{News: r.told().Tell(&f.untold)}
 		if !slices.Equal(ids, f.toldCheckpoints) {
 			n.Checkpoints, f.toldCheckpoints = ids, ids
 		}
@@ -153,7 +153,9 @@ func (f *flow) takeNews(n *protocol.News) error {
 		r.alarms[Reconcile].Later()
 	}
 	if len(n.Lost) > 0 {
-		r.wants.recount()
+		if r.wants.recount(); len(r.book.Thin(n.Lost.Intersect(a.tree.Files))) > 0 {
+			r.index.soon() // The last one counts a copy that is gone.
+		}
 	}
 	f.outbox.acknowledge()
 	if len(n.Tips)+len(n.Gained)+len(n.Firm) > 0 { // A full peer answers each retry with no news.

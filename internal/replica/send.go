@@ -137,7 +137,7 @@ func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 		return frame
 	} else if l == lane.Urgent {
 		ship.scheduled = f.digestsDue
-		frame = f.appendAsks(f.comparing.Append(f.vouching.Append(f.appendReport(frame), f.r.book.Content)))
+		frame = f.appendAsks(f.comparing.Append(f.vouching.Append(f.appendReport(frame), f.r.told().Content)))
 		if ship.bytes = len(frame); f.requested.serve(l, ship, ship.target) {
 			return frame
 		}

@@ -318,12 +318,14 @@ func TestNoSaveSlipsInAheadOfALeave(t *testing.T) {
 	draft := must.Get(a.Log().Leave(a.self))
 	must.Get(0, draft.Sign(a.cfg.Sign))
 	a.put("early", []byte("text"))
-	if must.Get(a.Leave(draft.Marshal())) {
+	if a.Depart() != nil {
 		t.Fatal("the device left with the only copy")
 	}
 	a.put("after a refusal", []byte("text"))
 	w.connectAll()
-	if leaving = true; !must.Get(a.Leave(draft.Marshal())) || a.Log().Live(a.self) {
+	departure := a.Depart()
+	w.settle()
+	if leaving = true; !must.Get(departure.Leave(draft.Marshal())) || a.Log().Live(a.self) {
 		t.Fatal("the device did not leave")
 	}
 }

@@ -40,7 +40,10 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	if err != nil {
 		return report, err
 	}
-	err = r.store.Chunks.Check(r.store.Chunks.Packs(), func(checked, _ int) bool {
+	err = r.store.Chunks.Check(r.store.Chunks.Packs(), func(checked, damaged int) bool {
+		if damaged > 0 {
+			r.wants.noteDamage()
+		}
 		report.Checked += checked
 		r.moved.Add(1)
 		return ctx.Err() == nil
@@ -49,7 +52,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	r.mu.Do(func() {
 		checked, auditErr := r.rewrapper.audit(true)
 		report.Checked += checked
-		err = errors.Join(err, auditErr, r.wants.recheck(), r.health.check(), ctx.Err())
+		err = errors.Join(err, auditErr, r.wants.recheck(), r.checkpoints.verify(), r.health.check(), ctx.Err())
 	})
 	r.rewrapper.busy.Unlock()
 	if err != nil {

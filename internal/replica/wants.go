@@ -343,6 +343,12 @@ func (w *wants) retryUnfit() {
 	w.poke()
 }
 
+// mends reports whether a current version is damaged, and has room for so many bytes of repair.
+func (w *wants) mends(d causal.Dot, size int64) bool {
+	r := w.r
+	return w.damaged.Has(d) && r.archive.live(d) && !r.erasure.dots.Has(d) && r.space.Disk().FitsRepair(size)
+}
+
 // noteDamage is called, with or without the lock, when a chunk has been dropped.
 func (w *wants) noteDamage() {
 	w.chunkLost.Store(true)
@@ -364,6 +370,10 @@ func (w *wants) recheck() error {
 		if walker.Err != nil {
 			return walker.Err
 		}
+		// Before anyone hears of it, see that the next run would find the damage too.
+		if len(broken.Intersect(r.archive.bodies())) > 0 && !r.archive.replaying {
+			r.health.diskError(lock.Without(&r.mu, r.store.Chunks.Distrust))
+		}
 		w.lose(broken.Intersect(r.archive.bodies()))
 		if last {
 			return nil
@@ -380,7 +390,9 @@ func (w *wants) lose(dots causal.Set) {
 }
 
 func (w *wants) noteDamaged(dots causal.Set) {
-	w.damaged.AddAll(dots)
+	if w.damaged.AddAll(dots); len(dots) > 0 {
+		w.r.index.soon()
+	}
 	w.r.erasure.dots.RemoveAll(dots)
 	w.r.alarms[Reconcile].Later()
 	w.r.clock.Signal(Membership)

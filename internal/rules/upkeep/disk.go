@@ -1,5 +1,7 @@
 package upkeep
 
+import "lockbox/internal/rules/content"
+
 // Fetching leaves a twentieth of the disk free, or maxMargin if that is less. A cache leaves
 // twice that, since dropping takes time. Fetching history leaves half, or maxHistoryMargin.
 const maxMargin, maxHistoryMargin = 1 << 30, 8 << 30
@@ -31,6 +33,9 @@ func (d Disk) OwnRoom() int64 { return max(0, min(d.CacheSize, d.Total/5)) }
 // Fits reports whether so many bytes can be fetched. A cache's spare content counts towards
 // its OwnRoom, since a save can push that out.
 func (d Disk) Fits(size, cached int64) bool { return size <= d.Spare()-max(0, d.OwnRoom()-cached) }
+
+// FitsRepair is Fits for what a damaged copy lacks, which may take half of what is left of the margin.
+func (d Disk) FitsRepair(size int64) bool { return size+content.MaxChunk <= d.Free/2 }
 
 // FitsHistory is Fits for past versions.
 func (d Disk) FitsHistory(size int64) bool { return size <= d.Free-min(d.Total/2, maxHistoryMargin) }

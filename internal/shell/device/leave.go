@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
+	"lockbox/internal/replica/fence"
 )
 
 // ErrAlone reports that a device cannot hand over its files.
@@ -81,7 +83,7 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 		if err != nil {
 			return err
 		}
-		if left, err := o.d.replica.Leave(draft.Marshal()); left || err != nil {
+		if left, err := o.tryLeave(ctx, draft.Marshal()); left || err != nil {
 			return err
 		}
 		if len(o.d.Online()) == 0 {
@@ -91,6 +93,30 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)
 		}
 	}
+}
+
+// tryLeave records the leave if the other holders say that they stay.
+func (o *Owner) tryLeave(ctx context.Context, record []byte) (left bool, err error) {
+	const retreat = 2 * time.Second
+	departure := o.d.replica.Depart()
+	if departure == nil {
+		return false, nil
+	}
+	asking, cancel := context.WithTimeout(ctx, fence.AnswerTime)
+	defer cancel()
+	if err = departure.Await(asking); err == nil {
+		left, err = departure.Leave(record)
+	}
+	if departure.End(); errors.Is(err, context.DeadlineExceeded) {
+		return false, fmt.Errorf("this device has not left, because a member that holds its files has not answered: %w", err)
+	} else if left || err != nil {
+		return left, err
+	}
+	select { // Two devices that leave at once would otherwise refuse each other for ever.
+	case <-time.After(rand.N(retreat)): //nolint:gosec // It is no secret.
+	case <-ctx.Done():
+	}
+	return false, ctx.Err()
 }
 
 // leaveIsKnown reports whether another member or a hub has this device's leave

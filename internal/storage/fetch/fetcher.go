@@ -61,6 +61,8 @@ type Fetcher struct {
 	Whole func(causal.Dot, lane.Lane)
 	// Fits reports whether the disk has room for so many more bytes.
 	Fits func(int64) bool
+	// Mends, if set, reports whether a version is a repair that may take so many bytes all the same.
+	Mends func(causal.Dot, int64) bool
 
 	fetches []*fetch // oldest first, with some that have ended
 	byDot   map[causal.Dot]*fetch
@@ -154,11 +156,18 @@ func (x *Fetcher) reserve(t *fetch, size int64) bool {
 			total += max(0, other.reserved)
 		}
 	}
-	if !x.Fits(total) {
+	if !x.Fits(total) && !x.mends(t, size) {
 		return false
 	}
 	t.reserved = size
 	return true
+}
+
+func (x *Fetcher) mends(t *fetch, size int64) bool { return x.Mends != nil && x.Mends(t.dot, size) }
+
+// Accepts reports whether chunks may come: the disk has room, or a repair is under way.
+func (x *Fetcher) Accepts() bool {
+	return x.Fits(0) || slices.ContainsFunc(x.fetches, func(t *fetch) bool { return !t.ended && x.mends(t, 0) })
 }
 
 // Promote makes a fetch that is under way at least so pressing.
@@ -243,7 +252,7 @@ func (x *Fetcher) Sweep() (unserved, hopeless []causal.Dot) {
 		}
 		switch {
 		case t.ended || t.inFlight > 0 || t.walkable():
-		case t.hopeless || !x.Fits(0):
+		case t.hopeless || !x.Fits(0) && !x.mends(t, 0):
 			hopeless = append(hopeless, t.dot)
 			x.Stop(t.dot)
 		case !slices.ContainsFunc(x.sources, t.servedBy):

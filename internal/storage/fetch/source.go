@@ -133,9 +133,10 @@ func (s *Source) send(l lane.Lane, q *request) {
 // Requests fills a source's window, by rank up to last, and in each with small files first.
 // While a reader waits, only saves go on.
 func (x *Fetcher) Requests(s *Source, last Rank, now time.Time) (ids []content.ChunkID) {
-	if len(x.byDot) == 0 || !x.Fits(0) {
+	if len(x.byDot) == 0 || !x.Accepts() {
 		return nil
 	}
+	roomy := x.Fits(0)
 	for rank := range last + 1 {
 		if rank > Awaited && x.reading() {
 			break
@@ -145,7 +146,7 @@ func (x *Fetcher) Requests(s *Source, last Rank, now time.Time) (ids []content.C
 			room := func() bool { return s.hasRoom() || rank == Awaited && small && x.reading() && len(ids) < lookAhead }
 			for i := 0; i < len(x.fetches) && x.active[rank][btoi(!small)] > 0 && room(); i++ {
 				t := x.fetches[i]
-				for len(t.missing) > 0 && t.rank == rank && small == (t.root.Size <= Small) && t.servedBy(s) && room() {
+				for len(t.missing) > 0 && t.rank == rank && small == (t.root.Size <= Small) && t.servedBy(s) && room() && (roomy || x.mends(t, 0)) {
 					ref := t.missing[0]
 					if t.missing = t.missing[1:]; x.ask(s, t, ref, now) {
 						ids = append(ids, ref.ID)

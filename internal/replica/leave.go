@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+
+	"lockbox/internal/base/lock"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/copies"
+)
+
+// A Departure takes this device's copies out of the circle as a cache drops one: it first stops
+// vouching for them, and then asks the members in reach afresh. Of two devices that count on each
+// other, at least one so hears that it cannot.
+type Departure struct {
+	r    *Replica
+	ping uint64
+}
+
+// Depart returns nil while something here is not synced. Otherwise the caller must call End.
+func (r *Replica) Depart() *Departure {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.handedOver() {
+		return nil
+	}
+	r.peers.departures++
+	r.committer.tell(nil, r.book.Content)
+	return &Departure{r, r.peers.ping()}
+}
+
+// End has the device vouch for its copies again, if it is still a member.
+func (d *Departure) End() {
+	r := d.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.peers.departures--
+	r.committer.tell(nil, r.book.Content)
+}
+
+// Await returns once Leave has the answers that it needs, whichever way they go.
+func (d *Departure) Await(ctx context.Context) error {
+	r := d.r
+	return r.clock.Await(ctx, func() (bool, error) { return !r.handedOver() || d.confirmed(), r.health.usable() })
+}
+
+// Leave merges this device's own leave, unless something here is not synced or its other holder
+// has yet to answer. It reports whether it did. No save is taken between the check and the merge.
+func (d *Departure) Leave(record []byte) (left bool, err error) {
+	r := d.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.handedOver() || !d.confirmed() {
+		return false, nil
+	}
+	r.health.leaving++
+	err = lock.Without(&r.mu, func() error { return r.Merge([][]byte{record}) })
+	r.health.leaving--
+	return err == nil, err
+}
+
+// confirmed reports whether no copy rests only on what members in reach said before the departure.
+func (d *Departure) confirmed() bool {
+	r := d.r
+	var stale, sure causal.Set
+	for _, p := range r.book.Peers {
+		if r.peers.owesAnswer(p.ID, d.ping) {
+			stale = stale.Union(p.Content)
+		} else {
+			sure = sure.Union(p.Content.Minus(p.Blocked))
+		}
+	}
+	return sure.Includes(r.archive.owed().Intersect(stale))
+}
+
+// handedOver reports whether other members are known to have all that this device answers for.
+func (r *Replica) handedOver() bool {
+	return len(r.attic.dirs)+len(r.archive.unsynced(r.archive.owed())) == 0
+}
+
+// told returns this device's report as its peers are to hear it.
+func (r *Replica) told() *copies.Book {
+	if r.peers.departures == 0 {
+		return &r.book
+	}
+	book := r.book
+	book.Content = nil
+	return &book
+}
