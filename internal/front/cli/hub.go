@@ -79,7 +79,7 @@ func (c *hubCmd) logger(e *env) *slog.Logger {
 		options.Level = slog.LevelDebug
 	}
 	if e.json {
-		return slog.New(slog.NewJSONHandler(e.stderr, options))
+		return slog.New(slog.NewJSONHandler(e.serverLog(), options))
 	}
-	return slog.New(slog.NewTextHandler(e.stderr, options))
+	return slog.New(slog.NewTextHandler(e.serverLog(), options))
 }

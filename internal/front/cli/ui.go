@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"lockbox/internal/front/api"
@@ -23,7 +24,7 @@ func (f pageFlags) serve(ctx context.Context, e *env, site http.Handler) error {
 	if err := e.result(map[string]string{"url": server.URL()}, func() { e.printf("%s", server.URL()) }); err != nil {
 		return err
 	}
-	e.notef("Open that address in a browser on this machine, and keep it to yourself. Ctrl-C closes the page.")
+	_, _ = fmt.Fprintln(e.serverLog(), "Open that address in a browser on this machine, and keep it to yourself. Ctrl-C closes the page.")
 	return server.Serve(ctx)
 }
 

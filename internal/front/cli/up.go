@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -73,7 +70,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 		return err
 	}
 	var log upLog
-	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e.stderr)
+	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e)
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
 	if cfg.Retention = c.retention(); c.CacheSize != nil {
 		cfg.CacheSize = cmp.Or(int64(*c.CacheSize), device.NoCache)
@@ -145,18 +142,6 @@ const mountKey = "opened"
 
 func resealMount(home disk.FS, from, to func(use string) []byte) error {
 	return mount.Rekey(home, from(mountKey), to(mountKey))
-}
-
-// surviveTerminal makes the closing of the terminal an orderly stop, unless nohup
-// is in force, and keeps a log that nobody reads any more from killing the process.
-// Both last until it exits, since a shell and the kernel each send a hang-up.
-func surviveTerminal(ctx context.Context) (context.Context, context.CancelFunc) {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	if !signal.Ignored(syscall.SIGHUP) {
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
-		return signal.NotifyContext(ctx, syscall.SIGHUP)
-	}
-	return context.WithCancel(ctx)
 }
 
 // mountHelperCmd is the process that a mount starts for itself.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/term"
@@ -23,9 +22,10 @@ type upLog struct {
 	members atomic.Pointer[func() *circle.Log] // nil until the device has started
 }
 
-func (l *upLog) logger(out io.Writer) *slog.Logger {
-	if f, ok := out.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
-		return slog.New(sentences{log: l, out: out, mu: new(sync.Mutex)})
+func (l *upLog) logger(e *env) *slog.Logger {
+	out := e.serverLog()
+	if f, ok := e.stderr.(*os.File); ok && term.IsTerminal(int(f.Fd())) {
+		return slog.New(sentences{log: l, out: out})
 	}
 	return slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{
 		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr { return l.named(a) },
@@ -59,8 +59,7 @@ var wordings = map[string]string{
 // sentences is the slog.Handler for a terminal.
 type sentences struct {
 	log   *upLog
-	out   io.Writer
-	mu    *sync.Mutex
+	out   io.Writer // safe for concurrent use
 	attrs []slog.Attr
 }
 
@@ -96,8 +95,6 @@ func (s sentences) Handle(_ context.Context, r slog.Record) error {
 	case line != "":
 		line = strings.ToUpper(line[:1]) + line[1:]
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	_, err := fmt.Fprintf(s.out, "%s  %s.\n", r.Time.Format("15:04:05"), text.Safe(line))
 	return err
 }
