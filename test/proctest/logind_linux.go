@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"syscall"
 	"time"
 
 	"github.com/godbus/dbus/v5"
@@ -24,6 +25,7 @@ type Logind struct {
 
 	world      *World
 	bus        *dbus.Conn
+	daemon     *exec.Cmd
 	inhibitors chan inhibitor
 }
 
@@ -58,7 +60,7 @@ func (w *World) Logind() *Logind {
 	w.check(daemon.Start())
 	w.t.Cleanup(func() { _ = errors.Join(daemon.Process.Kill(), daemon.Wait()) })
 	bufio.NewScanner(out).Scan()
-	l := &Logind{Env: "DBUS_SYSTEM_BUS_ADDRESS=" + address, world: w, inhibitors: make(chan inhibitor, 64)}
+	l := &Logind{Env: "DBUS_SYSTEM_BUS_ADDRESS=" + address, world: w, daemon: daemon, inhibitors: make(chan inhibitor, 64)}
 	l.bus, err = dbus.Connect(address)
 	w.check(err)
 	w.t.Cleanup(func() { _ = l.bus.Close() })
@@ -66,6 +68,13 @@ func (w *World) Logind() *Logind {
 	_, err = l.bus.RequestName("org.freedesktop.login1", 0)
 	w.check(err)
 	return l
+}
+
+// Stop ends the bus and the login manager. World.Logind starts others at the same address.
+func (l *Logind) Stop() {
+	l.world.t.Helper()
+	l.world.check(l.daemon.Process.Signal(syscall.SIGTERM))
+	l.world.check(l.daemon.Wait())
 }
 
 // Announce says that the machine is about to sleep, or has woken.

@@ -69,12 +69,15 @@ func LockedStatus(log *circle.Log, id circle.DeviceID, state, verdict string) St
 }
 
 // ServeLocked answers for a locked device until ctx ends, and then lets the calls
-// under way finish. unlock returns once the device runs.
-func ServeLocked(ctx context.Context, l net.Listener, release string, status func() Status, unlock func(*device.Key) error) {
+// under way finish. lock must end any try at unlocking, and unlock returns once the device runs.
+func ServeLocked(ctx context.Context, l net.Listener, release string, status func() Status, lock func(), unlock func(*device.Key) error) {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler(func(http.ResponseWriter, *http.Request) error { return errLocked }))
 	mux.Handle("GET /v1/status", answer(func(*http.Request) (Status, error) { return status(), nil }).taking())
-	mux.Handle("POST /v1/lock", handler(func(w http.ResponseWriter, _ *http.Request) error { return accepted(w) }).taking())
+	mux.Handle("POST /v1/lock", handler(func(w http.ResponseWriter, _ *http.Request) error {
+		lock()
+		return accepted(w)
+	}).taking())
 	mux.Handle("POST /v1/unlock", answer(func(r *http.Request) (struct{}, error) {
 		key, err := readJSON[device.Key](r)
 		if err == nil {

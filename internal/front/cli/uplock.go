@@ -83,6 +83,7 @@ type lifetime struct {
 	device      atomic.Pointer[device.Device]
 	note        lockNote
 	followSleep func()
+	checking    sync.Mutex // held by checkSleep
 
 	// The watcher outlasts the device, to answer for it until the next image does.
 	watcher      sync.WaitGroup
@@ -99,7 +100,9 @@ func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err
 	defer l.watcher.Wait()
 	defer l.stopWatching()
 	l.followSleep = sync.OnceFunc(func() {
-		go logind.Follow(ctx, "Locking the folder", func() { l.sleep(ctx) }, func() {})
+		go logind.Follow(ctx, "Locking the folder", logind.Hooks{
+			Sleep: func() { l.sleep(ctx) }, Wake: func() {}, Changed: func() { l.checkSleep(l.open) },
+		})
 	})
 	if inherited := os.Getenv(lockedVar); inherited != "" {
 		if err = errors.Join(json.Unmarshal([]byte(inherited), &l.note), os.Unsetenv(lockedVar)); err == nil {
@@ -140,10 +143,23 @@ func (l *lifetime) eraseOldImage() {
 func (l *lifetime) protect(ctx context.Context, latch *device.Latch) {
 	l.followSleep()
 	if err := wipe.KeepOutOfSwap(); err != nil {
-		latch.Caution("This device's keys could be written to swap (" + err.Error() + "): run it with `lockbox service install`, or encrypt the swap.")
+		latch.Caution("swap", "This device's keys could be written to swap ("+err.Error()+"): run it with `lockbox service install`, or encrypt the swap.")
 	}
-	if err := logind.Check(ctx); err != nil && ctx.Err() == nil {
-		latch.Caution("This device does not lock before a sleep, because " + err.Error() + ": run `lockbox lock` first.")
+	l.checkSleep(ctx)
+}
+
+// checkSleep has status say whether a device under the hub policy would be warned of a sleep.
+func (l *lifetime) checkSleep(ctx context.Context) {
+	l.checking.Lock()
+	defer l.checking.Unlock()
+	d := l.device.Load()
+	if d == nil || !d.Latch().NeedsHub() {
+		return
+	}
+	if err := logind.Check(ctx); err == nil {
+		d.Latch().Withdraw("sleep")
+	} else if ctx.Err() == nil {
+		d.Latch().Caution("sleep", "This device does not lock before a sleep, because "+err.Error()+": run `lockbox lock` first.")
 	}
 }
 
@@ -207,7 +223,7 @@ func (l *lifetime) watch(ctx context.Context, d *device.Device) {
 		}
 		if err == nil {
 			status := api.LockedStatus(d.Log(), d.ID(), api.StateLocking, "Saving what is open, and locking.")
-			api.ServeLocked(ctx, listener, l.cfg.Version, func() api.Status { return status }, func(*device.Key) error { return errLocking })
+			api.ServeLocked(ctx, listener, l.cfg.Version, func() api.Status { return status }, func() {}, func(*device.Key) error { return errLocking })
 		}
 	case <-ctx.Done():
 	}
@@ -237,7 +253,16 @@ func (l *lifetime) stayLocked(serve serveFunc, refusal *unlock.Refusal) error {
 	defer unlocked()
 
 	note, attempts := l.note, make(chan attempt)
+	// An image that has the local secret, or has been given a key, must go for a lock to hold.
+	var keyed atomic.Bool
+	keyed.Store(refusal != nil)
+	lock := func() {
+		if keyed.Load() {
+			l.want(device.Asked)
+		}
+	}
 	offer := func(key *device.Key) error {
+		keyed.Store(true)
 		cfg, err := l.cfg.With(key)
 		if err != nil {
 			return &api.Error{Code: api.CodeBadRequest, Message: err.Error()}
@@ -257,14 +282,16 @@ func (l *lifetime) stayLocked(serve serveFunc, refusal *unlock.Refusal) error {
 	}
 	status := func() api.Status {
 		s := api.LockedStatus(home.Log(), note.Home.Device, api.StateLocked, note.verdict())
-		if refusal := waiting.Load(); refusal != nil {
+		if l.why.Load() != nil {
+			s.State, s.Verdict = api.StateLocking, "Locking."
+		} else if refusal := waiting.Load(); refusal != nil {
 			s.Verdict, s.HubError = text.Safe("Locked, and still asking the hubs: "+refusal.Error()+"."), refusal.Error()
 		}
 		s.OfflineUntil = home.OfflineUntil()
 		return s
 	}
 	l.cfg.Logger.Info("locked", "verdict", strings.TrimSuffix(status().Verdict, "."))
-	tasks.Go(func() { api.ServeLocked(locked, listener, l.cfg.Version, status, offer) })
+	tasks.Go(func() { api.ServeLocked(locked, listener, l.cfg.Version, status, lock, offer) })
 	tasks.Go(func() { tendLocked(locked, home, note.Unsent) })
 
 	select {

@@ -184,8 +184,11 @@ func (p *pauser) continueAbove() bool {
 // followSleep readies the mount for each sleep, until ctx ends.
 func (c *conn) followSleep(ctx context.Context, k *keeper) {
 	defer c.pauser.resume()
-	logind.Follow(ctx, "Pausing the programs that use the folder", func() {
-		c.pauser.pause()
-		k.keepAll(0) // The battery may not last.
-	}, c.pauser.resume)
+	logind.Follow(ctx, "Pausing the programs that use the folder", logind.Hooks{
+		Sleep: func() {
+			c.pauser.pause()
+			k.keepAll(0) // The battery may not last.
+		},
+		Wake: c.pauser.resume, Changed: func() {},
+	})
 }

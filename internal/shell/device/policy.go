@@ -82,14 +82,18 @@ func (l *Latch) OfflineUntil() time.Time {
 }
 
 // Caution notes, in a sentence, a way in which this machine falls short of the hub policy.
-func (l *Latch) Caution(sentence string) {
-	l.d.home.Logger.Warn(sentence)
-	l.cautions.Store(sentence, nil)
+func (l *Latch) Caution(topic, sentence string) {
+	if before, _ := l.cautions.Swap(topic, sentence); before != sentence {
+		l.d.home.Logger.Warn(sentence)
+	}
 }
+
+// Withdraw ends the caution on a topic.
+func (l *Latch) Withdraw(topic string) { l.cautions.Delete(topic) }
 
 // Cautions returns those sentences, in order.
 func (l *Latch) Cautions() (sentences []string) {
-	for sentence := range l.cautions.Range {
+	for _, sentence := range l.cautions.Range {
 		if l.NeedsHub() {
 			sentences = append(sentences, sentence.(string))
 		}

@@ -5,4 +5,4 @@ package logind
 import "context"
 
 // Follow returns at once, since only Linux has logind.
-func Follow(_ context.Context, _ string, _, _ func()) {}
+func Follow(_ context.Context, _ string, _ Hooks) {}
