@@ -128,13 +128,24 @@ type MembershipChange struct {
 	Phrase string `json:"phrase,omitempty"`
 	// Code is what an admin needs in order to approve a phrase that was forgotten.
 	Code string `json:"code,omitempty"`
+	// Proposal confirms a phrase that has yet to replace the old one.
+	Proposal string `json:"proposal,omitempty"`
+	// Already says that the device was evicted before, and that nothing was signed.
+	Already bool `json:"already,omitempty"`
 }
 
 // ownerRequest is the body of a call that needs the owner phrase.
 type ownerRequest struct {
-	Phrase    string `json:"phrase"`
-	Device    string `json:"device,omitempty"`
+	Phrase string `json:"phrase"`
+	Device string `json:"device,omitempty"`
+}
+
+// phraseRequest is the body of a call that replaces the owner phrase, or takes a step towards that.
+type phraseRequest struct {
+	Phrase    string `json:"phrase,omitempty"`
 	Forgotten bool   `json:"forgotten,omitempty"`
+	Propose   bool   `json:"propose,omitempty"`
+	Confirm   string `json:"confirm,omitempty"`
 }
 
 // Entry is one version of a file, directory or link.

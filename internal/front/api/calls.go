@@ -53,14 +53,19 @@ func (c *Client) Leave(ctx context.Context) (MembershipChange, error) {
 	return post[MembershipChange](ctx, c, "leave", nil)
 }
 
-// ReplacePhrase makes a new owner phrase.
-func (c *Client) ReplacePhrase(ctx context.Context, old string) (MembershipChange, error) {
-	return post[MembershipChange](ctx, c, "phrase", ownerRequest{Phrase: old})
+// ProposePhrase makes a new owner phrase, and changes nothing yet.
+func (c *Client) ProposePhrase(ctx context.Context, old string) (MembershipChange, error) {
+	return post[MembershipChange](ctx, c, "phrase", phraseRequest{Phrase: old, Propose: true})
+}
+
+// ConfirmPhrase replaces the owner phrase with a proposed one.
+func (c *Client) ConfirmPhrase(ctx context.Context, proposal string) (MembershipChange, error) {
+	return post[MembershipChange](ctx, c, "phrase", phraseRequest{Confirm: proposal})
 }
 
 // ForgotPhrase makes a new owner phrase, which works once an admin approves it.
 func (c *Client) ForgotPhrase(ctx context.Context) (MembershipChange, error) {
-	return post[MembershipChange](ctx, c, "phrase", ownerRequest{Forgotten: true})
+	return post[MembershipChange](ctx, c, "phrase", phraseRequest{Forgotten: true})
 }
 
 // at returns the route for a path in the folder.

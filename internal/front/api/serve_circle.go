@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"net/http"
 	"slices"
@@ -125,7 +126,7 @@ func findDevice(on *device.Device, nameOrID string) (circle.Device, error) {
 }
 
 func describeChange(change device.Change) MembershipChange {
-	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub}
+	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub, Already: change.Already}
 }
 
 func (s *circleServer) invite(r *http.Request) (Invitation, error) {
@@ -143,6 +144,9 @@ func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
 		return EvictionPlan{}, err
 	}
 	plan, err := s.device.Owner().PlanEviction(r.Context(), target.ID)
+	if err == nil { // The records that it gathered may have given another device that name.
+		_, err = findDevice(s.device, r.URL.Query().Get("device"))
+	}
 	described := describeDevice(plan.Target)
 	described.Self = target.ID == s.device.ID()
 	return EvictionPlan{
@@ -161,6 +165,9 @@ func (s *circleServer) evict(r *http.Request) (MembershipChange, error) {
 		return MembershipChange{}, err
 	}
 	change, err := s.device.Owner().Evict(r.Context(), target.ID, req.Phrase)
+	if change.Already { // As in planEviction.
+		_, err = findDevice(s.device, req.Device)
+	}
 	return describeChange(change), err
 }
 
@@ -180,20 +187,31 @@ func (s *circleServer) leave(r *http.Request) (MembershipChange, error) {
 }
 
 func (s *circleServer) phrase(r *http.Request) (MembershipChange, error) {
-	req, err := readJSON[ownerRequest](r)
+	req, err := readJSON[phraseRequest](r)
 	if err != nil {
 		return MembershipChange{}, err
 	}
-	if req.Device != "" || req.Forgotten && req.Phrase != "" {
-		return MembershipChange{}, badRequest("give either phrase or forgotten, and nothing else")
+	owner, change := s.device.Owner(), device.Change{Epoch: s.device.Log().EpochString()}
+	var phrase, proposal, code string
+	switch req {
+	case phraseRequest{Phrase: req.Phrase}:
+		// The caller has no phrase that works until this returns, so it waits for no other device.
+		atOnce, cancel := context.WithTimeout(r.Context(), 0)
+		defer cancel()
+		if phrase, req.Confirm, err = owner.ProposePhrase(req.Phrase); err == nil {
+			change, err = owner.ConfirmPhrase(atOnce, req.Confirm)
+		}
+	case phraseRequest{Phrase: req.Phrase, Propose: true}:
+		phrase, proposal, err = owner.ProposePhrase(req.Phrase)
+	case phraseRequest{Confirm: req.Confirm}:
+		change, err = owner.ConfirmPhrase(r.Context(), req.Confirm)
+	case phraseRequest{Forgotten: true}:
+		phrase, code, err = owner.ForgotPhrase(r.Context())
+	default:
+		err = badRequest("give either phrase, forgotten or confirm, and propose only with phrase")
 	}
-	if req.Forgotten {
-		phrase, code, err := s.device.Owner().ForgotPhrase(r.Context())
-		return MembershipChange{Epoch: s.device.Log().EpochString(), Holders: []string{}, Phrase: phrase, Code: code}, err
-	}
-	phrase, change, err := s.device.Owner().ReplacePhrase(r.Context(), req.Phrase)
 	described := describeChange(change)
-	described.Phrase = phrase
+	described.Phrase, described.Proposal, described.Code = phrase, proposal, code
 	return described, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/device"
 )
 
 func badRequest(format string, args ...any) error {
@@ -58,6 +59,8 @@ var causes = []struct {
 	{replica.ErrDamaged, http.StatusInternalServerError, "damaged", ""},
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
+	{device.ErrNoProposal, http.StatusPreconditionFailed, "changed", ""},
+	{device.ErrMayHaveReturned, http.StatusConflict, CodeIncomplete, ""},
 	{errLocked, http.StatusLocked, "locked", ""},
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
 	{errTaken, http.StatusPreconditionFailed, "exists", ""},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,12 +68,17 @@ func (c *initCmd) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	return e.result(joined{m.Circle.String(), m.Device.String(), phrase}, func() {
+	survivePipe()
+	err = e.result(joined{m.Circle.String(), m.Device.String(), phrase}, func() {
 		e.printf("Founded a circle, with %s as its first device.\n", c.Name)
 		e.showPhrase(phrase)
 		e.printf("")
 		e.showNextStep(m)
 	})
+	if err = cmp.Or(err, e.delivered()); err != nil {
+		return fmt.Errorf("the circle's phrase could not be written, so run this again with --new-circle: %w", err)
+	}
+	return nil
 }
 
 type joinCmd struct {

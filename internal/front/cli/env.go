@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,7 +22,8 @@ type env struct {
 	interrupted    <-chan struct{}
 	homeFlag       string
 	json           bool
-	daemon         bool // the command runs a device
+	daemon         bool  // the command runs a device
+	unwritten      error // why part of the result could not be written
 }
 
 // A role is the kind of home that a command works on.
@@ -66,7 +68,7 @@ func (e *env) client() (*api.Client, error) {
 func (e *env) result(value any, forPeople func()) error {
 	if !e.json {
 		forPeople()
-		return nil
+		return e.unwritten
 	}
 	out := json.NewEncoder(e.stdout)
 	out.SetIndent("", "  ")
@@ -75,7 +77,8 @@ func (e *env) result(value any, forPeople func()) error {
 
 // printf prints a line of a result. Text in args cannot control the terminal.
 func (e *env) printf(format string, args ...any) {
-	_, _ = fmt.Fprintf(e.stdout, format+"\n", safeArgs(args)...)
+	_, err := fmt.Fprintf(e.stdout, format+"\n", safeArgs(args)...)
+	e.unwritten = cmp.Or(e.unwritten, err)
 }
 
 // notef is printf for warnings and progress, which go to standard error.
@@ -94,7 +97,7 @@ func (e *env) table(header []string, rows [][]string) {
 		}
 	}
 	out := bufio.NewWriter(e.stdout)
-	defer out.Flush()
+	defer func() { e.unwritten = cmp.Or(e.unwritten, out.Flush()) }()
 	for _, row := range rows {
 		for len(row) > 0 && row[len(row)-1] == "" {
 			row = row[:len(row)-1]

@@ -73,7 +73,11 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 		stop()
 	}
 	err = e.result(change, func() {
-		e.printf("Evicted %s. %s", target.Name, whoKnows(change))
+		if change.Already {
+			e.printf("%s was evicted already, so nothing was signed. %s", target.Name, whoKnows(change))
+		} else {
+			e.printf("Evicted %s. %s", target.Name, whoKnows(change))
+		}
 		if wait && waitErr == nil {
 			e.printf("Every online member has rewrapped its files.")
 		}

@@ -6,6 +6,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -129,7 +130,7 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 	if err = errors.Join(parsed.BindSingletonProvider(e.client), e.resolvePaths(ctx, parsed.Selected())); err == nil {
 		err = parsed.Run(e)
 	}
-	if err == nil {
+	if err = cmp.Or(err, e.unwritten); err == nil {
 		return 0
 	}
 	e.notef("lockbox: %v", err)

@@ -61,7 +61,7 @@ func TestMistakesLoseNothing(t *testing.T) {
 		wantErr(t, err, want)
 		_, err = a.Owner().Evict(a.ctx(), b.ID(), phrase)
 		wantErr(t, err, want)
-		_, _, err = a.Owner().ReplacePhrase(a.ctx(), phrase)
+		_, _, err = a.Owner().ProposePhrase(phrase)
 		wantErr(t, err, want)
 	}
 
@@ -186,7 +186,9 @@ func TestRemovedHomeFoundsANewCircleWithItsFiles(t *testing.T) {
 func TestReplacedPhraseStopsWorkingEverywhere(t *testing.T) {
 	c := newCircle(t, "a", "b")
 	a, b := c[0], c[1]
-	phrase, _, err := a.Owner().ReplacePhrase(a.ctx(), a.phrase)
+	phrase, proposal, err := a.Owner().ProposePhrase(a.phrase)
+	a.check(err)
+	_, err = a.Owner().ConfirmPhrase(a.ctx(), proposal)
 	a.check(err)
 	settle(a, b)
 	_, err = b.Owner().Invite(b.phrase)

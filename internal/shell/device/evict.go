@@ -2,8 +2,10 @@ package device
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/base/text"
@@ -20,6 +22,9 @@ const gatherWait = time.Second
 // recentWrite is how lately a device must have written for its eviction to
 // suggest undoing that.
 const recentWrite = 7 * 24 * time.Hour
+
+// ErrMayHaveReturned reports an eviction that signed nothing, on a log that may be out of date.
+var ErrMayHaveReturned = errors.New("was evicted before, so nothing was signed, and this device cannot tell whether it has joined again since")
 
 // An EvictionPlan is what the owner should know before evicting a device.
 type EvictionPlan struct {
@@ -136,6 +141,9 @@ func (p *EvictionPlan) add(format string, args ...any) {
 
 func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int, now time.Time) {
 	name := text.Safe(log.Label(p.Target.ID))
+	if p.Target.State == circle.Evicted {
+		p.add("%s is evicted already, as far as this device knows.", name)
+	}
 	if p.Target.ID == self {
 		p.add("%s is this device. It will stop serving the folder.", name)
 	}
@@ -163,24 +171,48 @@ func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int
 }
 
 // Evict removes a device, and returns once this one has seen that. It needs no
-// network. Evicting a device again changes nothing.
+// network. For a device that is evicted already it signs nothing, and succeeds only
+// if it can tell that the device has not joined again.
 func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string) (Change, error) {
-	log := o.d.Log()
-	member, owner, err := o.authority(log, phrase)
+	member, owner, err := o.authority(o.d.Log(), phrase)
 	if err != nil {
 		return Change{}, err
 	}
 	defer clear(owner)
-	if dev, _ := log.Device(target); dev.State != circle.Evicted {
-		draft, err := log.Evict(target, o.d.id, org.KeyOf(owner))
-		if err == nil {
-			err = o.record(draft, member, owner)
-		}
-		if err != nil {
-			return Change{}, err
-		}
+	if dev, _ := o.d.Log().Device(target); dev.State == circle.Evicted {
+		o.gather(ctx)
+	}
+	log := o.d.Log()
+	if dev, _ := log.Device(target); dev.State == circle.Evicted {
+		return o.stillEvicted(ctx, log, target)
+	}
+	draft, err := log.Evict(target, o.d.id, org.KeyOf(owner))
+	if err == nil {
+		err = o.record(draft, member, owner)
+	}
+	if err != nil {
+		return Change{}, err
 	}
 	return o.spread(ctx), nil
+}
+
+// stillEvicted succeeds if a hub, or else every other member, has the same log.
+func (o *Owner) stillEvicted(ctx context.Context, log *circle.Log, target circle.DeviceID) (Change, error) {
+	change := o.spread(ctx)
+	var unheard []string
+	for _, m := range log.Members() {
+		if m.ID != o.d.id && !change.Hub && !slices.Contains(change.Holders, m.ID) {
+			unheard = append(unheard, log.Label(m.ID))
+		}
+	}
+	switch name := log.Label(target); {
+	case o.d.Log().Epoch() != log.Epoch():
+		return Change{}, fmt.Errorf("%s %w: the circle has just changed, so run this again", name, ErrMayHaveReturned)
+	case len(unheard) > 0:
+		return Change{}, fmt.Errorf("%s %w: run this again with a hub or %s in reach", name, ErrMayHaveReturned, strings.Join(unheard, " and "))
+	}
+	change.Already = true
+	return change, nil
 }
 
 // WaitRewrapped returns once this device and every member online hold nothing

@@ -5,8 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/rules/circle"
@@ -29,6 +29,8 @@ type Change struct {
 	Holders []circle.DeviceID
 	// Hub says that a hub has it on disk.
 	Hub bool
+	// Already says that the log had the change, so that nothing was signed.
+	Already bool
 }
 
 // Owner signs the changes of membership that a device's owner asks for, and sees them
@@ -39,6 +41,7 @@ type Owner struct {
 	// From then on, leave says who had its leave.
 	keyDestroyed chan struct{}
 	leave        Change
+	proposal     atomic.Pointer[proposal]
 }
 
 // Owner returns the device's.
@@ -97,68 +100,6 @@ func (o *Owner) Invite(phrase string) (string, error) {
 		n.hub.Invite(code.Ticket(), time.Now().Add(invite.Lifetime))
 	}
 	return code.String(), nil
-}
-
-// ReplacePhrase revokes the owner phrase, and returns a new one.
-func (o *Owner) ReplacePhrase(ctx context.Context, old string) (string, Change, error) {
-	log := o.d.Log()
-	member, owner, err := o.authority(log, old)
-	if err != nil {
-		return "", Change{}, err
-	}
-	defer clear(owner)
-	phrase, next, err := newOwner(o.d.home.Rand)
-	if err != nil {
-		return "", Change{}, err
-	}
-	defer clear(next)
-	draft, err := log.Phrase(org.KeyOf(next), o.d.id, org.KeyOf(owner))
-	if err == nil {
-		err = o.record(draft, next, member, owner)
-	}
-	if err != nil {
-		return "", Change{}, err
-	}
-	return phrase, o.spread(ctx), nil
-}
-
-// ForgotPhrase leaves a request with a hub, and returns the phrase that will be
-// the owner's once an admin approves it, and the code that they need for that.
-func (o *Owner) ForgotPhrase(ctx context.Context) (phrase, code string, err error) {
-	log := o.d.Log()
-	member, err := o.signingKey(log)
-	if err != nil {
-		return "", "", err
-	}
-	client := o.d.Hub()
-	if client == nil {
-		return "", "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
-	}
-	phrase, next, err := newOwner(o.d.home.Rand)
-	if err != nil {
-		return "", "", err
-	}
-	defer clear(next)
-	draft, err := log.ForgottenPhrase(org.KeyOf(next), o.d.id)
-	if err != nil {
-		return "", "", err
-	}
-	if err := o.sign(draft, next, member); err != nil {
-		return "", "", err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	if err := client.RequestPhrase(ctx, draft.Marshal()); err != nil {
-		return "", "", fmt.Errorf("no hub took the request (`lockbox doctor` says why): %w", err)
-	}
-	return phrase, draft.Code(), nil
-}
-
-func newOwner(rand io.Reader) (phrase string, key ed25519.PrivateKey, err error) {
-	if phrase, err = circle.NewPhrase(rand); err == nil {
-		key, err = circle.OwnerKey(phrase)
-	}
-	return phrase, key, err
 }
 
 // sign dates a draft and signs it.

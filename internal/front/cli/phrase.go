@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/front/api"
+)
+
+type phraseCmd struct {
+	Forgotten bool `help:"Ask an admin of your organisation to approve the new phrase, in place of the old one."`
+}
+
+// Run revokes the old phrase only once the new one has been written out.
+func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if c.Forgotten {
+		return requestPhrase(ctx, e, client)
+	}
+	if _, err := client.Status(ctx); err != nil {
+		return err // Before the user types the phrase for nothing.
+	}
+	old, err := e.ownerPhrase()
+	if err != nil {
+		return err
+	}
+	proposal, err := client.ProposePhrase(ctx, old)
+	if err != nil {
+		return err
+	}
+	// The one JSON value is written in two parts, the phrase first.
+	if e.json {
+		e.printf("{\n  \"phrase\": %s,", must.Get(json.Marshal(proposal.Phrase)))
+	} else {
+		e.showPhrase(proposal.Phrase)
+	}
+	if err := e.delivered(); err != nil {
+		return fmt.Errorf("nothing has changed, and the old phrase still works: %w", err)
+	}
+	change, err := client.ConfirmPhrase(context.WithoutCancel(ctx), proposal.Proposal)
+	if err != nil {
+		if e.json {
+			e.printf("  \"unconfirmed\": true\n}")
+		}
+		return fmt.Errorf("keep the old phrase too, since the new one may not have replaced it: %w", err)
+	}
+	if e.json {
+		e.printf("%s", must.Get(json.MarshalIndent(change, "", "  "))[len("{\n"):])
+	} else {
+		e.printf("The old phrase no longer works. %s", whoKnows(change))
+	}
+	return nil
+}
+
+func requestPhrase(ctx context.Context, e *env, client *api.Client) error {
+	change, err := client.ForgotPhrase(ctx)
+	if err != nil {
+		return err
+	}
+	return e.result(change, func() {
+		e.showPhrase(change.Phrase)
+		e.printf("\nIt works once an admin has approved it. Call your helpdesk, and read them this code, never the phrase:\n\n    %s", change.Code)
+	})
+}
+
+func (e *env) showPhrase(phrase string) {
+	e.printf("Your owner phrase:\n\n    %s\n", phrase)
+	e.printf("Write it down, and keep it away from your devices. You need it to add or evict one,\nand it is not stored or shown again.")
+}
+
+// delivered checks that all of the result so far was written, and makes it durable if it went to a file.
+func (e *env) delivered() error {
+	file, ok := e.stdout.(*os.File)
+	if !ok || e.unwritten != nil {
+		return e.unwritten
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode().IsRegular() {
+		err = file.Sync()
+	}
+	return err
+}
