@@ -1,15 +1,14 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/attic"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
@@ -18,18 +17,33 @@ import (
 // A device that joins again, or founds a new circle, starts an empty index and
 // leaves its old one as an attic. A thief may have written anything there, so
 // none of it is offered as it is. Once the device has caught up, the files that
-// only the attic has are saved anew, replacing nothing, and the attic is deleted.
-// Chunks are shared, so no content is copied. The founder of a new circle has no one
-// else's files to protect, and takes its history along too.
+// only the attic has are saved anew, replacing nothing. Chunks are shared, so no content
+// is copied. The attic goes last, once each file that it had whole can be read without it.
+//
+// attic_read.go says what an attic showed, and attic_copy.go what of that to save.
 type attics struct {
-	r     *Replica
-	dirs  []string
-	tried bool // whatever is still there cannot be brought back for now
+	r    *Replica
+	dirs []*atticDir
+	// foreign has the directories that this device did not write, or no longer has the keys
+	// to. They are left as they are, and so are the chunks.
+	foreign []string
+	tried   bool // whatever is still there cannot be brought back for now
 	// resealed is set once they hold no wrap for another device.
 	resealed bool
 	resealAt time.Time  // after a failure
 	forfeits causal.Set // see forfeit.go
 }
+
+type atticDir struct {
+	name string
+	// returned says that the files which only it had are back. The directory then stays while
+	// the versions in awaited, which are to take the place of others of its files, are coming.
+	returned bool
+	awaited  causal.Set
+}
+
+// An empty file says that an attic is returned.
+func returnedName(dir string) string { return path.Join(dir, "returned") }
 
 func (t *attics) home(alone bool) attic.Home {
 	r := t.r
@@ -42,68 +56,133 @@ func (t *attics) open() error {
 	if t.forfeits, err = sidecar.ReadForfeits(cfg.Disk, store.IndexDir(cfg.Tenure)); err != nil {
 		return err
 	}
-	dirs, err := store.IndexDirs(cfg.Disk)
-	old := store.OldIndexDir(cfg.Tenure)
-	migrated := false
-	if err == nil && slices.Contains(dirs, old) {
-		migrated, err = migrateAtOpen(t.r)
+	names, err := store.IndexDirs(cfg.Disk)
+	for _, name := range names {
+		if err == nil && name != store.IndexDir(cfg.Tenure) {
+			err = t.add(name)
+		}
 	}
-	// An index of format 1 that cannot be migrated yet counts as an attic, so that its
-	// chunks are kept.
-	t.dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old && migrated || dir == store.IndexDir(cfg.Tenure) })
 	return err
 }
 
-// returning reports whether files of an earlier tenure may be about to appear.
-func (t *attics) returning() bool {
-	return len(t.dirs) > 0 && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
+func (t *attics) add(name string) error {
+	cfg := &t.r.cfg
+	if owned, err := cfg.keys().Owns(cfg.Disk, name); err != nil || !owned {
+		t.foreign = append(t.foreign, name)
+		return err
+	}
+	// An index of format 1 that cannot be migrated yet counts as an attic, so that its
+	// chunks are kept.
+	if name == store.OldIndexDir(cfg.Tenure) {
+		if migrated, err := migrateAtOpen(t.r); migrated || err != nil {
+			return err
+		}
+	}
+	returned, err := exists(cfg.Disk, returnedName(name))
+	t.dirs = append(t.dirs, &atticDir{name: name, returned: returned})
+	return err
 }
 
-// Returning reports whether an earlier tenure still has files to give back. Unlike Doubt, it
-// holds while a full disk keeps them, when the user must be free to delete. Call it inside View.
-func (r *Replica) Returning() bool { return len(r.attic.dirs) > 0 }
+// any reports whether the store has another index, which may need any chunk and any old key.
+func (t *attics) any() bool { return len(t.dirs)+len(t.foreign) > 0 }
 
-// bringBack saves anew the files that only the attics have, and deletes the attics. It
-// lets go of the lock meanwhile.
+// unreturned reports whether an earlier tenure still has files to give back.
+func (t *attics) unreturned() bool {
+	return slices.ContainsFunc(t.dirs, func(d *atticDir) bool { return !d.returned })
+}
+
+// returning reports whether they may be about to appear. A full disk can put that off for long.
+func (t *attics) returning() bool {
+	return t.unreturned() && !t.tried && !t.r.cfg.Salvage && t.r.health.usable() == nil
+}
+
+// Returning reports whether an earlier tenure still has files to give back. Call it inside View.
+func (r *Replica) Returning() bool { return r.attic.unreturned() }
+
+// stale counts the attics that may have a wrap for another device.
+func (t *attics) stale() int {
+	if t.resealed && !t.unreturned() {
+		return 0
+	}
+	return len(t.dirs)
+}
+
+// bringBack saves anew the files that only the attics have, and deletes the attics that
+// are no longer needed. It lets go of the lock meanwhile.
 func (t *attics) bringBack() error {
 	r := t.r
 	if len(t.dirs) == 0 || r.catchUp.behind() || r.catchUp.Partial {
 		return nil
 	}
 	defer func() { t.tried = true }()
-	for ; len(t.dirs) > 0; t.dirs = t.dirs[1:] {
-		if err := t.empty(t.dirs[0]); err != nil {
+	for _, d := range slices.Clone(t.dirs) {
+		if t.expects(d.awaited) {
+			continue
+		} else if err := t.empty(d); err != nil {
 			if !errors.Is(err, ErrRemoved) {
 				r.health.diskError(err)
 			}
 			return err
 		}
+		r.peers.sayHello()
+		r.clock.Signal(Membership)
 	}
-	r.collector.Release(1)
-	r.peers.sayHello()
-	r.clock.Signal(Membership)
+	if len(t.dirs) > 0 {
+		r.alarms[Reconcile].Later()
+	} else {
+		r.collector.Release(1)
+	}
 	return nil
 }
 
-func (t *attics) empty(dir string) error {
+// expects reports whether the content of one of some versions may be about to be here.
+func (t *attics) expects(dots causal.Set) bool {
+	w := &t.r.wants
+	return len(dots) > 0 && !t.r.space.Full() && len(dots.Intersect(w.coming().Union(w.Unchecked))) > 0
+}
+
+func (t *attics) empty(d *atticDir) error {
 	r := t.r
-	if dir == store.OldIndexDir(r.cfg.Tenure) {
-		return migrate(r, func(bool) error { return r.store.Commit(lane.Bulk) })
+	var err error
+	if d.name == store.OldIndexDir(r.cfg.Tenure) {
+		err = migrate(r, func(bool) error { return r.store.Commit(lane.Bulk) })
+	} else if err = t.take(d); err != nil || len(d.awaited) > 0 {
+		return err
+	} else {
+		err = lock.Without(&r.mu, func() error { return store.RemoveIndex(r.cfg.Disk, d.name) })
 	}
-	var old *attic.Folder
-	alone := r.catchUp.alone()
-	err := lock.Without(&r.mu, func() (err error) { old, err = t.home(alone).Read(dir); return err })
-	if err == nil && old != nil {
-		if err = t.copy(old); err == nil {
-			r.erasure.suspect(old.Own.Intersect(old.Tree.Waiting)) // It may have lost them along with their marks.
-			err = t.forfeit(old.Lost(r.cfg.Circle, r.archive.tree))
+	if err == nil {
+		t.dirs = slices.DeleteFunc(t.dirs, func(other *atticDir) bool { return other == d })
+	}
+	return err
+}
+
+// take durably saves what the folder needs of an attic. The first time, it leaves out the files
+// whose successors are on their way, and sets awaited.
+func (t *attics) take(d *atticDir) error {
+	r := t.r
+	c, err := t.read(d.name, r.catchUp.alone())
+	if c == nil || err != nil {
+		return err
+	} else if !d.returned {
+		if err := c.copy(); err != nil {
+			return err
 		}
 	}
-	if err == nil {
-		err = lock.Without(&r.mu, func() error { return errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()) })
+	risks, awaited := c.risks()
+	if len(d.awaited) > 0 || !t.expects(awaited) {
+		awaited, err = nil, c.secure(risks)
 	}
 	if err == nil {
-		err = lock.Without(&r.mu, func() error { return store.RemoveIndex(r.cfg.Disk, dir) })
+		err = lock.Without(&r.mu, func() error {
+			if err := errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()); err != nil || len(awaited) == 0 {
+				return err
+			}
+			return store.Touch(r.cfg.Disk, returnedName(d.name))
+		})
+	}
+	if err == nil {
+		d.returned, d.awaited = true, awaited
 	}
 	return err
 }
@@ -113,112 +192,21 @@ func (t *attics) empty(dir string) error {
 func (r *Replica) ShowEarlierTenures() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, dir := range r.attic.dirs {
-		old, err := r.attic.home(true).Read(dir)
-		if err == nil && old != nil {
-			err = r.attic.copy(old)
+	for t := &r.attic; len(t.dirs) > 0; t.dirs = t.dirs[1:] {
+		c, err := t.read(t.dirs[0].name, true)
+		if c != nil && err == nil && !t.dirs[0].returned {
+			err = c.copy()
+		}
+		if c != nil && err == nil {
+			risks, _ := c.risks()
+			err = c.secure(risks)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	r.findContent()
 	return nil
-}
-
-func (t *attics) copy(old *attic.Folder) error {
-	r, tree := t.r, t.r.archive.tree
-	if old.Circle != r.cfg.Circle && r.log.Records()[0].Subject == r.self {
-		if err := r.reconciler.write(asFirm(unknown(tree, old.Tree.Carriers()))); err != nil {
-			return err
-		}
-		return noteBroken(r)
-	}
-	whole := func(v *folder.Version) bool { return r.stock.Walker(nil).Whole(v.Content) }
-	for _, s := range old.Tree.Strays() {
-		// The circle has the rest of a file of which this device has edited a part.
-		strays, borrowed := []folder.Stray{s}, old.Circle == r.cfg.Circle && old.Borrowed[s.Body.Content] && !old.Marks.Has(s.Body.Dot)
-		// Only its author's present key would look for the parts of such a version.
-		unheld := borrowed && tree.Waiting.Has(s.Body.Dot) && len(r.book.Holders(s.Body.Dot)) == 0
-		named, err := t.nameAgain(old, s, whole)
-		if err != nil {
-			return err
-		}
-		if old.Circle == r.cfg.Circle && t.knows(s.Body) && !unheld {
-			// A name that the circle has never heard of comes back too, beside the one that it has.
-			if move := s.Version; named || move.Role != folder.Move || move.Kind != folder.File || t.knows(move) || !lock.Without(&r.mu, func() bool { return whole(s.Body) }) {
-				continue
-			}
-		}
-		if !borrowed && !lock.Without(&r.mu, func() bool { return whole(s.Body) }) {
-			if !old.Marks.Has(s.Body.Dot) {
-				continue // Its content never came here.
-			}
-			// A damaged file comes back all the same, so that the user hears of the damage.
-			// Its last readable version comes back beside it.
-			if v := old.Tree.LastWhole(s.Body, whole); v != nil && !t.knows(v) {
-				strays = append(strays, folder.Stray{Entry: folder.NewEntry(v, v.Meta, s.Path), Body: v})
-			}
-		}
-		for i, s := range strays {
-			made, err := t.write(s, (*folder.Plan).Beside)
-			if err != nil {
-				return err
-			} else if n := len(made); n > 0 && i == 0 && !borrowed && !whole(s.Body) {
-				r.wants.damaged.Add(made[n-1].Dot)
-			}
-		}
-	}
-	return nil
-}
-
-// nameAgain brings back a hard link as a link, and a rename too if there is nothing here to copy.
-// It reports whether the circle's file has the stray's name.
-func (t *attics) nameAgain(old *attic.Folder, s folder.Stray, whole func(*folder.Version) bool) (bool, error) {
-	if old.Circle != t.r.cfg.Circle || s.IsDir() || t.knows(s.Version) ||
-		len(s.Names()) == 1 && (s.Version.Role != folder.Move || lock.Without(&t.r.mu, func() bool { return whole(s.Body) })) {
-		return false, nil
-	}
-	made, err := t.write(s, (*folder.Plan).NameAgain)
-	return made != nil || slices.Contains(t.r.archive.tree.NamesOf(s.File), s.Names()[0]), err
-}
-
-func (t *attics) write(s folder.Stray, fill func(*folder.Plan, folder.Stray) error) ([]*folder.Version, error) {
-	r := t.r
-	plan := r.archive.tree.At(folder.DirID{}).Plan(r.cfg.Rand, s.MTime)
-	if fill(plan, s) != nil {
-		return nil, nil //nolint:nilerr // Nothing that the attic could show is refused.
-	} else if err := cmp.Or(r.health.check(), r.health.writable()); err != nil {
-		return nil, err
-	}
-	made, err := r.author.writeAll(bulkPen, 0, plan.Drafts)
-	return made.Versions, err
-}
-
-// knows reports whether the circle has had a version, whatever has become of it.
-func (t *attics) knows(v *folder.Version) bool {
-	a := &t.r.archive
-	ours := a.tree.Get(v.Dot)
-	if ours != nil && ours.ID == v.ID && a.live(v.Dot) {
-		t.r.wants.requeue(causal.SetOf(v.Dot).Minus(t.r.book.Content)) // Its content may be nowhere else.
-	}
-	if ours != nil && ours.Kind == folder.Stub && a.tree.Waiting.Has(v.Dot) {
-		return false // Only its header ever came.
-	}
-	return ours != nil && ours.ID == v.ID || ours == nil && a.log.Covered().Has(v.Dot)
-}
-
-// unknown leaves out the carriers that a folder has already, so that copying which
-// was cut short can be taken up again.
-func unknown(tree *folder.Tree, drafts []folder.Draft) []folder.Draft {
-	return slices.DeleteFunc(drafts, func(d folder.Draft) bool { return tree.Repeats(&d.Meta) })
-}
-
-// asFirm has drafts take effect even if their content is damaged, so that the user hears of that.
-func asFirm(drafts []folder.Draft) []folder.Draft {
-	for i := range drafts {
-		drafts[i].Firm = true
-	}
-	return drafts
 }
 
 // reseal wraps the attics for this device alone, since they may have to wait long for it
@@ -230,15 +218,18 @@ func (t *attics) reseal() (again time.Time) {
 	} else if r.cfg.Now().Before(t.resealAt) {
 		return t.resealAt
 	}
-	for _, dir := range t.dirs {
-		if dir == store.OldIndexDir(r.cfg.Tenure) {
+	for _, d := range t.dirs {
+		if d.name == store.OldIndexDir(r.cfg.Tenure) {
 			continue // It is this tenure's own, and is about to be migrated.
-		} else if err := lock.Without(&r.mu, func() error { return r.cfg.keys().Index(r.cfg.Disk, dir, &r.store.Reserve, &r.moved) }); err != nil {
+		} else if err := lock.Without(&r.mu, func() error { return r.cfg.keys().Index(r.cfg.Disk, d.name, &r.store.Reserve, &r.moved) }); err != nil {
 			r.health.diskError(err)
 			t.resealAt = r.cfg.Now().Add(retryTime)
 			return t.resealAt
 		}
 	}
-	t.resealed = true
+	if t.resealed = true; t.stale() == 0 {
+		r.peers.sayHello()
+		r.clock.Signal(Membership)
+	}
 	return time.Time{}
 }

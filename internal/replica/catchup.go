@@ -323,6 +323,6 @@ func (c *catchUp) expectsCall() bool {
 func (r *Replica) Incomplete() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.catchUp.filledOnDisk || len(r.attic.dirs) > 0 || len(r.archive.missing.Minus(r.archive.kept()))+len(r.archive.lost)+len(r.attic.forfeited())+
+	return !r.catchUp.filledOnDisk || r.catchUp.Partial || r.attic.any() || len(r.archive.missing.Minus(r.archive.kept()))+len(r.archive.lost)+len(r.attic.forfeited())+
 		len(r.wants.damaged.Intersect(r.archive.tree.Waiting)) > 0
 }

@@ -210,7 +210,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 	a.missing = a.missing.Minus(dead.Minus(a.bodies())).Union(k.Live.Minus(dead).Minus(kept.Minus(forked)))
 	a.lost.RemoveAll(k.Frontier.Dots())
 	a.firm.Expect(a.log.Pending().Minus(kept).Minus(dead))
-	if len(c.Doomed.Minus(c.Disputed)) > 0 && !r.cfg.Salvage {
+	if len(c.Doomed.Minus(c.Disputed)) > 0 {
 		a.firm.Expect(causal.SetOf(gate))
 	}
 	// What was stranded by a gap may be held again.

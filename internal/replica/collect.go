@@ -19,7 +19,7 @@ func (s *upkeeper) collect() error {
 	r.mu.Unlock()
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
-	if len(r.attic.dirs) > 0 || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !r.space.KnownFull() {
+	if r.attic.any() || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !r.space.KnownFull() {
 		return nil // chunks may be here ahead of their versions
 	}
 	collection := r.store.Chunks.BeginCollection()

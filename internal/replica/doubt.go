@@ -100,7 +100,7 @@ func (d *doubts) hidden() (dots causal.Set, named bool) {
 }
 
 // lacksHeaders reports whether anything at all may be missing.
-func (d *doubts) lacksHeaders() bool { return !d.r.catchUp.Filled || d.r.attic.returning() }
+func (d *doubts) lacksHeaders() bool { return !d.r.catchUp.Filled || d.r.attic.unreturned() }
 
 // hides reports whether a version that may have been synced would change what is at a place.
 func (d *doubts) hides(at lookup.Place, scope folder.Scope) bool {

@@ -19,7 +19,7 @@ func (t *attics) unheardOf(dots causal.Set) causal.Set {
 		return nil
 	}
 	a := &t.r.archive
-	return dots.Minus(a.kept()).Minus(a.log.Covered())
+	return dots.Minus(a.kept()).Minus(a.log.Dead())
 }
 
 // forfeit is durable when it returns. It lets go of the lock meanwhile.

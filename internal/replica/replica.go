@@ -56,6 +56,8 @@ type Config struct {
 	Sign   ed25519.PrivateKey
 	// KEM has the key that the store is wrapped for, and then any earlier ones.
 	KEM []hpke.PrivateKey
+	// Former has the ids under which it wrote the indexes of earlier tenures, if they are known.
+	Former []circle.DeviceID
 	// Inbox is the device's key in the log, unless that is KEM[0].
 	Inbox hpke.PrivateKey
 	Now   func() time.Time
@@ -88,7 +90,7 @@ func (c *Config) inbox() hpke.PrivateKey {
 }
 
 func (c *Config) keys() reseal.Keys {
-	return reseal.Keys{Sign: c.Sign, KEM: c.KEM, Inbox: c.Inbox, Rand: c.Rand}
+	return reseal.Keys{Sign: c.Sign, KEM: c.KEM, Former: c.Former, Inbox: c.Inbox, Rand: c.Rand}
 }
 
 // Replica is safe for concurrent use.
@@ -164,9 +166,8 @@ func startStore(fsys disk.FS, tenure [8]byte, log *circle.Log, mark func(dir str
 	return sidecar.WriteLog(fsys, log)
 }
 
-// Open loads a home, whose store and log may be old or missing, or in format 1.
-func Open(cfg Config) (*Replica, error) {
-	r := &Replica{cfg: cfg, self: circle.IDOf(cfg.Sign)}
+func newReplica(cfg Config, self circle.DeviceID) *Replica {
+	r := &Replica{cfg: cfg, self: self}
 	r.peers.book = &r.book
 	r.clock = clock.New(&r.mu, topicCount, cfg.Now, func() { cfg.Wake(Timers) })
 	for job := range JobCount {
@@ -178,7 +179,26 @@ func Open(cfg Config) (*Replica, error) {
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
 	r.cache.r, r.erasure.r = r, r
 	r.sender.r, r.doubts.r = r, r
+	return r
+}
 
+func (r *Replica) useStore(st *store.Store) {
+	cfg := &r.cfg
+	r.store = st
+	r.space = space.New(space.Config{
+		Lock: &r.mu, Disk: cfg.Disk, Store: r.store, Now: cfg.Now, CacheSize: cfg.CacheSize, Cache: &r.cache.ledger, Filled: r.upkeeper.noteFilled,
+	})
+	r.health = health{cfg: cfg, store: r.store, space: r.space, halt: func() {
+		r.peers.resetAll()
+		r.clock.Signal(Membership)
+	}}
+	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage
+	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.Fits}
+}
+
+// Open loads a home, whose store and log may be old or missing, or in format 1.
+func Open(cfg Config) (*Replica, error) {
+	r := newReplica(cfg, circle.IDOf(cfg.Sign))
 	var err error
 	if !cfg.Salvage {
 		err = attic.CheckUpgrade(cfg.Disk, cfg.Tenure, cfg.Circle, r.self)
@@ -189,22 +209,14 @@ func Open(cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.store, err = store.Open(store.Config{
+	st, err := store.Open(store.Config{
 		Disk: cfg.Disk, Tenure: cfg.Tenure, Rand: cfg.Rand,
 		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },
 	})
 	if err != nil {
 		return nil, attic.UpgradeFailed(cfg.Disk, cfg.Tenure, err)
 	}
-	r.space = space.New(space.Config{
-		Lock: &r.mu, Disk: cfg.Disk, Store: r.store, Now: cfg.Now, CacheSize: cfg.CacheSize, Cache: &r.cache.ledger, Filled: r.upkeeper.noteFilled,
-	})
-	r.health = health{cfg: &r.cfg, store: r.store, space: r.space, halt: func() {
-		r.peers.resetAll()
-		r.clock.Signal(Membership)
-	}}
-	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage
-	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.Fits}
+	r.useStore(st)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	log, err := sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified)

@@ -28,7 +28,7 @@ type rewrapper struct {
 }
 
 func (w *rewrapper) stale() int {
-	return w.r.archive.shelf.Stale(w.r.log.Epoch()) + len(w.r.attic.dirs)
+	return w.r.archive.shelf.Stale(w.r.log.Epoch()) + w.r.attic.stale()
 }
 
 // compact has all that is no longer needed removed from the segments.

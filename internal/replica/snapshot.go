@@ -31,6 +31,11 @@ const (
 // Only what peers hold, and the times by which history is aged, are nowhere else.
 type snapshots struct {
 	r *Replica
+	// segments are the shelf's, or an attic's.
+	segments interface {
+		Numbers(from uint32) []uint32
+		Contents(num uint32) (*shelf.Contents, error)
+	}
 	// freshLoss is set if this run was the first to find some of the archive's lost versions.
 	freshLoss bool
 }
@@ -196,6 +201,13 @@ func (s *snapshots) load() (err error) {
 	} else if state != nil && state[0] > stateFormat {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")
 	}
+	s.segments = a.shelf
+	return s.build(dir, state)
+}
+
+// build makes the archive from a snapshot, which may be nil, and the segments written since.
+func (s *snapshots) build(dir string, state []byte) (err error) {
+	r, a, cfg := s.r, &s.r.archive, &s.r.cfg
 	a.tree, r.book.Self, r.health.rows, r.index.rows = folder.NewTree(a.rows, a.hooks()), r.self, a.rows, a.rows
 	r.earlier = fallback.Keeper{Tree: a.tree, Has: r.Has, Keeps: a.meansToKeep}
 	a.tree.SetNow(cfg.Now().UnixNano())
@@ -241,7 +253,9 @@ func (s *snapshots) load() (err error) {
 	if state == nil && r.catchUp.Filled {
 		a.skipped = nil // A rebuild cannot tell them from history that has been purged here.
 	}
-	s.finishLoad()
+	if s.finishLoad(); cfg.Salvage {
+		r.findContent()
+	}
 	r.checkpoints.resume()
 	if erased = erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0; erased && !cfg.Salvage {
 		r.erasure.begin()
@@ -291,8 +305,8 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 	r, a := s.r, &s.r.archive
 	var proven causal.Set
 	defer func() { believeOldFlags(a, proven) }()
-	for _, num := range a.shelf.Numbers(r.index.position) {
-		c, err := a.shelf.Contents(num)
+	for _, num := range s.segments.Numbers(r.index.position) {
+		c, err := s.segments.Contents(num)
 		if err != nil {
 			return err
 		}
@@ -342,9 +356,8 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 
 // marksOf returns the marks that may be for the versions of a segment.
 func (s *snapshots) marksOf(num uint32, c *shelf.Contents) causal.Set {
-	shelf := s.r.archive.shelf
-	if later := shelf.Numbers(num + 1); len(later) > 0 {
-		if next, err := shelf.Contents(later[0]); err == nil {
+	if later := s.segments.Numbers(num + 1); len(later) > 0 {
+		if next, err := s.segments.Contents(later[0]); err == nil {
 			return c.Marks.Union(next.Marks)
 		}
 	}

@@ -40,6 +40,8 @@ type Status struct {
 	Conflicts         int
 	// Returning is set while the keys of an earlier tenure are still needed.
 	Returning bool
+	// Foreign has the index directories that this device did not write, or cannot open.
+	Foreign []string
 	// DiskFull says that nothing more can be fetched, and Refusing that nothing can be saved either.
 	DiskFull, Refusing bool
 	// Unfit counts the files that wait for room on this disk, and UnfitPaths names a few.
@@ -96,7 +98,7 @@ func (r *Replica) Status() Status {
 		State: CatchingUp, Epoch: r.log.Epoch(),
 		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
-		StaleEnvelopes: r.rewrapper.stale(), Returning: len(r.attic.dirs) > 0,
+		StaleEnvelopes: r.rewrapper.stale(), Returning: r.attic.any(), Foreign: r.attic.foreign,
 		DiskFull: r.space.KnownFull() || r.wants.short() && !r.space.Fits(smallFile), Refusing: r.space.KnownFull(), PinsLost: r.pins.Lost(),
 		Unshielded: r.historian.unshieldedDevices(), Outdated: slices.Clone(r.peers.outdated),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
@@ -126,7 +128,7 @@ func (r *Replica) Status() Status {
 	s.Files, s.Conflicts = a.tree.Count()
 	s.Absent = min(s.Absent, s.Files) // Versions with the same bytes show as one file.
 	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.losses.harmless()).Minus(r.erasure.awaited()).Len() + r.attic.forfeited().Len()
-	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !s.Returning && !r.doubts.stalled()) {
+	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !r.attic.unreturned() && !r.doubts.stalled()) {
 		s.State = device.State.String()
 	}
 	for _, session := range r.peers.sessions {

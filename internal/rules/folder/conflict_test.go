@@ -301,7 +301,7 @@ func TestPlanBeside(t *testing.T) {
 		earlier.rand = a.rand
 		earlier.put(path, text)
 		for _, s := range earlier.Strays() {
-			a.do(func(p *Plan) error { return p.Beside(s) })
+			a.do(func(p *Plan) error { return p.Beside(s, func(*Version) bool { return true }) })
 		}
 		return len(a.log) - before
 	}

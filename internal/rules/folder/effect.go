@@ -86,6 +86,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			case old == nil:
 			case t.Waiting.Remove(ref.Dot):
 				t.retire(old, old.link(), removal, by)
+				t.notePassing(old)
 				work = append(work, old)
 			case t.Shown.Has(ref.Dot) && gone != nil && t.doomed(ref.Dot):
 				// v puts nothing in its place, so it stays until the checkpoint's versions show.
@@ -115,6 +116,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 		v = nil
 	case gone != nil:
 		t.retire(v, v.link(), *gone, nil)
+		t.notePassing(v)
 		v = nil
 	}
 	t.exchange(v, victims)
@@ -265,8 +267,6 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 	o := v.carried()
 	if o != nil {
 		t.noteUnnamed(v)
-	} else if by.Authors != nil && !by.echo {
-		t.noteReturn(v)
 	}
 	if o != nil && o.Went > 0 {
 		v.came, v.went = min(o.Went, t.now), min(o.Went, t.now)

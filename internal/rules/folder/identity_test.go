@@ -160,7 +160,7 @@ func TestStraysFollowWhatHasBeenRenamed(t *testing.T) {
 	a.remove("done/gone")
 	for range 2 { // The second time there is nothing left to do.
 		for _, s := range laptop.Strays() {
-			a.do(func(p *Plan) error { return p.Beside(s) })
+			a.do(func(p *Plan) error { return p.Beside(s, func(*Version) bool { return true }) })
 		}
 	}
 	a.put("j", "i2")

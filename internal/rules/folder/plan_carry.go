@@ -24,8 +24,10 @@ func carrier(v *Version, m Meta) Meta {
 	return m
 }
 
-// Carriers returns the whole of t, with its history, as drafts for an empty folder.
-func (t *naming) Carriers() (drafts []Draft) {
+// Carriers returns the whole of t, with its history, as drafts for an empty folder. If standIn
+// returns a past edit for the one that gives a file its bytes, the file goes back to that.
+func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
+	var revived causal.Set
 	add := func(v *Version, m Meta) {
 		if m = carrier(v, m); t.Past.Has(v.Dot) {
 			o := m.Extra.Origin
@@ -44,7 +46,13 @@ func (t *naming) Carriers() (drafts []Draft) {
 	// after its edit, which therefore stays.
 	addFile := func(p *part, isCopy bool) {
 		body := p.bodies[0]
-		if isCopy || p.face == body {
+		if old := standIn(body); old != nil && !revived.Has(old.Dot) {
+			m := p.meta
+			m.Content, m.MTime = old.Content, old.MTime
+			revived.Add(old.Dot)
+			drafts = append(drafts, Draft{Meta: carrier(old, m)})
+			return
+		} else if isCopy || p.face == body {
 			add(body, p.meta)
 			return
 		}
@@ -82,7 +90,7 @@ func (t *naming) Carriers() (drafts []Draft) {
 		}
 	}
 	walk(t.root.self[:])
-	for v := range t.Each(t.Past) {
+	for v := range t.Each(t.Past.Minus(revived)) {
 		if v.Kind != Deleted {
 			add(v, v.Meta)
 		}

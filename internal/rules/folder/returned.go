@@ -23,7 +23,15 @@ func (t *Tree) loadReturns() {
 	}
 }
 
-// noteReturn is called with each version that takes effect, or is replaced.
+// notePassing is called with a version that is replaced without having been shown. What a user
+// does to one that has been shown says nothing of its carriers, which they may have seen too.
+func (t *Tree) notePassing(v *Version) {
+	if v.carried() == nil && v.by.Authors != nil && !v.by.echo {
+		t.noteReturn(v)
+	}
+}
+
+// noteReturn is called with each version that takes effect.
 func (t *Tree) noteReturn(v *Version) {
 	if o := v.carried(); o == nil {
 		if latest, ok := t.returns[v.Author]; ok && v.Time <= latest && t.carriers(ownPlace(v.ID)) != nil {
@@ -36,7 +44,7 @@ func (t *Tree) noteReturn(v *Version) {
 }
 
 // strikeCarriers returns the strikes of the files that only repeat v, which has taken effect. One
-// stays if it has been changed since, or has a name that v's file has not had.
+// stays if it has been changed since, or has a name that v's file has not had after as many renames.
 func (t *Tree) strikeCarriers(v *Version) (drafts []Draft) {
 	for _, c := range t.carriers(ownPlace(v.ID)) {
 		if !t.Shown.Has(c.Dot) || !c.Kind.hasBody() {
@@ -47,7 +55,7 @@ func (t *Tree) strikeCarriers(v *Version) (drafts []Draft) {
 			return other.Superseded || other.body() != c.body() || other.Touches != c.Touches
 		}
 		own := func(l Link) bool {
-			return !slices.ContainsFunc(file, func(had *Version) bool { return slices.Contains(had.Names(), l) })
+			return !slices.ContainsFunc(file, func(had *Version) bool { return had.Moves == c.Moves && slices.Contains(had.Names(), l) })
 		}
 		if len(h) <= strikeSize && !slices.ContainsFunc(h, changed) && !slices.ContainsFunc(h.names(), own) {
 			d := Draft{Needs: []causal.Dot{v.Dot}} // A device that heard of the strike first would have neither.

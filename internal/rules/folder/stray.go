@@ -3,8 +3,10 @@ package folder
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 )
 
 // Stray is a file, link or directory of another tenure's folder.
@@ -50,6 +52,45 @@ func (t *naming) Strays() (strays []Stray) {
 	}
 	walk(t.root.self[:], nil, "")
 	return strays
+}
+
+// At returns s as it was at an earlier edit of its file, under its present names.
+func (s Stray) At(v *Version) Stray {
+	m := s.Meta
+	m.Content, m.MTime = v.Content, v.MTime
+	s.Entry, s.Body = NewEntry(v, m, s.Path), v
+	return s
+}
+
+// InRoot returns s as if it had been in the root.
+func (s Stray) InRoot() Stray {
+	s.in, s.Path = nil, s.Path[strings.LastIndexByte(s.Path, '/')+1:]
+	return s
+}
+
+// Successors returns the shown versions of a stray's file, or else of whatever has its path.
+func (t *Tree) Successors(s Stray) []*Version {
+	if h := t.headsOf(s.File); len(h) > 0 {
+		return h
+	} else if e, err := t.Lookup(s.Path); err == nil && e.Kind == File {
+		return t.headsOf(e.File)
+	}
+	return nil
+}
+
+// Recall puts a stray in the history of the file that has taken its place, as if next had
+// replaced it now. There are no drafts if it has been brought back before.
+func (p *Plan) Recall(s Stray, next *Version, now int64) error {
+	m := carrier(s.Body, s.Meta)
+	o := m.Extra.Origin
+	_, author, when := next.Byline()
+	if o.Went, o.By = now, (Removal{Authors: []circle.DeviceID{author}, Time: when}); p.t.Knows(o) {
+		return nil
+	}
+	m.File = next.File
+	m.setNames([]Link{next.link()})
+	p.Drafts = append(p.Drafts, Draft{Meta: m, Firm: true})
+	return m.Validate()
 }
 
 // whereabouts returns the place in this folder that a stray's has become: that of its file
@@ -111,16 +152,17 @@ func (p *Plan) NameAgain(s Stray) error {
 
 // Beside puts a stray where its file or directory now is, making parents, and replacing
 // nothing. A file that is there keeps the name. There are no drafts if the same bytes are
-// there, or if the folder has had the stray before.
-func (p *Plan) Beside(s Stray) error {
+// there in a version that is held, or if the folder has had the stray before.
+func (p *Plan) Beside(s Stray, held func(*Version) bool) error {
 	m := carrier(s.Body, s.Meta)
 	if o := s.Body.carried(); o != nil && p.t.Knows(o) || p.t.Knows(m.Extra.Origin) && len(s.Names()) == 1 || s.IsDir() && p.t.Lists(s.Dir) {
 		return nil
 	}
 	view, path := p.whereabouts(&s)
 	n, err := view.resolve(path, p.enterOrMake)
+	holds := func(twin part) bool { return slices.ContainsFunc(twin.bodies, held) }
 	switch {
-	case err != nil || n.in == nil || s.IsDir() && n.sub != nil || !s.IsDir() && n.replacedBy(&s.Entry).parts != nil:
+	case err != nil || n.in == nil || s.IsDir() && n.sub != nil || !s.IsDir() && slices.ContainsFunc(n.replacedBy(&s.Entry).parts, holds):
 		return err
 	case s.IsDir():
 		_, err = p.makeDir(n.in, n.name, Attrs{Mode: &m.Mode, Xattrs: m.Xattrs()}, nil)

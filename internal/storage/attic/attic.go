@@ -6,7 +6,6 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"iter"
 	"slices"
 
@@ -18,9 +17,6 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/format1"
-	"lockbox/internal/storage/shelf"
-	"lockbox/internal/storage/sidecar"
-	"lockbox/internal/storage/store"
 )
 
 // A Home is all that reading takes.
@@ -39,9 +35,11 @@ type Home struct {
 type Folder struct {
 	Circle circle.ID
 	Tree   *folder.Tree
-	Marks  causal.Set
-	// Own has the versions that the device wrote itself, under whatever key.
-	Own causal.Set
+	// Marks has the versions that were once durable here, and Whole some whose content still is.
+	Marks, Whole causal.Set
+	// Of the versions that the device wrote itself, Unsynced has those that it did not know
+	// to be synced, and Unshown those that had no effect.
+	Unsynced, Unshown causal.Set
 	// lost has the versions that were durable, and of which no header is left.
 	lost       causal.Set
 	lostPlaces []folder.Cut // in format 1
@@ -49,73 +47,24 @@ type Folder struct {
 	Borrowed map[content.Ref]bool
 }
 
-// Read returns nil if there is nothing to bring back.
-func (h Home) Read(dir string) (*Folder, error) {
-	// What is left of it may lack the versions that replaced the rest.
-	if partly, err := store.PartlyRemoved(h.Disk, dir); partly || err != nil {
+// ReadFormat1 reads an earlier tenure's index of format 1.
+func (h Home) ReadFormat1(dir string) (*Folder, error) {
+	index, err := format1.Read(h.Disk, dir, h.KEM)
+	if err != nil {
 		return nil, err
 	}
-	var log causal.Log
-	var except sidecar.Exceptions
-	forgotten := func(d causal.Dot) bool { return log.Dead().Has(d) && !except.Disputed.Has(d) }
-	old := &Folder{Borrowed: map[content.Ref]bool{}, Tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{Forgotten: forgotten})}
+	old := &Folder{Circle: index.Circle, Tree: folder.NewTree(table.New(table.Config{}), folder.Hooks{})}
 	old.Tree.SetNow(h.Now)
 	old.Tree.ShowOrphans(true)
-	defer old.Tree.Settle()
-	walker := h.Stock.Walker(nil)
-	if store.IsOldIndex(dir) {
-		index, err := format1.Read(h.Disk, dir, h.KEM)
-		if err != nil {
-			return nil, err
-		}
-		if h.Alone {
-			index.StandInForLost()
-		} else {
-			old.lostPlaces = index.LostPlaces()
-		}
-		old.Circle, old.Marks = index.Circle, Show(old.Tree, index.Migrate(walker.Whole, true, h.Now))
-		return old, walker.Err
+	if h.Alone {
+		index.StandInForLost()
+	} else {
+		old.lostPlaces = index.LostPlaces()
 	}
-	var found causal.Set
-	err := store.EachSegment(h.Disk, dir, func(_ string, data []byte) error {
-		c, err := shelf.Parse(0, data, h.KEM...)
-		if err != nil || c.Table == nil {
-			old.lost.AddAll(shelf.Marks(data))
-			return err
-		} else if old.Circle != c.Table.Circle {
-			old.Circle = c.Table.Circle
-			var list []*causal.Checkpoint
-			if list, except, err = sidecar.ReadCheckpoints(h.Disk, dir, old.Circle); err != nil {
-				return err
-			}
-			for _, k := range list {
-				log.Adopt(k)
-			}
-		}
-		c.Unwrap()
-		for _, it := range c.Items {
-			v, had := &folder.Version{Header: it.Header.Header}, old.Tree.Get(it.Header.Dot)
-			if found.Add(v.Dot); !it.Envelope.IsStub() && it.Envelope.Open(it.Key, &v.Meta) != nil || it.Covered && !log.Covered().Has(v.Dot) {
-				continue
-			} else if had == nil || had.Kind == folder.Stub && old.Tree.Waiting.Has(v.Dot) {
-				if !it.Received {
-					old.Own.Add(v.Dot)
-				}
-				if it.Borrowed && !it.Received && v.Role == folder.Edit {
-					old.Borrowed[v.Content] = true
-				}
-				old.Tree.Add(v, it.Proven || it.Firm || v.Role != folder.Edit || old.Borrowed[v.Content] || walker.Whole(v.Content))
-			}
-		}
-		for v := range old.Tree.Each(c.Marks.Union(c.Firm).Intersect(old.Tree.Waiting)) {
-			old.Tree.Show(v)
-		}
-		old.Marks.AddAll(c.Marks)
-		return nil
-	})
-	earlier, earlierErr := sidecar.ReadForfeits(h.Disk, dir)
-	old.lost = old.lost.Union(old.Marks).Union(earlier).Minus(found).Minus(log.Dead())
-	return old, errors.Join(err, earlierErr, walker.Err)
+	walker := h.Stock.Walker(nil)
+	old.Marks = Show(old.Tree, index.Migrate(walker.Whole, true, h.Now))
+	old.Tree.Settle()
+	return old, walker.Err
 }
 
 // Show shows a migration in a tree under made-up headers, and returns their dots.

@@ -19,16 +19,18 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/table"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/storage/store"
 )
 
 // Keys are a device's. The fields are as in replica.Config.
 type Keys struct {
-	Sign  ed25519.PrivateKey
-	KEM   []hpke.PrivateKey
-	Inbox hpke.PrivateKey
-	Rand  io.Reader
+	Sign   ed25519.PrivateKey
+	KEM    []hpke.PrivateKey
+	Former []circle.DeviceID
+	Inbox  hpke.PrivateKey
+	Rand   io.Reader
 }
 
 // TableKey returns the key of a tenure's table, which has every name and content key.

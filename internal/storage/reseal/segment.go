@@ -17,6 +17,8 @@ func (k Keys) segment(data []byte, old bool) (out []byte, err error) {
 	table, openers, err := shelf.OpenTable(data, k.KEM...)
 	if err != nil || table != nil && table.Sender == circle.IDOf(k.Sign) && len(table.Recipients) == 1 && opensWith(data, old, table, k.KEM[0]) {
 		return data, err
+	} else if table != nil && !k.wrote(data, old, table) {
+		return nil, envelope.ErrNotRecipient
 	}
 	var w *envelope.Wrapper
 	if table != nil {

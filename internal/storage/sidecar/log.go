@@ -35,6 +35,11 @@ func ReadLog(fsys disk.FS, id circle.ID) (*circle.Log, error) {
 	return readLog(fsys, LogName, id, nil)
 }
 
+// ReadLogCopy is ReadLog for the copy in an index directory.
+func ReadLogCopy(fsys disk.FS, dir string, id circle.ID) (*circle.Log, error) {
+	return readLog(fsys, path.Join(dir, "log"), id, nil)
+}
+
 // readLog checks every signature that is not in verified: whoever can write to the disk
 // must not be able to add a recipient.
 func readLog(fsys disk.FS, name string, id circle.ID, verified *circle.Log) (*circle.Log, error) {

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/base/lock"
+	"lockbox/internal/base/table"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/attic"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/sidecar"
+	"lockbox/internal/storage/store"
+)
+
+// read returns nil if an attic has nothing left to bring back. It lets go of the lock meanwhile.
+func (t *attics) read(dir string, alone bool) (*atticCopy, error) {
+	r, home := t.r, t.home(alone)
+	c, founder := &atticCopy{r: r}, r.log.Len() > 0 && r.log.Records()[0].Subject == r.self
+	err := lock.Without(&r.mu, func() error {
+		// What is left of it may lack the versions that replaced the rest.
+		partly, err := store.PartlyRemoved(r.cfg.Disk, dir)
+		switch {
+		case partly || err != nil:
+		case store.IsOldIndex(dir):
+			c.old, err = home.ReadFormat1(dir)
+		default:
+			c.old, err = replayAttic(r, home, dir, founder)
+		}
+		return err
+	})
+	if c.old == nil || err != nil {
+		return nil, err
+	}
+	c.sameCircle = c.old.Circle == r.cfg.Circle
+	c.founding = founder && !c.sameCircle
+	return c, nil
+}
+
+// replayAttic has a replica of the earlier tenure rebuild its index in memory, so that the
+// folder is the one which that tenure showed. It shares r's chunks, and writes nothing.
+func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.Folder, error) {
+	segments, err := home.Segments(dir)
+	if err != nil {
+		return nil, err
+	}
+	g := newReplica(Config{
+		Disk: r.cfg.Disk, Circle: segments.Circle, Now: r.cfg.Now, Rand: r.cfg.Rand, Salvage: true, Offline: true, Wake: func(Job) {},
+	}, segments.Self)
+	g.useStore(r.store)
+	g.stock.Damaged = r.stock.Damaged
+	log, err := sidecar.ReadLogCopy(r.cfg.Disk, dir, segments.Circle)
+	if err != nil { // Then nothing shows for being a lone device's, or a member's placeholder.
+		log = circle.Empty(segments.Circle)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.setLog(log)
+	a := &g.archive
+	a.shelf, a.rows, g.snapshots.segments = new(shelf.Shelf), table.New(table.Config{}), segments
+	if err := g.snapshots.build(dir, nil); err != nil {
+		return nil, err
+	}
+	old := segments.Folder(a.log.Dead())
+	old.Tree, old.Whole, old.Borrowed = a.tree, g.book.Content.Union(g.committer.undurable()), map[content.Ref]bool{}
+	old.Unsynced = a.own(a.firm.Pending())
+	for v := range a.tree.Each(segments.Borrowed) {
+		if v.Role == folder.Edit && v.Kind == folder.File {
+			old.Borrowed[v.Content] = true
+		}
+	}
+	old.Unshown = a.own(a.tree.Waiting)
+	for _, v := range slices.Collect(a.tree.Each(a.tree.Waiting)) {
+		v = a.tree.Get(v.Dot) // Showing another may have changed it.
+		switch {
+		case v == nil || v.Role != folder.Edit || v.Kind != folder.File:
+		case founder && old.Circle != r.cfg.Circle:
+			if old.Whole.Has(v.Dot) { // What it waits for will never come. Its bytes are kept as history.
+				a.tree.Withdraw(v)
+			}
+		case old.Borrowed[v.Content] && old.Unshown.Has(v.Dot), g.wants.damaged.Has(v.Dot) && !a.firm.Waived().Has(v.Dot):
+			a.tree.Show(v) // A member may have the rest of its content.
+			old.Unshown.RemoveAll(causal.SetOf(v.Dot))
+		}
+	}
+	a.tree.ShowOrphans(true)
+	a.tree.Settle()
+	return old, g.health.check()
+}

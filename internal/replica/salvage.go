@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// A salvaged replica is a start with no peers and no jobs, for a home that is only read.
+
+// ErrStale reports files of which a salvaged home has heard of a version that it cannot give.
+var ErrStale = errors.New("some files are missing or old, since their latest changes have not all reached this home")
+
+// findContent looks for the content that a running device's jobs would find.
+func (r *Replica) findContent() {
+	a := &r.archive
+	for v := range a.tree.Each(a.tree.Shown.Union(a.tree.Waiting).Union(a.tree.Strikes).Minus(r.book.Content)) {
+		if (v.Kind != folder.Stub || v.Strike) && !r.committer.has(v.Dot) && r.stock.Walker(nil).Whole(v.Content) {
+			r.wants.arrived(v.Dot, lane.Bulk)
+		}
+	}
+	a.advanceAll()
+	a.tree.Settle()
+}
+
+// Stale returns ErrStale, with some of their names, if there are such files at or under a
+// path. It leaves out the saves that have been given up, or were lost with a former member.
+func (r *Replica) Stale(path string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a, tree := &r.archive, r.archive.tree
+	waiting := tree.Waiting.Minus(a.firm.Waived())
+	unheld, _ := r.book.Count(waiting)
+	waiting = waiting.Minus(unheld.Minus(folder.WrittenBy(tree, unheld, r.log.Live)))
+	within := func(v *folder.Version) bool {
+		return path == "" || strings.HasPrefix(tree.Path(v)+"/", path+"/")
+	}
+	var stale causal.Set
+	for v := range tree.Each(waiting.Union(tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()))) {
+		// A waiting version is news of what it replaces too, and a bare header may be of any file.
+		if v.Kind == folder.Stub && !v.Strike || v.Kind != folder.Stub && within(v) {
+			stale.Add(v.Dot)
+		} else if waiting.Has(v.Dot) {
+			for old := range tree.Each(folder.Victims(tree, v).Intersect(tree.Shown)) {
+				if within(old) {
+					stale.Add(old.Dot)
+				}
+			}
+		}
+	}
+	return naming(ErrStale, tree, stale)
+}

@@ -1,0 +1,83 @@
+package attic
+
+import (
+	"crypto/hpke"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/sidecar"
+	"lockbox/internal/storage/store"
+)
+
+// Segments are an earlier tenure's, in today's format, for a replica to replay.
+type Segments struct {
+	Circle circle.ID
+	// Self is the device's id in that tenure, or zero if it wrote nothing.
+	Self circle.DeviceID
+	// Borrowed has the versions that were made here without all their content.
+	Borrowed causal.Set
+
+	disk  disk.FS
+	kem   []hpke.PrivateKey
+	names []string
+	marks causal.Set
+	// headless has the versions that were durable, and of which no header is left.
+	headless causal.Set
+}
+
+// Segments looks through an index directory.
+func (h Home) Segments(dir string) (*Segments, error) {
+	s := &Segments{disk: h.Disk, kem: h.KEM}
+	var found causal.Set
+	err := store.EachSegment(h.Disk, dir, func(name string, data []byte) error {
+		c, err := shelf.Parse(0, data)
+		if err != nil || c.Table == nil {
+			s.headless.AddAll(shelf.Marks(data))
+			return err
+		}
+		s.Circle, s.names = c.Table.Circle, append(s.names, name)
+		for _, it := range c.Items {
+			if found.Add(it.Header.Dot); it.Received {
+				continue
+			} else if s.Self = it.Header.Author; it.Borrowed {
+				s.Borrowed.Add(it.Header.Dot)
+			}
+		}
+		s.marks.AddAll(c.Marks)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := sidecar.ReadForfeits(h.Disk, dir)
+	s.headless = s.headless.Union(s.marks).Union(earlier).Minus(found)
+	return s, err
+}
+
+// Numbers is as for a shelf.
+func (s *Segments) Numbers(from uint32) (nums []uint32) {
+	for num := max(from, 1); int(num) <= len(s.names); num++ {
+		nums = append(nums, num)
+	}
+	return nums
+}
+
+// Contents is as for a shelf.
+func (s *Segments) Contents(num uint32) (*shelf.Contents, error) {
+	data, err := disk.ReadFile(s.disk, s.names[num-1])
+	if err != nil {
+		return nil, err
+	}
+	c, err := shelf.Parse(num, data, s.kem...)
+	if err == nil {
+		c.Unwrap()
+	}
+	return c, err
+}
+
+// Folder starts the description of what they came to. dead has what its checkpoints have replaced.
+func (s *Segments) Folder(dead causal.Set) *Folder {
+	return &Folder{Circle: s.Circle, Marks: s.marks, lost: s.headless.Minus(dead)}
+}
