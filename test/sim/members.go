@@ -107,7 +107,6 @@ func (w *world) rejoin() {
 	key, kems := d.key, d.kems
 	if w.oneIn(2) {
 		key, kems = w.newIdentity()
-		kems = append(kems, d.kems...)
 	}
 	w.admit(sponsor, d, key, kems)
 }
@@ -124,6 +123,8 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 			d.proc.end(false)
 		}
 		w.note(d, what, "by", sponsor, "same key", slices.Equal(key, d.key))
+		// It may have joined once more while the log was written, and a home keeps every key that it needs.
+		kems = append(kems[:1:1], slices.DeleteFunc(slices.Clone(d.kems), func(k hpke.PrivateKey) bool { return k == kems[0] })...)
 		d.key, d.kems, d.side, d.stolen, d.seen = key, kems, sponsor.side, nil, nil
 		d.tenure[0]++
 		d.indexed = nil
