@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+)
+
+func (n *node) leaveRecord() []byte {
+	draft := must.Get(n.Log().Leave(n.self))
+	must.Get(0, draft.Sign(n.cfg.Sign))
+	return draft.Marshal()
+}
+
+func TestTheLastTwoHoldersCannotBothLeave(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "off")
+	a, b := n[0], n[1]
+	w.isolate(n[2])
+	a.put("f", random(1000))
+	w.run(time.Second)
+	first, second := a.Depart(), b.Depart()
+	for range 2 { // Before they have heard of each other, and after.
+		if must.Get(first.Leave(a.leaveRecord())) || must.Get(second.Leave(b.leaveRecord())) {
+			t.Fatal("one has left on the word of the other, which is leaving")
+		}
+		w.settle()
+	}
+	second.End()
+	if w.settle(); !must.Get(first.Leave(a.leaveRecord())) {
+		t.Fatal("it cannot leave, though the other stays")
+	}
+	first.End()
+	if w.settle(); b.Depart() != nil {
+		t.Error("the last holder may leave")
+	}
+}
+
+func TestLeaveWaitsForNobodyThatItDoesNotCountOn(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "paused")
+	a := n[0]
+	a.put("f", random(1000))
+	w.run(time.Second)
+	w.between(a, n[2]).frozen = true
+	departure := a.Depart()
+	defer departure.End()
+	if w.settle(); !must.Get(departure.Leave(a.leaveRecord())) {
+		t.Error("it has not left")
+	}
+}
