@@ -47,8 +47,10 @@ type Keepsake struct {
 	Guessed bool
 
 	came, went int64
-	name       uint64 // a hash, filled in when all are read
-	author     [8]byte
+	// stamped is when its replacer says that it went, if that is much later than went.
+	stamped int64
+	name    uint64 // a hash, filled in when all are read
+	author  [8]byte
 	// protected is set if another device replaced it, or it has been carried in.
 	protected bool
 	// scratch is set on a temporary file, which was renamed over another at once.
@@ -59,6 +61,9 @@ func describe(v, next *Version) Keepsake {
 	_, author, _ := v.Byline()
 	k := Keepsake{Dot: v.Dot, came: v.came, went: v.went, author: [8]byte(author[:])}
 	k.protected = v.carried() != nil || slices.ContainsFunc(v.by.Authors, func(id circle.DeviceID) bool { return id != author })
+	if v.by.Time > v.went+int64(time.Hour) {
+		k.stamped = v.by.Time
+	}
 	if next != nil && v.Kind == File && next.Kind == File && next.Content == v.Content {
 		k.scratch = v.went-v.came < int64(scratchTime) && next.File != v.File
 	} else if v.Content.Stored() && v.Role == Edit {
@@ -69,7 +74,10 @@ func describe(v, next *Version) Keepsake {
 
 func (k *Keepsake) encode() []byte {
 	b := compact.AppendFlags(append(make([]byte, 0, 32), k.author[:]...), k.Guessed, k.protected, k.scratch)
-	return binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(b, k.went), k.went-k.came), k.Cost)
+	if b = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(b, k.went), k.went-k.came), k.Cost); k.stamped != 0 {
+		b = binary.AppendVarint(b, k.stamped)
+	}
+	return b
 }
 
 func decodeKeepsake(d causal.Dot, b []byte) Keepsake {
@@ -77,7 +85,9 @@ func decodeKeepsake(d causal.Dot, b []byte) Keepsake {
 	k := Keepsake{Dot: d, author: [8]byte(r.Fixed(8))}
 	r.Flags(&k.Guessed, &k.protected, &k.scratch)
 	k.went = r.Varint()
-	k.came, k.Cost = k.went-r.Varint(), r.Varint()
+	if k.came, k.Cost = k.went-r.Varint(), r.Varint(); r.More() {
+		k.stamped = r.Varint()
+	}
 	return k
 }
 
@@ -145,7 +155,7 @@ func (r Retention) Judge(all []Keepsake, now int64, self circle.DeviceID) (v Ver
 	for _, k := range all {
 		age, today := time.Duration(max(now-k.went, 0)), k.went/int64(day)+1
 		switch {
-		case age > cmp.Or(r.Age, DefaultAge):
+		case k.age(now) > cmp.Or(r.Age, DefaultAge):
 			v.Expired = append(v.Expired, k)
 		case k.protected:
 		case k.author != own && k.settled() && days[k.name] != today:
@@ -162,6 +172,15 @@ func (r Retention) Judge(all []Keepsake, now int64, self circle.DeviceID) (v Ver
 	v.Unshielded = shield.refused
 	v.bound(v.thin(optional, now), room-shield.used, own)
 	return v
+}
+
+// age goes by the later of two clocks, since this device's may have been slow when the version
+// went. A stamp that is still in the future counts for nothing, so a lie at most doubles the wait.
+func (k *Keepsake) age(now int64) time.Duration {
+	if k.stamped <= now {
+		return time.Duration(now - max(k.went, k.stamped))
+	}
+	return time.Duration(now - k.went)
 }
 
 func (k *Keepsake) settled() bool { return k.went-k.came >= int64(settleTime) }
