@@ -1,7 +1,6 @@
 package device
 
 import (
-	"context"
 	"crypto/hpke"
 	"errors"
 	"fmt"
@@ -191,18 +190,6 @@ func (g *ignoredFiles) tell() {
 
 // IgnoreReport says where the folder is at odds with its ignore rules.
 func (d *Device) IgnoreReport() ignored.Report { return d.ignored.Report() }
-
-// Verify is the replica's, and covers the ignored files too.
-func (d *Device) Verify(ctx context.Context) (replica.Report, error) {
-	report, err := d.replica.Verify(ctx)
-	if r := d.ignored.Private(); r != nil && err == nil {
-		var more replica.Report
-		more, err = r.Verify(ctx)
-		report.Checked, report.Damaged, report.Repaired = report.Checked+more.Checked, report.Damaged+more.Damaged, report.Repaired+more.Repaired
-		report.Lost = append(report.Lost, more.Lost...)
-	}
-	return report, err
-}
 
 // err returns why the replica has stopped, if it has.
 func (g *ignoredFiles) err() error {
