@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"lockbox/internal/base/clock"
@@ -16,6 +17,8 @@ import (
 
 // ErrUnheld fails a barrier while the folder lists a file that no member can read.
 var ErrUnheld = errors.New("every copy of a file is lost: restore an earlier version, save it again or delete it")
+
+var errUnfitting = fmt.Errorf("this device lacks files that its disk has no room for: free some space, unpin them, or give it a --cache-size: %w", syscall.ENOSPC)
 
 // unheldTime is how long the members have to find content that has come with another version,
 // before a barrier asks them again whether they lack it.
@@ -99,7 +102,7 @@ func (b *barrier) fetched(r *Replica) bool {
 			return false
 		}
 	}
-	if !b.headers && (awaits(r.committer.undurable()) || awaits(r.wants.coming())) {
+	if !b.headers && (awaits(r.committer.undurable()) || awaits(r.wants.coming()) || r.cache.undecided(b.awaited)) {
 		return false
 	}
 	return !r.catchUp.expectsRemovals()
@@ -154,6 +157,13 @@ func (b *barrier) confirmed(r *Replica) bool {
 		b.pingAgain = r.peers.ping()
 	}
 	return r.peers.answered(b.pingAgain) && !r.wants.checking()
+}
+
+// Unfitting names the files that this device means to keep, and has no room for.
+func (r *Replica) Unfitting() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return naming(errUnfitting, r.archive.tree, r.wants.Unfit.Intersect(r.archive.tree.Files))
 }
 
 // naming adds the paths of a few versions to an error. With no version it returns nil.

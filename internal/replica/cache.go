@@ -189,6 +189,16 @@ func (c *cacher) makingRoom() bool {
 	return c.on() && (!c.stuck || len(c.r.fence.Leaving()) > 0 || c.r.collector.Busy())
 }
 
+// undecided reports whether the Cache job may be about to have some of the versions fetched.
+func (c *cacher) undecided(among causal.Set) bool {
+	r := c.r
+	if !c.on() {
+		return false
+	}
+	parked := c.parked.Intersect(among).Minus(r.archive.tree.Past)
+	return len(r.pins.MayCover(parked))+len(c.scarce(parked)) > 0 || len(r.wants.Unfit.Intersect(among).Intersect(r.archive.tree.Files)) > 0 && c.makingRoom()
+}
+
 // work is the Cache job.
 func (c *cacher) work() time.Time {
 	r := c.r

@@ -41,8 +41,9 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		open := f != nil
 		if open && l == lane.Bulk && len(d.Chunks) > 0 {
 			r.collector.NoteArrival(r.cfg.Now())
-			refused = !r.wants.fetcher.Accepts()
 		}
+		// On the urgent lane, what was asked for is a reader's, who may borrow from the margin.
+		refused = open && len(d.Chunks) > 0 && (l == lane.Bulk || d.Served == 0) && !r.wants.fetcher.Accepts()
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.
 		if open && !refused && len(d.Chunks) > 0 {
