@@ -86,7 +86,7 @@ func (t *Receipt) crossed(r *Replica) bool {
 // fetched reports whether the peers have nothing left to supply.
 func (b *barrier) fetched(r *Replica) bool {
 	if !b.answered {
-		if r.catchUp.behind() || !r.peers.answered(b.ping) {
+		if r.catchUp.behind() || r.catchUp.expectsCall() || !r.peers.answered(b.ping) {
 			return false
 		}
 		for f := range r.peers.flows() {

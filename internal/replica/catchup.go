@@ -1,18 +1,19 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
@@ -25,6 +26,9 @@ type catchUp struct {
 	catchup.Start
 	catchup.Fill
 	filledOnDisk bool
+	mark         watermark
+	// emptied says that the store was found with no header, though it has had some.
+	emptied bool
 	// joined says that Join made the store, and that no earlier run has filled it. It has lost nothing.
 	joined bool
 	// whole is set while the device tells its peers that it lacks no header. For that it
@@ -48,9 +52,19 @@ func (c *catchUp) load(dir string) (err error) {
 	if c.Filled, err = isFilled(c.r.cfg.Disk, dir); err == nil && !c.Filled {
 		c.joined, err = exists(c.r.cfg.Disk, joinedName(dir))
 	}
-	c.filledOnDisk = c.Filled
-	return err
+	c.filledOnDisk, c.mark.r = c.Filled, c.r
+	return cmp.Or(err, c.mark.load())
 }
+
+// doubtStore is called after the replay. A store that has lost headers is not filled, whatever
+// its file says. A home of an earlier release has no watermark, and shows that only if it is emptied.
+func (c *catchUp) doubtStore(emptied bool) {
+	if c.emptied = emptied && len(c.r.book.Peers) > 0; !c.alone() && c.fallenBehind() {
+		c.Filled = false
+	}
+}
+
+func (c *catchUp) fallenBehind() bool { return c.emptied || !c.mark.reached() }
 
 func isFilled(fsys disk.FS, dir string) (bool, error) { return exists(fsys, filledName(dir)) }
 
@@ -125,22 +139,31 @@ func (c *catchUp) probing() bool {
 	})
 }
 
+// dialsUntil returns how long a member that has no session may yet be met, or zero.
+func (c *catchUp) dialsUntil() time.Time {
+	r, met := c.r, c.r.peers.onlineIDs()
+	reach := catchup.Reach{
+		Online: len(met), Listed: r.peers.present, HasLog: r.log.Len() > 0, Enrolled: r.log.Enrolment() != nil, Settled: !r.contact.SettledAt.IsZero(),
+	}
+	for _, p := range r.book.Peers {
+		if !slices.Contains(met, p.ID) {
+			reach.Absent = append(reach.Absent, p.ID)
+		}
+	}
+	return c.DialsUntil(reach)
+}
+
 // awaitsOthers reports whether a member may yet be met, or has a session that is pending.
 func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 	r, p := c.r, &c.r.peers
-	met := p.onlineIDs()
-	reach := catchup.Reach{
-		Members: len(r.book.Peers), Online: len(met), HasLog: r.log.Len() > 0, Enrolled: r.log.Enrolment() != nil, Settled: !r.contact.SettledAt.IsZero(),
-		MetListed: p.present != nil && !slices.ContainsFunc(p.present, func(id circle.DeviceID) bool { return id != r.self && !slices.Contains(met, id) }),
-	}
-	if !r.clock.Passed(c.DialsUntil(reach)) {
+	if !r.clock.Passed(c.dialsUntil()) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
 		mayBeMember := s.member || !r.log.Live(r.self) || !known && c.Recent(r.cfg.Now())
-		return mayBeMember && pending(s) && !r.clock.Passed(s.heard.Add(silenceTime))
+		return mayBeMember && pending(s) && (s.flow != nil && s.flow.owes() || !r.clock.Passed(s.heard.Add(silenceTime)))
 	})
 }
 
@@ -187,6 +210,7 @@ func (c *catchUp) review() {
 		c.awaited, c.small = offered, c.small.Intersect(offered)
 	}
 	r.doubts.review()
+	c.mark.touch()
 	was := c.misleading
 	if c.misleading = r.erasure.misleads(); was && !c.misleading {
 		c.owed = a.log.Frontier.Dots()
@@ -256,6 +280,7 @@ func (c *catchUp) hearPeers() {
 	}
 	gaps.Lost, gaps.Blocked = len(a.lost) > 0, r.space.Full() || a.staging()
 	gaps.Promised, gaps.Probing = c.Promised(r.book.Peers, a.log.Frontier.Dots().Union(a.forked())), gaps.AskedAll && c.probing()
+	gaps.Promised = gaps.Promised || !c.mark.reached()
 	if c.EndRefill(heard, gaps) {
 		c.owed = a.log.Frontier.Dots()
 		// Nothing can have been synced before a circle's second device had it.
@@ -323,6 +348,6 @@ func (c *catchUp) expectsCall() bool {
 func (r *Replica) Incomplete() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.catchUp.filledOnDisk || r.catchUp.Partial || r.attic.any() || len(r.archive.missing.Minus(r.archive.kept()))+len(r.archive.lost)+len(r.attic.forfeited())+
+	return !r.catchUp.filledOnDisk || r.catchUp.fallenBehind() || r.catchUp.Partial || r.attic.any() || len(r.archive.missing.Minus(r.archive.kept()))+len(r.archive.lost)+len(r.attic.forfeited())+
 		len(r.wants.damaged.Intersect(r.archive.tree.Waiting)) > 0
 }

@@ -19,6 +19,9 @@ func (s *upkeeper) collect() error {
 	r.mu.Unlock()
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
+	if err := r.cache.reclaim(); err != nil {
+		return err
+	}
 	if r.attic.any() || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !r.space.KnownFull() {
 		return nil // chunks may be here ahead of their versions
 	}
@@ -61,9 +64,10 @@ func (s *upkeeper) collect() error {
 
 // unkept returns the versions of which no part needs to stay. A pending save of this
 // device's may have chunks that are nowhere else, though the rest of its file does not fit.
+// What is left of a damaged copy may be all that can mend another.
 func (s *upkeeper) unkept() causal.Set {
 	r := s.r
-	dots := r.wants.Unfit.Union(r.cache.unkept())
+	dots := r.wants.Unfit.Minus(r.wants.damaged).Union(r.cache.unkept())
 	return dots.Minus(r.archive.own(dots.Intersect(r.archive.firm.Pending())))
 }
 

@@ -118,5 +118,9 @@ func (f *flow) live() bool { return f.session.flow == f }
 // wait for it.
 func (f *flow) silent() bool { return f.r.clock.Passed(f.session.heard.Add(silenceTime)) }
 
+// owes reports whether the peer has yet to send its report, or the rest of its answer to a pull.
+// Those are waited for as long as the connection lives: on a slow link one frame takes many seconds.
+func (f *flow) owes() bool { return !f.reported() || f.pulling.Outstanding() }
+
 // silenceTime is how long a device waits on a peer that says nothing.
 const silenceTime = 2 * time.Second

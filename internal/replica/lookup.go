@@ -27,7 +27,7 @@ func (c *catchUp) confirms(at lookup.Place) bool {
 		if f.lookups.Ask(at) {
 			f.wake(lane.Urgent)
 		}
-		agreed = (f.lookups.Found(at) == ours || f.silent()) && agreed
+		agreed = f.lookups.Found(at) == ours && agreed
 	}
 	return agreed && !c.awaitsOthers(func(s *Session) bool { return s.flow == nil })
 }

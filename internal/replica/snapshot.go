@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/base/compact"
 	"lockbox/internal/base/lane"
-	"lockbox/internal/base/lock"
 	"lockbox/internal/base/table"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/fallback"
@@ -38,6 +38,8 @@ type snapshots struct {
 	}
 	// freshLoss is set if this run was the first to find some of the archive's lost versions.
 	freshLoss bool
+	// freeing is set while the disk may have the note of sweep.go. index.writing guards it.
+	freeing bool
 }
 
 func (s *snapshots) work() (again time.Time) {
@@ -49,7 +51,7 @@ func (s *snapshots) work() (again time.Time) {
 			due, r.alarms[Snapshot].At = false, r.reconciler.restUntil
 		}
 	})
-	err := cmp.Or(r.catchUp.saveFilled(), r.store.Chunks.Save(false))
+	err := cmp.Or(r.catchUp.saveFilled(), r.catchUp.mark.save(false), r.store.Chunks.Save(false))
 	if due && err == nil {
 		err = s.save(idle)
 	}
@@ -63,14 +65,14 @@ func (s *snapshots) work() (again time.Time) {
 		r.stock.Rest()
 		r.store.Rest()
 	}
-	return r.alarms[Snapshot].At
+	return clock.Earliest(r.alarms[Snapshot].At, r.catchUp.mark.dueAt)
 }
 
 // save is called without the lock. With all, it saves the table of chunks too.
 func (s *snapshots) save(all bool) error {
 	saved, err := s.saveIndex()
 	if saved {
-		err = s.r.store.Chunks.Save(all)
+		err = cmp.Or(s.r.store.Chunks.Save(all), s.r.catchUp.mark.save(true))
 	}
 	return err
 }
@@ -94,26 +96,7 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 	}
 	r.mu.Do(func() { r.index.position = position })
 	r.cfg.Wake(Rewrap)
-	return true, nil
-}
-
-// sweep frees chunks, after saving the index, which alone records what has expired or been
-// dropped. A run that opened an older one would take the freed content for damage. A full disk
-// has to free first, and saves at once afterwards. It lets go of the lock meanwhile.
-func (s *snapshots) sweep(c *store.Collection) error {
-	s.r.reconciler.settle() // in steps, where saving would do it in one hold
-	return lock.Without(&s.r.mu, func() error {
-		if _, err := s.saveIndex(); err == nil {
-			return c.Sweep()
-		} else if !store.IsFull(err) {
-			return err
-		}
-		swept := c.Sweep()
-		if _, err := s.saveIndex(); err != nil && !store.IsFull(err) {
-			return err
-		}
-		return swept
-	})
+	return true, s.endFreeing()
 }
 
 func (s *snapshots) write(state []byte) error {
@@ -210,11 +193,17 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	r, a, cfg := s.r, &s.r.archive, &s.r.cfg
 	a.tree, r.book.Self, r.health.rows, r.index.rows = folder.NewTree(a.rows, a.hooks()), r.self, a.rows, a.rows
 	r.earlier = fallback.Keeper{Tree: a.tree, Has: r.Has, Keeps: a.meansToKeep}
+	r.wants.fetcher.Mends = r.wants.mends
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())
 	if err = r.catchUp.load(dir); err != nil {
 		return err
+	}
+	if r.cache.on() { // The replay keeps the last whole version of a file only if that is pinned.
+		if err = r.openPins(); err != nil {
+			return err
+		}
 	}
 	a.replaying = true
 	defer func() { a.replaying = false }()
@@ -234,6 +223,11 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	for _, k := range list {
 		r.checkpoints.load(k)
 	}
+	if err == nil && !cfg.Salvage && len(a.unexplained()) > 0 {
+		// A checkpoint is lost, and no peer could be given what follows the headers that it let go.
+		// A rebuild finds those versions stranded, and has them said again.
+		return cmp.Or(a.rows.Discard(), ErrRebuild)
+	}
 	if list != nil && !a.staging() {
 		r.checkpoints.obey()
 	}
@@ -250,6 +244,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	if err != nil {
 		return err
 	}
+	r.catchUp.doubtStore(state == nil && len(a.kept()) == 0 && len(r.store.Chunks.Packs())+len(list) > 0)
 	if state == nil && r.catchUp.Filled {
 		a.skipped = nil // A rebuild cannot tell them from history that has been purged here.
 	}
@@ -257,6 +252,9 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 		r.findContent()
 	}
 	r.checkpoints.resume()
+	if err := s.resumeFreeing(); err != nil {
+		return err
+	}
 	if erased = erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0; erased && !cfg.Salvage {
 		r.erasure.begin()
 	}

@@ -12,19 +12,21 @@ import (
 var began = time.Unix(1e9, 0)
 
 func TestHowLongMembersAreAwaited(t *testing.T) {
+	one := []circle.DeviceID{{1}}
 	for name, c := range map[string]struct {
 		reach     Reach
 		hub, want time.Duration // zero for never
 	}{
 		"a lone founder":             {Reach{HasLog: true}, 0, 0},
 		"a lost log":                 {Reach{}, 0, dialTime},
-		"all are met":                {Reach{Members: 2, Online: 2, HasLog: true}, 0, 0},
-		"one is not":                 {Reach{Members: 2, Online: 1, HasLog: true}, 0, dialTime},
-		"its dial has failed":        {Reach{Members: 2, Online: 1, HasLog: true, Settled: true}, 0, 0},
-		"only a hub could help":      {Reach{Members: 2, HasLog: true, Enrolled: true, Settled: true}, 0, hubPatience},
-		"a hub may introduce it":     {Reach{Members: 2, Online: 1, HasLog: true, Settled: true}, time.Second, time.Second + dialTime},
-		"the hub says it is offline": {Reach{Members: 2, Online: 1, HasLog: true, MetListed: true}, time.Millisecond, nearTime},
-		"the hub lists nobody":       {Reach{Members: 2, HasLog: true, MetListed: true}, time.Second, time.Second + dialTime},
+		"all are met":                {Reach{Online: 2, HasLog: true}, 0, 0},
+		"one is not":                 {Reach{Absent: one, Online: 1, HasLog: true}, 0, dialTime},
+		"its dial has failed":        {Reach{Absent: one, Online: 1, HasLog: true, Settled: true}, 0, 0},
+		"only a hub could help":      {Reach{Absent: one, HasLog: true, Enrolled: true, Settled: true}, 0, hubPatience},
+		"a far hub may know of it":   {Reach{Absent: one, Online: 1, HasLog: true, Enrolled: true}, 0, hubPatience},
+		"a hub may introduce it":     {Reach{Absent: one, Online: 1, HasLog: true, Settled: true}, time.Second, time.Second + dialTime},
+		"the hub says it is offline": {Reach{Absent: one, Online: 1, HasLog: true, Listed: []circle.DeviceID{{2}}}, time.Second, time.Second + dialTime},
+		"the hub lists it":           {Reach{Absent: one, HasLog: true, Listed: one}, time.Second, time.Second + listedTime},
 	} {
 		s := Begin(began, true)
 		if c.hub > 0 {

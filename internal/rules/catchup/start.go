@@ -7,11 +7,23 @@
 // The package has no clock, disk or peer. It is told what has happened, and returns deadlines.
 package catchup
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/base/clock"
+	"lockbox/internal/rules/circle"
+)
 
 const (
-	// dialTime is how long a starting device waits for a round of dials.
-	dialTime = 500 * time.Millisecond
+	// dialTime is how long a starting device waits for a dial to be answered at all. A round trip
+	// over a satellite takes most of it.
+	dialTime = 900 * time.Millisecond
+	// A member that has answered has shakeTime and shakeTrips round trips for its handshake. Only
+	// that tells it from one that is paused, whose kernel answers for it.
+	shakeTime, shakeTrips = 3 * time.Second, 8
+	// listedTime is how long a member that a hub lists has to connect, through the relay if need be.
+	listedTime = 10 * time.Second
 	// hubPatience is how long it waits for a hub, which may be its only way to the
 	// members that joined after its disk was copied.
 	hubPatience = 2 * time.Second
@@ -19,8 +31,6 @@ const (
 	// over its pause before it dials a device that a hub has introduced.
 	callTime    = 3500 * time.Millisecond
 	hubCallTime = 1500 * time.Millisecond
-	// nearTime is ample for a handshake on a LAN.
-	nearTime = 80 * time.Millisecond
 	// LateContact is how long after the start a member that is first reached still makes the
 	// device catch up as if it had been reached in time.
 	LateContact = 15 * time.Second
@@ -34,6 +44,8 @@ type Start struct {
 	at         time.Time
 	callsUntil time.Time
 	hubAt      time.Time // when a hub first answered
+	// shaking has the members that have answered a dial, and how long each has for its handshake.
+	shaking map[circle.DeviceID]time.Time
 }
 
 // Begin starts a run. A device is callable if it has a network, and members that could dial it.
@@ -79,33 +91,48 @@ func (s *Start) CallsUntil() time.Time {
 	return s.callsUntil
 }
 
+// DialAnswered says that a member's address has answered, after a round trip. It reports whether
+// that is the first time in this run, and early enough to wait for.
+func (s *Start) DialAnswered(member circle.DeviceID, trip time.Duration, now time.Time) bool {
+	if _, known := s.shaking[member]; known || !s.Recent(now) {
+		return false
+	} else if s.shaking == nil {
+		s.shaking = map[circle.DeviceID]time.Time{}
+	}
+	s.shaking[member] = now.Add(shakeTime + shakeTrips*trip)
+	return true
+}
+
 // Reach is how far a device has come in finding the other members.
 type Reach struct {
-	// Members counts the others in its log, and Online those of them that have a session.
-	Members, Online int
+	// Absent has the others in its log that have no session, and Online counts the rest.
+	Absent []circle.DeviceID
+	Online int
 	// HasLog is false if the log is lost. Enrolled says that the circle has hubs.
 	HasLog, Enrolled bool
 	// Settled says that every dial of some round has connected or failed.
 	Settled bool
-	// MetListed says that a hub has listed the members that are online, and each has a session.
-	MetListed bool
+	// Listed has the members that a hub has said are online.
+	Listed []circle.DeviceID
 }
 
 // DialsUntil returns how long another member may yet be met, or zero if none will be.
-func (s *Start) DialsUntil(r Reach) time.Time {
-	// A lone founder with no hub has nobody to ask. If its log is old, peers call.
-	done, until := r.Online == r.Members && r.HasLog || r.Settled, s.at.Add(dialTime)
-	if !s.hubAt.IsZero() {
-		// A hub introduces members that no earlier dial could have found.
-		done, until = r.Online == r.Members, s.hubAt.Add(dialTime)
-	} else if r.Enrolled && r.Online == 0 {
-		done, until = false, s.at.Add(hubPatience)
+func (s *Start) DialsUntil(r Reach) (until time.Time) {
+	switch all := len(r.Absent) == 0; {
+	case !s.hubAt.IsZero():
+		if !all { // A hub introduces members that no earlier dial could have found.
+			until = s.hubAt.Add(dialTime)
+		}
+	case r.Enrolled && (r.Online == 0 || !all && !r.Settled):
+		until = s.at.Add(hubPatience)
+	case all && r.HasLog, r.Settled: // A lone founder with no hub has nobody to ask. If its log is old, peers call.
+	default:
+		until = s.at.Add(dialTime)
 	}
-	switch {
-	case done:
-		return time.Time{}
-	case r.MetListed && r.Online > 0:
-		return s.at.Add(nearTime) // Only one that is close by, and has no hub, is left.
+	for _, id := range r.Absent {
+		if until = clock.Latest(until, s.shaking[id]); !s.hubAt.IsZero() && slices.Contains(r.Listed, id) {
+			until = clock.Latest(until, s.hubAt.Add(listedTime))
+		}
 	}
 	return until
 }

@@ -68,7 +68,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 			defer watch.Look()
 			return r.Connect(peer, c)
 		},
-		Hear: watch.Hear, Moved: watch.Hold, Reached: watch.Prompt,
+		Hear: watch.Hear, Moved: watch.Hold, Reached: watch.Prompt, DialAnswered: r.DialAnswered,
 		Datagram: func(b []byte) {
 			if n.hub != nil {
 				n.hub.HearDatagram(b)

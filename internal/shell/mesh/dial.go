@@ -109,11 +109,19 @@ func (d *dialler) dialRound(r round) error {
 func (d *dialler) race(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	began := time.Now()
 	raw, err := d.cfg.Network.Dial(link.WithLeastPackets(ctx), addr)
 	if err != nil {
 		return err
 	}
+	d.answered(time.Since(began))
 	return d.finish(ctx, raw, addr)
+}
+
+func (d *dialler) answered(trip time.Duration) {
+	if d.cfg.DialAnswered != nil {
+		d.cfg.DialAnswered(d.id, trip)
+	}
 }
 
 // dialRelay tries the hub, which costs it two handshakes and a socket, unless
@@ -186,6 +194,7 @@ func (d *dialler) guessQUIC(ctx context.Context, addr netip.AddrPort) {
 
 // follow dials where a pong came from, in the background.
 func (d *dialler) follow(ctx context.Context, pong link.Pong) {
+	d.answered(pong.RTT)
 	if g := d.guess.Swap(nil); g != nil && g.ctx.Err() == nil && g.addr == pong.From {
 		if time.Since(g.began)-pong.RTT < 2*time.Millisecond { // The guess left with the ping, so it has got through too.
 			context.AfterFunc(g.ctx, d.markHandshake())
@@ -299,6 +308,9 @@ func (d *dialler) dialQUIC(ctx context.Context, addr netip.AddrPort) {
 func (d *dialler) dialTCP(ctx context.Context, addr string, patient bool) (net.Conn, error) {
 	began := time.Now()
 	raw, err := d.cfg.Network.Dial(ctx, addr)
+	if err == nil {
+		d.answered(time.Since(began))
+	}
 	if place, ok := d.port.pingable(addr); ok && err == nil && time.Since(began) >= closeBy {
 		d.port.udp.Ping(place)
 		d.port.udp.Ping(place) // one may be lost

@@ -45,6 +45,9 @@ type Config struct {
 	// DialsSettled is called when the latest dial to each member has connected
 	// or failed. The first session after a time alone starts new dials to all.
 	DialsSettled func()
+	// DialAnswered, if set, is called when a member's address has answered a dial or a ping, with
+	// the round trip. A handshake follows.
+	DialAnswered func(circle.DeviceID, time.Duration)
 	// Moved, if set, is called when the loss of an address has ended every session,
 	// before any new one starts.
 	Moved func()

@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+)
+
+// This file is about the members that a starting device has no session with yet.
+
+// DialAnswered says that a member's address has answered a dial or a ping, after a round trip.
+func (r *Replica) DialAnswered(member circle.DeviceID, trip time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.catchUp.DialAnswered(member, trip, r.cfg.Now()) && r.book.Peer(member) != nil && !slices.Contains(r.peers.onlineIDs(), member) {
+		r.catchUp.noteNews()
+	}
+}
+
+// ExpectsMember reports whether a device that has just started may be about to meet another member.
+func (r *Replica) ExpectsMember() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.catchUp.expectsCall() || r.cfg.Now().Before(r.catchUp.dialsUntil())
+}
