@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/checkout"
 	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/drafts"
 )
 
 // A Mount holds writes that the folder has not been given yet.
@@ -36,6 +38,16 @@ func (noMount) Settle(context.Context) error                { return nil }
 func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
 func (noMount) Err() error                                  { return nil }
 
+// withDrafts is a mount whose Flush also saves what earlier runs have left unsaved.
+type withDrafts struct {
+	Mount
+	left *drafts.Left
+}
+
+func (m withDrafts) Flush(ctx context.Context) error {
+	return errors.Join(m.Mount.Flush(ctx), m.left.Save(ctx))
+}
+
 // Serve answers calls on l until ctx ends. When it returns, no call is using the
 // device any more. The mount may be nil.
 func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, log *slog.Logger) error {
@@ -46,7 +58,7 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 	door := newDoor(ctx, l)
 	httpServer := &http.Server{
 		ConnState:   door.track,
-		Handler:     asRelease(d.Version(), routes(d, mount, log)),
+		Handler:     asRelease(d.Version(), routes(d, withDrafts{mount, d.Drafts()}, log)),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}

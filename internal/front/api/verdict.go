@@ -23,6 +23,7 @@ const longSilence = 7 * 24 * time.Hour
 // and from what the device knows of the others.
 func (s *Status) judge(known device.Safety, now time.Time) {
 	s.Problems, s.Notes = []string{}, []string{}
+	s.addDrafts(known)
 	if !s.Serving() {
 		kept := "Its files are kept"
 		if s.Absent > 0 {
@@ -156,12 +157,14 @@ func (s *Status) obstacles(known device.Safety) (problems []string) {
 	return append(problems, s.mountProblems...)
 }
 
+// listedUnsaved bounds Status.Unsaved.
+const listedUnsaved = 100
+
 // addMount counts and names the files that the mount has yet to save.
 func (s *Status) addMount(m Mount) {
-	const listed = 100
 	open, failed, why := m.Unsaved()
 	all := slices.Concat(failed, open)
-	s.HeldOpen, s.Unsynced, s.Unsaved = len(open), s.Unsynced+len(all), all[:min(len(all), listed)]
+	s.HeldOpen, s.Unsynced, s.Unsaved = len(open), s.Unsynced+len(all), all[:min(len(all), listedUnsaved)]
 	if failed != nil {
 		s.mountProblems = append(s.mountProblems, "Changes to "+text.Files(len(failed), failed)+
 			" cannot be saved, and are lost if this device stops first: "+text.Safe(why.Error())+".")
@@ -172,6 +175,15 @@ func (s *Status) addMount(m Mount) {
 	}
 	if err := m.Err(); err != nil {
 		s.mountProblems = append(s.mountProblems, "On this device, "+text.Safe(err.Error())+".")
+	}
+}
+
+// addDrafts counts and names the files whose writes an earlier run has left unsaved.
+func (s *Status) addDrafts(known device.Safety) {
+	if n := len(known.Drafts); n > 0 {
+		s.Unsynced, s.Unsaved = s.Unsynced+n, append(s.Unsaved, known.Drafts[:min(n, listedUnsaved-len(s.Unsaved))]...)
+		s.mountProblems = append(s.mountProblems, "What was being written to "+text.Files(n, known.Drafts)+
+			" when this device last stopped cannot be saved yet: "+text.Safe(known.DraftFailure.Error())+".")
 	}
 }
 

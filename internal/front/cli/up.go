@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/drafts"
 )
 
 // upFlags say how a device runs.
@@ -104,7 +105,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	var mounted api.Mount
 	if c.Mount != "" {
 		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
-			Home: cfg.Home, Key: d.LocalKey(mountKey), Logger: cfg.Logger,
+			Home: cfg.Home, Key: d.LocalKey(drafts.KeyUse), Logger: cfg.Logger,
 			Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true,
 		})
 		if startErr != nil {
@@ -137,11 +138,8 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	}
 }
 
-// mountKey names the local key under which the mount keeps its files.
-const mountKey = "opened"
-
 func resealMount(home disk.FS, from, to func(use string) []byte) error {
-	return mount.Rekey(home, from(mountKey), to(mountKey))
+	return mount.Rekey(home, from(drafts.KeyUse), to(drafts.KeyUse))
 }
 
 // mountHelperCmd is the process that a mount starts for itself.

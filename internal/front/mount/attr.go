@@ -122,30 +122,46 @@ func clampTime(t time.Time) int64 {
 	return t.UnixNano()
 }
 
-// setAttrs makes a version at once, unless one is coming anyway or n has no name.
+// refreshNames brings n into line with the folder, at each of its names.
+func (t *table) refreshNames(n *node) error {
+	for _, at := range n.spots() {
+		if n.attached() {
+			if _, _, err := t.refresh(at.parent, at.name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// setAttrs makes a version at once if the folder has n. The time of unsaved bytes goes with them.
 func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) error {
 	if attrs.Mode == nil && attrs.MTime == nil && attrs.Xattrs == nil {
 		return nil
 	}
-	for _, at := range n.spots() {
-		if n.attached() {
-			if _, _, err := a.refresh(at.parent, at.name); err != nil {
-				return err
-			}
-		}
+	if err := a.refreshNames(n); err != nil {
+		return err
+	}
+	saved := attrs
+	if n.dirty() {
+		saved.MTime = nil
+		a.setDirty(n.file, true)
 	}
 	switch {
 	case n.id == fuse.FUSE_ROOT_ID:
 		if err := a.root.save(*cmp.Or(attrs.Mode, &n.mode), *cmp.Or(attrs.MTime, &n.mtime)); err != nil {
 			return err
 		}
-	case n.dirty() || n.unlinked || n.parent == nil:
-	case n.file != nil && n.file.masks && a.overtaken(n):
-		a.setDirty(n.file, true)
+	case n.unlinked || n.parent == nil:
+	case n.dirty() && (!n.stored.exists() || !n.attached() || saved.Mode == nil && saved.Xattrs == nil),
+		n.file != nil && n.file.masks && a.overtaken(n):
+		f := n.file
+		a.setDirty(f, true)
+		f.modeSet, f.xattrsSet = f.modeSet || attrs.Mode != nil, f.xattrsSet || attrs.Xattrs != nil
 	case n.attached():
 		a.retries.end(in.Pid)
 		defer a.own(n.spot)()
-		e, err := a.made(n.parent.dir.view.By(a.fileIO.seen.programs.of(in.Pid).writer()).SetAttrs(a.ctx, n.name, attrs))
+		e, err := a.made(n.parent.dir.view.By(a.fileIO.seen.programs.of(in.Pid).writer()).SetAttrs(a.ctx, n.name, saved))
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ package mount
 import (
 	"cmp"
 	"slices"
+
+	"lockbox/internal/shell/drafts"
 )
 
 // changes says what has been done to a file since its last version.
@@ -12,26 +14,42 @@ type changes struct {
 	rewrite bool // what it held was thrown away, so it is not whole until its program says so
 	inPlace bool // something other than an append
 	mapped  bool
-	// refused says that a write failed, and that its program was told.
-	refused bool
+	// refused is the error that a write at refusedAt gave its program, until that has made it good.
+	refused   error
+	refusedAt int64
 
 	clears  []span // ranges zeroed or cut off
 	written []span
 	// The draft has clears[:draftedClears], and the bytes of written that are not in fresh.
 	draftedClears int
 	fresh         []span
-	burst         int64 // bytes written since the last look
+	draftedAt     uint64 // the file's changedAt
+	burst         int64  // bytes written since the last look
 }
 
-type span struct{ from, to int64 }
+type span = drafts.Span
 
 func (c *changes) onlyAppends() bool { return !c.rewrite && !c.inPlace }
 
 // wrote notes a write to a file that had a size.
 func (c *changes) wrote(s span, size int64) {
-	c.inPlace = c.inPlace || s.from != size
+	c.inPlace = c.inPlace || s.From != size
 	c.written, c.fresh = addSpan(c.written, s), addSpan(c.fresh, s)
-	c.burst += s.to - s.from
+	if c.burst += s.To - s.From; s.From <= c.refusedAt && c.refusedAt < s.To {
+		c.refused = nil
+	}
+}
+
+func (c *changes) refuse(at int64, err error) {
+	if c.refused == nil || at < c.refusedAt {
+		c.refused, c.refusedAt = err, at
+	}
+}
+
+// covers reports whether the first bytes of the file have all been overwritten.
+func (c *changes) covers(size int64) bool {
+	c.written = mergeSpans(c.written)
+	return size == 0 || len(c.written) > 0 && c.written[0].From == 0 && c.written[0].To >= size
 }
 
 func (c *changes) cleared(s span) {
@@ -42,8 +60,8 @@ func (c *changes) cleared(s span) {
 }
 
 func addSpan(spans []span, s span) []span {
-	if last := len(spans) - 1; last >= 0 && spans[last].from <= s.from && s.from <= spans[last].to {
-		spans[last].to = max(spans[last].to, s.to)
+	if last := len(spans) - 1; last >= 0 && spans[last].From <= s.From && s.From <= spans[last].To {
+		spans[last].To = max(spans[last].To, s.To)
 		return spans
 	}
 	if len(spans) == cap(spans) { // so that writing one page for ever takes no more memory
@@ -55,21 +73,14 @@ func addSpan(spans []span, s span) []span {
 
 // mergeSpans sorts spans in place, and joins those that touch.
 func mergeSpans(spans []span) []span {
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.From, b.From) })
 	merged := spans[:0]
 	for _, s := range spans {
-		if last := len(merged) - 1; last >= 0 && s.from <= merged[last].to {
-			merged[last].to = max(merged[last].to, s.to)
+		if last := len(merged) - 1; last >= 0 && s.From <= merged[last].To {
+			merged[last].To = max(merged[last].To, s.To)
 		} else {
 			merged = append(merged, s)
 		}
 	}
 	return merged
-}
-
-func totalSize(spans []span) (n int64) {
-	for _, s := range spans {
-		n += s.to - s.from
-	}
-	return n
 }

@@ -62,10 +62,9 @@ func (o *opener) release(fh uint64) error {
 		err = o.saver.saveLocked(f)
 	}
 
+	spoiled := err != nil && o.saver.spoiled(f) != nil
 	o.mu.Lock()
-	if err != nil && f.writers == 0 && f.changes.refused && (f.changes.rewrite || !n.stored.exists()) {
-		// This is part of a save whose program knows that it failed. Keeping it
-		// would keep the disk full, and later replace a whole version.
+	if spoiled && f.writers == 0 {
 		for n.attached() {
 			o.supersede(n, n.spot)
 		}
@@ -79,10 +78,14 @@ func (o *opener) release(fh uint64) error {
 }
 
 func (o *opener) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if err := o.saver.save(o.handle(in.Fh).file); err != nil {
+	return o.sync(o.handle(in.Fh))
+}
+
+func (o *opener) sync(h *handle) fuse.Status {
+	if err := o.saver.save(h.file); err != nil {
 		return o.status(err)
 	}
-	return o.awaitSaved(in.NodeId)
+	return o.awaitSaved(h.file.node.id)
 }
 
 func (o *opener) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -20,6 +20,7 @@
 //	saver       makes a version of an open file
 //	seen        which version each program knows
 //	keeper      saves what stays open, or puts it in drafts
+//	drafter     writes those, which the device's next start saves
 //	budget      bounds the memory of the open files
 //	dirTimes    keeps directories' times across runs
 //	notifier    tells the kernel of changes made elsewhere, some of them by the courier

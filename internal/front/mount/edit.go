@@ -31,13 +31,12 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 		ch.mu.Lock()
 		f.lease = n.parent.dir.view.LeaseFor(n.name, f.source).Until(ch.ctx)
 		ch.mu.Unlock()
-		var base content.Ref
-		if f.source != nil {
-			base = f.source.Content
+		if f.base = (content.Ref{}); f.source != nil {
+			f.base = f.source.Content
 			f.source.Lend(f.lease)
 		}
-		f.editor = ch.folder.NewEditor(f.lease, base)
-		f.keptFrom, f.keptTo = 0, base.Size
+		f.editor = ch.folder.NewEditor(f.lease, f.base)
+		f.inherited = f.base.Size
 	}
 	f.saved = false
 	before := f.editor.Changes()
@@ -57,7 +56,7 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 	}
 	ch.findModel(f)
 	if n.mode&setID != 0 && ch.owner.Uid != 0 {
-		n.mode &^= setID
+		n.mode, f.modeSet = n.mode&^setID, true
 		ch.notices.add(notice{inode: n.id})
 	}
 	if h.direct && f.handles > 1 {
@@ -102,9 +101,12 @@ func (ch *changer) resize(interrupted <-chan struct{}, h *handle, size int64) fu
 			e.Close()
 			f.editor, f.whole = ch.folder.NewEditor(f.lease, content.Ref{}), true
 		}
-		f.keptTo, h.written = min(f.keptTo, size), h.written || size > 0
+		f.inherited, h.written = min(f.inherited, size), h.written || size > 0
+		if size <= f.changes.refusedAt { // Its program has taken the failed write back.
+			f.changes.refused = nil
+		}
 		if size != was {
-			f.changes.cleared(span{min(size, was), content.MaxSize})
+			f.changes.cleared(span{From: min(size, was), To: content.MaxSize})
 			f.changes.rewrite = f.changes.rewrite || size == 0
 		}
 		return nil

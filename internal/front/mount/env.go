@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -156,15 +155,4 @@ func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) e
 func (env *env) awaitDisk(receipts []files.Receipt) error {
 	_, err := env.folder.Wait(env.ctx, files.Result{Receipts: receipts}, replica.Saved, 0)
 	return err
-}
-
-// openVersion opens v's bytes from a name's history.
-func (env *env) openVersion(dir *files.Folder, name string, v version) (*files.File, error) {
-	history, err := dir.History().Of(env.ctx, name)
-	for i := range history {
-		if e := &history[i].Entry; e.Kind == folder.File && v.sameBytes(e) {
-			return dir.History().Open(env.ctx, name, e.ID.String())
-		}
-	}
-	return nil, cmp.Or(err, error(syscall.ENOENT))
 }

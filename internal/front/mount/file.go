@@ -15,6 +15,7 @@ import (
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/files"
 )
 
@@ -28,6 +29,7 @@ type openFile struct {
 	dirtySince                time.Time
 	changedAt                 uint64  // orders the saves of a flush
 	failure                   error   // of the last attempt to save it
+	modeSet, xattrsSet        bool    // by a program here, and in no version yet
 	masks                     bool    // the folder has had something else under its name
 	distant                   bool    // some of its bytes were on another device when it was opened
 	kept                      []*node // references that stand in for the kernel's
@@ -40,14 +42,14 @@ type openFile struct {
 	model  *files.File // likewise for a file that a new one may resemble
 	lease  *replica.Lease
 	editor *content.Editor // nil until the first change
+	base   content.Ref     // what the editor held when it began, or was last saved
 	saved  bool            // the editor's bytes are all in a version
 	whole  bool            // source has been fetched, or is no longer built on
 	closed bool
-	// kept is the range of the opened bytes that has been neither overwritten
-	// from the start nor cut off.
-	keptFrom, keptTo int64
-	changes          changes
-	draft            *draft
+	// inherited is how many of the opened bytes have not been cut off.
+	inherited int64
+	changes   changes
+	draft     *drafts.Draft
 	// backlog holds, by offset, pages of a mapping that the editor had no room for.
 	// The kernel offers each only once, and has nobody to tell of a failure.
 	backlog map[int64][]byte
@@ -186,18 +188,23 @@ func (fi *fileIO) Writev(interrupted <-chan struct{}, in *fuse.WriteIn, parts []
 			n, err = h.file.write(parts[i], off+int64(done), mapped)
 			done += n
 		}
-		c.wrote(span{off, off + int64(done)}, size)
-		c.mapped, c.refused = c.mapped || mapped, c.refused || err != nil && !errors.Is(err, syscall.EFBIG)
+		c.wrote(span{From: off, To: off + int64(done)}, size)
+		if c.mapped = c.mapped || mapped; err != nil && !errors.Is(err, syscall.EFBIG) {
+			c.refuse(off+int64(done), err)
+		}
 		if !mapped && in.Pid != h.thread {
 			h.writer, h.thread = fi.seen.programOf(in.Pid), in.Pid
 		}
-		if h.written = true; off <= h.file.keptFrom {
-			h.file.keptFrom = max(h.file.keptFrom, off+int64(done))
-		}
+		h.written = true
 		return err
 	})
 	if done > 0 {
 		status = fuse.OK // a short write; the next one meets the error
+	}
+	if status.Ok() && h.direct && in.Flags&syscall.O_DSYNC != 0 { // For other handles the kernel sends an fsync.
+		if status = fi.opener.sync(h); !status.Ok() {
+			return 0, status
+		}
 	}
 	return uint32(done), status
 }
@@ -215,7 +222,8 @@ func (fi *fileIO) truncate(interrupted <-chan struct{}, in *fuse.SetAttrIn) fuse
 	if status = fi.changer.resize(interrupted, h, int64(in.Size)); status.Ok() {
 		h.file.mu.Lock()
 		if status = fi.status(fi.saver.saveLocked(h.file)); !status.Ok() && h.file.changes.written == nil {
-			h.file.changes.refused, h.file.changes.rewrite = true, true // so that it does not take effect later
+			h.file.changes.rewrite = true // so that it does not take effect later
+			h.file.changes.refuse(0, syscall.Errno(status))
 		}
 		h.file.mu.Unlock()
 	}
@@ -248,13 +256,13 @@ func (fi *fileIO) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn) f
 			return err
 		}
 		if in.Mode&(punchHole|zeroRange) != 0 {
-			if err := zero(e, h.file.lease, span{int64(in.Offset), end}); err != nil {
+			if err := e.Clear(h.file.lease, int64(in.Offset), end); err != nil {
 				return err
 			}
-			h.file.changes.cleared(span{int64(in.Offset), end})
+			h.file.changes.cleared(span{From: int64(in.Offset), To: end})
 		}
 		if in.Mode&keepSize == 0 && end > e.Size() {
-			h.file.changes.cleared(span{e.Size(), content.MaxSize})
+			h.file.changes.cleared(span{From: e.Size(), To: content.MaxSize})
 			return e.Truncate(end)
 		}
 		return nil

@@ -34,7 +34,7 @@ type fileSystem struct {
 
 	seen     *seen
 	saver    *saver
-	drafts   *drafts
+	drafter  *drafter
 	keeper   *keeper
 	notifier *notifier
 	dirTimes *dirTimes
@@ -46,15 +46,15 @@ type unanswered struct{ fuse.RawFileSystem }
 
 func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 	t := newTable(newEnv(f, opts), opts.Helper)
-	seen, drafts, changer := newSeen(t), &drafts{table: t}, &changer{t}
-	saver := &saver{t, seen, drafts}
+	seen, drafter, changer := newSeen(t), &drafter{table: t}, &changer{t}
+	saver := &saver{t, seen, drafter}
 	opener := &opener{t, seen, saver, changer, map[uint64]*handle{}}
 	fileIO := &fileIO{t, seen, opener, changer, saver}
 	return &fileSystem{
 		table: t, browser: &browser{t, map[uint64]*listing{}}, namer: &namer{t, seen, saver},
 		attributes: &attributes{t, fileIO}, opener: opener, fileIO: fileIO,
 		unanswered: unanswered{fuse.NewDefaultRawFileSystem()},
-		seen:       seen, saver: saver, drafts: drafts, keeper: &keeper{t, saver, drafts},
+		seen:       seen, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
 		notifier: &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
 	}
 }

@@ -91,7 +91,7 @@ func (n *node) checkLimits(name string) error {
 
 func (t *table) setDirty(f *openFile, dirty bool) {
 	if !dirty {
-		f.dirty, f.failure, f.stale = false, nil, nil
+		f.dirty, f.failure, f.stale, f.modeSet, f.xattrsSet = false, nil, nil, false, false
 		return
 	}
 	if f.changedAt = t.newID(); !f.dirty {

@@ -165,6 +165,8 @@ func (s *step) act(dir int) error {
 		return unix.Unlinkat(dir, s.Name, unix.AT_REMOVEDIR)
 	case eventRetire:
 		return s.retire(dir)
+	case eventSync:
+		return using(dir, s.Name, unix.O_RDONLY, unix.Fsync)
 	default:
 		return using(dir, ".", unix.O_RDONLY, unix.Syncfs)
 	}

@@ -32,7 +32,7 @@ type inotifier struct {
 	table   *table
 	command []string
 	// attic names a directory in the root that only the helper can find. In it
-	// replaced files, which have no name left, go by their numbers.
+	// files go by their numbers, since they may have no name left.
 	attic  string
 	thread atomic.Uint32 // the helper's
 	wake   chan struct{}
@@ -135,7 +135,6 @@ func (in *inotifier) tell(ev event) {
 	s, staged := in.stage(ev)
 	in.table.mu.Unlock()
 	told := staged && in.play(s)
-	in.mu.Unlock()
 
 	var halves []event
 	in.table.mu.Lock()
@@ -146,6 +145,7 @@ func (in *inotifier) tell(ev event) {
 		in.table.forget(ev.moved, 1)
 	}
 	in.table.mu.Unlock()
+	in.mu.Unlock()
 	for _, half := range halves {
 		in.tell(half)
 	}
@@ -226,15 +226,37 @@ func (t *table) deleted(n *node) bool {
 	return errors.Is(err, syscall.ENOENT) || err == nil && !n.is(&e)
 }
 
-// writeBack has the kernel send the pages that programs have changed through mappings.
+// writeBack has the kernel start to send the pages that programs have changed through mappings.
 func (in *inotifier) writeBack() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.command != nil && in.dir != "" && !in.ended {
+	if in.running() {
 		in.play(step{Op: eventWriteBack})
 		pace.Poke(in.wake) // to start the wait for dismissing the helper
 	}
 }
+
+// awaitWriteBack is writeBack for one file, and reports whether the pages have come.
+// On FUSE syncfs does not wait for them, and fsync does.
+func (in *inotifier) awaitWriteBack(n *node) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.running() {
+		return true
+	}
+	setScene := func(s scene) {
+		in.table.mu.Lock()
+		defer in.table.mu.Unlock()
+		in.scene = s
+	}
+	name := strconv.FormatUint(n.id, 10)
+	setScene(scene{op: eventSync, name: name, target: n})
+	defer setScene(scene{})
+	defer pace.Poke(in.wake)
+	return in.play(step{Op: eventSync, Path: []string{in.attic}, Name: name})
+}
+
+func (in *inotifier) running() bool { return in.command != nil && in.dir != "" && !in.ended }
 
 // play has the helper take a step, and reports whether its calls succeeded.
 func (in *inotifier) play(s step) (taken bool) {

@@ -41,7 +41,7 @@ func (fs *inotifyFS) answer(in *fuse.InHeader, out *fuse.EntryOut, find func(*no
 	}
 	n.lookups++
 	out.NodeId = n.id
-	if fs.describe(n, &out.Attr); n.attached() && (s.op != eventMove || n != s.target) && (n.dir == nil || n.dir.shown) {
+	if fs.describe(n, &out.Attr); n.attached() && (s.op != eventMove && s.op != eventSync || n != s.target) && (n.dir == nil || n.dir.shown) {
 		fs.reveal(n, out)
 		n.lookups--
 	} else if n == s.target && n.dir != nil && s.op == eventRetire {
@@ -71,7 +71,7 @@ func (fs *inotifyFS) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name
 		case about && s.op == eventCreate && !s.found, s.op == eventMove && s.to == spot{parent, name}:
 			return nil, syscall.ENOENT
 		case parent == fs.atticNode:
-			if n := s.target; about && fs.nodes[n.id] == n && !n.attached() && !n.held() {
+			if n := s.target; about && fs.nodes[n.id] == n && (s.op == eventSync || !n.attached() && !n.held()) {
 				s.found = true
 				return n, nil
 			}
@@ -194,6 +194,13 @@ func (fs *inotifyFS) Flush(c <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK
 	}
 	return fs.fileSystem.Flush(c, in)
+}
+
+func (fs *inotifyFS) Fsync(c <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if in.Fh == 0 {
+		return fuse.OK
+	}
+	return fs.fileSystem.Fsync(c, in)
 }
 
 func (fs *inotifyFS) Release(c <-chan struct{}, in *fuse.ReleaseIn) {

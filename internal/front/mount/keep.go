@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -19,17 +20,17 @@ const (
 // A keeper looks after the files that programs hold.
 type keeper struct {
 	*table
-	saver  *saver
-	drafts *drafts
+	saver   *saver
+	drafter *drafter
 }
 
 // keep puts changes to files that stay open out of a crash's reach, and repeats
 // the saves that have failed. It sleeps while no file is held.
-func (k *keeper) keep(ctx context.Context, recovered bool) {
+func (k *keeper) keep(ctx context.Context) {
 	for tick := 0; ; tick++ {
 		k.mu.Lock()
 		k.keeping = len(k.held) > 0
-		idle := !k.keeping && recovered
+		idle := !k.keeping
 		k.mu.Unlock()
 		if idle {
 			select {
@@ -42,24 +43,30 @@ func (k *keeper) keep(ctx context.Context, recovered bool) {
 			return
 		case <-time.After(keepTick):
 		}
-		if !recovered {
-			recovered = k.drafts.recoverDrafts()
-		}
-		if tick%2 == 0 {
-			k.collectMapped()
+		if tick%2 == 0 && len(k.mappable()) > 0 {
+			k.inotify.writeBack()
 		}
 		k.keepAll(keepAfter)
 	}
 }
 
-// collectMapped has the kernel hand over what was written through mappings.
-func (k *keeper) collectMapped() {
+// mappable returns the files that programs may have written through mappings.
+func (k *keeper) mappable() []*openFile {
 	k.mu.Lock()
-	mapped := slices.ContainsFunc(k.heldFiles(), func(f *openFile) bool { return f.mappers > 0 })
-	k.mu.Unlock()
-	if mapped {
-		k.inotify.writeBack()
+	defer k.mu.Unlock()
+	return slices.DeleteFunc(k.heldFiles(), func(f *openFile) bool { return f.mappers == 0 })
+}
+
+var errMapped = errors.New("cannot get from the kernel what programs have written through mappings: close them, and try again")
+
+// collectMapped returns once the kernel has handed over all that was written through mappings.
+func (k *keeper) collectMapped() (err error) {
+	for _, f := range k.mappable() {
+		if !k.inotify.awaitWriteBack(f.node) && slices.Contains(k.mappable(), f) {
+			err = errMapped
+		}
 	}
+	return err
 }
 
 // keepAll protects the changes that have reached an age.
@@ -73,6 +80,20 @@ func (k *keeper) keepAll(age time.Duration) {
 	}
 }
 
+// draftAll is for the changes that the end of the mount has left unsaved.
+func (k *keeper) draftAll() {
+	k.mu.Lock()
+	unsaved := slices.DeleteFunc(k.heldFiles(), func(f *openFile) bool { return !f.dirty })
+	k.mu.Unlock()
+	for _, f := range unsaved {
+		f.mu.Lock()
+		if err := k.drafter.writeDraft(f); err != nil {
+			k.log.Error("the last writes to an open file are lost", "error", withoutName(err))
+		}
+		f.mu.Unlock()
+	}
+}
+
 func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -82,12 +103,17 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	k.mu.Lock()
 	dirty, abandoned, due := f.dirty, f.writers == 0, time.Since(f.dirtySince) >= age
 	k.mu.Unlock()
+	burst := f.changes.burst
+	f.changes.burst = 0
 	switch {
 	case !dirty:
 	case abandoned, due && f.changes.onlyAppends():
-		_ = k.saver.saveLocked(f) // The file keeps the failure, for status.
+		if k.saver.saveLocked(f) != nil { // The file keeps the failure, for status.
+			_ = k.drafter.writeDraft(f)
+		}
+	case burst > bulkBurst:
 	case due || f.changes.mapped:
-		err := k.drafts.writeDraft(f)
+		err := k.drafter.writeDraft(f)
 		k.mu.Lock()
 		f.failure = err
 		k.mu.Unlock()

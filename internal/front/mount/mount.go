@@ -16,6 +16,7 @@ import (
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/files"
 )
 
@@ -50,14 +51,12 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	if m.dir, err = prepare(dir, opts.Home); err != nil {
 		return nil, err
 	}
-	fs, recovered := m.fs, true
+	fs := m.fs
 	if opts.Key != nil {
-		fs.drafts.sealer = newSealer(opts.Key)
-		fs.dirTimes.sealer = fs.drafts.sealer
-		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafts.sealer, fs.now()))
+		fs.drafter.sealer = drafts.NewSealer(opts.Key)
+		fs.dirTimes.sealer = fs.drafter.sealer
+		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafter.sealer, fs.now()))
 		fs.root.load(opts.Home, fs.nodes[fuse.FUSE_ROOT_ID])
-		fs.drafts.findDrafts()
-		recovered = fs.drafts.recoverDrafts()
 	}
 	server, err := m.mount()
 	if err != nil && !errors.Is(err, errNotEmpty) {
@@ -69,7 +68,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	go func() {
 		defer close(m.stopped)
 		if server = cmp.Or(server, m.awaitEmpty(ctx, err)); server != nil {
-			m.err = m.run(ctx, server, recovered)
+			m.err = m.run(ctx, server)
 		} else {
 			fs.seen.opened.close()
 		}
@@ -114,7 +113,7 @@ func isMember(f *files.Folder) bool {
 }
 
 // run keeps the kernel's caches true until it is time to unmount.
-func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
+func (m *Mount) run(ctx context.Context, server *conn) error {
 	fs := m.fs
 	defer fs.unwatch()
 	defer server.close()
@@ -123,7 +122,7 @@ func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 	defer notifier.Wait()
 	working, stopWork := context.WithCancel(fs.ctx)
 	awake, wake := context.WithCancel(ctx) // Stopping needs the helper, which may be paused.
-	workers.Go(func() { fs.keeper.keep(working, recovered) })
+	workers.Go(func() { fs.keeper.keep(working) })
 	workers.Go(func() { fs.dirTimes.keep(working) })
 	workers.Go(func() { fs.inotify.run(working, m.dir) })
 	if m.opts.FollowSleep {
@@ -131,13 +130,18 @@ func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 	}
 
 	removed := m.awaitEnd(ctx, server)
+	wake()
+	var err error
+	select {
+	case <-server.unmounted():
+	default:
+		err = fs.keeper.collectMapped()
+	}
 	// Programs that are still inside reach the file system until it is closed.
 	// Their writes are refused first, so that none is accepted and then lost.
 	fs.closing.Store(true)
-	wake()
 	stopWork()
 	workers.Wait()
-	var err error
 	if removed {
 		fs.log.Warn("unmounting, because this device is no longer a member", "dir", m.dir)
 	}
@@ -146,13 +150,14 @@ func (m *Mount) run(ctx context.Context, server *conn, recovered bool) error {
 		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
 		m.absent.Store(new(errors.New("it was unmounted from outside: restart the device to mount it again")))
 	default:
-		if err = detach(m.dir); err != nil {
-			err = fmt.Errorf("unmount %s: %w", m.dir, err)
+		if failed := detach(m.dir); failed != nil {
+			err = errors.Join(err, fmt.Errorf("unmount %s: %w", m.dir, failed))
 		}
 	}
 	if !removed {
 		err = errors.Join(err, fs.saver.saveAll(context.WithoutCancel(ctx)))
 	}
+	fs.keeper.draftAll()
 	fs.stop(server)
 	return err
 }
@@ -167,7 +172,6 @@ func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			m.fs.keeper.collectMapped()
 			return false
 		case <-server.unmounted():
 			return false
@@ -180,8 +184,7 @@ func (m *Mount) Flush(ctx context.Context) error {
 	if m.fs.closing.Load() {
 		return nil
 	}
-	m.fs.keeper.collectMapped()
-	return m.fs.saver.saveAll(ctx)
+	return errors.Join(m.fs.keeper.collectMapped(), m.fs.saver.saveAll(ctx))
 }
 
 // Settle waits until the kernel has dropped what earlier changes made stale.
@@ -219,11 +222,6 @@ func (m *Mount) Unsaved() (open, failed []string, why error) {
 func (m *Mount) Err() error {
 	if absent := m.absent.Load(); absent != nil {
 		return fmt.Errorf("the folder is not mounted: %w", *absent)
-	}
-	m.fs.mu.Lock()
-	defer m.fs.mu.Unlock()
-	if err := m.fs.drafts.failure; err != nil {
-		return fmt.Errorf("what was being written when the device last stopped cannot be saved yet: %w", err)
 	}
 	return nil
 }

@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -100,6 +102,15 @@ func (n *node) is(e *folder.Entry) bool {
 		return n.extra.Target == e.Target()
 	}
 	return n.stored.sameBytes(e)
+}
+
+// shows reports whether n has all of e's attributes. A merge changes those without a new version.
+func (n *node) shows(e *folder.Entry) bool {
+	return n.stored.place == e.Dot && n.links == linksOf(e) && n.hasAttrs(e) && (n.dir != nil || n.mtime == e.MTime)
+}
+
+func (n *node) hasAttrs(e *folder.Entry) bool {
+	return n.mode == e.Mode && maps.EqualFunc(n.xattrs(), e.Xattrs(), bytes.Equal)
 }
 
 func linksOf(e *folder.Entry) uint16 {

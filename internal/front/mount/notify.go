@@ -54,6 +54,7 @@ const (
 	eventMove
 	eventRetire    // of a file or directory that is itself watched
 	eventWriteBack // no change, but another call that only the helper can make
+	eventSync      // likewise
 )
 
 func (q *notices) post(add func()) {

@@ -140,7 +140,7 @@ func (o *opener) openNode(in *fuse.InHeader, n *node) error {
 		// The file changes faster than it can be opened. What the kernel looked
 		// up during this very call is as good an answer as any.
 		if source = o.retries.take(in.Pid, n); source == nil && n.file == nil {
-			if source, err = o.openVersion(n.parent.dir.view, n.name, n.stored); err != nil {
+			if source, err = n.parent.dir.view.OpenBytes(o.ctx, n.name, n.stored.sum); err != nil {
 				return err
 			}
 		}

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
@@ -15,7 +14,6 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
@@ -69,12 +67,7 @@ func (at slot) hash() nameHash {
 
 func dayOf(now int64) uint32 { return uint32(now / int64(24*time.Hour)) }
 
-func newSealer(key []byte) cipher.AEAD {
-	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key))))
-}
-
-// load takes up what earlier runs recorded in home. It skips records that are
-// damaged, or were sealed before the device rejoined with new keys.
+// load takes up what earlier runs recorded in home. It skips records that do not open.
 func (o *opened) load(home string, aead cipher.AEAD, now int64) (err error) {
 	o.aead, o.path = aead, filepath.Join(home, openedName)
 	first := filepath.Join(home, "opened-1") // whose records name no program

@@ -12,13 +12,14 @@ import (
 	"time"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/shell/drafts"
 )
 
 const testNow = int64(20_000 * 24 * time.Hour)
 
 func loadOpened(t testing.TB, home string, key byte, now int64) *opened {
 	o := &opened{last: map[nameHash][]sighting{}, log: slog.New(slog.DiscardHandler)}
-	if err := o.load(home, newSealer(bytes.Repeat([]byte{key}, 32)), now); err != nil {
+	if err := o.load(home, drafts.NewSealer(bytes.Repeat([]byte{key}, 32)), now); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(o.close)
@@ -44,7 +45,7 @@ func TestOpenedTakesUpTheFirstFormat(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
 	name, v := at.hash(), numbered(7)
 	plain := slices.Concat(name[:], v.place.Chain[:], []byte{0, 0, 0, 0, 0, 0, 0, 7}, v.sum[:], []byte{0, 0, 0, 0, 0, 0, 0, 3}, binary.BigEndian.AppendUint32(nil, dayOf(testNow)))
-	if err := os.WriteFile(filepath.Join(home, "opened-1"), newSealer(bytes.Repeat([]byte{1}, 32)).Seal(nil, nil, plain, nil), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(home, "opened-1"), drafts.NewSealer(bytes.Repeat([]byte{1}, 32)).Seal(nil, nil, plain, nil), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for range 2 {

@@ -72,4 +72,5 @@ func newInotifier(*table, []string) *inotifier { return &inotifier{} }
 func (*inotifier) add(...event)                {}
 func (*inotifier) retire(*node)                {}
 func (*inotifier) run(context.Context, string) {}
+func (*inotifier) awaitWriteBack(*node) bool   { return true }
 func (*inotifier) writeBack()                  {}

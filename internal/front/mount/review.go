@@ -136,7 +136,9 @@ func (nf *notifier) review(at slot, since uint64) []event {
 	parent, view := nf.dirs[at.dir], nf.folder.In(at.dir)
 	var was *node
 	if parent != nil {
-		was = parent.dir.children[at.name]
+		if was = parent.dir.children[at.name]; was != nil && was.dirty() {
+			_, _, _ = nf.refresh(parent, at.name) // for its attributes; it keeps the name whatever the answer
+		}
 		nf.recheck(spot{parent, at.name})
 	}
 	e, err := view.Stat(nf.ctx, at.name)

@@ -18,8 +18,8 @@ import (
 // A saver makes versions of open files.
 type saver struct {
 	*table
-	seen   *seen
-	drafts *drafts
+	seen    *seen
+	drafter *drafter
 }
 
 // save makes a version of f, if it has changed.
@@ -39,6 +39,8 @@ func (sv *saver) saveLocked(f *openFile) error {
 	}
 	if f.closed {
 		return replica.ErrRemoved
+	} else if err := sv.spoiled(f); err != nil {
+		return err
 	}
 	// A database goes ahead of its log, or other devices would replay the log into
 	// theirs. Its name is the shorter, so the two locks have one order.
@@ -60,10 +62,22 @@ func (sv *saver) saveLocked(f *openFile) error {
 	f.failure = err
 	sv.mu.Unlock()
 	if err == nil {
-		f.changes = changes{}
-		sv.drafts.dropDraft(f)
+		f.changes, f.base = changes{}, ref
+		sv.drafter.dropDraft(f)
 	}
 	return err
+}
+
+// spoiled returns the error of a write that a new or rewritten file still lacks. Such a file
+// is never saved: its program knows that it failed, and it would replace a whole version.
+func (sv *saver) spoiled(f *openFile) error {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	if c := &f.changes; c.refused != nil && (c.rewrite || !f.node.stored.exists()) {
+		f.failure = c.refused
+		return c.refused
+	}
+	return nil
 }
 
 // seal stores f's present bytes.
@@ -83,17 +97,18 @@ func (f *openFile) seal() (content.Ref, content.Key, error) {
 func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	n := f.node
 	base := n.stored
-	if f.stale != nil && f.stale.earlier != nil && f.keptFrom >= f.keptTo {
+	if f.stale != nil && f.stale.earlier != nil && f.changes.covers(f.inherited) {
 		base = *f.stale.earlier // nothing of the unseen version is left in this one
 	}
 	defer sv.own(n.spot)()
 	at, moved := sv.destination(n)
-	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
 	var by program
 	if h := f.writer; h != nil {
 		by = cmp.Or(h.writer, h.by)
 	}
-	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).Commit(sv.ctx, at.name, ref, key, files.PutOptions{Attrs: attrs, Base: base.base(), Follow: n.fileID, From: cmp.Or(f.lease, f.source.Lease())}))
+	opts := files.PutOptions{Attrs: sv.attrsToSave(f, at), Base: base.base(), Follow: n.fileID, From: cmp.Or(f.lease, f.source.Lease())}
+	opts.Base.Mode, opts.Base.Extra = n.mode, &folder.Extra{Xattrs: n.xattrs()} // in case it has just been deleted
+	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).CommitSomewhere(sv.ctx, at.name, ref, key, opts))
 	if err != nil {
 		return err
 	}
@@ -104,6 +119,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	sv.ids.settle(n, e)
 	n.receipts, n.foreign, f.saved = sv.latest, false, f.editor != nil
 	sv.setDirty(f, false)
+	sv.mergeAttrs(n, e)
 	if f.masks = f.masks || moved; !moved {
 		sv.attach(n, n.spot)
 	}
@@ -112,6 +128,25 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		sv.seen.saw(h.by, n, sv.now())
 	}
 	return nil
+}
+
+// attrsToSave leaves out what no program here has set, if the file is there to keep its own.
+// Another device may have changed those.
+func (sv *saver) attrsToSave(f *openFile, at slot) folder.Attrs {
+	n := f.node
+	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
+	if !n.stored.exists() {
+		return attrs
+	}
+	if there, err := sv.folder.In(at.dir).Stat(sv.ctx, at.name); err == nil && there.Kind == folder.File && (there.File == n.fileID || n.is(&there)) {
+		if !f.modeSet {
+			attrs.Mode = nil
+		}
+		if !f.xattrsSet {
+			attrs.Xattrs = nil
+		}
+	}
+	return attrs
 }
 
 // saveAll saves the changed files, in the order of their last writes.
@@ -174,7 +209,7 @@ func (sv *saver) letGo(f *openFile) {
 	}
 	sv.mu.Unlock()
 	if saved {
-		sv.drafts.dropDraft(f)
+		sv.drafter.dropDraft(f)
 	}
 	if idle {
 		f.close()

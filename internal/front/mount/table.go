@@ -86,6 +86,21 @@ func (t *table) adopt(n *node, e *folder.Entry) {
 	n.mode, n.size, n.mtime, n.ctime, n.extra = e.Mode, e.Size(), e.MTime, max(n.ctime, e.Time), e.Extra
 }
 
+// mergeAttrs gives a file that is being written e's mode and extended attributes, apart
+// from those that a program here has set.
+func (t *table) mergeAttrs(n *node, e *folder.Entry) {
+	if n.hasAttrs(e) {
+		return
+	}
+	if !n.file.modeSet {
+		n.mode = e.Mode
+	}
+	if !n.file.xattrsSet {
+		n.extra = e.Extra
+	}
+	t.notices.add(notice{inode: n.id})
+}
+
 // attach gives n a name, beside any that it has.
 func (t *table) attach(n *node, at spot) {
 	old := at.occupant()
@@ -161,7 +176,9 @@ func (t *table) refreshTo(parent *node, name string, e folder.Entry, err error) 
 	n := parent.dir.children[name]
 	switch {
 	case n != nil && n.held() && (n.dirty() || !n.is(&e)):
-		n.file.masks = n.file.masks || n.stored.place != e.Dot
+		if n.file.masks = n.file.masks || n.stored.place != e.Dot; n.stored.exists() && n.is(&e) {
+			t.mergeAttrs(n, &e)
+		}
 		return n, e, nil
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return nil, e, err
@@ -177,7 +194,7 @@ func (t *table) reconcile(n *node, at spot, e *folder.Entry) bool {
 		t.supersede(n, at)
 		return false
 	}
-	if n.stored.place != e.Dot || n.links != linksOf(e) {
+	if !n.shows(e) {
 		t.adopt(n, e)
 		t.checkSearch(n)
 		t.notices.add(notice{inode: n.id, parent: at.parent.id, name: at.name})
@@ -230,7 +247,7 @@ func (t *table) place(parent *node, name string, e *folder.Entry) *node {
 	}
 	if n == nil {
 		n = t.newNode(e)
-	} else if n.stored.place != e.Dot && !n.dirty() {
+	} else if !n.shows(e) && !n.dirty() {
 		t.adopt(n, e)
 	}
 	t.attach(n, spot{parent, name})

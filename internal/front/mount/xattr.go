@@ -107,6 +107,9 @@ func (a *attributes) editXattrs(in *fuse.InHeader, name string, edit func(xattrs
 	if !strings.HasPrefix(name, userXattr) || n.parent == nil {
 		return fuse.ENOTSUP
 	}
+	if err := a.refreshNames(n); err != nil {
+		return a.status(err)
+	}
 	xattrs := map[string][]byte{}
 	maps.Copy(xattrs, n.xattrs())
 	_, exists := xattrs[name]

@@ -28,7 +28,7 @@ type Config struct {
 	// Key, if set, spares a home under the hub policy from asking its keepers. See With.
 	Key *Key
 	// Reseal, if set, moves files that the caller has sealed under Device.LocalKey from one
-	// key to another. Start calls it, perhaps more than once, after a Renewal.
+	// key to another. Start calls it, perhaps more than once, after the home gets new keys.
 	Reseal func(home disk.FS, from, to func(use string) []byte) error
 	// Listen is "host:port". By default it is the port of the last run.
 	Listen string

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/files"
 	"lockbox/internal/shell/runner"
 	"lockbox/internal/storage/identity"
@@ -35,7 +36,10 @@ type Device struct {
 	ignored  ignoredFiles
 	contacts contacts
 	undoer   *Undoer
-	owner    Owner
+	drafts   *drafts.Left
+	// underOldKey says that some local files are still under an earlier key, which must then stay.
+	underOldKey bool
+	owner       Owner
 	// superseded is set under saving. It says that the disk has newer keys than these.
 	superseded atomic.Bool
 	// net is nil for a device that is offline or has no signing key.
@@ -115,8 +119,10 @@ func (d *Device) open(m mode) error {
 		h.Logger.Info("this home is in format 1: if the device is a member, it is converted now")
 	}
 	if m != exporting {
-		if err := h.resealLocal(keys); err != nil {
+		if err := h.resealLocal(keys); err != nil && keys.Renewing {
 			return err
+		} else if d.underOldKey = err != nil; d.underOldKey { // A full disk must not keep the device from starting.
+			h.Logger.Warn("the old keys stay until the next start", "error", err)
 		}
 	}
 	jobs := runner.New(replica.JobCount)
@@ -132,6 +138,9 @@ func (d *Device) open(m mode) error {
 	d.files = files.Of(d.ignored.Store, content.NewCodec(keys.ChunkSecret, h.Rand))
 	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LastingKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
 	d.undoer.load()
+	if d.drafts, err = drafts.Find(h.Disk, d.files, draftKeys(keys), h.Logger); err != nil {
+		return err
+	}
 	if m == exporting {
 		if err := d.replica.ShowEarlierTenures(); err != nil { // The rest can still be had.
 			h.Logger.Warn("cannot read the files from before this device joined again", "error", err)
@@ -154,6 +163,7 @@ func (d *Device) open(m mode) error {
 	d.watcher.Go(func() { d.undoer.follow(d.ctx) })
 	d.watcher.Go(func() { d.files.Run(d.ctx) })
 	d.watcher.Go(d.ignored.tell)
+	d.saveDrafts()
 	return nil
 }
 

@@ -89,16 +89,3 @@ func (c Config) nextKeys() *identity.Guarded {
 	next, _ := errors.AsType[*identity.Guarded](err)
 	return next
 }
-
-// resealLocal moves the files that others keep in the home to a renewed key.
-func (h *home) resealLocal(keys *identity.Keys) error {
-	if !keys.Renewing || h.Reseal == nil {
-		return nil
-	}
-	for _, old := range keys.OldKEM {
-		if err := h.Reseal(h.Disk, (&identity.Keys{KEM: old}).LocalKey, keys.LocalKey); err != nil {
-			return fmt.Errorf("put the home under its new key: %w", err)
-		}
-	}
-	return nil
-}

@@ -29,6 +29,9 @@ type Safety struct {
 	HistoryFull []circle.DeviceID
 	// LostSaves and HeldBack are the replica's Lost and Held.
 	LostSaves, HeldBack int
+	// Drafts names the files whose writes an earlier run has left unsaved, and DraftFailure says why.
+	Drafts       []string
+	DraftFailure error
 	// Cloned lists the members, this one included, whose key is in use on two machines.
 	Cloned []circle.DeviceID
 }
@@ -55,6 +58,7 @@ type Other struct {
 // Safety is Status with more. While a member is offline it looks at every file.
 func (d *Device) Safety() Safety {
 	s, now := Safety{Status: d.Status(), Cloned: d.cloned()}, d.home.Now()
+	s.Drafts, s.DraftFailure = d.drafts.Unsaved()
 	known := d.observe(s.Log, s.Status.Status)
 	var told []circle.RecordID
 	for _, k := range known {

@@ -71,7 +71,7 @@ func (d *Device) retireKeys(status replica.Status) error {
 	switch self, _ := d.Log().Device(d.id); {
 	case d.superseded.Load():
 		return nil
-	case len(keys.OldKEM) > 0 && self.State == circle.Member && !status.Returning:
+	case len(keys.OldKEM) > 0 && self.State == circle.Member && !status.Returning && !d.underOldKey:
 		keys.OldKEM, keys.Renewing = nil, false
 	case keys.Sign != nil && self.State == circle.Left && d.owner.leaveIsKnown():
 		keys.Sign = nil

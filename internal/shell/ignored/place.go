@@ -157,7 +157,7 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 	on, err := s.sideFor(&at, to)
 	if err != nil {
 		return err
-	} else if err := s.makeWay(on, parentOf(at.path)); err != nil {
+	} else if err := s.makeWayTo(on, &at); err != nil {
 		return err
 	}
 	err = write(s.place(on, dir, &at))
@@ -180,6 +180,20 @@ func (s *Store) makeWay(on Side, dir string) error {
 		return nil
 	}
 	return s.mirrors.makeWay(on, dir)
+}
+
+// makeWayTo is makeWay for a write whose directory another device may have deleted. The shared
+// side revives that by its id. The private one may never have had it.
+func (s *Store) makeWayTo(on Side, at *spot) error {
+	if at.walled && on == Shared {
+		return nil
+	} else if err := s.makeWay(on, parentOf(at.path)); err != nil || on == Shared {
+		return err
+	} else if base, err := s.sides.find(folder.DirID{}, at.base); err != nil || base.private.IsDir() {
+		return err
+	}
+	_, err := s.sides.change(Private, func(p *folder.Plan) error { return p.Mkdir(at.base, folder.Attrs{}, true) })
+	return err
 }
 
 // A Removal deletes a file, a link or a directory.

@@ -15,6 +15,8 @@ type spot struct {
 	path            string // from the root
 	base            string // the path of the directory that it was found from
 	shared, private Entry
+	// walled says that the directory is deleted, and that a file or link now stands on its path.
+	walled bool
 }
 
 func exists(e *Entry) bool { return e.Kind != folder.Stub }
@@ -62,7 +64,11 @@ func (t trees) find(dir folder.DirID, name string) (s spot, err error) {
 			err = other
 		}
 	}
-	if errors.Is(err, syscall.ENOENT) {
+	if errors.Is(err, syscall.ENOTDIR) {
+		base, _ := t.shared.Lookup(s.base)
+		s.walled = !base.IsDir() && (t.private == nil || !t.private.Lists(dir))
+	}
+	if s.walled || errors.Is(err, syscall.ENOENT) {
 		err = nil
 	}
 	return s, err

@@ -1,0 +1,49 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockbox/internal/shell/drafts"
+	"lockbox/internal/storage/identity"
+)
+
+// draftPatience is how long a start waits for other devices on behalf of its drafts.
+const draftPatience = 2 * time.Second
+
+// Drafts returns the unsaved writes that earlier runs have left.
+func (d *Device) Drafts() *drafts.Left { return d.drafts }
+
+// saveDrafts saves what it can before anything reads the folder, and the rest when it can.
+func (d *Device) saveDrafts() {
+	brief, cancel := context.WithTimeout(d.ctx, draftPatience)
+	defer cancel()
+	if d.drafts.Try(brief) != nil {
+		d.watcher.Go(func() { d.drafts.Run(d.ctx) })
+	}
+}
+
+// draftKeys returns every key that a draft may be sealed under, the current one first.
+func draftKeys(keys *identity.Keys) (all [][]byte) {
+	for _, kem := range keys.KEMs() {
+		all = append(all, identity.DeriveLocal(kem, drafts.KeyUse))
+	}
+	return all
+}
+
+// resealLocal moves the drafts, and the files that others keep in the home, from its earlier keys.
+func (h *home) resealLocal(keys *identity.Keys) error {
+	for _, kem := range keys.OldKEM {
+		old := (&identity.Keys{KEM: kem}).LocalKey
+		err := drafts.Rekey(h.Disk, old(drafts.KeyUse), keys.LocalKey(drafts.KeyUse))
+		if h.Reseal != nil {
+			err = errors.Join(err, h.Reseal(h.Disk, old, keys.LocalKey))
+		}
+		if err != nil {
+			return fmt.Errorf("put the home under its new key: %w", err)
+		}
+	}
+	return nil
+}

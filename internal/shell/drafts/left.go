@@ -1,0 +1,138 @@
+package drafts
+
+import (
+	"context"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
+	"lockbox/internal/shell/files"
+)
+
+// retryPause spaces the attempts to save a draft.
+const retryPause = time.Second
+
+// Left has the drafts that earlier runs have left. One is removed only once its bytes
+// are in a version on the disk. It is safe for concurrent use.
+type Left struct {
+	home    disk.FS
+	folder  *files.Folder
+	sealers []cipher.AEAD
+	log     *slog.Logger
+
+	working sync.Mutex // guards the leftovers themselves
+	drafts  []*leftover
+
+	mu      sync.Mutex
+	paths   []string
+	failure error
+}
+
+// Find takes up a home's drafts, each of which is sealed under one of some keys. Call it
+// before any is written, and before the replica collects anything.
+func Find(home disk.FS, f *files.Folder, keys [][]byte, log *slog.Logger) (*Left, error) {
+	l := &Left{home: home, folder: f.ForPrograms(), log: log}
+	for _, key := range keys {
+		l.sealers = append(l.sealers, NewSealer(key))
+	}
+	names, err := list(home)
+	if err != nil {
+		return nil, fmt.Errorf("look for unsaved writes: %w", err)
+	}
+	for _, name := range names {
+		d := &leftover{Left: l, name: name}
+		_ = d.load() // The attempt to save it says what is wrong.
+		l.drafts = append(l.drafts, d)
+	}
+	l.note(replica.ErrCatchingUp)
+	return l, nil
+}
+
+func (l *Left) note(failure error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.paths, l.failure = nil, nil
+	for _, d := range l.drafts {
+		l.paths, l.failure = append(l.paths, d.label()), failure
+	}
+}
+
+// Unsaved names the files whose drafts are left, and says why one of them is.
+func (l *Left) Unsaved() (paths []string, why error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.paths), l.failure
+}
+
+// Try saves the drafts that it can without waiting for the device to catch up.
+func (l *Left) Try(ctx context.Context) error {
+	l.working.Lock()
+	defer l.working.Unlock()
+	var failure error
+	l.drafts = slices.DeleteFunc(l.drafts, func(d *leftover) bool {
+		err := d.save(ctx)
+		if err == nil || d.removedByUser() {
+			err = disk.Discard(l.home, path.Join(dirName, d.name))
+		}
+		if err != nil {
+			failure = err
+			return false
+		}
+		d.release()
+		return true
+	})
+	if l.note(failure); failure != nil {
+		return fmt.Errorf("what was being written when the device last stopped cannot be saved yet: %w", failure)
+	}
+	return nil
+}
+
+func (d *leftover) removedByUser() bool {
+	file, err := d.home.Open(path.Join(dirName, d.name))
+	if err == nil {
+		_ = file.Close() // Nothing was written.
+	}
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// Save is Try once the device has caught up as far as it can.
+func (l *Left) Save(ctx context.Context) error {
+	if paths, _ := l.Unsaved(); paths == nil {
+		return nil
+	}
+	_ = l.folder.Replica().Ready(ctx) // The attempt meets any doubt that concerns it.
+	return l.Try(ctx)
+}
+
+// Run repeats Save until no draft is left, or ctx ends.
+func (l *Left) Run(ctx context.Context) {
+	for pause := retryPause; l.Save(ctx) != nil; pause = min(pause+pause/2, 30*retryPause) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// Each calls use with each draft as the file that it would be saved as, or with why it cannot
+// be read. It changes no name in the folder, and so works on a device that has been removed.
+func (l *Left) Each(ctx context.Context, use func(*Recovered, error)) {
+	l.working.Lock()
+	defer l.working.Unlock()
+	for _, d := range l.drafts {
+		r, err := d.recover(ctx)
+		if err != nil {
+			err = fmt.Errorf("the unsaved writes to %s: %w", d.label(), err)
+		}
+		use(r, err)
+	}
+}

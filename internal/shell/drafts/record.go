@@ -1,0 +1,163 @@
+// Package drafts keeps the changes to files that are still being written, and cannot be
+// shown to other devices yet. A mount writes the drafts, and the device's next start saves
+// those that are left, with or without a mount.
+//
+// A draft is a file of sealed records in the home, which docs/formats/identity.md describes.
+package drafts
+
+import (
+	"bufio"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+)
+
+const (
+	// dirName carries the format's version, so a newer one is never touched.
+	dirName = "drafts-1"
+	// KeyUse names the local key that seals the drafts, and the mount's other files.
+	KeyUse = "opened"
+
+	maxWrite  = 1 << 20
+	maxRecord = maxWrite + 1024
+)
+
+// NewSealer returns the cipher for a key of 32 bytes.
+func NewSealer(key []byte) cipher.AEAD {
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key))))
+}
+
+// A record is followed by a tail that depends on its kind.
+type record struct {
+	Kind     uint8
+	From, To int64
+}
+
+// The kinds of record.
+const (
+	kindClear = 1 + iota // with an empty range, its tail is details
+	kindWrite
+	kindEnd // the records so far make a state that the file was in, with size To; From is 1 if it is ignored
+)
+
+// A State is all that a draft says of its file, besides the changes to its bytes.
+type State struct {
+	Dir  folder.DirID
+	Name string
+	// Path and File find the file if its name has changed, or its directory's id.
+	Path string
+	File folder.FileID
+	// Base is the content under the changes. A draft of format 3 has only its sum and size.
+	Base        content.Ref
+	Size, MTime int64
+	Mode        uint32
+	Xattrs      map[string][]byte
+	// ModeSet and XattrsSet say that a program has changed those, and no version has them.
+	ModeSet, XattrsSet bool
+	// Rewrite says that the changes must not take the file's name.
+	Rewrite, Ignored bool
+}
+
+// summary starts the tail of an end, which the name follows.
+type summary struct {
+	Dir      folder.DirID
+	BaseSum  [16]byte
+	BaseSize int64
+	MTime    int64
+	Mode     uint32
+	Rewrite  bool
+}
+
+// details is the rest of a State.
+type details struct {
+	_                  struct{} `cbor:",toarray"`
+	Path               []byte
+	File               folder.FileID
+	Base               []byte
+	Xattrs             [][2][]byte // names need not be UTF-8
+	ModeSet, XattrsSet bool
+}
+
+// records gives add the two that end a state.
+func (s *State) records(add func(record, []byte) error) error {
+	more := details{Path: []byte(s.Path), File: s.File, Base: content.AppendRef(nil, s.Base), ModeSet: s.ModeSet, XattrsSet: s.XattrsSet}
+	for name, value := range s.Xattrs {
+		more.Xattrs = append(more.Xattrs, [2][]byte{[]byte(name), value})
+	}
+	if err := add(record{Kind: kindClear}, must.Get(cbor.Marshal(more))); err != nil {
+		return err
+	}
+	end := record{Kind: kindEnd, To: s.Size}
+	if s.Ignored {
+		end.From = 1
+	}
+	tail := must.Get(binary.Append(nil, binary.BigEndian, summary{s.Dir, s.Base.Sum, s.Base.Size, s.MTime, s.Mode, s.Rewrite}))
+	return add(end, append(tail, s.Name...))
+}
+
+// parseState reads an end, and the details that came before it, if any did.
+func parseState(end record, tail, detailed []byte) (State, error) {
+	var sum summary
+	n, err := binary.Decode(tail, binary.BigEndian, &sum)
+	s := State{
+		Dir: sum.Dir, Name: string(tail[n:]), Size: end.To, MTime: sum.MTime, Mode: sum.Mode,
+		ModeSet: true, Rewrite: sum.Rewrite, Ignored: end.From == 1,
+	}
+	if err == nil && detailed != nil {
+		var more details
+		if err = cbor.Unmarshal(detailed, &more); err == nil {
+			s.Base, err = content.ReadRef(compact.NewReader(more.Base))
+		}
+		s.Path, s.File, s.ModeSet, s.XattrsSet = string(more.Path), more.File, more.ModeSet, more.XattrsSet
+		s.Xattrs = map[string][]byte{}
+		for _, x := range more.Xattrs {
+			s.Xattrs[string(x[0])] = x[1]
+		}
+	}
+	s.Base.Sum, s.Base.Size = sum.BaseSum, sum.BaseSize
+	return s, err
+}
+
+// place binds a record to its draft and its position there.
+func place(name string, index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(name), index)
+}
+
+// appendSealed appends a record's length and its ciphertext.
+func appendSealed(b []byte, sealer cipher.AEAD, plain, place []byte) []byte {
+	return sealer.Seal(binary.BigEndian.AppendUint32(b, uint32(len(plain)+sealer.Overhead())), nil, plain, place)
+}
+
+// unseal calls visit with each record of a draft, up to one that is torn or does not open.
+func unseal(file io.ReaderAt, name string, sealer cipher.AEAD, visit func(plain, place []byte) error) error {
+	in, buf := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), make([]byte, maxRecord)
+	for index := uint64(0); ; index++ {
+		var size uint32
+		err := binary.Read(in, binary.BigEndian, &size)
+		if err == nil && size <= maxRecord {
+			_, err = io.ReadFull(in, buf[:size])
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || size > maxRecord {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		at := place(name, index)
+		plain, err := sealer.Open(buf[:0], nil, buf[:size], at)
+		if err != nil {
+			return nil //nolint:nilerr // A power cut leaves such an end.
+		} else if err := visit(plain, at); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,272 @@
+package drafts
+
+import (
+	"cmp"
+	"context"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// A leftover is a draft of an earlier run.
+type leftover struct {
+	*Left
+	name string
+
+	// These are set once it has been read.
+	sealer  cipher.AEAD
+	state   State // the last that is whole
+	ends    int   // how many states lead to that one
+	cleared bool  // nothing of the base is left
+	// pin keeps the base from being collected, since history may not.
+	pin *replica.Lease
+}
+
+func (d *leftover) label() string {
+	return cmp.Or(d.state.Path, d.state.Name, path.Join(dirName, d.name))
+}
+
+func (d *leftover) release() {
+	if d.pin != nil {
+		d.pin.Release()
+	}
+}
+
+func (d *leftover) each(visit func(record, []byte) error) error {
+	return read(d.home, d.name, d.sealer, func(plain, _ []byte) error {
+		var r record
+		n, err := binary.Decode(plain, binary.BigEndian, &r)
+		if err != nil {
+			return err
+		}
+		return visit(r, plain[n:])
+	})
+}
+
+// load finds the draft's key and its last whole state.
+func (d *leftover) load() error {
+	for i := 0; i < len(d.sealers) && d.ends == 0; i++ {
+		if err := d.loadWith(d.sealers[i]); err != nil {
+			d.ends = 0
+			return err
+		}
+	}
+	if d.ends == 0 {
+		return fmt.Errorf("%s in the home is damaged, or was sealed with a key that is gone: delete it to give those writes up", path.Join(dirName, d.name))
+	}
+	if d.pin == nil && d.state.Base.Stored() {
+		if d.pin = d.folder.LeaseOn(d.state.Ignored); d.pin != nil {
+			d.pin.Pin(d.state.Base)
+		}
+	}
+	return nil
+}
+
+func (d *leftover) loadWith(sealer cipher.AEAD) error {
+	var detailed []byte
+	cleared := false
+	d.sealer = sealer
+	return d.each(func(r record, tail []byte) (err error) {
+		switch {
+		case r.Kind == kindEnd:
+			d.state, err = parseState(r, tail, detailed)
+			d.ends, d.cleared = d.ends+1, cleared
+		case r.Kind == kindClear && len(tail) > 0:
+			detailed = slices.Clone(tail)
+		case r.Kind == kindClear:
+			cleared = cleared || r.From == 0 && r.To >= content.MaxSize
+		}
+		return err
+	})
+}
+
+// replay applies the changes up to the last whole state.
+func (d *leftover) replay(e *content.Editor, store content.Store) error {
+	ends := d.ends
+	return d.each(func(r record, tail []byte) (err error) {
+		switch {
+		case ends == 0, r.Kind == kindClear && r.From == r.To:
+		case r.Kind == kindClear:
+			err = e.Clear(store, r.From, r.To)
+		case r.Kind == kindWrite:
+			_, err = e.WriteAt(tail, r.From)
+		default:
+			ends--
+			err = e.Truncate(r.To)
+		}
+		return err
+	})
+}
+
+// Recovered is the file that a draft makes. It must be closed.
+type Recovered struct {
+	// Path is where it goes, from the root.
+	Path    string
+	Content content.Ref
+	Attrs   files.Attrs
+	// Lease holds the content.
+	Lease *replica.Lease
+
+	key    content.Key
+	at     site
+	beside bool
+}
+
+// Close lets go of the content.
+func (r *Recovered) Close() { r.Lease.Release() }
+
+// A site is a name that a draft's file has or had, and what is there now.
+type site struct {
+	dir  *files.Folder
+	name string
+	now  files.Entry
+}
+
+func hasBytes(e *files.Entry, ref content.Ref) bool {
+	return e.Kind == folder.File && e.Content.Sum == ref.Sum && e.Content.Size == ref.Size
+}
+
+// locate returns the name that has the draft's base. Failing that, it is one that has
+// some later version of the file, or else the one that it was written under.
+func (d *leftover) locate(ctx context.Context) (site, error) {
+	s := &d.state
+	sites := []site{{dir: d.folder.In(s.Dir), name: s.Name}}
+	if s.File != (folder.FileID{}) {
+		names, err := d.folder.NamesOf(ctx, s.File)
+		if err != nil {
+			return site{}, err
+		}
+		for _, l := range names {
+			sites = append(sites, site{dir: d.folder.In(l.Parent), name: l.Name})
+		}
+	}
+	if parent, err := d.folder.Stat(ctx, path.Join("/", s.Path, "..")); s.Path != "" && err == nil && parent.IsDir() {
+		byPath := site{dir: d.folder.In(parent.Dir), name: s.Name}
+		if _, err := sites[0].dir.Stat(ctx, ""); files.HasNoPlace(err) { // Joining again can give a directory another id.
+			sites[0] = byPath
+		}
+		sites = append(sites, byPath)
+	}
+	for i := range sites {
+		var err error
+		at := &sites[i]
+		if at.now, err = at.dir.Stat(ctx, at.name); err != nil && !files.HasNoPlace(err) {
+			return site{}, err
+		} else if hasBytes(&at.now, s.Base) {
+			return *at, nil
+		}
+	}
+	return sites[max(0, slices.IndexFunc(sites, func(at site) bool { return at.now.Kind == folder.File }))], nil
+}
+
+// leaseBase returns a lease on the side that the file belongs on, and the content that the
+// changes are made to. That is zero, and whole is false, if it is needed and gone for good.
+func (d *leftover) leaseBase(ctx context.Context, at *site) (lease *replica.Lease, base content.Ref, whole bool, err error) {
+	s := &d.state
+	var source *files.File
+	if !d.cleared && s.Base.Size > 0 {
+		if source, err = at.dir.OpenBytes(ctx, at.name, s.Base.Sum); err == nil {
+			defer source.Close()
+		} else if !files.HasNoPlace(err) {
+			return nil, base, false, err
+		}
+	}
+	if source != nil && (source.Ignored || !s.Ignored) {
+		lease = d.folder.LeaseFor(at.name, source).Until(ctx)
+		return lease, source.Content, true, lease.Fetch(&source.Entry)
+	} else if s.Ignored { // Its rule may have gone since it was made.
+		if lease, err = d.folder.IgnoredLease(); err != nil {
+			return nil, base, false, err
+		}
+	} else {
+		lease = d.folder.LeaseOn(false)
+	}
+	if lease.Until(ctx); d.cleared || d.pin == nil {
+		return lease, base, d.cleared || s.Base.Size == 0 || s.Path != "" && !s.Base.Stored(), nil
+	}
+	err = lease.Fetch(&files.Entry{Meta: folder.Meta{Content: s.Base}})
+	if errors.Is(err, replica.ErrNotHere) || errors.Is(err, replica.ErrDamaged) {
+		return lease, base, false, nil
+	}
+	return lease, s.Base, true, err
+}
+
+// recover makes the file of the last whole state. An update takes its file's name, as after
+// a crash on a local disk. A rewrite is half done, and so goes beside the file, as does an
+// update to a version that is no longer current.
+func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
+	if err := d.load(); err != nil {
+		return nil, err
+	}
+	at, err := d.locate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lease, base, whole, err := d.leaseBase(ctx, &at)
+	s := &d.state
+	r := &Recovered{Lease: lease, at: at, Attrs: files.Attrs{Mode: &s.Mode, MTime: &s.MTime, Xattrs: s.Xattrs}}
+	if err == nil {
+		e := d.folder.NewEditor(lease, base)
+		if err = d.replay(e, lease); err == nil {
+			r.Content, r.key, err = e.Commit()
+		}
+		e.Close()
+	}
+	if err != nil {
+		if lease != nil {
+			r.Close()
+		}
+		return nil, err
+	}
+	isNew := at.now.Kind == folder.Stub && s.Base.Size == 0
+	if r.beside = !isNew && (s.Rewrite || !hasBytes(&at.now, s.Base)) && !hasBytes(&at.now, r.Content); r.beside {
+		mark := "unfinished"
+		if !whole {
+			mark = "fragments"
+		}
+		r.at.name = files.MarkedName(at.name, mark, time.Unix(0, s.MTime), d.folder.Ignores(lease))
+	} else if !isNew {
+		if !s.ModeSet {
+			r.Attrs.Mode = &r.at.now.Mode
+		}
+		if !s.XattrsSet {
+			r.Attrs.Xattrs = at.now.Xattrs()
+		}
+	}
+	dir, _ := at.dir.Stat(ctx, "") // The root stands in for one that is gone.
+	r.Path = path.Join(dir.Path, r.at.name)
+	return r, nil
+}
+
+// save returns once the draft's bytes are in a version on the disk.
+func (d *leftover) save(ctx context.Context) error {
+	if errors.Is(d.folder.Replica().View(func(*folder.Tree) {}), replica.ErrRemoved) {
+		return replica.ErrRemoved
+	}
+	r, err := d.recover(ctx)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	opts := files.PutOptions{Attrs: r.Attrs, Base: &r.at.now, From: r.Lease}
+	if r.beside {
+		opts.Base = &files.Entry{}
+		d.log.Warn("a file was being written when the device last stopped; what it held is beside it, with the time in the name")
+	} else if hasBytes(&r.at.now, r.Content) && (files.Attrs{Mode: r.Attrs.Mode, Xattrs: r.Attrs.Xattrs}).Describe(&r.at.now.Meta) {
+		return d.folder.Sync(context.WithoutCancel(ctx), replica.Saved, 0)
+	}
+	res, err := r.at.dir.CommitSomewhere(ctx, r.at.name, r.Content, r.key, opts)
+	if err == nil {
+		_, err = d.folder.Wait(context.WithoutCancel(ctx), res, replica.Saved, 0)
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/shell/ignored"
+)
+
+// HasNoPlace reports whether an error says that a path leads to no file, and can take none.
+func HasNoPlace(err error) bool {
+	return slices.ContainsFunc([]error{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.ENAMETOOLONG}, func(errno error) bool { return errors.Is(err, errno) })
+}
+
+// CommitSomewhere is Commit for bytes whose writer cannot try again. If their place
+// is gone they are saved in the root, with "rescued" in the name.
+func (f *Folder) CommitSomewhere(ctx context.Context, name string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
+	res, err := f.Commit(ctx, name, ref, key, opts)
+	if !HasNoPlace(err) {
+		return res, err
+	}
+	place, err := f.ignored.Guess(f.shared.dir, name, f.intent(opts.Base))
+	if err != nil {
+		return Result{}, err
+	}
+	stays := place.Side == ignored.Private || opts.From != nil && f.Ignores(opts.From)
+	opts.Base, opts.Follow = &Entry{}, folder.FileID{}
+	return f.In(folder.DirID{}).Commit(ctx, MarkedName(path.Base(name), "rescued", f.shared.r.Now(), stays), ref, key, opts)
+}
+
+// MarkedName returns a name for bytes that cannot take their file's. For an ignored file it
+// is one that any rules cover.
+func MarkedName(name, word string, at time.Time, isIgnored bool) string {
+	mark, ext := " ("+word+at.UTC().Format(" 2006-01-02 15.04.05)"), path.Ext(name)
+	if ext == name || len(ext) > 32 {
+		ext = ""
+	}
+	stem := strings.TrimSuffix(name, ext)
+	if room := folder.MaxName - len(mark) - len(ext); len(stem) > room {
+		stem = strings.ToValidUTF8(stem[:room], "")
+	}
+	if isIgnored {
+		return ignore.AsideName(stem+mark+ext, rand.Text())
+	}
+	return stem + mark + ext
+}
+
+// OpenBytes opens the version in path's history whose content has a sum.
+func (f *Folder) OpenBytes(ctx context.Context, path string, sum [16]byte) (*File, error) {
+	history, err := f.History().Of(ctx, path)
+	for i := range history {
+		if e := &history[i].Entry; e.Kind == folder.File && e.Content.Sum == sum {
+			return f.History().Open(ctx, path, e.ID.String())
+		}
+	}
+	return nil, cmp.Or(err, error(syscall.ENOENT))
+}
+
+// LeaseOn returns a lease of the ignored files' content or of the others'. The first is
+// nil if no file has ever been ignored.
+func (f *Folder) LeaseOn(isIgnored bool) *replica.Lease {
+	if r := f.ignored.Replica(ignored.Side(isIgnored)); r != nil {
+		return r.Lease(lane.Urgent)
+	}
+	return nil
+}
