@@ -126,8 +126,5 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	}
 	unknownSize := func(context.Context) int64 { return 0 }
 	err = e.extract(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), c.Path, c.Local, nil, unknownSize)
-	if d.Files().Replica().Incomplete() {
-		err = errors.Join(err, errors.New("this home had not caught up, or is damaged, so files may be missing or old: run `lockbox up` near another member, or export from one"))
-	}
-	return errors.Join(err, d.Close())
+	return errors.Join(err, d.Shortfall(c.Path), d.Close())
 }

@@ -188,6 +188,11 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	if err = errors.Join(err, checkHubs(hubs, log)); err != nil {
 		return Membership{}, fmt.Errorf("from the inviting device: %w", err)
 	}
+	if old != nil && old.Circle == log.ID() {
+		if log, err = extendKnown(oldLog, log, keys.ID); err != nil {
+			return Membership{}, err
+		}
+	}
 	self, _ := log.Device(keys.ID)
 	keys.Circle, keys.Name, keys.ChunkSecret = log.ID(), self.Name, welcome.ChunkSecret
 	if e == nil { // An earlier try was admitted.
@@ -209,6 +214,18 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		}
 		return replica.Join(h.Disk, keys.Tenure, log)
 	})
+}
+
+// extendKnown adds a sponsor's log to the one that the home knows, which may have evictions
+// that the sponsor has not heard of.
+func extendKnown(known, sponsors *circle.Log, self circle.DeviceID) (*circle.Log, error) {
+	log, err := sponsors.Merge(known.Since(nil))
+	if err != nil {
+		return nil, fmt.Errorf("add this home's membership log to the inviting device's: %w", err)
+	} else if !log.Live(self) {
+		return nil, errors.New("this home knows of an eviction or a new phrase that the inviting device has not heard of, and that makes its invite void: ask for one on a member that is up to date")
+	}
+	return log, nil
 }
 
 // consider is approach for a sponsor's terms.
@@ -254,6 +271,9 @@ func (h *home) prepare(ctx context.Context, keys, old *identity.Keys, e entrance
 		keys.OldKEM = old.OldKEM
 	case old != nil:
 		keys.OldKEM = old.KEMs()
+	}
+	if old != nil {
+		keys.Succeed(old)
 	}
 	if keys.Ticket = nil; !e.policy.NeedsHub() {
 		return nil

@@ -83,7 +83,7 @@ func (h *home) replicaConfig(keys *identity.Keys) replica.Config {
 		sign = append(make(ed25519.PrivateKey, ed25519.SeedSize), keys.ID[:]...)
 	}
 	cfg := replica.Config{
-		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(),
+		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(), Former: keys.FormerIDs(),
 		Now: h.Now, Rand: h.Rand, Retention: h.Retention, CacheSize: h.CacheSize,
 	}
 	if keys.Own != nil {
@@ -100,7 +100,7 @@ func (h *home) past() (*identity.Keys, *circle.Log, error) {
 		return nil, nil, err
 	}
 	if keys != nil {
-		log, err := sidecar.ReadLog(h.Disk, keys.Circle)
+		log, err := sidecar.ReadLogs(h.Disk, keys.Tenure, keys.Circle)
 		return keys, log, err
 	}
 	// A store is only ever made after keys are. New keys could not open it.

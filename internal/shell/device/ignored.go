@@ -1,7 +1,6 @@
 package device
 
 import (
-	"crypto/hpke"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,7 +55,10 @@ func (g *ignoredFiles) open(d *Device, m mode) error {
 	var private *replica.Replica
 	keys, stale, err := g.loadKeys()
 	if err == nil && stale && m != exporting {
-		keys, err = g.found(keys.KEMs())
+		// With the directory moved away, this start would erase the only key that opens it.
+		if keys, err = g.found(keys); err != nil {
+			return fmt.Errorf("put the ignored files under this device's new keys (they are safe: if the disk is full, free some space and start again): %w", err)
+		}
 	}
 	if err == nil && keys != nil {
 		private, err = g.start(keys)
@@ -94,8 +96,8 @@ func (g *ignoredFiles) create() (*replica.Replica, error) {
 	return g.start(keys)
 }
 
-// found makes the circle of one. old has the keys that open what is stored already.
-func (g *ignoredFiles) found(old []hpke.PrivateKey) (*identity.Keys, error) {
+// found makes the circle of one. old, unless nil, opens what is stored already.
+func (g *ignoredFiles) found(old *identity.Keys) (*identity.Keys, error) {
 	h := g.d.home
 	keys, err := identity.Generate(h.Rand, g.d.name)
 	if err != nil {
@@ -109,7 +111,10 @@ func (g *ignoredFiles) found(old []hpke.PrivateKey) (*identity.Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys.Circle, keys.OldKEM = log.ID(), old
+	if keys.Circle = log.ID(); old != nil {
+		keys.OldKEM = old.KEMs()
+		keys.Succeed(old)
+	}
 	// The keys go last, so a crash before that leaves a directory that is made again.
 	for _, step := range []func() error{
 		func() error { return h.Disk.Mkdir(ignoredDir) },
@@ -131,7 +136,7 @@ func (g *ignoredFiles) save(keys *identity.Keys) error {
 func (g *ignoredFiles) start(keys *identity.Keys) (*replica.Replica, error) {
 	h, jobs := g.d.home, runner.New(replica.JobCount)
 	r, err := replica.Open(replica.Config{
-		Disk: g.disk(), Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(),
+		Disk: g.disk(), Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(), Former: keys.FormerIDs(),
 		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None}, Wake: jobs.Wake,
 		Salvage: g.mode == exporting, Offline: true,
 	})
@@ -139,6 +144,9 @@ func (g *ignoredFiles) start(keys *identity.Keys) (*replica.Replica, error) {
 		return nil, err
 	}
 	if g.runner = jobs; g.mode == exporting {
+		if err := r.ShowEarlierTenures(); err != nil { // The rest can still be had.
+			h.Logger.Warn("cannot read the ignored files from before this device got new keys", "error", err)
+		}
 		return r, nil
 	}
 	jobs.Start(r)

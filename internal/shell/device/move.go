@@ -24,10 +24,15 @@ func (h *home) confirmMove(keys *identity.Keys) error {
 	}
 	defer r.Close()
 	const advice = " To keep everything, start this device near another member and run `lockbox pin /`, or use a member that has it all."
+	if err := r.ShowEarlierTenures(); err != nil {
+		h.Logger.Debug("cannot read the files from before this device last joined", "error", err) // They count as not caught up.
+	}
 	if n := r.Status().Absent; n > 0 {
 		return h.Confirm("This device lacks the content of " + text.Count(n, "file") + ", which will be lost to the new circle." + advice + otherMembers(r.Log(), keys.ID))
 	} else if r.Incomplete() {
 		return h.Confirm("This device has not caught up, so files may be lost to the new circle." + advice + otherMembers(r.Log(), keys.ID))
+	} else if err := r.Stale(""); err != nil {
+		return h.Confirm("In the new circle " + err.Error() + "." + advice + otherMembers(r.Log(), keys.ID))
 	}
 	return nil
 }

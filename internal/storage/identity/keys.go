@@ -52,7 +52,11 @@ type Keys struct {
 	Renewing bool
 	// OldKEM opens what has not yet been rewrapped.
 	OldKEM []hpke.PrivateKey
-	Circle circle.ID
+	// Former has the ids under which the device wrote the indexes that OldKEM opens.
+	Former []circle.DeviceID
+	// Lasting has the results of LastingKey that the home has taken over from earlier keys.
+	Lasting map[string][]byte
+	Circle  circle.ID
 	// Tenure tells one spell of membership from the next.
 	Tenure [8]byte
 	// ChunkSecret keys the chunker, so that chunk sizes say nothing about
@@ -87,8 +91,14 @@ func (k *Keys) KEMs() []hpke.PrivateKey {
 // LocalKey returns 32 bytes that no other device can derive, for one use. They change with Own.
 func (k *Keys) LocalKey(use string) []byte { return DeriveLocal(cmp.Or(k.Own, k.KEM), use) }
 
-// LastingKey is a LocalKey that does not change with Own. It must hide no content.
-func (k *Keys) LastingKey(use string) []byte { return DeriveLocal(k.KEM, use) }
+// LastingKey is a LocalKey that does not change with Own, nor for lastingUses with join or init.
+// It must hide no content.
+func (k *Keys) LastingKey(use string) []byte {
+	if key, ok := k.Lasting[use]; ok {
+		return key
+	}
+	return DeriveLocal(k.KEM, use)
+}
 
 // DeriveLocal returns the LocalKey of a device with the given key.
 func DeriveLocal(from hpke.PrivateKey, use string) []byte {
@@ -107,6 +117,8 @@ type keysRecord struct {
 	OwnSeed     []byte
 	Generation  share.Generation
 	Renewing    bool
+	Lasting     map[string][]byte
+	Former      []circle.DeviceID
 }
 
 // keysFields is how many fields a keysRecord of keysVersion has.
@@ -156,7 +168,7 @@ func Load(home disk.FS, name string, with Secret) (*Keys, error) {
 }
 
 func (k *Keys) marshal() ([]byte, error) {
-	rec := keysRecord{ID: k.ID, Circle: k.Circle, Tenure: k.Tenure, ChunkSecret: k.ChunkSecret, Name: k.Name}
+	rec := keysRecord{ID: k.ID, Circle: k.Circle, Tenure: k.Tenure, ChunkSecret: k.ChunkSecret, Name: k.Name, Lasting: k.Lasting, Former: k.FormerIDs()}
 	if k.Sign != nil {
 		rec.SignSeed = k.Sign.Seed()
 	}
@@ -183,7 +195,7 @@ func parseKeys(plain []byte) (*Keys, error) {
 	if len(plain) == 0 || plain[0] != keysVersion && plain[0] != renewedVersion || tuple.Unmarshal(plain[1:], &rec, keysFields) != nil || len(rec.KEMSeeds) == 0 {
 		return nil, errMalformed
 	}
-	k := &Keys{ID: rec.ID, Circle: rec.Circle, Tenure: rec.Tenure, ChunkSecret: rec.ChunkSecret, Name: rec.Name}
+	k := &Keys{ID: rec.ID, Circle: rec.Circle, Tenure: rec.Tenure, ChunkSecret: rec.ChunkSecret, Name: rec.Name, Lasting: rec.Lasting, Former: rec.Former}
 	switch len(rec.SignSeed) {
 	case 0:
 	case ed25519.SeedSize:

@@ -73,6 +73,22 @@ func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reser
 			return nil, err
 		}
 	}
+	union, apart, err := readLogs(fsys, tenure, id, verified)
+	// What this run acts on must survive the loss of either copy.
+	if err == nil && union.Len() > 0 && apart {
+		err = WriteLogs(fsys, tenure, reserve, union)
+	}
+	return union, err
+}
+
+// ReadLogs is RecoverLog that writes nothing.
+func ReadLogs(fsys disk.FS, tenure [8]byte, id circle.ID) (*circle.Log, error) {
+	union, _, err := readLogs(fsys, tenure, id, nil)
+	return union, err
+}
+
+// readLogs also reports whether either copy needs to be written.
+func readLogs(fsys disk.FS, tenure [8]byte, id circle.ID, verified *circle.Log) (_ *circle.Log, apart bool, _ error) {
 	log, err := readLog(fsys, LogName, id, verified)
 	copied, copyErr := readLog(fsys, logCopyName(tenure), id, log)
 	uncopied := copyErr == nil && copied.Len() == 0
@@ -90,11 +106,7 @@ func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reser
 	if errors.Is(copyErr, org.ErrNewer) {
 		err = copyErr
 	}
-	// What this run acts on must survive the loss of either copy.
-	if err == nil && union.Len() > 0 && (uncopied || log == nil || copied == nil || log.Epoch() != copied.Epoch()) {
-		err = WriteLogs(fsys, tenure, reserve, union)
-	}
-	return union, err
+	return union, uncopied || log == nil || copied == nil || log.Epoch() != copied.Epoch(), err
 }
 
 // WriteLogs replaces both copies of a running device's log. On a full disk it uses the reserve.
