@@ -19,12 +19,13 @@ func (s *upkeeper) collect() error {
 	r.mu.Unlock()
 	r.store.Chunks.FinishPacks()
 	r.mu.Lock()
-	if err := r.cache.reclaim(); err != nil {
+	if err := r.cache.reclaim(); err != nil || s.blind() {
 		return err
 	}
 	if r.attic.any() || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !r.space.KnownFull() {
 		return nil // chunks may be here ahead of their versions
 	}
+	r.wants.writeOff()
 	collection := r.store.Chunks.BeginCollection()
 	defer collection.End()
 	freeing := r.collector.Released > 0 || urged && r.cache.on()
@@ -48,7 +49,10 @@ func (s *upkeeper) collect() error {
 			return err
 		}
 	}
-	if err := r.committer.secureMarks(); err != nil {
+	if r.wants.chunkLost.Load() { // It may have been a list. The next try knows.
+		r.collector.Urge()
+		return nil
+	} else if err := r.committer.secureMarks(); err != nil {
 		return err
 	}
 	err := r.snapshots.sweep(collection)
@@ -60,6 +64,18 @@ func (s *upkeeper) collect() error {
 		return nil
 	}
 	return err
+}
+
+// blind reports whether a damaged file has lost a list, and so the rest of its chunks would pass
+// for garbage. Only a full disk is collected then. It lets go of the lock meanwhile.
+func (s *upkeeper) blind() bool {
+	r := s.r
+	damaged, walker := r.wants.damaged.Intersect(r.archive.tree.Files).Minus(r.erasure.dots), r.stock.Walker(nil)
+	if len(damaged) == 0 || r.space.KnownFull() {
+		return false
+	}
+	lock.Without(&r.mu, func() causal.Set { return walker.Broken(r.archive.tree.Each(damaged)) })
+	return walker.Blind
 }
 
 // unkept returns the versions of which no part needs to stay. A pending save of this
@@ -91,10 +107,12 @@ func (s *upkeeper) scrub() error {
 		start := s.scrubbed * packsAtOnce % len(packs)
 		packs = slices.Concat(packs[start:], packs[:start])[:packsAtOnce]
 	}
+	doubted := r.store.Chunks.Doubted()
+	packs = append(slices.DeleteFunc(packs, func(pack uint32) bool { return slices.Contains(doubted, pack) }), doubted...)
 	return lock.Without(&r.mu, func() error {
 		defer r.store.Rest()
 		return r.store.Chunks.Check(packs, func(_, damaged int) bool {
-			if damaged > 0 {
+			if damaged+len(doubted) > 0 {
 				r.wants.noteDamage()
 			}
 			return true

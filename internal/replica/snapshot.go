@@ -87,6 +87,7 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 		r.mu.Unlock()
 		return false, nil
 	}
+	r.wants.writeOff()
 	r.committer.mark(nil) // An index that is rebuilt has only the segments to go by.
 	position := r.archive.shelf.Position()
 	state := s.freeze(position)

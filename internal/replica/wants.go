@@ -39,6 +39,8 @@ type wants struct {
 
 	// chunkLost is set, without the lock, when a chunk has failed its check.
 	chunkLost atomic.Bool
+	// checkedDrops counts the dropped chunks that damaged takes account of.
+	checkedDrops uint64
 }
 
 // consider is called with a version whose content is not known to be here. x is
@@ -357,8 +359,16 @@ func (w *wants) noteDamage() {
 
 // recheck stops vouching for the versions that have lost a chunk. It lets go of the
 // lock meanwhile.
-func (w *wants) recheck() error {
-	r := w.r
+func (w *wants) recheck() (err error) {
+	r, drops := w.r, w.r.store.Chunks.Drops()
+	if r.store.Chunks.TakeRestored() {
+		w.requeue(w.damaged.Union(r.losses.left()).Intersect(r.archive.bodies()).Minus(r.book.Content))
+	}
+	defer func() {
+		if err == nil {
+			w.checkedDrops = max(w.checkedDrops, drops)
+		}
+	}()
 	for checked := causal.Set(nil); ; {
 		// A version that has become whole meanwhile may be built on the damage too.
 		held := r.book.Content.Union(r.committer.undurable()).Minus(checked)
@@ -378,6 +388,13 @@ func (w *wants) recheck() error {
 		if last {
 			return nil
 		}
+	}
+}
+
+// writeOff ends the store's doubts about its packs, once nothing that they have lost is missed.
+func (w *wants) writeOff() {
+	if len(w.damaged)+len(w.r.losses.left()) == 0 && w.r.catchUp.Filled {
+		w.r.store.Chunks.WriteOff(w.checkedDrops)
 	}
 }
 

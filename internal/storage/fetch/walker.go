@@ -82,6 +82,8 @@ type Walker struct {
 	Commit lane.Lane
 	// Err is a failure to read, after which the walk proves nothing.
 	Err error
+	// Blind is set once a list has been missing, so that the chunks under it could not be visited.
+	Blind bool
 
 	stock *Stock
 	visit func(content.Ref)
@@ -102,6 +104,7 @@ func (w *Walker) Whole(ref content.Ref) bool {
 	}
 	commit, whole := w.stock.Chunks.Has(ref.ID)
 	if !whole {
+		w.Blind = w.Blind || ref.Level > 0
 		return false
 	}
 	if w.Commit = max(w.Commit, commit); w.visit != nil {
@@ -114,7 +117,7 @@ func (w *Walker) Whole(ref content.Ref) bool {
 	if err != nil && !errors.Is(err, errBadList) && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrAbsent) {
 		w.Err = err
 	}
-	whole = err == nil
+	whole, w.Blind = err == nil, w.Blind || err != nil
 	for _, child := range children {
 		whole = w.Whole(child) && whole
 	}

@@ -54,6 +54,10 @@ type Chunks struct {
 	holds map[*Hold]struct{}
 	// marks has the chunks that have been asked about during a collection.
 	marks map[uint64]struct{}
+	// doubted has the packs of doubt.go, each with the count of drops after its last.
+	doubted  map[uint32]uint64
+	drops    uint64
+	restored atomic.Bool
 }
 
 // chunkKey is the start of a chunk's id, which is all that the table keeps. Reads
@@ -203,6 +207,8 @@ func (c *Chunks) drop(key chunkKey, loc Loc) bool {
 	if ok = ok && now == loc; ok {
 		c.table.Delete(string(key[:]))
 		c.generation.Add(1)
+		c.drops++
+		c.doubt(loc.File)
 	}
 	c.mu.Unlock()
 	if ok {

@@ -84,7 +84,7 @@ func (g *Collection) Sweep() error {
 	var doomed, small []uint32
 	for _, f := range settled {
 		switch {
-		case f.num > g.last || g.held[f.num]:
+		case f.num > g.last || g.held[f.num] || c.isDoubted(f.num):
 		case live[f.num] <= f.size*3/4:
 			doomed = append(doomed, f.num)
 		case c.small(f):
@@ -143,6 +143,9 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 		if err := c.store.Commit(lane.Bulk); err != nil {
 			return err
 		}
+	}
+	if c.isDoubted(pack) { // A reader has just failed on a chunk, which so was not moved.
+		return nil
 	}
 	return c.series.remove(pack)
 }

@@ -198,32 +198,32 @@ func (s *series) read(loc Loc, buf []byte) ([]byte, Record, error) {
 }
 
 // readFrom returns what a file holds now from an offset on, up to limit bytes, reusing
-// buf. A file that is gone holds nothing.
-func (s *series) readFrom(num uint32, from, limit int64, buf []byte) ([]byte, error) {
+// buf. A file that is gone holds nothing. The bytes that the medium could not give are zeros, and are counted.
+func (s *series) readFrom(num uint32, from, limit int64, buf []byte) (data []byte, unread int, err error) {
 	// Counting as a user keeps remove from deleting the file while it is open.
 	f, err := s.acquire(num)
 	if errors.Is(err, ErrDamaged) {
-		return nil, nil
+		return nil, 0, nil
 	} else if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer s.release(f)
 	// A handle of its own sees what has the name now, as the next run would.
 	handle, err := s.fs.Open(s.name(num, s.suffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, 0, nil
 	} else if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer handle.Close()
 	size, err := handle.Size()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	size = min(max(0, size-from), limit)
 	buf = slices.Grow(buf[:0], int(size))[:size]
-	n, err := disk.SalvageAt(handle, buf, from)
-	return buf[:n], err
+	n, unread, err := disk.SalvageAt(handle, buf, from)
+	return buf[:n], unread, err
 }
 
 // uncache has the next read of a file come from the medium, and not from the kernel's memory.

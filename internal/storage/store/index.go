@@ -1,11 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
@@ -44,7 +47,17 @@ func (x *Index) Segments() []uint32 { return x.series.numbers() }
 
 // ReadSegment returns the bytes of a segment, reusing buf.
 func (x *Index) ReadSegment(num uint32, buf []byte) ([]byte, error) {
-	return x.series.readFrom(num, 0, math.MaxInt64, buf)
+	data, unread, err := x.series.readFrom(num, 0, math.MaxInt64, buf)
+	return data, cmp.Or(err, outage(x.series.name(num, segmentSuffix), len(data), unread))
+}
+
+// outage fails if none of the blocks of a segment could be read. That is more like a disk that is
+// away than like a bad sector, and a segment that is taken for damaged is soon replaced.
+func outage(name string, size, unread int) error {
+	if unread < size || size <= disk.BlockSize {
+		return nil
+	}
+	return fmt.Errorf("no part of %s can be read: check the disk, and if that file alone stays so, move it out of the home: %w", name, syscall.EIO)
 }
 
 // Uncache has the next read of a segment come from the medium.
@@ -182,8 +195,8 @@ func EachSegment(fsys disk.FS, dir string, visit func(name string, data []byte) 
 			continue
 		}
 		name = path.Join(dir, name)
-		data, err := disk.Salvage(fsys, name)
-		if err == nil {
+		data, unread, err := disk.SalvageCounting(fsys, name)
+		if err = cmp.Or(err, outage(name, len(data), unread)); err == nil {
 			err = visit(name, data)
 		}
 		if err != nil {

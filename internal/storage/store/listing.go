@@ -143,6 +143,7 @@ func (c *Chunks) open(rand io.Reader) error {
 		c.unlisted += f.size - from
 		if f.sound < f.size {
 			c.unlisted += minUnlisted // or every run would find the flaw afresh
+			c.doubt(f.num)
 		}
 	}
 	return c.removeOldListings()
@@ -153,7 +154,7 @@ func (c *Chunks) open(rand io.Reader) error {
 func (c *Chunks) listRest(f *file, from int64, buf []byte) (_ []byte, err error) {
 	for f.sound = from; from < f.size; {
 		// No record that starts in the window is longer than the overlap.
-		if buf, err = c.series.readFrom(f.num, from, listWindow+listOverlap, buf); err != nil {
+		if buf, _, err = c.series.readFrom(f.num, from, listWindow+listOverlap, buf); err != nil {
 			return buf, err
 		}
 		next := from + listWindow
@@ -197,6 +198,11 @@ func (c *Chunks) Save(all bool) error {
 		return nil
 	}
 	generation, v := c.generation.Load(), c.inventory()
+	for i := range v {
+		if _, doubted := c.doubted[v[i].Num]; doubted {
+			v[i].Size = 0 // The next run reads it again.
+		}
+	}
 	c.table.Freeze()
 	c.mu.Unlock()
 	c.series.mu.Lock()

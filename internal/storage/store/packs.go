@@ -57,7 +57,7 @@ func (c *Chunks) settled() []*file {
 func (c *Chunks) Packs() []uint32 { return c.series.numbers() }
 
 // Check reads the chunks of the given packs from the disk and compares each
-// with its hash. It drops those that fail. After each pack it calls more with
+// with its hash. It drops those that fail, and takes back any that pass again. After each pack it calls more with
 // that pack's counts, and stops if that returns false.
 func (c *Chunks) Check(packs []uint32, more func(checked, damaged int) bool) error {
 	contents := c.contents(packs...)
@@ -65,7 +65,7 @@ func (c *Chunks) Check(packs []uint32, more func(checked, damaged int) bool) err
 	for _, num := range packs {
 		c.series.uncache(num)
 		var err error
-		if data, err = c.series.readFrom(num, 0, math.MaxInt64, data); err != nil {
+		if data, _, err = c.series.readFrom(num, 0, math.MaxInt64, data); err != nil {
 			return err
 		}
 		damaged := 0
@@ -74,6 +74,9 @@ func (c *Chunks) Check(packs []uint32, more func(checked, damaged int) bool) err
 			if (!ok || keyOf(id) != p.key || content.HashChunk(sealed) != id) && c.drop(p.key, p.Loc) {
 				damaged++
 			}
+		}
+		if c.isDoubted(num) {
+			c.restore(num, data)
 		}
 		if !more(len(contents[num]), damaged) {
 			break
