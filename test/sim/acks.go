@@ -166,7 +166,7 @@ func (t *text) lostBy(d *device, waived causal.Set) bool {
 // holder returns the device with an id, unless it has been lost since a save.
 func (w *world) holder(id circle.DeviceID, s *save) *device {
 	for _, d := range w.devices {
-		if d.id() == id && d.lostAt < s.at && d.stolen == nil {
+		if d.id() == id && d.indexedAt() < s.at && d.stolen == nil {
 			return d
 		}
 	}

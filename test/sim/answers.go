@@ -141,7 +141,7 @@ func (p *process) answering() bool {
 // checkFirstReads reads every file that a run serves, as soon as it answers. Lost
 // data must not pass for damage, whenever the device is restarted.
 func (p *process) checkFirstReads() {
-	if p.hasRead || p.lostAt == 0 || p.rotten || !p.answering() {
+	if p.hasRead || p.indexedAt() == 0 || p.rotten || !p.answering() {
 		return
 	}
 	p.hasRead = true

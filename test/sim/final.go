@@ -146,7 +146,7 @@ func (w *world) checkSettled() *problem {
 			end.thieves = append(end.thieves, d.id())
 		}
 	}
-	if p := cmp.Or(end.check(), w.checkCaches(final, survivors)); p != nil {
+	if p := cmp.Or(end.check(), w.checkBelongings(&end, survivors), w.checkCaches(final, survivors)); p != nil {
 		return p
 	}
 	for _, d := range survivors {

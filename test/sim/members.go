@@ -119,8 +119,12 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 		what, isNew := "rejoin", d == nil
 		if isNew {
 			what, d = "join", w.addDevice()
-		} else if d.proc != nil {
-			d.proc.end(false)
+			d.joinedAt = w.ledger.tick()
+		} else {
+			if d.proc != nil {
+				d.proc.end(false)
+			}
+			w.noteBelongings(d)
 		}
 		w.note(d, what, "by", sponsor, "same key", slices.Equal(key, d.key))
 		// It may have joined once more while the log was written, and a home keeps every key that it needs.
@@ -128,7 +132,7 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 		d.key, d.kems, d.side, d.stolen, d.seen = key, kems, sponsor.side, nil, nil
 		d.tenure[0]++
 		d.indexed = nil
-		d.lostAt, d.disk.Full, d.disk.Before = w.ledger.tick(), 0, nil
+		d.disk.Full, d.disk.Before = 0, nil
 		if isNew {
 			must.Get(0, replica.Join(d.disk.Mount(), d.tenure, sponsor.seen))
 		} else {

@@ -37,10 +37,11 @@ type device struct {
 
 	// seen is the log that it last reported as seen, or nil after losing it.
 	seen *circle.Log
-	// lostAt and killedAt are the ledger's clock when it last lost its disk or
-	// membership, and when it last stopped without a flush.
-	lostAt, killedAt int
-	stolen           *theft
+	// lostAt, joinedAt and killedAt are the ledger's clock when it last lost its disk,
+	// joined, and stopped without a flush.
+	lostAt, joinedAt, killedAt int
+	belongings                 []belonging
+	stolen                     *theft
 	// damagedAt is that clock when content was last erased or damaged on its disk.
 	damagedAt int
 	caching
@@ -146,7 +147,7 @@ func (p *process) look() {
 	p.checkShown()
 	p.checkAnswers()
 	p.checkFirstReads()
-	p.catchingUp = p.lostAt > 0 && p.replica.Status().State == replica.CatchingUp
+	p.catchingUp = p.indexedAt() > 0 && p.replica.Status().State == replica.CatchingUp
 }
 
 // stopped ends a process that gave up on its disk.

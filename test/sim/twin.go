@@ -26,7 +26,7 @@ type twinHeader struct {
 	empty, cut bool
 	// held has the devices that have had its content, each with the ledger's clock of that time.
 	held map[*device]int
-	// entered has the devices that have had it, each with its lostAt of that time.
+	// entered has the devices that have had it, each with its indexedAt of that time.
 	entered map[*device]int
 	// shownOver has what was left under an edit, in each device's history, as it first showed there.
 	shownOver map[*device]causal.Set
@@ -37,7 +37,7 @@ func (t twin) enter(d *device, v *folder.Version) {
 	if h.entered == nil {
 		h.entered, h.held, h.shownOver = map[*device]int{}, map[*device]int{}, map[*device]causal.Set{}
 	}
-	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.lostAt
+	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.indexedAt()
 	if v.Kind != folder.Stub || v.Strike {
 		h.content, h.file, h.cut = v.Content, v.File, v.Kind == folder.Cuts
 		h.empty = v.Role != folder.Edit && !v.Provisional || v.Kind != folder.File
@@ -73,7 +73,7 @@ func (t twin) within(dots causal.Set) twin {
 // reached reports whether d has had the version since it last lost its disk or its
 // membership, or has its envelope from before.
 func (h twinHeader) reached(d *device) (found bool) {
-	if lostAt, ok := h.entered[d]; ok && lostAt == d.lostAt {
+	if at, ok := h.entered[d]; ok && at == d.indexedAt() {
 		return true
 	}
 	must.Get(0, scan.Home(d.disk.Synced().Mount(), func(s scan.Envelope) { found = found || s.ID == h.ID }))
