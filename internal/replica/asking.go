@@ -87,10 +87,13 @@ func (s *Session) endIfSilenced() {
 	}
 }
 
+// awaitsClearance is false of an outsider's session, which carries only logs, so that no hold cuts it.
+func (s *Session) awaitsClearance() bool { return s.member && !s.cleared }
+
 // clearSessions lets new sessions carry file data, if they may.
 func (r *Replica) clearSessions() {
 	p, now := &r.peers, r.cfg.Now()
-	if !slices.ContainsFunc(p.sessions, func(s *Session) bool { return !s.cleared }) {
+	if !slices.ContainsFunc(p.sessions, (*Session).awaitsClearance) {
 		return
 	}
 	reach := contact.Reach{Members: len(r.book.Peers), Online: len(p.onlineIDs()), Flowing: p.anyFlow(), Unmanaged: r.log.Len() > 0 && r.log.Enrolment() == nil}
@@ -102,7 +105,7 @@ func (r *Replica) clearSessions() {
 		r.clock.WakeAt(at)
 	}
 	for _, s := range p.sessions {
-		if !s.cleared && (all || r.contact.Exempt(s.peer, now)) {
+		if s.awaitsClearance() && (all || r.contact.Exempt(s.peer, now)) {
 			s.cleared = true
 			s.sayHello()
 			s.startFlow()

@@ -82,8 +82,8 @@ func (p *peers) resetAll() {
 // dropOutsiders ends the sessions whose time is up.
 func (p *peers) dropOutsiders(passed func(time.Time) bool) {
 	for _, s := range slices.Clone(p.sessions) {
-		if !s.dropAt.IsZero() && passed(s.dropAt) {
-			s.reset()
+		if s.visit != nil && passed(s.visit.reviewAt) {
+			s.reviewVisit()
 		}
 	}
 }

@@ -14,9 +14,12 @@ import (
 const (
 	// MaxFrame bounds the frames of a session.
 	MaxFrame = protocol.MaxFrame
-	// outsiderTime is how long a session with no member at one end lasts: long
-	// enough to show a join, or to be shown a removal.
-	outsiderTime = 2 * time.Second
+	// A session with no member at one end lasts long enough to show a join, or to be shown a
+	// removal: until its link has been idle for outsiderTime. However busy it stays, it ends
+	// after outsiderFrames or outsiderLimit, which carry the largest log at 32 kbit/s.
+	outsiderTime   = 2 * time.Second
+	outsiderFrames = 16
+	outsiderLimit  = 10 * time.Minute
 	// maxOutsiders bounds such sessions.
 	maxOutsiders = 64
 )
@@ -28,6 +31,9 @@ type Link interface {
 	Wake(lane.Lane)
 	// Reset ends the connection. No byte still unsent may leave afterwards.
 	Reset()
+	// Busy reports whether an urgent frame is on its way in either direction, or was within
+	// the given time, beyond what an answer takes to come back.
+	Busy(within time.Duration) bool
 }
 
 // Session is the conversation with one peer over one connection. It exchanges
@@ -41,7 +47,7 @@ type Session struct {
 	closed  bool
 	cleared bool // the device has asked for a newer log since it was last out of contact
 	member  bool
-	dropAt  time.Time
+	visit   *visit // nil while both ends are members
 	heard   time.Time
 	levelAt time.Time // when the peer's summary was found equal to ours
 
@@ -58,6 +64,23 @@ type Session struct {
 	rebuttal [][]byte
 
 	flow *flow
+}
+
+// A visit is the part of a session in which one end is not a member.
+type visit struct {
+	began, reviewAt time.Time
+	got             uint32 // the urgent frames that came before it
+}
+
+// reviewVisit ends the session, unless its logs may still be crossing.
+func (s *Session) reviewVisit() {
+	v, now := s.visit, s.r.cfg.Now()
+	if now.Sub(v.began) >= outsiderLimit || s.got[lane.Urgent]-v.got > outsiderFrames || !s.link.Busy(outsiderTime) {
+		s.reset()
+		return
+	}
+	v.reviewAt = now.Add(outsiderTime / 8)
+	s.r.clock.WakeAt(v.reviewAt)
 }
 
 // unconfirmed tracks frames that may still be in a buffer on this machine.
@@ -141,10 +164,10 @@ func (s *Session) logChanged() {
 	r := s.r
 	s.member = r.book.Peer(s.peer) != nil
 	if s.member && !errors.Is(r.health.usable(), ErrRemoved) {
-		s.dropAt = time.Time{}
-	} else if s.dropAt.IsZero() {
-		s.dropAt = r.cfg.Now().Add(outsiderTime)
-		r.clock.WakeAt(s.dropAt)
+		s.visit = nil
+	} else if now := r.cfg.Now(); s.visit == nil {
+		s.visit = &visit{began: now, reviewAt: now.Add(outsiderTime), got: s.got[lane.Urgent]}
+		r.clock.WakeAt(s.visit.reviewAt)
 	}
 	s.sayHello()
 	s.startFlow()

@@ -60,6 +60,8 @@ type pipe struct {
 func (*pipe) Wake(lane.Lane) {}
 func (p *pipe) Reset()       { p.reset = true }
 
+func (*pipe) Busy(time.Duration) bool { return false }
+
 func newKey() ed25519.PrivateKey {
 	_, key, _ := ed25519.GenerateKey(nil)
 	return key

@@ -79,6 +79,8 @@ type pipe struct {
 func (*pipe) Wake(lane.Lane) {}
 func (p *pipe) Reset()       { p.reset = true }
 
+func (*pipe) Busy(time.Duration) bool { return false }
+
 func seedFrom(r io.Reader) []byte {
 	seed := make([]byte, 32)
 	must.Get(r.Read(seed))

@@ -58,6 +58,8 @@ func (p *process) dial(d *device) {
 }
 
 // Reset implements replica.Link. What is on the wire may still arrive.
+func (*end) Busy(time.Duration) bool { return false }
+
 func (e *end) Reset() {
 	if e.closed {
 		return

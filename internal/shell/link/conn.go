@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/lane"
@@ -60,6 +61,7 @@ type Conn struct {
 	bulkTurn chan struct{} // turn, for a bulk lane with a stream of its own
 	acked    chan struct{} // tells the bulk sender to look at its window again
 	tasks    sync.WaitGroup
+	hearing  atomic.Bool // part of an urgent frame has come
 
 	mu         sync.Mutex
 	session    Session
@@ -73,6 +75,7 @@ type Conn struct {
 	closeCause error
 	pulse      pulse
 	watch      stallWatch
+	talked     time.Time // when an urgent frame last came or left
 }
 
 func newConn(under carrier, joined bool, up, down *Limit) *Conn {
@@ -192,6 +195,16 @@ func (c *Conn) Unanswered(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(c.pulse.asked)
+}
+
+// Busy reports whether an urgent frame is on its way in either direction, or was within
+// the given time, beyond what an answer takes to come back.
+func (c *Conn) Busy(within time.Duration) bool {
+	within += 4 * c.RTT()
+	sending := c.carrier.progress() == moving
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return sending || c.hearing.Load() || c.send[lane.Urgent].active || time.Since(c.talked) < within
 }
 
 // Beat sends a heartbeat if one is due, and returns how long the peer has been

@@ -58,6 +58,9 @@ func (c *Conn) sendUrgentFrame(frame []byte) bool {
 		}
 		frame = frame[n:]
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.talked = time.Now()
 	return true
 }
 

@@ -118,7 +118,7 @@ func (m *Mesh) followAddresses() {
 		}
 	}
 	if m.beacon != nil {
-		m.beacon.Announce(m.port.inside())
+		m.beacon.Announce(m.port.everyNetwork())
 	}
 	m.gossip.tellAll()
 	m.rota.hurryAll()
@@ -128,7 +128,7 @@ func (m *Mesh) startBeacon() {
 	if !m.cfg.LAN || m.port.bound.Addr().IsLoopback() {
 		return
 	}
-	beacon, err := lan.Start(m.roster.log.ID(), m.roster.self, m.port.inside(), m.sighted)
+	beacon, err := lan.Start(m.roster.log.ID(), m.roster.self, m.port.everyNetwork(), m.sighted)
 	if err != nil {
 		m.cfg.Logger.Warn("LAN discovery is off", "err", err)
 	}

@@ -46,7 +46,10 @@ func (m *Mesh) Contact() (members []circle.DeviceID, silence time.Duration) {
 	now, silence := time.Now(), math.MaxInt64
 	for _, p := range m.roster.peers {
 		if p.online() {
-			members, silence = append(members, p.id), min(silence, p.session.check(now))
+			members = append(members, p.id)
+		}
+		if p.wanted && p.session != nil { // A handshake is a sign of life, a round trip before the greeting.
+			silence = min(silence, p.session.check(now))
 		}
 	}
 	return members, silence

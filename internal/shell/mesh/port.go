@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -95,6 +96,21 @@ func (o *port) inside() []string {
 	return slices.Clone(o.addrs)
 }
 
+// everyNetwork returns the addresses for LAN discovery, which tells each network only its own.
+func (o *port) everyNetwork() (addrs []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.everywhere() {
+		return slices.Clone(o.addrs)
+	}
+	for _, ip := range o.local {
+		if ip.IsGlobalUnicast() {
+			addrs = append(addrs, netip.AddrPortFrom(ip, o.bound.Port()).String())
+		}
+	}
+	return addrs
+}
+
 // told returns the addresses to tell members, which include the one outside a NAT.
 func (o *port) told() []string {
 	o.mu.Lock()
@@ -136,16 +152,24 @@ func (o *port) move(local []netip.Addr) (changed, lost bool) {
 	return true, lost
 }
 
-// localAddrs returns the machine's addresses, IPv4 first, or nil if it cannot tell.
+// localAddrs returns the machine's addresses, or nil if it cannot tell. IPv4 comes first. In each
+// family the first address of a network comes last, since a machine that has it has usually
+// made that network itself, for containers or virtual machines.
 func localAddrs() []netip.Addr {
 	nets, _ := net.InterfaceAddrs()
 	var ips []netip.Addr
+	rank := map[netip.Addr]int{}
 	for _, n := range nets {
 		if prefix, err := netip.ParsePrefix(n.String()); err == nil {
-			ips = append(ips, prefix.Addr().Unmap())
+			ip := prefix.Addr().Unmap()
+			if ips = append(ips, ip); prefix.Masked().Addr().Next() == prefix.Addr() {
+				rank[ip] = 1
+			}
 		}
 	}
-	slices.SortFunc(ips, netip.Addr.Compare)
+	slices.SortFunc(ips, func(a, b netip.Addr) int {
+		return cmp.Or(a.BitLen()-b.BitLen(), rank[a]-rank[b], a.Compare(b))
+	})
 	return ips
 }
 
