@@ -31,8 +31,8 @@ type Link interface {
 	Wake(lane.Lane)
 	// Reset ends the connection. No byte still unsent may leave afterwards.
 	Reset()
-	// Busy reports whether an urgent frame is on its way in either direction, or was within
-	// the given time, beyond what an answer takes to come back.
+	// Busy reports whether an urgent frame is leaving, or anything has come within the given
+	// time, beyond what an answer takes.
 	Busy(within time.Duration) bool
 }
 

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/lane"
@@ -61,7 +60,6 @@ type Conn struct {
 	bulkTurn chan struct{} // turn, for a bulk lane with a stream of its own
 	acked    chan struct{} // tells the bulk sender to look at its window again
 	tasks    sync.WaitGroup
-	hearing  atomic.Bool // part of an urgent frame has come
 
 	mu         sync.Mutex
 	session    Session
@@ -75,7 +73,6 @@ type Conn struct {
 	closeCause error
 	pulse      pulse
 	watch      stallWatch
-	talked     time.Time // when an urgent frame last came or left
 }
 
 func newConn(under carrier, joined bool, up, down *Limit) *Conn {
@@ -197,14 +194,15 @@ func (c *Conn) Unanswered(now time.Time) time.Duration {
 	return now.Sub(c.pulse.asked)
 }
 
-// Busy reports whether an urgent frame is on its way in either direction, or was within
-// the given time, beyond what an answer takes to come back.
+// Busy reports whether an urgent frame is leaving, or any packet has come within the given
+// time, beyond what an answer takes. A packet is dated as in Beat.
 func (c *Conn) Busy(within time.Duration) bool {
 	within += 4 * c.RTT()
-	sending := c.carrier.progress() == moving
+	sending, now := c.carrier.progress() == moving, time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return sending || c.hearing.Load() || c.send[lane.Urgent].active || time.Since(c.talked) < within
+	c.pulse.feel(now, c.carrier.arrivals())
+	return sending || c.send[lane.Urgent].active || now.Sub(c.pulse.heard) < within
 }
 
 // Beat sends a heartbeat if one is due, and returns how long the peer has been

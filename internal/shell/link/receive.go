@@ -66,9 +66,6 @@ func (c *Conn) receive(l lane.Lane, r io.Reader, note func([]byte) error) error 
 		if !c.joined && (h.lane() != l || h.width > 0) {
 			return fmt.Errorf("%w: a piece on the wrong stream", errMalformed)
 		}
-		if h.kind == kindUrgent {
-			c.hearing.Store(true)
-		}
 		whole, err := c.readPiece(r, h, &frames[h.kind])
 		if err != nil {
 			return err
@@ -139,8 +136,7 @@ func (c *Conn) takeUrgent(h header, frame *[]byte) error {
 	}
 	c.down.pay(c.ctx, lane.Urgent, h.size)
 	c.mu.Lock()
-	c.pulse.busy, c.talked = false, time.Now()
-	c.hearing.Store(frame == nil)
+	c.pulse.busy = false
 	c.mu.Unlock()
 	return nil
 }

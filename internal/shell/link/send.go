@@ -58,9 +58,6 @@ func (c *Conn) sendUrgentFrame(frame []byte) bool {
 		}
 		frame = frame[n:]
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.talked = time.Now()
 	return true
 }
 

@@ -94,7 +94,7 @@ func (m *Mesh) checkSessions(now time.Time) {
 		}
 		if silence >= deadAfter {
 			m.drop(p, errSilent)
-		} else if !p.wanted && now.Sub(s.began) >= strangerTime && !s.conn.Busy(tick) {
+		} else if !p.wanted && now.Sub(s.began) >= strangerTime && !s.conn.Busy(tick/2) {
 			s.conn.Close()
 		}
 	}

@@ -47,6 +47,9 @@ func (m *Mesh) takePong(pong link.Pong) {
 		m.reached()
 	}
 	for _, p := range m.roster.peers {
+		if p.needsDial() && slices.Contains(p.candidates(), addr) {
+			m.rota.notePong(pong.RTT, time.Now())
+		}
 		if s := p.session; s.direct() && s.doubted && s.dialled == addr {
 			if s.doubted = false; pong.RTT >= closeBy {
 				s.outdone = true

@@ -22,6 +22,9 @@ type rota struct {
 	// it pings there too: its members may all be off when the network comes back.
 	lastHub              string
 	hubPinged, hubPonged time.Time
+	// answered is when a member last answered a ping, and slowUntil is how long the pings
+	// between rounds rest because an answer came late.
+	answered, slowUntil time.Time
 }
 
 // A round is one try at every way to a peer.
@@ -184,6 +187,9 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 		!slices.ContainsFunc(p.candidates(), func(addr string) bool { _, ok := r.port.pingable(addr); return ok }) {
 		return time.Time{}
 	}
+	if now.Before(r.slowUntil) {
+		return r.slowUntil
+	}
 	// One beat serves all peers, so that they cost one wake-up.
 	beat := r.beat(now, pingPace, r.roster.self)
 	if p.pinged.Before(beat) {
@@ -193,7 +199,7 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 		r.hubPinged = now
 		r.port.ping(r.lastHub)
 	}
-	if now.Sub(r.wanted) >= hurryFor || now.Sub(p.missing) >= gapTime || !r.roster.alone() {
+	if now.Sub(r.wanted) >= hurryFor || now.Sub(p.missing) >= gapTime || !r.roster.alone() || now.Sub(r.answered) < handshakeLead {
 		return beat.Add(pingPace)
 	}
 	// Any member will do, so each has a beat of its own.
@@ -202,6 +208,14 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 		r.port.ping(p.best)
 	}
 	return beat.Add(hurriedPace)
+}
+
+// notePong keeps pings from filling a slow link. They look for a network that has come back,
+// so an answer ends the hurry. A late one shows a queue, which the handshakes need emptied.
+func (r *rota) notePong(rtt time.Duration, now time.Time) {
+	if r.answered = now; rtt >= 2*pingPace {
+		r.slowUntil = now.Add(eagerPace + rtt)
+	}
 }
 
 // beat returns the latest of a member's beats at some pace. The members take turns,
