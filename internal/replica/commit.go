@@ -177,7 +177,7 @@ func (c *committer) publish(tips []causal.Tip, group causal.Set, verdict verdict
 	c.mark(gained)
 	r.sender.confirmed(gained)
 	r.cache.soon()
-	r.moved.Add(1)
+	r.gauges.note(gained)
 	r.alarms[Reconcile].Nudge()
 }
 

@@ -97,6 +97,3 @@ func (r *Replica) Changed(t Topic) <-chan struct{} {
 	defer r.mu.Unlock()
 	return r.clock.Changed(t)
 }
-
-// Progress returns a number that moves whenever a transfer or a commit does.
-func (r *Replica) Progress() uint64 { return r.moved.Load() }

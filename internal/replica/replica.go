@@ -103,15 +103,16 @@ type Replica struct {
 	// gate is held to change the epoch, and to write wraps outside mu, so that
 	// none is made for a device whose eviction has been seen. It comes before mu.
 	gate sync.Mutex
-	// moved counts bytes and acknowledgements, for callers that time out.
+	// moved counts the steps of long work on this disk, which any wait may be behind. See Gauge.
 	moved          atomic.Uint64
 	sent, received atomic.Int64
 	leases         lease.Table
 	stride         tempo.Stride
 
-	mu   lock.Mutex
-	log  *circle.Log
-	book copies.Book
+	mu     lock.Mutex
+	gauges gauges
+	log    *circle.Log
+	book   copies.Book
 
 	health      health
 	clock       *clock.Clock[Topic]

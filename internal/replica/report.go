@@ -158,9 +158,9 @@ func (f *flow) takeNews(n *protocol.News) error {
 		}
 	}
 	f.outbox.acknowledge()
-	if len(n.Tips)+len(n.Gained)+len(n.Firm) > 0 { // A full peer answers each retry with no news.
-		r.moved.Add(1)
-	}
+	r.gauges.note(n.Gained)
+	r.gauges.note(n.Firm)
+	r.gauges.noteTips(n.Tips)
 	r.index.touch()
 	r.alarms[Reconcile].Nudge()
 	return nil

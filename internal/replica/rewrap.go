@@ -71,7 +71,9 @@ func (w *rewrapper) work() time.Time {
 		r.clock.Signal(Membership)
 	}
 	w.auditDue = w.auditDue || rewrite.Flawed
-	r.moved.Add(1)
+	if rewrite.Epochs {
+		r.moved.Add(1)
+	}
 	r.index.touch()
 	r.clock.Signal(Progress)
 	r.cfg.Wake(Rewrap)

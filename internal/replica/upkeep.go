@@ -42,7 +42,6 @@ func (s *upkeeper) finishBatch(b *store.Batch, err error) error {
 			r.cache.soon()
 		})
 	}
-	r.moved.Add(1)
 	return err
 }
 

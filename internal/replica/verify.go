@@ -45,7 +45,6 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 			r.wants.noteDamage()
 		}
 		report.Checked += checked
-		r.moved.Add(1)
 		return ctx.Err() == nil
 	})
 	r.rewrapper.busy.Lock()

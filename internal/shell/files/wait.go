@@ -16,7 +16,7 @@ var ErrStalled = errors.New("timed out waiting for other devices")
 
 // Wait returns once all of a change has reached level, with the devices that
 // hold all of it. If idle is not zero, it gives up with ErrStalled after that
-// long without progress, but never before the change is on this disk. What is
+// long without progress (see replica.Gauge), but never before the change is on this disk. What is
 // ignored is only waited for until it is saved, and has no holders.
 func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
 	return waitForAll(ctx, f.shared.r, res, level, idle)
@@ -69,7 +69,7 @@ func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, 
 		return r.Wait(ctx, receipt, level)
 	}
 	const checks = 8
-	progress := r.Progress()
+	var gauge *replica.Gauge // Most waits end before they need one.
 	for still := 0; still < checks; still++ {
 		slice, cancel := context.WithTimeout(ctx, idle/checks)
 		holders, err := r.Wait(slice, receipt, level)
@@ -77,8 +77,12 @@ func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, 
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return holders, err
 		}
-		if now := r.Progress(); now != progress {
-			progress, still = now, -1
+		if gauge == nil {
+			gauge = r.Gauge()
+			defer gauge.Close()
+		}
+		if gauge.Moved() {
+			still = -1
 		}
 	}
 	return nil, ErrStalled

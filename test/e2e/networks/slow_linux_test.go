@@ -57,6 +57,28 @@ func TestANewcomerOnASlowLinkBringsAnEviction(t *testing.T) {
 	}
 }
 
+func TestALaptopOnASlowLinkHearsOfAnEviction(t *testing.T) {
+	t.Parallel()
+	w := proctest.NewIsolated(t)
+	d := w.Circle("a", "lost", "c", "d", "e", "f", "g")
+	laptop, cable := cabled(t, w, "laptop")
+	laptop.Join(d[0])
+	laptop.Up()
+	w.Settle(append(d, laptop)...)
+	laptop.Stop()
+	d[1].Stop()
+	d[0].Run("evict", "lost", "--yes")
+
+	cable.Reshape(wan.Shape{Mbit: 0.064, RTT: 120 * time.Millisecond, Buffer: 2 * time.Second})
+	began := time.Now()
+	laptop.Up()
+	laptop.Save("note", proctest.Random(2000))
+	laptop.Await("hears of the eviction", func(s api.Status) bool { return !slices.Contains(s.Members, d[1].ID) })
+	if took := time.Since(began); took > time.Minute {
+		t.Errorf("it took %v", took)
+	}
+}
+
 func TestMembersSyncOverARoundTripOfSeconds(t *testing.T) {
 	t.Parallel()
 	w := proctest.NewIsolated(t)

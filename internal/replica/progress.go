@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// A Gauge tells a wait whether what it waits for is moving. That is any version that was here
+// when it was made, or on a member when that was first in touch, and any chunk that travels
+// by itself, since those name no version. Later saves are no progress: a program that keeps
+// writing would otherwise keep every wait alive.
+type Gauge struct {
+	r     *Replica
+	ahead causal.Set
+	met   []circle.DeviceID
+	moved bool
+	steps uint64 // Replica.moved, when it was last looked at
+}
+
+// gauges are those that are open. The replica's lock guards them.
+type gauges []*Gauge
+
+// Gauge returns a new one, which the caller closes.
+func (r *Replica) Gauge() *Gauge {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g := &Gauge{r: r, ahead: r.archive.log.Frontier.Dots(), moved: true}
+	g.meet()
+	r.gauges = append(r.gauges, g)
+	return g
+}
+
+// Moved reports whether there has been progress since the last call. The first says yes.
+func (g *Gauge) Moved() bool {
+	g.r.mu.Lock()
+	defer g.r.mu.Unlock()
+	g.meet()
+	steps := g.r.moved.Load()
+	moved := g.moved || steps != g.steps
+	g.moved, g.steps = false, steps
+	return moved
+}
+
+// meet takes in what each member held at first. A member's first report is progress too.
+func (g *Gauge) meet() {
+	for f := range g.r.peers.flows() {
+		if f.reported() && !slices.Contains(g.met, f.session.peer) {
+			g.met, g.ahead, g.moved = append(g.met, f.session.peer), g.ahead.Union(f.report.Headers), true
+		}
+	}
+}
+
+// Close ends the Gauge.
+func (g *Gauge) Close() {
+	g.r.mu.Do(func() { g.r.gauges = slices.DeleteFunc(g.r.gauges, func(other *Gauge) bool { return other == g }) })
+}
+
+// note is called when versions have been sent, received, stored or confirmed.
+func (all gauges) note(dots causal.Set) {
+	for _, g := range all {
+		g.moved = g.moved || len(dots.Intersect(g.ahead)) > 0
+	}
+}
+
+// noteTips is note for headers that a member has confirmed.
+func (all gauges) noteTips(tips []causal.Tip) {
+	for _, g := range all {
+		g.moved = g.moved || slices.ContainsFunc(tips, func(t causal.Tip) bool { return g.ahead.Has(causal.Dot{Chain: t.Chain, Seq: t.Seq}) })
+	}
+}
+
+// noteAny is called for work that every wait may be behind.
+func (all gauges) noteAny() {
+	for _, g := range all {
+		g.moved = true
+	}
+}
+
+// noteSent is note for a frame that has been built.
+func (all gauges) noteSent(parcels []parcel) {
+	if len(all) == 0 {
+		return
+	}
+	var dots causal.Set
+	for i := range parcels {
+		if parcels[i].version == nil {
+			all.noteAny()
+			return
+		}
+		dots.Add(parcels[i].version.Dot)
+	}
+	all.note(dots)
+}
+
+// noteReceived is note for a frame that has come. stored says that it brought chunks, which were kept.
+func (all gauges) noteReceived(versions []*arrival, stored bool) {
+	if len(all) == 0 {
+		return
+	} else if stored && len(versions) == 0 {
+		all.noteAny()
+	}
+	var dots causal.Set
+	for _, v := range versions {
+		dots.Add(v.Header.Dot)
+	}
+	all.note(dots)
+}
