@@ -107,6 +107,7 @@ func (c company) untilAlone(ctx context.Context) error {
 			connected = time.Now()
 		case len(c.device.Log().Members()) == 1:
 			return errOnlyMember
+		case c.device.Replica().ExpectsMember():
 		case time.Since(connected) > dialGrace:
 			return errUnreachable
 		}
@@ -149,6 +150,9 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 	done, err := s.company.await(ctx, Change{}, wait, s.files.Sync)
 	if done.Ignored = s.device.Status().Ignored; err == nil {
 		err = s.mount.Settle(ctx)
+	}
+	if err == nil && wait.Level != Saved {
+		err = s.device.Replica().Unfitting()
 	}
 	return done, err
 }
