@@ -52,14 +52,16 @@ func (c *catchUp) load(dir string) (err error) {
 	if c.Filled, err = isFilled(c.r.cfg.Disk, dir); err == nil && !c.Filled {
 		c.joined, err = exists(c.r.cfg.Disk, joinedName(dir))
 	}
-	c.filledOnDisk, c.mark.r = c.Filled, c.r
+	c.filledOnDisk = c.Filled
+	c.mark.r = c.r
 	return cmp.Or(err, c.mark.load())
 }
 
 // doubtStore is called after the replay. A store that has lost headers is not filled, whatever
 // its file says. A home of an earlier release has no watermark, and shows that only if it is emptied.
 func (c *catchUp) doubtStore(emptied bool) {
-	if c.emptied = emptied && len(c.r.book.Peers) > 0; !c.alone() && c.fallenBehind() {
+	dirs, _ := store.IndexDirs(c.r.cfg.Disk) // The packs may be an earlier tenure's, or those of format 1.
+	if c.emptied = emptied && len(dirs) == 1 && len(c.r.book.Peers) > 0; !c.alone() && c.fallenBehind() {
 		c.Filled = false
 	}
 }

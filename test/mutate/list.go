@@ -18,7 +18,7 @@ func All() []Mutation {
 		{"trust-the-cache", sim.Durable, "vouches for what a killed run left unsynced", []Edit{
 			{"storage/store/files.go", "if !flush {", "if true {"}}},
 		{"trust-failed-pages", sim.Durable, "believes the cache after a run was killed in a failing fsync", []Edit{
-			{"storage/store/files.go", "handle.DropCache()", "_ = handle"}}},
+			{"storage/store/files.go", "\thandle.DropCache()", "_ = handle"}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
 			{"replica/receipt.go", "\treturn len(ids) > 1\n", "return len(ids) > 0\n"}}},
 		{"sync-waits-for-nothing", sim.Durable, "returns from sync without a second copy", []Edit{

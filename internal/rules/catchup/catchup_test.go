@@ -25,7 +25,8 @@ func TestHowLongMembersAreAwaited(t *testing.T) {
 		"only a hub could help":      {Reach{Absent: one, HasLog: true, Enrolled: true, Settled: true}, 0, hubPatience},
 		"a far hub may know of it":   {Reach{Absent: one, Online: 1, HasLog: true, Enrolled: true}, 0, hubPatience},
 		"a hub may introduce it":     {Reach{Absent: one, Online: 1, HasLog: true, Settled: true}, time.Second, time.Second + dialTime},
-		"the hub says it is offline": {Reach{Absent: one, Online: 1, HasLog: true, Listed: []circle.DeviceID{{2}}}, time.Second, time.Second + dialTime},
+		"the hub says it is offline": {Reach{Absent: one, Online: 1, HasLog: true, Listed: []circle.DeviceID{{2}}}, time.Millisecond, nearTime},
+		"the hub lists nobody":       {Reach{Absent: one, HasLog: true, Listed: []circle.DeviceID{}}, time.Second, time.Second + dialTime},
 		"the hub lists it":           {Reach{Absent: one, HasLog: true, Listed: one}, time.Second, time.Second + listedTime},
 	} {
 		s := Begin(began, true)

@@ -31,6 +31,8 @@ const (
 	// over its pause before it dials a device that a hub has introduced.
 	callTime    = 3500 * time.Millisecond
 	hubCallTime = 1500 * time.Millisecond
+	// nearTime is ample for a handshake on a LAN.
+	nearTime = 80 * time.Millisecond
 	// LateContact is how long after the start a member that is first reached still makes the
 	// device catch up as if it had been reached in time.
 	LateContact = 15 * time.Second
@@ -112,13 +114,16 @@ type Reach struct {
 	HasLog, Enrolled bool
 	// Settled says that every dial of some round has connected or failed.
 	Settled bool
-	// Listed has the members that a hub has said are online.
+	// Listed has the members that a hub has said are online. It is nil until one has.
 	Listed []circle.DeviceID
 }
 
 // DialsUntil returns how long another member may yet be met, or zero if none will be.
 func (s *Start) DialsUntil(r Reach) (until time.Time) {
+	listed := func(id circle.DeviceID) bool { return slices.Contains(r.Listed, id) }
 	switch all := len(r.Absent) == 0; {
+	case !all && r.Online > 0 && r.Listed != nil && !slices.ContainsFunc(r.Absent, listed):
+		until = s.at.Add(nearTime) // Only one that is close by, and has no hub, is left.
 	case !s.hubAt.IsZero():
 		if !all { // A hub introduces members that no earlier dial could have found.
 			until = s.hubAt.Add(dialTime)
@@ -130,7 +135,7 @@ func (s *Start) DialsUntil(r Reach) (until time.Time) {
 		until = s.at.Add(dialTime)
 	}
 	for _, id := range r.Absent {
-		if until = clock.Latest(until, s.shaking[id]); !s.hubAt.IsZero() && slices.Contains(r.Listed, id) {
+		if until = clock.Latest(until, s.shaking[id]); !s.hubAt.IsZero() && listed(id) {
 			until = clock.Latest(until, s.hubAt.Add(listedTime))
 		}
 	}

@@ -60,6 +60,7 @@ func (m *Mesh) takePong(pong link.Pong) {
 				m.reached()
 			}
 			if m.rota.calling(p, time.Now()) {
+				p.dialler.answered(pong.RTT)
 				p.dialler.yield(p.dials)
 			} else {
 				p.dialler.follow(p.dials, pong)
