@@ -84,7 +84,7 @@ func (t *records) lastDeleted(g group, name string) []*Version {
 	if len(past) == 0 {
 		return nil
 	}
-	last := t.newest(past)
+	last := t.lastGone(past)
 	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) {
 		return nil
 	}

@@ -173,11 +173,6 @@ func (w View) PastUnder(path string) (dots causal.Set, err error) {
 	if history == nil && n.ever() == nil {
 		return nil, syscall.ENOENT
 	}
-	for _, r := range history {
-		if w.t.Past.Has(r.Dot) {
-			dots.Add(r.Dot)
-		}
-	}
 	for _, d := range n.in {
 		for k := range w.t.rows.Scan(key(historyRows, d.id[:], n.name, "\x00"), "") {
 			dots.Add(lastDot(k))
@@ -194,24 +189,26 @@ func (w View) PastUnder(path string) (dots causal.Set, err error) {
 			work = append(work, slices.Concat(slices.Collect(maps.Values(children))...)...)
 		}
 	}
-	if top != nil {
-		dots.AddAll(w.filedElsewhere(w.t.Past.Minus(dots), top))
+	among := w.t.Past
+	if top == nil { // The rest is among the past of the files that have had the name.
+		var listed causal.Set
+		for _, r := range history {
+			if r.Version != nil {
+				listed.Add(r.Dot)
+			}
+		}
+		among = among.Intersect(listed)
 	}
-	return dots, nil
+	return dots.Union(w.filedElsewhere(among.Minus(dots), func(l Link) bool { return n.is(l) || w.t.isUnder(l, top) })), nil
 }
 
-// filedElsewhere returns those of some past versions that had a name under top, or whose file is
-// there now, or was when it was deleted. It pauses for a Job.
-func (w View) filedElsewhere(among causal.Set, top group) (dots causal.Set) {
-	under := func(l Link) bool { return w.t.isUnder(l, top) }
-	deletedThere := func(v *Version) bool {
-		return v.by.Deleted && (under(v.at) || v.everLinked() && slices.ContainsFunc(v.Names(), under))
-	}
+// filedElsewhere returns those of some past versions that had one of some names, or whose file has
+// one now, or had as it went. It pauses for a Job.
+func (w View) filedElsewhere(among causal.Set, under func(Link) bool) (dots causal.Set) {
 	there := map[FileID]bool{}
 	for v := range w.t.Each(slices.Clone(among)) {
 		if _, known := there[v.File]; !known && v.Kind.hasBody() {
-			now := w.t.NamesOf(v.File)
-			there[v.File] = slices.ContainsFunc(now, under) || now == nil && slices.ContainsFunc(w.t.pastOf(v.object()), deletedThere)
+			there[v.File] = w.t.lastUnder(v.File, under)
 		}
 		if v.Kind.hasBody() && (there[v.File] || slices.ContainsFunc(v.Names(), under)) {
 			dots.Add(v.Dot)

@@ -11,8 +11,8 @@ import (
 	"lockbox/internal/rules/circle"
 )
 
-// Origin says which earlier version a version repeats, as a restore does. Undo
-// holds that version's author to account for it.
+// Origin says which earlier version a version repeats, as an undo's does. Undo
+// holds that version's author to account for it, unless Author is zero: see debtor.
 //
 // A version whose Origin has a Place is a carrier: it brings in a version from
 // before this log began, in format 1 or in another tenure. Users see a carrier
@@ -105,12 +105,30 @@ func (v *Version) Byline() (VersionID, circle.DeviceID, int64) {
 	return v.ID, v.Author, v.Time
 }
 
+// adopt has the writer of m answer for it, as a user who restores a file does.
+func (m *Meta) adopt() {
+	if o := m.extra().Origin; o != nil {
+		m.SetOrigin(&Origin{ID: o.ID, Stand: o.Stand})
+	}
+}
+
+// debtor returns m's Origin if that one's author answers for m. A restore has no such Origin,
+// though release 0.2.0 gives a restored file one that has neither a Stand nor a Place.
+func (m *Meta) debtor() *Origin {
+	o := m.extra().Origin
+	if o == nil || o.Author == (circle.DeviceID{}) || m.Role == Edit && m.Kind.hasBody() && o.Stand == nil && o.Place.N == 0 {
+		return nil
+	}
+	return o
+}
+
 // asOrigin returns the Origin of a version that repeats v.
 func (v *Version) asOrigin() *Origin {
-	if o := v.extra().Origin; o != nil {
+	if o := v.debtor(); o != nil {
 		return &Origin{ID: o.ID, Author: o.Author, Time: o.Time}
 	}
-	return &Origin{ID: v.ID, Author: v.Author, Time: v.Time}
+	_, id := v.standsAt()
+	return &Origin{ID: id, Author: v.Author, Time: v.Time}
 }
 
 // inPlace is asOrigin for a version that also takes v's place in any conflict.

@@ -37,7 +37,8 @@ type Plan struct {
 	parted  []part               // sides of conflicts that the drafts take from their files
 	reach   func(*Version) Reach // see Bound
 	missed  func(Undone)
-	own     causal.Set // see Resume
+	own     causal.Set   // see Resume
+	standIn func(*Entry) // see Showing
 }
 
 // Plan starts a change. rand names new files and directories, and now is the
@@ -119,8 +120,6 @@ type Write struct {
 	// UnlessSame makes no version if that content and modification time, and
 	// the other attributes given, are there already.
 	UnlessSame bool
-
-	origin *Origin
 }
 
 func (w *Write) repeats(m *Meta) bool {
@@ -155,7 +154,11 @@ func (p *Plan) Put(path string, w Write) error {
 	case again:
 		p.Subject = earlier
 	default:
-		if err := p.draftEdit(&n, n.replacedBy(w.Base), w.Base); err != nil {
+		old := n.replacedBy(w.Base)
+		if p.unseen(old) {
+			old = file{}
+		}
+		if err := p.draftEdit(&n, old, w.Base); err != nil {
 			return err
 		}
 	}
@@ -166,7 +169,7 @@ func (p *Plan) Put(path string, w Write) error {
 		d.Kind, d.Mode = File, defaultFileMode
 	}
 	d.Content, d.Key, d.MTime = w.Content, w.Key, p.now
-	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, w.origin })
+	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, nil })
 	w.apply(&d.Meta)
 	if p.written == nil {
 		p.written = map[Link]int{}

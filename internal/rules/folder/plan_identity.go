@@ -26,6 +26,9 @@ const (
 type vacancy struct {
 	bodies []*Version
 	at     int64
+	// to is the backup's name, and moves the file's count once it had that.
+	to    Link
+	moves uint32
 }
 
 // IsBackupOf reports whether a file that is moved to name is being set aside by an
@@ -40,7 +43,7 @@ func IsBackupOf(name, old Link) bool {
 	return strings.HasSuffix(name.Name, "~") || found && marked && name.Parent == old.Parent
 }
 
-func (p *Plan) noteVacancy(from *part, to Link) {
+func (p *Plan) noteVacancy(from *part, to Link, moves uint32) {
 	t := p.t
 	if !IsBackupOf(to, from.at) {
 		return
@@ -51,7 +54,7 @@ func (p *Plan) noteVacancy(from *part, to Link) {
 	if t.vacated == nil || len(t.vacated) >= 4*maxVacancies {
 		t.vacated = map[Link]vacancy{}
 	}
-	t.vacated[from.at] = vacancy{from.bodies, p.now}
+	t.vacated[from.at] = vacancy{from.bodies, p.now, to, moves}
 }
 
 // identify gives m an id, and n as its only name. It adds to victims what m then
@@ -69,12 +72,16 @@ func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err
 	if !ok || n.isFile() {
 		return victims, nil
 	}
-	backup, face := moved.describe(left[0])
+	backup, _ := moved.describe(left[0])
+	source := left[0]
+	if shown, earlier := p.shownFor(file{parts: []part{{meta: backup, face: source, at: backup.link()}}}); earlier {
+		// The editor has set aside the version that stands in, and the unseen one stays.
+		source, backup.Content, backup.MTime, left = shown.Version, shown.Content, shown.MTime, nil
+	}
 	m.Moves, m.Touches = backup.Moves+oneMove, backup.Touches+1
 	m.File, backup.File = backup.File, m.File
-	backup.SetOrigin(face.asOrigin())
 	i := p.draft(&backup, nil)
-	p.Drafts[i].Needs = []causal.Dot{left[0].Dot} // It is no safer than its source.
+	p.Drafts[i].Needs = []causal.Dot{source.Dot} // It is no safer than its source.
 	return slices.Concat(victims, left, moved.tweaks), nil
 }
 
@@ -95,7 +102,7 @@ func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
 	})
 	d := v.bodies[0].Dot
 	stillHeld := p.t.Shown.Has(d) || p.t.Past.Has(d) && !slices.Contains(p.t.Get(d).by.Authors, m.moved.Author)
-	return v.bodies, m, len(m.names) == 1 && m.names[0] != at && m.moved.Role == Move && !editedHere && stillHeld
+	return v.bodies, m, len(m.names) == 1 && m.names[0] == v.to && m.moved.Moves == v.moves && m.moved.Role == Move && !editedHere && stillHeld
 }
 
 // The sides of a conflict share an id, so a move or a touch would speak for them all. The

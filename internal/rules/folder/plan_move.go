@@ -56,6 +56,9 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 	if dst.isFile() && dst.file.parts[0].meta.File == from.meta.File && !src.file.copy && !dst.file.copy {
 		return nil // two names of one file
 	}
+	if p.spares(old) {
+		old = file{}
+	}
 	p.keepParent(src)
 	var victims []*Version
 	for i := range src.file.parts[1:] {
@@ -79,8 +82,12 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 	}
 	// The bytes become a version of the target, as in a save by rename.
 	if linked {
+		first := len(p.Drafts)
 		for i := range old.parts {
 			victims = append(victims, p.unlink(&old.parts[i])...)
+		}
+		if len(from.otherNames()) == 0 || !slices.ContainsFunc(old.parts, func(f part) bool { return f.meta.File == from.meta.File }) {
+			defer p.putLast(first, len(p.Drafts))
 		}
 		old, dst.file = file{}, file{}
 	}
@@ -101,7 +108,7 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 
 // move gives a file another name, in place of old.
 func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
-	m := from.meta
+	m, first := from.meta, len(p.Drafts)
 	for i := range old.parts {
 		if f := &old.parts[i]; f.meta.File == m.File { // Another of its names shows as a copy.
 			f.relink(&m, f.otherNames())
@@ -109,10 +116,19 @@ func (p *Plan) move(from *part, dst *node, old file, victims []*Version) {
 			victims = append(victims, p.unlink(f)...)
 		}
 	}
+	defer p.putLast(first, len(p.Drafts))
 	from.rename(&m, dst.link())
 	victims = dst.claim(&m, victims)
 	p.Subject, p.Replaced = p.tweak(m, Move, from.bodies, append(victims, from.tweaks...), dst.link()), append(p.Replaced, from.id())
-	p.noteVacancy(from, dst.link())
+	p.noteVacancy(from, dst.link(), m.Moves)
+}
+
+// putLast moves some drafts behind the subject. They take a name from a linked file, and others must
+// go on showing that file there until the bytes have come that are to have the name.
+func (p *Plan) putLast(from, to int) {
+	if p.Subject >= to {
+		p.Drafts, p.Subject = slices.Concat(p.Drafts[:from], p.Drafts[to:], p.Drafts[from:to]), p.Subject-(to-from)
+	}
 }
 
 // unlink takes from a file the name by which it was found. If that is its last,
@@ -200,7 +216,9 @@ func (p *Plan) renameDir(src, dst *node) error {
 	if err := p.holdName(src, nil); err != nil {
 		return err
 	}
-	p.deleteDir(dst.sub)
+	if err := p.deleteDir(dst.sub); err != nil {
+		return err
+	}
 	for _, d := range src.sub {
 		// Moving d may open a cycle, and the directory that was put in the root to break
 		// that cycle would then move as well.

@@ -33,15 +33,25 @@ func (w View) DroppedNames(path string) (names []DroppedName, err error) {
 		return nil, err
 	}
 	top := slices.Clone(n.ever())
-	wanted := func(l Link) bool {
-		return t.isUnder(l, top) || l.Name == n.name && slices.ContainsFunc(n.in, func(d *dir) bool { return d.id == l.Parent })
-	}
+	wanted := func(l Link) bool { return t.isUnder(l, top) || n.is(l) }
 	var moves causal.Set
 	if past := t.pastAt(n.in, n.name); top != nil || past == nil {
 		moves = t.Shown.Minus(t.Files).Union(t.Past)
-	} else if last := t.newest(past); !last.by.Deleted {
-		for _, v := range slices.Concat(t.headsOf(last.File), t.pastOf(last.object())) {
-			moves.Add(v.Dot)
+	} else {
+		last := t.lastGone(past)
+		var files []FileID
+		if !last.by.Deleted {
+			files = append(files, last.File)
+		}
+		for _, link := range t.droppedAt(n.in, n.name) { // Deleting a link files no version under its name.
+			if link.by.order > last.by.order && !slices.Contains(files, link.File) {
+				files = append(files, link.File)
+			}
+		}
+		for _, id := range files {
+			for _, v := range slices.Concat(t.headsOf(id), t.pastOf(object{id: id})) {
+				moves.Add(v.Dot)
+			}
 		}
 	}
 	for v := range t.Each(moves) {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 
@@ -20,10 +21,13 @@ func (p *Plan) Remove(path string, recursive bool) error {
 		return syscall.ENOTEMPTY
 	}
 	p.keepParent(&n)
+	if p.spares(n.file) {
+		return p.holdName(&n, nil)
+	}
 	var victims, going []*Version
 	for i := range n.file.parts {
-		if f := &n.file.parts[i]; len(f.otherNames()) > 0 && p.leads(f) {
-			p.separate(f) // It lives on under those, and keeps its id.
+		if f := &n.file.parts[i]; p.leads(f) && (!n.file.copy || len(f.otherNames()) > 0) {
+			p.separate(f) // It may live on under another name, here or elsewhere, and keeps its id.
 		}
 		victims, going = append(victims, p.unlink(&n.file.parts[i])...), append(going, n.file.parts[i].bodies...)
 	}
@@ -31,9 +35,8 @@ func (p *Plan) Remove(path string, recursive bool) error {
 		return err
 	}
 	p.strike(victims)
-	p.deleteDir(n.sub)
-	p.keepRest()
-	return nil
+	defer p.keepRest()
+	return p.deleteDir(n.sub)
 }
 
 // keepRest is called after drafting the removal of some sides of conflicts.
@@ -103,7 +106,7 @@ type linkedFile struct {
 }
 
 // deleteDir deletes all that is under g, children first.
-func (p *Plan) deleteDir(g group) {
+func (p *Plan) deleteDir(g group) (err error) {
 	linked := map[FileID]*linkedFile{}
 	var met []*linkedFile
 	var walk func(group)
@@ -119,6 +122,10 @@ func (p *Plan) deleteDir(g group) {
 			s := p.t.slot(g, name)
 			p.strike(s.holds)
 			for _, f := range s.files {
+				if p.spares(f) {
+					err = cmp.Or(err, p.holdName(&node{in: g, name: name, slot: s}, nil))
+					continue
+				}
 				for _, part := range f.parts {
 					id := part.meta.File
 					if len(part.meta.extra().Links) == 0 {
@@ -142,27 +149,35 @@ func (p *Plan) deleteDir(g group) {
 	walk(g)
 	for _, f := range met {
 		p.pause()
-		p.unlinkAll(f)
+		err = cmp.Or(err, p.unlinkAll(f))
 	}
 	for _, v := range dirs {
 		p.pause()
 		p.strike(heads{v})
 	}
+	return err
 }
 
-func (p *Plan) unlinkAll(f *linkedFile) {
+func (p *Plan) unlinkAll(f *linkedFile) (err error) {
 	h := p.t.headsOf(f.seen[0].File)
 	if bodies := h.bodies(); bodies == nil || !bodies[0].Kind.hasBody() {
-		return
+		return nil
 	}
-	now := &new(slot).addParts(nil, h, f.names[0])[0]
+	parts := new(slot).addParts(nil, h, f.names[0])
+	now := &parts[0]
 	m := now.meta
-	if left := slices.DeleteFunc(m.Names(), func(l Link) bool { return slices.Contains(f.names, l) }); len(left) == 0 {
-		p.strike(f.seen)
-	} else {
+	switch left := slices.DeleteFunc(m.Names(), func(l Link) bool { return slices.Contains(f.names, l) }); {
+	case len(left) > 0:
 		now.relink(&m, left)
 		p.tweak(m, Move, now.bodies, now.tweaks)
+	case slices.ContainsFunc(parts, func(side part) bool { return p.unseen(file{parts: []part{side}}) }):
+		for _, l := range m.Names() {
+			err = cmp.Or(err, p.holdName(new(p.t.child(p.t.group(p.t.dir(l.Parent)), l.Name)), nil))
+		}
+	default:
+		p.strike(f.seen)
 	}
+	return err
 }
 
 // holdName keeps n's name empty when the given versions leave it. Otherwise a

@@ -1,13 +1,15 @@
 package folder
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"syscall"
 )
 
-// Restore writes an earlier version of path as a new one. With no id it takes
-// the newest that differs from what is there, and for a directory it brings
-// back everything deleted under it, pausing for a Job.
+// Restore writes an earlier version of path as a new one, which is this device's own save. With
+// no id it takes the version before, or what was deleted last. For a directory it brings back
+// everything deleted under it, pausing for a Job. A path that ends in a slash means a directory.
 func (p *Plan) Restore(path, id string) error {
 	if id != "" {
 		e, err := p.Version(path, id)
@@ -20,44 +22,30 @@ func (p *Plan) Restore(path, id string) error {
 	if err != nil {
 		return err
 	}
+	dirOnly := strings.HasSuffix(path, "/")
+	if _, err := p.Lookup(path); errors.Is(err, syscall.ENOTDIR) || dirOnly && n.isFile() {
+		return syscall.ENOTDIR
+	}
 	history := slices.DeleteFunc(p.t.history(&n), func(r Revision) bool { return r.Kind == Deleted })
-	if n.sub != nil || !n.isFile() && n.ever() != nil && (len(history) == 0 || history[0].IsDir()) {
-		if top := n.ever(); !p.undelete(top, top) {
+	last := slices.IndexFunc(history, func(r Revision) bool { return !r.Current })
+	switch top := n.ever(); {
+	case n.sub != nil || !n.isFile() && top != nil && (dirOnly || last < 0 || history[last].IsDir()):
+		if !p.undelete(top, top) {
 			return ErrNoEarlier
 		}
 		return nil
-	}
-	// A save that was replaced before it was sent may be nowhere, so those that are held come first.
-	unheld := func(r Revision) int {
-		return btoi(p.t.hooks.Held != nil && r.Content.Stored() && !p.t.hooks.Held(r.Dot))
-	}
-	slices.SortStableFunc(history, func(a, b Revision) int { return unheld(a) - unheld(b) })
-	for _, r := range history {
-		if r.Kind.hasBody() && !r.Current && (!n.isFile() || r.body() != n.file.parts[0].meta.body()) {
-			return p.putBack(path, &r.Entry)
-		}
-	}
-	if len(history) == 0 {
+	case dirOnly || len(history) == 0:
 		return syscall.ENOENT
+	}
+	if earlier := p.earlier(&n, history); len(earlier) > 0 {
+		return p.putBack(path, &earlier[0].Entry)
 	}
 	return ErrNoEarlier
 }
 
 func (p *Plan) putBack(path string, e *Entry) error {
 	attrs := Attrs{Mode: &e.Mode, MTime: &e.MTime, Xattrs: orEmpty(e.Xattrs())}
-	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs, origin: p.t.writer(e.Version).asOrigin()})
-}
-
-// writer returns v, or if v has changed nothing but names or the time, the edit that it
-// repeats. Whoever only renamed a file does not answer for its bytes.
-func (t *records) writer(v *Version) *Version {
-	for _, d := range v.Needs {
-		if edit := t.Get(d); v.Role != Edit && edit != nil && edit.Role == Edit && edit.File == v.File && edit.Content == v.Content && edit.body() == v.body() &&
-			(Attrs{Mode: &edit.Mode, Xattrs: orEmpty(edit.Xattrs())}).Describe(&v.Meta) {
-			return edit
-		}
-	}
-	return v
+	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs})
 }
 
 // undelete reports whether anything in g, which is top or under it, was there to bring back.
@@ -100,6 +88,7 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 		// Naming what is deleted already would cost every device that ever hears of it a lookup.
 		for i := first; i < len(p.Drafts); i++ {
 			p.Drafts[i].Replaces, p.Drafts[i].Cuts, p.Drafts[i].gists = nil, nil, nil
+			p.Drafts[i].adopt()
 		}
 		return true
 	}
@@ -116,6 +105,7 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 			m.setRank(rank - 1)
 		}
 		m.SetOrigin(s.inPlace())
+		m.adopt()
 		p.draft(&m, victims)
 	}
 	return true

@@ -35,7 +35,7 @@ func (s *suspect) dated(time, came int64) bool {
 
 // wrote reports whether v is one of the changes, or repeats one.
 func (s *suspect) wrote(v *Version) bool {
-	if o := v.extra().Origin; o != nil && o.Author == s.device && o.Time >= s.since {
+	if o := v.debtor(); o != nil && o.Author == s.device && o.Time >= s.since {
 		return true
 	} else if v.Repeats.Names(s.device) && v.Repeats.Time >= s.since && v.carried() == nil {
 		return true

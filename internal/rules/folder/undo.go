@@ -45,9 +45,19 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 			needless = append(needless, u.rewind(t.dirs[o.id].heads, t.pastOf(o))...)
 		}
 	}
+	// Nothing is struck until all is back. A later step, or a second run after a crash, would take
+	// the strike of a side that the device set apart for another's deletion of the original.
+	var made causal.Set
 	for _, o := range files {
 		p.pause()
-		p.strike(u.rewind(t.headsOf(o.id), t.pastOf(o)))
+		for _, v := range u.rewind(t.headsOf(o.id), t.pastOf(o)) {
+			made.Add(v.Dot)
+		}
+	}
+	for v := range t.Each(made) {
+		if p.pause(); !u.absent.Has(v.Echoes()) {
+			p.strike(heads{v})
+		}
 	}
 	for _, v := range slices.Backward(needless) {
 		p.pause()
@@ -67,6 +77,8 @@ type undo struct {
 	report func(Undone)
 	// coming has, for some versions, the waiting one by which an earlier undo replaces them.
 	coming map[causal.Dot]causal.Dot
+	// absent has the versions that cannot come back for want of their content.
+	absent causal.Set
 }
 
 // survey returns what the device has changed, and reports the changes that are unsure.
@@ -181,6 +193,9 @@ func (u *undo) restore(lost, bad, good heads) {
 	}
 	at := shown[0].meta.link()
 	if u.passesOver(lost, at) {
+		for _, v := range lost {
+			u.absent.Add(v.Dot)
+		}
 		return
 	}
 	var newcomers slot

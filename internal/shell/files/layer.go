@@ -62,6 +62,7 @@ func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (R
 	}
 	receipt, err := change(func(t *folder.Tree) ([]folder.Draft, error) {
 		plan = t.At(l.dir).Plan(l.r.Rand(), l.r.Now().UnixNano())
+		plan.Showing(l.r.Earlier)
 		if err := fn(plan); err != nil {
 			return nil, l.doubt(err)
 		}
@@ -211,25 +212,20 @@ func (l *layer) pinExisting(t *folder.Tree, lease *replica.Lease, path string) (
 
 // put plans a write that began when old was at path. With no Base, it replaces
 // this device's own later writes, as a local disk would, but not a version that
-// came from another device meanwhile, which nobody here has seen. Nor has anyone seen
-// one for which an earlier version stands in.
+// came from another device meanwhile, which nobody here has seen.
 func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, choose Chooser) error {
 	var now *Entry
 	if choose != nil || w.Base == nil {
 		if e, err := p.Lookup(path); err == nil { // The write reports any other error.
 			now = new(e)
+			now.Author = p.Writer(now)
 		}
 	}
 	if choose != nil && !choose.adjust(now, &w) {
 		return nil
 	}
-	if w.Base == nil && now != nil && now.Author != l.r.Self() {
-		seen := *now
-		if l.r.Earlier(&seen); now.ID != old.ID {
-			w.Base = old
-		} else if seen.ID != now.ID {
-			w.Base = &seen
-		}
+	if w.Base == nil && now != nil && now.Author != l.r.Self() && now.ID != old.ID {
+		w.Base = old
 	}
 	// Bytes that a cache has dropped were sealed anew, having nothing to share chunks with.
 	// With fewer than two copies elsewhere, they may be a repair.
