@@ -28,6 +28,8 @@ type checkpoints struct {
 	sidecar.Exceptions
 	// unsteady is set while their file may lack some that have taken effect.
 	unsteady bool
+	// noted is what the file of skipped versions has.
+	noted causal.Set
 
 	// writing is held from choosing what the file will hold until the log has it. It
 	// comes before the replica's lock.
@@ -200,7 +202,7 @@ func (c *checkpoints) load(k *causal.Checkpoint) {
 			a.tree.Drop(v)
 		}
 	}
-	a.skipped.AddAll(k.Dead().Minus(a.log.Frontier.Dots().Minus(a.missing)).Minus(a.kept()))
+	a.skipped.AddAll(a.skippedBy(k))
 	r.committer.advance(lane.Urgent, a.log.Adopt(k)...)
 	c.ids = nil
 	for _, k := range a.log.Checkpoints() {

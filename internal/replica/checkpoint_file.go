@@ -12,6 +12,9 @@ import (
 // meanwhile.
 func (c *checkpoints) write(list []*causal.Checkpoint, e sidecar.Exceptions) error {
 	r := c.r
+	if err := c.noteSkipped(list); err != nil {
+		return err
+	}
 	err := lock.Without(&r.mu, func() error {
 		// A replay drops what the file calls dead, so it must find what replaced that.
 		if err := r.store.Commit(lane.Urgent); err != nil {

@@ -174,7 +174,7 @@ func (w *world) undo() {
 			w.ledger.bringBack(s, plan.Drafts, t)
 			s.mayReplace = replacedBy(plan.Drafts, t)
 			foreign = slices.DeleteFunc(slices.Clone(s.mayReplace), func(e folder.Entry) bool {
-				return w.ledger.mayUndo(suspect, e) || slices.Contains(s.brings, w.ledger.textOf(e))
+				return w.ledger.mayUndo(suspect, e, victimsOf(plan.Drafts, t)) || slices.Contains(s.brings, w.ledger.textOf(e))
 			})
 			return nil
 		})
@@ -190,14 +190,19 @@ func (w *world) undo() {
 	})
 }
 
-// replacedBy returns the files whose bytes some drafts replace.
-func replacedBy(drafts []folder.Draft, t *folder.Tree) []folder.Entry {
-	var victims []*folder.Version
+// victimsOf returns the versions that some drafts replace, with nil for one that is unknown.
+func victimsOf(drafts []folder.Draft, t *folder.Tree) (victims []*folder.Version) {
 	for _, d := range drafts {
 		for _, ref := range d.Replaces {
 			victims = append(victims, t.Named(ref))
 		}
 	}
+	return victims
+}
+
+// replacedBy returns the files whose bytes some drafts replace.
+func replacedBy(drafts []folder.Draft, t *folder.Tree) []folder.Entry {
+	victims := victimsOf(drafts, t)
 	return slices.DeleteFunc(files(list(t, "")), func(e folder.Entry) bool {
 		return !slices.ContainsFunc(victims, func(v *folder.Version) bool {
 			return v != nil && v.File == e.File && v.Content == e.Content && (v.Role == folder.Edit || v.Dot == e.Dot)
@@ -219,9 +224,16 @@ func (l *ledger) bringBack(s *save, drafts []folder.Draft, t *folder.Tree) {
 	}
 }
 
-// mayUndo reports whether a device has saved an entry's text, or has brought it from an earlier tenure.
-func (l *ledger) mayUndo(suspect *device, e folder.Entry) bool {
+// mayUndo reports whether a device has saved an entry's text, or has brought it from an earlier tenure,
+// and none of the undo's victims is another device's own save of that text, such as a restore.
+func (l *ledger) mayUndo(suspect *device, e folder.Entry, victims []*folder.Version) bool {
 	t := l.textOf(e)
+	for _, v := range victims {
+		if v != nil && v.File == e.File && v.Content == e.Content && v.Role == folder.Edit && !v.Incidental() &&
+			slices.ContainsFunc(l.saves, func(s *save) bool { return s.by != suspect && s.what != undoes && s.versions.Has(v.Dot) }) {
+			return false
+		}
+	}
 	return suspect.tenure != [8]byte{} && e.Version.Author == suspect.id() || slices.ContainsFunc(l.saves, func(s *save) bool {
 		return s.by == suspect && (s.text == t || slices.Contains(s.brings, t))
 	})

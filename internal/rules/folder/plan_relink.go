@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -33,7 +34,7 @@ func (w View) DroppedNames(path string) (names []DroppedName, err error) {
 		return nil, err
 	}
 	top := slices.Clone(n.ever())
-	wanted := func(l Link) bool { return t.isUnder(l, top) || n.is(l) }
+	wanted := func(l Link) bool { return t.isUnder(l, top) || n.is(l) && !strings.HasSuffix(path, "/") }
 	var moves causal.Set
 	if past := t.pastAt(n.in, n.name); top != nil || past == nil {
 		moves = t.Shown.Minus(t.Files).Union(t.Past)

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -46,8 +47,16 @@ func (h History) Of(ctx context.Context, path string) ([]folder.Revision, error)
 func (l *layer) history(path string) ([]folder.Revision, error) {
 	return inTree(l, func(t *folder.Tree) ([]folder.Revision, error) {
 		history, err := t.At(l.dir).History(path)
-		return history, l.doubt(err)
+		return history, l.doubtHistory(err)
 	})
+}
+
+// doubtHistory is doubt for what was not found in history.
+func (l *layer) doubtHistory(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(l.r.DoubtHistory(), err)
+	}
+	return err
 }
 
 // Version describes a version in path's history, by its id or the start of it.
@@ -107,7 +116,7 @@ func (h History) undoing(device circle.DeviceID, since time.Time) func(*folder.P
 	waiting := h.f.shared.r.WaitingFrom(h.f.shared.r.Self())
 	return func(p *folder.Plan, report func(folder.Undone)) error {
 		p.Resume(waiting)
-		if err := h.f.shared.r.Doubt(nil); err != nil {
+		if err := h.f.shared.r.DoubtHistory(); err != nil {
 			return err
 		}
 		p.Bound(h.f.shared.r.Reach, report)
@@ -125,7 +134,7 @@ func (h History) Purge(ctx context.Context, path string) (replica.Purged, error)
 	past, err := readInSteps(l, func(p *folder.Plan, emit func(causal.Set)) error {
 		dots, err := p.PastUnder(path)
 		emit(dots)
-		return err
+		return l.doubtHistory(err)
 	})
 	if err == nil {
 		purged, err = l.r.Purge(ctx, past[0])

@@ -150,7 +150,7 @@ func (l *layer) lookup(t *folder.Tree, path string) (Entry, error) {
 func (l *layer) version(t *folder.Tree, path, id string) (Entry, error) {
 	e, err := t.At(l.dir).Version(path, id)
 	l.present(&e)
-	return e, l.doubt(err)
+	return e, l.doubtHistory(err)
 }
 
 // present makes an entry of the private replica fit to be shown.

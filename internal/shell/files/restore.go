@@ -51,7 +51,7 @@ func (l *layer) restore(path, id string) (Result, error) {
 // droppedNames fails on a device that lacks some history, as any choice from it must.
 func (l *layer) droppedNames(path string) ([]folder.DroppedName, error) {
 	found, err := readInSteps(l, func(p *folder.Plan, emit func([]folder.DroppedName)) error {
-		if err := l.r.Doubt(nil); err != nil {
+		if err := l.r.DoubtHistory(); err != nil {
 			return err
 		}
 		names, err := p.DroppedNames(path)

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/storage/sidecar"
+	"lockbox/internal/storage/store"
+)
+
+// A checkpoint brings the folder as it is, and the history that it covers is fetched afterwards.
+// Until then a file beside the index lists that history, since a rebuild could not tell it from
+// what has been purged here.
+
+var errLacksHistory = fmt.Errorf("some history has yet to arrive: %w", ErrCatchingUp)
+
+// DoubtHistory is Doubt for an answer that rests on all of history. Call it inside View.
+func (r *Replica) DoubtHistory() error {
+	if err := r.Doubt(nil); err != nil || len(r.archive.skipped) == 0 || r.catchUp.alone() {
+		return err
+	}
+	return errLacksHistory
+}
+
+// skippedBy returns the past versions that have never come here, and that k would cover.
+func (a *archive) skippedBy(k *causal.Checkpoint) causal.Set {
+	return k.Dead().Minus(a.log.Frontier.Dots().Minus(a.missing)).Minus(a.kept())
+}
+
+// recallSkipped is called once the archive is loaded, and is told whether that took a rebuild.
+func (c *checkpoints) recallSkipped(rebuilt bool) (err error) {
+	r := c.r
+	if c.noted, err = sidecar.ReadSkipped(r.cfg.Disk, store.IndexDir(r.cfg.Tenure)); rebuilt {
+		r.archive.skipped = r.archive.skipped.Intersect(c.noted)
+	}
+	return err
+}
+
+// noteSkipped stores what is skipped once all of a list has been taken on. It is called like write.
+func (c *checkpoints) noteSkipped(list []*causal.Checkpoint) error {
+	r := c.r
+	dots := slices.Clone(r.archive.skipped)
+	for _, k := range list {
+		if !slices.Contains(c.ids, k.ID) {
+			dots.AddAll(r.archive.skippedBy(k))
+		}
+	}
+	if slices.Equal(dots, c.noted) {
+		return nil
+	}
+	err := lock.Without(&r.mu, func() error {
+		if err := r.store.Commit(lane.Urgent); err != nil { // What has come must outlast the note that it had not.
+			return err
+		}
+		return sidecar.WriteSkipped(r.cfg.Disk, store.IndexDir(r.cfg.Tenure), dots)
+	})
+	if err == nil {
+		c.noted = dots
+	}
+	return err
+}
+
+// forgetSkipped removes the file once nothing is left to fetch. It lets go of the lock meanwhile.
+func (c *checkpoints) forgetSkipped() error {
+	r := c.r
+	if len(c.noted) == 0 || len(r.archive.skipped) > 0 {
+		return nil
+	}
+	lock.Without(&r.mu, func() bool { c.writing.Lock(); return true })
+	defer c.writing.Unlock()
+	err := c.noteSkipped(nil)
+	r.health.diskError(err)
+	return err
+}
